@@ -1,0 +1,103 @@
+// The description of a cluster, which every node must share.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "tallycast/types.hpp"
+
+namespace tallycast {
+
+inline constexpr std::size_t kWitnesses = 3;
+inline constexpr std::size_t kMaxSwitches = 16;
+inline constexpr std::size_t kMaxLeaves = 256;
+/// A witness's receipt names every replica in one datagram.
+inline constexpr std::size_t kMaxReplicas = 1300;
+/// Over all variables.
+inline constexpr std::uint32_t kMaxKeys = 1U << 26U;
+inline constexpr std::uint32_t kMaxRegisters = 65'536;
+/// Three registers serve the protocol's own topics.
+inline constexpr std::uint32_t kMinRegisters = 4;
+
+using ClusterKey = std::array<std::uint8_t, 32>;
+
+struct NodeSpec {
+  /// A numeric IPv4 address and UDP port, as "192.0.2.1:7400". The node binds it, and others accept only it.
+  std::string address;
+  /// Where the program serves HTTP, in the same form. The library does not use it.
+  std::string http;
+  /// A witness needs a folder. A replica with one keeps a spool there.
+  std::filesystem::path data_dir;
+  /// Replicas only. False: it does not take every topic, so peers never ask it for repairs or snapshots.
+  bool serves_peers = true;
+  /// Replicas and witnesses, when there are leaves: the one to try first. By default they are dealt in turn.
+  std::optional<std::uint16_t> leaf;
+};
+
+struct VariableSpec {
+  std::string name;
+  std::uint32_t keys = 0;
+  /// From 1 to `keys`. Key k lies in the variable's topic number floor(k * topics / keys).
+  std::uint32_t topics = 1;
+  /// Says what the keys mean, such as a digest of a prefix list. Nodes that differ in it refuse each other.
+  std::string schema;
+};
+
+struct Tuning {
+  Duration tick = std::chrono::milliseconds(10);
+  /// An answer is fresh when its proven age is at most this.
+  Duration freshness_bound = std::chrono::milliseconds(20);
+  /// Answers are stale while more than this share of the publishers is silent.
+  double max_silent_share = 0.5;
+  /// Publishers spread their ticks over the interval, unless this is set.
+  bool aligned_ticks = false;
+  /// Registers in each switch.
+  std::uint32_t registers = kMaxRegisters;
+  /// True: publishers are dealt over all switches. False: all use the first that works.
+  bool spread_over_switches = false;
+  /// How long a switch gathers frames so that they leave together. Zero: chosen from the size of the cluster.
+  Duration switch_batch{};
+  /// Sending threads in each switch or leaf. Zero: chosen from the size of the cluster.
+  unsigned switch_threads = 0;
+  /// The largest datagram from a switch to a leaf. Above 1,472, frames on that hop share datagrams.
+  std::size_t trunk_bytes = 1472;
+  /// Recent updates kept in memory for repairs. Half a second of the cluster's traffic suits a replica.
+  std::size_t replica_retain_bytes = std::size_t{32} << 20U;
+  std::size_t witness_retain_bytes = std::size_t{128} << 20U;
+  /// A witness writes a checkpoint and drops its log when the log passes about this size.
+  std::size_t witness_log_bytes = std::size_t{128} << 20U;
+  /// False: missing updates are found only from receipts and their publisher's numbers.
+  bool repair_by_sequence = true;
+  /// Update numbers and switch sequences start after this. For testing counters near their widths.
+  std::uint64_t counters_start = 0;
+};
+
+struct Cluster {
+  /// Signs every datagram.
+  ClusterKey key{};
+  /// Also accepted, so that the key can be changed one node at a time.
+  std::optional<ClusterKey> other_key;
+  std::vector<NodeSpec> switches;
+  std::vector<NodeSpec> leaves;
+  std::vector<NodeSpec> witnesses;
+  std::vector<NodeSpec> replicas;
+  std::vector<VariableSpec> variables;
+  Tuning tuning;
+
+  [[nodiscard]] const std::vector<NodeSpec>& nodes(Role role) const;
+  /// Throws Error, naming the cause, if a limit above is broken.
+  void validate() const;
+};
+
+/// A new random key.
+ClusterKey make_cluster_key();
+
+/// Reads a cluster file and the key file that it names. Throws Error with the file, line and cause.
+Cluster load_cluster(const std::filesystem::path& file);
+
+}  // namespace tallycast

@@ -1,0 +1,89 @@
+// How an application follows a replica's work.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "tallycast/types.hpp"
+
+namespace tallycast {
+
+/// How current a replica's totals are at the moment of an answer.
+struct Freshness {
+  bool fresh = false;
+  /// The totals hold every update that was saved longer ago than this. Empty when nothing can be proved.
+  std::optional<Duration> age;
+  /// Replicas that have published nothing lately, not even a heartbeat. Their traffic is not in the totals.
+  std::vector<std::uint16_t> silent_publishers;
+};
+
+/// An update that has just been merged into the totals.
+struct AppliedUpdate {
+  UpdateId id;
+  /// The variable's position in Cluster::variables.
+  std::uint32_t variable = 0;
+  Topic topic{};
+  /// When its traffic passed, on this node's clock, however late the update came. `begin` is before `end`.
+  Time begin;
+  Time end;
+  /// Usually `begin`. Later if the estimate of the publisher's clock moved back: its earlier ticks have been placed up
+  /// to here, so a rate should leave out the part of the span before it. May be past `end`.
+  Time unseen_from;
+  /// The end of the span on the publisher's own clock.
+  Time publisher_end;
+  /// How many entries were merged.
+  std::uint32_t size = 0;
+  /// The entries that the variable's Watch lets through. Valid during the call.
+  std::span<const Entry> entries;
+};
+
+/// An update that is about to be sent for the first time.
+struct PublishedUpdate {
+  UpdateId id;
+  std::uint32_t variable = 0;
+  Topic topic{};
+  Time begin;
+  Time end;
+  /// In key order. The updates of one tick cover separate key ranges, and together all that was added before it.
+  /// A heartbeat has none.
+  std::span<const Entry> entries;
+};
+
+/// Chooses which entries of one variable reach Observer::on_applied. By default all do, which triples a merge's cost.
+/// Use it only inside an Observer's calls or Replica::exclusively.
+class Watch {
+ public:
+  /// From now on an entry is passed only if its key is marked, or if it brings what the key has gathered since its last
+  /// passed entry to `step` in bytes or in packets. So less than `step` goes unseen between two passed entries.
+  /// Each step is rounded down to a power of two, and to at most 2^20 bytes and 2^10 packets.
+  virtual void set_step(Counts step) = 0;
+  /// Every entry of a marked key is passed. Marks outlast a snapshot.
+  virtual void mark(Key key) = 0;
+  virtual void unmark(Key key) = 0;
+
+  virtual ~Watch() = default;
+};
+
+/// All calls come from the replica's one thread, which merges nothing meanwhile: keep them short. They may use Adder,
+/// Watch and the replica's const methods. They must not throw.
+class Observer {
+ public:
+  /// A tick that was scheduled for `due` is being cut at `now`. Counts added during this call are part of it.
+  /// Calls start once the replica may publish, and go on while an outage makes ticks carry forward.
+  virtual void on_tick(Time /*due*/, Time /*now*/) {}
+  virtual void on_published(const PublishedUpdate& /*update*/) {}
+  /// Called once for each of this life's updates, in order.
+  virtual void on_saved(const Ack& /*ack*/, Time /*now*/) {}
+  /// Called for each update of a subscribed topic, heartbeats too, in each publisher's order, once caught up.
+  virtual void on_applied(const AppliedUpdate& /*update*/, Time /*now*/) {}
+  /// The totals jumped ahead by a snapshot. The updates inside it are not reported one by one.
+  virtual void on_snapshot(Time /*now*/) {}
+  /// Ends each turn of the replica's loop: after every batch of datagrams, and at least once a tick.
+  virtual void on_turn(Time /*now*/) {}
+
+  virtual ~Observer() = default;
+};
+
+}  // namespace tallycast

@@ -1,0 +1,122 @@
+// The library's entry point: a replica that a network function embeds.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <future>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "tallycast/adder.hpp"
+#include "tallycast/cluster.hpp"
+#include "tallycast/node.hpp"
+#include "tallycast/observer.hpp"
+#include "tallycast/types.hpp"
+
+namespace tallycast {
+
+/// Totals together with their freshness. Stale ones can be had only by asking for them by name.
+class Reading {
+ public:
+  Reading(Freshness freshness, std::vector<Counts> totals)
+      : freshness_(std::move(freshness)), totals_(std::move(totals)) {}
+
+  [[nodiscard]] const Freshness& freshness() const { return freshness_; }
+  /// One total for each key asked for, or null if they are stale.
+  [[nodiscard]] const std::vector<Counts>* if_fresh() const { return freshness_.fresh ? &totals_ : nullptr; }
+  /// Stale totals are a lower bound.
+  [[nodiscard]] const std::vector<Counts>& even_if_stale() const { return totals_; }
+
+ private:
+  Freshness freshness_;
+  std::vector<Counts> totals_;
+};
+
+enum class Outcome : std::uint8_t {
+  kSaved,
+  /// Never applied anywhere.
+  kRefused,
+  /// The replica stopped first. Each of the publish's updates ends up at every subscriber or at none.
+  kUnknown,
+};
+
+struct PublishResult {
+  Outcome outcome = Outcome::kRefused;
+  /// When saved: one for each update that carried some of the counts.
+  std::vector<Ack> acks;
+};
+
+class ReplicaDriver;
+
+/// A handle on a named array of counters. Cheap to copy, and valid while its replica lives.
+class Variable {
+ public:
+  [[nodiscard]] std::uint32_t index() const { return index_; }
+  [[nodiscard]] std::uint32_t keys() const;
+  [[nodiscard]] Topic topic_of(Key key) const;
+  [[nodiscard]] bool subscribed(Key key) const;
+
+  /// A new adder for one packet thread, owned by the replica. It can hold `queue` adds between two ticks before it
+  /// falls back to a slower table.
+  [[nodiscard]] Adder& make_adder(std::size_t queue = std::size_t{1} << 18U) const;
+
+  /// Puts the counts into the next tick. Refused at once while the replica is not registered or has a full window of
+  /// unsaved updates. Throws Error for a key out of range.
+  [[nodiscard]] std::future<PublishResult> publish(std::span<const Entry> entries) const;
+
+  /// All keys are read at one instant. Empty until the replica has caught up.
+  /// Throws Error for a key that is out of range or not subscribed to.
+  [[nodiscard]] std::optional<Reading> read(std::span<const Key> keys) const;
+
+  [[nodiscard]] Watch& watch() const;
+
+ private:
+  friend class Replica;
+  Variable(ReplicaDriver& driver, std::uint32_t index) : driver_(&driver), index_(index) {}
+
+  ReplicaDriver* driver_;
+  std::uint32_t index_;
+};
+
+struct ReplicaOptions {
+  /// The topics to subscribe to. Absent: all. Empty: the replica only publishes, and keeps no totals.
+  std::optional<std::vector<Topic>> topics;
+  Impairment impairment;
+};
+
+/// How far a replica has applied one life of one publisher, with no hole.
+using Position = UpdateId;
+
+class Replica final : public Node {
+ public:
+  /// Binds the socket and takes the memory. Nothing is sent before start().
+  Replica(const Cluster& cluster, std::uint16_t id, const ReplicaOptions& options = {});
+  /// Calls stop() with a limit of 2 s.
+  ~Replica() override;
+
+  /// Throws Error for an unknown name.
+  [[nodiscard]] Variable variable(std::string_view name) const;
+
+  /// Call before start(). The observer must live until stop() has returned.
+  void observe(Observer& observer);
+  void start();
+  /// Publishes what has been added, waits up to `limit` for it to be saved, and ends the thread. True if all was saved.
+  bool stop(Duration limit);
+
+  [[nodiscard]] bool caught_up() const;
+  [[nodiscard]] Freshness freshness() const;
+  /// The replica's vector, sorted. Full subscribers with equal vectors have equal totals.
+  [[nodiscard]] std::vector<Position> positions() const;
+
+  /// Runs `work` on the caller's thread while the replica's own stands still, so it may touch observers' state.
+  void exclusively(const std::function<void()>& work) const;
+
+ private:
+  [[nodiscard]] ReplicaDriver& self() const;
+};
+
+}  // namespace tallycast

@@ -1,0 +1,17 @@
+# The library: the state machines and the runtime that drives them.
+file(GLOB library_sources CONFIGURE_DEPENDS
+     wire/*.cpp state/*.cpp switch/*.cpp replica/*.cpp witness/*.cpp runtime/*.cpp)
+add_library(tallycast_library STATIC ${library_sources})
+add_library(tallycast::tallycast ALIAS tallycast_library)
+set_target_properties(tallycast_library PROPERTIES OUTPUT_NAME tallycast EXPORT_NAME tallycast
+                                                   POSITION_INDEPENDENT_CODE ON)
+tallycast_defaults(tallycast_library)
+target_compile_features(tallycast_library PUBLIC cxx_std_20)
+target_link_libraries(tallycast_library PUBLIC Threads::Threads
+                                        PRIVATE fmt::fmt absl::flat_hash_map OpenSSL::Crypto isal)
+
+foreach(module ingest detect service bench cli)
+  if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${module}/CMakeLists.txt)
+    add_subdirectory(${module})
+  endif()
+endforeach()
