@@ -3,6 +3,7 @@ find_package(PkgConfig REQUIRED)
 find_package(fmt REQUIRED)
 find_package(absl REQUIRED)
 find_package(OpenSSL REQUIRED)
+find_package(tomlplusplus REQUIRED)
 
 # Gives a target the project's include paths and warnings.
 function(tallycast_defaults target)

@@ -8,9 +8,10 @@ set_target_properties(tallycast_library PROPERTIES OUTPUT_NAME tallycast EXPORT_
 tallycast_defaults(tallycast_library)
 target_compile_features(tallycast_library PUBLIC cxx_std_20)
 target_link_libraries(tallycast_library PUBLIC Threads::Threads
-                                        PRIVATE fmt::fmt absl::flat_hash_map OpenSSL::Crypto isal)
+                                        PRIVATE fmt::fmt absl::flat_hash_map OpenSSL::Crypto isal
+                                                tomlplusplus::tomlplusplus)
 
-foreach(module ingest detect service bench cli)
+foreach(module process ingest detect act service bench cli)
   if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${module}/CMakeLists.txt)
     add_subdirectory(${module})
   endif()
