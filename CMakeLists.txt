@@ -1,19 +1,34 @@
 cmake_minimum_required(VERSION 3.25)
-project(tallycast VERSION 0.1.0 LANGUAGES CXX)
+project(tallycast VERSION 0.1.0 LANGUAGES CXX
+        DESCRIPTION "Exact network-wide counters, replicated through a sequencing switch")
+
+# A project that embeds Tallycast gets the library alone, and needs none of the other parts' dependencies.
+include(CMakeDependentOption)
+option(TALLYCAST_PROGRAM "Build the tallycast program" ${PROJECT_IS_TOP_LEVEL})
+option(TALLYCAST_INSTALL "Make install rules" ${PROJECT_IS_TOP_LEVEL})
+cmake_dependent_option(TALLYCAST_TESTS "Build the tests and benchmarks" ${PROJECT_IS_TOP_LEVEL} TALLYCAST_PROGRAM OFF)
+set(TALLYCAST_SANITIZE "" CACHE STRING "A value for -fsanitize, such as address,undefined")
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_EXTENSIONS OFF)
-set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
-set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
+if(PROJECT_IS_TOP_LEVEL)
+  include(cmake/TopLevel.cmake)
+endif()
+include(GNUInstallDirs)
 include(cmake/Targets.cmake)
 
 add_subdirectory(src)
 
-if(PROJECT_IS_TOP_LEVEL)
+if(TALLYCAST_INSTALL)
+  add_subdirectory(packaging)
+endif()
+
+if(TALLYCAST_TESTS)
   enable_testing()
   add_subdirectory(tests)
+  add_subdirectory(model)
   if(EXISTS ${PROJECT_SOURCE_DIR}/benchmarks/CMakeLists.txt)
     add_subdirectory(benchmarks)
   endif()

@@ -1,9 +1,11 @@
 find_package(Threads REQUIRED)
-find_package(PkgConfig REQUIRED)
 find_package(fmt REQUIRED)
 find_package(absl REQUIRED)
 find_package(OpenSSL REQUIRED)
 find_package(tomlplusplus REQUIRED)
+if(TALLYCAST_PROGRAM)
+  find_package(PkgConfig REQUIRED)
+endif()
 
 # Gives a target the project's include paths and warnings.
 function(tallycast_defaults target)
@@ -18,4 +20,5 @@ function(tallycast_module name)
   add_library(${name} STATIC ${sources})
   tallycast_defaults(${name})
   target_link_libraries(${name} PUBLIC ${ARGN})
+  set_property(GLOBAL APPEND PROPERTY TALLYCAST_MODULES ${name})
 endfunction()
