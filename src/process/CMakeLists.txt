@@ -1,0 +1,1 @@
+tallycast_module(tallycast_process tallycast_library fmt::fmt)

@@ -1,0 +1,92 @@
+#include "process/ports.hpp"
+
+#include <arpa/inet.h>
+#include <fmt/format.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <random>
+
+#include "tallycast/types.hpp"
+
+namespace tallycast::process {
+namespace {
+
+/// Above the ports that browsers refuse to open.
+constexpr unsigned kFirstPort = 10'240;
+constexpr unsigned kPortCount = 65'536 - kFirstPort;
+constexpr unsigned kBlockSize = 32;
+
+/// A socket bound to `address`, or -1.
+template <typename Address>
+int bound_socket(int family, int type, const Address& address) {
+  const int socket = ::socket(family, type | SOCK_CLOEXEC, 0);
+  if (family == AF_INET && type == SOCK_STREAM) {
+    // Closed connections of an earlier run do not make a port busy.
+    const int on = 1;
+    ::setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  }
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-reinterpret-cast): the socket interface asks for it.
+  if (::bind(socket, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0) {
+    return socket;
+  }
+  ::close(socket);
+  return -1;
+}
+
+bool can_bind(std::uint16_t port, int type) {
+  const sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  const int socket = bound_socket(AF_INET, type, address);
+  return socket >= 0 && ::close(socket) == 0;
+}
+
+}  // namespace
+
+Ports::Ports() : cursor_(std::random_device()() % (kPortCount / kBlockSize) * kBlockSize) {
+  std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> ephemeral_first_ >> ephemeral_last_;
+}
+
+Ports::~Ports() {
+  for (const auto& [block, socket] : blocks_) {
+    ::close(socket);
+  }
+}
+
+std::uint16_t Ports::take() {
+  // The second pass is for a machine whose ephemeral range covers every port.
+  for (const bool allow_ephemeral : {false, true}) {
+    for (unsigned tried = 0; tried < kPortCount; ++tried) {
+      const auto port = static_cast<std::uint16_t>(kFirstPort + (cursor_++ % kPortCount));
+      if ((allow_ephemeral || port < ephemeral_first_ || port > ephemeral_last_) && claim(port)) {
+        return port;
+      }
+    }
+  }
+  throw Error("no port is free on 127.0.0.1; check that the loopback interface is up");
+}
+
+std::string Ports::take_address() { return fmt::format("127.0.0.1:{}", take()); }
+
+bool Ports::claim(std::uint16_t port) {
+  // The block comes first: probing another cluster's port could make its node's bind fail.
+  return hold_block_of(port) && taken_.insert(port).second && can_bind(port, SOCK_DGRAM) && can_bind(port, SOCK_STREAM);
+}
+
+bool Ports::hold_block_of(std::uint16_t port) {
+  const unsigned block = port / kBlockSize;
+  if (!blocks_.contains(block)) {
+    sockaddr_un name{.sun_family = AF_UNIX};
+    fmt::format_to(&name.sun_path[1], "tallycast-ports-{}", block);
+    const int socket = bound_socket(AF_UNIX, SOCK_STREAM, name);
+    if (socket < 0) {
+      return false;
+    }
+    blocks_.emplace(block, socket);
+  }
+  return true;
+}
+
+}  // namespace tallycast::process

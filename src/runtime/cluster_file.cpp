@@ -1,0 +1,186 @@
+#include "runtime/cluster_file.hpp"
+
+#include <fmt/format.h>
+
+#include <charconv>
+#include <utility>
+
+#include "runtime/cluster_file_section.hpp"
+
+namespace tallycast {
+namespace {
+
+/// These belong to the `tallycast` program, or to another host of the library.
+constexpr std::array kProgramSections{"service", "detect", "actions", "input", "application"};
+
+// Each field is listed once, for reading and for writing.
+
+template <typename Fields, typename Visit>
+void tuning_fields(Fields& tuning, Visit visit) {
+  visit("tick_ms", tuning.tick);
+  visit("freshness_bound_ms", tuning.freshness_bound);
+  visit("max_silent_share", tuning.max_silent_share);
+  visit("aligned_ticks", tuning.aligned_ticks);
+  visit("registers", tuning.registers);
+  visit("spread_over_switches", tuning.spread_over_switches);
+  visit("switch_batch_ms", tuning.switch_batch);
+  visit("switch_threads", tuning.switch_threads);
+  visit("trunk_bytes", tuning.trunk_bytes);
+  visit("replica_retain_bytes", tuning.replica_retain_bytes);
+  visit("witness_retain_bytes", tuning.witness_retain_bytes);
+  visit("witness_log_bytes", tuning.witness_log_bytes);
+  visit("repair_by_sequence", tuning.repair_by_sequence);
+  visit("counters_start", tuning.counters_start);
+}
+
+template <typename Fields, typename Visit>
+void variable_fields(Fields& variable, Visit visit) {
+  visit("name", variable.name);
+  visit("keys", variable.keys);
+  visit("topics", variable.topics);
+  visit("schema", variable.schema);
+}
+
+template <typename Fields, typename Visit>
+void node_fields(Fields& node, Visit visit) {
+  visit("address", node.address);
+  visit("http", node.http);
+  visit("data_dir", node.data_dir);
+  visit("serves_peers", node.serves_peers);
+  visit("leaf", node.leaf);
+}
+
+// A value as TOML. Empty for one that is left out of the file.
+
+std::string as_toml(bool value) { return value ? "true" : "false"; }
+std::string as_toml(double value) { return fmt::to_string(value); }
+std::string as_toml(Duration value) { return as_toml(std::chrono::duration<double, std::milli>(value).count()); }
+std::string as_toml(const std::string& value) { return value.empty() ? "" : toml_string(value); }
+std::string as_toml(const std::filesystem::path& value) { return as_toml(value.string()); }
+std::string as_toml(std::optional<std::uint16_t> value) { return value ? fmt::to_string(*value) : ""; }
+template <std::unsigned_integral Number>
+std::string as_toml(Number value) {
+  const std::string digits = fmt::to_string(value);
+  return std::in_range<std::int64_t>(value) ? digits : toml_string(digits);
+}
+
+auto writer(std::string& text) {
+  return [&text](std::string_view key, const auto& value) {
+    if (const std::string written = as_toml(value); !written.empty()) {
+      text += fmt::format("{} = {}\n", key, written);
+    }
+  };
+}
+
+auto reader(Section& section) {
+  return [&section](std::string_view key, auto& value) { section.read(key, value); };
+}
+
+ClusterKey load_key(const std::filesystem::path& file) {
+  const std::string digits = read_secret_file(file);
+  ClusterKey key{};
+  bool valid = digits.size() == 2 * key.size();
+  for (std::size_t i = 0; valid && i < key.size(); ++i) {
+    const char* const last = &digits[(2 * i) + 2];
+    valid = std::from_chars(&digits[2 * i], last, key.at(i), 16).ptr == last;
+  }
+  if (!valid) {
+    throw Error(fmt::format("{} must hold a key of {} hexadecimal digits", file.string(), 2 * key.size()));
+  }
+  return key;
+}
+
+/// Returns the key file's name, as the cluster file gives it.
+std::filesystem::path save_key(const ClusterKey& key, std::filesystem::path file, std::string_view extension) {
+  file.replace_extension(extension);
+  replace_file(file, to_hex(key) + "\n", Readers::kOwnerOnly);
+  return file.filename();
+}
+
+void check_version(Section& top) {
+  unsigned version = 0;
+  top.require("version", version);
+  if (version != kClusterFileVersion) {
+    top.fail("version", fmt::format("is {}, and this release reads only {}", version, kClusterFileVersion));
+  }
+}
+
+void read_nodes(Section& top, Role role, std::vector<NodeSpec>& nodes) {
+  for (Section& section : top.tables(name_of(role))) {
+    NodeSpec node;
+    node_fields(node, reader(section));
+    section.finish();
+    section.require("address", node.address);
+    nodes.push_back(std::move(node));
+  }
+}
+
+}  // namespace
+
+std::vector<NodeSpec>& nodes_of(Cluster& cluster, Role role) {
+  const std::array lists{&cluster.switches, &cluster.leaves, &cluster.witnesses, &cluster.replicas};
+  return *lists.at(raw(role));
+}
+
+void save_cluster(const Cluster& cluster, const std::filesystem::path& file, std::string_view appendix) {
+  std::string text = "# A Tallycast cluster. A node's id is its place, from 0, among the nodes of its role.\n";
+  const auto write = writer(text);
+  write("version", unsigned{kClusterFileVersion});
+  write("key_file", save_key(cluster.key, file, ".key"));
+  if (cluster.other_key) {
+    write("other_key_file", save_key(*cluster.other_key, file, ".other.key"));
+  }
+  text += "\n[tuning]\n";
+  tuning_fields(cluster.tuning, write);
+  for (const VariableSpec& variable : cluster.variables) {
+    text += "\n[[variable]]\n";
+    variable_fields(variable, write);
+  }
+  for (const Role role : kAllRoles) {
+    for (const NodeSpec& node : cluster.nodes(role)) {
+      text += fmt::format("\n[[{}]]\n", name_of(role));
+      node_fields(node, [&](std::string_view key, const auto& value) {
+        if (key != "serves_peers" || !node.serves_peers) {
+          write(key, value);
+        }
+      });
+    }
+  }
+  replace_file(file, appendix.empty() ? text : fmt::format("{}\n{}", text, appendix));
+}
+
+Cluster load_cluster(const std::filesystem::path& file) {
+  Section top = Section::parse(file);
+  check_version(top);
+  Cluster cluster;
+  Section tuning = top.table("tuning");
+  tuning_fields(cluster.tuning, reader(tuning));
+  tuning.finish();
+  for (Section& section : top.tables("variable")) {
+    variable_fields(cluster.variables.emplace_back(), reader(section));
+    section.finish();
+  }
+  for (const Role role : kAllRoles) {
+    read_nodes(top, role, nodes_of(cluster, role));
+  }
+  std::filesystem::path key_file;
+  std::filesystem::path other_key_file;
+  top.require("key_file", key_file);
+  top.read("other_key_file", other_key_file);
+  for (const char* name : kProgramSections) {
+    top.pass_over(name);
+  }
+  top.finish();
+  cluster.key = load_key(key_file);
+  if (!other_key_file.empty()) {
+    cluster.other_key = load_key(other_key_file);
+  }
+  try {
+    cluster.validate();
+  } catch (const Error& error) {
+    throw Error(fmt::format("{}: {}", file.string(), error.what()));
+  }
+  return cluster;
+}
+
+}  // namespace tallycast

@@ -1,0 +1,38 @@
+// The cluster file: a Cluster as TOML, with its key in a file of its own. load_cluster() reads it.
+#pragma once
+
+#include <array>
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "tallycast/cluster.hpp"
+
+namespace tallycast {
+
+inline constexpr int kClusterFileVersion = 1;
+
+inline constexpr std::array<Role, 4> kAllRoles{Role::kSwitch, Role::kLeaf, Role::kWitness, Role::kReplica};
+
+/// Writes `file`, and the key beside it with the extension ".key" and mode 0600. Relative folders in `cluster` are
+/// written as they are, and are read back as relative to the file. `appendix` is TOML for the program's own sections.
+void save_cluster(const Cluster& cluster, const std::filesystem::path& file, std::string_view appendix = {});
+
+/// The list of one role's nodes, for filling in.
+std::vector<NodeSpec>& nodes_of(Cluster& cluster, Role role);
+
+/// Lower-case hexadecimal, as in a key file.
+std::string to_hex(const ClusterKey& key);
+
+/// A text file's contents, without a byte-order mark. Refuses files over 16 MiB.
+std::string read_text_file(const std::filesystem::path& file);
+
+/// The one word in a file that holds a secret, without the spaces and line ends around it.
+std::string read_secret_file(const std::filesystem::path& file);
+
+enum class Readers : std::uint8_t { kEveryone, kOwnerOnly };
+
+/// Replaces `file` in one step, so that a reader or a crash finds the old contents or the new.
+void replace_file(const std::filesystem::path& file, std::string_view contents, Readers readers = Readers::kEveryone);
+
+}  // namespace tallycast

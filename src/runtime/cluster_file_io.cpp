@@ -1,0 +1,76 @@
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdio>
+#include <memory>
+#include <system_error>
+
+#include "runtime/cluster_file.hpp"
+
+namespace tallycast {
+namespace {
+
+constexpr std::size_t kMaxTextBytes = std::size_t{16} << 20U;
+
+using File = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
+
+[[noreturn]] void fail(std::string_view action, const std::filesystem::path& file) {
+  throw Error(fmt::format("cannot {} {}: {}", action, file.string(), std::generic_category().message(errno)));
+}
+
+}  // namespace
+
+std::string to_hex(const ClusterKey& key) { return fmt::format("{:02x}", fmt::join(key, "")); }
+
+std::string read_text_file(const std::filesystem::path& file) {
+  const File in(std::fopen(file.c_str(), "re"), &std::fclose);
+  if (!in) {
+    fail("read", file);
+  }
+  std::string text;
+  std::array<char, 16384> block{};
+  while (std::feof(in.get()) == 0) {
+    text.append(block.data(), std::fread(block.data(), 1, block.size(), in.get()));
+    if (std::ferror(in.get()) != 0) {
+      fail("read", file);
+    }
+    if (text.size() > kMaxTextBytes) {
+      throw Error(fmt::format("{} is over the limit of {} MiB", file.string(), kMaxTextBytes >> 20U));
+    }
+  }
+  if (text.starts_with("\xFF\xFE") || text.starts_with("\xFE\xFF")) {
+    throw Error(fmt::format("{} is in UTF-16; save it as UTF-8", file.string()));
+  }
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  return text.starts_with(kByteOrderMark) ? text.substr(kByteOrderMark.size()) : text;
+}
+
+std::string read_secret_file(const std::filesystem::path& file) {
+  constexpr std::string_view kSpaces = " \t\r\n";
+  const std::string text = read_text_file(file);
+  const std::size_t first = text.find_first_not_of(kSpaces);
+  if (first == std::string::npos) {
+    throw Error(fmt::format("{} is empty", file.string()));
+  }
+  return text.substr(first, text.find_last_not_of(kSpaces) + 1 - first);
+}
+
+void replace_file(const std::filesystem::path& file, std::string_view contents, Readers readers) {
+  const std::string draft = fmt::format("{}.{}.new", file.string(), ::getpid());
+  const mode_t mode = readers == Readers::kOwnerOnly ? 0600 : 0644;
+  const File out(::fdopen(::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode), "w"), &std::fclose);
+  if (!out) {
+    fail("write", file);
+  }
+  if (std::fwrite(contents.data(), 1, contents.size(), out.get()) != contents.size() || std::fflush(out.get()) != 0 ||
+      ::fsync(::fileno(out.get())) != 0 || std::rename(draft.c_str(), file.c_str()) != 0) {
+    const int cause = errno;
+    ::unlink(draft.c_str());
+    errno = cause;
+    fail("write", file);
+  }
+}
+
+}  // namespace tallycast
