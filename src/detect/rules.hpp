@@ -1,0 +1,49 @@
+// What the detector watches for, in terms of keys.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "tallycast/types.hpp"
+
+namespace tallycast::detect {
+
+struct Rate {
+  double bits_per_s = 0;
+  double packets_per_s = 0;
+  friend bool operator==(const Rate&, const Rate&) = default;
+};
+
+inline constexpr Duration kDefaultHold = std::chrono::seconds(2);
+inline constexpr unsigned kMaxMinSamples = 10;
+
+struct Rule {
+  std::string name = "default";
+  /// Passing either figure raises an alert. Zero means no limit.
+  Rate limit;
+  /// An alert ends once fresh totals have shown the rate under the limit for this long.
+  Duration hold = kDefaultHold;
+};
+
+struct GroupRule {
+  Rule rule;
+  std::vector<Key> keys;
+};
+
+struct Rules {
+  /// For each key that no group in `each` names.
+  Rule fallback;
+  /// Limits for each key by itself. A key is in one of these at most. A group with no limit is an allow list.
+  std::vector<GroupRule> each;
+  /// Limits on the sum of a group's keys. Groups may overlap, and their names differ.
+  std::vector<GroupRule> sums;
+  /// An alert must rest on this many entries of comparable size. An entry holds at least one sample.
+  unsigned min_samples = 1;
+
+  /// Throws Error, naming the rule and the cause.
+  void validate() const;
+};
+
+}  // namespace tallycast::detect
