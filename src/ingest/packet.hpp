@@ -2,13 +2,11 @@
 #pragma once
 
 #include <cstdint>
-#include <span>
 
+#include "ingest/bytes.hpp"
 #include "ingest/prefix.hpp"
 
 namespace tallycast::ingest {
-
-using Bytes = std::span<const std::uint8_t>;
 
 /// What a frame begins with.
 enum class Link : std::uint8_t { kEthernet, kRawIp, kMpls, kLinuxCooked, kLinuxCooked2, kBsdLoopback };

@@ -1,0 +1,84 @@
+#include "ingest/prefix_file.hpp"
+
+#include <fmt/format.h>
+
+#include <string>
+#include <utility>
+
+#include "ingest/lines.hpp"
+#include "ingest/text.hpp"
+#include "runtime/cluster_file.hpp"
+#include "tallycast/cluster.hpp"
+
+namespace tallycast::ingest {
+namespace {
+
+bool has_length(std::string_view column) { return column.find('/') != std::string_view::npos; }
+
+bool is_prefix(std::string_view column) {
+  std::string cause;
+  return column.find_first_of(".:") != std::string_view::npos && Prefix::try_parse(column, cause).has_value();
+}
+
+/// Later columns are ignored, but not when the line would then silently mean something that its author did not.
+void check_second_column(const Prefix& prefix, std::string_view first, std::string_view second) {
+  if (has_length(second) && is_prefix(second)) {
+    throw Error(fmt::format("there is a second prefix, {}; write one on each line", quote(second)));
+  }
+  if (has_length(first) || second.empty() || second.starts_with("//")) {
+    return;
+  }
+  if (second.starts_with('/') || second.starts_with('-') || is_prefix(second) ||
+      parse_number(second).value_or(prefix.length()) < prefix.length()) {
+    throw Error(fmt::format("{} followed by {} looks like a length, mask or range; write it as ADDRESS/LENGTH",
+                            quote(first), quote(second)));
+  }
+}
+
+LineHandler add_to(PrefixList::Builder& builder) {
+  return [&builder](std::string_view line) {
+    const std::string_view first = take_column(line);
+    // A spreadsheet saves an empty row as commas.
+    if (first.empty()) {
+      return;
+    }
+    const Prefix prefix = Prefix::parse(first);
+    check_second_column(prefix, first, take_column(line));
+    if (builder.size() == kMaxKeys) {
+      throw Error(fmt::format("the file is over the limit of {} prefixes", kMaxKeys));
+    }
+    builder.add(prefix);
+  };
+}
+
+PrefixList finish(PrefixList::Builder builder, std::string_view name) {
+  if (builder.size() == 0) {
+    throw Error(fmt::format("{} holds no prefix", name));
+  }
+  return std::move(builder).finish();
+}
+
+}  // namespace
+
+PrefixList read_prefix_file(const std::filesystem::path& file) {
+  PrefixList::Builder builder;
+  for_each_line_of_file(file, add_to(builder));
+  return finish(std::move(builder), file.native());
+}
+
+PrefixList parse_prefix_text(std::string_view text, std::string_view name) {
+  PrefixList::Builder builder;
+  for_each_line(text, name, add_to(builder));
+  return finish(std::move(builder), name);
+}
+
+void write_prefix_file(const std::filesystem::path& file, const PrefixList& prefixes) {
+  std::string text;
+  for (std::size_t index = 0; index < prefixes.size(); ++index) {
+    text += prefixes[index].to_string();
+    text += '\n';
+  }
+  replace_file(file, text);
+}
+
+}  // namespace tallycast::ingest
