@@ -1,0 +1,133 @@
+#include "bench/workload/roles.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <map>
+
+#include "bench/workload/floods.hpp"
+#include "bench/workload/random.hpp"
+
+namespace tallycast::bench {
+namespace {
+
+/// How many of the first `items` of `all` are chosen, when `chosen` of them are, at even distances.
+std::uint32_t chosen_among(std::uint32_t items, std::uint32_t chosen, std::uint32_t all) {
+  return ((2 * items * chosen) + all) / (2 * all);
+}
+
+/// Deals the nodes that faults strike.
+class Dealer {
+ public:
+  explicit Dealer(const Scenario& scenario) : all_(nodes_of(scenario.cluster)) {
+    for (const NodeId node : all_) {
+      decks_[node.role].push_back(node);
+    }
+    const std::uint64_t salt = Random(scenario.seed, Purpose::kFaults)();
+    for (auto& [role, deck] : decks_) {
+      const auto size = static_cast<std::uint32_t>(deck.size());
+      if (role != Role::kSwitch) {
+        std::ranges::sort(deck, {}, [&](NodeId node) { return shuffled(node.id, size, salt); });
+      }
+    }
+  }
+
+  void deal(const FaultSpec& spec, Fault& fault) {
+    fault.nodes = spec.role ? draw(decks_[*spec.role], spec.count, fault.begin) : all_;
+    for (const NodeId node : fault.nodes) {
+      busy_until_[node] = std::max(busy_until_[node], fault.end.value_or(Duration::max()));
+    }
+  }
+
+ private:
+  std::vector<NodeId> draw(std::vector<NodeId>& deck, std::size_t count, Duration now) {
+    std::ranges::stable_partition(deck, [&](NodeId node) { return busy_until_[node] <= now; });
+    const auto last = deck.begin() + static_cast<std::ptrdiff_t>(std::min(count, deck.size()));
+    std::vector<NodeId> drawn(deck.begin(), last);
+    std::ranges::rotate(deck, last);
+    return drawn;
+  }
+
+  std::vector<NodeId> all_;
+  std::map<Role, std::vector<NodeId>> decks_;
+  std::map<NodeId, Duration> busy_until_;
+};
+
+}  // namespace
+
+std::string name_of(NodeId node) { return fmt::format("{} {}", tallycast::name_of(node.role), node.id); }
+
+std::vector<NodeId> nodes_of(const ClusterShape& cluster) {
+  std::vector<NodeId> nodes;
+  const auto add = [&](Role role, std::size_t count) {
+    for (std::size_t id = 0; id < count; ++id) {
+      nodes.push_back({role, static_cast<std::uint16_t>(id)});
+    }
+  };
+  add(Role::kSwitch, cluster.switches);
+  add(Role::kLeaf, cluster.leaves.value_or(0));
+  add(Role::kWitness, kWitnesses);
+  add(Role::kReplica, cluster.replicas);
+  return nodes;
+}
+
+Subscription subscription_of(const ClusterShape& cluster, std::uint16_t replica) {
+  const std::uint32_t before = chosen_among(replica, cluster.subscribers, cluster.replicas);
+  if (chosen_among(replica + 1U, cluster.subscribers, cluster.replicas) == before) {
+    return Subscription::kNone;
+  }
+  const bool partial = chosen_among(before + 1, cluster.partial_subscribers, cluster.subscribers) >
+                       chosen_among(before, cluster.partial_subscribers, cluster.subscribers);
+  return partial ? Subscription::kHalf : Subscription::kAll;
+}
+
+bool takes_topic(const Scenario& scenario, std::uint16_t replica, Topic topic) {
+  const Subscription subscription = subscription_of(scenario.cluster, replica);
+  if (subscription != Subscription::kHalf) {
+    return subscription == Subscription::kAll;
+  }
+  const std::uint32_t topics = scenario.cluster.topics;
+  return shuffled(raw(topic), topics, Random(scenario.seed, Purpose::kTopics, replica)()) < (topics + 1) / 2;
+}
+
+bool takes_key(const Scenario& scenario, std::uint16_t replica, Key key) {
+  const std::uint64_t topic = std::uint64_t{raw(key)} * scenario.cluster.topics / scenario.cluster.prefixes;
+  return takes_topic(scenario, replica, Topic{static_cast<std::uint32_t>(topic)});
+}
+
+std::optional<std::vector<Topic>> topics_of(const Scenario& scenario, std::uint16_t replica) {
+  if (subscription_of(scenario.cluster, replica) == Subscription::kAll) {
+    return std::nullopt;
+  }
+  std::vector<Topic> topics;
+  for (std::uint32_t topic = 0; topic < scenario.cluster.topics; ++topic) {
+    if (takes_topic(scenario, replica, Topic{topic})) {
+      topics.push_back(Topic{topic});
+    }
+  }
+  return topics;
+}
+
+std::vector<Fault> plan_faults(const Scenario& scenario) {
+  constexpr std::size_t kMostFaults = 100'000;
+  std::vector<std::pair<Duration, const FaultSpec*>> starts;
+  for (const FaultSpec& spec : scenario.faults) {
+    for (const Duration begin : repeats(spec.at, spec.every, spec.length.value_or(Duration{}), scenario.length)) {
+      starts.emplace_back(begin, &spec);
+    }
+    if (starts.size() > kMostFaults) {
+      throw Error(fmt::format("the scenario has more faults than the limit of {}", kMostFaults));
+    }
+  }
+  std::ranges::sort(starts);
+  Dealer dealer(scenario);
+  std::vector<Fault> faults;
+  for (const auto& [begin, spec] : starts) {
+    const auto end = spec->length ? std::optional(begin + *spec->length) : std::nullopt;
+    faults.push_back({begin, end, spec->harm, spec->disk, {}});
+    dealer.deal(*spec, faults.back());
+  }
+  return faults;
+}
+
+}  // namespace tallycast::bench

@@ -1,0 +1,51 @@
+// Which nodes a scenario has, what each replica subscribes to, and which nodes each fault strikes.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "bench/workload/scenario.hpp"
+
+namespace tallycast::bench {
+
+struct NodeId {
+  Role role{};
+  std::uint16_t id = 0;
+  friend auto operator<=>(const NodeId&, const NodeId&) = default;
+};
+
+/// Such as "witness 2".
+std::string name_of(NodeId node);
+
+/// Switches, leaves, witnesses, then replicas. An absent `leaves` counts as none.
+std::vector<NodeId> nodes_of(const ClusterShape& cluster);
+
+enum class Subscription : std::uint8_t { kNone, kHalf, kAll };
+
+/// Subscribers are spread evenly over the replicas, so that their own traffic is typical.
+Subscription subscription_of(const ClusterShape& cluster, std::uint16_t replica);
+
+/// Whether a replica takes a topic. Half of an odd number of topics is rounded up.
+bool takes_topic(const Scenario& scenario, std::uint16_t replica, Topic topic);
+bool takes_key(const Scenario& scenario, std::uint16_t replica, Key key);
+
+/// In the form of ReplicaOptions::topics.
+std::optional<std::vector<Topic>> topics_of(const Scenario& scenario, std::uint16_t replica);
+
+/// One occurrence of a fault. Times count from the start of the run.
+struct Fault {
+  Duration begin{};
+  /// Absent: for good.
+  std::optional<Duration> end;
+  Harm harm = Harm::kKill;
+  Disk disk = Disk::kKept;
+  std::vector<NodeId> nodes;
+};
+
+/// Every fault that finishes within the run, in order of `begin`. Each role's nodes are struck in turn, passing over
+/// those under another fault while there are others. Switches start with number 0, which carries the traffic.
+std::vector<Fault> plan_faults(const Scenario& scenario);
+
+}  // namespace tallycast::bench

@@ -1,0 +1,114 @@
+// A scenario file. docs/benchmark.md describes every key.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "tallycast/cluster.hpp"
+#include "tallycast/node.hpp"
+#include "tallycast/types.hpp"
+
+namespace tallycast::bench {
+
+/// Traffic is drawn in ticks of this length.
+inline constexpr Duration kTick = std::chrono::milliseconds(10);
+
+constexpr double to_seconds(Duration span) { return std::chrono::duration<double>(span).count(); }
+constexpr double to_ms(Duration span) { return std::chrono::duration<double, std::milli>(span).count(); }
+constexpr Duration from_seconds(double seconds) {
+  return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
+}
+constexpr double gbps_to_bytes_per_s(double gbps) { return gbps * 1e9 / 8; }
+
+struct ClusterShape {
+  std::uint16_t replicas = 1;
+  std::uint16_t subscribers = 1;
+  std::uint16_t partial_subscribers = 0;
+  std::uint32_t prefixes = 1;
+  std::uint16_t switches = 2;
+  /// Absent: the system's choice.
+  std::optional<std::uint16_t> leaves;
+  std::uint32_t registers = kMaxRegisters;
+  std::uint32_t topics = 1;
+};
+
+struct TrafficShape {
+  double prefixes_per_tick = 1;
+  double total_gbps = 1;
+  double zipf = 1.1;
+  double shared_popularity = 0.5;
+  double ingress_skew = 0.5;
+  double churn_per_s = 0.01;
+  bool aligned_ticks = false;
+};
+
+struct Detection {
+  Duration window = std::chrono::milliseconds(20);
+  double threshold_gbps = 1;
+};
+
+struct FloodSpec {
+  Duration at{};
+  Duration length{};
+  std::optional<Duration> every;
+  std::uint32_t prefixes = 1;
+  std::uint16_t ingresses = 1;
+  double times_threshold = 2;
+};
+
+enum class Harm : std::uint8_t { kKill, kPause, kIsolate, kDeafen, kMute };
+enum class Disk : std::uint8_t { kKept, kEmpty, kOld };
+
+std::string_view name_of(Harm harm);
+
+struct FaultSpec {
+  Duration at{};
+  Harm harm = Harm::kKill;
+  /// Absent: every node.
+  std::optional<Role> role;
+  std::uint16_t count = 1;
+  /// Absent: for good.
+  std::optional<Duration> length;
+  Disk disk = Disk::kKept;
+  std::optional<Duration> every;
+};
+
+/// A limit on one field of the report.
+struct Expectation {
+  std::string field;
+  bool is_maximum = true;
+  double limit = 0;
+};
+
+struct Scenario {
+  std::string name;
+  std::uint64_t seed = 1;
+  Duration length{};
+  ClusterShape cluster;
+  TrafficShape traffic;
+  Impairment network;
+  Detection detect;
+  std::vector<FloodSpec> floods;
+  std::vector<FaultSpec> faults;
+  std::vector<Expectation> expect;
+
+  /// The whole ticks that the run holds.
+  [[nodiscard]] std::uint32_t ticks() const { return static_cast<std::uint32_t>(length / kTick); }
+};
+
+inline constexpr double kMinSeconds = 0.01;
+inline constexpr double kMaxSeconds = 86'400;
+
+/// Throws Error with `origin`, the line and the cause, for bad syntax, an unknown key or a value out of range.
+Scenario parse_scenario(std::string_view text, const std::string& origin);
+
+/// The text of a file of at most 1 MiB. Throws Error.
+std::string read_small_file(const std::filesystem::path& file);
+
+Scenario load_scenario(const std::filesystem::path& file);
+
+}  // namespace tallycast::bench
