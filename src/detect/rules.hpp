@@ -25,6 +25,9 @@ struct Rule {
   Rate limit;
   /// An alert ends once fresh totals have shown the rate under the limit for this long.
   Duration hold = kDefaultHold;
+
+  /// Throws Error, naming the rule and the cause.
+  void validate() const;
 };
 
 struct GroupRule {

@@ -1,0 +1,75 @@
+#include "detect/survey.hpp"
+
+#include <algorithm>
+
+#include "detect/rule_table.hpp"
+
+namespace tallycast::detect {
+namespace {
+
+constexpr Duration kPeriod = std::chrono::seconds(1);
+constexpr std::size_t kSamplesWanted = 8192;
+constexpr std::size_t kMostKeys = 16'384;
+constexpr std::size_t kBusiestKept = 1000;
+
+Counts step_for(const Counts& total, Duration span) {
+  const double part = std::chrono::duration<double>(kPeriod) / span / kSamplesWanted;
+  return step_within(static_cast<double>(total.bytes) * part, static_cast<double>(total.packets) * part);
+}
+
+}  // namespace
+
+void Survey::add_entry(const Entry& entry, Counts step) {
+  ++sampled_;
+  // An entry of 1/n of a step stands for about n like it.
+  const Amount amount = Amount::of(entry.counts);
+  const Amount steps = Amount::of(step);
+  const float part = std::max(amount.bytes / steps.bytes, amount.packets / steps.packets);
+  const float weight = part >= 1 || part == 0 ? 1 : 1 / part + 0.5F;
+  total_ += {static_cast<std::uint64_t>(amount.bytes * weight), static_cast<std::uint64_t>(amount.packets * weight)};
+  if (amounts_.size() < kMostKeys || amounts_.contains(entry.key)) {
+    amounts_[entry.key].add(amount, weight);
+  }
+}
+
+bool Survey::turn(Time now) {
+  if (!began_) {
+    began_ = now;
+  }
+  const Duration span = now - *began_;
+  if (span >= kPeriod) {
+    step_ = step_for(total_, span);
+    publish(span);
+    began_ = now;
+    return true;
+  }
+  // Traffic has jumped, and the step is far too fine to wait for the period's end.
+  if (sampled_ > 8 * kSamplesWanted && span > Duration::zero()) {
+    sampled_ = 0;
+    step_ = step_for(total_, span);
+    return true;
+  }
+  return false;
+}
+
+void Survey::publish(Duration span) {
+  busiest_.clear();
+  for (const auto& [key, amount] : amounts_) {
+    busiest_.push_back({key, rate_of(amount, span)});
+  }
+  const auto kept = busiest_.begin() + static_cast<std::ptrdiff_t>(std::min(busiest_.size(), kBusiestKept));
+  std::ranges::partial_sort(busiest_, kept, [](const KeyRate& a, const KeyRate& b) {
+    return a.rate.bits_per_s != b.rate.bits_per_s ? a.rate.bits_per_s > b.rate.bits_per_s : a.key < b.key;
+  });
+  busiest_.erase(kept, busiest_.end());
+  network_rate_ = rate_of(Amount::of(total_), span);
+  amounts_.erase(amounts_.begin(), amounts_.end());
+  total_ = {};
+  sampled_ = 0;
+}
+
+std::vector<KeyRate> Survey::busiest(std::size_t count) const {
+  return {busiest_.begin(), busiest_.begin() + static_cast<std::ptrdiff_t>(std::min(count, busiest_.size()))};
+}
+
+}  // namespace tallycast::detect

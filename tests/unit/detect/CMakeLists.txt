@@ -1,0 +1,1 @@
+tallycast_test(detect_test tallycast_detect)

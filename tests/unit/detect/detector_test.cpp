@@ -1,0 +1,274 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <numeric>
+
+#include "unit/detect/rig.hpp"
+
+namespace tallycast::detect {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr Duration kForever = std::chrono::hours(1);
+const Flow kFlood{kVictim, 2 * kLimit, 0ms, kForever};
+
+std::vector<Key> keys_from(std::uint32_t first, std::uint32_t count) {
+  std::vector<Key> keys(count);
+  std::ranges::generate(keys, [&] { return Key{first++}; });
+  return keys;
+}
+
+std::vector<Flow> flows_on(const std::vector<Key>& keys, double bits_per_s) {
+  std::vector<Flow> flows(keys.size());
+  std::ranges::transform(keys, flows.begin(), [&](Key key) { return Flow{key, bits_per_s, 0ms, kForever}; });
+  return flows;
+}
+
+GroupRule group(const char* name, Rate limit, std::vector<Key> keys) {
+  Rule rule{.name = name, .limit = limit};
+  return {std::move(rule), std::move(keys)};
+}
+
+TEST(Detector, AnAlertSaysWhatHappened) {
+  Rig rig;
+  const Time end = kStart + 10ms;
+  rig.apply({3, kStart, end, end, {{kVictim, {2'000'000, 2000}}}});
+  rig.apply({9, kStart, end, end + 1ms, {{kVictim, {6'000'000, 6000}}}});
+  ASSERT_EQ(rig.started.size(), 1U);
+  const Alert& alert = rig.started[0];
+  EXPECT_EQ(alert.key, kVictim);
+  EXPECT_EQ(alert.started, end + 1ms);
+  EXPECT_NEAR(alert.rate.bits_per_s, 3.2e9, 1e4);
+  EXPECT_NEAR(alert.rate.packets_per_s, 400'000, 1);
+  EXPECT_EQ(alert.limit, Rate{kLimit});
+  EXPECT_TRUE(alert.fresh);
+  EXPECT_EQ(alert.age, 3ms);
+  ASSERT_EQ(alert.ingresses.size(), 2U);
+  EXPECT_EQ(alert.ingresses[0].replica, 9);
+  EXPECT_NEAR(alert.ingresses[0].share, 0.75, 1e-3);
+}
+
+TEST(Detector, PulsesWithinTheHoldTimeMakeOneAlert) {
+  Rig rig;
+  for (int pulse = 0; pulse < 5; ++pulse) {
+    rig.run({kFlood}, 40ms);
+    rig.run({}, 150ms);
+  }
+  EXPECT_EQ(rig.detector.active_alerts().size(), 1U);
+  rig.run({}, 200ms);
+  EXPECT_EQ(rig.started.size(), 1U);
+  ASSERT_EQ(rig.detector.ended_alerts().size(), 1U);
+  EXPECT_NEAR(rig.ended[0].peak.bits_per_s, 2 * kLimit, 0.01 * kLimit);
+  rig.run({kFlood}, 40ms);
+  EXPECT_EQ(rig.started.size(), 2U);
+}
+
+TEST(Detector, AnEndedAlertDoesNotComeBackFromOldWindows) {
+  Rig rig({.rules = rules_with({kLimit}, 0ms)});
+  rig.run({kFlood}, 40ms);
+  rig.run({{kVictim, 0.5 * kLimit, 0ms, kForever}}, 600ms);
+  EXPECT_EQ(rig.started.size(), 1U);
+  EXPECT_EQ(rig.ended.size(), 1U);
+}
+
+TEST(Detector, StaleTotalsRaiseAnAlertAndNeverClearOne) {
+  Rig rig;
+  rig.freshness = {};
+  rig.run({kFlood}, 40ms);
+  ASSERT_EQ(rig.started.size(), 1U);
+  EXPECT_FALSE(rig.started[0].fresh);
+  rig.run({}, 3s);
+  rig.freshness.fresh = true;
+  rig.run({}, 100ms);
+  EXPECT_TRUE(rig.ended.empty());
+  rig.run({}, 200ms);
+  EXPECT_EQ(rig.ended.size(), 1U);
+}
+
+TEST(Detector, NeitherAPauseNorASnapshotCountsAsCalm) {
+  Rig rig;
+  rig.run({kFlood}, 40ms);
+  rig.elapsed += 5s;
+  rig.run({}, 160ms);
+  rig.detector.on_snapshot(kStart + rig.elapsed);
+  rig.run({}, 140ms);
+  EXPECT_TRUE(rig.ended.empty());
+}
+
+TEST(Detector, ABacklogIsJudgedByItsRate) {
+  Rig rig;
+  const std::vector<Flow> flows{{Key{1}, 0.9 * kLimit, 0ms, 3s}, {Key{2}, 1.2 * kLimit, 0ms, 3s}};
+  for (std::uint16_t ingress = 0; ingress < 400; ++ingress) {
+    rig.apply({ingress, kStart, kStart + 3s, kStart + 3s, entries_of(flows, kStart, kStart + 3s, 400)});
+  }
+  ASSERT_EQ(rig.started.size(), 1U);
+  EXPECT_EQ(rig.started[0].key, Key{2});
+}
+
+TEST(Detector, ASpanThatMovedBackIsNotCountedTwice) {
+  Rig rig;
+  const std::vector<Entry> entries{{kVictim, {2'250'000, 1}}};
+  rig.apply({0, kStart, kStart + 10ms, kStart + 20ms, entries});
+  rig.apply({0, kStart + 10ms, kStart + 20ms, kStart + 20ms, entries});
+  rig.apply({0, kStart + 5ms, kStart + 15ms, kStart + 21ms, entries}, kStart + 20ms);
+  rig.apply({0, kStart + 15ms, kStart + 25ms, kStart + 25ms, entries}, kStart + 20ms);
+  EXPECT_TRUE(rig.started.empty());
+}
+
+TEST(Detector, AnUpdateFromTheFutureHidesNothing) {
+  Rig rig;
+  rig.apply({0, kStart + 30s, kStart + 30010ms, kStart, {{kVictim, {1'000'000, 1}}}});
+  rig.run({kFlood}, 40ms);
+  EXPECT_EQ(rig.started.size(), 1U);
+}
+
+TEST(Detector, ATickOfOneNanosecondCountsWhole) {
+  Rig rig;
+  rig.apply({0, kStart, kStart + Duration(1), kStart + 1ms, {{kVictim, {6'000'000, 1}}}});
+  ASSERT_EQ(rig.started.size(), 1U);
+  EXPECT_NEAR(rig.started[0].rate.bits_per_s, 2.4e9, 1e5);
+}
+
+TEST(Detector, OtherVariablesAreIgnored) {
+  Rig rig({.variable = 1, .rules = rules_with({kLimit})});
+  rig.run({kFlood}, 40ms);
+  EXPECT_TRUE(rig.started.empty());
+}
+
+TEST(Detector, KeysThatCoolDownAreUnmarked) {
+  Rig rig;
+  rig.run({{kVictim, 0.5 * kLimit, 0ms, kForever}}, 50ms);
+  EXPECT_TRUE(rig.watch.marked(kVictim));
+  rig.run({}, 500ms);
+  EXPECT_FALSE(rig.watch.marked(kVictim));
+  EXPECT_EQ(rig.detector.stats().tracks, 0U);
+}
+
+TEST(Detector, ASprayNeitherGrowsMemoryNorHidesAFlood) {
+  for (const double each : {0.001, 0.02, 0.1}) {
+    Rig rig({.rules = rules_with({kLimit}), .max_tracks = 1000});
+    std::vector<Flow> flows = flows_on(keys_from(100, 44'000), each * kLimit);
+    flows.push_back({kVictim, 2 * kLimit, 30ms, 40ms});
+    rig.run(flows, 80ms, {.ingresses = 4});
+    EXPECT_LE(rig.detector.stats().tracks, 1000U);
+    ASSERT_EQ(rig.started.size(), 1U) << each;
+    EXPECT_EQ(rig.started[0].key, kVictim);
+  }
+}
+
+TEST(Detector, OnlyTheLastThousandEndedAlertsAreKept) {
+  Rig rig;
+  rig.run(flows_on(keys_from(0, 1500), 3 * kLimit), 30ms, {.ingresses = 2});
+  EXPECT_EQ(rig.detector.stats().alerts_active, 1500U);
+  rig.run({}, 500ms);
+  EXPECT_EQ(rig.ended.size(), 1500U);
+  EXPECT_EQ(rig.detector.ended_alerts().size(), kEndedAlertsKept);
+  EXPECT_EQ(rig.detector.ended_alerts().back().id, rig.ended.back().id);
+}
+
+TEST(Rules, GroupsOverrideTheDefault) {
+  Rules rules = rules_with({kLimit});
+  rules.each = {group("strict", {1e6}, {Key{1}}), group("allowed", {}, {Key{2}})};
+  Rig rig({.rules = rules});
+  rig.run({{Key{1}, 1.2e6, 0ms, 1s}, {Key{2}, 9 * kLimit, 0ms, 1s}, {Key{3}, 1e8, 0ms, 1s}}, 100ms);
+  ASSERT_EQ(rig.started.size(), 1U);
+  EXPECT_EQ(rig.started[0].rule, "strict");
+  EXPECT_EQ(rig.watch.step().bytes, 1U << 17U) << "a small strict group must not lower the step of all keys";
+}
+
+TEST(Rules, ASumCatchesCarpetBombing) {
+  const std::vector<Key> keys = keys_from(1000, 2000);
+  Rules rules = rules_with({kLimit});
+  rules.sums = {group("all", {kLimit}, keys), group("half", {kLimit}, keys_from(0, 2000))};
+  Rig rig({.rules = rules});
+  rig.run(flows_on(keys, 1.2 * kLimit / 2000), 60ms, {.ingresses = 4});
+  ASSERT_EQ(rig.started.size(), 1U);
+  EXPECT_EQ(rig.started[0].rule, "all");
+  EXPECT_FALSE(rig.started[0].key);
+
+  rig.detector.set_rules(rules);
+  rig.run(flows_on(keys, 1.2 * kLimit / 2000), 60ms, {.ingresses = 4});
+  EXPECT_EQ(rig.started.size(), 1U);
+  rig.detector.set_rules(rules_with({kLimit}));
+  rig.run({}, kDefaultHold + 500ms);
+  EXPECT_EQ(rig.ended.size(), 1U);
+  EXPECT_FALSE(rig.watch.marked(keys[0]));
+}
+
+TEST(Rules, TheyCanBeReplacedWhileRunning) {
+  Rig rig({.rules = rules_with({4 * kLimit})});
+  rig.run({kFlood}, 100ms);
+  EXPECT_TRUE(rig.started.empty());
+  rig.detector.set_rules(rules_with({kLimit}));
+  rig.run({kFlood}, 20ms);
+  EXPECT_EQ(rig.started.size(), 1U);
+  EXPECT_THROW(rig.detector.set_rules(rules_with({-1})), Error);
+  rig.run({kFlood}, 400ms);
+  EXPECT_TRUE(rig.ended.empty());
+  rig.detector.set_rules(rules_with({}));
+  rig.run({kFlood}, 400ms);
+  EXPECT_EQ(rig.ended.size(), 1U);
+}
+
+TEST(Rules, OneHugeSampleRaisesNoAlertButSeveralDo) {
+  Rules rules = rules_with({kLimit});
+  rules.min_samples = 3;
+  Rig rig({.rules = rules});
+  const Entry sample{kVictim, {6'000'000'000, 4'000'000}};
+  const Flow ordinary{kVictim, 0.5 * kLimit, 0ms, kForever};
+  rig.run({ordinary}, 100ms);
+  rig.send(0, sample);
+  rig.run({ordinary}, 2s);
+  rig.send(0, sample);
+  rig.send(1, sample);
+  EXPECT_TRUE(rig.started.empty());
+  rig.send(2, sample);
+  EXPECT_EQ(rig.started.size(), 1U);
+}
+
+TEST(Rules, OneIngressCanMeetTheHighestMinimum) {
+  Rules rules = rules_with({kLimit});
+  rules.min_samples = kMaxMinSamples;
+  Rig rig({.rules = rules});
+  rig.run({kFlood}, 200ms, {.ingresses = 1});
+  EXPECT_EQ(rig.started.size(), 1U);
+}
+
+TEST(Rules, BadOnesAreRefusedByName) {
+  const auto refuses = [](const Rules& rules, const char* cause) {
+    EXPECT_THAT([&] { rules.validate(); }, ThrowsMessage<Error>(HasSubstr(cause)));
+  };
+  refuses(rules_with({NAN}), "out of range");
+  refuses(rules_with({1}, -1ms), "hold time");
+  refuses({.min_samples = 0}, "min_samples");
+  Rules overlapping;
+  overlapping.each = {group("a", {}, {Key{1}}), group("b", {}, {Key{1}})};
+  refuses(overlapping, "both rule 'a' and rule 'b'");
+  Rules same_names;
+  same_names.sums = {group("a", {}, {}), group("a", {}, {})};
+  refuses(same_names, "named 'a'");
+  EXPECT_THROW(Rig({.window = 0ms}), Error);
+}
+
+TEST(Survey, RanksKeysAtAnyLoadWithOrWithoutLimits) {
+  for (const double top : {1e6, 1e9, 1e11}) {
+    Rig rig({.rules = top == 1e9 ? rules_with({kLimit}) : Rules{}, .survey = true});
+    std::vector<Flow> flows = flows_on(keys_from(100, 100), top / 100);
+    flows.push_back({Key{1}, top / 2, 0ms, kForever});
+    flows.push_back({Key{2}, top, 0ms, kForever});
+    rig.run(flows, 2100ms, {.ingresses = 10});
+    const std::vector<KeyRate> busiest = rig.detector.busiest(3);
+    ASSERT_EQ(busiest.size(), 3U);
+    EXPECT_EQ(busiest[0].key, Key{2});
+    EXPECT_EQ(busiest[1].key, Key{1});
+    EXPECT_NEAR(busiest[0].rate.bits_per_s, top, 0.05 * top);
+    EXPECT_NEAR(busiest[2].rate.bits_per_s, top / 100, 0.25 * top / 100);
+    EXPECT_NEAR(rig.detector.network_rate().bits_per_s, 2.5 * top, 0.05 * 2.5 * top);
+  }
+}
+
+}  // namespace
+}  // namespace tallycast::detect

@@ -1,0 +1,134 @@
+// A detector on a fake Watch, and traffic for it.
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+#include <functional>
+#include <optional>
+#include <random>
+#include <vector>
+
+#include "detect/detector.hpp"
+#include "unit/detect/fake_watch.hpp"
+
+namespace tallycast::detect {
+
+using std::chrono_literals::operator""ms;
+using std::chrono_literals::operator""us;
+using std::chrono_literals::operator""s;
+
+inline constexpr Time kStart{std::chrono::hours(1000)};
+inline constexpr double kLimit = 2e9;
+inline constexpr Key kVictim{7};
+
+struct Tick {
+  std::uint16_t ingress = 0;
+  Time begin;
+  Time end;
+  Time arrival;
+  std::vector<Entry> entries;
+};
+
+/// Steady traffic in packets of 1,000 bytes, divided evenly among the ingresses. Times count from kStart.
+struct Flow {
+  Key key = kVictim;
+  double bits_per_s = 0;
+  Duration from{};
+  Duration length{};
+};
+
+struct Network {
+  unsigned ingresses = 40;
+  bool aligned = false;
+  /// The share of ticks that come up to `most_late` late. They hold up their publisher's later ones.
+  double late_share = 0;
+  Duration most_late = 100ms;
+  /// Every tick comes this late.
+  Duration delay{};
+  std::uint64_t seed = 0;
+};
+
+inline std::vector<Entry> entries_of(const std::vector<Flow>& flows, Time begin, Time end, unsigned ingresses) {
+  std::vector<Entry> entries;
+  for (const Flow& flow : flows) {
+    const auto bytes_by = [&](Time time) {
+      const std::chrono::duration<double> elapsed = std::clamp(time - kStart - flow.from, Duration{}, flow.length);
+      return static_cast<std::uint64_t>(flow.bits_per_s / 8 * elapsed.count() / ingresses);
+    };
+    if (bytes_by(end) > bytes_by(begin)) {
+      entries.push_back({flow.key, {bytes_by(end) - bytes_by(begin), bytes_by(end) / 1000 - bytes_by(begin) / 1000}});
+    }
+  }
+  return entries;
+}
+
+/// The 10 ms ticks of every ingress from `from` to `to`, in order of arrival.
+inline std::vector<Tick> ticks_of(const Network& network, const std::vector<Flow>& flows, Duration from, Duration to) {
+  std::mt19937_64 random(network.seed);
+  std::uniform_real_distribution<double> unit;
+  std::vector<Tick> ticks;
+  for (unsigned ingress = 0; ingress < network.ingresses; ++ingress) {
+    const Duration phase = network.aligned ? Duration{} : Duration(10ms) * ingress / network.ingresses;
+    Time arrival = kStart;
+    for (Time begin = kStart + from + phase; begin < kStart + to; begin += 10ms) {
+      const double lateness = unit(random) < network.late_share ? unit(random) : 0;
+      const Time end = begin + 10ms;
+      arrival =
+          std::max(arrival, end + network.delay + std::chrono::duration_cast<Duration>(network.most_late * lateness));
+      ticks.push_back(
+          {static_cast<std::uint16_t>(ingress), begin, end, arrival, entries_of(flows, begin, end, network.ingresses)});
+    }
+  }
+  std::ranges::stable_sort(ticks, {}, &Tick::arrival);
+  return ticks;
+}
+
+inline Rules rules_with(Rate limit, Duration hold = 200ms) { return {.fallback = {.limit = limit, .hold = hold}}; }
+
+class Rig {
+ public:
+  explicit Rig(DetectorOptions options = {.rules = rules_with({kLimit})})
+      : watch(100'000), detector(watch, [this] { return freshness; }, recording(std::move(options))) {
+    detector.on_turn(kStart);
+  }
+
+  void apply(const Tick& tick, std::optional<Time> unseen_from = {}) {
+    AppliedUpdate update{.id = {.publisher = tick.ingress},
+                         .begin = tick.begin,
+                         .end = tick.end,
+                         .unseen_from = unseen_from.value_or(tick.begin)};
+    watch.filter(tick.entries, update);
+    detector.on_applied(update, tick.arrival);
+    detector.on_turn(tick.arrival);
+  }
+
+  /// Carries the flows for `length` more.
+  void run(const std::vector<Flow>& flows, Duration length, const Network& network = {}) {
+    for (const Tick& tick : ticks_of(network, flows, elapsed, elapsed + length)) {
+      apply(tick);
+    }
+    elapsed += length;
+  }
+
+  /// One entry in a tick of its own, 10 ms after the last.
+  void send(std::uint16_t ingress, const Entry& entry) {
+    const Time begin = kStart + elapsed;
+    apply({ingress, begin, begin + 10ms, begin + 10ms, {entry}});
+    elapsed += 10ms;
+  }
+
+  Duration elapsed{};
+  Freshness freshness{.fresh = true, .age = 3ms};
+  std::vector<Alert> started;
+  std::vector<Alert> ended;
+  FakeWatch watch;
+  Detector detector;
+
+ private:
+  DetectorOptions recording(DetectorOptions options) {
+    options.on_alert = [this](const Alert& alert) { (alert.active() ? started : ended).push_back(alert); };
+    return options;
+  }
+};
+
+}  // namespace tallycast::detect
