@@ -1,0 +1,62 @@
+// What is done about alerts.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "tallycast/cluster.hpp"
+
+namespace tallycast::act {
+
+inline constexpr std::size_t kMaxActors = 4;
+inline constexpr unsigned kMostAnnouncements = 1000;
+
+struct ScriptConfig {
+  /// An absolute path. Empty: no script.
+  std::filesystem::path path;
+  /// After this long it is killed, with its children.
+  Duration timeout = std::chrono::seconds(10);
+};
+
+struct ExabgpConfig {
+  /// The named pipe that ExaBGP takes commands from. Empty: no announcements.
+  std::filesystem::path pipe;
+  std::string next_hop_v4 = "192.0.2.1";
+  std::string next_hop_v6 = "100::1";
+  std::vector<std::string> communities = {"65535:666"};
+  /// A prefix shorter than this is never announced. At least 8 and 16.
+  unsigned shortest_v4 = 24;
+  unsigned shortest_v6 = 48;
+  /// At once, over the whole cluster.
+  unsigned max_announcements = 20;
+};
+
+/// The same on every replica. With no file, script or pipe, the cluster only watches.
+struct ActionConfig {
+  /// Actions are appended here, one JSON object a line. Empty: none.
+  std::filesystem::path json_lines;
+  ScriptConfig script;
+  ExabgpConfig exabgp;
+  /// The replicas that act, in order of preference. They must subscribe to everything.
+  /// Empty: the first three that do.
+  std::vector<std::uint16_t> actors;
+  /// How long each actor waits for the one before it.
+  Duration takeover = std::chrono::milliseconds(500);
+  /// How long a ban outlasts its alert. A blackhole hides the attack, so this sets how often it is let in again.
+  Duration linger = std::chrono::seconds(60);
+
+  [[nodiscard]] bool watch_only() const { return json_lines.empty() && script.path.empty() && exabgp.pipe.empty(); }
+  /// `actors`, or its default.
+  [[nodiscard]] std::vector<std::uint16_t> actors_in(const Cluster& cluster) const;
+  /// Looks at no file, so that any host can check a configuration. Throws Error, naming the setting and the cause.
+  void validate(const Cluster& cluster) const;
+};
+
+/// The variable in which actors record what they have done. A cluster that acts needs it, under this name.
+VariableSpec claims_variable();
+
+}  // namespace tallycast::act
