@@ -1,0 +1,404 @@
+/* Saving, witness recovery, trimming, publisher lives and the freshness rule, for three witnesses.
+ *
+ * A set of updates is a bit mask. Each update comes from a different publisher, so a set is also a vector.
+ *
+ * The network is not a queue here. A receipt may be lost, repeated or delayed without limit, so the model remembers
+ * every receipt that could have been sent, and each rule may use any of them. A publisher acknowledges at the first
+ * moment that any pair of receipts allows, which is the worst case for every property below.
+ *
+ * Parameters:
+ *   UPDATES    1 or 2
+ *   FAULTS     how many restarts there are, at any moment. Each time the witness may come back with an old or empty
+ *              disk, unless another is still recovering from that.
+ *   POWER_LOSS the last restart may take all three witnesses down at once
+ *   CALM       restarts come only while all three are active, and no disk is old: a smaller search for a deep failure
+ *   TRIMMING   witnesses drop bodies and take snapshots
+ *   SUCCESSOR  the second update is instead the registration of a new life of the first one's publisher
+ *   NO_...     switches one rule off, and the search must then fail
+ */
+
+#ifndef POWER_LOSS
+#define POWER_LOSS false
+#endif
+#ifndef CALM
+#define CALM false
+#endif
+#define ALL ((1 << UPDATES) - 1)
+#define LIVES (FAULTS + 1)
+#define NOBODY 3
+#define BIT(n) (1 << (n))
+#define COVERS(big, small) (((small) & ~(big)) == 0)
+#define MAX(a, b) ((a) > (b) -> (a) : (b))
+
+/* The two "updates" when SUCCESSOR is set. */
+#define OLD_UPDATE 1
+#define NEW_LIFE 2
+
+typedef Ledger {
+  byte have;     /* the vector */
+  byte folded;   /* the part of it that is only in the sums, with no body */
+  byte lives[3]  /* the latest known life of each witness */
+}
+
+mtype = {LEARNING, ANNOUNCING, ACTIVE};
+
+typedef Witness {
+  Ledger memory;
+  Ledger disk;
+  mtype phase = ACTIVE;
+  byte replied;          /* the peers that have answered this round */
+  Ledger owed;           /* what their answers said, which must be on disk before the first receipt */
+  byte reported[LIVES];  /* for each life, bit D is set if a receipt could have given D as the disk vector */
+  byte denied            /* saved updates that a later receipt did not show */
+#ifdef NO_WHOLE_VECTOR
+  ; byte missed          /* changes that were told only in receipts that the subscriber lost */
+#endif
+}
+
+Witness witness[3];
+Ledger backup;             /* an old copy of one disk */
+byte backup_of = NOBODY;
+byte damaged = NOBODY;     /* the one witness whose disk went back and that has not recovered since */
+byte faults;
+byte saved;                /* updates that someone has been told are safe */
+bool old_life_saved;       /* the old life acknowledged its update */
+bool successor_skipped;    /* the new life named an end that lies before that update */
+
+byte a, b, d, i, n, u;     /* scratch, zero between steps */
+
+#define MEMORY(w) witness[w].memory
+#define DISK(w) witness[w].disk
+#define IS_ACTIVE(w) (witness[w].phase == ACTIVE)
+#define BODIES(w) (MEMORY(w).have & ~MEMORY(w).folded)
+
+#ifdef NO_BOTH_PEERS
+#define ROUND_DONE(w) (witness[w].replied != 0)
+#else
+#define ROUND_DONE(w) ((witness[w].replied | BIT(w)) == 7)
+#endif
+
+#ifdef NO_DISK_VECTOR
+#define REPORTED_VECTOR(w) MEMORY(w).have
+#else
+#define REPORTED_VECTOR(w) DISK(w).have
+#endif
+
+inline copy(to, from) {
+  to.have = from.have;
+  to.folded = from.folded;
+  for (i : 0 .. 2) { to.lives[i] = from.lives[i] }
+}
+
+inline clear(state) {
+  state.have = 0;
+  state.folded = 0;
+  for (i : 0 .. 2) { state.lives[i] = 0 }
+}
+
+/* Sets n to the disk vectors, one bit each, in the receipts of `sender` that still count once `judge` has named the
+ * lives that it knows. */
+inline receipts_that_count(sender, judge) {
+  n = 0;
+  for (i : 0 .. LIVES - 1) {
+    if
+#ifndef NO_NAMED_LIVES
+    :: i < MEMORY(judge).lives[sender] -> skip
+#endif
+    :: else -> n = n | witness[sender].reported[i]
+    fi
+  }
+}
+
+/* ---- Publishers: what they conclude from two receipts with these disk vectors ---- */
+
+#ifdef SUCCESSOR
+#ifdef NO_SUPERSEDED_STOP
+#define OLD_LIFE_GOES_ON(first, second) true
+#else
+#define OLD_LIFE_GOES_ON(first, second) (((first | second) & NEW_LIFE) == 0)
+#endif
+#if defined(NO_REGISTRATION)
+#define REGISTERED(first, second) (first == second)
+#elif defined(NO_SAME_END)
+#define REGISTERED(first, second) (first & second & NEW_LIFE)
+#else
+#define REGISTERED(first, second) ((first & NEW_LIFE) && first == second)
+#endif
+
+inline conclude(first, second) {
+  if
+  :: (first & second & OLD_UPDATE) && OLD_LIFE_GOES_ON(first, second) ->
+     old_life_saved = true;
+     saved = saved | OLD_UPDATE
+  :: else
+  fi;
+  if
+  :: REGISTERED(first, second) ->
+     /* Subscribers will wait for the end that the new life names, so it must be as safe as a saved update. */
+     saved = saved | first | second;
+     successor_skipped = successor_skipped || ((first | second) & OLD_UPDATE) == 0
+  :: else
+  fi
+}
+#else
+inline conclude(first, second) {
+#ifdef NO_SECOND_RECEIPT
+  saved = saved | second
+#else
+  saved = saved | (first & second)
+#endif
+}
+#endif
+
+/* Every active witness sends a receipt, and each is paired with every earlier one from another witness. */
+inline send_receipts() {
+  for (a : 0 .. 2) {
+    if
+    :: IS_ACTIVE(a) ->
+       n = MEMORY(a).lives[a];
+       witness[a].reported[n] = witness[a].reported[n] | BIT(REPORTED_VECTOR(a))
+    :: else
+    fi
+  }
+  for (a : 0 .. 2) {
+    for (b : 0 .. 2) {
+      receipts_that_count(a, b);
+      for (d : 0 .. ALL) {
+        if
+        :: a != b && IS_ACTIVE(b) && (n & BIT(d)) -> conclude(d, REPORTED_VECTOR(b))
+        :: else
+        fi
+      }
+    }
+  }
+  for (a : 0 .. 2) {
+    if
+#ifdef NO_WHOLE_VECTOR
+    :: IS_ACTIVE(a) -> witness[a].denied = witness[a].denied | (saved & ~(MEMORY(a).have & ~witness[a].missed))
+#else
+    :: IS_ACTIVE(a) -> witness[a].denied = witness[a].denied | (saved & ~MEMORY(a).have)
+#endif
+    :: else
+    fi
+  }
+}
+
+/* ---- The properties, checked after every step for each pair of witnesses ---- */
+
+bool durable = true, fresh = true, mergeable = true, ordered = true;
+
+inline check() {
+  for (a : 0 .. 2) {
+    b = (a + 1) % 3;
+    /* P6. The third witness may lose its disk, unless one of these two is still recovering from such a loss. */
+    durable = a == damaged || b == damaged || COVERS(DISK(a).have | DISK(b).have, saved);
+    assert(durable);
+    /* P4. A subscriber that covers two witnesses' receipts holds all that was saved before both were made. */
+    fresh = (witness[a].denied & witness[b].denied) == 0;
+    assert(fresh);
+    /* P1 and P6. Sums cannot be merged, so one of the two must be able to take the other's snapshot. */
+    mergeable = COVERS(DISK(a).have, DISK(b).folded) || COVERS(DISK(b).have, DISK(a).folded);
+    assert(mergeable)
+  }
+  /* P2. Every saved update of the old life comes before those of the new one. */
+  ordered = !(old_life_saved && successor_skipped);
+  assert(ordered)
+}
+
+/* Zeroes whatever can no longer matter, so that states which differ only there are searched once. */
+inline forget() {
+  for (a : 0 .. 2) {
+    witness[a].owed.have = witness[a].owed.have & ~MEMORY(a).have;
+    for (b : 0 .. 2) {
+      n = witness[a].owed.lives[b];
+      witness[a].owed.lives[b] = (n > MEMORY(a).lives[b] -> n : 0)
+    }
+#if !defined(NO_NAMED_LIVES) && !defined(NO_NAMED_LIVES_IN_TRIM)
+    for (i : 0 .. LIVES - 1) {
+      if
+      :: faults == FAULTS && i < MEMORY((a + 1) % 3).lives[a] && i < MEMORY((a + 2) % 3).lives[a] ->
+         witness[a].reported[i] = 0
+      :: else
+      fi
+    }
+#endif
+  }
+  if
+  :: faults == FAULTS -> clear(backup); backup_of = NOBODY
+  :: else
+  fi;
+  a = 0; b = 0; d = 0; i = 0; n = 0; u = 0
+}
+
+#define STEP(guard, action) d_step { guard -> action; send_receipts(); check(); forget() }
+
+/* ---- What witness w can do, with peer p ---- */
+
+inline receive(w, update) {
+  printf("witness %d receives update %d\n", w, update);
+  MEMORY(w).have = MEMORY(w).have | BIT(update)
+}
+
+#define UNSYNCED(w) (MEMORY(w).have != DISK(w).have || MEMORY(w).folded != DISK(w).folded || \
+  MEMORY(w).lives[0] != DISK(w).lives[0] || MEMORY(w).lives[1] != DISK(w).lives[1] || \
+  MEMORY(w).lives[2] != DISK(w).lives[2])
+
+inline sync(w) {
+  printf("witness %d syncs\n", w);
+  copy(DISK(w), MEMORY(w))
+}
+
+inline take_backup(w) {
+  printf("the disk of witness %d is copied\n", w);
+  copy(backup, DISK(w));
+  backup_of = w
+}
+
+inline restart(w) {
+  printf("witness %d restarts\n", w);
+  copy(MEMORY(w), DISK(w));
+  clear(witness[w].owed);
+  witness[w].replied = 0;
+  witness[w].phase = LEARNING
+}
+
+inline lose_power() { restart(0); restart(1); restart(2) }
+
+inline lose_disk(w) {
+  if
+  :: backup_of == w -> printf("witness %d gets its old disk\n", w); copy(DISK(w), backup)
+  :: else -> printf("witness %d gets an empty disk\n", w); clear(DISK(w))
+  fi;
+  damaged = w
+}
+
+/* Round one. Peers answer even while they are starting too. */
+inline learn(w, p) {
+  printf("witness %d asks witness %d for its earlier lives\n", w, p);
+#ifndef NO_LEARNING
+  MEMORY(w).lives[w] = MAX(MEMORY(w).lives[w], MEMORY(p).lives[w]);
+#endif
+  witness[w].replied = witness[w].replied | BIT(p);
+  if
+  :: ROUND_DONE(w) ->
+     /* A real life also has random bits. Without them, two lives with one counter are the worse for safety. */
+     MEMORY(w).lives[w]++;
+     witness[w].replied = 0;
+     witness[w].phase = ANNOUNCING
+  :: else
+  fi
+}
+
+/* Round two. */
+inline announce(w, p) {
+  printf("witness %d announces life %d to witness %d\n", w, MEMORY(w).lives[w], p);
+  MEMORY(p).lives[w] = MAX(MEMORY(p).lives[w], MEMORY(w).lives[w]);
+#ifndef NO_SYNC_BEFORE_REPLY
+  copy(DISK(p), MEMORY(p));
+#endif
+#ifndef NO_MERGING
+  witness[w].owed.have = witness[w].owed.have | MEMORY(p).have;
+#endif
+#ifndef NO_MERGING_LIVES
+  for (i : 0 .. 2) { witness[w].owed.lives[i] = MAX(witness[w].owed.lives[i], MEMORY(p).lives[i]) }
+#endif
+  witness[w].replied = witness[w].replied | BIT(p)
+}
+
+inline activate(w) {
+  printf("witness %d is active\n", w);
+  for (i : 0 .. 2) { MEMORY(w).lives[i] = MAX(MEMORY(w).lives[i], witness[w].owed.lives[i]) }
+  copy(DISK(w), MEMORY(w));
+  clear(witness[w].owed);
+  witness[w].replied = 0;
+  witness[w].phase = ACTIVE;
+  damaged = (damaged == w -> NOBODY : damaged)
+}
+
+/* Drops the body of an update if some receipt of p allows it. The worst case is that the disk drops it at once. */
+inline trim(w, p, update) {
+#ifdef NO_NAMED_LIVES_IN_TRIM
+  for (i : 0 .. LIVES - 1) { n = n | witness[p].reported[i] }
+#else
+  receipts_that_count(p, w);
+#endif
+  for (d : 0 .. ALL) {
+#if defined(NO_SECOND_DISK)
+    u = DISK(w).have & BIT(update);
+#elif defined(NO_COVERING)
+    u = (n & BIT(d)) && (d & DISK(w).have & BIT(update));
+#else
+    u = (n & BIT(d)) && (d & BIT(update)) && COVERS(DISK(w).have, d);
+#endif
+    if
+    :: u && (BODIES(w) & BIT(update)) ->
+       printf("witness %d drops the body of update %d\n", w, update);
+       MEMORY(w).folded = MEMORY(w).folded | BIT(update);
+       DISK(w).folded = DISK(w).folded | BIT(update)
+    :: else
+    fi
+  }
+}
+
+#ifdef NO_SNAPSHOT_CHECK
+#define SNAPSHOT_FITS(w, p) true
+#else
+#define SNAPSHOT_FITS(w, p) COVERS(MEMORY(p).have | BODIES(w), MEMORY(w).have)
+#endif
+
+/* A snapshot carries the bodies that its sender still has, and the taker applies its own again. */
+inline take_snapshot(w, p) {
+  printf("witness %d takes a snapshot from witness %d\n", w, p);
+  n = BODIES(w);
+  MEMORY(w).have = MEMORY(p).have | n;
+  MEMORY(w).folded = MEMORY(p).folded & ~n
+}
+
+/* The witnesses are alike, so they may as well be numbered in the order of their first faults. */
+#define CAN_FAIL(w) (faults < FAULTS && w <= faults && (!CALM || (IS_ACTIVE(0) && IS_ACTIVE(1) && IS_ACTIVE(2))))
+#define CAN_LOSE_POWER (POWER_LOSS && faults == FAULTS - 1 && CAN_FAIL(0))
+#define CAN_LOSE_DISK(w) (CAN_FAIL(w) && (damaged == NOBODY || damaged == w))
+#define WAITS_FOR(w, p, round) (witness[w].phase == round && !(witness[w].replied & BIT(p)))
+
+#define WITH_UPDATE(w, update) \
+  :: STEP(update < UPDATES && !(MEMORY(w).have & BIT(update)), receive(w, update))
+
+#ifdef TRIMMING
+#define TRIMS(w, p) \
+  :: STEP(IS_ACTIVE(w) && (BODIES(w) & 1), trim(w, p, 0)) \
+  :: STEP(IS_ACTIVE(w) && (BODIES(w) & 2), trim(w, p, 1)) \
+  :: STEP(!COVERS(MEMORY(w).have, MEMORY(p).have) && SNAPSHOT_FITS(w, p), take_snapshot(w, p))
+#else
+#define TRIMS(w, p)
+#endif
+
+#define WITH_PEER(w, p) \
+  :: STEP(WAITS_FOR(w, p, LEARNING), learn(w, p)) \
+  :: STEP(WAITS_FOR(w, p, ANNOUNCING), announce(w, p)) \
+  TRIMS(w, p)
+
+#ifdef NO_WHOLE_VECTOR
+#define MISSES(w) \
+  :: STEP(IS_ACTIVE(w), printf("a receipt of witness %d is lost\n", w); witness[w].missed = MEMORY(w).have)
+#else
+#define MISSES(w)
+#endif
+
+/* An update can arrive at any time, from its publisher or as a repair. */
+#define ACTIONS(w, p, q) \
+  WITH_UPDATE(w, 0) WITH_UPDATE(w, 1) WITH_PEER(w, p) WITH_PEER(w, q) MISSES(w) \
+  :: STEP(UNSYNCED(w), sync(w)) \
+  :: STEP(witness[w].phase == ANNOUNCING && ROUND_DONE(w) && COVERS(MEMORY(w).have, witness[w].owed.have), activate(w)) \
+  :: STEP(!CALM && faults < FAULTS && w < FAULTS && backup_of == NOBODY, take_backup(w)) \
+  :: STEP(CAN_FAIL(w), restart(w); faults++) \
+  :: STEP(CAN_LOSE_DISK(w), lose_disk(w); restart(w); faults++) \
+  :: STEP(CAN_LOSE_POWER && CAN_LOSE_DISK(w), lose_disk(w); lose_power(); faults++)
+
+active proctype cluster() {
+  do
+  ACTIONS(0, 1, 2)
+  ACTIONS(1, 2, 0)
+  ACTIONS(2, 0, 1)
+  :: STEP(CAN_LOSE_POWER, lose_power(); faults++)
+  od
+}
