@@ -8,3 +8,41 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/ TYPE INCLUDE COMPONENT library)
 install(EXPORT tallycastTargets NAMESPACE tallycast:: DESTINATION ${config_dir} COMPONENT library)
 install(FILES tallycastConfig.cmake ${CMAKE_CURRENT_BINARY_DIR}/tallycastConfigVersion.cmake
         DESTINATION ${config_dir} COMPONENT library)
+
+if(NOT TARGET tallycast)
+  return()
+endif()
+
+install(TARGETS tallycast RUNTIME COMPONENT program)
+install(FILES sysctl.conf DESTINATION ${CMAKE_INSTALL_DATADIR}/tallycast COMPONENT program)
+install(DIRECTORY prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/tallycast COMPONENT program OPTIONAL)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs TYPE DOC COMPONENT program)
+install(FILES ${PROJECT_SOURCE_DIR}/README.md TYPE DOC COMPONENT program OPTIONAL)
+
+# A unit names the program by a bare name, which systemd looks for in /usr/local/bin and /usr/bin.
+foreach(role switch leaf witness replica)
+  configure_file(node.service.in tallycast-${role}@.service @ONLY)
+  install(FILES ${CMAKE_CURRENT_BINARY_DIR}/tallycast-${role}@.service DESTINATION lib/systemd/system COMPONENT program)
+endforeach()
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_STRIP_FILES ON)
+set(CPACK_PACKAGE_CONTACT "The Tallycast project")
+set(CPACK_DEB_COMPONENT_INSTALL ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+
+set(CPACK_DEBIAN_PROGRAM_PACKAGE_NAME tallycast)
+set(CPACK_DEBIAN_PROGRAM_PACKAGE_SECTION net)
+set(CPACK_DEBIAN_PROGRAM_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PROGRAM_PACKAGE_DEPENDS passwd)
+set(CPACK_DEBIAN_PROGRAM_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst
+                                               ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm)
+set(CPACK_DEBIAN_PROGRAM_DESCRIPTION "The program, and systemd units for each kind of node.")
+
+set(CPACK_DEBIAN_LIBRARY_PACKAGE_NAME libtallycast-dev)
+set(CPACK_DEBIAN_LIBRARY_PACKAGE_SECTION libdevel)
+set(CPACK_DEBIAN_LIBRARY_PACKAGE_DEPENDS "libabsl-dev, libfmt-dev, libisal-dev, libssl-dev, libtomlplusplus-dev")
+set(CPACK_DEBIAN_LIBRARY_DESCRIPTION "The C++20 library, its headers and its CMake package.")
+
+include(CPack)

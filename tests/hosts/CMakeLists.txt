@@ -1,0 +1,15 @@
+if(NOT TARGET tallycast)
+  return()
+endif()
+
+# A Python script that runs in namespaces of its own, and is skipped without the privilege to make them.
+function(tallycast_hosts_test name)
+  add_test(NAME hosts.${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/isolated.sh
+                                      python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/${name}.py $<TARGET_FILE:tallycast>)
+  set_tests_properties(hosts.${name} PROPERTIES SKIP_RETURN_CODE 77)
+endfunction()
+
+tallycast_hosts_test(partitions)
+if(TALLYCAST_INSTALL)
+  tallycast_hosts_test(deploy_guide)
+endif()

@@ -1,0 +1,73 @@
+"""Runs every shell block of docs/deploy.md word for word, under load, and checks that no count was lost.
+
+Each host has its own /etc, /usr and /var, laid over this machine's, so apt really installs the package. The programs in
+stand_ins/ take the place of ssh, scp, systemctl and sysctl.
+"""
+
+import os
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+from load import Api, Load, write_prefixes
+from network import make_hosts, shell, wait_for
+
+HERE = Path(__file__).resolve().parent
+
+
+def give_own_files(host):
+    layers = Path("layers", host.name).resolve()
+    for folder in ("etc", "usr", "var"):
+        upper, work = layers / folder, layers / f"{folder}-work"
+        upper.mkdir(parents=True)
+        work.mkdir()
+        host.run(f"mount -t overlay overlay -o lowerdir=/{folder},upperdir={upper},workdir={work} /{folder}")
+    host.run(f"mount -t tmpfs tmpfs /run; cp {HERE}/stand_ins/* /usr/local/sbin/")
+    (layers / "pid").write_text(str(host.pid))
+
+
+def prepare_workstation(program, hosts):
+    """Leaves what `./dev package` would, and a list of prefixes."""
+    subprocess.run(["cpack", "--config", program.parent / "CPackConfig.cmake", "-B", "build/packages"], check=True)
+    Path("build/release").mkdir()
+    Path("build/release/tallycast").symlink_to(program)
+    write_prefixes("prefixes.txt")
+    Path("hosts").write_text("".join(f"{host.address} {host.name}\n" for host in hosts))
+    shell("mount --bind hosts /etc/hosts")
+
+
+def owners_of_nodes():
+    return [comm.stat().st_uid for comm in Path("/proc").glob("[0-9]*/comm") if is_running_node(comm)]
+
+
+def is_running_node(comm):
+    return comm.read_text() == "tallycast\n" and (comm.parent / "cmdline").read_text() != ""
+
+
+def main(program):
+    # An overlay cannot keep its changes on another overlay, which is what /tmp is in a container.
+    shell("mkdir layers; mount -t tmpfs tmpfs layers")
+    hosts = make_hosts(f"{letter}.example.net" for letter in "abcd")
+    for host in hosts:
+        give_own_files(host)
+    prepare_workstation(program, hosts)
+
+    guide = (HERE / "../../docs/deploy.md").read_text()
+    script = "".join(re.findall(r"^```sh\n(.*?)^```$", guide, re.MULTILINE | re.DOTALL))
+    environment = {**os.environ, "PATH": f"{HERE}/stand_ins:{os.environ['PATH']}", "LAYERS": f"{Path.cwd()}/layers"}
+    operator = subprocess.Popen(["bash", "-euo", "pipefail", "-c", script], env=environment, stdin=subprocess.DEVNULL)
+
+    wait_for(lambda: Path("layers/a.example.net/var/lib/tallycast").exists() or operator.poll(), "a start", 300)
+    assert not operator.poll(), "a command of the guide failed"
+    load = Load(Api("cluster"), 3)
+    assert operator.wait(timeout=600) == 0, "a command of the guide failed"
+    load.wait_for_saves([0, 1, 2])
+    load.stop_and_check()
+
+    owners = owners_of_nodes()
+    assert len(owners) == 8 and 0 not in owners, owners
+
+
+if __name__ == "__main__":
+    main(Path(sys.argv[1]))
