@@ -124,16 +124,16 @@ PrefixTable append_changes(const PrefixTable& table, const std::filesystem::path
                            std::span<const PrefixChange> changes) {
   // The lock is on the folder, because the file itself is replaced.
   const Descriptor folder(::open(std::filesystem::absolute(file).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
-  const auto check = [&](bool worked) {
-    if (!worked) {
-      throw Error(fmt::format("cannot write {}: {}", file.string(), last_system_error()));
-    }
-  };
-  check(folder.valid() && ::flock(folder.get(), LOCK_EX) == 0);
+  const auto failure = [&] { return Error(fmt::format("cannot write {}: {}", file.string(), last_system_error())); };
+  if (!folder.valid() || ::flock(folder.get(), LOCK_EX) != 0) {
+    throw failure();
+  }
   const PrefixTable current = load_changes(table, file);
   PrefixTable next = current.with_changes(extended_history(current, changes));
   replace_file(file, file_text(next));
-  check(::fsync(folder.get()) == 0);
+  if (::fsync(folder.get()) != 0) {
+    throw failure();
+  }
   return next;
 }
 

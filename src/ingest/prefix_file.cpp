@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <fstream>
 #include <string>
 #include <utility>
 
@@ -58,9 +59,31 @@ PrefixList finish(PrefixList::Builder builder, std::string_view name) {
   return std::move(builder).finish();
 }
 
+/// Empty if the file is not a packed list. A pipe is left unread, because it can be read only once.
+std::optional<PrefixList> read_packed(const std::filesystem::path& file) {
+  std::error_code not_regular;
+  const std::uintmax_t size = std::filesystem::file_size(file, not_regular);
+  if (not_regular) {
+    return std::nullopt;
+  }
+  std::ifstream in(file, std::ios::binary);
+  std::string magic(PrefixList::kPackedMagic.size(), '\0');
+  if (!in.read(magic.data(), std::ssize(magic)) || magic != PrefixList::kPackedMagic) {
+    return std::nullopt;
+  }
+  try {
+    return PrefixList::unpack(in.seekg(0), size);
+  } catch (const Error& error) {
+    throw Error(fmt::format("{}: {}", file.string(), error.what()));
+  }
+}
+
 }  // namespace
 
 PrefixList read_prefix_file(const std::filesystem::path& file) {
+  if (std::optional<PrefixList> packed = read_packed(file)) {
+    return std::move(*packed);
+  }
   PrefixList::Builder builder;
   for_each_line_of_file(file, add_to(builder));
   return finish(std::move(builder), file.native());
@@ -70,6 +93,10 @@ PrefixList parse_prefix_text(std::string_view text, std::string_view name) {
   PrefixList::Builder builder;
   for_each_line(text, name, add_to(builder));
   return finish(std::move(builder), name);
+}
+
+void write_packed_prefixes(const std::filesystem::path& file, const PrefixList& prefixes) {
+  replace_file(file, prefixes.pack());
 }
 
 void write_prefix_file(const std::filesystem::path& file, const PrefixList& prefixes) {

@@ -1,0 +1,20 @@
+// Any bytes, as a frame of each link type.
+#include <cstdlib>
+
+#include "ingest/packet.hpp"
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  using tallycast::ingest::Link;
+  using tallycast::ingest::Packet;
+  for (const Link link :
+       {Link::kEthernet, Link::kRawIp, Link::kMpls, Link::kLinuxCooked, Link::kLinuxCooked2, Link::kBsdLoopback}) {
+    for (const std::uint32_t wire_bytes : {0U, 1500U, ~0U}) {
+      const Packet packet = parse_packet(link, {data, size}, wire_bytes);
+      if (packet.kind == Packet::Kind::kIp &&
+          (packet.ip_bytes < 20 || packet.source.family != packet.destination.family)) {
+        std::abort();
+      }
+    }
+  }
+  return 0;
+}

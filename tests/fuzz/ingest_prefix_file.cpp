@@ -1,0 +1,29 @@
+// Any text, as a prefix file, packed or not. What is accepted must print, read back and match.
+#include <cstdlib>
+#include <sstream>
+
+#include "ingest/matcher.hpp"
+#include "ingest/prefix_file.hpp"
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  namespace ingest = tallycast::ingest;
+  ingest::PrefixList list;
+  try {
+    const std::string text(reinterpret_cast<const char*>(data), size);
+    std::istringstream in(text);
+    list = text.starts_with(ingest::PrefixList::kPackedMagic) ? ingest::PrefixList::unpack(in, size)
+                                                              : ingest::parse_prefix_text(text, "input");
+  } catch (const tallycast::Error&) {
+    return 0;
+  }
+  const ingest::PrefixTable table(list);
+  const ingest::Matcher matcher(table);
+  for (std::size_t i = 0; i < list.size(); ++i) {
+    const ingest::Prefix prefix = list[i];
+    if (ingest::Prefix::parse(prefix.to_string()) != prefix ||
+        matcher.match(prefix.address()) != table.longest_match(prefix.address())) {
+      std::abort();
+    }
+  }
+  return 0;
+}
