@@ -29,7 +29,7 @@ class Api:
         self.folder = Path(folder)
 
     def call(self, replica, path, body=None):
-        """Returns the status and the answer. With no answer, the status is 503 if nothing was sent and 504 if it was."""
+        """Returns the status and the answer. With no answer, the status is 504, or 503 if nothing was sent."""
         address = tomllib.loads((self.folder / "cluster.toml").read_text())["replica"][replica]["http"]
         headers = {"Authorization": f"Bearer {(self.folder / 'api-token').read_text().strip()}"}
         connection = http.client.HTTPConnection(address, timeout=10)

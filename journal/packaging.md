@@ -1,0 +1,34 @@
+# Shipping a program and a library from one tree
+
+## The library is static
+
+A shared library would need a stable ABI, and `Adder::add` is inline so that the packet path makes no call: its layout is
+part of every user's binary whatever we do. So the library is a position-independent archive, and its CMake package asks
+for the five libraries that it links. The price is that users need those `-dev` packages although no public header
+includes them. The program's own dependencies (libpcap, HTTP, JSON, the command line) stay out: a test embeds the tree
+with `FetchContent` while CMake is forbidden to find them.
+
+## CPack, not a `debian/` folder
+
+debhelper is the way into Debian's archive, and it would write the maintainer scripts. It also builds everything again
+with its own flags, so the tested binary would not be the shipped one. CPack packs the tested build, and the two
+maintainer scripts are a dozen lines.
+
+An upgrade restarts nothing on purpose. A witness that starts needs both others, so unattended upgrades on two hosts in
+the same minute would stop saving. One host cannot know that, so the guide's loop does it.
+
+The units use a fixed user, not `DynamicUser`, because the key and token in `/etc/tallycast` must be readable by a
+group that exists before the first start.
+
+## The guide is the test
+
+A test that repeats the guide's steps drifts from it. `tests/hosts/deploy_guide.py` instead extracts the guide's shell
+blocks and runs them. Each host is a network and mount namespace with overlays on `/etc`, `/usr` and `/var`, so
+`apt-get install`, `useradd` and file modes are real. `ssh`, `scp`, `sysctl` and `systemctl` are stand-ins. Booting
+systemd in each host would need control groups from the machine that runs the test, so the test does not.
+
+## Exact totals with unknown outcomes
+
+Under partitions some publishes end as unknown, so a sum can be checked only against a range, and one lost count could
+hide one doubled count. The load therefore gives each publish its own bit of a prefix's bytes, and one packet. The
+totals then name exactly which publishes were applied, and a doubled one shows as more packets than bits.
