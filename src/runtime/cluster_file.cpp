@@ -11,7 +11,7 @@ namespace tallycast {
 namespace {
 
 /// These belong to the `tallycast` program, or to another host of the library.
-constexpr std::array kProgramSections{"service", "detect", "actions", "input", "application"};
+constexpr std::array kProgramSections{"service", "input", "application"};
 
 // Each field is listed once, for reading and for writing.
 
@@ -97,14 +97,6 @@ std::filesystem::path save_key(const ClusterKey& key, std::filesystem::path file
   return file.filename();
 }
 
-void check_version(Section& top) {
-  unsigned version = 0;
-  top.require("version", version);
-  if (version != kClusterFileVersion) {
-    top.fail("version", fmt::format("is {}, and this release reads only {}", version, kClusterFileVersion));
-  }
-}
-
 void read_nodes(Section& top, Role role, std::vector<NodeSpec>& nodes) {
   for (Section& section : top.tables(name_of(role))) {
     NodeSpec node;
@@ -125,7 +117,7 @@ std::vector<NodeSpec>& nodes_of(Cluster& cluster, Role role) {
 void save_cluster(const Cluster& cluster, const std::filesystem::path& file, std::string_view appendix) {
   std::string text = "# A Tallycast cluster. A node's id is its place, from 0, among the nodes of its role.\n";
   const auto write = writer(text);
-  write("version", unsigned{kClusterFileVersion});
+  write("version", kClusterFileVersion);
   write("key_file", save_key(cluster.key, file, ".key"));
   if (cluster.other_key) {
     write("other_key_file", save_key(*cluster.other_key, file, ".other.key"));
@@ -151,7 +143,7 @@ void save_cluster(const Cluster& cluster, const std::filesystem::path& file, std
 
 Cluster load_cluster(const std::filesystem::path& file) {
   Section top = Section::parse(file);
-  check_version(top);
+  top.require_version(kClusterFileVersion);
   Cluster cluster;
   Section tuning = top.table("tuning");
   tuning_fields(cluster.tuning, reader(tuning));
@@ -175,11 +167,7 @@ Cluster load_cluster(const std::filesystem::path& file) {
   if (!other_key_file.empty()) {
     cluster.other_key = load_key(other_key_file);
   }
-  try {
-    cluster.validate();
-  } catch (const Error& error) {
-    throw Error(fmt::format("{}: {}", file.string(), error.what()));
-  }
+  naming_file(file, [&] { cluster.validate(); });
   return cluster;
 }
 

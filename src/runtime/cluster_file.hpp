@@ -10,7 +10,7 @@
 
 namespace tallycast {
 
-inline constexpr int kClusterFileVersion = 1;
+inline constexpr unsigned kClusterFileVersion = 1;
 
 inline constexpr std::array<Role, 4> kAllRoles{Role::kSwitch, Role::kLeaf, Role::kWitness, Role::kReplica};
 

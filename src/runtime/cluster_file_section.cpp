@@ -150,6 +150,14 @@ std::optional<std::uint64_t> Section::whole_number(std::string_view key, std::ui
   return number;
 }
 
+void Section::require_version(unsigned known) {
+  unsigned version = 0;
+  require("version", version);
+  if (version != known) {
+    fail("version", fmt::format("is {}, and this release reads only {}", version, known));
+  }
+}
+
 bool Section::has(std::string_view key) const { return state_->find(key) != nullptr; }
 
 Section Section::table(std::string_view key) {

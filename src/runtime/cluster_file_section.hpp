@@ -51,6 +51,9 @@ class Section {
     read(key, value);
   }
 
+  /// Throws unless the key `version` has this value.
+  void require_version(unsigned known);
+
   [[nodiscard]] bool has(std::string_view key) const;
   /// `[key]`, or an empty table.
   Section table(std::string_view key);
@@ -69,6 +72,16 @@ class Section {
 
   std::shared_ptr<State> state_;
 };
+
+/// Runs `work`, and puts the file's name before any Error that it throws.
+template <typename Work>
+auto naming_file(const std::filesystem::path& file, const Work& work) {
+  try {
+    return work();
+  } catch (const Error& error) {
+    throw Error(file.string() + ": " + error.what());
+  }
+}
 
 /// `text` as a TOML string, with its quotes.
 std::string toml_string(std::string_view text);

@@ -1,0 +1,22 @@
+// The commands that check or change a cluster's configuration. Each returns the exit status.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "ingest/prefix_table.hpp"
+
+namespace tallycast::cli {
+
+/// Reads every file that a node would, and starts nothing.
+int check(const std::filesystem::path& cluster);
+
+/// Has every replica read its rules and prefix changes again.
+int reload(const std::filesystem::path& cluster);
+
+/// Appends to the change file, then reloads. `list` may name a prefix file with more prefixes.
+int change_prefixes(const std::filesystem::path& cluster, ingest::PrefixChange::Kind kind,
+                    const std::vector<std::string>& prefixes, const std::filesystem::path& list);
+
+}  // namespace tallycast::cli

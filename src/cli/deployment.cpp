@@ -1,0 +1,95 @@
+#include "cli/deployment.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "act/config.hpp"
+#include "ingest/key_claims.hpp"
+#include "ingest/prefix_file.hpp"
+#include "runtime/cluster_file.hpp"
+#include "runtime/cluster_file_section.hpp"
+#include "service/address.hpp"
+#include "service/http_client.hpp"
+#include "service/rules_file.hpp"
+
+namespace tallycast::cli {
+namespace {
+
+constexpr std::uint32_t kDefaultSpareKeys = 4096;
+constexpr std::string_view kPrefixFileName = "prefixes.txt";
+constexpr std::string_view kChangesFileName = "prefix-changes.txt";
+
+/// Topics divide all keys evenly, spare ones too. So for the listed prefixes to fill as many topics as were asked for,
+/// the spare keys get further ones of the same size.
+std::uint32_t topics_with_spares(std::uint32_t asked, const ingest::PrefixTable& table) {
+  const std::uint64_t topics = std::min(asked, table.base_keys());
+  return asked == 1 ? 1 : static_cast<std::uint32_t>(topics * table.keys() / table.base_keys());
+}
+
+void write_rules(const DeploymentOptions& options) {
+  const std::filesystem::path file = options.dir / kRulesFileName;
+  if (exists(file) && !options.sets_rules()) {
+    return;
+  }
+  const double window_ms = std::chrono::duration<double, std::milli>(service::kDefaultWindow).count();
+  const std::string text = service::RulesFile::text_for(
+      options.threshold_pps.value_or(0), options.threshold_mbps.value_or(0), options.window_ms.value_or(window_ms));
+  if (exists(file) && read_text_file(file) != text) {
+    const std::string old = file.string() + ".old";
+    std::filesystem::rename(file, old);
+    fmt::print(stderr, "The options replace the earlier rules, which are now in {}\n", old);
+  }
+  replace_file(file, text);
+}
+
+/// The user's own list may be the file of that name in the folder. It is then left as it is, comments and all.
+void write_prefixes(const ingest::PrefixList& prefixes, const DeploymentOptions& options) {
+  const std::filesystem::path file = options.dir / kPrefixFileName;
+  if (!exists(file)) {
+    ingest::write_prefix_file(file, prefixes);
+  } else if (!equivalent(file, options.prefixes) && ingest::read_prefix_file(file) != prefixes) {
+    throw Error(fmt::format("{} holds another list than {}; move it away", file.string(), options.prefixes.string()));
+  }
+}
+
+}  // namespace
+
+Cluster new_cluster(const ingest::PrefixList& prefixes, const DeploymentOptions& options) {
+  const ingest::PrefixTable table(prefixes, options.spare_keys.value_or(kDefaultSpareKeys));
+  Cluster cluster{.key = make_cluster_key()};
+  cluster.variables = {{std::string(service::kTrafficVariable), table.keys(),
+                        topics_with_spares(options.topics.value_or(1), table), table.schema()},
+                       act::claims_variable()};
+  if (table.keys() > table.base_keys()) {
+    cluster.variables.push_back(ingest::key_claims_variable(table));
+  }
+  cluster.tuning.registers = options.registers.value_or(cluster.tuning.registers);
+  return cluster;
+}
+
+void write_deployment(const Cluster& cluster, const ingest::PrefixList& prefixes, const DeploymentOptions& options,
+                      std::string_view inputs) {
+  cluster.validate();
+  for (const service::NodeName name : service::names_of(cluster)) {
+    service::HostPort::parse(name.in(cluster).address);
+  }
+  std::filesystem::create_directories(options.dir);
+  std::string rules(kRulesFileName);
+  if (options.rules.empty()) {
+    write_rules(options);
+  } else {
+    service::RulesFile::load({.cluster = cluster, .rules_file = options.rules});
+    rules = absolute(options.rules);
+  }
+  write_prefixes(prefixes, options);
+  if (!exists(options.dir / kTokenFileName)) {
+    replace_file(options.dir / kTokenFileName, to_hex(make_cluster_key()) + "\n", Readers::kOwnerOnly);
+  }
+  save_cluster(cluster, options.dir / kClusterFileName,
+               fmt::format("[service]\ntoken_file = {}\nprefix_file = {}\nchanges_file = {}\nrules_file = {}\n{}",
+                           toml_string(kTokenFileName), toml_string(kPrefixFileName), toml_string(kChangesFileName),
+                           toml_string(rules), inputs));
+}
+
+}  // namespace tallycast::cli

@@ -1,0 +1,42 @@
+// The files that describe a cluster, as `init` and `up` write them.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string_view>
+
+#include "ingest/prefix_list.hpp"
+#include "tallycast/cluster.hpp"
+
+namespace tallycast::cli {
+
+inline constexpr std::string_view kClusterFileName = "cluster.toml";
+inline constexpr std::string_view kTokenFileName = "api-token";
+inline constexpr std::string_view kRulesFileName = "rules.toml";
+
+/// The choices that `init` and `up` share.
+struct DeploymentOptions {
+  std::filesystem::path dir;
+  std::filesystem::path prefixes;
+  std::optional<std::uint32_t> topics;
+  std::optional<std::uint32_t> registers;
+  std::optional<std::uint32_t> spare_keys;
+  std::optional<double> threshold_pps;
+  std::optional<double> threshold_mbps;
+  std::optional<double> window_ms;
+  /// A rules file to use where it is, in place of the three options above.
+  std::filesystem::path rules;
+
+  [[nodiscard]] bool sets_rules() const { return threshold_pps || threshold_mbps || window_ms; }
+};
+
+/// A new key and the program's variables, for counting `prefixes`. It has no nodes yet.
+Cluster new_cluster(const ingest::PrefixList& prefixes, const DeploymentOptions& options);
+
+/// Writes the cluster file, with `inputs` at its end. Of the files that it names, those that exist are kept, except
+/// that a threshold or window in `options` replaces the rules.
+void write_deployment(const Cluster& cluster, const ingest::PrefixList& prefixes, const DeploymentOptions& options,
+                      std::string_view inputs = {});
+
+}  // namespace tallycast::cli

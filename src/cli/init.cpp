@@ -1,0 +1,114 @@
+#include "cli/init.hpp"
+
+#include <arpa/inet.h>
+#include <fmt/format.h>
+#include <netdb.h>
+
+#include <memory>
+#include <set>
+
+#include "ingest/prefix_file.hpp"
+#include "ingest/text.hpp"
+#include "runtime/cluster_file.hpp"
+#include "service/address.hpp"
+#include "service/http_client.hpp"
+#include "service/rules_file.hpp"
+
+namespace tallycast::cli {
+namespace {
+
+constexpr std::size_t kDefaultSwitches = 2;
+
+/// Nodes accept datagrams by source address, so a name is resolved once, here.
+std::string resolve(const std::string& host) {
+  const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_DGRAM};
+  addrinfo* found = nullptr;
+  int error = ::getaddrinfo(host.c_str(), nullptr, &hints, &found);
+  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(found, &::freeaddrinfo);
+  std::array<char, INET_ADDRSTRLEN> text{};
+  if (error == 0) {
+    error = ::getnameinfo(found->ai_addr, found->ai_addrlen, text.data(), text.size(), nullptr, 0, NI_NUMERICHOST);
+  }
+  if (error != 0) {
+    throw Error(fmt::format("cannot find an IPv4 address for {}: {}", ingest::quote(host), ::gai_strerror(error)));
+  }
+  return text.data();
+}
+
+std::vector<std::string> hosts_of(const InitOptions& options, Role role) {
+  if (const auto named = options.hosts_by_role.find(role);
+      named != options.hosts_by_role.end() && !named->second.empty()) {
+    return named->second;
+  }
+  if (role == Role::kLeaf) {
+    return {};
+  }
+  if (options.hosts.empty()) {
+    throw Error(fmt::format("no host is given for a {}: use --hosts, or name the hosts of every role", name_of(role)));
+  }
+  const std::size_t count = role == Role::kSwitch    ? kDefaultSwitches
+                            : role == Role::kWitness ? kWitnesses
+                                                     : options.hosts.size();
+  std::vector<std::string> hosts;
+  hosts.reserve(count);
+  for (std::size_t i = 0; i < count; ++i) {
+    hosts.push_back(options.hosts[i % options.hosts.size()]);
+  }
+  return hosts;
+}
+
+void print_next_steps(const Cluster& cluster, const std::filesystem::path& dir) {
+  fmt::print("Wrote {}. Copy the folder to each host, keeping cluster.key and api-token private, then run:\n",
+             (dir / kClusterFileName).string());
+  std::set<std::string> witness_hosts;
+  for (const service::NodeName name : service::names_of(cluster)) {
+    const std::string& address = name.in(cluster).address;
+    fmt::print("  {:<22} tallycast {} --cluster {} --id {}\n", address, name_of(name.role), kClusterFileName, name.id);
+    if (name.role == Role::kWitness) {
+      witness_hosts.insert(service::HostPort::parse(address).host);
+    }
+  }
+  if (witness_hosts.size() < kWitnesses) {
+    fmt::print("Warning: witnesses share a host, so losing that host can lose saved totals.\n");
+  }
+}
+
+}  // namespace
+
+int init(const InitOptions& options) {
+  const std::filesystem::path& dir = options.deployment.dir;
+  if (std::filesystem::exists(dir / kClusterFileName)) {
+    throw Error(fmt::format("{} exists, and a new key would cut off its nodes; edit it, or choose another --dir",
+                            (dir / kClusterFileName).string()));
+  }
+  const ingest::PrefixList prefixes = ingest::read_prefix_file(options.deployment.prefixes);
+  Cluster cluster = new_cluster(prefixes, options.deployment);
+  std::map<std::string, unsigned> ports_used;
+  for (const Role role : kAllRoles) {
+    std::vector<NodeSpec>& nodes = nodes_of(cluster, role);
+    for (const std::string& name : hosts_of(options, role)) {
+      const std::string host = resolve(name);
+      NodeSpec node{.address = fmt::format("{}:{}", host, options.first_port + ports_used[host]++)};
+      node.http = node.address;
+      if (role == Role::kWitness || role == Role::kReplica) {
+        node.data_dir = options.data_dir / fmt::format("{}-{}", name_of(role), nodes.size());
+      }
+      nodes.push_back(std::move(node));
+    }
+  }
+  // The folder is copied to other hosts, so it must hold the rules too.
+  DeploymentOptions deployment = options.deployment;
+  if (!deployment.rules.empty()) {
+    service::RulesFile::load({.cluster = cluster, .rules_file = deployment.rules});
+    std::filesystem::create_directories(dir);
+    if (std::error_code absent; !equivalent(deployment.rules, dir / kRulesFileName, absent)) {
+      std::filesystem::copy_file(deployment.rules, dir / kRulesFileName);
+    }
+    deployment.rules.clear();
+  }
+  write_deployment(cluster, prefixes, deployment);
+  print_next_steps(cluster, dir);
+  return 0;
+}
+
+}  // namespace tallycast::cli

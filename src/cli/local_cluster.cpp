@@ -1,0 +1,196 @@
+#include "cli/local_cluster.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <iostream>
+
+#include "ingest/text.hpp"
+#include "runtime/cluster_file.hpp"
+#include "service/health.hpp"
+#include "service/inputs.hpp"
+
+namespace tallycast::cli {
+namespace {
+
+using namespace std::chrono_literals;
+using service::Answer;
+using service::NodeName;
+
+constexpr auto kReadyLimit = 120s;
+constexpr auto kFreshLimit = 2s;
+constexpr auto kStopGrace = 4s;
+constexpr auto kPollInterval = 20ms;
+/// Long enough for every replica to find the start file and open the capture.
+constexpr auto kReplayLead = 500ms;
+
+std::string last_line(const std::filesystem::path& file) {
+  std::ifstream in(file);
+  std::string last;
+  for (std::string line; std::getline(in, line);) {
+    last = line;
+  }
+  return last;
+}
+
+}  // namespace
+
+LocalCluster::FolderLock::FolderLock(const std::filesystem::path& dir) {
+  std::filesystem::create_directories(dir);
+  folder_ = ::open(dir.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (::flock(folder_, LOCK_EX | LOCK_NB) != 0) {
+    const std::string cause = errno == EWOULDBLOCK ? "a cluster already runs there" : ingest::last_system_error();
+    ::close(folder_);
+    throw Error(fmt::format("cannot use {}: {}", dir.string(), cause));
+  }
+}
+
+LocalCluster::FolderLock::~FolderLock() { ::close(folder_); }
+
+LocalCluster::LocalCluster(const LocalPlan& plan)
+    : lock_(plan.deployment.dir),
+      loss_(plan.loss),
+      settings_(lay_out(plan, ports_)),
+      client_(settings_.cluster, settings_.token) {
+  for (const NodeName name : service::names_of(settings_.cluster)) {
+    start(name);
+  }
+  write_node_list();
+}
+
+LocalCluster::~LocalCluster() {
+  for (const bool replicas : {true, false}) {
+    std::vector<process::Child*> group;
+    for (auto& [name, child] : children_) {
+      child.signal(SIGCONT);
+      if ((name.role == Role::kReplica) == replicas) {
+        group.push_back(&child);
+      }
+    }
+    process::stop_all(group, kStopGrace);
+  }
+}
+
+void LocalCluster::pause(Duration span) const {
+  if (signals_.wait(std::max(span, Duration::zero()))) {
+    throw Interrupted();
+  }
+}
+
+void LocalCluster::wait_until_ready() {
+  const Time deadline = Clock::now() + kReadyLimit;
+  for (const auto& name : service::names_of(settings_.cluster)) {
+    while (children_.contains(name) && !client_.ask(name, {.path = "/readyz"}).ok()) {
+      if (const std::vector<std::string> ended = collect_ended(); !ended.empty()) {
+        throw Error(ended.front());
+      }
+      if (Clock::now() > deadline) {
+        const std::vector<std::string> problems = service::survey(client_)["problems"];
+        throw Error(fmt::format("not ready after {} s\n{}", kReadyLimit.count(), fmt::join(problems, "\n")));
+      }
+      pause(kPollInterval);
+    }
+  }
+  wait_until_fresh();
+}
+
+/// A replica can be ready a moment before it has heard from the last publisher. Under heavy loss it may never be
+/// fresh, which is no reason to refuse the cluster.
+void LocalCluster::wait_until_fresh() const {
+  const auto settled = [](const Answer& answer) {
+    return answer.ok() && answer.body.at("fresh") == true && answer.body.at("silent_publishers").empty();
+  };
+  const Time deadline = Clock::now() + kFreshLimit;
+  for (const NodeName name : service::names_of(settings_.cluster, Role::kReplica)) {
+    while (Clock::now() < deadline && !settled(client_.ask(name, {.path = "/v1/status"}))) {
+      pause(kPollInterval);
+    }
+  }
+}
+
+Time LocalCluster::start_replay() {
+  const Time start = Clock::now() + kReplayLead;
+  for (const service::InputSpec& input : settings_.inputs) {
+    service::write_start_file(input.start_file, start);
+    pause(start - Clock::now());
+  }
+  return start;
+}
+
+std::vector<std::string> LocalCluster::collect_ended() {
+  std::vector<std::string> ended;
+  for (auto child = children_.begin(); child != children_.end();) {
+    if (const std::optional<int> status = child->second.wait()) {
+      const std::filesystem::path log = log_of(child->first);
+      ended.push_back(fmt::format("{} ended with status {}. The last line of {} is: {}", child->first.to_string(),
+                                  *status, log.string(), last_line(log)));
+      child = children_.erase(child);
+    } else {
+      ++child;
+    }
+  }
+  return ended;
+}
+
+void LocalCluster::start(NodeName name) {
+  std::filesystem::create_directories(name.in(settings_.cluster).data_dir);
+  std::filesystem::create_directories(log_of(name).parent_path());
+  children_.insert_or_assign(name, process::Child(argv_of(name), log_of(name)));
+}
+
+void LocalCluster::kill(NodeName name) { children_.erase(name); }
+
+std::vector<std::string> LocalCluster::argv_of(NodeName name) const {
+  std::vector<std::string> argv{
+      process::own_program(), std::string(name_of(name.role)), "--cluster", settings_.file, "--id",
+      std::to_string(name.id)};
+  if (loss_ > 0) {
+    argv.insert(argv.end(), {"--loss", fmt::to_string(loss_)});
+  }
+  return argv;
+}
+
+std::filesystem::path LocalCluster::log_of(NodeName name) const {
+  return settings_.file.parent_path() / "logs" / fmt::format("{}-{}.log", name_of(name.role), name.id);
+}
+
+void LocalCluster::write_node_list() const {
+  service::Json nodes = service::Json::array();
+  for (const auto& [name, child] : children_) {
+    const NodeSpec& spec = name.in(settings_.cluster);
+    nodes.push_back({{"role", name_of(name.role)},
+                     {"id", name.id},
+                     {"pid", child.pid()},
+                     {"http", "http://" + spec.http},
+                     {"argv", argv_of(name)},
+                     {"data_dir", spec.data_dir.string()},
+                     {"log", log_of(name).string()}});
+  }
+  replace_file(settings_.file.parent_path() / "nodes.json", service::to_text(nodes, 2) + "\n");
+}
+
+int up(const LocalPlan& plan) {
+  try {
+    LocalCluster cluster(plan);
+    const service::Settings& settings = cluster.settings();
+    cluster.wait_until_ready();
+    std::cerr << fmt::format("Look with:  tallycast status --cluster {}\nOr open:    http://{}/  (token in {})\n",
+                             settings.file.string(), settings.cluster.replicas.front().http,
+                             (settings.file.parent_path() / kTokenFileName).string());
+    cluster.start_replay();
+    std::cout << "ready\n" << std::flush;
+    for (;;) {
+      cluster.pause(kPollInterval);
+      for (const std::string& sentence : cluster.collect_ended()) {
+        std::cerr << sentence + "\n";
+      }
+    }
+  } catch (const Interrupted&) {
+    return 0;
+  }
+}
+
+}  // namespace tallycast::cli

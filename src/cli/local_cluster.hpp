@@ -1,0 +1,81 @@
+// A whole cluster on loopback, each node its own process.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cli/local_plan.hpp"
+#include "process/child.hpp"
+#include "process/ports.hpp"
+#include "service/http_client.hpp"
+#include "service/settings.hpp"
+#include "service/signals.hpp"
+
+namespace tallycast::cli {
+
+/// Thrown out of a wait by SIGINT or SIGTERM.
+class Interrupted : public std::exception {};
+
+class LocalCluster {
+ public:
+  /// Writes the cluster's files, or takes up those that are there, and starts every node.
+  explicit LocalCluster(const LocalPlan& plan);
+  LocalCluster(const LocalCluster&) = delete;
+  LocalCluster& operator=(const LocalCluster&) = delete;
+  LocalCluster(LocalCluster&&) = delete;
+  LocalCluster& operator=(LocalCluster&&) = delete;
+  /// Stops the replicas first, so that they can save their last counts.
+  ~LocalCluster();
+
+  [[nodiscard]] const service::Settings& settings() const { return settings_; }
+  [[nodiscard]] const service::Client& client() const { return client_; }
+
+  /// Throws Interrupted if a signal comes first.
+  void pause(Duration span) const;
+  /// Returns once every node is ready. Throws Error, with the node's last words, if one ends or takes too long.
+  void wait_until_ready();
+  /// Starts the capture file, if there is one, and waits until it begins. Returns that time.
+  Time start_replay();
+  /// A sentence for each node that has ended since the last call.
+  std::vector<std::string> collect_ended();
+
+  void start(service::NodeName name);
+  void kill(service::NodeName name);
+
+ private:
+  /// Keeps a second cluster out of a folder.
+  class FolderLock {
+   public:
+    explicit FolderLock(const std::filesystem::path& dir);
+    FolderLock(const FolderLock&) = delete;
+    FolderLock& operator=(const FolderLock&) = delete;
+    FolderLock(FolderLock&&) = delete;
+    FolderLock& operator=(FolderLock&&) = delete;
+    ~FolderLock();
+
+   private:
+    int folder_;
+  };
+
+  [[nodiscard]] std::vector<std::string> argv_of(service::NodeName name) const;
+  [[nodiscard]] std::filesystem::path log_of(service::NodeName name) const;
+  void write_node_list() const;
+  void wait_until_fresh() const;
+
+  service::Signals signals_{SIGINT, SIGTERM};
+  FolderLock lock_;
+  process::Ports ports_;
+  double loss_;
+  service::Settings settings_;
+  service::Client client_;
+  std::map<service::NodeName, process::Child> children_;
+};
+
+/// `tallycast up`.
+int up(const LocalPlan& plan);
+
+}  // namespace tallycast::cli

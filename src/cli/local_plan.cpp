@@ -1,0 +1,132 @@
+#include "cli/local_plan.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <fstream>
+#include <iostream>
+
+#include "ingest/prefix_file.hpp"
+#include "ingest/source.hpp"
+#include "runtime/cluster_file.hpp"
+#include "runtime/cluster_file_section.hpp"
+#include "service/address.hpp"
+#include "service/http_client.hpp"
+
+namespace tallycast::cli {
+namespace {
+
+constexpr std::size_t kKibibyte = 1024;
+constexpr std::size_t kMebibyte = kKibibyte * kKibibyte;
+constexpr std::size_t kDefaultSwitches = 2;
+constexpr std::string_view kStartFileName = "pcap-start";
+
+/// Every node shares one machine's memory here, so each retains only about half a second of middling updates.
+void size_retention(Cluster& cluster) {
+  const Tuning most;
+  Tuning& tuning = cluster.tuning;
+  tuning.replica_retain_bytes =
+      std::clamp(cluster.replicas.size() * 32 * kKibibyte, 4 * kMebibyte, most.replica_retain_bytes);
+  tuning.witness_retain_bytes = std::min(8 * tuning.replica_retain_bytes, most.witness_retain_bytes);
+}
+
+/// A node's socket should hold five ticks from every replica, and the kernel charges about 2 KiB for a datagram.
+void advise_on_kernel_limits(const Cluster& cluster) {
+  std::size_t limit = 0;
+  std::ifstream("/proc/sys/net/core/rmem_max") >> limit;
+  const std::size_t wanted = cluster.replicas.size() * 10 * kKibibyte;
+  if (limit > 0 && limit < wanted) {
+    std::cerr << fmt::format(
+        "Warning: net.core.rmem_max is {}, which is small for {} replicas: bursts will be lost and then repaired. "
+        "Raise it with: sudo sysctl -w net.core.rmem_max={}\n",
+        limit, cluster.replicas.size(), std::max(wanted, 8 * kMebibyte));
+  }
+}
+
+Cluster resumed_cluster(const service::Settings& old, const ingest::PrefixList& prefixes,
+                        const DeploymentOptions& options) {
+  DeploymentOptions asked = options;
+  const ingest::PrefixTable table = old.table_of(prefixes, options.prefixes);
+  const std::uint32_t spare_keys = table.keys() - table.base_keys();
+  asked.spare_keys = spare_keys;
+  if (options.spare_keys.value_or(spare_keys) != spare_keys ||
+      (options.topics && new_cluster(prefixes, asked).variables.front().topics != old.traffic().topics)) {
+    throw Error(fmt::format("--topics and --spare-keys cannot change under the totals saved in {}; use another --dir",
+                            options.dir.string()));
+  }
+  Cluster cluster = old.cluster;
+  cluster.tuning.registers = options.registers.value_or(cluster.tuning.registers);
+  return cluster;
+}
+
+void place_nodes(Cluster& cluster, process::Ports& ports) {
+  for (const service::NodeName name : service::names_of(cluster)) {
+    NodeSpec& node = nodes_of(cluster, name.role)[name.id];
+    if (node.address.empty() || !ports.claim(service::HostPort::parse(node.address).port)) {
+      node.address = ports.take_address();
+    }
+    node.http = node.address;
+    node.data_dir = fmt::format("{}-{}", name_of(name.role), name.id);
+  }
+}
+
+/// Two processes must not share a data folder, and a node that was restarted by hand outlives `up`.
+void refuse_running_nodes(const service::Settings& old) {
+  const std::vector<service::NodeName> names = service::names_of(old.cluster);
+  for (const service::NodeName name : names) {
+    if (!name.in(old.cluster).address.starts_with("127.0.0.1:")) {
+      throw Error(fmt::format("{} describes other machines; `up` needs a folder of its own", old.file.string()));
+    }
+  }
+  const auto answers = service::Client(old.cluster, old.token).ask_all(names, {.path = "/v1/status"});
+  if (const auto running = std::ranges::find_if(answers, &service::Answer::ok); running != answers.end()) {
+    const service::NodeName name = names[running - answers.begin()];
+    throw Error(fmt::format("{} of this cluster still runs, on {}; stop it first", name.to_string(),
+                            name.in(old.cluster).http));
+  }
+}
+
+std::string input_section(const std::filesystem::path& pcap) {
+  if (pcap.empty()) {
+    return {};
+  }
+  // A bad file is refused now, not by every replica after `ready`.
+  ingest::open_replay({.file = pcap});
+  return fmt::format("\n[[input]]\npcap = {}\nstart_file = {}\n", toml_string(absolute(pcap).string()),
+                     toml_string(kStartFileName));
+}
+
+}  // namespace
+
+service::Settings lay_out(const LocalPlan& plan, process::Ports& ports) {
+  DeploymentOptions options = plan.deployment;
+  const std::filesystem::path file = options.dir / kClusterFileName;
+  std::optional<service::Settings> old;
+  if (exists(file)) {
+    old = service::Settings::load(file);
+    refuse_running_nodes(*old);
+    options.prefixes = options.prefixes.empty() ? old->prefix_file : options.prefixes;
+    if (options.rules.empty() && !options.sets_rules() && old->rules_file != absolute(options.dir) / kRulesFileName) {
+      options.rules = old->rules_file;
+    }
+  } else if (options.prefixes.empty() || !plan.replicas) {
+    throw Error("a new cluster needs --replicas and --prefixes");
+  }
+  const std::string inputs = input_section(plan.pcap);
+  const ingest::PrefixList prefixes = ingest::read_prefix_file(options.prefixes);
+  Cluster cluster = old ? resumed_cluster(*old, prefixes, options) : new_cluster(prefixes, options);
+  cluster.switches.resize(plan.switches.value_or(old ? cluster.switches.size() : kDefaultSwitches));
+  cluster.leaves.resize(plan.leaves.value_or(cluster.leaves.size()));
+  cluster.witnesses.resize(kWitnesses);
+  if (plan.replicas && *plan.replicas != cluster.replicas.size()) {
+    cluster.replicas.resize(*plan.replicas);
+    size_retention(cluster);
+  }
+  place_nodes(cluster, ports);
+  write_deployment(cluster, prefixes, options, inputs);
+  std::filesystem::remove(options.dir / kStartFileName);
+  advise_on_kernel_limits(cluster);
+  return service::Settings::load(file);
+}
+
+}  // namespace tallycast::cli

@@ -1,0 +1,168 @@
+#include "cli/look.hpp"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <iostream>
+#include <thread>
+
+#include "cli/text_output.hpp"
+#include "service/health.hpp"
+#include "service/settings.hpp"
+
+namespace tallycast::cli {
+namespace {
+
+using service::Answer;
+using service::Call;
+using service::Json;
+using service::NodeName;
+using Rows = std::vector<std::vector<std::string>>;
+using Render = std::string (*)(const Json&);
+
+class Viewer {
+ public:
+  explicit Viewer(const LookOptions& options)
+      : options_(options),
+        settings_(service::Settings::load(options.cluster)),
+        client_(settings_.cluster, settings_.token) {}
+
+  [[nodiscard]] const service::Client& client() const { return client_; }
+
+  /// Passes over replicas that are down, starting or stale, unless one was named. Partial subscribers come last.
+  [[nodiscard]] Answer ask(const Call& call) const {
+    if (options_.replica) {
+      return client_.ask({Role::kReplica, *options_.replica}, call);
+    }
+    std::vector<NodeName> replicas = service::names_of(settings_.cluster, Role::kReplica);
+    std::ranges::stable_partition(replicas, [&](NodeName name) { return name.in(settings_.cluster).serves_peers; });
+    Answer best{
+        0,
+        {{"error", fmt::format("no replica answers; see `tallycast status --cluster {}`", options_.cluster.string())}}};
+    for (const NodeName replica : replicas) {
+      Answer answer = client_.ask(replica, call);
+      if (answer.status != 0 && answer.status != service::http_status::kUnavailable) {
+        return answer;
+      }
+      best = answer.status != 0 ? std::move(answer) : std::move(best);
+    }
+    return best;
+  }
+
+  [[nodiscard]] int show(const Answer& answer, Render render) const {
+    if (options_.json) {
+      std::cout << service::to_text(answer.body) << '\n';
+    } else if (answer.ok()) {
+      std::cout << render(answer.body);
+    }
+    if (!answer.ok()) {
+      throw Error(answer.error());
+    }
+    return 0;
+  }
+
+ private:
+  LookOptions options_;
+  service::Settings settings_;
+  service::Client client_;
+};
+
+std::string render_problems(const Json& problems) {
+  std::string text = problems.empty() ? "Nothing is wrong.\n" : "";
+  for (const Json& problem : problems) {
+    text += fmt::format("! {}\n", problem.get<std::string>());
+  }
+  return text;
+}
+
+std::string render_cluster(const Json& cluster) {
+  Rows rows{{"NODE", "ADDRESS", "STATE", "TOTALS"}};
+  for (const Json& node : cluster.at("nodes")) {
+    rows.push_back({fmt::format("{} {}", node.at("role").get<std::string>(), node.at("id").get<unsigned>()),
+                    node.at("address"), node.at("state"), node.contains("fresh") ? describe_freshness(node) : ""});
+  }
+  return fmt::format("{}\n{}", table("<<<<", rows), render_problems(cluster.at("problems")));
+}
+
+std::string render_replica(const Json& node) {
+  Rows rows;
+  for (const auto& [name, value] : node.at("metrics").items()) {
+    rows.push_back({name, grouped(value)});
+  }
+  return fmt::format("{}\n{}; {}\n{}", table("<>", rows), node.at("ready") == true ? "Ready" : "Not ready",
+                     describe_freshness(node), render_problems(node.at("problems")));
+}
+
+std::string render_totals(const Json& answer) {
+  Rows rows{{"PREFIX", "BYTES", "PACKETS"}};
+  for (const Json& total : answer.at("totals")) {
+    rows.push_back({total.at("prefix"), grouped(total.at("bytes")), grouped(total.at("packets"))});
+  }
+  return fmt::format("{}({})\n", table("<>>", rows), describe_freshness(answer));
+}
+
+std::string render_alerts(const Json& answer) {
+  Rows rows{{"PREFIX", "STATE", "STARTED", "PEAK", "LIMIT", "RULE"}};
+  for (const Json& alert : answer.at("alerts")) {
+    const std::string state = alert.at("active") == true ? "ACTIVE" : "ended";
+    rows.push_back({alert.at("prefix").is_null() ? "(sum)" : alert.at("prefix").get<std::string>(),
+                    state + (alert.at("fresh") == true ? "" : " (stale)"), alert.at("started"),
+                    describe_rate(alert.at("peak")), describe_rate(alert.at("limit")), alert.at("rule")});
+  }
+  return rows.size() == 1 ? "No alerts.\n" : table("<<<<<<", rows);
+}
+
+std::string render_top(const Json& answer) {
+  const auto row = [](const std::string& name, const Json& rate) {
+    return std::vector{name, scaled(rate.at("bits_per_s"), "bit/s"), scaled(rate.at("packets_per_s"), "pps")};
+  };
+  Rows rows{{"PREFIX", "BITS", "PACKETS"}, row("all", answer.at("network"))};
+  for (const Json& entry : answer.at("prefixes")) {
+    rows.push_back(row(entry.at("prefix"), entry));
+  }
+  return fmt::format("{}({})\n", table("<>>", rows), describe_freshness(answer));
+}
+
+}  // namespace
+
+int status(const LookOptions& options) {
+  const Viewer viewer(options);
+  if (options.replica) {
+    const Answer answer = viewer.ask({.path = "/v1/status"});
+    return viewer.show(answer, render_replica) == 0 && answer.body.at("ready") == true ? 0 : 1;
+  }
+  const Answer answer{service::http_status::kOk, service::survey(viewer.client())};
+  return viewer.show(answer, render_cluster) == 0 && answer.body.at("all_ready") == true ? 0 : 1;
+}
+
+int get(const LookOptions& options, const std::vector<std::string>& prefixes, bool require_fresh) {
+  Call call{.path = "/v1/totals"};
+  for (const std::string& prefix : prefixes) {
+    call.query.emplace_back("prefix", prefix);
+  }
+  if (require_fresh) {
+    call.query.emplace_back("require", "fresh");
+  }
+  const Viewer viewer(options);
+  return viewer.show(viewer.ask(call), render_totals);
+}
+
+int alerts(const LookOptions& options) {
+  const Viewer viewer(options);
+  return viewer.show(viewer.ask({.path = "/v1/alerts"}), render_alerts);
+}
+
+int top(const LookOptions& options, unsigned count, bool once) {
+  const Viewer viewer(options);
+  const Call call{.path = "/v1/top", .query = {{"count", std::to_string(count)}}};
+  if (once || options.json || ::isatty(STDOUT_FILENO) == 0) {
+    return viewer.show(viewer.ask(call), render_top);
+  }
+  constexpr std::string_view kClearScreen = "\x1b[H\x1b[J";
+  for (;; std::this_thread::sleep_for(std::chrono::seconds(1))) {
+    const Answer answer = viewer.ask(call);
+    std::cout << kClearScreen << (answer.ok() ? render_top(answer.body) : answer.error() + "\n") << std::flush;
+  }
+}
+
+}  // namespace tallycast::cli

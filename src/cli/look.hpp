@@ -1,0 +1,26 @@
+// The commands that look at a running cluster. Each returns the exit status.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace tallycast::cli {
+
+struct LookOptions {
+  std::filesystem::path cluster;
+  bool json = false;
+  /// Absent: the first replica that can answer.
+  std::optional<std::uint16_t> replica;
+};
+
+/// Fails unless every node is ready. With a replica named, shows only that one.
+int status(const LookOptions& options);
+int get(const LookOptions& options, const std::vector<std::string>& prefixes, bool require_fresh);
+int alerts(const LookOptions& options);
+/// Redraws every second on a terminal, unless `once` is set.
+int top(const LookOptions& options, unsigned count, bool once);
+
+}  // namespace tallycast::cli

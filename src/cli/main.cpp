@@ -1,0 +1,223 @@
+// The command line: every command and option is declared here, and carried out elsewhere.
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <cmath>
+#include <iostream>
+#include <memory>
+
+#include "bench/command.hpp"
+#include "cli/change.hpp"
+#include "cli/demo.hpp"
+#include "cli/init.hpp"
+#include "cli/local_cluster.hpp"
+#include "cli/look.hpp"
+#include "runtime/cluster_file.hpp"
+#include "service/node_service.hpp"
+#include "service/traffic_replica.hpp"
+
+namespace tallycast::cli {
+namespace {
+
+constexpr int kFailure = 1;
+constexpr int kUsageError = 2;
+
+/// CLI::Range lets "nan" through, and its message pads numbers with zeros.
+CLI::Validator between(double least, double most) {
+  const auto check = [=](const std::string& text) {
+    double value = 0;
+    const bool valid = CLI::detail::lexical_cast(text, value) && value >= least && value <= most;
+    return valid ? "" : fmt::format("must be a number from {} to {}, not {}", least, most, text);
+  };
+  return {check, ""};
+}
+
+class CommandLine {
+ public:
+  CommandLine() {
+    app_.set_version_flag("--version", TALLYCAST_VERSION);
+    app_.require_subcommand(0, 1);
+    add_demo();
+    add_up();
+    add_init();
+    for (const Role role : kAllRoles) {
+      add_node(role);
+    }
+    add_looks();
+    add_changes();
+    app_.add_subcommand("bench", "Run a scenario and report its figures");
+  }
+
+  int run(int argc, char** argv) {
+    try {
+      app_.parse(argc, argv);
+    } catch (const CLI::ParseError& error) {
+      return app_.exit(error) == 0 ? 0 : kUsageError;
+    }
+    if (!chosen_) {
+      std::cerr << app_.help();
+      return kUsageError;
+    }
+    return chosen_();
+  }
+
+ private:
+  CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& help,
+                        std::function<int()> action) {
+    return *parent.add_subcommand(name, help)->callback([this, action = std::move(action)] { chosen_ = action; });
+  }
+
+  CLI::App& add_cluster_command(CLI::App& parent, const std::string& name, const std::string& help,
+                                std::function<int()> action) {
+    CLI::App& command = add_command(parent, name, help, std::move(action));
+    command.add_option("--cluster", look_.cluster, "The cluster file")
+        ->required()
+        ->envname("TALLYCAST_CLUSTER")
+        ->type_name("FILE");
+    return command;
+  }
+
+  static void add_deployment_options(CLI::App& command, DeploymentOptions& options) {
+    constexpr double kLargestLimit = 1e15;
+    command.add_option("--dir", options.dir, "The folder for the cluster's files")->required()->type_name("DIR");
+    command.add_option("--prefixes", options.prefixes, "The prefixes to count, one CIDR a line")->type_name("FILE");
+    command
+        .add_option("--topics", options.topics, "Groups of prefixes that are stamped and subscribed to together [1]")
+        ->check(between(1, kMaxKeys));
+    command.add_option("--registers", options.registers, "Registers in each switch [65536]")
+        ->check(between(kMinRegisters, kMaxRegisters));
+    command.add_option("--spare-keys", options.spare_keys, "How many prefixes can be added later [4096]");
+    command.add_option("--rules", options.rules, "A file of limits, groups and actions")
+        ->type_name("FILE")
+        ->excludes(
+            command
+                .add_option("--threshold-pps", options.threshold_pps, "Flag a prefix above this many packets a second")
+                ->check(between(0, kLargestLimit)),
+            command.add_option("--threshold-mbps", options.threshold_mbps, "Flag a prefix above this many Mbit/s")
+                ->check(between(0, kLargestLimit)),
+            command.add_option("--window-ms", options.window_ms, "The window over which rates are taken [20]")
+                ->check(between(1, 60'000)));
+  }
+
+  void add_loss_option(CLI::App& command) {
+    command.add_option("--loss", plan_.loss, "The share of received datagrams to drop on purpose")
+        ->check(between(0, 1));
+  }
+
+  void add_demo() {
+    add_command(app_, "demo", "Show a flood being flagged, and totals surviving failures",
+                [this] { return demo(plan_.replicas); })
+        .add_option("--replicas", plan_.replicas, "How many replicas [2 for each core, from 8 to 64]")
+        ->check(between(kMinDemoReplicas, kMaxReplicas));
+  }
+
+  void add_up() {
+    CLI::App& command = add_command(app_, "up", "Run a whole cluster on loopback", [this] { return up(plan_); });
+    add_deployment_options(command, plan_.deployment);
+    command.add_option("--replicas", plan_.replicas, "How many replicas")->check(between(1, kMaxReplicas));
+    command.add_option("--switches", plan_.switches, "How many switches [2]")->check(between(1, kMaxSwitches));
+    command.add_option("--leaves", plan_.leaves, "How many leaves [0]")->check(between(0, kMaxLeaves));
+    add_loss_option(command);
+    command.add_option("--pcap", plan_.pcap, "A capture to play once, split among the replicas")->type_name("FILE");
+  }
+
+  void add_init() {
+    CLI::App& command =
+        add_command(app_, "init", "Write a cluster file for real machines", [this] { return init(init_); });
+    add_deployment_options(command, init_.deployment);
+    command.get_option("--prefixes")->required();
+    const auto add_hosts = [&](const std::string& name, std::vector<std::string>& hosts, const std::string& help) {
+      command.add_option(name, hosts, help)->delimiter(',')->type_name("HOST");
+    };
+    add_hosts("--hosts", init_.hosts, "Each runs a replica, the first two a switch, and the first three a witness");
+    add_hosts("--switches", init_.hosts_by_role[Role::kSwitch], "The switches' hosts, in place of the above");
+    add_hosts("--leaves", init_.hosts_by_role[Role::kLeaf], "The leaves' hosts");
+    add_hosts("--witnesses", init_.hosts_by_role[Role::kWitness], "The three witnesses' hosts");
+    add_hosts("--replicas", init_.hosts_by_role[Role::kReplica], "The replicas' hosts");
+    command.add_option("--port", init_.first_port, "The first port on each host, for UDP and TCP [7400]")
+        ->check(between(1, 65'535));
+    command.add_option("--data-dir", init_.data_dir, "Holds each node's folder [/var/lib/tallycast]")->type_name("DIR");
+  }
+
+  void add_node(Role role) {
+    CLI::App& command = add_cluster_command(app_, std::string(name_of(role)), fmt::format("Run one {}", name_of(role)),
+                                            [this, role] { return run_node(role); });
+    command.add_option("--id", id_, "Its place among the nodes of its role, from 0")->required();
+    add_loss_option(command);
+    if (role == Role::kReplica) {
+      command.add_option("--subscribe", topics_, "Keep totals for these topics only")
+          ->delimiter(',')
+          ->type_name("TOPIC");
+    }
+  }
+
+  [[nodiscard]] int run_node(Role role) const {
+    ReplicaOptions options{.impairment = {.loss = plan_.loss, .seed = (std::uint64_t{raw(role)} << 16U) + id_ + 1}};
+    if (!topics_.empty()) {
+      std::ranges::transform(topics_, std::back_inserter(options.topics.emplace()), [](auto n) { return Topic{n}; });
+    }
+    return service::run_node(service::Settings::load(look_.cluster), {role, id_}, options);
+  }
+
+  CLI::App& add_look(const std::string& name, const std::string& help, std::function<int()> action) {
+    CLI::App& command = add_cluster_command(app_, name, help, std::move(action));
+    command.add_flag("--json", look_.json, "Print what the HTTP call answers");
+    command.add_option("--replica", look_.replica, "Ask this replica only");
+    return command;
+  }
+
+  void add_looks() {
+    add_look("status", "Say what is wrong and what to do about it", [this] { return status(look_); });
+    CLI::App& busiest = add_look("top", "Show the busiest prefixes", [this] { return top(look_, count_, once_); });
+    busiest.add_option("--count", count_, "How many prefixes [20]")->check(between(1, service::kMaxTopCount));
+    busiest.add_flag("--once", once_, "Print once, as when the output is not a terminal");
+    CLI::App& totals =
+        add_look("get", "Print the totals of prefixes", [this] { return get(look_, prefixes_, fresh_); });
+    totals.add_option("prefix,--prefix", prefixes_, "Tracked prefixes")->required()->type_name("CIDR");
+    totals.add_flag("--require-fresh", fresh_, "Fail instead of printing stale totals");
+    add_look("alerts", "List active and recent alerts", [this] { return alerts(look_); });
+  }
+
+  void add_changes() {
+    add_cluster_command(app_, "check", "Validate a cluster's files", [this] { return check(look_.cluster); });
+    add_cluster_command(app_, "reload", "Apply changed rules and prefixes", [this] { return reload(look_.cluster); });
+    CLI::App& group =
+        *app_.add_subcommand("prefixes", "Add or retire prefixes on a running cluster")->require_subcommand(1);
+    const auto add = [&](const std::string& name, const std::string& help, ingest::PrefixChange::Kind kind) {
+      CLI::App& command = add_cluster_command(
+          group, name, help, [this, kind] { return change_prefixes(look_.cluster, kind, prefixes_, prefix_list_); });
+      command.add_option("prefix", prefixes_, "The prefixes")->type_name("CIDR");
+      command.add_option("--file", prefix_list_, "A prefix file that lists them")->type_name("FILE");
+    };
+    add("add", "Start counting prefixes", ingest::PrefixChange::Kind::kAdd);
+    add("retire", "Stop counting prefixes, and keep their totals", ingest::PrefixChange::Kind::kRetire);
+  }
+
+  CLI::App app_{"Exact network-wide traffic totals at every ingress, and flood alerts from them.", "tallycast"};
+  std::function<int()> chosen_;
+  LocalPlan plan_;
+  InitOptions init_;
+  LookOptions look_;
+  std::uint16_t id_ = 0;
+  std::vector<std::uint32_t> topics_;
+  std::vector<std::string> prefixes_;
+  std::filesystem::path prefix_list_;
+  unsigned count_ = service::kDefaultTopCount;
+  bool once_ = false;
+  bool fresh_ = false;
+};
+
+}  // namespace
+}  // namespace tallycast::cli
+
+int main(int argc, char** argv) {
+  try {
+    if (argc > 1 && std::string_view(argv[1]) == "bench") {
+      return tallycast::bench::main(argc - 2, argv + 2);
+    }
+    return tallycast::cli::CommandLine().run(argc, argv);
+  } catch (const std::exception& error) {
+    std::cerr << "tallycast: " << error.what() << '\n';
+    return tallycast::cli::kFailure;
+  }
+}

@@ -1,0 +1,73 @@
+// Requests, answers and routes, apart from the libraries that carry them.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <initializer_list>
+#include <map>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+namespace tallycast::service {
+
+namespace http_status {
+inline constexpr unsigned kOk = 200;
+inline constexpr unsigned kMalformed = 400;
+inline constexpr unsigned kUnauthorized = 401;
+inline constexpr unsigned kNotFound = 404;
+inline constexpr unsigned kWrongMethod = 405;
+inline constexpr unsigned kConflict = 409;
+inline constexpr unsigned kTooLarge = 413;
+inline constexpr unsigned kInternal = 500;
+inline constexpr unsigned kUnavailable = 503;
+inline constexpr unsigned kTimedOut = 504;
+}  // namespace http_status
+
+using Query = std::vector<std::pair<std::string, std::string>>;
+
+struct Request {
+  Query query;
+  std::string body;
+
+  /// Every value of a parameter, in order.
+  [[nodiscard]] std::vector<std::string_view> values(std::string_view name) const;
+  /// Throws HttpError for any other parameter, since a misspelt `require` must not pass unnoticed.
+  void allow_only(std::initializer_list<std::string_view> names) const;
+};
+
+struct Response {
+  unsigned status = http_status::kOk;
+  std::string body;
+  std::string content_type = "application/json";
+
+  static Response json(const nlohmann::ordered_json& value, unsigned status = http_status::kOk);
+  static Response error(unsigned status, std::string_view cause);
+};
+
+/// Thrown by a handler to answer with {"error": cause}.
+class HttpError : public std::runtime_error {
+ public:
+  HttpError(unsigned status, const std::string& cause) : std::runtime_error(cause), status_(status) {}
+  [[nodiscard]] unsigned status() const { return status_; }
+
+ private:
+  unsigned status_;
+};
+
+enum class Method : std::uint8_t { kGet, kPost };
+
+struct Route {
+  Method method = Method::kGet;
+  /// Called from many threads at once. It may block, which delays only its own connection.
+  std::function<Response(const Request&)> handle;
+};
+
+/// By path.
+using Routes = std::map<std::string, Route, std::less<>>;
+
+}  // namespace tallycast::service

@@ -1,0 +1,174 @@
+const POLL_MS = 1000;
+const SPAN_MS = 60_000;
+const ALERT_ROWS = 20;
+const COLOURS = ["#d55e00", "#0072b2", "#009e73", "#cc79a7", "#e69f00"];
+const PLOT = { left: 66, right: 630, top: 8, bottom: 210 };
+
+const byId = (id) => document.getElementById(id);
+const samples = [];
+let colours = new Map();
+
+// Strings among the children become text nodes, so nothing from the cluster is ever read as markup.
+function element(tag, className, ...children) {
+  const node = Object.assign(document.createElement(tag), { className });
+  node.append(...children);
+  return node;
+}
+
+function shape(tag, attributes, text = "") {
+  const node = document.createElementNS(byId("plot").namespaceURI, tag);
+  Object.entries(attributes).forEach(([name, value]) => node.setAttribute(name, value));
+  node.textContent = text;
+  return node;
+}
+
+const row = (className, ...cells) => element("tr", className, ...cells.map((cell) => element("td", "", cell)));
+
+function scaled(value, unit) {
+  const step = Math.max(0, Math.min(5, Math.floor(Math.log10(value) / 3)));
+  return `${Number((value / 1000 ** step).toPrecision(3))} ${["", "k", "M", "G", "T", "P"][step]}${unit}`;
+}
+
+const bits = (rate) => scaled(rate.bits_per_s, "bit/s");
+const packets = (rate) => scaled(rate.packets_per_s, "pps");
+const both = (rate) => [rate.bits_per_s && bits(rate), rate.packets_per_s && packets(rate)].filter(Boolean).join(", ");
+
+function age({ age_ms: ms }) {
+  if (ms === null) return "age unknown";
+  return ms < 1000 ? `${ms.toFixed(1)} ms` : `${(ms / 1000).toFixed(1)} s`;
+}
+
+function showState(bodyClass, tone, text) {
+  document.body.className = bodyClass;
+  Object.assign(byId("freshness"), { className: tone, textContent: text });
+}
+
+// A prefix keeps its colour for as long as it is among those with the highest peaks.
+function assignColours() {
+  const peaks = new Map();
+  for (const [prefix, rate] of samples.flatMap((sample) => [...sample.rates])) {
+    peaks.set(prefix, Math.max(rate, peaks.get(prefix) ?? 0));
+  }
+  const leaders = [...peaks.keys()].sort((a, b) => peaks.get(b) - peaks.get(a)).slice(0, COLOURS.length);
+  const free = COLOURS.filter((colour) => !leaders.some((prefix) => colours.get(prefix) === colour));
+  colours = new Map(leaders.map((prefix) => [prefix, colours.get(prefix) ?? free.shift()]));
+  return Math.max(1000, ...peaks.values());
+}
+
+function drawPlot(now) {
+  const peak = assignColours();
+  const decade = 10 ** Math.floor(Math.log10(peak));
+  const ceiling = [1, 2, 4, 6, 8, 10].find((step) => step * decade >= peak) * decade;
+  const x = (time) => PLOT.right - ((now - time) / SPAN_MS) * (PLOT.right - PLOT.left);
+  const y = (rate) => PLOT.bottom - (rate / ceiling) * (PLOT.bottom - PLOT.top);
+  const levels = [0, 1, 2, 3, 4].map((quarter) => (quarter * ceiling) / 4);
+  // Stale samples are not drawn, so an outage shows as a gap and not as a fall in traffic.
+  const trace = (prefix) =>
+    samples.map((sample, i) => {
+      const joined = i > 0 && samples[i - 1].fresh && sample.time - samples[i - 1].time < 4 * POLL_MS;
+      return sample.fresh ? `${joined ? "L" : "M"}${x(sample.time)} ${y(sample.rates.get(prefix) ?? 0)}h0` : "";
+    });
+  byId("plot").replaceChildren(
+    ...levels.map((rate) => shape("line", { x1: PLOT.left, x2: PLOT.right, y1: y(rate), y2: y(rate) })),
+    ...levels.map((rate) => shape("text", { x: PLOT.left - 6, y: y(rate) + 3, "text-anchor": "end" }, scaled(rate, "bit/s"))),
+    ...[60, 45, 30, 15, 0].map((ago) =>
+      shape("text", { x: x(now - ago * 1000), y: PLOT.bottom + 15, "text-anchor": "middle" }, ago ? `−${ago} s` : "now"),
+    ),
+    ...[...colours].map(([prefix, stroke]) => shape("path", { d: trace(prefix).join(""), stroke })),
+  );
+}
+
+function showTop(top) {
+  const now = performance.now();
+  samples.push({ time: now, fresh: top.fresh, rates: new Map(top.prefixes.map((p) => [p.prefix, p.bits_per_s])) });
+  while (samples[0].time < now - SPAN_MS) samples.shift();
+  drawPlot(now);
+  byId("bits").textContent = bits(top.network);
+  byId("packets").textContent = packets(top.network);
+  const rows = top.prefixes.map((entry) => {
+    const swatch = element("span", "swatch");
+    swatch.style.background = colours.get(entry.prefix) ?? "";
+    return row("", element("span", "", swatch, entry.prefix), bits(entry), packets(entry));
+  });
+  byId("top").replaceChildren(...(rows.length ? rows : [row("", "No traffic")]));
+  const silent = top.silent_publishers.length ? `. Silent replicas: ${top.silent_publishers.length}` : "";
+  if (top.fresh) showState("", silent ? "warn" : "good", `Fresh, ${age(top)}${silent}`);
+  else showState("stale", "warn", `STALE, ${age(top)}. Figures are a lower bound${silent}`);
+}
+
+function showAlerts({ alerts }) {
+  const active = alerts.filter((alert) => alert.active);
+  const ended = alerts.filter((alert) => !alert.active).reverse();
+  const rows = [...active, ...ended].slice(0, ALERT_ROWS).map((alert) =>
+    row(
+      alert.active ? "bad" : "",
+      alert.prefix ?? `sum of ${alert.rule}`,
+      (alert.active ? "active" : "ended") + (alert.fresh ? "" : ", raised on stale totals"),
+      alert.started.replace("T", " ").replace("Z", ""),
+      both(alert.peak),
+      both(alert.limit),
+      alert.ingresses.slice(0, 3).map((part) => `replica ${part.replica}: ${Math.round(100 * part.share)}%`).join(", "),
+    ),
+  );
+  if (alerts.length > rows.length) rows.push(row("", `and ${alerts.length - rows.length} more`));
+  byId("alerts").replaceChildren(...(rows.length ? rows : [row("", "None")]));
+  byId("active").textContent = active.length;
+}
+
+function nodeCard(node) {
+  let [tone, text] = ["good", node.state];
+  if (node.state !== "ready") tone = node.state === "starting" ? "warn" : "bad";
+  else if (node.role === "replica") [tone, text] = [node.fresh ? "good" : "warn", `${node.fresh ? "fresh" : "stale"}, ${age(node)}`];
+  return element("li", tone, element("b", "", `${node.role} ${node.id}`), text);
+}
+
+function showCluster({ nodes, problems }) {
+  byId("nodes").replaceChildren(...nodes.map(nodeCard));
+  byId("problems").replaceChildren(...problems.map((problem) => element("li", "", problem)));
+  byId("ready").textContent = `${nodes.filter((node) => node.state === "ready").length} of ${nodes.length}`;
+}
+
+function showView() {
+  const signedIn = sessionStorage.getItem("token") !== null;
+  byId("sign-in").hidden = signedIn;
+  document.querySelector("main").hidden = !signedIn;
+}
+
+async function call(path, timeoutMs) {
+  const response = await fetch(path, {
+    headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}` },
+    signal: AbortSignal.timeout(timeoutMs),
+  });
+  const body = await response.json();
+  if (response.status === 401) {
+    sessionStorage.removeItem("token");
+    showView();
+    throw new Error("the token was refused");
+  }
+  if (!response.ok) throw new Error(body.error);
+  return body;
+}
+
+async function follow(path, show, intervalMs, timeoutMs) {
+  for (;;) {
+    const signedIn = sessionStorage.getItem("token") !== null;
+    try {
+      if (signedIn) show(await call(path, timeoutMs));
+    } catch (error) {
+      const silence = ["TypeError", "TimeoutError", "AbortError"].includes(error.name);
+      showState("lost", "bad", `No current data: ${silence ? "this replica does not answer" : error.message}`);
+    }
+    await new Promise((resolve) => setTimeout(resolve, signedIn ? intervalMs : 100));
+  }
+}
+
+byId("sign-in").addEventListener("submit", (event) => {
+  event.preventDefault();
+  sessionStorage.setItem("token", byId("token").value.trim());
+  showView();
+});
+
+showView();
+follow("v1/top?count=10", showTop, POLL_MS, POLL_MS);
+follow("v1/alerts", showAlerts, POLL_MS, 5 * POLL_MS);
+follow("v1/cluster", showCluster, 2 * POLL_MS, 30 * POLL_MS);

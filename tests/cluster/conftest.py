@@ -1,0 +1,19 @@
+import pytest
+
+pytest.register_assert_rewrite("harness")
+
+
+@pytest.fixture
+def up(tmp_path):
+    """harness.launch in a scratch folder. Whatever it starts is stopped after the test."""
+    from harness import launch
+
+    clusters = []
+
+    def start(*options, **named):
+        clusters.append(launch(tmp_path, *options, **named))
+        return clusters[-1]
+
+    yield start
+    for cluster in clusters:
+        cluster.stop()

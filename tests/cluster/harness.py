@@ -1,0 +1,207 @@
+"""Runs the real program, and talks to it only through its public interfaces."""
+
+import http.client
+import json
+import os
+import select
+import shutil
+import signal
+import socket
+import struct
+import subprocess
+import time
+from ipaddress import IPv4Address
+from pathlib import Path
+from urllib.parse import urlencode, urlsplit
+
+import pytest
+
+ROOT = Path(__file__).resolve().parents[2]
+PROGRAM = os.environ.get("TALLYCAST", str(ROOT / "build/release/tallycast"))
+PATIENCE_S = 60
+
+A, B, V6 = "192.0.2.0/24", "198.51.100.0/24", "2001:db8::/32"
+PREFIXES = (A, B, V6)
+
+
+def run(*arguments, status=0):
+    result = subprocess.run([PROGRAM, *map(str, arguments)], capture_output=True, text=True, timeout=3 * PATIENCE_S)
+    assert result.returncode == status, result.stdout + result.stderr
+    return result
+
+
+def need(tool):
+    return shutil.which(tool) or pytest.skip(f"{tool} is not installed")
+
+
+def eventually(condition, *arguments):
+    """Returns the condition's first true value. It may also fail by assertion, or find a node not yet listening."""
+    deadline = time.monotonic() + PATIENCE_S
+    while True:
+        try:
+            value = condition(*arguments)
+            assert value
+            return value
+        except (AssertionError, ConnectionError):
+            if time.monotonic() > deadline:
+                raise
+        time.sleep(0.02)
+
+
+def write_capture(path, packets):
+    """`packets` holds (seconds, destination, IP bytes). Each gets another source address."""
+    with open(path, "wb") as out:
+        raw_ip = 101
+        out.write(struct.pack("<IHHiIII", 0xA1B2C3D4, 2, 4, 0, 0, 65535, raw_ip))
+        for source, (seconds, destination, size) in enumerate(sorted(packets), start=0x0A000000):
+            out.write(struct.pack("<IIII", *divmod(round(seconds * 1e6), 10**6), 20, size))
+            out.write(struct.pack("!BBHIBBHII", 0x45, 0, size, 0, 64, 17, 0, source, int(IPv4Address(destination))))
+    return path
+
+
+def steady(destination, per_second, start, end, size=100):
+    return [(start + i / per_second, destination, size) for i in range(round((end - start) * per_second))]
+
+
+class Node:
+    def __init__(self, entry, token):
+        self.role, self.id, self.pid, self.url = entry["role"], entry["id"], entry["pid"], entry["http"]
+        self.argv, self.data_dir, self.log = entry["argv"], Path(entry["data_dir"]), Path(entry["log"])
+        self.token = token
+        self.process = None
+
+    def connect(self):
+        return http.client.HTTPConnection(urlsplit(self.url).netloc, timeout=PATIENCE_S)
+
+    def call(self, path, body=None, headers=None, method=None):
+        """Returns the status, and the body parsed if it is JSON."""
+        headers = {"Authorization": f"Bearer {self.token}"} if headers is None else headers
+        connection = self.connect()
+        try:
+            connection.request(method or ("GET" if body is None else "POST"), path, body, headers)
+            response = connection.getresponse()
+            text = response.read().decode()
+            is_json = response.getheader("Content-Type") == "application/json"
+            return response.status, json.loads(text) if is_json else text
+        finally:
+            connection.close()
+
+    def get(self, path):
+        status, body = self.call(path)
+        assert status == 200, body
+        return body
+
+    def publish(self, counts):
+        items = [{"prefix": prefix, "bytes": size, "packets": packets} for prefix, (size, packets) in counts.items()]
+        return self.call("/v1/publish", json.dumps({"counts": items}))
+
+    def save(self, counts):
+        status, body = self.publish(counts)
+        assert status == 200, body
+        return body["acks"]
+
+    def read(self, prefixes, **more):
+        return self.call("/v1/totals?" + urlencode({"prefix": list(prefixes), **more}, doseq=True))
+
+    def totals(self, prefixes):
+        status, body = self.read(prefixes)
+        assert status == 200, body
+        return {total["prefix"]: (total["bytes"], total["packets"]) for total in body["totals"]}
+
+    def alerts(self):
+        return self.get("/v1/alerts")["alerts"]
+
+    def metric(self, name):
+        return self.get("/v1/status")["metrics"][name]
+
+    def fresh(self):
+        return self.get("/v1/status")["fresh"]
+
+    def ready(self):
+        return self.call("/readyz")[0] == 200
+
+    def refuses(self):
+        with socket.socket() as probe:
+            return probe.connect_ex(("127.0.0.1", urlsplit(self.url).port)) != 0
+
+    def signal(self, number):
+        os.kill(self.pid, number)
+
+    def pause(self):
+        self.signal(signal.SIGSTOP)
+        eventually(lambda: all(") T " in task.read_text() for task in Path(f"/proc/{self.pid}").glob("task/*/stat")))
+
+    def gone(self):
+        return self.process.poll() is not None if self.process else not Path(f"/proc/{self.pid}").exists()
+
+    def stop(self, number=signal.SIGKILL):
+        self.signal(number)
+        eventually(self.gone)
+
+    def start(self, *more, environment=None):
+        with open(self.log, "a") as log:
+            self.process = subprocess.Popen(
+                [*self.argv, *more], stdout=log, stderr=log, env={**os.environ, **(environment or {})}
+            )
+        self.pid = self.process.pid
+
+    def restart(self, *more, environment=None):
+        self.stop()
+        self.start(*more, environment=environment)
+        eventually(self.ready)
+
+
+class Cluster:
+    """`tallycast up`, from its start until `ready`."""
+
+    def __init__(self, folder, *options):
+        self.dir = Path(folder)
+        self.file = self.dir / "cluster.toml"
+        self.nodes = []
+        self.process = subprocess.Popen([PROGRAM, "up", "--dir", self.dir, *map(str, options)], stdout=subprocess.PIPE)
+        if not select.select([self.process.stdout], [], [], 3 * PATIENCE_S)[0]:
+            self.process.kill()
+        assert self.process.stdout.readline() == b"ready\n"
+        self.token = (self.dir / "api-token").read_text().strip()
+        self.nodes = [Node(entry, self.token) for entry in json.loads((self.dir / "nodes.json").read_text())]
+        self.switches, self.leaves, self.witnesses, self.replicas = (
+            [node for node in self.nodes if node.role == role] for role in ("switch", "leaf", "witness", "replica")
+        )
+
+    def run(self, *arguments, status=0):
+        return run(*arguments, "--cluster", self.file, status=status)
+
+    def await_totals(self, expected, replicas=None):
+        def exact(replica):
+            assert replica.totals(expected) == expected
+            return True
+
+        for replica in replicas or self.replicas:
+            eventually(exact, replica)
+
+    def await_capture(self):
+        for replica in self.replicas:
+            eventually(replica.metric, "captures_finished")
+
+    def stop(self, number=signal.SIGTERM):
+        for node in self.nodes:
+            if node.process:
+                node.process.kill()
+                node.process.wait()
+        self.process.send_signal(number)
+        self.process.stdout.close()
+        status = self.process.wait(PATIENCE_S)
+        for node in self.nodes:
+            assert "Sanitizer" not in node.log.read_text(), node.log.read_text()
+        return status
+
+
+def launch(folder, *options, replicas=3, prefixes=PREFIXES, rules=None):
+    """A cluster in `folder`/cluster. `prefixes` is a list of them or a file, and `rules` the text of a rules file."""
+    if not isinstance(prefixes, Path):
+        (folder / "prefixes").write_text("".join(f"{prefix}\n" for prefix in prefixes))
+        prefixes = folder / "prefixes"
+    if rules is not None:
+        (folder / "rules.toml").write_text(rules)
+        options += ("--rules", folder / "rules.toml")
+    return Cluster(folder / "cluster", "--replicas", replicas, "--prefixes", prefixes, *options)
