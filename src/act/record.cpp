@@ -1,5 +1,8 @@
 #include "act/record.hpp"
 
+#include <algorithm>
+#include <cmath>
+
 namespace tallycast::act {
 namespace {
 
@@ -19,6 +22,18 @@ std::uint64_t mix(std::uint64_t value) {
 }
 
 }  // namespace
+
+Target sum_target(std::string_view group) {
+  std::uint64_t hash = 1;
+  for (const unsigned char c : group) {
+    hash = mix(hash + c);
+  }
+  return {true, static_cast<std::uint32_t>(hash)};
+}
+
+std::uint32_t whole_packets(double per_s) {
+  return static_cast<std::uint32_t>(std::llround(std::min<double>(per_s, UINT32_MAX)));
+}
 
 Counts encode(const Record& record) {
   const auto& [target, speaker] = record.subject;

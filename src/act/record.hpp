@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <string_view>
 
 #include "tallycast/types.hpp"
 
@@ -20,6 +21,8 @@ struct Target {
   std::uint32_t id = 0;
   friend auto operator<=>(const Target&, const Target&) = default;
 };
+
+Target sum_target(std::string_view group);
 
 /// One thing that can be in force.
 struct Subject {
@@ -38,6 +41,9 @@ struct Record {
   std::uint32_t packets_per_s = 0;
   friend bool operator==(const Record&, const Record&) = default;
 };
+
+/// Rounds a rate to what a Record holds.
+std::uint32_t whole_packets(double per_s);
 
 Counts encode(const Record& record);
 /// Empty for a free key, and for one spoilt by a late update from its actor's previous life.

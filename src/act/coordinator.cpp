@@ -1,0 +1,257 @@
+#include "act/coordinator.hpp"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+namespace tallycast::act {
+namespace {
+
+/// Bans stop short of a full bank, so that they never crowd out a route.
+constexpr std::size_t kMostRecordsForBan = kBankSize - kMostAnnouncements;
+/// In takeover times: a host that has been silent this long may have taken its BGP session with it.
+constexpr std::size_t kSpeakerLostAfter = 20;
+/// In takeover times: a record of a stop must outlast any takeover that raced with it.
+constexpr std::size_t kStopKeptFor = 4;
+
+bool beats(const Placed& a, const Placed& b) {
+  return std::tuple(a.record.version, !a.record.in_force, b.rank) >
+         std::tuple(b.record.version, !b.record.in_force, a.rank);
+}
+
+}  // namespace
+
+Target target_of(const detect::Alert& alert) {
+  return alert.key ? Target{false, raw(*alert.key)} : sum_target(alert.rule);
+}
+
+void Coordinator::configure(const Timing& timing, unsigned max_routes) {
+  timing_ = timing;
+  max_routes_ = max_routes;
+}
+
+void Coordinator::demand(Demand demand) {
+  Attack& attack = attacks_[target_of(demand.alert)];
+  if (attack.demand.alert.id != demand.alert.id) {
+    attack = {};
+  }
+  attack.demand = std::move(demand);
+}
+
+void Coordinator::step(const View& view, Time now) {
+  advance_clocks(view, now);
+  read_own(view);
+  find_standing(view);
+  tidy_own();
+  start_due();
+  stop_due();
+}
+
+std::size_t Coordinator::in_force() const {
+  return std::ranges::count_if(own_, [](const auto& own) { return own.second.record.in_force; });
+}
+
+void Coordinator::advance_clocks(const View& view, Time now) {
+  elapsed_ = std::min(now - last_step_.value_or(now), timing_.takeover / 2);
+  fresh_elapsed_ = fresh_ && view.fresh ? elapsed_ : Duration::zero();
+  fresh_uptime_ += fresh_elapsed_;
+  last_step_ = now;
+  fresh_ = view.fresh;
+  for (std::size_t rank = 0; rank < kMaxActors; ++rank) {
+    silent_for_[rank] = view.silent[rank] ? silent_for_[rank] + fresh_elapsed_ : Duration::zero();
+  }
+}
+
+void Coordinator::read_own(const View& view) {
+  for (const auto& [rank, slot, record] : view.records) {
+    if (rank != rank_) {
+      continue;
+    }
+    if (!known_[slot]) {
+      known_.set(slot);
+      if (own_.try_emplace(record.subject, Own{slot, record}).second) {
+        used_.set(slot);
+      } else {
+        effects_.write(slot, std::nullopt);
+      }
+    }
+    if (const auto own = own_.find(record.subject); own != own_.end() && own->second.record == record) {
+      own->second.shown += fresh_elapsed_;
+    }
+  }
+}
+
+void Coordinator::find_standing(const View& view) {
+  standing_.clear();
+  claimed_by_others_.clear();
+  for (const auto& [subject, own] : own_) {
+    standing_[subject] = {rank_, own.slot, own.record};
+  }
+  for (const Placed& placed : view.records) {
+    if (placed.rank == rank_) {
+      continue;
+    }
+    if (placed.record.in_force) {
+      claimed_by_others_.insert(placed.record.subject);
+    }
+    Placed& standing = standing_.try_emplace(placed.record.subject, placed).first->second;
+    standing = beats(placed, standing) ? placed : standing;
+  }
+  routes_ = std::ranges::count_if(standing_, [&](const auto& entry) { return counts_as_route(entry.second); });
+}
+
+void Coordinator::tidy_own() {
+  for (auto next = own_.begin(); fresh_ && next != own_.end();) {
+    auto& [subject, own] = *next++;
+    const Placed& standing = standing_.at(subject);
+    const bool stands = standing.rank == rank_;
+    if (own.unshown_start && (stands ? own.shown > Duration::zero() : !standing.record.in_force)) {
+      settle_start(own, stands);
+    } else if (!stands ||
+               (!own.record.in_force && own.shown >= turns(kStopKeptFor) && !claimed_by_others_.contains(subject))) {
+      release(subject);
+    }
+  }
+}
+
+// Another actor that could not see this start may have stopped the subject, before it or after. Then nobody knows
+// whether it is in force, and only starting it again makes the record true.
+void Coordinator::settle_start(Own& own, bool stands) {
+  const auto [alert, time] = *own.unshown_start;
+  if (stands && *last_step_ - time < turns(kStopKeptFor)) {
+    own.unshown_start.reset();
+  } else {
+    start(own.record.subject, alert);
+  }
+}
+
+void Coordinator::start_due() {
+  for (auto& [target, attack] : attacks_) {
+    const detect::Alert& alert = attack.demand.alert;
+    if (attack.demand.ban) {
+      consider({target}, alert, attack.ban);
+    }
+    if (attack.demand.route) {
+      consider({target, speaker_}, alert, attack.route);
+    }
+    attack.since_end += alert.active() ? Duration::zero() : elapsed_;
+  }
+  // An alert shorter than this actor's wait still gets its turn.
+  std::erase_if(attacks_, [&](const auto& attack) { return attack.second.since_end > turns(rank_ + 2); });
+}
+
+void Coordinator::consider(const Subject& subject, const detect::Alert& alert, Wait& wait) {
+  if (subject.speaker ? route_in_force(subject.target) : ban_in_force(subject.target)) {
+    wait = {.served = true};
+  } else if (const std::optional<Refusal> refusal = refusal_of(subject)) {
+    // The wait begins only when there is room, or the actors would all be due at that moment.
+    wait.waited.reset();
+    if (!std::exchange(wait.refused, true)) {
+      effects_.refuse(subject, *refusal);
+    }
+  } else if (due(wait, alert.active())) {
+    wait = start(subject, alert) ? Wait{.served = true} : Wait{Duration::zero(), wait.served, wait.refused};
+  }
+}
+
+bool Coordinator::due(Wait& wait, bool active) const {
+  wait.waited = wait.waited ? *wait.waited + (wait.served ? fresh_elapsed_ : elapsed_) : Duration::zero();
+  if (wait.served) {
+    // Most likely the attack is over and this alert is still running out. Act again only if it proves otherwise.
+    return active && *wait.waited >= timing_.hold + turns(rank_ + 1);
+  }
+  // A stale view may be about to show another's record. Half a turn keeps clear of the next rank's moment.
+  return *wait.waited >= turns(rank_) + (fresh_ ? Duration::zero() : timing_.takeover / 2);
+}
+
+bool Coordinator::start(Subject subject, const detect::Alert& alert) {
+  if (!effects_.start(subject, alert)) {
+    return false;
+  }
+  const Record record{.subject = subject, .in_force = true, .packets_per_s = whole_packets(alert.rate.packets_per_s)};
+  put(record).unshown_start = {alert, *last_step_};
+  routes_ += subject.speaker ? 1 : 0;
+  return true;
+}
+
+void Coordinator::stop_due() {
+  std::map<Subject, Duration> calm;
+  for (const auto& [subject, standing] : standing_) {
+    const auto attack = attacks_.find(subject.target);
+    if (!standing.record.in_force || (attack != attacks_.end() && attack->second.demand.alert.active())) {
+      continue;
+    }
+    calm[subject] = calm_[subject] + fresh_elapsed_;
+    // A detector that has just started may be between two pulses.
+    if (fresh_ && calm[subject] >= std::max(timing_.linger, timing_.takeover) &&
+        fresh_uptime_ >= timing_.hold + timing_.takeover) {
+      stop(standing);
+    }
+  }
+  calm_ = std::move(calm);
+}
+
+void Coordinator::stop(const Placed& standing) {
+  Record record = standing.record;
+  if (standing.rank == rank_) {
+    if (own_.at(record.subject).shown >= timing_.takeover / 2 && effects_.stop(record)) {
+      record.in_force = false;
+      put(record);
+    }
+  } else if (silent_for_[standing.rank] >= turns(rank_ + 1) && record.subject.speaker.value_or(speaker_) == speaker_ &&
+             !used_.all()) {
+    put(record);
+  }
+}
+
+bool Coordinator::ban_in_force(const Target& target) const {
+  const auto found = standing_.find({target});
+  return found != standing_.end() && found->second.record.in_force;
+}
+
+bool Coordinator::route_in_force(const Target& target) const {
+  for (auto it = standing_.lower_bound({target}); it != standing_.end() && it->first.target == target; ++it) {
+    if (counts_as_route(it->second)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool Coordinator::counts_as_route(const Placed& standing) const {
+  const std::optional<std::uint8_t> speaker = standing.record.subject.speaker;
+  return standing.record.in_force && speaker &&
+         (speaker == speaker_ || silent_for_[standing.rank] < turns(kSpeakerLostAfter));
+}
+
+std::optional<Refusal> Coordinator::refusal_of(const Subject& subject) const {
+  if (subject.speaker && routes_ >= max_routes_) {
+    return Refusal::kAtCap;
+  }
+  return own_.size() >= (subject.speaker ? kBankSize : kMostRecordsForBan) ? std::optional(Refusal::kNoRoom)
+                                                                           : std::nullopt;
+}
+
+Coordinator::Own& Coordinator::put(Record record) {
+  Placed& standing = standing_[record.subject];
+  record.version = standing.record.version + 1;
+  auto [found, is_new] = own_.try_emplace(record.subject);
+  std::size_t slot = found->second.slot;
+  while (is_new && used_[slot]) {
+    ++slot;
+  }
+  used_.set(slot);
+  known_.set(slot);
+  effects_.write(slot, record);
+  standing = {rank_, slot, record};
+  return found->second = {slot, record};
+}
+
+void Coordinator::release(const Subject& subject) {
+  const auto own = own_.find(subject);
+  effects_.write(own->second.slot, std::nullopt);
+  used_.reset(own->second.slot);
+  own_.erase(own);
+}
+
+}  // namespace tallycast::act

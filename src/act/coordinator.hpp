@@ -1,0 +1,153 @@
+// Decides when this actor acts, so that the cluster acts once. It has no I/O and no clock.
+#pragma once
+
+#include <array>
+#include <bitset>
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "act/config.hpp"
+#include "act/record.hpp"
+#include "detect/alert.hpp"
+
+namespace tallycast::act {
+
+/// A record, and where it lies.
+struct Placed {
+  std::size_t rank = 0;
+  std::size_t slot = 0;
+  Record record;
+};
+
+/// One reading of every actor's records.
+struct View {
+  bool fresh = false;
+  /// By rank. A rank that no replica has is silent.
+  std::bitset<kMaxActors> silent;
+  std::vector<Placed> records;
+};
+
+enum class Refusal : std::uint8_t { kAtCap, kNoRoom };
+
+/// What the coordinator asks of the world.
+class Effects {
+ public:
+  /// False if it cannot be done now. It is asked for again, and meanwhile the next actor has its turn.
+  virtual bool start(const Subject& subject, const detect::Alert& alert) = 0;
+  virtual bool stop(const Record& record) = 0;
+  /// Called at most once for an alert and a kind of subject.
+  virtual void refuse(const Subject& subject, Refusal refusal) = 0;
+  /// Sets one slot of this actor's bank, or frees it.
+  virtual void write(std::size_t slot, const std::optional<Record>& record) = 0;
+
+  virtual ~Effects() = default;
+};
+
+struct Timing {
+  Duration takeover{};
+  Duration linger{};
+  /// The longest hold time of any rule: how long a detector may be without an alert for a pulsing attack.
+  Duration hold{};
+};
+
+/// An alert, and what it calls for.
+struct Demand {
+  detect::Alert alert;
+  bool ban = false;
+  bool route = false;
+};
+
+Target target_of(const detect::Alert& alert);
+
+/// Actors start things in order of rank, and record them. Only the owner of a subject's standing record stops it.
+/// If the owner is silent, another first takes the record over, and sees that it has won.
+class Coordinator {
+ public:
+  Coordinator(std::size_t rank, std::uint8_t speaker, Effects& effects)
+      : rank_(rank), speaker_(speaker), effects_(effects) {}
+
+  void configure(const Timing& timing, unsigned max_routes);
+  /// For the start of an alert, its end, or a change in what it calls for.
+  void demand(Demand demand);
+  /// Call several times in each takeover time.
+  void step(const View& view, Time now);
+
+  /// What this actor has in force.
+  [[nodiscard]] std::size_t in_force() const;
+
+ private:
+  struct Own {
+    std::size_t slot = 0;
+    Record record;
+    /// Why and when this life started it, until a view shows the record.
+    std::optional<std::pair<detect::Alert, Time>> unshown_start;
+    /// How long fresh views have shown the record.
+    Duration shown{};
+  };
+  struct Wait {
+    std::optional<Duration> waited;
+    /// It has been in force during this alert.
+    bool served = false;
+    bool refused = false;
+  };
+  struct Attack {
+    Demand demand;
+    Wait ban;
+    Wait route;
+    Duration since_end{};
+  };
+
+  void advance_clocks(const View& view, Time now);
+  void read_own(const View& view);
+  void find_standing(const View& view);
+  void tidy_own();
+  void settle_start(Own& own, bool stands);
+  void start_due();
+  void consider(const Subject& subject, const detect::Alert& alert, Wait& wait);
+  bool due(Wait& wait, bool active) const;
+  bool start(Subject subject, const detect::Alert& alert);
+  void stop_due();
+  void stop(const Placed& standing);
+
+  [[nodiscard]] bool ban_in_force(const Target& target) const;
+  [[nodiscard]] bool route_in_force(const Target& target) const;
+  [[nodiscard]] bool counts_as_route(const Placed& standing) const;
+  [[nodiscard]] std::optional<Refusal> refusal_of(const Subject& subject) const;
+  [[nodiscard]] Duration turns(std::size_t count) const { return timing_.takeover * static_cast<int>(count); }
+  /// Writes a record that beats the standing one.
+  Own& put(Record record);
+  void release(const Subject& subject);
+
+  std::size_t rank_;
+  std::uint8_t speaker_;
+  Effects& effects_;
+  Timing timing_;
+  unsigned max_routes_ = 0;
+
+  std::optional<Time> last_step_;
+  bool fresh_ = false;
+  /// Since the last step. Capped, so that a pause does not count as waiting. The second is zero unless fresh all along.
+  Duration elapsed_{};
+  Duration fresh_elapsed_{};
+  Duration fresh_uptime_{};
+  std::array<Duration, kMaxActors> silent_for_{};
+
+  std::map<Target, Attack> attacks_;
+  /// For each subject in force: fresh time with no alert here.
+  std::map<Subject, Duration> calm_;
+  std::map<Subject, Own> own_;
+  std::bitset<kBankSize> used_;
+  /// Slots that this life has read or written. A record in any other comes from an earlier life.
+  std::bitset<kBankSize> known_;
+  std::map<Subject, Placed> standing_;
+  /// Subjects for which another actor's record, standing or not, says "in force".
+  std::set<Subject> claimed_by_others_;
+  std::size_t routes_ = 0;
+};
+
+}  // namespace tallycast::act

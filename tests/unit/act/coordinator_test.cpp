@@ -1,0 +1,310 @@
+// Three actors over a simulated ledger, in simulated time.
+#include "act/coordinator.hpp"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "unit/act/support.hpp"
+
+namespace tallycast::act {
+namespace {
+
+using testing::ElementsAre;
+using Log = std::vector<std::string>;
+
+constexpr Timing kTiming{.takeover = 500ms, .linger = 3s, .hold = 1s};
+constexpr Duration kStep = 50ms;
+constexpr unsigned kCap = 3;
+
+/// Keyed by rank and slot.
+using Records = std::map<std::pair<std::size_t, std::size_t>, std::optional<Record>>;
+
+struct Actor final : Effects {
+  bool start(const Subject& subject, const detect::Alert& /*alert*/) override {
+    return note(subject, subject.speaker ? "announce" : "ban");
+  }
+  bool stop(const Record& record) override {
+    return note(record.subject, record.subject.speaker ? "withdraw" : "unban");
+  }
+  void refuse(const Subject& /*subject*/, Refusal /*refusal*/) override { ++refusals; }
+  void write(std::size_t slot, const std::optional<Record>& record) override { unsent[{rank, slot}] = record; }
+
+  bool note(const Subject& subject, const std::string& verb) const {
+    if (subject.speaker && !pipe_works) {
+      return false;
+    }
+    (subject.speaker ? routes : bans)->push_back(verb + " by " + std::to_string(rank));
+    return true;
+  }
+
+  std::size_t rank = 0;
+  Log* routes = nullptr;
+  Log* bans = nullptr;
+  std::optional<Coordinator> coordinator;
+  bool paused = false;
+  bool cut_off = false;
+  bool pipe_works = true;
+  unsigned refusals = 0;
+  Records unsent;
+  View view;
+  std::map<std::uint32_t, detect::Alert> alerts;
+};
+
+class World {
+ public:
+  explicit World(bool one_host = true) : one_host_(one_host) {
+    for (std::size_t rank = 0; rank < actors.size(); ++rank) {
+      restart(rank);
+    }
+    run(2s);
+  }
+
+  void kill(std::size_t rank) { actors[rank].coordinator.reset(); }
+  void restart(std::size_t rank) {
+    Actor& actor = actors[rank];
+    actor.rank = rank;
+    actor.routes = &routes;
+    actor.bans = &bans;
+    actor.unsent.clear();
+    actor.alerts.clear();
+    actor.coordinator.emplace(rank, one_host_ ? 0 : rank, actor).configure(kTiming, kCap);
+  }
+
+  /// A record takes one step to reach the other actors.
+  void run(Duration length) {
+    for (const Time end = now_ + length; now_ < end; now_ += kStep) {
+      const View current = view();
+      for (Actor& actor : actors) {
+        if (actor.coordinator && !actor.paused) {
+          step(actor, current);
+        }
+      }
+    }
+  }
+
+  [[nodiscard]] std::size_t records() const { return view().records.size(); }
+
+  /// The keys that a detector would have alerts for.
+  std::set<std::uint32_t> flooded;
+  std::array<Actor, 3> actors;
+  Log routes;
+  Log bans;
+
+ private:
+  void step(Actor& actor, const View& current) {
+    if (actor.cut_off) {
+      actor.view.fresh = false;
+    } else {
+      actor.view = current;
+    }
+    detect(actor);
+    actor.coordinator->step(actor.view, now_);
+    if (!actor.cut_off) {
+      for (const auto& [place, record] : std::exchange(actor.unsent, {})) {
+        saved_[place] = record;
+      }
+    }
+  }
+
+  void detect(Actor& actor) {
+    for (const std::uint32_t key : flooded) {
+      if (!actor.alerts.contains(key)) {
+        actor.coordinator->demand({actor.alerts[key] = {.id = ++alerts_, .key = Key{key}}, true, true});
+      }
+    }
+    for (auto alert = actor.alerts.begin(); alert != actor.alerts.end() && actor.view.fresh;) {
+      if (flooded.contains(alert->first)) {
+        ++alert;
+        continue;
+      }
+      alert->second.ended = now_;
+      actor.coordinator->demand({alert->second, true, true});
+      alert = actor.alerts.erase(alert);
+    }
+  }
+
+  [[nodiscard]] View view() const {
+    View view{.fresh = true};
+    for (const Actor& actor : actors) {
+      view.silent[actor.rank] = !actor.coordinator || actor.paused || actor.cut_off;
+    }
+    for (const auto& [place, record] : saved_) {
+      if (record) {
+        view.records.push_back({place.first, place.second, decode(encode(*record)).value()});
+      }
+    }
+    return view;
+  }
+
+  bool one_host_;
+  Time now_;
+  Records saved_;
+  std::uint64_t alerts_ = 0;
+};
+
+void flood(World& world, Duration length) {
+  world.flooded = {1};
+  world.run(length);
+}
+
+void calm(World& world, Duration length = 15s) {
+  world.flooded.clear();
+  world.run(length);
+}
+
+TEST(Coordinator, OneAttackMakesOneActionAtOnceAndLeavesNoRecord) {
+  World world;
+  flood(world, kStep);
+  EXPECT_THAT(world.routes, ElementsAre("announce by 0"));
+  flood(world, 10s);
+  calm(world, 2s);
+  flood(world, 1s);
+  calm(world);
+  EXPECT_THAT(world.routes, ElementsAre("announce by 0", "withdraw by 0"));
+  EXPECT_THAT(world.bans, ElementsAre("ban by 0", "unban by 0"));
+  EXPECT_EQ(world.records(), 0U);
+}
+
+TEST(Coordinator, TheNextActorActsForADeadOneEvenAfterAShortAlert) {
+  World world;
+  world.kill(0);
+  flood(world, 100ms);
+  calm(world);
+  EXPECT_THAT(world.routes, ElementsAre("announce by 1", "withdraw by 1"));
+}
+
+TEST(Coordinator, ARestartOfAnyLengthGivesOneAnnouncementAndOneWithdrawal) {
+  for (Duration down = 0ms; down < 9s; down += kStep) {
+    World world;
+    flood(world, 1s);
+    world.kill(0);
+    flood(world, std::min<Duration>(down, 2s));
+    calm(world, down - 2s);
+    world.restart(0);
+    world.run(500ms);
+    calm(world);
+    ASSERT_THAT(world.routes, ElementsAre("announce by 0", testing::StartsWith("withdraw"))) << down.count();
+    ASSERT_EQ(world.bans.size(), 2U);
+    ASSERT_EQ(world.records(), 0U);
+  }
+}
+
+TEST(Coordinator, NothingIsWithdrawnWhileStale) {
+  World world;
+  flood(world, 1s);
+  calm(world, 1s);
+  for (Actor& actor : world.actors) {
+    actor.cut_off = true;
+  }
+  world.run(100s);
+  EXPECT_THAT(world.routes, ElementsAre("announce by 0"));
+}
+
+TEST(Coordinator, AnActorThatWakesAfterTheAttackDoesNotRepeatIt) {
+  World world;
+  flood(world, 1s);
+  world.actors[0].paused = true;
+  calm(world);
+  world.actors[0].paused = false;
+  calm(world);
+  EXPECT_THAT(world.routes, ElementsAre("announce by 0", "withdraw by 1"));
+  EXPECT_EQ(world.records(), 0U);
+}
+
+TEST(Coordinator, ABrokenPipePassesTheRouteOn) {
+  World world(false);
+  world.actors[0].pipe_works = false;
+  flood(world, 2s);
+  world.actors[0].pipe_works = true;
+  flood(world, 2s);
+  calm(world);
+  EXPECT_THAT(world.routes, ElementsAre("announce by 1", "withdraw by 1"));
+  EXPECT_THAT(world.bans, ElementsAre("ban by 0", "unban by 0"));
+}
+
+TEST(Coordinator, ARouteIsWithdrawnFromTheHostThatHasIt) {
+  World world(false);
+  flood(world, 1s);
+  world.kill(0);
+  flood(world, 5s);
+  EXPECT_THAT(world.routes, ElementsAre("announce by 0"));
+  flood(world, 10s);
+  calm(world);
+  world.restart(0);
+  calm(world);
+  EXPECT_THAT(world.routes, ElementsAre("announce by 0", "announce by 1", "withdraw by 1", "withdraw by 0"));
+  EXPECT_THAT(world.bans, ElementsAre("ban by 0", "unban by 1"));
+}
+
+TEST(Coordinator, AnnouncementsAreCappedAndWaitingOnesFollow) {
+  World world;
+  world.flooded = {1, 2, 3, 4, 5};
+  world.run(5s);
+  EXPECT_EQ(world.routes.size(), kCap);
+  EXPECT_EQ(world.bans.size(), 5U);
+  EXPECT_EQ(world.actors[0].refusals, 2U);
+  world.flooded.erase(1);
+  world.run(10s);
+  EXPECT_THAT(std::span(world.routes).subspan(kCap), ElementsAre("withdraw by 0", testing::StartsWith("announce")));
+}
+
+TEST(Coordinator, UnderRandomFaultsEveryAttackIsActedOnAndEverythingIsLifted) {
+  for (unsigned seed = 0; seed < 300; ++seed) {
+    std::mt19937 random(seed);
+    World world;
+    for (int event = 0; event < 40; ++event) {
+      const std::size_t rank = random() % 3;
+      Actor& actor = world.actors[rank];
+      switch (random() % 4) {
+        case 0:
+          world.flooded = world.flooded.empty() ? std::set<std::uint32_t>{1} : std::set<std::uint32_t>{};
+          break;
+        case 1:
+          actor.paused = random() % 3 == 0;
+          break;
+        case 2:
+          actor.cut_off = random() % 3 == 0;
+          break;
+        default:
+          // An actor killed with an action still unrecorded forgets it: a documented edge.
+          if (actor.coordinator && actor.unsent.empty()) {
+            world.kill(rank);
+          } else if (!actor.coordinator && !actor.cut_off) {
+            world.restart(rank);
+            actor.view = {};
+            actor.paused = false;
+            world.run(kStep);
+          }
+      }
+      world.run(kStep * (random() % 60));
+    }
+    for (Actor& actor : world.actors) {
+      actor.paused = actor.cut_off = false;
+      if (!actor.coordinator) {
+        world.restart(actor.rank);
+      }
+    }
+    flood(world, 6s);
+    ASSERT_THAT(world.routes.back(), testing::StartsWith("announce")) << seed;
+    calm(world);
+    ASSERT_THAT(world.routes.back(), testing::StartsWith("withdraw")) << seed;
+    ASSERT_THAT(world.bans.back(), testing::StartsWith("unban")) << seed;
+    ASSERT_EQ(world.records(), 0U) << seed;
+  }
+}
+
+TEST(Record, OneSpoiltByALateUpdateIsNotBelieved) {
+  const Record route{{{false, 77}, 2}, 5, true, 123'456};
+  const Record ban{{sum_target("customer")}, 1, false, 0};
+  EXPECT_EQ(decode(encode(route)), route);
+  EXPECT_EQ(decode(encode(ban)), ban);
+  EXPECT_FALSE(decode({}));
+  Counts spoilt = encode(route);
+  spoilt += encode(ban);
+  EXPECT_FALSE(decode(spoilt));
+}
+
+}  // namespace
+}  // namespace tallycast::act

@@ -1,0 +1,120 @@
+#include "act/policy.hpp"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "act/config.hpp"
+#include "unit/act/support.hpp"
+#include "unit/detect/rig.hpp"
+
+namespace tallycast::act {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+Group group(const char* name, std::initializer_list<const char*> members, std::optional<double> bits_per_s) {
+  return {.name = name, .prefixes = prefixes(members), .bits_per_s = bits_per_s};
+}
+
+class Policies : public testing::Test {
+ protected:
+  /// The rules of the alerts that 100 Mbit/s to each of the prefixes raises.
+  std::vector<std::string> alerts_for(std::initializer_list<const char*> targets) const {
+    detect::DetectorOptions options;
+    options.rules = compile(policy, *table);
+    detect::Rig rig(options);
+    std::vector<detect::Flow> flows;
+    for (const char* target : targets) {
+      flows.push_back({key_of(*table, target), 1e8, 0ms, 1s});
+    }
+    rig.run(flows, 100ms);
+    std::vector<std::string> rules(rig.started.size());
+    std::ranges::transform(rig.started, rules.begin(), &detect::Alert::rule);
+    return rules;
+  }
+
+  void expect_refused(const char* cause) const {
+    EXPECT_THAT([&] { compile(policy, *table); }, ThrowsMessage<Error>(HasSubstr(cause)));
+  }
+
+  std::shared_ptr<const ingest::PrefixTable> table =
+      table_of({"10.0.0.0/22", "10.0.1.0/24", "10.0.1.7/32", "10.9.0.0/24", "2001:db8::/48"});
+  Policy policy;
+};
+
+TEST_F(Policies, TheLongestMatchDecidesInAnyOrder) {
+  policy.groups = {group("low", {"10.0.0.0/22"}, 1e7), group("high", {"10.0.1.7"}, 1e9)};
+  for (int order = 0; order < 2; ++order) {
+    EXPECT_THAT(alerts_for({"10.0.1.7/32", "10.9.0.0/24"}), ElementsAre());
+    EXPECT_THAT(alerts_for({"10.0.1.0/24"}), ElementsAre("low"));
+    std::swap(policy.groups[0], policy.groups[1]);
+  }
+}
+
+TEST_F(Policies, AGroupInheritsTheLimitThatItLeavesOut) {
+  policy.limit.packets_per_s = 1000;
+  policy.groups = {group("v6", {"2001:db8::/32"}, 1e12)};
+  EXPECT_THAT(alerts_for({"2001:db8::/48"}), ElementsAre("v6"));
+  policy.groups[0].packets_per_s = 0;
+  EXPECT_THAT(alerts_for({"2001:db8::/48"}), ElementsAre());
+}
+
+TEST_F(Policies, TheAllowListBeatsEveryRule) {
+  policy.limit.bits_per_s = 1e7;
+  policy.groups = {group("host", {"10.0.1.7"}, 1e6)};
+  policy.allow = prefixes({"10.0.0.0/16"});
+  EXPECT_THAT(alerts_for({"10.0.1.7/32", "10.0.0.0/22", "10.9.0.0/24"}), ElementsAre("default"));
+}
+
+TEST_F(Policies, ASumCountsEachMemberOnceAndNoAllowedOne) {
+  policy.groups = {group("customer", {"10.0.0.0/8", "10.0.0.0/22"}, {})};
+  policy.groups[0].sum_limit.bits_per_s = 2.5e8;
+  policy.allow = prefixes({"10.0.1.7"});
+  EXPECT_THAT(alerts_for({"10.0.0.0/22", "10.0.1.0/24", "10.0.1.7/32"}), ElementsAre());
+  EXPECT_THAT(alerts_for({"10.0.0.0/22", "10.0.1.0/24", "10.9.0.0/24"}), ElementsAre("customer"));
+}
+
+TEST_F(Policies, MistakesAreRefusedByName) {
+  policy.groups = {group("a", {"10.0.1.8"}, 1)};
+  expect_refused("10.0.1.8/32 holds no tracked prefix, so its traffic counts for 10.0.1.0/24");
+  policy.groups = {group("a", {"10.0.1.7"}, 1), group("b", {"10.0.1.7"}, 2)};
+  expect_refused("groups 'a' and 'b' both set limits for 10.0.1.7/32");
+  policy.groups = {group("a", {"10.0.1.7"}, 1), group("a", {"10.9.0.0/24"}, 2)};
+  expect_refused("'a' is taken");
+  policy.groups = {group("a", {"10.0.1.7"}, {})};
+  expect_refused("sets no limit");
+  policy.groups = {group("a", {}, 1)};
+  expect_refused("has no prefixes");
+  policy.groups = {group("a", {"10.0.1.7"}, -5)};
+  expect_refused("out of range");
+  policy.groups = {group("a\nb", {"10.0.1.7"}, 1)};
+  expect_refused("control characters");
+}
+
+TEST(ActionSettings, TheDefaultIsToWatchAndMistakesAreRefused) {
+  Cluster cluster;
+  cluster.replicas.resize(6);
+  cluster.replicas[1].serves_peers = false;
+  EXPECT_TRUE(ActionConfig().watch_only());
+  EXPECT_THAT(ActionConfig().actors_in(cluster), ElementsAre(0, 2, 3));
+  const auto refuses = [&](const std::function<void(ActionConfig&)>& spoil, const char* cause) {
+    ActionConfig config;
+    spoil(config);
+    EXPECT_THAT([&] { config.validate(cluster); }, ThrowsMessage<Error>(HasSubstr(cause)));
+  };
+  refuses([](ActionConfig& c) { c.exabgp.shortest_v4 = 0; }, "shortest_v4");
+  refuses([](ActionConfig& c) { c.exabgp.shortest_v6 = 0; }, "shortest_v6");
+  refuses([](ActionConfig& c) { c.exabgp.communities = {"1:2 ]\nshutdown"}; }, "community");
+  refuses([](ActionConfig& c) { c.exabgp.communities = {"65536:1"}; }, "community");
+  refuses([](ActionConfig& c) { c.exabgp.next_hop_v4 = "192.0.2.1\n"; }, "next_hop_v4");
+  refuses([](ActionConfig& c) { c.exabgp.next_hop_v6 = "192.0.2.1"; }, "next_hop_v6");
+  refuses([](ActionConfig& c) { c.script.path = "notify.sh"; }, "absolute path");
+  refuses([](ActionConfig& c) { c.actors = {0, 0}; }, "twice");
+  refuses([](ActionConfig& c) { c.actors = {6}; }, "not a replica");
+  refuses([](ActionConfig& c) { c.actors = {1}; }, "every topic");
+}
+
+}  // namespace
+}  // namespace tallycast::act
