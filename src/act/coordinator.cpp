@@ -120,6 +120,9 @@ void Coordinator::settle_start(Own& own, bool stands) {
   const auto [alert, time] = *own.unshown_start;
   if (stands && *last_step_ - time < turns(kStopKeptFor)) {
     own.unshown_start.reset();
+    if (std::exchange(own.record.blind, false)) {
+      put(own.record);
+    }
   } else {
     start(own.record.subject, alert);
   }
@@ -168,7 +171,8 @@ bool Coordinator::start(Subject subject, const detect::Alert& alert) {
   if (!effects_.start(subject, alert)) {
     return false;
   }
-  const Record record{.subject = subject, .in_force = true, .packets_per_s = whole_packets(alert.rate.packets_per_s)};
+  const Record record{
+      .subject = subject, .in_force = true, .packets_per_s = whole_packets(alert.rate.packets_per_s), .blind = !fresh_};
   put(record).unshown_start = {alert, *last_step_};
   routes_ += subject.speaker ? 1 : 0;
   return true;
@@ -206,16 +210,22 @@ void Coordinator::stop(const Placed& standing) {
 
 bool Coordinator::ban_in_force(const Target& target) const {
   const auto found = standing_.find({target});
-  return found != standing_.end() && found->second.record.in_force;
+  return found != standing_.end() && found->second.record.in_force && vouched_for(found->second);
 }
 
 bool Coordinator::route_in_force(const Target& target) const {
   for (auto it = standing_.lower_bound({target}); it != standing_.end() && it->first.target == target; ++it) {
-    if (counts_as_route(it->second)) {
+    if (counts_as_route(it->second) && vouched_for(it->second)) {
       return true;
     }
   }
   return false;
+}
+
+// A blind record is believed only while the life that wrote it is there to settle it.
+bool Coordinator::vouched_for(const Placed& standing) const {
+  return !standing.record.blind || (standing.rank == rank_ ? own_.at(standing.record.subject).unshown_start.has_value()
+                                                           : silent_for_[standing.rank] == Duration::zero());
 }
 
 bool Coordinator::counts_as_route(const Placed& standing) const {

@@ -116,6 +116,7 @@ class Coordinator {
 
   [[nodiscard]] bool ban_in_force(const Target& target) const;
   [[nodiscard]] bool route_in_force(const Target& target) const;
+  [[nodiscard]] bool vouched_for(const Placed& standing) const;
   [[nodiscard]] bool counts_as_route(const Placed& standing) const;
   [[nodiscard]] std::optional<Refusal> refusal_of(const Subject& subject) const;
   [[nodiscard]] Duration turns(std::size_t count) const { return timing_.takeover * static_cast<int>(count); }

@@ -1,1 +1,2 @@
 tallycast_test(detect_test tallycast_detect)
+add_subdirectory(speed)
