@@ -90,6 +90,8 @@ struct Cluster {
   Tuning tuning;
 
   [[nodiscard]] const std::vector<NodeSpec>& nodes(Role role) const;
+  /// For choosing a subscription. Throws Error for an unknown variable or a key out of range.
+  [[nodiscard]] Topic topic_of(std::string_view variable, Key of_key) const;
   /// Throws Error, naming the cause, if a limit above is broken.
   void validate() const;
 };

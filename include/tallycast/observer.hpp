@@ -33,8 +33,9 @@ struct AppliedUpdate {
   Time unseen_from;
   /// The end of the span on the publisher's own clock.
   Time publisher_end;
-  /// How many entries were merged.
+  /// How many entries were merged, and all of them added up.
   std::uint32_t size = 0;
+  Counts sum;
   /// The entries that the variable's Watch lets through. Valid during the call.
   std::span<const Entry> entries;
 };

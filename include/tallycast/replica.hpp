@@ -116,7 +116,7 @@ class Replica final : public Node {
   void exclusively(const std::function<void()>& work) const;
 
  private:
-  [[nodiscard]] ReplicaDriver& self() const;
+  ReplicaDriver* self_;
 };
 
 }  // namespace tallycast

@@ -1,0 +1,39 @@
+// The counts that a replica has yet to publish.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <span>
+#include <vector>
+
+#include "state/layout.hpp"
+
+namespace tallycast {
+
+/// Its size is bounded by the number of keys, however long an outage lasts.
+class PendingTick {
+ public:
+  /// The contents of one update.
+  struct Piece {
+    std::uint32_t variable = 0;
+    Topic topic{};
+    std::span<const Entry> entries;
+    Buffer block;
+  };
+
+  explicit PendingTick(const Layout& layout);
+
+  void add(std::uint32_t variable, const Entry& entry) { counts_[variable][entry.key] += entry.counts; }
+  [[nodiscard]] bool empty() const;
+
+  /// Empties it into pieces, which stay valid until the next cut. The largest come first: a switch sorts each batch
+  /// that way, and would otherwise reorder them.
+  std::vector<Piece> cut();
+
+ private:
+  const Layout* layout_;
+  std::vector<absl::flat_hash_map<Key, Counts>> counts_;
+  std::vector<std::vector<Entry>> sorted_;
+};
+
+}  // namespace tallycast

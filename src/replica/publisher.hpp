@@ -1,0 +1,79 @@
+// The half of a replica that turns counts into saved updates.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "replica/pending_tick.hpp"
+#include "replica/registration.hpp"
+#include "replica/send_window.hpp"
+#include "replica/spool.hpp"
+
+namespace tallycast {
+
+/// An idle publisher sends an empty update this often.
+inline constexpr Duration kHeartbeat = std::chrono::milliseconds(100);
+
+class Publisher {
+ public:
+  Publisher(Context& context, SwitchLink& link, Observer& observer, std::span<std::uint8_t> spool, Time now);
+
+  void add(std::uint32_t variable, const Entry& entry) { pending_.add(variable, entry); }
+
+  /// A frame that may be one of this life's own updates, or its fixed bytes, coming back.
+  void on_returned(NodeId from, const Frame& frame, Time now);
+  /// These two must come from a witness life that counts.
+  void on_registered(std::size_t witness, const Registered& answer, Time now);
+  void on_saved(std::size_t witness, const Saved& receipt, Time now);
+  void forget(std::size_t witness);
+  Time poll(Time now);
+
+  /// An unsaved update of this life, or one from the spool. Empty if there is none.
+  [[nodiscard]] Bytes find(const UpdateId& id) const;
+
+  /// Zero until it is registered.
+  [[nodiscard]] Life life() const { return window_ ? window_->life() : Life{}; }
+  /// Whether the next tick will be published.
+  [[nodiscard]] bool accepting(Time now) const { return window_ && !window_->full(now); }
+  /// Whether all that has been added is saved.
+  [[nodiscard]] bool drained() const { return pending_.empty() && (!window_ || saved_through() >= last_with_entries_); }
+  /// A later life has published, so this one has stopped for good.
+  [[nodiscard]] bool superseded() const { return superseded_; }
+
+ private:
+  [[nodiscard]] std::uint64_t saved_through() const {
+    return window_->next_id().number - 1 - window_->updates().size();
+  }
+  [[nodiscard]] Time tick_after(Time now) const;
+  void tick(Time now);
+  void publish(const PendingTick::Piece& piece, Time now);
+  void send_manifests(Mark first, const std::vector<PendingTick::Piece>& pieces);
+  void refill_spool();
+  void on_later_life(const Mark& mark, Time now);
+  Time offer_leftovers(Time now);
+
+  Context* context_;
+  SwitchLink* link_;
+  Observer* observer_;
+  PendingTick pending_;
+  Spool spool_;
+
+  /// At most one of these is set: neither, while a later life is known.
+  std::optional<Registration> registration_;
+  std::optional<SendWindow> window_;
+  Mark predecessor_;
+  std::uint64_t last_with_entries_ = 0;
+  bool superseded_ = false;
+  Time register_again_at_ = kNever;
+
+  /// Updates of earlier lives that may not be saved.
+  std::map<UpdateId, Buffer> leftovers_;
+  unsigned leftover_offers_ = 0;
+  Time leftovers_due_ = kLongAgo;
+
+  Time span_begin_;
+  Time tick_due_ = kNever;
+  Time published_at_ = kLongAgo;
+};
+
+}  // namespace tallycast

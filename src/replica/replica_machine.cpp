@@ -1,0 +1,146 @@
+#include "replica/replica_machine.hpp"
+
+#include <fmt/format.h>
+
+#include "sync/intake.hpp"
+
+namespace tallycast {
+namespace {
+
+using Topics = std::optional<std::vector<Topic>>;
+
+Interest interest_in(const Topics& topics) {
+  if (!topics) {
+    return Interest::kAllTopics;
+  }
+  return topics->empty() ? Interest::kSavedOnly : Interest::kSomeTopics;
+}
+
+Buffer groups_of(const Topics& topics, const Layout& layout) {
+  Buffer groups;
+  for (const Topic topic : topics.value_or(std::vector<Topic>{})) {
+    if (raw(topic) >= layout.topics()) {
+      throw Error(fmt::format("there is no topic {}: the cluster has {}", raw(topic), layout.topics()));
+    }
+    const std::size_t group = layout.group_of(topic);
+    groups.resize(std::max(groups.size(), (group / 8) + 1));
+    groups[group / 8] |= 1U << (group % 8);
+  }
+  return groups;
+}
+
+std::vector<bool> flags_of(const Topics& topics, const Layout& layout) {
+  std::vector<bool> flags(topics ? layout.topics() : 0);
+  for (const Topic topic : topics.value_or(std::vector<Topic>{})) {
+    flags[raw(topic)] = true;
+  }
+  return flags;
+}
+
+}  // namespace
+
+ReplicaMachine::ReplicaMachine(Context& context, Observer& observer, const Topics& topics,
+                               std::span<std::uint8_t> spool, Time now)
+    : context_(&context),
+      observer_(&observer),
+      link_(context, interest_in(topics), groups_of(topics, context.layout)),
+      publisher_(context, link_, observer, spool, now),
+      repair_server_(context) {
+  if (interest_in(topics) != Interest::kSavedOnly) {
+    subscriber_.emplace(context, link_, observer, flags_of(topics, context.layout),
+                        [this](std::size_t witness, const WitnessLives& named) { return admit(witness, named); });
+  }
+}
+
+bool ReplicaMachine::admit(std::size_t witness, const WitnessLives& named) {
+  return witness_lives_.admit(witness, named, [this](std::size_t restarted) {
+    publisher_.forget(restarted);
+    if (subscriber_) {
+      subscriber_->forget(restarted);
+    }
+  });
+}
+
+void ReplicaMachine::receive(NodeId from, Bytes datagram, Time now) {
+  Follower* const follower = subscriber_ ? &subscriber_->follower() : nullptr;
+  const std::optional<Frame> frame =
+      publisher_.superseded() ? std::nullopt : take_in(*context_, link_, follower, from, datagram, now);
+  if (!frame) {
+    return;
+  }
+  const std::size_t witness = index_of(frame->sender());
+  switch (frame->kind()) {
+    case Kind::kUpdate:
+    case Kind::kEcho:
+    case Kind::kRetry:
+      publisher_.on_returned(from, *frame, now);
+      break;
+    case Kind::kProgress:
+      context_->with<Progress>(*frame, [&](const Progress& receipt) {
+        if (admit(witness, receipt.lives) && subscriber_) {
+          subscriber_->on_progress(witness, receipt, now);
+        }
+      });
+      break;
+    case Kind::kSaved:
+      context_->with<Saved>(*frame, [&](const Saved& receipt) { on_saved(witness, receipt, now); });
+      break;
+    case Kind::kRegistered:
+      context_->with<Registered>(*frame, [&](const Registered& answer) {
+        if (role_of(from) == Role::kWitness && admit(witness, answer.lives)) {
+          publisher_.on_registered(witness, answer, now);
+        }
+      });
+      break;
+    case Kind::kRepairRequest:
+      context_->with<RepairRequest>(*frame, [&](const RepairRequest& request) {
+        repair_server_.serve(
+            from, follower != nullptr ? &follower->ledger : nullptr,
+            [this](const UpdateId& id) { return publisher_.find(id); }, request, now);
+      });
+      break;
+    default:
+      break;
+  }
+}
+
+void ReplicaMachine::on_saved(std::size_t witness, const Saved& receipt, Time now) {
+  if (admit(witness, receipt.lives)) {
+    publisher_.on_saved(witness, receipt, now);
+    if (subscriber_) {
+      subscriber_->on_saved(witness, receipt, now);
+    }
+  }
+}
+
+Time ReplicaMachine::poll(Time now) {
+  if (publisher_.superseded()) {
+    observer_->on_turn(now);
+    return kNever;
+  }
+  // The subscriber goes first, so that observers see a proof that counts this turn's updates.
+  const Time next = std::min({subscriber_ ? subscriber_->poll(now) : kNever, link_.poll(now), publisher_.poll(now)});
+  observer_->on_turn(now);
+  return std::min(next, now + context_->cluster.tuning.tick);
+}
+
+NodeStatus ReplicaMachine::status(Time now) const {
+  NodeStatus status = context_->status(now);
+  status.run = raw(publisher_.life());
+  status.failed = publisher_.superseded();
+  status.ready = publisher_.life() != Life{} && (!subscriber_ || subscriber_->caught_up());
+  if (status.failed) {
+    status.problems.emplace_back("A later run of this replica has taken over, so this one has stopped. Run only one.");
+    return status;
+  }
+  link_.add_problems(status.problems, now);
+  if (!status.ready) {
+    status.problems.emplace_back("Still registering or catching up. Both need two witnesses that have recovered.");
+  } else if (!publisher_.accepting(now)) {
+    status.problems.emplace_back(
+        "Updates are not being saved, so counts carry forward. Saving needs a switch and two witnesses.");
+  }
+  return status;
+}
+
+}  // namespace tallycast

@@ -1,0 +1,42 @@
+// A replica's protocol.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "replica/publisher.hpp"
+#include "replica/subscriber.hpp"
+
+namespace tallycast {
+
+class ReplicaMachine final : public Machine {
+ public:
+  /// `topics` is as in ReplicaOptions. `spool` may be empty. The context, observer and spool must outlive it.
+  ReplicaMachine(Context& context, Observer& observer, const std::optional<std::vector<Topic>>& topics,
+                 std::span<std::uint8_t> spool, Time now);
+
+  void receive(NodeId from, Bytes datagram, Time now) override;
+  Time poll(Time now) override;
+  [[nodiscard]] NodeStatus status(Time now) const override;
+
+  [[nodiscard]] Publisher& publisher() { return publisher_; }
+  /// Null at a replica that only publishes.
+  [[nodiscard]] Subscriber* subscriber() { return subscriber_ ? &*subscriber_ : nullptr; }
+  /// Whether it may give totals.
+  [[nodiscard]] bool caught_up() const { return subscriber_ && subscriber_->caught_up() && !publisher_.superseded(); }
+
+ private:
+  bool admit(std::size_t witness, const WitnessLives& named);
+  void on_saved(std::size_t witness, const Saved& receipt, Time now);
+
+  Context* context_;
+  Observer* observer_;
+  SwitchLink link_;
+  KnownLives witness_lives_;
+  Publisher publisher_;
+  std::optional<Subscriber> subscriber_;
+  RepairServer repair_server_;
+};
+
+}  // namespace tallycast

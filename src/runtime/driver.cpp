@@ -1,0 +1,169 @@
+#include "runtime/driver.hpp"
+
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "runtime/scheduling.hpp"
+
+namespace tallycast {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Input that never lets up must not starve the timers, or a reader who waits for the lock.
+constexpr Duration kMostReceiving = 2ms;
+constexpr std::size_t kPortsPerThread = 50;
+/// A subscriber's socket should hold a few ticks from every publisher.
+constexpr std::size_t kBufferPerPublisher = 8192;
+
+const Cluster& validated(const Cluster& cluster, Role role, std::uint16_t id) {
+  cluster.validate();
+  if (id >= cluster.nodes(role).size()) {
+    throw Error(fmt::format("the cluster has no {} {}", name_of(role), id));
+  }
+  return cluster;
+}
+
+unsigned egress_threads(const Cluster& cluster, Role role) {
+  if (role != Role::kSwitch && role != Role::kLeaf) {
+    return 0;
+  }
+  if (cluster.tuning.switch_threads > 0) {
+    return cluster.tuning.switch_threads;
+  }
+  const std::size_t leaves = std::max<std::size_t>(cluster.leaves.size(), 1);
+  const std::size_t ports =
+      role == Role::kSwitch && !cluster.leaves.empty() ? leaves : cluster.replicas.size() / leaves;
+  const auto threads = std::min<unsigned>(ports / kPortsPerThread, std::thread::hardware_concurrency() / 2);
+  return threads > 1 ? threads : 0;
+}
+
+}  // namespace
+
+Driver::Driver(const Cluster& cluster, Role role, std::uint16_t id, const Impairment& impairment)
+    : context_(validated(cluster, role, id), node_id(role, id), *this, std::bit_cast<Seed>(make_cluster_key())),
+      socket_(cluster, context_.self),
+      wake_(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot make an eventfd")),
+      inbox_(socket_),
+      outbox_(socket_),
+      egress_(socket_, egress_threads(cluster, role)),
+      impairer_(impairment, context_.self, context_.metrics) {}
+
+const NodeSpec& Driver::spec() const { return context_.cluster.nodes(role_of(context_.self))[index_of(context_.self)]; }
+
+void Driver::start() {
+  if (!thread_.joinable()) {
+    thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+  }
+}
+
+void Driver::halt() {
+  if (thread_.joinable()) {
+    thread_.request_stop();
+    wake();
+    thread_.join();
+  }
+}
+
+void Driver::wake() const { eventfd_write(wake_.fd(), 1); }
+
+NodeStatus Driver::status() {
+  const std::size_t granted = socket_.receive_buffer_bytes();
+  const auto held = lock();
+  NodeStatus status = machine().status(Clock::now());
+  if (const std::size_t needed = context_.cluster.replicas.size() * kBufferPerPublisher;
+      granted < needed && context_.metrics.dropped_receive > 0) {
+    status.problems.push_back(fmt::format(
+        "The socket has overflowed. Run sysctl -w net.core.rmem_max={}, then restart.", std::bit_ceil(needed)));
+  }
+  return status;
+}
+
+void Driver::cut(bool deaf, bool mute) {
+  const auto held = lock();
+  deaf_ = deaf;
+  mute_ = mute;
+}
+
+void Driver::send(NodeId to, Bytes datagram) {
+  if (mute_) {
+    impairer_.lose(datagram);
+  } else {
+    outbox_.add(to, datagram);
+  }
+}
+
+void Driver::multicast(Fanout fanout) {
+  if (!mute_) {
+    egress_.push(std::move(fanout), context_.metrics);
+  }
+}
+
+void Driver::run(const std::stop_token& stop) {
+  if (role_of(context_.self) != Role::kReplica) {
+    prefer_this_thread();
+  }
+  const Duration rest = machine().rest();
+  while (!stop.stop_requested()) {
+    auto held = lock();
+    receive();
+    Time now = Clock::now();
+    const Time delayed = impairer_.release(now, [&](const Delivery& delivery) { deliver(delivery, now); });
+    const Time due = machine().poll(now);
+    context_.metrics.dropped_send += outbox_.flush();
+    ++context_.metrics.turns;
+    held.unlock();
+    if (rest > Duration{}) {
+      std::this_thread::sleep_for(now + rest - Clock::now());
+    }
+    wait_until(std::min(due, delayed));
+  }
+}
+
+void Driver::wait_until(Time deadline) const {
+  const Time now = Clock::now();
+  const Duration wait = std::clamp(deadline, now, now + 500ms) - now;
+  const timespec timeout{0, wait.count()};
+  std::array<pollfd, 2> watched{{{socket_.fd(), POLLIN, 0}, {wake_.fd(), POLLIN, 0}}};
+  ppoll(watched.data(), watched.size(), &timeout, nullptr);
+  if (eventfd_t count = 0; watched[1].revents != 0) {
+    eventfd_read(wake_.fd(), &count);
+  }
+}
+
+void Driver::receive() {
+  Time limit = kNever;
+  for (bool more = true; more;) {
+    const std::span<const Delivery> deliveries = inbox_.receive();
+    const Time now = Clock::now();
+    for (const Delivery& delivery : deliveries) {
+      if (!delivery.from) {
+        ++context_.metrics.dropped_foreign;
+      } else if (deaf_) {
+        delivery.for_each([this](Bytes datagram) { impairer_.lose(datagram); });
+      } else if (impairer_.active()) {
+        impairer_.take(*delivery.from, delivery, now);
+      } else {
+        deliver(delivery, now);
+      }
+    }
+    limit = std::min(limit, now + kMostReceiving);
+    more = deliveries.size() == Inbox::kBatch && now < limit;
+  }
+  context_.metrics.dropped_receive = inbox_.overflows();
+}
+
+void Driver::deliver(const Delivery& delivery, Time now) {
+  Machine& target = machine();
+  delivery.for_each([&](Bytes datagram) {
+    ++context_.metrics.datagrams_received;
+    context_.metrics.bytes_received += datagram.size() + kNetworkOverhead;
+    target.receive(delivery.from.value_or(NodeId{}), datagram, now);
+  });
+}
+
+}  // namespace tallycast

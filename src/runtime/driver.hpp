@@ -1,0 +1,61 @@
+// Drives one node's machine with a real socket, a real clock and a thread.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "runtime/egress.hpp"
+#include "runtime/impairer.hpp"
+#include "runtime/udp.hpp"
+#include "state/context.hpp"
+
+namespace tallycast {
+
+/// A subclass owns the machine, and must call halt() before it destroys it.
+class Driver : private Network {
+ public:
+  Driver(const Cluster& cluster, Role role, std::uint16_t id, const Impairment& impairment);
+
+  void start();
+  /// Ends the thread. Safe to repeat.
+  void halt();
+  /// Makes the thread poll the machine. May be called from any thread.
+  void wake() const;
+
+  /// Whoever holds it may use the machine. It is recursive so that observers can read.
+  [[nodiscard]] std::unique_lock<std::recursive_mutex> lock() const { return std::unique_lock(mutex_); }
+  [[nodiscard]] NodeStatus status();
+  void cut(bool deaf, bool mute);
+
+  [[nodiscard]] const Context& context() const { return context_; }
+
+ protected:
+  virtual Machine& machine() = 0;
+  [[nodiscard]] Context& context() { return context_; }
+  [[nodiscard]] const NodeSpec& spec() const;
+
+ private:
+  void send(NodeId to, Bytes datagram) override;
+  void multicast(Fanout fanout) override;
+
+  void run(const std::stop_token& stop);
+  void wait_until(Time deadline) const;
+  void receive();
+  void deliver(const Delivery& delivery, Time now);
+
+  Context context_;
+  Socket socket_;
+  Descriptor wake_;
+  Inbox inbox_;
+  Outbox outbox_;
+  Egress egress_;
+  Impairer impairer_;
+  bool deaf_ = false;
+  bool mute_ = false;
+  mutable std::recursive_mutex mutex_;
+  std::jthread thread_;
+};
+
+}  // namespace tallycast

@@ -1,0 +1,66 @@
+// A witness's Disk, as files in a folder.
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <thread>
+
+#include "runtime/folder.hpp"
+#include "state/machine.hpp"
+
+namespace tallycast {
+
+/// The log and the checkpoint each have a thread, so that a large checkpoint delays no acknowledgment.
+class FileDisk final : public Disk {
+ public:
+  /// `wake` is called, from another thread, whenever a write ends.
+  FileDisk(const std::filesystem::path& path, const std::function<void()>& wake);
+
+  void read(const std::function<void(Bytes file)>& take) override;
+  void append(Buffer& records) override;
+  [[nodiscard]] bool syncing() const override { return log_writer_.busy(); }
+  void next_segment() override { ++segment_; }
+  void checkpoint(Buffer file) override;
+  [[nodiscard]] bool checkpointing() const override { return checkpoint_writer_.busy(); }
+  [[nodiscard]] std::string failure() const override { return log_writer_.failure() + checkpoint_writer_.failure(); }
+
+ private:
+  /// Runs one job at a time. After a failed fsync nothing says what the file holds, so it then stays busy for good.
+  class Worker {
+   public:
+    explicit Worker(std::function<void()> wake);
+    void start(std::function<void()> job);
+    [[nodiscard]] bool busy() const { return busy_; }
+    [[nodiscard]] std::string failure() const { return failed_ ? failure_ : std::string(); }
+
+   private:
+    void run(const std::stop_token& stop);
+
+    std::function<void()> wake_;
+    std::mutex mutex_;
+    std::condition_variable_any ready_;
+    std::function<void()> job_;
+    std::atomic<bool> busy_{false};
+    std::atomic<bool> failed_{false};
+    std::string failure_;
+    std::jthread thread_;
+  };
+
+  [[nodiscard]] std::vector<std::uint64_t> segments() const;
+  void write_log(std::uint64_t segment);
+  void write_checkpoint(Bytes file, std::uint64_t first_kept) const;
+
+  Folder folder_;
+  std::uint64_t segment_ = 1;
+  // The log's thread has these while it is busy.
+  Buffer records_;
+  Descriptor log_;
+  std::uint64_t open_segment_ = 0;
+
+  Worker log_writer_;
+  Worker checkpoint_writer_;
+};
+
+}  // namespace tallycast

@@ -1,0 +1,59 @@
+#include "runtime/folder.hpp"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/mman.h>
+
+#include <utility>
+
+namespace tallycast {
+
+Folder::Folder(std::filesystem::path path) : path_(std::move(path)) {
+  std::error_code reported_by_open;
+  std::filesystem::create_directories(path_, reported_by_open);
+  descriptor_ = Descriptor(checked(::open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC),
+                                   "cannot open the data folder " + path_.string()));
+  checked(flock(descriptor_.fd(), LOCK_EX | LOCK_NB), "another process is using " + path_.string());
+}
+
+Descriptor Folder::open(const std::string& name, int flags) const {
+  return Descriptor(checked(openat(descriptor_.fd(), name.c_str(), flags | O_CLOEXEC, 0600),
+                            "cannot open " + (path_ / name).string()));
+}
+
+void Folder::sync() const {
+  // The parent too, because the folder itself may be new.
+  checked(fsync(descriptor_.fd()), "cannot sync " + path_.string());
+  checked(fsync(open("..", O_RDONLY | O_DIRECTORY).fd()), "cannot sync the parent of " + path_.string());
+}
+
+MappedFile::MappedFile(const Folder& folder, const std::string& name) {
+  const Descriptor file = folder.open(name, O_RDONLY);
+  map(file, static_cast<std::size_t>(checked(lseek(file.fd(), 0, SEEK_END), "cannot read " + name)), PROT_READ,
+      MAP_PRIVATE | MAP_POPULATE);
+}
+
+MappedFile::MappedFile(const Folder& folder, const std::string& name, std::size_t size) {
+  const Descriptor file = folder.open(name, O_RDWR | O_CREAT);
+  errno = posix_fallocate(file.fd(), 0, static_cast<off_t>(size));
+  checked(-errno, "cannot make room for " + (folder.path() / name).string());
+  map(file, size, PROT_READ | PROT_WRITE, MAP_SHARED);
+  // Reading ahead would bring in large pages, and each write would then dirty far more than it touched.
+  madvise(bytes_.data(), size, MADV_RANDOM);
+}
+
+void MappedFile::map(const Descriptor& file, std::size_t size, int protection, int flags) {
+  if (size > 0) {
+    void* const start = mmap(nullptr, size, protection, flags, file.fd(), 0);
+    checked(start == MAP_FAILED ? -1 : 0, "cannot map a file of the data folder");
+    bytes_ = {static_cast<std::uint8_t*>(start), size};
+  }
+}
+
+MappedFile::~MappedFile() {
+  if (!bytes_.empty()) {
+    munmap(bytes_.data(), bytes_.size());
+  }
+}
+
+}  // namespace tallycast

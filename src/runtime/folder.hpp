@@ -1,0 +1,48 @@
+// A node's data folder, and files mapped from it.
+#pragma once
+
+#include <filesystem>
+#include <span>
+#include <string>
+
+#include "runtime/descriptor.hpp"
+#include "wire/bytes.hpp"
+
+namespace tallycast {
+
+/// Made if it is missing, and locked against a second process. Methods throw Error.
+class Folder {
+ public:
+  explicit Folder(std::filesystem::path path);
+
+  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+  [[nodiscard]] Descriptor open(const std::string& name, int flags) const;
+  /// Makes the creation and renaming of its files durable.
+  void sync() const;
+
+ private:
+  std::filesystem::path path_;
+  Descriptor descriptor_;
+};
+
+class MappedFile {
+ public:
+  /// The whole of an existing file, to read.
+  MappedFile(const Folder& folder, const std::string& name);
+  /// A file of this size, to read and write. Its blocks are reserved, so that a full disk cannot fault a write.
+  MappedFile(const Folder& folder, const std::string& name, std::size_t size);
+  MappedFile(const MappedFile&) = delete;
+  MappedFile& operator=(const MappedFile&) = delete;
+  MappedFile(MappedFile&&) = delete;
+  MappedFile& operator=(MappedFile&&) = delete;
+  ~MappedFile();
+
+  [[nodiscard]] std::span<std::uint8_t> bytes() const { return bytes_; }
+
+ private:
+  void map(const Descriptor& file, std::size_t size, int protection, int flags);
+
+  std::span<std::uint8_t> bytes_;
+};
+
+}  // namespace tallycast

@@ -1,0 +1,63 @@
+#include "tallycast/node.hpp"
+
+#include <utility>
+
+#include "runtime/driver.hpp"
+#include "runtime/file_disk.hpp"
+#include "switch/switch_machine.hpp"
+#include "witness/witness_machine.hpp"
+
+namespace tallycast {
+namespace {
+
+class SwitchDriver final : public Driver {
+ public:
+  SwitchDriver(const Cluster& cluster, Role role, std::uint16_t id, const Impairment& impairment)
+      : Driver(cluster, role, id, impairment), machine_(context(), Clock::now()) {}
+
+ private:
+  Machine& machine() override { return machine_; }
+
+  SwitchMachine machine_;
+};
+
+class WitnessDriver final : public Driver {
+ public:
+  WitnessDriver(const Cluster& cluster, std::uint16_t id, const Impairment& impairment)
+      : Driver(cluster, Role::kWitness, id, impairment),
+        disk_(spec().data_dir, [this] { wake(); }),
+        machine_(context(), disk_, Clock::now()) {}
+
+ private:
+  Machine& machine() override { return machine_; }
+
+  FileDisk disk_;
+  WitnessMachine machine_;
+};
+
+std::unique_ptr<Driver> make_driver(const Cluster& cluster, Role role, std::uint16_t id, const Impairment& impairment) {
+  if (role == Role::kReplica) {
+    throw Error("a replica is started with the class Replica");
+  }
+  if (role == Role::kWitness) {
+    return std::make_unique<WitnessDriver>(cluster, id, impairment);
+  }
+  return std::make_unique<SwitchDriver>(cluster, role, id, impairment);
+}
+
+}  // namespace
+
+Node::Node(const Cluster& cluster, Role role, std::uint16_t id, const Impairment& impairment)
+    : driver_(make_driver(cluster, role, id, impairment)) {
+  driver_->start();
+}
+
+Node::Node(std::unique_ptr<Driver> driver) : driver_(std::move(driver)) {}
+
+Node::~Node() { driver_->halt(); }
+
+NodeStatus Node::status() const { return driver_->status(); }
+
+void Node::cut(bool deaf, bool mute) { driver_->cut(deaf, mute); }
+
+}  // namespace tallycast

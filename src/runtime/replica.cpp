@@ -1,0 +1,114 @@
+#include "tallycast/replica.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "runtime/replica_driver.hpp"
+
+namespace tallycast {
+namespace {
+
+const Layout& layout_of(const ReplicaDriver& driver) { return driver.context().layout; }
+
+void require_in_range(const Variable& variable, Key key) {
+  if (raw(key) >= variable.keys()) {
+    throw Error(fmt::format("key {} is out of range: the variable has {} keys", raw(key), variable.keys()));
+  }
+}
+
+}  // namespace
+
+std::uint32_t Variable::keys() const { return layout_of(*driver_).variables()[index_].keys; }
+
+Topic Variable::topic_of(Key key) const {
+  require_in_range(*this, key);
+  return layout_of(*driver_).topic_of(index_, key);
+}
+
+// A subscription never changes, so this takes no lock.
+bool Variable::subscribed(Key key) const {
+  const Subscriber* const subscriber = driver_->machine().subscriber();
+  return subscriber != nullptr && raw(key) < keys() && subscriber->follower().ledger.subscribed(topic_of(key));
+}
+
+Adder& Variable::make_adder(std::size_t queue) const { return driver_->make_adder(index_, queue); }
+
+std::future<PublishResult> Variable::publish(std::span<const Entry> entries) const {
+  for (const Entry& entry : entries) {
+    require_in_range(*this, entry.key);
+  }
+  return driver_->publish(index_, entries);
+}
+
+std::optional<Reading> Variable::read(std::span<const Key> keys) const {
+  for (const Key key : keys) {
+    require_in_range(*this, key);
+    if (!subscribed(key)) {
+      throw Error(fmt::format("this replica does not subscribe to the topic of key {}", raw(key)));
+    }
+  }
+  std::vector<Counts> totals(keys.size());
+  const auto held = driver_->lock();
+  if (!driver_->machine().caught_up()) {
+    return std::nullopt;
+  }
+  const Subscriber& subscriber = *driver_->machine().subscriber();
+  const Totals& all = subscriber.follower().ledger.totals[index_];
+  std::ranges::transform(keys, totals.begin(), [&all](Key key) { return all.get(key); });
+  return Reading(subscriber.freshness(Clock::now()), std::move(totals));
+}
+
+Watch& Variable::watch() const {
+  Subscriber* const subscriber = driver_->machine().subscriber();
+  if (subscriber == nullptr) {
+    throw Error("a replica that only publishes has nothing to watch");
+  }
+  return subscriber->follower().ledger.totals[index_];
+}
+
+Replica::Replica(const Cluster& cluster, std::uint16_t id, const ReplicaOptions& options)
+    : Node(std::make_unique<ReplicaDriver>(cluster, id, options)), self_(&dynamic_cast<ReplicaDriver&>(driver())) {}
+
+Replica::~Replica() { stop(std::chrono::seconds(2)); }
+
+Variable Replica::variable(std::string_view name) const { return {*self_, layout_of(*self_).variable_named(name)}; }
+
+void Replica::observe(Observer& observer) { self_->observe(observer); }
+
+void Replica::start() { self_->start(); }
+
+bool Replica::stop(Duration limit) { return self_->stop(limit); }
+
+bool Replica::caught_up() const {
+  const auto held = self_->lock();
+  return self_->machine().caught_up();
+}
+
+Freshness Replica::freshness() const {
+  const auto held = self_->lock();
+  return self_->machine().caught_up() ? self_->machine().subscriber()->freshness(Clock::now()) : Freshness{};
+}
+
+std::vector<Position> Replica::positions() const {
+  std::vector<Position> positions;
+  auto held = self_->lock();
+  if (const Subscriber* const subscriber = self_->machine().subscriber()) {
+    const Streams& streams = subscriber->follower().ledger.streams;
+    for (const Stream& stream : streams.all()) {
+      if (stream.through > streams.start()) {
+        positions.push_back({stream.publisher, stream.life, stream.through});
+      }
+    }
+  }
+  held.unlock();
+  std::ranges::sort(positions);
+  return positions;
+}
+
+void Replica::exclusively(const std::function<void()>& work) const {
+  const auto held = self_->lock();
+  work();
+}
+
+}  // namespace tallycast

@@ -1,0 +1,119 @@
+#include "runtime/replica_driver.hpp"
+
+namespace tallycast {
+namespace {
+
+constexpr std::size_t kSpoolBytes = std::size_t{4} << 20U;
+
+std::future<PublishResult> settled(Outcome outcome) {
+  std::promise<PublishResult> promise;
+  promise.set_value({outcome});
+  return promise.get_future();
+}
+
+}  // namespace
+
+ReplicaDriver::ReplicaDriver(const Cluster& cluster, std::uint16_t id, const ReplicaOptions& options)
+    : Driver(cluster, Role::kReplica, id, options.impairment),
+      machine_(context(), *this, options.topics, open_spool(), Clock::now()) {}
+
+std::span<std::uint8_t> ReplicaDriver::open_spool() {
+  if (spec().data_dir.empty()) {
+    return {};
+  }
+  return spool_.emplace(folder_.emplace(spec().data_dir), "spool", kSpoolBytes).bytes();
+}
+
+void ReplicaDriver::observe(Observer& observer) {
+  const auto held = lock();
+  observers_.push_back(&observer);
+}
+
+Adder& ReplicaDriver::make_adder(std::uint32_t variable, std::size_t queue) {
+  auto adder = std::make_unique<Adder>(context().layout.variables()[variable].keys, queue);
+  const auto held = lock();
+  return *adders_.emplace_back(variable, std::move(adder)).second;
+}
+
+std::future<PublishResult> ReplicaDriver::publish(std::uint32_t variable, std::span<const Entry> entries) {
+  const auto held = lock();
+  if (stopping_ || !machine_.publisher().accepting(Clock::now())) {
+    return settled(Outcome::kRefused);
+  }
+  for (const Entry& entry : entries) {
+    machine_.publisher().add(variable, entry);
+  }
+  return entries.empty() ? settled(Outcome::kSaved) : waiters_.add(variable, entries);
+}
+
+bool ReplicaDriver::stop(Duration limit) {
+  auto held = lock();
+  Publisher& publisher = machine_.publisher();
+  if (!std::exchange(stopping_, true)) {
+    collect();
+    turned_.wait_for(held, limit, [&publisher] { return publisher.drained() || publisher.superseded(); });
+  }
+  held.unlock();
+  halt();
+  held.lock();
+  waiters_.end_turn();
+  waiters_.abandon(true);
+  return publisher.drained() && !publisher.superseded();
+}
+
+void ReplicaDriver::collect() {
+  for (const auto& [variable, adder] : adders_) {
+    adder->collect([this, index = variable](const Entry& entry) { machine_.publisher().add(index, entry); });
+  }
+}
+
+void ReplicaDriver::on_tick(Time due, Time now) {
+  if (stopping_) {
+    return;
+  }
+  for (Observer* const observer : observers_) {
+    observer->on_tick(due, now);
+  }
+  collect();
+}
+
+void ReplicaDriver::on_published(const PublishedUpdate& update) {
+  waiters_.on_published(update);
+  for (Observer* const observer : observers_) {
+    observer->on_published(update);
+  }
+}
+
+void ReplicaDriver::on_saved(const Ack& ack, Time now) {
+  for (Observer* const observer : observers_) {
+    observer->on_saved(ack, now);
+  }
+  waiters_.on_saved(ack);
+}
+
+void ReplicaDriver::on_applied(const AppliedUpdate& update, Time now) {
+  for (Observer* const observer : observers_) {
+    observer->on_applied(update, now);
+  }
+}
+
+void ReplicaDriver::on_snapshot(Time now) {
+  for (Observer* const observer : observers_) {
+    observer->on_snapshot(now);
+  }
+}
+
+void ReplicaDriver::on_turn(Time now) {
+  waiters_.end_turn();
+  if (machine_.publisher().life() == Life{}) {
+    waiters_.abandon(machine_.publisher().superseded());
+  }
+  for (Observer* const observer : observers_) {
+    observer->on_turn(now);
+  }
+  if (stopping_) {
+    turned_.notify_all();
+  }
+}
+
+}  // namespace tallycast

@@ -1,0 +1,51 @@
+// Joins a replica's machine to the application's threads.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "replica/replica_machine.hpp"
+#include "runtime/driver.hpp"
+#include "runtime/folder.hpp"
+#include "runtime/waiters.hpp"
+#include "tallycast/replica.hpp"
+
+namespace tallycast {
+
+/// Public methods take the lock themselves.
+class ReplicaDriver final : public Driver, private Observer {
+ public:
+  ReplicaDriver(const Cluster& cluster, std::uint16_t id, const ReplicaOptions& options);
+
+  void observe(Observer& observer);
+  Adder& make_adder(std::uint32_t variable, std::size_t queue);
+  std::future<PublishResult> publish(std::uint32_t variable, std::span<const Entry> entries);
+  bool stop(Duration limit);
+
+  /// Only under the lock.
+  ReplicaMachine& machine() override { return machine_; }
+
+ private:
+  void on_tick(Time due, Time now) override;
+  void on_published(const PublishedUpdate& update) override;
+  void on_saved(const Ack& ack, Time now) override;
+  void on_applied(const AppliedUpdate& update, Time now) override;
+  void on_snapshot(Time now) override;
+  void on_turn(Time now) override;
+
+  std::span<std::uint8_t> open_spool();
+  void collect();
+
+  std::optional<Folder> folder_;
+  std::optional<MappedFile> spool_;
+  std::vector<Observer*> observers_;
+  std::vector<std::pair<std::uint32_t, std::unique_ptr<Adder>>> adders_;
+  Waiters waiters_;
+  bool stopping_ = false;
+  std::condition_variable_any turned_;
+  ReplicaMachine machine_;
+};
+
+}  // namespace tallycast

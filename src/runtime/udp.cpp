@@ -1,0 +1,162 @@
+#include "runtime/udp.hpp"
+
+#include <arpa/inet.h>
+#include <fmt/format.h>
+#include <netinet/udp.h>
+
+#include <algorithm>
+#include <charconv>
+
+#include "state/context.hpp"
+
+namespace tallycast {
+namespace {
+
+/// The kernel caps it at net.core.rmem_max and net.core.wmem_max.
+constexpr int kSocketBufferBytes = 16 << 20;
+constexpr std::size_t kLargestReceive = 65'536;
+constexpr std::size_t kMostMessages = 1024;
+
+sockaddr_in parse_address(const std::string& text, NodeId node) {
+  sockaddr_in address{.sin_family = AF_INET};
+  const std::size_t colon = text.find(':');
+  const std::string_view port_text = std::string_view(text).substr(colon + 1);
+  std::uint16_t port = 0;
+  if (inet_pton(AF_INET, text.substr(0, colon).c_str(), &address.sin_addr) != 1 || address.sin_addr.s_addr == 0 ||
+      std::from_chars(port_text.begin(), port_text.end(), port).ptr != port_text.end() || port == 0) {
+    throw Error(fmt::format("the address of {} must be like 192.0.2.1:7400, not \"{}\"", name_of(node), text));
+  }
+  address.sin_port = htons(port);
+  return address;
+}
+
+std::uint64_t key_of(const sockaddr_in& address) {
+  return (std::uint64_t{address.sin_addr.s_addr} << 16U) | address.sin_port;
+}
+
+}  // namespace
+
+Socket::Socket(const Cluster& cluster, NodeId self)
+    : addresses_(kNodeIds),
+      socket_(checked(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot open a UDP socket")) {
+  for (const Role role : {Role::kSwitch, Role::kLeaf, Role::kWitness, Role::kReplica}) {
+    const std::vector<NodeSpec>& nodes = cluster.nodes(role);
+    for (std::size_t index = 0; index < nodes.size(); ++index) {
+      const NodeId node = node_id(role, index);
+      nodes_[key_of(addresses_[raw(node)] = parse_address(nodes[index].address, node))] = node;
+    }
+  }
+  const auto set = [this](int level, int option, int value) {
+    checked(setsockopt(fd(), level, option, &value, sizeof value), "cannot set a socket option (Linux 5.14 is needed)");
+  };
+  set(SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
+  set(SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
+  set(SOL_SOCKET, SO_RXQ_OVFL, 1);
+  set(SOL_UDP, UDP_GRO, 1);
+  checked(bind(fd(), reinterpret_cast<const sockaddr*>(&address_of(self)), sizeof(sockaddr_in)),
+          fmt::format("{} cannot listen on {}", name_of(self), cluster.nodes(role_of(self))[index_of(self)].address));
+}
+
+std::optional<NodeId> Socket::node_at(const sockaddr_in& address) const {
+  const auto found = nodes_.find(key_of(address));
+  return found == nodes_.end() ? std::nullopt : std::optional(found->second);
+}
+
+std::size_t Socket::receive_buffer_bytes() const {
+  int doubled = 0;
+  socklen_t size = sizeof doubled;
+  getsockopt(fd(), SOL_SOCKET, SO_RCVBUF, &doubled, &size);
+  return static_cast<std::size_t>(doubled / 2);
+}
+
+void SendBatch::add(NodeId to, Bytes train, std::size_t segment) {
+  const sockaddr_in& address = socket_->address_of(to);
+  if (address.sin_family == 0) {
+    return;
+  }
+  // The kernel only reads through these pointers.
+  Parts& parts = parts_.emplace_back(Parts{{const_cast<std::uint8_t*>(train.data()), train.size()}});
+  msghdr& message = messages_.emplace_back().msg_hdr;
+  message = {.msg_name = const_cast<sockaddr_in*>(&address), .msg_namelen = sizeof address, .msg_iovlen = 1};
+  if (train.size() > segment) {
+    const cmsghdr header{CMSG_LEN(sizeof(std::uint16_t)), SOL_UDP, UDP_SEGMENT};
+    std::memcpy(parts.control.data(), &header, sizeof header);
+    store<2>(&parts.control[CMSG_LEN(0)], segment);
+    message.msg_controllen = parts.control.size();
+  }
+}
+
+std::size_t SendBatch::send(int flags) {
+  for (std::size_t index = 0; index < messages_.size(); ++index) {
+    messages_[index].msg_hdr.msg_iov = &parts_[index].bytes;
+    messages_[index].msg_hdr.msg_control = parts_[index].control.data();
+  }
+  std::size_t refused = 0;
+  for (std::span<mmsghdr> rest = messages_; !rest.empty();) {
+    const int sent = sendmmsg(socket_->fd(), rest.data(), std::min(rest.size(), kMostMessages), flags);
+    refused += sent <= 0 ? 1 : 0;
+    rest = rest.subspan(static_cast<std::size_t>(std::max(sent, 1)));
+  }
+  messages_.clear();
+  parts_.clear();
+  return refused;
+}
+
+void Outbox::add(NodeId to, Bytes datagram) {
+  const auto joins = [&](const Run& run) {
+    return run.to == to && run.size % run.segment == 0 && datagram.size() <= run.segment &&
+           run.size / run.segment < Train::most_datagrams(run.segment);
+  };
+  if (runs_.empty() || !joins(runs_.back())) {
+    runs_.push_back({to, 0, datagram.size()});
+  }
+  runs_.back().size += datagram.size();
+  Writer(bytes_).append(datagram);
+}
+
+std::size_t Outbox::flush() {
+  Reader reader(bytes_);
+  for (const Run& run : runs_) {
+    batch_.add(run.to, reader.take(run.size), run.segment);
+  }
+  const std::size_t refused = batch_.send(MSG_DONTWAIT);
+  bytes_.clear();
+  runs_.clear();
+  return refused;
+}
+
+Inbox::Inbox(const Socket& socket) : socket_(&socket), buffers_(kBatch * kLargestReceive, Touch::kNow) {
+  for (std::size_t index = 0; index < kBatch; ++index) {
+    parts_[index].bytes = {&buffers_[index * kLargestReceive], kLargestReceive};
+    prepare(index);
+  }
+}
+
+void Inbox::prepare(std::size_t index) {
+  Parts& parts = parts_[index];
+  messages_[index].msg_hdr = {&parts.from, sizeof parts.from,    &parts.bytes,
+                              1,           parts.control.data(), parts.control.size()};
+}
+
+std::span<const Delivery> Inbox::receive() {
+  const auto count =
+      static_cast<std::size_t>(std::max(0, recvmmsg(socket_->fd(), messages_.data(), kBatch, MSG_DONTWAIT, nullptr)));
+  for (std::size_t index = 0; index < count; ++index) {
+    mmsghdr& message = messages_[index];
+    Delivery& delivery = deliveries_[index];
+    delivery = {socket_->node_at(parts_[index].from), Bytes(&buffers_[index * kLargestReceive], message.msg_len),
+                message.msg_len};
+    for (cmsghdr* note = CMSG_FIRSTHDR(&message.msg_hdr); note != nullptr; note = CMSG_NXTHDR(&message.msg_hdr, note)) {
+      const auto value = static_cast<std::uint32_t>(load<4>(CMSG_DATA(note)));
+      if (note->cmsg_level == SOL_UDP && note->cmsg_type == UDP_GRO && value > 0) {
+        delivery.segment = value;
+      } else if (note->cmsg_level == SOL_SOCKET && note->cmsg_type == SO_RXQ_OVFL) {
+        overflows_ = value;
+      }
+    }
+    prepare(index);
+  }
+  return std::span(deliveries_).first(count);
+}
+
+}  // namespace tallycast

@@ -1,0 +1,121 @@
+// A node's UDP socket, with batched sends and receives and segmentation offload.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "runtime/descriptor.hpp"
+#include "state/machine.hpp"
+#include "state/pages.hpp"
+
+namespace tallycast {
+
+/// The socket, and the address of every node.
+class Socket {
+ public:
+  Socket(const Cluster& cluster, NodeId self);
+
+  [[nodiscard]] int fd() const { return socket_.fd(); }
+  /// The family is zero for a node that the cluster lacks.
+  [[nodiscard]] const sockaddr_in& address_of(NodeId node) const { return addresses_.at(raw(node)); }
+  [[nodiscard]] std::optional<NodeId> node_at(const sockaddr_in& address) const;
+  /// What the kernel granted.
+  [[nodiscard]] std::size_t receive_buffer_bytes() const;
+
+ private:
+  std::vector<sockaddr_in> addresses_;
+  absl::flat_hash_map<std::uint64_t, NodeId> nodes_;
+  Descriptor socket_;
+};
+
+/// Sends trains in one system call. One for each sending thread.
+class SendBatch {
+ public:
+  explicit SendBatch(const Socket& socket) : socket_(&socket) {}
+
+  /// The bytes must stay valid until send().
+  void add(NodeId to, Bytes train, std::size_t segment);
+  /// Returns how many trains the kernel refused.
+  std::size_t send(int flags);
+
+ private:
+  struct Parts {
+    iovec bytes{};
+    alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(std::uint16_t))> control{};
+  };
+
+  const Socket* socket_;
+  std::vector<mmsghdr> messages_;
+  std::vector<Parts> parts_;
+};
+
+/// Collects single datagrams, and joins those that can share a train.
+class Outbox {
+ public:
+  explicit Outbox(const Socket& socket) : batch_(socket) {}
+
+  void add(NodeId to, Bytes datagram);
+  /// Never blocks. Returns how many trains the kernel refused.
+  std::size_t flush();
+
+ private:
+  struct Run {
+    NodeId to{};
+    std::size_t size = 0;
+    std::size_t segment = 0;
+  };
+
+  SendBatch batch_;
+  Buffer bytes_;
+  std::vector<Run> runs_;
+};
+
+/// A train as it was received. `from` is empty for a stranger.
+struct Delivery {
+  std::optional<NodeId> from;
+  Bytes bytes;
+  std::size_t segment = 0;
+
+  void for_each(const auto& take) const {
+    for (Bytes rest = bytes; !rest.empty();) {
+      const std::size_t size = std::min(segment, rest.size());
+      take(rest.first(size));
+      rest = rest.subspan(size);
+    }
+  }
+};
+
+class Inbox {
+ public:
+  static constexpr std::size_t kBatch = 32;
+
+  explicit Inbox(const Socket& socket);
+
+  /// What is waiting, up to kBatch trains. Valid until the next call. Never blocks.
+  std::span<const Delivery> receive();
+  /// The kernel's count of receives dropped because the socket was full.
+  [[nodiscard]] std::uint32_t overflows() const { return overflows_; }
+
+ private:
+  struct Parts {
+    iovec bytes{};
+    sockaddr_in from{};
+    alignas(cmsghdr) std::array<std::uint8_t, 2 * CMSG_SPACE(sizeof(int))> control{};
+  };
+
+  void prepare(std::size_t index);
+
+  const Socket* socket_;
+  Pages<std::uint8_t> buffers_;
+  std::array<mmsghdr, kBatch> messages_{};
+  std::array<Parts, kBatch> parts_{};
+  std::array<Delivery, kBatch> deliveries_{};
+  std::uint32_t overflows_ = 0;
+};
+
+}  // namespace tallycast

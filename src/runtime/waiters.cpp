@@ -1,0 +1,59 @@
+#include "runtime/waiters.hpp"
+
+#include <algorithm>
+
+namespace tallycast {
+
+std::future<PublishResult> Waiters::add(std::uint32_t variable, std::span<const Entry> entries) {
+  Waiter& waiter = unpublished_.emplace_back();
+  waiter.variable = variable;
+  std::ranges::transform(entries, std::back_inserter(waiter.keys), &Entry::key);
+  std::ranges::sort(waiter.keys);
+  return waiter.promise.get_future();
+}
+
+void Waiters::on_published(const PublishedUpdate& update) {
+  for (Waiter& waiter : unpublished_) {
+    if (waiter.variable == update.variable && !update.entries.empty()) {
+      const auto key = std::ranges::lower_bound(waiter.keys, update.entries.front().key);
+      if (key != waiter.keys.end() && *key <= update.entries.back().key) {
+        waiter.numbers.push_back(update.id.number);
+      }
+    }
+  }
+}
+
+void Waiters::end_turn() {
+  const auto moved =
+      std::ranges::stable_partition(unpublished_, [](const Waiter& waiter) { return waiter.numbers.empty(); });
+  std::ranges::move(moved, std::back_inserter(published_));
+  unpublished_.erase(moved.begin(), moved.end());
+}
+
+void Waiters::on_saved(const Ack& ack) {
+  std::erase_if(published_, [&ack](Waiter& waiter) {
+    if (waiter.numbers[waiter.acks.size()] == ack.update.number) {
+      waiter.acks.push_back(ack);
+    }
+    if (waiter.acks.size() < waiter.numbers.size()) {
+      return false;
+    }
+    waiter.promise.set_value({Outcome::kSaved, std::move(waiter.acks)});
+    return true;
+  });
+}
+
+void Waiters::abandon(bool all) {
+  for (Waiter& waiter : published_) {
+    waiter.promise.set_value({Outcome::kUnknown});
+  }
+  published_.clear();
+  if (all) {
+    for (Waiter& waiter : unpublished_) {
+      waiter.promise.set_value({Outcome::kRefused});
+    }
+    unpublished_.clear();
+  }
+}
+
+}  // namespace tallycast

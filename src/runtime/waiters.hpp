@@ -1,0 +1,40 @@
+// Matching calls of Variable::publish with the acknowledgments of the updates that carried their counts.
+#pragma once
+
+#include <deque>
+#include <future>
+#include <span>
+#include <vector>
+
+#include "tallycast/replica.hpp"
+
+namespace tallycast {
+
+class Waiters {
+ public:
+  /// The entries go into the next tick that is published.
+  std::future<PublishResult> add(std::uint32_t variable, std::span<const Entry> entries);
+  void on_published(const PublishedUpdate& update);
+  /// Call once all of a tick's updates are published.
+  void end_turn();
+  void on_saved(const Ack& ack);
+  /// No acknowledgment will come for what has been published, or with `all`, for anything.
+  void abandon(bool all);
+
+ private:
+  struct Waiter {
+    std::uint32_t variable = 0;
+    /// Sorted.
+    std::vector<Key> keys;
+    /// The updates that it awaits, rising.
+    std::vector<std::uint64_t> numbers;
+    std::vector<Ack> acks;
+    std::promise<PublishResult> promise;
+  };
+
+  std::vector<Waiter> unpublished_;
+  /// In the order of their ticks.
+  std::deque<Waiter> published_;
+};
+
+}  // namespace tallycast

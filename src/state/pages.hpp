@@ -1,0 +1,58 @@
+// Large zeroed arrays, in huge pages where the kernel has them.
+#pragma once
+
+#include <sys/mman.h>
+
+#include <cstddef>
+#include <cstring>
+#include <memory>
+#include <new>
+#include <span>
+
+namespace tallycast {
+
+enum class Touch : bool {
+  /// Pages cost nothing until they are used.
+  kLater,
+  /// Touching fresh memory is slow, so an array on the merge path does it before the node serves.
+  kNow,
+};
+
+template <typename T>
+class Pages {
+ public:
+  Pages(std::size_t count, Touch touch) : bytes_(count * sizeof(T)) {
+    // Huge pages need alignment, which mmap does not promise.
+    const std::size_t slack = bytes_ >= kHugePage ? kHugePage : 1;
+    std::size_t room = mapped_ = bytes_ + slack;
+    mapping_ = mmap(nullptr, mapped_, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    if (mapping_ == MAP_FAILED) {
+      throw std::bad_alloc();
+    }
+    void* start = mapping_;
+    items_ = {static_cast<T*>(std::align(slack, bytes_, start, room)), count};
+    if (touch == Touch::kNow) {
+      madvise(mapping_, mapped_, MADV_HUGEPAGE);
+      madvise(start, bytes_, MADV_POPULATE_WRITE);
+    }
+  }
+  Pages(const Pages&) = delete;
+  Pages& operator=(const Pages&) = delete;
+  Pages(Pages&&) = delete;
+  Pages& operator=(Pages&&) = delete;
+  ~Pages() { munmap(mapping_, mapped_); }
+
+  T& operator[](std::size_t at) const { return items_[at]; }
+  [[nodiscard]] std::span<T> all() const { return items_; }
+  [[nodiscard]] std::size_t size() const { return items_.size(); }
+
+ private:
+  static constexpr std::size_t kHugePage = std::size_t{2} << 20U;
+
+  std::span<T> items_;
+  std::size_t bytes_;
+  std::size_t mapped_ = 0;
+  void* mapping_ = nullptr;
+};
+
+}  // namespace tallycast

@@ -1,0 +1,107 @@
+#include "state/streams.hpp"
+
+#include <algorithm>
+
+#include "wire/signer.hpp"
+
+namespace tallycast {
+namespace {
+
+/// Up to this many publishers, two bytes for each fit in a receipt.
+constexpr std::size_t kMostWidePublishers = 660;
+
+}  // namespace
+
+Streams::Streams(std::uint64_t start, std::size_t publishers) : start_(start), lives_(kMaxReplicas) {
+  grow(publishers);
+}
+
+void Streams::grow(std::size_t publishers) {
+  publishers = std::max(publishers, current_.size());
+  current_.resize(publishers);
+  current_low_.resize(publishers);
+  current_weight_.resize(publishers);
+  newest_.resize(publishers);
+}
+
+Stream* Streams::find(const UpdateId& id) const {
+  if (!valid(id)) {
+    return nullptr;
+  }
+  const std::vector<Stream*>& lives = lives_[id.publisher];
+  const auto found = std::ranges::lower_bound(lives, id.life, {}, &Stream::life);
+  return found != lives.end() && (*found)->life == id.life ? *found : nullptr;
+}
+
+Stream& Streams::open_other(const UpdateId& id) {
+  if (Stream* const known = find(id)) {
+    return *known;
+  }
+  Stream& stream = all_.emplace_back();
+  stream.publisher = id.publisher;
+  stream.life = id.life;
+  stream.through = stream.wanted = stream.released = stream.dropped = stream.on_disk = start_;
+  stream.weight = load<8>(sha256(serialize(stream.at(0))).data()) | 1U;
+  std::vector<Stream*>& lives = lives_[id.publisher];
+  lives.insert(std::ranges::lower_bound(lives, id.life, {}, &Stream::life), &stream);
+  grow(std::size_t{id.publisher} + 1);
+  newest_[id.publisher] = lives.back()->life;
+  return stream;
+}
+
+void Streams::advance(Stream& stream, std::uint64_t through) {
+  digest_ += stream.weight * (through - stream.through);
+  stream.through = through;
+  stream.wanted = std::max(stream.wanted, through);
+  Stream*& current = current_[stream.publisher];
+  if (current == nullptr || current->life < stream.life) {
+    current = &stream;
+    current_weight_[stream.publisher] = stream.weight;
+  }
+  if (current == &stream) {
+    current_low_[stream.publisher] = static_cast<std::uint16_t>(through);
+  }
+}
+
+void Streams::describe(Progress& receipt, Buffer& storage) const {
+  receipt.width = current_low_.size() <= kMostWidePublishers ? 2 : 1;
+  storage.resize(current_low_.size() * receipt.width);
+  for (std::size_t publisher = 0; publisher < current_low_.size(); ++publisher) {
+    std::memcpy(&storage[publisher * receipt.width], &current_low_[publisher], receipt.width);
+  }
+  receipt.low_bits = storage;
+  receipt.digest = digest_;
+}
+
+std::optional<Target> Streams::read(const Progress& receipt, std::vector<Stream*>* behind) const {
+  if (receipt.width != 1 && receipt.width != 2) {
+    return std::nullopt;
+  }
+  const std::size_t publishers = std::min(current_low_.size(), receipt.low_bits.size() / receipt.width);
+  const auto lead = [&](std::size_t publisher) -> std::int64_t {
+    const std::uint8_t* const low = &receipt.low_bits[publisher * receipt.width];
+    return receipt.width == 2 ? static_cast<std::int16_t>(load<2>(low) - current_low_[publisher])
+                              : static_cast<std::int8_t>(*low - current_low_[publisher]);
+  };
+  std::uint64_t digest = digest_;
+  std::int64_t most = 0;
+  for (std::size_t publisher = 0; publisher < publishers; ++publisher) {
+    digest += current_weight_[publisher] * static_cast<std::uint64_t>(lead(publisher));
+    most = std::max(most, lead(publisher));
+  }
+  if (digest != receipt.digest) {
+    return std::nullopt;
+  }
+  Target target;
+  for (std::size_t publisher = 0; publisher < publishers && (most > 0 || behind != nullptr); ++publisher) {
+    Stream* const stream = current_[publisher];
+    if (stream != nullptr && lead(publisher) > 0) {
+      target.need(*stream, stream->through + static_cast<std::uint64_t>(lead(publisher)));
+    } else if (stream != nullptr && lead(publisher) < 0 && behind != nullptr) {
+      behind->push_back(stream);
+    }
+  }
+  return target;
+}
+
+}  // namespace tallycast

@@ -1,0 +1,133 @@
+// A node's vector: how far it has applied each life of each publisher.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "state/publisher_clock.hpp"
+#include "state/witnesses.hpp"
+#include "wire/messages.hpp"
+
+namespace tallycast {
+
+/// The updates of one life of one publisher. Fields that every update touches come first.
+struct alignas(64) Stream {
+  Life life{};
+  /// Applied with no hole up to here. Changed only by Streams::advance.
+  std::uint64_t through = 0;
+  /// Known to exist up to here.
+  std::uint64_t wanted = 0;
+  /// Bodies up to here are safe elsewhere and may be dropped.
+  std::uint64_t released = 0;
+  /// Some body up to here has been dropped, and none after.
+  std::uint64_t dropped = 0;
+  /// Its newest body in the ring.
+  std::uint64_t last_kept = 0;
+  Time advanced_at = kLongAgo;
+  std::uint16_t publisher = 0;
+  /// It is in the list of streams with wanted > through.
+  bool lagging = false;
+  /// Whether `early` and `pinned` have anything, to spare the usual update a look at them.
+  bool has_early = false;
+  bool has_pinned = false;
+  PublisherClock clock;
+  /// Its factor in the vector's digest.
+  std::uint64_t weight = 0;
+
+  /// Updates that came before their turn. An empty body stands for one whose topic is not subscribed to.
+  std::map<std::uint64_t, Buffer> early;
+  /// Bodies that left the ring before they were released.
+  std::map<std::uint64_t, Buffer> pinned;
+
+  struct Repair {
+    /// When it began to lag or last advanced, and how far it was then.
+    Time since = kLongAgo;
+    std::uint64_t seen_through = 0;
+    Time due = kLongAgo;
+    std::uint64_t asked_through = 0;
+    unsigned attempts = 0;
+    unsigned gone = 0;
+    /// A node that said it has what is wanted.
+    std::optional<NodeId> source;
+  } repair;
+
+  /// At a replica: how far each witness has it on disk.
+  Tally<std::uint64_t> disks;
+  /// At a witness: how far its own disk has it, and whether its life is there.
+  std::uint64_t on_disk = 0;
+  bool life_on_disk = false;
+  bool unsynced = false;
+
+  [[nodiscard]] Mark at(std::uint64_t number) const { return {{publisher, life, number}}; }
+};
+
+/// The part of another node's vector that this one has yet to reach.
+class Target {
+ public:
+  void need(Stream& stream, std::uint64_t number) { needs_.emplace_back(&stream, number); }
+  /// Whether `progress` has reached every need by now.
+  bool covered(std::uint64_t Stream::* progress = &Stream::through) {
+    while (!needs_.empty() && needs_.back().first->*progress >= needs_.back().second) {
+      needs_.pop_back();
+    }
+    return needs_.empty();
+  }
+  [[nodiscard]] const std::vector<std::pair<Stream*, std::uint64_t>>& needs() const { return needs_; }
+
+ private:
+  std::vector<std::pair<Stream*, std::uint64_t>> needs_;
+};
+
+class Streams {
+ public:
+  /// A stream with nothing applied stands at `start`.
+  Streams(std::uint64_t start, std::size_t publishers);
+
+  [[nodiscard]] std::uint64_t start() const { return start_; }
+  [[nodiscard]] static bool valid(const UpdateId& id) { return id.publisher < kMaxReplicas && id.life != Life{}; }
+
+  /// The stream of a valid id, made if it is new. Streams never move or go.
+  Stream& open(const UpdateId& id) {
+    Stream* const current = id.publisher < current_.size() ? current_[id.publisher] : nullptr;
+    return current != nullptr && current->life == id.life ? *current : open_other(id);
+  }
+  [[nodiscard]] Stream* find(const UpdateId& id) const;
+  /// Oldest first.
+  [[nodiscard]] const std::vector<Stream*>& lives_of(std::uint16_t publisher) const { return lives_[publisher]; }
+  /// In the order in which they were opened.
+  [[nodiscard]] std::deque<Stream>& all() { return all_; }
+  [[nodiscard]] const std::deque<Stream>& all() const { return all_; }
+  /// Whether no later life of the publisher has been heard of.
+  [[nodiscard]] bool is_newest(const Stream& stream) const { return newest_[stream.publisher] == stream.life; }
+
+  void advance(Stream& stream, std::uint64_t through);
+
+  /// Puts the whole vector in a receipt. `storage` holds its bytes.
+  void describe(Progress& receipt, Buffer& storage) const;
+  /// Rebuilds the vector in a receipt from this node's own, and returns the part that is ahead. Fails unless the two
+  /// are near each other and agree on which lives are current and where the others ended.
+  /// With `behind`, also lists the streams in which the receipt is behind.
+  [[nodiscard]] std::optional<Target> read(const Progress& receipt, std::vector<Stream*>* behind) const;
+
+ private:
+  Stream& open_other(const UpdateId& id);
+  void grow(std::size_t publishers);
+
+  std::uint64_t start_;
+  /// The sum of weight * (through - start) over all streams.
+  std::uint64_t digest_ = 0;
+  std::deque<Stream> all_;
+  std::vector<std::vector<Stream*>> lives_;
+  // By publisher, and apart from the streams so that a receipt is read from a few cache lines. The current stream is
+  // the latest life with anything applied.
+  std::vector<Stream*> current_;
+  std::vector<std::uint16_t> current_low_;
+  std::vector<std::uint64_t> current_weight_;
+  std::vector<Life> newest_;
+};
+
+}  // namespace tallycast

@@ -1,0 +1,137 @@
+#include "switch/multicast.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace tallycast {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kLapse = 2s;
+
+/// Between a switch and a leaf, frames may lie end to end in one large datagram.
+std::vector<Train> make_trunks(std::span<const Bytes> frames, std::size_t most_bytes) {
+  std::vector<Train> trunks;
+  for (const Bytes frame : frames) {
+    if (trunks.empty() || trunks.back().bytes.size() + frame.size() > most_bytes) {
+      trunks.emplace_back();
+    }
+    Writer(trunks.back().bytes).append(frame);
+    trunks.back().segment = trunks.back().bytes.size();
+  }
+  return trunks;
+}
+
+}  // namespace
+
+std::vector<Train> make_trains(std::span<const Bytes> frames, std::size_t train_cost) {
+  std::vector<Train> trains;
+  while (!frames.empty()) {
+    const std::size_t segment = frames.front().size();
+    const std::size_t most = std::min(frames.size(), Train::most_datagrams(segment));
+    std::size_t count = 1;
+    // The last datagram of a train needs no padding.
+    for (std::size_t padding = 0; count < most && frames[count].size() <= segment; ++count) {
+      padding += segment - frames[count - 1].size();
+      if (padding > train_cost) {
+        break;
+      }
+    }
+    Train& train = trains.emplace_back(Train{Buffer(((count - 1) * segment) + frames[count - 1].size()), segment});
+    for (std::size_t index = 0; index < count; ++index) {
+      std::ranges::copy(frames[index], &train.bytes[index * segment]);
+    }
+    frames = frames.subspan(count);
+  }
+  return trains;
+}
+
+bool Multicast::Subscription::takes(std::uint16_t group) const {
+  constexpr std::uint16_t kSavedGroup = kTopicGroups + raw(kSavedTopic) - raw(kProgressTopic);
+  constexpr std::uint16_t kManifestGroup = kTopicGroups + raw(kManifestTopic) - raw(kProgressTopic);
+  switch (interest) {
+    case Interest::kSavedOnly:
+      return group == kSavedGroup;
+    case Interest::kSomeTopics:
+      return group >= kTopicGroups || (group / 8U < groups.size() && ((groups[group / 8U] >> (group % 8U)) & 1U) != 0);
+    case Interest::kAllTopics:
+      return group != kManifestGroup;
+    default:
+      return interest == Interest::kEverything;
+  }
+}
+
+Multicast::Multicast(Context& context) : context_(&context), ports_(kNodeIds) {}
+
+void Multicast::subscribe(NodeId port, const Hello& hello, Time now) {
+  Port& known = ports_.at(raw(port));
+  if (hello.run == known.run && hello.sent_ns < known.sent_ns) {
+    return;
+  }
+  const Subscription subscription{hello.interest, hello.groups};
+  changed_ = changed_ || subscription != known.subscription;
+  known = {subscription, now, hello.run, hello.sent_ns};
+}
+
+void Multicast::expire(Time now) {
+  if (now < expiry_due_) {
+    return;
+  }
+  expiry_due_ = now + (kLapse / 4);
+  for (Port& port : ports_) {
+    if (port.subscription.interest != Interest::kNothing && now - port.renewed > kLapse) {
+      port = {};
+      changed_ = true;
+    }
+  }
+  regroup();
+}
+
+void Multicast::regroup() {
+  if (!std::exchange(changed_, false)) {
+    return;
+  }
+  // Node ids put the witnesses first, which is as it should be: everything waits for them.
+  std::map<Subscription, std::vector<NodeId>> ports;
+  context_->metrics.subscribers = 0;
+  for (std::size_t node = 0; node < ports_.size(); ++node) {
+    if (ports_[node].subscription.interest != Interest::kNothing) {
+      ports[ports_[node].subscription].push_back(static_cast<NodeId>(node));
+      ++context_->metrics.subscribers;
+    }
+  }
+  audiences_.clear();
+  for (auto& [subscription, nodes] : ports) {
+    audiences_[subscription] = std::make_shared<const std::vector<NodeId>>(std::move(nodes));
+  }
+}
+
+bool Multicast::reaches(NodeId port, std::uint16_t group) const { return ports_[raw(port)].subscription.takes(group); }
+
+void Multicast::send(std::span<const Departure> batch) {
+  regroup();
+  const std::size_t trunk_bytes = context_->cluster.tuning.trunk_bytes;
+  // The widest subscriptions go first.
+  for (auto audience = audiences_.rbegin(); audience != audiences_.rend(); ++audience) {
+    const auto& [subscription, ports] = *audience;
+    chosen_.clear();
+    for (const Departure& departure : batch) {
+      if (subscription.takes(departure.group)) {
+        chosen_.push_back(departure.frame);
+      }
+    }
+    if (chosen_.empty()) {
+      continue;
+    }
+    // With few ports, sends are cheap and the subscribers' bandwidth counts for more.
+    const std::size_t train_cost = std::clamp<std::size_t>(ports->size() * 24, 600, 10'000);
+    Fanout fanout{ports, subscription.interest == Interest::kEverything && trunk_bytes > kMaxDatagram
+                             ? make_trunks(chosen_, trunk_bytes)
+                             : make_trains(chosen_, train_cost)};
+    context_->metrics.trains_sent += fanout.trains.size() * ports->size();
+    context_->network.multicast(std::move(fanout));
+  }
+}
+
+}  // namespace tallycast

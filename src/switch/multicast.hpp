@@ -1,0 +1,61 @@
+// The multicast table, and the copying of a batch of frames to its ports.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "state/context.hpp"
+
+namespace tallycast {
+
+/// A frame on its way out.
+struct Departure {
+  Bytes frame;
+  std::uint16_t group = 0;
+};
+
+/// Lays frames out, in order, as trains of equal datagrams. A frame is padded to the size of its train, and a new train
+/// starts when the padding would cost more than `train_cost` bytes.
+std::vector<Train> make_trains(std::span<const Bytes> frames, std::size_t train_cost);
+
+class Multicast {
+ public:
+  explicit Multicast(Context& context);
+
+  /// For the control plane. Subscriptions lapse unless they are renewed.
+  void subscribe(NodeId port, const Hello& hello, Time now);
+  void expire(Time now);
+
+  [[nodiscard]] bool reaches(NodeId port, std::uint16_t group) const;
+  void send(std::span<const Departure> batch);
+
+ private:
+  struct Subscription {
+    Interest interest = Interest::kNothing;
+    Buffer groups;
+
+    [[nodiscard]] bool takes(std::uint16_t group) const;
+    friend auto operator<=>(const Subscription&, const Subscription&) = default;
+  };
+  struct Port {
+    Subscription subscription;
+    Time renewed = kLongAgo;
+    std::uint64_t run = 0;
+    std::int64_t sent_ns = 0;
+  };
+
+  void regroup();
+
+  Context* context_;
+  /// By node id.
+  std::vector<Port> ports_;
+  /// Ports with the same subscription share their trains.
+  std::map<Subscription, std::shared_ptr<const std::vector<NodeId>>> audiences_;
+  bool changed_ = false;
+  Time expiry_due_ = kLongAgo;
+  std::vector<Bytes> chosen_;
+};
+
+}  // namespace tallycast

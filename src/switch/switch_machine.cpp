@@ -1,0 +1,151 @@
+#include "switch/switch_machine.hpp"
+
+#include <algorithm>
+
+namespace tallycast {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kMostBatchBytes = std::size_t{8} << 20U;
+/// About as many as the control plane can serve before their publishers send them again.
+constexpr std::size_t kMostMisses = 1024;
+/// A switch has already gathered what a leaf receives.
+constexpr Duration kLeafRest = 200us;
+
+}  // namespace
+
+SwitchMachine::SwitchMachine(Context& context, Time now)
+    : context_(&context),
+      epoch_(Epoch{std::max<std::uint64_t>(context.random(), 1)}),
+      started_(now),
+      rest_(role_of(context.self) == Role::kLeaf ? kLeafRest : batch_interval(context.cluster)),
+      multicast_(context) {
+  if (role_of(context.self) == Role::kLeaf) {
+    upstream_.emplace(context, Interest::kEverything, Buffer{});
+  } else {
+    slots_.emplace(context);
+  }
+}
+
+std::uint64_t SwitchMachine::clock_us(Time now) const { return static_cast<std::uint64_t>((now - started_) / 1us); }
+
+/// The data plane has no key, so it checks only the source.
+bool SwitchMachine::may_multicast(NodeId from, const Frame& frame) const {
+  const bool known_topic =
+      frame.kind() == Kind::kUpdate ? raw(frame.topic()) < context_->layout.topics() : frame.topic() >= kProgressTopic;
+  const bool is_receipt = frame.kind() == Kind::kProgress || frame.kind() == Kind::kSaved;
+  const Role sender = is_receipt ? Role::kWitness : Role::kReplica;
+  return known_topic &&
+         (upstream_ ? role_of(from) == Role::kSwitch : frame.sender() == from && role_of(from) == sender);
+}
+
+void SwitchMachine::receive(NodeId from, Bytes datagram, Time now) {
+  std::optional<Frame> frame = Frame::open(datagram);
+  if (!frame || !is_multicast(frame->kind()) || frame->layout() != context_->layout.tag()) {
+    control(from, datagram, now);
+    return;
+  }
+  while (frame) {
+    enqueue(from, *frame);
+    // Only a trunk has more than one frame.
+    datagram = datagram.subspan(frame->bytes().size());
+    frame = upstream_ ? Frame::open(datagram) : std::nullopt;
+  }
+}
+
+void SwitchMachine::enqueue(NodeId from, const Frame& frame) {
+  if (!may_multicast(from, frame)) {
+    ++context_->metrics.dropped_foreign;
+  } else if (arrived_.size() > kMostBatchBytes) {
+    ++context_->metrics.dropped_egress;
+  } else {
+    arrivals_.push_back(
+        {from, static_cast<std::uint32_t>(arrived_.size()), static_cast<std::uint32_t>(frame.bytes().size())});
+    Writer(arrived_).append(frame.bytes());
+  }
+}
+
+void SwitchMachine::control(NodeId from, Bytes datagram, Time now) {
+  const std::optional<Frame> frame = context_->admit(from, datagram, now);
+  if (frame && frame->kind() == Kind::kHello) {
+    context_->with<Hello>(*frame, [&](const Hello& hello) {
+      multicast_.subscribe(from, hello, now);
+      context_->send(from, Welcome{hello.run, hello.sent_ns, epoch_, clock_us(now)});
+    });
+  } else if (frame && upstream_) {
+    upstream_->observe(from, *frame, now);
+  }
+}
+
+SwitchMachine::Return SwitchMachine::make_return(NodeId to, Bytes frame, Kind kind) {
+  Return back{.to = to};
+  std::ranges::copy(frame.first(kFixedBytes), back.bytes.begin());
+  Frame::set_shape(back.bytes.data(), kind, kFixedBytes);
+  return back;
+}
+
+void SwitchMachine::stamp_batch(Slots& slots, Time now) {
+  // Frames of like size share a train. Sorting them before they are stamped keeps the sequence in order on the wire.
+  std::ranges::sort(
+      arrivals_, [](const Arrival& a, const Arrival& b) { return std::pair(b.size, a.at) < std::pair(a.size, b.at); });
+  for (const Arrival& arrival : arrivals_) {
+    const std::span<std::uint8_t> frame = std::span(arrived_).subspan(arrival.at, arrival.size);
+    const std::optional<std::uint16_t> group =
+        stamp_packet(frame.first<kFixedBytes>(), slots.table, slots.registers.for_packet(), epoch_, clock_us(now));
+    if (group) {
+      ++context_->metrics.frames_stamped;
+      departures_.push_back({frame, *group});
+      if (!multicast_.reaches(arrival.from, *group) && Frame(frame).kind() != Kind::kManifest) {
+        returns_.push_back(make_return(arrival.from, frame, Kind::kEcho));
+      }
+    } else if (misses_.size() < kMostMisses) {
+      ++context_->metrics.topic_misses;
+      misses_.push_back(make_return(arrival.from, frame, Kind::kRetry));
+    } else {
+      ++context_->metrics.dropped_control_plane;
+    }
+  }
+}
+
+void SwitchMachine::serve_misses(Slots& slots, Time now) {
+  while (!misses_.empty() && slots.admit(Frame(misses_.front().bytes).topic(), now)) {
+    returns_.push_back(misses_.front());
+    misses_.pop_front();
+  }
+}
+
+Time SwitchMachine::poll(Time now) {
+  if (slots_) {
+    stamp_batch(*slots_, now);
+    serve_misses(*slots_, now);
+  } else {
+    for (const Arrival& arrival : arrivals_) {
+      const Frame frame(Bytes(arrived_).subspan(arrival.at, arrival.size));
+      departures_.push_back({frame.bytes(), group_of(context_->layout, frame.topic())});
+    }
+  }
+  multicast_.send(departures_);
+  std::ranges::stable_sort(returns_, {}, &Return::to);
+  for (const Return& back : returns_) {
+    context_->network.send(back.to, back.bytes);
+  }
+  arrived_.clear();
+  arrivals_.clear();
+  departures_.clear();
+  returns_.clear();
+  multicast_.expire(now);
+  return std::min(upstream_ ? upstream_->poll(now) : kNever, now + (misses_.empty() ? Duration(500ms) : rest_));
+}
+
+NodeStatus SwitchMachine::status(Time now) const {
+  NodeStatus status = context_->status(now);
+  status.ready = true;
+  status.run = raw(epoch_);
+  if (upstream_) {
+    upstream_->add_problems(status.problems, now);
+  }
+  return status;
+}
+
+}  // namespace tallycast

@@ -1,0 +1,142 @@
+#include "sync/follower.hpp"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <utility>
+
+namespace tallycast {
+
+using namespace std::chrono_literals;
+
+Follower::Follower(Context& context, Host& host, const SwitchLink& link, std::size_t retain_bytes,
+                   std::vector<bool> topics)
+    : ledger(context, host, retain_bytes, std::move(topics)),
+      peers(context),
+      repairer(context, ledger, link, peers),
+      repair_server(context),
+      vectors(context, ledger.streams),
+      snapshots(context, ledger),
+      context_(&context),
+      host_(&host),
+      link_(&link),
+      snapshot_client_(context, link, peers) {}
+
+void Follower::receive(NodeId from, const Frame& frame, Time now) {
+  Context& context = *context_;
+  switch (frame.kind()) {
+    case Kind::kUpdate:
+      if (const std::optional<Update> update = Update::open(frame)) {
+        ledger.accept(*update, now);
+      } else {
+        ++context.metrics.dropped_malformed;
+      }
+      break;
+    case Kind::kManifest:
+      context.with<Manifest>(frame, [&](const Manifest& manifest) { ledger.accept(manifest, now); });
+      break;
+    case Kind::kRangeRequest:
+      context.with<RangeRequest>(frame, [&](const RangeRequest& request) {
+        repair_server.serve(from, ledger.retained, frame.topic(), request, now);
+      });
+      break;
+    case Kind::kGone:
+      context.with<Gone>(frame, [&](const Gone& gone) { repairer.on_gone(gone, now); });
+      break;
+    case Kind::kOffer:
+      context.with<Offer>(frame, [&](const Offer& offer) { on_offer(from, offer, now); });
+      break;
+    case Kind::kVectorRequest:
+      context.with<VectorRequest>(frame, [&](const VectorRequest& request) {
+        vectors.serve(from, request, host_->describe_self(from, request));
+      });
+      break;
+    case Kind::kVectorPage:
+      context.with<VectorPage>(frame, [&](const VectorPage& page) {
+        if (const std::optional<PeerVector> vector = vectors.on_page(from, page)) {
+          on_vector(from, *vector, now);
+        }
+      });
+      break;
+    case Kind::kSnapshotRequest:
+      if (host_->serves_snapshot(from)) {
+        context.with<SnapshotRequest>(frame,
+                                      [&](const SnapshotRequest& request) { snapshots.serve(from, request, now); });
+      } else {
+        context.send(from, SnapshotWait{false});
+      }
+      break;
+    case Kind::kSnapshotWait:
+      context.with<SnapshotWait>(frame, [&](const SnapshotWait& wait) { snapshot_client_.on_wait(from, wait, now); });
+      break;
+    case Kind::kSnapshotPage:
+      context.with<SnapshotPage>(frame, [&](const SnapshotPage& page) { on_snapshot_page(from, page, now); });
+      break;
+    default:
+      break;
+  }
+}
+
+Time Follower::poll(Time now) {
+  const Time repair = repairer.poll(now);
+  return std::min({repair, snapshot_client_.poll(repairer.needs_snapshot(), now), snapshots.poll(now)});
+}
+
+void Follower::on_vector(NodeId from, const PeerVector& vector, Time now) {
+  Target target;
+  absl::flat_hash_map<const Stream*, std::uint64_t> theirs;
+  for (const VectorRow& row : vector.rows) {
+    Stream& stream = ledger.streams.open(row.applied);
+    theirs[&stream] = row.applied.number;
+    if (row.applied.number > stream.through) {
+      ledger.want(stream, row.applied.number, from, now);
+      target.need(stream, row.applied.number);
+    }
+  }
+  std::vector<Stream*> ahead;
+  for (Stream& stream : ledger.streams.all()) {
+    if (stream.through > std::max(theirs[&stream], ledger.streams.start())) {
+      ahead.push_back(&stream);
+    }
+  }
+  offer(from, ahead, now);
+  host_->on_vector(from, vector, std::move(target), now);
+}
+
+void Follower::offer(NodeId to, const std::vector<Stream*>& streams, Time now) {
+  Offer offer;
+  for (const Stream* const stream : streams) {
+    if (now - stream->advanced_at > 20ms + (2 * link_->timeout())) {
+      offer.marks.push_back(stream->at(stream->through));
+    }
+    if (offer.marks.size() == Offer::kMaxMarks || (stream == streams.back() && !offer.marks.empty())) {
+      context_->send(to, offer);
+      offer.marks.clear();
+    }
+  }
+}
+
+void Follower::on_offer(NodeId from, const Offer& offer, Time now) {
+  for (const Mark& mark : offer.marks) {
+    if (Streams::valid(mark)) {
+      ledger.want(ledger.streams.open(mark), mark.number, from, now);
+    }
+  }
+}
+
+void Follower::on_snapshot_page(NodeId from, const SnapshotPage& page, Time now) {
+  const std::optional<Buffer> image = snapshot_client_.on_page(from, page, now);
+  if (!image) {
+    return;
+  }
+  if (!install_image(ledger, *image, now)) {
+    ++context_->metrics.snapshots_refused;
+    return;
+  }
+  ++context_->metrics.snapshots_installed;
+  snapshots.abandon();
+  repairer.on_snapshot(now);
+  host_->on_snapshot(now);
+  ledger.drain_all(now);
+}
+
+}  // namespace tallycast

@@ -1,0 +1,52 @@
+// What replicas and witnesses have in common: a ledger, and every way of keeping it level with other nodes.
+#pragma once
+
+#include <vector>
+
+#include "state/ledger.hpp"
+#include "sync/repair.hpp"
+#include "sync/snapshots.hpp"
+#include "sync/vectors.hpp"
+
+namespace tallycast {
+
+class Follower {
+ public:
+  class Host : public Ledger::Listener {
+   public:
+    /// Everything in the vector is already wanted. `target` is covered when all of it has been applied.
+    virtual void on_vector(NodeId from, const PeerVector& vector, Target target, Time now) = 0;
+    virtual void on_snapshot(Time now) = 0;
+    /// Called before each answer to a request for this node's vector.
+    virtual WitnessState describe_self(NodeId to, const VectorRequest& request) = 0;
+    [[nodiscard]] virtual bool serves_snapshot(NodeId to) const = 0;
+  };
+
+  Follower(Context& context, Host& host, const SwitchLink& link, std::size_t retain_bytes, std::vector<bool> topics);
+
+  /// Handles the kinds of frame that concern the ledger, except kRepairRequest, and ignores the rest.
+  void receive(NodeId from, const Frame& frame, Time now);
+  Time poll(Time now);
+
+  /// Tells a node about those of the streams that have stood still here, since live traffic will not bring it them.
+  void offer(NodeId to, const std::vector<Stream*>& streams, Time now);
+
+  Ledger ledger;
+  Peers peers;
+  Repairer repairer;
+  RepairServer repair_server;
+  VectorExchange vectors;
+  SnapshotServer snapshots;
+
+ private:
+  void on_vector(NodeId from, const PeerVector& vector, Time now);
+  void on_offer(NodeId from, const Offer& offer, Time now);
+  void on_snapshot_page(NodeId from, const SnapshotPage& page, Time now);
+
+  Context* context_;
+  Host* host_;
+  const SwitchLink* link_;
+  SnapshotClient snapshot_client_;
+};
+
+}  // namespace tallycast

@@ -1,0 +1,175 @@
+#include "sync/snapshots.hpp"
+
+#include <algorithm>
+
+namespace tallycast {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A node that takes an older image would have too much to repair after it.
+constexpr Duration kRecent = 200ms;
+constexpr Duration kKeptAfterUse = 500ms;
+constexpr std::size_t kMostImages = 3;
+constexpr Duration kBetweenSteps = 50us;
+constexpr double kPagesPerSecond = 250'000;
+constexpr std::uint32_t kFirstWindow = 64;
+constexpr std::uint32_t kMostWindow = 1024;
+
+std::uint32_t pages_in(std::size_t bytes) {
+  return static_cast<std::uint32_t>((bytes + SnapshotPage::kDataBytes - 1) / SnapshotPage::kDataBytes);
+}
+
+template <typename Byte>
+std::span<Byte> page_of(std::span<Byte> image, std::uint32_t page) {
+  const std::span<Byte> rest = image.subspan(page * SnapshotPage::kDataBytes);
+  return rest.first(std::min(rest.size(), SnapshotPage::kDataBytes));
+}
+
+}  // namespace
+
+SnapshotServer::SnapshotServer(Context& context, Ledger& ledger)
+    : context_(&context), ledger_(&ledger), pages_(kPagesPerSecond, 2 * kMostWindow) {}
+
+std::uint64_t SnapshotServer::build(Time now) {
+  builder_.emplace(*ledger_);
+  next_ = {.id = context_->random() | 1U, .captured = now};
+  return next_.id;
+}
+
+const Buffer* SnapshotServer::image(std::uint64_t id) const {
+  const auto found = std::ranges::find(images_, id, &Image::id);
+  return found == images_.end() ? nullptr : &found->bytes;
+}
+
+void SnapshotServer::serve(NodeId to, const SnapshotRequest& request, Time now) {
+  const auto found = std::ranges::find_if(images_, [&](const Image& image) {
+    return request.image == 0 ? now - image.captured < kRecent : image.id == request.image;
+  });
+  if (found != images_.end()) {
+    send_pages(to, *found, request.runs, now);
+    return;
+  }
+  if (request.image == 0 && !building() && images_.size() < kMostImages) {
+    build(now);
+    ++context_->metrics.snapshots_served;
+  }
+  context_->send(to, SnapshotWait{request.image == 0 && building()});
+}
+
+void SnapshotServer::send_pages(NodeId to, Image& image, const std::vector<PageRun>& runs, Time now) {
+  image.used = now;
+  for (const PageRun& run : runs) {
+    for (std::uint32_t page = run.first; page - run.first < run.count && page < pages_in(image.bytes.size()); ++page) {
+      if (!pages_.spend(1, now)) {
+        ++context_->metrics.dropped_rate_limited;
+        return;
+      }
+      context_->send(to, SnapshotPage{image.id, static_cast<std::uint32_t>(image.bytes.size()), page,
+                                      page_of(Bytes(image.bytes), page)});
+    }
+  }
+}
+
+Time SnapshotServer::poll(Time now) {
+  std::erase_if(images_, [now](const Image& image) { return now - image.used > kKeptAfterUse; });
+  if (builder_ && builder_->step()) {
+    // However long it took, those who waited for it must find it recent.
+    images_.push_back({next_.id, std::max(next_.captured, now - (kRecent / 2)), now, builder_->take()});
+    builder_.reset();
+  }
+  return builder_ ? now + kBetweenSteps : kNever;
+}
+
+SnapshotClient::SnapshotClient(Context& context, const SwitchLink& link, const Peers& peers)
+    : context_(&context), link_(&link), peers_(&peers) {}
+
+Time SnapshotClient::poll(bool wanted, Time now) {
+  if (transfer_ && transfer_->image == 0 && !wanted) {
+    transfer_.reset();
+  }
+  if (!transfer_ && !wanted) {
+    attempts_ = 0;
+    return kNever;
+  }
+  if (now < due_) {
+    return due_;
+  }
+  if (transfer_ && ++transfer_->silent_rounds > (transfer_->image == 0 ? 3U : 12U)) {
+    transfer_.reset();
+  }
+  if (!transfer_) {
+    // A witness may fold in only what another witness has, or two could each hold sums that the other cannot take.
+    const bool from_witness = role_of(context_->self) == Role::kWitness || attempts_++ % 2 == 1;
+    transfer_ = Transfer{.server = from_witness ? peers_->witness() : peers_->any(), .window = kFirstWindow};
+  }
+  ask(*transfer_);
+  return due_ = now + link_->timeout() + 4ms;
+}
+
+void SnapshotClient::ask(Transfer& transfer) {
+  if (transfer.image != 0) {
+    transfer.window = std::clamp(transfer.arrived * 2, kFirstWindow / 2, kMostWindow);
+  }
+  SnapshotRequest request{.image = transfer.image};
+  transfer.asked = transfer.arrived = 0;
+  const std::size_t pages = transfer.image == 0 ? transfer.window : transfer.have.size();
+  for (std::uint32_t page = 0; page < pages && transfer.asked < transfer.window; ++page) {
+    if (transfer.image != 0 && transfer.have[page]) {
+      continue;
+    }
+    if (request.runs.empty() || page != transfer.last_asked + 1) {
+      if (request.runs.size() == SnapshotRequest::kMaxRuns) {
+        break;
+      }
+      request.runs.push_back({page, 0});
+    }
+    ++request.runs.back().count;
+    ++transfer.asked;
+    transfer.last_asked = page;
+  }
+  context_->send(transfer.server, request);
+}
+
+void SnapshotClient::on_wait(NodeId from, const SnapshotWait& wait, Time now) {
+  if (!transfer_ || from != transfer_->server) {
+    return;
+  }
+  if (wait.coming) {
+    transfer_->silent_rounds = 0;
+  } else {
+    transfer_.reset();
+    due_ = std::min(due_, now + 2ms);
+  }
+}
+
+std::optional<Buffer> SnapshotClient::on_page(NodeId from, const SnapshotPage& page, Time now) {
+  if (!transfer_ || from != transfer_->server) {
+    return std::nullopt;
+  }
+  Transfer& transfer = *transfer_;
+  if (transfer.image == 0) {
+    transfer.image = page.image;
+    transfer.bytes.resize(page.image_bytes);
+    transfer.have.resize(transfer.missing = pages_in(page.image_bytes));
+  }
+  if (page.image != transfer.image || page.page >= transfer.have.size() || transfer.have[page.page] ||
+      page.data.size() != page_of(Bytes(transfer.bytes), page.page).size()) {
+    return std::nullopt;
+  }
+  std::ranges::copy(page.data, page_of(std::span(transfer.bytes), page.page).begin());
+  transfer.have[page.page] = true;
+  transfer.silent_rounds = 0;
+  ++transfer.arrived;
+  if (--transfer.missing > 0) {
+    due_ = page.page == transfer.last_asked ? now : std::max(due_, now + 2ms);
+    return std::nullopt;
+  }
+  // If it is refused, its server will offer the same one for a while.
+  due_ = now + (kRecent / 4);
+  Buffer image = std::move(transfer.bytes);
+  transfer_.reset();
+  return image;
+}
+
+}  // namespace tallycast

@@ -1,0 +1,86 @@
+// Passing a whole ledger to a node that is too far behind for repair.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "state/budget.hpp"
+#include "state/image.hpp"
+#include "sync/peers.hpp"
+#include "sync/switch_link.hpp"
+
+namespace tallycast {
+
+/// Makes images of a ledger and serves their pages. Nodes that restart together share one image.
+class SnapshotServer {
+ public:
+  SnapshotServer(Context& context, Ledger& ledger);
+
+  void serve(NodeId to, const SnapshotRequest& request, Time now);
+  Time poll(Time now);
+
+  /// Starts an image of the ledger as it is now, and returns its id. Only while not building().
+  std::uint64_t build(Time now);
+  [[nodiscard]] bool building() const { return builder_.has_value(); }
+  /// A finished image, which is kept for a while after its last use.
+  [[nodiscard]] const Buffer* image(std::uint64_t id) const;
+  /// The ledger has installed an image, so the one being built is void.
+  void abandon() { builder_.reset(); }
+
+ private:
+  struct Image {
+    std::uint64_t id = 0;
+    Time captured;
+    Time used;
+    Buffer bytes;
+  };
+
+  void send_pages(NodeId to, Image& image, const std::vector<PageRun>& runs, Time now);
+
+  Context* context_;
+  Ledger* ledger_;
+  std::optional<ImageBuilder> builder_;
+  Image next_;
+  /// Oldest first.
+  std::deque<Image> images_;
+  Budget pages_;
+};
+
+/// Pulls an image in rounds, each as large as the last one's success allows.
+class SnapshotClient {
+ public:
+  SnapshotClient(Context& context, const SwitchLink& link, const Peers& peers);
+
+  /// Works while `wanted`, and finishes a transfer that has begun.
+  Time poll(bool wanted, Time now);
+  void on_wait(NodeId from, const SnapshotWait& wait, Time now);
+  /// Returns the image that this page completes.
+  std::optional<Buffer> on_page(NodeId from, const SnapshotPage& page, Time now);
+
+ private:
+  struct Transfer {
+    NodeId server{};
+    std::uint64_t image = 0;
+    Buffer bytes;
+    std::vector<bool> have;
+    std::size_t missing = 0;
+    std::uint32_t window = 0;
+    std::uint32_t asked = 0;
+    std::uint32_t arrived = 0;
+    std::uint32_t last_asked = 0;
+    unsigned silent_rounds = 0;
+  };
+
+  void ask(Transfer& transfer);
+
+  Context* context_;
+  const SwitchLink* link_;
+  const Peers* peers_;
+  std::optional<Transfer> transfer_;
+  unsigned attempts_ = 0;
+  Time due_ = kLongAgo;
+};
+
+}  // namespace tallycast

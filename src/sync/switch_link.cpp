@@ -1,0 +1,232 @@
+#include "sync/switch_link.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace tallycast {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kHelloInterval = 100ms;
+constexpr Duration kHelloRetry = 20ms;
+constexpr Duration kUnanswered = 300ms;
+/// A restarted switch is left alone until every node has had time to subscribe again.
+constexpr Duration kSettling = 300ms;
+/// Receipts come every few milliseconds, so a leaf that brings nothing for this long, plus a round trip, is dead.
+constexpr Duration kLeafSilence = 8ms;
+/// Two clocks may run apart by one part in this many.
+constexpr std::int64_t kDriftDivisor = 1000;
+
+}  // namespace
+
+Duration batch_interval(const Cluster& cluster) {
+  if (cluster.tuning.switch_batch > Duration{}) {
+    return cluster.tuning.switch_batch;
+  }
+  const auto ports = std::ranges::count(cluster.replicas, true, &NodeSpec::serves_peers);
+  return std::clamp<Duration>(ports * 4us, 500us, 1500us);
+}
+
+SwitchLink::SwitchLink(Context& context, Interest interest, Buffer groups)
+    : context_(&context),
+      interest_(interest),
+      groups_(std::move(groups)),
+      run_(context.random()),
+      batch_(batch_interval(context.cluster)),
+      switches_(context.cluster.switches.size()),
+      home_(context.cluster.tuning.spread_over_switches ? index_of(context.self) % switches_.size() : 0),
+      current_(home_),
+      uses_leaf_(role_of(context.self) != Role::kLeaf && !context.cluster.leaves.empty()) {
+  if (uses_leaf_) {
+    const NodeSpec& spec = context.cluster.nodes(role_of(context.self)).at(index_of(context.self));
+    leaf_ = home_leaf_ = spec.leaf.value_or(index_of(context.self) % context.cluster.leaves.size());
+  }
+}
+
+std::optional<RangeRequest> SwitchLink::observe(NodeId from, const Frame& frame, Time now) {
+  if (frame.kind() == Kind::kWelcome) {
+    context_->with<Welcome>(frame, [&](const Welcome& welcome) { on_welcome(from, welcome, now); });
+    return std::nullopt;
+  }
+  if (role_of(from) == Role::kLeaf) {
+    leaf_heard_ = now;
+    leaf_attempts_ = 0;
+  } else if (role_of(from) != Role::kSwitch || frame.kind() == Kind::kRetry) {
+    return std::nullopt;
+  }
+  const Stamp stamp = frame.stamp();
+  const auto source = std::ranges::find(switches_, stamp.epoch, [](const Switch& known) { return known.latest.epoch; });
+  if (source == switches_.end()) {
+    for (Switch& known : switches_) {
+      known.hello_due = std::min(known.hello_due, known.hello_sent + timeout());
+    }
+    return std::nullopt;
+  }
+  source->latest.time_us = std::max(source->latest.time_us, stamp.time_us);
+  if (frame.kind() != Kind::kUpdate || raw(frame.topic()) >= context_->layout.topics()) {
+    return std::nullopt;
+  }
+  source->sequences.resize(context_->layout.topics());
+  Sequence& last = source->sequences[raw(frame.topic())];
+  const Sequence before = std::exchange(last, std::max(last, stamp.sequence));
+  if (before == Sequence{} || raw(stamp.sequence) <= raw(before) + 1) {
+    return std::nullopt;
+  }
+  ++context_->metrics.sequence_gaps;
+  const std::uint64_t missed = std::min<std::uint64_t>(raw(stamp.sequence) - raw(before) - 1, UINT16_MAX);
+  return RangeRequest{stamp.epoch, Sequence{raw(stamp.sequence) - missed}, static_cast<std::uint16_t>(missed)};
+}
+
+void SwitchLink::on_welcome(NodeId from, const Welcome& welcome, Time now) {
+  const Time sent{Duration(welcome.sent_ns)};
+  if (welcome.run != run_ || sent > now) {
+    return;
+  }
+  if (role_of(from) == Role::kLeaf) {
+    if (index_of(from) == leaf_) {
+      leaf_hello_due_ = now + kHelloInterval;
+    } else if (index_of(from) == home_leaf_ && sent > leaf_moved_at_ + kSettling) {
+      move_leaf(home_leaf_, now);
+    }
+    return;
+  }
+  Switch& source = switches_.at(index_of(from));
+  if (sent <= source.answered) {
+    return;
+  }
+  if (welcome.epoch != source.latest.epoch) {
+    source = {.latest = {.epoch = welcome.epoch}, .answering_since = now, .hello_sent = source.hello_sent};
+  }
+  source.answered = sent;
+  source.hello_due = now + kHelloInterval;
+  source.latest.time_us = std::max(source.latest.time_us, welcome.time_us);
+  if (sent > source.best.earliest(welcome.time_us).value_or(kLongAgo)) {
+    source.previous_best = std::exchange(source.best, {sent, welcome.time_us, now - sent});
+  }
+  sample_round_trip(now - sent);
+  const bool home_is_back = index_of(from) == home_ && sent > moved_at_ && now - source.answering_since > kSettling;
+  if (home_is_back || (!answers(current_, now) && switches_[current_].hello_sent + timeout() < now)) {
+    current_ = index_of(from);
+  }
+}
+
+std::optional<Time> SwitchLink::Sample::earliest(std::uint64_t later_us) const {
+  if (later_us < time_us) {
+    return std::nullopt;
+  }
+  const Duration elapsed = std::chrono::microseconds(later_us - time_us);
+  // The switch's clock is rounded down to a microsecond.
+  return sent + elapsed - (elapsed / kDriftDivisor) - 1us;
+}
+
+std::optional<Time> SwitchLink::earliest(Epoch epoch, std::uint64_t time_us) const {
+  for (const Switch& known : switches_) {
+    if (known.latest.epoch == epoch) {
+      return std::max(known.best.earliest(time_us), known.previous_best.earliest(time_us));
+    }
+  }
+  return std::nullopt;
+}
+
+void SwitchLink::sample_round_trip(Duration sample) {
+  if (!round_trip_) {
+    round_trip_ = std::min<Duration>(sample, 50ms);
+    return;
+  }
+  // One pause of either side says little about the next round trip.
+  sample = std::min(sample, 2 * timeout());
+  deviation_ += (std::chrono::abs(sample - *round_trip_) - deviation_) / 8;
+  *round_trip_ += (sample - *round_trip_) / 8;
+}
+
+Duration SwitchLink::timeout() const {
+  return std::min<Duration>(round_trip_.value_or(10ms) + std::max<Duration>(4 * deviation_, batch_ + 2ms), 500ms);
+}
+
+bool SwitchLink::answers(std::size_t index, Time now) const {
+  return now - switches_[index].answered < kUnanswered + timeout();
+}
+
+NodeId SwitchLink::for_attempt(unsigned attempt, Time now) const {
+  std::vector<std::size_t> usable{current_};
+  for (std::size_t step = 1; step < switches_.size(); ++step) {
+    if (const std::size_t index = (current_ + step) % switches_.size(); answers(index, now)) {
+      usable.push_back(index);
+    }
+  }
+  return node_id(Role::kSwitch, usable[attempt % usable.size()]);
+}
+
+void SwitchLink::move(Time now) {
+  const std::size_t next = index_of(for_attempt(1, now));
+  context_->metrics.switch_moves += next != current_ ? 1 : 0;
+  current_ = next;
+  moved_at_ = now;
+}
+
+void SwitchLink::hello(NodeId to, Interest interest, Time now) {
+  context_->send(to, Hello{run_, now.time_since_epoch().count(), interest,
+                           interest == Interest::kSomeTopics ? groups_ : Buffer{}});
+}
+
+Time SwitchLink::poll(Time now) {
+  Time next = uses_leaf_ ? poll_leaf(now) : kNever;
+  for (std::size_t index = 0; index < switches_.size(); ++index) {
+    Switch& known = switches_[index];
+    if (now >= known.hello_due) {
+      hello(node_id(Role::kSwitch, index), uses_leaf_ ? Interest::kNothing : interest_, now);
+      known.hello_sent = now;
+      known.hello_due = now + std::clamp(timeout(), kHelloRetry, kHelloInterval);
+    }
+    next = std::min(next, known.hello_due);
+  }
+  return next;
+}
+
+Time SwitchLink::poll_leaf(Time now) {
+  if (leaf_moved_at_ == kLongAgo) {
+    leaf_moved_at_ = now;
+  }
+  // A node that only publishes hears nothing but the acknowledgment of its own heartbeats.
+  const Duration silence = interest_ == Interest::kSavedOnly ? kHelloInterval + kHelloRetry : kLeafSilence;
+  const auto silent_at = [&] {
+    return std::max(leaf_heard_, leaf_moved_at_) + silence + (timeout() * (1 + std::min(leaf_attempts_, 4U)));
+  };
+  if (now >= silent_at()) {
+    ++leaf_attempts_;
+    ++context_->metrics.leaf_moves;
+    // A random choice spreads a dead leaf's subscribers over the others.
+    const std::size_t leaves = context_->cluster.leaves.size();
+    move_leaf((leaf_ + 1 + (context_->random() % std::max<std::size_t>(1, leaves - 1))) % leaves, now);
+  }
+  if (now >= leaf_hello_due_) {
+    hello(node_id(Role::kLeaf, leaf_), interest_, now);
+    if (leaf_ != home_leaf_) {
+      hello(node_id(Role::kLeaf, home_leaf_), Interest::kNothing, now);
+    }
+    leaf_hello_due_ = now + kHelloRetry;
+  }
+  return std::min(leaf_hello_due_, silent_at());
+}
+
+void SwitchLink::move_leaf(std::size_t leaf, Time now) {
+  if (leaf != leaf_) {
+    hello(node_id(Role::kLeaf, leaf_), Interest::kNothing, now);
+  }
+  leaf_ = leaf;
+  leaf_moved_at_ = leaf_hello_due_ = now;
+}
+
+void SwitchLink::add_problems(std::vector<std::string>& problems, Time now) const {
+  for (std::size_t index = 0; index < switches_.size(); ++index) {
+    if (!answers(index, now)) {
+      problems.push_back(fmt::format("Switch {} does not answer. Check that it runs and that UDP reaches {}.", index,
+                                     context_->cluster.switches[index].address));
+    }
+  }
+}
+
+}  // namespace tallycast

@@ -1,0 +1,92 @@
+// A node's dealings with the switches: staying subscribed, reading their clocks, and choosing one to send through.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "state/context.hpp"
+
+namespace tallycast {
+
+/// How long a switch gathers frames before it sends them. Each batch costs a send and a wake-up for every port.
+Duration batch_interval(const Cluster& cluster);
+
+class SwitchLink {
+ public:
+  /// `groups` is for Interest::kSomeTopics. Replicas and witnesses subscribe at a leaf if the cluster has any.
+  SwitchLink(Context& context, Interest interest, Buffer groups);
+
+  /// Shows it every admitted frame. Returns the stamps that the frame reveals as missed, if any.
+  std::optional<RangeRequest> observe(NodeId from, const Frame& frame, Time now);
+  Time poll(Time now);
+
+  /// The switch to send through.
+  [[nodiscard]] NodeId current() const { return node_id(Role::kSwitch, current_); }
+  /// Where a resend goes. Losses come in bursts, so successive attempts take turns among the switches that answer.
+  [[nodiscard]] NodeId for_attempt(unsigned attempt, Time now) const;
+  /// Leaves the current switch for another that answers, until the preferred one answers again.
+  void move(Time now);
+
+  void sample_round_trip(Duration sample);
+  /// How long to wait for an answer that takes one round trip.
+  [[nodiscard]] Duration timeout() const;
+  [[nodiscard]] Duration uplink() const { return switches_[current_].best.round_trip / 2; }
+
+  /// The current switch's epoch, and the latest time on its clock that has been seen here.
+  [[nodiscard]] Stamp latest() const { return switches_[current_].latest; }
+  /// A time on this node's clock that is surely no later than the moment when that switch's clock showed `time_us`.
+  [[nodiscard]] std::optional<Time> earliest(Epoch epoch, std::uint64_t time_us) const;
+
+  void add_problems(std::vector<std::string>& problems, Time now) const;
+
+ private:
+  /// The switch's clock showed `time_us` at some moment after `sent`.
+  struct Sample {
+    Time sent = kLongAgo;
+    std::uint64_t time_us = UINT64_MAX;
+    Duration round_trip{};
+    [[nodiscard]] std::optional<Time> earliest(std::uint64_t later_us) const;
+  };
+  struct Switch {
+    Stamp latest;
+    /// By topic.
+    std::vector<Sequence> sequences;
+    Sample best;
+    Sample previous_best;
+    Time answering_since = kLongAgo;
+    /// When the latest answered Hello was sent.
+    Time answered = kLongAgo;
+    Time hello_sent = kLongAgo;
+    Time hello_due = kLongAgo;
+  };
+
+  void on_welcome(NodeId from, const Welcome& welcome, Time now);
+  void hello(NodeId to, Interest interest, Time now);
+  [[nodiscard]] bool answers(std::size_t index, Time now) const;
+  Time poll_leaf(Time now);
+  void move_leaf(std::size_t leaf, Time now);
+
+  Context* context_;
+  Interest interest_;
+  Buffer groups_;
+  std::uint64_t run_;
+  Duration batch_;
+  std::vector<Switch> switches_;
+  std::size_t home_;
+  std::size_t current_;
+  Time moved_at_ = kLongAgo;
+  std::optional<Duration> round_trip_;
+  Duration deviation_{};
+
+  bool uses_leaf_;
+  std::size_t home_leaf_ = 0;
+  std::size_t leaf_ = 0;
+  Time leaf_heard_ = kLongAgo;
+  Time leaf_moved_at_ = kLongAgo;
+  Time leaf_hello_due_ = kLongAgo;
+  /// Moves since a leaf last brought a frame.
+  unsigned leaf_attempts_ = 0;
+};
+
+}  // namespace tallycast

@@ -1,0 +1,45 @@
+// Signatures: AES-256-GMAC under a key derived from the cluster key and the layout.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "tallycast/cluster.hpp"
+#include "wire/bytes.hpp"
+
+namespace tallycast {
+
+using Digest = std::array<std::uint8_t, 32>;
+
+Digest sha256(Bytes bytes);
+
+/// All nodes share one key, so no two may ever use one nonce. Each run counts up from its own 96 random bits.
+struct Nonce {
+  std::uint64_t low = 0;
+  std::uint32_t high = 0;
+};
+
+class Signer {
+ public:
+  Signer(const ClusterKey& key, const Digest& layout, Nonce first);
+  Signer(const Signer&) = delete;
+  Signer& operator=(const Signer&) = delete;
+  Signer(Signer&&) = delete;
+  Signer& operator=(Signer&&) = delete;
+  ~Signer();
+
+  /// Fills in the last kSignatureBytes of a frame.
+  void sign(std::span<std::uint8_t> frame);
+  [[nodiscard]] bool verify(Bytes frame);
+
+ private:
+  struct Cipher;
+  void absorb(Bytes frame);
+
+  std::unique_ptr<Cipher> cipher_;
+  Nonce next_;
+};
+
+}  // namespace tallycast

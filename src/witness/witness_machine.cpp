@@ -1,0 +1,229 @@
+#include "witness/witness_machine.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "sync/intake.hpp"
+
+namespace tallycast {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kAskInterval = 20ms;
+/// A witness that restarts may lose part of the vector that it gave, so a goal is replaced after a while.
+constexpr Duration kGoalKept = 300ms;
+/// Publishers stop when a second's updates are unsaved. Frozen totals must have turned stale before that.
+constexpr Duration kDiskStalled = 500ms;
+constexpr Duration kUnheard = 1s;
+
+}  // namespace
+
+WitnessMachine::WitnessMachine(Context& context, Disk& disk, Time now)
+    : context_(&context),
+      self_(index_of(context.self)),
+      link_(context, Interest::kAllTopics, {}),
+      follower_(context, *this, link_, context.cluster.tuning.witness_retain_bytes, {}),
+      log_(context, disk, follower_, lives_),
+      receipts_(context, link_, follower_.ledger.streams, lives_) {
+  log_.replay(now);
+}
+
+void WitnessMachine::receive(NodeId from, Bytes datagram, Time now) {
+  const std::optional<Frame> frame =
+      log_.overwhelmed() ? std::nullopt : take_in(*context_, link_, &follower_, from, datagram, now);
+  if (!frame) {
+    return;
+  }
+  switch (frame->kind()) {
+    case Kind::kProgress:
+    case Kind::kEcho:
+      if (frame->sender() == context_->self) {
+        receipts_.on_echo(from);
+      }
+      break;
+    case Kind::kRegister:
+      context_->with<Register>(*frame, [&](const Register& request) { on_register(from, request); });
+      break;
+    case Kind::kOffer:
+      context_->with<Offer>(*frame, [&](const Offer& offer) { on_offer(offer); });
+      break;
+    case Kind::kRepairRequest:
+      context_->with<RepairRequest>(*frame, [&](const RepairRequest& request) {
+        follower_.repair_server.serve(from, &follower_.ledger, [](const UpdateId&) { return Bytes{}; }, request, now);
+      });
+      break;
+    default:
+      break;
+  }
+}
+
+void WitnessMachine::on_applied(Stream& stream, const Update& update, std::optional<std::uint32_t> /*entries*/,
+                                Time /*now*/) {
+  log_.on_applied(stream, update.frame.bytes());
+}
+
+void WitnessMachine::on_snapshot(Time /*now*/) { log_.demand_checkpoint(); }
+
+bool WitnessMachine::serves_snapshot(NodeId to) const {
+  return phase_ == Phase::kActive || role_of(to) == Role::kWitness;
+}
+
+bool WitnessMachine::admit(std::size_t witness, const WitnessLives& named) {
+  return lives_.admit(witness, named, [this](std::size_t restarted) {
+    others_[restarted].trim.reset();
+    // An earlier run's announcement has surfaced and outranks this one, whose receipts therefore no longer count.
+    if (restarted == self_ && lives_.all()[self_] != life_ && phase_ != Phase::kLearning) {
+      phase_ = Phase::kLearning;
+      others_ = {};
+    }
+  });
+}
+
+WitnessState WitnessMachine::describe_self(NodeId to, const VectorRequest& request) {
+  if (role_of(to) == Role::kWitness) {
+    WitnessLives named{};
+    named.at(index_of(to)) = request.announce;
+    admit(index_of(to), named);
+  }
+  return {phase_ == Phase::kActive, lives_.all(), log_.lives_on_disk()};
+}
+
+void WitnessMachine::on_vector(NodeId from, const PeerVector& vector, Target target, Time now) {
+  if (role_of(from) != Role::kWitness) {
+    return;
+  }
+  const bool counts = admit(index_of(from), vector.witness.lives) && vector.witness.active;
+  Other& other = others_.at(index_of(from));
+  other.heard = now;
+  other.answered = true;
+  const auto replaceable = [now](const std::optional<Goal>& goal) { return !goal || now - goal->set_at > kGoalKept; };
+  if (phase_ == Phase::kMerging && vector.witness.lives_on_disk[self_] == life_ && replaceable(other.merge) &&
+      !(other.merge && other.merge->target.covered())) {
+    other.merge = Goal{now, std::move(target)};
+  }
+  if (phase_ == Phase::kActive && counts && replaceable(other.trim)) {
+    other.trim = Goal{now};
+    for (const VectorRow& row : vector.rows) {
+      other.trim->target.need(follower_.ledger.streams.open(row.applied), row.on_disk);
+    }
+  }
+}
+
+void WitnessMachine::on_register(NodeId from, const Register& request) {
+  if (phase_ != Phase::kActive || role_of(from) != Role::kReplica) {
+    return;
+  }
+  Streams& streams = follower_.ledger.streams;
+  const std::vector<Stream*>& lives = streams.lives_of(index_of(from));
+  if (request.life > (lives.empty() ? Life{} : lives.back()->life)) {
+    streams.open({index_of(from), request.life, 0});
+  }
+  Registered answer{.token = request.token, .lives = lives_.all()};
+  for (const Stream* const stream : lives) {
+    if (stream == lives.back()) {
+      answer.newest = stream->life;
+      answer.on_disk = stream->life_on_disk;
+    } else if (stream->on_disk > streams.start()) {
+      answer.predecessor = stream->at(stream->on_disk);
+    }
+  }
+  context_->send(from, answer);
+}
+
+/// A publisher offers what it has not seen saved. It may only have missed the receipt.
+void WitnessMachine::on_offer(const Offer& offer) {
+  for (const Mark& mark : offer.marks) {
+    if (phase_ == Phase::kActive && follower_.ledger.streams.find(mark) != nullptr) {
+      receipts_.list(mark.publisher);
+    }
+  }
+}
+
+void WitnessMachine::recover() {
+  const auto both = [this](const auto& holds) {
+    return std::ranges::all_of(others(), [&](std::size_t witness) { return holds(others_[witness]); });
+  };
+  if (phase_ == Phase::kLearning && both([](const Other& other) { return other.answered; })) {
+    WitnessLives named{};
+    life_ = named[self_] = life_after(lives_.all()[self_], context_->random());
+    admit(self_, named);
+    phase_ = Phase::kMerging;
+    ask_due_ = kLongAgo;
+  }
+  if (phase_ == Phase::kMerging && both([](Other& other) { return other.merge && other.merge->target.covered(); })) {
+    log_.demand_checkpoint();
+    phase_ = Phase::kStoring;
+  }
+  if (phase_ == Phase::kStoring && !log_.awaits_checkpoint()) {
+    phase_ = Phase::kActive;
+  }
+}
+
+/// If two witnesses each dropped something that the other lacks, neither could take the other's snapshot.
+void WitnessMachine::trim() {
+  for (Other& other : others_) {
+    const auto on_disk = [](const auto& need) { return need.first->on_disk >= need.second; };
+    if (other.trim && std::ranges::all_of(other.trim->target.needs(), on_disk)) {
+      for (const auto& [stream, number] : other.trim->target.needs()) {
+        follower_.ledger.retained.release(*stream, number);
+      }
+      other.trim.reset();
+      log_.on_trimmed();
+    }
+  }
+}
+
+Time WitnessMachine::ask_others(Time now) {
+  if (now >= ask_due_) {
+    for (const std::size_t witness : others()) {
+      follower_.vectors.request(node_id(Role::kWitness, witness), phase_ == Phase::kLearning ? Life{} : life_);
+    }
+    ask_due_ = now + (phase_ == Phase::kActive ? kAskInterval : kAskInterval / 2);
+  }
+  return ask_due_;
+}
+
+Time WitnessMachine::poll(Time now) {
+  if (!log_.failure().empty()) {
+    return kNever;
+  }
+  recover();
+  std::vector<Stream*> synced;
+  Time next = log_.poll(phase_ >= Phase::kStoring, synced, now);
+  if (phase_ == Phase::kActive) {
+    for (const Stream* const stream : synced) {
+      receipts_.list(stream->publisher);
+    }
+    trim();
+    next = std::min(next, receipts_.poll(now - log_.synced_until() < kDiskStalled, now));
+  }
+  return std::min({next, log_.overwhelmed() ? kNever : follower_.poll(now), link_.poll(now), ask_others(now)});
+}
+
+NodeStatus WitnessMachine::status(Time now) const {
+  NodeStatus status = context_->status(now);
+  status.run = raw(life_);
+  status.failed = !log_.failure().empty();
+  status.ready = phase_ == Phase::kActive && !status.failed;
+  if (status.failed) {
+    status.problems.push_back(
+        fmt::format("The disk failed: {}. Free space or replace it, then restart.", log_.failure()));
+    return status;
+  }
+  link_.add_problems(status.problems, now);
+  for (const std::size_t witness : others()) {
+    if (now - others_[witness].heard > kUnheard) {
+      status.problems.push_back(fmt::format(
+          "Witness {} does not answer, and {}. Start it again, with an empty folder if its disk is lost.", witness,
+          status.ready ? "no other witness can restart until it does" : "this one cannot recover without it"));
+    }
+  }
+  if (status.ready && now - log_.synced_until() >= kDiskStalled) {
+    status.problems.emplace_back("The disk is stalled, so this witness acknowledges nothing. Check the device.");
+  }
+  return status;
+}
+
+}  // namespace tallycast

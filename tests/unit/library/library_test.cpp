@@ -1,0 +1,165 @@
+// The public library on real sockets and disks, with a whole cluster in one process.
+#include <gtest/gtest.h>
+
+#include <filesystem>
+#include <memory>
+#include <thread>
+
+#include "process/ports.hpp"
+#include "tallycast/replica.hpp"
+
+namespace tallycast {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint32_t kKeys = 10'000;
+
+bool eventually(const auto& holds) {
+  for (const Time limit = Clock::now() + 60s; !holds(); std::this_thread::sleep_for(2ms)) {
+    if (Clock::now() > limit) {
+      return false;
+    }
+  }
+  return true;
+}
+
+class Library : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster.key = make_cluster_key();
+    cluster.variables = {{"traffic", kKeys, 4, ""}};
+    cluster.tuning.replica_retain_bytes = cluster.tuning.witness_retain_bytes = 1U << 16U;
+    const auto spec = [this] {
+      const std::string address = ports.take_address();
+      return NodeSpec{.address = address, .data_dir = folder / address};
+    };
+    folder = std::filesystem::temp_directory_path() / ("tallycast-library-" + std::to_string(ports.take()));
+    std::filesystem::remove_all(folder);
+    cluster.switches = {spec(), spec()};
+    cluster.witnesses = {spec(), spec(), spec()};
+    cluster.replicas = {spec(), spec(), spec()};
+    start_nodes();
+  }
+  void TearDown() override {
+    nodes.clear();
+    std::filesystem::remove_all(folder);
+  }
+
+  void start_nodes() {
+    for (const Role role : {Role::kSwitch, Role::kWitness}) {
+      for (std::size_t id = 0; id < cluster.nodes(role).size(); ++id) {
+        nodes.push_back(std::make_unique<Node>(cluster, role, id));
+      }
+    }
+  }
+  std::unique_ptr<Replica> join(std::uint16_t id, const ReplicaOptions& options = {}) {
+    auto replica = std::make_unique<Replica>(cluster, id, options);
+    replica->start();
+    EXPECT_TRUE(eventually([&] { return replica->status().ready; }));
+    return replica;
+  }
+  static Counts total(const Replica& replica, std::uint32_t key) {
+    return replica.variable("traffic").read(std::array{Key{key}}).value().even_if_stale()[0];
+  }
+
+  process::Ports ports;
+  std::filesystem::path folder;
+  Cluster cluster;
+  std::vector<std::unique_ptr<Node>> nodes;
+};
+
+TEST_F(Library, APublishIsAcknowledgedAndReadFreshElsewhere) {
+  const auto writer = join(0);
+  const auto reader = join(1);
+  const std::vector<Entry> entries{{Key{1}, {1500, 1}}, {Key{kKeys - 1}, {UINT64_MAX, 7}}};
+  const PublishResult result = writer->variable("traffic").publish(entries).get();
+  ASSERT_EQ(result.outcome, Outcome::kSaved);
+  EXPECT_EQ(result.acks.size(), 2U);
+  EXPECT_TRUE(
+      eventually([&] { return total(*reader, 1) == Counts{1500, 1} && total(*reader, kKeys - 1).packets == 7; }));
+  EXPECT_EQ(total(*reader, kKeys - 1).bytes, UINT64_MAX);
+  EXPECT_TRUE(eventually([&] {
+    const Freshness freshness = reader->freshness();
+    return freshness.fresh && freshness.silent_publishers == std::vector<std::uint16_t>{2};
+  }));
+}
+
+TEST_F(Library, AddersLoseNothingWhenTheirQueuesOverflow) {
+  constexpr std::uint64_t kRounds = 50;
+  const auto writer = join(0);
+  {
+    std::vector<std::jthread> threads;
+    for (int thread = 0; thread < 2; ++thread) {
+      threads.emplace_back([&adder = writer->variable("traffic").make_adder(16)] {
+        for (std::uint64_t add = 0; add < kRounds * kKeys; ++add) {
+          adder.add(static_cast<Key>(add % kKeys), {100, 1});
+        }
+      });
+    }
+  }
+  ASSERT_TRUE(writer->stop(60s));
+  const auto reader = join(1);
+  for (std::uint32_t key = 0; key < kKeys; ++key) {
+    ASSERT_EQ(total(*reader, key), (Counts{200 * kRounds, 2 * kRounds})) << key;
+  }
+}
+
+TEST_F(Library, SavedTotalsOutliveEveryNodeAndOneWitnessDisk) {
+  auto writer = join(0);
+  ASSERT_EQ(writer->variable("traffic").publish(std::array{Entry{Key{5}, {40, 1}}}).get().outcome, Outcome::kSaved);
+  writer.reset();
+  nodes.clear();
+  std::filesystem::remove_all(cluster.witnesses[1].data_dir);
+  std::filesystem::remove_all(cluster.replicas[0].data_dir);
+  start_nodes();
+  EXPECT_EQ(total(*join(0), 5), (Counts{40, 1}));
+}
+
+TEST_F(Library, APartialSubscriberReadsOnlyItsTopics) {
+  const auto writer = join(0, {.topics = std::vector<Topic>{}});
+  const auto reader = join(1, {.topics = {{cluster.topic_of("traffic", Key{kKeys - 1})}}});
+  for (const std::uint32_t key : {0U, kKeys - 1}) {
+    ASSERT_EQ(writer->variable("traffic").publish(std::array{Entry{Key{key}, {9, 1}}}).get().outcome, Outcome::kSaved);
+  }
+  EXPECT_TRUE(eventually([&] { return total(*reader, kKeys - 1) == Counts{9, 1}; }));
+  EXPECT_THROW(total(*reader, 0), Error);
+  EXPECT_THROW(total(*writer, 0), Error);
+}
+
+TEST_F(Library, NothingIsAnsweredOrAcceptedBeforeCatchingUp) {
+  nodes.clear();
+  Replica replica(cluster, 0);
+  replica.start();
+  const Variable traffic = replica.variable("traffic");
+  EXPECT_FALSE(traffic.read(std::array{Key{0}}));
+  EXPECT_EQ(traffic.publish(std::array{Entry{Key{0}, {1, 1}}}).get().outcome, Outcome::kRefused);
+  EXPECT_THROW((void)replica.variable("other"), Error);
+}
+
+TEST_F(Library, ANodeWithAnotherKeyOrLayoutIsRefusedByName) {
+  Cluster other_key = cluster;
+  other_key.key = make_cluster_key();
+  Cluster other_layout = cluster;
+  other_layout.variables[0].schema = "another prefix list";
+  Replica forger(other_key, 0);
+  Replica stranger(other_layout, 1);
+  forger.start();
+  stranger.start();
+  ASSERT_TRUE(eventually([&] {
+    const NodeStatus status = nodes[0]->status();
+    return status.metric("dropped_forged") > 0 && status.metric("dropped_other_layout") > 0;
+  }));
+  EXPECT_NE(nodes[0]->status().problems.at(0).find("replica 1"), std::string::npos);
+  EXPECT_FALSE(forger.status().ready || stranger.status().ready);
+}
+
+TEST_F(Library, AWitnessRefusesAFolderOfAnotherLayout) {
+  join(0);
+  nodes.clear();
+  cluster.variables[0].topics = 2;
+  EXPECT_THROW(Node(cluster, Role::kWitness, 0), Error);
+}
+
+}  // namespace
+}  // namespace tallycast
