@@ -40,8 +40,7 @@ void fill(std::istream& in, std::span<Item> items) {
 template <typename Packed>
 void make_canonical(std::vector<Packed>& prefixes) {
   if (!std::ranges::is_sorted(prefixes)) {
-    // A merge sort: a sorted list with a few lines appended drives std::sort into its slow fallback.
-    std::ranges::stable_sort(prefixes);
+    std::ranges::sort(prefixes);
   }
   prefixes.erase(std::ranges::unique(prefixes).begin(), prefixes.end());
   prefixes.shrink_to_fit();

@@ -1,0 +1,5 @@
+find_package(benchmark REQUIRED)
+
+add_executable(packet_path_benchmark packet_path.cpp)
+tallycast_defaults(packet_path_benchmark)
+target_link_libraries(packet_path_benchmark PRIVATE tallycast_ingest benchmark::benchmark)

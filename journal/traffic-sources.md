@@ -1,0 +1,25 @@
+# Sources are pulled at each tick
+
+**Problem.** The detector dates counts by the span of the tick that carries them. A backlog that lands in a 10 ms tick is a flood that
+never happened, and can get a customer blackholed.
+
+**A thread for each source** was the obvious design, and I did not build it. After a pause of 5 s, the replica's thread may cut the long
+tick before the capture thread has emptied the kernel's buffer, and then the backlog falls into the next, short one. Reading inside the
+tick's callback rules that out, and a new prefix table can be swapped in with no locks. The price is time on the merging thread: I measured
+135 to 147 ns for a frame from a file and 615 to 671 ns for an sFlow datagram of eight samples. A million frames a second would take about a
+seventh of that thread. Whoever needs more embeds the library.
+
+The same reasoning gave three more rules:
+
+- The first pull discards what has queued up, and counts it as skipped.
+- libpcap runs in immediate mode, since frames held for a block to fill would be dated late.
+- In a file, waiting for the highest timestamp so far handles small disorder (one public capture steps back 382 times). But two files
+  joined in the wrong order would then play the whole second one in a single tick. So a step back of more than 10 ms restarts the pace.
+
+**A minimum number of samples.** I first designed a second variable that counted samples under the same keys. It is exact and network-wide,
+but doubles a replica's totals and updates. Capping a sample's weight would make the totals wrong. The detector counts entries instead, each of
+which holds at least one sample, so it costs nothing here. It undercounts when one ingress takes several samples in a tick, which
+errs towards no alert.
+
+**Checks.** Eight public captures and ten public sFlow samples match TShark's answers, and pmacct's exporter gives the expected totals. The
+four parsers were fuzzed for 20 s each (0.35 to 7.5 million inputs). None of these found a fault.

@@ -1,0 +1,1 @@
+tallycast_test(ingest_test tallycast_ingest tallycast_process)

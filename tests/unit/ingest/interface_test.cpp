@@ -1,0 +1,101 @@
+#include <fcntl.h>
+#include <linux/if_packet.h>
+#include <net/if.h>
+#include <sched.h>
+#include <sys/socket.h>
+
+#include "fixtures.hpp"
+#include "ingest/descriptor.hpp"
+#include "process/child.hpp"
+
+namespace tallycast::ingest {
+namespace {
+
+/// Moves the test's thread into a new network namespace that holds one veth pair, `near` and `far`.
+class Interface : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (ip_program.empty() || ::unshare(CLONE_NEWNET) != 0) {
+      GTEST_SKIP() << "needs iproute2 and the privilege to make a network namespace";
+    }
+    moved = true;
+    ASSERT_TRUE(ip({"add", "near", "type", "veth", "peer", "name", "far"}));
+    for (const char* name : {"near", "far"}) {
+      // With no address, the kernel sends nothing of its own.
+      ip({"set", name, "addrgenmode", "none"});
+      ASSERT_TRUE(ip({"set", name, "up"}));
+    }
+    source = open_interface("near");
+  }
+
+  void TearDown() override {
+    if (moved) {
+      EXPECT_EQ(::setns(home.get(), CLONE_NEWNET), 0);
+    }
+  }
+
+  bool ip(std::vector<std::string> arguments) {
+    arguments.insert(arguments.begin(), {ip_program, "link"});
+    return process::Child(arguments).wait(std::chrono::seconds(30)) == 0;
+  }
+
+  static void send(const char* name, const Buffer& frame, std::uint64_t count) {
+    const Descriptor socket(::socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0));
+    if (socket.get() < 0) {
+      FAIL() << "cannot open a packet socket";
+    }
+    const sockaddr_ll to{.sll_family = AF_PACKET, .sll_ifindex = static_cast<int>(if_nametoindex(name))};
+    for (std::uint64_t i = 0; i < count; ++i) {
+      ASSERT_GT(
+          ::sendto(socket.get(), frame.data(), frame.size(), 0, reinterpret_cast<const sockaddr*>(&to), sizeof to), 0);
+    }
+  }
+
+  std::string ip_program = find_program("ip");
+  Descriptor home{::open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC)};
+  bool moved = false;
+  Meter meter{table_of("192.0.2.0/24\n2001:db8::/32")};
+  std::unique_ptr<Source> source;
+};
+
+TEST_F(Interface, CountsOnlyWhatArrivesAfterTheFirstPull) {
+  send("far", ipv4_frame("192.0.2.1", 999), 5);
+  source->pull(Clock::now(), meter.tally());
+  send("near", ipv4_frame("192.0.2.1", 999), 7);
+  send("far", join({ipv4_frame("192.0.2.1", 1000), Buffer(980)}), 10);
+  send("far", ethernet(0x8100, join({halves({10, 0x86DD}), ip_header("2001:db8::1", 40)})), 3);
+  ASSERT_TRUE(meter.pull_until(*source, [&] { return meter.total("2001:db8::/32") == Counts{120, 3}; }));
+  EXPECT_EQ(meter.total("192.0.2.0/24"), (Counts{10'000, 10}));
+  EXPECT_EQ(meter.counters().skipped, 5U);
+  EXPECT_EQ(meter.counters().dropped, 0U);
+}
+
+TEST_F(Interface, CountsWhatTheRingDrops) {
+  constexpr std::uint64_t kSent = 250'000;
+  source->pull(Clock::now(), meter.tally());
+  send("far", ipv4_frame("192.0.2.1", 20), kSent);
+  source->pull(Clock::now(), meter.tally());
+  EXPECT_GT(meter.counters().dropped, 0U);
+  EXPECT_EQ(meter.counters().matched + meter.counters().dropped, kSent) << "one pull empties the ring";
+}
+
+TEST_F(Interface, ResumesAfterTheLinkWasDown) {
+  ASSERT_TRUE(ip({"set", "near", "down"}));
+  source->pull(Clock::now(), meter.tally());
+  ASSERT_TRUE(ip({"set", "near", "up"}));
+  EXPECT_TRUE(meter.pull_until(*source, [&] {
+    send("far", ipv4_frame("192.0.2.1", 20), 1);
+    return meter.counters().matched > 0;
+  }));
+  EXPECT_EQ(source->problem(), "");
+}
+
+TEST_F(Interface, SaysWhenItIsGone) {
+  ASSERT_TRUE(ip({"delete", "near"}));
+  ASSERT_TRUE(meter.pull_until(*source, [&] { return !source->problem().empty(); }));
+  EXPECT_THAT(source->problem(), testing::HasSubstr("disappeared"));
+  EXPECT_THAT([] { open_interface("near"); }, refuses("\"near\": No such device"));
+}
+
+}  // namespace
+}  // namespace tallycast::ingest

@@ -1,0 +1,97 @@
+#include "ingest/key_claims.hpp"
+
+#include <fmt/format.h>
+
+#include <future>
+
+#include "fixtures.hpp"
+#include "process/ports.hpp"
+
+namespace tallycast::ingest {
+namespace {
+
+constexpr Duration kLimit = std::chrono::seconds(30);
+
+/// A real cluster in this process, with two replicas.
+class KeyClaims : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster.key = make_cluster_key();
+    cluster.variables = {key_claims_variable(base)};
+    cluster.switches = {{.address = ports.take_address()}};
+    cluster.replicas = {{.address = ports.take_address()}, {.address = ports.take_address()}};
+    for (std::size_t id = 0; id < kWitnesses; ++id) {
+      cluster.witnesses.push_back({.address = ports.take_address(), .data_dir = scratch.path(std::to_string(id))});
+    }
+    nodes.push_back(std::make_unique<Node>(cluster, Role::kSwitch, 0));
+    for (std::size_t id = 0; id < kWitnesses; ++id) {
+      nodes.push_back(std::make_unique<Node>(cluster, Role::kWitness, static_cast<std::uint16_t>(id)));
+    }
+    start(0);
+    start(1);
+  }
+
+  void start(std::uint16_t id) {
+    replicas.at(id).reset();
+    replicas.at(id) = std::make_unique<Replica>(cluster, id);
+    replicas.at(id)->start();
+    ASSERT_TRUE(eventually([&] { return replicas.at(id)->status().ready; }));
+  }
+
+  bool claim(std::uint16_t id, const std::vector<PrefixChange>& history, Duration limit = kLimit) {
+    return claim_keys(replicas.at(id)->variable(cluster.variables[0].name), base.with_changes(history), limit);
+  }
+
+  Scratch scratch;
+  process::Ports ports;
+  PrefixTable base = table_of("10.0.0.0/8", 32);
+  Cluster cluster;
+  std::vector<std::unique_ptr<Node>> nodes;
+  std::array<std::unique_ptr<Replica>, 2> replicas;
+};
+
+TEST_F(KeyClaims, NodesMayLoadTheSameChangesInAnyOrder) {
+  EXPECT_TRUE(claim(0, {adding("1.0.0.0/8"), adding("2.0.0.0/8")}));
+  EXPECT_TRUE(claim(1, {adding("1.0.0.0/8")}));
+  EXPECT_TRUE(claim(1, {adding("1.0.0.0/8"), adding("2.0.0.0/8")}));
+}
+
+TEST_F(KeyClaims, ADivergedNodeIsRefusedAndHarmsNobody) {
+  ASSERT_TRUE(claim(0, {adding("1.0.0.0/8")}));
+  start(0);
+  EXPECT_THAT([&] { return claim(1, {adding("2.0.0.0/8")}); }, refuses("uses the key of 2.0.0.0/8"));
+  EXPECT_TRUE(claim(0, {adding("1.0.0.0/8")}));
+}
+
+TEST_F(KeyClaims, ARaceHasAtMostOneWinnerAndLeavesTheKeyUsable) {
+  std::vector<PrefixChange> agreed;
+  for (int round = 0; round < 10; ++round) {
+    std::array<std::vector<PrefixChange>, 2> histories{agreed, agreed};
+    const auto race = [&](std::uint16_t id) {
+      histories.at(id).push_back(adding(fmt::format("1.{}.{}.0/24", round, id)));
+      try {
+        return claim(id, histories.at(id));
+      } catch (const Error&) {
+        return false;
+      }
+    };
+    std::future<bool> other = std::async(std::launch::async, race, 1);
+    const bool first_won = race(0);
+    const bool second_won = other.get();
+    ASSERT_FALSE(first_won && second_won);
+    agreed = histories.at(second_won ? 1 : 0);
+    ASSERT_TRUE(claim(0, agreed));
+    ASSERT_TRUE(claim(1, agreed));
+  }
+}
+
+TEST_F(KeyClaims, ACutOffNodeGetsNoNewKey) {
+  replicas[0]->cut(true, true);
+  EXPECT_TRUE(claim(0, {retiring("10.0.0.0/8")}));
+  EXPECT_FALSE(claim(0, {adding("1.0.0.0/8")}, std::chrono::milliseconds(200)));
+  replicas[0]->cut(false, false);
+  EXPECT_TRUE(eventually([&] { return claim(0, {adding("1.0.0.0/8")}); }));
+}
+
+}  // namespace
+}  // namespace tallycast::ingest

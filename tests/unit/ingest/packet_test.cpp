@@ -1,0 +1,90 @@
+#include "ingest/packet.hpp"
+
+#include "fixtures.hpp"
+
+namespace tallycast::ingest {
+namespace {
+
+Packet parse(const Buffer& frame, Link link = Link::kEthernet) {
+  return parse_packet(link, frame, static_cast<std::uint32_t>(frame.size()));
+}
+
+std::vector<std::pair<Link, Buffer>> carriers(const Buffer& ip, std::uint16_t type, std::uint16_t ppp_protocol) {
+  const Buffer labels = words({0x00010040, 0x00020140});
+  return {
+      {Link::kEthernet, ethernet(type, ip)},
+      {Link::kEthernet, ethernet(0x88A8, join({halves({10, 0x8100, 20, type}), ip}))},
+      {Link::kEthernet, ethernet(0x8100, join({halves({10, 0x8847}), labels, ip}))},
+      {Link::kEthernet, ethernet(0x8864, join({halves({0x1100, 1, 102, ppp_protocol}), ip}))},
+      {Link::kRawIp, ip},
+      {Link::kMpls, join({labels, ip})},
+      {Link::kLinuxCooked, join({Buffer(14), halves({type}), ip})},
+      {Link::kLinuxCooked2, join({halves({type}), Buffer(18), ip})},
+      {Link::kBsdLoopback, join({words({2}), ip})},
+  };
+}
+
+void check_carriers(std::string_view destination, std::uint16_t type, std::uint16_t ppp_protocol) {
+  for (const auto& [link, frame] : carriers(ip_header(destination, 100), type, ppp_protocol)) {
+    const Packet packet = parse(frame, link);
+    EXPECT_EQ(packet.kind, Packet::Kind::kIp);
+    EXPECT_EQ(packet.destination, address(destination));
+    EXPECT_EQ(packet.ip_bytes, 100U);
+    for (auto cut = frame.begin(); cut != frame.end(); ++cut) {
+      EXPECT_EQ(parse(Buffer(frame.begin(), cut), link).kind, Packet::Kind::kMalformed);
+    }
+  }
+}
+
+TEST(Packet, FindsIpv4InEveryCarrierUnlessCutShort) { check_carriers("192.0.2.7", 0x0800, 0x0021); }
+TEST(Packet, FindsIpv6InEveryCarrierUnlessCutShort) { check_carriers("2001:db8:1::7", 0x86DD, 0x0057); }
+
+TEST(Packet, TellsOtherProtocolsFromDamage) {
+  EXPECT_EQ(parse(ethernet(0x0806, Buffer(28))).kind, Packet::Kind::kNotIp);
+  EXPECT_EQ(parse(ethernet(0x8847, join({words({0x00020140}), Buffer(40)}))).kind, Packet::Kind::kNotIp);
+  EXPECT_EQ(parse(ipv4_frame("192.0.2.7", 19)).kind, Packet::Kind::kMalformed);
+  EXPECT_EQ(parse(ethernet(0x0800, ip_header("2001:db8::1", 100))).kind, Packet::Kind::kMalformed);
+}
+
+TEST(Packet, AnOffloadedSegmentCountsItsLengthOnTheWire) {
+  EXPECT_EQ(parse_packet(Link::kEthernet, ipv4_frame("192.0.2.7", 0), 70'014).ip_bytes, 70'000U);
+  const Buffer ipv6 = ethernet(0x86DD, ip_header("2001:db8::1", 40));
+  EXPECT_EQ(parse_packet(Link::kEthernet, ipv6, 70'014).ip_bytes, 70'000U);
+  EXPECT_EQ(parse_packet(Link::kEthernet, ipv6, 60).ip_bytes, 40U) << "padding is not payload";
+}
+
+TEST(Tally, AccountsForEveryFrame) {
+  Meter meter(table_of("192.0.0.0/22\n192.0.2.7\n2001:db8::/32"));
+  for (int round = 0; round < 50; ++round) {
+    for (const Buffer& frame : {ipv4_frame("192.0.2.7", 100), ipv4_frame("192.0.2.8", 200), ipv4_frame("10.0.0.1", 30),
+                                ethernet(0x86DD, ip_header("2001:db8::1", 300)), ethernet(0x0806, {}), Buffer(3)}) {
+      meter.tally().count(parse(frame));
+    }
+  }
+  EXPECT_EQ(meter.total("192.0.2.7"), (Counts{5000, 50}));
+  EXPECT_EQ(meter.total("192.0.0.0/22"), (Counts{10'000, 50}));
+  EXPECT_EQ(meter.total("2001:db8::/32"), (Counts{15'000, 50}));
+  std::map<std::string_view, std::uint64_t> metrics;
+  for (const Metric& metric : meter.counters().metrics()) {
+    metrics[metric.name] = metric.value;
+  }
+  using testing::Pair;
+  EXPECT_THAT(metrics, testing::IsSupersetOf({Pair("traffic_matched", 150U), Pair("traffic_unmatched", 50U),
+                                              Pair("traffic_unmatched_bytes", 1500U), Pair("traffic_not_ip", 50U),
+                                              Pair("traffic_malformed", 50U)}));
+}
+
+TEST(Tally, ANewTableAppliesOnlyToLaterPackets) {
+  const PrefixTable before = table_of("192.0.2.0/24", 1);
+  const PrefixTable after = before.with_changes(std::vector{adding("192.0.2.7")});
+  Meter meter(after);
+  meter.tally().replace(Matcher(before));
+  meter.tally().count(parse(ipv4_frame("192.0.2.7", 100)));
+  meter.tally().replace(Matcher(after));
+  meter.tally().count(parse(ipv4_frame("192.0.2.7", 200)));
+  EXPECT_EQ(meter.total("192.0.2.0/24"), (Counts{100, 1}));
+  EXPECT_EQ(meter.total("192.0.2.7"), (Counts{200, 1}));
+}
+
+}  // namespace
+}  // namespace tallycast::ingest

@@ -1,0 +1,131 @@
+#include "ingest/prefix_file.hpp"
+
+#include <zlib.h>
+
+#include "fixtures.hpp"
+
+namespace tallycast::ingest {
+namespace {
+
+using namespace std::string_view_literals;
+
+constexpr std::string_view kClean = "10.0.0.0/8\n192.0.2.1/32\n2001:db8::/32\n";
+
+std::string many_lines(unsigned count, std::string_view end) {
+  std::string text;
+  for (unsigned i = 0; i < count; ++i) {
+    text += Address::ipv4(i * 2'654'435'761U).to_string() + std::string(end);
+  }
+  return text;
+}
+
+TEST(Prefix, PrintsInCanonicalForm) {
+  EXPECT_EQ(Prefix::parse("2001:0DB8:0::/48").to_string(), "2001:db8::/48");
+  EXPECT_EQ(Prefix::parse("192.0.2.1").to_string(), "192.0.2.1/32");
+  EXPECT_EQ(Prefix::parse("::1").to_string(), "::1/128");
+  EXPECT_EQ(Prefix::parse("0.0.0.0/0"), Prefix());
+}
+
+TEST(Prefix, ContainsOnlyLongerPrefixesOfItsFamily) {
+  const Prefix outer = Prefix::parse("32.0.0.0/8");
+  EXPECT_TRUE(outer.contains(outer));
+  EXPECT_TRUE(outer.contains(Prefix::parse("32.255.255.255")));
+  EXPECT_FALSE(outer.contains(Prefix::parse("32.0.0.0/7")));
+  EXPECT_FALSE(outer.contains(Prefix::parse("33.0.0.0/8")));
+  EXPECT_FALSE(outer.contains(Prefix::parse("2001::/16")));
+}
+
+TEST(Prefix, HashIsFixedAcrossReleases) { EXPECT_EQ(Prefix::parse("192.0.2.0/24").hash(), 8132233019758861239U); }
+
+TEST(PrefixFile, ReadsListsAsPeopleKeepThem) {
+  for (const std::string_view text : {
+           "\xEF\xBB\xBF"
+           "10.0.0.0/8\r\n192.0.2.1/32\r\n2001:db8::/32\r\n",
+           "10.0.0.0/8\r192.0.2.1/32\r2001:db8::/32",
+           "# ours\n\n  2001:DB8::/32\t\n; old\n! older\n// oldest\n192.0.2.1 // host\n10.0.0.0/8#core\n10.0.0.0/8",
+           "10.0.0.0/8 192.0.2.254 AS64500\n192.0.2.1,web server,64501\n,,\n\"2001:db8::/32\";\"lab\"\n",
+           "10.0.0.0/8\xC2\xA0\n\xEF\xBB\xBF"
+           "192.0.2.1|64500\n2001:db8::/32 ; SBL1\n",
+       }) {
+    EXPECT_EQ(parse_prefix_text(text, "list"), parse_prefix_text(kClean, "list")) << text;
+  }
+}
+
+TEST(PrefixFile, RefusesABadLineWithItsPlaceAndCause) {
+  const std::vector<std::pair<std::string_view, std::string>> cases{
+      {"10.0.0.0/8\r\n\r\n10.0.0.256\r\n", "list:3: \"10.0.0.256\" is not a prefix: an IPv4 address is"},
+      {"010.0.0.0/8", "no leading zeros"},
+      {"10.0.0.1/8", "did you mean 10.0.0.0/8?"},
+      {"10.0.0.0/33", "from 0 to 32"},
+      {"10.0.0.0/", "from 0 to 32"},
+      {"::/129", "from 0 to 128"},
+      {"2001:::1", "not a valid IPv6 address"},
+      {"prefix,owner", "expected something like"},
+      {"10.0.0.0/8, 11.0.0.0/8", "second prefix"},
+      {"10.0.0.0 255.0.0.0", "length, mask or range"},
+      {"10.0.0.0 /8", "length, mask or range"},
+      {"10.0.0.0\t8\t64500", "length, mask or range"},
+      {"10.0.0.1 - 10.0.0.9", "length, mask or range"},
+      {"10.0.0.1\0x"sv, "10.0.0.1\\x00x"},
+      {"\xFF\xFE"
+       "1\0"sv,
+       "UTF-16"},
+      {"# nothing\n", "list holds no prefix"},
+  };
+  for (const auto& bad : cases) {
+    EXPECT_THAT([&] { parse_prefix_text(bad.first, "list"); }, refuses(bad.second));
+  }
+}
+
+TEST(PrefixFile, CountsLinesAcrossBlocks) {
+  const Scratch scratch;
+  // Whatever the block size, one of these shifts puts a block's end between a CR and its LF.
+  for (std::size_t shift = 0; shift < 17; ++shift) {
+    const auto file = scratch.write("list", std::string(shift, ' ') + many_lines(20'000, "\r\n") + "oops");
+    EXPECT_THAT([&] { read_prefix_file(file); }, refuses("list:20001: "));
+  }
+}
+
+TEST(PrefixFile, ReadsGzipAndRefusesItCutShort) {
+  const Scratch scratch;
+  const std::string text = many_lines(50'000, "\n");
+  const auto file = scratch.path("list.gz");
+  gzFile out = gzopen(file.c_str(), "wb");
+  gzputs(out, text.c_str());
+  ASSERT_EQ(gzclose(out), Z_OK);
+  EXPECT_EQ(read_prefix_file(file), parse_prefix_text(text, "list"));
+
+  std::filesystem::resize_file(file, std::filesystem::file_size(file) / 2);
+  EXPECT_THAT([&] { read_prefix_file(file); }, refuses("list.gz: unexpected end of file"));
+}
+
+TEST(PrefixFile, RefusesWhatIsNotAList) {
+  const Scratch scratch;
+  EXPECT_THAT([&] { read_prefix_file(scratch.path("absent")); }, refuses("absent: No such file"));
+  EXPECT_THAT([&] { read_prefix_file(scratch.path("")); }, refuses("Is a directory"));
+  EXPECT_THAT([&] { read_prefix_file(scratch.write("long", std::string(1U << 20U, '1'))); }, refuses("64 KiB"));
+}
+
+TEST(PrefixFile, ReadsBackWhatItWrote) {
+  const Scratch scratch;
+  const PrefixList list = parse_prefix_text(many_lines(1000, "\n") + "::/0\n::ffff:192.0.2.0/120\n0.0.0.0/0", "list");
+  write_prefix_file(scratch.path("list"), list);
+  EXPECT_EQ(read_prefix_file(scratch.path("list")), list);
+  write_packed_prefixes(scratch.path("packed"), list);
+  EXPECT_EQ(read_prefix_file(scratch.path("packed")), list);
+}
+
+TEST(PrefixFile, RefusesAPackedListWithAnyByteWrongOrMissing) {
+  const Scratch scratch;
+  const std::string packed = parse_prefix_text(kClean, "list").pack();
+  for (std::size_t at = PrefixList::kPackedMagic.size(); at < packed.size(); ++at) {
+    std::string damaged = packed;
+    ++damaged[at];
+    EXPECT_THAT([&] { read_prefix_file(scratch.write("packed", damaged)); },
+                refuses("packed: the packed prefix list is"));
+    EXPECT_THAT([&] { read_prefix_file(scratch.write("packed", packed.substr(0, at))); }, refuses("cut short"));
+  }
+}
+
+}  // namespace
+}  // namespace tallycast::ingest

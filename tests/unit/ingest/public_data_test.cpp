@@ -1,0 +1,144 @@
+// Real captures and a real routing table, against TShark's answers. They are kept outside the project.
+#include <absl/strings/str_split.h>
+#include <pcap/pcap.h>
+
+#include <fstream>
+
+#include "fixtures.hpp"
+#include "ingest/prefix_file.hpp"
+#include "ingest/sflow.hpp"
+
+namespace tallycast::ingest {
+namespace {
+
+using Row = std::map<std::string, std::string>;
+using Sample = std::pair<Packet, std::uint32_t>;
+
+std::uint64_t number(const Row& row, const std::string& column) { return std::stoull(row.at(column)); }
+
+class PublicData : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (!std::filesystem::exists(folder)) {
+      GTEST_SKIP() << "the public test data is not at " << folder;
+    }
+  }
+
+  [[nodiscard]] std::vector<Row> rows(std::string_view file) const {
+    std::ifstream in(folder / file);
+    std::string line;
+    std::getline(in, line);
+    const std::vector<std::string> names = absl::StrSplit(line, '\t');
+    std::vector<Row> table;
+    while (std::getline(in, line)) {
+      const std::vector<std::string> cells = absl::StrSplit(line, '\t');
+      table.emplace_back();
+      for (std::size_t i = 0; i < names.size(); ++i) {
+        table.back()[names[i]] = cells.at(i);
+      }
+    }
+    EXPECT_FALSE(table.empty());
+    return table;
+  }
+
+  /// Plays each capture in `shares` parts against `others` and the captures' destinations.
+  void check_captures(PrefixList::Builder others, std::uint32_t shares) const {
+    for (const Row& row : rows("expected-packets.tsv")) {
+      others.add(Prefix::parse(row.at("top_dst")));
+    }
+    const PrefixTable table(std::move(others).finish());
+    for (const Row& row : rows("expected-packets.tsv")) {
+      SCOPED_TRACE(row.at("file"));
+      Meter meter(table);
+      for (std::uint32_t share = 0; share < shares; ++share) {
+        const auto source = open_replay({.file = folder / row.at("file"), .share = share, .shares = shares});
+        source->pull(Time{}, meter.tally());
+        source->pull(Time{std::chrono::duration_cast<Duration>(
+                         std::chrono::duration<double>(std::stod(row.at("span_s")) + 0.001))},
+                     meter.tally());
+        EXPECT_TRUE(source->finished());
+      }
+      EXPECT_EQ(meter.total(row.at("top_dst")), (Counts{number(row, "outer_ip_bytes"), number(row, "ip_packets")}));
+      EXPECT_EQ(meter.counters().not_ip, number(row, "frames") - number(row, "ip_packets"));
+    }
+  }
+
+  /// The datagrams are taken straight from the file, where each is in Ethernet, IP and UDP.
+  [[nodiscard]] std::vector<Sample> samples(const std::string& file) const {
+    std::array<char, PCAP_ERRBUF_SIZE> cause{};
+    const std::unique_ptr<pcap_t, decltype(&pcap_close)> in(pcap_open_offline((folder / file).c_str(), cause.data()),
+                                                            &pcap_close);
+    std::vector<Sample> found;
+    pcap_pkthdr* header = nullptr;
+    const std::uint8_t* data = nullptr;
+    while (in && pcap_next_ex(in.get(), &header, &data) == 1) {
+      const Bytes frame(data, header->caplen);
+      const Bytes datagram = frame.subspan(u16_at(frame, 12) == 0x86DD ? 62 : 42);
+      EXPECT_TRUE(
+          parse_sflow(datagram, [&](const Packet& packet, std::uint32_t rate) { found.emplace_back(packet, rate); }));
+    }
+    return found;
+  }
+
+  [[nodiscard]] Counts sflow_total(const std::string& file, std::string_view prefix) const {
+    Meter meter(table_of(prefix));
+    for (const auto& [packet, rate] : samples(file)) {
+      meter.tally().count(packet, rate);
+    }
+    return meter.total(prefix);
+  }
+
+  std::filesystem::path folder = TALLYCAST_SOURCE_DIR "/../shared/data";
+};
+
+TEST_F(PublicData, CapturesSplitSixteenWaysAddUp) { check_captures({}, 16); }
+
+TEST_F(PublicData, CapturesMatchAgainstTheRoutingTable) {
+  const PrefixList routes = read_prefix_file(folder / "routing-table.txt.gz");
+  EXPECT_EQ(routes.size(), 901'899U + 160'147U);
+  PrefixList::Builder builder;
+  for (std::size_t i = 0; i < routes.size(); ++i) {
+    builder.add(routes[i]);
+  }
+  check_captures(std::move(builder), 1);
+}
+
+TEST_F(PublicData, TheMatcherIsRightAtTheEdgesOfRoutes) {
+  const PrefixTable table(read_prefix_file(folder / "routing-table.txt.gz"));
+  const Matcher matcher(table);
+  for (std::uint32_t key = 0; key < table.keys(); key += 37) {
+    const Address first = table.prefix_of(Key{key})->address();
+    const Address before = first.family == Family::kIpv4
+                               ? Address::ipv4(first.ipv4_bits() - 1)
+                               : Address::ipv6(first.high - (first.low == 0 ? 1 : 0), first.low - 1);
+    for (const Address& target : {first, before}) {
+      ASSERT_EQ(matcher.match(target), table.longest_match(target).value_or(kNoKey)) << target.to_string();
+    }
+  }
+}
+
+TEST_F(PublicData, EverySflowSampleMatches) {
+  std::map<std::string, std::size_t> expected_samples;
+  for (const Row& row : rows("expected-sflow.tsv")) {
+    SCOPED_TRACE(row.at("file") + " " + row.at("sample"));
+    const auto [packet, rate] = samples(row.at("file")).at(number(row, "sample") - 1);
+    EXPECT_EQ(rate, number(row, "sampling_rate"));
+    EXPECT_EQ(packet.destination, address(row.at("outer_dst")));
+    EXPECT_EQ(packet.ip_bytes, number(row, "length") + (row.at("length_kind") == "v6_plen" ? 40 : 0));
+    ++expected_samples[row.at("file")];
+  }
+  for (const auto& [file, count] : expected_samples) {
+    EXPECT_EQ(samples(file).size(), count) << file;
+  }
+}
+
+TEST_F(PublicData, ASampleBehindTwoVlanTagsIsScaled) {
+  EXPECT_EQ(sflow_total("sflow/data-qinq.pcap", "49.49.49.109"), (Counts{327'680, 4096}));
+}
+
+TEST_F(PublicData, SamplesWithNoEthernetHeaderCount) {
+  EXPECT_EQ(sflow_total("sflow/data-sflow-raw-ipv4.pcap", "0.0.0.0/0"), (Counts{64, 2}));
+}
+
+}  // namespace
+}  // namespace tallycast::ingest

@@ -1,0 +1,115 @@
+#include "fixtures.hpp"
+
+namespace tallycast::ingest {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+constexpr Time kStart{1000s};
+constexpr Duration kRecorded = 1'700'000'000s;
+
+class Replay : public testing::Test {
+ protected:
+  /// One frame at each time, each from a source of its own.
+  void record(const std::vector<Duration>& times) {
+    std::vector<RecordedFrame> frames;
+    frames.reserve(times.size());
+    for (const Duration time : times) {
+      frames.push_back({kRecorded + time, frame});
+      frames.back().bytes[29] = static_cast<std::uint8_t>(frames.size());
+    }
+    options.file = scratch.write_capture(frames);
+  }
+
+  /// The packets that each pull counts.
+  std::vector<std::uint64_t> pull_at(const std::vector<Duration>& times) {
+    source = open_replay(options);
+    std::vector<std::uint64_t> counted;
+    for (const Duration time : times) {
+      const std::uint64_t before = meter.counters().matched;
+      source->pull(kStart + time, meter.tally());
+      counted.push_back(meter.counters().matched - before);
+    }
+    return counted;
+  }
+
+  Scratch scratch;
+  Buffer frame = ipv4_frame("192.0.2.1", 100);
+  Meter meter{table_of("192.0.2.0/24")};
+  ReplayOptions options{.start = kStart};
+  std::unique_ptr<Source> source;
+};
+
+TEST_F(Replay, PlaysOnceAtTheRecordedPace) {
+  record({0ms, 4ms, 10ms, 11ms, 35ms});
+  EXPECT_THAT(pull_at({-10ms, 0ms, 10ms, 20ms, 30ms, 40ms, 50ms}), ElementsAre(0, 1, 2, 1, 0, 1, 0));
+  EXPECT_TRUE(source->finished());
+  EXPECT_EQ(source->problem(), "");
+  EXPECT_EQ(meter.total("192.0.2.0/24"), (Counts{500, 5}));
+}
+
+TEST_F(Replay, AFrameOutOfOrderPlaysWithTheOneBefore) {
+  record({0ms, 12ms, 9ms, 19ms, 21ms});
+  EXPECT_THAT(pull_at({0ms, 10ms, 20ms, 30ms}), ElementsAre(1, 0, 3, 1));
+}
+
+TEST_F(Replay, AClockThatStepsBackMakesNoFlood) {
+  record({0ms, 10ms, -1h, -1h + 10ms, -1h + 20ms});
+  EXPECT_THAT(pull_at({0ms, 10ms, 20ms, 30ms}), ElementsAre(1, 2, 1, 1));
+}
+
+TEST_F(Replay, AStrayStampMakesNoSilence) {
+  record({0ms, 10ms, -kRecorded, 11ms, 21ms});
+  EXPECT_THAT(pull_at({0ms, 10ms, 20ms}), ElementsAre(1, 3, 1));
+}
+
+TEST_F(Replay, ARestartedReplicaSkipsWhatItMissed) {
+  record({0ms, 10ms, 20ms, 30ms});
+  EXPECT_THAT(pull_at({25ms, 35ms}), ElementsAre(0, 1));
+  EXPECT_EQ(meter.counters().skipped, 3U);
+}
+
+TEST_F(Replay, ALongSkipLeavesNoBacklog) {
+  std::vector<Duration> times(70'000, 0ms);
+  times.insert(times.end(), {15ms, 25ms});
+  record(times);
+  EXPECT_THAT(pull_at({10ms, 20ms, 30ms}), ElementsAre(0, 0, 1));
+  EXPECT_EQ(meter.counters().skipped, 70'001U);
+}
+
+TEST_F(Replay, ALateFirstRunPlaysEverythingLater) {
+  record({0ms, 10ms, 20ms});
+  options.skip_missed = false;
+  EXPECT_THAT(pull_at({500ms, 510ms, 520ms}), ElementsAre(1, 1, 1));
+}
+
+TEST_F(Replay, SharesAreEvenAndAddUp) {
+  record(std::vector<Duration>(1024, 0ms));
+  options.shares = 4;
+  for (options.share = 0; options.share < options.shares; ++options.share) {
+    EXPECT_NEAR(static_cast<double>(pull_at({0ms}).front()), 256, 96);
+  }
+  EXPECT_EQ(meter.counters().matched, 1024U);
+  EXPECT_THAT([&] { open_replay(options); }, refuses("no share 4 of 4"));
+}
+
+TEST_F(Replay, AFileCutShortCountsWhatItHoldsAndSaysSo) {
+  record({0ms, 0ms, 0ms});
+  std::filesystem::resize_file(options.file, std::filesystem::file_size(options.file) - 5);
+  EXPECT_THAT(pull_at({0ms, 10ms}), ElementsAre(2, 0));
+  EXPECT_TRUE(source->finished());
+  EXPECT_EQ(meter.counters().malformed, 1U);
+  EXPECT_THAT(source->problem(), testing::HasSubstr("as far as frame 2: truncated"));
+}
+
+TEST_F(Replay, RefusesWhatItCannotRead) {
+  const auto opening = [](const std::filesystem::path& file) { return [file] { open_replay({.file = file}); }; };
+  EXPECT_THAT(opening(scratch.path("absent")), refuses("No such file"));
+  EXPECT_THAT(opening(scratch.path("")), refuses("not a regular file"));
+  EXPECT_THAT(opening(scratch.write("text", "192.0.2.0/24\n")), refuses("expected uncompressed pcap or pcapng"));
+  EXPECT_THAT(opening(scratch.write_capture({}, 105)), refuses("link type is 802.11"));
+}
+
+}  // namespace
+}  // namespace tallycast::ingest

@@ -1,0 +1,168 @@
+#include "ingest/sflow.hpp"
+
+#include <arpa/inet.h>
+#include <fmt/format.h>
+
+#include "fixtures.hpp"
+#include "ingest/descriptor.hpp"
+#include "process/child.hpp"
+#include "process/ports.hpp"
+
+namespace tallycast::ingest {
+namespace {
+
+Buffer opaque(const Buffer& bytes) {
+  return join({words({static_cast<std::uint32_t>(bytes.size())}), bytes, Buffer((4 - bytes.size() % 4) % 4)});
+}
+
+Buffer tagged(std::uint32_t format, const Buffer& body) { return join({words({format}), opaque(body)}); }
+
+Buffer list(std::initializer_list<Buffer> items) {
+  return join({words({static_cast<std::uint32_t>(items.size())}), join(items)});
+}
+
+Buffer header_record(std::uint16_t ip_bytes) {
+  return tagged(1, join({words({1, ip_bytes + 18U, 4}), opaque(ipv4_frame("192.0.2.1", ip_bytes))}));
+}
+
+Buffer ipv4_record(std::uint32_t ip_bytes) { return tagged(3, words({ip_bytes, 17, 1, 0xC0000201, 0, 0, 0, 0})); }
+
+Buffer flow_sample(std::uint32_t rate, std::initializer_list<Buffer> records) {
+  return tagged(1, join({words({1, 1, rate, 0, 0, 1, 2}), list(records)}));
+}
+
+Buffer datagram(std::initializer_list<Buffer> samples) {
+  return join({words({5, 1, 0xC6336401, 0, 1, 1000}), list(samples)});
+}
+
+class Sflow : public testing::Test {
+ protected:
+  bool parse(const Buffer& bytes) {
+    return parse_sflow(bytes, [this](const Packet& packet, std::uint32_t rate) { meter.tally().count(packet, rate); });
+  }
+
+  Meter meter{table_of("192.0.2.0/24\n2001:db8::/32")};
+};
+
+TEST_F(Sflow, ScalesAHugeRateExactly) {
+  EXPECT_TRUE(parse(datagram({flow_sample(4'000'000, {header_record(1500)})})));
+  EXPECT_EQ(meter.total("192.0.2.0/24"), (Counts{6'000'000'000, 4'000'000}));
+}
+
+TEST_F(Sflow, CountsEachSampleOnceAtItsOwnRate) {
+  const Buffer vendor_format = tagged((4413U << 12U) | 1U, Buffer(10));
+  const Buffer expanded = tagged(3, join({words({1, 0, 1, 100, 0, 0, 0, 1, 0, 2}), list({header_record(100)})}));
+  EXPECT_TRUE(parse(datagram(
+      {tagged(2, Buffer(20)), vendor_format, expanded,
+       flow_sample(10, {ipv4_record(999), vendor_format, header_record(200)}), flow_sample(1, {ipv4_record(300)}),
+       flow_sample(2, {tagged(4, words({70, 17, 0, 0, 0, 1, 0x20010DB8, 0, 0, 1, 0, 0, 0, 0}))})})));
+  EXPECT_EQ(meter.total("192.0.2.0/24"), (Counts{12'300, 111}));
+  EXPECT_EQ(meter.total("2001:db8::/32"), (Counts{140, 2}));
+}
+
+TEST_F(Sflow, ReadsAnAgentWithAnIpv6Address) {
+  EXPECT_TRUE(
+      parse(join({words({5, 2, 0x20010DB8, 0, 0, 1, 0, 1, 1000}), list({flow_sample(3, {header_record(100)})})})));
+  EXPECT_EQ(meter.total("192.0.2.0/24"), (Counts{300, 3}));
+}
+
+TEST_F(Sflow, DamageCountsNoTraffic) {
+  const Buffer whole = datagram({flow_sample(10, {header_record(100)})});
+  for (auto cut = whole.begin(); cut != whole.end(); ++cut) {
+    EXPECT_FALSE(parse(Buffer(whole.begin(), cut)));
+  }
+  EXPECT_FALSE(parse(words({4, 1, 0, 0, 0, 0, 0})));
+  EXPECT_FALSE(parse(words({5, 1, 0, 0, 0, 0, 0xFFFFFFFF})));
+  EXPECT_TRUE(parse(datagram({flow_sample(0, {header_record(100)}), flow_sample(1, {tagged(1, words({1}))})})));
+  EXPECT_EQ(meter.counters().malformed, 2U);
+  EXPECT_EQ(meter.total("192.0.2.0/24"), Counts{});
+}
+
+class SflowSocket : public Sflow {
+ protected:
+  void send(const Buffer& bytes) const {
+    const sockaddr_in to{.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    ASSERT_GT(::sendto(sender.get(), bytes.data(), bytes.size(), 0, reinterpret_cast<const sockaddr*>(&to), sizeof to),
+              0);
+  }
+
+  std::unique_ptr<Source> listen() {
+    std::unique_ptr<Source> source = open_sflow(options);
+    source->pull(Clock::now(), meter.tally());
+    return source;
+  }
+
+  process::Ports ports;
+  std::uint16_t port = ports.take();
+  SflowOptions options{.listen = fmt::format("127.0.0.1:{}", port)};
+  Descriptor sender{::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0)};
+  Buffer sample = datagram({flow_sample(10, {header_record(100)})});
+};
+
+TEST_F(SflowSocket, SkipsTheBacklogThenCounts) {
+  const auto source = open_sflow(options);
+  send(sample);
+  source->pull(Clock::now(), meter.tally());
+  send(sample);
+  send(Buffer(7));
+  ASSERT_TRUE(meter.pull_until(*source, [&] { return meter.counters().malformed == 1; }));
+  EXPECT_EQ(meter.counters().skipped, 1U);
+  EXPECT_EQ(meter.total("192.0.2.0/24"), (Counts{1000, 10}));
+}
+
+TEST_F(SflowSocket, RefusesAndNamesAStranger) {
+  options.exporters = {Prefix::parse("127.0.0.2")};
+  const auto source = listen();
+  send(sample);
+  ASSERT_TRUE(meter.pull_until(*source, [&] { return meter.counters().refused == 1; }));
+  EXPECT_EQ(meter.total("192.0.2.0/24"), Counts{});
+  EXPECT_THAT(source->problem(), testing::HasSubstr("from 127.0.0.1 is refused"));
+}
+
+TEST_F(SflowSocket, CountsWhatTheKernelDrops) {
+  constexpr std::uint64_t kSent = 20'000;
+  const auto source = listen();
+  for (std::uint64_t i = 0; i < kSent; ++i) {
+    send(sample);
+  }
+  ASSERT_TRUE(meter.pull_until(*source, [&] { return meter.counters().matched + meter.counters().dropped == kSent; }));
+  EXPECT_GT(meter.counters().dropped, 0U);
+}
+
+TEST_F(SflowSocket, RefusesABadOrBusyAddress) {
+  for (const char* text : {"", "6343", "127.0.0.1", "127.0.0.1:70000", "127.0.0.1:0", "localhost:6343", "::1:6343"}) {
+    EXPECT_THAT([&] { open_sflow({.listen = text}); }, refuses("expected a numeric address and a port")) << text;
+  }
+  const auto first = listen();
+  EXPECT_THAT([&] { open_sflow(options); }, refuses("already in use"));
+}
+
+TEST_F(SflowSocket, CountsWhatPmacctExports) {
+  const std::string pmacctd = find_program("pmacctd");
+  if (pmacctd.empty()) {
+    GTEST_SKIP() << "pmacctd is not installed (Debian: pmacct)";
+  }
+  const Scratch scratch;
+  std::vector<RecordedFrame> frames;
+  for (int i = 0; i < 50; ++i) {
+    frames.push_back({std::chrono::seconds(1), join({ipv4_frame("192.0.2.1", 500), Buffer(480)})});
+    frames.push_back({std::chrono::seconds(1), ethernet(0x86DD, join({ip_header("2001:db8::1", 300), Buffer(260)}))});
+  }
+  const auto config =
+      scratch.write("pmacctd.conf", fmt::format("pcap_savefile: {}\n"
+                                                "plugins: sfprobe\n"
+                                                "sfprobe_receiver: {}\n"
+                                                "sfprobe_agentip: 127.0.0.1\n"
+                                                "pmacctd_ext_sampling_rate: 1000\n",
+                                                scratch.write_capture(frames).string(), options.listen));
+  const auto source = listen();
+  process::Child exporter({pmacctd, "-f", config}, scratch.path("log"));
+  EXPECT_TRUE(meter.pull_until(*source, [&] { return meter.counters().matched == frames.size(); }));
+  exporter.wait(std::chrono::seconds(10));
+  EXPECT_EQ(meter.total("192.0.2.0/24"), (Counts{25'000'000, 50'000}));
+  EXPECT_EQ(meter.total("2001:db8::/32"), (Counts{15'000'000, 50'000}));
+  EXPECT_EQ(meter.counters().malformed, 0U);
+}
+
+}  // namespace
+}  // namespace tallycast::ingest
