@@ -54,15 +54,17 @@ InputSpec read_input(Section& section, std::size_t replicas) {
   return input;
 }
 
-void check_http_addresses(Section& top) {
+void check_addresses(Section& top) {
   for (const Role role : kAllRoles) {
     for (Section& node : top.tables(name_of(role))) {
-      std::string address;
-      node.require("http", address);
-      try {
-        HostPort::parse(address);
-      } catch (const Error& error) {
-        node.fail("http", error.what());
+      for (const std::string_view key : {"address", "http"}) {
+        std::string address;
+        node.require(key, address);
+        try {
+          HostPort::parse(address);
+        } catch (const Error& error) {
+          node.fail(key, error.what());
+        }
       }
     }
   }
@@ -73,7 +75,7 @@ void check_http_addresses(Section& top) {
 Settings Settings::load(const std::filesystem::path& file) {
   Settings settings{.file = std::filesystem::absolute(file), .cluster = load_cluster(file)};
   Section top = Section::parse(file);
-  check_http_addresses(top);
+  check_addresses(top);
   Section service = top.table("service");
   std::filesystem::path token_file;
   service.require("token_file", token_file);

@@ -3,6 +3,7 @@
 import http.client
 import json
 import os
+import re
 import select
 import shutil
 import signal
@@ -10,6 +11,7 @@ import socket
 import struct
 import subprocess
 import time
+from email.utils import parsedate_to_datetime
 from ipaddress import IPv4Address
 from pathlib import Path
 from urllib.parse import urlencode, urlsplit
@@ -32,6 +34,10 @@ def run(*arguments, status=0):
 
 def need(tool):
     return shutil.which(tool) or pytest.skip(f"{tool} is not installed")
+
+
+def is_sanitized():
+    return re.search(rb"__[at]san_init", Path(PROGRAM).read_bytes()) is not None
 
 
 def eventually(condition, *arguments):
@@ -119,6 +125,13 @@ class Node:
 
     def ready(self):
         return self.call("/readyz")[0] == 200
+
+    def wall_clock(self):
+        connection = self.connect()
+        connection.request("GET", "/healthz")
+        date = connection.getresponse().getheader("Date")
+        connection.close()
+        return parsedate_to_datetime(date).timestamp()
 
     def refuses(self):
         with socket.socket() as probe:

@@ -1,0 +1,55 @@
+"""Capture files through the whole path. Real ones come from ../shared/data, and their answers from TShark."""
+
+import csv
+import gzip
+
+import pytest
+from harness import A, B, ROOT, eventually, steady, write_capture
+
+DATA = ROOT.parent / "shared/data"
+needs_data = pytest.mark.skipif(not DATA.is_dir(), reason=f"the public captures are not in {DATA}")
+
+
+def expected_rows():
+    if not DATA.is_dir():
+        return []
+    return list(csv.DictReader((DATA / "expected-packets.tsv").read_text().splitlines(), delimiter="\t"))
+
+
+def test_a_capture_is_split_by_source_and_counted_once(up, tmp_path):
+    packets = steady("192.0.2.1", 2000, 0, 0.5) + steady("203.0.113.1", 100, 0, 0.5)
+    cluster = up("--pcap", write_capture(tmp_path / "in.pcap", packets))
+    cluster.await_capture()
+    cluster.await_totals({A: (100_000, 1000), B: (0, 0)})
+    assert all(250 < replica.metric("traffic_matched") < 420 for replica in cluster.replicas)
+    assert sum(replica.metric("traffic_unmatched") for replica in cluster.replicas) == 50
+
+    replica = cluster.replicas[0]
+    replica.restart()
+    cluster.await_capture()
+    replica.save({B: (1, 1)})
+    cluster.await_totals({A: (100_000, 1000), B: (1, 1)})
+
+
+@needs_data
+def test_sixteen_replicas_flag_a_real_flood_that_none_sees_alone(up):
+    victim = "10.10.10.0/24"
+    capture = DATA / "ddos/pkt.TCP.synflood.spoofed.pcap"
+    cluster = up("--pcap", capture, "--threshold-pps", 30_000, replicas=16, prefixes=[victim, A])
+    for replica in cluster.replicas:
+        alerts = eventually(replica.alerts)
+        assert {alert["prefix"] for alert in alerts} == {victim}
+        assert all(alert["ingresses"][0]["share"] * alert["peak"]["packets_per_s"] < 30_000 for alert in alerts)
+    cluster.await_capture()
+    cluster.await_totals({victim: (1_513_640, 37_841), A: (0, 0)})
+
+
+@needs_data
+@pytest.mark.parametrize("row", expected_rows(), ids=lambda row: row["file"])
+def test_a_real_capture_gives_the_independent_totals_under_a_real_routing_table(up, tmp_path, row):
+    table = tmp_path / "table.txt"
+    table.write_bytes(gzip.decompress((DATA / "routing-table.txt.gz").read_bytes()) + f"\n{row['top_dst']}\n".encode())
+    cluster = up("--pcap", DATA / row["file"], prefixes=table)
+    cluster.await_capture()
+    cluster.await_totals({row["top_dst"]: (int(row["top_dst_ip_bytes"]), int(row["top_dst_packets"]))})
+    assert sum(replica.metric("traffic_matched") for replica in cluster.replicas) == int(row["ip_packets"])

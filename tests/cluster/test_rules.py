@@ -1,0 +1,147 @@
+"""Rules, actions, and changes to both on a running cluster."""
+
+import contextlib
+import json
+import os
+import signal
+from datetime import datetime
+
+import pytest
+from harness import A, B, eventually, steady, write_capture
+
+NEW = "192.0.2.128/25"
+
+
+def rules(more="", pps=2000):
+    return f"version = 1\n[detect]\nwindow_ms = 100\nhold_ms = 200\npps = {pps}\n{more}"
+
+
+def seconds_of(time):
+    return datetime.fromisoformat(time).timestamp()
+
+
+def flagged(replica):
+    return {alert["prefix"] for alert in replica.alerts()}
+
+
+class Speaker:
+    """The reading end of a named pipe, as ExaBGP would hold it."""
+
+    def __init__(self, path):
+        os.mkfifo(path)
+        self.path, self.file, self.text = path, os.open(path, os.O_RDWR | os.O_NONBLOCK), ""
+
+    def commands(self):
+        with contextlib.suppress(BlockingIOError):
+            self.text += os.read(self.file, 65536).decode()
+        return [(words[0], words[2]) for words in map(str.split, self.text.splitlines())]
+
+
+@pytest.fixture
+def speaker(tmp_path):
+    reader = Speaker(tmp_path / "exabgp.in")
+    yield reader
+    os.close(reader.file)
+
+
+def test_the_longest_match_decides_which_limit_applies(up, tmp_path):
+    wide, host = "198.18.0.0/22", "198.18.1.1/32"
+    packets = steady("198.18.1.1", 5000, 0, 1) + steady("192.0.2.1", 5000, 0.5, 1)
+    cluster = up(
+        "--pcap",
+        write_capture(tmp_path / "in.pcap", packets),
+        prefixes=[wide, host, A],
+        rules=rules(f'[[group]]\nname = "server"\nprefixes = ["{host}"]\npps = 10000\n'),
+    )
+    cluster.await_totals({host: (500_000, 5000), wide: (0, 0), A: (250_000, 2500)})
+    assert [eventually(flagged, replica) for replica in cluster.replicas] == [{A}] * 3
+
+
+def test_a_restart_during_an_attack_gives_one_announcement_and_one_withdrawal(up, tmp_path, speaker):
+    log = tmp_path / "actions.jsonl"
+    cluster = up(
+        "--pcap",
+        write_capture(tmp_path / "in.pcap", steady("192.0.2.1", 8000, 0, 6)),
+        rules=rules(f'[actions]\nlinger_ms = 1000\njson_lines = "{log}"\n[actions.exabgp]\npipe = "{speaker.path}"\n'),
+    )
+    eventually(speaker.commands)
+    cluster.replicas[0].restart()
+    cluster.await_capture()
+    eventually(lambda: len(speaker.commands()) > 1 and len(log.read_text().splitlines()) > 1)
+    cluster.stop()
+    assert speaker.commands() == [("announce", A), ("withdraw", A)]
+    assert [json.loads(line)["action"] for line in log.read_text().splitlines()] == ["ban", "unban"]
+
+
+@pytest.mark.parametrize("body", ["exit 0", "exec sleep 60"])
+def test_detection_goes_on_whatever_the_script_does(up, tmp_path, body):
+    script, calls = tmp_path / "notify", tmp_path / "calls"
+    script.write_text(f'#!/bin/sh\necho "$@" >> {calls}\n{body}\n')
+    script.chmod(0o755)
+    packets = steady("192.0.2.1", 8000, 0, 2) + steady("198.51.100.1", 8000, 1, 2)
+    cluster = up(
+        "--pcap",
+        write_capture(tmp_path / "in.pcap", packets),
+        rules=rules(f'[actions.script]\npath = "{script}"\ntimeout_ms = 50000\n'),
+    )
+    eventually(lambda: calls.exists() and calls.read_text().endswith("ban\n"))
+    for replica in cluster.replicas:
+        eventually(lambda: flagged(replica) == {A, B})
+        started = {alert["prefix"]: seconds_of(alert["started"]) for alert in replica.alerts()}
+        assert started[B] - started[A] < 10
+    cluster.await_totals({A: (1_600_000, 16_000), B: (800_000, 8000)})
+    cluster.replicas[0].stop(signal.SIGTERM)
+
+
+def test_the_default_route_is_never_announced(up, tmp_path, speaker):
+    actions = f'[actions.exabgp]\npipe = "{speaker.path}"\n'
+    packets = steady("203.0.113.1", 8000, 0, 1) + steady("192.0.2.1", 8000, 0.5, 1)
+    cluster = up("--pcap", write_capture(tmp_path / "in.pcap", packets), prefixes=["0.0.0.0/0", A], rules=rules(actions))
+    assert eventually(speaker.commands) == [("announce", A)]
+    assert flagged(cluster.replicas[0]) == {"0.0.0.0/0", A}
+    assert "0.0.0.0/0" in cluster.run("status").stdout
+    (tmp_path / "rules.toml").write_text(rules(actions + "shortest_v4 = 0\n"))
+    assert "shortest_v4" in cluster.run("check", status=1).stderr
+
+
+def test_rules_change_on_a_running_cluster_and_a_bad_file_changes_nothing(up, tmp_path):
+    capture = write_capture(tmp_path / "in.pcap", steady("192.0.2.1", 1000, 0, 60))
+    cluster = up("--pcap", capture, rules=rules(pps=100_000))
+    replica = cluster.replicas[0]
+    file = tmp_path / "rules.toml"
+    file.write_text(rules("ppps = 1\n", pps=100))
+    replica.signal(signal.SIGHUP)
+    eventually(lambda: "rules.toml:6: detect.ppps is not a known key" in cluster.run("status").stdout)
+    assert replica.alerts() == []
+
+    file.write_text(rules(pps=100))
+    assert "3 of 3" in cluster.run("reload").stdout
+    assert [eventually(flagged, other) for other in cluster.replicas] == [{A}] * 3
+    assert "ppps" not in cluster.run("status").stdout
+    assert "ACTIVE" in cluster.run("alerts").stdout
+
+
+def test_prefixes_are_added_and_retired_under_traffic_and_no_packet_is_lost(up, tmp_path):
+    cluster = up("--pcap", write_capture(tmp_path / "in.pcap", steady("192.0.2.200", 1000, 0, 15)))
+    replica = cluster.replicas[1]
+    eventually(lambda: replica.totals([A])[A][1])
+    assert replica.read([NEW])[0] == 404
+    assert "3 of 3" in cluster.run("prefixes", "add", NEW).stdout
+    eventually(lambda: replica.totals([NEW])[NEW][1])
+    cluster.run("prefixes", "retire", NEW)
+    assert replica.publish({NEW: (1, 1)})[0] == 404
+    cluster.await_capture()
+    eventually(lambda: sum(packets for _, packets in replica.totals([A, NEW]).values()) == 15_000)
+    totals = replica.totals([A, NEW])
+    replica.restart()
+    cluster.await_totals(totals)
+
+
+def test_a_replica_that_missed_a_change_is_named_and_loads_it_when_it_starts(up):
+    cluster = up()
+    late = cluster.replicas[2]
+    late.stop()
+    assert "replica 2" in cluster.run("prefixes", "add", NEW, status=1).stderr
+    cluster.replicas[0].save({NEW: (7, 1)})
+    late.start()
+    cluster.await_totals({NEW: (7, 1), A: (0, 0)})
