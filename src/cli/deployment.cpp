@@ -9,15 +9,13 @@
 #include "ingest/prefix_file.hpp"
 #include "runtime/cluster_file.hpp"
 #include "runtime/cluster_file_section.hpp"
-#include "service/address.hpp"
-#include "service/http_client.hpp"
 #include "service/rules_file.hpp"
 
 namespace tallycast::cli {
 namespace {
 
 constexpr std::uint32_t kDefaultSpareKeys = 4096;
-constexpr std::string_view kPrefixFileName = "prefixes.txt";
+constexpr std::string_view kPrefixFileName = "prefixes.packed";
 constexpr std::string_view kChangesFileName = "prefix-changes.txt";
 
 /// Topics divide all keys evenly, spare ones too. So for the listed prefixes to fill as many topics as were asked for,
@@ -43,16 +41,6 @@ void write_rules(const DeploymentOptions& options) {
   replace_file(file, text);
 }
 
-/// The user's own list may be the file of that name in the folder. It is then left as it is, comments and all.
-void write_prefixes(const ingest::PrefixList& prefixes, const DeploymentOptions& options) {
-  const std::filesystem::path file = options.dir / kPrefixFileName;
-  if (!exists(file)) {
-    ingest::write_prefix_file(file, prefixes);
-  } else if (!equivalent(file, options.prefixes) && ingest::read_prefix_file(file) != prefixes) {
-    throw Error(fmt::format("{} holds another list than {}; move it away", file.string(), options.prefixes.string()));
-  }
-}
-
 }  // namespace
 
 Cluster new_cluster(const ingest::PrefixList& prefixes, const DeploymentOptions& options) {
@@ -71,9 +59,6 @@ Cluster new_cluster(const ingest::PrefixList& prefixes, const DeploymentOptions&
 void write_deployment(const Cluster& cluster, const ingest::PrefixList& prefixes, const DeploymentOptions& options,
                       std::string_view inputs) {
   cluster.validate();
-  for (const service::NodeName name : service::names_of(cluster)) {
-    service::HostPort::parse(name.in(cluster).address);
-  }
   std::filesystem::create_directories(options.dir);
   std::string rules(kRulesFileName);
   if (options.rules.empty()) {
@@ -82,7 +67,7 @@ void write_deployment(const Cluster& cluster, const ingest::PrefixList& prefixes
     service::RulesFile::load({.cluster = cluster, .rules_file = options.rules});
     rules = absolute(options.rules);
   }
-  write_prefixes(prefixes, options);
+  ingest::write_packed_prefixes(options.dir / kPrefixFileName, prefixes);
   if (!exists(options.dir / kTokenFileName)) {
     replace_file(options.dir / kTokenFileName, to_hex(make_cluster_key()) + "\n", Readers::kOwnerOnly);
   }

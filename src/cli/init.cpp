@@ -89,6 +89,7 @@ int init(const InitOptions& options) {
     for (const std::string& name : hosts_of(options, role)) {
       const std::string host = resolve(name);
       NodeSpec node{.address = fmt::format("{}:{}", host, options.first_port + ports_used[host]++)};
+      service::HostPort::parse(node.address);
       node.http = node.address;
       if (role == Role::kWitness || role == Role::kReplica) {
         node.data_dir = options.data_dir / fmt::format("{}-{}", name_of(role), nodes.size());

@@ -42,17 +42,12 @@ class Log {
     if (std::exchange(ready_, status.ready) != status.ready) {
       write(ready_ ? "ready" : "not ready");
     }
-    std::set<std::string> problems;
     for (const std::string& problem : status.problems) {
-      // A problem whose figures alone have changed is not new.
-      std::string words = problem;
-      std::erase_if(words, [](char c) { return c >= '0' && c <= '9'; });
-      if (!problems_.contains(words)) {
+      if (!problems_.contains(problem)) {
         write(problem);
       }
-      problems.insert(std::move(words));
     }
-    problems_ = std::move(problems);
+    problems_ = {status.problems.begin(), status.problems.end()};
   }
 
  private:

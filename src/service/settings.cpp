@@ -24,6 +24,19 @@ std::string load_token(const std::filesystem::path& file) {
   return token;
 }
 
+std::string read_address(Section& section, std::string_view key, bool allow_ipv6 = false) {
+  std::string address;
+  section.require(key, address);
+  try {
+    if (!allow_ipv6 || !address.starts_with('[')) {
+      HostPort::parse(address);
+    }
+  } catch (const Error& error) {
+    section.fail(key, error.what());
+  }
+  return address;
+}
+
 std::vector<std::uint32_t> read_readers(Section& section, std::size_t replicas) {
   std::vector<std::uint32_t> ids(replicas);
   std::iota(ids.begin(), ids.end(), 0);
@@ -42,7 +55,7 @@ InputSpec read_input(Section& section, std::size_t replicas) {
     section.fail("interface", "or sflow or pcap must be given, and only one of them");
   }
   if (section.has("sflow")) {
-    section.read("sflow", input.sflow.emplace().listen);
+    input.sflow.emplace().listen = read_address(section, "sflow", true);
     input.sflow->exporters = read_prefixes(section, "exporters");
   } else if (section.has("pcap")) {
     section.read("pcap", input.pcap);
@@ -58,13 +71,7 @@ void check_addresses(Section& top) {
   for (const Role role : kAllRoles) {
     for (Section& node : top.tables(name_of(role))) {
       for (const std::string_view key : {"address", "http"}) {
-        std::string address;
-        node.require(key, address);
-        try {
-          HostPort::parse(address);
-        } catch (const Error& error) {
-          node.fail(key, error.what());
-        }
+        read_address(node, key);
       }
     }
   }

@@ -19,7 +19,9 @@ class Browser:
         flags = [*FLAGS, LOOPBACK_ONLY, f"--user-data-dir={profile}"] + (["--no-sandbox"] if os.geteuid() == 0 else [])
         options = {"binary": need("chromium"), "args": flags}
         self.driver = subprocess.Popen([need("chromedriver"), "--port=0"], stdout=subprocess.PIPE, text=True)
-        self.port = next(int(found[1]) for line in self.driver.stdout if (found := re.search(r"successfully on port (\d+)", line)))
+        self.port = next(
+            int(found[1]) for line in self.driver.stdout if (found := re.search(r"successfully on port (\d+)", line))
+        )
         self.session = "/session"
         wanted = {"goog:chromeOptions": options, "goog:loggingPrefs": {"browser": "ALL"}}
         self.session += "/" + self.call("", {"capabilities": {"alwaysMatch": wanted}})["sessionId"]

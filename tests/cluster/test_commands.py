@@ -13,6 +13,7 @@ from harness import A, B, ROOT, V6, eventually, need, run, steady, write_capture
 def site(tmp_path):
     """The folder that `init` writes for three hosts."""
     (tmp_path / "list").write_text(f"{A}\n{V6}\n")
+    (tmp_path / "other").write_text(f"{B}\n{V6}\n")
     run("init", "--dir", tmp_path / "site", "--prefixes", tmp_path / "list", "--hosts", "127.0.0.1,127.0.0.2,127.0.0.3")
     return tmp_path / "site"
 
@@ -33,13 +34,16 @@ def test_init_deals_roles_to_hosts_in_a_folder_that_can_be_moved(site, tmp_path)
 
 def test_init_never_replaces_a_key(site):
     key = (site / "cluster.key").read_text()
-    assert "exists" in run("init", "--dir", site, "--prefixes", site / "prefixes.txt", "--hosts", "127.0.0.1", status=1).stderr
+    assert (
+        "exists"
+        in run("init", "--dir", site, "--prefixes", site / "prefixes.packed", "--hosts", "127.0.0.1", status=1).stderr
+    )
     assert (site / "cluster.key").read_text() == key
 
 
 def test_files_saved_on_windows_read_the_same(site):
     before = check(site).stdout
-    for file in site.iterdir():
+    for file in set(site.iterdir()) - {site / "prefixes.packed"}:
         file.write_bytes(b"\xef\xbb\xbf" + file.read_bytes().replace(b"\n", b" \r\n"))
     assert check(site).stdout == before
 
@@ -57,7 +61,7 @@ def test_files_saved_on_windows_read_the_same(site):
         ("cluster.toml", "[service]", "[[input]]\n[service]", "only one of them"),
         ("cluster.key", "\n", "0\n", "cluster.key must hold a key"),
         ("api-token", "\n", " x\n", "api-token must hold one word"),
-        ("prefixes.txt", A, B, "prefixes.txt is not the prefix list"),
+        ("cluster.toml", "prefixes.packed", "../other", "other is not the prefix list"),
         ("rules.toml", "pps = 0", 'pps = "30k"', "rules.toml:7: detect.pps must be a number"),
         ("rules.toml", "mbps = 0", f'[[group]]\nname = "g"\nprefixes = ["{B}"]\npps = 1', B),
     ],
@@ -73,7 +77,10 @@ def test_get_top_and_alerts_print_tables_or_what_http_answers(up, tmp_path):
     cluster.await_totals({B: (1_234_567, 890)})
     cluster.replicas[0].stop()
     assert cluster.run("get", B).stdout.splitlines()[1].split() == [B, "1,234,567", "890"]
-    assert json.loads(cluster.run("get", B, V6, "--json").stdout)["totals"] == cluster.replicas[1].read([B, V6])[1]["totals"]
+    assert (
+        json.loads(cluster.run("get", B, V6, "--json").stdout)["totals"]
+        == cluster.replicas[1].read([B, V6])[1]["totals"]
+    )
     assert "not tracked" in json.loads(cluster.run("get", "10.0.0.0/8", "--json", status=1).stdout)["error"]
     assert "cannot connect" in cluster.run("get", B, "--replica", 0, status=1).stderr
     assert json.loads(cluster.run("alerts", "--json").stdout)["alerts"] == []

@@ -43,7 +43,10 @@ def test_the_page_shows_traffic_and_alerts_and_says_when_they_are_stale(browser,
     shows("#freshness", "Fresh")
     eventually(lambda: not dimmed() and browser.evaluate("document.querySelector('#plot path').getTotalLength() > 0"))
     assert browser.evaluate("document.images.length") == 0
-    assert all(url.startswith(replica.url) for url in browser.evaluate("performance.getEntriesByType('resource').map(e => e.name)"))
+    assert all(
+        url.startswith(replica.url)
+        for url in browser.evaluate("performance.getEntriesByType('resource').map(e => e.name)")
+    )
     assert [message for message in browser.console() if "401" not in message] == []
 
     for switch in cluster.switches:

@@ -96,7 +96,9 @@ def test_detection_goes_on_whatever_the_script_does(up, tmp_path, body):
 def test_the_default_route_is_never_announced(up, tmp_path, speaker):
     actions = f'[actions.exabgp]\npipe = "{speaker.path}"\n'
     packets = steady("203.0.113.1", 8000, 0, 1) + steady("192.0.2.1", 8000, 0.5, 1)
-    cluster = up("--pcap", write_capture(tmp_path / "in.pcap", packets), prefixes=["0.0.0.0/0", A], rules=rules(actions))
+    cluster = up(
+        "--pcap", write_capture(tmp_path / "in.pcap", packets), prefixes=["0.0.0.0/0", A], rules=rules(actions)
+    )
     assert eventually(speaker.commands) == [("announce", A)]
     assert flagged(cluster.replicas[0]) == {"0.0.0.0/0", A}
     assert "0.0.0.0/0" in cluster.run("status").stdout

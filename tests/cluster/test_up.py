@@ -97,10 +97,10 @@ def test_a_replica_refuses_another_prefix_file_by_name(up):
     cluster = up()
     replica = cluster.replicas[0]
     replica.stop()
-    (cluster.dir / "prefixes.txt").write_text(f"{A}\n{B}\n2001:db9::/32\n")
+    (cluster.dir / "prefixes.packed").write_text(f"{A}\n{B}\n2001:db9::/32\n")
     replica.start()
     assert replica.process.wait() == 1
-    assert "prefixes.txt is not the prefix list" in replica.log.read_text()
+    assert "prefixes.packed is not the prefix list" in replica.log.read_text()
 
 
 def test_a_second_process_for_a_running_node_fails_and_harms_nothing(up):

@@ -1,0 +1,65 @@
+# Example alert rules. They expect every node's /metrics to be scraped under the job name "tallycast".
+groups:
+  - name: tallycast
+    rules:
+      - alert: TallycastFlood
+        expr: max(tallycast_alerts_active) > 0
+        labels: {severity: page}
+        annotations:
+          summary: Traffic is over a limit. `tallycast alerts` names the prefixes.
+
+      - alert: TallycastNotSaving
+        expr: (sum(tallycast_ready{role="witness"}) or vector(0)) < 2
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: Fewer than two witnesses are ready, so nothing is saved and every answer is stale.
+
+      - alert: TallycastNoSwitch
+        expr: (sum(tallycast_ready{role="switch"}) or vector(0)) < 1
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: No switch is running, so floods are not detected.
+
+      - alert: TallycastActionsFailing
+        expr: >
+          increase(tallycast_action_script_failures_total[5m]) + increase(tallycast_action_exabgp_failures_total[5m])
+          + increase(tallycast_action_refusals_total[5m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: Replica {{ $labels.id }} could not act on an alert. `tallycast status` says why.
+
+      - alert: TallycastNodeDown
+        expr: up{job="tallycast"} == 0 or tallycast_ready == 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: The node at {{ $labels.instance }} is down or has not caught up.
+
+      # One scrape can fall in a few stale milliseconds, so this looks at many.
+      - alert: TallycastStale
+        expr: avg_over_time(tallycast_fresh[5m]) < 0.5
+        labels: {severity: ticket}
+        annotations:
+          summary: Replica {{ $labels.id }} gives mostly stale answers.
+
+      - alert: TallycastTrafficLost
+        expr: increase(tallycast_traffic_dropped_total[5m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: Replica {{ $labels.id }} cannot read all of its traffic, so totals are too low.
+
+      - alert: TallycastSocketOverflows
+        expr: rate(tallycast_dropped_receive_total[5m]) > 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: The node at {{ $labels.instance }} loses datagrams. Raise net.core.rmem_max, or give it more CPU.
+
+      - alert: TallycastRefusedDatagrams
+        expr: rate(tallycast_dropped_forged_total[5m]) + rate(tallycast_dropped_other_layout_total[5m]) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The node at {{ $labels.instance }} hears a sender with another key or prefix list.

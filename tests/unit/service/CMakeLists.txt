@@ -1,0 +1,1 @@
+tallycast_test(service_test tallycast_service tallycast_process)

@@ -1,0 +1,75 @@
+#include <gmock/gmock.h>
+
+#include "service/counts_api.hpp"
+#include "service/health.hpp"
+#include "service/node_report.hpp"
+
+namespace tallycast::service {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+TEST(FreshnessTest, AnAnswerAgesWhileItIsWritten) {
+  const Freshness proved{.fresh = true, .age = 15ms};
+  EXPECT_TRUE(aged(proved, 5ms, 20ms).fresh);
+  EXPECT_FALSE(aged(proved, 5ms + 1ns, 20ms).fresh);
+  EXPECT_EQ(aged(proved, 5s, 20ms).age, 5015ms);
+  EXPECT_FALSE(aged({.fresh = false, .age = 1ms}, 0ms, 20ms).fresh);
+}
+
+TEST(FreshnessTest, AnAgeIsRoundedUpAndAnUnprovenOneIsNull) {
+  EXPECT_EQ(to_json(Freshness{.age = 3'100'001ns})["age_ms"], 3.101);
+  EXPECT_EQ(to_text(to_json(Freshness{})), R"({"fresh":false,"age_ms":null,"silent_publishers":[]})");
+}
+
+TEST(PrometheusTest, CountersKeepAllTheirDigits) {
+  const NodeReport report{{.role = Role::kWitness, .id = 2, .metrics = {{"drops", "Drops.", true, ~0ULL}}}};
+  EXPECT_THAT(to_prometheus(report),
+              HasSubstr("# TYPE tallycast_drops_total counter\n"
+                        "tallycast_drops_total{role=\"witness\",id=\"2\"} 18446744073709551615\n"));
+}
+
+class DiagnosisTest : public testing::Test {
+ protected:
+  DiagnosisTest() {
+    for (const NodeName name : names) {
+      answers.push_back({http_status::kOk, to_json(NodeReport{{.role = name.role, .id = name.id, .ready = true}})});
+    }
+  }
+
+  Answer& answer(Role role, std::uint16_t id) {
+    return answers.at(static_cast<std::size_t>(std::ranges::find(names, NodeName{role, id}) - names.begin()));
+  }
+  [[nodiscard]] std::vector<std::string> problems() const { return diagnose(cluster, names, answers)["problems"]; }
+
+  Cluster cluster{.switches = {{}, {}}, .witnesses = {{}, {}, {}}, .replicas = std::vector<NodeSpec>(400)};
+  std::vector<NodeName> names = names_of(cluster);
+  std::vector<Answer> answers;
+};
+
+TEST_F(DiagnosisTest, TheAdviceDependsOnHowManyAreDown) {
+  EXPECT_THAT(problems(), ElementsAre());
+  answer(Role::kSwitch, 0) = answer(Role::kWitness, 1) = {};
+  EXPECT_THAT(problems(), ElementsAre(HasSubstr("The others carry"), HasSubstr("still saved")));
+  answer(Role::kSwitch, 1) = answer(Role::kWitness, 2) = {};
+  EXPECT_THAT(problems(), ElementsAre(HasSubstr("With none left"), HasSubstr("Nothing is saved")));
+}
+
+TEST_F(DiagnosisTest, OneCauseGivesOneLine) {
+  for (std::uint16_t id = 0; id < 400; ++id) {
+    answer(Role::kReplica, id).body["problems"] = {"No receipts."};
+  }
+  EXPECT_THAT(problems(), ElementsAre(AllOf(HasSubstr("replica 3 and 396 more"), HasSubstr("No receipts"))));
+}
+
+TEST_F(DiagnosisTest, NamesAReplicaThatLacksPrefixChanges) {
+  answer(Role::kReplica, 0).body["prefix_changes"] = 5;
+  answer(Role::kReplica, 7).body["prefix_changes"] = 3;
+  EXPECT_THAT(problems(), ElementsAre(HasSubstr("replica 7: 3 of 5")));
+}
+
+}  // namespace
+}  // namespace tallycast::service
