@@ -5,7 +5,6 @@
 #include "cli/text_output.hpp"
 #include "ingest/change_file.hpp"
 #include "ingest/prefix_file.hpp"
-#include "service/alert_json.hpp"
 #include "service/http_client.hpp"
 #include "service/rules_file.hpp"
 #include "service/settings.hpp"
@@ -51,7 +50,8 @@ int check(const std::filesystem::path& cluster) {
   const service::RulesFile rules = service::RulesFile::load(settings);
   const detect::Rules compiled = rules.compile(table);
   const Cluster& nodes = settings.cluster;
-  const std::string limit = describe_rate(service::to_json(compiled.fallback.limit));
+  const auto [bits, packets] = compiled.fallback.limit;
+  const std::string limit = describe_rate({{"bits_per_s", bits}, {"packets_per_s", packets}});
   fmt::print("The configuration is valid.\n{}",
              cli::table("<<", {{"switches", grouped(nodes.switches.size())},
                                {"leaves", grouped(nodes.leaves.size())},

@@ -11,6 +11,8 @@
 
 namespace tallycast::cli {
 
+inline constexpr std::size_t kDefaultSwitches = 2;
+
 inline constexpr std::string_view kClusterFileName = "cluster.toml";
 inline constexpr std::string_view kTokenFileName = "api-token";
 inline constexpr std::string_view kRulesFileName = "rules.toml";

@@ -17,8 +17,6 @@
 namespace tallycast::cli {
 namespace {
 
-constexpr std::size_t kDefaultSwitches = 2;
-
 /// Nodes accept datagrams by source address, so a name is resolved once, here.
 std::string resolve(const std::string& host) {
   const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_DGRAM};
@@ -46,9 +44,9 @@ std::vector<std::string> hosts_of(const InitOptions& options, Role role) {
   if (options.hosts.empty()) {
     throw Error(fmt::format("no host is given for a {}: use --hosts, or name the hosts of every role", name_of(role)));
   }
-  const std::size_t count = role == Role::kSwitch    ? kDefaultSwitches
-                            : role == Role::kWitness ? kWitnesses
-                                                     : options.hosts.size();
+  const std::map<Role, std::size_t> counts{
+      {Role::kSwitch, kDefaultSwitches}, {Role::kWitness, kWitnesses}, {Role::kReplica, options.hosts.size()}};
+  const std::size_t count = counts.at(role);
   std::vector<std::string> hosts;
   hosts.reserve(count);
   for (std::size_t i = 0; i < count; ++i) {

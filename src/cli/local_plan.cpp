@@ -18,7 +18,6 @@ namespace {
 
 constexpr std::size_t kKibibyte = 1024;
 constexpr std::size_t kMebibyte = kKibibyte * kKibibyte;
-constexpr std::size_t kDefaultSwitches = 2;
 constexpr std::string_view kStartFileName = "pcap-start";
 
 /// Every node shares one machine's memory here, so each retains only about half a second of middling updates.

@@ -29,7 +29,7 @@ std::string describe_freshness(const service::Json& answer) {
 std::string describe_rate(const service::Json& rate) {
   std::vector<std::string> parts;
   for (const auto& [field, unit] : {std::pair{"bits_per_s", "bit/s"}, std::pair{"packets_per_s", "pps"}}) {
-    if (rate.at(field) > 0) {
+    if (rate.at(field).is_number() && rate.at(field) > 0) {
       parts.push_back(scaled(rate.at(field), unit));
     }
   }

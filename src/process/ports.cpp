@@ -24,12 +24,14 @@ constexpr unsigned kBlockSize = 32;
 template <typename Address>
 int bound_socket(int family, int type, const Address& address) {
   const int socket = ::socket(family, type | SOCK_CLOEXEC, 0);
+  if (socket < 0) {
+    return -1;
+  }
   if (family == AF_INET && type == SOCK_STREAM) {
     // Closed connections of an earlier run do not make a port busy.
     const int on = 1;
     ::setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
   }
-  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-reinterpret-cast): the socket interface asks for it.
   if (::bind(socket, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0) {
     return socket;
   }

@@ -80,7 +80,7 @@ Routes all_routes(NodeService& node) {
 void raise_file_limit() {
   rlimit limit{};
   ::getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = std::clamp<rlim_t>(4 * kMaxConnections, limit.rlim_cur, limit.rlim_max);
+  limit.rlim_cur = std::clamp<rlim_t>(rlim_t{4} * kMaxConnections, limit.rlim_cur, limit.rlim_max);
   ::setrlimit(RLIMIT_NOFILE, &limit);
 }
 

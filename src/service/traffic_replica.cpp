@@ -3,11 +3,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
+#include "act/alert_json.hpp"
 #include "ingest/change_file.hpp"
 #include "ingest/key_claims.hpp"
 #include "ingest/text.hpp"
-#include "service/alert_json.hpp"
 #include "service/health.hpp"
 #include "service/page.hpp"
 
@@ -35,6 +36,10 @@ std::vector<Metric> metrics_of(const detect::DetectorStats& stats) {
           {"detector_entries", "Entries that the detector looked at.", true, stats.entries_seen},
           {"detector_tracks", "Prefixes whose rate is followed exactly.", false, stats.tracks},
           {"detector_tracks_dropped", "Prefixes not followed for lack of room.", true, stats.tracks_dropped}};
+}
+
+Json to_json(const detect::Rate& rate) {
+  return {{"bits_per_s", std::round(rate.bits_per_s)}, {"packets_per_s", std::round(rate.packets_per_s)}};
 }
 
 unsigned top_count(const Request& request) {
@@ -218,7 +223,7 @@ Response TrafficReplica::alerts() const {
   Json alerts = Json::array();
   for (const std::vector<detect::Alert>& list : lists) {
     for (const detect::Alert& alert : list) {
-      alerts.push_back(to_json(alert, *table));
+      alerts.push_back(act::alert_json(alert, *table));
     }
   }
   Json answer = to_json(replica_.freshness());

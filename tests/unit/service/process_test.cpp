@@ -66,6 +66,7 @@ TEST(PortsTest, PassesOverAPortThatIsBound) {
   const auto server = service::HostPort::parse(Ports().take_address());
   const sockaddr_in address = server.socket_address();
   const int socket = ::socket(AF_INET, SOCK_DGRAM, 0);
+  ASSERT_TRUE(socket >= 0);
   ASSERT_EQ(::bind(socket, reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
   EXPECT_FALSE(Ports().claim(server.port));
   ::close(socket);
