@@ -1,6 +1,6 @@
 find_package(CLI11 REQUIRED)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-add_executable(tallycast EXCLUDE_FROM_ALL ${sources})
+add_executable(tallycast ${sources})
 tallycast_defaults(tallycast)
 target_link_libraries(tallycast PRIVATE tallycast_service tallycast_process tallycast_bench CLI11::CLI11 absl::time)

@@ -1,14 +1,10 @@
 #include "cli/local_cluster.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/file.h>
-#include <unistd.h>
 
 #include <fstream>
 #include <iostream>
 
-#include "ingest/text.hpp"
 #include "runtime/cluster_file.hpp"
 #include "service/health.hpp"
 #include "service/inputs.hpp"
@@ -38,20 +34,8 @@ std::string last_line(const std::filesystem::path& file) {
 
 }  // namespace
 
-LocalCluster::FolderLock::FolderLock(const std::filesystem::path& dir) {
-  std::filesystem::create_directories(dir);
-  folder_ = ::open(dir.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  if (::flock(folder_, LOCK_EX | LOCK_NB) != 0) {
-    const std::string cause = errno == EWOULDBLOCK ? "a cluster already runs there" : ingest::last_system_error();
-    ::close(folder_);
-    throw Error(fmt::format("cannot use {}: {}", dir.string(), cause));
-  }
-}
-
-LocalCluster::FolderLock::~FolderLock() { ::close(folder_); }
-
 LocalCluster::LocalCluster(const LocalPlan& plan)
-    : lock_(plan.deployment.dir),
+    : folder_(plan.deployment.dir),
       loss_(plan.loss),
       settings_(lay_out(plan, ports_)),
       client_(settings_.cluster, settings_.token) {

@@ -11,6 +11,7 @@
 #include "cli/local_plan.hpp"
 #include "process/child.hpp"
 #include "process/ports.hpp"
+#include "runtime/folder.hpp"
 #include "service/http_client.hpp"
 #include "service/settings.hpp"
 #include "service/signals.hpp"
@@ -47,27 +48,14 @@ class LocalCluster {
   void kill(service::NodeName name);
 
  private:
-  /// Keeps a second cluster out of a folder.
-  class FolderLock {
-   public:
-    explicit FolderLock(const std::filesystem::path& dir);
-    FolderLock(const FolderLock&) = delete;
-    FolderLock& operator=(const FolderLock&) = delete;
-    FolderLock(FolderLock&&) = delete;
-    FolderLock& operator=(FolderLock&&) = delete;
-    ~FolderLock();
-
-   private:
-    int folder_;
-  };
-
   [[nodiscard]] std::vector<std::string> argv_of(service::NodeName name) const;
   [[nodiscard]] std::filesystem::path log_of(service::NodeName name) const;
   void write_node_list() const;
   void wait_until_fresh() const;
 
   service::Signals signals_{SIGINT, SIGTERM};
-  FolderLock lock_;
+  /// Its lock keeps a second cluster out.
+  Folder folder_;
   process::Ports ports_;
   double loss_;
   service::Settings settings_;

@@ -5,9 +5,9 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 #include <sys/un.h>
-#include <unistd.h>
 
 #include <fstream>
+#include <optional>
 #include <random>
 
 #include "tallycast/types.hpp"
@@ -20,41 +20,30 @@ constexpr unsigned kFirstPort = 10'240;
 constexpr unsigned kPortCount = 65'536 - kFirstPort;
 constexpr unsigned kBlockSize = 32;
 
-/// A socket bound to `address`, or -1.
+/// Empty if the address is taken.
 template <typename Address>
-int bound_socket(int family, int type, const Address& address) {
-  const int socket = ::socket(family, type | SOCK_CLOEXEC, 0);
-  if (socket < 0) {
-    return -1;
-  }
+std::optional<Descriptor> bound_socket(int family, int type, const Address& address) {
+  Descriptor socket(checked(::socket(family, type | SOCK_CLOEXEC, 0), "cannot make a socket"));
   if (family == AF_INET && type == SOCK_STREAM) {
     // Closed connections of an earlier run do not make a port busy.
     const int on = 1;
-    ::setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+    ::setsockopt(socket.fd(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
   }
-  if (::bind(socket, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0) {
-    return socket;
+  if (::bind(socket.fd(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
+    return std::nullopt;
   }
-  ::close(socket);
-  return -1;
+  return socket;
 }
 
 bool can_bind(std::uint16_t port, int type) {
   const sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  const int socket = bound_socket(AF_INET, type, address);
-  return socket >= 0 && ::close(socket) == 0;
+  return bound_socket(AF_INET, type, address).has_value();
 }
 
 }  // namespace
 
 Ports::Ports() : cursor_(std::random_device()() % (kPortCount / kBlockSize) * kBlockSize) {
   std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> ephemeral_first_ >> ephemeral_last_;
-}
-
-Ports::~Ports() {
-  for (const auto& [block, socket] : blocks_) {
-    ::close(socket);
-  }
 }
 
 std::uint16_t Ports::take() {
@@ -82,11 +71,11 @@ bool Ports::hold_block_of(std::uint16_t port) {
   if (!blocks_.contains(block)) {
     sockaddr_un name{.sun_family = AF_UNIX};
     fmt::format_to(&name.sun_path[1], "tallycast-ports-{}", block);
-    const int socket = bound_socket(AF_UNIX, SOCK_STREAM, name);
-    if (socket < 0) {
+    std::optional<Descriptor> socket = bound_socket(AF_UNIX, SOCK_STREAM, name);
+    if (!socket) {
       return false;
     }
-    blocks_.emplace(block, socket);
+    blocks_.emplace(block, std::move(*socket));
   }
   return true;
 }

@@ -6,6 +6,8 @@
 #include <set>
 #include <string>
 
+#include "runtime/descriptor.hpp"
+
 namespace tallycast::process {
 
 /// Hands out ports that are free for both UDP and TCP on 127.0.0.1, so one port can serve a node's datagrams and HTTP.
@@ -15,11 +17,6 @@ namespace tallycast::process {
 class Ports {
  public:
   Ports();
-  Ports(const Ports&) = delete;
-  Ports& operator=(const Ports&) = delete;
-  Ports(Ports&&) = delete;
-  Ports& operator=(Ports&&) = delete;
-  ~Ports();
 
   /// Throws Error when none is left.
   std::uint16_t take();
@@ -35,7 +32,7 @@ class Ports {
   unsigned ephemeral_last_ = 0;
   unsigned cursor_;
   /// For each block of ports that is held, the socket whose abstract name says so.
-  std::map<unsigned, int> blocks_;
+  std::map<unsigned, Descriptor> blocks_;
   std::set<std::uint16_t> taken_;
 };
 

@@ -51,7 +51,7 @@ def test_a_resumed_cluster_needs_no_options_and_can_grow(up):
 
 def test_up_refuses_what_would_harm_saved_totals(up, tmp_path):
     cluster = up()
-    assert "already runs" in run("up", "--dir", cluster.dir, status=1).stderr
+    assert "another process is using" in run("up", "--dir", cluster.dir, status=1).stderr
     cluster.stop()
     before = cluster.file.read_text()
     (tmp_path / "other").write_text(f"{A}\n{B}\n2001:db9::/32\n")
