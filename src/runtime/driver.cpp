@@ -20,7 +20,7 @@ constexpr std::size_t kPortsPerThread = 50;
 /// A subscriber's socket should hold a few ticks from every publisher.
 constexpr std::size_t kBufferPerPublisher = 8192;
 
-const Cluster& validated(const Cluster& cluster, Role role, std::uint16_t id) {
+Cluster validated(const Cluster& cluster, Role role, std::uint16_t id) {
   cluster.validate();
   if (id >= cluster.nodes(role).size()) {
     throw Error(fmt::format("the cluster has no {} {}", name_of(role), id));

@@ -112,9 +112,7 @@ bool Multicast::reaches(NodeId port, std::uint16_t group) const { return ports_[
 void Multicast::send(std::span<const Departure> batch) {
   regroup();
   const std::size_t trunk_bytes = context_->cluster.tuning.trunk_bytes;
-  // The widest subscriptions go first.
-  for (auto audience = audiences_.rbegin(); audience != audiences_.rend(); ++audience) {
-    const auto& [subscription, ports] = *audience;
+  for (const auto& [subscription, ports] : audiences_) {
     chosen_.clear();
     for (const Departure& departure : batch) {
       if (subscription.takes(departure.group)) {

@@ -51,8 +51,8 @@ class Multicast {
   Context* context_;
   /// By node id.
   std::vector<Port> ports_;
-  /// Ports with the same subscription share their trains.
-  std::map<Subscription, std::shared_ptr<const std::vector<NodeId>>> audiences_;
+  /// Ports with the same subscription share their trains. The widest subscriptions go first.
+  std::map<Subscription, std::shared_ptr<const std::vector<NodeId>>, std::greater<>> audiences_;
   bool changed_ = false;
   Time expiry_due_ = kLongAgo;
   std::vector<Bytes> chosen_;
