@@ -137,18 +137,18 @@ class Node:
         with socket.socket() as probe:
             return probe.connect_ex(("127.0.0.1", urlsplit(self.url).port)) != 0
 
-    def signal(self, number):
+    def send(self, number):
         os.kill(self.pid, number)
 
     def pause(self):
-        self.signal(signal.SIGSTOP)
+        self.send(signal.SIGSTOP)
         eventually(lambda: all(") T " in task.read_text() for task in Path(f"/proc/{self.pid}").glob("task/*/stat")))
 
     def gone(self):
         return self.process.poll() is not None if self.process else not Path(f"/proc/{self.pid}").exists()
 
     def stop(self, number=signal.SIGKILL):
-        self.signal(number)
+        self.send(number)
         eventually(self.gone)
 
     def start(self, *more, environment=None):

@@ -34,7 +34,7 @@ def test_a_paused_replica_holds_up_nobody_and_wakes_stale(up):
     assert others[0].read([A])[1]["silent_publishers"] == [sleeper.id]
 
     connection.request("GET", f"/v1/totals?prefix={A}", headers={"Authorization": f"Bearer {cluster.token}"})
-    sleeper.signal(signal.SIGCONT)
+    sleeper.send(signal.SIGCONT)
     response = connection.getresponse()
     body = json.load(response)
     connection.close()

@@ -150,7 +150,7 @@ def test_an_outage_gives_504_then_503_and_starves_no_other_call(up):
     assert 504 in statuses and set(statuses) <= {503, 504}
     assert replica.publish({B: (1, 1)})[0] == 503
     for switch in cluster.switches:
-        switch.signal(signal.SIGCONT)
+        switch.send(signal.SIGCONT)
     cluster.await_totals({A: (statuses.count(504),) * 2, B: (0, 0)})
     for connection in idle:
         connection.close()
@@ -169,7 +169,7 @@ def test_a_replica_gives_no_totals_or_alerts_until_it_has_caught_up(up):
     assert [status for status, _ in answers] == [503] * 4
     assert replica.get("/v1/status")["age_ms"] is None
     for witness in cluster.witnesses:
-        witness.signal(signal.SIGCONT)
+        witness.send(signal.SIGCONT)
     eventually(replica.ready)
     assert replica.totals([A]) == {A: (5, 1)}
 

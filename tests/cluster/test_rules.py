@@ -112,7 +112,7 @@ def test_rules_change_on_a_running_cluster_and_a_bad_file_changes_nothing(up, tm
     replica = cluster.replicas[0]
     file = tmp_path / "rules.toml"
     file.write_text(rules("ppps = 1\n", pps=100))
-    replica.signal(signal.SIGHUP)
+    replica.send(signal.SIGHUP)
     eventually(lambda: "rules.toml:6: detect.ppps is not a known key" in cluster.run("status").stdout)
     assert replica.alerts() == []
 

@@ -128,9 +128,9 @@ def test_a_clean_stop_saves_what_was_counted(up, tmp_path):
     for switch in cluster.switches:
         switch.pause()
     cluster.await_capture()
-    replica.signal(signal.SIGTERM)
+    replica.send(signal.SIGTERM)
     for switch in cluster.switches:
-        switch.signal(signal.SIGCONT)
+        switch.send(signal.SIGCONT)
     eventually(replica.gone)
     assert replica.log.read_text().endswith("stopped\n")
     shutil.rmtree(replica.data_dir)
