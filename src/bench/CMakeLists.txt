@@ -1,6 +1,9 @@
 add_subdirectory(workload)
+add_subdirectory(judge)
+add_subdirectory(node)
+add_subdirectory(run)
 
-tallycast_module(tallycast_bench tallycast_workload tallycast::tallycast fmt::fmt)
+tallycast_module(tallycast_bench tallycast_bench_run fmt::fmt)
 
 if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/peers/CMakeLists.txt)
   add_subdirectory(peers)

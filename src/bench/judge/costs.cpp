@@ -1,0 +1,98 @@
+// Adds up what the nodes used.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "bench/judge/judge.hpp"
+
+namespace tallycast::bench {
+namespace {
+
+/// Some lives together.
+struct Sum {
+  Usage usage;
+  std::map<std::string, std::uint64_t> metrics;
+
+  void add(const LifeEvidence& life) {
+    usage.elapsed += life.usage.elapsed;
+    usage.user += life.usage.user;
+    usage.system += life.usage.system;
+    usage.waits += life.usage.waits;
+    usage.preemptions += life.usage.preemptions;
+    usage.peak_kib = std::max(usage.peak_kib, life.usage.peak_kib);
+    for (const auto& [name, value] : life.metrics) {
+      metrics[name] += value;
+    }
+  }
+
+  [[nodiscard]] double cpu_seconds() const { return to_seconds(usage.user + usage.system); }
+  [[nodiscard]] double metric(const std::string& name) const {
+    const auto found = metrics.find(name);
+    return found != metrics.end() ? static_cast<double>(found->second) : 0;
+  }
+
+  [[nodiscard]] std::string describe(double seconds) const {
+    std::string text = fmt::format(
+        "{:.2f} user and {:.2f} system cores, {:.0f} waits and {:.0f} preemptions a second, {} MiB at most;",
+        to_seconds(usage.user) / seconds, to_seconds(usage.system) / seconds,
+        static_cast<double>(usage.waits) / seconds, static_cast<double>(usage.preemptions) / seconds,
+        usage.peak_kib / 1024);
+    for (const auto& [name, value] : metrics) {
+      text += value != 0 ? fmt::format(" {}={}", name, value) : "";
+    }
+    return text;
+  }
+};
+
+/// An update lost on its way into a switch is lost to every subscriber, and into a leaf, to that leaf's part of them.
+double bytes_lost(const ClusterShape& cluster, std::map<Role, Sum>& roles, const Sum& all) {
+  const double subscribers = cluster.subscribers - (cluster.partial_subscribers / 2.0) + kWitnesses;
+  const double behind_a_leaf = subscribers / std::max<double>(1, cluster.leaves.value_or(0));
+  return all.metric("impaired_bytes") + (roles[Role::kSwitch].metric("impaired_update_bytes") * (subscribers - 1)) +
+         (roles[Role::kLeaf].metric("impaired_update_bytes") * (behind_a_leaf - 1));
+}
+
+}  // namespace
+
+void Judge::add_costs(Report& report) const {
+  const ClusterShape& cluster = brief_.scenario.cluster;
+  const double seconds = to_seconds(brief_.scenario.length);
+  const Subscription typical =
+      cluster.partial_subscribers < cluster.subscribers ? Subscription::kAll : Subscription::kHalf;
+  Sum all;
+  Sum subscribers;
+  std::map<Role, Sum> roles;
+  std::vector<std::string> complaints;
+  for (const LifeEvidence& life : evidence_.lives) {
+    all.add(life);
+    roles[life.node.role].add(life);
+    if (life.node.role == Role::kReplica && subscription_of(cluster, life.node.id) == typical) {
+      subscribers.add(life);
+    }
+    if (!life.complaints.empty()) {
+      complaints.push_back(fmt::format("{}: {}", name_of(life.node), life.complaints));
+    }
+  }
+  report.explain("node problems", complaints);
+  for (const auto& [role, sum] : roles) {
+    report.details.push_back(fmt::format("every {}: {}", tallycast::name_of(role), sum.describe(seconds)));
+  }
+  if (const double elapsed = to_seconds(subscribers.usage.elapsed); elapsed > 0) {
+    report.set("replica_cores", subscribers.cpu_seconds() / elapsed);
+    report.set("replica_mib", static_cast<double>(subscribers.usage.peak_kib) / 1024);
+    report.set("replica_mbit", subscribers.metric("bytes_received") * 8 / 1e6 / elapsed);
+    if (cluster.subscribers < cluster.replicas) {
+      report.details.push_back("every subscriber: " + subscribers.describe(seconds));
+    }
+  }
+  report.set("switch_cores", (roles[Role::kSwitch].cpu_seconds() + roles[Role::kLeaf].cpu_seconds()) / seconds);
+  report.set("witness_cores", roles[Role::kWitness].cpu_seconds() / seconds);
+  report.set("total_cores", all.cpu_seconds() / seconds);
+  const double lost = bytes_lost(cluster, roles, all);
+  report.set("repair_ratio", lost > 0 ? all.metric("repair_bytes_received") / lost : 0);
+  report.set("datagrams_lost", all.metric("impaired_datagrams"));
+  report.set("evictions", all.metric("evictions"));
+}
+
+}  // namespace tallycast::bench

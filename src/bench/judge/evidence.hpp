@@ -1,0 +1,159 @@
+// What a run records. Every Duration that names a moment counts from the start of the run.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "bench/workload/floods.hpp"
+#include "bench/workload/roles.hpp"
+#include "bench/workload/scenario.hpp"
+
+namespace tallycast::bench {
+
+inline constexpr Duration kNever = Duration::max();
+
+/// The keys that sampled reads ask for.
+inline constexpr std::size_t kProbes = 8;
+using ProbeKeys = std::array<Key, kProbes>;
+
+/// One call of Observer::on_tick, and how far the generator stood after it. A life's first feed adds nothing.
+struct Feed {
+  Duration due{};
+  /// Floods have been added up to here.
+  Duration now{};
+  /// Ordinary ticks below this number have been added.
+  std::uint32_t ticks = 0;
+  /// False if there was no traffic, so that nothing waited from `due`.
+  bool added = false;
+};
+
+/// An update, at its publisher.
+struct Published {
+  /// The last feed that it holds counts from.
+  std::uint32_t feed = 0;
+  std::uint32_t entries = 0;
+  Key first{};
+  Key last{};
+  Duration saved = kNever;
+};
+
+/// An update, at a subscriber.
+struct Applied {
+  UpdateId update;
+  Duration at{};
+};
+
+enum class Answer : std::uint8_t { kFresh, kStale, kRefused, kSkipped };
+
+/// A scheduled read. The answer was given between `asked` and `answered`.
+struct Read {
+  Duration due{};
+  Duration asked{};
+  Duration answered{};
+  /// The total of the key that `probe` names. A subscriber that takes no probe key has kProbes there.
+  std::uint64_t bytes = 0;
+  std::uint8_t probe = kProbes;
+  Answer answer = Answer::kSkipped;
+};
+
+struct Flag {
+  Key key{};
+  Duration at{};
+};
+
+/// What a process used within the measured time.
+struct Usage {
+  Duration elapsed{};
+  Duration user{};
+  Duration system{};
+  std::uint64_t waits = 0;
+  std::uint64_t preemptions = 0;
+  std::uint64_t peak_kib = 0;
+};
+
+/// The fixed part of one process's record.
+struct LifeSummary {
+  NodeId node;
+  Life life{};
+  /// The number of its first update.
+  std::uint64_t first_number = 0;
+  Duration born{};
+  Duration died = kNever;
+  /// The generator had ended, and all that it added was saved.
+  bool drained = false;
+  /// Updates with entries that it applied.
+  std::uint64_t deliveries = 0;
+  Duration last_change = Duration::min();
+  Duration last_publish = Duration::min();
+  Usage usage;
+};
+
+struct LifeEvidence : LifeSummary {
+  std::vector<Feed> feeds;
+  std::vector<Published> updates;
+  /// A random sample.
+  std::vector<Applied> samples;
+  /// Every update that was applied after a fresh answer that its age alone would have put it in.
+  std::vector<Applied> latecomers;
+  std::vector<Read> reads;
+  std::vector<Flag> flags;
+  /// Each time that it began to serve, after its start or a heal.
+  std::vector<Duration> served;
+  /// Its vector at the end.
+  std::vector<UpdateId> positions;
+  /// Counters within the measured time, and levels at its end.
+  std::map<std::string, std::uint64_t> metrics;
+  /// What the node said was wrong, one line each.
+  std::string complaints;
+};
+
+/// A time during which a node was under one fault or more.
+struct Spell {
+  NodeId node;
+  Duration begin{};
+  Duration healed = kNever;
+};
+
+struct Evidence {
+  /// One node's lives stand in the order that they ran.
+  std::vector<LifeEvidence> lives;
+  std::vector<Spell> spells;
+  /// Such as a process that ended by itself. Any of them fails the run.
+  std::vector<std::string> problems;
+};
+
+/// One subscriber's totals, held against the truth.
+struct Comparison {
+  std::uint16_t replica = 0;
+  /// False if it refused to give totals.
+  bool answered = false;
+  std::uint64_t checked = 0;
+  std::uint64_t wrong = 0;
+  /// The first wrong key.
+  Entry found;
+  Counts expected;
+
+  void check(Key key, const Counts& total, const Counts& truth) {
+    ++checked;
+    if (total != truth && wrong++ == 0) {
+      found = {key, total};
+      expected = truth;
+    }
+  }
+};
+
+/// What the evidence is judged against.
+struct Brief {
+  Scenario scenario;
+  std::vector<Attack> attacks;
+  std::vector<Fault> faults;
+  ProbeKeys probes{};
+  Duration freshness_bound = Tuning{}.freshness_bound;
+  /// The most that two hosts' times can differ by.
+  Duration clock_error{};
+};
+
+}  // namespace tallycast::bench

@@ -1,0 +1,152 @@
+// Judges the flags.
+#include <absl/container/flat_hash_map.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <map>
+
+#include "bench/judge/judge.hpp"
+
+namespace tallycast::bench {
+namespace {
+
+/// How long after an outage floods are still excused, and how long a subscriber must stay up to owe a flag.
+constexpr Duration kGrace = std::chrono::milliseconds(200);
+
+/// For each subscriber, when it first flagged each key.
+using FirstFlags = std::map<std::uint16_t, absl::flat_hash_map<Key, Duration>>;
+
+FirstFlags first_flags(const Scenario& scenario, const Evidence& evidence) {
+  FirstFlags first;
+  for (const LifeEvidence& life : evidence.lives) {
+    if (life.node.role == Role::kReplica && subscription_of(scenario.cluster, life.node.id) != Subscription::kNone) {
+      auto& flags = first[life.node.id];
+      for (const Flag& flag : life.flags) {
+        flags.emplace(flag.key, flag.at);
+      }
+    }
+  }
+  return first;
+}
+
+bool excused(const Attack& attack, const Timeline& timeline) {
+  unsigned left = 0;
+  for (std::uint16_t replica = 0; replica < attack.replicas; ++replica) {
+    if (attack.enters_by(replica) && !timeline.down({Role::kReplica, replica}, attack.begin, attack.end)) {
+      ++left;
+    }
+  }
+  return timeline.outage(attack.begin - kGrace, attack.end) || attack.strength * left <= attack.ingresses;
+}
+
+struct Slowest {
+  std::uint16_t replica = 0;
+  /// kNever if it missed the flood.
+  Duration flagged{};
+};
+
+/// Among the subscribers that take the key and were up until they flagged it. Empty if there was none.
+std::optional<Slowest> slowest_flag(const Attack& attack, const Scenario& scenario, const FirstFlags& first,
+                                    const Timeline& timeline) {
+  const Duration owed_by = attack.end + kGrace + (2 * (scenario.network.delay + scenario.network.jitter));
+  std::optional<Slowest> slowest;
+  for (const auto& [replica, flags] : first) {
+    const auto found = flags.find(attack.key);
+    const Duration flagged = found != flags.end() ? found->second : kNever;
+    if (takes_key(scenario, replica, attack.key) && (!slowest || flagged > slowest->flagged) &&
+        !timeline.down({Role::kReplica, replica}, attack.begin, std::min(flagged, owed_by))) {
+      slowest = {replica, flagged};
+    }
+  }
+  return slowest;
+}
+
+/// One line for each hot key that some life did not flag, though the whole cluster was up for a while within it.
+std::vector<std::string> missed_hot_keys(const Scenario& scenario, const Evidence& evidence, const Timeline& timeline,
+                                         const Truth& truth) {
+  const Duration needed = scenario.detect.window + kGrace + (2 * (scenario.network.delay + scenario.network.jitter));
+  std::vector<std::string> lines;
+  for (const Key key : truth.hot) {
+    const auto missed = std::ranges::find_if(evidence.lives, [&](const LifeEvidence& life) {
+      return life.node.role == Role::kReplica && takes_key(scenario, life.node.id, key) &&
+             std::ranges::find(life.flags, key, &Flag::key) == life.flags.end() &&
+             timeline.calm(std::max(life.born, Duration{}), std::min(life.died, scenario.length), needed);
+    });
+    if (missed != evidence.lives.end()) {
+      lines.push_back(fmt::format("key {}, always above twice the threshold, at {}", raw(key), name_of(missed->node)));
+    }
+  }
+  return lines;
+}
+
+/// One line for each key that was flagged with no cause.
+std::vector<std::string> false_flags(const Brief& brief, const FirstFlags& first, const Truth& truth) {
+  absl::flat_hash_map<Key, const Attack*> attacks;
+  for (const Attack& attack : brief.attacks) {
+    attacks[attack.key] = &attack;
+  }
+  absl::flat_hash_set<Key> reported;
+  std::vector<std::string> lines;
+  for (const auto& [replica, flags] : first) {
+    for (const auto& [key, at] : flags) {
+      const Attack* attack = attacks[key];
+      const bool has_cause = truth.warm.contains(key) || (attack != nullptr && !attack->must_not_be_flagged() &&
+                                                          at + brief.clock_error >= attack->begin);
+      if (!has_cause && reported.insert(key).second) {
+        lines.push_back(fmt::format("key {} at replica {} at {:.4f} s", raw(key), replica, to_seconds(at)));
+        if (attack != nullptr) {
+          lines.back() += fmt::format(", with a strength of {:.2f} from {:.4f} to {:.4f} s", attack->strength,
+                                      to_seconds(attack->begin), to_seconds(attack->end));
+        }
+      }
+    }
+  }
+  return lines;
+}
+
+}  // namespace
+
+void Judge::judge_floods(Report& report) const {
+  const Scenario& scenario = brief_.scenario;
+  const FirstFlags first = first_flags(scenario, evidence_);
+  std::vector<std::string> missed;
+  std::vector<double> times;
+  std::multimap<double, std::string, std::greater<>> by_time;
+  std::size_t excuses = 0;
+  for (const Attack& attack : brief_.attacks) {
+    if (!attack.must_be_flagged() || truth_.warm.contains(attack.key)) {
+      continue;
+    }
+    const auto slowest = excused(attack, timeline_) ? std::nullopt : slowest_flag(attack, scenario, first, timeline_);
+    if (!slowest) {
+      ++excuses;
+      continue;
+    }
+    const std::string what =
+        fmt::format("key {} from {:.4f} s, at replica {}", raw(attack.key), to_seconds(attack.begin), slowest->replica);
+    if (slowest->flagged == kNever) {
+      missed.push_back(what);
+    } else {
+      times.push_back(to_ms(slowest->flagged - attack.begin));
+      by_time.emplace(times.back(), fmt::format("{:.1f} ms for {}", times.back(), what));
+    }
+  }
+  report.count("floods_judged", times.size() + missed.size());
+  report.count("floods_excused", excuses);
+  report.count("hot_prefixes", truth_.hot.size());
+  report.set("flag_p50_ms", percentile(times, 0.5));
+  report.set("flag_p99_ms", percentile(times, 0.99));
+  report.set("flag_worst_ms", percentile(times, 1));
+
+  std::ranges::move(missed_hot_keys(scenario, evidence_, timeline_, truth_), std::back_inserter(missed));
+  const std::vector<std::string> wrongly = false_flags(brief_, first, truth_);
+  report.count("missed_floods", missed.size());
+  report.count("false_flags", wrongly.size());
+  report.explain("missed", missed);
+  report.explain("false flag", wrongly);
+  std::vector<std::string> slow;
+  std::ranges::transform(by_time, std::back_inserter(slow), [](const auto& it) { return it.second; });
+  report.explain("slowest flags", slow);
+}
+
+}  // namespace tallycast::bench

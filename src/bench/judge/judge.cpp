@@ -1,0 +1,170 @@
+#include "bench/judge/judge.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace tallycast::bench {
+namespace {
+
+/// Times, each with the moment of the run that it began at.
+class Latencies {
+ public:
+  void add(Duration begin, Duration end) {
+    begins_.push_back(begin);
+    ms_.push_back(to_ms(end - begin));
+  }
+
+  /// Sets the figure `name`_p99_ms, and says when the slowest hundredth began.
+  void report_tail(std::string_view name, Report& report) const {
+    const std::optional<double> p99 = at(0.99);
+    report.set(fmt::format("{}_p99_ms", name), p99);
+    std::vector<Duration> slow;
+    for (std::size_t i = 0; i < ms_.size(); ++i) {
+      if (ms_[i] >= *p99) {
+        slow.push_back(begins_[i]);
+      }
+    }
+    if (p99) {
+      report.details.push_back(fmt::format("{} ms: p90 {:.2f}, p99.9 {:.2f}, worst {:.2f}. Slowest 1%: {}", name,
+                                           *at(0.9), *at(0.999), *at(1), when(slow)));
+    }
+  }
+
+  [[nodiscard]] std::optional<double> at(double share) const {
+    std::vector<double> values = ms_;
+    return percentile(values, share);
+  }
+
+ private:
+  std::vector<Duration> begins_;
+  std::vector<double> ms_;
+};
+
+}  // namespace
+
+Judge::Judge(const Brief& brief, const Evidence& evidence)
+    : brief_(brief),
+      evidence_(evidence),
+      timeline_(brief.scenario.cluster, evidence),
+      coverages_(brief.scenario, evidence, timeline_),
+      truth_(find_truth(brief, evidence, coverages_)) {}
+
+Report Judge::report(std::span<const Comparison> comparisons) const {
+  Report report;
+  report.problems = evidence_.problems;
+  report.problems.insert(report.problems.end(), coverages_.problems().begin(), coverages_.problems().end());
+  judge_totals(comparisons, report);
+  judge_reads(report);
+  judge_floods(report);
+  time_updates(report);
+  time_recovery(report);
+  add_costs(report);
+  report.count("faults_injected", brief_.faults.size());
+  report.set("clock_error_ms", to_ms(brief_.clock_error));
+  for (const char* name : {"wrong_totals", "false_fresh", "missed_floods", "false_flags"}) {
+    report.hold_to({{name, true, 0}});
+  }
+  report.hold_to(brief_.scenario.expect);
+  return report;
+}
+
+void Judge::judge_totals(std::span<const Comparison> comparisons, Report& report) const {
+  std::uint64_t wrong = 0;
+  std::uint64_t checked = 0;
+  std::vector<std::string> lines;
+  for (const Comparison& it : comparisons) {
+    checked += it.checked;
+    wrong += it.wrong;
+    if (it.wrong > 0) {
+      lines.push_back(fmt::format("replica {} has {} keys wrong; key {} has {} bytes and {} packets, not {} and {}",
+                                  it.replica, it.wrong, raw(it.found.key), it.found.counts.bytes,
+                                  it.found.counts.packets, it.expected.bytes, it.expected.packets));
+    }
+    // In an outage that never ends, a restarted replica is right to refuse.
+    if (!it.answered && !timeline_.ends_in_outage()) {
+      wrong += brief_.scenario.cluster.prefixes;
+      lines.push_back(fmt::format("replica {} gave no totals", it.replica));
+    }
+  }
+  report.count("wrong_totals", wrong);
+  report.count("totals_checked", checked);
+  report.explain("wrong totals", lines);
+}
+
+void Judge::time_updates(Report& report) const {
+  Latencies apply;
+  Latencies ack;
+  Latencies tick;
+  std::uint64_t entries = 0;
+  std::uint64_t deliveries = 0;
+  for (const LifeEvidence& life : evidence_.lives) {
+    deliveries += life.deliveries;
+    for (const Applied& sample : life.samples) {
+      const auto [from, position] = coverages_.find(sample.update);
+      const Duration due = from != nullptr ? from->due[position] : kNever;
+      if (due != kNever && !timeline_.down(life.node, due, sample.at) &&
+          !timeline_.down(from->life->node, due, sample.at)) {
+        apply.add(due, sample.at);
+      }
+    }
+  }
+  for (const std::vector<Coverage>& lives : coverages_.all()) {
+    for (const Coverage& coverage : lives) {
+      entries += coverage.entries;
+      for (std::size_t i = 1; i < coverage.saved.size(); ++i) {
+        const Feed& feed = coverage.life->feeds[i];
+        if (feed.added && coverage.saved[i] != kNever &&
+            !timeline_.down(coverage.life->node, feed.due, coverage.saved[i])) {
+          ack.add(feed.due, coverage.saved[i]);
+          tick.add(feed.due, feed.now);
+        }
+      }
+    }
+  }
+  report.set("apply_p50_ms", apply.at(0.5));
+  report.set("ack_p50_ms", ack.at(0.5));
+  apply.report_tail("apply", report);
+  ack.report_tail("ack", report);
+  tick.report_tail("tick_late", report);
+  const double seconds = to_seconds(brief_.scenario.length);
+  report.set("entries_per_s", static_cast<double>(entries) / seconds);
+  report.set("deliveries_per_s", static_cast<double>(deliveries) / seconds);
+}
+
+// The final totals are checked to be identical, so they were from the last time that any of them changed.
+void Judge::time_recovery(Report& report) const {
+  Duration last_publish{};
+  Duration last_change{};
+  for (const LifeEvidence& life : evidence_.lives) {
+    if (!timeline_.faulted_for_good(life.node)) {
+      last_publish = std::max(last_publish, life.last_publish);
+      last_change = std::max(last_change, life.last_change);
+    }
+  }
+  if (report.get("wrong_totals") == 0) {
+    report.set("converge_ms", to_ms(std::max(last_change - last_publish, Duration{})));
+  }
+
+  std::vector<CatchUp> catch_ups = timeline_.catch_ups();
+  std::ranges::sort(catch_ups, std::greater{}, &CatchUp::took);
+  Duration longest{};
+  std::vector<std::string> lines;
+  for (const auto& [node, healed, took] : catch_ups) {
+    const std::string who = fmt::format("{}, back at {:.2f} s,", name_of(node), to_seconds(healed));
+    const bool peer_is_gone = node.role == Role::kWitness &&
+                              std::ranges::any_of(std::array<std::uint16_t, kWitnesses>{0, 1, 2}, [&](auto id) {
+                                return timeline_.faulted_for_good({Role::kWitness, id});
+                              });
+    if (took != kNever) {
+      longest = std::max(longest, took);
+      lines.push_back(fmt::format("{} served after {:.0f} ms", who, to_ms(took)));
+    } else if (!timeline_.ends_in_outage() && !peer_is_gone) {
+      report.problems.push_back(fmt::format("{} never served again", who));
+    }
+  }
+  report.set("catch_up_ms", to_ms(longest));
+  report.explain("catch-up", lines);
+}
+
+}  // namespace tallycast::bench

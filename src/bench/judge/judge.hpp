@@ -1,0 +1,41 @@
+// Holds a run's evidence against the truth.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "bench/judge/coverage.hpp"
+#include "bench/judge/evidence.hpp"
+#include "bench/judge/report.hpp"
+#include "bench/judge/timeline.hpp"
+#include "bench/judge/truth.hpp"
+
+namespace tallycast::bench {
+
+class Judge {
+ public:
+  /// Draws all the traffic again, on all cores. Both arguments must outlive it.
+  Judge(const Brief& brief, const Evidence& evidence);
+
+  /// What every live subscriber must hold.
+  [[nodiscard]] const std::vector<Counts>& totals() const { return truth_.totals; }
+
+  /// `comparisons` has one for each live subscriber, made against totals().
+  [[nodiscard]] Report report(std::span<const Comparison> comparisons) const;
+
+ private:
+  void judge_totals(std::span<const Comparison> comparisons, Report& report) const;
+  void judge_reads(Report& report) const;
+  void judge_floods(Report& report) const;
+  void time_updates(Report& report) const;
+  void time_recovery(Report& report) const;
+  void add_costs(Report& report) const;
+
+  const Brief& brief_;
+  const Evidence& evidence_;
+  Timeline timeline_;
+  Coverages coverages_;
+  Truth truth_;
+};
+
+}  // namespace tallycast::bench

@@ -1,0 +1,84 @@
+#include "bench/judge/timeline.hpp"
+
+#include <algorithm>
+#include <set>
+
+namespace tallycast::bench {
+namespace {
+
+bool overlaps(const std::vector<Interval>& intervals, Duration begin, Duration end) {
+  return std::ranges::any_of(intervals, [&](const Interval& it) { return it.begin <= end && begin < it.end; });
+}
+
+}  // namespace
+
+Timeline::Timeline(const ClusterShape& cluster, const Evidence& evidence) {
+  std::map<NodeId, std::set<Duration>> served;
+  for (const LifeEvidence& life : evidence.lives) {
+    served[life.node].insert(life.served.begin(), life.served.end());
+  }
+  std::vector<Spell> spells = evidence.spells;
+  std::ranges::sort(spells, {}, [](const Spell& spell) { return std::pair(spell.node, spell.begin); });
+  for (std::size_t i = 0; i < spells.size(); ++i) {
+    const auto& [node, begin, healed] = spells[i];
+    const auto first = served[node].lower_bound(healed);
+    const Duration next = i + 1 < spells.size() && spells[i + 1].node == node ? spells[i + 1].begin : kNever;
+    const Duration up = std::min(next, first != served[node].end() ? *first : kNever);
+    down_[node].push_back({begin, up});
+    all_down_.push_back({begin, up});
+    last_healed_[node] = healed;
+    if (healed != kNever) {
+      catch_ups_.push_back({node, healed, up == kNever ? kNever : up - healed});
+    }
+  }
+  std::ranges::sort(all_down_, {}, &Interval::begin);
+  add_outages(Role::kSwitch, cluster.switches);
+  add_outages(Role::kWitness, kWitnesses - 1);
+}
+
+// A witness cannot recover while another is gone, so one that is gone for good can make an outage last too.
+void Timeline::add_outages(Role role, std::size_t too_many) {
+  std::vector<std::pair<Duration, int>> changes;
+  bool some_for_good = false;
+  for (const auto& [node, intervals] : down_) {
+    if (node.role == role) {
+      some_for_good |= faulted_for_good(node);
+      for (const Interval& interval : intervals) {
+        changes.insert(changes.end(), {{interval.begin, 1}, {interval.end, -1}});
+      }
+    }
+  }
+  std::ranges::sort(changes);
+  int down = 0;
+  for (std::size_t i = 0; i + 1 < changes.size(); ++i) {
+    down += changes[i].second;
+    if (down >= static_cast<int>(too_many) && changes[i].first != kNever) {
+      outages_.push_back({changes[i].first, changes[i + 1].first});
+      ends_in_outage_ |= some_for_good && outages_.back().end == kNever;
+    }
+  }
+}
+
+bool Timeline::down(NodeId node, Duration begin, Duration end) const {
+  const auto found = down_.find(node);
+  return found != down_.end() && overlaps(found->second, begin, end);
+}
+
+bool Timeline::faulted_for_good(NodeId node) const {
+  const auto found = last_healed_.find(node);
+  return found != last_healed_.end() && found->second == kNever;
+}
+
+bool Timeline::outage(Duration begin, Duration end) const { return overlaps(outages_, begin, end); }
+
+bool Timeline::calm(Duration begin, Duration end, Duration length) const {
+  for (const Interval& interval : all_down_) {
+    if (interval.begin - length >= begin) {
+      break;
+    }
+    begin = std::max(begin, interval.end);
+  }
+  return end - length >= begin;
+}
+
+}  // namespace tallycast::bench

@@ -1,0 +1,49 @@
+// Which nodes were faulted or catching up, and when. It comes from the faults made, never from the system's opinion.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "bench/judge/evidence.hpp"
+
+namespace tallycast::bench {
+
+struct Interval {
+  Duration begin{};
+  Duration end{};
+};
+
+struct CatchUp {
+  NodeId node;
+  Duration healed{};
+  /// kNever if it had not served by the end.
+  Duration took{};
+};
+
+class Timeline {
+ public:
+  Timeline(const ClusterShape& cluster, const Evidence& evidence);
+
+  /// Whether the node was faulted or catching up at any time from `begin` to `end`.
+  [[nodiscard]] bool down(NodeId node, Duration begin, Duration end) const;
+  [[nodiscard]] bool faulted_for_good(NodeId node) const;
+  /// Whether there was at any time no working switch, or no two witnesses.
+  [[nodiscard]] bool outage(Duration begin, Duration end) const;
+  /// Whether faults that never end left no switch, or no two witnesses that can work.
+  [[nodiscard]] bool ends_in_outage() const { return ends_in_outage_; }
+  /// Whether every node was up for some `length` on end between `begin` and `end`.
+  [[nodiscard]] bool calm(Duration begin, Duration end, Duration length) const;
+  [[nodiscard]] const std::vector<CatchUp>& catch_ups() const { return catch_ups_; }
+
+ private:
+  void add_outages(Role role, std::size_t too_many);
+
+  std::map<NodeId, std::vector<Interval>> down_;
+  std::map<NodeId, Duration> last_healed_;
+  std::vector<Interval> all_down_;
+  std::vector<Interval> outages_;
+  std::vector<CatchUp> catch_ups_;
+  bool ends_in_outage_ = false;
+};
+
+}  // namespace tallycast::bench

@@ -1,0 +1,197 @@
+#include "bench/node/process.hpp"
+
+#include <fmt/core.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <csignal>
+#include <memory>
+#include <set>
+
+#include "bench/node/harness.hpp"
+#include "bench/node/record.hpp"
+
+namespace tallycast::bench {
+namespace {
+
+using std::chrono::microseconds;
+using std::chrono::milliseconds;
+
+/// A killed process loses at most this much of its counters.
+constexpr Duration kMeterInterval = milliseconds(500);
+constexpr Duration kServingInterval = milliseconds(4);
+
+Usage usage_so_far(Duration now) {
+  rusage used{};
+  ::getrusage(RUSAGE_SELF, &used);
+  const auto span = [](timeval time) { return std::chrono::seconds(time.tv_sec) + microseconds(time.tv_usec); };
+  return {now,
+          span(used.ru_utime),
+          span(used.ru_stime),
+          static_cast<std::uint64_t>(used.ru_nvcsw),
+          static_cast<std::uint64_t>(used.ru_nivcsw),
+          read_kib("/proc/self/status", "VmHWM:")};
+}
+
+/// Keeps the record's usage and metrics up to date, from the start of the run to its end.
+class Meter {
+ public:
+  explicit Meter(Record& record)
+      : record_(&record), base_{.elapsed = record.now()}, begun_(base_.elapsed.count() > 0) {}
+
+  [[nodiscard]] Duration due() const { return next_; }
+
+  void measure(const Node& node, Duration now) {
+    const NodeStatus status = node.status();
+    const Usage usage = usage_so_far(now);
+    const std::span metrics = std::span(status.metrics).first(std::min(kMostMetrics, status.metrics.size()));
+    if (record_->metric_names.items().empty()) {
+      std::ranges::for_each(metrics,
+                            [&](const Metric& it) { record_->metric_names.append(fmt::format("{} ", it.name)); });
+    }
+    if (!std::exchange(begun_, true)) {
+      base_ = usage;
+      std::ranges::transform(metrics, base_metrics_.begin(),
+                             [](const Metric& it) { return it.is_counter ? it.value : 0; });
+    }
+    record_->usage = {now - base_.elapsed,
+                      usage.user - base_.user,
+                      usage.system - base_.system,
+                      usage.waits - base_.waits,
+                      usage.preemptions - base_.preemptions,
+                      usage.peak_kib};
+    for (std::size_t i = 0; i < metrics.size(); ++i) {
+      record_->metrics.at(i) = metrics[i].value - base_metrics_.at(i);
+    }
+    note_problems(status, now);
+    // A random gap keeps hundreds of processes from all waking in the same instant.
+    const Duration gap = std::chrono::duration_cast<Duration>(kMeterInterval * (1 + random_.share()) / 2);
+    next_ = now >= record_->orders.length ? kNever : std::min(now + gap, record_->orders.length);
+  }
+
+  void note_problems(const NodeStatus& status, Duration now) {
+    for (const std::string& problem : status.problems) {
+      if (seen_.size() < 4 && seen_.insert(problem).second) {
+        record_->complaints.append(now < Duration{} ? fmt::format("[before the start] {} ", problem)
+                                                    : fmt::format("[{:.1f} s] {} ", to_seconds(now), problem));
+      }
+    }
+    if (status.failed && record_->problem.items().empty()) {
+      record_->problem.append("stopped for good");
+    }
+  }
+
+ private:
+  Record* record_;
+  Usage base_;
+  bool begun_;
+  std::array<std::uint64_t, kMostMetrics> base_metrics_{};
+  Duration next_{};
+  Random random_{static_cast<std::uint64_t>(Clock::now().time_since_epoch().count())};
+  std::set<std::string> seen_;
+};
+
+/// The main thread: it follows the orders, makes the scheduled reads and keeps the meter.
+class Attendant {
+ public:
+  Attendant(const Scenario& scenario, const Cluster& cluster, Record& record) : record_(record), meter_(record) {
+    const NodeId node = record.orders.node;
+    const std::uint64_t item = (std::uint64_t{raw(node.role)} << 16U) | node.id;
+    Impairment impairment = scenario.network;
+    impairment.seed = Random(scenario.seed, Purpose::kNetwork, item)();
+    if (node.role == Role::kReplica) {
+      harness_.emplace(scenario, cluster, impairment, record);
+    } else {
+      other_.emplace(cluster, node.role, node.id, impairment);
+    }
+    // All subscribers together read about 8,500 times a second at most, and out of step with the ticks.
+    read_interval_ = std::max(microseconds(20'370), microseconds(117) * scenario.cluster.subscribers + microseconds(7));
+    if (harness_ && harness_->subscribes()) {
+      const double phase = Random(scenario.seed, Purpose::kReads, item).share();
+      next_read_ = std::chrono::duration_cast<Duration>(read_interval_ * phase);
+      next_read_ += read_interval_ * (std::max(record.now(), Duration{}) / read_interval_);
+    }
+  }
+
+  /// Returns how long it can wait before the next call.
+  Duration attend() {
+    follow_orders();
+    const bool serving = check_serving();
+    while (next_read_ <= record_.now()) {
+      harness_->read(next_read_);
+      next_read_ = next_read_ + read_interval_ < record_.orders.length ? next_read_ + read_interval_ : kNever;
+    }
+    if (meter_.due() <= record_.now()) {
+      meter_.measure(node(), record_.now());
+    }
+    const Duration now = record_.now();
+    return std::min({next_read_, meter_.due(), now + (serving ? kMeterInterval : kServingInterval)}) - now;
+  }
+
+ private:
+  Node& node() { return harness_ ? harness_->node() : *other_; }
+
+  void follow_orders() {
+    if (const std::pair<bool, bool> cut(record_.orders.deaf, record_.orders.mute); std::exchange(cut_, cut) != cut) {
+      node().cut(cut.first, cut.second);
+    }
+    if (const Task task = record_.orders.task; task != record_.done) {
+      if (task == Task::kGivePositions) {
+        harness_->give_positions();
+      } else {
+        harness_->compare_totals();
+      }
+      record_.done = task;
+    }
+  }
+
+  bool check_serving() {
+    const Duration healed = record_.orders.healed;
+    if (served_after_ == healed) {
+      return true;
+    }
+    const NodeStatus status = node().status();
+    if (harness_ ? !harness_->serving(healed) : !status.ready) {
+      // What a node says in its first second is only that it is starting.
+      if (Clock::now() - born_ > std::chrono::seconds(1)) {
+        meter_.note_problems(status, record_.now());
+      }
+      return false;
+    }
+    served_after_ = healed;
+    record_.served.push(record_.now());
+    return true;
+  }
+
+  Record& record_;
+  Time born_ = Clock::now();
+  Meter meter_;
+  std::optional<Harness> harness_;
+  std::optional<Node> other_;
+  std::pair<bool, bool> cut_;
+  std::optional<Duration> served_after_;
+  Duration read_interval_{};
+  Duration next_read_ = kNever;
+};
+
+}  // namespace
+
+void run_node(const std::filesystem::path& folder, const std::string& record_path) {
+  sigset_t orders;
+  ::sigemptyset(&orders);
+  ::sigaddset(&orders, kOrdersSignal);
+  ::pthread_sigmask(SIG_BLOCK, &orders, nullptr);
+
+  MemoryFile file(record_path, MemoryFile::Access::kReadWrite);
+  Record& record = Record::in(file);
+  Scenario scenario = load_scenario(folder / kScenarioFile);
+  scenario.seed = record.orders.seed;
+  scenario.length = record.orders.length;
+  Attendant attendant(scenario, load_cluster(folder / kClusterFile), record);
+  while (true) {
+    const timespec wait{0, std::max(attendant.attend(), Duration{}).count()};
+    ::sigtimedwait(&orders, nullptr, &wait);
+  }
+}
+
+}  // namespace tallycast::bench

@@ -1,0 +1,112 @@
+// The file that one node's process shares with the run, and with no other node. It outlasts a SIGKILL.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <csignal>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "bench/judge/evidence.hpp"
+#include "bench/node/memory_file.hpp"
+
+namespace tallycast::bench {
+
+/// Tells a process to look at its orders. One that has not yet begun to listen ignores it.
+inline constexpr int kOrdersSignal = SIGURG;
+
+/// A list with one writer, whose readers never see half an item.
+template <typename T, std::size_t kCapacity>
+class Log {
+ public:
+  /// Past the capacity, items are counted and lost.
+  void push(const T& item) {
+    const std::size_t size = size_.load(std::memory_order_relaxed);
+    if (size < kCapacity) {
+      items_[size] = item;
+    }
+    size_.store(size + 1, std::memory_order_release);
+  }
+  [[nodiscard]] std::span<T> items() { return {items_.data(), std::min(size_.load(), kCapacity)}; }
+  [[nodiscard]] bool overflowed() const { return size_ > kCapacity; }
+
+ private:
+  std::atomic<std::size_t> size_;
+  std::array<T, kCapacity> items_;
+};
+
+/// Text with one writer, cut off at the capacity.
+class Text : public Log<char, 16'384> {
+ public:
+  void append(std::string_view text) {
+    for (const char letter : text) {
+      push(letter);
+    }
+  }
+  [[nodiscard]] std::string str() {
+    const std::span<char> text = items();
+    return {text.begin(), text.end()};
+  }
+};
+
+/// What the run asks of a subscriber at the end.
+enum class Task : std::uint8_t { kNone, kGivePositions, kCompare };
+
+/// Written by the run.
+struct Orders {
+  NodeId node;
+  std::uint64_t seed;
+  Duration length;
+  ProbeKeys probes;
+  Text tape_path;
+  Text truth_path;
+  /// Until the run has a start, this lies far ahead.
+  std::atomic<Time> start;
+  /// The start on each replica's own clock.
+  std::array<std::atomic<Time>, kMaxReplicas> publisher_starts;
+  std::atomic<bool> deaf;
+  std::atomic<bool> mute;
+  /// When the last fault on this life ended.
+  std::atomic<Duration> healed;
+  std::atomic<Task> task;
+};
+
+inline constexpr std::size_t kMostMetrics = 512;
+
+/// Everything starts as zero. Only the pages that are written take memory.
+struct Record {
+  Orders orders;
+
+  std::atomic<Life> life;
+  std::atomic<std::uint64_t> first_number;
+  std::atomic<bool> drained;
+  std::atomic<std::uint64_t> deliveries;
+  std::atomic<Duration> last_change;
+  std::atomic<Duration> last_publish;
+  std::atomic<Task> done;
+  Comparison comparison;
+  Usage usage;
+  Text metric_names;
+  std::array<std::uint64_t, kMostMetrics> metrics;
+  Text complaints;
+  /// A broken promise that the process saw for itself.
+  Text problem;
+
+  Log<Duration, 1U << 18U> served;
+  Log<UpdateId, 1U << 20U> positions;
+  Log<Flag, 1U << 22U> flags;
+  Log<Read, 1U << 23U> reads;
+  Log<Applied, 1U << 20U> samples;
+  Log<Applied, 1U << 22U> latecomers;
+  Log<Feed, 1U << 24U> feeds;
+  Log<Published, 1U << 25U> updates;
+
+  [[nodiscard]] Duration since_start(Time time) const { return time - orders.start.load(std::memory_order_relaxed); }
+  [[nodiscard]] Duration now() const { return since_start(Clock::now()); }
+
+  static Record& in(MemoryFile& file) { return *static_cast<Record*>(file.map(sizeof(Record))); }
+};
+
+}  // namespace tallycast::bench

@@ -1,0 +1,196 @@
+#include "bench/run/link.hpp"
+
+#include <arpa/inet.h>
+#include <fmt/core.h>
+#include <netdb.h>
+#include <netinet/tcp.h>
+#include <openssl/crypto.h>
+#include <openssl/hmac.h>
+#include <poll.h>
+
+#include <charconv>
+
+#include "bench/node/memory_file.hpp"
+#include "bench/run/interrupt.hpp"
+#include "bench/run/packing.hpp"
+
+namespace tallycast::bench {
+namespace {
+
+/// Changes with the layout of any message.
+constexpr std::string_view kVersion = "tallycast bench link 1";
+constexpr Duration kHandshakeLimit = std::chrono::seconds(5);
+constexpr Duration kSendLimit = std::chrono::minutes(10);
+constexpr const char* kHostLeft = "another host left the run; its own output says why";
+
+Socket open_socket() {
+  auto socket = std::make_unique<ingest::Descriptor>(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  if (!socket->valid()) {
+    throw_errno("open a socket");
+  }
+  return socket;
+}
+
+void enable(const Socket& socket, int level, int option) {
+  const int on = 1;
+  ::setsockopt(socket->get(), level, option, &on, sizeof on);
+}
+
+const sockaddr* generic(const HostAddress& address) { return reinterpret_cast<const sockaddr*>(&address.socket); }
+
+bool wait_for(const Socket& socket, short event, Time deadline) {
+  pollfd wanted{socket->get(), event, 0};
+  while (::poll(&wanted, 1, 100) <= 0) {
+    check_interrupt();
+    if (Clock::now() > deadline) {
+      return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace
+
+HostAddress::HostAddress(const std::string& text) {
+  const std::size_t colon = text.find(':');
+  std::uint16_t port = kDefaultPort;
+  if (colon != std::string::npos) {
+    const char* end = text.data() + text.size();
+    const auto [stop, error] = std::from_chars(text.data() + colon + 1, end, port);
+    if (error != std::errc{} || stop != end || port == 0) {
+      throw Error(fmt::format("--hosts: \"{}\" does not end in a port from 1 to 65535", text));
+    }
+  }
+  const addrinfo wanted{.ai_family = AF_INET};
+  addrinfo* found = nullptr;
+  if (const int error = ::getaddrinfo(text.substr(0, colon).c_str(), nullptr, &wanted, &found); error != 0) {
+    throw Error(fmt::format("--hosts: \"{}\": {}", text, ::gai_strerror(error)));
+  }
+  std::memcpy(&socket, found->ai_addr, sizeof socket);
+  ::freeaddrinfo(found);
+  socket.sin_port = htons(port);
+}
+
+std::string HostAddress::text(std::size_t offset) const {
+  std::array<char, INET_ADDRSTRLEN> address{};
+  ::inet_ntop(AF_INET, &socket.sin_addr, address.data(), address.size());
+  return fmt::format("{}:{}", address.data(), ntohs(socket.sin_port) + offset);
+}
+
+ClusterKey authenticate(std::string_view key, std::string_view message) {
+  ClusterKey code{};
+  if (::HMAC(::EVP_sha256(), key.data(), static_cast<int>(key.size()),
+             reinterpret_cast<const unsigned char*>(message.data()), message.size(), code.data(), nullptr) == nullptr) {
+    throw Error("OpenSSL could not compute an HMAC");
+  }
+  return code;
+}
+
+std::string_view as_text(const ClusterKey& key) { return {reinterpret_cast<const char*>(key.data()), key.size()}; }
+
+Link::Link(Socket socket, bool accepted, std::string_view secret, Time deadline)
+    : socket_(std::move(socket)), accepted_(accepted) {
+  enable(socket_, IPPROTO_TCP, TCP_NODELAY);
+  const std::string own(as_text(make_cluster_key()));
+  write(own);
+  const std::string other = read(own.size(), deadline);
+  key_ = authenticate(secret, std::string(kVersion) + (accepted ? own + other : other + own));
+  write(as_text(code(accepted_, sent_, kVersion)));
+  check_code(kVersion, deadline);
+}
+
+Link Link::connect(const HostAddress& address, std::string_view secret, Time deadline) {
+  for (; Clock::now() < deadline; sleep_until(Clock::now() + std::chrono::milliseconds(100))) {
+    Socket socket = open_socket();
+    const bool begun = ::connect(socket->get(), generic(address), sizeof address.socket) == 0 || errno == EINPROGRESS;
+    int error = 0;
+    socklen_t size = sizeof error;
+    if (begun && wait_for(socket, POLLOUT, deadline) &&
+        ::getsockopt(socket->get(), SOL_SOCKET, SO_ERROR, &error, &size) == 0 && error == 0) {
+      return {std::move(socket), false, secret, deadline};
+    }
+  }
+  throw Error(fmt::format("host 0 did not answer at {}", address.text()));
+}
+
+ClusterKey Link::code(bool from_acceptor, std::uint64_t& count, std::string_view data) const {
+  return authenticate(as_text(authenticate(as_text(key_), fmt::format("{} {}", from_acceptor, count++))), data);
+}
+
+void Link::check_code(std::string_view data, Time deadline) {
+  const ClusterKey expected = code(!accepted_, received_, data);
+  if (::CRYPTO_memcmp(read(expected.size(), deadline).data(), expected.data(), expected.size()) != 0) {
+    throw Error("another host's message is not authentic: the hosts need the same --key-file and the same version");
+  }
+}
+
+// The length has a code of its own, so that nobody else can make the receiver take memory.
+void Link::send(std::string_view message) {
+  const std::string length = pack(std::uint64_t{message.size()});
+  std::string frame = length;
+  frame += as_text(code(accepted_, sent_, length));
+  frame += message;
+  frame += as_text(code(accepted_, sent_, message));
+  write(frame);
+}
+
+std::string Link::receive(Time deadline) {
+  const std::string length = read(sizeof(std::uint64_t), deadline);
+  check_code(length, deadline);
+  std::string message = read(unpack<std::uint64_t>(length), deadline);
+  check_code(message, deadline);
+  return message;
+}
+
+void Link::write(std::string_view data) {
+  while (!data.empty()) {
+    const bool ready = wait_for(socket_, POLLOUT, Clock::now() + kSendLimit);
+    const ssize_t done = ready ? ::send(socket_->get(), data.data(), data.size(), MSG_NOSIGNAL) : 0;
+    if (done <= 0) {
+      throw Error(kHostLeft);
+    }
+    data.remove_prefix(done);
+  }
+}
+
+std::string Link::read(std::size_t size, Time deadline) {
+  std::string data(size, '\0');
+  for (std::size_t have = 0; have < size;) {
+    if (!wait_for(socket_, POLLIN, deadline)) {
+      throw Error("another host did not answer in time");
+    }
+    const ssize_t done = ::recv(socket_->get(), data.data() + have, size - have, 0);
+    if (done <= 0) {
+      throw Error(kHostLeft);
+    }
+    have += done;
+  }
+  return data;
+}
+
+Listener::Listener(const HostAddress& address) : socket_(open_socket()) {
+  enable(socket_, SOL_SOCKET, SO_REUSEADDR);
+  if (::bind(socket_->get(), generic(address), sizeof address.socket) != 0 ||
+      ::listen(socket_->get(), SOMAXCONN) != 0) {
+    throw_errno("listen on " + address.text());
+  }
+}
+
+std::optional<Link> Listener::accept(std::string_view secret, Time deadline) {
+  while (Clock::now() < deadline && wait_for(socket_, POLLIN, deadline)) {
+    auto socket =
+        std::make_unique<ingest::Descriptor>(::accept4(socket_->get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK));
+    if (!socket->valid()) {
+      continue;
+    }
+    try {
+      return Link(std::move(socket), true, secret, Clock::now() + kHandshakeLimit);
+    } catch (const Error& error) {
+      check_interrupt();
+      fmt::print(stderr, "dropped a connection: {}\n", error.what());
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace tallycast::bench

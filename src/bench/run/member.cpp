@@ -1,0 +1,200 @@
+#include "bench/run/member.hpp"
+
+#include <fmt/core.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "bench/node/process.hpp"
+#include "bench/run/plan.hpp"
+
+namespace tallycast::bench {
+namespace {
+
+std::string tail_of(const std::filesystem::path& file) {
+  constexpr std::streamoff kShown = 1500;
+  std::ifstream in(file, std::ios::ate);
+  in.seekg(std::max<std::streamoff>(0, in.tellg() - kShown));
+  return {std::istreambuf_iterator<char>(in), {}};
+}
+
+/// Returns false if a log was too small for it. The process may still run, so updates come before their feeds.
+bool copy_record(Record& record, LifeEvidence& life) {
+  bool whole = true;
+  const auto copy = [&](auto& log, auto& list) {
+    const auto items = log.items();
+    list.assign(items.begin(), items.end());
+    whole &= !log.overflowed();
+  };
+  life.drained = record.drained;
+  copy(record.updates, life.updates);
+  copy(record.feeds, life.feeds);
+  copy(record.samples, life.samples);
+  copy(record.latecomers, life.latecomers);
+  copy(record.reads, life.reads);
+  copy(record.flags, life.flags);
+  copy(record.served, life.served);
+  copy(record.positions, life.positions);
+  life.life = record.life;
+  life.first_number = record.first_number;
+  life.deliveries = record.deliveries;
+  life.last_change = record.last_change;
+  life.last_publish = record.last_publish;
+  life.usage = record.usage;
+  life.complaints = record.complaints.str();
+  std::istringstream names(record.metric_names.str());
+  for (std::string name; names >> name;) {
+    const std::uint64_t value = record.metrics.at(life.metrics.size());
+    life.metrics[name] = value;
+  }
+  return whole;
+}
+
+}  // namespace
+
+Member::Member(NodeId node, Stage& stage) : node_(node), stage_(&stage), folder_(stage.folder / folder_name(node)) {}
+
+bool Member::live() { return life_ && !faulted() && !life_->child->wait(); }
+
+bool Member::subscribes() const {
+  return node_.role == Role::kReplica &&
+         subscription_of(stage_->brief->scenario.cluster, node_.id) != Subscription::kNone;
+}
+
+std::filesystem::path Member::log_path() const { return stage_->folder / (folder_name(node_) + ".log"); }
+
+void Member::start() {
+  folder_.wait();
+  life_ = std::make_unique<Process>();
+  life_->born = stage_->now();
+  Orders& orders = record().orders;
+  orders.node = node_;
+  orders.seed = stage_->brief->scenario.seed;
+  orders.length = stage_->brief->scenario.length;
+  orders.probes = stage_->brief->probes;
+  orders.tape_path.append(tape_.path());
+  orders.truth_path.append(stage_->truth.path());
+  give_orders();
+  // This name finds the running program even if its file has been replaced since.
+  life_->child.emplace(std::vector<std::string>{"/proc/self/exe", "bench", std::string(kNodeArgument), stage_->folder,
+                                                life_->file.path()},
+                       log_path());
+  if (under(Harm::kPause)) {
+    life_->child->signal(SIGSTOP);
+  }
+}
+
+void Member::give_orders() {
+  Orders& orders = record().orders;
+  std::ranges::copy(stage_->publisher_starts, orders.publisher_starts.begin());
+  orders.start = stage_->start;
+  orders.deaf = under(Harm::kIsolate) || under(Harm::kDeafen);
+  orders.mute = under(Harm::kIsolate) || under(Harm::kMute);
+  if (life_->child) {
+    life_->child->signal(kOrdersSignal);
+  }
+}
+
+void Member::ask(Task task) {
+  record().orders.task = task;
+  give_orders();
+}
+
+void Member::strike(Harm harm) {
+  if (!faulted()) {
+    spell_ = stage_->evidence.spells.size();
+    stage_->evidence.spells.push_back({node_, stage_->now()});
+  }
+  ++harms_.at(raw(harm));
+  if (!life_) {
+    return;
+  }
+  if (harm == Harm::kKill) {
+    note_crash();
+    life_->died = stage_->now();
+    finish();
+  } else if (harm == Harm::kPause) {
+    life_->child->signal(SIGSTOP);
+  } else {
+    give_orders();
+  }
+}
+
+void Member::lift(Harm harm) {
+  --harms_.at(raw(harm));
+  if (under(Harm::kKill)) {
+    return;
+  }
+  if (!life_) {
+    folder_.wait();
+  }
+  if (!faulted()) {
+    stage_->evidence.spells[spell_].healed = stage_->now();
+  }
+  if (!life_) {
+    start();
+    return;
+  }
+  if (!faulted()) {
+    record().orders.healed = stage_->now();
+  }
+  give_orders();
+  if (!under(Harm::kPause)) {
+    life_->child->signal(SIGCONT);
+  }
+}
+
+bool Member::serving() {
+  const std::span<const Duration> served = record().served.items();
+  const Duration healed = record().orders.healed;
+  return !served.empty() && (healed == Duration{} || served.back() >= healed);
+}
+
+std::optional<std::string> Member::crash() {
+  const std::optional<int> status = life_ && life_->died == kNever ? life_->child->wait() : std::nullopt;
+  if (!status) {
+    return std::nullopt;
+  }
+  return fmt::format("{} ended by itself with status {}: {}", name_of(node_), *status, tail_of(log_path()));
+}
+
+void Member::note_crash() {
+  if (const std::optional<std::string> cause = crash()) {
+    stage_->evidence.problems.push_back(*cause);
+    life_->died = stage_->now();
+  }
+}
+
+void Member::finish() {
+  if (life_) {
+    life_->child->signal(SIGKILL);
+  }
+}
+
+void Member::bury() {
+  if (life_) {
+    life_->child->kill();
+    testify();
+    life_.reset();
+  }
+}
+
+void Member::testify() {
+  if (!life_) {
+    return;
+  }
+  note_crash();
+  Evidence& evidence = stage_->evidence;
+  LifeEvidence& life = evidence.lives.emplace_back();
+  life.node = node_;
+  life.born = life_->born;
+  life.died = life_->died;
+  if (!copy_record(record(), life)) {
+    evidence.problems.push_back(fmt::format("{} had more to record than fits; shorten the run", name_of(node_)));
+  }
+  if (const std::string problem = record().problem.str(); !problem.empty()) {
+    evidence.problems.push_back(fmt::format("{} {}", name_of(node_), problem));
+  }
+}
+
+}  // namespace tallycast::bench

@@ -1,0 +1,89 @@
+// One node of this host, through all its lives.
+#pragma once
+
+#include <array>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "bench/judge/evidence.hpp"
+#include "bench/node/record.hpp"
+#include "bench/run/folders.hpp"
+#include "process/child.hpp"
+
+namespace tallycast::bench {
+
+/// What the members of one host share.
+struct Stage {
+  const Brief* brief = nullptr;
+  std::filesystem::path folder;
+  Time start = Clock::now() + std::chrono::hours(24 * 365);
+  /// The start on each replica's own clock.
+  std::vector<Time> publisher_starts;
+  MemoryFile truth;
+  /// Of the lives that have ended, and of the faults.
+  Evidence evidence;
+
+  [[nodiscard]] Duration now() const { return Clock::now() - start; }
+};
+
+class Member {
+ public:
+  Member(NodeId node, Stage& stage);
+
+  [[nodiscard]] NodeId node() const { return node_; }
+  [[nodiscard]] MemoryFile& tape() { return tape_; }
+  [[nodiscard]] NodeFolder& folder() { return folder_; }
+  /// Whether it runs, under no fault.
+  [[nodiscard]] bool live();
+  [[nodiscard]] bool subscribes() const;
+  /// Only while it has a process.
+  [[nodiscard]] Record& record() { return *life_->record; }
+
+  void start();
+  /// Passes on the stage's start and the cuts that are in force.
+  void give_orders();
+  void ask(Task task);
+
+  /// Faults may overlap: each kind lasts until its last one is lifted. After a kill, call bury().
+  void strike(Harm harm);
+  void lift(Harm harm);
+  /// Waits for a killed process to end, and moves its record to the evidence.
+  void bury();
+
+  /// Whether it has served since its start or its last fault.
+  [[nodiscard]] bool serving();
+  /// Why it ended, if it did so by itself.
+  std::optional<std::string> crash();
+  /// Copies the record of its present life, if it has one, to the evidence.
+  void testify();
+  /// Kills it without waiting.
+  void finish();
+
+ private:
+  struct Process {
+    MemoryFile file;
+    Record* record = &Record::in(file);
+    std::optional<process::Child> child;
+    Duration born{};
+    Duration died = kNever;
+  };
+
+  [[nodiscard]] bool under(Harm harm) const { return harms_.at(raw(harm)) > 0; }
+  [[nodiscard]] bool faulted() const { return harms_ != decltype(harms_){}; }
+  [[nodiscard]] std::filesystem::path log_path() const;
+  void note_crash();
+
+  NodeId node_;
+  Stage* stage_;
+  MemoryFile tape_;
+  NodeFolder folder_;
+  std::unique_ptr<Process> life_;
+  std::array<unsigned, raw(Harm::kMute) + 1> harms_{};
+  /// The position of its last spell in the evidence.
+  std::size_t spell_ = 0;
+};
+
+}  // namespace tallycast::bench

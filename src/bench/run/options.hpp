@@ -1,0 +1,32 @@
+// The command line of `tallycast bench`.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace tallycast::bench {
+
+struct Options {
+  std::filesystem::path scenario;
+  /// The run's folder is made in this one.
+  std::filesystem::path dir;
+  bool keep = false;
+  std::optional<std::uint64_t> seed;
+  std::optional<double> seconds;
+  std::optional<std::uint16_t> leaves;
+  /// Each is `name=value`, for a key of the cluster file's [tuning].
+  std::vector<std::string> settings;
+
+  /// Each is `ADDRESS` or `ADDRESS:PORT`. Empty for a run on this machine alone.
+  std::vector<std::string> hosts;
+  std::size_t host_index = 0;
+  /// This many hosts, from the first, run the switches and witnesses, and no replicas.
+  std::size_t service_hosts = 0;
+  std::filesystem::path key_file;
+};
+
+}  // namespace tallycast::bench

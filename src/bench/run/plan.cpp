@@ -1,0 +1,143 @@
+#include "bench/run/plan.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "bench/judge/truth.hpp"
+#include "bench/node/harness.hpp"
+#include "runtime/cluster_file.hpp"
+
+namespace tallycast::bench {
+namespace {
+
+constexpr double kMebibyte = 1U << 20U;
+
+/// One for each host if there are several. On one machine none, unless a fault asks for some.
+std::uint16_t default_leaves(const Scenario& scenario, const Options& options) {
+  std::size_t leaves = options.hosts.size() > 1 ? options.hosts.size() : 0;
+  for (const FaultSpec& fault : scenario.faults) {
+    leaves = fault.role == Role::kLeaf ? std::max<std::size_t>(leaves, fault.count + 1) : leaves;
+  }
+  return static_cast<std::uint16_t>(std::min(leaves, kMaxLeaves));
+}
+
+Tuning tuning_for(const Scenario& scenario) {
+  constexpr double kEntryBytes = 5;
+  constexpr double kUpdateBytes = 120;
+  const double entries = scenario.traffic.prefixes_per_tick;
+  const double updates = std::max(1.0, std::min<double>(entries, scenario.cluster.topics));
+  const double bytes_per_s =
+      ((entries * kEntryBytes) + (updates * kUpdateBytes)) * scenario.cluster.replicas / to_seconds(kTick);
+  Tuning tuning;
+  tuning.aligned_ticks = scenario.traffic.aligned_ticks;
+  tuning.registers = scenario.cluster.registers;
+  tuning.replica_retain_bytes = static_cast<std::size_t>(std::clamp(bytes_per_s / 2, 8 * kMebibyte, 64 * kMebibyte));
+  tuning.witness_retain_bytes = static_cast<std::size_t>(std::clamp(bytes_per_s * 3, 32 * kMebibyte, 1024 * kMebibyte));
+  return tuning;
+}
+
+/// Deals a host's nodes over the leaves on that host. Empty if it has none.
+std::optional<std::uint16_t> local_leaf(std::size_t host, std::size_t turn, std::size_t hosts, std::size_t leaves) {
+  if (hosts < 2 || host >= leaves) {
+    return std::nullopt;
+  }
+  const std::size_t here = (leaves - host + hosts - 1) / hosts;
+  return static_cast<std::uint16_t>(host + ((turn % here) * hosts));
+}
+
+/// Replaces one line of the file's [tuning], so that the file's own reader checks the name and the value.
+void apply_setting(std::string& text, const std::string& setting) {
+  const std::size_t equals = setting.find('=');
+  const std::size_t section = text.find("\n[tuning]\n") + std::string_view("\n[tuning]").size();
+  if (equals == std::string::npos || setting.find('\n') != std::string::npos) {
+    throw Error(fmt::format("--set takes name=value, not \"{}\"", setting));
+  }
+  const std::size_t line = text.find(fmt::format("\n{} = ", setting.substr(0, equals)), section);
+  if (line < text.find("\n[", section)) {
+    text.erase(line, text.find('\n', line + 1) - line);
+  }
+  text.insert(section, fmt::format("\n{}", setting));
+}
+
+}  // namespace
+
+Brief make_brief(Scenario scenario, const Options& options) {
+  scenario.seed = options.seed.value_or(scenario.seed);
+  scenario.length = options.seconds ? from_seconds(*options.seconds) : scenario.length;
+  if (options.leaves || !scenario.cluster.leaves) {
+    scenario.cluster.leaves = options.leaves.value_or(default_leaves(scenario, options));
+  }
+  const Traffic traffic(scenario);
+  return {scenario, plan_attacks(scenario, traffic), plan_faults(scenario), choose_probes(scenario, traffic)};
+}
+
+std::string describe_overrides(const Options& options) {
+  std::string text = options.seed ? fmt::format(" --seed {}", *options.seed) : "";
+  text += options.seconds ? fmt::format(" --seconds {}", *options.seconds) : "";
+  text += options.leaves ? fmt::format(" --leaves {}", *options.leaves) : "";
+  text += options.service_hosts > 0 ? fmt::format(" --service-hosts {}", options.service_hosts) : "";
+  for (const std::string& setting : options.settings) {
+    text += " --set " + setting;
+  }
+  return text.erase(0, 1);
+}
+
+std::size_t host_of(NodeId node, const ClusterShape& cluster, const Options& options) {
+  const std::size_t hosts = std::max<std::size_t>(1, options.hosts.size());
+  const std::size_t servers = options.service_hosts > 0 ? options.service_hosts : hosts;
+  switch (node.role) {
+    case Role::kSwitch:
+      return node.id % servers;
+    case Role::kWitness:
+      return (cluster.switches + node.id) % servers;
+    case Role::kLeaf:
+      return node.id % hosts;
+    case Role::kReplica:
+      break;
+  }
+  // From the last host, because the first replicas are the busiest and the first hosts have the switches.
+  return hosts - 1 - (node.id % (hosts - options.service_hosts));
+}
+
+std::vector<NodeId> own_nodes(const ClusterShape& cluster, const Options& options) {
+  std::vector<NodeId> nodes = nodes_of(cluster);
+  std::erase_if(nodes, [&](NodeId node) { return host_of(node, cluster, options) != options.host_index; });
+  return nodes;
+}
+
+std::string folder_name(NodeId node) { return fmt::format("{}-{}", tallycast::name_of(node.role), node.id); }
+
+Cluster write_cluster(const Scenario& scenario, const Options& options, const Hosts& hosts, process::Ports& ports,
+                      const std::filesystem::path& file) {
+  Cluster cluster;
+  cluster.key = hosts.cluster_key();
+  cluster.variables = {{std::string(kVariable), scenario.cluster.prefixes, scenario.cluster.topics, "bench"}};
+  cluster.tuning = tuning_for(scenario);
+  std::map<std::size_t, std::size_t> placed;
+  for (const NodeId node : nodes_of(scenario.cluster)) {
+    const std::size_t host = host_of(node, scenario.cluster, options);
+    NodeSpec& spec = tallycast::nodes_of(cluster, node.role).emplace_back();
+    spec.address = options.hosts.empty() ? ports.take_address() : hosts.addresses()[host].text(++placed[host]);
+    if (node.role == Role::kWitness || node.role == Role::kReplica) {
+      spec.data_dir = folder_name(node);
+      spec.leaf = local_leaf(host, placed[host], options.hosts.size(), *scenario.cluster.leaves);
+    }
+    spec.serves_peers = node.role != Role::kReplica || subscription_of(scenario.cluster, node.id) == Subscription::kAll;
+  }
+  cluster.validate();
+  save_cluster(cluster, file);
+  std::string text = read_text_file(file);
+  for (const std::string& setting : options.settings) {
+    apply_setting(text, setting);
+  }
+  replace_file(file, text);
+  try {
+    return load_cluster(file);
+  } catch (const Error& error) {
+    throw Error(fmt::format("{}: {}", describe_overrides(options), error.what()));
+  }
+}
+
+}  // namespace tallycast::bench

@@ -1,0 +1,163 @@
+#include "bench/run/run.hpp"
+
+#include <fmt/format.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+
+#include "bench/judge/judge.hpp"
+#include "bench/node/process.hpp"
+#include "bench/run/fleet.hpp"
+#include "bench/run/hosts.hpp"
+#include "bench/run/interrupt.hpp"
+#include "bench/run/plan.hpp"
+#include "bench/workload/parallel.hpp"
+#include "runtime/cluster_file.hpp"
+
+namespace tallycast::bench {
+namespace {
+
+using std::chrono::milliseconds;
+
+/// Longer than the second within which totals must converge, so that a late repair shows as slow and not as wrong.
+constexpr Duration kQuiet = milliseconds(1200);
+constexpr Duration kRestLimit = std::chrono::seconds(15);
+
+struct HostFacts {
+  std::uint64_t cores = 0;
+  bool folders_in_memory = false;
+  ClockOffset before;
+  ClockOffset after;
+
+  /// Times are taken with the first offset, so its drift adds to the error.
+  [[nodiscard]] Duration clock_error() const {
+    return std::max(before.error, after.error) + std::chrono::abs(after.offset - before.offset);
+  }
+};
+
+/// Each node has two files open here.
+void raise_file_limit() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+void run_traffic(const Brief& brief, const Options& options, Duration clock_offset, Hosts& hosts, Fleet& fleet) {
+  hosts.wait_for_all();
+  const Time start = hosts.share(Clock::now() + fleet.lead_time()) - clock_offset;
+  const std::vector<Time> starts = hosts.exchange(start);
+  std::vector<Time> publisher_starts;
+  publisher_starts.reserve(brief.scenario.cluster.replicas);
+  for (std::uint16_t id = 0; id < brief.scenario.cluster.replicas; ++id) {
+    publisher_starts.push_back(starts.at(host_of({Role::kReplica, id}, brief.scenario.cluster, options)));
+  }
+  fleet.run(start, std::move(publisher_starts));
+}
+
+/// Waits until the totals have stopped changing. After a fault that never ends, some counts may never be saved.
+void wait_for_rest(const Brief& brief, Hosts& hosts, Fleet& fleet) {
+  const Duration slack = 4 * (brief.scenario.network.delay + brief.scenario.network.jitter);
+  const bool lasting_fault = std::ranges::any_of(brief.faults, [](const Fault& fault) { return !fault.end; });
+  const auto at_rest = [&](const Rest& rest) {
+    return rest.drained ? rest.quiet > kQuiet + slack : lasting_fault && rest.quiet > 4 * kQuiet + slack;
+  };
+  const Time deadline = Clock::now() + kRestLimit + (4 * slack);
+  while (!hosts.share(std::ranges::all_of(hosts.gather(fleet.rest()), at_rest) || Clock::now() > deadline)) {
+    sleep_until(Clock::now() + milliseconds(100));
+  }
+}
+
+template <typename T>
+void append(std::vector<T>& to, std::vector<T>& from) {
+  std::ranges::move(from, std::back_inserter(to));
+}
+
+/// Host 0 finds the truth, each host's subscribers are compared with it, and host 0 makes the report.
+Report judge(const Brief& brief, Hosts& hosts, Fleet& fleet) {
+  fleet.take_positions();
+  hosts.wait_for_all();
+  Evidence evidence;
+  for (Evidence& part : hosts.gather(fleet.collect())) {
+    append(evidence.lives, part.lives);
+    append(evidence.spells, part.spells);
+    append(evidence.problems, part.problems);
+  }
+  const auto judge = hosts.first() ? std::make_unique<Judge>(brief, evidence) : nullptr;
+  const std::vector<Counts> truth = hosts.share(judge ? judge->totals() : std::vector<Counts>{});
+  std::vector<Comparison> comparisons;
+  for (std::vector<Comparison>& part : hosts.gather(fleet.compare(truth))) {
+    append(comparisons, part);
+  }
+  return hosts.share(judge ? judge->report(comparisons) : Report{});
+}
+
+/// The most that any two hosts' times can differ by.
+Duration clock_error(const std::vector<HostFacts>& hosts) {
+  std::vector<Duration> errors(2);
+  std::ranges::transform(hosts, std::back_inserter(errors), &HostFacts::clock_error);
+  std::ranges::sort(errors, std::greater{});
+  return errors[0] + errors[1];
+}
+
+void add_labels(const Scenario& scenario, const Options& options, const Tuning& tuning,
+                const std::vector<HostFacts>& hosts, Report& report) {
+  const ClusterShape& cluster = scenario.cluster;
+  std::vector<std::uint64_t> cores;
+  std::vector<std::string> clocks;
+  for (const HostFacts& host : hosts) {
+    cores.push_back(host.cores);
+    clocks.push_back(fmt::format("{:.3f} +- {:.3f}", to_ms(host.before.offset), to_ms(host.clock_error())));
+  }
+  report.labels = {
+      {"name", scenario.name},
+      {"run", fmt::format("{} s with seed {}, on {} cores", to_seconds(scenario.length), scenario.seed,
+                          fmt::join(cores, " + "))},
+      {"cluster", fmt::format("replicas {}, subscribers {}, switches {}, leaves {}, topics {}", cluster.replicas,
+                              cluster.subscribers, cluster.switches, *cluster.leaves, cluster.topics)},
+      {"folders", std::ranges::any_of(hosts, &HostFacts::folders_in_memory) ? "memory" : "disk"},
+      {"overrides", describe_overrides(options)}};
+  if (hosts.size() > 1) {
+    report.labels.emplace_back("clock_offsets_ms", fmt::to_string(fmt::join(clocks, ", ")));
+  }
+  if (*cluster.leaves > 0) {
+    report.labels.emplace_back("trunk",
+                               fmt::format("datagrams of up to {} bytes from switch to leaf", tuning.trunk_bytes));
+  }
+}
+
+}  // namespace
+
+Report run_scenario(const Options& options) {
+  const std::string text = read_small_file(options.scenario);
+  Brief brief = make_brief(parse_scenario(text, options.scenario), options);
+  check_expectations(brief.scenario, options.scenario);
+  raise_file_limit();
+  Hosts hosts(options, fmt::format("{}\n{}\n{}", fmt::join(options.hosts, ","), describe_overrides(options), text));
+
+  const RunFolder folder(options.dir, options.keep);
+  process::Ports ports;
+  const Tuning tuning = write_cluster(brief.scenario, options, hosts, ports, folder.path() / kClusterFile).tuning;
+  replace_file(folder.path() / kScenarioFile, text);
+  if (options.keep) {
+    fmt::print(stderr, "the run's folder is {}\n", folder.path().string());
+  }
+  Fleet fleet(brief, own_nodes(brief.scenario.cluster, options), folder.path());
+  hosts.wait_for_all();
+  fleet.start();
+  hosts.wait_for_all();
+
+  HostFacts own{usable_cores(), folder.in_memory(), hosts.measure_clock()};
+  run_traffic(brief, options, own.before.offset, hosts, fleet);
+  wait_for_rest(brief, hosts, fleet);
+  own.after = hosts.measure_clock();
+
+  const std::vector<HostFacts> facts = hosts.exchange(own);
+  brief.freshness_bound = tuning.freshness_bound;
+  brief.clock_error = clock_error(facts);
+  Report report = judge(brief, hosts, fleet);
+  add_labels(brief.scenario, options, tuning, facts, report);
+  return report;
+}
+
+}  // namespace tallycast::bench
