@@ -32,3 +32,10 @@ systemd in each host would need control groups from the machine that runs the te
 Under partitions some publishes end as unknown, so a sum can be checked only against a range, and one lost count could
 hide one doubled count. The load therefore gives each publish its own bit of a prefix's bytes, and one packet. The
 totals then name exactly which publishes were applied, and a doubled one shows as more packets than bits.
+
+## The example rate limiter
+
+The first version kept a token bucket at each gateway, drained by the network-wide total of admitted requests. The sum
+was right, but two gateways with 4,000 requests each admitted 3,667 and 456. Each bucket integrates the same signal from
+its own start, so one opened earlier for ever and took everything. Counting offered requests needs no such state: every
+gateway computes the same share from the same totals.

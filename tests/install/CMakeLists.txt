@@ -1,0 +1,23 @@
+# Each public header compiles alone, without the private include path.
+file(GLOB headers CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/include/tallycast/*)
+add_library(public_headers OBJECT)
+target_include_directories(public_headers PRIVATE ${PROJECT_SOURCE_DIR}/include)
+target_compile_options(public_headers PRIVATE -Wall -Wextra -Wpedantic -Werror)
+foreach(header ${headers})
+  file(CONFIGURE OUTPUT ${header}.cpp CONTENT "#include <${header}>\n")
+  target_sources(public_headers PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/${header}.cpp)
+endforeach()
+
+# The examples are built here too, so that the linters and sanitizers see them.
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/examples)
+add_subdirectory(${PROJECT_SOURCE_DIR}/examples examples)
+
+if(NOT TALLYCAST_INSTALL)
+  add_test(NAME examples COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run_examples.sh ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+  return()
+endif()
+
+foreach(way demo find_package fetch_content)
+  add_test(NAME install.${way} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/install_test.sh ${way} ${PROJECT_BINARY_DIR})
+endforeach()
+set_tests_properties(install.demo PROPERTIES RUN_SERIAL ON)

@@ -1,0 +1,39 @@
+#!/usr/bin/env bash
+# Uses Tallycast from outside its checkout: install_test.sh demo|find_package|fetch_content BUILD_DIR
+set -euo pipefail
+
+here=$(realpath "$(dirname "$0")")
+build=$(realpath "$2")
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+cd "$work"
+
+# The tree is moved after it is installed, so nothing in it may depend on its prefix.
+install_component() {
+  cmake --install "$build" --component "$1" --prefix "$work/staged" >/dev/null
+  mv staged prefix
+}
+
+case $1 in
+  demo)
+    install_component program
+    prefix/bin/tallycast demo
+    ;;
+  find_package)
+    install_component library
+    if grep --recursive --fixed-strings "$(realpath "$here/../..")" --include '*.cmake' prefix; then
+      echo "The CMake package refers to the checkout." >&2
+      exit 1
+    fi
+    cp --recursive "$here/../../examples" .
+    cmake -S examples -B out -G Ninja -DCMAKE_PREFIX_PATH="$work/prefix"
+    cmake --build out
+    "$here/run_examples.sh" out
+    ;;
+  fetch_content)
+    cmake -S "$here/embedded" -B out -G Ninja
+    cmake --build out --parallel "${CMAKE_BUILD_PARALLEL_LEVEL:-2}"
+    "$here/run_examples.sh" out/examples
+    ;;
+  *) exit 2 ;;
+esac
