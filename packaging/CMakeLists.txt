@@ -9,13 +9,13 @@ install(EXPORT tallycastTargets NAMESPACE tallycast:: DESTINATION ${config_dir} 
 install(FILES tallycastConfig.cmake ${CMAKE_CURRENT_BINARY_DIR}/tallycastConfigVersion.cmake
         DESTINATION ${config_dir} COMPONENT library)
 
-if(NOT TARGET tallycast)
+if(NOT TALLYCAST_PROGRAM)
   return()
 endif()
 
 install(TARGETS tallycast RUNTIME COMPONENT program)
 install(FILES sysctl.conf DESTINATION ${CMAKE_INSTALL_DATADIR}/tallycast COMPONENT program)
-install(DIRECTORY prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/tallycast COMPONENT program OPTIONAL)
+install(DIRECTORY prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/tallycast COMPONENT program)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs TYPE DOC COMPONENT program)
 install(FILES ${PROJECT_SOURCE_DIR}/README.md TYPE DOC COMPONENT program OPTIONAL)
 

@@ -11,12 +11,8 @@ target_link_libraries(tallycast_library PUBLIC Threads::Threads
                                         PRIVATE fmt::fmt absl::flat_hash_map OpenSSL::Crypto isal
                                                 tomlplusplus::tomlplusplus)
 
-if(NOT TALLYCAST_PROGRAM)
-  return()
-endif()
-
-foreach(module process ingest detect act service bench cli)
-  if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${module}/CMakeLists.txt)
+if(TALLYCAST_PROGRAM)
+  foreach(module process ingest detect act service bench cli)
     add_subdirectory(${module})
-  endif()
-endforeach()
+  endforeach()
+endif()

@@ -1,7 +1,3 @@
-if(NOT TARGET tallycast)
-  return()
-endif()
-
 # A Python script that runs in namespaces of its own, and is skipped without the privilege to make them.
 function(tallycast_hosts_test name)
   add_test(NAME hosts.${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/isolated.sh
