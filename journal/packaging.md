@@ -39,3 +39,11 @@ The first version kept a token bucket at each gateway, drained by the network-wi
 was right, but two gateways with 4,000 requests each admitted 3,667 and 456. Each bucket integrates the same signal from
 its own start, so one opened earlier for ever and took everything. Counting offered requests needs no such state: every
 gateway computes the same share from the same totals.
+
+## The units under real systemd
+
+The stand-in `systemctl` leaves out the units' sandbox, so I ran it once by hand: Debian 12 with its own kernel under QEMU, the package
+installed with apt, and all eight nodes as services. Every node ran as `tallycast`. With the guide's `CAP_NET_RAW`
+override a replica counted 5 pings as 5 packets and 420 bytes, and the total survived a restart of all three witnesses
+together. A killed replica was restarted, `reload` worked for each role, and removing the package stopped every node and
+kept the data. `systemd-analyze security` gave the witness 4.2, "OK".
