@@ -35,7 +35,7 @@ std::string last_line(const std::filesystem::path& file) {
 }  // namespace
 
 LocalCluster::LocalCluster(const LocalPlan& plan)
-    : folder_(plan.deployment.dir),
+    : logs_(std::filesystem::absolute(plan.deployment.dir) / "logs"),
       loss_(plan.loss),
       settings_(lay_out(plan, ports_)),
       client_(settings_.cluster, settings_.token) {
@@ -121,7 +121,6 @@ std::vector<std::string> LocalCluster::collect_ended() {
 
 void LocalCluster::start(NodeName name) {
   std::filesystem::create_directories(name.in(settings_.cluster).data_dir);
-  std::filesystem::create_directories(log_of(name).parent_path());
   children_.insert_or_assign(name, process::Child(argv_of(name), log_of(name)));
 }
 
@@ -138,7 +137,7 @@ std::vector<std::string> LocalCluster::argv_of(NodeName name) const {
 }
 
 std::filesystem::path LocalCluster::log_of(NodeName name) const {
-  return settings_.file.parent_path() / "logs" / fmt::format("{}-{}.log", name_of(name.role), name.id);
+  return logs_.path() / fmt::format("{}-{}.log", name_of(name.role), name.id);
 }
 
 void LocalCluster::write_node_list() const {

@@ -54,8 +54,8 @@ class LocalCluster {
   void wait_until_fresh() const;
 
   service::Signals signals_{SIGINT, SIGTERM};
-  /// Its lock keeps a second cluster out.
-  Folder folder_;
+  /// Its lock keeps a second cluster out. The folder above is locked by those who change prefixes.
+  Folder logs_;
   process::Ports ports_;
   double loss_;
   service::Settings settings_;

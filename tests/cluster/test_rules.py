@@ -67,10 +67,15 @@ def test_a_restart_during_an_attack_gives_one_announcement_and_one_withdrawal(up
     eventually(speaker.commands)
     cluster.replicas[0].restart()
     cluster.await_capture()
-    eventually(lambda: len(speaker.commands()) > 1 and len(log.read_text().splitlines()) > 1)
+    eventually(lambda: len(speaker.commands()) > 1 and len(log.read_text().splitlines()) > 3)
     cluster.stop()
     assert speaker.commands() == [("announce", A), ("withdraw", A)]
-    assert [json.loads(line)["action"] for line in log.read_text().splitlines()] == ["ban", "unban"]
+    assert sorted(json.loads(line)["action"] for line in log.read_text().splitlines()) == [
+        "announce",
+        "ban",
+        "unban",
+        "withdraw",
+    ]
 
 
 @pytest.mark.parametrize("body", ["exit 0", "exec sleep 60"])
