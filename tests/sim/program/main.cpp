@@ -1,0 +1,81 @@
+// Runs the simulator on a range of seeds, or on a scenario file.
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+
+#include "sim/world/runs.hpp"
+
+namespace tallycast::sim {
+namespace {
+
+struct Options {
+  std::uint64_t seed = 1;
+  std::uint64_t count = 1;
+  std::size_t replicas = 0;
+  std::string scenario;
+  std::optional<double> seconds;
+  std::optional<std::uint32_t> prefixes;
+  Telling telling;
+};
+
+Report run_file(const Options& options) {
+  bench::Scenario scenario = bench::load_scenario(options.scenario);
+  scenario.length = options.seconds ? bench::from_seconds(*options.seconds) : scenario.length;
+  scenario.cluster.prefixes = options.prefixes.value_or(scenario.cluster.prefixes);
+  scenario.cluster.topics = std::min(scenario.cluster.topics, scenario.cluster.prefixes);
+  return run_scenario(scenario, options.telling);
+}
+
+int run(const Options& options) {
+  Report all;
+  for (std::uint64_t seed = options.seed; seed - options.seed < options.count; ++seed) {
+    const Report report =
+        options.scenario.empty() ? run_seed(seed, options.replicas, options.telling) : run_file(options);
+    if (!report.violation.empty()) {
+      fmt::print("FAILED {}: {}\n", options.scenario.empty() ? fmt::format("seed {}", seed) : options.scenario,
+                 report.violation);
+      ++all.counts["failures"];
+    }
+    ++all.counts["runs"];
+    all.trace += report.trace;
+    for (const auto& [name, value] : report.counts) {
+      all.counts[name] += value;
+    }
+  }
+  for (const auto& [name, value] : all.counts) {
+    fmt::print("{} {}\n", name, value);
+  }
+  fmt::print("trace {:016x}\n", all.trace);
+  return all.counts.contains("failures") ? 1 : 0;
+}
+
+}  // namespace
+}  // namespace tallycast::sim
+
+int main(int argc, char** argv) try {
+  tallycast::sim::Options options;
+  CLI::App app("Runs a cluster in simulated time, under faults, and checks every promise.");
+  auto* const seed = app.add_option("--seed", options.seed, "The first seed");
+  auto* const count = app.add_option("--count", options.count, "How many seeds to run");
+  auto* const replicas = app.add_option("--replicas", options.replicas, "Instead of a few that the seed picks")
+                             ->check(CLI::Range(std::size_t{1}, tallycast::kMaxReplicas));
+  auto* const scenario = app.add_option("--scenario", options.scenario, "Run this scenario file instead of seeds")
+                             ->excludes(seed, count, replicas);
+  app.add_option("--seconds", options.seconds, "Instead of the scenario's length")
+      ->needs(scenario)
+      ->check(CLI::Range(tallycast::bench::kMinSeconds, tallycast::bench::kMaxSeconds));
+  app.add_option("--prefixes", options.prefixes, "Instead of the scenario's prefixes, to save memory")
+      ->needs(scenario)
+      ->check(CLI::Range(1000U, tallycast::kMaxKeys));
+  auto* const story = app.add_flag("--story", options.telling.story, "Print each fault and turning point");
+  const auto from_ms = [&](unsigned ms) {
+    options.telling.datagrams_from = tallycast::Time(std::chrono::milliseconds(ms));
+  };
+  app.add_option_function<unsigned>("--datagrams-from", from_ms, "Print every datagram from this millisecond on")
+      ->needs(story);
+  CLI11_PARSE(app, argc, argv);
+  return tallycast::sim::run(options);
+} catch (const std::exception& error) {
+  fmt::print(stderr, "simulate: {}\n", error.what());
+  return 2;
+}

@@ -1,0 +1,134 @@
+#include "sim/world/audit.hpp"
+
+namespace tallycast::sim {
+
+Audit::Audit(History& history, const Context& context, const Ledger& ledger)
+    : history_(&history), context_(&context), ledger_(&ledger) {
+  for (const VariableSpec& variable : context.layout.variables()) {
+    expected_.emplace_back(variable.keys);
+  }
+}
+
+bool Audit::subscribed(std::uint32_t variable, Key key) const {
+  return ledger_->subscribed(context_->layout.topic_of(variable, key));
+}
+
+std::size_t Audit::applied(const UpdateId& life) const {
+  const Stream* const stream = ledger_->streams.find(life);
+  return stream == nullptr ? 0 : history_->count_of(stream->through);
+}
+
+void Audit::compare(std::uint32_t variable, Key key) const {
+  const Counts has = ledger_->totals[variable].get(key);
+  if (const Counts right = expected_[variable][raw(key)]; has != right) {
+    throw Violation("P1", "{} has ({}, {}) for key {}, and its updates add up to ({}, {})", name_of(context_->self),
+                    has.bytes, has.packets, raw(key), right.bytes, right.packets);
+  }
+}
+
+void Audit::check_recent() {
+  std::vector<const History::Published*> added;
+  counted_.resize(ledger_->streams.all().size());
+  auto counted = counted_.begin();
+  for (const Stream& stream : ledger_->streams.all()) {
+    const UpdateId id = stream.at(stream.through);
+    const std::size_t count = history_->count_of(id.number);
+    const std::size_t before = std::exchange(*counted++, count);
+    if (count == before) {
+      continue;
+    }
+    const std::vector<History::Published>& updates = history_->stream(id).updates;
+    if (count < before || count > updates.size()) {
+      throw Violation("P1", "{} has gone back, or past what was published, to {}", name_of(context_->self),
+                      name_of(id));
+    }
+    if (before == 0) {
+      check_order(id);
+    }
+    for (const History::Published& update : std::span(updates).subspan(before, count - before)) {
+      if (ledger_->subscribed(update.topic)) {
+        added.push_back(&update);
+      }
+    }
+  }
+  for (const History::Published* const update : added) {
+    for (const Entry& entry : update->entries) {
+      expected_[update->variable][raw(entry.key)] += entry.counts;
+    }
+  }
+  for (const History::Published* const update : added) {
+    for (const Entry& entry : update->entries) {
+      compare(update->variable, entry.key);
+    }
+  }
+}
+
+bool Audit::every_key(const std::function<bool(std::uint32_t variable, Key key)>& holds) const {
+  for (std::uint32_t variable = 0; variable < expected_.size(); ++variable) {
+    for (std::uint32_t key = 0; key < expected_[variable].size(); ++key) {
+      if (subscribed(variable, Key{key}) && !holds(variable, Key{key})) {
+        return false;
+      }
+    }
+  }
+  return true;
+}
+
+void Audit::check_all() {
+  check_recent();
+  std::ignore = every_key([this](std::uint32_t variable, Key key) {
+    compare(variable, key);
+    return true;
+  });
+}
+
+bool Audit::agrees_with(const Audit& full) const {
+  return every_key([&](std::uint32_t variable, Key key) {
+    return ledger_->totals[variable].get(key) == full.ledger_->totals[variable].get(key);
+  });
+}
+
+void Audit::check_order(const UpdateId& id) {
+  for (const auto& [life, stream] : history_->lives_of(id.publisher)) {
+    if (const UpdateId earlier{id.publisher, life, 0}; life < id.life) {
+      history_->on_overtaken(earlier, applied(earlier));
+    }
+  }
+}
+
+void Audit::on_applied(const AppliedUpdate& update) {
+  const std::uint64_t before = std::exchange(reported_[{update.id.publisher, update.id.life}], update.id.number);
+  if (update.id.number <= before) {
+    throw Violation("P2", "{} applies {} after number {}", name_of(context_->self), name_of(update.id), before);
+  }
+  if (before == 0) {
+    check_order(update.id);
+  }
+}
+
+bool Audit::has(const History::Event& event) const {
+  return !ledger_->subscribed(event.topic) || applied(event.id) >= history_->count_of(event.id.number);
+}
+
+void Audit::require(const std::vector<History::Event>& events, std::size_t& next, Time before,
+                    std::string_view promise) {
+  for (; next < events.size() && events[next].at < before; ++next) {
+    if (!has(events[next])) {
+      throw Violation(promise, "{} lacks update {} of {:.3f} ms, and should have all before {:.3f} ms",
+                      name_of(context_->self), name_of(events[next].id), to_ms(events[next].at.time_since_epoch()),
+                      to_ms(before.time_since_epoch()));
+    }
+  }
+}
+
+bool Audit::has_all_saved() {
+  for (; awaited_ < history_->saved.size(); ++awaited_) {
+    const History::Event& event = history_->saved[awaited_];
+    if (!has(event) && !history_->stream(event.id).updates[history_->count_of(event.id.number) - 1].entries.empty()) {
+      return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace tallycast::sim

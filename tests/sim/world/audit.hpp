@@ -1,0 +1,55 @@
+// Compares one node's ledger with the history.
+#pragma once
+
+#include "sim/world/history.hpp"
+#include "state/ledger.hpp"
+
+namespace tallycast::sim {
+
+/// The node's vector says which updates it claims. The audit adds those up from the history, and compares the sums.
+/// Every method throws Violation.
+class Audit {
+ public:
+  Audit(History& history, const Context& context, const Ledger& ledger);
+
+  /// P1 and P2, for the keys that have changed since the last call.
+  void check_recent();
+  /// The same for every key.
+  void check_all();
+  /// P2, for an update that the node's observer has been told of.
+  void on_applied(const AppliedUpdate& update);
+
+  /// Every update of the node's topics that was saved, or first stamped, before that time is applied.
+  void require_saved(Time before, std::string_view promise) { require(history_->saved, saved_, before, promise); }
+  void require_stamped(Time before, std::string_view promise) { require(history_->stamped, stamped_, before, promise); }
+  /// Whether it has every saved update that has entries.
+  [[nodiscard]] bool has_all_saved();
+
+  /// Whether the two have equal totals for every key that this one subscribes to.
+  [[nodiscard]] bool agrees_with(const Audit& full) const;
+  [[nodiscard]] bool subscribed(std::uint32_t variable, Key key) const;
+
+ private:
+  [[nodiscard]] std::size_t applied(const UpdateId& life) const;
+  [[nodiscard]] bool has(const History::Event& event) const;
+  void require(const std::vector<History::Event>& events, std::size_t& next, Time before, std::string_view promise);
+  void check_order(const UpdateId& id);
+  void compare(std::uint32_t variable, Key key) const;
+  [[nodiscard]] bool every_key(const std::function<bool(std::uint32_t variable, Key key)>& holds) const;
+
+  History* history_;
+  const Context* context_;
+  const Ledger* ledger_;
+  /// By variable and key.
+  std::vector<std::vector<Counts>> expected_;
+  /// How many updates of each of the ledger's streams are in `expected_`.
+  std::vector<std::size_t> counted_;
+  /// The latest number reported for each life.
+  absl::flat_hash_map<std::pair<std::uint16_t, Life>, std::uint64_t> reported_;
+  /// The first events that are still to be checked.
+  std::size_t saved_ = 0;
+  std::size_t stamped_ = 0;
+  std::size_t awaited_ = 0;
+};
+
+}  // namespace tallycast::sim

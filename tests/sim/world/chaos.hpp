@@ -1,0 +1,51 @@
+// Faults drawn at random.
+#pragma once
+
+#include <map>
+
+#include "sim/world/simulation.hpp"
+
+namespace tallycast::sim {
+
+/// Whatever a node receives, sends, or both.
+Match traffic_of(NodeId node, bool received, bool sent);
+
+class Chaos {
+ public:
+  explicit Chaos(Simulation& simulation);
+
+  /// Injects faults for this long, and leaves in place those that have not ended. Each run favours a few kinds, since
+  /// a deep bug needs the same kind several times.
+  void run(Duration length);
+  /// Draws loss, bursts, duplicates, reordering and delay.
+  void change_weather();
+
+ private:
+  void later(Duration wait, std::function<void()> action);
+  Duration draw_length();
+  NodeId draw_node();
+  Fate draw_fate();
+  void hinder(std::string_view what, Match match);
+
+  void crash();
+  void pause();
+  void zombie();
+  void cut_node();
+  void cut_link();
+  void cut_kind();
+  void partition();
+  void shared_burst();
+  void switch_outage();
+  void power_loss();
+  void hinder_disk();
+  void back_up();
+
+  Simulation* simulation_;
+  World* world_;
+  Hosts* hosts_;
+  Dice* dice_;
+  Time end_;
+  Duration longest_{};
+};
+
+}  // namespace tallycast::sim

@@ -1,0 +1,85 @@
+#include "sim/world/fabric.hpp"
+
+namespace tallycast::sim {
+namespace {
+
+constexpr Duration kMostReordered = 2ms;
+
+}  // namespace
+
+Fabric::Fabric(Scheduler& scheduler, Dice& dice, Duration radius, std::function<void(const Packet&)> deliver)
+    : scheduler_(&scheduler), dice_(&dice), radius_(radius), salt_(dice.bits()), deliver_(std::move(deliver)) {}
+
+Fabric::RuleId Fabric::add(Match match, bool holds) {
+  rules_[next_rule_] = {std::move(match), holds};
+  return next_rule_++;
+}
+
+void Fabric::lift(RuleId rule) {
+  if (const auto lifted = rules_.extract(rule)) {
+    for (const Packet& packet : lifted.mapped().held) {
+      send(packet);
+    }
+  }
+}
+
+void Fabric::lift_all() {
+  while (!rules_.empty()) {
+    lift(rules_.begin()->first);
+  }
+}
+
+void Fabric::send(const Packet& packet) {
+  ++datagrams;
+  const std::uint64_t ends = (std::uint64_t{raw(packet.from)} << 16U) | raw(packet.to);
+  const auto now = static_cast<std::uint64_t>(scheduler_->now().time_since_epoch().count());
+  trace = bench::Random::hash(trace + ends, now ^ load<8>(packet.bytes.last(8).data()));
+  for (auto& [id, rule] : rules_) {
+    if (!rule.match(packet)) {
+      continue;
+    }
+    if (rule.holds) {
+      rule.held.push_back(packet);
+    } else {
+      lose(packet);
+    }
+    return;
+  }
+  if (weather.loss > 0 && is_lost(packet)) {
+    lose(packet);
+    return;
+  }
+  carry(packet);
+  if (dice_->chance(weather.duplicate)) {
+    carry(packet);
+  }
+}
+
+void Fabric::lose(const Packet& packet) {
+  const std::size_t bytes = packet.bytes.size() + kNetworkOverhead;
+  lost_bytes += bytes;
+  lost_before_switch += packet.frame().kind() == Kind::kUpdate && role_of(packet.to) == Role::kSwitch ? bytes : 0;
+}
+
+bool Fabric::is_lost(const Packet& packet) {
+  bool& in_burst = in_burst_[{packet.from, packet.to}];
+  const double burst_ends = 1 / weather.loss_burst;
+  return in_burst = dice_->chance(in_burst ? 1 - burst_ends : burst_ends * weather.loss / (1 - weather.loss));
+}
+
+Duration Fabric::distance(NodeId node) const {
+  return radius_ * (1 + static_cast<int>(bench::Random::hash(salt_, raw(node)) % 8)) / 8;
+}
+
+void Fabric::carry(const Packet& packet) {
+  Duration delay = distance(packet.from) + distance(packet.to) + weather.delay;
+  if (weather.jitter > 0ms) {
+    delay += dice_->between(0ms, weather.jitter);
+  }
+  if (dice_->chance(weather.reorder)) {
+    delay += dice_->between(0ms, kMostReordered);
+  }
+  scheduler_->after(delay, [this, packet] { deliver_(packet); });
+}
+
+}  // namespace tallycast::sim

@@ -1,0 +1,98 @@
+#include "sim/world/history.hpp"
+
+#include "wire/messages.hpp"
+
+namespace tallycast::sim {
+namespace {
+
+/// A batch leaves for one audience after another, so stamps may be seen out of order by up to a batch.
+constexpr std::size_t kMostInBatch = 1U << 16U;
+
+UpdateId id_in(Bytes body) {
+  Mark id;
+  Reader{body}(id);
+  return id;
+}
+
+}  // namespace
+
+std::string name_of(const UpdateId& id) {
+  return fmt::format("{}/{}:{}", id.publisher, raw(id.life) >> 40U, id.number);
+}
+
+History::History(const Scheduler& scheduler, std::uint64_t counters_start)
+    : scheduler_(&scheduler), start_(counters_start) {}
+
+Life History::latest_life(std::uint16_t publisher) {
+  Life latest{};
+  for (const auto& [life, known] : lives_of(publisher)) {
+    latest = known.updates.empty() ? latest : life;
+  }
+  return latest;
+}
+
+void History::on_published(const PublishedUpdate& update) {
+  std::vector<Published>& updates = stream(update.id).updates;
+  updates.push_back({update.variable, update.topic, {update.entries.begin(), update.entries.end()}});
+  if (count_of(update.id.number) != updates.size()) {
+    throw Violation("P1", "update {} is not the next of its life", name_of(update.id));
+  }
+}
+
+void History::on_saved(const Ack& ack) {
+  Stream& life = stream(ack.update);
+  if (count_of(ack.update.number) != ++life.saved || life.saved > life.updates.size()) {
+    throw Violation("P2", "update {} is acknowledged out of turn", name_of(ack.update));
+  }
+  if (life.saved > life.overtaken_at) {
+    throw Violation("P2", "update {} is acknowledged after a later life has overtaken it", name_of(ack.update));
+  }
+  const Counter& counter = counters_[{ack.epoch, ack.topic}];
+  const std::size_t index = count_of(raw(ack.sequence)) - 1;
+  if (index >= counter.size() || !counter[index] || id_in(counter[index]->identity) != ack.update) {
+    throw Violation("P7", "update {} is acknowledged with a stamp that no switch gave it", name_of(ack.update));
+  }
+  saved.push_back({scheduler_->now(), ack.update, ack.topic});
+}
+
+void History::on_overtaken(const UpdateId& life, std::size_t count) {
+  Stream& earlier = stream(life);
+  earlier.overtaken_at = std::min(earlier.overtaken_at, count);
+  if (earlier.saved > count) {
+    throw Violation("P2", "a later life is applied before saved update {}",
+                    name_of({life.publisher, life.life, start_ + earlier.saved}));
+  }
+}
+
+void History::check_no_gaps() const {
+  // Every stamped update is seen, because its sender gets either the frame or an echo.
+  for (const auto& [of, counter] : counters_) {
+    if (of.second < kProgressTopic && std::ranges::count(counter, std::optional<Issued>()) > 0) {
+      throw Violation("P7", "a switch has skipped a sequence number");
+    }
+  }
+}
+
+void History::on_stamped(const Frame& frame) {
+  const Stamp stamp = frame.stamp();
+  Counter& counter = counters_[{stamp.epoch, frame.topic()}];
+  const std::size_t index = count_of(raw(stamp.sequence)) - 1;
+  if (index > counter.size() + kMostInBatch) {
+    throw Violation("P7", "the sequence of topic {} jumps to {}", raw(frame.topic()), raw(stamp.sequence));
+  }
+  Issued issued{stamp.time_us, frame.sender()};
+  std::ranges::copy(frame.bytes().subspan(kHeaderBytes, issued.identity.size()), issued.identity.begin());
+  counter.resize(std::max(counter.size(), index + 1));
+  if (std::exchange(counter[index], issued).value_or(issued) != issued) {
+    throw Violation("P7", "sequence {} of topic {} is issued twice", raw(stamp.sequence), raw(frame.topic()));
+  }
+  if (frame.topic() >= kProgressTopic) {
+    return;
+  }
+  const UpdateId id = id_in(issued.identity);
+  if (!std::exchange(stream(id).updates.at(count_of(id.number) - 1).stamped, true)) {
+    stamped.push_back({scheduler_->now(), id, frame.topic()});
+  }
+}
+
+}  // namespace tallycast::sim

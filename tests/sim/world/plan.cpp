@@ -1,0 +1,101 @@
+#include "sim/world/plan.hpp"
+
+#include "state/layout.hpp"
+
+namespace tallycast::sim {
+namespace {
+
+constexpr std::size_t kKiB = 1024;
+/// A cluster this small may have rings and logs that hold only a few updates.
+constexpr std::size_t kFewReplicas = 16;
+
+void draw_tuning(Tuning& tuning, std::size_t replicas, Dice& dice) {
+  tuning.aligned_ticks = dice.chance(0.3);
+  tuning.spread_over_switches = dice.chance(0.3);
+  tuning.repair_by_sequence = dice.chance(0.85);
+  tuning.trunk_bytes = dice.pick({kMaxDatagram, 9 * kKiB});
+  const std::uint64_t width = dice.pick({0ULL, 0ULL, 1ULL << 15U, 1ULL << 16U, 1ULL << 32U});
+  tuning.counters_start = width == 0 ? 0 : width - 1 - dice.below(60);
+  if (replicas <= kFewReplicas) {
+    tuning.registers = dice.pick({4U, 5U, 8U, 64U, 64U});
+    tuning.replica_retain_bytes = kKiB * dice.pick({4, 16, 64});
+    tuning.witness_retain_bytes = kKiB * dice.pick({4, 16, 128});
+    tuning.witness_log_bytes = kKiB * dice.pick({4, 32, 512});
+  } else {
+    tuning.replica_retain_bytes = replicas * 4 * kKiB;
+    tuning.witness_retain_bytes = tuning.witness_log_bytes = replicas * 16 * kKiB;
+  }
+}
+
+/// Replica 0 always takes everything.
+void draw_subscriptions(Plan& plan, Dice& dice) {
+  const std::uint32_t topics = Layout(plan.cluster.variables).topics();
+  const double partial = dice.pick({0.0, 0.3, 0.8});
+  for (std::size_t replica = 1; replica < plan.topics.size(); ++replica) {
+    if (!dice.chance(partial)) {
+      continue;
+    }
+    plan.cluster.replicas[replica].serves_peers = false;
+    std::vector<Topic>& taken = plan.topics[replica].emplace();
+    const double share = dice.pick({0.0, 0.5, 0.5, 0.9});
+    for (std::uint32_t topic = 0; topic < topics; ++topic) {
+      if (dice.chance(share)) {
+        taken.push_back(Topic{topic});
+      }
+    }
+  }
+}
+
+}  // namespace
+
+Plan small_plan(std::size_t replicas) {
+  Plan plan;
+  plan.cluster.key.fill(1);
+  plan.cluster.switches.resize(2);
+  plan.cluster.witnesses.resize(kWitnesses);
+  plan.cluster.replicas.resize(replicas);
+  plan.cluster.variables = {{.name = "traffic", .keys = 64}};
+  plan.cluster.tuning.registers = 64;
+  plan.cluster.tuning.replica_retain_bytes = plan.cluster.tuning.witness_retain_bytes = 256 * kKiB;
+  plan.cluster.tuning.witness_log_bytes = 256 * kKiB;
+  plan.topics.resize(replicas);
+  return plan;
+}
+
+Background random_background(const Plan& plan, std::size_t most) {
+  return [variables = plan.cluster.variables, most, dice = Dice(~plan.seed)](std::uint16_t, Time,
+                                                                             const auto& add) mutable {
+    for (std::size_t left = dice.below(most + 1); left > 0; --left) {
+      const auto variable = static_cast<std::uint32_t>(dice.below(variables.size()));
+      const auto key = static_cast<Key>(kFloodKeys + dice.below(variables[variable].keys - kFloodKeys));
+      const std::uint64_t shift = variable == 0 ? 56 : dice.pick({0, 30, 44, 56});
+      add(variable, Entry{key, {1 + (dice.bits() >> shift), 1 + (dice.bits() >> (shift + 4))}});
+    }
+  };
+}
+
+Plan draw_plan(std::uint64_t seed, std::size_t replicas) {
+  Dice dice(seed);
+  replicas = replicas > 0 ? replicas : dice.pick({1, 2, 2, 2, 3, 3, 3, 4, 4, 5, 8});
+  Plan plan = small_plan(replicas);
+  plan.seed = dice.bits();
+  Cluster& cluster = plan.cluster;
+  cluster.switches.resize(dice.pick({1, 2, 2, 2, 3}));
+  cluster.leaves.resize(dice.pick({0, 0, 0, 0, 1, 2, 3}));
+  cluster.variables[0].keys = dice.pick({24, 64, 64, 400});
+  cluster.variables[0].topics = replicas <= kFewReplicas ? dice.pick({1, 1, 2, 3, 7, 24}) : dice.pick({1, 1, 2});
+  if (dice.chance(0.25)) {
+    cluster.variables.push_back({.name = "wide", .keys = 300, .topics = dice.pick({1U, 2U})});
+  }
+  draw_tuning(cluster.tuning, replicas, dice);
+  draw_subscriptions(plan, dice);
+  plan.radius = dice.pick<Duration>({20us, 100us, 100us, 800us});
+  plan.longest_sync = dice.pick<Duration>({200us, 1ms, 3ms});
+  plan.socket_room = std::max<std::size_t>(dice.pick({256, 4096}), 8 * replicas);
+  plan.spool_bytes = kKiB * dice.pick({0, 1, 32});
+  const bool dense = replicas <= kFewReplicas && cluster.variables[0].topics <= 3 && dice.chance(0.1);
+  plan.background = random_background(plan, dense ? 500 : dice.pick({1, 2, 5}));
+  return plan;
+}
+
+}  // namespace tallycast::sim

@@ -1,0 +1,166 @@
+#include "sim/world/process.hpp"
+
+#include "switch/switch_machine.hpp"
+#include "witness/witness_machine.hpp"
+
+namespace tallycast::sim {
+namespace {
+
+constexpr Duration kMostWakeDelay = 60us;
+constexpr unsigned kMostSpins = 200;
+
+Seed draw_seed(Dice& dice) {
+  Seed seed{};
+  std::ranges::generate(seed, [&dice] { return static_cast<std::uint32_t>(dice.bits()); });
+  return seed;
+}
+
+std::string describe(const Frame& frame) {
+  const std::optional<Update> update = Update::open(frame);
+  return fmt::format("kind {} of {} {}", raw(frame.kind()), name_of(frame.sender()),
+                     update ? name_of(update->header.id) : "");
+}
+
+class SwitchProcess final : public Process {
+ public:
+  SwitchProcess(World& world, NodeId node) : Process(world, node, {}) {
+    run(std::make_unique<SwitchMachine>(context_, local_now()));
+  }
+
+ private:
+  void on_sent(const Frame& frame) override {
+    if (role_of(node()) == Role::kSwitch && (is_multicast(frame.kind()) || frame.kind() == Kind::kEcho)) {
+      world_->history.on_stamped(frame);
+    }
+  }
+};
+
+class WitnessProcess final : public Process {
+ public:
+  WitnessProcess(World& world, NodeId node, Medium files)
+      : Process(world, node, std::move(files)),
+        disk_(medium, world.scheduler, world.dice, world.plan.longest_sync, [this] { wake(world_->now()); }) {
+    auto machine = std::make_unique<WitnessMachine>(context_, disk_, local_now());
+    audit_.emplace(world.history, context_, machine->ledger());
+    run(std::move(machine));
+  }
+
+  void kill() override {
+    disk_.crash();
+    Process::kill();
+  }
+  SimulatedDisk* disk() override { return &disk_; }
+
+ private:
+  void on_sent(const Frame& frame) override {
+    if (frame.kind() == Kind::kProgress || frame.kind() == Kind::kSaved) {
+      audit_->require_saved(started_, "P5");
+    }
+  }
+
+  SimulatedDisk disk_;
+};
+
+}  // namespace
+
+Process::Process(World& world, NodeId node, Medium files)
+    : medium(std::move(files)),
+      world_(&world),
+      started_(world.now()),
+      clock_(world.dice),
+      context_(world.plan.cluster, node, *this, draw_seed(world.dice)) {}
+
+void Process::run(std::unique_ptr<Machine> machine) {
+  machine_ = std::move(machine);
+  wake(world_->now());
+}
+
+void Process::kill() {
+  audit_.reset();
+  machine_.reset();
+  inbox_ = {};
+}
+
+void Process::pause(bool paused) {
+  paused_ = paused;
+  turn_due_ = kNever;
+  wake(world_->now());
+}
+
+void Process::deliver(const Packet& packet) {
+  if (running() && inbox_.size() < world_->plan.socket_room) {
+    inbox_.push_back(packet);
+    wake(world_->now());
+  }
+}
+
+void Process::wake(Time when) {
+  when = std::max(when, rests_until_);
+  if (!awake() || turn_due_ <= when + kMostWakeDelay) {
+    return;
+  }
+  turn_due_ = when + world_->dice.between(1us, kMostWakeDelay);
+  world_->scheduler.at(turn_due_, [this] {
+    if (awake() && turn_due_ == world_->now()) {
+      turn();
+    }
+  });
+}
+
+void Process::turn() {
+  turn_due_ = kNever;
+  const Time now = local_now();
+  for (const Packet& packet : inbox_) {
+    if (world_->now() >= world_->telling.datagrams_from) {
+      world_->tell("  {} gets from {}: {}", name_of(node()), name_of(packet.from), describe(packet.frame()));
+    }
+    machine_->receive(packet.from, packet.bytes, now);
+  }
+  const Time due = machine_->poll(now);
+  spins_ = due <= now && inbox_.empty() ? spins_ + 1 : 0;
+  if (spins_ > kMostSpins) {
+    throw Violation("bounds", "{} spins", name_of(node()));
+  }
+  inbox_.clear();
+  rests_until_ = world_->now() + machine_->rest();
+  if (due != kNever) {
+    wake(clock_.real(std::max(due, now)));
+  }
+}
+
+void Process::send(NodeId to, Bytes datagram) {
+  if (datagram.size() > kMaxDatagram) {
+    throw Violation("bounds", "{} sends a datagram of {} bytes", name_of(node()), datagram.size());
+  }
+  on_sent(Frame(datagram));
+  auto owner = std::make_shared<const Buffer>(datagram.begin(), datagram.end());
+  const Bytes bytes = *owner;
+  world_->fabric.send({node(), to, bytes, std::move(owner)});
+}
+
+void Process::multicast(Fanout fanout) {
+  for (Train& train : fanout.trains) {
+    Packet packet{.from = node(), .owner = std::make_shared<const Buffer>(std::move(train.bytes))};
+    for (Bytes rest = *packet.owner; !rest.empty(); rest = rest.subspan(packet.bytes.size())) {
+      packet.bytes = rest.first(std::min(rest.size(), train.segment));
+      // A trunk has several frames.
+      Bytes frames = packet.bytes;
+      while (const std::optional<Frame> frame = Frame::open(frames)) {
+        on_sent(*frame);
+        frames = frames.subspan(frame->bytes().size());
+      }
+      for (const NodeId port : *fanout.ports) {
+        packet.to = port;
+        world_->fabric.send(packet);
+      }
+    }
+  }
+}
+
+std::unique_ptr<Process> make_switch(World& world, NodeId node) { return std::make_unique<SwitchProcess>(world, node); }
+
+std::unique_ptr<Process> make_witness(World& world, NodeId node, Medium medium) {
+  return std::make_unique<WitnessProcess>(world, node, std::move(medium));
+}
+
+}  // namespace tallycast::sim

@@ -1,0 +1,72 @@
+// One run of one node: the real state machine, driven as the runtime drives it.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "sim/world/audit.hpp"
+#include "sim/world/disk.hpp"
+#include "sim/world/world.hpp"
+
+namespace tallycast::sim {
+
+/// Scheduled events point at it, so it stays in place after it is killed.
+class Process : public Network {
+ public:
+  Process(World& world, NodeId node, Medium medium);
+  Process(const Process&) = delete;
+  Process& operator=(const Process&) = delete;
+  Process(Process&&) = delete;
+  Process& operator=(Process&&) = delete;
+  ~Process() override = default;
+
+  void deliver(const Packet& packet);
+  /// A paused process's clock runs on, and its socket fills.
+  void pause(bool paused);
+  virtual void kill();
+  [[nodiscard]] bool running() const { return machine_ != nullptr; }
+  [[nodiscard]] bool awake() const { return running() && !paused_; }
+
+  [[nodiscard]] NodeId node() const { return context_.self; }
+  [[nodiscard]] const Metrics& metrics() const { return context_.metrics; }
+  /// Only while running.
+  [[nodiscard]] NodeStatus status() const { return machine_->status(local_now()); }
+  /// Null unless it is running and has a ledger.
+  [[nodiscard]] Audit* audit() { return audit_ ? &*audit_ : nullptr; }
+  /// Null except at a witness.
+  [[nodiscard]] virtual SimulatedDisk* disk() { return nullptr; }
+
+  Medium medium;
+
+ protected:
+  /// Sees each frame that leaves.
+  virtual void on_sent(const Frame& /*frame*/) {}
+  void run(std::unique_ptr<Machine> machine);
+  void wake(Time when);
+  [[nodiscard]] Time local_now() const { return clock_.local(world_->now()); }
+
+  World* world_;
+  Time started_;
+  LocalClock clock_;
+  Context context_;
+  std::optional<Audit> audit_;
+
+ private:
+  void send(NodeId to, Bytes datagram) override;
+  void multicast(Fanout fanout) override;
+  void turn();
+
+  std::unique_ptr<Machine> machine_;
+  std::vector<Packet> inbox_;
+  bool paused_ = false;
+  Time rests_until_;
+  Time turn_due_ = kNever;
+  /// Turns in a row that had no input and asked for another at once.
+  unsigned spins_ = 0;
+};
+
+/// A switch or a leaf.
+std::unique_ptr<Process> make_switch(World& world, NodeId node);
+std::unique_ptr<Process> make_witness(World& world, NodeId node, Medium medium);
+
+}  // namespace tallycast::sim

@@ -1,0 +1,133 @@
+#include "sim/world/replica_process.hpp"
+
+namespace tallycast::sim {
+
+ReplicaProcess::ReplicaProcess(World& world, NodeId node, Medium files)
+    : Process(world, node, std::move(files)), life_(world.history.latest_life(index_of(node))), ticked_(world.now()) {
+  const Plan& plan = world.plan;
+  medium.spool.resize(plan.spool_bytes);
+  Observer& observer = *this;
+  auto machine =
+      std::make_unique<ReplicaMachine>(context_, observer, plan.topics[index_of(node)], medium.spool, local_now());
+  replica_ = machine.get();
+  if (Subscriber* const subscriber = replica_->subscriber()) {
+    Ledger& ledger = subscriber->follower().ledger;
+    audit_.emplace(world.history, context_, ledger);
+    detector_.emplace(
+        ledger.totals[0], [this] { return ask().value_or(Freshness{}); },
+        detect::DetectorOptions{.window = plan.window,
+                                .rules = {.fallback = {.limit = {.bits_per_s = plan.threshold_gbps * 1e9}}},
+                                .on_alert = [this](const detect::Alert& alert) { on_alert(alert); }});
+  }
+  run(std::move(machine));
+}
+
+void ReplicaProcess::kill() {
+  detector_.reset();
+  replica_ = nullptr;
+  Process::kill();
+}
+
+void ReplicaProcess::add(std::uint32_t variable, const Entry& entry) {
+  unpublished_[{variable, entry.key}] += entry.counts;
+  replica_->publisher().add(variable, entry);
+}
+
+void ReplicaProcess::on_tick(Time /*due*/, Time /*now*/) {
+  const Time before = std::exchange(ticked_, world_->now());
+  const std::uint16_t index = index_of(node());
+  if (!world_->publishing) {
+    return;
+  }
+  if (world_->plan.background) {
+    world_->plan.background(index, ticked_,
+                            [this](std::uint32_t variable, const Entry& entry) { add(variable, entry); });
+  }
+  for (const bench::Attack& attack : world_->attacks) {
+    const Counts counts = attack.between(before.time_since_epoch(), ticked_.time_since_epoch());
+    if (counts.bytes > 0 && gets_floods && attack.enters_by(index)) {
+      add(0, {attack.key, counts});
+    }
+  }
+}
+
+void ReplicaProcess::on_published(const PublishedUpdate& update) {
+  if (world_->history.count_of(update.id.number) == 1) {
+    world_->tell("{} publishes as {}", name_of(node()), name_of(update.id));
+    if (update.id.life <= std::exchange(life_, update.id.life)) {
+      throw Violation("P2", "{} takes a life that is not above those before it", name_of(node()));
+    }
+    // The outcome of what an earlier life of this process left unsaved is unknown.
+    unsaved_.clear();
+    with_entries_ = 0;
+  }
+  for (const Entry& entry : update.entries) {
+    const auto added = unpublished_.extract({update.variable, entry.key});
+    if (!added || added.mapped() != entry.counts) {
+      throw Violation("P6", "update {} does not have what was added to key {}", name_of(update.id), raw(entry.key));
+    }
+  }
+  world_->history.on_published(update);
+  unsaved_.push_back({last_published_ = world_->now(), !update.entries.empty()});
+  with_entries_ += update.entries.empty() ? 0 : 1;
+}
+
+void ReplicaProcess::on_saved(const Ack& ack, Time /*now*/) {
+  world_->history.on_saved(ack);
+  with_entries_ -= unsaved_.front().has_entries ? 1 : 0;
+  unsaved_.pop_front();
+  last_saved_ = world_->now();
+}
+
+void ReplicaProcess::on_applied(const AppliedUpdate& update, Time now) {
+  audit_->require_saved(started_, "P5");
+  audit_->on_applied(update);
+  detector_->on_applied(update, now);
+}
+
+void ReplicaProcess::on_snapshot(Time now) {
+  world_->tell("{} installs a snapshot", name_of(node()));
+  audit_->check_all();
+  detector_->on_snapshot(now);
+}
+
+void ReplicaProcess::on_turn(Time now) {
+  if (detector_) {
+    detector_->on_turn(now);
+    ask();
+  }
+}
+
+std::optional<Freshness> ReplicaProcess::ask() {
+  if (!replica_->caught_up()) {
+    return std::nullopt;
+  }
+  audit_->require_saved(started_, "P5");
+  const Time now = local_now();
+  Freshness freshness = replica_->subscriber()->freshness(now);
+  if (freshness.age) {
+    audit_->require_saved(clock_.real(now - *freshness.age), "P4");
+  }
+  if (freshness.fresh) {
+    const Time bound = world_->now() - context_.cluster.tuning.freshness_bound;
+    audit_->require_saved(bound, "P4");
+    audit_->require_stamped(world_->flawless ? bound : kLongAgo, "P4");
+  }
+  return freshness;
+}
+
+void ReplicaProcess::on_alert(const detect::Alert& alert) {
+  if (!alert.active()) {
+    return;
+  }
+  const Key key = alert.key.value();
+  if (std::ranges::none_of(world_->attacks, [&](const bench::Attack& attack) {
+        return attack.key == key && !attack.must_not_be_flagged() && Time(attack.begin) <= world_->now();
+      })) {
+    throw Violation("P8", "{} flags innocent key {} at {:.3f} Gbit/s", name_of(node()), raw(key),
+                    alert.rate.bits_per_s / 1e9);
+  }
+  flagged_.insert(key);
+}
+
+}  // namespace tallycast::sim

@@ -1,0 +1,63 @@
+// A replica with its application: traffic, the real detector, and a client that reads at every turn.
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "detect/detector.hpp"
+#include "replica/replica_machine.hpp"
+#include "sim/world/process.hpp"
+
+namespace tallycast::sim {
+
+class ReplicaProcess final : public Process, private Observer {
+ public:
+  ReplicaProcess(World& world, NodeId node, Medium files);
+
+  void kill() override;
+
+  /// Puts counts into the next tick.
+  void add(std::uint32_t variable, const Entry& entry);
+
+  /// What a client would be told now, after checking it against P4 and P5. Empty until the replica has caught up.
+  std::optional<Freshness> ask();
+  [[nodiscard]] Counts total(Key key) const { return replica_->subscriber()->follower().ledger.totals[0].get(key); }
+  [[nodiscard]] bool has_flagged(Key key) const { return flagged_.contains(key); }
+  /// Whether all that was added is saved, by the checker's count.
+  [[nodiscard]] bool drained() const { return unpublished_.empty() && with_entries_ == 0; }
+  [[nodiscard]] Time last_saved() const { return last_saved_; }
+  [[nodiscard]] Time last_published() const { return last_published_; }
+  /// When the oldest update that awaits its acknowledgment was published.
+  [[nodiscard]] Time waiting_since() const { return unsaved_.empty() ? kNever : unsaved_.front().published; }
+
+  /// Floods enter by the process that has the node's address.
+  bool gets_floods = true;
+
+ private:
+  struct Unsaved {
+    Time published;
+    bool has_entries = false;
+  };
+
+  void on_tick(Time due, Time now) override;
+  void on_published(const PublishedUpdate& update) override;
+  void on_saved(const Ack& ack, Time now) override;
+  void on_applied(const AppliedUpdate& update, Time now) override;
+  void on_snapshot(Time now) override;
+  void on_turn(Time now) override;
+  void on_alert(const detect::Alert& alert);
+
+  ReplicaMachine* replica_ = nullptr;
+  std::optional<detect::Detector> detector_;
+  /// The latest life that had published when this process started, and then its own.
+  Life life_;
+  Time ticked_;
+  Time last_saved_ = kLongAgo;
+  Time last_published_ = kLongAgo;
+  std::map<std::pair<std::uint32_t, Key>, Counts> unpublished_;
+  std::deque<Unsaved> unsaved_;
+  std::size_t with_entries_ = 0;
+  std::set<Key> flagged_;
+};
+
+}  // namespace tallycast::sim

@@ -1,0 +1,239 @@
+#include "sim/world/runs.hpp"
+
+#include "bench/workload/roles.hpp"
+#include "sim/world/chaos.hpp"
+
+namespace tallycast::sim {
+namespace {
+
+/// A node that has just recovered may not have heard from every switch yet.
+constexpr Duration kSettling = 120ms;
+
+Report report_on(Simulation& simulation, const std::function<void()>& run) {
+  Report report;
+  try {
+    run();
+  } catch (const std::exception& error) {
+    report.violation = fmt::format("{} (at {:.3f} ms)", error.what(), to_ms(simulation.world.now().time_since_epoch()));
+  }
+  const World& world = simulation.world;
+  const Service::Figures& figures = simulation.service.figures;
+  report.trace = world.fabric.trace;
+  report.counts = {{"simulated_ms", world.now().time_since_epoch() / 1ms},
+                   {"datagrams", world.fabric.datagrams},
+                   {"lost_bytes", world.fabric.lost_bytes},
+                   {"processes", simulation.hosts.all().size()},
+                   {"reads", figures.reads},
+                   {"fresh_reads", figures.fresh_reads},
+                   {"flags", figures.flags}};
+  for (const std::unique_ptr<Process>& process : simulation.hosts.all()) {
+    for (const Metric& metric : process->metrics().list()) {
+      if (metric.is_counter && metric.value > 0) {
+        report.counts[std::string(metric.name)] += metric.value;
+      }
+    }
+  }
+  return report;
+}
+
+/// One run that a seed picks: faults, healing, and then one of several endings.
+class RandomRun {
+ public:
+  explicit RandomRun(Simulation& simulation)
+      : simulation_(&simulation), world_(&simulation.world), dice_(&simulation.world.dice), chaos_(simulation) {}
+
+  void run() {
+    const std::size_t replicas = world_->plan.topics.size();
+    simulation_->flood(Key{0}, 0.9, 1h, 1 + dice_->below(replicas));
+    if (dice_->chance(0.05)) {
+      world_->flawless = true;
+      simulation_->await_recovery();
+    } else {
+      suffer();
+    }
+    const bool linger = dice_->chance(0.05);
+    if (!world_->flawless && dice_->chance(0.4)) {
+      simulation_->await_convergence(true, linger);
+      return;
+    }
+    simulation_->await_recovery();
+    serve();
+    simulation_->await_convergence(!lose_core(), linger);
+  }
+
+ private:
+  void suffer() {
+    if (dice_->chance(0.8)) {
+      simulation_->run_for(60ms);
+    }
+    if (dice_->chance(0.3)) {
+      chaos_.change_weather();
+    }
+    // The long ones outlast the publishers' window and the protocol's slowest timers.
+    chaos_.run(dice_->chance(0.04) ? dice_->between(1s, 4s) : dice_->between(50ms, 500ms));
+    simulation_->heal();
+  }
+
+  /// Floods, and perhaps the loss of one node, which must not delay their flags.
+  void serve() {
+    simulation_->run_for(kSettling);
+    simulation_->service.trust_all(world_->now());
+    for (std::uint32_t key = 1; key < 4; ++key) {
+      simulation_->run_for(dice_->between(0ms, 10ms));
+      const double strength = dice_->pick({1.15, 1.15, 2.0, 0.9});
+      simulation_->flood(Key{key}, strength, 30ms, 1 + dice_->below(world_->plan.topics.size()));
+      if (key == 2 && !world_->flawless && dice_->chance(0.7)) {
+        lose_one();
+      }
+    }
+    simulation_->run_for(dice_->pick<Duration>({110ms, 110ms, 110ms, 110ms, 110ms, 110ms, 110ms, 600ms}));
+    simulation_->service.trust_all(kNever);
+  }
+
+  void lose_one() {
+    const Role role = dice_->pick({Role::kSwitch, Role::kSwitch, Role::kLeaf, Role::kWitness, Role::kReplica});
+    const std::size_t count = world_->plan.cluster.nodes(role).size();
+    if (count < 2) {
+      return;
+    }
+    const NodeId node = node_id(role, role == Role::kReplica ? 1 : dice_->below(count));
+    const std::size_t way = dice_->below(3);
+    world_->tell("{} is {}", name_of(node), std::array{"lost", "deaf", "mute"}.at(way));
+    simulation_->service.doubt(node);
+    if (way == 0) {
+      simulation_->hosts.kill(node);
+    } else {
+      cut_ = world_->fabric.drop(traffic_of(node, way == 1, way == 2));
+    }
+  }
+
+  /// Perhaps kills every switch, every witness or both, after a spell of loss that leaves the nodes' totals unequal.
+  bool lose_core() {
+    if (cut_) {
+      world_->fabric.lift(*cut_);
+    }
+    if (world_->flawless || dice_->chance(0.5)) {
+      return false;
+    }
+    world_->fabric.weather = {.loss = 0.3, .loss_burst = 3};
+    simulation_->run_for(30ms);
+    world_->fabric.weather = {};
+    const std::size_t which = dice_->below(3);
+    for (const NodeId node : simulation_->hosts.nodes()) {
+      // A node that was cut off may be too far behind for anyone but a witness to help it.
+      if (role_of(node) == Role::kSwitch ? which != 0 : role_of(node) == Role::kWitness && which != 1) {
+        simulation_->hosts.kill(node);
+      }
+    }
+    return true;
+  }
+
+  Simulation* simulation_;
+  World* world_;
+  Dice* dice_;
+  Chaos chaos_;
+  std::optional<Fabric::RuleId> cut_;
+};
+
+Plan plan_of(const bench::Scenario& scenario, bench::Traffic& traffic) {
+  const bench::ClusterShape& shape = scenario.cluster;
+  Plan plan = small_plan(shape.replicas);
+  plan.seed = scenario.seed;
+  Cluster& cluster = plan.cluster;
+  cluster.switches.resize(shape.switches);
+  cluster.leaves.resize(shape.leaves.value_or(0));
+  cluster.variables[0].keys = shape.prefixes;
+  cluster.variables[0].topics = shape.topics;
+  cluster.tuning = {.aligned_ticks = scenario.traffic.aligned_ticks, .registers = shape.registers};
+  cluster.tuning.replica_retain_bytes = std::size_t{shape.replicas} << 15U;
+  cluster.tuning.witness_retain_bytes = cluster.tuning.witness_log_bytes = std::size_t{shape.replicas} << 18U;
+  for (std::uint16_t replica = 0; replica < shape.replicas; ++replica) {
+    plan.topics[replica] = bench::topics_of(scenario, replica);
+    cluster.replicas[replica].serves_peers = !plan.topics[replica];
+  }
+  plan.window = scenario.detect.window;
+  plan.threshold_gbps = scenario.detect.threshold_gbps;
+  plan.background = [&traffic](std::uint16_t replica, Time now, const auto& add) {
+    for (const Entry& entry :
+         traffic.draw(replica, static_cast<std::uint32_t>(now.time_since_epoch() / bench::kTick))) {
+      add(0, entry);
+    }
+  };
+  return plan;
+}
+
+/// Starts a scenario's fault at one node, and returns what ends it.
+std::function<void()> strike(Simulation& simulation, const bench::Fault& fault, NodeId node) {
+  Hosts& hosts = simulation.hosts;
+  Fabric& fabric = simulation.world.fabric;
+  if (fault.harm == bench::Harm::kKill) {
+    hosts.kill(node);
+    hosts.harm_disk(node, std::array{Fate::kKept, Fate::kEmpty, Fate::kOld}.at(raw(fault.disk)));
+    return [&hosts, node] { hosts.start(node); };
+  }
+  if (fault.harm == bench::Harm::kPause) {
+    hosts.process(node).pause(true);
+    return [&hosts, node] { hosts.process(node).pause(false); };
+  }
+  const Fabric::RuleId rule =
+      fabric.drop(traffic_of(node, fault.harm != bench::Harm::kMute, fault.harm != bench::Harm::kDeafen));
+  return [&fabric, rule] { fabric.lift(rule); };
+}
+
+void schedule_faults(Simulation& simulation, const std::vector<bench::Fault>& faults, bool near) {
+  Scheduler& scheduler = simulation.world.scheduler;
+  const auto harms = std::make_shared<std::map<NodeId, int>>();
+  for (const bench::Fault& fault : faults) {
+    for (const bench::NodeId struck : fault.nodes) {
+      const NodeId node = node_id(struck.role, struck.id);
+      scheduler.after(fault.begin - 1s, [&simulation, node] { simulation.hosts.back_up(node); });
+      scheduler.after(fault.begin, [&simulation, &scheduler, &fault, harms, node, near] {
+        ++(*harms)[node];
+        simulation.service.doubt(node);
+        scheduler.after(fault.end.value_or(24h) - fault.begin, [=, &simulation, end = strike(simulation, fault, node)] {
+          end();
+          if (--(*harms)[node] == 0 && near) {
+            simulation.service.trust(node, simulation.world.now() + kRecoveryBound);
+          }
+        });
+      });
+    }
+  }
+}
+
+}  // namespace
+
+Report run_seed(std::uint64_t seed, std::size_t replicas, Telling telling) {
+  Simulation simulation(draw_plan(seed, replicas), telling);
+  const Plan& plan = simulation.world.plan;
+  const Tuning& tuning = plan.cluster.tuning;
+  simulation.world.tell("{} topics, {} registers, rings of {} and {} bytes, radius {} ms{}",
+                        plan.cluster.variables[0].topics, tuning.registers, tuning.replica_retain_bytes,
+                        tuning.witness_retain_bytes, to_ms(plan.radius), tuning.spread_over_switches ? ", spread" : "");
+  RandomRun run(simulation);
+  return report_on(simulation, [&run] { run.run(); });
+}
+
+Report run_scenario(const bench::Scenario& scenario, Telling telling) {
+  bench::Traffic traffic(scenario);
+  const std::vector<bench::Fault> faults = bench::plan_faults(scenario);
+  Simulation simulation(plan_of(scenario, traffic), telling);
+  return report_on(simulation, [&] {
+    // Farther sites owe exact totals, and neither fresh answers nor flags within 50 ms.
+    const bool near = scenario.network.delay + scenario.network.jitter <= 3ms;
+    simulation.world.fabric.weather = scenario.network;
+    simulation.await_recovery(near);
+    simulation.run_for(kSettling);
+    simulation.service.trust_all(near ? simulation.world.now() : kNever);
+    for (bench::Attack attack : bench::plan_attacks(scenario, traffic)) {
+      attack.begin += simulation.world.now().time_since_epoch();
+      attack.end += simulation.world.now().time_since_epoch();
+      simulation.service.attack(attack);
+    }
+    schedule_faults(simulation, faults, near);
+    simulation.run_for(scenario.length);
+    simulation.await_convergence(std::ranges::all_of(faults, [](const bench::Fault& fault) { return !!fault.end; }));
+  });
+}
+
+}  // namespace tallycast::sim

@@ -1,0 +1,26 @@
+// Whole runs, from a seed or from a scenario file.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "sim/world/basics.hpp"
+
+namespace tallycast::sim {
+
+struct Report {
+  /// Empty if every promise held.
+  std::string violation;
+  /// Equal for two runs only if they sent the same datagrams at the same times.
+  std::uint64_t trace = 0;
+  /// What the run did, by name: its own figures, and the nodes' counters added up.
+  std::map<std::string, std::uint64_t, std::less<>> counts;
+};
+
+/// With `replicas` zero, the seed picks a few.
+Report run_seed(std::uint64_t seed, std::size_t replicas = 0, Telling telling = {});
+
+/// Checks the promises. The scenario's own expectations are about a real machine, and are not checked.
+Report run_scenario(const bench::Scenario& scenario, Telling telling = {});
+
+}  // namespace tallycast::sim

@@ -1,0 +1,124 @@
+#include "sim/world/service.hpp"
+
+namespace tallycast::sim {
+namespace {
+
+constexpr Duration kFlagBound = 50ms;
+/// The longest that a sound replica may go without a fresh answer, or wait for an acknowledgment.
+constexpr Duration kPatience = 100ms;
+/// A publisher that has said nothing for this long must be named as silent.
+constexpr Duration kSurelySilent = 500ms;
+
+}  // namespace
+
+Service::Service(World& world, Hosts& hosts)
+    : world_(&world),
+      hosts_(&hosts),
+      sound_from_(raw(hosts.nodes().back()) + 1, kNever),
+      last_fresh_(sound_from_.size(), kLongAgo),
+      replicas_(hosts.nodes(Role::kReplica)) {}
+
+void Service::trust_all(Time from) { std::ranges::fill(sound_from_, from); }
+
+std::size_t Service::count_sound(Role role, Time since) const {
+  return std::ranges::count_if(hosts_->nodes(),
+                               [&](NodeId node) { return role_of(node) == role && sound(node, since); });
+}
+
+bool Service::core_sound(Time since) const {
+  return count_sound(Role::kSwitch, since) > 0 && count_sound(Role::kWitness, since) >= 2 &&
+         (world_->plan.cluster.leaves.empty() || count_sound(Role::kLeaf, since) > 0);
+}
+
+void Service::inspect() {
+  const Time now = world_->now();
+  if (!core_sound(now)) {
+    return;
+  }
+  const Time since = core_sound(now - kPatience) ? now - kPatience : kLongAgo;
+  const bool owes_freshness = 2 * count_sound(Role::kReplica, now) >= replicas_.size();
+  for (const NodeId node : replicas_) {
+    if (sound(node, now)) {
+      inspect_replica(hosts_->replica(node), since, owes_freshness);
+    }
+  }
+  for (const NodeId node : hosts_->nodes(Role::kWitness)) {
+    if (sound(node, since)) {
+      inspect_witness(hosts_->process(node));
+    }
+  }
+}
+
+void Service::inspect_replica(ReplicaProcess& replica, Time since, bool owes_freshness) {
+  const NodeId node = replica.node();
+  if (sound(node, since) && (replica.waiting_since() < since || replica.last_saved() < since - (2 * kHeartbeat))) {
+    throw Violation("liveness", "{} gets no acknowledgment", name_of(node));
+  }
+  if (replica.audit() == nullptr) {
+    return;
+  }
+  const Freshness freshness = replica.ask().value_or(Freshness{});
+  figures.reads += owes_freshness ? 1 : 0;
+  figures.fresh_reads += owes_freshness && freshness.fresh ? 1 : 0;
+  Time& last_fresh = last_fresh_[raw(node)];
+  if (freshness.fresh || !owes_freshness) {
+    last_fresh = world_->now();
+  } else if (sound(node, since) && last_fresh < since) {
+    throw Violation("liveness", "{} stays stale", name_of(node));
+  }
+  inspect_silence(node, freshness);
+}
+
+void Service::inspect_silence(NodeId reader, const Freshness& freshness) const {
+  const Time since = world_->now() - kSurelySilent;
+  if (!sound(reader, since) || !freshness.fresh) {
+    return;
+  }
+  for (const NodeId publisher : replicas_) {
+    const bool named = std::ranges::binary_search(freshness.silent_publishers, index_of(publisher));
+    const Process& process = hosts_->process(publisher);
+    if (named ? sound(publisher, since)
+              : !process.running() && hosts_->replica(publisher).last_published() < since &&
+                    hosts_->replica(publisher).last_published() > sound_from_[raw(reader)]) {
+      throw Violation("P4", "{} is wrong about whether {} is silent", name_of(reader), name_of(publisher));
+    }
+  }
+}
+
+void Service::inspect_witness(const Process& witness) const {
+  // The log grows on while a checkpoint is written.
+  constexpr std::size_t kWhileWriting = std::size_t{32} << 10U;
+  const std::size_t limit =
+      std::max(world_->plan.cluster.tuning.witness_log_bytes, 2 * witness.medium.checkpoint.size());
+  if (witness.medium.log_bytes() > (2 * limit) + (kWhileWriting * replicas_.size())) {
+    throw Violation("bounds", "{} has {} bytes of log", name_of(witness.node()), witness.medium.log_bytes());
+  }
+}
+
+void Service::attack(const bench::Attack& attack) {
+  world_->attacks.push_back(attack);
+  world_->scheduler.at(Time(attack.begin + kFlagBound), [this, attack] { check_flags(attack); });
+}
+
+void Service::check_flags(const bench::Attack& attack) {
+  const Time begin(attack.begin);
+  const auto ingresses = std::ranges::count_if(
+      replicas_, [&](NodeId node) { return attack.enters_by(index_of(node)) && sound(node, begin); });
+  bench::Attack seen = attack;
+  seen.strength *= static_cast<double>(ingresses) / attack.ingresses;
+  if (!core_sound(begin) || !seen.must_be_flagged() || !world_->publishing) {
+    return;
+  }
+  for (const NodeId node : replicas_) {
+    ReplicaProcess& replica = hosts_->replica(node);
+    if (!sound(node, begin) || replica.audit() == nullptr || !replica.audit()->subscribed(0, attack.key)) {
+      continue;
+    }
+    if (!replica.has_flagged(attack.key)) {
+      throw Violation("P8", "{} has not flagged the flood on key {} after 50 ms", name_of(node), raw(attack.key));
+    }
+    ++figures.flags;
+  }
+}
+
+}  // namespace tallycast::sim

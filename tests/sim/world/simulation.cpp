@@ -1,0 +1,186 @@
+#include "sim/world/simulation.hpp"
+
+#include <fmt/ranges.h>
+
+namespace tallycast::sim {
+namespace {
+
+/// Out of step with the tick and the receipts.
+constexpr Duration kInspectionInterval = 3700us;
+
+Plan validated(Plan plan) {
+  plan.cluster.validate();
+  return plan;
+}
+
+}  // namespace
+
+Simulation::Simulation(Plan plan, Telling telling)
+    : world(validated(std::move(plan)), [this](const Packet& packet) { hosts.deliver(packet); }),
+      hosts(world),
+      service(world, hosts) {
+  world.telling = telling;
+  for (const NodeId node : hosts.nodes()) {
+    hosts.start(node);
+  }
+  inspect();
+}
+
+void Simulation::run_for(Duration length) { world.scheduler.run_until(world.now() + length); }
+
+bool Simulation::run_until(const std::function<bool()>& done, Duration limit) {
+  for (const Time end = world.now() + limit; !done(); run_for(1ms)) {
+    if (world.now() >= end) {
+      return false;
+    }
+  }
+  return true;
+}
+
+void Simulation::inspect() {
+  for (const std::unique_ptr<Process>& process : hosts.all()) {
+    if (Audit* const audit = process->audit()) {
+      audit->check_recent();
+    }
+    check_memory(*process);
+  }
+  for (const NodeId node : hosts.nodes()) {
+    // A zombie that was still registering may come out ahead of its successor, which then stops.
+    if (supervising_ && hosts.had_zombie(node) && hosts.process(node).awake() && hosts.process(node).status().failed) {
+      hosts.kill(node);
+      hosts.start(node);
+    }
+  }
+  service.inspect();
+  world.scheduler.after(kInspectionInterval, [this] { inspect(); });
+}
+
+void Simulation::check_memory(const Process& process) const {
+  constexpr std::size_t kMostUnsaved = std::size_t{4} << 20U;
+  const Tuning& tuning = world.plan.cluster.tuning;
+  const std::size_t retained =
+      role_of(process.node()) == Role::kWitness ? tuning.witness_retain_bytes : tuning.replica_retain_bytes;
+  const Metrics& metrics = process.metrics();
+  if (metrics.held_bytes > (2 * retained) + (2 * kMaxDatagram) || metrics.unsaved_bytes > kMostUnsaved) {
+    throw Violation("bounds", "{} holds {} early and {} unsaved bytes", name_of(process.node()), metrics.held_bytes,
+                    metrics.unsaved_bytes);
+  }
+}
+
+void Simulation::heal() {
+  world.tell("everything heals");
+  world.fabric.weather = {};
+  world.fabric.lift_all();
+  for (const NodeId node : hosts.nodes()) {
+    hosts.kill_zombie(node);
+    if (SimulatedDisk* const disk = hosts.process(node).disk()) {
+      disk->stalled_until = {};
+      disk->full = false;
+      if (!disk->failure().empty()) {
+        hosts.kill(node);
+      }
+    }
+    hosts.start(node);
+    hosts.process(node).pause(false);
+  }
+  supervising_ = true;
+}
+
+void Simulation::demand(std::string_view promise, const std::function<std::string()>& complaint) {
+  if (!run_until([&] { return complaint().empty(); }, kRecoveryBound)) {
+    for (const NodeId node : hosts.nodes()) {
+      if (Process& process = hosts.process(node); process.running()) {
+        world.tell("{}: {}", name_of(node), fmt::join(process.status().problems, " "));
+      }
+    }
+    throw Violation(promise, "after 1 s, {}", complaint());
+  }
+}
+
+std::string Simulation::unrecovered(Time since, bool fresh) {
+  for (const NodeId node : hosts.nodes()) {
+    if (!hosts.process(node).status().ready) {
+      return name_of(node) + " is not ready";
+    }
+    if (role_of(node) != Role::kReplica) {
+      continue;
+    }
+    ReplicaProcess& replica = hosts.replica(node);
+    if (replica.last_saved() < since || replica.waiting_since() < since) {
+      return name_of(node) + " gets no acknowledgment";
+    }
+    if (fresh && replica.audit() != nullptr && !replica.ask().value_or(Freshness{}).fresh) {
+      return name_of(node) + " is stale";
+    }
+  }
+  return {};
+}
+
+void Simulation::await_recovery(bool fresh) {
+  demand("liveness", [this, since = world.now(), fresh] { return unrecovered(since, fresh); });
+  world.tell("the cluster has recovered");
+}
+
+std::string Simulation::unconverged(bool saving) {
+  std::vector<Process*> subscribers;
+  const Audit* full = nullptr;
+  for (const NodeId node : hosts.nodes()) {
+    Process& process = hosts.process(node);
+    const bool is_replica = role_of(node) == Role::kReplica;
+    if (saving && is_replica && process.awake() && !hosts.replica(node).drained()) {
+      return name_of(node) + " has counts that are not saved";
+    }
+    if (!process.awake() || process.audit() == nullptr) {
+      continue;
+    }
+    if (is_replica && !hosts.replica(node).ask()) {
+      return name_of(node) + " has not caught up";
+    }
+    if (!process.audit()->has_all_saved()) {
+      return name_of(node) + " lacks a saved update";
+    }
+    subscribers.push_back(&process);
+    full = full == nullptr && (!is_replica || !world.plan.topics[index_of(node)]) ? process.audit() : full;
+  }
+  for (Process* const process : subscribers) {
+    if (full != nullptr && !process->audit()->agrees_with(*full)) {
+      return name_of(process->node()) + " has other totals than " + name_of(subscribers.front()->node());
+    }
+  }
+  return {};
+}
+
+void Simulation::await_convergence(bool saving, bool linger) {
+  world.tell("the traffic stops");
+  world.publishing = false;
+  const Time end = world.now() + kRecoveryBound;
+  demand("P3", [this, saving] { return unconverged(saving); });
+  if (linger) {
+    world.scheduler.run_until(end);
+    if (const std::string complaint = unconverged(saving); !complaint.empty()) {
+      throw Violation("P3", "after 1 s, {} again", complaint);
+    }
+  }
+  for (const std::unique_ptr<Process>& process : hosts.all()) {
+    if (Audit* const audit = process->audit()) {
+      audit->check_all();
+    }
+  }
+  world.history.check_no_gaps();
+}
+
+void Simulation::flood(Key key, double strength, Duration length, std::size_t ingresses) {
+  world.tell("a flood of {} times the threshold starts on key {}", strength, raw(key));
+  const Duration now = world.now().time_since_epoch();
+  service.attack(
+      {.begin = now,
+       .end = now + length,
+       .key = key,
+       .ingresses = static_cast<std::uint16_t>(ingresses),
+       .replicas = static_cast<std::uint16_t>(world.plan.topics.size()),
+       .salt = world.dice.bits(),
+       .bytes_per_s = bench::gbps_to_bytes_per_s(world.plan.threshold_gbps) * strength / static_cast<double>(ingresses),
+       .strength = strength});
+}
+
+}  // namespace tallycast::sim

@@ -1,0 +1,53 @@
+// A whole cluster in one thread, with every promise being checked. docs/simulator.md describes it.
+#pragma once
+
+#include "sim/world/service.hpp"
+
+namespace tallycast::sim {
+
+/// How long the promises give for catching up, and for converging.
+inline constexpr Duration kRecoveryBound = 1s;
+
+/// Whatever runs simulated time throws Violation.
+class Simulation {
+ public:
+  /// Starts every node.
+  explicit Simulation(Plan plan, Telling telling = {});
+  Simulation(const Simulation&) = delete;
+  Simulation& operator=(const Simulation&) = delete;
+  Simulation(Simulation&&) = delete;
+  Simulation& operator=(Simulation&&) = delete;
+  ~Simulation() = default;
+
+  void run_for(Duration length);
+  /// Runs until `done`, which is tried every millisecond. False if `limit` passes first.
+  bool run_until(const std::function<bool()>& done, Duration limit);
+
+  /// Ends every fault: clears the network, kills zombies, and wakes or restarts all nodes.
+  void heal();
+  /// Within a second, every node must be ready, every publisher acknowledged, and every subscriber fresh if `fresh`.
+  void await_recovery(bool fresh = true);
+  /// Stops the traffic. Within a second, all running subscribers must have equal totals that hold every saved update.
+  /// With `saving`, all that was added must be saved too. With `linger`, the same must hold when the second is over.
+  void await_convergence(bool saving, bool linger = false);
+
+  /// A flood of `strength` times the threshold, spread over some replicas, on a key of the first variable.
+  void flood(Key key, double strength, Duration length, std::size_t ingresses);
+
+  World world;
+  Hosts hosts;
+  Service service;
+
+ private:
+  void inspect();
+  void check_memory(const Process& process) const;
+  /// Each returns what is still wrong, or nothing.
+  std::string unrecovered(Time since, bool fresh);
+  std::string unconverged(bool saving);
+  void demand(std::string_view promise, const std::function<std::string()>& complaint);
+
+  /// Processes that fail are restarted.
+  bool supervising_ = false;
+};
+
+}  // namespace tallycast::sim

@@ -1,0 +1,43 @@
+// What all simulated processes share.
+#pragma once
+
+#include "bench/workload/floods.hpp"
+#include "sim/world/fabric.hpp"
+#include "sim/world/history.hpp"
+#include "sim/world/plan.hpp"
+#include "state/metrics.hpp"
+
+namespace tallycast::sim {
+
+struct World {
+  World(Plan of_plan, std::function<void(const Packet&)> deliver)
+      : plan(std::move(of_plan)),
+        dice(plan.seed),
+        fabric(scheduler, dice, plan.radius, std::move(deliver)),
+        history(scheduler, plan.cluster.tuning.counters_start) {}
+
+  [[nodiscard]] Time now() const { return scheduler.now(); }
+
+  /// Prints a line of the story, if it is being told.
+  template <typename... Args>
+  void tell(fmt::format_string<Args...> what, Args&&... args) const {
+    if (telling.story) {
+      fmt::print("{:9.3f} {}\n", to_ms(now().time_since_epoch()), fmt::format(what, std::forward<Args>(args)...));
+    }
+  }
+
+  Plan plan;
+  Scheduler scheduler;
+  Dice dice;
+  Fabric fabric;
+  History history;
+  /// On the first variable, with times that count from the start of the simulation.
+  std::vector<bench::Attack> attacks;
+  /// Replicas get traffic.
+  bool publishing = true;
+  /// Nothing has been lost, reordered or down so far.
+  bool flawless = false;
+  Telling telling;
+};
+
+}  // namespace tallycast::sim
