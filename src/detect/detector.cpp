@@ -57,21 +57,20 @@ class Detector::State {
       return;
     }
     stats_.entries_seen += update.entries.size();
-    const Spread spread = grid_.spread(update, now);
-    if (spread.empty()) {
+    grid_.spread(update, now, spread_);
+    if (spread_.empty()) {
       return;
     }
-    for (const Entry& entry : update.entries) {
-      const Amount amount = Amount::of(entry.counts);
-      const Profile& profile = table_->profile(entry.key);
-      const auto found = by_key_.find(entry.key);
-      Track* track = found != by_key_.end() ? found->second : sift(entry.key, amount, profile, update);
-      if (track != nullptr) {
-        add(*track, spread, amount, update.id.publisher, now);
-      }
-      for (const std::uint32_t sum : profile.sums) {
-        add(*sums_[sum], spread, amount, update.id.publisher, now);
-      }
+    // Looking all keys up first lets the cache misses of one update overlap.
+    const std::size_t tracked = sort_out(update.entries);
+    for (const auto& [entry, track] : std::span(lookups_).first(tracked)) {
+      add(*track, Amount::of(entry->counts), update.id.publisher, now);
+    }
+    for (const Lookup& lookup : std::span(lookups_).subspan(tracked, update.entries.size() - tracked)) {
+      sift(*lookup.entry, update, now);
+    }
+    if (!sums_.empty()) {
+      add_to_sums(update, now);
     }
   }
 
@@ -135,10 +134,42 @@ class Detector::State {
   [[nodiscard]] const Survey* survey() const { return survey_.get(); }
 
  private:
+  struct Lookup {
+    const Entry* entry = nullptr;
+    Track* track = nullptr;
+  };
+
+  /// Fills `lookups_`, with the entries that have tracks first, and returns how many those are.
+  std::size_t sort_out(std::span<const Entry> entries) {
+    if (lookups_.size() < entries.size()) {
+      lookups_.resize(entries.size());
+    }
+    std::size_t tracked = 0;
+    std::size_t others = entries.size();
+    for (const Entry& entry : entries) {
+      if (const auto found = by_key_.find(entry.key); found != by_key_.end()) {
+        found->second->prefetch(spread_);
+        lookups_[tracked++] = {&entry, found->second};
+      } else {
+        sieve_.prefetch(entry.key);
+        lookups_[--others] = {&entry};
+      }
+    }
+    return tracked;
+  }
+
+  void add_to_sums(const AppliedUpdate& update, Time now) {
+    for (const Entry& entry : update.entries) {
+      for (const std::uint32_t sum : table_->profile(entry.key).sums) {
+        add(*sums_[sum], Amount::of(entry.counts), update.id.publisher, now);
+      }
+    }
+  }
+
   [[nodiscard]] Duration period() const { return grid_.slot() * Track::kPeriodSlots; }
 
-  void add(Track& track, const Spread& spread, Amount amount, std::uint16_t ingress, Time now) {
-    if (track.add(spread, amount, ingress)) [[unlikely]] {
+  void add(Track& track, Amount amount, std::uint16_t ingress, Time now) {
+    if (track.add(spread_, amount, ingress)) [[unlikely]] {
       evaluate(track, ingress, now);
     }
   }
@@ -151,8 +182,10 @@ class Detector::State {
     }
   }
 
-  /// Notes an entry of a key that has no track, and returns a new track if the key now deserves one.
-  Track* sift(Key key, Amount amount, const Profile& profile, const AppliedUpdate& update) {
+  /// Notes an entry of a key that has no track, and starts one if the key now deserves one.
+  void sift(const Entry& entry, const AppliedUpdate& update, Time now) {
+    const Amount amount = Amount::of(entry.counts);
+    const Profile& profile = table_->profile(entry.key);
     // A backlog's entry counts by the part of it that fits in one window.
     const Duration span = update.end - update.begin;
     const float in_window =
@@ -160,7 +193,12 @@ class Detector::State {
     Amount most = profile.pinned ? Amount{} : unseen_;
     most.add(amount, in_window);
     const float share = profile.scale.share(most);
-    return share > 0 && sieve_.note(key, share, update.end) ? start_track(key, *profile.rule) : nullptr;
+    if (share > 0 && sieve_.note(entry.key, share, update.end)) {
+      const auto found = by_key_.find(entry.key);  // In case the update names the key twice.
+      if (Track* track = found != by_key_.end() ? found->second : start_track(entry.key, *profile.rule)) {
+        add(*track, amount, update.id.publisher, now);
+      }
+    }
   }
 
   Track* start_track(Key key, const Rule& rule) {
@@ -282,6 +320,9 @@ class Detector::State {
   Time next_review_ = Time::min();
   /// The first this many of `tracks_` await this period's review.
   std::size_t unreviewed_ = 0;
+  /// Of the update being applied.
+  Spread spread_;
+  std::vector<Lookup> lookups_;
 
   Watch& watch_;
   std::optional<Counts> step_;

@@ -1,14 +1,12 @@
 #include "detect/timeline.hpp"
 
-#include <cmath>
-
 namespace tallycast::detect {
 namespace {
 
 constexpr Duration kShortestSlot = std::chrono::milliseconds(1);
 constexpr std::int64_t kMostSlotsInWindow = 20;
 /// One update from the far future must not push the present out of a ring.
-constexpr double kMostSlotsAhead = 32;
+constexpr int kMostSlotsAhead = 32;
 
 double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
@@ -27,52 +25,64 @@ Scale::Scale(const Rate& limit, Duration window)
 Grid::Grid(Duration window)
     : window_(window),
       slots_in_window_(static_cast<int>(std::clamp<std::int64_t>(window / kShortestSlot, 1, kMostSlotsInWindow))),
-      slots_per_ns_(slots_in_window_ / static_cast<double>(window.count())) {}
+      slots_per_ns_(slots_in_window_ / static_cast<double>(window.count())),
+      most_ahead_(slot() * kMostSlotsAhead) {}
 
-Spread Grid::spread(const AppliedUpdate& update, Time now) const {
-  // Positions count from the slot that holds `now`, so that short spans keep their precision on an old clock.
-  const double now_in_slots = static_cast<double>(now.time_since_epoch().count()) * slots_per_ns_;
-  const double base = std::floor(now_in_slots);
-  const auto position = [&](Time time) {
-    return now_in_slots - base + static_cast<double>((time - now).count()) * slots_per_ns_;
-  };
-  const double from = position(std::max(update.begin, update.unseen_from));
-  const double to = std::min(position(update.end), kMostSlotsAhead);
-  if (from >= to) {
-    return {};
+void Grid::spread(const AppliedUpdate& update, Time now, Spread& out) const {
+  // Positions count slots from a pair some way before the span's end, so that they are positive and precise.
+  const Time end = std::min(update.end, now + most_ahead_);
+  const double end_in_slots = static_cast<double>(end.time_since_epoch().count()) * slots_per_ns_;
+  const std::int64_t origin = static_cast<std::int64_t>(end_in_slots / 2) - kPairsInRing + 2;
+  const double to = end_in_slots - 2 * static_cast<double>(origin);
+  const Duration seen = end - std::max(update.begin, update.unseen_from);
+  if (seen <= Duration::zero()) {
+    out.last = out.first - 1;
+    return;
   }
+  const double from = std::max(to - static_cast<double>(seen.count()) * slots_per_ns_, 0.0);
   const double whole = 1 / (static_cast<double>((update.end - update.begin).count()) * slots_per_ns_);
-  const double first = std::floor(from);
-  const double last = std::ceil(to) - 1;
-  return {.first = static_cast<std::int64_t>(base + first),
-          .last = static_cast<std::int64_t>(base + last),
-          .whole = static_cast<float>(whole),
-          .in_first = static_cast<float>((std::min(to, first + 1) - from) * whole),
-          .in_last = last > first ? static_cast<float>((to - last) * whole) : 0};
+  const auto weight = [&](double slot) {
+    return static_cast<float>(std::max(std::min(to, slot + 1) - std::max(from, slot), 0.0) * whole);
+  };
+  const auto first = static_cast<std::int64_t>(from / 2);
+  const auto last = static_cast<std::int64_t>(to / 2);
+  std::fill_n(out.weights.begin(), last - first, SlotPair{} + static_cast<float>(whole));
+  for (const std::int64_t edge : {first, last}) {
+    const float even = weight(2 * static_cast<double>(edge));
+    const float odd = weight(2 * static_cast<double>(edge) + 1);
+    out.weights[edge - first] = SlotPair{even, even, odd, odd};
+  }
+  out.first = origin + first;
+  out.last = origin + last;
+}
+
+Amount Timeline::in_slot(std::int64_t slot) {
+  const SlotPair& pair = at(slot >> 1);
+  return {pair[2 * (slot & 1)], pair[2 * (slot & 1) + 1]};
 }
 
 void Timeline::advance(std::int64_t head) {
   if (head_ != -kNever) {
-    for (std::int64_t slot = std::max(head_, head - kSlots) + 1; slot <= head; ++slot) {
-      at(slot) = {};
+    for (std::int64_t pair = std::max(head_, head - kPairsInRing) + 1; pair <= head; ++pair) {
+      at(pair) = SlotPair{};
     }
   }
   head_ = head;
 }
 
 Peak Timeline::take_peak(int slots_in_window, Scale scale) {
-  const std::int64_t from = std::max(touched_first_ - slots_in_window + 1, head_ - kSlots + 1);
-  const std::int64_t to = std::min(touched_last_ + slots_in_window - 1, head_);
+  const std::int64_t from = std::max(2 * touched_first_ - slots_in_window + 1, 2 * head_ + 2 - kSlots);
+  const std::int64_t to = std::min(2 * touched_last_ + slots_in_window, 2 * head_ + 1);
   Peak peak;
   double bytes = 0;
   double packets = 0;
   for (std::int64_t slot = from; slot <= to; ++slot) {
-    const Amount leaving = slot - slots_in_window >= from ? at(slot - slots_in_window) : Amount{};
-    bytes += static_cast<double>(at(slot).bytes) - leaving.bytes;
-    packets += static_cast<double>(at(slot).packets) - leaving.packets;
+    const Amount leaving = slot - slots_in_window >= from ? in_slot(slot - slots_in_window) : Amount{};
+    bytes += static_cast<double>(in_slot(slot).bytes) - leaving.bytes;
+    packets += static_cast<double>(in_slot(slot).packets) - leaving.packets;
     const Amount amount{static_cast<float>(bytes), static_cast<float>(packets)};
     const float share = scale.share(amount);
-    if (slot >= touched_first_ && share > peak.share) {
+    if (slot >= 2 * touched_first_ && share > peak.share) {
       peak = {share, amount};
     }
   }

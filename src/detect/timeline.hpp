@@ -42,15 +42,16 @@ class Scale {
   float per_packet_ = 0;
 };
 
-/// How each entry of one update divides among the slots `first` to `last`. None, if `first` is past `last`.
+/// The amounts of an even slot and the next, which one vector instruction updates. Pair n holds slots 2n and 2n + 1.
+using SlotPair = float __attribute__((vector_size(16)));
+inline constexpr std::int64_t kPairsInRing = 128;
+
+/// How each entry of one update divides among the pairs `first` to `last`. None, if `first` is past `last`.
 struct Spread {
   std::int64_t first = 0;
   std::int64_t last = -1;
-  /// The weight of a slot that the span covers wholly.
-  float whole = 0;
-  float in_first = 0;
-  /// Zero if `first` is `last`.
-  float in_last = 0;
+  /// From `first` on.
+  std::array<SlotPair, kPairsInRing> weights{};
 
   [[nodiscard]] bool empty() const { return first > last; }
 };
@@ -64,12 +65,13 @@ class Grid {
   [[nodiscard]] Duration slot() const { return window_ / slots_in_window_; }
   [[nodiscard]] int slots_in_window() const { return slots_in_window_; }
   /// Leaves out what lies before `unseen_from`, and what a wrong clock puts far past `now`.
-  [[nodiscard]] Spread spread(const AppliedUpdate& update, Time now) const;
+  void spread(const AppliedUpdate& update, Time now, Spread& out) const;
 
  private:
   Duration window_;
   int slots_in_window_;
   double slots_per_ns_;
+  Duration most_ahead_;
 };
 
 /// The fullest of some windows.
@@ -82,23 +84,31 @@ struct Peak {
 /// are within the ring's length of each other.
 class Timeline {
  public:
-  static constexpr std::int64_t kSlots = 256;
+  static constexpr std::int64_t kSlots = 2 * kPairsInRing;
+
+  /// Covers a span of the usual length.
+  void prefetch(const Spread& spread) const {
+    for (const std::int64_t pair : {spread.last - 5, spread.last - 3, spread.last}) {
+      __builtin_prefetch(&pairs_[index(pair)], 1);
+    }
+  }
 
   void add(const Spread& spread, Amount amount) {
     if (spread.last > head_) {
       advance(spread.last);
     }
-    const std::int64_t oldest = head_ - kSlots + 1;
-    if (spread.last < oldest) [[unlikely]] {
-      return;
+    const SlotPair both{amount.bytes, amount.packets, amount.bytes, amount.packets};
+    const std::int64_t first = std::max(spread.first, head_ - kPairsInRing + 1);
+    const SlotPair* weights = spread.weights.data() + (first - spread.first);
+    if (spread.last - first == kPairsInTick - 1 && index(first) <= kPairsInRing - kPairsInTick) [[likely]] {
+      for (std::int64_t i = 0; i < kPairsInTick; ++i) {
+        pairs_[index(first) + i] += both * weights[i];
+      }
+    } else {
+      for (std::int64_t pair = first; pair <= spread.last; ++pair) {
+        at(pair) += both * weights[pair - first];
+      }
     }
-    if (spread.first >= oldest) [[likely]] {
-      at(spread.first).add(amount, spread.in_first);
-    }
-    for (std::int64_t slot = std::max(spread.first + 1, oldest); slot < spread.last; ++slot) {
-      at(slot).add(amount, spread.whole);
-    }
-    at(spread.last).add(amount, spread.in_last);
     touched_first_ = std::min(touched_first_, spread.first);
     touched_last_ = std::max(touched_last_, spread.last);
   }
@@ -107,15 +117,20 @@ class Timeline {
   Peak take_peak(int slots_in_window, Scale scale);
 
  private:
+  /// With the default tick and window. The loop for it is unrolled.
+  static constexpr std::int64_t kPairsInTick = 6;
   static constexpr std::int64_t kNever = std::numeric_limits<std::int64_t>::max() / 4;
 
-  Amount& at(std::int64_t slot) { return slots_[static_cast<std::uint64_t>(slot) % kSlots]; }
+  static std::size_t index(std::int64_t pair) { return static_cast<std::uint64_t>(pair) % kPairsInRing; }
+  SlotPair& at(std::int64_t pair) { return pairs_[index(pair)]; }
+  Amount in_slot(std::int64_t slot);
   void advance(std::int64_t head);
 
+  // These count pairs.
   std::int64_t head_ = -kNever;
   std::int64_t touched_first_ = kNever;
   std::int64_t touched_last_ = -kNever;
-  std::array<Amount, kSlots> slots_{};
+  std::array<SlotPair, kPairsInRing> pairs_{};
 };
 
 }  // namespace tallycast::detect
