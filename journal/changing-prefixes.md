@@ -24,6 +24,10 @@ uses the proven age and not the 20 ms bound, so far sites can claim too.
 Two additions keep a mistake from blocking a key for everyone. A node looks before it claims, so one that is plainly wrong writes
 nothing. And the loser of a true race takes its claim back by adding its negative, since counters wrap.
 
+**A fault that unit tests missed.** Writers first locked the change file's folder, since the file itself is replaced. `tallycast up` locks
+the same folder for as long as it runs, so the first `prefixes add` on a real cluster hung for ever. Writers now use a lock file of their
+own, and give up with a message after 10 s.
+
 **What is left.** If a node dies or is cut off between losing a race and taking its claim back, that key stays contested. No count is
 wrong, but replicas that restart then refuse the change file, and there is no command to clear it. It takes two different changes
 loaded within the same few tens of milliseconds, and a fault just then. Also, keys are never reused, so the spare ones can run out.

@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <map>
 #include <string>
+#include <thread>
 #include <utility>
 
 #include "ingest/descriptor.hpp"
@@ -100,6 +101,20 @@ std::vector<PrefixChange> extended_history(const PrefixTable& table, std::span<c
   return history;
 }
 
+void wait_for_lock(const Descriptor& lock, std::string_view name) {
+  constexpr std::chrono::seconds kLimit{10};
+  const Time deadline = Clock::now() + kLimit;
+  while (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) {
+      throw Error(fmt::format("cannot lock {}: {}", name, last_system_error()));
+    }
+    if (Clock::now() > deadline) {
+      throw Error(fmt::format("another command has held {} for {} s; nothing was changed", name, kLimit.count()));
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  }
+}
+
 }  // namespace
 
 std::vector<PrefixChange> parse_change_text(std::string_view text, std::string_view name, std::string_view schema) {
@@ -122,12 +137,15 @@ PrefixTable load_changes(const PrefixTable& table, const std::filesystem::path& 
 
 PrefixTable append_changes(const PrefixTable& table, const std::filesystem::path& file,
                            std::span<const PrefixChange> changes) {
-  // The lock is on the folder, because the file itself is replaced.
+  // Not the file itself, which is replaced, nor its folder, which a running cluster keeps locked.
+  const std::string lock_file = file.string() + ".lock";
+  const Descriptor lock(::open(lock_file.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0644));
   const Descriptor folder(::open(std::filesystem::absolute(file).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
   const auto failure = [&] { return Error(fmt::format("cannot write {}: {}", file.string(), last_system_error())); };
-  if (!folder.valid() || ::flock(folder.get(), LOCK_EX) != 0) {
+  if (!lock.valid() || !folder.valid()) {
     throw failure();
   }
+  wait_for_lock(lock, lock_file);
   const PrefixTable current = load_changes(table, file);
   PrefixTable next = current.with_changes(extended_history(current, changes));
   replace_file(file, file_text(next));

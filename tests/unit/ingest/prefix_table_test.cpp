@@ -1,9 +1,12 @@
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 
 #include <thread>
 
 #include "fixtures.hpp"
 #include "ingest/change_file.hpp"
+#include "ingest/descriptor.hpp"
 #include "runtime/cluster_file.hpp"
 #include "tallycast/cluster.hpp"
 
@@ -80,6 +83,12 @@ TEST_F(ChangeFile, ConcurrentWritersLoseNothing) {
   }
   writers.clear();
   EXPECT_EQ(load_changes(base, file).changes().size(), 8U);
+}
+
+TEST_F(ChangeFile, WritesWhileARunningClusterHoldsItsFolder) {
+  const Descriptor folder(::open(file.parent_path().c_str(), O_RDONLY | O_CLOEXEC));
+  ASSERT_EQ(::flock(folder.get(), LOCK_EX), 0);
+  EXPECT_EQ(append_changes(base, file, Changes{adding("1.0.0.0/8")}).changes().size(), 1U);
 }
 
 TEST_F(ChangeFile, RefusesAFileThatWasEditedOrIsForeign) {
