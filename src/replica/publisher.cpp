@@ -13,7 +13,7 @@ constexpr Duration kLeftoverInterval = 50ms;
 constexpr unsigned kLeftoverOffers = 40;
 /// A life that registered at one witness and died can surface later, and look like a successor. A real one publishes
 /// at once, so after this long without a word from it, the running process takes a new life.
-constexpr Duration kSuccessorWait = 1s;
+constexpr Duration kSuccessorWait = 300ms;
 
 std::uint64_t in_us(Duration duration) {
   return static_cast<std::uint64_t>(std::chrono::duration_cast<std::chrono::microseconds>(duration).count());
@@ -36,12 +36,7 @@ Publisher::Publisher(Context& context, SwitchLink& link, Observer& observer, std
 void Publisher::on_returned(NodeId from, const Frame& frame, Time now) {
   Mark id;
   Reader{frame.body()}(id);
-  if (!window_ || id.life != window_->life() || id.publisher != index_of(context_->self)) {
-    return;
-  }
-  if (frame.kind() == Kind::kRetry) {
-    window_->on_retry(from, id.number, now);
-  } else {
+  if (window_ && id.life == window_->life() && id.publisher == index_of(context_->self)) {
     window_->on_echo(from, id.number, frame.stamp(), now);
   }
 }
@@ -169,7 +164,7 @@ void Publisher::publish(const PendingTick::Piece& piece, Time now) {
       .unsaved = static_cast<std::uint32_t>(window_->updates().size() + 1),
       .end_us = end_us,
       .span_us = std::max<std::uint64_t>(1, end_us - in_us(span_begin_.time_since_epoch())),
-      .uplink_us = static_cast<std::uint16_t>(std::min<std::uint64_t>(in_us(link_->uplink()), UINT16_MAX)),
+      .uplink_us = static_cast<std::uint16_t>(std::min<std::uint64_t>(in_us(link_->uplink(now)), UINT16_MAX)),
       .has_predecessor = id.number == context_->cluster.tuning.counters_start + 1 && predecessor_.life != Life{},
       .predecessor = predecessor_};
   Buffer frame;

@@ -72,7 +72,6 @@ void ReplicaMachine::receive(NodeId from, Bytes datagram, Time now) {
   switch (frame->kind()) {
     case Kind::kUpdate:
     case Kind::kEcho:
-    case Kind::kRetry:
       publisher_.on_returned(from, *frame, now);
       break;
     case Kind::kProgress:

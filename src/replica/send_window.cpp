@@ -78,13 +78,6 @@ void SendWindow::on_echo(NodeId from, std::uint64_t number, const Stamp& stamp, 
   acknowledge(now);
 }
 
-void SendWindow::on_retry(NodeId from, std::uint64_t number, Time now) {
-  if (Outgoing* const update = in_flight(number)) {
-    context_->network.send(from, update->frame);
-    update->sent = now;
-  }
-}
-
 void SendWindow::on_disk(std::size_t witness, std::uint64_t number, Time now) {
   disks_.state(witness, number);
   acknowledge(now);

@@ -39,8 +39,6 @@ class SendWindow {
 
   /// One of this life's frames came back, stamped, from `from`.
   void on_echo(NodeId from, std::uint64_t number, const Stamp& stamp, Time now);
-  /// The switch had no register for its topic, and now has.
-  void on_retry(NodeId from, std::uint64_t number, Time now);
   void on_disk(std::size_t witness, std::uint64_t number, Time now);
   void forget(std::size_t witness) { disks_.forget(witness); }
   Time poll(Time now);

@@ -29,6 +29,19 @@ Subscriber::Subscriber(Context& context, const SwitchLink& link, Observer& obser
       admit_(std::move(admit)),
       follower_(context, *this, link, context.cluster.tuning.replica_retain_bytes, std::move(topics)) {}
 
+/// A publisher's lives never overlap, so neither may their places, however late each was first heard.
+PublisherClock::Placement Subscriber::place(Stream& stream, Time publisher_end) const {
+  const Streams& streams = follower_.ledger.streams;
+  if (!stream.clock.has_placed() || !streams.is_newest(stream)) {
+    for (const Stream* const other : streams.lives_of(stream.publisher)) {
+      if (other != &stream) {
+        stream.clock.follow(other->clock);
+      }
+    }
+  }
+  return stream.clock.place(publisher_end);
+}
+
 void Subscriber::on_applied(Stream& stream, const Update& update, std::optional<std::uint32_t> entries, Time now) {
   const UpdateHeader& header = update.header;
   follower_.ledger.retained.release(stream,
@@ -37,7 +50,7 @@ void Subscriber::on_applied(Stream& stream, const Update& update, std::optional<
     return;
   }
   const Time publisher_end{std::chrono::microseconds(header.end_us)};
-  const PublisherClock::Placement placed = stream.clock.place(publisher_end);
+  const PublisherClock::Placement placed = place(stream, publisher_end);
   const Time begin = placed.end - std::chrono::microseconds(std::max<std::uint64_t>(header.span_us, 1));
   const std::uint32_t variable = context_->layout.variable_of(update.frame.topic());
   observer_->on_applied({.id = header.id,

@@ -42,7 +42,7 @@ std::vector<Metric> Metrics::list() const {
       {"dropped_duplicate", "Updates dropped because they were already here.", true, dropped_duplicate},
       {"dropped_early", "Early updates dropped for lack of room, or after waiting too long.", true, dropped_early},
       {"dropped_rate_limited", "Requests cut short by a rate limit.", true, dropped_rate_limited},
-      {"dropped_control_plane", "Topic misses dropped because the control plane was behind.", true,
+      {"dropped_control_plane", "Topic misses dropped because the control plane's write budget was spent.", true,
        dropped_control_plane},
       {"dropped_egress", "Datagrams dropped because the egress buffer was full or slow.", true, dropped_egress},
       {"dropped_send", "Sends that the kernel refused.", true, dropped_send},

@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "state/machine.hpp"
+#include "state/recent_least.hpp"
 
 namespace tallycast {
 
@@ -18,13 +18,12 @@ class PublisherClock {
   };
 
   /// An update arrived at `now` that could have reached the switch at `earliest`, on the publisher's clock.
-  void observe(Time earliest, Time now) {
-    if (now >= period_end_) {
-      previous_least_ = least_;
-      least_ = Duration::max();
-      period_end_ = now + kPeriod;
-    }
-    least_ = std::min(least_, now - earliest);
+  void observe(Time earliest, Time now) { offset_.observe(now - earliest, now); }
+
+  [[nodiscard]] bool has_placed() const { return tick_end_ != kLongAgo; }
+  /// Keeps this life's ticks clear of those of another life, whose offset may be wrong by another amount.
+  void follow(const PublisherClock& other) {
+    taken_until_ = std::max({taken_until_, other.taken_until_, other.tick_placed_});
   }
 
   /// Call in the stream's order, after observe().
@@ -32,18 +31,13 @@ class PublisherClock {
     if (publisher_end != tick_end_) {
       tick_end_ = publisher_end;
       taken_until_ = std::max(taken_until_, tick_placed_);
-      tick_placed_ = publisher_end + std::min(least_, previous_least_);
+      tick_placed_ = publisher_end + offset_.least();
     }
     return {tick_placed_, taken_until_};
   }
 
  private:
-  /// Old samples are forgotten, because clocks drift and routes change.
-  static constexpr Duration kPeriod = std::chrono::seconds(2);
-
-  Duration least_ = Duration::max();
-  Duration previous_least_ = Duration::max();
-  Time period_end_ = kLongAgo;
+  RecentLeast offset_;
   Time tick_end_ = kLongAgo;
   Time tick_placed_ = kLongAgo;
   Time taken_until_ = kLongAgo;

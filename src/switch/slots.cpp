@@ -1,15 +1,13 @@
 #include "switch/slots.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace tallycast {
 namespace {
 
-using namespace std::chrono_literals;
-
 constexpr double kWritesPerSecond = 100'000;
 constexpr double kWriteBurst = 1000;
-constexpr Duration kPinned = 200ms;
 /// The protocol's own topics have the first slots for good.
 constexpr std::array kOwnTopics{kProgressTopic, kSavedTopic, kManifestTopic};
 constexpr std::size_t kMostSwept = 4096;
@@ -25,37 +23,33 @@ Slots::Slots(Context& context)
     : registers(context.cluster.tuning.registers), context_(&context), writes_(kWritesPerSecond, kWriteBurst) {
   table.reserve(std::min(registers.size(), context.layout.topics() + kOwnTopics.size()));
   for (const Topic topic : kOwnTopics) {
-    install(topic, slots_.size(), kLongAgo);
+    install(topic, slots_.size());
   }
   // A few topics are mapped before the first packet. Any more take their turn at the write budget.
   const std::size_t at_start = std::min<std::size_t>(registers.size() - slots_.size(), kWriteBurst / 2);
   for (std::uint32_t topic = 0; topic < context.layout.topics() && topic < at_start; ++topic) {
-    install(Topic{topic}, slots_.size(), kLongAgo);
+    install(Topic{topic}, slots_.size());
   }
 }
 
-void Slots::install(Topic topic, std::size_t index, Time pinned_until) {
+void Slots::install(Topic topic, std::size_t index) {
   const auto kept = evicted_.extract(topic);
   const std::uint64_t sequence = kept ? kept.mapped() : context_->cluster.tuning.counters_start;
   registers[index] = {sequence, group_of(context_->layout, topic)};
   slots_.resize(std::max(slots_.size(), index + 1));
-  slots_[index] = {topic, sequence, pinned_until};
+  slots_[index] = {topic, sequence};
   table[topic] = static_cast<std::uint16_t>(index);
 }
 
-std::optional<std::size_t> Slots::find_cold(Time now) {
+std::size_t Slots::find_cold() {
   const std::size_t evictable = slots_.size() - kOwnTopics.size();
-  for (std::size_t step = 0; step < std::min(2 * evictable, kMostSwept); ++step) {
+  for (std::size_t step = 1;; ++step) {
     const std::size_t index = kOwnTopics.size() + (hand_++ % evictable);
-    Slot& slot = slots_[index];
-    if (registers[index].sequence != slot.seen) {
-      slot.seen = registers[index].sequence;
-      slot.pinned_until = kLongAgo;
-    } else if (now >= slot.pinned_until) {
+    const std::uint64_t sequence = registers[index].sequence;
+    if (std::exchange(slots_[index].seen, sequence) == sequence || step == kMostSwept) {
       return index;
     }
   }
-  return std::nullopt;
 }
 
 bool Slots::admit(Topic topic, Time now) {
@@ -67,17 +61,14 @@ bool Slots::admit(Topic topic, Time now) {
   if (!writes_.spend(evicts ? 3 : 2, now)) {
     return false;
   }
-  const std::optional<std::size_t> index = evicts ? find_cold(now) : slots_.size();
-  if (!index) {
-    return false;
-  }
+  const std::size_t index = evicts ? find_cold() : slots_.size();
   if (evicts) {
     // The control plane runs between batches, so the pipeline has drained by the time that the counter is read.
-    table.erase(slots_[*index].topic);
-    evicted_[slots_[*index].topic] = registers[*index].sequence;
+    table.erase(slots_[index].topic);
+    evicted_[slots_[index].topic] = registers[index].sequence;
     ++context_->metrics.evictions;
   }
-  install(topic, *index, now + kPinned);
+  install(topic, index);
   return true;
 }
 

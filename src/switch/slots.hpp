@@ -20,7 +20,7 @@ class Slots {
  public:
   explicit Slots(Context& context);
 
-  /// Gives a data topic a register, evicting a cold one. False if the write budget is spent or all are in use.
+  /// Gives a data topic a register, evicting a cold one. False if the write budget is spent.
   bool admit(Topic topic, Time now);
 
   TopicTable table;
@@ -31,12 +31,10 @@ class Slots {
     Topic topic{};
     /// The counter when the sweep last passed. If it has moved since, the topic is in use.
     std::uint64_t seen = 0;
-    /// A new slot is kept for the publisher that was told to retry.
-    Time pinned_until = kLongAgo;
   };
 
-  void install(Topic topic, std::size_t index, Time pinned_until);
-  std::optional<std::size_t> find_cold(Time now);
+  void install(Topic topic, std::size_t index);
+  std::size_t find_cold();
 
   Context* context_;
   std::vector<Slot> slots_;

@@ -8,8 +8,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kMostBatchBytes = std::size_t{8} << 20U;
-/// About as many as the control plane can serve before their publishers send them again.
-constexpr std::size_t kMostMisses = 1024;
 /// A switch has already gathered what a leaf receives.
 constexpr Duration kLeafRest = 200us;
 
@@ -78,11 +76,26 @@ void SwitchMachine::control(NodeId from, Bytes datagram, Time now) {
   }
 }
 
-SwitchMachine::Return SwitchMachine::make_return(NodeId to, Bytes frame, Kind kind) {
+SwitchMachine::Return SwitchMachine::make_echo(NodeId to, Bytes frame) {
   Return back{.to = to};
   std::ranges::copy(frame.first(kFixedBytes), back.bytes.begin());
-  Frame::set_shape(back.bytes.data(), kind, kFixedBytes);
+  Frame::set_shape(back.bytes.data(), Kind::kEcho, kFixedBytes);
   return back;
+}
+
+bool SwitchMachine::stamp(Slots& slots, const Arrival& arrival, Time now) {
+  const std::span<std::uint8_t> frame = std::span(arrived_).subspan(arrival.at, arrival.size);
+  const std::optional<std::uint16_t> group =
+      stamp_packet(frame.first<kFixedBytes>(), slots.table, slots.registers.for_packet(), epoch_, clock_us(now));
+  if (!group) {
+    return false;
+  }
+  ++context_->metrics.frames_stamped;
+  departures_.push_back({frame, *group});
+  if (!multicast_.reaches(arrival.from, *group) && Frame(frame).kind() != Kind::kManifest) {
+    returns_.push_back(make_echo(arrival.from, frame));
+  }
+  return true;
 }
 
 void SwitchMachine::stamp_batch(Slots& slots, Time now) {
@@ -90,29 +103,22 @@ void SwitchMachine::stamp_batch(Slots& slots, Time now) {
   std::ranges::sort(
       arrivals_, [](const Arrival& a, const Arrival& b) { return std::pair(b.size, a.at) < std::pair(a.size, b.at); });
   for (const Arrival& arrival : arrivals_) {
-    const std::span<std::uint8_t> frame = std::span(arrived_).subspan(arrival.at, arrival.size);
-    const std::optional<std::uint16_t> group =
-        stamp_packet(frame.first<kFixedBytes>(), slots.table, slots.registers.for_packet(), epoch_, clock_us(now));
-    if (group) {
-      ++context_->metrics.frames_stamped;
-      departures_.push_back({frame, *group});
-      if (!multicast_.reaches(arrival.from, *group) && Frame(frame).kind() != Kind::kManifest) {
-        returns_.push_back(make_return(arrival.from, frame, Kind::kEcho));
-      }
-    } else if (misses_.size() < kMostMisses) {
-      ++context_->metrics.topic_misses;
-      misses_.push_back(make_return(arrival.from, frame, Kind::kRetry));
-    } else {
-      ++context_->metrics.dropped_control_plane;
+    if (!stamp(slots, arrival, now)) {
+      misses_.push_back(arrival);
     }
   }
 }
 
+/// A packet that misses goes to the control plane, which maps its topic and puts it into the pipeline as a new packet.
+/// Telling its publisher to retry would take a round trip, during which the rest of its stream would wait everywhere.
 void SwitchMachine::serve_misses(Slots& slots, Time now) {
-  while (!misses_.empty() && slots.admit(Frame(misses_.front().bytes).topic(), now)) {
-    returns_.push_back(misses_.front());
-    misses_.pop_front();
+  for (const Arrival& miss : misses_) {
+    ++context_->metrics.topic_misses;
+    if (!slots.admit(Frame(Bytes(arrived_).subspan(miss.at)).topic(), now) || !stamp(slots, miss, now)) {
+      ++context_->metrics.dropped_control_plane;
+    }
   }
+  misses_.clear();
 }
 
 Time SwitchMachine::poll(Time now) {
@@ -135,7 +141,7 @@ Time SwitchMachine::poll(Time now) {
   departures_.clear();
   returns_.clear();
   multicast_.expire(now);
-  return std::min(upstream_ ? upstream_->poll(now) : kNever, now + (misses_.empty() ? Duration(500ms) : rest_));
+  return std::min(upstream_ ? upstream_->poll(now) : kNever, now + 500ms);
 }
 
 NodeStatus SwitchMachine::status(Time now) const {

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <array>
-#include <deque>
 #include <optional>
 #include <vector>
 
@@ -35,10 +34,12 @@ class SwitchMachine final : public Machine {
     std::array<std::uint8_t, kFixedBytes> bytes{};
   };
 
-  static Return make_return(NodeId to, Bytes frame, Kind kind);
+  static Return make_echo(NodeId to, Bytes frame);
   [[nodiscard]] bool may_multicast(NodeId from, const Frame& frame) const;
   void enqueue(NodeId from, const Frame& frame);
   void control(NodeId from, Bytes datagram, Time now);
+  /// False if the topic has no register.
+  bool stamp(Slots& slots, const Arrival& arrival, Time now);
   void stamp_batch(Slots& slots, Time now);
   void serve_misses(Slots& slots, Time now);
   [[nodiscard]] std::uint64_t clock_us(Time now) const;
@@ -56,7 +57,7 @@ class SwitchMachine final : public Machine {
   std::vector<Arrival> arrivals_;
   std::vector<Departure> departures_;
   std::vector<Return> returns_;
-  std::deque<Return> misses_;
+  std::vector<Arrival> misses_;
 };
 
 }  // namespace tallycast

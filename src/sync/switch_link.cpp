@@ -15,6 +15,7 @@ constexpr Duration kHelloRetry = 20ms;
 constexpr Duration kUnanswered = 300ms;
 /// A restarted switch is left alone until every node has had time to subscribe again.
 constexpr Duration kSettling = 300ms;
+constexpr Duration kUplinkSampled = 500ms;
 /// Receipts come every few milliseconds, so a leaf that brings nothing for this long, plus a round trip, is dead.
 constexpr Duration kLeafSilence = 8ms;
 /// Two clocks may run apart by one part in this many.
@@ -54,7 +55,7 @@ std::optional<RangeRequest> SwitchLink::observe(NodeId from, const Frame& frame,
   if (role_of(from) == Role::kLeaf) {
     leaf_heard_ = now;
     leaf_attempts_ = 0;
-  } else if (role_of(from) != Role::kSwitch || frame.kind() == Kind::kRetry) {
+  } else if (role_of(from) != Role::kSwitch) {
     return std::nullopt;
   }
   const Stamp stamp = frame.stamp();
@@ -104,8 +105,9 @@ void SwitchLink::on_welcome(NodeId from, const Welcome& welcome, Time now) {
   source.hello_due = now + kHelloInterval;
   source.latest.time_us = std::max(source.latest.time_us, welcome.time_us);
   if (sent > source.best.earliest(welcome.time_us).value_or(kLongAgo)) {
-    source.previous_best = std::exchange(source.best, {sent, welcome.time_us, now - sent});
+    source.previous_best = std::exchange(source.best, {sent, welcome.time_us});
   }
+  source.round_trips.observe(now - sent, now);
   sample_round_trip(now - sent);
   const bool home_is_back = index_of(from) == home_ && sent > moved_at_ && now - source.answering_since > kSettling;
   if (home_is_back || (!answers(current_, now) && switches_[current_].hello_sent + timeout() < now)) {
@@ -146,6 +148,13 @@ Duration SwitchLink::timeout() const {
   return std::min<Duration>(round_trip_.value_or(10ms) + std::max<Duration>(4 * deviation_, batch_ + 2ms), 500ms);
 }
 
+Duration SwitchLink::uplink(Time now) const {
+  const Switch& known = switches_[current_];
+  return known.answered > known.answering_since + kUplinkSampled && answers(current_, now)
+             ? known.round_trips.least() / 2
+             : Duration{};
+}
+
 bool SwitchLink::answers(std::size_t index, Time now) const {
   return now - switches_[index].answered < kUnanswered + timeout();
 }
@@ -183,7 +192,23 @@ Time SwitchLink::poll(Time now) {
     }
     next = std::min(next, known.hello_due);
   }
-  return next;
+  return std::min(next, role_of(context_->self) == Role::kReplica ? poll_detour(now) : kNever);
+}
+
+/// Each witness sends its receipts through one switch, which may be one that this replica cannot hear.
+Time SwitchLink::poll_detour(Time now) {
+  if (now < detour_due_ && detour_ == current_) {
+    return detour_due_;
+  }
+  bool needed = current_ != home_;
+  for (std::size_t index = 0; index < switches_.size(); ++index) {
+    needed = needed || !answers(index, now);
+  }
+  for (std::size_t witness = 0; witness < kWitnesses && needed && answers(current_, now); ++witness) {
+    context_->send(node_id(Role::kWitness, witness), Detour{static_cast<std::uint16_t>(current_)});
+  }
+  detour_ = current_;
+  return detour_due_ = now + kHelloInterval;
 }
 
 Time SwitchLink::poll_leaf(Time now) {

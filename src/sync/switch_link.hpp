@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "state/context.hpp"
+#include "state/recent_least.hpp"
 
 namespace tallycast {
 
@@ -31,10 +32,12 @@ class SwitchLink {
   void sample_round_trip(Duration sample);
   /// How long to wait for an answer that takes one round trip.
   [[nodiscard]] Duration timeout() const;
-  [[nodiscard]] Duration uplink() const { return switches_[current_].best.round_trip / 2; }
+  /// Half the least recent round trip, and zero until there have been enough to trust. Too much would make subscribers
+  /// place this node's traffic too early, and they correct only the opposite error quickly.
+  [[nodiscard]] Duration uplink(Time now) const;
 
-  /// The current switch's epoch, and the latest time on its clock that has been seen here.
-  [[nodiscard]] Stamp latest() const { return switches_[current_].latest; }
+  /// A switch's epoch, and the latest time on its clock that has been seen here.
+  [[nodiscard]] Stamp latest(NodeId of_switch) const { return switches_[index_of(of_switch)].latest; }
   /// A time on this node's clock that is surely no later than the moment when that switch's clock showed `time_us`.
   [[nodiscard]] std::optional<Time> earliest(Epoch epoch, std::uint64_t time_us) const;
 
@@ -45,7 +48,6 @@ class SwitchLink {
   struct Sample {
     Time sent = kLongAgo;
     std::uint64_t time_us = UINT64_MAX;
-    Duration round_trip{};
     [[nodiscard]] std::optional<Time> earliest(std::uint64_t later_us) const;
   };
   struct Switch {
@@ -54,6 +56,7 @@ class SwitchLink {
     std::vector<Sequence> sequences;
     Sample best;
     Sample previous_best;
+    RecentLeast round_trips;
     Time answering_since = kLongAgo;
     /// When the latest answered Hello was sent.
     Time answered = kLongAgo;
@@ -64,6 +67,7 @@ class SwitchLink {
   void on_welcome(NodeId from, const Welcome& welcome, Time now);
   void hello(NodeId to, Interest interest, Time now);
   [[nodiscard]] bool answers(std::size_t index, Time now) const;
+  Time poll_detour(Time now);
   Time poll_leaf(Time now);
   void move_leaf(std::size_t leaf, Time now);
 
@@ -78,6 +82,8 @@ class SwitchLink {
   Time moved_at_ = kLongAgo;
   std::optional<Duration> round_trip_;
   Duration deviation_{};
+  std::size_t detour_ = 0;
+  Time detour_due_ = kLongAgo;
 
   bool uses_leaf_;
   std::size_t home_leaf_ = 0;

@@ -57,7 +57,6 @@ enum class Kind : std::uint8_t {
   kManifest,
   // A frame's fixed bytes, returned to its sender by a switch. Not signed.
   kEcho,
-  kRetry,
   // Between a node and a switch's control plane.
   kHello,
   kWelcome,
@@ -73,10 +72,11 @@ enum class Kind : std::uint8_t {
   kSnapshotWait,
   kRegister,
   kRegistered,
+  kDetour,
 };
 
 constexpr bool is_multicast(Kind kind) { return kind >= Kind::kUpdate && kind <= Kind::kManifest; }
-constexpr bool is_returned(Kind kind) { return kind == Kind::kEcho || kind == Kind::kRetry; }
+constexpr bool is_returned(Kind kind) { return kind == Kind::kEcho; }
 
 struct Stamp {
   Epoch epoch{};

@@ -252,4 +252,11 @@ struct Registered {
   static void fields(auto& io, auto& m) { io(m.token, m.lives, m.newest, m.on_disk, m.predecessor); }
 };
 
+/// From a replica that cannot use some switch: asks a witness to send its receipts through this one too, for a while.
+struct Detour {
+  static constexpr Kind kKind = Kind::kDetour;
+  std::uint16_t through_switch = 0;
+  static void fields(auto& io, auto& m) { io(m.through_switch); }
+};
+
 }  // namespace tallycast

@@ -8,11 +8,32 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kProgressInterval = 2500us;
+/// A replica renews a detour every 100 ms.
+constexpr Duration kDetourKept = 350ms;
 
 }  // namespace
 
 Receipts::Receipts(Context& context, SwitchLink& link, const Streams& streams, const KnownLives& lives)
-    : context_(&context), link_(&link), streams_(&streams), lives_(&lives) {}
+    : context_(&context),
+      link_(&link),
+      streams_(&streams),
+      lives_(&lives),
+      detour_until_(context.cluster.switches.size(), kLongAgo) {}
+
+void Receipts::on_detour(const Detour& detour, Time now) {
+  if (detour.through_switch < detour_until_.size()) {
+    detour_until_[detour.through_switch] = now + kDetourKept;
+  }
+}
+
+void Receipts::for_each_switch(Time now, const auto& send) const {
+  for (std::size_t index = 0; index < detour_until_.size(); ++index) {
+    if (const NodeId through = node_id(Role::kSwitch, index);
+        through == link_->current() || now < detour_until_[index]) {
+      send(through);
+    }
+  }
+}
 
 void Receipts::on_echo(NodeId from) {
   if (from == link_->current()) {
@@ -26,12 +47,15 @@ Time Receipts::poll(bool with_progress, Time now) {
     unechoed_since_ = kNever;
     progress_due_ = now;
   }
-  send_saved();
+  send_saved(now);
   if (with_progress && now >= progress_due_) {
-    const Stamp latest = link_->latest();
-    Progress receipt{.lives = lives_->all(), .epoch = latest.epoch, .tau_us = latest.time_us};
+    Progress receipt{.lives = lives_->all()};
     streams_->describe(receipt, low_bits_);
-    context_->send(link_->current(), receipt, kProgressTopic);
+    for_each_switch(now, [&](NodeId through) {
+      receipt.epoch = link_->latest(through).epoch;
+      receipt.tau_us = link_->latest(through).time_us;
+      context_->send(through, receipt, kProgressTopic);
+    });
     unechoed_since_ = std::min(unechoed_since_, now);
     progress_due_ = now + kProgressInterval;
   }
@@ -39,7 +63,7 @@ Time Receipts::poll(bool with_progress, Time now) {
                   unechoed_since_ == kNever ? kNever : unechoed_since_ + link_->timeout());
 }
 
-void Receipts::send_saved() {
+void Receipts::send_saved(Time now) {
   std::ranges::sort(listed_);
   listed_.erase(std::ranges::unique(listed_).begin(), listed_.end());
   Saved receipt{.lives = lives_->all()};
@@ -48,7 +72,7 @@ void Receipts::send_saved() {
     const Stream& newest = *streams_->lives_of(publisher).back();
     receipt.marks.push_back(newest.at(newest.on_disk));
     if (receipt.marks.size() == Saved::kMaxMarks || publisher == listed_.back()) {
-      context_->send(link_->current(), receipt, kSavedTopic);
+      for_each_switch(now, [&](NodeId through) { context_->send(through, receipt, kSavedTopic); });
       receipt.marks.clear();
     }
   }

@@ -1,7 +1,7 @@
 // What a witness tells all replicas, through a switch.
 #pragma once
 
-#include <set>
+#include <vector>
 
 #include "state/streams.hpp"
 #include "sync/switch_link.hpp"
@@ -16,11 +16,14 @@ class Receipts {
   void list(std::uint16_t publisher) { listed_.push_back(publisher); }
   /// One of this witness's receipts came back from a switch.
   void on_echo(NodeId from);
+  void on_detour(const Detour& detour, Time now);
   /// Without `with_progress` it proves no freshness.
   Time poll(bool with_progress, Time now);
 
  private:
-  void send_saved();
+  /// Calls `send` with the current switch, and with each other that a replica has asked for lately.
+  void for_each_switch(Time now, const auto& send) const;
+  void send_saved(Time now);
 
   Context* context_;
   SwitchLink* link_;
@@ -28,6 +31,8 @@ class Receipts {
   const KnownLives* lives_;
   std::vector<std::uint16_t> listed_;
   Buffer low_bits_;
+  /// By switch.
+  std::vector<Time> detour_until_;
   Time progress_due_ = kLongAgo;
   /// When the oldest receipt that has not been echoed was sent.
   Time unechoed_since_ = kNever;

@@ -46,6 +46,9 @@ void WitnessMachine::receive(NodeId from, Bytes datagram, Time now) {
     case Kind::kRegister:
       context_->with<Register>(*frame, [&](const Register& request) { on_register(from, request); });
       break;
+    case Kind::kDetour:
+      context_->with<Detour>(*frame, [&](const Detour& detour) { receipts_.on_detour(detour, now); });
+      break;
     case Kind::kOffer:
       context_->with<Offer>(*frame, [&](const Offer& offer) { on_offer(offer); });
       break;
