@@ -19,7 +19,7 @@ namespace {
 
 constexpr int kStepsInTakeover = 5;
 constexpr Duration kLongestStep = std::chrono::milliseconds(100);
-constexpr Duration kScriptPoll = std::chrono::milliseconds(5);
+constexpr Duration kShortStep = std::chrono::milliseconds(5);
 /// How long a stop waits for scripts, and for each publish of the last records.
 constexpr Duration kStopGrace = std::chrono::seconds(1);
 
@@ -130,14 +130,14 @@ class Actions::Worker final : private Effects {
   void run() {
     block_sigpipe();
     for (Time next_step = Clock::now();;) {
-      Mail mail = wait_for_mail(outputs_.scripts().idle() ? next_step - Clock::now() : kScriptPoll);
+      Mail mail = wait_for_mail(outputs_.scripts().idle() ? next_step - Clock::now() : kShortStep);
       if (mail.stop) {
         break;
       }
       if (!mail.empty() || Clock::now() >= next_step) {
         open(mail);
         step();
-        next_step = Clock::now() + step_interval_;
+        next_step = Clock::now() + (coordinator_->in_a_hurry() ? kShortStep : step_interval_);
       }
       outputs_.scripts().turn(Clock::now());
     }
@@ -180,10 +180,11 @@ class Actions::Worker final : private Effects {
     }
     for (const Time deadline = Clock::now() + kStopGrace; !outputs_.scripts().idle() && Clock::now() < deadline;) {
       outputs_.scripts().turn(Clock::now());
-      std::this_thread::sleep_for(kScriptPoll);
+      std::this_thread::sleep_for(kShortStep);
     }
   }
 
+  bool ready(const Subject& subject) override { return outputs_.ready(subject); }
   bool start(const Subject& subject, const detect::Alert& alert) override { return outputs_.start(subject, alert); }
   bool stop(const Record& record) override { return outputs_.stop(record); }
   void refuse(const Subject& subject, Refusal refusal) override { outputs_.refuse(subject, refusal); }

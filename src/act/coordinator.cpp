@@ -9,8 +9,9 @@ namespace {
 
 /// Bans stop short of a full bank, so that they never crowd out a route.
 constexpr std::size_t kMostRecordsForBan = kBankSize - kMostAnnouncements;
-/// In takeover times: a host that has been silent this long may have taken its BGP session with it.
-constexpr std::size_t kSpeakerLostAfter = 20;
+/// In takeover times: how long to trust in a route at a silent host, which may have taken its BGP session with it,
+/// or in an action that its actor recorded and never confirmed.
+constexpr std::size_t kTrustedFor = 20;
 /// In takeover times: a record of a stop must outlast any takeover that raced with it.
 constexpr std::size_t kStopKeptFor = 4;
 
@@ -42,9 +43,19 @@ void Coordinator::step(const View& view, Time now) {
   advance_clocks(view, now);
   read_own(view);
   find_standing(view);
+  for (auto& [subject, own] : own_) {
+    advance_start(own);
+  }
   tidy_own();
   start_due();
   stop_due();
+}
+
+bool Coordinator::in_a_hurry() const {
+  return std::ranges::any_of(own_, [&](const auto& entry) {
+    const std::optional<Start>& start = entry.second.start;
+    return start && *last_step_ - start->time < timing_.takeover;
+  });
 }
 
 std::size_t Coordinator::in_force() const {
@@ -76,6 +87,7 @@ void Coordinator::read_own(const View& view) {
       }
     }
     if (const auto own = own_.find(record.subject); own != own_.end() && own->second.record == record) {
+      own->second.seen = true;
       own->second.shown += fresh_elapsed_;
     }
   }
@@ -103,28 +115,40 @@ void Coordinator::find_standing(const View& view) {
 void Coordinator::tidy_own() {
   for (auto next = own_.begin(); fresh_ && next != own_.end();) {
     auto& [subject, own] = *next++;
-    const Placed& standing = standing_.at(subject);
-    const bool stands = standing.rank == rank_;
-    if (own.unshown_start && (stands ? own.shown > Duration::zero() : !standing.record.in_force)) {
-      settle_start(own, stands);
-    } else if (!stands ||
-               (!own.record.in_force && own.shown >= turns(kStopKeptFor) && !claimed_by_others_.contains(subject))) {
+    if (standing_.at(subject).rank != rank_ ||
+        (!own.record.in_force && own.shown >= turns(kStopKeptFor) && !claimed_by_others_.contains(subject))) {
       release(subject);
     }
   }
 }
 
 // Another actor that could not see this start may have stopped the subject, before it or after. Then nobody knows
-// whether it is in force, and only starting it again makes the record true.
-void Coordinator::settle_start(Own& own, bool stands) {
-  const auto [alert, time] = *own.unshown_start;
-  if (stands && *last_step_ - time < turns(kStopKeptFor)) {
-    own.unshown_start.reset();
-    if (std::exchange(own.record.blind, false)) {
-      put(own.record);
+// whether it is in force, and only doing it again makes the record true.
+void Coordinator::advance_start(Own& own) {
+  if (!own.start) {
+    return;
+  }
+  const Placed& standing = standing_.at(own.record.subject);
+  if (standing.rank != rank_) {
+    if (!standing.record.in_force) {
+      Start again{own.start->alert, *last_step_};
+      put(own.record).start = std::move(again);
     }
-  } else {
-    start(own.record.subject, alert);
+    return;
+  }
+  Start& start = *own.start;
+  const Duration age = *last_step_ - start.time;
+  if (start.done && own.seen && age >= turns(kStopKeptFor)) {
+    start.done = false;
+  }
+  // An outage must not hold the action up, so it goes ahead of its record if it has to.
+  if (!start.done && (own.seen || age >= timing_.takeover / 5)) {
+    start.done = effects_.start(own.record.subject, start.alert);
+    start.time = start.done ? *last_step_ : start.time;
+  }
+  if (start.done && own.seen) {
+    own.record.unsure = false;
+    put(own.record);
   }
 }
 
@@ -144,38 +168,38 @@ void Coordinator::start_due() {
 }
 
 void Coordinator::consider(const Subject& subject, const detect::Alert& alert, Wait& wait) {
-  if (subject.speaker ? route_in_force(subject.target) : ban_in_force(subject.target)) {
+  const Cover cover = cover_of(subject);
+  const std::optional<Refusal> refusal = refusal_of(subject, cover);
+  if (cover == Cover::kSure) {
     wait = {.served = true};
-  } else if (const std::optional<Refusal> refusal = refusal_of(subject)) {
+  } else if (refusal) {
     // The wait begins only when there is room, or the actors would all be due at that moment.
     wait.waited.reset();
     if (!std::exchange(wait.refused, true)) {
       effects_.refuse(subject, *refusal);
     }
-  } else if (due(wait, alert.active())) {
-    wait = start(subject, alert) ? Wait{.served = true} : Wait{Duration::zero(), wait.served, wait.refused};
+  } else if (due(wait, cover, alert.active())) {
+    wait.waited = Duration::zero();
+    if (effects_.ready(subject)) {
+      const std::uint32_t packets_per_s = whole_packets(alert.rate.packets_per_s);
+      put({.subject = subject, .in_force = true, .packets_per_s = packets_per_s, .unsure = true}).start = {alert,
+                                                                                                           *last_step_};
+      routes_ += subject.speaker ? 1 : 0;
+    }
   }
 }
 
-bool Coordinator::due(Wait& wait, bool active) const {
+bool Coordinator::due(Wait& wait, Cover cover, bool active) const {
   wait.waited = wait.waited ? *wait.waited + (wait.served ? fresh_elapsed_ : elapsed_) : Duration::zero();
+  if (cover == Cover::kUnsure) {
+    return active && *wait.waited >= turns(kTrustedFor + rank_);
+  }
   if (wait.served) {
     // Most likely the attack is over and this alert is still running out. Act again only if it proves otherwise.
     return active && *wait.waited >= timing_.hold + turns(rank_ + 1);
   }
   // A stale view may be about to show another's record. Half a turn keeps clear of the next rank's moment.
   return *wait.waited >= turns(rank_) + (fresh_ ? Duration::zero() : timing_.takeover / 2);
-}
-
-bool Coordinator::start(Subject subject, const detect::Alert& alert) {
-  if (!effects_.start(subject, alert)) {
-    return false;
-  }
-  const Record record{
-      .subject = subject, .in_force = true, .packets_per_s = whole_packets(alert.rate.packets_per_s), .blind = !fresh_};
-  put(record).unshown_start = {alert, *last_step_};
-  routes_ += subject.speaker ? 1 : 0;
-  return true;
 }
 
 void Coordinator::stop_due() {
@@ -208,34 +232,30 @@ void Coordinator::stop(const Placed& standing) {
   }
 }
 
-bool Coordinator::ban_in_force(const Target& target) const {
-  const auto found = standing_.find({target});
-  return found != standing_.end() && found->second.record.in_force && vouched_for(found->second);
-}
-
-bool Coordinator::route_in_force(const Target& target) const {
-  for (auto it = standing_.lower_bound({target}); it != standing_.end() && it->first.target == target; ++it) {
-    if (counts_as_route(it->second) && vouched_for(it->second)) {
-      return true;
+Coordinator::Cover Coordinator::cover_of(const Subject& subject) const {
+  if (const auto own = own_.find(subject); own != own_.end() && own->second.start) {
+    return Cover::kSure;
+  }
+  // A route at any speaker will do.
+  Cover cover = Cover::kNone;
+  for (auto it = standing_.lower_bound({subject.target}); it != standing_.end() && it->first.target == subject.target;
+       ++it) {
+    const Placed& standing = it->second;
+    if (subject.speaker ? counts_as_route(standing) : it->first == subject && standing.record.in_force) {
+      cover = std::max(cover, standing.record.unsure ? Cover::kUnsure : Cover::kSure);
     }
   }
-  return false;
-}
-
-// A blind record is believed only while the life that wrote it is there to settle it.
-bool Coordinator::vouched_for(const Placed& standing) const {
-  return !standing.record.blind || (standing.rank == rank_ ? own_.at(standing.record.subject).unshown_start.has_value()
-                                                           : silent_for_[standing.rank] == Duration::zero());
+  return cover;
 }
 
 bool Coordinator::counts_as_route(const Placed& standing) const {
   const std::optional<std::uint8_t> speaker = standing.record.subject.speaker;
   return standing.record.in_force && speaker &&
-         (speaker == speaker_ || silent_for_[standing.rank] < turns(kSpeakerLostAfter));
+         (speaker == speaker_ || silent_for_[standing.rank] < turns(kTrustedFor));
 }
 
-std::optional<Refusal> Coordinator::refusal_of(const Subject& subject) const {
-  if (subject.speaker && routes_ >= max_routes_) {
+std::optional<Refusal> Coordinator::refusal_of(const Subject& subject, Cover cover) const {
+  if (subject.speaker && cover == Cover::kNone && routes_ >= max_routes_) {
     return Refusal::kAtCap;
   }
   return own_.size() >= (subject.speaker ? kBankSize : kMostRecordsForBan) ? std::optional(Refusal::kNoRoom)

@@ -8,7 +8,6 @@
 #include <map>
 #include <optional>
 #include <set>
-#include <utility>
 #include <vector>
 
 #include "act/config.hpp"
@@ -37,7 +36,9 @@ enum class Refusal : std::uint8_t { kAtCap, kNoRoom };
 /// What the coordinator asks of the world.
 class Effects {
  public:
-  /// False if it cannot be done now. It is asked for again, and meanwhile the next actor has its turn.
+  /// False if start() would fail. Then the next actor has its turn.
+  virtual bool ready(const Subject& subject) = 0;
+  /// Both return false if it cannot be done now, and are called again.
   virtual bool start(const Subject& subject, const detect::Alert& alert) = 0;
   virtual bool stop(const Record& record) = 0;
   /// Called at most once for an alert and a kind of subject.
@@ -64,7 +65,8 @@ struct Demand {
 
 Target target_of(const detect::Alert& alert);
 
-/// Actors start things in order of rank, and record them. Only the owner of a subject's standing record stops it.
+/// Actors start things in order of rank, and record each before they do it, so that a crash leaves nothing in force
+/// unknown. Only the owner of a subject's standing record stops it.
 /// If the owner is silent, another first takes the record over, and sees that it has won.
 class Coordinator {
  public:
@@ -77,18 +79,29 @@ class Coordinator {
   /// Call several times in each takeover time.
   void step(const View& view, Time now);
 
+  /// An action waits for its record to come back: step again within a few milliseconds.
+  [[nodiscard]] bool in_a_hurry() const;
   /// What this actor has in force.
   [[nodiscard]] std::size_t in_force() const;
 
  private:
+  /// A start by this life, from its unsure record to the one that confirms it.
+  struct Start {
+    detect::Alert alert;
+    /// When it was recorded, and then when it was done.
+    Time time;
+    bool done = false;
+  };
   struct Own {
     std::size_t slot = 0;
     Record record;
-    /// Why and when this life started it, until a view shows the record.
-    std::optional<std::pair<detect::Alert, Time>> unshown_start;
-    /// How long fresh views have shown the record.
+    std::optional<Start> start;
+    /// A view has shown the record, so other actors have it too.
+    bool seen = false;
+    /// How long fresh views have shown it.
     Duration shown{};
   };
+  enum class Cover : std::uint8_t { kNone, kUnsure, kSure };
   struct Wait {
     std::optional<Duration> waited;
     /// It has been in force during this alert.
@@ -106,19 +119,16 @@ class Coordinator {
   void read_own(const View& view);
   void find_standing(const View& view);
   void tidy_own();
-  void settle_start(Own& own, bool stands);
+  void advance_start(Own& own);
   void start_due();
   void consider(const Subject& subject, const detect::Alert& alert, Wait& wait);
-  bool due(Wait& wait, bool active) const;
-  bool start(Subject subject, const detect::Alert& alert);
+  bool due(Wait& wait, Cover cover, bool active) const;
   void stop_due();
   void stop(const Placed& standing);
 
-  [[nodiscard]] bool ban_in_force(const Target& target) const;
-  [[nodiscard]] bool route_in_force(const Target& target) const;
-  [[nodiscard]] bool vouched_for(const Placed& standing) const;
+  [[nodiscard]] Cover cover_of(const Subject& subject) const;
   [[nodiscard]] bool counts_as_route(const Placed& standing) const;
-  [[nodiscard]] std::optional<Refusal> refusal_of(const Subject& subject) const;
+  [[nodiscard]] std::optional<Refusal> refusal_of(const Subject& subject, Cover cover) const;
   [[nodiscard]] Duration turns(std::size_t count) const { return timing_.takeover * static_cast<int>(count); }
   /// Writes a record that beats the standing one.
   Own& put(Record record);

@@ -31,10 +31,24 @@ Demand Outputs::demand_for(const detect::Alert& alert) const {
           .route = known && !settings_.config.exabgp.pipe.empty() && !why_no_route(target)};
 }
 
+bool Outputs::ready(const Subject& subject) {
+  try {
+    if (subject.speaker) {
+      send_to_pipe(settings_.config.exabgp.pipe, "");
+    }
+    return true;
+  } catch (const Error& error) {
+    report_.count(Event::kExabgpFailure, fmt::format("cannot announce a route: {}", error.what()));
+    return false;
+  }
+}
+
 bool Outputs::start(const Subject& subject, const detect::Alert& alert) {
   const Target& target = subject.target;
   if (subject.speaker) {
-    const bool sent = command("announce", target, announce_command(*prefix_of(target), settings_.config.exabgp));
+    // The settings may have changed since the demand.
+    const bool sent = !why_no_route(target) &&
+                      command("announce", target, announce_command(*prefix_of(target), settings_.config.exabgp));
     if (sent) {
       report_.count(Event::kAnnounce);
     }
@@ -125,7 +139,7 @@ bool Outputs::notify(std::string_view action, const Target& target, double packe
 
 bool Outputs::command(std::string_view action, const Target& target, const std::string& text) {
   try {
-    send_to_pipe(settings_.config.exabgp.pipe, text);
+    send_to_pipe(settings_.config.exabgp.pipe, text + "\n");
   } catch (const Error& error) {
     report_.count(Event::kExabgpFailure, fmt::format("cannot {}: {}", text, error.what()));
     return false;
@@ -137,7 +151,7 @@ bool Outputs::command(std::string_view action, const Target& target, const std::
 bool Outputs::write_line(const std::string& line) {
   try {
     if (!settings_.config.json_lines.empty()) {
-      append_line(settings_.config.json_lines, line);
+      append_to_file(settings_.config.json_lines, line + "\n");
     }
     return true;
   } catch (const Error& error) {

@@ -23,6 +23,7 @@ class Outputs {
   [[nodiscard]] Demand demand_for(const detect::Alert& alert) const;
 
   /// As in Effects.
+  bool ready(const Subject& subject);
   bool start(const Subject& subject, const detect::Alert& alert);
   bool stop(const Record& record);
   void refuse(const Subject& subject, Refusal refusal);

@@ -7,12 +7,12 @@ namespace tallycast::act {
 namespace {
 
 // bytes:   target id (32), version (32)
-// packets: packets a second (32), check (24), present, in force, is a sum, is a route, blind, speaker (3)
+// packets: packets a second (32), check (24), present, in force, is a sum, is a route, unsure, speaker (3)
 constexpr std::uint64_t kPresent = 0x80;
 constexpr std::uint64_t kInForce = 0x40;
 constexpr std::uint64_t kIsSum = 0x20;
 constexpr std::uint64_t kIsRoute = 0x10;
-constexpr std::uint64_t kBlind = 0x08;
+constexpr std::uint64_t kUnsure = 0x08;
 constexpr std::uint64_t kSpeakerMask = 0x07;
 constexpr std::uint64_t kCheckMask = 0xFFFF'FF00;
 
@@ -41,7 +41,7 @@ Counts encode(const Record& record) {
   const std::uint64_t first = std::uint64_t{target.id} << 32U | record.version;
   const std::uint64_t second = std::uint64_t{record.packets_per_s} << 32U | kPresent |
                                (record.in_force ? kInForce : 0) | (target.is_sum ? kIsSum : 0) |
-                               (record.blind ? kBlind : 0) | (speaker ? kIsRoute | *speaker : 0);
+                               (record.unsure ? kUnsure : 0) | (speaker ? kIsRoute | *speaker : 0);
   return {first, second | (mix(mix(mix(first) + second)) & kCheckMask)};
 }
 
@@ -49,7 +49,7 @@ std::optional<Record> decode(const Counts& counts) {
   Record record{.version = static_cast<std::uint32_t>(counts.bytes),
                 .in_force = (counts.packets & kInForce) != 0,
                 .packets_per_s = static_cast<std::uint32_t>(counts.packets >> 32U),
-                .blind = (counts.packets & kBlind) != 0};
+                .unsure = (counts.packets & kUnsure) != 0};
   record.subject.target = {(counts.packets & kIsSum) != 0, static_cast<std::uint32_t>(counts.bytes >> 32U)};
   if ((counts.packets & kIsRoute) != 0) {
     record.subject.speaker = static_cast<std::uint8_t>(counts.packets & kSpeakerMask);

@@ -39,8 +39,8 @@ struct Record {
   bool in_force = false;
   /// At the time of the ban, for the script's arguments when it is lifted.
   std::uint32_t packets_per_s = 0;
-  /// Started on a stale view, so another actor may have stopped it since.
-  bool blind = false;
+  /// Written ahead of the action, and not yet confirmed. It may or may not be in force.
+  bool unsure = false;
   friend bool operator==(const Record&, const Record&) = default;
 };
 

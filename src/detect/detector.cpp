@@ -301,6 +301,7 @@ class Detector::State {
   }
 
   void add_to_survey(const AppliedUpdate& update) {
+    survey_->add_update(update.sum);
     for (const Entry& entry : update.entries) {
       const bool marked = !step_ || by_key_.contains(entry.key) || table_->profile(entry.key).pinned;
       survey_->add_entry(entry, marked ? kEveryEntry : *step_);

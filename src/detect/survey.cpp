@@ -21,15 +21,14 @@ Counts step_for(const Counts& total, Duration span) {
 
 void Survey::add_entry(const Entry& entry, Counts step) {
   ++sampled_;
+  if (amounts_.size() >= kMostKeys && !amounts_.contains(entry.key)) {
+    return;
+  }
   // An entry of 1/n of a step stands for about n like it.
   const Amount amount = Amount::of(entry.counts);
   const Amount steps = Amount::of(step);
   const float part = std::max(amount.bytes / steps.bytes, amount.packets / steps.packets);
-  const float weight = part >= 1 || part == 0 ? 1 : 1 / part + 0.5F;
-  total_ += {static_cast<std::uint64_t>(amount.bytes * weight), static_cast<std::uint64_t>(amount.packets * weight)};
-  if (amounts_.size() < kMostKeys || amounts_.contains(entry.key)) {
-    amounts_[entry.key].add(amount, weight);
-  }
+  amounts_[entry.key].add(amount, part >= 1 || part == 0 ? 1 : 1 / part + 0.5F);
 }
 
 bool Survey::turn(Time now) {

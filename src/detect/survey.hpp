@@ -17,6 +17,7 @@ class Survey {
  public:
   /// `step` is the Watch's for this key: {1, 1} if it is marked.
   void add_entry(const Entry& entry, Counts step);
+  void add_update(const Counts& sum) { total_ += sum; }
   /// True if a period ended, so that step() may have changed.
   bool turn(Time now);
 

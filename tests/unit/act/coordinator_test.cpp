@@ -22,6 +22,7 @@ constexpr unsigned kCap = 3;
 using Records = std::map<std::pair<std::size_t, std::size_t>, std::optional<Record>>;
 
 struct Actor final : Effects {
+  bool ready(const Subject& subject) override { return !subject.speaker || pipe_works; }
   bool start(const Subject& subject, const detect::Alert& /*alert*/) override {
     return note(subject, subject.speaker ? "announce" : "ban");
   }
@@ -45,6 +46,7 @@ struct Actor final : Effects {
   std::optional<Coordinator> coordinator;
   bool paused = false;
   bool cut_off = false;
+  bool mute = false;
   bool pipe_works = true;
   unsigned refusals = 0;
   Records unsent;
@@ -101,7 +103,7 @@ class World {
     }
     detect(actor);
     actor.coordinator->step(actor.view, now_);
-    if (!actor.cut_off) {
+    if (!actor.cut_off && !actor.mute) {
       for (const auto& [place, record] : std::exchange(actor.unsent, {})) {
         saved_[place] = record;
       }
@@ -156,7 +158,7 @@ void calm(World& world, Duration length = 15s) {
 
 TEST(Coordinator, OneAttackMakesOneActionAtOnceAndLeavesNoRecord) {
   World world;
-  flood(world, kStep);
+  flood(world, 2 * kStep);
   EXPECT_THAT(world.routes, ElementsAre("announce by 0"));
   flood(world, 10s);
   calm(world, 2s);
@@ -189,6 +191,34 @@ TEST(Coordinator, ARestartOfAnyLengthGivesOneAnnouncementAndOneWithdrawal) {
     ASSERT_EQ(world.bans.size(), 2U);
     ASSERT_EQ(world.records(), 0U);
   }
+}
+
+TEST(Coordinator, ACrashBetweenRecordAndActionDelaysItAndLosesNothing) {
+  World world;
+  flood(world, kStep);
+  world.kill(0);
+  flood(world, 12s);
+  calm(world);
+  EXPECT_THAT(world.routes, ElementsAre("announce by 1", "withdraw by 1"));
+}
+
+TEST(Coordinator, ACrashBeforeTheConfirmationLeavesNoRouteBehind) {
+  World world(false);
+  flood(world, kStep);
+  world.actors[0].mute = true;
+  flood(world, kStep);
+  world.restart(0);
+  world.actors[0].mute = false;
+  flood(world, 3s);
+  calm(world);
+  EXPECT_THAT(world.routes, ElementsAre("announce by 0", "withdraw by 0"));
+}
+
+TEST(Coordinator, AnOutageDoesNotHoldAnActionUp) {
+  World world;
+  world.actors[0].cut_off = true;
+  flood(world, kTiming.takeover);
+  EXPECT_THAT(world.routes, ElementsAre("announce by 0"));
 }
 
 TEST(Coordinator, NothingIsWithdrawnWhileStale) {
@@ -268,7 +298,7 @@ TEST(Coordinator, UnderRandomFaultsEveryAttackIsActedOnAndEverythingIsLifted) {
           actor.cut_off = random() % 3 == 0;
           break;
         default:
-          // An actor killed with an action still unrecorded forgets it: a documented edge.
+          // An actor that is killed while cut off forgets what it did meanwhile: a documented edge.
           if (actor.coordinator && actor.unsent.empty()) {
             world.kill(rank);
           } else if (!actor.coordinator && !actor.cut_off) {
@@ -286,7 +316,7 @@ TEST(Coordinator, UnderRandomFaultsEveryAttackIsActedOnAndEverythingIsLifted) {
         world.restart(actor.rank);
       }
     }
-    flood(world, 6s);
+    flood(world, 12s);
     ASSERT_THAT(world.routes.back(), testing::StartsWith("announce")) << seed;
     calm(world);
     ASSERT_THAT(world.routes.back(), testing::StartsWith("withdraw")) << seed;

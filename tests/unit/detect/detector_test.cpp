@@ -266,7 +266,7 @@ TEST(Survey, RanksKeysAtAnyLoadWithOrWithoutLimits) {
     EXPECT_EQ(busiest[1].key, Key{1});
     EXPECT_NEAR(busiest[0].rate.bits_per_s, top, 0.05 * top);
     EXPECT_NEAR(busiest[2].rate.bits_per_s, top / 100, 0.25 * top / 100);
-    EXPECT_NEAR(rig.detector.network_rate().bits_per_s, 2.5 * top, 0.05 * 2.5 * top);
+    EXPECT_NEAR(rig.detector.network_rate().bits_per_s, 2.5 * top, 0.01 * top);
   }
 }
 

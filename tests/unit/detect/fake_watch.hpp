@@ -28,6 +28,7 @@ class FakeWatch final : public Watch {
   void filter(std::span<const Entry> entries, AppliedUpdate& update) {
     passed_.clear();
     for (const Entry& entry : entries) {
+      update.sum += entry.counts;
       State& state = keys_.at(raw(entry.key));
       state.gathered += entry.counts;
       if (state.marked || state.gathered.bytes >= step_.bytes || state.gathered.packets >= step_.packets) {
