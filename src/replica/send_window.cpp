@@ -68,7 +68,7 @@ void SendWindow::on_echo(NodeId from, std::uint64_t number, const Stamp& stamp, 
   update->echoed = now;
   last_echoed_ = std::max(last_echoed_, number);
   if (update->resends == 0) {
-    link_->sample_round_trip(now - update->sent);
+    link_->sample_round_trip(update->sent, now);
   } else {
     resends_.earn(kEarnedByEchoedResend);
   }
@@ -128,7 +128,7 @@ void SendWindow::resend(Time now) {
     if (update.is_echoed()) {
       continue;
     }
-    const auto due = [&] { return update.sent + (link_->timeout() * std::clamp(update.resends / 2, 1U, 8U)); };
+    const auto due = [&] { return update.sent + link_->backoff(std::clamp(update.resends / 2, 1U, 8U)); };
     if (due() <= now && resends_.spend(1, now)) {
       context_->network.send(link_->for_attempt(++update.resends, now), update.frame);
       ++context_->metrics.updates_resent;

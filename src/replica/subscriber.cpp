@@ -32,14 +32,18 @@ Subscriber::Subscriber(Context& context, const SwitchLink& link, Observer& obser
 /// A publisher's lives never overlap, so neither may their places, however late each was first heard.
 PublisherClock::Placement Subscriber::place(Stream& stream, Time publisher_end) const {
   const Streams& streams = follower_.ledger.streams;
+  bool overtaken = false;
   if (!stream.clock.has_placed() || !streams.is_newest(stream)) {
     for (const Stream* const other : streams.lives_of(stream.publisher)) {
-      if (other != &stream) {
+      if (other->life < stream.life) {
         stream.clock.follow(other->clock);
       }
+      overtaken = overtaken || (other->life > stream.life && other->clock.has_placed());
     }
   }
-  return stream.clock.place(publisher_end);
+  PublisherClock::Placement placed = stream.clock.place(publisher_end);
+  placed.taken_until = overtaken ? std::max(placed.taken_until, placed.end) : placed.taken_until;
+  return placed;
 }
 
 void Subscriber::on_applied(Stream& stream, const Update& update, std::optional<std::uint32_t> entries, Time now) {

@@ -7,6 +7,8 @@ namespace {
 
 /// What a held update costs beyond its bytes.
 constexpr std::size_t kHeldOverhead = 64;
+/// A switch may reorder a whole tick.
+constexpr std::size_t kLeastHeldBytes = std::size_t{64} << 10U;
 
 }  // namespace
 
@@ -16,7 +18,7 @@ Ledger::Ledger(Context& context, Listener& listener, std::size_t retain_bytes, s
       context_(&context),
       listener_(&listener),
       topics_(std::move(topics)),
-      most_held_bytes_(2 * retain_bytes),
+      most_held_bytes_(std::max(2 * retain_bytes, kLeastHeldBytes)),
       heard_(context.cluster.replicas.size(), kLongAgo) {
   for (const VariableSpec& variable : context.layout.variables()) {
     totals.emplace_back(variable.keys);

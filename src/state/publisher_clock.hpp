@@ -21,7 +21,7 @@ class PublisherClock {
   void observe(Time earliest, Time now) { offset_.observe(now - earliest, now); }
 
   [[nodiscard]] bool has_placed() const { return tick_end_ != kLongAgo; }
-  /// Keeps this life's ticks clear of those of another life, whose offset may be wrong by another amount.
+  /// Keeps this life's ticks clear of those of an earlier one, whose offset may be wrong by another amount.
   void follow(const PublisherClock& other) {
     taken_until_ = std::max({taken_until_, other.taken_until_, other.tick_placed_});
   }

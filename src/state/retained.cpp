@@ -39,7 +39,7 @@ void Retained::keep(Stream& stream, std::uint64_t number, Frame frame) {
 
 void Retained::drop_oldest() {
   const Slot& old = slot(oldest_++);
-  if (old.number > old.stream->released) {
+  if (old.number > old.stream->released || keeps_all_) {
     pin(*old.stream, old.number, bytes_of(old));
   } else {
     old.stream->dropped = std::max(old.stream->dropped, old.number);
@@ -50,6 +50,14 @@ void Retained::pin(Stream& stream, std::uint64_t number, Bytes frame) {
   if (stream.pinned.try_emplace(number, frame.begin(), frame.end()).second) {
     metrics_->pinned_bytes += frame.size();
     stream.has_pinned = true;
+  }
+}
+
+void Retained::keep_all(bool on, Streams& streams) {
+  if (std::exchange(keeps_all_, on) && !on) {
+    for (Stream& stream : streams.all()) {
+      unpin(stream);
+    }
   }
 }
 

@@ -25,10 +25,13 @@ class Retained {
   /// The stream's bodies up to `number` are safe elsewhere.
   void release(Stream& stream, std::uint64_t number) {
     stream.released = std::max(stream.released, number);
-    if (stream.has_pinned) {
+    if (stream.has_pinned && !keeps_all_) {
       unpin(stream);
     }
   }
+
+  /// While this is on, released bodies are kept too. Turning it off drops them.
+  void keep_all(bool on, Streams& streams);
 
   /// What is here of the numbers from `first` to `last`, in order.
   [[nodiscard]] Found find(const Stream& stream, std::uint64_t first, std::uint64_t last) const;
@@ -61,6 +64,7 @@ class Retained {
   std::uint64_t oldest_ = 1;
   std::uint64_t next_ = 1;
   std::uint64_t position_ = 0;
+  bool keeps_all_ = false;
 };
 
 }  // namespace tallycast

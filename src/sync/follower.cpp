@@ -8,6 +8,12 @@ namespace tallycast {
 
 using namespace std::chrono_literals;
 
+namespace {
+
+constexpr std::size_t kLeastKeptForImage = std::size_t{8} << 20U;
+
+}  // namespace
+
 Follower::Follower(Context& context, Host& host, const SwitchLink& link, std::size_t retain_bytes,
                    std::vector<bool> topics)
     : ledger(context, host, retain_bytes, std::move(topics)),
@@ -19,7 +25,8 @@ Follower::Follower(Context& context, Host& host, const SwitchLink& link, std::si
       context_(&context),
       host_(&host),
       link_(&link),
-      snapshot_client_(context, link, peers) {}
+      snapshot_client_(context, link, peers),
+      most_kept_for_image_(std::max(4 * retain_bytes, kLeastKeptForImage)) {}
 
 void Follower::receive(NodeId from, const Frame& frame, Time now) {
   Context& context = *context_;
@@ -78,6 +85,9 @@ void Follower::receive(NodeId from, const Frame& frame, Time now) {
 
 Time Follower::poll(Time now) {
   const Time repair = repairer.poll(now);
+  // An image is refused if it lacks something dropped here, and the ring may turn over while one is on its way.
+  const bool awaits_image = repairer.needs_snapshot() || snapshot_client_.busy();
+  ledger.retained.keep_all(awaits_image && context_->metrics.pinned_bytes < most_kept_for_image_, ledger.streams);
   return std::min({repair, snapshot_client_.poll(repairer.needs_snapshot(), now), snapshots.poll(now)});
 }
 

@@ -47,6 +47,7 @@ class Follower {
   Host* host_;
   const SwitchLink* link_;
   SnapshotClient snapshot_client_;
+  std::size_t most_kept_for_image_;
 };
 
 }  // namespace tallycast

@@ -132,7 +132,7 @@ Time Repairer::poll(Time now) {
       if (const std::uint64_t asked = ask(*stream, kMostAskedAtOnce, request, now); asked > 0) {
         outstanding += asked;
         ++repair.attempts;
-        repair.due = now + (link_->timeout() * std::clamp(repair.attempts / 4, 1U, 8U));
+        repair.due = now + link_->backoff(std::clamp(repair.attempts / 4, 1U, 8U));
       } else {
         repair.due = now + kGrace;
       }

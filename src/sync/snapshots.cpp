@@ -11,6 +11,7 @@ using namespace std::chrono_literals;
 constexpr Duration kRecent = 200ms;
 constexpr Duration kKeptAfterUse = 500ms;
 constexpr std::size_t kMostImages = 3;
+constexpr Duration kBetweenImages = 20ms;
 constexpr Duration kBetweenSteps = 50us;
 constexpr double kPagesPerSecond = 250'000;
 constexpr std::uint32_t kFirstWindow = 64;
@@ -44,11 +45,15 @@ const Buffer* SnapshotServer::image(std::uint64_t id) const {
 
 void SnapshotServer::serve(NodeId to, const SnapshotRequest& request, Time now) {
   const auto found = std::ranges::find_if(images_, [&](const Image& image) {
-    return request.image == 0 ? now - image.captured < kRecent : image.id == request.image;
+    return request.image == 0 ? now < image.recent_until && now - image.captured <= request.most_age_us * 1us
+                              : image.id == request.image;
   });
   if (found != images_.end()) {
     send_pages(to, *found, request.runs, now);
     return;
+  }
+  if (request.image == 0 && images_.size() >= kMostImages) {
+    std::erase_if(images_, [now](const Image& image) { return now - image.used > kRecent / 2; });
   }
   if (request.image == 0 && !building() && images_.size() < kMostImages) {
     build(now);
@@ -75,7 +80,8 @@ Time SnapshotServer::poll(Time now) {
   std::erase_if(images_, [now](const Image& image) { return now - image.used > kKeptAfterUse; });
   if (builder_ && builder_->step()) {
     // However long it took, those who waited for it must find it recent.
-    images_.push_back({next_.id, std::max(next_.captured, now - (kRecent / 2)), now, builder_->take()});
+    images_.push_back(
+        {next_.id, next_.captured, std::max(next_.captured + kRecent, now + (kRecent / 2)), now, builder_->take()});
     builder_.reset();
   }
   return builder_ ? now + kBetweenSteps : kNever;
@@ -103,15 +109,17 @@ Time SnapshotClient::poll(bool wanted, Time now) {
     const bool from_witness = role_of(context_->self) == Role::kWitness || attempts_++ % 2 == 1;
     transfer_ = Transfer{.server = from_witness ? peers_->witness() : peers_->any(), .window = kFirstWindow};
   }
-  ask(*transfer_);
+  ask(*transfer_, now);
   return due_ = now + link_->timeout() + 4ms;
 }
 
-void SnapshotClient::ask(Transfer& transfer) {
+void SnapshotClient::ask(Transfer& transfer, Time now) {
   if (transfer.image != 0) {
     transfer.window = std::clamp(transfer.arrived * 2, kFirstWindow / 2, kMostWindow);
   }
-  SnapshotRequest request{.image = transfer.image};
+  // If the last image was not enough, another from before it would not be either.
+  const auto since_last_us = std::min<std::int64_t>((now - finished_) / 1us, UINT32_MAX);
+  SnapshotRequest request{.image = transfer.image, .most_age_us = static_cast<std::uint32_t>(since_last_us)};
   transfer.asked = transfer.arrived = 0;
   const std::size_t pages = transfer.image == 0 ? transfer.window : transfer.have.size();
   for (std::uint32_t page = 0; page < pages && transfer.asked < transfer.window; ++page) {
@@ -165,8 +173,8 @@ std::optional<Buffer> SnapshotClient::on_page(NodeId from, const SnapshotPage& p
     due_ = page.page == transfer.last_asked ? now : std::max(due_, now + 2ms);
     return std::nullopt;
   }
-  // If it is refused, its server will offer the same one for a while.
-  due_ = now + (kRecent / 4);
+  finished_ = now;
+  due_ = now + kBetweenImages;
   Buffer image = std::move(transfer.bytes);
   transfer_.reset();
   return image;

@@ -33,6 +33,7 @@ class SnapshotServer {
   struct Image {
     std::uint64_t id = 0;
     Time captured;
+    Time recent_until;
     Time used;
     Buffer bytes;
   };
@@ -55,6 +56,7 @@ class SnapshotClient {
 
   /// Works while `wanted`, and finishes a transfer that has begun.
   Time poll(bool wanted, Time now);
+  [[nodiscard]] bool busy() const { return transfer_.has_value(); }
   void on_wait(NodeId from, const SnapshotWait& wait, Time now);
   /// Returns the image that this page completes.
   std::optional<Buffer> on_page(NodeId from, const SnapshotPage& page, Time now);
@@ -73,7 +75,7 @@ class SnapshotClient {
     unsigned silent_rounds = 0;
   };
 
-  void ask(Transfer& transfer);
+  void ask(Transfer& transfer, Time now);
 
   Context* context_;
   const SwitchLink* link_;
@@ -81,6 +83,8 @@ class SnapshotClient {
   std::optional<Transfer> transfer_;
   unsigned attempts_ = 0;
   Time due_ = kLongAgo;
+  /// When the last image came.
+  Time finished_ = kLongAgo;
 };
 
 }  // namespace tallycast

@@ -15,6 +15,7 @@ constexpr Duration kHelloRetry = 20ms;
 constexpr Duration kUnanswered = 300ms;
 /// A restarted switch is left alone until every node has had time to subscribe again.
 constexpr Duration kSettling = 300ms;
+constexpr Duration kMostBackoff = 60ms;
 constexpr Duration kUplinkSampled = 500ms;
 /// Receipts come every few milliseconds, so a leaf that brings nothing for this long, plus a round trip, is dead.
 constexpr Duration kLeafSilence = 8ms;
@@ -57,6 +58,9 @@ std::optional<RangeRequest> SwitchLink::observe(NodeId from, const Frame& frame,
     leaf_attempts_ = 0;
   } else if (role_of(from) != Role::kSwitch) {
     return std::nullopt;
+  }
+  if (frame.kind() == Kind::kEcho && echoed_ <= leaf_heard_) {
+    echoed_ = now;
   }
   const Stamp stamp = frame.stamp();
   const auto source = std::ranges::find(switches_, stamp.epoch, [](const Switch& known) { return known.latest.epoch; });
@@ -108,7 +112,7 @@ void SwitchLink::on_welcome(NodeId from, const Welcome& welcome, Time now) {
     source.previous_best = std::exchange(source.best, {sent, welcome.time_us});
   }
   source.round_trips.observe(now - sent, now);
-  sample_round_trip(now - sent);
+  sample_round_trip(sent, now);
   const bool home_is_back = index_of(from) == home_ && sent > moved_at_ && now - source.answering_since > kSettling;
   if (home_is_back || (!answers(current_, now) && switches_[current_].hello_sent + timeout() < now)) {
     current_ = index_of(from);
@@ -133,16 +137,32 @@ std::optional<Time> SwitchLink::earliest(Epoch epoch, std::uint64_t time_us) con
   return std::nullopt;
 }
 
-void SwitchLink::sample_round_trip(Duration sample) {
+void SwitchLink::sample_round_trip(Time sent, Time now) {
+  Duration sample = now - sent;
   if (!round_trip_) {
     round_trip_ = std::min<Duration>(sample, 50ms);
     return;
   }
-  // One pause of either side says little about the next round trip.
-  sample = std::min(sample, 2 * timeout());
+  // One pause of either side says little about the next round trip, however many answers it held up.
+  if (sample > timeout()) {
+    if (sent < slow_at_) {
+      return;
+    }
+    slow_at_ = now;
+    sample = std::min(sample, 2 * timeout());
+  }
   deviation_ += (std::chrono::abs(sample - *round_trip_) - deviation_) / 8;
   *round_trip_ += (sample - *round_trip_) / 8;
+  // An idle node has few samples, and must not take seconds to forget a slow spell.
+  if (sample < *round_trip_ / 2) {
+    *round_trip_ /= 2;
+  }
+  if (sample < deviation_) {
+    deviation_ -= deviation_ / 4;
+  }
 }
+
+Duration SwitchLink::backoff(unsigned times) const { return std::clamp(kMostBackoff, timeout(), timeout() * times); }
 
 Duration SwitchLink::timeout() const {
   return std::min<Duration>(round_trip_.value_or(10ms) + std::max<Duration>(4 * deviation_, batch_ + 2ms), 500ms);
@@ -215,10 +235,13 @@ Time SwitchLink::poll_leaf(Time now) {
   if (leaf_moved_at_ == kLongAgo) {
     leaf_moved_at_ = now;
   }
-  // A node that only publishes hears nothing but the acknowledgment of its own heartbeats.
-  const Duration silence = interest_ == Interest::kSavedOnly ? kHelloInterval + kHelloRetry : kLeafSilence;
   const auto silent_at = [&] {
-    return std::max(leaf_heard_, leaf_moved_at_) + silence + (timeout() * (1 + std::min(leaf_attempts_, 4U)));
+    Time expected = std::max(leaf_heard_, leaf_moved_at_);
+    // A node that only publishes can count on nothing but the acknowledgment of its own updates.
+    if (interest_ == Interest::kSavedOnly) {
+      expected = echoed_ > leaf_heard_ ? std::max(expected, echoed_) + kLeafSilence : expected + (2 * kHelloInterval);
+    }
+    return expected + kLeafSilence + (timeout() * (1 + std::min(leaf_attempts_, 4U)));
   };
   if (now >= silent_at()) {
     ++leaf_attempts_;

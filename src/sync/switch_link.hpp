@@ -29,9 +29,11 @@ class SwitchLink {
   /// Leaves the current switch for another that answers, until the preferred one answers again.
   void move(Time now);
 
-  void sample_round_trip(Duration sample);
+  void sample_round_trip(Time sent, Time now);
   /// How long to wait for an answer that takes one round trip.
   [[nodiscard]] Duration timeout() const;
+  /// `times` the timeout, but not so long that a healed network waits for it.
+  [[nodiscard]] Duration backoff(unsigned times) const;
   /// Half the least recent round trip, and zero until there have been enough to trust. Too much would make subscribers
   /// place this node's traffic too early, and they correct only the opposite error quickly.
   [[nodiscard]] Duration uplink(Time now) const;
@@ -82,6 +84,8 @@ class SwitchLink {
   Time moved_at_ = kLongAgo;
   std::optional<Duration> round_trip_;
   Duration deviation_{};
+  /// When the last sample came that was slower than the timeout.
+  Time slow_at_ = kLongAgo;
   std::size_t detour_ = 0;
   Time detour_due_ = kLongAgo;
 
@@ -89,6 +93,8 @@ class SwitchLink {
   std::size_t home_leaf_ = 0;
   std::size_t leaf_ = 0;
   Time leaf_heard_ = kLongAgo;
+  /// When the first echo since then came from a switch.
+  Time echoed_ = kLongAgo;
   Time leaf_moved_at_ = kLongAgo;
   Time leaf_hello_due_ = kLongAgo;
   /// Moves since a leaf last brought a frame.

@@ -208,11 +208,13 @@ struct PageRun {
 
 struct SnapshotRequest {
   static constexpr Kind kKind = Kind::kSnapshotRequest;
-  static constexpr std::size_t kMaxRuns = (kMaxBody - 12) / 6;
+  static constexpr std::size_t kMaxRuns = (kMaxBody - 16) / 6;
   /// Zero asks for a recent one.
   std::uint64_t image = 0;
   std::vector<PageRun> runs;
-  static void fields(auto& io, auto& m) { io(m.image, m.runs); }
+  /// With image zero: one older than this will not do.
+  std::uint32_t most_age_us = UINT32_MAX;
+  static void fields(auto& io, auto& m) { io(m.image, m.runs, m.most_age_us); }
 };
 
 struct SnapshotPage {

@@ -121,6 +121,17 @@ void Audit::require(const std::vector<History::Event>& events, std::size_t& next
   }
 }
 
+std::string Audit::describe() const {
+  std::string text;
+  for (const Stream& stream : ledger_->streams.all()) {
+    text += fmt::format(" {}", name_of(stream.at(stream.through)));
+    if (stream.wanted > stream.through) {
+      text += fmt::format("(lacks {}, holds {})", stream.wanted - stream.through, stream.early.size());
+    }
+  }
+  return text;
+}
+
 bool Audit::has_all_saved() {
   for (; awaited_ < history_->saved.size(); ++awaited_) {
     const History::Event& event = history_->saved[awaited_];

@@ -25,6 +25,8 @@ class Audit {
   /// Whether it has every saved update that has entries.
   [[nodiscard]] bool has_all_saved();
 
+  /// The vector, with what each stream lacks.
+  [[nodiscard]] std::string describe() const;
   /// Whether the two have equal totals for every key that this one subscribes to.
   [[nodiscard]] bool agrees_with(const Audit& full) const;
   [[nodiscard]] bool subscribed(std::uint32_t variable, Key key) const;

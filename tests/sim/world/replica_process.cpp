@@ -81,6 +81,11 @@ void ReplicaProcess::on_saved(const Ack& ack, Time /*now*/) {
 
 void ReplicaProcess::on_applied(const AppliedUpdate& update, Time now) {
   audit_->require_saved(started_, "P5");
+  if (world_->now() >= world_->telling.datagrams_from) {
+    const auto ms = [this](Time local) { return to_ms(clock_.real(local).time_since_epoch()); };
+    world_->tell("  {} applies {}: {} bytes from {:.3f} to {:.3f} ms, unseen from {:.3f}", name_of(node()),
+                 name_of(update.id), update.sum.bytes, ms(update.begin), ms(update.end), ms(update.unseen_from));
+  }
   audit_->on_applied(update);
   detector_->on_applied(update, now);
 }

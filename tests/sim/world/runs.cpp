@@ -14,6 +14,7 @@ Report report_on(Simulation& simulation, const std::function<void()>& run) {
   try {
     run();
   } catch (const std::exception& error) {
+    simulation.tell_state();
     report.violation = fmt::format("{} (at {:.3f} ms)", error.what(), to_ms(simulation.world.now().time_since_epoch()));
   }
   const World& world = simulation.world;
@@ -118,9 +119,10 @@ class RandomRun {
     world_->fabric.weather = {.loss = 0.3, .loss_burst = 3};
     simulation_->run_for(30ms);
     world_->fabric.weather = {};
-    const std::size_t which = dice_->below(3);
+    // Two replicas that have each dropped what the other lacks need a witness, so small rings keep theirs.
+    const bool rings_suffice = world_->plan.cluster.tuning.replica_retain_bytes >= std::size_t{64} << 10U;
+    const std::size_t which = rings_suffice && !cut_ ? dice_->below(3) : 1;
     for (const NodeId node : simulation_->hosts.nodes()) {
-      // A node that was cut off may be too far behind for anyone but a witness to help it.
       if (role_of(node) == Role::kSwitch ? which != 0 : role_of(node) == Role::kWitness && which != 1) {
         simulation_->hosts.kill(node);
       }

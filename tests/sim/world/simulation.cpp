@@ -1,7 +1,5 @@
 #include "sim/world/simulation.hpp"
 
-#include <fmt/ranges.h>
-
 namespace tallycast::sim {
 namespace {
 
@@ -61,7 +59,7 @@ void Simulation::check_memory(const Process& process) const {
   const std::size_t retained =
       role_of(process.node()) == Role::kWitness ? tuning.witness_retain_bytes : tuning.replica_retain_bytes;
   const Metrics& metrics = process.metrics();
-  if (metrics.held_bytes > (2 * retained) + (2 * kMaxDatagram) || metrics.unsaved_bytes > kMostUnsaved) {
+  if (metrics.held_bytes > (2 * retained) + (std::size_t{64} << 10U) || metrics.unsaved_bytes > kMostUnsaved) {
     throw Violation("bounds", "{} holds {} early and {} unsaved bytes", name_of(process.node()), metrics.held_bytes,
                     metrics.unsaved_bytes);
   }
@@ -86,13 +84,19 @@ void Simulation::heal() {
   supervising_ = true;
 }
 
+void Simulation::tell_state() {
+  for (const NodeId node : hosts.nodes()) {
+    if (Process& process = hosts.process(node); process.running() && role_of(node) >= Role::kWitness) {
+      const Metrics& metrics = process.metrics();
+      world.tell("{} is {}ready, has refused {} snapshots, and has{}", name_of(node),
+                 process.status().ready ? "" : "not ", metrics.snapshots_refused,
+                 process.audit() != nullptr ? process.audit()->describe() : " no totals");
+    }
+  }
+}
+
 void Simulation::demand(std::string_view promise, const std::function<std::string()>& complaint) {
   if (!run_until([&] { return complaint().empty(); }, kRecoveryBound)) {
-    for (const NodeId node : hosts.nodes()) {
-      if (Process& process = hosts.process(node); process.running()) {
-        world.tell("{}: {}", name_of(node), fmt::join(process.status().problems, " "));
-      }
-    }
     throw Violation(promise, "after 1 s, {}", complaint());
   }
 }
@@ -124,23 +128,27 @@ void Simulation::await_recovery(bool fresh) {
 std::string Simulation::unconverged(bool saving) {
   std::vector<Process*> subscribers;
   const Audit* full = nullptr;
+  // The only copies of a saved update may be at the witnesses, and a partial subscriber may have passed it.
+  const bool witness_left =
+      std::ranges::any_of(hosts.nodes(Role::kWitness), [this](NodeId node) { return hosts.process(node).awake(); });
   for (const NodeId node : hosts.nodes()) {
     Process& process = hosts.process(node);
     const bool is_replica = role_of(node) == Role::kReplica;
     if (saving && is_replica && process.awake() && !hosts.replica(node).drained()) {
       return name_of(node) + " has counts that are not saved";
     }
-    if (!process.awake() || process.audit() == nullptr) {
+    const bool partial = is_replica && world.plan.topics[index_of(node)];
+    if (!process.awake() || process.audit() == nullptr || (partial && !witness_left)) {
       continue;
     }
     if (is_replica && !hosts.replica(node).ask()) {
       return name_of(node) + " has not caught up";
     }
-    if (!process.audit()->has_all_saved()) {
+    if (witness_left && !process.audit()->has_all_saved()) {
       return name_of(node) + " lacks a saved update";
     }
     subscribers.push_back(&process);
-    full = full == nullptr && (!is_replica || !world.plan.topics[index_of(node)]) ? process.audit() : full;
+    full = full == nullptr && !partial ? process.audit() : full;
   }
   for (Process* const process : subscribers) {
     if (full != nullptr && !process->audit()->agrees_with(*full)) {

@@ -34,6 +34,8 @@ class Simulation {
   /// A flood of `strength` times the threshold, spread over some replicas, on a key of the first variable.
   void flood(Key key, double strength, Duration length, std::size_t ingresses);
 
+  void tell_state();
+
   World world;
   Hosts hosts;
   Service service;
