@@ -23,3 +23,7 @@ errs towards no alert.
 
 **Checks.** Eight public captures and ten public sFlow samples match TShark's answers, and pmacct's exporter gives the expected totals. The
 four parsers were fuzzed for 20 s each (0.35 to 7.5 million inputs). None of these found a fault.
+
+The pmacct test once came up one sample short. A separate receiver showed the exporter at fault: in 2 runs of 48 it never sent its last
+three samples. I guessed at a race in its shutdown, but keeping it running still failed 6 runs of 118. The test now follows the counted
+frames with untracked ones, which push them out.

@@ -148,6 +148,8 @@ TEST_F(SflowSocket, CountsWhatPmacctExports) {
     frames.push_back({std::chrono::seconds(1), join({ipv4_frame("192.0.2.1", 500), Buffer(480)})});
     frames.push_back({std::chrono::seconds(1), ethernet(0x86DD, join({ip_header("2001:db8::1", 300), Buffer(260)}))});
   }
+  // pmacctd sometimes keeps its last few samples for good, so untracked traffic follows to push these out.
+  frames.resize(400, {std::chrono::seconds(1), join({ipv4_frame("203.0.113.1", 500), Buffer(480)})});
   const auto config =
       scratch.write("pmacctd.conf", fmt::format("pcap_savefile: {}\n"
                                                 "plugins: sfprobe\n"
@@ -157,7 +159,7 @@ TEST_F(SflowSocket, CountsWhatPmacctExports) {
                                                 scratch.write_capture(frames).string(), options.listen));
   const auto source = listen();
   process::Child exporter({pmacctd, "-f", config}, scratch.path("log"));
-  EXPECT_TRUE(meter.pull_until(*source, [&] { return meter.counters().matched == frames.size(); }));
+  EXPECT_TRUE(meter.pull_until(*source, [&] { return meter.counters().matched == 100; }));
   exporter.wait(std::chrono::seconds(10));
   EXPECT_EQ(meter.total("192.0.2.0/24"), (Counts{25'000'000, 50'000}));
   EXPECT_EQ(meter.total("2001:db8::/32"), (Counts{15'000'000, 50'000}));
