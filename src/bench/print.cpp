@@ -5,6 +5,8 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
+#include "bench/workload/figures.hpp"
+
 namespace tallycast::bench {
 namespace {
 
@@ -33,7 +35,7 @@ std::string report_as_text(const Report& report, bool verbose) {
   for (const auto& [name, value] : report.labels) {
     text += value.empty() ? "" : fmt::format("{:<18} {}\n", name, value);
   }
-  for (const std::string_view name : figure_names()) {
+  for (const std::string_view name : kFigures) {
     text += fmt::format("{:<18} {}\n", name, figure_as_text(report.get(name)));
   }
   if (verbose || !report.problems.empty()) {
@@ -52,7 +54,7 @@ std::string report_as_json(const Report& report, bool verbose) {
   for (const auto& [name, value] : report.labels) {
     json[name] = value;
   }
-  for (const std::string_view name : figure_names()) {
+  for (const std::string_view name : kFigures) {
     json[std::string(name)] = figure_as_json(report.get(name));
   }
   json["problems"] = report.problems;

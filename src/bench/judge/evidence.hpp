@@ -15,6 +15,9 @@ namespace tallycast::bench {
 
 inline constexpr Duration kNever = Duration::max();
 
+/// What the promise of freshness allows, whatever the nodes are set to.
+inline constexpr Duration kFreshnessBound = std::chrono::milliseconds(20);
+
 /// The keys that sampled reads ask for.
 inline constexpr std::size_t kProbes = 8;
 using ProbeKeys = std::array<Key, kProbes>;
@@ -151,7 +154,6 @@ struct Brief {
   std::vector<Attack> attacks;
   std::vector<Fault> faults;
   ProbeKeys probes{};
-  Duration freshness_bound = Tuning{}.freshness_bound;
   /// The most that two hosts' times can differ by.
   Duration clock_error{};
 };

@@ -51,7 +51,7 @@ struct Tally {
 }  // namespace
 
 void Judge::judge_reads(Report& report) const {
-  const Duration bound = brief_.freshness_bound + brief_.clock_error;
+  const Duration bound = kFreshnessBound + brief_.clock_error;
   std::vector<std::string> false_answers;
   std::map<NodeId, Tally> tallies;
   std::map<Answer, std::vector<Duration>> not_fresh;

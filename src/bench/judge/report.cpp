@@ -3,32 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 
 namespace tallycast::bench {
-namespace {
-
-constexpr auto kFigures = std::to_array<std::string_view>(
-    {"wrong_totals",      "false_fresh",  "missed_floods",    "false_flags",      "flag_p50_ms",   "flag_p99_ms",
-     "flag_worst_ms",     "apply_p50_ms", "apply_p99_ms",     "ack_p50_ms",       "ack_p99_ms",    "fresh_share",
-     "fresh_share_worst", "converge_ms",  "catch_up_ms",      "deliveries_per_s", "entries_per_s", "replica_cores",
-     "replica_mib",       "replica_mbit", "switch_cores",     "witness_cores",    "total_cores",   "repair_ratio",
-     "datagrams_lost",    "evictions",    "faults_injected",  "totals_checked",   "reads_judged",  "floods_judged",
-     "floods_excused",    "hot_prefixes", "tick_late_p99_ms", "clock_error_ms"});
-
-}  // namespace
-
-std::span<const std::string_view> figure_names() { return kFigures; }
-
-void check_expectations(const Scenario& scenario, const std::string& origin) {
-  for (const Expectation& expectation : scenario.expect) {
-    if (std::ranges::find(kFigures, expectation.field) == kFigures.end()) {
-      throw Error(fmt::format("{}: [expect] names {}, which is not in the report. The report has: {}", origin,
-                              expectation.field, fmt::join(kFigures, ", ")));
-    }
-  }
-}
 
 void Report::set(std::string_view name, std::optional<double> value) {
   if (value && std::isfinite(*value)) {

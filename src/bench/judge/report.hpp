@@ -4,7 +4,6 @@
 #include <cstddef>
 #include <map>
 #include <optional>
-#include <span>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -13,12 +12,6 @@
 #include "bench/workload/scenario.hpp"
 
 namespace tallycast::bench {
-
-/// Every figure, in the order printed. docs/benchmark.md defines them.
-std::span<const std::string_view> figure_names();
-
-/// Throws Error if an expectation names no figure.
-void check_expectations(const Scenario& scenario, const std::string& origin);
 
 struct Report {
   /// How the run was made, such as where its folders were.

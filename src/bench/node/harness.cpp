@@ -37,7 +37,6 @@ detect::DetectorOptions detector_options(const Scenario& scenario, Record& recor
 Harness::Harness(const Scenario& scenario, const Cluster& cluster, const Impairment& impairment, Record& record)
     : scenario_(scenario),
       record_(record),
-      freshness_bound_(cluster.tuning.freshness_bound),
       tape_(record.orders.tape_path.str(), scenario.ticks()),
       replica_(cluster, record.orders.node.id, {topics_of(scenario, record.orders.node.id), impairment}),
       variable_(replica_.variable(kVariable)),
@@ -81,7 +80,7 @@ void Harness::read(Duration due) {
     const std::optional<Reading> reading = variable_.read(keys);
     read.answer = reading ? Answer::kStale : Answer::kRefused;
     if (const std::vector<Counts>* totals = reading ? reading->if_fresh() : nullptr) {
-      vouched_until_.store(read.asked - freshness_bound_, std::memory_order_relaxed);
+      vouched_until_.store(read.asked - kFreshnessBound, std::memory_order_relaxed);
       read.answer = Answer::kFresh;
       read.bytes = totals->empty() ? 0 : totals->front().bytes;
     }

@@ -50,7 +50,6 @@ class Harness final : public Observer {
 
   const Scenario& scenario_;
   Record& record_;
-  Duration freshness_bound_;
   Tape tape_;
   Replica replica_;
   Variable variable_;

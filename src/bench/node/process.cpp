@@ -1,6 +1,7 @@
 #include "bench/node/process.hpp"
 
 #include <fmt/core.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -81,6 +82,12 @@ class Meter {
     }
   }
 
+  /// Until a node first serves, only its latest problems matter.
+  void forget_problems() {
+    seen_.clear();
+    record_->complaints.clear();
+  }
+
  private:
   Record* record_;
   Usage base_;
@@ -151,11 +158,11 @@ class Attendant {
       return true;
     }
     const NodeStatus status = node().status();
+    if (!served_after_) {
+      meter_.forget_problems();
+    }
     if (harness_ ? !harness_->serving(healed) : !status.ready) {
-      // What a node says in its first second is only that it is starting.
-      if (Clock::now() - born_ > std::chrono::seconds(1)) {
-        meter_.note_problems(status, record_.now());
-      }
+      meter_.note_problems(status, record_.now());
       return false;
     }
     served_after_ = healed;
@@ -164,7 +171,6 @@ class Attendant {
   }
 
   Record& record_;
-  Time born_ = Clock::now();
   Meter meter_;
   std::optional<Harness> harness_;
   std::optional<Node> other_;
@@ -184,6 +190,7 @@ void run_node(const std::filesystem::path& folder, const std::string& record_pat
 
   MemoryFile file(record_path, MemoryFile::Access::kReadWrite);
   Record& record = Record::in(file);
+  ::prctl(PR_SET_NAME, name_of(record.orders.node).c_str());
   Scenario scenario = load_scenario(folder / kScenarioFile);
   scenario.seed = record.orders.seed;
   scenario.length = record.orders.length;

@@ -30,6 +30,7 @@ class Log {
     size_.store(size + 1, std::memory_order_release);
   }
   [[nodiscard]] std::span<T> items() { return {items_.data(), std::min(size_.load(), kCapacity)}; }
+  void clear() { size_ = 0; }
   [[nodiscard]] bool overflowed() const { return size_ > kCapacity; }
 
  private:

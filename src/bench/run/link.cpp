@@ -23,23 +23,23 @@ constexpr Duration kHandshakeLimit = std::chrono::seconds(5);
 constexpr Duration kSendLimit = std::chrono::minutes(10);
 constexpr const char* kHostLeft = "another host left the run; its own output says why";
 
-Socket open_socket() {
-  auto socket = std::make_unique<ingest::Descriptor>(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
-  if (!socket->valid()) {
+Descriptor open_socket() {
+  Descriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  if (socket.fd() < 0) {
     throw_errno("open a socket");
   }
   return socket;
 }
 
-void enable(const Socket& socket, int level, int option) {
+void enable(const Descriptor& socket, int level, int option) {
   const int on = 1;
-  ::setsockopt(socket->get(), level, option, &on, sizeof on);
+  ::setsockopt(socket.fd(), level, option, &on, sizeof on);
 }
 
 const sockaddr* generic(const HostAddress& address) { return reinterpret_cast<const sockaddr*>(&address.socket); }
 
-bool wait_for(const Socket& socket, short event, Time deadline) {
-  pollfd wanted{socket->get(), event, 0};
+bool wait_for(const Descriptor& socket, short event, Time deadline) {
+  pollfd wanted{socket.fd(), event, 0};
   while (::poll(&wanted, 1, 100) <= 0) {
     check_interrupt();
     if (Clock::now() > deadline) {
@@ -88,7 +88,7 @@ ClusterKey authenticate(std::string_view key, std::string_view message) {
 
 std::string_view as_text(const ClusterKey& key) { return {reinterpret_cast<const char*>(key.data()), key.size()}; }
 
-Link::Link(Socket socket, bool accepted, std::string_view secret, Time deadline)
+Link::Link(Descriptor socket, bool accepted, std::string_view secret, Time deadline)
     : socket_(std::move(socket)), accepted_(accepted) {
   enable(socket_, IPPROTO_TCP, TCP_NODELAY);
   const std::string own(as_text(make_cluster_key()));
@@ -101,12 +101,12 @@ Link::Link(Socket socket, bool accepted, std::string_view secret, Time deadline)
 
 Link Link::connect(const HostAddress& address, std::string_view secret, Time deadline) {
   for (; Clock::now() < deadline; sleep_until(Clock::now() + std::chrono::milliseconds(100))) {
-    Socket socket = open_socket();
-    const bool begun = ::connect(socket->get(), generic(address), sizeof address.socket) == 0 || errno == EINPROGRESS;
+    Descriptor socket = open_socket();
+    const bool begun = ::connect(socket.fd(), generic(address), sizeof address.socket) == 0 || errno == EINPROGRESS;
     int error = 0;
     socklen_t size = sizeof error;
     if (begun && wait_for(socket, POLLOUT, deadline) &&
-        ::getsockopt(socket->get(), SOL_SOCKET, SO_ERROR, &error, &size) == 0 && error == 0) {
+        ::getsockopt(socket.fd(), SOL_SOCKET, SO_ERROR, &error, &size) == 0 && error == 0) {
       return {std::move(socket), false, secret, deadline};
     }
   }
@@ -145,7 +145,7 @@ std::string Link::receive(Time deadline) {
 void Link::write(std::string_view data) {
   while (!data.empty()) {
     const bool ready = wait_for(socket_, POLLOUT, Clock::now() + kSendLimit);
-    const ssize_t done = ready ? ::send(socket_->get(), data.data(), data.size(), MSG_NOSIGNAL) : 0;
+    const ssize_t done = ready ? ::send(socket_.fd(), data.data(), data.size(), MSG_NOSIGNAL) : 0;
     if (done <= 0) {
       throw Error(kHostLeft);
     }
@@ -159,7 +159,7 @@ std::string Link::read(std::size_t size, Time deadline) {
     if (!wait_for(socket_, POLLIN, deadline)) {
       throw Error("another host did not answer in time");
     }
-    const ssize_t done = ::recv(socket_->get(), data.data() + have, size - have, 0);
+    const ssize_t done = ::recv(socket_.fd(), data.data() + have, size - have, 0);
     if (done <= 0) {
       throw Error(kHostLeft);
     }
@@ -170,17 +170,15 @@ std::string Link::read(std::size_t size, Time deadline) {
 
 Listener::Listener(const HostAddress& address) : socket_(open_socket()) {
   enable(socket_, SOL_SOCKET, SO_REUSEADDR);
-  if (::bind(socket_->get(), generic(address), sizeof address.socket) != 0 ||
-      ::listen(socket_->get(), SOMAXCONN) != 0) {
+  if (::bind(socket_.fd(), generic(address), sizeof address.socket) != 0 || ::listen(socket_.fd(), SOMAXCONN) != 0) {
     throw_errno("listen on " + address.text());
   }
 }
 
 std::optional<Link> Listener::accept(std::string_view secret, Time deadline) {
   while (Clock::now() < deadline && wait_for(socket_, POLLIN, deadline)) {
-    auto socket =
-        std::make_unique<ingest::Descriptor>(::accept4(socket_->get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK));
-    if (!socket->valid()) {
+    Descriptor socket(::accept4(socket_.fd(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK));
+    if (socket.fd() < 0) {
       continue;
     }
     try {

@@ -4,17 +4,14 @@
 #include <netinet/in.h>
 
 #include <cstdint>
-#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
 
-#include "ingest/descriptor.hpp"
+#include "runtime/descriptor.hpp"
 #include "tallycast/cluster.hpp"
 
 namespace tallycast::bench {
-
-using Socket = std::unique_ptr<ingest::Descriptor>;
 
 struct HostAddress {
   static constexpr std::uint16_t kDefaultPort = 17'400;
@@ -44,14 +41,14 @@ class Link {
 
  private:
   friend class Listener;
-  Link(Socket socket, bool accepted, std::string_view secret, Time deadline);
+  Link(Descriptor socket, bool accepted, std::string_view secret, Time deadline);
 
   ClusterKey code(bool from_acceptor, std::uint64_t& count, std::string_view data) const;
   void write(std::string_view data);
   std::string read(std::size_t size, Time deadline);
   void check_code(std::string_view data, Time deadline);
 
-  Socket socket_;
+  Descriptor socket_;
   bool accepted_;
   ClusterKey key_{};
   std::uint64_t sent_ = 0;
@@ -66,7 +63,7 @@ class Listener {
   std::optional<Link> accept(std::string_view secret, Time deadline);
 
  private:
-  Socket socket_;
+  Descriptor socket_;
 };
 
 }  // namespace tallycast::bench

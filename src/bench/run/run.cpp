@@ -129,9 +129,8 @@ void add_labels(const Scenario& scenario, const Options& options, const Tuning& 
 }  // namespace
 
 Report run_scenario(const Options& options) {
-  const std::string text = read_small_file(options.scenario);
-  Brief brief = make_brief(parse_scenario(text, options.scenario), options);
-  check_expectations(brief.scenario, options.scenario);
+  const std::string text = read_text_file(options.scenario);
+  Brief brief = make_brief(load_scenario(options.scenario), options);
   raise_file_limit();
   Hosts hosts(options, fmt::format("{}\n{}\n{}", fmt::join(options.hosts, ","), describe_overrides(options), text));
 
@@ -153,7 +152,6 @@ Report run_scenario(const Options& options) {
   own.after = hosts.measure_clock();
 
   const std::vector<HostFacts> facts = hosts.exchange(own);
-  brief.freshness_bound = tuning.freshness_bound;
   brief.clock_error = clock_error(facts);
   Report report = judge(brief, hosts, fleet);
   add_labels(brief.scenario, options, tuning, facts, report);

@@ -103,12 +103,7 @@ struct Scenario {
 inline constexpr double kMinSeconds = 0.01;
 inline constexpr double kMaxSeconds = 86'400;
 
-/// Throws Error with `origin`, the line and the cause, for bad syntax, an unknown key or a value out of range.
-Scenario parse_scenario(std::string_view text, const std::string& origin);
-
-/// The text of a file of at most 1 MiB. Throws Error.
-std::string read_small_file(const std::filesystem::path& file);
-
+/// Throws Error with the file, the line and the cause, for bad syntax, an unknown key or a value out of range.
 Scenario load_scenario(const std::filesystem::path& file);
 
 }  // namespace tallycast::bench

@@ -64,7 +64,9 @@ std::vector<bool> Traffic::popular(double gbps, std::uint32_t ticks) const {
   for (std::size_t i = 0; i < rankings_.size(); ++i) {
     const double part = i < shares_.size() ? shares_[i] * (1 - shape_.shared_popularity) : shape_.shared_popularity;
     const double top_gbps = shape_.total_gbps * part / zipf_sum_;
-    for (std::uint32_t rank = 0; rank < keys_ && top_gbps * std::pow(rank + 1, -shape_.zipf) > gbps; ++rank) {
+    // With more ranks than this the rankings would mark every key, and leave no colder ones to choose.
+    const double ranks = std::min<double>(keys_, 1 + (part * keys_ * step / (ticks + step)));
+    for (std::uint32_t rank = 0; rank < ranks && top_gbps * std::pow(rank + 1, -shape_.zipf) > gbps; ++rank) {
       for (std::uint32_t tick = 0; tick < ticks + step; tick += step) {
         marked[raw(key_at(rankings_[i], rank, tick))] = true;
       }

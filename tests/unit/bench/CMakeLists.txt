@@ -1,0 +1,1 @@
+tallycast_test(bench_test tallycast_bench)

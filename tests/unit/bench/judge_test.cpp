@@ -1,0 +1,285 @@
+// Each test starts from the evidence of a flawless run, spoils one thing, and looks at the verdict.
+#include "bench/judge/judge.hpp"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "bench/run/packing.hpp"
+#include "unit/bench/small_scenario.hpp"
+
+namespace tallycast::bench {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr std::size_t kFlood = 0;
+constexpr std::size_t kCrowd = 1;
+
+class JudgeTest : public testing::Test {
+ protected:
+  JudgeTest() {
+    brief.scenario = small_scenario();
+    brief.scenario.floods = {{.at = 500ms, .length = 100ms, .ingresses = 4, .times_threshold = 2},
+                             {.at = 550ms, .length = 300ms, .ingresses = 2, .times_threshold = 0.85}};
+    perform();
+  }
+
+  /// Every tick is two updates, applied after 1 ms and saved after 3. The flood is flagged after 15 ms.
+  void perform() {
+    Traffic traffic(brief.scenario);
+    brief.attacks = plan_attacks(brief.scenario, traffic);
+    brief.probes = choose_probes(brief.scenario, traffic);
+    evidence.lives.assign(4, {});
+    bodies.assign(4, {});
+    for (std::uint16_t replica = 0; replica < 4; ++replica) {
+      LifeEvidence& life = evidence.lives[replica];
+      life.node = {Role::kReplica, replica};
+      life.life = Life{7};
+      life.first_number = 1;
+      life.drained = true;
+      life.feeds = {{}};
+      life.flags = {{brief.attacks[kFlood].key, 515ms}};
+      life.reads = {{.due = 705ms, .asked = 705ms, .answered = 705ms, .answer = Answer::kFresh}};
+      for (std::uint32_t tick = 0; tick < brief.scenario.ticks(); ++tick) {
+        publish(life, tick, traffic);
+      }
+    }
+  }
+
+  void publish(LifeEvidence& life, std::uint32_t tick, Traffic& traffic) {
+    const Duration now = (tick + 1) * kTick;
+    std::map<Key, Counts> counts;
+    for (const Entry& entry : traffic.draw(life.node.id, tick)) {
+      counts[entry.key] += entry.counts;
+    }
+    for (const Attack& attack : brief.attacks) {
+      counts[attack.key] += attack.enters_by(life.node.id) ? attack.between(now - kTick, now) : Counts{};
+    }
+    std::erase_if(counts, [](const auto& it) { return it.second == Counts{}; });
+    life.feeds.push_back({now, now, tick + 1, true});
+    const auto middle = counts.lower_bound(Key{5000});
+    for (const std::map<Key, Counts>& body : {std::map(counts.begin(), middle), std::map(middle, counts.end())}) {
+      life.updates.push_back(
+          {tick + 1, static_cast<std::uint32_t>(body.size()), body.begin()->first, body.rbegin()->first, now + 3ms});
+      life.samples.push_back({{life.node.id, life.life, life.updates.size()}, now + 1ms});
+      bodies[life.node.id].push_back(body);
+    }
+  }
+
+  /// The totals of a subscriber that applied the first `updates` of every publisher.
+  [[nodiscard]] std::vector<Counts> totals(std::size_t updates = 200) const {
+    std::vector<Counts> sums(brief.scenario.cluster.prefixes);
+    for (const auto& publisher : bodies) {
+      for (const auto& body : std::span(publisher).first(std::min(updates, publisher.size()))) {
+        for (const auto& [key, counts] : body) {
+          sums[raw(key)] += counts;
+        }
+      }
+    }
+    return sums;
+  }
+
+  [[nodiscard]] Report verdict() const {
+    const Judge judge(brief, evidence);
+    const std::vector<Counts> held = totals(SIZE_MAX);
+    Comparison comparison{.answered = true};
+    for (std::uint32_t key = 0; key < held.size(); ++key) {
+      comparison.check(Key{key}, held[key], judge.totals()[key]);
+    }
+    return judge.report({&comparison, 1});
+  }
+
+  /// Replica 3 dies having published 61 updates, which ends in the middle of a tick, and had 50 saved.
+  void kill_a_publisher(std::uint64_t claimed, std::size_t applied) {
+    LifeEvidence& life = evidence.lives[3];
+    life.died = 315ms;
+    life.drained = false;
+    life.updates.resize(61);
+    life.feeds.resize(32);
+    std::ranges::for_each(std::span(life.updates).subspan(50), [](Published& update) { update.saved = kNever; });
+    evidence.spells = {{life.node, life.died}};
+    evidence.lives[0].positions = {{3, life.life, claimed}};
+    bodies[3].resize(applied);
+  }
+
+  void fault(Role role, std::uint16_t id, Duration begin, Duration healed, Duration served) {
+    evidence.spells.push_back({{role, id}, begin, healed});
+    LifeEvidence& life = role == Role::kReplica ? evidence.lives[id] : evidence.lives.emplace_back();
+    life.node = {role, id};
+    life.served.push_back(served);
+  }
+
+  Brief brief;
+  Evidence evidence;
+  /// What the subscribers merged, by publisher.
+  std::vector<std::vector<std::map<Key, Counts>>> bodies;
+};
+
+TEST_F(JudgeTest, PassesAFlawlessRun) {
+  const Report report = verdict();
+  EXPECT_THAT(report.problems, IsEmpty());
+  EXPECT_EQ(report.get("totals_checked"), 10'000);
+  EXPECT_EQ(report.get("floods_judged"), 1);
+  EXPECT_EQ(report.get("flag_worst_ms"), 15);
+  EXPECT_EQ(report.get("apply_p99_ms"), 1);
+  EXPECT_EQ(report.get("ack_p99_ms"), 3);
+  EXPECT_EQ(report.get("fresh_share"), 1);
+}
+
+TEST_F(JudgeTest, CatchesADroppedUpdate) {
+  const std::size_t keys = bodies[2][40].size();
+  bodies[2].erase(bodies[2].begin() + 40);
+  EXPECT_EQ(verdict().get("wrong_totals"), keys);
+  EXPECT_THAT(verdict().problems, Contains(HasSubstr("wrong_totals")));
+}
+
+TEST_F(JudgeTest, CatchesADoubledUpdate) {
+  bodies[2].push_back(bodies[2][40]);
+  EXPECT_EQ(verdict().get("wrong_totals"), bodies[2][40].size());
+}
+
+TEST_F(JudgeTest, CatchesOneLostPacket) {
+  --bodies[0][0].begin()->second.packets;
+  EXPECT_EQ(verdict().get("wrong_totals"), 1);
+}
+
+TEST_F(JudgeTest, CatchesALivePublisherThatKeptCountsToItself) {
+  evidence.lives[1].updates.resize(190);
+  bodies[1].resize(190);
+  EXPECT_GT(verdict().get("wrong_totals"), 0);
+}
+
+TEST_F(JudgeTest, AcceptsAnyPrefixOfADeadPublishersUnknownUpdates) {
+  for (const std::size_t applied : {50, 55, 60, 61}) {
+    perform();
+    kill_a_publisher(applied, applied);
+    EXPECT_THAT(verdict().problems, IsEmpty()) << applied;
+  }
+}
+
+TEST_F(JudgeTest, CatchesADeadPublishersLostSavedUpdate) {
+  kill_a_publisher(49, 49);
+  EXPECT_GT(verdict().get("wrong_totals"), 0);
+}
+
+TEST_F(JudgeTest, CatchesSubscribersThatDisagreeOnAnUnknownUpdate) {
+  kill_a_publisher(55, 55);
+  evidence.lives[1].positions = {{3, Life{7}, 56}};
+  EXPECT_GT(verdict().get("wrong_totals"), 0);
+}
+
+TEST_F(JudgeTest, CatchesAnUpdateThatNobodyPublished) {
+  kill_a_publisher(62, 62);
+  EXPECT_THAT(verdict().problems, Contains(HasSubstr("never published")));
+  EXPECT_GT(verdict().get("wrong_totals"), 0);
+}
+
+// By 685 ms, 20 ms before the read, 68 ticks had been saved.
+TEST_F(JudgeTest, CatchesAFreshTotalThatIsOneByteShort) {
+  Read& read = evidence.lives[1].reads[0];
+  read.probe = 0;
+  read.bytes = totals(std::size_t{2} * 68)[raw(brief.probes[0])].bytes;
+  EXPECT_EQ(verdict().get("false_fresh"), 0);
+  --read.bytes;
+  EXPECT_EQ(verdict().get("false_fresh"), 1);
+  read.answer = Answer::kStale;
+  EXPECT_EQ(verdict().get("false_fresh"), 0);
+}
+
+TEST_F(JudgeTest, CatchesAFreshAnswerGivenWithoutAnOldUpdate) {
+  evidence.lives[1].latecomers = {{{2, Life{7}, 137}, 710ms}, {{2, Life{7}, 136}, 704ms}};
+  EXPECT_EQ(verdict().get("false_fresh"), 0);
+  evidence.lives[1].latecomers[1].at = 706ms;
+  EXPECT_EQ(verdict().get("false_fresh"), 1);
+}
+
+TEST_F(JudgeTest, SkippedAndRefusedReadsAreNotFreshUnlessTheNodeIsDown) {
+  evidence.lives[0].reads[0].answer = Answer::kSkipped;
+  evidence.lives[1].reads[0].answer = Answer::kRefused;
+  EXPECT_EQ(verdict().get("fresh_share"), 0.5);
+  EXPECT_EQ(verdict().get("fresh_share_worst"), 0);
+  fault(Role::kReplica, 1, 650ms, 700ms, 720ms);
+  EXPECT_EQ(verdict().get("fresh_share"), 2.0 / 3);
+  EXPECT_EQ(verdict().get("catch_up_ms"), 20);
+}
+
+TEST_F(JudgeTest, TimesAFloodAtItsSlowestSubscriber) {
+  evidence.lives[2].flags[0].at = 540ms;
+  EXPECT_EQ(verdict().get("flag_p50_ms"), 40);
+}
+
+TEST_F(JudgeTest, CatchesAFloodThatOneSubscriberMissed) {
+  evidence.lives[2].flags.clear();
+  EXPECT_EQ(verdict().get("missed_floods"), 1);
+  fault(Role::kReplica, 2, 400ms, 450ms, 510ms);
+  EXPECT_EQ(verdict().get("missed_floods"), 0);
+  EXPECT_EQ(verdict().get("floods_judged"), 1);
+}
+
+TEST_F(JudgeTest, ExcusesAFloodOnlyNearAnOutage) {
+  evidence.lives[2].flags.clear();
+  fault(Role::kSwitch, 0, 100ms, 700ms, 700ms);
+  fault(Role::kWitness, 0, 100ms, 700ms, 700ms);
+  fault(Role::kSwitch, 1, 200ms, 290ms, 295ms);
+  EXPECT_EQ(verdict().get("missed_floods"), 1);
+  fault(Role::kWitness, 1, 200ms, 290ms, 305ms);
+  EXPECT_EQ(verdict().get("missed_floods"), 0);
+  EXPECT_EQ(verdict().get("floods_excused"), 1);
+}
+
+TEST_F(JudgeTest, ExcusesAFloodThatFaultsPutUnderTheThreshold) {
+  evidence.lives[2].flags.clear();
+  fault(Role::kReplica, 0, 400ms, 700ms, 700ms);
+  EXPECT_EQ(verdict().get("missed_floods"), 1);
+  fault(Role::kReplica, 1, 400ms, 700ms, 700ms);
+  EXPECT_EQ(verdict().get("missed_floods"), 0);
+}
+
+TEST_F(JudgeTest, CatchesFlagsOnACrowdOnAColdPrefixAndBeforeAFlood) {
+  const Key cold = Traffic(brief.scenario).shared_key(5000, 0);
+  evidence.lives[1].flags = {{brief.attacks[kCrowd].key, 600ms}, {cold, 100ms}, {brief.attacks[kFlood].key, 499ms}};
+  EXPECT_EQ(verdict().get("false_flags"), 3);
+}
+
+TEST_F(JudgeTest, DemandsHotPrefixesAndLeavesWarmOnesUnjudged) {
+  brief.scenario.detect.threshold_gbps = 0.012;
+  perform();
+  const Traffic traffic(brief.scenario);
+  evidence.lives[0].flags.push_back({traffic.shared_key(20, 50), 100ms});
+  const Report report = verdict();
+  EXPECT_EQ(report.get("false_flags"), 0);
+  EXPECT_GE(report.get("hot_prefixes"), 1);
+  for (LifeEvidence& life : evidence.lives) {
+    life.flags.push_back({traffic.shared_key(0, 50), 20ms});
+  }
+  EXPECT_EQ(verdict().get("missed_floods"), *report.get("missed_floods") - 1);
+}
+
+TEST_F(JudgeTest, FailsANodeThatNeverServesAgain) {
+  evidence.spells.push_back({{Role::kWitness, 1}, 100ms, 200ms});
+  EXPECT_THAT(verdict().problems, Contains(HasSubstr("witness 1, back at 0.20 s, never served")));
+}
+
+TEST_F(JudgeTest, HoldsTheReportToItsExpectations) {
+  brief.scenario.expect = {{"flag_p99_ms", true, 15}, {"ack_p99_ms", true, 2}, {"evictions", false, 1}};
+  EXPECT_THAT(verdict().problems,
+              testing::ElementsAre("ack_p99_ms is 3, expected at most 2", "evictions is 0, expected at least 1"));
+}
+
+TEST_F(JudgeTest, EvidenceIsTheSameAfterTravellingBetweenHosts) {
+  kill_a_publisher(55, 55);
+  evidence.lives[0].metrics = {{"evictions", 5}};
+  const Report before = verdict();
+  const std::string message = pack(evidence);
+  evidence = unpack<Evidence>(message);
+  EXPECT_EQ(unpack<Report>(pack(verdict())).figures, before.figures);
+  EXPECT_THROW(unpack<Evidence>(message.substr(0, message.size() - 1)), Error);
+}
+
+}  // namespace
+}  // namespace tallycast::bench
