@@ -54,6 +54,7 @@ struct NodeStatus {
 class Driver;
 
 /// Owns a node's socket, folder and threads. Every method may be called from any thread.
+/// A node must not be used in the child of a fork(): both copies would sign with the same nonces.
 class Node {
  public:
   /// Starts a switch, leaf or witness. For a replica, see Replica.

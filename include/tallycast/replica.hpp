@@ -105,6 +105,7 @@ class Replica final : public Node {
   void observe(Observer& observer);
   void start();
   /// Publishes what has been added, waits up to `limit` for it to be saved, and ends the thread. True if all was saved.
+  /// It is final. Do not call it from an observer or inside exclusively().
   bool stop(Duration limit);
 
   [[nodiscard]] bool caught_up() const;

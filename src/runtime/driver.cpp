@@ -19,11 +19,16 @@ constexpr Duration kMostReceiving = 2ms;
 constexpr std::size_t kPortsPerThread = 50;
 /// A subscriber's socket should hold a few ticks from every publisher.
 constexpr std::size_t kBufferPerPublisher = 8192;
+/// A fan-out waits there for the device, and so do datagrams for a dead neighbour until its lookup fails.
+constexpr std::size_t kSendBuffer = std::size_t{16} << 20U;
 
 Cluster validated(const Cluster& cluster, Role role, std::uint16_t id) {
   cluster.validate();
   if (id >= cluster.nodes(role).size()) {
     throw Error(fmt::format("the cluster has no {} {}", name_of(role), id));
+  }
+  if (role == Role::kWitness && cluster.witnesses[id].data_dir.empty()) {
+    throw Error(fmt::format("witness {} needs a data folder", id));
   }
   return cluster;
 }
@@ -72,13 +77,17 @@ void Driver::halt() {
 void Driver::wake() const { eventfd_write(wake_.fd(), 1); }
 
 NodeStatus Driver::status() {
-  const std::size_t granted = socket_.receive_buffer_bytes();
+  const std::size_t granted = socket_.buffer_bytes(SO_RCVBUF);
   const auto held = lock();
   NodeStatus status = machine().status(Clock::now());
   if (const std::size_t needed = context_.cluster.replicas.size() * kBufferPerPublisher;
       granted < needed && context_.metrics.dropped_receive > 0) {
     status.problems.push_back(fmt::format(
         "The socket has overflowed. Run sysctl -w net.core.rmem_max={}, then restart.", std::bit_ceil(needed)));
+  }
+  if (socket_.was_full() && socket_.buffer_bytes(SO_SNDBUF) < kSendBuffer) {
+    status.problems.push_back(fmt::format(
+        "The socket has had no room to send. Run sysctl -w net.core.wmem_max={}, then restart.", kSendBuffer));
   }
   return status;
 }
@@ -143,6 +152,8 @@ void Driver::receive() {
     for (const Delivery& delivery : deliveries) {
       if (!delivery.from) {
         ++context_.metrics.dropped_foreign;
+      } else if (delivery.bytes.empty()) {
+        ++context_.metrics.dropped_malformed;
       } else if (deaf_) {
         delivery.for_each([this](Bytes datagram) { impairer_.lose(datagram); });
       } else if (impairer_.active()) {

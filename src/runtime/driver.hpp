@@ -35,6 +35,7 @@ class Driver : private Network {
   virtual Machine& machine() = 0;
   [[nodiscard]] Context& context() { return context_; }
   [[nodiscard]] const NodeSpec& spec() const;
+  [[nodiscard]] bool started() const { return thread_.joinable(); }
 
  private:
   void send(NodeId to, Bytes datagram) override;

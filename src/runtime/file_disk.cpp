@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <csignal>
 #include <utility>
 
 #include "runtime/scheduling.hpp"
@@ -20,10 +21,11 @@ std::string segment_name(std::uint64_t segment) { return fmt::format("{}{:010}",
 
 void write_and_sync(const Descriptor& file, Bytes bytes) {
   while (!bytes.empty()) {
-    bytes =
-        bytes.subspan(static_cast<std::size_t>(checked(write(file.fd(), bytes.data(), bytes.size()), "cannot write")));
+    // On a network or FUSE file system, one of the host program's signals can interrupt these.
+    const ssize_t written = TEMP_FAILURE_RETRY(write(file.fd(), bytes.data(), bytes.size()));
+    bytes = bytes.subspan(static_cast<std::size_t>(checked(written, "cannot write")));
   }
-  checked(fdatasync(file.fd()), "cannot sync");
+  checked(TEMP_FAILURE_RETRY(fdatasync(file.fd())), "cannot sync");
 }
 
 }  // namespace
@@ -42,6 +44,10 @@ void FileDisk::Worker::start(std::function<void()> job) {
 
 void FileDisk::Worker::run(const std::stop_token& stop) {
   prefer_this_thread();
+  // Passing a limit on file size then fails the write, and does not kill the process.
+  sigset_t too_large{};
+  sigaddset(&too_large, SIGXFSZ);
+  pthread_sigmask(SIG_BLOCK, &too_large, nullptr);
   std::unique_lock lock(mutex_);
   while (ready_.wait(lock, stop, [this] { return job_ != nullptr; })) {
     try {
@@ -56,7 +62,9 @@ void FileDisk::Worker::run(const std::stop_token& stop) {
 }
 
 FileDisk::FileDisk(const std::filesystem::path& path, const std::function<void()>& wake)
-    : folder_(path), log_writer_(wake), checkpoint_writer_(wake) {}
+    : folder_(path), log_writer_(wake), checkpoint_writer_(wake) {
+  folder_.sync_ancestors();
+}
 
 std::vector<std::uint64_t> FileDisk::segments() const {
   std::vector<std::uint64_t> found;

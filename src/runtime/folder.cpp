@@ -9,8 +9,9 @@
 namespace tallycast {
 
 Folder::Folder(std::filesystem::path path) : path_(std::move(path)) {
-  std::error_code reported_by_open;
-  std::filesystem::create_directories(path_, reported_by_open);
+  if (std::error_code cause; !std::filesystem::create_directories(path_, cause) && cause) {
+    throw Error("cannot make the data folder " + path_.string() + ": " + cause.message());
+  }
   descriptor_ = Descriptor(checked(::open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC),
                                    "cannot open the data folder " + path_.string()));
   checked(flock(descriptor_.fd(), LOCK_EX | LOCK_NB), "another process is using " + path_.string());
@@ -21,10 +22,17 @@ Descriptor Folder::open(const std::string& name, int flags) const {
                             "cannot open " + (path_ / name).string()));
 }
 
-void Folder::sync() const {
-  // The parent too, because the folder itself may be new.
-  checked(fsync(descriptor_.fd()), "cannot sync " + path_.string());
-  checked(fsync(open("..", O_RDONLY | O_DIRECTORY).fd()), "cannot sync the parent of " + path_.string());
+void Folder::sync() const { checked(TEMP_FAILURE_RETRY(fsync(descriptor_.fd())), "cannot sync " + path_.string()); }
+
+void Folder::sync_ancestors() const {
+  for (std::filesystem::path above = std::filesystem::canonical(path_); above.has_relative_path();) {
+    above = above.parent_path();
+    // One that cannot be opened, or whose file system is read-only, was not made for this node.
+    const Descriptor folder(::open(above.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (folder.fd() >= 0 && TEMP_FAILURE_RETRY(fsync(folder.fd())) != 0 && errno != EINVAL && errno != EROFS) {
+      checked(-1, "cannot sync " + above.string());
+    }
+  }
 }
 
 MappedFile::MappedFile(const Folder& folder, const std::string& name) {
@@ -35,8 +43,11 @@ MappedFile::MappedFile(const Folder& folder, const std::string& name) {
 
 MappedFile::MappedFile(const Folder& folder, const std::string& name, std::size_t size) {
   const Descriptor file = folder.open(name, O_RDWR | O_CREAT);
-  errno = posix_fallocate(file.fd(), 0, static_cast<off_t>(size));
-  checked(-errno, "cannot make room for " + (folder.path() / name).string());
+  const std::string failure = "cannot make room for " + (folder.path() / name).string();
+  do {
+    errno = posix_fallocate(file.fd(), 0, static_cast<off_t>(size));
+  } while (errno == EINTR);
+  checked(-errno, failure);
   map(file, size, PROT_READ | PROT_WRITE, MAP_SHARED);
   // Reading ahead would bring in large pages, and each write would then dirty far more than it touched.
   madvise(bytes_.data(), size, MADV_RANDOM);

@@ -19,6 +19,8 @@ class Folder {
   [[nodiscard]] Descriptor open(const std::string& name, int flags) const;
   /// Makes the creation and renaming of its files durable.
   void sync() const;
+  /// Makes the folder's own existence durable: it and any above it may be new.
+  void sync_ancestors() const;
 
  private:
   std::filesystem::path path_;

@@ -1,6 +1,7 @@
 #include "runtime/impairer.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 namespace tallycast {
 
@@ -10,9 +11,13 @@ Impairer::Impairer(const Impairment& impairment, NodeId self, Metrics& metrics)
       random_((impairment.seed * kNodeIds) + raw(self)),
       losing_(kNodeIds) {
   for (const double share : {impairment.loss, impairment.duplicate, impairment.reorder}) {
-    if (share < 0 || share > 1) {
+    if (std::isnan(share) || share < 0 || share > 1) {
       throw Error("a share of datagrams must be from 0 to 1");
     }
+  }
+  if (!std::isfinite(impairment.loss_burst) || std::min(impairment.delay, impairment.jitter) < Duration{} ||
+      std::max(impairment.delay, impairment.jitter) > std::chrono::minutes(1)) {
+    throw Error("a run of losses must have a finite length, and delay and jitter must be from 0 to 60 s");
   }
   // Runs of loss have the mean length asked for, but are never shorter than chance alone would make them.
   const double run_ends = std::min(1 / std::max(impairment.loss_burst, 1.0), 1 - impairment.loss);

@@ -76,7 +76,7 @@ Variable Replica::variable(std::string_view name) const { return {*self_, layout
 
 void Replica::observe(Observer& observer) { self_->observe(observer); }
 
-void Replica::start() { self_->start(); }
+void Replica::start() { self_->begin(); }
 
 bool Replica::stop(Duration limit) { return self_->stop(limit); }
 

@@ -4,6 +4,8 @@ namespace tallycast {
 namespace {
 
 constexpr std::size_t kSpoolBytes = std::size_t{4} << 20U;
+/// A longer wait would overflow the clock.
+constexpr Duration kLongestStop = std::chrono::years(100);
 
 std::future<PublishResult> settled(Outcome outcome) {
   std::promise<PublishResult> promise;
@@ -46,12 +48,21 @@ std::future<PublishResult> ReplicaDriver::publish(std::uint32_t variable, std::s
   return entries.empty() ? settled(Outcome::kSaved) : waiters_.add(variable, entries);
 }
 
+void ReplicaDriver::begin() {
+  const std::scoped_lock alone(starting_or_stopping_);
+  if (!stopping_) {
+    start();
+  }
+}
+
 bool ReplicaDriver::stop(Duration limit) {
+  const std::scoped_lock alone(starting_or_stopping_);
   auto held = lock();
   Publisher& publisher = machine_.publisher();
   if (!std::exchange(stopping_, true)) {
     collect();
-    turned_.wait_for(held, limit, [&publisher] { return publisher.drained() || publisher.superseded(); });
+    turned_.wait_for(held, std::min(limit, kLongestStop),
+                     [&] { return !started() || publisher.drained() || publisher.superseded(); });
   }
   held.unlock();
   halt();
@@ -68,13 +79,13 @@ void ReplicaDriver::collect() {
 }
 
 void ReplicaDriver::on_tick(Time due, Time now) {
-  if (stopping_) {
-    return;
+  if (!stopping_) {
+    for (Observer* const observer : observers_) {
+      observer->on_tick(due, now);
+    }
+    collect();
   }
-  for (Observer* const observer : observers_) {
-    observer->on_tick(due, now);
-  }
-  collect();
+  waiters_.on_tick();
 }
 
 void ReplicaDriver::on_published(const PublishedUpdate& update) {

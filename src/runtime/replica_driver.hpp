@@ -22,6 +22,8 @@ class ReplicaDriver final : public Driver, private Observer {
   void observe(Observer& observer);
   Adder& make_adder(std::uint32_t variable, std::size_t queue);
   std::future<PublishResult> publish(std::uint32_t variable, std::span<const Entry> entries);
+  /// Starts the thread, unless the replica has been stopped.
+  void begin();
   bool stop(Duration limit);
 
   /// Only under the lock.
@@ -43,6 +45,8 @@ class ReplicaDriver final : public Driver, private Observer {
   std::vector<Observer*> observers_;
   std::vector<std::pair<std::uint32_t, std::unique_ptr<Adder>>> adders_;
   Waiters waiters_;
+  /// Taken before the driver's lock. `stopping_` is written under both.
+  std::mutex starting_or_stopping_;
   bool stopping_ = false;
   std::condition_variable_any turned_;
   ReplicaMachine machine_;

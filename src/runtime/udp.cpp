@@ -43,7 +43,10 @@ Socket::Socket(const Cluster& cluster, NodeId self)
     const std::vector<NodeSpec>& nodes = cluster.nodes(role);
     for (std::size_t index = 0; index < nodes.size(); ++index) {
       const NodeId node = node_id(role, index);
-      nodes_[key_of(addresses_[raw(node)] = parse_address(nodes[index].address, node))] = node;
+      addresses_[raw(node)] = parse_address(nodes[index].address, node);
+      if (!nodes_.emplace(key_of(addresses_[raw(node)]), node).second) {
+        throw Error(fmt::format("two nodes have the address {}", nodes[index].address));
+      }
     }
   }
   const auto set = [this](int level, int option, int value) {
@@ -53,6 +56,8 @@ Socket::Socket(const Cluster& cluster, NodeId self)
   set(SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
   set(SOL_SOCKET, SO_RXQ_OVFL, 1);
   set(SOL_UDP, UDP_GRO, 1);
+  // Routers may fragment, so that a narrow path whose ICMP is filtered does not swallow every full datagram.
+  set(IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DONT);
   checked(bind(fd(), reinterpret_cast<const sockaddr*>(&address_of(self)), sizeof(sockaddr_in)),
           fmt::format("{} cannot listen on {}", name_of(self), cluster.nodes(role_of(self))[index_of(self)].address));
 }
@@ -62,10 +67,10 @@ std::optional<NodeId> Socket::node_at(const sockaddr_in& address) const {
   return found == nodes_.end() ? std::nullopt : std::optional(found->second);
 }
 
-std::size_t Socket::receive_buffer_bytes() const {
+std::size_t Socket::buffer_bytes(int option) const {
   int doubled = 0;
   socklen_t size = sizeof doubled;
-  getsockopt(fd(), SOL_SOCKET, SO_RCVBUF, &doubled, &size);
+  getsockopt(fd(), SOL_SOCKET, option, &doubled, &size);
   return static_cast<std::size_t>(doubled / 2);
 }
 
@@ -86,6 +91,25 @@ void SendBatch::add(NodeId to, Bytes train, std::size_t segment) {
   }
 }
 
+bool SendBatch::retry(const msghdr& message, int flags) const {
+  if (errno == EAGAIN) {
+    socket_->note_full();
+  }
+  // The kernel will not segment a train whose datagrams exceed the route's MTU (EMSGSIZE, or EINVAL in older kernels),
+  // or that leaves through IPsec or, in older kernels, a device without checksum offload (EIO).
+  if (message.msg_controllen == 0 || (errno != EMSGSIZE && errno != EINVAL && errno != EIO)) {
+    return false;
+  }
+  const Delivery train{.bytes = {static_cast<const std::uint8_t*>(message.msg_iov->iov_base), message.msg_iov->iov_len},
+                       .segment = load<2>(static_cast<const std::uint8_t*>(message.msg_control) + CMSG_LEN(0))};
+  bool all_sent = true;
+  train.for_each([&](Bytes datagram) {
+    all_sent = all_sent && sendto(socket_->fd(), datagram.data(), datagram.size(), flags,
+                                  static_cast<const sockaddr*>(message.msg_name), message.msg_namelen) >= 0;
+  });
+  return all_sent;
+}
+
 std::size_t SendBatch::send(int flags) {
   for (std::size_t index = 0; index < messages_.size(); ++index) {
     messages_[index].msg_hdr.msg_iov = &parts_[index].bytes;
@@ -94,7 +118,9 @@ std::size_t SendBatch::send(int flags) {
   std::size_t refused = 0;
   for (std::span<mmsghdr> rest = messages_; !rest.empty();) {
     const int sent = sendmmsg(socket_->fd(), rest.data(), std::min(rest.size(), kMostMessages), flags);
-    refused += sent <= 0 ? 1 : 0;
+    if (sent <= 0) {
+      refused += retry(rest.front().msg_hdr, flags) ? 0 : 1;
+    }
     rest = rest.subspan(static_cast<std::size_t>(std::max(sent, 1)));
   }
   messages_.clear();

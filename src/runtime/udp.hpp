@@ -6,6 +6,7 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <atomic>
 #include <optional>
 #include <vector>
 
@@ -24,13 +25,17 @@ class Socket {
   /// The family is zero for a node that the cluster lacks.
   [[nodiscard]] const sockaddr_in& address_of(NodeId node) const { return addresses_.at(raw(node)); }
   [[nodiscard]] std::optional<NodeId> node_at(const sockaddr_in& address) const;
-  /// What the kernel granted.
-  [[nodiscard]] std::size_t receive_buffer_bytes() const;
+  /// What the kernel granted for SO_RCVBUF or SO_SNDBUF.
+  [[nodiscard]] std::size_t buffer_bytes(int option) const;
+  /// A send has found the buffer full. These two may be called from any thread.
+  void note_full() const { was_full_ = true; }
+  [[nodiscard]] bool was_full() const { return was_full_; }
 
  private:
   std::vector<sockaddr_in> addresses_;
   absl::flat_hash_map<std::uint64_t, NodeId> nodes_;
   Descriptor socket_;
+  mutable std::atomic<bool> was_full_{false};
 };
 
 /// Sends trains in one system call. One for each sending thread.
@@ -48,6 +53,9 @@ class SendBatch {
     iovec bytes{};
     alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(std::uint16_t))> control{};
   };
+
+  /// For a message that has just failed: sends its datagrams one by one if that can help, and says whether it did.
+  [[nodiscard]] bool retry(const msghdr& message, int flags) const;
 
   const Socket* socket_;
   std::vector<mmsghdr> messages_;

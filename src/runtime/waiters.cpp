@@ -12,9 +12,15 @@ std::future<PublishResult> Waiters::add(std::uint32_t variable, std::span<const 
   return waiter.promise.get_future();
 }
 
+void Waiters::on_tick() {
+  for (Waiter& waiter : unpublished_) {
+    waiter.in_tick = true;
+  }
+}
+
 void Waiters::on_published(const PublishedUpdate& update) {
   for (Waiter& waiter : unpublished_) {
-    if (waiter.variable == update.variable && !update.entries.empty()) {
+    if (waiter.in_tick && waiter.variable == update.variable && !update.entries.empty()) {
       const auto key = std::ranges::lower_bound(waiter.keys, update.entries.front().key);
       if (key != waiter.keys.end() && *key <= update.entries.back().key) {
         waiter.numbers.push_back(update.id.number);

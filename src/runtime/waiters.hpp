@@ -14,6 +14,8 @@ class Waiters {
  public:
   /// The entries go into the next tick that is published.
   std::future<PublishResult> add(std::uint32_t variable, std::span<const Entry> entries);
+  /// A tick is about to be cut. Whatever is added from now on, even while it is being published, is not in it.
+  void on_tick();
   void on_published(const PublishedUpdate& update);
   /// Call once all of a tick's updates are published.
   void end_turn();
@@ -24,6 +26,7 @@ class Waiters {
  private:
   struct Waiter {
     std::uint32_t variable = 0;
+    bool in_tick = false;
     /// Sorted.
     std::vector<Key> keys;
     /// The updates that it awaits, rising.
