@@ -1,73 +1,10 @@
-// The public library on real sockets and disks, with a whole cluster in one process.
-#include <gtest/gtest.h>
-
-#include <filesystem>
-#include <memory>
-#include <thread>
-
-#include "process/ports.hpp"
-#include "tallycast/replica.hpp"
+// The public library, as an application uses it.
+#include "unit/library/fixture.hpp"
 
 namespace tallycast {
 namespace {
 
 using namespace std::chrono_literals;
-
-constexpr std::uint32_t kKeys = 10'000;
-
-bool eventually(const auto& holds) {
-  for (const Time limit = Clock::now() + 60s; !holds(); std::this_thread::sleep_for(2ms)) {
-    if (Clock::now() > limit) {
-      return false;
-    }
-  }
-  return true;
-}
-
-class Library : public testing::Test {
- protected:
-  void SetUp() override {
-    cluster.key = make_cluster_key();
-    cluster.variables = {{"traffic", kKeys, 4, ""}};
-    cluster.tuning.replica_retain_bytes = cluster.tuning.witness_retain_bytes = 1U << 16U;
-    const auto spec = [this] {
-      const std::string address = ports.take_address();
-      return NodeSpec{.address = address, .data_dir = folder / address};
-    };
-    folder = std::filesystem::temp_directory_path() / ("tallycast-library-" + std::to_string(ports.take()));
-    std::filesystem::remove_all(folder);
-    cluster.switches = {spec(), spec()};
-    cluster.witnesses = {spec(), spec(), spec()};
-    cluster.replicas = {spec(), spec(), spec()};
-    start_nodes();
-  }
-  void TearDown() override {
-    nodes.clear();
-    std::filesystem::remove_all(folder);
-  }
-
-  void start_nodes() {
-    for (const Role role : {Role::kSwitch, Role::kWitness}) {
-      for (std::size_t id = 0; id < cluster.nodes(role).size(); ++id) {
-        nodes.push_back(std::make_unique<Node>(cluster, role, id));
-      }
-    }
-  }
-  std::unique_ptr<Replica> join(std::uint16_t id, const ReplicaOptions& options = {}) {
-    auto replica = std::make_unique<Replica>(cluster, id, options);
-    replica->start();
-    EXPECT_TRUE(eventually([&] { return replica->status().ready; }));
-    return replica;
-  }
-  static Counts total(const Replica& replica, std::uint32_t key) {
-    return replica.variable("traffic").read(std::array{Key{key}}).value().even_if_stale()[0];
-  }
-
-  process::Ports ports;
-  std::filesystem::path folder;
-  Cluster cluster;
-  std::vector<std::unique_ptr<Node>> nodes;
-};
 
 TEST_F(Library, APublishIsAcknowledgedAndReadFreshElsewhere) {
   const auto writer = join(0);

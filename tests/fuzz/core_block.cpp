@@ -1,0 +1,33 @@
+// Any block of entries. What is accepted lies in the range, merges to the same sums, and can be coded again.
+#include "fuzz/core_cluster.hpp"
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  using namespace tallycast;
+  constexpr KeyRange kKeys{100, 70'000};
+  static std::array<Entry, kMaxBlockEntries> scratch;
+  static Totals totals(kKeys.end);
+  const std::optional<std::span<Entry>> decoded = decode_block({data, size}, kKeys, scratch);
+  rig::Sums sums;
+  rig::Sums expected;
+  for (const Entry& entry : decoded.value_or(std::span<Entry>{})) {
+    rig::require(raw(entry.key) >= kKeys.begin && raw(entry.key) < kKeys.end);
+    sums[entry.key] += entry.counts;
+    expected.try_emplace(entry.key, totals.get(entry.key)).first->second += entry.counts;
+  }
+  rig::require(totals.merge({data, size}, kKeys).has_value() == decoded.has_value());
+  std::vector<Entry> entries;
+  for (const auto& [key, counts] : sums) {
+    rig::require(totals.get(key) == expected[key]);
+    entries.push_back({key, counts});
+  }
+  const std::size_t room = kMinBlockBytes + size;
+  for (std::span<const Entry> rest = entries; !rest.empty();) {
+    Buffer block;
+    const std::size_t taken = encode_block(rest, room, block);
+    const std::span<Entry> again = decode_block(block, kKeys, scratch).value();
+    std::ranges::sort(again, {}, &Entry::key);
+    rig::require(taken > 0 && block.size() <= room && std::ranges::equal(again, rest.first(taken)));
+    rest = rest.subspan(taken);
+  }
+  return 0;
+}

@@ -1,0 +1,96 @@
+// A whole cluster's machines on a perfect network, for the fuzzers of frames and files.
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "replica/replica_machine.hpp"
+#include "switch/switch_machine.hpp"
+#include "unit/state/rig.hpp"
+#include "witness/witness_machine.hpp"
+
+namespace tallycast::rig {
+
+inline void require(bool holds) {
+  if (!holds) {
+    std::abort();
+  }
+}
+
+/// Starts with one file, and finishes every write at once.
+class InstantDisk final : public Disk {
+ public:
+  void read(const std::function<void(Bytes file)>& take) override { take(file); }
+  void append(Buffer& records) override { records.clear(); }
+  [[nodiscard]] bool syncing() const override { return false; }
+  void next_segment() override {}
+  void checkpoint(Buffer /*file*/) override {}
+  [[nodiscard]] bool checkpointing() const override { return false; }
+  [[nodiscard]] std::string failure() const override { return {}; }
+
+  Buffer file;
+};
+
+/// Every run is the same until its input differs, so a corpus can hold the tokens and lives that the nodes will choose.
+class Machines {
+ public:
+  struct Member {
+    Member(const Cluster& cluster, NodeId id) : peer(cluster, id) {}
+    Peer peer;
+    InstantDisk disk;
+    Buffer spool;
+    std::unique_ptr<Machine> machine;
+  };
+
+  /// A switch, a leaf, three witnesses, and replicas that take all topics, one, and none.
+  /// Witness 0 starts with `file` on its disk, and replica 0 with it as its spool.
+  explicit Machines(Bytes file = {}) {
+    cluster.leaves.resize(1);
+    cluster.tuning.registers = 6;
+    cluster.tuning.replica_retain_bytes = cluster.tuning.witness_retain_bytes = 4096;
+    for (const NodeId id : {kSwitch, node_id(Role::kLeaf, 0)}) {
+      Member& member = members.emplace_back(cluster, id);
+      member.machine = std::make_unique<SwitchMachine>(member.peer.context, now);
+    }
+    for (std::size_t index = 0; index < kWitnesses; ++index) {
+      Member& member = members.emplace_back(cluster, witness(index));
+      Writer(member.disk.file).append(index == 0 ? file : Bytes{});
+      member.machine = std::make_unique<WitnessMachine>(member.peer.context, member.disk, now);
+    }
+    const std::array<std::optional<std::vector<Topic>>, 3> topics{std::nullopt, {{Topic{1}}}, std::vector<Topic>{}};
+    for (std::size_t index = 0; index < topics.size(); ++index) {
+      Member& member = members.emplace_back(cluster, replica(index));
+      Writer(member.spool).append(index == 0 ? file : Bytes{});
+      auto machine = std::make_unique<ReplicaMachine>(member.peer.context, observer, topics[index], member.spool, now);
+      machine->publisher().add(0, {static_cast<Key>(300 * index), {1500, 1}});
+      member.machine = std::move(machine);
+    }
+  }
+
+  /// Runs turns of 2 ms, showing `watch` the sender and receiver of every datagram.
+  void run(unsigned turns, const std::function<void(std::size_t from, std::size_t to, Bytes)>& watch = {}) {
+    for (; turns > 0; --turns) {
+      now += std::chrono::milliseconds(2);
+      for (std::size_t from = 0; from < members.size(); ++from) {
+        members[from].machine->poll(now);
+        for (const Datagram& datagram : members[from].peer.take()) {
+          require(datagram.bytes.size() <= kMaxDatagram);
+          const auto to = std::ranges::find(members, datagram.to, [](const Member& m) { return m.peer.context.self; });
+          require(to != members.end());
+          to->machine->receive(members[from].peer.context.self, datagram.bytes, now);
+          if (watch) {
+            watch(from, static_cast<std::size_t>(to - members.begin()), datagram.bytes);
+          }
+        }
+      }
+    }
+  }
+
+  Cluster cluster = small_cluster(1000, 4, 3);
+  Time now = kStart;
+
+  Observer observer;
+  std::deque<Member> members;
+};
+
+}  // namespace tallycast::rig

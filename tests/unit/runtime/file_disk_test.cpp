@@ -1,0 +1,159 @@
+// A witness's files, and the spool's.
+#include "runtime/file_disk.hpp"
+
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include "replica/spool.hpp"
+#include "unit/runtime/support.hpp"
+
+namespace tallycast {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+using Files = std::vector<Buffer>;
+
+/// Stands in for a full disk while it lives.
+class FileSizeLimit {
+ public:
+  explicit FileSizeLimit(rlim_t bytes) {
+    getrlimit(RLIMIT_FSIZE, &before_);
+    const rlimit limit{bytes, before_.rlim_max};
+    setrlimit(RLIMIT_FSIZE, &limit);
+  }
+  FileSizeLimit(const FileSizeLimit&) = delete;
+  FileSizeLimit& operator=(const FileSizeLimit&) = delete;
+  FileSizeLimit(FileSizeLimit&&) = delete;
+  FileSizeLimit& operator=(FileSizeLimit&&) = delete;
+  ~FileSizeLimit() { setrlimit(RLIMIT_FSIZE, &before_); }
+
+ private:
+  rlimit before_{};
+};
+
+class Disks : public testing::Test {
+ protected:
+  static constexpr std::size_t kRoom = 1U << 20U;
+
+  void SetUp() override { ASSERT_EQ(reopen(), Files{}); }
+  Files reopen() {
+    Files files;
+    disk.emplace(folder, [this] { ++wakes; }).read([&](Bytes file) { files.emplace_back(file.begin(), file.end()); });
+    return files;
+  }
+  /// Runs a write, and waits for the wake that ends it.
+  void finish(const auto& write) {
+    const int before = wakes;
+    write();
+    ASSERT_TRUE(rig::eventually([&] { return wakes > before; }));
+  }
+  void append(Buffer records) {
+    finish([&] { disk->append(records); });
+    EXPECT_TRUE(records.empty());
+  }
+  void checkpoint(const Buffer& file) {
+    finish([&] { disk->checkpoint(file); });
+  }
+
+  rig::Scratch scratch;
+  std::filesystem::path folder = scratch.path / "made" / "on demand";
+  std::atomic<int> wakes{0};
+  std::optional<FileDisk> disk;
+};
+
+TEST_F(Disks, EachStartReadsTheSegmentsInOrderAndAppendsToANewOne) {
+  Files expected;
+  for (std::uint8_t run = 1; run <= 12; ++run) {
+    append({run});
+    append({run, run});
+    EXPECT_FALSE(disk->syncing());
+    expected.emplace_back(3, run);
+    ASSERT_EQ(reopen(), expected);
+  }
+}
+
+TEST_F(Disks, ACheckpointReplacesOnlyTheSegmentsBeforeTheCurrentOne) {
+  append({1});
+  disk->next_segment();
+  append({2});
+  checkpoint({9, 9});
+  append({3});
+  EXPECT_EQ(reopen(), (Files{{9, 9}, {2, 3}}));
+  checkpoint({8});
+  EXPECT_EQ(reopen(), (Files{{8}}));
+}
+
+TEST_F(Disks, AnUnfinishedCheckpointAndStrayFilesAreIgnored) {
+  append({1});
+  for (const char* name : {"checkpoint.new", "log-", "log-1", "log-0000000007.bak", "x"}) {
+    rig::write_file(folder / name, Buffer(100, 7));
+  }
+  EXPECT_EQ(reopen(), (Files{{1}}));
+  checkpoint({2});
+  EXPECT_EQ(reopen(), (Files{{2}}));
+  EXPECT_TRUE(std::filesystem::exists(folder / "log-0000000007.bak"));
+}
+
+TEST_F(Disks, AnAppendThatDoesNotFitNeverCountsAsSynced) {
+  append({1});
+  {
+    const FileSizeLimit limit(kRoom);
+    append(Buffer(2 * kRoom, 2));
+  }
+  EXPECT_TRUE(disk->syncing());
+  EXPECT_THAT(disk->failure(), HasSubstr("cannot write"));
+  EXPECT_EQ(reopen().at(0).at(0), 1);
+}
+
+TEST_F(Disks, ACheckpointThatDoesNotFitLeavesTheOldOneAndTheLog) {
+  checkpoint({9});
+  append({1});
+  disk->next_segment();
+  {
+    const FileSizeLimit limit(kRoom);
+    checkpoint(Buffer(2 * kRoom));
+  }
+  EXPECT_TRUE(disk->checkpointing());
+  EXPECT_THAT(disk->failure(), HasSubstr("cannot write"));
+  EXPECT_EQ(reopen(), (Files{{9}, {1}}));
+}
+
+TEST_F(Disks, AFolderInUseOrUnusableIsRefusedByName) {
+  EXPECT_THAT([&] { Folder{folder}; }, ThrowsMessage<Error>(HasSubstr("another process is using")));
+  rig::write_file(scratch.path / "file", {});
+  EXPECT_THAT([&] { Folder{scratch.path / "file"}; }, ThrowsMessage<Error>(HasSubstr("/file")));
+  EXPECT_THAT([&] { Folder{scratch.path / "file" / "below"}; }, ThrowsMessage<Error>(HasSubstr("/file/below")));
+}
+
+TEST(SpoolFile, KeepsWhatFitsAcrossRunsAndGivesNothingToAnotherLayout) {
+  const rig::Scratch scratch;
+  const Folder folder(scratch.path);
+  rig::Peer author(rig::small_cluster(), rig::replica(0));
+  std::map<UpdateId, Buffer> kept;
+  {
+    const MappedFile file(folder, "spool", 4096);
+    Spool spool(file.bytes(), author.context.layout);
+    EXPECT_TRUE(spool.read().empty());
+    spool.rewind();
+    for (std::uint64_t number = 1; number <= 100; ++number) {
+      const Mark id{{0, Life{1}, number}};
+      const Buffer frame = author.update({id}, {}, {});
+      const std::size_t used = spool.used();
+      spool.append(frame);
+      if (spool.used() > used) {
+        kept[id] = frame;
+      }
+    }
+  }
+  const MappedFile file(folder, "spool", 4096);
+  EXPECT_TRUE(kept.size() > 30 && kept.size() < 100);
+  EXPECT_EQ(Spool(file.bytes(), author.context.layout).read(), kept);
+  Spool other(file.bytes(), Layout(rig::small_cluster(999).variables));
+  EXPECT_TRUE(other.read().empty());
+  other.rewind();
+  EXPECT_TRUE(other.read().empty());
+}
+
+}  // namespace
+}  // namespace tallycast

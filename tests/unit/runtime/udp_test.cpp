@@ -1,0 +1,159 @@
+// Sockets, trains and the egress buffer, on loopback.
+#include "runtime/udp.hpp"
+
+#include <gmock/gmock.h>
+#include <net/if.h>
+#include <sched.h>
+#include <sys/ioctl.h>
+
+#include "runtime/egress.hpp"
+#include "unit/runtime/support.hpp"
+
+namespace tallycast {
+namespace {
+
+using namespace std::chrono_literals;
+using rig::kSwitch;
+using rig::replica;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+/// Waits for `count` datagrams from the switch.
+std::vector<Buffer> receive(const Socket& socket, std::size_t count) {
+  Inbox inbox(socket);
+  std::vector<Buffer> got;
+  EXPECT_TRUE(rig::eventually([&] {
+    for (const Delivery& delivery : inbox.receive()) {
+      EXPECT_EQ(delivery.from, kSwitch);
+      delivery.for_each([&](Bytes datagram) { got.emplace_back(datagram.begin(), datagram.end()); });
+    }
+    return got.size() >= count;
+  }));
+  return got;
+}
+
+/// Sends runs of equal datagrams, in amounts that the smallest socket buffer holds.
+void expect_datagrams_arrive_whole(const Socket& from, const Socket& to) {
+  rig::Random random(1);
+  Outbox outbox(from);
+  for (const std::size_t size : {std::size_t{1}, kFixedBytes, std::size_t{700}, kMaxDatagram}) {
+    std::vector<Buffer> sent;
+    for (int count = 0; count < (size < 100 ? 70 : 46); ++count) {
+      sent.push_back(random.bytes(size));
+    }
+    sent.push_back(random.bytes(1 + random.below(size)));
+    sent.push_back(random.bytes(size));
+    for (const Buffer& datagram : sent) {
+      outbox.add(replica(0), datagram);
+    }
+    ASSERT_EQ(outbox.flush(), 0U) << size;
+    ASSERT_EQ(receive(to, sent.size()), sent) << size;
+  }
+}
+
+class Udp : public testing::Test {
+ protected:
+  process::Ports ports;
+  Cluster cluster = rig::on_loopback(rig::small_cluster(), ports);
+  Socket sender{cluster, kSwitch};
+  Socket receiver{cluster, replica(0)};
+};
+
+TEST_F(Udp, DatagramsKeepTheirBoundariesAndOrder) { expect_datagrams_arrive_whole(sender, receiver); }
+
+TEST_F(Udp, TrainsArriveWhereTheKernelRefusesToSegment) {
+  // A socket with checksums off is refused segmentation, as a device without checksum offload is by older kernels.
+  const int on = 1;
+  ASSERT_EQ(setsockopt(sender.fd(), SOL_SOCKET, SO_NO_CHECK, &on, sizeof on), 0);
+  expect_datagrams_arrive_whole(sender, receiver);
+}
+
+/// Moves the calling thread to a network of its own, with only a loopback device.
+bool enter_network(int mtu) {
+  if (unshare(CLONE_NEWNET) != 0) {
+    return false;
+  }
+  const Descriptor control(socket(AF_INET, SOCK_DGRAM, 0));
+  ifreq device{.ifr_ifrn = {"lo"}};
+  device.ifr_mtu = mtu;
+  checked(ioctl(control.fd(), SIOCSIFMTU, &device), "cannot set the MTU");
+  device.ifr_flags = IFF_UP;
+  checked(ioctl(control.fd(), SIOCSIFFLAGS, &device), "cannot bring up loopback");
+  return true;
+}
+
+TEST_F(Udp, TrainsArriveOverALinkWithASmallMtu) {
+  std::jthread([this] {
+    if (!enter_network(1280)) {
+      GTEST_SKIP() << "needs the privilege to make a network namespace";
+    }
+    expect_datagrams_arrive_whole(Socket(cluster, kSwitch), Socket(cluster, replica(0)));
+  }).join();
+}
+
+TEST_F(Udp, ARefusedSendIsCountedAndDoesNotStopTheRest) {
+  SendBatch batch(sender);
+  const Buffer small{1, 2, 3};
+  const Buffer too_large(70'000);
+  batch.add(replica(0), small, small.size());
+  batch.add(replica(0), too_large, too_large.size());
+  batch.add(replica(kMaxReplicas - 1), small, small.size());
+  batch.add(replica(0), small, small.size());
+  EXPECT_EQ(batch.send(MSG_DONTWAIT), 1U);
+  EXPECT_EQ(receive(receiver, 2), (std::vector{small, small}));
+}
+
+TEST_F(Udp, ABadOrTakenAddressIsRefusedByName) {
+  EXPECT_THAT([&] { Socket(cluster, kSwitch); }, ThrowsMessage<Error>(HasSubstr("switch 0 cannot listen")));
+  for (const char* address : {"", "127.0.0.1", "127.0.0.1:", "127.0.0.1:0", "127.0.0.1:65536", "127.0.0.1:7x",
+                              "localhost:7400", "0.0.0.0:7400", "[::1]:7400"}) {
+    cluster.replicas[2].address = address;
+    EXPECT_THAT([&] { Socket(cluster, replica(1)); }, ThrowsMessage<Error>(HasSubstr("replica 2"))) << address;
+  }
+  cluster.replicas[2].address = std::string(cluster.replicas[3].address).insert(sizeof "127.0.0.1", "0");
+  EXPECT_THAT([&] { Socket(cluster, replica(1)); }, ThrowsMessage<Error>(HasSubstr("two nodes")));
+}
+
+TEST_F(Udp, EgressReachesEveryPortOnceWithAnyNumberOfThreads) {
+  const Socket second(cluster, replica(1));
+  const auto both = std::make_shared<const std::vector<NodeId>>(std::vector{replica(0), replica(1)});
+  for (const unsigned threads : {0U, 1U, 2U, 3U}) {
+    const auto mark = static_cast<std::uint8_t>(threads);
+    Metrics metrics;
+    Egress egress(sender, threads);
+    egress.push({both, {{{mark, 1, 2, 3, 4}, 2}, {{5}, 1}}}, metrics);
+    const std::vector<Buffer> expected{{mark, 1}, {2, 3}, {4}, {5}};
+    EXPECT_EQ(receive(receiver, 4), expected);
+    EXPECT_EQ(receive(second, 4), expected);
+    EXPECT_EQ(metrics.dropped_egress + metrics.dropped_send, 0U);
+  }
+}
+
+std::shared_ptr<const Fanout> fanout_of(std::size_t bytes) {
+  return std::make_shared<const Fanout>(Fanout{.trains = {{Buffer(bytes), 1000}}});
+}
+
+TEST(EgressQueue, HoldsAtMost22MegabytesAndDropsTheTail) {
+  EgressQueue queue;
+  const auto head = fanout_of(21'000'000);
+  const auto last = fanout_of(1'000'000);
+  EXPECT_TRUE(queue.push(head, rig::kStart));
+  EXPECT_FALSE(queue.push(fanout_of(1'000'001), rig::kStart));
+  EXPECT_TRUE(queue.push(last, rig::kStart));
+  EXPECT_FALSE(queue.push(fanout_of(1), rig::kStart));
+  EXPECT_EQ(queue.take(), (std::vector{head, last}));
+  EXPECT_EQ(head.use_count(), 1);
+  EXPECT_TRUE(queue.push(head, rig::kStart));
+}
+
+TEST(EgressQueue, TakesNoMoreOnceItsHeadHasWaited5Milliseconds) {
+  EgressQueue queue;
+  EXPECT_TRUE(queue.push(fanout_of(1), rig::kStart));
+  EXPECT_TRUE(queue.push(fanout_of(1), rig::kStart + 5ms));
+  EXPECT_FALSE(queue.push(fanout_of(1), rig::kStart + 5001us));
+  EXPECT_EQ(queue.take().size(), 2U);
+  EXPECT_TRUE(queue.push(fanout_of(1), rig::kStart + 1s));
+}
+
+}  // namespace
+}  // namespace tallycast

@@ -1,0 +1,1 @@
+tallycast_test(state_test tallycast_library)

@@ -1,0 +1,70 @@
+// The ring of recent bodies.
+#include "state/retained.hpp"
+
+#include <gtest/gtest.h>
+
+#include "unit/state/rig.hpp"
+
+namespace tallycast {
+namespace {
+
+/// `all` has every frame that the stream was given, from number 1.
+void expect_all_after_dropped(const Retained& retained, const Stream& stream, const std::vector<Buffer>& all) {
+  ASSERT_LE(stream.dropped, stream.released);
+  std::uint64_t next = stream.dropped + 1;
+  for (const auto& [number, frame] : retained.find(stream, 1, UINT64_MAX)) {
+    ASSERT_EQ(number, next++);
+    ASSERT_TRUE(std::ranges::equal(frame, all.at(number - 1)));
+  }
+  ASSERT_EQ(next, all.size() + 1);
+}
+
+TEST(Retained, NeverLosesAnUnreleasedBodyAndFreesTheRest) {
+  for (std::uint64_t seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(seed);
+    rig::Random random(seed);
+    Metrics metrics;
+    Retained retained(4096 + random.below(30'000), metrics);
+    std::array<Stream, 3> streams;
+    std::array<std::vector<Buffer>, 3> given;
+    for (int turn = 0; turn < 600; ++turn) {
+      const std::size_t which = random.below(streams.size());
+      const std::size_t size = 56 + (seed % 2 == 0 ? random.wide(7) : random.below(kMaxDatagram - 55));
+      const Frame frame(given[which].emplace_back(random.bytes(size)));
+      retained.keep(streams[which], given[which].size(), frame);
+      if (random.below(10) == 0) {
+        retained.release(streams[which], random.below(given[which].size() + 1));
+      }
+      ASSERT_NO_FATAL_FAILURE(expect_all_after_dropped(retained, streams[which], given[which]));
+    }
+    for (Stream& stream : streams) {
+      retained.release(stream, UINT64_MAX);
+    }
+    EXPECT_EQ(metrics.pinned_bytes, 0U);
+  }
+}
+
+TEST(Retained, FindsARangeOfStampsInOneTopicAndEpochAcrossThe32BitBoundary) {
+  constexpr std::uint64_t kFirst = (std::uint64_t{1} << 32U) - 5;
+  rig::Peer author(rig::small_cluster(), rig::replica(0));
+  Retained retained(1U << 16U, author.context.metrics);
+  Stream stream;
+  std::uint64_t number = 0;
+  std::vector<Buffer> expected;
+  for (std::uint64_t sequence = kFirst; sequence < kFirst + 10; ++sequence) {
+    for (const auto& [epoch, topic] : {std::pair{1U, 1U}, std::pair{1U, 2U}, std::pair{2U, 1U}}) {
+      Buffer frame = author.update({}, Topic{topic}, {});
+      Frame::set_stamp(frame.data(), {Epoch{epoch}, Sequence{sequence}});
+      retained.keep(stream, ++number, Frame(frame));
+      if (epoch == 1 && topic == 1 && sequence >= kFirst + 3 && sequence < kFirst + 7) {
+        expected.push_back(frame);
+      }
+    }
+  }
+  EXPECT_TRUE(
+      std::ranges::equal(retained.find(Topic{1}, {Epoch{1}, Sequence{kFirst + 3}, 4}), expected, std::ranges::equal));
+  EXPECT_TRUE(retained.find(Topic{1}, {Epoch{3}, Sequence{kFirst}, 10}).empty());
+}
+
+}  // namespace
+}  // namespace tallycast

@@ -1,0 +1,1 @@
+tallycast_test(switch_test tallycast_library)

@@ -1,0 +1,172 @@
+// A switch from the outside: datagrams in, datagrams out.
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "switch/switch_machine.hpp"
+#include "unit/state/rig.hpp"
+
+namespace tallycast {
+namespace {
+
+using namespace std::chrono_literals;
+using rig::replica;
+
+void expect_in_order(const std::vector<Train>& trains, std::span<const Bytes> frames, std::size_t train_cost) {
+  for (const Train& train : trains) {
+    ASSERT_TRUE(train.datagrams() <= 64 && train.bytes.size() <= 65'507 && train.segment <= kMaxDatagram);
+    std::size_t padding = train.bytes.size();
+    for (Reader rest(train.bytes); !rest.rest().empty(); frames = frames.subspan(1)) {
+      const Bytes datagram = rest.take(std::min(train.segment, rest.rest().size()));
+      ASSERT_TRUE(!frames.empty() && std::ranges::equal(Frame::open(datagram).value().bytes(), frames.front()));
+      padding -= frames.front().size();
+    }
+    ASSERT_LE(padding, train_cost);
+  }
+  ASSERT_TRUE(frames.empty());
+}
+
+TEST(Trains, CarryEveryFrameOnceInOrderWithinTheKernelsLimits) {
+  for (std::uint64_t seed = 0; seed < 300; ++seed) {
+    rig::Random random(seed);
+    std::vector<Buffer> frames(random.below(300));
+    const std::size_t spread = 1 + random.wide(10);
+    for (Buffer& frame : frames) {
+      frame = random.bytes(seed % 3 == 0 ? 56 + random.below(spread) : kMaxDatagram - random.below(spread));
+      Frame::set_shape(frame.data(), Kind::kUpdate, frame.size());
+    }
+    if (seed % 2 == 0) {
+      std::ranges::sort(frames, std::greater{}, &Buffer::size);
+    }
+    const std::vector<Bytes> views(frames.begin(), frames.end());
+    const std::size_t train_cost = random.wide(14);
+    ASSERT_NO_FATAL_FAILURE(expect_in_order(make_trains(views, train_cost), views, train_cost)) << seed;
+  }
+}
+
+TEST(Trains, EqualFramesShareTheFewest) {
+  const Buffer frame(400);
+  EXPECT_EQ(make_trains(std::vector<Bytes>(128, frame), 0).size(), 2U);
+}
+
+class Switch : public testing::Test {
+ protected:
+  static constexpr std::uint32_t kTopics = 8000;
+
+  void subscribe(std::size_t index, Interest interest, Buffer groups = {}) {
+    const Hello hello{1, now.time_since_epoch().count(), interest, std::move(groups)};
+    machine.receive(replica(index), rig::Peer(cluster, replica(index)).frame(hello), now);
+    ASSERT_EQ(Frame(self.take().at(0).bytes).kind(), Kind::kWelcome);
+  }
+  void publish(std::uint32_t topic) { machine.receive(replica(0), publisher.update({}, Topic{topic}, {}), now); }
+  std::vector<rig::Datagram> poll() {
+    machine.poll(now += 1ms);
+    return self.take();
+  }
+  /// Who got which kind.
+  std::multiset<std::pair<std::size_t, Kind>> deliveries() {
+    std::multiset<std::pair<std::size_t, Kind>> got;
+    for (const rig::Datagram& datagram : poll()) {
+      got.emplace(index_of(datagram.to), Frame(datagram.bytes).kind());
+    }
+    return got;
+  }
+
+  using Got = std::multiset<std::pair<std::size_t, Kind>>;
+  Cluster cluster = [] {
+    Cluster few = rig::small_cluster(kTopics, kTopics);
+    few.tuning.registers = 100;
+    return few;
+  }();
+  rig::Peer self{cluster, rig::kSwitch};
+  rig::Peer publisher{cluster, replica(0)};
+  Time now = rig::kStart;
+  SwitchMachine machine{self.context, now};
+  const Metrics& metrics = self.context.metrics;
+};
+
+TEST_F(Switch, SendsAFrameOnlyToItsSubscribersAndEchoesIfTheSenderIsNone) {
+  subscribe(1, Interest::kAllTopics);
+  subscribe(2, Interest::kSomeTopics, {0, 0b10});
+  subscribe(3, Interest::kSavedOnly);
+  publish(9);
+  EXPECT_EQ(deliveries(), (Got{{0, Kind::kEcho}, {1, Kind::kUpdate}, {2, Kind::kUpdate}}));
+  subscribe(0, Interest::kAllTopics);
+  publish(8);
+  EXPECT_EQ(deliveries(), (Got{{0, Kind::kUpdate}, {1, Kind::kUpdate}}));
+  EXPECT_EQ(deliveries(), Got{});
+}
+
+TEST_F(Switch, ASubscriptionLapsesUnlessItIsRenewed) {
+  subscribe(0, Interest::kAllTopics);
+  subscribe(1, Interest::kAllTopics);
+  now += 3s;
+  subscribe(0, Interest::kAllTopics);
+  poll();
+  publish(0);
+  EXPECT_EQ(deliveries(), (Got{{0, Kind::kUpdate}}));
+}
+
+TEST_F(Switch, FramesLeaveInSequenceWithTheirSignaturesIntact) {
+  subscribe(0, Interest::kAllTopics);
+  rig::Random random(1);
+  std::array<std::uint64_t, 3> last{};
+  for (int batch = 0; batch < 20; ++batch) {
+    for (int count = 0; count < 100; ++count) {
+      const auto topic = static_cast<Topic>(random.below(last.size()));
+      machine.receive(replica(0), publisher.sign(Kind::kUpdate, random.bytes(random.below(kMaxBody + 1)), topic), now);
+    }
+    for (const rig::Datagram& datagram : poll()) {
+      const Frame frame = publisher.context.admit(rig::kSwitch, datagram.bytes, now).value();
+      ASSERT_EQ(raw(frame.stamp().sequence), ++last.at(raw(frame.topic())));
+      ASSERT_EQ(raw(frame.stamp().epoch), machine.status(now).run);
+    }
+  }
+  EXPECT_EQ(last[0] + last[1] + last[2], 2000U);
+}
+
+TEST_F(Switch, AMissIsToldToRetryAndThenStamped) {
+  subscribe(0, Interest::kAllTopics);
+  publish(kTopics - 1);
+  EXPECT_EQ(deliveries(), (Got{{0, Kind::kRetry}}));
+  publish(kTopics - 1);
+  EXPECT_EQ(raw(Frame(poll().at(0).bytes).stamp().sequence), 1U);
+}
+
+TEST_F(Switch, AStormOfMissesIsBoundedAndSparesMappedTopics) {
+  for (std::uint32_t topic = 0; topic < kTopics; ++topic) {
+    publish(topic);
+  }
+  std::uint64_t retries = 0;
+  for (const Time end = now + 10s; now < end;) {
+    retries += deliveries().count({0, Kind::kRetry});
+  }
+  EXPECT_EQ(metrics.frames_stamped, 97U);
+  EXPECT_EQ(retries, metrics.topic_misses);
+  EXPECT_LE(retries, 1024U);
+  EXPECT_EQ(metrics.frames_stamped + retries + metrics.dropped_control_plane, kTopics);
+}
+
+TEST_F(Switch, StampsNothingInAnothersNameOrRoleOrOfAnUnknownTopic) {
+  subscribe(1, Interest::kAllTopics);
+  publish(kTopics);
+  publish(raw(kSavedTopic));
+  machine.receive(replica(2), publisher.update({}, {}, {}), now);
+  machine.receive(replica(0), publisher.frame(Saved{}, kSavedTopic), now);
+  EXPECT_EQ(deliveries(), Got{});
+  EXPECT_EQ(metrics.dropped_foreign, 4U);
+}
+
+TEST_F(Switch, DropsTheTailOfABatchThatOutgrowsItsBuffer) {
+  const Buffer frame = publisher.sign(Kind::kUpdate, Buffer(kMaxBody));
+  constexpr std::size_t kFrames = 20'000;
+  for (std::size_t count = 0; count < kFrames; ++count) {
+    machine.receive(replica(0), frame, now);
+  }
+  poll();
+  EXPECT_LE(metrics.frames_stamped * frame.size(), 22'000'000U);
+  EXPECT_EQ(metrics.frames_stamped + metrics.dropped_egress, kFrames);
+}
+
+}  // namespace
+}  // namespace tallycast

@@ -1,0 +1,1 @@
+tallycast_test(wire_test tallycast_library OpenSSL::Crypto)

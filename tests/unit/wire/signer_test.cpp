@@ -1,0 +1,134 @@
+// Signatures, and the admission of frames.
+#include "wire/signer.hpp"
+
+#include <gtest/gtest.h>
+#include <openssl/evp.h>
+#include <openssl/hmac.h>
+
+#include <set>
+
+#include "unit/state/rig.hpp"
+
+namespace tallycast {
+namespace {
+
+using rig::kStart;
+using rig::replica;
+
+constexpr std::size_t kNonceBytes = 12;
+
+Buffer nonce_of(const Buffer& frame) {
+  return {frame.end() - kSignatureBytes, frame.end() - kSignatureBytes + kNonceBytes};
+}
+
+/// The tag as docs/wire.md defines it, by OpenSSL's documented interface.
+Buffer standard_tag(const ClusterKey& key, const Digest& layout, const Buffer& frame) {
+  Buffer context{kWireVersion};
+  Writer(context).append(layout);
+  Digest derived{};
+  HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), context.data(), context.size(), derived.data(), nullptr);
+  const std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> gcm(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free);
+  Buffer tag(kSignatureBytes - kNonceBytes);
+  int size = 0;
+  EVP_EncryptInit_ex(gcm.get(), EVP_aes_256_gcm(), nullptr, derived.data(), nonce_of(frame).data());
+  EVP_EncryptUpdate(gcm.get(), nullptr, &size, &frame[kSignedFrom],
+                    static_cast<int>(frame.size() - kSignedFrom - kSignatureBytes));
+  EVP_EncryptFinal_ex(gcm.get(), tag.data(), &size);
+  EVP_CIPHER_CTX_ctrl(gcm.get(), EVP_CTRL_GCM_GET_TAG, static_cast<int>(tag.size()), tag.data());
+  return tag;
+}
+
+bool admits(const Cluster& receiver, NodeId from, const Buffer& frame) {
+  return rig::Peer(receiver, rig::witness(0)).context.admit(from, frame, kStart).has_value();
+}
+
+TEST(Signer, MakesStandardGmacAtEveryLength) {
+  rig::Random random(1);
+  const ClusterKey key = make_cluster_key();
+  const Digest layout = sha256(random.bytes(9));
+  Signer signer(key, layout, {UINT64_MAX - 100, 7});
+  for (std::size_t size = kHeaderBytes + kSignatureBytes; size <= kMaxDatagram; ++size) {
+    Buffer frame = random.bytes(size);
+    signer.sign(frame);
+    ASSERT_EQ(Buffer(frame.end() - kSignatureBytes + kNonceBytes, frame.end()), standard_tag(key, layout, frame));
+    ASSERT_TRUE(signer.verify(frame));
+  }
+}
+
+TEST(Signer, NeverRepeatsANonceWithinOrBetweenRuns) {
+  const Cluster cluster = rig::small_cluster();
+  std::set<Buffer> nonces;
+  for (int run = 0; run < 50; ++run) {
+    rig::Peer wire(cluster, replica(0));
+    Context context(cluster, replica(0), wire, std::bit_cast<Seed>(make_cluster_key()));
+    const Buffer update = wire.update({}, {}, {});
+    for (int frame = 0; frame < 200; ++frame) {
+      context.send(replica(1), SnapshotWait{});
+      context.relay(replica(1), update);
+    }
+    for (const rig::Datagram& sent : wire.take()) {
+      ASSERT_TRUE(nonces.insert(nonce_of(sent.bytes)).second);
+    }
+  }
+}
+
+TEST(Admission, AnyFlippedBitOutsideTheStampIsRefusedAndCounted) {
+  const Cluster cluster = rig::small_cluster();
+  rig::Peer receiver(cluster, rig::witness(0));
+  const Buffer frame = rig::Peer(cluster, replica(1)).update({}, {}, rig::Random(1).entries(30, {0, 250}));
+  std::uint64_t refused = 0;
+  for (std::size_t bit = 0; bit < frame.size() * 8; ++bit) {
+    Buffer changed = frame;
+    changed[bit / 8] ^= 1U << (bit % 8);
+    // One flip makes it an echo, which is not signed, and which only a switch may bring.
+    const bool in_stamp = bit >= 8 && bit / 8 < kSignedFrom;
+    ASSERT_EQ(receiver.context.admit(replica(1), changed, kStart).has_value(), in_stamp) << bit;
+    refused += in_stamp ? 0 : 1;
+  }
+  const Metrics& counts = receiver.context.metrics;
+  EXPECT_EQ(counts.dropped_forged + counts.dropped_malformed + counts.dropped_foreign + counts.dropped_other_layout,
+            refused);
+}
+
+TEST(Admission, AKeyIsChangedOneNodeAtATime) {
+  std::array<Cluster, 4> steps;
+  steps.fill(rig::small_cluster());
+  const ClusterKey next = make_cluster_key();
+  steps[1].other_key = next;
+  steps[2].other_key = std::exchange(steps[2].key, next);
+  steps[3].key = next;
+  for (std::size_t from = 0; from < steps.size(); ++from) {
+    const Buffer frame = rig::Peer(steps[from], replica(0)).frame(Register{});
+    for (std::size_t to = 0; to < steps.size(); ++to) {
+      const bool knows_key = steps[to].other_key || steps[to].key == steps[from].key;
+      EXPECT_EQ(admits(steps[to], replica(0), frame), knows_key) << from << " to " << to;
+      EXPECT_TRUE(knows_key || std::max(from, to) - std::min(from, to) > 1);
+    }
+  }
+}
+
+TEST(Admission, AnotherLayoutIsRefusedEvenIfItsTagMatches) {
+  const Cluster ours = rig::small_cluster();
+  Cluster theirs = ours;
+  for (int attempt = 0; attempt == 0 || Layout(theirs.variables).tag() != Layout(ours.variables).tag(); ++attempt) {
+    theirs.variables[0].schema = std::to_string(attempt);
+  }
+  EXPECT_FALSE(admits(ours, replica(0), rig::Peer(theirs, replica(0)).frame(Register{})));
+}
+
+TEST(Admission, EachKindComesOnlyFromWhoMayBringIt) {
+  const Cluster cluster = rig::small_cluster();
+  rig::Peer publisher(cluster, replica(0));
+  rig::Peer witness(cluster, rig::witness(1));
+  EXPECT_TRUE(admits(cluster, rig::kSwitch, publisher.update({}, {}, {})));
+  EXPECT_TRUE(admits(cluster, rig::kSwitch, witness.frame(Saved{})));
+  EXPECT_FALSE(admits(cluster, rig::kSwitch, publisher.frame(Saved{})));
+  EXPECT_FALSE(admits(cluster, rig::kSwitch, publisher.frame(Register{})));
+  EXPECT_FALSE(admits(cluster, rig::witness(1), witness.frame(Progress{})));
+  EXPECT_FALSE(admits(cluster, replica(1), publisher.frame(Register{})));
+  EXPECT_FALSE(admits(cluster, replica(0), publisher.frame(Welcome{})));
+  EXPECT_FALSE(admits(cluster, replica(0), publisher.sign(Kind::kEcho, {})));
+}
+
+}  // namespace
+}  // namespace tallycast
