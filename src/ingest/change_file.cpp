@@ -10,10 +10,10 @@
 #include <thread>
 #include <utility>
 
-#include "ingest/descriptor.hpp"
 #include "ingest/lines.hpp"
 #include "ingest/text.hpp"
 #include "runtime/cluster_file.hpp"
+#include "runtime/descriptor.hpp"
 
 namespace tallycast::ingest {
 namespace {
@@ -104,7 +104,7 @@ std::vector<PrefixChange> extended_history(const PrefixTable& table, std::span<c
 void wait_for_lock(const Descriptor& lock, std::string_view name) {
   constexpr std::chrono::seconds kLimit{10};
   const Time deadline = Clock::now() + kLimit;
-  while (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+  while (::flock(lock.fd(), LOCK_EX | LOCK_NB) != 0) {
     if (errno != EWOULDBLOCK) {
       throw Error(fmt::format("cannot lock {}: {}", name, last_system_error()));
     }
@@ -139,19 +139,15 @@ PrefixTable append_changes(const PrefixTable& table, const std::filesystem::path
                            std::span<const PrefixChange> changes) {
   // Not the file itself, which is replaced, nor its folder, which a running cluster keeps locked.
   const std::string lock_file = file.string() + ".lock";
-  const Descriptor lock(::open(lock_file.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0644));
-  const Descriptor folder(::open(std::filesystem::absolute(file).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
-  const auto failure = [&] { return Error(fmt::format("cannot write {}: {}", file.string(), last_system_error())); };
-  if (!lock.valid() || !folder.valid()) {
-    throw failure();
-  }
+  const std::string failure = "cannot write " + file.string();
+  const Descriptor lock(checked(::open(lock_file.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0644), failure));
+  const Descriptor folder(
+      checked(::open(std::filesystem::absolute(file).parent_path().c_str(), O_RDONLY | O_CLOEXEC), failure));
   wait_for_lock(lock, lock_file);
   const PrefixTable current = load_changes(table, file);
   PrefixTable next = current.with_changes(extended_history(current, changes));
   replace_file(file, file_text(next));
-  if (::fsync(folder.get()) != 0) {
-    throw failure();
-  }
+  checked(::fsync(folder.fd()), failure);
   return next;
 }
 

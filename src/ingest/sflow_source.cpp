@@ -10,10 +10,10 @@
 #include <cstring>
 #include <utility>
 
-#include "ingest/descriptor.hpp"
 #include "ingest/sflow.hpp"
 #include "ingest/source.hpp"
 #include "ingest/text.hpp"
+#include "runtime/descriptor.hpp"
 
 namespace tallycast::ingest {
 namespace {
@@ -62,9 +62,9 @@ class SflowSource final : public Source {
   SflowSource(const SflowOptions& options, const addrinfo& local)
       : socket_(::socket(local.ai_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)),
         exporters_(options.exporters) {
-    if (!socket_.valid() ||
-        ::setsockopt(socket_.get(), SOL_SOCKET, SO_RCVBUF, &kSocketBufferBytes, sizeof kSocketBufferBytes) != 0 ||
-        ::bind(socket_.get(), local.ai_addr, local.ai_addrlen) != 0) {
+    if (socket_.fd() < 0 ||
+        ::setsockopt(socket_.fd(), SOL_SOCKET, SO_RCVBUF, &kSocketBufferBytes, sizeof kSocketBufferBytes) != 0 ||
+        ::bind(socket_.fd(), local.ai_addr, local.ai_addrlen) != 0) {
       throw Error(fmt::format("cannot listen for sFlow on {}: {}", options.listen, last_system_error()));
     }
     if (exporters_.empty()) {
@@ -77,7 +77,7 @@ class SflowSource final : public Source {
     for (unsigned taken = 0; taken < kMaxDatagramsPerPull; ++taken) {
       sockaddr_in6 sender{};
       socklen_t sender_size = sizeof sender;
-      const ssize_t size = ::recvfrom(socket_.get(), buffer_.data(), buffer_.size(), 0,
+      const ssize_t size = ::recvfrom(socket_.fd(), buffer_.data(), buffer_.size(), 0,
                                       reinterpret_cast<sockaddr*>(&sender), &sender_size);
       if (size < 0) {
         break;
@@ -117,7 +117,7 @@ class SflowSource final : public Source {
   std::uint32_t new_drops() {
     std::array<std::uint32_t, SK_MEMINFO_VARS> info{};
     socklen_t size = sizeof info;
-    if (::getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, info.data(), &size) != 0) {
+    if (::getsockopt(socket_.fd(), SOL_SOCKET, SO_MEMINFO, info.data(), &size) != 0) {
       return 0;
     }
     return info[SK_MEMINFO_DROPS] - std::exchange(drops_, info[SK_MEMINFO_DROPS]);

@@ -5,8 +5,8 @@
 #include <sys/socket.h>
 
 #include "fixtures.hpp"
-#include "ingest/descriptor.hpp"
 #include "process/child.hpp"
+#include "runtime/descriptor.hpp"
 
 namespace tallycast::ingest {
 namespace {
@@ -30,7 +30,7 @@ class Interface : public testing::Test {
 
   void TearDown() override {
     if (moved) {
-      EXPECT_EQ(::setns(home.get(), CLONE_NEWNET), 0);
+      EXPECT_EQ(::setns(home.fd(), CLONE_NEWNET), 0);
     }
   }
 
@@ -41,13 +41,13 @@ class Interface : public testing::Test {
 
   static void send(const char* name, const Buffer& frame, std::uint64_t count) {
     const Descriptor socket(::socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0));
-    if (socket.get() < 0) {
+    if (socket.fd() < 0) {
       FAIL() << "cannot open a packet socket";
     }
     const sockaddr_ll to{.sll_family = AF_PACKET, .sll_ifindex = static_cast<int>(if_nametoindex(name))};
     for (std::uint64_t i = 0; i < count; ++i) {
-      ASSERT_GT(
-          ::sendto(socket.get(), frame.data(), frame.size(), 0, reinterpret_cast<const sockaddr*>(&to), sizeof to), 0);
+      ASSERT_GT(::sendto(socket.fd(), frame.data(), frame.size(), 0, reinterpret_cast<const sockaddr*>(&to), sizeof to),
+                0);
     }
   }
 

@@ -6,8 +6,8 @@
 
 #include "fixtures.hpp"
 #include "ingest/change_file.hpp"
-#include "ingest/descriptor.hpp"
 #include "runtime/cluster_file.hpp"
+#include "runtime/descriptor.hpp"
 #include "tallycast/cluster.hpp"
 
 namespace tallycast::ingest {
@@ -87,7 +87,7 @@ TEST_F(ChangeFile, ConcurrentWritersLoseNothing) {
 
 TEST_F(ChangeFile, WritesWhileARunningClusterHoldsItsFolder) {
   const Descriptor folder(::open(file.parent_path().c_str(), O_RDONLY | O_CLOEXEC));
-  ASSERT_EQ(::flock(folder.get(), LOCK_EX), 0);
+  ASSERT_EQ(::flock(folder.fd(), LOCK_EX), 0);
   EXPECT_EQ(append_changes(base, file, Changes{adding("1.0.0.0/8")}).changes().size(), 1U);
 }
 

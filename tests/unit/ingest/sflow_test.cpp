@@ -4,9 +4,9 @@
 #include <fmt/format.h>
 
 #include "fixtures.hpp"
-#include "ingest/descriptor.hpp"
 #include "process/child.hpp"
 #include "process/ports.hpp"
+#include "runtime/descriptor.hpp"
 
 namespace tallycast::ingest {
 namespace {
@@ -82,7 +82,7 @@ class SflowSocket : public Sflow {
  protected:
   void send(const Buffer& bytes) const {
     const sockaddr_in to{.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
-    ASSERT_GT(::sendto(sender.get(), bytes.data(), bytes.size(), 0, reinterpret_cast<const sockaddr*>(&to), sizeof to),
+    ASSERT_GT(::sendto(sender.fd(), bytes.data(), bytes.size(), 0, reinterpret_cast<const sockaddr*>(&to), sizeof to),
               0);
   }
 
