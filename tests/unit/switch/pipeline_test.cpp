@@ -104,16 +104,6 @@ TEST(Slots, TwoMillionTopicsKeepTheirSequencesWithinTheWriteRate) {
   EXPECT_LE(3 * evictions, 100 * static_cast<std::uint64_t>((stamper.now - kStart) / 1ms));
 }
 
-TEST(Slots, ANewSlotIsKeptUntilItsFirstUseButNotForEver) {
-  Stamper stamper(10, kMinRegisters);
-  ASSERT_TRUE(stamper.slots.admit(Topic{5}, kStart));
-  EXPECT_FALSE(stamper.slots.admit(Topic{6}, kStart + 100ms));
-  EXPECT_FALSE(stamper.stamp(6));
-  EXPECT_EQ(stamper.stamp(5), 1U);
-  EXPECT_TRUE(stamper.slots.admit(Topic{6}, kStart + 100ms));
-  EXPECT_TRUE(stamper.slots.admit(Topic{7}, kStart + 1s));
-}
-
 TEST(Slots, ABusyTopicIsNotEvicted) {
   Stamper stamper(1000, 16);
   for (std::uint32_t cold = 1; cold < 1000; ++cold) {

@@ -125,26 +125,27 @@ TEST_F(Switch, FramesLeaveInSequenceWithTheirSignaturesIntact) {
   EXPECT_EQ(last[0] + last[1] + last[2], 2000U);
 }
 
-TEST_F(Switch, AMissIsToldToRetryAndThenStamped) {
+TEST_F(Switch, AMissIsMappedAndStampedInTheSameTurn) {
   subscribe(0, Interest::kAllTopics);
-  publish(kTopics - 1);
-  EXPECT_EQ(deliveries(), (Got{{0, Kind::kRetry}}));
-  publish(kTopics - 1);
-  EXPECT_EQ(raw(Frame(poll().at(0).bytes).stamp().sequence), 1U);
+  for (std::uint64_t sequence = 1; sequence <= 2; ++sequence) {
+    publish(kTopics - 1);
+    EXPECT_EQ(raw(Frame(poll().at(0).bytes).stamp().sequence), sequence);
+  }
+  EXPECT_EQ(metrics.topic_misses, 1U);
 }
 
-TEST_F(Switch, AStormOfMissesIsBoundedAndSparesMappedTopics) {
-  for (std::uint32_t topic = 0; topic < kTopics; ++topic) {
+TEST_F(Switch, AStormOfMissesIsCutToTheWriteBudgetAndSparesMappedTopics) {
+  constexpr std::uint64_t kMapped = 97;
+  for (std::uint32_t topic = kTopics; topic-- > 0;) {
     publish(topic);
   }
-  std::uint64_t retries = 0;
-  for (const Time end = now + 10s; now < end;) {
-    retries += deliveries().count({0, Kind::kRetry});
-  }
-  EXPECT_EQ(metrics.frames_stamped, 97U);
-  EXPECT_EQ(retries, metrics.topic_misses);
-  EXPECT_LE(retries, 1024U);
-  EXPECT_EQ(metrics.frames_stamped + retries + metrics.dropped_control_plane, kTopics);
+  EXPECT_EQ(poll().size(), metrics.frames_stamped);
+  EXPECT_EQ(metrics.topic_misses, kTopics - kMapped);
+  EXPECT_EQ(metrics.frames_stamped, kMapped + metrics.evictions);
+  EXPECT_TRUE(metrics.evictions > 0 && 3 * metrics.evictions <= 1000);
+  EXPECT_EQ(metrics.frames_stamped + metrics.dropped_control_plane, kTopics);
+  now += 1s;
+  EXPECT_EQ(deliveries(), Got{});
 }
 
 TEST_F(Switch, StampsNothingInAnothersNameOrRoleOrOfAnUnknownTopic) {
