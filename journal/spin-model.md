@@ -67,3 +67,11 @@ failure needs everyone to forget together: A restarts, then all three lose power
 ran out of 4 GB at depth 13. Allowing faults only while all three are active (`CALM`) finds it at depth 23, in 236,595
 states. That is why the model has power loss at all. Had each rule been switched off only as a whole, this part would
 have gone unchecked.
+
+## Against the code
+
+I read `src/witness/`, registration, the publisher and `install_image` beside the model, and found no rule missing. The
+code is stricter in one place: a witness stops naming a publisher's old life as soon as it hears of the new one, where
+the model waits until that is on disk. One rule in the code is assumed by the model and not tested by it: a witness
+takes snapshots only from witnesses. A replica drops bodies stream by stream, so two replicas' snapshots can each fold
+what the other lacks.
