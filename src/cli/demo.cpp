@@ -89,20 +89,19 @@ class Demo {
       return !alerts.empty() &&
              std::ranges::all_of(alerts, [&](const Json& one) { return one.at("prefix") == victim; });
     });
-    std::vector<double> delays;
+    double longest_delay = 0;
     double largest_share = 0;
     for (const Answer& answer : answers) {
       const Json& alert = answer.body.at("alerts").front();
       absl::Time started;
       absl::ParseTime(absl::RFC3339_full, alert.at("started").get<std::string>(), &started, nullptr);
-      delays.push_back(absl::ToDoubleMilliseconds(started - flood_start));
+      longest_delay = std::max(longest_delay, absl::ToDoubleMilliseconds(started - flood_start));
       largest_share = std::max(largest_share, alert.at("ingresses").at(0).at("share").get<double>());
     }
-    std::ranges::sort(delays);
     say("   The busiest ingress carried {:.0f}% of it, or {}.", 100 * largest_share,
         scaled(largest_share * DemoTraffic::kFloodPacketsPerSecond, "pps"));
-    say("   All {} replicas flagged it, {:.0f} to {:.0f} ms after its first packet, and none of {} other prefixes.",
-        replicas_.size(), delays.front(), delays.back(), traffic_.prefixes().size() - 1);
+    say("   All {} replicas flagged it within {:.0f} ms of its first packet, and none of {} other prefixes.",
+        replicas_.size(), longest_delay, traffic_.prefixes().size() - 1);
     // Counts that a replica has not published die with it, so the capture must be in before one is killed.
     await_exact_totals();
   }

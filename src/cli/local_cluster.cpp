@@ -23,13 +23,16 @@ constexpr auto kPollInterval = 20ms;
 /// Long enough for every replica to find the start file and open the capture.
 constexpr auto kReplayLead = 500ms;
 
-std::string last_line(const std::filesystem::path& file) {
-  std::ifstream in(file);
+std::string describe_end(int status, const std::filesystem::path& log) {
+  if (status > process::kSignalledBase) {
+    return fmt::format("was ended by signal {}. Its log is {}", status - process::kSignalledBase, log.string());
+  }
+  std::ifstream in(log);
   std::string last;
   for (std::string line; std::getline(in, line);) {
     last = line;
   }
-  return last;
+  return fmt::format("exited with status {}. The last line of {} is: {}", status, log.string(), last);
 }
 
 }  // namespace
@@ -108,9 +111,7 @@ std::vector<std::string> LocalCluster::collect_ended() {
   std::vector<std::string> ended;
   for (auto child = children_.begin(); child != children_.end();) {
     if (const std::optional<int> status = child->second.wait()) {
-      const std::filesystem::path log = log_of(child->first);
-      ended.push_back(fmt::format("{} ended with status {}. The last line of {} is: {}", child->first.to_string(),
-                                  *status, log.string(), last_line(log)));
+      ended.push_back(fmt::format("{} {}", child->first.to_string(), describe_end(*status, log_of(child->first))));
       child = children_.erase(child);
     } else {
       ++child;

@@ -17,7 +17,6 @@ namespace tallycast::process {
 namespace {
 
 constexpr auto kPollInterval = std::chrono::milliseconds(2);
-constexpr int kSignalledBase = 128;
 
 bool redirect(const char* path, int flags, int target) {
   const int file = ::open(path, flags, 0644);

@@ -13,6 +13,8 @@
 
 namespace tallycast::process {
 
+inline constexpr int kSignalledBase = 128;
+
 /// A running program. It has its own process group, so that Ctrl-C reaches only the parent, which can then stop its
 /// children in order. The kernel kills it when the *thread* that started it ends, so start it from one that lasts.
 class Child {
@@ -30,7 +32,7 @@ class Child {
   [[nodiscard]] pid_t pid() const { return pid_; }
   /// Does nothing once it has been seen to end.
   void signal(int number) const;
-  /// Waits up to `limit` for its end. Returns the exit status, or 128 plus the signal; empty if it still runs.
+  /// Waits up to `limit` for its end. Returns the exit status, or kSignalledBase plus the signal, or nothing.
   std::optional<int> wait(Duration limit = {});
   /// SIGKILL, and waits for its end.
   void kill();

@@ -1,7 +1,9 @@
 #include "service/health.hpp"
 
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <map>
 
 namespace tallycast::service {
@@ -25,7 +27,7 @@ std::string_view consequence(Role role, std::size_t down, std::size_t all) {
   switch (role) {
     case Role::kSwitch:
     case Role::kLeaf:
-      return down < all ? "The others carry the traffic."
+      return down < all ? "Traffic takes another path."
                         : "With none left, nothing new is saved, answers are stale and counts carry forward.";
     case Role::kWitness:
       return down == 1 ? "Updates are still saved, but restart no other witness until it is back. If its host or disk "
@@ -79,7 +81,9 @@ class Findings {
                                      nodes.front().id));
     }
     for (const auto& [text, nodes] : notes_) {
-      problems.push_back(fmt::format("{}: {}", list(nodes), text));
+      if (!repeats_a_down_switch(text)) {
+        problems.push_back(fmt::format("{}: {}", list(nodes), text));
+      }
     }
     for (const auto& [count, nodes] : prefix_changes_) {
       if (const std::size_t most = prefix_changes_.rbegin()->first; count < most) {
@@ -92,6 +96,14 @@ class Findings {
   }
 
  private:
+  /// Every node complains of a switch that is down. That is news only when the switch seems well from here.
+  [[nodiscard]] bool repeats_a_down_switch(const std::string& text) const {
+    const auto down = down_.find(Role::kSwitch);
+    return down != down_.end() && std::ranges::any_of(down->second, [&](NodeName node) {
+             return absl::StartsWithIgnoreCase(text, node.to_string() + " does not answer");
+           });
+  }
+
   void note(NodeName node, const std::string& text) { notes_[text].push_back(node); }
 
   std::map<Role, Group> down_;

@@ -1,8 +1,9 @@
 const POLL_MS = 1000;
 const SPAN_MS = 60_000;
+const OLDEST_PLOTTED_MS = 250;
 const ALERT_ROWS = 20;
 const COLOURS = ["#d55e00", "#0072b2", "#009e73", "#cc79a7", "#e69f00"];
-const PLOT = { left: 66, right: 630, top: 8, bottom: 210 };
+const PLOT = { left: 66, right: 630, top: 8, bottom: 245 };
 
 const byId = (id) => document.getElementById(id);
 const samples = [];
@@ -62,11 +63,11 @@ function drawPlot(now) {
   const x = (time) => PLOT.right - ((now - time) / SPAN_MS) * (PLOT.right - PLOT.left);
   const y = (rate) => PLOT.bottom - (rate / ceiling) * (PLOT.bottom - PLOT.top);
   const levels = [0, 1, 2, 3, 4].map((quarter) => (quarter * ceiling) / 4);
-  // Stale samples are not drawn, so an outage shows as a gap and not as a fall in traffic.
+  // An outage must show as a gap and not as a fall in traffic. A far site is always a little stale, and still gets a plot.
   const trace = (prefix) =>
     samples.map((sample, i) => {
-      const joined = i > 0 && samples[i - 1].fresh && sample.time - samples[i - 1].time < 4 * POLL_MS;
-      return sample.fresh ? `${joined ? "L" : "M"}${x(sample.time)} ${y(sample.rates.get(prefix) ?? 0)}h0` : "";
+      const joined = i > 0 && samples[i - 1].recent && sample.time - samples[i - 1].time < 4 * POLL_MS;
+      return sample.recent ? `${joined ? "L" : "M"}${x(sample.time)} ${y(sample.rates.get(prefix) ?? 0)}h0` : "";
     });
   byId("plot").replaceChildren(
     ...levels.map((rate) => shape("line", { x1: PLOT.left, x2: PLOT.right, y1: y(rate), y2: y(rate) })),
@@ -80,7 +81,8 @@ function drawPlot(now) {
 
 function showTop(top) {
   const now = performance.now();
-  samples.push({ time: now, fresh: top.fresh, rates: new Map(top.prefixes.map((p) => [p.prefix, p.bits_per_s])) });
+  const recent = (top.age_ms ?? Infinity) <= OLDEST_PLOTTED_MS;
+  samples.push({ time: now, recent, rates: new Map(top.prefixes.map((p) => [p.prefix, p.bits_per_s])) });
   while (samples[0].time < now - SPAN_MS) samples.shift();
   drawPlot(now);
   byId("bits").textContent = bits(top.network);
@@ -90,7 +92,7 @@ function showTop(top) {
     swatch.style.background = colours.get(entry.prefix) ?? "";
     return row("", element("span", "", swatch, entry.prefix), bits(entry), packets(entry));
   });
-  byId("top").replaceChildren(...(rows.length ? rows : [row("", "No traffic")]));
+  byId("top").replaceChildren(...(rows.length ? rows : [row("", top.fresh ? "No traffic" : "Unknown")]));
   const silent = top.silent_publishers.length ? `. Silent replicas: ${top.silent_publishers.length}` : "";
   if (top.fresh) showState("", silent ? "warn" : "good", `Fresh, ${age(top)}${silent}`);
   else showState("stale", "warn", `STALE, ${age(top)}. Figures are a lower bound${silent}`);

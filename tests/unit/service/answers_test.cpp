@@ -53,7 +53,7 @@ class DiagnosisTest : public testing::Test {
 TEST_F(DiagnosisTest, TheAdviceDependsOnHowManyAreDown) {
   EXPECT_THAT(problems(), ElementsAre());
   answer(Role::kSwitch, 0) = answer(Role::kWitness, 1) = {};
-  EXPECT_THAT(problems(), ElementsAre(HasSubstr("The others carry"), HasSubstr("still saved")));
+  EXPECT_THAT(problems(), ElementsAre(HasSubstr("another path"), HasSubstr("still saved")));
   answer(Role::kSwitch, 1) = answer(Role::kWitness, 2) = {};
   EXPECT_THAT(problems(), ElementsAre(HasSubstr("With none left"), HasSubstr("Nothing is saved")));
 }
@@ -63,6 +63,13 @@ TEST_F(DiagnosisTest, OneCauseGivesOneLine) {
     answer(Role::kReplica, id).body["problems"] = {"No receipts."};
   }
   EXPECT_THAT(problems(), ElementsAre(AllOf(HasSubstr("replica 3 and 396 more"), HasSubstr("No receipts"))));
+}
+
+TEST_F(DiagnosisTest, AComplaintAboutASwitchIsShownOnlyIfTheSwitchSeemsWell) {
+  answer(Role::kReplica, 9).body["problems"] = {"Switch 1 does not answer."};
+  EXPECT_THAT(problems(), ElementsAre("replica 9: Switch 1 does not answer."));
+  answer(Role::kSwitch, 1) = {};
+  EXPECT_THAT(problems(), ElementsAre(HasSubstr("switch 1: No answer")));
 }
 
 TEST_F(DiagnosisTest, NamesAReplicaThatLacksPrefixChanges) {

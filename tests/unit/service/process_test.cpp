@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 #include <sys/socket.h>
-#include <unistd.h>
 
 #include <csignal>
 #include <fstream>
@@ -65,11 +64,9 @@ TEST(PortsTest, StaysOutOfTheEphemeralRange) {
 TEST(PortsTest, PassesOverAPortThatIsBound) {
   const auto server = service::HostPort::parse(Ports().take_address());
   const sockaddr_in address = server.socket_address();
-  const int socket = ::socket(AF_INET, SOCK_DGRAM, 0);
-  ASSERT_TRUE(socket >= 0);
-  ASSERT_EQ(::bind(socket, reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
+  const Descriptor socket(checked(::socket(AF_INET, SOCK_DGRAM, 0), "socket"));
+  checked(::bind(socket.fd(), reinterpret_cast<const sockaddr*>(&address), sizeof address), "bind");
   EXPECT_FALSE(Ports().claim(server.port));
-  ::close(socket);
 }
 
 }  // namespace

@@ -1,0 +1,40 @@
+# The HTTP server: libmicrohttpd, with a thread for each connection
+
+## The problem
+
+Two kinds of call pull in opposite directions. A read may name hundreds of prefixes in its URI and must be answered
+within a 20 ms freshness bound. A publish blocks until two witnesses have it on disk, which in an outage means the full
+2 s, for every client at once. That is exactly when an operator needs `status` and stale reads to work.
+
+## What was tried
+
+The plan was cpp-httplib for both server and client. Debian ships 0.11.4 as a compiled library, so its limits are fixed
+whatever macros the caller defines. A five-line server on it, on 32 cores, gave:
+
+| test | result |
+| --- | --- |
+| 120 escaped IPv6 /128 prefixes, a URI of 8,042 bytes | 200 |
+| 130 of them, 8,712 bytes | 414 |
+| 200 of them, 13,402 bytes | 414 |
+| Keep-alive clients that each make one call and stay connected | The 32nd waited 4.99 s |
+
+The second fault comes from its pool: a connection holds a worker until its 5 s keep-alive ends. A larger pool would cure
+that, but not the URI, and its header also sets the listen backlog to 5. I had guessed that a `#define` before the
+include would lift the limit, as it does in the header-only form.
+
+Not built: libevent's server and Boost.Beast. One event loop would hold more idle connections, but the library hands back
+a `std::future`, which a loop can only poll, and one large read would delay every other call.
+
+## The choice
+
+libmicrohttpd with a thread for each connection. A handler is a plain blocking function, and a slow one delays nobody
+else. The price is a cap of 1,024 connections. Waiting publishes may take half of them; past that a publish gets 503
+before it touches the replica, so it is safe to retry. httplib stays as the client, which has neither limit.
+
+Two details:
+
+- A refused request's body is still read, up to 64 MiB. If the server answers early and closes, a client that is still
+  sending can get a reset and never see the 401 or 413.
+- The library computes an age at the instant of the read, but a 1,000-prefix answer takes a while to write, and the process
+  can be paused in between. So the clock is read before the totals, the long part is written, and only then are `age_ms`
+  and `fresh` settled and put in front.
