@@ -66,25 +66,23 @@ void Connection::send(std::string_view text) const {
   }
 }
 
-void Connection::receive(Time deadline) {
+void Connection::wait(Time deadline) const {
+  const timespec limit{0, std::clamp<Duration>(deadline - Clock::now(), 0ms, 500ms).count()};
+  pollfd watched{socket_.fd(), POLLIN, 0};
+  ::ppoll(&watched, 1, &limit, nullptr);
+}
+
+void Connection::receive() {
   const std::size_t kept = unread_.size();
   if (unread_.data() != incoming_.data()) {
     std::ranges::copy(unread_, incoming_.begin());
   }
   incoming_.resize(std::max(incoming_.size(), 2 * kept));
-  unread_ = {incoming_.data(), kept};
-  behind_ = false;
-
-  const timespec wait{0, std::clamp<Duration>(deadline - Clock::now(), 0ms, 500ms).count()};
-  pollfd watched{socket_.fd(), POLLIN, 0};
-  if (::ppoll(&watched, 1, &wait, nullptr) <= 0) {
-    return;
-  }
-  const ssize_t got = ::recv(socket_.fd(), &incoming_[kept], incoming_.size() - kept, 0);
-  if (got <= 0) {
+  const ssize_t got = ::recv(socket_.fd(), &incoming_[kept], incoming_.size() - kept, MSG_DONTWAIT);
+  if (got == 0 || (got < 0 && errno != EAGAIN)) {
     throw Error("the server closed the connection");
   }
-  unread_ = {incoming_.data(), kept + static_cast<std::size_t>(got)};
+  unread_ = {incoming_.data(), kept + static_cast<std::size_t>(std::max<ssize_t>(got, 0))};
   behind_ = unread_.size() == incoming_.size();
 }
 

@@ -30,8 +30,10 @@ class Connection {
   /// Asks for no reply.
   void publish(Bytes payload);
 
-  /// Waits for input until `deadline`, and reads once. Call it only after next() has returned nothing.
-  void receive(Time deadline);
+  /// Returns when there is input, or at the deadline.
+  void wait(Time deadline) const;
+  /// Reads once, without waiting. Call it only after next() has returned nothing.
+  void receive();
   /// The next whole message that has been read. Valid until receive().
   std::optional<Bytes> next();
   /// Whether the last read left more behind.

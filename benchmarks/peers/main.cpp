@@ -44,7 +44,8 @@ int run_command(int argc, char** argv) {
   app.add_option("--pin", pinning, "Keep each server on its own cores; if exclusive, keep replicas off them")
       ->check(CLI::IsMember(pinnings));
   app.add_option("--nice", setup.nice, "The servers' niceness")->check(CLI::Range(-20, 19));
-  app.add_option("--rest-us", setup.rest_us, "The least time between a subscriber's reads")->check(CLI::Range(10'000));
+  app.add_option("--rest-us", setup.rest_us, "The time between a subscriber's reads; 0 for no rest")
+      ->check(CLI::Range(10'000));
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

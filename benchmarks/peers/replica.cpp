@@ -51,18 +51,20 @@ class Client {
   /// NATS needs only one connection.
   Connection& input() { return subscriber_ ? *subscriber_ : publisher_; }
 
+  /// A subscriber that rests polls on a timer, so a server never has to wake it, and a tick's wake-up is also a read.
   void listen_until(Time deadline, Duration rest) {
     for (Time now = Clock::now(); now < deadline; now = Clock::now()) {
-      if (!input().behind()) {
-        std::this_thread::sleep_for(std::min(read_at_ + rest, deadline) - now);
-      }
-      input().receive(deadline);
-      read_at_ = Clock::now();
+      input().receive();
       while (const std::optional<Bytes> message = input().next()) {
-        merger_->apply(*message, read_at_);
+        merger_->apply(*message, now);
       }
       if (merger_) {
-        merger_->end_turn(read_at_);
+        merger_->end_turn(now);
+      }
+      if (rest == Duration{}) {
+        input().wait(deadline);
+      } else if (!input().behind()) {
+        std::this_thread::sleep_for(std::min(now + rest, deadline) - Clock::now());
       }
     }
   }
@@ -72,7 +74,6 @@ class Client {
   Connection publisher_;
   std::optional<Connection> subscriber_;
   std::optional<Merger> merger_;
-  Time read_at_;
 };
 
 }  // namespace

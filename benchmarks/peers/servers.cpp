@@ -6,7 +6,7 @@
 #include <fstream>
 #include <span>
 
-#include "bench/workload/scenario.hpp"
+#include "runtime/cluster_file.hpp"
 
 namespace tallycast::peers {
 namespace {
@@ -59,8 +59,8 @@ std::vector<std::string> Servers::replica_prefix() const {
 void Servers::check() {
   for (std::size_t index = 0; index < children_.size(); ++index) {
     if (const std::optional<int> status = children_[index].wait()) {
-      throw Error(fmt::format("{} ended with status {}: {}", setup_.program, *status,
-                              bench::read_small_file(file(index, "log"))));
+      throw Error(
+          fmt::format("{} ended with status {}: {}", setup_.program, *status, read_text_file(file(index, "log"))));
     }
   }
 }

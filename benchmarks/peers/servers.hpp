@@ -31,7 +31,7 @@ struct Setup {
   Pinning pinning = Pinning::kNone;
   /// As Tallycast's switches do. It needs the privilege.
   int nice = -15;
-  /// A subscriber starts a read at most this often.
+  /// A subscriber reads this often. With zero it reads as soon as there is input.
   unsigned rest_us = 0;
 };
 
