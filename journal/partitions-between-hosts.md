@@ -7,7 +7,7 @@ The first four passed on the first run: either switch's host cut off, a deaf hos
 Hosts a and b, each with a switch and a witness, could not hear each other, and both reached c. The replica on b had a
 working switch and two witnesses, and saved nothing in 60 s.
 
-To halve their cost, witnesses sent each receipt through one switch only, and moved when their own echo was overdue. The
+Witnesses sent each receipt through one switch only, and moved when their own echo was overdue. The
 witness on c heard its echoes from a's switch, so it stayed there, where b could not listen. No total was wrong, so a
 check of safety alone would have passed. It showed only because the test demands progress from every replica that could
 make it.
