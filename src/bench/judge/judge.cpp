@@ -103,7 +103,7 @@ void Judge::time_updates(Report& report) const {
     for (const Applied& sample : life.samples) {
       const auto [from, position] = coverages_.find(sample.update);
       const Duration due = from != nullptr ? from->due[position] : kNever;
-      if (due != kNever && !timeline_.down(life.node, due, sample.at) &&
+      if (from != nullptr && due != kNever && !timeline_.down(life.node, due, sample.at) &&
           !timeline_.down(from->life->node, due, sample.at)) {
         apply.add(due, sample.at);
       }

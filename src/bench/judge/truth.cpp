@@ -129,7 +129,8 @@ class Replay {
       }
     }
     for (const auto& [key, bytes] : recent_.front()) {
-      if ((in_window_[key] -= bytes) == 0) {
+      in_window_[key] -= bytes;
+      if (in_window_[key] == 0) {
         in_window_.erase(key);
       }
     }
@@ -167,7 +168,8 @@ void merge(const std::vector<Replay>& parts, std::uint32_t windows, Truth& truth
     }
     truth.warm.insert(part.warm.begin(), part.warm.end());
     for (const auto& [key, count] : part.hot_windows) {
-      if ((hot_windows[key] += count) == windows) {
+      hot_windows[key] += count;
+      if (hot_windows[key] == windows) {
         truth.hot.push_back(key);
       }
     }
@@ -190,7 +192,7 @@ ProbeKeys choose_probes(const Scenario& scenario, const Traffic& traffic) {
   const std::uint32_t middle = scenario.ticks() / 2;
   ProbeKeys probes{};
   for (std::uint32_t i = 0; i < kProbes; ++i) {
-    const auto replica = static_cast<std::uint16_t>(i * scenario.cluster.replicas / kProbes);
+    const auto replica = static_cast<std::uint16_t>(std::size_t{i} * scenario.cluster.replicas / kProbes);
     probes.at(i) =
         i < kShared ? traffic.shared_key(i % scenario.cluster.prefixes, middle) : traffic.own_key(replica, 0, middle);
   }

@@ -157,13 +157,16 @@ class Attendant {
     if (served_after_ == healed) {
       return true;
     }
-    const NodeStatus status = node().status();
+    if (harness_ ? !harness_->serving(healed) : !node().status().ready) {
+      if (!served_after_ && Clock::now() > explain_at_) {
+        explain_at_ = Clock::now() + kMeterInterval;
+        meter_.forget_problems();
+        meter_.note_problems(node().status(), record_.now());
+      }
+      return false;
+    }
     if (!served_after_) {
       meter_.forget_problems();
-    }
-    if (harness_ ? !harness_->serving(healed) : !status.ready) {
-      meter_.note_problems(status, record_.now());
-      return false;
     }
     served_after_ = healed;
     record_.served.push(record_.now());
@@ -176,6 +179,8 @@ class Attendant {
   std::optional<Node> other_;
   std::pair<bool, bool> cut_;
   std::optional<Duration> served_after_;
+  /// When to record next why it has not yet started.
+  Time explain_at_;
   Duration read_interval_{};
   Duration next_read_ = kNever;
 };
