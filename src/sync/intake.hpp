@@ -11,7 +11,7 @@ namespace tallycast {
 /// Admits a datagram, counts repair traffic, and shows the frame to the link and to the follower, if there is one.
 /// Returns the frame for the role's own handling.
 inline std::optional<Frame> take_in(Context& context, SwitchLink& link, Follower* follower, NodeId from, Bytes datagram,
-                                    Time now) {
+                                    Time now, bool takes_updates = true) {
   const std::optional<Frame> frame = context.admit(from, datagram, now);
   if (!frame) {
     return std::nullopt;
@@ -21,7 +21,7 @@ inline std::optional<Frame> take_in(Context& context, SwitchLink& link, Follower
     context.metrics.repair_bytes_received += datagram.size() + kNetworkOverhead;
   }
   const std::optional<RangeRequest> gap = link.observe(from, *frame, now);
-  if (follower != nullptr) {
+  if (follower != nullptr && (takes_updates || kind != Kind::kUpdate)) {
     if (gap) {
       follower->repairer.on_gap(frame->topic(), *gap, now);
     }

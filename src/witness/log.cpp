@@ -12,12 +12,16 @@ using namespace std::chrono_literals;
 /// Every sync ends in a receipt to all replicas, so they are spaced.
 constexpr Duration kSyncInterval = 2ms;
 constexpr Duration kTrimInterval = 200ms;
-constexpr std::size_t kMostBacklog = std::size_t{256} << 20U;
+constexpr std::size_t kLeastBacklog = std::size_t{1} << 20U;
 
 }  // namespace
 
 Log::Log(Context& context, Disk& disk, Follower& follower, KnownLives& lives)
-    : context_(&context), disk_(&disk), follower_(&follower), lives_(&lives) {}
+    : context_(&context),
+      disk_(&disk),
+      follower_(&follower),
+      lives_(&lives),
+      most_backlog_(std::max(2 * context.cluster.tuning.witness_retain_bytes, kLeastBacklog)) {}
 
 void Log::replay(Time now) {
   replaying_ = true;
@@ -99,9 +103,11 @@ void Log::demand_checkpoint() {
   meets_demand_ = false;
 }
 
+bool Log::untrimmed() const { return context_->metrics.pinned_bytes > most_backlog_; }
+
 bool Log::overwhelmed() const {
-  return (sync_ || stage_ == Stage::kWriting) && pending_.size() + context_->metrics.pinned_bytes > kMostBacklog &&
-         (awaits_checkpoint_ || pending_.size() > kMostBacklog / 4);
+  return (sync_ || stage_ == Stage::kWriting) && pending_.size() + context_->metrics.pinned_bytes > most_backlog_ &&
+         (awaits_checkpoint_ || pending_.size() > most_backlog_ / 4);
 }
 
 bool Log::has_work() const {

@@ -24,7 +24,6 @@ class Log {
   void on_applied(Stream& stream, Bytes frame);
   /// The ledger holds something that the log may not. Nothing more counts as on disk until the next checkpoint.
   void demand_checkpoint();
-  [[nodiscard]] bool awaits_checkpoint() const { return awaits_checkpoint_; }
   /// Bodies have been released.
   void on_trimmed() { trimmed_ = true; }
 
@@ -34,6 +33,8 @@ class Log {
   [[nodiscard]] const WitnessLives& lives_on_disk() const { return lives_on_disk_; }
   /// Everything applied before this time is on disk.
   [[nodiscard]] Time synced_until() const { return synced_until_; }
+  /// So many bodies await trimming that only what another witness sends may be added to them.
+  [[nodiscard]] bool untrimmed() const;
   /// The disk is so far behind that taking more updates would exhaust memory.
   [[nodiscard]] bool overwhelmed() const;
   [[nodiscard]] std::string failure() const { return disk_->failure(); }
@@ -60,6 +61,7 @@ class Log {
   Disk* disk_;
   Follower* follower_;
   KnownLives* lives_;
+  std::size_t most_backlog_;
 
   bool replaying_ = false;
   Buffer pending_;

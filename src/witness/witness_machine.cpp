@@ -31,8 +31,12 @@ WitnessMachine::WitnessMachine(Context& context, Disk& disk, Time now)
 }
 
 void WitnessMachine::receive(NodeId from, Bytes datagram, Time now) {
-  const std::optional<Frame> frame =
-      log_.overwhelmed() ? std::nullopt : take_in(*context_, link_, &follower_, from, datagram, now);
+  if (log_.overwhelmed()) {
+    return;
+  }
+  // Trimming needs another witness, so without one the bodies would pile up for as long as the other two go on saving.
+  const bool takes_updates = role_of(from) == Role::kWitness || !log_.untrimmed();
+  const std::optional<Frame> frame = take_in(*context_, link_, &follower_, from, datagram, now, takes_updates);
   if (!frame) {
     return;
   }
@@ -144,7 +148,7 @@ void WitnessMachine::on_offer(const Offer& offer) {
   }
 }
 
-void WitnessMachine::recover() {
+void WitnessMachine::recover(Time now) {
   const auto both = [this](const auto& holds) {
     return std::ranges::all_of(others(), [&](std::size_t witness) { return holds(others_[witness]); });
   };
@@ -158,9 +162,7 @@ void WitnessMachine::recover() {
   if (phase_ == Phase::kMerging && both([](Other& other) { return other.merge && other.merge->target.covered(); })) {
     log_.demand_checkpoint();
     phase_ = Phase::kStoring;
-  }
-  if (phase_ == Phase::kStoring && !log_.awaits_checkpoint()) {
-    phase_ = Phase::kActive;
+    merged_at_ = now;
   }
 }
 
@@ -192,15 +194,19 @@ Time WitnessMachine::poll(Time now) {
   if (!log_.failure().empty()) {
     return kNever;
   }
-  recover();
+  recover(now);
   std::vector<Stream*> synced;
   Time next = log_.poll(phase_ >= Phase::kStoring, synced, now);
+  // The checkpoint is not enough: until the sync after it, Stream::on_disk may date from an outranked life.
+  if (phase_ == Phase::kStoring && log_.synced_until() > merged_at_) {
+    phase_ = Phase::kActive;
+  }
   if (phase_ == Phase::kActive) {
     for (const Stream* const stream : synced) {
       receipts_.list(stream->publisher);
     }
     trim();
-    next = std::min(next, receipts_.poll(now - log_.synced_until() < kDiskStalled, now));
+    next = std::min(next, receipts_.poll(now - log_.synced_until() < kDiskStalled && !log_.untrimmed(), now));
   }
   return std::min({next, log_.overwhelmed() ? kNever : follower_.poll(now), link_.poll(now), ask_others(now)});
 }

@@ -53,7 +53,7 @@ class WitnessMachine final : public Machine, private Follower::Host {
   bool admit(std::size_t witness, const WitnessLives& named);
   void on_register(NodeId from, const Register& request);
   void on_offer(const Offer& offer);
-  void recover();
+  void recover(Time now);
   void trim();
   Time ask_others(Time now);
   [[nodiscard]] std::array<std::size_t, 2> others() const {
@@ -70,6 +70,7 @@ class WitnessMachine final : public Machine, private Follower::Host {
   Phase phase_ = Phase::kLearning;
   Life life_{};
   std::array<Other, kWitnesses> others_;
+  Time merged_at_ = kLongAgo;
   Time ask_due_ = kLongAgo;
 };
 

@@ -4,3 +4,15 @@ add_subdirectory(world)
 add_executable(simulate program/main.cpp)
 tallycast_defaults(simulate)
 target_link_libraries(simulate PRIVATE tallycast_simulator CLI11::CLI11)
+
+tallycast_test(sim_test tallycast_simulator)
+target_compile_definitions(sim_test PRIVATE TALLYCAST_SEEDS=$<IF:$<STREQUAL:${TALLYCAST_SANITIZE},>,2000,400>)
+
+# Addresses, and so the order of some hash tables, differ between two processes.
+add_test(NAME Runs.ASeedReplaysInAnotherProcess
+         COMMAND bash -c "a=$(\"$0\" --count 20) && b=$(\"$0\" --count 20) && [[ $a == \"$b\" ]]"
+                 $<TARGET_FILE:simulate>)
+
+if(NOT TALLYCAST_SANITIZE)
+  add_subdirectory(mutants)
+endif()

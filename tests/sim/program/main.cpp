@@ -37,10 +37,7 @@ int run(const Options& options) {
       ++all.counts["failures"];
     }
     ++all.counts["runs"];
-    all.trace += report.trace;
-    for (const auto& [name, value] : report.counts) {
-      all.counts[name] += value;
-    }
+    all.add(report);
   }
   for (const auto& [name, value] : all.counts) {
     fmt::print("{} {}\n", name, value);

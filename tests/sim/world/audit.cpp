@@ -106,9 +106,7 @@ void Audit::on_applied(const AppliedUpdate& update) {
   }
 }
 
-bool Audit::has(const History::Event& event) const {
-  return !ledger_->subscribed(event.topic) || applied(event.id) >= history_->count_of(event.id.number);
-}
+bool Audit::has(const History::Event& event) const { return !ledger_->subscribed(event.topic) || has(event.id); }
 
 void Audit::require(const std::vector<History::Event>& events, std::size_t& next, Time before,
                     std::string_view promise) {

@@ -22,6 +22,7 @@ class Audit {
   /// Every update of the node's topics that was saved, or first stamped, before that time is applied.
   void require_saved(Time before, std::string_view promise) { require(history_->saved, saved_, before, promise); }
   void require_stamped(Time before, std::string_view promise) { require(history_->stamped, stamped_, before, promise); }
+  [[nodiscard]] bool has(const UpdateId& id) const { return applied(id) >= history_->count_of(id.number); }
   /// Whether it has every saved update that has entries.
   [[nodiscard]] bool has_all_saved();
 

@@ -5,6 +5,10 @@ namespace {
 
 constexpr Duration kMostReordered = 2ms;
 
+bool is_being_published(const Packet& packet) {
+  return packet.frame().kind() == Kind::kUpdate && role_of(packet.to) == Role::kSwitch;
+}
+
 }  // namespace
 
 Fabric::Fabric(Scheduler& scheduler, Dice& dice, Duration radius, std::function<void(const Packet&)> deliver)
@@ -31,6 +35,7 @@ void Fabric::lift_all() {
 
 void Fabric::send(const Packet& packet) {
   ++datagrams;
+  bytes_of_updates += is_being_published(packet) ? packet.bytes.size() : 0;
   const std::uint64_t ends = (std::uint64_t{raw(packet.from)} << 16U) | raw(packet.to);
   const auto now = static_cast<std::uint64_t>(scheduler_->now().time_since_epoch().count());
   trace = bench::Random::hash(trace + ends, now ^ load<8>(packet.bytes.last(8).data()));
@@ -58,7 +63,7 @@ void Fabric::send(const Packet& packet) {
 void Fabric::lose(const Packet& packet) {
   const std::size_t bytes = packet.bytes.size() + kNetworkOverhead;
   lost_bytes += bytes;
-  lost_before_switch += packet.frame().kind() == Kind::kUpdate && role_of(packet.to) == Role::kSwitch ? bytes : 0;
+  lost_before_switch += is_being_published(packet) ? bytes : 0;
 }
 
 bool Fabric::is_lost(const Packet& packet) {

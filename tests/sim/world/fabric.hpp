@@ -44,6 +44,8 @@ class Fabric {
   /// The part of that which was updates on their way to a switch, and so deprived every subscriber.
   std::uint64_t lost_before_switch = 0;
   std::uint64_t datagrams = 0;
+  /// All that publishers have sent to switches.
+  std::uint64_t bytes_of_updates = 0;
   /// Changes with the time, ends and contents of every datagram.
   std::uint64_t trace = 0;
 

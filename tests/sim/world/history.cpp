@@ -41,7 +41,8 @@ void History::on_published(const PublishedUpdate& update) {
 
 void History::on_saved(const Ack& ack) {
   Stream& life = stream(ack.update);
-  if (count_of(ack.update.number) != ++life.saved || life.saved > life.updates.size()) {
+  ++life.saved;
+  if (count_of(ack.update.number) != life.saved || life.saved > life.updates.size()) {
     throw Violation("P2", "update {} is acknowledged out of turn", name_of(ack.update));
   }
   if (life.saved > life.overtaken_at) {

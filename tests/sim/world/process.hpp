@@ -13,7 +13,7 @@ namespace tallycast::sim {
 /// Scheduled events point at it, so it stays in place after it is killed.
 class Process : public Network {
  public:
-  Process(World& world, NodeId node, Medium medium);
+  Process(World& world, NodeId node, Medium files);
   Process(const Process&) = delete;
   Process& operator=(const Process&) = delete;
   Process(Process&&) = delete;

@@ -74,6 +74,7 @@ void ReplicaProcess::on_published(const PublishedUpdate& update) {
 
 void ReplicaProcess::on_saved(const Ack& ack, Time /*now*/) {
   world_->history.on_saved(ack);
+  world_->on_saved(ack.update);
   with_entries_ -= unsaved_.front().has_entries ? 1 : 0;
   unsaved_.pop_front();
   last_saved_ = world_->now();

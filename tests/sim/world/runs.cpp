@@ -94,7 +94,8 @@ class RandomRun {
   void lose_one() {
     const Role role = dice_->pick({Role::kSwitch, Role::kSwitch, Role::kLeaf, Role::kWitness, Role::kReplica});
     const std::size_t count = world_->plan.cluster.nodes(role).size();
-    if (count < 2) {
+    // A ring of 16 updates does not cover a failover, and the snapshot that replaces repair hides a short flood.
+    if (count < 2 || world_->plan.cluster.tuning.witness_retain_bytes < std::size_t{16} << 10U) {
       return;
     }
     const NodeId node = node_id(role, role == Role::kReplica ? 1 : dice_->below(count));
@@ -204,6 +205,13 @@ void schedule_faults(Simulation& simulation, const std::vector<bench::Fault>& fa
 }
 
 }  // namespace
+
+void Report::add(const Report& other) {
+  trace += other.trace;
+  for (const auto& [name, value] : other.counts) {
+    counts[name] += value;
+  }
+}
 
 Report run_seed(std::uint64_t seed, std::size_t replicas, Telling telling) {
   Simulation simulation(draw_plan(seed, replicas), telling);

@@ -15,6 +15,9 @@ struct Report {
   std::uint64_t trace = 0;
   /// What the run did, by name: its own figures, and the nodes' counters added up.
   std::map<std::string, std::uint64_t, std::less<>> counts;
+
+  /// Adds another run's trace and counts.
+  void add(const Report& other);
 };
 
 /// With `replicas` zero, the seed picks a few.

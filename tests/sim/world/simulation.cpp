@@ -18,6 +18,7 @@ Simulation::Simulation(Plan plan, Telling telling)
       hosts(world),
       service(world, hosts) {
   world.telling = telling;
+  world.on_saved = [this](const UpdateId& saved) { check_durable(saved); };
   for (const NodeId node : hosts.nodes()) {
     hosts.start(node);
   }
@@ -51,6 +52,20 @@ void Simulation::inspect() {
   }
   service.inspect();
   world.scheduler.after(kInspectionInterval, [this] { inspect(); });
+}
+
+void Simulation::check_durable(const UpdateId& saved) const {
+  // A zombie may have outranked the node's present process, whose word then does not count.
+  const auto lacks = [&](NodeId node) {
+    Process& witness = hosts.process(node);
+    return witness.running() && !hosts.had_zombie(node) && !witness.audit()->has(saved);
+  };
+  const auto recovered = [&](NodeId node) { return hosts.process(node).status().ready; };
+  std::vector<NodeId> lacking = hosts.nodes(Role::kWitness);
+  std::erase_if(lacking, std::not_fn(lacks));
+  if (lacking.size() >= 2 && std::ranges::count_if(lacking, recovered) >= 2) {
+    throw Violation("P6", "update {} is acknowledged while two witnesses lack it", name_of(saved));
+  }
 }
 
 void Simulation::check_memory(const Process& process) const {
@@ -101,7 +116,7 @@ void Simulation::demand(std::string_view promise, const std::function<std::strin
   }
 }
 
-std::string Simulation::unrecovered(Time since, bool fresh) {
+std::string Simulation::unrecovered(Time since, bool fresh) const {
   for (const NodeId node : hosts.nodes()) {
     if (!hosts.process(node).status().ready) {
       return name_of(node) + " is not ready";

@@ -42,9 +42,10 @@ class Simulation {
 
  private:
   void inspect();
+  void check_durable(const UpdateId& saved) const;
   void check_memory(const Process& process) const;
   /// Each returns what is still wrong, or nothing.
-  std::string unrecovered(Time since, bool fresh);
+  std::string unrecovered(Time since, bool fresh) const;
   std::string unconverged(bool saving);
   void demand(std::string_view promise, const std::function<std::string()>& complaint);
 

@@ -33,6 +33,8 @@ struct World {
   History history;
   /// On the first variable, with times that count from the start of the simulation.
   std::vector<bench::Attack> attacks;
+  /// Sees each acknowledgment.
+  std::function<void(const UpdateId&)> on_saved;
   /// Replicas get traffic.
   bool publishing = true;
   /// Nothing has been lost, reordered or down so far.

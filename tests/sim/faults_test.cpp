@@ -1,0 +1,232 @@
+// What must go on working through particular faults, and at what cost.
+#include "sim/script.hpp"
+
+namespace tallycast::sim {
+namespace {
+
+Plan with_keys(Plan plan, std::uint32_t keys, std::uint32_t topics = 1) {
+  plan.cluster.variables[0].keys = keys;
+  plan.cluster.variables[0].topics = topics;
+  return plan;
+}
+
+double fresh_share(const Script& sim) {
+  return static_cast<double>(sim.service.figures.fresh_reads) / static_cast<double>(sim.service.figures.reads);
+}
+
+/// Requests and repairs received, over bytes lost. An update that never reached a switch is lost for every subscriber.
+double repair_ratio(const Script& sim, std::uint64_t repair_bytes_before) {
+  const std::size_t subscribers = sim.world.plan.topics.size() + kWitnesses;
+  const std::uint64_t lost = sim.fabric.lost_bytes + (sim.fabric.lost_before_switch * (subscribers - 1));
+  return static_cast<double>(sim.hosts.sum(&Metrics::repair_bytes_received) - repair_bytes_before) /
+         static_cast<double>(lost);
+}
+
+TEST(Faults, AnUpdateAfterASwitchRestartIsAppliedOnceAndAtOnce) {
+  Plan plan = small_plan(2);
+  plan.cluster.switches.resize(1);
+  Script sim(std::move(plan));
+  for (int update = 0; update < 10; ++update) {
+    sim.publish(kR0);
+  }
+  sim.restart(kS0, Fate::kEmpty);
+  sim.run_for(100ms);
+  sim.publish(kR0);
+  EXPECT_EQ(sim.total(kR1).packets, 11);
+  EXPECT_TRUE(sim.saved(kR0));
+  sim.finish();
+}
+
+class SharedBurst : public testing::TestWithParam<Role> {};
+
+/// The parameter is the first role that loses the burst. Witnesses that get it are the only holders.
+TEST_P(SharedBurst, CostsAtMostThreeTimesTheBytesLost) {
+  Script sim(busy(with_keys(small_plan(40), 10'000), 200));
+  const std::uint64_t before = sim.hosts.sum(&Metrics::repair_bytes_received);
+  for (const Duration length : {2ms, 10ms, 40ms}) {
+    const Fabric::RuleId burst = sim.fabric.drop([](const Packet& packet) {
+      return packet.from == kS0 && packet.frame().kind() == Kind::kUpdate && role_of(packet.to) >= GetParam();
+    });
+    sim.run_for(length);
+    sim.fabric.lift(burst);
+    sim.run_for(60ms);
+  }
+  sim.await_convergence(true);
+  EXPECT_LE(repair_ratio(sim, before), 3);
+  EXPECT_EQ(sim.hosts.sum(&Metrics::snapshots_installed), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, SharedBurst, testing::Values(Role::kWitness, Role::kReplica),
+                         [](const auto& first) { return std::string(name_of(first.param)); });
+
+TEST(Faults, SteadyLossCostsAtMostThreeTimesTheBytesLost) {
+  Script sim(busy(with_keys(small_plan(40), 10'000), 200));
+  const std::uint64_t before = sim.hosts.sum(&Metrics::repair_bytes_received);
+  sim.service.trust_all(sim.world.now());
+  sim.fabric.weather = {.loss = 0.02, .loss_burst = 4, .duplicate = 0.01, .reorder = 0.01};
+  sim.run_for(500ms);
+  sim.await_convergence(true);
+  EXPECT_LE(repair_ratio(sim, before), 3);
+  EXPECT_GE(fresh_share(sim), 0.98);
+}
+
+TEST(Faults, APausedReplicaSlowsNobodyAndWakesStale) {
+  Script sim(busy(small_plan(4), 5));
+  sim.service.trust_all(sim.world.now());
+  sim.service.doubt(kR1);
+  sim.hosts.process(kR1).pause(true);
+  sim.run_for(5s);
+  EXPECT_EQ(fresh_share(sim), 1);
+  EXPECT_EQ(sim.metrics(kR0).updates_resent + sim.metrics(kR0).ticks_carried, 0);
+  sim.hosts.process(kR1).pause(false);
+  EXPECT_FALSE(sim.fresh(kR1));
+  sim.finish();
+}
+
+TEST(Faults, CountsCarryForwardThroughAnOutageInBoundedMemory) {
+  Script sim(busy(small_plan(3), 20));
+  sim.flood(Key{0}, 0.9, 1h, 3);
+  sim.hosts.kill(kS0);
+  sim.hosts.kill(kS1);
+  sim.run_for(2s);
+  const std::uint64_t unsaved = sim.metrics(kR0).unsaved_bytes;
+  sim.run_for(10s);
+  EXPECT_EQ(sim.metrics(kR0).unsaved_bytes, unsaved);
+  EXPECT_FALSE(sim.fresh(kR0));
+  sim.finish();
+}
+
+TEST(Faults, FrozenTotalsTurnStaleWhenTwoDisksStall) {
+  Script sim(busy(small_plan(2), 5));
+  sim.stall(kW0, 1h);
+  sim.stall(kW1, 1h);
+  sim.run_for(1s);
+  EXPECT_FALSE(sim.fresh(kR0));
+  sim.finish();
+}
+
+enum class Hindrance : std::uint8_t { kCutOff, kCutOffWhileRecovering, kStalled };
+class LoneWitness : public testing::TestWithParam<Hindrance> {};
+
+std::string name_of_test(const testing::TestParamInfo<Hindrance>& test) {
+  return std::array{"cut_off", "recovering", "stalled"}.at(raw(test.param));
+}
+
+TEST_P(LoneWitness, KeepsItsMemoryAndLogBounded) {
+  constexpr std::size_t kBound = std::size_t{5} << 19U;
+  Script sim(busy(with_keys(small_plan(4), 10'000), 2000));
+  if (GetParam() == Hindrance::kStalled) {
+    sim.stall(kW0, 1h);
+  } else {
+    sim.fabric.drop(from({kW1, kW2}) & to({kW0}));
+  }
+  if (GetParam() == Hindrance::kCutOffWhileRecovering) {
+    sim.restart(kW0, Fate::kKept);
+  }
+  const std::uint64_t before = sim.fabric.bytes_of_updates;
+  ASSERT_TRUE(sim.run_until([&] { return sim.fabric.bytes_of_updates - before > 2 * kBound; }, 10s));
+  EXPECT_LT(sim.metrics(kW0).pinned_bytes, kBound);
+  EXPECT_LT(sim.hosts.process(kW0).medium.log_bytes(), kBound);
+  sim.finish();
+  EXPECT_EQ(sim.metrics(kW0).pinned_bytes, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, LoneWitness,
+                         testing::Values(Hindrance::kCutOff, Hindrance::kCutOffWhileRecovering, Hindrance::kStalled),
+                         name_of_test);
+
+TEST(Faults, AReplicaThatCannotHearTheFirstSwitchUsesTheSecond) {
+  Script sim(busy(small_plan(3), 5));
+  sim.fabric.drop(from({kS0}) & to({kR1}));
+  sim.service.trust_all(sim.world.now() + 100ms);
+  sim.run_for(1s);
+  EXPECT_GE(fresh_share(sim), 0.99);
+  sim.finish();
+}
+
+TEST(Faults, OneRegisterServesManyTopicsFromAfar) {
+  Plan plan = busy(with_keys(small_plan(4), 400, 100), 10);
+  plan.cluster.tuning.registers = kMinRegisters;
+  plan.radius = 1ms;
+  Script sim(std::move(plan));
+  sim.service.trust_all(sim.world.now());
+  sim.fabric.weather.duplicate = 0.2;
+  sim.flood(Key{0}, 1.15, 30ms, 4);
+  sim.run_for(500ms);
+  EXPECT_EQ(sim.service.figures.flags, 4);
+  EXPECT_GT(sim.metrics(kS0).evictions, 500);
+  sim.finish();
+}
+
+TEST(Faults, ALoadBeyondTheControlPlaneSlowsDownAndStaysRight) {
+  Plan plan = with_keys(small_plan(4), 20'000, 20'000);
+  plan.cluster.switches.resize(1);
+  plan.cluster.tuning.replica_retain_bytes = plan.cluster.tuning.witness_retain_bytes = std::size_t{4} << 20U;
+  Script sim(std::move(plan));
+  sim.world.plan.background = random_background(sim.world.plan, 600);
+  sim.run_for(200ms);
+  sim.await_convergence(true);
+  EXPECT_GT(sim.metrics(kS0).dropped_control_plane, 0);
+}
+
+TEST(Faults, AnswersThatOnePauseHeldUpDoNotSlowLaterRepairs) {
+  Script sim(busy(small_plan(3), 5));
+  const Fabric::RuleId paused = sim.fabric.hold(to({kR1}) & of_kind({Kind::kWelcome}));
+  sim.fabric.drop(to({kR1}) & ~of_kind({Kind::kWelcome}));
+  sim.run_for(2s);
+  sim.fabric.lift(paused);
+  sim.run_for(5ms);
+  sim.hosts.kill(kS0);
+  sim.hosts.kill(kS1);
+  sim.fabric.lift_all();
+  sim.fabric.weather.loss = 0.3;
+  sim.await_convergence(false);
+  EXPECT_TRUE(sim.hosts.process(kR1).audit()->has_all_saved());
+}
+
+TEST(Faults, ASlowSnapshotIsNotOvertakenByTheRing) {
+  Script sim(busy(forgetful(small_plan(4)), 5));
+  const Fabric::RuleId behind = sim.fabric.drop(updates_of(kR0) & to({kR1}));
+  const Fabric::RuleId slow = sim.fabric.hold(of_kind({Kind::kSnapshotPage}));
+  ASSERT_TRUE(sim.run_until([&] { return sim.hosts.sum(&Metrics::snapshots_served) > 0; }, 1s));
+  sim.fabric.lift(behind);
+  sim.run_for(200ms);
+  sim.fabric.lift(slow);
+  sim.run_for(2ms);
+  EXPECT_EQ(sim.metrics(kR1).snapshots_refused, 0);
+  sim.finish();
+  EXPECT_GT(sim.metrics(kR1).snapshots_installed, 0);
+}
+
+TEST(Faults, AnOrphanThatOneSubscriberHasReachesEveryone) {
+  Script sim(small_plan(3));
+  sim.fabric.drop(counts() & to({kW0, kW1, kW2, kR2}));
+  sim.publish(kR0);
+  sim.crash(kR0, Fate::kEmpty);
+  sim.finish();
+  EXPECT_EQ(sim.total(kR2), kCounts);
+}
+
+TEST(Faults, ASpoolBringsBackWhatNeverLeft) {
+  Script sim(small_plan(2));
+  sim.fabric.drop(counts());
+  sim.publish(kR0);
+  sim.crash(kR0, Fate::kKept);
+  sim.finish();
+  EXPECT_EQ(sim.total(kR1), kCounts);
+}
+
+TEST(Faults, HalfTheReplicasRestartTogether) {
+  Script sim(busy(forgetful(with_keys(small_plan(60), 20'000)), 10));
+  for (std::size_t replica = 0; replica < 30; ++replica) {
+    sim.crash(replica_id(replica), Fate::kEmpty);
+  }
+  sim.run_for(100ms);
+  sim.heal();
+  sim.await_recovery();
+  sim.await_convergence(true);
+  EXPECT_GE(sim.hosts.sum(&Metrics::snapshots_installed), 30);
+}
+
+}  // namespace
+}  // namespace tallycast::sim

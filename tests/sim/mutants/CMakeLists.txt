@@ -1,0 +1,92 @@
+# Each mutant is the scripted tests linked with an edited copy of a source file, which takes the place of the library's
+# own. Its test passes only if a checker then reports the named promise as broken.
+
+add_library(mutant_scripts OBJECT EXCLUDE_FROM_ALL ../rules_test.cpp)
+tallycast_defaults(mutant_scripts)
+target_link_libraries(mutant_scripts PUBLIC tallycast_simulator GTest::gtest_main)
+# The same file is in the list of compile commands already.
+set(CMAKE_EXPORT_COMPILE_COMMANDS OFF)
+set_target_properties(mutant_scripts PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
+
+add_custom_target(mutants)
+add_test(NAME mutants.build COMMAND ${CMAKE_COMMAND} --build ${PROJECT_BINARY_DIR} --target mutants)
+set_tests_properties(mutants.build PROPERTIES FIXTURES_SETUP mutants LABELS mutants RUN_SERIAL ON TIMEOUT 900)
+
+function(edit name file old new)
+  string(MAKE_C_IDENTIFIER ${name}_${file} stem)
+  set(stem ${CMAKE_CURRENT_BINARY_DIR}/${stem})
+  set(source ${PROJECT_SOURCE_DIR}/src/${file})
+  file(CONFIGURE OUTPUT ${stem}.cmake @ONLY CONTENT [==[
+set(source [[@source@]])
+set(copy [[@stem@.cpp]])
+set(old [=[@old@]=])
+set(new [=[@new@]=])
+include([[@CMAKE_CURRENT_SOURCE_DIR@/edit.cmake]])
+]==])
+  add_custom_command(OUTPUT ${stem}.cpp COMMAND ${CMAKE_COMMAND} -P ${stem}.cmake DEPENDS ${source} ${stem}.cmake)
+  target_sources(mutant_${name} PRIVATE ${stem}.cpp)
+endfunction()
+
+function(mutant name test promise file old new)
+  add_executable(mutant_${name} EXCLUDE_FROM_ALL)
+  tallycast_defaults(mutant_${name})
+  target_compile_options(mutant_${name} PRIVATE -O0 -w)
+  target_link_libraries(mutant_${name} PRIVATE mutant_scripts)
+  set_target_properties(mutant_${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+  edit(${name} ${file} "${old}" "${new}")
+  add_dependencies(mutants mutant_${name})
+  add_test(NAME mutants.${name} COMMAND mutant_${name} --gtest_filter=Rules.${test})
+  set_tests_properties(mutants.${name} PROPERTIES FIXTURES_REQUIRED mutants LABELS mutants
+                                                  PASS_REGULAR_EXPRESSION "exception with description \"${promise}: ")
+endfunction()
+
+mutant(no_deduplication ADoubledUpdateCountsOnce P1 state/ledger.cpp
+       "if (header.id.number <= stream.through) {" "if (header.id.number <= stream.through) { merge(update);")
+
+# Saving.
+mutant(echo_acknowledges OneDiskSavesNothing P6 replica/send_window.cpp "saved_ < disks_.of_two()" "true")
+mutant(one_receipt_acknowledges OneDiskSavesNothing P6 replica/send_window.cpp
+       "saved_ < disks_.of_two()" "saved_ < std::max({disks_.of(0), disks_.of(1), disks_.of(2)})")
+mutant(receipt_before_sync AnUpdateIsSavedOnlyOnceItIsSynced P5 witness/log.cpp "sync_ && !disk_->syncing()"
+       "sync_ && !awaits_checkpoint_ && disk_->syncing()) { for (Stream* s : unsynced_) { if (std::exchange(s->on_disk, s->through) != s->through) { synced.push_back(s); } } } if (sync_ && !disk_->syncing()")
+
+# A publisher's lives.
+mutant(registers_on_one_disk ANewLifeWaitsForTheSavedEndOfTheLast P2 replica/registration.cpp
+       "ends_[witness]) < 2" "ends_[witness]) < 1")
+mutant(no_wait_for_predecessor ANewLifeWaitsForTheSavedEndOfTheLast P2 state/ledger.cpp
+       "predecessor.through >= header.predecessor.number" "true")
+mutant(superseded_life_goes_on ASupersededLifeGetsNoAcknowledgmentAndStops P2 replica/publisher.cpp
+       "on_later_life(mark, now);" "")
+edit(superseded_life_goes_on witness/receipts.cpp "receipt.marks.push_back(newest.at(newest.on_disk));"
+     "for (const Stream* life : streams_->lives_of(publisher)) { receipt.marks.push_back(life->at(life->on_disk)); }")
+
+# Freshness.
+mutant(no_digest AReceiptThatCannotBeRebuiltProvesNothing P4 state/streams.cpp "digest != receipt.digest" "false")
+
+# A witness's recovery.
+mutant(recovers_with_one_other AWitnessRecoversOnlyWithAllThatBothOthersHave P5 witness/witness_machine.cpp
+       "std::ranges::all_of(others()" "std::ranges::any_of(others()")
+mutant(recovers_without_merging AWitnessRecoversOnlyWithAllThatBothOthersHave P5 witness/witness_machine.cpp
+       "return other.merge && other.merge->target.covered();" "return other.merge.has_value();")
+mutant(earlier_lives_unlearned ASupersededWitnessReceiptIsUncounted P6 witness/witness_machine.cpp
+       "life_after(lives_.all()[self_], context_->random())" "life_after(Life{}, 0)")
+mutant(life_answered_before_sync AWitnessLifeCountsOnlyOnceTheOthersHaveSyncedIt P6 witness/witness_machine.cpp
+       "vector.witness.lives_on_disk[self_]" "vector.witness.lives[self_]")
+
+# Receipts from a superseded witness life.
+mutant(counted_receipt_stays ASupersededWitnessReceiptIsUncounted P6 replica/replica_machine.cpp
+       "publisher_.forget(restarted);" "")
+mutant(late_receipt_counts ASupersededWitnessReceiptInFlightIsIgnored P6 replica/replica_machine.cpp
+       "return witness_lives_.admit(" "return 1 | witness_lives_.admit(")
+mutant(counted_proof_stays ASupersededWitnessProvesNoFreshness P4 replica/subscriber.cpp "proof_.forget(witness);" "")
+
+# Dropping bodies.
+mutant(trims_without_covering TwoWitnessesNeverEachDropWhatTheOtherLacks liveness witness/witness_machine.cpp
+       "std::ranges::all_of(other.trim->target.needs(), on_disk)" "true")
+mutant(trims_by_own_disk TwoWitnessesNeverEachDropWhatTheOtherLacks liveness witness/log.cpp
+       "stream->on_disk = number;" "follower_->ledger.retained.release(*stream, stream->on_disk = number);")
+mutant(any_snapshot_is_taken ASnapshotThatLacksWhatWasDroppedIsRefused P1 state/image.cpp
+       "stream.dropped > reached(stream)" "false")
+
+mutant(partial_passes_unsaved APartialSubscriberPassesOnlySavedUpdates P3 state/ledger.cpp
+       "number <= stream.released" "true")

@@ -1,0 +1,73 @@
+// Whole runs: a fixed set of seeds, and scenario files.
+#include "sim/world/runs.hpp"
+
+#include <gtest/gtest.h>
+
+namespace tallycast::sim {
+namespace {
+
+constexpr std::uint64_t kShards = 8;
+constexpr std::uint64_t kSeedsInShard = TALLYCAST_SEEDS / kShards;
+
+class Seeds : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(Seeds, KeepEveryPromise) {
+  Report all;
+  for (std::uint64_t seed = 1 + (GetParam() * kSeedsInShard); seed <= (GetParam() + 1) * kSeedsInShard; ++seed) {
+    const Report report = run_seed(seed);
+    ASSERT_EQ(report.violation, "") << "Replay it with: simulate --story --seed " << seed;
+    all.add(report);
+  }
+  // Seeds that no longer reach the rare paths would pass for the wrong reason.
+  for (const char* const path : {"flags", "evictions", "snapshots_installed", "damaged_files", "checkpoints",
+                                 "receipts_unreadable", "leaf_moves", "switch_moves", "sequence_gaps"}) {
+    EXPECT_GT(all.counts[path], 0) << path;
+  }
+  EXPECT_GE(all.counts["fresh_reads"] * 100, all.counts["reads"] * 98);
+}
+
+INSTANTIATE_TEST_SUITE_P(Runs, Seeds, testing::Range(std::uint64_t{0}, kShards));
+
+TEST(Runs, ASeedReplaysExactly) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    const Report first = run_seed(seed);
+    EXPECT_NE(run_seed(seed + 1).trace, first.trace);
+    const Report again = run_seed(seed);
+    EXPECT_EQ(again.trace, first.trace);
+    EXPECT_EQ(again.counts, first.counts);
+  }
+}
+
+TEST(Runs, AHundredReplicasKeepEveryPromise) { EXPECT_EQ(run_seed(1, 100).violation, ""); }
+
+bench::Scenario scenario(const std::string& name) {
+  return bench::load_scenario(TALLYCAST_SOURCE_DIR "/scenarios/" + name + ".toml");
+}
+
+TEST(Runs, TheSmokeScenarioKeepsEveryPromise) {
+  Report report = run_scenario(scenario("smoke"));
+  EXPECT_EQ(report.violation, "");
+  EXPECT_GT(report.counts["flags"], 300);
+  EXPECT_EQ(report.counts["fresh_reads"], report.counts["reads"]);
+}
+
+TEST(Runs, ThePartitionsScenarioKeepsEveryPromiseOnFewerNodes) {
+  bench::Scenario smaller = scenario("partitions");
+  smaller.cluster.replicas = smaller.cluster.subscribers = 12;
+  smaller.cluster.partial_subscribers = 2;
+  smaller.cluster.prefixes = 20'000;
+  smaller.traffic.prefixes_per_tick = 5;
+  smaller.traffic.total_gbps = 0.1;
+  for (bench::FloodSpec& flood : smaller.floods) {
+    flood.ingresses = std::min(flood.ingresses, smaller.cluster.replicas);
+  }
+  for (bench::FaultSpec& fault : smaller.faults) {
+    fault.count = std::min<std::uint16_t>(fault.count, 3);
+  }
+  Report report = run_scenario(smaller);
+  EXPECT_EQ(report.violation, "");
+  EXPECT_GT(report.counts["flags"], 0);
+}
+
+}  // namespace
+}  // namespace tallycast::sim
