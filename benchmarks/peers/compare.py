@@ -1,4 +1,4 @@
-#!/usr/bin/env python3
+#!/usr/bin/python3
 """Runs Tallycast, Valkey and NATS by turns on the same loads, and writes the results. See docs/peers.md."""
 
 import argparse

@@ -26,6 +26,8 @@ using namespace std::chrono_literals;
 constexpr std::string_view kLineEnd = "\r\n";
 /// Small enough that a message is still in the cache when it is merged.
 constexpr std::size_t kReadBytes = std::size_t{128} << 10U;
+/// The kernel's own tuning starts small, and a window that closes during a rest stalls the server's writes.
+constexpr int kSocketBytes = 4 << 20;
 constexpr Duration kServerStart = 20s;
 
 constexpr Dialect kResp{"CLIENT REPLY OFF\r\n", "CLIENT REPLY ON\r\nSUBSCRIBE t\r\n",
@@ -36,6 +38,8 @@ Descriptor connect_to(std::uint16_t port) {
   const sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
   for (const Time deadline = Clock::now() + kServerStart; Clock::now() < deadline; std::this_thread::sleep_for(20ms)) {
     Descriptor socket(checked(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "cannot make a socket"));
+    checked(::setsockopt(socket.fd(), SOL_SOCKET, SO_RCVBUF, &kSocketBytes, sizeof kSocketBytes),
+            "cannot size a socket");
     if (::connect(socket.fd(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0) {
       const int on = 1;
       checked(::setsockopt(socket.fd(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on), "cannot set TCP_NODELAY");

@@ -1,4 +1,4 @@
-#!/usr/bin/env python3
+#!/usr/bin/python3
 """Turns compare.py's results into tables and plots. Given a page, it redoes them from the results beside it."""
 
 import json
