@@ -74,6 +74,24 @@ TEST_P(Seeded, AShortFloodJustOverTheLimitIsAlwaysFlagged) {
   }
 }
 
+// The worst order for the sieve: the punctual part is too thin to get the key marked, so it is lost.
+TEST_P(Seeded, AShortFloodIsFlaggedWhenOnlyATrickleOfItComesOnTime) {
+  for (const unsigned one_in : {4U, 5U, 8U, 12U, 20U, 40U}) {
+    const double limit = between(1e9, 20e9);
+    std::vector<Tick> ticks =
+        ticks_of({.ingresses = 400}, {{kVictim, 1.15 * limit, time_between(10ms, 20ms), 30ms}}, 0ms, 60ms);
+    for (Tick& tick : ticks) {
+      tick.arrival += tick.ingress % one_in == 0 ? 0ms : 90ms;
+    }
+    std::ranges::stable_sort(ticks, {}, &Tick::arrival);
+    Rig rig({.rules = rules_with({limit})});
+    for (const Tick& tick : ticks) {
+      rig.apply(tick);
+    }
+    ASSERT_EQ(rig.started.size(), 1U) << "one in " << one_in;
+  }
+}
+
 TEST_P(Seeded, ACrowdJustUnderTheLimitAndAShortBurstAreNeverFlagged) {
   for (int round = 0; round < kRounds; ++round) {
     const double limit = between(8e9, 20e9);
