@@ -50,7 +50,7 @@ class Detector::State {
     if (update.variable != variable_) {
       return;
     }
-    if (survey_) {
+    if (survey_ && survey_->add_update(update)) {
       add_to_survey(update);
     }
     if (update.entries.empty()) {
@@ -301,7 +301,6 @@ class Detector::State {
   }
 
   void add_to_survey(const AppliedUpdate& update) {
-    survey_->add_update(update.sum);
     for (const Entry& entry : update.entries) {
       const bool marked = !step_ || by_key_.contains(entry.key) || table_->profile(entry.key).pinned;
       survey_->add_entry(entry, marked ? kEveryEntry : *step_);

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kPeriod = std::chrono::seconds(1);
 constexpr std::size_t kSamplesWanted = 8192;
+constexpr std::size_t kMostEntries = 200'000;
 constexpr std::size_t kMostKeys = 16'384;
 constexpr std::size_t kBusiestKept = 1000;
 
@@ -19,8 +20,14 @@ Counts step_for(const Counts& total, Duration span) {
 
 }  // namespace
 
+bool Survey::add_update(const AppliedUpdate& update) {
+  total_ += update.sum;
+  offered_ += update.entries.size();
+  random_ = random_ * 6'364'136'223'846'793'005U + 1;
+  return ((random_ >> 32U) * one_in_) >> 32U == 0;
+}
+
 void Survey::add_entry(const Entry& entry, Counts step) {
-  ++sampled_;
   if (amounts_.size() >= kMostKeys && !amounts_.contains(entry.key)) {
     return;
   }
@@ -28,7 +35,8 @@ void Survey::add_entry(const Entry& entry, Counts step) {
   const Amount amount = Amount::of(entry.counts);
   const Amount steps = Amount::of(step);
   const float part = std::max(amount.bytes / steps.bytes, amount.packets / steps.packets);
-  amounts_[entry.key].add(amount, part >= 1 || part == 0 ? 1 : 1 / part + 0.5F);
+  const float weight = part >= 1 || part == 0 ? 1 : 1 / part + 0.5F;
+  amounts_[entry.key].add(amount, weight * static_cast<float>(one_in_));
 }
 
 bool Survey::turn(Time now) {
@@ -43,8 +51,8 @@ bool Survey::turn(Time now) {
     return true;
   }
   // Traffic has jumped, and the step is far too fine to wait for the period's end.
-  if (sampled_ > 8 * kSamplesWanted && span > Duration::zero()) {
-    sampled_ = 0;
+  if (offered_ > 2 * kMostEntries * one_in_ && span > Duration::zero()) {
+    one_in_ *= 2;
     step_ = step_for(total_, span);
     return true;
   }
@@ -64,7 +72,8 @@ void Survey::publish(Duration span) {
   network_rate_ = rate_of(Amount::of(total_), span);
   amounts_.erase(amounts_.begin(), amounts_.end());
   total_ = {};
-  sampled_ = 0;
+  one_in_ = offered_ / kMostEntries + 1;
+  offered_ = 0;
 }
 
 std::vector<KeyRate> Survey::busiest(std::size_t count) const {

@@ -253,6 +253,15 @@ TEST(Rules, BadOnesAreRefusedByName) {
   EXPECT_THROW(Rig({.window = 0ms}), Error);
 }
 
+TEST(Survey, ThinsAHeavyLoadWithoutBias) {
+  Rig rig({.rules = rules_with({kLimit}), .survey = true});
+  std::vector<Flow> flows = flows_on(keys_from(100, 20), kLimit / 4);
+  flows.push_back({Key{1}, kLimit / 2, 0ms, kForever});
+  rig.run(flows, 2100ms, {.ingresses = 400});
+  EXPECT_EQ(rig.detector.busiest(1).at(0).key, Key{1});
+  EXPECT_NEAR(rig.detector.busiest(1).at(0).rate.bits_per_s, kLimit / 2, 0.05 * kLimit / 2);
+}
+
 TEST(Survey, RanksKeysAtAnyLoadWithOrWithoutLimits) {
   for (const double top : {1e6, 1e9, 1e11}) {
     Rig rig({.rules = top == 1e9 ? rules_with({kLimit}) : Rules{}, .survey = true});
