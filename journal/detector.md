@@ -54,6 +54,10 @@ sample of 6 GB would leave a rounding error behind in every later slot.
 The rates for `top` first looked at every passed entry, which took `kestrel-sample` from 0.064 to 0.112. They now take a
 random share of the updates, about 200,000 entries a second, for 0.080.
 
+These figures flatter `box-400`. The benchmark empties one core's caches, but 400 processes also compete for the shared
+cache and for memory. In one profile of the real scenario, on an overloaded machine where the run collapsed, the
+detector's three busiest functions took 8.5% of all samples and the merge with its decoding 9.6%.
+
 ## Smaller choices
 
 - A ring ends at its newest data and not at the present, so a site that gets everything 400 ms late still flags.
