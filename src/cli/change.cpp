@@ -60,7 +60,7 @@ int check(const std::filesystem::path& cluster) {
                                {"prefixes", grouped(table.used_keys())},
                                {"room for more", grouped(table.keys() - table.used_keys())},
                                {"default limit", limit.empty() ? "none" : limit},
-                               {"groups", grouped(compiled.each.size() + compiled.sums.size())}}));
+                               {"groups", grouped(rules.policy.groups.size())}}));
   return 0;
 }
 
