@@ -71,6 +71,7 @@ void Publisher::on_saved(std::size_t witness, const Saved& receipt, Time now) {
 
 void Publisher::on_later_life(const Mark& mark, Time now) {
   if (window_) {
+    lost_track_ = lost_track_ || saved_through() < last_with_entries_;
     for (const SendWindow::Outgoing& update : window_->updates()) {
       if (const std::optional<Update> opened = Update::open(update.frame)) {
         leftovers_[opened->header.id] = update.frame;

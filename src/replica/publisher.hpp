@@ -36,7 +36,9 @@ class Publisher {
   /// Whether the next tick will be published.
   [[nodiscard]] bool accepting(Time now) const { return window_ && !window_->full(now); }
   /// Whether all that has been added is saved.
-  [[nodiscard]] bool drained() const { return pending_.empty() && (!window_ || saved_through() >= last_with_entries_); }
+  [[nodiscard]] bool drained() const {
+    return pending_.empty() && !lost_track_ && (!window_ || saved_through() >= last_with_entries_);
+  }
   /// A later life has published, so this one has stopped for good.
   [[nodiscard]] bool superseded() const { return superseded_; }
 
@@ -64,6 +66,8 @@ class Publisher {
   Mark predecessor_;
   std::uint64_t last_with_entries_ = 0;
   bool superseded_ = false;
+  /// A later life cut off counts that were not yet saved, so their outcome is unknown.
+  bool lost_track_ = false;
   Time register_again_at_ = kNever;
 
   /// Updates of earlier lives that may not be saved.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <openssl/rand.h>
 
+#include <cmath>
 #include <set>
 
 #include "state/layout.hpp"
@@ -53,7 +54,7 @@ void validate_tuning(const Tuning& tuning) {
   require_range("a witness's retained bytes", tuning.witness_retain_bytes, 4096, kMostMemory);
   require_range("a witness's log bytes", tuning.witness_log_bytes, 4096, kMostMemory);
   require_range("the start of the counters", tuning.counters_start, 0, std::uint64_t{1} << 47U);
-  if (tuning.max_silent_share < 0 || tuning.max_silent_share > 1) {
+  if (std::isnan(tuning.max_silent_share) || tuning.max_silent_share < 0 || tuning.max_silent_share > 1) {
     throw Error("the share of silent publishers must be from 0 to 1");
   }
 }

@@ -46,8 +46,9 @@ void adopt_row(Ledger& ledger, const StreamRow& row, Time now) {
   Stream& stream = ledger.streams.open(row.applied);
   for (const Bytes body : row.bodies) {
     const std::optional<Update> update = Update::open(body);
-    if (update && update->header.id.number > stream.through) {
-      ledger.retained.pin(stream, update->header.id.number, body);
+    if (update && ledger.well_formed(*update) && update->header.id > stream.at(stream.through) &&
+        update->header.id <= row.applied) {
+      ledger.retained.pin(stream, update->header.id.number, update->frame.bytes());
     }
   }
   if (row.released > stream.through) {

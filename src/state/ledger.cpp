@@ -27,7 +27,7 @@ Ledger::Ledger(Context& context, Listener& listener, std::size_t retain_bytes, s
 
 void Ledger::accept(const Update& update, Time now) {
   const UpdateHeader& header = update.header;
-  if (!Streams::valid(header.id) || raw(update.frame.topic()) >= context_->layout.topics()) {
+  if (!well_formed(update)) {
     ++context_->metrics.dropped_malformed;
     return;
   }
@@ -36,6 +36,7 @@ void Ledger::accept(const Update& update, Time now) {
     ++context_->metrics.dropped_duplicate;
     return;
   }
+  stream.clock.on_uplink(header.uplink_us);
   stream.clock.observe(Time(std::chrono::microseconds(header.end_us + header.uplink_us)), now);
   if (stream.publisher < heard_.size() && streams.is_newest(stream)) {
     heard_[stream.publisher] = now;

@@ -43,6 +43,9 @@ class Ledger {
   /// Merges an update into the totals alone. Returns nothing for a topic that is not subscribed to.
   std::optional<std::uint32_t> merge(const Update& update);
 
+  [[nodiscard]] bool well_formed(const Update& update) const {
+    return Streams::valid(update.header.id) && raw(update.frame.topic()) < context_->layout.topics();
+  }
   [[nodiscard]] bool partial() const { return !topics_.empty(); }
   [[nodiscard]] bool subscribed(Topic topic) const { return topics_.empty() || topics_[raw(topic)]; }
   /// When each publisher was last heard from.

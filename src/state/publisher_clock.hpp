@@ -20,6 +20,15 @@ class PublisherClock {
   /// An update arrived at `now` that could have reached the switch at `earliest`, on the publisher's clock.
   void observe(Time earliest, Time now) { offset_.observe(now - earliest, now); }
 
+  /// The delay to the switch that the publisher now states, or zero if it does not know. It learns of a faster route
+  /// only after some updates have taken it, and those must not hold the offset down for seconds.
+  void on_uplink(std::uint16_t uplink_us) {
+    if (uplink_us != 0 && uplink_us < uplink_us_) {
+      offset_.raise(std::chrono::microseconds(uplink_us_ - uplink_us));
+    }
+    uplink_us_ = uplink_us;
+  }
+
   [[nodiscard]] bool has_placed() const { return tick_end_ != kLongAgo; }
   /// Keeps this life's ticks clear of those of an earlier one, whose offset may be wrong by another amount.
   void follow(const PublisherClock& other) {
@@ -41,6 +50,7 @@ class PublisherClock {
   Time tick_end_ = kLongAgo;
   Time tick_placed_ = kLongAgo;
   Time taken_until_ = kLongAgo;
+  std::uint16_t uplink_us_ = 0;
 };
 
 }  // namespace tallycast

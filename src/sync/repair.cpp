@@ -171,6 +171,9 @@ void RepairServer::serve(NodeId to, const Ledger* ledger, const std::function<By
                          const RepairRequest& request, Time now) {
   Gone gone;
   for (const Run& run : request.runs) {
+    if (run.count == 0) {
+      continue;
+    }
     const std::uint64_t last = run.first.number + std::min(run.count, kMostAskedAtOnce) - 1;
     const Stream* const stream = ledger != nullptr ? ledger->streams.find(run.first) : nullptr;
     const Retained::Found kept =

@@ -21,6 +21,15 @@ std::uint32_t pages_in(std::size_t bytes) {
   return static_cast<std::uint32_t>((bytes + SnapshotPage::kDataBytes - 1) / SnapshotPage::kDataBytes);
 }
 
+/// Well above what the totals and the bodies that may not be dropped can take.
+std::size_t most_image_bytes(const Cluster& cluster) {
+  std::size_t bytes = (4 * cluster.tuning.witness_retain_bytes) + ((cluster.replicas.size() + 16) << 22U);
+  for (const VariableSpec& variable : cluster.variables) {
+    bytes += std::size_t{32} * variable.keys;
+  }
+  return bytes;
+}
+
 template <typename Byte>
 std::span<Byte> page_of(std::span<Byte> image, std::uint32_t page) {
   const std::span<Byte> rest = image.subspan(page * SnapshotPage::kDataBytes);
@@ -152,7 +161,7 @@ void SnapshotClient::on_wait(NodeId from, const SnapshotWait& wait, Time now) {
 }
 
 std::optional<Buffer> SnapshotClient::on_page(NodeId from, const SnapshotPage& page, Time now) {
-  if (!transfer_ || from != transfer_->server) {
+  if (!transfer_ || from != transfer_->server || page.image_bytes > most_image_bytes(context_->cluster)) {
     return std::nullopt;
   }
   Transfer& transfer = *transfer_;

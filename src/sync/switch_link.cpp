@@ -70,7 +70,11 @@ std::optional<RangeRequest> SwitchLink::observe(NodeId from, const Frame& frame,
     }
     return std::nullopt;
   }
-  source->latest.time_us = std::max(source->latest.time_us, stamp.time_us);
+  // A stamp is not signed, and a witness repeats its time in receipts. No clock is slewed by more than an eighth.
+  if (stamp.time_us > source->latest.time_us &&
+      std::chrono::microseconds(stamp.time_us - source->welcomed_us) <= (now - source->answered) * 9 / 8) {
+    source->latest.time_us = stamp.time_us;
+  }
   if (frame.kind() != Kind::kUpdate || raw(frame.topic()) >= context_->layout.topics()) {
     return std::nullopt;
   }
@@ -108,6 +112,11 @@ void SwitchLink::on_welcome(NodeId from, const Welcome& welcome, Time now) {
   source.answered = sent;
   source.hello_due = now + kHelloInterval;
   source.latest.time_us = std::max(source.latest.time_us, welcome.time_us);
+  source.welcomed_us = welcome.time_us;
+  // One of the clocks has been slewed or stopped, so the earlier samples would understate every age from now on.
+  if (earliest(welcome.epoch, welcome.time_us).value_or(kLongAgo) > now) {
+    source.best = source.previous_best = {};
+  }
   if (sent > source.best.earliest(welcome.time_us).value_or(kLongAgo)) {
     source.previous_best = std::exchange(source.best, {sent, welcome.time_us});
   }

@@ -62,6 +62,8 @@ class SwitchLink {
     Time answering_since = kLongAgo;
     /// When the latest answered Hello was sent.
     Time answered = kLongAgo;
+    /// The time in its answer.
+    std::uint64_t welcomed_us = 0;
     Time hello_sent = kLongAgo;
     Time hello_due = kLongAgo;
   };

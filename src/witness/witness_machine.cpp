@@ -31,7 +31,8 @@ WitnessMachine::WitnessMachine(Context& context, Disk& disk, Time now)
 }
 
 void WitnessMachine::receive(NodeId from, Bytes datagram, Time now) {
-  if (log_.overwhelmed()) {
+  // A witness whose disk has failed must not answer, or the others would wait for it with nothing to report.
+  if (failed_ || log_.overwhelmed()) {
     return;
   }
   // Trimming needs another witness, so without one the bodies would pile up for as long as the other two go on saving.
@@ -191,7 +192,8 @@ Time WitnessMachine::ask_others(Time now) {
 }
 
 Time WitnessMachine::poll(Time now) {
-  if (!log_.failure().empty()) {
+  failed_ = !log_.failure().empty();
+  if (failed_) {
     return kNever;
   }
   recover(now);

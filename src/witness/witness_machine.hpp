@@ -68,6 +68,7 @@ class WitnessMachine final : public Machine, private Follower::Host {
   Log log_;
   Receipts receipts_;
   Phase phase_ = Phase::kLearning;
+  bool failed_ = false;
   Life life_{};
   std::array<Other, kWitnesses> others_;
   Time merged_at_ = kLongAgo;

@@ -1,4 +1,6 @@
 // What must go on working through particular faults, and at what cost.
+#include <gmock/gmock.h>
+
 #include "sim/script.hpp"
 
 namespace tallycast::sim {
@@ -196,6 +198,31 @@ TEST(Faults, ASlowSnapshotIsNotOvertakenByTheRing) {
   EXPECT_EQ(sim.metrics(kR1).snapshots_refused, 0);
   sim.finish();
   EXPECT_GT(sim.metrics(kR1).snapshots_installed, 0);
+}
+
+TEST(Faults, AFasterRouteDoesNotMisplaceAPublishersTraffic) {
+  Script sim(busy(small_plan(2), 5));
+  sim.fabric.weather.delay = 15ms;
+  sim.run_for(4200ms);
+  // Only this one takes the new route before it has measured it.
+  const Fabric::RuleId slower = sim.fabric.drop(updates_of(kR1));
+  sim.fabric.weather = {};
+  sim.run_for(150ms);
+  sim.fabric.lift(slower);
+  sim.await_recovery();
+  sim.service.trust_all(sim.world.now());
+  sim.flood(Key{0}, 1.15, 30ms, 2);
+  sim.run_for(60ms);
+  EXPECT_EQ(sim.service.figures.flags, 2);
+}
+
+TEST(Faults, AWitnessWhoseDiskFailsIsReportedByThoseWhoWaitForIt) {
+  Script sim(small_plan(1));
+  sim.hosts.process(kW2).disk()->full = true;
+  sim.restart(kW0, Fate::kKept);
+  sim.run_for(1200ms);
+  EXPECT_THAT(sim.hosts.process(kW0).status().problems, testing::Contains(testing::StartsWith("Witness 2")));
+  sim.finish();
 }
 
 TEST(Faults, AnOrphanThatOneSubscriberHasReachesEveryone) {

@@ -98,6 +98,9 @@ void ReplicaProcess::on_snapshot(Time now) {
 }
 
 void ReplicaProcess::on_turn(Time now) {
+  if (replica_->publisher().drained() && !drained()) {
+    throw Violation("P6", "{} says that all is saved, and it is not", name_of(node()));
+  }
   if (detector_) {
     detector_->on_turn(now);
     ask();
