@@ -60,6 +60,7 @@ class Load:
         self.api = api
         self.replicas = replicas
         self.saved_by = [[] for _ in range(replicas)]
+        self.last_status = [None] * replicas
         self.statuses = {}
         self.numbers = itertools.count()
         self.stopping = threading.Event()
@@ -73,9 +74,9 @@ class Load:
         while not self.stopping.is_set():
             number = next(self.numbers)
             count = {"prefix": PREFIXES[number // BITS], "bytes": 1 << number % BITS, "packets": 1}
-            self.statuses[number] = None
-            self.statuses[number], _ = self.api.call(replica, "/v1/publish", {"counts": [count]})
-            if self.statuses[number] == 200:
+            status, _ = self.api.call(replica, "/v1/publish", {"counts": [count]})
+            self.statuses[number] = self.last_status[replica] = status
+            if status == 200:
                 self.saved_by[replica].append(number)
             else:
                 time.sleep(0.02)

@@ -51,10 +51,8 @@ def go_through(partition, hosts, api, load):
         for replica in EVERY:
             check_not_falsely_fresh(api, replica, saved)
     wait_for(lambda: all(api.fresh(replica) is False for replica in stale), "stale answers")
-    # Stay until a publish has timed out, so that healing meets a backlog.
-    if stale:
-        unknown = list(load.statuses.values()).count(504)
-        wait_for(lambda: list(load.statuses.values()).count(504) > unknown, "a publish to time out")
+    # Stay until their windows are full, so that healing meets a backlog.
+    wait_for(lambda: all(load.last_status[replica] == 503 for replica in stale), "publishes to be refused")
 
 
 def main(program):
