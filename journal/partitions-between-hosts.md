@@ -13,3 +13,7 @@ check of safety alone would have passed. It showed only because the test demands
 make it.
 
 The test was left as it was. A witness now also sends receipts through the switch that a cut-off replica uses.
+
+With that, three runs of three passed, each with 5,038 to 5,546 publishes saved, 68 to 141 refused and 12 to 14 unknown.
+Before them one run hung through a fault in the test: it waited for a further timeout after the cut-off replica had
+already begun to refuse. It now waits for the refusal.
