@@ -4,6 +4,7 @@
 import argparse
 import copy
 import json
+import math
 import os
 import shlex
 import shutil
@@ -26,17 +27,30 @@ SWEEPS = {
     "replicas": ("box-400", "100,150,200,240,280,320,360,400,440,480,520,570,630,700,800"),
     "prefixes": ("dense-100", "250,350,500,600,700,850,1000,1200,1400,1700,2000,2400,2800,3400,4000"),
 }
+# What one server delivers in a second if it does nothing else: empty messages, or entries in large ones.
+SERVER_CAPACITY = {"valkey": (1.9e6, 350e6), "nats": (1.3e6, 250e6)}
 # A miss by less than this factor may be one hiccup of the machine, so that load gets a second run.
 NEAR_MISS = 3
 # What a run may take, beyond its measured seconds, before it counts as a miss.
 OVERTIME_S = 40
 
 
-def tuned_options(broker: str, replicas: int) -> str:
-    """The best setups found on 32 cores. journal/peers.md has the others."""
-    subscribers_each = {"valkey": 50, "nats": 40}[broker]
-    servers = min(max(replicas // subscribers_each, 4), max(len(os.sched_getaffinity(0)) // 2 - 1, 1))
-    return f"--servers {servers} --pin shared --rest-us 1000"
+def tuned_options(broker: str, replicas: int, prefixes: float) -> str:
+    """The best setups found on 32 cores. journal/peers.md has the others.
+
+    A busy server takes a whole core whatever its share, so a broker gets the fewest that keep up.
+    """
+    messages_each, entries_each = SERVER_CAPACITY[broker]
+    messages = replicas * replicas * 100
+    servers = math.ceil(messages / messages_each + messages * prefixes / entries_each)
+    servers = min(servers, max(len(os.sched_getaffinity(0)) // 2, 1))
+    return f"--servers {servers} --rest-us 2500"
+
+
+def other_cpu_seconds() -> float:
+    """What the machine has spent on anything but this script and its ended children."""
+    user, nice, system, _, _, irq, softirq, steal = map(int, Path("/proc/stat").read_text().split()[1:9])
+    return (user + nice + system + irq + softirq + steal) / os.sysconf("SC_CLK_TCK") - sum(os.times()[:4])
 
 
 def read_scenario(file: Path) -> Json:
@@ -90,19 +104,20 @@ class Comparison:
 
     def run(self, part: str, system: str, scenario: Json) -> Json:
         options = self.options
-        replicas = scenario["cluster"]["replicas"]
+        replicas, prefixes = scenario["cluster"]["replicas"], scenario["traffic"]["prefixes_per_tick"]
         if system == "tallycast":
             command, setup = [options.build / "tallycast", "bench", "--json"], options.tallycast_options
         else:
             command = [options.build / "tallycast-peers", system, "--program", getattr(options, system)]
-            setup = getattr(options, f"{system}_options") or tuned_options(system, replicas)
+            setup = getattr(options, f"{system}_options") or tuned_options(system, replicas, prefixes)
         with tempfile.NamedTemporaryFile("w", suffix=".toml") as file:
             file.write(as_toml(scenario))
             file.flush()
             command += [file.name, "--seconds", options.seconds, *shlex.split(setup)]
+            began, others = time.monotonic(), other_cpu_seconds()
             report = report_of([str(word) for word in command], options.seconds)
-        run = {"part": part, "system": system, "options": setup, "replicas": replicas}
-        run["prefixes"] = scenario["traffic"]["prefixes_per_tick"]
+        run = {"part": part, "system": system, "options": setup, "replicas": replicas, "prefixes": prefixes}
+        run["other_cores"] = round((other_cpu_seconds() - others) / (time.monotonic() - began), 1)
         run |= {name: round(report[name], 4) for name in FIGURES if report.get(name) is not None}
         run |= {"wrong_totals": report.get("wrong_totals"), "problems": report["problems"]}
         print(json.dumps(run), file=sys.stderr)
@@ -175,7 +190,6 @@ def parse_options() -> argparse.Namespace:
 def main() -> None:
     options = parse_options()
     results: dict[str, Any] = {"cores": len(os.sched_getaffinity(0)), "seconds": options.seconds}
-    results["load_average"] = round(os.getloadavg()[0], 1)
     for broker in SYSTEMS[1:]:
         results[broker] = subprocess.check_output([getattr(options, broker), "--version"], text=True).strip()
     comparison = Comparison(options)

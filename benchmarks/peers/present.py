@@ -107,9 +107,10 @@ def plot(results: Json, sweep: str, title: str, file: Path) -> None:
 def describe(results: Json, folder: Path) -> str:
     """Draws the plots into the folder, and returns the Markdown that shows everything."""
     valkey, nats = (re.sub(r" server v=|-server: v", " ", results[name].split(" sha=")[0]) for name in SYSTEMS[1:])
+    others = [run["other_cores"] for run in results["runs"]] or [0]
     parts = [
         f"{results['cores']} cores, {valkey} and {nats.upper()}. Each run measures {results['seconds']:g} s. "
-        f"The load average beforehand was {results['load_average']}.\n"
+        f"Other work took {statistics.median(others):.1f} cores in the median run, and {max(others):.1f} at most.\n"
     ]
     if not results["complete"]:
         parts.append("The time limit ended the comparison early, so some loads were not tried.\n")

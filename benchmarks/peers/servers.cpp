@@ -123,9 +123,9 @@ void Servers::start(std::size_t index) {
   if (valkey) {
     command.insert(command.end(), {setup_.program, config});
   } else {
-    // Go's collector then runs only when a server nears the limit.
-    command.insert(command.end(), {"env", fmt::format("GOMAXPROCS={}", setup_.threads), "GOGC=off", "GOMEMLIMIT=1GiB",
-                                   setup_.program, "--config", config});
+    // Collecting less often helps, but never collecting makes a server touch fresh memory all the time.
+    command.insert(command.end(), {"env", fmt::format("GOMAXPROCS={}", setup_.threads), "GOGC=400", setup_.program,
+                                   "--config", config});
   }
   children_.emplace_back(std::move(command), file(index, "log"));
 }
