@@ -49,7 +49,9 @@ def scenario(tmp_path):
 
 
 def bench(path, *options, status=0):
-    return json.loads(run("bench", path, "--json", "--dir", path.parent / "runs", *options, status=status).stdout)
+    output = run("bench", path, "--json", "--verbose", "--dir", path.parent / "runs", *options, status=status).stdout
+    assert "Sanitizer" not in output, output
+    return json.loads(output)
 
 
 def test_a_healthy_run_checks_everything_and_leaves_nothing(scenario, tmp_path):

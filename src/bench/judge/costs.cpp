@@ -75,6 +75,7 @@ void Judge::add_costs(Report& report) const {
     }
   }
   report.explain("node problems", complaints);
+  report.explain("node output", evidence_.output);
   for (const auto& [role, sum] : roles) {
     report.details.push_back(fmt::format("every {}: {}", tallycast::name_of(role), sum.describe(seconds)));
   }

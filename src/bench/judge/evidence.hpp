@@ -126,6 +126,8 @@ struct Evidence {
   std::vector<Spell> spells;
   /// Such as a process that ended by itself. Any of them fails the run.
   std::vector<std::string> problems;
+  /// What the nodes printed.
+  std::vector<std::string> output;
 };
 
 /// One subscriber's totals, held against the truth.

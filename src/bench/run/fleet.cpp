@@ -171,7 +171,12 @@ std::vector<Member*> Fleet::perform(Task task) {
 }
 
 Evidence Fleet::collect() {
-  std::ranges::for_each(std::views::values(members_), &Member::testify);
+  for (auto& [node, member] : members_) {
+    member.testify();
+    if (const std::string output = member.output(); !output.empty()) {
+      stage_.evidence.output.push_back(fmt::format("{}: {}", name_of(node), output));
+    }
+  }
   return std::move(stage_.evidence);
 }
 

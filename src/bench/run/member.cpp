@@ -155,8 +155,10 @@ std::optional<std::string> Member::crash() {
   if (!status) {
     return std::nullopt;
   }
-  return fmt::format("{} ended by itself with status {}: {}", name_of(node_), *status, tail_of(log_path()));
+  return fmt::format("{} ended by itself with status {}: {}", name_of(node_), *status, output());
 }
+
+std::string Member::output() const { return tail_of(log_path()); }
 
 void Member::note_crash() {
   if (const std::optional<std::string> cause = crash()) {

@@ -59,6 +59,8 @@ class Member {
   std::optional<std::string> crash();
   /// Copies the record of its present life, if it has one, to the evidence.
   void testify();
+  /// The end of what its lives have printed. A healthy node prints nothing.
+  [[nodiscard]] std::string output() const;
   /// Kills it without waiting.
   void finish();
 

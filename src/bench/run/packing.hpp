@@ -62,7 +62,7 @@ class Packing {
     all(static_cast<LifeSummary&>(it), it.feeds, it.updates, it.samples, it.latecomers, it.reads, it.flags, it.served,
         it.positions, it.metrics, it.complaints);
   }
-  void operator()(Evidence& it) { all(it.lives, it.spells, it.problems); }
+  void operator()(Evidence& it) { all(it.lives, it.spells, it.problems, it.output); }
   void operator()(Report& it) { all(it.labels, it.figures, it.problems, it.details); }
 
  private:

@@ -82,6 +82,7 @@ Report judge(const Brief& brief, Hosts& hosts, Fleet& fleet) {
     append(evidence.lives, part.lives);
     append(evidence.spells, part.spells);
     append(evidence.problems, part.problems);
+    append(evidence.output, part.output);
   }
   const auto judge = hosts.first() ? std::make_unique<Judge>(brief, evidence) : nullptr;
   const std::vector<Counts> truth = hosts.share(judge ? judge->totals() : std::vector<Counts>{});
