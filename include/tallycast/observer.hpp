@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
@@ -52,17 +53,24 @@ struct PublishedUpdate {
   std::span<const Entry> entries;
 };
 
-/// Chooses which entries of one variable reach Observer::on_applied. By default all do, which triples a merge's cost.
+/// Chooses which entries of one variable reach Observer::on_applied. By default all do, which doubles a merge's cost.
 /// Use it only inside an Observer's calls or Replica::exclusively.
 class Watch {
  public:
-  /// From now on an entry is passed only if its key is marked, or if it brings what the key has gathered since its last
-  /// passed entry to `step` in bytes or in packets. So less than `step` goes unseen between two passed entries.
+  /// From now on, unmarked keys are sampled by size: an entry passes with a chance of its bytes over the step's, or its
+  /// packets over the step's, whichever is more. So an entry as large as the step always passes, and a key passes about
+  /// once for each step that it gathers, at nearly even intervals.
   /// Each step is rounded down to a power of two, and to at most 2^20 bytes and 2^10 packets.
   virtual void set_step(Counts step) = 0;
   /// Every entry of a marked key is passed. Marks outlast a snapshot.
   virtual void mark(Key key) = 0;
   virtual void unmark(Key key) = 0;
+  /// Finds these keys' entries, passed or not, in the variable's last `updates` updates, and gives each to `take` with
+  /// its update's distance from the newest, which is 0. Oldest first. It reaches back at most 32,768 updates, and one
+  /// entry for every 13 of Tuning::replica_retain_bytes. It costs about half a nanosecond for each entry searched.
+  /// Distances match the calls of Observer::on_applied since the last snapshot.
+  virtual void recall(std::span<const Key> keys, std::size_t updates,
+                      const std::function<void(std::size_t distance, const Entry&)>& take) const = 0;
 
   virtual ~Watch() = default;
 };

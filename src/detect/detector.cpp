@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "detect/alert_book.hpp"
+#include "detect/recent_updates.hpp"
 #include "detect/rule_table.hpp"
 #include "detect/sieve.hpp"
 #include "detect/survey.hpp"
@@ -20,6 +21,7 @@ namespace {
 constexpr std::size_t kReviewsInTurn = 1024;
 /// How many tracks are compared to find one that gives way.
 constexpr std::size_t kEvictionSample = 8;
+constexpr Duration kUsualTick = std::chrono::milliseconds(10);
 constexpr Counts kEveryEntry{1, 1};
 
 Duration checked(Duration window) {
@@ -50,6 +52,7 @@ class Detector::State {
     if (update.variable != variable_) {
       return;
     }
+    recent_.add(update);
     if (survey_ && survey_->add_update(update)) {
       add_to_survey(update);
     }
@@ -61,13 +64,12 @@ class Detector::State {
     if (spread_.empty()) {
       return;
     }
-    // Looking all keys up first lets the cache misses of one update overlap.
-    const std::size_t tracked = sort_out(update.entries);
-    for (const auto& [entry, track] : std::span(lookups_).first(tracked)) {
-      add(*track, Amount::of(entry->counts), update.id.publisher, now);
-    }
-    for (const Lookup& lookup : std::span(lookups_).subspan(tracked, update.entries.size() - tracked)) {
-      sift(*lookup.entry, update, now);
+    for (const Entry& entry : update.entries) {
+      if (const auto found = by_key_.find(entry.key); found != by_key_.end()) {
+        add(*found->second, Amount::of(entry.counts), update.id.publisher, now);
+      } else {
+        sift(entry, update);
+      }
     }
     if (!sums_.empty()) {
       add_to_sums(update, now);
@@ -77,6 +79,9 @@ class Detector::State {
   void turn(Time now) {
     if (!watch_is_set_) [[unlikely]] {
       set_watch();
+    }
+    if (!promoted_.empty()) {
+      start_tracks(now);
     }
     if (survey_ && survey_->turn(now)) {
       set_step();
@@ -92,6 +97,7 @@ class Detector::State {
 
   /// The updates inside a snapshot were never seen, so the time before it proves no calm.
   void restart_holds() {
+    recent_.clear();
     for (const auto& track : tracks_) {
       if (Track::Raised* raised = track->raised()) {
         raised->quiet = {};
@@ -134,30 +140,6 @@ class Detector::State {
   [[nodiscard]] const Survey* survey() const { return survey_.get(); }
 
  private:
-  struct Lookup {
-    const Entry* entry = nullptr;
-    Track* track = nullptr;
-  };
-
-  /// Fills `lookups_`, with the entries that have tracks first, and returns how many those are.
-  std::size_t sort_out(std::span<const Entry> entries) {
-    if (lookups_.size() < entries.size()) {
-      lookups_.resize(entries.size());
-    }
-    std::size_t tracked = 0;
-    std::size_t others = entries.size();
-    for (const Entry& entry : entries) {
-      if (const auto found = by_key_.find(entry.key); found != by_key_.end()) {
-        found->second->prefetch(spread_);
-        lookups_[tracked++] = {&entry, found->second};
-      } else {
-        sieve_.prefetch(entry.key);
-        lookups_[--others] = {&entry};
-      }
-    }
-    return tracked;
-  }
-
   void add_to_sums(const AppliedUpdate& update, Time now) {
     for (const Entry& entry : update.entries) {
       for (const std::uint32_t sum : table_->profile(entry.key).sums) {
@@ -182,8 +164,8 @@ class Detector::State {
     }
   }
 
-  /// Notes an entry of a key that has no track, and starts one if the key now deserves one.
-  void sift(const Entry& entry, const AppliedUpdate& update, Time now) {
+  /// Notes an entry of a key that has no track, and whether it now deserves one.
+  void sift(const Entry& entry, const AppliedUpdate& update) {
     const Amount amount = Amount::of(entry.counts);
     const Profile& profile = table_->profile(entry.key);
     // A backlog's entry counts by the part of it that fits in one window.
@@ -194,11 +176,26 @@ class Detector::State {
     most.add(amount, in_window);
     const float share = profile.scale.share(most);
     if (share > 0 && sieve_.note(entry.key, share, update.end)) {
-      const auto found = by_key_.find(entry.key);  // In case the update names the key twice.
-      if (Track* track = found != by_key_.end() ? found->second : start_track(entry.key, *profile.rule)) {
-        add(*track, amount, update.id.publisher, now);
-      }
+      promoted_.push_back(entry.key);
+      recall_from_ =
+          std::min(recall_from_, std::max(update.begin, update.end - kUsualTick) - grid_.window() - kUsualTick);
     }
+  }
+
+  /// Starts the tracks of the keys that the sieve let through, and fills in what they gathered before.
+  void start_tracks(Time now) {
+    std::erase_if(promoted_, [this](Key key) {
+      return by_key_.contains(key) || start_track(key, *table_->profile(key).rule) == nullptr;
+    });
+    watch_.recall(promoted_, recent_.count_since(recall_from_), [&](std::size_t distance, const Entry& entry) {
+      const AppliedUpdate update = recent_.at(distance);
+      grid_.spread(update, now, spread_);
+      if (const auto found = by_key_.find(entry.key); found != by_key_.end() && !spread_.empty()) {
+        add(*found->second, Amount::of(entry.counts), update.id.publisher, now);
+      }
+    });
+    promoted_.clear();
+    recall_from_ = Time::max();
   }
 
   Track* start_track(Key key, const Rule& rule) {
@@ -253,7 +250,7 @@ class Detector::State {
     const Peak peak = track.end_period();
     if (track.raised() != nullptr) {
       book_.review(track, peak, period(), now);
-    } else if (track.cold() && (track.key() || &track.rule() == &removed_sum_)) {
+    } else if (track.cold(sieve_.leak()) && (track.key() || &track.rule() == &removed_sum_)) {
       drop(position);
     }
   }
@@ -313,6 +310,10 @@ class Detector::State {
   std::unique_ptr<RuleTable> table_;
   std::unique_ptr<Survey> survey_;
   Sieve sieve_;
+  RecentUpdates recent_;
+  /// Keys that get a track at the end of this turn, and the time from which their traffic is wanted.
+  std::vector<Key> promoted_;
+  Time recall_from_ = Time::max();
   /// The most that an unmarked key gathers between two passed entries.
   Amount unseen_;
   DetectorStats stats_;
@@ -322,7 +323,6 @@ class Detector::State {
   std::size_t unreviewed_ = 0;
   /// Of the update being applied.
   Spread spread_;
-  std::vector<Lookup> lookups_;
 
   Watch& watch_;
   std::optional<Counts> step_;

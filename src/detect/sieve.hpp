@@ -12,31 +12,35 @@
 namespace tallycast::detect {
 
 /// A leaky bucket for each key that passed the Watch lately, in a table of fixed size. A note costs one cache line.
-/// Levels are shares of what the key's limit allows in a window. What a flood loses before it overflows its bucket is
-/// at most the depth, the leak over a window and a tick, and one step: see docs/detection.md.
+/// Levels are shares of what the key's limit allows in a window.
+///
+/// What a key gathers before its bucket overflows is recalled afterwards, so the sieve can be coarse. Recall cannot
+/// reach back through a long window, so there it is fine, and little is lost: see docs/detection.md.
 class Sieve {
  public:
-  static constexpr float kDepth = 0.05F;
+  explicit Sieve(Duration window)
+      : depth_(window <= kRecalledWindow ? 0.2F : 0.05F),
+        leak_(window <= kRecalledWindow ? 1.0F / 3 : 1.0F / 32),
+        ns_per_share_(static_cast<float>(window.count()) / leak_),
+        sets_(kSets) {}
+
   /// For each window.
-  static constexpr float kLeak = 1.0F / 32;
-
-  explicit Sieve(Duration window) : ns_per_share_(static_cast<float>(window.count()) / kLeak), sets_(kSets) {}
-
-  void prefetch(Key key) const { __builtin_prefetch(&sets_[index(key)], 1); }
+  [[nodiscard]] float leak() const { return leak_; }
 
   /// Adds to the key's bucket at the time `when` that the traffic passed. True if it overflows.
   bool note(Key key, float share, Time when) {
-    if (share > kDepth) {
+    if (share > depth_) {
       return true;
     }
     const std::int64_t now = when.time_since_epoch().count();
     Bucket& bucket = find(key, now);
     bucket.empty_at = std::max(bucket.empty_at, now) + static_cast<std::int64_t>(share * ns_per_share_);
-    return static_cast<float>(bucket.empty_at - now) > kDepth * ns_per_share_;
+    return static_cast<float>(bucket.empty_at - now) > depth_ * ns_per_share_;
   }
 
  private:
-  static constexpr unsigned kSetBits = 10;
+  static constexpr Duration kRecalledWindow = std::chrono::milliseconds(40);
+  static constexpr unsigned kSetBits = 8;
   static constexpr std::size_t kSets = std::size_t{1} << kSetBits;
 
   struct Bucket {
@@ -64,6 +68,8 @@ class Sieve {
     return *emptiest;
   }
 
+  float depth_;
+  float leak_;
   float ns_per_share_;
   std::vector<Set> sets_;
 };

@@ -46,7 +46,9 @@ void Grid::spread(const AppliedUpdate& update, Time now, Spread& out) const {
   };
   const auto first = static_cast<std::int64_t>(from / 2);
   const auto last = static_cast<std::int64_t>(to / 2);
-  std::fill_n(out.weights.begin(), last - first, SlotPair{} + static_cast<float>(whole));
+  for (std::int64_t pair = 0; pair < std::max(last - first, kPairsInTick); ++pair) {
+    out.weights[pair] = SlotPair{} + static_cast<float>(pair < last - first ? whole : 0);
+  }
   for (const std::int64_t edge : {first, last}) {
     const float even = weight(2 * static_cast<double>(edge));
     const float odd = weight(2 * static_cast<double>(edge) + 1);

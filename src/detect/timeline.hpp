@@ -45,12 +45,14 @@ class Scale {
 /// The amounts of an even slot and the next, which one vector instruction updates. Pair n holds slots 2n and 2n + 1.
 using SlotPair = float __attribute__((vector_size(16)));
 inline constexpr std::int64_t kPairsInRing = 128;
+/// Enough for the default tick and window, even if the tick is a little late. The loop for it is unrolled.
+inline constexpr std::int64_t kPairsInTick = 7;
 
 /// How each entry of one update divides among the pairs `first` to `last`. None, if `first` is past `last`.
 struct Spread {
   std::int64_t first = 0;
   std::int64_t last = -1;
-  /// From `first` on.
+  /// From `first` on. Zero from `last` up to kPairsInTick.
   std::array<SlotPair, kPairsInRing> weights{};
 
   [[nodiscard]] bool empty() const { return first > last; }
@@ -86,13 +88,6 @@ class Timeline {
  public:
   static constexpr std::int64_t kSlots = 2 * kPairsInRing;
 
-  /// Covers a span of the usual length.
-  void prefetch(const Spread& spread) const {
-    for (const std::int64_t pair : {spread.last - 5, spread.last - 3, spread.last}) {
-      __builtin_prefetch(&pairs_[index(pair)], 1);
-    }
-  }
-
   void add(const Spread& spread, Amount amount) {
     if (spread.last > head_) {
       advance(spread.last);
@@ -100,7 +95,8 @@ class Timeline {
     const SlotPair both{amount.bytes, amount.packets, amount.bytes, amount.packets};
     const std::int64_t first = std::max(spread.first, head_ - kPairsInRing + 1);
     const SlotPair* weights = spread.weights.data() + (first - spread.first);
-    if (spread.last - first == kPairsInTick - 1 && index(first) <= kPairsInRing - kPairsInTick) [[likely]] {
+    if (first == spread.first && spread.last - first < kPairsInTick && index(first) <= kPairsInRing - kPairsInTick)
+        [[likely]] {
       for (std::int64_t i = 0; i < kPairsInTick; ++i) {
         pairs_[index(first) + i] += both * weights[i];
       }
@@ -117,8 +113,6 @@ class Timeline {
   Peak take_peak(int slots_in_window, Scale scale);
 
  private:
-  /// With the default tick and window. The loop for it is unrolled.
-  static constexpr std::int64_t kPairsInTick = 6;
   static constexpr std::int64_t kNever = std::numeric_limits<std::int64_t>::max() / 4;
 
   static std::size_t index(std::int64_t pair) { return static_cast<std::uint64_t>(pair) % kPairsInRing; }

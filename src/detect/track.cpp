@@ -5,8 +5,6 @@
 #include <numeric>
 #include <utility>
 
-#include "detect/sieve.hpp"
-
 namespace tallycast::detect {
 namespace {
 
@@ -64,7 +62,7 @@ void Track::reset_headroom() {
 
 float Track::level() const { return std::max(period_peak_.share, std::ranges::max(earlier_peaks_)); }
 
-bool Track::cold() const { return !raised_ && periods_ >= kPeriodsKept && level() < Sieve::kLeak; }
+bool Track::cold(float leak) const { return !raised_ && periods_ >= kPeriodsKept && level() < leak; }
 
 // Kish's effective sample size. Half a sample is allowed for the decay between entries.
 bool Track::rests_on(unsigned samples) const {

@@ -19,11 +19,6 @@ class alignas(64) Track {
 
   void set_rule(const Rule& rule, Duration window);
 
-  void prefetch(const Spread& spread) const {
-    __builtin_prefetch(this, 1);
-    timeline_.prefetch(spread);
-  }
-
   /// True when the entries since the last evaluation could have filled a window: call evaluate().
   bool add(const Spread& spread, Amount amount, std::uint16_t ingress) {
     timeline_.add(spread, amount);
@@ -47,7 +42,7 @@ class alignas(64) Track {
   /// The share of the limit in the fullest window that a late update can still change.
   [[nodiscard]] float level() const;
   /// It has been under the sieve's leak for as long as a ring lasts.
-  [[nodiscard]] bool cold() const;
+  [[nodiscard]] bool cold(float leak) const;
   /// The recent traffic amounts to at least this many entries of equal size.
   [[nodiscard]] bool rests_on(unsigned samples) const;
   [[nodiscard]] std::vector<IngressShare> top_ingresses() const;

@@ -61,10 +61,19 @@ bool ReplicaMachine::admit(std::size_t witness, const WitnessLives& named) {
   });
 }
 
+/// Most receipts for saving concern other publishers, and only a partial subscriber has a use for those.
+bool ReplicaMachine::ignores(Bytes datagram) const {
+  const std::optional<Frame> frame = Frame::open(datagram);
+  return frame && frame->kind() == Kind::kSaved && !(subscriber_ && subscriber_->follower().ledger.partial()) &&
+         !Saved::names(frame->body(), index_of(context_->self));
+}
+
 void ReplicaMachine::receive(NodeId from, Bytes datagram, Time now) {
+  if (publisher_.superseded() || ignores(datagram)) {
+    return;
+  }
   Follower* const follower = subscriber_ ? &subscriber_->follower() : nullptr;
-  const std::optional<Frame> frame =
-      publisher_.superseded() ? std::nullopt : take_in(*context_, link_, follower, from, datagram, now);
+  const std::optional<Frame> frame = take_in(*context_, link_, follower, from, datagram, now);
   if (!frame) {
     return;
   }

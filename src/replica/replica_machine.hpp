@@ -27,6 +27,7 @@ class ReplicaMachine final : public Machine {
   [[nodiscard]] bool caught_up() const { return subscriber_ && subscriber_->caught_up() && !publisher_.superseded(); }
 
  private:
+  [[nodiscard]] bool ignores(Bytes datagram) const;
   bool admit(std::size_t witness, const WitnessLives& named);
   void on_saved(std::size_t witness, const Saved& receipt, Time now);
 

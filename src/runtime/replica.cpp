@@ -53,9 +53,8 @@ std::optional<Reading> Variable::read(std::span<const Key> keys) const {
   if (!driver_->machine().caught_up()) {
     return std::nullopt;
   }
-  const Subscriber& subscriber = *driver_->machine().subscriber();
-  const Totals& all = subscriber.follower().ledger.totals[index_];
-  std::ranges::transform(keys, totals.begin(), [&all](Key key) { return all.get(key); });
+  Subscriber& subscriber = *driver_->machine().subscriber();
+  subscriber.follower().ledger.totals[index_].read(keys, totals);
   return Reading(subscriber.freshness(Clock::now()), std::move(totals));
 }
 

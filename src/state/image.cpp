@@ -25,7 +25,7 @@ struct Block {
 
 /// Passes each block's entries and their totals to `take`. Returns false at a malformed one.
 bool for_each_block(Ledger& ledger, Bytes blocks, const auto& take) {
-  std::array<Entry, kMaxBlockEntries> scratch{};
+  Columns entries;
   for (Reader reader(blocks); !reader.rest().empty();) {
     Block block;
     reader(block);
@@ -33,11 +33,10 @@ bool for_each_block(Ledger& ledger, Bytes blocks, const auto& take) {
       return false;
     }
     Totals& totals = ledger.totals[block.variable];
-    const std::optional<std::span<Entry>> entries = decode_block(block.entries, {0, totals.keys()}, scratch);
-    if (!entries) {
+    if (!decode_block(block.entries, {0, totals.keys()}, entries)) {
       return false;
     }
-    take(totals, *entries);
+    take(totals, entries);
   }
   return true;
 }
@@ -107,15 +106,14 @@ bool install_image(Ledger& ledger, Bytes image, Time now) {
   const auto reached = [&](const Stream& stream) { return std::max(in_image[&stream], ledger.streams.start()); };
   const auto would_lose = [&](const Stream& stream) { return stream.dropped > reached(stream); };
   if (!reader.ok() || std::ranges::any_of(ledger.streams.all(), would_lose) ||
-      !for_each_block(ledger, reader.rest(), [](Totals&, std::span<const Entry>) {})) {
+      !for_each_block(ledger, reader.rest(), [](Totals&, const Columns&) {})) {
     return false;
   }
 
   for (Totals& totals : ledger.totals) {
     totals.clear();
   }
-  for_each_block(ledger, reader.rest(),
-                 [](Totals& totals, std::span<const Entry> entries) { totals.restore(entries); });
+  for_each_block(ledger, reader.rest(), [](Totals& totals, const Columns& entries) { totals.restore(entries); });
   for (const Stream& stream : ledger.streams.all()) {
     for (const auto& [number, body] : ledger.retained.find(stream, reached(stream) + 1, stream.through)) {
       if (const std::optional<Update> update = Update::open(body)) {

@@ -7,6 +7,7 @@ namespace tallycast {
 namespace {
 
 constexpr std::size_t kBytesPerSlot = 256;
+constexpr std::size_t kPrefetchBytes = 1536;
 /// A gap is reported within a round trip, so its frames are among the latest.
 constexpr std::uint64_t kMostSlotsSearched = 8192;
 
@@ -35,6 +36,14 @@ void Retained::keep(Stream& stream, std::uint64_t number, Frame frame) {
                  static_cast<std::uint32_t>(bytes.size())};
   stream.last_kept = next_++;
   position_ += bytes.size();
+  // The ring is cold by the time that it comes round, so fetch what the next frames will touch.
+  const std::size_t ahead = at + kPrefetchBytes;
+  for (std::size_t line = ahead; line < std::min(ahead + bytes.size(), ring_.size()); line += 64) {
+    __builtin_prefetch(&ring_[line], 1);
+  }
+  __builtin_prefetch(&slot(next_ + 8), 1);
+  __builtin_prefetch(&slot(oldest_ + 8));
+  __builtin_prefetch(slot(oldest_ + 2).stream, 1);
 }
 
 void Retained::drop_oldest() {

@@ -95,6 +95,13 @@ class Streams {
     Stream* const current = id.publisher < current_.size() ? current_[id.publisher] : nullptr;
     return current != nullptr && current->life == id.life ? *current : open_other(id);
   }
+  /// Starts fetching a publisher's current stream into the cache.
+  void prefetch(std::size_t publisher) const {
+    if (publisher < current_.size() && current_[publisher] != nullptr) {
+      __builtin_prefetch(current_[publisher], 1);
+      __builtin_prefetch(&current_[publisher]->clock, 1);
+    }
+  }
   [[nodiscard]] Stream* find(const UpdateId& id) const;
   /// Oldest first.
   [[nodiscard]] const std::vector<Stream*>& lives_of(std::uint16_t publisher) const { return lives_[publisher]; }

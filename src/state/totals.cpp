@@ -1,115 +1,133 @@
 #include "state/totals.hpp"
 
 #include <algorithm>
-#include <bit>
+#include <utility>
+
+#include "state/residual.hpp"
 
 namespace tallycast {
 namespace {
 
-// A residual has 20 bits of bytes, a carry bit, 10 bits of packets and another carry bit.
-constexpr unsigned kBytesBits = 20;
-constexpr unsigned kPacketsBits = 10;
-constexpr unsigned kPacketsAt = kBytesBits + 1;
-/// A marked key keeps its carry bit set, so that every entry for it spills.
-constexpr std::uint32_t kMarked = 1U << kBytesBits;
-
-Counts unpack(std::uint32_t residual) { return {residual & (kMarked - 1), residual >> kPacketsAt}; }
-
-std::uint32_t guard_for(Counts step) {
-  const auto below = [](std::uint64_t limit, unsigned bits) {
-    return static_cast<std::uint32_t>(std::bit_floor(std::clamp<std::uint64_t>(limit, 1, 1U << bits))) - 1;
-  };
-  return ~(below(step.bytes, kBytesBits) | (below(step.packets, kPacketsBits) << kPacketsAt));
-}
+constexpr std::size_t kMostBatch = std::size_t{1} << 20U;
+/// About a tenth of a millisecond.
+constexpr std::size_t kEntriesPerWork = 32'768;
+constexpr std::size_t kLookAhead = 96;
+static_assert(kLookAhead <= EntryQueue::kSlack);
+constexpr std::size_t kMostFollowed = 512;
+/// A variable with few keys has few entries in a tick.
+constexpr std::size_t kMostHistoryPerKey = 1024;
+/// A push must not overwrite what has yet to be added.
+constexpr std::size_t kPushRoom = 2 * Columns::kRoom;
 
 }  // namespace
 
-Totals::Totals(std::uint32_t keys)
-    : residuals_(keys, Touch::kNow), bases_(keys, Touch::kNow), guard_(guard_for({UINT64_MAX, UINT64_MAX})) {}
+Totals::Totals(std::uint32_t keys, std::uint64_t random, std::size_t history)
+    : residuals_(keys, Touch::kNow),
+      bases_(keys, Touch::kNow),
+      batch_(std::clamp<std::size_t>(keys / 2, 1, kMostBatch)),
+      queue_(std::max(batch_ + (batch_ / 4), std::min(history, std::size_t{keys} * kMostHistoryPerKey)) +
+             (2 * kPushRoom)),
+      batch_due_(random % batch_) {}
 
 std::optional<std::uint32_t> Totals::merge(Bytes block, KeyRange keys) {
-  const std::optional<std::span<Entry>> entries = decode_block(block, keys, decoded_);
-  passed_ = {};
-  sum_ = {};
-  if (!entries) {
-    return std::nullopt;
+  const bool valid = decode_block(block, keys, decoded_);
+  const std::size_t size = decoded_.size = valid ? decoded_.size : 0;
+  std::fill_n(&decoded_.bytes[size], 16, 0);
+  std::fill_n(&decoded_.packets[size], 16, 0);
+  if (queue_.end() - added_ + kPushRoom > queue_.capacity()) {
+    add_queued(queue_.capacity());
   }
+  const EntryQueue::Pushed pushed = queue_.push(decoded_);
+  sampler_.take(decoded_, pushed.slice);
+  for (std::size_t index = 0; pushed.any_too_large && index < size; ++index) {
+    if (pushed.slice.counts[index] == residual::kTooLarge) {
+      add_to_base(decoded_.keys[index], decoded_[index].counts);
+      queue_.set_aside(decoded_, index);
+    }
+  }
+  sum_ = pushed.sum;
   pristine_ = false;
+  return valid ? std::optional(static_cast<std::uint32_t>(size)) : std::nullopt;
+}
+
+bool Totals::work() {
+  if (queue_.end() > batch_due_) {
+    add_queued(kEntriesPerWork);
+  }
+  return queue_.end() > batch_due_;
+}
+
+void Totals::add_queued(std::size_t most) const {
   std::uint32_t* const residuals = residuals_.all().data();
-  Counts all;
-  for (const Entry& entry : *entries) {
-    __builtin_prefetch(residuals + raw(entry.key), 1);
-    all += entry.counts;
+  for (const std::uint64_t end = std::min(queue_.end(), added_ + most); added_ < end;) {
+    const auto [keys, counts, size] = queue_.slice(added_, end - added_);
+    for (std::size_t index = 0; index < size; ++index) {
+      // Past the slice lie stale keys, which are harmless to prefetch.
+      __builtin_prefetch(residuals + keys[index + kLookAhead], 0, 2);
+      std::uint32_t& residual = residuals[keys[index]];
+      residual += counts[index];
+      if ((residual & residual::kCarries) != 0) [[unlikely]] {
+        add_to_base(keys[index], residual::unpack(std::exchange(residual, 0)));
+      }
+    }
+    added_ += size;
   }
-  sum_ = all;
-  // Which entries spill cannot be predicted, so this loop has no branch on it.
-  const std::uint32_t guard = guard_;
-  std::size_t spills = 0;
-  for (const Entry& entry : *entries) {
-    const std::uint32_t old = residuals[raw(entry.key)];
-    const auto sum = static_cast<std::uint32_t>(old + entry.counts.bytes + (entry.counts.packets << kPacketsAt));
-    const bool over =
-        ((sum & guard) | (entry.counts.bytes >> kBytesBits) | (entry.counts.packets >> kPacketsBits)) != 0;
-    residuals[raw(entry.key)] = sum ^ ((sum ^ old) & -static_cast<std::uint32_t>(over));
-    spilled_[spills] = entry;
-    spills += over ? 1 : 0;
-  }
-  const std::span<const Entry> spilled = std::span(spilled_).first(spills);
-  for (const Entry& entry : spilled) {
-    spill(entry.key, entry.counts);
-  }
-  passed_ = pass_all_ ? *entries : spilled;
-  return entries->size();
-}
-
-void Totals::spill(Key key, Counts more) {
-  Counts& base = bases_[raw(key)];
-  if (frozen_ && raw(key) >= frozen_->next_key) [[unlikely]] {
-    frozen_->bases.try_emplace(key, base);
-  }
-  std::uint32_t& residual = residuals_[raw(key)];
-  base += more += unpack(residual);
-  residual &= kMarked;
-}
-
-Counts Totals::get(Key key) const { return unpack(residuals_[raw(key)]) += bases_[raw(key)]; }
-
-void Totals::set_step(Counts step) {
-  guard_ = guard_for(step);
-  pass_all_ = false;
-}
-
-void Totals::mark(Key key) {
-  if (raw(key) < keys()) {
-    spill(key, {});
-    residuals_[raw(key)] = kMarked;
+  if (added_ == queue_.end()) {
+    batch_due_ = added_ + batch_;
   }
 }
 
-void Totals::unmark(Key key) {
-  if (raw(key) < keys()) {
-    residuals_[raw(key)] &= ~kMarked;
+void Totals::add_to_base(std::uint32_t key, Counts counts) const {
+  if (frozen_ && key >= frozen_->next_key) [[unlikely]] {
+    frozen_->bases.try_emplace(Key{key}, bases_[key]);
+  }
+  bases_[key] += counts;
+}
+
+Counts Totals::get(Key key) const {
+  if (added_ != queue_.end()) {
+    add_queued(queue_.capacity());
+  }
+  return residual::unpack(residuals_[raw(key)]) += bases_[raw(key)];
+}
+
+void Totals::read(std::span<const Key> keys, std::span<Counts> totals) {
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    if (const Counts* const total = sampler_.followed(keys[index])) {
+      totals[index] = *total;
+      continue;
+    }
+    totals[index] = get(keys[index]);
+    if (keys.size() <= kMostFollowed / 2) {
+      if (sampler_.following() == kMostFollowed) {
+        sampler_.follow_none();
+      }
+      sampler_.follow(keys[index], totals[index]);
+    }
   }
 }
 
 void Totals::clear() {
   frozen_.reset();
+  sampler_.follow_none();
+  added_ = queue_.end();
   if (!pristine_) {
     std::ranges::fill(bases_.all(), Counts{});
-    for (std::uint32_t& residual : residuals_.all()) {
-      residual &= kMarked;
-    }
+    std::ranges::fill(residuals_.all(), 0);
   }
 }
 
-void Totals::restore(std::span<const Entry> entries) {
+void Totals::restore(const Columns& entries) {
   pristine_ = false;
-  for (const Entry& entry : entries) {
-    bases_[raw(entry.key)] += entry.counts;
+  for (std::size_t index = 0; index < entries.size; ++index) {
+    bases_[entries.keys[index]] += entries[index].counts;
   }
 }
 
-void Totals::freeze() { std::ranges::copy(residuals_.all(), frozen_.emplace(keys()).residuals.all().begin()); }
+void Totals::freeze() {
+  add_queued(queue_.capacity());
+  std::ranges::copy(residuals_.all(), frozen_.emplace(keys()).residuals.all().begin());
+}
 
 bool Totals::read_frozen(std::uint32_t count, std::vector<Entry>& out) {
   if (!frozen_) {
@@ -129,7 +147,7 @@ bool Totals::read_frozen(std::uint32_t count, std::vector<Entry>& out) {
   std::size_t size = out.size();
   out.resize(size + (end - begin));
   for (std::uint32_t key = begin; key < end; ++key) {
-    out[size] = {Key{key}, unpack(frozen_->residuals[key]) += bases_[key]};
+    out[size] = {Key{key}, residual::unpack(frozen_->residuals[key]) += bases_[key]};
     size += (out[size].counts.bytes | out[size].counts.packets) != 0 ? 1 : 0;
   }
   out.resize(size);

@@ -3,43 +3,52 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <array>
 #include <cstdint>
 #include <optional>
 #include <span>
 #include <vector>
 
+#include "state/entry_queue.hpp"
 #include "state/pages.hpp"
-#include "tallycast/observer.hpp"
-#include "wire/entries.hpp"
+#include "state/sampler.hpp"
 
 namespace tallycast {
 
-/// A key's total is a 16-byte base plus a 4-byte residual. Nearly every entry touches only the residual, so the memory
-/// that a merge walks is a quarter of the size. A residual that reaches the step spills into the base, and exactly
-/// those entries are the ones that the Watch passes on.
+/// Adding entries as they arrive would miss the cache on nearly every one. So they queue, and are added in batches
+/// large enough to use each cache line several times. A total is a 16-byte base plus a 4-byte residual, and a batch
+/// touches little but the residuals. None of this shows: every read is exact.
 class Totals final : public Watch {
  public:
-  explicit Totals(std::uint32_t keys);
+  /// `random` staggers the batches of nodes that share a machine. `history` is how many entries to keep for recall().
+  explicit Totals(std::uint32_t keys, std::uint64_t random = 0, std::size_t history = 0);
 
   /// Merges a block, all of it or none. Returns how many entries it had, or nothing if it is malformed.
   std::optional<std::uint32_t> merge(Bytes block, KeyRange keys);
   /// The entries of the last merge that the Watch lets through.
-  [[nodiscard]] std::span<const Entry> passed() const { return passed_; }
-
+  [[nodiscard]] std::span<const Entry> passed() { return sampler_.passed(decoded_); }
   /// All entries of the last merge, added up.
   [[nodiscard]] Counts sum() const { return sum_; }
+  /// Does a short part of a batch, if one is due. Returns true if there is more. Without it, merge() does whole
+  /// batches.
+  bool work();
 
+  /// Empties the queue first, which can take a few milliseconds.
   [[nodiscard]] Counts get(Key key) const;
+  /// Like get(), but the same few keys can be read again and again without emptying the queue.
+  void read(std::span<const Key> keys, std::span<Counts> totals);
   [[nodiscard]] std::uint32_t keys() const { return static_cast<std::uint32_t>(bases_.size()); }
 
-  void set_step(Counts step) override;
-  void mark(Key key) override;
-  void unmark(Key key) override;
+  void set_step(Counts step) override { sampler_.set_step(step); }
+  void mark(Key key) override { sampler_.set_marked(key, true); }
+  void unmark(Key key) override { sampler_.set_marked(key, false); }
+  void recall(std::span<const Key> keys, std::size_t updates,
+              const std::function<void(std::size_t, const Entry&)>& take) const override {
+    queue_.recall(keys, updates, take);
+  }
 
   /// For installing a snapshot: zero every total, keeping the marks, and then add to some.
   void clear();
-  void restore(std::span<const Entry> entries);
+  void restore(const Columns& entries);
 
   /// Remembers the totals as they are now, so that they can be read out in steps while merging goes on.
   void freeze();
@@ -55,19 +64,22 @@ class Totals final : public Watch {
     std::uint32_t next_key = 0;
   };
 
-  void spill(Key key, Counts more);
+  // These change where counts are kept, and no total.
+  void add_to_base(std::uint32_t key, Counts counts) const;
+  void add_queued(std::size_t most) const;
 
   Pages<std::uint32_t> residuals_;
   Pages<Counts> bases_;
-  /// A sum with any of these bits set does not stay in the residual.
-  std::uint32_t guard_;
-  bool pass_all_ = true;
+  std::size_t batch_;
+  EntryQueue queue_;
+  /// Positions in the queue: how far it has been added, and where the next batch becomes due.
+  mutable std::uint64_t added_ = 0;
+  mutable std::uint64_t batch_due_;
+  mutable std::optional<Frozen> frozen_;
   bool pristine_ = true;
-  std::span<const Entry> passed_;
   Counts sum_;
-  std::optional<Frozen> frozen_;
-  std::array<Entry, kMaxBlockEntries> decoded_{};
-  std::array<Entry, kMaxBlockEntries> spilled_{};
+  Columns decoded_;
+  Sampler sampler_;
 };
 
 }  // namespace tallycast

@@ -8,6 +8,9 @@ namespace tallycast {
 
 using namespace std::chrono_literals;
 
+/// A batch is merged in parts, and datagrams are taken between them.
+constexpr Duration kBetweenMerges = 1us;
+
 namespace {
 
 constexpr std::size_t kLeastKeptForImage = std::size_t{8} << 20U;
@@ -84,11 +87,16 @@ void Follower::receive(NodeId from, const Frame& frame, Time now) {
 }
 
 Time Follower::poll(Time now) {
+  bool merging = false;
+  for (Totals& totals : ledger.totals) {
+    merging = totals.work() || merging;
+  }
   const Time repair = repairer.poll(now);
   // An image is refused if it lacks something dropped here, and the ring may turn over while one is on its way.
   const bool awaits_image = repairer.needs_snapshot() || snapshot_client_.busy();
   ledger.retained.keep_all(awaits_image && context_->metrics.pinned_bytes < most_kept_for_image_, ledger.streams);
-  return std::min({repair, snapshot_client_.poll(repairer.needs_snapshot(), now), snapshots.poll(now)});
+  return std::min({merging ? now + kBetweenMerges : kNever, repair,
+                   snapshot_client_.poll(repairer.needs_snapshot(), now), snapshots.poll(now)});
 }
 
 void Follower::on_vector(NodeId from, const PeerVector& vector, Time now) {

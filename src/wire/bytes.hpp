@@ -1,6 +1,7 @@
 // Little-endian reading and writing. A record lists its fields once, in a static `fields(io, self)`, for both.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cstddef>
@@ -140,7 +141,9 @@ class Reader {
   template <typename T>
   void get(std::vector<T>& items) {
     items.clear();
-    for (std::uint64_t left = number<4>(); left > 0 && ok_; --left) {
+    std::uint64_t left = number<4>();
+    items.reserve(std::min<std::uint64_t>(left, 2 * rest_.size() / sizeof(T)));
+    for (; left > 0 && ok_; --left) {
       get(items.emplace_back());
     }
   }

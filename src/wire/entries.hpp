@@ -1,11 +1,13 @@
-// The coding of entries, for updates and snapshots alike: groups of bit-packed records of one width.
+// The coding of entries, for updates and snapshots alike. docs/wire.md has the layout.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <optional>
 #include <span>
 
 #include "tallycast/types.hpp"
+#include "wire/avx512.hpp"
 #include "wire/bytes.hpp"
 
 namespace tallycast {
@@ -24,7 +26,19 @@ struct KeyRange {
   std::uint32_t end = 0;
 };
 
-/// Returns the entries, written to the start of `out` in no set order, or nothing if the block is malformed.
-std::optional<std::span<Entry>> decode_block(Bytes block, KeyRange keys, std::span<Entry, kMaxBlockEntries> out);
+/// A block's entries, in no set order. Vector instructions write past `size`, hence the slack.
+struct Columns {
+  static constexpr std::size_t kRoom = kMaxBlockEntries + 128;
+
+  alignas(64) std::array<std::uint32_t, kRoom> keys{};
+  alignas(64) std::array<std::uint64_t, kRoom> bytes{};
+  alignas(64) std::array<std::uint64_t, kRoom> packets{};
+  std::size_t size = 0;
+
+  [[nodiscard]] Entry operator[](std::size_t index) const { return {Key{keys[index]}, {bytes[index], packets[index]}}; }
+};
+
+/// False if the block is malformed.
+bool decode_block(Bytes block, KeyRange keys, Columns& out, Instructions instructions = best_instructions());
 
 }  // namespace tallycast

@@ -81,10 +81,21 @@ struct Progress {
 /// How far a witness's disk has got, in the newest registered life of some publishers.
 struct Saved {
   static constexpr Kind kKind = Kind::kSaved;
-  static constexpr std::size_t kMaxMarks = (kMaxBody - 28) / Mark::kBytes;
+  static constexpr std::size_t kMarksAt = 28;
+  static constexpr std::size_t kMaxMarks = (kMaxBody - kMarksAt) / Mark::kBytes;
   WitnessLives lives{};
   std::vector<Mark> marks;
   static void fields(auto& io, auto& m) { io(m.lives, m.marks); }
+
+  /// Whether a body has a mark for the publisher. Far cheaper than checking and parsing it.
+  static bool names(Bytes body, std::uint16_t publisher) {
+    for (std::size_t at = kMarksAt; at + Mark::kBytes <= body.size(); at += Mark::kBytes) {
+      if (load<2>(&body[at]) == publisher) {
+        return true;
+      }
+    }
+    return false;
+  }
 };
 
 /// The topics of consecutive updates, so that a partial subscriber can tell which it need not wait for.

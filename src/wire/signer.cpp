@@ -5,6 +5,8 @@
 #include <openssl/modes.h>
 #include <openssl/sha.h>
 
+#include <cstdlib>
+
 #include "wire/frame.hpp"
 
 namespace tallycast {
@@ -14,7 +16,10 @@ constexpr std::size_t kNonceBytes = 12;
 constexpr std::size_t kTagBytes = kSignatureBytes - kNonceBytes;
 
 void encrypt_block(const unsigned char* in, unsigned char* out, const void* aes) {
-  EVP_Cipher(*static_cast<EVP_CIPHER_CTX* const*>(aes), out, in, 16);
+  // A failure here would leave a tag unmasked, which gives the key away.
+  if (int written = 0; EVP_EncryptUpdate(*static_cast<EVP_CIPHER_CTX* const*>(aes), out, &written, in, 16) != 1) {
+    std::abort();
+  }
 }
 
 }  // namespace

@@ -4,12 +4,12 @@
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace tallycast;
   constexpr KeyRange kKeys{100, 70'000};
-  static std::array<Entry, kMaxBlockEntries> scratch;
   static Totals totals(kKeys.end);
-  const std::optional<std::span<Entry>> decoded = decode_block({data, size}, kKeys, scratch);
+  const std::optional<std::vector<Entry>> decoded = rig::decode({data, size}, kKeys, Instructions::kPlain);
+  rig::require(decoded == rig::decode({data, size}, kKeys, best_instructions()));
   rig::Sums sums;
   rig::Sums expected;
-  for (const Entry& entry : decoded.value_or(std::span<Entry>{})) {
+  for (const Entry& entry : decoded.value_or(std::vector<Entry>{})) {
     rig::require(raw(entry.key) >= kKeys.begin && raw(entry.key) < kKeys.end);
     sums[entry.key] += entry.counts;
     expected.try_emplace(entry.key, totals.get(entry.key)).first->second += entry.counts;
@@ -24,8 +24,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   for (std::span<const Entry> rest = entries; !rest.empty();) {
     Buffer block;
     const std::size_t taken = encode_block(rest, room, block);
-    const std::span<Entry> again = decode_block(block, kKeys, scratch).value();
-    std::ranges::sort(again, {}, &Entry::key);
+    const std::vector<Entry> again = rig::decode(block, kKeys, best_instructions()).value();
     rig::require(taken > 0 && block.size() <= room && std::ranges::equal(again, rest.first(taken)));
     rest = rest.subspan(taken);
   }

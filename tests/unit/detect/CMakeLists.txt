@@ -1,2 +1,1 @@
 tallycast_test(detect_test tallycast_detect)
-add_subdirectory(speed)

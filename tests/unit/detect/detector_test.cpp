@@ -265,6 +265,7 @@ TEST(Survey, ThinsAHeavyLoadWithoutBias) {
 TEST(Survey, RanksKeysAtAnyLoadWithOrWithoutLimits) {
   for (const double top : {1e6, 1e9, 1e11}) {
     Rig rig({.rules = top == 1e9 ? rules_with({kLimit}) : Rules{}, .survey = true});
+    rig.watch.even = true;
     std::vector<Flow> flows = flows_on(keys_from(100, 100), top / 100);
     flows.push_back({Key{1}, top / 2, 0ms, kForever});
     flows.push_back({Key{2}, top, 0ms, kForever});

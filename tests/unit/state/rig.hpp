@@ -90,6 +90,20 @@ inline Buffer block_of(std::span<const Entry> entries) {
   return block;
 }
 
+/// A block's entries, sorted.
+inline std::optional<std::vector<Entry>> decode(Bytes block, KeyRange keys, Instructions instructions) {
+  static Columns columns;
+  if (!decode_block(block, keys, columns, instructions)) {
+    return std::nullopt;
+  }
+  std::vector<Entry> entries(columns.size);
+  for (std::size_t index = 0; index < columns.size; ++index) {
+    entries[index] = columns[index];
+  }
+  std::ranges::stable_sort(entries, {}, &Entry::key);
+  return entries;
+}
+
 struct Datagram {
   NodeId to{};
   Buffer bytes;

@@ -25,14 +25,15 @@ class Model {
     Counts sum;
     for (const Entry& entry : entries) {
       sum += entry.counts;
-      if (passes(entry)) {
+      if (must_pass(entry)) {
         expected.push_back(entry);
-        unseen_.erase(entry.key);
       }
     }
     std::vector<Entry> passed(totals.passed().begin(), totals.passed().end());
     std::ranges::sort(passed, {}, &Entry::key);
-    ASSERT_EQ(passed, step_ ? expected : entries);
+    ASSERT_TRUE(std::ranges::includes(passed, expected, {}, &Entry::key, &Entry::key));
+    ASSERT_TRUE(
+        std::ranges::all_of(passed, [&](const Entry& entry) { return std::ranges::count(entries, entry) == 1; }));
     ASSERT_EQ(totals.sum(), sum);
   }
   void set_step() {
@@ -48,15 +49,15 @@ class Model {
     } else {
       totals.mark(key);
       marked_.insert(key);
-      unseen_.erase(key);
     }
   }
   void install_snapshot() {
     const std::vector<Entry> entries = random.entries(100, kKeys);
     totals.clear();
-    totals.restore(entries);
+    Columns columns;
+    ASSERT_TRUE(decode_block(rig::block_of(entries), kKeys, columns));
+    totals.restore(columns);
     sums.clear();
-    unseen_.clear();
     rig::add_to(sums, entries);
   }
 
@@ -65,19 +66,16 @@ class Model {
   rig::Sums sums;
 
  private:
-  bool passes(const Entry& entry) {
-    const Counts step = step_.value_or(Counts{1U << 20U, 1U << 10U});
-    const Counts gathered = unseen_[entry.key] += entry.counts;
-    return marked_.contains(entry.key) || std::max(gathered.bytes, entry.counts.bytes) >= step.bytes ||
-           std::max(gathered.packets, entry.counts.packets) >= step.packets;
+  [[nodiscard]] bool must_pass(const Entry& entry) const {
+    return !step_ || marked_.contains(entry.key) || entry.counts.bytes >= step_->bytes ||
+           entry.counts.packets >= step_->packets;
   }
 
   std::optional<Counts> step_;
   std::set<Key> marked_;
-  rig::Sums unseen_;
 };
 
-TEST(Totals, MatchAMapAndPassExactlyWhatTheWatchPromises) {
+TEST(Totals, MatchAMapAndPassWhatTheWatchPromises) {
   for (std::uint64_t seed = 0; seed < 100 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     Model model(seed);

@@ -10,16 +10,13 @@ namespace {
 
 constexpr KeyRange kAnyKey{0, kMaxKeys};
 
+/// Also checks that the plain and the vector decoder agree.
 std::optional<std::vector<Entry>> decoded(Bytes block, KeyRange keys) {
-  static std::array<Entry, kMaxBlockEntries> scratch;
   // An exact copy lets a sanitizer see a read past either end.
   const Buffer exact(block.begin(), block.end());
-  const std::optional<std::span<Entry>> entries = decode_block(exact, keys, scratch);
-  if (!entries) {
-    return std::nullopt;
-  }
-  std::ranges::sort(*entries, {}, &Entry::key);
-  return std::vector(entries->begin(), entries->end());
+  const std::optional<std::vector<Entry>> entries = rig::decode(exact, keys, Instructions::kPlain);
+  EXPECT_EQ(entries, rig::decode(exact, keys, best_instructions()));
+  return entries;
 }
 
 void expect_round_trip(std::span<const Entry> entries, std::size_t room, KeyRange keys) {

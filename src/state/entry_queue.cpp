@@ -1,0 +1,94 @@
+#include "state/entry_queue.hpp"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+#include "state/residual.hpp"
+
+namespace tallycast {
+namespace {
+
+constexpr std::size_t kMostUpdates = 32'768;
+
+#if defined(__x86_64__) && !defined(__clang__)
+__attribute__((target_clones("arch=x86-64-v4", "avx2", "default")))
+#endif
+EntryQueue::Pushed
+pack(const Columns& entries, std::uint32_t* __restrict keys, std::uint32_t* __restrict counts) {
+  // A whole number of vectors, so that the compiler needs no loop for the rest.
+  const std::size_t padded = (entries.size + 15) / 16 * 16;
+  Counts sum;
+  std::uint32_t all = 0;
+  for (std::size_t index = 0; index < padded; ++index) {
+    keys[index] = entries.keys[index];
+    all |= counts[index] = residual::pack(entries.bytes[index], entries.packets[index]);
+    sum += {entries.bytes[index], entries.packets[index]};
+  }
+  return {{keys, counts, entries.size}, sum, (all & residual::kTooLarge) != 0};
+}
+
+}  // namespace
+
+EntryQueue::EntryQueue(std::size_t capacity)
+    : capacity_(capacity),
+      keys_(capacity + kSlack, Touch::kNow),
+      counts_(capacity + kSlack, Touch::kNow),
+      starts_(std::min(std::bit_ceil(capacity), kMostUpdates), Touch::kNow) {}
+
+EntryQueue::Pushed EntryQueue::push(const Columns& entries) {
+  if (end_index_ + entries.size >= capacity_) {
+    std::ranges::fill(counts_.all().subspan(end_index_), 0);
+    end_ += capacity_ - std::exchange(end_index_, 0);
+  }
+  start_of(updates_++) = end_;
+  const Pushed pushed = pack(entries, &keys_[end_index_], &counts_[end_index_]);
+  end_ += entries.size;
+  end_index_ += entries.size;
+  return pushed;
+}
+
+void EntryQueue::set_aside(const Columns& entries, std::size_t index) {
+  while (!set_aside_.empty() && set_aside_.front().first < begin()) {
+    set_aside_.pop_front();
+  }
+  counts_[end_index_ - entries.size + index] = 0;
+  set_aside_.emplace_back(end_ - entries.size + index, entries[index].counts);
+}
+
+Slice EntryQueue::slice(std::uint64_t position, std::uint64_t count) const {
+  const std::size_t index = position % capacity_;
+  return {&keys_[index], &counts_[index], std::min<std::size_t>({count, end_ - position, capacity_ - index})};
+}
+
+void EntryQueue::recall(std::span<const Key> keys, std::size_t updates,
+                        const std::function<void(std::size_t, const Entry&)>& take) const {
+  std::uint64_t update = updates_ - std::min<std::uint64_t>({updates, updates_, starts_.size()});
+  if (update == updates_) {
+    return;
+  }
+  const absl::flat_hash_set<Key> wanted(keys.begin(), keys.end());
+  KeyFilter filter;
+  std::ranges::for_each(keys, [&filter](Key key) { filter.add(key); });
+  Found found;
+  for (std::uint64_t position = std::max(start_of(update), begin()); position < end_;) {
+    const Slice part = slice(position, kMaxBlockEntries);
+    for (const std::uint32_t index : search(part, filter, Bar{}, found)) {
+      Entry entry{Key{part.keys[index]}, residual::unpack(part.counts[index])};
+      const auto aside =
+          std::ranges::lower_bound(set_aside_, position + index, {}, &std::pair<std::uint64_t, Counts>::first);
+      entry.counts = aside != set_aside_.end() && aside->first == position + index ? aside->second : entry.counts;
+      while (update + 1 < updates_ && start_of(update + 1) <= position + index) {
+        ++update;
+      }
+      if (entry.counts != Counts{} && wanted.contains(entry.key)) {
+        take(updates_ - 1 - update, entry);
+      }
+    }
+    position += part.size;
+  }
+}
+
+}  // namespace tallycast

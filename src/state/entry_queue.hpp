@@ -1,0 +1,60 @@
+// A variable's most recent entries, in the order that they arrived.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <span>
+
+#include "state/pages.hpp"
+#include "state/search.hpp"
+#include "wire/entries.hpp"
+
+namespace tallycast {
+
+/// A ring of keys and packed counts. Entries wait here to be added to the totals, and stay afterwards to be recalled.
+/// Positions count up through every lap. An update's entries are contiguous: the ring skips its end to keep them so.
+class EntryQueue {
+ public:
+  /// How far past a slice a reader may look, for the sake of vectors and prefetching.
+  static constexpr std::size_t kSlack = 128;
+
+  struct Pushed {
+    Slice slice;
+    Counts sum;
+    bool any_too_large = false;
+  };
+
+  explicit EntryQueue(std::size_t capacity);
+
+  [[nodiscard]] std::size_t capacity() const { return capacity_; }
+  [[nodiscard]] std::uint64_t end() const { return end_; }
+
+  /// Overwrites up to 2 * Columns::kRoom of the oldest entries. The 16 counts after the columns' size must be zero.
+  Pushed push(const Columns& entries);
+  /// Call for each entry of the last push that is too large to pack. It becomes zero here, and recall() still has it.
+  void set_aside(const Columns& entries, std::size_t index);
+  /// At most `count` entries from `position` on.
+  [[nodiscard]] Slice slice(std::uint64_t position, std::uint64_t count) const;
+
+  /// As Watch::recall.
+  void recall(std::span<const Key> keys, std::size_t updates,
+              const std::function<void(std::size_t, const Entry&)>& take) const;
+
+ private:
+  [[nodiscard]] std::uint64_t& start_of(std::uint64_t update) const { return starts_[update & (starts_.size() - 1)]; }
+  /// The oldest position that is sure to be intact.
+  [[nodiscard]] std::uint64_t begin() const { return end_ - std::min<std::uint64_t>(end_, capacity_ - kSlack); }
+
+  std::size_t capacity_;
+  Pages<std::uint32_t> keys_;
+  Pages<std::uint32_t> counts_;
+  std::uint64_t end_ = 0;
+  std::size_t end_index_ = 0;
+  /// The position of each recent update.
+  Pages<std::uint64_t> starts_;
+  std::uint64_t updates_ = 0;
+  std::deque<std::pair<std::uint64_t, Counts>> set_aside_;
+};
+
+}  // namespace tallycast

@@ -1,0 +1,87 @@
+#include "state/sampler.hpp"
+
+#include <utility>
+
+namespace tallycast {
+
+void Sampler::take(const Columns& entries, Slice slice) {
+  passed_count_ = 0;
+  if (step_.bytes == 0 && specials_.empty()) {
+    return;
+  }
+  Bar bar;
+  if (step_.bytes != 0) {
+    phase_ += kGolden;
+    const auto part = [this](std::uint64_t step) { return static_cast<std::uint32_t>((step * phase_) >> 32U); };
+    bar = {part(step_.bytes), (part(step_.packets) << residual::kPacketsAt) | residual::kBytesField};
+  }
+  std::size_t count = 0;
+  for (const std::uint32_t index : search(slice, filter_, bar, found_)) {
+    const Entry entry = entries[index];
+    const auto special = specials_.find(entry.key);
+    bool passes = bar.is_below(slice.counts[index]);
+    if (special != specials_.end()) {
+      special->second.total += entry.counts;
+      passes |= special->second.marked;
+    }
+    passed_[count] = entry;
+    count += passes ? 1 : 0;
+  }
+  passed_count_ = count;
+}
+
+std::span<const Entry> Sampler::passed(const Columns& entries) {
+  if (step_.bytes == 0) {
+    for (passed_count_ = 0; passed_count_ < entries.size; ++passed_count_) {
+      passed_[passed_count_] = entries[passed_count_];
+    }
+  }
+  return std::span(passed_).first(passed_count_);
+}
+
+Sampler::Special& Sampler::make_special(Key key) {
+  filter_.add(key);
+  return specials_[key];
+}
+
+void Sampler::tidy(Key key) {
+  const auto special = specials_.find(key);
+  if (special->second.marked || special->second.followed) {
+    return;
+  }
+  specials_.erase(special);
+  if (++gone_ > specials_.size() / 8) {
+    gone_ = 0;
+    filter_ = {};
+    for (const auto& [other, state] : specials_) {
+      filter_.add(other);
+    }
+  }
+}
+
+void Sampler::set_marked(Key key, bool marked) {
+  make_special(key).marked = marked;
+  tidy(key);
+}
+
+void Sampler::follow(Key key, Counts total) {
+  Special& special = make_special(key);
+  special.total = total;
+  if (!std::exchange(special.followed, true)) {
+    followed_.push_back(key);
+  }
+}
+
+const Counts* Sampler::followed(Key key) const {
+  const auto special = specials_.find(key);
+  return special != specials_.end() && special->second.followed ? &special->second.total : nullptr;
+}
+
+void Sampler::follow_none() {
+  for (const Key key : std::exchange(followed_, {})) {
+    make_special(key).followed = false;
+    tidy(key);
+  }
+}
+
+}  // namespace tallycast

@@ -1,0 +1,59 @@
+// The only look that most entries get on arrival.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "state/search.hpp"
+#include "tallycast/observer.hpp"
+#include "wire/entries.hpp"
+
+namespace tallycast {
+
+/// Implements the Watch with no memory for ordinary keys. Each update gets a bar between zero and the step, and the
+/// entries above it pass. The bars follow the golden ratio, so a steady key passes at nearly even intervals.
+/// Also keeps running totals of a few keys, so that reading those does not have to wait for the merge.
+class Sampler {
+ public:
+  /// `slice` has the same entries, packed.
+  void take(const Columns& entries, Slice slice);
+  /// What the Watch lets through of the entries last taken.
+  [[nodiscard]] std::span<const Entry> passed(const Columns& entries);
+
+  void set_step(Counts step) { step_ = residual::round_step(step); }
+  void set_marked(Key key, bool marked);
+
+  /// The key's total is `total` now, and is kept up to date from here on.
+  void follow(Key key, Counts total);
+  [[nodiscard]] const Counts* followed(Key key) const;
+  [[nodiscard]] std::size_t following() const { return followed_.size(); }
+  void follow_none();
+
+ private:
+  struct Special {
+    bool marked = false;
+    bool followed = false;
+    Counts total;
+  };
+
+  Special& make_special(Key key);
+  void tidy(Key key);
+
+  /// Zero until it is set: then every entry passes.
+  Counts step_;
+  std::uint32_t phase_ = 0;
+  std::size_t passed_count_ = 0;
+  absl::flat_hash_map<Key, Special> specials_;
+  std::vector<Key> followed_;
+  /// Specials that have gone since the filter was last rebuilt.
+  std::size_t gone_ = 0;
+  KeyFilter filter_;
+  Found found_{};
+  std::array<Entry, kMaxBlockEntries> passed_{};
+};
+
+}  // namespace tallycast
