@@ -112,7 +112,8 @@ void Follower::on_vector(NodeId from, const PeerVector& vector, Time now) {
   }
   std::vector<Stream*> ahead;
   for (Stream& stream : ledger.streams.all()) {
-    if (stream.through > std::max(theirs[&stream], ledger.streams.start())) {
+    if (!(vector.omits_settled && vectors.settled(stream)) &&
+        stream.through > std::max(theirs[&stream], ledger.streams.start())) {
       ahead.push_back(&stream);
     }
   }

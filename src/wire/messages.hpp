@@ -180,7 +180,9 @@ struct VectorRequest {
   std::uint64_t token = 0;
   /// From a witness: its life, which the receiver must put on disk.
   Life announce{};
-  static void fields(auto& io, auto& m) { io(m.token, m.announce); }
+  /// A digest of the sender's settled streams: earlier lives that it has nothing more to learn about.
+  std::uint64_t settled = 0;
+  static void fields(auto& io, auto& m) { io(m.token, m.announce, m.settled); }
 };
 
 struct VectorRow {
@@ -200,7 +202,7 @@ struct WitnessState {
 
 struct VectorPage {
   static constexpr Kind kKind = Kind::kVectorPage;
-  static constexpr std::size_t kMaxRows = (kMaxBody - 73) / 22;
+  static constexpr std::size_t kMaxRows = (kMaxBody - 74) / 22;
   std::uint64_t token = 0;
   /// Tells apart two answers to a request that the network doubled.
   std::uint64_t answer = 0;
@@ -208,7 +210,9 @@ struct VectorPage {
   std::uint16_t pages = 0;
   WitnessState witness;
   std::vector<VectorRow> rows;
-  static void fields(auto& io, auto& m) { io(m.token, m.answer, m.page, m.pages, m.witness, m.rows); }
+  /// The digests of the settled streams agree, so those have no rows.
+  bool omits_settled = false;
+  static void fields(auto& io, auto& m) { io(m.token, m.answer, m.page, m.pages, m.witness, m.rows, m.omits_settled); }
 };
 
 struct PageRun {

@@ -243,6 +243,23 @@ TEST(Faults, ASpoolBringsBackWhatNeverLeft) {
   EXPECT_EQ(sim.total(kR1), kCounts);
 }
 
+TEST(Faults, EarlierLivesStayOutOfTheWitnessesRoutineMessages) {
+  Script sim(busy(small_plan(2), 5));
+  for (int restarts = 0; restarts < 100; ++restarts) {
+    sim.restart(kR0, Fate::kEmpty);
+  }
+  sim.await_recovery();
+  sim.run_for(100ms);
+  std::size_t largest = 0;
+  sim.fabric.drop([&largest](const Packet& packet) {
+    largest = std::max(largest, role_of(packet.to) == Role::kWitness ? packet.bytes.size() : 0);
+    return false;
+  });
+  sim.run_for(100ms);
+  EXPECT_LT(largest, 300);
+  sim.finish();
+}
+
 TEST(Faults, HalfTheReplicasRestartTogether) {
   Script sim(busy(forgetful(with_keys(small_plan(60), 20'000)), 10));
   for (std::size_t replica = 0; replica < 30; ++replica) {

@@ -5,16 +5,27 @@
 namespace tallycast::sim {
 namespace {
 
-TEST(Rules, ADoubledUpdateCountsOnce) {
-  Script sim(small_plan(2));
+/// The parameter seeds the clocks and delays, so that no test rests on one lucky timing.
+class Rules : public testing::TestWithParam<std::uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(, Rules, testing::Values(1, 2, 3, 4));
+
+Plan plan_for(std::size_t replicas) {
+  Plan plan = small_plan(replicas);
+  plan.seed = Rules::GetParam();
+  return plan;
+}
+
+TEST_P(Rules, ADoubledUpdateCountsOnce) {
+  Script sim(plan_for(2));
   sim.fabric.weather.duplicate = 1;
   sim.publish(kR0);
   sim.finish();
   EXPECT_EQ(sim.total(kR1), kCounts);
 }
 
-TEST(Rules, OneDiskSavesNothing) {
-  Script sim(small_plan(2));
+TEST_P(Rules, OneDiskSavesNothing) {
+  Script sim(plan_for(2));
   sim.fabric.drop(counts() & to({kW1, kW2, kR1}));
   sim.publish(kR0);
   EXPECT_FALSE(sim.saved(kR0));
@@ -24,8 +35,8 @@ TEST(Rules, OneDiskSavesNothing) {
   EXPECT_EQ(sim.total(kR1), Counts{});
 }
 
-TEST(Rules, AnUpdateIsSavedOnlyOnceItIsSynced) {
-  Script sim(small_plan(1));
+TEST_P(Rules, AnUpdateIsSavedOnlyOnceItIsSynced) {
+  Script sim(plan_for(1));
   for (const NodeId witness : {kW0, kW1, kW2}) {
     sim.stall(witness, 1h);
   }
@@ -38,8 +49,8 @@ TEST(Rules, AnUpdateIsSavedOnlyOnceItIsSynced) {
   sim.finish();
 }
 
-TEST(Rules, ANewLifeWaitsForTheSavedEndOfTheLast) {
-  Script sim(small_plan(2));
+TEST_P(Rules, ANewLifeWaitsForTheSavedEndOfTheLast) {
+  Script sim(plan_for(2));
   sim.fabric.drop(updates_of(kR0, sim.life(kR0)) & to({kW2, kR1}));
   sim.publish(kR0);
   ASSERT_TRUE(sim.saved(kR0));
@@ -53,8 +64,8 @@ TEST(Rules, ANewLifeWaitsForTheSavedEndOfTheLast) {
   EXPECT_EQ(sim.total(kR1).packets, 2);
 }
 
-TEST(Rules, ASupersededLifeGetsNoAcknowledgmentAndStops) {
-  Script sim(small_plan(2));
+TEST_P(Rules, ASupersededLifeGetsNoAcknowledgmentAndStops) {
+  Script sim(plan_for(2));
   ReplicaProcess& zombie = sim.hosts.replica(kR0);
   sim.hosts.make_zombie(kR0, Fate::kEmpty, 1);
   sim.run_for(60ms);
@@ -66,12 +77,12 @@ TEST(Rules, ASupersededLifeGetsNoAcknowledgmentAndStops) {
   sim.finish();
 }
 
-TEST(Rules, AReceiptThatCannotBeRebuiltProvesNothing) {
-  Script sim(small_plan(3));
+TEST_P(Rules, AReceiptThatCannotBeRebuiltProvesNothing) {
+  Script sim(plan_for(3));
   sim.hosts.kill(kR0);
   sim.run_for(20ms);
-  // The receipt's low bits will be the same for the new life as for the old, which is all that replica 1 knows.
-  sim.fabric.drop((counts() & to({kR1})));
+  // Replica 1 knows only the old life, and so takes the low bits of the new one for that.
+  sim.fabric.drop(counts() & to({kR1}));
   sim.hosts.kill(kR2);
   sim.restart(kR0, Fate::kEmpty);
   sim.publish(kR0);
@@ -80,8 +91,8 @@ TEST(Rules, AReceiptThatCannotBeRebuiltProvesNothing) {
   sim.finish();
 }
 
-TEST(Rules, AWitnessRecoversOnlyWithAllThatBothOthersHave) {
-  Script sim(small_plan(1));
+TEST_P(Rules, AWitnessRecoversOnlyWithAllThatBothOthersHave) {
+  Script sim(plan_for(1));
   sim.fabric.drop(counts() & to({kW2}));
   sim.publish(kR0);
   ASSERT_TRUE(sim.saved(kR0));
@@ -92,8 +103,8 @@ TEST(Rules, AWitnessRecoversOnlyWithAllThatBothOthersHave) {
   sim.finish();
 }
 
-TEST(Rules, AWitnessLearnsItsEarlierLives) {
-  Script sim(small_plan(1));
+TEST_P(Rules, AWitnessLearnsItsEarlierLives) {
+  Script sim(plan_for(1));
   sim.restart(kW0, Fate::kKept);
   const Life before = sim.life(kW0);
   sim.restart(kW0, Fate::kEmpty);
@@ -101,8 +112,8 @@ TEST(Rules, AWitnessLearnsItsEarlierLives) {
   EXPECT_GT(sim.life(kW0), before);
 }
 
-TEST(Rules, AWitnessLifeCountsOnlyOnceTheOthersHaveSyncedIt) {
-  Script sim(small_plan(1));
+TEST_P(Rules, AWitnessLifeCountsOnlyOnceTheOthersHaveSyncedIt) {
+  Script sim(plan_for(1));
   sim.stall(kW1, 1h);
   sim.stall(kW2, 1h);
   sim.run_for(110ms);
@@ -130,7 +141,7 @@ TEST(Rules, AWitnessLifeCountsOnlyOnceTheOthersHaveSyncedIt) {
 
 /// Witness 0 acknowledges an update and then loses it, before witness 1 gets it. `late`: its receipt comes last.
 void acknowledge_and_forget(bool late) {
-  Script sim(small_plan(1));
+  Script sim(plan_for(1));
   sim.fabric.drop(counts() & to({kW2}));
   const Fabric::RuleId second = sim.fabric.drop(counts() & to({kW1}));
   const Fabric::RuleId receipt = sim.fabric.hold(of_kind({Kind::kSaved}) & from({kW0}));
@@ -150,16 +161,16 @@ void acknowledge_and_forget(bool late) {
   sim.finish();
 }
 
-TEST(Rules, ASupersededWitnessReceiptIsUncounted) { acknowledge_and_forget(false); }
+TEST_P(Rules, ASupersededWitnessReceiptIsUncounted) { acknowledge_and_forget(false); }
 
-TEST(Rules, ASupersededWitnessReceiptInFlightIsIgnored) { acknowledge_and_forget(true); }
+TEST_P(Rules, ASupersededWitnessReceiptInFlightIsIgnored) { acknowledge_and_forget(true); }
 
-TEST(Rules, ASupersededWitnessProvesNoFreshness) {
-  Script sim(small_plan(2));
+TEST_P(Rules, ASupersededWitnessProvesNoFreshness) {
+  Script sim(plan_for(2));
   const Fabric::RuleId unaware = sim.fabric.drop(to({kR1}) & ~of_kind({Kind::kWelcome}));
   Process* const zombie = sim.hosts.make_zombie(kW0, Fate::kKept, 1);
+  sim.fabric.drop(updates_of(kR0) & to({kW2, kR1}));
   sim.run_for(60ms);
-  sim.fabric.drop(counts() & to({kW2, kR1}) & updates_of(kR0));
   sim.publish(kR0);
   ASSERT_TRUE(sim.saved(kR0));
   // Only the zombie speaks for witness 0 now, and it hears nothing that would tell it of its successor.
@@ -176,8 +187,8 @@ TEST(Rules, ASupersededWitnessProvesNoFreshness) {
   sim.finish();
 }
 
-TEST(Rules, TwoWitnessesNeverEachDropWhatTheOtherLacks) {
-  Script sim(busy(forgetful(small_plan(2)), 5));
+TEST_P(Rules, TwoWitnessesNeverEachDropWhatTheOtherLacks) {
+  Script sim(busy(forgetful(plan_for(2)), 5));
   sim.fabric.drop(updates_of(kR0) & to({kW1}));
   sim.fabric.drop(updates_of(kR1) & to({kW0}));
   sim.fabric.drop(of_kind({Kind::kGone}));
@@ -189,8 +200,8 @@ TEST(Rules, TwoWitnessesNeverEachDropWhatTheOtherLacks) {
   EXPECT_GT(sim.metrics(kW2).snapshots_installed, 0);
 }
 
-TEST(Rules, ASnapshotThatLacksWhatWasDroppedIsRefused) {
-  Script sim(busy(forgetful(small_plan(3)), 5));
+TEST_P(Rules, ASnapshotThatLacksWhatWasDroppedIsRefused) {
+  Script sim(busy(forgetful(plan_for(3)), 5));
   sim.fabric.drop(updates_of(kR2) & to({kW0}));
   sim.fabric.drop(of_kind({Kind::kSnapshotPage}) & ~from({kW0}));
   sim.run_for(200ms);
@@ -200,9 +211,9 @@ TEST(Rules, ASnapshotThatLacksWhatWasDroppedIsRefused) {
   sim.finish();
 }
 
-TEST(Rules, APartialSubscriberPassesOnlySavedUpdates) {
+TEST_P(Rules, APartialSubscriberPassesOnlySavedUpdates) {
   constexpr Key kInSecondTopic{60};
-  Plan plan = small_plan(3);
+  Plan plan = plan_for(3);
   plan.cluster.variables[0].topics = 2;
   plan.cluster.replicas[1].serves_peers = false;
   plan.topics[1] = {Topic{1}};
@@ -211,7 +222,8 @@ TEST(Rules, APartialSubscriberPassesOnlySavedUpdates) {
   sim.publish(kR0);
   sim.publish(kR0, kInSecondTopic);
   sim.crash(kR0, Fate::kEmpty);
-  sim.finish();
+  sim.heal();
+  sim.await_convergence(true, true);
   EXPECT_EQ(sim.total(kR1, kInSecondTopic), Counts{});
 }
 

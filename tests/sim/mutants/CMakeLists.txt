@@ -35,7 +35,7 @@ function(mutant name test promise file old new)
   set_target_properties(mutant_${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
   edit(${name} ${file} "${old}" "${new}")
   add_dependencies(mutants mutant_${name})
-  add_test(NAME mutants.${name} COMMAND mutant_${name} --gtest_filter=Rules.${test})
+  add_test(NAME mutants.${name} COMMAND mutant_${name} --gtest_filter=Rules.${test}/*)
   set_tests_properties(mutants.${name} PROPERTIES FIXTURES_REQUIRED mutants LABELS mutants
                                                   PASS_REGULAR_EXPRESSION "exception with description \"${promise}: ")
 endfunction()

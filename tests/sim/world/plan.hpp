@@ -23,6 +23,8 @@ struct Plan {
   /// The detector's, on the first variable.
   Duration window = 20ms;
   double threshold_gbps = 1;
+  /// By key: ordinary traffic may come near the threshold, so a flag proves nothing. May be empty.
+  std::vector<bool> popular;
   /// Each node lies at most this far, one way, from the middle of the network.
   Duration radius = 100us;
   Duration longest_sync = 1ms;

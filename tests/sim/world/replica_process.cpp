@@ -130,7 +130,8 @@ void ReplicaProcess::on_alert(const detect::Alert& alert) {
     return;
   }
   const Key key = alert.key.value();
-  if (std::ranges::none_of(world_->attacks, [&](const bench::Attack& attack) {
+  const bool popular = !world_->plan.popular.empty() && world_->plan.popular[raw(key)];
+  if (!popular && std::ranges::none_of(world_->attacks, [&](const bench::Attack& attack) {
         return attack.key == key && !attack.must_not_be_flagged() && Time(attack.begin) <= world_->now();
       })) {
     throw Violation("P8", "{} flags innocent key {} at {:.3f} Gbit/s", name_of(node()), raw(key),

@@ -156,6 +156,7 @@ Plan plan_of(const bench::Scenario& scenario, bench::Traffic& traffic) {
   }
   plan.window = scenario.detect.window;
   plan.threshold_gbps = scenario.detect.threshold_gbps;
+  plan.popular = traffic.popular(plan.threshold_gbps / 4, scenario.ticks() + 100);
   plan.background = [&traffic](std::uint16_t replica, Time now, const auto& add) {
     for (const Entry& entry :
          traffic.draw(replica, static_cast<std::uint32_t>(now.time_since_epoch() / bench::kTick))) {
