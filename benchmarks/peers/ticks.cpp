@@ -11,6 +11,8 @@ using std::chrono::microseconds;
 
 /// A broker has no datagram to fit, so a block is limited only by its number of entries.
 constexpr std::size_t kBlockBytes = kMaxBlockEntries * kMinBlockBytes;
+/// As a Tallycast replica keeps by default.
+constexpr std::size_t kHistoryEntries = Tuning{}.replica_retain_bytes / 13;
 
 detect::DetectorOptions detector_options(const bench::Detection& detection, Board& board) {
   return {.window = detection.window,
@@ -75,7 +77,7 @@ Bytes Cutter::cut(Duration now) {
 Merger::Merger(const bench::Scenario& scenario, Board& board)
     : scenario_(&scenario),
       board_(&board),
-      totals_(scenario.cluster.prefixes),
+      totals_(scenario.cluster.prefixes, bench::Random(board.replica)(), kHistoryEntries),
       // A broker proves nothing about freshness. The detector is told to assume it, so that alerts end as they would.
       detector_(
           totals_, [] { return Freshness{.fresh = true, .age = Duration{}}; },
@@ -124,6 +126,11 @@ void Merger::apply(Bytes message, Time now) {
     until_sample_ = random_.below((2 * sample_gap_) - 1);
     board_->apply_times.push(Clock::now() - start - due(*scenario_, header.publisher, header.number));
   }
+}
+
+bool Merger::end_turn(Time now) {
+  detector_.on_turn(now);
+  return totals_.work();
 }
 
 std::uint64_t Merger::count_wrong() const {
