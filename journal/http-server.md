@@ -38,3 +38,10 @@ Two details:
 - The library computes an age at the instant of the read, but a 1,000-prefix answer takes a while to write, and the process
   can be paused in between. So the clock is read before the totals, the long part is written, and only then are `age_ms`
   and `fresh` settled and put in front.
+
+## What the timing showed
+
+I expected start-up with 2 million prefixes to be the worst figure, so the library's replica starts first and catches up
+while the list loads, and the list is kept packed. A restart then took 56 ms with empty totals and 242 ms with 2 million
+non-zero ones: what remains is the snapshot. The slowest call is a publish of 10,000 counts at 20 ms, two ticks, and the
+slowest read takes 1.5 ms. Neither seemed worth a hand-written JSON reader or writer, so nothing was tuned after measuring.
