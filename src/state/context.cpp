@@ -28,7 +28,8 @@ bool may_bring(NodeId from, const Frame& frame) {
   if (is_multicast(kind) && from_fabric) {
     return true;
   }
-  return frame.sender() == from && (kind == Kind::kHello || from_fabric == (kind == Kind::kWelcome));
+  return frame.sender() == from &&
+         (kind == Kind::kHello || kind == Kind::kDetour || from_fabric == (kind == Kind::kWelcome));
 }
 
 }  // namespace

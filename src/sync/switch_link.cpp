@@ -221,10 +221,10 @@ Time SwitchLink::poll(Time now) {
     }
     next = std::min(next, known.hello_due);
   }
-  return std::min(next, role_of(context_->self) == Role::kReplica ? poll_detour(now) : kNever);
+  return std::min(next, role_of(context_->self) != Role::kWitness ? poll_detour(now) : kNever);
 }
 
-/// Each witness sends its receipts through one switch, which may be one that this replica cannot hear.
+/// Each witness sends its receipts through one switch, which may be one that this replica or leaf cannot hear.
 Time SwitchLink::poll_detour(Time now) {
   if (now < detour_due_ && detour_ == current_) {
     return detour_due_;

@@ -269,7 +269,7 @@ struct Registered {
   static void fields(auto& io, auto& m) { io(m.token, m.lives, m.newest, m.on_disk, m.predecessor); }
 };
 
-/// From a replica that cannot use some switch: asks a witness to send its receipts through this one too, for a while.
+/// From a replica or leaf that cannot use some switch: asks a witness to send its receipts through this one too.
 struct Detour {
   static constexpr Kind kKind = Kind::kDetour;
   std::uint16_t through_switch = 0;

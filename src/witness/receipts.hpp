@@ -21,7 +21,7 @@ class Receipts {
   Time poll(bool with_progress, Time now);
 
  private:
-  /// Calls `send` with the current switch, and with each other that a replica has asked for lately.
+  /// Calls `send` with the current switch, and with each other that has been asked for lately.
   void for_each_switch(Time now, const auto& send) const;
   void send_saved(Time now);
 

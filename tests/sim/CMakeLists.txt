@@ -1,3 +1,8 @@
+# It has one thread.
+if(TALLYCAST_SANITIZE STREQUAL "thread")
+  return()
+endif()
+
 find_package(CLI11 REQUIRED)
 add_subdirectory(world)
 

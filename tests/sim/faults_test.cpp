@@ -138,12 +138,17 @@ INSTANTIATE_TEST_SUITE_P(Faults, LoneWitness,
                          name_of_test);
 
 TEST(Faults, AReplicaThatCannotHearTheFirstSwitchUsesTheSecond) {
-  Script sim(busy(small_plan(3), 5));
-  sim.fabric.drop(from({kS0}) & to({kR1}));
-  sim.service.trust_all(sim.world.now() + 100ms);
-  sim.run_for(1s);
-  EXPECT_GE(fresh_share(sim), 0.99);
-  sim.finish();
+  for (const std::size_t leaves : {0, 2}) {
+    Plan plan = busy(small_plan(3), 5);
+    plan.cluster.leaves.resize(leaves);
+    plan.cluster.tuning.spread_over_switches = leaves > 0;
+    Script sim(std::move(plan));
+    sim.fabric.drop(from({kS0}) & to({leaves > 0 ? node_id(Role::kLeaf, 1) : kR1}));
+    sim.service.trust_all(sim.world.now() + 500ms);
+    sim.run_for(1500ms);
+    EXPECT_GE(fresh_share(sim), 0.99);
+    sim.finish();
+  }
 }
 
 TEST(Faults, OneRegisterServesManyTopicsFromAfar) {

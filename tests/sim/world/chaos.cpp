@@ -24,6 +24,11 @@ void Chaos::run(Duration length) {
   for (int kinds = dice_->pick({2, 4, 6, 12}); kinds > 0; --kinds) {
     favoured.push_back(kKinds.at(dice_->below(kKinds.size())));
   }
+  if (dice_->chance(0.2)) {
+    roles_ = {Role::kWitness, Role::kWitness, Role::kWitness, dice_->pick({Role::kWitness, Role::kReplica})};
+    favoured = {&Chaos::back_up, &Chaos::crash, &Chaos::crash, &Chaos::crash, favoured.back()};
+    ration();
+  }
   for (int faults = dice_->pick({3, 6, 12, 24, 40}); faults > 0; --faults) {
     const auto kind = favoured[dice_->below(favoured.size())];
     later(dice_->between(0ms, length), [this, kind] { (this->*kind)(); });
@@ -40,8 +45,7 @@ void Chaos::later(Duration wait, std::function<void()> action) {
 Duration Chaos::draw_length() { return dice_->between(0ms, dice_->pick<Duration>({5ms, 40ms, 150ms, longest_})); }
 
 NodeId Chaos::draw_node() {
-  const Role role =
-      dice_->pick({Role::kSwitch, Role::kLeaf, Role::kWitness, Role::kWitness, Role::kReplica, Role::kReplica});
+  const Role role = roles_[dice_->below(roles_.size())];
   const std::size_t count = world_->plan.cluster.nodes(role).size();
   return count > 0 ? node_id(role, dice_->below(count)) : witness_id(dice_->below(kWitnesses));
 }
@@ -126,6 +130,25 @@ void Chaos::cut_kind() {
            const bool named = (way < 2 ? packet.to : packet.frame().sender()) == node;
            return packet.frame().kind() == kind && named == (way % 2 == 0) && role_of(packet.to) >= Role::kWitness;
          });
+}
+
+void Chaos::ration() {
+  // One bit for each witness, and each publisher has its own if they are uneven.
+  const std::uint64_t some = dice_->bits();
+  const std::uint64_t fed = some & dice_->bits();
+  const bool uneven = dice_->chance(0.3);
+  const Duration length = dice_->between(5ms, 80ms);
+  world_->tell("the witnesses are fed by the mask {:#o}{}", fed % 01000, uneven ? "" : ", its last digit only");
+  const Fabric::RuleId rule = world_->fabric.drop([fed, uneven](const Packet& packet) {
+    const std::optional<Update> update =
+        role_of(packet.to) == Role::kWitness ? Update::open(packet.frame()) : std::nullopt;
+    const unsigned group = update && uneven ? update->header.id.publisher % 3 : 0;
+    return update && ((fed >> ((group * kWitnesses) + index_of(packet.to))) & 1U) == 0;
+  });
+  later(length, [this, rule] {
+    world_->fabric.lift(rule);
+    ration();
+  });
 }
 
 void Chaos::partition() {

@@ -1,7 +1,7 @@
 // Faults drawn at random.
 #pragma once
 
-#include <map>
+#include <vector>
 
 #include "sim/world/simulation.hpp"
 
@@ -33,6 +33,8 @@ class Chaos {
   void cut_node();
   void cut_link();
   void cut_kind();
+  /// Lets only some witnesses have updates, and keeps changing which. Their rules matter when they differ.
+  void ration();
   void partition();
   void shared_burst();
   void switch_outage();
@@ -44,6 +46,8 @@ class Chaos {
   World* world_;
   Hosts* hosts_;
   Dice* dice_;
+  /// Faults strike a role in proportion to its places here.
+  std::vector<Role> roles_{Role::kSwitch, Role::kLeaf, Role::kWitness, Role::kWitness, Role::kReplica, Role::kReplica};
   Time end_;
   Duration longest_{};
 };

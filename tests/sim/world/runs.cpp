@@ -75,15 +75,20 @@ class RandomRun {
     simulation_->heal();
   }
 
-  /// Floods, and perhaps the loss of one node, which must not delay their flags.
+  /// Floods, and perhaps the loss of one node or link, which must not delay their flags.
   void serve() {
+    // A ring of 16 updates does not cover a failover, and the snapshot that replaces repair hides a short flood.
+    const bool may_lose = !world_->flawless && world_->plan.cluster.tuning.witness_retain_bytes > 4096;
+    if (may_lose && dice_->chance(0.3)) {
+      lose_link();
+    }
     simulation_->run_for(kSettling);
     simulation_->service.trust_all(world_->now());
     for (std::uint32_t key = 1; key < 4; ++key) {
       simulation_->run_for(dice_->between(0ms, 10ms));
       const double strength = dice_->pick({1.15, 1.15, 2.0, 0.9});
       simulation_->flood(Key{key}, strength, 30ms, 1 + dice_->below(world_->plan.topics.size()));
-      if (key == 2 && !world_->flawless && dice_->chance(0.7)) {
+      if (key == 2 && may_lose && !cut_ && dice_->chance(0.9)) {
         lose_one();
       }
     }
@@ -91,11 +96,27 @@ class RandomRun {
     simulation_->service.trust_all(kNever);
   }
 
+  /// Cuts one link that has an alternative, one way or both, and allows time for finding that.
+  void lose_link() {
+    const std::vector<NodeId>& nodes = simulation_->hosts.nodes();
+    const NodeId a = nodes[dice_->below(nodes.size() - world_->plan.topics.size())];
+    const NodeId b = nodes[dice_->below(nodes.size())];
+    const auto alone = [this](NodeId node) { return world_->plan.cluster.nodes(role_of(node)).size() < 2; };
+    if (alone(a) || alone(b)) {
+      return;
+    }
+    const std::size_t way = dice_->below(3);
+    world_->tell("the link {} {} {} is lost", name_of(a), std::array{"->", "<-", "<->"}.at(way), name_of(b));
+    cut_ = world_->fabric.drop([=](const Packet& packet) {
+      return (way != 1 && packet.from == a && packet.to == b) || (way != 0 && packet.from == b && packet.to == a);
+    });
+    simulation_->run_for(dice_->pick<Duration>({300ms, 300ms, 300ms, 2500ms}));
+  }
+
   void lose_one() {
     const Role role = dice_->pick({Role::kSwitch, Role::kSwitch, Role::kLeaf, Role::kWitness, Role::kReplica});
     const std::size_t count = world_->plan.cluster.nodes(role).size();
-    // A ring of 16 updates does not cover a failover, and the snapshot that replaces repair hides a short flood.
-    if (count < 2 || world_->plan.cluster.tuning.witness_retain_bytes < std::size_t{16} << 10U) {
+    if (count < 2) {
       return;
     }
     const NodeId node = node_id(role, role == Role::kReplica ? 1 : dice_->below(count));

@@ -1,0 +1,115 @@
+# Protocol bugs, and what found them
+
+The first 3,000 seeds of the simulator failed 272 times. None was a wrong total, a lost saved update or a repeated stamp:
+the rules that had been modelled held. Every failure was in what had only been reasoned about, which is timers, clocks
+and load. "Test" names a test in `tests/sim/faults_test.cpp` unless it says otherwise.
+
+| after fixing | seeds | failed |
+| --- | --- | --- |
+| nothing | 3,000 | 272 |
+| 1, 2, 3 and half of 4 | 6,000 | 105 |
+| 4, 5 and half of 6 | 6,000 | 41 |
+| 6 and 7 | 40,000 | 6 |
+
+The last six all had a witness ring of 16 updates during a failover. In three a snapshot replaced repair and hid a 30 ms
+flood; the other three were not traced. The manual asks for seconds of traffic in that ring, so the simulator no longer
+fails a node under a flood with the smallest one. It still uses that size with every other fault.
+
+## 1. Pinned registers collapsed under their own retries
+
+**Symptom.** With 4 or 5 registers, a cluster never recovered from a fault: no acknowledgment for over a second. In runs
+with no fault at all, three seeds gave a fresh answer that lacked an update stamped over 20 ms before (P4).
+
+**Cause.** A miss told the publisher to retry and pinned the slot for 200 ms or until its first use. A resent or doubled
+update missed twice, and the second retry was for an update that had been echoed by then, so nothing came. The slot sat
+idle, more updates timed out, and those made more doubled misses. The P4 failures were the same mechanism at its best: a
+stream spans all topics, so one missed update holds up the stamped ones behind it, for a round trip for each miss.
+
+**Options.** A pin that follows the measured round trip would end the collapse, but still serves one topic for each
+register and round trip, and leaves P4 broken. We did not build it. Instead the control plane takes the missed packet,
+maps its topic and puts it into the pipeline again in the same turn. Past the write budget it drops it. That removes a
+message kind, a queue and the pin, and no frame outlives its batch. It departs from the starting design.
+
+| 12 simulated seconds of `eviction.toml`, 500,000 prefixes | retry | resubmit |
+| --- | --- | --- |
+| datagrams | 17.20 million | 16.82 million |
+| repair requests | 113 | 0 |
+| resends | 51 | 0 |
+
+So with 65,536 registers the old way worked, and only the shrunken limits showed the fault.
+Tests: `OneRegisterServesManyTopicsFromAfar`, `ALoadBeyondTheControlPlaneSlowsDownAndStaysRight`.
+
+## 2. A replica that lost one switch never saved again
+
+**Found by** the partition test between network namespaces. The simulator missed it, because it demanded service only
+after healing or with a whole node lost.
+
+**Cause.** Each witness sent its receipts through one switch, and had no reason to leave one that worked for itself.
+
+**Options.** Receipts through every switch multiply their cost by the switches, up to 16. Following the publishers'
+updates does the same with `spread_over_switches`. So a replica that cannot hear every switch asks for a detour through
+its own, and a healthy cluster pays nothing. Seeds now cut single links and demand service through them, which showed
+that a leaf needs to ask too. Test: `AReplicaThatCannotHearTheFirstSwitchUsesTheSecond`, with and without leaves.
+
+## 3. One slow round trip misplaced a publisher's traffic for seconds
+
+**Symptom.** Innocent keys flagged just after a restart, and 30 ms floods missed long after a fault (P8).
+
+**Cause.** A publisher stated half of one round trip as its delay to the switch. A pause could make that 65 ms too long.
+Subscribers keep the least offset, so they placed its ticks too early for up to 4 s.
+
+**Fix.** It states half the least recent round trip, and zero for the first 500 ms. Too little is corrected at once and
+too much is not. A later seed showed the same kind when a route got faster: updates take it before the publisher has
+measured it. Subscribers now raise the offset by as much as the stated delay falls.
+Test: `AFasterRouteDoesNotMisplaceAPublishersTraffic`.
+
+## 4. Two lives of one publisher overlapped in time
+
+**Symptom.** A key at 0.9 times the threshold was flagged at 1.03 to 1.30 times (P8).
+
+**Cause.** Each life has its own offset. A dead life's leftovers that were first heard late were placed on top of the
+new life's ticks.
+
+**Fix.** A new life starts where the earlier ones were placed, and once it has, their updates count in totals but not in
+rates. Our first fix only pushed the old life past the new, and the new one's next tick then landed on it: 8 seeds of
+6,000 still failed. Every seed now carries a key at 0.9 times the threshold from start to end.
+
+## 5. A replica that only publishes took over 120 ms to leave a dead leaf
+
+It hears nothing but its own acknowledgments, so it allowed a heartbeat's silence. Now the wait starts at an echo.
+
+## 6. Snapshots that could never be taken
+
+**Symptom.** Nodes with small rings refused 15 snapshots in a row, or installed one after another, and stayed stale.
+
+**Cause.** A node kept dropping bodies while it waited, so the image lacked them when it came. The server then offered the
+same image for 200 ms. This needs only a ring that turns over faster than a snapshot arrives, and 32 MiB lasts under
+200 ms at 1,500 Mbit/s.
+
+**Fix.** A waiting node drops nothing, up to four times its ring, and asks for an image newer than its last.
+Test: `ASlowSnapshotIsNotOvertakenByTheRing`.
+
+## 7. One pause raised the timeout to 500 ms
+
+**Symptom.** Totals did not converge within 1 s (P3), though the missing updates were at a peer and nothing was refused.
+We first took it for part of 6.
+
+**Cause.** Each sample was capped at twice the timeout, but a pause releases dozens of late answers together, and each
+raised the cap for the next. With the switches down there were no samples to lower it, and back-off multiplied it by 8.
+
+**Fix.** Slow samples count once for each round trip, fast ones shrink the estimate quickly, and back-off stops at 60 ms.
+Test: `AnswersThatOnePauseHeldUpDoNotSlowLaterRepairs`.
+
+## Found by reading, or by unit tests
+
+| fault | fix | test |
+| --- | --- | --- |
+| A witness cut off from the other two kept every body and its whole log, without limit. | Past twice its ring it takes updates only from witnesses. | `LoneWitness`, which failed with 5 MB kept |
+| Witnesses exchanged a row for every life there had ever been, 50 times a second. | Lives on which a digest agrees are left out. A node that starts still fetches them all. | `EarlierLivesStayOutOfTheWitnessesRoutineMessages` |
+| A witness that recovered a second time in one process could report an old end of a stream, until its next sync. | It is active only after that sync. | none: no seed or script has shown harm |
+| A life that died while registering could stop its successor for 1 s. | 300 ms. | the seeds' bound on recovery |
+| A clock slewed past the drift bound understated every later age. | An answer that contradicts the samples replaces them. Ages can still be wrong during the slew. | `tests/unit/state/hostile_test.cpp` |
+| One unsigned stamp from the future stayed in a witness's receipts for the epoch. | Stamps are bounded by the last signed answer. | the same |
+| A repair run of no updates looped for ever, an image could ask for 4 GiB, and one could carry a body of no topic. | Each is refused. | the same |
+| A clean stop reported all as saved after a later life had cut counts off. | It reports that they are not. | a check at every turn of every seed |
+| A witness with a failed disk went on answering, so those that waited for it reported no problem. | It ignores its input. | `AWitnessWhoseDiskFailsIsReportedByThoseWhoWaitForIt` |
