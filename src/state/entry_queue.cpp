@@ -40,6 +40,7 @@ EntryQueue::EntryQueue(std::size_t capacity)
 
 EntryQueue::Pushed EntryQueue::push(const Columns& entries) {
   if (end_index_ + entries.size >= capacity_) {
+    std::ranges::fill(keys_.all().subspan(end_index_), 0);
     std::ranges::fill(counts_.all().subspan(end_index_), 0);
     end_ += capacity_ - std::exchange(end_index_, 0);
   }
