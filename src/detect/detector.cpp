@@ -22,6 +22,8 @@ constexpr std::size_t kReviewsInTurn = 1024;
 /// How many tracks are compared to find one that gives way.
 constexpr std::size_t kEvictionSample = 8;
 constexpr Duration kUsualTick = std::chrono::milliseconds(10);
+constexpr int kRecalledPerPause = 32;
+constexpr Duration kLongestRecallPause = std::chrono::milliseconds(4);
 constexpr Counts kEveryEntry{1, 1};
 
 Duration checked(Duration window) {
@@ -80,7 +82,7 @@ class Detector::State {
     if (!watch_is_set_) [[unlikely]] {
       set_watch();
     }
-    if (!promoted_.empty()) {
+    if (!promoted_.empty() && now >= next_recall_) {
       start_tracks(now);
     }
     if (survey_ && survey_->turn(now)) {
@@ -187,6 +189,9 @@ class Detector::State {
     std::erase_if(promoted_, [this](Key key) {
       return by_key_.contains(key) || start_track(key, *table_->profile(key).rule) == nullptr;
     });
+    // Waiting loses nothing, so a storm of new keys shares a few searches.
+    next_recall_ =
+        now + std::min<Duration>((now - std::min(recall_from_, now)) / kRecalledPerPause, kLongestRecallPause);
     watch_.recall(promoted_, recent_.count_since(recall_from_), [&](std::size_t distance, const Entry& entry) {
       const AppliedUpdate update = recent_.at(distance);
       grid_.spread(update, now, spread_);
@@ -314,6 +319,7 @@ class Detector::State {
   /// Keys that get a track at the end of this turn, and the time from which their traffic is wanted.
   std::vector<Key> promoted_;
   Time recall_from_ = Time::max();
+  Time next_recall_ = Time::min();
   /// The most that an unmarked key gathers between two passed entries.
   Amount unseen_;
   DetectorStats stats_;

@@ -14,6 +14,7 @@ class RecentUpdates {
   void add(const AppliedUpdate& update) {
     latest_end_ = std::max(latest_end_, update.end);
     ring_[count_++ % kKept] = {update.begin, update.end, update.unseen_from, latest_end_, update.id.publisher};
+    __builtin_prefetch(&ring_[(count_ + 8) % kKept], 1);
   }
   void clear() { count_ = 0; }
 

@@ -21,7 +21,7 @@ class Sieve {
   explicit Sieve(Duration window)
       : depth_(window <= kRecalledWindow ? 0.2F : 0.05F),
         leak_(window <= kRecalledWindow ? 1.0F / 3 : 1.0F / 32),
-        ns_per_share_(static_cast<float>(window.count()) / leak_),
+        leak_per_ns_(leak_ / static_cast<float>(window.count())),
         sets_(kSets) {}
 
   /// For each window.
@@ -32,10 +32,12 @@ class Sieve {
     if (share > depth_) {
       return true;
     }
+    // Only time that is new to the bucket drains it, so a late update adds its share and no more.
     const std::int64_t now = when.time_since_epoch().count();
     Bucket& bucket = find(key, now);
-    bucket.empty_at = std::max(bucket.empty_at, now) + static_cast<std::int64_t>(share * ns_per_share_);
-    return static_cast<float>(bucket.empty_at - now) > depth_ * ns_per_share_;
+    bucket.level = level_at(bucket, now) + share;
+    bucket.noted = std::max(bucket.noted, now);
+    return bucket.level > depth_;
   }
 
  private:
@@ -44,7 +46,8 @@ class Sieve {
   static constexpr std::size_t kSets = std::size_t{1} << kSetBits;
 
   struct Bucket {
-    std::int64_t empty_at = std::numeric_limits<std::int64_t>::min();
+    std::int64_t noted = 0;
+    float level = 0;
     Key key{std::numeric_limits<std::uint32_t>::max()};
   };
   struct alignas(64) Set {
@@ -52,6 +55,11 @@ class Sieve {
   };
 
   static std::size_t index(Key key) { return (raw(key) * 0x9E3779B1U) >> (32 - kSetBits); }
+
+  [[nodiscard]] float level_at(const Bucket& bucket, std::int64_t now) const {
+    return std::max(bucket.level - (static_cast<float>(std::max<std::int64_t>(now - bucket.noted, 0)) * leak_per_ns_),
+                    0.0F);
+  }
 
   /// A new key replaces the emptiest of four. A flood's bucket is rarely that, and it passes again within a
   /// millisecond.
@@ -62,15 +70,15 @@ class Sieve {
       if (bucket.key == key) {
         return bucket;
       }
-      emptiest = bucket.empty_at < emptiest->empty_at ? &bucket : emptiest;
+      emptiest = level_at(bucket, now) < level_at(*emptiest, now) ? &bucket : emptiest;
     }
-    *emptiest = {now, key};
+    *emptiest = {now, 0, key};
     return *emptiest;
   }
 
   float depth_;
   float leak_;
-  float ns_per_share_;
+  float leak_per_ns_;
   std::vector<Set> sets_;
 };
 

@@ -35,8 +35,15 @@ Peak Track::evaluate(const Grid& grid, std::optional<std::uint16_t> ingress) {
       credit(*ingress, last_share_);
     }
   }
+  settle_credit();
   reset_headroom();
   return peak;
+}
+
+void Track::settle_credit() {
+  if (suspect_) {
+    credit(0, 0);
+  }
 }
 
 Peak Track::end_period() {

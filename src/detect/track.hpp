@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "detect/alert.hpp"
@@ -66,12 +67,15 @@ class alignas(64) Track {
  private:
   static constexpr std::size_t kPeriodsKept = Timeline::kSlots / kPeriodSlots + 1;
 
+  /// An ingress's cell is seldom in the cache, so each entry waits for the next while its cell is fetched.
   void credit(std::uint16_t ingress, float share) {
     if (ingress >= by_ingress_.size()) [[unlikely]] {
       by_ingress_.resize((ingress | 63U) + 1);
     }
-    by_ingress_[ingress] += share;
+    __builtin_prefetch(&by_ingress_[ingress], 1);
+    by_ingress_[std::exchange(uncredited_ingress_, ingress)] += std::exchange(uncredited_, share);
   }
+  void settle_credit();
   void reset_headroom();
 
   // What add() uses comes first, to share a cache line with the timeline's own fields.
@@ -82,6 +86,8 @@ class alignas(64) Track {
   float sum_of_squares_ = 0;
   /// Near enough to the limit to be worth knowing its ingresses.
   bool suspect_ = false;
+  std::uint16_t uncredited_ingress_ = 0;
+  float uncredited_ = 0;
   Timeline timeline_;
 
   std::vector<float> by_ingress_;

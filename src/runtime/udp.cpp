@@ -53,6 +53,8 @@ Socket::Socket(const Cluster& cluster, NodeId self)
     checked(setsockopt(fd(), level, option, &value, sizeof value), "cannot set a socket option (Linux 5.14 is needed)");
   };
   set(SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
+  // With CAP_NET_ADMIN the cap does not apply. Without, this does nothing.
+  setsockopt(fd(), SOL_SOCKET, SO_RCVBUFFORCE, &kSocketBufferBytes, sizeof kSocketBufferBytes);
   set(SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
   set(SOL_SOCKET, SO_RXQ_OVFL, 1);
   set(SOL_UDP, UDP_GRO, 1);

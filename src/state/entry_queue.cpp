@@ -12,6 +12,8 @@ namespace tallycast {
 namespace {
 
 constexpr std::size_t kMostUpdates = 32'768;
+constexpr std::size_t kPerLine = 16;
+constexpr std::size_t kWriteAhead = 512;
 
 #if defined(__x86_64__) && !defined(__clang__)
 __attribute__((target_clones("arch=x86-64-v4", "avx2", "default")))
@@ -19,13 +21,16 @@ __attribute__((target_clones("arch=x86-64-v4", "avx2", "default")))
 EntryQueue::Pushed
 pack(const Columns& entries, std::uint32_t* __restrict keys, std::uint32_t* __restrict counts) {
   // A whole number of vectors, so that the compiler needs no loop for the rest.
-  const std::size_t padded = (entries.size + 15) / 16 * 16;
+  const std::size_t size = entries.size;
+  const std::size_t padded = (size + 15) / 16 * 16;
   Counts sum;
   std::uint32_t all = 0;
   for (std::size_t index = 0; index < padded; ++index) {
     keys[index] = entries.keys[index];
-    all |= counts[index] = residual::pack(entries.bytes[index], entries.packets[index]);
-    sum += {entries.bytes[index], entries.packets[index]};
+    const std::uint64_t used = index < size ? UINT64_MAX : 0;
+    const Counts entry{entries.bytes[index] & used, entries.packets[index] & used};
+    all |= counts[index] = residual::pack(entry.bytes, entry.packets);
+    sum += entry;
   }
   return {{keys, counts, entries.size}, sum, (all & residual::kTooLarge) != 0};
 }
@@ -46,6 +51,13 @@ EntryQueue::Pushed EntryQueue::push(const Columns& entries) {
   }
   start_of(updates_++) = end_;
   const Pushed pushed = pack(entries, &keys_[end_index_], &counts_[end_index_]);
+  // A store that misses the cache holds up every later one, so the lines are fetched well before their turn.
+  for (std::size_t at = end_index_ + kWriteAhead; at < std::min(end_index_ + kWriteAhead + entries.size, capacity_);
+       at += kPerLine) {
+    __builtin_prefetch(&keys_[at], 1, 2);
+    __builtin_prefetch(&counts_[at], 1, 2);
+  }
+  __builtin_prefetch(&start_of(updates_ + 16), 1);
   end_ += entries.size;
   end_index_ += entries.size;
   return pushed;
@@ -64,6 +76,16 @@ Slice EntryQueue::slice(std::uint64_t position, std::uint64_t count) const {
   return {&keys_[index], &counts_[index], std::min<std::size_t>({count, end_ - position, capacity_ - index})};
 }
 
+void EntryQueue::prefetch(std::uint64_t position, bool counts_too) const {
+  const std::size_t index = position % capacity_;
+  for (std::size_t at = index; at < std::min(index + kPart, capacity_); at += kPerLine) {
+    __builtin_prefetch(&keys_[at], 0, 2);
+    if (counts_too) {
+      __builtin_prefetch(&counts_[at], 0, 2);
+    }
+  }
+}
+
 void EntryQueue::recall(std::span<const Key> keys, std::size_t updates,
                         const std::function<void(std::size_t, const Entry&)>& take) const {
   std::uint64_t update = updates_ - std::min<std::uint64_t>({updates, updates_, starts_.size()});
@@ -75,7 +97,8 @@ void EntryQueue::recall(std::span<const Key> keys, std::size_t updates,
   std::ranges::for_each(keys, [&filter](Key key) { filter.add(key); });
   Found found;
   for (std::uint64_t position = std::max(start_of(update), begin()); position < end_;) {
-    const Slice part = slice(position, kMaxBlockEntries);
+    const Slice part = slice(position, kPart);
+    prefetch(position + kReadAhead, false);
     for (const std::uint32_t index : search(part, filter, Bar{}, found)) {
       Entry entry{Key{part.keys[index]}, residual::unpack(part.counts[index])};
       const auto aside =

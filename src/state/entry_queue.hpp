@@ -19,6 +19,10 @@ class EntryQueue {
   /// How far past a slice a reader may look, for the sake of vectors and prefetching.
   static constexpr std::size_t kSlack = 128;
 
+  /// Readers go through the ring in parts of this size, and prefetch this far ahead.
+  static constexpr std::size_t kPart = 128;
+  static constexpr std::size_t kReadAhead = 1024;
+
   struct Pushed {
     Slice slice;
     Counts sum;
@@ -30,12 +34,14 @@ class EntryQueue {
   [[nodiscard]] std::size_t capacity() const { return capacity_; }
   [[nodiscard]] std::uint64_t end() const { return end_; }
 
-  /// Overwrites up to 2 * Columns::kRoom of the oldest entries. The 16 counts after the columns' size must be zero.
+  /// Overwrites up to 2 * Columns::kRoom of the oldest entries.
   Pushed push(const Columns& entries);
   /// Call for each entry of the last push that is too large to pack. It becomes zero here, and recall() still has it.
   void set_aside(const Columns& entries, std::size_t index);
   /// At most `count` entries from `position` on.
   [[nodiscard]] Slice slice(std::uint64_t position, std::uint64_t count) const;
+  /// Starts fetching one part into the cache.
+  void prefetch(std::uint64_t position, bool counts_too) const;
 
   /// As Watch::recall.
   void recall(std::span<const Key> keys, std::size_t updates,

@@ -3,31 +3,35 @@
 #include <algorithm>
 #include <bit>
 
+#include "state/uncached_copy.hpp"
+
 namespace tallycast {
 namespace {
 
 constexpr std::size_t kBytesPerSlot = 256;
-constexpr std::size_t kPrefetchBytes = 1536;
 /// A gap is reported within a round trip, so its frames are among the latest.
 constexpr std::uint64_t kMostSlotsSearched = 8192;
 
 }  // namespace
 
 Retained::Retained(std::size_t bytes, Metrics& metrics)
-    : metrics_(&metrics), ring_(bytes, Touch::kNow), slots_(std::bit_floor(bytes / kBytesPerSlot), Touch::kNow) {}
+    : metrics_(&metrics),
+      ring_(whole_lines(bytes), Touch::kNow),
+      slots_(std::bit_floor(bytes / kBytesPerSlot), Touch::kNow) {}
 
 void Retained::keep(Stream& stream, std::uint64_t number, Frame frame) {
   const Bytes bytes = frame.bytes();
+  const std::size_t room = whole_lines(bytes.size());
   std::size_t at = position_ % ring_.size();
-  if (at + bytes.size() > ring_.size()) {
+  if (at + room > ring_.size()) {
     position_ += ring_.size() - at;
     at = 0;
   }
   while (oldest_ < next_ &&
-         (next_ - oldest_ == slots_.size() || slot(oldest_).position + ring_.size() < position_ + bytes.size())) {
+         (next_ - oldest_ == slots_.size() || slot(oldest_).position + ring_.size() < position_ + room)) {
     drop_oldest();
   }
-  std::ranges::copy(bytes, &ring_[at]);
+  uncached_copy(&ring_[at], bytes);
   slot(next_) = {&stream,
                  number,
                  stream.last_kept,
@@ -35,12 +39,8 @@ void Retained::keep(Stream& stream, std::uint64_t number, Frame frame) {
                  static_cast<std::uint32_t>(raw(frame.stamp().sequence)),
                  static_cast<std::uint32_t>(bytes.size())};
   stream.last_kept = next_++;
-  position_ += bytes.size();
+  position_ += room;
   // The ring is cold by the time that it comes round, so fetch what the next frames will touch.
-  const std::size_t ahead = at + kPrefetchBytes;
-  for (std::size_t line = ahead; line < std::min(ahead + bytes.size(), ring_.size()); line += 64) {
-    __builtin_prefetch(&ring_[line], 1);
-  }
   __builtin_prefetch(&slot(next_ + 8), 1);
   __builtin_prefetch(&slot(oldest_ + 8));
   __builtin_prefetch(slot(oldest_ + 2).stream, 1);

@@ -32,8 +32,6 @@ Totals::Totals(std::uint32_t keys, std::uint64_t random, std::size_t history)
 std::optional<std::uint32_t> Totals::merge(Bytes block, KeyRange keys) {
   const bool valid = decode_block(block, keys, decoded_);
   const std::size_t size = decoded_.size = valid ? decoded_.size : 0;
-  std::fill_n(&decoded_.bytes[size], 16, 0);
-  std::fill_n(&decoded_.packets[size], 16, 0);
   if (queue_.end() - added_ + kPushRoom > queue_.capacity()) {
     add_queued(queue_.capacity());
   }
@@ -60,7 +58,8 @@ bool Totals::work() {
 void Totals::add_queued(std::size_t most) const {
   std::uint32_t* const residuals = residuals_.all().data();
   for (const std::uint64_t end = std::min(queue_.end(), added_ + most); added_ < end;) {
-    const auto [keys, counts, size] = queue_.slice(added_, end - added_);
+    const auto [keys, counts, size] = queue_.slice(added_, std::min<std::uint64_t>(end - added_, EntryQueue::kPart));
+    queue_.prefetch(added_ + EntryQueue::kReadAhead, true);
     for (std::size_t index = 0; index < size; ++index) {
       // Past the slice lie stale keys, which are harmless to prefetch.
       __builtin_prefetch(residuals + keys[index + kLookAhead], 0, 2);

@@ -50,7 +50,7 @@ void Follower::receive(NodeId from, const Frame& frame, Time now) {
       });
       break;
     case Kind::kGone:
-      context.with<Gone>(frame, [&](const Gone& gone) { repairer.on_gone(gone, now); });
+      context.with<Gone>(frame, [&](const Gone& gone) { repairer.on_gone(from, gone, now); });
       break;
     case Kind::kOffer:
       context.with<Offer>(frame, [&](const Offer& offer) { on_offer(from, offer, now); });

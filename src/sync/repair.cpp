@@ -14,6 +14,7 @@ constexpr std::uint16_t kMostAskedAtOnce = 256;
 constexpr std::uint64_t kMostOutstanding = 1024;
 /// Past this many missing updates a snapshot is cheaper.
 constexpr std::uint64_t kMostRepaired = 32'768;
+constexpr unsigned kAttemptsAtWitnesses = 4;
 constexpr double kGapRequestsPerSecond = 2000;
 constexpr double kServedBytesPerSecond = 200e6;
 constexpr double kServedBurstBytes = 2e6;
@@ -31,11 +32,14 @@ void Repairer::on_gap(Topic topic, const RangeRequest& gap, Time now) {
   }
 }
 
-void Repairer::on_gone(const Gone& gone, Time now) {
+void Repairer::on_gone(NodeId from, const Gone& gone, Time now) {
   for (const Mark& mark : gone.marks) {
     Stream* const stream = ledger_->streams.find(mark);
-    if (stream != nullptr && stream->lagging && mark.number > stream->through && ++stream->repair.gone <= 2) {
-      stream->repair.due = now;
+    if (stream != nullptr && stream->lagging && mark.number > stream->through) {
+      // A replica's ring is short, so its word counts only if the witnesses do not answer.
+      Stream::Repair& repair = stream->repair;
+      repair.gone += role_of(from) == Role::kWitness || repair.attempts > kAttemptsAtWitnesses ? 1 : 0;
+      repair.due = repair.gone < 2 && repair.attempts <= kAttemptsAtWitnesses ? now : repair.due;
     }
   }
 }

@@ -18,7 +18,7 @@ class Repairer {
   Repairer(Context& context, Ledger& ledger, const SwitchLink& link, const Peers& peers);
 
   void on_gap(Topic topic, const RangeRequest& gap, Time now);
-  void on_gone(const Gone& gone, Time now);
+  void on_gone(NodeId from, const Gone& gone, Time now);
   Time poll(Time now);
 
   /// Repair would take too long, or the bodies are gone.
