@@ -9,8 +9,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kSpoolRewindBytes = std::size_t{256} << 10U;
-constexpr Duration kSpoolUnechoed = 25ms;
-constexpr Duration kSpoolUnsaved = 300ms;
 constexpr Duration kLeftoverInterval = 50ms;
 constexpr unsigned kLeftoverOffers = 40;
 /// A life that registered at one witness and died can surface later, and look like a successor. A real one publishes
@@ -51,7 +49,7 @@ void Publisher::on_registered(std::size_t witness, const Registered& answer, Tim
     registration_.reset();
     window_.emplace(*context_, *link_, *observer_, result->life);
     predecessor_ = result->predecessor;
-    last_with_entries_ = spooled_through_ = 0;
+    last_with_entries_ = 0;
     leftover_offers_ = 0;
     published_at_ = kLongAgo;
     tick_due_ = tick_after(now);
@@ -133,15 +131,8 @@ void Publisher::tick(Time now) {
   observer_->on_tick(std::exchange(tick_due_, tick_after(now)), now);
   if (!window_ || window_->full(now)) {
     ++context_->metrics.ticks_carried;
-  } else {
-    publish_pending(now);
+    return;
   }
-  if (window_) {
-    spool_overdue(now);
-  }
-}
-
-void Publisher::publish_pending(Time now) {
   std::vector<PendingTick::Piece> pieces = pending_.cut();
   if (!pieces.empty()) {
     last_with_entries_ = window_->next_id().number + pieces.size() - 1;
@@ -149,6 +140,11 @@ void Publisher::publish_pending(Time now) {
     pieces.emplace_back();
   }
   if (!pieces.empty()) {
+    if (spool_.used() > (window_->updates().empty() && leftovers_.empty()
+                             ? 0
+                             : kSpoolRewindBytes + (2 * context_->metrics.unsaved_bytes))) {
+      refill_spool();
+    }
     send_manifests(window_->next_id(), pieces);
     published_at_ = now;
   }
@@ -180,6 +176,7 @@ void Publisher::publish(const PendingTick::Piece& piece, Time now) {
   writer.append(piece.block);
   context_->finish(frame, Kind::kUpdate);
   observer_->on_published({id, piece.variable, piece.topic, span_begin_, now, piece.entries});
+  spool_.append(frame);
   window_->push(std::move(frame), now);
 }
 
@@ -198,28 +195,16 @@ void Publisher::send_manifests(Mark first, const std::vector<PendingTick::Piece>
   }
 }
 
-/// Writing to a file can stall on a busy disk, so nothing is spooled while updates are being saved promptly.
-void Publisher::spool_overdue(Time now) {
-  const std::deque<SendWindow::Outgoing>& updates = window_->updates();
-  if (updates.empty() || now - updates.front().made < (updates.front().is_echoed() ? kSpoolUnsaved : kSpoolUnechoed)) {
-    return;
-  }
-  if (spool_.used() > kSpoolRewindBytes + (2 * context_->metrics.unsaved_bytes)) {
-    refill_spool();
-  }
-  for (std::size_t index = std::max(spooled_through_, saved_through()) - saved_through(); index < updates.size();
-       ++index) {
-    spool_.append(updates[index].frame);
-  }
-  spooled_through_ = saved_through() + updates.size();
-}
-
 void Publisher::refill_spool() {
   spool_.rewind();
   for (const auto& [id, frame] : leftovers_) {
     spool_.append(frame);
   }
-  spooled_through_ = 0;
+  if (window_) {
+    for (const SendWindow::Outgoing& update : window_->updates()) {
+      spool_.append(update.frame);
+    }
+  }
 }
 
 Time Publisher::offer_leftovers(Time now) {

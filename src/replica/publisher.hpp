@@ -48,10 +48,8 @@ class Publisher {
   }
   [[nodiscard]] Time tick_after(Time now) const;
   void tick(Time now);
-  void publish_pending(Time now);
   void publish(const PendingTick::Piece& piece, Time now);
   void send_manifests(Mark first, const std::vector<PendingTick::Piece>& pieces);
-  void spool_overdue(Time now);
   void refill_spool();
   void on_later_life(const Mark& mark, Time now);
   Time offer_leftovers(Time now);
@@ -67,7 +65,6 @@ class Publisher {
   std::optional<SendWindow> window_;
   Mark predecessor_;
   std::uint64_t last_with_entries_ = 0;
-  std::uint64_t spooled_through_ = 0;
   bool superseded_ = false;
   /// A later life cut off counts that were not yet saved, so their outcome is unknown.
   bool lost_track_ = false;
