@@ -27,6 +27,7 @@ TEST_F(Library, AddersLoseNothingWhenTheirQueuesOverflow) {
   const auto writer = join(0);
   {
     std::vector<std::jthread> threads;
+    threads.reserve(2);
     for (int thread = 0; thread < 2; ++thread) {
       threads.emplace_back([&adder = writer->variable("traffic").make_adder(16)] {
         for (std::uint64_t add = 0; add < kRounds * kKeys; ++add) {

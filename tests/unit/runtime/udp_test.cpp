@@ -37,10 +37,8 @@ void expect_datagrams_arrive_whole(const Socket& from, const Socket& to) {
   rig::Random random(1);
   Outbox outbox(from);
   for (const std::size_t size : {std::size_t{1}, kFixedBytes, std::size_t{700}, kMaxDatagram}) {
-    std::vector<Buffer> sent;
-    for (int count = 0; count < (size < 100 ? 70 : 46); ++count) {
-      sent.push_back(random.bytes(size));
-    }
+    std::vector<Buffer> sent(size < 100 ? 70 : 46);
+    std::ranges::generate(sent, [&] { return random.bytes(size); });
     sent.push_back(random.bytes(1 + random.below(size)));
     sent.push_back(random.bytes(size));
     for (const Buffer& datagram : sent) {

@@ -22,7 +22,8 @@ using Sums = std::map<Key, Counts>;
 
 inline void add_to(Sums& sums, std::span<const Entry> entries) {
   for (const Entry& entry : entries) {
-    if ((sums[entry.key] += entry.counts) == Counts{}) {
+    sums[entry.key] += entry.counts;
+    if (sums[entry.key] == Counts{}) {
       sums.erase(entry.key);
     }
   }

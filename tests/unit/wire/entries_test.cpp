@@ -1,4 +1,4 @@
-// The coding of entries, through its two functions alone, so that these tests hold for any bit layout.
+// The coding of entries, through its two functions alone.
 #include "wire/entries.hpp"
 
 #include <gtest/gtest.h>
@@ -14,7 +14,7 @@ constexpr KeyRange kAnyKey{0, kMaxKeys};
 std::optional<std::vector<Entry>> decoded(Bytes block, KeyRange keys) {
   // An exact copy lets a sanitizer see a read past either end.
   const Buffer exact(block.begin(), block.end());
-  const std::optional<std::vector<Entry>> entries = rig::decode(exact, keys, Instructions::kPlain);
+  std::optional<std::vector<Entry>> entries = rig::decode(exact, keys, Instructions::kPlain);
   EXPECT_EQ(entries, rig::decode(exact, keys, best_instructions()));
   return entries;
 }
@@ -66,10 +66,8 @@ TEST(Entries, ExtremeValuesFitInTheLeastRoom) {
 
 TEST(Entries, LongRunsOfEqualEntriesAreSplitAtTheLimit) {
   for (const Counts counts : {Counts{}, Counts{64, 1}, Counts{UINT64_MAX, UINT64_MAX}}) {
-    std::vector<Entry> entries;
-    for (std::uint32_t key = 0; key < 5 * kMaxBlockEntries; ++key) {
-      entries.push_back({Key{key}, counts});
-    }
+    std::vector<Entry> entries(5 * kMaxBlockEntries);
+    std::ranges::generate(entries, [counts, key = 0U]() mutable { return Entry{Key{key++}, counts}; });
     expect_round_trip(entries, 1U << 16U, kAnyKey);
   }
 }
@@ -87,6 +85,12 @@ TEST(Entries, TrafficWithAFewGiantsRoundTrips) {
 }
 
 TEST(Entries, AnEmptyBlockHasNoEntries) { EXPECT_EQ(decoded({}, kAnyKey), std::vector<Entry>{}); }
+
+// Disks hold blocks, so this changes only with the disk version.
+TEST(Entries, TheManualsExampleDecodes) {
+  const Buffer block{5, 0, 0, 0, 7, 0, 0, 0, 2, 0, 6, 2, 0xD0, 0xF2, 0x02, 0x11};
+  EXPECT_EQ(decoded(block, kAnyKey), (std::vector<Entry>{{Key{5}, {40, 1}}, {Key{12}, {60, 2}}}));
+}
 
 TEST(Entries, AKeyOutsideTheRangeRefusesTheBlock) {
   for (std::uint64_t seed = 0; seed < 300; ++seed) {

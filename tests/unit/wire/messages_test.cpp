@@ -100,6 +100,17 @@ TEST(Messages, TheOtherLargestBodiesFitADatagram) {
   EXPECT_LE(RepairRequest::kMaxRuns, Gone::kMaxMarks);
 }
 
+TEST(Messages, TheQuickLookAtASavedReceiptAgreesWithItsMarks) {
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    Saved receipt;
+    Filler{seed}(receipt);
+    for (std::uint16_t publisher = 0; publisher < 10; ++publisher) {
+      ASSERT_EQ(Saved::names(serialize(receipt), publisher),
+                std::ranges::count(receipt.marks, publisher, &Mark::publisher) > 0);
+    }
+  }
+}
+
 TEST(Messages, AListThatClaimsMoreThanItHasIsRefused) {
   EXPECT_FALSE(parse<Offer>(Buffer{0xFF, 0xFF, 0xFF, 0xFF, 1, 2, 3}));
   EXPECT_FALSE(parse<Bytes>(Buffer{0xFF, 0xFF, 0xFF, 0xFF, 1, 2, 3}));
