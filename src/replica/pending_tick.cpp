@@ -6,8 +6,7 @@
 
 namespace tallycast {
 
-PendingTick::PendingTick(const Layout& layout)
-    : layout_(&layout), counts_(layout.variables().size()), sorted_(layout.variables().size()) {}
+PendingTick::PendingTick(const Layout& layout) : layout_(&layout), counts_(layout.variables().size()) {}
 
 bool PendingTick::empty() const {
   return std::ranges::all_of(counts_, [](const auto& counts) { return counts.empty(); });
@@ -16,15 +15,7 @@ bool PendingTick::empty() const {
 std::vector<PendingTick::Piece> PendingTick::cut() {
   std::vector<Piece> pieces;
   for (std::uint32_t variable = 0; variable < counts_.size(); ++variable) {
-    std::vector<Entry>& entries = sorted_[variable];
-    entries.clear();
-    for (const auto& [key, counts] : counts_[variable]) {
-      entries.push_back({key, counts});
-    }
-    counts_[variable].clear();
-    counts_[variable].reserve(entries.size());
-    std::ranges::sort(entries, {}, &Entry::key);
-    for (std::span<const Entry> rest = entries; !rest.empty();) {
+    for (std::span<const Entry> rest = counts_[variable].take(); !rest.empty();) {
       Piece& piece = pieces.emplace_back(Piece{variable, layout_->topic_of(variable, rest.front().key)});
       const auto topic_end = std::ranges::lower_bound(rest, Key{layout_->keys_of(piece.topic).end}, {}, &Entry::key);
       piece.entries =

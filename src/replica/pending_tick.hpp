@@ -1,11 +1,10 @@
 // The counts that a replica has yet to publish.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <span>
 #include <vector>
 
+#include "replica/gatherer.hpp"
 #include "state/layout.hpp"
 
 namespace tallycast {
@@ -23,7 +22,7 @@ class PendingTick {
 
   explicit PendingTick(const Layout& layout);
 
-  void add(std::uint32_t variable, const Entry& entry) { counts_[variable][entry.key] += entry.counts; }
+  void add(std::uint32_t variable, const Entry& entry) { counts_[variable].add(entry); }
   [[nodiscard]] bool empty() const;
 
   /// Empties it into pieces, which stay valid until the next cut. The largest come first: a switch sorts each batch
@@ -32,8 +31,7 @@ class PendingTick {
 
  private:
   const Layout* layout_;
-  std::vector<absl::flat_hash_map<Key, Counts>> counts_;
-  std::vector<std::vector<Entry>> sorted_;
+  std::vector<Gatherer> counts_;
 };
 
 }  // namespace tallycast

@@ -15,7 +15,8 @@ namespace {
 using namespace std::chrono_literals;
 
 /// Input that never lets up must not starve the timers, or a reader who waits for the lock.
-constexpr Duration kMostReceiving = 2ms;
+constexpr Duration kMostReceiving = 6ms;
+constexpr Duration kStaleLook = 1ms;
 constexpr std::size_t kPortsPerThread = 50;
 /// A subscriber's socket should hold a few ticks from every publisher.
 constexpr std::size_t kBufferPerPublisher = 8192;
@@ -163,7 +164,9 @@ void Driver::receive() {
       }
     }
     limit = std::min(limit, now + kMostReceiving);
-    more = deliveries.size() == Inbox::kBatch && now < limit;
+    // An answer that came in the meantime must be seen before its timer is, or a busy node would only add to its load.
+    const Time done = Clock::now();
+    more = (deliveries.size() == Inbox::kBatch || done - now > kStaleLook) && done < limit;
   }
   context_.metrics.dropped_receive = inbox_.overflows();
 }

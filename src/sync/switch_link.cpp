@@ -28,10 +28,8 @@ Duration batch_interval(const Cluster& cluster) {
   if (cluster.tuning.switch_batch > Duration{}) {
     return cluster.tuning.switch_batch;
   }
-  // Most of a subscriber's cost for a small batch is in waking with cold caches. A replica that only publishes gets
-  // less.
-  const auto full = std::ranges::count(cluster.replicas, true, &NodeSpec::serves_peers);
-  return std::clamp<Duration>((full * 8us) + (std::ssize(cluster.replicas) * 4us), 500us, 3ms);
+  // A replica's cost for a small batch is mostly in waking with cold caches.
+  return std::clamp<Duration>(std::ssize(cluster.replicas) * 12us, 500us, 3ms);
 }
 
 SwitchLink::SwitchLink(Context& context, Interest interest, Buffer groups)
