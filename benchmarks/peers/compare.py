@@ -29,6 +29,8 @@ SWEEPS = {
 }
 # What one server delivers in a second if it does nothing else: empty messages, or entries in large ones.
 SERVER_CAPACITY = {"valkey": (1.9e6, 350e6), "nats": (1.3e6, 250e6)}
+# Of the cores. The subscribers need the rest.
+MOST_SERVER_SHARE = 0.45
 # A miss by less than this factor may be one hiccup of the machine, so that load gets a second run.
 NEAR_MISS = 3
 # What a run may take, beyond its measured seconds, before it counts as a miss.
@@ -43,8 +45,8 @@ def tuned_options(broker: str, replicas: int, prefixes: float) -> str:
     messages_each, entries_each = SERVER_CAPACITY[broker]
     messages = replicas * replicas * 100
     servers = math.ceil(messages / messages_each + messages * prefixes / entries_each)
-    servers = min(servers, max(len(os.sched_getaffinity(0)) // 2, 1))
-    return f"--servers {servers} --rest-us 2500"
+    servers = min(servers, max(int(len(os.sched_getaffinity(0)) * MOST_SERVER_SHARE), 1))
+    return f"--servers {servers} --rest-us {3400 if replicas >= 300 else 2500}"
 
 
 def other_cpu_seconds() -> float:
@@ -179,7 +181,7 @@ def parse_options() -> argparse.Namespace:
     for sweep, (scenario, sizes) in SWEEPS.items():
         add(f"--{sweep}", type=ladder, default=sizes, help=f"the rungs of the sweep on {scenario}; empty for none")
     add("--seconds", type=float, default=3, help="measured in each run")
-    add("--minutes", type=float, default=5.5, help="no run starts after this long")
+    add("--minutes", type=float, default=5.4, help="no run starts after this long")
     options = parser.parse_args()
     for program in (options.valkey, options.nats, options.build / "tallycast", options.build / "tallycast-peers"):
         if not shutil.which(program):
