@@ -196,9 +196,12 @@ def main() -> None:
         results[broker] = subprocess.check_output([getattr(options, broker), "--version"], text=True).strip()
     comparison = Comparison(options)
     searches = [comparison.bisect(sweep, system) for sweep in SWEEPS for system in SYSTEMS]
-    results["complete"] = comparison.take_turns([comparison.rounds()]) and comparison.take_turns(searches)
-    results["runs"] = comparison.runs
-    print(present.save(results, options.page))
+    results |= {"complete": False, "runs": comparison.runs}
+    try:
+        results["complete"] = comparison.take_turns([comparison.rounds()]) and comparison.take_turns(searches)
+    finally:
+        if comparison.runs:
+            print(present.save(results, options.page))
 
 
 if __name__ == "__main__":

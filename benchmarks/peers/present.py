@@ -49,11 +49,12 @@ def rounds_table(results: Json) -> str:
     def cell(runs: list[Json], field: str) -> str:
         return ", ".join(format(run[field], COLUMNS[field][1]) for run in runs if field in run) or "none"
 
-    rows = [["", *(title for title, _ in COLUMNS.values()), "runs with all totals right"]]
+    rows = [["", *(title for title, _ in COLUMNS.values()), "held", "all totals right"]]
     for system in SYSTEMS:
         runs = runs_of(results, "rounds", system)
         right = sum(run["wrong_totals"] == 0 for run in runs)
-        rows.append([NAMES[system], *(cell(runs, field) for field in COLUMNS), f"{right} of {len(runs)}"])
+        counts = [f"{count} of {len(runs)}" for count in (sum(map(held, runs)), right)]
+        rows.append([NAMES[system], *(cell(runs, field) for field in COLUMNS), *counts])
     return table(rows)
 
 
@@ -113,7 +114,7 @@ def describe(results: Json, folder: Path) -> str:
         f"Other work took {statistics.median(others):.1f} cores in the median run, and {max(others):.1f} at most.\n"
     ]
     if not results["complete"]:
-        parts.append("The time limit ended the comparison early, so some loads were not tried.\n")
+        parts.append("The comparison ended early, so some loads were not tried.\n")
     if runs := runs_of(results, "rounds"):
         heading = "### Every run at {replicas} replicas and {prefixes} prefixes a tick\n".format_map(runs[0])
         parts += [heading, rounds_table(results), ratios(results)]

@@ -94,6 +94,6 @@ def test_the_comparison_rewrites_only_its_part_of_the_page(tmp_path):
 
     text = page.read_text()
     assert text.startswith("Before.\n") and text.endswith("After.\n") and "Stale" not in text
-    assert text.count("| 1 of 1 |") == 3
+    assert text.count("| 1 of 1 |\n") == 3
     labels = set(ElementTree.parse(tmp_path / "page/replicas.svg").getroot().itertext())
     assert {"Tallycast", "Valkey", "NATS"} <= labels
