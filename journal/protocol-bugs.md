@@ -100,6 +100,29 @@ raised the cap for the next. With the switches down there were no samples to low
 **Fix.** Slow samples count once for each round trip, fast ones shrink the estimate quickly, and back-off stops at 60 ms.
 Test: `AnswersThatOnePauseHeldUpDoNotSlowLaterRepairs`.
 
+## 8. A slow recovery could end without a saved update
+
+**Symptom.** A witness sent receipts while it lacked an update that was saved before it started (P5). It took a kind of
+fault that we added after seeing which mutants the seeds missed: rationing updates among the witnesses.
+
+**Cause.** It covered the empty vector of a second witness that was recovering, and waited for the third. The second
+finished, the third lost its disk, and its vector, now empty too, replaced the one that was awaited. Nothing saved was
+at risk, because the first had kept all that it ever acknowledged.
+
+**Fix.** A vector stops counting when its witness restarts or finishes recovering, and each must be heard again after the
+other's is captured. Test: `ARecoveryThatOutlastsTwoOthersStillCatchesUp`.
+
+## 9. Two short rings forced a snapshot
+
+Any two answers of "gone" started one, though a witness still had the bodies, and retries chose witnesses at random, so
+they could keep asking those that shared the loss. A flood during a leaf failure went unflagged. A replica's word
+now counts only when the witnesses do not answer, and retries take the witnesses in turn.
+
+## 10. A leaf never left a switch that it could not hear
+
+It moved only if the other switch answered while no request to its own was in flight, and the two requests always left
+together. Its subscribers lost two witnesses' receipts. It now also moves when the other has answered twice meanwhile.
+
 ## Found by reading, or by unit tests
 
 | fault | fix | test |

@@ -38,7 +38,7 @@ void Ledger::accept(const Update& update, Time now) {
     ++context_->metrics.dropped_duplicate;
     return;
   }
-  stream.clock.on_uplink(header.uplink_us);
+  stream.clock.on_uplink(header.uplink_us, header.end_us);
   stream.clock.observe(Time(std::chrono::microseconds(header.end_us + header.uplink_us)), now);
   if (stream.publisher < heard_.size() && streams.is_newest(stream)) {
     heard_[stream.publisher] = now;

@@ -25,6 +25,8 @@ class Peers {
   /// Any other node that takes every topic.
   [[nodiscard]] NodeId any() const { return all_[context_->random() % all_.size()]; }
   [[nodiscard]] NodeId witness() const { return all_[context_->random() % witnesses_]; }
+  /// Each in turn as `nth` rises, from a start that differs between nodes.
+  [[nodiscard]] NodeId witness(unsigned nth) const { return all_[(raw(context_->self) + nth) % witnesses_]; }
 
  private:
   Context* context_;

@@ -70,7 +70,7 @@ std::uint64_t Repairer::review(Time now) {
     stream->lagging = stream->wanted > stream->through;
     missing += stream->wanted - stream->through -
                std::min<std::uint64_t>(stream->early.size(), stream->wanted - stream->through);
-    gone = gone || (stream->lagging && repair.gone >= 2);
+    gone = gone || (stream->lagging && repair.gone >= kGoneForSnapshot);
     return !stream->lagging;
   });
   needs_snapshot_ = gone || missing > kMostRepaired;
@@ -123,16 +123,15 @@ Time Repairer::poll(Time now) {
     }
   }
   Requests requests;
-  std::optional<std::array<NodeId, 2>> targets;
+  std::optional<NodeId> peer;
   Time next = kNever;
   for (Stream* const stream : ledger_->lagging) {
     Stream::Repair& repair = stream->repair;
     if (due(*stream) <= now && outstanding < kMostOutstanding) {
-      if (!targets) {
-        targets = {peers_->any(), peers_->witness()};
-      }
-      RepairRequest& request =
-          requests[repair.source && repair.attempts % 3 == 0 ? *repair.source : (*targets)[repair.attempts % 2]];
+      peer = peer ? peer : peers_->any();
+      // Witnesses take turns, because those that share the loss say nothing.
+      const NodeId next_to_try = repair.attempts % 2 == 0 ? *peer : peers_->witness(repair.attempts / 2);
+      RepairRequest& request = requests[repair.source && repair.attempts % 4 == 0 ? *repair.source : next_to_try];
       if (const std::uint64_t asked = ask(*stream, kMostAskedAtOnce, request, now); asked > 0) {
         outstanding += asked;
         ++repair.attempts;

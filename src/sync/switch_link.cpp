@@ -109,7 +109,7 @@ void SwitchLink::on_welcome(NodeId from, const Welcome& welcome, Time now) {
   if (welcome.epoch != source.latest.epoch) {
     source = {.latest = {.epoch = welcome.epoch}, .answering_since = now, .hello_sent = source.hello_sent};
   }
-  source.answered = sent;
+  const Time answered_before = std::exchange(source.answered, sent);
   source.hello_due = now + kHelloInterval;
   source.latest.time_us = std::max(source.latest.time_us, welcome.time_us);
   source.welcomed_us = welcome.time_us;
@@ -123,7 +123,10 @@ void SwitchLink::on_welcome(NodeId from, const Welcome& welcome, Time now) {
   source.round_trips.observe(now - sent, now);
   sample_round_trip(sent, now);
   const bool home_is_back = index_of(from) == home_ && sent > moved_at_ && now - source.answering_since > kSettling;
-  if (home_is_back || (!answers(current_, now) && switches_[current_].hello_sent + timeout() < now)) {
+  // Hellos may leave together every time, so that the current switch's answer always seems to be on its way.
+  const Switch& current = switches_[current_];
+  const bool had_time = current.hello_sent + timeout() < now || answered_before > current.answered + kUnanswered;
+  if (home_is_back || (!answers(current_, now) && had_time)) {
     current_ = index_of(from);
   }
 }

@@ -81,6 +81,7 @@ bool WitnessMachine::serves_snapshot(NodeId to) const {
 bool WitnessMachine::admit(std::size_t witness, const WitnessLives& named) {
   return lives_.admit(witness, named, [this](std::size_t restarted) {
     others_[restarted].trim.reset();
+    others_[restarted].merge.reset();
     // An earlier run's announcement has surfaced and outranks this one, whose receipts therefore no longer count.
     if (restarted == self_ && lives_.all()[self_] != life_ && phase_ != Phase::kLearning) {
       phase_ = Phase::kLearning;
@@ -106,6 +107,10 @@ void WitnessMachine::on_vector(NodeId from, const PeerVector& vector, Target tar
   Other& other = others_.at(index_of(from));
   other.heard = now;
   other.answered = true;
+  // It has recovered since, and may now be the only one with something that the third has lost meanwhile.
+  if (std::exchange(other.active, vector.witness.active) != vector.witness.active) {
+    other.merge.reset();
+  }
   const auto replaceable = [now](const std::optional<Goal>& goal) { return !goal || now - goal->set_at > kGoalKept; };
   if (phase_ == Phase::kMerging && vector.witness.lives_on_disk[self_] == life_ && replaceable(other.merge) &&
       !(other.merge && other.merge->target.covered())) {
@@ -160,7 +165,11 @@ void WitnessMachine::recover(Time now) {
     phase_ = Phase::kMerging;
     ask_due_ = kLongAgo;
   }
-  if (phase_ == Phase::kMerging && both([](Other& other) { return other.merge && other.merge->target.covered(); })) {
+  const auto merged = [](Other& other) { return other.merge && other.merge->target.covered(); };
+  const auto still_stands = [&](const Other& one) {
+    return both([&one](const Other& other) { return one.heard >= other.merge->set_at; });
+  };
+  if (phase_ == Phase::kMerging && both(merged) && both(still_stands)) {
     log_.demand_checkpoint();
     phase_ = Phase::kStoring;
     merged_at_ = now;

@@ -38,7 +38,8 @@ class WitnessMachine final : public Machine, private Follower::Host {
   struct Other {
     Time heard = kLongAgo;
     bool answered = false;
-    /// Its vector, captured after it had this life on disk.
+    bool active = false;
+    /// Its vector, captured after it had this life on disk. It must be heard again after the other one is captured.
     std::optional<Goal> merge;
     /// Its disk vector. Bodies in it may be dropped once this witness's own disk covers all of it.
     std::optional<Goal> trim;

@@ -11,7 +11,7 @@ tallycast_defaults(simulate)
 target_link_libraries(simulate PRIVATE tallycast_simulator CLI11::CLI11)
 
 tallycast_test(sim_test tallycast_simulator)
-target_compile_definitions(sim_test PRIVATE TALLYCAST_SEEDS=$<IF:$<STREQUAL:${TALLYCAST_SANITIZE},>,2000,400>)
+target_compile_definitions(sim_test PRIVATE TALLYCAST_SEEDS=$<IF:$<BOOL:${TALLYCAST_SANITIZE}>,400,2000>)
 
 # Addresses, and so the order of some hash tables, differ between two processes.
 add_test(NAME Runs.ASeedReplaysInAnotherProcess

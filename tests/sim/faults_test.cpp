@@ -230,6 +230,24 @@ TEST(Faults, AWitnessWhoseDiskFailsIsReportedByThoseWhoWaitForIt) {
   sim.finish();
 }
 
+TEST(Faults, ARecoveryThatOutlastsTwoOthersStillCatchesUp) {
+  Script sim(small_plan(1));
+  sim.fabric.drop(counts() & to({kW1}));
+  sim.publish(kR0);
+  sim.hosts.kill(kR0);
+  const Fabric::RuleId slow = sim.fabric.drop(counts() & to({kW2}));
+  sim.restart(kW2, Fate::kEmpty);
+  // Witness 1 now covers the empty vector of witness 2, and waits for what only witness 0 has.
+  sim.restart(kW1, Fate::kKept);
+  sim.fabric.lift(slow);
+  ASSERT_TRUE(sim.run_until([&] { return sim.ready(kW2); }, 1s));
+  sim.fabric.drop(counts() & to({kW0}));
+  sim.restart(kW0, Fate::kEmpty);
+  sim.run_for(500ms);
+  EXPECT_FALSE(sim.ready(kW1));
+  sim.finish();
+}
+
 TEST(Faults, AnOrphanThatOneSubscriberHasReachesEveryone) {
   Script sim(small_plan(3));
   sim.fabric.drop(counts() & to({kW0, kW1, kW2, kR2}));

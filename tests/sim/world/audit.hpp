@@ -30,6 +30,8 @@ class Audit {
   [[nodiscard]] std::string describe() const;
   /// Whether the two have equal totals for every key that this one subscribes to.
   [[nodiscard]] bool agrees_with(const Audit& full) const;
+  /// As of the last check.
+  [[nodiscard]] Counts expected(std::uint32_t variable, Key key) const { return expected_[variable][raw(key)]; }
   [[nodiscard]] bool subscribed(std::uint32_t variable, Key key) const;
 
  private:

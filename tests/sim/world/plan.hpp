@@ -30,6 +30,8 @@ struct Plan {
   Duration longest_sync = 1ms;
   /// Datagrams that wait for a process beyond this many are lost.
   std::size_t socket_room = 4096;
+  /// Reading totals makes a node finish its lazy merging, so some runs seldom do.
+  unsigned inspections_per_read = 1;
   std::size_t spool_bytes = std::size_t{32} << 10U;
 };
 

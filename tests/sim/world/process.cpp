@@ -81,6 +81,12 @@ void Process::kill() {
   inbox_ = {};
 }
 
+void Process::check_totals() {
+  if (audit_) {
+    audit_->check_recent();
+  }
+}
+
 void Process::pause(bool paused) {
   paused_ = paused;
   turn_due_ = kNever;

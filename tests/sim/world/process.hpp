@@ -33,6 +33,8 @@ class Process : public Network {
   [[nodiscard]] NodeStatus status() const { return machine_->status(local_now()); }
   /// Null unless it is running and has a ledger.
   [[nodiscard]] Audit* audit() { return audit_ ? &*audit_ : nullptr; }
+  /// Reads the totals, if it keeps any, and throws Violation if they are wrong.
+  virtual void check_totals();
   /// Null except at a witness.
   [[nodiscard]] virtual SimulatedDisk* disk() { return nullptr; }
 

@@ -28,9 +28,26 @@ void ReplicaProcess::kill() {
   Process::kill();
 }
 
+void ReplicaProcess::check_totals() {
+  Process::check_totals();
+  // A key that is read again and again is kept up to date by another path.
+  for (const Key key : {Key{0}, Key{kFloodKeys}}) {
+    if (audit_ && raw(key) < context_.layout.variables()[0].keys && audit_->subscribed(0, key) &&
+        total(key) != audit_->expected(0, key)) {
+      throw Violation("P1", "{} gives a client a wrong total for key {}", name_of(node()), raw(key));
+    }
+  }
+}
+
 void ReplicaProcess::add(std::uint32_t variable, const Entry& entry) {
   unpublished_[{variable, entry.key}] += entry.counts;
   replica_->publisher().add(variable, entry);
+}
+
+Counts ReplicaProcess::total(Key key) const {
+  Counts found;
+  replica_->subscriber()->follower().ledger.totals[0].read({&key, 1}, {&found, 1});
+  return found;
 }
 
 void ReplicaProcess::on_tick(Time /*due*/, Time /*now*/) {

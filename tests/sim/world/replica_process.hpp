@@ -15,13 +15,15 @@ class ReplicaProcess final : public Process, private Observer {
   ReplicaProcess(World& world, NodeId node, Medium files);
 
   void kill() override;
+  void check_totals() override;
 
   /// Puts counts into the next tick.
   void add(std::uint32_t variable, const Entry& entry);
 
   /// What a client would be told now, after checking it against P4 and P5. Empty until the replica has caught up.
   std::optional<Freshness> ask();
-  [[nodiscard]] Counts total(Key key) const { return replica_->subscriber()->follower().ledger.totals[0].get(key); }
+  /// As a client reads it. Only at a subscriber.
+  [[nodiscard]] Counts total(Key key) const;
   [[nodiscard]] bool has_flagged(Key key) const { return flagged_.contains(key); }
   /// Whether all that was added is saved, by the checker's count.
   [[nodiscard]] bool drained() const { return unpublished_.empty() && with_entries_ == 0; }

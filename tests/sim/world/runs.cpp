@@ -175,6 +175,7 @@ Plan plan_of(const bench::Scenario& scenario, bench::Traffic& traffic) {
     plan.topics[replica] = bench::topics_of(scenario, replica);
     cluster.replicas[replica].serves_peers = !plan.topics[replica];
   }
+  plan.inspections_per_read = 10;
   plan.window = scenario.detect.window;
   plan.threshold_gbps = scenario.detect.threshold_gbps;
   plan.popular = traffic.popular(plan.threshold_gbps / 4, scenario.ticks() + 100);

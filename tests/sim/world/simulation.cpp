@@ -37,9 +37,10 @@ bool Simulation::run_until(const std::function<bool()>& done, Duration limit) {
 }
 
 void Simulation::inspect() {
+  const bool reads = ++inspections_ % world.plan.inspections_per_read == 0;
   for (const std::unique_ptr<Process>& process : hosts.all()) {
-    if (Audit* const audit = process->audit()) {
-      audit->check_recent();
+    if (reads) {
+      process->check_totals();
     }
     check_memory(*process);
   }
@@ -99,7 +100,7 @@ void Simulation::heal() {
   supervising_ = true;
 }
 
-void Simulation::tell_state() {
+void Simulation::tell_state() const {
   for (const NodeId node : hosts.nodes()) {
     if (Process& process = hosts.process(node); process.running() && role_of(node) >= Role::kWitness) {
       const Metrics& metrics = process.metrics();

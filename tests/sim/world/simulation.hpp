@@ -34,7 +34,7 @@ class Simulation {
   /// A flood of `strength` times the threshold, spread over some replicas, on a key of the first variable.
   void flood(Key key, double strength, Duration length, std::size_t ingresses);
 
-  void tell_state();
+  void tell_state() const;
 
   World world;
   Hosts hosts;
@@ -49,6 +49,7 @@ class Simulation {
   std::string unconverged(bool saving);
   void demand(std::string_view promise, const std::function<std::string()>& complaint);
 
+  unsigned inspections_ = 0;
   /// Processes that fail are restarted.
   bool supervising_ = false;
 };
