@@ -70,7 +70,7 @@ std::uint64_t Repairer::review(Time now) {
     stream->lagging = stream->wanted > stream->through;
     missing += stream->wanted - stream->through -
                std::min<std::uint64_t>(stream->early.size(), stream->wanted - stream->through);
-    gone = gone || (stream->lagging && repair.gone >= kGoneForSnapshot);
+    gone = gone || (stream->lagging && repair.gone >= 2);
     return !stream->lagging;
   });
   needs_snapshot_ = gone || missing > kMostRepaired;
