@@ -56,7 +56,8 @@ At 240 replicas of `box-400`, which is 5.8 million deliveries a second. Subscrib
 
 - A server writes to each client once in each turn of its loop, so with less to do it turns faster, and still takes
   about a whole core. Fewer servers cost less CPU, up to a cliff. `compare.py` therefore sizes each cluster from the
-  load, with capacities fitted to these runs, and does not use a fixed 20.
+  load, with capacities fitted to these runs, and does not use a fixed 20. The sweeps add a quarter, so that no
+  broker's limit comes from our sizing it at the cliff.
 - Threads lost to processes for both brokers.
 - We expected pinning to help. It never clearly did, though on a busy machine a pinned server cannot move away from other work.
 - Reading every 1 ms lowered the p50 and not the p99, and cost the subscribers 14% more CPU. On `dense-100` with 7

@@ -29,6 +29,8 @@ SWEEPS = {
 }
 # What one server delivers in a second if it does nothing else: empty messages, or entries in large ones.
 SERVER_CAPACITY = {"valkey": (1.9e6, 350e6), "nats": (1.3e6, 250e6)}
+# A sweep judges latency and not CPU, so a broker gets servers to spare.
+SWEEP_HEADROOM = 1.25
 # Of the cores. The subscribers need the rest.
 MOST_SERVER_SHARE = 0.45
 # A miss by less than this factor may be one hiccup of the machine, so that load gets a second run.
@@ -37,14 +39,14 @@ NEAR_MISS = 3
 OVERTIME_S = 40
 
 
-def tuned_options(broker: str, replicas: int, prefixes: float) -> str:
+def tuned_options(broker: str, replicas: int, prefixes: float, headroom: float) -> str:
     """The best setups found on 32 cores. journal/peers.md has the others.
 
     A busy server takes a whole core whatever its share, so a broker gets the fewest that keep up.
     """
     messages_each, entries_each = SERVER_CAPACITY[broker]
     messages = replicas * replicas * 100
-    servers = math.ceil(messages / messages_each + messages * prefixes / entries_each)
+    servers = math.ceil(headroom * messages * (1 / messages_each + prefixes / entries_each))
     servers = min(servers, max(int(len(os.sched_getaffinity(0)) * MOST_SERVER_SHARE), 1))
     return f"--servers {servers} --rest-us {3400 if replicas >= 300 else 2500}"
 
@@ -111,7 +113,8 @@ class Comparison:
             command, setup = [options.build / "tallycast", "bench", "--json"], options.tallycast_options
         else:
             command = [options.build / "tallycast-peers", system, "--program", getattr(options, system)]
-            setup = getattr(options, f"{system}_options") or tuned_options(system, replicas, prefixes)
+            headroom = SWEEP_HEADROOM if part in SWEEPS else 1
+            setup = getattr(options, f"{system}_options") or tuned_options(system, replicas, prefixes, headroom)
         with tempfile.NamedTemporaryFile("w", suffix=".toml") as file:
             file.write(as_toml(scenario))
             file.flush()
