@@ -123,6 +123,20 @@ now counts only when the witnesses do not answer, and retries take the witnesses
 It moved only if the other switch answered while no request to its own was in flight, and the two requests always left
 together. Its subscribers lost two witnesses' receipts. It now also moves when the other has answered twice meanwhile.
 
+## 11. A life that only one replica had heard of
+
+**Symptom.** One witness died, and one replica got no more acknowledgments, though both others' receipts reached it.
+
+**Cause.** Earlier, a witness had chosen a life, named it in an answer to that replica, and been killed before it
+announced it. Its next run took a lower one. The replica had ignored that witness ever since, with no sign until it needed
+it. The same kind existed for publishers: a subscriber that learned of a life that never finished registering called its
+real publisher silent for good.
+
+**Options.** Naming only lives that are on disk narrows it, but that disk may be lost. So the replica tells the witness
+which life outranks it, and the witness recovers again with a higher one. A publisher's life now displaces another only
+once it has published. Tests: `AWitnessLifeThatOnlyAReplicaHeardOfIsOutranked`,
+`APublisherLifeThatOnlyASubscriberHeardOfSilencesNobody`.
+
 ## Found by reading, or by unit tests
 
 | fault | fix | test |

@@ -53,12 +53,26 @@ ReplicaMachine::ReplicaMachine(Context& context, Observer& observer, const Topic
 }
 
 bool ReplicaMachine::admit(std::size_t witness, const WitnessLives& named) {
-  return witness_lives_.admit(witness, named, [this](std::size_t restarted) {
+  const bool counts = witness_lives_.admit(witness, named, [this](std::size_t restarted) {
     publisher_.forget(restarted);
     if (subscriber_) {
       subscriber_->forget(restarted);
     }
   });
+  outranked_[witness] = !counts;
+  return counts;
+}
+
+/// A life that died before it was announced may be known here alone. Its witness must hear of it and take a higher one,
+/// or nothing that it says would ever count here again.
+void ReplicaMachine::tell_outranked(Time now) {
+  for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
+    if (outranked_[witness] && now >= outranked_told_ + kHeartbeat) {
+      context_->send(node_id(Role::kWitness, witness), VectorRequest{.announce = witness_lives_.all()[witness]});
+      outranked_[witness] = false;
+      outranked_told_ = now;
+    }
+  }
 }
 
 /// Most receipts for saving concern other publishers, and only a partial subscriber has a use for those.
@@ -126,6 +140,7 @@ Time ReplicaMachine::poll(Time now) {
     observer_->on_turn(now);
     return kNever;
   }
+  tell_outranked(now);
   // The subscriber goes first, so that observers see a proof that counts this turn's updates.
   const Time next = std::min({subscriber_ ? subscriber_->poll(now) : kNever, link_.poll(now), publisher_.poll(now)});
   observer_->on_turn(now);

@@ -29,12 +29,16 @@ class ReplicaMachine final : public Machine {
  private:
   [[nodiscard]] bool ignores(Bytes datagram) const;
   bool admit(std::size_t witness, const WitnessLives& named);
+  void tell_outranked(Time now);
   void on_saved(std::size_t witness, const Saved& receipt, Time now);
 
   Context* context_;
   Observer* observer_;
   SwitchLink link_;
   KnownLives witness_lives_;
+  /// By witness: its last message came from a life below the latest known.
+  std::array<bool, kWitnesses> outranked_{};
+  Time outranked_told_ = kLongAgo;
   Publisher publisher_;
   std::optional<Subscriber> subscriber_;
   RepairServer repair_server_;

@@ -40,7 +40,7 @@ void Ledger::accept(const Update& update, Time now) {
   }
   stream.clock.on_uplink(header.uplink_us, header.end_us);
   stream.clock.observe(Time(std::chrono::microseconds(header.end_us + header.uplink_us)), now);
-  if (stream.publisher < heard_.size() && streams.is_newest(stream)) {
+  if (stream.publisher < heard_.size() && !streams.is_overtaken(stream)) {
     heard_[stream.publisher] = now;
   }
   if (has_turn(stream, update, now)) {

@@ -110,6 +110,11 @@ class Streams {
   [[nodiscard]] const std::deque<Stream>& all() const { return all_; }
   /// Whether no later life of the publisher has been heard of.
   [[nodiscard]] bool is_newest(const Stream& stream) const { return newest_[stream.publisher] == stream.life; }
+  /// Whether a later life has had an update applied. One that has only been heard of may have died unregistered.
+  [[nodiscard]] bool is_overtaken(const Stream& stream) const {
+    return !is_newest(stream) && current_[stream.publisher] != nullptr &&
+           current_[stream.publisher]->life > stream.life;
+  }
 
   void advance(Stream& stream, std::uint64_t through);
 

@@ -178,7 +178,7 @@ using Offer = Marks<Kind::kOffer>;
 struct VectorRequest {
   static constexpr Kind kKind = Kind::kVectorRequest;
   std::uint64_t token = 0;
-  /// From a witness: its life, which the receiver must put on disk.
+  /// From a witness: its life, which the receiver must put on disk. From a replica: the receiver's, if it is outranked.
   Life announce{};
   /// A digest of the sender's settled streams: earlier lives that it has nothing more to learn about.
   std::uint64_t settled = 0;

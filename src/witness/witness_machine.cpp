@@ -91,11 +91,10 @@ bool WitnessMachine::admit(std::size_t witness, const WitnessLives& named) {
 }
 
 WitnessState WitnessMachine::describe_self(NodeId to, const VectorRequest& request) {
-  if (role_of(to) == Role::kWitness) {
-    WitnessLives named{};
-    named.at(index_of(to)) = request.announce;
-    admit(index_of(to), named);
-  }
+  const std::size_t of = role_of(to) == Role::kWitness ? index_of(to) : self_;
+  WitnessLives named{};
+  named.at(of) = request.announce;
+  admit(of, named);
   return {phase_ == Phase::kActive, lives_.all(), log_.lives_on_disk()};
 }
 

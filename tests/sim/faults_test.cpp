@@ -248,6 +248,46 @@ TEST(Faults, ARecoveryThatOutlastsTwoOthersStillCatchesUp) {
   sim.finish();
 }
 
+TEST(Faults, AWitnessLifeThatOnlyAReplicaHeardOfIsOutranked) {
+  Script sim(small_plan(1));
+  const Fabric::RuleId unannounced = sim.fabric.drop(from({kW0}) & to({kW1, kW2}) & [](const Packet& packet) {
+    return packet.frame().kind() != Kind::kVectorRequest ||
+           parse<VectorRequest>(packet.frame().body()).value().announce != Life{};
+  });
+  sim.restart(kW0, Fate::kKept);
+  sim.restart(kW0, Fate::kKept);
+  sim.restart(kR0, Fate::kKept);
+  sim.fabric.lift(unannounced);
+  sim.restart(kW0, Fate::kEmpty);
+  sim.run_for(200ms);
+  sim.hosts.kill(kW1);
+  sim.publish(kR0);
+  EXPECT_TRUE(sim.saved(kR0));
+  EXPECT_TRUE(sim.fresh(kR0));
+}
+
+TEST(Faults, APublisherLifeThatOnlyASubscriberHeardOfSilencesNobody) {
+  Script sim(small_plan(2));
+  const Fabric::RuleId lone = sim.fabric.drop(from({kW0}) & to({kW1, kW2}));
+  const Fabric::RuleId unregistered =
+      sim.fabric.drop(to({kW1, kW2}) & of_kind({Kind::kRegister}) & [](const Packet& packet) {
+        return parse<Register>(packet.frame().body()).value().life != Life{};
+      });
+  // Each of these lives registers at witness 0 alone, and the second has learned of the first there.
+  const Fabric::RuleId unheard = sim.fabric.drop(from({kW2}) & to({kR0}));
+  sim.restart(kR0, Fate::kEmpty);
+  sim.restart(kR0, Fate::kEmpty);
+  sim.hosts.kill(kR0);
+  sim.restart(kR1, Fate::kEmpty);
+  sim.crash(kW0, Fate::kEmpty);
+  for (const Fabric::RuleId rule : {lone, unregistered, unheard}) {
+    sim.fabric.lift(rule);
+  }
+  sim.heal();
+  sim.run_for(500ms);
+  EXPECT_THAT(sim.hosts.replica(kR1).ask().value().silent_publishers, testing::IsEmpty());
+}
+
 TEST(Faults, AnOrphanThatOneSubscriberHasReachesEveryone) {
   Script sim(small_plan(3));
   sim.fabric.drop(counts() & to({kW0, kW1, kW2, kR2}));

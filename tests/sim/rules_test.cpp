@@ -126,7 +126,7 @@ TEST_P(Rules, AWitnessLifeCountsOnlyOnceTheOthersHaveSyncedIt) {
   sim.crash(kW0, Fate::kEmpty);
   sim.crash(kW1, Fate::kKept);
   sim.crash(kW2, Fate::kKept);
-  sim.fabric.drop(counts() & from({kR0}) & to({kW0, kW2}));
+  sim.fabric.drop(from({kR0}) & to({kW0}));
   const Fabric::RuleId late = sim.fabric.drop(counts() & from({kR0}));
   for (const NodeId witness : {kW0, kW1, kW2}) {
     sim.hosts.start(witness);

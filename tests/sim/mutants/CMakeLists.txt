@@ -77,7 +77,7 @@ mutant(life_answered_before_sync AWitnessLifeCountsOnlyOnceTheOthersHaveSyncedIt
 mutant(counted_receipt_stays ASupersededWitnessReceiptIsUncounted P6 replica/replica_machine.cpp
        "publisher_.forget(restarted);" "")
 mutant(late_receipt_counts ASupersededWitnessReceiptInFlightIsIgnored P6 replica/replica_machine.cpp
-       "return witness_lives_.admit(" "return 1 | witness_lives_.admit(")
+       "return counts;" "return true;")
 mutant(counted_proof_stays ASupersededWitnessProvesNoFreshness P4 replica/subscriber.cpp "proof_.forget(witness);" "")
 
 # Dropping bodies.
