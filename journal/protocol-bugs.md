@@ -137,6 +137,12 @@ which life outranks it, and the witness recovers again with a higher one. A publ
 once it has published. Tests: `AWitnessLifeThatOnlyAReplicaHeardOfIsOutranked`,
 `APublisherLifeThatOnlyASubscriberHeardOfSilencesNobody`.
 
+## 12. A hole that nobody could fill delayed the updates before it
+
+A dead life's spool had a gap. Asking for it drove that stream's back-off to its limit, so updates before the gap
+spread by one hop every 60 ms or more, and a replica stayed stale for 100 ms on a sound network. A node that says it has
+more now restarts the back-off. It showed in one seed of tens of thousands, and has no scripted test.
+
 ## Found by reading, or by unit tests
 
 | fault | fix | test |

@@ -7,6 +7,7 @@ namespace {
 
 /// What a held update costs beyond its bytes.
 constexpr std::size_t kHeldOverhead = 64;
+constexpr unsigned kAttemptsBeforeBackoff = 8;
 /// A switch may reorder a whole tick.
 constexpr std::size_t kLeastHeldBytes = std::size_t{64} << 10U;
 
@@ -182,6 +183,11 @@ void Ledger::want(Stream& stream, std::uint64_t number, std::optional<NodeId> so
   }
   if (source) {
     stream.repair.source = source;
+    // A hole that nobody can fill drives the back-off up, and must not delay what this node does have.
+    if (stream.repair.attempts > kAttemptsBeforeBackoff) {
+      stream.repair.attempts = 0;
+      stream.repair.due = now;
+    }
   }
 }
 
