@@ -1,0 +1,207 @@
+"""The processes of a cluster, their disks and their network. Everything done to them is recorded."""
+
+import asyncio
+import contextlib
+import ctypes
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import time
+from argparse import Namespace
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+from record import Recorder
+
+CLONE_NEWNET = 0x40000000
+FIRST_SFLOW_PORT = 2000
+
+
+def enter_private_network() -> bool:
+    """Moves this process to a new network namespace, so that no datagram or firewall rule can touch anything else."""
+    if not shutil.which("nft") or ctypes.CDLL(None).unshare(CLONE_NEWNET) != 0:
+        return False
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    rules = "add table ip faults; add chain ip faults cuts { type filter hook input priority 0; }"
+    subprocess.run(["nft", rules], check=True)
+    return True
+
+
+@dataclass(eq=False)
+class Node:
+    role: str
+    id: int
+    port: int
+    argv: list[str]
+    data: Path
+    log: Path
+    life: int = 0
+    process: subprocess.Popen[bytes] | None = None
+    paused: bool = False
+
+    @property
+    def name(self) -> str:
+        return f"{self.role} {self.id}"
+
+    @property
+    def backup(self) -> Path:
+        return self.data.with_suffix(".old")
+
+    def thread_files(self, name: str) -> Iterator[tuple[str, str]]:
+        if self.process:
+            for path in Path(f"/proc/{self.process.pid}/task").glob(f"*/{name}"):
+                with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                    yield path.parent.name, path.read_text()
+
+
+@contextlib.contextmanager
+def up(options: Namespace, *arguments: object) -> Iterator[list[Node]]:
+    """Runs `tallycast up` for the length of the block, and gives the nodes that it lists."""
+    folder = options.dir / "cluster"
+    command = [options.tallycast, "up", "--dir", folder, *arguments]
+    with (options.dir / "up.log").open("a") as log:
+        process = subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, stderr=log, text=True)
+    try:
+        if "ready\n" not in (process.stdout or []):
+            raise RuntimeError(f"`tallycast up` ended before it was ready: see {options.dir}/up.log")
+        yield [
+            Node(n["role"], n["id"], int(n["http"].split(":")[-1]), n["argv"], Path(n["data_dir"]), Path(n["log"]))
+            for n in json.loads((folder / "nodes.json").read_text())
+        ]
+    finally:
+        process.terminate()
+        process.wait()
+
+
+def create(options: Namespace, prefixes: list[str], limit_pps: int) -> list[Node]:
+    """Lets `up` write a cluster, then tunes it, gives each replica an sFlow port, and empties the disks."""
+    prefix_file, rules_file = options.dir / "prefixes.txt", options.dir / "rules.toml"
+    prefix_file.write_text("\n".join(prefixes) + "\n")
+    rules_file.write_text(f"version = 1\n[detect]\nwindow_ms = 20\npps = {limit_pps}\nmin_samples = 1\n")
+    passed = [f"--{name}={getattr(options, name)}" for name in ("replicas", "leaves", "topics", "registers", "loss")]
+    with up(options, *passed, "--prefixes", prefix_file, "--rules", rules_file) as nodes:
+        path = options.dir / "cluster/cluster.toml"
+    text = path.read_text()
+    for setting in [f"counters_start={options.counters_start}", *options.tune]:
+        text, found = re.subn(rf"(?m)^{re.escape(setting.split('=')[0])} = .*$", setting, text)
+        if not found:
+            raise SystemExit(f"{setting} names no tuning key")
+    for replica in range(options.replicas):
+        text += f'\n[[input]]\nreplicas = [{replica}]\nsflow = "127.0.0.1:{FIRST_SFLOW_PORT + replica}"\n'
+    path.write_text(text)
+    for node in nodes:
+        replace_folder(node.data, None)
+    return nodes
+
+
+def replace_folder(folder: Path, source: Path | None) -> None:
+    if folder.exists():
+        shutil.rmtree(folder)
+    if source and source.exists():
+        shutil.copytree(source, folder)
+    else:
+        folder.mkdir()
+
+
+class Cluster:
+    def __init__(self, nodes: list[Node], recorder: Recorder) -> None:
+        self.nodes = nodes
+        self.recorder = recorder
+        self.switches, self.leaves, self.witnesses, self.replicas = (
+            [node for node in nodes if node.role == role] for role in ("switch", "leaf", "witness", "replica")
+        )
+
+    def note(self, node: Node, action: str, **more: object) -> None:
+        self.recorder.add("node", node=node.name, life=node.life, action=action, t=time.monotonic(), **more)
+
+    async def start(self, nodes: list[Node]) -> None:
+        """Starts those that are dead and wakes those that are paused. Each is noted before it can act."""
+        for node in nodes:
+            if not node.process:
+                node.life += 1
+                self.note(node, "start")
+                with node.log.open("a") as log:
+                    node.process = subprocess.Popen(node.argv, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+                await asyncio.sleep(0)
+            elif node.paused:
+                self.note(node, "resume")
+                node.process.send_signal(signal.SIGCONT)
+            node.paused = False
+
+    async def stop(self, nodes: list[Node], how: signal.Signals = signal.SIGKILL) -> None:
+        """Signals all at once. Each is noted once it is gone."""
+        self.note_crashes()
+        running = [(node, node.process) for node in nodes if node.process]
+        for node, process in running:
+            node.process = None
+            process.send_signal(how)
+        for node, process in running:
+            while process.poll() is None:
+                await asyncio.sleep(0.002)
+            self.note(node, "stop", signal=int(how), code=process.returncode)
+
+    async def pause(self, nodes: list[Node]) -> None:
+        """Each is noted once all of its threads stand still."""
+        for node in nodes:
+            if node.process:
+                node.process.send_signal(signal.SIGSTOP)
+                node.paused = True
+        for node in nodes:
+            while any(stat.rsplit(") ")[-1][0] not in "TZ" for _, stat in node.thread_files("stat")):
+                await asyncio.sleep(0.002)
+            self.note(node, "pause")
+
+    def note_crashes(self) -> None:
+        for node in self.nodes:
+            if node.process and node.process.poll() is not None:
+                self.note(node, "crash", code=node.process.returncode)
+                node.process = None
+
+    async def cut(self, senders: list[Node], receivers: list[Node], percent: int = 100) -> None:
+        """Drops datagrams in one direction. HTTP and sFlow still pass."""
+        source, target = (",".join(str(node.port) for node in side) for side in (senders, receivers))
+        share = f"numgen random mod 100 < {percent}" if percent < 100 else ""
+        await self.firewall(f"add rule ip faults cuts udp sport {{{source}}} udp dport {{{target}}} {share} drop")
+
+    async def heal(self) -> None:
+        await self.firewall("flush chain ip faults cuts")
+
+    async def firewall(self, command: str) -> None:
+        await asyncio.to_thread(subprocess.run, ["nft", command], check=True)
+
+    def run_queue_seconds(self) -> dict[tuple[str, str], float]:
+        """How long each thread has been runnable without a core, by the kernel's count."""
+        return {
+            (node.name, thread): int(text.split()[1]) / 1e9
+            for node in self.nodes
+            for thread, text in node.thread_files("schedstat")
+        }
+
+    def waits_since(self, before: dict[tuple[str, str], float]) -> dict[str, float]:
+        """For each node, the wait of the thread that waited longest."""
+        waits: dict[str, float] = {}
+        for (name, thread), seconds in self.run_queue_seconds().items():
+            waits[name] = max(waits.get(name, 0), round(seconds - before.get((name, thread), 0), 4))
+        return waits
+
+    def sample(self) -> None:
+        self.note_crashes()
+        for node in self.nodes:
+            if node.process:
+                with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # Files come and go.
+                    self.recorder.add("usage", node=node.name, life=node.life, **usage(node.process.pid, node.data))
+
+
+def usage(pid: int, data: Path) -> dict[str, float]:
+    stat = Path(f"/proc/{pid}/stat").read_text().rsplit(") ")[-1].split()
+    return {
+        "t": time.monotonic(),
+        "cpu_s": (int(stat[11]) + int(stat[12])) / os.sysconf("SC_CLK_TCK"),
+        "memory": int(stat[21]) * os.sysconf("SC_PAGE_SIZE"),
+        "descriptors": len(os.listdir(f"/proc/{pid}/fd")),
+        "disk": sum(path.stat().st_size for path in data.iterdir()),
+    }

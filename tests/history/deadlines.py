@@ -1,0 +1,83 @@
+"""The checks with a time bound. A miss is called starved only if the wait for a core is enough to explain it."""
+
+import math
+from collections.abc import Iterator
+from statistics import median
+
+from exactness import Facts, Finding
+from record import FIRST_FLOOD_KEY, Event, History
+
+DETECT_S = 0.05
+CLOCK_S = 0.002  # An alert's time is cut to a millisecond, and converted from the wall clock.
+
+
+def path_wait(waits: dict[str, float], replica: int) -> float:
+    """The wait for a core along an update's path: a typical ingress, the worst switch and leaf, and the replica."""
+
+    def of(role: str) -> list[float]:
+        return [wait for node, wait in waits.items() if node.startswith(role)] or [0]
+
+    return median(of("replica")) + max(of("switch")) + max(of("leaf")) + waits.get(f"replica {replica}", 0)
+
+
+def offered_as_planned(flood: Event) -> bool:
+    """Whether the sender kept its pace of a slot a millisecond, over the first 30."""
+    return bool(flood["slots"][29] - flood["slots"][0] < 0.030)
+
+
+def flagged_at(answer: Event, key: int) -> float:
+    return float(min((alert["started"] for alert in answer["alerts"] if alert["key"] == key), default=math.inf))
+
+
+def check_floods(history: History, _: Facts) -> Iterator[Finding]:
+    for flood in filter(offered_as_planned, history("flood")):
+        began, what = flood["slots"][0], f"{flood['share']} times the limit ({flood['during']})"
+        ingress_waits = sorted(wait for node, wait in flood["waits"].items() if node.startswith("replica"))
+        # A late tick spreads its counts over a longer span, which can thin a brief flood to under the limit.
+        thinned = flood["share"] < 2 and ingress_waits[len(ingress_waits) * 9 // 10] > 0.005
+        for answer in flood["late"]:
+            delay, wait = flagged_at(answer, flood["key"]) - began, path_wait(flood["waits"], answer["replica"])
+            who = f"replica {answer['replica']}, {what}, {wait * 1000:.0f} ms without a core"
+            if delay == math.inf:
+                yield Finding("P8 missed", began, who, "starved" if thinned or wait > 0.3 else "late")
+            elif delay > DETECT_S:
+                kind = "starved" if delay - wait <= DETECT_S else "late"
+                yield Finding("P8 in 50 ms", began, f"{delay * 1000:.0f} ms at {who}", kind)
+
+
+def check_alert_times(history: History, _: Facts) -> Iterator[Finding]:
+    """Detection times are the replicas' own, so hold them against what an earlier call showed."""
+    for flood in history("flood"):
+        key, began = flood["key"], flood["slots"][0]
+        for early, late in zip(flood["early"], flood["late"]):
+            claimed = flagged_at(late, key) + CLOCK_S
+            unseen = early["status"] == 200 and flagged_at(early, key) == math.inf
+            if claimed < began or (unseen and claimed < early["t0"]):
+                kind = (
+                    "starved" if began < claimed > early["t0"] - path_wait(flood["waits"], late["replica"]) else "late"
+                )
+                yield Finding("P8 true time", began, f"replica {late['replica']} dates its alert too early", kind)
+
+
+def check_false_alerts(history: History, _: Facts) -> Iterator[Finding]:
+    first_ledger = next(iter(history("setup")))["first_ledger"]
+    seen = set()
+    for answer in history("alerts"):
+        for alert in answer["alerts"]:
+            identity = (answer["replica"], alert["key"], round(alert["started"], 1))
+            if not FIRST_FLOOD_KEY <= alert["key"] < first_ledger and identity not in seen:
+                seen.add(identity)
+                evidence = f"replica {answer['replica']} flagged key {alert['key']} at {alert['peak_pps']:.0f} pps"
+                yield Finding("P8 false alert", alert["started"], evidence, "late")
+
+
+def check_convergence(history: History, _: Facts) -> Iterator[Finding]:
+    for settle in history("settle"):
+        agreed = [r["t"] for r in settle["rounds"] if r["digests"][0] and len(set(r["digests"])) == 1]
+        if not agreed:
+            yield Finding("P3 agree", settle["t"], f"{settle['during']}: {set(settle['rounds'][-1]['digests'])}")
+        elif agreed[0] != settle["rounds"][0]["t"]:
+            wait = max(path_wait(settle["waits"], replica) for replica in settle["replicas"])
+            excess = agreed[0] - settle["t"] - 1
+            evidence = f"{settle['during']}: agreed after {1 + excess:.1f} s, {wait:.2f} s without a core"
+            yield Finding("P3 in 1 s", settle["t"], evidence, "starved" if excess <= wait else "late")

@@ -1,0 +1,205 @@
+"""The checks that no shortage of CPU can excuse.
+
+A client knows only that a node acted between its call's `t0` and `t1`. Every comparison takes the end of that span
+that favours the product, so a slow client can hide a breach but never invent one.
+"""
+
+import math
+from bisect import bisect_left
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from record import PACKET_BYTES, SHARED_KEY, Event, History
+
+FRESH_MS = 20
+SILENT_S = 1  # The protocol's 300 ms, with room for updates that were on their way.
+UNKNOWN = (0, 504)
+
+Span = tuple[float, float]
+
+
+class Finding(NamedTuple):
+    check: str
+    t: float
+    evidence: str
+    kind: str = "breach"  # Or "late" for a time bound, or "starved" if the wait for a core explains it.
+
+
+@dataclass
+class Ledger:
+    """The calls to one key that were not refused. A right total is the sum of the first n of them."""
+
+    replica: int
+    sums: list[int] = field(default_factory=lambda: [0])
+    sent: list[float] = field(default_factory=list)
+    saved_at: list[float] = field(default_factory=list)
+    saved_count: list[int] = field(default_factory=lambda: [0])
+    topics: set[int] = field(default_factory=set)
+    earlier: int | None = None  # The ledger that its replica had before.
+
+    def add(self, call: Event) -> None:
+        self.sums.append((self.sums[-1] + call["bytes"]) % 2**64)
+        self.sent.append(call["t0"])
+        if call["status"] == 200:
+            self.saved_at.append(call["t1"])
+            self.saved_count.append(len(self.sent))
+            self.topics.update(topic for _, topic, _ in call["acks"])
+
+    def saved_before(self, t: float) -> int:
+        return self.saved_count[bisect_left(self.saved_at, t)]
+
+
+class Facts:
+    """What was published, and when each node was certainly dead or paused."""
+
+    def __init__(self, history: History) -> None:
+        self.ledgers: dict[int, Ledger] = {}
+        latest: dict[int, int] = {}
+        for call in history("publish"):
+            if call["key"] not in self.ledgers:
+                self.ledgers[call["key"]] = Ledger(call["replica"], earlier=latest.get(call["replica"]))
+                latest[call["replica"]] = call["key"]
+            if call["status"] in (200, *UNKNOWN):
+                self.ledgers[call["key"]].add(call)
+        self.sent = sorted(t for ledger in self.ledgers.values() for t in ledger.sent)
+        self.saved_at = sorted(t for ledger in self.ledgers.values() for t in ledger.saved_at)
+        self.started = {(e["node"], e["life"]): e["t"] for e in history("node") if e["action"] == "start"}
+        self.down: dict[str, list[Span]] = {node: [] for node, _ in self.started}
+        since: dict[str, float] = {}
+        for event in history("node"):
+            if event["action"] in ("stop", "pause"):
+                since.setdefault(event["node"], event["t"])
+            elif event["action"] in ("start", "resume") and event["node"] in since:
+                self.down[event["node"]].append((since.pop(event["node"]), event["t"]))
+        for node, t in since.items():
+            self.down[node].append((t, math.inf))
+
+    def down_until(self, node: str, t: float) -> float:
+        """The first moment from `t` on at which the node can have run."""
+        spans = self.down[node]
+        at = bisect_left(spans, (t, math.inf))
+        return max(t, spans[at - 1][1]) if at else t
+
+    def down_throughout(self, role: str, t0: float, t1: float) -> list[bool]:
+        return [self.down_until(node, t0) > t1 for node in self.down if node.startswith(role)]
+
+    def saved_before(self, key: int, t: float) -> int:
+        if key == SHARED_KEY:
+            return bisect_left(self.saved_at, t)
+        return self.ledgers[key].saved_before(t) if key in self.ledgers else 0
+
+
+def wrong_sum(facts: Facts, key: int, size: int, packets: int, t: float) -> bool:
+    if key == SHARED_KEY:
+        return packets > bisect_left(facts.sent, t) or size != packets * PACKET_BYTES
+    ledger = facts.ledgers.get(key) or Ledger(-1)
+    return packets > bisect_left(ledger.sent, t) or size != ledger.sums[packets]
+
+
+def check_totals(facts: Facts, read: Event, first_ledger: int) -> Iterator[tuple[str, str]]:
+    node = f"replica {read['replica']}"
+    given = facts.down_until(node, read["t0"])
+    given = given if given <= read["t1"] else read["t0"]
+    owed = {"P5 caught up": facts.started[node, read["life"]]}
+    if read["age_ms"] is not None:
+        owed["P4 age"] = given - read["age_ms"] / 1000
+    seen = {key: packets for key, _, packets in read["totals"]}
+    for key, size, packets in read["totals"]:
+        if SHARED_KEY < key < first_ledger:
+            if size != packets * PACKET_BYTES:
+                yield "P1 sum", f"key {key} has {size} bytes for {packets} packets"
+            continue
+        if wrong_sum(facts, key, size, packets, read["t1"]):
+            yield "P1 sum", f"key {key}: no first calls add up to {size} bytes and {packets} packets"
+        for check, t in owed.items():
+            if packets < facts.saved_before(key, t):
+                yield check, f"key {key} holds {packets} of {facts.saved_before(key, t)}, at age {read['age_ms']} ms"
+    yield from check_order_of_lives(facts, seen)
+
+
+def check_order_of_lives(facts: Facts, seen: dict[int, int]) -> Iterator[tuple[str, str]]:
+    for key, packets in seen.items():
+        ledger = facts.ledgers.get(key)
+        if packets and ledger and ledger.earlier is not None and ledger.earlier in seen:
+            earlier = facts.ledgers[ledger.earlier]
+            if ledger.topics == earlier.topics and seen[ledger.earlier] < earlier.saved_count[-1]:
+                yield "P2 lives", f"key {key} has begun, but key {ledger.earlier} lacks saved calls"
+
+
+def check_labels(facts: Facts, read: Event) -> Iterator[tuple[str, str]]:
+    if not read["fresh"]:
+        if read["require_fresh"]:
+            yield "P4 label", "a stale answer to require=fresh"
+        return
+    if read["age_ms"] is None or not 0 <= read["age_ms"] <= FRESH_MS:
+        yield "P4 label", f"fresh at age {read['age_ms']} ms"
+    if 2 * len(read["silent"]) > sum(node.startswith("replica") for node in facts.down):
+        yield "P4 label", "fresh with most publishers silent"
+
+
+def check_reads(history: History, facts: Facts) -> Iterator[Finding]:
+    first_ledger = next(iter(history("setup")))["first_ledger"]
+    highest: dict[tuple[int, int], dict[int, tuple[int, float]]] = defaultdict(dict)
+    for read in history("read"):
+        who = f"replica {read['replica']}, life {read['life']}"
+        if read["status"] not in (0, 200, 503):
+            yield Finding("HTTP status", read["t0"], f"{who} answered a read with {read['status']}")
+        if read["status"] != 200:
+            continue
+        for check, evidence in (*check_totals(facts, read, first_ledger), *check_labels(facts, read)):
+            yield Finding(check, read["t0"], f"{who}: {evidence}")
+        before = highest[read["replica"], read["life"]]
+        for key, _, packets in read["totals"]:
+            most, when = before.get(key, (0, 0))
+            if packets > most:
+                before[key] = (packets, read["t1"])
+            elif packets < most and when < read["t0"]:
+                yield Finding("P1 never falls", read["t0"], f"{who}: key {key} fell from {most} to {packets}")
+
+
+def check_silence(history: History, facts: Facts) -> Iterator[Finding]:
+    replicas = {int(node.split()[1]): node for node in facts.down if node.startswith("replica")}
+    for read in history("read"):
+        if read.get("fresh"):
+            for replica, node in replicas.items():
+                if replica not in read["silent"] and facts.down_until(node, read["t0"] - SILENT_S) > read["t1"]:
+                    evidence = f"replica {read['replica']} does not name {node}, which has been down for {SILENT_S} s"
+                    yield Finding("P4 silent", read["t0"], evidence)
+
+
+def check_publishes(history: History, facts: Facts) -> Iterator[Finding]:
+    stamps: set[tuple[str, int, int]] = set()
+    for call in history("publish"):
+        t0, t1, who = call["t0"], call["t1"], f"replica {call['replica']}, key {call['key']}"
+        if call["status"] not in (-1, 200, 503, *UNKNOWN) or (call["status"] == 200) != bool(call["acks"]):
+            yield Finding("HTTP status", t0, f"{who}: {call['status']} with stamps {call['acks']}")
+        if call["status"] != 200:
+            continue
+        if sum(facts.down_throughout("witness", t0, t1)) >= 2 or all(facts.down_throughout("switch", t0, t1)):
+            yield Finding("P6 false save", t0, f"{who}: saved with two witnesses or all switches down")
+        for stamp in set(map(tuple, call["acks"])):
+            if stamp in stamps:
+                yield Finding("P7 stamp", t0, f"{who}: {stamp} was issued before")
+            stamps.add(stamp)
+
+
+def check_settled_totals(history: History, facts: Facts) -> Iterator[Finding]:
+    flooded = {flood["key"]: flood for flood in history("flood")}
+    for settle in history("settle"):
+        for key, _, packets in settle["totals"] or []:
+            saved = facts.saved_before(key, settle["t"])
+            if packets < saved:
+                yield Finding("P6 saved is kept", settle["t"], f"{settle['during']}: key {key}: {packets} of {saved}")
+            if key in flooded and packets > flooded[key]["packets"]:
+                yield Finding("P1 sum", settle["t"], f"key {key} has {packets} of {flooded[key]['packets']} packets")
+
+
+def check_processes(history: History, facts: Facts) -> Iterator[Finding]:
+    for event in history("node"):
+        stopped_badly = event["action"] == "stop" and event["code"] not in (0, 1, -event["signal"])
+        if event["action"] in ("crash", "stuck") or stopped_badly:
+            yield Finding("stays up", event["t"], str(event))
+    if not list(history("end")) or not facts.saved_at:
+        yield Finding("makes progress", max(facts.started.values()), "the run did not finish, or saved nothing")

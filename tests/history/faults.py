@@ -1,0 +1,205 @@
+"""The faults. Each stays within what the promises cover, and is undone before the next one."""
+
+import asyncio
+import random
+import signal
+import time
+from collections.abc import Awaitable, Callable
+
+from cluster import Node, replace_folder
+from probes import Probes
+
+DISKS = ("kept", "old", "empty")
+
+
+class Faults:
+    def __init__(self, probes: Probes, seed: int) -> None:
+        self.probes = probes
+        self.clients = probes.clients
+        self.cluster = probes.cluster
+        self.random = random.Random(seed)
+        self.survivors: list[Node] = []  # Paused instead of killed, so that a leak has time to show.
+        self.name = ""
+
+    def catalogue(self) -> dict[str, Callable[[], Awaitable[None]]]:
+        faults = (
+            self.calm,
+            self.switch_down,
+            self.leaf_down,
+            self.witness_down,
+            self.replicas_down,
+            self.every_switch_down,
+            self.two_witnesses_down,
+            self.everything_killed,
+            self.saved_then_disks_lost,
+            self.witness_disks_in_turn,
+            self.replicas_restarted,
+            self.replica_paused,
+            self.partition,
+            self.heavy_loss,
+            self.mixture,
+        )
+        return {fault.__name__: fault for fault in faults}
+
+    async def run(self, name: str) -> None:
+        self.name = name
+        began = time.monotonic()
+        await self.catalogue()[name]()
+        await self.restore()
+        self.cluster.recorder.add("fault", name=name, t0=began, t1=time.monotonic())
+        if self.random.random() < 0.4:
+            await self.settle(f"after {name}")
+        await self.hold(0.5)
+
+    async def restore(self) -> None:
+        await self.cluster.heal()
+        await self.cluster.start(self.random.sample(self.cluster.nodes, len(self.cluster.nodes)))
+        await self.clients.wait_until_ready(self.cluster.nodes)
+        self.clients.watched = []
+
+    async def settle(self, during: str) -> None:
+        await self.probes.settle(during, self.cluster.replicas)
+        await self.probes.resume()
+
+    async def hold(self, most_s: float) -> None:
+        await asyncio.sleep(self.random.uniform(most_s / 5, most_s))
+
+    def some_replicas(self) -> list[Node]:
+        replicas = self.cluster.replicas
+        chosen = self.random.sample(replicas, self.random.randint(1, max(1, len(replicas) // 4)))
+        self.clients.watched = chosen[:3]
+        return chosen
+
+    async def kill(self, nodes: list[Node], disk: str = "kept", how: signal.Signals = signal.SIGKILL) -> None:
+        doomed = [node for node in nodes if node not in self.survivors]
+        await asyncio.gather(self.cluster.stop(doomed, how), self.cluster.pause([n for n in nodes if n not in doomed]))
+        await self.change_disks(doomed, disk)
+
+    async def change_disks(self, nodes: list[Node], disk: str) -> None:
+        for node in nodes:
+            keep_copy = self.random.random() < 0.3
+            if node.process:
+                continue
+            if disk != "kept":
+                await asyncio.to_thread(replace_folder, node.data, node.backup if disk == "old" else None)
+                self.cluster.note(node, f"{disk} disk")
+            elif keep_copy:
+                await asyncio.to_thread(replace_folder, node.backup, node.data)
+
+    async def isolate(self, nodes: list[Node]) -> None:
+        others = [node for node in self.cluster.nodes if node not in nodes]
+        await self.cluster.cut(nodes, others)
+        await self.cluster.cut(others, nodes)
+
+    async def take_down(self, nodes: list[Node], disk: str = "kept") -> str:
+        how = self.random.choice(("killed", "killed", "paused", "cut off"))
+        if how == "killed":
+            await self.kill(nodes, disk)
+        else:
+            await (self.cluster.pause if how == "paused" else self.isolate)(nodes)
+        return how
+
+    async def flood_without(self, nodes: list[Node], disk: str = "kept") -> None:
+        how = await self.take_down(nodes, disk)
+        delay = self.random.choice((0, 0.5))
+        await asyncio.sleep(delay)
+        others = [node for node in self.cluster.replicas if node not in nodes]
+        await self.probes.flood(f"{self.name}, {how} {delay} s before", others)
+        await self.hold(1)
+
+    async def calm(self) -> None:
+        await asyncio.sleep(0.5)
+        for share, slots in ((2, 100), (1.15, 30), (1.15, 30)):
+            await self.probes.flood("calm", self.cluster.replicas, share, slots)
+
+    async def switch_down(self) -> None:
+        await self.flood_without([self.cluster.switches[self.random.choice((0, 0, 1))]])
+
+    async def leaf_down(self) -> None:
+        if len(self.cluster.leaves) > 1:
+            await self.flood_without([self.random.choice(self.cluster.leaves)])
+
+    async def witness_down(self) -> None:
+        await self.flood_without([self.random.choice(self.cluster.witnesses)], self.random.choice(DISKS))
+
+    async def replicas_down(self) -> None:
+        await self.flood_without(self.some_replicas(), self.random.choice(DISKS))
+
+    async def every_switch_down(self) -> None:
+        """Some replicas miss updates just before, so that they have to get them with no switch."""
+        await self.cluster.cut(self.cluster.nodes, self.some_replicas())
+        await self.hold(0.3)
+        await self.kill(self.cluster.switches)
+        await self.cluster.heal()
+        await self.hold(2.5)
+        await self.settle(self.name)
+        await self.hold(0.5)
+
+    async def two_witnesses_down(self) -> None:
+        first, second = self.random.sample(self.cluster.witnesses, 2)
+        await self.take_down([first], self.random.choice(DISKS))
+        await self.hold(0.5)
+        await self.take_down([second])
+        await self.hold(2.5)
+        await self.kill(self.some_replicas(), self.random.choice(DISKS))
+
+    async def everything_killed(self) -> None:
+        await self.kill(self.cluster.nodes)
+        await self.change_disks([self.random.choice(self.cluster.witnesses)], self.random.choice(DISKS))
+        await self.change_disks(self.some_replicas(), "empty")
+
+    async def saved_then_disks_lost(self) -> None:
+        """Updates are saved on two witnesses only. Then all nodes die, and only one of those disks remains."""
+        absent, loser = self.random.sample(self.cluster.witnesses, 2)
+        await self.isolate([absent])
+        await self.hold(1.5)
+        await self.kill(self.cluster.nodes)
+        await self.change_disks([loser, *self.cluster.replicas], self.random.choice(DISKS[1:]))
+        self.some_replicas()
+
+    async def witness_disks_in_turn(self) -> None:
+        for witness in self.random.sample(self.cluster.witnesses, 3):
+            await self.kill([witness], self.random.choice(DISKS[1:]))
+            await self.restore()
+
+    async def replicas_restarted(self) -> None:
+        """A clean stop, then kills that come so soon that some land during registration."""
+        replicas = self.some_replicas()
+        await self.kill(replicas, how=signal.SIGTERM)
+        for disk in self.random.sample(DISKS, 3):
+            await self.cluster.start(replicas)
+            await self.hold(self.random.choice((0.05, 0.4)))
+            await self.kill(replicas, disk)
+
+    async def replica_paused(self) -> None:
+        replica = self.some_replicas()[0]
+        await self.cluster.pause([replica])
+        waiting = asyncio.create_task(self.clients.read_all(replica, self.clients.some_keys()))
+        await asyncio.sleep(self.random.choice((0.05, 1, 5)))
+        await self.cluster.start([replica])
+        await waiting
+
+    async def partition(self) -> None:
+        cluster = self.cluster
+        side = self.some_replicas()
+        for group in (cluster.switches, cluster.leaves, cluster.witnesses):
+            side += self.random.sample(group, self.random.randint(0, max(0, len(group) - 1)))
+        others = [node for node in cluster.nodes if node not in side]
+        for senders, receivers in self.random.sample([(side, others), (others, side)], self.random.choice((1, 2, 2))):
+            await cluster.cut(senders, receivers)
+        await self.hold(3)
+
+    async def heavy_loss(self) -> None:
+        self.some_replicas()
+        await self.cluster.cut(self.cluster.nodes, self.cluster.nodes, self.random.choice((5, 20, 50)))
+        await self.hold(2)
+
+    async def mixture(self) -> None:
+        """Overlapping faults on any nodes. One witness alone may lose its disk."""
+        cluster = self.cluster
+        fragile = [self.random.choice(cluster.witnesses), *cluster.replicas]
+        nodes = [*cluster.switches, *cluster.leaves, *cluster.witnesses, *self.some_replicas()[:4]]
+        for node in self.random.choices(nodes, k=8):
+            await cluster.start([node, self.random.choice(nodes)])
+            await self.take_down([node], self.random.choice(DISKS) if node in fragile else "kept")
+            await self.hold(0.4)

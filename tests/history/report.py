@@ -1,0 +1,102 @@
+"""Runs every check on a history, and prints what the run did and what was found."""
+
+import math
+from collections import Counter, defaultdict
+
+import deadlines
+import exactness
+from exactness import Facts, Finding
+from record import Event, History
+
+CHECKS = (
+    exactness.check_reads,
+    exactness.check_silence,
+    exactness.check_publishes,
+    exactness.check_settled_totals,
+    exactness.check_processes,
+    deadlines.check_convergence,
+    deadlines.check_floods,
+    deadlines.check_alert_times,
+    deadlines.check_false_alerts,
+)
+PERIODS = 6
+
+
+def find(history: History) -> list[Finding]:
+    facts = Facts(history)
+    return [finding for check in CHECKS for finding in check(history, facts)]
+
+
+def spread_ms(seconds: list[float]) -> str:
+    ordered = sorted(seconds) or [math.nan]
+    return "/".join(f"{ordered[int((len(ordered) - 1) * share)] * 1000:.1f}" for share in (0.5, 0.99, 1))
+
+
+def tally(counts: Counter[object]) -> str:
+    return ", ".join(f"{count} {name}" for name, count in counts.most_common())
+
+
+def read_outcome(read: Event) -> str:
+    return ("fresh" if read["fresh"] else "stale") if read["status"] == 200 else f"status {read['status']}"
+
+
+def print_coverage(history: History) -> None:
+    outcomes = {200: "saved", 503: "refused", 504: "timed out", 0: "unanswered"}
+    print("faults:", tally(Counter(fault["name"] for fault in history("fault"))))
+    print("nodes:", tally(Counter(event["action"] for event in history("node"))))
+    print("publishes:", tally(Counter(outcomes.get(call["status"], "other") for call in history("publish"))))
+    print("reads:", tally(Counter(map(read_outcome, history("read")))))
+    print("comparisons of all replicas:", sum(1 for _ in history("settle")))
+    floods = list(history("flood"))
+    offered = list(filter(deadlines.offered_as_planned, floods))
+    delays = [deadlines.flagged_at(a, f["key"]) - f["slots"][0] for f in offered for a in f["late"]]
+    flags = [delay for delay in delays if delay < math.inf]
+    print(f"floods: {len(offered)} of {len(floods)} sent on pace; {len(flags)} of {len(delays)} flags raised,", end=" ")
+    print(f"after {spread_ms(flags)} ms (median/p99/most)")
+
+
+def print_trends(history: History, began: float) -> None:
+    """For each sixth of the run: latency in its calm spells, and the most that node 0 of each role used."""
+    samples = [sample for sample in history("usage") if sample["node"].endswith(" 0")]
+    length = max((sample["t"] for sample in samples), default=began) - began + 1e-3
+    calm = [(fault["t0"] + 0.5, fault["t1"]) for fault in history("fault") if fault["name"] == "calm"]
+    rows: dict[str, list[list[float]]] = defaultdict(lambda: [[] for _ in range(PERIODS)])
+
+    def add(row: str, t: float, value: float) -> None:
+        rows[row][min(PERIODS - 1, int((t - began) / length * PERIODS))].append(value)
+
+    for sample in samples:
+        add(f"{sample['node']} memory MiB", sample["t"], sample["memory"] / 2**20)
+        add(f"{sample['node']} descriptors", sample["t"], sample["descriptors"])
+        if sample["disk"]:
+            add(f"{sample['node']} disk MiB", sample["t"], sample["disk"] / 2**20)
+    for kind in ("publish", "read"):
+        for call in history(kind):
+            if call["status"] == 200 and any(t0 < call["t0"] < t1 for t0, t1 in calm):
+                add(f"calm {kind} ms", call["t0"], call["t1"] - call["t0"])
+    print(f"by sixth of {length:.0f} s:")
+    for row, periods in sorted(rows.items()):
+        cells = [(spread_ms(p) if row.endswith(" ms") else f"{max(p):.1f}") if p else "-" for p in periods]
+        print(f"  {row:22}", *(f"{cell:>15}" for cell in cells))
+    cpu = {(sample["node"], sample["life"]): sample["cpu_s"] for sample in history("usage")}
+    print(f"cores used by the nodes: {sum(cpu.values()) / length:.1f}")
+
+
+def report(history: History, no_deadlines: bool) -> int:
+    """Gives the exit status."""
+    began = next(iter(history("setup")))["t"]
+    print_coverage(history)
+    print_trends(history, began)
+    faults = list(history("fault"))
+    groups: dict[tuple[str, str], list[Finding]] = defaultdict(list)
+    for finding in find(history):
+        groups[finding.kind, finding.check].append(finding)
+    for (kind, check), findings in sorted(groups.items()):
+        print(f"{kind.upper()}: {check}, {len(findings)} times")
+        by_second = {int(finding.t): finding for finding in findings}
+        for finding in list(by_second.values())[: 3 if kind == "starved" else 10]:
+            fault = max(((f["t0"], f["name"]) for f in faults if f["t0"] <= finding.t), default=(0, "the start"))[1]
+            print(f"  t={finding.t:.3f}, in or after {fault}: {finding.evidence}")
+    failed = any(kind == "breach" or (kind == "late" and not no_deadlines) for kind, _ in groups)
+    print("FAILED" if failed else "PASSED")
+    return int(failed)

@@ -1,0 +1,140 @@
+#!/usr/bin/env python3
+"""Records what clients see of a real cluster under faults, and checks it against the promises. See docs/checking.md."""
+
+import argparse
+import asyncio
+import shutil
+import signal
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from clients import Clients
+from cluster import Cluster, create, enter_private_network, replace_folder
+from faults import Faults
+from probes import Probes
+from record import FIRST_FLOOD_KEY, VERSION, Recorder, open_history, prefix_of
+from report import report
+from traffic import Traffic, limit_pps
+
+SKIPPED = 77
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    add = parser.add_argument
+    add("--tallycast", type=Path, default=Path("build/release/tallycast"), help="the program")
+    add("--dir", type=Path, help="a new folder to keep the run in; otherwise a temporary one, kept after a breach")
+    add("--check", type=Path, metavar="DIR", help="only check the run that was kept there")
+    add("--seed", type=int, default=1, help="chooses the faults")
+    add("--replicas", type=int, default=8, help="from 2 to 400")
+    add("--seconds", type=float, default=60, help="how long new faults are begun")
+    add("--counters-start", type=int, default=0, help="where sequence and update numbers start")
+    add("--leaves", type=int, default=2, help="as for `tallycast up`")
+    add("--topics", type=int, default=16, help="as for `tallycast up`")
+    add("--registers", type=int, default=12, help="as for `tallycast up`; the default forces evictions")
+    add("--loss", type=float, default=0, help="as for `tallycast up`")
+    add("--tune", action="append", default=[], metavar="KEY=VALUE", help="a tuning key of the cluster file")
+    add("--rate", type=float, default=400, help="the most publishes a second, over all replicas")
+    add("--faults", help="names from faults.py, with commas; each runs at least once")
+    add("--survivors-after", type=float, metavar="SECONDS", help="from then on, node 0 of each role is never killed")
+    add("--no-deadlines", action="store_true", help="report breaches of time bounds without failing")
+    options = parser.parse_args()
+    if not 2 <= options.replicas <= 400 or not 0 <= options.seconds <= 3600 or options.rate <= 0:
+        parser.error("--replicas is from 2 to 400, --seconds is at most 3600, and --rate is above 0")
+    if options.dir and options.dir.exists():
+        parser.error(f"{options.dir} already exists")
+    return options
+
+
+async def sample_forever(cluster: Cluster) -> None:
+    while True:
+        cluster.sample()
+        cluster.recorder.flush()
+        await asyncio.sleep(2)
+
+
+async def inject(options: argparse.Namespace, faults: Faults) -> None:
+    """Goes through the faults in shuffled rounds, so that a run of any length has about as many of each."""
+    began = time.monotonic()
+    names = options.faults.split(",") if options.faults else list(faults.catalogue())
+    required = len(names) if options.faults else 0
+    deck: list[str] = []
+    while required > 0 or time.monotonic() < began + options.seconds:
+        if options.survivors_after is not None and time.monotonic() > began + options.survivors_after:
+            faults.survivors = [node for node in faults.cluster.nodes if node.id == 0]
+        deck = deck or faults.random.sample(names, len(names))
+        await faults.run(deck.pop())
+        required -= 1
+
+
+async def exercise(options: argparse.Namespace, clients: Clients) -> None:
+    cluster = clients.cluster
+    probes = Probes(clients, Traffic(options.replicas))
+    faults = Faults(probes, options.seed)
+    await faults.restore()
+    for node in cluster.witnesses:
+        await cluster.pause([node])
+        replace_folder(node.backup, node.data)
+        await cluster.start([node])
+    async with asyncio.TaskGroup() as group:
+        tasks = [group.create_task(sample_forever(cluster))]
+        for node in cluster.replicas:
+            tasks += [group.create_task(clients.publish_forever(node)), group.create_task(clients.read_forever(node))]
+        await probes.resume()
+        await faults.run("calm")
+        await inject(options, faults)
+        await faults.run("calm")
+        await probes.settle("the end", cluster.replicas)
+        for node in cluster.nodes:
+            cluster.recorder.add("status", node=node.name, answer=(await clients.call(node, "/v1/status"))[1])
+        for group_of_nodes in (cluster.replicas, cluster.nodes):
+            await cluster.stop(group_of_nodes, signal.SIGTERM)
+        while clients.in_flight:
+            await asyncio.sleep(0.01)
+        for task in tasks:
+            task.cancel()
+
+
+async def record(options: argparse.Namespace) -> None:
+    first_ledger = FIRST_FLOOD_KEY + 64 + int(options.seconds)
+    ledgers = range(first_ledger, first_ledger + options.replicas * (16 + int(options.seconds / 4)))
+    recorder = Recorder(options.dir / "history")
+    recorder.add("setup", version=VERSION, t=time.monotonic(), command=sys.argv[1:], first_ledger=first_ledger)
+    nodes = create(options, [prefix_of(key) for key in range(ledgers.stop)], limit_pps(options.replicas))
+    cluster = Cluster(nodes, recorder)
+    token = (options.dir / "cluster/api-token").read_text().strip()
+    try:
+        await exercise(options, Clients(cluster, token, ledgers, options.rate, options.seed))
+        recorder.add("end", t=time.monotonic())
+    except* TimeoutError:
+        print("The run ended early, because a node did not become ready.")
+    finally:
+        await cluster.stop(nodes)
+        recorder.flush()
+
+
+def main() -> int:
+    options = parse_options()
+    if options.check:
+        return report(open_history(options.check / "history"), options.no_deadlines)
+    if not enter_private_network():
+        print("Skipped: this needs nft, and the right to make a network namespace.")
+        return SKIPPED
+    signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
+    temporary = not options.dir
+    options.dir = Path(tempfile.mkdtemp(prefix="history-")) if temporary else options.dir.resolve()
+    options.dir.mkdir(parents=True, exist_ok=True)
+    options.tallycast = shutil.copy(options.tallycast, options.dir)  # A rebuild must not change the run.
+    asyncio.run(record(options))
+    failed = report(open_history(options.dir / "history"), options.no_deadlines)
+    if temporary and not failed:
+        shutil.rmtree(options.dir)
+    else:
+        print(f"The history and the logs are in {options.dir}")
+    return failed
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,157 @@
+"""Each check must pass a right history, and catch one that was doctored to break its promise."""
+
+import unittest
+from collections import defaultdict
+from collections.abc import Callable
+from typing import Any
+
+from record import CROWD_KEY, FIRST_FLOOD_KEY, SHARED_KEY, Event
+from report import find
+
+OLD, NEW = 10, 11  # The ledgers of replica 0's first and second life.
+NODES = ("switch 0", "witness 0", "witness 1", "witness 2", "replica 0", "replica 1")
+
+Events = dict[str, list[Event]]
+
+
+def node(name: str, action: str, t: float, life: int = 1, **more: Any) -> Event:
+    return {"node": name, "action": action, "t": t, "life": life, **more}
+
+
+def publish(key: int, t: float, size: int, status: int) -> Event:
+    acks = [["epoch", 0, size]] if status == 200 else []
+    return {"replica": 0, "key": key, "t0": t, "t1": t + 0.01, "bytes": size, "status": status, "acks": acks}
+
+
+def read(t: float, old: tuple[int, int], new: tuple[int, int] = (0, 0), **more: Any) -> Event:
+    calls = old[1] + new[1]
+    totals = [[SHARED_KEY, 100 * calls, calls], [OLD, *old], [NEW, *new]]
+    label = {"fresh": True, "age_ms": 5, "silent": [], "require_fresh": False}
+    return {"replica": 1, "life": 1, "t0": t, "t1": t + 0.001, "status": 200, "totals": totals, **label, **more}
+
+
+def alerts(t: float, started: float | None, key: int = FIRST_FLOOD_KEY) -> Event:
+    raised = [{"key": key, "started": started, "peak_pps": 1}] if started else []
+    return {"replica": 1, "t0": t, "status": 200, "alerts": raised}
+
+
+def right_history() -> Events:
+    """Replica 0 has 1 and 2 bytes saved and 4 refused, dies while publishing 8, and later has 16 saved."""
+    idle = dict.fromkeys(NODES, 0)
+    flood = {"key": FIRST_FLOOD_KEY, "during": "calm", "share": 2, "packets": 60, "waits": idle}
+    settle = {"during": "the end", "t": 30, "replicas": [0, 1], "waits": idle}
+    return {
+        "setup": [{"first_ledger": OLD}],
+        "node": [
+            *(node(name, "start", 0) for name in NODES),
+            node("replica 0", "stop", 4.01, signal=9, code=-9),
+            node("replica 0", "start", 7, life=2),
+        ],
+        "publish": [
+            publish(OLD, 1, 1, 200),
+            publish(OLD, 2, 2, 200),
+            publish(OLD, 3, 4, 503),
+            publish(OLD, 4, 8, 0),
+            publish(NEW, 8, 16, 200),
+        ],
+        "read": [read(2.012, (1, 1)), read(6, (3, 2), silent=[0]), read(9, (3, 2), (16, 1))],
+        "flood": [
+            {
+                **flood,
+                "slots": [20 + slot / 1000 for slot in range(30)],
+                "early": [alerts(20.05, 20.02)],
+                "late": [alerts(21, 20.02)],
+            }
+        ],
+        "alerts": [alerts(21, 20.02)],
+        "settle": [{**settle, "rounds": [{"t": 31, "digests": ["a", "a"]}], "totals": [[OLD, 3, 2], [NEW, 16, 1]]}],
+        "end": [{}],
+    }
+
+
+def add(kind: str, *events: Event) -> Callable[[Events], None]:
+    def doctor(history: Events) -> None:
+        history[kind] += events
+        history["node"].sort(key=lambda event: event["t"])
+
+    return doctor
+
+
+def change(kind: str, **fields: Any) -> Callable[[Events], None]:
+    return lambda history: history[kind][-1].update(fields)
+
+
+def rounds(*digests: list[str | None]) -> Callable[[Events], None]:
+    return change("settle", rounds=[{"t": 31 + i / 2, "digests": each} for i, each in enumerate(digests)])
+
+
+def paused(t0: float, t1: float, *names: str) -> Callable[[Events], None]:
+    return add("node", *(node(name, action, t) for name in names for action, t in (("pause", t0), ("resume", t1))))
+
+
+STALE = {"fresh": False, "age_ms": None}
+SLOW_FLAG = change("flood", early=[alerts(20.05, None)], late=[alerts(21, 20.07)])
+
+# What was done to the history: what must be found, and nothing else; then the edits.
+CASES: dict[str, tuple[str, list[Callable[[Events], None]]]] = {
+    "nothing": ("", []),
+    "an unknown call is applied, late": ("", [add("read", read(10, (11, 3), (16, 1)))]),
+    "a stale answer lags": ("", [add("read", read(2.5, (1, 1), **STALE))]),
+    "a call counts twice": ("breach P1 sum", [add("read", read(10, (5, 3), (16, 1)))]),
+    "a refused call counts": ("breach P1 sum", [add("read", read(10, (7, 3), (16, 1)))]),
+    "bytes come without their packet": ("breach P1 sum", [add("read", read(10, (11, 2), (16, 1)))]),
+    "a call counts before it is made": ("breach P1 sum", [add("read", read(1.5, (3, 2)))]),
+    "the shared key has too much": ("breach P1 sum", [change("read", totals=[[SHARED_KEY, 500, 5]])]),
+    "a flood counts twice": ("breach P1 sum", [change("settle", totals=[[FIRST_FLOOD_KEY, 12000, 120]])]),
+    "a flood loses bytes": ("breach P1 sum", [change("read", totals=[[FIRST_FLOOD_KEY, 150, 2]])]),
+    "a total falls": ("breach P1 never falls", [add("read", read(10, (3, 2), **STALE))]),
+    "a call overtakes another": ("breach P1 sum", [add("read", read(2.005, (2, 1)))]),
+    "a life overtakes another": ("breach P2 lives", [add("read", read(8.5, (1, 1), (16, 1), replica=0, **STALE))]),
+    "replicas never agree": ("breach P3 agree", [rounds(["a", "b"], ["a", "b"])]),
+    "no replica answers": ("breach P3 agree", [rounds([None, None])]),
+    "replicas agree late": ("late P3 in 1 s", [rounds(["a", "b"], ["a", "a"])]),
+    "a fresh answer lags": ("breach P4 age", [add("read", read(2.016, (1, 1)))]),
+    "a stale answer flatters its age": ("breach P4 age", [add("read", read(2.5, (1, 1), fresh=False, age_ms=400))]),
+    "a pause is not counted in the age": (
+        "breach P4 age",
+        [paused(1.5, 2.5, "replica 1"), add("read", read(1.6, (1, 1), t1=2.501))],
+    ),
+    "an old answer is called fresh": ("breach P4 label", [change("read", age_ms=21)]),
+    "require=fresh is ignored": ("breach P4 label", [change("read", require_fresh=True, **STALE)]),
+    "fresh with everyone silent": ("breach P4 label", [change("read", silent=[0, 1])]),
+    "a dead publisher is not named": ("breach P4 silent", [add("read", read(6.5, (3, 2)))]),
+    "an answer before catching up": (
+        "breach P5 caught up",
+        [add("read", read(7.1, (1, 1), replica=0, life=2, **STALE))],
+    ),
+    "saved on one witness": ("breach P6 false save", [paused(7.5, 8.5, "witness 0", "witness 2")]),
+    "saved with no switch": ("breach P6 false save", [paused(7.5, 8.5, "switch 0")]),
+    "all lose a saved call": ("breach P6 saved is kept", [change("settle", totals=[[OLD, 1, 1]])]),
+    "a stamp is issued twice": ("breach P7 stamp", [change("publish", acks=[["epoch", 0, 1]])]),
+    "a flood is missed": ("late P8 missed", [change("flood", early=[], late=[alerts(21, None)])]),
+    "a flood is flagged late": ("late P8 in 50 ms", [SLOW_FLAG]),
+    "late, for want of a core": ("starved P8 in 50 ms", [SLOW_FLAG, change("flood", waits={"replica 1": 0.03})]),
+    "later than its wait explains": ("late P8 in 50 ms", [SLOW_FLAG, change("flood", waits={"replica 1": 0.005})]),
+    "an alert is backdated": ("late P8 true time", [change("flood", early=[alerts(20.05, None)])]),
+    "a crowd is flagged": ("late P8 false alert", [add("alerts", alerts(22, 21.5, CROWD_KEY))]),
+    "a node crashes": ("breach stays up", [add("node", node("switch 0", "crash", 40, code=-11))]),
+    "a node crashes as it stops": ("breach stays up", [add("node", node("switch 0", "stop", 40, signal=15, code=-6))]),
+    "a read fails": ("breach HTTP status", [change("read", status=500)]),
+    "saved with no stamp": ("breach HTTP status", [change("publish", acks=[])]),
+    "the run breaks off": ("breach makes progress", [lambda history: history["end"].clear()]),
+}
+
+
+class DoctoredHistories(unittest.TestCase):
+    def test_each_gives_its_finding_and_no_other(self) -> None:
+        for name, (expected, edits) in CASES.items():
+            with self.subTest(name):
+                history = defaultdict(list, right_history())
+                for edit in edits:
+                    edit(history)
+                found = {f"{finding.kind} {finding.check}" for finding in find(history.__getitem__)}
+                self.assertEqual(found, {expected} - {""})
+
+
+if __name__ == "__main__":
+    unittest.main()
