@@ -143,6 +143,16 @@ A dead life's spool had a gap. Asking for it drove that stream's back-off to its
 spread by one hop every 60 ms or more, and a replica stayed stale for 100 ms on a sound network. A node that says it has
 more now restarts the back-off. It showed in one seed of tens of thousands, and has no scripted test.
 
+## 13. Four late flags in 100,000 seeds
+
+All four were floods of 1.15 times the threshold that were not flagged in 50 ms. None has a scripted test.
+
+- Twice a leaf failed, and repair spent a timeout on each peer that shared the loss. Retries now go to one peer and then
+  to each witness, where they used to alternate.
+- Once a witness's "gone" waited out a back-off before the next witness was asked. It no longer does.
+- Once a publisher's ticks were placed 12 ms early after a slow spell. By our reading its stated delay had passed through
+  zero at a switch's restart, which hid the fall that 3 relies on. Round trips now outlast an epoch.
+
 ## Found by reading, or by unit tests
 
 | fault | fix | test |

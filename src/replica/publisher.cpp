@@ -165,7 +165,7 @@ void Publisher::publish(const PendingTick::Piece& piece, Time now) {
       .unsaved = static_cast<std::uint32_t>(window_->updates().size() + 1),
       .end_us = end_us,
       .span_us = std::max<std::uint64_t>(1, end_us - in_us(span_begin_.time_since_epoch())),
-      .uplink_us = static_cast<std::uint16_t>(std::min<std::uint64_t>(in_us(link_->uplink(now)), UINT16_MAX)),
+      .uplink_us = static_cast<std::uint16_t>(std::min<std::uint64_t>(in_us(link_->uplink()), UINT16_MAX)),
       .has_predecessor = id.number == context_->cluster.tuning.counters_start + 1 && predecessor_.life != Life{},
       .predecessor = predecessor_};
   Buffer frame;

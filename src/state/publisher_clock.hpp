@@ -23,11 +23,11 @@ class PublisherClock {
   /// The delay to the switch that the publisher now states, or zero if it does not know. It learns of a faster route
   /// only after some updates have taken it, and those must not hold the offset down for seconds.
   void on_uplink(std::uint16_t uplink_us, std::uint64_t stated_at_us) {
-    if (stated_at_us < stated_at_us_) {
+    if (uplink_us == 0 || stated_at_us < stated_at_us_) {
       return;
     }
     stated_at_us_ = stated_at_us;
-    if (uplink_us != 0 && uplink_us < uplink_us_) {
+    if (uplink_us < uplink_us_) {
       offset_.raise(std::chrono::microseconds(uplink_us_ - uplink_us));
     }
     uplink_us_ = uplink_us;

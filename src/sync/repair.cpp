@@ -39,7 +39,7 @@ void Repairer::on_gone(NodeId from, const Gone& gone, Time now) {
       // A replica's ring is short, so its word counts only if the witnesses do not answer.
       Stream::Repair& repair = stream->repair;
       repair.gone += role_of(from) == Role::kWitness || repair.attempts > kAttemptsAtWitnesses ? 1 : 0;
-      repair.due = repair.gone < 2 && repair.attempts <= kAttemptsAtWitnesses ? now : repair.due;
+      repair.due = repair.gone < 2 ? now : repair.due;
     }
   }
 }
@@ -129,9 +129,10 @@ Time Repairer::poll(Time now) {
     Stream::Repair& repair = stream->repair;
     if (due(*stream) <= now && outstanding < kMostOutstanding) {
       peer = peer ? peer : peers_->any();
-      // Witnesses take turns, because those that share the loss say nothing.
-      const NodeId next_to_try = repair.attempts % 2 == 0 ? *peer : peers_->witness(repair.attempts / 2);
-      RepairRequest& request = requests[repair.source && repair.attempts % 4 == 0 ? *repair.source : next_to_try];
+      // One peer, then each witness: those that share the loss say nothing, and each costs a timeout.
+      const unsigned turn = repair.attempts % (1 + kWitnesses);
+      const NodeId first = repair.source && repair.attempts % (2 + (2 * kWitnesses)) == 0 ? *repair.source : *peer;
+      RepairRequest& request = requests[turn == 0 ? first : peers_->witness(turn)];
       if (const std::uint64_t asked = ask(*stream, kMostAskedAtOnce, request, now); asked > 0) {
         outstanding += asked;
         ++repair.attempts;

@@ -107,7 +107,11 @@ void SwitchLink::on_welcome(NodeId from, const Welcome& welcome, Time now) {
     return;
   }
   if (welcome.epoch != source.latest.epoch) {
-    source = {.latest = {.epoch = welcome.epoch}, .answering_since = now, .hello_sent = source.hello_sent};
+    source = {.latest = {.epoch = welcome.epoch},
+              .round_trips = source.round_trips,
+              .first_answered = std::min(source.first_answered, now),
+              .answering_since = now,
+              .hello_sent = source.hello_sent};
   }
   const Time answered_before = std::exchange(source.answered, sent);
   source.hello_due = now + kHelloInterval;
@@ -180,11 +184,9 @@ Duration SwitchLink::timeout() const {
   return std::min<Duration>(round_trip_.value_or(10ms) + std::max<Duration>(4 * deviation_, batch_ + 2ms), 500ms);
 }
 
-Duration SwitchLink::uplink(Time now) const {
+Duration SwitchLink::uplink() const {
   const Switch& known = switches_[current_];
-  return known.answered > known.answering_since + kUplinkSampled && answers(current_, now)
-             ? known.round_trips.least() / 2
-             : Duration{};
+  return known.answered - kUplinkSampled > known.first_answered ? known.round_trips.least() / 2 : Duration{};
 }
 
 bool SwitchLink::answers(std::size_t index, Time now) const {

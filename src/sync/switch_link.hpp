@@ -36,7 +36,7 @@ class SwitchLink {
   [[nodiscard]] Duration backoff(unsigned times) const;
   /// Half the least recent round trip, and zero until there have been enough to trust. Too much would make subscribers
   /// place this node's traffic too early, and they correct only the opposite error quickly.
-  [[nodiscard]] Duration uplink(Time now) const;
+  [[nodiscard]] Duration uplink() const;
 
   /// A switch's epoch, and the latest time on its clock that has been seen here.
   [[nodiscard]] Stamp latest(NodeId of_switch) const { return switches_[index_of(of_switch)].latest; }
@@ -58,7 +58,9 @@ class SwitchLink {
     std::vector<Sequence> sequences;
     Sample best;
     Sample previous_best;
+    /// These two outlast an epoch.
     RecentLeast round_trips;
+    Time first_answered = kNever;
     Time answering_since = kLongAgo;
     /// When the latest answered Hello was sent.
     Time answered = kLongAgo;
