@@ -11,7 +11,11 @@ tallycast_defaults(simulate)
 target_link_libraries(simulate PRIVATE tallycast_simulator CLI11::CLI11)
 
 tallycast_test(sim_test tallycast_simulator)
-target_compile_definitions(sim_test PRIVATE TALLYCAST_SEEDS=$<IF:$<BOOL:${TALLYCAST_SANITIZE}>,400,2000>)
+if(TALLYCAST_SANITIZE)
+  target_compile_definitions(sim_test PRIVATE TALLYCAST_SEEDS=400)
+else()
+  target_compile_definitions(sim_test PRIVATE TALLYCAST_SEEDS=2000)
+endif()
 
 # Addresses, and so the order of some hash tables, differ between two processes.
 add_test(NAME Runs.ASeedReplaysInAnotherProcess
