@@ -112,6 +112,19 @@ std::uint64_t Repairer::ask(Stream& stream, std::uint64_t room, RepairRequest& r
   return asked;
 }
 
+/// Nodes that share a loss say nothing, and each costs a timeout. So after one peer come those who cannot all share it:
+/// a saved update is at one of any two witnesses, and an unsaved one is at its publisher.
+NodeId Repairer::whom_to_ask(const Stream& stream, NodeId peer) const {
+  const unsigned attempts = stream.repair.attempts;
+  if (attempts % 4 == 0) {
+    return attempts % 8 == 0 ? stream.repair.source.value_or(peer) : peer;
+  }
+  if (attempts % 4 == 2 && stream.publisher < context_->cluster.replicas.size()) {
+    return node_id(Role::kReplica, stream.publisher);
+  }
+  return peers_->witness(attempts / 2);
+}
+
 Time Repairer::poll(Time now) {
   if (review(now) > kMostRepaired) {
     return now + 10ms;
@@ -129,10 +142,7 @@ Time Repairer::poll(Time now) {
     Stream::Repair& repair = stream->repair;
     if (due(*stream) <= now && outstanding < kMostOutstanding) {
       peer = peer ? peer : peers_->any();
-      // One peer, then each witness: those that share the loss say nothing, and each costs a timeout.
-      const unsigned turn = repair.attempts % (1 + kWitnesses);
-      const NodeId first = repair.source && repair.attempts % (2 + (2 * kWitnesses)) == 0 ? *repair.source : *peer;
-      RepairRequest& request = requests[turn == 0 ? first : peers_->witness(turn)];
+      RepairRequest& request = requests[whom_to_ask(*stream, *peer)];
       if (const std::uint64_t asked = ask(*stream, kMostAskedAtOnce, request, now); asked > 0) {
         outstanding += asked;
         ++repair.attempts;

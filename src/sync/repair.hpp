@@ -31,6 +31,7 @@ class Repairer {
   /// Takes finished and hopeless streams off the list. Returns how many updates the rest lack.
   std::uint64_t review(Time now);
   [[nodiscard]] Time due(const Stream& stream) const;
+  [[nodiscard]] NodeId whom_to_ask(const Stream& stream, NodeId peer) const;
   /// Adds the stream's first holes to the request, up to `room` updates. Returns how many it added.
   std::uint64_t ask(Stream& stream, std::uint64_t room, RepairRequest& request, Time now);
   [[nodiscard]] Duration foreign_patience() const;
