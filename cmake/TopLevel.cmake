@@ -17,3 +17,10 @@ if(TALLYCAST_SANITIZE)
   add_compile_definitions(_GLIBCXX_ASSERTIONS)
   add_link_options(-fsanitize=${TALLYCAST_SANITIZE})
 endif()
+
+# An update passes through many small functions in several libraries, so the program is optimized as a whole.
+# The objects also hold ordinary code, which the tests and the installed library link without the wait.
+if(CMAKE_BUILD_TYPE STREQUAL "Release" AND CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
+  set(TALLYCAST_WHOLE_PROGRAM ON)
+  add_link_options($<IF:$<STREQUAL:$<TARGET_PROPERTY:NAME>,tallycast>,-flto=auto,-fno-lto>)
+endif()

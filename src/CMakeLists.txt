@@ -7,6 +7,8 @@ set_target_properties(tallycast_library PROPERTIES OUTPUT_NAME tallycast EXPORT_
                                                    POSITION_INDEPENDENT_CODE ON)
 tallycast_defaults(tallycast_library)
 target_compile_features(tallycast_library PUBLIC cxx_std_20)
+# Position-independent code would otherwise forbid inlining the library's own functions.
+target_compile_options(tallycast_library PRIVATE -fno-semantic-interposition)
 target_link_libraries(tallycast_library PUBLIC Threads::Threads
                                         PRIVATE fmt::fmt absl::flat_hash_map OpenSSL::Crypto isal
                                                 tomlplusplus::tomlplusplus)
@@ -14,5 +16,11 @@ target_link_libraries(tallycast_library PUBLIC Threads::Threads
 if(TALLYCAST_PROGRAM)
   foreach(module process ingest detect act service bench cli)
     add_subdirectory(${module})
+  endforeach()
+endif()
+
+if(TALLYCAST_WHOLE_PROGRAM)
+  foreach(target tallycast_library tallycast_detect)
+    target_compile_options(${target} PRIVATE -flto -ffat-lto-objects)
   endforeach()
 endif()

@@ -22,9 +22,19 @@ constexpr std::size_t kReviewsInTurn = 1024;
 /// How many tracks are compared to find one that gives way.
 constexpr std::size_t kEvictionSample = 8;
 constexpr Duration kUsualTick = std::chrono::milliseconds(10);
-constexpr int kRecalledPerPause = 32;
-constexpr Duration kLongestRecallPause = std::chrono::milliseconds(4);
+constexpr Duration kUsualReach = std::chrono::milliseconds(80);
+constexpr Duration kLongestRecallPause = std::chrono::milliseconds(20);
+/// The sieve takes them in batches, so that its cache misses overlap.
+constexpr std::size_t kSightingsAtOnce = 32;
 constexpr Counts kEveryEntry{1, 1};
+
+/// An entry that passed the Watch by its size.
+struct Sighting {
+  Key key{};
+  Amount amount;
+  Time end;
+  Duration span{};
+};
 
 Duration checked(Duration window) {
   if (window < kMinWindow || window > kMaxWindow) {
@@ -70,11 +80,15 @@ class Detector::State {
       if (const auto found = by_key_.find(entry.key); found != by_key_.end()) {
         add(*found->second, Amount::of(entry.counts), update.id.publisher, now);
       } else {
-        sift(entry, update);
+        sieve_.prefetch(entry.key);
+        sightings_.push_back({entry.key, Amount::of(entry.counts), update.end, update.end - update.begin});
       }
     }
     if (!sums_.empty()) {
       add_to_sums(update, now);
+    }
+    if (sightings_.size() >= kSightingsAtOnce) {
+      sift();
     }
   }
 
@@ -82,6 +96,7 @@ class Detector::State {
     if (!watch_is_set_) [[unlikely]] {
       set_watch();
     }
+    sift();
     if (!promoted_.empty() && now >= next_recall_) {
       start_tracks(now);
     }
@@ -166,22 +181,18 @@ class Detector::State {
     }
   }
 
-  /// Notes an entry of a key that has no track, and whether it now deserves one.
-  void sift(const Entry& entry, const AppliedUpdate& update) {
-    const Amount amount = Amount::of(entry.counts);
-    const Profile& profile = table_->profile(entry.key);
-    // A backlog's entry counts by the part of it that fits in one window.
-    const Duration span = update.end - update.begin;
-    const float in_window =
-        span > grid_.window() ? static_cast<float>(grid_.window().count()) / static_cast<float>(span.count()) : 1;
-    Amount most = profile.pinned ? Amount{} : unseen_;
-    most.add(amount, in_window);
-    const float share = profile.scale.share(most);
-    if (share > 0 && sieve_.note(entry.key, share, update.end)) {
-      promoted_.push_back(entry.key);
-      recall_from_ =
-          std::min(recall_from_, std::max(update.begin, update.end - kUsualTick) - grid_.window() - kUsualTick);
+  /// Notes the entries of keys that have no track, and which keys now deserve one.
+  void sift() {
+    for (const Sighting& seen : sightings_) {
+      const Profile& profile = table_->profile(seen.key);
+      // A sampled entry stands for a step of traffic.
+      const float share = std::max(profile.scale.share(seen.amount), profile.pinned ? 0 : profile.scale.share(unseen_));
+      if (share > 0 && sieve_.note(seen.key, share, seen.end, std::max(seen.span - kUsualTick, Duration{}))) {
+        promoted_.push_back(seen.key);
+        recall_from_ = std::min(recall_from_, seen.end - std::min(seen.span, kUsualTick) - grid_.window() - kUsualTick);
+      }
     }
+    sightings_.clear();
   }
 
   /// Starts the tracks of the keys that the sieve let through, and fills in what they gathered before.
@@ -190,8 +201,8 @@ class Detector::State {
       return by_key_.contains(key) || start_track(key, *table_->profile(key).rule) == nullptr;
     });
     // Waiting loses nothing, so a storm of new keys shares a few searches.
-    next_recall_ =
-        now + std::min<Duration>((now - std::min(recall_from_, now)) / kRecalledPerPause, kLongestRecallPause);
+    const Duration reach = now - std::min(recall_from_, now);
+    next_recall_ = now + std::min<Duration>(reach / (reach < kUsualReach ? 32 : 8), kLongestRecallPause);
     watch_.recall(promoted_, recent_.count_since(recall_from_), [&](std::size_t distance, const Entry& entry) {
       const AppliedUpdate update = recent_.at(distance);
       grid_.spread(update, now, spread_);
@@ -316,11 +327,12 @@ class Detector::State {
   std::unique_ptr<Survey> survey_;
   Sieve sieve_;
   RecentUpdates recent_;
+  std::vector<Sighting> sightings_;
   /// Keys that get a track at the end of this turn, and the time from which their traffic is wanted.
   std::vector<Key> promoted_;
   Time recall_from_ = Time::max();
   Time next_recall_ = Time::min();
-  /// The most that an unmarked key gathers between two passed entries.
+  /// What an unmarked key gathers between two passed entries, on average.
   Amount unseen_;
   DetectorStats stats_;
   bool watch_is_set_ = false;

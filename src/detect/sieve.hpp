@@ -27,15 +27,18 @@ class Sieve {
   /// For each window.
   [[nodiscard]] float leak() const { return leak_; }
 
-  /// Adds to the key's bucket at the time `when` that the traffic passed. True if it overflows.
-  bool note(Key key, float share, Time when) {
-    if (share > depth_) {
-      return true;
-    }
+  void prefetch(Key key) const { __builtin_prefetch(&sets_[index(key)], 1); }
+
+  /// Adds to the key's bucket for traffic that passed up to `when`. True if it overflows.
+  /// A tick that is `extra` longer than usual leaks for that long too, so a thin backlog does not look like a burst.
+  bool note(Key key, float share, Time when, Duration extra) {
     // Only time that is new to the bucket drains it, so a late update adds its share and no more.
     const std::int64_t now = when.time_since_epoch().count();
-    Bucket& bucket = find(key, now);
-    bucket.level = level_at(bucket, now) + share;
+    const std::int64_t begin = now - extra.count();
+    Bucket& bucket = find(key, begin);
+    bucket.level = level_at(bucket, begin) + share;
+    bucket.noted = std::max(bucket.noted, begin);
+    bucket.level = level_at(bucket, now);
     bucket.noted = std::max(bucket.noted, now);
     return bucket.level > depth_;
   }

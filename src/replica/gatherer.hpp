@@ -34,7 +34,8 @@ class Gatherer {
   static constexpr std::size_t kFewestPlaces = 64;
 
   std::uint32_t& place_of(Key key) {
-    std::size_t at = (std::uint64_t{raw(key) * kGolden} * places_.size()) >> 32U;
+    const std::uint32_t hash = raw(key) * kGolden;
+    std::size_t at = (hash * places_.size()) >> 32U;
     while (places_[at] != 0 && entries_[places_[at] - 1].key != key) {
       at = (at + 1) & (places_.size() - 1);
     }

@@ -29,7 +29,8 @@ Publisher::Publisher(Context& context, SwitchLink& link, Observer& observer, std
       spool_(spool, context.layout),
       registration_(std::in_place, context, link),
       leftovers_(spool_.read()),
-      span_begin_(now) {
+      span_begin_(now),
+      pace_(context.cluster.tuning.tick, context.random()) {
   refill_spool();
 }
 
@@ -128,8 +129,10 @@ Time Publisher::tick_after(Time now) const {
 }
 
 void Publisher::tick(Time now) {
-  observer_->on_tick(std::exchange(tick_due_, tick_after(now)), now);
-  if (!window_ || window_->full(now)) {
+  const Time due = std::exchange(tick_due_, tick_after(now));
+  observer_->on_tick(due, now);
+  const bool too_soon = pace_.postpones(context_->backlogged ? Duration::max() : now - due, now - span_begin_, now);
+  if (!window_ || window_->full(now) || too_soon) {
     ++context_->metrics.ticks_carried;
     return;
   }

@@ -8,6 +8,7 @@
 #include "replica/registration.hpp"
 #include "replica/send_window.hpp"
 #include "replica/spool.hpp"
+#include "replica/tick_pace.hpp"
 
 namespace tallycast {
 
@@ -76,6 +77,7 @@ class Publisher {
   Time leftovers_due_ = kLongAgo;
 
   Time span_begin_;
+  TickPace pace_;
   Time tick_due_ = kNever;
   Time published_at_ = kLongAgo;
 };

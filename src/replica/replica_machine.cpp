@@ -76,8 +76,12 @@ void ReplicaMachine::tell_outranked(Time now) {
 }
 
 /// Most receipts for saving concern other publishers, and only a partial subscriber has a use for those.
+/// A receipt for progress that has waited in a backlog proves nothing that a later one will not.
 bool ReplicaMachine::ignores(Bytes datagram) const {
   const std::optional<Frame> frame = Frame::open(datagram);
+  if (frame && frame->kind() == Kind::kProgress) {
+    return context_->backlogged;
+  }
   return frame && frame->kind() == Kind::kSaved && !(subscriber_ && subscriber_->follower().ledger.partial()) &&
          !Saved::names(frame->body(), index_of(context_->self));
 }

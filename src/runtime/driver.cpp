@@ -147,7 +147,7 @@ void Driver::wait_until(Time deadline) const {
 
 void Driver::receive() {
   Time limit = kNever;
-  for (bool more = true; more;) {
+  while (true) {
     const std::span<const Delivery> deliveries = inbox_.receive();
     const Time now = Clock::now();
     for (const Delivery& delivery : deliveries) {
@@ -166,7 +166,11 @@ void Driver::receive() {
     limit = std::min(limit, now + kMostReceiving);
     // An answer that came in the meantime must be seen before its timer is, or a busy node would only add to its load.
     const Time done = Clock::now();
-    more = (deliveries.size() == Inbox::kBatch || done - now > kStaleLook) && done < limit;
+    const bool more = deliveries.size() == Inbox::kBatch || done - now > kStaleLook;
+    if (!more || done >= limit) {
+      context_.backlogged = more && !deliveries.empty();
+      break;
+    }
   }
   context_.metrics.dropped_receive = inbox_.overflows();
 }

@@ -59,6 +59,9 @@ class Context {
   const NodeId self;
   Network& network;
   Metrics metrics;
+  /// Set by the runtime while datagrams arrive faster than the node gets through them. An answer that seems overdue is
+  /// then most likely in its own socket, and asking again would only add to the load.
+  bool backlogged = false;
 
  private:
   struct Refusal {

@@ -13,7 +13,7 @@ std::vector<Metric> Metrics::list() const {
       {"updates_published", "Updates that this life has published.", true, updates_published},
       {"updates_saved", "Those of them that were acknowledged.", true, updates_saved},
       {"updates_resent", "Updates sent again because their echo was overdue.", true, updates_resent},
-      {"ticks_carried", "Ticks carried forward because the window of unsaved updates was full.", true, ticks_carried},
+      {"ticks_carried", "Ticks carried forward because of overload or a full window.", true, ticks_carried},
       {"updates_applied", "Updates merged into the totals one by one.", true, updates_applied},
       {"entries_applied", "Entries in those updates.", true, entries_applied},
       {"sequence_gaps", "Gaps seen in a switch's sequence.", true, sequence_gaps},

@@ -36,7 +36,7 @@ std::optional<std::uint32_t> Totals::merge(Bytes block, KeyRange keys) {
     add_queued(queue_.capacity());
   }
   const EntryQueue::Pushed pushed = queue_.push(decoded_);
-  sampler_.take(decoded_, pushed.slice);
+  sampler_.take(decoded_, {decoded_.keys.data(), pushed.slice.counts, size});
   for (std::size_t index = 0; pushed.any_too_large && index < size; ++index) {
     if (pushed.slice.counts[index] == residual::kTooLarge) {
       add_to_base(decoded_.keys[index], decoded_[index].counts);
@@ -57,6 +57,7 @@ bool Totals::work() {
 
 void Totals::add_queued(std::size_t most) const {
   std::uint32_t* const residuals = residuals_.all().data();
+  std::pair<std::uint32_t, std::uint32_t> spill;
   for (const std::uint64_t end = std::min(queue_.end(), added_ + most); added_ < end;) {
     const auto [keys, counts, size] = queue_.slice(added_, std::min<std::uint64_t>(end - added_, EntryQueue::kPart));
     queue_.prefetch(added_ + EntryQueue::kReadAhead, true);
@@ -66,13 +67,18 @@ void Totals::add_queued(std::size_t most) const {
       std::uint32_t& residual = residuals[keys[index]];
       residual += counts[index];
       if ((residual & residual::kCarries) != 0) [[unlikely]] {
-        add_to_base(keys[index], residual::unpack(std::exchange(residual, 0)));
+        // Its base is seldom in the cache, so each spill waits for the next while the base is fetched.
+        __builtin_prefetch(&bases_[keys[index]], 1);
+        add_to_base(spill.first, residual::unpack(spill.second));
+        spill = {keys[index], std::exchange(residual, 0)};
       }
     }
     added_ += size;
   }
-  if (added_ == queue_.end()) {
-    batch_due_ = added_ + batch_;
+  add_to_base(spill.first, residual::unpack(spill.second));
+  // Batches keep their phase, or a read made at every replica would bring all their batches into step.
+  while (added_ == queue_.end() && batch_due_ < added_) {
+    batch_due_ += batch_;
   }
 }
 

@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kHelloInterval = 100ms;
 constexpr Duration kHelloRetry = 20ms;
+constexpr Duration kLongestTimeout = 500ms;
 constexpr Duration kUnanswered = 300ms;
 /// A restarted switch is left alone until every node has had time to subscribe again.
 constexpr Duration kSettling = 300ms;
@@ -181,7 +182,11 @@ void SwitchLink::sample_round_trip(Time sent, Time now) {
 Duration SwitchLink::backoff(unsigned times) const { return std::clamp(kMostBackoff, timeout(), timeout() * times); }
 
 Duration SwitchLink::timeout() const {
-  return std::min<Duration>(round_trip_.value_or(10ms) + std::max<Duration>(4 * deviation_, batch_ + 2ms), 500ms);
+  if (context_->backlogged) {
+    return kLongestTimeout;
+  }
+  return std::min<Duration>(round_trip_.value_or(10ms) + std::max<Duration>(4 * deviation_, batch_ + 2ms),
+                            kLongestTimeout);
 }
 
 Duration SwitchLink::uplink() const {

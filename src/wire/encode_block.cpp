@@ -73,7 +73,7 @@ class BitWriter {
   explicit BitWriter(std::uint8_t* to = nullptr) : to_(to) {}
 
   void put(std::uint64_t value, unsigned bits) {
-    pending_ |= __uint128_t{value} << filled_;
+    pending_ |= __uint128_t{value} << (filled_ % 64);
     filled_ += bits;
     if (filled_ >= 64) {
       flush();
