@@ -1,8 +1,8 @@
 # Protocol bugs, and what found them
 
-The first 3,000 seeds of the simulator failed 272 times. None was a wrong total, a lost saved update or a repeated stamp:
-the rules that had been modelled held. Every failure was in what had only been reasoned about, which is timers, clocks
-and load. "Test" names a test in `tests/sim/faults_test.cpp` unless it says otherwise.
+The first 3,000 seeds of the simulator failed 272 times. No seed, then or later, gave a wrong total, a lost saved update
+or a repeated stamp. Nearly every failure was in what had only been reasoned about, which is timers, clocks and load.
+"Test" names a test in `tests/sim/faults_test.cpp` unless it says otherwise.
 
 | after fixing | seeds | failed |
 | --- | --- | --- |
@@ -147,11 +147,23 @@ more now restarts the back-off. It showed in one seed of tens of thousands, and 
 
 All four were floods of 1.15 times the threshold that were not flagged in 50 ms. None has a scripted test.
 
-- Twice a leaf failed, and repair spent a timeout on each peer that shared the loss. Retries now go to one peer and then
-  to each witness, where they used to alternate.
+- Twice a leaf failed, and repair spent a timeout on each peer that shared the loss. Our first fix, one peer and then
+  each witness, made it worse: 14 late flags in the next 100,000 seeds, all at leaf failures, because every witness can
+  be on that leaf too. Retries now go to a peer, a witness, the publisher and another witness, and one of those must
+  have the update. The next 100,000 had no late flag at a leaf failure.
 - Once a witness's "gone" waited out a back-off before the next witness was asked. It no longer does.
 - Once a publisher's ticks were placed 12 ms early after a slow spell. By our reading its stated delay had passed through
   zero at a switch's restart, which hid the fall that 3 relies on. Round trips now outlast an epoch.
+
+## 14. What the last 100,000 seeds left
+
+Three late flags, and nothing else.
+
+- A repair's retry had been timed with a timeout from a slow spell, and did not move when the timeout shrank. It does now.
+- A life that had died while registering surfaced at a witness, so its successor stopped publishing for 300 ms and its
+  share of a flood was missing. This is not fixed: the successor cannot tell that life from a real takeover.
+- One, at a deaf switch shortly after 25 ms of jitter, was not traced. Nor was one like it, at a mute switch, in 16,200
+  seeds after the fix above.
 
 ## Found by reading, or by unit tests
 

@@ -140,6 +140,8 @@ Time Repairer::poll(Time now) {
   Time next = kNever;
   for (Stream* const stream : ledger_->lagging) {
     Stream::Repair& repair = stream->repair;
+    // The timeout may have shrunk since the last request.
+    repair.due = std::min(repair.due, now + link_->backoff(8));
     if (due(*stream) <= now && outstanding < kMostOutstanding) {
       peer = peer ? peer : peers_->any();
       RepairRequest& request = requests[whom_to_ask(*stream, *peer)];
