@@ -161,6 +161,12 @@ class Cluster:
                 self.note(node, "crash", code=node.process.returncode)
                 node.process = None
 
+    def note_sanitizer_reports(self) -> None:
+        """An exit status would hide those of a node that was being killed or stopped anyway."""
+        for node in self.nodes:
+            for report in re.findall(r"SUMMARY: \w+Sanitizer.*", node.log.read_text(errors="replace")):
+                self.note(node, "crash", report=report)
+
     async def cut(self, senders: list[Node], receivers: list[Node], percent: int = 100) -> None:
         """Drops datagrams in one direction. HTTP and sFlow still pass."""
         source, target = (",".join(str(node.port) for node in side) for side in (senders, receivers))

@@ -21,8 +21,8 @@ def path_wait(waits: dict[str, float], replica: int) -> float:
 
 
 def offered_as_planned(flood: Event) -> bool:
-    """Whether the sender kept its pace of a slot a millisecond, over the first 30."""
-    return bool(flood["slots"][29] - flood["slots"][0] < 0.030)
+    """Whether the sender kept its pace of a slot a millisecond over the first 30. A strong flood may slip a little."""
+    return bool(flood["slots"][29] - flood["slots"][0] < (0.030 if flood["share"] < 2 else 0.036))
 
 
 def flagged_at(answer: Event, key: int) -> float:

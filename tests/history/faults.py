@@ -10,6 +10,7 @@ from cluster import Node, replace_folder
 from probes import Probes
 
 DISKS = ("kept", "old", "empty")
+WAYS_DOWN = ("killed", "killed", "paused", "cut off")
 
 
 class Faults:
@@ -91,20 +92,18 @@ class Faults:
         await self.cluster.cut(nodes, others)
         await self.cluster.cut(others, nodes)
 
-    async def take_down(self, nodes: list[Node], disk: str = "kept") -> str:
-        how = self.random.choice(("killed", "killed", "paused", "cut off"))
+    async def take_down(self, nodes: list[Node], disk: str = "kept", how: str = "") -> None:
+        how = how or self.random.choice(WAYS_DOWN)
         if how == "killed":
             await self.kill(nodes, disk)
         else:
             await (self.cluster.pause if how == "paused" else self.isolate)(nodes)
-        return how
 
     async def flood_without(self, nodes: list[Node], disk: str = "kept") -> None:
-        how = await self.take_down(nodes, disk)
-        delay = self.random.choice((0, 0.5))
-        await asyncio.sleep(delay)
+        how = self.random.choice(WAYS_DOWN)
         others = [node for node in self.cluster.replicas if node not in nodes]
-        await self.probes.flood(f"{self.name}, {how} {delay} s before", others)
+        await self.probes.flood(f"{self.name}, as it is {how}", others, fault=self.take_down(nodes, disk, how))
+        await self.probes.flood(f"{self.name}, once it is {how}", others)
         await self.hold(1)
 
     async def calm(self) -> None:

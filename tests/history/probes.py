@@ -3,6 +3,7 @@
 import asyncio
 import hashlib
 import time
+from collections.abc import Awaitable
 
 from clients import Clients
 from cluster import Node
@@ -19,15 +20,22 @@ class Probes:
         self.traffic = traffic
         self.next_flood_key = FIRST_FLOOD_KEY
 
-    async def flood(self, during: str, replicas: list[Node], share: float = 2, slots: int = 100) -> None:
-        """Floods a new key evenly through `replicas`, and asks each of them for its alerts."""
+    async def flood(
+        self,
+        during: str,
+        replicas: list[Node],
+        share: float = 2,
+        slots: int = 100,
+        fault: Awaitable[object] | None = None,
+    ) -> None:
+        """Floods a new key evenly through `replicas`, and asks each for its alerts. `fault` strikes as it begins."""
         key = self.next_flood_key
         self.next_flood_key += 1
         earlier = range(FIRST_FLOOD_KEY, key)
         ids = [node.id for node in replicas]
         before = await asyncio.to_thread(self.cluster.run_queue_seconds)
         sending = asyncio.create_task(self.traffic.ask("flood", key, share, slots, ids))
-        await asyncio.sleep(0.05)
+        await asyncio.gather(asyncio.sleep(0.05), fault or asyncio.sleep(0))
         early = await asyncio.gather(*(self.clients.read_alerts(node, earlier) for node in replicas[:3]))
         times = await sending
         waits = await asyncio.to_thread(self.cluster.waits_since, before)

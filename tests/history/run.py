@@ -112,6 +112,7 @@ async def record(options: argparse.Namespace) -> None:
         print("The run ended early, because a node did not become ready.")
     finally:
         await cluster.stop(nodes)
+        cluster.note_sanitizer_reports()
         recorder.flush()
 
 
