@@ -26,6 +26,7 @@ constexpr Duration kUsualReach = std::chrono::milliseconds(80);
 constexpr Duration kLongestRecallPause = std::chrono::milliseconds(20);
 /// The sieve takes them in batches, so that its cache misses overlap.
 constexpr std::size_t kSightingsAtOnce = 32;
+constexpr int kSlotsRecalled = 150;
 constexpr Counts kEveryEntry{1, 1};
 
 /// An entry that passed the Watch by its size.
@@ -76,10 +77,12 @@ class Detector::State {
     if (spread_.empty()) {
       return;
     }
+    // Windows this far behind the rest are past recall. A healed ingress's backlog would only make work.
+    const bool is_recent = recent_.latest_end() - update.end < grid_.slot() * kSlotsRecalled;
     for (const Entry& entry : update.entries) {
       if (const auto found = by_key_.find(entry.key); found != by_key_.end()) {
         add(*found->second, Amount::of(entry.counts), update.id.publisher, now);
-      } else {
+      } else if (is_recent) {
         sieve_.prefetch(entry.key);
         sightings_.push_back({entry.key, Amount::of(entry.counts), update.end, update.end - update.begin});
       }

@@ -16,6 +16,7 @@ class RecentUpdates {
     ring_[count_++ % kKept] = {update.begin, update.end, update.unseen_from, latest_end_, update.id.publisher};
     __builtin_prefetch(&ring_[(count_ + 8) % kKept], 1);
   }
+  [[nodiscard]] Time latest_end() const { return latest_end_; }
   void clear() { count_ = 0; }
 
   /// How many of the latest updates must be searched to find all traffic after `time`.

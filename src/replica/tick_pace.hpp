@@ -28,9 +28,9 @@ class TickPace {
   }
 
  private:
-  static constexpr Duration kOverloaded = std::chrono::milliseconds(2);
+  static constexpr Duration kOverloaded = std::chrono::milliseconds(3);
   static constexpr Duration kMostLateness = std::chrono::milliseconds(20);
-  static constexpr int kTicksAveraged = 24;
+  static constexpr int kTicksAveraged = 32;
   static constexpr int kSpanPerLateness = 5;
   static constexpr Duration kLeastHold = std::chrono::seconds(2);
   static constexpr std::uint64_t kHoldSpreadMs = 2000;

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 #include "runtime/scheduling.hpp"
 
@@ -168,7 +169,9 @@ void Driver::receive() {
     const Time done = Clock::now();
     const bool more = deliveries.size() == Inbox::kBatch || done - now > kStaleLook;
     if (!more || done >= limit) {
-      context_.backlogged = more && !deliveries.empty();
+      // Once can be a single large batch.
+      const bool unfinished = more && !deliveries.empty();
+      context_.backlogged = std::exchange(unfinished_, unfinished) && unfinished;
       break;
     }
   }

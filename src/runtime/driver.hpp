@@ -53,6 +53,8 @@ class Driver : private Network {
   Outbox outbox_;
   Egress egress_;
   Impairer impairer_;
+  /// The last turn left datagrams in the socket.
+  bool unfinished_ = false;
   bool deaf_ = false;
   bool mute_ = false;
   mutable std::recursive_mutex mutex_;

@@ -131,7 +131,11 @@ void Totals::restore(const Columns& entries) {
 
 void Totals::freeze() {
   add_queued(queue_.capacity());
-  std::ranges::copy(residuals_.all(), frozen_.emplace(keys()).residuals.all().begin());
+  if (!frozen_residuals_) {
+    frozen_residuals_.emplace(keys(), Touch::kNow);
+  }
+  std::ranges::copy(residuals_.all(), frozen_residuals_->all().begin());
+  frozen_ = Frozen{{}, 0};
 }
 
 bool Totals::read_frozen(std::uint32_t count, std::vector<Entry>& out) {
@@ -152,7 +156,7 @@ bool Totals::read_frozen(std::uint32_t count, std::vector<Entry>& out) {
   std::size_t size = out.size();
   out.resize(size + (end - begin));
   for (std::uint32_t key = begin; key < end; ++key) {
-    out[size] = {Key{key}, residual::unpack(frozen_->residuals[key]) += bases_[key]};
+    out[size] = {Key{key}, residual::unpack((*frozen_residuals_)[key]) += bases_[key]};
     size += (out[size].counts.bytes | out[size].counts.packets) != 0 ? 1 : 0;
   }
   out.resize(size);

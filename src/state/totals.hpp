@@ -57,11 +57,9 @@ class Totals final : public Watch {
 
  private:
   struct Frozen {
-    explicit Frozen(std::size_t keys) : residuals(keys, Touch::kNow) {}
-    Pages<std::uint32_t> residuals;
     /// The old value of each base that has changed and is still to be read.
     absl::flat_hash_map<Key, Counts> bases;
-    std::uint32_t next_key = 0;
+    std::uint32_t next_key;
   };
 
   // These change where counts are kept, and no total.
@@ -76,6 +74,8 @@ class Totals final : public Watch {
   mutable std::uint64_t added_ = 0;
   mutable std::uint64_t batch_due_;
   mutable std::optional<Frozen> frozen_;
+  /// Kept from one freeze to the next, because touching fresh memory would stall the node.
+  std::optional<Pages<std::uint32_t>> frozen_residuals_;
   bool pristine_ = true;
   Counts sum_;
   Columns decoded_;

@@ -1,6 +1,7 @@
 #include "sync/repair.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace tallycast {
 namespace {
@@ -26,7 +27,11 @@ Repairer::Repairer(Context& context, Ledger& ledger, const SwitchLink& link, con
 
 void Repairer::on_gap(Topic topic, const RangeRequest& gap, Time now) {
   if (context_->cluster.tuning.repair_by_sequence && gap.count <= kMostAskedAtOnce && gap_budget_.spend(1, now)) {
-    context_->send(peers_->any(), gap, topic);
+    // Gaps that are seen together go to one peer, which then wakes once.
+    if (std::exchange(gap_seen_, now) != now) {
+      gap_peer_ = peers_->any();
+    }
+    context_->send(gap_peer_, gap, topic);
     ++context_->metrics.repair_requests_sent;
     gap_answered_by_ = now + link_->timeout();
   }

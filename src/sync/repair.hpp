@@ -41,6 +41,8 @@ class Repairer {
   const SwitchLink* link_;
   const Peers* peers_;
   Budget gap_budget_;
+  Time gap_seen_ = kLongAgo;
+  NodeId gap_peer_{};
   Time gap_answered_by_ = kLongAgo;
   bool needs_snapshot_ = false;
 };

@@ -10,6 +10,8 @@ using namespace std::chrono_literals;
 /// A node that takes an older image would have too much to repair after it.
 constexpr Duration kRecent = 200ms;
 constexpr Duration kKeptAfterUse = 500ms;
+constexpr std::size_t kMostClients = 12;
+constexpr Duration kClientKept = 50ms;
 constexpr std::size_t kMostImages = 3;
 constexpr Duration kBetweenImages = 20ms;
 constexpr Duration kBetweenSteps = 50us;
@@ -52,11 +54,22 @@ const Buffer* SnapshotServer::image(std::uint64_t id) const {
   return found == images_.end() ? nullptr : &found->bytes;
 }
 
+/// Sending the rest elsewhere keeps a mass restart from piling on to one node. A witness has nowhere else to go.
+bool SnapshotServer::has_room_for(NodeId client, Time now) {
+  std::erase_if(clients_, [now](const auto& seen) { return now - seen.second > kClientKept; });
+  return clients_.size() < kMostClients || clients_.contains(client) || role_of(client) == Role::kWitness;
+}
+
 void SnapshotServer::serve(NodeId to, const SnapshotRequest& request, Time now) {
   const auto found = std::ranges::find_if(images_, [&](const Image& image) {
     return request.image == 0 ? now < image.recent_until && now - image.captured <= request.most_age_us * 1us
                               : image.id == request.image;
   });
+  if (request.image == 0 && !has_room_for(to, now)) {
+    context_->send(to, SnapshotWait{false});
+    return;
+  }
+  clients_[to] = now;
   if (found != images_.end()) {
     send_pages(to, *found, request.runs, now);
     return;
@@ -114,8 +127,9 @@ Time SnapshotClient::poll(bool wanted, Time now) {
     transfer_.reset();
   }
   if (!transfer_) {
+    // A replica is second choice, because making an image delays its flags.
     // A witness may fold in only what another witness has, or two could each hold sums that the other cannot take.
-    const bool from_witness = role_of(context_->self) == Role::kWitness || attempts_++ % 2 == 1;
+    const bool from_witness = role_of(context_->self) == Role::kWitness || attempts_++ % 2 == 0;
     transfer_ = Transfer{.server = from_witness ? peers_->witness() : peers_->any(), .window = kFirstWindow};
   }
   ask(*transfer_, now);

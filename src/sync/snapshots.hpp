@@ -38,6 +38,7 @@ class SnapshotServer {
     Buffer bytes;
   };
 
+  bool has_room_for(NodeId client, Time now);
   void send_pages(NodeId to, Image& image, const std::vector<PageRun>& runs, Time now);
 
   Context* context_;
@@ -46,6 +47,8 @@ class SnapshotServer {
   Image next_;
   /// Oldest first.
   std::deque<Image> images_;
+  /// When each last asked.
+  std::map<NodeId, Time> clients_;
   Budget pages_;
 };
 
