@@ -1,5 +1,8 @@
 # Which keys the detector follows
 
+This is the first design, built on a residual for each key. [lazy-merge.md](lazy-merge.md) says what replaced the
+residual, and how recall then allowed the fast leak that is rejected below. `detect_speed` was removed at that point.
+
 ## The problem
 
 A subscriber merges up to 40 million entries a second over 2 million keys, in a third of a core. A ring of time slots

@@ -78,7 +78,7 @@ class Detector::State {
       return;
     }
     // Windows this far behind the rest are past recall. A healed ingress's backlog would only make work.
-    const bool is_recent = recent_.latest_end() - update.end < grid_.slot() * kSlotsRecalled;
+    const bool is_recent = std::min(recent_.latest_end(), now) - update.end < grid_.slot() * kSlotsRecalled;
     for (const Entry& entry : update.entries) {
       if (const auto found = by_key_.find(entry.key); found != by_key_.end()) {
         add(*found->second, Amount::of(entry.counts), update.id.publisher, now);
