@@ -18,7 +18,7 @@ using namespace std::chrono_literals;
 /// Input that never lets up must not starve the timers, or a reader who waits for the lock.
 constexpr Duration kMostReceiving = 6ms;
 constexpr Duration kStaleLook = 1ms;
-constexpr std::size_t kPortsPerThread = 50;
+constexpr std::size_t kPortsPerThread = 16;
 /// A subscriber's socket should hold a few ticks from every publisher.
 constexpr std::size_t kBufferPerPublisher = 8192;
 /// A fan-out waits there for the device, and so do datagrams for a dead neighbour until its lookup fails.
@@ -45,7 +45,7 @@ unsigned egress_threads(const Cluster& cluster, Role role) {
   const std::size_t leaves = std::max<std::size_t>(cluster.leaves.size(), 1);
   const std::size_t ports =
       role == Role::kSwitch && !cluster.leaves.empty() ? leaves : cluster.replicas.size() / leaves;
-  const auto threads = std::min<unsigned>(ports / kPortsPerThread, std::thread::hardware_concurrency() / 2);
+  const auto threads = std::min<unsigned>(ports / kPortsPerThread, std::thread::hardware_concurrency() / 4);
   return threads > 1 ? threads : 0;
 }
 

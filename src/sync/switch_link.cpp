@@ -30,7 +30,9 @@ Duration batch_interval(const Cluster& cluster) {
     return cluster.tuning.switch_batch;
   }
   // A replica's cost for a small batch is mostly in waking with cold caches.
-  return std::clamp<Duration>(std::ssize(cluster.replicas) * 12us, 500us, 3ms);
+  // One that does not take every topic costs less.
+  const auto full = std::ranges::count(cluster.replicas, true, &NodeSpec::serves_peers);
+  return std::clamp<Duration>((std::ssize(cluster.replicas) * 5us) + (full * 7us), 500us, 3ms);
 }
 
 SwitchLink::SwitchLink(Context& context, Interest interest, Buffer groups)
