@@ -36,6 +36,7 @@ class Faults:
             self.witness_disks_in_turn,
             self.replicas_restarted,
             self.replica_paused,
+            self.replica_stutters,
             self.partition,
             self.heavy_loss,
             self.mixture,
@@ -177,6 +178,15 @@ class Faults:
         await asyncio.sleep(self.random.choice((0.05, 1, 5)))
         await self.cluster.start([replica])
         await waiting
+
+    async def replica_stutters(self) -> None:
+        """Like a host that is short of cores: it runs in bursts so brief that they end at any point of a tick."""
+        replica = self.some_replicas()[0]
+        for _ in range(15):
+            await self.cluster.pause([replica])
+            await asyncio.sleep(0.1)
+            await self.cluster.start([replica])
+            time.sleep(self.random.uniform(0, 0.0005))
 
     async def partition(self) -> None:
         cluster = self.cluster
