@@ -58,7 +58,11 @@ Driver::Driver(const Cluster& cluster, Role role, std::uint16_t id, const Impair
       inbox_(socket_),
       outbox_(socket_),
       egress_(socket_, egress_threads(cluster, role)),
-      impairer_(impairment, context_.self, context_.metrics) {}
+      impairer_(impairment, context_.self, context_.metrics) {
+  if (impairer_.active()) {
+    socket_.time_arrivals();
+  }
+}
 
 const NodeSpec& Driver::spec() const { return context_.cluster.nodes(role_of(context_.self))[index_of(context_.self)]; }
 

@@ -38,7 +38,8 @@ void Impairer::lose(Bytes datagram) {
 }
 
 void Impairer::take(NodeId from, const Delivery& delivery, Time now) {
-  const Time due = now + impairment_.delay;
+  // A link's delay runs from the sending, not from when this node got round to its socket.
+  const Time due = now - delivery.waited + impairment_.delay;
   Train on_time{.segment = delivery.segment};
   on_time.bytes.reserve(delivery.bytes.size());
   const auto alone = [&](Bytes datagram, Duration later) {

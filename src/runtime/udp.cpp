@@ -64,6 +64,11 @@ Socket::Socket(const Cluster& cluster, NodeId self)
           fmt::format("{} cannot listen on {}", name_of(self), cluster.nodes(role_of(self))[index_of(self)].address));
 }
 
+void Socket::time_arrivals() const {
+  const int on = 1;
+  checked(setsockopt(fd(), SOL_SOCKET, SO_TIMESTAMPNS, &on, sizeof on), "cannot ask for arrival times");
+}
+
 std::optional<NodeId> Socket::node_at(const sockaddr_in& address) const {
   const auto found = nodes_.find(key_of(address));
   return found == nodes_.end() ? std::nullopt : std::optional(found->second);
@@ -180,6 +185,12 @@ std::span<const Delivery> Inbox::receive() {
         delivery.segment = value;
       } else if (note->cmsg_level == SOL_SOCKET && note->cmsg_type == SO_RXQ_OVFL) {
         overflows_ = value;
+      } else if (note->cmsg_level == SOL_SOCKET && note->cmsg_type == SCM_TIMESTAMPNS) {
+        timespec arrived{};
+        std::memcpy(&arrived, CMSG_DATA(note), sizeof arrived);
+        const Duration waited = std::chrono::system_clock::now().time_since_epoch() -
+                                std::chrono::seconds(arrived.tv_sec) - Duration(arrived.tv_nsec);
+        delivery.waited = std::max(waited, Duration{});
       }
     }
     prepare(index);

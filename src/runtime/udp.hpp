@@ -25,6 +25,7 @@ class Socket {
   /// The family is zero for a node that the cluster lacks.
   [[nodiscard]] const sockaddr_in& address_of(NodeId node) const { return addresses_.at(raw(node)); }
   [[nodiscard]] std::optional<NodeId> node_at(const sockaddr_in& address) const;
+  void time_arrivals() const;
   /// What the kernel granted for SO_RCVBUF or SO_SNDBUF.
   [[nodiscard]] std::size_t buffer_bytes(int option) const;
   /// A send has found the buffer full. These two may be called from any thread.
@@ -88,6 +89,8 @@ struct Delivery {
   std::optional<NodeId> from;
   Bytes bytes;
   std::size_t segment = 0;
+  /// How long it lay in the socket. Zero unless Socket::time_arrivals was called.
+  Duration waited{};
 
   void for_each(const auto& take) const {
     for (Bytes rest = bytes; !rest.empty();) {
@@ -113,7 +116,7 @@ class Inbox {
   struct Parts {
     iovec bytes{};
     sockaddr_in from{};
-    alignas(cmsghdr) std::array<std::uint8_t, 2 * CMSG_SPACE(sizeof(int))> control{};
+    alignas(cmsghdr) std::array<std::uint8_t, (2 * CMSG_SPACE(sizeof(int))) + CMSG_SPACE(sizeof(timespec))> control{};
   };
 
   void prepare(std::size_t index);

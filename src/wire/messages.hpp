@@ -48,7 +48,7 @@ struct Update {
   UpdateHeader header;
   Bytes block;
 
-  static std::optional<Update> open(Frame frame) {
+  [[gnu::flatten]] static std::optional<Update> open(Frame frame) {
     UpdateHeader header;
     Reader reader(frame.body());
     reader(header);
