@@ -207,6 +207,7 @@ def usage(pid: int, data: Path) -> dict[str, float]:
     return {
         "t": time.monotonic(),
         "cpu_s": (int(stat[11]) + int(stat[12])) / os.sysconf("SC_CLK_TCK"),
+        "wait_s": max(int(path.read_text().split()[1]) for path in Path(f"/proc/{pid}/task").glob("*/schedstat")) / 1e9,
         "memory": int(stat[21]) * os.sysconf("SC_PAGE_SIZE"),
         "descriptors": len(os.listdir(f"/proc/{pid}/fd")),
         "disk": sum(path.stat().st_size for path in data.iterdir()),

@@ -4,10 +4,12 @@ import math
 from collections.abc import Iterator
 from statistics import median
 
-from exactness import Facts, Finding
+from exactness import Facts, Finding, Span
 from record import FIRST_FLOOD_KEY, Event, History
 
 DETECT_S = 0.05
+STARVED_S = 0.1  # Of waiting for a core, between two samples.
+RECOVERY_S = 3
 CLOCK_S = 0.002  # An alert's time is cut to a millisecond, and converted from the wall clock.
 
 
@@ -29,12 +31,26 @@ def flagged_at(answer: Event, key: int) -> float:
     return float(min((alert["started"] for alert in answer["alerts"] if alert["key"] == key), default=math.inf))
 
 
+def starved_spans(history: History) -> list[Span]:
+    """When some replica may have been publishing longer ticks because it had waited for a core."""
+    spans = []
+    latest: dict[tuple[str, int], Event] = {}
+    for sample in history("usage"):
+        before = latest.get((sample["node"], sample["life"]), sample)
+        latest[sample["node"], sample["life"]] = sample
+        if sample["node"].startswith("replica") and sample["wait_s"] - before["wait_s"] > STARVED_S:
+            spans.append((before["t"], sample["t"] + RECOVERY_S))
+    return spans
+
+
 def check_floods(history: History, _: Facts) -> Iterator[Finding]:
+    starved = starved_spans(history)
     for flood in filter(offered_as_planned, history("flood")):
         began, what = flood["slots"][0], f"{flood['share']} times the limit ({flood['during']})"
         ingress_waits = sorted(wait for node, wait in flood["waits"].items() if node.startswith("replica"))
         # A late tick spreads its counts over a longer span, which can thin a brief flood to under the limit.
-        thinned = flood["share"] < 2 and ingress_waits[len(ingress_waits) * 9 // 10] > 0.005
+        late_ticks = ingress_waits[len(ingress_waits) * 9 // 10] > 0.005 or any(a < began < b for a, b in starved)
+        thinned = flood["share"] < 2 and late_ticks
         for answer in flood["late"]:
             delay, wait = flagged_at(answer, flood["key"]) - began, path_wait(flood["waits"], answer["replica"])
             who = f"replica {answer['replica']}, {what}, {wait * 1000:.0f} ms without a core"

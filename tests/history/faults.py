@@ -178,6 +178,8 @@ class Faults:
         await asyncio.sleep(self.random.choice((0.05, 1, 5)))
         await self.cluster.start([replica])
         await waiting
+        await self.hold(0.3)
+        await self.probes.flood(self.name, self.cluster.replicas, 1.15, 30)
 
     async def replica_stutters(self) -> None:
         """Like a host that is short of cores: it runs in bursts so brief that they end at any point of a tick."""

@@ -89,6 +89,11 @@ def paused(t0: float, t1: float, *names: str) -> Callable[[Events], None]:
     return add("node", *(node(name, action, t) for name in names for action, t in (("pause", t0), ("resume", t1))))
 
 
+def waited(t: float) -> Callable[[Events], None]:
+    return add("usage", *({"node": "replica 0", "life": 2, "t": t + 2 * i, "wait_s": i} for i in (0, 1)))
+
+
+BRIEF_MISS = change("flood", share=1.15, early=[], late=[alerts(21, None)])
 STALE = {"fresh": False, "age_ms": None}
 SLOW_FLAG = change("flood", early=[alerts(20.05, None)], late=[alerts(21, 20.07)])
 
@@ -129,6 +134,8 @@ CASES: dict[str, tuple[str, list[Callable[[Events], None]]]] = {
     "all lose a saved call": ("breach P6 saved is kept", [change("settle", totals=[[OLD, 1, 1]])]),
     "a stamp is issued twice": ("breach P7 stamp", [change("publish", acks=[["epoch", 0, 1]])]),
     "a flood is missed": ("late P8 missed", [change("flood", early=[], late=[alerts(21, None)])]),
+    "a brief one, just after starving": ("starved P8 missed", [BRIEF_MISS, waited(17)]),
+    "a brief one, long after starving": ("late P8 missed", [BRIEF_MISS, waited(10)]),
     "a flood is flagged late": ("late P8 in 50 ms", [SLOW_FLAG]),
     "late, for want of a core": ("starved P8 in 50 ms", [SLOW_FLAG, change("flood", waits={"replica 1": 0.03})]),
     "later than its wait explains": ("late P8 in 50 ms", [SLOW_FLAG, change("flood", waits={"replica 1": 0.005})]),
