@@ -36,6 +36,7 @@ struct NodeSpec {
   /// Replicas only. False: it does not take every topic, so peers never ask it for repairs or snapshots.
   bool serves_peers = true;
   /// Replicas and witnesses, when there are leaves: the one to try first. By default they are dealt in turn.
+  /// A leaf that names one is in the second tier: it takes its frames from that leaf, which must name none.
   std::optional<std::uint16_t> leaf;
 };
 
@@ -64,8 +65,15 @@ struct Tuning {
   Duration switch_batch{};
   /// Sending threads in each switch or leaf. Zero: chosen from the size of the cluster.
   unsigned switch_threads = 0;
-  /// The largest datagram from a switch to a leaf. Above 1,472, frames on that hop share datagrams.
+  /// The largest datagram on the way to a leaf. Above 1,472, frames on that hop share datagrams.
   std::size_t trunk_bytes = 1472;
+  /// How long a leaf may be silent, beyond a round trip, before its subscribers move to another.
+  Duration leaf_patience = std::chrono::milliseconds(8);
+  /// How long a stream that is known to be behind must stand still before its updates count as lost, and not as late.
+  Duration repair_grace = std::chrono::milliseconds(1);
+  /// The most updates that a replica asks for in a second, and about the most updates, or pages of a snapshot, that any
+  /// node serves.
+  unsigned repairs_per_s = 250'000;
   /// Recent updates kept in memory for repairs. Half a second of the cluster's traffic suits a replica.
   std::size_t replica_retain_bytes = std::size_t{32} << 20U;
   std::size_t witness_retain_bytes = std::size_t{128} << 20U;

@@ -23,6 +23,8 @@ void declare_options(CLI::App& app, Options& options) {
   app.add_option("--seed", options.seed, "In place of the scenario's")->check(any_count);
   app.add_option("--seconds", options.seconds, "In place of the scenario's");
   app.add_option("--leaves", options.leaves, "In place of the scenario's")->check(CLI::Range(kMaxLeaves));
+  app.add_option("--first-tier", options.first_tier, "The switches feed this many leaves, which feed the others")
+      ->check(CLI::Range(kMaxLeaves));
   app.add_option("--set", options.settings, "NAME=VALUE, for a key of the cluster file's [tuning]")
       ->allow_extra_args(false);
   auto* hosts = app.add_option("--hosts", options.hosts, "ADDRESS[:PORT],... Start the same command on each")

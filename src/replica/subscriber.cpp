@@ -148,7 +148,8 @@ Time Subscriber::poll(Time now) {
 }
 
 Time Subscriber::compare_vectors(Time now) {
-  const Time overdue = caught_up_ ? readable_.of_two() + kReceiptsOverdue : kLongAgo;
+  const Duration patience = std::max(kReceiptsOverdue, context_->cluster.tuning.repair_grace);
+  const Time overdue = caught_up_ ? readable_.of_two() + patience : kLongAgo;
   if (now < overdue) {
     comparisons_ = 0;
     if (context_->metrics.pinned_bytes == 0 || now - compared_at_ < kPinnedCheck) {

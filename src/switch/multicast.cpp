@@ -9,8 +9,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kLapse = 2s;
+constexpr std::size_t kMostPadding = 10'000;
 
-/// Between a switch and a leaf, frames may lie end to end in one large datagram.
+/// On the way to a leaf, frames may lie end to end in one large datagram.
 std::vector<Train> make_trunks(std::span<const Bytes> frames, std::size_t most_bytes) {
   std::vector<Train> trunks;
   for (const Bytes frame : frames) {
@@ -122,8 +123,11 @@ void Multicast::send(std::span<const Departure> batch) {
     if (chosen_.empty()) {
       continue;
     }
-    // With few ports, sends are cheap and the subscribers' bandwidth counts for more.
-    const std::size_t train_cost = std::clamp<std::size_t>(ports->size() * 24, 600, 10'000);
+    // With few ports, sends are cheap and the subscribers' bandwidth counts for more. A leaf is near its subscribers,
+    // so there it does not.
+    const std::size_t train_cost = role_of(context_->self) == Role::kLeaf
+                                       ? kMostPadding
+                                       : std::clamp<std::size_t>(ports->size() * 24, 600, kMostPadding);
     Fanout fanout{ports, subscription.interest == Interest::kEverything && trunk_bytes > kMaxDatagram
                              ? make_trunks(chosen_, trunk_bytes)
                              : make_trains(chosen_, train_cost)};

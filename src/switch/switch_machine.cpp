@@ -34,8 +34,10 @@ bool SwitchMachine::may_multicast(NodeId from, const Frame& frame) const {
       frame.kind() == Kind::kUpdate ? raw(frame.topic()) < context_->layout.topics() : frame.topic() >= kProgressTopic;
   const bool is_receipt = frame.kind() == Kind::kProgress || frame.kind() == Kind::kSaved;
   const Role sender = is_receipt ? Role::kWitness : Role::kReplica;
-  return known_topic &&
-         (upstream_ ? role_of(from) == Role::kSwitch : frame.sender() == from && role_of(from) == sender);
+  if (upstream_) {
+    return known_topic && role_of(from) == (upstream_->uses_leaf() ? Role::kLeaf : Role::kSwitch);
+  }
+  return known_topic && frame.sender() == from && role_of(from) == sender;
 }
 
 void SwitchMachine::receive(NodeId from, Bytes datagram, Time now) {
@@ -43,6 +45,9 @@ void SwitchMachine::receive(NodeId from, Bytes datagram, Time now) {
   if (!frame || !is_multicast(frame->kind()) || frame->layout() != context_->layout.tag()) {
     control(from, datagram, now);
     return;
+  }
+  if (upstream_ && role_of(from) == Role::kLeaf) {
+    upstream_->hear_leaf(now);
   }
   while (frame) {
     enqueue(from, *frame);

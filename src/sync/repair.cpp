@@ -8,8 +8,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// A hole is often only reordering.
-constexpr Duration kGrace = 1ms;
+constexpr Duration kRecheck = 1ms;
 constexpr Duration kHopeless = 2s;
 constexpr std::uint16_t kMostAskedAtOnce = 256;
 constexpr std::uint64_t kMostOutstanding = 1024;
@@ -17,16 +16,33 @@ constexpr std::uint64_t kMostOutstanding = 1024;
 constexpr std::uint64_t kMostRepaired = 32'768;
 constexpr unsigned kAttemptsAtWitnesses = 4;
 constexpr double kGapRequestsPerSecond = 2000;
-constexpr double kServedBytesPerSecond = 200e6;
-constexpr double kServedBurstBytes = 2e6;
+constexpr double kUsualRepairBytes = 800;
+
+/// The cluster's limit on repairs, in units of which one repair costs `each`.
+Budget repair_budget(const Tuning& tuning, double each) {
+  const double per_second = tuning.repairs_per_s;
+  return {per_second * each, std::max(per_second / 100, 2.0 * kMostAskedAtOnce) * each};
+}
 
 }  // namespace
 
 Repairer::Repairer(Context& context, Ledger& ledger, const SwitchLink& link, const Peers& peers)
-    : context_(&context), ledger_(&ledger), link_(&link), peers_(&peers), gap_budget_(kGapRequestsPerSecond, 32) {}
+    : context_(&context),
+      ledger_(&ledger),
+      link_(&link),
+      peers_(&peers),
+      gap_budget_(kGapRequestsPerSecond, 32),
+      asked_(repair_budget(context.cluster.tuning, 1)) {}
+
+/// Replicas behind one slow link all lack the same updates, and must not fill it with a copy for each. Witnesses are
+/// few, and everything waits for them.
+bool Repairer::may_ask(std::uint64_t updates, Time now) {
+  return role_of(context_->self) == Role::kWitness || asked_.spend(static_cast<double>(updates), now);
+}
 
 void Repairer::on_gap(Topic topic, const RangeRequest& gap, Time now) {
-  if (context_->cluster.tuning.repair_by_sequence && gap.count <= kMostAskedAtOnce && gap_budget_.spend(1, now)) {
+  if (context_->cluster.tuning.repair_by_sequence && gap.count <= kMostAskedAtOnce && gap_budget_.spend(1, now) &&
+      may_ask(gap.count, now)) {
     // Gaps that are seen together go to one peer, which then wakes once.
     if (std::exchange(gap_seen_, now) != now) {
       gap_peer_ = peers_->any();
@@ -87,7 +103,7 @@ Time Repairer::due(const Stream& stream) const {
     return stream.repair.due;
   }
   // The answer to a request by sequence may be on its way, and a second request would double the repair.
-  const Time earliest = stream.repair.since + kGrace;
+  const Time earliest = stream.repair.since + context_->cluster.tuning.repair_grace;
   return std::clamp(gap_answered_by_, earliest, earliest + link_->timeout());
 }
 
@@ -147,18 +163,20 @@ Time Repairer::poll(Time now) {
     Stream::Repair& repair = stream->repair;
     // The timeout may have shrunk since the last request.
     repair.due = std::min(repair.due, now + link_->backoff(8));
-    if (due(*stream) <= now && outstanding < kMostOutstanding) {
+    if (due(*stream) <= now && outstanding < kMostOutstanding && may_ask(kMostAskedAtOnce, now)) {
       peer = peer ? peer : peers_->any();
       RepairRequest& request = requests[whom_to_ask(*stream, *peer)];
-      if (const std::uint64_t asked = ask(*stream, kMostAskedAtOnce, request, now); asked > 0) {
+      const std::uint64_t asked = ask(*stream, kMostAskedAtOnce, request, now);
+      asked_.earn(static_cast<double>(kMostAskedAtOnce - asked));
+      if (asked > 0) {
         outstanding += asked;
         ++repair.attempts;
         repair.due = now + link_->backoff(std::clamp(repair.attempts / 4, 1U, 8U));
       } else {
-        repair.due = now + kGrace;
+        repair.due = now + kRecheck;
       }
     }
-    next = std::min(next, std::max(due(*stream), now + kGrace));
+    next = std::min(next, std::max(due(*stream), now + kRecheck));
   }
   for (const auto& [to, request] : requests) {
     if (!request.runs.empty()) {
@@ -169,7 +187,8 @@ Time Repairer::poll(Time now) {
   return next;
 }
 
-RepairServer::RepairServer(Context& context) : context_(&context), bytes_(kServedBytesPerSecond, kServedBurstBytes) {}
+RepairServer::RepairServer(Context& context)
+    : context_(&context), bytes_(repair_budget(context.cluster.tuning, kUsualRepairBytes)) {}
 
 bool RepairServer::send(NodeId to, Bytes frame, Time now) {
   if (!bytes_.spend(static_cast<double>(std::max(frame.size(), kMaxDatagram / 2)), now)) {

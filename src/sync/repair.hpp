@@ -34,6 +34,7 @@ class Repairer {
   [[nodiscard]] NodeId whom_to_ask(const Stream& stream, NodeId peer) const;
   /// Adds the stream's first holes to the request, up to `room` updates. Returns how many it added.
   std::uint64_t ask(Stream& stream, std::uint64_t room, RepairRequest& request, Time now);
+  bool may_ask(std::uint64_t updates, Time now);
   [[nodiscard]] Duration foreign_patience() const;
 
   Context* context_;
@@ -41,6 +42,7 @@ class Repairer {
   const SwitchLink* link_;
   const Peers* peers_;
   Budget gap_budget_;
+  Budget asked_;
   Time gap_seen_ = kLongAgo;
   NodeId gap_peer_{};
   Time gap_answered_by_ = kLongAgo;

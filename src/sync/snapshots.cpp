@@ -15,7 +15,6 @@ constexpr Duration kClientKept = 50ms;
 constexpr std::size_t kMostImages = 3;
 constexpr Duration kBetweenImages = 20ms;
 constexpr Duration kBetweenSteps = 50us;
-constexpr double kPagesPerSecond = 250'000;
 constexpr std::uint32_t kFirstWindow = 64;
 constexpr std::uint32_t kMostWindow = 1024;
 
@@ -41,7 +40,7 @@ std::span<Byte> page_of(std::span<Byte> image, std::uint32_t page) {
 }  // namespace
 
 SnapshotServer::SnapshotServer(Context& context, Ledger& ledger)
-    : context_(&context), ledger_(&ledger), pages_(kPagesPerSecond, 2 * kMostWindow) {}
+    : context_(&context), ledger_(&ledger), pages_(context.cluster.tuning.repairs_per_s, 2 * kMostWindow) {}
 
 std::uint64_t SnapshotServer::build(Time now) {
   builder_.emplace(*ledger_);

@@ -18,10 +18,20 @@ constexpr Duration kUnanswered = 300ms;
 constexpr Duration kSettling = 300ms;
 constexpr Duration kMostBackoff = 60ms;
 constexpr Duration kUplinkSampled = 500ms;
-/// Receipts come every few milliseconds, so a leaf that brings nothing for this long, plus a round trip, is dead.
-constexpr Duration kLeafSilence = 8ms;
 /// Two clocks may run apart by one part in this many.
 constexpr std::int64_t kDriftDivisor = 1000;
+
+/// The leaves that a node may take its frames from. None if it takes them from the switches.
+std::vector<std::size_t> usable_leaves(const Cluster& cluster, NodeId node) {
+  const bool is_leaf = role_of(node) == Role::kLeaf;
+  std::vector<std::size_t> usable;
+  for (std::size_t index = 0; index < cluster.leaves.size(); ++index) {
+    if (!is_leaf || (cluster.leaves[index_of(node)].leaf && !cluster.leaves[index].leaf)) {
+      usable.push_back(index);
+    }
+  }
+  return usable;
+}
 
 }  // namespace
 
@@ -44,8 +54,8 @@ SwitchLink::SwitchLink(Context& context, Interest interest, Buffer groups)
       switches_(context.cluster.switches.size()),
       home_(context.cluster.tuning.spread_over_switches ? index_of(context.self) % switches_.size() : 0),
       current_(home_),
-      uses_leaf_(role_of(context.self) != Role::kLeaf && !context.cluster.leaves.empty()) {
-  if (uses_leaf_) {
+      leaves_(usable_leaves(context.cluster, context.self)) {
+  if (uses_leaf()) {
     const NodeSpec& spec = context.cluster.nodes(role_of(context.self)).at(index_of(context.self));
     leaf_ = home_leaf_ = spec.leaf.value_or(index_of(context.self) % context.cluster.leaves.size());
   }
@@ -57,8 +67,7 @@ std::optional<RangeRequest> SwitchLink::observe(NodeId from, const Frame& frame,
     return std::nullopt;
   }
   if (role_of(from) == Role::kLeaf) {
-    leaf_heard_ = now;
-    leaf_attempts_ = 0;
+    hear_leaf(now);
   } else if (role_of(from) != Role::kSwitch) {
     return std::nullopt;
   }
@@ -90,6 +99,11 @@ std::optional<RangeRequest> SwitchLink::observe(NodeId from, const Frame& frame,
   ++context_->metrics.sequence_gaps;
   const std::uint64_t missed = std::min<std::uint64_t>(raw(stamp.sequence) - raw(before) - 1, UINT16_MAX);
   return RangeRequest{stamp.epoch, Sequence{raw(stamp.sequence) - missed}, static_cast<std::uint16_t>(missed)};
+}
+
+void SwitchLink::hear_leaf(Time now) {
+  leaf_heard_ = now;
+  leaf_attempts_ = 0;
 }
 
 void SwitchLink::on_welcome(NodeId from, const Welcome& welcome, Time now) {
@@ -223,11 +237,11 @@ void SwitchLink::hello(NodeId to, Interest interest, Time now) {
 }
 
 Time SwitchLink::poll(Time now) {
-  Time next = uses_leaf_ ? poll_leaf(now) : kNever;
+  Time next = uses_leaf() ? poll_leaf(now) : kNever;
   for (std::size_t index = 0; index < switches_.size(); ++index) {
     Switch& known = switches_[index];
     if (now >= known.hello_due) {
-      hello(node_id(Role::kSwitch, index), uses_leaf_ ? Interest::kNothing : interest_, now);
+      hello(node_id(Role::kSwitch, index), uses_leaf() ? Interest::kNothing : interest_, now);
       known.hello_sent = now;
       known.hello_due = now + std::clamp(timeout(), kHelloRetry, kHelloInterval);
     }
@@ -256,20 +270,23 @@ Time SwitchLink::poll_leaf(Time now) {
   if (leaf_moved_at_ == kLongAgo) {
     leaf_moved_at_ = now;
   }
+  // Receipts come every few milliseconds, so a leaf that brings nothing for this long, plus a round trip, is dead.
+  const Duration patience = context_->cluster.tuning.leaf_patience;
   const auto silent_at = [&] {
     Time expected = std::max(leaf_heard_, leaf_moved_at_);
     // A node that only publishes can count on nothing but the acknowledgment of its own updates.
     if (interest_ == Interest::kSavedOnly) {
-      expected = echoed_ > leaf_heard_ ? std::max(expected, echoed_) + kLeafSilence : expected + (2 * kHelloInterval);
+      expected = echoed_ > leaf_heard_ ? std::max(expected, echoed_) + patience : expected + (2 * kHelloInterval);
     }
-    return expected + kLeafSilence + (timeout() * (1 + std::min(leaf_attempts_, 4U)));
+    return expected + patience + (timeout() * (1 + std::min(leaf_attempts_, 4U)));
   };
   if (now >= silent_at()) {
     ++leaf_attempts_;
     ++context_->metrics.leaf_moves;
     // A random choice spreads a dead leaf's subscribers over the others.
-    const std::size_t leaves = context_->cluster.leaves.size();
-    move_leaf((leaf_ + 1 + (context_->random() % std::max<std::size_t>(1, leaves - 1))) % leaves, now);
+    const auto place = static_cast<std::size_t>(std::ranges::find(leaves_, leaf_) - leaves_.begin());
+    const std::size_t step = 1 + (context_->random() % std::max<std::size_t>(1, leaves_.size() - 1));
+    move_leaf(leaves_[(place + step) % leaves_.size()], now);
   }
   if (now >= leaf_hello_due_) {
     hello(node_id(Role::kLeaf, leaf_), interest_, now);

@@ -15,12 +15,17 @@ Duration batch_interval(const Cluster& cluster);
 
 class SwitchLink {
  public:
-  /// `groups` is for Interest::kSomeTopics. Replicas and witnesses subscribe at a leaf if the cluster has any.
+  /// `groups` is for Interest::kSomeTopics. Replicas and witnesses subscribe at a leaf if the cluster has any, and
+  /// leaves of the second tier at one of the first.
   SwitchLink(Context& context, Interest interest, Buffer groups);
 
   /// Shows it every admitted frame. Returns the stamps that the frame reveals as missed, if any.
   std::optional<RangeRequest> observe(NodeId from, const Frame& frame, Time now);
+  /// In place of observe(), for a frame from a leaf that is passed on unread.
+  void hear_leaf(Time now);
   Time poll(Time now);
+
+  [[nodiscard]] bool uses_leaf() const { return !leaves_.empty(); }
 
   /// The switch to send through.
   [[nodiscard]] NodeId current() const { return node_id(Role::kSwitch, current_); }
@@ -93,7 +98,7 @@ class SwitchLink {
   std::size_t detour_ = 0;
   Time detour_due_ = kLongAgo;
 
-  bool uses_leaf_;
+  std::vector<std::size_t> leaves_;
   std::size_t home_leaf_ = 0;
   std::size_t leaf_ = 0;
   Time leaf_heard_ = kLongAgo;

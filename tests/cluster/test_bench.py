@@ -132,6 +132,14 @@ def test_an_interrupt_ends_the_nodes_and_removes_their_folders(scenario, tmp_pat
     assert not list((tmp_path / "runs").iterdir())
 
 
+def test_a_second_tier_of_leaves_outlives_each_leaf_above_it(scenario):
+    faults = [fault(1.0 + turn / 2, "kill", "leaf", for_s=0.3) for turn in range(4)]
+    limits = ("--set", "repair_grace_ms=20", "--set", "repairs_per_s=100", "--set", "repairs_per_s=5000")
+    report = bench(scenario(*faults, seconds=3, cluster="leaves = 4"), "--first-tier", "2", *limits)
+    assert report["faults_injected"] == 4 and report["totals_checked"] == 20_000
+    assert [report[figure] for figure in WRONG] == [0, 0, 0, 0]
+
+
 @pytest.fixture
 def host(tmp_path):
     """Starts one of `count` hosts, each on a loopback address that only this test uses."""
@@ -173,7 +181,7 @@ def outcome(process, status):
     return json.loads(output) if status == 0 else errors
 
 
-@pytest.mark.parametrize("options", [(), ("--service-hosts", "1", "--set", "trunk_bytes=9000")])
+@pytest.mark.parametrize("options", [(), ("--service-hosts", "1", "--first-tier", "1", "--set", "trunk_bytes=9000")])
 def test_three_hosts_make_one_report(scenario, host, options):
     path = scenario(fault(1.5, "kill", "switch", for_s=0.2), fault(1.5, "kill", "replica", for_s=0.2), seconds=2)
     reports = [outcome(process, 0) for process in [host(path, index, 3, *options) for index in (2, 0, 1)]]

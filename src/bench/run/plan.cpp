@@ -14,9 +14,21 @@ namespace {
 
 constexpr double kMebibyte = 1U << 20U;
 
-/// One for each host if there are several. On one machine none, unless a fault asks for some.
+/// The hosts that leaves are dealt over. A host with nothing but a switch needs none. Witnesses' hosts come last, to
+/// stay out of the first tier, where a stall during a checkpoint would hold up every leaf below.
+std::vector<std::size_t> leaf_hosts(const ClusterShape& cluster, const Options& options) {
+  const bool apart = options.service_hosts >= cluster.switches + kWitnesses;
+  std::vector<std::size_t> hosts;
+  for (std::size_t host = apart ? cluster.switches : 0; host < std::max<std::size_t>(1, options.hosts.size()); ++host) {
+    hosts.push_back(host);
+  }
+  std::ranges::rotate(hosts, hosts.begin() + (apart ? kWitnesses : 0));
+  return hosts;
+}
+
+/// One for each host that needs it, if there are several. On one machine none, unless a fault asks for some.
 std::uint16_t default_leaves(const Scenario& scenario, const Options& options) {
-  std::size_t leaves = options.hosts.size() > 1 ? options.hosts.size() : 0;
+  std::size_t leaves = options.hosts.size() > 1 ? leaf_hosts(scenario.cluster, options).size() : 0;
   for (const FaultSpec& fault : scenario.faults) {
     leaves = fault.role == Role::kLeaf ? std::max<std::size_t>(leaves, fault.count + 1) : leaves;
   }
@@ -39,12 +51,14 @@ Tuning tuning_for(const Scenario& scenario) {
 }
 
 /// Deals a host's nodes over the leaves on that host. Empty if it has none.
-std::optional<std::uint16_t> local_leaf(std::size_t host, std::size_t turn, std::size_t hosts, std::size_t leaves) {
-  if (hosts < 2 || host >= leaves) {
+std::optional<std::uint16_t> local_leaf(std::size_t host, std::size_t turn, const std::vector<std::size_t>& hosts,
+                                        std::size_t leaves) {
+  const auto first = static_cast<std::size_t>(std::ranges::find(hosts, host) - hosts.begin());
+  if (hosts.size() < 2 || first >= leaves) {
     return std::nullopt;
   }
-  const std::size_t here = (leaves - host + hosts - 1) / hosts;
-  return static_cast<std::uint16_t>(host + ((turn % here) * hosts));
+  const std::size_t here = (leaves - first + hosts.size() - 1) / hosts.size();
+  return static_cast<std::uint16_t>(first + ((turn % here) * hosts.size()));
 }
 
 /// Replaces one line of the file's [tuning], so that the file's own reader checks the name and the value.
@@ -58,7 +72,7 @@ void apply_setting(std::string& text, const std::string& setting) {
   if (line < text.find("\n[", section)) {
     text.erase(line, text.find('\n', line + 1) - line);
   }
-  text.insert(section, fmt::format("\n{}", setting));
+  text.insert(section, fmt::format("\n{} = {}", setting.substr(0, equals), setting.substr(equals + 1)));
 }
 
 }  // namespace
@@ -77,6 +91,7 @@ std::string describe_overrides(const Options& options) {
   std::string text = options.seed ? fmt::format(" --seed {}", *options.seed) : "";
   text += options.seconds ? fmt::format(" --seconds {}", *options.seconds) : "";
   text += options.leaves ? fmt::format(" --leaves {}", *options.leaves) : "";
+  text += options.first_tier > 0 ? fmt::format(" --first-tier {}", options.first_tier) : "";
   text += options.service_hosts > 0 ? fmt::format(" --service-hosts {}", options.service_hosts) : "";
   for (const std::string& setting : options.settings) {
     text += " --set " + setting;
@@ -92,8 +107,10 @@ std::size_t host_of(NodeId node, const ClusterShape& cluster, const Options& opt
       return node.id % servers;
     case Role::kWitness:
       return (cluster.switches + node.id) % servers;
-    case Role::kLeaf:
-      return node.id % hosts;
+    case Role::kLeaf: {
+      const std::vector<std::size_t> order = leaf_hosts(cluster, options);
+      return order[node.id % order.size()];
+    }
     case Role::kReplica:
       break;
   }
@@ -115,6 +132,7 @@ Cluster write_cluster(const Scenario& scenario, const Options& options, const Ho
   cluster.key = hosts.cluster_key();
   cluster.variables = {{std::string(kVariable), scenario.cluster.prefixes, scenario.cluster.topics, "bench"}};
   cluster.tuning = tuning_for(scenario);
+  const std::vector<std::size_t> with_leaves = leaf_hosts(scenario.cluster, options);
   std::map<std::size_t, std::size_t> placed;
   for (const NodeId node : nodes_of(scenario.cluster)) {
     const std::size_t host = host_of(node, scenario.cluster, options);
@@ -122,7 +140,9 @@ Cluster write_cluster(const Scenario& scenario, const Options& options, const Ho
     spec.address = options.hosts.empty() ? ports.take_address() : hosts.addresses()[host].text(++placed[host]);
     if (node.role == Role::kWitness || node.role == Role::kReplica) {
       spec.data_dir = folder_name(node);
-      spec.leaf = local_leaf(host, placed[host], options.hosts.size(), *scenario.cluster.leaves);
+      spec.leaf = local_leaf(host, placed[host], with_leaves, *scenario.cluster.leaves);
+    } else if (node.role == Role::kLeaf && options.first_tier > 0 && node.id >= options.first_tier) {
+      spec.leaf = node.id % options.first_tier;
     }
     spec.serves_peers = node.role != Role::kReplica || subscription_of(scenario.cluster, node.id) == Subscription::kAll;
   }

@@ -123,7 +123,7 @@ void add_labels(const Scenario& scenario, const Options& options, const Tuning& 
   }
   if (*cluster.leaves > 0) {
     report.labels.emplace_back("trunk",
-                               fmt::format("datagrams of up to {} bytes from switch to leaf", tuning.trunk_bytes));
+                               fmt::format("datagrams of up to {} bytes on the way to a leaf", tuning.trunk_bytes));
   }
 }
 
