@@ -14,8 +14,6 @@ constexpr Duration kSilent = 3 * kHeartbeat;
 /// Without readable receipts from two witnesses for this long, whole vectors are compared instead.
 constexpr Duration kReceiptsOverdue = 12ms;
 constexpr Duration kOrphanCheck = 50ms;
-/// A witness that restarts may lose part of the vector that it gave, so a goal is replaced after a while.
-constexpr Duration kGoalKept = 300ms;
 /// A dead life's last updates stay pinned until a vector shows them saved.
 constexpr Duration kPinnedCheck = 1s;
 
@@ -125,7 +123,7 @@ void Subscriber::on_vector(NodeId from, const PeerVector& vector, Target target,
     on_disk(witness, {{row.applied.publisher, row.applied.life, row.on_disk}}, now);
   }
   std::optional<Goal>& goal = goals_[witness];
-  if (!caught_up_ && (!goal || (now - goal->set_at > kGoalKept && !goal->target.covered()))) {
+  if (!caught_up_ && (!goal || (goal->is_old(now) && !goal->target.covered()))) {
     goal = Goal{now, std::move(target)};
   }
 }

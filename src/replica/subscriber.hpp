@@ -30,11 +30,6 @@ class Subscriber final : private Follower::Host {
   [[nodiscard]] const Follower& follower() const { return follower_; }
 
  private:
-  struct Goal {
-    Time set_at;
-    Target target;
-  };
-
   void on_applied(Stream& stream, const Update& update, std::optional<std::uint32_t> entries, Time now) override;
   void on_vector(NodeId from, const PeerVector& vector, Target target, Time now) override;
   void on_snapshot(Time now) override;

@@ -69,9 +69,9 @@ struct alignas(64) Stream {
 class Target {
  public:
   void need(Stream& stream, std::uint64_t number) { needs_.emplace_back(&stream, number); }
-  /// Whether `progress` has reached every need by now.
-  bool covered(std::uint64_t Stream::* progress = &Stream::through) {
-    while (!needs_.empty() && needs_.back().first->*progress >= needs_.back().second) {
+  /// Whether every need has been applied by now.
+  bool covered() {
+    while (!needs_.empty() && needs_.back().first->through >= needs_.back().second) {
       needs_.pop_back();
     }
     return needs_.empty();
@@ -80,6 +80,15 @@ class Target {
 
  private:
   std::vector<std::pair<Stream*, std::uint64_t>> needs_;
+};
+
+/// A witness's vector that this node is working to cover.
+struct Goal {
+  Time set_at;
+  Target target;
+
+  /// A witness that restarts may lose part of the vector that it gave, so a goal is replaced after a while.
+  [[nodiscard]] bool is_old(Time now) const { return now - set_at > std::chrono::milliseconds(300); }
 };
 
 class Streams {

@@ -5,14 +5,12 @@
 #include <utility>
 
 namespace tallycast {
+namespace {
 
 using namespace std::chrono_literals;
 
 /// A batch is merged in parts, and datagrams are taken between them.
 constexpr Duration kBetweenMerges = 1us;
-
-namespace {
-
 constexpr std::size_t kLeastKeptForImage = std::size_t{8} << 20U;
 
 }  // namespace

@@ -12,8 +12,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kAskInterval = 20ms;
-/// A witness that restarts may lose part of the vector that it gave, so a goal is replaced after a while.
-constexpr Duration kGoalKept = 300ms;
 /// Publishers stop when a second's updates are unsaved. Frozen totals must have turned stale before that.
 constexpr Duration kDiskStalled = 500ms;
 constexpr Duration kUnheard = 1s;
@@ -110,7 +108,7 @@ void WitnessMachine::on_vector(NodeId from, const PeerVector& vector, Target tar
   if (std::exchange(other.active, vector.witness.active) != vector.witness.active) {
     other.merge.reset();
   }
-  const auto replaceable = [now](const std::optional<Goal>& goal) { return !goal || now - goal->set_at > kGoalKept; };
+  const auto replaceable = [now](const std::optional<Goal>& goal) { return !goal || goal->is_old(now); };
   if (phase_ == Phase::kMerging && vector.witness.lives_on_disk[self_] == life_ && replaceable(other.merge) &&
       !(other.merge && other.merge->target.covered())) {
     other.merge = Goal{now, std::move(target)};

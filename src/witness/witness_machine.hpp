@@ -31,10 +31,6 @@ class WitnessMachine final : public Machine, private Follower::Host {
     kStoring,
     kActive,
   };
-  struct Goal {
-    Time set_at;
-    Target target;
-  };
   struct Other {
     Time heard = kLongAgo;
     bool answered = false;
