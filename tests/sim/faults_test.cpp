@@ -39,6 +39,36 @@ TEST(Faults, AnUpdateAfterASwitchRestartIsAppliedOnceAndAtOnce) {
   sim.finish();
 }
 
+TEST(Faults, ABackloggedReplicaResendsNothingUntilItsBacklogClears) {
+  for (const bool backlogged : {false, true}) {
+    Script sim(small_plan(2));
+    const Fabric::RuleId loss = sim.fabric.drop(from({kR0}) & counts());
+    sim.hosts.process(kR0).set_backlogged(backlogged);
+    sim.publish(kR0);
+    sim.run_for(200ms);
+    EXPECT_EQ(sim.metrics(kR0).updates_resent == 0, backlogged);
+    EXPECT_EQ(sim.metrics(kR0).switch_moves == 0, backlogged);
+    EXPECT_EQ(sim.metrics(kR0).ticks_carried > 0, backlogged);
+    sim.fabric.lift(loss);
+    sim.hosts.process(kR0).set_backlogged(false);
+    sim.run_for(kHeartbeat + 50ms);
+    EXPECT_TRUE(sim.saved(kR0));
+    EXPECT_EQ(sim.total(kR1), kCounts);
+    sim.finish();
+  }
+}
+
+TEST(Faults, AReplicaWhoseBacklogNeverClearsStillResendsInTheEnd) {
+  Script sim(small_plan(2));
+  sim.hosts.process(kR0).set_backlogged(true);
+  const Fabric::RuleId loss = sim.fabric.drop(from({kR0}) & counts());
+  sim.publish(kR0);
+  sim.fabric.lift(loss);
+  sim.run_for(550ms);
+  EXPECT_TRUE(sim.saved(kR0));
+  EXPECT_EQ(sim.total(kR1), kCounts);
+}
+
 class SharedBurst : public testing::TestWithParam<Role> {};
 
 /// The parameter is the first role that loses the burst. Witnesses that get it are the only holders.

@@ -23,6 +23,8 @@ class Process : public Network {
   void deliver(const Packet& packet);
   /// A paused process's clock runs on, and its socket fills.
   void pause(bool paused);
+  /// Code takes no simulated time, so a backlog comes only from a script.
+  void set_backlogged(bool backlogged) { context_.backlogged = backlogged; }
   virtual void kill();
   [[nodiscard]] bool running() const { return machine_ != nullptr; }
   [[nodiscard]] bool awake() const { return running() && !paused_; }

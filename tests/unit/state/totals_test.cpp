@@ -21,19 +21,21 @@ class Model {
     const std::vector<Entry> entries = random.entries(random.below(40), kKeys, small ? 18 : 64, small ? 8 : 64);
     ASSERT_EQ(totals.merge(rig::block_of(entries), kKeys), entries.size());
     rig::add_to(sums, entries);
-    std::vector<Entry> expected;
+    const std::span<const Entry> passed = totals.passed();
     Counts sum;
+    std::size_t found = 0;
     for (const Entry& entry : entries) {
       sum += entry.counts;
-      if (must_pass(entry)) {
-        expected.push_back(entry);
+      const bool passes = std::ranges::find(passed, entry) != passed.end();
+      found += passes ? 1 : 0;
+      if (const double chance = chance_of(entry); chance == 0 || chance >= 1) {
+        ASSERT_EQ(passes, chance > 0) << raw(entry.key);
+      } else {
+        sampled += passes ? 1 : 0;
+        chances += chance;
       }
     }
-    std::vector<Entry> passed(totals.passed().begin(), totals.passed().end());
-    std::ranges::sort(passed, {}, &Entry::key);
-    ASSERT_TRUE(std::ranges::includes(passed, expected, {}, &Entry::key, &Entry::key));
-    ASSERT_TRUE(
-        std::ranges::all_of(passed, [&](const Entry& entry) { return std::ranges::count(entries, entry) == 1; }));
+    ASSERT_EQ(found, passed.size());
     ASSERT_EQ(totals.sum(), sum);
   }
   void set_step() {
@@ -64,11 +66,17 @@ class Model {
   rig::Random random;
   Totals totals{kKeys.end};
   rig::Sums sums;
+  /// Of the entries that were left to chance: how many passed, and how many should have.
+  double sampled = 0;
+  double chances = 0;
 
  private:
-  [[nodiscard]] bool must_pass(const Entry& entry) const {
-    return !step_ || marked_.contains(entry.key) || entry.counts.bytes >= step_->bytes ||
-           entry.counts.packets >= step_->packets;
+  [[nodiscard]] double chance_of(const Entry& entry) const {
+    if (!step_ || marked_.contains(entry.key)) {
+      return 1;
+    }
+    return std::max(static_cast<double>(entry.counts.bytes) / static_cast<double>(step_->bytes),
+                    static_cast<double>(entry.counts.packets) / static_cast<double>(step_->packets));
   }
 
   std::optional<Counts> step_;
@@ -76,6 +84,8 @@ class Model {
 };
 
 TEST(Totals, MatchAMapAndPassWhatTheWatchPromises) {
+  double sampled = 0;
+  double chances = 0;
   for (std::uint64_t seed = 0; seed < 100 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     Model model(seed);
@@ -92,7 +102,11 @@ TEST(Totals, MatchAMapAndPassWhatTheWatchPromises) {
       }
     }
     EXPECT_EQ(rig::sums_of(model.totals), model.sums);
+    sampled += model.sampled;
+    chances += model.chances;
   }
+  EXPECT_GT(chances, 5000);
+  EXPECT_NEAR(sampled, chances, 0.03 * chances);
 }
 
 TEST(Totals, AFrozenCopyIgnoresWhatIsMergedWhileItIsRead) {

@@ -1,0 +1,1 @@
+tallycast_test(replica_test tallycast_library)

@@ -1,0 +1,1 @@
+tallycast_test(sync_test tallycast_library)
