@@ -7,17 +7,17 @@
 #include <string>
 #include <system_error>
 
-#include "tallycast/types.hpp"
+#include "runtime/descriptor.hpp"
 
 namespace tallycast::act {
 namespace {
 
 void write_text(const std::filesystem::path& path, int flags, std::string_view text) {
   const Descriptor file(::open(path.c_str(), flags | O_WRONLY | O_NONBLOCK | O_CLOEXEC, 0640));
-  if (file.number() < 0 && errno == ENXIO) {
+  if (file.fd() < 0 && errno == ENXIO) {
     throw Error(fmt::format("nothing is reading {}", path.string()));
   }
-  const ssize_t written = file.number() < 0 ? -1 : ::write(file.number(), text.data(), text.size());
+  const ssize_t written = file.fd() < 0 ? -1 : ::write(file.fd(), text.data(), text.size());
   if (written != static_cast<ssize_t>(text.size())) {
     const int code = written < 0 ? errno : ENOSPC;
     fail("cannot write to " + path.string(), code);

@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "act/file.hpp"
+#include "runtime/descriptor.hpp"
 
 namespace tallycast::act {
 namespace {
@@ -23,7 +24,7 @@ std::string describe(const ScriptRun& run) {
 /// The input is a file in memory, so there is no pipe to fill or break.
 pid_t spawn(const ScriptRun& run) {
   const Descriptor input(::memfd_create("alert", MFD_CLOEXEC));
-  if (input.number() < 0 || ::pwrite(input.number(), run.input.data(), run.input.size(), 0) < 0) {
+  if (input.fd() < 0 || ::pwrite(input.fd(), run.input.data(), run.input.size(), 0) < 0) {
     fail("cannot prepare a script's input", errno);
   }
   std::vector<std::string> words = run.arguments;
@@ -33,7 +34,7 @@ pid_t spawn(const ScriptRun& run) {
 
   posix_spawn_file_actions_t files;
   ::posix_spawn_file_actions_init(&files);
-  ::posix_spawn_file_actions_adddup2(&files, input.number(), STDIN_FILENO);
+  ::posix_spawn_file_actions_adddup2(&files, input.fd(), STDIN_FILENO);
   ::posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
   posix_spawnattr_t attributes;
   ::posix_spawnattr_init(&attributes);

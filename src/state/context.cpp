@@ -19,7 +19,7 @@ std::mt19937_64 make_generator(const Seed& seed) {
 bool may_bring(NodeId from, const Frame& frame) {
   const Kind kind = frame.kind();
   const bool from_fabric = role_of(from) == Role::kSwitch || role_of(from) == Role::kLeaf;
-  if (is_returned(kind)) {
+  if (kind == Kind::kEcho) {
     return role_of(from) == Role::kSwitch;
   }
   if (kind == Kind::kProgress || kind == Kind::kSaved) {
@@ -76,7 +76,7 @@ std::optional<Frame> Context::admit(NodeId from, Bytes datagram, Time now) {
   } else if (frame->layout() != layout.tag()) {
     ++metrics.dropped_other_layout;
     other_layout_ = {frame->sender(), now};
-  } else if (is_returned(frame->kind()) || signer_.verify(frame->bytes()) ||
+  } else if (frame->kind() == Kind::kEcho || signer_.verify(frame->bytes()) ||
              (other_signer_ && other_signer_->verify(frame->bytes()))) {
     return frame;
   } else {

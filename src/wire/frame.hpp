@@ -76,7 +76,6 @@ enum class Kind : std::uint8_t {
 };
 
 constexpr bool is_multicast(Kind kind) { return kind >= Kind::kUpdate && kind <= Kind::kManifest; }
-constexpr bool is_returned(Kind kind) { return kind == Kind::kEcho; }
 
 struct Stamp {
   Epoch epoch{};
@@ -96,7 +95,7 @@ class Frame {
       return std::nullopt;
     }
     const std::size_t length = load<2>(&datagram[kLengthAt]);
-    const std::size_t least = is_returned(Frame(datagram).kind()) ? kFixedBytes : kHeaderBytes + kSignatureBytes;
+    const std::size_t least = Frame(datagram).kind() == Kind::kEcho ? kFixedBytes : kHeaderBytes + kSignatureBytes;
     if (length < least || length > datagram.size() || length > kMaxDatagram) {
       return std::nullopt;
     }
@@ -112,7 +111,7 @@ class Frame {
   [[nodiscard]] std::uint16_t layout() const { return static_cast<std::uint16_t>(load<2>(&bytes_[kLayoutAt])); }
   [[nodiscard]] Topic topic() const { return static_cast<Topic>(load<4>(&bytes_[kTopicAt])); }
   [[nodiscard]] Bytes body() const {
-    return bytes_.subspan(kHeaderBytes, bytes_.size() - kHeaderBytes - (is_returned(kind()) ? 0 : kSignatureBytes));
+    return bytes_.subspan(kHeaderBytes, bytes_.size() - kHeaderBytes - (kind() == Kind::kEcho ? 0 : kSignatureBytes));
   }
 
   static void set_stamp(std::uint8_t* frame, const Stamp& stamp) {

@@ -16,8 +16,8 @@
 #include <thread>
 #include <vector>
 
-#include "act/file.hpp"
 #include "ingest/prefix_table.hpp"
+#include "runtime/descriptor.hpp"
 
 namespace tallycast::act {
 
@@ -98,7 +98,7 @@ class PipeReader {
   /// All that has come so far.
   const std::string& text() {
     std::array<char, 4096> buffer{};
-    for (ssize_t size = 0; (size = ::read(file_.number(), buffer.data(), buffer.size())) > 0;) {
+    for (ssize_t size = 0; (size = ::read(file_.fd(), buffer.data(), buffer.size())) > 0;) {
       text_.append(buffer.data(), size);
     }
     return text_;
