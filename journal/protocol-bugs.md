@@ -12,8 +12,8 @@ or a repeated stamp. Nearly every failure was in what had only been reasoned abo
 | 6 and 7 | 40,000 | 6 |
 
 The last six all had a witness ring of 16 updates during a failover. In three a snapshot replaced repair and hid a 30 ms
-flood; the other three were not traced. The manual asks for seconds of traffic in that ring, so the simulator no longer
-fails a node under a flood with the smallest one. It still uses that size with every other fault.
+flood; the other three were not traced. The manual asks for seconds of traffic in that ring, so for a while the simulator
+did not fail a node under a flood with the smallest one. That hid a real fault: see 15.
 
 ## 1. Pinned registers collapsed under their own retries
 
@@ -164,6 +164,30 @@ Three late flags, and nothing else.
   share of a flood was missing. This is not fixed: the successor cannot tell that life from a real takeover.
 - One, at a deaf switch shortly after 25 ms of jitter, was not traced. Nor was one like it, at a mute switch, in 16,200
   seeds after the fix above.
+
+## 15. A witness's ring was shorter than a leaf's failover
+
+**Search.** 32,000 fresh seeds had no failure. Few seeds reach a weak flood during a failover, so we patched a
+copy of the simulator to end every run that way, mostly at a switch. 12,000 seeds of that had no failure either. With the
+bound cut from 50 to 42 ms to show near misses, about 14,000 more gave five, and four of those met the real bound. We
+had expected a switch. The fifth was at a leaf.
+
+**Cause.** The witnesses' rings of 16 KiB held under 16 ms of that seed's traffic. The replica left its dead leaf after
+11 ms and asked by identity 5 ms later, when every witness had dropped the bodies. It took a snapshot, and the flood
+inside went unseen. These are the same symptoms as the failures that we had put down to too small a ring, and had left
+out of the seeds.
+
+**Options.** Keeping every body 30 ms longer would add 30 ms of traffic to every snapshot and checkpoint, also where the
+ring is ample. So a witness delays a trim only while bodies are already outliving its ring, and take under a quarter of
+its limit for them. With the default ring it does not.
+
+| 8,000 seeds, of which those with leaves and witness rings of 4 or 16 KiB ran, and lost a leaf under a flood | before | after |
+| --- | --- | --- |
+| late flags | 21 | 0 |
+| snapshots, including those of earlier faults | 3,376 | 2,637 |
+
+Seeds now fail nodes under floods with every size of ring. Test: `RingsShorterThanALeafsFailoverStillRepairIt`.
+The two untraced failures of 14 did not come back, and we do not know which change ended them, if any did.
 
 ## Found by reading, or by unit tests
 

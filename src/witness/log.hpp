@@ -35,6 +35,8 @@ class Log {
   [[nodiscard]] Time synced_until() const { return synced_until_; }
   /// So many bodies await trimming that only what another witness sends may be added to them.
   [[nodiscard]] bool untrimmed() const;
+  /// Bodies leave the ring before they are trimmed, and there is ample room to keep them a little longer.
+  [[nodiscard]] bool outlasts_ring() const;
   /// The disk is so far behind that taking more updates would exhaust memory.
   [[nodiscard]] bool overwhelmed() const;
   [[nodiscard]] std::string failure() const { return disk_->failure(); }

@@ -15,6 +15,8 @@ constexpr Duration kAskInterval = 20ms;
 /// Publishers stop when a second's updates are unsaved. Frozen totals must have turned stale before that.
 constexpr Duration kDiskStalled = 500ms;
 constexpr Duration kUnheard = 1s;
+/// Long enough for a subscriber to leave a dead leaf and ask for what it missed.
+constexpr Duration kLeastKept = 30ms;
 
 }  // namespace
 
@@ -174,8 +176,12 @@ void WitnessMachine::recover(Time now) {
 }
 
 /// If two witnesses each dropped something that the other lacks, neither could take the other's snapshot.
-void WitnessMachine::trim() {
+void WitnessMachine::trim(Time now) {
   for (Other& other : others_) {
+    // A snapshot in place of repair would hide a short flood.
+    if (other.trim && now - other.trim->set_at < kLeastKept && log_.outlasts_ring()) {
+      continue;
+    }
     const auto on_disk = [](const auto& need) { return need.first->on_disk >= need.second; };
     if (other.trim && std::ranges::all_of(other.trim->target.needs(), on_disk)) {
       for (const auto& [stream, number] : other.trim->target.needs()) {
@@ -213,7 +219,7 @@ Time WitnessMachine::poll(Time now) {
     for (const Stream* const stream : synced) {
       receipts_.list(stream->publisher);
     }
-    trim();
+    trim(now);
     next = std::min(next, receipts_.poll(now - log_.synced_until() < kDiskStalled && !log_.untrimmed(), now));
   }
   return std::min({next, log_.overwhelmed() ? kNever : follower_.poll(now), link_.poll(now), ask_others(now)});

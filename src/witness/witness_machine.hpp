@@ -51,7 +51,7 @@ class WitnessMachine final : public Machine, private Follower::Host {
   void on_register(NodeId from, const Register& request);
   void on_offer(const Offer& offer);
   void recover(Time now);
-  void trim();
+  void trim(Time now);
   Time ask_others(Time now);
   [[nodiscard]] std::array<std::size_t, 2> others() const {
     return {(self_ + 1) % kWitnesses, (self_ + 2) % kWitnesses};

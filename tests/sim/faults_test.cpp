@@ -39,6 +39,24 @@ TEST(Faults, AnUpdateAfterASwitchRestartIsAppliedOnceAndAtOnce) {
   sim.finish();
 }
 
+TEST(Faults, RingsShorterThanALeafsFailoverStillRepairIt) {
+  Plan plan = busy(forgetful(with_keys(small_plan(8), 400, 4)), 100);
+  plan.cluster.leaves.resize(2);
+  for (NodeSpec& witness : plan.cluster.witnesses) {
+    witness.leaf = 1;
+  }
+  // Trimming comes in rounds, so the leaf dies at each point of one.
+  for (Duration wait{}; wait < 40ms; wait += 5ms) {
+    Script sim(plan);
+    sim.run_for(wait);
+    const std::uint64_t before = sim.hosts.sum(&Metrics::snapshots_installed);
+    sim.hosts.kill(node_id(Role::kLeaf, 0));
+    sim.run_for(100ms);
+    EXPECT_EQ(sim.hosts.sum(&Metrics::snapshots_installed), before);
+    sim.finish();
+  }
+}
+
 TEST(Faults, ABackloggedReplicaResendsNothingUntilItsBacklogClears) {
   for (const bool backlogged : {false, true}) {
     Script sim(small_plan(2));

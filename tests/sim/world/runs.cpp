@@ -77,8 +77,7 @@ class RandomRun {
 
   /// Floods, and perhaps the loss of one node or link, which must not delay their flags.
   void serve() {
-    // A ring of 16 updates does not cover a failover, and the snapshot that replaces repair hides a short flood.
-    const bool may_lose = !world_->flawless && world_->plan.cluster.tuning.witness_retain_bytes > 4096;
+    const bool may_lose = !world_->flawless;
     if (may_lose && dice_->chance(0.3)) {
       lose_link();
     }
