@@ -15,7 +15,7 @@ namespace {
 constexpr double kMebibyte = 1U << 20U;
 
 /// The hosts that leaves are dealt over. A host with nothing but a switch needs none. Witnesses' hosts come last, to
-/// stay out of the first tier, where a stall during a checkpoint would hold up every leaf below.
+/// stay out of the first tier, where their own traffic would compete with that of every leaf below.
 std::vector<std::size_t> leaf_hosts(const ClusterShape& cluster, const Options& options) {
   const bool apart = options.service_hosts >= cluster.switches + kWitnesses;
   std::vector<std::size_t> hosts;
