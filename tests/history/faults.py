@@ -37,6 +37,7 @@ class Faults:
             self.replicas_restarted,
             self.replica_paused,
             self.replica_stutters,
+            self.death_during_pause,
             self.partition,
             self.heavy_loss,
             self.mixture,
@@ -189,6 +190,17 @@ class Faults:
             await asyncio.sleep(0.1)
             await self.cluster.start([replica])
             time.sleep(self.random.uniform(0, 0.0005))
+
+    async def death_during_pause(self) -> None:
+        """The sleeper wakes to find, in its socket, the last updates of a replica that is long dead."""
+        sleeper, victim = self.random.sample(self.cluster.replicas, 2)
+        self.clients.watched = [sleeper]
+        await self.cluster.pause([sleeper])
+        await asyncio.sleep(0.1)
+        await self.kill([victim])
+        await asyncio.sleep(1.1)
+        await self.cluster.start([sleeper])
+        await asyncio.sleep(0.4)
 
     async def partition(self) -> None:
         cluster = self.cluster

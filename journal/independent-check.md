@@ -1,0 +1,80 @@
+# An outside check of the promises
+
+## The problem
+
+The simulator and the unit tests were written with the source open, and share its assumptions. This check was written by
+a model that read only the promises, the interfaces and `docs/`, and drives real processes.
+[checking.md](../docs/checking.md) describes it. All runs below were on a shared 32-core machine whose load average lay
+between 20 and 107.
+
+## Making a total say what is in it
+
+A plain sum hides a loss behind a duplicate, and unknown outcomes make any total plausible. Three codings were weighed,
+and only the last was built.
+
+| coding | drawback |
+| --- | --- |
+| One bit for each call | A key lasts for 32 calls, so reads must chase a moving window of keys. |
+| Random amounts in one key for each replica | Each killed publisher leaves calls that may arrive late, so reading a total is a subset-sum search. |
+| Random amounts in one key for each connection | None that mattered. Calls are in order, so the packet count names the only right byte count. |
+
+Floods go in as sFlow, because 100 ingresses would need 10,000 HTTP calls a second. The sender skips a slot that it is
+late for, and so never makes a burst. The price is that a quarter of the soak's floods were off pace and not judged.
+
+## Do the checks have teeth?
+
+`test_checks.py` doctors a small history in about 40 ways, and each must give exactly the expected finding. Two runs of
+the real program outside its assumptions also failed as they should.
+
+| done on purpose | found |
+| --- | --- |
+| Old disks on all three witnesses at once | 2,620 reads that broke P4 and P5, 2,079 that broke P2, and 5 comparisons of a key that broke P6 |
+| A freshness bound of 200 ms, in the same run | 90 wrong labels |
+| A limit 15% lower than the sender believed, in the same run | A false alert at all 4 replicas |
+| A limit 25% higher | A missed flood at all 4 |
+
+## Results
+
+| run | commit | faults | saved | reads answered | flags raised | median, most | breaches |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 100 replicas, 71 s, counters from 65,400 | 4c3fb33 | 23 | 18,355 | 47,073 | 1,580 of 1,580 | 17, 35 ms | none |
+| 100 replicas, `--seconds 70`, from 2^32 − 296 | 5a79de8 | 23 | 18,001 | 50,086 | 2,450 of 2,450 | 16, 27 ms | none |
+| 16 replicas, 1,808 s, from 2^32 − 296 | 4c3fb33 | 677 | 168,327 | 448,186 | 4,003 of 4,003 | 15, 192 ms | finding 2 |
+
+These three runs came before `replica_stutters` and `death_during_pause` were added. No run within the assumptions, nor
+any of a dozen smaller ones with loss of up to 5%, tiny rings or no leaves, gave a wrong total, a wrong age, a repeated
+stamp, a crash, or replicas that differed after 1 s. In the soak five flags came after 50 ms, all for one flood; the
+nodes on the path of the slowest had waited 692 ms for a core.
+
+The soak had 2,896 starts, 845 emptied disks and 575 old ones. Node 0 of each role was not killed after the third minute.
+
+| most in each 5 minutes | 1 | 2 | 3 | 4 | 5 | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Replica memory, MiB | 42.6 | 43.2 | 44.9 | 44.7 | 45.2 | 44.1 |
+| Witness memory, MiB | 68.2 | 60.5 | 62.1 | 61.3 | 62.8 | 64.3 |
+| Switch memory, MiB | 20.4 | 21.2 | 20.7 | 21.1 | 20.8 | 21.5 |
+| Leaf memory, MiB | 20.2 | 21.5 | 21.2 | 21.8 | 22.4 | 22.2 |
+| Witness disk, MiB | 18 | 62 | 100 | 76 | 100 | 99 |
+| Publish when calm, median ms | 8.9 | 9.9 | 8.1 | 9.6 | 8.1 | 8.6 |
+| The same, p99 | 25 | 84 | 141 | 365 | 216 | 115 |
+| Read when calm, median ms | 0.5 | 0.7 | 0.5 | 0.7 | 0.5 | 0.5 |
+| The same, p99 | 9 | 55 | 71 | 273 | 133 | 87 |
+
+Descriptors and the replica's 4 MiB of disk did not grow. The witness's disk stayed under its 128 MiB log limit. The
+replica and the leaf gained about 2 MiB, and the witness 4 MiB after its first period: too little for 30 minutes to tell
+from a slow leak. Medians are flat. The tails are not, but those of reads, which need no other node, moved with them, so
+they probably show the machine's other work and the recorder's own waits. This run cannot show that tails stay flat.
+
+## Findings
+
+1. **A stalled ingress can make a crowd look like a flood.** After a 190 ms stall of the whole machine, all 8 replicas
+   flagged steady traffic at 0.9 times the limit as 1.42 times. Plain pauses of up to 5 s did not repeat it. The guess was
+   that the stall must fall inside a tick, between reading the clock and reading the traffic. `replica_stutters` aims
+   for that, and gave false alerts at 1.07 to 1.32 times the limit in both of its runs. Open at fc7d142.
+2. **A replica that wakes from a pause does not name a publisher that died meanwhile.** Its answers are fresh and their
+   totals right, but for up to 300 ms `silent_publishers` is empty. The soak met this once, and `death_during_pause`
+   repeats it at will. Open at fc7d142.
+3. **Long ticks outlast the overload.** Twice, all replicas missed 1.15 times the limit for 30 ms with no wait for a
+   core at all. The checker called that a breach, because it looked only at waits during the flood. Both came within
+   about a second of a stall, after which replicas lengthen their ticks by design. Earlier waits now count as evidence,
+   which on a busy machine excuses most misses of brief floods, though it still lists them.
