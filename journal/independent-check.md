@@ -37,7 +37,7 @@ the real program outside its assumptions also failed as they should.
 
 | run | commit | faults | saved | reads answered | flags raised | median, most | breaches |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| 100 replicas, 71 s, counters from 65,400 | 4c3fb33 | 23 | 18,355 | 47,073 | 1,580 of 1,580 | 17, 35 ms | none |
+| 100 replicas, 71 s, counters from 65,400 | 4c3fb33 | 21 | 18,355 | 47,073 | 1,580 of 1,580 | 17, 35 ms | none |
 | 100 replicas, `--seconds 70`, from 2^32 − 296 | 5a79de8 | 23 | 18,001 | 50,086 | 2,450 of 2,450 | 16, 27 ms | none |
 | 16 replicas, 1,808 s, from 2^32 − 296 | 4c3fb33 | 677 | 168,327 | 448,186 | 4,003 of 4,003 | 15, 192 ms | finding 2 |
 
