@@ -40,7 +40,7 @@ TEST(Faults, AnUpdateAfterASwitchRestartIsAppliedOnceAndAtOnce) {
 }
 
 TEST(Faults, RingsShorterThanALeafsFailoverStillRepairIt) {
-  Plan plan = busy(forgetful(with_keys(small_plan(8), 400, 4)), 100);
+  Plan plan = busy(forgetful(with_keys(small_plan(8), 4000, 4)), 2000);
   plan.cluster.leaves.resize(2);
   for (NodeSpec& witness : plan.cluster.witnesses) {
     witness.leaf = 1;
