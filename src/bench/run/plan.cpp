@@ -22,7 +22,7 @@ std::vector<std::size_t> leaf_hosts(const ClusterShape& cluster, const Options& 
   for (std::size_t host = apart ? cluster.switches : 0; host < std::max<std::size_t>(1, options.hosts.size()); ++host) {
     hosts.push_back(host);
   }
-  std::ranges::rotate(hosts, hosts.begin() + (apart ? kWitnesses : 0));
+  std::ranges::rotate(hosts, hosts.begin() + (apart ? std::ptrdiff_t{kWitnesses} : 0));
   return hosts;
 }
 
