@@ -39,3 +39,12 @@ In `failover` the slowest flags, up to 132 ms, came just as isolated replicas we
 fresh memory, which is very slow on a virtual machine, and a healed replica's backlog set every detector searching.
 Witnesses now serve first and keep that memory, and the sieve ignores traffic more than 150 ms behind the rest. The worst
 flag in the next run was 39 ms. We changed both at once, so we cannot say which mattered more.
+
+## A false flag from a stall
+
+The independent check found every replica flagging a crowd at 0.9 of the limit, after one ingress had been stopped and
+continued many times. A tick's end was the clock read before its sources were drained. A stall between the two put 100 ms
+of traffic into a 10 ms span. We had seen this race while designing, and dismissed it because a stopped process adds no
+counts. A socket goes on filling, though. The span now ends when the gathering did, less the usual delay. It may then
+overlap the next, and subscribers leave the overlap out, so the error is always an undercount. Skipping a tick that
+took long was the other option, and would have starved an ingress whose ticks are simply large.

@@ -9,6 +9,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kSpoolRewindBytes = std::size_t{256} << 10U;
+constexpr Duration kGatheringCreep = 100us;
+constexpr Duration kMostUsualGathering = 3ms;
 constexpr Duration kLeftoverInterval = 50ms;
 constexpr unsigned kLeftoverOffers = 40;
 /// A life that registered at one witness and died can surface later, and look like a successor. A real one publishes
@@ -34,10 +36,19 @@ Publisher::Publisher(Context& context, SwitchLink& link, Observer& observer, std
   refill_spool();
 }
 
+void Publisher::gathered_after(Duration delay) {
+  usual_gathering_ = std::min({delay, usual_gathering_ + kGatheringCreep, kMostUsualGathering});
+  stalled_ = delay - usual_gathering_;
+}
+
 void Publisher::on_returned(NodeId from, const Frame& frame, Time now) {
+  // Nearly all are others' updates, so the publisher is looked at before anything is parsed.
+  if (!window_ || load<2>(&frame.bytes()[kHeaderBytes]) != index_of(context_->self)) {
+    return;
+  }
   Mark id;
   Reader{frame.body()}(id);
-  if (window_ && id.life == window_->life() && id.publisher == index_of(context_->self)) {
+  if (id.life == window_->life()) {
     window_->on_echo(from, id.number, frame.stamp(), now);
   }
 }
@@ -162,7 +173,7 @@ void Publisher::publish(const PendingTick::Piece& piece, Time now) {
     return;
   }
   const Mark id = window_->next_id();
-  const std::uint64_t end_us = in_us(now.time_since_epoch());
+  const std::uint64_t end_us = in_us((now + stalled_).time_since_epoch());
   const UpdateHeader header{
       .id = id,
       .unsaved = static_cast<std::uint32_t>(window_->updates().size() + 1),

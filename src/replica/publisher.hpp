@@ -21,6 +21,11 @@ class Publisher {
 
   void add(std::uint32_t variable, const Entry& entry) { pending_.add(variable, entry); }
 
+  /// Call from Observer::on_tick, once the counts are in, with how long after its `now` that was. If the process
+  /// stalled meanwhile, the tick may hold the traffic of the stall, and its span must cover that or it would show a
+  /// false rate.
+  void gathered_after(Duration delay);
+
   /// A frame that may be one of this life's own updates, or its fixed bytes, coming back.
   void on_returned(NodeId from, const Frame& frame, Time now);
   /// These two must come from a witness life that counts.
@@ -77,6 +82,9 @@ class Publisher {
   Time leftovers_due_ = kLongAgo;
 
   Time span_begin_;
+  /// A steady delay only shifts all spans alike. What exceeds it lengthens this tick's.
+  Duration usual_gathering_{};
+  Duration stalled_{};
   TickPace pace_;
   Time tick_due_ = kNever;
   Time published_at_ = kLongAgo;

@@ -121,6 +121,8 @@ void Driver::multicast(Fanout fanout) {
 void Driver::run(const std::stop_token& stop) {
   if (role_of(context_.self) != Role::kReplica) {
     prefer_this_thread();
+  } else if (spec().serves_peers) {
+    prefer_this_thread(Urgency::kSubscriber);
   }
   const Duration rest = machine().rest();
   while (!stop.stop_requested()) {

@@ -86,6 +86,7 @@ void ReplicaDriver::on_tick(Time due, Time now) {
     collect();
   }
   waiters_.on_tick();
+  machine_.publisher().gathered_after(Clock::now() - now);
 }
 
 void ReplicaDriver::on_published(const PublishedUpdate& update) {

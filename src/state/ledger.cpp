@@ -1,5 +1,6 @@
 #include "state/ledger.hpp"
 
+#include <algorithm>
 #include <utility>
 
 namespace tallycast {
@@ -40,9 +41,10 @@ void Ledger::accept(const Update& update, Time now) {
     return;
   }
   stream.clock.on_uplink(header.uplink_us, header.end_us);
-  stream.clock.observe(Time(std::chrono::microseconds(header.end_us + header.uplink_us)), now);
-  if (stream.publisher < heard_.size() && !streams.is_overtaken(stream)) {
-    heard_[stream.publisher] = now;
+  const Time at_switch{std::chrono::microseconds(header.end_us + header.uplink_us)};
+  stream.clock.observe(at_switch, now);
+  if (!streams.is_overtaken(stream)) {
+    hear(stream.publisher, stream.clock.local(at_switch));
   }
   if (has_turn(stream, update, now)) {
     apply(stream, update, now);
@@ -58,9 +60,6 @@ void Ledger::accept(const Manifest& manifest, Time now) {
     return;
   }
   Stream& stream = streams.open(manifest.first);
-  if (stream.publisher < heard_.size()) {
-    heard_[stream.publisher] = now;
-  }
   std::uint64_t number = manifest.first.number;
   for (const Topic topic : manifest.topics) {
     // A life's first update is always fetched, because it names what must be applied before it.
@@ -71,6 +70,12 @@ void Ledger::accept(const Manifest& manifest, Time now) {
     ++number;
   }
   drain(stream, now);
+}
+
+void Ledger::hear(std::uint16_t publisher, Time when) {
+  if (publisher < heard_.size()) {
+    heard_[publisher] = std::max(heard_[publisher], when);
+  }
 }
 
 bool Ledger::has_turn(const Stream& stream, const Update& update, Time now) {

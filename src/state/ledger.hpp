@@ -48,6 +48,8 @@ class Ledger {
   }
   [[nodiscard]] bool partial() const { return !topics_.empty(); }
   [[nodiscard]] bool subscribed(Topic topic) const { return topics_.empty() || topics_[raw(topic)]; }
+  /// `when` is when its word should have arrived. What waited in a socket through a pause is no sign of life now.
+  void hear(std::uint16_t publisher, Time when);
   /// When each publisher was last heard from.
   [[nodiscard]] const std::vector<Time>& heard() const { return heard_; }
 

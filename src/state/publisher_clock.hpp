@@ -39,12 +39,15 @@ class PublisherClock {
     taken_until_ = std::max({taken_until_, other.taken_until_, other.tick_placed_});
   }
 
+  /// A time of the publisher's on this node's clock. Call after observe().
+  [[nodiscard]] Time local(Time publisher_time) const { return publisher_time + offset_.least(); }
+
   /// Call in the stream's order, after observe().
   Placement place(Time publisher_end) {
     if (publisher_end != tick_end_) {
       tick_end_ = publisher_end;
       taken_until_ = std::max(taken_until_, tick_placed_);
-      tick_placed_ = publisher_end + offset_.least();
+      tick_placed_ = local(publisher_end);
     }
     return {tick_placed_, taken_until_};
   }

@@ -40,7 +40,12 @@ void Follower::receive(NodeId from, const Frame& frame, Time now) {
       }
       break;
     case Kind::kManifest:
-      context.with<Manifest>(frame, [&](const Manifest& manifest) { ledger.accept(manifest, now); });
+      context.with<Manifest>(frame, [&](const Manifest& manifest) {
+        const Stamp stamp = frame.stamp();
+        const Time stamped = link_->earliest(stamp.epoch, stamp.time_us).value_or(kLongAgo);
+        ledger.hear(manifest.first.publisher, std::min(stamped + (2 * link_->uplink()), now));
+        ledger.accept(manifest, now);
+      });
       break;
     case Kind::kRangeRequest:
       context.with<RangeRequest>(frame, [&](const RangeRequest& request) {

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <array>
 
 #include "wire/block_layout.hpp"
 #include "wire/entries.hpp"
@@ -50,16 +51,34 @@ bool read_plain(const Source& source, Columns& out) {
   const unsigned packets_bits = source.group.packets_bits;
   const std::size_t step = source.shape.record_bits;
   const Bytes records = source.records;
-  bool inside = ones == count;
-  for (std::size_t nth = 0; nth < count && inside; ++nth) {
-    const std::size_t at = nth * step;
-    const std::uint64_t offset = (std::uint64_t{keys[nth]} << low_bits) | read_bits(records, at, low_bits);
-    inside = offset <= source.header.span;
-    keys[nth] = static_cast<std::uint32_t>(source.header.first_key + offset);
-    out.bytes[out.size + nth] = read_bits(records, at + low_bits, bytes_bits);
-    out.packets[out.size + nth] = read_bits(records, at + low_bits + bytes_bits, packets_bits);
+  if (ones != count) {
+    return false;
   }
-  return inside;
+  // One load fetches a whole narrow record, unless it would run past the block.
+  const bool narrow = step > 0 && step <= kNarrowBits && records.size() >= 8;
+  const std::size_t quick = narrow ? std::min(count, ((records.size() - 8) * 8 / step) + 1) : 0;
+  const std::array masks{mask(low_bits), mask(bytes_bits), mask(packets_bits)};
+  const block::Header header = source.header;
+  std::uint64_t* const bytes = &out.bytes[out.size];
+  std::uint64_t* const packets = &out.packets[out.size];
+  std::uint64_t highest = 0;
+  const auto put = [&](std::size_t nth, std::uint64_t low, Counts counts) {
+    const std::uint64_t offset = (std::uint64_t{keys[nth]} << low_bits) | low;
+    highest = std::max(highest, offset);
+    keys[nth] = static_cast<std::uint32_t>(header.first_key + offset);
+    bytes[nth] = counts.bytes;
+    packets[nth] = counts.packets;
+  };
+  for (std::size_t nth = 0, at = 0; nth < quick; ++nth, at += step) {
+    const std::uint64_t record = load<8>(&records[at / 8]) >> (at % 8);
+    put(nth, record & masks[0], {(record >> low_bits) & masks[1], (record >> (low_bits + bytes_bits)) & masks[2]});
+  }
+  for (std::size_t nth = quick; nth < count; ++nth) {
+    const std::size_t at = nth * step;
+    put(nth, read_bits(records, at, low_bits),
+        {read_bits(records, at + low_bits, bytes_bits), read_bits(records, at + low_bits + bytes_bits, packets_bits)});
+  }
+  return highest <= header.span;
 }
 
 #ifdef TALLYCAST_AVX512
