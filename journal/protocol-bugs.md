@@ -189,6 +189,18 @@ its limit for them. With the default ring it does not.
 Seeds now fail nodes under floods with every size of ring. Test: `RingsShorterThanALeafsFailoverStillRepairIt`.
 The two untraced failures of 14 did not come back, and we do not know which change ended them, if any did.
 
+## 16. What the stricter seeds left
+
+Seeds 800,001 to 822,000, on the code of c130277, had three failures. None is fixed, and none is of P1 to P7.
+
+- **803965 and 811673, late flags.** One leaf had lost its link from one switch, while a publisher went on using that
+  switch. The leaf's subscribers, two witnesses among them in the first seed, then get those updates only by repair. Each
+  node asked that shares the loss costs a timeout of 5 ms. In both seeds a replica waited over 20 ms for its own update.
+  Asking first whoever answered last might end it. We have not tried that.
+- **814547, liveness.** A replica stayed stale for 100 ms around a leaf's failure, with rings of 4 KiB. It had three more
+  updates of a dead life than any witness, so it could read no receipt. That stream also had a hole that nobody could
+  fill, as in 12. We did not find why the three spread so slowly.
+
 ## Found by reading, or by unit tests
 
 | fault | fix | test |
