@@ -70,10 +70,12 @@ they probably show the machine's other work and the recorder's own waits. This r
 1. **A stalled ingress can make a crowd look like a flood.** After a 190 ms stall of the whole machine, all 8 replicas
    flagged steady traffic at 0.9 times the limit as 1.42 times. Plain pauses of up to 5 s did not repeat it. The guess was
    that the stall must fall inside a tick, between reading the clock and reading the traffic. `replica_stutters` aims
-   for that, and gave false alerts at 1.07 to 1.32 times the limit in both of its runs. Open at fc7d142.
+   for that, and gave false alerts at 1.07 to 1.32 times the limit in both of its runs. The guess was right, and
+   [overload.md](overload.md) has the fix (55c6703).
 2. **A replica that wakes from a pause does not name a publisher that died meanwhile.** Its answers are fresh and their
    totals right, but for up to 300 ms `silent_publishers` is empty. The soak met this once, and `death_during_pause`
-   repeats it at will. Open at fc7d142.
+   repeats it at will. A publisher counted as heard when its update was read, even after lying in the socket. It now
+   counts as heard when the update should have arrived (55c6703).
 3. **Long ticks outlast the overload.** Twice, all replicas missed 1.15 times the limit for 30 ms with no wait for a
    core at all. The checker called that a breach, because it looked only at waits during the flood. Both came within
    about a second of a stall, after which replicas lengthen their ticks by design. Earlier waits now count as evidence,
