@@ -19,7 +19,8 @@ constexpr int kRounds = 8;
 class Entropy {
  public:
   void add(std::span<const Entry> tick, double keys) {
-    key_bits_ += static_cast<double>(tick.size()) * std::log2(std::numbers::e * keys / static_cast<double>(tick.size()));
+    key_bits_ +=
+        static_cast<double>(tick.size()) * std::log2(std::numbers::e * keys / static_cast<double>(tick.size()));
     for (const Entry& entry : tick) {
       ++classes_[{leading(entry.counts.bytes), leading(entry.counts.packets)}];
     }
