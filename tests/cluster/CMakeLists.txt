@@ -11,3 +11,6 @@ foreach(file ${files})
   add_test(NAME ${name} COMMAND ${TALLYCAST_PYTEST} -q -rs -p no:cacheprovider ${file})
   set_tests_properties(${name} PROPERTIES ENVIRONMENT TALLYCAST=$<TARGET_FILE:tallycast> TIMEOUT 900)
 endforeach()
+
+# Sixteen replicas play a short flood in real time. If other tests starve them, it comes too late to raise an alert.
+set_tests_properties(cluster.captures PROPERTIES RUN_SERIAL ON)

@@ -34,14 +34,18 @@ def test_a_capture_is_split_by_source_and_counted_once(up, tmp_path):
 @needs_data
 def test_sixteen_replicas_flag_a_real_flood_that_none_sees_alone(up):
     victim = "10.10.10.0/24"
+    # An alert's own shares follow what arrived lately, so one late update can swell them. These are counted instead.
+    most_share = 1.2 / 16
     capture = DATA / "ddos/pkt.TCP.synflood.spoofed.pcap"
     cluster = up("--pcap", capture, "--threshold-pps", 30_000, replicas=16, prefixes=[victim, A])
     for replica in cluster.replicas:
         alerts = eventually(replica.alerts)
         assert {alert["prefix"] for alert in alerts} == {victim}
-        assert all(alert["ingresses"][0]["share"] * alert["peak"]["packets_per_s"] < 30_000 for alert in alerts)
+        for alert in alerts:
+            assert len(alert["ingresses"]) > 1 and alert["peak"]["packets_per_s"] * most_share < 30_000, alert
     cluster.await_capture()
     cluster.await_totals({victim: (1_513_640, 37_841), A: (0, 0)})
+    assert max(replica.metric("traffic_matched") for replica in cluster.replicas) < 37_841 * most_share
 
 
 @needs_data
