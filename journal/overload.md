@@ -48,3 +48,17 @@ of traffic into a 10 ms span. We had seen this race while designing, and dismiss
 counts. A socket goes on filling, though. The span now ends when the gathering did, less the usual delay. It may then
 overlap the next, and subscribers leave the overlap out, so the error is always an undercount. Skipping a tick that
 took long was the other option, and would have starved an ingress whose ticks are simply large.
+
+## One subscriber, a second behind
+
+With the machine half idle, a single subscriber of `kestrel-sample` still fell 2 s behind and missed 12 floods. Our guess
+is that it shared a core with a witness of much higher priority and never slept, so that the kernel never moved it.
+A replica with unfinished input now sleeps for an instant in each turn. One run each, flag p99 in ms:
+
+| | `kestrel-sample` | `dense-100` | `box-400` |
+| --- | --- | --- | --- |
+| Before (20 s runs) | 306, 12 missed | 47 | 1,015, 18 missed |
+| With the sleep (8 s) | 81 | 24 | 287 |
+| And switches and witnesses at nice -9, not -18 | 29 | 23 | 1,005, 86 missed |
+
+So switches keep -18 and witnesses take -9.

@@ -120,7 +120,7 @@ void Driver::multicast(Fanout fanout) {
 
 void Driver::run(const std::stop_token& stop) {
   if (role_of(context_.self) != Role::kReplica) {
-    prefer_this_thread();
+    prefer_this_thread(role_of(context_.self) == Role::kWitness ? Urgency::kWitness : Urgency::kSwitch);
   } else if (spec().serves_peers) {
     prefer_this_thread(Urgency::kSubscriber);
   }
@@ -136,6 +136,10 @@ void Driver::run(const std::stop_token& stop) {
     held.unlock();
     if (rest > Duration{}) {
       std::this_thread::sleep_for(now + rest - Clock::now());
+    } else if (unfinished_) {
+      // The kernel looks for an idle core when a thread wakes. One that never sleeps can stay on a busy core for
+      // seconds.
+      std::this_thread::sleep_for(1us);
     }
     wait_until(std::min(due, delayed));
   }

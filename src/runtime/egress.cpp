@@ -60,7 +60,7 @@ void Egress::push(Fanout fanout, Metrics& metrics) {
 }
 
 void Egress::run(Lane& lane, std::size_t index, const std::stop_token& stop) {
-  prefer_this_thread();
+  prefer_this_thread(Urgency::kSwitch);
   SendBatch batch(*socket_);
   std::unique_lock lock(lane.mutex);
   while (lane.ready.wait(lock, stop, [&lane] { return !lane.queue.empty(); })) {

@@ -43,7 +43,7 @@ void FileDisk::Worker::start(std::function<void()> job) {
 }
 
 void FileDisk::Worker::run(const std::stop_token& stop) {
-  prefer_this_thread();
+  prefer_this_thread(Urgency::kWitness);
   // Passing a limit on file size then fails the write, and does not kill the process.
   sigset_t too_large{};
   sigaddset(&too_large, SIGXFSZ);

@@ -12,12 +12,14 @@ namespace tallycast {
 enum class Urgency : std::int8_t {
   /// A replica that merges, and so must not wait behind its host's other work.
   kSubscriber = -3,
-  /// A switch or witness, which every replica waits for.
-  kShared = -18,
+  /// Acknowledgments wait for it, but it is busy enough to starve a subscriber that shares its core.
+  kWitness = -9,
+  /// Everything waits for it.
+  kSwitch = -18,
 };
 
 /// Without the privilege it does nothing.
-inline void prefer_this_thread(Urgency urgency = Urgency::kShared) {
+inline void prefer_this_thread(Urgency urgency) {
   setpriority(PRIO_PROCESS, static_cast<id_t>(gettid()), static_cast<int>(urgency));
 }
 
