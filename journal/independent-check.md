@@ -80,3 +80,27 @@ they probably show the machine's other work and the recorder's own waits. This r
    core at all. The checker called that a breach, because it looked only at waits during the flood. Both came within
    about a second of a stall, after which replicas lengthen their ticks by design. Earlier waits now count as evidence,
    which on a busy machine excuses most misses of brief floods, though it still lists them.
+
+## Repeated after the fixes
+
+A model that wrote none of the program ran the unchanged checker on a release build of 3321f19, which it was given and did
+not rebuild. Each command ran once, both at the same time, with a one-minute load average of 12 to 13 before and after.
+
+| options, with `--seconds 70` | faults | saved | reads answered | comparisons | flags raised | median, most | findings |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `--replicas 100 --counters-start 4294967000 --seed 1` | 29 | 20,513 | 53,280 | 16 | 2,734 of 2,734 | 16, 27 ms | none |
+| `--replicas 16 --counters-start 65000 --seed 7` | 34 | 15,917 | 35,001 | 17 | 446 of 446 | 16, 26 ms | none |
+
+Nothing was late or starved either, and all 56 floods were sent on pace. The faults include four calm spells in each run.
+Each run had all 17 kinds, with `replica_stutters` and `death_during_pause` twice, so findings 1 and 2 did not recur in
+four tries each. The soak was not repeated.
+
+Reading the checker against [promises.md](../docs/promises.md) found a check for each of P1 to P8, and some clauses with
+none. [checking.md](../docs/checking.md#what-it-cannot-see) now lists them. It also said that a false alert is never
+excused, although `--no-deadlines`, which `ctest` uses, reports one and passes.
+
+The sixteen-replica test in `tests/cluster/test_captures.py` was reviewed as of 5dfa65d. It still requires that all 16
+flag the victim alone, and that the totals are exact. It now also holds each replica to 7.5% of the capture's packets.
+But it applies that share of 24 s to the peak of 20 ms, so it assumes an even split in time and would pass a burst that
+went mostly through one replica. The old product of share and peak would have reacted to such a burst, but was no true
+rate either. A direct test would bound each replica's busiest 20 ms.
