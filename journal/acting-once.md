@@ -50,3 +50,9 @@ than a doubled one. This version passes 100,000 seeds. The test suite runs 300.
 
 The simulated ledger delivers every actor's records in the same step, so it does not explore their reordering. The real
 ledger is tested only with kills and restarts of real processes.
+
+## An open failure
+
+Under the address sanitizer on a loaded machine, the test of a restart during an attack once saw two announcements. It
+kills the actor as soon as the first one appears. Our reading is that the kill came before the record was confirmed, so
+the route counted as unsure and was announced again. The logs were gone, so this is not proved, and it is not fixed.
