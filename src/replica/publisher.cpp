@@ -13,9 +13,6 @@ constexpr Duration kGatheringCreep = 100us;
 constexpr Duration kMostUsualGathering = 3ms;
 constexpr Duration kLeftoverInterval = 50ms;
 constexpr unsigned kLeftoverOffers = 40;
-/// A life that registered at one witness and died can surface later, and look like a successor. A real one publishes
-/// at once, so after this long without a word from it, the running process takes a new life.
-constexpr Duration kSuccessorWait = 300ms;
 
 std::uint64_t in_us(Duration duration) {
   return static_cast<std::uint64_t>(std::chrono::duration_cast<std::chrono::microseconds>(duration).count());
@@ -57,48 +54,65 @@ void Publisher::on_registered(std::size_t witness, const Registered& answer, Tim
   if (!registration_) {
     return;
   }
-  if (const std::optional<Registration::Result> result = registration_->on_answer(witness, answer, now)) {
-    registration_.reset();
-    window_.emplace(*context_, *link_, *observer_, result->life);
-    predecessor_ = result->predecessor;
-    last_with_entries_ = 0;
-    leftover_offers_ = 0;
-    published_at_ = kLongAgo;
-    tick_due_ = tick_after(now);
+  const std::optional<Registration::Result> result = registration_->on_answer(witness, answer, now);
+  if (!result) {
+    return;
   }
+  const Mark& end = result->predecessor;
+  if (window_ && end.life > life()) {
+    stop();
+    return;
+  }
+  tick_due_ = window_ ? now : tick_after(now);
+  retire(end.life == life() ? end.number : 0);
+  registration_.reset();
+  window_.emplace(*context_, *link_, *observer_, result->life);
+  predecessor_ = end;
+  last_with_entries_ = 0;
+  leftover_offers_ = 0;
+  published_at_ = kLongAgo;
 }
 
 void Publisher::on_saved(std::size_t witness, const Saved& receipt, Time now) {
   for (const Mark& mark : receipt.marks) {
-    if (mark.publisher != index_of(context_->self) || registration_ || mark.life < predecessor_.life) {
+    if (mark.publisher != index_of(context_->self) || !window_) {
       continue;
     }
-    if (window_ && mark.life == window_->life()) {
+    if (mark.life == window_->life()) {
       window_->on_disk(witness, mark.number, now);
-    } else if (!window_ || mark.life > window_->life()) {
-      on_later_life(mark, now);
+    } else if (mark.life > window_->life()) {
+      on_later_life(mark);
     }
   }
 }
 
-void Publisher::on_later_life(const Mark& mark, Time now) {
-  if (window_) {
-    lost_track_ = lost_track_ || saved_through() < last_with_entries_;
-    for (const SendWindow::Outgoing& update : window_->updates()) {
-      if (const std::optional<Update> opened = Update::open(update.frame)) {
-        leftovers_[opened->header.id] = update.frame;
-      }
+/// A life that has not published may be a successor, or a run that died while registering. The witnesses can tell, and
+/// let this process register again only in the second case.
+void Publisher::on_later_life(const Mark& mark) {
+  if (mark.number > context_->cluster.tuning.counters_start) {
+    stop();
+  } else if (!registration_) {
+    registration_.emplace(*context_, *link_, life(), mark.life);
+  }
+}
+
+void Publisher::retire(std::uint64_t safe_through) {
+  if (!window_) {
+    return;
+  }
+  lost_track_ = lost_track_ || std::max(saved_through(), safe_through) < last_with_entries_;
+  for (const SendWindow::Outgoing& update : window_->updates()) {
+    if (const std::optional<Update> opened = Update::open(update.frame)) {
+      leftovers_[opened->header.id] = update.frame;
     }
-    // Until it registers again, this remembers which lives are later.
-    predecessor_ = window_->next_id();
-    window_.reset();
-    tick_due_ = kNever;
-    register_again_at_ = now + kSuccessorWait;
   }
-  if (mark.life > predecessor_.life && mark.number > context_->cluster.tuning.counters_start) {
-    superseded_ = true;
-    register_again_at_ = kNever;
-  }
+  window_.reset();
+}
+
+void Publisher::stop() {
+  retire(0);
+  registration_.reset();
+  superseded_ = true;
 }
 
 void Publisher::forget(std::size_t witness) {
@@ -118,17 +132,13 @@ Bytes Publisher::find(const UpdateId& id) const {
 }
 
 Time Publisher::poll(Time now) {
-  if (now >= register_again_at_) {
-    register_again_at_ = kNever;
-    registration_.emplace(*context_, *link_);
-  }
   if (now >= tick_due_) {
     tick(now);
   }
   // Leftovers go first, so that they are usually applied before the new life's updates.
   const Time leftovers = offer_leftovers(now);
-  return std::min({leftovers, registration_ ? registration_->poll(now) : kNever, window_ ? window_->poll(now) : kNever,
-                   tick_due_, register_again_at_});
+  return std::min(
+      {leftovers, registration_ ? registration_->poll(now) : kNever, window_ ? window_->poll(now) : kNever, tick_due_});
 }
 
 Time Publisher::tick_after(Time now) const {
@@ -143,7 +153,9 @@ void Publisher::tick(Time now) {
   const Time due = std::exchange(tick_due_, tick_after(now));
   observer_->on_tick(due, now);
   const bool too_soon = pace_.postpones(context_->backlogged ? Duration::max() : now - due, now - span_begin_, now);
-  if (!window_ || window_->full(now) || too_soon) {
+  // Two witnesses must agree on where this life ends, so it stands still for the last step of its replacement.
+  const bool ending = registration_ && registration_->has_chosen();
+  if (!window_ || window_->full(now) || too_soon || ending) {
     ++context_->metrics.ticks_carried;
     return;
   }

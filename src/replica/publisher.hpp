@@ -39,8 +39,8 @@ class Publisher {
 
   /// Zero until it is registered.
   [[nodiscard]] Life life() const { return window_ ? window_->life() : Life{}; }
-  /// Whether the next tick will be published.
-  [[nodiscard]] bool accepting(Time now) const { return window_ && !window_->full(now); }
+  /// Whether the next tick will be published, and can be acknowledged.
+  [[nodiscard]] bool accepting(Time now) const { return window_ && !registration_ && !window_->full(now); }
   /// Whether all that has been added is saved.
   [[nodiscard]] bool drained() const {
     return pending_.empty() && !lost_track_ && (!window_ || saved_through() >= last_with_entries_);
@@ -57,7 +57,10 @@ class Publisher {
   void publish(const PendingTick::Piece& piece, Time now);
   void send_manifests(Mark first, const std::vector<PendingTick::Piece>& pieces);
   void refill_spool();
-  void on_later_life(const Mark& mark, Time now);
+  void on_later_life(const Mark& mark);
+  /// Ends the present life. Its updates are known to be on two disks up to number `safe_through`.
+  void retire(std::uint64_t safe_through);
+  void stop();
   Time offer_leftovers(Time now);
 
   Context* context_;
@@ -66,7 +69,7 @@ class Publisher {
   PendingTick pending_;
   Spool spool_;
 
-  /// At most one of these is set: neither, while a later life is known.
+  /// Both are set while a life is being replaced, and neither once a later one has published.
   std::optional<Registration> registration_;
   std::optional<SendWindow> window_;
   Mark predecessor_;
@@ -74,7 +77,6 @@ class Publisher {
   bool superseded_ = false;
   /// A later life cut off counts that were not yet saved, so their outcome is unknown.
   bool lost_track_ = false;
-  Time register_again_at_ = kNever;
 
   /// Updates of earlier lives that may not be saved.
   std::map<UpdateId, Buffer> leftovers_;

@@ -6,8 +6,8 @@ namespace tallycast {
 
 using namespace std::chrono_literals;
 
-Registration::Registration(Context& context, const SwitchLink& link)
-    : context_(&context), link_(&link), token_(context.random()) {}
+Registration::Registration(Context& context, const SwitchLink& link, Life present, Life later)
+    : context_(&context), link_(&link), token_(context.random()), present_(present), newest_(later) {}
 
 std::optional<Registration::Result> Registration::on_answer(std::size_t witness, const Registered& answer, Time now) {
   if (answer.token != token_) {
@@ -34,7 +34,7 @@ std::optional<Registration::Result> Registration::on_answer(std::size_t witness,
 Time Registration::poll(Time now) {
   if (now >= due_) {
     for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
-      context_->send(node_id(Role::kWitness, witness), Register{token_, life_});
+      context_->send(node_id(Role::kWitness, witness), Register{token_, has_chosen() ? life_ : present_});
     }
     due_ = now + std::min<Duration>(link_->timeout() * (1 + (++rounds_ / 4)), 50ms);
   }

@@ -20,7 +20,11 @@ class Registration {
     Mark predecessor;
   };
 
-  Registration(Context& context, const SwitchLink& link);
+  /// A process that is publishing gives its `present` life, and the `later` one that has turned up.
+  Registration(Context& context, const SwitchLink& link, Life present = {}, Life later = {});
+
+  /// Whether it has asked the witnesses to take a new life, rather than only for the newest.
+  [[nodiscard]] bool has_chosen() const { return life_ != Life{}; }
 
   /// The answer must come from a witness life that counts.
   std::optional<Result> on_answer(std::size_t witness, const Registered& answer, Time now);
@@ -31,8 +35,9 @@ class Registration {
   Context* context_;
   const SwitchLink* link_;
   std::uint64_t token_;
+  Life present_;
   Life life_{};
-  Life newest_{};
+  Life newest_;
   std::array<bool, kWitnesses> answered_{};
   /// From each witness that has the life on disk.
   std::array<std::optional<Mark>, kWitnesses> ends_;

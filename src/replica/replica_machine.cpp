@@ -139,12 +139,29 @@ void ReplicaMachine::on_saved(std::size_t witness, const Saved& receipt, Time no
   }
 }
 
+/// What the replica lacks of its own unsaved updates, it need not ask anyone for.
+void ReplicaMachine::take_own(Time now) {
+  Ledger& ledger = subscriber_->follower().ledger;
+  const Stream* const own = ledger.streams.find({index_of(context_->self), publisher_.life(), 0});
+  // A life's first update may have to wait for the life before it, so it is left to repair.
+  while (own != nullptr && own->through > ledger.streams.start() && own->through < own->wanted) {
+    const std::optional<Update> update = Update::open(publisher_.find(own->at(own->through + 1)));
+    if (!update) {
+      return;
+    }
+    ledger.accept(*update, now);
+  }
+}
+
 Time ReplicaMachine::poll(Time now) {
   if (publisher_.superseded()) {
     observer_->on_turn(now);
     return kNever;
   }
   tell_outranked(now);
+  if (subscriber_) {
+    take_own(now);
+  }
   // The subscriber goes first, so that observers see a proof that counts this turn's updates.
   const Time next = std::min({subscriber_ ? subscriber_->poll(now) : kNever, link_.poll(now), publisher_.poll(now)});
   observer_->on_turn(now);

@@ -30,6 +30,7 @@ class ReplicaMachine final : public Machine {
   [[nodiscard]] bool ignores(Bytes datagram) const;
   bool admit(std::size_t witness, const WitnessLives& named);
   void tell_outranked(Time now);
+  void take_own(Time now);
   void on_saved(std::size_t witness, const Saved& receipt, Time now);
 
   Context* context_;

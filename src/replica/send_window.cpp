@@ -111,7 +111,8 @@ Time SendWindow::send_new(Time now) {
       return now + 1ms;
     }
     Outgoing& update = updates_[sent_++];
-    context_->network.send(link_->current(), update.frame);
+    update.through = link_->current();
+    context_->network.send(update.through, update.frame);
     update.sent = now;
     ++unechoed_;
     resends_.earn(kResendShare);
@@ -130,7 +131,9 @@ void SendWindow::resend(Time now) {
     }
     const auto due = [&] { return update.sent + link_->backoff(std::clamp(update.resends / 2, 1U, 8U)); };
     if (due() <= now && resends_.spend(1, now)) {
-      context_->network.send(link_->for_attempt(++update.resends, now), update.frame);
+      update.through = link_->after(update.through, now);
+      context_->network.send(update.through, update.frame);
+      ++update.resends;
       ++context_->metrics.updates_resent;
       update.sent = now;
       overdue = true;

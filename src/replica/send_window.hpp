@@ -21,6 +21,8 @@ class SendWindow {
     Time sent;
     Time echoed;
     Stamp stamp;
+    /// The switch that it was last sent to.
+    NodeId through{};
     unsigned resends = 0;
 
     [[nodiscard]] bool is_echoed() const { return stamp.epoch != Epoch{}; }

@@ -117,8 +117,8 @@ void ReplicaDriver::on_snapshot(Time now) {
 
 void ReplicaDriver::on_turn(Time now) {
   waiters_.end_turn();
-  if (machine_.publisher().life() == Life{}) {
-    waiters_.abandon(machine_.publisher().superseded());
+  if (machine_.publisher().superseded()) {
+    waiters_.abandon(true);
   }
   for (Observer* const observer : observers_) {
     observer->on_turn(now);

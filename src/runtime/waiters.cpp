@@ -1,6 +1,7 @@
 #include "runtime/waiters.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace tallycast {
 
@@ -19,6 +20,9 @@ void Waiters::on_tick() {
 }
 
 void Waiters::on_published(const PublishedUpdate& update) {
+  if (std::exchange(life_, update.id.life) != update.id.life) {
+    abandon(false);
+  }
   for (Waiter& waiter : unpublished_) {
     if (waiter.in_tick && waiter.variable == update.variable && !update.entries.empty()) {
       const auto key = std::ranges::lower_bound(waiter.keys, update.entries.front().key);

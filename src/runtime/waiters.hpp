@@ -35,6 +35,8 @@ class Waiters {
     std::promise<PublishResult> promise;
   };
 
+  /// The life whose numbers they await.
+  Life life_{};
   std::vector<Waiter> unpublished_;
   /// In the order of their ticks.
   std::deque<Waiter> published_;

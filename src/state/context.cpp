@@ -28,8 +28,8 @@ bool may_bring(NodeId from, const Frame& frame) {
   if (is_multicast(kind) && from_fabric) {
     return true;
   }
-  return frame.sender() == from &&
-         (kind == Kind::kHello || kind == Kind::kDetour || from_fabric == (kind == Kind::kWelcome));
+  const bool welcomes = kind == Kind::kWelcome || kind == Kind::kPartialWelcome;
+  return frame.sender() == from && (kind == Kind::kHello || kind == Kind::kDetour || from_fabric == welcomes);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "state/streams.hpp"
 
 #include <algorithm>
+#include <span>
 
 #include "wire/signer.hpp"
 
@@ -9,6 +10,15 @@ namespace {
 
 /// Up to this many publishers, two bytes for each fit in a receipt.
 constexpr std::size_t kMostWidePublishers = 660;
+
+/// What an odd number must be multiplied by to give 1, modulo 2^64. Each step doubles the bits that are right.
+constexpr std::uint64_t inverse(std::uint64_t odd) {
+  std::uint64_t result = odd;
+  for (int bits = 3; bits < 64; bits *= 2) {
+    result *= 2 - (odd * result);
+  }
+  return result;
+}
 
 }  // namespace
 
@@ -73,6 +83,19 @@ void Streams::describe(Progress& receipt, Buffer& storage) const {
   receipt.digest = digest_;
 }
 
+/// The earlier life whose last unsaved updates add `excess` to the digest, if there is one.
+Stream* Streams::orphaned(std::uint64_t excess) const {
+  for (const std::vector<Stream*>& lives : std::span(lives_).first(current_.size())) {
+    for (Stream* const stream : lives) {
+      if (is_overtaken(*stream) && stream->released < stream->through &&
+          excess * inverse(stream->weight) <= stream->through - stream->released) {
+        return stream;
+      }
+    }
+  }
+  return nullptr;
+}
+
 std::optional<Target> Streams::read(const Progress& receipt, std::vector<Stream*>* behind) const {
   if (receipt.width != 1 && receipt.width != 2) {
     return std::nullopt;
@@ -90,7 +113,13 @@ std::optional<Target> Streams::read(const Progress& receipt, std::vector<Stream*
     most = std::max(most, lead(publisher));
   }
   if (digest != receipt.digest) {
-    return std::nullopt;
+    Stream* const earlier = orphaned(digest - receipt.digest);
+    if (earlier == nullptr) {
+      return std::nullopt;
+    }
+    if (behind != nullptr) {
+      behind->push_back(earlier);
+    }
   }
   Target target;
   for (std::size_t publisher = 0; publisher < publishers && (most > 0 || behind != nullptr); ++publisher) {

@@ -130,12 +130,14 @@ class Streams {
   /// Puts the whole vector in a receipt. `storage` holds its bytes.
   void describe(Progress& receipt, Buffer& storage) const;
   /// Rebuilds the vector in a receipt from this node's own, and returns the part that is ahead. Fails unless the two
-  /// are near each other and agree on which lives are current and where the others ended.
+  /// are near each other and agree on which lives are current and where the others ended, except that this node
+  /// may have more of one of those.
   /// With `behind`, also lists the streams in which the receipt is behind.
   [[nodiscard]] std::optional<Target> read(const Progress& receipt, std::vector<Stream*>* behind) const;
 
  private:
   Stream& open_other(const UpdateId& id);
+  [[nodiscard]] Stream* orphaned(std::uint64_t excess) const;
   void grow(std::size_t publishers);
 
   std::uint64_t start_;

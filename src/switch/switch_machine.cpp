@@ -74,7 +74,11 @@ void SwitchMachine::control(NodeId from, Bytes datagram, Time now) {
   if (frame && frame->kind() == Kind::kHello) {
     context_->with<Hello>(*frame, [&](const Hello& hello) {
       multicast_.subscribe(from, hello, now);
-      context_->send(from, Welcome{hello.run, hello.sent_ns, epoch_, clock_us(now)});
+      if (const std::uint16_t unheard = upstream_ ? upstream_->unheard(now) : 0; unheard != 0) {
+        context_->send(from, PartialWelcome{hello.run, hello.sent_ns, unheard});
+      } else {
+        context_->send(from, Welcome{hello.run, hello.sent_ns, epoch_, clock_us(now)});
+      }
     });
   } else if (frame && upstream_) {
     upstream_->observe(from, *frame, now);

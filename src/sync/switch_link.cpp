@@ -14,12 +14,18 @@ constexpr Duration kHelloInterval = 100ms;
 constexpr Duration kHelloRetry = 20ms;
 constexpr Duration kLongestTimeout = 500ms;
 constexpr Duration kUnanswered = 300ms;
+/// A leaf owns up to a lost switch before the subscribers that have left it think of coming back.
+constexpr Duration kUnheard = kHelloInterval + (3 * kHelloRetry);
 /// A restarted switch is left alone until every node has had time to subscribe again.
 constexpr Duration kSettling = 300ms;
 constexpr Duration kMostBackoff = 60ms;
 constexpr Duration kUplinkSampled = 500ms;
 /// Two clocks may run apart by one part in this many.
 constexpr std::int64_t kDriftDivisor = 1000;
+
+static_assert(kMaxSwitches <= 16, "PartialWelcome has one bit for each");
+
+constexpr std::uint16_t bit_of(std::size_t index) { return static_cast<std::uint16_t>(1U << index); }
 
 /// The leaves that a node may take its frames from. None if it takes them from the switches.
 std::vector<std::size_t> usable_leaves(const Cluster& cluster, NodeId node) {
@@ -66,6 +72,10 @@ std::optional<RangeRequest> SwitchLink::observe(NodeId from, const Frame& frame,
     context_->with<Welcome>(frame, [&](const Welcome& welcome) { on_welcome(from, welcome, now); });
     return std::nullopt;
   }
+  if (frame.kind() == Kind::kPartialWelcome && role_of(from) == Role::kLeaf) {
+    context_->with<PartialWelcome>(frame, [&](const auto& welcome) { on_leaf_welcome(index_of(from), welcome, now); });
+    return std::nullopt;
+  }
   if (role_of(from) == Role::kLeaf) {
     hear_leaf(now);
   } else if (role_of(from) != Role::kSwitch) {
@@ -106,21 +116,37 @@ void SwitchLink::hear_leaf(Time now) {
   leaf_attempts_ = 0;
 }
 
-void SwitchLink::on_welcome(NodeId from, const Welcome& welcome, Time now) {
+void SwitchLink::on_leaf_welcome(std::size_t leaf, const PartialWelcome& welcome, Time now) {
   const Time sent{Duration(welcome.sent_ns)};
-  if (welcome.run != run_ || sent > now) {
+  if (welcome.run != run_ || sent > now || sent < leaf_moved_at_) {
     return;
   }
-  if (role_of(from) == Role::kLeaf) {
-    if (index_of(from) == leaf_) {
-      leaf_hello_due_ = now + kHelloInterval;
-    } else if (index_of(from) == home_leaf_ && sent > leaf_moved_at_ + kSettling) {
-      move_leaf(home_leaf_, now);
+  if (leaf == leaf_) {
+    leaf_hello_due_ = now + kHelloInterval;
+    if (std::exchange(leaf_lacks_, welcome.unheard) != welcome.unheard) {
+      leaf_lacks_since_ = now;
+      // Only a switch's own answer tells a lost link from a dead switch.
+      for (Switch& known : switches_) {
+        known.hello_due = std::min(known.hello_due, known.hello_sent + timeout());
+      }
     }
     return;
   }
+  const bool is_no_worse = (welcome.unheard & ~leaf_lacks_) == 0;
+  const bool is_better = welcome.unheard != leaf_lacks_ && leaf_falls_short(now);
+  if (is_no_worse && (is_better || (leaf == home_leaf_ && sent > leaf_moved_at_ + kSettling))) {
+    move_leaf(leaf, now);
+  }
+}
+
+void SwitchLink::on_welcome(NodeId from, const Welcome& welcome, Time now) {
+  if (role_of(from) == Role::kLeaf) {
+    on_leaf_welcome(index_of(from), {welcome.run, welcome.sent_ns, 0}, now);
+    return;
+  }
+  const Time sent{Duration(welcome.sent_ns)};
   Switch& source = switches_.at(index_of(from));
-  if (sent <= source.answered) {
+  if (welcome.run != run_ || sent > now || sent <= source.answered) {
     return;
   }
   if (welcome.epoch != source.latest.epoch) {
@@ -147,8 +173,12 @@ void SwitchLink::on_welcome(NodeId from, const Welcome& welcome, Time now) {
   // Hellos may leave together every time, so that the current switch's answer always seems to be on its way.
   const Switch& current = switches_[current_];
   const bool had_time = current.hello_sent + timeout() < now || answered_before > current.answered + kUnanswered;
-  if (home_is_back || (!answers(current_, now) && had_time)) {
+  const bool is_lost = (leaf_lacks_ & bit_of(current_)) != 0 || (!answers(current_, now) && had_time);
+  if ((home_is_back || is_lost) && (leaf_lacks_ & bit_of(index_of(from))) == 0) {
     current_ = index_of(from);
+  }
+  if (sent >= leaf_lacks_since_ && (leaf_lacks_ & bit_of(index_of(from))) != 0) {
+    leaf_hello_due_ = std::min(leaf_hello_due_, now);
   }
 }
 
@@ -214,18 +244,29 @@ bool SwitchLink::answers(std::size_t index, Time now) const {
   return now - switches_[index].answered < kUnanswered + timeout();
 }
 
-NodeId SwitchLink::for_attempt(unsigned attempt, Time now) const {
-  std::vector<std::size_t> usable{current_};
+bool SwitchLink::usable(std::size_t index, Time now) const {
+  return answers(index, now) && (leaf_lacks_ & bit_of(index)) == 0;
+}
+
+std::uint16_t SwitchLink::unheard(Time now) const {
+  std::uint16_t silent = 0;
+  for (std::size_t index = 0; index < switches_.size(); ++index) {
+    silent |= now - switches_[index].answered > kUnheard + (2 * timeout()) ? bit_of(index) : 0;
+  }
+  return uses_leaf() ? leaf_lacks_ : silent;
+}
+
+NodeId SwitchLink::after(NodeId last, Time now) const {
   for (std::size_t step = 1; step < switches_.size(); ++step) {
-    if (const std::size_t index = (current_ + step) % switches_.size(); answers(index, now)) {
-      usable.push_back(index);
+    if (const std::size_t index = (index_of(last) + step) % switches_.size(); usable(index, now)) {
+      return node_id(Role::kSwitch, index);
     }
   }
-  return node_id(Role::kSwitch, usable[attempt % usable.size()]);
+  return current();
 }
 
 void SwitchLink::move(Time now) {
-  const std::size_t next = index_of(for_attempt(1, now));
+  const std::size_t next = index_of(after(current(), now));
   context_->metrics.switch_moves += next != current_ ? 1 : 0;
   current_ = next;
   moved_at_ = now;
@@ -283,24 +324,43 @@ Time SwitchLink::poll_leaf(Time now) {
   if (now >= silent_at()) {
     ++leaf_attempts_;
     ++context_->metrics.leaf_moves;
-    // A random choice spreads a dead leaf's subscribers over the others.
-    const auto place = static_cast<std::size_t>(std::ranges::find(leaves_, leaf_) - leaves_.begin());
-    const std::size_t step = 1 + (context_->random() % std::max<std::size_t>(1, leaves_.size() - 1));
-    move_leaf(leaves_[(place + step) % leaves_.size()], now);
+    move_leaf(other_leaf(), now);
   }
   if (now >= leaf_hello_due_) {
     hello(node_id(Role::kLeaf, leaf_), interest_, now);
     if (leaf_ != home_leaf_) {
       hello(node_id(Role::kLeaf, home_leaf_), Interest::kNothing, now);
     }
+    if (leaves_.size() > 1 && leaf_falls_short(now)) {
+      hello(node_id(Role::kLeaf, other_leaf()), Interest::kNothing, now);
+    }
     leaf_hello_due_ = now + kHelloRetry;
   }
   return std::min(leaf_hello_due_, silent_at());
 }
 
+bool SwitchLink::leaf_falls_short(Time now) const {
+  for (std::size_t index = 0; index < switches_.size(); ++index) {
+    const Switch& known = switches_[index];
+    if ((leaf_lacks_ & bit_of(index)) != 0 && known.answered >= leaf_lacks_since_ && answers(index, now) &&
+        now - known.answering_since > kSettling) {
+      return true;
+    }
+  }
+  return false;
+}
+
+/// A random choice spreads a dead leaf's subscribers over the others.
+std::size_t SwitchLink::other_leaf() const {
+  const auto place = static_cast<std::size_t>(std::ranges::find(leaves_, leaf_) - leaves_.begin());
+  const std::size_t step = 1 + (context_->random() % std::max<std::size_t>(1, leaves_.size() - 1));
+  return leaves_[(place + step) % leaves_.size()];
+}
+
 void SwitchLink::move_leaf(std::size_t leaf, Time now) {
   if (leaf != leaf_) {
     hello(node_id(Role::kLeaf, leaf_), Interest::kNothing, now);
+    leaf_lacks_ = 0;
   }
   leaf_ = leaf;
   leaf_moved_at_ = leaf_hello_due_ = now;

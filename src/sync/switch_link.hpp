@@ -29,8 +29,8 @@ class SwitchLink {
 
   /// The switch to send through.
   [[nodiscard]] NodeId current() const { return node_id(Role::kSwitch, current_); }
-  /// Where a resend goes. Losses come in bursts, so successive attempts take turns among the switches that answer.
-  [[nodiscard]] NodeId for_attempt(unsigned attempt, Time now) const;
+  /// Where to resend what went through `last`. Losses come in bursts, so the switches that answer take turns.
+  [[nodiscard]] NodeId after(NodeId last, Time now) const;
   /// Leaves the current switch for another that answers, until the preferred one answers again.
   void move(Time now);
 
@@ -47,6 +47,9 @@ class SwitchLink {
   [[nodiscard]] Stamp latest(NodeId of_switch) const { return switches_[index_of(of_switch)].latest; }
   /// A time on this node's clock that is surely no later than the moment when that switch's clock showed `time_us`.
   [[nodiscard]] std::optional<Time> earliest(Epoch epoch, std::uint64_t time_us) const;
+
+  /// One bit for each switch whose frames do not come here.
+  [[nodiscard]] std::uint16_t unheard(Time now) const;
 
   void add_problems(std::vector<std::string>& problems, Time now) const;
 
@@ -76,10 +79,16 @@ class SwitchLink {
   };
 
   void on_welcome(NodeId from, const Welcome& welcome, Time now);
+  void on_leaf_welcome(std::size_t leaf, const PartialWelcome& welcome, Time now);
   void hello(NodeId to, Interest interest, Time now);
   [[nodiscard]] bool answers(std::size_t index, Time now) const;
+  /// It answers, and its frames come here.
+  [[nodiscard]] bool usable(std::size_t index, Time now) const;
   Time poll_detour(Time now);
   Time poll_leaf(Time now);
+  /// Whether the leaf lacks a switch that has answered this node since, so that another leaf may do better.
+  [[nodiscard]] bool leaf_falls_short(Time now) const;
+  [[nodiscard]] std::size_t other_leaf() const;
   void move_leaf(std::size_t leaf, Time now);
 
   Context* context_;
@@ -106,6 +115,9 @@ class SwitchLink {
   Time echoed_ = kLongAgo;
   Time leaf_moved_at_ = kLongAgo;
   Time leaf_hello_due_ = kLongAgo;
+  /// The switches that the leaf last said it cannot hear, and since when it has said so.
+  std::uint16_t leaf_lacks_ = 0;
+  Time leaf_lacks_since_ = kLongAgo;
   /// Moves since a leaf last brought a frame.
   unsigned leaf_attempts_ = 0;
 };

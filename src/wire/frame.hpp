@@ -73,6 +73,8 @@ enum class Kind : std::uint8_t {
   kRegister,
   kRegistered,
   kDetour,
+  // From a leaf's control plane.
+  kPartialWelcome,
 };
 
 constexpr bool is_multicast(Kind kind) { return kind >= Kind::kUpdate && kind <= Kind::kManifest; }

@@ -139,6 +139,17 @@ struct Welcome {
   static void fields(auto& io, auto& m) { io(m.run, m.sent_ns, m.epoch, U48(m.time_us)); }
 };
 
+/// A leaf's answer to a Hello while it cannot bring the frames of every switch.
+struct PartialWelcome {
+  static constexpr Kind kKind = Kind::kPartialWelcome;
+  /// Copied from the Hello.
+  std::uint64_t run = 0;
+  std::int64_t sent_ns = 0;
+  /// One bit for each switch.
+  std::uint16_t unheard = 0;
+  static void fields(auto& io, auto& m) { io(m.run, m.sent_ns, m.unheard); }
+};
+
 /// Asks for the updates that had these stamps. The frame's header has the topic.
 struct RangeRequest {
   static constexpr Kind kKind = Kind::kRangeRequest;

@@ -17,6 +17,8 @@ constexpr Duration kDiskStalled = 500ms;
 constexpr Duration kUnheard = 1s;
 /// Long enough for a subscriber to leave a dead leaf and ask for what it missed.
 constexpr Duration kLeastKept = 30ms;
+/// A running process asks for its new life at least twice in this time, and then publishes.
+constexpr Duration kStillRegistering = 100ms;
 
 }  // namespace
 
@@ -49,7 +51,7 @@ void WitnessMachine::receive(NodeId from, Bytes datagram, Time now) {
       }
       break;
     case Kind::kRegister:
-      context_->with<Register>(*frame, [&](const Register& request) { on_register(from, request); });
+      context_->with<Register>(*frame, [&](const Register& request) { on_register(from, request, now); });
       break;
     case Kind::kDetour:
       context_->with<Detour>(*frame, [&](const Detour& detour) { receipts_.on_detour(detour, now); });
@@ -123,9 +125,30 @@ void WitnessMachine::on_vector(NodeId from, const PeerVector& vector, Target tar
   }
 }
 
-void WitnessMachine::on_register(NodeId from, const Register& request) {
+/// Whether a life that has published is followed by one that has too, or whose process is still running.
+bool WitnessMachine::has_successor(const UpdateId& life, Time now) const {
+  const Streams& streams = follower_.ledger.streams;
+  const Stream* const stream = streams.find(life);
+  if (stream == nullptr || stream->through == streams.start()) {
+    return false;
+  }
+  const auto asked = registering_.find(life.publisher);
+  return streams.is_overtaken(*stream) || (asked != registering_.end() && asked->second.first > life.life &&
+                                           now - asked->second.second < kStillRegistering);
+}
+
+void WitnessMachine::on_register(NodeId from, const Register& request, Time now) {
   if (phase_ != Phase::kActive || role_of(from) != Role::kReplica) {
     return;
+  }
+  // An old process must not outrank its successor. It stops at the first receipt that shows the successor's updates.
+  if (has_successor({index_of(from), request.life, 0}, now)) {
+    receipts_.list(index_of(from));
+    return;
+  }
+  if (auto& [life, asked_at] = registering_[index_of(from)]; request.life >= life) {
+    life = request.life;
+    asked_at = now;
   }
   Streams& streams = follower_.ledger.streams;
   const std::vector<Stream*>& lives = streams.lives_of(index_of(from));

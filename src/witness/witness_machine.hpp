@@ -2,7 +2,9 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <optional>
+#include <utility>
 
 #include "witness/log.hpp"
 #include "witness/receipts.hpp"
@@ -48,7 +50,8 @@ class WitnessMachine final : public Machine, private Follower::Host {
   [[nodiscard]] bool serves_snapshot(NodeId to) const override;
 
   bool admit(std::size_t witness, const WitnessLives& named);
-  void on_register(NodeId from, const Register& request);
+  void on_register(NodeId from, const Register& request, Time now);
+  [[nodiscard]] bool has_successor(const UpdateId& life, Time now) const;
   void on_offer(const Offer& offer);
   void recover(Time now);
   void trim(Time now);
@@ -68,6 +71,8 @@ class WitnessMachine final : public Machine, private Follower::Host {
   bool failed_ = false;
   Life life_{};
   std::array<Other, kWitnesses> others_;
+  /// By publisher: the latest life that was asked for, and when.
+  std::map<std::uint16_t, std::pair<Life, Time>> registering_;
   Time merged_at_ = kLongAgo;
   Time ask_due_ = kLongAgo;
 };

@@ -199,6 +199,71 @@ TEST(Faults, AReplicaThatCannotHearTheFirstSwitchUsesTheSecond) {
   }
 }
 
+/// Nodes with even numbers are at home on the first leaf.
+Plan behind_leaves(std::size_t leaves, bool spread) {
+  Plan plan = busy(small_plan(4), 5);
+  plan.cluster.leaves.resize(leaves);
+  plan.cluster.tuning.spread_over_switches = spread;
+  return plan;
+}
+
+TEST(Faults, NobodyLivesOnRepairsBehindALeafThatCannotHearASwitch) {
+  for (const auto& [leaves, spread] : {std::pair{1, false}, {1, true}, {2, false}, {2, true}, {3, true}}) {
+    Script sim(behind_leaves(leaves, spread));
+    sim.run_for(300ms);
+    sim.fabric.drop(from({kS0}) & to({kL0}));
+    sim.run_for(400ms);
+    const std::uint64_t repaired = sim.hosts.sum(&Metrics::repair_bytes_received);
+    sim.service.trust_all(sim.world.now());
+    sim.flood(Key{0}, 1.15, 30ms, 4);
+    sim.run_for(1s);
+    EXPECT_EQ(sim.service.figures.flags, 4);
+    EXPECT_EQ(sim.hosts.sum(&Metrics::repair_bytes_received), repaired) << leaves << " leaves, spread " << spread;
+    sim.finish();
+  }
+}
+
+TEST(Faults, SubscribersGoHomeOnceTheirLeafIsAsGoodAsTheOthers) {
+  for (const bool switch_dies : {false, true}) {
+    Script sim(behind_leaves(2, true));
+    const Fabric::RuleId cut = sim.fabric.drop(from({kS0}) & to({kL0}));
+    sim.run_for(600ms);
+    EXPECT_EQ(sim.metrics(kL0).subscribers, 0);
+    if (switch_dies) {
+      sim.hosts.kill(kS0);
+    } else {
+      sim.fabric.lift(cut);
+    }
+    sim.run_for(600ms);
+    EXPECT_EQ(sim.metrics(kL0).subscribers, 4);
+    sim.finish();
+  }
+}
+
+TEST(Faults, NoUpdateIsResentThroughTheSwitchThatLostIt) {
+  Script sim(busy(small_plan(1), 5));
+  sim.run_for(300ms);
+  std::map<std::uint64_t, NodeId> sent_to;
+  std::size_t resends = 0;
+  sim.fabric.drop(updates_of(kR0) & to({kS0, kS1}) & [&](const Packet& packet) {
+    const auto [last, is_new] = sent_to.try_emplace(Update::open(packet.frame()).value().header.id.number, packet.to);
+    resends += is_new ? 0 : 1;
+    EXPECT_TRUE(is_new || std::exchange(last->second, packet.to) != packet.to);
+    return true;
+  });
+  sim.run_for(100ms);
+  EXPECT_GT(resends, 10);
+  sim.finish();
+}
+
+TEST(Faults, AReplicaNeedsNobodyToRepairItsOwnUpdate) {
+  Script sim(small_plan(2));
+  sim.fabric.drop(counts() & to({kR0}));
+  sim.publish(kR0);
+  EXPECT_EQ(sim.total(kR0), kCounts);
+  sim.finish();
+}
+
 TEST(Faults, OneRegisterServesManyTopicsFromAfar) {
   Plan plan = busy(with_keys(small_plan(4), 400, 100), 10);
   plan.cluster.tuning.registers = kMinRegisters;
@@ -314,13 +379,16 @@ TEST(Faults, AWitnessLifeThatOnlyAReplicaHeardOfIsOutranked) {
   EXPECT_TRUE(sim.fresh(kR0));
 }
 
+/// Asks a witness to take a life, and not only for the newest.
+Match new_life() {
+  return of_kind({Kind::kRegister}) &
+         [](const Packet& packet) { return parse<Register>(packet.frame().body()).value().life != Life{}; };
+}
+
 TEST(Faults, APublisherLifeThatOnlyASubscriberHeardOfSilencesNobody) {
   Script sim(small_plan(2));
   const Fabric::RuleId lone = sim.fabric.drop(from({kW0}) & to({kW1, kW2}));
-  const Fabric::RuleId unregistered =
-      sim.fabric.drop(to({kW1, kW2}) & of_kind({Kind::kRegister}) & [](const Packet& packet) {
-        return parse<Register>(packet.frame().body()).value().life != Life{};
-      });
+  const Fabric::RuleId unregistered = sim.fabric.drop(to({kW1, kW2}) & new_life());
   // Each of these lives registers at witness 0 alone, and the second has learned of the first there.
   const Fabric::RuleId unheard = sim.fabric.drop(from({kW2}) & to({kR0}));
   sim.restart(kR0, Fate::kEmpty);
@@ -334,6 +402,66 @@ TEST(Faults, APublisherLifeThatOnlyASubscriberHeardOfSilencesNobody) {
   sim.heal();
   sim.run_for(500ms);
   EXPECT_THAT(sim.hosts.replica(kR1).ask().value().silent_publishers, testing::IsEmpty());
+}
+
+TEST(Faults, ARunThatDiedWhileRegisteringDelaysNoFlagWhenItTurnsUp) {
+  // It turns up at each point of a tick and of the flood.
+  for (Duration wait{}; wait < 30ms; wait += 3ms) {
+    Plan plan = busy(with_keys(small_plan(3), 64, 2), 5);
+    plan.cluster.replicas[2].serves_peers = false;
+    plan.topics[2] = {Topic{0}};
+    Script sim(std::move(plan));
+    // Witness 0 keeps two dead runs to itself, and the second outranks the life that the others then give.
+    const Fabric::RuleId secret =
+        sim.fabric.drop(signed_by(kW0) & ~of_kind({Kind::kRegistered, Kind::kHello, Kind::kProgress}));
+    const Fabric::RuleId unregistered = sim.fabric.drop(to({kW1, kW2}) & new_life());
+    sim.restart(kR0, Fate::kEmpty);
+    sim.restart(kR0, Fate::kEmpty);
+    sim.hosts.kill(kR0);
+    sim.fabric.lift(unregistered);
+    const Fabric::RuleId unasked = sim.fabric.drop(from({kR0}) & to({kW0}));
+    sim.restart(kR0, Fate::kEmpty);
+    sim.await_recovery();
+    sim.run_for(150ms);
+    const Life outranked = sim.life(kR0);
+    sim.service.trust_all(sim.world.now());
+    sim.flood(Key{0}, 1.15, 30ms, 3);
+    sim.run_for(wait);
+    sim.fabric.lift(secret);
+    sim.fabric.lift(unasked);
+    sim.run_for(200ms);
+    EXPECT_GT(sim.life(kR0), outranked);
+    EXPECT_EQ(sim.service.figures.flags, 3);
+    sim.finish();
+  }
+}
+
+TEST(Faults, AnOldProcessGivesWayToASuccessorThatIsSlowToRegister) {
+  Script sim(busy(small_plan(2), 5));
+  ReplicaProcess& old = sim.hosts.replica(kR0);
+  const Life life = sim.life(kR0);
+  sim.stall(kW1, 400ms);
+  sim.stall(kW2, 400ms);
+  sim.hosts.make_zombie(kR0, Fate::kEmpty, 0.5);
+  old.pause(false);
+  sim.run_for(380ms);
+  EXPECT_EQ(Life{old.status().run}, life);
+  sim.run_for(300ms);
+  EXPECT_TRUE(old.status().failed);
+  EXPECT_FALSE(sim.hosts.process(kR0).status().failed);
+  sim.finish();
+}
+
+TEST(Faults, AnOrphanThatTheWitnessesLackMakesNobodyStale) {
+  Script sim(small_plan(3));
+  sim.fabric.drop(updates_of(kR0, sim.life(kR0)) & to({kW0, kW1, kW2, kR2}));
+  sim.publish(kR0);
+  sim.restart(kR0, Fate::kEmpty);
+  sim.run_for(100ms);
+  EXPECT_EQ(sim.total(kR1), kCounts);
+  EXPECT_TRUE(sim.fresh(kR1));
+  sim.finish();
+  EXPECT_EQ(sim.total(kR2), kCounts);
 }
 
 TEST(Faults, AnOrphanThatOneSubscriberHasReachesEveryone) {

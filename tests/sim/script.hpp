@@ -11,6 +11,7 @@ namespace tallycast::sim {
 
 inline constexpr NodeId kS0 = switch_id(0);
 inline constexpr NodeId kS1 = switch_id(1);
+inline constexpr NodeId kL0 = node_id(Role::kLeaf, 0);
 inline constexpr NodeId kW0 = witness_id(0);
 inline constexpr NodeId kW1 = witness_id(1);
 inline constexpr NodeId kW2 = witness_id(2);

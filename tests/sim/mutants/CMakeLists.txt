@@ -56,7 +56,7 @@ mutant(registers_on_one_disk ANewLifeWaitsForTheSavedEndOfTheLast P2 replica/reg
 mutant(no_wait_for_predecessor ANewLifeWaitsForTheSavedEndOfTheLast P2 state/ledger.cpp
        "predecessor.through >= header.predecessor.number" "true")
 mutant(superseded_life_goes_on ASupersededLifeGetsNoAcknowledgmentAndStops P2 replica/publisher.cpp
-       "on_later_life(mark, now);" "")
+       "on_later_life(mark);" "")
 edit(superseded_life_goes_on witness/receipts.cpp "receipt.marks.push_back(newest.at(newest.on_disk));"
      "for (const Stream* life : streams_->lives_of(publisher)) { receipt.marks.push_back(life->at(life->on_disk)); }")
 

@@ -101,7 +101,9 @@ class RandomRun {
     const NodeId a = nodes[dice_->below(nodes.size() - world_->plan.topics.size())];
     const NodeId b = nodes[dice_->below(nodes.size())];
     const auto alone = [this](NodeId node) { return world_->plan.cluster.nodes(role_of(node)).size() < 2; };
-    if (alone(a) || alone(b)) {
+    const auto [upper, lower] = std::minmax(a, b);
+    const bool feeds_leaf = role_of(upper) == Role::kSwitch && role_of(lower) == Role::kLeaf;
+    if (alone(upper) || (alone(lower) && !feeds_leaf)) {
       return;
     }
     const std::size_t way = dice_->below(3);

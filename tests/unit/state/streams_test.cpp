@@ -65,7 +65,10 @@ TEST_P(Receipt, IsUnreadableRatherThanWrongWhenTheVectorsDifferInOtherWays) {
   const std::vector<std::function<void(Streams&)>> changes{
       [&](Streams& streams) { reach(streams, last, 2, 100 + 65'536); },
       [&](Streams& streams) { reach(streams, last, 3, 100); },
-      [&](Streams& streams) { reach(streams, last, 1, 1); },
+      [&](Streams& streams) {
+        reach(streams, last, 1, 1);
+        streams.lives_of(last).front()->released = 1;
+      },
   };
   for (const auto& change : changes) {
     Streams changed(0, GetParam());
@@ -77,6 +80,23 @@ TEST_P(Receipt, IsUnreadableRatherThanWrongWhenTheVectorsDifferInOtherWays) {
     EXPECT_FALSE(read(same, changed));
     EXPECT_FALSE(read(changed, same));
   }
+}
+
+TEST_P(Receipt, IsReadByANodeWithMoreOfOneEarlierLifeButNotWithLess) {
+  const std::size_t last = GetParam() - 1;
+  Streams more(0, GetParam());
+  Streams less(0, GetParam());
+  for (Streams* const streams : {&more, &less}) {
+    reach(*streams, last, 1, streams == &more ? 50 : 47);
+    reach(*streams, last, 2, 10);
+    reach(*streams, last, 3, streams == &more ? 100 : 102);
+  }
+  std::vector<Stream*> behind;
+  EXPECT_EQ(read(more, less, &behind).value().needs(), (std::vector{std::pair{more.lives_of(last).back(), 102UL}}));
+  EXPECT_EQ(behind, std::vector{more.lives_of(last).front()});
+  EXPECT_FALSE(read(less, more));
+  reach(less, last, 2, 11);
+  EXPECT_FALSE(read(more, less));
 }
 
 TEST(Streams, AReceiptIsReadAcrossClustersOfDifferentSizes) {
