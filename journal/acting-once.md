@@ -51,8 +51,32 @@ than a doubled one. This version passes 100,000 seeds. The test suite runs 300.
 The simulated ledger delivers every actor's records in the same step, so it does not explore their reordering. The real
 ledger is tested only with kills and restarts of real processes.
 
-## An open failure
+## A kill in the middle
 
-Under the address sanitizer on a loaded machine, the test of a restart during an attack once saw two announcements. It
-kills the actor as soon as the first one appears. Our reading is that the kill came before the record was confirmed, so
-the route counted as unsure and was announced again. The logs were gone, so this is not proved, and it is not fixed.
+Under the address sanitizer on a loaded machine, the test of a restart during an attack once saw two announcements. The
+logs were gone. To put the kill there on purpose, a test now has the kernel send SIGKILL from inside the actor's write to
+the pipe or the log (`F_SETSIG`). All eight cases failed: a kill at the announcement or at either lifting repeated it, and a
+kill at the ban gave a withdrawal for a route that was never announced. That last one was worse than the fault I was looking
+for: an attack shorter than 10 s got no blackhole at all.
+
+Our first reading, an unconfirmed record, needs an alert that lasts 10 s, and that test's flood lasts 6. It fits only if
+stale totals kept the alert up. The other way in is a record that took over 100 ms, so that the action went ahead of it.
+Which of the two it was is not known, so the fix covers both.
+
+| Option | Why not |
+| --- | --- |
+| Never repeat an action that is in doubt | A kill just before it leaves the victim with no blackhole. |
+| Repeat, and let ExaBGP hide it | It does: a GoBGP peer counts no update for the repeat. But the script and the log see it. Kept as the last line of defence. |
+| Ask ExaBGP what it has | It needs a second pipe, and says nothing about bans. |
+| A local note after the action | The gap shrinks from a tick to one system call, which is just where the test's kill lands. |
+| `splice` into the pipe, with its offset in a mapped file | One system call is then both action and note. It cannot append to the log, and each command takes one of the pipe's 16 pages. |
+| **A `vfork` child writes the command, the line and the note** | It outlives a kill of the replica. |
+
+Only the last was built. A note is just the confirming record, early, so the coordinator treats it like any other. The
+file names the host's boot and is never synced, since a reboot also empties ExaBGP. Notes are dropped 5 s after they are
+saved, so that an old copy of a folder cannot bring back a record.
+
+I also had a neighbour publish a dead actor's notes, for the other hosts' sake. Seed 2,708 showed it publishing one that
+was long out of date, which hid the next attack. A check on freshness would have fixed that seed, but a late copy of a
+withdrawal could also beat a newer announcement and leave a route out for good, so I removed it. Other hosts may repeat
+an action instead. This version passes 100,000 seeds with notes, now including kills while cut off, and 100,000 without.

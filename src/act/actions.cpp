@@ -11,6 +11,7 @@
 
 #include "act/coordinator.hpp"
 #include "act/ledger.hpp"
+#include "act/notes.hpp"
 #include "act/outputs.hpp"
 #include "act/report.hpp"
 
@@ -22,6 +23,8 @@ constexpr Duration kLongestStep = std::chrono::milliseconds(100);
 constexpr Duration kShortStep = std::chrono::milliseconds(5);
 /// How long a stop waits for scripts, and for each publish of the last records.
 constexpr Duration kStopGrace = std::chrono::seconds(1);
+/// How long notes outlast their saving. Other actors have the records by then, and an old copy of a folder has none.
+constexpr Duration kNotesKeptFor = std::chrono::seconds(5);
 
 std::string_view host_of(const NodeSpec& node) {
   return std::string_view(node.address).substr(0, node.address.rfind(':'));
@@ -32,6 +35,16 @@ std::uint8_t speaker_of(const Cluster& cluster, const std::vector<std::uint16_t>
   const auto first = std::ranges::find(actors, host_of(cluster.replicas.at(id)),
                                        [&](std::uint16_t actor) { return host_of(cluster.replicas[actor]); });
   return static_cast<std::uint8_t>(first - actors.begin());
+}
+
+std::vector<std::filesystem::path> folders_beside(const Cluster& cluster, const std::vector<std::uint16_t>& actors,
+                                                  std::uint16_t id) {
+  std::vector<std::filesystem::path> folders;
+  for (const std::uint16_t actor : actors) {
+    const NodeSpec& node = cluster.replicas[actor];
+    folders.push_back(host_of(node) == host_of(cluster.replicas[id]) ? node.data_dir : std::filesystem::path());
+  }
+  return folders;
 }
 
 Timing timing_of(const ActionSettings& settings) {
@@ -147,6 +160,7 @@ class Actions::Worker final : private Effects {
   void open(Mail& mail) {
     if (mail.claims && !ledger_) {
       ledger_.emplace(*mail.claims, actors_, rank_);
+      notes_.emplace(folders_beside(cluster_, actors_, actors_[rank_]), rank_);
     }
     if (mail.settings) {
       step_interval_ = std::min(mail.settings->config.takeover / kStepsInTakeover, kLongestStep);
@@ -167,9 +181,13 @@ class Actions::Worker final : private Effects {
   }
 
   void step() {
-    if (const std::optional<View> view = ledger_ ? ledger_->read() : std::nullopt) {
+    if (std::optional<View> view = ledger_ ? ledger_->read() : std::nullopt) {
+      notes_->add_to(*view);
       coordinator_->step(*view, Clock::now());
       ledger_->flush();
+      if (ledger_->settled_for() > kNotesKeptFor) {
+        notes_->clear();
+      }
       report_.set_in_force(coordinator_->in_force());
     }
   }
@@ -185,10 +203,17 @@ class Actions::Worker final : private Effects {
   }
 
   bool ready(const Subject& subject) override { return outputs_.ready(subject); }
-  bool start(const Subject& subject, const detect::Alert& alert) override { return outputs_.start(subject, alert); }
-  bool stop(const Record& record) override { return outputs_.stop(record); }
+  bool start(const Placed& done, const detect::Alert& alert) override {
+    return outputs_.start(done.record.subject, alert, notes_->note(done));
+  }
+  bool stop(const Placed& done) override { return outputs_.stop(done.record, notes_->note(done)); }
   void refuse(const Subject& subject, Refusal refusal) override { outputs_.refuse(subject, refusal); }
-  void write(std::size_t slot, const std::optional<Record>& record) override { ledger_->write(slot, record); }
+  void write(std::size_t slot, const std::optional<Record>& record) override {
+    ledger_->write(slot, record);
+    if (!record) {
+      notes_->erase(slot);
+    }
+  }
 
   const Cluster cluster_;
   const Replica& replica_;
@@ -206,6 +231,7 @@ class Actions::Worker final : private Effects {
   std::optional<Coordinator> coordinator_;
   /// From the first settings that call for actions.
   std::optional<Ledger> ledger_;
+  std::optional<Notes> notes_;
   /// Kept so that new settings apply to them.
   std::map<Target, detect::Alert> active_;
   Duration step_interval_ = kLongestStep;

@@ -16,8 +16,8 @@ constexpr std::size_t kTrustedFor = 20;
 constexpr std::size_t kStopKeptFor = 4;
 
 bool beats(const Placed& a, const Placed& b) {
-  return std::tuple(a.record.version, !a.record.in_force, b.rank) >
-         std::tuple(b.record.version, !b.record.in_force, a.rank);
+  return std::tuple(a.record.version, !a.record.in_force, !a.record.unsure, b.rank) >
+         std::tuple(b.record.version, !b.record.in_force, !b.record.unsure, a.rank);
 }
 
 }  // namespace
@@ -41,6 +41,7 @@ void Coordinator::demand(Demand demand) {
 
 void Coordinator::step(const View& view, Time now) {
   advance_clocks(view, now);
+  keeps_notes_ = view.keeps_notes;
   read_own(view);
   find_standing(view);
   for (auto& [subject, own] : own_) {
@@ -74,7 +75,7 @@ void Coordinator::advance_clocks(const View& view, Time now) {
 }
 
 void Coordinator::read_own(const View& view) {
-  for (const auto& [rank, slot, record] : view.records) {
+  for (const auto& [rank, slot, record, noted] : view.records) {
     if (rank != rank_) {
       continue;
     }
@@ -82,11 +83,12 @@ void Coordinator::read_own(const View& view) {
       known_.set(slot);
       if (own_.try_emplace(record.subject, Own{slot, record}).second) {
         used_.set(slot);
-      } else {
-        effects_.write(slot, std::nullopt);
+      }
+      if (noted || !used_[slot]) {
+        effects_.write(slot, used_[slot] ? std::optional(record) : std::nullopt);
       }
     }
-    if (const auto own = own_.find(record.subject); own != own_.end() && own->second.record == record) {
+    if (const auto own = own_.find(record.subject); !noted && own != own_.end() && own->second.record == record) {
       own->second.seen = true;
       own->second.shown += fresh_elapsed_;
     }
@@ -141,14 +143,17 @@ void Coordinator::advance_start(Own& own) {
   if (start.done && own.seen && age >= turns(kStopKeptFor)) {
     start.done = false;
   }
+  // To all who could stop it. For a route, those are the actors on this host.
+  const bool known = own.seen || (own.record.subject.speaker ? keeps_notes_[rank_] : keeps_notes_.all());
+  Record done = own.record;
+  done.unsure = !known;
   // An outage must not hold the action up, so it goes ahead of its record if it has to.
   if (!start.done && (own.seen || age >= timing_.takeover / 5)) {
-    start.done = effects_.start(own.record.subject, start.alert);
+    start.done = effects_.start(next(done), start.alert);
     start.time = start.done ? *last_step_ : start.time;
   }
-  if (start.done && own.seen) {
-    own.record.unsure = false;
-    put(own.record);
+  if (start.done && known) {
+    put(done);
   }
 }
 
@@ -191,6 +196,9 @@ void Coordinator::consider(const Subject& subject, const detect::Alert& alert, W
 
 bool Coordinator::due(Wait& wait, Cover cover, bool active) const {
   wait.waited = wait.waited ? *wait.waited + (wait.served ? fresh_elapsed_ : elapsed_) : Duration::zero();
+  if (cover == Cover::kUndone) {
+    return *wait.waited >= turns(rank_ + 1);
+  }
   if (cover == Cover::kUnsure) {
     return active && *wait.waited >= turns(kTrustedFor + rank_);
   }
@@ -222,8 +230,8 @@ void Coordinator::stop_due() {
 void Coordinator::stop(const Placed& standing) {
   Record record = standing.record;
   if (standing.rank == rank_) {
-    if (own_.at(record.subject).shown >= timing_.takeover / 2 && effects_.stop(record)) {
-      record.in_force = false;
+    record.in_force = false;
+    if (own_.at(record.subject).shown >= timing_.takeover / 2 && effects_.stop(next(record))) {
       put(record);
     }
   } else if (silent_for_[standing.rank] >= turns(rank_ + 1) && record.subject.speaker.value_or(speaker_) == speaker_ &&
@@ -242,10 +250,17 @@ Coordinator::Cover Coordinator::cover_of(const Subject& subject) const {
        ++it) {
     const Placed& standing = it->second;
     if (subject.speaker ? counts_as_route(standing) : it->first == subject && standing.record.in_force) {
-      cover = std::max(cover, standing.record.unsure ? Cover::kUnsure : Cover::kSure);
+      cover = std::max(cover, cover_by(standing));
     }
   }
   return cover;
+}
+
+Coordinator::Cover Coordinator::cover_by(const Placed& standing) const {
+  if (!standing.record.unsure) {
+    return Cover::kSure;
+  }
+  return keeps_notes_[standing.rank] && !standing.noted ? Cover::kUndone : Cover::kUnsure;
 }
 
 bool Coordinator::counts_as_route(const Placed& standing) const {
@@ -260,6 +275,11 @@ std::optional<Refusal> Coordinator::refusal_of(const Subject& subject, Cover cov
   }
   return own_.size() >= (subject.speaker ? kBankSize : kMostRecordsForBan) ? std::optional(Refusal::kNoRoom)
                                                                            : std::nullopt;
+}
+
+Placed Coordinator::next(Record record) const {
+  ++record.version;
+  return {rank_, own_.at(record.subject).slot, record};
 }
 
 Coordinator::Own& Coordinator::put(Record record) {

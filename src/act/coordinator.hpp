@@ -21,6 +21,8 @@ struct Placed {
   std::size_t rank = 0;
   std::size_t slot = 0;
   Record record;
+  /// It is from its actor's notes, and the ledger lacks it.
+  bool noted = false;
 };
 
 /// One reading of every actor's records.
@@ -28,6 +30,10 @@ struct View {
   bool fresh = false;
   /// By rank. A rank that no replica has is silent.
   std::bitset<kMaxActors> silent;
+  /// By rank: it is on this host, and whatever it has done is among these records. So too for a rank that no replica
+  /// has.
+  std::bitset<kMaxActors> keeps_notes;
+  /// The noted ones come first.
   std::vector<Placed> records;
 };
 
@@ -38,9 +44,9 @@ class Effects {
  public:
   /// False if start() would fail. Then the next actor has its turn.
   virtual bool ready(const Subject& subject) = 0;
-  /// Both return false if it cannot be done now, and are called again.
-  virtual bool start(const Subject& subject, const detect::Alert& alert) = 0;
-  virtual bool stop(const Record& record) = 0;
+  /// Both return false if it cannot be done now, and are called again. `done` is the record to note with it.
+  virtual bool start(const Placed& done, const detect::Alert& alert) = 0;
+  virtual bool stop(const Placed& done) = 0;
   /// Called at most once for an alert and a kind of subject.
   virtual void refuse(const Subject& subject, Refusal refusal) = 0;
   /// Sets one slot of this actor's bank, or frees it.
@@ -66,8 +72,8 @@ struct Demand {
 Target target_of(const detect::Alert& alert);
 
 /// Actors start things in order of rank, and record each before they do it, so that a crash leaves nothing in force
-/// unknown. Only the owner of a subject's standing record stops it.
-/// If the owner is silent, another first takes the record over, and sees that it has won.
+/// unknown. Notes tell the actors on one host whether it was then done. Only the owner of a subject's standing record
+/// stops it. If the owner is silent, another first takes the record over, and sees that it has won.
 class Coordinator {
  public:
   Coordinator(std::size_t rank, std::uint8_t speaker, Effects& effects)
@@ -101,7 +107,7 @@ class Coordinator {
     /// How long fresh views have shown it.
     Duration shown{};
   };
-  enum class Cover : std::uint8_t { kNone, kUnsure, kSure };
+  enum class Cover : std::uint8_t { kNone, kUndone, kUnsure, kSure };
   struct Wait {
     std::optional<Duration> waited;
     /// It has been in force during this alert.
@@ -127,9 +133,12 @@ class Coordinator {
   void stop(const Placed& standing);
 
   [[nodiscard]] Cover cover_of(const Subject& subject) const;
+  [[nodiscard]] Cover cover_by(const Placed& standing) const;
   [[nodiscard]] bool counts_as_route(const Placed& standing) const;
   [[nodiscard]] std::optional<Refusal> refusal_of(const Subject& subject, Cover cover) const;
   [[nodiscard]] Duration turns(std::size_t count) const { return timing_.takeover * static_cast<int>(count); }
+  /// This actor's standing record, as its next put() will place it.
+  [[nodiscard]] Placed next(Record record) const;
   /// Writes a record that beats the standing one.
   Own& put(Record record);
   void release(const Subject& subject);
@@ -142,6 +151,7 @@ class Coordinator {
 
   std::optional<Time> last_step_;
   bool fresh_ = false;
+  std::bitset<kMaxActors> keeps_notes_;
   /// Since the last step. Capped, so that a pause does not count as waiting. The second is zero unless fresh all along.
   Duration elapsed_{};
   Duration fresh_elapsed_{};

@@ -1,17 +1,39 @@
 // The files that actions write to.
 #pragma once
 
+#include <sys/types.h>
+
 #include <filesystem>
+#include <optional>
+#include <span>
+#include <string>
 #include <string_view>
+
+#include "runtime/descriptor.hpp"
 
 namespace tallycast::act {
 
 /// Throws Error as "`what`: " and the text for `code`, an errno value.
 [[noreturn]] void fail(std::string_view what, int code);
 
-/// Both open the file for this text alone, so that it can be rotated or its reader restarted. They write it in
-/// one piece, never wait for a reader, and throw Error with the cause. The calling thread must block SIGPIPE.
-void append_to_file(const std::filesystem::path& file, std::string_view text);
-void send_to_pipe(const std::filesystem::path& pipe, std::string_view text);
+/// Open a file for one text alone, so that it can be rotated or its reader restarted. Neither opening nor writing
+/// waits for a reader. Both throw Error with the cause.
+Descriptor open_to_append(const std::filesystem::path& file);
+Descriptor open_pipe(const std::filesystem::path& pipe);
+
+struct Write {
+  /// Negative: there is nothing to write to, which is no failure.
+  int fd = -1;
+  std::string text;
+  std::optional<off_t> at;
+  /// If it fails, the writes after it are not made.
+  bool vital = false;
+  /// The outcome: an errno value, or zero.
+  int error = 0;
+};
+
+/// Makes the writes in order, each in one piece. If this process is killed meanwhile, all are made or none.
+/// The calling thread must block SIGPIPE.
+void write_together(std::span<Write> writes);
 
 }  // namespace tallycast::act

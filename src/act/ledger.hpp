@@ -26,6 +26,8 @@ class Ledger {
   void write(std::size_t slot, const std::optional<Record>& record);
   /// Publishes what is still unwritten, unless an earlier publish is outstanding. Never waits longer than `limit`.
   void flush(Duration limit = {});
+  /// How long all that was written has been saved. Call it after flush().
+  [[nodiscard]] Duration settled_for() const { return sent_.empty() ? Clock::now() - last_outcome_ : Duration::zero(); }
 
  private:
   struct Slot {

@@ -2,11 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <array>
 #include <nlohmann/json.hpp>
+#include <system_error>
 
 #include "act/alert_json.hpp"
 #include "act/exabgp.hpp"
-#include "act/file.hpp"
 
 namespace tallycast::act {
 namespace {
@@ -34,7 +35,7 @@ Demand Outputs::demand_for(const detect::Alert& alert) const {
 bool Outputs::ready(const Subject& subject) {
   try {
     if (subject.speaker) {
-      send_to_pipe(settings_.config.exabgp.pipe, "");
+      open_pipe(settings_.config.exabgp.pipe);
     }
     return true;
   } catch (const Error& error) {
@@ -43,18 +44,18 @@ bool Outputs::ready(const Subject& subject) {
   }
 }
 
-bool Outputs::start(const Subject& subject, const detect::Alert& alert) {
+bool Outputs::start(const Subject& subject, const detect::Alert& alert, const Write& note) {
   const Target& target = subject.target;
   if (subject.speaker) {
     // The settings may have changed since the demand.
     const bool sent = !why_no_route(target) &&
-                      command("announce", target, announce_command(*prefix_of(target), settings_.config.exabgp));
+                      command("announce", target, announce_command(*prefix_of(target), settings_.config.exabgp), note);
     if (sent) {
       report_.count(Event::kAnnounce);
     }
     return sent;
   }
-  if (!notify("ban", target, alert.rate.packets_per_s, &alert)) {
+  if (!notify("ban", target, alert.rate.packets_per_s, &alert, note)) {
     return false;
   }
   report_.count(Event::kBan);
@@ -64,14 +65,14 @@ bool Outputs::start(const Subject& subject, const detect::Alert& alert) {
   return true;
 }
 
-bool Outputs::stop(const Record& record) {
+bool Outputs::stop(const Record& record, const Write& note) {
   const auto& [target, speaker] = record.subject;
   const std::optional<ingest::Prefix> prefix = prefix_of(target);
   if (!prefix && !target.is_sum) {
     return false;
   }
-  const bool done = speaker ? command("withdraw", target, withdraw_command(*prefix, settings_.config.exabgp))
-                            : notify("unban", target, record.packets_per_s, nullptr);
+  const bool done = speaker ? command("withdraw", target, withdraw_command(*prefix, settings_.config.exabgp), note)
+                            : notify("unban", target, record.packets_per_s, nullptr, note);
   if (done) {
     report_.count(speaker ? Event::kWithdraw : Event::kUnban);
   }
@@ -118,46 +119,59 @@ std::string Outputs::line(std::string_view action, const Target& target, const d
   return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
-bool Outputs::notify(std::string_view action, const Target& target, double packets_per_s, const detect::Alert* alert) {
+bool Outputs::notify(std::string_view action, const Target& target, double packets_per_s, const detect::Alert* alert,
+                     const Write& note) {
   const std::string text = line(action, target, alert);
   const std::optional<ingest::Prefix> prefix = prefix_of(target);
-  if (!prefix || settings_.config.script.path.empty()) {
-    return write_line(text);
-  }
+  const bool has_script = prefix && !settings_.config.script.path.empty();
   try {
-    scripts_.queue(
-        {settings_.config.script,
-         {script_address(*prefix), "incoming", std::to_string(whole_packets(packets_per_s)), std::string(action)},
-         text + "\n"});
+    if (has_script) {
+      scripts_.queue(
+          {settings_.config.script,
+           {script_address(*prefix), "incoming", std::to_string(whole_packets(packets_per_s)), std::string(action)},
+           text + "\n"});
+      // Before the note, so that a kill in between repeats the script instead of losing it.
+      scripts_.turn(Clock::now());
+    }
+    return write_all({}, text, !has_script, note);
   } catch (const Error& error) {
     report_.count(Event::kScriptFailure, error.what());
     return false;
   }
-  write_line(text);
-  return true;
 }
 
-bool Outputs::command(std::string_view action, const Target& target, const std::string& text) {
+bool Outputs::command(std::string_view action, const Target& target, const std::string& text, const Write& note) {
   try {
-    send_to_pipe(settings_.config.exabgp.pipe, text + "\n");
+    const Descriptor pipe = open_pipe(settings_.config.exabgp.pipe);
+    return write_all({.fd = pipe.fd(), .text = text + "\n", .vital = true}, line(action, target, nullptr), false, note);
   } catch (const Error& error) {
     report_.count(Event::kExabgpFailure, fmt::format("cannot {}: {}", text, error.what()));
     return false;
   }
-  write_line(line(action, target, nullptr));
-  return true;
 }
 
-bool Outputs::write_line(const std::string& line) {
+bool Outputs::write_all(const Write& command, const std::string& line, bool line_is_vital, const Write& note) {
+  const std::filesystem::path& path = settings_.config.json_lines;
+  Descriptor file;
   try {
-    if (!settings_.config.json_lines.empty()) {
-      append_to_file(settings_.config.json_lines, line + "\n");
-    }
-    return true;
+    file = path.empty() ? Descriptor() : open_to_append(path);
   } catch (const Error& error) {
     report_.count(Event::kLineFailure, error.what());
-    return false;
+    if (line_is_vital) {
+      return false;
+    }
   }
+  std::array writes{command, Write{.fd = file.fd(), .text = line + "\n", .vital = line_is_vital}, note};
+  write_together(writes);
+  const auto& [to_pipe, to_file, to_notes] = writes;
+  if (to_pipe.error != 0) {
+    fail("cannot write to " + settings_.config.exabgp.pipe.string(), to_pipe.error);
+  }
+  if (to_file.error != 0) {
+    report_.count(Event::kLineFailure,
+                  fmt::format("cannot write to {}: {}", path.string(), std::generic_category().message(to_file.error)));
+  }
+  return to_file.error == 0 || !line_is_vital;
 }
 
 }  // namespace tallycast::act

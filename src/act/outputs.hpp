@@ -8,6 +8,7 @@
 
 #include "act/actions.hpp"
 #include "act/coordinator.hpp"
+#include "act/file.hpp"
 #include "act/report.hpp"
 #include "act/scripts.hpp"
 
@@ -22,10 +23,10 @@ class Outputs {
   /// What the settings call for. Nothing, for a key whose prefix this replica has not loaded.
   [[nodiscard]] Demand demand_for(const detect::Alert& alert) const;
 
-  /// As in Effects.
+  /// As in Effects. The note is written together with the action, if that is done.
   bool ready(const Subject& subject);
-  bool start(const Subject& subject, const detect::Alert& alert);
-  bool stop(const Record& record);
+  bool start(const Subject& subject, const detect::Alert& alert, const Write& note = {});
+  bool stop(const Record& record, const Write& note = {});
   void refuse(const Subject& subject, Refusal refusal);
 
   Scripts& scripts() { return scripts_; }
@@ -35,9 +36,12 @@ class Outputs {
   [[nodiscard]] std::optional<std::string> why_no_route(const Target& target) const;
   [[nodiscard]] std::string line(std::string_view action, const Target& target, const detect::Alert* alert) const;
   /// False if the script's queue is full, or if there is only the file and it cannot be written.
-  bool notify(std::string_view action, const Target& target, double packets_per_s, const detect::Alert* alert);
-  bool command(std::string_view action, const Target& target, const std::string& text);
-  bool write_line(const std::string& line);
+  bool notify(std::string_view action, const Target& target, double packets_per_s, const detect::Alert* alert,
+              const Write& note);
+  bool command(std::string_view action, const Target& target, const std::string& text, const Write& note);
+  /// Writes the command if there is one, the line and the note. False, with nothing written, if the line is vital and
+  /// fails. Throws Error if the command does.
+  bool write_all(const Write& command, const std::string& line, bool line_is_vital, const Write& note);
 
   std::uint16_t replica_;
   Report& report_;

@@ -17,29 +17,43 @@ using Log = std::vector<std::string>;
 constexpr Timing kTiming{.takeover = 500ms, .linger = 3s, .hold = 1s};
 constexpr Duration kStep = 50ms;
 constexpr unsigned kCap = 3;
+constexpr unsigned kSeeds = 300;
 
 /// Keyed by rank and slot.
 using Records = std::map<std::pair<std::size_t, std::size_t>, std::optional<Record>>;
 
 struct Actor final : Effects {
   bool ready(const Subject& subject) override { return !subject.speaker || pipe_works; }
-  bool start(const Subject& subject, const detect::Alert& /*alert*/) override {
-    return note(subject, subject.speaker ? "announce" : "ban");
+  bool start(const Placed& done, const detect::Alert& /*alert*/) override {
+    return act(done, done.record.subject.speaker ? "announce" : "ban");
   }
-  bool stop(const Record& record) override {
-    return note(record.subject, record.subject.speaker ? "withdraw" : "unban");
-  }
+  bool stop(const Placed& done) override { return act(done, done.record.subject.speaker ? "withdraw" : "unban"); }
   void refuse(const Subject& /*subject*/, Refusal /*refusal*/) override { ++refusals; }
-  void write(std::size_t slot, const std::optional<Record>& record) override { unsent[{rank, slot}] = record; }
+  void write(std::size_t slot, const std::optional<Record>& record) override {
+    if (survives()) {
+      unsent[{rank, slot}] = record;
+      if (!record) {
+        notes.erase(slot);
+      }
+    }
+  }
 
-  bool note(const Subject& subject, const std::string& verb) const {
-    if (subject.speaker && !pipe_works) {
+  bool act(const Placed& done, const std::string& verb) {
+    const bool is_route = done.record.subject.speaker.has_value();
+    if ((is_route && !pipe_works) || !survives()) {
       return false;
     }
-    (subject.speaker ? routes : bans)->push_back(verb + " by " + std::to_string(rank));
+    (is_route ? routes : bans)->push_back(verb + " by " + std::to_string(rank));
+    notes[done.slot] = done.record;
     return true;
   }
 
+  /// False from the effect at which it is killed.
+  bool survives() { return !effects_left || (*effects_left)-- > 0; }
+  [[nodiscard]] bool struck() const { return effects_left.value_or(0) < 0; }
+
+  std::optional<int> effects_left;
+  std::map<std::size_t, Record> notes;
   std::size_t rank = 0;
   Log* routes = nullptr;
   Log* bans = nullptr;
@@ -56,7 +70,7 @@ struct Actor final : Effects {
 
 class World {
  public:
-  explicit World(bool one_host = true) : one_host_(one_host) {
+  explicit World(bool one_host = true, bool with_notes = false) : one_host_(one_host), with_notes_(with_notes) {
     for (std::size_t rank = 0; rank < actors.size(); ++rank) {
       restart(rank);
     }
@@ -71,6 +85,7 @@ class World {
     actor.bans = &bans;
     actor.unsent.clear();
     actor.alerts.clear();
+    actor.effects_left.reset();
     actor.coordinator.emplace(rank, one_host_ ? 0 : rank, actor).configure(kTiming, kCap);
   }
 
@@ -102,8 +117,10 @@ class World {
       actor.view = current;
     }
     detect(actor);
-    actor.coordinator->step(actor.view, now_);
-    if (!actor.cut_off && !actor.mute) {
+    actor.coordinator->step(with_notes_ ? noted(actor.view, actor.rank) : actor.view, now_);
+    if (actor.struck()) {
+      kill(actor.rank);
+    } else if (!actor.cut_off && !actor.mute) {
       for (const auto& [place, record] : std::exchange(actor.unsent, {})) {
         saved_[place] = record;
       }
@@ -140,7 +157,26 @@ class World {
     return view;
   }
 
+  [[nodiscard]] View noted(View view, std::size_t reader) const {
+    const std::vector<Placed> recorded = view.records;
+    view.keeps_notes.set();
+    for (const Actor& actor : actors) {
+      view.keeps_notes[actor.rank] = one_host_ || actor.rank == reader;
+      for (const auto& note : actor.notes) {
+        const auto covers = [&](const Placed& placed) {
+          return placed.rank == actor.rank && placed.slot == note.first &&
+                 placed.record.subject == note.second.subject && placed.record.version >= note.second.version;
+        };
+        if (view.keeps_notes[actor.rank] && std::ranges::none_of(recorded, covers)) {
+          view.records.insert(view.records.begin(), {actor.rank, note.first, note.second, true});
+        }
+      }
+    }
+    return view;
+  }
+
   bool one_host_;
+  bool with_notes_;
   Time now_;
   Records saved_;
   std::uint64_t alerts_ = 0;
@@ -214,6 +250,62 @@ TEST(Coordinator, ACrashBeforeTheConfirmationLeavesNoRouteBehind) {
   EXPECT_THAT(world.routes, ElementsAre("announce by 0", "withdraw by 0"));
 }
 
+/// Kills actor 0 at one of its effects, with all that it has not yet published. False if it has fewer effects.
+bool attack_with_a_kill(World& world, int effects, Duration down) {
+  world.actors[0].effects_left = effects;
+  Duration dead{};
+  for (Duration time{}; time < 60s; time += kStep) {
+    time < 15s ? flood(world, kStep) : calm(world, kStep);
+    dead += world.actors[0].struck() ? kStep : 0ms;
+    if (world.actors[0].struck() && dead > down) {
+      world.actors[0].mute = false;
+      world.restart(0);
+    }
+  }
+  return dead > 0s;
+}
+
+TEST(Coordinator, WhereverAKillFallsThereIsOneAnnouncementAndOneWithdrawal) {
+  using testing::StartsWith;
+  for (const Duration down : std::initializer_list<Duration>{0ms, 300ms, 450ms, 500ms, 950ms, 1s, 3s, 12s, 25s}) {
+    for (const bool records_are_late : {false, true}) {
+      int effects = 0;
+      for (;; ++effects) {
+        SCOPED_TRACE(testing::Message() << down.count() << " " << records_are_late << " " << effects);
+        World world(true, true);
+        world.actors[0].mute = records_are_late;
+        if (!attack_with_a_kill(world, effects, down)) {
+          break;
+        }
+        ASSERT_THAT(world.routes, ElementsAre(StartsWith("announce"), StartsWith("withdraw")));
+        ASSERT_THAT(world.bans, ElementsAre(StartsWith("ban"), StartsWith("unban")));
+        ASSERT_EQ(world.records(), 0U);
+      }
+      ASSERT_GE(effects, records_are_late ? 6 : 12);
+    }
+  }
+}
+
+TEST(Coordinator, AnActorAloneOnItsHostRestartsFromAnyKillWithNothingRepeated) {
+  for (int effects = 0; effects < 12; ++effects) {
+    World world(false, true);
+    ASSERT_TRUE(attack_with_a_kill(world, effects, 200ms));
+    ASSERT_THAT(world.routes, ElementsAre(testing::StartsWith("announce"), testing::StartsWith("withdraw"))) << effects;
+    ASSERT_EQ(world.bans.size(), 2U) << effects;
+  }
+}
+
+TEST(Coordinator, ARouteAnnouncedWhileCutOffIsWithdrawnAfterAKill) {
+  World world(false, true);
+  world.actors[0].cut_off = true;
+  flood(world, 2s);
+  world.actors[0].cut_off = false;
+  world.restart(0);
+  calm(world);
+  EXPECT_THAT(world.routes,
+              testing::UnorderedElementsAre("announce by 0", "announce by 1", "withdraw by 0", "withdraw by 1"));
+}
+
 TEST(Coordinator, AnOutageDoesNotHoldAnActionUp) {
   World world;
   world.actors[0].cut_off = true;
@@ -281,9 +373,12 @@ TEST(Coordinator, AnnouncementsAreCappedAndWaitingOnesFollow) {
 }
 
 TEST(Coordinator, UnderRandomFaultsEveryAttackIsActedOnAndEverythingIsLifted) {
-  for (unsigned seed = 0; seed < 300; ++seed) {
+  for (unsigned run = 0; run < 2 * kSeeds; ++run) {
+    const unsigned seed = run % kSeeds;
+    const bool with_notes = run >= kSeeds;
+    SCOPED_TRACE(with_notes);
     std::mt19937 random(seed);
-    World world;
+    World world(true, with_notes);
     for (int event = 0; event < 40; ++event) {
       const std::size_t rank = random() % 3;
       Actor& actor = world.actors[rank];
@@ -298,8 +393,8 @@ TEST(Coordinator, UnderRandomFaultsEveryAttackIsActedOnAndEverythingIsLifted) {
           actor.cut_off = random() % 3 == 0;
           break;
         default:
-          // An actor that is killed while cut off forgets what it did meanwhile: a documented edge.
-          if (actor.coordinator && actor.unsent.empty()) {
+          // With no notes, an actor that is killed while cut off forgets what it did meanwhile: a documented edge.
+          if (actor.coordinator && (with_notes || actor.unsent.empty())) {
             world.kill(rank);
           } else if (!actor.coordinator && !actor.cut_off) {
             world.restart(rank);

@@ -182,7 +182,7 @@ neighbor 127.0.0.1 {{
 }}
 )";
 
-TEST_F(Output, ARealExabgpPassesRoutesToARealPeer) {
+TEST_F(Output, ARealExabgpPassesRoutesToARealPeerAndHidesARepeat) {
   if (!std::filesystem::exists(kExabgp) || !std::filesystem::exists(kGobgpd)) {
     GTEST_SKIP() << "needs the Debian packages exabgp and gobgpd";
   }
@@ -200,13 +200,14 @@ TEST_F(Output, ARealExabgpPassesRoutesToARealPeer) {
                                           "exabgp.api.ack=false {} exabgp.conf",
                                           kExabgp))},
       folder / "exabgp.log");
-  const auto rib = [&] {
-    process::Child(
-        {folder.script("rib", fmt::format("for a in ipv4 ipv6; do gobgp -u 127.0.0.1 -p {} global rib -a $a; "
-                                          "done >rib.txt 2>&1",
-                                          api))})
+  const auto gobgp = [&](std::string_view words) {
+    process::Child({folder.script("ask", fmt::format("gobgp -u 127.0.0.1 -p {} {} >answer 2>&1", api, words))})
         .wait(20s);
-    return fmt::format("{}", fmt::join(lines_of(folder / "rib.txt"), "\n"));
+    return fmt::format("{}", fmt::join(lines_of(folder / "answer"), "\n"));
+  };
+  const auto rib = [&] { return gobgp("global rib -a ipv4") + "\n" + gobgp("global rib -a ipv6"); };
+  const auto updates = [&]() -> int {
+    return nlohmann::json::parse(gobgp("-j neighbor 127.0.0.1"))["state"]["messages"]["received"]["update"];
   };
 
   ASSERT_TRUE(eventually([&] { return start("10.0.1.7", 0); }))
@@ -217,8 +218,12 @@ TEST_F(Output, ARealExabgpPassesRoutesToARealPeer) {
                                                 testing::ContainsRegex("2001:db8::/48 +100::1 .*blackhole")));
   })) << rib()
       << testing::PrintToString(lines_of(folder / "exabgp.log"));
-  ASSERT_TRUE(stop("10.0.1.7", 0));
+  const int updates_before = updates();
+  ASSERT_TRUE(start("10.0.1.7", 0));
   ASSERT_TRUE(stop("2001:db8::/48", 0));
+  EXPECT_TRUE(eventually([&] { return rib().ends_with("Network not in table"); })) << rib();
+  EXPECT_EQ(updates(), updates_before + 1);
+  ASSERT_TRUE(stop("10.0.1.7", 0));
   EXPECT_TRUE(eventually([&] { return rib() == "Network not in table\nNetwork not in table"; })) << rib();
   process::stop_all(std::array{&exabgp}, 10s);
 }
