@@ -2,6 +2,8 @@
 
 import csv
 import gzip
+import struct
+from bisect import bisect
 
 import pytest
 from harness import A, B, ROOT, eventually, steady, write_capture
@@ -31,21 +33,42 @@ def test_a_capture_is_split_by_source_and_counted_once(up, tmp_path):
     cluster.await_totals({A: (100_000, 1000), B: (1, 1)})
 
 
+def times_by_share(capture, shares):
+    """When each replica's packets pass, in microseconds, worked out from an Ethernet capture of IPv4 alone."""
+
+    def mix(bits):
+        for shift, factor in ((30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB)):
+            bits = (bits ^ bits >> shift) * factor % 2**64
+        return bits ^ bits >> 31
+
+    data, at, times = capture.read_bytes(), 24, [[] for _ in range(shares)]
+    while at < len(data):
+        seconds, microseconds, length = struct.unpack_from("<III", data, at)
+        source = int.from_bytes(data[at + 42 : at + 46])
+        times[mix(mix((source << 32) + 32)) % shares].append(seconds * 10**6 + microseconds)
+        at += 16 + length
+    return [sorted(share) for share in times]
+
+
 @needs_data
 def test_sixteen_replicas_flag_a_real_flood_that_none_sees_alone(up):
-    victim = "10.10.10.0/24"
-    # An alert's own shares follow what arrived lately, so one late update can swell them. These are counted instead.
-    most_share = 1.2 / 16
+    victim, limit_pps, window_s, longest_tick_us = "10.10.10.0/24", 30_000, 0.02, 100_000
     capture = DATA / "ddos/pkt.TCP.synflood.spoofed.pcap"
-    cluster = up("--pcap", capture, "--threshold-pps", 30_000, replicas=16, prefixes=[victim, A])
+    shares = times_by_share(capture, 16)
+    # No replica has a window's allowance even in five windows, so none could flag alone, however late it ticks.
+    for times in shares:
+        most = max(bisect(times, time + longest_tick_us) - i for i, time in enumerate(times))
+        assert most < limit_pps * window_s
+
+    cluster = up("--pcap", capture, "--threshold-pps", limit_pps, replicas=16, prefixes=[victim, A])
     for replica in cluster.replicas:
         alerts = eventually(replica.alerts)
         assert {alert["prefix"] for alert in alerts} == {victim}
         for alert in alerts:
-            assert len(alert["ingresses"]) > 1 and alert["peak"]["packets_per_s"] * most_share < 30_000, alert
+            assert len(alert["ingresses"]) > 1 and alert["peak"]["packets_per_s"] * 1.2 / 16 < limit_pps, alert
     cluster.await_capture()
     cluster.await_totals({victim: (1_513_640, 37_841), A: (0, 0)})
-    assert max(replica.metric("traffic_matched") for replica in cluster.replicas) < 37_841 * most_share
+    assert [replica.metric("traffic_matched") for replica in cluster.replicas] == [len(times) for times in shares]
 
 
 @needs_data
