@@ -43,6 +43,9 @@ set(CPACK_DEBIAN_PROGRAM_DESCRIPTION "The program, and systemd units for each ki
 set(CPACK_DEBIAN_LIBRARY_PACKAGE_NAME libtallycast-dev)
 set(CPACK_DEBIAN_LIBRARY_PACKAGE_SECTION libdevel)
 set(CPACK_DEBIAN_LIBRARY_PACKAGE_DEPENDS "libabsl-dev, libfmt-dev, libisal-dev, libssl-dev, libtomlplusplus-dev")
+if(TALLYCAST_IPSEC_MB)
+  string(APPEND CPACK_DEBIAN_LIBRARY_PACKAGE_DEPENDS ", libipsec-mb-dev")
+endif()
 set(CPACK_DEBIAN_LIBRARY_DESCRIPTION "The C++20 library, its headers and its CMake package.")
 
 include(CPack)

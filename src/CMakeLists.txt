@@ -13,6 +13,11 @@ target_link_libraries(tallycast_library PUBLIC Threads::Threads
                                         PRIVATE fmt::fmt absl::flat_hash_map OpenSSL::Crypto isal
                                                 tomlplusplus::tomlplusplus)
 
+if(TALLYCAST_IPSEC_MB)
+  target_compile_definitions(tallycast_library PRIVATE TALLYCAST_IPSEC_MB)
+  target_link_libraries(tallycast_library PRIVATE IPSec_MB)
+endif()
+
 if(TALLYCAST_PROGRAM)
   foreach(module process ingest detect act service bench cli)
     add_subdirectory(${module})

@@ -3,11 +3,11 @@
 
 #include <array>
 #include <cstdint>
-#include <memory>
 #include <span>
 
 #include "tallycast/cluster.hpp"
 #include "wire/bytes.hpp"
+#include "wire/gmac.hpp"
 
 namespace tallycast {
 
@@ -24,21 +24,15 @@ struct Nonce {
 class Signer {
  public:
   Signer(const ClusterKey& key, const Digest& layout, Nonce first);
-  Signer(const Signer&) = delete;
-  Signer& operator=(const Signer&) = delete;
-  Signer(Signer&&) = delete;
-  Signer& operator=(Signer&&) = delete;
-  ~Signer();
 
   /// Fills in the last kSignatureBytes of a frame.
   void sign(std::span<std::uint8_t> frame);
   [[nodiscard]] bool verify(Bytes frame);
 
  private:
-  struct Cipher;
-  void absorb(Bytes frame);
+  Gmac::Tag tag_of(Bytes frame);
 
-  std::unique_ptr<Cipher> cipher_;
+  Gmac gmac_;
   Nonce next_;
 };
 
