@@ -32,6 +32,7 @@ Egress::Egress(const Socket& socket, unsigned threads)
     : socket_(&socket), lane_count_(std::max(threads, 1U)), own_batch_(socket) {
   for (std::size_t index = 0; index < threads; ++index) {
     Lane& lane = lanes_.emplace_back();
+    lane.sender = socket.open_sender();
     lane.thread = std::jthread([this, &lane, index](const std::stop_token& stop) { run(lane, index, stop); });
   }
 }
@@ -61,7 +62,7 @@ void Egress::push(Fanout fanout, Metrics& metrics) {
 
 void Egress::run(Lane& lane, std::size_t index, const std::stop_token& stop) {
   prefer_this_thread(Urgency::kSwitch);
-  SendBatch batch(*socket_);
+  SendBatch batch(*socket_, lane.sender);
   std::unique_lock lock(lane.mutex);
   while (lane.ready.wait(lock, stop, [&lane] { return !lane.queue.empty(); })) {
     const std::vector<std::shared_ptr<const Fanout>> fanouts = lane.queue.take();

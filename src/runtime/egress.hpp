@@ -47,6 +47,7 @@ class Egress {
  private:
   /// Each port belongs to one lane, which keeps its frames in order.
   struct Lane {
+    Descriptor sender;
     std::mutex mutex;
     std::condition_variable_any ready;
     EgressQueue queue;

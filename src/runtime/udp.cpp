@@ -34,11 +34,22 @@ std::uint64_t key_of(const sockaddr_in& address) {
   return (std::uint64_t{address.sin_addr.s_addr} << 16U) | address.sin_port;
 }
 
+void set_option(const Descriptor& socket, int level, int option, int value) {
+  checked(setsockopt(socket.fd(), level, option, &value, sizeof value),
+          "cannot set a socket option (Linux 5.14 is needed)");
+}
+
+Descriptor open_for_sending() {
+  Descriptor made(checked(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot open a UDP socket"));
+  set_option(made, SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
+  // Routers may fragment, so that a narrow path whose ICMP is filtered does not swallow every full datagram.
+  set_option(made, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DONT);
+  return made;
+}
+
 }  // namespace
 
-Socket::Socket(const Cluster& cluster, NodeId self)
-    : addresses_(kNodeIds),
-      socket_(checked(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot open a UDP socket")) {
+Socket::Socket(const Cluster& cluster, NodeId self) : addresses_(kNodeIds), self_(self), socket_(open_for_sending()) {
   for (const Role role : {Role::kSwitch, Role::kLeaf, Role::kWitness, Role::kReplica}) {
     const std::vector<NodeSpec>& nodes = cluster.nodes(role);
     for (std::size_t index = 0; index < nodes.size(); ++index) {
@@ -49,24 +60,29 @@ Socket::Socket(const Cluster& cluster, NodeId self)
       }
     }
   }
-  const auto set = [this](int level, int option, int value) {
-    checked(setsockopt(fd(), level, option, &value, sizeof value), "cannot set a socket option (Linux 5.14 is needed)");
-  };
-  set(SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
+  set_option(socket_, SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
   // With CAP_NET_ADMIN the cap does not apply. Without, this does nothing.
   setsockopt(fd(), SOL_SOCKET, SO_RCVBUFFORCE, &kSocketBufferBytes, sizeof kSocketBufferBytes);
-  set(SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
-  set(SOL_SOCKET, SO_RXQ_OVFL, 1);
-  set(SOL_UDP, UDP_GRO, 1);
-  // Routers may fragment, so that a narrow path whose ICMP is filtered does not swallow every full datagram.
-  set(IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DONT);
+  set_option(socket_, SOL_SOCKET, SO_RXQ_OVFL, 1);
+  set_option(socket_, SOL_UDP, UDP_GRO, 1);
   checked(bind(fd(), reinterpret_cast<const sockaddr*>(&address_of(self)), sizeof(sockaddr_in)),
           fmt::format("{} cannot listen on {}", name_of(self), cluster.nodes(role_of(self))[index_of(self)].address));
 }
 
-void Socket::time_arrivals() const {
-  const int on = 1;
-  checked(setsockopt(fd(), SOL_SOCKET, SO_TIMESTAMPNS, &on, sizeof on), "cannot ask for arrival times");
+void Socket::time_arrivals() const { set_option(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1); }
+
+Descriptor Socket::open_sender() const {
+  Descriptor sender = open_for_sending();
+  const auto* const own = reinterpret_cast<const sockaddr*>(&address_of(self_));
+  // The address is open to sharing only for this moment, so a second run of the node still finds it taken.
+  set_option(socket_, SOL_SOCKET, SO_REUSEADDR, 1);
+  set_option(sender, SOL_SOCKET, SO_REUSEADDR, 1);
+  const int bound = bind(sender.fd(), own, sizeof(sockaddr_in));
+  set_option(socket_, SOL_SOCKET, SO_REUSEADDR, 0);
+  checked(bound, "cannot open a second socket");
+  // Connected to itself, it is given no other node's datagrams, and can still send anywhere.
+  checked(connect(sender.fd(), own, sizeof(sockaddr_in)), "cannot open a second socket");
+  return sender;
 }
 
 std::optional<NodeId> Socket::node_at(const sockaddr_in& address) const {
@@ -111,7 +127,7 @@ bool SendBatch::retry(const msghdr& message, int flags) const {
                        .segment = load<2>(static_cast<const std::uint8_t*>(message.msg_control) + CMSG_LEN(0))};
   bool all_sent = true;
   train.for_each([&](Bytes datagram) {
-    all_sent = all_sent && sendto(socket_->fd(), datagram.data(), datagram.size(), flags,
+    all_sent = all_sent && sendto(fd_, datagram.data(), datagram.size(), flags,
                                   static_cast<const sockaddr*>(message.msg_name), message.msg_namelen) >= 0;
   });
   return all_sent;
@@ -124,7 +140,7 @@ std::size_t SendBatch::send(int flags) {
   }
   std::size_t refused = 0;
   for (std::span<mmsghdr> rest = messages_; !rest.empty();) {
-    const int sent = sendmmsg(socket_->fd(), rest.data(), std::min(rest.size(), kMostMessages), flags);
+    const int sent = sendmmsg(fd_, rest.data(), std::min(rest.size(), kMostMessages), flags);
     if (sent <= 0) {
       refused += retry(rest.front().msg_hdr, flags) ? 0 : 1;
     }

@@ -26,6 +26,8 @@ class Socket {
   [[nodiscard]] const sockaddr_in& address_of(NodeId node) const { return addresses_.at(raw(node)); }
   [[nodiscard]] std::optional<NodeId> node_at(const sockaddr_in& address) const;
   void time_arrivals() const;
+  /// Another socket with the same address, which only sends. Threads that share one fight over its counters.
+  [[nodiscard]] Descriptor open_sender() const;
   /// What the kernel granted for SO_RCVBUF or SO_SNDBUF.
   [[nodiscard]] std::size_t buffer_bytes(int option) const;
   /// A send has found the buffer full. These two may be called from any thread.
@@ -35,6 +37,7 @@ class Socket {
  private:
   std::vector<sockaddr_in> addresses_;
   absl::flat_hash_map<std::uint64_t, NodeId> nodes_;
+  NodeId self_;
   Descriptor socket_;
   mutable std::atomic<bool> was_full_{false};
 };
@@ -42,7 +45,9 @@ class Socket {
 /// Sends trains in one system call. One for each sending thread.
 class SendBatch {
  public:
-  explicit SendBatch(const Socket& socket) : socket_(&socket) {}
+  explicit SendBatch(const Socket& socket) : socket_(&socket), fd_(socket.fd()) {}
+  /// Sends through one of Socket::open_sender, which must outlive it.
+  SendBatch(const Socket& socket, const Descriptor& sender) : socket_(&socket), fd_(sender.fd()) {}
 
   /// The bytes must stay valid until send().
   void add(NodeId to, Bytes train, std::size_t segment);
@@ -59,6 +64,7 @@ class SendBatch {
   [[nodiscard]] bool retry(const msghdr& message, int flags) const;
 
   const Socket* socket_;
+  int fd_;
   std::vector<mmsghdr> messages_;
   std::vector<Parts> parts_;
 };
