@@ -13,7 +13,13 @@ class RecentUpdates {
  public:
   void add(const AppliedUpdate& update) {
     latest_end_ = std::max(latest_end_, update.end);
-    ring_[count_++ % kKept] = {update.begin, update.end, update.unseen_from, latest_end_, update.id.publisher};
+    // Field by field: a row built on the stack and then copied would stall on reading it back.
+    Row& row = ring_[count_++ % kKept];
+    row.begin = update.begin;
+    row.end = update.end;
+    row.unseen_from = update.unseen_from;
+    row.latest_end = latest_end_;
+    row.publisher = update.id.publisher;
     __builtin_prefetch(&ring_[(count_ + 8) % kKept], 1);
   }
   [[nodiscard]] Time latest_end() const { return latest_end_; }

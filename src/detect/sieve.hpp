@@ -3,8 +3,10 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstdint>
 #include <limits>
+#include <utility>
 #include <vector>
 
 #include "tallycast/types.hpp"
@@ -60,23 +62,28 @@ class Sieve {
   static std::size_t index(Key key) { return (raw(key) * 0x9E3779B1U) >> (32 - kSetBits); }
 
   [[nodiscard]] float level_at(const Bucket& bucket, std::int64_t now) const {
-    return std::max(bucket.level - (static_cast<float>(std::max<std::int64_t>(now - bucket.noted, 0)) * leak_per_ns_),
-                    0.0F);
+    const float level =
+        bucket.level - (static_cast<float>(std::max<std::int64_t>(now - bucket.noted, 0)) * leak_per_ns_);
+    // As an integer, because compilers branch on a maximum of floats.
+    return std::bit_cast<float>(std::max(std::bit_cast<std::int32_t>(level), 0));
   }
 
   /// A new key replaces the emptiest of four. A flood's bucket is rarely that, and it passes again within a
   /// millisecond.
   Bucket& find(Key key, std::int64_t now) {
     auto& buckets = sets_[index(key)].buckets;
-    Bucket* emptiest = buckets.data();
-    for (Bucket& bucket : buckets) {
-      if (bucket.key == key) {
-        return bucket;
-      }
-      emptiest = level_at(bucket, now) < level_at(*emptiest, now) ? &bucket : emptiest;
+    // With no branches, since which bucket it will be is anyone's guess.
+    std::uint32_t least = UINT32_MAX;
+    for (std::uint32_t way = 0; way < buckets.size(); ++way) {
+      // Levels are not negative, so their bits sort as they do.
+      const std::uint32_t rank = (std::bit_cast<std::uint32_t>(level_at(buckets[way], now)) & ~3U) + 4;
+      least = std::min(least, (rank * static_cast<std::uint32_t>(buckets[way].key != key)) | way);
     }
-    *emptiest = {now, 0, key};
-    return *emptiest;
+    Bucket& bucket = buckets[least % 4];
+    const bool is_new = std::exchange(bucket.key, key) != key;
+    bucket.noted += (now - bucket.noted) * static_cast<std::int64_t>(is_new);
+    bucket.level *= static_cast<float>(!is_new);
+    return bucket;
   }
 
   float depth_;

@@ -40,19 +40,27 @@ void Grid::spread(const AppliedUpdate& update, Time now, Spread& out) const {
     return;
   }
   const double from = std::max(to - static_cast<double>(seen.count()) * slots_per_ns_, 0.0);
-  const double whole = 1 / (static_cast<double>((update.end - update.begin).count()) * slots_per_ns_);
-  const auto weight = [&](double slot) {
-    return static_cast<float>(std::max(std::min(to, slot + 1) - std::max(from, slot), 0.0) * whole);
-  };
   const auto first = static_cast<std::int64_t>(from / 2);
   const auto last = static_cast<std::int64_t>(to / 2);
-  for (std::int64_t pair = 0; pair < std::max(last - first, kPairsInTick); ++pair) {
-    out.weights[pair] = SlotPair{} + static_cast<float>(pair < last - first ? whole : 0);
+  const auto start = static_cast<float>(from - (2 * static_cast<double>(first)));
+  const auto span = static_cast<double>((update.end - update.begin).count()) * slots_per_ns_;
+  const auto per_slot = static_cast<float>(1 / span);
+  const auto most = static_cast<float>(std::min(static_cast<double>(seen.count()) * slots_per_ns_, to) / span);
+  // Weights are steps in the share that has passed, so they add up to the whole however short the span is.
+  const auto passed_by = [&](SlotPair slots) {
+    const SlotPair share = (slots - start) * per_slot;
+    const SlotPair capped = share < most ? share : most;
+    return capped > 0 ? capped : 0;
+  };
+  const auto weigh = [&](std::int64_t pair) {
+    const SlotPair slots = SlotPair{0, 0, 1, 1} + static_cast<float>(2 * pair);
+    out.weights[pair] = passed_by(slots + 1) - passed_by(slots);
+  };
+  for (std::int64_t pair = 0; pair < kPairsInTick; ++pair) {
+    weigh(pair);
   }
-  for (const std::int64_t edge : {first, last}) {
-    const float even = weight(2 * static_cast<double>(edge));
-    const float odd = weight(2 * static_cast<double>(edge) + 1);
-    out.weights[edge - first] = SlotPair{even, even, odd, odd};
+  for (std::int64_t pair = kPairsInTick; pair <= last - first; ++pair) {
+    weigh(pair);
   }
   out.first = origin + first;
   out.last = origin + last;

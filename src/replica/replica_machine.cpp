@@ -86,6 +86,12 @@ bool ReplicaMachine::ignores(Bytes datagram) const {
          !Saved::names(frame->body(), index_of(context_->self));
 }
 
+void ReplicaMachine::anticipate(Bytes train, std::size_t segment) const {
+  if (subscriber_) {
+    subscriber_->follower().ledger.anticipate(train, segment);
+  }
+}
+
 void ReplicaMachine::receive(NodeId from, Bytes datagram, Time now) {
   if (publisher_.superseded() || ignores(datagram)) {
     return;

@@ -16,6 +16,7 @@ class ReplicaMachine final : public Machine {
   ReplicaMachine(Context& context, Observer& observer, const std::optional<std::vector<Topic>>& topics,
                  std::span<std::uint8_t> spool, Time now);
 
+  void anticipate(Bytes train, std::size_t segment) const override;
   void receive(NodeId from, Bytes datagram, Time now) override;
   Time poll(Time now) override;
   [[nodiscard]] NodeStatus status(Time now) const override;

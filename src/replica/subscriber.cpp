@@ -31,7 +31,7 @@ Subscriber::Subscriber(Context& context, const SwitchLink& link, Observer& obser
 PublisherClock::Placement Subscriber::place(Stream& stream, Time publisher_end) const {
   const Streams& streams = follower_.ledger.streams;
   bool overtaken = false;
-  if (!stream.clock.has_placed() || !streams.is_newest(stream)) {
+  if (!stream.clock.has_placed() || !stream.newest) {
     for (const Stream* const other : streams.lives_of(stream.publisher)) {
       if (other->life < stream.life) {
         stream.clock.follow(other->clock);

@@ -140,6 +140,9 @@ void Driver::run(const std::stop_token& stop) {
       // The kernel looks for an idle core when a thread wakes. One that never sleeps can stay on a busy core for
       // seconds.
       std::this_thread::sleep_for(1us);
+    } else if (due <= now + kAtLeisure) {
+      // A batch of merging would otherwise hold up every node that waits for this core.
+      std::this_thread::yield();
     }
     wait_until(std::min(due, delayed));
   }
@@ -190,6 +193,7 @@ void Driver::receive() {
 
 void Driver::deliver(const Delivery& delivery, Time now) {
   Machine& target = machine();
+  target.anticipate(delivery.bytes, delivery.segment);
   delivery.for_each([&](Bytes datagram) {
     ++context_.metrics.datagrams_received;
     context_.metrics.bytes_received += datagram.size() + kNetworkOverhead;

@@ -6,7 +6,7 @@
 #include <bit>
 #include <utility>
 
-#include "state/residual.hpp"
+#include "wire/small_counts.hpp"
 
 namespace tallycast {
 namespace {
@@ -14,26 +14,6 @@ namespace {
 constexpr std::size_t kMostUpdates = 32'768;
 constexpr std::size_t kPerLine = 16;
 constexpr std::size_t kWriteAhead = 512;
-
-#if defined(__x86_64__) && !defined(__clang__)
-__attribute__((target_clones("arch=x86-64-v4", "avx2", "default")))
-#endif
-EntryQueue::Pushed
-pack(const Columns& entries, std::uint32_t* __restrict keys, std::uint32_t* __restrict counts) {
-  // A whole number of vectors, so that the compiler needs no loop for the rest.
-  const std::size_t size = entries.size;
-  const std::size_t padded = (size + 15) / 16 * 16;
-  Counts sum;
-  std::uint32_t all = 0;
-  for (std::size_t index = 0; index < padded; ++index) {
-    keys[index] = entries.keys[index];
-    const std::uint64_t used = index < size ? UINT64_MAX : 0;
-    const Counts entry{entries.bytes[index] & used, entries.packets[index] & used};
-    all |= counts[index] = residual::pack(entry.bytes, entry.packets);
-    sum += entry;
-  }
-  return {{keys, counts, entries.size}, sum, (all & residual::kTooLarge) != 0};
-}
 
 }  // namespace
 
@@ -43,14 +23,21 @@ EntryQueue::EntryQueue(std::size_t capacity)
       counts_(capacity + kSlack, Touch::kNow),
       starts_(std::min(std::bit_ceil(capacity), kMostUpdates), Touch::kNow) {}
 
-EntryQueue::Pushed EntryQueue::push(const Columns& entries) {
-  if (end_index_ + entries.size >= capacity_) {
+void EntryQueue::make_room(Columns& entries) {
+  if (end_index_ + Columns::kRoom >= capacity_) {
     std::ranges::fill(keys_.all().subspan(end_index_), 0);
     std::ranges::fill(counts_.all().subspan(end_index_), 0);
     end_ += capacity_ - std::exchange(end_index_, 0);
   }
+  entries.keys = &keys_[end_index_];
+  entries.counts = &counts_[end_index_];
+}
+
+void EntryQueue::push(const Columns& entries) {
   start_of(updates_++) = end_;
-  const Pushed pushed = pack(entries, &keys_[end_index_], &counts_[end_index_]);
+  if (entries.any_large) [[unlikely]] {
+    set_aside(entries);
+  }
   // A store that misses the cache holds up every later one, so the lines are fetched well before their turn.
   for (std::size_t at = end_index_ + kWriteAhead; at < std::min(end_index_ + kWriteAhead + entries.size, capacity_);
        at += kPerLine) {
@@ -60,15 +47,17 @@ EntryQueue::Pushed EntryQueue::push(const Columns& entries) {
   __builtin_prefetch(&start_of(updates_ + 16), 1);
   end_ += entries.size;
   end_index_ += entries.size;
-  return pushed;
 }
 
-void EntryQueue::set_aside(const Columns& entries, std::size_t index) {
+void EntryQueue::set_aside(const Columns& entries) {
   while (!set_aside_.empty() && set_aside_.front().first < begin()) {
     set_aside_.pop_front();
   }
-  counts_[end_index_ - entries.size + index] = 0;
-  set_aside_.emplace_back(end_ - entries.size + index, entries[index].counts);
+  for (std::size_t index = 0; index < entries.size; ++index) {
+    if (entries.counts[index] == small::kTooLarge) {
+      set_aside_.emplace_back(end_ + index, entries.large[index]);
+    }
+  }
 }
 
 Slice EntryQueue::slice(std::uint64_t position, std::uint64_t count) const {
@@ -99,15 +88,21 @@ void EntryQueue::recall(std::span<const Key> keys, std::size_t updates,
   for (std::uint64_t position = std::max(start_of(update), begin()); position < end_;) {
     const Slice part = slice(position, kPart);
     prefetch(position + kReadAhead, false);
-    for (const std::uint32_t index : search(part, filter, Bar{}, found)) {
-      Entry entry{Key{part.keys[index]}, residual::unpack(part.counts[index])};
-      const auto aside =
-          std::ranges::lower_bound(set_aside_, position + index, {}, &std::pair<std::uint64_t, Counts>::first);
-      entry.counts = aside != set_aside_.end() && aside->first == position + index ? aside->second : entry.counts;
+    search(part, filter, Bar{}, found);
+    for (const std::uint32_t index : found.filtered.all()) {
+      if (!wanted.contains(Key{part.keys[index]})) {
+        continue;
+      }
+      Entry entry{Key{part.keys[index]}, small::unpack(part.counts[index])};
+      if (part.counts[index] == small::kTooLarge) {
+        entry.counts =
+            std::ranges::lower_bound(set_aside_, position + index, {}, &std::pair<std::uint64_t, Counts>::first)
+                ->second;
+      }
       while (update + 1 < updates_ && start_of(update + 1) <= position + index) {
         ++update;
       }
-      if (entry.counts != Counts{} && wanted.contains(entry.key)) {
+      if (entry.counts != Counts{}) {
         take(updates_ - 1 - update, entry);
       }
     }

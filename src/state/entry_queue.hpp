@@ -17,27 +17,22 @@ namespace tallycast {
 class EntryQueue {
  public:
   /// How far past a slice a reader may look, for the sake of vectors and prefetching.
-  static constexpr std::size_t kSlack = 128;
+  static constexpr std::size_t kSlack = 512;
 
   /// Readers go through the ring in parts of this size, and prefetch this far ahead.
   static constexpr std::size_t kPart = 128;
   static constexpr std::size_t kReadAhead = 1024;
-
-  struct Pushed {
-    Slice slice;
-    Counts sum;
-    bool any_too_large = false;
-  };
 
   explicit EntryQueue(std::size_t capacity);
 
   [[nodiscard]] std::size_t capacity() const { return capacity_; }
   [[nodiscard]] std::uint64_t end() const { return end_; }
 
-  /// Overwrites up to 2 * Columns::kRoom of the oldest entries.
-  Pushed push(const Columns& entries);
-  /// Call for each entry of the last push that is too large to pack. It becomes zero here, and recall() still has it.
-  void set_aside(const Columns& entries, std::size_t index);
+  /// Points the columns at the room for the next update, which costs up to 2 * Columns::kRoom of the oldest entries.
+  void make_room(Columns& entries);
+  /// Takes what has been decoded into that room. Counts that are too large to pack are kept aside for recall().
+  void push(const Columns& entries);
+
   /// At most `count` entries from `position` on.
   [[nodiscard]] Slice slice(std::uint64_t position, std::uint64_t count) const;
   /// Starts fetching one part into the cache.
@@ -48,9 +43,10 @@ class EntryQueue {
               const std::function<void(std::size_t, const Entry&)>& take) const;
 
  private:
+  void set_aside(const Columns& entries);
   [[nodiscard]] std::uint64_t& start_of(std::uint64_t update) const { return starts_[update & (starts_.size() - 1)]; }
   /// The oldest position that is sure to be intact.
-  [[nodiscard]] std::uint64_t begin() const { return end_ - std::min<std::uint64_t>(end_, capacity_ - kSlack); }
+  [[nodiscard]] std::uint64_t begin() const { return end_ - std::min<std::uint64_t>(end_, capacity_ - Columns::kRoom); }
 
   std::size_t capacity_;
   Pages<std::uint32_t> keys_;

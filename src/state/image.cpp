@@ -25,7 +25,7 @@ struct Block {
 
 /// Passes each block's entries and their totals to `take`. Returns false at a malformed one.
 bool for_each_block(Ledger& ledger, Bytes blocks, const auto& take) {
-  Columns entries;
+  OwnColumns entries;
   for (Reader reader(blocks); !reader.rest().empty();) {
     Block block;
     reader(block);

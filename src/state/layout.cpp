@@ -34,6 +34,9 @@ std::uint32_t Layout::variable_of(Topic topic) const {
 KeyRange Layout::keys_of(Topic topic) const {
   const std::uint32_t variable = variable_of(topic);
   const VariableSpec& spec = variables_[variable];
+  if (spec.topics == 1) {
+    return {0, spec.keys};
+  }
   const auto first_key = [&spec](std::uint64_t nth) {
     return static_cast<std::uint32_t>(((nth * spec.keys) + spec.topics - 1) / spec.topics);
   };

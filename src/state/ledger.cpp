@@ -29,6 +29,15 @@ Ledger::Ledger(Context& context, Listener& listener, std::size_t retain_bytes, s
   }
 }
 
+void Ledger::anticipate(Bytes train, std::size_t segment) const {
+  // An update starts with its publisher.
+  for (std::size_t at = kHeaderBytes; at + 2 <= train.size(); at += segment) {
+    const std::size_t publisher = std::min<std::size_t>(load<2>(&train[at]), heard_.size() - 1);
+    streams.prefetch(publisher);
+    __builtin_prefetch(&heard_[publisher], 1);
+  }
+}
+
 void Ledger::accept(const Update& update, Time now) {
   const UpdateHeader& header = update.header;
   if (!well_formed(update)) {
@@ -159,7 +168,7 @@ bool Ledger::drain_one(Stream& stream, Time now) {
 void Ledger::drain(Stream& stream, Time now) {
   while (stream.has_early && drain_one(stream, now)) {
   }
-  if (streams.is_newest(stream)) {
+  if (stream.newest) {
     return;
   }
   // A later life may have been waiting for this one. Draining can open more lives, hence the copy.

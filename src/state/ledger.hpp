@@ -25,6 +25,8 @@ class Ledger {
   /// `topics` has a flag for each topic, or is empty for all.
   Ledger(Context& context, Listener& listener, std::size_t retain_bytes, std::vector<bool> topics);
 
+  /// Starts fetching into the cache what the updates of a train will touch. Nothing in it need be valid.
+  void anticipate(Bytes train, std::size_t segment) const;
   /// Applies the update if it is next in its stream, holds it if it is early, and drops it if it is old.
   void accept(const Update& update, Time now);
   /// Notes which updates a partial subscriber need not wait for. It passes one only once that is saved. Otherwise it

@@ -18,6 +18,9 @@ inline constexpr Time kNever = Time::max();
 /// Before any real time, and far enough from the limit to do arithmetic on.
 inline constexpr Time kLongAgo{-std::chrono::hours(24 * 365)};
 
+/// A machine that asks to be polled this soon has long work in hand, which should give way to others.
+inline constexpr Duration kAtLeisure = std::chrono::microseconds(1);
+
 /// Datagrams laid end to end. Each has `segment` bytes, except that the last may have fewer.
 struct Train {
   Buffer bytes;
@@ -64,6 +67,8 @@ class Disk {
 /// One node's protocol, with no socket, thread, file or clock of its own.
 class Machine {
  public:
+  /// The datagrams of a train are all shown here before the first is received, so that their cache misses overlap.
+  virtual void anticipate(Bytes /*train*/, std::size_t /*segment*/) const {}
   /// `now` must have been read after the datagram arrived.
   virtual void receive(NodeId from, Bytes datagram, Time now) = 0;
   /// Call after each batch of datagrams, and by the time that it returns. Waiting input comes before timers, so that

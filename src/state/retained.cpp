@@ -9,6 +9,8 @@ namespace tallycast {
 namespace {
 
 constexpr std::size_t kBytesPerSlot = 256;
+/// One part of the ring in this many.
+constexpr std::size_t kDroppedAtOnce = 64;
 /// A gap is reported within a round trip, so its frames are among the latest.
 constexpr std::uint64_t kMostSlotsSearched = 8192;
 
@@ -27,26 +29,32 @@ void Retained::keep(Stream& stream, std::uint64_t number, Frame frame) {
     position_ += ring_.size() - at;
     at = 0;
   }
-  while (oldest_ < next_ &&
-         (next_ - oldest_ == slots_.size() || slot(oldest_).position + ring_.size() < position_ + room)) {
-    drop_oldest();
+  if (!has_room(room, 1)) {
+    // Each drop misses the cache on its stream. Many in a row overlap their misses.
+    while (!has_room(room + (ring_.size() / kDroppedAtOnce), 1 + (slots_.size() / kDroppedAtOnce))) {
+      drop_oldest();
+    }
   }
   uncached_copy(&ring_[at], bytes);
-  slot(next_) = {&stream,
-                 number,
-                 stream.last_kept,
-                 position_,
-                 static_cast<std::uint32_t>(raw(frame.stamp().sequence)),
-                 static_cast<std::uint32_t>(bytes.size())};
+  std::construct_at(&slot(next_), &stream, number, stream.last_kept, position_,
+                    static_cast<std::uint32_t>(raw(frame.stamp().sequence)), static_cast<std::uint32_t>(bytes.size()));
   stream.last_kept = next_++;
   position_ += room;
   // The ring is cold by the time that it comes round, so fetch what the next frames will touch.
   __builtin_prefetch(&slot(next_ + 8), 1);
-  __builtin_prefetch(&slot(oldest_ + 8));
-  __builtin_prefetch(slot(oldest_ + 2).stream, 1);
+}
+
+bool Retained::has_room(std::size_t bytes, std::size_t slots) const {
+  return oldest_ == next_ ||
+         (next_ - oldest_ + slots <= slots_.size() && slot(oldest_).position + ring_.size() >= position_ + bytes);
 }
 
 void Retained::drop_oldest() {
+  __builtin_prefetch(&slot(oldest_ + 48));
+  if (const Stream* const later = slot(oldest_ + 16).stream) {
+    __builtin_prefetch(&later->released);
+    __builtin_prefetch(&later->dropped, 1);
+  }
   const Slot& old = slot(oldest_++);
   if (old.number > old.stream->released || keeps_all_) {
     pin(*old.stream, old.number, bytes_of(old));

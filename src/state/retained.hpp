@@ -54,6 +54,7 @@ class Retained {
   [[nodiscard]] Bytes bytes_of(const Slot& kept) const {
     return ring_.all().subspan(kept.position % ring_.size(), kept.size);
   }
+  [[nodiscard]] bool has_room(std::size_t bytes, std::size_t slots) const;
   void drop_oldest();
   void unpin(Stream& stream);
 

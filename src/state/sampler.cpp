@@ -4,7 +4,7 @@
 
 namespace tallycast {
 
-void Sampler::take(const Columns& entries, Slice slice) {
+void Sampler::take(const Columns& entries) {
   passed_count_ = 0;
   if (step_.bytes == 0 && specials_.empty()) {
     return;
@@ -13,19 +13,24 @@ void Sampler::take(const Columns& entries, Slice slice) {
   if (step_.bytes != 0) {
     phase_ += kGolden;
     const auto part = [this](std::uint64_t step) { return static_cast<std::uint32_t>((step * phase_) >> 32U); };
-    bar = {part(step_.bytes), (part(step_.packets) << residual::kPacketsAt) | residual::kBytesField};
+    bar = {part(step_.bytes), (part(step_.packets) << small::kPacketsAt) | small::kBytesField};
   }
+  search({entries.keys, entries.counts, entries.size}, filter_, bar, found_);
   std::size_t count = 0;
-  for (const std::uint32_t index : search(slice, filter_, bar, found_)) {
-    const Entry entry = entries[index];
-    const auto special = specials_.find(entry.key);
-    bool passes = bar.is_below(slice.counts[index]);
-    if (special != specials_.end()) {
-      special->second.total += entry.counts;
+  for (const std::uint32_t index : found_.filtered.all()) {
+    const Key key{entries.keys[index]};
+    const Counts counts = entries.counts_at(index);
+    bool passes = bar.is_below(entries.counts[index]);
+    if (const auto special = specials_.find(key); special != specials_.end()) [[likely]] {
+      special->second.total += counts;
       passes |= special->second.marked;
     }
-    passed_[count] = entry;
+    passed_[count].key = key;
+    passed_[count].counts = counts;
     count += passes ? 1 : 0;
+  }
+  for (const std::uint32_t index : found_.above.all()) {
+    passed_[count++] = entries[index];
   }
   passed_count_ = count;
 }

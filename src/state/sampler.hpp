@@ -19,12 +19,11 @@ namespace tallycast {
 /// Also keeps running totals of a few keys, so that reading those does not have to wait for the merge.
 class Sampler {
  public:
-  /// `slice` has the same entries, packed.
-  void take(const Columns& entries, Slice slice);
+  void take(const Columns& entries);
   /// What the Watch lets through of the entries last taken.
   [[nodiscard]] std::span<const Entry> passed(const Columns& entries);
 
-  void set_step(Counts step) { step_ = residual::round_step(step); }
+  void set_step(Counts step) { step_ = small::round_step(step); }
   void set_marked(Key key, bool marked);
 
   /// The key's total is `total` now, and is kept up to date from here on.

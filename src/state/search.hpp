@@ -5,8 +5,8 @@
 #include <cstdint>
 #include <span>
 
-#include "state/residual.hpp"
 #include "wire/entries.hpp"
+#include "wire/small_counts.hpp"
 
 namespace tallycast {
 
@@ -20,15 +20,31 @@ struct Slice {
   std::size_t size = 0;
 };
 
-/// A set of keys, with false positives.
+/// A set of keys, with false positives. A key has one bit in each of three tables, and a table fills two vector
+/// registers, so sixteen keys are tested with no gather.
 struct KeyFilter {
-  static constexpr unsigned kBits = 14;
+  static constexpr unsigned kTables = 3;
+  static constexpr unsigned kBits = 10;
 
-  static std::uint32_t bit_of(Key key) { return (raw(key) * kGolden) >> (32 - kBits); }
-  void add(Key key) { words[bit_of(key) / 32] |= 1U << (bit_of(key) % 32); }
-  [[nodiscard]] bool may_have(Key key) const { return ((words[bit_of(key) / 32] >> (bit_of(key) % 32)) & 1U) != 0; }
+  /// Table t takes its bit's number from the hash, starting at this bit.
+  static constexpr unsigned shift_of(unsigned table) { return 32 - (kBits * (table + 1)); }
+  static std::uint32_t bit_of(Key key, unsigned table) {
+    return ((raw(key) * kGolden) >> shift_of(table)) % (1U << kBits);
+  }
 
-  std::array<std::uint32_t, (1U << kBits) / 32> words{};
+  void add(Key key) {
+    for (unsigned table = 0; table < kTables; ++table) {
+      words[table][bit_of(key, table) / 32] |= 1U << (bit_of(key, table) % 32);
+    }
+  }
+  [[nodiscard]] bool may_have(Key key) const {
+    const auto has = [&](unsigned table) {
+      return (words[table][bit_of(key, table) / 32] >> (bit_of(key, table) % 32));
+    };
+    return (has(0) & has(1) & has(2) & 1U) != 0;
+  }
+
+  alignas(64) std::array<std::array<std::uint32_t, (1U << kBits) / 32>, kTables> words{};
 };
 
 /// Limits on packed counts. By default nothing is above it.
@@ -38,14 +54,27 @@ struct Bar {
   std::uint32_t packets = UINT32_MAX;
 
   [[nodiscard]] bool is_below(std::uint32_t packed) const {
-    return (packed & residual::kBytesField) > bytes || packed > packets;
+    return (packed & small::kBytesField) > bytes || packed > packets;
   }
 };
 
-using Found = std::array<std::uint32_t, Columns::kRoom>;
+/// Indexes into a slice, in order.
+struct Hits {
+  std::size_t size = 0;
+  std::array<std::uint32_t, Columns::kRoom> room{};
 
-/// The indexes of the entries that are above the bar or may be in the filter. The slice has at most kMaxBlockEntries.
-std::span<const std::uint32_t> search(Slice slice, const KeyFilter& filter, Bar bar, Found& found,
-                                      Instructions instructions = best_instructions());
+  [[nodiscard]] std::span<const std::uint32_t> all() const { return std::span(room).first(size); }
+};
+
+struct Found {
+  /// The entries that may be in the filter.
+  Hits filtered;
+  /// Those of the rest that are above the bar.
+  Hits above;
+};
+
+/// The slice has at most kMaxBlockEntries.
+void search(Slice slice, const KeyFilter& filter, Bar bar, Found& found,
+            Instructions instructions = best_instructions());
 
 }  // namespace tallycast

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 
+#include "wire/avx512.hpp"
 #include "wire/signer.hpp"
 
 namespace tallycast {
@@ -20,6 +21,33 @@ constexpr std::uint64_t inverse(std::uint64_t odd) {
   return result;
 }
 
+struct Lead {
+  std::uint64_t digest = 0;
+  std::int16_t most = 0;
+};
+
+/// Writes by how much the receipt is ahead of `own` for each publisher.
+TALLYCAST_CLONES Lead measure_lead(const Progress& receipt, std::span<const std::uint16_t> own,
+                                   const std::uint64_t* weights, std::int16_t* __restrict leads) {
+  const std::uint8_t* const low = receipt.low_bits.data();
+  if (receipt.width == 2) {
+    std::copy_n(low, own.size_bytes(), reinterpret_cast<std::uint8_t*>(leads));
+  } else {
+    std::copy_n(low, own.size(), leads);
+  }
+  const unsigned unused = receipt.width == 2 ? 0 : 8;
+  Lead lead;
+  for (std::size_t index = 0; index < own.size(); ++index) {
+    leads[index] =
+        static_cast<std::int16_t>(static_cast<std::int16_t>((leads[index] - own[index]) << unused) >> unused);
+    lead.most = std::max(lead.most, leads[index]);
+  }
+  for (std::size_t index = 0; index < own.size(); ++index) {
+    lead.digest += weights[index] * static_cast<std::uint64_t>(leads[index]);
+  }
+  return lead;
+}
+
 }  // namespace
 
 Streams::Streams(std::uint64_t start, std::size_t publishers) : start_(start), lives_(kMaxReplicas) {
@@ -31,7 +59,6 @@ void Streams::grow(std::size_t publishers) {
   current_.resize(publishers);
   current_low_.resize(publishers);
   current_weight_.resize(publishers);
-  newest_.resize(publishers);
 }
 
 Stream* Streams::find(const UpdateId& id) const {
@@ -55,7 +82,9 @@ Stream& Streams::open_other(const UpdateId& id) {
   std::vector<Stream*>& lives = lives_[id.publisher];
   lives.insert(std::ranges::lower_bound(lives, id.life, {}, &Stream::life), &stream);
   grow(std::size_t{id.publisher} + 1);
-  newest_[id.publisher] = lives.back()->life;
+  for (Stream* const life : lives) {
+    life->newest = life == lives.back();
+  }
   return stream;
 }
 
@@ -101,18 +130,10 @@ std::optional<Target> Streams::read(const Progress& receipt, std::vector<Stream*
     return std::nullopt;
   }
   const std::size_t publishers = std::min(current_low_.size(), receipt.low_bits.size() / receipt.width);
-  const auto lead = [&](std::size_t publisher) -> std::int64_t {
-    const std::uint8_t* const low = &receipt.low_bits[publisher * receipt.width];
-    return receipt.width == 2 ? static_cast<std::int16_t>(load<2>(low) - current_low_[publisher])
-                              : static_cast<std::int8_t>(*low - current_low_[publisher]);
-  };
-  std::uint64_t digest = digest_;
-  std::int64_t most = 0;
-  for (std::size_t publisher = 0; publisher < publishers; ++publisher) {
-    digest += current_weight_[publisher] * static_cast<std::uint64_t>(lead(publisher));
-    most = std::max(most, lead(publisher));
-  }
-  if (digest != receipt.digest) {
+  std::array<std::int16_t, kMaxReplicas> leads;
+  const Lead lead =
+      measure_lead(receipt, std::span(current_low_).first(publishers), current_weight_.data(), leads.data());
+  if (const std::uint64_t digest = digest_ + lead.digest; digest != receipt.digest) {
     Stream* const earlier = orphaned(digest - receipt.digest);
     if (earlier == nullptr) {
       return std::nullopt;
@@ -122,11 +143,11 @@ std::optional<Target> Streams::read(const Progress& receipt, std::vector<Stream*
     }
   }
   Target target;
-  for (std::size_t publisher = 0; publisher < publishers && (most > 0 || behind != nullptr); ++publisher) {
+  for (std::size_t publisher = 0; publisher < publishers && (lead.most > 0 || behind != nullptr); ++publisher) {
     Stream* const stream = current_[publisher];
-    if (stream != nullptr && lead(publisher) > 0) {
-      target.need(*stream, stream->through + static_cast<std::uint64_t>(lead(publisher)));
-    } else if (stream != nullptr && lead(publisher) < 0 && behind != nullptr) {
+    if (stream != nullptr && leads[publisher] > 0) {
+      target.need(*stream, stream->through + static_cast<std::uint64_t>(leads[publisher]));
+    } else if (stream != nullptr && leads[publisher] < 0 && behind != nullptr) {
       behind->push_back(stream);
     }
   }

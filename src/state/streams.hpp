@@ -21,10 +21,10 @@ struct alignas(64) Stream {
   std::uint64_t through = 0;
   /// Known to exist up to here.
   std::uint64_t wanted = 0;
+  /// Its factor in the vector's digest.
+  std::uint64_t weight = 0;
   /// Bodies up to here are safe elsewhere and may be dropped.
   std::uint64_t released = 0;
-  /// Some body up to here has been dropped, and none after.
-  std::uint64_t dropped = 0;
   /// Its newest body in the ring.
   std::uint64_t last_kept = 0;
   Time advanced_at = kLongAgo;
@@ -34,9 +34,11 @@ struct alignas(64) Stream {
   /// Whether `early` and `pinned` have anything, to spare the usual update a look at them.
   bool has_early = false;
   bool has_pinned = false;
+  /// No later life of the publisher has been heard of.
+  bool newest = false;
   PublisherClock clock;
-  /// Its factor in the vector's digest.
-  std::uint64_t weight = 0;
+  /// Some body up to here has been dropped, and none after.
+  std::uint64_t dropped = 0;
 
   /// Updates that came before their turn. An empty body stands for one whose topic is not subscribed to.
   std::map<std::uint64_t, Buffer> early;
@@ -104,11 +106,13 @@ class Streams {
     Stream* const current = id.publisher < current_.size() ? current_[id.publisher] : nullptr;
     return current != nullptr && current->life == id.life ? *current : open_other(id);
   }
-  /// Starts fetching a publisher's current stream into the cache.
+  /// Starts fetching into the cache what an update of this publisher will touch.
   void prefetch(std::size_t publisher) const {
-    if (publisher < current_.size() && current_[publisher] != nullptr) {
-      __builtin_prefetch(current_[publisher], 1);
-      __builtin_prefetch(&current_[publisher]->clock, 1);
+    if (publisher < current_.size()) {
+      const auto* const stream = reinterpret_cast<const char*>(current_[publisher]);
+      __builtin_prefetch(stream, 1);
+      __builtin_prefetch(stream + 64, 1);
+      __builtin_prefetch(&current_low_[publisher], 1);
     }
   }
   [[nodiscard]] Stream* find(const UpdateId& id) const;
@@ -117,12 +121,9 @@ class Streams {
   /// In the order in which they were opened.
   [[nodiscard]] std::deque<Stream>& all() { return all_; }
   [[nodiscard]] const std::deque<Stream>& all() const { return all_; }
-  /// Whether no later life of the publisher has been heard of.
-  [[nodiscard]] bool is_newest(const Stream& stream) const { return newest_[stream.publisher] == stream.life; }
   /// Whether a later life has had an update applied. One that has only been heard of may have died unregistered.
   [[nodiscard]] bool is_overtaken(const Stream& stream) const {
-    return !is_newest(stream) && current_[stream.publisher] != nullptr &&
-           current_[stream.publisher]->life > stream.life;
+    return !stream.newest && current_[stream.publisher] != nullptr && current_[stream.publisher]->life > stream.life;
   }
 
   void advance(Stream& stream, std::uint64_t through);
@@ -150,7 +151,6 @@ class Streams {
   std::vector<Stream*> current_;
   std::vector<std::uint16_t> current_low_;
   std::vector<std::uint64_t> current_weight_;
-  std::vector<Life> newest_;
 };
 
 }  // namespace tallycast

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "state/residual.hpp"
+#include "wire/small_counts.hpp"
 
 namespace tallycast {
 namespace {
@@ -11,7 +11,7 @@ namespace {
 constexpr std::size_t kMostBatch = std::size_t{1} << 20U;
 /// About a tenth of a millisecond.
 constexpr std::size_t kEntriesPerWork = 32'768;
-constexpr std::size_t kLookAhead = 96;
+constexpr std::size_t kLookAhead = 256;
 static_assert(kLookAhead <= EntryQueue::kSlack);
 constexpr std::size_t kMostFollowed = 512;
 /// A variable with few keys has few entries in a tick.
@@ -30,22 +30,25 @@ Totals::Totals(std::uint32_t keys, std::uint64_t random, std::size_t history)
       batch_due_(random % batch_) {}
 
 std::optional<std::uint32_t> Totals::merge(Bytes block, KeyRange keys) {
-  const bool valid = decode_block(block, keys, decoded_);
-  const std::size_t size = decoded_.size = valid ? decoded_.size : 0;
   if (queue_.end() - added_ + kPushRoom > queue_.capacity()) {
     add_queued(queue_.capacity());
   }
-  const EntryQueue::Pushed pushed = queue_.push(decoded_);
-  sampler_.take(decoded_, {decoded_.keys.data(), pushed.slice.counts, size});
-  for (std::size_t index = 0; pushed.any_too_large && index < size; ++index) {
-    if (pushed.slice.counts[index] == residual::kTooLarge) {
-      add_to_base(decoded_.keys[index], decoded_[index].counts);
-      queue_.set_aside(decoded_, index);
+  queue_.make_room(decoded_);
+  const bool valid = decode_block(block, keys, decoded_);
+  if (!valid) {
+    decode_block({}, keys, decoded_);
+  }
+  sampler_.take(decoded_);
+  for (std::size_t index = 0; decoded_.any_large && index < decoded_.size; ++index) {
+    if (decoded_.counts[index] == small::kTooLarge) {
+      // The queue will add the marker as if it were a count.
+      constexpr Counts kMarker = small::unpack(small::kTooLarge);
+      add_to_base(decoded_.keys[index], {decoded_.large[index].bytes, decoded_.large[index].packets - kMarker.packets});
     }
   }
-  sum_ = pushed.sum;
+  queue_.push(decoded_);
   pristine_ = false;
-  return valid ? std::optional(static_cast<std::uint32_t>(size)) : std::nullopt;
+  return valid ? std::optional(static_cast<std::uint32_t>(decoded_.size)) : std::nullopt;
 }
 
 bool Totals::work() {
@@ -66,16 +69,16 @@ void Totals::add_queued(std::size_t most) const {
       __builtin_prefetch(residuals + keys[index + kLookAhead], 0, 2);
       std::uint32_t& residual = residuals[keys[index]];
       residual += counts[index];
-      if ((residual & residual::kCarries) != 0) [[unlikely]] {
+      if ((residual & small::kCarries) != 0) [[unlikely]] {
         // Its base is seldom in the cache, so each spill waits for the next while the base is fetched.
         __builtin_prefetch(&bases_[keys[index]], 1);
-        add_to_base(spill.first, residual::unpack(spill.second));
+        add_to_base(spill.first, small::unpack(spill.second));
         spill = {keys[index], std::exchange(residual, 0)};
       }
     }
     added_ += size;
   }
-  add_to_base(spill.first, residual::unpack(spill.second));
+  add_to_base(spill.first, small::unpack(spill.second));
   // Batches keep their phase, or a read made at every replica would bring all their batches into step.
   while (added_ == queue_.end() && batch_due_ < added_) {
     batch_due_ += batch_;
@@ -93,7 +96,7 @@ Counts Totals::get(Key key) const {
   if (added_ != queue_.end()) {
     add_queued(queue_.capacity());
   }
-  return residual::unpack(residuals_[raw(key)]) += bases_[raw(key)];
+  return small::unpack(residuals_[raw(key)]) += bases_[raw(key)];
 }
 
 void Totals::read(std::span<const Key> keys, std::span<Counts> totals) {
@@ -125,7 +128,7 @@ void Totals::clear() {
 void Totals::restore(const Columns& entries) {
   pristine_ = false;
   for (std::size_t index = 0; index < entries.size; ++index) {
-    bases_[entries.keys[index]] += entries[index].counts;
+    bases_[entries.keys[index]] += entries.counts_at(index);
   }
 }
 
@@ -156,7 +159,7 @@ bool Totals::read_frozen(std::uint32_t count, std::vector<Entry>& out) {
   std::size_t size = out.size();
   out.resize(size + (end - begin));
   for (std::uint32_t key = begin; key < end; ++key) {
-    out[size] = {Key{key}, residual::unpack((*frozen_residuals_)[key]) += bases_[key]};
+    out[size] = {Key{key}, small::unpack((*frozen_residuals_)[key]) += bases_[key]};
     size += (out[size].counts.bytes | out[size].counts.packets) != 0 ? 1 : 0;
   }
   out.resize(size);

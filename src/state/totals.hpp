@@ -27,7 +27,7 @@ class Totals final : public Watch {
   /// The entries of the last merge that the Watch lets through.
   [[nodiscard]] std::span<const Entry> passed() { return sampler_.passed(decoded_); }
   /// All entries of the last merge, added up.
-  [[nodiscard]] Counts sum() const { return sum_; }
+  [[nodiscard]] Counts sum() const { return decoded_.sum; }
   /// Does a short part of a batch, if one is due. Returns true if there is more. Without it, merge() does whole
   /// batches.
   bool work();
@@ -77,7 +77,6 @@ class Totals final : public Watch {
   /// Kept from one freeze to the next, because touching fresh memory would stall the node.
   std::optional<Pages<std::uint32_t>> frozen_residuals_;
   bool pristine_ = true;
-  Counts sum_;
   Columns decoded_;
   Sampler sampler_;
 };

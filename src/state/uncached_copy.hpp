@@ -1,6 +1,7 @@
 // Writing memory that will not be read soon.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
@@ -22,14 +23,19 @@ constexpr std::size_t whole_lines(std::size_t bytes) { return (bytes + kCacheLin
 inline void uncached_copy(void* to, Bytes from) {
 #ifdef __x86_64__
   auto* const out = static_cast<__m128i*>(to);
-  const std::size_t whole = from.size() / sizeof(__m128i);
-  for (std::size_t index = 0; index < whole; ++index) {
-    _mm_stream_si128(out + index, _mm_loadu_si128(reinterpret_cast<const __m128i*>(from.data()) + index));
+  const auto copy_line = [out](std::size_t line, const std::uint8_t* source) {
+    for (std::size_t part = 0; part < 4; ++part) {
+      _mm_stream_si128(out + (4 * line) + part, _mm_loadu_si128(reinterpret_cast<const __m128i*>(source) + part));
+    }
+  };
+  const std::size_t whole = from.size() / kCacheLine;
+  for (std::size_t line = 0; line < whole; ++line) {
+    copy_line(line, &from[line * kCacheLine]);
   }
-  __m128i rest{};
-  std::memcpy(&rest, from.data() + (whole * sizeof rest), from.size() % sizeof rest);
-  for (std::size_t index = whole; index < whole_lines(from.size()) / sizeof rest; ++index) {
-    _mm_stream_si128(out + index, rest);
+  if (from.size() % kCacheLine != 0) {
+    std::array<std::uint8_t, kCacheLine> rest{};
+    std::memcpy(rest.data(), &from[whole * kCacheLine], from.size() % kCacheLine);
+    copy_line(whole, rest.data());
   }
 #else
   std::memcpy(to, from.data(), from.size());

@@ -9,8 +9,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// A batch is merged in parts, and datagrams are taken between them.
-constexpr Duration kBetweenMerges = 1us;
 constexpr std::size_t kLeastKeptForImage = std::size_t{8} << 20U;
 
 }  // namespace
@@ -98,8 +96,8 @@ Time Follower::poll(Time now) {
   // An image is refused if it lacks something dropped here, and the ring may turn over while one is on its way.
   const bool awaits_image = repairer.needs_snapshot() || snapshot_client_.busy();
   ledger.retained.keep_all(awaits_image && context_->metrics.pinned_bytes < most_kept_for_image_, ledger.streams);
-  return std::min({merging ? now + kBetweenMerges : kNever, repair,
-                   snapshot_client_.poll(repairer.needs_snapshot(), now), snapshots.poll(now)});
+  return std::min({merging ? now + kAtLeisure : kNever, repair, snapshot_client_.poll(repairer.needs_snapshot(), now),
+                   snapshots.poll(now)});
 }
 
 void Follower::on_vector(NodeId from, const PeerVector& vector, Time now) {

@@ -12,10 +12,6 @@ namespace tallycast {
 /// Returns the frame for the role's own handling.
 inline std::optional<Frame> take_in(Context& context, SwitchLink& link, Follower* follower, NodeId from, Bytes datagram,
                                     Time now, bool takes_updates = true) {
-  // An update starts with its publisher, whose stream can be fetched while the signature is checked.
-  if (follower != nullptr && datagram.size() >= kFixedBytes) {
-    follower->ledger.streams.prefetch(load<2>(&datagram[kHeaderBytes]));
-  }
   const std::optional<Frame> frame = context.admit(from, datagram, now);
   if (!frame) {
     return std::nullopt;

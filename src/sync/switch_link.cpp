@@ -48,7 +48,7 @@ Duration batch_interval(const Cluster& cluster) {
   // A replica's cost for a small batch is mostly in waking with cold caches.
   // One that does not take every topic costs less.
   const auto full = std::ranges::count(cluster.replicas, true, &NodeSpec::serves_peers);
-  return std::clamp<Duration>((std::ssize(cluster.replicas) * 5us) + (full * 7us), 500us, 3ms);
+  return std::clamp<Duration>((std::ssize(cluster.replicas) * 5us) + (full * 7us), 500us, 2500us);
 }
 
 SwitchLink::SwitchLink(Context& context, Interest interest, Buffer groups)

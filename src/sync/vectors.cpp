@@ -12,7 +12,7 @@ VectorExchange::VectorExchange(Context& context, const Streams& streams)
     : context_(&context), streams_(&streams), token_(context.random()) {}
 
 bool VectorExchange::settled(const Stream& stream) const {
-  return !streams_->is_newest(stream) && stream.released >= stream.through &&
+  return !stream.newest && stream.released >= stream.through &&
          (role_of(context_->self) != Role::kWitness || stream.on_disk >= stream.through);
 }
 

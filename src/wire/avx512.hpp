@@ -8,7 +8,17 @@
 #define TALLYCAST_AVX512 __attribute__((target("avx512f,avx512bw,avx512vl,avx512vbmi,avx512vbmi2,bmi2,popcnt")))
 #endif
 
+/// Compiles a plain function again for processors with wider vectors, and picks one copy at start.
+#if defined(__x86_64__) && !defined(__clang__)
+#define TALLYCAST_CLONES __attribute__((target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")))
+#else
+#define TALLYCAST_CLONES
+#endif
+
 namespace tallycast {
+
+/// Sixteen words, on which the usual operators work.
+using Lanes = std::uint32_t __attribute__((vector_size(64)));
 
 enum class Instructions : std::uint8_t { kPlain, kAvx512 };
 

@@ -21,6 +21,10 @@ using Buffer = std::vector<std::uint8_t>;
 
 template <std::size_t kWidth>
 std::uint64_t load(const std::uint8_t* from) {
+  // Six bytes copied into a word would go through the stack, where reading the word back stalls.
+  if constexpr (kWidth == 6) {
+    return load<4>(from) | (load<2>(from + 4) << 32U);
+  }
   std::uint64_t value = 0;
   std::memcpy(&value, from, kWidth);
   return value;

@@ -13,7 +13,7 @@ using block::width;
 
 constexpr std::size_t kWidths = 65;
 /// Each group also costs its reader some time, so it must save at least this much.
-constexpr std::size_t kGroupPenaltyBytes = 6;
+constexpr std::size_t kGroupPenaltyBytes = 16;
 
 struct Plan {
   block::Header header;

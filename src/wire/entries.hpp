@@ -3,12 +3,14 @@
 
 #include <array>
 #include <cstddef>
+#include <memory>
 #include <optional>
 #include <span>
 
 #include "tallycast/types.hpp"
 #include "wire/avx512.hpp"
 #include "wire/bytes.hpp"
+#include "wire/small_counts.hpp"
 
 namespace tallycast {
 
@@ -26,16 +28,39 @@ struct KeyRange {
   std::uint32_t end = 0;
 };
 
-/// A block's entries, in no set order. Vector instructions write past `size`, hence the slack.
+/// A block's entries, in no set order.
 struct Columns {
-  static constexpr std::size_t kRoom = kMaxBlockEntries + 128;
+  /// Vector instructions write past `size`.
+  static constexpr std::size_t kRoom = kMaxBlockEntries + 16;
 
-  alignas(64) std::array<std::uint32_t, kRoom> keys{};
-  alignas(64) std::array<std::uint64_t, kRoom> bytes{};
-  alignas(64) std::array<std::uint64_t, kRoom> packets{};
+  /// The owner points each of these at kRoom items. The counts are packed.
+  std::uint32_t* keys = nullptr;
+  std::uint32_t* counts = nullptr;
   std::size_t size = 0;
+  Counts sum;
+  /// Whether any of `counts` is small::kTooLarge. Such an entry has its counts in `large`.
+  bool any_large = false;
+  std::array<Counts, kMaxBlockEntries> large{};
 
-  [[nodiscard]] Entry operator[](std::size_t index) const { return {Key{keys[index]}, {bytes[index], packets[index]}}; }
+  [[nodiscard]] Counts counts_at(std::size_t index) const {
+    if (counts[index] == small::kTooLarge) [[unlikely]] {
+      return large[index];
+    }
+    return small::unpack(counts[index]);
+  }
+  [[nodiscard]] Entry operator[](std::size_t index) const { return {Key{keys[index]}, counts_at(index)}; }
+};
+
+/// Columns with memory of their own.
+class OwnColumns : public Columns {
+ public:
+  OwnColumns() : room_(std::make_unique<std::array<std::uint32_t, 2 * kRoom>>()) {
+    keys = room_->data();
+    counts = keys + kRoom;
+  }
+
+ private:
+  std::unique_ptr<std::array<std::uint32_t, 2 * kRoom>> room_;
 };
 
 /// False if the block is malformed.

@@ -16,6 +16,7 @@ class WitnessMachine final : public Machine, private Follower::Host {
   /// Reads the disk. The context and disk must outlive it.
   WitnessMachine(Context& context, Disk& disk, Time now);
 
+  void anticipate(Bytes train, std::size_t segment) const override { ledger().anticipate(train, segment); }
   void receive(NodeId from, Bytes datagram, Time now) override;
   Time poll(Time now) override;
   [[nodiscard]] NodeStatus status(Time now) const override;

@@ -191,8 +191,12 @@ void Harness::on_applied(const AppliedUpdate& update, Time now) {
       record_.samples.push({update.id, record_.now()});
     }
     // An update is saved after it is cut, so only one that was cut this early can have been owed to an answer.
-    const Time start = record_.orders.publisher_starts[update.id.publisher].load(std::memory_order_relaxed);
-    if (update.publisher_end - start < vouched_until_.load(std::memory_order_relaxed)) [[unlikely]] {
+    const auto is_early = [&](const std::atomic<Time>& start) {
+      return update.publisher_end - start.load(std::memory_order_relaxed) <
+             vouched_until_.load(std::memory_order_relaxed);
+    };
+    if (is_early(record_.orders.latest_start) && is_early(record_.orders.publisher_starts[update.id.publisher]))
+        [[unlikely]] {
       record_.latecomers.push({update.id, record_.now()});
     }
   }

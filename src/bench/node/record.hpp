@@ -67,6 +67,8 @@ struct Orders {
   std::atomic<Time> start;
   /// The start on each replica's own clock.
   std::array<std::atomic<Time>, kMaxReplicas> publisher_starts;
+  /// The latest of them, which spares most updates a cache miss on their own.
+  std::atomic<Time> latest_start;
   std::atomic<bool> deaf;
   std::atomic<bool> mute;
   /// When the last fault on this life ended.

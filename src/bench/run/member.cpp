@@ -87,6 +87,7 @@ void Member::start() {
 void Member::give_orders() {
   Orders& orders = record().orders;
   std::ranges::copy(stage_->publisher_starts, orders.publisher_starts.begin());
+  orders.latest_start = stage_->publisher_starts.empty() ? Time{} : std::ranges::max(stage_->publisher_starts);
   orders.start = stage_->start;
   orders.deaf = under(Harm::kIsolate) || under(Harm::kDeafen);
   orders.mute = under(Harm::kIsolate) || under(Harm::kMute);

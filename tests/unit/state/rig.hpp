@@ -93,7 +93,7 @@ inline Buffer block_of(std::span<const Entry> entries) {
 
 /// A block's entries, sorted.
 inline std::optional<std::vector<Entry>> decode(Bytes block, KeyRange keys, Instructions instructions) {
-  static Columns columns;
+  static OwnColumns columns;
   if (!decode_block(block, keys, columns, instructions)) {
     return std::nullopt;
   }

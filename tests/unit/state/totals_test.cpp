@@ -56,7 +56,7 @@ class Model {
   void install_snapshot() {
     const std::vector<Entry> entries = random.entries(100, kKeys);
     totals.clear();
-    Columns columns;
+    OwnColumns columns;
     ASSERT_TRUE(decode_block(rig::block_of(entries), kKeys, columns));
     totals.restore(columns);
     sums.clear();

@@ -47,10 +47,11 @@ TEST(EntryQueue, NeverYieldsAKeyFromPastTheEndOfABlock) {
   Columns entries;
   rig::Random random(1);
   for (int push = 0; push < 200; ++push) {
-    entries.keys.fill(UINT32_MAX);
-    entries.size = random.below(kMaxBlockEntries);
-    std::fill_n(entries.keys.begin(), entries.size, 7);
     std::uint64_t position = queue.end();
+    queue.make_room(entries);
+    std::fill_n(entries.keys, Columns::kRoom, UINT32_MAX);
+    entries.size = random.below(kMaxBlockEntries);
+    std::fill_n(entries.keys, entries.size, 7);
     queue.push(entries);
     while (position < queue.end()) {
       const Slice slice = queue.slice(position, queue.capacity());
@@ -155,24 +156,29 @@ TEST(Search, BothInstructionSetsFindExactlyTheEntriesAboveTheBarOrInTheFilter) {
     std::vector<std::uint32_t> keys(Columns::kRoom);
     std::vector<std::uint32_t> counts(Columns::kRoom);
     std::ranges::generate(keys, [&] { return static_cast<std::uint32_t>(random.wide(26)); });
-    std::ranges::generate(counts, [&] { return residual::pack(random.wide(21), random.wide(11)); });
+    std::ranges::generate(counts, [&] { return small::pack(random.wide(21), random.wide(11)); });
     KeyFilter filter;
     for (std::uint64_t left = random.wide(8); left > 0; --left) {
       filter.add(Key{keys[random.below(keys.size())]});
     }
     const Bar bar = seed % 4 == 0 ? Bar{}
                                   : Bar{static_cast<std::uint32_t>(random.wide(20)),
-                                        residual::pack(0, random.wide(10)) | residual::kBytesField};
+                                        small::pack(0, random.wide(10)) | small::kBytesField};
     const Slice slice{keys.data(), counts.data(), seed % (kMaxBlockEntries + 1)};
-    std::vector<std::uint32_t> expected;
+    std::vector<std::uint32_t> filtered;
+    std::vector<std::uint32_t> above;
     for (std::uint32_t index = 0; index < slice.size; ++index) {
-      if (bar.is_below(counts[index]) || filter.may_have(Key{keys[index]})) {
-        expected.push_back(index);
+      if (filter.may_have(Key{keys[index]})) {
+        filtered.push_back(index);
+      } else if (bar.is_below(counts[index])) {
+        above.push_back(index);
       }
     }
     for (const Instructions instructions : {Instructions::kPlain, best_instructions()}) {
-      Found found{};
-      ASSERT_TRUE(std::ranges::equal(search(slice, filter, bar, found, instructions), expected)) << seed;
+      Found found;
+      search(slice, filter, bar, found, instructions);
+      ASSERT_TRUE(std::ranges::equal(found.filtered.all(), filtered)) << seed;
+      ASSERT_TRUE(std::ranges::equal(found.above.all(), above)) << seed;
     }
   }
 }

@@ -7,7 +7,7 @@
 
 #include "tallycast/types.hpp"
 
-namespace tallycast::residual {
+namespace tallycast::small {
 
 // From the low end: 20 bits of bytes, a carry bit, 10 bits of packets, and another carry bit.
 inline constexpr unsigned kBytesBits = 20;
@@ -26,10 +26,11 @@ constexpr std::uint32_t pack(std::uint64_t bytes, std::uint64_t packets) {
 /// Takes the sum of two packed values too.
 constexpr Counts unpack(std::uint32_t packed) { return {packed & kBytesField, packed >> kPacketsAt}; }
 
-/// The largest step that is a power of two in both counts, is no more than `step`, and can be compared with a residual.
+/// The largest step that is a power of two in both counts, is no more than `step`, and can be compared with packed
+/// counts.
 constexpr Counts round_step(Counts step) {
   return {std::bit_floor(std::clamp<std::uint64_t>(step.bytes, 1, 1U << kBytesBits)),
           std::bit_floor(std::clamp<std::uint64_t>(step.packets, 1, 1U << kPacketsBits))};
 }
 
-}  // namespace tallycast::residual
+}  // namespace tallycast::small
