@@ -93,7 +93,13 @@ void ReplicaMachine::anticipate(Bytes train, std::size_t segment) const {
 }
 
 void ReplicaMachine::receive(NodeId from, Bytes datagram, Time now) {
-  if (publisher_.superseded() || ignores(datagram)) {
+  if (publisher_.superseded()) {
+    return;
+  }
+  if (ignores(datagram)) {
+    if (role_of(from) == Role::kLeaf) {
+      link_.hear_leaf(now);
+    }
     return;
   }
   Follower* const follower = subscriber_ ? &subscriber_->follower() : nullptr;

@@ -160,6 +160,7 @@ Time SendWindow::offer(Time now) {
     }
   }
   offered_ = now;
+  link_->doubt_switches(now);
   if (++offers_ % kOffersBeforeMoving == 0) {
     link_->move(now);
   }

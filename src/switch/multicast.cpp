@@ -75,6 +75,14 @@ void Multicast::subscribe(NodeId port, const Hello& hello, Time now) {
   known = {subscription, now, hello.run, hello.sent_ns};
 }
 
+void Multicast::announce(std::uint16_t unheard) {
+  for (std::size_t node = 0; node < ports_.size(); ++node) {
+    if (ports_[node].subscription.interest != Interest::kNothing) {
+      context_->send(static_cast<NodeId>(node), PartialWelcome{ports_[node].run, PartialWelcome::kUnasked, unheard});
+    }
+  }
+}
+
 void Multicast::expire(Time now) {
   if (now < expiry_due_) {
     return;

@@ -30,6 +30,8 @@ class Multicast {
 
   [[nodiscard]] bool reaches(NodeId port, std::uint16_t group) const;
   void send(std::span<const Departure> batch);
+  /// Tells every subscriber which switches this leaf cannot hear.
+  void announce(std::uint16_t unheard);
 
  private:
   struct Subscription {

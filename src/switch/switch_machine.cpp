@@ -48,6 +48,8 @@ void SwitchMachine::receive(NodeId from, Bytes datagram, Time now) {
   }
   if (upstream_ && role_of(from) == Role::kLeaf) {
     upstream_->hear_leaf(now);
+  } else if (upstream_ && role_of(from) == Role::kSwitch) {
+    upstream_->hear_switch(from, now);
   }
   while (frame) {
     enqueue(from, *frame);
@@ -150,6 +152,9 @@ Time SwitchMachine::poll(Time now) {
   departures_.clear();
   returns_.clear();
   multicast_.expire(now);
+  if (upstream_ && upstream_->unheard(now) != unheard_) {
+    multicast_.announce(unheard_ = upstream_->unheard(now));
+  }
   return std::min(upstream_ ? upstream_->poll(now) : kNever, now + 500ms);
 }
 

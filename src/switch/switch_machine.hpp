@@ -51,6 +51,8 @@ class SwitchMachine final : public Machine {
   /// A switch has the first, and a leaf the second.
   std::optional<Slots> slots_;
   std::optional<SwitchLink> upstream_;
+  /// As last announced.
+  std::uint16_t unheard_ = 0;
   Multicast multicast_;
 
   Buffer arrived_;

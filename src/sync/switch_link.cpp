@@ -16,6 +16,8 @@ constexpr Duration kLongestTimeout = 500ms;
 constexpr Duration kUnanswered = 300ms;
 /// A leaf owns up to a lost switch before the subscribers that have left it think of coming back.
 constexpr Duration kUnheard = kHelloInterval + (3 * kHelloRetry);
+/// A switch in use sends more often than this. One in doubt is asked this often.
+constexpr Duration kQuiet = 4ms;
 /// A restarted switch is left alone until every node has had time to subscribe again.
 constexpr Duration kSettling = 300ms;
 constexpr Duration kMostBackoff = 60ms;
@@ -73,7 +75,13 @@ std::optional<RangeRequest> SwitchLink::observe(NodeId from, const Frame& frame,
     return std::nullopt;
   }
   if (frame.kind() == Kind::kPartialWelcome && role_of(from) == Role::kLeaf) {
-    context_->with<PartialWelcome>(frame, [&](const auto& welcome) { on_leaf_welcome(index_of(from), welcome, now); });
+    context_->with<PartialWelcome>(frame, [&](const PartialWelcome& welcome) {
+      if (welcome.sent_ns != PartialWelcome::kUnasked) {
+        on_leaf_welcome(index_of(from), welcome, now);
+      } else if (welcome.run == run_ && index_of(from) == leaf_) {
+        learn_lacks(welcome.unheard, now);
+      }
+    });
     return std::nullopt;
   }
   if (role_of(from) == Role::kLeaf) {
@@ -116,6 +124,27 @@ void SwitchLink::hear_leaf(Time now) {
   leaf_attempts_ = 0;
 }
 
+void SwitchLink::hear_switch(NodeId from, Time now) { switches_[index_of(from)].doubted = now + kQuiet; }
+
+void SwitchLink::doubt_switches(Time now) {
+  if (now - doubted_at_ >= kHelloInterval) {
+    doubted_at_ = now;
+    for (Switch& known : switches_) {
+      known.doubted = std::min(known.doubted, now);
+    }
+  }
+}
+
+void SwitchLink::learn_lacks(std::uint16_t unheard, Time now) {
+  if (std::exchange(leaf_lacks_, unheard) != unheard) {
+    leaf_lacks_since_ = now;
+    // Only a switch's own answer tells a lost link from a dead switch.
+    for (std::size_t index = 0; index < switches_.size(); ++index) {
+      switches_[index].hello_due = (unheard & bit_of(index)) != 0 ? now : switches_[index].hello_due;
+    }
+  }
+}
+
 void SwitchLink::on_leaf_welcome(std::size_t leaf, const PartialWelcome& welcome, Time now) {
   const Time sent{Duration(welcome.sent_ns)};
   if (welcome.run != run_ || sent > now || sent < leaf_moved_at_) {
@@ -123,13 +152,7 @@ void SwitchLink::on_leaf_welcome(std::size_t leaf, const PartialWelcome& welcome
   }
   if (leaf == leaf_) {
     leaf_hello_due_ = now + kHelloInterval;
-    if (std::exchange(leaf_lacks_, welcome.unheard) != welcome.unheard) {
-      leaf_lacks_since_ = now;
-      // Only a switch's own answer tells a lost link from a dead switch.
-      for (Switch& known : switches_) {
-        known.hello_due = std::min(known.hello_due, known.hello_sent + timeout());
-      }
-    }
+    learn_lacks(welcome.unheard, now);
     return;
   }
   const bool is_no_worse = (welcome.unheard & ~leaf_lacks_) == 0;
@@ -158,6 +181,7 @@ void SwitchLink::on_welcome(NodeId from, const Welcome& welcome, Time now) {
   }
   const Time answered_before = std::exchange(source.answered, sent);
   source.hello_due = now + kHelloInterval;
+  source.doubted = now >= source.doubted ? kNever : source.doubted;
   source.latest.time_us = std::max(source.latest.time_us, welcome.time_us);
   source.welcomed_us = welcome.time_us;
   // One of the clocks has been slewed or stopped, so the earlier samples would understate every age from now on.
@@ -173,8 +197,7 @@ void SwitchLink::on_welcome(NodeId from, const Welcome& welcome, Time now) {
   // Hellos may leave together every time, so that the current switch's answer always seems to be on its way.
   const Switch& current = switches_[current_];
   const bool had_time = current.hello_sent + timeout() < now || answered_before > current.answered + kUnanswered;
-  const bool is_lost = (leaf_lacks_ & bit_of(current_)) != 0 || (!answers(current_, now) && had_time);
-  if ((home_is_back || is_lost) && (leaf_lacks_ & bit_of(index_of(from))) == 0) {
+  if ((home_is_back || (!answers(current_, now) && had_time)) && (leaf_lacks_ & bit_of(index_of(from))) == 0) {
     current_ = index_of(from);
   }
   if (sent >= leaf_lacks_since_ && (leaf_lacks_ & bit_of(index_of(from))) != 0) {
@@ -240,8 +263,13 @@ Duration SwitchLink::uplink() const {
   return known.answered - kUplinkSampled > known.first_answered ? known.round_trips.least() / 2 : Duration{};
 }
 
+bool SwitchLink::lost(std::size_t index, Time now) const {
+  const Switch& known = switches_[index];
+  return known.hello_sent >= known.doubted && now >= known.doubted + kQuiet + timeout();
+}
+
 bool SwitchLink::answers(std::size_t index, Time now) const {
-  return now - switches_[index].answered < kUnanswered + timeout();
+  return now - switches_[index].answered < kUnanswered + timeout() && !lost(index, now);
 }
 
 bool SwitchLink::usable(std::size_t index, Time now) const {
@@ -251,7 +279,7 @@ bool SwitchLink::usable(std::size_t index, Time now) const {
 std::uint16_t SwitchLink::unheard(Time now) const {
   std::uint16_t silent = 0;
   for (std::size_t index = 0; index < switches_.size(); ++index) {
-    silent |= now - switches_[index].answered > kUnheard + (2 * timeout()) ? bit_of(index) : 0;
+    silent |= lost(index, now) || now - switches_[index].answered > kUnheard + (2 * timeout()) ? bit_of(index) : 0;
   }
   return uses_leaf() ? leaf_lacks_ : silent;
 }
@@ -280,31 +308,46 @@ void SwitchLink::hello(NodeId to, Interest interest, Time now) {
 Time SwitchLink::poll(Time now) {
   Time next = uses_leaf() ? poll_leaf(now) : kNever;
   for (std::size_t index = 0; index < switches_.size(); ++index) {
-    Switch& known = switches_[index];
-    if (now >= known.hello_due) {
-      hello(node_id(Role::kSwitch, index), uses_leaf() ? Interest::kNothing : interest_, now);
-      known.hello_sent = now;
-      known.hello_due = now + std::clamp(timeout(), kHelloRetry, kHelloInterval);
-    }
-    next = std::min(next, known.hello_due);
+    next = std::min(next, poll_switch(index, now));
+  }
+  if (lost(current_, now) || (leaf_lacks_ & bit_of(current_)) != 0) {
+    move(now);
   }
   return std::min(next, role_of(context_->self) != Role::kWitness ? poll_detour(now) : kNever);
 }
 
+Time SwitchLink::poll_switch(std::size_t index, Time now) {
+  Switch& known = switches_[index];
+  // This node may have been paused, so the switch's time starts only when it is asked.
+  if (known.hello_sent < known.doubted && known.doubted <= now) {
+    known.doubted = known.hello_due = now;
+  }
+  const bool in_doubt = known.doubted <= now && !lost(index, now);
+  if (now >= known.hello_due) {
+    hello(node_id(Role::kSwitch, index), uses_leaf() ? Interest::kNothing : interest_, now);
+    known.hello_sent = now;
+    known.hello_due = now + (in_doubt ? kQuiet : std::clamp(timeout(), kHelloRetry, kHelloInterval));
+  }
+  if (in_doubt) {
+    return std::min(known.hello_due, known.doubted + kQuiet + timeout());
+  }
+  return std::min(known.hello_due, known.doubted > now ? known.doubted : kNever);
+}
+
 /// Each witness sends its receipts through one switch, which may be one that this replica or leaf cannot hear.
 Time SwitchLink::poll_detour(Time now) {
-  if (now < detour_due_ && detour_ == current_) {
-    return detour_due_;
-  }
   bool needed = current_ != home_;
   for (std::size_t index = 0; index < switches_.size(); ++index) {
     needed = needed || !answers(index, now);
   }
-  for (std::size_t witness = 0; witness < kWitnesses && needed && answers(current_, now); ++witness) {
-    context_->send(node_id(Role::kWitness, witness), Detour{static_cast<std::uint16_t>(current_)});
+  const std::optional<std::size_t> through = needed && answers(current_, now) ? std::optional(current_) : std::nullopt;
+  if (std::exchange(detour_, through) != through || now >= detour_due_) {
+    for (std::size_t witness = 0; witness < kWitnesses && through; ++witness) {
+      context_->send(node_id(Role::kWitness, witness), Detour{static_cast<std::uint16_t>(current_)});
+    }
+    detour_due_ = now + kHelloInterval;
   }
-  detour_ = current_;
-  return detour_due_ = now + kHelloInterval;
+  return detour_due_;
 }
 
 Time SwitchLink::poll_leaf(Time now) {

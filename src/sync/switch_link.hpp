@@ -23,6 +23,8 @@ class SwitchLink {
   std::optional<RangeRequest> observe(NodeId from, const Frame& frame, Time now);
   /// In place of observe(), for a frame from a leaf that is passed on unread.
   void hear_leaf(Time now);
+  /// A leaf calls this for the frames of a switch, which it passes on unread too.
+  void hear_switch(NodeId from, Time now);
   Time poll(Time now);
 
   [[nodiscard]] bool uses_leaf() const { return !leaves_.empty(); }
@@ -33,6 +35,9 @@ class SwitchLink {
   [[nodiscard]] NodeId after(NodeId last, Time now) const;
   /// Leaves the current switch for another that answers, until the preferred one answers again.
   void move(Time now);
+
+  /// Something that should have come through a switch is overdue. Finds out at once whether each still answers.
+  void doubt_switches(Time now);
 
   void sample_round_trip(Time sent, Time now);
   /// How long to wait for an answer that takes one round trip.
@@ -76,12 +81,18 @@ class SwitchLink {
     std::uint64_t welcomed_us = 0;
     Time hello_sent = kLongAgo;
     Time hello_due = kLongAgo;
+    /// Since when it has been asked in quick succession, or will be unless it is heard first.
+    Time doubted = kNever;
   };
 
   void on_welcome(NodeId from, const Welcome& welcome, Time now);
+  void learn_lacks(std::uint16_t unheard, Time now);
   void on_leaf_welcome(std::size_t leaf, const PartialWelcome& welcome, Time now);
   void hello(NodeId to, Interest interest, Time now);
   [[nodiscard]] bool answers(std::size_t index, Time now) const;
+  /// It was doubted, and has had its time to answer.
+  [[nodiscard]] bool lost(std::size_t index, Time now) const;
+  Time poll_switch(std::size_t index, Time now);
   /// It answers, and its frames come here.
   [[nodiscard]] bool usable(std::size_t index, Time now) const;
   Time poll_detour(Time now);
@@ -104,7 +115,8 @@ class SwitchLink {
   Duration deviation_{};
   /// When the last sample came that was slower than the timeout.
   Time slow_at_ = kLongAgo;
-  std::size_t detour_ = 0;
+  Time doubted_at_ = kLongAgo;
+  std::optional<std::size_t> detour_;
   Time detour_due_ = kLongAgo;
 
   std::vector<std::size_t> leaves_;

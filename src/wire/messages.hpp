@@ -142,6 +142,8 @@ struct Welcome {
 /// A leaf's answer to a Hello while it cannot bring the frames of every switch.
 struct PartialWelcome {
   static constexpr Kind kKind = Kind::kPartialWelcome;
+  /// In place of `sent_ns`, when the leaf tells its subscribers of a change.
+  static constexpr std::int64_t kUnasked = -1;
   /// Copied from the Hello.
   std::uint64_t run = 0;
   std::int64_t sent_ns = 0;

@@ -223,6 +223,37 @@ TEST(Faults, NobodyLivesOnRepairsBehindALeafThatCannotHearASwitch) {
   }
 }
 
+TEST(Faults, ALinkFromASwitchThatIsLostDuringAFloodDelaysNoFlagAndStopsNoSaving) {
+  for (const std::size_t leaves : {0, 2}) {
+    for (const bool spread : {false, true}) {
+      for (Duration wait{}; wait < 30ms; wait += 7ms) {
+        Script sim(behind_leaves(leaves, spread));
+        sim.run_for(300ms);
+        sim.service.trust_all(sim.world.now());
+        sim.flood(Key{0}, 1.15, 30ms, 4);
+        sim.run_for(wait);
+        sim.fabric.drop(from({kS0}) & to({leaves > 0 ? kL0 : kR1}));
+        sim.run_for(500ms);
+        EXPECT_EQ(sim.service.figures.flags, 4);
+        sim.finish();
+      }
+    }
+  }
+}
+
+TEST(Faults, AReplicaThatOnlyPublishesKeepsALeafThatBringsOthersReceipts) {
+  Plan plan = behind_leaves(2, false);
+  plan.cluster.replicas[1].serves_peers = false;
+  plan.topics[1].emplace();
+  Script sim(std::move(plan));
+  sim.run_for(300ms);
+  const std::uint64_t moves = sim.metrics(kR1).leaf_moves;
+  sim.fabric.drop(updates_of(kR1) & to({kW0, kW1, kW2}));
+  sim.run_for(200ms);
+  EXPECT_EQ(sim.metrics(kR1).leaf_moves, moves);
+  sim.finish();
+}
+
 TEST(Faults, SubscribersGoHomeOnceTheirLeafIsAsGoodAsTheOthers) {
   for (const bool switch_dies : {false, true}) {
     Script sim(behind_leaves(2, true));
