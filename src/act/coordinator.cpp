@@ -197,7 +197,7 @@ void Coordinator::consider(const Subject& subject, const detect::Alert& alert, W
 bool Coordinator::due(Wait& wait, Cover cover, bool active) const {
   wait.waited = wait.waited ? *wait.waited + (wait.served ? fresh_elapsed_ : elapsed_) : Duration::zero();
   if (cover == Cover::kUndone) {
-    return *wait.waited >= turns(rank_ + 1);
+    return true;
   }
   if (cover == Cover::kUnsure) {
     return active && *wait.waited >= turns(kTrustedFor + rank_);
@@ -260,7 +260,9 @@ Coordinator::Cover Coordinator::cover_by(const Placed& standing) const {
   if (!standing.record.unsure) {
     return Cover::kSure;
   }
-  return keeps_notes_[standing.rank] && !standing.noted ? Cover::kUndone : Cover::kUnsure;
+  // An owner that still runs may only be working through a long list.
+  const bool abandoned = standing.rank == rank_ || silent_for_[standing.rank] >= turns(rank_ + 1);
+  return abandoned && keeps_notes_[standing.rank] && !standing.noted ? Cover::kUndone : Cover::kUnsure;
 }
 
 bool Coordinator::counts_as_route(const Placed& standing) const {

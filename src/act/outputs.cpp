@@ -131,7 +131,7 @@ bool Outputs::notify(std::string_view action, const Target& target, double packe
            {script_address(*prefix), "incoming", std::to_string(whole_packets(packets_per_s)), std::string(action)},
            text + "\n"});
       // Before the note, so that a kill in between repeats the script instead of losing it.
-      scripts_.turn(Clock::now());
+      scripts_.start_waiting(Clock::now());
     }
     return write_all({}, text, !has_script, note);
   } catch (const Error& error) {

@@ -72,6 +72,10 @@ void Scripts::queue(ScriptRun run) {
 
 void Scripts::turn(Time now) {
   std::erase_if(running_, [&](const Running& running) { return finished(running, now); });
+  start_waiting(now);
+}
+
+void Scripts::start_waiting(Time now) {
   for (auto next = waiting_.begin(); next != waiting_.end() && running_.size() < kMostAtOnce;) {
     if (std::ranges::any_of(running_, [&](const Running& r) { return r.run.arguments[0] == next->arguments[0]; })) {
       ++next;

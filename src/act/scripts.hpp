@@ -39,6 +39,8 @@ class Scripts {
   void queue(ScriptRun run);
   /// Reaps, kills and starts scripts. Call it often until idle().
   void turn(Time now);
+  /// Only starts scripts, so any number of calls start at most kMostAtOnce.
+  void start_waiting(Time now);
   [[nodiscard]] bool idle() const { return waiting_.empty() && running_.empty(); }
 
  private:

@@ -59,6 +59,8 @@ struct Actor final : Effects {
   Log* bans = nullptr;
   std::optional<Coordinator> coordinator;
   bool paused = false;
+  /// It takes no step, but its replica is heard.
+  bool busy = false;
   bool cut_off = false;
   bool mute = false;
   bool pipe_works = true;
@@ -94,7 +96,7 @@ class World {
     for (const Time end = now_ + length; now_ < end; now_ += kStep) {
       const View current = view();
       for (Actor& actor : actors) {
-        if (actor.coordinator && !actor.paused) {
+        if (actor.coordinator && !actor.paused && !actor.busy) {
           step(actor, current);
         }
       }
@@ -293,6 +295,26 @@ TEST(Coordinator, AnActorAloneOnItsHostRestartsFromAnyKillWithNothingRepeated) {
     ASSERT_THAT(world.routes, ElementsAre(testing::StartsWith("announce"), testing::StartsWith("withdraw"))) << effects;
     ASSERT_EQ(world.bans.size(), 2U) << effects;
   }
+}
+
+TEST(Coordinator, ABusyActorKeepsWhatItHasRecorded) {
+  World world(true, true);
+  flood(world, kStep);
+  world.actors[0].busy = true;
+  flood(world, 5s);
+  EXPECT_THAT(world.bans, ElementsAre());
+  world.actors[0].busy = false;
+  flood(world, kStep);
+  EXPECT_THAT(world.bans, ElementsAre("ban by 0"));
+}
+
+TEST(Coordinator, ANeighbourSoonDoesWhatADeadActorOnlyRecorded) {
+  World world(true, true);
+  flood(world, kStep);
+  world.kill(0);
+  flood(world, 3 * kTiming.takeover);
+  calm(world);
+  EXPECT_THAT(world.routes, ElementsAre("announce by 1", "withdraw by 1"));
 }
 
 TEST(Coordinator, ARouteAnnouncedWhileCutOffIsWithdrawnAfterAKill) {
