@@ -69,8 +69,13 @@ class CommandLine {
 
   CLI::App& add_cluster_command(CLI::App& parent, const std::string& name, const std::string& help,
                                 std::function<int()> action) {
-    CLI::App& command = add_command(parent, name, help, std::move(action));
-    command.add_option("--cluster", look_.cluster, "The cluster file")
+    // CLI11 gives the environment variable to the other commands too, so they must not share a place for it.
+    const auto file = std::make_shared<std::filesystem::path>();
+    CLI::App& command = add_command(parent, name, help, [this, file, action = std::move(action)] {
+      look_.cluster = *file;
+      return action();
+    });
+    command.add_option("--cluster", *file, "The cluster file")
         ->required()
         ->envname("TALLYCAST_CLUSTER")
         ->type_name("FILE");

@@ -32,6 +32,15 @@ def test_init_deals_roles_to_hosts_in_a_folder_that_can_be_moved(site, tmp_path)
     assert "valid" in check(site.rename(tmp_path / "moved")).stdout
 
 
+@pytest.mark.parametrize("command", ["check", "reload", "status", f"get {A}", f"prefixes add {B}", "witness --id 0"])
+def test_the_option_beats_the_environment(site, monkeypatch, command):
+    (site / "named.toml").write_text("version = 7")
+    (site / "usual.toml").write_text("version = 8")
+    monkeypatch.setenv("TALLYCAST_CLUSTER", str(site / "usual.toml"))
+    assert "version is 8" in run(*command.split(), status=1).stderr
+    assert "version is 7" in run(*command.split(), "--cluster", site / "named.toml", status=1).stderr
+
+
 def test_init_never_replaces_a_key(site):
     key = (site / "cluster.key").read_text()
     assert (
