@@ -57,7 +57,8 @@ int check(const std::filesystem::path& cluster) {
                                {"leaves", grouped(nodes.leaves.size())},
                                {"replicas", grouped(nodes.replicas.size())},
                                {"inputs", grouped(settings.inputs.size())},
-                               {"prefixes", grouped(table.used_keys())},
+                               {"prefixes", grouped(table.used_keys() - table.retired_keys())},
+                               {"retired", grouped(table.retired_keys())},
                                {"room for more", grouped(table.keys() - table.used_keys())},
                                {"default limit", limit.empty() ? "none" : limit},
                                {"groups", grouped(rules.policy.groups.size())}}));

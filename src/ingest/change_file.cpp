@@ -39,6 +39,7 @@ class ChangeReader {
   LineHandler handler() {
     return [this](std::string_view line) { std::exchange(has_header_, true) ? read_change(line) : read_header(line); };
   }
+  [[nodiscard]] bool has_header() const { return has_header_; }
   [[nodiscard]] const std::vector<PrefixChange>& changes() const { return changes_; }
 
  private:
@@ -127,6 +128,9 @@ PrefixTable load_changes(const PrefixTable& table, const std::filesystem::path& 
   ChangeReader reader(table.schema());
   if (::access(file.c_str(), F_OK) == 0 || errno != ENOENT) {
     for_each_line_of_file(file, reader.handler());
+    if (!reader.has_header()) {
+      throw Error(fmt::format("{} is empty, as a failed copy leaves it; restore it from another node", file.string()));
+    }
   }
   try {
     return table.with_changes(reader.changes());

@@ -10,8 +10,8 @@
 
 namespace tallycast::ingest {
 
-/// `table` with the changes in `file`. A missing file holds none. Throws Error if the file belongs to another base
-/// list, was edited by hand, or does not begin with the changes that `table` already has.
+/// `table` with the changes in `file`. A missing file holds none. Throws Error if the file is empty, belongs to another
+/// base list, was edited by hand, or does not begin with the changes that `table` already has.
 PrefixTable load_changes(const PrefixTable& table, const std::filesystem::path& file);
 
 /// Adds `changes` to the end of `file`, all or none, durably, and under a lock. Leaves out those that would do nothing

@@ -1,7 +1,10 @@
 #include "ingest/prefix_file.hpp"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <array>
 #include <fstream>
 #include <string>
 #include <utility>
@@ -21,6 +24,15 @@ bool is_prefix(std::string_view column) {
   return column.find_first_of(".:") != std::string_view::npos && Prefix::try_parse(column, cause).has_value();
 }
 
+/// Only by its words, since a first line such as "default" or "any" must not be passed over in silence.
+bool is_heading(std::string_view column) {
+  constexpr std::array<std::string_view, 6> kWords{"prefix", "net", "cidr", "address", "route", "ip"};
+  const std::string lower = absl::AsciiStrToLower(std::string(column));
+  return column.find_first_of(".:") == std::string_view::npos &&
+         (lower == "sep=" ||
+          std::ranges::any_of(kWords, [&](std::string_view word) { return lower.find(word) != std::string::npos; }));
+}
+
 /// Later columns are ignored, but not when the line would then silently mean something that its author did not.
 void check_second_column(const Prefix& prefix, std::string_view first, std::string_view second) {
   if (has_length(second) && is_prefix(second)) {
@@ -36,11 +48,24 @@ void check_second_column(const Prefix& prefix, std::string_view first, std::stri
   }
 }
 
+/// A router's "ip route 10.0.0.0/8" starts like a heading.
+void check_heading(std::string_view rest) {
+  while (!rest.empty() && !rest.starts_with('#')) {
+    if (const std::string_view column = take_column(rest); is_prefix(column)) {
+      throw Error(fmt::format("{} must be the first word on its line", quote(column)));
+    }
+  }
+}
+
 LineHandler add_to(PrefixList::Builder& builder) {
   return [&builder](std::string_view line) {
     const std::string_view first = take_column(line);
     // A spreadsheet saves an empty row as commas.
     if (first.empty()) {
+      return;
+    }
+    if (builder.size() == 0 && is_heading(first)) {
+      check_heading(line);
       return;
     }
     const Prefix prefix = Prefix::parse(first);

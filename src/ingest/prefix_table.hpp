@@ -43,6 +43,7 @@ class PrefixTable {
   [[nodiscard]] std::uint32_t base_keys() const { return static_cast<std::uint32_t>(base_->size()); }
   /// The keys below this have a prefix.
   [[nodiscard]] std::uint32_t used_keys() const { return base_keys() + static_cast<std::uint32_t>(added_.size()); }
+  [[nodiscard]] std::size_t retired_keys() const { return retired_.size(); }
   [[nodiscard]] const std::vector<PrefixChange>& changes() const { return changes_; }
 
   /// The key of exactly this prefix, retired or not.

@@ -78,7 +78,7 @@ void Section::read(std::string_view key, double& value) {
   if (const toml::node* node = state_->take(key)) {
     value = node->value_or(-1.0);
     if (!std::isfinite(value) || value < 0) {
-      fail(key, "must be a number, zero or more");
+      fail(key, node->is_string() ? "must be a number, without quotes" : "must be a number, zero or more");
     }
   }
 }

@@ -41,6 +41,7 @@ TEST(PrefixFile, ReadsListsAsPeopleKeepThem) {
   for (const std::string_view text : {
            "\xEF\xBB\xBF"
            "10.0.0.0/8\r\n192.0.2.1/32\r\n2001:db8::/32\r\n",
+           "sep=;\n\"IPv4/IPv6 Prefix\";Customer # all\n10.0.0.0/8;a\n192.0.2.1;b\n2001:db8::/32;c\n",
            "10.0.0.0/8\r192.0.2.1/32\r2001:db8::/32",
            "# ours\n\n  2001:DB8::/32\t\n; old\n! older\n// oldest\n192.0.2.1 // host\n10.0.0.0/8#core\n10.0.0.0/8",
            "10.0.0.0/8 192.0.2.254 AS64500\n192.0.2.1,web server,64501\n,,\n\"2001:db8::/32\";\"lab\"\n",
@@ -60,7 +61,10 @@ TEST(PrefixFile, RefusesABadLineWithItsPlaceAndCause) {
       {"10.0.0.0/", "from 0 to 32"},
       {"::/129", "from 0 to 128"},
       {"2001:::1", "not a valid IPv6 address"},
-      {"prefix,owner", "expected something like"},
+      {"10.0.0.0/8\nprefix,owner", "list:2: \"prefix\" is not a prefix: expected something like"},
+      {"prefix,owner", "list holds no prefix"},
+      {"default\n10.0.0.0/8", "list:1: \"default\" is not a prefix"},
+      {"ip route 10.0.0.0/8\n11.0.0.0/8", "must be the first word"},
       {"10.0.0.0/8, 11.0.0.0/8", "second prefix"},
       {"10.0.0.0 255.0.0.0", "length, mask or range"},
       {"10.0.0.0 /8", "length, mask or range"},

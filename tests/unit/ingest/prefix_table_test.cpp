@@ -101,6 +101,8 @@ TEST_F(ChangeFile, RefusesAFileThatWasEditedOrIsForeign) {
               refuses("edited:3: the check"));
   EXPECT_THAT(loading(text.substr(0, text.find("/24") + 2)), refuses("edited:4: the check"));
   EXPECT_THAT(loading("tallycast-prefix-changes 2"), refuses("version \"2\""));
+  EXPECT_THAT(loading(""), refuses("edited is empty"));
+  EXPECT_THAT(loading(text.substr(0, 20)), refuses("edited is empty"));
   EXPECT_THAT(loading("10.0.0.0/8"), refuses("not a file of prefix changes"));
   EXPECT_THAT([&] { load_changes(table_of("10.0.0.0/8", 64), file); }, refuses("a different prefix file"));
 }
