@@ -3,7 +3,7 @@ cmake_minimum_required(VERSION 3.25)
 project(tallycast_examples LANGUAGES CXX)
 
 if(NOT TARGET tallycast::tallycast)
-  find_package(tallycast 0.1 REQUIRED)
+  find_package(tallycast REQUIRED)
 endif()
 
 foreach(example backbone minimal rate_limiter)

@@ -9,7 +9,7 @@
 #include <exception>
 #include <iostream>
 #include <optional>
-#include <string>
+#include <sstream>
 #include <thread>
 #include <vector>
 
@@ -92,13 +92,13 @@ unsigned offer_requests(RateLimiter& limiter, Key tenant, unsigned requests) {
 }  // namespace
 
 int main(int argc, char** argv) try {
-  if (argc != 4) {
+  std::uint16_t id = 0;
+  unsigned offered = 0;
+  if (argc != 4 || !(std::istringstream(argv[2]) >> id) || !(std::istringstream(argv[3]) >> offered)) {
     std::cerr << "usage: rate_limiter CLUSTER_FILE REPLICA_ID REQUESTS\n";
     return 2;
   }
   const tallycast::Cluster cluster = tallycast::load_cluster(argv[1]);
-  const auto id = static_cast<std::uint16_t>(std::stoul(argv[2]));
-  const auto offered = static_cast<unsigned>(std::stoul(argv[3]));
   const Key tenant{7};
 
   tallycast::Replica replica(cluster, id, {.topics = std::vector{cluster.topic_of("requests", tenant)}});

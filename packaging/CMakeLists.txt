@@ -4,6 +4,13 @@ set(config_dir ${CMAKE_INSTALL_LIBDIR}/cmake/tallycast)
 write_basic_package_version_file(tallycastConfigVersion.cmake COMPATIBILITY SameMinorVersion)
 install(TARGETS tallycast_library EXPORT tallycastTargets ARCHIVE COMPONENT library
         INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
+if(TALLYCAST_WHOLE_PROGRAM)
+  # GCC would compile the library's bytecode again at each link, and another release of it would refuse to link at all.
+  set(archive "\$ENV{DESTDIR}$<$<NOT:$<PATH:IS_ABSOLUTE,${CMAKE_INSTALL_LIBDIR}>>:\${CMAKE_INSTALL_PREFIX}/>")
+  string(APPEND archive "${CMAKE_INSTALL_LIBDIR}/$<TARGET_FILE_NAME:tallycast_library>")
+  install(CODE "execute_process(COMMAND \"${CMAKE_OBJCOPY}\" -R .gnu.lto_* -R .gnu.debuglto_* \"${archive}\"
+                                COMMAND_ERROR_IS_FATAL ANY)" COMPONENT library)
+endif()
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/ TYPE INCLUDE COMPONENT library)
 install(EXPORT tallycastTargets NAMESPACE tallycast:: DESTINATION ${config_dir} COMPONENT library)
 install(FILES tallycastConfig.cmake ${CMAKE_CURRENT_BINARY_DIR}/tallycastConfigVersion.cmake

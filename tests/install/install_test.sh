@@ -25,6 +25,10 @@ case $1 in
       echo "The CMake package refers to the checkout." >&2
       exit 1
     fi
+    if grep --recursive --files-with-matches --fixed-strings .gnu.lto_ prefix; then
+      echo "The library holds bytecode, which ties it to one release of GCC." >&2
+      exit 1
+    fi
     cp --recursive "$here/../../examples" .
     cmake -S examples -B out -G Ninja -DCMAKE_PREFIX_PATH="$work/prefix"
     cmake --build out
