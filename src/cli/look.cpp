@@ -20,6 +20,9 @@ using service::NodeName;
 using Rows = std::vector<std::vector<std::string>>;
 using Render = std::string (*)(const Json&);
 
+/// A carpet bombing can raise tens of thousands of alerts, and a busy host needs over a second to list them.
+constexpr auto kAlertsLimit = std::chrono::seconds(3);
+
 class Viewer {
  public:
   explicit Viewer(const LookOptions& options)
@@ -149,7 +152,7 @@ int get(const LookOptions& options, const std::vector<std::string>& prefixes, bo
 
 int alerts(const LookOptions& options) {
   const Viewer viewer(options);
-  return viewer.show(viewer.ask({.path = "/v1/alerts"}), render_alerts);
+  return viewer.show(viewer.ask({.path = "/v1/alerts", .timeout = kAlertsLimit}), render_alerts);
 }
 
 int top(const LookOptions& options, unsigned count, bool once) {

@@ -125,8 +125,10 @@ class Detector::State {
     }
   }
 
-  void set_rules(Rules rules) {
-    const auto old = std::exchange(table_, std::make_unique<RuleTable>(std::move(rules), grid_.window()));
+  void set_rules(Rules rules) { set_table(std::make_unique<RuleTable>(std::move(rules), grid_.window())); }
+
+  std::unique_ptr<RuleTable> set_table(std::unique_ptr<RuleTable> table) {
+    auto old = std::exchange(table_, std::move(table));
     if (old) {
       std::ranges::copy(old->pinned_keys(), std::back_inserter(unpinned_));
     }
@@ -135,16 +137,21 @@ class Detector::State {
     for (const auto& [key, track] : by_key_) {
       track->set_rule(*table_->profile(key).rule, grid_.window());
     }
+    return old;
   }
 
-  [[nodiscard]] std::vector<Alert> active_alerts() const {
-    std::vector<Alert> alerts;
+  [[nodiscard]] std::vector<Alert> active_alerts(std::size_t most) const {
+    std::vector<std::pair<std::uint64_t, const Alert*>> by_id;
     for (const auto& track : tracks_) {
       if (const Track::Raised* raised = track->raised()) {
-        alerts.push_back(raised->alert);
+        by_id.emplace_back(raised->alert.id, &raised->alert);
       }
     }
-    std::ranges::sort(alerts, {}, &Alert::id);
+    std::vector<Alert> alerts(std::min(most, by_id.size()));
+    std::ranges::partial_sort(by_id, by_id.begin() + std::ssize(alerts));
+    for (std::size_t i = 0; i < alerts.size(); ++i) {
+      alerts[i] = *by_id[i].second;
+    }
     return alerts;
   }
 
@@ -368,7 +375,11 @@ void Detector::on_snapshot(Time /*now*/) { state_->restart_holds(); }
 void Detector::on_turn(Time now) { state_->turn(now); }
 void Detector::set_rules(Rules rules) { state_->set_rules(std::move(rules)); }
 
-std::vector<Alert> Detector::active_alerts() const { return state_->active_alerts(); }
+std::unique_ptr<RuleTable> Detector::set_table(std::unique_ptr<RuleTable> table) {
+  return state_->set_table(std::move(table));
+}
+
+std::vector<Alert> Detector::active_alerts(std::size_t most) const { return state_->active_alerts(most); }
 
 std::vector<Alert> Detector::ended_alerts() const {
   return {state_->book().ended().begin(), state_->book().ended().end()};

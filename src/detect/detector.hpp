@@ -19,6 +19,8 @@ inline constexpr Duration kMinWindow = std::chrono::milliseconds(1);
 inline constexpr Duration kMaxWindow = std::chrono::seconds(60);
 inline constexpr std::size_t kEndedAlertsKept = 1000;
 
+class RuleTable;
+
 struct DetectorOptions {
   /// Updates of other variables are ignored.
   std::uint32_t variable = 0;
@@ -64,9 +66,12 @@ class Detector final : public Observer {
   /// Active alerts go on under the new limits, and end after their hold time if they are now under them.
   /// Throws Error for a bad rule, and then changes nothing.
   void set_rules(Rules rules);
+  /// The same with a table for this detector's window. Large rules take long to build and to free, so the caller can do
+  /// both while the replica runs on. Returns the old table.
+  std::unique_ptr<RuleTable> set_table(std::unique_ptr<RuleTable> table);
 
-  /// Oldest first.
-  [[nodiscard]] std::vector<Alert> active_alerts() const;
+  /// The oldest `most`, oldest first.
+  [[nodiscard]] std::vector<Alert> active_alerts(std::size_t most = SIZE_MAX) const;
   /// The last kEndedAlertsKept, in the order that they ended.
   [[nodiscard]] std::vector<Alert> ended_alerts() const;
 

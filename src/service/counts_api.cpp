@@ -112,9 +112,7 @@ Response CountsApi::totals(const Request& request) const {
     head["error"] = "the totals are stale";
     return Response::json(head, http_status::kUnavailable);
   }
-  std::string body = to_text(head);
-  body.pop_back();
-  return {http_status::kOk, fmt::format("{},\"totals\":{}}}\n", body, totals)};
+  return {http_status::kOk, with_field(head, "totals", totals)};
 }
 
 }  // namespace tallycast::service

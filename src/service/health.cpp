@@ -81,7 +81,7 @@ class Findings {
                                      nodes.front().id));
     }
     for (const auto& [text, nodes] : notes_) {
-      if (!repeats_a_down_switch(text)) {
+      if (!repeats_a_down_node(text)) {
         problems.push_back(fmt::format("{}: {}", list(nodes), text));
       }
     }
@@ -96,12 +96,13 @@ class Findings {
   }
 
  private:
-  /// Every node complains of a switch that is down. That is news only when the switch seems well from here.
-  [[nodiscard]] bool repeats_a_down_switch(const std::string& text) const {
-    const auto down = down_.find(Role::kSwitch);
-    return down != down_.end() && std::ranges::any_of(down->second, [&](NodeName node) {
-             return absl::StartsWithIgnoreCase(text, node.to_string() + " does not answer");
-           });
+  /// Nodes complain of a switch or witness that is down. That is news only when it seems well from here.
+  [[nodiscard]] bool repeats_a_down_node(const std::string& text) const {
+    return std::ranges::any_of(down_, [&](const auto& down) {
+      return std::ranges::any_of(down.second, [&](NodeName node) {
+        return absl::StartsWithIgnoreCase(text, node.to_string() + " does not answer");
+      });
+    });
   }
 
   void note(NodeName node, const std::string& text) { notes_[text].push_back(node); }

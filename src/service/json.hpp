@@ -1,10 +1,12 @@
 #pragma once
 
+#include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
 #include <chrono>
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include "tallycast/types.hpp"
 
@@ -16,6 +18,13 @@ using Json = nlohmann::ordered_json;
 /// Bytes that are not UTF-8, which a client's text may hold, become U+FFFD.
 inline std::string to_text(const Json& value, int indent = -1) {
   return value.dump(indent, ' ', false, Json::error_handler_t::replace);
+}
+
+/// The line for `head`, which must not be empty, with one more field whose value is JSON text already.
+inline std::string with_field(const Json& head, std::string_view name, std::string_view value) {
+  std::string text = to_text(head);
+  text.pop_back();
+  return fmt::format("{},\"{}\":{}}}\n", text, name, value);
 }
 
 /// Rounded up to a microsecond, so that an age is never understated. Null if there is none.

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "act/alert_json.hpp"
+#include "detect/rule_table.hpp"
 #include "ingest/change_file.hpp"
 #include "ingest/key_claims.hpp"
 #include "ingest/text.hpp"
@@ -17,6 +18,8 @@ namespace {
 
 constexpr auto kStopLimit = std::chrono::seconds(10);
 constexpr auto kClaimLimit = std::chrono::seconds(2);
+/// More than a detector can have.
+constexpr unsigned kAllAlerts = 1'000'000;
 
 /// A partial subscriber still needs the small variables in which replicas record claims.
 ReplicaOptions with_claim_topics(const Settings& settings, ReplicaOptions options) {
@@ -42,14 +45,14 @@ Json to_json(const detect::Rate& rate) {
   return {{"bits_per_s", std::round(rate.bits_per_s)}, {"packets_per_s", std::round(rate.packets_per_s)}};
 }
 
-unsigned top_count(const Request& request) {
+unsigned count_of(const Request& request, unsigned usual, unsigned most) {
   request.allow_only({"count"});
-  unsigned count = kDefaultTopCount;
+  unsigned count = usual;
   for (const std::string_view text : request.values("count")) {
     count = ingest::parse_number(text).value_or(0);
   }
-  if (count == 0 || count > kMaxTopCount) {
-    throw HttpError(http_status::kMalformed, fmt::format("count must be from 1 to {}", kMaxTopCount));
+  if (count == 0 || count > most) {
+    throw HttpError(http_status::kMalformed, fmt::format("count must be from 1 to {}", most));
   }
   return count;
 }
@@ -136,8 +139,9 @@ bool TrafficReplica::configure(const ingest::PrefixTable& loaded, RulesFile rule
   auto next = std::make_shared<const Configuration>(Configuration{table, std::move(rules)});
   const auto current = configuration();
   if (current) {
+    auto rule_table = std::make_unique<detect::RuleTable>(std::move(compiled), next->rules.window);
     actions_->reconfigure({next->rules.actions, next->rules.policy, table});
-    replica_.exclusively([&] { detector_->set_rules(std::move(compiled)); });
+    replica_.exclusively([&] { rule_table = detector_->set_table(std::move(rule_table)); });
   } else {
     start_detecting(*next, std::move(compiled));
   }
@@ -207,7 +211,7 @@ Routes TrafficReplica::routes() {
   routes["/v1/publish"] = {Method::kPost, [this](const Request& request) { return counts_.publish(request); }};
   routes["/v1/reload"] = {Method::kPost, [this](const Request&) { return reload_call(); }};
   routes["/v1/totals"].handle = [this](const Request& request) { return counts_.totals(request); };
-  routes["/v1/alerts"].handle = [this](const Request&) { return alerts(); };
+  routes["/v1/alerts"].handle = [this](const Request& request) { return alerts(request); };
   routes["/v1/top"].handle = [this](const Request& request) { return top(request); };
   routes["/v1/cluster"].handle = [this](const Request&) {
     const std::scoped_lock lock(surveying_);
@@ -216,23 +220,30 @@ Routes TrafficReplica::routes() {
   return routes;
 }
 
-Response TrafficReplica::alerts() const {
+Response TrafficReplica::alerts(const Request& request) const {
+  const std::size_t count = count_of(request, kAllAlerts, kAllAlerts);
   const auto table = serving_table();
-  std::array<std::vector<detect::Alert>, 2> lists;
-  replica_.exclusively([&] { lists = {detector_->active_alerts(), detector_->ended_alerts()}; });
-  Json alerts = Json::array();
-  for (const std::vector<detect::Alert>& list : lists) {
-    for (const detect::Alert& alert : list) {
-      alerts.push_back(act::alert_json(alert, *table));
-    }
+  std::vector<detect::Alert> shown;
+  std::vector<detect::Alert> ended;
+  std::uint64_t active = 0;
+  replica_.exclusively([&] {
+    shown = detector_->active_alerts(count);
+    ended = detector_->ended_alerts();
+    active = detector_->stats().alerts_active;
+  });
+  std::ranges::move(std::span(ended).last(std::min(ended.size(), count - shown.size())), std::back_inserter(shown));
+  std::vector<std::string> texts;
+  texts.reserve(shown.size());
+  for (const detect::Alert& alert : shown) {
+    texts.push_back(to_text(act::alert_json(alert, *table)));
   }
-  Json answer = to_json(replica_.freshness());
-  answer["alerts"] = std::move(alerts);
-  return Response::json(answer);
+  Json head = to_json(replica_.freshness());
+  head.update({{"active", active}, {"ended", ended.size()}});
+  return {http_status::kOk, with_field(head, "alerts", fmt::format("[{}]", fmt::join(texts, ",")))};
 }
 
 Response TrafficReplica::top(const Request& request) const {
-  const unsigned count = top_count(request);
+  const unsigned count = count_of(request, kDefaultTopCount, kMaxTopCount);
   const auto table = serving_table();
   std::vector<detect::KeyRate> busiest;
   detect::Rate network;

@@ -55,7 +55,7 @@ class TrafficReplica final : public NodeService, private Observer {
   /// Throws HttpError until the replica has caught up.
   [[nodiscard]] std::shared_ptr<const ingest::PrefixTable> serving_table() const;
 
-  [[nodiscard]] Response alerts() const;
+  [[nodiscard]] Response alerts(const Request& request) const;
   [[nodiscard]] Response top(const Request& request) const;
   Response reload_call();
 

@@ -12,7 +12,7 @@ import struct
 import subprocess
 import time
 from email.utils import parsedate_to_datetime
-from ipaddress import IPv4Address
+from ipaddress import IPv4Address, ip_network
 from pathlib import Path
 from urllib.parse import urlencode, urlsplit
 
@@ -67,6 +67,30 @@ def write_capture(path, packets):
 
 def steady(destination, per_second, start, end, size=100):
     return [(start + i / per_second, destination, size) for i in range(round((end - start) * per_second))]
+
+
+def frame_to(prefix, size):
+    """An Ethernet frame of `size` IP bytes to the prefix's first address."""
+    network = ip_network(prefix)
+    if network.version == 4:
+        kind, header = 0x0800, struct.pack("!BBHIBBHI", 0x45, 0, size, 0, 64, 17, 0, 0x0A000001)
+    else:
+        kind, header = 0x86DD, struct.pack("!IHBB16s", 6 << 28, size - 40, 17, 64, b"\xfd")
+    packet = (header + network.network_address.packed).ljust(size, b"\0")
+    return struct.pack("!6s6sH", b"\2\0\0\0\0\1", b"\2\0\0\0\0\2", kind) + packet
+
+
+def sflow_datagram(frames, rate):
+    """Each frame is a flow sample, with a header of 128 bytes."""
+
+    def tagged(body):
+        return struct.pack("!II", 1, len(body)) + body
+
+    def sample(frame):
+        record = struct.pack("!4I128s", 1, max(len(frame), 128) + 4, 4, 128, frame)
+        return tagged(struct.pack("!8I", 0, 0, rate, 0, 0, 0, 0, 1) + tagged(record))
+
+    return struct.pack("!7I", 5, 1, 0x7F000001, 0, 0, 0, len(frames)) + b"".join(map(sample, frames))
 
 
 class Node:
@@ -183,6 +207,12 @@ class Cluster:
 
     def run(self, *arguments, status=0):
         return run(*arguments, "--cluster", self.file, status=status)
+
+    def add_input(self, source):
+        """Restarts the first replica with this source."""
+        self.file.write_text(f"{self.file.read_text()}\n[[input]]\nreplicas = [0]\n{source}\n")
+        self.replicas[0].restart()
+        eventually(self.replicas[0].fresh)
 
     def await_totals(self, expected, replicas=None):
         def exact(replica):

@@ -4,10 +4,11 @@ import contextlib
 import json
 import os
 import signal
+import socket
 from datetime import datetime
 
 import pytest
-from harness import A, B, eventually, steady, write_capture
+from harness import A, B, eventually, frame_to, sflow_datagram, steady, write_capture
 
 NEW = "192.0.2.128/25"
 
@@ -42,6 +43,24 @@ def speaker(tmp_path):
     reader = Speaker(tmp_path / "exabgp.in")
     yield reader
     os.close(reader.file)
+
+
+def test_one_huge_sflow_sample_is_counted_exactly_and_raises_no_alert(up):
+    cluster = up(rules=rules())
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as exporter:
+        # The port is this test's on 127.0.0.1, and the replica takes the same one on another loopback address.
+        exporter.bind(("127.0.0.1", 0))
+        collector = ("127.0.0.2", exporter.getsockname()[1])
+        cluster.add_input('sflow = "%s:%d"' % collector)
+        replica = cluster.replicas[0]
+
+        def sample(prefix):
+            exporter.sendto(sflow_datagram([frame_to(prefix, 1500)], 4_000_000), collector)
+
+        eventually(lambda: sample("203.0.113.0/24") or replica.metric("traffic_unmatched"))
+        sample(A)
+        cluster.await_totals({A: (6_000_000_000, 4_000_000)})
+        assert eventually(lambda: sample(B) or flagged(replica)) == {B}
 
 
 def test_the_longest_match_decides_which_limit_applies(up, tmp_path):
@@ -152,3 +171,18 @@ def test_a_replica_that_missed_a_change_is_named_and_loads_it_when_it_starts(up)
     cluster.replicas[0].save({NEW: (7, 1)})
     late.start()
     cluster.await_totals({NEW: (7, 1), A: (0, 0)})
+
+
+def test_a_count_limits_the_alerts_that_are_listed_but_not_their_number(up):
+    hosts = [f"192.0.2.{i}/32" for i in range(6)]
+    held = f'[[group]]\nname = "held"\nprefixes = {hosts[3:]}\npps = 2000\nhold_ms = 600_000\n'
+    replica = up(prefixes=hosts, rules=rules(held)).replicas[0]
+    for host in hosts:
+        replica.save({host: (10**8, 10**6)})
+    eventually(lambda: replica.get("/v1/alerts")["ended"] == 3)
+    every = [alert["prefix"] for alert in replica.alerts()]
+    assert sorted(every[:3]) == hosts[3:] and sorted(every[3:]) == hosts[:3]
+    for count, expected in ((2, every[:2]), (4, every[:3] + every[-1:]), (7, every)):
+        answer = replica.get(f"/v1/alerts?count={count}")
+        assert ([alert["prefix"] for alert in answer["alerts"]], answer["active"], answer["ended"]) == (expected, 3, 3)
+    assert [replica.call(f"/v1/alerts?{query}")[0] for query in ("count=0", "cuont=1")] == [400, 400]

@@ -93,15 +93,15 @@ function showTop(top) {
     return row("", element("span", "", swatch, entry.prefix), bits(entry), packets(entry));
   });
   byId("top").replaceChildren(...(rows.length ? rows : [row("", top.fresh ? "No traffic" : "Unknown")]));
-  const silent = top.silent_publishers.length ? `. Silent replicas: ${top.silent_publishers.length}` : "";
+  const silent = top.silent_publishers.length ? `. ${top.silent_publishers.length} of the replicas silent` : "";
   if (top.fresh) showState("", silent ? "warn" : "good", `Fresh, ${age(top)}${silent}`);
   else showState("stale", "warn", `STALE, ${age(top)}. Figures are a lower bound${silent}`);
 }
 
-function showAlerts({ alerts }) {
+function showAlerts({ alerts, ...counts }) {
   const active = alerts.filter((alert) => alert.active);
   const ended = alerts.filter((alert) => !alert.active).reverse();
-  const rows = [...active, ...ended].slice(0, ALERT_ROWS).map((alert) =>
+  const rows = [...active, ...ended].map((alert) =>
     row(
       alert.active ? "bad" : "",
       alert.prefix ?? `sum of ${alert.rule}`,
@@ -112,9 +112,10 @@ function showAlerts({ alerts }) {
       alert.ingresses.slice(0, 3).map((part) => `replica ${part.replica}: ${Math.round(100 * part.share)}%`).join(", "),
     ),
   );
-  if (alerts.length > rows.length) rows.push(row("", `and ${alerts.length - rows.length} more`));
+  const unlisted = counts.active + counts.ended - rows.length;
+  if (unlisted > 0) rows.push(row("", `and ${unlisted} more`));
   byId("alerts").replaceChildren(...(rows.length ? rows : [row("", "None")]));
-  byId("active").textContent = active.length;
+  byId("active").textContent = counts.active;
 }
 
 function nodeCard(node) {
@@ -172,5 +173,5 @@ byId("sign-in").addEventListener("submit", (event) => {
 
 showView();
 follow("v1/top?count=10", showTop, POLL_MS, POLL_MS);
-follow("v1/alerts", showAlerts, POLL_MS, 5 * POLL_MS);
+follow(`v1/alerts?count=${ALERT_ROWS}`, showAlerts, POLL_MS, 5 * POLL_MS);
 follow("v1/cluster", showCluster, 2 * POLL_MS, 30 * POLL_MS);
