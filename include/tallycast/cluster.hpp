@@ -67,13 +67,6 @@ struct Tuning {
   unsigned switch_threads = 0;
   /// The largest datagram on the way to a leaf. Above 1,472, frames on that hop share datagrams.
   std::size_t trunk_bytes = 1472;
-  /// How long a leaf may be silent, beyond a round trip, before its subscribers move to another.
-  Duration leaf_patience = std::chrono::milliseconds(8);
-  /// How long a stream that is known to be behind must stand still before its updates count as lost, and not as late.
-  Duration repair_grace = std::chrono::milliseconds(1);
-  /// The most updates that a replica asks for in a second, and about the most updates, or pages of a snapshot, that any
-  /// node serves.
-  unsigned repairs_per_s = 250'000;
   /// Recent updates kept in memory for repairs. Half a second of the cluster's traffic suits a replica.
   std::size_t replica_retain_bytes = std::size_t{32} << 20U;
   std::size_t witness_retain_bytes = std::size_t{128} << 20U;

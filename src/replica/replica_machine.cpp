@@ -44,12 +44,18 @@ ReplicaMachine::ReplicaMachine(Context& context, Observer& observer, const Topic
     : context_(&context),
       observer_(&observer),
       link_(context, interest_in(topics), groups_of(topics, context.layout)),
-      publisher_(context, link_, observer, spool, now),
-      repair_server_(context) {
+      publisher_(context, link_, observer, spool, now) {
   if (interest_in(topics) != Interest::kSavedOnly) {
     subscriber_.emplace(context, link_, observer, flags_of(topics, context.layout),
                         [this](std::size_t witness, const WitnessLives& named) { return admit(witness, named); });
   }
+}
+
+RepairServer& ReplicaMachine::repair_server() {
+  if (subscriber_) {
+    return subscriber_->follower().repair_server;
+  }
+  return publishers_server_ ? *publishers_server_ : publishers_server_.emplace(*context_);
 }
 
 bool ReplicaMachine::admit(std::size_t witness, const WitnessLives& named) {
@@ -131,11 +137,7 @@ void ReplicaMachine::receive(NodeId from, Bytes datagram, Time now) {
       });
       break;
     case Kind::kRepairRequest:
-      context_->with<RepairRequest>(*frame, [&](const RepairRequest& request) {
-        repair_server_.serve(
-            from, follower != nullptr ? &follower->ledger : nullptr,
-            [this](const UpdateId& id) { return publisher_.find(id); }, request, now);
-      });
+      repair_server().serve(from, *frame, [this](const UpdateId& id) { return publisher_.find(id); }, now);
       break;
     default:
       break;

@@ -29,6 +29,7 @@ class ReplicaMachine final : public Machine {
 
  private:
   [[nodiscard]] bool ignores(Bytes datagram) const;
+  RepairServer& repair_server();
   bool admit(std::size_t witness, const WitnessLives& named);
   void tell_outranked(Time now);
   void take_own(Time now);
@@ -43,7 +44,8 @@ class ReplicaMachine final : public Machine {
   Time outranked_told_ = kLongAgo;
   Publisher publisher_;
   std::optional<Subscriber> subscriber_;
-  RepairServer repair_server_;
+  /// Only without a subscriber, which has one.
+  std::optional<RepairServer> publishers_server_;
 };
 
 }  // namespace tallycast

@@ -19,6 +19,10 @@ constexpr double kResendsPerSecond = 200;
 constexpr double kResendBurst = 128;
 /// A resend that is echoed shows that the path works again, so the backlog goes out at a doubling pace.
 constexpr double kEarnedByEchoedResend = 2;
+/// An overdue echo may only be late, or be all that was lost. Every subscriber pays for a resend, so those that may be
+/// needless are few, unless their echoes show that they help.
+constexpr double kDoubtfulPerSecond = 25;
+constexpr double kDoubtfulBurst = 10;
 /// After this many unanswered offers, the switch is suspected of echoing without reaching the witnesses.
 constexpr unsigned kOffersBeforeMoving = 4;
 
@@ -31,7 +35,8 @@ SendWindow::SendWindow(Context& context, SwitchLink& link, Observer& observer, L
       life_(life),
       saved_(context.cluster.tuning.counters_start),
       pace_(kFramesPerSecond, kFrameBurst),
-      resends_(kResendsPerSecond, kResendBurst) {
+      resends_(kResendsPerSecond, kResendBurst),
+      doubtful_(kDoubtfulPerSecond, kDoubtfulBurst) {
   context.metrics.unsaved_bytes = 0;
 }
 
@@ -69,8 +74,12 @@ void SendWindow::on_echo(NodeId from, std::uint64_t number, const Stamp& stamp, 
   last_echoed_ = std::max(last_echoed_, number);
   if (update->resends == 0) {
     link_->sample_round_trip(update->sent, now);
-  } else {
+    answered_until_ = std::max(answered_until_, update->sent);
+  } else if (const Time stamped = link_->earliest(stamp.epoch, stamp.time_us).value_or(kLongAgo);
+             stamped >= update->sent - ((update->sent - update->sent_before) / 2)) {
     resends_.earn(kEarnedByEchoedResend);
+    doubtful_.earn(1);
+    answered_until_ = std::max(answered_until_, update->sent);
   }
   if (--unechoed_ == 0) {
     resend_due_ = kNever;
@@ -130,12 +139,13 @@ void SendWindow::resend(Time now) {
       continue;
     }
     const auto due = [&] { return update.sent + link_->backoff(std::clamp(update.resends / 2, 1U, 8U)); };
-    if (due() <= now && resends_.spend(1, now)) {
+    const bool surely_lost = update.sent <= answered_until_ && id_at(index).number > disks_.of_two();
+    if (due() <= now && (surely_lost ? resends_ : doubtful_).spend(1, now)) {
       update.through = link_->after(update.through, now);
       context_->network.send(update.through, update.frame);
       ++update.resends;
       ++context_->metrics.updates_resent;
-      update.sent = now;
+      update.sent_before = std::exchange(update.sent, now);
       overdue = true;
     }
     resend_due_ = std::min(resend_due_, std::max(due(), now + 1ms));

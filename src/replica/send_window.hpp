@@ -18,7 +18,9 @@ class SendWindow {
   struct Outgoing {
     Buffer frame;
     Time made;
+    /// The last two times that it was sent.
     Time sent;
+    Time sent_before;
     Time echoed;
     Stamp stamp;
     /// The switch that it was last sent to.
@@ -67,6 +69,9 @@ class SendWindow {
   Tally<std::uint64_t> disks_;
   Budget pace_;
   Budget resends_;
+  Budget doubtful_;
+  /// The latest sending that has been echoed. Those before it are not merely late.
+  Time answered_until_ = kLongAgo;
   Time resend_due_ = kNever;
   /// Rounds of resends since the current switch last echoed.
   unsigned strikes_ = 0;

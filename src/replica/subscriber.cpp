@@ -11,8 +11,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kSilent = 3 * kHeartbeat;
-/// Without readable receipts from two witnesses for this long, whole vectors are compared instead.
-constexpr Duration kReceiptsOverdue = 12ms;
+/// When receipts come but cannot be read for this long, whole vectors are compared instead.
+constexpr Duration kReceiptsUnreadable = 12ms;
 constexpr Duration kOrphanCheck = 50ms;
 /// A dead life's last updates stay pinned until a vector shows them saved.
 constexpr Duration kPinnedCheck = 1s;
@@ -75,6 +75,7 @@ void Subscriber::on_progress(std::size_t witness, const Progress& receipt, Time 
   std::optional<Target> target = ledger.streams.read(receipt, check_orphans ? &ahead : nullptr);
   if (!target) {
     ++context_->metrics.receipts_unreadable;
+    unreadable_at_ = now;
     return;
   }
   readable_.state(witness, now);
@@ -146,8 +147,9 @@ Time Subscriber::poll(Time now) {
 }
 
 Time Subscriber::compare_vectors(Time now) {
-  const Duration patience = std::max(kReceiptsOverdue, context_->cluster.tuning.repair_grace);
-  const Time overdue = caught_up_ ? readable_.of_two() + patience : kLongAgo;
+  // Receipts that do not come at all are more often late than lost, and vectors would add to whatever delays them.
+  const bool unreadable = unreadable_at_ > readable_.of_two() + kReceiptsUnreadable;
+  const Time overdue = caught_up_ && !unreadable ? readable_.of_two() + kPathDead : kLongAgo;
   if (now < overdue) {
     comparisons_ = 0;
     if (context_->metrics.pinned_bytes == 0 || now - compared_at_ < kPinnedCheck) {

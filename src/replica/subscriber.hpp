@@ -53,6 +53,7 @@ class Subscriber final : private Follower::Host {
 
   /// When each witness's receipt could last be read.
   Tally<Time> readable_{kLongAgo};
+  Time unreadable_at_ = kLongAgo;
   std::array<Time, kWitnesses> orphans_checked_{};
   Time compared_at_ = kLongAgo;
   unsigned comparisons_ = 0;

@@ -26,9 +26,6 @@ void tuning_fields(Fields& tuning, Visit visit) {
   visit("switch_batch_ms", tuning.switch_batch);
   visit("switch_threads", tuning.switch_threads);
   visit("trunk_bytes", tuning.trunk_bytes);
-  visit("leaf_patience_ms", tuning.leaf_patience);
-  visit("repair_grace_ms", tuning.repair_grace);
-  visit("repairs_per_s", tuning.repairs_per_s);
   visit("replica_retain_bytes", tuning.replica_retain_bytes);
   visit("witness_retain_bytes", tuning.witness_retain_bytes);
   visit("witness_log_bytes", tuning.witness_log_bytes);

@@ -47,9 +47,6 @@ void validate_tuning(const Tuning& tuning) {
   require_range("the tick", tuning.tick, 1ms, 100ms);
   require_range("the freshness bound", tuning.freshness_bound, 1ms, 10s);
   require_range("the switch's batch", tuning.switch_batch, 0ms, 5ms);
-  require_range("the patience with a leaf", tuning.leaf_patience, 5ms, 1s);
-  require_range("the grace before a repair", tuning.repair_grace, 1ms, 500ms);
-  require_range("the repairs in a second", tuning.repairs_per_s, 100, 10'000'000);
   require_range("the registers", tuning.registers, kMinRegisters, kMaxRegisters);
   require_range("the switch's threads", tuning.switch_threads, 0, 64);
   require_range("the trunk's bytes", tuning.trunk_bytes, kMaxDatagram, 65'000);

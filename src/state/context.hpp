@@ -28,12 +28,14 @@ class Context {
   static void begin(Buffer& frame, Topic topic);
   void finish(Buffer& frame, Kind kind);
 
+  /// The frame that it returns is valid until the next send.
   template <typename Message>
-  void send(NodeId to, const Message& message, Topic topic = {}) {
+  Frame send(NodeId to, const Message& message, Topic topic = {}) {
     begin(scratch_, topic);
     Writer{scratch_}(message);
     finish(scratch_, Message::kKind);
     network.send(to, scratch_);
+    return Frame(scratch_);
   }
   /// Sends another node's update with its stamp, signed by this node.
   void relay(NodeId to, Bytes frame);

@@ -49,8 +49,13 @@ struct alignas(64) Stream {
     /// When it began to lag or last advanced, and how far it was then.
     Time since = kLongAgo;
     std::uint64_t seen_through = 0;
+    /// kNever while the request with `tag` awaits its answer.
     Time due = kLongAgo;
     std::uint64_t asked_through = 0;
+    std::uint64_t tag = 0;
+    /// Requests to neighbours that came to nothing, those that got a promise, and requests to all others.
+    unsigned neighbours_tried = 0;
+    unsigned promises = 0;
     unsigned attempts = 0;
     unsigned gone = 0;
     /// A node that said it has what is wanted.

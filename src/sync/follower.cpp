@@ -18,20 +18,29 @@ Follower::Follower(Context& context, Host& host, const SwitchLink& link, std::si
     : ledger(context, host, retain_bytes, std::move(topics)),
       peers(context),
       repairer(context, ledger, link, peers),
-      repair_server(context),
+      repair_server(context, &ledger, &peers),
       vectors(context, ledger.streams),
       snapshots(context, ledger),
       context_(&context),
       host_(&host),
       link_(&link),
+      hearsay_(ledger, link),
       snapshot_client_(context, link, peers),
       most_kept_for_image_(std::max(4 * retain_bytes, kLeastKeptForImage)) {}
 
 void Follower::receive(NodeId from, const Frame& frame, Time now) {
   Context& context = *context_;
+  const bool from_peer = role_of(from) >= Role::kWitness;
+  if (!from_peer && is_multicast(frame.kind())) {
+    hearsay_.on_stamped(frame.stamp(), now);
+  }
   switch (frame.kind()) {
     case Kind::kUpdate:
       if (const std::optional<Update> update = Update::open(frame)) {
+        if (from_peer) {
+          repairer.on_update(from, now);
+          repair_server.pass_on(*update, now);
+        }
         ledger.accept(*update, now);
       } else {
         ++context.metrics.dropped_malformed;
@@ -46,12 +55,13 @@ void Follower::receive(NodeId from, const Frame& frame, Time now) {
       });
       break;
     case Kind::kRangeRequest:
-      context.with<RangeRequest>(frame, [&](const RangeRequest& request) {
-        repair_server.serve(from, ledger.retained, frame.topic(), request, now);
-      });
+      repair_server.serve_range(from, frame, now);
+      break;
+    case Kind::kAnswered:
+      context.with<Answered>(frame, [&](const Answered& answer) { repairer.on_answered(answer, now); });
       break;
     case Kind::kGone:
-      context.with<Gone>(frame, [&](const Gone& gone) { repairer.on_gone(from, gone, now); });
+      context.with<Gone>(frame, [&](const Gone& gone) { repairer.on_gone(from, gone); });
       break;
     case Kind::kOffer:
       context.with<Offer>(frame, [&](const Offer& offer) { on_offer(from, offer, now); });
@@ -73,7 +83,8 @@ void Follower::receive(NodeId from, const Frame& frame, Time now) {
         context.with<SnapshotRequest>(frame,
                                       [&](const SnapshotRequest& request) { snapshots.serve(from, request, now); });
       } else {
-        context.send(from, SnapshotWait{false});
+        // A neighbour does better to wait until this node has caught up than to fetch a second image.
+        context.send(from, SnapshotWait{!ledger.partial() && peers.is_behind(from, kSnapshotLine)});
       }
       break;
     case Kind::kSnapshotWait:
@@ -92,7 +103,8 @@ Time Follower::poll(Time now) {
   for (Totals& totals : ledger.totals) {
     merging = totals.work() || merging;
   }
-  const Time repair = repairer.poll(now);
+  const Time hearsay = hearsay_.poll(now);
+  const Time repair = std::min(repairer.poll(now), hearsay);
   // An image is refused if it lacks something dropped here, and the ring may turn over while one is on its way.
   const bool awaits_image = repairer.needs_snapshot() || snapshot_client_.busy();
   ledger.retained.keep_all(awaits_image && context_->metrics.pinned_bytes < most_kept_for_image_, ledger.streams);
@@ -107,7 +119,7 @@ void Follower::on_vector(NodeId from, const PeerVector& vector, Time now) {
     Stream& stream = ledger.streams.open(row.applied);
     theirs[&stream] = row.applied.number;
     if (row.applied.number > stream.through) {
-      ledger.want(stream, row.applied.number, from, now);
+      hearsay_.add(stream, row.applied.number, from, now);
       target.need(stream, row.applied.number);
     }
   }
@@ -138,7 +150,7 @@ void Follower::offer(NodeId to, const std::vector<Stream*>& streams, Time now) {
 void Follower::on_offer(NodeId from, const Offer& offer, Time now) {
   for (const Mark& mark : offer.marks) {
     if (Streams::valid(mark)) {
-      ledger.want(ledger.streams.open(mark), mark.number, from, now);
+      hearsay_.add(ledger.streams.open(mark), mark.number, from, now);
     }
   }
 }
@@ -155,6 +167,7 @@ void Follower::on_snapshot_page(NodeId from, const SnapshotPage& page, Time now)
   ++context_->metrics.snapshots_installed;
   snapshots.abandon();
   repairer.on_snapshot(now);
+  snapshot_client_.on_installed();
   host_->on_snapshot(now);
   ledger.drain_all(now);
 }

@@ -4,7 +4,9 @@
 #include <vector>
 
 #include "state/ledger.hpp"
+#include "sync/hearsay.hpp"
 #include "sync/repair.hpp"
+#include "sync/repair_server.hpp"
 #include "sync/snapshots.hpp"
 #include "sync/vectors.hpp"
 
@@ -14,7 +16,7 @@ class Follower {
  public:
   class Host : public Ledger::Listener {
    public:
-    /// Everything in the vector is already wanted. `target` is covered when all of it has been applied.
+    /// What the vector has will be fetched if it is lost. `target` is covered when all of it has been applied.
     virtual void on_vector(NodeId from, const PeerVector& vector, Target target, Time now) = 0;
     virtual void on_snapshot(Time now) = 0;
     /// Called before each answer to a request for this node's vector.
@@ -46,6 +48,7 @@ class Follower {
   Context* context_;
   Host* host_;
   const SwitchLink* link_;
+  Hearsay hearsay_;
   SnapshotClient snapshot_client_;
   std::size_t most_kept_for_image_;
 };

@@ -3,26 +3,24 @@
 #include <algorithm>
 #include <utility>
 
+#include "sync/repair_server.hpp"
+
 namespace tallycast {
 namespace {
 
 using namespace std::chrono_literals;
 
 constexpr Duration kRecheck = 1ms;
+constexpr Duration kReordering = 1ms;
 constexpr Duration kHopeless = 2s;
-constexpr std::uint16_t kMostAskedAtOnce = 256;
-constexpr std::uint64_t kMostOutstanding = 1024;
 /// Past this many missing updates a snapshot is cheaper.
 constexpr std::uint64_t kMostRepaired = 32'768;
 constexpr unsigned kAttemptsAtWitnesses = 4;
 constexpr double kGapRequestsPerSecond = 2000;
-constexpr double kUsualRepairBytes = 800;
-
-/// The cluster's limit on repairs, in units of which one repair costs `each`.
-Budget repair_budget(const Tuning& tuning, double each) {
-  const double per_second = tuning.repairs_per_s;
-  return {per_second * each, std::max(per_second / 100, 2.0 * kMostAskedAtOnce) * each};
-}
+/// Once all who could have an update have been asked, further requests are spaced out.
+constexpr unsigned kAttemptsWithoutPause = 4;
+/// A neighbour may be cut off from the only node that has an update.
+constexpr Duration kNeighbourPatience = 100ms;
 
 }  // namespace
 
@@ -31,36 +29,69 @@ Repairer::Repairer(Context& context, Ledger& ledger, const SwitchLink& link, con
       ledger_(&ledger),
       link_(&link),
       peers_(&peers),
-      gap_budget_(kGapRequestsPerSecond, 32),
-      asked_(repair_budget(context.cluster.tuning, 1)) {}
+      near_(context, link, 1),
+      far_(context, link, peers.fetchers()),
+      gap_budget_(kGapRequestsPerSecond, 32) {}
 
-/// Replicas behind one slow link all lack the same updates, and must not fill it with a copy for each. Witnesses are
-/// few, and everything waits for them.
-bool Repairer::may_ask(std::uint64_t updates, Time now) {
-  return role_of(context_->self) == Role::kWitness || asked_.spend(static_cast<double>(updates), now);
+/// If the neighbour has the same gap, identity takes over, and one node fetches each update for all.
+void Repairer::on_gap(Topic topic, const RangeRequest& gap, Time now) {
+  const std::optional<NodeId> neighbour = peers_->neighbour();
+  RepairWindow& window = neighbour ? near_ : far_;
+  if (!context_->cluster.tuning.repair_by_sequence ||
+      gap.count > std::min<std::uint64_t>(kMostAskedAtOnce, window.room()) || !gap_budget_.spend(1, now)) {
+    return;
+  }
+  // Gaps that are seen together go to one peer, which then wakes once.
+  if (std::exchange(gap_seen_, now) != now) {
+    gap_peer_ = neighbour ? *neighbour : peers_->any();
+  }
+  gap_tag_ = context_->send(gap_peer_, gap, topic).tag();
+  window.add({.tag = gap_tag_, .to = gap_peer_, .sent = now, .updates = gap.count});
+  ++context_->metrics.repair_requests_sent;
+  gap_answered_by_ = now + window.timeout();
 }
 
-void Repairer::on_gap(Topic topic, const RangeRequest& gap, Time now) {
-  if (context_->cluster.tuning.repair_by_sequence && gap.count <= kMostAskedAtOnce && gap_budget_.spend(1, now) &&
-      may_ask(gap.count, now)) {
-    // Gaps that are seen together go to one peer, which then wakes once.
-    if (std::exchange(gap_seen_, now) != now) {
-      gap_peer_ = peers_->any();
+void Repairer::on_update(NodeId from, Time now) {
+  near_.on_update(from, now);
+  far_.on_update(from, now);
+}
+
+void Repairer::on_answered(const Answered& answer, Time now) {
+  for (RepairWindow* const window : {&near_, &far_}) {
+    if (const std::optional<RepairWindow::Request> request = window->on_answered(answer, now)) {
+      settle(*request, &answer, request->arrived < answer.sent ? now + window->disorder() : now);
     }
-    context_->send(gap_peer_, gap, topic);
-    ++context_->metrics.repair_requests_sent;
-    gap_answered_by_ = now + link_->timeout();
   }
 }
 
-void Repairer::on_gone(NodeId from, const Gone& gone, Time now) {
+void Repairer::settle(const RepairWindow::Request& request, const Answered* answer, Time over) {
+  if (request.tag == gap_tag_) {
+    gap_answered_by_ = over;
+    return;
+  }
+  for (Stream* const stream : ledger_->lagging) {
+    Stream::Repair& repair = stream->repair;
+    if (repair.tag != request.tag) {
+      continue;
+    }
+    repair.due = over;
+    if (answer != nullptr && std::ranges::find(answer->promised, stream->publisher) != answer->promised.end()) {
+      // It is asked again only in case what it passes on is lost.
+      repair.neighbours_tried = 0;
+      repair.due = over + link_->backoff(++repair.promises);
+    } else if (repair.attempts >= kAttemptsWithoutPause) {
+      repair.due = std::max(over, request.sent + link_->backoff(std::min(repair.attempts / 4, 8U)));
+    }
+  }
+}
+
+void Repairer::on_gone(NodeId from, const Gone& gone) {
   for (const Mark& mark : gone.marks) {
     Stream* const stream = ledger_->streams.find(mark);
     if (stream != nullptr && stream->lagging && mark.number > stream->through) {
       // A replica's ring is short, so its word counts only if the witnesses do not answer.
       Stream::Repair& repair = stream->repair;
       repair.gone += role_of(from) == Role::kWitness || repair.attempts > kAttemptsAtWitnesses ? 1 : 0;
-      repair.due = repair.gone < 2 ? now : repair.due;
     }
   }
 }
@@ -83,6 +114,7 @@ std::uint64_t Repairer::review(Time now) {
                 .seen_through = stream->through,
                 .due = all_came ? kLongAgo : repair.due,
                 .asked_through = repair.asked_through,
+                .tag = all_came ? 0 : repair.tag,
                 .attempts = all_came ? 0 : repair.attempts,
                 .source = repair.source};
     } else if (now - repair.since > kHopeless + (8 * link_->timeout())) {
@@ -103,14 +135,14 @@ Time Repairer::due(const Stream& stream) const {
     return stream.repair.due;
   }
   // The answer to a request by sequence may be on its way, and a second request would double the repair.
-  const Time earliest = stream.repair.since + context_->cluster.tuning.repair_grace;
+  const Time earliest = stream.repair.since + kReordering;
   return std::clamp(gap_answered_by_, earliest, earliest + link_->timeout());
 }
 
 /// How long a partial subscriber waits for others' topics to be saved, before it fetches their bodies instead.
 Duration Repairer::foreign_patience() const { return 20ms + (2 * link_->timeout()); }
 
-std::uint64_t Repairer::ask(Stream& stream, std::uint64_t room, RepairRequest& request, Time now) {
+std::uint64_t Repairer::add_holes(Stream& stream, std::uint64_t room, RepairRequest& request, Time now) {
   const bool stuck = now - stream.repair.since > foreign_patience();
   std::uint64_t asked = 0;
   std::uint64_t from = stream.through + 1;
@@ -133,8 +165,17 @@ std::uint64_t Repairer::ask(Stream& stream, std::uint64_t room, RepairRequest& r
   return asked;
 }
 
-/// Nodes that share a loss say nothing, and each costs a timeout. So after one peer come those who cannot all share it:
-/// a saved update is at one of any two witnesses, and an unsaved one is at its publisher.
+/// On a crowded link, a neighbour that is slow to fetch is no reason to fetch as well.
+std::optional<NodeId> Repairer::neighbour_to_ask(const Stream& stream, Time now) const {
+  const Stream::Repair& repair = stream.repair;
+  if (repair.promises > 0 && !crowded_ && now - repair.since > kNeighbourPatience + (2 * link_->timeout())) {
+    return std::nullopt;
+  }
+  return peers_->ahead(stream.publisher, repair.neighbours_tried);
+}
+
+/// After one peer come those who cannot all share the loss: a saved update is at one of any two witnesses, and an
+/// unsaved one is at its publisher.
 NodeId Repairer::whom_to_ask(const Stream& stream, NodeId peer) const {
   const unsigned attempts = stream.repair.attempts;
   if (attempts % 4 == 0) {
@@ -146,94 +187,77 @@ NodeId Repairer::whom_to_ask(const Stream& stream, NodeId peer) const {
   return peers_->witness(attempts / 2);
 }
 
+bool Repairer::ask(Stream& stream, NodeId to, Round& round, Time now) {
+  Draft& draft = round.drafts[to];
+  const std::uint64_t asked =
+      add_holes(stream, std::min<std::uint64_t>(round.room, kMostAskedAtOnce), draft.request, now);
+  if (asked == 0) {
+    stream.repair.due = now + kRecheck;
+    return false;
+  }
+  stream.repair.due = kNever;
+  draft.streams.push_back(&stream);
+  draft.updates += asked;
+  round.room -= asked;
+  return true;
+}
+
+bool Repairer::take_turn(Stream& stream, Round& near, Round& far, Time now) {
+  Stream::Repair& repair = stream.repair;
+  if (const std::optional<NodeId> neighbour = neighbour_to_ask(stream, now)) {
+    repair.neighbours_tried += near.room > 0 && ask(stream, *neighbour, near, now) ? 1 : 0;
+    return true;
+  }
+  if (far.room == 0) {
+    return false;
+  }
+  far.peer = far.peer ? far.peer : peers_->any();
+  repair.attempts += ask(stream, whom_to_ask(stream, *far.peer), far, now) ? 1 : 0;
+  return true;
+}
+
+void Repairer::send(const Round& round, RepairWindow& window, Time now) {
+  for (const auto& [to, draft] : round.drafts) {
+    if (draft.updates == 0) {
+      continue;
+    }
+    const std::uint64_t tag = context_->send(to, draft.request).tag();
+    window.add({.tag = tag, .to = to, .sent = now, .updates = draft.updates});
+    ++context_->metrics.repair_requests_sent;
+    for (Stream* const stream : draft.streams) {
+      stream->repair.tag = tag;
+    }
+  }
+}
+
 Time Repairer::poll(Time now) {
+  for (RepairWindow* const window : {&near_, &far_}) {
+    for (const RepairWindow::Request& request : window->expire(now)) {
+      settle(request, nullptr, now);
+    }
+  }
   if (review(now) > kMostRepaired) {
     return now + 10ms;
   }
-  std::uint64_t outstanding = 0;
-  for (const Stream* const stream : ledger_->lagging) {
-    if (due(*stream) > now && stream->repair.asked_through > stream->through) {
-      outstanding += std::min<std::uint64_t>(stream->repair.asked_through - stream->through, kMostAskedAtOnce);
-    }
-  }
-  Requests requests;
-  std::optional<NodeId> peer;
+  Round near{.room = near_.room()};
+  Round far{.room = far_.room()};
+  bool crowded = false;
   Time next = kNever;
   for (Stream* const stream : ledger_->lagging) {
     Stream::Repair& repair = stream->repair;
     // The timeout may have shrunk since the last request.
-    repair.due = std::min(repair.due, now + link_->backoff(8));
-    if (due(*stream) <= now && outstanding < kMostOutstanding && may_ask(kMostAskedAtOnce, now)) {
-      peer = peer ? peer : peers_->any();
-      RepairRequest& request = requests[whom_to_ask(*stream, *peer)];
-      const std::uint64_t asked = ask(*stream, kMostAskedAtOnce, request, now);
-      asked_.earn(static_cast<double>(kMostAskedAtOnce - asked));
-      if (asked > 0) {
-        outstanding += asked;
-        ++repair.attempts;
-        repair.due = now + link_->backoff(std::clamp(repair.attempts / 4, 1U, 8U));
-      } else {
-        repair.due = now + kRecheck;
-      }
-    }
+    repair.due = repair.due == kNever ? kNever : std::min(repair.due, now + link_->backoff(8));
+    crowded = (due(*stream) <= now && !take_turn(*stream, near, far, now)) || crowded;
     next = std::min(next, std::max(due(*stream), now + kRecheck));
   }
-  for (const auto& [to, request] : requests) {
-    if (!request.runs.empty()) {
-      context_->send(to, request);
-      ++context_->metrics.repair_requests_sent;
-    }
+  crowded_ = crowded;
+  // Streams that have had their turn go to the back.
+  if (!near.drafts.empty() || !far.drafts.empty()) {
+    std::ranges::stable_partition(ledger_->lagging, [](const Stream* stream) { return stream->repair.due != kNever; });
   }
-  return next;
-}
-
-RepairServer::RepairServer(Context& context)
-    : context_(&context), bytes_(repair_budget(context.cluster.tuning, kUsualRepairBytes)) {}
-
-bool RepairServer::send(NodeId to, Bytes frame, Time now) {
-  if (!bytes_.spend(static_cast<double>(std::max(frame.size(), kMaxDatagram / 2)), now)) {
-    ++context_->metrics.dropped_rate_limited;
-    return false;
-  }
-  context_->relay(to, frame);
-  return true;
-}
-
-void RepairServer::serve(NodeId to, const Retained& retained, Topic topic, const RangeRequest& request, Time now) {
-  for (const Bytes frame : retained.find(topic, request)) {
-    if (!send(to, frame, now)) {
-      return;
-    }
-  }
-}
-
-void RepairServer::serve(NodeId to, const Ledger* ledger, const std::function<Bytes(const UpdateId&)>& own,
-                         const RepairRequest& request, Time now) {
-  Gone gone;
-  for (const Run& run : request.runs) {
-    if (run.count == 0) {
-      continue;
-    }
-    const std::uint64_t last = run.first.number + std::min(run.count, kMostAskedAtOnce) - 1;
-    const Stream* const stream = ledger != nullptr ? ledger->streams.find(run.first) : nullptr;
-    const Retained::Found kept =
-        stream != nullptr ? ledger->retained.find(*stream, run.first.number, last) : Retained::Found{};
-    auto next_kept = kept.begin();
-    for (Mark id = run.first; id.number <= last; ++id.number) {
-      const bool is_kept = next_kept != kept.end() && next_kept->first == id.number;
-      const Bytes frame = is_kept ? (next_kept++)->second : own(id);
-      if (frame.empty() && stream != nullptr && id.number <= stream->dropped) {
-        gone.marks.push_back(id);
-        break;
-      }
-      if (!frame.empty() && !send(to, frame, now)) {
-        return;
-      }
-    }
-  }
-  if (!gone.marks.empty()) {
-    context_->send(to, gone);
-  }
+  send(near, near_, now);
+  send(far, far_, now);
+  return std::min({next, near_.due(), far_.due()});
 }
 
 }  // namespace tallycast

@@ -1,13 +1,12 @@
-// Fetching missing updates from peers, and serving theirs.
+// Fetching missing updates from peers.
 #pragma once
 
-#include <functional>
 #include <map>
 
 #include "state/budget.hpp"
 #include "state/ledger.hpp"
 #include "sync/peers.hpp"
-#include "sync/switch_link.hpp"
+#include "sync/repair_window.hpp"
 
 namespace tallycast {
 
@@ -18,7 +17,10 @@ class Repairer {
   Repairer(Context& context, Ledger& ledger, const SwitchLink& link, const Peers& peers);
 
   void on_gap(Topic topic, const RangeRequest& gap, Time now);
-  void on_gone(NodeId from, const Gone& gone, Time now);
+  /// An update has come from a peer.
+  void on_update(NodeId from, Time now);
+  void on_answered(const Answered& answer, Time now);
+  void on_gone(NodeId from, const Gone& gone);
   Time poll(Time now);
 
   /// Repair would take too long, or the bodies are gone.
@@ -26,44 +28,51 @@ class Repairer {
   void on_snapshot(Time now);
 
  private:
-  using Requests = std::map<NodeId, RepairRequest>;
+  /// What one turn asks of one node.
+  struct Draft {
+    RepairRequest request;
+    std::vector<Stream*> streams;
+    std::uint64_t updates = 0;
+  };
+  struct Round {
+    std::map<NodeId, Draft> drafts;
+    std::uint64_t room = 0;
+    /// The random peer of this turn, once one is needed.
+    std::optional<NodeId> peer;
+  };
 
   /// Takes finished and hopeless streams off the list. Returns how many updates the rest lack.
   std::uint64_t review(Time now);
   [[nodiscard]] Time due(const Stream& stream) const;
+  /// Empty if the stream's holes are to be fetched from elsewhere.
+  [[nodiscard]] std::optional<NodeId> neighbour_to_ask(const Stream& stream, Time now) const;
   [[nodiscard]] NodeId whom_to_ask(const Stream& stream, NodeId peer) const;
   /// Adds the stream's first holes to the request, up to `room` updates. Returns how many it added.
-  std::uint64_t ask(Stream& stream, std::uint64_t room, RepairRequest& request, Time now);
-  bool may_ask(std::uint64_t updates, Time now);
+  std::uint64_t add_holes(Stream& stream, std::uint64_t room, RepairRequest& request, Time now);
+  /// False if there is nothing to ask for.
+  bool ask(Stream& stream, NodeId to, Round& round, Time now);
+  /// False if the far window has no room for the stream.
+  bool take_turn(Stream& stream, Round& near, Round& far, Time now);
+  void send(const Round& round, RepairWindow& window, Time now);
+  /// The request has been answered, or has timed out with no `answer`. Nothing more of it will come after `over`.
+  void settle(const RepairWindow::Request& request, const Answered* answer, Time over);
   [[nodiscard]] Duration foreign_patience() const;
 
   Context* context_;
   Ledger* ledger_;
   const SwitchLink* link_;
   const Peers* peers_;
+  /// For requests to neighbours, and for all others.
+  RepairWindow near_;
+  RepairWindow far_;
+  /// The last turn left a stream without room in the far window.
+  bool crowded_ = false;
   Budget gap_budget_;
-  Budget asked_;
   Time gap_seen_ = kLongAgo;
   NodeId gap_peer_{};
+  std::uint64_t gap_tag_ = 0;
   Time gap_answered_by_ = kLongAgo;
   bool needs_snapshot_ = false;
-};
-
-/// Answers requests for updates, within a rate limit.
-class RepairServer {
- public:
-  explicit RepairServer(Context& context);
-
-  void serve(NodeId to, const Retained& retained, Topic topic, const RangeRequest& request, Time now);
-  /// `ledger` is null at a replica that only publishes. `own` finds this node's unsaved updates.
-  void serve(NodeId to, const Ledger* ledger, const std::function<Bytes(const UpdateId&)>& own,
-             const RepairRequest& request, Time now);
-
- private:
-  bool send(NodeId to, Bytes frame, Time now);
-
-  Context* context_;
-  Budget bytes_;
 };
 
 }  // namespace tallycast

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sync/repair_server.hpp"
+
 namespace tallycast {
 namespace {
 
@@ -15,6 +17,8 @@ constexpr Duration kClientKept = 50ms;
 constexpr std::size_t kMostImages = 3;
 constexpr Duration kBetweenImages = 20ms;
 constexpr Duration kBetweenSteps = 50us;
+/// A neighbour may never catch up.
+constexpr Duration kNeighbourPatience = 2s;
 constexpr std::uint32_t kFirstWindow = 64;
 constexpr std::uint32_t kMostWindow = 1024;
 
@@ -40,7 +44,7 @@ std::span<Byte> page_of(std::span<Byte> image, std::uint32_t page) {
 }  // namespace
 
 SnapshotServer::SnapshotServer(Context& context, Ledger& ledger)
-    : context_(&context), ledger_(&ledger), pages_(context.cluster.tuning.repairs_per_s, 2 * kMostWindow) {}
+    : context_(&context), ledger_(&ledger), pages_(kServedPerSecond, 2 * kMostWindow) {}
 
 std::uint64_t SnapshotServer::build(Time now) {
   builder_.emplace(*ledger_);
@@ -116,7 +120,7 @@ Time SnapshotClient::poll(bool wanted, Time now) {
     transfer_.reset();
   }
   if (!transfer_ && !wanted) {
-    attempts_ = 0;
+    attempts_ = neighbours_tried_ = 0;
     return kNever;
   }
   if (now < due_) {
@@ -126,18 +130,27 @@ Time SnapshotClient::poll(bool wanted, Time now) {
     transfer_.reset();
   }
   if (!transfer_) {
-    // A replica is second choice, because making an image delays its flags.
-    // A witness may fold in only what another witness has, or two could each hold sums that the other cannot take.
-    const bool from_witness = role_of(context_->self) == Role::kWitness || attempts_++ % 2 == 0;
-    transfer_ = Transfer{.server = from_witness ? peers_->witness() : peers_->any(), .window = kFirstWindow};
+    transfer_ = Transfer{.server = choose_server(), .began = now, .window = kFirstWindow};
   }
   ask(*transfer_, now);
   return due_ = now + link_->timeout() + 4ms;
 }
 
+/// One image should cross a host's link for all replicas on it. Otherwise a replica is second choice, because making an
+/// image delays its flags. A witness may fold in only what another witness has, or two could each hold sums that the
+/// other cannot take.
+NodeId SnapshotClient::choose_server() {
+  if (const std::optional<NodeId> neighbour = peers_->ahead(kSnapshotLine, neighbours_tried_++);
+      neighbour && peers_->far_from_witnesses()) {
+    return *neighbour;
+  }
+  return role_of(context_->self) == Role::kWitness || attempts_++ % 2 == 0 ? peers_->witness() : peers_->any();
+}
+
 void SnapshotClient::ask(Transfer& transfer, Time now) {
   if (transfer.image != 0) {
-    transfer.window = std::clamp(transfer.arrived * 2, kFirstWindow / 2, kMostWindow);
+    const bool nearly_all = 8 * transfer.arrived >= 7 * transfer.asked;
+    transfer.window = std::clamp(transfer.arrived * (nearly_all ? 8 : 5) / 4, kFirstWindow / 2, kMostWindow);
   }
   // If the last image was not enough, another from before it would not be either.
   const auto since_last_us = std::min<std::int64_t>((now - finished_) / 1us, UINT32_MAX);
@@ -165,7 +178,8 @@ void SnapshotClient::on_wait(NodeId from, const SnapshotWait& wait, Time now) {
   if (!transfer_ || from != transfer_->server) {
     return;
   }
-  if (wait.coming) {
+  const bool is_witness = role_of(from) == Role::kWitness;
+  if (wait.coming && (is_witness || now - transfer_->began < kNeighbourPatience)) {
     transfer_->silent_rounds = 0;
   } else {
     transfer_.reset();

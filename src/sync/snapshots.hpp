@@ -13,6 +13,9 @@
 
 namespace tallycast {
 
+/// For snapshots, neighbours stand in the line of this publisher.
+inline constexpr std::size_t kSnapshotLine = 0;
+
 /// Makes images of a ledger and serves their pages. Nodes that restart together share one image.
 class SnapshotServer {
  public:
@@ -63,10 +66,13 @@ class SnapshotClient {
   void on_wait(NodeId from, const SnapshotWait& wait, Time now);
   /// Returns the image that this page completes.
   std::optional<Buffer> on_page(NodeId from, const SnapshotPage& page, Time now);
+  /// If another image is needed, the neighbours are asked first again.
+  void on_installed() { neighbours_tried_ = 0; }
 
  private:
   struct Transfer {
     NodeId server{};
+    Time began;
     std::uint64_t image = 0;
     Buffer bytes;
     std::vector<bool> have;
@@ -78,12 +84,14 @@ class SnapshotClient {
     unsigned silent_rounds = 0;
   };
 
+  NodeId choose_server();
   void ask(Transfer& transfer, Time now);
 
   Context* context_;
   const SwitchLink* link_;
   const Peers* peers_;
   std::optional<Transfer> transfer_;
+  unsigned neighbours_tried_ = 0;
   unsigned attempts_ = 0;
   Time due_ = kLongAgo;
   /// When the last image came.

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "sync/peers.hpp"
+
 namespace tallycast {
 namespace {
 
@@ -20,6 +22,7 @@ constexpr Duration kUnheard = kHelloInterval + (3 * kHelloRetry);
 constexpr Duration kQuiet = 4ms;
 /// A restarted switch is left alone until every node has had time to subscribe again.
 constexpr Duration kSettling = 300ms;
+constexpr Duration kCrowdSuffers = 1s;
 constexpr Duration kMostBackoff = 60ms;
 constexpr Duration kUplinkSampled = 500ms;
 /// Two clocks may run apart by one part in this many.
@@ -39,6 +42,20 @@ std::vector<std::size_t> usable_leaves(const Cluster& cluster, NodeId node) {
     }
   }
   return usable;
+}
+
+/// Whether a node is one of several replicas whose leaf is the only one on their host.
+bool is_in_crowd(const Cluster& cluster, NodeId node) {
+  constexpr std::size_t kCrowd = 4;
+  const auto on_host = [&](Role role) {
+    std::size_t count = 0;
+    for (std::size_t index = 0; index < cluster.nodes(role).size(); ++index) {
+      count += share_host(cluster, node, node_id(role, index)) ? 1 : 0;
+    }
+    return count;
+  };
+  return role_of(node) == Role::kReplica && cluster.leaves.size() > 1 && on_host(Role::kLeaf) == 1 &&
+         share_host(cluster, node, node_id(Role::kLeaf, home_leaf(cluster, node))) && on_host(Role::kReplica) >= kCrowd;
 }
 
 }  // namespace
@@ -62,10 +79,10 @@ SwitchLink::SwitchLink(Context& context, Interest interest, Buffer groups)
       switches_(context.cluster.switches.size()),
       home_(context.cluster.tuning.spread_over_switches ? index_of(context.self) % switches_.size() : 0),
       current_(home_),
-      leaves_(usable_leaves(context.cluster, context.self)) {
+      leaves_(usable_leaves(context.cluster, context.self)),
+      patience_(is_in_crowd(context.cluster, context.self)) {
   if (uses_leaf()) {
-    const NodeSpec& spec = context.cluster.nodes(role_of(context.self)).at(index_of(context.self));
-    leaf_ = home_leaf_ = spec.leaf.value_or(index_of(context.self) % context.cluster.leaves.size());
+    leaf_ = home_leaf_ = home_leaf(context.cluster, context.self);
   }
 }
 
@@ -120,6 +137,9 @@ std::optional<RangeRequest> SwitchLink::observe(NodeId from, const Frame& frame,
 }
 
 void SwitchLink::hear_leaf(Time now) {
+  if (leaf_heard_ != kLongAgo && interest_ != Interest::kSavedOnly) {
+    patience_.on_silence(now - leaf_heard_, now);
+  }
   leaf_heard_ = now;
   leaf_attempts_ = 0;
 }
@@ -147,17 +167,25 @@ void SwitchLink::learn_lacks(std::uint16_t unheard, Time now) {
 
 void SwitchLink::on_leaf_welcome(std::size_t leaf, const PartialWelcome& welcome, Time now) {
   const Time sent{Duration(welcome.sent_ns)};
-  if (welcome.run != run_ || sent > now || sent < leaf_moved_at_) {
+  if (welcome.run != run_ || sent > now) {
+    return;
+  }
+  if (leaf == home_leaf_) {
+    patience_.on_silence(now - sent, now);
+  }
+  if (sent < leaf_moved_at_) {
     return;
   }
   if (leaf == leaf_) {
+    leaf_answered_ = now;
     leaf_hello_due_ = now + kHelloInterval;
     learn_lacks(welcome.unheard, now);
     return;
   }
   const bool is_no_worse = (welcome.unheard & ~leaf_lacks_) == 0;
   const bool is_better = welcome.unheard != leaf_lacks_ && leaf_falls_short(now);
-  if (is_no_worse && (is_better || (leaf == home_leaf_ && sent > leaf_moved_at_ + kSettling))) {
+  const bool may_go_home = patience_.in_crowd() || sent > leaf_moved_at_ + kSettling;
+  if (is_no_worse && (is_better || (leaf == home_leaf_ && may_go_home))) {
     move_leaf(leaf, now);
   }
 }
@@ -180,6 +208,7 @@ void SwitchLink::on_welcome(NodeId from, const Welcome& welcome, Time now) {
               .hello_sent = source.hello_sent};
   }
   const Time answered_before = std::exchange(source.answered, sent);
+  source.answer_came = now;
   source.hello_due = now + kHelloInterval;
   source.doubted = now >= source.doubted ? kNever : source.doubted;
   source.latest.time_us = std::max(source.latest.time_us, welcome.time_us);
@@ -277,11 +306,13 @@ bool SwitchLink::usable(std::size_t index, Time now) const {
 }
 
 std::uint16_t SwitchLink::unheard(Time now) const {
-  std::uint16_t silent = 0;
+  std::uint16_t silent = leaf_lacks_;
   for (std::size_t index = 0; index < switches_.size(); ++index) {
-    silent |= lost(index, now) || now - switches_[index].answered > kUnheard + (2 * timeout()) ? bit_of(index) : 0;
+    const Time answered = uses_leaf() ? std::max(leaf_answered_, leaf_heard_) : switches_[index].answer_came;
+    const bool is_lost = (!uses_leaf() && lost(index, now)) || now - answered > kUnheard + (2 * timeout());
+    silent |= is_lost ? bit_of(index) : 0;
   }
-  return uses_leaf() ? leaf_lacks_ : silent;
+  return silent;
 }
 
 NodeId SwitchLink::after(NodeId last, Time now) const {
@@ -354,20 +385,26 @@ Time SwitchLink::poll_leaf(Time now) {
   if (leaf_moved_at_ == kLongAgo) {
     leaf_moved_at_ = now;
   }
-  // Receipts come every few milliseconds, so a leaf that brings nothing for this long, plus a round trip, is dead.
-  const Duration patience = context_->cluster.tuning.leaf_patience;
+  // A leaf that brings nothing is asked. If it answers, the delay is further up, and another leaf would share it.
   const auto silent_at = [&] {
-    Time expected = std::max(leaf_heard_, leaf_moved_at_);
+    Time expected = std::max({leaf_heard_, leaf_answered_, leaf_moved_at_});
     // A node that only publishes can count on nothing but the acknowledgment of its own updates.
     if (interest_ == Interest::kSavedOnly) {
-      expected = echoed_ > leaf_heard_ ? std::max(expected, echoed_) + patience : expected + (2 * kHelloInterval);
+      expected =
+          echoed_ > leaf_heard_ ? std::max(expected, echoed_) + LeafPatience::kLeast : expected + (2 * kHelloInterval);
     }
-    return expected + patience + (timeout() * (1 + std::min(leaf_attempts_, 4U)));
+    return expected + patience_.at(now);
   };
-  if (now >= silent_at()) {
+  // This node may have been paused with the leaf, so the wait for an answer starts only when it has asked.
+  const auto due = [&] {
+    return leaf_asked_ < silent_at() ? silent_at() : leaf_asked_ + (timeout() * (1 + std::min(leaf_attempts_, 4U)));
+  };
+  if (now >= due() && leaf_asked_ < silent_at()) {
+    leaf_asked_ = leaf_hello_due_ = now;
+  } else if (now >= due()) {
     ++leaf_attempts_;
     ++context_->metrics.leaf_moves;
-    move_leaf(other_leaf(), now);
+    move_leaf(other_leaf(leaf_attempts_ == 1), now);
   }
   if (now >= leaf_hello_due_) {
     hello(node_id(Role::kLeaf, leaf_), interest_, now);
@@ -375,14 +412,18 @@ Time SwitchLink::poll_leaf(Time now) {
       hello(node_id(Role::kLeaf, home_leaf_), Interest::kNothing, now);
     }
     if (leaves_.size() > 1 && leaf_falls_short(now)) {
-      hello(node_id(Role::kLeaf, other_leaf()), Interest::kNothing, now);
+      hello(node_id(Role::kLeaf, other_leaf(false)), Interest::kNothing, now);
     }
     leaf_hello_due_ = now + kHelloRetry;
   }
-  return std::min(leaf_hello_due_, silent_at());
+  return std::min(leaf_hello_due_, due());
 }
 
 bool SwitchLink::leaf_falls_short(Time now) const {
+  // On a full link a leaf misses answers by chance, and a crowd that left it would make that far worse.
+  if (patience_.in_crowd() && now - leaf_lacks_since_ < kCrowdSuffers) {
+    return false;
+  }
   for (std::size_t index = 0; index < switches_.size(); ++index) {
     const Switch& known = switches_[index];
     if ((leaf_lacks_ & bit_of(index)) != 0 && known.answered >= leaf_lacks_since_ && answers(index, now) &&
@@ -394,10 +435,16 @@ bool SwitchLink::leaf_falls_short(Time now) const {
 }
 
 /// A random choice spreads a dead leaf's subscribers over the others.
-std::size_t SwitchLink::other_leaf() const {
-  const auto place = static_cast<std::size_t>(std::ranges::find(leaves_, leaf_) - leaves_.begin());
-  const std::size_t step = 1 + (context_->random() % std::max<std::size_t>(1, leaves_.size() - 1));
-  return leaves_[(place + step) % leaves_.size()];
+std::size_t SwitchLink::other_leaf(bool prefer_this_host) const {
+  std::vector<std::size_t> others = leaves_;
+  std::erase(others, leaf_);
+  const auto is_remote = [this](std::size_t leaf) {
+    return !share_host(context_->cluster, context_->self, node_id(Role::kLeaf, leaf));
+  };
+  if (prefer_this_host && !std::ranges::all_of(others, is_remote)) {
+    std::erase_if(others, is_remote);
+  }
+  return others.empty() ? leaf_ : others[context_->random() % others.size()];
 }
 
 void SwitchLink::move_leaf(std::size_t leaf, Time now) {

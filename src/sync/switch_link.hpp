@@ -7,6 +7,7 @@
 
 #include "state/context.hpp"
 #include "state/recent_least.hpp"
+#include "sync/leaf_patience.hpp"
 
 namespace tallycast {
 
@@ -77,7 +78,8 @@ class SwitchLink {
     Time answering_since = kLongAgo;
     /// When the latest answered Hello was sent.
     Time answered = kLongAgo;
-    /// The time in its answer.
+    /// When its answer came, and the time in that.
+    Time answer_came = kLongAgo;
     std::uint64_t welcomed_us = 0;
     Time hello_sent = kLongAgo;
     Time hello_due = kLongAgo;
@@ -99,7 +101,7 @@ class SwitchLink {
   Time poll_leaf(Time now);
   /// Whether the leaf lacks a switch that has answered this node since, so that another leaf may do better.
   [[nodiscard]] bool leaf_falls_short(Time now) const;
-  [[nodiscard]] std::size_t other_leaf() const;
+  [[nodiscard]] std::size_t other_leaf(bool prefer_this_host) const;
   void move_leaf(std::size_t leaf, Time now);
 
   Context* context_;
@@ -120,11 +122,15 @@ class SwitchLink {
   Time detour_due_ = kLongAgo;
 
   std::vector<std::size_t> leaves_;
+  LeafPatience patience_;
   std::size_t home_leaf_ = 0;
   std::size_t leaf_ = 0;
   Time leaf_heard_ = kLongAgo;
   /// When the first echo since then came from a switch.
   Time echoed_ = kLongAgo;
+  /// When it was last asked because of its silence, and when it last answered any Hello.
+  Time leaf_asked_ = kLongAgo;
+  Time leaf_answered_ = kLongAgo;
   Time leaf_moved_at_ = kLongAgo;
   Time leaf_hello_due_ = kLongAgo;
   /// The switches that the leaf last said it cannot hear, and since when it has said so.

@@ -75,6 +75,8 @@ enum class Kind : std::uint8_t {
   kDetour,
   // From a leaf's control plane.
   kPartialWelcome,
+  // Between nodes.
+  kAnswered,
 };
 
 constexpr bool is_multicast(Kind kind) { return kind >= Kind::kUpdate && kind <= Kind::kManifest; }
@@ -112,6 +114,8 @@ class Frame {
   [[nodiscard]] NodeId sender() const { return static_cast<NodeId>(load<2>(&bytes_[kSenderAt])); }
   [[nodiscard]] std::uint16_t layout() const { return static_cast<std::uint16_t>(load<2>(&bytes_[kLayoutAt])); }
   [[nodiscard]] Topic topic() const { return static_cast<Topic>(load<4>(&bytes_[kTopicAt])); }
+  /// The end of the signature, which tells this frame from all others.
+  [[nodiscard]] std::uint64_t tag() const { return load<8>(bytes_.last(8).data()); }
   [[nodiscard]] Bytes body() const {
     return bytes_.subspan(kHeaderBytes, bytes_.size() - kHeaderBytes - (kind() == Kind::kEcho ? 0 : kSignatureBytes));
   }

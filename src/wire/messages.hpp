@@ -175,6 +175,17 @@ struct RepairRequest {
   static void fields(auto& io, auto& m) { io(m.runs); }
 };
 
+/// Follows the updates that answer either kind of request, so whatever has not come before it is lost or was not sent.
+struct Answered {
+  static constexpr Kind kKind = Kind::kAnswered;
+  /// Of the request's frame.
+  std::uint64_t tag = 0;
+  std::uint16_t sent = 0;
+  /// Publishers whose updates the sender is fetching, and will pass on.
+  std::vector<std::uint16_t> promised;
+  static void fields(auto& io, auto& m) { io(m.tag, m.sent, m.promised); }
+};
+
 template <Kind kOfKind>
 struct Marks {
   static constexpr Kind kKind = kOfKind;

@@ -60,9 +60,7 @@ void WitnessMachine::receive(NodeId from, Bytes datagram, Time now) {
       context_->with<Offer>(*frame, [&](const Offer& offer) { on_offer(offer); });
       break;
     case Kind::kRepairRequest:
-      context_->with<RepairRequest>(*frame, [&](const RepairRequest& request) {
-        follower_.repair_server.serve(from, &follower_.ledger, [](const UpdateId&) { return Bytes{}; }, request, now);
-      });
+      follower_.repair_server.serve(from, *frame, [](const UpdateId&) { return Bytes{}; }, now);
       break;
     default:
       break;

@@ -134,7 +134,7 @@ def test_an_interrupt_ends_the_nodes_and_removes_their_folders(scenario, tmp_pat
 
 def test_a_second_tier_of_leaves_outlives_each_leaf_above_it(scenario):
     faults = [fault(1.0 + turn / 2, "kill", "leaf", for_s=0.3) for turn in range(4)]
-    limits = ("--set", "repair_grace_ms=20", "--set", "repairs_per_s=100", "--set", "repairs_per_s=5000")
+    limits = ("--set", "switch_batch_ms=5", "--set", "switch_batch_ms=1")
     report = bench(scenario(*faults, seconds=3, cluster="leaves = 4"), "--first-tier", "2", *limits)
     assert report["faults_injected"] == 4 and report["totals_checked"] == 20_000
     assert [report[figure] for figure in WRONG] == [0, 0, 0, 0]

@@ -122,7 +122,7 @@ void Chaos::cut_link() {
 
 void Chaos::cut_kind() {
   const Kind kind = dice_->chance(0.6) ? dice_->pick({Kind::kUpdate, Kind::kUpdate, Kind::kSaved, Kind::kProgress})
-                                       : static_cast<Kind>(1 + dice_->below(raw(Kind::kPartialWelcome)));
+                                       : static_cast<Kind>(1 + dice_->below(raw(Kind::kAnswered)));
   const NodeId node = draw_node();
   const std::size_t way = dice_->below(4);
   hinder(fmt::format("kind {} {} {}", raw(kind), std::array{"to", "not to", "of", "not of"}.at(way), name_of(node)),

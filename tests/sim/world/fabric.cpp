@@ -77,7 +77,12 @@ Duration Fabric::distance(NodeId node) const {
 }
 
 void Fabric::carry(const Packet& packet) {
-  Duration delay = distance(packet.from) + distance(packet.to) + weather.delay;
+  const std::optional<Duration> queued = queueing ? queueing(packet) : Duration{};
+  if (!queued) {
+    lose(packet);
+    return;
+  }
+  Duration delay = *queued + distance(packet.from) + distance(packet.to) + weather.delay;
   if (weather.jitter > 0ms) {
     delay += dice_->between(0ms, weather.jitter);
   }

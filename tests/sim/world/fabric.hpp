@@ -39,6 +39,8 @@ class Fabric {
 
   /// Applies to every link by itself. Its seed is not used.
   Impairment weather;
+  /// If set, gives each datagram's wait in the queues of narrow links, or nothing if one of them is full.
+  std::function<std::optional<Duration>(const Packet&)> queueing;
   /// All that was lost, with IP and UDP headers.
   std::uint64_t lost_bytes = 0;
   /// The part of that which was updates on their way to a switch, and so deprived every subscriber.

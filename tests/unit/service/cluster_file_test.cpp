@@ -13,9 +13,8 @@ using testing::ThrowsMessage;
 
 auto fields(const Tuning& t) {
   return std::tuple(t.tick, t.freshness_bound, t.max_silent_share, t.aligned_ticks, t.registers, t.spread_over_switches,
-                    t.switch_batch, t.switch_threads, t.trunk_bytes, t.leaf_patience, t.repair_grace, t.repairs_per_s,
-                    t.replica_retain_bytes, t.witness_retain_bytes, t.witness_log_bytes, t.repair_by_sequence,
-                    t.counters_start);
+                    t.switch_batch, t.switch_threads, t.trunk_bytes, t.replica_retain_bytes, t.witness_retain_bytes,
+                    t.witness_log_bytes, t.repair_by_sequence, t.counters_start);
 }
 
 class ClusterFileTest : public testing::Test {
@@ -38,8 +37,7 @@ class ClusterFileTest : public testing::Test {
 
 TEST_F(ClusterFileTest, EveryFieldComesBack) {
   cluster.other_key = make_cluster_key();
-  cluster.tuning = {2500us,           33ms, 0.1, true, 8, true, 150us, 3, 9000, 9ms, 2ms, 4000, 5000, 6000, 7000, false,
-                    (1ULL << 47U) - 1};
+  cluster.tuning = {2500us, 33ms, 0.1, true, 8, true, 150us, 3, 9000, 5000, 6000, 7000, false, (1ULL << 47U) - 1};
   cluster.replicas[1] = {"192.0.2.9:1", "192.0.2.9:2", "near", false, 2};
   save_cluster(cluster, file);
 

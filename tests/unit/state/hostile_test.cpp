@@ -62,7 +62,9 @@ TEST_F(Link, ASnapshotFarLargerThanTheLayoutAllowsIsNotFetched) {
 TEST(RepairServer, ARunOfNoUpdatesIsAnsweredWithNothing) {
   rig::Peer node(rig::small_cluster(), replica(0));
   const auto own = [](const UpdateId&) -> Bytes { throw Error("it looked for an update"); };
-  EXPECT_NO_THROW(RepairServer(node.context).serve(replica(1), nullptr, own, {{{Mark{{0, Life{1}, 0}}, 0}}}, kStart));
+  const Buffer request = node.frame(RepairRequest{{{Mark{{0, Life{1}, 0}}, 0}}});
+  EXPECT_NO_THROW(RepairServer(node.context).serve(replica(1), Frame(request), own, kStart));
+  EXPECT_EQ(parse<Answered>(Frame(node.take().at(0).bytes).body()).value().sent, 0);
 }
 
 TEST(Images, ABodyOfAnUnknownTopicIsNeverMerged) {

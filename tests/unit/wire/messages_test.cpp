@@ -50,7 +50,7 @@ template <typename Message>
 class EveryMessage : public testing::Test {};
 using Messages = testing::Types<UpdateHeader, Progress, Saved, Manifest, Hello, Welcome, RangeRequest, RepairRequest,
                                 Gone, Offer, VectorRequest, VectorPage, SnapshotRequest, SnapshotPage, SnapshotWait,
-                                Register, Registered, Detour, PartialWelcome>;
+                                Register, Registered, Detour, PartialWelcome, Answered>;
 TYPED_TEST_SUITE(EveryMessage, Messages);
 
 TYPED_TEST(EveryMessage, RoundTripsAndRefusesAnyOtherLength) {

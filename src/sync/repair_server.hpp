@@ -1,0 +1,55 @@
+// Serving other nodes' requests for updates.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "state/budget.hpp"
+#include "state/ledger.hpp"
+#include "sync/peers.hpp"
+
+namespace tallycast {
+
+/// The most updates, or pages of a snapshot, that a node serves in a second.
+inline constexpr double kServedPerSecond = 250'000;
+/// Of one stream or topic, in one request.
+inline constexpr std::uint16_t kMostAskedAtOnce = 256;
+
+/// Sends what it has, within a rate limit, and then says that it has finished.
+class RepairServer {
+ public:
+  /// Finds this node's unsaved updates.
+  using Own = std::function<Bytes(const UpdateId&)>;
+
+  /// A replica that only publishes has neither a ledger nor peers.
+  explicit RepairServer(Context& context, Ledger* ledger = nullptr, const Peers* peers = nullptr);
+
+  /// For a frame of kRangeRequest. Only with a ledger.
+  void serve_range(NodeId to, const Frame& frame, Time now);
+  /// For a frame of kRepairRequest.
+  void serve(NodeId to, const Frame& frame, const Own& own, Time now);
+  /// Gives a repaired update to the neighbours that wait for it.
+  void pass_on(const Update& update, Time now);
+
+ private:
+  struct Reply {
+    NodeId to{};
+    Answered answered;
+    Gone gone;
+  };
+
+  /// These two return false at the rate limit.
+  bool send(NodeId to, Bytes frame, Time now);
+  bool serve(const Run& run, const Own& own, Reply& reply, Time now);
+  void promise(Stream& stream, std::uint64_t number, Reply& reply, Time now);
+
+  Context* context_;
+  Ledger* ledger_;
+  const Peers* peers_;
+  Budget bytes_;
+  std::map<UpdateId, std::vector<NodeId>> promised_;
+  Time swept_at_ = kLongAgo;
+};
+
+}  // namespace tallycast
