@@ -38,7 +38,7 @@ void Ledger::anticipate(Bytes train, std::size_t segment) const {
   }
 }
 
-void Ledger::accept(const Update& update, Time now) {
+void Ledger::accept(const Update& update, Time now, Duration late) {
   const UpdateHeader& header = update.header;
   if (!well_formed(update)) {
     ++context_->metrics.dropped_malformed;
@@ -51,7 +51,7 @@ void Ledger::accept(const Update& update, Time now) {
   }
   stream.clock.on_uplink(header.uplink_us, header.end_us);
   const Time at_switch{std::chrono::microseconds(header.end_us + header.uplink_us)};
-  stream.clock.observe(at_switch, now);
+  stream.clock.observe(at_switch + late, now);
   if (!streams.is_overtaken(stream)) {
     hear(stream.publisher, stream.clock.local(at_switch));
   }

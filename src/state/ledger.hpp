@@ -28,7 +28,8 @@ class Ledger {
   /// Starts fetching into the cache what the updates of a train will touch. Nothing in it need be valid.
   void anticipate(Bytes train, std::size_t segment) const;
   /// Applies the update if it is next in its stream, holds it if it is early, and drops it if it is old.
-  void accept(const Update& update, Time now);
+  /// A repaired update came at least `late` after its multicast did.
+  void accept(const Update& update, Time now, Duration late = {});
   /// Notes which updates a partial subscriber need not wait for. It passes one only once that is saved. Otherwise it
   /// could apply the next, which a full subscriber never can if the publisher dies and the one between is lost.
   void accept(const Manifest& manifest, Time now);

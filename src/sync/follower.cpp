@@ -41,7 +41,7 @@ void Follower::receive(NodeId from, const Frame& frame, Time now) {
           repairer.on_update(from, now);
           repair_server.pass_on(*update, now);
         }
-        ledger.accept(*update, now);
+        ledger.accept(*update, now, from_peer ? link_->since(frame.stamp(), now) : Duration{});
       } else {
         ++context.metrics.dropped_malformed;
       }

@@ -218,7 +218,7 @@ void SwitchLink::on_welcome(NodeId from, const Welcome& welcome, Time now) {
     source.best = source.previous_best = {};
   }
   if (sent > source.best.earliest(welcome.time_us).value_or(kLongAgo)) {
-    source.previous_best = std::exchange(source.best, {sent, welcome.time_us});
+    source.previous_best = std::exchange(source.best, {sent, welcome.time_us, now});
   }
   source.round_trips.observe(now - sent, now);
   sample_round_trip(sent, now);
@@ -250,6 +250,16 @@ std::optional<Time> SwitchLink::earliest(Epoch epoch, std::uint64_t time_us) con
     }
   }
   return std::nullopt;
+}
+
+Duration SwitchLink::since(const Stamp& stamp, Time now) const {
+  for (const Switch& known : switches_) {
+    if (known.latest.epoch == stamp.epoch && known.best.came != kNever) {
+      const Duration elapsed = std::chrono::microseconds(static_cast<std::int64_t>(stamp.time_us - known.best.time_us));
+      return std::max(now - (known.best.came + elapsed + (std::chrono::abs(elapsed) / kDriftDivisor)), Duration{});
+    }
+  }
+  return {};
 }
 
 void SwitchLink::sample_round_trip(Time sent, Time now) {

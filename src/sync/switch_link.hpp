@@ -54,16 +54,20 @@ class SwitchLink {
   /// A time on this node's clock that is surely no later than the moment when that switch's clock showed `time_us`.
   [[nodiscard]] std::optional<Time> earliest(Epoch epoch, std::uint64_t time_us) const;
 
+  /// How long ago, at least, a frame with this stamp would have come straight from its switch. Zero if unknown.
+  [[nodiscard]] Duration since(const Stamp& stamp, Time now) const;
+
   /// One bit for each switch whose frames do not come here.
   [[nodiscard]] std::uint16_t unheard(Time now) const;
 
   void add_problems(std::vector<std::string>& problems, Time now) const;
 
  private:
-  /// The switch's clock showed `time_us` at some moment after `sent`.
+  /// The switch's clock showed `time_us` at some moment between `sent` and `came`.
   struct Sample {
     Time sent = kLongAgo;
     std::uint64_t time_us = UINT64_MAX;
+    Time came = kNever;
     [[nodiscard]] std::optional<Time> earliest(std::uint64_t later_us) const;
   };
   struct Switch {

@@ -365,6 +365,25 @@ TEST(Faults, AFasterRouteDoesNotMisplaceAPublishersTraffic) {
   EXPECT_EQ(sim.service.figures.flags, 2);
 }
 
+TEST(Faults, TrafficThatCameOnlyByRepairKeepsItsPlaceInTime) {
+  for (Duration wait = 14ms; wait < 24ms; wait += 2ms) {
+    Script sim(small_plan(2));
+    sim.hosts.kill(kR0);
+    // Nothing of the new life reaches replica 1 on time, until the flood is half over.
+    const Fabric::RuleId multicast = sim.fabric.drop(updates_of(kR0) & from({kS0, kS1}) & to({kR1}));
+    const Fabric::RuleId repairs = sim.fabric.hold(updates_of(kR0) & to({kR1}));
+    sim.restart(kR0, Fate::kEmpty);
+    sim.service.trust_all(sim.world.now());
+    sim.flood(Key{0}, 1.15, 30ms, 2);
+    sim.run_for(wait);
+    sim.fabric.lift(multicast);
+    sim.fabric.lift(repairs);
+    sim.run_for(40ms);
+    EXPECT_EQ(sim.service.figures.flags, 2);
+    sim.finish();
+  }
+}
+
 TEST(Faults, AWitnessWhoseDiskFailsIsReportedByThoseWhoWaitForIt) {
   Script sim(small_plan(1));
   sim.hosts.process(kW2).disk()->full = true;
