@@ -79,4 +79,10 @@ saved, so that an old copy of a folder cannot bring back a record.
 I also had a neighbour publish a dead actor's notes, for the other hosts' sake. Seed 2,708 showed it publishing one that
 was long out of date, which hid the next attack. A check on freshness would have fixed that seed, but a late copy of a
 withdrawal could also beat a newer announcement and leave a route out for good, so I removed it. Other hosts may repeat
-an action instead. This version passes 100,000 seeds with notes, now including kills while cut off, and 100,000 without.
+an action instead.
+
+At first a neighbour redid any recorded action that had no note after a second. A trial with 3,000 alerts at once then
+gave 4,986 bans, because the first actor was alive and still working through its list. A neighbour now waits until the
+owner is silent. The child costs about 0.12 ms an action: those bans take 0.46 s to log, where they took 0.10 s.
+
+This version passes 100,000 seeds with notes, now including kills while cut off, and 100,000 without.

@@ -27,3 +27,10 @@ four parsers were fuzzed for 20 s each (0.35 to 7.5 million inputs). None of the
 The pmacct test once came up one sample short. A separate receiver showed the exporter at fault: in 2 runs of 48 it never sent its last
 three samples. I guessed at a race in its shutdown, but keeping it running still failed 6 runs of 118. The test now follows the counted
 frames with untracked ones, which push them out.
+
+**Timing the whole program.** I expected capture on the merging thread to be the first thing to give at ten times the usual rate. It
+was not: 970,000 frames a second took a quarter of a core. The first runs reached only 730,000 to 800,000, because 10 or 20 senders fought
+over the veth; four do better. The stalls were elsewhere. A reload built its rule table under the replica's lock, 157 ms for a group of 2
+million prefixes, and every `prefixes add` does a reload. Built outside, it holds reads for 5 to 9 ms. A sum over all 2 million still
+stops the replica for 220 to 300 ms while its members are marked. And the page fetched every alert each second to show twenty, 150 ms and
+several megabytes in a carpet bombing. Writing each alert's JSON separately gained nothing, so the page now asks for twenty.

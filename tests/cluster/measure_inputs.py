@@ -24,7 +24,7 @@ from measure_service import prefix, write_list
 PREFIXES = 2_000_000
 TARGETS = 50_000
 SECONDS = 3
-SENDERS = 20
+SENDERS = 4
 IP_BYTES = 46
 SAMPLES_IN_DATAGRAM = 8
 SAMPLING_RATE = 4096
