@@ -113,7 +113,7 @@ class Streams {
   }
   /// Starts fetching into the cache what an update of this publisher will touch.
   void prefetch(std::size_t publisher) const {
-    if (publisher < current_.size()) {
+    if (publisher < current_.size() && current_[publisher] != nullptr) {
       const auto* const stream = reinterpret_cast<const char*>(current_[publisher]);
       __builtin_prefetch(stream, 1);
       __builtin_prefetch(stream + 64, 1);
