@@ -7,6 +7,8 @@
 namespace tallycast {
 namespace {
 
+constexpr Duration kProgressOverdue = std::chrono::milliseconds(10);
+
 using Topics = std::optional<std::vector<Topic>>;
 
 Interest interest_in(const Topics& topics) {
@@ -120,6 +122,7 @@ void ReplicaMachine::receive(NodeId from, Bytes datagram, Time now) {
       publisher_.on_returned(from, *frame, now);
       break;
     case Kind::kProgress:
+      progress_heard_.state(witness, now);
       context_->with<Progress>(*frame, [&](const Progress& receipt) {
         if (admit(witness, receipt.lives) && subscriber_) {
           subscriber_->on_progress(witness, receipt, now);
@@ -153,6 +156,19 @@ void ReplicaMachine::on_saved(std::size_t witness, const Saved& receipt, Time no
   }
 }
 
+/// An idle subscriber has no other sign that it has lost a switch. Behind a leaf, the leaf finds that out.
+Time ReplicaMachine::watch_receipts(Time now) {
+  if (!subscriber_ || link_.uses_leaf() || context_->backlogged) {
+    return kNever;
+  }
+  const Time overdue = progress_heard_.of_two() + kProgressOverdue;
+  if (now < overdue) {
+    return overdue;
+  }
+  link_.doubt_switches(now);
+  return kNever;
+}
+
 /// What the replica lacks of its own unsaved updates, it need not ask anyone for.
 void ReplicaMachine::take_own(Time now) {
   Ledger& ledger = subscriber_->follower().ledger;
@@ -176,10 +192,11 @@ Time ReplicaMachine::poll(Time now) {
   if (subscriber_) {
     take_own(now);
   }
+  const Time watch = watch_receipts(now);
   // The subscriber goes first, so that observers see a proof that counts this turn's updates.
   const Time next = std::min({subscriber_ ? subscriber_->poll(now) : kNever, link_.poll(now), publisher_.poll(now)});
   observer_->on_turn(now);
-  return std::min(next, now + context_->cluster.tuning.tick);
+  return std::min({next, watch, now + context_->cluster.tuning.tick});
 }
 
 NodeStatus ReplicaMachine::status(Time now) const {

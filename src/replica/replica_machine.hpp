@@ -32,6 +32,7 @@ class ReplicaMachine final : public Machine {
   RepairServer& repair_server();
   bool admit(std::size_t witness, const WitnessLives& named);
   void tell_outranked(Time now);
+  Time watch_receipts(Time now);
   void take_own(Time now);
   void on_saved(std::size_t witness, const Saved& receipt, Time now);
 
@@ -42,6 +43,8 @@ class ReplicaMachine final : public Machine {
   /// By witness: its last message came from a life below the latest known.
   std::array<bool, kWitnesses> outranked_{};
   Time outranked_told_ = kLongAgo;
+  /// When each witness's progress last came.
+  Tally<Time> progress_heard_{kLongAgo};
   Publisher publisher_;
   std::optional<Subscriber> subscriber_;
   /// Only without a subscriber, which has one.

@@ -436,8 +436,9 @@ bool SwitchLink::leaf_falls_short(Time now) const {
   }
   for (std::size_t index = 0; index < switches_.size(); ++index) {
     const Switch& known = switches_[index];
+    // The leaves find a restarted switch one after another.
     if ((leaf_lacks_ & bit_of(index)) != 0 && known.answered >= leaf_lacks_since_ && answers(index, now) &&
-        now - known.answering_since > kSettling) {
+        now - known.answering_since > (2 * kHelloRetry) + timeout()) {
       return true;
     }
   }

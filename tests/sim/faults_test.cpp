@@ -241,6 +241,20 @@ TEST(Faults, ALinkFromASwitchThatIsLostDuringAFloodDelaysNoFlagAndStopsNoSaving)
   }
 }
 
+TEST(Faults, AnIdleSubscriberThatLosesASwitchFlagsInTime) {
+  for (Duration wait{}; wait < 100ms; wait += 20ms) {
+    Script sim(small_plan(3));
+    sim.hosts.replica(kR1).gets_floods = false;
+    sim.run_for(wait);
+    sim.service.trust_all(sim.world.now());
+    sim.flood(Key{0}, 2, 30ms, 3);
+    sim.fabric.drop(from({kS0}) & to({kR1}));
+    sim.run_for(60ms);
+    EXPECT_EQ(sim.service.figures.flags, 3);
+    sim.finish();
+  }
+}
+
 TEST(Faults, AReplicaThatOnlyPublishesKeepsALeafThatBringsOthersReceipts) {
   Plan plan = behind_leaves(2, false);
   plan.cluster.replicas[1].serves_peers = false;
