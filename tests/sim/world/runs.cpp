@@ -78,8 +78,8 @@ class RandomRun {
   /// Floods, and perhaps the loss of one node or link, which must not delay their flags.
   void serve() {
     const bool may_lose = !world_->flawless;
-    if (may_lose && dice_->chance(0.3)) {
-      lose_link();
+    if (may_lose && dice_->chance(0.3) && lose_link()) {
+      simulation_->run_for(dice_->pick<Duration>({300ms, 300ms, 300ms, 2500ms}));
     }
     simulation_->run_for(kSettling);
     simulation_->service.trust_all(world_->now());
@@ -87,7 +87,7 @@ class RandomRun {
       simulation_->run_for(dice_->between(0ms, 10ms));
       const double strength = dice_->pick({1.15, 1.15, 2.0, 0.9});
       simulation_->flood(Key{key}, strength, 30ms, 1 + dice_->below(world_->plan.topics.size()));
-      if (key == 2 && may_lose && !cut_ && dice_->chance(0.9)) {
+      if (key == 2 && may_lose && !cut_ && dice_->chance(0.9) && !(dice_->chance(0.3) && lose_link())) {
         lose_one();
       }
     }
@@ -95,8 +95,8 @@ class RandomRun {
     simulation_->service.trust_all(kNever);
   }
 
-  /// Cuts one link that has an alternative, one way or both, and allows time for finding that.
-  void lose_link() {
+  /// Cuts one link that has an alternative, one way or both, if the one that it draws does.
+  bool lose_link() {
     const std::vector<NodeId>& nodes = simulation_->hosts.nodes();
     const NodeId a = nodes[dice_->below(nodes.size() - world_->plan.topics.size())];
     const NodeId b = nodes[dice_->below(nodes.size())];
@@ -104,14 +104,14 @@ class RandomRun {
     const auto [upper, lower] = std::minmax(a, b);
     const bool feeds_leaf = role_of(upper) == Role::kSwitch && role_of(lower) == Role::kLeaf;
     if (alone(upper) || (alone(lower) && !feeds_leaf)) {
-      return;
+      return false;
     }
     const std::size_t way = dice_->below(3);
     world_->tell("the link {} {} {} is lost", name_of(a), std::array{"->", "<-", "<->"}.at(way), name_of(b));
     cut_ = world_->fabric.drop([=](const Packet& packet) {
       return (way != 1 && packet.from == a && packet.to == b) || (way != 0 && packet.from == b && packet.to == a);
     });
-    simulation_->run_for(dice_->pick<Duration>({300ms, 300ms, 300ms, 2500ms}));
+    return true;
   }
 
   void lose_one() {
