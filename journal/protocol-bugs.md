@@ -161,7 +161,7 @@ Three late flags, and nothing else.
 
 - A repair's retry had been timed with a timeout from a slow spell, and did not move when the timeout shrank. It does now.
 - A life that had died while registering surfaced at a witness, so its successor stopped publishing for 300 ms and its
-  share of a flood was missing. This is not fixed: the successor cannot tell that life from a real takeover.
+  share of a flood was missing. See 18.
 - One, at a deaf switch shortly after 25 ms of jitter, was not traced. Nor was one like it, at a mute switch, in 16,200
   seeds after the fix above.
 
@@ -191,15 +191,85 @@ The two untraced failures of 14 did not come back, and we do not know which chan
 
 ## 16. What the stricter seeds left
 
-Seeds 800,001 to 822,000, on the code of c130277, had three failures. None is fixed, and none is of P1 to P7.
+Seeds 800,001 to 822,000, on the code of c130277, had three failures, none of P1 to P7. See 17 and 19.
 
 - **803965 and 811673, late flags.** One leaf had lost its link from one switch, while a publisher went on using that
   switch. The leaf's subscribers, two witnesses among them in the first seed, then get those updates only by repair. Each
   node asked that shares the loss costs a timeout of 5 ms. In both seeds a replica waited over 20 ms for its own update.
-  Asking first whoever answered last might end it. We have not tried that.
 - **814547, liveness.** A replica stayed stale for 100 ms around a leaf's failure, with rings of 4 KiB. It had three more
   updates of a dead life than any witness, so it could read no receipt. That stream also had a hole that nobody could
-  fill, as in 12. We did not find why the three spread so slowly.
+  fill, as in 12.
+
+## 17. A lost link from a switch was survived on repairs
+
+**Cause.** We had put the late flags of 16 down to slow repair. But nobody should have been living on repair. Subscribers
+did leave a leaf that had lost its switch. Then the leaf asked for the detour of 2, which brought receipts but no updates,
+so it looked well, and they went back for good. The seeds also allowed 400 ms after cutting a link, which P8 does not.
+
+**Options.**
+
+- A detour for updates too makes every subscriber pay twice for one bad link.
+- A leaf could take the missing frames from another leaf, but two deaf leaves would pass them round for ever.
+- A deaf leaf could stop answering. But it cannot tell a lost link from a dead switch, and then no leaf would answer.
+- We chose that the leaf says which switches it lacks. A subscriber hears the switches itself, so it can tell the two apart.
+  It is a new kind of message, sent only while a leaf lacks a switch, so the wire version stays.
+
+We measured with a copy of the simulator that cuts a link from a switch in the middle of three weak floods, in every run.
+
+| 25,000 seeds | failed |
+| --- | --- |
+| before | 1,099 |
+| A leaf asks a switch that is quiet for 4 ms and tells its subscribers; a publisher asks when its receipts are overdue | 26 |
+| With the repair of [repair.md](repair.md) that answers "I lack it", which we had expected to end the rest | 24 |
+| An idle subscriber asks too, and a restarted switch is no reason to stay with a deaf leaf for 300 ms | 2 |
+
+The last two had leaves and the widest network, with round trips of up to 3 ms. Finding the loss, moving and repairing
+take about 25 ms there, and a weak flood leaves 20 to 30. Seeds now cut links under floods, and the link to an only leaf.
+Tests: `NobodyLivesOnRepairsBehindALeafThatCannotHearASwitch`, `SubscribersGoHomeOnceTheirLeafIsAsGoodAsTheOthers`,
+`ALinkFromASwitchThatIsLostDuringAFloodDelaysNoFlagAndStopsNoSaving`, `AnIdleSubscriberThatLosesASwitchFlagsInTime`.
+
+## 18. A run that died while registering stopped its successor
+
+**Cause.** The running process could not tell that life from a real successor's, so it stopped for 300 ms to see whether
+the life would publish.
+
+**Options.** Publishing through the wait still stops acknowledgments, and partial subscribers wait for those. Registering
+again at once lets an old process outrank its real successor. Reserving a life at two witnesses first fails when one
+restarts. But a witness can tell: a successor is still asking it, and a dead run is not. So the process asks at once, and a
+witness refuses while the later life has asked within 100 ms or has published. The rule for acknowledging is unchanged, and
+so is the model. If the network holds a dead run's request and delivers it late, acknowledgments still wait those 100 ms.
+
+The runtime had relied on the pause to notice the change of life. Without it, the new life's update 1 would have answered
+a caller that waited for the old life's, so callers are now matched by life.
+Tests: `ARunThatDiedWhileRegisteringDelaysNoFlagWhenItTurnsUp`, `AnOldProcessGivesWayToASuccessorThatIsSlowToRegister`,
+and `tests/unit/runtime/waiters_test.cpp`.
+
+## 19. Having more than the witnesses made a replica stale
+
+**Cause.** Pieces of a dead life's tail lay with different nodes, each held behind a hole. A held update is neither served
+nor offered, so the tail advanced one piece at a time, for 300 ms in seed 814547. A replica that was a piece ahead could
+not match the digest in any receipt.
+
+**Options.** Spreading faster shortens each stale spell, and leaves their number. But that replica lacks nothing. Weights
+are odd, so the difference of two digests gives, for each dead life, the one number of updates that would explain it. If
+that is within the life's unsaved tail, the receipt is read. Each such update adds 2^-64 to the chance of a false match.
+A replica that is ahead in two dead lives at once still waits for them to spread.
+Test: `AnOrphanThatTheWitnessesLackMakesNobodyStale`.
+
+## 20. Four more, each in one seed
+
+| fault | fix | test |
+| --- | --- | --- |
+| After a move, the first resend went to "the other switch", which was the dead one. | It goes to the switch after the one last tried. | `NoUpdateIsResentThroughTheSwitchThatLostIt` |
+| In that seed the publisher also waited for a repair of its own update. | It takes its own copy. | `AReplicaNeedsNobodyToRepairItsOwnUpdate` |
+| A replica that only publishes skipped others' receipts unread, took its leaf for silent, and was away each time that its own came. | A skipped frame is a sign of life. | `AReplicaThatOnlyPublishesKeepsALeafThatBringsOthersReceipts` |
+| A life's first updates came by repair, so they were placed 12 ms late. Its next ticks overlapped them, and a flood was missed. | A repair is dated by its stamp. Stamps are unsigned, but one who can alter a repair can also drop it. | `TrafficThatCameOnlyByRepairKeepsItsPlaceInTime` |
+
+## 21. What 200,000 seeds left after that
+
+Seed 4,150,330 at c2484c5, which is not fixed. A witness with a ring of 4 KiB had lacked part of one stream since a partition,
+and had refused a snapshot. Another witness then went deaf, and that stream went unsaved for 100 ms. The first heard "gone"
+once more in that time and asked for no snapshot. By our reading it waited for a second "gone", behind the longest back-off.
 
 ## Found by reading, or by unit tests
 
