@@ -14,6 +14,8 @@ constexpr Duration kSilent = 3 * kHeartbeat;
 /// When receipts come but cannot be read for this long, whole vectors are compared instead.
 constexpr Duration kReceiptsUnreadable = 12ms;
 constexpr Duration kOrphanCheck = 50ms;
+/// A witness that is behind on everything would otherwise be told so by every replica, in full.
+constexpr std::size_t kMostOrphansOffered = 16;
 /// A dead life's last updates stay pinned until a vector shows them saved.
 constexpr Duration kPinnedCheck = 1s;
 
@@ -81,7 +83,7 @@ void Subscriber::on_progress(std::size_t witness, const Progress& receipt, Time 
   readable_.state(witness, now);
   if (check_orphans) {
     orphans_checked_[witness] = now;
-    follower_.offer(node_id(Role::kWitness, witness), ahead, now);
+    follower_.offer(node_id(Role::kWitness, witness), ahead, now, kMostOrphansOffered);
   }
   for (const auto& [stream, number] : target->needs()) {
     ledger.want(*stream, number, std::nullopt, now);

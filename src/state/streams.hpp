@@ -61,6 +61,8 @@ struct alignas(64) Stream {
     /// A node that said it has what is wanted.
     std::optional<NodeId> source;
   } repair;
+  /// Neighbours wait for what this node lacks up to here.
+  std::uint64_t promised = 0;
 
   /// At a replica: how far each witness has it on disk.
   Tally<std::uint64_t> disks;

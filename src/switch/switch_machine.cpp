@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sync/peers.hpp"
+
 namespace tallycast {
 namespace {
 
@@ -35,7 +37,10 @@ bool SwitchMachine::may_multicast(NodeId from, const Frame& frame) const {
   const bool is_receipt = frame.kind() == Kind::kProgress || frame.kind() == Kind::kSaved;
   const Role sender = is_receipt ? Role::kWitness : Role::kReplica;
   if (upstream_) {
-    return known_topic && role_of(from) == (upstream_->uses_leaf() ? Role::kLeaf : Role::kSwitch);
+    // A replica hands its leaf the repairs that it has fetched for its neighbours.
+    const bool is_repair = frame.kind() == Kind::kUpdate && frame.sender() == from && role_of(from) == Role::kReplica &&
+                           home_leaf(context_->cluster, from) == index_of(context_->self);
+    return known_topic && (role_of(from) == (upstream_->uses_leaf() ? Role::kLeaf : Role::kSwitch) || is_repair);
   }
   return known_topic && frame.sender() == from && role_of(from) == sender;
 }
@@ -46,10 +51,8 @@ void SwitchMachine::receive(NodeId from, Bytes datagram, Time now) {
     control(from, datagram, now);
     return;
   }
-  if (upstream_ && role_of(from) == Role::kLeaf) {
-    upstream_->hear_leaf(now);
-  } else if (upstream_ && role_of(from) == Role::kSwitch) {
-    upstream_->hear_switch(from, now);
+  if (upstream_ && role_of(from) < Role::kWitness) {
+    upstream_->hear_unread(from, frame->stamp(), now);
   }
   while (frame) {
     enqueue(from, *frame);
@@ -76,10 +79,11 @@ void SwitchMachine::control(NodeId from, Bytes datagram, Time now) {
   if (frame && frame->kind() == Kind::kHello) {
     context_->with<Hello>(*frame, [&](const Hello& hello) {
       multicast_.subscribe(from, hello, now);
+      const Stamp newest = upstream_ ? upstream_->newest(now) : Stamp{.epoch = epoch_, .time_us = clock_us(now)};
       if (const std::uint16_t unheard = upstream_ ? upstream_->unheard(now) : 0; unheard != 0) {
-        context_->send(from, PartialWelcome{hello.run, hello.sent_ns, unheard});
+        context_->send(from, PartialWelcome{hello.run, hello.sent_ns, unheard, newest.epoch, newest.time_us});
       } else {
-        context_->send(from, Welcome{hello.run, hello.sent_ns, epoch_, clock_us(now)});
+        context_->send(from, Welcome{hello.run, hello.sent_ns, newest.epoch, newest.time_us});
       }
     });
   } else if (frame && upstream_) {

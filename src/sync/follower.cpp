@@ -18,7 +18,7 @@ Follower::Follower(Context& context, Host& host, const SwitchLink& link, std::si
     : ledger(context, host, retain_bytes, std::move(topics)),
       peers(context),
       repairer(context, ledger, link, peers),
-      repair_server(context, &ledger, &peers),
+      repair_server(context, ledger, link, peers),
       vectors(context, ledger.streams),
       snapshots(context, ledger),
       context_(&context),
@@ -31,7 +31,8 @@ Follower::Follower(Context& context, Host& host, const SwitchLink& link, std::si
 void Follower::receive(NodeId from, const Frame& frame, Time now) {
   Context& context = *context_;
   const bool from_peer = role_of(from) >= Role::kWitness;
-  if (!from_peer && is_multicast(frame.kind())) {
+  const bool repaired = is_repair(from, frame);
+  if (!from_peer && !repaired && is_multicast(frame.kind())) {
     hearsay_.on_stamped(frame.stamp(), now);
   }
   switch (frame.kind()) {
@@ -41,7 +42,7 @@ void Follower::receive(NodeId from, const Frame& frame, Time now) {
           repairer.on_update(from, now);
           repair_server.pass_on(*update, now);
         }
-        ledger.accept(*update, now, from_peer ? link_->since(frame.stamp(), now) : Duration{});
+        ledger.accept(*update, now, repaired ? link_->since(frame.stamp(), now) : Duration{});
       } else {
         ++context.metrics.dropped_malformed;
       }
@@ -134,13 +135,17 @@ void Follower::on_vector(NodeId from, const PeerVector& vector, Time now) {
   host_->on_vector(from, vector, std::move(target), now);
 }
 
-void Follower::offer(NodeId to, const std::vector<Stream*>& streams, Time now) {
+void Follower::offer(NodeId to, std::vector<Stream*> streams, Time now, std::size_t most) {
+  const Time still_since = now - 20ms - (2 * link_->timeout());
+  std::erase_if(streams, [&](const Stream* stream) { return stream->advanced_at >= still_since; });
+  if (streams.size() > most) {
+    std::ranges::rotate(streams, streams.begin() + static_cast<std::ptrdiff_t>(context_->random() % streams.size()));
+    streams.resize(most);
+  }
   Offer offer;
   for (const Stream* const stream : streams) {
-    if (now - stream->advanced_at > 20ms + (2 * link_->timeout())) {
-      offer.marks.push_back(stream->at(stream->through));
-    }
-    if (offer.marks.size() == Offer::kMaxMarks || (stream == streams.back() && !offer.marks.empty())) {
+    offer.marks.push_back(stream->at(stream->through));
+    if (offer.marks.size() == Offer::kMaxMarks || stream == streams.back()) {
       context_->send(to, offer);
       offer.marks.clear();
     }

@@ -12,6 +12,12 @@
 
 namespace tallycast {
 
+/// An update from a peer, or one that a leaf has copied for a replica other than its publisher.
+inline bool is_repair(NodeId from, const Frame& frame) {
+  return frame.kind() == Kind::kUpdate &&
+         (role_of(from) >= Role::kWitness || load<2>(&frame.bytes()[kHeaderBytes]) != index_of(frame.sender()));
+}
+
 class Follower {
  public:
   class Host : public Ledger::Listener {
@@ -31,7 +37,8 @@ class Follower {
   Time poll(Time now);
 
   /// Tells a node about those of the streams that have stood still here, since live traffic will not bring it them.
-  void offer(NodeId to, const std::vector<Stream*>& streams, Time now);
+  /// If there are more than `most`, it picks some.
+  void offer(NodeId to, std::vector<Stream*> streams, Time now, std::size_t most = SIZE_MAX);
 
   Ledger ledger;
   Peers peers;

@@ -17,8 +17,7 @@ inline std::optional<Frame> take_in(Context& context, SwitchLink& link, Follower
     return std::nullopt;
   }
   const Kind kind = frame->kind();
-  if (kind == Kind::kUpdate ? role_of(from) >= Role::kWitness
-                            : (kind >= Kind::kRangeRequest && kind <= Kind::kOffer) || kind == Kind::kAnswered) {
+  if (is_repair(from, *frame) || (kind >= Kind::kRangeRequest && kind <= Kind::kOffer) || kind == Kind::kAnswered) {
     context.metrics.repair_bytes_received += datagram.size() + kNetworkOverhead;
   }
   const std::optional<RangeRequest> gap = link.observe(from, *frame, now);

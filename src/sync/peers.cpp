@@ -52,7 +52,7 @@ bool Peers::is_neighbour(NodeId node) const {
 
 std::size_t Peers::place(NodeId node, std::size_t publisher) const {
   const auto index = static_cast<std::size_t>(std::ranges::find(line_, node) - line_.begin());
-  return index == line_.size() ? index : (index + line_.size() - (publisher % line_.size())) % line_.size();
+  return index == line_.size() ? index : (index + line_.size() - (publisher % fetchers())) % line_.size();
 }
 
 std::optional<NodeId> Peers::neighbour() const {
@@ -68,7 +68,7 @@ std::optional<NodeId> Peers::ahead(std::size_t publisher, unsigned nth) const {
   if (nth >= std::min(place(context_->self, publisher), kMostNeighboursAsked)) {
     return std::nullopt;
   }
-  return line_[(publisher + nth) % line_.size()];
+  return line_[((publisher % fetchers()) + nth) % line_.size()];
 }
 
 bool Peers::is_behind(NodeId node, std::size_t publisher) const {

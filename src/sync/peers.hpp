@@ -32,8 +32,8 @@ class Peers {
   [[nodiscard]] std::optional<NodeId> ahead(std::size_t publisher, unsigned nth) const;
   /// Whether a node is a neighbour, and behind this one in a publisher's line.
   [[nodiscard]] bool is_behind(NodeId node, std::size_t publisher) const;
-  /// How many share the fetching for this node's leaf, this one included.
-  [[nodiscard]] std::size_t fetchers() const { return std::max<std::size_t>(line_.size(), 1); }
+  /// How many share the fetching for this node's leaf. More would spread the work, but multiply the requests.
+  [[nodiscard]] std::size_t fetchers() const { return std::clamp<std::size_t>(line_.size(), 1, 4); }
   /// Whether a witness's snapshot would come from another host.
   [[nodiscard]] bool far_from_witnesses() const { return far_from_witnesses_; }
 
@@ -46,8 +46,7 @@ class Peers {
   /// Witnesses first.
   std::vector<NodeId> all_;
   std::size_t witnesses_ = 0;
-  /// The neighbours that take every topic, in order, and this node if it is one. Each publisher's line starts at
-  /// another.
+  /// The neighbours that take every topic, and this node if it does. A line starts at one of the first few.
   std::vector<NodeId> line_;
   bool far_from_witnesses_ = true;
 };

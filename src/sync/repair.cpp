@@ -35,7 +35,7 @@ Repairer::Repairer(Context& context, Ledger& ledger, const SwitchLink& link, con
 
 /// If the neighbour has the same gap, identity takes over, and one node fetches each update for all.
 void Repairer::on_gap(Topic topic, const RangeRequest& gap, Time now) {
-  const std::optional<NodeId> neighbour = peers_->neighbour();
+  const std::optional<NodeId> neighbour = link_->leaf_at_home() ? peers_->neighbour() : std::nullopt;
   RepairWindow& window = neighbour ? near_ : far_;
   if (!context_->cluster.tuning.repair_by_sequence ||
       gap.count > std::min<std::uint64_t>(kMostAskedAtOnce, window.room()) || !gap_budget_.spend(1, now)) {
@@ -78,7 +78,7 @@ void Repairer::settle(const RepairWindow::Request& request, const Answered* answ
     if (answer != nullptr && std::ranges::find(answer->promised, stream->publisher) != answer->promised.end()) {
       // It is asked again only in case what it passes on is lost.
       repair.neighbours_tried = 0;
-      repair.due = over + link_->backoff(++repair.promises);
+      repair.due = over + link_->backoff(++repair.promises + 1);
     } else if (repair.attempts >= kAttemptsWithoutPause) {
       repair.due = std::max(over, request.sent + link_->backoff(std::min(repair.attempts / 4, 8U)));
     }
@@ -168,7 +168,8 @@ std::uint64_t Repairer::add_holes(Stream& stream, std::uint64_t room, RepairRequ
 /// On a crowded link, a neighbour that is slow to fetch is no reason to fetch as well.
 std::optional<NodeId> Repairer::neighbour_to_ask(const Stream& stream, Time now) const {
   const Stream::Repair& repair = stream.repair;
-  if (repair.promises > 0 && !crowded_ && now - repair.since > kNeighbourPatience + (2 * link_->timeout())) {
+  const bool let_down = repair.promises > 0 && now - repair.since > kNeighbourPatience + (2 * link_->timeout());
+  if (!link_->leaf_at_home() || (let_down && !crowded_)) {
     return std::nullopt;
   }
   return peers_->ahead(stream.publisher, repair.neighbours_tried);
@@ -236,7 +237,8 @@ Time Repairer::poll(Time now) {
       settle(request, nullptr, now);
     }
   }
-  if (review(now) > kMostRepaired) {
+  // Saving waits for a witness, and what it lacks may be in no other witness's snapshot.
+  if (review(now) > kMostRepaired && role_of(context_->self) != Role::kWitness) {
     return now + 10ms;
   }
   Round near{.room = near_.room()};

@@ -5,11 +5,9 @@
 namespace tallycast {
 namespace {
 
-using namespace std::chrono_literals;
-
 constexpr double kUsualRepairBytes = 800;
-constexpr double kBytesPerSecond = kServedPerSecond * kUsualRepairBytes;
-constexpr Duration kBetweenSweeps = 100ms;
+
+Budget byte_budget() { return {kServedPerSecond * kUsualRepairBytes, kServedPerSecond * kUsualRepairBytes / 100}; }
 
 Bytes held_early(const Stream* stream, std::uint64_t number) {
   if (stream == nullptr) {
@@ -21,8 +19,10 @@ Bytes held_early(const Stream* stream, std::uint64_t number) {
 
 }  // namespace
 
-RepairServer::RepairServer(Context& context, Ledger* ledger, const Peers* peers)
-    : context_(&context), ledger_(ledger), peers_(peers), bytes_(kBytesPerSecond, kBytesPerSecond / 100) {}
+RepairServer::RepairServer(Context& context) : context_(&context), bytes_(byte_budget()) {}
+
+RepairServer::RepairServer(Context& context, Ledger& ledger, const SwitchLink& link, const Peers& peers)
+    : context_(&context), ledger_(&ledger), link_(&link), peers_(&peers), bytes_(byte_budget()) {}
 
 bool RepairServer::send(NodeId to, Bytes frame, Time now) {
   if (!bytes_.spend(static_cast<double>(std::max(frame.size(), kMaxDatagram / 2)), now)) {
@@ -91,22 +91,11 @@ bool RepairServer::serve(const Run& run, const Own& own, Reply& reply, Time now)
 /// A neighbour is not made to wait for a node that is far behind it.
 void RepairServer::promise(Stream& stream, std::uint64_t number, Reply& reply, Time now) {
   if (number <= stream.through || number > stream.through + kMostAskedAtOnce || ledger_->partial() ||
-      !peers_->is_behind(reply.to, stream.publisher)) {
+      !link_->leaf_at_home() || !peers_->is_behind(reply.to, stream.publisher)) {
     return;
   }
-  // Updates that came from the leaf after all were not passed on, and others were given up.
-  if (now - swept_at_ > kBetweenSweeps) {
-    swept_at_ = now;
-    std::erase_if(promised_, [this](const auto& promised) {
-      const Stream& of = *ledger_->streams.find(promised.first);
-      return promised.first.number <= of.through || promised.first.number > of.wanted;
-    });
-  }
   ledger_->want(stream, number, std::nullopt, now);
-  std::vector<NodeId>& waiting = promised_[stream.at(number)];
-  if (std::ranges::find(waiting, reply.to) == waiting.end()) {
-    waiting.push_back(reply.to);
-  }
+  stream.promised = std::max(stream.promised, number);
   std::vector<std::uint16_t>& publishers = reply.answered.promised;
   if (publishers.empty() || publishers.back() != stream.publisher) {
     publishers.push_back(stream.publisher);
@@ -114,10 +103,12 @@ void RepairServer::promise(Stream& stream, std::uint64_t number, Reply& reply, T
 }
 
 void RepairServer::pass_on(const Update& update, Time now) {
-  if (const auto promised = promised_.extract(update.header.id)) {
-    for (const NodeId neighbour : promised.mapped()) {
-      send(neighbour, update.frame.bytes(), now);
-    }
+  const Mark& id = update.header.id;
+  const Stream* const stream = ledger_->streams.find(id);
+  const std::optional<NodeId> leaf = link_->leaf_at_home();
+  if (leaf && stream != nullptr && id.number <= stream->promised && id.number > stream->through &&
+      held_early(stream, id.number).empty()) {
+    send(*leaf, update.frame.bytes(), now);
   }
 }
 

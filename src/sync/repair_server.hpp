@@ -2,12 +2,11 @@
 #pragma once
 
 #include <functional>
-#include <map>
-#include <vector>
 
 #include "state/budget.hpp"
 #include "state/ledger.hpp"
 #include "sync/peers.hpp"
+#include "sync/switch_link.hpp"
 
 namespace tallycast {
 
@@ -22,14 +21,15 @@ class RepairServer {
   /// Finds this node's unsaved updates.
   using Own = std::function<Bytes(const UpdateId&)>;
 
-  /// A replica that only publishes has neither a ledger nor peers.
-  explicit RepairServer(Context& context, Ledger* ledger = nullptr, const Peers* peers = nullptr);
+  /// For a replica that only publishes.
+  explicit RepairServer(Context& context);
+  RepairServer(Context& context, Ledger& ledger, const SwitchLink& link, const Peers& peers);
 
   /// For a frame of kRangeRequest. Only with a ledger.
   void serve_range(NodeId to, const Frame& frame, Time now);
   /// For a frame of kRepairRequest.
   void serve(NodeId to, const Frame& frame, const Own& own, Time now);
-  /// Gives a repaired update to the neighbours that wait for it.
+  /// Call before a repaired update is accepted. If it was promised, the leaf copies it to all neighbours.
   void pass_on(const Update& update, Time now);
 
  private:
@@ -45,11 +45,10 @@ class RepairServer {
   void promise(Stream& stream, std::uint64_t number, Reply& reply, Time now);
 
   Context* context_;
-  Ledger* ledger_;
-  const Peers* peers_;
+  Ledger* ledger_ = nullptr;
+  const SwitchLink* link_ = nullptr;
+  const Peers* peers_ = nullptr;
   Budget bytes_;
-  std::map<UpdateId, std::vector<NodeId>> promised_;
-  Time swept_at_ = kLongAgo;
 };
 
 }  // namespace tallycast

@@ -9,7 +9,7 @@ using namespace std::chrono_literals;
 
 /// Updates on their way over one link.
 constexpr std::uint64_t kLeastWindow = 32;
-constexpr std::uint64_t kUsualWindow = 256;
+constexpr std::uint64_t kUsualWindow = 512;
 constexpr std::uint64_t kMostWindow = 1024;
 constexpr std::size_t kSamples = 8;
 constexpr std::size_t kMostExpired = 256;

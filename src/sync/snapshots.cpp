@@ -91,7 +91,8 @@ void SnapshotServer::send_pages(NodeId to, Image& image, const std::vector<PageR
   image.used = now;
   for (const PageRun& run : runs) {
     for (std::uint32_t page = run.first; page - run.first < run.count && page < pages_in(image.bytes.size()); ++page) {
-      if (!pages_.spend(1, now)) {
+      // Saving waits for a witness, so replicas must not use up its share.
+      if (!pages_.spend(1, now) && role_of(to) != Role::kWitness) {
         ++context_->metrics.dropped_rate_limited;
         return;
       }

@@ -22,6 +22,8 @@ constexpr Duration kUnheard = kHelloInterval + (3 * kHelloRetry);
 constexpr Duration kQuiet = 4ms;
 /// A restarted switch is left alone until every node has had time to subscribe again.
 constexpr Duration kSettling = 300ms;
+/// A leaf of the second tier leaves one whose frames are this much later than another's.
+constexpr Duration kLate = 8ms;
 constexpr Duration kCrowdSuffers = 1s;
 constexpr Duration kMostBackoff = 60ms;
 constexpr Duration kUplinkSampled = 500ms;
@@ -117,9 +119,8 @@ std::optional<RangeRequest> SwitchLink::observe(NodeId from, const Frame& frame,
     }
     return std::nullopt;
   }
-  // A stamp is not signed, and a witness repeats its time in receipts. No clock is slewed by more than an eighth.
-  if (stamp.time_us > source->latest.time_us &&
-      std::chrono::microseconds(stamp.time_us - source->welcomed_us) <= (now - source->answered) * 9 / 8) {
+  // A stamp is not signed, and a witness repeats its time in receipts.
+  if (stamp.time_us > source->latest.time_us && source->may_show(stamp.time_us, now)) {
     source->latest.time_us = stamp.time_us;
   }
   if (frame.kind() != Kind::kUpdate || raw(frame.topic()) >= context_->layout.topics()) {
@@ -144,7 +145,40 @@ void SwitchLink::hear_leaf(Time now) {
   leaf_attempts_ = 0;
 }
 
-void SwitchLink::hear_switch(NodeId from, Time now) { switches_[index_of(from)].doubted = now + kQuiet; }
+void SwitchLink::hear_unread(NodeId from, const Stamp& stamp, Time now) {
+  if (role_of(from) == Role::kLeaf) {
+    hear_leaf(now);
+  } else {
+    switches_[index_of(from)].doubted = now + kQuiet;
+  }
+  for (Switch& known : switches_) {
+    if (known.latest.epoch == stamp.epoch && known.may_show(stamp.time_us, now)) {
+      known.passed_on_us = std::max(known.passed_on_us, stamp.time_us);
+    }
+  }
+}
+
+Stamp SwitchLink::newest(Time now) const {
+  Stamp newest;
+  for (const Switch& known : switches_) {
+    const Stamp stamp{.epoch = known.latest.epoch, .time_us = known.passed_on_us};
+    if (stamp.time_us > 0 && (newest.time_us == 0 || since(stamp, now) < since(newest, now))) {
+      newest = stamp;
+    }
+  }
+  return newest;
+}
+
+Duration SwitchLink::lead_of(const Stamp& theirs, Time now) const {
+  const bool known = std::ranges::any_of(switches_, [&](const Switch& of) { return of.latest.epoch == theirs.epoch; });
+  const Stamp own = newest(now);
+  return known && theirs.time_us > 0 && own.time_us > 0 ? since(own, now) - since(theirs, now) : Duration{};
+}
+
+/// No clock is slewed by more than an eighth.
+bool SwitchLink::Switch::may_show(std::uint64_t time_us, Time now) const {
+  return time_us <= welcomed_us || std::chrono::microseconds(time_us - welcomed_us) <= (now - answered) * 9 / 8;
+}
 
 void SwitchLink::doubt_switches(Time now) {
   if (now - doubted_at_ >= kHelloInterval) {
@@ -183,16 +217,20 @@ void SwitchLink::on_leaf_welcome(std::size_t leaf, const PartialWelcome& welcome
     return;
   }
   const bool is_no_worse = (welcome.unheard & ~leaf_lacks_) == 0;
-  const bool is_better = welcome.unheard != leaf_lacks_ && leaf_falls_short(now);
-  const bool may_go_home = patience_.in_crowd() || sent > leaf_moved_at_ + kSettling;
+  const Duration lead = lead_of({.epoch = welcome.epoch, .time_us = welcome.time_us}, now);
+  // The present leaf gets time to bring something.
+  const bool is_ahead = lead > kLate && sent > leaf_moved_at_ + timeout();
+  const bool is_better = is_ahead || (welcome.unheard != leaf_lacks_ && leaf_falls_short(now));
+  const bool may_go_home = (patience_.in_crowd() || sent > leaf_moved_at_ + kSettling) && lead > -kLate / 2;
   if (is_no_worse && (is_better || (leaf == home_leaf_ && may_go_home))) {
+    context_->metrics.leaf_moves += is_ahead ? 1 : 0;
     move_leaf(leaf, now);
   }
 }
 
 void SwitchLink::on_welcome(NodeId from, const Welcome& welcome, Time now) {
   if (role_of(from) == Role::kLeaf) {
-    on_leaf_welcome(index_of(from), {welcome.run, welcome.sent_ns, 0}, now);
+    on_leaf_welcome(index_of(from), {welcome.run, welcome.sent_ns, 0, welcome.epoch, welcome.time_us}, now);
     return;
   }
   const Time sent{Duration(welcome.sent_ns)};
@@ -426,7 +464,24 @@ Time SwitchLink::poll_leaf(Time now) {
     }
     leaf_hello_due_ = now + kHelloRetry;
   }
-  return std::min(leaf_hello_due_, due());
+  return std::min({leaf_hello_due_, due(), compare_leaves(now)});
+}
+
+/// One link can slow to a crawl without losing anything. Only a leaf has a newest frame, and so looks for a way round.
+Time SwitchLink::compare_leaves(Time now) {
+  const Stamp own = newest(now);
+  if (own.time_us == 0 || leaves_.size() < 2) {
+    return kNever;
+  }
+  const Duration late = since(own, now) - batch_;
+  if (late < kLate) {
+    return now + (kLate - late);
+  }
+  if (now >= comparison_due_) {
+    hello(node_id(Role::kLeaf, other_leaf(false)), Interest::kNothing, now);
+    comparison_due_ = now + (late < kHelloInterval ? kQuiet / 2 : kHelloRetry);
+  }
+  return comparison_due_;
 }
 
 bool SwitchLink::leaf_falls_short(Time now) const {

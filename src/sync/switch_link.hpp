@@ -22,13 +22,19 @@ class SwitchLink {
 
   /// Shows it every admitted frame. Returns the stamps that the frame reveals as missed, if any.
   std::optional<RangeRequest> observe(NodeId from, const Frame& frame, Time now);
-  /// In place of observe(), for a frame from a leaf that is passed on unread.
+  /// In place of observe(), for a frame from a leaf that is ignored.
   void hear_leaf(Time now);
-  /// A leaf calls this for the frames of a switch, which it passes on unread too.
-  void hear_switch(NodeId from, Time now);
+  /// In place of observe(), at a leaf, for a frame from a switch or leaf that is passed on unread.
+  void hear_unread(NodeId from, const Stamp& stamp, Time now);
+  /// The stamp of the least late of those frames. Its time is zero if there has been none.
+  [[nodiscard]] Stamp newest(Time now) const;
   Time poll(Time now);
 
   [[nodiscard]] bool uses_leaf() const { return !leaves_.empty(); }
+  /// The leaf that it takes its frames from, if that is the one that it tries first.
+  [[nodiscard]] std::optional<NodeId> leaf_at_home() const {
+    return uses_leaf() && leaf_ == home_leaf_ ? std::optional(node_id(Role::kLeaf, leaf_)) : std::nullopt;
+  }
 
   /// The switch to send through.
   [[nodiscard]] NodeId current() const { return node_id(Role::kSwitch, current_); }
@@ -85,10 +91,15 @@ class SwitchLink {
     /// When its answer came, and the time in that.
     Time answer_came = kLongAgo;
     std::uint64_t welcomed_us = 0;
+    /// At a leaf: the latest time in a frame that it has passed on.
+    std::uint64_t passed_on_us = 0;
     Time hello_sent = kLongAgo;
     Time hello_due = kLongAgo;
     /// Since when it has been asked in quick succession, or will be unless it is heard first.
     Time doubted = kNever;
+
+    /// Whether its clock can have come that far.
+    [[nodiscard]] bool may_show(std::uint64_t time_us, Time now) const;
   };
 
   void on_welcome(NodeId from, const Welcome& welcome, Time now);
@@ -103,6 +114,9 @@ class SwitchLink {
   [[nodiscard]] bool usable(std::size_t index, Time now) const;
   Time poll_detour(Time now);
   Time poll_leaf(Time now);
+  Time compare_leaves(Time now);
+  /// How much later this leaf's newest frame is than another's. Zero if either is unknown.
+  [[nodiscard]] Duration lead_of(const Stamp& theirs, Time now) const;
   /// Whether the leaf lacks a switch that has answered this node since, so that another leaf may do better.
   [[nodiscard]] bool leaf_falls_short(Time now) const;
   [[nodiscard]] std::size_t other_leaf(bool prefer_this_host) const;
@@ -137,6 +151,7 @@ class SwitchLink {
   Time leaf_answered_ = kLongAgo;
   Time leaf_moved_at_ = kLongAgo;
   Time leaf_hello_due_ = kLongAgo;
+  Time comparison_due_ = kLongAgo;
   /// The switches that the leaf last said it cannot hear, and since when it has said so.
   std::uint16_t leaf_lacks_ = 0;
   Time leaf_lacks_since_ = kLongAgo;

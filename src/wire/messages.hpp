@@ -134,6 +134,7 @@ struct Welcome {
   /// Copied from the Hello.
   std::uint64_t run = 0;
   std::int64_t sent_ns = 0;
+  /// A switch's own epoch and clock. From a leaf, those of the newest frame that it has passed on.
   Epoch epoch{};
   std::uint64_t time_us = 0;
   static void fields(auto& io, auto& m) { io(m.run, m.sent_ns, m.epoch, U48(m.time_us)); }
@@ -149,7 +150,10 @@ struct PartialWelcome {
   std::int64_t sent_ns = 0;
   /// One bit for each switch.
   std::uint16_t unheard = 0;
-  static void fields(auto& io, auto& m) { io(m.run, m.sent_ns, m.unheard); }
+  /// As in a leaf's Welcome.
+  Epoch epoch{};
+  std::uint64_t time_us = 0;
+  static void fields(auto& io, auto& m) { io(m.run, m.sent_ns, m.unheard, m.epoch, U48(m.time_us)); }
 };
 
 /// Asks for the updates that had these stamps. The frame's header has the topic.

@@ -189,5 +189,68 @@ TEST(Storms, ANeighbourThatIsDeadOrCutOffHoldsNobodyUp) {
   }
 }
 
+TEST(Storms, AWitnessThatIsBehindOnEverythingIsNotToldSoInFull) {
+  Script sim(crowded_plan());
+  sim.fabric.drop(to({kW0}) & counts());
+  sim.run_for(50ms);
+  sim.world.publishing = false;
+  std::size_t most_marks = 0;
+  sim.fabric.drop(from({kR0}) & of_kind({Kind::kOffer}) & [&most_marks](const Packet& packet) {
+    most_marks = std::max(most_marks, parse<Offer>(packet.frame().body()).value().marks.size());
+    return false;
+  });
+  sim.run_for(200ms);
+  EXPECT_EQ(most_marks, 16);
+  sim.finish();
+}
+
+TEST(Storms, WitnessesTooFarBehindForRepairStillFetchWhatOnlyPublishersHave) {
+  constexpr std::size_t kUpdatesEach = 12'000;
+  Plan plan = small_plan(3);
+  plan.cluster.variables[0].keys = plan.cluster.variables[0].topics = kUpdatesEach;
+  plan.cluster.tuning.registers = kMaxRegisters;
+  plan.cluster.tuning.witness_retain_bytes = plan.cluster.tuning.witness_log_bytes = std::size_t{16} << 20U;
+  plan.inspections_per_read = 1000;
+  Script sim(std::move(plan));
+  const Fabric::RuleId lost = sim.fabric.drop(to({kW0, kW1, kW2}) & of_kind({Kind::kUpdate, Kind::kOffer}));
+  for (const NodeId replica : {kR0, kR1, kR2}) {
+    for (std::uint32_t key = 0; key < kUpdatesEach; ++key) {
+      sim.hosts.replica(replica).add(0, {Key{key}, {1, 1}});
+    }
+  }
+  sim.run_for(900ms);
+  sim.fabric.lift(lost);
+  sim.await_convergence(true);
+}
+
+/// The parameter is the sender on the link that slows to a fifth of its load: into the first tier, or out of it.
+class CrawlingLink : public testing::TestWithParam<Role> {};
+
+TEST_P(CrawlingLink, IsBypassedInTimeForAFlood) {
+  constexpr NodeId kAbove = node_id(Role::kLeaf, 2);
+  Plan plan = crowded_plan();
+  plan.cluster.leaves.resize(3);
+  plan.cluster.leaves[1].leaf = 2;
+  Script sim(std::move(plan));
+  sim.run_for(400ms);
+  sim.service.trust_all(sim.world.now());
+  sim.flood(Key{0}, 1.15, 30ms, 20);
+  sim.run_for(10ms);
+  sim.fabric.queueing = [&sim, began = sim.world.now()](const Packet& packet) {
+    const bool crawls = GetParam() == Role::kSwitch ? packet.from == kS0 && packet.to == kAbove
+                                                    : packet.from == kAbove && packet.to == kLeaf;
+    return std::optional(crawls ? std::min<Duration>(4 * (sim.world.now() - began), 160ms) : Duration{});
+  };
+  sim.run_for(700ms);
+  EXPECT_EQ(sim.service.figures.flags, kSubscribers);
+  EXPECT_EQ(sim.metrics(kLeaf).leaf_moves, 1);
+  sim.fabric.queueing = nullptr;
+  sim.run_for(500ms);
+  EXPECT_EQ(sim.metrics(kAbove).subscribers, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Storms, CrawlingLink, testing::Values(Role::kSwitch, Role::kLeaf),
+                         [](const auto& from) { return std::string(name_of(from.param)); });
+
 }  // namespace
 }  // namespace tallycast::sim
