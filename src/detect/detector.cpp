@@ -26,6 +26,7 @@ constexpr Duration kUsualReach = std::chrono::milliseconds(80);
 constexpr Duration kLongestRecallPause = std::chrono::milliseconds(20);
 /// The sieve takes them in batches, so that its cache misses overlap.
 constexpr std::size_t kSightingsAtOnce = 32;
+constexpr std::size_t kMostTracksFetched = 64;
 constexpr int kSlotsRecalled = 150;
 constexpr Counts kEveryEntry{1, 1};
 
@@ -77,6 +78,10 @@ class Detector::State {
     if (spread_.empty()) {
       return;
     }
+    // A turn starts with cold caches. A few tracks take most entries, and fetching them together overlaps the misses.
+    if (std::exchange(is_cold_, false) && tracks_.size() <= kMostTracksFetched) {
+      std::ranges::for_each(tracks_, [this](const auto& track) { track->prefetch(spread_); });
+    }
     // Windows this far behind the rest are past recall. A healed ingress's backlog would only make work.
     const bool is_recent = std::min(recent_.latest_end(), now) - update.end < grid_.slot() * kSlotsRecalled;
     for (const Entry& entry : update.entries) {
@@ -99,6 +104,7 @@ class Detector::State {
     if (!watch_is_set_) [[unlikely]] {
       set_watch();
     }
+    is_cold_ = true;
     sift();
     if (!promoted_.empty() && now >= next_recall_) {
       start_tracks(now);
@@ -346,6 +352,7 @@ class Detector::State {
   Amount unseen_;
   DetectorStats stats_;
   bool watch_is_set_ = false;
+  bool is_cold_ = true;
   Time next_review_ = Time::min();
   /// The first this many of `tracks_` await this period's review.
   std::size_t unreviewed_ = 0;

@@ -67,8 +67,10 @@ void RuleTable::add_each(const GroupRule& group, Duration window) {
   profiles_.push_back({.rule = &group.rule, .scale = Scale(group.rule.limit, window), .pinned = pinned});
 }
 
-// Members are pinned: carpet bombing stays under the step on every one of them.
+// Carpet bombing stays under the step on every member, so they are pinned, or else every entry passes.
 void RuleTable::add_sum(std::uint32_t position) {
+  const bool pinned = rules_.sums[position].keys.size() <= kMostKeysToPin;
+  step_ = pinned ? step_ : Counts{1, 1};
   const auto first_new = static_cast<std::uint32_t>(profiles_.size());
   std::map<std::uint32_t, std::uint32_t> with_this_sum;
   for (const Key key : rules_.sums[position].keys) {
@@ -80,7 +82,7 @@ void RuleTable::add_sum(std::uint32_t position) {
     if (is_new) {
       Profile profile = profiles_[current];
       profile.sums.push_back(position);
-      profile.pinned = true;
+      profile.pinned = profile.pinned || pinned;
       profiles_.push_back(std::move(profile));
     }
     current = found->second;

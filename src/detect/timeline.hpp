@@ -109,6 +109,12 @@ class Timeline {
     touched_last_ = std::max(touched_last_, spread.last);
   }
 
+  void prefetch(const Spread& spread) const {
+    for (std::int64_t pair = 0; pair <= kPairsInTick + 1; pair += 4) {
+      __builtin_prefetch(&pairs_[index(spread.first + pair)], 1);
+    }
+  }
+
   /// The fullest window among those that have changed since the last call.
   Peak take_peak(int slots_in_window, Scale scale);
 

@@ -20,6 +20,12 @@ class alignas(64) Track {
 
   void set_rule(const Rule& rule, Duration window);
 
+  /// Starts fetching what add() will touch for an update like this.
+  void prefetch(const Spread& spread) const {
+    __builtin_prefetch(this, 1);
+    timeline_.prefetch(spread);
+  }
+
   /// True when the entries since the last evaluation could have filled a window: call evaluate().
   bool add(const Spread& spread, Amount amount, std::uint16_t ingress) {
     timeline_.add(spread, amount);

@@ -179,6 +179,17 @@ TEST(Rules, GroupsOverrideTheDefault) {
   EXPECT_EQ(rig.watch.step().bytes, 1U << 17U) << "a small strict group must not lower the step of all keys";
 }
 
+TEST(Rules, AHugeSumSeesEveryEntryWithoutMarkingItsKeys) {
+  Rules rules = rules_with({kLimit});
+  rules.sums = {group("all", {kLimit}, keys_from(1000, 70'000))};
+  Rig rig({.rules = rules});
+  rig.run(flows_on(keys_from(0, 2000), 1.8 * kLimit / 2000), 60ms, {.ingresses = 4});
+  EXPECT_TRUE(rig.started.empty());
+  rig.run(flows_on(keys_from(1000, 2000), 1.2 * kLimit / 2000), 60ms, {.ingresses = 4});
+  EXPECT_EQ(rig.started.size(), 1U);
+  EXPECT_FALSE(rig.watch.marked(Key{1000}));
+}
+
 TEST(Rules, ASumCatchesCarpetBombing) {
   const std::vector<Key> keys = keys_from(1000, 2000);
   Rules rules = rules_with({kLimit});
