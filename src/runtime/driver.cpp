@@ -136,6 +136,7 @@ void Driver::run(const std::stop_token& stop) {
     held.unlock();
     if (rest > Duration{}) {
       std::this_thread::sleep_for(now + rest - Clock::now());
+      egress_.keep_pace();
     } else if (unfinished_) {
       // The kernel looks for an idle core when a thread wakes. One that never sleeps can stay on a busy core for
       // seconds.

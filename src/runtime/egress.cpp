@@ -29,53 +29,79 @@ std::vector<std::shared_ptr<const Fanout>> EgressQueue::take() {
 }
 
 Egress::Egress(const Socket& socket, unsigned threads)
-    : socket_(&socket), lane_count_(std::max(threads, 1U)), own_batch_(socket) {
-  for (std::size_t index = 0; index < threads; ++index) {
-    Lane& lane = lanes_.emplace_back();
-    lane.sender = socket.open_sender();
-    lane.thread = std::jthread([this, &lane, index](const std::stop_token& stop) { run(lane, index, stop); });
+    : socket_(&socket), own_batch_(socket), lanes_(std::max<std::size_t>(threads * kLanesPerThread, 1)) {
+  for (unsigned index = 0; index < threads; ++index) {
+    threads_.emplace_back([this, sender = socket.open_sender()](const std::stop_token& stop) { run(sender, stop); });
   }
 }
 
 void Egress::push(Fanout fanout, Metrics& metrics) {
   const auto shared = std::make_shared<const Fanout>(std::move(fanout));
-  if (lanes_.empty()) {
+  if (threads_.empty()) {
     send({&shared, 1}, 0, own_batch_);
-  }
-  const Time now = Clock::now();
-  for (std::size_t index = 0; index < lanes_.size(); ++index) {
-    const auto ports =
-        std::ranges::count(*shared->ports, index, [this](NodeId port) { return raw(port) % lane_count_; });
-    Lane& lane = lanes_[index];
-    std::unique_lock lock(lane.mutex);
-    if (ports > 0 && lane.queue.push(shared, now)) {
-      lock.unlock();
-      lane.ready.notify_one();
-      continue;
-    }
-    for (const Train& train : shared->trains) {
-      metrics.dropped_egress += train.datagrams() * static_cast<std::size_t>(ports);
-    }
+  } else {
+    metrics.dropped_egress += enqueue(shared);
+    has_work_.notify_all();
   }
   metrics.dropped_send += refused_.exchange(0, std::memory_order_relaxed);
 }
 
-void Egress::run(Lane& lane, std::size_t index, const std::stop_token& stop) {
+std::size_t Egress::enqueue(const std::shared_ptr<const Fanout>& fanout) {
+  std::size_t datagrams = 0;
+  for (const Train& train : fanout->trains) {
+    datagrams += train.datagrams();
+  }
+  const Time now = Clock::now();
+  std::vector<std::optional<bool>> accepted(lanes_.size());
+  std::size_t dropped = 0;
+  const std::scoped_lock lock(mutex_);
+  for (const NodeId port : *fanout->ports) {
+    const std::size_t index = lane_of(port);
+    if (!accepted[index]) {
+      accepted[index] = lanes_[index].queue.push(fanout, now);
+      if (!std::exchange(lanes_[index].taken, true)) {
+        ready_.push_back(index);
+        busy_since_ = lanes_taken_++ == 0 ? now : busy_since_;
+      }
+    }
+    dropped += *accepted[index] ? 0 : datagrams;
+  }
+  return dropped;
+}
+
+void Egress::run(const Descriptor& sender, const std::stop_token& stop) {
   prefer_this_thread(Urgency::kSwitch);
-  SendBatch batch(*socket_, lane.sender);
-  std::unique_lock lock(lane.mutex);
-  while (lane.ready.wait(lock, stop, [&lane] { return !lane.queue.empty(); })) {
-    const std::vector<std::shared_ptr<const Fanout>> fanouts = lane.queue.take();
+  SendBatch batch(*socket_, sender);
+  std::unique_lock lock(mutex_);
+  while (has_work_.wait(lock, stop, [this] { return !ready_.empty(); })) {
+    const std::size_t index = ready_.front();
+    ready_.pop_front();
+    Lane& lane = lanes_[index];
+    std::vector<std::shared_ptr<const Fanout>> fanouts = lane.queue.take();
     lock.unlock();
     send(fanouts, index, batch);
+    fanouts.clear();
     lock.lock();
+    lane.taken = !lane.queue.empty();
+    if (lane.taken) {
+      ready_.push_back(index);
+    } else if (--lanes_taken_ == 0) {
+      idle_.notify_one();
+    }
+  }
+}
+
+void Egress::keep_pace() {
+  std::unique_lock lock(mutex_);
+  if (lanes_taken_ > 0) {
+    idle_.wait_for(lock, busy_since_ + kLongestPause - Clock::now(), [this] { return lanes_taken_ == 0; });
   }
 }
 
 void Egress::send(std::span<const std::shared_ptr<const Fanout>> fanouts, std::size_t lane, SendBatch& batch) {
   for (const std::shared_ptr<const Fanout>& fanout : fanouts) {
     for (const NodeId port : *fanout->ports) {
-      if (raw(port) % lane_count_ != lane) {
+      if (lane_of(port) != lane) {
         continue;
       }
       for (const Train& train : fanout->trains) {

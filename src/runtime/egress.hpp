@@ -19,7 +19,7 @@ struct EgressLimits {
   Duration delay = std::chrono::milliseconds(5);
 };
 
-/// What waits for one sending thread. A frame is held once, however many ports it goes to.
+/// What waits for one group of ports. A frame is held once, however many ports it goes to.
 class EgressQueue {
  public:
   explicit EgressQueue(EgressLimits limits = {}) : limits_(limits) {}
@@ -43,25 +43,40 @@ class Egress {
   Egress(const Socket& socket, unsigned threads);
 
   void push(Fanout fanout, Metrics& metrics);
+  /// Waits until all has been sent, so that a switch which is short of processor time slows down as a whole. A frame
+  /// that it dropped after stamping would cost a repair for each port, and starve it further.
+  void keep_pace();
 
  private:
-  /// Each port belongs to one lane, which keeps its frames in order.
+  /// Each port belongs to one lane, and one thread at a time serves a lane, which keeps its frames in order. There are
+  /// more lanes than threads, so a thread that loses its core holds up only a few ports.
   struct Lane {
-    Descriptor sender;
-    std::mutex mutex;
-    std::condition_variable_any ready;
     EgressQueue queue;
-    std::jthread thread;
+    /// It is in `ready_`, or a thread has it.
+    bool taken = false;
   };
+  static constexpr std::size_t kLanesPerThread = 8;
+  /// After this long the others go on without a thread that is stuck, and its lane overflows.
+  static constexpr Duration kLongestPause = std::chrono::milliseconds(200);
 
-  void run(Lane& lane, std::size_t index, const std::stop_token& stop);
+  [[nodiscard]] std::size_t lane_of(NodeId port) const { return raw(port) % lanes_.size(); }
+  /// Returns how many datagrams it had to drop.
+  std::size_t enqueue(const std::shared_ptr<const Fanout>& fanout);
+  void run(const Descriptor& sender, const std::stop_token& stop);
   void send(std::span<const std::shared_ptr<const Fanout>> fanouts, std::size_t lane, SendBatch& batch);
 
   const Socket* socket_;
-  std::size_t lane_count_;
   SendBatch own_batch_;
   std::atomic<std::uint64_t> refused_{0};
-  std::deque<Lane> lanes_;
+  std::mutex mutex_;
+  std::condition_variable_any has_work_;
+  std::condition_variable idle_;
+  std::size_t lanes_taken_ = 0;
+  /// When the lanes last ceased to be idle.
+  Time busy_since_;
+  std::vector<Lane> lanes_;
+  std::deque<std::size_t> ready_;
+  std::vector<std::jthread> threads_;
 };
 
 }  // namespace tallycast
