@@ -196,6 +196,10 @@ void run_node(const std::filesystem::path& folder, const std::string& record_pat
   MemoryFile file(record_path, MemoryFile::Access::kReadWrite);
   Record& record = Record::in(file);
   ::prctl(PR_SET_NAME, name_of(record.orders.node).c_str());
+  // Without the privilege, a switch cannot rise above the hundreds of replicas on its machine. So they step down.
+  if (const Role role = record.orders.node.role; ::geteuid() != 0 && role >= Role::kWitness) {
+    ::setpriority(PRIO_PROCESS, 0, role == Role::kWitness ? 9 : 15);
+  }
   Scenario scenario = load_scenario(folder / kScenarioFile);
   scenario.seed = record.orders.seed;
   scenario.length = record.orders.length;

@@ -62,7 +62,7 @@ std::size_t Tape::adder_queue() const {
   for (std::size_t tick = 0; tick + 1 < offsets_.size(); ++tick) {
     largest = std::max(largest, offsets_[tick + 1] - offsets_[tick]);
   }
-  return std::bit_ceil((2 * largest / kTapeEntryBytes) + kRoomForFloods);
+  return std::bit_ceil((16 * largest / kTapeEntryBytes) + kRoomForFloods);
 }
 
 bool Tape::add_tick(std::uint32_t tick, Adder& adder) {
