@@ -26,6 +26,7 @@ endif()
 
 if(TALLYCAST_WHOLE_PROGRAM)
   foreach(target tallycast_library tallycast_detect)
-    target_compile_options(${target} PRIVATE -flto -ffat-lto-objects)
+    target_compile_options(${target} PRIVATE -flto -ffat-lto-objects --param=max-inline-insns-auto=120
+                                             --param=max-inline-insns-single=400 --param=inline-unit-growth=150)
   endforeach()
 endif()

@@ -6,10 +6,7 @@
 namespace tallycast {
 
 Impairer::Impairer(const Impairment& impairment, NodeId self, Metrics& metrics)
-    : impairment_(impairment),
-      metrics_(&metrics),
-      random_((impairment.seed * kNodeIds) + raw(self)),
-      losing_(kNodeIds) {
+    : impairment_(impairment), metrics_(&metrics), random_((impairment.seed * kNodeIds) + raw(self)), links_(kNodeIds) {
   for (const double share : {impairment.loss, impairment.duplicate, impairment.reorder}) {
     if (std::isnan(share) || share < 0 || share > 1) {
       throw Error("a share of datagrams must be from 0 to 1");
@@ -21,7 +18,7 @@ Impairer::Impairer(const Impairment& impairment, NodeId self, Metrics& metrics)
   }
   // Runs of loss have the mean length asked for, but are never shorter than chance alone would make them.
   const double run_ends = std::min(1 / std::max(impairment.loss_burst, 1.0), 1 - impairment.loss);
-  loss_after_ = {impairment.loss < 1 ? impairment.loss * run_ends / (1 - impairment.loss) : 1, 1 - run_ends};
+  change_ = {impairment.loss < 1 ? impairment.loss * run_ends / (1 - impairment.loss) : 1, run_ends};
 }
 
 bool Impairer::active() const {
@@ -37,32 +34,59 @@ void Impairer::lose(Bytes datagram) {
   metrics_->impaired_update_bytes += frame && frame->kind() == Kind::kUpdate ? bytes : 0;
 }
 
+std::uint64_t Impairer::trials(double chance) {
+  constexpr double kForever = 0x1p62;
+  return 1 +
+         static_cast<std::uint64_t>(
+             chance > 0 ? std::min(std::log1p(-uniform()) / std::log1p(-std::min(chance, 1.0)), kForever) : kForever);
+}
+
+bool Impairer::happens(std::uint64_t& left, double chance) {
+  left = left == 0 ? trials(chance) : left;
+  return --left == 0;
+}
+
+bool Impairer::loses(Link& link) {
+  link.losing = link.losing != happens(link.left, change_[link.losing ? 1 : 0]);
+  return link.losing;
+}
+
+Buffer& Impairer::post(Time due, NodeId from, std::size_t segment) {
+  if (spare_.empty()) {
+    return parcels_.emplace(due, Parcel{from, {.segment = segment}})->second.train.bytes;
+  }
+  spare_.back().key() = due;
+  Parcel& parcel = parcels_.insert(std::move(spare_.back()))->second;
+  spare_.pop_back();
+  parcel.from = from;
+  parcel.train.segment = segment;
+  parcel.train.bytes.clear();
+  return parcel.train.bytes;
+}
+
 void Impairer::take(NodeId from, const Delivery& delivery, Time now) {
   // A link's delay runs from the sending, not from when this node got round to its socket.
   const Time due = now - delivery.waited + impairment_.delay;
-  Train on_time{.segment = delivery.segment};
-  on_time.bytes.reserve(delivery.bytes.size());
+  Writer on_time(post(due, from, delivery.segment));
   const auto alone = [&](Bytes datagram, Duration later) {
-    parcels_.emplace(due + later, Parcel{from, {Buffer(datagram.begin(), datagram.end()), datagram.size()}});
+    Writer(post(due + later, from, datagram.size())).append(datagram);
   };
   delivery.for_each([&](Bytes datagram) {
-    losing_[raw(from)] = happens(loss_after_[losing_[raw(from)] ? 1 : 0]);
-    if (losing_[raw(from)]) {
+    if (loses(links_[raw(from)])) {
       lose(datagram);
       return;
     }
-    if (happens(impairment_.duplicate)) {
+    if (happens(until_duplicate_, impairment_.duplicate)) {
       alone(datagram, up_to(impairment_.jitter));
     }
-    if (happens(impairment_.reorder)) {
+    if (happens(until_reorder_, impairment_.reorder)) {
       alone(datagram, up_to(impairment_.jitter) + up_to(std::chrono::milliseconds(2)));
     } else if (impairment_.jitter > Duration{}) {
       alone(datagram, up_to(impairment_.jitter));
     } else {
-      Writer(on_time.bytes).append(datagram);
+      on_time.append(datagram);
     }
   });
-  parcels_.emplace(due, Parcel{from, std::move(on_time)});
 }
 
 }  // namespace tallycast

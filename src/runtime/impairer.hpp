@@ -23,9 +23,12 @@ class Impairer {
   /// Passes on the deliveries that are due, and returns when the next one is.
   Time release(Time now, const auto& deliver) {
     while (!parcels_.empty() && parcels_.begin()->first <= now) {
-      const Parcel& parcel = parcels_.begin()->second;
+      Parcels::node_type node = parcels_.extract(parcels_.begin());
+      const Parcel& parcel = node.mapped();
       deliver(Delivery{parcel.from, parcel.train.bytes, parcel.train.segment});
-      parcels_.erase(parcels_.begin());
+      if (spare_.size() < kMostSpare) {
+        spare_.push_back(std::move(node));
+      }
     }
     return parcels_.empty() ? kNever : parcels_.begin()->first;
   }
@@ -36,18 +39,34 @@ class Impairer {
     Train train;
   };
 
+  using Parcels = std::multimap<Time, Parcel>;
+  /// Whether a link is in a run of losses, and in how many datagrams that changes.
+  struct Link {
+    bool losing = false;
+    std::uint64_t left = 0;
+  };
+  static constexpr std::size_t kMostSpare = 16;
+
   double uniform() { return static_cast<double>(random_() >> 11U) * 0x1p-53; }
-  bool happens(double chance) { return chance > 0 && uniform() < chance; }
+  /// How many trials it takes to succeed once. One draw then serves a whole run of datagrams.
+  std::uint64_t trials(double chance);
+  bool happens(std::uint64_t& left, double chance);
+  bool loses(Link& link);
   Duration up_to(Duration most) { return std::chrono::duration_cast<Duration>(most * uniform()); }
+  /// The empty train of a new parcel.
+  Buffer& post(Time due, NodeId from, std::size_t segment);
 
   Impairment impairment_;
   Metrics* metrics_;
   std::mt19937_64 random_;
-  /// The chances that a link's next datagram is lost, after one that was not and after one that was.
-  std::array<double, 2> loss_after_{};
+  /// The chances that a link's state changes at its next datagram: while it is sound, and while it is losing.
+  std::array<double, 2> change_{};
   /// By sender.
-  std::vector<bool> losing_;
-  std::multimap<Time, Parcel> parcels_;
+  std::vector<Link> links_;
+  std::uint64_t until_duplicate_ = 0;
+  std::uint64_t until_reorder_ = 0;
+  Parcels parcels_;
+  std::vector<Parcels::node_type> spare_;
 };
 
 }  // namespace tallycast

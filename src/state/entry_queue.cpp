@@ -6,6 +6,8 @@
 #include <bit>
 #include <utility>
 
+#include "state/prefetch.hpp"
+
 #include "wire/small_counts.hpp"
 
 namespace tallycast {
@@ -63,6 +65,14 @@ void EntryQueue::set_aside(const Columns& entries) {
 Slice EntryQueue::slice(std::uint64_t position, std::uint64_t count) const {
   const std::size_t index = position % capacity_;
   return {&keys_[index], &counts_[index], std::min<std::size_t>({count, end_ - position, capacity_ - index})};
+}
+
+void EntryQueue::prefetch_room() const {
+  static_assert(kWriteAhead <= kSlack);
+  prefetch_all(keys_.all().subspan(end_index_, kWriteAhead));
+  prefetch_all(counts_.all().subspan(end_index_, kWriteAhead));
+  __builtin_prefetch(&start_of(updates_));
+  __builtin_prefetch(&start_of(updates_ + 8));
 }
 
 void EntryQueue::prefetch(std::uint64_t position, bool counts_too) const {

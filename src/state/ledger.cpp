@@ -30,6 +30,9 @@ Ledger::Ledger(Context& context, Listener& listener, std::size_t retain_bytes, s
 }
 
 void Ledger::anticipate(Bytes train, std::size_t segment) const {
+  if (train.size() > segment) {
+    std::ranges::for_each(totals, &Totals::anticipate);
+  }
   // An update starts with its publisher.
   for (std::size_t at = kHeaderBytes; at + 2 <= train.size(); at += segment) {
     const std::size_t publisher = std::min<std::size_t>(load<2>(&train[at]), heard_.size() - 1);

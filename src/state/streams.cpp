@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 
+#include "state/prefetch.hpp"
 #include "wire/avx512.hpp"
 #include "wire/signer.hpp"
 
@@ -130,6 +131,7 @@ std::optional<Target> Streams::read(const Progress& receipt, std::vector<Stream*
     return std::nullopt;
   }
   const std::size_t publishers = std::min(current_low_.size(), receipt.low_bits.size() / receipt.width);
+  prefetch_all(std::span(current_weight_));
   std::array<std::int16_t, kMaxReplicas> leads;
   const Lead lead =
       measure_lead(receipt, std::span(current_low_).first(publishers), current_weight_.data(), leads.data());

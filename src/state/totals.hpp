@@ -24,6 +24,8 @@ class Totals final : public Watch {
 
   /// Merges a block, all of it or none. Returns how many entries it had, or nothing if it is malformed.
   std::optional<std::uint32_t> merge(Bytes block, KeyRange keys);
+  /// Starts fetching what the next merges will write.
+  void anticipate() const { queue_.prefetch_room(); }
   /// The entries of the last merge that the Watch lets through.
   [[nodiscard]] std::span<const Entry> passed() { return sampler_.passed(decoded_); }
   /// All entries of the last merge, added up.

@@ -10,11 +10,10 @@
 #include <emmintrin.h>
 #endif
 
+#include "state/prefetch.hpp"
 #include "wire/bytes.hpp"
 
 namespace tallycast {
-
-inline constexpr std::size_t kCacheLine = 64;
 
 constexpr std::size_t whole_lines(std::size_t bytes) { return (bytes + kCacheLine - 1) / kCacheLine * kCacheLine; }
 
