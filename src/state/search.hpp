@@ -20,10 +20,10 @@ struct Slice {
   std::size_t size = 0;
 };
 
-/// A set of keys, with false positives. A key has one bit in each of three tables, and a table fills two vector
+/// A set of keys, with false positives. A key has one bit in each of two tables, and a table fills two vector
 /// registers, so sixteen keys are tested with no gather.
 struct KeyFilter {
-  static constexpr unsigned kTables = 3;
+  static constexpr unsigned kTables = 2;
   static constexpr unsigned kBits = 10;
 
   /// Table t takes its bit's number from the hash, starting at this bit.
@@ -41,7 +41,7 @@ struct KeyFilter {
     const auto has = [&](unsigned table) {
       return (words[table][bit_of(key, table) / 32] >> (bit_of(key, table) % 32));
     };
-    return (has(0) & has(1) & has(2) & 1U) != 0;
+    return (has(0) & has(1) & 1U) != 0;
   }
 
   alignas(64) std::array<std::array<std::uint32_t, (1U << kBits) / 32>, kTables> words{};

@@ -4,7 +4,7 @@
 #include <span>
 
 #include "state/prefetch.hpp"
-#include "wire/avx512.hpp"
+#include "wire/instructions.hpp"
 #include "wire/signer.hpp"
 
 namespace tallycast {

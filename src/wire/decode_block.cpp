@@ -1,24 +1,11 @@
-#include <algorithm>
-#include <array>
+// Decoding a block with no vector instructions, and the choice of decoder.
+#include <bit>
 
-#include "tallycast/cluster.hpp"
-#include "wire/block_layout.hpp"
-#include "wire/entries.hpp"
+#include "wire/decoders.hpp"
 
 namespace tallycast {
+namespace block {
 namespace {
-
-using block::mask;
-
-/// One group, whose bytes are known to be there.
-struct Source {
-  block::Header header;
-  block::Group group;
-  block::Shape shape;
-  /// From the records to the end of the block.
-  Bytes records;
-  Bytes bitmap;
-};
 
 /// Up to eight bytes.
 std::uint64_t word_at(Bytes from, std::size_t at) {
@@ -35,12 +22,9 @@ std::uint64_t read_bits(Bytes from, std::size_t at, unsigned bits) {
   return ((word_at(from, at / 8) >> (at % 8)) | spill) & mask(bits);
 }
 
-/// Whether every count of the group can be packed.
-bool is_small(const block::Group& group) {
-  return group.bytes_bits <= small::kBytesBits && group.packets_bits <= small::kPacketsBits;
-}
+}  // namespace
 
-[[gnu::noinline]] TALLYCAST_CLONES bool read_plain(const Source& source, Columns& out) {
+[[gnu::noinline]] bool read_plain(const Source& source, Columns& out) {
   std::uint32_t* const keys = out.keys + out.size;
   std::uint32_t* const counts = out.counts + out.size;
   const std::size_t count = source.group.count;
@@ -62,7 +46,7 @@ bool is_small(const block::Group& group) {
   const bool one_load = step > 0 && is_small(source.group) && records.size() >= 8;
   const std::size_t quick = one_load ? std::min(count, ((records.size() - 8) * 8 / step) + 1) : 0;
   const std::array masks{mask(low_bits), mask(bytes_bits), mask(packets_bits)};
-  const block::Header header = source.header;
+  const Header header = source.header;
   std::uint64_t highest = 0;
   Counts sum;
   const auto put = [&](std::size_t nth, std::uint64_t low, Counts entry, std::uint32_t packed) {
@@ -91,134 +75,7 @@ bool is_small(const block::Group& group) {
   return highest <= header.span;
 }
 
-/// Checks each group's header, and has `read` add its entries.
-[[gnu::always_inline]] inline bool read_groups(Bytes block, KeyRange keys, Columns& out, auto& read) {
-  Reader reader(block);
-  block::Header header;
-  reader(header);
-  if (header.first_key < keys.begin || std::uint64_t{header.first_key} + header.span >= std::min(keys.end, kMaxKeys)) {
-    return false;
-  }
-  do {
-    block::Group group;
-    reader(group);
-    if (!reader.ok() || group.count == 0 || group.count > kMaxBlockEntries - out.size || group.bytes_bits > 64 ||
-        group.packets_bits > 64) {
-      return false;
-    }
-    Source source{header, group, block::Shape(group, header.span), reader.rest()};
-    reader.take(source.shape.record_bytes);
-    source.bitmap = reader.take(source.shape.bitmap_bytes);
-    if (!reader.ok() || !read(source, out)) {
-      return false;
-    }
-    out.size += group.count;
-  } while (!reader.rest().empty());
-  return true;
-}
-
-#ifdef TALLYCAST_AVX512
-
-/// Reads small groups sixteen entries at a time. The sums stay in vectors until the block ends.
-class VectorReader {
- public:
-  TALLYCAST_AVX512 bool operator()(const Source& source, Columns& out) {
-    if (!is_small(source.group)) [[unlikely]] {
-      return read_plain(Source(source), out);
-    }
-    constexpr Lanes kLanes{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
-    // This much of the bitmap lies within eight bytes, wherever it starts.
-    constexpr unsigned kWordBits = 56;
-    const unsigned low_bits = source.shape.low_bits;
-    const unsigned step = source.shape.record_bits;
-    const Lanes starts = kLanes * step;
-    const auto bitmap_bits = static_cast<unsigned>(source.bitmap.size() * 8);
-    std::uint32_t* const keys = out.keys + out.size;
-    std::uint32_t* const counts = out.counts + out.size;
-    unsigned nth = 0;
-    __mmask16 beyond = 0;
-    for (unsigned bit = 0; bit < bitmap_bits;) {
-      const std::uint64_t word = _bzhi_u64(window(source.bitmap, bit / 8)[0] >> (bit % 8), kWordBits);
-      const std::uint64_t ones = _pdep_u64(0xFFFF, word);
-      const auto taken = static_cast<unsigned>(std::popcount(ones));
-      if (nth + taken > source.group.count) {
-        return false;
-      }
-      const auto used = static_cast<__mmask16>(_bzhi_u32(0xFFFF, taken));
-      const Lanes high = positions_of(ones) - kLanes + (bit - nth);
-      const std::size_t at = std::size_t{nth} * step;
-      const Records records{window(source.records, at / 8), window(source.records, (at / 8) + 64), used};
-      const Lanes start = starts + static_cast<unsigned>(at % 8);
-      const Lanes offset = (high << low_bits) | records.field(start, low_bits);
-      const Lanes bytes = records.field(start + low_bits, source.group.bytes_bits);
-      const Lanes packets = records.field(start + (low_bits + source.group.bytes_bits), source.group.packets_bits);
-      beyond |= _mm512_mask_cmpgt_epu32_mask(used, __m512i(offset), __m512i(Lanes{} + source.header.span));
-      _mm512_storeu_si512(keys + nth, __m512i(offset + source.header.first_key));
-      _mm512_storeu_si512(counts + nth, __m512i(bytes | (packets << small::kPacketsAt)));
-      bytes_ += bytes;
-      packets_ += packets;
-      nth += taken;
-      bit += ones == word ? kWordBits : static_cast<unsigned>(std::bit_width(ones));
-    }
-    return nth == source.group.count && beyond == 0;
-  }
-
-  /// A block's small counts cannot overflow 32 bits.
-  [[nodiscard]] TALLYCAST_AVX512 Counts sum() const { return {sum_of(bytes_), sum_of(packets_)}; }
-
- private:
-  /// The 128 bytes that hold the next sixteen records.
-  struct Records {
-    __m512i first;
-    __m512i second;
-    __mmask16 used;
-
-    /// No field has more than 25 bits, so each lies within the four bytes from its start.
-    [[nodiscard]] TALLYCAST_AVX512 Lanes field(Lanes start, unsigned bits) const {
-      const __m512i first_bytes =
-          _mm512_shuffle_epi8(__m512i(start >> 3U), _mm512_set4_epi32(0x0C0C0C0C, 0x08080808, 0x04040404, 0));
-      const auto words = Lanes(_mm512_permutex2var_epi8(first, __m512i(Lanes(first_bytes) + 0x03020100U), second));
-      return Lanes(_mm512_maskz_and_epi32(used, __m512i(words >> (start & 7U)), __m512i(Lanes{} + ((1U << bits) - 1))));
-    }
-  };
-
-  /// Up to 64 bytes, and zeros past the end.
-  TALLYCAST_AVX512 static __m512i window(Bytes from, std::size_t at) {
-    at = std::min(at, from.size());
-    return _mm512_maskz_loadu_epi8(_bzhi_u64(~0ULL, std::min<std::size_t>(from.size() - at, 64)), from.data() + at);
-  }
-
-  /// Of the lowest sixteen bits that are set.
-  TALLYCAST_AVX512 static Lanes positions_of(std::uint64_t ones) {
-    constexpr std::int64_t kFirst = 0x0706050403020100;
-    constexpr std::int64_t kNext = 0x0808080808080808;
-    const __m512i all = kFirst + (kNext * __m512i{0, 1, 2, 3, 4, 5, 6, 7});
-    const __m512i chosen = _mm512_mask_compress_epi8(all, ones, all);
-    return Lanes(_mm512_maskz_cvtepu8_epi32(0xFFFF, _mm512_maskz_extracti32x4_epi32(0xF, chosen, 0)));
-  }
-
-  TALLYCAST_AVX512 static std::uint32_t sum_of(Lanes lanes) {
-    std::uint32_t sum = 0;
-    for (int lane = 0; lane < 16; ++lane) {
-      sum += lanes[lane];
-    }
-    return sum;
-  }
-
-  Lanes bytes_{};
-  Lanes packets_{};
-};
-
-[[gnu::flatten]] TALLYCAST_AVX512 bool read_avx512(Bytes block, KeyRange keys, Columns& out) {
-  VectorReader reader;
-  const bool valid = read_groups(block, keys, out, reader);
-  out.sum += reader.sum();
-  return valid;
-}
-
-#endif
-
-}  // namespace
+}  // namespace block
 
 bool decode_block(Bytes block, KeyRange keys, Columns& out, [[maybe_unused]] Instructions instructions) {
   out.size = 0;
@@ -227,12 +84,13 @@ bool decode_block(Bytes block, KeyRange keys, Columns& out, [[maybe_unused]] Ins
   if (block.empty()) {
     return true;
   }
-#ifdef TALLYCAST_AVX512
-  if (instructions == Instructions::kAvx512) {
-    return read_avx512(block, keys, out);
+#ifdef __x86_64__
+  if (instructions != Instructions::kPlain) {
+    return instructions == Instructions::kAvx512 ? block::decode_avx512(block, keys, out)
+                                                 : block::decode_avx2(block, keys, out);
   }
 #endif
-  return read_groups(block, keys, out, read_plain);
+  return block::read_groups(block, keys, out, block::read_plain);
 }
 
 }  // namespace tallycast

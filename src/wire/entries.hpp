@@ -8,8 +8,8 @@
 #include <span>
 
 #include "tallycast/types.hpp"
-#include "wire/avx512.hpp"
 #include "wire/bytes.hpp"
+#include "wire/instructions.hpp"
 #include "wire/small_counts.hpp"
 
 namespace tallycast {

@@ -6,7 +6,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   constexpr KeyRange kKeys{100, 70'000};
   static Totals totals(kKeys.end);
   const std::optional<std::vector<Entry>> decoded = rig::decode({data, size}, kKeys, Instructions::kPlain);
-  rig::require(decoded == rig::decode({data, size}, kKeys, best_instructions()));
+  for (const Instructions instructions : rig::every_instructions()) {
+    rig::require(decoded == rig::decode({data, size}, kKeys, instructions));
+  }
   rig::Sums sums;
   rig::Sums expected;
   for (const Entry& entry : decoded.value_or(std::vector<Entry>{})) {

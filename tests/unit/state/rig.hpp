@@ -91,15 +91,27 @@ inline Buffer block_of(std::span<const Entry> entries) {
   return block;
 }
 
-/// A block's entries, sorted.
+/// All that this processor has.
+inline std::vector<Instructions> every_instructions() {
+  std::vector all{Instructions::kPlain, Instructions::kAvx2, Instructions::kAvx512};
+  all.resize(raw(best_instructions()) + 1);
+  return all;
+}
+
+/// A block's entries, sorted. Aborts if their sum is not the one given.
 inline std::optional<std::vector<Entry>> decode(Bytes block, KeyRange keys, Instructions instructions) {
   static OwnColumns columns;
   if (!decode_block(block, keys, columns, instructions)) {
     return std::nullopt;
   }
   std::vector<Entry> entries(columns.size);
+  Counts sum;
   for (std::size_t index = 0; index < columns.size; ++index) {
     entries[index] = columns[index];
+    sum += entries[index].counts;
+  }
+  if (sum != columns.sum) {
+    std::abort();
   }
   std::ranges::stable_sort(entries, {}, &Entry::key);
   return entries;

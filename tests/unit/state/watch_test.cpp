@@ -150,7 +150,7 @@ TEST(Watch, PassesASteadyKeyAboutOnceAStepAtNearlyEvenIntervals) {
   }
 }
 
-TEST(Search, BothInstructionSetsFindExactlyTheEntriesAboveTheBarOrInTheFilter) {
+TEST(Search, AllInstructionSetsFindExactlyTheEntriesAboveTheBarOrInTheFilter) {
   for (std::uint64_t seed = 0; seed < 2000; ++seed) {
     rig::Random random(seed);
     std::vector<std::uint32_t> keys(Columns::kRoom);
@@ -174,7 +174,7 @@ TEST(Search, BothInstructionSetsFindExactlyTheEntriesAboveTheBarOrInTheFilter) {
         above.push_back(index);
       }
     }
-    for (const Instructions instructions : {Instructions::kPlain, best_instructions()}) {
+    for (const Instructions instructions : rig::every_instructions()) {
       Found found;
       search(slice, filter, bar, found, instructions);
       ASSERT_TRUE(std::ranges::equal(found.filtered.all(), filtered)) << seed;

@@ -10,12 +10,14 @@ namespace {
 
 constexpr KeyRange kAnyKey{0, kMaxKeys};
 
-/// Also checks that the plain and the vector decoder agree.
+/// Also checks that the plain and the vector decoders agree.
 std::optional<std::vector<Entry>> decoded(Bytes block, KeyRange keys) {
   // An exact copy lets a sanitizer see a read past either end.
   const Buffer exact(block.begin(), block.end());
   std::optional<std::vector<Entry>> entries = rig::decode(exact, keys, Instructions::kPlain);
-  EXPECT_EQ(entries, rig::decode(exact, keys, best_instructions()));
+  for (const Instructions instructions : rig::every_instructions()) {
+    EXPECT_EQ(entries, rig::decode(exact, keys, instructions));
+  }
   return entries;
 }
 
