@@ -11,7 +11,7 @@ namespace {
 constexpr std::size_t kMostBatch = std::size_t{1} << 20U;
 /// About a tenth of a millisecond.
 constexpr std::size_t kEntriesPerWork = 32'768;
-constexpr std::size_t kLookAhead = 256;
+constexpr std::size_t kLookAhead = 384;
 static_assert(kLookAhead <= EntryQueue::kSlack);
 constexpr std::size_t kMostFollowed = 512;
 /// A variable with few keys has few entries in a tick.
@@ -64,6 +64,7 @@ void Totals::add_queued(std::size_t most) const {
   for (const std::uint64_t end = std::min(queue_.end(), added_ + most); added_ < end;) {
     const auto [keys, counts, size] = queue_.slice(added_, std::min<std::uint64_t>(end - added_, EntryQueue::kPart));
     queue_.prefetch(added_ + EntryQueue::kReadAhead, true);
+#pragma GCC unroll 4
     for (std::size_t index = 0; index < size; ++index) {
       // Past the slice lie stale keys, which are harmless to prefetch.
       __builtin_prefetch(residuals + keys[index + kLookAhead], 0, 2);
