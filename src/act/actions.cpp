@@ -23,7 +23,7 @@ constexpr Duration kLongestStep = std::chrono::milliseconds(100);
 constexpr Duration kShortStep = std::chrono::milliseconds(5);
 /// How long a stop waits for scripts, and for each publish of the last records.
 constexpr Duration kStopGrace = std::chrono::seconds(1);
-/// How long notes outlast their saving. Other actors have the records by then, and an old copy of a folder has none.
+/// How long notes outlast their saving. Other actors have the records by then.
 constexpr Duration kNotesKeptFor = std::chrono::seconds(5);
 
 std::string_view host_of(const NodeSpec& node) {

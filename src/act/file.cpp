@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <system_error>
 
@@ -29,11 +30,10 @@ void write_each(std::span<const Write> writes, std::span<int> errors) {
     }
     const ssize_t written = write.at ? ::pwrite(write.fd, write.text.data(), write.text.size(), *write.at)
                                      : ::write(write.fd, write.text.data(), write.text.size());
-    if (written != std::ssize(write.text)) {
-      errors[i] = written < 0 ? errno : ENOSPC;
-      if (write.vital) {
-        return;
-      }
+    const int failure = written < 0 ? errno : ENOSPC;
+    errors[i] = written == std::ssize(write.text) ? 0 : failure;
+    if (errors[i] != 0 && write.vital) {
+      return;
     }
   }
 }
@@ -75,6 +75,8 @@ void write_together(std::span<Write> writes) {
   void* const memory = ::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   checked(memory == MAP_FAILED ? -1 : 0, "cannot map memory");
   const std::span errors(static_cast<int*>(memory), writes.size());
+  // The child may be killed alone, so a write counts as made only when it says so.
+  std::ranges::transform(writes, errors.begin(), [](const Write& write) { return write.fd < 0 ? 0 : ECANCELED; });
   // A limit on processes must not stop an action.
   if (!write_in_child(writes, errors)) {
     write_each(writes, errors);

@@ -28,7 +28,7 @@ struct Write {
   std::optional<off_t> at;
   /// If it fails, the writes after it are not made.
   bool vital = false;
-  /// The outcome: an errno value, or zero.
+  /// The outcome: an errno value, or zero. ECANCELED if it was not reached.
   int error = 0;
 };
 

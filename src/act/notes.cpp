@@ -1,6 +1,8 @@
 #include "act/notes.hpp"
 
 #include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <cstring>
 #include <fstream>
@@ -18,15 +20,24 @@ std::string contents_of(const std::filesystem::path& file) {
   return text.str();
 }
 
+/// Names the file itself, so that a copy put in its place is not believed. Its length is the same for every file.
+std::string header_of(const std::filesystem::path& file) {
+  static const std::string boot = contents_of("/proc/sys/kernel/random/boot_id");
+  struct statx status{};
+  ::statx(AT_FDCWD, file.c_str(), 0, STATX_INO | STATX_BTIME, &status);
+  return fmt::format("tallycast-action-notes 1 {}{:016x} {:016x}.{:08x}\n", boot, status.stx_ino,
+                     static_cast<std::uint64_t>(status.stx_btime.tv_sec), status.stx_btime.tv_nsec);
+}
+
 }  // namespace
 
-Notes::Notes(const std::vector<std::filesystem::path>& folders, std::size_t rank)
-    : header_("tallycast-action-notes 1 " + contents_of("/proc/sys/kernel/random/boot_id")) {
+Notes::Notes(const std::vector<std::filesystem::path>& folders, std::size_t rank) {
   for (const std::filesystem::path& folder : folders) {
     files_.push_back(folder.empty() ? folder : folder / "action-notes");
   }
   const bool current = read(rank).has_value();
   own_ = Descriptor(::open(files_.at(rank).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | (current ? 0 : O_TRUNC), 0640));
+  header_ = header_of(files_[rank]);
   if (!current && ::write(own_.fd(), header_.data(), header_.size()) != std::ssize(header_)) {
     own_ = {};
   }
@@ -70,12 +81,13 @@ void Notes::clear() { empty_ = empty_ || ::ftruncate(own_.fd(), std::ssize(heade
 
 std::optional<std::vector<Counts>> Notes::read(std::size_t rank) const {
   const std::string text = files_[rank].empty() ? "" : contents_of(files_[rank]);
-  if (!text.starts_with(header_)) {
+  const std::string header = header_of(files_[rank]);
+  if (!text.starts_with(header)) {
     return std::nullopt;
   }
-  std::vector<Counts> slots(std::min((text.size() - header_.size()) / sizeof(Counts), kBankSize));
+  std::vector<Counts> slots(std::min((text.size() - header.size()) / sizeof(Counts), kBankSize));
   for (std::size_t slot = 0; slot < slots.size(); ++slot) {
-    std::memcpy(&slots[slot], &text[header_.size() + slot * sizeof(Counts)], sizeof(Counts));
+    std::memcpy(&slots[slot], &text[header.size() + slot * sizeof(Counts)], sizeof(Counts));
   }
   return slots;
 }

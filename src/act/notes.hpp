@@ -32,7 +32,8 @@ class Notes {
   [[nodiscard]] std::optional<std::vector<Counts>> read(std::size_t rank) const;
   [[nodiscard]] Write entry(std::size_t slot, Counts counts) const;
 
-  /// The format's version and this boot of the host. Each slot's two counters follow, in the host's byte order.
+  /// The format's version, this boot of the host and the file's identity. Each slot's two counters follow, in the
+  /// host's byte order.
   std::string header_;
   std::vector<std::filesystem::path> files_;
   Descriptor own_;

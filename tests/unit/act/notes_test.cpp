@@ -64,6 +64,16 @@ TEST_F(Note, FromAnotherBootIsNotBelieved) {
   EXPECT_THAT(seen().records, testing::IsEmpty());
 }
 
+TEST_F(Note, FromAnOldCopyOfTheFolderIsNotBelieved) {
+  std::filesystem::copy(folder / "0", folder / "copy");
+  std::filesystem::remove_all(folder / "0");
+  std::filesystem::rename(folder / "copy", folder / "0");
+  EXPECT_THAT(seen().records, testing::IsEmpty());
+  const Notes next_life(folders, 0);
+  EXPECT_TRUE(seen().keeps_notes[0]);
+  EXPECT_THAT(seen().records, testing::IsEmpty());
+}
+
 TEST_F(Note, IsNotKeptWithoutAFolder) {
   Notes notes(folders, 2);
   View view;

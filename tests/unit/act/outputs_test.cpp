@@ -75,6 +75,19 @@ TEST_F(Output, AFileThatCannotBeWrittenIsReportedAndTriedAgain) {
   EXPECT_THAT(report.problems(), ElementsAre(HasSubstr("No such file")));
 }
 
+TEST_F(Output, AChildThatIsKilledHasNotDoneWhatItDidNotReach) {
+  const Descriptor log = open_to_append(folder / "log");
+  std::optional<PipeReader> reader(folder.pipe("pipe"));
+  const Descriptor pipe = open_pipe(folder / "pipe");
+  reader.reset();
+  // This thread does not block SIGPIPE, so the first write kills the child.
+  std::array writes{Write{.fd = pipe.fd(), .text = "command", .vital = true}, Write{.fd = log.fd(), .text = "line"}};
+  write_together(writes);
+  ASSERT_THAT(lines_of(folder / "log"), testing::IsEmpty());
+  EXPECT_NE(writes[0].error, 0);
+  EXPECT_NE(writes[1].error, 0);
+}
+
 TEST_F(Output, TheScriptGetsFourArgumentsInOrderAndNoShell) {
   settings.config.script.path = folder.script("a b;c", R"([ $4 = ban ] && sleep 0.1; cat >input; echo "$#: $*" >>log)");
   start("10.0.1.7");
