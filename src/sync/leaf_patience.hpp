@@ -1,4 +1,4 @@
-// How long a leaf may be silent before it is asked whether it still runs.
+// How long a leaf may be silent before it is taken for dead.
 #pragma once
 
 #include <algorithm>

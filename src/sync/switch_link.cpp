@@ -138,9 +138,6 @@ std::optional<RangeRequest> SwitchLink::observe(NodeId from, const Frame& frame,
 }
 
 void SwitchLink::hear_leaf(Time now) {
-  if (leaf_heard_ != kLongAgo && interest_ != Interest::kSavedOnly) {
-    patience_.on_silence(now - leaf_heard_, now);
-  }
   leaf_heard_ = now;
   leaf_attempts_ = 0;
 }
@@ -204,8 +201,10 @@ void SwitchLink::on_leaf_welcome(std::size_t leaf, const PartialWelcome& welcome
   if (welcome.run != run_ || sent > now) {
     return;
   }
+  // Only a slow answer shows a stall. A gap in the frames may be a switch's, this node's own, or a dead leaf's.
   if (leaf == home_leaf_) {
-    patience_.on_silence(now - sent, now);
+    const bool was_silent = sent == leaf_asked_ && now - sent > timeout();
+    patience_.on_silence(now - sent + (was_silent ? LeafPatience::kLeast : Duration{}), now);
   }
   if (sent < leaf_moved_at_) {
     return;
@@ -441,11 +440,12 @@ Time SwitchLink::poll_leaf(Time now) {
       expected =
           echoed_ > leaf_heard_ ? std::max(expected, echoed_) + LeafPatience::kLeast : expected + (2 * kHelloInterval);
     }
-    return expected + patience_.at(now);
+    return expected + LeafPatience::kLeast;
   };
   // This node may have been paused with the leaf, so the wait for an answer starts only when it has asked.
   const auto due = [&] {
-    return leaf_asked_ < silent_at() ? silent_at() : leaf_asked_ + (timeout() * (1 + std::min(leaf_attempts_, 4U)));
+    const Duration wait = patience_.at(now) - LeafPatience::kLeast + (timeout() * (1 + std::min(leaf_attempts_, 4U)));
+    return leaf_asked_ < silent_at() ? silent_at() : leaf_asked_ + wait;
   };
   if (now >= due() && leaf_asked_ < silent_at()) {
     leaf_asked_ = leaf_hello_due_ = now;

@@ -165,8 +165,7 @@ TEST(Storms, ALeafThatStallsStartsNone) {
   sim.await_convergence(true);
 }
 
-TEST(Storms, ACrowdStillLeavesADeadLeafInTimeForAFlood) {
-  Script sim(crowded_plan());
+void expect_flags_despite_a_dead_leaf(Script& sim) {
   sim.service.trust_all(sim.world.now());
   sim.flood(Key{0}, 1.15, 30ms, 20);
   sim.run_for(10ms);
@@ -174,6 +173,35 @@ TEST(Storms, ACrowdStillLeavesADeadLeafInTimeForAFlood) {
   sim.hosts.kill(kLeaf);
   sim.run_for(60ms);
   EXPECT_EQ(sim.service.figures.flags, kSubscribers);
+}
+
+TEST(Storms, ACrowdStillLeavesADeadLeafInTimeForAFlood) {
+  Script sim(crowded_plan());
+  expect_flags_despite_a_dead_leaf(sim);
+}
+
+TEST(Storms, ACrowdDoesNotTakeAnotherNodesPauseForAStallOfItsLeaf) {
+  for (const std::vector<NodeId>& nodes : {std::vector{kS0, kS1}, std::vector{kR1}}) {
+    Script sim(crowded_plan());
+    for (const bool paused : {true, false}) {
+      for (const NodeId node : nodes) {
+        sim.hosts.process(node).pause(paused);
+      }
+      sim.run_for(paused ? 150ms : 1s);
+    }
+    expect_flags_despite_a_dead_leaf(sim);
+  }
+}
+
+TEST(Storms, ACrowdDoesNotTakeAnEarlierDeathOfItsLeafForAStall) {
+  Script sim(crowded_plan());
+  for (int death = 0; death < 2; ++death) {
+    sim.hosts.kill(kLeaf);
+    sim.run_for(200ms);
+    sim.restart(kLeaf, Fate::kEmpty);
+    sim.run_for(500ms);
+  }
+  expect_flags_despite_a_dead_leaf(sim);
 }
 
 TEST(Storms, ANeighbourThatIsDeadOrCutOffHoldsNobodyUp) {
