@@ -58,7 +58,7 @@ def test_sixteen_replicas_flag_a_real_flood_that_none_sees_alone(up):
     # No replica has a window's allowance even in five windows, so none could flag alone, however late it ticks.
     for times in shares:
         most = max(bisect(times, time + longest_tick_us) - i for i, time in enumerate(times))
-        assert most < limit_pps * window_s
+        assert most < limit_pps * window_s and len(times) < 37_841 * 1.2 / 16
 
     cluster = up("--pcap", capture, "--threshold-pps", limit_pps, replicas=16, prefixes=[victim, A])
     for replica in cluster.replicas:
