@@ -7,11 +7,12 @@ import time
 from datetime import datetime
 
 from cluster import Cluster, Node
-from record import PACKET_BYTES, SHARED_KEY, Event, key_of, prefix_of
+from record import FIRST_FLOOD_KEY, SHARED_KEY, WIDE_KEYS, Event, key_of, packet_bytes, prefix_of
 
 NO_ANSWER = 0
 NOT_SENT = -1
 PATIENCE_S = 60
+WIDE_SHARE = 0.05
 
 
 class Connection:
@@ -64,12 +65,14 @@ class Clients:
     """A ledger is a key that one connection publishes to, one call after another, each with 1 packet and random bytes.
 
     Its total therefore says exactly which calls it holds. Each call also adds a packet to the key that all share.
+    Some add to many more shared keys, with counts of all widths, so that their updates have full blocks.
     """
 
     def __init__(self, cluster: Cluster, token: str, ledgers: range, rate: float, seed: int) -> None:
         self.cluster = cluster
         self.recorder = cluster.recorder
         self.token = token
+        self.first_ledger = ledgers.start
         self.random = random.Random(seed)
         count = len(cluster.replicas)
         each = len(ledgers) // count
@@ -103,26 +106,31 @@ class Clients:
 
     async def publish(self, connection: Connection, key: int) -> None:
         size = 1 + self.random.getrandbits(self.random.choice((11, 20, 33, 63)))
-        counts = [
-            {"prefix": prefix_of(key), "bytes": size, "packets": 1},
-            {"prefix": prefix_of(SHARED_KEY), "bytes": PACKET_BYTES, "packets": 1},
-        ]
+        shared = [(SHARED_KEY, 1)]
+        if self.random.random() < WIDE_SHARE:
+            widths = self.random.sample((0, 3, 8, 11), 2)
+            keys = self.random.sample(WIDE_KEYS, self.random.randint(1, len(WIDE_KEYS)))
+            shared += [(each, 1 + self.random.getrandbits(self.random.choice(widths))) for each in keys]
+        counts = [{"prefix": prefix_of(key), "bytes": size, "packets": 1}]
+        counts += [{"prefix": prefix_of(each), "bytes": n * packet_bytes(each), "packets": n} for each, n in shared]
         facts, answer = await connection.call("/v1/publish", json.dumps({"counts": counts}))
         acks = [[ack["epoch"], ack["topic"], ack["sequence"]] for ack in answer.get("acks", [])]
-        self.recorder.add("publish", **facts, key=key, bytes=size, acks=acks)
+        self.recorder.add("publish", **facts, key=key, bytes=size, shared=shared, acks=acks)
 
     def some_keys(self) -> list[int]:
         chosen = self.random.sample(self.used, min(8, len(self.used)))
-        return [SHARED_KEY] + [key for ledgers in chosen for key in ledgers[-2:]]
+        return [SHARED_KEY, self.random.choice(WIDE_KEYS)] + [key for ledgers in chosen for key in ledgers[-2:]]
 
     async def read_forever(self, node: Node) -> None:
         connection = Connection(node, self.token)
-        due = 0.0
+        due, serving = 0.0, False
         while True:
             await asyncio.sleep(0.005 if node in self.watched else min(0.1, self.gap_s))
             if node in self.watched or time.monotonic() > due:
                 due = time.monotonic() + self.random.uniform(0, self.gap_s)
-                await self.read(connection, self.some_keys())
+                if node in self.watched and node.process and not serving:
+                    await self.read_alerts(node, range(FIRST_FLOOD_KEY, self.first_ledger))
+                serving = bool(await self.read(connection, self.some_keys()))
 
     async def read(self, connection: Connection, keys: list[int]) -> Event | None:
         strict = self.random.random() < 0.1 and self.publishing
@@ -156,6 +164,13 @@ class Clients:
         ]
         self.recorder.add("alerts", **facts)
         return facts
+
+    async def life_of(self, node: Node) -> object:
+        """Waits until the node answers."""
+        async with asyncio.timeout(PATIENCE_S):
+            while "run" not in (status := (await self.call(node, "/v1/status"))[1]):
+                await asyncio.sleep(0.02)
+        return status["run"]
 
     async def wait_until_ready(self, nodes: list[Node]) -> None:
         deadline = time.monotonic() + PATIENCE_S

@@ -19,6 +19,8 @@ from record import Recorder
 
 CLONE_NEWNET = 0x40000000
 FIRST_SFLOW_PORT = 2000
+# A Register whose life is not zero. The offsets are those of docs/wire.md, in bits from the UDP header.
+ASKS_FOR_LIFE = "@th,232,8 17 @th,384,64 != 0"
 
 
 def enter_private_network() -> bool:
@@ -26,8 +28,8 @@ def enter_private_network() -> bool:
     if not shutil.which("nft") or ctypes.CDLL(None).unshare(CLONE_NEWNET) != 0:
         return False
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    rules = "add table ip faults; add chain ip faults cuts { type filter hook input priority 0; }"
-    subprocess.run(["nft", rules], check=True)
+    chains = [f"add chain ip faults {name} {{ type filter hook input priority 0; }}" for name in ("cuts", "lives")]
+    subprocess.run(["nft", "; ".join(["add table ip faults", *chains])], check=True)
     return True
 
 
@@ -92,6 +94,10 @@ def create(options: Namespace, prefixes: list[str], limit_pps: int) -> list[Node
             raise SystemExit(f"{setting} names no tuning key")
     for replica in range(options.replicas):
         text += f'\n[[input]]\nreplicas = [{replica}]\nsflow = "127.0.0.1:{FIRST_SFLOW_PORT + replica}"\n'
+    for node in nodes:
+        if options.leaf_hosts and options.leaves and node.role in ("leaf", "replica"):
+            host = f"127.0.1.{1 + node.id % options.leaves}"
+            text = text.replace(f'address = "127.0.0.1:{node.port}"', f'address = "{host}:{node.port}"')
     path.write_text(text)
     for node in nodes:
         replace_folder(node.data, None)
@@ -167,14 +173,13 @@ class Cluster:
             for report in re.findall(r"SUMMARY: \w+Sanitizer.*", node.log.read_text(errors="replace")):
                 self.note(node, "crash", report=report)
 
-    async def cut(self, senders: list[Node], receivers: list[Node], percent: int = 100) -> None:
-        """Drops datagrams in one direction. HTTP and sFlow still pass."""
+    async def cut(self, senders: list[Node], receivers: list[Node], only: str = "", chain: str = "cuts") -> None:
+        """Drops datagrams in one direction: all, or `only` those that nft matches. HTTP and sFlow still pass."""
         source, target = (",".join(str(node.port) for node in side) for side in (senders, receivers))
-        share = f"numgen random mod 100 < {percent}" if percent < 100 else ""
-        await self.firewall(f"add rule ip faults cuts udp sport {{{source}}} udp dport {{{target}}} {share} drop")
+        await self.firewall(f"add rule ip faults {chain} udp sport {{{source}}} udp dport {{{target}}} {only} drop")
 
-    async def heal(self) -> None:
-        await self.firewall("flush chain ip faults cuts")
+    async def heal(self, chain: str = "") -> None:
+        await self.firewall(f"flush chain ip faults {chain}" if chain else "flush table ip faults")
 
     async def firewall(self, command: str) -> None:
         await asyncio.to_thread(subprocess.run, ["nft", command], check=True)

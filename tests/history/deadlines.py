@@ -76,6 +76,7 @@ def check_alert_times(history: History, _: Facts) -> Iterator[Finding]:
 
 
 def check_false_alerts(history: History, _: Facts) -> Iterator[Finding]:
+    """A false alert is a wrong answer, however slow the machine is."""
     first_ledger = next(iter(history("setup")))["first_ledger"]
     seen = set()
     for answer in history("alerts"):
@@ -84,7 +85,7 @@ def check_false_alerts(history: History, _: Facts) -> Iterator[Finding]:
             if not FIRST_FLOOD_KEY <= alert["key"] < first_ledger and identity not in seen:
                 seen.add(identity)
                 evidence = f"replica {answer['replica']} flagged key {alert['key']} at {alert['peak_pps']:.0f} pps"
-                yield Finding("P8 false alert", alert["started"], evidence, "late")
+                yield Finding("P8 false alert", alert["started"], evidence)
 
 
 def check_convergence(history: History, _: Facts) -> Iterator[Finding]:

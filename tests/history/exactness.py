@@ -9,9 +9,10 @@ from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from itertools import accumulate
 from typing import NamedTuple
 
-from record import PACKET_BYTES, SHARED_KEY, Event, History
+from record import CROWD_KEY, Event, History, packet_bytes
 
 FRESH_MS = 20
 SILENT_S = 1  # The protocol's 300 ms, with room for updates that were on their way.
@@ -45,10 +46,39 @@ class Ledger:
         if call["status"] == 200:
             self.saved_at.append(call["t1"])
             self.saved_count.append(len(self.sent))
-            self.topics.update(topic for _, topic, _ in call["acks"])
+            if len(call["shared"]) == 1:
+                self.topics.update(topic for _, topic, _ in call["acks"])
 
     def saved_before(self, t: float) -> int:
         return self.saved_count[bisect_left(self.saved_at, t)]
+
+
+class Pool:
+    """The calls to a key that all publishers share, with their packets, except those that were refused."""
+
+    def __init__(self, calls: list[tuple[Event, int]]) -> None:
+        self.calls = calls
+        self.sent = self.running_sums((call["t0"], packets) for call, packets in calls)
+        self.saved = self.running_sums((call["t1"], packets) for call, packets in calls if call["status"] == 200)
+
+    @staticmethod
+    def running_sums(timed: Iterator[tuple[float, int]]) -> tuple[list[float], list[int]]:
+        ordered = sorted(timed)
+        return [t for t, _ in ordered], [0, *accumulate(packets for _, packets in ordered)]
+
+    def sent_before(self, t: float) -> int:
+        return self.sent[1][bisect_left(self.sent[0], t)]
+
+    def saved_before(self, t: float) -> int:
+        return self.saved[1][bisect_left(self.saved[0], t)]
+
+    def can_settle_at(self, total: int, t: float) -> bool:
+        """Whether the calls that were saved before `t`, and any of the others made by then, add up to `total`."""
+        sums = 1 << self.saved_before(t)  # One bit for each sum that is possible.
+        for call, packets in self.calls:
+            if call["t0"] < t and not (call["status"] == 200 and call["t1"] < t):
+                sums |= sums << packets
+        return bool(sums >> total & 1)
 
 
 class Facts:
@@ -57,14 +87,16 @@ class Facts:
     def __init__(self, history: History) -> None:
         self.ledgers: dict[int, Ledger] = {}
         latest: dict[int, int] = {}
+        shared: dict[int, list[tuple[Event, int]]] = defaultdict(list)
         for call in history("publish"):
             if call["key"] not in self.ledgers:
                 self.ledgers[call["key"]] = Ledger(call["replica"], earlier=latest.get(call["replica"]))
                 latest[call["replica"]] = call["key"]
             if call["status"] in (200, *UNKNOWN):
                 self.ledgers[call["key"]].add(call)
-        self.sent = sorted(t for ledger in self.ledgers.values() for t in ledger.sent)
-        self.saved_at = sorted(t for ledger in self.ledgers.values() for t in ledger.saved_at)
+                for key, packets in call["shared"]:
+                    shared[key].append((call, packets))
+        self.pools = [Pool(shared[key]) for key in range(CROWD_KEY)]
         self.started = {(e["node"], e["life"]): e["t"] for e in history("node") if e["action"] == "start"}
         self.down: dict[str, list[Span]] = {node: [] for node, _ in self.started}
         since: dict[str, float] = {}
@@ -86,14 +118,14 @@ class Facts:
         return [self.down_until(node, t0) > t1 for node in self.down if node.startswith(role)]
 
     def saved_before(self, key: int, t: float) -> int:
-        if key == SHARED_KEY:
-            return bisect_left(self.saved_at, t)
+        if key < CROWD_KEY:
+            return self.pools[key].saved_before(t)
         return self.ledgers[key].saved_before(t) if key in self.ledgers else 0
 
 
 def wrong_sum(facts: Facts, key: int, size: int, packets: int, t: float) -> bool:
-    if key == SHARED_KEY:
-        return packets > bisect_left(facts.sent, t) or size != packets * PACKET_BYTES
+    if key < CROWD_KEY:
+        return packets > facts.pools[key].sent_before(t) or size != packets * packet_bytes(key)
     ledger = facts.ledgers.get(key) or Ledger(-1)
     return packets > bisect_left(ledger.sent, t) or size != ledger.sums[packets]
 
@@ -107,8 +139,8 @@ def check_totals(facts: Facts, read: Event, first_ledger: int) -> Iterator[tuple
         owed["P4 age"] = given - read["age_ms"] / 1000
     seen = {key: packets for key, _, packets in read["totals"]}
     for key, size, packets in read["totals"]:
-        if SHARED_KEY < key < first_ledger:
-            if size != packets * PACKET_BYTES:
+        if CROWD_KEY <= key < first_ledger:
+            if size != packets * packet_bytes(key):
                 yield "P1 sum", f"key {key} has {size} bytes for {packets} packets"
             continue
         if wrong_sum(facts, key, size, packets, read["t1"]):
@@ -124,7 +156,7 @@ def check_order_of_lives(facts: Facts, seen: dict[int, int]) -> Iterator[tuple[s
         ledger = facts.ledgers.get(key)
         if packets and ledger and ledger.earlier is not None and ledger.earlier in seen:
             earlier = facts.ledgers[ledger.earlier]
-            if ledger.topics == earlier.topics and seen[ledger.earlier] < earlier.saved_count[-1]:
+            if ledger.topics and ledger.topics == earlier.topics and seen[ledger.earlier] < earlier.saved_count[-1]:
                 yield "P2 lives", f"key {key} has begun, but key {ledger.earlier} lacks saved calls"
 
 
@@ -157,6 +189,18 @@ def check_reads(history: History, facts: Facts) -> Iterator[Finding]:
                 before[key] = (packets, read["t1"])
             elif packets < most and when < read["t0"]:
                 yield Finding("P1 never falls", read["t0"], f"{who}: key {key} fell from {most} to {packets}")
+
+
+def check_early_flags(history: History, _: Facts) -> Iterator[Finding]:
+    """A replica that refuses a plain read has not caught up, so it cannot have listed its alerts before."""
+    listed: dict[tuple[int, int], float] = {}
+    for answer in history("alerts"):
+        if answer["status"] == 200:
+            listed.setdefault((answer["replica"], answer["life"]), answer["t1"])
+    for read in history("read"):
+        run = (read["replica"], read["life"])
+        if read["status"] == 503 and not read["require_fresh"] and listed.get(run, math.inf) < read["t0"]:
+            yield Finding("P5 flags", read["t0"], f"replica {run[0]}, life {run[1]} listed alerts before catching up")
 
 
 def check_silence(history: History, facts: Facts) -> Iterator[Finding]:
@@ -192,6 +236,8 @@ def check_settled_totals(history: History, facts: Facts) -> Iterator[Finding]:
             saved = facts.saved_before(key, settle["t"])
             if packets < saved:
                 yield Finding("P6 saved is kept", settle["t"], f"{settle['during']}: key {key}: {packets} of {saved}")
+            elif key < CROWD_KEY and not facts.pools[key].can_settle_at(packets, settle["t"]):
+                yield Finding("P1 sum", settle["t"], f"key {key}: no choice of the unknown calls gives {packets}")
             if key in flooded and packets > flooded[key]["packets"]:
                 yield Finding("P1 sum", settle["t"], f"key {key} has {packets} of {flooded[key]['packets']} packets")
 
@@ -201,5 +247,5 @@ def check_processes(history: History, facts: Facts) -> Iterator[Finding]:
         stopped_badly = event["action"] == "stop" and event["code"] not in (0, 1, -event["signal"])
         if event["action"] in ("crash", "stuck") or stopped_badly:
             yield Finding("stays up", event["t"], str(event))
-    if not list(history("end")) or not facts.saved_at:
+    if not list(history("end")) or not any(ledger.saved_at for ledger in facts.ledgers.values()):
         yield Finding("makes progress", max(facts.started.values()), "the run did not finish, or saved nothing")

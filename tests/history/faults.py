@@ -6,7 +6,7 @@ import signal
 import time
 from collections.abc import Awaitable, Callable
 
-from cluster import Node, replace_folder
+from cluster import ASKS_FOR_LIFE, Node, replace_folder
 from probes import Probes
 
 DISKS = ("kept", "old", "empty")
@@ -40,6 +40,10 @@ class Faults:
             self.death_during_pause,
             self.partition,
             self.heavy_loss,
+            self.link_lost,
+            self.narrow_link,
+            self.leaf_stutters,
+            self.dead_run_turns_up,
             self.mixture,
         )
         return {fault.__name__: fault for fault in faults}
@@ -214,8 +218,61 @@ class Faults:
 
     async def heavy_loss(self) -> None:
         self.some_replicas()
-        await self.cluster.cut(self.cluster.nodes, self.cluster.nodes, self.random.choice((5, 20, 50)))
+        share = f"numgen random mod 100 < {self.random.choice((5, 20, 50))}"
+        await self.cluster.cut(self.cluster.nodes, self.cluster.nodes, share)
         await self.hold(2)
+
+    async def link_lost(self) -> None:
+        """One switch still works, but no longer reaches one leaf or, with no leaves, some replicas."""
+        cluster = self.cluster
+        switch, replicas = cluster.switches[self.random.choice((0, 0, 1))], self.some_replicas()
+        deaf = [self.random.choice(cluster.leaves)] if cluster.leaves else replicas
+        await self.probes.flood(f"{self.name}, as it is cut", cluster.replicas, fault=cluster.cut([switch], deaf))
+        await self.probes.flood(f"{self.name}, once it is cut", cluster.replicas)
+        await self.hold(1.5)
+
+    async def narrow_link(self) -> None:
+        """All that goes to one leaf and its replicas from elsewhere shares a link that is too narrow."""
+        cluster = self.cluster
+        inside = self.some_replicas()
+        if cluster.leaves:
+            leaf = self.random.choice(cluster.leaves)
+            inside = [leaf, *cluster.replicas[leaf.id :: len(cluster.leaves)]]
+        rate = self.random.choice((3, 10)) * len(cluster.replicas)
+        outside = [node for node in cluster.nodes if node not in inside]
+        await cluster.cut(outside, inside, f"limit rate over {rate} kbytes/second")
+        await self.hold(4)
+
+    async def leaf_stutters(self) -> None:
+        for leaf in self.random.sample(self.cluster.leaves, min(1, len(self.cluster.leaves))) * 6:
+            await self.cluster.pause([leaf])
+            await self.hold(0.1)
+            await self.cluster.start([leaf])
+            await self.hold(0.2)
+
+    async def dead_run_turns_up(self) -> None:
+        """Two runs of a replica die registered at one witness only. The next run hears of them during a flood."""
+        cluster = self.cluster
+        replica = self.some_replicas()[0]
+        lone, *others = self.random.sample(cluster.witnesses, 3)
+        if replica in self.survivors:
+            return
+        await cluster.cut([lone], [node for node in cluster.nodes if node is not replica])
+        await cluster.cut([replica], others, ASKS_FOR_LIFE, "lives")
+        for _ in range(2):
+            await self.kill([replica], "empty")
+            await cluster.start([replica])
+            await self.clients.life_of(replica)
+            await asyncio.sleep(0.1)
+        await self.kill([replica], "empty")
+        await self.isolate([lone])
+        await cluster.heal("lives")
+        await cluster.start([replica])
+        await self.clients.wait_until_ready([replica])
+        before = await self.clients.life_of(replica)
+        await self.hold(0.5)
+        await self.probes.flood(self.name, cluster.replicas, fault=cluster.heal())
+        cluster.recorder.add("outranked", before=before, after=await self.clients.life_of(replica))
 
     async def mixture(self) -> None:
         """Overlapping faults on any nodes. One witness alone may lose its disk."""

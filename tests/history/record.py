@@ -8,13 +8,19 @@ from typing import Any, TextIO
 Event = dict[str, Any]
 History = Callable[[str], Iterable[Event]]  # The events of one kind, in the order in which they ended.
 
-VERSION = 1
+VERSION = 2
 
-# Keys are numbered, and each stands for one /24. Floods and then ledgers follow these two.
+# Keys are numbered, and each stands for one /24. Floods and then ledgers follow these.
 SHARED_KEY = 0
-CROWD_KEY = 1
-FIRST_FLOOD_KEY = 2
-PACKET_BYTES = 100  # Of every packet that is not for a ledger.
+WIDE_KEYS = range(1, 257)
+CROWD_KEY = WIDE_KEYS.stop
+FIRST_FLOOD_KEY = CROWD_KEY + 1
+PACKET_BYTES = 100  # Of every packet of the crowd or a flood.
+
+
+def packet_bytes(key: int) -> int:
+    """Of every packet for a key that is not a ledger."""
+    return PACKET_BYTES + 5 * key * (key in WIDE_KEYS)
 
 
 def prefix_of(key: int) -> str:

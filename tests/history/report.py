@@ -10,6 +10,7 @@ from record import Event, History
 
 CHECKS = (
     exactness.check_reads,
+    exactness.check_early_flags,
     exactness.check_silence,
     exactness.check_publishes,
     exactness.check_settled_totals,
@@ -47,6 +48,8 @@ def print_coverage(history: History) -> None:
     print("publishes:", tally(Counter(outcomes.get(call["status"], "other") for call in history("publish"))))
     print("reads:", tally(Counter(map(read_outcome, history("read")))))
     print("comparisons of all replicas:", sum(1 for _ in history("settle")))
+    outranked = [event["before"] != event["after"] for event in history("outranked")]
+    print(f"replicas that took a new life while running: {sum(outranked)} of {len(outranked)} tries")
     floods = list(history("flood"))
     offered = list(filter(deadlines.offered_as_planned, floods))
     delays = [deadlines.flagged_at(a, f["key"]) - f["slots"][0] for f in offered for a in f["late"]]

@@ -32,6 +32,7 @@ def parse_options() -> argparse.Namespace:
     add("--seconds", type=float, default=60, help="how long new faults are begun")
     add("--counters-start", type=int, default=0, help="where sequence and update numbers start")
     add("--leaves", type=int, default=2, help="as for `tallycast up`")
+    add("--leaf-hosts", action="store_true", help="give each leaf and its replicas a loopback address of their own")
     add("--topics", type=int, default=16, help="as for `tallycast up`")
     add("--registers", type=int, default=12, help="as for `tallycast up`; the default forces evictions")
     add("--loss", type=float, default=0, help="as for `tallycast up`")
@@ -39,7 +40,7 @@ def parse_options() -> argparse.Namespace:
     add("--rate", type=float, default=400, help="the most publishes a second, over all replicas")
     add("--faults", help="names from faults.py, with commas; each runs at least once")
     add("--survivors-after", type=float, metavar="SECONDS", help="from then on, node 0 of each role is never killed")
-    add("--no-deadlines", action="store_true", help="report breaches of time bounds without failing")
+    add("--no-deadlines", action="store_true", help="report missed time bounds without failing")
     options = parser.parse_args()
     if not 2 <= options.replicas <= 400 or not 0 <= options.seconds <= 3600 or options.rate <= 0:
         parser.error("--replicas is from 2 to 400, --seconds is at most 3600, and --rate is above 0")

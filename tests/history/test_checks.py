@@ -5,10 +5,12 @@ from collections import defaultdict
 from collections.abc import Callable
 from typing import Any
 
-from record import CROWD_KEY, FIRST_FLOOD_KEY, SHARED_KEY, Event
+from record import CROWD_KEY, FIRST_FLOOD_KEY, SHARED_KEY, WIDE_KEYS, Event, packet_bytes
 from report import find
 
-OLD, NEW = 10, 11  # The ledgers of replica 0's first and second life.
+OLD, NEW = 400, 401  # The ledgers of replica 0's first and second life.
+WIDE = WIDE_KEYS[0]
+WIDE_CALLS = (2, 4, 8)  # The calls with these bytes add as many packets to the wide key.
 NODES = ("switch 0", "witness 0", "witness 1", "witness 2", "replica 0", "replica 1")
 
 Events = dict[str, list[Event]]
@@ -20,7 +22,12 @@ def node(name: str, action: str, t: float, life: int = 1, **more: Any) -> Event:
 
 def publish(key: int, t: float, size: int, status: int) -> Event:
     acks = [["epoch", 0, size]] if status == 200 else []
-    return {"replica": 0, "key": key, "t0": t, "t1": t + 0.01, "bytes": size, "status": status, "acks": acks}
+    counts = {"key": key, "bytes": size, "shared": [[SHARED_KEY, 1]] + [[WIDE, size]] * (size in WIDE_CALLS)}
+    return {"replica": 0, "t0": t, "t1": t + 0.01, "status": status, "acks": acks, **counts}
+
+
+def wide(packets: int) -> list[list[int]]:
+    return [[WIDE, packets * packet_bytes(WIDE), packets]]
 
 
 def read(t: float, old: tuple[int, int], new: tuple[int, int] = (0, 0), **more: Any) -> Event:
@@ -32,7 +39,7 @@ def read(t: float, old: tuple[int, int], new: tuple[int, int] = (0, 0), **more: 
 
 def alerts(t: float, started: float | None, key: int = FIRST_FLOOD_KEY) -> Event:
     raised = [{"key": key, "started": started, "peak_pps": 1}] if started else []
-    return {"replica": 1, "t0": t, "status": 200, "alerts": raised}
+    return {"replica": 1, "life": 1, "t0": t, "t1": t + 0.001, "status": 200, "alerts": raised}
 
 
 def right_history() -> Events:
@@ -107,6 +114,10 @@ CASES: dict[str, tuple[str, list[Callable[[Events], None]]]] = {
     "bytes come without their packet": ("breach P1 sum", [add("read", read(10, (11, 2), (16, 1)))]),
     "a call counts before it is made": ("breach P1 sum", [add("read", read(1.5, (3, 2)))]),
     "the shared key has too much": ("breach P1 sum", [change("read", totals=[[SHARED_KEY, 500, 5]])]),
+    "an unknown wide call is applied": ("", [change("settle", totals=wide(10))]),
+    "a wide call counts twice": ("breach P1 sum", [change("settle", totals=wide(4))]),
+    "a wide call loses bytes": ("breach P1 sum", [change("read", totals=[[WIDE, 200, 2]])]),
+    "a fresh answer lacks a wide call": ("breach P4 age", [change("read", totals=wide(0))]),
     "a flood counts twice": ("breach P1 sum", [change("settle", totals=[[FIRST_FLOOD_KEY, 12000, 120]])]),
     "a flood loses bytes": ("breach P1 sum", [change("read", totals=[[FIRST_FLOOD_KEY, 150, 2]])]),
     "a total falls": ("breach P1 never falls", [add("read", read(10, (3, 2), **STALE))]),
@@ -129,6 +140,7 @@ CASES: dict[str, tuple[str, list[Callable[[Events], None]]]] = {
         "breach P5 caught up",
         [add("read", read(7.1, (1, 1), replica=0, life=2, **STALE))],
     ),
+    "alerts before catching up": ("breach P5 flags", [add("read", read(22, (0, 0), status=503, fresh=False))]),
     "saved on one witness": ("breach P6 false save", [paused(7.5, 8.5, "witness 0", "witness 2")]),
     "saved with no switch": ("breach P6 false save", [paused(7.5, 8.5, "switch 0")]),
     "all lose a saved call": ("breach P6 saved is kept", [change("settle", totals=[[OLD, 1, 1]])]),
@@ -140,7 +152,7 @@ CASES: dict[str, tuple[str, list[Callable[[Events], None]]]] = {
     "late, for want of a core": ("starved P8 in 50 ms", [SLOW_FLAG, change("flood", waits={"replica 1": 0.03})]),
     "later than its wait explains": ("late P8 in 50 ms", [SLOW_FLAG, change("flood", waits={"replica 1": 0.005})]),
     "an alert is backdated": ("late P8 true time", [change("flood", early=[alerts(20.05, None)])]),
-    "a crowd is flagged": ("late P8 false alert", [add("alerts", alerts(22, 21.5, CROWD_KEY))]),
+    "a crowd is flagged": ("breach P8 false alert", [add("alerts", alerts(22, 21.5, CROWD_KEY))]),
     "a node crashes": ("breach stays up", [add("node", node("switch 0", "crash", 40, code=-11))]),
     "a node crashes as it stops": ("breach stays up", [add("node", node("switch 0", "stop", 40, signal=15, code=-6))]),
     "a read fails": ("breach HTTP status", [change("read", status=500)]),
