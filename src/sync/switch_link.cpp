@@ -203,8 +203,9 @@ void SwitchLink::on_leaf_welcome(std::size_t leaf, const PartialWelcome& welcome
   }
   // Only a slow answer shows a stall. A gap in the frames may be a switch's, this node's own, or a dead leaf's.
   if (leaf == home_leaf_) {
-    const bool was_silent = sent == leaf_asked_ && now - sent > timeout();
-    patience_.on_silence(now - sent + (was_silent ? LeafPatience::kLeast : Duration{}), now);
+    const Duration awaited = looked_at_ - sent;
+    const bool was_silent = sent == leaf_asked_ && awaited >= timeout();
+    patience_.on_silence(awaited + (was_silent ? LeafPatience::kLeast : Duration{}), now);
   }
   if (sent < leaf_moved_at_) {
     return;
@@ -432,6 +433,7 @@ Time SwitchLink::poll_leaf(Time now) {
   if (leaf_moved_at_ == kLongAgo) {
     leaf_moved_at_ = now;
   }
+  looked_at_ = context_->backlogged ? looked_at_ : now;
   // A leaf that brings nothing is asked. If it answers, the delay is further up, and another leaf would share it.
   const auto silent_at = [&] {
     Time expected = std::max({leaf_heard_, leaf_answered_, leaf_moved_at_});

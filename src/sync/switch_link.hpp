@@ -149,6 +149,8 @@ class SwitchLink {
   /// When it was last asked because of its silence, and when it last answered any Hello.
   Time leaf_asked_ = kLongAgo;
   Time leaf_answered_ = kLongAgo;
+  /// When this node had last read all that had come. An answer may have lain unread since.
+  Time looked_at_ = kLongAgo;
   Time leaf_moved_at_ = kLongAgo;
   Time leaf_hello_due_ = kLongAgo;
   Time comparison_due_ = kLongAgo;

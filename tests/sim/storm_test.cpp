@@ -193,6 +193,20 @@ TEST(Storms, ACrowdDoesNotTakeAnotherNodesPauseForAStallOfItsLeaf) {
   }
 }
 
+TEST(Storms, ACrowdDoesNotBlameItsLeafForAnAnswerThatLayUnread) {
+  Script sim(crowded_plan());
+  const Fabric::RuleId asleep =
+      sim.fabric.drop(from({kLeaf}) & to({kR1}) & of_kind({Kind::kWelcome}) & [&sim](const Packet& /*packet*/) {
+        sim.hosts.process(kR1).pause(true);
+        return false;
+      });
+  sim.run_for(250ms);
+  sim.fabric.lift(asleep);
+  sim.hosts.process(kR1).pause(false);
+  sim.run_for(1s);
+  expect_flags_despite_a_dead_leaf(sim);
+}
+
 TEST(Storms, ACrowdDoesNotTakeAnEarlierDeathOfItsLeafForAStall) {
   Script sim(crowded_plan());
   for (int death = 0; death < 2; ++death) {
