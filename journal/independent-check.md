@@ -104,3 +104,38 @@ flag the victim alone, and that the totals are exact. It now also holds each rep
 But it applies that share of 24 s to the peak of 20 ms, so it assumes an even split in time and would pass a burst that
 went mostly through one replica. The old product of share and peak would have reacted to such a burst, but was no true
 rate either. A direct test would bound each replica's busiest 20 ms.
+
+## Repeated for 0.2.0
+
+The decoder, the repair path, failover and the registration of lives had been rewritten. A model that wrote none of that read
+the changes and audited the checker, which passed as it stood (100 replicas, seed 2101) but could not reach much of the new code.
+
+| blind spot | added |
+| --- | --- |
+| Every update had two entries, so the vector decoders never filled a register. | Wide calls. Shared totals must equal the saved calls plus some subset of the unknown ones. |
+| All nodes had one address, so there was no crowd and no snapshot from a neighbour. | `--leaf-hosts` |
+| No fault cut one link, narrowed one, or made a running replica take a new life. | Four faults. The report counts the new lives, since a fault that never strikes proves nothing. |
+| Flags were not held to P5, and `--no-deadlines` passed a false alert. | A check, and a `BREACH`. |
+
+| replicas | options | seed | saved | reads answered | flags raised | most | findings |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 100 | 4 leaf hosts, six kinds of fault | 2102 | 14,752 | 34,138 | 2,100 of 2,100 | 101 ms | 1 late and 17 starved, at a leaf's death |
+| 100 | No leaves | 2103 | 16,516 | 49,893 | 1,554 of 1,554 | 28 ms | none |
+| 100 | 2 leaves | 2104 | 18,342 | 52,491 | 2,384 of 2,384 | 26 ms | none |
+| 100 | 4 leaf hosts, 2% loss, small rings | 2105 | 17,438 | 46,811 | 2,544 of 2,544 | 27 ms | none |
+| 100 | 2 leaf hosts, before the first fix | 2106 | 4,584 | 15,468 | 1,400 of 1,400 | 109 ms | 50 late |
+| 100 | The same, after it | 2106 | 4,609 | 15,469 | 1,400 of 1,400 | 53 ms | 1 starved |
+| 200 | 8 leaf hosts, before the second fix | 2107 | 15,954 | 47,014 | 3,968 of 3,968 | 117 ms | 18 late |
+| 200 | The same, after it | 2107 | 15,853 | 46,938 | 3,768 of 3,768 | 28 ms | none |
+
+No run had a wrong total, age, stamp or alert. The late flags all came from a crowd's patience with its leaf. The first run
+looked like the documented edge, since leaves had been paused. But the code took any gap in the frames for a stall: an outage of
+the switches, the replica's own pause, or an earlier death of the leaf. The first fix learns only from the time that the leaf
+takes to answer. That was not enough. With 200 replicas, flags were late after a leaf that had never been paused, 22 s after all
+nodes had started at once. An answer that lies unread in a starved replica's socket also looks slow, and the simulator
+confirmed that this is enough. The second fix counts only up to the replica's last look at its socket. The edge itself remains: a
+leaf that really stalled in the last minute or two, and then dies, makes its crowd miss the 50 ms.
+
+Reading found two faults in actions, which [outside-assumptions.md](outside-assumptions.md) describes. Every changed test was
+compared with the one before it. One was weaker: the test of the real flood had lost its bound of 7.5% on each replica's share,
+which its check of the peaks still relied on. It has it again.

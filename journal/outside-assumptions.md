@@ -55,6 +55,18 @@ speed of this path was not measured; a cluster should still have an MTU of 1,500
 | `EVP_Cipher` is a plain way to encrypt a block. | Applications should not use it. | See [signatures.md](signatures.md). |
 | The ExaBGP pipe can live in `/run/exabgp`. | Debian's unit makes that folder with mode 0750 for its own user, and systemd removes it at each stop. | The pipe needs a path outside it. |
 
+### The child that writes an action
+
+`vfork(2)` says that the parent also wakes when the child ends "abnormally, after delivery of a fatal signal". The code
+started from "no error" for each write and did not look at how the child ended. A child that was killed alone therefore left
+an action recorded as done that never was. Each write now counts as not made until the child says otherwise. The test lets
+`SIGPIPE` kill it.
+
+The notes that the child writes were believed in any file with this boot's id. They are dropped 5 s after the last record is
+saved, but a backup taken sooner, or while actions keep coming, has them. Put back, it would claim a route that had long been
+withdrawn, and the next attack on that prefix would get none. The header now has the file's inode and birth time. Expiry by
+age was the other choice, but a note must last as long as an outage does.
+
 ## Beliefs that held
 
 | subject | checked |
@@ -66,6 +78,11 @@ speed of this path was not measured; a cluster should still have an MTU of 1,500
 | `EINTR` on sockets | Sends and receives never block. An interrupted `ppoll` is one more turn of the loop. |
 | `fdatasync`, `rename` | `fdatasync` covers a file's size. A checkpoint is synced, renamed, and its folder synced before any log is deleted. A failed sync is never retried. |
 | OpenSSL's GCM | The tags equal those of the documented interface. |
+| intel-ipsec-mb 1.3, tags | Its SSE, AVX, AVX2 and AVX-512 managers each gave OpenSSL's tag for 1 to 1,472 bytes, with data, nonce and tag against unmapped pages. |
+| The same, threads | Its README and header say nothing on sharing a manager. The direct calls are not given it, and four threads left its bytes unchanged. Each call does store to one global error word, which only the start-up reads. |
+| The same, alignment | The header aligns `gcm_key_data` only if `LINUX` is defined. It is not, so `alignof` is 1, and the code's own `alignas(64)` is needed. |
+| The same, errors | A failed self-test shows in `imb_get_errno`, which is checked. A direct call returns nothing, and fails only for a null pointer or a length out of range. A null plaintext of length 0 passes its checks. |
+| A second socket on a node's address | `udp(7)`: a connected socket may still name other destinations. Both sockets need `SO_REUSEADDR` only at `bind`. Between that and `connect` the second can be given others' datagrams, which are lost; this happens only at start. |
 | libpcap | 0 from `pcap_next_ex` means no frame yet, and `PCAP_ERROR_BREAK` the end of a file. Positive results of `pcap_activate` are warnings. `ps_ifdrop` may always be 0, so no drops is not proof of none. |
 | sFlow | A frame's length includes the checksum and whatever else was stripped, and the parser subtracts that. This was read in other implementations' quotations of the version 5 text, not in the original. |
 | ExaBGP 4.2.21 | It answers each command unless `api.ack` is off, and nothing here reads answers. The manual turns it off. |
@@ -75,4 +92,9 @@ speed of this path was not measured; a cluster should still have an MTU of 1,500
 - A disk that reports a sync has kept the data. No test cuts real power.
 - Reserving the spool's blocks keeps a full disk from faulting a write to its mapping. On a copy-on-write file system that may
   not hold, and the replica would die of `SIGBUS`. A replica needs no data folder, so leave it out there.
+- The child of `vfork` calls `write` and stores to memory. POSIX leaves that undefined, and Linux and glibc allow it.
+- That the kernel prefers an unconnected socket to one connected elsewhere is in no manual page. Every cluster of 32 ports
+  or more depends on it, so the history checker would show a change.
+- A folder that is put back by overwriting its files in place, or by rolling back the file system with no reboot, keeps its
+  inodes. Its old notes are believed.
 - No process is copied while it runs. See [signatures.md](signatures.md).
