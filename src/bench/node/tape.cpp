@@ -58,11 +58,13 @@ Tape::Tape(const std::string& path, std::uint32_t ticks) : file_(path, MemoryFil
 
 std::size_t Tape::adder_queue() const {
   constexpr std::size_t kRoomForFloods = 64;
+  constexpr std::size_t kAmple = 100'000;
   std::uint64_t largest = 0;
   for (std::size_t tick = 0; tick + 1 < offsets_.size(); ++tick) {
     largest = std::max(largest, offsets_[tick + 1] - offsets_[tick]);
   }
-  return std::bit_ceil((16 * largest / kTapeEntryBytes) + kRoomForFloods);
+  const std::size_t entries = largest / kTapeEntryBytes;
+  return std::bit_ceil(std::max(2 * entries, std::min(16 * entries, kAmple)) + kRoomForFloods);
 }
 
 bool Tape::add_tick(std::uint32_t tick, Adder& adder) {

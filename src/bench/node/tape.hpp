@@ -24,7 +24,7 @@ class Tape {
  public:
   Tape(const std::string& path, std::uint32_t ticks);
 
-  /// A queue that holds the ticks of a stall of 160 ms.
+  /// A queue that holds any two ticks, or sixteen small ones.
   [[nodiscard]] std::size_t adder_queue() const;
   /// Each returns whether it added anything.
   bool add_tick(std::uint32_t tick, Adder& adder);
