@@ -41,7 +41,11 @@ void Egress::push(Fanout fanout, Metrics& metrics) {
     send({&shared, 1}, 0, own_batch_);
   } else {
     metrics.dropped_egress += enqueue(shared);
-    has_work_.notify_all();
+    if (shared->ports->size() > 1) {
+      has_work_.notify_all();
+    } else {
+      has_work_.notify_one();
+    }
   }
   metrics.dropped_send += refused_.exchange(0, std::memory_order_relaxed);
 }

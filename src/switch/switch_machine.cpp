@@ -136,6 +136,19 @@ void SwitchMachine::serve_misses(Slots& slots, Time now) {
   misses_.clear();
 }
 
+/// Echoes leave as frames do, since one thread could not wake a thousand publishers in each tick.
+void SwitchMachine::send_echoes() {
+  std::ranges::stable_sort(returns_, {}, &Return::to);
+  std::vector<Bytes> echoes;
+  for (auto back = returns_.begin(); back != returns_.end(); echoes.clear()) {
+    const NodeId to = back->to;
+    for (; back != returns_.end() && back->to == to; ++back) {
+      echoes.emplace_back(back->bytes);
+    }
+    context_->network.multicast({std::make_shared<const std::vector<NodeId>>(1, to), make_trains(echoes, 0)});
+  }
+}
+
 Time SwitchMachine::poll(Time now) {
   if (slots_) {
     stamp_batch(*slots_, now);
@@ -147,10 +160,7 @@ Time SwitchMachine::poll(Time now) {
     }
   }
   multicast_.send(departures_);
-  std::ranges::stable_sort(returns_, {}, &Return::to);
-  for (const Return& back : returns_) {
-    context_->network.send(back.to, back.bytes);
-  }
+  send_echoes();
   arrived_.clear();
   arrivals_.clear();
   departures_.clear();

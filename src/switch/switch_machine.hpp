@@ -42,6 +42,7 @@ class SwitchMachine final : public Machine {
   bool stamp(Slots& slots, const Arrival& arrival, Time now);
   void stamp_batch(Slots& slots, Time now);
   void serve_misses(Slots& slots, Time now);
+  void send_echoes();
   [[nodiscard]] std::uint64_t clock_us(Time now) const;
 
   Context* context_;
