@@ -13,6 +13,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kHelloInterval = 100ms;
+/// How many gaps or late frames it takes to forget the other kind.
+constexpr int kLateMemory = 16;
 constexpr Duration kHelloRetry = 20ms;
 constexpr Duration kLongestTimeout = 500ms;
 constexpr Duration kUnanswered = 300ms;
@@ -129,10 +131,16 @@ std::optional<RangeRequest> SwitchLink::observe(NodeId from, const Frame& frame,
   source->sequences.resize(context_->layout.topics());
   Sequence& last = source->sequences[raw(frame.topic())];
   const Sequence before = std::exchange(last, std::max(last, stamp.sequence));
-  if (before == Sequence{} || raw(stamp.sequence) <= raw(before) + 1) {
+  if (before == Sequence{} || raw(stamp.sequence) == raw(before) + 1) {
     return std::nullopt;
   }
-  ++context_->metrics.sequence_gaps;
+  // On a path that reorders more than it loses, a request for each gap would only fetch what is on its way.
+  const bool is_late = stamp.sequence <= before;
+  late_lead_ = std::clamp(late_lead_ + (is_late ? 1 : -1), -kLateMemory, kLateMemory);
+  context_->metrics.sequence_gaps += is_late ? 0 : 1;
+  if (is_late || late_lead_ > 0) {
+    return std::nullopt;
+  }
   const std::uint64_t missed = std::min<std::uint64_t>(raw(stamp.sequence) - raw(before) - 1, UINT16_MAX);
   return RangeRequest{stamp.epoch, Sequence{raw(stamp.sequence) - missed}, static_cast<std::uint16_t>(missed)};
 }

@@ -128,6 +128,8 @@ class SwitchLink {
   std::uint64_t run_;
   Duration batch_;
   std::vector<Switch> switches_;
+  /// By how many, lately, frames that came out of turn have outnumbered gaps.
+  int late_lead_ = -4;
   std::size_t home_;
   std::size_t current_;
   Time moved_at_ = kLongAgo;
