@@ -84,13 +84,19 @@ class Detector::State {
     }
     // Windows this far behind the rest are past recall. A healed ingress's backlog would only make work.
     const bool is_recent = std::min(recent_.latest_end(), now) - update.end < grid_.slot() * kSlotsRecalled;
+    // A track is seldom in the cache, so all are asked for before any is used.
+    tracked_.clear();
     for (const Entry& entry : update.entries) {
       if (const auto found = by_key_.find(entry.key); found != by_key_.end()) {
-        add(*found->second, Amount::of(entry.counts), update.id.publisher, now);
+        found->second->prefetch(spread_);
+        tracked_.emplace_back(found->second, Amount::of(entry.counts));
       } else if (is_recent) {
         sieve_.prefetch(entry.key);
         sightings_.push_back({entry.key, Amount::of(entry.counts), update.end, update.end - update.begin});
       }
+    }
+    for (const auto& [track, amount] : tracked_) {
+      add(*track, amount, update.id.publisher, now);
     }
     if (!sums_.empty()) {
       add_to_sums(update, now);
@@ -358,6 +364,7 @@ class Detector::State {
   std::size_t unreviewed_ = 0;
   /// Of the update being applied.
   Spread spread_;
+  std::vector<std::pair<Track*, Amount>> tracked_;
 
   Watch& watch_;
   std::optional<Counts> step_;

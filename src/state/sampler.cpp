@@ -3,6 +3,12 @@
 #include <utility>
 
 namespace tallycast {
+namespace {
+
+/// With this many keys, the filter lets one other in twenty through.
+constexpr std::size_t kCrowded = 256;
+
+}  // namespace
 
 void Sampler::take(const Columns& entries) {
   passed_count_ = 0;
@@ -16,6 +22,9 @@ void Sampler::take(const Columns& entries) {
     bar = {part(step_.bytes), (part(step_.packets) << small::kPacketsAt) | small::kBytesField};
   }
   search({entries.keys, entries.counts, entries.size}, filter_, bar, found_);
+  if (specials_.size() > kCrowded) {
+    refine(entries, bar);
+  }
   std::size_t count = 0;
   for (const std::uint32_t index : found_.filtered.all()) {
     const Key key{entries.keys[index]};
@@ -35,6 +44,19 @@ void Sampler::take(const Columns& entries) {
   passed_count_ = count;
 }
 
+void Sampler::refine(const Columns& entries, Bar bar) {
+  std::size_t specials = 0;
+  std::size_t above = found_.above.size;
+  for (const std::uint32_t index : found_.filtered.all()) {
+    const std::uint64_t special = (is_special_[entries.keys[index] / 64] >> (entries.keys[index] % 64)) & 1U;
+    found_.filtered.room[specials] = found_.above.room[above] = index;
+    specials += special;
+    above += (bar.is_below(entries.counts[index]) ? 1 : 0) & ~special;
+  }
+  found_.filtered.size = specials;
+  found_.above.size = above;
+}
+
 std::span<const Entry> Sampler::passed(const Columns& entries) {
   if (step_.bytes == 0) {
     for (passed_count_ = 0; passed_count_ < entries.size; ++passed_count_) {
@@ -46,6 +68,7 @@ std::span<const Entry> Sampler::passed(const Columns& entries) {
 
 Sampler::Special& Sampler::make_special(Key key) {
   filter_.add(key);
+  is_special_[raw(key) / 64] |= std::uint64_t{1} << (raw(key) % 64);
   return specials_[key];
 }
 
@@ -55,6 +78,7 @@ void Sampler::tidy(Key key) {
     return;
   }
   specials_.erase(special);
+  is_special_[raw(key) / 64] &= ~(std::uint64_t{1} << (raw(key) % 64));
   if (++gone_ > specials_.size() / 8) {
     gone_ = 0;
     filter_ = {};
@@ -65,8 +89,10 @@ void Sampler::tidy(Key key) {
 }
 
 void Sampler::set_marked(Key key, bool marked) {
-  make_special(key).marked = marked;
-  tidy(key);
+  if (raw(key) / 64 < is_special_.size()) {
+    make_special(key).marked = marked;
+    tidy(key);
+  }
 }
 
 void Sampler::follow(Key key, Counts total) {

@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "state/pages.hpp"
 #include "state/search.hpp"
 #include "tallycast/observer.hpp"
 #include "wire/entries.hpp"
@@ -19,6 +20,8 @@ namespace tallycast {
 /// Also keeps running totals of a few keys, so that reading those does not have to wait for the merge.
 class Sampler {
  public:
+  explicit Sampler(std::uint32_t keys) : is_special_((keys / 64) + 1, Touch::kLater) {}
+
   void take(const Columns& entries);
   /// What the Watch lets through of the entries last taken.
   [[nodiscard]] std::span<const Entry> passed(const Columns& entries);
@@ -39,6 +42,8 @@ class Sampler {
     Counts total;
   };
 
+  /// Takes the false positives out of what the filter found.
+  void refine(const Columns& entries, Bar bar);
   Special& make_special(Key key);
   void tidy(Key key);
 
@@ -51,6 +56,8 @@ class Sampler {
   /// Specials that have gone since the filter was last rebuilt.
   std::size_t gone_ = 0;
   KeyFilter filter_;
+  /// A bit for each key. It is exact where the filter is crowded, and costs more cache misses where it is not.
+  Pages<std::uint64_t> is_special_;
   Found found_{};
   std::array<Entry, kMaxBlockEntries> passed_{};
 };

@@ -54,7 +54,8 @@ struct Bar {
   std::uint32_t packets = UINT32_MAX;
 
   [[nodiscard]] bool is_below(std::uint32_t packed) const {
-    return (packed & small::kBytesField) > bytes || packed > packets;
+    return (static_cast<unsigned>((packed & small::kBytesField) > bytes) | static_cast<unsigned>(packed > packets)) !=
+           0;
   }
 };
 

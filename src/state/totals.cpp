@@ -27,7 +27,8 @@ Totals::Totals(std::uint32_t keys, std::uint64_t random, std::size_t history)
       batch_(std::clamp<std::size_t>(keys / 2, 1, kMostBatch)),
       queue_(std::max(batch_ + (batch_ / 4), std::min(history, std::size_t{keys} * kMostHistoryPerKey)) +
              (2 * kPushRoom)),
-      batch_due_(random % batch_) {}
+      batch_due_(random % batch_),
+      sampler_(keys) {}
 
 std::optional<std::uint32_t> Totals::merge(Bytes block, KeyRange keys) {
   if (queue_.end() - added_ + kPushRoom > queue_.capacity()) {

@@ -109,6 +109,28 @@ TEST(Totals, MatchAMapAndPassWhatTheWatchPromises) {
   EXPECT_NEAR(sampled, chances, 0.03 * chances);
 }
 
+TEST(Totals, PassOnlyMarkedAndLargeEntriesWhenThousandsAreMarked) {
+  constexpr KeyRange kMany{0, 30'000};
+  Totals totals(kMany.end);
+  totals.set_step({1U << 20U, 1U << 10U});
+  for (std::uint32_t key = 0; key < kMany.end; ++key) {
+    totals.mark(Key{key});
+    if (key % 3 != 0) {
+      totals.unmark(Key{key});
+    }
+  }
+  rig::Random random(1);
+  for (int turn = 0; turn < 100; ++turn) {
+    std::vector<Entry> entries = random.entries(100, kMany);
+    for (Entry& entry : entries) {
+      entry.counts = random.below(4) == 0 ? Counts{1U << 21U, 1} : Counts{};
+    }
+    totals.merge(rig::block_of(entries), kMany);
+    std::erase_if(entries, [](const Entry& entry) { return raw(entry.key) % 3 != 0 && entry.counts == Counts{}; });
+    ASSERT_TRUE(std::ranges::is_permutation(totals.passed(), entries)) << turn;
+  }
+}
+
 TEST(Totals, AFrozenCopyIgnoresWhatIsMergedWhileItIsRead) {
   for (std::uint64_t seed = 0; seed < 100; ++seed) {
     Model model(seed);
