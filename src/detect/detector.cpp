@@ -244,6 +244,7 @@ class Detector::State {
       }
     }
     ++stats_.tracks_started;
+    sieve_.forget(key);
     watch_.mark(key);
     Track* track = tracks_.emplace_back(std::make_unique<Track>(key, rule, grid_.window())).get();
     by_key_.emplace(key, track);

@@ -13,7 +13,8 @@
 
 namespace tallycast::detect {
 
-/// A leaky bucket for each key that passed the Watch lately, in a table of fixed size. A note costs one cache line.
+/// A leaky bucket for each key that passed the Watch lately, in a table that grows when it is crowded.
+/// A note costs one cache line.
 /// Levels are shares of what the key's limit allows in a window.
 ///
 /// What a key gathers before its bucket overflows is recalled afterwards, so the sieve can be coarse. Recall cannot
@@ -24,7 +25,7 @@ class Sieve {
       : depth_(window <= kRecalledWindow ? 0.2F : 0.05F),
         leak_(window <= kRecalledWindow ? 1.0F / 3 : 1.0F / 32),
         leak_per_ns_(leak_ / static_cast<float>(window.count())),
-        sets_(kSets) {}
+        sets_(std::size_t{1} << set_bits_) {}
 
   /// For each window.
   [[nodiscard]] float leak() const { return leak_; }
@@ -37,6 +38,9 @@ class Sieve {
     // Only time that is new to the bucket drains it, so a late update adds its share and no more.
     const std::int64_t now = when.time_since_epoch().count();
     const std::int64_t begin = now - extra.count();
+    if (++notes_ == kNotesCounted) [[unlikely]] {
+      review(begin);
+    }
     Bucket& bucket = find(key, begin);
     bucket.level = level_at(bucket, begin) + share;
     bucket.noted = std::max(bucket.noted, begin);
@@ -45,10 +49,20 @@ class Sieve {
     return bucket.level > depth_;
   }
 
+  /// The key is followed exactly from now on, so its bucket is free for another.
+  void forget(Key key) {
+    for (Bucket& bucket : sets_[index(key)].buckets) {
+      bucket = bucket.key == key ? Bucket{} : bucket;
+    }
+  }
+
  private:
   static constexpr Duration kRecalledWindow = std::chrono::milliseconds(40);
-  static constexpr unsigned kSetBits = 8;
-  static constexpr std::size_t kSets = std::size_t{1} << kSetBits;
+  /// Four buckets for each track that a detector has by default.
+  static constexpr unsigned kMostSetBits = 15;
+  /// The table grows if more than kMostSpilled of this many notes each cost another key its level.
+  static constexpr unsigned kNotesCounted = 256;
+  static constexpr unsigned kMostSpilled = 16;
 
   struct Bucket {
     std::int64_t noted = 0;
@@ -59,7 +73,7 @@ class Sieve {
     std::array<Bucket, 4> buckets;
   };
 
-  static std::size_t index(Key key) { return (raw(key) * 0x9E3779B1U) >> (32 - kSetBits); }
+  [[nodiscard]] std::size_t index(Key key) const { return (raw(key) * 0x9E3779B1U) >> (32 - set_bits_); }
 
   [[nodiscard]] float level_at(const Bucket& bucket, std::int64_t now) const {
     const float level =
@@ -81,14 +95,32 @@ class Sieve {
     }
     Bucket& bucket = buckets[least % 4];
     const bool is_new = std::exchange(bucket.key, key) != key;
+    spilled_ += least >= 8 ? 1 : 0;
     bucket.noted += (now - bucket.noted) * static_cast<std::int64_t>(is_new);
     bucket.level *= static_cast<float>(!is_new);
     return bucket;
   }
 
+  /// Thousands of floods at once would otherwise push each other out before any bucket overflowed.
+  void review(std::int64_t now) {
+    if (spilled_ > kMostSpilled && set_bits_ < kMostSetBits) {
+      for (const Set& set : std::exchange(sets_, std::vector<Set>(std::size_t{1} << ++set_bits_))) {
+        for (const Bucket& bucket : set.buckets) {
+          if (level_at(bucket, now) > 0) {
+            find(bucket.key, now) = bucket;
+          }
+        }
+      }
+    }
+    notes_ = spilled_ = 0;
+  }
+
   float depth_;
   float leak_;
   float leak_per_ns_;
+  unsigned set_bits_ = 8;
+  unsigned notes_ = 0;
+  unsigned spilled_ = 0;
   std::vector<Set> sets_;
 };
 

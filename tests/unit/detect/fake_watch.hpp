@@ -7,6 +7,7 @@
 #include <deque>
 #include <random>
 #include <span>
+#include <unordered_set>
 #include <vector>
 
 #include "tallycast/observer.hpp"
@@ -29,9 +30,10 @@ class FakeWatch final : public Watch {
 
   void recall(std::span<const Key> keys, std::size_t updates,
               const std::function<void(std::size_t, const Entry&)>& take) const override {
+    const std::unordered_set<Key> wanted(keys.begin(), keys.end());
     for (std::size_t distance = std::min(updates, history_.size()); distance-- > 0;) {
       for (const Entry& entry : history_[history_.size() - 1 - distance]) {
-        if (std::ranges::find(keys, entry.key) != keys.end()) {
+        if (wanted.contains(entry.key)) {
           take(distance, entry);
         }
       }

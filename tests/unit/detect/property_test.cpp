@@ -74,6 +74,18 @@ TEST_P(Seeded, AShortFloodJustOverTheLimitIsAlwaysFlagged) {
   }
 }
 
+TEST(Detector, ThousandsOfShortFloodsAtOnceAreAllFlagged) {
+  for (const std::uint32_t count : {300U, 1500U, 8000U, 30'000U}) {
+    std::vector<Flow> flows;
+    for (std::uint32_t key = 0; key < count; ++key) {
+      flows.push_back({Key{key * key % 3 + (key * 3)}, 1.15 * kLimit, 15ms, 30ms});
+    }
+    Rig rig;
+    rig.run(flows, 70ms, {.ingresses = 40});
+    EXPECT_EQ(rig.started.size(), count);
+  }
+}
+
 // The worst order for the sieve: the punctual part is too thin to get the key marked, so it is lost.
 TEST_P(Seeded, AShortFloodIsFlaggedWhenOnlyATrickleOfItComesOnTime) {
   for (const unsigned one_in : {4U, 5U, 8U, 12U, 20U, 40U}) {
