@@ -77,6 +77,7 @@ TEST_P(Seeded, AShortFloodJustOverTheLimitIsAlwaysFlagged) {
 TEST(Detector, ThousandsOfShortFloodsAtOnceAreAllFlagged) {
   for (const std::uint32_t count : {300U, 1500U, 8000U, 30'000U}) {
     std::vector<Flow> flows;
+    flows.reserve(count);
     for (std::uint32_t key = 0; key < count; ++key) {
       flows.push_back({Key{key * key % 3 + (key * 3)}, 1.15 * kLimit, 15ms, 30ms});
     }
