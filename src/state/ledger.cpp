@@ -53,7 +53,7 @@ void Ledger::accept(const Update& update, Time now, Duration late) {
     return;
   }
   stream.clock.on_uplink(header.uplink_us, header.end_us);
-  const Time at_switch{std::chrono::microseconds(header.end_us + header.uplink_us)};
+  const Time at_switch{std::chrono::microseconds(header.end_us + stream.clock.believed(header.uplink_us))};
   stream.clock.observe(at_switch + late, now);
   if (!streams.is_overtaken(stream)) {
     hear(stream.publisher, stream.clock.local(at_switch));

@@ -33,6 +33,9 @@ class PublisherClock {
     uplink_us_ = uplink_us;
   }
 
+  /// What to believe of the delay that an update states. One that was overtaken may state more than is now known.
+  [[nodiscard]] std::uint16_t believed(std::uint16_t uplink_us) const { return std::min(uplink_us, uplink_us_); }
+
   [[nodiscard]] bool has_placed() const { return tick_end_ != kLongAgo; }
   /// Keeps this life's ticks clear of those of an earlier one, whose offset may be wrong by another amount.
   void follow(const PublisherClock& other) {

@@ -26,7 +26,7 @@ class RecentLeast {
     }
   }
 
-  /// Only after a sample.
+  /// The greatest duration, before any sample.
   [[nodiscard]] Duration least() const { return std::min(least_, previous_least_); }
 
  private:

@@ -128,14 +128,24 @@ std::optional<RangeRequest> SwitchLink::observe(NodeId from, const Frame& frame,
   if (frame.kind() != Kind::kUpdate || raw(frame.topic()) >= context_->layout.topics()) {
     return std::nullopt;
   }
-  source->sequences.resize(context_->layout.topics());
-  Sequence& last = source->sequences[raw(frame.topic())];
+  return follow_sequence(*source, frame);
+}
+
+std::optional<RangeRequest> SwitchLink::follow_sequence(Switch& source, const Frame& frame) {
+  const Stamp stamp = frame.stamp();
+  source.sequences.resize(context_->layout.topics());
+  Sequence& last = source.sequences[raw(frame.topic())];
   const Sequence before = std::exchange(last, std::max(last, stamp.sequence));
-  if (before == Sequence{} || raw(stamp.sequence) == raw(before) + 1) {
+  // A repair that a leaf copies to its ports is old by nature.
+  const auto is_repair = [&] {
+    return frame.sender() != node_id(Role::kReplica, load<2>(&frame.bytes()[kHeaderBytes]));
+  };
+  if (before == Sequence{} || raw(stamp.sequence) == raw(before) + 1 || stamp.sequence == before ||
+      (stamp.sequence < before && is_repair())) {
     return std::nullopt;
   }
   // On a path that reorders more than it loses, a request for each gap would only fetch what is on its way.
-  const bool is_late = stamp.sequence <= before;
+  const bool is_late = stamp.sequence < before;
   late_lead_ = std::clamp(late_lead_ + (is_late ? 1 : -1), -kLateMemory, kLateMemory);
   context_->metrics.sequence_gaps += is_late ? 0 : 1;
   if (is_late || late_lead_ > 0) {
@@ -344,8 +354,16 @@ Duration SwitchLink::timeout() const {
 }
 
 Duration SwitchLink::uplink() const {
-  const Switch& known = switches_[current_];
-  return known.answered - kUplinkSampled > known.first_answered ? known.round_trips.least() / 2 : Duration{};
+  const auto is_trusted = [](const Switch& known) { return known.answered - kUplinkSampled > known.first_answered; };
+  if (is_trusted(switches_[current_])) {
+    return switches_[current_].round_trips.least() / 2;
+  }
+  // Subscribers go on using the last delay that was stated, so once one has been, it must be kept up to date.
+  Duration least = Duration::max();
+  for (const Switch& known : switches_) {
+    least = std::min(least, known.round_trips.least());
+  }
+  return std::ranges::any_of(switches_, is_trusted) ? least / 2 : Duration{};
 }
 
 bool SwitchLink::lost(std::size_t index, Time now) const {

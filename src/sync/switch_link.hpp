@@ -102,6 +102,7 @@ class SwitchLink {
     [[nodiscard]] bool may_show(std::uint64_t time_us, Time now) const;
   };
 
+  std::optional<RangeRequest> follow_sequence(Switch& source, const Frame& frame);
   void on_welcome(NodeId from, const Welcome& welcome, Time now);
   void learn_lacks(std::uint16_t unheard, Time now);
   void on_leaf_welcome(std::size_t leaf, const PartialWelcome& welcome, Time now);
