@@ -129,6 +129,8 @@ TEST_P(NarrowLink, ConvergesAfterAnOverloadThatOutlastsTheRings) {
   sim_.await_convergence(true);
   sim_.report("converged", sim_.world.now() - began);
   EXPECT_LE(sim_.extra, 3 * sim_.lost);
+  // A storm loses about as much as it sends, and so would meet that bound.
+  EXPECT_LE(sim_.extra, 1.5 * sim_.usual_bytes(2500ms));
 }
 
 TEST_P(NarrowLink, CarriesWhatAllNeighboursLostAboutOnce) {
