@@ -134,8 +134,9 @@ TEST_P(NarrowLink, ConvergesAfterAnOverloadThatOutlastsTheRings) {
 }
 
 TEST_P(NarrowLink, CarriesWhatAllNeighboursLostAboutOnce) {
-  const Fabric::RuleId burst = sim_.fabric.drop(to({kLeaf}) & counts());
+  const Fabric::RuleId burst = sim_.fabric.drop(to({kLeaf}) & from({kS0, kS1}) & counts());
   sim_.run_for(50ms);
+  EXPECT_EQ(sim_.metrics(kR0).sequence_gaps, 0) << "only repairs have come, and those prove no gap";
   sim_.fabric.lift(burst);
   sim_.expect_calm();
   EXPECT_LE(sim_.extra, 2 * (sim_.usual_bytes(50ms) + sim_.lost));
