@@ -26,7 +26,7 @@ std::vector<Metric> Metrics::list() const {
       {"snapshots_installed", "Snapshots taken from other nodes.", true, snapshots_installed},
       {"snapshots_refused", "Snapshots refused because they would have lost an update.", true, snapshots_refused},
       {"switch_moves", "Moves away from a switch that did not echo.", true, switch_moves},
-      {"leaf_moves", "Moves away from a silent leaf.", true, leaf_moves},
+      {"leaf_moves", "Moves away from a silent or late leaf.", true, leaf_moves},
       {"disk_syncs", "Completed syncs of the log.", true, disk_syncs},
       {"checkpoints", "Completed checkpoints.", true, checkpoints},
       {"damaged_files", "Files found torn or corrupt at start.", true, damaged_files},

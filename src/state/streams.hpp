@@ -57,6 +57,8 @@ struct alignas(64) Stream {
     unsigned neighbours_tried = 0;
     unsigned promises = 0;
     unsigned attempts = 0;
+    /// A neighbour has not kept its promise.
+    bool let_down = false;
     unsigned gone = 0;
     /// A node that said it has what is wanted.
     std::optional<NodeId> source;

@@ -116,6 +116,7 @@ std::uint64_t Repairer::review(Time now) {
                 .asked_through = repair.asked_through,
                 .tag = all_came ? 0 : repair.tag,
                 .attempts = all_came ? 0 : repair.attempts,
+                .let_down = !all_came && repair.let_down,
                 .source = repair.source};
     } else if (now - repair.since > kHopeless + (8 * link_->timeout())) {
       ledger_->give_up(*stream);
@@ -166,10 +167,11 @@ std::uint64_t Repairer::add_holes(Stream& stream, std::uint64_t room, RepairRequ
 }
 
 /// On a crowded link, a neighbour that is slow to fetch is no reason to fetch as well.
-std::optional<NodeId> Repairer::neighbour_to_ask(const Stream& stream, Time now) const {
-  const Stream::Repair& repair = stream.repair;
-  const bool let_down = repair.promises > 0 && now - repair.since > kNeighbourPatience + (2 * link_->timeout());
-  if (!link_->leaf_at_home() || (let_down && !crowded_)) {
+std::optional<NodeId> Repairer::neighbour_to_ask(Stream& stream, Time now) const {
+  Stream::Repair& repair = stream.repair;
+  repair.let_down =
+      repair.let_down || (repair.promises > 0 && now - repair.since > kNeighbourPatience + (2 * link_->timeout()));
+  if (!link_->leaf_at_home() || (repair.let_down && !crowded_)) {
     return std::nullopt;
   }
   return peers_->ahead(stream.publisher, repair.neighbours_tried);

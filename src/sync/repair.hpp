@@ -45,7 +45,7 @@ class Repairer {
   std::uint64_t review(Time now);
   [[nodiscard]] Time due(const Stream& stream) const;
   /// Empty if the stream's holes are to be fetched from elsewhere.
-  [[nodiscard]] std::optional<NodeId> neighbour_to_ask(const Stream& stream, Time now) const;
+  [[nodiscard]] std::optional<NodeId> neighbour_to_ask(Stream& stream, Time now) const;
   [[nodiscard]] NodeId whom_to_ask(const Stream& stream, NodeId peer) const;
   /// Adds the stream's first holes to the request, up to `room` updates. Returns how many it added.
   std::uint64_t add_holes(Stream& stream, std::uint64_t room, RepairRequest& request, Time now);

@@ -88,10 +88,12 @@ bool RepairServer::serve(const Run& run, const Own& own, Reply& reply, Time now)
   return true;
 }
 
-/// A neighbour is not made to wait for a node that is far behind it.
+/// A neighbour is not made to wait for a node that is far behind it. A publisher hands the leaf none of its own
+/// updates, which would not be known for repairs.
 void RepairServer::promise(Stream& stream, std::uint64_t number, Reply& reply, Time now) {
   if (number <= stream.through || number > stream.through + kMostAskedAtOnce || ledger_->partial() ||
-      !link_->leaf_at_home() || !peers_->is_behind(reply.to, stream.publisher)) {
+      stream.publisher == index_of(context_->self) || !link_->leaf_at_home() ||
+      !peers_->is_behind(reply.to, stream.publisher)) {
     return;
   }
   ledger_->want(stream, number, std::nullopt, now);
