@@ -6,7 +6,7 @@ on that arithmetic alone. Two tiers cannot form a cycle, and a leaf fails over w
 
 I expected bandwidth to be the whole problem. It was the smaller one. [fleet.md](../docs/fleet.md) has the result.
 
-## Every run
+## The first runs, with three tuning keys
 
 `smoke` on three 2-core machines passed first: flag p50 16 ms, p99 70, fresh 0.995, clock error 0.7 ms, ordinary datagrams.
 In all runs below, frames shared datagrams of up to 59,000 bytes on the way to a leaf. None had a false fresh answer or a
@@ -63,8 +63,47 @@ a core (with 20 ports, down from 25). A subscriber receives about a fifth more b
 - **Paused machines.** In run 14, a real-time thread on each host never overslept by 30 ms.
 - **Too many replicas on a host.** Run 17 had fewer and was worse, but it also had a wider tree and other machines.
 
-The next thing to try is repair by host: one replica fetches what the leaf missed, and its neighbours ask it. Peers are now
-chosen at random, so a host's link carries each repair once for every replica on it.
+## Without the keys
+
+[storms.md](storms.md) has the change of design. These runs had 26 hosts, no `--set` but the trunk, and five leaves in the
+first tier, except runs 18 to 20 with four. The last eight runs are in [fleet.md](../docs/fleet.md). "Traced" builds logged
+each node's lateness, turn times and page faults every 100 ms. None had a false fresh answer or a false flag.
+
+| # | prefixes | s | build | fresh | missed floods | flag p99 | apply p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 18 | 200 | 20 | Neighbours pass repairs on by unicast | 0.971 | 74 of 245 | 533 | 286 |
+| 19 | 200 | 35 | The same, traced | 0.979 | 74 of 439 | 821 | 128 |
+| 20 | 200 | 40 | Leaves go round a late link and copy repairs; traced | 0.997 | 0 of 504 | 41 | 11 |
+| 21 | 200 | 40 | The same | 0.998 | 0 of 504 | 32 | 10 |
+| 22 | 200 | 15 | The same, no trunk | 0.950 | 0 of 180 | 107 | 25 |
+| 23 | 300 | 15 | With the trunk again | 0.994 | 0 of 180 | 37 | 13 |
+| 24 | 400 | 10 | The same | 0.946 | 0 of 116 | 283 | 20 |
+| 25 | 1,000 | 5 | The same. Saving stopped for 20 s | 0.043 | all | | 23,102 |
+| 26 | 200 | 15 | Control: 2efa87b with its defaults. 428,634 wrong totals when the benchmark gave up | 0.005 | all | | 20,655 |
+| 27 | 200 | 60 | 4ab2840: witnesses go on repairing | 0.995 | 5 of 762 | 228 | 14 |
+| 28 | 200 | 60 | The same | 0.996 | 0 | 48 | 11 |
+| 29 | 200 | 60 | The same | 0.998 | 0 | 38 | 11 |
+| 30 | 300 | 60 | The same | 0.993 | 0 | 46 | 12 |
+| 31 | 200 | 60 | No trunk | 0.978 | 5 | 301 | 18 |
+| 32 | 400 | 60 | With the trunk again | 0.877 | 313 | 278 | 478 |
+| 33 | 600 | 10 | The same; converged after 1.8 s | 0.554 | all | | 1,932 |
+| 34 | 1,000 | 5 | The same; converged after 1.9 s | 0.011 | all | | 8,118 |
+| 35 | 200 | 60 | The same, traced, on other machines | 0.997 | 0 | 38 | 11 |
+| 36 | 200 | 60 | The same | 0.999 | 0 | 38 | 11 |
+| 37 | 200 | 60 | The same | 0.999 | 0 | 39 | 11 |
+
+**The stalls were the network's.** Run 19 showed the same shape about a dozen times in 35 s. One link, into the first tier or
+out of it, fell to 85 Mbit/s for 200 ms. Frames kept coming every 6 ms, none was lost at first, and they grew 157 ms late. Other
+links into the same host worked. No rule that waits for silence can see that, so a leaf now compares its newest stamp with
+another leaf's, and moves. I do not know why the links do it.
+
+**A short delay became a long one on the host.** After such a spell, 24 replicas took the backlog at once. Turns of 100 ms with
+thousands of page faults followed, then longer ticks, and in one case snapshots 2 s later. Even a gap of 16 ms took 200 ms to
+repair, with each replica asking 23 others and sending each its share by unicast. Now four of them fetch, and the leaf copies.
+
+**Wrong guess.** Runs 27 and 28 had ten times the usual gaps in the sequence, because copied repairs come in no order and each
+looked like one. I took that for the cause of their slow spells. The gaps went with the fix, and the spells stayed. The three
+traced runs had none, so the next step is to trace until one comes, and look at the detector's work on late updates.
 
 ## Power loss needed a control
 

@@ -20,9 +20,23 @@ losses. Under overload it buys nothing, and it more than doubles the repair traf
 It stays on, since the flag time is the main figure.
 
 Requests go to a random peer, so a loss that all share is spread over all. We did not build the filter in the switch that
-would merge such requests. On one machine it was never missed. Behind a leaf on a slow link it is: every replica on the
-host asks for the same updates over that link. [fleet.md](fleet.md) has that storm. The cure is probably for the leaf to
-ask once for all its ports.
+would merge such requests. On one machine it was never missed. Behind a leaf on a slow link it was: every replica on the
+host asked for the same updates over that link. [storms.md](storms.md) has the cure.
+
+## The tail under loss
+
+We suspected repair's timeouts of making the flag tail in `lossy.toml`. Answers now have an end, so a peer that lacks a frame
+costs one round trip, and the timeout follows the peers' answers, not the switch's batch. It made no difference to flags:
+
+| 100 replicas of `lossy.toml`, one run each | flag p50, ms | worst flag | apply p99 | repair over bytes lost |
+| --- | --- | --- | --- | --- |
+| Simulator, 3 ms batches, before | 18.2 | 20.0 | 6.3 | 0.63 |
+| The same, after | 18.2 | 20.4 | 6.4 | 0.71 |
+| Real processes, 2.5 ms batches, before | 18.3 | 23.2 | 4.4 | 1.11 |
+| The same, after, and with other work on speed | 18.1 | 22.9 | 4.0 | 0.63 |
+
+A flood at twice the limit is flagged on the next tick even if a few updates are missing, so that tail was processor time.
+The slowest applies are probably updates lost before the switch, which wait for their publisher's resend.
 
 ## One switch at a time
 
