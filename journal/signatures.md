@@ -49,6 +49,21 @@ that cannot rule it out would be better served by HMAC.
 The tag is cut to 96 bits, which with the nonce makes 24 bytes a frame. A frame has at most 91 GHASH blocks, so one blind
 forgery succeeds with a chance of about 2⁻⁸⁹.
 
+## A faster library on x86-64
+
+Signatures were still a tenth of a subscriber's time. OpenSSL 3.0 does not use the 512-bit carry-less multiplication.
+On an AMD EPYC of family 26, with warm caches and lengths drawn from each range:
+
+| ns a frame | 250 to 500 bytes | 1,150 to 1,400 |
+| --- | ---: | ---: |
+| **intel-ipsec-mb 1.3, GCM with no plaintext** | **28** | **58** |
+| The same library's three GMAC calls | 38 | 68 |
+| OpenSSL's direct calls | 85 | 165 |
+| libgcrypt 1.10 | 109 | 196 |
+
+The tags are the same, so no format changed. The library exists only for x86-64, so OpenSSL stays for other processors.
+Sanitized builds use it too, which keeps both ways under the same test.
+
 ## What a signature does not cover
 
 The switch writes the stamp without the key. The first version believed a stamp's time without limit, so one altered stamp
