@@ -58,8 +58,8 @@ class Client {
       while (const std::optional<Bytes> message = input().next()) {
         merger_->apply(*message, now);
       }
-      if (merger_) {
-        merger_->end_turn(now);
+      if (merger_ && merger_->end_turn(now)) {
+        continue;
       }
       if (rest == Duration{}) {
         input().wait(deadline);

@@ -77,7 +77,7 @@ Bytes Cutter::cut(Duration now) {
 Merger::Merger(const bench::Scenario& scenario, Board& board)
     : scenario_(&scenario),
       board_(&board),
-      totals_(scenario.cluster.prefixes, kHistoryEntries),
+      totals_(scenario.cluster.prefixes, bench::Random(board.replica)(), kHistoryEntries),
       // A broker proves nothing about freshness. The detector is told to assume it, so that alerts end as they would.
       detector_(
           totals_, [] { return Freshness{.fresh = true, .age = Duration{}}; },
@@ -128,9 +128,9 @@ void Merger::apply(Bytes message, Time now) {
   }
 }
 
-void Merger::end_turn(Time now) {
+bool Merger::end_turn(Time now) {
   detector_.on_turn(now);
-  totals_.work();
+  return totals_.work();
 }
 
 std::uint64_t Merger::count_wrong() const {

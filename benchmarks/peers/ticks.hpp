@@ -56,7 +56,8 @@ class Merger {
 
   /// Throws Error if the message is malformed, or is not its publisher's next.
   void apply(Bytes message, Time now);
-  void end_turn(Time now);
+  /// Returns true if the totals have queued work left.
+  bool end_turn(Time now);
 
   /// Whether every publisher's greeting has come, which shows that the servers have found each other.
   [[nodiscard]] bool heard_all() const { return unheard_ == 0; }

@@ -141,6 +141,9 @@ void Driver::run(const std::stop_token& stop) {
       // The kernel looks for an idle core when a thread wakes. One that never sleeps can stay on a busy core for
       // seconds.
       std::this_thread::sleep_for(1us);
+    } else if (due <= now + kAtLeisure) {
+      // A batch of merging would otherwise hold up every node that waits for this core.
+      std::this_thread::yield();
     }
     wait_until(std::min(due, delayed));
   }

@@ -15,9 +15,6 @@ namespace {
 
 constexpr std::size_t kMostUpdates = 32'768;
 constexpr std::size_t kPerLine = 16;
-/// A search goes through the ring in parts of this size, and prefetches this far ahead.
-constexpr std::size_t kPart = 128;
-constexpr std::size_t kReadAhead = 1024;
 constexpr std::size_t kWriteAhead = 512;
 
 }  // namespace
@@ -78,10 +75,13 @@ void EntryQueue::prefetch_room() const {
   __builtin_prefetch(&start_of(updates_ + 8));
 }
 
-void EntryQueue::prefetch(std::uint64_t position) const {
+void EntryQueue::prefetch(std::uint64_t position, bool counts_too) const {
   const std::size_t index = position % capacity_;
   for (std::size_t at = index; at < std::min(index + kPart, capacity_); at += kPerLine) {
     __builtin_prefetch(&keys_[at], 0, 2);
+    if (counts_too) {
+      __builtin_prefetch(&counts_[at], 0, 2);
+    }
   }
 }
 
@@ -97,7 +97,7 @@ void EntryQueue::recall(std::span<const Key> keys, std::size_t updates,
   Found found;
   for (std::uint64_t position = std::max(start_of(update), begin()); position < end_;) {
     const Slice part = slice(position, kPart);
-    prefetch(position + kReadAhead);
+    prefetch(position + kReadAhead, false);
     search(part, filter, Bar{}, found);
     for (const std::uint32_t index : found.filtered.all()) {
       if (!wanted.contains(Key{part.keys[index]})) {

@@ -12,12 +12,16 @@
 
 namespace tallycast {
 
-/// A ring of keys and packed counts. Entries wait here to be sorted into bins, and stay afterwards to be recalled.
+/// A ring of keys and packed counts. Entries wait here to be added to the totals, and stay afterwards to be recalled.
 /// Positions count up through every lap. An update's entries are contiguous: the ring skips its end to keep them so.
 class EntryQueue {
  public:
   /// How far past a slice a reader may look, for the sake of vectors and prefetching.
   static constexpr std::size_t kSlack = 512;
+
+  /// Readers go through the ring in parts of this size, and prefetch this far ahead.
+  static constexpr std::size_t kPart = 128;
+  static constexpr std::size_t kReadAhead = 1024;
 
   explicit EntryQueue(std::size_t capacity);
 
@@ -33,14 +37,14 @@ class EntryQueue {
   [[nodiscard]] Slice slice(std::uint64_t position, std::uint64_t count) const;
   /// Starts fetching the room for the next few updates, which push() fetched too long ago if the node has slept.
   void prefetch_room() const;
+  /// Starts fetching one part into the cache.
+  void prefetch(std::uint64_t position, bool counts_too) const;
 
   /// As Watch::recall.
   void recall(std::span<const Key> keys, std::size_t updates,
               const std::function<void(std::size_t, const Entry&)>& take) const;
 
  private:
-  /// Starts fetching the keys of one part of a search.
-  void prefetch(std::uint64_t position) const;
   void set_aside(const Columns& entries);
   [[nodiscard]] std::uint64_t& start_of(std::uint64_t update) const { return starts_[update & (starts_.size() - 1)]; }
   /// The oldest position that is sure to be intact.

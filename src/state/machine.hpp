@@ -18,6 +18,9 @@ inline constexpr Time kNever = Time::max();
 /// Before any real time, and far enough from the limit to do arithmetic on.
 inline constexpr Time kLongAgo{-std::chrono::hours(24 * 365)};
 
+/// A machine that asks to be polled this soon has long work in hand, which should give way to others.
+inline constexpr Duration kAtLeisure = std::chrono::microseconds(1);
+
 /// Datagrams laid end to end. Each has `segment` bytes, except that the last may have fewer.
 struct Train {
   Buffer bytes;

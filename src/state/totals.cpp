@@ -3,32 +3,36 @@
 #include <algorithm>
 #include <utility>
 
-#include "state/prefetch.hpp"
 #include "wire/small_counts.hpp"
 
 namespace tallycast {
 namespace {
 
-/// Entries go to their bins while they are still in the cache.
-constexpr std::size_t kMostUnsorted = 16'384;
+constexpr std::size_t kMostBatch = std::size_t{1} << 20U;
+/// About a tenth of a millisecond.
+constexpr std::size_t kEntriesPerWork = 32'768;
+constexpr std::size_t kLookAhead = 384;
+static_assert(kLookAhead <= EntryQueue::kSlack);
 constexpr std::size_t kMostFollowed = 512;
 /// A variable with few keys has few entries in a tick.
 constexpr std::size_t kMostHistoryPerKey = 1024;
-/// A push must not overwrite what has yet to be sorted.
+/// A push must not overwrite what has yet to be added.
 constexpr std::size_t kPushRoom = 2 * Columns::kRoom;
 
 }  // namespace
 
-Totals::Totals(std::uint32_t keys, std::size_t history)
+Totals::Totals(std::uint32_t keys, std::uint64_t random, std::size_t history)
     : residuals_(keys, Touch::kNow),
       bases_(keys, Touch::kNow),
-      queue_(std::min(std::max(history, kMostUnsorted), std::size_t{keys} * kMostHistoryPerKey) + (2 * kPushRoom)),
-      bins_(keys),
+      batch_(std::clamp<std::size_t>(keys / 2, 1, kMostBatch)),
+      queue_(std::max(batch_ + (batch_ / 4), std::min(history, std::size_t{keys} * kMostHistoryPerKey)) +
+             (2 * kPushRoom)),
+      batch_due_(random % batch_),
       sampler_(keys) {}
 
 std::optional<std::uint32_t> Totals::merge(Bytes block, KeyRange keys) {
-  if (queue_.end() - sorted_ > std::min(kMostUnsorted, queue_.capacity() - kPushRoom)) {
-    work();
+  if (queue_.end() - added_ + kPushRoom > queue_.capacity()) {
+    add_queued(queue_.capacity());
   }
   queue_.make_room(decoded_);
   const bool valid = decode_block(block, keys, decoded_);
@@ -38,7 +42,7 @@ std::optional<std::uint32_t> Totals::merge(Bytes block, KeyRange keys) {
   sampler_.take(decoded_);
   for (std::size_t index = 0; decoded_.any_large && index < decoded_.size; ++index) {
     if (decoded_.counts[index] == small::kTooLarge) {
-      // Its bin will add the marker as if it were a count.
+      // The queue will add the marker as if it were a count.
       constexpr Counts kMarker = small::unpack(small::kTooLarge);
       add_to_base(decoded_.keys[index], {decoded_.large[index].bytes, decoded_.large[index].packets - kMarker.packets});
     }
@@ -48,49 +52,38 @@ std::optional<std::uint32_t> Totals::merge(Bytes block, KeyRange keys) {
   return valid ? std::optional(static_cast<std::uint32_t>(decoded_.size)) : std::nullopt;
 }
 
-void Totals::work() const {
-  if (queue_.end() - sorted_ > bins_.size()) {
-    bins_.prefetch();
+bool Totals::work() {
+  if (queue_.end() > batch_due_) {
+    add_queued(kEntriesPerWork);
   }
-  while (sorted_ < queue_.end()) {
-    const Slice entries = queue_.slice(sorted_, Bins::kMostSorted);
-    bins_.sort(entries);
-    sorted_ += entries.size;
-    for (std::size_t bin = 0; bin < bins_.size(); ++bin) {
-      if (bins_.is_full(bin)) [[unlikely]] {
-        add_bin(bin);
-      }
-    }
-  }
+  return queue_.end() > batch_due_;
 }
 
-void Totals::add_bin(std::size_t bin) const {
-  const std::span<const Bins::Item> items = bins_.take(bin);
-  const auto first = static_cast<std::uint32_t>(bin * Bins::kKeys);
-  const std::span<std::uint32_t> residuals =
-      residuals_.all().subspan(first, std::min<std::size_t>(Bins::kKeys, keys() - first));
-  if (items.size() > residuals.size_bytes() / kCacheLine) {
-    prefetch_all(residuals);
-  } else {
-    for (const Bins::Item& item : items) {
-      __builtin_prefetch(&residuals[item.offset], 1);
-    }
-  }
-  std::pair<std::uint32_t, std::uint32_t> spill{first, 0};
+void Totals::add_queued(std::size_t most) const {
+  std::uint32_t* const residuals = residuals_.all().data();
+  std::pair<std::uint32_t, std::uint32_t> spill;
+  for (const std::uint64_t end = std::min(queue_.end(), added_ + most); added_ < end;) {
+    const auto [keys, counts, size] = queue_.slice(added_, std::min<std::uint64_t>(end - added_, EntryQueue::kPart));
+    queue_.prefetch(added_ + EntryQueue::kReadAhead, true);
 #pragma GCC unroll 4
-  for (const Bins::Item& item : items) {
-    __builtin_prefetch(&item + Bins::kReadAhead);
-    std::uint32_t& residual = residuals[item.offset];
-    residual += item.counts;
-    if ((residual & small::kCarries) != 0) [[unlikely]] {
-      // Its base is seldom in the cache, so each spill waits for the next while the base is fetched.
-      __builtin_prefetch(&bases_[first + item.offset], 1);
-      add_to_base(spill.first, small::unpack(spill.second));
-      spill = {first + item.offset, std::exchange(residual, 0)};
+    for (std::size_t index = 0; index < size; ++index) {
+      // Past the slice lie stale keys, which are harmless to prefetch.
+      __builtin_prefetch(residuals + keys[index + kLookAhead], 0, 2);
+      std::uint32_t& residual = residuals[keys[index]];
+      residual += counts[index];
+      if ((residual & small::kCarries) != 0) [[unlikely]] {
+        // Its base is seldom in the cache, so each spill waits for the next while the base is fetched.
+        __builtin_prefetch(&bases_[keys[index]], 1);
+        add_to_base(spill.first, small::unpack(spill.second));
+        spill = {keys[index], std::exchange(residual, 0)};
+      }
     }
+    added_ += size;
   }
-  if (spill.second != 0) {
-    add_to_base(spill.first, small::unpack(spill.second));
+  add_to_base(spill.first, small::unpack(spill.second));
+  // Batches keep their phase, or a read made at every replica would bring all their batches into step.
+  while (added_ == queue_.end() && batch_due_ < added_) {
+    batch_due_ += batch_;
   }
 }
 
@@ -102,8 +95,9 @@ void Totals::add_to_base(std::uint32_t key, Counts counts) const {
 }
 
 Counts Totals::get(Key key) const {
-  work();
-  add_bin(raw(key) / Bins::kKeys);
+  if (added_ != queue_.end()) {
+    add_queued(queue_.capacity());
+  }
   return small::unpack(residuals_[raw(key)]) += bases_[raw(key)];
 }
 
@@ -126,10 +120,7 @@ void Totals::read(std::span<const Key> keys, std::span<Counts> totals) {
 void Totals::clear() {
   frozen_.reset();
   sampler_.follow_none();
-  sorted_ = queue_.end();
-  for (std::size_t bin = 0; bin < bins_.size(); ++bin) {
-    bins_.take(bin);
-  }
+  added_ = queue_.end();
   if (!pristine_) {
     std::ranges::fill(bases_.all(), Counts{});
     std::ranges::fill(residuals_.all(), 0);
@@ -144,10 +135,7 @@ void Totals::restore(const Columns& entries) {
 }
 
 void Totals::freeze() {
-  work();
-  for (std::size_t bin = 0; bin < bins_.size(); ++bin) {
-    add_bin(bin);
-  }
+  add_queued(queue_.capacity());
   if (!frozen_residuals_) {
     frozen_residuals_.emplace(keys(), Touch::kNow);
   }

@@ -8,20 +8,19 @@
 #include <span>
 #include <vector>
 
-#include "state/bins.hpp"
 #include "state/entry_queue.hpp"
 #include "state/pages.hpp"
 #include "state/sampler.hpp"
 
 namespace tallycast {
 
-/// Adding entries as they arrive would miss the cache on nearly every one. So they wait in bins, and a bin is added
-/// when it has enough to use each cache line several times. A total is a 16-byte base plus a 4-byte residual, and a bin
+/// Adding entries as they arrive would miss the cache on nearly every one. So they queue, and are added in batches
+/// large enough to use each cache line several times. A total is a 16-byte base plus a 4-byte residual, and a batch
 /// touches little but the residuals. None of this shows: every read is exact.
 class Totals final : public Watch {
  public:
-  /// `history` is how many entries to keep for recall().
-  explicit Totals(std::uint32_t keys, std::size_t history = 0);
+  /// `random` staggers the batches of nodes that share a machine. `history` is how many entries to keep for recall().
+  explicit Totals(std::uint32_t keys, std::uint64_t random = 0, std::size_t history = 0);
 
   /// Merges a block, all of it or none. Returns how many entries it had, or nothing if it is malformed.
   std::optional<std::uint32_t> merge(Bytes block, KeyRange keys);
@@ -31,12 +30,13 @@ class Totals final : public Watch {
   [[nodiscard]] std::span<const Entry> passed() { return sampler_.passed(decoded_); }
   /// All entries of the last merge, added up.
   [[nodiscard]] Counts sum() const { return decoded_.sum; }
-  /// Sorts the latest entries into their bins, and adds those that are full. Without it, merge() does so now and then.
-  void work() const;
+  /// Does a short part of a batch, if one is due. Returns true if there is more. Without it, merge() does whole
+  /// batches.
+  bool work();
 
-  /// Adds the key's bin first, which takes some tens of microseconds.
+  /// Empties the queue first, which can take a few milliseconds.
   [[nodiscard]] Counts get(Key key) const;
-  /// Like get(), but the same few keys can be read again and again without emptying their bins.
+  /// Like get(), but the same few keys can be read again and again without emptying the queue.
   void read(std::span<const Key> keys, std::span<Counts> totals);
   [[nodiscard]] std::uint32_t keys() const { return static_cast<std::uint32_t>(bases_.size()); }
 
@@ -66,14 +66,15 @@ class Totals final : public Watch {
 
   // These change where counts are kept, and no total.
   void add_to_base(std::uint32_t key, Counts counts) const;
-  void add_bin(std::size_t bin) const;
+  void add_queued(std::size_t most) const;
 
   Pages<std::uint32_t> residuals_;
   Pages<Counts> bases_;
+  std::size_t batch_;
   EntryQueue queue_;
-  /// How far the queue has been sorted into the bins.
-  mutable std::uint64_t sorted_ = 0;
-  mutable Bins bins_;
+  /// Positions in the queue: how far it has been added, and where the next batch becomes due.
+  mutable std::uint64_t added_ = 0;
+  mutable std::uint64_t batch_due_;
   mutable std::optional<Frozen> frozen_;
   /// Kept from one freeze to the next, because touching fresh memory would stall the node.
   std::optional<Pages<std::uint32_t>> frozen_residuals_;

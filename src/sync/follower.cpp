@@ -100,13 +100,17 @@ void Follower::receive(NodeId from, const Frame& frame, Time now) {
 }
 
 Time Follower::poll(Time now) {
-  std::ranges::for_each(ledger.totals, &Totals::work);
+  bool merging = false;
+  for (Totals& totals : ledger.totals) {
+    merging = totals.work() || merging;
+  }
   const Time hearsay = hearsay_.poll(now);
   const Time repair = std::min(repairer.poll(now), hearsay);
   // An image is refused if it lacks something dropped here, and the ring may turn over while one is on its way.
   const bool awaits_image = repairer.needs_snapshot() || snapshot_client_.busy();
   ledger.retained.keep_all(awaits_image && context_->metrics.pinned_bytes < most_kept_for_image_, ledger.streams);
-  return std::min({repair, snapshot_client_.poll(repairer.needs_snapshot(), now), snapshots.poll(now)});
+  return std::min({merging ? now + kAtLeisure : kNever, repair, snapshot_client_.poll(repairer.needs_snapshot(), now),
+                   snapshots.poll(now)});
 }
 
 void Follower::on_vector(NodeId from, const PeerVector& vector, Time now) {

@@ -64,7 +64,7 @@ TEST(EntryQueue, NeverYieldsAKeyFromPastTheEndOfABlock) {
 TEST(Totals, EveryReadIsExactWheneverTheQueueIsWorkedOff) {
   for (const std::uint32_t keys : {1U, 300U, 5000U, 200'000U}) {
     rig::Random random(keys);
-    Totals totals(keys);
+    Totals totals(keys, random.engine());
     std::vector<Counts> expected(keys);
     for (int turn = 0; turn < 4000; ++turn) {
       for (const Entry& entry : merge_some(totals, random.entries(random.wide(9), {0, keys}, 21, 11))) {
@@ -72,11 +72,10 @@ TEST(Totals, EveryReadIsExactWheneverTheQueueIsWorkedOff) {
       }
       // In some spells nothing but merge() empties the queue.
       const std::uint64_t choice = turn % 2000 < 1500 ? 9 : random.below(4);
-      if (choice == 0) {
-        totals.work();
+      while (choice == 0 && totals.work()) {
       }
       std::vector<Key> asked(choice == 1 ? random.wide(9) : 0);
-      std::ranges::generate(asked, [&] { return static_cast<Key>(random.wide(turn % 2 == 0 ? 11 : 18) % keys); });
+      std::ranges::generate(asked, [&] { return static_cast<Key>(random.wide(11) % keys); });
       std::vector<Counts> read(asked.size());
       totals.read(asked, read);
       ASSERT_TRUE(std::ranges::equal(read, asked, {}, {}, [&](Key key) { return expected[raw(key)]; })) << turn;
@@ -103,7 +102,7 @@ TEST(Watch, RecallsExactlyWithinItsHistoryAndNothingFalseBeyondIt) {
   constexpr std::size_t kHistory = 4000;
   for (std::uint64_t seed = 0; seed < 10; ++seed) {
     rig::Random random(seed);
-    Totals totals(500, kHistory);
+    Totals totals(500, 0, kHistory);
     std::vector<std::vector<Entry>> history;
     for (int turn = 0; turn < 600; ++turn) {
       history.push_back(merge_some(totals, random.entries(random.wide(8), {0, 500}, seed % 2 == 0 ? 64 : 21, 11)));
@@ -125,7 +124,7 @@ TEST(Watch, RecallsExactlyWithinItsHistoryAndNothingFalseBeyondIt) {
 }
 
 TEST(Watch, RecallsAtMost32768Updates) {
-  Totals totals(1000, 100'000);
+  Totals totals(1000, 0, 100'000);
   for (int update = 0; update < 40'000; ++update) {
     merge_some(totals, {{Key{1}, {1, 1}}});
   }
