@@ -89,9 +89,11 @@ void Repairer::on_gone(NodeId from, const Gone& gone) {
   for (const Mark& mark : gone.marks) {
     Stream* const stream = ledger_->streams.find(mark);
     if (stream != nullptr && stream->lagging && mark.number > stream->through) {
-      // A replica's ring is short, so its word counts only if the witnesses do not answer.
+      // A replica's ring is short, so its word counts only once all witnesses have been asked. By then one witness's
+      // word is enough.
       Stream::Repair& repair = stream->repair;
-      repair.gone += role_of(from) == Role::kWitness || repair.attempts > kAttemptsAtWitnesses ? 1 : 0;
+      repair.gone += role_of(from) == Role::kWitness ? 1 : 0;
+      repair.gone += repair.attempts > kAttemptsAtWitnesses ? 1 : 0;
     }
   }
 }
