@@ -136,12 +136,7 @@ std::optional<RangeRequest> SwitchLink::follow_sequence(Switch& source, const Fr
   source.sequences.resize(context_->layout.topics());
   Sequence& last = source.sequences[raw(frame.topic())];
   const Sequence before = std::exchange(last, std::max(last, stamp.sequence));
-  // A repair that a leaf copies to its ports is old by nature.
-  const auto is_repair = [&] {
-    return frame.sender() != node_id(Role::kReplica, load<2>(&frame.bytes()[kHeaderBytes]));
-  };
-  if (before == Sequence{} || raw(stamp.sequence) == raw(before) + 1 || stamp.sequence == before ||
-      (stamp.sequence < before && is_repair())) {
+  if (before == Sequence{} || raw(stamp.sequence) == raw(before) + 1 || stamp.sequence == before) {
     return std::nullopt;
   }
   // On a path that reorders more than it loses, a request for each gap would only fetch what is on its way.

@@ -32,8 +32,8 @@ class Link : public testing::Test {
   }
 
   /// Whether the link wants a gap filled.
-  bool show(std::uint64_t sequence, rig::Peer& signer) {
-    Buffer frame = signer.update({.id = {{1, Life{1}, sequence}}}, Topic{}, {});
+  bool show(std::uint64_t sequence) {
+    Buffer frame = other.update({.id = {{1, Life{1}, sequence}}}, Topic{}, {});
     Frame::set_stamp(frame.data(), {Epoch{1}, Sequence{sequence}, 0});
     return link.observe(rig::kSwitch, Frame(frame), now).has_value();
   }
@@ -59,21 +59,18 @@ TEST_F(Link, TakesBackALongDelayWhenItMovesToASwitchThatItHardlyKnows) {
 TEST_F(Link, AsksForGapsOnlyWhileMostAreNotFilledByLateFrames) {
   exchange({1ms, 1ms});
   std::uint64_t sequence = 1;
-  show(sequence, other);
-  EXPECT_TRUE(show(sequence += 2, other));
+  show(sequence);
+  EXPECT_TRUE(show(sequence += 2));
   for (int round = 0; round < 20; ++round) {
-    show(sequence += 3, other);
-    show(sequence - 1, other);
-    show(sequence - 2, other);
+    show(sequence += 3);
+    show(sequence - 1);
+    show(sequence - 2);
   }
-  EXPECT_FALSE(show(sequence += 2, other));
-  // Repairs of the gaps are no sign of disorder.
+  EXPECT_FALSE(show(sequence += 2));
   for (int round = 0; round < 20; ++round) {
-    show(sequence += 3, other);
-    show(sequence - 1, self);
-    show(sequence - 2, self);
+    show(sequence += 3);
   }
-  EXPECT_TRUE(show(sequence + 2, other));
+  EXPECT_TRUE(show(sequence + 2));
 }
 
 TEST(Placement, AnOvertakenUpdateDoesNotBringBackALongDelay) {
