@@ -41,15 +41,35 @@ runs, and are good to about 5%.
 ## Without AVX-512
 
 With the vector code turned off, decoding and searching took more than all the rest: a `dense-100` subscriber needed 50%
-more CPU †. That may be why an older AMD machine had missed every flood. An AVX2 version brings it to 7% more †.
+more CPU †. An AVX2 version brings it to 7% more †. We hoped that this was why an older AMD machine had missed every
+flood, and it was not: there everything takes over twice as long, the kernel too, and adding from the queue goes from 5.5 to
+9 ns an entry as the subscribers double.
 The filter shrank from three tables to two for its sake, which cost the AVX-512 version under 1%.
+
+## Bins by key range
+
+[lazy-merge.md](lazy-merge.md) expected that splitting the queue by key range would halve the cost of adding. It also promised
+no long batches, and a first read in microseconds. We built it (aeff846): 61 bins of 32,768 keys, each added when it has
+17,000 entries.
+
+| a subscriber's cores | one queue | bins |
+| --- | --- | --- |
+| `box-400` † | 0.0450 | 0.0515 |
+| `dense-100` with no skew † | 0.104 | 0.144 |
+| The same, loading a bin's residuals and not prefetching them † | 0.0996 | 0.118 |
+| On an EPYC of family 25: `dense-100` with 30 subscribers | 0.207 | 0.252 |
+| With 60 | 0.244 | 0.259 |
+| `box-400` with 120 | 0.107 | 0.112 |
+
+Sorting cost 2 ns an entry, more than adding from one queue does. And adding from a bin was slower too, because the processor
+seems to drop prefetches that come 2,000 in a row. We first suspected that loads were barred from passing stores, and a loop
+in the cache showed that they were not. The bins had the better tail in one of the three pairs on the older processor (flag
+p99 41 ms against 130, and 174 against 47 in another), so they may pay where memory is the limit. They lost, and were reverted.
 
 ## Rejected on paper
 
 - **Sending each train once by reference** (`splice`), to save the switch's copy for each port. The profile put the copy
   at a fifth of a send. Waking the receiver was two fifths, and this would have added a system call.
-- **Splitting the queue by key range,** which an earlier entry here named as the next step. Adding was down to 1.6 ns an entry,
-  and scattering would cost about 1.
 - **Locking ticks to the switch's batch,** so that none waits for it. The clock samples are 0.6 ms off, and ticks are up to
   1.4 ms late at the p99. Each tick that misses waits a whole batch, so the p99 would stay where it is.
 - **Serving ports at staggered times,** to flatten the burst after each batch. It should save about 1 ms. But each group
@@ -66,4 +86,5 @@ The filter shrank from three tables to two for its sake, which cost the AVX-512 
 
 About 21.5 cores, of which a sixth is the switch and a fifth the subscribers' time in the kernel. The slowest flags are
 replicas that wait 5 to 15 ms in one core's queue while other cores idle. The apply p99 sits close to its 5 ms, and passes
-it when the host is busy.
+it when the host is busy. Neither 5 nor 14 sending threads, nor a shorter time slice, nor sleeping in place of yielding did
+better. Checkpoints were not behind the stalls. When the host slowed everything by a quarter, the machine was overloaded.

@@ -49,5 +49,5 @@ by one search. The leak went from 1/32 to 1/3, and the property tests pass with 
 ## What is left
 
 Adding from the queue still takes 3 to 4 ns an entry, because 8 MB of residuals do not fit a core's 2 MB cache. Splitting
-the queue by key range should about halve that, and was not built. Looking further ahead later did as much: see
+the queue by key range should about halve that, and was not built then. It later lost: see
 [cold-caches.md](cold-caches.md).

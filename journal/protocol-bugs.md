@@ -267,9 +267,11 @@ Test: `AnOrphanThatTheWitnessesLackMakesNobodyStale`.
 
 ## 21. What 200,000 seeds left after that
 
-Seed 4,150,330 at c2484c5, which is not fixed. A witness with a ring of 4 KiB had lacked part of one stream since a partition,
+Seed 4,150,330 at c2484c5. A witness with a ring of 4 KiB had lacked part of one stream since a partition,
 and had refused a snapshot. Another witness then went deaf, and that stream went unsaved for 100 ms. The first heard "gone"
 once more in that time and asked for no snapshot. By our reading it waited for a second "gone", behind the longest back-off.
+One witness's word is now enough once all have been asked (ec70520). With just that change, the seed passes at c2484c5.
+Test: `TakesOneWitnessAtItsWordOnceOthersHaveNotAnswered`. [unseen-loads.md](unseen-loads.md) has one more seed.
 
 ## Found by reading, or by unit tests
 
