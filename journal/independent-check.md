@@ -139,3 +139,24 @@ leaf that really stalled in the last minute or two, and then dies, makes its cro
 Reading found two faults in actions, which [outside-assumptions.md](outside-assumptions.md) describes. Every changed test was
 compared with the one before it. One was weaker: the test of the real flood had lost its bound of 7.5% on each replica's share,
 which its check of the peaks still relied on. It has it again.
+
+## Repeated on ff97700
+
+Another model that wrote none of the program ran the unchanged checker with 100 replicas, each command once.
+
+| seed | options | saved | reads answered | flags raised | latest | findings |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4101 | `--seconds 55 --counters-start 4294967000` | 18,752 | 44,930 | 2,082 of 2,082 | 26 ms | none |
+| 4102 | `--seconds 55 --leaves 0 --counters-start 65400` | 16,287 | 42,383 | 1,986 of 1,986 | 27 ms | none |
+| 4103 | `--seconds 45 --leaves 4 --leaf-hosts --loss 0.02`, short rings, both switches in use | 12,586 | 35,860 | 1,950 of 1,950 | 103 ms | 19 late flags, 6 starved |
+| 4104 | Seven single faults | 7,912 | 19,984 | 1,758 of 1,758 | 26 ms | none |
+
+No total, age, stamp or alert was wrong, and all 33 comparisons agreed in time. The late flags came when a leaf was killed
+that had never been paused. The likely cause, from reading: any answer that is over 8 ms late, even from a wait for a core,
+teaches a crowd four times that much patience for half a minute. That is not fixed. The cure is probably for one replica of
+the crowd to fetch the stream for all, so that leaving early costs little and no patience is needed.
+
+It also upgraded eight clusters from 0.1.0 under load, one node at a time. All 100,771 saved publishes were counted once.
+But in a mixed cluster a new replica took 1.8 to 4.2 s to converge after a cut, and one took 8 s to become ready. An old node never
+ends its answer to a repair, which probably shrinks the new one's window. We left that, since it costs only time and ends
+with the upgrade, and the changelog says so.
