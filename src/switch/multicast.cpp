@@ -27,37 +27,23 @@ std::vector<Train> make_trunks(std::span<const Bytes> frames, std::size_t most_b
 }  // namespace
 
 std::vector<Train> make_trains(std::span<const Bytes> frames, std::size_t train_cost) {
-  // The cheapest way to send the frames from each place on, and its first train.
-  struct Way {
-    std::size_t cost = 0;
-    std::size_t count = 0;
-    std::size_t segment = 0;
-  };
-  std::vector<Way> ways(frames.size() + 1);
-  for (std::size_t first = frames.size(); first-- > 0;) {
-    ways[first].cost = SIZE_MAX;
-    std::size_t segment = 0;
-    std::size_t most = 1;
-    for (std::size_t count = 1; count <= std::min(most, frames.size() - first); ++count) {
-      const std::size_t last = frames[first + count - 1].size();
-      if (last > segment) {
-        most = Train::most_datagrams(segment = last);
-      }
-      // The last datagram of a train needs no padding.
-      const std::size_t cost = train_cost + ((count - 1) * segment) + last + ways[first + count].cost;
-      if (count <= most && cost <= ways[first].cost) {
-        ways[first] = {cost, count, segment};
-      }
-    }
-  }
   std::vector<Train> trains;
-  for (std::size_t first = 0; first < frames.size(); first += ways[first].count) {
-    const auto [cost, count, segment] = ways[first];
-    Train& train =
-        trains.emplace_back(Train{Buffer(((count - 1) * segment) + frames[first + count - 1].size()), segment});
-    for (std::size_t index = 0; index < count; ++index) {
-      std::ranges::copy(frames[first + index], &train.bytes[index * segment]);
+  while (!frames.empty()) {
+    const std::size_t segment = frames.front().size();
+    const std::size_t most = std::min(frames.size(), Train::most_datagrams(segment));
+    std::size_t count = 1;
+    // The last datagram of a train needs no padding.
+    for (std::size_t padding = 0; count < most && frames[count].size() <= segment; ++count) {
+      padding += segment - frames[count - 1].size();
+      if (padding > train_cost) {
+        break;
+      }
     }
+    Train& train = trains.emplace_back(Train{Buffer(((count - 1) * segment) + frames[count - 1].size()), segment});
+    for (std::size_t index = 0; index < count; ++index) {
+      std::ranges::copy(frames[index], &train.bytes[index * segment]);
+    }
+    frames = frames.subspan(count);
   }
   return trains;
 }
@@ -132,12 +118,10 @@ void Multicast::regroup() {
 
 bool Multicast::reaches(NodeId port, std::uint16_t group) const { return ports_[raw(port)].subscription.takes(group); }
 
-void Multicast::send(std::span<const Departure> batch, std::size_t turn, std::size_t turns) {
+void Multicast::send(std::span<const Departure> batch) {
   regroup();
   const std::size_t trunk_bytes = context_->cluster.tuning.trunk_bytes;
-  for (const auto& [subscription, all] : audiences_) {
-    auto ports = std::make_shared<std::vector<NodeId>>();
-    std::ranges::copy_if(*all, std::back_inserter(*ports), [&](NodeId p) { return index_of(p) % turns == turn % turns; });
+  for (const auto& [subscription, ports] : audiences_) {
     chosen_.clear();
     for (const Departure& departure : batch) {
       if (subscription.takes(departure.group)) {
@@ -151,11 +135,10 @@ void Multicast::send(std::span<const Departure> batch, std::size_t turn, std::si
     // so there it does not.
     const std::size_t train_cost = role_of(context_->self) == Role::kLeaf
                                        ? kMostPadding
-                                       : std::clamp<std::size_t>(all->size() * 24, 600, kMostPadding);
+                                       : std::clamp<std::size_t>(ports->size() * 24, 600, kMostPadding);
     Fanout fanout{ports, subscription.interest == Interest::kEverything && trunk_bytes > kMaxDatagram
                              ? make_trunks(chosen_, trunk_bytes)
                              : make_trains(chosen_, train_cost)};
-    if (getenv("DUMP") && turn % 1000 == 999) { FILE* o = fopen("/tmp/lead/dump.txt", "a"); for (auto f : chosen_) fprintf(o, "%d:%zu ", (int)Frame(f).kind(), f.size()); for (auto& t : fanout.trains) fprintf(o, "[%zux%zu]", t.datagrams(), t.segment); fprintf(o, "\n"); fclose(o); }
     context_->metrics.trains_sent += fanout.trains.size() * ports->size();
     context_->network.multicast(std::move(fanout));
   }

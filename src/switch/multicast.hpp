@@ -29,7 +29,7 @@ class Multicast {
   void expire(Time now);
 
   [[nodiscard]] bool reaches(NodeId port, std::uint16_t group) const;
-  void send(std::span<const Departure> batch, std::size_t turn, std::size_t turns);
+  void send(std::span<const Departure> batch);
   /// Tells every subscriber which switches this leaf cannot hear.
   void announce(std::uint16_t unheard);
 

@@ -12,7 +12,6 @@ using namespace std::chrono_literals;
 constexpr std::size_t kMostBatchBytes = std::size_t{8} << 20U;
 /// A switch has already gathered what a leaf receives.
 constexpr Duration kLeafRest = 200us;
-const int kTurns = getenv("K") ? atoi(getenv("K")) : 1;
 
 }  // namespace
 
@@ -20,7 +19,7 @@ SwitchMachine::SwitchMachine(Context& context, Time now)
     : context_(&context),
       epoch_(Epoch{std::max<std::uint64_t>(context.random(), 1)}),
       started_(now),
-      rest_(role_of(context.self) == Role::kLeaf ? kLeafRest : batch_interval(context.cluster) / kTurns),
+      rest_(role_of(context.self) == Role::kLeaf ? kLeafRest : batch_interval(context.cluster)),
       multicast_(context) {
   if (role_of(context.self) == Role::kLeaf) {
     upstream_.emplace(context, Interest::kEverything, Buffer{});
@@ -160,17 +159,8 @@ Time SwitchMachine::poll(Time now) {
       departures_.push_back({frame.bytes(), group_of(context_->layout, frame.topic())});
     }
   }
+  multicast_.send(departures_);
   send_echoes();
-  slices_.emplace_back(std::move(arrived_), std::move(departures_));
-  if (std::ssize(slices_) > kTurns) slices_.pop_front();
-  departures_.clear();
-  for (const bool updates : {true, false}) {
-    for (const auto& slice : slices_) {
-      std::ranges::copy_if(slice.second, std::back_inserter(departures_), [&](const Departure& d) { return (d.group < kTopicGroups) == updates; });
-    }
-  }
-  const bool pending = !departures_.empty() && kTurns > 1;
-  multicast_.send(departures_, turn_++, kTurns);
   arrived_.clear();
   arrivals_.clear();
   departures_.clear();
@@ -179,7 +169,7 @@ Time SwitchMachine::poll(Time now) {
   if (upstream_ && upstream_->unheard(now) != unheard_) {
     multicast_.announce(unheard_ = upstream_->unheard(now));
   }
-  return std::min(upstream_ ? upstream_->poll(now) : kNever, pending ? now : now + 500ms);
+  return std::min(upstream_ ? upstream_->poll(now) : kNever, now + 500ms);
 }
 
 NodeStatus SwitchMachine::status(Time now) const {

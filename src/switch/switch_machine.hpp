@@ -2,7 +2,6 @@
 #pragma once
 
 #include <array>
-#include <deque>
 #include <optional>
 #include <vector>
 
@@ -57,8 +56,6 @@ class SwitchMachine final : public Machine {
   std::uint16_t unheard_ = 0;
   Multicast multicast_;
 
-  std::deque<std::pair<Buffer, std::vector<Departure>>> slices_;
-  std::size_t turn_ = 0;
   Buffer arrived_;
   std::vector<Arrival> arrivals_;
   std::vector<Departure> departures_;
