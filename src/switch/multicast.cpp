@@ -24,26 +24,43 @@ std::vector<Train> make_trunks(std::span<const Bytes> frames, std::size_t most_b
   return trunks;
 }
 
+/// A way to send some frames: its cost in bytes, and how many of them its first train takes.
+struct Way {
+  std::size_t cost = 0;
+  std::size_t count = 0;
+};
+
+/// `rests` has the cheapest ways for the frames after the first, after the second, and so on.
+Way cheapest_way(std::span<const Bytes> frames, std::span<const Way> rests, std::size_t train_cost) {
+  const std::size_t segment = frames.front().size();
+  const std::size_t most = std::min(frames.size(), Train::most_datagrams(segment));
+  Way best{.cost = SIZE_MAX};
+  std::size_t padding = 0;
+  for (std::size_t last = 0; last < most && frames[last].size() <= segment && padding <= train_cost; ++last) {
+    if (const std::size_t cost = train_cost + padding + rests[last].cost; cost <= best.cost) {
+      best = {cost, last + 1};
+    }
+    // The last datagram of a train needs no padding.
+    padding += segment - frames[last].size();
+  }
+  return best;
+}
+
 }  // namespace
 
 std::vector<Train> make_trains(std::span<const Bytes> frames, std::size_t train_cost) {
+  std::vector<Way> ways(frames.size() + 1);
+  for (std::size_t first = frames.size(); first-- > 0;) {
+    ways[first] = cheapest_way(frames.subspan(first), std::span(ways).subspan(first + 1), train_cost);
+  }
   std::vector<Train> trains;
-  while (!frames.empty()) {
-    const std::size_t segment = frames.front().size();
-    const std::size_t most = std::min(frames.size(), Train::most_datagrams(segment));
-    std::size_t count = 1;
-    // The last datagram of a train needs no padding.
-    for (std::size_t padding = 0; count < most && frames[count].size() <= segment; ++count) {
-      padding += segment - frames[count - 1].size();
-      if (padding > train_cost) {
-        break;
-      }
+  for (std::size_t first = 0; first < frames.size(); first += ways[first].count) {
+    const std::span<const Bytes> run = frames.subspan(first, ways[first].count);
+    const std::size_t segment = run.front().size();
+    Train& train = trains.emplace_back(Train{Buffer(((run.size() - 1) * segment) + run.back().size()), segment});
+    for (std::size_t index = 0; index < run.size(); ++index) {
+      std::ranges::copy(run[index], &train.bytes[index * segment]);
     }
-    Train& train = trains.emplace_back(Train{Buffer(((count - 1) * segment) + frames[count - 1].size()), segment});
-    for (std::size_t index = 0; index < count; ++index) {
-      std::ranges::copy(frames[index], &train.bytes[index * segment]);
-    }
-    frames = frames.subspan(count);
   }
   return trains;
 }

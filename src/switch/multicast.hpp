@@ -16,8 +16,8 @@ struct Departure {
   std::uint16_t group = 0;
 };
 
-/// Lays frames out, in order, as trains of equal datagrams. A frame is padded to the size of its train, and a new train
-/// starts when the padding would cost more than `train_cost` bytes.
+/// Lays frames out, in order, as trains of equal datagrams. A frame is padded to the size of its train. The cuts
+/// between trains are the cheapest, if a train costs as much as `train_cost` bytes of padding.
 std::vector<Train> make_trains(std::span<const Bytes> frames, std::size_t train_cost);
 
 class Multicast {

@@ -49,6 +49,16 @@ TEST(Trains, EqualFramesShareTheFewest) {
   EXPECT_EQ(make_trains(std::vector<Bytes>(128, frame), 0).size(), 2U);
 }
 
+TEST(Trains, SmallFramesAreNotPaddedIfTheyNeedATrainOfTheirOwnAnyway) {
+  const Buffer large(1400);
+  const Buffer small(400);
+  std::vector<Bytes> frames(5, large);
+  frames.resize(45, small);
+  const std::vector<Train> trains = make_trains(frames, 10'000);
+  ASSERT_EQ(trains.size(), 2U);
+  EXPECT_EQ(trains[0].bytes.size() + trains[1].bytes.size(), (5 * 1400U) + (40 * 400U));
+}
+
 class Switch : public testing::Test {
  protected:
   static constexpr std::uint32_t kTopics = 8000;
