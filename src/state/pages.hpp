@@ -21,19 +21,23 @@ enum class Touch : bool {
 template <typename T>
 class Pages {
  public:
-  Pages(std::size_t count, Touch touch) : bytes_(count * sizeof(T)) {
-    // Huge pages need alignment, which mmap does not promise.
-    const std::size_t slack = bytes_ >= kHugePage ? kHugePage : 1;
-    std::size_t room = mapped_ = bytes_ + slack;
+  Pages(std::size_t count, Touch touch) {
+    // Huge pages need alignment, which mmap does not promise. They must be whole too, or the kernel would put the rest
+    // together later, and stop the process meanwhile.
+    const std::size_t page = count * sizeof(T) >= kHugePage ? kHugePage : 1;
+    const std::size_t bytes = ((count * sizeof(T)) + page - 1) / page * page;
+    std::size_t room = mapped_ = bytes + page;
     mapping_ = mmap(nullptr, mapped_, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
     if (mapping_ == MAP_FAILED) {
       throw std::bad_alloc();
     }
     void* start = mapping_;
-    items_ = {static_cast<T*>(std::align(slack, bytes_, start, room)), count};
+    items_ = {static_cast<T*>(std::align(page, bytes, start, room)), count};
     if (touch == Touch::kNow) {
-      madvise(mapping_, mapped_, MADV_HUGEPAGE);
-      madvise(start, bytes_, MADV_POPULATE_WRITE);
+      if (page == kHugePage) {
+        madvise(start, bytes, MADV_HUGEPAGE);
+      }
+      madvise(start, bytes, MADV_POPULATE_WRITE);
     }
   }
   Pages(const Pages&) = delete;
@@ -50,7 +54,6 @@ class Pages {
   static constexpr std::size_t kHugePage = std::size_t{2} << 20U;
 
   std::span<T> items_;
-  std::size_t bytes_;
   std::size_t mapped_ = 0;
   void* mapping_ = nullptr;
 };
