@@ -27,7 +27,9 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs TYPE DOC COMPONENT program)
 install(FILES ${PROJECT_SOURCE_DIR}/README.md TYPE DOC COMPONENT program OPTIONAL)
 
 # A unit names the program by a bare name, which systemd looks for in /usr/local/bin and /usr/bin.
-foreach(role switch leaf witness replica)
+set(roles switch leaf witness replica)
+set(weights 10000 10000 750 200)
+foreach(role weight IN ZIP_LISTS roles weights)
   configure_file(node.service.in tallycast-${role}@.service @ONLY)
   install(FILES ${CMAKE_CURRENT_BINARY_DIR}/tallycast-${role}@.service DESTINATION lib/systemd/system COMPONENT program)
 endforeach()
