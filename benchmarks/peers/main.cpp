@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
+#include "process/session.hpp"
 #include "replica.hpp"
 #include "run.hpp"
 
@@ -55,6 +56,7 @@ int run_command(int argc, char** argv) {
   setup.pinning = pinnings.at(pinning);
   setup.program = setup.program.empty() ? broker + "-server" : setup.program;
 
+  process::continue_in_own_session();
   raise_descriptor_limit();
   const bench::Report report = run_scenario(scenario, seconds, setup);
   nlohmann::json json(report.figures);

@@ -14,6 +14,7 @@
 #include "bench/workload/parallel.hpp"
 #include "bench/workload/roles.hpp"
 #include "board.hpp"
+#include "process/session.hpp"
 #include "replica.hpp"
 
 namespace tallycast::peers {
@@ -86,6 +87,7 @@ class Run {
     if (!reach(Stage::kReady, kStartLimit) || first_problem()) {
       throw Error(first_problem().value_or("the replicas did not all hear each other"));
     }
+    process::weigh_session(members_.size(), bench::usable_cores());
     carry_load();
     if (!reach(Stage::kApplied, kDrainLimit)) {
       report_.problems.push_back(fmt::format("messages were still missing {} s after the end", kDrainLimit / 1s));

@@ -9,6 +9,7 @@
 #include "bench/print.hpp"
 #include "bench/run/interrupt.hpp"
 #include "bench/run/run.hpp"
+#include "process/session.hpp"
 
 namespace tallycast::bench {
 namespace {
@@ -72,6 +73,7 @@ int run_command(std::vector<std::string> arguments) {
     return app.exit(error) == 0 ? 0 : kCouldNotRun;
   }
   check_options(options);
+  process::continue_in_own_session();
   catch_interrupts();
   const Report report = run_scenario(options);
   fmt::print("{}", json ? report_as_json(report, verbose) : report_as_text(report, verbose));

@@ -123,9 +123,9 @@ def test_bad_options_are_refused(scenario, options, cause):
 def test_an_interrupt_ends_the_nodes_and_removes_their_folders(scenario, tmp_path):
     command = [PROGRAM, "bench", scenario(seconds=600), "--dir", tmp_path / "runs"]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
-        children = Path(f"/proc/{process.pid}/task/{process.pid}/children")
         eventually(lambda: len(list(tmp_path.glob("runs/*/*.log"))) == 9)
-        pids = children.read_text().split() if children.exists() else []
+        pids = subprocess.check_output(["pgrep", "-f", str(tmp_path / "runs")], text=True).split()
+        assert len(pids) > 9
         process.send_signal(signal.SIGINT)
         assert "interrupted" in process.communicate(timeout=PATIENCE_S)[1]
     assert not [pid for pid in pids if Path(f"/proc/{pid}").exists()]

@@ -12,6 +12,7 @@
 #include "bench/run/interrupt.hpp"
 #include "bench/run/plan.hpp"
 #include "bench/workload/parallel.hpp"
+#include "process/session.hpp"
 #include "runtime/cluster_file.hpp"
 
 namespace tallycast::bench {
@@ -142,11 +143,13 @@ Report run_scenario(const Options& options) {
   if (options.keep) {
     fmt::print(stderr, "the run's folder is {}\n", folder.path().string());
   }
-  Fleet fleet(brief, own_nodes(brief.scenario.cluster, options), folder.path());
+  const auto nodes = own_nodes(brief.scenario.cluster, options);
+  Fleet fleet(brief, nodes, folder.path());
   hosts.wait_for_all();
   fleet.start();
   hosts.wait_for_all();
 
+  process::weigh_session(nodes.size(), usable_cores());
   HostFacts own{usable_cores(), folder.in_memory(), hosts.measure_clock()};
   run_traffic(brief, options, own.before.offset, hosts, fleet);
   wait_for_rest(brief, hosts, fleet);
