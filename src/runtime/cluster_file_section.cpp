@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
+#include <algorithm>
 #include <charconv>
 #include <cmath>
 #include <set>
@@ -54,11 +55,47 @@ std::optional<std::vector<Item>> list_of(const toml::node& node) {
   return items;
 }
 
+/// The length of the string in quotes at the start of `text`.
+std::size_t quoted_length(std::string_view text) {
+  const char quote = text.front();
+  const bool triple = text.starts_with(std::string(3, quote));
+  const std::string_view mark = text.substr(0, triple ? 3 : 1);
+  std::size_t end = mark.size();
+  while (end < text.size() && !text.substr(end).starts_with(mark) && (triple || text[end] != '\n')) {
+    end += quote == '"' && text[end] == '\\' ? 2 : 1;
+  }
+  // A string in triple quotes may end in quotes of its own.
+  return std::min(triple ? text.find_first_not_of(quote, end) : end + 1, text.size());
+}
+
+/// toml++ recurses once for each part of a dotted key, and limits only the nesting of values.
+void refuse_deep_keys(const std::filesystem::path& file, std::string_view text) {
+  constexpr unsigned kMostParts = 16;
+  constexpr std::string_view kNeverInAKey = "=,/:\n";
+  unsigned parts = 1;
+  for (std::size_t at = 0; at < text.size();) {
+    const char next = text[at];
+    if (next == '"' || next == '\'') {
+      at += quoted_length(text.substr(at));
+    } else if (next == '#') {
+      at = text.find('\n', at);
+    } else if (next == '.' && ++parts > kMostParts) {
+      throw Error(fmt::format("{}:{}: a key may have at most {} dotted parts", file.string(),
+                              1 + std::ranges::count(text.substr(0, at), '\n'), kMostParts));
+    } else {
+      parts = kNeverInAKey.find(next) == std::string_view::npos ? parts : 1;
+      ++at;
+    }
+  }
+}
+
 }  // namespace
 
 Section Section::parse(const std::filesystem::path& file) {
+  const std::string text = read_text_file(file);
+  refuse_deep_keys(file, text);
   try {
-    auto root = std::make_shared<const toml::table>(toml::parse(read_text_file(file)));
+    auto root = std::make_shared<const toml::table>(toml::parse(text));
     return Section(std::make_shared<State>(State{file, root, root.get(), {}, {}}));
   } catch (const toml::parse_error& error) {
     throw Error(fmt::format("{}:{}: {}", file.string(), error.source().begin.line, error.description()));

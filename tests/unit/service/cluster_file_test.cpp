@@ -77,5 +77,39 @@ TEST_F(ClusterFileTest, AValueOfTheWrongKindOrSizeIsRefusedByName) {
   }
 }
 
+std::string dotted(std::string_view part, std::size_t parts) {
+  return fmt::format("{}", fmt::join(std::vector(parts, part), "."));
+}
+
+TEST_F(ClusterFileTest, AKeyOfTooManyPartsIsRefusedWithItsLine) {
+  for (const std::string_view part : {"a", " 1 ", R"("=,\"#")", R"('\')", R"("")"}) {
+    const std::string key = dotted(part, 1'000'000);
+    for (const std::string& line : {key + " = 1", "[" + key + "]", "[[" + key + "]]", "x = { " + key + " = 1 }",
+                                    R"(x = { y = """'#"""", )" + key + " = 1 }"}) {
+      replace_file(file, "version = 1 # isn't 2\n" + line, Readers::kOwnerOnly);
+      EXPECT_THAT([&] { load_cluster(file); },
+                  ThrowsMessage<Error>(HasSubstr("cluster.toml:2: a key may have at most 16 dotted parts")))
+          << line.substr(0, 40);
+    }
+  }
+}
+
+TEST_F(ClusterFileTest, DotsOutsideKeysAreNotLimited) {
+  save_cluster(cluster, file,
+               fmt::format("[application] # {0}\n{1} = 0.5\n'{0}' = \"\\\"{0}\"\nb = '''\n'{0}\n'''\nc = [{2}]\n",
+                           dotted("a", 100), dotted("a", 16), fmt::join(std::vector(100, 0.5), ", ")));
+  EXPECT_EQ(load_cluster(file).key, cluster.key);
+}
+
+TEST_F(ClusterFileTest, TheDeepestNestingThatIsAllowedLoads) {
+  const std::string key = dotted("a", 16);
+  std::string value = "1";
+  for (int depth = 0; depth < 255; ++depth) {
+    value = fmt::format("{{ {} = {} }}", key, value);
+  }
+  save_cluster(cluster, file, fmt::format("[application]\n{} = {}\n", key, value));
+  EXPECT_EQ(load_cluster(file).key, cluster.key);
+}
+
 }  // namespace
 }  // namespace tallycast
