@@ -5,28 +5,19 @@
 #include <algorithm>
 #include <utility>
 
-#include "sync/peers.hpp"
-
 namespace tallycast {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kHelloInterval = 100ms;
 /// How many gaps or late frames it takes to forget the other kind.
 constexpr int kLateMemory = 16;
-constexpr Duration kHelloRetry = 20ms;
 constexpr Duration kLongestTimeout = 500ms;
 constexpr Duration kUnanswered = 300ms;
 /// A leaf owns up to a lost switch before the subscribers that have left it think of coming back.
 constexpr Duration kUnheard = kHelloInterval + (3 * kHelloRetry);
 /// A switch in use sends more often than this. One in doubt is asked this often.
 constexpr Duration kQuiet = 4ms;
-/// A restarted switch is left alone until every node has had time to subscribe again.
-constexpr Duration kSettling = 300ms;
-/// A leaf of the second tier leaves one whose frames are this much later than another's.
-constexpr Duration kLate = 8ms;
-constexpr Duration kCrowdSuffers = 1s;
 constexpr Duration kMostBackoff = 60ms;
 constexpr Duration kUplinkSampled = 500ms;
 /// Two clocks may run apart by one part in this many.
@@ -35,32 +26,6 @@ constexpr std::int64_t kDriftDivisor = 1000;
 static_assert(kMaxSwitches <= 16, "PartialWelcome has one bit for each");
 
 constexpr std::uint16_t bit_of(std::size_t index) { return static_cast<std::uint16_t>(1U << index); }
-
-/// The leaves that a node may take its frames from. None if it takes them from the switches.
-std::vector<std::size_t> usable_leaves(const Cluster& cluster, NodeId node) {
-  const bool is_leaf = role_of(node) == Role::kLeaf;
-  std::vector<std::size_t> usable;
-  for (std::size_t index = 0; index < cluster.leaves.size(); ++index) {
-    if (!is_leaf || (cluster.leaves[index_of(node)].leaf && !cluster.leaves[index].leaf)) {
-      usable.push_back(index);
-    }
-  }
-  return usable;
-}
-
-/// Whether a node is one of several replicas whose leaf is the only one on their host.
-bool is_in_crowd(const Cluster& cluster, NodeId node) {
-  constexpr std::size_t kCrowd = 4;
-  const auto on_host = [&](Role role) {
-    std::size_t count = 0;
-    for (std::size_t index = 0; index < cluster.nodes(role).size(); ++index) {
-      count += share_host(cluster, node, node_id(role, index)) ? 1 : 0;
-    }
-    return count;
-  };
-  return role_of(node) == Role::kReplica && cluster.leaves.size() > 1 && on_host(Role::kLeaf) == 1 &&
-         share_host(cluster, node, node_id(Role::kLeaf, home_leaf(cluster, node))) && on_host(Role::kReplica) >= kCrowd;
-}
 
 }  // namespace
 
@@ -76,17 +41,13 @@ Duration batch_interval(const Cluster& cluster) {
 
 SwitchLink::SwitchLink(Context& context, Interest interest, Buffer groups)
     : context_(&context),
-      interest_(interest),
-      groups_(std::move(groups)),
-      run_(context.random()),
+      greeter_{&context, context.random(), interest, std::move(groups)},
       batch_(batch_interval(context.cluster)),
       switches_(context.cluster.switches.size()),
       home_(context.cluster.tuning.spread_over_switches ? index_of(context.self) % switches_.size() : 0),
-      current_(home_),
-      leaves_(usable_leaves(context.cluster, context.self)),
-      patience_(is_in_crowd(context.cluster, context.self)) {
-  if (uses_leaf()) {
-    leaf_ = home_leaf_ = home_leaf(context.cluster, context.self);
+      current_(home_) {
+  if (!usable_leaves(context.cluster, context.self).empty()) {
+    leaf_.emplace(context, greeter_);
   }
 }
 
@@ -96,13 +57,7 @@ std::optional<RangeRequest> SwitchLink::observe(NodeId from, const Frame& frame,
     return std::nullopt;
   }
   if (frame.kind() == Kind::kPartialWelcome && role_of(from) == Role::kLeaf) {
-    context_->with<PartialWelcome>(frame, [&](const PartialWelcome& welcome) {
-      if (welcome.sent_ns != PartialWelcome::kUnasked) {
-        on_leaf_welcome(index_of(from), welcome, now);
-      } else if (welcome.run == run_ && index_of(from) == leaf_) {
-        learn_lacks(welcome.unheard, now);
-      }
-    });
+    context_->with<PartialWelcome>(frame, [&](const PartialWelcome& welcome) { on_leaf_welcome(from, welcome, now); });
     return std::nullopt;
   }
   if (role_of(from) == Role::kLeaf) {
@@ -110,8 +65,8 @@ std::optional<RangeRequest> SwitchLink::observe(NodeId from, const Frame& frame,
   } else if (role_of(from) != Role::kSwitch) {
     return std::nullopt;
   }
-  if (frame.kind() == Kind::kEcho && echoed_ <= leaf_heard_) {
-    echoed_ = now;
+  if (frame.kind() == Kind::kEcho && leaf_) {
+    leaf_->on_echo(now);
   }
   const Stamp stamp = frame.stamp();
   const auto source = std::ranges::find(switches_, stamp.epoch, [](const Switch& known) { return known.latest.epoch; });
@@ -148,11 +103,6 @@ std::optional<RangeRequest> SwitchLink::follow_sequence(Switch& source, const Fr
   }
   const std::uint64_t missed = std::min<std::uint64_t>(raw(stamp.sequence) - raw(before) - 1, UINT16_MAX);
   return RangeRequest{stamp.epoch, Sequence{raw(stamp.sequence) - missed}, static_cast<std::uint16_t>(missed)};
-}
-
-void SwitchLink::hear_leaf(Time now) {
-  leaf_heard_ = now;
-  leaf_attempts_ = 0;
 }
 
 void SwitchLink::hear_unread(NodeId from, const Stamp& stamp, Time now) {
@@ -199,56 +149,27 @@ void SwitchLink::doubt_switches(Time now) {
   }
 }
 
-void SwitchLink::learn_lacks(std::uint16_t unheard, Time now) {
-  if (std::exchange(leaf_lacks_, unheard) != unheard) {
-    leaf_lacks_since_ = now;
-    // Only a switch's own answer tells a lost link from a dead switch.
-    for (std::size_t index = 0; index < switches_.size(); ++index) {
-      switches_[index].hello_due = (unheard & bit_of(index)) != 0 ? now : switches_[index].hello_due;
-    }
-  }
-}
-
-void SwitchLink::on_leaf_welcome(std::size_t leaf, const PartialWelcome& welcome, Time now) {
-  const Time sent{Duration(welcome.sent_ns)};
-  if (welcome.run != run_ || sent > now) {
+void SwitchLink::on_leaf_welcome(NodeId from, const PartialWelcome& welcome, Time now) {
+  if (!leaf_) {
     return;
   }
-  // Only a slow answer shows a stall. A gap in the frames may be a switch's, this node's own, or a dead leaf's.
-  if (leaf == home_leaf_) {
-    const Duration awaited = looked_at_ - sent;
-    const bool was_silent = sent == leaf_asked_ && awaited >= timeout();
-    patience_.on_silence(awaited + (was_silent ? LeafPatience::kLeast : Duration{}), now);
-  }
-  if (sent < leaf_moved_at_) {
-    return;
-  }
-  if (leaf == leaf_) {
-    leaf_answered_ = now;
-    leaf_hello_due_ = now + kHelloInterval;
-    learn_lacks(welcome.unheard, now);
-    return;
-  }
-  const bool is_no_worse = (welcome.unheard & ~leaf_lacks_) == 0;
-  const Duration lead = lead_of({.epoch = welcome.epoch, .time_us = welcome.time_us}, now);
-  // The present leaf gets time to bring something.
-  const bool is_ahead = lead > kLate && sent > leaf_moved_at_ + timeout();
-  const bool is_better = is_ahead || (welcome.unheard != leaf_lacks_ && leaf_falls_short(now));
-  const bool may_go_home = (patience_.in_crowd() || sent > leaf_moved_at_ + kSettling) && lead > -kLate / 2;
-  if (is_no_worse && (is_better || (leaf == home_leaf_ && may_go_home))) {
-    context_->metrics.leaf_moves += is_ahead ? 1 : 0;
-    move_leaf(leaf, now);
+  const std::uint16_t lacked = leaf_->lacks();
+  leaf_->on_welcome(from, welcome, lead_of({.epoch = welcome.epoch, .time_us = welcome.time_us}, now), outlook(now),
+                    now);
+  // Only a switch's own answer tells a lost link from a dead switch.
+  for (std::size_t index = 0; index < switches_.size() && leaf_->lacks() != lacked; ++index) {
+    switches_[index].hello_due = leaf_lacks(index) ? now : switches_[index].hello_due;
   }
 }
 
 void SwitchLink::on_welcome(NodeId from, const Welcome& welcome, Time now) {
   if (role_of(from) == Role::kLeaf) {
-    on_leaf_welcome(index_of(from), {welcome.run, welcome.sent_ns, 0, welcome.epoch, welcome.time_us}, now);
+    on_leaf_welcome(from, {welcome.run, welcome.sent_ns, 0, welcome.epoch, welcome.time_us}, now);
     return;
   }
   const Time sent{Duration(welcome.sent_ns)};
   Switch& source = switches_.at(index_of(from));
-  if (welcome.run != run_ || sent > now || sent <= source.answered) {
+  if (welcome.run != greeter_.run || sent > now || sent <= source.answered) {
     return;
   }
   if (welcome.epoch != source.latest.epoch) {
@@ -273,15 +194,15 @@ void SwitchLink::on_welcome(NodeId from, const Welcome& welcome, Time now) {
   }
   source.round_trips.observe(now - sent, now);
   sample_round_trip(sent, now);
-  const bool home_is_back = index_of(from) == home_ && sent > moved_at_ && now - source.answering_since > kSettling;
+  const bool home_is_back = index_of(from) == home_ && sent > moved_at_ && now - source.answering_since > kResubscribed;
   // Hellos may leave together every time, so that the current switch's answer always seems to be on its way.
   const Switch& current = switches_[current_];
   const bool had_time = current.hello_sent + timeout() < now || answered_before > current.answered + kUnanswered;
-  if ((home_is_back || (!answers(current_, now) && had_time)) && (leaf_lacks_ & bit_of(index_of(from))) == 0) {
+  if ((home_is_back || (!answers(current_, now) && had_time)) && !leaf_lacks(index_of(from))) {
     current_ = index_of(from);
   }
-  if (sent >= leaf_lacks_since_ && (leaf_lacks_ & bit_of(index_of(from))) != 0) {
-    leaf_hello_due_ = std::min(leaf_hello_due_, now);
+  if (leaf_ && leaf_lacks(index_of(from)) && sent >= leaf_->lacks_since()) {
+    leaf_->ask_at_once(now);
   }
 }
 
@@ -370,14 +291,14 @@ bool SwitchLink::answers(std::size_t index, Time now) const {
   return now - switches_[index].answered < kUnanswered + timeout() && !lost(index, now);
 }
 
-bool SwitchLink::usable(std::size_t index, Time now) const {
-  return answers(index, now) && (leaf_lacks_ & bit_of(index)) == 0;
-}
+bool SwitchLink::leaf_lacks(std::size_t index) const { return leaf_ && (leaf_->lacks() & bit_of(index)) != 0; }
+
+bool SwitchLink::usable(std::size_t index, Time now) const { return answers(index, now) && !leaf_lacks(index); }
 
 std::uint16_t SwitchLink::unheard(Time now) const {
-  std::uint16_t silent = leaf_lacks_;
+  std::uint16_t silent = leaf_ ? leaf_->lacks() : 0;
   for (std::size_t index = 0; index < switches_.size(); ++index) {
-    const Time answered = uses_leaf() ? std::max(leaf_answered_, leaf_heard_) : switches_[index].answer_came;
+    const Time answered = leaf_ ? leaf_->last_word() : switches_[index].answer_came;
     const bool is_lost = (!uses_leaf() && lost(index, now)) || now - answered > kUnheard + (2 * timeout());
     silent |= is_lost ? bit_of(index) : 0;
   }
@@ -400,17 +321,12 @@ void SwitchLink::move(Time now) {
   moved_at_ = now;
 }
 
-void SwitchLink::hello(NodeId to, Interest interest, Time now) {
-  context_->send(to, Hello{run_, now.time_since_epoch().count(), interest,
-                           interest == Interest::kSomeTopics ? groups_ : Buffer{}});
-}
-
 Time SwitchLink::poll(Time now) {
-  Time next = uses_leaf() ? poll_leaf(now) : kNever;
+  Time next = leaf_ ? leaf_->poll(outlook(now), now) : kNever;
   for (std::size_t index = 0; index < switches_.size(); ++index) {
     next = std::min(next, poll_switch(index, now));
   }
-  if (lost(current_, now) || (leaf_lacks_ & bit_of(current_)) != 0) {
+  if (lost(current_, now) || leaf_lacks(current_)) {
     move(now);
   }
   return std::min(next, role_of(context_->self) != Role::kWitness ? poll_detour(now) : kNever);
@@ -424,7 +340,11 @@ Time SwitchLink::poll_switch(std::size_t index, Time now) {
   }
   const bool in_doubt = known.doubted <= now && !lost(index, now);
   if (now >= known.hello_due) {
-    hello(node_id(Role::kSwitch, index), uses_leaf() ? Interest::kNothing : interest_, now);
+    if (leaf_) {
+      greeter_.probe(node_id(Role::kSwitch, index), now);
+    } else {
+      greeter_.subscribe(node_id(Role::kSwitch, index), now);
+    }
     known.hello_sent = now;
     known.hello_due = now + (in_doubt ? kQuiet : std::clamp(timeout(), kHelloRetry, kHelloInterval));
   }
@@ -450,99 +370,20 @@ Time SwitchLink::poll_detour(Time now) {
   return detour_due_;
 }
 
-Time SwitchLink::poll_leaf(Time now) {
-  if (leaf_moved_at_ == kLongAgo) {
-    leaf_moved_at_ = now;
+LeafChoice::Outlook SwitchLink::outlook(Time now) const {
+  LeafChoice::Outlook outlook{.timeout = timeout()};
+  if (const Stamp own = newest(now); own.time_us > 0) {
+    outlook.late = since(own, now) - batch_;
   }
-  looked_at_ = context_->backlogged ? looked_at_ : now;
-  // A leaf that brings nothing is asked. If it answers, the delay is further up, and another leaf would share it.
-  const auto silent_at = [&] {
-    Time expected = std::max({leaf_heard_, leaf_answered_, leaf_moved_at_});
-    // A node that only publishes can count on nothing but the acknowledgment of its own updates.
-    if (interest_ == Interest::kSavedOnly) {
-      expected =
-          echoed_ > leaf_heard_ ? std::max(expected, echoed_) + LeafPatience::kLeast : expected + (2 * kHelloInterval);
-    }
-    return expected + LeafPatience::kLeast;
-  };
-  // This node may have been paused with the leaf, so the wait for an answer starts only when it has asked.
-  const auto due = [&] {
-    const Duration wait = patience_.at(now) - LeafPatience::kLeast + (timeout() * (1 + std::min(leaf_attempts_, 4U)));
-    return leaf_asked_ < silent_at() ? silent_at() : leaf_asked_ + wait;
-  };
-  if (now >= due() && leaf_asked_ < silent_at()) {
-    leaf_asked_ = leaf_hello_due_ = now;
-  } else if (now >= due()) {
-    ++leaf_attempts_;
-    ++context_->metrics.leaf_moves;
-    move_leaf(other_leaf(leaf_attempts_ == 1), now);
-  }
-  if (now >= leaf_hello_due_) {
-    hello(node_id(Role::kLeaf, leaf_), interest_, now);
-    if (leaf_ != home_leaf_) {
-      hello(node_id(Role::kLeaf, home_leaf_), Interest::kNothing, now);
-    }
-    if (leaves_.size() > 1 && leaf_falls_short(now)) {
-      hello(node_id(Role::kLeaf, other_leaf(false)), Interest::kNothing, now);
-    }
-    leaf_hello_due_ = now + kHelloRetry;
-  }
-  return std::min({leaf_hello_due_, due(), compare_leaves(now)});
-}
-
-/// One link can slow to a crawl without losing anything. Only a leaf has a newest frame, and so looks for a way round.
-Time SwitchLink::compare_leaves(Time now) {
-  const Stamp own = newest(now);
-  if (own.time_us == 0 || leaves_.size() < 2) {
-    return kNever;
-  }
-  const Duration late = since(own, now) - batch_;
-  if (late < kLate) {
-    return now + (kLate - late);
-  }
-  if (now >= comparison_due_) {
-    hello(node_id(Role::kLeaf, other_leaf(false)), Interest::kNothing, now);
-    comparison_due_ = now + (late < kHelloInterval ? kQuiet / 2 : kHelloRetry);
-  }
-  return comparison_due_;
-}
-
-bool SwitchLink::leaf_falls_short(Time now) const {
-  // On a full link a leaf misses answers by chance, and a crowd that left it would make that far worse.
-  if (patience_.in_crowd() && now - leaf_lacks_since_ < kCrowdSuffers) {
-    return false;
-  }
-  for (std::size_t index = 0; index < switches_.size(); ++index) {
+  for (std::size_t index = 0; leaf_ && index < switches_.size(); ++index) {
     const Switch& known = switches_[index];
     // The leaves find a restarted switch one after another.
-    if ((leaf_lacks_ & bit_of(index)) != 0 && known.answered >= leaf_lacks_since_ && answers(index, now) &&
+    if (leaf_lacks(index) && known.answered >= leaf_->lacks_since() && answers(index, now) &&
         now - known.answering_since > (2 * kHelloRetry) + timeout()) {
-      return true;
+      outlook.falls_short = true;
     }
   }
-  return false;
-}
-
-/// A random choice spreads a dead leaf's subscribers over the others.
-std::size_t SwitchLink::other_leaf(bool prefer_this_host) const {
-  std::vector<std::size_t> others = leaves_;
-  std::erase(others, leaf_);
-  const auto is_remote = [this](std::size_t leaf) {
-    return !share_host(context_->cluster, context_->self, node_id(Role::kLeaf, leaf));
-  };
-  if (prefer_this_host && !std::ranges::all_of(others, is_remote)) {
-    std::erase_if(others, is_remote);
-  }
-  return others.empty() ? leaf_ : others[context_->random() % others.size()];
-}
-
-void SwitchLink::move_leaf(std::size_t leaf, Time now) {
-  if (leaf != leaf_) {
-    hello(node_id(Role::kLeaf, leaf_), Interest::kNothing, now);
-    leaf_lacks_ = 0;
-  }
-  leaf_ = leaf;
-  leaf_moved_at_ = leaf_hello_due_ = now;
+  return outlook;
 }
 
 void SwitchLink::add_problems(std::vector<std::string>& problems, Time now) const {

@@ -7,7 +7,7 @@
 
 #include "state/context.hpp"
 #include "state/recent_least.hpp"
-#include "sync/leaf_patience.hpp"
+#include "sync/leaf_choice.hpp"
 
 namespace tallycast {
 
@@ -23,18 +23,20 @@ class SwitchLink {
   /// Shows it every admitted frame. Returns the stamps that the frame reveals as missed, if any.
   std::optional<RangeRequest> observe(NodeId from, const Frame& frame, Time now);
   /// In place of observe(), for a frame from a leaf that is ignored.
-  void hear_leaf(Time now);
+  void hear_leaf(Time now) {
+    if (leaf_) {
+      leaf_->hear(now);
+    }
+  }
   /// In place of observe(), at a leaf, for a frame from a switch or leaf that is passed on unread.
   void hear_unread(NodeId from, const Stamp& stamp, Time now);
   /// The stamp of the least late of those frames. Its time is zero if there has been none.
   [[nodiscard]] Stamp newest(Time now) const;
   Time poll(Time now);
 
-  [[nodiscard]] bool uses_leaf() const { return !leaves_.empty(); }
+  [[nodiscard]] bool uses_leaf() const { return leaf_.has_value(); }
   /// The leaf that it takes its frames from, if that is the one that it tries first.
-  [[nodiscard]] std::optional<NodeId> leaf_at_home() const {
-    return uses_leaf() && leaf_ == home_leaf_ ? std::optional(node_id(Role::kLeaf, leaf_)) : std::nullopt;
-  }
+  [[nodiscard]] std::optional<NodeId> leaf_at_home() const { return leaf_ ? leaf_->at_home() : std::nullopt; }
 
   /// The switch to send through.
   [[nodiscard]] NodeId current() const { return node_id(Role::kSwitch, current_); }
@@ -104,29 +106,21 @@ class SwitchLink {
 
   std::optional<RangeRequest> follow_sequence(Switch& source, const Frame& frame);
   void on_welcome(NodeId from, const Welcome& welcome, Time now);
-  void learn_lacks(std::uint16_t unheard, Time now);
-  void on_leaf_welcome(std::size_t leaf, const PartialWelcome& welcome, Time now);
-  void hello(NodeId to, Interest interest, Time now);
+  void on_leaf_welcome(NodeId from, const PartialWelcome& welcome, Time now);
   [[nodiscard]] bool answers(std::size_t index, Time now) const;
   /// It was doubted, and has had its time to answer.
   [[nodiscard]] bool lost(std::size_t index, Time now) const;
   Time poll_switch(std::size_t index, Time now);
+  [[nodiscard]] bool leaf_lacks(std::size_t index) const;
   /// It answers, and its frames come here.
   [[nodiscard]] bool usable(std::size_t index, Time now) const;
   Time poll_detour(Time now);
-  Time poll_leaf(Time now);
-  Time compare_leaves(Time now);
   /// How much later this leaf's newest frame is than another's. Zero if either is unknown.
   [[nodiscard]] Duration lead_of(const Stamp& theirs, Time now) const;
-  /// Whether the leaf lacks a switch that has answered this node since, so that another leaf may do better.
-  [[nodiscard]] bool leaf_falls_short(Time now) const;
-  [[nodiscard]] std::size_t other_leaf(bool prefer_this_host) const;
-  void move_leaf(std::size_t leaf, Time now);
+  [[nodiscard]] LeafChoice::Outlook outlook(Time now) const;
 
   Context* context_;
-  Interest interest_;
-  Buffer groups_;
-  std::uint64_t run_;
+  Greeter greeter_;
   Duration batch_;
   std::vector<Switch> switches_;
   /// By how many, lately, frames that came out of turn have outnumbered gaps.
@@ -141,27 +135,7 @@ class SwitchLink {
   Time doubted_at_ = kLongAgo;
   std::optional<std::size_t> detour_;
   Time detour_due_ = kLongAgo;
-
-  std::vector<std::size_t> leaves_;
-  LeafPatience patience_;
-  std::size_t home_leaf_ = 0;
-  std::size_t leaf_ = 0;
-  Time leaf_heard_ = kLongAgo;
-  /// When the first echo since then came from a switch.
-  Time echoed_ = kLongAgo;
-  /// When it was last asked because of its silence, and when it last answered any Hello.
-  Time leaf_asked_ = kLongAgo;
-  Time leaf_answered_ = kLongAgo;
-  /// When this node had last read all that had come. An answer may have lain unread since.
-  Time looked_at_ = kLongAgo;
-  Time leaf_moved_at_ = kLongAgo;
-  Time leaf_hello_due_ = kLongAgo;
-  Time comparison_due_ = kLongAgo;
-  /// The switches that the leaf last said it cannot hear, and since when it has said so.
-  std::uint16_t leaf_lacks_ = 0;
-  Time leaf_lacks_since_ = kLongAgo;
-  /// Moves since a leaf last brought a frame.
-  unsigned leaf_attempts_ = 0;
+  std::optional<LeafChoice> leaf_;
 };
 
 }  // namespace tallycast
