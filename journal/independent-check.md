@@ -158,5 +158,5 @@ the crowd to fetch the stream for all, so that leaving early costs little and no
 
 It also upgraded eight clusters from 0.1.0 under load, one node at a time. All 100,771 saved publishes were counted once.
 But in a mixed cluster a new replica took 1.8 to 4.2 s to converge after a cut, and one took 8 s to become ready. An old node never
-ends its answer to a repair, which probably shrinks the new one's window. We left that, since it costs only time and ends
-with the upgrade, and the changelog says so.
+ends its answer to a repair, which probably shrinks the new one's window. That was so, and
+[mixed-releases.md](mixed-releases.md) has the fix.

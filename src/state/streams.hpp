@@ -57,8 +57,9 @@ struct alignas(64) Stream {
     unsigned neighbours_tried = 0;
     unsigned promises = 0;
     unsigned attempts = 0;
-    /// A neighbour has not kept its promise.
-    bool let_down = false;
+    /// Neighbours that have not kept a promise, and how many in the line are therefore asked no more.
+    unsigned let_downs = 0;
+    unsigned passed_over = 0;
     unsigned gone = 0;
     /// A node that said it has what is wanted.
     std::optional<NodeId> source;

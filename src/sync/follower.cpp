@@ -62,7 +62,7 @@ void Follower::receive(NodeId from, const Frame& frame, Time now) {
       context.with<Answered>(frame, [&](const Answered& answer) { repairer.on_answered(answer, now); });
       break;
     case Kind::kGone:
-      context.with<Gone>(frame, [&](const Gone& gone) { repairer.on_gone(from, gone); });
+      context.with<Gone>(frame, [&](const Gone& gone) { repairer.on_gone(from, gone, now); });
       break;
     case Kind::kOffer:
       context.with<Offer>(frame, [&](const Offer& offer) { on_offer(from, offer, now); });

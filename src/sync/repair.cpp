@@ -52,8 +52,12 @@ void Repairer::on_gap(Topic topic, const RangeRequest& gap, Time now) {
 }
 
 void Repairer::on_update(NodeId from, Time now) {
-  near_.on_update(from, now);
-  far_.on_update(from, now);
+  for (RepairWindow* const window : {&near_, &far_}) {
+    // Updates are only counted, so one of a later answer may have stood in for one that is still on its way.
+    if (const std::optional<RepairWindow::Request> request = window->on_update(from, now)) {
+      settle(*request, nullptr, now + window->disorder());
+    }
+  }
 }
 
 void Repairer::on_answered(const Answered& answer, Time now) {
@@ -77,7 +81,7 @@ void Repairer::settle(const RepairWindow::Request& request, const Answered* answ
     repair.due = over;
     if (answer != nullptr && std::ranges::find(answer->promised, stream->publisher) != answer->promised.end()) {
       // It is asked again only in case what it passes on is lost.
-      repair.neighbours_tried = 0;
+      repair.neighbours_tried -= repair.neighbours_tried > repair.passed_over ? 1 : 0;
       repair.due = over + link_->backoff(++repair.promises + 1);
     } else if (repair.attempts >= kAttemptsWithoutPause) {
       repair.due = std::max(over, request.sent + link_->backoff(std::min(repair.attempts / 4, 8U)));
@@ -85,7 +89,12 @@ void Repairer::settle(const RepairWindow::Request& request, const Answered* answ
   }
 }
 
-void Repairer::on_gone(NodeId from, const Gone& gone) {
+void Repairer::on_gone(NodeId from, const Gone& gone, Time now) {
+  for (RepairWindow* const window : {&near_, &far_}) {
+    if (const std::optional<RepairWindow::Request> request = window->on_gone(from, now)) {
+      settle(*request, nullptr, now + window->disorder());
+    }
+  }
   for (const Mark& mark : gone.marks) {
     Stream* const stream = ledger_->streams.find(mark);
     if (stream != nullptr && stream->lagging && mark.number > stream->through) {
@@ -117,8 +126,10 @@ std::uint64_t Repairer::review(Time now) {
                 .due = all_came ? kLongAgo : repair.due,
                 .asked_through = repair.asked_through,
                 .tag = all_came ? 0 : repair.tag,
+                .neighbours_tried = all_came ? 0 : repair.passed_over,
                 .attempts = all_came ? 0 : repair.attempts,
-                .let_down = !all_came && repair.let_down,
+                .let_downs = all_came ? 0 : repair.let_downs,
+                .passed_over = all_came ? 0 : repair.passed_over,
                 .source = repair.source};
     } else if (now - repair.since > kHopeless + (8 * link_->timeout())) {
       ledger_->give_up(*stream);
@@ -168,12 +179,17 @@ std::uint64_t Repairer::add_holes(Stream& stream, std::uint64_t room, RepairRequ
   return asked;
 }
 
-/// On a crowded link, a neighbour that is slow to fetch is no reason to fetch as well.
+/// When a promise is not kept, the next in line gets one chance to fetch for all. On a crowded link, a neighbour that
+/// is slow to fetch is no reason to fetch as well.
 std::optional<NodeId> Repairer::neighbour_to_ask(Stream& stream, Time now) const {
   Stream::Repair& repair = stream.repair;
-  repair.let_down =
-      repair.let_down || (repair.promises > 0 && now - repair.since > kNeighbourPatience + (2 * link_->timeout()));
-  if (!link_->leaf_at_home() || (repair.let_down && !crowded_)) {
+  const Duration patience = (kNeighbourPatience + (2 * link_->timeout())) * (repair.let_downs + 1);
+  if (repair.promises > 0 && !crowded_ && now - repair.since > patience) {
+    repair.promises = 0;
+    repair.passed_over = ++repair.neighbours_tried;
+    ++repair.let_downs;
+  }
+  if (!link_->leaf_at_home() || (repair.let_downs > 1 && !crowded_)) {
     return std::nullopt;
   }
   return peers_->ahead(stream.publisher, repair.neighbours_tried);

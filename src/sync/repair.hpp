@@ -20,7 +20,7 @@ class Repairer {
   /// An update has come from a peer.
   void on_update(NodeId from, Time now);
   void on_answered(const Answered& answer, Time now);
-  void on_gone(NodeId from, const Gone& gone);
+  void on_gone(NodeId from, const Gone& gone, Time now);
   Time poll(Time now);
 
   /// Repair would take too long, or the bodies are gone.
@@ -54,7 +54,7 @@ class Repairer {
   /// False if the far window has no room for the stream.
   bool take_turn(Stream& stream, Round& near, Round& far, Time now);
   void send(const Round& round, RepairWindow& window, Time now);
-  /// The request has been answered, or has timed out with no `answer`. Nothing more of it will come after `over`.
+  /// The request has ended, with or without an `answer`. Nothing more of it will come after `over`.
   void settle(const RepairWindow::Request& request, const Answered* answer, Time over);
   [[nodiscard]] Duration foreign_patience() const;
 

@@ -57,12 +57,21 @@ void RepairWindow::add(const Request& request) {
   awaited_ += request.updates;
 }
 
-void RepairWindow::on_update(NodeId from, Time now) {
-  if (const auto request = std::ranges::find(open_, from, &Request::to); request != open_.end()) {
-    ++request->arrived;
-    // Counted, so that a neighbour which keeps passing updates on does not keep a lost request open.
-    request->heard = request->arrived <= request->updates ? now : request->heard;
+std::optional<RepairWindow::Request> RepairWindow::on_update(NodeId from, Time now) {
+  const auto request = std::ranges::find(open_, from, &Request::to);
+  if (request == open_.end()) {
+    return std::nullopt;
   }
+  request->heard = now;
+  if (++request->arrived < request->updates) {
+    return std::nullopt;
+  }
+  return close(request, request->updates, now);
+}
+
+std::optional<RepairWindow::Request> RepairWindow::on_gone(NodeId from, Time now) {
+  const auto request = std::ranges::find(open_, from, &Request::to);
+  return request == open_.end() ? std::nullopt : std::optional(close(request, request->arrived, now));
 }
 
 std::optional<RepairWindow::Request> RepairWindow::on_answered(const Answered& answer, Time now) {
@@ -75,12 +84,16 @@ std::optional<RepairWindow::Request> RepairWindow::on_answered(const Answered& a
   if (found == open_.end()) {
     return std::nullopt;
   }
+  return close(found, answer.sent, now);
+}
+
+RepairWindow::Request RepairWindow::close(const std::deque<Request>::iterator& found, std::uint64_t sent, Time now) {
   const Request request = *found;
   open_.erase(found);
   strikes_ = 0;
   sample(now - request.sent, now);
   const bool queued = sorted_[(sorted_.size() - 1) / 2] > (2 * quickest_.least()) + kMostQueueing;
-  if (queued || 4 * request.arrived < std::uint64_t{3} * answer.sent) {
+  if (queued || 4 * request.arrived < 3 * sent) {
     shrink(request, now);
   } else if (size_ < usual_ || 2 * awaited_ > size_) {
     size_ = std::min(size_ + ((request.arrived + 3) / 4), most_);

@@ -34,7 +34,9 @@ class RepairWindow {
   [[nodiscard]] Duration disorder() const;
 
   void add(const Request& request);
-  void on_update(NodeId from, Time now);
+  /// These two return a request that needs nothing more of its answer: all has come, or the rest is gone.
+  std::optional<Request> on_update(NodeId from, Time now);
+  std::optional<Request> on_gone(NodeId from, Time now);
   /// Returns the request, unless it had timed out.
   std::optional<Request> on_answered(const Answered& answer, Time now);
   /// Returns the requests that have now timed out.
@@ -42,6 +44,7 @@ class RepairWindow {
   [[nodiscard]] Time due() const;
 
  private:
+  Request close(const std::deque<Request>::iterator& found, std::uint64_t sent, Time now);
   void sample(Duration round_trip, Time now);
   void shrink(const Request& request, Time now);
 

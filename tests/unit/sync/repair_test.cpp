@@ -1,4 +1,4 @@
-// When a node gives up on repair and asks for a snapshot.
+// When a request for repair is over, and when a node gives up on repair and asks for a snapshot.
 #include "sync/repair.hpp"
 
 #include <gtest/gtest.h>
@@ -20,7 +20,7 @@ class MissingUpdate : public testing::Test {
     }
   }
   bool needs_snapshot_after_gone_from(NodeId from) {
-    repairer.on_gone(from, {{missing}});
+    repairer.on_gone(from, {{missing}}, now);
     repairer.poll(now);
     return repairer.needs_snapshot();
   }
@@ -43,6 +43,30 @@ TEST_F(MissingUpdate, AtFirstTakesTheWordOfTwoWitnessesAndOfNoReplica) {
 TEST_F(MissingUpdate, TakesOneWitnessAtItsWordOnceOthersHaveNotAnswered) {
   ask_in_vain(5);
   EXPECT_TRUE(needs_snapshot_after_gone_from(rig::witness(0)));
+}
+
+TEST_F(MissingUpdate, ARequestThatIsFilledNeedsNoEndToItsAnswer) {
+  RepairWindow window(holder.peer.context, link, 1);
+  const std::uint64_t room = window.room();
+  window.add({.tag = 1, .to = rig::witness(0), .sent = now, .updates = 2});
+  window.on_update(rig::witness(0), now + 1ms);
+  window.on_update(rig::witness(1), now + 1ms);
+  EXPECT_EQ(window.room(), room - 2);
+  window.on_update(rig::witness(0), now + 1ms);
+  EXPECT_EQ(window.room(), room);
+  EXPECT_TRUE(window.expire(now + 1s).empty());
+  EXPECT_FALSE(window.on_answered({.tag = 1, .sent = 2}, now + 1s));
+  EXPECT_EQ(window.room(), room);
+}
+
+TEST_F(MissingUpdate, NorDoesOneWhoseUpdatesAreGone) {
+  RepairWindow window(holder.peer.context, link, 1);
+  const std::uint64_t room = window.room();
+  window.add({.tag = 1, .to = rig::witness(0), .sent = now, .updates = 2});
+  EXPECT_FALSE(window.on_gone(rig::witness(1), now + 1ms));
+  EXPECT_TRUE(window.on_gone(rig::witness(0), now + 1ms));
+  EXPECT_TRUE(window.expire(now + 1s).empty());
+  EXPECT_EQ(window.room(), room);
 }
 
 }  // namespace
