@@ -28,6 +28,9 @@ bool may_bring(NodeId from, const Frame& frame) {
   if (is_multicast(kind) && from_fabric) {
     return true;
   }
+  if (kind == Kind::kPartialWelcome && role_of(from) == Role::kReplica) {
+    return frame.sender() == from;
+  }
   const bool welcomes = kind == Kind::kWelcome || kind == Kind::kPartialWelcome;
   return frame.sender() == from && (kind == Kind::kHello || kind == Kind::kDetour || from_fabric == welcomes);
 }
