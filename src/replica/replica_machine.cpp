@@ -46,6 +46,7 @@ ReplicaMachine::ReplicaMachine(Context& context, Observer& observer, const Topic
     : context_(&context),
       observer_(&observer),
       link_(context, interest_in(topics), groups_of(topics, context.layout)),
+      stand_in_(context, link_, {interest_in(topics), groups_of(topics, context.layout)}),
       publisher_(context, link_, observer, spool, now) {
   if (interest_in(topics) != Interest::kSavedOnly) {
     subscriber_.emplace(context, link_, observer, flags_of(topics, context.layout),
@@ -104,7 +105,8 @@ void ReplicaMachine::receive(NodeId from, Bytes datagram, Time now) {
   if (publisher_.superseded()) {
     return;
   }
-  if (ignores(datagram)) {
+  const bool is_for_others = stand_in_.concerns(from) && !stand_in_.sort(from, datagram, caught_up());
+  if (is_for_others || ignores(datagram)) {
     if (role_of(from) == Role::kLeaf) {
       link_.hear_leaf(now);
     }
@@ -138,6 +140,9 @@ void ReplicaMachine::receive(NodeId from, Bytes datagram, Time now) {
           publisher_.on_registered(witness, answer, now);
         }
       });
+      break;
+    case Kind::kHello:
+      context_->with<Hello>(*frame, [&](const Hello& hello) { stand_in_.on_hello(from, hello, now); });
       break;
     case Kind::kRepairRequest:
       repair_server().serve(from, *frame, [this](const UpdateId& id) { return publisher_.find(id); }, now);
@@ -188,6 +193,7 @@ Time ReplicaMachine::poll(Time now) {
     observer_->on_turn(now);
     return kNever;
   }
+  stand_in_.poll(now);
   tell_outranked(now);
   if (subscriber_) {
     take_own(now);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "replica/publisher.hpp"
+#include "replica/stand_in.hpp"
 #include "replica/subscriber.hpp"
 
 namespace tallycast {
@@ -39,6 +40,7 @@ class ReplicaMachine final : public Machine {
   Context* context_;
   Observer* observer_;
   SwitchLink link_;
+  StandIn stand_in_;
   KnownLives witness_lives_;
   /// By witness: its last message came from a life below the latest known.
   std::array<bool, kWitnesses> outranked_{};

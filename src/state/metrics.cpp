@@ -26,7 +26,8 @@ std::vector<Metric> Metrics::list() const {
       {"snapshots_installed", "Snapshots taken from other nodes.", true, snapshots_installed},
       {"snapshots_refused", "Snapshots refused because they would have lost an update.", true, snapshots_refused},
       {"switch_moves", "Moves away from a switch that did not echo.", true, switch_moves},
-      {"leaf_moves", "Moves away from a silent or late leaf.", true, leaf_moves},
+      {"leaf_moves", "Moves to another leaf, from one that is silent or late.", true, leaf_moves},
+      {"stand_in_moves", "Moves to a replica that stands in for this host's leaf.", true, stand_in_moves},
       {"disk_syncs", "Completed syncs of the log.", true, disk_syncs},
       {"checkpoints", "Completed checkpoints.", true, checkpoints},
       {"damaged_files", "Files found torn or corrupt at start.", true, damaged_files},
@@ -53,7 +54,7 @@ std::vector<Metric> Metrics::list() const {
       {"held_bytes", "Bytes of early updates waiting for a hole to be filled.", false, held_bytes},
       {"pinned_bytes", "Bytes of old updates kept because they may not be saved.", false, pinned_bytes},
       {"unsaved_bytes", "Bytes that this life has published and not yet seen saved.", false, unsaved_bytes},
-      {"subscribers", "Nodes subscribed at this switch or leaf.", false, subscribers},
+      {"subscribers", "Nodes subscribed at this switch, leaf or stand-in.", false, subscribers},
   };
 }
 

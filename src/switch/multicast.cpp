@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "sync/peers.hpp"
+
 namespace tallycast {
 namespace {
 
@@ -22,6 +24,17 @@ std::vector<Train> make_trunks(std::span<const Bytes> frames, std::size_t most_b
     trunks.back().segment = trunks.back().bytes.size();
   }
   return trunks;
+}
+
+/// With few ports, sends are cheap and the subscribers' bandwidth counts for more. A leaf is near its subscribers, so
+/// there it does not, unless they are replicas that have left another.
+std::size_t train_cost(const Context& context, std::span<const NodeId> ports) {
+  const auto is_guest = [&](NodeId port) {
+    return role_of(port) == Role::kReplica && home_leaf(context.cluster, port) != index_of(context.self);
+  };
+  const Role role = role_of(context.self);
+  const bool is_far = role == Role::kSwitch || (role == Role::kLeaf && std::ranges::all_of(ports, is_guest));
+  return is_far ? std::clamp<std::size_t>(ports.size() * 24, 600, kMostPadding) : kMostPadding;
 }
 
 }  // namespace
@@ -48,7 +61,7 @@ std::vector<Train> make_trains(std::span<const Bytes> frames, std::size_t train_
   return trains;
 }
 
-bool Multicast::Subscription::takes(std::uint16_t group) const {
+bool Subscription::takes(std::uint16_t group) const {
   constexpr std::uint16_t kSavedGroup = kTopicGroups + raw(kSavedTopic) - raw(kProgressTopic);
   constexpr std::uint16_t kManifestGroup = kTopicGroups + raw(kManifestTopic) - raw(kProgressTopic);
   switch (interest) {
@@ -131,14 +144,9 @@ void Multicast::send(std::span<const Departure> batch) {
     if (chosen_.empty()) {
       continue;
     }
-    // With few ports, sends are cheap and the subscribers' bandwidth counts for more. A leaf is near its subscribers,
-    // so there it does not.
-    const std::size_t train_cost = role_of(context_->self) == Role::kLeaf
-                                       ? kMostPadding
-                                       : std::clamp<std::size_t>(ports->size() * 24, 600, kMostPadding);
     Fanout fanout{ports, subscription.interest == Interest::kEverything && trunk_bytes > kMaxDatagram
                              ? make_trunks(chosen_, trunk_bytes)
-                             : make_trains(chosen_, train_cost)};
+                             : make_trains(chosen_, train_cost(*context_, *ports))};
     context_->metrics.trains_sent += fanout.trains.size() * ports->size();
     context_->network.multicast(std::move(fanout));
   }

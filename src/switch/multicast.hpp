@@ -20,6 +20,14 @@ struct Departure {
 /// starts when the padding would cost more than `train_cost` bytes.
 std::vector<Train> make_trains(std::span<const Bytes> frames, std::size_t train_cost);
 
+struct Subscription {
+  Interest interest = Interest::kNothing;
+  Buffer groups;
+
+  [[nodiscard]] bool takes(std::uint16_t group) const;
+  friend auto operator<=>(const Subscription&, const Subscription&) = default;
+};
+
 class Multicast {
  public:
   explicit Multicast(Context& context);
@@ -30,17 +38,12 @@ class Multicast {
 
   [[nodiscard]] bool reaches(NodeId port, std::uint16_t group) const;
   void send(std::span<const Departure> batch);
+  /// Whether the last batch had no subscriber to go to.
+  [[nodiscard]] bool empty() const { return audiences_.empty(); }
   /// Tells every subscriber which switches this leaf cannot hear.
   void announce(std::uint16_t unheard);
 
  private:
-  struct Subscription {
-    Interest interest = Interest::kNothing;
-    Buffer groups;
-
-    [[nodiscard]] bool takes(std::uint16_t group) const;
-    friend auto operator<=>(const Subscription&, const Subscription&) = default;
-  };
   struct Port {
     Subscription subscription;
     Time renewed = kLongAgo;

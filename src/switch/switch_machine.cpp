@@ -9,7 +9,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t kMostBatchBytes = std::size_t{8} << 20U;
 /// A switch has already gathered what a leaf receives.
 constexpr Duration kLeafRest = 200us;
 
@@ -22,7 +21,7 @@ SwitchMachine::SwitchMachine(Context& context, Time now)
       rest_(role_of(context.self) == Role::kLeaf ? kLeafRest : batch_interval(context.cluster)),
       multicast_(context) {
   if (role_of(context.self) == Role::kLeaf) {
-    upstream_.emplace(context, Interest::kEverything, Buffer{});
+    relay_.emplace(context, multicast_, upstream_.emplace(context, Interest::kEverything, Buffer{}));
   } else {
     slots_.emplace(context);
   }
@@ -65,6 +64,8 @@ void SwitchMachine::receive(NodeId from, Bytes datagram, Time now) {
 void SwitchMachine::enqueue(NodeId from, const Frame& frame) {
   if (!may_multicast(from, frame)) {
     ++context_->metrics.dropped_foreign;
+  } else if (relay_) {
+    relay_->add(frame);
   } else if (arrived_.size() > kMostBatchBytes) {
     ++context_->metrics.dropped_egress;
   } else {
@@ -79,11 +80,10 @@ void SwitchMachine::control(NodeId from, Bytes datagram, Time now) {
   if (frame && frame->kind() == Kind::kHello) {
     context_->with<Hello>(*frame, [&](const Hello& hello) {
       multicast_.subscribe(from, hello, now);
-      const Stamp newest = upstream_ ? upstream_->newest(now) : Stamp{.epoch = epoch_, .time_us = clock_us(now)};
-      if (const std::uint16_t unheard = upstream_ ? upstream_->unheard(now) : 0; unheard != 0) {
-        context_->send(from, PartialWelcome{hello.run, hello.sent_ns, unheard, newest.epoch, newest.time_us});
+      if (relay_) {
+        relay_->answer(from, hello, now);
       } else {
-        context_->send(from, Welcome{hello.run, hello.sent_ns, newest.epoch, newest.time_us});
+        context_->send(from, Welcome{hello.run, hello.sent_ns, epoch_, clock_us(now)});
       }
     });
   } else if (frame && upstream_) {
@@ -149,26 +149,24 @@ void SwitchMachine::send_echoes() {
   }
 }
 
-Time SwitchMachine::poll(Time now) {
-  if (slots_) {
-    stamp_batch(*slots_, now);
-    serve_misses(*slots_, now);
-  } else {
-    for (const Arrival& arrival : arrivals_) {
-      const Frame frame(Bytes(arrived_).subspan(arrival.at, arrival.size));
-      departures_.push_back({frame.bytes(), group_of(context_->layout, frame.topic())});
-    }
-  }
+void SwitchMachine::send_batch(Slots& slots, Time now) {
+  stamp_batch(slots, now);
+  serve_misses(slots, now);
   multicast_.send(departures_);
   send_echoes();
   arrived_.clear();
   arrivals_.clear();
   departures_.clear();
   returns_.clear();
-  multicast_.expire(now);
-  if (upstream_ && upstream_->unheard(now) != unheard_) {
-    multicast_.announce(unheard_ = upstream_->unheard(now));
+}
+
+Time SwitchMachine::poll(Time now) {
+  if (slots_) {
+    send_batch(*slots_, now);
+  } else if (relay_) {
+    relay_->flush(now);
   }
+  multicast_.expire(now);
   return std::min(upstream_ ? upstream_->poll(now) : kNever, now + 500ms);
 }
 

@@ -5,9 +5,8 @@
 #include <optional>
 #include <vector>
 
-#include "switch/multicast.hpp"
+#include "switch/relay.hpp"
 #include "switch/slots.hpp"
-#include "sync/switch_link.hpp"
 
 namespace tallycast {
 
@@ -43,18 +42,18 @@ class SwitchMachine final : public Machine {
   void stamp_batch(Slots& slots, Time now);
   void serve_misses(Slots& slots, Time now);
   void send_echoes();
+  void send_batch(Slots& slots, Time now);
   [[nodiscard]] std::uint64_t clock_us(Time now) const;
 
   Context* context_;
   Epoch epoch_;
   Time started_;
   Duration rest_;
-  /// A switch has the first, and a leaf the second.
+  Multicast multicast_;
+  /// A switch has the first, and a leaf the other two.
   std::optional<Slots> slots_;
   std::optional<SwitchLink> upstream_;
-  /// As last announced.
-  std::uint16_t unheard_ = 0;
-  Multicast multicast_;
+  std::optional<Relay> relay_;
 
   Buffer arrived_;
   std::vector<Arrival> arrivals_;

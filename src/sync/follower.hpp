@@ -12,10 +12,14 @@
 
 namespace tallycast {
 
+/// Whether an update's signer is not its publisher.
+inline bool is_signed_for_another(const Frame& update) {
+  return load<2>(&update.bytes()[kHeaderBytes]) != index_of(update.sender());
+}
+
 /// An update from a peer, or one that a leaf has copied for a replica other than its publisher.
 inline bool is_repair(NodeId from, const Frame& frame) {
-  return frame.kind() == Kind::kUpdate &&
-         (role_of(from) >= Role::kWitness || load<2>(&frame.bytes()[kHeaderBytes]) != index_of(frame.sender()));
+  return frame.kind() == Kind::kUpdate && (role_of(from) >= Role::kWitness || is_signed_for_another(frame));
 }
 
 class Follower {

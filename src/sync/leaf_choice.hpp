@@ -1,19 +1,21 @@
-// Which leaf a node takes its frames from, and staying subscribed there.
+// Which leaf or stand-in a node takes its frames from, and staying subscribed there.
 #pragma once
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "state/context.hpp"
+#include "sync/crowd.hpp"
 #include "sync/greeter.hpp"
-#include "sync/leaf_patience.hpp"
 
 namespace tallycast {
 
 /// The leaves that a node may take its frames from. None if it takes them from the switches.
 std::vector<NodeId> usable_leaves(const Cluster& cluster, NodeId node);
 
+/// A node prefers its home leaf, then the stand-ins of its crowd in their order, and then any other leaf.
 class LeafChoice {
  public:
   /// What the node knows from its own dealings with the switches.
@@ -37,11 +39,11 @@ class LeafChoice {
   void on_echo(Time now) { echoed_ = echoed_ <= heard_ ? now : echoed_; }
   /// `lead` is how much later this node's newest frame is than the one that the answer names.
   void on_welcome(NodeId from, const PartialWelcome& welcome, Duration lead, const Outlook& outlook, Time now);
-  void ask_at_once(Time now) { hello_due_ = std::min(hello_due_, now); }
+  void stand_in(bool serving, Time now);
   Time poll(const Outlook& outlook, Time now);
 
-  /// The leaf, if it is the one that this node tries first.
-  [[nodiscard]] std::optional<NodeId> at_home() const { return source_ == home_ ? std::optional(home_) : std::nullopt; }
+  /// Who copies frames to this node and its neighbours. Nobody if it has a leaf to itself.
+  [[nodiscard]] std::optional<NodeId> copier() const;
   /// One bit for each switch that the leaf last said it cannot hear, and since when it has said so.
   [[nodiscard]] std::uint16_t lacks() const { return lacks_; }
   [[nodiscard]] Time lacks_since() const { return lacks_since_; }
@@ -50,16 +52,27 @@ class LeafChoice {
 
  private:
   void learn_lacks(std::uint16_t unheard, Time now);
+  [[nodiscard]] bool is_at_stand_in() const { return role_of(source_) == Role::kReplica; }
+  [[nodiscard]] bool is_abroad() const { return source_ != home_ && !is_at_stand_in(); }
+  [[nodiscard]] const Greeter& greeter() const { return serving_ ? for_all_ : greeter_; }
   [[nodiscard]] bool falls_short(const Outlook& outlook, Time now) const;
+  [[nodiscard]] std::span<const NodeId> preferred_stand_ins() const;
+  /// Whether one that has answered, and is no worse, is preferred to the present source.
+  [[nodiscard]] bool would_return(NodeId to, Time sent, Duration timeout, Time now) const;
   [[nodiscard]] Time silent_at() const;
-  Time compare(std::optional<Duration> late, Time now);
+  void renew(Time now);
+  Time look_around(const Outlook& outlook, Time now);
+  [[nodiscard]] NodeId next_source() const;
   [[nodiscard]] NodeId other_leaf(bool prefer_this_host) const;
   void move(NodeId to, Time now);
 
   Context* context_;
   Greeter greeter_;
+  /// In its place while this node is a stand-in.
+  Greeter for_all_;
+  bool serving_ = false;
   std::vector<NodeId> leaves_;
-  LeafPatience patience_;
+  Crowd crowd_;
   NodeId home_;
   NodeId source_;
   Time heard_ = kLongAgo;
@@ -68,14 +81,15 @@ class LeafChoice {
   /// When it was last asked because of its silence, and when it last answered any Hello.
   Time asked_ = kLongAgo;
   Time answered_ = kLongAgo;
-  /// When this node had last read all that had come. An answer may have lain unread since.
-  Time looked_at_ = kLongAgo;
   Time moved_at_ = kLongAgo;
   Time hello_due_ = kLongAgo;
-  Time comparison_due_ = kLongAgo;
+  Time look_due_ = kLongAgo;
+  /// Since when the source has fallen short, and when a stand-in last answered.
+  Time short_since_ = kNever;
+  Time stand_in_answered_ = kLongAgo;
   std::uint16_t lacks_ = 0;
   Time lacks_since_ = kLongAgo;
-  /// Moves since a leaf last brought a frame.
+  /// Moves to another leaf since one last brought a frame.
   unsigned attempts_ = 0;
 };
 

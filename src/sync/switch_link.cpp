@@ -56,7 +56,7 @@ std::optional<RangeRequest> SwitchLink::observe(NodeId from, const Frame& frame,
     context_->with<Welcome>(frame, [&](const Welcome& welcome) { on_welcome(from, welcome, now); });
     return std::nullopt;
   }
-  if (frame.kind() == Kind::kPartialWelcome && role_of(from) == Role::kLeaf) {
+  if (frame.kind() == Kind::kPartialWelcome && role_of(from) != Role::kSwitch) {
     context_->with<PartialWelcome>(frame, [&](const PartialWelcome& welcome) { on_leaf_welcome(from, welcome, now); });
     return std::nullopt;
   }
@@ -103,6 +103,15 @@ std::optional<RangeRequest> SwitchLink::follow_sequence(Switch& source, const Fr
   }
   const std::uint64_t missed = std::min<std::uint64_t>(raw(stamp.sequence) - raw(before) - 1, UINT16_MAX);
   return RangeRequest{stamp.epoch, Sequence{raw(stamp.sequence) - missed}, static_cast<std::uint16_t>(missed)};
+}
+
+bool SwitchLink::is_news(const Frame& update) const {
+  const Stamp stamp = update.stamp();
+  const std::size_t topic = raw(update.topic());
+  return stamp.epoch != Epoch{} && std::ranges::none_of(switches_, [&](const Switch& known) {
+           return known.latest.epoch == stamp.epoch && topic < known.sequences.size() &&
+                  stamp.sequence <= known.sequences[topic];
+         });
 }
 
 void SwitchLink::hear_unread(NodeId from, const Stamp& stamp, Time now) {
@@ -200,9 +209,6 @@ void SwitchLink::on_welcome(NodeId from, const Welcome& welcome, Time now) {
   const bool had_time = current.hello_sent + timeout() < now || answered_before > current.answered + kUnanswered;
   if ((home_is_back || (!answers(current_, now) && had_time)) && !leaf_lacks(index_of(from))) {
     current_ = index_of(from);
-  }
-  if (leaf_ && leaf_lacks(index_of(from)) && sent >= leaf_->lacks_since()) {
-    leaf_->ask_at_once(now);
   }
 }
 
@@ -323,6 +329,13 @@ void SwitchLink::move(Time now) {
 
 Time SwitchLink::poll(Time now) {
   Time next = leaf_ ? leaf_->poll(outlook(now), now) : kNever;
+  // A leaf asks all switches if it asks one, so that it can say whether it has lost one or all.
+  if (role_of(context_->self) == Role::kLeaf &&
+      std::ranges::any_of(switches_, [now](const Switch& known) { return known.is_newly_doubted(now); })) {
+    for (Switch& known : switches_) {
+      known.doubted = std::min(known.doubted, now);
+    }
+  }
   for (std::size_t index = 0; index < switches_.size(); ++index) {
     next = std::min(next, poll_switch(index, now));
   }
@@ -335,7 +348,7 @@ Time SwitchLink::poll(Time now) {
 Time SwitchLink::poll_switch(std::size_t index, Time now) {
   Switch& known = switches_[index];
   // This node may have been paused, so the switch's time starts only when it is asked.
-  if (known.hello_sent < known.doubted && known.doubted <= now) {
+  if (known.is_newly_doubted(now)) {
     known.doubted = known.hello_due = now;
   }
   const bool in_doubt = known.doubted <= now && !lost(index, now);

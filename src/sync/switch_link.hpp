@@ -35,8 +35,16 @@ class SwitchLink {
   Time poll(Time now);
 
   [[nodiscard]] bool uses_leaf() const { return leaf_.has_value(); }
-  /// The leaf that it takes its frames from, if that is the one that it tries first.
-  [[nodiscard]] std::optional<NodeId> leaf_at_home() const { return leaf_ ? leaf_->at_home() : std::nullopt; }
+  /// Who copies a repair to all of this node's neighbours, if anyone: their leaf, or a replica that stands in for it.
+  [[nodiscard]] std::optional<NodeId> leaf_at_home() const { return leaf_ ? leaf_->copier() : std::nullopt; }
+  /// While other replicas take their frames from this one, it subscribes to all that they could want.
+  void stand_in(bool serving, Time now) {
+    if (leaf_) {
+      leaf_->stand_in(serving, now);
+    }
+  }
+  /// Whether an update's stamp is later than any that has been observed on its topic.
+  [[nodiscard]] bool is_news(const Frame& update) const;
 
   /// The switch to send through.
   [[nodiscard]] NodeId current() const { return node_id(Role::kSwitch, current_); }
@@ -100,6 +108,7 @@ class SwitchLink {
     /// Since when it has been asked in quick succession, or will be unless it is heard first.
     Time doubted = kNever;
 
+    [[nodiscard]] bool is_newly_doubted(Time now) const { return hello_sent < doubted && doubted <= now; }
     /// Whether its clock can have come that far.
     [[nodiscard]] bool may_show(std::uint64_t time_us, Time now) const;
   };

@@ -140,7 +140,7 @@ struct Welcome {
   static void fields(auto& io, auto& m) { io(m.run, m.sent_ns, m.epoch, U48(m.time_us)); }
 };
 
-/// A leaf's answer to a Hello while it cannot bring the frames of every switch.
+/// A leaf's answer to a Hello while it cannot bring the frames of every switch, and a stand-in's at all times.
 struct PartialWelcome {
   static constexpr Kind kKind = Kind::kPartialWelcome;
   /// In place of `sent_ns`, when the leaf tells its subscribers of a change.

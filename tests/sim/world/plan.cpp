@@ -46,6 +46,23 @@ void draw_subscriptions(Plan& plan, Dice& dice) {
   }
 }
 
+/// Gives each leaf a host, and the first one a crowd of replicas.
+void draw_crowd(Cluster& cluster, Dice& dice) {
+  constexpr std::size_t kCrowd = 4;
+  if (cluster.leaves.size() < 2 || cluster.replicas.size() < kCrowd || !dice.chance(0.8)) {
+    return;
+  }
+  for (std::size_t leaf = 0; leaf < cluster.leaves.size(); ++leaf) {
+    cluster.leaves[leaf].address = fmt::format("192.0.2.{}:7400", leaf + 1);
+  }
+  for (std::size_t replica = 0; replica < cluster.replicas.size(); ++replica) {
+    const auto leaf =
+        static_cast<std::uint16_t>(replica < kCrowd || dice.chance(0.5) ? 0 : dice.below(cluster.leaves.size()));
+    cluster.replicas[replica].leaf = leaf;
+    cluster.replicas[replica].address = fmt::format("192.0.2.{}:{}", leaf + 1, 7401 + replica);
+  }
+}
+
 }  // namespace
 
 Plan small_plan(std::size_t replicas) {
@@ -96,6 +113,7 @@ Plan draw_plan(std::uint64_t seed, std::size_t replicas) {
   plan.inspections_per_read = dice.pick({1, 1, 10, 100});
   const bool dense = replicas <= kFewReplicas && cluster.variables[0].topics <= 3 && dice.chance(0.1);
   plan.background = random_background(plan, dense ? 500 : dice.pick({1, 2, 5}));
+  draw_crowd(cluster, dice);
   return plan;
 }
 

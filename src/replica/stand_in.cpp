@@ -1,0 +1,62 @@
+#include "replica/stand_in.hpp"
+
+#include <utility>
+
+#include "switch/slots.hpp"
+#include "sync/follower.hpp"
+#include "sync/peers.hpp"
+
+namespace tallycast {
+
+StandIn::StandIn(Context& context, SwitchLink& link, Subscription own)
+    : context_(&context), link_(&link), crowd_(context.cluster, context.self), own_(std::move(own)) {}
+
+/// A stand-in signs only its repairs and its own updates. Those of its own that it passes on are news, and those that
+/// it repairs are not, or else may as well have been passed on.
+bool StandIn::is_passed_on(NodeId from, const Frame& frame) const {
+  return crowd_.is_stand_in(from) && (frame.sender() != from || frame.kind() != Kind::kUpdate ||
+                                      (!is_signed_for_another(frame) && link_->is_news(frame)));
+}
+
+bool StandIn::sort(NodeId& from, Bytes datagram, bool caught_up) {
+  const std::optional<Frame> frame = crowd_.empty() ? std::nullopt : Frame::open(datagram);
+  if (!frame || !is_multicast(frame->kind())) {
+    return true;
+  }
+  if (is_passed_on(from, *frame)) {
+    from = node_id(Role::kLeaf, home_leaf(context_->cluster, context_->self));
+  }
+  const bool is_stamped = role_of(from) == Role::kLeaf;
+  // What a neighbour has fetched for all looks like an answer to this replica, which has many while it catches up.
+  const bool is_handed_in =
+      !is_stamped && caught_up && frame->kind() == Kind::kUpdate && is_signed_for_another(*frame) && crowd_.has(from);
+  if (serving_ && !context_->backlogged && (is_stamped || is_handed_in)) {
+    relay_->add(*frame);
+  }
+  return is_stamped ? own_.takes(group_of(context_->layout, frame->topic())) : from != context_->self;
+}
+
+void StandIn::on_hello(NodeId from, const Hello& hello, Time now) {
+  if (!crowd_.may_serve(from)) {
+    return;
+  }
+  if (!relay_) {
+    relay_.emplace(*context_, multicast_.emplace(*context_), *link_);
+  }
+  multicast_->subscribe(from, hello, now);
+  serving_ = serving_ || hello.interest != Interest::kNothing;
+  if (!context_->backlogged) {
+    relay_->answer(from, hello, now);
+  }
+}
+
+void StandIn::poll(Time now) {
+  if (serving_) {
+    relay_->flush(now);
+    multicast_->expire(now);
+    serving_ = !multicast_->empty();
+    link_->stand_in(serving_, now);
+  }
+}
+
+}  // namespace tallycast

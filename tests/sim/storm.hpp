@@ -1,0 +1,112 @@
+// A crowd of replicas behind one leaf, and the one link into their host.
+#pragma once
+
+#include "sim/script.hpp"
+
+namespace tallycast::sim {
+
+inline constexpr std::size_t kNeighbours = 12;
+inline constexpr std::size_t kSubscribers = kNeighbours + 4;
+inline constexpr NodeId kLeaf = node_id(Role::kLeaf, 1);
+
+/// The first replicas share a host with leaf 1. The rest, most of which only publish, are behind leaf 0 with the
+/// witnesses.
+inline Plan crowded_plan() {
+  Plan plan = small_plan(kNeighbours + 36);
+  plan.cluster.variables[0].keys = 20'000;
+  plan.cluster.leaves.resize(2);
+  plan.cluster.tuning.replica_retain_bytes = std::size_t{2} << 20U;
+  plan.cluster.tuning.witness_retain_bytes = plan.cluster.tuning.witness_log_bytes = std::size_t{8} << 20U;
+  for (NodeSpec& witness : plan.cluster.witnesses) {
+    witness.leaf = 0;
+  }
+  for (std::size_t replica = 0; replica < plan.topics.size(); ++replica) {
+    plan.cluster.replicas[replica].leaf = replica < kNeighbours ? 1 : 0;
+    plan.cluster.replicas[replica].address =
+        fmt::format("192.0.2.{}:{}", replica < kNeighbours ? 1 : 2, 7401 + replica);
+    if (replica >= kSubscribers) {
+      plan.cluster.replicas[replica].serves_peers = false;
+      plan.topics[replica].emplace();
+    }
+  }
+  plan.cluster.leaves[0].address = "192.0.2.2:7400";
+  plan.cluster.leaves[1].address = "192.0.2.1:7400";
+  plan.inspections_per_read = 100;
+  return busy(std::move(plan), 800);
+}
+
+inline bool on_host(NodeId node) {
+  return node == kLeaf || (role_of(node) == Role::kReplica && index_of(node) < kNeighbours);
+}
+
+/// A cluster in which all that enters the host passes one queue with tail drop. The link usually has room for half as
+/// much again as the cluster sends it when nothing is wrong.
+class Storm : public Script {
+ public:
+  static constexpr double kUsualCapacity = 1.5;
+
+  explicit Storm(Duration queue) : Script(crowded_plan()), queue_(queue) {
+    run_for(400ms);
+    fabric.queueing = [this](const Packet& packet) { return enter(packet); };
+    run_for(200ms);
+    usual_bytes_per_s_ = 5 * offered_;
+    extra = 0;
+  }
+
+  [[nodiscard]] double usual_bytes(Duration length) const { return usual_bytes_per_s_ * bench::to_seconds(length); }
+  [[nodiscard]] bool all_fresh() const {
+    return std::ranges::all_of(hosts.nodes(Role::kReplica),
+                               [this](NodeId replica) { return !on_host(replica) || fresh(replica); });
+  }
+
+  /// With the traffic still running, all must be fresh within a second, and the link must then carry nothing extra.
+  void expect_calm() {
+    const Time began = world.now();
+    EXPECT_TRUE(run_until([this] { return all_fresh(); }, kRecoveryBound));
+    const Duration took = world.now() - began;
+    run_for(200ms);
+    const double before = extra;
+    run_for(200ms);
+    EXPECT_EQ(extra, before);
+    EXPECT_TRUE(all_fresh());
+    report("fresh", took);
+  }
+
+  void report(std::string_view state, Duration after) const {
+    fmt::print("{} after {} ms. In ms of the stream, {:.0f} lost and {:.0f} extra.\n", state, after / 1ms,
+               lost / usual_bytes(1ms), extra / usual_bytes(1ms));
+  }
+
+  /// As a multiple of the usual load.
+  double capacity = kUsualCapacity;
+  /// Bytes that the link has dropped.
+  double lost = 0;
+  /// Bytes sent to the host beyond one copy of the stream: repairs, vectors, snapshots and other leaves' frames.
+  double extra = 0;
+
+ private:
+  std::optional<Duration> enter(const Packet& packet) {
+    if (on_host(packet.from) || !on_host(packet.to)) {
+      return Duration{};
+    }
+    const auto bytes = static_cast<double>(packet.bytes.size() + kNetworkOverhead);
+    offered_ += bytes;
+    extra += role_of(packet.from) == Role::kSwitch ? 0 : bytes;
+    if (usual_bytes_per_s_ == 0) {
+      return Duration{};
+    }
+    if (free_at_ - world.now() > queue_) {
+      lost += bytes;
+      return std::nullopt;
+    }
+    free_at_ = std::max(free_at_, world.now()) + bench::from_seconds(bytes / (capacity * usual_bytes_per_s_));
+    return free_at_ - world.now();
+  }
+
+  Duration queue_;
+  double offered_ = 0;
+  double usual_bytes_per_s_ = 0;
+  Time free_at_;
+};
+
+}  // namespace tallycast::sim
