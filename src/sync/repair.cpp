@@ -126,10 +126,10 @@ std::uint64_t Repairer::review(Time now) {
                 .due = all_came ? kLongAgo : repair.due,
                 .asked_through = repair.asked_through,
                 .tag = all_came ? 0 : repair.tag,
-                .neighbours_tried = all_came ? 0 : repair.passed_over,
+                .neighbours_tried = repair.passed_over,
                 .attempts = all_came ? 0 : repair.attempts,
                 .let_downs = all_came ? 0 : repair.let_downs,
-                .passed_over = all_came ? 0 : repair.passed_over,
+                .passed_over = repair.passed_over,
                 .source = repair.source};
     } else if (now - repair.since > kHopeless + (8 * link_->timeout())) {
       ledger_->give_up(*stream);

@@ -120,15 +120,19 @@ TEST(Storms, ACrowdDoesNotTakeAnEarlierDeathOfItsLeafForAStall) {
 }
 
 TEST(Storms, ANeighbourThatIsDeadOrCutOffHoldsNobodyUp) {
-  Storm sim(50ms);
-  sim.hosts.kill(kR1);
-  sim.fabric.drop(to({kR2}) & [](const Packet& packet) { return !on_host(packet.from); });
-  const Fabric::RuleId burst = sim.fabric.drop(to({kLeaf}) & counts());
-  sim.run_for(20ms);
-  sim.fabric.lift(burst);
-  sim.run_for(200ms);
-  for (std::size_t replica = 3; replica < kNeighbours; ++replica) {
-    EXPECT_TRUE(sim.fresh(replica_id(replica))) << replica;
+  // At some moments a stream has a second hole by the time that its first is filled.
+  for (const Duration moment : {0us, 29'410us, 46'710us, 79'580us}) {
+    Storm sim(50ms);
+    sim.run_for(moment);
+    sim.hosts.kill(kR1);
+    sim.fabric.drop(to({kR2}) & [](const Packet& packet) { return !on_host(packet.from); });
+    const Fabric::RuleId burst = sim.fabric.drop(to({kLeaf}) & counts());
+    sim.run_for(20ms);
+    sim.fabric.lift(burst);
+    sim.run_for(200ms);
+    for (std::size_t replica = 3; replica < kNeighbours; ++replica) {
+      EXPECT_TRUE(sim.fresh(replica_id(replica))) << replica << " at " << moment / 1us;
+    }
   }
 }
 
