@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "switch/slots.hpp"
 #include "sync/follower.hpp"
 #include "sync/peers.hpp"
 
@@ -33,7 +32,7 @@ bool StandIn::sort(NodeId& from, Bytes datagram, bool caught_up) {
   if (serving_ && !context_->backlogged && (is_stamped || is_handed_in)) {
     relay_->add(*frame);
   }
-  return is_stamped ? own_.takes(group_of(context_->layout, frame->topic())) : from != context_->self;
+  return is_stamped ? own_.takes(relayed_group(context_->layout, *frame)) : from != context_->self;
 }
 
 void StandIn::on_hello(NodeId from, const Hello& hello, Time now) {

@@ -1,8 +1,14 @@
 #include "switch/relay.hpp"
 
 #include "switch/slots.hpp"
+#include "sync/follower.hpp"
 
 namespace tallycast {
+
+std::uint16_t relayed_group(const Layout& layout, const Frame& frame) {
+  const bool is_copied_repair = frame.kind() == Kind::kUpdate && is_signed_for_another(frame);
+  return group_of(layout, is_copied_repair ? kProgressTopic : frame.topic());
+}
 
 void Relay::add(const Frame& frame) {
   if (gathered_.size() > kMostBatchBytes) {
@@ -25,7 +31,7 @@ void Relay::answer(NodeId to, const Hello& hello, Time now) {
 
 void Relay::flush(Time now) {
   for (Bytes rest = gathered_; const std::optional<Frame> frame = Frame::open(rest);) {
-    departures_.push_back({frame->bytes(), group_of(context_->layout, frame->topic())});
+    departures_.push_back({frame->bytes(), relayed_group(context_->layout, *frame)});
     rest = rest.subspan(frame->bytes().size());
   }
   multicast_->send(departures_);

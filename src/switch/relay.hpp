@@ -11,6 +11,10 @@ namespace tallycast {
 /// How much a switch or a relay gathers between two polls.
 inline constexpr std::size_t kMostBatchBytes = std::size_t{8} << 20U;
 
+/// The group that a frame is passed on to. A repair goes to partial subscribers of other topics too: they have lost its
+/// manifest with it, and wait for it.
+std::uint16_t relayed_group(const Layout& layout, const Frame& frame);
+
 class Relay {
  public:
   /// `upstream` is the link that brings the frames. All three must outlive it.

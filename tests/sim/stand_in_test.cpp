@@ -24,7 +24,8 @@ void stall_leaf(Script& sim) {
 /// Starts a flood, and returns how many replicas flagged it. Any sound one that is late ends the test.
 std::uint64_t flags_despite(Script& sim, Duration wait, const std::function<void()>& fault) {
   const std::uint64_t before = sim.service.figures.flags;
-  sim.flood(Key{0}, 1.3, 30ms, sim.world.plan.topics.size());
+  // Without one of its ingresses it is still 1.15 times the threshold.
+  sim.flood(Key{0}, 1.18, 30ms, sim.world.plan.topics.size());
   sim.run_for(wait);
   fault();
   sim.run_for(60ms - wait);
@@ -191,6 +192,33 @@ TEST(StandIns, ServeSubscriptionsWiderThanTheirOwn) {
   EXPECT_EQ(sim.hosts.sum(&Metrics::repairs_served), repaired);
   EXPECT_TRUE(sim.fresh(kR1) && sim.fresh(kR2));
   sim.finish();
+}
+
+TEST(StandIns, AndLeavesCopyRepairsToPartialSubscribersOfOtherTopics) {
+  constexpr NodeId kPartial = replica_id(kNeighbours - 1);
+  for (const NodeId copier : {kLeaf, kR0}) {
+    Plan plan = crowded_plan();
+    plan.cluster.variables[0].topics = 2;
+    plan.cluster.replicas[index_of(kPartial)].serves_peers = false;
+    plan.topics[index_of(kPartial)] = {Topic{0}};
+    Script sim(std::move(plan));
+    if (copier != kLeaf) {
+      kill(sim, kLeaf);
+    }
+    sim.run_for(200ms);
+    std::array<std::size_t, 2> copied{};
+    sim.fabric.drop(from({copier}) & to({kPartial}) & of_kind({Kind::kUpdate}) & [&](const Packet& packet) {
+      copied.at(raw(packet.frame().topic())) += packet.frame().sender() == kR1 ? 1 : 0;
+      return false;
+    });
+    const Fabric::RuleId burst =
+        sim.fabric.drop(from({kS0, kL0}) & to({copier}) & of_kind({Kind::kUpdate, Kind::kManifest}));
+    sim.run_for(30ms);
+    sim.fabric.lift(burst);
+    sim.run_for(20ms);
+    EXPECT_GT(copied[1], copied[0] / 2);
+    EXPECT_TRUE(sim.fresh(kPartial));
+  }
 }
 
 TEST(StandIns, CostTheLinkNothingWhenOnlyOneReplicaHasLostTheLeaf) {
