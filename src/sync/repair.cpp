@@ -35,7 +35,7 @@ Repairer::Repairer(Context& context, Ledger& ledger, const SwitchLink& link, con
 
 /// If the neighbour has the same gap, identity takes over, and one node fetches each update for all.
 void Repairer::on_gap(Topic topic, const RangeRequest& gap, Time now) {
-  const std::optional<NodeId> neighbour = link_->leaf_at_home() ? peers_->neighbour() : std::nullopt;
+  const std::optional<NodeId> neighbour = link_->copier() ? peers_->neighbour() : std::nullopt;
   RepairWindow& window = neighbour ? near_ : far_;
   if (!context_->cluster.tuning.repair_by_sequence ||
       gap.count > std::min<std::uint64_t>(kMostAskedAtOnce, window.room()) || !gap_budget_.spend(1, now)) {
@@ -189,7 +189,7 @@ std::optional<NodeId> Repairer::neighbour_to_ask(Stream& stream, Time now) const
     repair.passed_over = ++repair.neighbours_tried;
     ++repair.let_downs;
   }
-  if (!link_->leaf_at_home() || (repair.let_downs > 1 && !crowded_)) {
+  if (!link_->copier() || (repair.let_downs > 1 && !crowded_)) {
     return std::nullopt;
   }
   return peers_->ahead(stream.publisher, repair.neighbours_tried);

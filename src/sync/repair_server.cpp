@@ -92,7 +92,7 @@ bool RepairServer::serve(const Run& run, const Own& own, Reply& reply, Time now)
 /// updates, which would not be known for repairs.
 void RepairServer::promise(Stream& stream, std::uint64_t number, Reply& reply, Time now) {
   if (number <= stream.through || number > stream.through + kMostAskedAtOnce || ledger_->partial() ||
-      stream.publisher == index_of(context_->self) || !link_->leaf_at_home() ||
+      stream.publisher == index_of(context_->self) || !link_->copier() ||
       !peers_->is_behind(reply.to, stream.publisher)) {
     return;
   }
@@ -107,10 +107,10 @@ void RepairServer::promise(Stream& stream, std::uint64_t number, Reply& reply, T
 void RepairServer::pass_on(const Update& update, Time now) {
   const Mark& id = update.header.id;
   const Stream* const stream = ledger_->streams.find(id);
-  const std::optional<NodeId> leaf = link_->leaf_at_home();
-  if (leaf && stream != nullptr && id.number <= stream->promised && id.number > stream->through &&
+  const std::optional<NodeId> copier = link_->copier();
+  if (copier && stream != nullptr && id.number <= stream->promised && id.number > stream->through &&
       held_early(stream, id.number).empty()) {
-    send(*leaf, update.frame.bytes(), now);
+    send(*copier, update.frame.bytes(), now);
   }
 }
 

@@ -36,7 +36,7 @@ class SwitchLink {
 
   [[nodiscard]] bool uses_leaf() const { return leaf_.has_value(); }
   /// Who copies a repair to all of this node's neighbours, if anyone: their leaf, or a replica that stands in for it.
-  [[nodiscard]] std::optional<NodeId> leaf_at_home() const { return leaf_ ? leaf_->copier() : std::nullopt; }
+  [[nodiscard]] std::optional<NodeId> copier() const { return leaf_ ? leaf_->copier() : std::nullopt; }
   /// While other replicas take their frames from this one, it subscribes to all that they could want.
   void stand_in(bool serving, Time now) {
     if (leaf_) {
