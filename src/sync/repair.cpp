@@ -15,6 +15,8 @@ constexpr Duration kReordering = 1ms;
 constexpr Duration kHopeless = 2s;
 /// Past this many missing updates a snapshot is cheaper.
 constexpr std::uint64_t kMostRepaired = 32'768;
+/// Or past this many streams, since every turn looks at each. A node that starts lacks one for every earlier life.
+constexpr std::size_t kMostLagging = 2 * kMaxReplicas;
 constexpr unsigned kAttemptsAtWitnesses = 4;
 constexpr double kGapRequestsPerSecond = 2000;
 /// Once all who could have an update have been asked, further requests are spaced out.
@@ -114,7 +116,7 @@ void Repairer::on_snapshot(Time now) {
   }
 }
 
-std::uint64_t Repairer::review(Time now) {
+bool Repairer::review(Time now) {
   std::uint64_t missing = 0;
   bool gone = false;
   std::erase_if(ledger_->lagging, [&](Stream* stream) {
@@ -140,8 +142,9 @@ std::uint64_t Repairer::review(Time now) {
     gone = gone || (stream->lagging && repair.gone >= 2);
     return !stream->lagging;
   });
-  needs_snapshot_ = gone || missing > kMostRepaired;
-  return missing;
+  const bool too_much = missing > kMostRepaired || ledger_->lagging.size() > kMostLagging;
+  needs_snapshot_ = gone || too_much;
+  return too_much;
 }
 
 Time Repairer::due(const Stream& stream) const {
@@ -258,7 +261,7 @@ Time Repairer::poll(Time now) {
     }
   }
   // Saving waits for a witness, and what it lacks may be in no other witness's snapshot.
-  if (review(now) > kMostRepaired && role_of(context_->self) != Role::kWitness) {
+  if (review(now) && role_of(context_->self) != Role::kWitness) {
     return now + 10ms;
   }
   Round near{.room = near_.room()};

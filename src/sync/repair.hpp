@@ -41,8 +41,8 @@ class Repairer {
     std::optional<NodeId> peer;
   };
 
-  /// Takes finished and hopeless streams off the list. Returns how many updates the rest lack.
-  std::uint64_t review(Time now);
+  /// Takes finished and hopeless streams off the list. Returns whether the rest are too much to repair.
+  bool review(Time now);
   [[nodiscard]] Time due(const Stream& stream) const;
   /// Empty if the stream's holes are to be fetched from elsewhere.
   [[nodiscard]] std::optional<NodeId> neighbour_to_ask(Stream& stream, Time now) const;

@@ -45,6 +45,19 @@ TEST_F(MissingUpdate, TakesOneWitnessAtItsWordOnceOthersHaveNotAnswered) {
   EXPECT_TRUE(needs_snapshot_after_gone_from(rig::witness(0)));
 }
 
+TEST_F(MissingUpdate, ThousandsOfEarlierLivesComeAsASnapshot) {
+  const auto lack = [this](std::uint64_t lives) {
+    for (std::uint64_t life = 1; life <= lives; ++life) {
+      holder.ledger.want(holder.ledger.streams.open({1, Life{life}, 1}), 1, std::nullopt, now);
+    }
+    repairer.poll(now);
+  };
+  lack(kMaxReplicas);
+  EXPECT_FALSE(repairer.needs_snapshot());
+  lack(3000);
+  EXPECT_TRUE(repairer.needs_snapshot());
+}
+
 TEST_F(MissingUpdate, ARequestThatIsFilledNeedsNoEndToItsAnswer) {
   RepairWindow window(holder.peer.context, link, 1);
   const std::uint64_t room = window.room();
