@@ -73,7 +73,8 @@ p99 41 ms against 130, and 174 against 47 in another), so they may pay where mem
 - **Locking ticks to the switch's batch,** so that none waits for it. The clock samples are 0.6 ms off, and ticks are up to
   1.4 ms late at the p99. Each tick that misses waits a whole batch, so the p99 would stay where it is.
 - **Serving ports at staggered times,** to flatten the burst after each batch. It should save about 1 ms. But each group
-  of ports would need the frames in another order, and gaps in the sequence would stop meaning loss.
+  of ports would need the frames in another order, and gaps in the sequence would stop meaning loss. We
+  [built it later](slowest-flags.md#staggered-ports), and it lost.
 
 ## Wrong guesses
 
@@ -84,7 +85,7 @@ p99 41 ms against 130, and 174 against 47 in another), so they may pay where mem
 
 ## What is left
 
-About 21.5 cores, of which a sixth is the switch and a fifth the subscribers' time in the kernel. The slowest flags are
-replicas that wait 5 to 15 ms in one core's queue while other cores idle. The apply p99 sits close to its 5 ms, and passes
-it when the host is busy. Neither 5 nor 14 sending threads, nor a shorter time slice, nor sleeping in place of yielding did
-better. Checkpoints were not behind the stalls. When the host slowed everything by a quarter, the machine was overloaded.
+About 21.5 cores, of which a sixth is the switch and a fifth the subscribers' time in the kernel. The slowest flags were
+replicas that waited 5 to 15 ms in one core's queue while other cores idled. Neither 5 nor 14 sending threads, nor a shorter time
+slice, nor sleeping in place of yielding did better, and checkpoints were not behind it. [slowest-flags.md](slowest-flags.md) has the
+cause. When the host slowed everything by a quarter, the machine was overloaded.
