@@ -42,9 +42,10 @@ Duration RepairWindow::timeout() const {
   return std::clamp(kMostBackoff, usual, usual * (1U << std::min(strikes_ / 2, 6U)));
 }
 
+/// The answers may date from a slow spell that is over, which the switch's timeout has forgotten.
 Duration RepairWindow::disorder() const {
   const Duration spread = sorted_.empty() ? Duration{} : sorted_[sorted_.size() / 2] - sorted_.front();
-  return std::min(spread + (kLeastMargin / 2), timeout());
+  return std::min({spread + (kLeastMargin / 2), timeout(), link_->timeout()});
 }
 
 void RepairWindow::add(const Request& request) {
