@@ -34,7 +34,7 @@ We expected one loop, through vectors. Each fix showed the next.
    echoes and resent up to seven times their load, into everyone's stream, and each late echo earned two more resends. Now only
    an echo of the resend itself earns anything. That brought the loss to 474.
 5. **Leaving the leaf.** A silent leaf was taken for dead, and each replica then took a whole stream from another host. Now it is
-   asked first. A stalled leaf still looks dead, so a crowd learns to wait longer.
+   asked first. A stalled leaf still looks dead, so a crowd learned to wait longer. A [stand-in](stand-in.md) has since replaced that.
 
 ## Other options
 
@@ -49,7 +49,7 @@ We expected one loop, through vectors. Each fix showed the next.
 
 - Seed 211423 of a draft: one answer that the network had held set a witness's repair timeout to hundreds of milliseconds.
   Repairs are too rare to correct that, so the timeout is now at most three times the switch's.
-- Under a full link a leaf missed the switch's answers by chance, said so, and its whole crowd left. A crowd now stays for 1 s.
+- Under a full link a leaf missed the switch's answers by chance, said so, and its whole crowd left. A crowd then stayed for 1 s, until it had a stand-in.
 - In run 25 the witnesses each lacked more than 32,768 updates, stopped repairing, and waited for each other's snapshots. Only
   the publishers had those updates. Meanwhile 400 replicas offered them every stream, 40 MB a second at each.
 - A fetcher that was cut off held its neighbours up for 100 ms after every step of a stream. Now it does so once.

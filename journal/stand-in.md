@@ -1,0 +1,63 @@
+# A stand-in for a crowd's leaf
+
+## The problem
+
+A crowd is four or more replicas with the only leaf on their host. When it left that leaf, each member took a whole stream over
+the host's link, and [a storm](storms.md) followed. So a crowd learned to wait up to 500 ms for a leaf that had once answered 8 ms
+late, and stayed 1 s with one that could not hear a switch. Both broke P8: the [independent check](independent-check.md) saw 19 late
+flags at a leaf's death. And on a link without room for a copy each, a dead leaf starved its crowd until it was started again.
+
+## Options
+
+| option | why not |
+| --- | --- |
+| Learn patience more carefully | Done twice already. A stalled leaf and a dead one look the same for as long as the stall lasts. |
+| Two leaves on every host | It doubles the link's load at all times, and helps only those who set it up. |
+| Live on repairs while the leaf is away | Lines already fetch once for all. But no receipts come that way, so nothing is fresh. |
+| A replica takes over the leaf's port | It cannot while the leaf is only stalled. |
+| **One replica passes the stream on** | Chosen. Leaving then costs one copy, so nobody needs patience. |
+
+A stand-in passes on whatever its own link brings, and looks for a leaf as it would anyway. So there is no election and no new
+message, and a replica that alone has lost the leaf costs the link nothing. It reads nothing, so it may be partial or still catching
+up. The leaf's own link always carries everything, so there is room for a stand-in to take everything too.
+
+## Results
+
+In the simulator, with 12 replicas behind the link of `storm.hpp`. Traffic is in milliseconds of the stream.
+
+| | with patience | with a stand-in |
+| --- | --- | --- |
+| The leaf stalls three times, then dies during a flood | Flags late | In time, at each of 32 moments |
+| The leaf dies, and the link has room for 3.3 streams | Stale | Every answer fresh, with 0.9 to 1.1 extra streams |
+| The same with the first stand-in dead before, or dying later | Late or stale | In time, at each of 32 moments |
+| Five stalls, with room for 1.5 streams: extra and lost | 634 and 541 | 190 and 0 |
+| Fresh again after each of those | 211 ms, then at once | 0, 58, 126, 0 and 57 ms |
+
+The last row is the price. Every stall now costs a second copy while it lasts, and the repair of about 12 ms.
+
+With real processes, the check's own command (seed 4103) raised 1,950 of 1,950 flags, the latest after 27 ms where it had been 103.
+Seed 5207 raised 1,756 of 1,756 within 27 ms. Loopback has no narrow link, so that part is only simulated.
+
+## Faults on the way
+
+- **Padding.** The one copy was 1.4 streams, because a leaf pads its trains freely for subscribers that it takes to be near.
+  It now pads for guests as little as a switch does.
+- **A late link looked like a lost one.** Without the 1 s stay, frames that were only held up for 15 ms moved the crowd, and
+  added 56 ms of traffic to the queue. A leaf asked only the switch in use, and so reported one switch lost. Now it asks all, and a
+  crowd gives a leaf that has lost all of several 100 ms. No single lost link looks like that.
+- **Chains.** After a lost link, half the crowd took the second stand-in, which fed from the first and had answered sooner.
+  Those now move up after 300 ms.
+- **Partial subscribers missed copied repairs** of other topics, which they need once the manifest is lost too. Leaves had the
+  same fault. It made one flag late in 32,000 seeds.
+- **A wait for the rest of an answer** could be 13 ms after a slow spell. That made two flags late in 36,000 seeds with a crowd.
+
+After these, 72,000 seeds that all had a crowd, and 48,000 ordinary ones, had no failure.
+
+One late flag in an earlier 36,000 had another cause, which remains. Two clocks ran 0.9 parts in 1,000 apart, and the network
+was slow for a whole period of the least delay. The publisher's offset then jumped by 3.7 ms in the middle of a flood of 1.15 times
+the threshold, and left a hole in it.
+
+## Not measured
+
+What passing on costs a stand-in under a fleet's load. It does a leaf's sends on top of its own work. If that gives it a backlog it
+falls silent and the next takes over. If all three do, each replica takes its own copy, as before.
