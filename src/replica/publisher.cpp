@@ -153,9 +153,10 @@ void Publisher::tick(Time now) {
   const Time due = std::exchange(tick_due_, tick_after(now));
   observer_->on_tick(due, now);
   const bool too_soon = pace_.postpones(context_->backlogged ? Duration::max() : now - due, now - span_begin_, now);
+  const bool no_room = !window_ || window_->postpones(now - span_begin_, now) || window_->full(now);
   // Two witnesses must agree on where this life ends, so it stands still for the last step of its replacement.
   const bool ending = registration_ && registration_->has_chosen();
-  if (!window_ || window_->full(now) || too_soon || ending) {
+  if (no_room || too_soon || ending) {
     ++context_->metrics.ticks_carried;
     return;
   }

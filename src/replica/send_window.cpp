@@ -56,6 +56,24 @@ bool SendWindow::full(Time now) const {
          (!updates_.empty() && now - updates_.front().made > kWindowTime);
 }
 
+bool SendWindow::postpones(Duration span, Time now) {
+  if (strain_.needs_receipts() && last_echoed_ > saved_) {
+    offer_to_those_without(last_echoed_);
+  }
+  const auto unechoed = std::ranges::find_if_not(updates_, &Outgoing::is_echoed);
+  const Duration for_echo = unechoed == updates_.end() ? Duration{} : now - unechoed->made - (2 * link_->uplink());
+  return strain_.postpones(for_echo, since_echo_after(disks_.of_two(), now), span, now);
+}
+
+Duration SendWindow::since_echo_after(std::uint64_t number, Time now) const {
+  for (std::uint64_t index = std::max(number, saved_) - saved_; index < sent_; ++index) {
+    if (updates_[index].is_echoed()) {
+      return now - updates_[index].echoed;
+    }
+  }
+  return {};
+}
+
 SendWindow::Outgoing* SendWindow::in_flight(std::uint64_t number) {
   const std::uint64_t index = number - saved_ - 1;
   return index < sent_ && !updates_[index].is_echoed() ? &updates_[index] : nullptr;
@@ -71,6 +89,7 @@ void SendWindow::on_echo(NodeId from, std::uint64_t number, const Stamp& stamp, 
   }
   update->stamp = stamp;
   update->echoed = now;
+  strain_.on_echo();
   last_echoed_ = std::max(last_echoed_, number);
   if (update->resends == 0) {
     link_->sample_round_trip(update->sent, now);
@@ -89,6 +108,7 @@ void SendWindow::on_echo(NodeId from, std::uint64_t number, const Stamp& stamp, 
 
 void SendWindow::on_disk(std::size_t witness, std::uint64_t number, Time now) {
   disks_.state(witness, number);
+  strain_.on_receipt(witness, since_echo_after(number, now));
   acknowledge(now);
 }
 
@@ -156,6 +176,14 @@ void SendWindow::resend(Time now) {
   }
 }
 
+void SendWindow::offer_to_those_without(std::uint64_t number) {
+  for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
+    if (disks_.of(witness) < number) {
+      context_->send(node_id(Role::kWitness, witness), Offer{{id_at(last_echoed_ - saved_ - 1)}});
+    }
+  }
+}
+
 Time SendWindow::offer(Time now) {
   if (updates_.empty() || !updates_.front().is_echoed()) {
     return kNever;
@@ -164,11 +192,7 @@ Time SendWindow::offer(Time now) {
   if (const Time due = std::max(updates_.front().echoed, offered_) + patience; now < due) {
     return due;
   }
-  for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
-    if (disks_.of(witness) <= saved_) {
-      context_->send(node_id(Role::kWitness, witness), Offer{{id_at(last_echoed_ - saved_ - 1)}});
-    }
-  }
+  offer_to_those_without(saved_ + 1);
   offered_ = now;
   link_->doubt_switches(now);
   if (++offers_ % kOffersBeforeMoving == 0) {

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "replica/network_strain.hpp"
 #include "state/budget.hpp"
 #include "state/context.hpp"
 #include "state/witnesses.hpp"
@@ -41,6 +42,9 @@ class SendWindow {
   /// About a second's updates are unsaved, or some are not even sent.
   [[nodiscard]] bool full(Time now) const;
 
+  /// Call for every tick. True if the pending one, which covers `span`, should wait because the network is full.
+  bool postpones(Duration span, Time now);
+
   /// One of this life's frames came back, stamped, from `from`.
   void on_echo(NodeId from, std::uint64_t number, const Stamp& stamp, Time now);
   void on_disk(std::size_t witness, std::uint64_t number, Time now);
@@ -51,9 +55,13 @@ class SendWindow {
   [[nodiscard]] Mark id_at(std::size_t index) const { return {{index_of(context_->self), life_, saved_ + 1 + index}}; }
   /// Null unless it has been sent and not yet echoed.
   Outgoing* in_flight(std::uint64_t number);
+  /// How long ago the first update above `number` that has come back did so. Zero if none has.
+  [[nodiscard]] Duration since_echo_after(std::uint64_t number, Time now) const;
   void acknowledge(Time now);
   Time send_new(Time now);
   void resend(Time now);
+  /// Offers all that has come back to each witness that is not known to have `number` on disk.
+  void offer_to_those_without(std::uint64_t number);
   Time offer(Time now);
 
   Context* context_;
@@ -77,6 +85,7 @@ class SendWindow {
   unsigned strikes_ = 0;
   Time offered_ = kLongAgo;
   unsigned offers_ = 0;
+  NetworkStrain strain_;
 };
 
 }  // namespace tallycast
