@@ -49,9 +49,10 @@ void draw_subscriptions(Plan& plan, Dice& dice) {
 /// Gives each leaf a host, and the first one a crowd of replicas.
 void draw_crowd(Cluster& cluster, Dice& dice) {
   constexpr std::size_t kCrowd = 4;
-  if (cluster.leaves.size() < 2 || cluster.replicas.size() < kCrowd || !dice.chance(0.8)) {
+  if (cluster.replicas.size() < kCrowd || !dice.chance(0.6)) {
     return;
   }
+  cluster.leaves.resize(std::max<std::size_t>(cluster.leaves.size(), 2));
   for (std::size_t leaf = 0; leaf < cluster.leaves.size(); ++leaf) {
     cluster.leaves[leaf].address = fmt::format("192.0.2.{}:7400", leaf + 1);
   }
