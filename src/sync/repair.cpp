@@ -94,7 +94,7 @@ void Repairer::settle(const RepairWindow::Request& request, const Answered* answ
 void Repairer::on_gone(NodeId from, const Gone& gone, Time now) {
   for (RepairWindow* const window : {&near_, &far_}) {
     if (const std::optional<RepairWindow::Request> request = window->on_gone(from, now)) {
-      settle(*request, nullptr, now + window->disorder());
+      settle(*request, nullptr, now);
     }
   }
   for (const Mark& mark : gone.marks) {

@@ -45,6 +45,13 @@ TEST_F(MissingUpdate, TakesOneWitnessAtItsWordOnceOthersHaveNotAnswered) {
   EXPECT_TRUE(needs_snapshot_after_gone_from(rig::witness(0)));
 }
 
+TEST_F(MissingUpdate, IsAskedOfAnotherAsSoonAsItIsGoneFromOne) {
+  ask_in_vain(1);
+  repairer.on_gone(holder.peer.take().back().to, {{missing}}, now);
+  repairer.poll(now);
+  EXPECT_EQ(holder.metrics().repair_requests_sent, 2);
+}
+
 TEST_F(MissingUpdate, ThousandsOfEarlierLivesComeAsASnapshot) {
   const auto lack = [this](std::uint64_t lives) {
     for (std::uint64_t life = 1; life <= lives; ++life) {
