@@ -221,6 +221,25 @@ TEST(StandIns, AndLeavesCopyRepairsToPartialSubscribersOfOtherTopics) {
   }
 }
 
+TEST(StandIns, DoNotWaitForANeighbourToFetchWhatIsGone) {
+  Script sim(busy(forgetful(crowded_plan()), 5));
+  kill(sim, kLeaf);
+  sim.run_for(400ms);
+  const std::uint64_t installed = sim.metrics(kR0).snapshots_installed;
+  // The first stand-in heads the line for snapshots, but not the line for this publisher.
+  const Fabric::RuleId lost = sim.fabric.drop(updates_of(replica_id(kNeighbours + 1)) &
+                                              [](const Packet& packet) { return on_host(packet.to); });
+  sim.run_for(10ms);
+  sim.fabric.lift(lost);
+  sim.fabric.drop(updates_of(replica_id(kNeighbours + 1)) & ~from({kL0}) &
+                  [](const Packet& packet) { return on_host(packet.to) && !on_host(packet.from); });
+  sim.run_for(25ms);
+  EXPECT_FALSE(sim.fresh(kR0));
+  const auto is_fresh = [&sim](NodeId replica) { return !on_host(replica) || sim.fresh(replica); };
+  EXPECT_TRUE(sim.run_until([&] { return std::ranges::all_of(sim.hosts.nodes(Role::kReplica), is_fresh); }, 100ms));
+  EXPECT_GT(sim.metrics(kR0).snapshots_installed, installed);
+}
+
 TEST(StandIns, CostTheLinkNothingWhenOnlyOneReplicaHasLostTheLeaf) {
   Storm sim(50ms);
   sim.fabric.drop(from({kLeaf}) & to({kR2}));
