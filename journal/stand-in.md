@@ -50,8 +50,11 @@ Seed 5207 raised 1,756 of 1,756 within 27 ms. Loopback has no narrow link, so th
 - **Partial subscribers missed copied repairs** of other topics, which they need once the manifest is lost too. Leaves had the
   same fault. It made one flag late in 32,000 seeds.
 - **A wait for the rest of an answer** could be 13 ms after a slow spell. That made two flags late in 36,000 seeds with a crowd.
+- **A promise of a body that was gone.** With rings of 4 KiB, the head of the line for snapshots waited on a neighbour's promise,
+  while that neighbour took its snapshots, which lacked the same update. One seed in 36,000 stayed stale for over 100 ms. The
+  neighbour now passes the bad news on, which took a scripted case from 259 ms to 95.
 
-After these, 72,000 seeds that all had a crowd, and 48,000 ordinary ones, had no failure.
+After these, 30,000 fresh seeds that all had a crowd, and 48,000 of which about a fifth had one, had no failure.
 
 One late flag in an earlier 36,000 had another cause, which remains. Two clocks ran 0.9 parts in 1,000 apart, and the network
 was slow for a whole period of the least delay. The publisher's offset then jumped by 3.7 ms in the middle of a flood of 1.15 times
