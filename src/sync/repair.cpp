@@ -105,8 +105,8 @@ void Repairer::on_gone(NodeId from, const Gone& gone, Time now) {
       Stream::Repair& repair = stream->repair;
       repair.gone += role_of(from) == Role::kWitness ? 1 : 0;
       repair.gone += repair.attempts > kAttemptsAtWitnesses ? 1 : 0;
-      // What one neighbour could not fetch, the next cannot either.
-      repair.let_downs = repair.promises > 0 ? std::max(repair.let_downs, 2U) : repair.let_downs;
+      // A neighbour that promised has asked for all, and the link may have no room for each to ask again.
+      repair.gone += repair.promises > 0 ? 2 : 0;
     }
   }
 }

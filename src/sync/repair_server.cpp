@@ -90,7 +90,7 @@ bool RepairServer::serve(const Run& run, const Own& own, Reply& reply, Time now)
 
 /// A neighbour that waits for this node is also told when this node has been told so.
 bool RepairServer::is_gone(const Stream& stream, std::uint64_t number, NodeId asker) const {
-  return number <= stream.dropped || (stream.lagging && stream.repair.gone > 0 && number == stream.through + 1 &&
+  return number <= stream.dropped || (stream.lagging && stream.repair.gone >= 2 && number == stream.through + 1 &&
                                       peers_->is_behind(asker, stream.publisher));
 }
 
