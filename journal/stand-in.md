@@ -53,7 +53,8 @@ Seed 5207 raised 1,756 of 1,756 within 27 ms. Loopback has no narrow link, so th
 - **A promise of a body that was gone.** With rings of 4 KiB, the head of the line for snapshots waited on a neighbour's promise,
   while that neighbour took its snapshots, which lacked the same update. One seed in 36,000 stayed stale for over 100 ms. The
   neighbour now passes the bad news on, and those that wait take a snapshot. Having them fetch for themselves was tried first:
-  after a long overload, 4 of 48 seeds then took over 1 s to converge. With neither it was 2, and now it is none.
+  after a long overload, 4 of 48 seeds then took over 1 s to converge. With neither it was 2, and now it is 1, so that tail is not cured.
+  Taking any Gone from that neighbour as the news made one flag late in 30,000 seeds, so the news has a mark of its own.
 
 After these, 30,000 fresh seeds that all had a crowd, and 48,000 of which about a fifth had one, had no failure.
 

@@ -105,8 +105,9 @@ void Repairer::on_gone(NodeId from, const Gone& gone, Time now) {
       Stream::Repair& repair = stream->repair;
       repair.gone += role_of(from) == Role::kWitness ? 1 : 0;
       repair.gone += repair.attempts > kAttemptsAtWitnesses ? 1 : 0;
-      // A neighbour that promised has asked for all, and the link may have no room for each to ask again.
-      repair.gone += repair.promises > 0 ? 2 : 0;
+    } else if (stream != nullptr && stream->lagging && mark.number == 0 && stream->repair.promises > 0) {
+      // The neighbour that promised has asked for all, and the link may have no room for each to ask again.
+      stream->repair.gone += 2;
     }
   }
 }

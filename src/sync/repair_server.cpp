@@ -78,8 +78,11 @@ bool RepairServer::serve(const Run& run, const Own& own, Reply& reply, Time now)
         return false;
       }
       ++reply.answered.sent;
-    } else if (stream != nullptr && is_gone(*stream, id.number, reply.to)) {
+    } else if (stream != nullptr && id.number <= stream->dropped) {
       reply.gone.marks.push_back(id);
+      break;
+    } else if (stream != nullptr && has_failed_to_fetch(*stream, id.number, reply.to)) {
+      reply.gone.marks.push_back(stream->at(0));
       break;
     } else if (stream != nullptr) {
       promise(*stream, id.number, reply, now);
@@ -88,10 +91,9 @@ bool RepairServer::serve(const Run& run, const Own& own, Reply& reply, Time now)
   return true;
 }
 
-/// A neighbour that waits for this node is also told when this node has been told so.
-bool RepairServer::is_gone(const Stream& stream, std::uint64_t number, NodeId asker) const {
-  return number <= stream.dropped || (stream.lagging && stream.repair.gone >= 2 && number == stream.through + 1 &&
-                                      peers_->is_behind(asker, stream.publisher));
+bool RepairServer::has_failed_to_fetch(const Stream& stream, std::uint64_t number, NodeId asker) const {
+  return stream.lagging && stream.repair.gone >= 2 && number == stream.through + 1 && number <= stream.promised &&
+         peers_->is_behind(asker, stream.publisher);
 }
 
 /// A neighbour is not made to wait for a node that is far behind it. A publisher hands the leaf none of its own

@@ -42,7 +42,8 @@ class RepairServer {
   /// These two return false at the rate limit.
   bool send(NodeId to, Bytes frame, Time now);
   bool serve(const Run& run, const Own& own, Reply& reply, Time now);
-  [[nodiscard]] bool is_gone(const Stream& stream, std::uint64_t number, NodeId asker) const;
+  /// Whether this node has promised the update, and has since found that it needs a snapshot itself.
+  [[nodiscard]] bool has_failed_to_fetch(const Stream& stream, std::uint64_t number, NodeId asker) const;
   void promise(Stream& stream, std::uint64_t number, Reply& reply, Time now);
 
   Context* context_;

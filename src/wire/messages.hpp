@@ -198,7 +198,7 @@ struct Marks {
   static void fields(auto& io, auto& m) { io(m.marks); }
 };
 
-/// The sender applied these updates and no longer has their bodies.
+/// The sender applied these updates and no longer has their bodies. Number 0: what it promised is gone elsewhere too.
 using Gone = Marks<Kind::kGone>;
 /// The sender has these streams up to here, and thinks that the receiver lacks some of it.
 using Offer = Marks<Kind::kOffer>;
