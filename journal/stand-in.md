@@ -56,11 +56,12 @@ Seed 5207 raised 1,756 of 1,756 within 27 ms. Loopback has no narrow link, so th
   after a long overload, 4 of 48 seeds then took over 1 s to converge. With neither it was 2, and now it is 1, so that tail is not cured.
   Taking any Gone from that neighbour as the news made one flag late in 30,000 seeds, so the news has a mark of its own.
 
-After these, 30,000 fresh seeds that all had a crowd, and 48,000 of which about a fifth had one, had no failure.
+After these, 30,000 fresh seeds that all had a crowd had no failure. Of 48,000 ordinary ones, a fifth with a crowd, one failed.
 
-One late flag in an earlier 36,000 had another cause, which remains. Two clocks ran 0.9 parts in 1,000 apart, and the network
-was slow for a whole period of the least delay. The publisher's offset then jumped by 3.7 ms in the middle of a flood of 1.15 times
-the threshold, and left a hole in it.
+That one and an earlier one missed a flood of 1.15 times the threshold for another reason, which remains: publishers' offsets moved
+during the flood. In seed 9341906, which has no crowd, repaired updates were placed 1.5 ms earlier than those before them, and
+overlapped those. In the other, two clocks ran 0.9 parts in 1,000 apart and the network was slow for a whole period of the least
+delay. The offset then jumped 3.7 ms later, and left a hole.
 
 ## Not measured
 
