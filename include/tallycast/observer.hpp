@@ -67,8 +67,8 @@ class Watch {
   virtual void unmark(Key key) = 0;
   /// Finds these keys' entries, passed or not, in the variable's last `updates` updates, and gives each to `take` with
   /// its update's distance from the newest, which is 0. Oldest first. It reaches back at most 32,768 updates, and one
-  /// entry for every 13 of Tuning::replica_retain_bytes. It costs about half a nanosecond for each entry searched.
-  /// Distances match the calls of Observer::on_applied since the last snapshot.
+  /// entry for every 13 of Tuning::replica_retain_bytes, or 65,536 if that is more. It costs about half a nanosecond
+  /// for each entry searched. Distances match the calls of Observer::on_applied since the last snapshot.
   virtual void recall(std::span<const Key> keys, std::size_t updates,
                       const std::function<void(std::size_t distance, const Entry&)>& take) const = 0;
 

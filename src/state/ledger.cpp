@@ -11,6 +11,8 @@ constexpr std::size_t kHeldOverhead = 64;
 constexpr unsigned kAttemptsBeforeBackoff = 8;
 /// A switch may reorder a whole tick.
 constexpr std::size_t kLeastHeldBytes = std::size_t{64} << 10U;
+/// A short ring costs only snapshots, but a short history would hide the start of a flood.
+constexpr std::size_t kLeastHistory = 65'536;
 
 }  // namespace
 
@@ -23,7 +25,7 @@ Ledger::Ledger(Context& context, Listener& listener, std::size_t retain_bytes, s
       most_held_bytes_(std::max(2 * retain_bytes, kLeastHeldBytes)),
       heard_(context.cluster.replicas.size(), kLongAgo) {
   // An entry takes about five bytes in the ring, so recall reaches back about a third as far as repair does.
-  const std::size_t history = role_of(context.self) == Role::kReplica ? retain_bytes / 13 : 0;
+  const std::size_t history = role_of(context.self) == Role::kReplica ? std::max(retain_bytes / 13, kLeastHistory) : 0;
   for (const VariableSpec& variable : context.layout.variables()) {
     totals.emplace_back(variable.keys, context.random(), history);
   }

@@ -398,6 +398,20 @@ TEST(Faults, TrafficThatCameOnlyByRepairKeepsItsPlaceInTime) {
   }
 }
 
+TEST(Faults, AShortRingDoesNotHideAFloodThatComesInABunch) {
+  Plan plan = small_plan(8);
+  plan.cluster.variables[0].keys = 400;
+  plan.cluster.tuning.replica_retain_bytes = 4096;
+  Script sim(busy(std::move(plan), 1000));
+  sim.service.trust_all(sim.world.now());
+  const Fabric::RuleId held = sim.fabric.hold(to({kR0}));
+  sim.flood(Key{0}, 1.15, 30ms, 8);
+  sim.run_for(42ms);
+  sim.fabric.lift(held);
+  sim.run_for(20ms);
+  EXPECT_EQ(sim.service.figures.flags, 8);
+}
+
 TEST(Faults, AWitnessWhoseDiskFailsIsReportedByThoseWhoWaitForIt) {
   Script sim(small_plan(1));
   sim.hosts.process(kW2).disk()->full = true;
