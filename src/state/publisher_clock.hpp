@@ -29,6 +29,7 @@ class PublisherClock {
     stated_at_us_ = stated_at_us;
     if (uplink_us < uplink_us_) {
       offset_.raise(std::chrono::microseconds(uplink_us_ - uplink_us));
+      raised_ = true;
     }
     uplink_us_ = uplink_us;
   }
@@ -48,20 +49,38 @@ class PublisherClock {
   /// Call in the stream's order, after observe().
   Placement place(Time publisher_end) {
     if (publisher_end != tick_end_) {
-      tick_end_ = publisher_end;
       taken_until_ = std::max(taken_until_, tick_placed_);
-      tick_placed_ = local(publisher_end);
+      tick_placed_ = next_place(publisher_end);
+      tick_end_ = publisher_end;
+      raised_ = false;
     }
     return {tick_placed_, taken_until_};
   }
 
  private:
+  /// A rise of the offset is taken up at one part in this many, unless no change of route could explain it.
+  static constexpr int kSlewDivisor = 50;
+  static constexpr Duration kMostSlewed = std::chrono::milliseconds(50);
+
+  /// In one step, a rise would leave a gap in the traffic of every publisher at once.
+  [[nodiscard]] Time next_place(Time publisher_end) const {
+    const Time due = local(publisher_end);
+    if (!has_placed() || raised_) {
+      return due;
+    }
+    const Duration span = publisher_end - tick_end_;
+    const Time slewed = tick_placed_ + span + (span / kSlewDivisor);
+    return due - slewed > kMostSlewed ? due : std::min(due, slewed);
+  }
+
   RecentLeast offset_;
   Time tick_end_ = kLongAgo;
   Time tick_placed_ = kLongAgo;
   Time taken_until_ = kLongAgo;
   std::uint64_t stated_at_us_ = 0;
   std::uint16_t uplink_us_ = 0;
+  /// An error has been taken back since the last tick, and that must not wait.
+  bool raised_ = false;
 };
 
 }  // namespace tallycast

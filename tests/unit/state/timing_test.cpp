@@ -1,6 +1,8 @@
 // Placing a publisher's ticks on the local clock, and rate limits.
 #include <gtest/gtest.h>
 
+#include <utility>
+
 #include "state/budget.hpp"
 #include "state/publisher_clock.hpp"
 #include "unit/state/rig.hpp"
@@ -40,6 +42,21 @@ TEST(PublisherClock, FollowsDriftInBothDirectionsAndNeverPlacesInTheFuture) {
       const Time placed = arrive(clock, end, 1ms, tick * per_tick).end;
       ASSERT_TRUE(placed <= end + 1ms && placed >= end - 2ms) << tick;
     }
+  }
+}
+
+// A gap of 3 ms in a window would hide a flood at 1.15 times the limit.
+TEST(PublisherClock, TakesUpASlowerRouteWithoutAGapAndAStoppedClockInOneStep) {
+  for (const Duration slower : {8ms, 5000ms}) {
+    PublisherClock clock;
+    Time placed = arrive(clock, kStart, 1ms).end;
+    int gaps = 0;
+    for (int tick = 1; tick <= 600; ++tick) {
+      const Time next = arrive(clock, kStart + (tick * kTick), 1ms + slower).end;
+      gaps += next - std::exchange(placed, next) > kTick + 300us ? 1 : 0;
+    }
+    EXPECT_EQ(gaps, slower > 1s ? 1 : 0);
+    EXPECT_EQ(placed, kStart + (600 * kTick) + 1ms + slower);
   }
 }
 
