@@ -200,16 +200,24 @@ Time LeafChoice::look_around(const Outlook& outlook, Time now) {
 NodeId LeafChoice::next_source() const {
   const std::span<const NodeId> line = crowd_.stand_ins();
   const auto next = is_at_stand_in() ? std::ranges::find(line, source_) + 1 : line.begin();
-  return is_abroad() || next == line.end() ? other_leaf(attempts_ == 0 && crowd_.empty()) : *next;
+  return is_abroad() || next == line.end() ? other_leaf(attempts_ == 0) : *next;
 }
 
-/// A random choice spreads a dead leaf's subscribers over the others.
-NodeId LeafChoice::other_leaf(bool prefer_this_host) const {
+/// A random choice spreads a dead leaf's subscribers over the others. The first try is on this host if it can be, and
+/// in the same tier: those above are the busiest, and one of them still sends to the dead leaf.
+NodeId LeafChoice::other_leaf(bool first_try) const {
   std::vector<NodeId> others = leaves_;
   std::erase(others, is_at_stand_in() ? home_ : source_);
-  const auto is_remote = [this](NodeId leaf) { return !share_host(context_->cluster, context_->self, leaf); };
-  if (prefer_this_host && !std::ranges::all_of(others, is_remote)) {
-    std::erase_if(others, is_remote);
+  const auto avoid = [&others](const auto& is_worse) {
+    if (!std::ranges::all_of(others, is_worse)) {
+      std::erase_if(others, is_worse);
+    }
+  };
+  const Cluster& cluster = context_->cluster;
+  const auto is_first_tier = [&](NodeId leaf) { return !cluster.leaves[index_of(leaf)].leaf; };
+  if (first_try) {
+    avoid([&](NodeId leaf) { return crowd_.empty() && !share_host(cluster, context_->self, leaf); });
+    avoid([&](NodeId leaf) { return is_first_tier(leaf) && !is_first_tier(home_); });
   }
   return others.empty() ? source_ : others[context_->random() % others.size()];
 }

@@ -63,7 +63,7 @@ class LeafChoice {
   void renew(Time now);
   Time look_around(const Outlook& outlook, Time now);
   [[nodiscard]] NodeId next_source() const;
-  [[nodiscard]] NodeId other_leaf(bool prefer_this_host) const;
+  [[nodiscard]] NodeId other_leaf(bool first_try) const;
   void move(NodeId to, Time now);
 
   Context* context_;
