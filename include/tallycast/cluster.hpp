@@ -59,8 +59,8 @@ struct Tuning {
   bool aligned_ticks = false;
   /// Registers in each switch.
   std::uint32_t registers = kMaxRegisters;
-  /// True: publishers are dealt over all switches. False: all use the first that works.
-  bool spread_over_switches = false;
+  /// Deals publishers over all switches, instead of using the first that works. If unset, a cluster with leaves does.
+  std::optional<bool> spread_over_switches;
   /// How long a switch gathers frames so that they leave together. Zero: chosen from the size of the cluster.
   Duration switch_batch{};
   /// Sending threads in each switch or leaf. Zero: chosen from the size of the cluster.

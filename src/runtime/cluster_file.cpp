@@ -57,11 +57,14 @@ std::string as_toml(double value) { return fmt::to_string(value); }
 std::string as_toml(Duration value) { return as_toml(std::chrono::duration<double, std::milli>(value).count()); }
 std::string as_toml(const std::string& value) { return value.empty() ? "" : toml_string(value); }
 std::string as_toml(const std::filesystem::path& value) { return as_toml(value.string()); }
-std::string as_toml(std::optional<std::uint16_t> value) { return value ? fmt::to_string(*value) : ""; }
 template <std::unsigned_integral Number>
 std::string as_toml(Number value) {
   const std::string digits = fmt::to_string(value);
   return std::in_range<std::int64_t>(value) ? digits : toml_string(digits);
+}
+template <typename Value>
+std::string as_toml(const std::optional<Value>& value) {
+  return value ? as_toml(*value) : "";
 }
 
 auto writer(std::string& text) {

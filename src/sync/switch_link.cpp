@@ -18,6 +18,7 @@ constexpr Duration kUnanswered = 300ms;
 constexpr Duration kUnheard = kHelloInterval + (3 * kHelloRetry);
 /// A switch in use sends more often than this. One in doubt is asked this often.
 constexpr Duration kQuiet = 4ms;
+constexpr Duration kStillComing = 20ms;
 constexpr Duration kMostBackoff = 60ms;
 constexpr Duration kUplinkSampled = 500ms;
 /// Two clocks may run apart by one part in this many.
@@ -26,6 +27,13 @@ constexpr std::int64_t kDriftDivisor = 1000;
 static_assert(kMaxSwitches <= 16, "PartialWelcome has one bit for each");
 
 constexpr std::uint16_t bit_of(std::size_t index) { return static_cast<std::uint16_t>(1U << index); }
+
+/// Without leaves, each switch in use wakes every subscriber. With them, a second costs little, and halves what one
+/// link carries and what its loss disturbs.
+std::size_t home_switch(const Cluster& cluster, NodeId node) {
+  const bool spread = cluster.tuning.spread_over_switches.value_or(!cluster.leaves.empty());
+  return spread ? index_of(node) % cluster.switches.size() : 0;
+}
 
 }  // namespace
 
@@ -44,7 +52,7 @@ SwitchLink::SwitchLink(Context& context, Interest interest, Buffer groups)
       greeter_{&context, context.random(), interest, std::move(groups)},
       batch_(batch_interval(context.cluster)),
       switches_(context.cluster.switches.size()),
-      home_(context.cluster.tuning.spread_over_switches ? index_of(context.self) % switches_.size() : 0),
+      home_(home_switch(context.cluster, context.self)),
       current_(home_) {
   if (!usable_leaves(context.cluster, context.self).empty()) {
     leaf_.emplace(context, greeter_);
@@ -122,6 +130,7 @@ void SwitchLink::hear_unread(NodeId from, const Stamp& stamp, Time now) {
   }
   for (Switch& known : switches_) {
     if (known.latest.epoch == stamp.epoch && known.may_show(stamp.time_us, now)) {
+      known.passed_on_at = stamp.time_us > known.passed_on_us ? now : known.passed_on_at;
       known.passed_on_us = std::max(known.passed_on_us, stamp.time_us);
     }
   }
@@ -132,6 +141,14 @@ Stamp SwitchLink::newest(Time now) const {
   for (const Switch& known : switches_) {
     const Stamp stamp{.epoch = known.latest.epoch, .time_us = known.passed_on_us};
     if (stamp.time_us > 0 && (newest.time_us == 0 || since(stamp, now) < since(newest, now))) {
+      newest = stamp;
+    }
+  }
+  // A switch that is silent may be idle. One whose frames keep coming late is behind a slow link.
+  for (const Switch& known : switches_) {
+    const Duration waited = now - known.passed_on_at;
+    const Stamp stamp{.epoch = known.latest.epoch, .time_us = known.passed_on_us + (waited / 1us)};
+    if (waited < kStillComing && since(stamp, now) > since(newest, now)) {
       newest = stamp;
     }
   }

@@ -30,7 +30,8 @@ class SwitchLink {
   }
   /// In place of observe(), at a leaf, for a frame from a switch or leaf that is passed on unread.
   void hear_unread(NodeId from, const Stamp& stamp, Time now);
-  /// The stamp of the least late of those frames. Its time is zero if there has been none.
+  /// A stamp that is as late as those frames: the newest, unless one switch's keep coming later. Its time is zero if
+  /// there has been none.
   [[nodiscard]] Stamp newest(Time now) const;
   Time poll(Time now);
 
@@ -101,8 +102,9 @@ class SwitchLink {
     /// When its answer came, and the time in that.
     Time answer_came = kLongAgo;
     std::uint64_t welcomed_us = 0;
-    /// At a leaf: the latest time in a frame that it has passed on.
+    /// At a leaf: the latest time in a frame that it has passed on, and when that came.
     std::uint64_t passed_on_us = 0;
+    Time passed_on_at = kLongAgo;
     Time hello_sent = kLongAgo;
     Time hello_due = kLongAgo;
     /// Since when it has been asked in quick succession, or will be unless it is heard first.

@@ -170,12 +170,14 @@ TEST(Storms, WitnessesTooFarBehindForRepairStillFetchWhatOnlyPublishersHave) {
   sim.await_convergence(true);
 }
 
-/// The parameter is the sender on the link that slows to a fifth of its load: into the first tier, or out of it.
-class CrawlingLink : public testing::TestWithParam<Role> {};
+/// The parameters are the sender on the link that slows to a fifth of its load (into the first tier, or out of it), and
+/// whether both switches are in use.
+class CrawlingLink : public testing::TestWithParam<std::tuple<Role, bool>> {};
 
 TEST_P(CrawlingLink, IsBypassedInTimeForAFlood) {
   constexpr NodeId kAbove = node_id(Role::kLeaf, 2);
   Plan plan = crowded_plan();
+  plan.cluster.tuning.spread_over_switches = std::get<bool>(GetParam());
   plan.cluster.leaves.resize(3);
   plan.cluster.leaves[1].leaf = 2;
   Script sim(std::move(plan));
@@ -184,8 +186,8 @@ TEST_P(CrawlingLink, IsBypassedInTimeForAFlood) {
   sim.flood(Key{0}, 1.15, 30ms, 20);
   sim.run_for(10ms);
   sim.fabric.queueing = [&sim, began = sim.world.now()](const Packet& packet) {
-    const bool crawls = GetParam() == Role::kSwitch ? packet.from == kS0 && packet.to == kAbove
-                                                    : packet.from == kAbove && packet.to == kLeaf;
+    const bool crawls = std::get<Role>(GetParam()) == Role::kSwitch ? packet.from == kS0 && packet.to == kAbove
+                                                                    : packet.from == kAbove && packet.to == kLeaf;
     return std::optional(crawls ? std::min<Duration>(4 * (sim.world.now() - began), 160ms) : Duration{});
   };
   sim.run_for(700ms);
@@ -196,8 +198,11 @@ TEST_P(CrawlingLink, IsBypassedInTimeForAFlood) {
   EXPECT_EQ(sim.metrics(kAbove).subscribers, 1);
 }
 
-INSTANTIATE_TEST_SUITE_P(Storms, CrawlingLink, testing::Values(Role::kSwitch, Role::kLeaf),
-                         [](const auto& from) { return std::string(name_of(from.param)); });
+INSTANTIATE_TEST_SUITE_P(Storms, CrawlingLink,
+                         testing::Combine(testing::Values(Role::kSwitch, Role::kLeaf), testing::Bool()),
+                         [](const auto& from) {
+                           return fmt::format("{}_{}", name_of(std::get<Role>(from.param)), std::get<bool>(from.param));
+                         });
 
 }  // namespace
 }  // namespace tallycast::sim

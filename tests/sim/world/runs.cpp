@@ -243,7 +243,8 @@ Report run_seed(std::uint64_t seed, std::size_t replicas, Telling telling) {
   const Tuning& tuning = plan.cluster.tuning;
   simulation.world.tell("{} topics, {} registers, rings of {} and {} bytes, radius {} ms{}",
                         plan.cluster.variables[0].topics, tuning.registers, tuning.replica_retain_bytes,
-                        tuning.witness_retain_bytes, to_ms(plan.radius), tuning.spread_over_switches ? ", spread" : "");
+                        tuning.witness_retain_bytes, to_ms(plan.radius),
+                        tuning.spread_over_switches.value_or(false) ? ", spread" : "");
   RandomRun run(simulation);
   return report_on(simulation, [&run] { run.run(); });
 }

@@ -73,6 +73,21 @@ TEST_F(Link, AsksForGapsOnlyWhileMostAreNotFilledByLateFrames) {
   EXPECT_TRUE(show(sequence + 2));
 }
 
+TEST(HomeSwitch, IsSpreadByDefaultOnlyWithLeaves) {
+  const auto home = [](std::size_t leaves, std::optional<bool> spread) {
+    Cluster cluster = rig::small_cluster();
+    cluster.switches.resize(2);
+    cluster.leaves.resize(leaves);
+    cluster.tuning.spread_over_switches = spread;
+    rig::Peer self(cluster, rig::replica(1));
+    return index_of(SwitchLink(self.context, Interest::kAllTopics, {}).current());
+  };
+  EXPECT_EQ(home(0, std::nullopt), 0);
+  EXPECT_EQ(home(0, true), 1);
+  EXPECT_EQ(home(2, std::nullopt), 1);
+  EXPECT_EQ(home(2, false), 0);
+}
+
 TEST(Placement, AnOvertakenUpdateDoesNotBringBackALongDelay) {
   const Cluster cluster = rig::small_cluster();
   rig::Holder holder(cluster);
