@@ -6,15 +6,21 @@
 #include "sync/peers.hpp"
 
 namespace tallycast {
+namespace {
+
+bool may_be_repair(NodeId from, const Frame& frame) { return frame.kind() == Kind::kUpdate && frame.sender() == from; }
+
+}  // namespace
 
 StandIn::StandIn(Context& context, SwitchLink& link, Subscription own)
     : context_(&context), link_(&link), crowd_(context.cluster, context.self), own_(std::move(own)) {}
 
-/// A stand-in signs only its repairs and its own updates. Those of its own that it passes on are news, and those that
-/// it repairs are not, or else may as well have been passed on.
+/// A stand-in signs only its repairs and its own updates. Of the latter, it passes on only news, and only to those that
+/// use it. A repair that is news to one of those may as well have been passed on.
 bool StandIn::is_passed_on(NodeId from, const Frame& frame) const {
-  return crowd_.is_stand_in(from) && (frame.sender() != from || frame.kind() != Kind::kUpdate ||
-                                      (!is_signed_for_another(frame) && link_->is_news(frame)));
+  return crowd_.is_stand_in(from) &&
+         (!may_be_repair(from, frame) ||
+          (!is_signed_for_another(frame) && link_->copier() == from && link_->is_news(frame)));
 }
 
 bool StandIn::sort(NodeId& from, Bytes datagram, bool caught_up) {
@@ -22,17 +28,22 @@ bool StandIn::sort(NodeId& from, Bytes datagram, bool caught_up) {
   if (!frame || !is_multicast(frame->kind())) {
     return true;
   }
-  if (is_passed_on(from, *frame)) {
-    from = node_id(Role::kLeaf, home_leaf(context_->cluster, context_->self));
-  }
-  const bool is_stamped = role_of(from) == Role::kLeaf;
+  const bool is_stamped = role_of(from) == Role::kLeaf || is_passed_on(from, *frame);
   // What a neighbour has fetched for all looks like an answer to this replica, which has many while it catches up.
   const bool is_handed_in =
       !is_stamped && caught_up && frame->kind() == Kind::kUpdate && is_signed_for_another(*frame) && crowd_.has(from);
   if (serving_ && !context_->backlogged && (is_stamped || is_handed_in)) {
     relay_->add(*frame);
   }
-  return is_stamped ? own_.takes(relayed_group(context_->layout, *frame)) : from != context_->self;
+  const bool is_taken = own_.takes(relayed_group(context_->layout, *frame));
+  // An update of another topic always looks like news, but this replica may have asked for it.
+  if (!is_stamped || (!is_taken && may_be_repair(from, *frame))) {
+    return from != context_->self;
+  }
+  if (role_of(from) != Role::kLeaf) {
+    from = node_id(Role::kLeaf, home_leaf(context_->cluster, context_->self));
+  }
+  return is_taken;
 }
 
 void StandIn::on_hello(NodeId from, const Hello& hello, Time now) {

@@ -221,6 +221,39 @@ TEST(StandIns, AndLeavesCopyRepairsToPartialSubscribersOfOtherTopics) {
   }
 }
 
+TEST(StandIns, RepairTheirOwnUpdatesForPartialSubscribersOfOtherTopics) {
+  constexpr NodeId kPartial = replica_id(kNeighbours - 1);
+  for (const bool leaf_runs : {true, false}) {
+    Plan plan = crowded_plan();
+    plan.background = Plan{}.background;
+    plan.cluster.variables[0].topics = 2;
+    plan.cluster.replicas[index_of(kPartial)].serves_peers = false;
+    plan.topics[index_of(kPartial)] = {Topic{0}};
+    Script sim(std::move(plan));
+    if (!leaf_runs) {
+      kill(sim, kLeaf);
+    }
+    sim.run_for(200ms);
+    // The first update is never saved, so its body must be fetched, and only its publisher can send it.
+    sim.fabric.drop(updates_of(kR0) & to({kW0, kW1, kW2}));
+    sim.fabric.drop(counts() & to({kPartial}) & ~from({kR0, kLeaf}));
+    sim.publish(kR0, Key{19'999});
+    sim.publish(kR0);
+    sim.run_for(500ms);
+    EXPECT_EQ(sim.total(kPartial), kCounts) << leaf_runs;
+    sim.finish();
+  }
+}
+
+TEST(StandIns, ThatAreNotInUseSendOnlyRepairs) {
+  constexpr NodeId kLast = replica_id(kNeighbours - 1);
+  Script sim(crowded_plan());
+  sim.fabric.drop(from({kLeaf}) & to({kLast}) & counts());
+  sim.run_for(100ms);
+  EXPECT_GT(sim.metrics(kR0).repairs_served, 0);
+  EXPECT_EQ(sim.metrics(kLast).sequence_gaps, 0) << "only repairs have come, and those prove no gap";
+}
+
 TEST(StandIns, DoNotWaitForANeighbourToFetchWhatIsGone) {
   Script sim(busy(forgetful(crowded_plan()), 5));
   kill(sim, kLeaf);
