@@ -40,9 +40,12 @@ void Follower::receive(NodeId from, const Frame& frame, Time now) {
       if (const std::optional<Update> update = Update::open(frame)) {
         if (from_peer) {
           repairer.on_update(from, now);
+        }
+        const bool was_owed = from_peer && repair_server.owes(update->header.id);
+        ledger.accept(*update, now, repaired ? link_->since(frame.stamp(), now) : Duration{});
+        if (was_owed) {
           repair_server.pass_on(*update, now);
         }
-        ledger.accept(*update, now, repaired ? link_->since(frame.stamp(), now) : Duration{});
       } else {
         ++context.metrics.dropped_malformed;
       }

@@ -112,12 +112,15 @@ void RepairServer::promise(Stream& stream, std::uint64_t number, Reply& reply, T
   }
 }
 
-void RepairServer::pass_on(const Update& update, Time now) {
-  const Mark& id = update.header.id;
+bool RepairServer::owes(const Mark& id) const {
   const Stream* const stream = ledger_->streams.find(id);
-  const std::optional<NodeId> copier = link_->copier();
-  if (copier && stream != nullptr && id.number <= stream->promised && id.number > stream->through &&
-      held_early(stream, id.number).empty()) {
+  return stream != nullptr && id.number <= stream->promised && id.number > stream->through &&
+         held_early(stream, id.number).empty();
+}
+
+/// A stand-in's copy may come back looking like an answer, so an update that could not be kept would go round for ever.
+void RepairServer::pass_on(const Update& update, Time now) {
+  if (const std::optional<NodeId> copier = link_->copier(); copier && !owes(update.header.id)) {
     send(*copier, update.frame.bytes(), now);
   }
 }

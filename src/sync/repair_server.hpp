@@ -29,7 +29,9 @@ class RepairServer {
   void serve_range(NodeId to, const Frame& frame, Time now);
   /// For a frame of kRepairRequest.
   void serve(NodeId to, const Frame& frame, const Own& own, Time now);
-  /// Call before a repaired update is accepted. If it was promised, the leaf copies it to all neighbours.
+  /// Whether this node has promised the update to a neighbour, and still lacks it.
+  [[nodiscard]] bool owes(const Mark& id) const;
+  /// Call once the ledger has been given an update that was owed. If it was kept, the leaf copies it to all neighbours.
   void pass_on(const Update& update, Time now);
 
  private:

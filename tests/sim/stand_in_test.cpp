@@ -1,4 +1,6 @@
 // A crowd whose leaf is away, and the replicas that stand in for it.
+#include <map>
+
 #include "sim/storm.hpp"
 
 namespace tallycast::sim {
@@ -271,6 +273,32 @@ TEST(StandIns, DoNotWaitForANeighbourToFetchWhatIsGone) {
   const auto is_fresh = [&sim](NodeId replica) { return !on_host(replica) || sim.fresh(replica); };
   EXPECT_TRUE(sim.run_until([&] { return std::ranges::all_of(sim.hosts.nodes(Role::kReplica), is_fresh); }, 100ms));
   EXPECT_GT(sim.metrics(kR0).snapshots_installed, installed);
+}
+
+TEST(StandIns, AndTheirNeighboursDoNotPassRoundWhatNoneHasRoomToHold) {
+  constexpr NodeId kPublisher = replica_id(kSubscribers);
+  Plan plan = crowded_plan();
+  plan.cluster.tuning.replica_retain_bytes = 4096;
+  Script sim(std::move(plan));
+  kill(sim, kLeaf);
+  sim.run_for(100ms);
+  // One update of each publisher never reaches the host, so that all later ones have to be held.
+  std::map<std::uint16_t, std::uint64_t> withheld;
+  std::map<std::uint64_t, std::size_t> copies;
+  sim.fabric.drop(counts() & [&](const Packet& packet) {
+    const std::optional<Update> update = Update::open(packet.frame());
+    if (!update || !on_host(packet.to)) {
+      return !update;
+    }
+    const Mark& id = update->header.id;
+    copies[id.number] += id.publisher == index_of(kPublisher) && packet.to == replica_id(kNeighbours - 1) ? 1 : 0;
+    return withheld.try_emplace(id.publisher, id.number).first->second == id.number;
+  });
+  sim.run_for(400ms);
+  EXPECT_GT(sim.metrics(kR0).dropped_early, 0);
+  EXPECT_GT(sim.metrics(kR1).dropped_early, 0);
+  // It is asked for again, but seldom.
+  EXPECT_LE(std::ranges::max_element(copies, {}, [](const auto& of) { return of.second; })->second, 40);
 }
 
 TEST(StandIns, CostTheLinkNothingWhenOnlyOneReplicaHasLostTheLeaf) {
