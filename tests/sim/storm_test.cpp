@@ -57,12 +57,18 @@ TEST(Storms, FramesThatAreOnlyLateAreNotFetched) {
 TEST(Storms, ALeafThatStallsStartsNone) {
   Storm sim(50ms);
   for (const Duration length : {30ms, 30ms, 60ms, 15ms, 30ms}) {
+    const std::uint64_t abroad = sim.hosts.sum(&Metrics::leaf_moves);
+    const std::uint64_t at_home = sim.hosts.sum(&Metrics::stand_in_moves);
+    const double extra = sim.extra;
     sim.hosts.process(kLeaf).pause(true);
     sim.run_for(length);
     sim.hosts.process(kLeaf).pause(false);
     sim.expect_calm();
+    EXPECT_LE(sim.hosts.sum(&Metrics::leaf_moves) - abroad, 1) << "only the first stand-in may go to another leaf";
+    EXPECT_LE(sim.hosts.sum(&Metrics::stand_in_moves) - at_home, kNeighbours - 1) << "each of the rest moves once";
+    EXPECT_LE(sim.extra - extra, 1.5 * sim.usual_bytes(length));
   }
-  EXPECT_LE(sim.hosts.sum(&Metrics::leaf_moves), kNeighbours) << "only the first stall may be taken for death";
+  EXPECT_EQ(sim.lost, 0);
   sim.await_convergence(true);
 }
 
