@@ -9,4 +9,6 @@ add_test(
   NAME history.faults
   COMMAND ${run} --faults switch_down,every_switch_down,saved_then_disks_lost,replicas_restarted,partition,mixture)
 add_test(NAME history.links COMMAND ${run} --leaf-hosts --faults link_lost,narrow_link,leaf_stutters,dead_run_turns_up)
-set_tests_properties(history.faults history.links PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 600)
+add_test(NAME history.stand_ins COMMAND ${run} --replicas 8 --leaf-hosts --faults
+                                        leaf_away,stand_in_down,stand_in_restarted)
+set_tests_properties(history.faults history.links history.stand_ins PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 600)

@@ -19,6 +19,7 @@ from record import Recorder
 
 CLONE_NEWNET = 0x40000000
 FIRST_SFLOW_PORT = 2000
+RETIRED_KEYS = ("leaf_patience_ms", "repair_grace_ms", "repairs_per_s")  # CHANGELOG.md: delete them before upgrading.
 # A Register whose life is not zero. The offsets are those of docs/wire.md, in bits from the UDP header.
 ASKS_FOR_LIFE = "@th,232,8 17 @th,384,64 != 0"
 
@@ -64,7 +65,7 @@ class Node:
 def up(options: Namespace, *arguments: object) -> Iterator[list[Node]]:
     """Runs `tallycast up` for the length of the block, and gives the nodes that it lists."""
     folder = options.dir / "cluster"
-    command = [options.tallycast, "up", "--dir", folder, *arguments]
+    command = [options.upgrade_from or options.tallycast, "up", "--dir", folder, *arguments]
     with (options.dir / "up.log").open("a") as log:
         process = subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, stderr=log, text=True)
     try:
@@ -87,7 +88,7 @@ def create(options: Namespace, prefixes: list[str], limit_pps: int) -> list[Node
     passed = [f"--{name}={getattr(options, name)}" for name in ("replicas", "leaves", "topics", "registers", "loss")]
     with up(options, *passed, "--prefixes", prefix_file, "--rules", rules_file) as nodes:
         path = options.dir / "cluster/cluster.toml"
-    text = path.read_text()
+    text = re.sub(rf"(?m)^({'|'.join(RETIRED_KEYS)}) = .*$", "", path.read_text())
     for setting in [f"counters_start={options.counters_start}", *options.tune]:
         text, found = re.subn(rf"(?m)^{re.escape(setting.split('=')[0])} = .*$", setting, text)
         if not found:
@@ -120,6 +121,9 @@ class Cluster:
         self.switches, self.leaves, self.witnesses, self.replicas = (
             [node for node in nodes if node.role == role] for role in ("switch", "leaf", "witness", "replica")
         )
+
+    def crowd_of(self, leaf: Node) -> list[Node]:
+        return self.replicas[leaf.id :: len(self.leaves)]
 
     def note(self, node: Node, action: str, **more: object) -> None:
         self.recorder.add("node", node=node.name, life=node.life, action=action, t=time.monotonic(), **more)

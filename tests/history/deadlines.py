@@ -56,7 +56,7 @@ def check_floods(history: History, _: Facts) -> Iterator[Finding]:
             who = f"replica {answer['replica']}, {what}, {wait * 1000:.0f} ms without a core"
             if delay == math.inf:
                 yield Finding("P8 missed", began, who, "starved" if thinned or wait > 0.3 else "late")
-            elif delay > DETECT_S:
+            elif delay > DETECT_S and flood["timed"]:
                 kind = "starved" if delay - wait <= DETECT_S else "late"
                 yield Finding("P8 in 50 ms", began, f"{delay * 1000:.0f} ms at {who}", kind)
 

@@ -43,6 +43,9 @@ class Faults:
             self.link_lost,
             self.narrow_link,
             self.leaf_stutters,
+            self.leaf_away,
+            self.stand_in_down,
+            self.stand_in_restarted,
             self.dead_run_turns_up,
             self.mixture,
         )
@@ -237,7 +240,7 @@ class Faults:
         inside = self.some_replicas()
         if cluster.leaves:
             leaf = self.random.choice(cluster.leaves)
-            inside = [leaf, *cluster.replicas[leaf.id :: len(cluster.leaves)]]
+            inside = [leaf, *cluster.crowd_of(leaf)]
         rate = self.random.choice((3, 10)) * len(cluster.replicas)
         outside = [node for node in cluster.nodes if node not in inside]
         await cluster.cut(outside, inside, f"limit rate over {rate} kbytes/second")
@@ -249,6 +252,53 @@ class Faults:
             await self.hold(0.1)
             await self.cluster.start([leaf])
             await self.hold(0.2)
+
+    async def lose_leaf(self) -> list[Node]:
+        """Kills or pauses a leaf as a flood begins. Gives its replicas, of which the first stands in for it."""
+        cluster = self.cluster
+        leaf, how = self.random.choice(cluster.leaves), self.random.choice(("killed", "paused"))
+        crowd = cluster.crowd_of(leaf)
+        self.clients.watched = crowd[:3] + crowd[3:][-1:]
+        striking = self.take_down([leaf], how=how)
+        await self.probes.flood(f"{self.name}, as the leaf is {how}", cluster.replicas, fault=striking)
+        return crowd
+
+    async def leaf_away(self) -> None:
+        """For so long that its subscriptions lapse."""
+        cluster = self.cluster
+        if len(cluster.leaves) > 1:
+            await self.probes.watch_crowd(await self.lose_leaf(), 2)
+            await self.probes.flood(f"{self.name}, while it is away", cluster.replicas, 1.15, 30)
+            await self.probes.flood(
+                f"{self.name}, as it returns", cluster.replicas, fault=cluster.start(cluster.leaves)
+            )
+
+    async def stand_in_down(self) -> None:
+        """The leaf goes, then its first stand-in, and perhaps the second."""
+        if len(self.cluster.leaves) > 1:
+            crowd, live = await self.lose_leaf(), list(self.cluster.replicas)
+            for _ in range(min(self.random.choice((1, 1, 2)), len(crowd) - 1)):
+                stand_in, how = crowd.pop(0), self.random.choice(("killed", "paused"))
+                live.remove(stand_in)
+                striking = self.take_down([stand_in], self.random.choice(DISKS), how)
+                await self.probes.flood(f"{self.name}, as it is {how}", live, fault=striking, timed=False)
+            await self.probes.watch_crowd(crowd, 0.5)
+            await self.probes.settle(self.name, live)
+            await self.probes.resume()
+            await self.cluster.start(self.cluster.replicas)
+            await self.hold(1)
+
+    async def stand_in_restarted(self) -> None:
+        """The leaf goes. Its first stand-in loses its disk twice, and may be in use again before it has caught up."""
+        cluster = self.cluster
+        if len(cluster.leaves) > 1:
+            crowd = await self.lose_leaf()
+            others = [node for node in cluster.replicas if node not in crowd[:1]]
+            for disk in self.random.sample(DISKS[1:], 2):
+                await self.kill(crowd[:1], disk)
+                await asyncio.sleep(self.random.choice((0, 0.4)))
+                await self.probes.flood(f"{self.name}, as it starts", others, fault=cluster.start(crowd), timed=False)
+            await self.probes.watch_crowd(crowd, 0.5)
 
     async def dead_run_turns_up(self) -> None:
         """Two runs of a replica die registered at one witness only. The next run hears of them during a flood."""
@@ -283,3 +333,20 @@ class Faults:
             await cluster.start([node, self.random.choice(nodes)])
             await self.take_down([node], self.random.choice(DISKS) if node in fragile else "kept")
             await self.hold(0.4)
+
+    async def upgrade(self, program: str) -> None:
+        """Restarts every node on `program`, one at a time in any order. At each quarter a leaf is killed."""
+        cluster = self.cluster
+        self.name, began = "upgrade", time.monotonic()
+        nodes = self.random.sample(cluster.nodes, len(cluster.nodes))
+        for quarter in range(4):
+            for node in nodes[quarter::4]:
+                await cluster.stop([node], signal.SIGTERM)
+                node.argv[0] = program
+                await self.clients.wait_until_ready([node])
+            for leaf in self.random.sample(cluster.leaves, 1 if len(cluster.leaves) > 1 else 0):
+                await self.probes.flood(self.name, cluster.replicas, fault=self.kill([leaf]), timed=False)
+                await self.probes.watch_crowd(cluster.crowd_of(leaf), 1)
+            await self.settle(self.name)
+            await self.restore()
+        cluster.recorder.add("fault", name="upgrade", t0=began, t1=time.monotonic())

@@ -27,8 +27,12 @@ class Probes:
         share: float = 2,
         slots: int = 100,
         fault: Awaitable[object] | None = None,
+        timed: bool = True,
     ) -> None:
-        """Floods a new key evenly through `replicas`, and asks each for its alerts. `fault` strikes as it begins."""
+        """Floods a new key evenly through `replicas`, and asks each for its alerts. `fault` strikes as it begins.
+
+        One that is not `timed` must still be flagged, but may take longer than 50 ms.
+        """
         key = self.next_flood_key
         self.next_flood_key += 1
         earlier = range(FIRST_FLOOD_KEY, key)
@@ -47,12 +51,22 @@ class Probes:
             key=key,
             during=during,
             share=share,
+            timed=timed,
             slots=times,
             packets=packets,
             waits=waits,
             early=early,
             late=late,
         )
+
+    async def watch_crowd(self, crowd: list[Node], seconds: float) -> None:
+        """Marks a span in which the crowd's leaf is away, and notes how many its replicas then serve in its place."""
+        began = time.monotonic()
+        await asyncio.sleep(seconds)
+        answers = await asyncio.gather(*(self.clients.call(node, "/v1/status") for node in crowd[:3]))
+        served = sum(status.get("metrics", {}).get("subscribers", 0) for _, status in answers)
+        ids = [node.id for node in crowd]
+        self.cluster.recorder.add("crowd", t0=began, t1=time.monotonic(), replicas=ids, served=served)
 
     async def settle(self, during: str, replicas: list[Node]) -> None:
         """Stops all load, waits 1 s, and reads every key in use from every replica until they agree."""

@@ -8,7 +8,7 @@ from typing import Any, TextIO
 Event = dict[str, Any]
 History = Callable[[str], Iterable[Event]]  # The events of one kind, in the order in which they ended.
 
-VERSION = 2
+VERSION = 3
 
 # Keys are numbered, and each stands for one /24. Floods and then ledgers follow these.
 SHARED_KEY = 0

@@ -50,11 +50,29 @@ def print_coverage(history: History) -> None:
     print("comparisons of all replicas:", sum(1 for _ in history("settle")))
     outranked = [event["before"] != event["after"] for event in history("outranked")]
     print(f"replicas that took a new life while running: {sum(outranked)} of {len(outranked)} tries")
-    floods = list(history("flood"))
+    print_crowds(history)
+    for title, timed in (("floods", True), ("floods with no deadline", False)):
+        print_floods(title, [flood for flood in history("flood") if flood["timed"] == timed])
+
+
+def print_crowds(history: History) -> None:
+    spans = list(history("crowd"))
+    reads = Counter[object](
+        read_outcome(read)
+        for read in history("read")
+        if any(span["t0"] < read["t0"] < span["t1"] and read["replica"] in span["replicas"] for span in spans)
+    )
+    served = [span["served"] for span in spans]
+    print(f"while a leaf was away: stand-ins served {served} replicas; reads there: {tally(reads)}")
+
+
+def print_floods(title: str, floods: list[Event]) -> None:
     offered = list(filter(deadlines.offered_as_planned, floods))
     delays = [deadlines.flagged_at(a, f["key"]) - f["slots"][0] for f in offered for a in f["late"]]
     flags = [delay for delay in delays if delay < math.inf]
-    print(f"floods: {len(offered)} of {len(floods)} sent on pace; {len(flags)} of {len(delays)} flags raised,", end=" ")
+    print(
+        f"{title}: {len(offered)} of {len(floods)} sent on pace; {len(flags)} of {len(delays)} flags raised,", end=" "
+    )
     print(f"after {spread_ms(flags)} ms (median/p99/most)")
 
 

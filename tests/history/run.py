@@ -25,6 +25,7 @@ def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     add = parser.add_argument
     add("--tallycast", type=Path, default=Path("build/release/tallycast"), help="the program")
+    add("--upgrade-from", type=Path, metavar="PROGRAM", help="begin with an older release, and upgrade under load")
     add("--dir", type=Path, help="a new folder to keep the run in; otherwise a temporary one, kept after a breach")
     add("--check", type=Path, metavar="DIR", help="only check the run that was kept there")
     add("--seed", type=int, default=1, help="chooses the faults")
@@ -85,6 +86,8 @@ async def exercise(options: argparse.Namespace, clients: Clients) -> None:
             tasks += [group.create_task(clients.publish_forever(node)), group.create_task(clients.read_forever(node))]
         await probes.resume()
         await faults.run("calm")
+        if options.upgrade_from:
+            await faults.upgrade(str(options.tallycast))
         await inject(options, faults)
         await faults.run("calm")
         await probes.settle("the end", cluster.replicas)
@@ -99,7 +102,7 @@ async def exercise(options: argparse.Namespace, clients: Clients) -> None:
 
 
 async def record(options: argparse.Namespace) -> None:
-    first_ledger = FIRST_FLOOD_KEY + 64 + int(options.seconds)
+    first_ledger = FIRST_FLOOD_KEY + 64 + 3 * int(options.seconds)
     ledgers = range(first_ledger, first_ledger + options.replicas * (16 + int(options.seconds / 4)))
     recorder = Recorder(options.dir / "history")
     recorder.add("setup", version=VERSION, t=time.monotonic(), command=sys.argv[1:], first_ledger=first_ledger)

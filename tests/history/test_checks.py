@@ -45,7 +45,7 @@ def alerts(t: float, started: float | None, key: int = FIRST_FLOOD_KEY) -> Event
 def right_history() -> Events:
     """Replica 0 has 1 and 2 bytes saved and 4 refused, dies while publishing 8, and later has 16 saved."""
     idle = dict.fromkeys(NODES, 0)
-    flood = {"key": FIRST_FLOOD_KEY, "during": "calm", "share": 2, "packets": 60, "waits": idle}
+    flood = {"key": FIRST_FLOOD_KEY, "during": "calm", "share": 2, "timed": True, "packets": 60, "waits": idle}
     settle = {"during": "the end", "t": 30, "replicas": [0, 1], "waits": idle}
     return {
         "setup": [{"first_ledger": OLD}],
@@ -149,6 +149,8 @@ CASES: dict[str, tuple[str, list[Callable[[Events], None]]]] = {
     "a brief one, just after starving": ("starved P8 missed", [BRIEF_MISS, waited(17)]),
     "a brief one, long after starving": ("late P8 missed", [BRIEF_MISS, waited(10)]),
     "a flood is flagged late": ("late P8 in 50 ms", [SLOW_FLAG]),
+    "late, with no deadline": ("", [SLOW_FLAG, change("flood", timed=False)]),
+    "missed, with no deadline": ("late P8 missed", [change("flood", timed=False, early=[], late=[alerts(21, None)])]),
     "late, for want of a core": ("starved P8 in 50 ms", [SLOW_FLAG, change("flood", waits={"replica 1": 0.03})]),
     "later than its wait explains": ("late P8 in 50 ms", [SLOW_FLAG, change("flood", waits={"replica 1": 0.005})]),
     "an alert is backdated": ("late P8 true time", [change("flood", early=[alerts(20.05, None)])]),
