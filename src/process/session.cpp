@@ -14,6 +14,8 @@
 namespace tallycast::process {
 
 void continue_in_own_session() {
+  // If the caller ignores it, no signal or status would come from any child.
+  static_cast<void>(std::signal(SIGCHLD, SIG_DFL));
   sigset_t awaited;
   sigset_t before;
   ::sigemptyset(&awaited);

@@ -132,6 +132,11 @@ def test_an_interrupt_ends_the_nodes_and_removes_their_folders(scenario, tmp_pat
     assert not list((tmp_path / "runs").iterdir())
 
 
+def test_a_caller_that_ignores_its_children_still_gets_the_exit_status(scenario):
+    command = ["env", "--ignore-signal=CHLD", PROGRAM, "bench", scenario(), "--set", "speed=9"]
+    assert subprocess.run(command, capture_output=True, timeout=PATIENCE_S).returncode == 2
+
+
 def test_a_second_tier_of_leaves_outlives_each_leaf_above_it(scenario):
     faults = [fault(1.0 + turn / 2, "kill", "leaf", for_s=0.3) for turn in range(4)]
     limits = ("--set", "switch_batch_ms=5", "--set", "switch_batch_ms=1")
