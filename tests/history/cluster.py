@@ -92,7 +92,7 @@ def create(options: Namespace, prefixes: list[str], limit_pps: int) -> list[Node
     for setting in [f"counters_start={options.counters_start}", *options.tune]:
         text, found = re.subn(rf"(?m)^{re.escape(setting.split('=')[0])} = .*$", setting, text)
         if not found:
-            raise SystemExit(f"{setting} names no tuning key")
+            text = text.replace("[tuning]\n", f"[tuning]\n{setting}\n")
     for replica in range(options.replicas):
         text += f'\n[[input]]\nreplicas = [{replica}]\nsflow = "127.0.0.1:{FIRST_SFLOW_PORT + replica}"\n'
     for node in nodes:
