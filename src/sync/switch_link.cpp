@@ -144,11 +144,15 @@ Stamp SwitchLink::newest(Time now) const {
       newest = stamp;
     }
   }
-  // A switch that is silent may be idle. One whose frames keep coming late is behind a slow link.
+  // A switch that is silent may be idle. One whose frames keep coming late is behind a slow link. Its answers are late
+  // too, so since() would come to take the delay for usual.
+  const auto made = [&](const Stamp& stamp) {
+    return earliest(stamp.epoch, stamp.time_us).value_or(now - since(stamp, now));
+  };
   for (const Switch& known : switches_) {
     const Duration waited = now - known.passed_on_at;
     const Stamp stamp{.epoch = known.latest.epoch, .time_us = known.passed_on_us + (waited / 1us)};
-    if (waited < kStillComing && since(stamp, now) > since(newest, now)) {
+    if (waited < kStillComing && made(stamp) < made(newest)) {
       newest = stamp;
     }
   }

@@ -196,8 +196,10 @@ TEST_P(CrawlingLink, IsBypassedInTimeForAFlood) {
                                                                     : packet.from == kAbove && packet.to == kLeaf;
     return std::optional(crawls ? std::min<Duration>(4 * (sim.world.now() - began), 160ms) : Duration{});
   };
-  sim.run_for(700ms);
+  // Long enough for the leaf above to get used to the delay, and to stop saying that it lacks the switch.
+  sim.run_for(1500ms);
   EXPECT_EQ(sim.service.figures.flags, kSubscribers);
+  EXPECT_EQ(sim.metrics(kAbove).subscribers, 0);
   EXPECT_EQ(sim.metrics(kLeaf).leaf_moves, 1);
   sim.fabric.queueing = nullptr;
   sim.run_for(500ms);
