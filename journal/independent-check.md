@@ -160,3 +160,34 @@ It also upgraded eight clusters from 0.1.0 under load, one node at a time. All 1
 But in a mixed cluster a new replica took 1.8 to 4.2 s to converge after a cut, and one took 8 s to become ready. An old node never
 ends its answer to a repair, which probably shrinks the new one's window. That was so, and
 [mixed-releases.md](mixed-releases.md) has the fix.
+
+## Repeated with stand-ins
+
+A model that wrote none of the program read the changes since ff97700, and gave the checker three faults for stand-ins and a rolling
+upgrade. It then fixed what it found, so those fixes have had no outside check. Each run had 100 replicas and was made once. All but
+6304 had four leaf hosts. The first two fixes below were in all runs, and the last two in their final form only in 6307.
+
+| seed | what | saved | reads answered | flags raised | latest | findings |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6301 | Only the new faults, counters near 2^32 | 13,894 | 45,971 | 3,291 of 3,291 | 27 ms | none |
+| 6302 | Upgrade from 0.1.0 | 23,475 | 33,996 | 300 of 300 | 27 ms | The first new node would not start: the checker had skipped the changelog's step |
+| 6303 | The same with that step, and four leaves killed | 6,196 | 12,680 | 1,000 of 1,000 | 27 ms | none |
+| 6304 | No leaves, counters near 2^32 | 10,241 | 28,525 | 1,476 of 1,476 | 27 ms | none |
+| 6305 | 2% loss, rings of 64 and 512 KiB | 11,576 | 33,860 | 2,071 of 2,071 | 27 ms | none |
+| 6306 | Both switches in use, counters near 2^32 | 10,533 | 33,084 | 2,197 of 2,197 | 27 ms | none |
+| 6307 | One switch in use, counters near 2^32 | 10,485 | 31,049 | 2,494 of 2,494 | 27 ms | none |
+
+All 16,380 answers of crowds whose leaf had been away for 0.4 s or more were fresh. The runs found no fault of the program. Reading and the
+simulator found four, none of which gave a wrong answer.
+
+1. **A partial subscriber dropped a stand-in's repair of its own update,** even with the leaf running. An update of another topic always
+   looked like news, and so like one that was passed on. With no other source the subscriber never converged. Full subscribers took such
+   repairs for the leaf's frames, and saw gaps that were none. This fits the failure of seed 8218565, which was not replayed.
+2. **Repairs went round between a stand-in and its neighbours.** Each handed on an update that it had promised and had no room to hold.
+   In 1.5 s one replica got 70,861 copies of one update. Now only what was kept is handed on, and it got 36.
+3. **A leaf went back to one whose link from a switch still crawled,** and its crowd stayed stale. The leaf above got that switch's
+   answers late too, and so took the delay for usual. `CrawlingLink` had passed because it ended first. It now lasts 1.5 s.
+4. **`bench` never ended if its caller ignored `SIGCHLD`.**
+
+One test had become weaker without being changed: `ALeafThatStallsStartsNone` bounded moves to other leaves, of which a crowd now makes
+few. It now bounds both kinds of move and the extra traffic for each stall, and allows no loss.
