@@ -11,15 +11,13 @@ constexpr std::size_t kHeldOverhead = 64;
 constexpr unsigned kAttemptsBeforeBackoff = 8;
 /// A switch may reorder a whole tick.
 constexpr std::size_t kLeastHeldBytes = std::size_t{64} << 10U;
-constexpr std::size_t kMostWarmBytes = std::size_t{16} << 20U;
 /// A short ring costs only snapshots, but a short history would hide the start of a flood.
 constexpr std::size_t kLeastHistory = 65'536;
 
 }  // namespace
 
 Ledger::Ledger(Context& context, Listener& listener, std::size_t retain_bytes, std::vector<bool> topics)
-    : warm_frames(std::min(retain_bytes / 2, kMostWarmBytes)),
-      streams(context.cluster.tuning.counters_start, context.cluster.replicas.size()),
+    : streams(context.cluster.tuning.counters_start, context.cluster.replicas.size()),
       retained(retain_bytes, context.metrics),
       context_(&context),
       listener_(&listener),
@@ -137,7 +135,7 @@ void Ledger::hold(Stream& stream, std::uint64_t number, Bytes frame, Time now) {
     ++metrics.dropped_early;
     return;
   }
-  const auto [held, is_new] = stream.early.try_emplace(number, &warm_frames);
+  const auto [held, is_new] = stream.early.try_emplace(number);
   metrics.held_bytes += is_new ? kHeldOverhead : 0;
   stream.has_early = true;
   if (held->second.empty()) {

@@ -9,7 +9,6 @@
 #include "state/retained.hpp"
 #include "state/streams.hpp"
 #include "state/totals.hpp"
-#include "state/warm_frames.hpp"
 
 namespace tallycast {
 
@@ -57,8 +56,6 @@ class Ledger {
   /// When each publisher was last heard from.
   [[nodiscard]] const std::vector<Time>& heard() const { return heard_; }
 
-  /// For the streams' early updates, so it must outlive them.
-  WarmFrames warm_frames;
   Streams streams;
   Retained retained;
   /// By variable.

@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <deque>
 #include <map>
-#include <memory_resource>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -42,7 +41,7 @@ struct alignas(64) Stream {
   std::uint64_t dropped = 0;
 
   /// Updates that came before their turn. An empty body stands for one whose topic is not subscribed to.
-  std::map<std::uint64_t, std::pmr::vector<std::uint8_t>> early;
+  std::map<std::uint64_t, Buffer> early;
   /// Bodies that left the ring before they were released.
   std::map<std::uint64_t, Buffer> pinned;
 
