@@ -8,6 +8,12 @@
 namespace tallycast {
 namespace {
 
+/// The repairs after a leaf's death give a stand-in a brief backlog. Falling silent then would open another gap.
+constexpr Duration kLongestBacklog = std::chrono::milliseconds(100);
+
+}  // namespace
+namespace {
+
 bool may_be_repair(NodeId from, const Frame& frame) { return frame.kind() == Kind::kUpdate && frame.sender() == from; }
 
 }  // namespace
@@ -32,7 +38,7 @@ bool StandIn::sort(NodeId& from, Bytes datagram, bool caught_up) {
   // What a neighbour has fetched for all looks like an answer to this replica, which has many while it catches up.
   const bool is_handed_in =
       !is_stamped && caught_up && frame->kind() == Kind::kUpdate && is_signed_for_another(*frame) && crowd_.has(from);
-  if (serving_ && !context_->backlogged && (is_stamped || is_handed_in)) {
+  if (serving_ && keeps_up_ && (is_stamped || is_handed_in)) {
     relay_->add(*frame);
   }
   const bool is_taken = own_.takes(relayed_group(context_->layout, *frame));
@@ -55,17 +61,20 @@ void StandIn::on_hello(NodeId from, const Hello& hello, Time now) {
   }
   multicast_->subscribe(from, hello, now);
   serving_ = serving_ || hello.interest != Interest::kNothing;
-  if (!context_->backlogged) {
+  if (keeps_up_) {
     relay_->answer(from, hello, now);
   }
 }
 
 void StandIn::poll(Time now) {
+  backlog_since_ = context_->backlogged ? std::min(backlog_since_, now) : kNever;
+  keeps_up_ = backlog_since_ > now - kLongestBacklog;
   if (serving_) {
     relay_->flush(now);
     multicast_->expire(now);
     serving_ = !multicast_->empty();
     link_->stand_in(serving_, now);
+    context_->stands_in = serving_;
   }
 }
 

@@ -34,6 +34,8 @@ class StandIn {
   std::optional<Multicast> multicast_;
   std::optional<Relay> relay_;
   bool serving_ = false;
+  bool keeps_up_ = true;
+  Time backlog_since_ = kNever;
 };
 
 }  // namespace tallycast

@@ -49,6 +49,13 @@ unsigned egress_threads(const Cluster& cluster, Role role) {
   return threads > 1 ? threads : 0;
 }
 
+Urgency urgency_of(const Context& context) {
+  if (role_of(context.self) != Role::kReplica || context.stands_in) {
+    return role_of(context.self) == Role::kWitness ? Urgency::kWitness : Urgency::kSwitch;
+  }
+  return context.cluster.replicas[index_of(context.self)].serves_peers ? Urgency::kSubscriber : Urgency::kUsual;
+}
+
 }  // namespace
 
 Driver::Driver(const Cluster& cluster, Role role, std::uint16_t id, const Impairment& impairment)
@@ -119,11 +126,7 @@ void Driver::multicast(Fanout fanout) {
 }
 
 void Driver::run(const std::stop_token& stop) {
-  if (role_of(context_.self) != Role::kReplica) {
-    prefer_this_thread(role_of(context_.self) == Role::kWitness ? Urgency::kWitness : Urgency::kSwitch);
-  } else if (spec().serves_peers) {
-    prefer_this_thread(Urgency::kSubscriber);
-  }
+  Urgency urgency = Urgency::kUsual;
   const Duration rest = machine().rest();
   while (!stop.stop_requested()) {
     auto held = lock();
@@ -133,6 +136,9 @@ void Driver::run(const std::stop_token& stop) {
     const Time due = machine().poll(now);
     context_.metrics.dropped_send += outbox_.flush();
     ++context_.metrics.turns;
+    if (const Urgency wanted = urgency_of(context_); std::exchange(urgency, wanted) != wanted) {
+      prefer_this_thread(wanted);
+    }
     held.unlock();
     if (rest > Duration{}) {
       std::this_thread::sleep_for(now + rest - Clock::now());

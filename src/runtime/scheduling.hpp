@@ -10,6 +10,7 @@ namespace tallycast {
 
 /// As a nice value.
 enum class Urgency : std::int8_t {
+  kUsual = 0,
   /// A replica that merges, and so must not wait behind its host's other work.
   kSubscriber = -3,
   /// Acknowledgments wait for it, but it is busy enough to starve a subscriber that shares its core.

@@ -10,7 +10,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kLapse = 2s;
+constexpr Duration kLapse = 1s;
 constexpr std::size_t kMostPadding = 10'000;
 
 /// On the way to a leaf, frames may lie end to end in one large datagram.
@@ -117,7 +117,7 @@ void Multicast::expire(Time now) {
   if (now < expiry_due_) {
     return;
   }
-  expiry_due_ = now + (kLapse / 4);
+  expiry_due_ = now + (kLapse / 10);
   for (Port& port : ports_) {
     if (port.subscription.interest != Interest::kNothing && now - port.renewed > kLapse) {
       port = {};

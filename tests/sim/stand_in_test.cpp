@@ -6,7 +6,7 @@
 namespace tallycast::sim {
 namespace {
 
-/// A switch goes on sending to a dead leaf for 2 s, and so does a leaf to a dead stand-in.
+/// A switch goes on sending to a dead leaf for 1 s, and so does a leaf to a dead stand-in.
 constexpr double kThreeStreams = 3.3;
 
 void kill(Script& sim, NodeId node) {
@@ -115,6 +115,17 @@ TEST_F(LeafIsDead, TheCrowdStaysFreshAndGoesHomeWhenItIsBack) {
   EXPECT_EQ(served_by(kR0), 0);
   sim_.expect_calm();
   sim_.finish();
+}
+
+TEST_F(LeafIsDead, AStandInWithABriefBacklogStaysInUse) {
+  sim_.service.doubt(kR0);
+  const std::uint64_t moves = sim_.hosts.sum(&Metrics::stand_in_moves);
+  for (const bool backlogged : {true, false, true, false}) {
+    sim_.hosts.process(kR0).set_backlogged(backlogged);
+    sim_.run_for(60ms);
+  }
+  EXPECT_EQ(sim_.hosts.sum(&Metrics::stand_in_moves), moves);
+  EXPECT_TRUE(sim_.metrics(kR0).subscribers > 0 && sim_.all_fresh());
 }
 
 TEST_F(LeafIsDead, APausedOrBackloggedStandInIsReplacedUntilItRecovers) {
