@@ -191,3 +191,35 @@ simulator found four, none of which gave a wrong answer.
 
 One test had become weaker without being changed: `ALeafThatStallsStartsNone` bounded moves to other leaves, of which a crowd now makes
 few. It now bounds both kinds of move and the extra traffic for each stall, and allows no loss.
+
+## Repeated on 5c5bd2d
+
+A model that wrote none of the program ran the unchanged checker on a release build that it was given. Each run had 100 replicas
+and deadlines, and was made once. All but 9152 had four leaf hosts.
+
+| seed | what | saved | reads answered | flags raised | latest | findings |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9151 | Counters near 2^32 | 14,202 | 42,629 | 2,295 of 2,295 | 26 ms | none |
+| 9152 | No leaves, counters near 2^16 | 13,982 | 38,321 | 1,898 of 1,898 | 26 ms | none |
+| 9153 | 2% loss, rings of 256 KiB | 14,788 | 41,366 | 1,898 of 1,898 | 27 ms | none |
+| 9154 | Only faults of leaves, stand-ins, links, switches and pauses | 14,584 | 46,485 | 2,695 of 2,695 | 26 ms | none |
+| 9155 | Upgrade from 0.1.0 | 11,857 | 30,069 | 1,551 of 1,551 | 27 ms | none |
+
+Reading the changes since 6f903ed found none that could give a wrong answer. Varying the simulator's tests in a scratch copy found
+two losses of time that they miss. Neither was fixed at that commit.
+
+1. **A stand-in that is backlogged soon after its leaf dies can overfill the link.** `APausedOrBackloggedStandInIsReplacedUntilItRecovers`
+   fails with a lapse of 2 s. With 1 s it passes because the dead leaf's copy ends before the backlog begins. With the backlog
+   first, 5 of 12 starting moments leave the crowd stale. The table is for a backlog of 150 ms, at six moments picked mostly from
+   those five, with four floods each. The link seems to need a fourth copy for about 300 ms, where the manual counts three.
+
+   | room on the link, in streams | settings | floods flagged after 50 ms | latest | longest stale |
+   | --- | --- | --- | --- | --- |
+   | 3.3 | One switch in use | 12 of 24 | 109 ms | 396 ms |
+   | 3.3 | Both in use | 3 of 24 | 202 ms | 395 ms |
+   | 3.3 | One in use, silent at once and a lapse of 2 s, as before | 6 of 24 | 84 ms | 337 ms |
+   | 4.4 | One in use | 0 of 24 | 28 ms | 0 |
+
+2. **Scripted tests use one switch, which is no longer the default with leaves.** With the default, 157 of 159 pass. One of the other
+   two aims its fault at the first switch alone. In `ALeafThatStallsStartsNone` the link drops 6 ms of the stream after a stall of
+   60 ms, and the crowd takes 160 ms to be fresh again.
