@@ -105,6 +105,32 @@ repair, with each replica asking 23 others and sending each its share by unicast
 looked like one. I took that for the cause of their slow spells. The gaps went with the fix, and the spells stayed. The three
 traced runs had none, so the next step is to trace until one comes, and look at the detector's work on late updates.
 
+## Both switches at once
+
+These runs had 26 hosts and the trunk. Each letter is another set of machines. None had a wrong total, a false fresh answer or a
+false flag. Runs are of 60 s with 200 prefixes unless they say otherwise.
+
+| set | build | switches in use | flag p99 | worst | missed floods |
+| --- | --- | --- | --- | --- | --- |
+| A | With stand-ins | one | 35 | 68, at the switch's death | 0 |
+| A | The same | both | 27 | 56 | 0 |
+| B | 92aa14b | one | 114, 53 | 487, 332 | 1, 1 |
+| B | The same | both | 48, 62, 36 | 60, 97, 129 | 0 |
+| B | The same, 300, 400 and 600 prefixes for 30, 20 and 10 s | both | 43, 38, 277 | 99, 49, 493 | 0, 0, 3 |
+| B | The same, no trunk, 35 s | both | 501 | 807 | 17 |
+| B | The same, `kestrel` for 5 s; converged after 11 s | both | | | all |
+| C | 0867b7b: lateness is judged for each switch | both | 41, 25, 27 | 244, 33, 39 | 0 |
+| C | The same, 400 and 600 prefixes | both | 354 | 509 | 1, all |
+| D | 33172e7, 400 prefixes | both | 77 | 114 | 0 |
+
+In the first run, every replica was stale for 200 ms after the switch died. The hosts' tunnels turned out to be TCP with BBR.
+That would explain both mysteries: an idle standby's tunnels must first find their speed, and BBR shrinks its window for 200 ms every
+few seconds to measure the round trip. We did not test that. With both switches in use, each link carries half and none is idle,
+and the flag at the switch's death took 27 ms. It costs a subscriber a tenth more bytes, in padding, and is now the default with leaves.
+
+The new default failed a simulator test, and rightly. A leaf judged its lateness by its least late switch, so it stayed behind a slow
+link from the other. Set B shows that as stale spells of 300 ms. It now goes by the latest switch whose frames keep coming.
+
 ## Power loss needed a control
 
 The partitions and power losses found no fault. A test that finds nothing may have no teeth, so I ran it again with `fsync`

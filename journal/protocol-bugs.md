@@ -273,6 +273,18 @@ once more in that time and asked for no snapshot. By our reading it waited for a
 One witness's word is now enough once all have been asked (ec70520). With just that change, the seed passes at c2484c5.
 Test: `TakesOneWitnessAtItsWordOnceOthersHaveNotAnswered`. [unseen-loads.md](unseen-loads.md) has one more seed.
 
+## 22. Two more ways to miss a short flood
+
+**Seed 9341906.** Repaired updates were placed 1.5 ms early, and we blamed that. Adding up the placed traffic gave 1.1 times the
+threshold, so it was not the cause. The detector's recall had asked for 7,000 entries from a queue that held 3,400, because the
+queue's length followed a ring of 4 KiB. It now has at least 65,536. Test: `AShortRingDoesNotHideAFloodThatComesInABunch`.
+
+**An offset that jumps.** When the least delay of the last 2 to 4 s is forgotten after a route has become slower, every publisher's
+offset rises at once. In one seed that left a hole of 3.7 ms in a window. A rise of up to 50 ms is now taken up at 2%.
+Test: `TakesUpASlowerRouteWithoutAGapAndAStoppedClockInOneStep`.
+
+After both, 208,000 seeds at 92aa14b, 104,000 at 0867b7b and 104,000 at 5c5bd2d had no failure.
+
 ## Found by reading, or by unit tests
 
 | fault | fix | test |

@@ -58,12 +58,36 @@ Seed 5207 raised 1,756 of 1,756 within 27 ms. Loopback has no narrow link, so th
 
 After these, 30,000 fresh seeds that all had a crowd had no failure. Of 48,000 ordinary ones, a fifth with a crowd, one failed.
 
-That one and an earlier one missed a flood of 1.15 times the threshold for another reason, which remains: publishers' offsets moved
-during the flood. In seed 9341906, which has no crowd, repaired updates were placed 1.5 ms earlier than those before them, and
-overlapped those. In the other, two clocks ran 0.9 parts in 1,000 apart and the network was slow for a whole period of the least
-delay. The offset then jumped 3.7 ms later, and left a hole.
+That one and an earlier one missed a flood of 1.15 times the threshold for other reasons: see
+[protocol-bugs.md](protocol-bugs.md#22-two-more-ways-to-miss-a-short-flood).
 
-## Not measured
+## On real hosts
 
-What passing on costs a stand-in under a fleet's load. It does a leaf's sends on top of its own work. If that gives it a backlog it
-falls silent and the next takes over. If all three do, each replica takes its own copy, as before.
+The simulator's code takes no time, so it could not show what passing on costs. We ran `fleet-400` and killed leaves in turn: 12 for
+2 s each in the first four rows, and 24 for 1 s each in the rest. The last six rows had the same machines. Each row is one run.
+
+| build | flag p99, ms | worst | missed floods |
+| --- | --- | --- | --- |
+| As above | 81 | 127 | 0 |
+| The stand-in tries its own tier first | 91 | 246 | 0 |
+| Lateness is judged for each switch | 75 | 258 | 0 |
+| The same, profiled | 414 | 1,229 | 38 |
+| The same | 214 | 389 | 1 |
+| Early updates are held in memory that was touched at the start (e8fa302) | 374 | 1,824 | 63 |
+| Not that, but the stand-in has a leaf's priority | 266 | 952 | 4 |
+| And it never falls silent for a backlog | 40 | 90 | 0 |
+| It falls silent after 100 ms of backlog (5c5bd2d), twice | 187, 41 | 1,177, 53 | 8, 0 |
+
+In the first run one crowd lived on repairs for the 2 s that its leaf was dead. We guessed that its stand-in had picked the leaf that
+still sent to the dead one, over the same link. That was not confirmed.
+
+The later collapses were on the slowest hosts. Their profiles showed no idle time, and a quarter of it in page faults and in holding
+early updates. So we gave those warm memory, and it changed nothing: the holding was a result. The loop was that repair gave the
+stand-in a backlog, it fell silent as designed, and the move opened a new gap. Never falling silent did best, in one run, but would
+keep a crowd behind a stand-in that is slow for good. After 100 ms is the compromise, and it still collapsed at one death in 48.
+The next thing to try is to fall silent only when the frames are really late, and another stand-in's are not.
+
+That change made a simulator test fail, which had been passing by luck: it failed at 20 of 30 starting moments before the change,
+and 22 after. Three copies of the stream nearly fill its link. Subscriptions now lapse after 1 s and not 2, so a dead leaf's copy
+ends sooner, and it failed at none. That shortens the exposure and does not remove it, as
+[the outside check](independent-check.md) then showed. The manual asks for a wider link.

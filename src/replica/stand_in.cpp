@@ -11,9 +11,6 @@ namespace {
 /// The repairs after a leaf's death give a stand-in a brief backlog. Falling silent then would open another gap.
 constexpr Duration kLongestBacklog = std::chrono::milliseconds(100);
 
-}  // namespace
-namespace {
-
 bool may_be_repair(NodeId from, const Frame& frame) { return frame.kind() == Kind::kUpdate && frame.sender() == from; }
 
 }  // namespace
