@@ -223,3 +223,22 @@ two losses of time that they miss. Neither was fixed at that commit.
 2. **Scripted tests use one switch, which is no longer the default with leaves.** With the default, 157 of 159 pass. One of the other
    two aims its fault at the first switch alone. In `ALeafThatStallsStartsNone` the link drops 6 ms of the stream after a stall of
    60 ms, and the crowd takes 160 ms to be fresh again.
+
+Both remain. The first is now among the promises' edges, and the manual asks for four and a half streams.
+
+## The soak on 5c5bd2d
+
+16 replicas with two leaf hosts ran for 1,809 s on a machine of their own, with counters from 2^32 − 296 (seed 8102). It had no finding.
+There were 2,095 starts, 452 with an empty disk and 606 with an old one, 214,930 saved publishes, 675,666 answered reads and
+370 comparisons. All 11,527 flags were raised, the latest after 27 ms.
+
+| most in each 5 minutes | 1 | 2 | 3 | 4 | 5 | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Replica memory, MiB | 47.8 | 49.1 | 49.7 | 49.2 | 49.5 | 49.7 |
+| Witness memory, MiB | 63.9 | 64.8 | 65.2 | 65.4 | 66.8 | 68.6 |
+| Switch memory, MiB | 24.2 | 24.3 | 24.5 | 24.6 | 24.8 | 24.9 |
+| Witness disk, MiB | 20 | 73 | 99 | 96 | 99 | 95 |
+| Publish when calm, median ms | 7.5 | 7.7 | 7.8 | 7.9 | 7.7 | 8.3 |
+| The same, p99 | 12.9 | 12.9 | 13.2 | 13.6 | 13.3 | 14.1 |
+
+The witness's memory is not quite flat. [Past lives](past-lives.md) explain about 1 of its 4.7 MiB, and the rest is unexplained.

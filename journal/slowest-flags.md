@@ -40,6 +40,11 @@ We took one session for all, weighed as two tasks a core, and only when the node
 the same. This changes how the benchmark is run and not the nodes, so the systemd units got a `CPUWeight` for the same effect.
 Nothing helps against the host taking a core away.
 
+Two full runs just after the change had a flag p99 of 20.9 and 20.4 ms and an apply p99 of 4.76 and 4.86, on 22 cores. Ninety minutes
+later the final build missed in six runs of six, on 24 to 27 cores. That was the host: run alternately with it for 5 s, the earlier
+binary took 28.1 and 26.8 cores, and the final one 27.7 and 26.6. So the margin is about a tenth of the machine's speed.
+A switch that lengthens its batch when its subscribers fall behind might keep the flag in time there, and has not been tried.
+
 ## Staggered ports
 
 After each batch all 400 replicas wake within 1.1 ms and queue for a core. We expected to save about 1 ms by stamping in slices

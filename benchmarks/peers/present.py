@@ -111,7 +111,7 @@ def describe(results: Json, folder: Path) -> str:
     others = [run["other_cores"] for run in results["runs"]] or [0]
     parts = [
         f"{results['cores']} cores, {valkey} and {nats.upper()}. Each run measures {results['seconds']:g} s. "
-        f"Other work took {statistics.median(others):.1f} cores in the median run, and {max(others):.1f} at most.\n"
+        f"Other work took {max(0, *others):.1f} cores at most.\n"
     ]
     if not results["complete"]:
         parts.append("The comparison ended early, so some loads were not tried.\n")
