@@ -9,7 +9,8 @@
 namespace tallycast {
 
 /// It passes on whatever its own link brings, and leaves the search for a leaf to that link. Nothing is read or
-/// checked, so it need not have caught up. One with a backlog would make all late, so it falls silent and they move on.
+/// checked, so it need not have caught up. One with a lasting backlog would make all late, so it falls silent and they
+/// move on.
 class StandIn {
  public:
   /// `own` is what the replica takes for itself. The context and the link must outlive it.

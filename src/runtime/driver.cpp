@@ -50,8 +50,11 @@ unsigned egress_threads(const Cluster& cluster, Role role) {
 }
 
 Urgency urgency_of(const Context& context) {
+  if (role_of(context.self) == Role::kWitness) {
+    return Urgency::kWitness;
+  }
   if (role_of(context.self) != Role::kReplica || context.stands_in) {
-    return role_of(context.self) == Role::kWitness ? Urgency::kWitness : Urgency::kSwitch;
+    return Urgency::kSwitch;
   }
   return context.cluster.replicas[index_of(context.self)].serves_peers ? Urgency::kSubscriber : Urgency::kUsual;
 }

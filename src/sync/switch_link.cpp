@@ -170,12 +170,16 @@ bool SwitchLink::Switch::may_show(std::uint64_t time_us, Time now) const {
   return time_us <= welcomed_us || std::chrono::microseconds(time_us - welcomed_us) <= (now - answered) * 9 / 8;
 }
 
+void SwitchLink::doubt_all(Time now) {
+  for (Switch& known : switches_) {
+    known.doubted = std::min(known.doubted, now);
+  }
+}
+
 void SwitchLink::doubt_switches(Time now) {
   if (now - doubted_at_ >= kHelloInterval) {
     doubted_at_ = now;
-    for (Switch& known : switches_) {
-      known.doubted = std::min(known.doubted, now);
-    }
+    doubt_all(now);
   }
 }
 
@@ -353,9 +357,7 @@ Time SwitchLink::poll(Time now) {
   // A leaf asks all switches if it asks one, so that it can say whether it has lost one or all.
   if (role_of(context_->self) == Role::kLeaf &&
       std::ranges::any_of(switches_, [now](const Switch& known) { return known.is_newly_doubted(now); })) {
-    for (Switch& known : switches_) {
-      known.doubted = std::min(known.doubted, now);
-    }
+    doubt_all(now);
   }
   for (std::size_t index = 0; index < switches_.size(); ++index) {
     next = std::min(next, poll_switch(index, now));

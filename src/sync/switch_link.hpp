@@ -121,6 +121,7 @@ class SwitchLink {
   [[nodiscard]] bool answers(std::size_t index, Time now) const;
   /// It was doubted, and has had its time to answer.
   [[nodiscard]] bool lost(std::size_t index, Time now) const;
+  void doubt_all(Time now);
   Time poll_switch(std::size_t index, Time now);
   [[nodiscard]] bool leaf_lacks(std::size_t index) const;
   /// It answers, and its frames come here.
