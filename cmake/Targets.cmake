@@ -10,7 +10,7 @@ endif()
 # Gives a target the project's include paths and warnings.
 function(tallycast_defaults target)
   target_include_directories(${target} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
-                                       PRIVATE ${PROJECT_SOURCE_DIR}/src)
+                                       PRIVATE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
   target_compile_options(${target} PRIVATE -Wall -Wextra -Wshadow -Wno-missing-field-initializers)
 endfunction()
 

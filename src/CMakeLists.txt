@@ -1,6 +1,6 @@
 # The library: the state machines and the runtime that drives them.
 file(GLOB library_sources CONFIGURE_DEPENDS
-     wire/*.cpp state/*.cpp sync/*.cpp switch/*.cpp replica/*.cpp witness/*.cpp runtime/*.cpp)
+     protocol/*/*.cpp runtime/*.cpp)
 add_library(tallycast_library STATIC ${library_sources})
 add_library(tallycast::tallycast ALIAS tallycast_library)
 set_target_properties(tallycast_library PROPERTIES OUTPUT_NAME tallycast EXPORT_NAME tallycast
@@ -19,7 +19,7 @@ if(TALLYCAST_IPSEC_MB)
 endif()
 
 if(TALLYCAST_PROGRAM)
-  foreach(module process ingest detect act service bench cli)
+  foreach(module process detector/ingest detector/detect detector/act detector/service cli)
     add_subdirectory(${module})
   endforeach()
 endif()

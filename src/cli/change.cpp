@@ -3,11 +3,11 @@
 #include <fmt/format.h>
 
 #include "cli/text_output.hpp"
-#include "ingest/change_file.hpp"
-#include "ingest/prefix_file.hpp"
-#include "service/http_client.hpp"
-#include "service/rules_file.hpp"
-#include "service/settings.hpp"
+#include "detector/ingest/change_file.hpp"
+#include "detector/ingest/prefix_file.hpp"
+#include "detector/service/http_client.hpp"
+#include "detector/service/rules_file.hpp"
+#include "detector/service/settings.hpp"
 
 namespace tallycast::cli {
 namespace {

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "ingest/prefix_table.hpp"
+#include "detector/ingest/prefix_table.hpp"
 
 namespace tallycast::cli {
 

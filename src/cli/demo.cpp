@@ -11,8 +11,8 @@
 #include "cli/demo_traffic.hpp"
 #include "cli/local_cluster.hpp"
 #include "cli/text_output.hpp"
-#include "ingest/prefix_file.hpp"
-#include "ingest/text.hpp"
+#include "detector/ingest/prefix_file.hpp"
+#include "detector/ingest/text.hpp"
 
 namespace tallycast::cli {
 namespace {

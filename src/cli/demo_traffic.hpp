@@ -5,7 +5,7 @@
 #include <filesystem>
 #include <vector>
 
-#include "ingest/prefix.hpp"
+#include "detector/ingest/prefix.hpp"
 #include "tallycast/types.hpp"
 
 namespace tallycast::cli {

@@ -4,12 +4,12 @@
 
 #include <algorithm>
 
-#include "act/config.hpp"
-#include "ingest/key_claims.hpp"
-#include "ingest/prefix_file.hpp"
+#include "detector/act/config.hpp"
+#include "detector/ingest/key_claims.hpp"
+#include "detector/ingest/prefix_file.hpp"
+#include "detector/service/rules_file.hpp"
 #include "runtime/cluster_file.hpp"
 #include "runtime/cluster_file_section.hpp"
-#include "service/rules_file.hpp"
 
 namespace tallycast::cli {
 namespace {

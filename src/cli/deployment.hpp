@@ -6,7 +6,7 @@
 #include <optional>
 #include <string_view>
 
-#include "ingest/prefix_list.hpp"
+#include "detector/ingest/prefix_list.hpp"
 #include "tallycast/cluster.hpp"
 
 namespace tallycast::cli {

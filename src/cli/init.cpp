@@ -7,12 +7,12 @@
 #include <memory>
 #include <set>
 
-#include "ingest/prefix_file.hpp"
-#include "ingest/text.hpp"
+#include "detector/ingest/prefix_file.hpp"
+#include "detector/ingest/text.hpp"
+#include "detector/service/address.hpp"
+#include "detector/service/http_client.hpp"
+#include "detector/service/rules_file.hpp"
 #include "runtime/cluster_file.hpp"
-#include "service/address.hpp"
-#include "service/http_client.hpp"
-#include "service/rules_file.hpp"
 
 namespace tallycast::cli {
 namespace {

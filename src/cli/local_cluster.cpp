@@ -5,9 +5,9 @@
 #include <fstream>
 #include <iostream>
 
+#include "detector/service/health.hpp"
+#include "detector/service/inputs.hpp"
 #include "runtime/cluster_file.hpp"
-#include "service/health.hpp"
-#include "service/inputs.hpp"
 
 namespace tallycast::cli {
 namespace {

@@ -9,12 +9,12 @@
 #include <vector>
 
 #include "cli/local_plan.hpp"
+#include "detector/service/http_client.hpp"
+#include "detector/service/settings.hpp"
+#include "detector/service/signals.hpp"
 #include "process/child.hpp"
 #include "process/ports.hpp"
 #include "runtime/folder.hpp"
-#include "service/http_client.hpp"
-#include "service/settings.hpp"
-#include "service/signals.hpp"
 
 namespace tallycast::cli {
 

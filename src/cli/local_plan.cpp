@@ -6,12 +6,12 @@
 #include <fstream>
 #include <iostream>
 
-#include "ingest/prefix_file.hpp"
-#include "ingest/source.hpp"
+#include "detector/ingest/prefix_file.hpp"
+#include "detector/ingest/source.hpp"
+#include "detector/service/address.hpp"
+#include "detector/service/http_client.hpp"
 #include "runtime/cluster_file.hpp"
 #include "runtime/cluster_file_section.hpp"
-#include "service/address.hpp"
-#include "service/http_client.hpp"
 
 namespace tallycast::cli {
 namespace {

@@ -6,8 +6,8 @@
 #include <optional>
 
 #include "cli/deployment.hpp"
+#include "detector/service/settings.hpp"
 #include "process/ports.hpp"
-#include "service/settings.hpp"
 
 namespace tallycast::cli {
 

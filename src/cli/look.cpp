@@ -7,8 +7,8 @@
 #include <thread>
 
 #include "cli/text_output.hpp"
-#include "service/health.hpp"
-#include "service/settings.hpp"
+#include "detector/service/health.hpp"
+#include "detector/service/settings.hpp"
 
 namespace tallycast::cli {
 namespace {

@@ -12,9 +12,9 @@
 #include "cli/init.hpp"
 #include "cli/local_cluster.hpp"
 #include "cli/look.hpp"
+#include "detector/service/node_service.hpp"
+#include "detector/service/traffic_replica.hpp"
 #include "runtime/cluster_file.hpp"
-#include "service/node_service.hpp"
-#include "service/traffic_replica.hpp"
 
 namespace tallycast::cli {
 namespace {

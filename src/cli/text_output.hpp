@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-#include "service/json.hpp"
+#include "detector/service/json.hpp"
 
 namespace tallycast::cli {
 

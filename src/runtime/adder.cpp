@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "state/pages.hpp"
+#include "protocol/state/pages.hpp"
 
 namespace tallycast {
 

@@ -6,10 +6,10 @@
 #include <mutex>
 #include <thread>
 
+#include "protocol/state/context.hpp"
 #include "runtime/egress.hpp"
 #include "runtime/impairer.hpp"
 #include "runtime/udp.hpp"
-#include "state/context.hpp"
 
 namespace tallycast {
 

@@ -8,8 +8,8 @@
 #include <mutex>
 #include <thread>
 
+#include "protocol/state/metrics.hpp"
 #include "runtime/udp.hpp"
-#include "state/metrics.hpp"
 
 namespace tallycast {
 

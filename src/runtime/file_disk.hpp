@@ -7,8 +7,8 @@
 #include <mutex>
 #include <thread>
 
+#include "protocol/state/machine.hpp"
 #include "runtime/folder.hpp"
-#include "state/machine.hpp"
 
 namespace tallycast {
 

@@ -5,8 +5,8 @@
 #include <span>
 #include <string>
 
+#include "protocol/wire/bytes.hpp"
 #include "runtime/descriptor.hpp"
-#include "wire/bytes.hpp"
 
 namespace tallycast {
 

@@ -5,8 +5,8 @@
 #include <random>
 #include <vector>
 
+#include "protocol/state/metrics.hpp"
 #include "runtime/udp.hpp"
-#include "state/metrics.hpp"
 
 namespace tallycast {
 

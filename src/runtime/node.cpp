@@ -2,10 +2,10 @@
 
 #include <utility>
 
+#include "protocol/switch/switch_machine.hpp"
+#include "protocol/witness/witness_machine.hpp"
 #include "runtime/driver.hpp"
 #include "runtime/file_disk.hpp"
-#include "switch/switch_machine.hpp"
-#include "witness/witness_machine.hpp"
 
 namespace tallycast {
 namespace {

@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "replica/replica_machine.hpp"
+#include "protocol/replica/replica_machine.hpp"
 #include "runtime/driver.hpp"
 #include "runtime/folder.hpp"
 #include "runtime/waiters.hpp"

@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <charconv>
 
-#include "state/context.hpp"
+#include "protocol/state/context.hpp"
 
 namespace tallycast {
 namespace {

@@ -10,9 +10,9 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/state/machine.hpp"
+#include "protocol/state/pages.hpp"
 #include "runtime/descriptor.hpp"
-#include "state/machine.hpp"
-#include "state/pages.hpp"
 
 namespace tallycast {
 

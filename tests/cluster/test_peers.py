@@ -90,7 +90,7 @@ def test_the_comparison_rewrites_only_its_part_of_the_page(tmp_path):
     page.write_text("Before.\n<!-- compare.py writes from here -->\nStale.\n<!-- to here -->\nAfter.\n")
     options = ["--build", BUILD, "--page", page, "--valkey", "redis-server", "--scenario", write_scenario(tmp_path)]
     options += ["--rounds", "1", "--replicas", "2", "--prefixes=", "--seconds", "0.5"]
-    subprocess.run([sys.executable, "-B", ROOT / "benchmarks/peers/compare.py", *options], check=True, timeout=600)
+    subprocess.run([sys.executable, "-B", ROOT / "bench/peers/compare.py", *options], check=True, timeout=600)
 
     text = page.read_text()
     assert text.startswith("Before.\n") and text.endswith("After.\n") and "Stale" not in text

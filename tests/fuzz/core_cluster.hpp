@@ -4,10 +4,10 @@
 #include <deque>
 #include <memory>
 
-#include "replica/replica_machine.hpp"
-#include "switch/switch_machine.hpp"
+#include "protocol/replica/replica_machine.hpp"
+#include "protocol/switch/switch_machine.hpp"
+#include "protocol/witness/witness_machine.hpp"
 #include "unit/state/rig.hpp"
-#include "witness/witness_machine.hpp"
 
 namespace tallycast::rig {
 

@@ -1,5 +1,5 @@
 // Any text, as a file of prefix changes. It is read or refused with an Error.
-#include "ingest/change_file.hpp"
+#include "detector/ingest/change_file.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   try {

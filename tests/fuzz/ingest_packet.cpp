@@ -1,7 +1,7 @@
 // Any bytes, as a frame of each link type.
 #include <cstdlib>
 
-#include "ingest/packet.hpp"
+#include "detector/ingest/packet.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using tallycast::ingest::Link;

@@ -1,7 +1,7 @@
 // Any bytes, as an sFlow datagram.
 #include <cstdlib>
 
-#include "ingest/sflow.hpp"
+#include "detector/ingest/sflow.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using tallycast::ingest::Packet;

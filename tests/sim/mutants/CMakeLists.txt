@@ -15,7 +15,7 @@ set_tests_properties(mutants.build PROPERTIES FIXTURES_SETUP mutants LABELS muta
 function(edit name file old new)
   string(MAKE_C_IDENTIFIER ${name}_${file} stem)
   set(stem ${CMAKE_CURRENT_BINARY_DIR}/${stem})
-  set(source ${PROJECT_SOURCE_DIR}/src/${file})
+  set(source ${PROJECT_SOURCE_DIR}/src/protocol/${file})
   file(CONFIGURE OUTPUT ${stem}.cmake @ONLY CONTENT [==[
 set(source [[@source@]])
 set(copy [[@stem@.cpp]])

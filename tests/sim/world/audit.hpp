@@ -1,8 +1,8 @@
 // Compares one node's ledger with the history.
 #pragma once
 
+#include "protocol/state/ledger.hpp"
 #include "sim/world/history.hpp"
-#include "state/ledger.hpp"
 
 namespace tallycast::sim {
 

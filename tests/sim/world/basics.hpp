@@ -15,7 +15,7 @@
 
 #include "bench/workload/random.hpp"
 #include "bench/workload/scenario.hpp"
-#include "state/machine.hpp"
+#include "protocol/state/machine.hpp"
 
 namespace tallycast::sim {
 

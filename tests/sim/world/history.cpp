@@ -1,6 +1,6 @@
 #include "sim/world/history.hpp"
 
-#include "wire/messages.hpp"
+#include "protocol/wire/messages.hpp"
 
 namespace tallycast::sim {
 namespace {

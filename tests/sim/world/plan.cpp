@@ -1,6 +1,6 @@
 #include "sim/world/plan.hpp"
 
-#include "state/layout.hpp"
+#include "protocol/state/layout.hpp"
 
 namespace tallycast::sim {
 namespace {

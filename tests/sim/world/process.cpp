@@ -1,7 +1,7 @@
 #include "sim/world/process.hpp"
 
-#include "switch/switch_machine.hpp"
-#include "witness/witness_machine.hpp"
+#include "protocol/switch/switch_machine.hpp"
+#include "protocol/witness/witness_machine.hpp"
 
 namespace tallycast::sim {
 namespace {

@@ -4,8 +4,8 @@
 #include <deque>
 #include <set>
 
-#include "detect/detector.hpp"
-#include "replica/replica_machine.hpp"
+#include "detector/detect/detector.hpp"
+#include "protocol/replica/replica_machine.hpp"
 #include "sim/world/process.hpp"
 
 namespace tallycast::sim {

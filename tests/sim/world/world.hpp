@@ -2,10 +2,10 @@
 #pragma once
 
 #include "bench/workload/floods.hpp"
+#include "protocol/state/metrics.hpp"
 #include "sim/world/fabric.hpp"
 #include "sim/world/history.hpp"
 #include "sim/world/plan.hpp"
-#include "state/metrics.hpp"
 
 namespace tallycast::sim {
 

@@ -1,5 +1,5 @@
 // Three actors over a simulated ledger, in simulated time.
-#include "act/coordinator.hpp"
+#include "detector/act/coordinator.hpp"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

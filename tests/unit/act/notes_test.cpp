@@ -1,4 +1,4 @@
-#include "act/notes.hpp"
+#include "detector/act/notes.hpp"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

@@ -1,4 +1,4 @@
-#include "act/outputs.hpp"
+#include "detector/act/outputs.hpp"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>

@@ -1,9 +1,9 @@
-#include "act/policy.hpp"
+#include "detector/act/policy.hpp"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "act/config.hpp"
+#include "detector/act/config.hpp"
 #include "unit/act/support.hpp"
 #include "unit/detect/rig.hpp"
 

@@ -16,7 +16,7 @@
 #include <thread>
 #include <vector>
 
-#include "ingest/prefix_table.hpp"
+#include "detector/ingest/prefix_table.hpp"
 #include "runtime/descriptor.hpp"
 
 namespace tallycast::act {

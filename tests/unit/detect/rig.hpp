@@ -8,7 +8,7 @@
 #include <random>
 #include <vector>
 
-#include "detect/detector.hpp"
+#include "detector/detect/detector.hpp"
 #include "unit/detect/fake_watch.hpp"
 
 namespace tallycast::detect {

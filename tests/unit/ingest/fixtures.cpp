@@ -7,7 +7,7 @@
 #include <fstream>
 #include <thread>
 
-#include "ingest/prefix_file.hpp"
+#include "detector/ingest/prefix_file.hpp"
 
 namespace tallycast::ingest {
 namespace {

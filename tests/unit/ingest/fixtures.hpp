@@ -14,9 +14,9 @@
 #include <string_view>
 #include <vector>
 
-#include "ingest/prefix_table.hpp"
-#include "ingest/source.hpp"
-#include "ingest/tally.hpp"
+#include "detector/ingest/prefix_table.hpp"
+#include "detector/ingest/source.hpp"
+#include "detector/ingest/tally.hpp"
 
 namespace tallycast {
 inline std::ostream& operator<<(std::ostream& out, const Counts& counts) {

@@ -1,4 +1,4 @@
-#include "ingest/key_claims.hpp"
+#include "detector/ingest/key_claims.hpp"
 
 #include <fmt/format.h>
 

@@ -1,4 +1,4 @@
-#include "ingest/matcher.hpp"
+#include "detector/ingest/matcher.hpp"
 
 #include <random>
 #include <set>

@@ -1,4 +1,4 @@
-#include "ingest/packet.hpp"
+#include "detector/ingest/packet.hpp"
 
 #include "fixtures.hpp"
 

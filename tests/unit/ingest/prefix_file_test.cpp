@@ -1,4 +1,4 @@
-#include "ingest/prefix_file.hpp"
+#include "detector/ingest/prefix_file.hpp"
 
 #include <zlib.h>
 

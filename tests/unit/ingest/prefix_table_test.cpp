@@ -4,8 +4,8 @@
 
 #include <thread>
 
+#include "detector/ingest/change_file.hpp"
 #include "fixtures.hpp"
-#include "ingest/change_file.hpp"
 #include "runtime/cluster_file.hpp"
 #include "runtime/descriptor.hpp"
 #include "tallycast/cluster.hpp"

@@ -4,9 +4,9 @@
 
 #include <fstream>
 
+#include "detector/ingest/prefix_file.hpp"
+#include "detector/ingest/sflow.hpp"
 #include "fixtures.hpp"
-#include "ingest/prefix_file.hpp"
-#include "ingest/sflow.hpp"
 
 namespace tallycast::ingest {
 namespace {

@@ -1,4 +1,4 @@
-#include "ingest/sflow.hpp"
+#include "detector/ingest/sflow.hpp"
 
 #include <arpa/inet.h>
 #include <fmt/format.h>

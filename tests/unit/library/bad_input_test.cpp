@@ -1,7 +1,7 @@
 // Running nodes, given bad datagrams, arguments and files.
+#include "protocol/wire/records.hpp"
 #include "runtime/udp.hpp"
 #include "unit/library/fixture.hpp"
-#include "wire/records.hpp"
 
 namespace tallycast {
 namespace {

@@ -1,5 +1,5 @@
 // The gatherer against a plain map.
-#include "replica/gatherer.hpp"
+#include "protocol/replica/gatherer.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "replica/tick_pace.hpp"
+#include "protocol/replica/tick_pace.hpp"
 
 #include <gmock/gmock.h>
 

@@ -4,7 +4,7 @@
 #include <gmock/gmock.h>
 #include <sys/resource.h>
 
-#include "replica/spool.hpp"
+#include "protocol/replica/spool.hpp"
 #include "unit/runtime/support.hpp"
 
 namespace tallycast {

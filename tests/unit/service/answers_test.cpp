@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "service/counts_api.hpp"
-#include "service/health.hpp"
-#include "service/node_report.hpp"
+#include "detector/service/counts_api.hpp"
+#include "detector/service/health.hpp"
+#include "detector/service/node_report.hpp"
 
 namespace tallycast::service {
 namespace {

@@ -6,9 +6,9 @@
 #include <set>
 #include <thread>
 
+#include "detector/service/address.hpp"
 #include "process/child.hpp"
 #include "process/ports.hpp"
-#include "service/address.hpp"
 
 namespace tallycast::process {
 namespace {

@@ -1,5 +1,5 @@
 // The ledger and its images.
-#include "state/ledger.hpp"
+#include "protocol/state/ledger.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
 // The ring of recent bodies.
-#include "state/retained.hpp"
+#include "protocol/state/retained.hpp"
 
 #include <gtest/gtest.h>
 

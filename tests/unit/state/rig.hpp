@@ -6,9 +6,9 @@
 #include <utility>
 #include <vector>
 
-#include "state/context.hpp"
-#include "state/image.hpp"
-#include "state/ledger.hpp"
+#include "protocol/state/context.hpp"
+#include "protocol/state/image.hpp"
+#include "protocol/state/ledger.hpp"
 
 namespace tallycast::rig {
 

@@ -3,8 +3,8 @@
 
 #include <utility>
 
-#include "state/budget.hpp"
-#include "state/publisher_clock.hpp"
+#include "protocol/state/budget.hpp"
+#include "protocol/state/publisher_clock.hpp"
 #include "unit/state/rig.hpp"
 
 namespace tallycast {

@@ -1,5 +1,5 @@
 // Totals against a plain map.
-#include "state/totals.hpp"
+#include "protocol/state/totals.hpp"
 
 #include <gtest/gtest.h>
 

@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "state/totals.hpp"
+#include "protocol/state/totals.hpp"
 #include "unit/state/rig.hpp"
 
 namespace tallycast {

@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "switch/switch_machine.hpp"
+#include "protocol/switch/switch_machine.hpp"
 #include "unit/state/rig.hpp"
 
 namespace tallycast {

@@ -1,5 +1,5 @@
 // How many clients a snapshot server takes at once.
-#include "sync/snapshots.hpp"
+#include "protocol/sync/snapshots.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
 // What a link makes of its switches' answers and sequences.
-#include "sync/switch_link.hpp"
+#include "protocol/sync/switch_link.hpp"
 
 #include <gtest/gtest.h>
 

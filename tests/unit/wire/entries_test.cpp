@@ -1,5 +1,5 @@
 // The coding of entries, through its two functions alone.
-#include "wire/entries.hpp"
+#include "protocol/wire/entries.hpp"
 
 #include <gtest/gtest.h>
 

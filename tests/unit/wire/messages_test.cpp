@@ -1,5 +1,5 @@
 // Frames, and the body of every kind.
-#include "wire/messages.hpp"
+#include "protocol/wire/messages.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
 // Checksummed records.
-#include "wire/records.hpp"
+#include "protocol/wire/records.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
 // Signatures, and the admission of frames.
-#include "wire/signer.hpp"
+#include "protocol/wire/signer.hpp"
 
 #include <gtest/gtest.h>
 #include <openssl/evp.h>

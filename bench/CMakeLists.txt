@@ -1,0 +1,6 @@
+add_subdirectory(workload)
+add_subdirectory(judge)
+add_subdirectory(node)
+add_subdirectory(run)
+
+tallycast_module(tallycast_bench tallycast_bench_run fmt::fmt)

@@ -1,0 +1,170 @@
+// Times the packet path on one core, against a prefix file of your choice:
+//   packet_path_benchmark PREFIX_FILE [--benchmark_filter=...]
+// Every prefix is equally likely, so caches help as little as they can.
+#include <benchmark/benchmark.h>
+
+#include <array>
+#include <random>
+#include <vector>
+
+#include "detector/ingest/prefix_file.hpp"
+#include "detector/ingest/tally.hpp"
+
+namespace tallycast::ingest {
+namespace {
+
+constexpr std::size_t kFrames = std::size_t{1} << 21U;
+/// A 10 ms tick at 13 million packets a second.
+constexpr std::size_t kFramesPerTick = std::size_t{1} << 17U;
+constexpr std::size_t kAdderQueue = std::size_t{1} << 18U;
+
+constexpr const char* kNoPrefixes = "the file has no prefix of this family";
+
+using FrameBytes = std::array<std::uint8_t, 64>;
+
+/// Set by main().
+std::string prefix_file;
+std::optional<PrefixTable> table;
+
+enum class Mix : std::uint8_t { kIpv4, kIpv6, kBoth };
+
+struct Traffic {
+  std::vector<Address> destinations;
+  std::vector<FrameBytes> frames;
+};
+
+Address address_within(const Prefix& prefix, std::mt19937_64& random) {
+  const Address noise = Prefix({prefix.family(), random(), random()}, prefix.address().width()).address();
+  const Address network = Prefix(noise, prefix.length()).address();
+  return {prefix.family(), prefix.address().high | (noise.high ^ network.high),
+          prefix.address().low | (noise.low ^ network.low)};
+}
+
+FrameBytes frame_to(const Address& destination) {
+  constexpr std::array<std::uint8_t, 8> kIpv4{0x08, 0x00, 0x45, 0, 0, 50};
+  constexpr std::array<std::uint8_t, 8> kIpv6{0x86, 0xDD, 0x60, 0, 0, 0, 0, 10};
+  const bool is_ipv4 = destination.family == Family::kIpv4;
+  const std::array<std::uint64_t, 2> bits{htobe64(destination.high), htobe64(destination.low)};
+  FrameBytes frame{};
+  std::ranges::copy(is_ipv4 ? kIpv4 : kIpv6, &frame[12]);
+  std::memcpy(&frame[is_ipv4 ? 30 : 38], bits.data(), sizeof bits);
+  return frame;
+}
+
+Traffic make_traffic(Mix mix) {
+  const auto ipv4_keys = static_cast<std::uint32_t>(table->keys_within(Prefix()).size());
+  const std::uint32_t first = mix == Mix::kIpv6 ? ipv4_keys : 0;
+  const std::uint32_t count = (mix == Mix::kIpv4 ? ipv4_keys : table->keys()) - first;
+  std::mt19937_64 random(count);
+  Traffic traffic;
+  while (count != 0 && traffic.frames.size() < kFrames) {
+    const Key key{first + static_cast<std::uint32_t>(random() % count)};
+    traffic.destinations.push_back(address_within(*table->prefix_of(key), random));
+    traffic.frames.push_back(frame_to(traffic.destinations.back()));
+  }
+  return traffic;
+}
+
+/// Calls `work(first)` for one tick's frames at a time. Collecting is the replica's work, and is not timed.
+template <typename Work>
+void time_ticks(benchmark::State& state, Adder& adder, Work work) {
+  std::size_t first = 0;
+  while (state.KeepRunningBatch(kFramesPerTick)) {
+    work(first);
+    first = (first + kFramesPerTick) % kFrames;
+    state.PauseTiming();
+    adder.collect([](const Entry& entry) { benchmark::DoNotOptimize(entry); });
+    state.ResumeTiming();
+  }
+  state.SetItemsProcessed(state.iterations());
+}
+
+void add(benchmark::State& state, std::size_t queue) {
+  std::mt19937 random(table->keys());
+  std::vector<Key> keys(kFrames);
+  std::ranges::generate(keys, [&] { return Key{static_cast<std::uint32_t>(random() % table->keys())}; });
+  Adder adder(table->keys(), queue);
+  time_ticks(state, adder, [&](std::size_t first) {
+    for (const Key key : std::span(keys).subspan(first, kFramesPerTick)) {
+      adder.add(key, {64, 1});
+    }
+  });
+}
+
+void match(benchmark::State& state, Mix mix) {
+  const Traffic traffic = make_traffic(mix);
+  if (traffic.frames.empty()) {
+    state.SkipWithError(kNoPrefixes);
+    return;
+  }
+  const Matcher matcher(*table);
+  const auto batch = static_cast<std::size_t>(state.range(0));
+  std::array<Key, Matcher::kBatch> found{};
+  for (std::size_t first = 0; state.KeepRunningBatch(state.range(0)); first = (first + batch) % kFrames) {
+    matcher.match(std::span(traffic.destinations).subspan(first, batch), found);
+    benchmark::DoNotOptimize(found);
+  }
+}
+
+void parse_match_add(benchmark::State& state, Mix mix) {
+  const Traffic traffic = make_traffic(mix);
+  if (traffic.frames.empty()) {
+    state.SkipWithError(kNoPrefixes);
+    return;
+  }
+  Adder adder(table->keys(), kAdderQueue);
+  Tally tally(Matcher(*table), adder);
+  time_ticks(state, adder, [&](std::size_t first) {
+    for (const FrameBytes& frame : std::span(traffic.frames).subspan(first, kFramesPerTick)) {
+      tally.count(parse_packet(Link::kEthernet, frame, frame.size()));
+    }
+    tally.flush();
+  });
+  if (tally.counters().matched != static_cast<std::uint64_t>(state.iterations())) {
+    state.SkipWithError("some frames matched no prefix");
+  }
+}
+
+void load_table(benchmark::State& state) {
+  while (state.KeepRunning()) {
+    benchmark::DoNotOptimize(PrefixTable(read_prefix_file(prefix_file)));
+  }
+}
+
+void build_matcher(benchmark::State& state) {
+  while (state.KeepRunning()) {
+    state.counters["bytes"] = static_cast<double>(Matcher(*table).memory_bytes());
+  }
+}
+
+BENCHMARK(load_table)->Unit(benchmark::kMillisecond);
+BENCHMARK(build_matcher)->Unit(benchmark::kMillisecond);
+BENCHMARK_CAPTURE(add, queue, kAdderQueue);
+BENCHMARK_CAPTURE(add, queue_full, 2);
+BENCHMARK_CAPTURE(match, ipv4, Mix::kIpv4)->Arg(1)->Arg(Matcher::kBatch);
+BENCHMARK_CAPTURE(match, ipv6, Mix::kIpv6)->Arg(1)->Arg(Matcher::kBatch);
+BENCHMARK_CAPTURE(parse_match_add, ipv4, Mix::kIpv4);
+BENCHMARK_CAPTURE(parse_match_add, ipv6, Mix::kIpv6);
+BENCHMARK_CAPTURE(parse_match_add, both, Mix::kBoth);
+
+void run(const std::string& file) {
+  prefix_file = file;
+  table.emplace(read_prefix_file(file));
+  benchmark::RunSpecifiedBenchmarks();
+}
+
+}  // namespace
+}  // namespace tallycast::ingest
+
+int main(int argc, char** argv) try {
+  benchmark::Initialize(&argc, argv);
+  if (argc != 2) {
+    throw tallycast::Error("usage: packet_path_benchmark PREFIX_FILE [--benchmark_filter=REGEX]");
+  }
+  tallycast::ingest::run(argv[1]);
+  return 0;
+} catch (const std::exception& error) {
+  std::fputs(error.what(), stderr);
+  std::fputs("\n", stderr);
+  return 2;
+}

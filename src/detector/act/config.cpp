@@ -1,0 +1,97 @@
+#include "detector/act/config.hpp"
+
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+#include <set>
+
+#include "detector/act/record.hpp"
+#include "detector/ingest/prefix.hpp"
+
+namespace tallycast::act {
+namespace {
+
+using std::chrono::hours;
+using std::chrono::milliseconds;
+
+constexpr std::size_t kDefaultActors = 3;
+/// Keeps a command within what a pipe writes atomically.
+constexpr std::size_t kMostCommunities = 32;
+
+void require(bool holds, const std::string& cause) {
+  if (!holds) {
+    throw Error("actions: " + cause);
+  }
+}
+
+bool is_community(std::string_view text) {
+  const std::vector<std::string> halves = absl::StrSplit(std::string(text), ':');
+  return halves.size() == 2 && std::ranges::all_of(halves, [](const std::string& half) {
+           std::uint16_t value = 0;
+           const auto [end, error] = std::from_chars(half.data(), half.data() + half.size(), value);
+           return error == std::errc() && half == std::to_string(value);
+         });
+}
+
+bool is_address(const std::string& text, ingest::Family family) {
+  std::string cause;
+  const std::optional<ingest::Prefix> parsed = ingest::Prefix::try_parse(text, cause);
+  return parsed && parsed->family() == family &&
+         text.find_first_not_of("0123456789abcdefABCDEF.:") == std::string::npos;
+}
+
+void validate_exabgp(const ExabgpConfig& exabgp) {
+  require(is_address(exabgp.next_hop_v4, ingest::Family::kIpv4),
+          fmt::format("next_hop_v4 '{}' is not an IPv4 address", exabgp.next_hop_v4));
+  require(is_address(exabgp.next_hop_v6, ingest::Family::kIpv6),
+          fmt::format("next_hop_v6 '{}' is not an IPv6 address", exabgp.next_hop_v6));
+  require(exabgp.communities.size() <= kMostCommunities,
+          fmt::format("there are over {} communities", kMostCommunities));
+  for (const std::string& community : exabgp.communities) {
+    require(is_community(community),
+            fmt::format("community '{}' is not two 16-bit numbers, as in 65535:666", community));
+  }
+  require(exabgp.shortest_v4 >= 8 && exabgp.shortest_v4 <= 32,
+          fmt::format("shortest_v4 is {}: it must be from 8 to 32", exabgp.shortest_v4));
+  require(exabgp.shortest_v6 >= 16 && exabgp.shortest_v6 <= 128,
+          fmt::format("shortest_v6 is {}: it must be from 16 to 128", exabgp.shortest_v6));
+  require(exabgp.max_announcements <= kMostAnnouncements,
+          fmt::format("max_announcements must be at most {}", kMostAnnouncements));
+}
+
+}  // namespace
+
+std::vector<std::uint16_t> ActionConfig::actors_in(const Cluster& cluster) const {
+  std::vector<std::uint16_t> chosen = actors;
+  for (std::size_t id = 0; actors.empty() && id < cluster.replicas.size() && chosen.size() < kDefaultActors; ++id) {
+    if (cluster.replicas[id].serves_peers) {
+      chosen.push_back(static_cast<std::uint16_t>(id));
+    }
+  }
+  return chosen;
+}
+
+void ActionConfig::validate(const Cluster& cluster) const {
+  validate_exabgp(exabgp);
+  require(script.path.empty() || script.path.is_absolute(),
+          fmt::format("the script '{}' needs an absolute path", script.path.string()));
+  require(script.timeout >= milliseconds(10) && script.timeout <= hours(1),
+          "the script's timeout must be from 10 ms to 1 hour");
+  require(takeover >= milliseconds(100) && takeover <= hours(1), "the takeover time must be from 100 ms to 1 hour");
+  require(linger >= Duration::zero() && linger <= hours(24 * 7), "the linger time must be from 0 to 7 days");
+  require(actors.size() <= kMaxActors, fmt::format("there are over {} actors", kMaxActors));
+  require(std::set(actors.begin(), actors.end()).size() == actors.size(), "an actor is named twice");
+  for (const std::uint16_t id : actors) {
+    require(id < cluster.replicas.size(), fmt::format("actor {} is not a replica of this cluster", id));
+    require(cluster.replicas[id].serves_peers, fmt::format("actor {} does not subscribe to every topic", id));
+  }
+  require(watch_only() || !actors_in(cluster).empty(), "no replica subscribes to every topic, so none could act");
+}
+
+VariableSpec claims_variable() {
+  return {.name = "actions", .keys = kMaxActors * kBankSize, .topics = 1, .schema = "action records, version 1"};
+}
+
+}  // namespace tallycast::act

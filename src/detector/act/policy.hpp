@@ -1,0 +1,44 @@
+// Limits as an operator states them: for prefixes.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "detector/detect/rules.hpp"
+#include "detector/ingest/prefix.hpp"
+#include "detector/ingest/prefix_table.hpp"
+
+namespace tallycast::act {
+
+struct Group {
+  std::string name;
+  /// The group holds every tracked prefix inside these.
+  std::vector<ingest::Prefix> prefixes;
+  /// Limits on each member. Absent: the default's. Zero: none. Among the groups that set either, the one with the
+  /// longest matching prefix decides.
+  std::optional<double> bits_per_s;
+  std::optional<double> packets_per_s;
+  /// Limits on all members together. Zero: none.
+  detect::Rate sum_limit;
+  std::optional<Duration> hold;
+};
+
+struct Policy {
+  /// For each tracked prefix. Zero: none.
+  detect::Rate limit;
+  Duration hold = detect::kDefaultHold;
+  unsigned min_samples = 1;
+  std::vector<Group> groups;
+  /// Nothing inside these raises an alert, counts toward a sum, or is covered by an announcement.
+  std::vector<ingest::Prefix> allow;
+
+  /// Checks all that needs no prefix table. Throws Error, naming the group and the cause.
+  void validate() const;
+};
+
+/// Validates the policy and states it in keys. Do it again when the table changes, and not on the replica's thread.
+/// Throws Error also for a prefix in the policy that holds no tracked prefix, as its rule could never apply.
+detect::Rules compile(const Policy& policy, const ingest::PrefixTable& table);
+
+}  // namespace tallycast::act

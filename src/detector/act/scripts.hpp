@@ -1,0 +1,60 @@
+// Runs notify scripts without ever waiting for one.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstddef>
+#include <deque>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "detector/act/config.hpp"
+
+namespace tallycast::act {
+
+struct ScriptRun {
+  ScriptConfig script;
+  /// Passed as they are, with no shell. Runs with the same first argument take place in order.
+  std::vector<std::string> arguments;
+  /// Its standard input. It need not read it.
+  std::string input;
+};
+
+class Scripts {
+ public:
+  static constexpr std::size_t kMostAtOnce = 8;
+  static constexpr std::size_t kMostWaiting = 8192;
+
+  /// `on_failure` gets the cause when a script cannot start, fails or times out. It is not run again.
+  explicit Scripts(std::function<void(const std::string&)> on_failure) : on_failure_(std::move(on_failure)) {}
+  Scripts(const Scripts&) = delete;
+  Scripts& operator=(const Scripts&) = delete;
+  Scripts(Scripts&&) = delete;
+  Scripts& operator=(Scripts&&) = delete;
+  /// Kills those that still run.
+  ~Scripts();
+
+  /// Throws Error if too many are waiting.
+  void queue(ScriptRun run);
+  /// Reaps, kills and starts scripts. Call it often until idle().
+  void turn(Time now);
+  /// Only starts scripts, so any number of calls start at most kMostAtOnce.
+  void start_waiting(Time now);
+  [[nodiscard]] bool idle() const { return waiting_.empty() && running_.empty(); }
+
+ private:
+  struct Running {
+    ScriptRun run;
+    pid_t pid = 0;
+    Time deadline;
+  };
+
+  bool finished(const Running& running, Time now) const;
+
+  std::function<void(const std::string&)> on_failure_;
+  std::deque<ScriptRun> waiting_;
+  std::vector<Running> running_;
+};
+
+}  // namespace tallycast::act

@@ -1,0 +1,49 @@
+// What the detector reports.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "detector/detect/rules.hpp"
+#include "tallycast/types.hpp"
+
+namespace tallycast::detect {
+
+struct IngressShare {
+  std::uint16_t replica = 0;
+  /// Of the recent traffic, from 0 to 1.
+  double share = 0;
+};
+
+struct Alert {
+  /// Counts this detector's alerts from 1.
+  std::uint64_t id = 0;
+  /// Empty for an alert on a group's sum, which `rule` names.
+  std::optional<Key> key;
+  std::string rule;
+  Rate limit;
+  /// Over the window that raised the alert. A lower bound.
+  Rate rate;
+  /// The highest rate so far.
+  Rate peak;
+  /// The `now` of the call that raised it.
+  Time started;
+  /// Empty while it is active.
+  std::optional<Time> ended;
+  /// Whether the totals were fresh when it was raised, and their proven age.
+  bool fresh = false;
+  std::optional<Duration> age;
+  /// Up to five replicas that carry the most, largest first, as of the last time that it was over the limit.
+  std::vector<IngressShare> ingresses;
+
+  [[nodiscard]] bool active() const { return !ended.has_value(); }
+};
+
+struct KeyRate {
+  Key key{};
+  Rate rate;
+};
+
+}  // namespace tallycast::detect

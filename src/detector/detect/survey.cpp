@@ -1,0 +1,83 @@
+#include "detector/detect/survey.hpp"
+
+#include <algorithm>
+
+#include "detector/detect/rule_table.hpp"
+
+namespace tallycast::detect {
+namespace {
+
+constexpr Duration kPeriod = std::chrono::seconds(1);
+constexpr std::size_t kSamplesWanted = 8192;
+constexpr std::size_t kMostEntries = 200'000;
+constexpr std::size_t kMostKeys = 16'384;
+constexpr std::size_t kBusiestKept = 1000;
+
+Counts step_for(const Counts& total, Duration span) {
+  const double part = std::chrono::duration<double>(kPeriod) / span / kSamplesWanted;
+  return step_within(static_cast<double>(total.bytes) * part, static_cast<double>(total.packets) * part);
+}
+
+}  // namespace
+
+bool Survey::add_update(const AppliedUpdate& update) {
+  total_ += update.sum;
+  offered_ += update.entries.size();
+  random_ = random_ * 6'364'136'223'846'793'005U + 1;
+  return ((random_ >> 32U) * one_in_) >> 32U == 0;
+}
+
+void Survey::add_entry(const Entry& entry, Counts step) {
+  if (amounts_.size() >= kMostKeys && !amounts_.contains(entry.key)) {
+    return;
+  }
+  // An entry of 1/n of a step stands for about n like it.
+  const Amount amount = Amount::of(entry.counts);
+  const Amount steps = Amount::of(step);
+  const float part = std::max(amount.bytes / steps.bytes, amount.packets / steps.packets);
+  const float weight = part >= 1 || part == 0 ? 1 : 1 / part + 0.5F;
+  amounts_[entry.key].add(amount, weight * static_cast<float>(one_in_));
+}
+
+bool Survey::turn(Time now) {
+  if (!began_) {
+    began_ = now;
+  }
+  const Duration span = now - *began_;
+  if (span >= kPeriod) {
+    step_ = step_for(total_, span);
+    publish(span);
+    began_ = now;
+    return true;
+  }
+  // Traffic has jumped, and the step is far too fine to wait for the period's end.
+  if (offered_ > 2 * kMostEntries * one_in_ && span > Duration::zero()) {
+    one_in_ *= 2;
+    step_ = step_for(total_, span);
+    return true;
+  }
+  return false;
+}
+
+void Survey::publish(Duration span) {
+  busiest_.clear();
+  for (const auto& [key, amount] : amounts_) {
+    busiest_.push_back({key, rate_of(amount, span)});
+  }
+  const auto kept = busiest_.begin() + static_cast<std::ptrdiff_t>(std::min(busiest_.size(), kBusiestKept));
+  std::ranges::partial_sort(busiest_, kept, [](const KeyRate& a, const KeyRate& b) {
+    return a.rate.bits_per_s != b.rate.bits_per_s ? a.rate.bits_per_s > b.rate.bits_per_s : a.key < b.key;
+  });
+  busiest_.erase(kept, busiest_.end());
+  network_rate_ = rate_of(Amount::of(total_), span);
+  amounts_.erase(amounts_.begin(), amounts_.end());
+  total_ = {};
+  one_in_ = offered_ / kMostEntries + 1;
+  offered_ = 0;
+}
+
+std::vector<KeyRate> Survey::busiest(std::size_t count) const {
+  return {busiest_.begin(), busiest_.begin() + static_cast<std::ptrdiff_t>(std::min(count, busiest_.size()))};
+}
+
+}  // namespace tallycast::detect

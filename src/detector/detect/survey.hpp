@@ -1,0 +1,45 @@
+// Rough rates of the busiest keys, for people to look at. Alerts never depend on them.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "detector/detect/alert.hpp"
+#include "detector/detect/timeline.hpp"
+
+namespace tallycast::detect {
+
+/// Treats the entries that pass the Watch as a sample, and asks for a step that keeps the sample at a useful size.
+class Survey {
+ public:
+  /// True if the update's entries are wanted too. Under a heavy load most are not.
+  bool add_update(const AppliedUpdate& update);
+  /// `step` is the Watch's for this key: {1, 1} if it is marked.
+  void add_entry(const Entry& entry, Counts step);
+  /// True if a period ended, so that step() may have changed.
+  bool turn(Time now);
+
+  [[nodiscard]] Counts step() const { return step_; }
+  [[nodiscard]] std::vector<KeyRate> busiest(std::size_t count) const;
+  [[nodiscard]] Rate network_rate() const { return network_rate_; }
+
+ private:
+  void publish(Duration span);
+
+  std::optional<Time> began_;
+  Counts step_{1, 1};
+  Counts total_;
+  std::size_t offered_ = 0;
+  /// One update in this many is looked at. Chosen at random, or the same publishers would always be left out.
+  std::size_t one_in_ = 1;
+  std::uint64_t random_ = 1;
+  absl::flat_hash_map<Key, Amount> amounts_;
+  std::vector<KeyRate> busiest_;
+  Rate network_rate_;
+};
+
+}  // namespace tallycast::detect

@@ -1,0 +1,104 @@
+#include "detector/detect/timeline.hpp"
+
+namespace tallycast::detect {
+namespace {
+
+constexpr Duration kShortestSlot = std::chrono::milliseconds(1);
+constexpr std::int64_t kMostSlotsInWindow = 20;
+/// One update from the far future must not push the present out of a ring.
+constexpr int kMostSlotsAhead = 32;
+
+double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+float inverse(double amount) { return amount > 0 ? static_cast<float>(1 / amount) : 0; }
+
+}  // namespace
+
+Rate rate_of(Amount amount, Duration span) {
+  return {8.0 * amount.bytes / seconds(span), amount.packets / seconds(span)};
+}
+
+Scale::Scale(const Rate& limit, Duration window)
+    : per_byte_(inverse(limit.bits_per_s / 8 * seconds(window))),
+      per_packet_(inverse(limit.packets_per_s * seconds(window))) {}
+
+Grid::Grid(Duration window)
+    : window_(window),
+      slots_in_window_(static_cast<int>(std::clamp<std::int64_t>(window / kShortestSlot, 1, kMostSlotsInWindow))),
+      slots_per_ns_(slots_in_window_ / static_cast<double>(window.count())),
+      most_ahead_(slot() * kMostSlotsAhead) {}
+
+void Grid::spread(const AppliedUpdate& update, Time now, Spread& out) const {
+  // Positions count slots from a pair some way before the span's end, so that they are positive and precise.
+  const Time end = std::min(update.end, now + most_ahead_);
+  const double end_in_slots = static_cast<double>(end.time_since_epoch().count()) * slots_per_ns_;
+  const std::int64_t origin = static_cast<std::int64_t>(end_in_slots / 2) - kPairsInRing + 2;
+  const double to = end_in_slots - 2 * static_cast<double>(origin);
+  const Duration seen = end - std::max(update.begin, update.unseen_from);
+  if (seen <= Duration::zero()) {
+    out.last = out.first - 1;
+    return;
+  }
+  const double from = std::max(to - static_cast<double>(seen.count()) * slots_per_ns_, 0.0);
+  const auto first = static_cast<std::int64_t>(from / 2);
+  const auto last = static_cast<std::int64_t>(to / 2);
+  const auto start = static_cast<float>(from - (2 * static_cast<double>(first)));
+  const auto span = static_cast<double>((update.end - update.begin).count()) * slots_per_ns_;
+  const auto per_slot = static_cast<float>(1 / span);
+  const auto most = static_cast<float>(std::min(static_cast<double>(seen.count()) * slots_per_ns_, to) / span);
+  // Weights are steps in the share that has passed, so they add up to the whole however short the span is.
+  const auto passed_by = [&](SlotPair slots) {
+    const SlotPair share = (slots - start) * per_slot;
+    const SlotPair capped = share < most ? share : most;
+    return capped > 0 ? capped : 0;
+  };
+  const auto weigh = [&](std::int64_t pair) {
+    const SlotPair slots = SlotPair{0, 0, 1, 1} + static_cast<float>(2 * pair);
+    out.weights[pair] = passed_by(slots + 1) - passed_by(slots);
+  };
+  for (std::int64_t pair = 0; pair < kPairsInTick; ++pair) {
+    weigh(pair);
+  }
+  for (std::int64_t pair = kPairsInTick; pair <= last - first; ++pair) {
+    weigh(pair);
+  }
+  out.first = origin + first;
+  out.last = origin + last;
+}
+
+Amount Timeline::in_slot(std::int64_t slot) {
+  const SlotPair& pair = at(slot >> 1);
+  return {pair[2 * (slot & 1)], pair[2 * (slot & 1) + 1]};
+}
+
+void Timeline::advance(std::int64_t head) {
+  if (head_ != -kNever) {
+    for (std::int64_t pair = std::max(head_, head - kPairsInRing) + 1; pair <= head; ++pair) {
+      at(pair) = SlotPair{};
+    }
+  }
+  head_ = head;
+}
+
+Peak Timeline::take_peak(int slots_in_window, Scale scale) {
+  const std::int64_t from = std::max(2 * touched_first_ - slots_in_window + 1, 2 * head_ + 2 - kSlots);
+  const std::int64_t to = std::min(2 * touched_last_ + slots_in_window, 2 * head_ + 1);
+  Peak peak;
+  double bytes = 0;
+  double packets = 0;
+  for (std::int64_t slot = from; slot <= to; ++slot) {
+    const Amount leaving = slot - slots_in_window >= from ? in_slot(slot - slots_in_window) : Amount{};
+    bytes += static_cast<double>(in_slot(slot).bytes) - leaving.bytes;
+    packets += static_cast<double>(in_slot(slot).packets) - leaving.packets;
+    const Amount amount{static_cast<float>(bytes), static_cast<float>(packets)};
+    const float share = scale.share(amount);
+    if (slot >= 2 * touched_first_ && share > peak.share) {
+      peak = {share, amount};
+    }
+  }
+  touched_first_ = kNever;
+  touched_last_ = -kNever;
+  return peak;
+}
+
+}  // namespace tallycast::detect

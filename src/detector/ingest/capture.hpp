@@ -1,0 +1,45 @@
+// libpcap, for files and interfaces alike.
+#pragma once
+
+#include <pcap/pcap.h>
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "detector/ingest/packet.hpp"
+#include "tallycast/types.hpp"
+
+namespace tallycast::ingest {
+
+struct Frame {
+  /// For files: the recorded time, since 1970.
+  Duration timestamp{};
+  Packet packet;
+};
+
+class Capture {
+ public:
+  /// Both throw Error with the cause.
+  static Capture of_file(const std::filesystem::path& file);
+  static Capture of_interface(const std::string& name);
+
+  /// Never waits. Empty at the end of a file, while an interface has nothing, and after an error.
+  std::optional<Frame> next();
+  /// Why reading has stopped for good, or empty.
+  [[nodiscard]] const std::string& error() const { return error_; }
+  /// Frames that the kernel or the interface lost since the last call.
+  std::uint32_t new_drops();
+
+ private:
+  using Handle = std::unique_ptr<pcap_t, decltype(&pcap_close)>;
+  Capture(Handle handle, const std::string& name);
+
+  Handle handle_;
+  Link link_;
+  std::string error_;
+  std::uint32_t drops_ = 0;
+};
+
+}  // namespace tallycast::ingest

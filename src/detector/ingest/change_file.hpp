@@ -1,0 +1,25 @@
+// The append-only file of prefixes added and retired since the base list. docs/traffic.md gives the format.
+#pragma once
+
+#include <filesystem>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "detector/ingest/prefix_table.hpp"
+
+namespace tallycast::ingest {
+
+/// `table` with the changes in `file`. A missing file holds none. Throws Error if the file is empty, belongs to another
+/// base list, was edited by hand, or does not begin with the changes that `table` already has.
+PrefixTable load_changes(const PrefixTable& table, const std::filesystem::path& file);
+
+/// Adds `changes` to the end of `file`, all or none, durably, and under a lock. Leaves out those that would do nothing
+/// (adding a tracked prefix, retiring a retired one). Returns the table that the file now describes.
+PrefixTable append_changes(const PrefixTable& table, const std::filesystem::path& file,
+                           std::span<const PrefixChange> changes);
+
+/// The changes in the text of a file that was written for `schema`. Errors call it `name`.
+std::vector<PrefixChange> parse_change_text(std::string_view text, std::string_view name, std::string_view schema);
+
+}  // namespace tallycast::ingest

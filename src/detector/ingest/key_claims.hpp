@@ -1,0 +1,21 @@
+// Keeps two nodes whose change files have diverged from giving one key two meanings.
+#pragma once
+
+#include "detector/ingest/prefix_table.hpp"
+#include "tallycast/cluster.hpp"
+#include "tallycast/replica.hpp"
+
+namespace tallycast::ingest {
+
+/// The variable in which nodes record what each spare key means: one topic, one key for each spare key.
+/// A cluster with spare keys needs it, and every replica must subscribe to it.
+VariableSpec key_claims_variable(const PrefixTable& table);
+
+/// Call before using a table that has added prefixes, and not from an Observer. It blocks for about two
+/// acknowledgments, and not at all if nothing was added.
+///
+/// True: no node has used or will use these keys for other prefixes. False: the cluster did not answer within
+/// `limit`, so try again. Throws Error, naming the prefix, if another node has claimed a key for something else.
+[[nodiscard]] bool claim_keys(const Variable& claims, const PrefixTable& table, Duration limit);
+
+}  // namespace tallycast::ingest

@@ -1,0 +1,136 @@
+#include "detector/ingest/lines.hpp"
+
+#include <fmt/format.h>
+#include <zlib.h>
+
+#include <algorithm>
+#include <array>
+#include <memory>
+#include <string>
+
+#include "detector/ingest/text.hpp"
+#include "tallycast/types.hpp"
+
+namespace tallycast::ingest {
+namespace {
+
+constexpr std::size_t kMaxLineBytes = std::size_t{64} << 10U;
+constexpr unsigned kBlockBytes = 256U << 10U;
+
+/// The byte-order mark, the no-break space and the zero-width space. Joined files and pasted text have them anywhere.
+constexpr std::array<std::string_view, 3> kInvisible{"\xEF\xBB\xBF", "\xC2\xA0", "\xE2\x80\x8B"};
+
+/// The length of the space or quote that `text` begins with, or zero.
+std::size_t space_at(std::string_view text) {
+  const auto first = static_cast<unsigned char>(text.front());
+  if (first < 0x80) {
+    return first == ' ' || first == '\t' || first == '"' || first == '\'' ? 1 : 0;
+  }
+  const auto* found = std::ranges::find_if(kInvisible, [&](std::string_view mark) { return text.starts_with(mark); });
+  return found == kInvisible.end() ? 0 : found->size();
+}
+
+std::size_t separator_at(std::string_view text) {
+  return text.front() == ',' || text.front() == ';' || text.front() == '|' ? 1 : space_at(text);
+}
+
+void skip(std::string_view& text, std::size_t (*length_at)(std::string_view)) {
+  while (!text.empty() && length_at(text) != 0) {
+    text.remove_prefix(length_at(text));
+  }
+}
+
+bool is_comment(std::string_view line) {
+  return line.starts_with('#') || line.starts_with(';') || line.starts_with('!') || line.starts_with("//");
+}
+
+class LineSplitter {
+ public:
+  LineSplitter(std::string_view name, const LineHandler& handle) : name_(name), handle_(&handle) {}
+
+  /// Handles the whole lines at the start of `text` and returns their length. If `last`, that is all of it.
+  std::size_t feed(std::string_view text, bool last) {
+    try {
+      return split(text, last);
+    } catch (const Error& error) {
+      throw Error(fmt::format("{}:{}: {}", name_, number_, error.what()));
+    }
+  }
+
+ private:
+  std::size_t split(std::string_view text, bool last) {
+    std::size_t done = 0;
+    while (done < text.size()) {
+      const std::string_view rest = text.substr(done);
+      const auto length = static_cast<std::size_t>(
+          std::ranges::find_if(rest, [](char c) { return c == '\n' || c == '\r'; }) - rest.begin());
+      if (length > kMaxLineBytes) {
+        throw Error(fmt::format("the line is over the limit of {} KiB", kMaxLineBytes >> 10U));
+      }
+      // The next block may hold the rest of this line, or the LF after its CR.
+      if (!last && length + 1 >= rest.size()) {
+        return done;
+      }
+      take(rest.substr(0, length));
+      done += length + (rest.substr(length).starts_with("\r\n") ? 2 : 1);
+      ++number_;
+    }
+    return text.size();
+  }
+
+  void take(std::string_view line) const {
+    if (number_ == 1 && (line.starts_with("\xFF\xFE") || line.starts_with("\xFE\xFF"))) {
+      throw Error("the file is in UTF-16; save it as UTF-8");
+    }
+    skip(line, space_at);
+    if (!line.empty() && !is_comment(line)) {
+      (*handle_)(line);
+    }
+  }
+
+  std::string_view name_;
+  const LineHandler* handle_;
+  std::size_t number_ = 1;
+};
+
+}  // namespace
+
+void for_each_line(std::string_view text, std::string_view name, const LineHandler& handle) {
+  LineSplitter(name, handle).feed(text, true);
+}
+
+void for_each_line_of_file(const std::filesystem::path& file, const LineHandler& handle) {
+  const std::unique_ptr<gzFile_s, decltype(&gzclose)> in(gzopen(file.c_str(), "rbe"), &gzclose);
+  if (!in) {
+    throw Error(fmt::format("cannot read {}: {}", file.string(), last_system_error()));
+  }
+  LineSplitter splitter(file.native(), handle);
+  std::string text;
+  for (bool last = false; !last;) {
+    const std::size_t kept = text.size();
+    text.resize(kept + kBlockBytes);
+    const int got = gzread(in.get(), &text[kept], kBlockBytes);
+    // A gzip file that is cut short shows only here: gzread reports an ordinary end.
+    int status = Z_OK;
+    const char* file_and_cause = gzerror(in.get(), &status);
+    if (status != Z_OK) {
+      throw Error(fmt::format("cannot read {}", file_and_cause));
+    }
+    text.resize(kept + static_cast<std::size_t>(got));
+    last = got == 0;
+    text.erase(0, splitter.feed(text, last));
+  }
+}
+
+std::string_view take_column(std::string_view& line) {
+  skip(line, separator_at);
+  std::size_t length = 0;
+  while (length < line.size() && line[length] != '#' && separator_at(line.substr(length)) == 0) {
+    ++length;
+  }
+  const std::string_view column = line.substr(0, length);
+  line.remove_prefix(length);
+  return column;
+}
+
+}  // namespace tallycast::ingest

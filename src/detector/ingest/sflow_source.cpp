@@ -1,0 +1,141 @@
+// sFlow from a UDP socket.
+#include <fmt/format.h>
+#include <linux/sock_diag.h>
+#include <netdb.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <utility>
+
+#include "detector/ingest/sflow.hpp"
+#include "detector/ingest/source.hpp"
+#include "detector/ingest/text.hpp"
+#include "runtime/descriptor.hpp"
+
+namespace tallycast::ingest {
+namespace {
+
+/// The kernel lowers it to net.core.rmem_max.
+constexpr int kSocketBufferBytes = 4 << 20;
+/// More than the socket's buffer holds, so no backlog outlasts a pull. It stops a flood from holding the thread.
+constexpr unsigned kMaxDatagramsPerPull = 16'384;
+
+using AddressInfo = std::unique_ptr<addrinfo, decltype(&freeaddrinfo)>;
+
+AddressInfo parse_listen_address(const std::string& text) {
+  const std::size_t colon = std::min(text.rfind(':'), text.size());
+  std::string host = text.substr(0, colon);
+  const bool bracketed = host.starts_with('[') && host.ends_with(']');
+  if (bracketed) {
+    host = host.substr(1, host.size() - 2);
+  }
+  const unsigned port = parse_number(text.substr(std::min(colon + 1, text.size()))).value_or(0);
+  const addrinfo hints{.ai_flags = AI_NUMERICHOST | AI_NUMERICSERV,
+                       .ai_family = bracketed ? AF_INET6 : AF_INET,
+                       .ai_socktype = SOCK_DGRAM};
+  addrinfo* found = nullptr;
+  if (port == 0 || port > 0xFFFF || getaddrinfo(host.c_str(), std::to_string(port).c_str(), &hints, &found) != 0) {
+    throw Error(
+        fmt::format("cannot listen for sFlow on {}: expected a numeric address and a port, such as "
+                    "192.0.2.1:6343 or [2001:db8::1]:6343",
+                    quote(text)));
+  }
+  return {found, &freeaddrinfo};
+}
+
+/// An IPv6 socket shows IPv4 senders as mapped addresses, and those are turned back.
+Address address_of(const sockaddr_in6& sender) {
+  if (sender.sin6_family == AF_INET) {
+    sockaddr_in ipv4{};
+    std::memcpy(&ipv4, &sender, sizeof ipv4);
+    return Address::ipv4(ntohl(ipv4.sin_addr.s_addr));
+  }
+  const Bytes bytes(sender.sin6_addr.s6_addr);
+  return IN6_IS_ADDR_V4MAPPED(&sender.sin6_addr) ? ipv4_at(bytes, 12) : ipv6_at(bytes, 0);
+}
+
+class SflowSource final : public Source {
+ public:
+  SflowSource(const SflowOptions& options, const addrinfo& local)
+      : socket_(::socket(local.ai_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)),
+        exporters_(options.exporters) {
+    if (socket_.fd() < 0 ||
+        ::setsockopt(socket_.fd(), SOL_SOCKET, SO_RCVBUF, &kSocketBufferBytes, sizeof kSocketBufferBytes) != 0 ||
+        ::bind(socket_.fd(), local.ai_addr, local.ai_addrlen) != 0) {
+      throw Error(fmt::format("cannot listen for sFlow on {}: {}", options.listen, last_system_error()));
+    }
+    if (exporters_.empty()) {
+      exporters_ = {Prefix::parse("127.0.0.0/8"), Prefix::parse("::1")};
+    }
+  }
+
+  void pull(Time /*now*/, Tally& tally) override {
+    const bool is_backlog = !std::exchange(started_, true);
+    for (unsigned taken = 0; taken < kMaxDatagramsPerPull; ++taken) {
+      sockaddr_in6 sender{};
+      socklen_t sender_size = sizeof sender;
+      const ssize_t size = ::recvfrom(socket_.fd(), buffer_.data(), buffer_.size(), 0,
+                                      reinterpret_cast<sockaddr*>(&sender), &sender_size);
+      if (size < 0) {
+        break;
+      }
+      if (is_backlog) {
+        ++tally.counters().skipped;
+      } else {
+        take(Bytes(buffer_).first(static_cast<std::size_t>(size)), address_of(sender), tally);
+      }
+    }
+    (is_backlog ? tally.counters().skipped : tally.counters().dropped) += new_drops();
+    tally.flush();
+  }
+
+  /// Anyone can send to the port, so strangers are a problem only while no exporter has been heard.
+  [[nodiscard]] std::string problem() const override {
+    if (heard_exporter_ || !last_refused_) {
+      return {};
+    }
+    return fmt::format("sFlow from {} is refused. If that is your exporter, add it to the list of exporters.",
+                       last_refused_->to_string());
+  }
+
+ private:
+  void take(Bytes datagram, const Address& sender, Tally& tally) {
+    if (std::ranges::none_of(exporters_, [&](const Prefix& exporter) { return exporter.contains(sender); })) {
+      ++tally.counters().refused;
+      last_refused_ = sender;
+      return;
+    }
+    heard_exporter_ = true;
+    if (!parse_sflow(datagram, [&tally](const Packet& packet, std::uint32_t rate) { tally.count(packet, rate); })) {
+      ++tally.counters().malformed;
+    }
+  }
+
+  std::uint32_t new_drops() {
+    std::array<std::uint32_t, SK_MEMINFO_VARS> info{};
+    socklen_t size = sizeof info;
+    if (::getsockopt(socket_.fd(), SOL_SOCKET, SO_MEMINFO, info.data(), &size) != 0) {
+      return 0;
+    }
+    return info[SK_MEMINFO_DROPS] - std::exchange(drops_, info[SK_MEMINFO_DROPS]);
+  }
+
+  Descriptor socket_;
+  std::vector<Prefix> exporters_;
+  bool started_ = false;
+  bool heard_exporter_ = false;
+  std::optional<Address> last_refused_;
+  std::uint32_t drops_ = 0;
+  std::array<std::uint8_t, 65'536> buffer_{};
+};
+
+}  // namespace
+
+std::unique_ptr<Source> open_sflow(const SflowOptions& options) {
+  return std::make_unique<SflowSource>(options, *parse_listen_address(options.listen));
+}
+
+}  // namespace tallycast::ingest

@@ -1,0 +1,61 @@
+#include "detector/ingest/tally.hpp"
+
+#include <utility>
+
+namespace tallycast::ingest {
+
+std::vector<Metric> TrafficCounters::metrics() const {
+  return {
+      {"traffic_matched", "Frames and sFlow samples that were counted for a prefix.", true, matched},
+      {"traffic_unmatched", "Frames and sFlow samples whose destination is in no tracked prefix.", true, unmatched},
+      {"traffic_unmatched_bytes", "IP bytes to no tracked prefix, scaled by the sampling rate.", true, unmatched_bytes},
+      {"traffic_not_ip", "Frames and sFlow samples that carry no IP.", true, not_ip},
+      {"traffic_malformed", "Frames, sFlow samples and sFlow datagrams that could not be read.", true, malformed},
+      {"traffic_dropped", "Frames and sFlow datagrams that the kernel or the interface lost.", true, dropped},
+      {"traffic_skipped", "Frames and sFlow datagrams from before the replica could publish.", true, skipped},
+      {"traffic_refused", "sFlow datagrams from an address that is not a listed exporter.", true, refused},
+  };
+}
+
+Tally::Tally(Matcher matcher, Adder& traffic) : matcher_(std::move(matcher)), traffic_(&traffic) {}
+
+void Tally::count(const Packet& packet, std::uint32_t rate) {
+  if (packet.kind != Packet::Kind::kIp) [[unlikely]] {
+    ++(packet.kind == Packet::Kind::kNotIp ? counters_.not_ip : counters_.malformed);
+    return;
+  }
+  Batch& batch = batches_[raw(packet.destination.family)];
+  batch.addresses[batch.size] = packet.destination;
+  batch.counts[batch.size] = {std::uint64_t{packet.ip_bytes} * rate, rate};
+  if (++batch.size == Matcher::kBatch) {
+    flush(batch);
+  }
+}
+
+void Tally::flush() {
+  for (Batch& batch : batches_) {
+    flush(batch);
+  }
+}
+
+void Tally::flush(Batch& batch) {
+  const std::size_t size = std::exchange(batch.size, 0);
+  std::array<Key, Matcher::kBatch> keys;
+  matcher_.match(std::span(batch.addresses).first(size), keys);
+  for (std::size_t i = 0; i < size; ++i) {
+    // The adder refuses kNoKey.
+    if (traffic_->add(keys[i], batch.counts[i])) {
+      ++counters_.matched;
+    } else {
+      ++counters_.unmatched;
+      counters_.unmatched_bytes += batch.counts[i].bytes;
+    }
+  }
+}
+
+Matcher Tally::replace(Matcher matcher) {
+  flush();
+  return std::exchange(matcher_, std::move(matcher));
+}
+
+}  // namespace tallycast::ingest

@@ -1,0 +1,66 @@
+// The packet path: from a parsed packet to a key's counters.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "detector/ingest/matcher.hpp"
+#include "detector/ingest/packet.hpp"
+#include "tallycast/adder.hpp"
+#include "tallycast/node.hpp"
+
+namespace tallycast::ingest {
+
+/// What became of the input. Each field counts frames or sFlow samples, unscaled, unless it says otherwise.
+struct TrafficCounters {
+  std::uint64_t matched = 0;
+  std::uint64_t unmatched = 0;
+  /// IP bytes, scaled by the sampling rate.
+  std::uint64_t unmatched_bytes = 0;
+  std::uint64_t not_ip = 0;
+  /// Also sFlow datagrams that cannot be read, and a capture file's damaged end.
+  std::uint64_t malformed = 0;
+  /// Frames or sFlow datagrams that the kernel lost because its buffer was full.
+  std::uint64_t dropped = 0;
+  /// Frames or sFlow datagrams from before the source's first pull.
+  std::uint64_t skipped = 0;
+  /// sFlow datagrams from an address that is not a listed exporter.
+  std::uint64_t refused = 0;
+
+  /// Named "traffic_matched" and so on.
+  [[nodiscard]] std::vector<Metric> metrics() const;
+};
+
+/// Credits packets to the longest prefix of their destination. For one thread at a time; any number of sources
+/// may share it. It takes no lock, allocates nothing and makes no system call.
+class Tally {
+ public:
+  Tally(Matcher matcher, Adder& traffic);
+
+  /// Counts one packet that stands for `rate` of them. It reaches the adder by the next flush().
+  void count(const Packet& packet, std::uint32_t rate = 1);
+  void flush();
+  /// Later packets use `matcher`. Returns the old one, so that the caller can free it off the packet thread.
+  Matcher replace(Matcher matcher);
+
+  [[nodiscard]] TrafficCounters& counters() { return counters_; }
+  [[nodiscard]] const TrafficCounters& counters() const { return counters_; }
+
+ private:
+  struct Batch {
+    std::size_t size = 0;
+    std::array<Address, Matcher::kBatch> addresses;
+    std::array<Counts, Matcher::kBatch> counts;
+  };
+  void flush(Batch& batch);
+
+  Matcher matcher_;
+  Adder* traffic_;
+  /// One for each family.
+  std::array<Batch, 2> batches_;
+  TrafficCounters counters_;
+};
+
+}  // namespace tallycast::ingest

@@ -1,0 +1,118 @@
+#include "detector/service/counts_api.hpp"
+
+#include <absl/cleanup/cleanup.h>
+#include <fmt/format.h>
+
+#include "detector/service/counts_request.hpp"
+#include "detector/service/http_server.hpp"
+#include "detector/service/node_report.hpp"
+
+namespace tallycast::service {
+namespace {
+
+constexpr auto kSaveLimit = std::chrono::seconds(2);
+/// So that publishes that wait out an outage leave connections for other calls.
+constexpr unsigned kMaxWaitingPublishes = kMaxConnections / 2;
+
+Response acknowledge(const PublishResult& result) {
+  if (result.outcome == Outcome::kRefused) {
+    return Response::error(http_status::kUnavailable,
+                           "refused, and never applied: the replica is starting or stopping, or cannot save updates");
+  }
+  if (result.outcome == Outcome::kUnknown) {
+    return Response::error(http_status::kTimedOut, "the replica stopped first; the outcome is unknown");
+  }
+  Json acks = Json::array();
+  for (const Ack& ack : result.acks) {
+    acks.push_back({{"topic", raw(ack.topic)},
+                    {"epoch", fmt::format("{:016x}", raw(ack.epoch))},
+                    {"sequence", raw(ack.sequence)}});
+  }
+  return Response::json({{"acks", std::move(acks)}});
+}
+
+/// Each prefix is spelt as the client spelt it.
+Json totals_json(const std::vector<std::string_view>& prefixes, const std::vector<Counts>& totals) {
+  Json list = Json::array();
+  for (std::size_t i = 0; i < totals.size(); ++i) {
+    list.push_back({{"prefix", prefixes[i]}, {"bytes", totals[i].bytes}, {"packets", totals[i].packets}});
+  }
+  return list;
+}
+
+}  // namespace
+
+Freshness aged(Freshness freshness, Duration elapsed, Duration bound) {
+  if (freshness.age) {
+    *freshness.age += elapsed;
+  }
+  freshness.fresh = freshness.fresh && freshness.age && *freshness.age <= bound;
+  return freshness;
+}
+
+HttpError not_caught_up() { return {http_status::kUnavailable, "the replica has not caught up yet"}; }
+
+Key CountsApi::key_of(const ingest::PrefixTable& table, const ingest::Prefix& prefix) const {
+  const std::optional<Key> key = table.find(prefix);
+  if (!key) {
+    const std::optional<Key> match = table.longest_match(prefix.address());
+    throw HttpError(http_status::kNotFound,
+                    fmt::format("{} is not tracked{}", prefix.to_string(),
+                                match ? "; its first address counts for " + table.prefix_of(*match)->to_string() : ""));
+  }
+  if (!traffic_.subscribed(*key)) {
+    throw HttpError(http_status::kNotFound, fmt::format("{} is in topic {}, to which this replica does not subscribe",
+                                                        prefix.to_string(), raw(traffic_.topic_of(*key))));
+  }
+  return *key;
+}
+
+Response CountsApi::publish(const Request& request) {
+  request.allow_only({});
+  const std::vector<PrefixCounts> counts = parse_publish(request.body);
+  const auto table = tables_();
+  std::vector<Entry> entries;
+  for (const PrefixCounts& item : counts) {
+    entries.push_back({key_of(*table, item.prefix), item.counts});
+    if (table->retired(entries.back().key)) {
+      throw HttpError(http_status::kNotFound, fmt::format("{} has been retired", item.prefix.to_string()));
+    }
+  }
+  const absl::Cleanup leave = [this] { --waiting_; };
+  if (++waiting_ > kMaxWaitingPublishes) {
+    throw HttpError(http_status::kUnavailable,
+                    fmt::format("refused, and never applied: {} publishes are already waiting", kMaxWaitingPublishes));
+  }
+  std::future<PublishResult> result = traffic_.publish(entries);
+  if (result.wait_for(kSaveLimit) != std::future_status::ready) {
+    throw HttpError(http_status::kTimedOut, "not saved within 2 s; it may still be, so a retry could count it twice");
+  }
+  return acknowledge(result.get());
+}
+
+Response CountsApi::totals(const Request& request) const {
+  const TotalsRequest asked = parse_totals(request);
+  const auto table = tables_();
+  std::vector<Key> keys;
+  keys.reserve(asked.prefixes.size());
+  for (const ingest::Prefix& prefix : asked.prefixes) {
+    keys.push_back(key_of(*table, prefix));
+  }
+  // Taken before the read, so that a pause at any point can only overstate the age.
+  const Time before = Clock::now();
+  const std::optional<Reading> reading = traffic_.read(keys);
+  if (!reading) {
+    throw not_caught_up();
+  }
+  // The long part of the answer is written first, so that the age includes the time that it takes.
+  const std::string totals = to_text(totals_json(request.values("prefix"), reading->even_if_stale()));
+  const Freshness freshness = aged(reading->freshness(), Clock::now() - before, freshness_bound_);
+  Json head = to_json(freshness);
+  if (asked.require_fresh && !freshness.fresh) {
+    head["error"] = "the totals are stale";
+    return Response::json(head, http_status::kUnavailable);
+  }
+  return {http_status::kOk, with_field(head, "totals", totals)};
+}
+
+}  // namespace tallycast::service

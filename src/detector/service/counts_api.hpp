@@ -1,0 +1,40 @@
+// The calls /v1/publish and /v1/totals.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+
+#include "detector/ingest/prefix_table.hpp"
+#include "detector/service/http.hpp"
+#include "tallycast/replica.hpp"
+
+namespace tallycast::service {
+
+/// `freshness` as it stands `elapsed` after it was proved.
+Freshness aged(Freshness freshness, Duration elapsed, Duration bound);
+
+class CountsApi {
+ public:
+  /// Gives the current table, or throws HttpError while there is none.
+  using Tables = std::function<std::shared_ptr<const ingest::PrefixTable>()>;
+
+  CountsApi(Variable traffic, Duration freshness_bound, Tables tables)
+      : traffic_(traffic), freshness_bound_(freshness_bound), tables_(std::move(tables)) {}
+
+  Response publish(const Request& request);
+  [[nodiscard]] Response totals(const Request& request) const;
+
+ private:
+  [[nodiscard]] Key key_of(const ingest::PrefixTable& table, const ingest::Prefix& prefix) const;
+
+  Variable traffic_;
+  Duration freshness_bound_;
+  Tables tables_;
+  std::atomic<unsigned> waiting_ = 0;
+};
+
+/// The answer to a call that needs totals before there are any.
+HttpError not_caught_up();
+
+}  // namespace tallycast::service

@@ -1,0 +1,93 @@
+#include "detector/service/counts_request.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "detector/ingest/text.hpp"
+
+namespace tallycast::service {
+namespace {
+
+/// Not the ordered kind, which takes quadratic time over an object with very many fields.
+using Body = nlohmann::json;
+
+[[noreturn]] void malformed(const std::string& cause) { throw HttpError(http_status::kMalformed, cause); }
+
+ingest::Prefix parse_prefix(std::string_view text) {
+  try {
+    return ingest::Prefix::parse(text);
+  } catch (const Error& error) {
+    malformed(error.what());
+  }
+}
+
+Body parse_body(std::string_view text) {
+  try {
+    return Body::parse(text);
+  } catch (const Body::exception& error) {
+    // The message quotes the text that was being read, which may be most of the body.
+    malformed(fmt::format("the body is not JSON: {:.200}", error.what()));
+  }
+}
+
+void expect_fields(const Body& object, std::initializer_list<std::string_view> names, std::string_view where) {
+  if (!object.is_object() || object.size() != names.size() ||
+      !std::ranges::all_of(names, [&](std::string_view name) { return object.contains(name); })) {
+    malformed(fmt::format("{} must be an object with exactly these fields: {}", where, fmt::join(names, ", ")));
+  }
+}
+
+std::uint64_t whole_number(const Body& item, std::string_view name, std::string_view where) {
+  const Body& value = item.at(name);
+  if (!value.is_number_unsigned()) {
+    malformed(fmt::format("{}.{} must be a whole number from 0 to 2^64 - 1, with no point or exponent", where, name));
+  }
+  return value.get<std::uint64_t>();
+}
+
+PrefixCounts parse_item(const Body& item, std::string_view where) {
+  expect_fields(item, {"prefix", "bytes", "packets"}, where);
+  if (!item.at("prefix").is_string()) {
+    malformed(fmt::format("{}.prefix must be a string", where));
+  }
+  return {parse_prefix(item.at("prefix").get_ref<const std::string&>()),
+          {whole_number(item, "bytes", where), whole_number(item, "packets", where)}};
+}
+
+}  // namespace
+
+std::vector<PrefixCounts> parse_publish(std::string_view body) {
+  const Body top = parse_body(body);
+  expect_fields(top, {"counts"}, "the body");
+  const Body& items = top.at("counts");
+  if (!items.is_array() || items.empty() || items.size() > kMaxCountsInPublish) {
+    malformed(fmt::format("counts must be a list of 1 to {} items", kMaxCountsInPublish));
+  }
+  std::vector<PrefixCounts> counts;
+  counts.reserve(items.size());
+  for (const Body& item : items) {
+    counts.push_back(parse_item(item, fmt::format("counts[{}]", counts.size())));
+  }
+  return counts;
+}
+
+TotalsRequest parse_totals(const Request& request) {
+  request.allow_only({"prefix", "require"});
+  TotalsRequest totals;
+  for (const std::string_view value : request.values("require")) {
+    if (value != "fresh") {
+      malformed(fmt::format("require takes only \"fresh\", not {}", ingest::quote(value)));
+    }
+    totals.require_fresh = true;
+  }
+  const std::vector<std::string_view> texts = request.values("prefix");
+  if (texts.empty() || texts.size() > kMaxPrefixesInRead) {
+    malformed(fmt::format("name 1 to {} prefixes, each as prefix=CIDR", kMaxPrefixesInRead));
+  }
+  std::ranges::transform(texts, std::back_inserter(totals.prefixes), parse_prefix);
+  return totals;
+}
+
+}  // namespace tallycast::service

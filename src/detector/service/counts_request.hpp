@@ -1,0 +1,33 @@
+// What clients send to name prefixes and counts. Everything here throws HttpError for a bad request.
+#pragma once
+
+#include <cstddef>
+#include <string_view>
+#include <vector>
+
+#include "detector/ingest/prefix.hpp"
+#include "detector/service/http.hpp"
+#include "tallycast/types.hpp"
+
+namespace tallycast::service {
+
+inline constexpr std::size_t kMaxPrefixesInRead = 1000;
+inline constexpr std::size_t kMaxCountsInPublish = 10'000;
+
+struct PrefixCounts {
+  ingest::Prefix prefix;
+  Counts counts;
+};
+
+/// The body of /v1/publish.
+std::vector<PrefixCounts> parse_publish(std::string_view body);
+
+struct TotalsRequest {
+  std::vector<ingest::Prefix> prefixes;
+  bool require_fresh = false;
+};
+
+/// The query of /v1/totals.
+TotalsRequest parse_totals(const Request& request);
+
+}  // namespace tallycast::service

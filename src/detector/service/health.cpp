@@ -1,0 +1,140 @@
+#include "detector/service/health.hpp"
+
+#include <absl/strings/match.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+namespace tallycast::service {
+namespace {
+
+using Problems = std::vector<std::string>;
+using Group = std::vector<NodeName>;
+
+/// As "replica 1, replica 2 and 7 more".
+std::string list(const Group& nodes) {
+  constexpr std::size_t kNamed = 4;
+  std::vector<std::string> names;
+  for (const NodeName node : std::span(nodes).first(std::min(kNamed, nodes.size()))) {
+    names.push_back(node.to_string());
+  }
+  const std::string rest = nodes.size() > kNamed ? fmt::format(" and {} more", nodes.size() - kNamed) : "";
+  return fmt::format("{}{}", fmt::join(names, ", "), rest);
+}
+
+std::string_view consequence(Role role, std::size_t down, std::size_t all) {
+  switch (role) {
+    case Role::kSwitch:
+    case Role::kLeaf:
+      return down < all ? "Traffic takes another path."
+                        : "With none left, nothing new is saved, answers are stale and counts carry forward.";
+    case Role::kWitness:
+      return down == 1 ? "Updates are still saved, but restart no other witness until it is back. If its host or disk "
+                         "is lost, an empty data folder will do."
+                       : "Nothing is saved and answers are stale until all three run.";
+    case Role::kReplica:
+      break;
+  }
+  return "Traffic that arrives there is not counted meanwhile. The totals that were saved are safe.";
+}
+
+std::string_view state_of(const Answer& answer) {
+  if (!answer.ok()) {
+    return answer.status == 0 ? "down" : "refusing";
+  }
+  if (answer.body.value("failed", false)) {
+    return "failed";
+  }
+  return answer.body.value("ready", false) ? "ready" : "starting";
+}
+
+/// Sorts the nodes by what is wrong with them, so that one cause gives one line however many nodes share it.
+class Findings {
+ public:
+  void add(NodeName node, const Answer& answer) {
+    const std::string_view state = state_of(answer);
+    const Json& status = answer.body;
+    if (state == "down") {
+      down_[node.role].push_back(node);
+    } else if (state == "refusing") {
+      note(node, fmt::format("The call was refused ({}). Give every host the same API token.", answer.error()));
+    } else if (status.contains("problems") && !status["problems"].empty()) {
+      for (const Json& problem : status["problems"]) {
+        note(node, problem.get<std::string>());
+      }
+    } else if (state == "starting") {
+      note(node, "Not caught up yet. If this lasts, check that UDP passes between it and the other nodes.");
+    } else if (!status.value("fresh", true)) {
+      note(node, "Totals are stale. If this lasts, check the switches, the witnesses and the round trips to them.");
+    }
+    if (state == "ready" && status.contains("prefix_changes")) {
+      prefix_changes_[status["prefix_changes"].get<std::size_t>()].push_back(node);
+    }
+  }
+
+  [[nodiscard]] Problems problems(const Cluster& cluster) const {
+    Problems problems;
+    for (const auto& [role, nodes] : down_) {
+      problems.push_back(fmt::format("{}: No answer. {} To start it: tallycast {} --cluster FILE --id {}", list(nodes),
+                                     consequence(role, nodes.size(), cluster.nodes(role).size()), name_of(role),
+                                     nodes.front().id));
+    }
+    for (const auto& [text, nodes] : notes_) {
+      if (!repeats_a_down_node(text)) {
+        problems.push_back(fmt::format("{}: {}", list(nodes), text));
+      }
+    }
+    for (const auto& [count, nodes] : prefix_changes_) {
+      if (const std::size_t most = prefix_changes_.rbegin()->first; count < most) {
+        problems.push_back(
+            fmt::format("{}: {} of {} prefix changes loaded. Copy the change file there and run tallycast reload.",
+                        list(nodes), count, most));
+      }
+    }
+    return problems;
+  }
+
+ private:
+  /// Nodes complain of a switch or witness that is down. That is news only when it seems well from here.
+  [[nodiscard]] bool repeats_a_down_node(const std::string& text) const {
+    return std::ranges::any_of(down_, [&](const auto& down) {
+      return std::ranges::any_of(down.second, [&](NodeName node) {
+        return absl::StartsWithIgnoreCase(text, node.to_string() + " does not answer");
+      });
+    });
+  }
+
+  void note(NodeName node, const std::string& text) { notes_[text].push_back(node); }
+
+  std::map<Role, Group> down_;
+  std::map<std::string, Group> notes_;
+  std::map<std::size_t, Group> prefix_changes_;
+};
+
+}  // namespace
+
+Json diagnose(const Cluster& cluster, std::span<const NodeName> nodes, std::span<const Answer> answers) {
+  Findings findings;
+  Json rows = Json::array();
+  bool all_ready = true;
+  for (std::size_t i = 0; i < nodes.size(); ++i) {
+    findings.add(nodes[i], answers[i]);
+    all_ready = all_ready && state_of(answers[i]) == "ready";
+    Json row = {{"role", name_of(nodes[i].role)},
+                {"id", nodes[i].id},
+                {"address", nodes[i].in(cluster).address},
+                {"state", state_of(answers[i])}};
+    row.update(answers[i].body);
+    row.erase("metrics");
+    rows.push_back(std::move(row));
+  }
+  return {{"all_ready", all_ready}, {"problems", findings.problems(cluster)}, {"nodes", std::move(rows)}};
+}
+
+Json survey(const Client& client) {
+  const Group nodes = names_of(client.cluster());
+  return diagnose(client.cluster(), nodes, client.ask_all(nodes, {.path = "/v1/status"}));
+}
+
+}  // namespace tallycast::service

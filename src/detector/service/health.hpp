@@ -1,0 +1,16 @@
+// The state of a whole cluster, gathered from its nodes, with what to do about it.
+#pragma once
+
+#include <span>
+
+#include "detector/service/http_client.hpp"
+
+namespace tallycast::service {
+
+/// The answer of /v1/cluster, from each node's answer to /v1/status.
+Json diagnose(const Cluster& cluster, std::span<const NodeName> nodes, std::span<const Answer> answers);
+
+/// Asks every node, and diagnoses.
+Json survey(const Client& client);
+
+}  // namespace tallycast::service

@@ -1,0 +1,34 @@
+#include "detector/service/http.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "detector/ingest/text.hpp"
+#include "detector/service/json.hpp"
+
+namespace tallycast::service {
+
+std::vector<std::string_view> Request::values(std::string_view name) const {
+  std::vector<std::string_view> found;
+  for (const auto& [key, value] : query) {
+    if (key == name) {
+      found.emplace_back(value);
+    }
+  }
+  return found;
+}
+
+void Request::allow_only(std::initializer_list<std::string_view> names) const {
+  for (const auto& [key, value] : query) {
+    if (!key.empty() && std::ranges::find(names, key) == names.end()) {
+      throw HttpError(http_status::kMalformed, fmt::format("unknown parameter {}", ingest::quote(key)));
+    }
+  }
+}
+
+Response Response::json(const Json& value, unsigned status) { return {status, to_text(value) + "\n"}; }
+
+Response Response::error(unsigned status, std::string_view cause) { return json({{"error", cause}}, status); }
+
+}  // namespace tallycast::service

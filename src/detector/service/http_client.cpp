@@ -1,0 +1,93 @@
+#include "detector/service/http_client.hpp"
+
+#include <fmt/format.h>
+#include <httplib.h>
+
+#include <atomic>
+#include <future>
+
+#include "detector/service/address.hpp"
+#include "runtime/cluster_file.hpp"
+
+namespace tallycast::service {
+namespace {
+
+constexpr std::size_t kCallsAtOnce = 64;
+
+Answer failure(unsigned status, std::string_view cause) { return {status, {{"error", cause}}}; }
+
+}  // namespace
+
+std::string NodeName::to_string() const { return fmt::format("{} {}", name_of(role), id); }
+
+const NodeSpec& NodeName::in(const Cluster& cluster) const {
+  const std::vector<NodeSpec>& nodes = cluster.nodes(role);
+  if (id >= nodes.size()) {
+    throw Error(fmt::format("there is no {}: the cluster file has {} of that role, numbered from 0", to_string(),
+                            nodes.size()));
+  }
+  return nodes[id];
+}
+
+std::vector<NodeName> names_of(const Cluster& cluster, Role role) {
+  std::vector<NodeName> names;
+  names.reserve(cluster.nodes(role).size());
+  for (std::size_t id = 0; id < cluster.nodes(role).size(); ++id) {
+    names.push_back({role, static_cast<std::uint16_t>(id)});
+  }
+  return names;
+}
+
+std::vector<NodeName> names_of(const Cluster& cluster) {
+  std::vector<NodeName> names;
+  for (const Role role : kAllRoles) {
+    std::ranges::copy(names_of(cluster, role), std::back_inserter(names));
+  }
+  return names;
+}
+
+Answer Client::ask(NodeName node, const Call& call) const {
+  const std::string& address = node.in(*cluster_).http;
+  if (address.empty()) {
+    return failure(0, "it has no http address in the cluster file");
+  }
+  const HostPort server = HostPort::parse(address);
+  httplib::Client client(server.host, server.port);
+  client.set_connection_timeout(call.timeout);
+  client.set_read_timeout(call.timeout);
+  client.set_write_timeout(call.timeout);
+  client.set_tcp_nodelay(true);
+  client.set_bearer_token_auth(token_);
+  const httplib::Result result =
+      call.method == Method::kPost
+          ? client.Post(call.path, call.body, "application/json")
+          : client.Get(call.path, httplib::Params(call.query.begin(), call.query.end()), httplib::Headers());
+  if (!result) {
+    const bool connected = result.error() == httplib::Error::Read || result.error() == httplib::Error::Write;
+    return failure(0, fmt::format("{} {}", connected ? "no answer from" : "cannot connect to", address));
+  }
+  Json body = Json::parse(result->body, nullptr, false);
+  if (!body.is_object()) {
+    return failure(http_status::kInternal, fmt::format("{} answered {} without JSON", address, result->status));
+  }
+  return {static_cast<unsigned>(result->status), std::move(body)};
+}
+
+std::vector<Answer> Client::ask_all(std::span<const NodeName> nodes, const Call& call) const {
+  std::vector<Answer> answers(nodes.size());
+  std::atomic<std::size_t> next = 0;
+  std::vector<std::future<void>> workers(std::min(nodes.size(), kCallsAtOnce));
+  for (std::future<void>& worker : workers) {
+    worker = std::async(std::launch::async, [&] {
+      for (std::size_t i = next++; i < nodes.size(); i = next++) {
+        answers[i] = ask(nodes[i], call);
+      }
+    });
+  }
+  for (std::future<void>& worker : workers) {
+    worker.get();
+  }
+  return answers;
+}
+
+}  // namespace tallycast::service

@@ -1,0 +1,206 @@
+#include "detector/service/http_server.hpp"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+#include <microhttpd.h>
+#include <netinet/tcp.h>
+#include <openssl/crypto.h>
+#include <unistd.h>
+
+#include <condition_variable>
+#include <mutex>
+
+#include "detector/ingest/text.hpp"
+#include "detector/service/address.hpp"
+#include "tallycast/types.hpp"
+
+namespace tallycast::service {
+namespace {
+
+/// Holds a request line and its headers. A thousand escaped IPv6 prefixes take 70 KiB, and 56 KiB more once parsed.
+constexpr std::size_t kConnectionMemory = std::size_t{256} << 10U;
+constexpr unsigned kIdleSeconds = 60;
+constexpr auto kDrainLimit = std::chrono::seconds(1);
+
+/// One request, from its headers to the end of its answer.
+struct Exchange {
+  const Route* route = nullptr;
+  std::optional<Response> refusal;
+  Request request;
+};
+
+/// Without SO_REUSEPORT, so that a second process on the port fails instead of taking half of the calls.
+int listen_on(std::string_view text) {
+  const sockaddr_in address = HostPort::parse(text).socket_address();
+  const int socket = ::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0);
+  const int on = 1;
+  if (socket < 0 || ::setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on) != 0 ||
+      ::setsockopt(socket, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on) != 0 ||
+      ::bind(socket, reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 ||
+      ::listen(socket, kMaxConnections) != 0) {
+    const std::string cause = ingest::last_system_error();
+    ::close(socket);
+    throw Error(fmt::format("cannot serve HTTP on {}: {}", text, cause));
+  }
+  return socket;
+}
+
+absl::string_view header(MHD_Connection* connection, const char* name) {
+  return absl::NullSafeStringView(MHD_lookup_connection_value(connection, MHD_HEADER_KIND, name));
+}
+
+std::uint64_t declared_length(MHD_Connection* connection) {
+  std::uint64_t length = 0;
+  return absl::SimpleAtoi(header(connection, "Content-Length"), &length) ? length : 0;
+}
+
+Query query_of(MHD_Connection* connection) {
+  const auto collect = [](void* query, MHD_ValueKind /*kind*/, const char* key, std::size_t key_size, const char* value,
+                          std::size_t value_size) {
+    static_cast<Query*>(query)->emplace_back(std::string_view(key, key_size), std::string_view(value, value_size));
+    return MHD_YES;
+  };
+  Query query;
+  MHD_get_connection_values_n(connection, MHD_GET_ARGUMENT_KIND, collect, &query);
+  return query;
+}
+
+Response too_large() {
+  return Response::error(http_status::kTooLarge, fmt::format("the body is over the limit of {} bytes", kMaxBodyBytes));
+}
+
+Response answer(const Exchange& call) {
+  try {
+    return call.refusal ? *call.refusal : call.route->handle(call.request);
+  } catch (const HttpError& error) {
+    return Response::error(error.status(), error.what());
+  } catch (const std::exception& error) {
+    return Response::error(http_status::kInternal, error.what());
+  }
+}
+
+MHD_Result send(MHD_Connection* connection, Response response) {
+  const std::unique_ptr<MHD_Response, void (*)(MHD_Response*)> out(
+      MHD_create_response_from_buffer(response.body.size(), response.body.data(), MHD_RESPMEM_MUST_COPY),
+      &MHD_destroy_response);
+  MHD_add_response_header(out.get(), "Content-Type", response.content_type.c_str());
+  MHD_add_response_header(out.get(), "Cache-Control", "no-store");
+  MHD_add_response_header(out.get(), "X-Content-Type-Options", "nosniff");
+  if (response.content_type.starts_with("text/html")) {
+    MHD_add_response_header(out.get(), "Content-Security-Policy",
+                            "default-src 'self'; img-src data:; frame-ancestors 'none'; form-action 'none'");
+  }
+  if (response.status == http_status::kUnauthorized) {
+    MHD_add_response_header(out.get(), "WWW-Authenticate", "Bearer");
+  }
+  return MHD_queue_response(connection, response.status, out.get());
+}
+
+}  // namespace
+
+class HttpServer::Daemon {
+ public:
+  Daemon(std::string_view address, std::string token, Routes routes)
+      : token_(std::move(token)),
+        routes_(std::move(routes)),
+        daemon_(MHD_start_daemon(MHD_USE_THREAD_PER_CONNECTION | MHD_USE_POLL_INTERNAL_THREAD | MHD_USE_ITC, 0, nullptr,
+                                 nullptr, &on_data, this,                                //
+                                 MHD_OPTION_LISTEN_SOCKET, listen_on(address),           //
+                                 MHD_OPTION_CONNECTION_LIMIT, kMaxConnections,           //
+                                 MHD_OPTION_CONNECTION_TIMEOUT, kIdleSeconds,            //
+                                 MHD_OPTION_CONNECTION_MEMORY_LIMIT, kConnectionMemory,  //
+                                 MHD_OPTION_NOTIFY_COMPLETED, &on_end, this, MHD_OPTION_END),
+                &MHD_stop_daemon) {
+    if (!daemon_) {
+      throw Error(fmt::format("cannot start the HTTP server on {}", address));
+    }
+  }
+
+  void drain() {
+    std::unique_lock lock(mutex_);
+    idle_.wait_for(lock, kDrainLimit, [this] { return calls_ == 0; });
+  }
+
+ private:
+  /// Called once with the headers, once for each part of the body, and once more at its end.
+  static MHD_Result on_data(void* self, MHD_Connection* connection, const char* path, const char* method,
+                            const char* /*version*/, const char* part, std::size_t* part_size, void** state) noexcept {
+    auto* call = static_cast<Exchange*>(*state);
+    if (call == nullptr) {
+      *state = static_cast<Daemon*>(self)->begin(connection, path, method).release();
+      // A small body is read even after a refusal, so that the connection stays usable. So is one a little over the
+      // limit, because a client that is still sending would see a reset instead of the answer.
+      const std::uint64_t length = declared_length(connection);
+      const bool waits_for_leave = !header(connection, "Expect").empty();
+      return length > (waits_for_leave ? 1 : 64) * kMaxBodyBytes ? send(connection, too_large()) : MHD_YES;
+    }
+    if (*part_size == 0) {
+      call->request.query = query_of(connection);
+      return send(connection, answer(*call));
+    }
+    if (!call->refusal && call->request.body.size() + *part_size > kMaxBodyBytes) {
+      call->refusal = too_large();
+    }
+    if (!call->refusal) {
+      call->request.body.append(part, *part_size);
+    }
+    *part_size = 0;
+    return MHD_YES;
+  }
+
+  static void on_end(void* self, MHD_Connection* /*connection*/, void** state, MHD_RequestTerminationCode /*why*/) {
+    if (const std::unique_ptr<Exchange> call{static_cast<Exchange*>(std::exchange(*state, nullptr))}) {
+      static_cast<Daemon*>(self)->count(-1);
+    }
+  }
+
+  std::unique_ptr<Exchange> begin(MHD_Connection* connection, std::string_view path, std::string_view method) {
+    count(+1);
+    auto call = std::make_unique<Exchange>();
+    const auto route = routes_.find(path);
+    if (path.starts_with("/v1/") && !authorized(header(connection, "Authorization"))) {
+      call->refusal = Response::error(http_status::kUnauthorized, "send the API token as Authorization: Bearer TOKEN");
+    } else if (route == routes_.end()) {
+      call->refusal = Response::error(http_status::kNotFound, fmt::format("no call {} here", ingest::quote(path)));
+    } else if (const bool post = route->second.method == Method::kPost;
+               post ? method != "POST" : method != "GET" && method != "HEAD") {
+      call->refusal =
+          Response::error(http_status::kWrongMethod, fmt::format("{} takes {}", path, post ? "POST" : "GET"));
+    } else {
+      call->route = &route->second;
+    }
+    return call;
+  }
+
+  [[nodiscard]] bool authorized(absl::string_view credentials) const {
+    const absl::string_view scheme = "Bearer ";
+    if (!absl::StartsWithIgnoreCase(credentials, scheme)) {
+      return false;
+    }
+    const absl::string_view given = absl::StripAsciiWhitespace(credentials.substr(scheme.size()));
+    return given.size() == token_.size() && CRYPTO_memcmp(given.data(), token_.data(), given.size()) == 0;
+  }
+
+  void count(int change) {
+    const std::scoped_lock lock(mutex_);
+    calls_ += change;
+    idle_.notify_all();
+  }
+
+  std::string token_;
+  Routes routes_;
+  std::mutex mutex_;
+  std::condition_variable idle_;
+  int calls_ = 0;
+  /// Last, because its threads use the rest.
+  std::unique_ptr<MHD_Daemon, void (*)(MHD_Daemon*)> daemon_;
+};
+
+HttpServer::HttpServer(std::string_view address, std::string token, Routes routes)
+    : daemon_(std::make_unique<Daemon>(address, std::move(token), std::move(routes))) {}
+
+HttpServer::~HttpServer() { daemon_->drain(); }
+
+}  // namespace tallycast::service

@@ -1,0 +1,126 @@
+#include "detector/service/rules_file.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "detector/detect/detector.hpp"
+#include "detector/ingest/text.hpp"
+#include "detector/service/prefix_fields.hpp"
+#include "runtime/cluster_file.hpp"
+#include "runtime/cluster_file_section.hpp"
+
+namespace tallycast::service {
+namespace {
+
+constexpr unsigned kVersion = 1;
+constexpr double kBitsInMegabit = 1e6;
+/// One sample at a high sampling rate looks like a flood.
+constexpr unsigned kMinSamplesWithSflow = 3;
+
+std::optional<double> read_bits(Section& section, std::string_view key) {
+  std::optional<double> megabits;
+  section.read(key, megabits);
+  return megabits ? std::optional(*megabits * kBitsInMegabit) : std::nullopt;
+}
+
+void read_detect(Section section, RulesFile& rules) {
+  section.read("window_ms", rules.window);
+  if (rules.window < detect::kMinWindow || rules.window > detect::kMaxWindow) {
+    const auto ms = [](Duration span) { return span / std::chrono::milliseconds(1); };
+    section.fail("window_ms", fmt::format("must be from {} to {}", ms(detect::kMinWindow), ms(detect::kMaxWindow)));
+  }
+  act::Policy& policy = rules.policy;
+  section.read("pps", policy.limit.packets_per_s);
+  policy.limit.bits_per_s = read_bits(section, "mbps").value_or(0);
+  section.read("hold_ms", policy.hold);
+  section.read("min_samples", policy.min_samples);
+  policy.allow = read_prefixes(section, "allow");
+  section.finish();
+}
+
+act::Group read_group(Section& section) {
+  act::Group group;
+  section.require("name", group.name);
+  group.prefixes = read_prefixes(section, "prefixes");
+  section.read("pps", group.packets_per_s);
+  group.bits_per_s = read_bits(section, "mbps");
+  section.read("sum_pps", group.sum_limit.packets_per_s);
+  group.sum_limit.bits_per_s = read_bits(section, "sum_mbps").value_or(0);
+  section.read("hold_ms", group.hold);
+  section.finish();
+  return group;
+}
+
+void read_exabgp(Section section, act::ExabgpConfig& exabgp) {
+  section.read("pipe", exabgp.pipe);
+  section.read("next_hop_v4", exabgp.next_hop_v4);
+  section.read("next_hop_v6", exabgp.next_hop_v6);
+  section.read("communities", exabgp.communities);
+  section.read("shortest_v4", exabgp.shortest_v4);
+  section.read("shortest_v6", exabgp.shortest_v6);
+  section.read("max_announcements", exabgp.max_announcements);
+  section.finish();
+}
+
+void read_actions(Section section, act::ActionConfig& actions) {
+  section.read("json_lines", actions.json_lines);
+  section.read("takeover_ms", actions.takeover);
+  section.read("linger_ms", actions.linger);
+  std::vector<std::uint32_t> actors;
+  section.read("actors", actors);
+  for (const std::uint32_t id : actors) {
+    if (id >= kMaxReplicas) {
+      section.fail("actors", fmt::format("has {}, which is not a replica's id", id));
+    }
+    actions.actors.push_back(static_cast<std::uint16_t>(id));
+  }
+  Section script = section.table("script");
+  script.read("path", actions.script.path);
+  script.read("timeout_ms", actions.script.timeout);
+  script.finish();
+  read_exabgp(section.table("exabgp"), actions.exabgp);
+  section.finish();
+}
+
+}  // namespace
+
+RulesFile RulesFile::load(const Settings& settings) {
+  RulesFile rules{.file = settings.rules_file};
+  const std::string text = read_text_file(rules.file);
+  rules.digest = ingest::sha256_hex({std::as_bytes(std::span(text))});
+  if (std::ranges::any_of(settings.inputs, [](const InputSpec& input) { return input.sflow.has_value(); })) {
+    rules.policy.min_samples = kMinSamplesWithSflow;
+  }
+  Section top = Section::parse(rules.file);
+  top.require_version(kVersion);
+  read_detect(top.table("detect"), rules);
+  for (Section& group : top.tables("group")) {
+    rules.policy.groups.push_back(read_group(group));
+  }
+  read_actions(top.table("actions"), rules.actions);
+  top.finish();
+  naming_file(rules.file, [&] {
+    rules.policy.validate();
+    rules.actions.validate(settings.cluster);
+  });
+  return rules;
+}
+
+std::string RulesFile::text_for(double pps, double mbps, double window_ms) {
+  return fmt::format(
+      "# Limits, groups and actions. `tallycast check` validates changes, and `tallycast reload` applies them.\n"
+      "version = {}\n\n"
+      "[detect]\n"
+      "window_ms = {}\n"
+      "# For each prefix, over the whole network. Zero means no limit.\n"
+      "pps = {}\n"
+      "mbps = {}\n",
+      kVersion, window_ms, pps, mbps);
+}
+
+detect::Rules RulesFile::compile(const ingest::PrefixTable& table) const {
+  return naming_file(file, [&] { return act::compile(policy, table); });
+}
+
+}  // namespace tallycast::service

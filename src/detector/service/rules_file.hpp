@@ -1,0 +1,32 @@
+// The rules file: limits, groups and actions. Unlike the cluster file, it can change while a replica runs.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "detector/act/config.hpp"
+#include "detector/act/policy.hpp"
+#include "detector/service/settings.hpp"
+
+namespace tallycast::service {
+
+inline constexpr Duration kDefaultWindow = std::chrono::milliseconds(20);
+
+struct RulesFile {
+  std::filesystem::path file;
+  /// Of the file's text, to tell whether two hosts have the same one.
+  std::string digest;
+  Duration window = kDefaultWindow;
+  act::Policy policy;
+  act::ActionConfig actions;
+
+  /// Checks all that needs no prefixes. Throws Error with the file, the line where there is one, and the cause.
+  static RulesFile load(const Settings& settings);
+  /// A file with default limits and nothing else. Zero means no limit.
+  static std::string text_for(double pps, double mbps, double window_ms);
+
+  /// Throws Error, naming the file, for a rule that fits no tracked prefix.
+  [[nodiscard]] detect::Rules compile(const ingest::PrefixTable& table) const;
+};
+
+}  // namespace tallycast::service

@@ -1,0 +1,125 @@
+#include "detector/service/settings.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "detector/ingest/prefix_file.hpp"
+#include "detector/service/address.hpp"
+#include "detector/service/prefix_fields.hpp"
+#include "runtime/cluster_file.hpp"
+#include "runtime/cluster_file_section.hpp"
+
+namespace tallycast::service {
+namespace {
+
+constexpr std::size_t kMinTokenLength = 16;
+
+std::string load_token(const std::filesystem::path& file) {
+  std::string token = read_secret_file(file);
+  if (token.size() < kMinTokenLength || !std::ranges::all_of(token, [](char c) { return c > ' ' && c <= '~'; })) {
+    throw Error(fmt::format("{} must hold one word of at least {} ASCII characters", file.string(), kMinTokenLength));
+  }
+  return token;
+}
+
+std::string read_address(Section& section, std::string_view key, bool allow_ipv6 = false) {
+  std::string address;
+  section.require(key, address);
+  try {
+    if (!allow_ipv6 || !address.starts_with('[')) {
+      HostPort::parse(address);
+    }
+  } catch (const Error& error) {
+    section.fail(key, error.what());
+  }
+  return address;
+}
+
+std::vector<std::uint32_t> read_readers(Section& section, std::size_t replicas) {
+  std::vector<std::uint32_t> ids(replicas);
+  std::iota(ids.begin(), ids.end(), 0);
+  section.read("replicas", ids);
+  std::ranges::sort(ids);
+  if (ids.empty() || ids.back() >= replicas || std::ranges::adjacent_find(ids) != ids.end()) {
+    section.fail("replicas", fmt::format("must list replica ids below {}, each once", replicas));
+  }
+  return ids;
+}
+
+InputSpec read_input(Section& section, std::size_t replicas) {
+  InputSpec input{.replicas = read_readers(section, replicas)};
+  if (std::ranges::count_if(std::array{"interface", "sflow", "pcap"}, [&](auto key) { return section.has(key); }) !=
+      1) {
+    section.fail("interface", "or sflow or pcap must be given, and only one of them");
+  }
+  if (section.has("sflow")) {
+    input.sflow.emplace().listen = read_address(section, "sflow", true);
+    input.sflow->exporters = read_prefixes(section, "exporters");
+  } else if (section.has("pcap")) {
+    section.read("pcap", input.pcap);
+    section.require("start_file", input.start_file);
+  } else if (section.read("interface", input.interface); input.interface.empty()) {
+    section.fail("interface", "must not be empty");
+  }
+  section.finish();
+  return input;
+}
+
+void check_addresses(Section& top) {
+  for (const Role role : kAllRoles) {
+    for (Section& node : top.tables(name_of(role))) {
+      for (const std::string_view key : {"address", "http"}) {
+        read_address(node, key);
+      }
+    }
+  }
+}
+
+}  // namespace
+
+Settings Settings::load(const std::filesystem::path& file) {
+  Settings settings{.file = std::filesystem::absolute(file), .cluster = load_cluster(file)};
+  Section top = Section::parse(file);
+  check_addresses(top);
+  Section service = top.table("service");
+  std::filesystem::path token_file;
+  service.require("token_file", token_file);
+  service.require("prefix_file", settings.prefix_file);
+  service.require("changes_file", settings.changes_file);
+  service.require("rules_file", settings.rules_file);
+  service.finish();
+  for (Section& input : top.tables("input")) {
+    settings.inputs.push_back(read_input(input, settings.cluster.replicas.size()));
+  }
+  settings.token = load_token(token_file);
+  return settings;
+}
+
+const VariableSpec& Settings::traffic() const {
+  const auto found = std::ranges::find(cluster.variables, kTrafficVariable, &VariableSpec::name);
+  if (found == cluster.variables.end()) {
+    throw Error(fmt::format("{} has no variable named \"{}\"", file.string(), kTrafficVariable));
+  }
+  return *found;
+}
+
+ingest::PrefixTable Settings::load_base_prefixes() const {
+  return table_of(ingest::read_prefix_file(prefix_file), prefix_file);
+}
+
+ingest::PrefixTable Settings::table_of(ingest::PrefixList list, const std::filesystem::path& source) const {
+  const std::uint32_t keys = traffic().keys;
+  const auto spare = static_cast<std::uint32_t>(keys - std::min<std::size_t>(keys, list.size()));
+  ingest::PrefixTable table(std::move(list), spare);
+  if (table.keys() != keys || table.schema() != traffic().schema) {
+    throw Error(
+        fmt::format("{} is not the prefix list that {} was made with, so totals would go to the wrong prefixes. "
+                    "Use the original list, and change it with `tallycast prefixes add` or `retire`",
+                    source.string(), file.string()));
+  }
+  return table;
+}
+
+}  // namespace tallycast::service

@@ -1,0 +1,50 @@
+// The cluster file as the program reads it: the library's Cluster, and the sections [service] and [[input]].
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "detector/ingest/prefix_table.hpp"
+#include "detector/ingest/source.hpp"
+#include "tallycast/cluster.hpp"
+
+namespace tallycast::service {
+
+/// The variable that counts bytes and packets for each prefix.
+inline constexpr std::string_view kTrafficVariable = "traffic";
+
+/// One source of traffic: an interface, an sFlow listener or a capture file.
+struct InputSpec {
+  /// The replicas that read it. They split a capture file between them.
+  std::vector<std::uint32_t> replicas;
+  std::string interface;
+  std::optional<ingest::SflowOptions> sflow;
+  std::filesystem::path pcap;
+  /// The capture plays from the time in this file, once that appears. See write_start_file().
+  std::filesystem::path start_file;
+};
+
+struct Settings {
+  std::filesystem::path file;
+  Cluster cluster;
+  std::string token;
+  std::filesystem::path prefix_file;
+  std::filesystem::path changes_file;
+  std::filesystem::path rules_file;
+  std::vector<InputSpec> inputs;
+
+  /// Reads the cluster file, the key and the token. Throws Error with the file, line and cause.
+  static Settings load(const std::filesystem::path& file);
+
+  [[nodiscard]] const VariableSpec& traffic() const;
+  /// Reads the prefix file, without later changes. Throws Error if it is not the list that the cluster was made with.
+  [[nodiscard]] ingest::PrefixTable load_base_prefixes() const;
+  /// As above, for a list that was read from `source`.
+  [[nodiscard]] ingest::PrefixTable table_of(ingest::PrefixList list, const std::filesystem::path& source) const;
+};
+
+}  // namespace tallycast::service

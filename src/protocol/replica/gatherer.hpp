@@ -1,0 +1,52 @@
+// Adds up one variable's entries by key, and sorts them.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "protocol/state/search.hpp"
+
+namespace tallycast {
+
+/// Every replica does this for every tick with cold caches, so it keeps to flat arrays and few branches.
+class Gatherer {
+ public:
+  void add(const Entry& entry) {
+    std::uint32_t& place = place_of(entry.key);
+    if (place != 0) {
+      entries_[place - 1].counts += entry.counts;
+      return;
+    }
+    entries_.push_back(entry);
+    place = static_cast<std::uint32_t>(entries_.size());
+    if (entries_.size() * kPlacesPerEntry > places_.size()) [[unlikely]] {
+      resize(2 * places_.size());
+    }
+  }
+  [[nodiscard]] bool empty() const { return entries_.empty(); }
+
+  /// Empties it. The entries are in key order, and stay valid until the next call.
+  std::span<const Entry> take();
+
+ private:
+  static constexpr std::size_t kPlacesPerEntry = 4;
+  static constexpr std::size_t kFewestPlaces = 64;
+
+  std::uint32_t& place_of(Key key) {
+    const std::uint32_t hash = raw(key) * kGolden;
+    std::size_t at = (hash * places_.size()) >> 32U;
+    while (places_[at] != 0 && entries_[places_[at] - 1].key != key) {
+      at = (at + 1) & (places_.size() - 1);
+    }
+    return places_[at];
+  }
+  void resize(std::size_t places);
+
+  std::vector<Entry> entries_;
+  /// A hash table of positions in `entries_`, plus one.
+  std::vector<std::uint32_t> places_ = std::vector<std::uint32_t>(kFewestPlaces);
+  std::vector<Entry> sorted_;
+};
+
+}  // namespace tallycast

@@ -1,0 +1,261 @@
+#include "protocol/replica/publisher.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace tallycast {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kSpoolRewindBytes = std::size_t{256} << 10U;
+constexpr Duration kGatheringCreep = 100us;
+constexpr Duration kMostUsualGathering = 3ms;
+constexpr Duration kLeftoverInterval = 50ms;
+constexpr unsigned kLeftoverOffers = 40;
+
+std::uint64_t in_us(Duration duration) {
+  return static_cast<std::uint64_t>(std::chrono::duration_cast<std::chrono::microseconds>(duration).count());
+}
+
+}  // namespace
+
+Publisher::Publisher(Context& context, SwitchLink& link, Observer& observer, std::span<std::uint8_t> spool, Time now)
+    : context_(&context),
+      link_(&link),
+      observer_(&observer),
+      pending_(context.layout),
+      spool_(spool, context.layout),
+      registration_(std::in_place, context, link),
+      leftovers_(spool_.read()),
+      span_begin_(now),
+      pace_(context.cluster.tuning.tick, context.random()) {
+  refill_spool();
+}
+
+void Publisher::gathered_after(Duration delay) {
+  usual_gathering_ = std::min({delay, usual_gathering_ + kGatheringCreep, kMostUsualGathering});
+  stalled_ = delay - usual_gathering_;
+}
+
+void Publisher::on_returned(NodeId from, const Frame& frame, Time now) {
+  // Nearly all are others' updates, so the publisher is looked at before anything is parsed.
+  if (!window_ || load<2>(&frame.bytes()[kHeaderBytes]) != index_of(context_->self)) {
+    return;
+  }
+  Mark id;
+  Reader{frame.body()}(id);
+  if (id.life == window_->life()) {
+    window_->on_echo(from, id.number, frame.stamp(), now);
+  }
+}
+
+void Publisher::on_registered(std::size_t witness, const Registered& answer, Time now) {
+  if (!registration_) {
+    return;
+  }
+  const std::optional<Registration::Result> result = registration_->on_answer(witness, answer, now);
+  if (!result) {
+    return;
+  }
+  const Mark& end = result->predecessor;
+  if (window_ && end.life > life()) {
+    stop();
+    return;
+  }
+  tick_due_ = window_ ? now : tick_after(now);
+  retire(end.life == life() ? end.number : 0);
+  registration_.reset();
+  window_.emplace(*context_, *link_, *observer_, result->life);
+  predecessor_ = end;
+  last_with_entries_ = 0;
+  leftover_offers_ = 0;
+  published_at_ = kLongAgo;
+}
+
+void Publisher::on_saved(std::size_t witness, const Saved& receipt, Time now) {
+  for (const Mark& mark : receipt.marks) {
+    if (mark.publisher != index_of(context_->self) || !window_) {
+      continue;
+    }
+    if (mark.life == window_->life()) {
+      window_->on_disk(witness, mark.number, now);
+    } else if (mark.life > window_->life()) {
+      on_later_life(mark);
+    }
+  }
+}
+
+/// A life that has not published may be a successor, or a run that died while registering. The witnesses can tell, and
+/// let this process register again only in the second case.
+void Publisher::on_later_life(const Mark& mark) {
+  if (mark.number > context_->cluster.tuning.counters_start) {
+    stop();
+  } else if (!registration_) {
+    registration_.emplace(*context_, *link_, life(), mark.life);
+  }
+}
+
+void Publisher::retire(std::uint64_t safe_through) {
+  if (!window_) {
+    return;
+  }
+  lost_track_ = lost_track_ || std::max(saved_through(), safe_through) < last_with_entries_;
+  for (const SendWindow::Outgoing& update : window_->updates()) {
+    if (const std::optional<Update> opened = Update::open(update.frame)) {
+      leftovers_[opened->header.id] = update.frame;
+    }
+  }
+  window_.reset();
+}
+
+void Publisher::stop() {
+  retire(0);
+  registration_.reset();
+  superseded_ = true;
+}
+
+void Publisher::forget(std::size_t witness) {
+  if (registration_) {
+    registration_->forget(witness);
+  }
+  if (window_) {
+    window_->forget(witness);
+  }
+}
+
+Bytes Publisher::find(const UpdateId& id) const {
+  if (const auto found = leftovers_.find(id); found != leftovers_.end()) {
+    return found->second;
+  }
+  return window_ ? window_->find(id) : Bytes{};
+}
+
+Time Publisher::poll(Time now) {
+  if (now >= tick_due_) {
+    tick(now);
+  }
+  // Leftovers go first, so that they are usually applied before the new life's updates.
+  const Time leftovers = offer_leftovers(now);
+  return std::min(
+      {leftovers, registration_ ? registration_->poll(now) : kNever, window_ ? window_->poll(now) : kNever, tick_due_});
+}
+
+Time Publisher::tick_after(Time now) const {
+  const Tuning& tuning = context_->cluster.tuning;
+  // Steps of the golden ratio spread any run of ids evenly.
+  const auto share = static_cast<std::uint16_t>(tuning.aligned_ticks ? 0 : index_of(context_->self) * 40'503U);
+  const Duration phase = tuning.tick * share / 65'536;
+  return now + tuning.tick - ((now.time_since_epoch() + tuning.tick - phase) % tuning.tick);
+}
+
+void Publisher::tick(Time now) {
+  const Time due = std::exchange(tick_due_, tick_after(now));
+  observer_->on_tick(due, now);
+  const bool too_soon = pace_.postpones(context_->backlogged ? Duration::max() : now - due, now - span_begin_, now);
+  const bool no_room = !window_ || window_->postpones(now - span_begin_, now) || window_->full(now);
+  // Two witnesses must agree on where this life ends, so it stands still for the last step of its replacement.
+  const bool ending = registration_ && registration_->has_chosen();
+  if (no_room || too_soon || ending) {
+    ++context_->metrics.ticks_carried;
+    return;
+  }
+  std::vector<PendingTick::Piece> pieces = pending_.cut();
+  if (!pieces.empty()) {
+    last_with_entries_ = window_->next_id().number + pieces.size() - 1;
+  } else if (now - published_at_ >= kHeartbeat) {
+    pieces.emplace_back();
+  }
+  if (!pieces.empty()) {
+    if (spool_.used() > (window_->updates().empty() && leftovers_.empty()
+                             ? 0
+                             : kSpoolRewindBytes + (2 * context_->metrics.unsaved_bytes))) {
+      refill_spool();
+    }
+    send_manifests(window_->next_id(), pieces);
+    published_at_ = now;
+  }
+  for (const PendingTick::Piece& piece : pieces) {
+    publish(piece, now);
+  }
+  span_begin_ = now;
+}
+
+void Publisher::publish(const PendingTick::Piece& piece, Time now) {
+  if (!window_) {
+    return;
+  }
+  const Mark id = window_->next_id();
+  const std::uint64_t end_us = in_us((now + stalled_).time_since_epoch());
+  const UpdateHeader header{
+      .id = id,
+      .unsaved = static_cast<std::uint32_t>(window_->updates().size() + 1),
+      .end_us = end_us,
+      .span_us = std::max<std::uint64_t>(1, end_us - in_us(span_begin_.time_since_epoch())),
+      .uplink_us = static_cast<std::uint16_t>(std::min<std::uint64_t>(in_us(link_->uplink()), UINT16_MAX)),
+      .has_predecessor = id.number == context_->cluster.tuning.counters_start + 1 && predecessor_.life != Life{},
+      .predecessor = predecessor_};
+  Buffer frame;
+  frame.reserve(kHeaderBytes + UpdateHeader::kMaxBytes + piece.block.size() + kSignatureBytes);
+  Context::begin(frame, piece.topic);
+  Writer writer(frame);
+  writer(header);
+  writer.append(piece.block);
+  context_->finish(frame, Kind::kUpdate);
+  observer_->on_published({id, piece.variable, piece.topic, span_begin_, now, piece.entries});
+  spool_.append(frame);
+  window_->push(std::move(frame), now);
+}
+
+void Publisher::send_manifests(Mark first, const std::vector<PendingTick::Piece>& pieces) {
+  if (context_->layout.topics() == 1) {
+    return;
+  }
+  Manifest manifest{.first = first};
+  for (const PendingTick::Piece& piece : pieces) {
+    manifest.topics.push_back(piece.topic);
+    if (manifest.topics.size() == Manifest::kMaxTopics || &piece == &pieces.back()) {
+      context_->send(link_->current(), manifest, kManifestTopic);
+      manifest.first.number += manifest.topics.size();
+      manifest.topics.clear();
+    }
+  }
+}
+
+void Publisher::refill_spool() {
+  spool_.rewind();
+  for (const auto& [id, frame] : leftovers_) {
+    spool_.append(frame);
+  }
+  if (window_) {
+    for (const SendWindow::Outgoing& update : window_->updates()) {
+      spool_.append(update.frame);
+    }
+  }
+}
+
+Time Publisher::offer_leftovers(Time now) {
+  if (leftovers_.empty() || superseded_) {
+    return kNever;
+  }
+  if (now < leftovers_due_) {
+    return leftovers_due_;
+  }
+  Offer offer;
+  for (const auto& [id, frame] : leftovers_) {
+    if (offer.marks.empty() || (offer.marks.back().life != id.life && offer.marks.size() < Offer::kMaxMarks)) {
+      offer.marks.emplace_back();
+    }
+    offer.marks.back() = {id};
+  }
+  for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
+    context_->send(node_id(Role::kWitness, witness), offer);
+  }
+  // Only offers made while the witnesses are saving count.
+  if (accepting(now) && ++leftover_offers_ == kLeftoverOffers) {
+    leftovers_.clear();
+  }
+  return leftovers_due_ = now + kLeftoverInterval;
+}
+
+}  // namespace tallycast

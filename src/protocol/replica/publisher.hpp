@@ -1,0 +1,95 @@
+// The half of a replica that turns counts into saved updates.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "protocol/replica/pending_tick.hpp"
+#include "protocol/replica/registration.hpp"
+#include "protocol/replica/send_window.hpp"
+#include "protocol/replica/spool.hpp"
+#include "protocol/replica/tick_pace.hpp"
+
+namespace tallycast {
+
+/// An idle publisher sends an empty update this often.
+inline constexpr Duration kHeartbeat = std::chrono::milliseconds(100);
+
+class Publisher {
+ public:
+  Publisher(Context& context, SwitchLink& link, Observer& observer, std::span<std::uint8_t> spool, Time now);
+
+  void add(std::uint32_t variable, const Entry& entry) { pending_.add(variable, entry); }
+
+  /// Call from Observer::on_tick, once the counts are in, with how long after its `now` that was. If the process
+  /// stalled meanwhile, the tick may hold the traffic of the stall, and its span must cover that or it would show a
+  /// false rate.
+  void gathered_after(Duration delay);
+
+  /// A frame that may be one of this life's own updates, or its fixed bytes, coming back.
+  void on_returned(NodeId from, const Frame& frame, Time now);
+  /// These two must come from a witness life that counts.
+  void on_registered(std::size_t witness, const Registered& answer, Time now);
+  void on_saved(std::size_t witness, const Saved& receipt, Time now);
+  void forget(std::size_t witness);
+  Time poll(Time now);
+
+  /// An unsaved update of this life, or one from the spool. Empty if there is none.
+  [[nodiscard]] Bytes find(const UpdateId& id) const;
+
+  /// Zero until it is registered.
+  [[nodiscard]] Life life() const { return window_ ? window_->life() : Life{}; }
+  /// Whether the next tick will be published, and can be acknowledged.
+  [[nodiscard]] bool accepting(Time now) const { return window_ && !registration_ && !window_->full(now); }
+  /// Whether all that has been added is saved.
+  [[nodiscard]] bool drained() const {
+    return pending_.empty() && !lost_track_ && (!window_ || saved_through() >= last_with_entries_);
+  }
+  /// A later life has published, so this one has stopped for good.
+  [[nodiscard]] bool superseded() const { return superseded_; }
+
+ private:
+  [[nodiscard]] std::uint64_t saved_through() const {
+    return window_->next_id().number - 1 - window_->updates().size();
+  }
+  [[nodiscard]] Time tick_after(Time now) const;
+  void tick(Time now);
+  void publish(const PendingTick::Piece& piece, Time now);
+  void send_manifests(Mark first, const std::vector<PendingTick::Piece>& pieces);
+  void refill_spool();
+  void on_later_life(const Mark& mark);
+  /// Ends the present life. Its updates are known to be on two disks up to number `safe_through`.
+  void retire(std::uint64_t safe_through);
+  void stop();
+  Time offer_leftovers(Time now);
+
+  Context* context_;
+  SwitchLink* link_;
+  Observer* observer_;
+  PendingTick pending_;
+  Spool spool_;
+
+  /// Both are set while a life is being replaced, and neither once a later one has published.
+  std::optional<Registration> registration_;
+  std::optional<SendWindow> window_;
+  Mark predecessor_;
+  std::uint64_t last_with_entries_ = 0;
+  bool superseded_ = false;
+  /// A later life cut off counts that were not yet saved, so their outcome is unknown.
+  bool lost_track_ = false;
+
+  /// Updates of earlier lives that may not be saved.
+  std::map<UpdateId, Buffer> leftovers_;
+  unsigned leftover_offers_ = 0;
+  Time leftovers_due_ = kLongAgo;
+
+  Time span_begin_;
+  /// A steady delay only shifts all spans alike. What exceeds it lengthens this tick's.
+  Duration usual_gathering_{};
+  Duration stalled_{};
+  TickPace pace_;
+  Time tick_due_ = kNever;
+  Time published_at_ = kLongAgo;
+};
+
+}  // namespace tallycast

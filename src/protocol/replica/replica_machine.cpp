@@ -1,0 +1,227 @@
+#include "protocol/replica/replica_machine.hpp"
+
+#include <fmt/format.h>
+
+#include "protocol/sync/intake.hpp"
+
+namespace tallycast {
+namespace {
+
+constexpr Duration kProgressOverdue = std::chrono::milliseconds(10);
+
+using Topics = std::optional<std::vector<Topic>>;
+
+Interest interest_in(const Topics& topics) {
+  if (!topics) {
+    return Interest::kAllTopics;
+  }
+  return topics->empty() ? Interest::kSavedOnly : Interest::kSomeTopics;
+}
+
+Buffer groups_of(const Topics& topics, const Layout& layout) {
+  Buffer groups;
+  for (const Topic topic : topics.value_or(std::vector<Topic>{})) {
+    if (raw(topic) >= layout.topics()) {
+      throw Error(fmt::format("there is no topic {}: the cluster has {}", raw(topic), layout.topics()));
+    }
+    const std::size_t group = layout.group_of(topic);
+    groups.resize(std::max(groups.size(), (group / 8) + 1));
+    groups[group / 8] |= 1U << (group % 8);
+  }
+  return groups;
+}
+
+std::vector<bool> flags_of(const Topics& topics, const Layout& layout) {
+  std::vector<bool> flags(topics ? layout.topics() : 0);
+  for (const Topic topic : topics.value_or(std::vector<Topic>{})) {
+    flags[raw(topic)] = true;
+  }
+  return flags;
+}
+
+}  // namespace
+
+ReplicaMachine::ReplicaMachine(Context& context, Observer& observer, const Topics& topics,
+                               std::span<std::uint8_t> spool, Time now)
+    : context_(&context),
+      observer_(&observer),
+      link_(context, interest_in(topics), groups_of(topics, context.layout)),
+      stand_in_(context, link_, {interest_in(topics), groups_of(topics, context.layout)}),
+      publisher_(context, link_, observer, spool, now) {
+  if (interest_in(topics) != Interest::kSavedOnly) {
+    subscriber_.emplace(context, link_, observer, flags_of(topics, context.layout),
+                        [this](std::size_t witness, const WitnessLives& named) { return admit(witness, named); });
+  }
+}
+
+RepairServer& ReplicaMachine::repair_server() {
+  if (subscriber_) {
+    return subscriber_->follower().repair_server;
+  }
+  return publishers_server_ ? *publishers_server_ : publishers_server_.emplace(*context_);
+}
+
+bool ReplicaMachine::admit(std::size_t witness, const WitnessLives& named) {
+  const bool counts = witness_lives_.admit(witness, named, [this](std::size_t restarted) {
+    publisher_.forget(restarted);
+    if (subscriber_) {
+      subscriber_->forget(restarted);
+    }
+  });
+  outranked_[witness] = !counts;
+  return counts;
+}
+
+/// A life that died before it was announced may be known here alone. Its witness must hear of it and take a higher one,
+/// or nothing that it says would ever count here again.
+void ReplicaMachine::tell_outranked(Time now) {
+  for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
+    if (outranked_[witness] && now >= outranked_told_ + kHeartbeat) {
+      context_->send(node_id(Role::kWitness, witness), VectorRequest{.announce = witness_lives_.all()[witness]});
+      outranked_[witness] = false;
+      outranked_told_ = now;
+    }
+  }
+}
+
+/// Most receipts for saving concern other publishers, and only a partial subscriber has a use for those.
+/// A receipt for progress that has waited in a backlog proves nothing that a later one will not.
+bool ReplicaMachine::ignores(Bytes datagram) const {
+  const std::optional<Frame> frame = Frame::open(datagram);
+  if (frame && frame->kind() == Kind::kProgress) {
+    return context_->backlogged;
+  }
+  return frame && frame->kind() == Kind::kSaved && !(subscriber_ && subscriber_->follower().ledger.partial()) &&
+         !Saved::names(frame->body(), index_of(context_->self));
+}
+
+void ReplicaMachine::anticipate(Bytes train, std::size_t segment) const {
+  if (subscriber_) {
+    subscriber_->follower().ledger.anticipate(train, segment);
+  }
+}
+
+void ReplicaMachine::receive(NodeId from, Bytes datagram, Time now) {
+  if (publisher_.superseded()) {
+    return;
+  }
+  const bool is_for_others = stand_in_.concerns(from) && !stand_in_.sort(from, datagram, caught_up());
+  if (is_for_others || ignores(datagram)) {
+    if (role_of(from) == Role::kLeaf) {
+      link_.hear_leaf(now);
+    }
+    return;
+  }
+  Follower* const follower = subscriber_ ? &subscriber_->follower() : nullptr;
+  const std::optional<Frame> frame = take_in(*context_, link_, follower, from, datagram, now);
+  if (!frame) {
+    return;
+  }
+  const std::size_t witness = index_of(frame->sender());
+  switch (frame->kind()) {
+    case Kind::kUpdate:
+    case Kind::kEcho:
+      publisher_.on_returned(from, *frame, now);
+      break;
+    case Kind::kProgress:
+      progress_heard_.state(witness, now);
+      context_->with<Progress>(*frame, [&](const Progress& receipt) {
+        if (admit(witness, receipt.lives) && subscriber_) {
+          subscriber_->on_progress(witness, receipt, now);
+        }
+      });
+      break;
+    case Kind::kSaved:
+      context_->with<Saved>(*frame, [&](const Saved& receipt) { on_saved(witness, receipt, now); });
+      break;
+    case Kind::kRegistered:
+      context_->with<Registered>(*frame, [&](const Registered& answer) {
+        if (role_of(from) == Role::kWitness && admit(witness, answer.lives)) {
+          publisher_.on_registered(witness, answer, now);
+        }
+      });
+      break;
+    case Kind::kHello:
+      context_->with<Hello>(*frame, [&](const Hello& hello) { stand_in_.on_hello(from, hello, now); });
+      break;
+    case Kind::kRepairRequest:
+      repair_server().serve(from, *frame, [this](const UpdateId& id) { return publisher_.find(id); }, now);
+      break;
+    default:
+      break;
+  }
+}
+
+void ReplicaMachine::on_saved(std::size_t witness, const Saved& receipt, Time now) {
+  if (admit(witness, receipt.lives)) {
+    publisher_.on_saved(witness, receipt, now);
+    if (subscriber_) {
+      subscriber_->on_saved(witness, receipt, now);
+    }
+  }
+}
+
+/// An idle subscriber has no other sign that it has lost a switch. Behind a leaf, the leaf finds that out.
+Time ReplicaMachine::watch_receipts(Time now) {
+  if (!subscriber_ || link_.uses_leaf() || context_->backlogged) {
+    return kNever;
+  }
+  const Time overdue = progress_heard_.of_two() + kProgressOverdue;
+  if (now < overdue) {
+    return overdue;
+  }
+  link_.doubt_switches(now);
+  return kNever;
+}
+
+/// What the replica lacks of its own unsaved updates, it need not ask anyone for.
+void ReplicaMachine::take_own(Time now) {
+  Ledger& ledger = subscriber_->follower().ledger;
+  const Stream* const own = ledger.streams.find({index_of(context_->self), publisher_.life(), 0});
+  // A life's first update may have to wait for the life before it, so it is left to repair.
+  while (own != nullptr && own->through > ledger.streams.start() && own->through < own->wanted) {
+    const std::optional<Update> update = Update::open(publisher_.find(own->at(own->through + 1)));
+    if (!update) {
+      return;
+    }
+    ledger.accept(*update, now);
+  }
+}
+
+Time ReplicaMachine::poll(Time now) {
+  if (publisher_.superseded()) {
+    observer_->on_turn(now);
+    return kNever;
+  }
+  stand_in_.poll(now);
+  tell_outranked(now);
+  if (subscriber_) {
+    take_own(now);
+  }
+  const Time watch = watch_receipts(now);
+  // The subscriber goes first, so that observers see a proof that counts this turn's updates.
+  const Time next = std::min({subscriber_ ? subscriber_->poll(now) : kNever, link_.poll(now), publisher_.poll(now)});
+  observer_->on_turn(now);
+  return std::min({next, watch, now + context_->cluster.tuning.tick});
+}
+
+NodeStatus ReplicaMachine::status(Time now) const {
+  NodeStatus status = context_->status(now);
+  status.run = raw(publisher_.life());
+  status.failed = publisher_.superseded();
+  status.ready = publisher_.life() != Life{} && (!subscriber_ || subscriber_->caught_up());
+  if (status.failed) {
+    status.problems.emplace_back("A later run of this replica has taken over, so this one has stopped. Run only one.");
+    return status;
+  }
+  link_.add_problems(status.problems, now);
+  if (!status.ready) {
+    status.problems.emplace_back("Still registering or catching up. Both need two witnesses that have recovered.");
+  } else if (!publisher_.accepting(now)) {
+    status.problems.emplace_back(
+        "Updates are not being saved, so counts carry forward. Saving needs a switch and two witnesses.");
+  }
+  return status;
+}
+
+}  // namespace tallycast

@@ -1,0 +1,199 @@
+#include "protocol/replica/subscriber.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/replica/publisher.hpp"
+
+namespace tallycast {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kSilent = 3 * kHeartbeat;
+/// When receipts come but cannot be read for this long, whole vectors are compared instead.
+constexpr Duration kReceiptsUnreadable = 12ms;
+constexpr Duration kOrphanCheck = 50ms;
+/// A witness that is behind on everything would otherwise be told so by every replica, in full.
+constexpr std::size_t kMostOrphansOffered = 16;
+/// A dead life's last updates stay pinned until a vector shows them saved.
+constexpr Duration kPinnedCheck = 1s;
+
+}  // namespace
+
+Subscriber::Subscriber(Context& context, const SwitchLink& link, Observer& observer, std::vector<bool> topics,
+                       Admit admit)
+    : context_(&context),
+      link_(&link),
+      observer_(&observer),
+      admit_(std::move(admit)),
+      follower_(context, *this, link, context.cluster.tuning.replica_retain_bytes, std::move(topics)) {}
+
+/// A publisher's lives never overlap, so neither may their places, however late each was first heard.
+PublisherClock::Placement Subscriber::place(Stream& stream, Time publisher_end) const {
+  const Streams& streams = follower_.ledger.streams;
+  bool overtaken = false;
+  if (!stream.clock.has_placed() || !stream.newest) {
+    for (const Stream* const other : streams.lives_of(stream.publisher)) {
+      if (other->life < stream.life) {
+        stream.clock.follow(other->clock);
+      }
+      overtaken = overtaken || (other->life > stream.life && other->clock.has_placed());
+    }
+  }
+  PublisherClock::Placement placed = stream.clock.place(publisher_end);
+  placed.taken_until = overtaken ? std::max(placed.taken_until, placed.end) : placed.taken_until;
+  return placed;
+}
+
+void Subscriber::on_applied(Stream& stream, const Update& update, std::optional<std::uint32_t> entries, Time now) {
+  const UpdateHeader& header = update.header;
+  follower_.ledger.retained.release(stream,
+                                    header.id.number - std::min<std::uint64_t>(header.unsaved, header.id.number));
+  if (!caught_up_ || !entries) {
+    return;
+  }
+  const Time publisher_end{std::chrono::microseconds(header.end_us)};
+  const PublisherClock::Placement placed = place(stream, publisher_end);
+  const Time begin = placed.end - std::chrono::microseconds(std::max<std::uint64_t>(header.span_us, 1));
+  const std::uint32_t variable = context_->layout.variable_of(update.frame.topic());
+  observer_->on_applied({.id = header.id,
+                         .variable = variable,
+                         .topic = update.frame.topic(),
+                         .begin = begin,
+                         .end = placed.end,
+                         .unseen_from = std::max(begin, placed.taken_until),
+                         .publisher_end = publisher_end,
+                         .size = *entries,
+                         .sum = follower_.ledger.totals[variable].sum(),
+                         .entries = follower_.ledger.totals[variable].passed()},
+                        now);
+}
+
+void Subscriber::on_progress(std::size_t witness, const Progress& receipt, Time now) {
+  Ledger& ledger = follower_.ledger;
+  const bool check_orphans = now - orphans_checked_[witness] > kOrphanCheck;
+  std::vector<Stream*> ahead;
+  std::optional<Target> target = ledger.streams.read(receipt, check_orphans ? &ahead : nullptr);
+  if (!target) {
+    ++context_->metrics.receipts_unreadable;
+    unreadable_at_ = now;
+    return;
+  }
+  readable_.state(witness, now);
+  if (check_orphans) {
+    orphans_checked_[witness] = now;
+    follower_.offer(node_id(Role::kWitness, witness), ahead, now, kMostOrphansOffered);
+  }
+  for (const auto& [stream, number] : target->needs()) {
+    ledger.want(*stream, number, std::nullopt, now);
+  }
+  if (const std::optional<Time> after = link_->earliest(receipt.epoch, receipt.tau_us); after && *after <= now) {
+    proof_.add(witness, *after, std::move(*target));
+  }
+}
+
+void Subscriber::on_saved(std::size_t witness, const Saved& receipt, Time now) {
+  // A full subscriber learns enough from the publishers' own word.
+  if (follower_.ledger.partial()) {
+    for (const Mark& mark : receipt.marks) {
+      on_disk(witness, mark, now);
+    }
+  }
+}
+
+void Subscriber::on_disk(std::size_t witness, const Mark& mark, Time now) {
+  if (Stream* const stream = follower_.ledger.streams.find(mark)) {
+    stream->disks.state(witness, mark.number);
+    follower_.ledger.release(*stream, stream->disks.of_two(), now);
+  }
+}
+
+void Subscriber::forget(std::size_t witness) {
+  proof_.forget(witness);
+  goals_[witness].reset();
+  for (Stream& stream : follower_.ledger.streams.all()) {
+    stream.disks.forget(witness);
+  }
+}
+
+void Subscriber::on_vector(NodeId from, const PeerVector& vector, Target target, Time now) {
+  const std::size_t witness = index_of(from);
+  if (role_of(from) != Role::kWitness || !admit_(witness, vector.witness.lives) || !vector.witness.active) {
+    return;
+  }
+  for (const VectorRow& row : vector.rows) {
+    on_disk(witness, {{row.applied.publisher, row.applied.life, row.on_disk}}, now);
+  }
+  std::optional<Goal>& goal = goals_[witness];
+  if (!caught_up_ && (!goal || (goal->is_old(now) && !goal->target.covered()))) {
+    goal = Goal{now, std::move(target)};
+  }
+}
+
+void Subscriber::on_snapshot(Time now) { observer_->on_snapshot(now); }
+
+WitnessState Subscriber::describe_self(NodeId /*to*/, const VectorRequest& /*request*/) { return {}; }
+
+bool Subscriber::serves_snapshot(NodeId /*to*/) const {
+  return caught_up_ && !follower_.ledger.partial() && !follower_.repairer.needs_snapshot();
+}
+
+Time Subscriber::poll(Time now) {
+  proof_.advance();
+  if (!caught_up_) {
+    caught_up_ =
+        std::ranges::count_if(goals_, [](std::optional<Goal>& goal) { return goal && goal->target.covered(); }) >= 2;
+  }
+  return std::min(follower_.poll(now), compare_vectors(now));
+}
+
+Time Subscriber::compare_vectors(Time now) {
+  // Receipts that do not come at all are more often late than lost, and vectors would add to whatever delays them.
+  const bool unreadable = unreadable_at_ > readable_.of_two() + kReceiptsUnreadable;
+  const Time overdue = caught_up_ && !unreadable ? readable_.of_two() + kPathDead : kLongAgo;
+  if (now < overdue) {
+    comparisons_ = 0;
+    if (context_->metrics.pinned_bytes == 0 || now - compared_at_ < kPinnedCheck) {
+      return overdue;
+    }
+  }
+  const auto due = [this] { return compared_at_ + link_->timeout() + (std::min(comparisons_, 6U) * 10ms); };
+  if (now < due()) {
+    return due();
+  }
+  if (!caught_up_) {
+    for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
+      follower_.vectors.request(node_id(Role::kWitness, witness));
+    }
+  } else {
+    follower_.vectors.request(follower_.peers.witness());
+    // The witnesses may all be out of reach.
+    if (comparisons_ >= 2) {
+      follower_.vectors.request(follower_.peers.any());
+    }
+  }
+  compared_at_ = now;
+  ++comparisons_;
+  return due();
+}
+
+Freshness Subscriber::freshness(Time now) const {
+  Freshness freshness;
+  const std::vector<Time>& heard = follower_.ledger.heard();
+  for (std::size_t publisher = 0; publisher < heard.size(); ++publisher) {
+    if (now - heard[publisher] > kSilent) {
+      freshness.silent_publishers.push_back(static_cast<std::uint16_t>(publisher));
+    }
+  }
+  if (caught_up_ && proof_.proven() != kLongAgo) {
+    const Tuning& tuning = context_->cluster.tuning;
+    freshness.age = now - proof_.proven();
+    freshness.fresh =
+        *freshness.age <= tuning.freshness_bound && static_cast<double>(freshness.silent_publishers.size()) <=
+                                                        tuning.max_silent_share * static_cast<double>(heard.size());
+  }
+  return freshness;
+}
+
+}  // namespace tallycast

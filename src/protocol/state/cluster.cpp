@@ -1,0 +1,112 @@
+#include "tallycast/cluster.hpp"
+
+#include <fmt/format.h>
+#include <openssl/rand.h>
+
+#include <cmath>
+#include <set>
+
+#include "protocol/state/layout.hpp"
+#include "protocol/wire/frame.hpp"
+
+namespace tallycast {
+namespace {
+
+using namespace std::chrono_literals;
+
+void require_range(std::string_view what, std::uint64_t value, std::uint64_t least, std::uint64_t most) {
+  if (value < least || value > most) {
+    throw Error(fmt::format("{} must be from {} to {}, not {}", what, least, most, value));
+  }
+}
+
+void require_range(std::string_view what, Duration value, Duration least, Duration most) {
+  if (value < least || value > most) {
+    const auto ms = [](Duration duration) { return std::chrono::duration<double, std::milli>(duration).count(); };
+    throw Error(fmt::format("{} must be from {} to {} ms, not {}", what, ms(least), ms(most), ms(value)));
+  }
+}
+
+void validate_variables(const std::vector<VariableSpec>& variables) {
+  require_range("the number of variables", variables.size(), 1, 256);
+  std::set<std::string> names;
+  std::uint64_t keys = 0;
+  for (const VariableSpec& variable : variables) {
+    if (variable.name.empty() || !names.insert(variable.name).second) {
+      throw Error(fmt::format("the variable name \"{}\" is empty or used twice", variable.name));
+    }
+    require_range("the keys of " + variable.name, variable.keys, 1, kMaxKeys);
+    require_range("the topics of " + variable.name, variable.topics, 1, variable.keys);
+    keys += variable.keys;
+  }
+  require_range("the keys of all variables together", keys, 1, kMaxKeys);
+}
+
+void validate_tuning(const Tuning& tuning) {
+  constexpr std::uint64_t kMostMemory = std::uint64_t{1} << 34U;
+  require_range("the tick", tuning.tick, 1ms, 100ms);
+  require_range("the freshness bound", tuning.freshness_bound, 1ms, 10s);
+  require_range("the switch's batch", tuning.switch_batch, 0ms, 5ms);
+  require_range("the registers", tuning.registers, kMinRegisters, kMaxRegisters);
+  require_range("the switch's threads", tuning.switch_threads, 0, 64);
+  require_range("the trunk's bytes", tuning.trunk_bytes, kMaxDatagram, 65'000);
+  require_range("a replica's retained bytes", tuning.replica_retain_bytes, 4096, kMostMemory);
+  require_range("a witness's retained bytes", tuning.witness_retain_bytes, 4096, kMostMemory);
+  require_range("a witness's log bytes", tuning.witness_log_bytes, 4096, kMostMemory);
+  require_range("the start of the counters", tuning.counters_start, 0, std::uint64_t{1} << 47U);
+  if (std::isnan(tuning.max_silent_share) || tuning.max_silent_share < 0 || tuning.max_silent_share > 1) {
+    throw Error("the share of silent publishers must be from 0 to 1");
+  }
+}
+
+}  // namespace
+
+const std::vector<NodeSpec>& Cluster::nodes(Role role) const {
+  const std::array lists{&switches, &leaves, &witnesses, &replicas};
+  return *lists.at(raw(role));
+}
+
+Topic Cluster::topic_of(std::string_view variable, Key of_key) const {
+  const Layout layout(variables);
+  const std::uint32_t index = layout.variable_named(variable);
+  require_range("a key", raw(of_key), 0, variables[index].keys - 1);
+  return layout.topic_of(index, of_key);
+}
+
+void Cluster::validate() const {
+  require_range("the number of switches", switches.size(), 1, kMaxSwitches);
+  require_range("the number of leaves", leaves.size(), 0, kMaxLeaves);
+  require_range("the number of witnesses", witnesses.size(), kWitnesses, kWitnesses);
+  require_range("the number of replicas", replicas.size(), 1, kMaxReplicas);
+  if (key == ClusterKey{}) {
+    throw Error("the cluster has no key");
+  }
+  std::set<std::string> addresses;
+  for (const Role role : {Role::kSwitch, Role::kLeaf, Role::kWitness, Role::kReplica}) {
+    for (const NodeSpec& node : nodes(role)) {
+      if (!node.address.empty() && !addresses.insert(node.address).second) {
+        throw Error(fmt::format("two nodes have the address {}", node.address));
+      }
+      if (node.leaf && *node.leaf >= leaves.size()) {
+        throw Error(
+            fmt::format("the {} at {} names leaf {}, which does not exist", name_of(role), node.address, *node.leaf));
+      }
+      if (role == Role::kLeaf && node.leaf && leaves[*node.leaf].leaf) {
+        throw Error(fmt::format("the leaf at {} names leaf {}, which itself names one; there are at most two tiers",
+                                node.address, *node.leaf));
+      }
+    }
+  }
+  validate_variables(variables);
+  validate_tuning(tuning);
+}
+
+ClusterKey make_cluster_key() {
+  ClusterKey key{};
+  if (RAND_bytes(key.data(), static_cast<int>(key.size())) != 1) {
+    throw Error("the system has no source of random bytes");
+  }
+  return key;
+}
+
+}  // namespace tallycast

@@ -1,0 +1,107 @@
+#include "protocol/state/context.hpp"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+namespace tallycast {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kRefusalShown = 5s;
+
+std::mt19937_64 make_generator(const Seed& seed) {
+  std::seed_seq sequence(seed.begin(), seed.end());
+  return std::mt19937_64(sequence);
+}
+
+bool may_bring(NodeId from, const Frame& frame) {
+  const Kind kind = frame.kind();
+  const bool from_fabric = role_of(from) == Role::kSwitch || role_of(from) == Role::kLeaf;
+  if (kind == Kind::kEcho) {
+    return role_of(from) == Role::kSwitch;
+  }
+  if (kind == Kind::kProgress || kind == Kind::kSaved) {
+    return from_fabric && role_of(frame.sender()) == Role::kWitness && index_of(frame.sender()) < kWitnesses;
+  }
+  if (is_multicast(kind) && from_fabric) {
+    return true;
+  }
+  if (kind == Kind::kPartialWelcome && role_of(from) == Role::kReplica) {
+    return frame.sender() == from;
+  }
+  const bool welcomes = kind == Kind::kWelcome || kind == Kind::kPartialWelcome;
+  return frame.sender() == from && (kind == Kind::kHello || kind == Kind::kDetour || from_fabric == welcomes);
+}
+
+}  // namespace
+
+std::string name_of(NodeId node) { return fmt::format("{} {}", name_of(role_of(node)), index_of(node)); }
+
+Context::Context(Cluster of_cluster, NodeId node, Network& to_network, const Seed& seed)
+    : cluster(std::move(of_cluster)),
+      layout(cluster.variables),
+      self(node),
+      network(to_network),
+      random_(make_generator(seed)),
+      signer_(cluster.key, layout.digest(), Nonce{random(), static_cast<std::uint32_t>(random())}) {
+  if (cluster.other_key) {
+    other_signer_.emplace(*cluster.other_key, layout.digest(), Nonce{});
+  }
+}
+
+void Context::begin(Buffer& frame, Topic topic) {
+  frame.assign(kHeaderBytes, 0);
+  Frame::set_topic(frame.data(), topic);
+}
+
+void Context::finish(Buffer& frame, Kind kind) {
+  frame.resize(frame.size() + kSignatureBytes);
+  Frame::set_shape(frame.data(), kind, frame.size());
+  Frame::set_origin(frame.data(), self, layout.tag());
+  signer_.sign(frame);
+}
+
+void Context::relay(NodeId to, Bytes frame) {
+  scratch_.assign(frame.begin(), frame.end() - kSignatureBytes);
+  finish(scratch_, Kind::kUpdate);
+  network.send(to, scratch_);
+  ++metrics.repairs_served;
+}
+
+std::optional<Frame> Context::admit(NodeId from, Bytes datagram, Time now) {
+  const std::optional<Frame> frame = Frame::open(datagram);
+  if (!frame) {
+    ++metrics.dropped_malformed;
+  } else if (!may_bring(from, *frame)) {
+    ++metrics.dropped_foreign;
+  } else if (frame->layout() != layout.tag()) {
+    ++metrics.dropped_other_layout;
+    other_layout_ = {frame->sender(), now};
+  } else if (frame->kind() == Kind::kEcho || signer_.verify(frame->bytes()) ||
+             (other_signer_ && other_signer_->verify(frame->bytes()))) {
+    return frame;
+  } else {
+    ++metrics.dropped_forged;
+    forged_ = {frame->sender(), now};
+  }
+  return std::nullopt;
+}
+
+NodeStatus Context::status(Time now) const {
+  NodeStatus status{.role = role_of(self), .id = index_of(self), .metrics = metrics.list()};
+  if (now - other_layout_.at < kRefusalShown) {
+    status.problems.push_back(
+        fmt::format("Refusing {}, whose variables, topics or prefix list differ. Give both the same cluster file.",
+                    name_of(other_layout_.node)));
+  }
+  if (now - forged_.at < kRefusalShown) {
+    status.problems.push_back(
+        fmt::format("Datagrams in the name of {} have a wrong signature. Check that both have the same key.",
+                    name_of(forged_.node)));
+  }
+  return status;
+}
+
+}  // namespace tallycast

@@ -1,0 +1,87 @@
+// What all parts of one node share: who it is, its counts, and the signing of what it sends and receives.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <random>
+
+#include "protocol/state/layout.hpp"
+#include "protocol/state/machine.hpp"
+#include "protocol/state/metrics.hpp"
+#include "protocol/wire/messages.hpp"
+#include "protocol/wire/signer.hpp"
+
+namespace tallycast {
+
+/// Random bits for one run. Nonces, epochs and lives come from it, so outside a simulation it must never repeat.
+using Seed = std::array<std::uint32_t, 8>;
+
+class Context {
+ public:
+  /// The network must outlive the context.
+  Context(Cluster of_cluster, NodeId node, Network& to_network, const Seed& seed);
+
+  std::uint64_t random() { return random_(); }
+
+  /// Empties `frame` and leaves room for the header. Append the body, then call finish().
+  static void begin(Buffer& frame, Topic topic);
+  void finish(Buffer& frame, Kind kind);
+
+  /// The frame that it returns is valid until the next send.
+  template <typename Message>
+  Frame send(NodeId to, const Message& message, Topic topic = {}) {
+    begin(scratch_, topic);
+    Writer{scratch_}(message);
+    finish(scratch_, Message::kKind);
+    network.send(to, scratch_);
+    return Frame(scratch_);
+  }
+  /// Sends another node's update with its stamp, signed by this node.
+  void relay(NodeId to, Bytes frame);
+
+  /// The frame in `datagram`, if it is well formed, signed, and of a kind that `from` may bring. Counts it otherwise.
+  std::optional<Frame> admit(NodeId from, Bytes datagram, Time now);
+
+  /// Calls `handle` with the frame's message, or counts the frame as malformed.
+  template <typename Message>
+  void with(const Frame& frame, const auto& handle) {
+    if (const std::optional<Message> message = parse<Message>(frame.body())) {
+      handle(*message);
+    } else {
+      ++metrics.dropped_malformed;
+    }
+  }
+
+  /// The part of a status that all roles share.
+  [[nodiscard]] NodeStatus status(Time now) const;
+
+  const Cluster cluster;
+  const Layout layout;
+  const NodeId self;
+  Network& network;
+  Metrics metrics;
+  /// Set by the runtime while datagrams arrive faster than the node gets through them. An answer that seems overdue is
+  /// then most likely in its own socket, and asking again would only add to the load.
+  bool backlogged = false;
+  /// Set by a replica while its neighbours take their frames from it, so that its thread is preferred as a leaf's is.
+  bool stands_in = false;
+
+ private:
+  struct Refusal {
+    NodeId node{};
+    Time at = kLongAgo;
+  };
+
+  std::mt19937_64 random_;
+  Signer signer_;
+  std::optional<Signer> other_signer_;
+  Buffer scratch_;
+  Refusal other_layout_;
+  Refusal forged_;
+};
+
+/// As "replica 3".
+std::string name_of(NodeId node);
+
+}  // namespace tallycast

@@ -1,0 +1,33 @@
+// A ledger as bytes: the form of both a snapshot and a checkpoint.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "protocol/state/ledger.hpp"
+
+namespace tallycast {
+
+/// Captures a full subscriber's ledger at one instant, then codes it a little at a time while merging goes on.
+/// A ledger can have only one at a time, and must not install an image meanwhile.
+class ImageBuilder {
+ public:
+  explicit ImageBuilder(Ledger& ledger);
+
+  /// Does a few hundred microseconds of work. Returns true when the image is complete.
+  bool step();
+  Buffer take() { return std::move(image_); }
+
+ private:
+  Ledger* ledger_;
+  Buffer image_;
+  std::uint32_t variable_ = 0;
+  std::vector<Entry> entries_;
+};
+
+/// Makes the ledger the union of itself and the image. Changes nothing and returns false if the image is malformed, or
+/// lacks an update whose body the ledger has dropped: sums cannot be merged, so that update would be lost.
+/// Afterwards call Ledger::drain_all.
+bool install_image(Ledger& ledger, Bytes image, Time now);
+
+}  // namespace tallycast

@@ -1,0 +1,230 @@
+#include "protocol/state/ledger.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace tallycast {
+namespace {
+
+/// What a held update costs beyond its bytes.
+constexpr std::size_t kHeldOverhead = 64;
+constexpr unsigned kAttemptsBeforeBackoff = 8;
+/// A switch may reorder a whole tick.
+constexpr std::size_t kLeastHeldBytes = std::size_t{64} << 10U;
+/// A short ring costs only snapshots, but a short history would hide the start of a flood.
+constexpr std::size_t kLeastHistory = 65'536;
+
+}  // namespace
+
+Ledger::Ledger(Context& context, Listener& listener, std::size_t retain_bytes, std::vector<bool> topics)
+    : streams(context.cluster.tuning.counters_start, context.cluster.replicas.size()),
+      retained(retain_bytes, context.metrics),
+      context_(&context),
+      listener_(&listener),
+      topics_(std::move(topics)),
+      most_held_bytes_(std::max(2 * retain_bytes, kLeastHeldBytes)),
+      heard_(context.cluster.replicas.size(), kLongAgo) {
+  // An entry takes about five bytes in the ring, so recall reaches back about a third as far as repair does.
+  const std::size_t history = role_of(context.self) == Role::kReplica ? std::max(retain_bytes / 13, kLeastHistory) : 0;
+  for (const VariableSpec& variable : context.layout.variables()) {
+    totals.emplace_back(variable.keys, context.random(), history);
+  }
+}
+
+void Ledger::anticipate(Bytes train, std::size_t segment) const {
+  if (train.size() > segment) {
+    std::ranges::for_each(totals, &Totals::anticipate);
+  }
+  // An update starts with its publisher.
+  for (std::size_t at = kHeaderBytes; at + 2 <= train.size(); at += segment) {
+    const std::size_t publisher = std::min<std::size_t>(load<2>(&train[at]), heard_.size() - 1);
+    streams.prefetch(publisher);
+    __builtin_prefetch(&heard_[publisher], 1);
+  }
+}
+
+void Ledger::accept(const Update& update, Time now, Duration late) {
+  const UpdateHeader& header = update.header;
+  if (!well_formed(update)) {
+    ++context_->metrics.dropped_malformed;
+    return;
+  }
+  Stream& stream = streams.open(header.id);
+  if (header.id.number <= stream.through) {
+    ++context_->metrics.dropped_duplicate;
+    return;
+  }
+  stream.clock.on_uplink(header.uplink_us, header.end_us);
+  const Time at_switch{std::chrono::microseconds(header.end_us + stream.clock.believed(header.uplink_us))};
+  stream.clock.observe(at_switch + late, now);
+  if (!streams.is_overtaken(stream)) {
+    hear(stream.publisher, stream.clock.local(at_switch));
+  }
+  if (has_turn(stream, update, now)) {
+    apply(stream, update, now);
+    drain(stream, now);
+  } else {
+    hold(stream, header.id.number, update.frame.bytes(), now);
+  }
+}
+
+void Ledger::accept(const Manifest& manifest, Time now) {
+  if (!Streams::valid(manifest.first)) {
+    ++context_->metrics.dropped_malformed;
+    return;
+  }
+  Stream& stream = streams.open(manifest.first);
+  std::uint64_t number = manifest.first.number;
+  for (const Topic topic : manifest.topics) {
+    // A life's first update is always fetched, because it names what must be applied before it.
+    if (number > std::max(stream.through, streams.start() + 1) && raw(topic) < context_->layout.topics() &&
+        !subscribed(topic)) {
+      hold(stream, number, {}, now);
+    }
+    ++number;
+  }
+  drain(stream, now);
+}
+
+void Ledger::hear(std::uint16_t publisher, Time when) {
+  if (publisher < heard_.size()) {
+    heard_[publisher] = std::max(heard_[publisher], when);
+  }
+}
+
+bool Ledger::has_turn(const Stream& stream, const Update& update, Time now) {
+  const UpdateHeader& header = update.header;
+  if (header.id.number != stream.through + 1) {
+    return false;
+  }
+  if (!header.has_predecessor || !Streams::valid(header.predecessor)) {
+    return true;
+  }
+  Stream& predecessor = streams.open(header.predecessor);
+  want(predecessor, header.predecessor.number, std::nullopt, now);
+  return predecessor.through >= header.predecessor.number;
+}
+
+std::optional<std::uint32_t> Ledger::merge(const Update& update) {
+  const Topic topic = update.frame.topic();
+  if (!subscribed(topic)) {
+    return std::nullopt;
+  }
+  const Layout& layout = context_->layout;
+  const std::optional<std::uint32_t> entries =
+      totals[layout.variable_of(topic)].merge(update.block, layout.keys_of(topic));
+  // Every node takes a signed but malformed block as empty, so they still agree.
+  context_->metrics.dropped_malformed += entries ? 0 : 1;
+  return entries.value_or(0);
+}
+
+void Ledger::apply(Stream& stream, const Update& update, Time now) {
+  const std::optional<std::uint32_t> entries = merge(update);
+  retained.keep(stream, update.header.id.number, update.frame);
+  streams.advance(stream, update.header.id.number);
+  stream.advanced_at = now;
+  context_->metrics.updates_applied += entries ? 1 : 0;
+  context_->metrics.entries_applied += entries.value_or(0);
+  listener_->on_applied(stream, update, entries, now);
+}
+
+void Ledger::hold(Stream& stream, std::uint64_t number, Bytes frame, Time now) {
+  Metrics& metrics = context_->metrics;
+  want(stream, number, std::nullopt, now);
+  if (metrics.held_bytes + frame.size() > most_held_bytes_) {
+    ++metrics.dropped_early;
+    return;
+  }
+  const auto [held, is_new] = stream.early.try_emplace(number);
+  metrics.held_bytes += is_new ? kHeldOverhead : 0;
+  stream.has_early = true;
+  if (held->second.empty()) {
+    held->second.assign(frame.begin(), frame.end());
+    metrics.held_bytes += frame.size();
+  } else if (!frame.empty()) {
+    ++metrics.dropped_duplicate;
+  }
+}
+
+bool Ledger::drain_one(Stream& stream, Time now) {
+  const auto first = stream.early.begin();
+  const auto& [number, body] = *first;
+  if (number > stream.through + 1) {
+    return false;
+  }
+  if (number == stream.through + 1) {
+    if (const std::optional<Update> update = Update::open(body)) {
+      if (!has_turn(stream, *update, now)) {
+        return false;
+      }
+      apply(stream, *update, now);
+    } else if (number <= stream.released) {
+      streams.advance(stream, number);
+    } else {
+      return false;
+    }
+  }
+  context_->metrics.held_bytes -= body.size() + kHeldOverhead;
+  stream.early.erase(first);
+  stream.has_early = !stream.early.empty();
+  return true;
+}
+
+void Ledger::drain(Stream& stream, Time now) {
+  while (stream.has_early && drain_one(stream, now)) {
+  }
+  if (stream.newest) {
+    return;
+  }
+  // A later life may have been waiting for this one. Draining can open more lives, hence the copy.
+  for (Stream* const later : std::vector(streams.lives_of(stream.publisher))) {
+    while (later->has_early && drain_one(*later, now)) {
+    }
+  }
+}
+
+void Ledger::drain_all(Time now) {
+  // Every stream that holds anything is lagging. Draining can add to the list, hence the copy.
+  for (Stream* const stream : std::vector(lagging)) {
+    drain(*stream, now);
+  }
+}
+
+void Ledger::want(Stream& stream, std::uint64_t number, std::optional<NodeId> source, Time now) {
+  if (number <= stream.through) {
+    return;
+  }
+  stream.wanted = std::max(stream.wanted, number);
+  if (!stream.lagging) {
+    stream.lagging = true;
+    stream.repair = {.since = now, .seen_through = stream.through};
+    lagging.push_back(&stream);
+  }
+  if (source) {
+    stream.repair.source = source;
+    // A hole that nobody can fill drives the back-off up, and must not delay what this node does have.
+    if (stream.repair.attempts > kAttemptsBeforeBackoff) {
+      stream.repair.attempts = 0;
+      stream.repair.due = now;
+    }
+  }
+}
+
+void Ledger::release(Stream& stream, std::uint64_t number, Time now) {
+  retained.release(stream, number);
+  if (stream.has_early) {
+    drain(stream, now);
+  }
+}
+
+void Ledger::give_up(Stream& stream) {
+  for (const auto& [number, body] : stream.early) {
+    context_->metrics.held_bytes -= body.size() + kHeldOverhead;
+    ++context_->metrics.dropped_early;
+  }
+  stream.early.clear();
+  stream.has_early = false;
+  stream.wanted = stream.through;
+}
+
+}  // namespace tallycast

@@ -1,0 +1,79 @@
+// The set of updates that a node has applied, and their sums.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "protocol/state/context.hpp"
+#include "protocol/state/retained.hpp"
+#include "protocol/state/streams.hpp"
+#include "protocol/state/totals.hpp"
+
+namespace tallycast {
+
+/// Applies each update once, in its publisher's order. The set only grows.
+class Ledger {
+ public:
+  class Listener {
+   public:
+    /// `entries` is empty for an update whose topic is not subscribed to, which is kept but not merged.
+    virtual void on_applied(Stream& stream, const Update& update, std::optional<std::uint32_t> entries, Time now) = 0;
+    virtual ~Listener() = default;
+  };
+
+  /// `topics` has a flag for each topic, or is empty for all.
+  Ledger(Context& context, Listener& listener, std::size_t retain_bytes, std::vector<bool> topics);
+
+  /// Starts fetching into the cache what the updates of a train will touch. Nothing in it need be valid.
+  void anticipate(Bytes train, std::size_t segment) const;
+  /// Applies the update if it is next in its stream, holds it if it is early, and drops it if it is old.
+  /// A repaired update came at least `late` after its multicast did.
+  void accept(const Update& update, Time now, Duration late = {});
+  /// Notes which updates a partial subscriber need not wait for. It passes one only once that is saved. Otherwise it
+  /// could apply the next, which a full subscriber never can if the publisher dies and the one between is lost.
+  void accept(const Manifest& manifest, Time now);
+  /// The stream exists up to `number`, and `source` has it.
+  void want(Stream& stream, std::uint64_t number, std::optional<NodeId> source, Time now);
+  /// The stream is safe elsewhere up to `number`.
+  void release(Stream& stream, std::uint64_t number, Time now);
+  /// Forgets what the stream was waiting for.
+  void give_up(Stream& stream);
+  /// Applies whatever was held and now has its turn.
+  void drain(Stream& stream, Time now);
+  void drain_all(Time now);
+
+  /// Merges an update into the totals alone. Returns nothing for a topic that is not subscribed to.
+  std::optional<std::uint32_t> merge(const Update& update);
+
+  [[nodiscard]] bool well_formed(const Update& update) const {
+    return Streams::valid(update.header.id) && raw(update.frame.topic()) < context_->layout.topics();
+  }
+  [[nodiscard]] bool partial() const { return !topics_.empty(); }
+  [[nodiscard]] bool subscribed(Topic topic) const { return topics_.empty() || topics_[raw(topic)]; }
+  /// `when` is when its word should have arrived. What waited in a socket through a pause is no sign of life now.
+  void hear(std::uint16_t publisher, Time when);
+  /// When each publisher was last heard from.
+  [[nodiscard]] const std::vector<Time>& heard() const { return heard_; }
+
+  Streams streams;
+  Retained retained;
+  /// By variable.
+  std::deque<Totals> totals;
+  /// Streams that have had wanted > through. Whoever repairs them takes them off.
+  std::vector<Stream*> lagging;
+
+ private:
+  bool has_turn(const Stream& stream, const Update& update, Time now);
+  void apply(Stream& stream, const Update& update, Time now);
+  void hold(Stream& stream, std::uint64_t number, Bytes frame, Time now);
+  bool drain_one(Stream& stream, Time now);
+
+  Context* context_;
+  Listener* listener_;
+  std::vector<bool> topics_;
+  std::size_t most_held_bytes_;
+  std::vector<Time> heard_;
+};
+
+}  // namespace tallycast

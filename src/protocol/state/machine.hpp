@@ -1,0 +1,83 @@
+// The boundary between the protocol and the world. The runtime and the simulator each implement the world's side.
+#pragma once
+
+#include <algorithm>
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "protocol/wire/bytes.hpp"
+#include "protocol/wire/frame.hpp"
+#include "tallycast/node.hpp"
+
+namespace tallycast {
+
+inline constexpr Time kNever = Time::max();
+/// Before any real time, and far enough from the limit to do arithmetic on.
+inline constexpr Time kLongAgo{-std::chrono::hours(24 * 365)};
+
+/// A machine that asks to be polled this soon has long work in hand, which should give way to others.
+inline constexpr Duration kAtLeisure = std::chrono::microseconds(1);
+
+/// Datagrams laid end to end. Each has `segment` bytes, except that the last may have fewer.
+struct Train {
+  Buffer bytes;
+  std::size_t segment = 0;
+
+  [[nodiscard]] std::size_t datagrams() const { return (bytes.size() + segment - 1) / segment; }
+  /// The kernel's limits on one send with segmentation offload.
+  static std::size_t most_datagrams(std::size_t segment) { return std::min<std::size_t>(64, 65'000 / segment); }
+};
+
+/// Trains that go, in order, to each of some ports.
+struct Fanout {
+  std::shared_ptr<const std::vector<NodeId>> ports;
+  std::vector<Train> trains;
+};
+
+/// Sending never blocks, and may lose, repeat or reorder anything.
+class Network {
+ public:
+  virtual void send(NodeId to, Bytes datagram) = 0;
+  virtual void multicast(Fanout fanout) = 0;
+  virtual ~Network() = default;
+};
+
+/// A witness's folder: one checkpoint, and the segments of log written since. No call waits for the device.
+/// When a sync or a checkpoint ends, the machine is polled.
+class Disk {
+ public:
+  /// At start: passes the checkpoint, if any, and then each segment in order. Appends go to a new segment.
+  virtual void read(const std::function<void(Bytes file)>& take) = 0;
+  /// Appends and syncs. Only while not syncing(). Leaves `records` empty.
+  virtual void append(Buffer& records) = 0;
+  [[nodiscard]] virtual bool syncing() const = 0;
+  /// Later appends go to a new segment. Only while not syncing() or checkpointing().
+  virtual void next_segment() = 0;
+  /// Replaces the checkpoint atomically, and then deletes the segments before the current one.
+  virtual void checkpoint(Buffer file) = 0;
+  [[nodiscard]] virtual bool checkpointing() const = 0;
+  /// Empty, unless a write has failed. That write stays "syncing" or "checkpointing" for good.
+  [[nodiscard]] virtual std::string failure() const = 0;
+  virtual ~Disk() = default;
+};
+
+/// One node's protocol, with no socket, thread, file or clock of its own.
+class Machine {
+ public:
+  /// The datagrams of a train are all shown here before the first is received, so that their cache misses overlap.
+  virtual void anticipate(Bytes /*train*/, std::size_t /*segment*/) const {}
+  /// `now` must have been read after the datagram arrived.
+  virtual void receive(NodeId from, Bytes datagram, Time now) = 0;
+  /// Call after each batch of datagrams, and by the time that it returns. Waiting input comes before timers, so that
+  /// a node that was paused does not take its own absence for another's.
+  virtual Time poll(Time now) = 0;
+  /// The least time between two polls. A switch rests so that frames gather and leave together.
+  [[nodiscard]] virtual Duration rest() const { return {}; }
+  [[nodiscard]] virtual NodeStatus status(Time now) const = 0;
+  virtual ~Machine() = default;
+};
+
+}  // namespace tallycast

@@ -1,0 +1,69 @@
+#include "protocol/state/metrics.hpp"
+
+#include <algorithm>
+#include <string>
+
+namespace tallycast {
+
+std::vector<Metric> Metrics::list() const {
+  return {
+      {"datagrams_received", "Datagrams received.", true, datagrams_received},
+      {"bytes_received", "Bytes received, with IP and UDP headers.", true, bytes_received},
+      {"turns", "Turns of the node's loop.", true, turns},
+      {"updates_published", "Updates that this life has published.", true, updates_published},
+      {"updates_saved", "Those of them that were acknowledged.", true, updates_saved},
+      {"updates_resent", "Updates sent again because their echo was overdue.", true, updates_resent},
+      {"ticks_carried", "Ticks carried forward because of overload or a full window.", true, ticks_carried},
+      {"updates_applied", "Updates merged into the totals one by one.", true, updates_applied},
+      {"entries_applied", "Entries in those updates.", true, entries_applied},
+      {"sequence_gaps", "Gaps seen in a switch's sequence.", true, sequence_gaps},
+      {"repair_requests_sent", "Requests sent for missing updates.", true, repair_requests_sent},
+      {"repairs_served", "Updates sent in answer to requests.", true, repairs_served},
+      {"repair_bytes_received", "Bytes of repair requests and repairs received.", true, repair_bytes_received},
+      {"receipts_unreadable", "Receipts too far from this node's vector to be read.", true, receipts_unreadable},
+      {"vectors_fetched", "Whole vectors fetched from other nodes.", true, vectors_fetched},
+      {"snapshots_served", "Snapshots made for other nodes.", true, snapshots_served},
+      {"snapshots_installed", "Snapshots taken from other nodes.", true, snapshots_installed},
+      {"snapshots_refused", "Snapshots refused because they would have lost an update.", true, snapshots_refused},
+      {"switch_moves", "Moves away from a switch that did not echo.", true, switch_moves},
+      {"leaf_moves", "Moves to another leaf, from one that is silent or late.", true, leaf_moves},
+      {"stand_in_moves", "Moves to a replica that stands in for this host's leaf.", true, stand_in_moves},
+      {"disk_syncs", "Completed syncs of the log.", true, disk_syncs},
+      {"checkpoints", "Completed checkpoints.", true, checkpoints},
+      {"damaged_files", "Files found torn or corrupt at start.", true, damaged_files},
+      {"frames_stamped", "Frames stamped.", true, frames_stamped},
+      {"trains_sent", "Batches of frames queued for a port.", true, trains_sent},
+      {"topic_misses", "Frames whose topic had no register.", true, topic_misses},
+      {"evictions", "Topics evicted from the registers.", true, evictions},
+      {"dropped_malformed", "Datagrams dropped as malformed or of another version.", true, dropped_malformed},
+      {"dropped_forged", "Datagrams dropped for a wrong signature.", true, dropped_forged},
+      {"dropped_foreign", "Datagrams dropped because their source may not send them.", true, dropped_foreign},
+      {"dropped_other_layout", "Datagrams dropped because their sender has other variables.", true,
+       dropped_other_layout},
+      {"dropped_duplicate", "Updates dropped because they were already here.", true, dropped_duplicate},
+      {"dropped_early", "Early updates dropped for lack of room, or after waiting too long.", true, dropped_early},
+      {"dropped_rate_limited", "Requests cut short by a rate limit.", true, dropped_rate_limited},
+      {"dropped_control_plane", "Topic misses dropped because the control plane's write budget was spent.", true,
+       dropped_control_plane},
+      {"dropped_egress", "Datagrams dropped because the egress buffer was full or slow.", true, dropped_egress},
+      {"dropped_send", "Sends that the kernel refused.", true, dropped_send},
+      {"dropped_receive", "Receives that the kernel dropped because the socket was full.", true, dropped_receive},
+      {"impaired_datagrams", "Datagrams lost on purpose.", true, impaired_datagrams},
+      {"impaired_bytes", "Bytes lost on purpose.", true, impaired_bytes},
+      {"impaired_update_bytes", "Those of them that were updates.", true, impaired_update_bytes},
+      {"held_bytes", "Bytes of early updates waiting for a hole to be filled.", false, held_bytes},
+      {"pinned_bytes", "Bytes of old updates kept because they may not be saved.", false, pinned_bytes},
+      {"unsaved_bytes", "Bytes that this life has published and not yet seen saved.", false, unsaved_bytes},
+      {"subscribers", "Nodes subscribed at this switch, leaf or stand-in.", false, subscribers},
+  };
+}
+
+std::uint64_t NodeStatus::metric(std::string_view name) const {
+  const auto found = std::ranges::find(metrics, name, &Metric::name);
+  if (found == metrics.end()) {
+    throw Error("there is no metric named " + std::string(name));
+  }
+  return found->value;
+}
+
+}  // namespace tallycast

@@ -1,0 +1,121 @@
+#include "protocol/state/retained.hpp"
+
+#include <algorithm>
+#include <bit>
+
+#include "protocol/state/uncached_copy.hpp"
+
+namespace tallycast {
+namespace {
+
+constexpr std::size_t kBytesPerSlot = 256;
+/// One part of the ring in this many.
+constexpr std::size_t kDroppedAtOnce = 64;
+/// A gap is reported within a round trip, so its frames are among the latest.
+constexpr std::uint64_t kMostSlotsSearched = 8192;
+
+}  // namespace
+
+Retained::Retained(std::size_t bytes, Metrics& metrics)
+    : metrics_(&metrics),
+      ring_(whole_lines(bytes), Touch::kNow),
+      slots_(std::bit_floor(bytes / kBytesPerSlot), Touch::kNow) {}
+
+void Retained::keep(Stream& stream, std::uint64_t number, Frame frame) {
+  const Bytes bytes = frame.bytes();
+  const std::size_t room = whole_lines(bytes.size());
+  std::size_t at = position_ % ring_.size();
+  if (at + room > ring_.size()) {
+    position_ += ring_.size() - at;
+    at = 0;
+  }
+  if (!has_room(room, 1)) {
+    // Each drop misses the cache on its stream. Many in a row overlap their misses.
+    while (!has_room(room + (ring_.size() / kDroppedAtOnce), 1 + (slots_.size() / kDroppedAtOnce))) {
+      drop_oldest();
+    }
+  }
+  uncached_copy(&ring_[at], bytes);
+  std::construct_at(&slot(next_), &stream, number, stream.last_kept, position_,
+                    static_cast<std::uint32_t>(raw(frame.stamp().sequence)), static_cast<std::uint32_t>(bytes.size()));
+  stream.last_kept = next_++;
+  position_ += room;
+  // The ring is cold by the time that it comes round, so fetch what the next frames will touch.
+  __builtin_prefetch(&slot(next_ + 8), 1);
+}
+
+bool Retained::has_room(std::size_t bytes, std::size_t slots) const {
+  return oldest_ == next_ ||
+         (next_ - oldest_ + slots <= slots_.size() && slot(oldest_).position + ring_.size() >= position_ + bytes);
+}
+
+void Retained::drop_oldest() {
+  __builtin_prefetch(&slot(oldest_ + 48));
+  if (const Stream* const later = slot(oldest_ + 16).stream) {
+    __builtin_prefetch(&later->released);
+    __builtin_prefetch(&later->dropped, 1);
+  }
+  const Slot& old = slot(oldest_++);
+  if (old.number > old.stream->released || keeps_all_) {
+    pin(*old.stream, old.number, bytes_of(old));
+  } else {
+    old.stream->dropped = std::max(old.stream->dropped, old.number);
+  }
+}
+
+void Retained::pin(Stream& stream, std::uint64_t number, Bytes frame) {
+  if (stream.pinned.try_emplace(number, frame.begin(), frame.end()).second) {
+    metrics_->pinned_bytes += frame.size();
+    stream.has_pinned = true;
+  }
+}
+
+void Retained::keep_all(bool on, Streams& streams) {
+  if (std::exchange(keeps_all_, on) && !on) {
+    for (Stream& stream : streams.all()) {
+      unpin(stream);
+    }
+  }
+}
+
+void Retained::unpin(Stream& stream) {
+  while (!stream.pinned.empty() && stream.pinned.begin()->first <= stream.released) {
+    stream.dropped = std::max(stream.dropped, stream.pinned.begin()->first);
+    metrics_->pinned_bytes -= stream.pinned.begin()->second.size();
+    stream.pinned.erase(stream.pinned.begin());
+  }
+  stream.has_pinned = !stream.pinned.empty();
+}
+
+Retained::Found Retained::find(const Stream& stream, std::uint64_t first, std::uint64_t last) const {
+  Found found;
+  for (std::uint64_t index = stream.last_kept; index >= oldest_ && slot(index).number >= first;
+       index = slot(index).previous) {
+    if (slot(index).number <= last) {
+      found.emplace_back(slot(index).number, bytes_of(slot(index)));
+    }
+  }
+  for (auto pinned = stream.pinned.lower_bound(first); pinned != stream.pinned.end() && pinned->first <= last;
+       ++pinned) {
+    found.emplace_back(pinned->first, pinned->second);
+  }
+  std::ranges::sort(found, {}, &Found::value_type::first);
+  return found;
+}
+
+std::vector<Bytes> Retained::find(Topic topic, const RangeRequest& range) const {
+  std::vector<Bytes> found;
+  const std::uint64_t end = next_ - std::min(next_ - oldest_, kMostSlotsSearched);
+  for (std::uint64_t index = next_; index-- > end && found.size() < range.count;) {
+    if (slot(index).low_sequence - static_cast<std::uint32_t>(raw(range.first)) < range.count) {
+      const Frame frame(bytes_of(slot(index)));
+      if (frame.topic() == topic && frame.stamp().epoch == range.epoch) {
+        found.push_back(frame.bytes());
+      }
+    }
+  }
+  std::ranges::reverse(found);
+  return found;
+}
+
+}  // namespace tallycast

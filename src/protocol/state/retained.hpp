@@ -1,0 +1,71 @@
+// The bodies of applied updates, kept for other nodes' repairs.
+#pragma once
+
+#include <cstdint>
+#include <utility>
+#include <vector>
+
+#include "protocol/state/metrics.hpp"
+#include "protocol/state/pages.hpp"
+#include "protocol/state/streams.hpp"
+
+namespace tallycast {
+
+/// A fixed ring of recent frames. One that is overwritten before its stream has released it moves to the heap, so an
+/// update that may exist nowhere else is never lost. The publishers' windows bound those.
+class Retained {
+ public:
+  /// A number and its frame, valid until the next change.
+  using Found = std::vector<std::pair<std::uint64_t, Bytes>>;
+
+  Retained(std::size_t bytes, Metrics& metrics);
+
+  void keep(Stream& stream, std::uint64_t number, Frame frame);
+  void pin(Stream& stream, std::uint64_t number, Bytes frame);
+  /// The stream's bodies up to `number` are safe elsewhere.
+  void release(Stream& stream, std::uint64_t number) {
+    stream.released = std::max(stream.released, number);
+    if (stream.has_pinned && !keeps_all_) {
+      unpin(stream);
+    }
+  }
+
+  /// While this is on, released bodies are kept too. Turning it off drops them.
+  void keep_all(bool on, Streams& streams);
+
+  /// What is here of the numbers from `first` to `last`, in order.
+  [[nodiscard]] Found find(const Stream& stream, std::uint64_t first, std::uint64_t last) const;
+  /// What is here of a range of stamps, among the most recent frames, oldest first.
+  [[nodiscard]] std::vector<Bytes> find(Topic topic, const RangeRequest& range) const;
+
+ private:
+  struct Slot {
+    Stream* stream;
+    std::uint64_t number;
+    /// The slot of the stream's previous frame.
+    std::uint64_t previous;
+    /// Counts up through every lap of the ring.
+    std::uint64_t position;
+    std::uint32_t low_sequence;
+    std::uint32_t size;
+  };
+
+  [[nodiscard]] Slot& slot(std::uint64_t index) const { return slots_[index & (slots_.size() - 1)]; }
+  [[nodiscard]] Bytes bytes_of(const Slot& kept) const {
+    return ring_.all().subspan(kept.position % ring_.size(), kept.size);
+  }
+  [[nodiscard]] bool has_room(std::size_t bytes, std::size_t slots) const;
+  void drop_oldest();
+  void unpin(Stream& stream);
+
+  Metrics* metrics_;
+  Pages<std::uint8_t> ring_;
+  Pages<Slot> slots_;
+  /// Slots count from 1, so that 0 means none.
+  std::uint64_t oldest_ = 1;
+  std::uint64_t next_ = 1;
+  std::uint64_t position_ = 0;
+  bool keeps_all_ = false;
+};
+
+}  // namespace tallycast

@@ -1,0 +1,166 @@
+// A node's vector: how far it has applied each life of each publisher.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "protocol/state/publisher_clock.hpp"
+#include "protocol/state/witnesses.hpp"
+#include "protocol/wire/messages.hpp"
+
+namespace tallycast {
+
+/// The updates of one life of one publisher. Fields that every update touches come first.
+struct alignas(64) Stream {
+  Life life{};
+  /// Applied with no hole up to here. Changed only by Streams::advance.
+  std::uint64_t through = 0;
+  /// Known to exist up to here.
+  std::uint64_t wanted = 0;
+  /// Its factor in the vector's digest.
+  std::uint64_t weight = 0;
+  /// Bodies up to here are safe elsewhere and may be dropped.
+  std::uint64_t released = 0;
+  /// Its newest body in the ring.
+  std::uint64_t last_kept = 0;
+  Time advanced_at = kLongAgo;
+  std::uint16_t publisher = 0;
+  /// It is in the list of streams with wanted > through.
+  bool lagging = false;
+  /// Whether `early` and `pinned` have anything, to spare the usual update a look at them.
+  bool has_early = false;
+  bool has_pinned = false;
+  /// No later life of the publisher has been heard of.
+  bool newest = false;
+  PublisherClock clock;
+  /// Some body up to here has been dropped, and none after.
+  std::uint64_t dropped = 0;
+
+  /// Updates that came before their turn. An empty body stands for one whose topic is not subscribed to.
+  std::map<std::uint64_t, Buffer> early;
+  /// Bodies that left the ring before they were released.
+  std::map<std::uint64_t, Buffer> pinned;
+
+  struct Repair {
+    /// When it began to lag or last advanced, and how far it was then.
+    Time since = kLongAgo;
+    std::uint64_t seen_through = 0;
+    /// kNever while the request with `tag` awaits its answer.
+    Time due = kLongAgo;
+    std::uint64_t asked_through = 0;
+    std::uint64_t tag = 0;
+    /// Requests to neighbours that came to nothing, those that got a promise, and requests to all others.
+    unsigned neighbours_tried = 0;
+    unsigned promises = 0;
+    unsigned attempts = 0;
+    /// Neighbours that have not kept a promise, and how many in the line are therefore asked no more.
+    unsigned let_downs = 0;
+    unsigned passed_over = 0;
+    unsigned gone = 0;
+    /// A node that said it has what is wanted.
+    std::optional<NodeId> source;
+  } repair;
+  /// Neighbours wait for what this node lacks up to here.
+  std::uint64_t promised = 0;
+
+  /// At a replica: how far each witness has it on disk.
+  Tally<std::uint64_t> disks;
+  /// At a witness: how far its own disk has it, and whether its life is there.
+  std::uint64_t on_disk = 0;
+  bool life_on_disk = false;
+  bool unsynced = false;
+
+  [[nodiscard]] Mark at(std::uint64_t number) const { return {{publisher, life, number}}; }
+};
+
+/// The part of another node's vector that this one has yet to reach.
+class Target {
+ public:
+  void need(Stream& stream, std::uint64_t number) { needs_.emplace_back(&stream, number); }
+  /// Whether every need has been applied by now.
+  bool covered() {
+    while (!needs_.empty() && needs_.back().first->through >= needs_.back().second) {
+      needs_.pop_back();
+    }
+    return needs_.empty();
+  }
+  [[nodiscard]] const std::vector<std::pair<Stream*, std::uint64_t>>& needs() const { return needs_; }
+
+ private:
+  std::vector<std::pair<Stream*, std::uint64_t>> needs_;
+};
+
+/// A witness's vector that this node is working to cover.
+struct Goal {
+  Time set_at;
+  Target target;
+
+  /// A witness that restarts may lose part of the vector that it gave, so a goal is replaced after a while.
+  [[nodiscard]] bool is_old(Time now) const { return now - set_at > std::chrono::milliseconds(300); }
+};
+
+class Streams {
+ public:
+  /// A stream with nothing applied stands at `start`.
+  Streams(std::uint64_t start, std::size_t publishers);
+
+  [[nodiscard]] std::uint64_t start() const { return start_; }
+  [[nodiscard]] static bool valid(const UpdateId& id) { return id.publisher < kMaxReplicas && id.life != Life{}; }
+
+  /// The stream of a valid id, made if it is new. Streams never move or go.
+  Stream& open(const UpdateId& id) {
+    Stream* const current = id.publisher < current_.size() ? current_[id.publisher] : nullptr;
+    return current != nullptr && current->life == id.life ? *current : open_other(id);
+  }
+  /// Starts fetching into the cache what an update of this publisher will touch.
+  void prefetch(std::size_t publisher) const {
+    if (publisher < current_.size() && current_[publisher] != nullptr) {
+      const auto* const stream = reinterpret_cast<const char*>(current_[publisher]);
+      __builtin_prefetch(stream, 1);
+      __builtin_prefetch(stream + 64, 1);
+      __builtin_prefetch(&current_low_[publisher], 1);
+    }
+  }
+  [[nodiscard]] Stream* find(const UpdateId& id) const;
+  /// Oldest first.
+  [[nodiscard]] const std::vector<Stream*>& lives_of(std::uint16_t publisher) const { return lives_[publisher]; }
+  /// In the order in which they were opened.
+  [[nodiscard]] std::deque<Stream>& all() { return all_; }
+  [[nodiscard]] const std::deque<Stream>& all() const { return all_; }
+  /// Whether a later life has had an update applied. One that has only been heard of may have died unregistered.
+  [[nodiscard]] bool is_overtaken(const Stream& stream) const {
+    return !stream.newest && current_[stream.publisher] != nullptr && current_[stream.publisher]->life > stream.life;
+  }
+
+  void advance(Stream& stream, std::uint64_t through);
+
+  /// Puts the whole vector in a receipt. `storage` holds its bytes.
+  void describe(Progress& receipt, Buffer& storage) const;
+  /// Rebuilds the vector in a receipt from this node's own, and returns the part that is ahead. Fails unless the two
+  /// are near each other and agree on which lives are current and where the others ended, except that this node
+  /// may have more of one of those.
+  /// With `behind`, also lists the streams in which the receipt is behind.
+  [[nodiscard]] std::optional<Target> read(const Progress& receipt, std::vector<Stream*>* behind) const;
+
+ private:
+  Stream& open_other(const UpdateId& id);
+  [[nodiscard]] Stream* orphaned(std::uint64_t excess) const;
+  void grow(std::size_t publishers);
+
+  std::uint64_t start_;
+  /// The sum of weight * (through - start) over all streams.
+  std::uint64_t digest_ = 0;
+  std::deque<Stream> all_;
+  std::vector<std::vector<Stream*>> lives_;
+  // By publisher, and apart from the streams so that a receipt is read from a few cache lines. The current stream is
+  // the latest life with anything applied.
+  std::vector<Stream*> current_;
+  std::vector<std::uint16_t> current_low_;
+  std::vector<std::uint64_t> current_weight_;
+};
+
+}  // namespace tallycast

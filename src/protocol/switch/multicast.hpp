@@ -1,0 +1,66 @@
+// The multicast table, and the copying of a batch of frames to its ports.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "protocol/state/context.hpp"
+
+namespace tallycast {
+
+/// A frame on its way out.
+struct Departure {
+  Bytes frame;
+  std::uint16_t group = 0;
+};
+
+/// Lays frames out, in order, as trains of equal datagrams. A frame is padded to the size of its train. The cuts
+/// between trains are the cheapest, if a train costs as much as `train_cost` bytes of padding.
+std::vector<Train> make_trains(std::span<const Bytes> frames, std::size_t train_cost);
+
+struct Subscription {
+  Interest interest = Interest::kNothing;
+  Buffer groups;
+
+  [[nodiscard]] bool takes(std::uint16_t group) const;
+  friend auto operator<=>(const Subscription&, const Subscription&) = default;
+};
+
+class Multicast {
+ public:
+  explicit Multicast(Context& context);
+
+  /// For the control plane. Subscriptions lapse unless they are renewed.
+  void subscribe(NodeId port, const Hello& hello, Time now);
+  void expire(Time now);
+
+  [[nodiscard]] bool reaches(NodeId port, std::uint16_t group) const;
+  void send(std::span<const Departure> batch);
+  /// Whether the last batch had no subscriber to go to.
+  [[nodiscard]] bool empty() const { return audiences_.empty(); }
+  /// Tells every subscriber which switches this leaf cannot hear.
+  void announce(std::uint16_t unheard);
+
+ private:
+  struct Port {
+    Subscription subscription;
+    Time renewed = kLongAgo;
+    std::uint64_t run = 0;
+    std::int64_t sent_ns = 0;
+  };
+
+  void regroup();
+
+  Context* context_;
+  /// By node id.
+  std::vector<Port> ports_;
+  /// Ports with the same subscription share their trains. The widest subscriptions go first.
+  std::map<Subscription, std::shared_ptr<const std::vector<NodeId>>, std::greater<>> audiences_;
+  bool changed_ = false;
+  Time expiry_due_ = kLongAgo;
+  std::vector<Bytes> chosen_;
+};
+
+}  // namespace tallycast

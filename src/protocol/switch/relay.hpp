@@ -1,0 +1,41 @@
+// Passing stamped frames on unread: the work of a leaf, and of a replica that stands in for one.
+#pragma once
+
+#include <vector>
+
+#include "protocol/switch/multicast.hpp"
+#include "protocol/sync/switch_link.hpp"
+
+namespace tallycast {
+
+/// How much a switch or a relay gathers between two polls.
+inline constexpr std::size_t kMostBatchBytes = std::size_t{8} << 20U;
+
+/// The group that a frame is passed on to. A repair goes to partial subscribers of other topics too: they have lost its
+/// manifest with it, and wait for it.
+std::uint16_t relayed_group(const Layout& layout, const Frame& frame);
+
+class Relay {
+ public:
+  /// `upstream` is the link that brings the frames. All three must outlive it.
+  Relay(Context& context, Multicast& multicast, const SwitchLink& upstream)
+      : context_(&context), multicast_(&multicast), upstream_(&upstream) {}
+
+  /// Keeps a copy until the next flush.
+  void add(const Frame& frame);
+  void answer(NodeId to, const Hello& hello, Time now);
+  /// Sends what was added, and tells the subscribers if the switches that are heard have changed.
+  void flush(Time now);
+
+ private:
+  Context* context_;
+  Multicast* multicast_;
+  const SwitchLink* upstream_;
+  /// As last announced.
+  std::uint16_t unheard_ = 0;
+  /// Frames, end to end.
+  Buffer gathered_;
+  std::vector<Departure> departures_;
+};
+
+}  // namespace tallycast

@@ -1,0 +1,183 @@
+#include "protocol/sync/follower.hpp"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <utility>
+
+namespace tallycast {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kLeastKeptForImage = std::size_t{8} << 20U;
+
+}  // namespace
+
+Follower::Follower(Context& context, Host& host, const SwitchLink& link, std::size_t retain_bytes,
+                   std::vector<bool> topics)
+    : ledger(context, host, retain_bytes, std::move(topics)),
+      peers(context),
+      repairer(context, ledger, link, peers),
+      repair_server(context, ledger, link, peers),
+      vectors(context, ledger.streams),
+      snapshots(context, ledger),
+      context_(&context),
+      host_(&host),
+      link_(&link),
+      hearsay_(ledger, link),
+      snapshot_client_(context, link, peers),
+      most_kept_for_image_(std::max(4 * retain_bytes, kLeastKeptForImage)) {}
+
+void Follower::receive(NodeId from, const Frame& frame, Time now) {
+  Context& context = *context_;
+  const bool from_peer = role_of(from) >= Role::kWitness;
+  const bool repaired = is_repair(from, frame);
+  if (!from_peer && !repaired && is_multicast(frame.kind())) {
+    hearsay_.on_stamped(frame.stamp(), now);
+  }
+  switch (frame.kind()) {
+    case Kind::kUpdate:
+      if (const std::optional<Update> update = Update::open(frame)) {
+        if (from_peer) {
+          repairer.on_update(from, now);
+        }
+        const bool was_owed = from_peer && repair_server.owes(update->header.id);
+        ledger.accept(*update, now, repaired ? link_->since(frame.stamp(), now) : Duration{});
+        if (was_owed) {
+          repair_server.pass_on(*update, now);
+        }
+      } else {
+        ++context.metrics.dropped_malformed;
+      }
+      break;
+    case Kind::kManifest:
+      context.with<Manifest>(frame, [&](const Manifest& manifest) {
+        const Stamp stamp = frame.stamp();
+        const Time stamped = link_->earliest(stamp.epoch, stamp.time_us).value_or(kLongAgo);
+        ledger.hear(manifest.first.publisher, std::min(stamped + (2 * link_->uplink()), now));
+        ledger.accept(manifest, now);
+      });
+      break;
+    case Kind::kRangeRequest:
+      repair_server.serve_range(from, frame, now);
+      break;
+    case Kind::kAnswered:
+      context.with<Answered>(frame, [&](const Answered& answer) { repairer.on_answered(answer, now); });
+      break;
+    case Kind::kGone:
+      context.with<Gone>(frame, [&](const Gone& gone) { repairer.on_gone(from, gone, now); });
+      break;
+    case Kind::kOffer:
+      context.with<Offer>(frame, [&](const Offer& offer) { on_offer(from, offer, now); });
+      break;
+    case Kind::kVectorRequest:
+      context.with<VectorRequest>(frame, [&](const VectorRequest& request) {
+        vectors.serve(from, request, host_->describe_self(from, request));
+      });
+      break;
+    case Kind::kVectorPage:
+      context.with<VectorPage>(frame, [&](const VectorPage& page) {
+        if (const std::optional<PeerVector> vector = vectors.on_page(from, page)) {
+          on_vector(from, *vector, now);
+        }
+      });
+      break;
+    case Kind::kSnapshotRequest:
+      if (host_->serves_snapshot(from)) {
+        context.with<SnapshotRequest>(frame,
+                                      [&](const SnapshotRequest& request) { snapshots.serve(from, request, now); });
+      } else {
+        // A neighbour does better to wait until this node has caught up than to fetch a second image.
+        context.send(from, SnapshotWait{!ledger.partial() && peers.is_behind(from, kSnapshotLine)});
+      }
+      break;
+    case Kind::kSnapshotWait:
+      context.with<SnapshotWait>(frame, [&](const SnapshotWait& wait) { snapshot_client_.on_wait(from, wait, now); });
+      break;
+    case Kind::kSnapshotPage:
+      context.with<SnapshotPage>(frame, [&](const SnapshotPage& page) { on_snapshot_page(from, page, now); });
+      break;
+    default:
+      break;
+  }
+}
+
+Time Follower::poll(Time now) {
+  bool merging = false;
+  for (Totals& totals : ledger.totals) {
+    merging = totals.work() || merging;
+  }
+  const Time hearsay = hearsay_.poll(now);
+  const Time repair = std::min(repairer.poll(now), hearsay);
+  // An image is refused if it lacks something dropped here, and the ring may turn over while one is on its way.
+  const bool awaits_image = repairer.needs_snapshot() || snapshot_client_.busy();
+  ledger.retained.keep_all(awaits_image && context_->metrics.pinned_bytes < most_kept_for_image_, ledger.streams);
+  return std::min({merging ? now + kAtLeisure : kNever, repair, snapshot_client_.poll(repairer.needs_snapshot(), now),
+                   snapshots.poll(now)});
+}
+
+void Follower::on_vector(NodeId from, const PeerVector& vector, Time now) {
+  Target target;
+  absl::flat_hash_map<const Stream*, std::uint64_t> theirs;
+  for (const VectorRow& row : vector.rows) {
+    Stream& stream = ledger.streams.open(row.applied);
+    theirs[&stream] = row.applied.number;
+    if (row.applied.number > stream.through) {
+      hearsay_.add(stream, row.applied.number, from, now);
+      target.need(stream, row.applied.number);
+    }
+  }
+  std::vector<Stream*> ahead;
+  for (Stream& stream : ledger.streams.all()) {
+    if (!(vector.omits_settled && vectors.settled(stream)) &&
+        stream.through > std::max(theirs[&stream], ledger.streams.start())) {
+      ahead.push_back(&stream);
+    }
+  }
+  offer(from, ahead, now);
+  host_->on_vector(from, vector, std::move(target), now);
+}
+
+void Follower::offer(NodeId to, std::vector<Stream*> streams, Time now, std::size_t most) {
+  const Time still_since = now - 20ms - (2 * link_->timeout());
+  std::erase_if(streams, [&](const Stream* stream) { return stream->advanced_at >= still_since; });
+  if (streams.size() > most) {
+    std::ranges::rotate(streams, streams.begin() + static_cast<std::ptrdiff_t>(context_->random() % streams.size()));
+    streams.resize(most);
+  }
+  Offer offer;
+  for (const Stream* const stream : streams) {
+    offer.marks.push_back(stream->at(stream->through));
+    if (offer.marks.size() == Offer::kMaxMarks || stream == streams.back()) {
+      context_->send(to, offer);
+      offer.marks.clear();
+    }
+  }
+}
+
+void Follower::on_offer(NodeId from, const Offer& offer, Time now) {
+  for (const Mark& mark : offer.marks) {
+    if (Streams::valid(mark)) {
+      hearsay_.add(ledger.streams.open(mark), mark.number, from, now);
+    }
+  }
+}
+
+void Follower::on_snapshot_page(NodeId from, const SnapshotPage& page, Time now) {
+  const std::optional<Buffer> image = snapshot_client_.on_page(from, page, now);
+  if (!image) {
+    return;
+  }
+  if (!install_image(ledger, *image, now)) {
+    ++context_->metrics.snapshots_refused;
+    return;
+  }
+  ++context_->metrics.snapshots_installed;
+  snapshots.abandon();
+  repairer.on_snapshot(now);
+  snapshot_client_.on_installed();
+  host_->on_snapshot(now);
+  ledger.drain_all(now);
+}
+
+}  // namespace tallycast

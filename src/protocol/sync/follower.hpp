@@ -1,0 +1,67 @@
+// What replicas and witnesses have in common: a ledger, and every way of keeping it level with other nodes.
+#pragma once
+
+#include <vector>
+
+#include "protocol/state/ledger.hpp"
+#include "protocol/sync/hearsay.hpp"
+#include "protocol/sync/repair.hpp"
+#include "protocol/sync/repair_server.hpp"
+#include "protocol/sync/snapshots.hpp"
+#include "protocol/sync/vectors.hpp"
+
+namespace tallycast {
+
+/// Whether an update's signer is not its publisher.
+inline bool is_signed_for_another(const Frame& update) {
+  return load<2>(&update.bytes()[kHeaderBytes]) != index_of(update.sender());
+}
+
+/// An update from a peer, or one that a leaf has copied for a replica other than its publisher.
+inline bool is_repair(NodeId from, const Frame& frame) {
+  return frame.kind() == Kind::kUpdate && (role_of(from) >= Role::kWitness || is_signed_for_another(frame));
+}
+
+class Follower {
+ public:
+  class Host : public Ledger::Listener {
+   public:
+    /// What the vector has will be fetched if it is lost. `target` is covered when all of it has been applied.
+    virtual void on_vector(NodeId from, const PeerVector& vector, Target target, Time now) = 0;
+    virtual void on_snapshot(Time now) = 0;
+    /// Called before each answer to a request for this node's vector.
+    virtual WitnessState describe_self(NodeId to, const VectorRequest& request) = 0;
+    [[nodiscard]] virtual bool serves_snapshot(NodeId to) const = 0;
+  };
+
+  Follower(Context& context, Host& host, const SwitchLink& link, std::size_t retain_bytes, std::vector<bool> topics);
+
+  /// Handles the kinds of frame that concern the ledger, except kRepairRequest, and ignores the rest.
+  void receive(NodeId from, const Frame& frame, Time now);
+  Time poll(Time now);
+
+  /// Tells a node about those of the streams that have stood still here, since live traffic will not bring it them.
+  /// If there are more than `most`, it picks some.
+  void offer(NodeId to, std::vector<Stream*> streams, Time now, std::size_t most = SIZE_MAX);
+
+  Ledger ledger;
+  Peers peers;
+  Repairer repairer;
+  RepairServer repair_server;
+  VectorExchange vectors;
+  SnapshotServer snapshots;
+
+ private:
+  void on_vector(NodeId from, const PeerVector& vector, Time now);
+  void on_offer(NodeId from, const Offer& offer, Time now);
+  void on_snapshot_page(NodeId from, const SnapshotPage& page, Time now);
+
+  Context* context_;
+  Host* host_;
+  const SwitchLink* link_;
+  Hearsay hearsay_;
+  SnapshotClient snapshot_client_;
+  std::size_t most_kept_for_image_;
+};
+
+}  // namespace tallycast

@@ -1,0 +1,128 @@
+#include "protocol/sync/repair_server.hpp"
+
+#include <algorithm>
+
+namespace tallycast {
+namespace {
+
+constexpr double kUsualRepairBytes = 800;
+
+Budget byte_budget() { return {kServedPerSecond * kUsualRepairBytes, kServedPerSecond * kUsualRepairBytes / 100}; }
+
+Bytes held_early(const Stream* stream, std::uint64_t number) {
+  if (stream == nullptr) {
+    return {};
+  }
+  const auto held = stream->early.find(number);
+  return held != stream->early.end() ? Bytes(held->second) : Bytes{};
+}
+
+}  // namespace
+
+RepairServer::RepairServer(Context& context) : context_(&context), bytes_(byte_budget()) {}
+
+RepairServer::RepairServer(Context& context, Ledger& ledger, const SwitchLink& link, const Peers& peers)
+    : context_(&context), ledger_(&ledger), link_(&link), peers_(&peers), bytes_(byte_budget()) {}
+
+bool RepairServer::send(NodeId to, Bytes frame, Time now) {
+  if (!bytes_.spend(static_cast<double>(std::max(frame.size(), kMaxDatagram / 2)), now)) {
+    ++context_->metrics.dropped_rate_limited;
+    return false;
+  }
+  context_->relay(to, frame);
+  return true;
+}
+
+void RepairServer::serve_range(NodeId to, const Frame& frame, Time now) {
+  context_->with<RangeRequest>(frame, [&](const RangeRequest& request) {
+    Answered answered{.tag = frame.tag()};
+    for (const Bytes kept : ledger_->retained.find(frame.topic(), request)) {
+      if (!send(to, kept, now)) {
+        return;
+      }
+      ++answered.sent;
+    }
+    context_->send(to, answered);
+  });
+}
+
+void RepairServer::serve(NodeId to, const Frame& frame, const Own& own, Time now) {
+  context_->with<RepairRequest>(frame, [&](const RepairRequest& request) {
+    Reply reply{.to = to, .answered = {.tag = frame.tag()}};
+    // Past the rate limit the answer has no end, which makes the asker slow down.
+    if (!std::ranges::all_of(request.runs, [&](const Run& run) { return serve(run, own, reply, now); })) {
+      return;
+    }
+    if (!reply.gone.marks.empty()) {
+      context_->send(to, reply.gone);
+    }
+    context_->send(to, reply.answered);
+  });
+}
+
+bool RepairServer::serve(const Run& run, const Own& own, Reply& reply, Time now) {
+  if (run.count == 0) {
+    return true;
+  }
+  const std::uint64_t last = run.first.number + std::min(run.count, kMostAskedAtOnce) - 1;
+  Stream* const stream = ledger_ != nullptr ? ledger_->streams.find(run.first) : nullptr;
+  const Retained::Found kept =
+      stream != nullptr ? ledger_->retained.find(*stream, run.first.number, last) : Retained::Found{};
+  auto next_kept = kept.begin();
+  for (Mark id = run.first; id.number <= last; ++id.number) {
+    const bool is_kept = next_kept != kept.end() && next_kept->first == id.number;
+    Bytes frame = is_kept ? (next_kept++)->second : own(id);
+    frame = frame.empty() ? held_early(stream, id.number) : frame;
+    if (!frame.empty()) {
+      if (!send(reply.to, frame, now)) {
+        return false;
+      }
+      ++reply.answered.sent;
+    } else if (stream != nullptr && id.number <= stream->dropped) {
+      reply.gone.marks.push_back(id);
+      break;
+    } else if (stream != nullptr && has_failed_to_fetch(*stream, id.number, reply.to)) {
+      reply.gone.marks.push_back(stream->at(0));
+      break;
+    } else if (stream != nullptr) {
+      promise(*stream, id.number, reply, now);
+    }
+  }
+  return true;
+}
+
+bool RepairServer::has_failed_to_fetch(const Stream& stream, std::uint64_t number, NodeId asker) const {
+  return stream.lagging && stream.repair.gone >= 2 && number == stream.through + 1 && number <= stream.promised &&
+         peers_->is_behind(asker, stream.publisher);
+}
+
+/// A neighbour is not made to wait for a node that is far behind it. A publisher hands the leaf none of its own
+/// updates, which would not be known for repairs.
+void RepairServer::promise(Stream& stream, std::uint64_t number, Reply& reply, Time now) {
+  if (number <= stream.through || number > stream.through + kMostAskedAtOnce || ledger_->partial() ||
+      stream.publisher == index_of(context_->self) || !link_->copier() ||
+      !peers_->is_behind(reply.to, stream.publisher)) {
+    return;
+  }
+  ledger_->want(stream, number, std::nullopt, now);
+  stream.promised = std::max(stream.promised, number);
+  std::vector<std::uint16_t>& publishers = reply.answered.promised;
+  if (publishers.empty() || publishers.back() != stream.publisher) {
+    publishers.push_back(stream.publisher);
+  }
+}
+
+bool RepairServer::owes(const Mark& id) const {
+  const Stream* const stream = ledger_->streams.find(id);
+  return stream != nullptr && id.number <= stream->promised && id.number > stream->through &&
+         held_early(stream, id.number).empty();
+}
+
+/// A stand-in's copy may come back looking like an answer, so an update that could not be kept would go round for ever.
+void RepairServer::pass_on(const Update& update, Time now) {
+  if (const std::optional<NodeId> copier = link_->copier(); copier && !owes(update.header.id)) {
+    send(*copier, update.frame.bytes(), now);
+  }
+}
+
+}  // namespace tallycast

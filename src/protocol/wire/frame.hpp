@@ -1,0 +1,152 @@
+// The envelope of every datagram: stamp, header, body, signature. docs/wire.md has the layout.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+
+#include "protocol/wire/bytes.hpp"
+#include "tallycast/cluster.hpp"
+#include "tallycast/types.hpp"
+
+namespace tallycast {
+
+/// The first byte of a frame: a marker in the high four bits and the wire version in the low four.
+inline constexpr std::uint8_t kWireVersion = 0xC1;
+inline constexpr std::size_t kMaxDatagram = 1472;
+/// The version and the stamp come first and are not signed, because a switch writes the stamp without the key.
+inline constexpr std::size_t kSignedFrom = 21;
+inline constexpr std::size_t kHeaderBytes = 32;
+inline constexpr std::size_t kSignatureBytes = 24;
+inline constexpr std::size_t kMaxBody = kMaxDatagram - kHeaderBytes - kSignatureBytes;
+/// What a switch may look at: the header, and the place where an update has its identity.
+inline constexpr std::size_t kFixedBytes = kHeaderBytes + 16;
+/// The IPv4 and UDP headers, which traffic figures include.
+inline constexpr std::size_t kNetworkOverhead = 28;
+
+/// Names a node. Each role has its own range, so that adding nodes renames none.
+enum class NodeId : std::uint16_t {};
+inline constexpr std::array<std::uint16_t, 4> kFirstNodeOfRole{0, 32, 16, 512};
+inline constexpr std::size_t kNodeIds = 512 + kMaxReplicas;
+
+constexpr NodeId node_id(Role role, std::size_t index) {
+  return static_cast<NodeId>(kFirstNodeOfRole[raw(role)] + index);
+}
+constexpr Role role_of(NodeId node) {
+  for (const Role role : {Role::kReplica, Role::kLeaf, Role::kWitness}) {
+    if (node >= node_id(role, 0)) {
+      return role;
+    }
+  }
+  return Role::kSwitch;
+}
+constexpr std::uint16_t index_of(NodeId node) {
+  return static_cast<std::uint16_t>(raw(node) - kFirstNodeOfRole[raw(role_of(node))]);
+}
+
+/// The protocol's own topics.
+inline constexpr Topic kProgressTopic{0xFFFF'FFFDU};
+inline constexpr Topic kSavedTopic{0xFFFF'FFFEU};
+inline constexpr Topic kManifestTopic{0xFFFF'FFFFU};
+
+enum class Kind : std::uint8_t {
+  // Stamped and multicast by a switch.
+  kUpdate = 1,
+  kProgress,
+  kSaved,
+  kManifest,
+  // A frame's fixed bytes, returned to its sender by a switch. Not signed.
+  kEcho,
+  // Between a node and a switch's control plane.
+  kHello,
+  kWelcome,
+  // Between nodes.
+  kRangeRequest,
+  kRepairRequest,
+  kGone,
+  kOffer,
+  kVectorRequest,
+  kVectorPage,
+  kSnapshotRequest,
+  kSnapshotPage,
+  kSnapshotWait,
+  kRegister,
+  kRegistered,
+  kDetour,
+  // From a leaf's control plane.
+  kPartialWelcome,
+  // Between nodes.
+  kAnswered,
+};
+
+constexpr bool is_multicast(Kind kind) { return kind >= Kind::kUpdate && kind <= Kind::kManifest; }
+
+struct Stamp {
+  Epoch epoch{};
+  Sequence sequence{};
+  /// The switch's clock: microseconds since its epoch began.
+  std::uint64_t time_us = 0;
+};
+
+/// A view of one frame. Only open() checks the length, so use the constructor on bytes that it has passed.
+class Frame {
+ public:
+  explicit Frame(Bytes bytes) : bytes_(bytes) {}
+
+  /// The frame at the start of `datagram`, without any padding after it.
+  static std::optional<Frame> open(Bytes datagram) {
+    if (datagram.size() < kFixedBytes || datagram[0] != kWireVersion) {
+      return std::nullopt;
+    }
+    const std::size_t length = load<2>(&datagram[kLengthAt]);
+    const std::size_t least = Frame(datagram).kind() == Kind::kEcho ? kFixedBytes : kHeaderBytes + kSignatureBytes;
+    if (length < least || length > datagram.size() || length > kMaxDatagram) {
+      return std::nullopt;
+    }
+    return Frame(datagram.first(length));
+  }
+
+  [[nodiscard]] Bytes bytes() const { return bytes_; }
+  [[nodiscard]] Stamp stamp() const {
+    return {Epoch{load<8>(&bytes_[kEpochAt])}, Sequence{load<6>(&bytes_[kSequenceAt])}, load<6>(&bytes_[kTimeAt])};
+  }
+  [[nodiscard]] Kind kind() const { return Kind{bytes_[kKindAt]}; }
+  [[nodiscard]] NodeId sender() const { return static_cast<NodeId>(load<2>(&bytes_[kSenderAt])); }
+  [[nodiscard]] std::uint16_t layout() const { return static_cast<std::uint16_t>(load<2>(&bytes_[kLayoutAt])); }
+  [[nodiscard]] Topic topic() const { return static_cast<Topic>(load<4>(&bytes_[kTopicAt])); }
+  /// The end of the signature, which tells this frame from all others.
+  [[nodiscard]] std::uint64_t tag() const { return load<8>(bytes_.last(8).data()); }
+  [[nodiscard]] Bytes body() const {
+    return bytes_.subspan(kHeaderBytes, bytes_.size() - kHeaderBytes - (kind() == Kind::kEcho ? 0 : kSignatureBytes));
+  }
+
+  static void set_stamp(std::uint8_t* frame, const Stamp& stamp) {
+    store<8>(frame + kEpochAt, raw(stamp.epoch));
+    store<6>(frame + kSequenceAt, raw(stamp.sequence));
+    store<6>(frame + kTimeAt, stamp.time_us);
+  }
+  static void set_shape(std::uint8_t* frame, Kind kind, std::size_t length) {
+    frame[0] = kWireVersion;
+    frame[kKindAt] = raw(kind);
+    store<2>(frame + kLengthAt, length);
+  }
+  static void set_origin(std::uint8_t* frame, NodeId sender, std::uint16_t layout) {
+    store<2>(frame + kSenderAt, raw(sender));
+    store<2>(frame + kLayoutAt, layout);
+  }
+  static void set_topic(std::uint8_t* frame, Topic topic) { store<4>(frame + kTopicAt, raw(topic)); }
+
+ private:
+  static constexpr std::size_t kEpochAt = 1;
+  static constexpr std::size_t kSequenceAt = 9;
+  static constexpr std::size_t kTimeAt = 15;
+  static constexpr std::size_t kKindAt = kSignedFrom;
+  static constexpr std::size_t kLengthAt = 22;
+  static constexpr std::size_t kSenderAt = 24;
+  static constexpr std::size_t kLayoutAt = 26;
+  static constexpr std::size_t kTopicAt = 28;
+
+  Bytes bytes_;
+};
+
+}  // namespace tallycast

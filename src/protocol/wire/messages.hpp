@@ -1,0 +1,307 @@
+// The body of each kind of frame. docs/wire.md describes them.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "protocol/wire/bytes.hpp"
+#include "protocol/wire/frame.hpp"
+
+namespace tallycast {
+
+/// An UpdateId on the wire. As part of a vector, it means "all of this life's updates up to this number".
+struct Mark : UpdateId {
+  static constexpr std::size_t kBytes = 16;
+  static void fields(auto& io, auto& m) { io(m.publisher, m.life, U48(m.number)); }
+};
+
+/// The latest life of each witness that the sender knows.
+using WitnessLives = std::array<Life, kWitnesses>;
+
+/// Starts an update's body. One block of entries fills the rest.
+struct UpdateHeader {
+  Mark id;
+  /// How many of this life's updates, this one included, its publisher had not yet seen saved.
+  std::uint32_t unsaved = 0;
+  /// The traffic's span, on the publisher's clock.
+  std::uint64_t end_us = 0;
+  std::uint64_t span_us = 0;
+  /// The publisher's estimate of its delay to the switch.
+  std::uint16_t uplink_us = 0;
+  /// Only in a life's first update: the end of the publisher's previous stream, which must be applied first.
+  bool has_predecessor = false;
+  Mark predecessor;
+
+  static constexpr std::size_t kMaxBytes = 51;
+  static void fields(auto& io, auto& m) {
+    io(m.id, m.unsaved, U48(m.end_us), U48(m.span_us), m.uplink_us, m.has_predecessor);
+    if (m.has_predecessor) {
+      io(m.predecessor);
+    }
+  }
+};
+
+struct Update {
+  Frame frame;
+  UpdateHeader header;
+  Bytes block;
+
+  [[gnu::flatten]] static std::optional<Update> open(Frame frame) {
+    UpdateHeader header;
+    Reader reader(frame.body());
+    reader(header);
+    if (!reader.ok() || frame.kind() != Kind::kUpdate) {
+      return std::nullopt;
+    }
+    return Update{frame, header, reader.rest()};
+  }
+  static std::optional<Update> open(Bytes bytes) {
+    const std::optional<Frame> frame = Frame::open(bytes);
+    return frame ? open(*frame) : std::nullopt;
+  }
+};
+
+/// A witness's whole vector in memory, captured after the switch's time `tau_us`.
+struct Progress {
+  static constexpr Kind kKind = Kind::kProgress;
+  WitnessLives lives{};
+  Epoch epoch{};
+  std::uint64_t tau_us = 0;
+  /// Lets the receiver check the vector that it rebuilds from `low_bits` and its own.
+  std::uint64_t digest = 0;
+  /// 1 or 2.
+  std::uint8_t width = 0;
+  /// For each publisher in turn, the low `width` bytes of the number reached in its current stream.
+  Bytes low_bits;
+  static void fields(auto& io, auto& m) { io(m.lives, m.epoch, U48(m.tau_us), m.digest, m.width, m.low_bits); }
+};
+
+/// How far a witness's disk has got, in the newest registered life of some publishers.
+struct Saved {
+  static constexpr Kind kKind = Kind::kSaved;
+  static constexpr std::size_t kMarksAt = 28;
+  static constexpr std::size_t kMaxMarks = (kMaxBody - kMarksAt) / Mark::kBytes;
+  WitnessLives lives{};
+  std::vector<Mark> marks;
+  static void fields(auto& io, auto& m) { io(m.lives, m.marks); }
+
+  /// Whether a body has a mark for the publisher. Far cheaper than checking and parsing it.
+  static bool names(Bytes body, std::uint16_t publisher) {
+    for (std::size_t at = kMarksAt; at + Mark::kBytes <= body.size(); at += Mark::kBytes) {
+      if (load<2>(&body[at]) == publisher) {
+        return true;
+      }
+    }
+    return false;
+  }
+};
+
+/// The topics of consecutive updates, so that a partial subscriber can tell which it need not wait for.
+struct Manifest {
+  static constexpr Kind kKind = Kind::kManifest;
+  static constexpr std::size_t kMaxTopics = (kMaxBody - 20) / 4;
+  Mark first;
+  std::vector<Topic> topics;
+  static void fields(auto& io, auto& m) { io(m.first, m.topics); }
+};
+
+enum class Interest : std::uint8_t {
+  /// Only the switch's clock, because a leaf brings the frames.
+  kNothing,
+  /// A replica that only publishes.
+  kSavedOnly,
+  kSomeTopics,
+  kAllTopics,
+  /// A leaf: all topics, and manifests too.
+  kEverything,
+};
+
+/// Renews a subscription and asks the time.
+struct Hello {
+  static constexpr Kind kKind = Kind::kHello;
+  std::uint64_t run = 0;
+  std::int64_t sent_ns = 0;
+  Interest interest{};
+  /// For kSomeTopics: one bit for each multicast group.
+  Buffer groups;
+  static void fields(auto& io, auto& m) { io(m.run, m.sent_ns, m.interest, m.groups); }
+};
+
+struct Welcome {
+  static constexpr Kind kKind = Kind::kWelcome;
+  /// Copied from the Hello.
+  std::uint64_t run = 0;
+  std::int64_t sent_ns = 0;
+  /// A switch's own epoch and clock. From a leaf, those of the newest frame that it has passed on.
+  Epoch epoch{};
+  std::uint64_t time_us = 0;
+  static void fields(auto& io, auto& m) { io(m.run, m.sent_ns, m.epoch, U48(m.time_us)); }
+};
+
+/// A leaf's answer to a Hello while it cannot bring the frames of every switch, and a stand-in's at all times.
+struct PartialWelcome {
+  static constexpr Kind kKind = Kind::kPartialWelcome;
+  /// In place of `sent_ns`, when the leaf tells its subscribers of a change.
+  static constexpr std::int64_t kUnasked = -1;
+  /// Copied from the Hello.
+  std::uint64_t run = 0;
+  std::int64_t sent_ns = 0;
+  /// One bit for each switch.
+  std::uint16_t unheard = 0;
+  /// As in a leaf's Welcome.
+  Epoch epoch{};
+  std::uint64_t time_us = 0;
+  static void fields(auto& io, auto& m) { io(m.run, m.sent_ns, m.unheard, m.epoch, U48(m.time_us)); }
+};
+
+/// Asks for the updates that had these stamps. The frame's header has the topic.
+struct RangeRequest {
+  static constexpr Kind kKind = Kind::kRangeRequest;
+  Epoch epoch{};
+  Sequence first{};
+  std::uint16_t count = 0;
+  static void fields(auto& io, auto& m) { io(m.epoch, U48(m.first), m.count); }
+};
+
+struct Run {
+  Mark first;
+  std::uint16_t count = 0;
+  static void fields(auto& io, auto& m) { io(m.first, m.count); }
+};
+
+/// Asks for updates by identity.
+struct RepairRequest {
+  static constexpr Kind kKind = Kind::kRepairRequest;
+  static constexpr std::size_t kMaxRuns = (kMaxBody - 4) / 18;
+  std::vector<Run> runs;
+  static void fields(auto& io, auto& m) { io(m.runs); }
+};
+
+/// Follows the updates that answer either kind of request, so whatever has not come before it is lost or was not sent.
+struct Answered {
+  static constexpr Kind kKind = Kind::kAnswered;
+  /// Of the request's frame.
+  std::uint64_t tag = 0;
+  std::uint16_t sent = 0;
+  /// Publishers whose updates the sender is fetching, and will pass on.
+  std::vector<std::uint16_t> promised;
+  static void fields(auto& io, auto& m) { io(m.tag, m.sent, m.promised); }
+};
+
+template <Kind kOfKind>
+struct Marks {
+  static constexpr Kind kKind = kOfKind;
+  static constexpr std::size_t kMaxMarks = (kMaxBody - 4) / Mark::kBytes;
+  std::vector<Mark> marks;
+  static void fields(auto& io, auto& m) { io(m.marks); }
+};
+
+/// The sender applied these updates and no longer has their bodies. Number 0: what it promised is gone elsewhere too.
+using Gone = Marks<Kind::kGone>;
+/// The sender has these streams up to here, and thinks that the receiver lacks some of it.
+using Offer = Marks<Kind::kOffer>;
+
+struct VectorRequest {
+  static constexpr Kind kKind = Kind::kVectorRequest;
+  std::uint64_t token = 0;
+  /// From a witness: its life, which the receiver must put on disk. From a replica: the receiver's, if it is outranked.
+  Life announce{};
+  /// A digest of the sender's settled streams: earlier lives that it has nothing more to learn about.
+  std::uint64_t settled = 0;
+  static void fields(auto& io, auto& m) { io(m.token, m.announce, m.settled); }
+};
+
+struct VectorRow {
+  Mark applied;
+  std::uint64_t on_disk = 0;
+  static void fields(auto& io, auto& m) { io(m.applied, U48(m.on_disk)); }
+};
+
+/// What a witness says of itself beside its vector. All zero from a replica.
+struct WitnessState {
+  /// It has recovered, so its word counts.
+  bool active = false;
+  WitnessLives lives{};
+  WitnessLives lives_on_disk{};
+  static void fields(auto& io, auto& m) { io(m.active, m.lives, m.lives_on_disk); }
+};
+
+struct VectorPage {
+  static constexpr Kind kKind = Kind::kVectorPage;
+  static constexpr std::size_t kMaxRows = (kMaxBody - 74) / 22;
+  std::uint64_t token = 0;
+  /// Tells apart two answers to a request that the network doubled.
+  std::uint64_t answer = 0;
+  std::uint16_t page = 0;
+  std::uint16_t pages = 0;
+  WitnessState witness;
+  std::vector<VectorRow> rows;
+  /// The digests of the settled streams agree, so those have no rows.
+  bool omits_settled = false;
+  static void fields(auto& io, auto& m) { io(m.token, m.answer, m.page, m.pages, m.witness, m.rows, m.omits_settled); }
+};
+
+struct PageRun {
+  std::uint32_t first = 0;
+  std::uint16_t count = 0;
+  static void fields(auto& io, auto& m) { io(m.first, m.count); }
+};
+
+struct SnapshotRequest {
+  static constexpr Kind kKind = Kind::kSnapshotRequest;
+  static constexpr std::size_t kMaxRuns = (kMaxBody - 16) / 6;
+  /// Zero asks for a recent one.
+  std::uint64_t image = 0;
+  std::vector<PageRun> runs;
+  /// With image zero: one older than this will not do.
+  std::uint32_t most_age_us = UINT32_MAX;
+  static void fields(auto& io, auto& m) { io(m.image, m.runs, m.most_age_us); }
+};
+
+struct SnapshotPage {
+  static constexpr Kind kKind = Kind::kSnapshotPage;
+  static constexpr std::size_t kDataBytes = kMaxBody - 20;
+  std::uint64_t image = 0;
+  std::uint32_t image_bytes = 0;
+  std::uint32_t page = 0;
+  Bytes data;
+  static void fields(auto& io, auto& m) { io(m.image, m.image_bytes, m.page, m.data); }
+};
+
+struct SnapshotWait {
+  static constexpr Kind kKind = Kind::kSnapshotWait;
+  /// True: ask again soon. False: ask someone else.
+  bool coming = false;
+  static void fields(auto& io, auto& m) { io(m.coming); }
+};
+
+/// Asks a witness to put a publisher's new life on disk. Life zero only asks for the newest.
+struct Register {
+  static constexpr Kind kKind = Kind::kRegister;
+  std::uint64_t token = 0;
+  Life life{};
+  static void fields(auto& io, auto& m) { io(m.token, m.life); }
+};
+
+struct Registered {
+  static constexpr Kind kKind = Kind::kRegistered;
+  std::uint64_t token = 0;
+  WitnessLives lives{};
+  /// The publisher's newest life that the witness knows, and whether it is on disk.
+  Life newest{};
+  bool on_disk = false;
+  /// The end on disk of the last earlier life that has any update there.
+  Mark predecessor;
+  static void fields(auto& io, auto& m) { io(m.token, m.lives, m.newest, m.on_disk, m.predecessor); }
+};
+
+/// From a replica or leaf that cannot use some switch: asks a witness to send its receipts through this one too.
+struct Detour {
+  static constexpr Kind kKind = Kind::kDetour;
+  std::uint16_t through_switch = 0;
+  static void fields(auto& io, auto& m) { io(m.through_switch); }
+};
+
+}  // namespace tallycast

@@ -1,0 +1,88 @@
+// Keeping a witness's ledger on disk.
+#pragma once
+
+#include <cstdint>
+#include <utility>
+#include <vector>
+
+#include "protocol/state/witnesses.hpp"
+#include "protocol/sync/follower.hpp"
+#include "protocol/wire/records.hpp"
+
+namespace tallycast {
+
+/// Appends what the ledger applies, syncs it in groups, and raises Stream::on_disk only when a sync has ended.
+/// Folds the log into a checkpoint when it has grown.
+class Log {
+ public:
+  Log(Context& context, Disk& disk, Follower& follower, KnownLives& lives);
+
+  /// Loads whatever is whole. A damaged disk is as good as an old one, since recovery trusts neither.
+  /// Throws Error for files of another version or layout.
+  void replay(Time now);
+
+  void on_applied(Stream& stream, Bytes frame);
+  /// The ledger holds something that the log may not. Nothing more counts as on disk until the next checkpoint.
+  void demand_checkpoint();
+  /// Bodies have been released.
+  void on_trimmed() { trimmed_ = true; }
+
+  /// Adds to `synced` the streams whose place on disk has moved. Checkpoints are made only if `may_checkpoint`.
+  Time poll(bool may_checkpoint, std::vector<Stream*>& synced, Time now);
+
+  [[nodiscard]] const WitnessLives& lives_on_disk() const { return lives_on_disk_; }
+  /// Everything applied before this time is on disk.
+  [[nodiscard]] Time synced_until() const { return synced_until_; }
+  /// So many bodies await trimming that only what another witness sends may be added to them.
+  [[nodiscard]] bool untrimmed() const;
+  /// Bodies leave the ring before they are trimmed, and there is ample room to keep them a little longer.
+  [[nodiscard]] bool outlasts_ring() const;
+  /// The disk is so far behind that taking more updates would exhaust memory.
+  [[nodiscard]] bool overwhelmed() const;
+  [[nodiscard]] std::string failure() const { return disk_->failure(); }
+
+ private:
+  struct Sync {
+    Time began;
+    WitnessLives lives{};
+    bool counts = false;
+    std::vector<std::pair<Stream*, std::uint64_t>> marks;
+  };
+  enum class Stage : std::uint8_t { kIdle, kWaiting, kImaging, kWriting };
+
+  void replay_record(const Record& record, Time now);
+  void replay_trim(const std::vector<Mark>& marks);
+  void touch(Stream& stream);
+  void start_file(Buffer& file) const;
+  [[nodiscard]] bool has_work() const;
+  void begin_sync(Time now);
+  void end_sync(std::vector<Stream*>& synced);
+  void advance_checkpoint(Time now);
+
+  Context* context_;
+  Disk* disk_;
+  Follower* follower_;
+  KnownLives* lives_;
+  std::size_t most_backlog_;
+
+  bool replaying_ = false;
+  Buffer pending_;
+  std::vector<Stream*> unsynced_;
+  std::size_t lives_logged_ = 0;
+  WitnessLives lives_on_disk_{};
+  bool trimmed_ = false;
+  Time trim_logged_ = kLongAgo;
+  std::optional<Sync> sync_;
+  Time sync_due_ = kLongAgo;
+  Time synced_until_ = kLongAgo;
+  std::size_t segment_bytes_ = 0;
+
+  bool awaits_checkpoint_ = true;
+  Stage stage_ = Stage::kIdle;
+  std::uint64_t image_ = 0;
+  /// Whether the checkpoint under way was captured after the last demand.
+  bool meets_demand_ = false;
+  std::size_t image_bytes_ = 0;
+};
+
+}  // namespace tallycast

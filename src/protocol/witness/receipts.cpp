@@ -1,0 +1,82 @@
+#include "protocol/witness/receipts.hpp"
+
+#include <algorithm>
+
+namespace tallycast {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kProgressInterval = 2500us;
+/// A replica renews a detour every 100 ms.
+constexpr Duration kDetourKept = 350ms;
+
+}  // namespace
+
+Receipts::Receipts(Context& context, SwitchLink& link, const Streams& streams, const KnownLives& lives)
+    : context_(&context),
+      link_(&link),
+      streams_(&streams),
+      lives_(&lives),
+      detour_until_(context.cluster.switches.size(), kLongAgo) {}
+
+void Receipts::on_detour(const Detour& detour, Time now) {
+  if (detour.through_switch < detour_until_.size()) {
+    detour_until_[detour.through_switch] = now + kDetourKept;
+  }
+}
+
+void Receipts::for_each_switch(Time now, const auto& send) const {
+  for (std::size_t index = 0; index < detour_until_.size(); ++index) {
+    if (const NodeId through = node_id(Role::kSwitch, index);
+        through == link_->current() || now < detour_until_[index]) {
+      send(through);
+    }
+  }
+}
+
+void Receipts::on_echo(NodeId from) {
+  if (from == link_->current()) {
+    unechoed_since_ = kNever;
+  }
+}
+
+Time Receipts::poll(bool with_progress, Time now) {
+  if (unechoed_since_ != kNever && now - unechoed_since_ >= link_->timeout()) {
+    link_->move(now);
+    unechoed_since_ = kNever;
+    progress_due_ = now;
+  }
+  send_saved(now);
+  if (with_progress && now >= progress_due_) {
+    Progress receipt{.lives = lives_->all()};
+    streams_->describe(receipt, low_bits_);
+    for_each_switch(now, [&](NodeId through) {
+      receipt.epoch = link_->latest(through).epoch;
+      receipt.tau_us = link_->latest(through).time_us;
+      context_->send(through, receipt, kProgressTopic);
+    });
+    unechoed_since_ = std::min(unechoed_since_, now);
+    progress_due_ = now + kProgressInterval;
+  }
+  return std::min(with_progress ? progress_due_ : kNever,
+                  unechoed_since_ == kNever ? kNever : unechoed_since_ + link_->timeout());
+}
+
+void Receipts::send_saved(Time now) {
+  std::ranges::sort(listed_);
+  listed_.erase(std::ranges::unique(listed_).begin(), listed_.end());
+  Saved receipt{.lives = lives_->all()};
+  for (const std::uint16_t publisher : listed_) {
+    // Naming only the newest life is what stops the earlier ones from being acknowledged.
+    const Stream& newest = *streams_->lives_of(publisher).back();
+    receipt.marks.push_back(newest.at(newest.on_disk));
+    if (receipt.marks.size() == Saved::kMaxMarks || publisher == listed_.back()) {
+      for_each_switch(now, [&](NodeId through) { context_->send(through, receipt, kSavedTopic); });
+      receipt.marks.clear();
+    }
+  }
+  listed_.clear();
+}
+
+}  // namespace tallycast

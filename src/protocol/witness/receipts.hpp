@@ -1,0 +1,41 @@
+// What a witness tells all replicas, through a switch.
+#pragma once
+
+#include <vector>
+
+#include "protocol/state/streams.hpp"
+#include "protocol/sync/switch_link.hpp"
+
+namespace tallycast {
+
+class Receipts {
+ public:
+  Receipts(Context& context, SwitchLink& link, const Streams& streams, const KnownLives& lives);
+
+  /// The next receipt will say how far the disk has this publisher's newest life.
+  void list(std::uint16_t publisher) { listed_.push_back(publisher); }
+  /// One of this witness's receipts came back from a switch.
+  void on_echo(NodeId from);
+  void on_detour(const Detour& detour, Time now);
+  /// Without `with_progress` it proves no freshness.
+  Time poll(bool with_progress, Time now);
+
+ private:
+  /// Calls `send` with the current switch, and with each other that has been asked for lately.
+  void for_each_switch(Time now, const auto& send) const;
+  void send_saved(Time now);
+
+  Context* context_;
+  SwitchLink* link_;
+  const Streams* streams_;
+  const KnownLives* lives_;
+  std::vector<std::uint16_t> listed_;
+  Buffer low_bits_;
+  /// By switch.
+  std::vector<Time> detour_until_;
+  Time progress_due_ = kLongAgo;
+  /// When the oldest receipt that has not been echoed was sent.
+  Time unechoed_since_ = kNever;
+};
+
+}  // namespace tallycast

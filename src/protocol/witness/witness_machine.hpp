@@ -1,0 +1,81 @@
+// A witness's protocol: a subscriber of everything that also writes it to disk, and says how far it has got.
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+#include <utility>
+
+#include "protocol/witness/log.hpp"
+#include "protocol/witness/receipts.hpp"
+
+namespace tallycast {
+
+class WitnessMachine final : public Machine, private Follower::Host {
+ public:
+  /// Reads the disk. The context and disk must outlive it.
+  WitnessMachine(Context& context, Disk& disk, Time now);
+
+  void anticipate(Bytes train, std::size_t segment) const override { ledger().anticipate(train, segment); }
+  void receive(NodeId from, Bytes datagram, Time now) override;
+  Time poll(Time now) override;
+  [[nodiscard]] NodeStatus status(Time now) const override;
+
+  [[nodiscard]] const Ledger& ledger() const { return follower_.ledger; }
+
+ private:
+  /// A witness cannot tell that its disk is old, so every start goes through all of these with both other witnesses.
+  enum class Phase : std::uint8_t {
+    /// Asking them for its earlier lives.
+    kLearning,
+    /// Getting its new life on to their disks, and then all that they have into its ledger.
+    kMerging,
+    /// Getting that on to its own disk.
+    kStoring,
+    kActive,
+  };
+  struct Other {
+    Time heard = kLongAgo;
+    bool answered = false;
+    bool active = false;
+    /// Its vector, captured after it had this life on disk. It must be heard again after the other one is captured.
+    std::optional<Goal> merge;
+    /// Its disk vector. Bodies in it may be dropped once this witness's own disk covers all of it.
+    std::optional<Goal> trim;
+  };
+
+  void on_applied(Stream& stream, const Update& update, std::optional<std::uint32_t> entries, Time now) override;
+  void on_vector(NodeId from, const PeerVector& vector, Target target, Time now) override;
+  void on_snapshot(Time now) override;
+  WitnessState describe_self(NodeId to, const VectorRequest& request) override;
+  [[nodiscard]] bool serves_snapshot(NodeId to) const override;
+
+  bool admit(std::size_t witness, const WitnessLives& named);
+  void on_register(NodeId from, const Register& request, Time now);
+  [[nodiscard]] bool has_successor(const UpdateId& life, Time now) const;
+  void on_offer(const Offer& offer);
+  void recover(Time now);
+  void trim(Time now);
+  Time ask_others(Time now);
+  [[nodiscard]] std::array<std::size_t, 2> others() const {
+    return {(self_ + 1) % kWitnesses, (self_ + 2) % kWitnesses};
+  }
+
+  Context* context_;
+  std::size_t self_;
+  SwitchLink link_;
+  KnownLives lives_;
+  Follower follower_;
+  Log log_;
+  Receipts receipts_;
+  Phase phase_ = Phase::kLearning;
+  bool failed_ = false;
+  Life life_{};
+  std::array<Other, kWitnesses> others_;
+  /// By publisher: the latest life that was asked for, and when.
+  std::map<std::uint16_t, std::pair<Life, Time>> registering_;
+  Time merged_at_ = kLongAgo;
+  Time ask_due_ = kLongAgo;
+};
+
+}  // namespace tallycast
