@@ -16,6 +16,7 @@ namespace tallycast {
 inline constexpr std::size_t kWitnesses = 3;
 inline constexpr std::size_t kMaxSwitches = 16;
 inline constexpr std::size_t kMaxLeaves = 256;
+inline constexpr std::size_t kMaxAggregators = 8;
 /// A witness's receipt names every replica in one datagram.
 inline constexpr std::size_t kMaxReplicas = 1300;
 /// Over all variables.
@@ -25,6 +26,14 @@ inline constexpr std::uint32_t kMaxRegisters = 65'536;
 inline constexpr std::uint32_t kMinRegisters = 4;
 
 using ClusterKey = std::array<std::uint8_t, 32>;
+
+/// What a replica receives.
+enum class Takes : std::uint8_t {
+  /// Every update of its topics. Its cost grows with the whole network's traffic.
+  kUpdates,
+  /// What the aggregators make of them: rates at once, rollups of the totals, and answers to its reads.
+  kSums,
+};
 
 struct NodeSpec {
   /// A numeric IPv4 address and UDP port, as "192.0.2.1:7400". The node binds it, and others accept only it.
@@ -38,6 +47,8 @@ struct NodeSpec {
   /// Replicas and witnesses, when there are leaves: the one to try first. By default they are dealt in turn.
   /// A leaf that names one is in the second tier: it takes its frames from that leaf, which must name none.
   std::optional<std::uint16_t> leaf;
+  /// Replicas only. Sums need at least one aggregator.
+  Takes takes = Takes::kUpdates;
 };
 
 struct VariableSpec {
@@ -89,6 +100,8 @@ struct Cluster {
   std::vector<NodeSpec> replicas;
   std::vector<VariableSpec> variables;
   Tuning tuning;
+  /// Any one of them is enough for the replicas that take sums.
+  std::vector<NodeSpec> aggregators;
 
   [[nodiscard]] const std::vector<NodeSpec>& nodes(Role role) const;
   /// For choosing a subscription. Throws Error for an unknown variable or a key out of range.

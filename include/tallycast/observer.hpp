@@ -53,6 +53,12 @@ struct PublishedUpdate {
   std::span<const Entry> entries;
 };
 
+/// A rollup that a replica which takes sums has just adopted.
+struct AppliedRollup {
+  /// How many keys it carried, of those that the replica takes. Zero if it can have changed no total.
+  std::uint64_t keys = 0;
+};
+
 /// Chooses which entries of one variable reach Observer::on_applied. By default all do, which doubles a merge's cost.
 /// Use it only inside an Observer's calls or Replica::exclusively.
 class Watch {
@@ -89,6 +95,10 @@ class Observer {
   virtual void on_applied(const AppliedUpdate& /*update*/, Time /*now*/) {}
   /// The totals jumped ahead by a snapshot. The updates inside it are not reported one by one.
   virtual void on_snapshot(Time /*now*/) {}
+  /// At a replica that takes sums, in place of on_applied and on_snapshot.
+  virtual void on_rollup(const AppliedRollup& /*rollup*/, Time /*now*/) {}
+  /// Whether the observer does its job without on_applied. A replica that takes sums refuses one that does not.
+  [[nodiscard]] virtual bool works_with_sums() const { return false; }
   /// Ends each turn of the replica's loop: after every batch of datagrams, and at least once a tick.
   virtual void on_turn(Time /*now*/) {}
 

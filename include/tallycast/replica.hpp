@@ -50,6 +50,9 @@ struct PublishResult {
   std::vector<Ack> acks;
 };
 
+/// The most keys in one read from an aggregator.
+inline constexpr std::size_t kMaxReadKeys = 16'384;
+
 class ReplicaDriver;
 
 /// A handle on a named array of counters. Cheap to copy, and valid while its replica lives.
@@ -70,7 +73,14 @@ class Variable {
 
   /// All keys are read at one instant. Empty until the replica has caught up.
   /// Throws Error for a key that is out of range or not subscribed to.
+  ///
+  /// A replica that takes sums asks an aggregator, for at most kMaxReadKeys, and waits for the answer. If none comes in
+  /// time it gives its own totals with their true age, or nothing if those might lack what an earlier answer had.
+  /// Inside an observer or Replica::exclusively it never waits.
   [[nodiscard]] std::optional<Reading> read(std::span<const Key> keys) const;
+  /// Like read(), but always from the replica's own memory, so it never waits for another node. With sums these totals
+  /// are up to 800 ms old, and may be behind an earlier answer of read().
+  [[nodiscard]] std::optional<Reading> read_local(std::span<const Key> keys) const;
 
   [[nodiscard]] Watch& watch() const;
 

@@ -75,9 +75,9 @@ struct Ack {
   Sequence sequence{};
 };
 
-enum class Role : std::uint8_t { kSwitch, kLeaf, kWitness, kReplica };
+enum class Role : std::uint8_t { kSwitch, kLeaf, kWitness, kReplica, kAggregator };
 
-/// "switch", "leaf", "witness" or "replica".
+/// "switch", "leaf", "witness", "replica" or "aggregator".
 constexpr std::string_view name_of(Role role) {
   switch (role) {
     case Role::kSwitch:
@@ -86,6 +86,8 @@ constexpr std::string_view name_of(Role role) {
       return "leaf";
     case Role::kWitness:
       return "witness";
+    case Role::kAggregator:
+      return "aggregator";
     case Role::kReplica:
       break;
   }

@@ -41,7 +41,9 @@ std::future<PublishResult> Variable::publish(std::span<const Entry> entries) con
   return driver_->publish(index_, entries);
 }
 
-std::optional<Reading> Variable::read(std::span<const Key> keys) const {
+std::optional<Reading> Variable::read(std::span<const Key> keys) const { return read_local(keys); }
+
+std::optional<Reading> Variable::read_local(std::span<const Key> keys) const {
   for (const Key key : keys) {
     require_in_range(*this, key);
     if (!subscribed(key)) {

@@ -26,14 +26,14 @@ inline constexpr std::size_t kNetworkOverhead = 28;
 
 /// Names a node. Each role has its own range, so that adding nodes renames none.
 enum class NodeId : std::uint16_t {};
-inline constexpr std::array<std::uint16_t, 4> kFirstNodeOfRole{0, 32, 16, 512};
+inline constexpr std::array<std::uint16_t, 5> kFirstNodeOfRole{0, 32, 16, 512, 288};
 inline constexpr std::size_t kNodeIds = 512 + kMaxReplicas;
 
 constexpr NodeId node_id(Role role, std::size_t index) {
   return static_cast<NodeId>(kFirstNodeOfRole[raw(role)] + index);
 }
 constexpr Role role_of(NodeId node) {
-  for (const Role role : {Role::kReplica, Role::kLeaf, Role::kWitness}) {
+  for (const Role role : {Role::kReplica, Role::kAggregator, Role::kLeaf, Role::kWitness}) {
     if (node >= node_id(role, 0)) {
       return role;
     }
@@ -44,7 +44,21 @@ constexpr std::uint16_t index_of(NodeId node) {
   return static_cast<std::uint16_t>(raw(node) - kFirstNodeOfRole[raw(role_of(node))]);
 }
 
-/// The protocol's own topics.
+/// The protocol's own topics are this one and those above it.
+inline constexpr Topic kFirstOwnTopic{0xFFFF'FF00U};
+inline constexpr std::size_t kOwnTopicCount = 256;
+/// Bit n stands for own_topic(n).
+using OwnTopicSet = std::bitset<kOwnTopicCount>;
+constexpr Topic own_topic(std::size_t nth) { return static_cast<Topic>(raw(kFirstOwnTopic) + nth); }
+constexpr std::size_t own_index(Topic topic) { return raw(topic) - raw(kFirstOwnTopic); }
+
+/// A rollup's pages travel in lanes, each for one part of the keys, and its head in one more. Rollups for replicas that
+/// are catching up have lanes of their own.
+inline constexpr std::size_t kRollupLanes = 64;
+constexpr Topic rollup_topic(bool for_catching_up, std::size_t lane) {
+  return own_topic((for_catching_up ? kRollupLanes + 1 : 0) + lane);
+}
+inline constexpr Topic kRatesTopic = own_topic(2 * (kRollupLanes + 1));
 inline constexpr Topic kProgressTopic{0xFFFF'FFFDU};
 inline constexpr Topic kSavedTopic{0xFFFF'FFFEU};
 inline constexpr Topic kManifestTopic{0xFFFF'FFFFU};
