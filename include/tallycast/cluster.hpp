@@ -25,6 +25,8 @@ inline constexpr std::uint32_t kMaxRegisters = 65'536;
 /// Three registers serve the protocol's own topics.
 inline constexpr std::uint32_t kMinRegisters = 4;
 
+inline constexpr std::array kAllRoles{Role::kSwitch, Role::kLeaf, Role::kWitness, Role::kAggregator, Role::kReplica};
+
 using ClusterKey = std::array<std::uint8_t, 32>;
 
 /// What a replica receives.

@@ -48,6 +48,7 @@ void node_fields(Fields& node, Visit visit) {
   visit("data_dir", node.data_dir);
   visit("serves_peers", node.serves_peers);
   visit("leaf", node.leaf);
+  visit("takes", node.takes);
 }
 
 // A value as TOML. Empty for one that is left out of the file.
@@ -57,6 +58,7 @@ std::string as_toml(double value) { return fmt::to_string(value); }
 std::string as_toml(Duration value) { return as_toml(std::chrono::duration<double, std::milli>(value).count()); }
 std::string as_toml(const std::string& value) { return value.empty() ? "" : toml_string(value); }
 std::string as_toml(const std::filesystem::path& value) { return as_toml(value.string()); }
+std::string as_toml(Takes value) { return value == Takes::kSums ? toml_string("sums") : ""; }
 template <std::unsigned_integral Number>
 std::string as_toml(Number value) {
   const std::string digits = fmt::to_string(value);
@@ -75,8 +77,19 @@ auto writer(std::string& text) {
   };
 }
 
+void read_field(Section& section, std::string_view key, auto& value) { section.read(key, value); }
+
+void read_field(Section& section, std::string_view key, Takes& value) {
+  std::string word = "updates";
+  section.read(key, word);
+  if (word != "updates" && word != "sums") {
+    section.fail(key, R"(must be "updates" or "sums")");
+  }
+  value = word == "sums" ? Takes::kSums : Takes::kUpdates;
+}
+
 auto reader(Section& section) {
-  return [&section](std::string_view key, auto& value) { section.read(key, value); };
+  return [&section](std::string_view key, auto& value) { read_field(section, key, value); };
 }
 
 ClusterKey load_key(const std::filesystem::path& file) {
@@ -113,7 +126,8 @@ void read_nodes(Section& top, Role role, std::vector<NodeSpec>& nodes) {
 }  // namespace
 
 std::vector<NodeSpec>& nodes_of(Cluster& cluster, Role role) {
-  const std::array lists{&cluster.switches, &cluster.leaves, &cluster.witnesses, &cluster.replicas};
+  const std::array lists{&cluster.switches, &cluster.leaves, &cluster.witnesses, &cluster.replicas,
+                         &cluster.aggregators};
   return *lists.at(raw(role));
 }
 

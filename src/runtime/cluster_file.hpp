@@ -12,8 +12,6 @@ namespace tallycast {
 
 inline constexpr unsigned kClusterFileVersion = 1;
 
-inline constexpr std::array<Role, 4> kAllRoles{Role::kSwitch, Role::kLeaf, Role::kWitness, Role::kReplica};
-
 /// Writes `file`, and the key beside it with the extension ".key" and mode 0600. Relative folders in `cluster` are
 /// written as they are, and are read back as relative to the file. `appendix` is TOML for the program's own sections.
 void save_cluster(const Cluster& cluster, const std::filesystem::path& file, std::string_view appendix = {});

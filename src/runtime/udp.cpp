@@ -50,7 +50,7 @@ Descriptor open_for_sending() {
 }  // namespace
 
 Socket::Socket(const Cluster& cluster, NodeId self) : addresses_(kNodeIds), self_(self), socket_(open_for_sending()) {
-  for (const Role role : {Role::kSwitch, Role::kLeaf, Role::kWitness, Role::kReplica}) {
+  for (const Role role : kAllRoles) {
     const std::vector<NodeSpec>& nodes = cluster.nodes(role);
     for (std::size_t index = 0; index < nodes.size(); ++index) {
       const NodeId node = node_id(role, index);

@@ -62,7 +62,7 @@ void validate_tuning(const Tuning& tuning) {
 }  // namespace
 
 const std::vector<NodeSpec>& Cluster::nodes(Role role) const {
-  const std::array lists{&switches, &leaves, &witnesses, &replicas};
+  const std::array lists{&switches, &leaves, &witnesses, &replicas, &aggregators};
   return *lists.at(raw(role));
 }
 
@@ -78,14 +78,19 @@ void Cluster::validate() const {
   require_range("the number of leaves", leaves.size(), 0, kMaxLeaves);
   require_range("the number of witnesses", witnesses.size(), kWitnesses, kWitnesses);
   require_range("the number of replicas", replicas.size(), 1, kMaxReplicas);
+  require_range("the number of aggregators", aggregators.size(), 0, kMaxAggregators);
   if (key == ClusterKey{}) {
     throw Error("the cluster has no key");
   }
   std::set<std::string> addresses;
-  for (const Role role : {Role::kSwitch, Role::kLeaf, Role::kWitness, Role::kReplica}) {
+  for (const Role role : kAllRoles) {
     for (const NodeSpec& node : nodes(role)) {
       if (!node.address.empty() && !addresses.insert(node.address).second) {
         throw Error(fmt::format("two nodes have the address {}", node.address));
+      }
+      if (node.takes == Takes::kSums && (role != Role::kReplica || aggregators.empty())) {
+        throw Error(fmt::format("the {} at {} takes sums, which only a replica of a cluster with aggregators can",
+                                name_of(role), node.address));
       }
       if (node.leaf && *node.leaf >= leaves.size()) {
         throw Error(

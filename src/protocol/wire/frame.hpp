@@ -1,6 +1,8 @@
 // The envelope of every datagram: stamp, header, body, signature. docs/wire.md has the layout.
 #pragma once
 
+#include <array>
+#include <bitset>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -69,6 +71,8 @@ enum class Kind : std::uint8_t {
   kProgress,
   kSaved,
   kManifest,
+  kRates,
+  kRollup,
   // A frame's fixed bytes, returned to its sender by a switch. Not signed.
   kEcho,
   // Between a node and a switch's control plane.
@@ -91,9 +95,13 @@ enum class Kind : std::uint8_t {
   kPartialWelcome,
   // Between nodes.
   kAnswered,
+  // With an aggregator, or among replicas that take sums.
+  kQuery,
+  kReply,
+  kPageRequest,
 };
 
-constexpr bool is_multicast(Kind kind) { return kind >= Kind::kUpdate && kind <= Kind::kManifest; }
+constexpr bool is_multicast(Kind kind) { return kind >= Kind::kUpdate && kind <= Kind::kRollup; }
 
 struct Stamp {
   Epoch epoch{};
