@@ -13,6 +13,7 @@
 #include "detector/service/http_client.hpp"
 #include "detector/service/rules_file.hpp"
 #include "runtime/cluster_file.hpp"
+#include "runtime/sizing.hpp"
 
 namespace tallycast::cli {
 namespace {
@@ -95,6 +96,7 @@ int init(const InitOptions& options) {
       nodes.push_back(std::move(node));
     }
   }
+  size_retention(cluster);
   // The folder is copied to other hosts, so it must hold the rules too.
   DeploymentOptions deployment = options.deployment;
   if (!deployment.rules.empty()) {

@@ -12,6 +12,7 @@
 #include "detector/service/http_client.hpp"
 #include "runtime/cluster_file.hpp"
 #include "runtime/cluster_file_section.hpp"
+#include "runtime/sizing.hpp"
 
 namespace tallycast::cli {
 namespace {
@@ -19,15 +20,6 @@ namespace {
 constexpr std::size_t kKibibyte = 1024;
 constexpr std::size_t kMebibyte = kKibibyte * kKibibyte;
 constexpr std::string_view kStartFileName = "pcap-start";
-
-/// Every node shares one machine's memory here, so each retains only about half a second of middling updates.
-void size_retention(Cluster& cluster) {
-  const Tuning most;
-  Tuning& tuning = cluster.tuning;
-  tuning.replica_retain_bytes =
-      std::clamp(cluster.replicas.size() * 32 * kKibibyte, 4 * kMebibyte, most.replica_retain_bytes);
-  tuning.witness_retain_bytes = std::min(8 * tuning.replica_retain_bytes, most.witness_retain_bytes);
-}
 
 /// A node's socket should hold five ticks from every replica, and the kernel charges about 2 KiB for a datagram.
 void advise_on_kernel_limits(const Cluster& cluster) {
@@ -117,11 +109,12 @@ service::Settings lay_out(const LocalPlan& plan, process::Ports& ports) {
   cluster.switches.resize(plan.switches.value_or(old ? cluster.switches.size() : kDefaultSwitches));
   cluster.leaves.resize(plan.leaves.value_or(cluster.leaves.size()));
   cluster.witnesses.resize(kWitnesses);
-  if (plan.replicas && *plan.replicas != cluster.replicas.size()) {
-    cluster.replicas.resize(*plan.replicas);
+  const bool resized = plan.replicas && *plan.replicas != cluster.replicas.size();
+  cluster.replicas.resize(plan.replicas.value_or(cluster.replicas.size()));
+  place_nodes(cluster, ports);
+  if (resized) {
     size_retention(cluster);
   }
-  place_nodes(cluster, ports);
   write_deployment(cluster, prefixes, options, inputs);
   std::filesystem::remove(options.dir / kStartFileName);
   advise_on_kernel_limits(cluster);
