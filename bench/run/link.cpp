@@ -2,17 +2,15 @@
 
 #include <arpa/inet.h>
 #include <fmt/core.h>
-#include <netdb.h>
 #include <netinet/tcp.h>
 #include <openssl/crypto.h>
 #include <openssl/hmac.h>
 #include <poll.h>
 
-#include <charconv>
-
 #include "bench/node/memory_file.hpp"
 #include "bench/run/interrupt.hpp"
 #include "bench/run/packing.hpp"
+#include "runtime/host_port.hpp"
 
 namespace tallycast::bench {
 namespace {
@@ -52,23 +50,11 @@ bool wait_for(const Descriptor& socket, short event, Time deadline) {
 }  // namespace
 
 HostAddress::HostAddress(const std::string& text) {
-  const std::size_t colon = text.find(':');
-  std::uint16_t port = kDefaultPort;
-  if (colon != std::string::npos) {
-    const char* end = text.data() + text.size();
-    const auto [stop, error] = std::from_chars(text.data() + colon + 1, end, port);
-    if (error != std::errc{} || stop != end || port == 0) {
-      throw Error(fmt::format("--hosts: \"{}\" does not end in a port from 1 to 65535", text));
-    }
+  const std::optional<HostPort> parts = HostPort::split(text, kDefaultPort);
+  if (!parts) {
+    throw Error(fmt::format("--hosts: \"{}\" does not end in a port from 1 to 65535", text));
   }
-  const addrinfo wanted{.ai_family = AF_INET};
-  addrinfo* found = nullptr;
-  if (const int error = ::getaddrinfo(text.substr(0, colon).c_str(), nullptr, &wanted, &found); error != 0) {
-    throw Error(fmt::format("--hosts: \"{}\": {}", text, ::gai_strerror(error)));
-  }
-  std::memcpy(&socket, found->ai_addr, sizeof socket);
-  ::freeaddrinfo(found);
-  socket.sin_port = htons(port);
+  socket = parts->resolved().socket_address();
 }
 
 std::string HostAddress::text(std::size_t offset) const {

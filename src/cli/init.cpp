@@ -1,38 +1,18 @@
 #include "cli/init.hpp"
 
-#include <arpa/inet.h>
 #include <fmt/format.h>
-#include <netdb.h>
 
-#include <memory>
 #include <set>
 
 #include "detector/ingest/prefix_file.hpp"
-#include "detector/ingest/text.hpp"
-#include "detector/service/address.hpp"
 #include "detector/service/http_client.hpp"
 #include "detector/service/rules_file.hpp"
 #include "runtime/cluster_file.hpp"
+#include "runtime/host_port.hpp"
 #include "runtime/sizing.hpp"
 
 namespace tallycast::cli {
 namespace {
-
-/// Nodes accept datagrams by source address, so a name is resolved once, here.
-std::string resolve(const std::string& host) {
-  const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_DGRAM};
-  addrinfo* found = nullptr;
-  int error = ::getaddrinfo(host.c_str(), nullptr, &hints, &found);
-  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(found, &::freeaddrinfo);
-  std::array<char, INET_ADDRSTRLEN> text{};
-  if (error == 0) {
-    error = ::getnameinfo(found->ai_addr, found->ai_addrlen, text.data(), text.size(), nullptr, 0, NI_NUMERICHOST);
-  }
-  if (error != 0) {
-    throw Error(fmt::format("cannot find an IPv4 address for {}: {}", ingest::quote(host), ::gai_strerror(error)));
-  }
-  return text.data();
-}
 
 std::vector<std::string> hosts_of(const InitOptions& options, Role role) {
   if (const auto named = options.hosts_by_role.find(role);
@@ -64,7 +44,7 @@ void print_next_steps(const Cluster& cluster, const std::filesystem::path& dir) 
     const std::string& address = name.in(cluster).address;
     fmt::print("  {:<22} tallycast {} --cluster {} --id {}\n", address, name_of(name.role), kClusterFileName, name.id);
     if (name.role == Role::kWitness) {
-      witness_hosts.insert(service::HostPort::parse(address).host);
+      witness_hosts.insert(HostPort::parse(address).host);
     }
   }
   if (witness_hosts.size() < kWitnesses) {
@@ -86,9 +66,10 @@ int init(const InitOptions& options) {
   for (const Role role : kAllRoles) {
     std::vector<NodeSpec>& nodes = nodes_of(cluster, role);
     for (const std::string& name : hosts_of(options, role)) {
-      const std::string host = resolve(name);
+      // Nodes accept datagrams by source address, so a name is resolved once, here.
+      const std::string host = HostPort{name}.resolved().host;
       NodeSpec node{.address = fmt::format("{}:{}", host, options.first_port + ports_used[host]++)};
-      service::HostPort::parse(node.address);
+      HostPort::parse(node.address);
       node.http = node.address;
       if (role == Role::kWitness || role == Role::kReplica) {
         node.data_dir = options.data_dir / fmt::format("{}-{}", name_of(role), nodes.size());

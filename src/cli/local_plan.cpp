@@ -8,10 +8,10 @@
 
 #include "detector/ingest/prefix_file.hpp"
 #include "detector/ingest/source.hpp"
-#include "detector/service/address.hpp"
 #include "detector/service/http_client.hpp"
 #include "runtime/cluster_file.hpp"
 #include "runtime/cluster_file_section.hpp"
+#include "runtime/host_port.hpp"
 #include "runtime/sizing.hpp"
 
 namespace tallycast::cli {
@@ -53,7 +53,7 @@ Cluster resumed_cluster(const service::Settings& old, const ingest::PrefixList& 
 void place_nodes(Cluster& cluster, process::Ports& ports) {
   for (const service::NodeName name : service::names_of(cluster)) {
     NodeSpec& node = nodes_of(cluster, name.role)[name.id];
-    if (node.address.empty() || !ports.claim(service::HostPort::parse(node.address).port)) {
+    if (node.address.empty() || !ports.claim(HostPort::parse(node.address).port)) {
       node.address = ports.take_address();
     }
     node.http = node.address;

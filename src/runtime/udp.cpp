@@ -5,9 +5,9 @@
 #include <netinet/udp.h>
 
 #include <algorithm>
-#include <charconv>
 
 #include "protocol/state/context.hpp"
+#include "runtime/host_port.hpp"
 
 namespace tallycast {
 namespace {
@@ -18,15 +18,10 @@ constexpr std::size_t kLargestReceive = 65'536;
 constexpr std::size_t kMostMessages = 1024;
 
 sockaddr_in parse_address(const std::string& text, NodeId node) {
-  sockaddr_in address{.sin_family = AF_INET};
-  const std::size_t colon = text.find(':');
-  const std::string_view port_text = std::string_view(text).substr(colon + 1);
-  std::uint16_t port = 0;
-  if (inet_pton(AF_INET, text.substr(0, colon).c_str(), &address.sin_addr) != 1 || address.sin_addr.s_addr == 0 ||
-      std::from_chars(port_text.begin(), port_text.end(), port).ptr != port_text.end() || port == 0) {
+  const sockaddr_in address = HostPort::split(text).value_or(HostPort{}).socket_address();
+  if (address.sin_addr.s_addr == 0) {
     throw Error(fmt::format("the address of {} must be like 192.0.2.1:7400, not \"{}\"", name_of(node), text));
   }
-  address.sin_port = htons(port);
   return address;
 }
 

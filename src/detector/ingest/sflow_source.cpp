@@ -14,6 +14,7 @@
 #include "detector/ingest/source.hpp"
 #include "detector/ingest/text.hpp"
 #include "runtime/descriptor.hpp"
+#include "runtime/host_port.hpp"
 
 namespace tallycast::ingest {
 namespace {
@@ -26,18 +27,10 @@ constexpr unsigned kMaxDatagramsPerPull = 16'384;
 using AddressInfo = std::unique_ptr<addrinfo, decltype(&freeaddrinfo)>;
 
 AddressInfo parse_listen_address(const std::string& text) {
-  const std::size_t colon = std::min(text.rfind(':'), text.size());
-  std::string host = text.substr(0, colon);
-  const bool bracketed = host.starts_with('[') && host.ends_with(']');
-  if (bracketed) {
-    host = host.substr(1, host.size() - 2);
-  }
-  const unsigned port = parse_number(text.substr(std::min(colon + 1, text.size()))).value_or(0);
-  const addrinfo hints{.ai_flags = AI_NUMERICHOST | AI_NUMERICSERV,
-                       .ai_family = bracketed ? AF_INET6 : AF_INET,
-                       .ai_socktype = SOCK_DGRAM};
+  const std::optional<HostPort> parts = HostPort::split(text);
+  const addrinfo hints{.ai_flags = AI_NUMERICHOST | AI_NUMERICSERV, .ai_socktype = SOCK_DGRAM};
   addrinfo* found = nullptr;
-  if (port == 0 || port > 0xFFFF || getaddrinfo(host.c_str(), std::to_string(port).c_str(), &hints, &found) != 0) {
+  if (!parts || getaddrinfo(parts->host.c_str(), std::to_string(parts->port).c_str(), &hints, &found) != 0) {
     throw Error(
         fmt::format("cannot listen for sFlow on {}: expected a numeric address and a port, such as "
                     "192.0.2.1:6343 or [2001:db8::1]:6343",

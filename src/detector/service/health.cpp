@@ -33,6 +33,10 @@ std::string_view consequence(Role role, std::size_t down, std::size_t all) {
       return down == 1 ? "Updates are still saved, but restart no other witness until it is back. If its host or disk "
                          "is lost, an empty data folder will do."
                        : "Nothing is saved and answers are stale until all three run.";
+    case Role::kAggregator:
+      return down < all ? "The others send the rates and the rollups."
+                        : "With none left, replicas that take sums flag nothing and their answers are stale. Counts "
+                          "are still saved.";
     case Role::kReplica:
       break;
   }

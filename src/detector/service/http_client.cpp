@@ -6,8 +6,8 @@
 #include <atomic>
 #include <future>
 
-#include "detector/service/address.hpp"
 #include "runtime/cluster_file.hpp"
+#include "runtime/host_port.hpp"
 
 namespace tallycast::service {
 namespace {

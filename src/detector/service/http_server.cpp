@@ -13,7 +13,7 @@
 #include <mutex>
 
 #include "detector/ingest/text.hpp"
-#include "detector/service/address.hpp"
+#include "runtime/host_port.hpp"
 #include "tallycast/types.hpp"
 
 namespace tallycast::service {

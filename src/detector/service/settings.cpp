@@ -6,10 +6,10 @@
 #include <numeric>
 
 #include "detector/ingest/prefix_file.hpp"
-#include "detector/service/address.hpp"
 #include "detector/service/prefix_fields.hpp"
 #include "runtime/cluster_file.hpp"
 #include "runtime/cluster_file_section.hpp"
+#include "runtime/host_port.hpp"
 
 namespace tallycast::service {
 namespace {
@@ -28,7 +28,7 @@ std::string read_address(Section& section, std::string_view key, bool allow_ipv6
   std::string address;
   section.require(key, address);
   try {
-    if (!allow_ipv6 || !address.starts_with('[')) {
+    if (!allow_ipv6 || !address.starts_with('[') || !HostPort::split(address)) {
       HostPort::parse(address);
     }
   } catch (const Error& error) {

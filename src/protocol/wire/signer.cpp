@@ -2,7 +2,6 @@
 
 #include <openssl/evp.h>
 #include <openssl/hmac.h>
-#include <openssl/sha.h>
 
 #include <algorithm>
 
@@ -25,12 +24,6 @@ Digest derive_key(const ClusterKey& key, const Digest& layout) {
 }
 
 }  // namespace
-
-Digest sha256(Bytes bytes) {
-  Digest digest{};
-  SHA256(bytes.data(), bytes.size(), digest.data());
-  return digest;
-}
 
 Signer::Signer(const ClusterKey& key, const Digest& layout, Nonce first)
     : gmac_(derive_key(key, layout)), next_(first) {}

@@ -7,13 +7,10 @@
 
 #include "protocol/wire/bytes.hpp"
 #include "protocol/wire/gmac.hpp"
+#include "protocol/wire/sha256.hpp"
 #include "tallycast/cluster.hpp"
 
 namespace tallycast {
-
-using Digest = std::array<std::uint8_t, 32>;
-
-Digest sha256(Bytes bytes);
 
 /// All nodes share one key, so no two may ever use one nonce. Each run counts up from its own 96 random bits.
 struct Nonce {

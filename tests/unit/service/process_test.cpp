@@ -6,9 +6,9 @@
 #include <set>
 #include <thread>
 
-#include "detector/service/address.hpp"
 #include "process/child.hpp"
 #include "process/ports.hpp"
+#include "runtime/host_port.hpp"
 
 namespace tallycast::process {
 namespace {
@@ -62,7 +62,7 @@ TEST(PortsTest, StaysOutOfTheEphemeralRange) {
 }
 
 TEST(PortsTest, PassesOverAPortThatIsBound) {
-  const auto server = service::HostPort::parse(Ports().take_address());
+  const auto server = HostPort::parse(Ports().take_address());
   const sockaddr_in address = server.socket_address();
   const Descriptor socket(checked(::socket(AF_INET, SOCK_DGRAM, 0), "socket"));
   checked(::bind(socket.fd(), reinterpret_cast<const sockaddr*>(&address), sizeof address), "bind");
