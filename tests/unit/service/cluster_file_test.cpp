@@ -47,8 +47,8 @@ TEST_F(ClusterFileTest, EveryFieldComesBack) {
   EXPECT_EQ(fields(loaded.tuning), fields(cluster.tuning));
   const auto& [name, keys, topics, schema] = loaded.variables.at(0);
   EXPECT_EQ(std::tuple(name, keys, topics, schema), std::tuple(cluster.variables[0].name, 100U, 7U, "sch\\ema é"));
-  const auto& [address, http, data_dir, serves_peers, leaf] = loaded.replicas.at(1);
-  EXPECT_EQ(std::tuple(address, http, data_dir, serves_peers, leaf),
+  const NodeSpec& node = loaded.replicas.at(1);
+  EXPECT_EQ(std::tuple(node.address, node.http, node.data_dir, node.serves_peers, node.leaf),
             std::tuple("192.0.2.9:1", "192.0.2.9:2", dir / "near", false, 2));
   EXPECT_EQ(loaded.leaves.at(2).address, cluster.leaves[2].address);
   EXPECT_EQ(loaded.witnesses.at(0).data_dir, "/data");
