@@ -89,6 +89,8 @@ void Judge::add_costs(Report& report) const {
   }
   report.set("switch_cores", (roles[Role::kSwitch].cpu_seconds() + roles[Role::kLeaf].cpu_seconds()) / seconds);
   report.set("witness_cores", roles[Role::kWitness].cpu_seconds() / seconds);
+  report.set("witness_mib", static_cast<double>(roles[Role::kWitness].usage.peak_kib) / 1024);
+  report.set("aggregator_cores", roles[Role::kAggregator].cpu_seconds() / seconds);
   report.set("total_cores", all.cpu_seconds() / seconds);
   const double lost = bytes_lost(cluster, roles, all);
   report.set("repair_ratio", lost > 0 ? all.metric("repair_bytes_received") / lost : 0);

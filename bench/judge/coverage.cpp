@@ -81,6 +81,7 @@ std::uint32_t Coverage::last_feed(Key key) const {
 Coverages::Coverages(const Scenario& scenario, const Evidence& evidence, const Timeline& timeline)
     : by_replica_(scenario.cluster.replicas) {
   const Positions furthest = furthest_positions(evidence);
+  std::vector<std::uint16_t> undrained;
   for (const LifeEvidence& life : evidence.lives) {
     if (life.node.role != Role::kReplica || life.feeds.empty()) {
       continue;
@@ -92,9 +93,13 @@ Coverages::Coverages(const Scenario& scenario, const Evidence& evidence, const T
     if (life.died == kNever && !timeline.faulted_for_good(life.node) && !timeline.ends_in_outage()) {
       coverage.whole = coverage.partial = static_cast<std::uint32_t>(life.feeds.size() - 1);
       if (!life.drained) {
-        problems_.push_back(fmt::format("{} did not get all of its counts saved", name_of(life.node)));
+        undrained.push_back(life.node.id);
       }
     }
+  }
+  if (!undrained.empty()) {
+    problems_.push_back(fmt::format("{} replicas did not get all of their counts saved, such as replica {}",
+                                    undrained.size(), undrained.front()));
   }
   for (const auto& [stream, number] : furthest) {
     const auto& [publisher, life] = stream;

@@ -22,6 +22,11 @@ inline constexpr Duration kFreshnessBound = std::chrono::milliseconds(20);
 inline constexpr std::size_t kProbes = 8;
 using ProbeKeys = std::array<Key, kProbes>;
 
+struct Interval {
+  Duration begin{};
+  Duration end{};
+};
+
 /// One call of Observer::on_tick, and how far the generator stood after it. A life's first feed adds nothing.
 struct Feed {
   Duration due{};
@@ -97,6 +102,8 @@ struct LifeSummary {
 struct LifeEvidence : LifeSummary {
   std::vector<Feed> feeds;
   std::vector<Published> updates;
+  /// The times during which it had been given more counts than it had published.
+  std::vector<Interval> holds;
   /// A random sample.
   std::vector<Applied> samples;
   /// Every update that was applied after a fresh answer that its age alone would have put it in.
@@ -137,12 +144,15 @@ struct Comparison {
   bool answered = false;
   std::uint64_t checked = 0;
   std::uint64_t wrong = 0;
+  /// The wrong keys that have too much, which no update on its way can put right.
+  std::uint64_t excessive = 0;
   /// The first wrong key.
   Entry found;
   Counts expected;
 
   void check(Key key, const Counts& total, const Counts& truth) {
     ++checked;
+    excessive += total.bytes > truth.bytes || total.packets > truth.packets ? 1 : 0;
     if (total != truth && wrong++ == 0) {
       found = {key, total};
       expected = truth;
@@ -158,6 +168,8 @@ struct Brief {
   ProbeKeys probes{};
   /// The most that two hosts' times can differ by.
   Duration clock_error{};
+  /// False if the run was stopped while counts were still on their way.
+  bool came_to_rest = true;
 };
 
 }  // namespace tallycast::bench

@@ -59,6 +59,7 @@ Report Judge::report(std::span<const Comparison> comparisons) const {
   judge_floods(report);
   time_updates(report);
   time_recovery(report);
+  time_drains(report);
   add_costs(report);
   report.count("faults_injected", brief_.faults.size());
   report.set("clock_error_ms", to_ms(brief_.clock_error));
@@ -71,25 +72,32 @@ Report Judge::report(std::span<const Comparison> comparisons) const {
 
 void Judge::judge_totals(std::span<const Comparison> comparisons, Report& report) const {
   std::uint64_t wrong = 0;
+  std::uint64_t pending = 0;
   std::uint64_t checked = 0;
   std::vector<std::string> lines;
   for (const Comparison& it : comparisons) {
     checked += it.checked;
-    wrong += it.wrong;
+    wrong += brief_.came_to_rest ? it.wrong : it.excessive;
+    pending += brief_.came_to_rest ? 0 : it.wrong - it.excessive;
     if (it.wrong > 0) {
-      lines.push_back(fmt::format("replica {} has {} keys wrong; key {} has {} bytes and {} packets, not {} and {}",
+      lines.push_back(fmt::format("replica {} differs in {} keys; key {} has {} bytes and {} packets, not {} and {}",
                                   it.replica, it.wrong, raw(it.found.key), it.found.counts.bytes,
                                   it.found.counts.packets, it.expected.bytes, it.expected.packets));
     }
     // In an outage that never ends, a restarted replica is right to refuse.
     if (!it.answered && !timeline_.ends_in_outage()) {
-      wrong += brief_.scenario.cluster.prefixes;
+      (brief_.came_to_rest ? wrong : pending) += brief_.scenario.cluster.prefixes;
       lines.push_back(fmt::format("replica {} gave no totals", it.replica));
     }
   }
   report.count("wrong_totals", wrong);
   report.count("totals_checked", checked);
-  report.explain("wrong totals", lines);
+  report.count("totals_pending", pending);
+  report.explain("totals", lines);
+  if (!brief_.came_to_rest) {
+    report.problems.push_back(
+        fmt::format("the cluster had not come to rest when the run was stopped: {} totals were still short", pending));
+  }
 }
 
 void Judge::time_updates(Report& report) const {
@@ -142,7 +150,7 @@ void Judge::time_recovery(Report& report) const {
       last_change = std::max(last_change, life.last_change);
     }
   }
-  if (report.get("wrong_totals") == 0) {
+  if (report.get("wrong_totals") == 0 && brief_.came_to_rest) {
     report.set("converge_ms", to_ms(std::max(last_change - last_publish, Duration{})));
   }
 
@@ -165,6 +173,36 @@ void Judge::time_recovery(Report& report) const {
   }
   report.set("catch_up_ms", to_ms(longest));
   report.explain("catch-up", lines);
+}
+
+void Judge::time_drains(Report& report) const {
+  std::vector<Interval> holds;
+  for (const LifeEvidence& life : evidence_.lives) {
+    for (const Interval& hold : life.holds) {
+      if (!timeline_.faulted_for_good(life.node) || hold.end != kNever) {
+        holds.push_back({hold.begin, std::min(hold.end, life.died)});
+      }
+    }
+  }
+  std::ranges::sort(holds, {}, &Interval::begin);
+  std::vector<Duration> ends{brief_.scenario.length};
+  const Traffic traffic(brief_.scenario);
+  std::ranges::transform(traffic.sprays(), std::back_inserter(ends),
+                         [](const Spray& it) { return it.end_tick * kTick; });
+  std::ranges::transform(timeline_.outages(), std::back_inserter(ends), &Interval::end);
+  Duration longest{};
+  for (const Duration end : ends) {
+    Duration drained = end;
+    // A tick's traffic reaches its replica up to one tick after its end.
+    for (const Interval& hold : holds) {
+      drained = hold.begin - kTick <= end || hold.begin <= drained ? std::max(drained, hold.end) : drained;
+    }
+    if (drained == kNever) {
+      return;
+    }
+    longest = std::max(longest, drained - end);
+  }
+  report.set("drain_ms", to_ms(longest));
 }
 
 }  // namespace tallycast::bench

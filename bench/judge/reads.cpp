@@ -54,6 +54,7 @@ void Judge::judge_reads(Report& report) const {
   const Duration bound = kFreshnessBound + brief_.clock_error;
   std::vector<std::string> false_answers;
   std::map<NodeId, Tally> tallies;
+  std::vector<double> times;
   std::map<Answer, std::vector<Duration>> not_fresh;
   for (const LifeEvidence& life : evidence_.lives) {
     FalseAnswers found;
@@ -68,6 +69,9 @@ void Judge::judge_reads(Report& report) const {
         continue;
       }
       ++tallies[life.node].all;
+      if (read.answer != Answer::kSkipped) {
+        times.push_back(to_ms(read.answered - read.asked));
+      }
       if (read.answer == Answer::kFresh) {
         ++tallies[life.node].fresh;
       } else {
@@ -85,6 +89,7 @@ void Judge::judge_reads(Report& report) const {
   report.set("reads_judged", total.all);
   report.set("fresh_share", tallies.empty() ? std::nullopt : std::optional(total.fresh / total.all));
   report.set("fresh_share_worst", percentile(shares, 0));
+  report.set("read_p99_ms", percentile(times, 0.99));
   report.explain("falsely fresh", false_answers);
   constexpr std::array<std::string_view, 4> kAnswers{"fresh", "stale", "refused", "skipped"};
   for (const auto& [answer, times] : not_fresh) {

@@ -8,11 +8,6 @@
 
 namespace tallycast::bench {
 
-struct Interval {
-  Duration begin{};
-  Duration end{};
-};
-
 struct CatchUp {
   NodeId node;
   Duration healed{};
@@ -29,6 +24,7 @@ class Timeline {
   [[nodiscard]] bool faulted_for_good(NodeId node) const;
   /// Whether there was at any time no working switch, or no two witnesses.
   [[nodiscard]] bool outage(Duration begin, Duration end) const;
+  [[nodiscard]] const std::vector<Interval>& outages() const { return outages_; }
   /// Whether faults that never end left no switch, or no two witnesses that can work.
   [[nodiscard]] bool ends_in_outage() const { return ends_in_outage_; }
   /// Whether every node was up for some `length` on end between `begin` and `end`.

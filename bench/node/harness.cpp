@@ -123,10 +123,14 @@ void Harness::compare_totals() {
 }
 
 void Harness::on_tick(Time due, Time now) {
+  if (added_ != published_ && !std::exchange(holding_, true)) {
+    record_.holds.push({last_tick_, kNever});
+  }
+  last_tick_ = record_.since_start(now);
   const std::span<const Feed> feeds = record_.feeds.items();
   const bool ended = !feeds.empty() && feeds.back().ticks == scenario_.ticks() && feeds.back().now >= scenario_.length;
   if (ended) {
-    record_.drained.store(last_cut_ >= last_fed_ && saved_ >= must_be_saved_, std::memory_order_relaxed);
+    record_.drained.store(added_ == published_ && saved_ >= must_be_saved_, std::memory_order_relaxed);
   } else if (feeds.empty() || record_.since_start(now) > Duration{}) {
     feed(record_.since_start(due), record_.since_start(now));
   }
@@ -139,11 +143,12 @@ void Harness::feed(Duration due, Duration now) {
   if (const std::span<const Feed> feeds = record_.feeds.items(); !feeds.empty()) {
     const Feed& before = feeds.back();
     feed.ticks = std::max(feed.ticks, before.ticks);
-    feed.added = tape_.add_floods(before.now, now, adder_);
+    Counts added = tape_.add_floods(before.now, now, adder_);
     for (std::uint32_t tick = before.ticks; tick < feed.ticks; ++tick) {
-      feed.added |= tape_.add_tick(tick, adder_);
+      added += tape_.add_tick(tick, adder_);
     }
-    last_fed_ = feed.added ? feeds.size() : last_fed_;
+    feed.added = added != Counts{};
+    added_ += added;
   }
   record_.feeds.push(feed);
 }
@@ -165,6 +170,10 @@ void Harness::on_published(const PublishedUpdate& update) {
     published = {static_cast<std::uint32_t>(last_cut_), static_cast<std::uint32_t>(update.entries.size()),
                  update.entries.front().key, update.entries.back().key};
     must_be_saved_ = before + 1;
+    std::ranges::for_each(update.entries, [&](const Entry& entry) { published_ += entry.counts; });
+    if (added_ == published_ && std::exchange(holding_, false)) {
+      record_.holds.items().back().end = record_.now();
+    }
     record_.last_publish.store(record_.since_start(update.end), std::memory_order_relaxed);
   }
   record_.updates.push(published);

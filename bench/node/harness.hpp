@@ -61,11 +61,15 @@ class Harness final : public Observer {
   std::uint32_t sample_gap_;
   std::uint32_t until_sample_ = 0;
   std::uint64_t deliveries_ = 0;
-  /// The last feed that added counts, the feed of the last update with entries, and that update's count from 1.
-  std::size_t last_fed_ = 0;
+  /// The feed of the last update with entries, and that update's count from 1.
   std::size_t last_cut_ = 0;
   std::size_t must_be_saved_ = 0;
   std::size_t saved_ = 0;
+  /// The replica holds counts back while these differ after a tick.
+  Counts added_;
+  Counts published_;
+  Duration last_tick_{};
+  bool holding_ = false;
 
   /// The probes that this replica subscribes to.
   std::vector<std::uint8_t> probes_;

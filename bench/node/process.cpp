@@ -104,8 +104,7 @@ class Attendant {
   Attendant(const Scenario& scenario, const Cluster& cluster, Record& record) : record_(record), meter_(record) {
     const NodeId node = record.orders.node;
     const std::uint64_t item = (std::uint64_t{raw(node.role)} << 16U) | node.id;
-    Impairment impairment = scenario.network;
-    impairment.seed = Random(scenario.seed, Purpose::kNetwork, item)();
+    const Impairment impairment = impairment_of(scenario, node);
     if (node.role == Role::kReplica) {
       harness_.emplace(scenario, cluster, impairment, record);
     } else {

@@ -98,6 +98,7 @@ struct Record {
   Text problem;
 
   Log<Duration, 1U << 18U> served;
+  Log<Interval, 1U << 22U> holds;
   Log<UpdateId, 1U << 20U> positions;
   Log<Flag, 1U << 22U> flags;
   Log<Read, 1U << 23U> reads;

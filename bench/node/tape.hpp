@@ -26,10 +26,10 @@ class Tape {
 
   /// A queue that holds any two ticks, or sixteen small ones.
   [[nodiscard]] std::size_t adder_queue() const;
-  /// Each returns whether it added anything.
-  bool add_tick(std::uint32_t tick, Adder& adder);
+  /// Each returns the sum of what it added.
+  Counts add_tick(std::uint32_t tick, Adder& adder);
   /// Calls come in order of time.
-  bool add_floods(Duration from, Duration to, Adder& adder);
+  Counts add_floods(Duration from, Duration to, Adder& adder);
 
  private:
   MemoryFile file_;

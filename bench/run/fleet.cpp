@@ -17,7 +17,7 @@ using std::chrono::seconds;
 
 constexpr Duration kPoll = milliseconds(20);
 constexpr Duration kReadyLimit = seconds(30);
-constexpr Duration kTaskLimit = seconds(120);
+constexpr Duration kTaskLimit = seconds(30);
 constexpr Duration kSettleBeforeStart = milliseconds(500);
 /// A copy begun this long before a kill shows the folder as it was at least 1 s earlier.
 constexpr Duration kBackupLead = milliseconds(1500);
@@ -42,7 +42,8 @@ void Fleet::draw_tapes() {
   for (auto& [node, member] : members_) {
     if (node.role == Role::kReplica) {
       replicas.push_back(&member);
-      mib += (traffic.mean_prefixes(node.id) + 1) * ticks * kTapeEntryBytes / (1U << 20U);
+      mib += (((traffic.mean_prefixes(node.id) + 1) * ticks) + static_cast<double>(traffic.sprayed_entries(node.id))) *
+             kTapeEntryBytes / (1U << 20U);
     }
   }
   if (const std::uint64_t free_mib = read_kib("/proc/meminfo", "MemAvailable:") / 1024;
@@ -150,6 +151,11 @@ Rest Fleet::rest() {
   return rest;
 }
 
+void Fleet::silence() {
+  std::ranges::for_each(std::views::values(members_), &Member::silence);
+  sleep_until(Clock::now() + kSettleBeforeStart);
+}
+
 std::vector<Member*> Fleet::perform(Task task) {
   std::vector<Member*> asked;
   for (Member& member : std::views::values(members_)) {
@@ -160,10 +166,7 @@ std::vector<Member*> Fleet::perform(Task task) {
   }
   const Time deadline = Clock::now() + kTaskLimit;
   for (Member* member : asked) {
-    while (member->record().done != task && member->live()) {
-      if (Clock::now() > deadline) {
-        throw Error(fmt::format("{} hangs: it did not give its totals", name_of(member->node())));
-      }
+    while (member->record().done != task && member->live() && Clock::now() < deadline) {
       sleep_until(Clock::now() + kPoll);
     }
   }

@@ -33,6 +33,8 @@ class Fleet {
   /// Makes the faults, and returns when the traffic ends.
   void run(Time start, std::vector<Time> publisher_starts);
   [[nodiscard]] Rest rest();
+  /// Cuts every node off, so that totals stand still and an overloaded machine has time to compare them.
+  void silence();
   /// Has the live subscribers record their vectors. No host may call collect() until all have done this.
   void take_positions() { perform(Task::kGivePositions); }
   /// What was recorded. The live subscribers stay up, to be compared.
@@ -44,7 +46,7 @@ class Fleet {
   void back_up(std::size_t fault);
   void strike(std::size_t fault);
   void for_own(const Fault& fault, const std::function<void(Member&)>& work);
-  /// Returns the live subscribers, once they have done it or ended.
+  /// Returns the live subscribers, once they have done it, ended or run out of time.
   std::vector<Member*> perform(Task task);
 
   const Brief& brief_;

@@ -29,6 +29,7 @@ bool copy_record(Record& record, LifeEvidence& life) {
   life.drained = record.drained;
   copy(record.updates, life.updates);
   copy(record.feeds, life.feeds);
+  copy(record.holds, life.holds);
   copy(record.samples, life.samples);
   copy(record.latecomers, life.latecomers);
   copy(record.reads, life.reads);
@@ -89,10 +90,17 @@ void Member::give_orders() {
   std::ranges::copy(stage_->publisher_starts, orders.publisher_starts.begin());
   orders.latest_start = stage_->publisher_starts.empty() ? Time{} : std::ranges::max(stage_->publisher_starts);
   orders.start = stage_->start;
-  orders.deaf = under(Harm::kIsolate) || under(Harm::kDeafen);
-  orders.mute = under(Harm::kIsolate) || under(Harm::kMute);
+  orders.deaf = silenced_ || under(Harm::kIsolate) || under(Harm::kDeafen);
+  orders.mute = silenced_ || under(Harm::kIsolate) || under(Harm::kMute);
   if (life_->child) {
     life_->child->signal(kOrdersSignal);
+  }
+}
+
+void Member::silence() {
+  if (life_) {
+    silenced_ = true;
+    give_orders();
   }
 }
 

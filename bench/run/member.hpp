@@ -45,6 +45,8 @@ class Member {
   void start();
   /// Passes on the stage's start and the cuts that are in force.
   void give_orders();
+  /// Cuts it off for the rest of the run. This is no fault.
+  void silence();
   void ask(Task task);
 
   /// Faults may overlap: each kind lasts until its last one is lifted. After a kill, call bury().
@@ -86,6 +88,7 @@ class Member {
   std::array<unsigned, raw(Harm::kMute) + 1> harms_{};
   /// The position of its last spell in the evidence.
   std::size_t spell_ = 0;
+  bool silenced_ = false;
 };
 
 }  // namespace tallycast::bench

@@ -80,6 +80,13 @@ void apply_setting(std::string& text, const std::string& setting) {
 Brief make_brief(Scenario scenario, const Options& options) {
   scenario.seed = options.seed.value_or(scenario.seed);
   scenario.length = options.seconds ? from_seconds(*options.seconds) : scenario.length;
+  ClusterShape& cluster = scenario.cluster;
+  cluster.switches = options.switches.value_or(cluster.switches);
+  cluster.shards = options.shards.value_or(cluster.shards);
+  cluster.aggregators = options.aggregators.value_or(cluster.aggregators.value_or(0));
+  if (cluster.takes_sums() || cluster.shards > 1) {
+    throw Error("this build runs only with --aggregators 0 and --shards 1");
+  }
   if (options.leaves || !scenario.cluster.leaves) {
     scenario.cluster.leaves = options.leaves.value_or(default_leaves(scenario, options));
   }
@@ -91,6 +98,9 @@ std::string describe_overrides(const Options& options) {
   std::string text = options.seed ? fmt::format(" --seed {}", *options.seed) : "";
   text += options.seconds ? fmt::format(" --seconds {}", *options.seconds) : "";
   text += options.leaves ? fmt::format(" --leaves {}", *options.leaves) : "";
+  text += options.aggregators ? fmt::format(" --aggregators {}", *options.aggregators) : "";
+  text += options.switches ? fmt::format(" --switches {}", *options.switches) : "";
+  text += options.shards ? fmt::format(" --shards {}", *options.shards) : "";
   text += options.first_tier > 0 ? fmt::format(" --first-tier {}", options.first_tier) : "";
   text += options.service_hosts > 0 ? fmt::format(" --service-hosts {}", options.service_hosts) : "";
   for (const std::string& setting : options.settings) {

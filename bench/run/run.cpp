@@ -22,7 +22,7 @@ using std::chrono::milliseconds;
 
 /// Longer than the second within which totals must converge, so that a late repair shows as slow and not as wrong.
 constexpr Duration kQuiet = milliseconds(1200);
-constexpr Duration kRestLimit = std::chrono::seconds(15);
+constexpr Duration kRestLimit = std::chrono::seconds(20);
 
 struct HostFacts {
   std::uint64_t cores = 0;
@@ -57,16 +57,22 @@ void run_traffic(const Brief& brief, const Options& options, Duration clock_offs
 }
 
 /// Waits until the totals have stopped changing. After a fault that never ends, some counts may never be saved.
-void wait_for_rest(const Brief& brief, Hosts& hosts, Fleet& fleet) {
+/// Returns false if it gave up.
+bool wait_for_rest(const Brief& brief, Hosts& hosts, Fleet& fleet) {
   const Duration slack = 4 * (brief.scenario.network.delay + brief.scenario.network.jitter);
   const bool lasting_fault = std::ranges::any_of(brief.faults, [](const Fault& fault) { return !fault.end; });
   const auto at_rest = [&](const Rest& rest) {
     return rest.drained ? rest.quiet > kQuiet + slack : lasting_fault && rest.quiet > 4 * kQuiet + slack;
   };
   const Time deadline = Clock::now() + kRestLimit + (4 * slack);
-  while (!hosts.share(std::ranges::all_of(hosts.gather(fleet.rest()), at_rest) || Clock::now() > deadline)) {
+  while (!std::ranges::all_of(hosts.exchange(fleet.rest()), at_rest)) {
+    if (hosts.share(Clock::now() > deadline)) {
+      fleet.silence();
+      return false;
+    }
     sleep_until(Clock::now() + milliseconds(100));
   }
+  return true;
 }
 
 template <typename T>
@@ -115,8 +121,10 @@ void add_labels(const Scenario& scenario, const Options& options, const Tuning& 
       {"name", scenario.name},
       {"run", fmt::format("{} s with seed {}, on {} cores", to_seconds(scenario.length), scenario.seed,
                           fmt::join(cores, " + "))},
-      {"cluster", fmt::format("replicas {}, subscribers {}, switches {}, leaves {}, topics {}", cluster.replicas,
-                              cluster.subscribers, cluster.switches, *cluster.leaves, cluster.topics)},
+      {"cluster",
+       fmt::format("replicas {}, subscribers {}, switches {}, leaves {}, aggregators {}, shards {}, topics {}",
+                   cluster.replicas, cluster.subscribers, cluster.switches, *cluster.leaves, *cluster.aggregators,
+                   cluster.shards, cluster.topics)},
       {"folders", std::ranges::any_of(hosts, &HostFacts::folders_in_memory) ? "memory" : "disk"},
       {"overrides", describe_overrides(options)}};
   if (hosts.size() > 1) {
@@ -152,7 +160,7 @@ Report run_scenario(const Options& options) {
   process::weigh_session(nodes.size(), usable_cores());
   HostFacts own{usable_cores(), folder.in_memory(), hosts.measure_clock()};
   run_traffic(brief, options, own.before.offset, hosts, fleet);
-  wait_for_rest(brief, hosts, fleet);
+  brief.came_to_rest = wait_for_rest(brief, hosts, fleet);
   own.after = hosts.measure_clock();
 
   const std::vector<HostFacts> facts = hosts.exchange(own);

@@ -68,7 +68,21 @@ std::vector<NodeId> nodes_of(const ClusterShape& cluster) {
   add(Role::kLeaf, cluster.leaves.value_or(0));
   add(Role::kWitness, kWitnesses);
   add(Role::kReplica, cluster.replicas);
+  add(Role::kAggregator, std::size_t{cluster.aggregators.value_or(0)} * cluster.shards);
   return nodes;
+}
+
+Impairment impairment_of(const Scenario& scenario, NodeId node) {
+  Impairment impairment = scenario.network;
+  impairment.seed = Random(scenario.seed, Purpose::kNetwork, (std::uint64_t{raw(node.role)} << 16U) | node.id)();
+  std::vector<Role> core{Role::kSwitch, Role::kAggregator};
+  if (scenario.witnesses_beside_switches) {
+    core.push_back(Role::kWitness);
+  }
+  if (std::ranges::find(core, node.role) != core.end()) {
+    impairment.beside = core;
+  }
+  return impairment;
 }
 
 Subscription subscription_of(const ClusterShape& cluster, std::uint16_t replica) {
@@ -127,6 +141,8 @@ std::vector<Fault> plan_faults(const Scenario& scenario) {
     faults.push_back({begin, end, spec->harm, spec->disk, {}});
     dealer.deal(*spec, faults.back());
   }
+  // An option may have taken away all the nodes of a role.
+  std::erase_if(faults, [](const Fault& fault) { return fault.nodes.empty(); });
   return faults;
 }
 

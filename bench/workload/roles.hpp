@@ -19,8 +19,11 @@ struct NodeId {
 /// Such as "witness 2".
 std::string name_of(NodeId node);
 
-/// Switches, leaves, witnesses, then replicas. An absent `leaves` counts as none.
+/// Switches, leaves, witnesses, replicas, then aggregators. An absent number counts as none.
 std::vector<NodeId> nodes_of(const ClusterShape& cluster);
+
+/// What the scenario's network does to the datagrams that a node receives.
+Impairment impairment_of(const Scenario& scenario, NodeId node);
 
 enum class Subscription : std::uint8_t { kNone, kHalf, kAll };
 

@@ -14,7 +14,7 @@ namespace {
 
 constexpr std::array<std::string_view, 5> kHarms{"kill", "pause", "isolate", "deafen", "mute"};
 constexpr std::array<std::string_view, 3> kDisks{"kept", "empty", "old"};
-constexpr std::array<std::string_view, 5> kRoles{"switch", "leaf", "witness", "replica", "all"};
+constexpr std::array<std::string_view, 6> kRoles{"switch", "leaf", "witness", "replica", "aggregator", "all"};
 constexpr double kShortestFlood = 1e-6;
 constexpr double kShortestRepeat = 1e-3;
 constexpr double kMaxGbps = 100'000;
@@ -90,6 +90,8 @@ ClusterShape read_cluster(Section& in, const TrafficShape& traffic) {
   out.registers = whole<std::uint32_t>(in, "registers", kMinRegisters, kMaxRegisters).value_or(out.registers);
   const auto filled = static_cast<std::uint32_t>(traffic.prefixes_per_tick / kEntriesInAFrame);
   out.topics = whole<std::uint32_t>(in, "topics", 1, out.prefixes).value_or(std::clamp(filled, 1U, out.prefixes));
+  out.aggregators = whole<std::uint16_t>(in, "aggregators", 0, kMostAggregators);
+  out.shards = whole<std::uint16_t>(in, "shards", 1, kMostShards).value_or(1);
   finish(in, {"replicas", "prefixes"});
   if (traffic.prefixes_per_tick > out.prefixes) {
     in.fail("prefixes", "must be at least traffic.prefixes_per_tick");
@@ -129,16 +131,34 @@ FloodSpec read_flood(Section& in, const ClusterShape& cluster) {
   return out;
 }
 
+SpraySpec read_spray(Section& in, const ClusterShape& cluster) {
+  SpraySpec out;
+  out.at = span(in, "at_s", 0).value_or(Duration{});
+  out.length = span(in, "seconds", to_seconds(kTick)).value_or(Duration{});
+  out.every = span(in, "every_s", to_seconds(kTick));
+  out.ingresses = whole<std::uint16_t>(in, "ingresses", 1, cluster.replicas).value_or(cluster.replicas);
+  out.prefixes_per_tick = whole<std::uint32_t>(in, "prefixes_per_tick", 1, cluster.prefixes).value_or(1);
+  out.packet_bytes = whole<std::uint32_t>(in, "packet_bytes", 1, UINT16_MAX).value_or(out.packet_bytes);
+  finish(in, {"at_s", "seconds", "prefixes_per_tick"});
+  return out;
+}
+
 FaultSpec read_fault(Section& in, const ClusterShape& cluster) {
   FaultSpec out;
   out.at = span(in, "at_s", 0).value_or(Duration{});
   out.harm = static_cast<Harm>(choice(in, "do", kHarms));
   const std::size_t role = choice(in, "role", kRoles);
   out.role = kRoles.at(role) == "all" ? std::nullopt : std::optional(static_cast<Role>(role));
-  const std::array<std::size_t, kRoles.size()> most{cluster.switches, cluster.leaves.value_or(kMaxLeaves), kWitnesses,
-                                                    cluster.replicas, UINT16_MAX};
+  const std::array<std::size_t, kRoles.size()> most{
+      cluster.switches,
+      cluster.leaves.value_or(kMaxLeaves),
+      kWitnesses * cluster.shards,
+      cluster.replicas,
+      std::size_t{cluster.aggregators.value_or(kMostAggregators)} * cluster.shards,
+      UINT16_MAX};
   if (most.at(role) == 0) {
-    in.fail("role", "is \"leaf\", but cluster.leaves is 0");
+    in.fail("role", out.role == Role::kLeaf ? "is \"leaf\", but cluster.leaves is 0"
+                                            : "is \"aggregator\", but cluster.aggregators is 0");
   }
   out.count = whole<std::uint16_t>(in, "count", out.role ? 1 : 0, most.at(role)).value_or(1);
   out.length = span(in, "for_s", 0);
@@ -182,16 +202,21 @@ Scenario load_scenario(const std::filesystem::path& file) {
   Section detect = top.table("detect");
   Section expect = top.table("expect");
   std::vector<Section> floods = top.tables("flood");
+  std::vector<Section> sprays = top.tables("spray");
   std::vector<Section> faults = top.tables("fault");
   finish(top, {"seconds"});
 
   out.traffic = read_traffic(traffic);
   out.cluster = read_cluster(cluster, out.traffic);
+  network.read("witnesses_beside_switches", out.witnesses_beside_switches);
   out.network = read_network(network);
   out.detect = read_detection(detect);
   out.expect = read_expectations(expect);
   for (Section& flood : floods) {
     out.floods.push_back(read_flood(flood, out.cluster));
+  }
+  for (Section& spray : sprays) {
+    out.sprays.push_back(read_spray(spray, out.cluster));
   }
   for (Section& fault : faults) {
     out.faults.push_back(read_fault(fault, out.cluster));

@@ -34,6 +34,12 @@ struct ClusterShape {
   std::optional<std::uint16_t> leaves;
   std::uint32_t registers = kMaxRegisters;
   std::uint32_t topics = 1;
+  /// For each shard. Absent: the system's choice.
+  std::optional<std::uint16_t> aggregators;
+  std::uint16_t shards = 1;
+
+  /// Whether the subscribers take sums. An absent `aggregators` counts as none.
+  [[nodiscard]] bool takes_sums() const { return aggregators.value_or(0) > 0; }
 };
 
 struct TrafficShape {
@@ -58,6 +64,15 @@ struct FloodSpec {
   std::uint32_t prefixes = 1;
   std::uint16_t ingresses = 1;
   double times_threshold = 2;
+};
+
+struct SpraySpec {
+  Duration at{};
+  Duration length{};
+  std::optional<Duration> every;
+  std::uint16_t ingresses = 1;
+  std::uint32_t prefixes_per_tick = 1;
+  std::uint32_t packet_bytes = 64;
 };
 
 enum class Harm : std::uint8_t { kKill, kPause, kIsolate, kDeafen, kMute };
@@ -91,8 +106,10 @@ struct Scenario {
   ClusterShape cluster;
   TrafficShape traffic;
   Impairment network;
+  bool witnesses_beside_switches = false;
   Detection detect;
   std::vector<FloodSpec> floods;
+  std::vector<SpraySpec> sprays;
   std::vector<FaultSpec> faults;
   std::vector<Expectation> expect;
 
@@ -100,6 +117,8 @@ struct Scenario {
   [[nodiscard]] std::uint32_t ticks() const { return static_cast<std::uint32_t>(length / kTick); }
 };
 
+inline constexpr std::uint16_t kMostAggregators = 8;
+inline constexpr std::uint16_t kMostShards = 16;
 inline constexpr double kMinSeconds = 0.01;
 inline constexpr double kMaxSeconds = 86'400;
 

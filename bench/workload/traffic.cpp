@@ -5,6 +5,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "bench/workload/floods.hpp"
+
 namespace tallycast::bench {
 namespace {
 
@@ -38,6 +40,27 @@ Traffic::Traffic(const Scenario& scenario)
   band_starts_.push_back(keys_);
   zipf_sum_ = std::accumulate(weights.begin(), weights.end(), 0.0);
   bands_ = absl::discrete_distribution<std::uint32_t>(weights.begin(), weights.end());
+
+  Random salts(seed_, Purpose::kSprays);
+  for (const SpraySpec& spec : scenario.sprays) {
+    for (const Duration begin : repeats(spec.at, spec.every, spec.length, scenario.length)) {
+      sprays_.push_back({spec, static_cast<std::uint32_t>(begin / kTick),
+                         static_cast<std::uint32_t>((begin + spec.length) / kTick), salts()});
+    }
+  }
+}
+
+bool Traffic::enters_by(const Spray& spray, std::uint16_t replica) const {
+  return shuffled(replica, static_cast<std::uint32_t>(shares_.size()), spray.salt) < spray.spec.ingresses;
+}
+
+std::uint64_t Traffic::sprayed_entries(std::uint16_t replica) const {
+  std::uint64_t entries = 0;
+  for (const Spray& spray : sprays_) {
+    entries +=
+        enters_by(spray, replica) ? std::uint64_t{spray.end_tick - spray.first_tick} * spray.spec.prefixes_per_tick : 0;
+  }
+  return entries;
 }
 
 double Traffic::mean_prefixes(std::uint16_t replica) const {
@@ -111,12 +134,25 @@ std::uint64_t Traffic::draw_keys(std::uint16_t replica, std::uint32_t tick, std:
 }
 
 std::span<const Entry> Traffic::draw(std::uint16_t replica, std::uint32_t tick) {
+  draw_ordinary(replica, tick);
+  for (const Spray& spray : sprays_) {
+    if (spray.first_tick <= tick && tick < spray.end_tick && enters_by(spray, replica)) {
+      const std::uint64_t salt = Random::hash(spray.salt, (std::uint64_t{replica} << 32U) | tick);
+      for (std::uint32_t i = 0; i < spray.spec.prefixes_per_tick; ++i) {
+        entries_.push_back({Key{shuffled(i, keys_, salt)}, {spray.spec.packet_bytes, 1}});
+      }
+    }
+  }
+  return entries_;
+}
+
+void Traffic::draw_ordinary(std::uint16_t replica, std::uint32_t tick) {
   Random random(seed_, Purpose::kTraffic, (std::uint64_t{replica} << 32U) | tick);
   const double mean = mean_prefixes(replica);
   const std::size_t wanted = std::min<std::size_t>(keys_, static_cast<std::size_t>(mean + random.share()));
   const std::uint64_t draws = draw_keys(replica, tick, wanted, random);
   if (draws == 0) {
-    return {};
+    return;
   }
   // A replica with less than one prefix a tick skips some ticks, and the others carry its whole share.
   const double bytes =
@@ -128,7 +164,6 @@ std::span<const Entry> Traffic::draw(std::uint16_t replica, std::uint32_t tick) 
     entry.counts = {static_cast<std::uint64_t>(std::max(1.0, own)),
                     static_cast<std::uint64_t>(std::max(1.0, own / packet))};
   }
-  return entries_;
 }
 
 }  // namespace tallycast::bench

@@ -24,6 +24,8 @@ struct Impairment {
   Duration delay{};
   Duration jitter{};
   std::uint64_t seed = 0;
+  /// Senders of these roles stand beside the node: their datagrams have no delay or jitter.
+  std::vector<Role> beside;
 };
 
 /// One count or level. docs/metrics.md lists them.

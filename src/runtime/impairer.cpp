@@ -66,7 +66,9 @@ Buffer& Impairer::post(Time due, NodeId from, std::size_t segment) {
 
 void Impairer::take(NodeId from, const Delivery& delivery, Time now) {
   // A link's delay runs from the sending, not from when this node got round to its socket.
-  const Time due = now - delivery.waited + impairment_.delay;
+  const bool beside = std::ranges::find(impairment_.beside, role_of(from)) != impairment_.beside.end();
+  const Time due = now - delivery.waited + (beside ? Duration{} : impairment_.delay);
+  const Duration jitter = beside ? Duration{} : impairment_.jitter;
   Writer on_time(post(due, from, delivery.segment));
   const auto alone = [&](Bytes datagram, Duration later) {
     Writer(post(due + later, from, datagram.size())).append(datagram);
@@ -77,12 +79,12 @@ void Impairer::take(NodeId from, const Delivery& delivery, Time now) {
       return;
     }
     if (happens(until_duplicate_, impairment_.duplicate)) {
-      alone(datagram, up_to(impairment_.jitter));
+      alone(datagram, up_to(jitter));
     }
     if (happens(until_reorder_, impairment_.reorder)) {
-      alone(datagram, up_to(impairment_.jitter) + up_to(std::chrono::milliseconds(2)));
-    } else if (impairment_.jitter > Duration{}) {
-      alone(datagram, up_to(impairment_.jitter));
+      alone(datagram, up_to(jitter) + up_to(std::chrono::milliseconds(2)));
+    } else if (jitter > Duration{}) {
+      alone(datagram, up_to(jitter));
     } else {
       on_time.append(datagram);
     }

@@ -154,6 +154,27 @@ TEST_F(JudgeTest, CatchesALivePublisherThatKeptCountsToItself) {
   EXPECT_GT(verdict().get("wrong_totals"), 0);
 }
 
+TEST_F(JudgeTest, TellsTotalsOnTheirWayFromWrongOnesInARunThatWasStopped) {
+  brief.came_to_rest = false;
+  const std::size_t keys = bodies[2].back().size();
+  bodies[2].pop_back();
+  EXPECT_EQ(verdict().get("wrong_totals"), 0);
+  EXPECT_EQ(verdict().get("totals_pending"), keys);
+  EXPECT_THAT(verdict().problems, Contains(HasSubstr("had not come to rest")));
+  ++bodies[0][0].begin()->second.packets;
+  EXPECT_EQ(verdict().get("wrong_totals"), 1);
+}
+
+TEST_F(JudgeTest, TimesTheDrainAfterASprayUntilNobodyHoldsCountsBack) {
+  EXPECT_EQ(verdict().get("drain_ms"), 0);
+  brief.scenario.sprays = {{.at = 100ms, .length = 100ms}};
+  evidence.lives[0].holds = {{110ms, 300ms}, {600ms, 900ms}};
+  evidence.lives[1].holds = {{250ms, 450ms}};
+  EXPECT_EQ(verdict().get("drain_ms"), 250);
+  evidence.lives[2].holds = {{990ms, kNever}};
+  EXPECT_EQ(verdict().get("drain_ms"), std::nullopt);
+}
+
 TEST_F(JudgeTest, AcceptsAnyPrefixOfADeadPublishersUnknownUpdates) {
   for (const std::size_t applied : {50, 55, 60, 61}) {
     perform();

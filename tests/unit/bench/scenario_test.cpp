@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <fstream>
+#include <set>
 
 #include "bench/run/folders.hpp"
 #include "bench/workload/floods.hpp"
@@ -36,13 +37,15 @@ Scenario load(std::string_view more, std::string_view start = kSmallest) {
 TEST(Scenario, EveryShippedOneCanBePlanned) {
   std::size_t count = 0;
   for (const auto& file : std::filesystem::directory_iterator(TALLYCAST_SOURCE_DIR "/scenarios")) {
-    const Scenario scenario = load_scenario(file.path());
+    Scenario scenario = load_scenario(file.path());
+    scenario.cluster.leaves = scenario.cluster.leaves.value_or(2);
+    scenario.cluster.aggregators = scenario.cluster.aggregators.value_or(3);
     EXPECT_EQ(scenario.name, file.path().stem());
     EXPECT_EQ(plan_attacks(scenario, Traffic(scenario)).empty(), scenario.floods.empty());
     EXPECT_GE(plan_faults(scenario).size(), scenario.faults.size());
     ++count;
   }
-  EXPECT_GE(count, 12);
+  EXPECT_GE(count, 20);
 }
 
 TEST(Scenario, FillsInDefaults) {
@@ -86,6 +89,33 @@ fresh_share_min = 0.999
                                                     testing::FieldsAre("fresh_share", false, 0.999)));
 }
 
+TEST(Scenario, ASprayAddsOnePacketToDistinctPrefixesAtSomeIngresses) {
+  Traffic calm(load(""));
+  Traffic sprayed(load("[[spray]]\nat_s = 1\nseconds = 2\nevery_s = 4\ningresses = 3\nprefixes_per_tick = 700"));
+  for (const auto& [tick, ingresses] : {std::pair(99, 0), {100, 3}, {299, 3}, {300, 0}, {500, 3}, {900, 0}}) {
+    std::size_t prefixes = 0;
+    for (std::uint16_t replica = 0; replica < 4; ++replica) {
+      std::set<Key> keys;
+      for (const Entry& entry : sprayed.draw(replica, tick).subspan(calm.draw(replica, tick).size())) {
+        EXPECT_EQ(entry.counts, (Counts{64, 1}));
+        keys.insert(entry.key);
+      }
+      prefixes += keys.size();
+    }
+    EXPECT_EQ(prefixes, 700 * ingresses) << tick;
+  }
+}
+
+TEST(Scenario, OnlyLinksWithinTheCoreHaveNoDelay) {
+  using testing::ElementsAre;
+  const Scenario apart = load("");
+  EXPECT_THAT(impairment_of(apart, {Role::kSwitch, 0}).beside, ElementsAre(Role::kSwitch, Role::kAggregator));
+  EXPECT_THAT(impairment_of(apart, {Role::kWitness, 0}).beside, ElementsAre());
+  const Scenario beside = load("[network]\nwitnesses_beside_switches = true");
+  EXPECT_THAT(impairment_of(beside, {Role::kWitness, 0}).beside, testing::Contains(Role::kAggregator));
+  EXPECT_THAT(impairment_of(beside, {Role::kReplica, 0}).beside, ElementsAre());
+}
+
 TEST(Scenario, RefusesMistakesByLineAndCause) {
   const std::vector<std::pair<std::string, std::string>> cases{
       {"replica = 3", ":10: cluster.replica is not a known key"},
@@ -102,6 +132,10 @@ TEST(Scenario, RefusesMistakesByLineAndCause) {
       {"[[fault]]\ndo = \"melt\"", "fault.do must be one of \"kill\""},
       {"[[fault]]\nrole = \"witness\"\ncount = 4", "fault.count must be from 1 to 3"},
       {"leaves = 0\n[[fault]]\nrole = \"leaf\"", "but cluster.leaves is 0"},
+      {"aggregators = 0\n[[fault]]\nrole = \"aggregator\"", "but cluster.aggregators is 0"},
+      {"shards = 0", "cluster.shards must be from 1 to"},
+      {"[[spray]]\nat_s = 1\nseconds = 1", "spray.prefixes_per_tick is missing"},
+      {"[[spray]]\nprefixes_per_tick = 5001", "spray.prefixes_per_tick must be from 1 to 5000"},
       {"[expect]\nfresh_share = 1", "expect.fresh_share is not a known key"},
       {"[expect]\nspeed_max = 1", "expect.speed_max is not a known key"},
       {"= 3", "test.toml:10: "}};
