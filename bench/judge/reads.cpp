@@ -54,7 +54,7 @@ void Judge::judge_reads(Report& report) const {
   const Duration bound = kFreshnessBound + brief_.clock_error;
   std::vector<std::string> false_answers;
   std::map<NodeId, Tally> tallies;
-  std::vector<double> times;
+  std::vector<double> waits_ms;
   std::map<Answer, std::vector<Duration>> not_fresh;
   for (const LifeEvidence& life : evidence_.lives) {
     FalseAnswers found;
@@ -70,7 +70,7 @@ void Judge::judge_reads(Report& report) const {
       }
       ++tallies[life.node].all;
       if (read.answer != Answer::kSkipped) {
-        times.push_back(to_ms(read.answered - read.asked));
+        waits_ms.push_back(to_ms(read.answered - read.asked));
       }
       if (read.answer == Answer::kFresh) {
         ++tallies[life.node].fresh;
@@ -89,7 +89,7 @@ void Judge::judge_reads(Report& report) const {
   report.set("reads_judged", total.all);
   report.set("fresh_share", tallies.empty() ? std::nullopt : std::optional(total.fresh / total.all));
   report.set("fresh_share_worst", percentile(shares, 0));
-  report.set("read_p99_ms", percentile(times, 0.99));
+  report.set("read_p99_ms", percentile(waits_ms, 0.99));
   report.explain("falsely fresh", false_answers);
   constexpr std::array<std::string_view, 4> kAnswers{"fresh", "stale", "refused", "skipped"};
   for (const auto& [answer, times] : not_fresh) {

@@ -3,16 +3,14 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <cmath>
 
 #include "bench/judge/truth.hpp"
 #include "bench/node/harness.hpp"
 #include "runtime/cluster_file.hpp"
+#include "runtime/sizing.hpp"
 
 namespace tallycast::bench {
 namespace {
-
-constexpr double kMebibyte = 1U << 20U;
 
 /// The hosts that leaves are dealt over. A host with nothing but a switch needs none. Witnesses' hosts come last, to
 /// stay out of the first tier, where their own traffic would compete with that of every leaf below.
@@ -33,21 +31,6 @@ std::uint16_t default_leaves(const Scenario& scenario, const Options& options) {
     leaves = fault.role == Role::kLeaf ? std::max<std::size_t>(leaves, fault.count + 1) : leaves;
   }
   return static_cast<std::uint16_t>(std::min(leaves, kMaxLeaves));
-}
-
-Tuning tuning_for(const Scenario& scenario) {
-  constexpr double kEntryBytes = 5;
-  constexpr double kUpdateBytes = 120;
-  const double entries = scenario.traffic.prefixes_per_tick;
-  const double updates = std::max(1.0, std::min<double>(entries, scenario.cluster.topics));
-  const double bytes_per_s =
-      ((entries * kEntryBytes) + (updates * kUpdateBytes)) * scenario.cluster.replicas / to_seconds(kTick);
-  Tuning tuning;
-  tuning.aligned_ticks = scenario.traffic.aligned_ticks;
-  tuning.registers = scenario.cluster.registers;
-  tuning.replica_retain_bytes = static_cast<std::size_t>(std::clamp(bytes_per_s / 2, 8 * kMebibyte, 64 * kMebibyte));
-  tuning.witness_retain_bytes = static_cast<std::size_t>(std::clamp(bytes_per_s * 3, 32 * kMebibyte, 1024 * kMebibyte));
-  return tuning;
 }
 
 /// Deals a host's nodes over the leaves on that host. Empty if it has none.
@@ -117,6 +100,8 @@ std::size_t host_of(NodeId node, const ClusterShape& cluster, const Options& opt
       return node.id % servers;
     case Role::kWitness:
       return (cluster.switches + node.id) % servers;
+    case Role::kAggregator:
+      return (cluster.switches + (kWitnesses * cluster.shards) + node.id) % servers;
     case Role::kLeaf: {
       const std::vector<std::size_t> order = leaf_hosts(cluster, options);
       return order[node.id % order.size()];
@@ -141,7 +126,8 @@ Cluster write_cluster(const Scenario& scenario, const Options& options, const Ho
   Cluster cluster;
   cluster.key = hosts.cluster_key();
   cluster.variables = {{std::string(kVariable), scenario.cluster.prefixes, scenario.cluster.topics, "bench"}};
-  cluster.tuning = tuning_for(scenario);
+  cluster.tuning.aligned_ticks = scenario.traffic.aligned_ticks;
+  cluster.tuning.registers = scenario.cluster.registers;
   const std::vector<std::size_t> with_leaves = leaf_hosts(scenario.cluster, options);
   std::map<std::size_t, std::size_t> placed;
   for (const NodeId node : nodes_of(scenario.cluster)) {
@@ -156,6 +142,7 @@ Cluster write_cluster(const Scenario& scenario, const Options& options, const Ho
     }
     spec.serves_peers = node.role != Role::kReplica || subscription_of(scenario.cluster, node.id) == Subscription::kAll;
   }
+  size_retention(cluster);
   cluster.validate();
   save_cluster(cluster, file);
   std::string text = read_text_file(file);

@@ -59,6 +59,14 @@ Outcome impair(const Impairment& impairment) {
   return outcome;
 }
 
+TEST(Impairer, ASenderBesideTheNodeHasTheLossAndNoDelay) {
+  const auto is_late = [](const std::vector<Duration>& copies) { return !copies.empty() && copies[0] > 0ms; };
+  const Outcome beside = impair({.loss = 0.1, .delay = 5ms, .jitter = 1ms, .beside = {Role::kSwitch}});
+  EXPECT_NEAR(beside.loss(), 0.1, 0.01);
+  EXPECT_EQ(beside.share(is_late), 0);
+  EXPECT_EQ(impair({.delay = 5ms, .beside = {Role::kWitness}}).share(is_late), 1);
+}
+
 TEST(Impairer, LosesTheShareAskedForInBurstsOfTheMeanLength) {
   for (const auto& [loss, burst] : {std::pair{0.01, 1.0}, {0.05, 4.0}, {0.2, 10.0}, {0.6, 1.0}}) {
     const Outcome outcome = impair({.loss = loss, .loss_burst = burst, .seed = 1});
