@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "tallycast/limits.hpp"
 #include "tallycast/types.hpp"
 
 namespace tallycast {
@@ -18,6 +19,8 @@ struct Freshness {
   std::optional<Duration> age;
   /// Replicas that have published nothing lately, not even a heartbeat. Their traffic is not in the totals.
   std::vector<std::uint16_t> silent_publishers;
+  /// Replicas that hold counts back, because of overload or after an outage. Those counts are not in the totals yet.
+  std::vector<std::uint16_t> holding_publishers;
 };
 
 /// An update that has just been merged into the totals.
@@ -39,6 +42,13 @@ struct AppliedUpdate {
   Counts sum;
   /// The entries that the variable's Watch lets through. Valid during the call.
   std::span<const Entry> entries;
+  /// Its counts were held back, and passed at unknown times in the span. Only a rate over the whole span may include
+  /// them, so `unseen_from` is at least `end`.
+  bool drained = false;
+  /// What its publisher held back of each key in this tick, at most.
+  Shortfall cut;
+  /// Its counts are estimates from samples, each of which stands for up to this many packets.
+  std::uint32_t sampling = 1;
 };
 
 /// An update that is about to be sent for the first time.
@@ -48,9 +58,11 @@ struct PublishedUpdate {
   Topic topic{};
   Time begin;
   Time end;
-  /// In key order. The updates of one tick cover separate key ranges, and together all that was added before it.
-  /// A heartbeat has none.
+  /// In key order. Every count that is added appears in exactly one update. A heartbeat has none.
   std::span<const Entry> entries;
+  /// Its counts were held back at some time since `begin`. Otherwise each entry is all that its key gathered in the
+  /// tick.
+  bool drained = false;
 };
 
 /// A rollup that a replica which takes sums has just adopted.
@@ -58,6 +70,8 @@ struct AppliedRollup {
   /// How many keys it carried, of those that the replica takes. Zero if it can have changed no total.
   std::uint64_t keys = 0;
 };
+
+struct RateReport;
 
 /// Chooses which entries of one variable reach Observer::on_applied. By default all do, which doubles a merge's cost.
 /// Use it only inside an Observer's calls or Replica::exclusively.
@@ -97,6 +111,8 @@ class Observer {
   virtual void on_snapshot(Time /*now*/) {}
   /// At a replica that takes sums, in place of on_applied and on_snapshot.
   virtual void on_rollup(const AppliedRollup& /*rollup*/, Time /*now*/) {}
+  /// At a replica that takes sums: part of an aggregator's report.
+  virtual void on_rates(const RateReport& /*report*/, Time /*now*/) {}
   /// Whether the observer does its job without on_applied. A replica that takes sums refuses one that does not.
   [[nodiscard]] virtual bool works_with_sums() const { return false; }
   /// Ends each turn of the replica's loop: after every batch of datagrams, and at least once a tick.

@@ -67,6 +67,15 @@ class Variable {
   /// falls back to a slower table.
   [[nodiscard]] Adder& make_adder(std::size_t queue = std::size_t{1} << 18U) const;
 
+  /// Says which rates the application watches for. Under overload, this replica then holds back only those counts of
+  /// its adders that are too light to hide such a rate. Without limits it sends the largest first. Give every replica
+  /// the same, at any time and from any thread. Throws Error for a negative figure or a key out of range.
+  void set_limits(const Limits& limits) const;
+  /// Says that counts added for this tick are estimates from samples, each standing for up to this many packets.
+  void note_sampled(std::uint32_t packets) const;
+  /// The sum of the publishers' present cuts. Zero at a replica that does not take updates.
+  [[nodiscard]] Shortfall shortfall() const;
+
   /// Puts the counts into the next tick. Refused at once while the replica is not registered or has a full window of
   /// unsaved updates. Throws Error for a key out of range.
   [[nodiscard]] std::future<PublishResult> publish(std::span<const Entry> entries) const;

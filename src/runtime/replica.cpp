@@ -34,6 +34,17 @@ bool Variable::subscribed(Key key) const {
 
 Adder& Variable::make_adder(std::size_t queue) const { return driver_->make_adder(index_, queue); }
 
+void Variable::set_limits(const Limits& limits) const {
+  KeyLimits prepared(limits, keys());
+  const auto held = driver_->lock();
+  driver_->machine().publisher().set_limits(index_, std::move(prepared));
+}
+
+void Variable::note_sampled(std::uint32_t packets) const {
+  const auto held = driver_->lock();
+  driver_->machine().publisher().note_sampled(index_, packets);
+}
+
 std::future<PublishResult> Variable::publish(std::span<const Entry> entries) const {
   for (const Entry& entry : entries) {
     require_in_range(*this, entry.key);

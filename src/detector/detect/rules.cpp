@@ -28,6 +28,19 @@ void Rule::validate() const {
   }
 }
 
+Limits Rules::limits() const {
+  Limits limits{.general = fallback.limit};
+  for (const GroupRule& group : each) {
+    limits.groups.push_back({group.rule.limit, group.keys});
+  }
+  for (const GroupRule& group : sums) {
+    const auto parts = static_cast<double>(std::max<std::size_t>(group.keys.size(), 1));
+    limits.groups.push_back(
+        {{group.rule.limit.bits_per_s / parts, group.rule.limit.packets_per_s / parts}, group.keys});
+  }
+  return limits;
+}
+
 void Rules::validate() const {
   fallback.validate();
   if (min_samples < 1 || min_samples > kMaxMinSamples) {

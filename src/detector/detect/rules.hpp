@@ -6,15 +6,11 @@
 #include <string>
 #include <vector>
 
-#include "tallycast/types.hpp"
+#include "tallycast/limits.hpp"
 
 namespace tallycast::detect {
 
-struct Rate {
-  double bits_per_s = 0;
-  double packets_per_s = 0;
-  friend bool operator==(const Rate&, const Rate&) = default;
-};
+using tallycast::Rate;
 
 inline constexpr Duration kDefaultHold = std::chrono::seconds(2);
 inline constexpr unsigned kMaxMinSamples = 10;
@@ -45,6 +41,8 @@ struct Rules {
   /// An alert must rest on this many entries of comparable size. An entry holds at least one sample.
   unsigned min_samples = 1;
 
+  /// For Variable::set_limits. Each key of a sum gets an equal part of its limit.
+  [[nodiscard]] Limits limits() const;
   /// Throws Error, naming the rule and the cause.
   void validate() const;
 };

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/replica/gatherer.hpp"
+#include "protocol/replica/key_limits.hpp"
 #include "protocol/state/layout.hpp"
 
 namespace tallycast {
@@ -18,11 +19,16 @@ class PendingTick {
     Topic topic{};
     std::span<const Entry> entries;
     Buffer block;
+    std::uint32_t sampling = 1;
   };
 
   explicit PendingTick(const Layout& layout);
 
   void add(std::uint32_t variable, const Entry& entry) { counts_[variable].add(entry); }
+  void set_limits(std::uint32_t variable, KeyLimits limits) { limits_[variable] = std::move(limits); }
+  void note_sampled(std::uint32_t variable, std::uint32_t packets) {
+    sampling_[variable] = std::max(sampling_[variable], packets);
+  }
   [[nodiscard]] bool empty() const;
 
   /// Empties it into pieces, which stay valid until the next cut. The largest come first: a switch sorts each batch
@@ -32,6 +38,8 @@ class PendingTick {
  private:
   const Layout* layout_;
   std::vector<Gatherer> counts_;
+  std::vector<KeyLimits> limits_;
+  std::vector<std::uint32_t> sampling_;
 };
 
 }  // namespace tallycast

@@ -20,6 +20,8 @@ class Publisher {
   Publisher(Context& context, SwitchLink& link, Observer& observer, std::span<std::uint8_t> spool, Time now);
 
   void add(std::uint32_t variable, const Entry& entry) { pending_.add(variable, entry); }
+  void set_limits(std::uint32_t variable, KeyLimits limits) { pending_.set_limits(variable, std::move(limits)); }
+  void note_sampled(std::uint32_t variable, std::uint32_t packets) { pending_.note_sampled(variable, packets); }
 
   /// Call from Observer::on_tick, once the counts are in, with how long after its `now` that was. If the process
   /// stalled meanwhile, the tick may hold the traffic of the stall, and its span must cover that or it would show a

@@ -24,6 +24,9 @@ std::uint32_t Layout::variable_named(std::string_view name) const {
 }
 
 std::uint32_t Layout::variable_of(Topic topic) const {
+  if (is_catch_all(topic)) {
+    return raw(topic) - topics();
+  }
   std::uint32_t variable = 0;
   while (first_topic_[variable + 1] <= raw(topic)) {
     ++variable;
@@ -34,7 +37,7 @@ std::uint32_t Layout::variable_of(Topic topic) const {
 KeyRange Layout::keys_of(Topic topic) const {
   const std::uint32_t variable = variable_of(topic);
   const VariableSpec& spec = variables_[variable];
-  if (spec.topics == 1) {
+  if (spec.topics == 1 || is_catch_all(topic)) {
     return {0, spec.keys};
   }
   const auto first_key = [&spec](std::uint64_t nth) {

@@ -21,6 +21,10 @@ class Layout {
   /// Throws Error if there is none.
   [[nodiscard]] std::uint32_t variable_named(std::string_view name) const;
   [[nodiscard]] std::uint32_t topics() const { return first_topic_.back(); }
+  /// A variable's catch-all topic may carry any of its keys. These are numbered after all the others.
+  [[nodiscard]] Topic catch_all(std::uint32_t variable) const { return Topic{topics() + variable}; }
+  [[nodiscard]] bool is_catch_all(Topic topic) const { return raw(topic) >= topics(); }
+  [[nodiscard]] std::uint32_t all_topics() const { return topics() + static_cast<std::uint32_t>(variables_.size()); }
   [[nodiscard]] const Digest& digest() const { return digest_; }
   /// The start of the digest. Every frame carries it, so that a mismatch is told apart from a forgery.
   [[nodiscard]] std::uint16_t tag() const { return static_cast<std::uint16_t>(load<2>(digest_.data())); }
@@ -29,11 +33,11 @@ class Layout {
     const VariableSpec& spec = variables_[variable];
     return static_cast<Topic>(first_topic_[variable] + (std::uint64_t{raw(key)} * spec.topics / spec.keys));
   }
-  /// These take a topic below topics().
+  /// These take a topic below all_topics().
   [[nodiscard]] std::uint32_t variable_of(Topic topic) const;
   [[nodiscard]] KeyRange keys_of(Topic topic) const;
   [[nodiscard]] std::uint16_t group_of(Topic topic) const {
-    return static_cast<std::uint16_t>(raw(topic) / ((topics() + kTopicGroups - 1) / kTopicGroups));
+    return static_cast<std::uint16_t>(raw(topic) / ((all_topics() + kTopicGroups - 1) / kTopicGroups));
   }
 
  private:

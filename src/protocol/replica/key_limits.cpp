@@ -1,0 +1,54 @@
+#include "protocol/replica/key_limits.hpp"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+namespace tallycast {
+
+void KeyLimits::Scale::lower_to(const Rate& limit) {
+  const auto inverse = [](double figure, double unit) {
+    if (!std::isfinite(figure) || figure < 0) {
+      throw Error(fmt::format("a limit must be zero or a positive number, not {}", figure));
+    }
+    // The floor keeps every weight finite.
+    return figure > 0 ? static_cast<float>(unit / std::max(figure, 1e-9)) : 0;
+  };
+  per_byte = std::max(per_byte, inverse(limit.bits_per_s, 8));
+  per_packet = std::max(per_packet, inverse(limit.packets_per_s, 1));
+}
+
+KeyLimits::KeyLimits(const Limits& limits, std::uint32_t keys) {
+  scales_.front().lower_to(limits.general);
+  for (const Limits::Group& group : limits.groups) {
+    const std::uint8_t usual = lowered(0, group.limit);
+    scale_of_.resize(scales_.size() > 1 ? keys : 0);
+    for (const Key key : group.keys) {
+      if (raw(key) >= keys) {
+        throw Error(fmt::format("the limits name key {}, and the variable has {} keys", raw(key), keys));
+      }
+      if (usual != 0) {
+        std::uint8_t& index = scale_of_[raw(key)];
+        index = index == 0 ? usual : lowered(index, group.limit);
+      }
+    }
+  }
+}
+
+std::uint8_t KeyLimits::lowered(std::uint8_t index, const Rate& limit) {
+  Scale scale = scales_[index];
+  scale.lower_to(limit);
+  const auto found = static_cast<std::size_t>(std::ranges::find(scales_, scale) - scales_.begin());
+  if (found > UINT8_MAX) {
+    // The indexes have run out, so the remaining keys share the last, at the lowest of their limits.
+    scales_.back() = {std::max(scales_.back().per_byte, scale.per_byte),
+                      std::max(scales_.back().per_packet, scale.per_packet)};
+    return UINT8_MAX;
+  }
+  if (found == scales_.size()) {
+    scales_.push_back(scale);
+  }
+  return static_cast<std::uint8_t>(found);
+}
+
+}  // namespace tallycast
