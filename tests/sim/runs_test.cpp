@@ -39,7 +39,7 @@ TEST(Runs, ASeedReplaysExactly) {
   }
 }
 
-TEST(Runs, AHundredReplicasKeepEveryPromise) { EXPECT_EQ(run_seed(1, 100).violation, ""); }
+TEST(Runs, AHundredReplicasKeepEveryPromise) { EXPECT_EQ(run_seed(1, {Trial::kFaults, 100}).violation, ""); }
 
 bench::Scenario scenario(const std::string& name) {
   return bench::load_scenario(TALLYCAST_SOURCE_DIR "/scenarios/" + name + ".toml");

@@ -11,7 +11,7 @@ namespace {
 struct Options {
   std::uint64_t seed = 1;
   std::uint64_t count = 1;
-  std::size_t replicas = 0;
+  Choices choices;
   std::string scenario;
   std::optional<double> seconds;
   std::optional<std::uint32_t> prefixes;
@@ -30,7 +30,7 @@ int run(const Options& options) {
   Report all;
   for (std::uint64_t seed = options.seed; seed - options.seed < options.count; ++seed) {
     const Report report =
-        options.scenario.empty() ? run_seed(seed, options.replicas, options.telling) : run_file(options);
+        options.scenario.empty() ? run_seed(seed, options.choices, options.telling) : run_file(options);
     if (!report.violation.empty()) {
       fmt::print("FAILED {}: {}\n", options.scenario.empty() ? fmt::format("seed {}", seed) : options.scenario,
                  report.violation);
@@ -54,10 +54,16 @@ int main(int argc, char** argv) try {
   CLI::App app("Runs a cluster in simulated time, under faults, and checks every promise.");
   auto* const seed = app.add_option("--seed", options.seed, "The first seed");
   auto* const count = app.add_option("--count", options.count, "How many seeds to run");
-  auto* const replicas = app.add_option("--replicas", options.replicas, "Instead of a few that the seed picks")
+  auto* const replicas = app.add_option("--replicas", options.choices.replicas, "Instead of a few that the seed picks")
                              ->check(CLI::Range(std::size_t{1}, tallycast::kMaxReplicas));
+  using tallycast::sim::Trial;
+  const std::map<std::string, Trial> trials{{"faults", Trial::kFaults}, {"overload", Trial::kOverload}};
+  const auto by_name = [&](const std::string& name) { options.choices.trial = trials.at(name); };
+  auto* const trial =
+      app.add_option_function<std::string>("--trial", by_name, "Instead of the kind that the seed picks")
+          ->check(CLI::IsMember(trials));
   auto* const scenario = app.add_option("--scenario", options.scenario, "Run this scenario file instead of seeds")
-                             ->excludes(seed, count, replicas);
+                             ->excludes(seed, count, replicas, trial);
   app.add_option("--seconds", options.seconds, "Instead of the scenario's length")
       ->needs(scenario)
       ->check(CLI::Range(tallycast::bench::kMinSeconds, tallycast::bench::kMaxSeconds));

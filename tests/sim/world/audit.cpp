@@ -130,8 +130,8 @@ std::string Audit::describe() const {
   return text;
 }
 
-bool Audit::has_all_saved() {
-  for (; awaited_ < history_->saved.size(); ++awaited_) {
+bool Audit::has_all_saved(Time before) {
+  for (; awaited_ < history_->saved.size() && history_->saved[awaited_].at < before; ++awaited_) {
     const History::Event& event = history_->saved[awaited_];
     if (!has(event) && !history_->stream(event.id).updates[history_->count_of(event.id.number) - 1].entries.empty()) {
       return false;

@@ -23,8 +23,8 @@ class Audit {
   void require_saved(Time before, std::string_view promise) { require(history_->saved, saved_, before, promise); }
   void require_stamped(Time before, std::string_view promise) { require(history_->stamped, stamped_, before, promise); }
   [[nodiscard]] bool has(const UpdateId& id) const { return applied(id) >= history_->count_of(id.number); }
-  /// Whether it has every saved update that has entries.
-  [[nodiscard]] bool has_all_saved();
+  /// Whether it has every update with entries that was saved before that time.
+  [[nodiscard]] bool has_all_saved(Time before = kNever);
 
   /// The vector, with what each stream lacks.
   [[nodiscard]] std::string describe() const;

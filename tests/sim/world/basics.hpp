@@ -22,7 +22,7 @@ namespace tallycast::sim {
 using namespace std::chrono_literals;
 using bench::to_ms;
 
-/// Ends a run. Its text starts with the promise that was broken: "P1" to "P8", "liveness" or "bounds".
+/// Ends a run. Its text starts with the promise that was broken: "P1" to "P10", "liveness" or "bounds".
 class Violation : public std::runtime_error {
  public:
   template <typename... Args>

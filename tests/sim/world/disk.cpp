@@ -28,9 +28,9 @@ void Medium::corrupt(Dice& dice) {
   }
 }
 
-SimulatedDisk::SimulatedDisk(Medium& medium, Scheduler& scheduler, Dice& dice, Duration longest_sync,
+SimulatedDisk::SimulatedDisk(Medium& medium, Scheduler& scheduler, Dice& dice, const Plan& plan,
                              std::function<void()> wake)
-    : medium_(&medium), scheduler_(&scheduler), dice_(&dice), longest_sync_(longest_sync), wake_(std::move(wake)) {}
+    : medium_(&medium), scheduler_(&scheduler), dice_(&dice), plan_(&plan), wake_(std::move(wake)) {}
 
 void SimulatedDisk::read(const std::function<void(Bytes file)>& take) {
   take(medium_->checkpoint);
@@ -58,12 +58,22 @@ void SimulatedDisk::when_written(Duration takes, std::function<void()> finish) {
   });
 }
 
+Duration SimulatedDisk::time_to_write(std::size_t bytes, Duration least_sync, Duration most_sync) {
+  const Duration sync = dice_->between(least_sync, most_sync);
+  if (!plan_->capacity) {
+    return sync;
+  }
+  // The log and a checkpoint share the device.
+  const double share = checkpointing_ ? 0.5 : 1;
+  return sync + bench::from_seconds(static_cast<double>(bytes) / (share * plan_->capacity->disk_bytes_per_s));
+}
+
 void SimulatedDisk::append(Buffer& records) {
   if (std::exchange(syncing_, true)) {
     throw Violation("P6", "a witness appends during a sync");
   }
   records_ = std::exchange(records, {});
-  when_written(dice_->between(longest_sync_ / 8, longest_sync_), [this] {
+  when_written(time_to_write(records_.size(), plan_->longest_sync / 8, plan_->longest_sync), [this] {
     Writer(medium_->segments[segment_]).append(records_);
     syncing_ = false;
   });
@@ -79,7 +89,8 @@ void SimulatedDisk::next_segment() {
 void SimulatedDisk::checkpoint(Buffer file) {
   checkpointing_ = true;
   new_checkpoint_ = std::move(file);
-  when_written(dice_->between(longest_sync_, 4 * longest_sync_), [this] {
+  const Duration takes = time_to_write(new_checkpoint_.size(), plan_->longest_sync, 4 * plan_->longest_sync);
+  when_written(takes, [this] {
     medium_->checkpoint = std::move(new_checkpoint_);
     medium_->segments.erase(medium_->segments.begin(), medium_->segments.lower_bound(segment_));
     checkpointing_ = false;

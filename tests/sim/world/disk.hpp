@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "sim/world/basics.hpp"
+#include "sim/world/plan.hpp"
 
 namespace tallycast::sim {
 
@@ -23,7 +23,7 @@ struct Medium {
 class SimulatedDisk final : public Disk {
  public:
   /// It must outlive the scheduler's run. `wake` is called when a write ends.
-  SimulatedDisk(Medium& medium, Scheduler& scheduler, Dice& dice, Duration longest_sync, std::function<void()> wake);
+  SimulatedDisk(Medium& medium, Scheduler& scheduler, Dice& dice, const Plan& plan, std::function<void()> wake);
 
   void read(const std::function<void(Bytes file)>& take) override;
   void append(Buffer& records) override;
@@ -42,12 +42,13 @@ class SimulatedDisk final : public Disk {
 
  private:
   void when_written(Duration takes, std::function<void()> finish);
+  Duration time_to_write(std::size_t bytes, Duration least_sync, Duration most_sync);
   void tear();
 
   Medium* medium_;
   Scheduler* scheduler_;
   Dice* dice_;
-  Duration longest_sync_;
+  const Plan* plan_;
   std::function<void()> wake_;
   std::uint64_t segment_ = 0;
   Buffer records_;

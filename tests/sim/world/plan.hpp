@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "sim/world/basics.hpp"
+#include "sim/world/capacity.hpp"
 #include "tallycast/cluster.hpp"
 
 namespace tallycast::sim {
@@ -33,6 +33,8 @@ struct Plan {
   /// Reading totals makes a node finish its lazy merging, so some runs seldom do.
   unsigned inspections_per_read = 1;
   std::size_t spool_bytes = std::size_t{32} << 10U;
+  /// Without one, code takes no time, and links and disks carry any amount.
+  std::optional<Capacity> capacity;
 };
 
 /// Two switches and full subscribers of one variable of 64 keys, with no traffic.

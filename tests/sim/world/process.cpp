@@ -8,6 +8,9 @@ namespace {
 
 constexpr Duration kMostWakeDelay = 60us;
 constexpr unsigned kMostSpins = 200;
+/// As in the runtime: how much a node receives before it reads its clock again, and before it runs its timers.
+constexpr Duration kMostInBatch = 1ms;
+constexpr Duration kMostReceiving = 6ms;
 
 Seed draw_seed(Dice& dice) {
   Seed seed{};
@@ -39,7 +42,7 @@ class WitnessProcess final : public Process {
  public:
   WitnessProcess(World& world, NodeId node, Medium files)
       : Process(world, node, std::move(files)),
-        disk_(medium, world.scheduler, world.dice, world.plan.longest_sync, [this] { wake(world_->now()); }) {
+        disk_(medium, world.scheduler, world.dice, world.plan, [this] { wake(world_->now()); }) {
     auto machine = std::make_unique<WitnessMachine>(context_, disk_, local_now());
     audit_.emplace(world.history, context_, machine->ledger());
     run(std::move(machine));
@@ -94,10 +97,17 @@ void Process::pause(bool paused) {
 }
 
 void Process::deliver(const Packet& packet) {
-  if (running() && inbox_.size() < world_->plan.socket_room) {
-    inbox_.push_back(packet);
-    wake(world_->now());
+  if (!running()) {
+    return;
   }
+  const Plan& plan = world_->plan;
+  if (inbox_.size() >= plan.socket_room || (plan.capacity && inbox_bytes_ > plan.capacity->socket_bytes)) {
+    ++context_.metrics.dropped_receive;
+    return;
+  }
+  inbox_.push_back(packet);
+  inbox_bytes_ += packet.bytes.size();
+  wake(world_->now());
 }
 
 void Process::wake(Time when) {
@@ -113,22 +123,47 @@ void Process::wake(Time when) {
   });
 }
 
-void Process::turn() {
-  turn_due_ = kNever;
+bool Process::receive_batch() {
+  const std::optional<Capacity>& capacity = world_->plan.capacity;
   const Time now = local_now();
-  for (const Packet& packet : inbox_) {
+  Duration work{};
+  for (; !inbox_.empty() && work < kMostInBatch; inbox_.pop_front()) {
+    const Packet& packet = inbox_.front();
     if (world_->now() >= world_->telling.datagrams_from) {
       world_->tell("  {} gets from {}: {}", name_of(node()), name_of(packet.from), describe(packet.frame()));
     }
+    inbox_bytes_ -= packet.bytes.size();
+    work += capacity ? time_to_receive(*capacity, node(), packet.bytes) : 0ms;
     machine_->receive(packet.from, packet.bytes, now);
   }
-  const Time due = machine_->poll(now);
-  spins_ = due <= now && inbox_.empty() ? spins_ + 1 : 0;
+  if (!capacity) {
+    return true;
+  }
+  spend(work);
+  receiving_since_ = std::min(receiving_since_, world_->now());
+  if (!inbox_.empty() && rests_until_ - receiving_since_ < kMostReceiving) {
+    return false;
+  }
+  receiving_since_ = kNever;
+  context_.backlogged = std::exchange(unfinished_, !inbox_.empty()) && !inbox_.empty();
+  return true;
+}
+
+void Process::turn() {
+  turn_due_ = kNever;
+  const bool had_input = !inbox_.empty();
+  if (!receive_batch()) {
+    wake(world_->now());
+    return;
+  }
+  const Time now = local_now();
+  const Time polled = machine_->poll(now);
+  const Time due = inbox_.empty() ? polled : now;
+  spins_ = due <= now && !had_input ? spins_ + 1 : 0;
   if (spins_ > kMostSpins) {
     throw Violation("bounds", "{} spins", name_of(node()));
   }
-  inbox_.clear();
-  rests_until_ = world_->now() + machine_->rest();
+  rests_until_ = std::max(rests_until_, world_->now() + machine_->rest());
   if (due != kNever) {
     wake(clock_.real(std::max(due, now)));
   }
@@ -139,6 +174,9 @@ void Process::send(NodeId to, Bytes datagram) {
     throw Violation("bounds", "{} sends a datagram of {} bytes", name_of(node()), datagram.size());
   }
   on_sent(Frame(datagram));
+  if (world_->plan.capacity) {
+    spend(time_to_send(*world_->plan.capacity, node(), datagram));
+  }
   auto owner = std::make_shared<const Buffer>(datagram.begin(), datagram.end());
   const Bytes bytes = *owner;
   world_->fabric.send({node(), to, bytes, std::move(owner)});
@@ -154,6 +192,9 @@ void Process::multicast(Fanout fanout) {
       while (const std::optional<Frame> frame = Frame::open(frames)) {
         on_sent(*frame);
         frames = frames.subspan(frame->bytes().size());
+      }
+      if (world_->plan.capacity) {
+        spend(time_to_send(*world_->plan.capacity, node(), packet.bytes) * std::ssize(*fanout.ports));
       }
       for (const NodeId port : *fanout.ports) {
         packet.to = port;

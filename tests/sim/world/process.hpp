@@ -1,6 +1,7 @@
 // One run of one node: the real state machine, driven as the runtime drives it.
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <optional>
 
@@ -23,7 +24,7 @@ class Process : public Network {
   void deliver(const Packet& packet);
   /// A paused process's clock runs on, and its socket fills.
   void pause(bool paused);
-  /// Code takes no simulated time, so a backlog comes only from a script.
+  /// For scripts whose plan has no capacity. With one, a process finds out as the runtime does.
   void set_backlogged(bool backlogged) { context_.backlogged = backlogged; }
   virtual void kill();
   [[nodiscard]] bool running() const { return machine_ != nullptr; }
@@ -59,9 +60,17 @@ class Process : public Network {
   void send(NodeId to, Bytes datagram) override;
   void multicast(Fanout fanout) override;
   void turn();
+  /// False if the turn goes on with another batch, once this one's time has passed.
+  bool receive_batch();
+  void spend(Duration work) { rests_until_ = std::max(rests_until_, world_->now()) + work; }
 
   std::unique_ptr<Machine> machine_;
-  std::vector<Packet> inbox_;
+  std::deque<Packet> inbox_;
+  std::size_t inbox_bytes_ = 0;
+  /// When the present turn began to receive, or kNever between turns.
+  Time receiving_since_ = kNever;
+  /// The last turn left datagrams waiting.
+  bool unfinished_ = false;
   bool paused_ = false;
   Time rests_until_;
   Time turn_due_ = kNever;

@@ -40,6 +40,7 @@ void ReplicaProcess::check_totals() {
 }
 
 void ReplicaProcess::add(std::uint32_t variable, const Entry& entry) {
+  last_complete_ = last_complete();
   unpublished_[{variable, entry.key}] += entry.counts;
   replica_->publisher().add(variable, entry);
 }
@@ -56,15 +57,30 @@ void ReplicaProcess::on_tick(Time /*due*/, Time /*now*/) {
   if (!world_->publishing) {
     return;
   }
-  if (world_->plan.background) {
-    world_->plan.background(index, ticked_,
-                            [this](std::uint32_t variable, const Entry& entry) { add(variable, entry); });
+  for (const Background* const traffic : {&world_->plan.background, &world_->spray}) {
+    if (*traffic) {
+      (*traffic)(index, ticked_, [this](std::uint32_t variable, const Entry& entry) { add(variable, entry); });
+    }
   }
   for (const bench::Attack& attack : world_->attacks) {
     const Counts counts = attack.between(before.time_since_epoch(), ticked_.time_since_epoch());
     if (counts.bytes > 0 && gets_floods && attack.enters_by(index)) {
       add(0, {attack.key, counts});
     }
+  }
+}
+
+/// An update may have only a part of a key's counts, while the rest is held back.
+void ReplicaProcess::take_unpublished(const PublishedUpdate& update, const Entry& entry) {
+  const auto added = unpublished_.find(std::pair(update.variable, entry.key));
+  // Only the other variables' counts are large enough to wrap.
+  if (added == unpublished_.end() || (update.variable == 0 && (entry.counts.bytes > added->second.bytes ||
+                                                               entry.counts.packets > added->second.packets))) {
+    throw Violation("P6", "update {} has more than was added to key {}", name_of(update.id), raw(entry.key));
+  }
+  added->second += {-entry.counts.bytes, -entry.counts.packets};
+  if (added->second == Counts{}) {
+    unpublished_.erase(added);
   }
 }
 
@@ -79,10 +95,7 @@ void ReplicaProcess::on_published(const PublishedUpdate& update) {
     with_entries_ = 0;
   }
   for (const Entry& entry : update.entries) {
-    const auto added = unpublished_.extract({update.variable, entry.key});
-    if (!added || added.mapped() != entry.counts) {
-      throw Violation("P6", "update {} does not have what was added to key {}", name_of(update.id), raw(entry.key));
-    }
+    take_unpublished(update, entry);
   }
   world_->history.on_published(update);
   unsaved_.push_back({last_published_ = world_->now(), !update.entries.empty()});

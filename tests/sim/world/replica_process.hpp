@@ -27,6 +27,8 @@ class ReplicaProcess final : public Process, private Observer {
   [[nodiscard]] bool has_flagged(Key key) const { return flagged_.contains(key); }
   /// Whether all that was added is saved, by the checker's count.
   [[nodiscard]] bool drained() const { return unpublished_.empty() && with_entries_ == 0; }
+  /// When all that had been added was last published.
+  [[nodiscard]] Time last_complete() const { return unpublished_.empty() ? world_->now() : last_complete_; }
   [[nodiscard]] Time last_saved() const { return last_saved_; }
   [[nodiscard]] Time last_published() const { return last_published_; }
   /// When the oldest update that awaits its acknowledgment was published.
@@ -41,6 +43,7 @@ class ReplicaProcess final : public Process, private Observer {
     bool has_entries = false;
   };
 
+  void take_unpublished(const PublishedUpdate& update, const Entry& entry);
   void on_tick(Time due, Time now) override;
   void on_published(const PublishedUpdate& update) override;
   void on_saved(const Ack& ack, Time now) override;
@@ -54,9 +57,10 @@ class ReplicaProcess final : public Process, private Observer {
   /// The latest life that had published when this process started, and then its own.
   Life life_;
   Time ticked_;
+  Time last_complete_;
   Time last_saved_ = kLongAgo;
   Time last_published_ = kLongAgo;
-  std::map<std::pair<std::uint32_t, Key>, Counts> unpublished_;
+  absl::flat_hash_map<std::pair<std::uint32_t, Key>, Counts> unpublished_;
   std::deque<Unsaved> unsaved_;
   std::size_t with_entries_ = 0;
   std::set<Key> flagged_;

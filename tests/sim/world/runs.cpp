@@ -2,12 +2,10 @@
 
 #include "bench/workload/roles.hpp"
 #include "sim/world/chaos.hpp"
+#include "sim/world/overload.hpp"
 
 namespace tallycast::sim {
 namespace {
-
-/// A node that has just recovered may not have heard from every switch yet.
-constexpr Duration kSettling = 120ms;
 
 Report report_on(Simulation& simulation, const std::function<void()>& run) {
   Report report;
@@ -26,7 +24,8 @@ Report report_on(Simulation& simulation, const std::function<void()>& run) {
                    {"processes", simulation.hosts.all().size()},
                    {"reads", figures.reads},
                    {"fresh_reads", figures.fresh_reads},
-                   {"flags", figures.flags}};
+                   {"flags", figures.flags},
+                   {"draining_ms", figures.draining_ms}};
   for (const std::unique_ptr<Process>& process : simulation.hosts.all()) {
     for (const Metric& metric : process->metrics().list()) {
       if (metric.is_counter && metric.value > 0) {
@@ -237,14 +236,22 @@ void Report::add(const Report& other) {
   }
 }
 
-Report run_seed(std::uint64_t seed, std::size_t replicas, Telling telling) {
-  Simulation simulation(draw_plan(seed, replicas), telling);
+Report run_seed(std::uint64_t seed, Choices choices, Telling telling) {
+  const bool overloads = choices.trial == Trial::kOverload;
+  Simulation simulation((overloads ? draw_overload_plan : draw_plan)(seed, choices.replicas), telling);
   const Plan& plan = simulation.world.plan;
   const Tuning& tuning = plan.cluster.tuning;
   simulation.world.tell("{} topics, {} registers, rings of {} and {} bytes, radius {} ms{}",
                         plan.cluster.variables[0].topics, tuning.registers, tuning.replica_retain_bytes,
                         tuning.witness_retain_bytes, to_ms(plan.radius),
                         tuning.spread_over_switches.value_or(false) ? ", spread" : "");
+  if (const std::optional<Capacity>& capacity = plan.capacity) {
+    simulation.world.tell("{} replicas and {} keys; nodes, links and disks carry {}, {} and {} bytes a second",
+                          plan.topics.size(), plan.cluster.variables[0].keys, capacity->node_bytes_per_s,
+                          capacity->link_bytes_per_s, capacity->disk_bytes_per_s);
+    OverloadRun run(simulation);
+    return report_on(simulation, [&run] { run.run(); });
+  }
   RandomRun run(simulation);
   return report_on(simulation, [&run] { run.run(); });
 }

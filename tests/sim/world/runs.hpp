@@ -20,8 +20,24 @@ struct Report {
   void add(const Report& other);
 };
 
-/// With `replicas` zero, the seed picks a few.
-Report run_seed(std::uint64_t seed, std::size_t replicas = 0, Telling telling = {});
+/// The kinds of run.
+enum class Trial : std::uint8_t {
+  /// The seed picks one of the others.
+  kAny,
+  /// Many faults, on machines of unlimited capacity.
+  kFaults,
+  /// More load than the machines can carry.
+  kOverload,
+};
+
+/// What a seed is not left to pick.
+struct Choices {
+  Trial trial = Trial::kAny;
+  /// With zero, the seed picks a few.
+  std::size_t replicas = 0;
+};
+
+Report run_seed(std::uint64_t seed, Choices choices = {}, Telling telling = {});
 
 /// Checks the promises. The scenario's own expectations are about a real machine, and are not checked.
 Report run_scenario(const bench::Scenario& scenario, Telling telling = {});

@@ -4,8 +4,6 @@ namespace tallycast::sim {
 namespace {
 
 constexpr Duration kFlagBound = 50ms;
-/// The longest that a sound replica may go without a fresh answer, or wait for an acknowledgment.
-constexpr Duration kPatience = 100ms;
 /// A publisher that has said nothing for this long must be named as silent.
 constexpr Duration kSurelySilent = 500ms;
 
@@ -32,7 +30,7 @@ bool Service::core_sound(Time since) const {
 
 void Service::inspect() {
   const Time now = world_->now();
-  if (!core_sound(now)) {
+  if (overloaded || !core_sound(now)) {
     return;
   }
   const Time since = core_sound(now - kPatience) ? now - kPatience : kLongAgo;
@@ -87,10 +85,10 @@ void Service::inspect_silence(NodeId reader, const Freshness& freshness) const {
 
 void Service::inspect_witness(const Process& witness) const {
   // The log grows on while a checkpoint is written.
-  constexpr std::size_t kWhileWriting = std::size_t{32} << 10U;
+  const std::size_t while_writing = std::size_t{world_->plan.capacity ? 512U : 32U} << 10U;
   const std::size_t limit =
       std::max(world_->plan.cluster.tuning.witness_log_bytes, 2 * witness.medium.checkpoint.size());
-  if (witness.medium.log_bytes() > (2 * limit) + (kWhileWriting * replicas_.size())) {
+  if (witness.medium.log_bytes() > (2 * limit) + (while_writing * replicas_.size())) {
     throw Violation("bounds", "{} has {} bytes of log", name_of(witness.node()), witness.medium.log_bytes());
   }
 }

@@ -5,6 +5,9 @@
 
 namespace tallycast::sim {
 
+/// The longest that a sound replica may go without a fresh answer, or wait for an acknowledgment.
+inline constexpr Duration kPatience = 100ms;
+
 /// Whoever injects the faults says which nodes are sound. The system has no say.
 class Service {
  public:
@@ -13,6 +16,8 @@ class Service {
     std::uint64_t fresh_reads = 0;
     /// One for each flood and each replica that had to flag it.
     std::uint64_t flags = 0;
+    /// From the end of an overload until the cluster was back to normal.
+    std::uint64_t draining_ms = 0;
   };
 
   Service(World& world, Hosts& hosts);
@@ -27,6 +32,8 @@ class Service {
   void inspect();
 
   Figures figures;
+  /// Meanwhile the cluster owes flags on time, but neither fresh answers nor prompt acknowledgments.
+  bool overloaded = false;
 
  private:
   [[nodiscard]] bool sound(NodeId node, Time since) const { return sound_from_[raw(node)] <= since; }

@@ -71,6 +71,7 @@ void Simulation::check_durable(const UpdateId& saved) const {
 
 void Simulation::check_memory(const Process& process) const {
   constexpr std::size_t kMostUnsaved = std::size_t{4} << 20U;
+  constexpr std::size_t kKeptForImage = std::size_t{9} << 20U;
   const Tuning& tuning = world.plan.cluster.tuning;
   const std::size_t retained =
       role_of(process.node()) == Role::kWitness ? tuning.witness_retain_bytes : tuning.replica_retain_bytes;
@@ -78,6 +79,9 @@ void Simulation::check_memory(const Process& process) const {
   if (metrics.held_bytes > (2 * retained) + (std::size_t{64} << 10U) || metrics.unsaved_bytes > kMostUnsaved) {
     throw Violation("bounds", "{} holds {} early and {} unsaved bytes", name_of(process.node()), metrics.held_bytes,
                     metrics.unsaved_bytes);
+  }
+  if (world.plan.capacity && metrics.pinned_bytes > (4 * retained) + kKeptForImage) {
+    throw Violation("P10", "{} keeps {} bytes that it cannot drop", name_of(process.node()), metrics.pinned_bytes);
   }
 }
 
@@ -134,6 +138,21 @@ std::string Simulation::unrecovered(Time since, bool fresh) const {
     }
   }
   return {};
+}
+
+std::string Simulation::abnormal() const {
+  const Time since = world.now() - kPatience;
+  for (const NodeId node : hosts.nodes(Role::kReplica)) {
+    if (hosts.replica(node).last_complete() < since) {
+      return name_of(node) + " holds counts back";
+    }
+  }
+  for (const NodeId node : hosts.nodes(Role::kWitness)) {
+    if (!hosts.process(node).audit()->has_all_saved(since)) {
+      return name_of(node) + " is behind";
+    }
+  }
+  return unrecovered(since, true);
 }
 
 void Simulation::await_recovery(bool fresh) {

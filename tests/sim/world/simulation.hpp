@@ -7,6 +7,8 @@ namespace tallycast::sim {
 
 /// How long the promises give for catching up, and for converging.
 inline constexpr Duration kRecoveryBound = 1s;
+/// A node that has just recovered may not have heard from every switch yet.
+inline constexpr Duration kSettling = 120ms;
 
 /// Whatever runs simulated time throws Violation.
 class Simulation {
@@ -30,6 +32,9 @@ class Simulation {
   /// Stops the traffic. Within a second, all running subscribers must have equal totals that hold every saved update.
   /// With `saving`, all that was added must be saved too. With `linger`, the same must hold when the second is over.
   void await_convergence(bool saving, bool linger = false);
+
+  /// Empty if every node is ready and fresh, and all that was added is published and saved promptly.
+  [[nodiscard]] std::string abnormal() const;
 
   /// A flood of `strength` times the threshold, spread over some replicas, on a key of the first variable.
   void flood(Key key, double strength, Duration length, std::size_t ingresses);

@@ -14,7 +14,13 @@ struct World {
       : plan(std::move(of_plan)),
         dice(plan.seed),
         fabric(scheduler, dice, plan.radius, std::move(deliver)),
-        history(scheduler, plan.cluster.tuning.counters_start) {}
+        history(scheduler, plan.cluster.tuning.counters_start) {
+    if (plan.capacity) {
+      fabric.queueing = [this](const Packet& packet) {
+        return links.cross(*plan.capacity, packet.from, packet.to, packet.bytes, now());
+      };
+    }
+  }
 
   [[nodiscard]] Time now() const { return scheduler.now(); }
 
@@ -30,7 +36,10 @@ struct World {
   Scheduler scheduler;
   Dice dice;
   Fabric fabric;
+  Links links;
   History history;
+  /// If set, traffic on top of the plan's.
+  Background spray;
   /// On the first variable, with times that count from the start of the simulation.
   std::vector<bench::Attack> attacks;
   /// Sees each acknowledgment.

@@ -1,0 +1,36 @@
+// Runs on machines of finite capacity, with more load than they can carry.
+#pragma once
+
+#include "sim/world/simulation.hpp"
+
+namespace tallycast::sim {
+
+/// How long P10 gives a cluster to return to normal, and to save all that was held back.
+inline constexpr Duration kDrainBound = 10s;
+
+/// A cluster whose ordinary traffic takes a fifth to a half of its capacity. With `replicas` zero, the seed picks.
+Plan draw_overload_plan(std::uint64_t seed, std::size_t replicas);
+
+/// Sprays, long outages and slow machines, with floods throughout, and then a calm in which all must return to normal.
+class OverloadRun {
+ public:
+  explicit OverloadRun(Simulation& simulation);
+
+  void run();
+
+ private:
+  void spray();
+  void outage();
+  void slow_down();
+  /// Lets time pass, with one flood after another in runs that have floods.
+  void endure(Duration length);
+  void calm_down();
+
+  Simulation* simulation_;
+  World* world_;
+  Dice* dice_;
+  bool floods_ = true;
+  std::uint32_t next_flood_key_ = 1;
+};
+
+}  // namespace tallycast::sim
