@@ -280,7 +280,7 @@ TEST(Faults, SubscribersGoHomeOnceTheirLeafIsAsGoodAsTheOthers) {
       sim.fabric.lift(cut);
     }
     sim.run_for(600ms);
-    EXPECT_EQ(sim.metrics(kL0).subscribers, 4);
+    EXPECT_EQ(sim.metrics(kL0).subscribers, 2);
     sim.finish();
   }
 }

@@ -183,7 +183,7 @@ TEST(StandIns, ThatAreOfAnOlderReleaseArePassedOver) {
   sim.service.trust_all(sim.world.now());
   EXPECT_EQ(flags_despite(sim, 5ms, [&sim] { kill(sim, kLeaf); }), kSubscribers);
   sim.run_for(300ms);
-  EXPECT_EQ(sim.metrics(kL0).subscribers, sim.world.plan.topics.size() + kWitnesses);
+  EXPECT_EQ(sim.metrics(kL0).subscribers, sim.world.plan.topics.size());
   sim.finish();
 }
 
@@ -275,6 +275,7 @@ TEST(StandIns, DoNotWaitForANeighbourToFetchWhatIsGone) {
   // The first stand-in heads the line for snapshots, but not the line for this publisher.
   const Fabric::RuleId lost = sim.fabric.drop(updates_of(replica_id(kNeighbours + 1)) &
                                               [](const Packet& packet) { return on_host(packet.to); });
+  sim.hosts.replica(replica_id(kNeighbours + 1)).add(0, {kKey, kCounts});
   sim.run_for(10ms);
   sim.fabric.lift(lost);
   sim.fabric.drop(updates_of(replica_id(kNeighbours + 1)) & ~from({kL0}) &

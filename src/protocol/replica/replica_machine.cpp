@@ -46,7 +46,7 @@ ReplicaMachine::ReplicaMachine(Context& context, Observer& observer, const Topic
     : context_(&context),
       observer_(&observer),
       link_(context, interest_in(topics), groups_of(topics, context.layout)),
-      stand_in_(context, link_, {interest_in(topics), groups_of(topics, context.layout)}),
+      stand_in_(context, link_, subscription_for(context, interest_in(topics), groups_of(topics, context.layout))),
       publisher_(context, link_, observer, spool, now) {
   if (interest_in(topics) != Interest::kSavedOnly) {
     subscriber_.emplace(context, link_, observer, flags_of(topics, context.layout),

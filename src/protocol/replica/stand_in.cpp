@@ -57,7 +57,7 @@ void StandIn::on_hello(NodeId from, const Hello& hello, Time now) {
     relay_.emplace(*context_, multicast_.emplace(*context_), *link_);
   }
   multicast_->subscribe(from, hello, now);
-  serving_ = serving_ || hello.interest != Interest::kNothing;
+  serving_ = serving_ || !hello.subscription.empty();
   if (keeps_up_) {
     relay_->answer(from, hello, now);
   }
@@ -70,7 +70,7 @@ void StandIn::poll(Time now) {
     relay_->flush(now);
     multicast_->expire(now);
     serving_ = !multicast_->empty();
-    link_->stand_in(serving_, now);
+    link_->stand_in(serving_, multicast_->wanted());
     context_->stands_in = serving_;
   }
 }

@@ -26,7 +26,7 @@ bool may_bring(NodeId from, const Frame& frame) {
     return from_fabric && role_of(frame.sender()) == Role::kWitness && index_of(frame.sender()) < kWitnesses;
   }
   if (is_multicast(kind) && from_fabric) {
-    return true;
+    return (kind == Kind::kRates || kind == Kind::kRollup) == (role_of(frame.sender()) == Role::kAggregator);
   }
   if (kind == Kind::kPartialWelcome && role_of(from) == Role::kReplica) {
     return frame.sender() == from;

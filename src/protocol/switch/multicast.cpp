@@ -48,15 +48,16 @@ Way cheapest_way(std::span<const Bytes> frames, std::span<const Way> rests, std:
   return best;
 }
 
-/// With few ports, sends are cheap and the subscribers' bandwidth counts for more. A leaf is near its subscribers, so
-/// there it does not, unless they are replicas that have left another.
-std::size_t train_cost(const Context& context, std::span<const NodeId> ports) {
-  const auto is_guest = [&](NodeId port) {
-    return role_of(port) == Role::kReplica && home_leaf(context.cluster, port) != index_of(context.self);
-  };
-  const Role role = role_of(context.self);
-  const bool is_far = role == Role::kSwitch || (role == Role::kLeaf && std::ranges::all_of(ports, is_guest));
-  return is_far ? std::clamp<std::size_t>(ports.size() * 24, 600, kMostPadding) : kMostPadding;
+/// A leaf is near the replicas whose home it is. Any other port is behind a link whose bandwidth counts.
+bool is_far(const Context& context, NodeId port) {
+  return role_of(context.self) == Role::kSwitch ||
+         (role_of(context.self) == Role::kLeaf && role_of(port) == Role::kReplica &&
+          home_leaf(context.cluster, port) != index_of(context.self));
+}
+
+/// With few ports, sends are cheap and the subscribers' bandwidth counts for more.
+std::size_t train_cost(bool are_far, std::size_t ports) {
+  return are_far ? std::clamp<std::size_t>(ports * 24, 600, kMostPadding) : kMostPadding;
 }
 
 }  // namespace
@@ -78,36 +79,21 @@ std::vector<Train> make_trains(std::span<const Bytes> frames, std::size_t train_
   return trains;
 }
 
-bool Subscription::takes(std::uint16_t group) const {
-  constexpr std::uint16_t kSavedGroup = kTopicGroups + raw(kSavedTopic) - raw(kProgressTopic);
-  constexpr std::uint16_t kManifestGroup = kTopicGroups + raw(kManifestTopic) - raw(kProgressTopic);
-  switch (interest) {
-    case Interest::kSavedOnly:
-      return group == kSavedGroup;
-    case Interest::kSomeTopics:
-      return group >= kTopicGroups || (group / 8U < groups.size() && ((groups[group / 8U] >> (group % 8U)) & 1U) != 0);
-    case Interest::kAllTopics:
-      return group != kManifestGroup;
-    default:
-      return interest == Interest::kEverything;
-  }
-}
-
 Multicast::Multicast(Context& context) : context_(&context), ports_(kNodeIds) {}
 
 void Multicast::subscribe(NodeId port, const Hello& hello, Time now) {
   Port& known = ports_.at(raw(port));
-  if (hello.run == known.run && hello.sent_ns < known.sent_ns) {
-    return;
+  if (!hello.subscription.valid()) {
+    ++context_->metrics.dropped_malformed;
+  } else if (hello.run != known.run || hello.sent_ns >= known.sent_ns) {
+    changed_ = changed_ || hello.subscription != known.subscription;
+    known = {hello.subscription, now, hello.run, hello.sent_ns};
   }
-  const Subscription subscription{hello.interest, hello.groups};
-  changed_ = changed_ || subscription != known.subscription;
-  known = {subscription, now, hello.run, hello.sent_ns};
 }
 
 void Multicast::announce(std::uint16_t unheard) {
   for (std::size_t node = 0; node < ports_.size(); ++node) {
-    if (ports_[node].subscription.interest != Interest::kNothing) {
+    if (!ports_[node].subscription.empty()) {
       context_->send(static_cast<NodeId>(node), PartialWelcome{ports_[node].run, PartialWelcome::kUnasked, unheard});
     }
   }
@@ -119,7 +105,7 @@ void Multicast::expire(Time now) {
   }
   expiry_due_ = now + (kLapse / 10);
   for (Port& port : ports_) {
-    if (port.subscription.interest != Interest::kNothing && now - port.renewed > kLapse) {
+    if (!port.subscription.empty() && now - port.renewed > kLapse) {
       port = {};
       changed_ = true;
     }
@@ -132,17 +118,22 @@ void Multicast::regroup() {
     return;
   }
   // Node ids put the witnesses first, which is as it should be: everything waits for them.
-  std::map<Subscription, std::vector<NodeId>> ports;
+  std::map<Audience, std::vector<NodeId>> ports;
   context_->metrics.subscribers = 0;
   for (std::size_t node = 0; node < ports_.size(); ++node) {
-    if (ports_[node].subscription.interest != Interest::kNothing) {
-      ports[ports_[node].subscription].push_back(static_cast<NodeId>(node));
+    if (!ports_[node].subscription.empty()) {
+      const auto port = static_cast<NodeId>(node);
+      const bool takes_trunks = role_of(port) == Role::kLeaf && context_->cluster.tuning.trunk_bytes > kMaxDatagram;
+      ports[{role_of(port) == Role::kAggregator, takes_trunks, is_far(*context_, port), ports_[node].subscription}]
+          .push_back(port);
       ++context_->metrics.subscribers;
     }
   }
   audiences_.clear();
-  for (auto& [subscription, nodes] : ports) {
-    audiences_[subscription] = std::make_shared<const std::vector<NodeId>>(std::move(nodes));
+  wanted_ = {};
+  for (auto& [audience, nodes] : ports) {
+    wanted_.add(audience.subscription);
+    audiences_[audience] = std::make_shared<const std::vector<NodeId>>(std::move(nodes));
   }
 }
 
@@ -151,19 +142,18 @@ bool Multicast::reaches(NodeId port, std::uint16_t group) const { return ports_[
 void Multicast::send(std::span<const Departure> batch) {
   regroup();
   const std::size_t trunk_bytes = context_->cluster.tuning.trunk_bytes;
-  for (const auto& [subscription, ports] : audiences_) {
+  for (const auto& [audience, ports] : audiences_) {
     chosen_.clear();
     for (const Departure& departure : batch) {
-      if (subscription.takes(departure.group)) {
+      if (audience.subscription.takes(departure.group)) {
         chosen_.push_back(departure.frame);
       }
     }
     if (chosen_.empty()) {
       continue;
     }
-    Fanout fanout{ports, subscription.interest == Interest::kEverything && trunk_bytes > kMaxDatagram
-                             ? make_trunks(chosen_, trunk_bytes)
-                             : make_trains(chosen_, train_cost(*context_, *ports))};
+    Fanout fanout{ports, audience.takes_trunks ? make_trunks(chosen_, trunk_bytes)
+                                               : make_trains(chosen_, train_cost(audience.is_far, ports->size()))};
     context_->metrics.trains_sent += fanout.trains.size() * ports->size();
     context_->network.multicast(std::move(fanout));
   }

@@ -20,14 +20,6 @@ struct Departure {
 /// between trains are the cheapest, if a train costs as much as `train_cost` bytes of padding.
 std::vector<Train> make_trains(std::span<const Bytes> frames, std::size_t train_cost);
 
-struct Subscription {
-  Interest interest = Interest::kNothing;
-  Buffer groups;
-
-  [[nodiscard]] bool takes(std::uint16_t group) const;
-  friend auto operator<=>(const Subscription&, const Subscription&) = default;
-};
-
 class Multicast {
  public:
   explicit Multicast(Context& context);
@@ -37,6 +29,11 @@ class Multicast {
   void expire(Time now);
 
   [[nodiscard]] bool reaches(NodeId port, std::uint16_t group) const;
+  /// All that any port wants.
+  [[nodiscard]] const Subscription& wanted() {
+    regroup();
+    return wanted_;
+  }
   void send(std::span<const Departure> batch);
   /// Whether the last batch had no subscriber to go to.
   [[nodiscard]] bool empty() const { return audiences_.empty(); }
@@ -51,13 +48,24 @@ class Multicast {
     std::int64_t sent_ns = 0;
   };
 
+  /// Ports that get the same trains.
+  struct Audience {
+    /// Every flag waits for an aggregator.
+    bool goes_first = false;
+    bool takes_trunks = false;
+    bool is_far = false;
+    Subscription subscription;
+    friend auto operator<=>(const Audience&, const Audience&) = default;
+  };
+
   void regroup();
 
   Context* context_;
   /// By node id.
   std::vector<Port> ports_;
-  /// Ports with the same subscription share their trains. The widest subscriptions go first.
-  std::map<Subscription, std::shared_ptr<const std::vector<NodeId>>, std::greater<>> audiences_;
+  /// In the order of sending.
+  std::map<Audience, std::shared_ptr<const std::vector<NodeId>>, std::greater<>> audiences_;
+  Subscription wanted_;
   bool changed_ = false;
   Time expiry_due_ = kLongAgo;
   std::vector<Bytes> chosen_;

@@ -20,7 +20,7 @@ class Slots {
  public:
   explicit Slots(Context& context);
 
-  /// Gives a data topic a register, evicting a cold one. False if the write budget is spent.
+  /// Gives a topic a register, evicting a cold one. False if the write budget is spent.
   bool admit(Topic topic, Time now);
 
   TopicTable table;
@@ -37,6 +37,8 @@ class Slots {
   std::size_t find_cold();
 
   Context* context_;
+  /// How many slots at the start are never evicted.
+  std::size_t pinned_;
   std::vector<Slot> slots_;
   std::size_t hand_ = 0;
   absl::flat_hash_map<Topic, std::uint64_t> evicted_;

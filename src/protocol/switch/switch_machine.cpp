@@ -12,6 +12,28 @@ using namespace std::chrono_literals;
 /// A switch has already gathered what a leaf receives.
 constexpr Duration kLeafRest = 200us;
 
+/// The role that may send this kind of frame on its topic, if any may.
+std::optional<Role> rightful_sender(const Frame& frame, const Layout& layout) {
+  const Topic topic = frame.topic();
+  const auto only_if = [](bool fits, Role role) { return fits ? std::optional(role) : std::nullopt; };
+  switch (frame.kind()) {
+    case Kind::kUpdate:
+      return only_if(raw(topic) < layout.all_topics(), Role::kReplica);
+    case Kind::kManifest:
+      return only_if(topic == kManifestTopic, Role::kReplica);
+    case Kind::kProgress:
+      return only_if(topic == kProgressTopic, Role::kWitness);
+    case Kind::kSaved:
+      return only_if(is_saved_topic(topic), Role::kWitness);
+    case Kind::kRates:
+      return only_if(topic == kRatesTopic, Role::kAggregator);
+    case Kind::kRollup:
+      return only_if(topic >= kFirstOwnTopic && topic < kRatesTopic, Role::kAggregator);
+    default:
+      return std::nullopt;
+  }
+}
+
 }  // namespace
 
 SwitchMachine::SwitchMachine(Context& context, Time now)
@@ -21,7 +43,7 @@ SwitchMachine::SwitchMachine(Context& context, Time now)
       rest_(role_of(context.self) == Role::kLeaf ? kLeafRest : batch_interval(context.cluster)),
       multicast_(context) {
   if (role_of(context.self) == Role::kLeaf) {
-    relay_.emplace(context, multicast_, upstream_.emplace(context, Interest::kEverything, Buffer{}));
+    relay_.emplace(context, multicast_, upstream_.emplace(context, Interest::kRelay, Buffer{}));
   } else {
     slots_.emplace(context);
   }
@@ -31,17 +53,14 @@ std::uint64_t SwitchMachine::clock_us(Time now) const { return static_cast<std::
 
 /// The data plane has no key, so it checks only the source.
 bool SwitchMachine::may_multicast(NodeId from, const Frame& frame) const {
-  const bool known_topic =
-      frame.kind() == Kind::kUpdate ? raw(frame.topic()) < context_->layout.topics() : frame.topic() >= kProgressTopic;
-  const bool is_receipt = frame.kind() == Kind::kProgress || frame.kind() == Kind::kSaved;
-  const Role sender = is_receipt ? Role::kWitness : Role::kReplica;
+  const std::optional<Role> sender = rightful_sender(frame, context_->layout);
   if (upstream_) {
     // A replica hands its leaf the repairs that it has fetched for its neighbours.
     const bool is_repair = frame.kind() == Kind::kUpdate && frame.sender() == from && role_of(from) == Role::kReplica &&
                            home_leaf(context_->cluster, from) == index_of(context_->self);
-    return known_topic && (role_of(from) == (upstream_->uses_leaf() ? Role::kLeaf : Role::kSwitch) || is_repair);
+    return sender && (role_of(from) == (upstream_->uses_leaf() ? Role::kLeaf : Role::kSwitch) || is_repair);
   }
-  return known_topic && frame.sender() == from && role_of(from) == sender;
+  return frame.sender() == from && role_of(from) == sender;
 }
 
 void SwitchMachine::receive(NodeId from, Bytes datagram, Time now) {
@@ -107,7 +126,10 @@ bool SwitchMachine::stamp(Slots& slots, const Arrival& arrival, Time now) {
   }
   ++context_->metrics.frames_stamped;
   departures_.push_back({frame, *group});
-  if (!multicast_.reaches(arrival.from, *group) && Frame(frame).kind() != Kind::kManifest) {
+  // An aggregator gets its echo whatever it subscribes to. Nobody waits for that of a manifest or an acknowledgment.
+  const Kind kind = Frame(frame).kind();
+  if (role_of(arrival.from) == Role::kAggregator ||
+      (kind != Kind::kManifest && kind != Kind::kSaved && !multicast_.reaches(arrival.from, *group))) {
     returns_.push_back(make_echo(arrival.from, frame));
   }
   return true;
@@ -127,9 +149,12 @@ void SwitchMachine::stamp_batch(Slots& slots, Time now) {
 /// A packet that misses goes to the control plane, which maps its topic and puts it into the pipeline as a new packet.
 /// Telling its publisher to retry would take a round trip, during which the rest of its stream would wait everywhere.
 void SwitchMachine::serve_misses(Slots& slots, Time now) {
+  const auto topic_of = [this](const Arrival& miss) { return Frame(Bytes(arrived_).subspan(miss.at)).topic(); };
+  // The protocol's own topics have the first claim on the write budget, so a storm of misses cannot starve them.
+  std::ranges::stable_partition(misses_, [&](const Arrival& miss) { return topic_of(miss) >= kFirstOwnTopic; });
   for (const Arrival& miss : misses_) {
     ++context_->metrics.topic_misses;
-    if (!slots.admit(Frame(Bytes(arrived_).subspan(miss.at)).topic(), now) || !stamp(slots, miss, now)) {
+    if (!slots.admit(topic_of(miss), now) || !stamp(slots, miss, now)) {
       ++context_->metrics.dropped_control_plane;
     }
   }
@@ -167,6 +192,9 @@ Time SwitchMachine::poll(Time now) {
     relay_->flush(now);
   }
   multicast_.expire(now);
+  if (upstream_) {
+    upstream_->subscribe(multicast_.wanted());
+  }
   return std::min(upstream_ ? upstream_->poll(now) : kNever, now + 500ms);
 }
 

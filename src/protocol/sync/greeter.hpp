@@ -13,18 +13,15 @@ inline constexpr Duration kResubscribed = std::chrono::milliseconds(300);
 struct Greeter {
   Context* context = nullptr;
   std::uint64_t run = 0;
-  Interest interest{};
-  /// For Interest::kSomeTopics.
-  Buffer groups;
+  Subscription subscription;
+  /// When the present subscription was first sent. An answer to an earlier Hello does not confirm it.
+  Time changed_at = kLongAgo;
 
   void subscribe(NodeId at, Time now) const {
-    context->send(at, Hello{run, now.time_since_epoch().count(), interest,
-                            interest == Interest::kSomeTopics ? groups : Buffer{}});
+    context->send(at, Hello{run, now.time_since_epoch().count(), subscription});
   }
   /// Asks only for an answer, and so ends any subscription there.
-  void probe(NodeId at, Time now) const {
-    context->send(at, Hello{run, now.time_since_epoch().count(), Interest::kNothing, {}});
-  }
+  void probe(NodeId at, Time now) const { context->send(at, Hello{run, now.time_since_epoch().count(), {}}); }
 };
 
 }  // namespace tallycast

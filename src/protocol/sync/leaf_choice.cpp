@@ -17,41 +17,27 @@ constexpr Duration kSilence = 8ms;
 constexpr Duration kLate = 8ms;
 constexpr Duration kLookInterval = 2ms;
 
-/// Every group by name, since a subscription to everything would bring trunks.
-Greeter for_every_group(Greeter greeter) {
-  const Layout& layout = greeter.context->layout;
-  greeter.interest = Interest::kSomeTopics;
-  greeter.groups.assign((layout.group_of(Topic{layout.topics() - 1}) / 8U) + 1, UINT8_MAX);
-  return greeter;
-}
-
 }  // namespace
 
 std::vector<NodeId> usable_leaves(const Cluster& cluster, NodeId node) {
   const bool is_leaf = role_of(node) == Role::kLeaf;
   std::vector<NodeId> usable;
   for (std::size_t index = 0; index < cluster.leaves.size(); ++index) {
-    if (!is_leaf || (cluster.leaves[index_of(node)].leaf && !cluster.leaves[index].leaf)) {
+    if (role_of(node) == Role::kReplica ||
+        (is_leaf && cluster.leaves[index_of(node)].leaf && !cluster.leaves[index].leaf)) {
       usable.push_back(node_id(Role::kLeaf, index));
     }
   }
   return usable;
 }
 
-LeafChoice::LeafChoice(Context& context, Greeter greeter)
+LeafChoice::LeafChoice(Context& context, const Greeter& greeter)
     : context_(&context),
-      greeter_(std::move(greeter)),
-      for_all_(for_every_group(greeter_)),
+      greeter_(&greeter),
       leaves_(usable_leaves(context.cluster, context.self)),
       crowd_(context.cluster, context.self),
       home_(node_id(Role::kLeaf, home_leaf(context.cluster, context.self))),
       source_(home_) {}
-
-void LeafChoice::stand_in(bool serving, Time now) {
-  if (std::exchange(serving_, serving) != serving) {
-    hello_due_ = now;
-  }
-}
 
 std::optional<NodeId> LeafChoice::copier() const {
   if (!is_abroad()) {
@@ -69,7 +55,7 @@ void LeafChoice::learn_lacks(std::uint16_t unheard, Time now) {
 void LeafChoice::on_welcome(NodeId from, const PartialWelcome& welcome, Duration lead, const Outlook& outlook,
                             Time now) {
   const Time sent{Duration(welcome.sent_ns)};
-  if (welcome.run != greeter_.run || (role_of(from) != Role::kLeaf && !crowd_.is_stand_in(from))) {
+  if (welcome.run != greeter_->run || (role_of(from) != Role::kLeaf && !crowd_.is_stand_in(from))) {
     return;
   }
   if (welcome.sent_ns == PartialWelcome::kUnasked) {
@@ -82,7 +68,7 @@ void LeafChoice::on_welcome(NodeId from, const PartialWelcome& welcome, Duration
   stand_in_answered_ = role_of(from) == Role::kReplica ? now : stand_in_answered_;
   if (from == source_) {
     answered_ = now;
-    hello_due_ = now + kHelloInterval;
+    hello_due_ = sent >= greeter_->changed_at ? now + kHelloInterval : hello_due_;
     learn_lacks(welcome.unheard, now);
     return;
   }
@@ -128,7 +114,7 @@ Time LeafChoice::silent_at() const {
   }
   Time expected = std::max(last_word(), moved_at_);
   // A node that only publishes can count on nothing but the acknowledgment of its own updates.
-  if (greeter().interest == Interest::kSavedOnly) {
+  if (const Subscription& own = greeter_->subscription; !own.takes(kProgressTopic) && !own.takes(kRatesTopic)) {
     expected = echoed_ > heard_ ? std::max(expected, echoed_) + kSilence : expected + (2 * kHelloInterval);
   }
   return expected + kSilence;
@@ -159,12 +145,12 @@ Time LeafChoice::poll(const Outlook& outlook, Time now) {
 }
 
 void LeafChoice::renew(Time now) {
-  greeter().subscribe(source_, now);
+  greeter_->subscribe(source_, now);
   if (source_ != home_) {
-    greeter_.probe(home_, now);
+    greeter_->probe(home_, now);
   }
   for (const NodeId stand_in : preferred_stand_ins()) {
-    greeter_.probe(stand_in, now);
+    greeter_->probe(stand_in, now);
   }
   hello_due_ = now + kHelloRetry;
 }
@@ -186,13 +172,13 @@ Time LeafChoice::look_around(const Outlook& outlook, Time now) {
   const Duration lasted = is_short ? now - short_since_ : outlook.late.value_or(Duration{});
   for (const NodeId stand_in : crowd_.stand_ins()) {
     if (stand_in != source_) {
-      greeter_.probe(stand_in, now);
+      greeter_->probe(stand_in, now);
     }
   }
   // Each stand-in that is ahead gets time to find a leaf for all.
   const Duration turn = stand_in_answered_ >= short_since_ ? kResubscribed : 2 * outlook.timeout;
   if (lasted >= std::ssize(crowd_.stand_ins()) * turn) {
-    greeter_.probe(other_leaf(false), now);
+    greeter_->probe(other_leaf(false), now);
   }
   return look_due_ = now + (lasted < kHelloInterval ? kLookInterval : kHelloRetry);
 }
@@ -224,7 +210,7 @@ NodeId LeafChoice::other_leaf(bool first_try) const {
 
 void LeafChoice::move(NodeId to, Time now) {
   if (to != source_) {
-    greeter_.probe(source_, now);
+    greeter_->probe(source_, now);
     lacks_ = 0;
     short_since_ = kNever;
   }

@@ -27,8 +27,8 @@ class LeafChoice {
     std::optional<Duration> late;
   };
 
-  /// Only for a node that has usable leaves.
-  LeafChoice(Context& context, Greeter greeter);
+  /// Only for a node that has usable leaves. The greeter must outlive it.
+  LeafChoice(Context& context, const Greeter& greeter);
 
   /// For each frame that a leaf brings.
   void hear(Time now) {
@@ -39,7 +39,8 @@ class LeafChoice {
   void on_echo(Time now) { echoed_ = echoed_ <= heard_ ? now : echoed_; }
   /// `lead` is how much later this node's newest frame is than the one that the answer names.
   void on_welcome(NodeId from, const PartialWelcome& welcome, Duration lead, const Outlook& outlook, Time now);
-  void stand_in(bool serving, Time now);
+  void stand_in(bool serving) { serving_ = serving; }
+  void resubscribe(Time now) { hello_due_ = now; }
   Time poll(const Outlook& outlook, Time now);
 
   /// Who copies frames to this node and its neighbours. Nobody if it has a leaf to itself.
@@ -54,7 +55,6 @@ class LeafChoice {
   void learn_lacks(std::uint16_t unheard, Time now);
   [[nodiscard]] bool is_at_stand_in() const { return role_of(source_) == Role::kReplica; }
   [[nodiscard]] bool is_abroad() const { return source_ != home_ && !is_at_stand_in(); }
-  [[nodiscard]] const Greeter& greeter() const { return serving_ ? for_all_ : greeter_; }
   [[nodiscard]] bool falls_short(const Outlook& outlook, Time now) const;
   [[nodiscard]] std::span<const NodeId> preferred_stand_ins() const;
   /// Whether one that has answered, and is no worse, is preferred to the present source.
@@ -67,9 +67,7 @@ class LeafChoice {
   void move(NodeId to, Time now);
 
   Context* context_;
-  Greeter greeter_;
-  /// In its place while this node is a stand-in.
-  Greeter for_all_;
+  const Greeter* greeter_;
   bool serving_ = false;
   std::vector<NodeId> leaves_;
   Crowd crowd_;

@@ -41,15 +41,19 @@ Duration batch_interval(const Cluster& cluster) {
   if (cluster.tuning.switch_batch > Duration{}) {
     return cluster.tuning.switch_batch;
   }
-  // A replica's cost for a small batch is mostly in waking with cold caches.
-  // One that does not take every topic costs less.
-  const auto full = std::ranges::count(cluster.replicas, true, &NodeSpec::serves_peers);
-  return std::clamp<Duration>((std::ssize(cluster.replicas) * 5us) + (full * 7us), 500us, 2500us);
+  // A replica's cost for a small batch is mostly in waking with cold caches. One that does not take every topic costs
+  // less, and one that takes sums gets too few frames for a batch to save it anything.
+  Duration interval{};
+  for (const NodeSpec& replica : cluster.replicas) {
+    interval += replica.takes == Takes::kSums ? 0us : (replica.serves_peers ? 12us : 5us);
+  }
+  return std::clamp<Duration>(interval, 500us, 2500us);
 }
 
-SwitchLink::SwitchLink(Context& context, Interest interest, Buffer groups)
+SwitchLink::SwitchLink(Context& context, Interest interest, const Buffer& groups)
     : context_(&context),
-      greeter_{&context, context.random(), interest, std::move(groups)},
+      base_(subscription_for(context, interest, groups)),
+      greeter_{&context, context.random(), base_},
       batch_(batch_interval(context.cluster)),
       switches_(context.cluster.switches.size()),
       home_(home_switch(context.cluster, context.self)),
@@ -57,6 +61,21 @@ SwitchLink::SwitchLink(Context& context, Interest interest, Buffer groups)
   if (!usable_leaves(context.cluster, context.self).empty()) {
     leaf_.emplace(context, greeter_);
   }
+}
+
+void SwitchLink::subscribe(const Subscription& extra) {
+  if (extra != extra_) {
+    extra_ = extra;
+    greeter_.subscription = base_;
+    greeter_.subscription.add(extra);
+    greeter_.changed_at = kNever;
+  }
+}
+
+void SwitchLink::subscribe_own(const OwnTopicSet& topics) {
+  Subscription extra;
+  extra.add(topics);
+  subscribe(extra);
 }
 
 std::optional<RangeRequest> SwitchLink::observe(NodeId from, const Frame& frame, Time now) {
@@ -215,7 +234,7 @@ void SwitchLink::on_welcome(NodeId from, const Welcome& welcome, Time now) {
   }
   const Time answered_before = std::exchange(source.answered, sent);
   source.answer_came = now;
-  source.hello_due = now + kHelloInterval;
+  source.hello_due = leaf_ || sent >= greeter_.changed_at ? now + kHelloInterval : source.hello_due;
   source.doubted = now >= source.doubted ? kNever : source.doubted;
   source.latest.time_us = std::max(source.latest.time_us, welcome.time_us);
   source.welcomed_us = welcome.time_us;
@@ -353,6 +372,15 @@ void SwitchLink::move(Time now) {
 }
 
 Time SwitchLink::poll(Time now) {
+  if (greeter_.changed_at == kNever) {
+    greeter_.changed_at = now;
+    for (Switch& known : switches_) {
+      known.hello_due = leaf_ ? known.hello_due : now;
+    }
+    if (leaf_) {
+      leaf_->resubscribe(now);
+    }
+  }
   Time next = leaf_ ? leaf_->poll(outlook(now), now) : kNever;
   // A leaf asks all switches if it asks one, so that it can say whether it has lost one or all.
   if (role_of(context_->self) == Role::kLeaf &&

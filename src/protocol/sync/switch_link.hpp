@@ -7,6 +7,7 @@
 
 #include "protocol/state/context.hpp"
 #include "protocol/state/recent_least.hpp"
+#include "protocol/sync/interest.hpp"
 #include "protocol/sync/leaf_choice.hpp"
 
 namespace tallycast {
@@ -16,9 +17,18 @@ Duration batch_interval(const Cluster& cluster);
 
 class SwitchLink {
  public:
-  /// `groups` is for Interest::kSomeTopics. Replicas and witnesses subscribe at a leaf if the cluster has any, and
-  /// leaves of the second tier at one of the first.
-  SwitchLink(Context& context, Interest interest, Buffer groups);
+  /// `groups` is for Interest::kSomeTopics. Replicas subscribe at a leaf if the cluster has any, and leaves of the
+  /// second tier at one of the first. All other nodes subscribe at the switches.
+  SwitchLink(Context& context, Interest interest, const Buffer& groups);
+  SwitchLink(const SwitchLink&) = delete;
+  SwitchLink& operator=(const SwitchLink&) = delete;
+  SwitchLink(SwitchLink&&) = delete;
+  SwitchLink& operator=(SwitchLink&&) = delete;
+  ~SwitchLink() = default;
+
+  /// Sets what the node takes beside what its interest implies. The next poll sends a change, so poll after calling.
+  void subscribe(const Subscription& extra);
+  void subscribe_own(const OwnTopicSet& topics);
 
   /// Shows it every admitted frame. Returns the stamps that the frame reveals as missed, if any.
   std::optional<RangeRequest> observe(NodeId from, const Frame& frame, Time now);
@@ -38,10 +48,11 @@ class SwitchLink {
   [[nodiscard]] bool uses_leaf() const { return leaf_.has_value(); }
   /// Who copies a repair to all of this node's neighbours, if anyone: their leaf, or a replica that stands in for it.
   [[nodiscard]] std::optional<NodeId> copier() const { return leaf_ ? leaf_->copier() : std::nullopt; }
-  /// While other replicas take their frames from this one, it subscribes to all that they could want.
-  void stand_in(bool serving, Time now) {
+  /// While other replicas take their frames from this one, it subscribes to all that they want.
+  void stand_in(bool serving, const Subscription& wanted) {
+    subscribe(serving ? wanted : Subscription{});
     if (leaf_) {
-      leaf_->stand_in(serving, now);
+      leaf_->stand_in(serving);
     }
   }
   /// Whether an update's stamp is later than any that has been observed on its topic.
@@ -49,6 +60,8 @@ class SwitchLink {
 
   /// The switch to send through.
   [[nodiscard]] NodeId current() const { return node_id(Role::kSwitch, current_); }
+  /// The switch answers, and its frames come here.
+  [[nodiscard]] bool usable(std::size_t index, Time now) const;
   /// Where to resend what went through `last`. Losses come in bursts, so the switches that answer take turns.
   [[nodiscard]] NodeId after(NodeId last, Time now) const;
   /// Leaves the current switch for another that answers, until the preferred one answers again.
@@ -124,14 +137,15 @@ class SwitchLink {
   void doubt_all(Time now);
   Time poll_switch(std::size_t index, Time now);
   [[nodiscard]] bool leaf_lacks(std::size_t index) const;
-  /// It answers, and its frames come here.
-  [[nodiscard]] bool usable(std::size_t index, Time now) const;
   Time poll_detour(Time now);
   /// How much later this leaf's newest frame is than another's. Zero if either is unknown.
   [[nodiscard]] Duration lead_of(const Stamp& theirs, Time now) const;
   [[nodiscard]] LeafChoice::Outlook outlook(Time now) const;
 
   Context* context_;
+  /// What its interest implies, and what was last asked for beside that.
+  Subscription base_;
+  Subscription extra_;
   Greeter greeter_;
   Duration batch_;
   std::vector<Switch> switches_;

@@ -8,6 +8,7 @@
 
 #include "protocol/wire/bytes.hpp"
 #include "protocol/wire/frame.hpp"
+#include "protocol/wire/subscription.hpp"
 
 namespace tallycast {
 
@@ -107,26 +108,14 @@ struct Manifest {
   static void fields(auto& io, auto& m) { io(m.first, m.topics); }
 };
 
-enum class Interest : std::uint8_t {
-  /// Only the switch's clock, because a leaf brings the frames.
-  kNothing,
-  /// A replica that only publishes.
-  kSavedOnly,
-  kSomeTopics,
-  kAllTopics,
-  /// A leaf: all topics, and manifests too.
-  kEverything,
-};
-
 /// Renews a subscription and asks the time.
 struct Hello {
   static constexpr Kind kKind = Kind::kHello;
   std::uint64_t run = 0;
   std::int64_t sent_ns = 0;
-  Interest interest{};
-  /// For kSomeTopics: one bit for each multicast group.
-  Buffer groups;
-  static void fields(auto& io, auto& m) { io(m.run, m.sent_ns, m.interest, m.groups); }
+  /// It replaces the last one, so an empty one only asks the time.
+  Subscription subscription;
+  static void fields(auto& io, auto& m) { io(m.run, m.sent_ns, m.subscription); }
 };
 
 struct Welcome {

@@ -10,6 +10,13 @@ using namespace std::chrono_literals;
 constexpr Duration kProgressInterval = 2500us;
 /// A replica renews a detour every 100 ms.
 constexpr Duration kDetourKept = 350ms;
+/// With fewer registers, the topics of the blocks would keep evicting those of the data.
+constexpr std::uint32_t kRegistersForBlocks = 2 * kSavedBlocks;
+
+/// Blocks make more frames, which only costs a replica that takes every update and so hears them all.
+bool has_light_subscribers(const Cluster& cluster) {
+  return std::ranges::any_of(cluster.replicas, [](const NodeSpec& replica) { return replica.takes == Takes::kSums; });
+}
 
 }  // namespace
 
@@ -18,6 +25,7 @@ Receipts::Receipts(Context& context, SwitchLink& link, const Streams& streams, c
       link_(&link),
       streams_(&streams),
       lives_(&lives),
+      in_blocks_(context.cluster.tuning.registers >= kRegistersForBlocks && has_light_subscribers(context.cluster)),
       detour_until_(context.cluster.switches.size(), kLongAgo) {}
 
 void Receipts::on_detour(const Detour& detour, Time now) {
@@ -64,15 +72,20 @@ Time Receipts::poll(bool with_progress, Time now) {
 }
 
 void Receipts::send_saved(Time now) {
-  std::ranges::sort(listed_);
+  const auto topic_of = [this](std::uint16_t publisher) {
+    return in_blocks_ ? saved_topic_of(publisher) : kSavedTopic;
+  };
+  std::ranges::sort(listed_, {}, [&](std::uint16_t publisher) { return std::pair(topic_of(publisher), publisher); });
   listed_.erase(std::ranges::unique(listed_).begin(), listed_.end());
   Saved receipt{.lives = lives_->all()};
-  for (const std::uint16_t publisher : listed_) {
+  for (std::size_t nth = 0; nth < listed_.size(); ++nth) {
+    const std::uint16_t publisher = listed_[nth];
+    const Topic topic = topic_of(publisher);
     // Naming only the newest life is what stops the earlier ones from being acknowledged.
     const Stream& newest = *streams_->lives_of(publisher).back();
     receipt.marks.push_back(newest.at(newest.on_disk));
-    if (receipt.marks.size() == Saved::kMaxMarks || publisher == listed_.back()) {
-      for_each_switch(now, [&](NodeId through) { context_->send(through, receipt, kSavedTopic); });
+    if (receipt.marks.size() == Saved::kMaxMarks || nth + 1 == listed_.size() || topic_of(listed_[nth + 1]) != topic) {
+      for_each_switch(now, [&](NodeId through) { context_->send(through, receipt, topic); });
       receipt.marks.clear();
     }
   }

@@ -29,6 +29,8 @@ class Receipts {
   SwitchLink* link_;
   const Streams* streams_;
   const KnownLives* lives_;
+  /// Whether acknowledgments go to the topics of their blocks, or all to one.
+  bool in_blocks_;
   std::vector<std::uint16_t> listed_;
   Buffer low_bits_;
   /// By switch.

@@ -12,6 +12,9 @@ namespace {
 using namespace std::chrono_literals;
 using rig::replica;
 
+constexpr NodeId kAggregator = node_id(Role::kAggregator, 0);
+const OwnTopicSet kRates = OwnTopicSet{}.set(own_index(kRatesTopic));
+
 void expect_in_order(const std::vector<Train>& trains, std::span<const Bytes> frames, std::size_t train_cost) {
   for (const Train& train : trains) {
     ASSERT_TRUE(train.datagrams() <= 64 && train.bytes.size() <= 65'507 && train.segment <= kMaxDatagram);
@@ -63,9 +66,11 @@ class Switch : public testing::Test {
  protected:
   static constexpr std::uint32_t kTopics = 8000;
 
-  void subscribe(std::size_t index, Interest interest, Buffer groups = {}) {
-    const Hello hello{1, now.time_since_epoch().count(), interest, std::move(groups)};
-    machine.receive(replica(index), rig::Peer(cluster, replica(index)).frame(hello), now);
+  void subscribe(std::size_t index, Interest interest, const Buffer& groups = {}, const OwnTopicSet& own = {}) {
+    rig::Peer node(cluster, replica(index));
+    Hello hello{1, now.time_since_epoch().count(), subscription_for(node.context, interest, groups)};
+    hello.subscription.add(own);
+    machine.receive(replica(index), node.frame(hello), now);
     ASSERT_EQ(Frame(self.take().at(0).bytes).kind(), Kind::kWelcome);
   }
   void publish(std::uint32_t topic) { machine.receive(replica(0), publisher.update({}, Topic{topic}, {}), now); }
@@ -85,11 +90,13 @@ class Switch : public testing::Test {
   using Got = std::multiset<std::pair<std::size_t, Kind>>;
   Cluster cluster = [] {
     Cluster few = rig::small_cluster(kTopics, kTopics);
-    few.tuning.registers = 100;
+    few.tuning.registers = 101;
+    few.aggregators.resize(1);
     return few;
   }();
   rig::Peer self{cluster, rig::kSwitch};
   rig::Peer publisher{cluster, replica(0)};
+  rig::Peer aggregator{cluster, kAggregator};
   Time now = rig::kStart;
   SwitchMachine machine{self.context, now};
   const Metrics& metrics = self.context.metrics;
@@ -105,6 +112,65 @@ TEST_F(Switch, SendsAFrameOnlyToItsSubscribersAndEchoesIfTheSenderIsNone) {
   publish(8);
   EXPECT_EQ(deliveries(), (Got{{0, Kind::kUpdate}, {1, Kind::kUpdate}}));
   EXPECT_EQ(deliveries(), Got{});
+}
+
+TEST_F(Switch, SendsRatesAndRollupsToThoseWhoNameTheirTopicsAndEchoesThem) {
+  subscribe(1, Interest::kSavedOnly, {}, kRates);
+  subscribe(2, Interest::kSavedOnly, {}, OwnTopicSet{}.set(own_index(rollup_topic(false, 3))));
+  subscribe(3, Interest::kAllTopics);
+  machine.receive(kAggregator, aggregator.sign(Kind::kRates, Buffer(16), kRatesTopic), now);
+  EXPECT_EQ(deliveries(), (Got{{0, Kind::kEcho}, {1, Kind::kRates}}));
+  for (const bool for_catching_up : {false, true}) {
+    machine.receive(kAggregator, aggregator.sign(Kind::kRollup, Buffer(16), rollup_topic(for_catching_up, 3)), now);
+  }
+  EXPECT_EQ(deliveries(), (Got{{0, Kind::kEcho}, {0, Kind::kEcho}, {2, Kind::kRollup}}));
+  machine.receive(replica(0), publisher.sign(Kind::kRates, Buffer(16), kRatesTopic), now);
+  machine.receive(kAggregator, aggregator.sign(Kind::kRollup, Buffer(16), kSavedTopic), now);
+  EXPECT_EQ(deliveries(), Got{});
+}
+
+TEST_F(Switch, AStormOfMissesHoldsUpNeitherRatesNorRollups) {
+  subscribe(1, Interest::kSavedOnly, {}, OwnTopicSet(kRates).set(0));
+  for (int round = 0; round < 3; ++round) {
+    for (std::uint32_t topic = 0; topic < kTopics; ++topic) {
+      publish(topic);
+    }
+    machine.receive(kAggregator, aggregator.sign(Kind::kRates, {}, kRatesTopic), now);
+    machine.receive(kAggregator, aggregator.sign(Kind::kRollup, {}, own_topic(0)), now);
+    const Got got = deliveries();
+    EXPECT_EQ(got.count({1, Kind::kRates}) + got.count({1, Kind::kRollup}), 2U);
+  }
+  EXPECT_GT(metrics.dropped_control_plane, 0U);
+}
+
+TEST_F(Switch, APublisherHearsOnlyTheAcknowledgmentsOfItsBlock) {
+  subscribe(1, Interest::kSavedOnly);
+  subscribe(2, Interest::kSavedOnly);
+  subscribe(3, Interest::kAllTopics);
+  machine.receive(rig::witness(0), rig::Peer(cluster, rig::witness(0)).frame(Saved{}, saved_topic_of(1)), now);
+  EXPECT_EQ(deliveries(), (Got{{1, Kind::kSaved}, {3, Kind::kSaved}}));
+}
+
+TEST(Leaf, AsksTheSwitchAtOnceForWhatItsSubscribersWantAndForNoMore) {
+  constexpr NodeId kLeaf = node_id(Role::kLeaf, 0);
+  Cluster cluster = rig::small_cluster();
+  cluster.leaves.resize(1);
+  rig::Peer self(cluster, kLeaf);
+  rig::Peer subscriber(cluster, replica(1));
+  Time now = rig::kStart;
+  SwitchMachine leaf(self.context, now);
+  const auto upstream_after = [&](Interest interest) {
+    const Hello hello{1, now.time_since_epoch().count(), subscription_for(subscriber.context, interest, {})};
+    leaf.receive(replica(1), subscriber.frame(hello), now);
+    leaf.poll(now += 1us);
+    const std::vector<rig::Datagram> sent = self.take();
+    const auto upstream = std::ranges::find(sent, rig::kSwitch, &rig::Datagram::to);
+    return upstream == sent.end() ? Subscription{} : parse<Hello>(Frame(upstream->bytes).body()).value().subscription;
+  };
+  const Subscription light = upstream_after(Interest::kSavedOnly);
+  EXPECT_TRUE(light.takes(saved_topic_of(1)) && light.takes(kRatesTopic) && !light.takes_data());
+  EXPECT_TRUE(upstream_after(Interest::kAllTopics).takes_data());
+  EXPECT_EQ(upstream_after(Interest::kSavedOnly), light);
 }
 
 TEST_F(Switch, ASubscriptionLapsesUnlessItIsRenewed) {
@@ -160,7 +226,7 @@ TEST_F(Switch, AStormOfMissesIsCutToTheWriteBudgetAndSparesMappedTopics) {
 
 TEST_F(Switch, StampsNothingInAnothersNameOrRoleOrOfAnUnknownTopic) {
   subscribe(1, Interest::kAllTopics);
-  publish(kTopics);
+  publish(self.context.layout.all_topics());
   publish(raw(kSavedTopic));
   machine.receive(replica(2), publisher.update({}, {}, {}), now);
   machine.receive(replica(0), publisher.frame(Saved{}, kSavedTopic), now);

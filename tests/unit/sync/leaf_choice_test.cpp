@@ -15,8 +15,8 @@ std::vector<std::size_t> leaves_tried(SwitchLink& link, rig::Peer& self, std::si
   for (Time now = rig::kStart; tried.size() < count && now < rig::kStart + 60s; now += 1ms) {
     link.poll(now);
     for (const rig::Datagram& sent : self.take()) {
-      const bool subscribes = role_of(sent.to) == Role::kLeaf &&
-                              parse<Hello>(Frame(sent.bytes).body()).value().interest != Interest::kNothing;
+      const bool subscribes =
+          role_of(sent.to) == Role::kLeaf && !parse<Hello>(Frame(sent.bytes).body()).value().subscription.empty();
       if (subscribes && (tried.empty() || tried.back() != index_of(sent.to))) {
         tried.push_back(index_of(sent.to));
       }

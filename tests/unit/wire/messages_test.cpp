@@ -95,7 +95,10 @@ TEST(Messages, TheOtherLargestBodiesFitADatagram) {
   EXPECT_EQ(serialize(UpdateHeader{.has_predecessor = true}).size(), UpdateHeader::kMaxBytes);
   const Buffer page(SnapshotPage::kDataBytes);
   EXPECT_EQ(serialize(SnapshotPage{.data = page}).size(), kMaxBody);
-  EXPECT_LE(serialize(Hello{.groups = Buffer(kTopicGroups / 8)}).size(), kMaxBody);
+  Hello widest;
+  widest.subscription.add(static_cast<std::uint16_t>(kTopicGroups - 1));
+  widest.subscription.add(kManifestTopic);
+  EXPECT_LE(serialize(widest).size(), kMaxBody);
   // Each repair request can be answered by one list of what is gone.
   EXPECT_LE(RepairRequest::kMaxRuns, Gone::kMaxMarks);
 }

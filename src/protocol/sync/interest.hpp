@@ -1,0 +1,22 @@
+// The subscription that each kind of node needs.
+#pragma once
+
+#include "protocol/state/context.hpp"
+
+namespace tallycast {
+
+enum class Interest : std::uint8_t {
+  /// No updates, and only the node's own acknowledgments: a replica that only publishes, or that takes sums.
+  kSavedOnly,
+  /// Some multicast groups, with the manifests and all receipts.
+  kSomeTopics,
+  /// Every update, and all receipts.
+  kAllTopics,
+  /// A leaf. Whatever its subscribers want comes on top of this.
+  kRelay,
+};
+
+/// `groups` is for Interest::kSomeTopics, and has one bit for each multicast group.
+Subscription subscription_for(const Context& context, Interest interest, Bytes groups);
+
+}  // namespace tallycast
