@@ -2,10 +2,14 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <map>
+
 #include "cli/text_output.hpp"
 #include "detector/ingest/change_file.hpp"
 #include "detector/ingest/prefix_file.hpp"
 #include "detector/service/http_client.hpp"
+#include "detector/service/node_report.hpp"
 #include "detector/service/rules_file.hpp"
 #include "detector/service/settings.hpp"
 
@@ -16,26 +20,45 @@ using service::Settings;
 
 constexpr auto kReloadLimit = std::chrono::seconds(30);
 
-int reload_replicas(const Settings& settings, const ingest::PrefixTable& table) {
-  const service::RulesFile rules = service::RulesFile::load(settings);
-  const std::vector<service::NodeName> replicas = service::names_of(settings.cluster, Role::kReplica);
+/// Why a node does not run by these files. Empty if it does.
+std::string objection(const Settings& settings, const service::Json& expected, const service::Answer& answer) {
+  if (!answer.ok()) {
+    return answer.error();
+  }
+  return answer.body.empty() || answer.body == expected
+             ? ""
+             : fmt::format("its files differ from these. Copy {} and {} there, then run `tallycast reload`",
+                           settings.changes_file.string(), settings.rules_file.string());
+}
+
+int reload_nodes(const Settings& settings, const ingest::PrefixTable& table) {
+  const service::Json expected =
+      to_json(service::Loaded{table.changes().size(), service::RulesFile::load(settings).digest});
+  const std::vector<service::NodeName> nodes = service::names_of(settings.cluster);
   const service::Call call{.path = "/v1/reload", .method = service::Method::kPost, .timeout = kReloadLimit};
-  const std::vector<service::Answer> answers =
-      service::Client(settings.cluster, settings.token).ask_all(replicas, call);
-  std::size_t done = 0;
-  for (const service::NodeName replica : replicas) {
-    const service::Answer& answer = answers[replica.id];
-    if (!answer.ok()) {
-      fmt::print(stderr, "{}: {}\n", replica.to_string(), answer.error());
-    } else if (answer.body.at("prefix_changes") != table.changes().size() || answer.body.at("rules") != rules.digest) {
-      fmt::print(stderr, "{}: its files differ from these. Copy {} and {} there, then run `tallycast reload`\n",
-                 replica.to_string(), settings.changes_file.string(), settings.rules_file.string());
-    } else {
-      ++done;
+  const std::vector<service::Answer> answers = service::Client(settings.cluster, settings.token).ask_all(nodes, call);
+  std::map<std::string, std::vector<service::NodeName>> objections;
+  std::map<Role, std::size_t> done;
+  for (std::size_t i = 0; i < nodes.size(); ++i) {
+    const std::string text = objection(settings, expected, answers[i]);
+    // Other nodes read no rules, so one of them that is down misses nothing.
+    const bool detects = nodes[i].role == Role::kReplica || nodes[i].role == Role::kAggregator;
+    if (text.empty()) {
+      ++done[nodes[i].role];
+    } else if (detects || answers[i].status != 0) {
+      objections[text].push_back(nodes[i]);
     }
   }
-  fmt::print("{} of {} replicas use these rules and prefixes.\n", done, replicas.size());
-  return done == replicas.size() ? 0 : 1;
+  for (const auto& [text, objectors] : objections) {
+    std::vector<std::string> names;
+    std::ranges::transform(objectors, std::back_inserter(names), &service::NodeName::to_string);
+    fmt::print(stderr, "{}: {}\n", fmt::join(names, ", "), text);
+  }
+  const std::size_t aggregators = settings.cluster.aggregators.size();
+  fmt::print("{} of {} replicas{} use these files.\n", done[Role::kReplica],
+             service::names_of(settings.cluster, Role::kReplica).size(),
+             aggregators == 0 ? "" : fmt::format(" and {} of {} aggregators", done[Role::kAggregator], aggregators));
+  return objections.empty() ? 0 : 1;
 }
 
 ingest::PrefixTable current_table(const Settings& settings) {
@@ -67,7 +90,7 @@ int check(const std::filesystem::path& cluster) {
 
 int reload(const std::filesystem::path& cluster) {
   const Settings settings = Settings::load(cluster);
-  return reload_replicas(settings, current_table(settings));
+  return reload_nodes(settings, current_table(settings));
 }
 
 int change_prefixes(const std::filesystem::path& cluster, ingest::PrefixChange::Kind kind,
@@ -89,7 +112,7 @@ int change_prefixes(const std::filesystem::path& cluster, ingest::PrefixChange::
   const ingest::PrefixTable after = ingest::append_changes(before, settings.changes_file, changes);
   fmt::print("Changes recorded in {}: {}\n", settings.changes_file.string(),
              after.changes().size() - before.changes().size());
-  return reload_replicas(settings, after);
+  return reload_nodes(settings, after);
 }
 
 }  // namespace tallycast::cli

@@ -19,7 +19,7 @@ std::vector<std::string> hosts_of(const InitOptions& options, Role role) {
       named != options.hosts_by_role.end() && !named->second.empty()) {
     return named->second;
   }
-  if (role == Role::kLeaf) {
+  if (role == Role::kLeaf || role == Role::kAggregator) {
     return {};
   }
   if (options.hosts.empty()) {

@@ -12,8 +12,8 @@
 #include "cli/init.hpp"
 #include "cli/local_cluster.hpp"
 #include "cli/look.hpp"
+#include "detector/service/detection.hpp"
 #include "detector/service/node_service.hpp"
-#include "detector/service/traffic_replica.hpp"
 #include "runtime/cluster_file.hpp"
 
 namespace tallycast::cli {
@@ -153,6 +153,8 @@ class CommandLine {
       command.add_option("--subscribe", topics_, "Keep totals for these topics only")
           ->delimiter(',')
           ->type_name("TOPIC");
+      command.add_option("--back-off", back_off_file_, "Count failed runs in this file, and wait longer after each")
+          ->type_name("FILE");
     }
   }
 
@@ -161,7 +163,7 @@ class CommandLine {
     if (!topics_.empty()) {
       std::ranges::transform(topics_, std::back_inserter(options.topics.emplace()), [](auto n) { return Topic{n}; });
     }
-    return service::run_node(service::Settings::load(look_.cluster), {role, id_}, options);
+    return service::run_node(look_.cluster, {role, id_}, {options, back_off_file_});
   }
 
   CLI::App& add_look(const std::string& name, const std::string& help, std::function<int()> action) {
@@ -207,6 +209,7 @@ class CommandLine {
   std::vector<std::uint32_t> topics_;
   std::vector<std::string> prefixes_;
   std::filesystem::path prefix_list_;
+  std::filesystem::path back_off_file_;
   unsigned count_ = service::kDefaultTopCount;
   bool once_ = false;
   bool fresh_ = false;

@@ -197,6 +197,18 @@ void Section::require_version(unsigned known) {
 
 bool Section::has(std::string_view key) const { return state_->find(key) != nullptr; }
 
+std::map<std::string, std::string> Section::canonical() const {
+  std::map<std::string, std::string> texts;
+  if (state_->table != nullptr) {
+    for (const auto& [key, value] : *state_->table) {
+      std::ostringstream text;
+      text << toml::json_formatter(value);
+      texts.emplace(key.str(), text.str());
+    }
+  }
+  return texts;
+}
+
 Section Section::table(std::string_view key) {
   const toml::node* node = state_->take(key);
   if (node != nullptr && !node->is_table()) {

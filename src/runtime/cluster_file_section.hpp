@@ -11,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include <map>
 #include "tallycast/types.hpp"
 
 namespace tallycast {
@@ -55,6 +56,8 @@ class Section {
   void require_version(unsigned known);
 
   [[nodiscard]] bool has(std::string_view key) const;
+  /// Each key's value, in a form that does not depend on layout or comments.
+  [[nodiscard]] std::map<std::string, std::string> canonical() const;
   /// `[key]`, or an empty table.
   Section table(std::string_view key);
   /// Every `[[key]]`.

@@ -1,7 +1,9 @@
 """The HTTP calls: their answers, statuses and limits."""
 
+import contextlib
 import json
 import re
+import resource
 import signal
 import socket
 from concurrent.futures import ThreadPoolExecutor
@@ -124,6 +126,27 @@ def test_a_connection_is_kept_across_calls_and_refusals(cluster):
         assert json.load(connection.getresponse())["error"]
     assert connection.sock is first
     connection.close()
+
+
+@pytest.mark.parametrize("opening", [b"", b"GET /healthz HTTP/1.1\r\nX: ", b"GET /healthz HTTP/1.1\r\nHost: x\r\n\r\n"])
+def test_connections_with_no_token_lock_nobody_out(cluster, opening):
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    replica = cluster.replicas[0]
+    kept = replica.connect()
+
+    def status_over_the_kept_connection():
+        kept.request("GET", "/v1/status", headers={"Authorization": f"Bearer {cluster.token}"})
+        return json.load(kept.getresponse())["ready"]
+
+    assert status_over_the_kept_connection()
+    first = kept.sock
+    with contextlib.ExitStack() as stack:
+        stack.callback(kept.close)
+        for _ in range(1100):
+            stack.enter_context(socket.create_connection(("127.0.0.1", urlsplit(replica.url).port))).send(opening)
+        assert [replica.call(path, headers={})[0] for path in ("/healthz", "/metrics")] == [200, 200]
+        assert replica.save({V6: (0, 0)})
+        assert status_over_the_kept_connection() and kept.sock is first
 
 
 def test_the_port_cannot_be_shared(cluster):

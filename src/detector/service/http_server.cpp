@@ -12,6 +12,7 @@
 #include <condition_variable>
 #include <mutex>
 
+#include <fcntl.h>
 #include "detector/ingest/text.hpp"
 #include "runtime/host_port.hpp"
 #include "tallycast/types.hpp"
@@ -21,6 +22,8 @@ namespace {
 
 /// Holds a request line and its headers. A thousand escaped IPv6 prefixes take 70 KiB, and 56 KiB more once parsed.
 constexpr std::size_t kConnectionMemory = std::size_t{256} << 10U;
+/// Well above what Connections allows, because those that it ends take a moment to close.
+constexpr unsigned kMaxSockets = 3 * kMaxConnections;
 constexpr unsigned kIdleSeconds = 60;
 constexpr auto kDrainLimit = std::chrono::seconds(1);
 
@@ -49,6 +52,15 @@ int listen_on(std::string_view text) {
 
 absl::string_view header(MHD_Connection* connection, const char* name) {
   return absl::NullSafeStringView(MHD_lookup_connection_value(connection, MHD_HEADER_KIND, name));
+}
+
+int socket_of(MHD_Connection* connection) {
+  return MHD_get_connection_info(connection, MHD_CONNECTION_INFO_CONNECTION_FD)->connect_fd;
+}
+
+std::uint32_t peer_of(MHD_Connection* connection) {
+  const sockaddr* const peer = MHD_get_connection_info(connection, MHD_CONNECTION_INFO_CLIENT_ADDRESS)->client_addr;
+  return reinterpret_cast<const sockaddr_in*>(peer)->sin_addr.s_addr;
 }
 
 std::uint64_t declared_length(MHD_Connection* connection) {
@@ -102,19 +114,20 @@ MHD_Result send(MHD_Connection* connection, Response response) {
 
 class HttpServer::Daemon {
  public:
-  Daemon(std::string_view address, std::string token, Routes routes)
+  Daemon(int socket, std::string token, Routes routes)
       : token_(std::move(token)),
         routes_(std::move(routes)),
         daemon_(MHD_start_daemon(MHD_USE_THREAD_PER_CONNECTION | MHD_USE_POLL_INTERNAL_THREAD | MHD_USE_ITC, 0, nullptr,
                                  nullptr, &on_data, this,                                //
-                                 MHD_OPTION_LISTEN_SOCKET, listen_on(address),           //
-                                 MHD_OPTION_CONNECTION_LIMIT, kMaxConnections,           //
+                                 MHD_OPTION_LISTEN_SOCKET, socket,                       //
+                                 MHD_OPTION_CONNECTION_LIMIT, kMaxSockets,               //
                                  MHD_OPTION_CONNECTION_TIMEOUT, kIdleSeconds,            //
                                  MHD_OPTION_CONNECTION_MEMORY_LIMIT, kConnectionMemory,  //
+                                 MHD_OPTION_NOTIFY_CONNECTION, &on_connection, this,     //
                                  MHD_OPTION_NOTIFY_COMPLETED, &on_end, this, MHD_OPTION_END),
                 &MHD_stop_daemon) {
     if (!daemon_) {
-      throw Error(fmt::format("cannot start the HTTP server on {}", address));
+      throw Error("cannot start the HTTP server");
     }
   }
 
@@ -143,11 +156,21 @@ class HttpServer::Daemon {
     if (!call->refusal && call->request.body.size() + *part_size > kMaxBodyBytes) {
       call->refusal = too_large();
     }
-    if (!call->refusal) {
+    if (!call->refusal && call->route->method == Method::kPost) {
       call->request.body.append(part, *part_size);
     }
     *part_size = 0;
     return MHD_YES;
+  }
+
+  static void on_connection(void* self, MHD_Connection* connection, void** /*state*/,
+                            MHD_ConnectionNotificationCode event) {
+    Connections& connections = static_cast<Daemon*>(self)->connections_;
+    if (event == MHD_CONNECTION_NOTIFY_STARTED) {
+      connections.opened(socket_of(connection), peer_of(connection));
+    } else {
+      connections.closed(socket_of(connection));
+    }
   }
 
   static void on_end(void* self, MHD_Connection* /*connection*/, void** state, MHD_RequestTerminationCode /*why*/) {
@@ -160,8 +183,12 @@ class HttpServer::Daemon {
     count(+1);
     auto call = std::make_unique<Exchange>();
     const auto route = routes_.find(path);
-    if (path.starts_with("/v1/") && !authorized(header(connection, "Authorization"))) {
+    const bool needs_token = path.starts_with("/v1/");
+    if (needs_token && !authorized(header(connection, "Authorization"))) {
       call->refusal = Response::error(http_status::kUnauthorized, "send the API token as Authorization: Bearer TOKEN");
+    } else if (needs_token && !connections_.trust(socket_of(connection))) {
+      call->refusal = Response::error(http_status::kUnavailable,
+                                      fmt::format("refused: {} connections are already open", kMaxConnections));
     } else if (route == routes_.end()) {
       call->refusal = Response::error(http_status::kNotFound, fmt::format("no call {} here", ingest::quote(path)));
     } else if (const bool post = route->second.method == Method::kPost;
@@ -191,6 +218,7 @@ class HttpServer::Daemon {
 
   std::string token_;
   Routes routes_;
+  Connections connections_;
   std::mutex mutex_;
   std::condition_variable idle_;
   int calls_ = 0;
@@ -198,9 +226,18 @@ class HttpServer::Daemon {
   std::unique_ptr<MHD_Daemon, void (*)(MHD_Daemon*)> daemon_;
 };
 
-HttpServer::HttpServer(std::string_view address, std::string token, Routes routes)
-    : daemon_(std::make_unique<Daemon>(address, std::move(token), std::move(routes))) {}
+HttpServer::HttpServer(std::string_view address) : socket_(listen_on(address)) {}
 
-HttpServer::~HttpServer() { daemon_->drain(); }
+void HttpServer::serve(std::string token, Routes routes) {
+  // The daemon closes its own copy of the socket.
+  daemon_ = std::make_unique<Daemon>(checked(::fcntl(socket_.fd(), F_DUPFD_CLOEXEC, 0), "cannot start the HTTP server"),
+                                     std::move(token), std::move(routes));
+}
+
+HttpServer::~HttpServer() {
+  if (daemon_) {
+    daemon_->drain();
+  }
+}
 
 }  // namespace tallycast::service

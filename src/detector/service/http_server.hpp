@@ -6,17 +6,18 @@
 #include <string>
 #include <string_view>
 
+#include "detector/service/connections.hpp"
 #include "detector/service/http.hpp"
+#include "runtime/descriptor.hpp"
 
 namespace tallycast::service {
 
-inline constexpr unsigned kMaxConnections = 1024;
 inline constexpr std::size_t kMaxBodyBytes = std::size_t{1} << 20U;
 
 class HttpServer {
  public:
-  /// Listens at once. Paths under /v1/ need the bearer `token`. Throws Error if the address cannot be bound.
-  HttpServer(std::string_view address, std::string token, Routes routes);
+  /// Takes the address. Calls wait until serve(). Throws Error if it cannot be bound.
+  explicit HttpServer(std::string_view address);
   HttpServer(const HttpServer&) = delete;
   HttpServer& operator=(const HttpServer&) = delete;
   HttpServer(HttpServer&&) = delete;
@@ -24,8 +25,13 @@ class HttpServer {
   /// Lets calls in progress answer, then closes every connection.
   ~HttpServer();
 
+  /// Paths under /v1/ need the bearer `token`.
+  void serve(std::string token, Routes routes);
+
  private:
   class Daemon;
+
+  Descriptor socket_;
   std::unique_ptr<Daemon> daemon_;
 };
 

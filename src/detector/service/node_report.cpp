@@ -9,7 +9,12 @@ namespace tallycast::service {
 Json to_json(const Freshness& freshness) {
   return {{"fresh", freshness.fresh},
           {"age_ms", milliseconds_json(freshness.age)},
-          {"silent_publishers", freshness.silent_publishers}};
+          {"silent_publishers", freshness.silent_publishers},
+          {"holding_publishers", freshness.holding_publishers}};
+}
+
+Json to_json(const std::optional<Loaded>& loaded) {
+  return loaded ? Json{{"prefix_changes", loaded->prefix_changes}, {"rules", loaded->rules}} : Json::object();
 }
 
 Json to_json(const NodeReport& report) {
@@ -20,9 +25,7 @@ Json to_json(const NodeReport& report) {
   if (report.freshness) {
     json.update(to_json(*report.freshness));
   }
-  if (report.prefix_changes) {
-    json["prefix_changes"] = *report.prefix_changes;
-  }
+  json.update(to_json(report.loaded));
   Json& metrics = json["metrics"] = Json::object();
   for (const Metric& metric : status.metrics) {
     metrics[std::string(metric.name)] = metric.value;
@@ -47,6 +50,7 @@ std::string to_prometheus(const NodeReport& report) {
         freshness->age ? std::chrono::duration<double>(*freshness->age).count()
                        : std::numeric_limits<double>::infinity());
     add("silent_publishers", "Replicas whose traffic is missing from the totals.", freshness->silent_publishers.size());
+    add("holding_publishers", "Replicas that hold counts back.", freshness->holding_publishers.size());
   }
   for (const Metric& metric : status.metrics) {
     add(metric.name, metric.help, metric.value, metric.is_counter);

@@ -11,15 +11,25 @@
 
 namespace tallycast::service {
 
-struct NodeReport {
-  NodeStatus status;
-  /// The rest is for replicas only.
-  std::optional<Freshness> freshness;
-  std::optional<std::size_t> prefix_changes;
+/// Which files a node runs by, so that copies on different hosts can be compared.
+struct Loaded {
+  std::size_t prefix_changes = 0;
+  /// RulesFile::digest.
+  std::string rules;
 };
 
-/// The fields "fresh", "age_ms" and "silent_publishers".
+struct NodeReport {
+  NodeStatus status;
+  /// The rest is for replicas and aggregators.
+  std::optional<Freshness> freshness;
+  std::optional<Loaded> loaded;
+};
+
+/// The fields "fresh", "age_ms", "silent_publishers" and "holding_publishers".
 Json to_json(const Freshness& freshness);
+
+/// The answer of /v1/reload.
+Json to_json(const std::optional<Loaded>& loaded);
 
 /// The answer of /v1/status.
 Json to_json(const NodeReport& report);

@@ -1,79 +1,43 @@
 #include "detector/service/node_service.hpp"
 
-#include <fmt/chrono.h>
 #include <fmt/format.h>
 #include <sys/resource.h>
 
 #include <algorithm>
-#include <iostream>
-#include <set>
 
+#include "detector/service/back_off.hpp"
 #include "detector/service/http_server.hpp"
+#include "detector/service/monitor.hpp"
+#include "detector/service/reloader.hpp"
 #include "detector/service/signals.hpp"
 #include "detector/service/traffic_replica.hpp"
 
 namespace tallycast::service {
 namespace {
 
-constexpr auto kStartingPoll = std::chrono::milliseconds(5);
-constexpr auto kReadyPoll = std::chrono::milliseconds(100);
+constexpr auto kPollInterval = std::chrono::milliseconds(100);
 
 /// A switch, leaf or witness.
 class PlainNode final : public NodeService {
  public:
   PlainNode(const Cluster& cluster, NodeName name, const Impairment& impairment)
-      : node_(cluster, name.role, name.id, impairment) {}
-  [[nodiscard]] NodeReport report() const override { return {node_.status()}; }
+      : cluster_(&cluster), name_(name), impairment_(impairment) {}
+
+  void start() override { node_ = std::make_unique<Node>(*cluster_, name_.role, name_.id, impairment_); }
+  [[nodiscard]] NodeReport report() const override { return {node_->status()}; }
 
  private:
-  Node node_;
+  const Cluster* cluster_;
+  NodeName name_;
+  Impairment impairment_;
+  std::unique_ptr<Node> node_;
 };
 
-/// Tells standard error when a node becomes ready, and of each problem when it appears.
-class Log {
- public:
-  explicit Log(NodeName name) : name_(name.to_string()) {}
-
-  void write(std::string_view text) const {
-    std::cerr << fmt::format("{:%FT%TZ} {}: {}\n", fmt::gmtime(std::time(nullptr)), name_, text);
+std::unique_ptr<NodeService> make_service(const Settings& settings, NodeName name, const ReplicaOptions& options) {
+  if (name.role == Role::kReplica) {
+    return std::make_unique<TrafficReplica>(settings, name.id, options);
   }
-
-  void follow(const NodeStatus& status) {
-    if (std::exchange(ready_, status.ready) != status.ready) {
-      write(ready_ ? "ready" : "not ready");
-    }
-    for (const std::string& problem : status.problems) {
-      if (!problems_.contains(problem)) {
-        write(problem);
-      }
-    }
-    problems_ = {status.problems.begin(), status.problems.end()};
-  }
-
- private:
-  std::string name_;
-  bool ready_ = false;
-  std::set<std::string> problems_;
-};
-
-Routes all_routes(NodeService& node) {
-  const auto probe = [&node](bool needs_ready) {
-    return [&node, needs_ready](const Request&) {
-      const NodeStatus status = node.report().status;
-      if (status.failed || (needs_ready && !status.ready)) {
-        return Response::error(http_status::kUnavailable, status.failed ? "the node has failed" : "not caught up yet");
-      }
-      return Response::json({{"ok", true}});
-    };
-  };
-  Routes routes = node.routes();
-  routes["/healthz"].handle = probe(false);
-  routes["/readyz"].handle = probe(true);
-  routes["/v1/status"].handle = [&node](const Request&) { return Response::json(to_json(node.report())); };
-  routes["/metrics"].handle = [&node](const Request&) {
-    return Response{http_status::kOk, to_prometheus(node.report()), "text/plain; version=0.0.4; charset=utf-8"};
-  };
-  return routes;
+  return std::make_unique<PlainNode>(settings.cluster, name, options.impairment);
 }
 
 /// Each connection takes a file, and the usual soft limit is no more than kMaxConnections.
@@ -84,50 +48,116 @@ void raise_file_limit() {
   ::setrlimit(RLIMIT_NOFILE, &limit);
 }
 
-/// True if a signal asked the node to stop, false if it failed.
-bool supervise(NodeService& node, const Signals& signals, Log& log) {
-  for (;;) {
-    node.poll();
-    const NodeStatus status = node.report().status;
-    log.follow(status);
-    if (status.failed) {
-      return false;
-    }
-    const std::optional<int> signal = signals.wait(status.ready ? Duration(kReadyPoll) : kStartingPoll);
-    if (signal == SIGHUP) {
-      try {
-        node.reload();
-        log.write("reloaded");
-      } catch (const Error& error) {
-        log.write(fmt::format("not reloaded: {}", error.what()));
+class RunningNode {
+ public:
+  RunningNode(const Settings& settings, NodeName name, const ReplicaOptions& options)
+      : name_(name),
+        spec_(&name.in(settings.cluster)),
+        node_(make_service(settings, name, options)),
+        reloader_(settings, name, *node_),
+        server_(spec_->http) {
+    node_->start();
+    log(name, fmt::format("started on {}, with HTTP on {}", spec_->address, spec_->http));
+    monitor_ = std::make_unique<Monitor>(name, [this] { return report(); });
+    server_.serve(settings.token, routes());
+  }
+
+  /// True if a signal asked the node to stop, false if it failed.
+  bool supervise(const Signals& signals, BackOff& back_off) {
+    for (;;) {
+      node_->poll();
+      back_off.poll();
+      if (const auto latest = monitor_->latest(); latest && latest->status.failed) {
+        return false;
       }
-    } else if (signal) {
-      return true;
+      if (const std::optional<int> signal = signals.wait(kPollInterval); signal == SIGHUP) {
+        log(name_, reload().status == http_status::kOk ? "reloaded" : "not reloaded in full");
+      } else if (signal) {
+        return true;
+      }
     }
   }
-}
+
+  bool stop() { return node_->stop(); }
+
+ private:
+  [[nodiscard]] NodeReport report() const {
+    NodeReport report = node_->report();
+    std::ranges::copy(reloader_.problems(), std::back_inserter(report.status.problems));
+    return report;
+  }
+
+  [[nodiscard]] std::shared_ptr<const NodeReport> latest() const {
+    std::shared_ptr<const NodeReport> report = monitor_->latest();
+    if (!report) {
+      throw HttpError(http_status::kUnavailable, "the node's thread is stuck");
+    }
+    return report;
+  }
+
+  [[nodiscard]] Response probe(bool needs_ready) const {
+    const auto report = latest();
+    const NodeStatus& status = report->status;
+    if (status.failed || (needs_ready && !status.ready)) {
+      return Response::error(http_status::kUnavailable, status.failed ? "the node has failed" : "not caught up yet");
+    }
+    return Response::json({{"ok", true}});
+  }
+
+  Response reload() {
+    try {
+      reloader_.reload();
+    } catch (const Error& error) {
+      return Response::error(http_status::kConflict, error.what());
+    }
+    return Response::json(to_json(report().loaded));
+  }
+
+  Routes routes() {
+    Routes routes = node_->routes();
+    routes["/healthz"].handle = [this](const Request&) { return probe(false); };
+    routes["/readyz"].handle = [this](const Request&) { return probe(true); };
+    routes["/metrics"].handle = [this](const Request&) {
+      return Response{http_status::kOk, to_prometheus(*latest()), "text/plain; version=0.0.4; charset=utf-8"};
+    };
+    routes["/v1/status"].handle = [this](const Request&) { return Response::json(to_json(report())); };
+    routes["/v1/reload"] = {Method::kPost, [this](const Request&) { return reload(); }};
+    return routes;
+  }
+
+  NodeName name_;
+  const NodeSpec* spec_;
+  std::unique_ptr<NodeService> node_;
+  Reloader reloader_;
+  std::unique_ptr<Monitor> monitor_;
+  /// Last, because its threads use the rest.
+  HttpServer server_;
+};
 
 }  // namespace
 
-int run_node(const Settings& settings, NodeName name, const ReplicaOptions& options) {
+int run_node(const std::filesystem::path& cluster_file, NodeName name, const NodeOptions& options) {
   const Signals signals{SIGINT, SIGTERM, SIGHUP};
-  const NodeSpec& spec = name.in(settings.cluster);
-  raise_file_limit();
-  std::unique_ptr<NodeService> node;
-  if (name.role == Role::kReplica) {
-    node = std::make_unique<TrafficReplica>(settings, name.id, options);
-  } else {
-    node = std::make_unique<PlainNode>(settings.cluster, name, options.impairment);
+  BackOff back_off(options.back_off_file);
+  if (back_off.wait() > Duration::zero()) {
+    log(name, fmt::format("the last runs failed, so waiting {} s", back_off.wait() / std::chrono::seconds(1)));
+    if (signals.wait(back_off.wait()).value_or(SIGHUP) != SIGHUP) {
+      back_off.clear();
+      return 0;
+    }
   }
-  const HttpServer server(spec.http, settings.token, all_routes(*node));
-  Log log(name);
-  log.write(fmt::format("started on {}, with HTTP on {}", spec.address, spec.http));
-  if (!supervise(*node, signals, log)) {
-    log.write("failed");
+  const Settings settings = Settings::load(cluster_file);
+  raise_file_limit();
+  std::optional<RunningNode> node(std::in_place, settings, name, options.replica);
+  const bool asked = node->supervise(signals, back_off);
+  const bool clean = asked && node->stop();
+  node.reset();
+  if (!asked) {
+    log(name, "failed");
     return 1;
   }
-  const bool clean = node->stop();
-  log.write(clean ? "stopped" : "stopped before its last counts were saved; check the switches and witnesses");
+  back_off.clear();
+  log(name, clean ? "stopped" : "stopped before its last counts were saved; check the switches and witnesses");
   return clean ? 0 : 1;
 }
 

@@ -1,10 +1,7 @@
 // One node as a process: the library's node, its HTTP calls and its signals.
 #pragma once
 
-#include <cstdint>
-#include <optional>
-#include <string_view>
-#include <vector>
+#include <filesystem>
 
 #include "detector/service/http.hpp"
 #include "detector/service/http_client.hpp"
@@ -14,24 +11,32 @@
 
 namespace tallycast::service {
 
-/// What differs between roles.
+/// What differs between roles. A constructor reads and checks the node's files, and sends nothing.
 class NodeService {
  public:
   virtual ~NodeService() = default;
 
-  /// Called from any thread.
-  [[nodiscard]] virtual NodeReport report() const = 0;
   /// Calls beyond those that every node has.
   virtual Routes routes() { return {}; }
-  /// Called every few milliseconds from the main thread. An Error ends the node.
+  /// Joins the cluster. Nothing that a restart would meet again may fail after this.
+  virtual void start() = 0;
+  /// Called from any thread.
+  [[nodiscard]] virtual NodeReport report() const = 0;
+  /// Called several times a second from the main thread. An Error ends the node.
   virtual void poll() {}
-  /// On SIGHUP. An Error leaves the node as it was.
+  /// Reads the rules and prefix changes again. An Error leaves the node as it was.
   virtual void reload() {}
   /// False if counts may have been lost.
   virtual bool stop() { return true; }
 };
 
+struct NodeOptions {
+  ReplicaOptions replica;
+  /// See BackOff.
+  std::filesystem::path back_off_file;
+};
+
 /// Runs a node until SIGINT or SIGTERM, or until it fails. Returns the exit status.
-int run_node(const Settings& settings, NodeName name, const ReplicaOptions& options);
+int run_node(const std::filesystem::path& cluster_file, NodeName name, const NodeOptions& options);
 
 }  // namespace tallycast::service

@@ -22,7 +22,8 @@ TEST(FreshnessTest, AnAnswerAgesWhileItIsWritten) {
 
 TEST(FreshnessTest, AnAgeIsRoundedUpAndAnUnprovenOneIsNull) {
   EXPECT_EQ(to_json(Freshness{.age = 3'100'001ns})["age_ms"], 3.101);
-  EXPECT_EQ(to_text(to_json(Freshness{})), R"({"fresh":false,"age_ms":null,"silent_publishers":[]})");
+  EXPECT_EQ(to_text(to_json(Freshness{})),
+            R"({"fresh":false,"age_ms":null,"silent_publishers":[],"holding_publishers":[]})");
 }
 
 TEST(PrometheusTest, CountersKeepAllTheirDigits) {

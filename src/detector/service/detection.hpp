@@ -1,0 +1,58 @@
+// The detector of a replica or an aggregator, with its rules and the calls that show its work.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+
+#include "detector/detect/detector.hpp"
+#include "detector/service/configuration.hpp"
+#include "detector/service/http.hpp"
+#include "detector/service/node_report.hpp"
+
+namespace tallycast::service {
+
+inline constexpr unsigned kDefaultTopCount = 20;
+inline constexpr unsigned kMaxTopCount = 100;
+
+/// Usable from any thread, but only one at a time may change the configuration.
+class Detection {
+ public:
+  /// The node that it runs in.
+  struct Host {
+    std::function<void(const std::function<void()>&)> exclusively;
+    std::function<Freshness()> freshness;
+    /// Whether clients may be answered.
+    std::function<bool()> serving;
+    /// Completes the options.
+    std::function<std::unique_ptr<detect::Detector>(detect::DetectorOptions)> make_detector;
+  };
+
+  Detection(Configuration first, Host host);
+
+  /// For the host's thread, or inside `exclusively`.
+  [[nodiscard]] detect::Detector& detector() const { return *detector_; }
+  /// Its `compiled` is empty, since the detector has those.
+  [[nodiscard]] std::shared_ptr<const Configuration> configuration() const;
+  /// Throws HttpError until the host is serving.
+  [[nodiscard]] std::shared_ptr<const ingest::PrefixTable> serving_table() const;
+
+  /// Throws Error if apply() could not take `next`.
+  void check(const Configuration& next) const;
+  void apply(Configuration next);
+
+  void add_to(NodeReport& report) const;
+  /// /v1/alerts and /v1/top.
+  void add_to(Routes& routes) const;
+
+ private:
+  [[nodiscard]] Response alerts(const Request& request) const;
+  [[nodiscard]] Response top(const Request& request) const;
+
+  Host host_;
+  std::unique_ptr<detect::Detector> detector_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<const Configuration> configuration_;
+};
+
+}  // namespace tallycast::service

@@ -1,0 +1,62 @@
+#include "detector/service/monitor.hpp"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include <iostream>
+#include <utility>
+
+namespace tallycast::service {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kStartingPace = 5ms;
+constexpr Duration kReadyPace = 100ms;
+constexpr Duration kStuck = 2s;
+
+}  // namespace
+
+void log(NodeName node, std::string_view text) {
+  std::cerr << fmt::format("{:%FT%TZ} {}: {}\n", fmt::gmtime(std::time(nullptr)), node.to_string(), text);
+}
+
+Monitor::Monitor(NodeName name, std::function<NodeReport()> report) : name_(name), report_(std::move(report)) {
+  sample();
+  thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+}
+
+std::shared_ptr<const NodeReport> Monitor::latest() const {
+  std::unique_lock lock(mutex_);
+  // After a pause of the whole process, a new report is about to come.
+  return changed_.wait_for(lock, 2 * kReadyPace, [this] { return Clock::now() - taken_ < kStuck; }) ? latest_ : nullptr;
+}
+
+bool Monitor::sample() {
+  auto report = std::make_shared<const NodeReport>(report_());
+  const NodeStatus& status = report->status;
+  if (std::exchange(ready_, status.ready) != status.ready) {
+    log(name_, ready_ ? "ready" : "not ready");
+  }
+  for (const std::string& problem : status.problems) {
+    if (!problems_.contains(problem)) {
+      log(name_, problem);
+    }
+  }
+  problems_ = {status.problems.begin(), status.problems.end()};
+  const std::scoped_lock lock(mutex_);
+  latest_ = std::move(report);
+  taken_ = Clock::now();
+  changed_.notify_all();
+  return ready_;
+}
+
+void Monitor::run(const std::stop_token& stop) {
+  while (!stop.stop_requested()) {
+    const Duration pace = sample() ? kReadyPace : kStartingPace;
+    std::unique_lock lock(mutex_);
+    changed_.wait_for(lock, stop, pace, [] { return false; });
+  }
+}
+
+}  // namespace tallycast::service

@@ -1,0 +1,45 @@
+// Takes a node's report at a steady pace, on a thread of its own.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <set>
+#include <string>
+#include <thread>
+
+#include "detector/service/http_client.hpp"
+#include "detector/service/node_report.hpp"
+
+namespace tallycast::service {
+
+/// Writes a line about the node to standard error.
+void log(NodeName node, std::string_view text);
+
+/// Logs when the node becomes ready, and each problem when it appears. Calls that need no token are answered from its
+/// latest report, so that however many there are, they never hold up the node's thread.
+class Monitor {
+ public:
+  Monitor(NodeName name, std::function<NodeReport()> report);
+
+  /// Null if the node's thread has been stuck for seconds.
+  [[nodiscard]] std::shared_ptr<const NodeReport> latest() const;
+
+ private:
+  /// Returns whether the node is ready.
+  bool sample();
+  void run(const std::stop_token& stop);
+
+  NodeName name_;
+  std::function<NodeReport()> report_;
+  bool ready_ = false;
+  std::set<std::string> problems_;
+  mutable std::mutex mutex_;
+  mutable std::condition_variable_any changed_;
+  std::shared_ptr<const NodeReport> latest_;
+  Time taken_;
+  std::jthread thread_;
+};
+
+}  // namespace tallycast::service

@@ -1,0 +1,25 @@
+// What a node reads only when it starts, so that a reload can tell when it is not enough.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "detector/service/http_client.hpp"
+#include "detector/service/settings.hpp"
+
+namespace tallycast::service {
+
+/// The parts of the cluster file that concern one node, the keys and the token. Comments and layout do not count.
+class StartFiles {
+ public:
+  StartFiles(const Settings& settings, NodeName node);
+
+  /// The names of the parts that differ.
+  [[nodiscard]] std::vector<std::string> differences(const StartFiles& other) const;
+
+ private:
+  std::map<std::string, std::string> parts_;
+};
+
+}  // namespace tallycast::service
