@@ -75,3 +75,17 @@ code is stricter in one place: a witness stops naming a publisher's old life as 
 the model waits until that is on disk. One rule in the code is assumed by the model and not tested by it: a witness
 takes snapshots only from witnesses. A replica drops bodies stream by stream, so two replicas' snapshots can each fold
 what the other lacks.
+
+## Rollups and reads
+
+`rollups.pml` lets either aggregator send at any moment, so it covers every takeover without modelling one. Healing a
+fork is liveness, but it has a form that a safety search can check: the next rollup of an aggregator that has heard of a
+replica's branch must apply there. That needs both halves of the rule. It starts from what all branches share, and
+waits until it covers them all.
+
+`reads.pml` refuted the obvious rule for changing aggregators, which is to take the answer with the later proof. An answer
+may hold more than its proof demands, so the new one must be proved after the last was *received*.
+
+Our first versions kept two messages in flight for each aggregator. Rollups then took 16 million states and 77 s, and
+reads did not finish in 100 s. Two rollups in all, and one delayed answer beside prompt ones, still break every variant
+that lacks a rule. Rollups now take 2.9 million states.
