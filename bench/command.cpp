@@ -25,11 +25,12 @@ void declare_options(CLI::App& app, Options& options) {
   app.add_option("--seconds", options.seconds, "In place of the scenario's");
   app.add_option("--leaves", options.leaves, "In place of the scenario's")->check(CLI::Range(kMaxLeaves));
   app.add_option("--aggregators", options.aggregators, "For each shard. With 0, every subscriber takes updates")
-      ->check(CLI::Range(kMostAggregators));
+      ->check(CLI::Range(kMaxAggregators));
   app.add_option("--switches", options.switches, "In place of the scenario's")
       ->check(CLI::Range(std::size_t{1}, kMaxSwitches));
   app.add_option("--shards", options.shards, "In place of the scenario's")
       ->check(CLI::Range(std::uint16_t{1}, kMostShards));
+  app.add_option("--rates-only", options.rates_only, "This many subscribers take rates, and keep no totals");
   app.add_option("--first-tier", options.first_tier, "The switches feed this many leaves, which feed the others")
       ->check(CLI::Range(kMaxLeaves));
   app.add_option("--set", options.settings, "NAME=VALUE, for a key of the cluster file's [tuning]")

@@ -58,8 +58,10 @@ double bytes_lost(const ClusterShape& cluster, std::map<Role, Sum>& roles, const
 void Judge::add_costs(Report& report) const {
   const ClusterShape& cluster = brief_.scenario.cluster;
   const double seconds = to_seconds(brief_.scenario.length);
-  const Subscription typical =
-      cluster.partial_subscribers < cluster.subscribers ? Subscription::kAll : Subscription::kHalf;
+  Subscription typical = Subscription::kRates;
+  for (std::uint16_t replica = 0; replica < cluster.replicas; ++replica) {
+    typical = std::max(typical, subscription_of(cluster, replica));
+  }
   Sum all;
   Sum subscribers;
   std::map<Role, Sum> roles;

@@ -3,6 +3,9 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <map>
+#include <numeric>
+#include <ranges>
 
 namespace tallycast::bench {
 namespace {
@@ -20,47 +23,34 @@ Positions furthest_positions(const Evidence& evidence) {
   return furthest;
 }
 
-/// The updates that share a feed make one cut. A cut is known to be complete once another follows it.
-void time_the_cuts(Coverage& coverage) {
+/// Up to the last update that left nothing behind, the generator says what the updates held.
+void include_updates(Coverage& coverage) {
   const LifeEvidence& life = *coverage.life;
-  coverage.saved.assign(life.feeds.size(), kNever);
-  std::uint32_t before = 0;
-  std::uint32_t current = 0;
-  Duration saved = kNever;
-  const auto close_cut = [&] {
-    for (; before < current; ++before) {
-      coverage.saved[before + 1] = saved;
-    }
-  };
-  for (const Published& update : life.updates) {
-    if (update.entries > 0) {
-      if (update.feed != current) {
-        close_cut();
-      }
-      current = update.feed;
-      saved = update.saved;
-    }
-    const auto cut = std::span(life.feeds).subspan(before + 1, update.entries > 0 ? current - before : 0);
-    const auto oldest = std::ranges::find(cut, true, &Feed::added);
-    coverage.due.push_back(oldest != cut.end() ? oldest->due : kNever);
+  std::size_t complete = coverage.updates;
+  while (complete > 0 && !life.updates[complete - 1].complete) {
+    --complete;
   }
-  if (life.drained) {
-    close_cut();
+  coverage.whole = complete > 0 ? life.updates[complete - 1].feed : 0;
+  const std::uint64_t unlisted = life.entries_before(life.updates.size()) - life.last_entries.size();
+  // Only a process that crashed has no such list, and that fails the run.
+  if (life.entries_before(complete) >= unlisted) {
+    coverage.beyond = std::span(life.last_entries)
+                          .first(life.entries_before(coverage.updates) - unlisted)
+                          .subspan(life.entries_before(complete) - unlisted);
   }
 }
 
-void include_updates(Coverage& coverage, std::size_t count) {
-  for (const Published& update : std::span(coverage.life->updates).first(count)) {
-    if (update.entries > 0) {
-      if (update.feed != coverage.partial) {
-        coverage.whole = std::exchange(coverage.partial, update.feed);
-        coverage.ranges.clear();
-      }
-      coverage.ranges.emplace_back(update.first, update.last);
-      coverage.entries += update.entries;
+void time_feeds(Coverage& coverage) {
+  const LifeEvidence& life = *coverage.life;
+  for (std::size_t i = 0; i < life.updates.size(); ++i) {
+    const Published& update = life.updates[i];
+    while (update.complete && coverage.steps.size() <= update.feed) {
+      coverage.steps.push_back({life.feeds[coverage.steps.size()].now, coverage.stamped[i], update.saved});
     }
   }
-  std::ranges::sort(coverage.ranges);
+  while (coverage.steps.size() < life.feeds.size()) {
+    coverage.steps.push_back({life.feeds[coverage.steps.size()].now, kNever, kNever});
+  }
 }
 
 std::size_t updates_that_count(const LifeEvidence& life, const Positions& furthest) {
@@ -73,11 +63,6 @@ std::size_t updates_that_count(const LifeEvidence& life, const Positions& furthe
 
 }  // namespace
 
-std::uint32_t Coverage::last_feed(Key key) const {
-  const auto range = std::ranges::lower_bound(ranges, key, {}, &std::pair<Key, Key>::second);
-  return range != ranges.end() && range->first <= key ? partial : whole;
-}
-
 Coverages::Coverages(const Scenario& scenario, const Evidence& evidence, const Timeline& timeline)
     : by_replica_(scenario.cluster.replicas) {
   const Positions furthest = furthest_positions(evidence);
@@ -88,15 +73,18 @@ Coverages::Coverages(const Scenario& scenario, const Evidence& evidence, const T
     }
     Coverage& coverage = by_replica_.at(life.node.id).emplace_back();
     coverage.life = &life;
-    time_the_cuts(coverage);
-    include_updates(coverage, updates_that_count(life, furthest));
+    coverage.updates = updates_that_count(life, furthest);
+    std::ranges::transform(life.updates, std::back_inserter(coverage.stamped), &Published::saved);
     if (life.died == kNever && !timeline.faulted_for_good(life.node) && !timeline.ends_in_outage()) {
-      coverage.whole = coverage.partial = static_cast<std::uint32_t>(life.feeds.size() - 1);
+      coverage.whole = static_cast<std::uint32_t>(life.feeds.size() - 1);
       if (!life.drained) {
         undrained.push_back(life.node.id);
       }
+    } else {
+      include_updates(coverage);
     }
   }
+  time_steps(evidence);
   if (!undrained.empty()) {
     problems_.push_back(fmt::format("{} replicas did not get all of their counts saved, such as replica {}",
                                     undrained.size(), undrained.front()));
@@ -108,6 +96,23 @@ Coverages::Coverages(const Scenario& scenario, const Evidence& evidence, const T
     if (found != lives.end() && number >= found->life->first_number + found->life->updates.size()) {
       problems_.push_back(fmt::format("update {} of replica {} was applied but never published", number, publisher));
     }
+  }
+}
+
+// Where nothing is lost or reordered, an update has been stamped once another node has applied it or a later one.
+void Coverages::time_steps(const Evidence& evidence) {
+  for (const LifeEvidence& life : evidence.lives) {
+    for (const auto& [update, applied] : life.samples) {
+      if (const auto [from, position] = find(update); from != nullptr && from->life != &life) {
+        std::vector<Coverage>& lives = by_replica_[update.publisher];
+        Duration& stamped = lives[from - lives.data()].stamped[position];
+        stamped = std::min(stamped, applied);
+      }
+    }
+  }
+  for (Coverage& coverage : std::views::join(by_replica_)) {
+    std::partial_sum(coverage.stamped.rbegin(), coverage.stamped.rend(), coverage.stamped.rbegin(), std::ranges::min);
+    time_feeds(coverage);
   }
 }
 

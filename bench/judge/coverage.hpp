@@ -2,12 +2,13 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
 
 #include "bench/judge/evidence.hpp"
+#include "bench/judge/read_bounds.hpp"
 #include "bench/judge/timeline.hpp"
 
 namespace tallycast::bench {
@@ -15,19 +16,16 @@ namespace tallycast::bench {
 /// One life of one publisher.
 struct Coverage {
   const LifeEvidence* life = nullptr;
-  /// Feeds up to `whole` count for every key, and those after it up to `partial` for the keys in `ranges`.
+  /// The totals must hold the generator's counts up to this feed, and `beyond`.
   std::uint32_t whole = 0;
-  std::uint32_t partial = 0;
-  std::vector<std::pair<Key, Key>> ranges;
-  /// For each feed, when the last of its counts was saved.
-  std::vector<Duration> saved;
-  /// For each update, when the oldest feed in it was due.
-  std::vector<Duration> due;
-  /// In the updates that count.
-  std::uint64_t entries = 0;
-
-  /// The last feed whose counts for this key belong in the totals.
-  [[nodiscard]] std::uint32_t last_feed(Key key) const;
+  /// Part of the later feeds' counts, as the last updates of a life that was cut short carried them.
+  std::span<const Entry> beyond;
+  /// For each feed, when the last of its counts took each step.
+  std::vector<StepTimes> steps;
+  /// For each update, a time by which it had been stamped.
+  std::vector<Duration> stamped;
+  /// How many of its updates the totals hold.
+  std::size_t updates = 0;
 };
 
 class Coverages {
@@ -43,6 +41,8 @@ class Coverages {
   [[nodiscard]] const std::vector<std::string>& problems() const { return problems_; }
 
  private:
+  void time_steps(const Evidence& evidence);
+
   std::vector<std::vector<Coverage>> by_replica_;
   std::vector<std::string> problems_;
 };

@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -18,7 +19,12 @@ inline constexpr Duration kNever = Duration::max();
 /// What the promise of freshness allows, whatever the nodes are set to.
 inline constexpr Duration kFreshnessBound = std::chrono::milliseconds(20);
 
-/// The keys that sampled reads ask for.
+/// How long before a fresh answer from an aggregator an update may have been stamped, and yet be missing from it.
+inline constexpr Duration kStampBoundWithSums = std::chrono::milliseconds(100);
+/// Work counts only if it is done this soon after the end of the traffic.
+inline constexpr Duration kLatestWork = std::chrono::seconds(1);
+
+/// The busy keys that half of the reads ask for.
 inline constexpr std::size_t kProbes = 8;
 using ProbeKeys = std::array<Key, kProbes>;
 
@@ -40,11 +46,12 @@ struct Feed {
 
 /// An update, at its publisher.
 struct Published {
-  /// The last feed that it holds counts from.
+  /// In this update and the life's earlier ones.
+  std::uint64_t entries_so_far = 0;
+  /// The last feed before it.
   std::uint32_t feed = 0;
-  std::uint32_t entries = 0;
-  Key first{};
-  Key last{};
+  /// With it, the life had published all that it had been fed.
+  bool complete = false;
   Duration saved = kNever;
 };
 
@@ -61,10 +68,16 @@ struct Read {
   Duration due{};
   Duration asked{};
   Duration answered{};
-  /// The total of the key that `probe` names. A subscriber that takes no probe key has kProbes there.
+  /// Empty at a subscriber that keeps no totals.
+  std::optional<Key> key;
   std::uint64_t bytes = 0;
-  std::uint8_t probe = kProbes;
   Answer answer = Answer::kSkipped;
+  /// The proven age, or kNever.
+  Duration age = kNever;
+  /// What the answer said of one publisher, drawn at random.
+  std::uint16_t publisher = 0;
+  bool named_silent = false;
+  bool named_holding = false;
 };
 
 struct Flag {
@@ -92,7 +105,7 @@ struct LifeSummary {
   Duration died = kNever;
   /// The generator had ended, and all that it added was saved.
   bool drained = false;
-  /// Updates with entries that it applied.
+  /// Updates with entries that it applied in time.
   std::uint64_t deliveries = 0;
   Duration last_change = Duration::min();
   Duration last_publish = Duration::min();
@@ -102,6 +115,8 @@ struct LifeSummary {
 struct LifeEvidence : LifeSummary {
   std::vector<Feed> feeds;
   std::vector<Published> updates;
+  /// The entries of its updates since the last complete one that was saved. Kept only if a fault may cut it short.
+  std::vector<Entry> last_entries;
   /// The times during which it had been given more counts than it had published.
   std::vector<Interval> holds;
   /// A random sample.
@@ -112,12 +127,18 @@ struct LifeEvidence : LifeSummary {
   std::vector<Flag> flags;
   /// Each time that it began to serve, after its start or a heal.
   std::vector<Duration> served;
-  /// Its vector at the end.
+  /// Its vector at the end, and just before work ceased to count.
   std::vector<UpdateId> positions;
+  std::vector<UpdateId> timely_positions;
   /// Counters within the measured time, and levels at its end.
   std::map<std::string, std::uint64_t> metrics;
   /// What the node said was wrong, one line each.
   std::string complaints;
+
+  /// How many entries its first `count` updates hold.
+  [[nodiscard]] std::uint64_t entries_before(std::size_t count) const {
+    return count > 0 ? updates[count - 1].entries_so_far : 0;
+  }
 };
 
 /// A time during which a node was under one fault or more.
@@ -125,6 +146,8 @@ struct Spell {
   NodeId node;
   Duration begin{};
   Duration healed = kNever;
+  /// It could send all the while.
+  bool only_deaf = false;
 };
 
 struct Evidence {

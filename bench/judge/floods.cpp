@@ -12,6 +12,8 @@ namespace {
 
 /// How long after an outage floods are still excused, and how long a subscriber must stay up to owe a flag.
 constexpr Duration kGrace = std::chrono::milliseconds(200);
+/// A flag that is later than this is a miss.
+constexpr Duration kLatestFlag = std::chrono::seconds(1);
 
 /// For each subscriber, when it first flagged each key.
 using FirstFlags = std::map<std::uint16_t, absl::flat_hash_map<Key, Duration>>;
@@ -29,10 +31,17 @@ FirstFlags first_flags(const Scenario& scenario, const Evidence& evidence) {
   return first;
 }
 
-bool excused(const Attack& attack, const Timeline& timeline) {
+/// How long after its last packet a flood can still rightly be flagged, if nothing is slow.
+Duration afterglow(const Scenario& scenario) {
+  return scenario.detect.window + (2 * (scenario.network.delay + scenario.network.jitter));
+}
+
+// A fault that strikes an ingress after a whole window of the flood has been sent excuses nothing.
+bool excused(const Attack& attack, const Scenario& scenario, const Timeline& timeline) {
+  const Duration sent_by = std::min(attack.end, attack.begin + scenario.detect.window + (3 * kTick));
   unsigned left = 0;
   for (std::uint16_t replica = 0; replica < attack.replicas; ++replica) {
-    if (attack.enters_by(replica) && !timeline.down({Role::kReplica, replica}, attack.begin, attack.end)) {
+    if (attack.enters_by(replica) && !timeline.muted({Role::kReplica, replica}, attack.begin, sent_by)) {
       ++left;
     }
   }
@@ -53,7 +62,7 @@ std::optional<Slowest> slowest_flag(const Attack& attack, const Scenario& scenar
   for (const auto& [replica, flags] : first) {
     const auto found = flags.find(attack.key);
     const Duration flagged = found != flags.end() ? found->second : kNever;
-    if (takes_key(scenario, replica, attack.key) && (!slowest || flagged > slowest->flagged) &&
+    if (detects_key(scenario, replica, attack.key) && (!slowest || flagged > slowest->flagged) &&
         !timeline.down({Role::kReplica, replica}, attack.begin, std::min(flagged, owed_by))) {
       slowest = {replica, flagged};
     }
@@ -64,11 +73,11 @@ std::optional<Slowest> slowest_flag(const Attack& attack, const Scenario& scenar
 /// One line for each hot key that some life did not flag, though the whole cluster was up for a while within it.
 std::vector<std::string> missed_hot_keys(const Scenario& scenario, const Evidence& evidence, const Timeline& timeline,
                                          const Truth& truth) {
-  const Duration needed = scenario.detect.window + kGrace + (2 * (scenario.network.delay + scenario.network.jitter));
+  const Duration needed = afterglow(scenario) + kGrace;
   std::vector<std::string> lines;
   for (const Key key : truth.hot) {
     const auto missed = std::ranges::find_if(evidence.lives, [&](const LifeEvidence& life) {
-      return life.node.role == Role::kReplica && takes_key(scenario, life.node.id, key) &&
+      return life.node.role == Role::kReplica && detects_key(scenario, life.node.id, key) &&
              std::ranges::find(life.flags, key, &Flag::key) == life.flags.end() &&
              timeline.calm(std::max(life.born, Duration{}), std::min(life.died, scenario.length), needed);
     });
@@ -79,21 +88,24 @@ std::vector<std::string> missed_hot_keys(const Scenario& scenario, const Evidenc
   return lines;
 }
 
-/// One line for each key that was flagged with no cause.
-std::vector<std::string> false_flags(const Brief& brief, const FirstFlags& first, const Truth& truth) {
+/// One line for each key that was flagged with no cause: never flooded enough, not yet, or no longer.
+std::vector<std::string> false_flags(const Brief& brief, const Evidence& evidence, const Truth& truth) {
   absl::flat_hash_map<Key, const Attack*> attacks;
   for (const Attack& attack : brief.attacks) {
     attacks[attack.key] = &attack;
   }
   absl::flat_hash_set<Key> reported;
   std::vector<std::string> lines;
-  for (const auto& [replica, flags] : first) {
-    for (const auto& [key, at] : flags) {
+  for (const LifeEvidence& life : evidence.lives) {
+    absl::flat_hash_set<Key> flagged;
+    for (const auto& [key, at] : life.flags) {
       const Attack* attack = attacks[key];
-      const bool has_cause = truth.warm.contains(key) || (attack != nullptr && !attack->must_not_be_flagged() &&
-                                                          at + brief.clock_error >= attack->begin);
+      const Duration allowed = afterglow(brief.scenario) + (flagged.insert(key).second ? kLatestFlag : kGrace);
+      const bool has_cause =
+          truth.warm.contains(key) || (attack != nullptr && !attack->must_not_be_flagged() &&
+                                       at + brief.clock_error >= attack->begin && at <= attack->end + allowed);
       if (!has_cause && reported.insert(key).second) {
-        lines.push_back(fmt::format("key {} at replica {} at {:.4f} s", raw(key), replica, to_seconds(at)));
+        lines.push_back(fmt::format("key {} at {} at {:.4f} s", raw(key), name_of(life.node), to_seconds(at)));
         if (attack != nullptr) {
           lines.back() += fmt::format(", with a strength of {:.2f} from {:.4f} to {:.4f} s", attack->strength,
                                       to_seconds(attack->begin), to_seconds(attack->end));
@@ -117,15 +129,17 @@ void Judge::judge_floods(Report& report) const {
     if (!attack.must_be_flagged() || truth_.warm.contains(attack.key)) {
       continue;
     }
-    const auto slowest = excused(attack, timeline_) ? std::nullopt : slowest_flag(attack, scenario, first, timeline_);
+    const auto slowest =
+        excused(attack, scenario, timeline_) ? std::nullopt : slowest_flag(attack, scenario, first, timeline_);
     if (!slowest) {
       ++excuses;
       continue;
     }
     const std::string what =
         fmt::format("key {} from {:.4f} s, at replica {}", raw(attack.key), to_seconds(attack.begin), slowest->replica);
-    if (slowest->flagged == kNever) {
-      missed.push_back(what);
+    if (slowest->flagged > attack.begin + afterglow(scenario) + kLatestFlag) {
+      missed.push_back(
+          slowest->flagged == kNever ? what : fmt::format("{}, until {:.4f} s", what, to_seconds(slowest->flagged)));
     } else {
       times.push_back(to_ms(slowest->flagged - attack.begin));
       by_time.emplace(times.back(), fmt::format("{:.1f} ms for {}", times.back(), what));
@@ -139,7 +153,7 @@ void Judge::judge_floods(Report& report) const {
   report.set("flag_worst_ms", percentile(times, 1));
 
   std::ranges::move(missed_hot_keys(scenario, evidence_, timeline_, truth_), std::back_inserter(missed));
-  const std::vector<std::string> wrongly = false_flags(brief_, first, truth_);
+  const std::vector<std::string> wrongly = false_flags(brief_, evidence_, truth_);
   report.count("missed_floods", missed.size());
   report.count("false_flags", wrongly.size());
   report.explain("missed", missed);

@@ -5,43 +5,6 @@
 #include <algorithm>
 
 namespace tallycast::bench {
-namespace {
-
-/// Times, each with the moment of the run that it began at.
-class Latencies {
- public:
-  void add(Duration begin, Duration end) {
-    begins_.push_back(begin);
-    ms_.push_back(to_ms(end - begin));
-  }
-
-  /// Sets the figure `name`_p99_ms, and says when the slowest hundredth began.
-  void report_tail(std::string_view name, Report& report) const {
-    const std::optional<double> p99 = at(0.99);
-    report.set(fmt::format("{}_p99_ms", name), p99);
-    std::vector<Duration> slow;
-    for (std::size_t i = 0; i < ms_.size(); ++i) {
-      if (ms_[i] >= *p99) {
-        slow.push_back(begins_[i]);
-      }
-    }
-    if (p99) {
-      report.details.push_back(fmt::format("{} ms: p90 {:.2f}, p99.9 {:.2f}, worst {:.2f}. Slowest 1%: {}", name,
-                                           *at(0.9), *at(0.999), *at(1), when(slow)));
-    }
-  }
-
-  [[nodiscard]] std::optional<double> at(double share) const {
-    std::vector<double> values = ms_;
-    return percentile(values, share);
-  }
-
- private:
-  std::vector<Duration> begins_;
-  std::vector<double> ms_;
-};
-
-}  // namespace
 
 Judge::Judge(const Brief& brief, const Evidence& evidence)
     : brief_(brief),
@@ -54,10 +17,12 @@ Report Judge::report(std::span<const Comparison> comparisons) const {
   Report report;
   report.problems = evidence_.problems;
   report.problems.insert(report.problems.end(), coverages_.problems().begin(), coverages_.problems().end());
+  report.problems.insert(report.problems.end(), truth_.problems.begin(), truth_.problems.end());
   judge_totals(comparisons, report);
   judge_reads(report);
   judge_floods(report);
   time_updates(report);
+  count_work(report);
   time_recovery(report);
   time_drains(report);
   add_costs(report);
@@ -98,46 +63,6 @@ void Judge::judge_totals(std::span<const Comparison> comparisons, Report& report
     report.problems.push_back(
         fmt::format("the cluster had not come to rest when the run was stopped: {} totals were still short", pending));
   }
-}
-
-void Judge::time_updates(Report& report) const {
-  Latencies apply;
-  Latencies ack;
-  Latencies tick;
-  std::uint64_t entries = 0;
-  std::uint64_t deliveries = 0;
-  for (const LifeEvidence& life : evidence_.lives) {
-    deliveries += life.deliveries;
-    for (const Applied& sample : life.samples) {
-      const auto [from, position] = coverages_.find(sample.update);
-      const Duration due = from != nullptr ? from->due[position] : kNever;
-      if (from != nullptr && due != kNever && !timeline_.down(life.node, due, sample.at) &&
-          !timeline_.down(from->life->node, due, sample.at)) {
-        apply.add(due, sample.at);
-      }
-    }
-  }
-  for (const std::vector<Coverage>& lives : coverages_.all()) {
-    for (const Coverage& coverage : lives) {
-      entries += coverage.entries;
-      for (std::size_t i = 1; i < coverage.saved.size(); ++i) {
-        const Feed& feed = coverage.life->feeds[i];
-        if (feed.added && coverage.saved[i] != kNever &&
-            !timeline_.down(coverage.life->node, feed.due, coverage.saved[i])) {
-          ack.add(feed.due, coverage.saved[i]);
-          tick.add(feed.due, feed.now);
-        }
-      }
-    }
-  }
-  report.set("apply_p50_ms", apply.at(0.5));
-  report.set("ack_p50_ms", ack.at(0.5));
-  apply.report_tail("apply", report);
-  ack.report_tail("ack", report);
-  tick.report_tail("tick_late", report);
-  const double seconds = to_seconds(brief_.scenario.length);
-  report.set("entries_per_s", static_cast<double>(entries) / seconds);
-  report.set("deliveries_per_s", static_cast<double>(deliveries) / seconds);
 }
 
 // The final totals are checked to be identical, so they were from the last time that any of them changed.

@@ -28,6 +28,7 @@ class Judge {
   void judge_reads(Report& report) const;
   void judge_floods(Report& report) const;
   void time_updates(Report& report) const;
+  void count_work(Report& report) const;
   void time_recovery(Report& report) const;
   void time_drains(Report& report) const;
   void add_costs(Report& report) const;

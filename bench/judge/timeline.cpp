@@ -20,11 +20,14 @@ Timeline::Timeline(const ClusterShape& cluster, const Evidence& evidence) {
   std::vector<Spell> spells = evidence.spells;
   std::ranges::sort(spells, {}, [](const Spell& spell) { return std::pair(spell.node, spell.begin); });
   for (std::size_t i = 0; i < spells.size(); ++i) {
-    const auto& [node, begin, healed] = spells[i];
+    const auto& [node, begin, healed, only_deaf] = spells[i];
     const auto first = served[node].lower_bound(healed);
     const Duration next = i + 1 < spells.size() && spells[i + 1].node == node ? spells[i + 1].begin : kNever;
     const Duration up = std::min(next, first != served[node].end() ? *first : kNever);
     down_[node].push_back({begin, up});
+    if (!only_deaf) {
+      muted_[node].push_back({begin, up});
+    }
     all_down_.push_back({begin, up});
     last_healed_[node] = healed;
     if (healed != kNever) {
@@ -34,6 +37,9 @@ Timeline::Timeline(const ClusterShape& cluster, const Evidence& evidence) {
   std::ranges::sort(all_down_, {}, &Interval::begin);
   add_outages(Role::kSwitch, cluster.switches);
   add_outages(Role::kWitness, kWitnesses - 1);
+  if (cluster.takes_sums()) {
+    add_outages(Role::kAggregator, cluster.aggregators.value_or(0));
+  }
 }
 
 // A witness cannot recover while another is gone, so one that is gone for good can make an outage last too.
@@ -62,6 +68,11 @@ void Timeline::add_outages(Role role, std::size_t too_many) {
 bool Timeline::down(NodeId node, Duration begin, Duration end) const {
   const auto found = down_.find(node);
   return found != down_.end() && overlaps(found->second, begin, end);
+}
+
+bool Timeline::muted(NodeId node, Duration begin, Duration end) const {
+  const auto found = muted_.find(node);
+  return found != muted_.end() && overlaps(found->second, begin, end);
 }
 
 bool Timeline::faulted_for_good(NodeId node) const {

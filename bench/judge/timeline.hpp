@@ -21,11 +21,13 @@ class Timeline {
 
   /// Whether the node was faulted or catching up at any time from `begin` to `end`.
   [[nodiscard]] bool down(NodeId node, Duration begin, Duration end) const;
+  /// The same, for faults that keep a node from sending.
+  [[nodiscard]] bool muted(NodeId node, Duration begin, Duration end) const;
   [[nodiscard]] bool faulted_for_good(NodeId node) const;
-  /// Whether there was at any time no working switch, or no two witnesses.
+  /// Whether there was at any time no working switch, no two witnesses, or no aggregator where sums are taken.
   [[nodiscard]] bool outage(Duration begin, Duration end) const;
   [[nodiscard]] const std::vector<Interval>& outages() const { return outages_; }
-  /// Whether faults that never end left no switch, or no two witnesses that can work.
+  /// Whether faults that never end made an outage last to the end.
   [[nodiscard]] bool ends_in_outage() const { return ends_in_outage_; }
   /// Whether every node was up for some `length` on end between `begin` and `end`.
   [[nodiscard]] bool calm(Duration begin, Duration end, Duration length) const;
@@ -35,6 +37,7 @@ class Timeline {
   void add_outages(Role role, std::size_t too_many);
 
   std::map<NodeId, std::vector<Interval>> down_;
+  std::map<NodeId, std::vector<Interval>> muted_;
   std::map<NodeId, Duration> last_healed_;
   std::vector<Interval> all_down_;
   std::vector<Interval> outages_;

@@ -3,9 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
-#include <atomic>
 #include <deque>
-#include <numeric>
+#include <ranges>
 
 #include "bench/workload/parallel.hpp"
 
@@ -16,7 +15,6 @@ constexpr double kWarm = 0.1;
 constexpr double kHot = 2;
 /// For all threads' own copies of the totals.
 constexpr std::size_t kScratchBytes = std::size_t{2} << 30U;
-constexpr std::int64_t kMostSteps = 1'000'000;
 
 using BytesByKey = absl::flat_hash_map<Key, std::uint64_t>;
 
@@ -29,7 +27,7 @@ double threshold_bytes(const Scenario& scenario) {
   return gbps_to_bytes_per_s(scenario.detect.threshold_gbps) * to_seconds(kTick) * window_ticks(scenario);
 }
 
-/// The keys whose rate matters: probes, victims, flagged keys, and those hot in the first window.
+/// The keys whose rate matters: victims, flagged keys, and those hot in the first window.
 std::vector<bool> keys_to_follow(const Brief& brief, const Evidence& evidence) {
   const Scenario& scenario = brief.scenario;
   std::vector<bool> follow(scenario.cluster.prefixes);
@@ -45,7 +43,6 @@ std::vector<bool> keys_to_follow(const Brief& brief, const Evidence& evidence) {
   for (const auto& [key, sum] : bytes) {
     follow[raw(key)] = static_cast<double>(sum) > kHot * threshold_bytes(scenario);
   }
-  std::ranges::for_each(brief.probes, [&](Key key) { follow.at(raw(key)) = true; });
   std::ranges::for_each(brief.attacks, [&](const Attack& attack) { follow.at(raw(attack.key)) = true; });
   for (const LifeEvidence& life : evidence.lives) {
     std::ranges::for_each(life.flags, [&](const Flag& flag) { follow.at(raw(flag.key)) = true; });
@@ -95,26 +92,16 @@ class Replay {
     const std::span<const Entry> entries = traffic_.draw(replica, tick);
     const auto [coverage, feed] = feed_of(replica, tick);
     const bool fed = own_tick && coverage != nullptr;
-    for (const Entry& entry : entries) {
-      if (fed && (feed <= coverage->whole || feed <= coverage->last_feed(entry.key))) {
-        totals[raw(entry.key)] += entry.counts;
-      }
+    for (const Entry& entry : fed&& feed <= coverage->whole ? entries : std::span<const Entry>()) {
+      totals[raw(entry.key)] += entry.counts;
     }
     for (const Entry& entry : entries) {
+      if (fed && truth_->reads.was_read(entry.key)) {
+        truth_->reads.add(entry.key, entry.counts.bytes, coverage->steps[feed]);
+      }
       if ((*follow_)[raw(entry.key)]) {
         recent_.back()[entry.key] += entry.counts.bytes;
         in_window_[entry.key] += entry.counts.bytes;
-        note_saved(entry, fed ? coverage->saved[feed] : kNever);
-      }
-    }
-  }
-
-  void note_saved(const Entry& entry, Duration saved) {
-    const auto step = static_cast<std::size_t>(std::max(saved, Duration{}) / truth_->step) + 1;
-    for (std::size_t probe = 0; probe < kProbes; ++probe) {
-      std::vector<std::uint64_t>& steps = truth_->saved_bytes.at(probe);
-      if (brief_->probes.at(probe) == entry.key && step < steps.size()) {
-        std::atomic_ref(steps[step]).fetch_add(entry.counts.bytes, std::memory_order_relaxed);
       }
     }
   }
@@ -146,18 +133,45 @@ class Replay {
   BytesByKey in_window_;
 };
 
-void add_floods(const Brief& brief, const Coverages& coverages, std::vector<Counts>& totals) {
+void add_floods(const Brief& brief, const Coverage& coverage, Truth& truth) {
+  const std::vector<Feed>& feeds = coverage.life->feeds;
   for (const Attack& attack : brief.attacks) {
-    for (std::uint16_t replica = 0; replica < brief.scenario.cluster.replicas; ++replica) {
-      if (!attack.enters_by(replica)) {
-        continue;
-      }
-      for (const Coverage& coverage : coverages.of(replica)) {
-        const std::vector<Feed>& feeds = coverage.life->feeds;
-        totals[raw(attack.key)] += attack.between(feeds.front().now, feeds[coverage.last_feed(attack.key)].now);
+    if (!attack.enters_by(coverage.life->node.id)) {
+      continue;
+    }
+    truth.totals[raw(attack.key)] += attack.between(feeds.front().now, feeds[coverage.whole].now);
+    if (truth.reads.was_read(attack.key)) {
+      for (auto feed = std::ranges::upper_bound(feeds.begin() + 1, feeds.end(), attack.begin, {}, &Feed::now);
+           feed != feeds.end() && feed[-1].now < attack.end; ++feed) {
+        truth.reads.add(attack.key, attack.between(feed[-1].now, feed->now).bytes,
+                        coverage.steps[feed - feeds.begin()]);
       }
     }
   }
+}
+
+/// Only the publisher knows which part of its last feeds it sent, but that part cannot exceed what it was given.
+bool was_given_the_rest(const Brief& brief, const Coverage& coverage, Traffic& traffic) {
+  const LifeEvidence& life = *coverage.life;
+  const Feed& from = life.feeds[coverage.whole];
+  const Feed& to = life.feeds[life.updates[coverage.updates - 1].feed];
+  absl::flat_hash_map<Key, Counts> unexplained;
+  for (const Entry& entry : coverage.beyond) {
+    unexplained[entry.key] += entry.counts;
+  }
+  const auto explain = [&](const Entry& given) {
+    if (const auto found = unexplained.find(given.key); found != unexplained.end()) {
+      found->second.bytes -= std::min(found->second.bytes, given.counts.bytes);
+      found->second.packets -= std::min(found->second.packets, given.counts.packets);
+    }
+  };
+  for (std::uint32_t tick = from.ticks; tick < to.ticks; ++tick) {
+    std::ranges::for_each(traffic.draw(life.node.id, tick), explain);
+  }
+  for (const Attack& attack : brief.attacks) {
+    explain({attack.key, attack.enters_by(life.node.id) ? attack.between(from.now, to.now) : Counts{}});
+  }
+  return std::ranges::all_of(unexplained, [](const auto& it) { return it.second == Counts{}; });
 }
 
 void merge(const std::vector<Replay>& parts, std::uint32_t windows, Truth& truth) {
@@ -175,17 +189,9 @@ void merge(const std::vector<Replay>& parts, std::uint32_t windows, Truth& truth
     }
   }
   std::ranges::sort(truth.hot);
-  for (std::vector<std::uint64_t>& steps : truth.saved_bytes) {
-    std::partial_sum(steps.begin(), steps.end(), steps.begin());
-  }
 }
 
 }  // namespace
-
-std::uint64_t Truth::saved_by(std::size_t probe, Duration time) const {
-  const std::vector<std::uint64_t>& steps = saved_bytes.at(probe);
-  return steps[std::min(static_cast<std::size_t>(std::max(time, Duration{}) / step), steps.size() - 1)];
-}
 
 ProbeKeys choose_probes(const Scenario& scenario, const Traffic& traffic) {
   constexpr std::uint32_t kShared = 2;
@@ -201,11 +207,7 @@ ProbeKeys choose_probes(const Scenario& scenario, const Traffic& traffic) {
 
 Truth find_truth(const Brief& brief, const Evidence& evidence, const Coverages& coverages) {
   const Scenario& scenario = brief.scenario;
-  Truth truth;
-  truth.totals.resize(scenario.cluster.prefixes);
-  truth.step = std::max<Duration>(std::chrono::microseconds(100), scenario.length / kMostSteps);
-  truth.saved_bytes.fill(std::vector<std::uint64_t>((scenario.length / truth.step) + 1));
-
+  Truth truth{.totals = std::vector<Counts>(scenario.cluster.prefixes), .reads = ReadBounds(brief, evidence)};
   const std::vector<bool> follow = keys_to_follow(brief, evidence);
   const std::size_t ticks = scenario.ticks();
   const std::size_t threads = std::min({usable_cores(), ticks, kScratchBytes / sizeof(Counts) / truth.totals.size()});
@@ -213,7 +215,17 @@ Truth find_truth(const Brief& brief, const Evidence& evidence, const Coverages& 
   in_parallel(threads, threads,
               [&](std::size_t part) { parts[part].run(ticks * part / threads, ticks * (part + 1) / threads); });
   merge(parts, scenario.ticks() - window_ticks(scenario) + 1, truth);
-  add_floods(brief, coverages, truth.totals);
+  Traffic traffic(scenario);
+  for (const Coverage& coverage : std::views::join(coverages.all())) {
+    add_floods(brief, coverage, truth);
+    if (!coverage.beyond.empty() && !was_given_the_rest(brief, coverage, traffic)) {
+      truth.problems.push_back(name_of(coverage.life->node) + " published counts that it was never given");
+    }
+    for (const Entry& entry : coverage.beyond) {
+      truth.totals.at(raw(entry.key)) += entry.counts;
+    }
+  }
+  truth.reads.finish();
   return truth;
 }
 

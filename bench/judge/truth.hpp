@@ -3,8 +3,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include <array>
-#include <cstdint>
+#include <string>
 #include <vector>
 
 #include "bench/judge/coverage.hpp"
@@ -18,12 +17,8 @@ struct Truth {
   absl::flat_hash_set<Key> warm;
   /// The keys whose ordinary traffic stayed above twice the threshold.
   std::vector<Key> hot;
-  /// For each probe key, the bytes saved by each multiple of `step`.
-  std::array<std::vector<std::uint64_t>, kProbes> saved_bytes;
-  Duration step{};
-
-  /// Never more than was really saved by then.
-  [[nodiscard]] std::uint64_t saved_by(std::size_t probe, Duration time) const;
+  ReadBounds reads;
+  std::vector<std::string> problems;
 };
 
 /// The two busiest keys of the whole network, and the busiest of six replicas' own, which others seldom touch.

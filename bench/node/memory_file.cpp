@@ -51,6 +51,10 @@ void MemoryFile::read_bytes(std::uint64_t offset, std::span<std::byte> bytes) co
   }
 }
 
+void MemoryFile::discard_before(std::uint64_t offset) const {
+  ::fallocate(descriptor_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(offset));
+}
+
 void* MemoryFile::map(std::size_t size) {
   void* address = ::ftruncate(descriptor_, static_cast<off_t>(size)) == 0
                       ? ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_NORESERVE, descriptor_, 0)

@@ -36,6 +36,9 @@ class MemoryFile {
     read_bytes(offset, std::as_writable_bytes(items));
   }
 
+  /// Gives back the memory of all that lies before `offset`.
+  void discard_before(std::uint64_t offset) const;
+
   /// Sets the size and maps it all, once. Pages take memory only when they are touched.
   void* map(std::size_t size);
 

@@ -20,6 +20,7 @@ using std::chrono::milliseconds;
 
 /// A killed process loses at most this much of its counters.
 constexpr Duration kMeterInterval = milliseconds(500);
+constexpr Duration kVectorMargin = milliseconds(50);
 constexpr Duration kServingInterval = milliseconds(4);
 
 Usage usage_so_far(Duration now) {
@@ -77,8 +78,8 @@ class Meter {
                                                     : fmt::format("[{:.1f} s] {} ", to_seconds(now), problem));
       }
     }
-    if (status.failed && record_->problem.items().empty()) {
-      record_->problem.append("stopped for good");
+    if (status.failed) {
+      record_->complain("stopped for good");
     }
   }
 
@@ -104,15 +105,15 @@ class Attendant {
   Attendant(const Scenario& scenario, const Cluster& cluster, Record& record) : record_(record), meter_(record) {
     const NodeId node = record.orders.node;
     const std::uint64_t item = (std::uint64_t{raw(node.role)} << 16U) | node.id;
-    const Impairment impairment = impairment_of(scenario, node);
     if (node.role == Role::kReplica) {
-      harness_.emplace(scenario, cluster, impairment, record);
+      harness_.emplace(scenario, cluster, record);
     } else {
-      other_.emplace(cluster, node.role, node.id, impairment);
+      other_.emplace(cluster, node.role, node.id, impairment_of(scenario, node));
     }
     // All subscribers together read about 8,500 times a second at most, and out of step with the ticks.
     read_interval_ = std::max(microseconds(20'370), microseconds(117) * scenario.cluster.subscribers + microseconds(7));
-    if (harness_ && harness_->subscribes()) {
+    if (harness_ && harness_->reader() != nullptr) {
+      next_vector_ = scenario.length;
       const double phase = Random(scenario.seed, Purpose::kReads, item).share();
       next_read_ = std::chrono::duration_cast<Duration>(read_interval_ * phase);
       next_read_ += read_interval_ * (std::max(record.now(), Duration{}) / read_interval_);
@@ -123,19 +124,24 @@ class Attendant {
   Duration attend() {
     follow_orders();
     const bool serving = check_serving();
-    while (next_read_ <= record_.now()) {
-      harness_->read(next_read_);
+    if (next_vector_ <= record_.now()) {
+      note_timely_vector();
+    }
+    // One at a time, so that reads which wait cannot keep orders from being followed.
+    if (next_read_ <= record_.now()) {
+      harness_->reader()->read(next_read_);
       next_read_ = next_read_ + read_interval_ < record_.orders.length ? next_read_ + read_interval_ : kNever;
     }
     if (meter_.due() <= record_.now()) {
       meter_.measure(node(), record_.now());
     }
     const Duration now = record_.now();
-    return std::min({next_read_, meter_.due(), now + (serving ? kMeterInterval : kServingInterval)}) - now;
+    return std::min({next_read_, next_vector_, meter_.due(), now + (serving ? kMeterInterval : kServingInterval)}) -
+           now;
   }
 
  private:
-  Node& node() { return harness_ ? harness_->node() : *other_; }
+  Node& node() { return harness_ ? harness_->replica() : *other_; }
 
   void follow_orders() {
     if (const std::pair<bool, bool> cut(record_.orders.deaf, record_.orders.mute); std::exchange(cut_, cut) != cut) {
@@ -143,12 +149,23 @@ class Attendant {
     }
     if (const Task task = record_.orders.task; task != record_.done) {
       if (task == Task::kGivePositions) {
-        harness_->give_positions();
+        std::ranges::for_each(harness_->replica().positions(), [&](const Position& it) { record_.positions.push(it); });
       } else {
-        harness_->compare_totals();
+        harness_->reader()->compare_totals();
       }
       record_.done = task;
     }
+  }
+
+  /// Takes the vector at the end of the traffic, and again just before work ceases to count.
+  void note_timely_vector() {
+    const Duration limit = record_.orders.length + kLatestWork;
+    const std::vector<Position> positions = harness_->replica().positions();
+    if (record_.now() <= limit) {
+      record_.timely_positions.clear();
+      std::ranges::for_each(positions, [&](const Position& it) { record_.timely_positions.push(it); });
+    }
+    next_vector_ = next_vector_ < limit - kVectorMargin ? limit - kVectorMargin : kNever;
   }
 
   bool check_serving() {
@@ -174,7 +191,7 @@ class Attendant {
 
   Record& record_;
   Meter meter_;
-  std::optional<Harness> harness_;
+  std::optional<ReplicaHarness> harness_;
   std::optional<Node> other_;
   std::pair<bool, bool> cut_;
   std::optional<Duration> served_after_;
@@ -182,6 +199,7 @@ class Attendant {
   Time explain_at_;
   Duration read_interval_{};
   Duration next_read_ = kNever;
+  Duration next_vector_ = kNever;
 };
 
 }  // namespace
@@ -197,11 +215,12 @@ void run_node(const std::filesystem::path& folder, const std::string& record_pat
   ::prctl(PR_SET_NAME, name_of(record.orders.node).c_str());
   // Without the privilege, a switch cannot rise above the hundreds of replicas on its machine. So they step down.
   if (const Role role = record.orders.node.role; ::geteuid() != 0 && role >= Role::kWitness) {
-    ::setpriority(PRIO_PROCESS, 0, role == Role::kWitness ? 9 : 15);
+    ::setpriority(PRIO_PROCESS, 0, role == Role::kReplica ? 15 : 9);
   }
   Scenario scenario = load_scenario(folder / kScenarioFile);
   scenario.seed = record.orders.seed;
   scenario.length = record.orders.length;
+  scenario.cluster = record.orders.cluster;
   Attendant attendant(scenario, load_cluster(folder / kClusterFile), record);
   while (true) {
     const timespec wait{0, std::max(attendant.attend(), Duration{}).count()};

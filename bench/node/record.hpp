@@ -60,9 +60,12 @@ struct Orders {
   NodeId node;
   std::uint64_t seed;
   Duration length;
+  ClusterShape cluster;
   ProbeKeys probes;
   Text tape_path;
   Text truth_path;
+  /// Where a replica lists the entries that it publishes. Empty if no fault can cut this life short.
+  Text journal_path;
   /// Until the run has a start, this lies far ahead.
   std::atomic<Time> start;
   /// The start on each replica's own clock.
@@ -88,6 +91,8 @@ struct Record {
   std::atomic<std::uint64_t> deliveries;
   std::atomic<Duration> last_change;
   std::atomic<Duration> last_publish;
+  /// By the last fresh answer, every update that was saved before this time had to be applied.
+  std::atomic<Duration> vouched_until;
   std::atomic<Task> done;
   Comparison comparison;
   Usage usage;
@@ -100,6 +105,7 @@ struct Record {
   Log<Duration, 1U << 18U> served;
   Log<Interval, 1U << 22U> holds;
   Log<UpdateId, 1U << 20U> positions;
+  Log<UpdateId, 1U << 20U> timely_positions;
   Log<Flag, 1U << 22U> flags;
   Log<Read, 1U << 23U> reads;
   Log<Applied, 1U << 20U> samples;
@@ -109,6 +115,13 @@ struct Record {
 
   [[nodiscard]] Duration since_start(Time time) const { return time - orders.start.load(std::memory_order_relaxed); }
   [[nodiscard]] Duration now() const { return since_start(Clock::now()); }
+
+  /// Only the first problem is kept.
+  void complain(std::string_view text) {
+    if (problem.items().empty()) {
+      problem.append(text);
+    }
+  }
 
   static Record& in(MemoryFile& file) { return *static_cast<Record*>(file.map(sizeof(Record))); }
 };

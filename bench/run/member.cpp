@@ -36,6 +36,7 @@ bool copy_record(Record& record, LifeEvidence& life) {
   copy(record.flags, life.flags);
   copy(record.served, life.served);
   copy(record.positions, life.positions);
+  copy(record.timely_positions, life.timely_positions);
   life.life = record.life;
   life.first_number = record.first_number;
   life.deliveries = record.deliveries;
@@ -51,6 +52,15 @@ bool copy_record(Record& record, LifeEvidence& life) {
   return whole;
 }
 
+void copy_journal(const MemoryFile& journal, LifeEvidence& life) {
+  std::size_t settled = life.updates.size();
+  while (settled > 0 && (!life.updates[settled - 1].complete || life.updates[settled - 1].saved == kNever)) {
+    --settled;
+  }
+  life.last_entries.resize(life.entries_before(life.updates.size()) - life.entries_before(settled));
+  journal.read(life.entries_before(settled) * sizeof(Entry), std::span(life.last_entries));
+}
+
 }  // namespace
 
 Member::Member(NodeId node, Stage& stage) : node_(node), stage_(&stage), folder_(stage.folder / folder_name(node)) {}
@@ -64,6 +74,13 @@ bool Member::subscribes() const {
 
 std::filesystem::path Member::log_path() const { return stage_->folder / (folder_name(node_) + ".log"); }
 
+bool Member::may_be_cut_short() const {
+  return node_.role == Role::kReplica && std::ranges::any_of(stage_->brief->faults, [&](const Fault& fault) {
+           const bool strikes_it = std::ranges::find(fault.nodes, node_) != fault.nodes.end();
+           return (fault.harm == Harm::kKill && strikes_it && fault.end.value_or(kNever) > stage_->now()) || !fault.end;
+         });
+}
+
 void Member::start() {
   folder_.wait();
   life_ = std::make_unique<Process>();
@@ -72,9 +89,13 @@ void Member::start() {
   orders.node = node_;
   orders.seed = stage_->brief->scenario.seed;
   orders.length = stage_->brief->scenario.length;
+  orders.cluster = stage_->brief->scenario.cluster;
   orders.probes = stage_->brief->probes;
   orders.tape_path.append(tape_.path());
   orders.truth_path.append(stage_->truth.path());
+  if (may_be_cut_short()) {
+    orders.journal_path.append(life_->journal.emplace().path());
+  }
   give_orders();
   // This name finds the running program even if its file has been replaced since.
   life_->child.emplace(std::vector<std::string>{"/proc/self/exe", "bench", std::string(kNodeArgument), stage_->folder,
@@ -112,8 +133,9 @@ void Member::ask(Task task) {
 void Member::strike(Harm harm) {
   if (!faulted()) {
     spell_ = stage_->evidence.spells.size();
-    stage_->evidence.spells.push_back({node_, stage_->now()});
+    stage_->evidence.spells.push_back({.node = node_, .begin = stage_->now(), .only_deaf = true});
   }
+  stage_->evidence.spells[spell_].only_deaf &= harm == Harm::kDeafen;
   ++harms_.at(raw(harm));
   if (!life_) {
     return;
@@ -202,6 +224,9 @@ void Member::testify() {
   life.died = life_->died;
   if (!copy_record(record(), life)) {
     evidence.problems.push_back(fmt::format("{} had more to record than fits; shorten the run", name_of(node_)));
+  }
+  if (life_->journal) {
+    copy_journal(*life_->journal, life);
   }
   if (const std::string problem = record().problem.str(); !problem.empty()) {
     evidence.problems.push_back(fmt::format("{} {}", name_of(node_), problem));

@@ -70,6 +70,7 @@ class Member {
   struct Process {
     MemoryFile file;
     Record* record = &Record::in(file);
+    std::optional<MemoryFile> journal;
     std::optional<process::Child> child;
     Duration born{};
     Duration died = kNever;
@@ -78,6 +79,8 @@ class Member {
   [[nodiscard]] bool under(Harm harm) const { return harms_.at(raw(harm)) > 0; }
   [[nodiscard]] bool faulted() const { return harms_ != decltype(harms_){}; }
   [[nodiscard]] std::filesystem::path log_path() const;
+  /// Whether it is a replica that a fault will kill, or may keep from ever saving all its counts.
+  [[nodiscard]] bool may_be_cut_short() const;
   void note_crash();
 
   NodeId node_;

@@ -21,6 +21,7 @@ struct Options {
   std::optional<std::uint16_t> aggregators;
   std::optional<std::uint16_t> switches;
   std::optional<std::uint16_t> shards;
+  std::uint16_t rates_only = 0;
   /// This many leaves take their frames from the switches, and the rest from these. Zero: all from the switches.
   std::uint16_t first_tier = 0;
   /// Each is `name=value`, for a key of the cluster file's [tuning].

@@ -70,6 +70,12 @@ Brief make_brief(Scenario scenario, const Options& options) {
   if (cluster.takes_sums() || cluster.shards > 1) {
     throw Error("this build runs only with --aggregators 0 and --shards 1");
   }
+  cluster.rates_only = options.rates_only;
+  if (const int most = cluster.takes_sums() ? cluster.subscribers - cluster.partial_subscribers : 0;
+      cluster.rates_only > most) {
+    throw Error(fmt::format(
+        "--rates-only can be {} at most: it needs aggregators, and subscribers that are not partial", most));
+  }
   if (options.leaves || !scenario.cluster.leaves) {
     scenario.cluster.leaves = options.leaves.value_or(default_leaves(scenario, options));
   }
@@ -84,6 +90,7 @@ std::string describe_overrides(const Options& options) {
   text += options.aggregators ? fmt::format(" --aggregators {}", *options.aggregators) : "";
   text += options.switches ? fmt::format(" --switches {}", *options.switches) : "";
   text += options.shards ? fmt::format(" --shards {}", *options.shards) : "";
+  text += options.rates_only > 0 ? fmt::format(" --rates-only {}", options.rates_only) : "";
   text += options.first_tier > 0 ? fmt::format(" --first-tier {}", options.first_tier) : "";
   text += options.service_hosts > 0 ? fmt::format(" --service-hosts {}", options.service_hosts) : "";
   for (const std::string& setting : options.settings) {
@@ -140,7 +147,12 @@ Cluster write_cluster(const Scenario& scenario, const Options& options, const Ho
     } else if (node.role == Role::kLeaf && options.first_tier > 0 && node.id >= options.first_tier) {
       spec.leaf = node.id % options.first_tier;
     }
-    spec.serves_peers = node.role != Role::kReplica || subscription_of(scenario.cluster, node.id) == Subscription::kAll;
+    if (node.role == Role::kReplica) {
+      const Subscription subscription = subscription_of(scenario.cluster, node.id);
+      spec.serves_peers = subscription == Subscription::kAll;
+      spec.takes =
+          scenario.cluster.takes_sums() && subscription != Subscription::kNone ? Takes::kSums : Takes::kUpdates;
+    }
   }
   size_retention(cluster);
   cluster.validate();

@@ -36,7 +36,7 @@ struct HostFacts {
   }
 };
 
-/// Each node has two files open here.
+/// Each node has up to three files open here.
 void raise_file_limit() {
   rlimit limit{};
   ::getrlimit(RLIMIT_NOFILE, &limit);

@@ -16,6 +16,10 @@ std::uint32_t chosen_among(std::uint32_t items, std::uint32_t chosen, std::uint3
   return ((2 * items * chosen) + all) / (2 * all);
 }
 
+bool is_chosen(std::uint32_t item, std::uint32_t chosen, std::uint32_t all) {
+  return chosen_among(item + 1, chosen, all) > chosen_among(item, chosen, all);
+}
+
 /// Deals the nodes that faults strike.
 class Dealer {
  public:
@@ -87,12 +91,15 @@ Impairment impairment_of(const Scenario& scenario, NodeId node) {
 
 Subscription subscription_of(const ClusterShape& cluster, std::uint16_t replica) {
   const std::uint32_t before = chosen_among(replica, cluster.subscribers, cluster.replicas);
-  if (chosen_among(replica + 1U, cluster.subscribers, cluster.replicas) == before) {
+  if (!is_chosen(replica, cluster.subscribers, cluster.replicas)) {
     return Subscription::kNone;
   }
-  const bool partial = chosen_among(before + 1, cluster.partial_subscribers, cluster.subscribers) >
-                       chosen_among(before, cluster.partial_subscribers, cluster.subscribers);
-  return partial ? Subscription::kHalf : Subscription::kAll;
+  if (is_chosen(before, cluster.partial_subscribers, cluster.subscribers)) {
+    return Subscription::kHalf;
+  }
+  const std::uint32_t whole_before = before - chosen_among(before, cluster.partial_subscribers, cluster.subscribers);
+  const std::uint32_t whole = cluster.subscribers - cluster.partial_subscribers;
+  return is_chosen(whole_before, cluster.rates_only, whole) ? Subscription::kRates : Subscription::kAll;
 }
 
 bool takes_topic(const Scenario& scenario, std::uint16_t replica, Topic topic) {
@@ -107,6 +114,10 @@ bool takes_topic(const Scenario& scenario, std::uint16_t replica, Topic topic) {
 bool takes_key(const Scenario& scenario, std::uint16_t replica, Key key) {
   const std::uint64_t topic = std::uint64_t{raw(key)} * scenario.cluster.topics / scenario.cluster.prefixes;
   return takes_topic(scenario, replica, Topic{static_cast<std::uint32_t>(topic)});
+}
+
+bool detects_key(const Scenario& scenario, std::uint16_t replica, Key key) {
+  return subscription_of(scenario.cluster, replica) == Subscription::kRates || takes_key(scenario, replica, key);
 }
 
 std::optional<std::vector<Topic>> topics_of(const Scenario& scenario, std::uint16_t replica) {

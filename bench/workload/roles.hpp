@@ -25,7 +25,7 @@ std::vector<NodeId> nodes_of(const ClusterShape& cluster);
 /// What the scenario's network does to the datagrams that a node receives.
 Impairment impairment_of(const Scenario& scenario, NodeId node);
 
-enum class Subscription : std::uint8_t { kNone, kHalf, kAll };
+enum class Subscription : std::uint8_t { kNone, kRates, kHalf, kAll };
 
 /// Subscribers are spread evenly over the replicas, so that their own traffic is typical.
 Subscription subscription_of(const ClusterShape& cluster, std::uint16_t replica);
@@ -33,6 +33,8 @@ Subscription subscription_of(const ClusterShape& cluster, std::uint16_t replica)
 /// Whether a replica takes a topic. Half of an odd number of topics is rounded up.
 bool takes_topic(const Scenario& scenario, std::uint16_t replica, Topic topic);
 bool takes_key(const Scenario& scenario, std::uint16_t replica, Key key);
+/// Whether a replica must flag a flood on a key.
+bool detects_key(const Scenario& scenario, std::uint16_t replica, Key key);
 
 /// In the form of ReplicaOptions::topics.
 std::optional<std::vector<Topic>> topics_of(const Scenario& scenario, std::uint16_t replica);

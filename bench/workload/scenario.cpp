@@ -90,7 +90,7 @@ ClusterShape read_cluster(Section& in, const TrafficShape& traffic) {
   out.registers = whole<std::uint32_t>(in, "registers", kMinRegisters, kMaxRegisters).value_or(out.registers);
   const auto filled = static_cast<std::uint32_t>(traffic.prefixes_per_tick / kEntriesInAFrame);
   out.topics = whole<std::uint32_t>(in, "topics", 1, out.prefixes).value_or(std::clamp(filled, 1U, out.prefixes));
-  out.aggregators = whole<std::uint16_t>(in, "aggregators", 0, kMostAggregators);
+  out.aggregators = whole<std::uint16_t>(in, "aggregators", 0, kMaxAggregators);
   out.shards = whole<std::uint16_t>(in, "shards", 1, kMostShards).value_or(1);
   finish(in, {"replicas", "prefixes"});
   if (traffic.prefixes_per_tick > out.prefixes) {
@@ -154,7 +154,7 @@ FaultSpec read_fault(Section& in, const ClusterShape& cluster) {
       cluster.leaves.value_or(kMaxLeaves),
       kWitnesses * cluster.shards,
       cluster.replicas,
-      std::size_t{cluster.aggregators.value_or(kMostAggregators)} * cluster.shards,
+      std::size_t{cluster.aggregators.value_or(kMaxAggregators)} * cluster.shards,
       UINT16_MAX};
   if (most.at(role) == 0) {
     in.fail("role", out.role == Role::kLeaf ? "is \"leaf\", but cluster.leaves is 0"

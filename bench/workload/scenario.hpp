@@ -37,6 +37,8 @@ struct ClusterShape {
   /// For each shard. Absent: the system's choice.
   std::optional<std::uint16_t> aggregators;
   std::uint16_t shards = 1;
+  /// This many of the subscribers take rates and no totals. Only an option sets it.
+  std::uint16_t rates_only = 0;
 
   /// Whether the subscribers take sums. An absent `aggregators` counts as none.
   [[nodiscard]] bool takes_sums() const { return aggregators.value_or(0) > 0; }
@@ -117,7 +119,6 @@ struct Scenario {
   [[nodiscard]] std::uint32_t ticks() const { return static_cast<std::uint32_t>(length / kTick); }
 };
 
-inline constexpr std::uint16_t kMostAggregators = 8;
 inline constexpr std::uint16_t kMostShards = 16;
 inline constexpr double kMinSeconds = 0.01;
 inline constexpr double kMaxSeconds = 86'400;

@@ -44,7 +44,7 @@ class JudgeTest : public testing::Test {
       life.drained = true;
       life.feeds = {{}};
       life.flags = {{brief.attacks[kFlood].key, 515ms}};
-      life.reads = {{.due = 705ms, .asked = 705ms, .answered = 705ms, .answer = Answer::kFresh}};
+      life.reads = {{.due = 705ms, .asked = 705ms, .answered = 705ms, .answer = Answer::kFresh, .age = 20ms}};
       for (std::uint32_t tick = 0; tick < brief.scenario.ticks(); ++tick) {
         publish(life, tick, traffic);
       }
@@ -64,8 +64,8 @@ class JudgeTest : public testing::Test {
     life.feeds.push_back({now, now, tick + 1, true});
     const auto middle = counts.lower_bound(Key{5000});
     for (const std::map<Key, Counts>& body : {std::map(counts.begin(), middle), std::map(middle, counts.end())}) {
-      life.updates.push_back(
-          {tick + 1, static_cast<std::uint32_t>(body.size()), body.begin()->first, body.rbegin()->first, now + 3ms});
+      const std::size_t before = life.updates.size();
+      life.updates.push_back({life.entries_before(before) + body.size(), tick + 1, before % 2 == 1, now + 3ms});
       life.samples.push_back({{life.node.id, life.life, life.updates.size()}, now + 1ms});
       bodies[life.node.id].push_back(body);
     }
@@ -104,14 +104,31 @@ class JudgeTest : public testing::Test {
     std::ranges::for_each(std::span(life.updates).subspan(50), [](Published& update) { update.saved = kNever; });
     evidence.spells = {{life.node, life.died}};
     evidence.lives[0].positions = {{3, life.life, claimed}};
+    for (const auto& body : std::span(bodies[3]).first(61).subspan(40)) {
+      std::ranges::for_each(body, [&](const auto& it) { life.last_entries.push_back({it.first, it.second}); });
+    }
     bodies[3].resize(applied);
   }
 
-  void fault(Role role, std::uint16_t id, Duration begin, Duration healed, Duration served) {
-    evidence.spells.push_back({{role, id}, begin, healed});
+  void fault(Role role, std::uint16_t id, Duration begin, Duration healed, Duration served, bool only_deaf = false) {
+    evidence.spells.push_back({{role, id}, begin, healed, only_deaf});
     LifeEvidence& life = role == Role::kReplica ? evidence.lives[id] : evidence.lives.emplace_back();
     life.node = {role, id};
     life.served.push_back(served);
+  }
+
+  /// Replica 1's read, of `key`, answered with the first `ticks` of every publisher.
+  Read& read_with(Key key, std::size_t ticks) {
+    Read& read = evidence.lives[1].reads.back();
+    read.key = key;
+    read.bytes = totals(2 * ticks)[raw(key)].bytes;
+    return read;
+  }
+
+  void delay_saving(Duration more) {
+    for (LifeEvidence& life : evidence.lives) {
+      std::ranges::for_each(life.updates, [&](Published& update) { update.saved += more; });
+    }
   }
 
   Brief brief;
@@ -200,16 +217,104 @@ TEST_F(JudgeTest, CatchesAnUpdateThatNobodyPublished) {
   EXPECT_GT(verdict().get("wrong_totals"), 0);
 }
 
-// By 685 ms, 20 ms before the read, 68 ticks had been saved.
-TEST_F(JudgeTest, CatchesAFreshTotalThatIsOneByteShort) {
-  Read& read = evidence.lives[1].reads[0];
-  read.probe = 0;
-  read.bytes = totals(std::size_t{2} * 68)[raw(brief.probes[0])].bytes;
-  EXPECT_EQ(verdict().get("false_fresh"), 0);
-  --read.bytes;
+TEST_F(JudgeTest, TakesADeadPublishersWordOnlyForCountsThatItWasGiven) {
+  kill_a_publisher(55, 55);
+  std::ranges::for_each(std::span(evidence.lives[3].updates).subspan(40), [](Published& it) { it.complete = false; });
+  EXPECT_THAT(verdict().problems, IsEmpty());
+  Entry& entry = evidence.lives[3].last_entries.front();
+  entry.counts.packets += 1'000'000;
+  bodies[3][40][entry.key].packets += 1'000'000;
+  EXPECT_THAT(verdict().problems, testing::ElementsAre("replica 3 published counts that it was never given"));
+}
+
+// By 685 ms, 20 ms before the read, 68 ticks had been saved, and by the read 70 had been counted.
+TEST_F(JudgeTest, CatchesAFreshTotalOfAnyKeyThatIsOneByteShortOrOver) {
+  const Key cold = bodies[2][134].rbegin()->first;
+  for (const Key key : {brief.probes[0], cold, brief.attacks[kFlood].key, brief.attacks[kCrowd].key}) {
+    Read& read = read_with(key, 68);
+    EXPECT_EQ(verdict().get("false_fresh"), 0);
+    --read.bytes;
+    EXPECT_EQ(verdict().get("false_fresh"), 1);
+    read_with(key, 70);
+    EXPECT_EQ(verdict().get("false_fresh"), 0);
+    ++read.bytes;
+    EXPECT_EQ(verdict().get("false_fresh"), 1);
+  }
+}
+
+TEST_F(JudgeTest, HoldsEveryAnswerToItsProvenAge) {
+  Read& read = read_with(brief.probes[0], 68);
+  read.age = 10ms;
   EXPECT_EQ(verdict().get("false_fresh"), 1);
-  read.answer = Answer::kStale;
+  read.age = 21ms;
+  EXPECT_EQ(verdict().get("false_fresh"), 1);
+  read_with(brief.probes[0], 60).answer = Answer::kStale;
+  EXPECT_EQ(verdict().get("false_fresh"), 1);
+  read.age = 100ms;
   EXPECT_EQ(verdict().get("false_fresh"), 0);
+  read_with(brief.probes[0], 0).age = kNever;
+  EXPECT_EQ(verdict().get("false_fresh"), 0);
+}
+
+TEST_F(JudgeTest, CatchesAnAnswerThatGoesDown) {
+  evidence.lives[1].reads.push_back(read_with(brief.probes[0], 70));
+  EXPECT_EQ(verdict().get("false_fresh"), 0);
+  read_with(brief.probes[0], 69);
+  EXPECT_EQ(verdict().get("false_fresh"), 1);
+}
+
+TEST_F(JudgeTest, DemandsStampedUpdatesOnlyWhereNothingIsLostOrDown) {
+  delay_saving(200ms);
+  std::swap(evidence.lives[0].samples, evidence.lives[2].samples);
+  std::swap(evidence.lives[1].samples, evidence.lives[3].samples);
+  read_with(brief.probes[0], 67);
+  EXPECT_EQ(verdict().get("false_fresh"), 1);
+  brief.scenario.cluster.aggregators = 1;
+  EXPECT_EQ(verdict().get("false_fresh"), 0);
+  read_with(brief.probes[0], 59);
+  EXPECT_EQ(verdict().get("false_fresh"), 1);
+  evidence.lives[3].metrics["dropped_receive"] = 1;
+  EXPECT_EQ(verdict().get("false_fresh"), 0);
+  evidence.lives[3].metrics.clear();
+  fault(Role::kSwitch, 0, 100ms, 200ms, 200ms);
+  EXPECT_EQ(verdict().get("false_fresh"), 0);
+}
+
+TEST_F(JudgeTest, CatchesAFreshAnswerThatDoesNotNameASilentOrHoldingPublisher) {
+  kill_a_publisher(55, 55);
+  Read& read = evidence.lives[1].reads[0];
+  read.asked = read.answered = 1400ms;
+  read.publisher = 3;
+  EXPECT_EQ(verdict().get("false_fresh"), 1);
+  read.named_silent = true;
+  EXPECT_EQ(verdict().get("false_fresh"), 0);
+  read.named_silent = false;
+  read.publisher = 2;
+  EXPECT_EQ(verdict().get("false_fresh"), 0);
+  evidence.lives[2].holds = {{100ms, 1500ms}};
+  EXPECT_EQ(verdict().get("false_fresh"), 1);
+  read.named_holding = true;
+  EXPECT_EQ(verdict().get("false_fresh"), 0);
+}
+
+TEST_F(JudgeTest, TimesEveryTickOfALateFeed) {
+  LifeEvidence& life = evidence.lives[0];
+  life.feeds = {{}, {10ms, 1000ms, 100, true}};
+  life.updates = {{1, 1, true, 1003ms}};
+  life.samples = {{{0, life.life, 1}, 1001ms}};
+  // The slowest hundredth of 400 ticks are the four oldest of the late hundred.
+  EXPECT_EQ(verdict().get("ack_p99_ms"), 953);
+  EXPECT_EQ(verdict().get("tick_late_p99_ms"), 950);
+  EXPECT_GT(verdict().get("apply_p99_ms"), 900);
+}
+
+TEST_F(JudgeTest, CountsOnlyTheEntriesThatTheSlowestSubscriberHadInTime) {
+  for (LifeEvidence& life : evidence.lives) {
+    life.timely_positions = {{0, Life{7}, 200}, {1, Life{7}, 200}};
+  }
+  evidence.lives[2].timely_positions[1].number = 100;
+  EXPECT_EQ(verdict().get("entries_per_s"),
+            evidence.lives[0].entries_before(200) + evidence.lives[1].entries_before(100));
 }
 
 TEST_F(JudgeTest, CatchesAFreshAnswerGivenWithoutAnOldUpdate) {
@@ -259,6 +364,35 @@ TEST_F(JudgeTest, ExcusesAFloodThatFaultsPutUnderTheThreshold) {
   EXPECT_EQ(verdict().get("missed_floods"), 1);
   fault(Role::kReplica, 1, 400ms, 700ms, 700ms);
   EXPECT_EQ(verdict().get("missed_floods"), 0);
+}
+
+TEST_F(JudgeTest, ExcusesNoFloodForADeafIngressOrALateFault) {
+  evidence.lives[2].flags.clear();
+  fault(Role::kReplica, 0, 400ms, 700ms, 700ms);
+  fault(Role::kReplica, 1, 400ms, 700ms, 700ms, true);
+  fault(Role::kReplica, 3, 560ms, 700ms, 700ms);
+  EXPECT_EQ(verdict().get("missed_floods"), 1);
+}
+
+TEST_F(JudgeTest, ExcusesAFloodWhileEveryAggregatorIsDown) {
+  brief.scenario.cluster.aggregators = 2;
+  evidence.lives[2].flags.clear();
+  fault(Role::kAggregator, 0, 100ms, 700ms, 700ms);
+  EXPECT_EQ(verdict().get("missed_floods"), 1);
+  fault(Role::kAggregator, 1, 400ms, 450ms, 450ms);
+  EXPECT_EQ(verdict().get("floods_excused"), 1);
+}
+
+TEST_F(JudgeTest, AFlagMoreThanASecondLateIsAMiss) {
+  evidence.lives[2].flags[0].at = 1510ms;
+  EXPECT_EQ(verdict().get("missed_floods"), 0);
+  evidence.lives[2].flags[0].at = 1530ms;
+  EXPECT_EQ(verdict().get("missed_floods"), 1);
+}
+
+TEST_F(JudgeTest, CatchesAFinishedFloodThatIsFlaggedAgain) {
+  evidence.lives[2].flags.push_back({brief.attacks[kFlood].key, 900ms});
+  EXPECT_EQ(verdict().get("false_flags"), 1);
 }
 
 TEST_F(JudgeTest, CatchesFlagsOnACrowdOnAColdPrefixAndBeforeAFlood) {

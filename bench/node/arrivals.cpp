@@ -1,0 +1,56 @@
+#include "bench/node/arrivals.hpp"
+
+#include <algorithm>
+
+namespace tallycast::bench {
+namespace {
+
+/// Aims at a million samples in all, and at most a third of them from one node.
+std::uint32_t sample_gap(const Scenario& scenario) {
+  const ClusterShape& cluster = scenario.cluster;
+  const double entries = scenario.traffic.prefixes_per_tick;
+  const double updates_a_tick = std::max(std::min<double>(cluster.topics, entries), entries / 250);
+  const double takers = cluster.takes_sums() ? cluster.aggregators.value_or(0) : cluster.subscribers;
+  const double samples = 1e6 / std::max(3.0, takers);
+  return static_cast<std::uint32_t>(
+      std::clamp(updates_a_tick * cluster.replicas * scenario.ticks() / samples, 1.0, 1e9));
+}
+
+}  // namespace
+
+Arrivals::Arrivals(const Scenario& scenario, Record& record)
+    : record_(record), random_(impairment_of(scenario, record.orders.node).seed), sample_gap_(sample_gap(scenario)) {}
+
+void Arrivals::on_applied(const AppliedUpdate& update, Time now) {
+  if (update.size == 0) {
+    return;
+  }
+  const Duration elapsed = record_.since_start(now);
+  if (elapsed <= record_.orders.length + kLatestWork) {
+    record_.deliveries.store(++deliveries_, std::memory_order_relaxed);
+  }
+  record_.last_change.store(elapsed, std::memory_order_relaxed);
+  if (until_sample_-- == 0) {
+    until_sample_ = random_.below((2 * sample_gap_) - 1);
+    record_.samples.push({update.id, record_.now()});
+  }
+  // An update is stamped and saved after its span ends, so only one that ends this early was owed to an answer.
+  const auto is_early = [&](const std::atomic<Time>& start) {
+    return update.publisher_end - start.load(std::memory_order_relaxed) <
+           record_.vouched_until.load(std::memory_order_relaxed);
+  };
+  if (is_early(record_.orders.latest_start) && is_early(record_.orders.publisher_starts[update.id.publisher]))
+      [[unlikely]] {
+    record_.latecomers.push({update.id, record_.now()});
+  }
+}
+
+void Arrivals::on_snapshot(Time now) { record_.last_change = record_.since_start(now); }
+
+void Arrivals::on_rollup(const AppliedRollup& rollup, Time now) {
+  if (rollup.keys > 0) {
+    record_.last_change = record_.since_start(now);
+  }
+}
+
+}  // namespace tallycast::bench

@@ -1,0 +1,36 @@
+// Asks a subscriber for its totals, as an application's own thread would.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "bench/node/record.hpp"
+#include "bench/workload/random.hpp"
+#include "tallycast/replica.hpp"
+
+namespace tallycast::bench {
+
+class Reader {
+ public:
+  Reader(const Scenario& scenario, const Variable& variable, Record& record);
+
+  /// Makes the read that is scheduled for `due`, or records that it is too late for that.
+  void read(Duration due);
+  /// Holds every total in the subscriber's own memory against the truth.
+  void compare_totals();
+
+ private:
+  /// In turn a busy key, and one drawn anew from all that the subscriber takes. Empty if it takes none.
+  std::optional<Key> choose_key();
+  [[nodiscard]] bool takes(Key key) const;
+
+  const Scenario& scenario_;
+  Variable variable_;
+  Record& record_;
+  Subscription subscription_;
+  Random random_;
+  std::vector<Key> probes_;
+  std::size_t reads_ = 0;
+};
+
+}  // namespace tallycast::bench
