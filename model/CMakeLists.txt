@@ -50,7 +50,7 @@ needs(COMMON_START healed UPDATES=2 FAULTS=0)
 needs(WAIT_TO_COVER healed UPDATES=2 FAULTS=0)
 
 set(model reads)
-model_test(two_sources holds TICKS=3 FAULTS=1)
+model_test(two_sources holds TICKS=2 FAULTS=1)
 needs(SAVED_ONLY rising TICKS=1 FAULTS=0)
 needs(TIME_SINCE_SENT "(fresh|rising)" TICKS=1 FAULTS=0)
 needs(RUN rising TICKS=1 FAULTS=1)

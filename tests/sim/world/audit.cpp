@@ -2,24 +2,23 @@
 
 namespace tallycast::sim {
 
-Audit::Audit(History& history, const Context& context, const Ledger& ledger)
-    : history_(&history), context_(&context), ledger_(&ledger) {
+Audit::Audit(History& history, const Context& context, std::unique_ptr<Holdings> holdings)
+    : history_(&history), context_(&context), holdings_(std::move(holdings)) {
   for (const VariableSpec& variable : context.layout.variables()) {
     expected_.emplace_back(variable.keys);
   }
 }
 
-bool Audit::subscribed(std::uint32_t variable, Key key) const {
-  return ledger_->subscribed(context_->layout.topic_of(variable, key));
-}
-
 std::size_t Audit::applied(const UpdateId& life) const {
-  const Stream* const stream = ledger_->streams.find(life);
-  return stream == nullptr ? 0 : history_->count_of(stream->through);
+  const std::uint64_t number = holdings_->number_of(life);
+  return number == 0 ? 0 : history_->count_of(number);
 }
 
 void Audit::compare(std::uint32_t variable, Key key) const {
-  const Counts has = ledger_->totals[variable].get(key);
+  if (!subscribed(variable, key)) {
+    return;
+  }
+  const Counts has = holdings_->total(variable, key);
   if (const Counts right = expected_[variable][raw(key)]; has != right) {
     throw Violation("P1", "{} has ({}, {}) for key {}, and its updates add up to ({}, {})", name_of(context_->self),
                     has.bytes, has.packets, raw(key), right.bytes, right.packets);
@@ -28,12 +27,9 @@ void Audit::compare(std::uint32_t variable, Key key) const {
 
 void Audit::check_recent() {
   std::vector<const History::Published*> added;
-  counted_.resize(ledger_->streams.all().size());
-  auto counted = counted_.begin();
-  for (const Stream& stream : ledger_->streams.all()) {
-    const UpdateId id = stream.at(stream.through);
+  for (const UpdateId& id : holdings_->positions()) {
     const std::size_t count = history_->count_of(id.number);
-    const std::size_t before = std::exchange(*counted++, count);
+    const std::size_t before = std::exchange(counted_[{id.publisher, id.life}], count);
     if (count == before) {
       continue;
     }
@@ -46,7 +42,7 @@ void Audit::check_recent() {
       check_order(id);
     }
     for (const History::Published& update : std::span(updates).subspan(before, count - before)) {
-      if (ledger_->subscribed(update.topic)) {
+      if (!holdings_->skips(update.topic)) {
         added.push_back(&update);
       }
     }
@@ -84,7 +80,7 @@ void Audit::check_all() {
 
 bool Audit::agrees_with(const Audit& full) const {
   return every_key([&](std::uint32_t variable, Key key) {
-    return ledger_->totals[variable].get(key) == full.ledger_->totals[variable].get(key);
+    return holdings_->total(variable, key) == full.holdings_->total(variable, key);
   });
 }
 
@@ -106,7 +102,7 @@ void Audit::on_applied(const AppliedUpdate& update) {
   }
 }
 
-bool Audit::has(const History::Event& event) const { return !ledger_->subscribed(event.topic) || has(event.id); }
+bool Audit::has(const History::Event& event) const { return holdings_->skips(event.topic) || has(event.id); }
 
 void Audit::require(const std::vector<History::Event>& events, std::size_t& next, Time before,
                     std::string_view promise) {
@@ -121,11 +117,8 @@ void Audit::require(const std::vector<History::Event>& events, std::size_t& next
 
 std::string Audit::describe() const {
   std::string text;
-  for (const Stream& stream : ledger_->streams.all()) {
-    text += fmt::format(" {}", name_of(stream.at(stream.through)));
-    if (stream.wanted > stream.through) {
-      text += fmt::format("(lacks {}, holds {})", stream.wanted - stream.through, stream.early.size());
-    }
+  for (const UpdateId& position : holdings_->positions()) {
+    text += fmt::format(" {}{}", name_of(position), holdings_->lacks(position));
   }
   return text;
 }

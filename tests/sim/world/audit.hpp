@@ -1,8 +1,9 @@
-// Compares one node's ledger with the history.
+// Compares one node's totals with the history.
 #pragma once
 
-#include "protocol/state/ledger.hpp"
-#include "sim/world/history.hpp"
+#include <memory>
+
+#include "sim/world/holdings.hpp"
 
 namespace tallycast::sim {
 
@@ -10,7 +11,7 @@ namespace tallycast::sim {
 /// Every method throws Violation.
 class Audit {
  public:
-  Audit(History& history, const Context& context, const Ledger& ledger);
+  Audit(History& history, const Context& context, std::unique_ptr<Holdings> holdings);
 
   /// P1 and P2, for the keys that have changed since the last call.
   void check_recent();
@@ -32,7 +33,7 @@ class Audit {
   [[nodiscard]] bool agrees_with(const Audit& full) const;
   /// As of the last check.
   [[nodiscard]] Counts expected(std::uint32_t variable, Key key) const { return expected_[variable][raw(key)]; }
-  [[nodiscard]] bool subscribed(std::uint32_t variable, Key key) const;
+  [[nodiscard]] bool subscribed(std::uint32_t variable, Key key) const { return holdings_->shows(variable, key); }
 
  private:
   [[nodiscard]] std::size_t applied(const UpdateId& life) const;
@@ -44,11 +45,11 @@ class Audit {
 
   History* history_;
   const Context* context_;
-  const Ledger* ledger_;
+  std::unique_ptr<Holdings> holdings_;
   /// By variable and key.
   std::vector<std::vector<Counts>> expected_;
-  /// How many updates of each of the ledger's streams are in `expected_`.
-  std::vector<std::size_t> counted_;
+  /// How many updates of each life are in `expected_`.
+  absl::flat_hash_map<std::pair<std::uint16_t, Life>, std::size_t> counted_;
   /// The latest number reported for each life.
   absl::flat_hash_map<std::pair<std::uint16_t, Life>, std::uint64_t> reported_;
   /// The first events that are still to be checked.

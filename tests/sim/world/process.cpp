@@ -44,7 +44,7 @@ class WitnessProcess final : public Process {
       : Process(world, node, std::move(files)),
         disk_(medium, world.scheduler, world.dice, world.plan, [this] { wake(world_->now()); }) {
     auto machine = std::make_unique<WitnessMachine>(context_, disk_, local_now());
-    audit_.emplace(world.history, context_, machine->ledger());
+    audit_ledger(machine->ledger());
     run(std::move(machine));
   }
 
@@ -76,6 +76,10 @@ Process::Process(World& world, NodeId node, Medium files)
 void Process::run(std::unique_ptr<Machine> machine) {
   machine_ = std::move(machine);
   wake(world_->now());
+}
+
+void Process::audit_ledger(const Ledger& ledger) {
+  audit_.emplace(world_->history, context_, std::make_unique<LedgerHoldings>(context_.layout, ledger));
 }
 
 void Process::kill() {

@@ -47,6 +47,7 @@ class Process : public Network {
   /// Sees each frame that leaves.
   virtual void on_sent(const Frame& /*frame*/) {}
   void run(std::unique_ptr<Machine> machine);
+  void audit_ledger(const Ledger& ledger);
   void wake(Time when);
   [[nodiscard]] Time local_now() const { return clock_.local(world_->now()); }
 

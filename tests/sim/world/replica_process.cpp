@@ -3,7 +3,10 @@
 namespace tallycast::sim {
 
 ReplicaProcess::ReplicaProcess(World& world, NodeId node, Medium files)
-    : Process(world, node, std::move(files)), life_(world.history.latest_life(index_of(node))), ticked_(world.now()) {
+    : Process(world, node, std::move(files)),
+      flags_(world, node),
+      life_(world.history.latest_life(index_of(node))),
+      ticked_(world.now()) {
   const Plan& plan = world.plan;
   medium.spool.resize(plan.spool_bytes);
   Observer& observer = *this;
@@ -12,12 +15,8 @@ ReplicaProcess::ReplicaProcess(World& world, NodeId node, Medium files)
   replica_ = machine.get();
   if (Subscriber* const subscriber = replica_->subscriber()) {
     Ledger& ledger = subscriber->follower().ledger;
-    audit_.emplace(world.history, context_, ledger);
-    detector_.emplace(
-        ledger.totals[0], [this] { return ask().value_or(Freshness{}); },
-        detect::DetectorOptions{.window = plan.window,
-                                .rules = {.fallback = {.limit = {.bits_per_s = plan.threshold_gbps * 1e9}}},
-                                .on_alert = [this](const detect::Alert& alert) { on_alert(alert); }});
+    audit_ledger(ledger);
+    detector_.emplace(ledger.totals[0], [this] { return ask().value_or(Freshness{}); }, flags_.options());
   }
   run(std::move(machine));
 }
@@ -153,21 +152,6 @@ std::optional<Freshness> ReplicaProcess::ask() {
     audit_->require_stamped(world_->flawless ? bound : kLongAgo, "P4");
   }
   return freshness;
-}
-
-void ReplicaProcess::on_alert(const detect::Alert& alert) {
-  if (!alert.active()) {
-    return;
-  }
-  const Key key = alert.key.value();
-  const bool popular = !world_->plan.popular.empty() && world_->plan.popular[raw(key)];
-  if (!popular && std::ranges::none_of(world_->attacks, [&](const bench::Attack& attack) {
-        return attack.key == key && !attack.must_not_be_flagged() && Time(attack.begin) <= world_->now();
-      })) {
-    throw Violation("P8", "{} flags innocent key {} at {:.3f} Gbit/s", name_of(node()), raw(key),
-                    alert.rate.bits_per_s / 1e9);
-  }
-  flagged_.insert(key);
 }
 
 }  // namespace tallycast::sim

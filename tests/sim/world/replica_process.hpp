@@ -2,10 +2,9 @@
 #pragma once
 
 #include <deque>
-#include <set>
 
-#include "detector/detect/detector.hpp"
 #include "protocol/replica/replica_machine.hpp"
+#include "sim/world/flags.hpp"
 #include "sim/world/process.hpp"
 
 namespace tallycast::sim {
@@ -24,7 +23,8 @@ class ReplicaProcess final : public Process, private Observer {
   std::optional<Freshness> ask();
   /// As a client reads it. Only at a subscriber.
   [[nodiscard]] Counts total(Key key) const;
-  [[nodiscard]] bool has_flagged(Key key) const { return flagged_.contains(key); }
+  [[nodiscard]] bool has_flagged(Key key) const { return flags_.has_flagged(key); }
+  [[nodiscard]] const Flags& flags() const { return flags_; }
   /// Whether all that was added is saved, by the checker's count.
   [[nodiscard]] bool drained() const { return unpublished_.empty() && with_entries_ == 0; }
   /// When all that had been added was last published.
@@ -50,9 +50,9 @@ class ReplicaProcess final : public Process, private Observer {
   void on_applied(const AppliedUpdate& update, Time now) override;
   void on_snapshot(Time now) override;
   void on_turn(Time now) override;
-  void on_alert(const detect::Alert& alert);
 
   ReplicaMachine* replica_ = nullptr;
+  Flags flags_;
   std::optional<detect::Detector> detector_;
   /// The latest life that had published when this process started, and then its own.
   Life life_;
@@ -63,7 +63,6 @@ class ReplicaProcess final : public Process, private Observer {
   absl::flat_hash_map<std::pair<std::uint32_t, Key>, Counts> unpublished_;
   std::deque<Unsaved> unsaved_;
   std::size_t with_entries_ = 0;
-  std::set<Key> flagged_;
 };
 
 }  // namespace tallycast::sim
