@@ -4,8 +4,10 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "tallycast/cluster.hpp"
@@ -36,6 +38,14 @@ struct Metric {
   std::uint64_t value = 0;
 };
 
+/// A reason why floods may be flagged late, or not at all.
+struct Weakness {
+  /// A constant word, such as "no_switch".
+  std::string_view cause;
+  /// The most that a key's rate can lack because of it, a second. Empty if there is no bound.
+  std::optional<Counts> unseen;
+};
+
 struct NodeStatus {
   Role role{};
   std::uint16_t id = 0;
@@ -48,7 +58,13 @@ struct NodeStatus {
   /// What is wrong and what to do about it, a sentence or two each.
   std::vector<std::string> problems;
   std::vector<Metric> metrics;
+  std::vector<Weakness> weaknesses;
 
+  /// Adds a problem that is also a weakness.
+  void weaken(std::string_view cause, std::string problem, std::optional<Counts> unseen = {}) {
+    problems.push_back(std::move(problem));
+    weaknesses.push_back({cause, unseen});
+  }
   /// Throws Error for an unknown name.
   [[nodiscard]] std::uint64_t metric(std::string_view name) const;
 };
@@ -68,6 +84,10 @@ class Node {
   virtual ~Node();
 
   [[nodiscard]] NodeStatus status() const;
+
+  /// A witness waits when its folder is damaged and another's is damaged or empty, since saved updates may be gone.
+  /// This lets it go on without them. Returns false, and does nothing, at a node that is not waiting for that.
+  bool accept_loss();
 
   /// For tests: a deaf node receives nothing, and a mute one sends nothing.
   void cut(bool deaf, bool mute);

@@ -84,6 +84,8 @@ std::vector<std::uint64_t> FileDisk::segments() const {
 void FileDisk::read(const std::function<void(Bytes file)>& take) {
   if (std::filesystem::exists(folder_.path() / kCheckpoint)) {
     take(MappedFile(folder_, kCheckpoint).bytes());
+  } else {
+    take({});
   }
   for (const std::uint64_t segment : segments()) {
     take(MappedFile(folder_, segment_name(segment)).bytes());

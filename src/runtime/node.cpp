@@ -28,6 +28,11 @@ class WitnessDriver final : public Driver {
         disk_(spec().data_dir, [this] { wake(); }),
         machine_(context(), disk_, Clock::now()) {}
 
+  bool accept_loss() {
+    const auto held = lock();
+    return machine_.accept_loss();
+  }
+
  private:
   Machine& machine() override { return machine_; }
 
@@ -57,6 +62,11 @@ Node::Node(std::unique_ptr<Driver> driver) : driver_(std::move(driver)) {}
 Node::~Node() { driver_->halt(); }
 
 NodeStatus Node::status() const { return driver_->status(); }
+
+bool Node::accept_loss() {
+  auto* const witness = dynamic_cast<WitnessDriver*>(driver_.get());
+  return witness != nullptr && witness->accept_loss();
+}
 
 void Node::cut(bool deaf, bool mute) { driver_->cut(deaf, mute); }
 

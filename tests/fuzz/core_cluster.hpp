@@ -17,10 +17,13 @@ inline void require(bool holds) {
   }
 }
 
-/// Starts with one file, and finishes every write at once.
+/// Starts with one log, and finishes every write at once.
 class InstantDisk final : public Disk {
  public:
-  void read(const std::function<void(Bytes file)>& take) override { take(file); }
+  void read(const std::function<void(Bytes file)>& take) override {
+    take({});
+    take(file);
+  }
   void append(Buffer& records) override { records.clear(); }
   [[nodiscard]] bool syncing() const override { return false; }
   void next_segment() override {}
@@ -74,7 +77,7 @@ class Machines {
       for (std::size_t from = 0; from < members.size(); ++from) {
         members[from].machine->poll(now);
         for (const Datagram& datagram : members[from].peer.take()) {
-          require(datagram.bytes.size() <= kMaxDatagram);
+          require(datagram.bytes.size() <= kMaxFrame);
           const auto to = std::ranges::find(members, datagram.to, [](const Member& m) { return m.peer.context.self; });
           require(to != members.end());
           to->machine->receive(members[from].peer.context.self, datagram.bytes, now);

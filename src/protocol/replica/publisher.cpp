@@ -63,6 +63,11 @@ void Publisher::on_registered(std::size_t witness, const Registered& answer, Tim
     stop();
     return;
   }
+  // A spool may be another cluster's. One of disk version 1 names none, but ours holds the life that ended last.
+  std::erase_if(leftovers_, [&](const auto& leftover) {
+    const ClusterId cluster = Frame(leftover.second).cluster();
+    return cluster != context_->cluster_id && (cluster != ClusterId{} || leftover.first.life != end.life);
+  });
   tick_due_ = window_ ? now : tick_after(now);
   retire(end.life == life() ? end.number : 0);
   registration_.reset();
@@ -235,7 +240,7 @@ void Publisher::refill_spool() {
 }
 
 Time Publisher::offer_leftovers(Time now) {
-  if (leftovers_.empty() || superseded_) {
+  if (leftovers_.empty() || !window_) {
     return kNever;
   }
   if (now < leftovers_due_) {

@@ -7,7 +7,7 @@ namespace tallycast {
 using namespace std::chrono_literals;
 
 Registration::Registration(Context& context, const SwitchLink& link, Life present, Life later)
-    : context_(&context), link_(&link), token_(context.random()), present_(present), newest_(later) {}
+    : context_(&context), link_(&link), token_(context.make_token()), present_(present), newest_(later) {}
 
 std::optional<Registration::Result> Registration::on_answer(std::size_t witness, const Registered& answer, Time now) {
   if (answer.token != token_) {

@@ -2,23 +2,27 @@
 
 #include <algorithm>
 
+#include "protocol/state/version_1.hpp"
 #include "protocol/wire/records.hpp"
 
 namespace tallycast {
 
-Spool::Spool(std::span<std::uint8_t> memory, const Layout& layout) : memory_(memory) {
+Spool::Spool(std::span<std::uint8_t> memory, const Layout& layout) : memory_(memory), layout_(layout.digest()) {
   append_record(format_, RecordType::kFormat, serialize(Format{kDiskVersion, layout.digest()}));
 }
 
 std::map<UpdateId, Buffer> Spool::read() const {
   std::map<UpdateId, Buffer> frames;
-  if (memory_.size() < format_.size() || !std::ranges::equal(memory_.first(format_.size()), format_)) {
+  Bytes rest = memory_;
+  const Format format = parse<Format>(take_record(rest).value_or(Record{}).payload).value_or(Format{});
+  if (format.version > kDiskVersion || format.layout != layout_) {
     return frames;
   }
-  Bytes rest = memory_.subspan(format_.size());
   while (const std::optional<Record> record = take_record(rest)) {
-    if (const std::optional<Update> update = Update::open(record->payload)) {
-      frames[update->header.id].assign(record->payload.begin(), record->payload.end());
+    Buffer frame = version_1::is_frame(record->payload) ? version_1::convert_update(record->payload)
+                                                        : Buffer(record->payload.begin(), record->payload.end());
+    if (const std::optional<Update> update = Update::open(frame)) {
+      frames[update->header.id] = std::move(frame);
     }
   }
   return frames;

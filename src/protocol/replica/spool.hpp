@@ -28,6 +28,7 @@ class Spool {
   void write(Bytes record);
 
   std::span<std::uint8_t> memory_;
+  Digest layout_;
   Buffer format_;
   Buffer record_;
   std::size_t used_ = 0;

@@ -88,6 +88,10 @@ void Cluster::validate() const {
       if (!node.address.empty() && !addresses.insert(node.address).second) {
         throw Error(fmt::format("two nodes have the address {}", node.address));
       }
+      if (!node.serves_peers && role != Role::kReplica) {
+        throw Error(fmt::format("the {} at {} has serves_peers = false, which only a replica may have", name_of(role),
+                                node.address));
+      }
       if (node.takes == Takes::kSums && (role != Role::kReplica || aggregators.empty())) {
         throw Error(fmt::format("the {} at {} takes sums, which only a replica of a cluster with aggregators can",
                                 name_of(role), node.address));

@@ -18,7 +18,7 @@ std::mt19937_64 make_generator(const Seed& seed) {
 
 bool may_bring(NodeId from, const Frame& frame) {
   const Kind kind = frame.kind();
-  const bool from_fabric = role_of(from) == Role::kSwitch || role_of(from) == Role::kLeaf;
+  const bool from_fabric = is_fabric(from);
   if (kind == Kind::kEcho) {
     return role_of(from) == Role::kSwitch;
   }
@@ -45,6 +45,7 @@ Context::Context(Cluster of_cluster, NodeId node, Network& to_network, const See
       self(node),
       network(to_network),
       random_(make_generator(seed)),
+      run_(random() >> kTokenCountBits),
       signer_(cluster.key, layout.digest(), Nonce{random(), static_cast<std::uint32_t>(random())}) {
   if (cluster.other_key) {
     other_signer_.emplace(*cluster.other_key, layout.digest(), Nonce{});
@@ -56,10 +57,11 @@ void Context::begin(Buffer& frame, Topic topic) {
   Frame::set_topic(frame.data(), topic);
 }
 
-void Context::finish(Buffer& frame, Kind kind) {
+void Context::finish(Buffer& frame, Kind kind, NodeId to) {
   frame.resize(frame.size() + kSignatureBytes);
   Frame::set_shape(frame.data(), kind, frame.size());
   Frame::set_origin(frame.data(), self, layout.tag());
+  Frame::set_scope(frame.data(), cluster_id, to, 0);
   signer_.sign(frame);
 }
 
@@ -74,19 +76,42 @@ std::optional<Frame> Context::admit(NodeId from, Bytes datagram, Time now) {
   const std::optional<Frame> frame = Frame::open(datagram);
   if (!frame) {
     ++metrics.dropped_malformed;
-  } else if (!may_bring(from, *frame)) {
+  } else if (!may_bring(from, *frame) || (frame->receiver() != kAnyNode && frame->receiver() != self)) {
     ++metrics.dropped_foreign;
   } else if (frame->layout() != layout.tag()) {
     ++metrics.dropped_other_layout;
     other_layout_ = {frame->sender(), now};
   } else if (frame->kind() == Kind::kEcho || signer_.verify(frame->bytes()) ||
              (other_signer_ && other_signer_->verify(frame->bytes()))) {
-    return frame;
+    return is_of_this_cluster(*frame, now) ? frame : std::nullopt;
   } else {
     ++metrics.dropped_forged;
     forged_ = {frame->sender(), now};
   }
   return std::nullopt;
+}
+
+bool Context::is_of_this_cluster(const Frame& frame, Time now) {
+  const Kind kind = frame.kind();
+  if (frame.cluster() == cluster_id || is_fabric(self) || is_fabric(frame.sender()) || kind == Kind::kIdentity) {
+    return true;
+  }
+  // These two questions change nothing, and the answer to either tells a starting node its cluster.
+  if (frame.cluster() == ClusterId{} && role_of(self) == Role::kWitness &&
+      (kind == Kind::kRegister || kind == Kind::kVectorRequest)) {
+    return true;
+  }
+  if (cluster_id == ClusterId{} && role_of(frame.sender()) == Role::kWitness &&
+      (kind == Kind::kRegistered || kind == Kind::kVectorPage) && frame.body().size() >= sizeof run_ &&
+      load<8>(frame.body().data()) >> kTokenCountBits == run_) {
+    cluster_id = frame.cluster();
+    return true;
+  }
+  ++metrics.dropped_other_cluster;
+  if (cluster_id != ClusterId{} && frame.cluster() != ClusterId{}) {
+    other_cluster_ = {frame.sender(), now};
+  }
+  return false;
 }
 
 NodeStatus Context::status(Time now) const {
@@ -95,6 +120,12 @@ NodeStatus Context::status(Time now) const {
     status.problems.push_back(
         fmt::format("Refusing {}, whose variables, topics or prefix list differ. Give both the same cluster file.",
                     name_of(other_layout_.node)));
+  }
+  if (now - other_cluster_.at < kRefusalShown) {
+    status.problems.push_back(fmt::format(
+        "Refusing {}, which has the right key but belongs to another cluster. If the witnesses have started afresh or "
+        "lost data, restart every replica and aggregator that ran before.",
+        name_of(other_cluster_.node)));
   }
   if (now - forged_.at < kRefusalShown) {
     status.problems.push_back(

@@ -23,17 +23,20 @@ class Context {
   Context(Cluster of_cluster, NodeId node, Network& to_network, const Seed& seed);
 
   std::uint64_t random() { return random_(); }
+  /// For a request to a witness. The answer starts with it, which shows that the answer is no replay.
+  std::uint64_t make_token() { return (run_ << kTokenCountBits) | static_cast<std::uint16_t>(++tokens_); }
 
   /// Empties `frame` and leaves room for the header. Append the body, then call finish().
   static void begin(Buffer& frame, Topic topic);
-  void finish(Buffer& frame, Kind kind);
+  /// Only the node `to` will admit the frame.
+  void finish(Buffer& frame, Kind kind, NodeId to = kAnyNode);
 
   /// The frame that it returns is valid until the next send.
   template <typename Message>
   Frame send(NodeId to, const Message& message, Topic topic = {}) {
     begin(scratch_, topic);
     Writer{scratch_}(message);
-    finish(scratch_, Message::kKind);
+    finish(scratch_, Message::kKind, is_multicast(Message::kKind) ? kAnyNode : to);
     network.send(to, scratch_);
     return Frame(scratch_);
   }
@@ -61,6 +64,9 @@ class Context {
   const NodeId self;
   Network& network;
   Metrics metrics;
+  /// None at first, and always at a switch or leaf. A witness takes it from its folder, and any other node from the
+  /// first witness that answers its Register or VectorRequest. Until then it admits nothing of the cluster's data.
+  ClusterId cluster_id{};
   /// Set by the runtime while datagrams arrive faster than the node gets through them. An answer that seems overdue is
   /// then most likely in its own socket, and asking again would only add to the load.
   bool backlogged = false;
@@ -73,12 +79,19 @@ class Context {
     Time at = kLongAgo;
   };
 
+  static constexpr unsigned kTokenCountBits = 16;
+
+  bool is_of_this_cluster(const Frame& frame, Time now);
+
   std::mt19937_64 random_;
+  std::uint64_t run_;
+  std::uint64_t tokens_ = 0;
   Signer signer_;
   std::optional<Signer> other_signer_;
   Buffer scratch_;
   Refusal other_layout_;
   Refusal forged_;
+  Refusal other_cluster_;
 };
 
 /// As "replica 3".

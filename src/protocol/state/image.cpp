@@ -9,14 +9,6 @@ namespace {
 constexpr std::uint32_t kKeysPerStep = 16'384;
 constexpr std::size_t kBlockBytes = 8192;
 
-struct StreamRow {
-  Mark applied;
-  std::uint64_t released = 0;
-  /// The frames after `released`, which may exist nowhere else.
-  std::vector<Bytes> bodies;
-  static void fields(auto& io, auto& m) { io(m.applied, U48(m.released), m.bodies); }
-};
-
 struct Block {
   std::uint32_t variable = 0;
   Bytes entries;

@@ -8,6 +8,15 @@
 
 namespace tallycast {
 
+/// An image starts with a list of these.
+struct StreamRow {
+  Mark applied;
+  std::uint64_t released = 0;
+  /// The frames after `released`, which may exist nowhere else.
+  std::vector<Bytes> bodies;
+  static void fields(auto& io, auto& m) { io(m.applied, U48(m.released), m.bodies); }
+};
+
 /// Captures a full subscriber's ledger at one instant, then codes it a little at a time while merging goes on.
 /// A ledger can have only one at a time, and must not install an image meanwhile.
 class ImageBuilder {

@@ -49,7 +49,7 @@ class Network {
 /// When a sync or a checkpoint ends, the machine is polled.
 class Disk {
  public:
-  /// At start: passes the checkpoint, if any, and then each segment in order. Appends go to a new segment.
+  /// At start: passes the checkpoint, empty if there is none, and then each segment in order. Appends go to a new one.
   virtual void read(const std::function<void(Bytes file)>& take) = 0;
   /// Appends and syncs. Only while not syncing(). Leaves `records` empty.
   virtual void append(Buffer& records) = 0;

@@ -40,6 +40,8 @@ std::vector<Metric> Metrics::list() const {
       {"dropped_foreign", "Datagrams dropped because their source may not send them.", true, dropped_foreign},
       {"dropped_other_layout", "Datagrams dropped because their sender has other variables.", true,
        dropped_other_layout},
+      {"dropped_other_cluster", "Datagrams dropped as another cluster's, or before one side knew its own.", true,
+       dropped_other_cluster},
       {"dropped_duplicate", "Updates dropped because they were already here.", true, dropped_duplicate},
       {"dropped_early", "Early updates dropped for lack of room, or after waiting too long.", true, dropped_early},
       {"dropped_rate_limited", "Requests cut short by a rate limit.", true, dropped_rate_limited},

@@ -41,6 +41,7 @@ struct Metrics {
   std::uint64_t dropped_forged = 0;
   std::uint64_t dropped_foreign = 0;
   std::uint64_t dropped_other_layout = 0;
+  std::uint64_t dropped_other_cluster = 0;
   std::uint64_t dropped_duplicate = 0;
   std::uint64_t dropped_early = 0;
   std::uint64_t dropped_rate_limited = 0;

@@ -96,8 +96,7 @@ void SnapshotServer::send_pages(NodeId to, Image& image, const std::vector<PageR
         ++context_->metrics.dropped_rate_limited;
         return;
       }
-      context_->send(to, SnapshotPage{image.id, static_cast<std::uint32_t>(image.bytes.size()), page,
-                                      page_of(Bytes(image.bytes), page)});
+      context_->send(to, SnapshotPage{image.id, image.bytes.size(), page, page_of(Bytes(image.bytes), page)});
     }
   }
 }

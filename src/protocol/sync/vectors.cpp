@@ -3,13 +3,17 @@
 namespace tallycast {
 namespace {
 
-/// Answers that lost a page are never completed.
+/// An answer whose sender has died is never completed.
 constexpr std::size_t kMostAssemblies = 16;
+/// After this many requests that bring no page, the answer is too old to be worth finishing.
+constexpr unsigned kMostFruitless = 3;
+/// Room for the answers to a few hundred replicas that start together. The newest is kept whatever its size.
+constexpr std::size_t kMostRowsKept = 200'000;
 
 }  // namespace
 
 VectorExchange::VectorExchange(Context& context, const Streams& streams)
-    : context_(&context), streams_(&streams), token_(context.random()) {}
+    : context_(&context), streams_(&streams), token_(context.make_token()) {}
 
 bool VectorExchange::settled(const Stream& stream) const {
   return !stream.newest && stream.released >= stream.through &&
@@ -25,31 +29,63 @@ std::uint64_t VectorExchange::settled_digest() const {
 }
 
 void VectorExchange::request(NodeId to, Life announce) {
-  context_->send(to, VectorRequest{token_, announce, settled_digest()});
+  VectorRequest request{token_, announce, settled_digest()};
+  if (const auto found = assemblies_.find(to); found != assemblies_.end()) {
+    Assembly& assembly = found->second;
+    if (++assembly.fruitless <= kMostFruitless) {
+      request.answer = assembly.answer;
+      for (std::uint16_t page = 0; page < assembly.count && request.pages.size() < VectorRequest::kMaxPages; ++page) {
+        if (!assembly.pages.contains(page)) {
+          request.pages.push_back(page);
+        }
+      }
+    }
+  }
+  context_->send(to, request);
 }
 
 void VectorExchange::serve(NodeId to, const VectorRequest& request, const WitnessState& witness) {
-  const bool omits_settled = request.settled == settled_digest();
-  std::vector<VectorRow> rows;
+  if (const auto kept = std::ranges::find(answers_, request.answer, &Answer::id); kept != answers_.end()) {
+    for (const std::uint16_t page : request.pages) {
+      send_page(to, request.token, *kept, page);
+    }
+    return;
+  }
+  Answer answer{context_->random() | 1U, {.witness = witness, .omits_settled = request.settled == settled_digest()}};
   for (const Stream& stream : streams_->all()) {
-    if (!omits_settled || !settled(stream)) {
-      rows.push_back({stream.at(stream.through), stream.on_disk});
+    if (!answer.vector.omits_settled || !settled(stream)) {
+      answer.vector.rows.push_back({stream.at(stream.through), stream.on_disk});
     }
   }
-  VectorPage page{.token = request.token,
-                  .answer = context_->random(),
-                  .pages = static_cast<std::uint16_t>((rows.size() / VectorPage::kMaxRows) + 1),
-                  .witness = witness,
-                  .omits_settled = omits_settled};
-  for (const VectorRow& row : rows) {
-    page.rows.push_back(row);
-    if (page.rows.size() == VectorPage::kMaxRows) {
-      context_->send(to, page);
-      page.rows.clear();
-      ++page.page;
-    }
+  for (std::uint16_t page = 0; page < answer.pages(); ++page) {
+    send_page(to, request.token, answer, page);
   }
-  context_->send(to, page);
+  if (answer.pages() > 1) {
+    keep(std::move(answer));
+  }
+}
+
+void VectorExchange::send_page(NodeId to, std::uint64_t token, const Answer& answer, std::uint16_t page) {
+  if (page < answer.pages()) {
+    const std::span rest = std::span(answer.vector.rows).subspan(page * VectorPage::kMaxRows);
+    const std::span rows = rest.first(std::min(rest.size(), VectorPage::kMaxRows));
+    context_->send(to, VectorPage{token,
+                                  answer.id,
+                                  page,
+                                  answer.pages(),
+                                  answer.vector.witness,
+                                  {rows.begin(), rows.end()},
+                                  answer.vector.omits_settled});
+  }
+}
+
+void VectorExchange::keep(Answer answer) {
+  rows_kept_ += answer.vector.rows.size();
+  answers_.push_back(std::move(answer));
+  while (answers_.size() > 1 && rows_kept_ > kMostRowsKept) {
+    rows_kept_ -= answers_.front().vector.rows.size();
+    answers_.pop_front();
+  }
 }
 
 std::optional<PeerVector> VectorExchange::on_page(NodeId from, const VectorPage& page) {
@@ -61,8 +97,9 @@ std::optional<PeerVector> VectorExchange::on_page(NodeId from, const VectorPage&
   }
   Assembly& assembly = assemblies_[from];
   if (assembly.answer != page.answer) {
-    assembly = {.answer = page.answer};
+    assembly = {.answer = page.answer, .count = page.pages};
   }
+  assembly.fruitless = 0;
   assembly.pages[page.page] = page.rows;
   if (assembly.pages.size() < page.pages) {
     return std::nullopt;

@@ -14,11 +14,14 @@
 namespace tallycast {
 
 /// The first byte of a frame: a marker in the high four bits and the wire version in the low four.
-inline constexpr std::uint8_t kWireVersion = 0xC1;
+inline constexpr std::uint8_t kWireVersion = 0xC2;
 inline constexpr std::size_t kMaxDatagram = 1472;
+/// An update from a file of disk version 1 has a longer header now, and may no longer fit. IP then fragments its
+/// repair.
+inline constexpr std::size_t kMaxFrame = kMaxDatagram + 7;
 /// The version and the stamp come first and are not signed, because a switch writes the stamp without the key.
 inline constexpr std::size_t kSignedFrom = 21;
-inline constexpr std::size_t kHeaderBytes = 32;
+inline constexpr std::size_t kHeaderBytes = 39;
 inline constexpr std::size_t kSignatureBytes = 24;
 inline constexpr std::size_t kMaxBody = kMaxDatagram - kHeaderBytes - kSignatureBytes;
 /// What a switch may look at: the header, and the place where an update has its identity.
@@ -31,6 +34,12 @@ enum class NodeId : std::uint16_t {};
 inline constexpr std::array<std::uint16_t, 5> kFirstNodeOfRole{0, 32, 16, 512, 288};
 inline constexpr std::size_t kNodeIds = 512 + kMaxReplicas;
 
+/// In place of a frame's receiver, where any node may take it.
+inline constexpr NodeId kAnyNode{0xFFFF};
+
+/// Tells a cluster, or one shard of it, from all others, even those with the same key and files. Zero means none.
+enum class ClusterId : std::uint32_t {};
+
 constexpr NodeId node_id(Role role, std::size_t index) {
   return static_cast<NodeId>(kFirstNodeOfRole[raw(role)] + index);
 }
@@ -42,6 +51,8 @@ constexpr Role role_of(NodeId node) {
   }
   return Role::kSwitch;
 }
+/// Switches and leaves, which keep no data.
+constexpr bool is_fabric(NodeId node) { return role_of(node) == Role::kSwitch || role_of(node) == Role::kLeaf; }
 constexpr std::uint16_t index_of(NodeId node) {
   return static_cast<std::uint16_t>(raw(node) - kFirstNodeOfRole[raw(role_of(node))]);
 }
@@ -99,6 +110,8 @@ enum class Kind : std::uint8_t {
   kQuery,
   kReply,
   kPageRequest,
+  // Between witnesses.
+  kIdentity,
 };
 
 constexpr bool is_multicast(Kind kind) { return kind >= Kind::kUpdate && kind <= Kind::kRollup; }
@@ -122,7 +135,7 @@ class Frame {
     }
     const std::size_t length = load<2>(&datagram[kLengthAt]);
     const std::size_t least = Frame(datagram).kind() == Kind::kEcho ? kFixedBytes : kHeaderBytes + kSignatureBytes;
-    if (length < least || length > datagram.size() || length > kMaxDatagram) {
+    if (length < least || length > datagram.size() || length > kMaxFrame) {
       return std::nullopt;
     }
     return Frame(datagram.first(length));
@@ -136,6 +149,9 @@ class Frame {
   [[nodiscard]] NodeId sender() const { return static_cast<NodeId>(load<2>(&bytes_[kSenderAt])); }
   [[nodiscard]] std::uint16_t layout() const { return static_cast<std::uint16_t>(load<2>(&bytes_[kLayoutAt])); }
   [[nodiscard]] Topic topic() const { return static_cast<Topic>(load<4>(&bytes_[kTopicAt])); }
+  [[nodiscard]] ClusterId cluster() const { return static_cast<ClusterId>(load<4>(&bytes_[kClusterAt])); }
+  [[nodiscard]] NodeId receiver() const { return static_cast<NodeId>(load<2>(&bytes_[kReceiverAt])); }
+  [[nodiscard]] std::uint8_t shard() const { return bytes_[kShardAt]; }
   /// The end of the signature, which tells this frame from all others.
   [[nodiscard]] std::uint64_t tag() const { return load<8>(bytes_.last(8).data()); }
   [[nodiscard]] Bytes body() const {
@@ -156,6 +172,11 @@ class Frame {
     store<2>(frame + kSenderAt, raw(sender));
     store<2>(frame + kLayoutAt, layout);
   }
+  static void set_scope(std::uint8_t* frame, ClusterId cluster, NodeId receiver, std::uint8_t shard) {
+    store<4>(frame + kClusterAt, raw(cluster));
+    store<2>(frame + kReceiverAt, raw(receiver));
+    frame[kShardAt] = shard;
+  }
   static void set_topic(std::uint8_t* frame, Topic topic) { store<4>(frame + kTopicAt, raw(topic)); }
 
  private:
@@ -167,6 +188,9 @@ class Frame {
   static constexpr std::size_t kSenderAt = 24;
   static constexpr std::size_t kLayoutAt = 26;
   static constexpr std::size_t kTopicAt = 28;
+  static constexpr std::size_t kClusterAt = 32;
+  static constexpr std::size_t kReceiverAt = 36;
+  static constexpr std::size_t kShardAt = 38;
 
   Bytes bytes_;
 };

@@ -194,12 +194,16 @@ using Offer = Marks<Kind::kOffer>;
 
 struct VectorRequest {
   static constexpr Kind kKind = Kind::kVectorRequest;
+  static constexpr std::size_t kMaxPages = (kMaxBody - 36) / 2;
   std::uint64_t token = 0;
   /// From a witness: its life, which the receiver must put on disk. From a replica: the receiver's, if it is outranked.
   Life announce{};
   /// A digest of the sender's settled streams: earlier lives that it has nothing more to learn about.
   std::uint64_t settled = 0;
-  static void fields(auto& io, auto& m) { io(m.token, m.announce, m.settled); }
+  /// An earlier answer, and the pages of it that have not come. A receiver that no longer has it gives a new one.
+  std::uint64_t answer = 0;
+  std::vector<std::uint16_t> pages;
+  static void fields(auto& io, auto& m) { io(m.token, m.announce, m.settled, m.answer, m.pages); }
 };
 
 struct VectorRow {
@@ -251,12 +255,12 @@ struct SnapshotRequest {
 
 struct SnapshotPage {
   static constexpr Kind kKind = Kind::kSnapshotPage;
-  static constexpr std::size_t kDataBytes = kMaxBody - 20;
+  static constexpr std::size_t kDataBytes = kMaxBody - 22;
   std::uint64_t image = 0;
-  std::uint32_t image_bytes = 0;
+  std::uint64_t image_bytes = 0;
   std::uint32_t page = 0;
   Bytes data;
-  static void fields(auto& io, auto& m) { io(m.image, m.image_bytes, m.page, m.data); }
+  static void fields(auto& io, auto& m) { io(m.image, U48(m.image_bytes), m.page, m.data); }
 };
 
 struct SnapshotWait {

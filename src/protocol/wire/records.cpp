@@ -2,8 +2,15 @@
 
 #include <isa-l/crc.h>
 
+#include <algorithm>
+
+#include "protocol/state/invariant.hpp"
+
 namespace tallycast {
 namespace {
+
+/// Small enough that ordinary checkpoints have several parts, so that the joining of parts is no rare path.
+constexpr std::size_t kImagePartBytes = std::size_t{1} << 20U;
 
 // The seed is never zero, so a run of zero bytes is no record.
 std::uint32_t checksum(const Record& record) {
@@ -14,7 +21,16 @@ std::uint32_t checksum(const Record& record) {
 }  // namespace
 
 void append_record(Buffer& out, RecordType type, Bytes payload) {
+  TALLYCAST_ASSERT(payload.size() <= UINT32_MAX);
   Writer{out}(checksum({type, payload}), type, payload);
+}
+
+void append_image(Buffer& out, Bytes image) {
+  out.reserve(out.size() + image.size() + (((image.size() / kImagePartBytes) + 1) * Record::kOverhead));
+  for (; image.size() > kImagePartBytes; image = image.subspan(kImagePartBytes)) {
+    append_record(out, RecordType::kImagePart, image.first(kImagePartBytes));
+  }
+  append_record(out, RecordType::kImage, image);
 }
 
 std::optional<Record> take_record(Bytes& file) {
@@ -27,6 +43,22 @@ std::optional<Record> take_record(Bytes& file) {
   }
   file = reader.rest();
   return record;
+}
+
+std::optional<Synced> find_last_synced(Bytes damaged) {
+  Buffer sample;
+  append_record(sample, RecordType::kSynced, serialize(Synced{}));
+  constexpr std::size_t kChecksumBytes = sizeof(std::uint32_t);
+  const Bytes type_and_length = Bytes(sample).first(Record::kOverhead).subspan(kChecksumBytes);
+  for (std::size_t end = damaged.size(); end >= sample.size(); --end) {
+    Bytes candidate = damaged.subspan(end - sample.size(), sample.size());
+    if (std::ranges::equal(candidate.subspan(kChecksumBytes, type_and_length.size()), type_and_length)) {
+      if (const std::optional<Record> record = take_record(candidate)) {
+        return parse<Synced>(record->payload);
+      }
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace tallycast

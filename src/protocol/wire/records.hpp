@@ -5,27 +5,48 @@
 #include <optional>
 
 #include "protocol/wire/bytes.hpp"
-#include "protocol/wire/signer.hpp"
+#include "protocol/wire/identity.hpp"
+#include "protocol/wire/sha256.hpp"
 
 namespace tallycast {
 
-inline constexpr std::uint32_t kDiskVersion = 1;
+inline constexpr std::uint32_t kDiskVersion = 2;
 
 enum class RecordType : std::uint8_t {
-  /// Starts every file: the disk version and the layout's digest.
+  /// Starts every file.
   kFormat = 1,
   kUpdate,
   kPublisherLife,
   kWitnessLives,
   /// The vector up to which bodies may be dropped.
   kTrim,
+  /// An image, or its last part.
   kImage,
+  kImagePart,
+  /// Ends each write to a log.
+  kSynced,
 };
 
 struct Format {
   std::uint32_t version = 0;
   Digest layout{};
-  static void fields(auto& io, auto& m) { io(m.version, m.layout); }
+  /// None in version 1, and in a spool, whose frames each name their own.
+  ClusterId cluster{};
+  static void fields(auto& io, auto& m) {
+    io(m.version, m.layout);
+    if (m.version > 1) {
+      io(m.cluster);
+    }
+  }
+};
+
+/// What was durable before this record was written. It tells damage to saved data from a write that a crash tore.
+struct Synced {
+  /// Of this file.
+  std::uint64_t bytes = 0;
+  /// The witnesses that are known to have had a checkpoint, this folder's included.
+  WitnessSet founded{};
+  static void fields(auto& io, auto& m) { io(m.bytes, m.founded); }
 };
 
 struct Record {
@@ -35,8 +56,13 @@ struct Record {
 };
 
 void append_record(Buffer& out, RecordType type, Bytes payload);
+/// Takes as many records as it needs, since a record's length has only 32 bits.
+void append_image(Buffer& out, Bytes image);
 
 /// Takes the next record off `file`. At a torn or corrupt one, or at the end, returns nothing and leaves `file` alone.
 std::optional<Record> take_record(Bytes& file);
+
+/// The last whole kSynced record in bytes that follow damage, where the bounds of records are unknown.
+std::optional<Synced> find_last_synced(Bytes damaged);
 
 }  // namespace tallycast

@@ -1,7 +1,5 @@
 #include "protocol/witness/log.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 
 namespace tallycast {
@@ -12,6 +10,8 @@ using namespace std::chrono_literals;
 /// Every sync ends in a receipt to all replicas, so they are spaced.
 constexpr Duration kSyncInterval = 2ms;
 constexpr Duration kTrimInterval = 200ms;
+/// Damage to the last write looks like a crash during it, so an idle log adds a write that says the last one ended.
+constexpr Duration kSealAfter = 20ms;
 constexpr std::size_t kLeastBacklog = std::size_t{1} << 20U;
 
 }  // namespace
@@ -23,65 +23,18 @@ Log::Log(Context& context, Disk& disk, Follower& follower, KnownLives& lives)
       lives_(&lives),
       most_backlog_(std::max(2 * context.cluster.tuning.witness_retain_bytes, kLeastBacklog)) {}
 
-void Log::replay(Time now) {
+FolderContents Log::replay(Time now) {
   replaying_ = true;
-  disk_->read([&](Bytes file) {
-    while (const std::optional<Record> record = take_record(file)) {
-      replay_record(*record, now);
-    }
-    // A segment may end in zeros that were written ahead of its records.
-    context_->metrics.damaged_files += std::ranges::any_of(file, std::identity{}) ? 1 : 0;
-  });
+  const FolderContents found = read_folder(*context_, *disk_, follower_->ledger, *lives_, now);
   replaying_ = false;
-  start_file(pending_);
-}
-
-void Log::replay_record(const Record& record, Time now) {
-  Ledger& ledger = follower_->ledger;
-  switch (record.type) {
-    case RecordType::kFormat:
-      if (const Format format = parse<Format>(record.payload).value_or(Format{}); format.version != kDiskVersion) {
-        throw Error(fmt::format("the data folder is not of disk version {}, which this release reads", kDiskVersion));
-      } else if (format.layout != context_->layout.digest()) {
-        throw Error("the data folder was written with other variables, topics or prefixes than the cluster has now");
-      }
-      break;
-    case RecordType::kUpdate:
-      if (const std::optional<Update> update = Update::open(record.payload)) {
-        ledger.accept(*update, now);
-      }
-      break;
-    case RecordType::kPublisherLife:
-      if (const std::optional<Mark> mark = parse<Mark>(record.payload); mark && Streams::valid(*mark)) {
-        ledger.streams.open(*mark);
-      }
-      break;
-    case RecordType::kWitnessLives:
-      lives_->admit(0, parse<WitnessLives>(record.payload).value_or(WitnessLives{}), [](std::size_t) {});
-      break;
-    case RecordType::kTrim:
-      replay_trim(parse<std::vector<Mark>>(record.payload).value_or(std::vector<Mark>{}));
-      break;
-    case RecordType::kImage:
-      context_->metrics.damaged_files += install_image(ledger, record.payload, now) ? 0 : 1;
-      break;
-  }
-}
-
-void Log::replay_trim(const std::vector<Mark>& marks) {
-  Ledger& ledger = follower_->ledger;
-  // Damage before this record may have taken away part of what allowed the trim.
-  if (std::ranges::all_of(marks, [&](const Mark& mark) {
-        return Streams::valid(mark) && ledger.streams.open(mark).through >= mark.number;
-      })) {
-    for (const Mark& mark : marks) {
-      ledger.retained.release(ledger.streams.open(mark), mark.number);
-    }
-  }
+  founded_ = found.founded;
+  founded_.at(index_of(context_->self)) = found.state != FolderState::kEmpty;
+  return found;
 }
 
 void Log::start_file(Buffer& file) const {
-  append_record(file, RecordType::kFormat, serialize(Format{kDiskVersion, context_->layout.digest()}));
+  append_record(file, RecordType::kFormat,
+                serialize(Format{kDiskVersion, context_->layout.digest(), context_->cluster_id}));
   append_record(file, RecordType::kWitnessLives, serialize(lives_->all()));
 }
 
@@ -115,7 +68,7 @@ bool Log::overwhelmed() const {
 }
 
 bool Log::has_work() const {
-  return !pending_.empty() || lives_logged_ < follower_->ledger.streams.all().size() ||
+  return !pending_.empty() || segment_bytes_ == 0 || lives_logged_ < follower_->ledger.streams.all().size() ||
          lives_on_disk_ != lives_->all() || (!unsynced_.empty() && !awaits_checkpoint_);
 }
 
@@ -131,7 +84,12 @@ Time Log::poll(bool may_checkpoint, std::vector<Stream*>& synced, Time now) {
   }
   if (!has_work()) {
     synced_until_ = awaits_checkpoint_ ? synced_until_ : now;
-    return kNever;
+    if (now >= seal_due_) {
+      sync_.emplace(Sync{now, lives_on_disk_});
+      write();
+      seal_due_ = kNever;
+    }
+    return seal_due_;
   }
   if (now < sync_due_) {
     return sync_due_;
@@ -165,9 +123,20 @@ void Log::begin_sync(Time now) {
     }
     unsynced_.clear();
   }
+  write();
+  sync_due_ = now + kSyncInterval;
+  seal_due_ = now + kSealAfter;
+}
+
+void Log::write() {
+  if (segment_bytes_ == 0) {
+    Buffer start;
+    start_file(start);
+    pending_.insert(pending_.begin(), start.begin(), start.end());
+  }
+  append_record(pending_, RecordType::kSynced, serialize(Synced{segment_bytes_, founded_}));
   segment_bytes_ += pending_.size();
   disk_->append(pending_);
-  sync_due_ = now + kSyncInterval;
 }
 
 void Log::end_sync(std::vector<Stream*>& synced) {
@@ -178,6 +147,7 @@ void Log::end_sync(std::vector<Stream*>& synced) {
     synced.push_back(stream);
   }
   lives_on_disk_ = sync.lives;
+  segment_on_disk_ = true;
   synced_until_ = sync.counts ? sync.began : synced_until_;
   ++context_->metrics.disk_syncs;
 }
@@ -186,6 +156,7 @@ void Log::advance_checkpoint(Time now) {
   SnapshotServer& images = follower_->snapshots;
   if (stage_ == Stage::kWriting && !disk_->checkpointing()) {
     stage_ = Stage::kIdle;
+    on_founded(index_of(context_->self));
     ++context_->metrics.checkpoints;
     if (meets_demand_ && std::exchange(awaits_checkpoint_, false)) {
       for (Stream& stream : follower_->ledger.streams.all()) {
@@ -199,16 +170,15 @@ void Log::advance_checkpoint(Time now) {
   if (stage_ == Stage::kIdle && !sync_ && (awaits_checkpoint_ || segment_bytes_ > limit)) {
     disk_->next_segment();
     segment_bytes_ = 0;
-    Buffer start;
-    start_file(start);
-    pending_.insert(pending_.begin(), start.begin(), start.end());
+    segment_on_disk_ = false;
     stage_ = Stage::kWaiting;
   }
   if (stage_ == Stage::kImaging && (!meets_demand_ || (!images.building() && images.image(image_) == nullptr))) {
     stage_ = Stage::kWaiting;
   }
   // The image is captured after the segment began, so it holds all that the earlier segments do.
-  if (stage_ == Stage::kWaiting && !images.building()) {
+  // The segment is on disk first, so a checkpoint with no log beside it shows that one was lost.
+  if (stage_ == Stage::kWaiting && segment_on_disk_ && !images.building()) {
     image_ = images.build(now);
     meets_demand_ = true;
     stage_ = Stage::kImaging;
@@ -216,7 +186,7 @@ void Log::advance_checkpoint(Time now) {
   if (const Buffer* const image = stage_ == Stage::kImaging ? images.image(image_) : nullptr) {
     Buffer file;
     start_file(file);
-    append_record(file, RecordType::kImage, *image);
+    append_image(file, *image);
     image_bytes_ = image->size();
     disk_->checkpoint(std::move(file));
     stage_ = Stage::kWriting;

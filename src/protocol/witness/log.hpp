@@ -8,6 +8,7 @@
 #include "protocol/state/witnesses.hpp"
 #include "protocol/sync/follower.hpp"
 #include "protocol/wire/records.hpp"
+#include "protocol/witness/folder_reader.hpp"
 
 namespace tallycast {
 
@@ -17,13 +18,15 @@ class Log {
  public:
   Log(Context& context, Disk& disk, Follower& follower, KnownLives& lives);
 
-  /// Loads whatever is whole. A damaged disk is as good as an old one, since recovery trusts neither.
-  /// Throws Error for files of another version or layout.
-  void replay(Time now);
+  /// See read_folder(). Nothing is written until the first poll, by which the context must know its cluster.
+  FolderContents replay(Time now);
 
   void on_applied(Stream& stream, Bytes frame);
   /// The ledger holds something that the log may not. Nothing more counts as on disk until the next checkpoint.
   void demand_checkpoint();
+  /// That witness has a checkpoint.
+  void on_founded(std::size_t witness) { founded_.at(witness) = true; }
+  [[nodiscard]] const WitnessSet& founded() const { return founded_; }
   /// Bodies have been released.
   void on_trimmed() { trimmed_ = true; }
 
@@ -50,12 +53,11 @@ class Log {
   };
   enum class Stage : std::uint8_t { kIdle, kWaiting, kImaging, kWriting };
 
-  void replay_record(const Record& record, Time now);
-  void replay_trim(const std::vector<Mark>& marks);
   void touch(Stream& stream);
   void start_file(Buffer& file) const;
   [[nodiscard]] bool has_work() const;
   void begin_sync(Time now);
+  void write();
   void end_sync(std::vector<Stream*>& synced);
   void advance_checkpoint(Time now);
 
@@ -75,7 +77,10 @@ class Log {
   std::optional<Sync> sync_;
   Time sync_due_ = kLongAgo;
   Time synced_until_ = kLongAgo;
+  Time seal_due_ = kNever;
   std::size_t segment_bytes_ = 0;
+  bool segment_on_disk_ = false;
+  WitnessSet founded_{};
 
   bool awaits_checkpoint_ = true;
   Stage stage_ = Stage::kIdle;

@@ -28,13 +28,15 @@ WitnessMachine::WitnessMachine(Context& context, Disk& disk, Time now)
       link_(context, Interest::kAllTopics, {}),
       follower_(context, *this, link_, context.cluster.tuning.witness_retain_bytes, {}),
       log_(context, disk, follower_, lives_),
-      receipts_(context, link_, follower_.ledger.streams, lives_) {
-  log_.replay(now);
-}
+      receipts_(context, link_, follower_.ledger.streams, lives_),
+      identity_(context, follower_.ledger.streams, log_.founded(), log_.replay(now)) {}
 
 void WitnessMachine::receive(NodeId from, Bytes datagram, Time now) {
   // A witness whose disk has failed must not answer, or the others would wait for it with nothing to report.
   if (failed_ || log_.overwhelmed()) {
+    return;
+  }
+  if (!identity_.passed() && !IdentityCheck::may_hear(datagram)) {
     return;
   }
   // Trimming needs another witness, so without one the bodies would pile up for as long as the other two go on saving.
@@ -48,6 +50,12 @@ void WitnessMachine::receive(NodeId from, Bytes datagram, Time now) {
     case Kind::kEcho:
       if (frame->sender() == context_->self) {
         receipts_.on_echo(from);
+      }
+      break;
+    case Kind::kIdentity:
+      if (role_of(from) == Role::kWitness) {
+        others_.at(index_of(from)).greeted = now;
+        context_->with<Identity>(*frame, [&](const Identity& claim) { identity_.on_claim(index_of(from), claim); });
       }
       break;
     case Kind::kRegister:
@@ -106,6 +114,9 @@ void WitnessMachine::on_vector(NodeId from, const PeerVector& vector, Target tar
   Other& other = others_.at(index_of(from));
   other.heard = now;
   other.answered = true;
+  if (counts) {
+    log_.on_founded(index_of(from));
+  }
   // It has recovered since, and may now be the only one with something that the third has lost meanwhile.
   if (std::exchange(other.active, vector.witness.active) != vector.witness.active) {
     other.merge.reset();
@@ -225,9 +236,12 @@ Time WitnessMachine::ask_others(Time now) {
 }
 
 Time WitnessMachine::poll(Time now) {
-  failed_ = !log_.failure().empty();
+  failed_ = !log_.failure().empty() || identity_.is_foreign();
   if (failed_) {
     return kNever;
+  }
+  if (!identity_.passed()) {
+    return std::min(identity_.poll(now), link_.poll(now));
   }
   recover(now);
   std::vector<Stream*> synced;
@@ -235,6 +249,7 @@ Time WitnessMachine::poll(Time now) {
   // The checkpoint is not enough: until the sync after it, Stream::on_disk may date from an outranked life.
   if (phase_ == Phase::kStoring && log_.synced_until() > merged_at_) {
     phase_ = Phase::kActive;
+    identity_.on_recovered();
   }
   if (phase_ == Phase::kActive) {
     for (const Stream* const stream : synced) {
@@ -249,16 +264,19 @@ Time WitnessMachine::poll(Time now) {
 NodeStatus WitnessMachine::status(Time now) const {
   NodeStatus status = context_->status(now);
   status.run = raw(life_);
-  status.failed = !log_.failure().empty();
+  const std::string failure = log_.failure();
+  status.failed = !failure.empty() || identity_.is_foreign();
   status.ready = phase_ == Phase::kActive && !status.failed;
+  identity_.add_problems(status.problems);
+  if (!failure.empty()) {
+    status.problems.push_back(fmt::format("The disk failed: {}. Free space or replace it, then restart.", failure));
+  }
   if (status.failed) {
-    status.problems.push_back(
-        fmt::format("The disk failed: {}. Free space or replace it, then restart.", log_.failure()));
     return status;
   }
   link_.add_problems(status.problems, now);
   for (const std::size_t witness : others()) {
-    if (now - others_[witness].heard > kUnheard) {
+    if (now - std::max(others_[witness].heard, others_[witness].greeted) > kUnheard) {
       status.problems.push_back(fmt::format(
           "Witness {} does not answer, and {}. Start it again, with an empty folder if its disk is lost.", witness,
           status.ready ? "no other witness can restart until it does" : "this one cannot recover without it"));

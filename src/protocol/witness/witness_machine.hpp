@@ -6,6 +6,7 @@
 #include <optional>
 #include <utility>
 
+#include "protocol/witness/identity_check.hpp"
 #include "protocol/witness/log.hpp"
 #include "protocol/witness/receipts.hpp"
 
@@ -21,6 +22,9 @@ class WitnessMachine final : public Machine, private Follower::Host {
   Time poll(Time now) override;
   [[nodiscard]] NodeStatus status(Time now) const override;
 
+  /// See Node::accept_loss().
+  bool accept_loss() { return identity_.accept_loss(); }
+
   [[nodiscard]] const Ledger& ledger() const { return follower_.ledger; }
 
  private:
@@ -35,7 +39,9 @@ class WitnessMachine final : public Machine, private Follower::Host {
     kActive,
   };
   struct Other {
+    /// When its vector last came, and when its last word on the cluster's identity did.
     Time heard = kLongAgo;
+    Time greeted = kLongAgo;
     bool answered = false;
     bool active = false;
     /// Its vector, captured after it had this life on disk. It must be heard again after the other one is captured.
@@ -68,6 +74,7 @@ class WitnessMachine final : public Machine, private Follower::Host {
   Follower follower_;
   Log log_;
   Receipts receipts_;
+  IdentityCheck identity_;
   Phase phase_ = Phase::kLearning;
   bool failed_ = false;
   Life life_{};

@@ -36,7 +36,7 @@ class Disks : public testing::Test {
  protected:
   static constexpr std::size_t kRoom = 1U << 20U;
 
-  void SetUp() override { ASSERT_EQ(reopen(), Files{}); }
+  void SetUp() override { ASSERT_EQ(reopen(), Files(1)); }
   Files reopen() {
     Files files;
     disk.emplace(folder, [this] { ++wakes; }).read([&](Bytes file) { files.emplace_back(file.begin(), file.end()); });
@@ -63,7 +63,7 @@ class Disks : public testing::Test {
 };
 
 TEST_F(Disks, EachStartReadsTheSegmentsInOrderAndAppendsToANewOne) {
-  Files expected;
+  Files expected(1);
   for (std::uint8_t run = 1; run <= 12; ++run) {
     append({run});
     append({run, run});
@@ -89,7 +89,7 @@ TEST_F(Disks, AnUnfinishedCheckpointAndStrayFilesAreIgnored) {
   for (const char* name : {"checkpoint.new", "log-", "log-1", "log-0000000007.bak", "x"}) {
     rig::write_file(folder / name, Buffer(100, 7));
   }
-  EXPECT_EQ(reopen(), (Files{{1}}));
+  EXPECT_EQ(reopen(), (Files{{}, {1}}));
   checkpoint({2});
   EXPECT_EQ(reopen(), (Files{{2}}));
   EXPECT_TRUE(std::filesystem::exists(folder / "log-0000000007.bak"));
@@ -103,7 +103,7 @@ TEST_F(Disks, AnAppendThatDoesNotFitNeverCountsAsSynced) {
   }
   EXPECT_TRUE(disk->syncing());
   EXPECT_THAT(disk->failure(), HasSubstr("cannot write"));
-  EXPECT_EQ(reopen().at(0).at(0), 1);
+  EXPECT_EQ(reopen().at(1).at(0), 1);
 }
 
 TEST_F(Disks, ACheckpointThatDoesNotFitLeavesTheOldOneAndTheLog) {

@@ -19,7 +19,7 @@ concept UsableWithoutSpending = requires(Access& access) { access.modify(0, std:
 static_assert(!std::is_copy_constructible_v<Registers::Access> && !std::is_copy_assignable_v<Registers::Access>);
 static_assert(!std::is_default_constructible_v<Registers::Access> && !UsableWithoutSpending<Registers::Access>);
 static_assert(sizeof(TopicRegister) <= 8);
-static_assert(FixedBytes::extent == 48);
+static_assert(FixedBytes::extent == 55);
 
 // NOLINTBEGIN(bugprone-use-after-move,clang-analyzer-cplusplus.Move): the misuse is what is tested.
 TEST(Pipeline, APacketGetsOneAccess) {

@@ -35,7 +35,8 @@ TEST(Trains, CarryEveryFrameOnceInOrderWithinTheKernelsLimits) {
     std::vector<Buffer> frames(random.below(300));
     const std::size_t spread = 1 + random.wide(10);
     for (Buffer& frame : frames) {
-      frame = random.bytes(seed % 3 == 0 ? 56 + random.below(spread) : kMaxDatagram - random.below(spread));
+      frame = random.bytes(seed % 3 == 0 ? kHeaderBytes + kSignatureBytes + random.below(spread)
+                                         : kMaxDatagram - random.below(spread));
       Frame::set_shape(frame.data(), Kind::kUpdate, frame.size());
     }
     if (seed % 2 == 0) {

@@ -121,12 +121,14 @@ TEST(Messages, AListThatClaimsMoreThanItHasIsRefused) {
 
 TEST(Frames, HaveTheDocumentedHeader) {
   rig::Peer peer(rig::small_cluster(), rig::replica(3));
+  peer.context.cluster_id = ClusterId{0x4443'4241};
   Buffer frame = peer.sign(Kind::kUpdate, Buffer{0xAA}, Topic{0x0403'0201});
   Frame::set_stamp(frame.data(), {Epoch{0x1817'1615'1413'1211}, Sequence{0x2625'2423'2221}, 0x3635'3433'3231});
   const Digest& layout = peer.context.layout.digest();
   const Buffer expected{kWireVersion, 0x11, 0x12, 0x13, 0x14,      0x15,      0x16, 0x17, 0x18, 0x21, 0x22,
                         0x23,         0x24, 0x25, 0x26, 0x31,      0x32,      0x33, 0x34, 0x35, 0x36, 1,
-                        57,           0,    3,    2,    layout[0], layout[1], 1,    2,    3,    4,    0xAA};
+                        64,           0,    3,    2,    layout[0], layout[1], 1,    2,    3,    4,    0x41,
+                        0x42,         0x43, 0x44, 0xFF, 0xFF,      0,         0xAA};
   EXPECT_EQ(Buffer(frame.begin(), frame.end() - kSignatureBytes), expected);
 }
 
@@ -141,7 +143,7 @@ TEST(Frames, DropPaddingAndRefuseWrongLengthsAndVersions) {
   EXPECT_EQ(Frame::open(frame).value().bytes().size(), size);
   for (std::size_t length = 0; length < frame.size(); ++length) {
     Frame::set_shape(frame.data(), Kind::kRegister, length);
-    EXPECT_EQ(Frame::open(frame).has_value(), length >= kHeaderBytes + kSignatureBytes && length <= kMaxDatagram);
+    EXPECT_EQ(Frame::open(frame).has_value(), length >= kHeaderBytes + kSignatureBytes && length <= kMaxFrame);
   }
   Frame::set_shape(frame.data(), Kind::kRegister, size);
   ++frame[0];

@@ -90,6 +90,36 @@ TEST(Admission, AnyFlippedBitOutsideTheStampIsRefusedAndCounted) {
             refused);
 }
 
+TEST(Admission, AMessageForOneNodeIsRefusedByAnyOther) {
+  Cluster cluster = rig::small_cluster();
+  cluster.leaves.resize(2);
+  rig::Peer sender(cluster, replica(0));
+  sender.context.send(node_id(Role::kLeaf, 0), Hello{});
+  const Buffer hello = sender.take().at(0).bytes;
+  EXPECT_TRUE(rig::Peer(cluster, node_id(Role::kLeaf, 0)).context.admit(replica(0), hello, kStart));
+  EXPECT_FALSE(rig::Peer(cluster, node_id(Role::kLeaf, 1)).context.admit(replica(0), hello, kStart));
+}
+
+TEST(Admission, ANodeLearnsItsClusterOnlyFromAnAnswerToThisRun) {
+  const Cluster cluster = rig::small_cluster();
+  rig::Peer witness(cluster, rig::witness(0));
+  rig::Peer publisher(cluster, replica(1));
+  witness.context.cluster_id = publisher.context.cluster_id = ClusterId{7};
+  rig::Peer starting(cluster, replica(0));
+  const auto takes = [&](NodeId from, const Buffer& frame) {
+    return starting.context.admit(from, frame, kStart).has_value();
+  };
+  EXPECT_FALSE(takes(rig::kSwitch, publisher.update({}, {}, {})));
+  EXPECT_FALSE(takes(rig::witness(0), witness.frame(Registered{.token = publisher.context.make_token()})));
+  EXPECT_TRUE(takes(rig::witness(0), witness.frame(Registered{.token = starting.context.make_token()})));
+  EXPECT_TRUE(takes(rig::kSwitch, publisher.update({}, {}, {})));
+
+  witness.context.cluster_id = publisher.context.cluster_id = ClusterId{8};
+  EXPECT_FALSE(takes(rig::witness(0), witness.frame(Registered{.token = starting.context.make_token()})));
+  EXPECT_FALSE(takes(rig::kSwitch, publisher.update({}, {}, {})));
+  EXPECT_NE(starting.context.status(kStart).problems.at(0).find("another cluster"), std::string::npos);
+}
+
 TEST(Admission, AKeyIsChangedOneNodeAtATime) {
   std::array<Cluster, 4> steps;
   steps.fill(rig::small_cluster());

@@ -1,0 +1,42 @@
+// What witnesses tell each other of their folders before they exchange any data.
+#pragma once
+
+#include <vector>
+
+#include "protocol/wire/messages.hpp"
+
+namespace tallycast {
+
+/// A flag for each witness.
+using WitnessSet = std::array<bool, kWitnesses>;
+
+enum class FolderState : std::uint8_t {
+  kWhole,
+  /// It has never had a checkpoint, so it has never acknowledged anything.
+  kEmpty,
+  /// Something that was once durable in it cannot be read.
+  kDamaged,
+};
+
+struct Identity {
+  static constexpr Kind kKind = Kind::kIdentity;
+  static constexpr std::size_t kMaxStreams = 64;
+  /// Chosen by the witness that asks.
+  std::uint64_t token = 0;
+  bool is_answer = false;
+  ClusterId cluster{};
+  /// The sender has passed its check, so `cluster` will not change while it runs.
+  bool confirmed = false;
+  FolderState folder{};
+  /// The witnesses that the sender knows to have had a checkpoint. If one of them is empty now, it has lost its disk.
+  WitnessSet founded{};
+  /// The first streams that the sender ever heard of. A life has 40 random bits, so no other cluster has any of them.
+  std::vector<Mark> streams;
+  /// In an answer: the sender has one of the request's streams.
+  bool related = false;
+  static void fields(auto& io, auto& m) {
+    io(m.token, m.is_answer, m.cluster, m.confirmed, m.folder, m.founded, m.streams, m.related);
+  }
+};
+
+}  // namespace tallycast

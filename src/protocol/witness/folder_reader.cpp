@@ -1,0 +1,170 @@
+#include "protocol/witness/folder_reader.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "protocol/state/image.hpp"
+#include "protocol/state/version_1.hpp"
+#include "protocol/wire/records.hpp"
+
+namespace tallycast {
+namespace {
+
+/// Version 1 did not mark the ends of its writes. A whole record right behind a bad one is the best sign it gives.
+bool has_record_after_next(Bytes rest) {
+  Reader reader(rest);
+  std::uint32_t checksum = 0;
+  Record bad;
+  reader(checksum, bad.type, bad.payload);
+  Bytes after = reader.rest();
+  return reader.ok() && take_record(after).has_value();
+}
+
+class FolderReader {
+ public:
+  FolderReader(Context& context, Ledger& ledger, KnownLives& lives, Time now)
+      : context_(&context), ledger_(&ledger), lives_(&lives), now_(now) {}
+
+  void read(Bytes file) {
+    is_checkpoint_ = files_++ == 0;
+    expects_image_ = expects_image_ || (is_checkpoint_ && !file.empty());
+    version_ = 0;
+    Bytes rest = file;
+    while (const std::optional<Record> record = take_record(rest)) {
+      if (!take(*record)) {
+        ++context_->metrics.damaged_files;
+        return;
+      }
+    }
+    // A segment may end in zeros that were written ahead of its records.
+    if (std::ranges::any_of(rest, std::identity{})) {
+      ++context_->metrics.damaged_files;
+      judge_damage(file.size() - rest.size(), rest);
+    }
+  }
+
+  [[nodiscard]] FolderContents result() const {
+    // With no record of who had a checkpoint, any data shows that witnesses have been saving.
+    const bool has_data = !ledger_->streams.all().empty();
+    const WitnessSet founded = founded_.value_or(WitnessSet{has_data, has_data, has_data});
+    // A damaged folder forgets its cluster. It learns it again from a whole one, and if none is left, the cluster gets
+    // a new identity, so that nodes which hold the lost updates cannot mix with those that never will.
+    if (lost_records_ || (expects_image_ && !has_image_) || (expects_log_ && !has_log_)) {
+      return {FolderState::kDamaged, ClusterId{}, founded};
+    }
+    return {has_image_ ? FolderState::kWhole : FolderState::kEmpty, cluster_, founded};
+  }
+
+ private:
+  void judge_damage(std::size_t at, Bytes rest) {
+    if (const std::optional<Synced> synced = find_last_synced(rest)) {
+      lost_records_ = lost_records_ || synced->bytes > at;
+      take_synced(*synced);
+    } else if (version_ <= 1) {
+      lost_records_ = lost_records_ || has_record_after_next(rest);
+    }
+  }
+
+  /// Returns whether the rest of the file may be read.
+  bool take(const Record& record) {
+    switch (record.type) {
+      case RecordType::kFormat:
+        return take_format(parse<Format>(record.payload).value_or(Format{}));
+      case RecordType::kUpdate:
+        take_update(version_ == 1 ? Bytes(version_1::convert_update(record.payload)) : record.payload);
+        break;
+      case RecordType::kPublisherLife:
+        if (const std::optional<Mark> mark = parse<Mark>(record.payload); mark && Streams::valid(*mark)) {
+          ledger_->streams.open(*mark);
+        }
+        break;
+      case RecordType::kWitnessLives:
+        lives_->admit(0, parse<WitnessLives>(record.payload).value_or(WitnessLives{}), [](std::size_t) {});
+        break;
+      case RecordType::kTrim:
+        take_trim(parse<std::vector<Mark>>(record.payload).value_or(std::vector<Mark>{}));
+        break;
+      case RecordType::kImagePart:
+        Writer(image_).append(record.payload);
+        break;
+      case RecordType::kImage:
+        Writer(image_).append(record.payload);
+        has_image_ =
+            install_image(*ledger_, version_ == 1 ? version_1::convert_image(image_) : std::move(image_), now_);
+        image_ = {};
+        return has_image_;
+      case RecordType::kSynced:
+        take_synced(parse<Synced>(record.payload).value_or(Synced{}));
+        break;
+    }
+    return true;
+  }
+
+  bool take_format(const Format& format) {
+    if (format.version == 0 || format.version > kDiskVersion) {
+      throw Error(
+          fmt::format("the data folder is not of a disk version from 1 to {}, which this release reads", kDiskVersion));
+    }
+    if (format.layout != context_->layout.digest()) {
+      throw Error("the data folder was written with other variables, topics, prefixes or shards than the cluster has");
+    }
+    // A log of another cluster than its checkpoint's has no part in that checkpoint's history.
+    if (has_image_ && cluster_ != ClusterId{} && format.cluster != ClusterId{} && format.cluster != cluster_) {
+      return false;
+    }
+    version_ = format.version;
+    cluster_ = format.cluster == ClusterId{} ? cluster_ : format.cluster;
+    expects_log_ = expects_log_ || (is_checkpoint_ && version_ > 1);
+    has_log_ = has_log_ || !is_checkpoint_;
+    return true;
+  }
+
+  void take_synced(const Synced& synced) {
+    founded_ = synced.founded;
+    expects_image_ = expects_image_ || synced.founded.at(index_of(context_->self));
+  }
+
+  void take_update(Bytes frame) {
+    if (const std::optional<Update> update = Update::open(frame)) {
+      ledger_->accept(*update, now_);
+    }
+  }
+
+  void take_trim(const std::vector<Mark>& marks) {
+    // Damage before this record may have taken away part of what allowed the trim.
+    if (std::ranges::all_of(marks, [&](const Mark& mark) {
+          return Streams::valid(mark) && ledger_->streams.open(mark).through >= mark.number;
+        })) {
+      for (const Mark& mark : marks) {
+        ledger_->retained.release(ledger_->streams.open(mark), mark.number);
+      }
+    }
+  }
+
+  Context* context_;
+  Ledger* ledger_;
+  KnownLives* lives_;
+  Time now_;
+  std::size_t files_ = 0;
+  bool is_checkpoint_ = false;
+  std::uint32_t version_ = 0;
+  Buffer image_;
+  ClusterId cluster_{};
+  std::optional<WitnessSet> founded_;
+  bool expects_image_ = false;
+  bool has_image_ = false;
+  bool expects_log_ = false;
+  bool has_log_ = false;
+  bool lost_records_ = false;
+};
+
+}  // namespace
+
+FolderContents read_folder(Context& context, Disk& disk, Ledger& ledger, KnownLives& lives, Time now) {
+  FolderReader reader(context, ledger, lives, now);
+  disk.read([&reader](Bytes file) { reader.read(file); });
+  return reader.result();
+}
+
+}  // namespace tallycast

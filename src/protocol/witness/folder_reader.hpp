@@ -1,0 +1,21 @@
+// Loading a witness's folder into a ledger, and judging whether the folder is whole.
+#pragma once
+
+#include "protocol/state/ledger.hpp"
+#include "protocol/state/witnesses.hpp"
+#include "protocol/wire/identity.hpp"
+
+namespace tallycast {
+
+struct FolderContents {
+  FolderState state = FolderState::kEmpty;
+  /// None unless the folder is whole and of disk version 2 or later.
+  ClusterId cluster{};
+  /// As in Synced.
+  WitnessSet founded{};
+};
+
+/// Loads every record that can be read. Throws Error for files of a later version or of another layout.
+FolderContents read_folder(Context& context, Disk& disk, Ledger& ledger, KnownLives& lives, Time now);
+
+}  // namespace tallycast

@@ -1,0 +1,166 @@
+#include "protocol/witness/identity_check.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ranges>
+#include <tuple>
+
+namespace tallycast {
+namespace {
+
+constexpr Duration kAskInterval = std::chrono::milliseconds(5);
+
+/// Of several identities that may be one cluster's, all witnesses take the one that ranks highest.
+auto rank(const Identity& claim) {
+  return std::tuple(claim.cluster != ClusterId{}, !claim.streams.empty(), claim.confirmed, claim.cluster);
+}
+
+auto given(const std::array<std::optional<Identity>, kWitnesses>& answers) {
+  return answers | std::views::filter([](const auto& answer) { return answer.has_value(); }) |
+         std::views::transform([](const auto& answer) -> const Identity& { return *answer; });
+}
+
+}  // namespace
+
+IdentityCheck::IdentityCheck(Context& context, const Streams& streams, const WitnessSet& founded,
+                             const FolderContents& found)
+    : context_(&context),
+      streams_(&streams),
+      founded_(&founded),
+      own_{.token = context.make_token(), .cluster = found.cluster, .folder = found.state},
+      stored_(found.state == FolderState::kWhole ? found.cluster : ClusterId{}) {}
+
+bool IdentityCheck::may_hear(Bytes datagram) {
+  const std::optional<Frame> frame = Frame::open(datagram);
+  return !frame || frame->kind() == Kind::kIdentity || is_fabric(frame->sender());
+}
+
+Identity IdentityCheck::describe() const {
+  Identity claim = own_;
+  claim.founded = *founded_;
+  for (const Stream& stream : streams_->all() | std::views::take(Identity::kMaxStreams)) {
+    claim.streams.push_back(stream.at(0));
+  }
+  return claim;
+}
+
+bool IdentityCheck::has_any(const std::vector<Mark>& streams) const {
+  return std::ranges::any_of(streams, [this](const Mark& mark) { return streams_->find(mark) != nullptr; });
+}
+
+void IdentityCheck::on_claim(std::size_t witness, const Identity& claim) {
+  if (!claim.is_answer) {
+    Identity answer = describe();
+    answer.token = claim.token;
+    answer.is_answer = true;
+    answer.related = has_any(claim.streams);
+    context_->send(node_id(Role::kWitness, witness), answer);
+  } else if (claim.token == own_.token && !passed()) {
+    answers_.at(witness) = claim;
+    decide();
+  }
+}
+
+std::vector<std::size_t> IdentityCheck::strangers() const {
+  std::vector<std::size_t> found;
+  for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
+    const std::optional<Identity>& other = answers_[witness];
+    if (other && !other->streams.empty() && !streams_->all().empty() && !other->related && !has_any(other->streams) &&
+        (stored_ == ClusterId{} || other->cluster != stored_)) {
+      found.push_back(witness);
+    }
+  }
+  return found;
+}
+
+/// A saved update is on two disks, so it may be gone when two are in doubt. Two that are both empty are not held up:
+/// that is a new cluster, or an operator who has replaced them.
+bool IdentityCheck::may_have_lost_data() const {
+  const auto has_lost = [this](std::size_t witness, FolderState folder) {
+    const auto says_founded = [witness](const Identity& other) { return other.founded.at(witness); };
+    return folder == FolderState::kDamaged ||
+           (folder == FolderState::kEmpty &&
+            (founded_->at(witness) || std::ranges::any_of(given(answers_), says_founded)));
+  };
+  for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
+    if (const std::optional<Identity>& other = answers_[witness];
+        other && has_lost(witness, other->folder) && has_lost(index_of(context_->self), own_.folder) &&
+        (other->folder == FolderState::kDamaged || own_.folder == FolderState::kDamaged)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void IdentityCheck::choose() {
+  Identity best = describe();
+  for (const Identity& other : given(answers_)) {
+    best = rank(other) > rank(best) ? other : best;
+  }
+  while (best.cluster == ClusterId{}) {
+    best.cluster = static_cast<ClusterId>(context_->random());
+  }
+  own_.cluster = best.cluster;
+}
+
+void IdentityCheck::decide() {
+  // One other folder with data is a majority, so that a witness can serve repairs while the third is down.
+  bool agreed = stored_ != ClusterId{} && std::ranges::any_of(given(answers_), [this](const Identity& other) {
+                  return other.cluster == stored_ && !other.streams.empty();
+                });
+  if (agreed) {
+    own_.cluster = stored_;
+  } else if (std::ranges::distance(given(answers_)) == kWitnesses - 1 && strangers().empty()) {
+    choose();
+    agreed = std::ranges::count(given(answers_), own_.cluster, &Identity::cluster) == kWitnesses - 1;
+  }
+  if (agreed && !may_have_lost_data()) {
+    own_.confirmed = true;
+    context_->cluster_id = own_.cluster;
+    answers_ = {};
+  }
+}
+
+bool IdentityCheck::accept_loss() {
+  if (own_.folder != FolderState::kDamaged || !may_have_lost_data()) {
+    return false;
+  }
+  own_.folder = FolderState::kEmpty;
+  return true;
+}
+
+Time IdentityCheck::poll(Time now) {
+  if (now >= ask_due_) {
+    for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
+      if (witness != index_of(context_->self)) {
+        context_->send(node_id(Role::kWitness, witness), describe());
+      }
+    }
+    ask_due_ = now + kAskInterval;
+  }
+  return ask_due_;
+}
+
+void IdentityCheck::add_problems(std::vector<std::string>& problems) const {
+  const std::string folder = context_->cluster.witnesses.at(index_of(context_->self)).data_dir;
+  if (is_foreign()) {
+    problems.push_back(fmt::format(
+        "The data folder {} belongs to another cluster than those of the other two witnesses, and is refused. "
+        "Start this witness with its own folder, or with an empty one.",
+        folder));
+  } else if (const std::vector<std::size_t> others = strangers(); !others.empty()) {
+    problems.push_back(
+        fmt::format("The data folder {} and that of witness {} belong to different clusters, so neither is used. "
+                    "Start the witness that has the wrong one with its own folder, or with an empty one.",
+                    folder, others.front()));
+  } else if (may_have_lost_data()) {
+    problems.push_back(fmt::format(
+        "The data folder {} is {}, and another witness's is {}, so saved updates may be lost and nothing is served. "
+        "Restore the folders from a backup, or go on without what is lost with `tallycast accept-loss`.",
+        folder, own_.folder == FolderState::kDamaged ? "damaged" : "empty",
+        own_.folder == FolderState::kDamaged ? "damaged or empty" : "damaged"));
+  }
+}
+
+}  // namespace tallycast
