@@ -11,11 +11,7 @@
 
 namespace tallycast::detect {
 
-struct IngressShare {
-  std::uint16_t replica = 0;
-  /// Of the recent traffic, from 0 to 1.
-  double share = 0;
-};
+using tallycast::IngressShare;
 
 struct Alert {
   /// Counts this detector's alerts from 1.
@@ -24,7 +20,7 @@ struct Alert {
   std::optional<Key> key;
   std::string rule;
   Rate limit;
-  /// Over the window that raised the alert. A lower bound.
+  /// Over the window that raised the alert. A lower bound, unless it is an estimate from samples.
   Rate rate;
   /// The highest rate so far.
   Rate peak;
@@ -39,11 +35,6 @@ struct Alert {
   std::vector<IngressShare> ingresses;
 
   [[nodiscard]] bool active() const { return !ended.has_value(); }
-};
-
-struct KeyRate {
-  Key key{};
-  Rate rate;
 };
 
 }  // namespace tallycast::detect

@@ -1,62 +1,162 @@
 #include "detector/detect/alert_book.hpp"
 
-#include "detector/detect/detector.hpp"
+#include <algorithm>
+#include <optional>
 
 namespace tallycast::detect {
+namespace {
 
-const Freshness& AlertBook::freshness(Time now) {
-  if (asked_at_ != now) {
-    asked_at_ = now;
-    answer_ = freshness_();
-  }
-  return answer_;
+/// When the book is full, one alert in this many gives way, so that the search for the smallest is rare.
+constexpr std::size_t kEndedPart = 8;
+/// Two lists are placed on this node's clock separately, so one may seem to begin this long after the other ended.
+constexpr Duration kJoint = std::chrono::milliseconds(5);
+
+/// Whether a rate that passes neither figure of `level` cannot pass `limit`.
+bool is_within(const Rate& level, const Rate& limit) {
+  const bool lacks_figure =
+      (limit.bits_per_s > 0 && level.bits_per_s == 0) || (limit.packets_per_s > 0 && level.packets_per_s == 0);
+  return !lacks_figure && !exceeds(level, limit);
 }
 
-void AlertBook::start(Track& track, const Peak& peak, Time now) {
-  const Freshness& current = freshness(now);
-  const Rate rate = rate_of(peak.amount, window_);
-  track.raise({.alert = {.id = ++started_,
-                         .key = track.key(),
-                         .rule = track.rule().name,
-                         .limit = track.rule().limit,
-                         .rate = rate,
-                         .peak = rate,
-                         .started = now,
-                         .fresh = current.fresh,
-                         .age = current.age,
-                         .ingresses = track.top_ingresses()}});
-  ++active_;
-  if (on_alert_) {
-    on_alert_(track.raised()->alert);
+double size_of(const Alert& alert) { return share_of(alert.peak, alert.limit); }
+
+}  // namespace
+
+void AlertBook::judge(const RateReport& report, const RuleTable& rules, Time now) {
+  for (const RatePeak& peak : report.peaks) {
+    take_peak(peak, report, rules, now);
   }
+  if (!report.coverage) {
+    return;
+  }
+  const RateCoverage& coverage = *report.coverage;
+  auto listed = report.peaks.begin();
+  for (auto active = active_.lower_bound(coverage.first); active != active_.end() && active->first <= coverage.last;) {
+    listed =
+        std::find_if(listed, report.peaks.end(), [&](const RatePeak& peak) { return peak.subject >= active->first; });
+    const bool is_listed = listed != report.peaks.end() && listed->subject == active->first;
+    const bool is_calm = prove_calm(*active, is_listed ? &*listed : nullptr, report, coverage, rules);
+    active = is_calm ? end(active, coverage.current_to.value_or(now), now) : std::next(active);
+  }
+  if (coverage.last == kLastSubject) {
+    std::erase_if(just_ended_, [now](const auto& ended) { return now - ended.second > kOldPeak; });
+  }
+  bar_ = active_.size() <= max_alerts_ / 2 ? 1 : bar_;
 }
 
-void AlertBook::review(Track& track, const Peak& peak, Duration period, Time now) {
-  Track::Raised& raised = *track.raised();
-  if (peak.share > 1) {
-    const Rate rate = rate_of(peak.amount, window_);
-    Rate& highest = raised.alert.peak;
-    highest = {std::max(highest.bits_per_s, rate.bits_per_s), std::max(highest.packets_per_s, rate.packets_per_s)};
-    raised.alert.ingresses = track.top_ingresses();
-    raised.quiet = {};
-  } else if (freshness(now).fresh) {
-    raised.quiet += period;
-    if (raised.quiet >= track.rule().hold) {
-      end(track, now);
+// An aggregator that was paused reports floods that the others have reported, and that may have ended since.
+bool AlertBook::is_news(const RatePeak& peak, Time now) const {
+  const auto ended = just_ended_.find(peak.subject);
+  return now - peak.at <= kOldPeak && (ended == just_ended_.end() || peak.at > ended->second);
+}
+
+void AlertBook::take_peak(const RatePeak& peak, const RateReport& report, const RuleTable& rules, Time now) {
+  const Rule& rule = rules.rule(peak.subject);
+  // A rate over a shorter window may be a burst that this rule's window would average away.
+  const bool is_over = exceeds(peak.proven, rule.limit) && peak.limit.window >= rules.window(rule) &&
+                       peak.samples >= rules.min_samples();
+  if (const auto found = active_.find(peak.subject); found != active_.end()) {
+    Active& active = found->second;
+    active.metered = peak.limit.rate;
+    if (peak.last_over && peak.limit.rate == rule.limit) {
+      active.last_over = std::max(active.last_over, *peak.last_over);
+    }
+    if (is_over) {
+      Rate& top = active.alert.peak;
+      top = {std::max(top.bits_per_s, peak.rate.bits_per_s), std::max(top.packets_per_s, peak.rate.packets_per_s)};
+      active.alert.ingresses = peak.ingresses.empty() ? active.alert.ingresses : peak.ingresses;
+      active.last_over = std::max(active.last_over, peak.at);
+    }
+  } else if (is_over && is_news(peak, now) && (bar_ == 1 || share_of(peak.rate, rule.limit) > bar_)) {
+    if (active_.size() >= max_alerts_) {
+      end_smallest(now);
+    }
+    Active active{.alert = {.id = ++started_,
+                            .key = key_of(peak.subject),
+                            .rule = rule.name,
+                            .limit = rule.limit,
+                            .rate = peak.rate,
+                            .peak = peak.rate,
+                            .started = now,
+                            .fresh = report.fresh,
+                            .age = report.age,
+                            .ingresses = peak.ingresses},
+                  .last_over = peak.at,
+                  .metered = peak.limit.rate};
+    const Alert& alert = active_.emplace(peak.subject, std::move(active)).first->second.alert;
+    if (on_alert_) {
+      on_alert_(alert);
     }
   }
 }
 
-void AlertBook::end(Track& track, Time now) {
+bool AlertBook::prove_calm(Book::value_type& entry, const RatePeak* listed, const RateReport& report,
+                           const RateCoverage& coverage, const RuleTable& rules) {
+  auto& [subject, active] = entry;
+  const Rule& rule = rules.rule(subject);
+  const Rate& metered = listed == nullptr && report.digest == rules.plan().digest() ? rule.limit : active.metered;
+  active.calm.resize(std::max<std::size_t>(active.calm.size(), report.source + 1));
+  Calm& calm = active.calm[report.source];
+  // A list says nothing of rates under its floor.
+  if (coverage.made <= calm.to || !is_within(metered * (coverage.floor + coverage.shortfall), rule.limit)) {
+    return false;
+  }
+  const auto joined = [&calm](Time begin) { return begin - kJoint <= calm.to ? std::min(calm.from, begin) : begin; };
+  Time from = coverage.made;
+  if (listed == nullptr || is_within(metered, rule.limit)) {
+    from = std::max(joined(coverage.since), listed != nullptr ? listed->last_over.value_or(Time::min()) : Time::min());
+  }
+  // A rule may differ from the meter's, and then only the peak tells.
+  if (listed != nullptr && metered != rule.limit &&
+      share_of(listed->rate, rule.limit) + share_of(metered * coverage.shortfall, rule.limit) <= 1) {
+    from = std::min(from, joined(coverage.peaks_since));
+  }
+  calm = {from, coverage.made};
+  // Windows that overlap the last one over the limit may be over it too, and are not looked at unless traffic comes.
+  const Time needed = std::max(calm.from, active.last_over + rules.window(rule)) + rule.hold;
+  return coverage.current_to >= needed;
+}
+
+AlertBook::Book::iterator AlertBook::end(Book::iterator active, Time calm_to, Time now) {
   if (ended_.size() == kEndedAlertsKept) {
     ended_.pop_front();
   }
-  ended_.push_back(track.clear());
+  ended_.push_back(std::move(active->second.alert));
   ended_.back().ended = now;
-  --active_;
+  just_ended_[active->first] = calm_to;
+  const auto next = active_.erase(active);
   if (on_alert_) {
     on_alert_(ended_.back());
   }
+  return next;
+}
+
+void AlertBook::end_smallest(Time now) {
+  std::vector<std::pair<double, Subject>> smallest;
+  smallest.reserve(active_.size());
+  for (const auto& [subject, active] : active_) {
+    smallest.emplace_back(size_of(active.alert), subject);
+  }
+  std::ranges::sort(smallest);
+  smallest.resize((smallest.size() + kEndedPart - 1) / kEndedPart);
+  for (const auto& [size, subject] : smallest) {
+    bar_ = std::max(bar_, size);
+    end(active_.find(subject), now, now);
+  }
+}
+
+std::vector<Alert> AlertBook::active_alerts(std::size_t most) const {
+  std::vector<std::pair<std::uint64_t, const Alert*>> by_id;
+  by_id.reserve(active_.size());
+  for (const auto& [subject, active] : active_) {
+    by_id.emplace_back(active.alert.id, &active.alert);
+  }
+  std::vector<Alert> alerts(std::min(most, by_id.size()));
+  std::ranges::partial_sort(by_id, by_id.begin() + std::ssize(alerts));
+  for (std::size_t i = 0; i < alerts.size(); ++i) {
+    alerts[i] = *by_id[i].second;
+  }
+  return alerts;
 }
 
 }  // namespace tallycast::detect

@@ -1,43 +1,70 @@
-// Starts, updates and ends alerts.
+// Starts, updates and ends alerts, by reports of rates and this node's own rules.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <deque>
 #include <functional>
-#include <optional>
+#include <map>
 #include <utility>
+#include <vector>
 
 #include "detector/detect/alert.hpp"
-#include "detector/detect/track.hpp"
+#include "detector/detect/rule_table.hpp"
 
 namespace tallycast::detect {
 
+inline constexpr std::size_t kEndedAlertsKept = 1000;
+/// A peak from longer ago than this starts no alert.
+inline constexpr Duration kOldPeak = std::chrono::seconds(1);
+
 class AlertBook {
  public:
-  AlertBook(Duration window, std::function<Freshness()> freshness, std::function<void(const Alert&)> on_alert)
-      : window_(window), freshness_(std::move(freshness)), on_alert_(std::move(on_alert)) {}
+  AlertBook(std::size_t max_alerts, std::function<void(const Alert&)> on_alert)
+      : max_alerts_(max_alerts), on_alert_(std::move(on_alert)) {}
 
-  void start(Track& track, const Peak& peak, Time now);
-  /// For a track with an alert: takes the fullest window of a period of the given length that has just ended.
-  void review(Track& track, const Peak& peak, Duration period, Time now);
+  void judge(const RateReport& report, const RuleTable& rules, Time now);
 
+  /// The oldest `most`, oldest first.
+  [[nodiscard]] std::vector<Alert> active_alerts(std::size_t most) const;
   [[nodiscard]] const std::deque<Alert>& ended() const { return ended_; }
   [[nodiscard]] std::uint64_t started() const { return started_; }
-  [[nodiscard]] std::uint64_t active() const { return active_; }
+  [[nodiscard]] std::uint64_t active() const { return active_.size(); }
+  /// The share of its limit that a flood must pass to get an alert. Above 1 only while the book is nearly full.
+  [[nodiscard]] double bar() const { return bar_; }
 
  private:
-  /// Asks at most once for each instant, however many alerts need it.
-  const Freshness& freshness(Time now);
-  void end(Track& track, Time now);
+  /// A time throughout which one source saw no rate over the limit.
+  struct Calm {
+    Time from = Time::min();
+    Time to = Time::min();
+  };
+  struct Active {
+    Alert alert;
+    Time last_over;
+    /// The limit of the meter that last listed it.
+    Rate metered;
+    /// By source. One source's word never fills a gap in another's, which may have seen what the first had not yet.
+    std::vector<Calm> calm;
+  };
+  using Book = std::map<Subject, Active>;
 
-  Duration window_;
-  std::function<Freshness()> freshness_;
+  void take_peak(const RatePeak& peak, const RateReport& report, const RuleTable& rules, Time now);
+  [[nodiscard]] bool is_news(const RatePeak& peak, Time now) const;
+  /// `listed` is null if the list lacks the subject. True if the alert's hold time is now proved calm.
+  static bool prove_calm(Book::value_type& entry, const RatePeak* listed, const RateReport& report,
+                         const RateCoverage& coverage, const RuleTable& rules);
+  Book::iterator end(Book::iterator active, Time calm_to, Time now);
+  void end_smallest(Time now);
+
+  std::size_t max_alerts_;
   std::function<void(const Alert&)> on_alert_;
-  std::optional<Time> asked_at_;
-  Freshness answer_;
+  Book active_;
+  /// For each alert that has just ended, the time up to which it was proved calm.
+  std::map<Subject, Time> just_ended_;
   std::deque<Alert> ended_;
   std::uint64_t started_ = 0;
-  std::uint64_t active_ = 0;
+  double bar_ = 1;
 };
 
 }  // namespace tallycast::detect

@@ -6,84 +6,93 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "detector/detect/alert.hpp"
-#include "detector/detect/rules.hpp"
+#include "detector/detect/alert_book.hpp"
+#include "detector/detect/rule_table.hpp"
 #include "tallycast/observer.hpp"
-#include "tallycast/types.hpp"
+#include "tallycast/rates.hpp"
 
 namespace tallycast::detect {
 
-inline constexpr Duration kMinWindow = std::chrono::milliseconds(1);
-inline constexpr Duration kMaxWindow = std::chrono::seconds(60);
-inline constexpr std::size_t kEndedAlertsKept = 1000;
-
-class RuleTable;
+using tallycast::KeyRate;
+using tallycast::kMaxWindow;
+using tallycast::kMinWindow;
 
 struct DetectorOptions {
-  /// Updates of other variables are ignored.
+  /// Updates and reports of other variables are ignored.
   std::uint32_t variable = 0;
+  /// For the rules that have no window of their own.
   Duration window = std::chrono::milliseconds(20);
   /// The default limits are `rules.fallback.limit`.
   Rules rules;
-  /// Keep the figures behind Detector::busiest.
+  /// Keep the figures behind Detector::busiest. A replica that takes sums has them if its aggregators keep them.
   bool survey = false;
-  /// The most keys followed exactly at once, at about 2 KiB each. Past it the quietest give way.
-  std::size_t max_tracks = 32'768;
+  /// As in RateMeterOptions.
+  std::size_t max_tracks = RateMeterOptions{}.max_tracks;
   /// Called at the instant that an alert starts, and again when it ends, from within the Observer calls.
   /// It must be short, and must not throw or call Detector::set_rules.
   std::function<void(const Alert&)> on_alert;
+  /// At an aggregator: gets each of the meter's reports, for Aggregator::send_rates.
+  std::function<void(const RateReport&, Time now)> on_report;
+  /// The most active alerts, at about 400 bytes each. Past it the smallest floods give way.
+  std::size_t max_alerts = 262'144;
 };
 
-struct DetectorStats {
-  std::uint64_t entries_seen = 0;
-  std::uint64_t evaluations = 0;
-  std::uint64_t tracks = 0;
-  std::uint64_t tracks_started = 0;
-  /// Tracks given up, or not started, because of DetectorOptions::max_tracks.
-  std::uint64_t tracks_dropped = 0;
+struct DetectorStats : RateMeterStats {
   std::uint64_t alerts_started = 0;
   std::uint64_t alerts_active = 0;
 };
 
-/// Has no clock, thread or lock. With a running Replica, call its methods inside Replica::exclusively.
+/// Judges reports of rates by its own rules. They come from a meter of its own, or from the aggregators.
+/// It has no clock, thread or lock. At a running node, call its methods inside `exclusively`.
 class Detector final : public Observer {
  public:
-  /// `watch` is the variable's and must outlive the detector, which first uses it in an Observer call.
-  /// Throws Error for a bad window or rule.
-  Detector(Watch& watch, std::function<Freshness()> freshness, DetectorOptions options);
+  /// For a replica that takes sums. Throws Error for a bad window or rule.
+  explicit Detector(DetectorOptions options);
+  /// For a node that takes updates. `watch` and `freshness` are as for RateMeter.
+  Detector(Watch& watch, std::function<Freshness()> freshness, const DetectorOptions& options);
   Detector(const Detector&) = delete;
   Detector& operator=(const Detector&) = delete;
   Detector(Detector&&) = delete;
   Detector& operator=(Detector&&) = delete;
-  ~Detector() override;
+  ~Detector() override = default;
 
   void on_applied(const AppliedUpdate& update, Time now) override;
   void on_snapshot(Time now) override;
+  void on_rates(const RateReport& report, Time now) override;
   void on_turn(Time now) override;
+  [[nodiscard]] bool works_with_sums() const override { return !meter_; }
 
   /// Active alerts go on under the new limits, and end after their hold time if they are now under them.
   /// Throws Error for a bad rule, and then changes nothing.
   void set_rules(Rules rules);
-  /// The same with a table for this detector's window. Large rules take long to build and to free, so the caller can do
-  /// both while the replica runs on. Returns the old table.
+  /// The same with a table, which may have another window. Large rules take long to build and to free, so the caller
+  /// can do both while the node runs on. Returns the old table.
   std::unique_ptr<RuleTable> set_table(std::unique_ptr<RuleTable> table);
 
   /// The oldest `most`, oldest first.
-  [[nodiscard]] std::vector<Alert> active_alerts(std::size_t most = SIZE_MAX) const;
+  [[nodiscard]] std::vector<Alert> active_alerts(std::size_t most = SIZE_MAX) const {
+    return book_.active_alerts(most);
+  }
   /// The last kEndedAlertsKept, in the order that they ended.
-  [[nodiscard]] std::vector<Alert> ended_alerts() const;
+  [[nodiscard]] std::vector<Alert> ended_alerts() const { return {book_.ended().begin(), book_.ended().end()}; }
 
-  /// Estimates for the last whole second, by bits and highest first. Empty without DetectorOptions::survey.
+  /// Estimates for the last whole second, by bits and highest first. Empty without a recent survey.
   [[nodiscard]] std::vector<KeyRate> busiest(std::size_t count) const;
-  /// All keys together, over the last whole second. Zero without DetectorOptions::survey.
-  [[nodiscard]] Rate network_rate() const;
+  /// All keys together, over the last whole second. Zero without a recent survey.
+  [[nodiscard]] Rate network_rate() const { return survey_.all_keys; }
   [[nodiscard]] DetectorStats stats() const;
 
  private:
-  class State;
-  std::unique_ptr<State> state_;
+  std::uint32_t variable_;
+  std::unique_ptr<RuleTable> table_;
+  AlertBook book_;
+  RateSurvey survey_;
+  Time survey_expires_ = Time::max();
+  std::optional<RateMeter> meter_;
 };
 
 }  // namespace tallycast::detect

@@ -1,31 +1,40 @@
 #include "detector/detect/rules.hpp"
 
-#include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
-#include <cmath>
-#include <set>
+#include <algorithm>
 
 namespace tallycast::detect {
 namespace {
 
 constexpr Duration kMaxHold = std::chrono::hours(24 * 7);
 
-void check_limit(const Rule& rule, double value, std::string_view unit) {
-  if (value != 0 && (!std::isfinite(value) || value < 1e-3 || value > 1e18)) {
-    throw Error(fmt::format("rule '{}': a limit of {} {} a second is out of range: use 0.001 to 1e18, or 0 for none",
-                            rule.name, value, unit));
+RateLimit limit_of(const Rule& rule, Duration window) {
+  if (rule.hold < Duration::zero() || rule.hold > kMaxHold) {
+    throw Error(fmt::format("rule '{}': the hold time must be from 0 to 7 days", rule.name));
   }
+  return {rule.limit, rule.window.value_or(window)};
+}
+
+std::vector<RateGroup> groups_of(const std::vector<GroupRule>& rules, Duration window) {
+  std::vector<RateGroup> groups;
+  groups.reserve(rules.size());
+  for (const GroupRule& group : rules) {
+    groups.push_back({group.rule.name, limit_of(group.rule, window), group.keys});
+  }
+  return groups;
 }
 
 }  // namespace
 
 void Rule::validate() const {
-  check_limit(*this, limit.bits_per_s, "bits");
-  check_limit(*this, limit.packets_per_s, "packets");
-  if (hold < Duration::zero() || hold > kMaxHold) {
-    throw Error(fmt::format("rule '{}': the hold time must be from 0 to 7 days", name));
-  }
+  Rules alone;
+  alone.each.emplace_back().rule = *this;
+  alone.validate();
+}
+
+RateQuery Rules::query(Duration window) const {
+  return {limit_of(fallback, window), groups_of(each, window), groups_of(sums, window), min_samples};
 }
 
 Limits Rules::limits() const {
@@ -41,28 +50,6 @@ Limits Rules::limits() const {
   return limits;
 }
 
-void Rules::validate() const {
-  fallback.validate();
-  if (min_samples < 1 || min_samples > kMaxMinSamples) {
-    throw Error(fmt::format("min_samples is {}: it must be from 1 to {}", min_samples, kMaxMinSamples));
-  }
-  absl::flat_hash_map<Key, const Rule*> owners;
-  for (const GroupRule& group : each) {
-    group.rule.validate();
-    for (const Key key : group.keys) {
-      const Rule* owner = owners.try_emplace(key, &group.rule).first->second;
-      if (owner != &group.rule) {
-        throw Error(fmt::format("key {} is in both rule '{}' and rule '{}'", raw(key), owner->name, group.rule.name));
-      }
-    }
-  }
-  std::set<std::string_view> names;
-  for (const GroupRule& group : sums) {
-    group.rule.validate();
-    if (!names.insert(group.rule.name).second) {
-      throw Error(fmt::format("two limits on sums are named '{}'", group.rule.name));
-    }
-  }
-}
+void Rules::validate() const { query(RateLimit{}.window).validate(); }
 
 }  // namespace tallycast::detect

@@ -3,24 +3,26 @@
 
 #include <chrono>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
-#include "tallycast/limits.hpp"
+#include "tallycast/rates.hpp"
 
 namespace tallycast::detect {
 
 using tallycast::Rate;
 
 inline constexpr Duration kDefaultHold = std::chrono::seconds(2);
-inline constexpr unsigned kMaxMinSamples = 10;
 
 struct Rule {
   std::string name = "default";
   /// Passing either figure raises an alert. Zero means no limit.
   Rate limit;
-  /// An alert ends once fresh totals have shown the rate under the limit for this long.
+  /// An alert ends once the rate is proved to have been under the limit for this long.
   Duration hold = kDefaultHold;
+  /// Absent: the detector's.
+  std::optional<Duration> window;
 
   /// Throws Error, naming the rule and the cause.
   void validate() const;
@@ -41,6 +43,8 @@ struct Rules {
   /// An alert must rest on this many entries of comparable size. An entry holds at least one sample.
   unsigned min_samples = 1;
 
+  /// What a meter must measure for these rules. Throws Error for a bad hold time.
+  [[nodiscard]] RateQuery query(Duration window) const;
   /// For Variable::set_limits. Each key of a sum gets an equal part of its limit.
   [[nodiscard]] Limits limits() const;
   /// Throws Error, naming the rule and the cause.

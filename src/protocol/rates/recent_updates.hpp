@@ -7,7 +7,7 @@
 
 #include "tallycast/observer.hpp"
 
-namespace tallycast::detect {
+namespace tallycast::rates {
 
 class RecentUpdates {
  public:
@@ -19,6 +19,7 @@ class RecentUpdates {
     row.end = update.end;
     row.unseen_from = update.unseen_from;
     row.latest_end = latest_end_;
+    row.sampling = update.sampling;
     row.publisher = update.id.publisher;
     __builtin_prefetch(&ring_[(count_ + 8) % kKept], 1);
   }
@@ -38,7 +39,11 @@ class RecentUpdates {
   /// Without its entries. The newest is at distance 0.
   [[nodiscard]] AppliedUpdate at(std::size_t distance) const {
     const Row& found = row(distance);
-    return {.id = {found.publisher}, .begin = found.begin, .end = found.end, .unseen_from = found.unseen_from};
+    return {.id = {found.publisher},
+            .begin = found.begin,
+            .end = found.end,
+            .unseen_from = found.unseen_from,
+            .sampling = found.sampling};
   }
 
  private:
@@ -50,6 +55,7 @@ class RecentUpdates {
     Time unseen_from;
     /// Of this update and all before it.
     Time latest_end;
+    std::uint32_t sampling = 1;
     std::uint16_t publisher = 0;
   };
 
@@ -60,4 +66,4 @@ class RecentUpdates {
   Time latest_end_ = Time::min();
 };
 
-}  // namespace tallycast::detect
+}  // namespace tallycast::rates

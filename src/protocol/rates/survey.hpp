@@ -6,12 +6,12 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
-#include <vector>
+#include <utility>
 
-#include "detector/detect/alert.hpp"
-#include "detector/detect/timeline.hpp"
+#include "protocol/rates/timeline.hpp"
+#include "tallycast/rates.hpp"
 
-namespace tallycast::detect {
+namespace tallycast::rates {
 
 /// Treats the entries that pass the Watch as a sample, and asks for a step that keeps the sample at a useful size.
 class Survey {
@@ -24,8 +24,8 @@ class Survey {
   bool turn(Time now);
 
   [[nodiscard]] Counts step() const { return step_; }
-  [[nodiscard]] std::vector<KeyRate> busiest(std::size_t count) const;
-  [[nodiscard]] Rate network_rate() const { return network_rate_; }
+  /// The figures of the last period, once.
+  std::optional<RateSurvey> take() { return std::exchange(finished_, std::nullopt); }
 
  private:
   void publish(Duration span);
@@ -38,8 +38,7 @@ class Survey {
   std::size_t one_in_ = 1;
   std::uint64_t random_ = 1;
   absl::flat_hash_map<Key, Amount> amounts_;
-  std::vector<KeyRate> busiest_;
-  Rate network_rate_;
+  std::optional<RateSurvey> finished_;
 };
 
-}  // namespace tallycast::detect
+}  // namespace tallycast::rates

@@ -1,17 +1,16 @@
-#include "detector/detect/survey.hpp"
+#include "protocol/rates/survey.hpp"
 
 #include <algorithm>
 
-#include "detector/detect/rule_table.hpp"
+#include "protocol/rates/table.hpp"
 
-namespace tallycast::detect {
+namespace tallycast::rates {
 namespace {
 
 constexpr Duration kPeriod = std::chrono::seconds(1);
 constexpr std::size_t kSamplesWanted = 8192;
 constexpr std::size_t kMostEntries = 200'000;
 constexpr std::size_t kMostKeys = 16'384;
-constexpr std::size_t kBusiestKept = 1000;
 
 Counts step_for(const Counts& total, Duration span) {
   const double part = std::chrono::duration<double>(kPeriod) / span / kSamplesWanted;
@@ -60,24 +59,20 @@ bool Survey::turn(Time now) {
 }
 
 void Survey::publish(Duration span) {
-  busiest_.clear();
+  std::vector<KeyRate> busiest;
   for (const auto& [key, amount] : amounts_) {
-    busiest_.push_back({key, rate_of(amount, span)});
+    busiest.push_back({key, rate_of(amount, span)});
   }
-  const auto kept = busiest_.begin() + static_cast<std::ptrdiff_t>(std::min(busiest_.size(), kBusiestKept));
-  std::ranges::partial_sort(busiest_, kept, [](const KeyRate& a, const KeyRate& b) {
+  const auto kept = busiest.begin() + static_cast<std::ptrdiff_t>(std::min(busiest.size(), kBusiestKeys));
+  std::ranges::partial_sort(busiest, kept, [](const KeyRate& a, const KeyRate& b) {
     return a.rate.bits_per_s != b.rate.bits_per_s ? a.rate.bits_per_s > b.rate.bits_per_s : a.key < b.key;
   });
-  busiest_.erase(kept, busiest_.end());
-  network_rate_ = rate_of(Amount::of(total_), span);
+  busiest.erase(kept, busiest.end());
+  finished_ = {rate_of(Amount::of(total_), span), std::move(busiest)};
   amounts_.erase(amounts_.begin(), amounts_.end());
   total_ = {};
   one_in_ = offered_ / kMostEntries + 1;
   offered_ = 0;
 }
 
-std::vector<KeyRate> Survey::busiest(std::size_t count) const {
-  return {busiest_.begin(), busiest_.begin() + static_cast<std::ptrdiff_t>(std::min(count, busiest_.size()))};
-}
-
-}  // namespace tallycast::detect
+}  // namespace tallycast::rates

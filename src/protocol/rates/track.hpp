@@ -8,17 +8,18 @@
 #include <utility>
 #include <vector>
 
-#include "detector/detect/alert.hpp"
-#include "detector/detect/timeline.hpp"
+#include "protocol/rates/evidence.hpp"
+#include "protocol/rates/table.hpp"
+#include "protocol/rates/timeline.hpp"
 
-namespace tallycast::detect {
+namespace tallycast::rates {
 
 class alignas(64) Track {
  public:
-  /// `rule` must outlive its use here.
-  Track(std::optional<Key> key, const Rule& rule, Duration window);
+  Track(Subject subject, const Profile& profile);
 
-  void set_rule(const Rule& rule, Duration window);
+  /// The profile must have the same window as before.
+  void set_profile(const Profile& profile);
 
   /// Starts fetching what add() will touch for an update like this.
   void prefetch(const Spread& spread) const {
@@ -40,32 +41,31 @@ class alignas(64) Track {
     return headroom_ < 0;
   }
 
-  /// Looks at the windows that have changed, and returns the fullest. `ingress` sent the last entry, if one caused
-  /// this.
-  Peak evaluate(const Grid& grid, std::optional<std::uint16_t> ingress);
-  /// Starts a new period, and returns the fullest window of the one that ended. Call evaluate() first.
-  Peak end_period();
+  /// Whether entries must go to add_evidence() too, even if they are exact.
+  [[nodiscard]] bool is_sampled() const { return samples_ != nullptr; }
+  void add_evidence(const AppliedUpdate& update, Time end, Amount amount);
+
+  /// Looks at the windows that have changed. `ingress` sent the last entry, if one caused this.
+  /// Returns the fullest, if it is above the floor or, with `shortfall` added, may be over the limit.
+  std::optional<RatePeak> evaluate(const Grid& grid, std::optional<std::uint16_t> ingress, float shortfall, Time now);
+  /// Call after evaluate().
+  void end_period(const Grid& grid, float leak);
+
+  /// While it is known to be over its limit, add() asks for no evaluations.
+  [[nodiscard]] bool is_over() const { return over_until_.has_value(); }
+  /// It counts as over for a window from now.
+  void set_over(Time now);
 
   /// The share of the limit in the fullest window that a late update can still change.
   [[nodiscard]] float level() const;
   /// It has been under the sieve's leak for as long as a ring lasts.
   [[nodiscard]] bool cold(float leak) const;
-  /// The recent traffic amounts to at least this many entries of equal size.
-  [[nodiscard]] bool rests_on(unsigned samples) const;
   [[nodiscard]] std::vector<IngressShare> top_ingresses() const;
 
-  [[nodiscard]] std::optional<Key> key() const { return key_; }
-  [[nodiscard]] const Rule& rule() const { return *rule_; }
-
-  /// While there is an alert, add() asks for no evaluations.
-  struct Raised {
-    Alert alert;
-    /// How long fresh totals have shown it under the limit.
-    Duration quiet{};
-  };
-  [[nodiscard]] Raised* raised() const { return raised_.get(); }
-  void raise(Raised raised);
-  Alert clear();
+  [[nodiscard]] Subject subject() const { return subject_; }
+  [[nodiscard]] const RateLimit& limit() const { return limit_; }
+  /// A position in Table::windows.
+  [[nodiscard]] std::size_t window() const { return window_; }
 
   /// Periods are this many slots long.
   static constexpr int kPeriodSlots = 50;
@@ -73,6 +73,20 @@ class alignas(64) Track {
  private:
   static constexpr std::size_t kPeriodsKept = Timeline::kSlots / kPeriodSlots + 1;
 
+  /// Kept from the first entry that is an estimate from samples.
+  struct Samples {
+    /// Each starts anew when it has proved the rate over the limit, so that an old flood proves nothing about the
+    /// present.
+    Evidence strong;
+    Evidence weak;
+    /// A bucket with the sieve's leak, in shares of a window. It keeps the track between rare samples.
+    float warmth = 0;
+    std::size_t last_period = 0;
+  };
+
+  /// How many entries of equal size the recent traffic amounts to.
+  [[nodiscard]] std::uint8_t comparable_entries() const;
+  void weigh_samples(RatePeak& peak, Time now);
   /// An ingress's cell is seldom in the cache, so each entry waits for the next while its cell is fetched.
   void credit(std::uint16_t ingress, float share) {
     if (ingress >= by_ingress_.size()) [[unlikely]] {
@@ -92,17 +106,19 @@ class alignas(64) Track {
   float sum_of_squares_ = 0;
   /// Near enough to the limit to be worth knowing its ingresses.
   bool suspect_ = false;
+  std::uint8_t window_ = 0;
   std::uint16_t uncredited_ingress_ = 0;
   float uncredited_ = 0;
+  std::unique_ptr<Samples> samples_;
   Timeline timeline_;
 
   std::vector<float> by_ingress_;
-  Peak period_peak_;
+  float period_peak_ = 0;
   std::array<float, kPeriodsKept> earlier_peaks_{};
   std::size_t periods_ = 0;
-  std::optional<Key> key_;
-  const Rule* rule_ = nullptr;
-  std::unique_ptr<Raised> raised_;
+  Subject subject_;
+  RateLimit limit_;
+  std::optional<Time> over_until_;
 };
 
-}  // namespace tallycast::detect
+}  // namespace tallycast::rates

@@ -11,7 +11,7 @@
 
 #include "tallycast/types.hpp"
 
-namespace tallycast::detect {
+namespace tallycast::rates {
 
 /// A leaky bucket for each key that passed the Watch lately, in a table that grows when it is crowded.
 /// A note costs one cache line.
@@ -32,9 +32,9 @@ class Sieve {
 
   void prefetch(Key key) const { __builtin_prefetch(&sets_[index(key)], 1); }
 
-  /// Adds to the key's bucket for traffic that passed up to `when`. True if it overflows.
+  /// Adds to the key's bucket for traffic that passed up to `when`. Returns its level if it overflows, and else zero.
   /// A tick that is `extra` longer than usual leaks for that long too, so a thin backlog does not look like a burst.
-  bool note(Key key, float share, Time when, Duration extra) {
+  float note(Key key, float share, Time when, Duration extra) {
     // Only time that is new to the bucket drains it, so a late update adds its share and no more.
     const std::int64_t now = when.time_since_epoch().count();
     const std::int64_t begin = now - extra.count();
@@ -46,7 +46,7 @@ class Sieve {
     bucket.noted = std::max(bucket.noted, begin);
     bucket.level = level_at(bucket, now);
     bucket.noted = std::max(bucket.noted, now);
-    return bucket.level > depth_;
+    return bucket.level > depth_ ? bucket.level : 0;
   }
 
   /// The key is followed exactly from now on, so its bucket is free for another.
@@ -58,7 +58,7 @@ class Sieve {
 
  private:
   static constexpr Duration kRecalledWindow = std::chrono::milliseconds(40);
-  /// Four buckets for each track that a detector has by default.
+  /// Four buckets for each track that a meter has by default.
   static constexpr unsigned kMostSetBits = 15;
   /// The table grows if more than kMostSpilled of this many notes each cost another key its level.
   static constexpr unsigned kNotesCounted = 256;
@@ -124,4 +124,4 @@ class Sieve {
   std::vector<Set> sets_;
 };
 
-}  // namespace tallycast::detect
+}  // namespace tallycast::rates

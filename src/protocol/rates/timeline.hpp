@@ -6,10 +6,9 @@
 #include <cstdint>
 #include <limits>
 
-#include "detector/detect/rules.hpp"
-#include "tallycast/observer.hpp"
+#include "tallycast/rates.hpp"
 
-namespace tallycast::detect {
+namespace tallycast::rates {
 
 /// Bytes and packets, or parts of them. Single precision is ample beside a limit, and halves the cache lines.
 struct Amount {
@@ -25,13 +24,14 @@ struct Amount {
   }
 };
 
+/// In single precision, as on the wire, so that every node compares the same figure with a limit.
 Rate rate_of(Amount amount, Duration span);
 
 /// Turns an amount into its share of what a limit allows in one window, by whichever counter gives more.
 class Scale {
  public:
   Scale() = default;
-  Scale(const Rate& limit, Duration window);
+  explicit Scale(const RateLimit& limit);
 
   [[nodiscard]] float share(Amount amount) const {
     return std::max(amount.bytes * per_byte_, amount.packets * per_packet_);
@@ -66,7 +66,14 @@ class Grid {
   [[nodiscard]] Duration window() const { return window_; }
   [[nodiscard]] Duration slot() const { return window_ / slots_in_window_; }
   [[nodiscard]] int slots_in_window() const { return slots_in_window_; }
-  /// Leaves out what lies before `unseen_from`, and what a wrong clock puts far past `now`.
+  [[nodiscard]] Time end_of(std::int64_t slot) const {
+    return Time{Duration(static_cast<std::int64_t>(static_cast<double>(slot + 1) / slots_per_ns_))};
+  }
+  /// The update's end, unless a wrong clock puts that far past `now`.
+  [[nodiscard]] Time believed_end(const AppliedUpdate& update, Time now) const {
+    return std::min(update.end, now + most_ahead_);
+  }
+  /// Leaves out what lies before `unseen_from`, which is all of a drained update, and what lies past believed_end().
   void spread(const AppliedUpdate& update, Time now, Spread& out) const;
 
  private:
@@ -80,6 +87,8 @@ class Grid {
 struct Peak {
   float share = 0;
   Amount amount;
+  /// The last slot of the window.
+  std::int64_t slot = 0;
 };
 
 /// A ring of the slots that lead up to the newest one written. So updates may all be late by any time, as long as they
@@ -133,4 +142,4 @@ class Timeline {
   std::array<SlotPair, kPairsInRing> pairs_{};
 };
 
-}  // namespace tallycast::detect
+}  // namespace tallycast::rates

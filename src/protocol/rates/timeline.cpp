@@ -1,6 +1,6 @@
-#include "detector/detect/timeline.hpp"
+#include "protocol/rates/timeline.hpp"
 
-namespace tallycast::detect {
+namespace tallycast::rates {
 namespace {
 
 constexpr Duration kShortestSlot = std::chrono::milliseconds(1);
@@ -15,12 +15,12 @@ float inverse(double amount) { return amount > 0 ? static_cast<float>(1 / amount
 }  // namespace
 
 Rate rate_of(Amount amount, Duration span) {
-  return {8.0 * amount.bytes / seconds(span), amount.packets / seconds(span)};
+  return {static_cast<float>(8.0 * amount.bytes / seconds(span)), static_cast<float>(amount.packets / seconds(span))};
 }
 
-Scale::Scale(const Rate& limit, Duration window)
-    : per_byte_(inverse(limit.bits_per_s / 8 * seconds(window))),
-      per_packet_(inverse(limit.packets_per_s * seconds(window))) {}
+Scale::Scale(const RateLimit& limit)
+    : per_byte_(inverse(limit.rate.bits_per_s / 8 * seconds(limit.window))),
+      per_packet_(inverse(limit.rate.packets_per_s * seconds(limit.window))) {}
 
 Grid::Grid(Duration window)
     : window_(window),
@@ -30,7 +30,7 @@ Grid::Grid(Duration window)
 
 void Grid::spread(const AppliedUpdate& update, Time now, Spread& out) const {
   // Positions count slots from a pair some way before the span's end, so that they are positive and precise.
-  const Time end = std::min(update.end, now + most_ahead_);
+  const Time end = believed_end(update, now);
   const double end_in_slots = static_cast<double>(end.time_since_epoch().count()) * slots_per_ns_;
   const std::int64_t origin = static_cast<std::int64_t>(end_in_slots / 2) - kPairsInRing + 2;
   const double to = end_in_slots - 2 * static_cast<double>(origin);
@@ -93,7 +93,7 @@ Peak Timeline::take_peak(int slots_in_window, Scale scale) {
     const Amount amount{static_cast<float>(bytes), static_cast<float>(packets)};
     const float share = scale.share(amount);
     if (slot >= 2 * touched_first_ && share > peak.share) {
-      peak = {share, amount};
+      peak = {share, amount, slot};
     }
   }
   touched_first_ = kNever;
@@ -101,4 +101,4 @@ Peak Timeline::take_peak(int slots_in_window, Scale scale) {
   return peak;
 }
 
-}  // namespace tallycast::detect
+}  // namespace tallycast::rates

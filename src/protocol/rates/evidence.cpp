@@ -1,0 +1,106 @@
+#include "protocol/rates/evidence.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace tallycast::rates {
+namespace {
+
+/// A sample's size is not stated, so each is taken to be at least a full packet. That only understates the evidence.
+constexpr float kFullPacket = 1500;
+
+/// The share of an observed mean that this many samples prove. By Chernoff's bound for a Poisson count it is the root
+/// of ln(u) + 1 - u + strength / n. Newton's method from the left never passes that root.
+double proven_share(double samples, double strength) {
+  // A span starts with a sample, which therefore says nothing about the rate.
+  const double counted = samples - 1;
+  if (counted < 0.5) {
+    return 0;
+  }
+  const double margin = strength / counted;
+  double share = std::max(std::exp(-1 - margin), 1 - std::sqrt(2 * margin));
+  for (int step = 0; step < 2 && share < 0.99; ++step) {
+    share -= (std::log(share) + 1 - share + margin) / ((1 / share) - 1);
+  }
+  return share * counted / samples;
+}
+
+/// Takes the span if it proves more than the best so far.
+void weigh(double mean, double sum, double variance, double strength, double& best_mean, double& best_proven) {
+  if (mean > best_proven) {
+    const double proven = variance > 0 ? mean * proven_share(sum * sum / variance, strength) : mean;
+    if (proven > best_proven) {
+      best_mean = static_cast<float>(mean);
+      best_proven = static_cast<float>(proven);
+    }
+  }
+}
+
+}  // namespace
+
+void Evidence::add(const AppliedUpdate& update, Time end, Amount amount) {
+  Amount variance;
+  if (update.sampling > 1) {
+    const auto sampling = static_cast<float>(update.sampling);
+    const float packet = std::max(kFullPacket, amount.bytes / std::max(amount.packets, 1.0F));
+    variance = {amount.bytes * std::min(amount.bytes, sampling * packet),
+                amount.packets * std::min(amount.packets, sampling)};
+  }
+  latest_end_ = std::max(latest_end_, end);
+  for (std::size_t scale = 0; scale < kScales; ++scale) {
+    const std::int64_t number = number_of(end, scale);
+    Bucket& bucket = scales_[scale][static_cast<std::uint64_t>(number) % kBuckets];
+    if (number > bucket.number) {
+      bucket = {.number = number};
+    }
+    if (number == bucket.number) {
+      bucket.begin = std::min(bucket.begin, end - (update.end - update.begin));
+      bucket.sum.add(amount, 1);
+      bucket.variance.add(variance, 1);
+    }
+  }
+}
+
+Estimate Evidence::estimate(float strength) const {
+  Estimate best;
+  for (std::size_t scale = 0; scale < kScales; ++scale) {
+    Bucket span;
+    const std::int64_t newest = number_of(latest_end_, scale);
+    for (std::int64_t number = newest; number > newest - std::int64_t{kBuckets}; --number) {
+      const Bucket& bucket = scales_[scale][static_cast<std::uint64_t>(number) % kBuckets];
+      if (bucket.number != number) {
+        continue;
+      }
+      span.begin = std::min(span.begin, bucket.begin);
+      span.sum.add(bucket.sum, 1);
+      span.variance.add(bucket.variance, 1);
+      const Rate mean = rate_of(span.sum, std::max(latest_end_ - span.begin, window_));
+      weigh(mean.bits_per_s, span.sum.bytes, span.variance.bytes, strength, best.mean.bits_per_s,
+            best.proven.bits_per_s);
+      weigh(mean.packets_per_s, span.sum.packets, span.variance.packets, strength, best.mean.packets_per_s,
+            best.proven.packets_per_s);
+    }
+  }
+  return best;
+}
+
+}  // namespace tallycast::rates
+
+namespace tallycast {
+
+std::optional<Duration> time_to_prove(const RateLimit& limit, double times, std::uint32_t sampling) {
+  const double by_bits = limit.rate.bits_per_s / 8 / rates::kFullPacket;
+  const double by_packets = limit.rate.packets_per_s;
+  const double packets_per_s = by_bits > 0 && by_packets > 0 ? std::min(by_bits, by_packets) : by_bits + by_packets;
+  double samples = 2;
+  while (times * rates::proven_share(samples, rates::kStrongProof) <= 1 && times > 1) {
+    samples *= 1.02;
+  }
+  const std::chrono::duration<double> needed(samples * sampling / (times * packets_per_s));
+  if (times <= 1 || packets_per_s <= 0 || needed > limit.window * rates::Evidence::kWindowsKept) {
+    return std::nullopt;
+  }
+  return std::chrono::duration_cast<Duration>(needed);
+}
+
+}  // namespace tallycast

@@ -1,0 +1,61 @@
+// The meter's list of busy subjects, and how far back it is complete.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "protocol/state/machine.hpp"
+#include "tallycast/rates.hpp"
+
+namespace tallycast::rates {
+
+/// What weakened the meter over some time, at its worst.
+struct Strain {
+  /// By how much the sieve was coarser than usual, because there was no room for more tracks.
+  float pressure = 1;
+  float shortfall = 0;
+  std::uint32_t sampling = 1;
+
+  void include(const Strain& other);
+};
+
+/// A subject stays on several lists after it was last busy, so that a replica which misses some still gets a proof
+/// with no gap in it.
+class Listing {
+ public:
+  /// True if this is the subject's highest peak since the last list.
+  bool add(const RatePeak& peak);
+  void set_ingresses(Subject subject, std::vector<IngressShare> ingresses);
+  void note(const Strain& strain) { spans_[lists_ % kListsKept].strain.include(strain); }
+  /// Updates may have gone unseen, so no list is complete before this.
+  void restart(Time complete_from) { complete_from_ = std::max(complete_from_, complete_from); }
+
+  [[nodiscard]] std::size_t size() const { return listed_.size(); }
+  /// Fills in the report's peaks and coverage, and starts the next list. All tracks were evaluated at `made` or later.
+  void close(Time made, RateReport& report);
+
+ private:
+  static constexpr std::size_t kListsKept = 5;
+
+  struct Listed {
+    RatePeak peak;
+    std::uint64_t last_list = 0;
+    double share = 0;
+  };
+  /// The time between two lists.
+  struct Span {
+    Time begin = kLongAgo;
+    Strain strain;
+  };
+
+  absl::flat_hash_map<Subject, Listed> listed_;
+  std::array<Span, kListsKept> spans_{};
+  std::uint64_t lists_ = 0;
+  Time complete_from_ = kLongAgo;
+};
+
+}  // namespace tallycast::rates

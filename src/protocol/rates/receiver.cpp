@@ -1,0 +1,51 @@
+#include "protocol/rates/receiver.hpp"
+
+#include <algorithm>
+
+#include "protocol/rates/frames.hpp"
+
+namespace tallycast {
+namespace {
+
+/// The moment of the first anchor that the link can place, on this node's clock.
+std::optional<Time> place(const std::vector<rates::Anchor>& anchors, const SwitchLink& link, std::size_t switches) {
+  for (const rates::Anchor& anchor : anchors) {
+    for (std::size_t index = 0; index < switches; ++index) {
+      const Stamp latest = link.latest(node_id(Role::kSwitch, index));
+      if (const std::optional<Time> shown = link.earliest(latest.epoch, latest.time_us);
+          shown && latest.epoch == anchor.epoch) {
+        return *shown + std::chrono::microseconds(static_cast<std::int64_t>(anchor.time_us - latest.time_us));
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void RateReceiver::receive(const Frame& frame, Time now) {
+  if (role_of(frame.sender()) != Role::kAggregator || index_of(frame.sender()) >= kMaxAggregators) {
+    ++context_->metrics.dropped_foreign;
+    return;
+  }
+  context_->with<rates::RatesFrame>(frame, [&](const rates::RatesFrame& rates) {
+    const std::optional<Time> placed = place(rates.anchors, *link_, context_->cluster.switches.size());
+    if (!placed) {
+      return;
+    }
+    const Time made = std::min(*placed, now);
+    std::optional<RateReport> report = rates::decode(rates.part, made);
+    if (!report) {
+      ++context_->metrics.dropped_malformed;
+      return;
+    }
+    report->source = index_of(frame.sender());
+    if (report->age) {
+      *report->age += now - made;
+    }
+    report->fresh = report->fresh && report->age && *report->age <= context_->cluster.tuning.freshness_bound;
+    observer_->on_rates(*report, now);
+  });
+}
+
+}  // namespace tallycast

@@ -1,0 +1,133 @@
+#include "protocol/rates/table.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <limits>
+#include <map>
+#include <utility>
+
+#include "protocol/wire/frame.hpp"
+#include "protocol/wire/sha256.hpp"
+
+namespace tallycast::rates {
+namespace {
+
+constexpr double kStepsInLimit = 32;
+/// A strict group of up to this many keys is pinned. Lowering the step for it would slow the merge of every key.
+constexpr std::size_t kMostKeysToPin = 65'536;
+
+Counts step_for(const RateLimit& limit) {
+  const double seconds = std::chrono::duration<double>(limit.window).count();
+  const auto part = [&](double per_s) {
+    return per_s > 0 ? per_s * seconds / kStepsInLimit : std::numeric_limits<double>::infinity();
+  };
+  return step_within(part(limit.rate.bits_per_s / 8), part(limit.rate.packets_per_s));
+}
+
+std::uint64_t digest_of(const RateQuery& query) {
+  Buffer text;
+  text.reserve(kMaxBody);
+  Writer write(text);
+  const auto write_limit = [&](const RateLimit& limit) {
+    write(std::bit_cast<std::uint64_t>(limit.rate.bits_per_s), std::bit_cast<std::uint64_t>(limit.rate.packets_per_s),
+          limit.window.count());
+  };
+  write_limit(query.limit);
+  write(query.min_samples, query.each.size());
+  for (const RateGroup& group : query.each) {
+    write_limit(group.limit);
+    write(group.keys);
+  }
+  for (const RateGroup& group : query.sums) {
+    write_limit(group.limit);
+    write(subject_of_sum(group.name), group.keys);
+  }
+  return load<8>(sha256(text).data());
+}
+
+}  // namespace
+
+Counts step_within(double bytes, double packets) {
+  const auto round_down = [](double value, double most) {
+    return std::bit_floor(static_cast<std::uint64_t>(std::clamp(value, 1.0, most)));
+  };
+  return {round_down(bytes, 0x1p20), round_down(packets, 0x1p10)};
+}
+
+Table::Table(const RateQuery& query) : min_samples_(query.min_samples), digest_(digest_of(query)) {
+  query.validate();
+  step_ = step_for(query.limit);
+  profiles_.push_back(make_profile(query.limit, std::nullopt));
+  for (std::uint32_t position = 0; position < query.each.size(); ++position) {
+    add_each(query.each[position], position);
+  }
+  for (std::uint32_t position = 0; position < query.sums.size(); ++position) {
+    add_sum(query.sums[position], position);
+  }
+  for (std::uint32_t key = 0; key < profile_of_.size(); ++key) {
+    if (profiles_[profile_of_[key]].pinned) {
+      pinned_keys_.push_back(Key{key});
+    }
+  }
+}
+
+const Profile* Table::find(Subject subject) const {
+  if (const std::optional<Key> key = key_of(subject)) {
+    return &profile(*key);
+  }
+  const auto sum = sums_.find(subject);
+  return sum != sums_.end() ? &sum->second : nullptr;
+}
+
+Profile Table::make_profile(const RateLimit& limit, std::optional<std::uint32_t> group) {
+  const auto window = static_cast<std::uint32_t>(std::ranges::find(windows_, limit.window) - windows_.begin());
+  if (window == windows_.size()) {
+    windows_.push_back(limit.window);
+  }
+  return {.limit = limit, .scale = Scale(limit), .window = window, .group = group};
+}
+
+std::uint32_t& Table::slot(Key key) {
+  if (raw(key) >= profile_of_.size()) {
+    profile_of_.resize(std::size_t{raw(key)} + 1);
+  }
+  return profile_of_[raw(key)];
+}
+
+void Table::add_each(const RateGroup& group, std::uint32_t position) {
+  const Counts needed = step_for(group.limit);
+  const bool finer = needed.bytes < step_.bytes || needed.packets < step_.packets;
+  const bool pinned = finer && group.keys.size() <= kMostKeysToPin;
+  if (!pinned) {
+    step_ = {std::min(step_.bytes, needed.bytes), std::min(step_.packets, needed.packets)};
+  }
+  for (const Key key : group.keys) {
+    slot(key) = static_cast<std::uint32_t>(profiles_.size());
+  }
+  profiles_.emplace_back(make_profile(group.limit, position)).pinned = pinned;
+}
+
+// Carpet bombing stays under the step on every member, so they are pinned, or else every entry passes.
+void Table::add_sum(const RateGroup& group, std::uint32_t position) {
+  sums_.emplace(subject_of_sum(group.name), make_profile(group.limit, position));
+  const bool pinned = group.keys.size() <= kMostKeysToPin;
+  step_ = pinned ? step_ : Counts{1, 1};
+  const auto first_new = static_cast<std::uint32_t>(profiles_.size());
+  std::map<std::uint32_t, std::uint32_t> with_this_sum;
+  for (const Key key : group.keys) {
+    std::uint32_t& current = slot(key);
+    if (current >= first_new) {
+      continue;  // Named twice.
+    }
+    const auto [found, is_new] = with_this_sum.try_emplace(current, profiles_.size());
+    if (is_new) {
+      Profile profile = profiles_[current];
+      profile.sums.push_back(position);
+      profile.pinned = profile.pinned || pinned;
+      profiles_.push_back(std::move(profile));
+    }
+    current = found->second;
+  }
+}
+
+}  // namespace tallycast::rates
