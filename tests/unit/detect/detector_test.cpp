@@ -74,14 +74,14 @@ TEST(Detector, AnEndedAlertDoesNotComeBackFromOldWindows) {
   EXPECT_EQ(rig.ended.size(), 1U);
 }
 
-TEST(Detector, StaleTotalsRaiseAnAlertAndNeverClearOne) {
+TEST(Detector, TotalsOfUnknownAgeRaiseAnAlertAndNeverClearOne) {
   Rig rig;
   rig.freshness = {};
   rig.run({kFlood}, 40ms);
   ASSERT_EQ(rig.started.size(), 1U);
   EXPECT_FALSE(rig.started[0].fresh);
   rig.run({}, 3s);
-  rig.freshness.fresh = true;
+  rig.freshness = {.fresh = true, .age = 3ms};
   rig.run({}, 100ms);
   EXPECT_TRUE(rig.ended.empty());
   rig.run({}, 200ms);
