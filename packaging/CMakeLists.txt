@@ -16,6 +16,14 @@ install(EXPORT tallycastTargets NAMESPACE tallycast:: DESTINATION ${config_dir} 
 install(FILES tallycastConfig.cmake ${CMAKE_CURRENT_BINARY_DIR}/tallycastConfigVersion.cmake
         DESTINATION ${config_dir} COMPONENT library)
 
+file(RELATIVE_PATH pc_to_prefix ${CMAKE_INSTALL_FULL_LIBDIR}/pkgconfig ${CMAKE_INSTALL_PREFIX})
+set(pc_libraries "-lstdc++ -lm")
+if(TALLYCAST_IPSEC_MB)
+  string(PREPEND pc_libraries "-lIPSec_MB ")
+endif()
+configure_file(tallycast.pc.in tallycast.pc @ONLY)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/tallycast.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig COMPONENT library)
+
 if(NOT TALLYCAST_PROGRAM)
   return()
 endif()
@@ -59,6 +67,6 @@ set(CPACK_DEBIAN_LIBRARY_PACKAGE_DEPENDS "libabsl-dev, libfmt-dev, libisal-dev, 
 if(TALLYCAST_IPSEC_MB)
   string(APPEND CPACK_DEBIAN_LIBRARY_PACKAGE_DEPENDS ", libipsec-mb-dev")
 endif()
-set(CPACK_DEBIAN_LIBRARY_DESCRIPTION "The C++20 library, its headers and its CMake package.")
+set(CPACK_DEBIAN_LIBRARY_DESCRIPTION "The library, its headers for C and C++20, and its files for CMake and pkg-config.")
 
 include(CPack)

@@ -32,6 +32,8 @@ case $1 in
     cp --recursive "$here/../../examples" .
     cmake -S examples -B out -G Ninja -DCMAKE_PREFIX_PATH="$work/prefix"
     cmake --build out
+    read -ra flags < <(PKG_CONFIG_PATH=$(find "$work/prefix" -name pkgconfig) pkg-config --cflags --libs tallycast)
+    cc -std=c11 -Wall -Wextra -Wpedantic -Werror examples/count_packets.c -o out/count_packets "${flags[@]}"
     "$here/run_examples.sh" out
     ;;
   fetch_content)

@@ -23,6 +23,13 @@ for total in 1 2 3; do
   expect "$(run minimal | number_after greetings) == $total"
 done
 
+# Only a test of the installed library builds the example in C. It adds more than an adder's queue holds.
+if [[ -e $bin/count_packets ]]; then
+  for total in 1000000 2000000; do
+    expect "$(run count_packets 1000000 | number_after packets) == $total"
+  done
+fi
+
 run rate_limiter 1 4000 >first &
 run rate_limiter 2 4000 >second
 wait $!

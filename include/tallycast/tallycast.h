@@ -1,0 +1,97 @@
+// The library for C programs. Link with `pkg-config --cflags --libs tallycast`.
+//
+// Every function may be called from any thread, except that each adder belongs to one. A function that gives NULL or
+// TALLYCAST_ERROR leaves the cause in tallycast_last_error().
+#ifndef TALLYCAST_TALLYCAST_H
+#define TALLYCAST_TALLYCAST_H
+
+// NOLINTBEGIN(modernize-*,readability-identifier-naming,performance-enum-size,cppcoreguidelines-*): this is C.
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+typedef struct tallycast_replica tallycast_replica;
+/// A named array of counters. Variables and adders last until their replica is closed.
+typedef struct tallycast_variable tallycast_variable;
+typedef struct tallycast_adder tallycast_adder;
+
+typedef enum tallycast_result {
+  TALLYCAST_OK = 0,
+  /// A bad argument. Nothing has changed.
+  TALLYCAST_ERROR,
+  /// There are no totals to give: the replica has not caught up, or no aggregator answered.
+  TALLYCAST_NOT_READY,
+  /// The totals were given, but they are only a lower bound.
+  TALLYCAST_STALE,
+  /// The counts were never applied anywhere, so it is safe to try again.
+  TALLYCAST_REFUSED,
+  /// The counts were not saved in time. They may still be, so trying again could count them twice.
+  TALLYCAST_UNKNOWN,
+} tallycast_result;
+
+typedef struct tallycast_counts {
+  uint64_t bytes;
+  uint64_t packets;
+} tallycast_counts;
+
+typedef struct tallycast_entry {
+  uint32_t key;
+  tallycast_counts counts;
+} tallycast_entry;
+
+typedef struct tallycast_freshness {
+  /// The totals hold every update that was saved longer ago than this. -1 when nothing can be proved.
+  int64_t age_ns;
+  /// How many replicas are silent, and how many hold counts back. That traffic is not in the totals.
+  uint32_t silent_publishers;
+  uint32_t holding_publishers;
+} tallycast_freshness;
+
+/// The cause of this thread's last failure. It lasts until the next one.
+const char* tallycast_last_error(void);
+
+/// Joins the cluster as replica `id`, and starts the replica's thread. With NULL for `topics` it keeps the totals of
+/// every topic, and otherwise of the `topic_count` listed.
+tallycast_replica* tallycast_open(const char* cluster_file, uint16_t id, const uint32_t* topics, size_t topic_count);
+/// Whether the replica has caught up and may publish.
+bool tallycast_ready(const tallycast_replica* replica);
+/// Writes what is wrong, a line for each problem, as snprintf would. Returns the whole length, which is 0 for none.
+size_t tallycast_problems(const tallycast_replica* replica, char* text, size_t size);
+/// Publishes what has been added, waits up to `limit_ms` for it to be saved, and frees the replica. Gives TALLYCAST_OK
+/// or TALLYCAST_UNKNOWN. No other thread may be using the replica.
+tallycast_result tallycast_close(tallycast_replica* replica, uint32_t limit_ms);
+
+tallycast_variable* tallycast_find_variable(tallycast_replica* replica, const char* name);
+uint32_t tallycast_keys(const tallycast_variable* variable);
+/// Says which network-wide rate of a key the program watches for, so that overload never holds back the counts that
+/// would show it. Zero means no limit.
+tallycast_result tallycast_set_limit(tallycast_variable* variable, double bits_per_s, double packets_per_s);
+
+/// A new adder for one packet thread.
+tallycast_adder* tallycast_make_adder(tallycast_variable* variable);
+/// Takes no lock, allocates nothing and makes no system call. False, and nothing is added, if the key is out of range.
+bool tallycast_add(tallycast_adder* adder, uint32_t key, uint64_t bytes, uint64_t packets);
+
+/// Adds counts and waits up to `limit_ms` for them to be saved. Gives TALLYCAST_OK, TALLYCAST_REFUSED or
+/// TALLYCAST_UNKNOWN.
+tallycast_result tallycast_publish(tallycast_variable* variable, const tallycast_entry* entries, size_t count,
+                                   uint32_t limit_ms);
+
+/// Reads `count` keys at one instant into `totals`. Gives TALLYCAST_OK only if they are fresh. `freshness` may be NULL.
+/// It takes the replica's lock, and with sums it waits for an aggregator, so keep it off the packet threads.
+tallycast_result tallycast_read(const tallycast_variable* variable, const uint32_t* keys, size_t count,
+                                tallycast_counts* totals, tallycast_freshness* freshness);
+/// The same from the replica's own memory, so it never waits for another node.
+tallycast_result tallycast_read_local(const tallycast_variable* variable, const uint32_t* keys, size_t count,
+                                      tallycast_counts* totals, tallycast_freshness* freshness);
+
+#ifdef __cplusplus
+}
+#endif
+
+// NOLINTEND(modernize-*,readability-identifier-naming,performance-enum-size,cppcoreguidelines-*)
+#endif

@@ -1,0 +1,178 @@
+// The C functions, each a thin layer over the C++ library. No exception may leave one.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <mutex>
+
+#include "tallycast/replica.hpp"
+#include "tallycast/tallycast.h"
+
+// NOLINTBEGIN(readability-identifier-naming): the names are the C header's.
+struct tallycast_variable {
+  tallycast::Variable variable;
+};
+
+struct tallycast_replica {
+  tallycast::Replica replica;
+  std::mutex mutex;
+  std::map<std::uint32_t, tallycast_variable> variables;
+};
+// NOLINTEND(readability-identifier-naming)
+
+namespace tallycast {
+namespace {
+
+std::string& last_error() {
+  thread_local std::string cause;
+  return cause;
+}
+
+template <typename Result>
+Result guarded(Result failure, const auto& work) noexcept {
+  try {
+    return work();
+  } catch (const std::exception& error) {
+    last_error() = error.what();
+    return failure;
+  }
+}
+
+template <typename Value>
+Value* given(Value* pointer, std::string_view name) {
+  if (pointer == nullptr) {
+    throw Error(fmt::format("{} is NULL", name));
+  }
+  return pointer;
+}
+
+template <typename Item>
+std::span<Item> given(Item* items, std::size_t count, std::string_view name) {
+  return {count == 0 ? items : given(items, name), count};
+}
+
+template <typename Id>
+std::vector<Id> ids_of(std::span<const std::uint32_t> numbers) {
+  std::vector<Id> ids(numbers.size());
+  std::ranges::transform(numbers, ids.begin(), [](std::uint32_t number) { return Id{number}; });
+  return ids;
+}
+
+tallycast_result read_with(decltype(&Variable::read) read, const tallycast_variable* variable,
+                           const std::uint32_t* keys, std::size_t count, tallycast_counts* totals,
+                           tallycast_freshness* freshness) {
+  return guarded(TALLYCAST_ERROR, [&] {
+    const std::span out = given(totals, count, "totals");
+    const std::optional<Reading> reading =
+        (given(variable, "variable")->variable.*read)(ids_of<Key>(given(keys, count, "keys")));
+    if (!reading) {
+      return TALLYCAST_NOT_READY;
+    }
+    std::ranges::transform(reading->even_if_stale(), out.begin(),
+                           [](Counts total) { return tallycast_counts{total.bytes, total.packets}; });
+    const Freshness& proved = reading->freshness();
+    if (freshness != nullptr) {
+      *freshness = {proved.age.value_or(Duration(-1)).count(),
+                    static_cast<std::uint32_t>(proved.silent_publishers.size()),
+                    static_cast<std::uint32_t>(proved.holding_publishers.size())};
+    }
+    return proved.fresh ? TALLYCAST_OK : TALLYCAST_STALE;
+  });
+}
+
+}  // namespace
+}  // namespace tallycast
+
+using tallycast::given;
+using tallycast::guarded;
+
+const char* tallycast_last_error() { return tallycast::last_error().c_str(); }
+
+tallycast_replica* tallycast_open(const char* cluster_file, uint16_t id, const uint32_t* topics, size_t topic_count) {
+  return guarded<tallycast_replica*>(nullptr, [&] {
+    tallycast::ReplicaOptions options;
+    if (topics != nullptr) {
+      options.topics = tallycast::ids_of<tallycast::Topic>({topics, topic_count});
+    }
+    std::unique_ptr<tallycast_replica> opened(
+        new tallycast_replica{{tallycast::load_cluster(given(cluster_file, "cluster_file")), id, options}});
+    opened->replica.start();
+    return opened.release();
+  });
+}
+
+bool tallycast_ready(const tallycast_replica* replica) {
+  return guarded(false, [&] { return given(replica, "replica")->replica.status().ready; });
+}
+
+size_t tallycast_problems(const tallycast_replica* replica, char* text, size_t size) {
+  return guarded<size_t>(0, [&] {
+    const std::string lines = fmt::to_string(fmt::join(given(replica, "replica")->replica.status().problems, "\n"));
+    if (const std::span out = given(text, size, "text"); !out.empty()) {
+      out[lines.copy(out.data(), out.size() - 1)] = '\0';
+    }
+    return lines.size();
+  });
+}
+
+tallycast_result tallycast_close(tallycast_replica* replica, uint32_t limit_ms) {
+  const std::unique_ptr<tallycast_replica> owned(replica);
+  return guarded(TALLYCAST_ERROR, [&] {
+    return !owned || owned->replica.stop(std::chrono::milliseconds(limit_ms)) ? TALLYCAST_OK : TALLYCAST_UNKNOWN;
+  });
+}
+
+tallycast_variable* tallycast_find_variable(tallycast_replica* replica, const char* name) {
+  return guarded<tallycast_variable*>(nullptr, [&] {
+    const tallycast::Variable found = given(replica, "replica")->replica.variable(given(name, "name"));
+    const std::scoped_lock lock(replica->mutex);
+    return &replica->variables.try_emplace(found.index(), tallycast_variable{found}).first->second;
+  });
+}
+
+uint32_t tallycast_keys(const tallycast_variable* variable) {
+  return guarded(0U, [&] { return given(variable, "variable")->variable.keys(); });
+}
+
+tallycast_result tallycast_set_limit(tallycast_variable* variable, double bits_per_s, double packets_per_s) {
+  return guarded(TALLYCAST_ERROR, [&] {
+    given(variable, "variable")->variable.set_limits({.general = {bits_per_s, packets_per_s}});
+    return TALLYCAST_OK;
+  });
+}
+
+tallycast_adder* tallycast_make_adder(tallycast_variable* variable) {
+  return guarded<tallycast_adder*>(
+      nullptr, [&] { return reinterpret_cast<tallycast_adder*>(&given(variable, "variable")->variable.make_adder()); });
+}
+
+bool tallycast_add(tallycast_adder* adder, uint32_t key, uint64_t bytes, uint64_t packets) {
+  return reinterpret_cast<tallycast::Adder*>(adder)->add(tallycast::Key{key}, {bytes, packets});
+}
+
+tallycast_result tallycast_publish(tallycast_variable* variable, const tallycast_entry* entries, size_t count,
+                                   uint32_t limit_ms) {
+  return guarded(TALLYCAST_ERROR, [&] {
+    std::vector<tallycast::Entry> converted;
+    for (const tallycast_entry& entry : given(entries, count, "entries")) {
+      converted.push_back({tallycast::Key{entry.key}, {entry.counts.bytes, entry.counts.packets}});
+    }
+    auto result = given(variable, "variable")->variable.publish(converted);
+    const bool settled = result.wait_for(std::chrono::milliseconds(limit_ms)) == std::future_status::ready;
+    const tallycast::Outcome outcome = settled ? result.get().outcome : tallycast::Outcome::kUnknown;
+    if (outcome == tallycast::Outcome::kUnknown) {
+      return TALLYCAST_UNKNOWN;
+    }
+    return outcome == tallycast::Outcome::kSaved ? TALLYCAST_OK : TALLYCAST_REFUSED;
+  });
+}
+
+tallycast_result tallycast_read(const tallycast_variable* variable, const uint32_t* keys, size_t count,
+                                tallycast_counts* totals, tallycast_freshness* freshness) {
+  return tallycast::read_with(&tallycast::Variable::read, variable, keys, count, totals, freshness);
+}
+
+tallycast_result tallycast_read_local(const tallycast_variable* variable, const uint32_t* keys, size_t count,
+                                      tallycast_counts* totals, tallycast_freshness* freshness) {
+  return tallycast::read_with(&tallycast::Variable::read_local, variable, keys, count, totals, freshness);
+}

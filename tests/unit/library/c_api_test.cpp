@@ -1,0 +1,76 @@
+#include <thread>
+
+#include "runtime/cluster_file.hpp"
+#include "tallycast/tallycast.h"
+#include "unit/library/fixture.hpp"
+
+namespace tallycast {
+namespace {
+
+using testing::HasSubstr;
+
+class CApi : public Unstarted {
+ protected:
+  CApi() { save_cluster(cluster, file); }
+
+  std::filesystem::path file = scratch.path / "cluster.toml";
+  const std::uint32_t key = 7;
+  const tallycast_entry entry{key, {100, 1}};
+  tallycast_counts counts{};
+};
+
+TEST_F(CApi, CountsFromSeveralThreadsAndAPublishAddUp) {
+  start_nodes();
+  const std::unique_ptr<Replica> other = join(1);
+  tallycast_replica* const replica = tallycast_open(file.c_str(), 0, nullptr, 0);
+  tallycast_variable* const traffic = tallycast_find_variable(replica, "traffic");
+  ASSERT_TRUE(eventually([&] { return tallycast_ready(replica); }));
+  {
+    std::array<std::jthread, 2> threads;
+    for (std::jthread& thread : threads) {
+      thread = std::jthread([&, adder = tallycast_make_adder(traffic)] {
+        for (int i = 0; i < 500'000; ++i) {
+          tallycast_add(adder, key, 2, 1);
+        }
+      });
+    }
+  }
+  ASSERT_TRUE(eventually([&] { return tallycast_publish(traffic, &entry, 1, 30'000) == TALLYCAST_OK; }));
+  tallycast_freshness freshness{};
+  EXPECT_TRUE(eventually([&] {
+    return tallycast_read(traffic, &key, 1, &counts, &freshness) == TALLYCAST_OK && counts.packets == 1'000'001;
+  }));
+  EXPECT_GE(freshness.age_ns, 0);
+  EXPECT_EQ(tallycast_close(replica, 30'000), TALLYCAST_OK);
+  EXPECT_TRUE(eventually([&] { return total(*other, key) == Counts{2'000'100, 1'000'001}; }));
+}
+
+TEST_F(CApi, WithNoClusterItRefusesAndSaysWhy) {
+  tallycast_replica* const replica = tallycast_open(file.c_str(), 0, nullptr, 0);
+  tallycast_variable* const traffic = tallycast_find_variable(replica, "traffic");
+  EXPECT_EQ(tallycast_read_local(traffic, &key, 1, &counts, nullptr), TALLYCAST_NOT_READY);
+  EXPECT_EQ(tallycast_publish(traffic, &entry, 1, 10), TALLYCAST_REFUSED);
+  std::array<char, 8> text{};
+  EXPECT_GT(tallycast_problems(replica, text.data(), text.size()), text.size());
+  EXPECT_EQ(std::string_view(text.data()).size(), text.size() - 1);
+  EXPECT_TRUE(tallycast_add(tallycast_make_adder(traffic), key, 1, 1));
+  EXPECT_EQ(tallycast_close(replica, 10), TALLYCAST_UNKNOWN);
+}
+
+TEST_F(CApi, BadArgumentsGiveACauseAndNoException) {
+  EXPECT_EQ(tallycast_open("absent.toml", 0, nullptr, 0), nullptr);
+  EXPECT_THAT(tallycast_last_error(), HasSubstr("absent.toml"));
+  tallycast_replica* const replica = tallycast_open(file.c_str(), 0, nullptr, 0);
+  EXPECT_EQ(tallycast_make_adder(tallycast_find_variable(replica, "other")), nullptr);
+  tallycast_variable* const traffic = tallycast_find_variable(replica, "traffic");
+  const std::uint32_t past = tallycast_keys(traffic);
+  EXPECT_FALSE(tallycast_add(tallycast_make_adder(traffic), past, 1, 1));
+  EXPECT_EQ(tallycast_read(traffic, &past, 1, &counts, nullptr), TALLYCAST_ERROR);
+  EXPECT_THAT(tallycast_last_error(), HasSubstr("out of range"));
+  EXPECT_EQ(tallycast_read(traffic, &key, 1, nullptr, nullptr), TALLYCAST_ERROR);
+  EXPECT_EQ(tallycast_set_limit(traffic, -1, 0), TALLYCAST_ERROR);
+  tallycast_close(replica, 0);
+}
+
+}  // namespace
+}  // namespace tallycast
