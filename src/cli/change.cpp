@@ -93,6 +93,28 @@ int reload(const std::filesystem::path& cluster) {
   return reload_nodes(settings, current_table(settings));
 }
 
+int accept_loss(const std::filesystem::path& cluster) {
+  const Settings settings = Settings::load(cluster);
+  const std::vector<service::NodeName> witnesses = service::names_of(settings.cluster, Role::kWitness);
+  const std::vector<service::Answer> answers =
+      service::Client(settings.cluster, settings.token)
+          .ask_all(witnesses, {.path = "/v1/accept-loss", .method = service::Method::kPost});
+  bool accepted = false;
+  for (const service::NodeName witness : witnesses) {
+    if (const service::Answer& answer = answers[witness.id]; !answer.ok()) {
+      fmt::print(stderr, "{}: {}\n", witness.to_string(), answer.error());
+    } else if (answer.body.at("accepted") == true) {
+      fmt::print("{} goes on without what its folder has lost.\n", witness.to_string());
+      accepted = true;
+    }
+  }
+  if (!accepted) {
+    throw Error("no witness is waiting for a loss to be accepted, so nothing was changed");
+  }
+  fmt::print("Now restart every replica and aggregator that has run since before the loss.\n");
+  return std::ranges::all_of(answers, &service::Answer::ok) ? 0 : 1;
+}
+
 int change_prefixes(const std::filesystem::path& cluster, ingest::PrefixChange::Kind kind,
                     const std::vector<std::string>& prefixes, const std::filesystem::path& list) {
   const ingest::PrefixList listed = list.empty() ? ingest::PrefixList() : ingest::read_prefix_file(list);

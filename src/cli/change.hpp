@@ -15,6 +15,9 @@ int check(const std::filesystem::path& cluster);
 /// Has every replica read its rules and prefix changes again.
 int reload(const std::filesystem::path& cluster);
 
+/// Lets the witnesses that wait because their folders are damaged go on without what is lost.
+int accept_loss(const std::filesystem::path& cluster);
+
 /// Appends to the change file, then reloads. `list` may name a prefix file with more prefixes.
 int change_prefixes(const std::filesystem::path& cluster, ingest::PrefixChange::Kind kind,
                     const std::vector<std::string>& prefixes, const std::filesystem::path& list);

@@ -16,6 +16,7 @@ using namespace std::chrono_literals;
 using service::Answer;
 using service::NodeName;
 
+constexpr auto kUnexplainedWait = std::chrono::seconds(3);
 constexpr auto kReadyLimit = 120s;
 constexpr auto kFreshLimit = 2s;
 constexpr auto kStopGrace = 4s;
@@ -69,10 +70,17 @@ void LocalCluster::pause(Duration span) const {
 
 void LocalCluster::wait_until_ready() {
   const Time deadline = Clock::now() + kReadyLimit;
+  Time explain_at = Clock::now() + kUnexplainedWait;
   for (const auto& name : service::names_of(settings_.cluster)) {
     while (children_.contains(name) && !client_.ask(name, {.path = "/readyz"}).ok()) {
       if (const std::vector<std::string> ended = collect_ended(); !ended.empty()) {
         throw Error(ended.front());
+      }
+      // A witness may be waiting for the operator.
+      if (name.role == Role::kWitness && Clock::now() > explain_at) {
+        const std::vector<std::string> problems = service::survey(client_)["problems"];
+        std::cerr << fmt::format("Still starting.\n{}\n", fmt::join(problems, "\n"));
+        explain_at = Time::max();
       }
       if (Clock::now() > deadline) {
         const std::vector<std::string> problems = service::survey(client_)["problems"];

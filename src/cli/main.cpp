@@ -188,6 +188,8 @@ class CommandLine {
   void add_changes() {
     add_cluster_command(app_, "check", "Validate a cluster's files", [this] { return check(look_.cluster); });
     add_cluster_command(app_, "reload", "Apply changed rules and prefixes", [this] { return reload(look_.cluster); });
+    add_cluster_command(app_, "accept-loss", "Go on without the saved updates that damaged witnesses have lost",
+                        [this] { return accept_loss(look_.cluster); });
     CLI::App& group =
         *app_.add_subcommand("prefixes", "Add or retire prefixes on a running cluster")->require_subcommand(1);
     const auto add = [&](const std::string& name, const std::string& help, ingest::PrefixChange::Kind kind) {

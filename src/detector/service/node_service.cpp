@@ -25,6 +25,10 @@ class PlainNode final : public NodeService {
 
   void start() override { node_ = std::make_unique<Node>(*cluster_, name_.role, name_.id, impairment_); }
   [[nodiscard]] NodeReport report() const override { return {node_->status()}; }
+  Routes routes() override {
+    const auto accept = [this](const Request&) { return Response::json({{"accepted", node_->accept_loss()}}); };
+    return name_.role == Role::kWitness ? Routes{{"/v1/accept-loss", {Method::kPost, accept}}} : Routes{};
+  }
 
  private:
   const Cluster* cluster_;
