@@ -6,13 +6,16 @@
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using tallycast::ingest::Link;
   using tallycast::ingest::Packet;
+  using tallycast::ingest::Tunnel;
   for (const Link link :
        {Link::kEthernet, Link::kRawIp, Link::kMpls, Link::kLinuxCooked, Link::kLinuxCooked2, Link::kBsdLoopback}) {
     for (const std::uint32_t wire_bytes : {0U, 1500U, ~0U}) {
-      const Packet packet = parse_packet(link, {data, size}, wire_bytes);
-      if (packet.kind == Packet::Kind::kIp &&
-          (packet.ip_bytes < 20 || packet.source.family != packet.destination.family)) {
-        std::abort();
+      for (const Tunnel tunnel : {Tunnel::kNone, Tunnel::kErspan, Tunnel::kGre, Tunnel::kVxlan}) {
+        const Packet packet = inside(tunnel, parse_packet(link, {data, size}, wire_bytes));
+        if (packet.kind == Packet::Kind::kIp && (packet.ip_bytes < 20 || packet.ip_bytes > packet.stated_bytes ||
+                                                 packet.source.family != packet.destination.family)) {
+          std::abort();
+        }
       }
     }
   }

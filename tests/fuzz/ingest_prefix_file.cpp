@@ -1,7 +1,7 @@
 // Any text, as a prefix file, packed or not. What is accepted must print, read back and match.
 #include <cstdlib>
-#include <sstream>
 
+#include "as_file.hpp"
 #include "detector/ingest/matcher.hpp"
 #include "detector/ingest/prefix_file.hpp"
 
@@ -9,10 +9,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   namespace ingest = tallycast::ingest;
   ingest::PrefixList list;
   try {
-    const std::string text(reinterpret_cast<const char*>(data), size);
-    std::istringstream in(text);
-    list = text.starts_with(ingest::PrefixList::kPackedMagic) ? ingest::PrefixList::unpack(in, size)
-                                                              : ingest::parse_prefix_text(text, "input");
+    list = ingest::read_prefix_file(as_file(data, size));
   } catch (const tallycast::Error&) {
     return 0;
   }

@@ -4,13 +4,13 @@
 #include "detector/ingest/sflow.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  using tallycast::ingest::Packet;
-  std::size_t samples = 0;
-  tallycast::ingest::parse_sflow({data, size}, [&](const Packet& packet, std::uint32_t rate) {
+  namespace ingest = tallycast::ingest;
+  const auto datagram = ingest::parse_sflow({data, size}).value_or(ingest::SflowDatagram{});
+  for (const ingest::FlowSample& sample : datagram.samples) {
     // A sample takes at least its format and its length.
-    if (++samples > size / 8 || (packet.kind == Packet::Kind::kIp && rate == 0)) {
+    if (datagram.samples.size() > size / 8 || (sample.packet.kind == ingest::Packet::Kind::kIp && sample.rate == 0)) {
       std::abort();
     }
-  });
+  }
   return 0;
 }

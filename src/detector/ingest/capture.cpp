@@ -12,8 +12,9 @@
 namespace tallycast::ingest {
 namespace {
 
-/// Room for Ethernet, two VLAN tags, sixteen MPLS labels and an IPv6 header.
+/// Room for Ethernet, two VLAN tags, sixteen MPLS labels and an IPv6 header, and for a tunnel around them.
 constexpr int kSnapBytes = 128;
+constexpr int kTunnelSnapBytes = 208;
 /// About 160,000 frames.
 constexpr int kRingBytes = 32 << 20;
 
@@ -53,10 +54,10 @@ Duration timestamp_of(const timeval& stamp) {
 
 }  // namespace
 
-Capture::Capture(Handle handle, const std::string& name)
-    : handle_(std::move(handle)), link_(link_of(handle_.get(), name)) {}
+Capture::Capture(Handle handle, const std::string& name, Tunnel tunnel)
+    : handle_(std::move(handle)), link_(link_of(handle_.get(), name)), tunnel_(tunnel) {}
 
-Capture Capture::of_file(const std::filesystem::path& file) {
+Capture Capture::of_file(const std::filesystem::path& file, Tunnel tunnel) {
   const auto refusal = [&](std::string_view cause) {
     return Error(fmt::format("cannot read the capture {}: {}", file.string(), cause));
   };
@@ -71,10 +72,10 @@ Capture Capture::of_file(const std::filesystem::path& file) {
   if (!handle) {
     throw refusal(fmt::format("{} (expected uncompressed pcap or pcapng)", cause.data()));
   }
-  return {std::move(handle), file.string()};
+  return {std::move(handle), file.string(), tunnel};
 }
 
-Capture Capture::of_interface(const std::string& name) {
+Capture Capture::of_interface(const std::string& name, Tunnel tunnel) {
   const auto refusal = [&](std::string_view cause) {
     return Error(fmt::format("cannot capture on the interface {}: {}", quote(name), cause));
   };
@@ -83,7 +84,7 @@ Capture Capture::of_interface(const std::string& name) {
   if (!handle) {
     throw refusal(cause.data());
   }
-  pcap_set_snaplen(handle.get(), kSnapBytes);
+  pcap_set_snaplen(handle.get(), tunnel == Tunnel::kNone ? kSnapBytes : kTunnelSnapBytes);
   pcap_set_buffer_size(handle.get(), kRingBytes);
   pcap_set_promisc(handle.get(), 1);
   // Otherwise the kernel holds frames back until a block is full, and they land in a later tick.
@@ -98,7 +99,7 @@ Capture Capture::of_interface(const std::string& name) {
   if (pcap_setdirection(handle.get(), PCAP_D_IN) != 0 || pcap_setnonblock(handle.get(), 1, cause.data()) != 0) {
     throw refusal(pcap_geterr(handle.get()));
   }
-  return {std::move(handle), name};
+  return {std::move(handle), name, tunnel};
 }
 
 std::optional<Frame> Capture::next() {
@@ -109,7 +110,7 @@ std::optional<Frame> Capture::next() {
   const std::uint8_t* data = nullptr;
   const int status = pcap_next_ex(handle_.get(), &header, &data);
   if (status == 1) {
-    return Frame{timestamp_of(header->ts), parse_packet(link_, {data, header->caplen}, header->len)};
+    return Frame{timestamp_of(header->ts), inside(tunnel_, parse_packet(link_, {data, header->caplen}, header->len))};
   }
   if (status == PCAP_ERROR) {
     error_ = pcap_geterr(handle_.get());

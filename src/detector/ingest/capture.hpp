@@ -22,22 +22,26 @@ struct Frame {
 class Capture {
  public:
   /// Both throw Error with the cause.
-  static Capture of_file(const std::filesystem::path& file);
-  static Capture of_interface(const std::string& name);
+  static Capture of_file(const std::filesystem::path& file, Tunnel tunnel);
+  static Capture of_interface(const std::string& name, Tunnel tunnel);
 
-  /// Never waits. Empty at the end of a file, while an interface has nothing, and after an error.
+  /// Never waits, and the frame lasts until the next call. Empty at the end of a file, while an interface has nothing,
+  /// and after an error.
   std::optional<Frame> next();
   /// Why reading has stopped for good, or empty.
   [[nodiscard]] const std::string& error() const { return error_; }
   /// Frames that the kernel or the interface lost since the last call.
   std::uint32_t new_drops();
+  /// An interface's packet socket.
+  [[nodiscard]] int socket() const { return pcap_fileno(handle_.get()); }
 
  private:
   using Handle = std::unique_ptr<pcap_t, decltype(&pcap_close)>;
-  Capture(Handle handle, const std::string& name);
+  Capture(Handle handle, const std::string& name, Tunnel tunnel);
 
   Handle handle_;
   Link link_;
+  Tunnel tunnel_;
   std::string error_;
   std::uint32_t drops_ = 0;
 };

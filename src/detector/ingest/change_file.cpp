@@ -37,33 +37,37 @@ class ChangeReader {
   explicit ChangeReader(std::string_view schema) : link_(schema) {}
 
   LineHandler handler() {
-    return [this](std::string_view line) { std::exchange(has_header_, true) ? read_change(line) : read_header(line); };
+    return [this](std::string_view line) {
+      if (!is_comment(line)) {
+        std::exchange(has_header_, true) ? read_change(line) : read_header(line);
+      }
+    };
   }
   [[nodiscard]] bool has_header() const { return has_header_; }
   [[nodiscard]] const std::vector<PrefixChange>& changes() const { return changes_; }
 
  private:
   void read_header(std::string_view line) const {
-    if (take_column(line) != kMagic) {
+    if (take_word(line) != kMagic) {
       throw Error("this is not a file of prefix changes; `tallycast prefixes add` makes one");
     }
-    if (const std::string_view version = take_column(line); version != kVersion) {
+    if (const std::string_view version = take_word(line); version != kVersion) {
       throw Error(fmt::format("the format is version {}, and this release reads {}", quote(version), kVersion));
     }
-    if (take_column(line) != link_) {
+    if (take_word(line) != link_) {
       throw Error("these changes were made for a different prefix file");
     }
   }
 
   void read_change(std::string_view line) {
-    const std::string_view verb = take_column(line);
+    const std::string_view verb = take_word(line);
     if (verb != "add" && verb != "retire") {
       throw Error(fmt::format("expected add or retire, not {}", quote(verb)));
     }
     const PrefixChange change{verb == "add" ? PrefixChange::Kind::kAdd : PrefixChange::Kind::kRetire,
-                              Prefix::parse(take_column(line))};
+                              Prefix::parse(take_word(line))};
     link_ = chain(link_, change);
-    if (take_column(line) != link_) {
+    if (take_word(line) != link_) {
       throw Error("the check value is wrong, so the file was edited or cut short; restore it from another node");
     }
     changes_.push_back(change);
@@ -118,16 +122,10 @@ void wait_for_lock(const Descriptor& lock, std::string_view name) {
 
 }  // namespace
 
-std::vector<PrefixChange> parse_change_text(std::string_view text, std::string_view name, std::string_view schema) {
-  ChangeReader reader(schema);
-  for_each_line(text, name, reader.handler());
-  return reader.changes();
-}
-
 PrefixTable load_changes(const PrefixTable& table, const std::filesystem::path& file) {
   ChangeReader reader(table.schema());
   if (::access(file.c_str(), F_OK) == 0 || errno != ENOENT) {
-    for_each_line_of_file(file, reader.handler());
+    for_each_line(file, reader.handler());
     if (!reader.has_header()) {
       throw Error(fmt::format("{} is empty, as a failed copy leaves it; restore it from another node", file.string()));
     }

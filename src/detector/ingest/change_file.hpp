@@ -3,8 +3,6 @@
 
 #include <filesystem>
 #include <span>
-#include <string_view>
-#include <vector>
 
 #include "detector/ingest/prefix_table.hpp"
 
@@ -18,8 +16,5 @@ PrefixTable load_changes(const PrefixTable& table, const std::filesystem::path& 
 /// (adding a tracked prefix, retiring a retired one). Returns the table that the file now describes.
 PrefixTable append_changes(const PrefixTable& table, const std::filesystem::path& file,
                            std::span<const PrefixChange> changes);
-
-/// The changes in the text of a file that was written for `schema`. Errors call it `name`.
-std::vector<PrefixChange> parse_change_text(std::string_view text, std::string_view name, std::string_view schema);
 
 }  // namespace tallycast::ingest

@@ -1,5 +1,7 @@
 // Frames from a live interface.
 #include <fmt/format.h>
+#include <net/if.h>
+#include <sys/ioctl.h>
 
 #include <utility>
 
@@ -14,9 +16,15 @@ constexpr unsigned kMaxFramesPerPull = 200'000;
 
 class InterfaceSource final : public Source {
  public:
-  explicit InterfaceSource(const std::string& name) : name_(name), capture_(Capture::of_interface(name)) {}
+  InterfaceSource(const std::string& interface, Tunnel tunnel)
+      : Source("the interface " + interface),
+        interface_(interface),
+        capture_(Capture::of_interface(interface, tunnel)) {}
 
-  void pull(Time /*now*/, Tally& tally) override {
+  [[nodiscard]] bool lost() const override { return !capture_.error().empty(); }
+
+ private:
+  void read(Time /*now*/, Tally& tally) override {
     const bool is_backlog = !std::exchange(started_, true);
     for (unsigned taken = 0; taken < kMaxFramesPerPull; ++taken) {
       const std::optional<Frame> frame = capture_.next();
@@ -30,25 +38,41 @@ class InterfaceSource final : public Source {
       }
     }
     (is_backlog ? tally.counters().skipped : tally.counters().dropped) += capture_.new_drops();
-    tally.flush();
   }
 
-  [[nodiscard]] std::string problem() const override {
-    if (capture_.error().empty()) {
-      return {};
+  void add_troubles(Time /*now*/, std::vector<Trouble>& troubles) const override {
+    ifreq request{};
+    interface_.copy(request.ifr_name, sizeof request.ifr_name - 1);
+    // A name such as "any" has no flags.
+    const int flags =
+        ::ioctl(capture_.socket(), SIOCGIFFLAGS, &request) == 0 ? request.ifr_flags : IFF_UP | IFF_RUNNING;
+    if (lost()) {
+      troubles.push_back(
+          {"input_down", fmt::format("Capture on {} has stopped: {}. It resumes when the interface is back.",
+                                     interface_, capture_.error())});
+    } else if ((flags & IFF_UP) == 0) {
+      troubles.push_back(
+          {"input_down", fmt::format("The interface {0} is down. Run `ip link set {0} up`.", interface_)});
+    } else if ((flags & IFF_RUNNING) == 0) {
+      troubles.push_back(
+          {"input_no_carrier",
+           fmt::format("The interface {} has no carrier. Check its cable and the port at the other end.", interface_)});
+    } else if (silent()) {
+      troubles.push_back(
+          {"input_silent",
+           fmt::format("The interface {} is up but receives nothing. Check the mirror that feeds it.", interface_)});
     }
-    return fmt::format("Capture on {} has stopped: {}. Restart the replica once the interface is back.", name_,
-                       capture_.error());
   }
 
- private:
-  std::string name_;
+  std::string interface_;
   Capture capture_;
   bool started_ = false;
 };
 
 }  // namespace
 
-std::unique_ptr<Source> open_interface(const std::string& name) { return std::make_unique<InterfaceSource>(name); }
+std::unique_ptr<Source> open_interface(const std::string& name, Tunnel inside) {
+  return std::make_unique<InterfaceSource>(name, inside);
+}
 
 }  // namespace tallycast::ingest

@@ -1,7 +1,7 @@
-// A claim adds (the prefix's hash, 1) to the spare key's entry. All claims of a key agree exactly when its first
-// counter is the hash times its second. A node uses a key only if that holds in totals that are proven to be newer than
-// its own saved claim. Of two nodes that disagree, the one whose claim was saved later must see the other's, and backs
-// off.
+// A node uses a spare key only if all claims of it agree, in totals that are proven to be newer than its own claim. A
+// claim adds (the prefix's hash, 1) to the key's entry, so all agree exactly when the first counter is the hash times
+// their number. That alone is safe, but a node that lost a race and died would leave the key spoilt for all. So a node
+// first adds a bid, and claims only if no rival bid came meanwhile. Bids are never taken back and bind nobody.
 #include "detector/ingest/key_claims.hpp"
 
 #include <fmt/format.h>
@@ -9,44 +9,86 @@
 #include <algorithm>
 #include <chrono>
 #include <optional>
+#include <random>
 #include <thread>
+#include <utility>
 #include <vector>
 
 namespace tallycast::ingest {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(2);
+/// How long a rival's bid gets to become a claim, before it is taken to be a dead node's.
+constexpr Duration kBidLasts = std::chrono::milliseconds(700);
+
+/// The second counter has the claims in its lower half. The upper half adds up the bids, which are a count of 12 bits
+/// under 20 bits of the hash.
+std::uint32_t claims_in(const Counts& entry) { return static_cast<std::uint32_t>(entry.packets); }
+std::uint32_t bids_in(const Counts& entry) { return static_cast<std::uint32_t>(entry.packets >> 32U); }
+std::uint32_t bid_for(const Prefix& prefix) { return static_cast<std::uint32_t>(prefix.hash()) << 12U | 1U; }
+bool all_for(const Prefix& prefix, std::uint32_t bids) { return bids == bid_for(prefix) * (bids & 0xFFFU); }
 
 class Claim {
  public:
   Claim(const Variable& variable, const PrefixTable& table, Duration limit)
       : variable_(variable), deadline_(Clock::now() + limit) {
     for (std::uint32_t key = table.base_keys(); key < table.used_keys(); ++key) {
-      keys_.push_back(Key{key - table.base_keys()});
-      prefixes_.push_back(*table.prefix_of(Key{key}));
+      open_.push_back({Key{key - table.base_keys()}, *table.prefix_of(Key{key})});
     }
   }
 
   bool make() {
-    // Looking first keeps a node that is plainly wrong from disturbing the others.
-    if (!uncontested() || !add(1)) {
+    if (!look()) {
       return false;
     }
+    for (bool rivalled = rivals_since_last_look_; !open_.empty(); rivalled = true) {
+      if (rivalled && !give_way()) {
+        return false;
+      }
+      if (!add([](const Prefix& prefix) { return Counts{0, std::uint64_t{bid_for(prefix)} << 32U}; }) || !look()) {
+        return false;
+      }
+      if (!rivals_since_last_look_) {
+        return claim();
+      }
+    }
+    return true;
+  }
+
+ private:
+  struct Open {
+    Key key;
+    Prefix prefix;
+    std::uint32_t bids = 0;
+  };
+
+  bool claim() {
+    const std::vector<Open> claimed = open_;
     try {
-      return uncontested();
+      return add([](const Prefix& prefix) { return Counts{prefix.hash(), 1}; }) && look() && open_.empty();
     } catch (const Error&) {
-      // This node lost a race and has used nothing. Counters wrap, so it can take its claim back.
-      add(~std::uint64_t{0});
+      // A rival was held up for longer than its bid lasted. Counters wrap, so this node can take its claim back.
+      open_ = claimed;
+      add([](const Prefix& prefix) { return Counts{-prefix.hash(), ~std::uint64_t{0}}; });
       throw;
     }
   }
 
- private:
-  bool add(std::uint64_t times) {
+  /// The random part keeps two rivals from bidding at the same moment again.
+  bool give_way() {
+    std::random_device random;
+    std::this_thread::sleep_until(std::min(deadline_, Clock::now() + kBidLasts + kBidLasts * (random() % 64) / 128));
+    return look();
+  }
+
+  bool add(Counts (*counts_for)(const Prefix&)) {
     std::vector<Entry> entries;
-    entries.reserve(keys_.size());
-    for (const Key key : keys_) {
-      entries.push_back({key, {prefixes_[raw(key)].hash() * times, times}});
+    entries.reserve(open_.size());
+    for (const Open& open : open_) {
+      entries.push_back({open.key, counts_for(open.prefix)});
+    }
+    if (entries.empty()) {
+      return true;
     }
     std::future<PublishResult> result = variable_.publish(entries);
     return result.wait_for(deadline_ - Clock::now()) == std::future_status::ready &&
@@ -55,9 +97,11 @@ class Claim {
 
   /// Totals that hold everything saved before this call. They need not be fresh, so far sites can claim too.
   [[nodiscard]] std::optional<Reading> read_current() const {
+    std::vector<Key> keys(open_.size());
+    std::ranges::transform(open_, keys.begin(), &Open::key);
     const Time asked = Clock::now();
     for (Time now = asked; now < deadline_; now = Clock::now()) {
-      std::optional<Reading> reading = variable_.read(keys_);
+      std::optional<Reading> reading = variable_.read(keys);
       if (reading && reading->freshness().age && now - *reading->freshness().age >= asked) {
         return reading;
       }
@@ -66,27 +110,32 @@ class Claim {
     return std::nullopt;
   }
 
-  [[nodiscard]] bool uncontested() const {
-    const std::optional<Reading> reading = read_current();
-    if (!reading) {
-      return false;
-    }
-    for (const Key key : keys_) {
-      const Counts& total = reading->even_if_stale()[raw(key)];
-      if (total.bytes != prefixes_[raw(key)].hash() * total.packets) {
+  /// Leaves open the keys that nobody has claimed. False if the cluster does not answer in time.
+  bool look() {
+    const std::optional<Reading> reading = open_.empty() ? std::nullopt : read_current();
+    std::vector<Open> unclaimed;
+    rivals_since_last_look_ = false;
+    for (std::size_t i = 0; reading && i < open_.size(); ++i) {
+      const auto& [key, prefix, bids] = open_[i];
+      const Counts& entry = reading->even_if_stale()[i];
+      if (entry.bytes != prefix.hash() * claims_in(entry)) {
         throw Error(fmt::format(
             "another node uses the key of {} for a different prefix, so their files of prefix changes differ; "
             "copy the file from a node that reports no such problem",
-            prefixes_[raw(key)].to_string()));
+            prefix.to_string()));
+      }
+      if (claims_in(entry) == 0) {
+        rivals_since_last_look_ = rivals_since_last_look_ || !all_for(prefix, bids_in(entry) - bids);
+        unclaimed.push_back({key, prefix, bids_in(entry)});
       }
     }
-    return true;
+    return std::exchange(open_, std::move(unclaimed)).empty() || reading;
   }
 
   Variable variable_;
   Time deadline_;
-  std::vector<Key> keys_;
-  std::vector<Prefix> prefixes_;
+  std::vector<Open> open_;
+  bool rivals_since_last_look_ = false;
 };
 
 }  // namespace
@@ -96,7 +145,7 @@ VariableSpec key_claims_variable(const PrefixTable& table) {
 }
 
 bool claim_keys(const Variable& claims, const PrefixTable& table, Duration limit) {
-  return table.used_keys() == table.base_keys() || Claim(claims, table, limit).make();
+  return Claim(claims, table, limit).make();
 }
 
 }  // namespace tallycast::ingest

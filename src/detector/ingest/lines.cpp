@@ -7,6 +7,7 @@
 #include <array>
 #include <memory>
 #include <string>
+#include <utility>
 
 #include "detector/ingest/text.hpp"
 #include "tallycast/types.hpp"
@@ -40,8 +41,45 @@ void skip(std::string_view& text, std::size_t (*length_at)(std::string_view)) {
   }
 }
 
-bool is_comment(std::string_view line) {
-  return line.starts_with('#') || line.starts_with(';') || line.starts_with('!') || line.starts_with("//");
+constexpr std::string_view kDelimiters = ",;\t|";
+constexpr std::size_t kNone = std::string_view::npos;
+
+bool is_line_end(char c) { return c == '\n' || c == '\r'; }
+
+/// If a quoted cell opens at `at`, the place of its closing quote, or the text's size if it has none. Otherwise `at`.
+std::size_t skip_quoted(std::string_view text, std::size_t at) {
+  if (text[at] != '"' || (at != 0 && text[at - 1] != '"' && separator_at(text.substr(at - 1)) == 0 &&
+                          text.substr(0, at) != kInvisible[0])) {
+    return at;
+  }
+  std::size_t close = text.find('"', at + 1);
+  while (close != kNone && text.substr(close).starts_with("\"\"")) {
+    close = text.find('"', close + 2);
+  }
+  return std::min(close, text.size());
+}
+
+/// The length of the line that `text` begins with, which may be all of it. Throws Error for a stray quote that would
+/// swallow the lines after it, though only if `whole` says that no more text can close it.
+std::size_t line_length(std::string_view text, bool whole) {
+  const auto plain = static_cast<std::size_t>(std::ranges::find_if(text, is_line_end) - text.begin());
+  const std::string_view first = text.substr(0, plain);
+  // A semicolon may begin a comment or end an empty cell, and in a comment a space usually follows.
+  if (first.find('"') == kNone || first.find('#') < first.find_first_of(",;\t|\"") ||
+      (is_comment(first) && (first[0] != ';' || first[1] == ' '))) {
+    return plain;
+  }
+  std::size_t at = 0;
+  for (; at < text.size() && !is_line_end(text[at]); ++at) {
+    const std::size_t open = std::exchange(at, skip_quoted(text, at));
+    const bool spans_lines = std::ranges::any_of(text.substr(open, at - open), is_line_end);
+    const bool ends_cell = at + 1 >= text.size() ? at < text.size() || !whole
+                                                 : is_line_end(text[at + 1]) || separator_at(text.substr(at + 1)) != 0;
+    if (spans_lines && !ends_cell && text.find_first_not_of("\r\n", plain) != kNone) {
+      throw Error("a quotation mark opens here and is not closed");
+    }
+  }
+  return std::min(at, text.size());
 }
 
 class LineSplitter {
@@ -62,8 +100,7 @@ class LineSplitter {
     std::size_t done = 0;
     while (done < text.size()) {
       const std::string_view rest = text.substr(done);
-      const auto length = static_cast<std::size_t>(
-          std::ranges::find_if(rest, [](char c) { return c == '\n' || c == '\r'; }) - rest.begin());
+      const std::size_t length = line_length(rest, last || rest.size() > kMaxLineBytes);
       if (length > kMaxLineBytes) {
         throw Error(fmt::format("the line is over the limit of {} KiB", kMaxLineBytes >> 10U));
       }
@@ -73,7 +110,7 @@ class LineSplitter {
       }
       take(rest.substr(0, length));
       done += length + (rest.substr(length).starts_with("\r\n") ? 2 : 1);
-      ++number_;
+      number_ += 1 + std::ranges::count(rest.substr(0, length), '\n');
     }
     return text.size();
   }
@@ -82,8 +119,8 @@ class LineSplitter {
     if (number_ == 1 && (line.starts_with("\xFF\xFE") || line.starts_with("\xFE\xFF"))) {
       throw Error("the file is in UTF-16; save it as UTF-8");
     }
-    skip(line, space_at);
-    if (!line.empty() && !is_comment(line)) {
+    std::string_view words = line;
+    if (skip(words, space_at); !words.empty()) {
       (*handle_)(line);
     }
   }
@@ -95,11 +132,7 @@ class LineSplitter {
 
 }  // namespace
 
-void for_each_line(std::string_view text, std::string_view name, const LineHandler& handle) {
-  LineSplitter(name, handle).feed(text, true);
-}
-
-void for_each_line_of_file(const std::filesystem::path& file, const LineHandler& handle) {
+void for_each_line(const std::filesystem::path& file, const LineHandler& handle) {
   const std::unique_ptr<gzFile_s, decltype(&gzclose)> in(gzopen(file.c_str(), "rbe"), &gzclose);
   if (!in) {
     throw Error(fmt::format("cannot read {}: {}", file.string(), last_system_error()));
@@ -122,15 +155,48 @@ void for_each_line_of_file(const std::filesystem::path& file, const LineHandler&
   }
 }
 
-std::string_view take_column(std::string_view& line) {
+bool is_comment(std::string_view line) {
+  skip(line, space_at);
+  return line.starts_with('#') || line.starts_with(';') || line.starts_with('!') || line.starts_with("//");
+}
+
+std::string_view take_word(std::string_view& line) {
   skip(line, separator_at);
   std::size_t length = 0;
   while (length < line.size() && line[length] != '#' && separator_at(line.substr(length)) == 0) {
     ++length;
   }
-  const std::string_view column = line.substr(0, length);
+  const std::string_view word = line.substr(0, length);
   line.remove_prefix(length);
-  return column;
+  return word;
+}
+
+char delimiter_of(std::string_view line) {
+  for (std::size_t at = 0; at < line.size(); at = skip_quoted(line, at) + 1) {
+    if (kDelimiters.find(line[at]) != kNone) {
+      return line[at];
+    }
+  }
+  return ' ';
+}
+
+std::vector<std::string_view> cells_of(std::string_view line, char delimiter) {
+  std::vector<std::string_view> cells;
+  if (delimiter == ' ') {
+    for (std::string_view word = take_word(line); !word.empty(); word = take_word(line)) {
+      cells.push_back(word);
+    }
+    return cells;
+  }
+  std::size_t begin = 0;
+  for (std::size_t at = 0; at < line.size(); at = skip_quoted(line, at) + 1) {
+    if (line[at] == delimiter) {
+      cells.push_back(line.substr(begin, at - begin));
+      begin = at + 1;
+    }
+  }
+  cells.push_back(line.substr(begin));
+  return cells;
 }
 
 }  // namespace tallycast::ingest

@@ -1,6 +1,9 @@
 #include "detector/ingest/packet.hpp"
 
+#include <netinet/in.h>
+
 #include <algorithm>
+#include <bit>
 
 namespace tallycast::ingest {
 namespace {
@@ -22,6 +25,10 @@ struct Rest {
   [[nodiscard]] Rest after(std::size_t bytes) const { return {captured.subspan(bytes), missing}; }
   [[nodiscard]] std::uint32_t wire_bytes() const { return static_cast<std::uint32_t>(captured.size()) + missing; }
   [[nodiscard]] unsigned ip_version() const { return captured[0] >> 4U; }
+  /// The sender writes the stated length, so it cannot be believed beyond the frame.
+  [[nodiscard]] Packet packet(std::uint32_t stated, const Address& source, const Address& destination) const {
+    return {Packet::Kind::kIp, std::min(stated, wire_bytes()), source, destination, stated, captured};
+  }
 };
 
 Packet from_ipv4(Rest rest) {
@@ -34,7 +41,7 @@ Packet from_ipv4(Rest rest) {
   if (header_bytes < kIpv4HeaderBytes || ip_bytes < header_bytes) {
     return kMalformed;
   }
-  return {Packet::Kind::kIp, ip_bytes, ipv4_at(rest.captured, 12), ipv4_at(rest.captured, 16)};
+  return rest.packet(ip_bytes, ipv4_at(rest.captured, 12), ipv4_at(rest.captured, 16));
 }
 
 Packet from_ipv6(Rest rest) {
@@ -43,8 +50,8 @@ Packet from_ipv6(Rest rest) {
   }
   const std::uint32_t payload = u16_at(rest.captured, 4);
   const bool unstated = payload == 0 && rest.captured[6] != kNoNextHeader && rest.wire_bytes() > 0xFFFF;
-  return {Packet::Kind::kIp, unstated ? rest.wire_bytes() : payload + kIpv6HeaderBytes, ipv6_at(rest.captured, 8),
-          ipv6_at(rest.captured, 24)};
+  return rest.packet(unstated ? rest.wire_bytes() : payload + kIpv6HeaderBytes, ipv6_at(rest.captured, 8),
+                     ipv6_at(rest.captured, 24));
 }
 
 /// For carriers that do not name their payload.
@@ -104,6 +111,55 @@ Packet from_typed_header(Rest rest, std::size_t header_bytes, std::size_t type_o
   return kMalformed;
 }
 
+/// Where a tunnel's load begins, counted from the end of the IP header.
+struct Wrapping {
+  Tunnel tunnel = Tunnel::kNone;
+  std::size_t bytes = 0;
+  Link link = Link::kEthernet;
+  /// The mirror says that it cut the frame short.
+  bool truncated = false;
+};
+
+Wrapping gre_wrapping(Bytes gre) {
+  constexpr unsigned kOptionalWords = 0xB0;  // The checksum, the key and the sequence number.
+  constexpr unsigned kSequenced = 0x10;
+  const std::size_t bytes = 4 + 4 * std::popcount(gre[0] & kOptionalWords);
+  const bool has_erspan_header = gre.size() >= bytes + 12;
+  const bool truncated = has_erspan_header && (gre[bytes + 2] & 4U) != 0;
+  switch (u16_at(gre, 2)) {
+    case 0x88BE:  // Type I has no sequence number and no header of its own. Type II has both.
+      return (gre[0] & kSequenced) == 0 ? Wrapping{Tunnel::kErspan, bytes}
+                                        : Wrapping{Tunnel::kErspan, bytes + 8, Link::kEthernet, truncated};
+    case 0x22EB: {  // Type III names its frame's type, and may have a platform's subheader.
+      const unsigned word = has_erspan_header ? u16_at(gre, bytes + 10) : 0;
+      return {Tunnel::kErspan, bytes + 12 + std::size_t{8} * (word & 1U),
+              (word >> 10U & 0x1FU) == 2 ? Link::kRawIp : Link::kEthernet, truncated};
+    }
+    case 0x0800:
+    case 0x86DD:
+      return {Tunnel::kGre, bytes, Link::kRawIp};
+    case 0x8847:
+      return {Tunnel::kGre, bytes, Link::kMpls};
+    case 0x6558:  // Bridged Ethernet.
+      return {Tunnel::kGre, bytes};
+    default:
+      return {};
+  }
+}
+
+Wrapping wrapping_of(const Transport& transport) {
+  const Bytes header = transport.captured;
+  if (header.size() < 8) {
+    return {};
+  }
+  if (transport.protocol == IPPROTO_GRE) {
+    return gre_wrapping(header);
+  }
+  // The assigned port, and the one that Linux uses by default.
+  const bool is_vxlan = transport.protocol == IPPROTO_UDP && (u16_at(header, 2) == 4789 || u16_at(header, 2) == 8472);
+  return is_vxlan ? Wrapping{Tunnel::kVxlan, 16} : Wrapping{};
+}
+
 }  // namespace
 
 Packet parse_packet(Link link, Bytes frame, std::uint32_t wire_bytes) {
@@ -123,6 +179,59 @@ Packet parse_packet(Link link, Bytes frame, std::uint32_t wire_bytes) {
       break;
   }
   return from_ip(rest);
+}
+
+std::optional<Transport> transport_of(Bytes ip) {
+  const auto from = [&](std::size_t offset) { return ip.subspan(std::min(offset, ip.size())); };
+  if (ip[0] >> 4U == 4) {
+    const unsigned fragment = u16_at(ip, 6) & 0x3FFFU;
+    return Transport{ip[9], fragment != 0, (fragment & 0x1FFFU) == 0 ? from(std::size_t{ip[0] & 0xFU} * 4) : Bytes()};
+  }
+  Transport transport{ip[6], false, from(kIpv6HeaderBytes)};
+  for (std::size_t at = kIpv6HeaderBytes;; transport.captured = from(at)) {
+    const std::uint8_t next = transport.protocol;
+    if (next != IPPROTO_HOPOPTS && next != IPPROTO_ROUTING && next != IPPROTO_DSTOPTS && next != IPPROTO_FRAGMENT) {
+      return transport;
+    }
+    if (transport.captured.size() < 4) {
+      return std::nullopt;
+    }
+    transport.protocol = ip[at];
+    transport.fragment = transport.fragment || next == IPPROTO_FRAGMENT;
+    if (next == IPPROTO_FRAGMENT && u16_at(ip, at + 2) >= 8) {
+      return Transport{transport.protocol, true};
+    }
+    at += next == IPPROTO_FRAGMENT ? 8 : 8 + std::size_t{ip[at + 1]} * 8;
+  }
+}
+
+Tunnel tunnel_of(Bytes ip) { return wrapping_of(transport_of(ip).value_or(Transport{})).tunnel; }
+
+Packet inside(Tunnel tunnel, const Packet& outer) {
+  if (tunnel == Tunnel::kNone || outer.kind != Packet::Kind::kIp) {
+    return outer;
+  }
+  const Transport transport = transport_of(outer.captured).value_or(Transport{});
+  // The first fragment counts for the whole of the packet inside.
+  if (transport.fragment && transport.captured.empty() &&
+      transport.protocol == (tunnel == Tunnel::kVxlan ? IPPROTO_UDP : IPPROTO_GRE)) {
+    return kNotIp;
+  }
+  const Wrapping wrapping = wrapping_of(transport);
+  if (wrapping.tunnel != tunnel) {
+    return outer;
+  }
+  const std::size_t headers = outer.captured.size() - transport.captured.size() + wrapping.bytes;
+  const std::size_t end = std::min<std::size_t>(outer.captured.size(), outer.ip_bytes);
+  if (headers > end) {
+    return kMalformed;
+  }
+  Packet packet = parse_packet(wrapping.link, outer.captured.subspan(headers, end - headers),
+                               outer.ip_bytes - static_cast<std::uint32_t>(headers));
+  if (wrapping.truncated || transport.fragment) {
+    packet.trust_stated_length();
+  }
+  return packet;
 }
 
 }  // namespace tallycast::ingest

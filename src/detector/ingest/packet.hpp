@@ -1,7 +1,10 @@
 // Finds the outermost IP header of a captured frame.
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <optional>
+#include <string_view>
 
 #include "detector/ingest/bytes.hpp"
 #include "detector/ingest/prefix.hpp"
@@ -11,6 +14,11 @@ namespace tallycast::ingest {
 /// What a frame begins with.
 enum class Link : std::uint8_t { kEthernet, kRawIp, kMpls, kLinuxCooked, kLinuxCooked2, kBsdLoopback };
 
+/// A wrapping in which mirrored traffic can arrive.
+enum class Tunnel : std::uint8_t { kNone, kErspan, kGre, kVxlan };
+/// As the cluster file spells them, in the order of Tunnel.
+inline constexpr std::array<std::string_view, 4> kTunnelNames{"", "erspan", "gre", "vxlan"};
+
 struct Packet {
   enum class Kind : std::uint8_t {
     kIp,
@@ -19,14 +27,36 @@ struct Packet {
     kMalformed,
   };
   Kind kind = Kind::kMalformed;
-  /// The rest is set only for kIp.
+  /// The rest is set only for kIp. This is what the header states, but no more than the frame had room for.
   std::uint32_t ip_bytes = 0;
   Address source;
   Address destination;
+  std::uint32_t stated_bytes = 0;
+  /// What was captured from the IP header on. It lasts as long as the frame.
+  Bytes captured;
+
+  /// For a frame that is known to have been cut on its way. Even then, no packet is larger than a jumbo frame.
+  void trust_stated_length() { ip_bytes = stated_bytes <= 9216 ? stated_bytes : ip_bytes; }
 };
 
 /// Looks through VLAN tags, MPLS labels and PPPoE, but not into tunnels. `wire_bytes` is the frame's length before
 /// the capture cut it, and stands in for a length field that segmentation offload left at zero.
 Packet parse_packet(Link link, Bytes frame, std::uint32_t wire_bytes);
+
+/// What follows the IP header and its extensions.
+struct Transport {
+  std::uint8_t protocol = 0;
+  /// Any part of a fragmented packet.
+  bool fragment = false;
+  /// Empty for a fragment after the first.
+  Bytes captured;
+};
+
+/// `ip` is what a packet of the kind kIp has captured. Empty if the capture ends among the extensions.
+std::optional<Transport> transport_of(Bytes ip);
+
+Tunnel tunnel_of(Bytes ip);
+/// The packet that `outer` carries, if it is in that tunnel. Otherwise `outer` itself.
+Packet inside(Tunnel tunnel, const Packet& outer);
 
 }  // namespace tallycast::ingest

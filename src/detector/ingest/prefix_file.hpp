@@ -2,7 +2,6 @@
 #pragma once
 
 #include <filesystem>
-#include <string_view>
 
 #include "detector/ingest/prefix_list.hpp"
 
@@ -10,9 +9,6 @@ namespace tallycast::ingest {
 
 /// Reads a plain, gzipped or packed file. Throws Error as "FILE:LINE: cause", and for a file with no prefix.
 PrefixList read_prefix_file(const std::filesystem::path& file);
-
-/// The same for text in memory. Errors call it `name`.
-PrefixList parse_prefix_text(std::string_view text, std::string_view name);
 
 /// Writes the form that loads fastest, for nodes to start from. Replaces `file` atomically.
 void write_packed_prefixes(const std::filesystem::path& file, const PrefixList& prefixes);

@@ -45,9 +45,15 @@ class Pace {
 
 class ReplaySource final : public Source {
  public:
-  explicit ReplaySource(const ReplayOptions& options) : options_(options), capture_(Capture::of_file(options.file)) {}
+  explicit ReplaySource(const ReplayOptions& options)
+      : Source("the capture " + options.file.string()),
+        options_(options),
+        capture_(Capture::of_file(options.file, options.inside)) {}
 
-  void pull(Time now, Tally& tally) override {
+  [[nodiscard]] bool finished() const override { return start_ && !next_; }
+
+ private:
+  void read(Time now, Tally& tally) override {
     if (!start_) {
       const Time wanted = options_.start.value_or(now);
       start_ = options_.skip_missed ? wanted : std::max(wanted, now);
@@ -60,20 +66,15 @@ class ReplaySource final : public Source {
       }
       read_next(tally);
     }
-    tally.flush();
   }
 
-  [[nodiscard]] bool finished() const override { return start_ && !next_; }
-
-  [[nodiscard]] std::string problem() const override {
-    if (capture_.error().empty()) {
-      return {};
+  void add_troubles(Time /*now*/, std::vector<Trouble>& troubles) const override {
+    if (!capture_.error().empty()) {
+      troubles.push_back({"input_damaged", fmt::format("The capture {} was read only as far as frame {}: {}.",
+                                                       options_.file.string(), frames_, capture_.error())});
     }
-    return fmt::format("The capture {} was read only as far as frame {}: {}.", options_.file.string(), frames_,
-                       capture_.error());
   }
 
- private:
   /// True once no frame from before `now` is left.
   bool skip_before(Time now, Tally& tally) {
     for (unsigned skips = 0; next_ && due_ < now; ++skips) {

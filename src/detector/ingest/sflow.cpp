@@ -1,5 +1,7 @@
 #include "detector/ingest/sflow.hpp"
 
+#include <algorithm>
+
 namespace tallycast::ingest {
 namespace {
 
@@ -9,8 +11,11 @@ constexpr std::uint32_t kFlowSample = 1;
 constexpr std::uint32_t kExpandedFlowSample = 3;
 
 constexpr std::uint32_t kHeaderRecord = 1;
+constexpr std::uint32_t kEthernetRecord = 2;
 constexpr std::uint32_t kIpv4Record = 3;
 constexpr std::uint32_t kIpv6Record = 4;
+
+constexpr std::size_t kChecksumBytes = 4;
 
 /// Reads XDR. Past the end it gives zeros and empty spans, and stays failed.
 class Reader {
@@ -50,25 +55,34 @@ class Reader {
   bool ok_ = true;
 };
 
-Packet from_header_record(Reader record) {
-  const std::uint32_t protocol = record.word();
-  const std::uint32_t frame_bytes = record.word();
-  const std::uint32_t stripped = record.word();
-  const Bytes header = record.opaque();
-  if (!record.ok()) {
-    return {.kind = Packet::Kind::kMalformed};
-  }
-  const std::uint32_t wire_bytes = frame_bytes > stripped ? frame_bytes - stripped : 0;
+std::optional<Link> link_of(std::uint32_t protocol) {
   switch (protocol) {
     case 1:
-      return parse_packet(Link::kEthernet, header, wire_bytes);
+      return Link::kEthernet;
     case 11:
     case 12:
-      return parse_packet(Link::kRawIp, header, wire_bytes);
+      return Link::kRawIp;
     case 13:
-      return parse_packet(Link::kMpls, header, wire_bytes);
+      return Link::kMpls;
     default:
-      return {.kind = Packet::Kind::kNotIp};
+      return std::nullopt;
+  }
+}
+
+void read_header_record(Reader record, FlowSample& sample) {
+  const std::optional<Link> link = link_of(record.word());
+  sample.frame_bytes = record.word();
+  const std::uint32_t stripped = std::min(record.word(), sample.frame_bytes);
+  const Bytes header = record.opaque();
+  if (!record.ok() || !link) {
+    sample.packet = {.kind = record.ok() ? Packet::Kind::kNotIp : Packet::Kind::kMalformed};
+    return;
+  }
+  sample.frame_is_header = sample.frame_bytes - stripped <= header.size() + kChecksumBytes;
+  sample.packet = parse_packet(*link, header, sample.frame_bytes - stripped);
+  // Exporters disagree on whether the frame's length includes what they stripped.
+  if (sample.packet.stated_bytes - sample.packet.ip_bytes <= stripped) {
+    sample.packet.trust_stated_length();
   }
 }
 
@@ -79,52 +93,72 @@ Packet from_ip_record(Bytes record, Family family) {
     return {.kind = Packet::Kind::kMalformed};
   }
   const auto address_at = family == Family::kIpv4 ? ipv4_at : ipv6_at;
-  return {Packet::Kind::kIp, u32_at(record, 0), address_at(record, 8), address_at(record, 8 + address_bytes)};
+  const std::uint32_t stated = u32_at(record, 0);
+  // With no frame to go by, a length that no link carries counts as that of a bare header.
+  Packet packet{Packet::Kind::kIp, family == Family::kIpv4 ? 20U : 40U, address_at(record, 8),
+                address_at(record, 8 + address_bytes), stated};
+  packet.trust_stated_length();
+  return packet;
 }
 
 /// The sampled header decides if it shows IP, since it holds the outermost header for certain.
-Packet from_records(Reader& sample) {
-  Packet from_header{.kind = Packet::Kind::kNotIp};
+void read_records(Reader& reader, FlowSample& sample) {
+  sample.packet = {.kind = Packet::Kind::kNotIp};
   Packet from_fields{.kind = Packet::Kind::kNotIp};
-  for (std::uint32_t left = sample.word(); left > 0 && sample.ok(); --left) {
-    const std::uint32_t format = sample.word();
-    const Bytes record = sample.opaque();
-    if (format == kHeaderRecord && from_header.kind != Packet::Kind::kIp) {
-      from_header = from_header_record(Reader(record));
+  std::uint32_t ethernet_bytes = ~std::uint32_t{0};
+  for (std::uint32_t left = reader.word(); left > 0 && reader.ok(); --left) {
+    const std::uint32_t format = reader.word();
+    const Bytes record = reader.opaque();
+    if (format == kHeaderRecord && sample.packet.kind != Packet::Kind::kIp) {
+      read_header_record(Reader(record), sample);
     } else if ((format == kIpv4Record || format == kIpv6Record) && from_fields.kind != Packet::Kind::kIp) {
       from_fields = from_ip_record(record, format == kIpv4Record ? Family::kIpv4 : Family::kIpv6);
+    } else if (format == kEthernetRecord && record.size() >= 4) {
+      ethernet_bytes = u32_at(record, 0);
     }
   }
-  return from_header.kind == Packet::Kind::kIp || from_fields.kind == Packet::Kind::kNotIp ? from_header : from_fields;
+  if (sample.packet.kind != Packet::Kind::kIp && from_fields.kind != Packet::Kind::kNotIp) {
+    sample.packet = from_fields;
+    sample.packet.ip_bytes = std::min(from_fields.ip_bytes, ethernet_bytes);
+  }
 }
 
-void read_flow_sample(Reader sample, bool expanded, const SampleHandler& handle) {
-  sample.skip_words(expanded ? 3 : 2);  // The sequence number and the source.
-  const std::uint32_t rate = sample.word();
-  sample.skip_words(expanded ? 6 : 4);  // The pool, the drops and the two interfaces.
-  const Packet packet = from_records(sample);
-  handle(sample.ok() && rate != 0 ? packet : Packet{.kind = Packet::Kind::kMalformed}, rate);
+FlowSample read_flow_sample(Reader reader, bool expanded) {
+  FlowSample sample;
+  reader.skip_words(1);  // The sequence number.
+  sample.source = expanded ? std::uint64_t{reader.word()} << 32U : 0;
+  sample.source |= reader.word();
+  sample.rate = reader.word();
+  reader.skip_words(1);  // The pool.
+  sample.drops = reader.word();
+  reader.skip_words(expanded ? 4 : 2);  // The two interfaces.
+  read_records(reader, sample);
+  return reader.ok() && sample.rate != 0 ? sample : FlowSample{};
 }
 
 }  // namespace
 
-bool parse_sflow(Bytes datagram, const SampleHandler& handle) {
-  Reader reader(datagram);
+std::optional<SflowDatagram> parse_sflow(Bytes bytes) {
+  Reader reader(bytes);
   const std::uint32_t version = reader.word();
-  const std::uint32_t agent_family = reader.word();  // 0 is unknown, 1 IPv4, 2 IPv6.
-  if (version != kVersion || agent_family > 2) {
-    return false;
+  const std::uint32_t family = reader.word();  // 0 is unknown, 1 IPv4, 2 IPv6.
+  const Bytes agent = reader.take(family == 2 ? 16 : std::size_t{family} * 4);
+  SflowDatagram datagram{.agent = {.sub_agent = reader.word()}, .sequence = reader.word(), .uptime_ms = reader.word()};
+  if (version != kVersion || family > 2 || !reader.ok()) {
+    return std::nullopt;
   }
-  reader.skip_words(agent_family == 2 ? 4 : agent_family);
-  reader.skip_words(3);  // The sub-agent, the sequence number and the uptime.
+  if (family != 0) {
+    datagram.agent.address = family == 1 ? ipv4_at(agent, 0) : ipv6_at(agent, 0);
+  }
   for (std::uint32_t left = reader.word(); left > 0 && reader.ok(); --left) {
     const std::uint32_t format = reader.word();
     const Bytes sample = reader.opaque();
     if (reader.ok() && (format == kFlowSample || format == kExpandedFlowSample)) {
-      read_flow_sample(Reader(sample), format == kExpandedFlowSample, handle);
+      datagram.samples.push_back(read_flow_sample(Reader(sample), format == kExpandedFlowSample));
     }
   }
-  return reader.ok();
+  datagram.damaged = !reader.ok();
+  return datagram;
 }
 
 }  // namespace tallycast::ingest

@@ -2,18 +2,44 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
+#include <optional>
+#include <vector>
 
 #include "detector/ingest/bytes.hpp"
 #include "detector/ingest/packet.hpp"
 
 namespace tallycast::ingest {
 
-/// Gets one sampled packet, and the number of packets that it stands for.
-using SampleHandler = std::function<void(const Packet&, std::uint32_t rate)>;
+/// One sequence of datagrams.
+struct SflowAgent {
+  Address address;
+  std::uint32_t sub_agent = 0;
+  friend auto operator<=>(const SflowAgent&, const SflowAgent&) = default;
+};
 
-/// Calls `handle` once for each flow sample, however many records describe it. Other samples are passed over.
-/// False if the datagram is not sFlow version 5 or is cut short; the samples before the damage have been handled.
-bool parse_sflow(Bytes datagram, const SampleHandler& handle);
+struct FlowSample {
+  Packet packet;
+  /// How many packets it stands for.
+  std::uint32_t rate = 0;
+  /// The port or other data source, and how many samples that has dropped since it started.
+  std::uint64_t source = 0;
+  std::uint32_t drops = 0;
+  /// The frame's length as the exporter gives it, and whether that is only the length of the sampled header.
+  std::uint32_t frame_bytes = 0;
+  bool frame_is_header = false;
+};
+
+struct SflowDatagram {
+  SflowAgent agent;
+  std::uint32_t sequence = 0;
+  std::uint32_t uptime_ms = 0;
+  /// One for each flow sample, however many records describe it. They point into the bytes that were parsed.
+  std::vector<FlowSample> samples;
+  /// It was cut short, and has only the samples before the damage.
+  bool damaged = false;
+};
+
+/// Empty if the bytes do not begin as sFlow version 5.
+std::optional<SflowDatagram> parse_sflow(Bytes bytes);
 
 }  // namespace tallycast::ingest

@@ -8,9 +8,11 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <map>
+#include <set>
 #include <utility>
 
-#include "detector/ingest/sflow.hpp"
+#include "detector/ingest/sflow_exporter.hpp"
 #include "detector/ingest/source.hpp"
 #include "detector/ingest/text.hpp"
 #include "runtime/descriptor.hpp"
@@ -23,6 +25,9 @@ namespace {
 constexpr int kSocketBufferBytes = 4 << 20;
 /// More than the socket's buffer holds, so no backlog outlasts a pull. It stops a flood from holding the thread.
 constexpr unsigned kMaxDatagramsPerPull = 16'384;
+/// Past this many, an exporter's samples still count, but it is not followed.
+constexpr std::size_t kMostExporters = 4096;
+constexpr std::size_t kMostTroubles = 10;
 
 using AddressInfo = std::unique_ptr<addrinfo, decltype(&freeaddrinfo)>;
 
@@ -53,20 +58,29 @@ Address address_of(const sockaddr_in6& sender) {
 class SflowSource final : public Source {
  public:
   SflowSource(const SflowOptions& options, const addrinfo& local)
-      : socket_(::socket(local.ai_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)),
-        exporters_(options.exporters) {
+      : Source("sFlow on " + options.listen),
+        socket_(::socket(local.ai_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)),
+        allowed_(options.exporters),
+        inside_(options.inside) {
     if (socket_.fd() < 0 ||
         ::setsockopt(socket_.fd(), SOL_SOCKET, SO_RCVBUF, &kSocketBufferBytes, sizeof kSocketBufferBytes) != 0 ||
         ::bind(socket_.fd(), local.ai_addr, local.ai_addrlen) != 0) {
       throw Error(fmt::format("cannot listen for sFlow on {}: {}", options.listen, last_system_error()));
     }
-    if (exporters_.empty()) {
-      exporters_ = {Prefix::parse("127.0.0.0/8"), Prefix::parse("::1")};
+    for (const Prefix& exporter : allowed_) {
+      if (exporter.length() == exporter.address().width()) {
+        unheard_.insert(exporter.address());
+      }
+    }
+    if (allowed_.empty()) {
+      allowed_ = {Prefix::parse("127.0.0.0/8"), Prefix::parse("::1")};
     }
   }
 
-  void pull(Time /*now*/, Tally& tally) override {
+ private:
+  void read(Time now, Tally& tally) override {
     const bool is_backlog = !std::exchange(started_, true);
+    since_start_.begin(now);
     for (unsigned taken = 0; taken < kMaxDatagramsPerPull; ++taken) {
       sockaddr_in6 sender{};
       socklen_t sender_size = sizeof sender;
@@ -78,32 +92,64 @@ class SflowSource final : public Source {
       if (is_backlog) {
         ++tally.counters().skipped;
       } else {
-        take(Bytes(buffer_).first(static_cast<std::size_t>(size)), address_of(sender), tally);
+        take(Bytes(buffer_).first(static_cast<std::size_t>(size)), address_of(sender), now, tally);
       }
     }
     (is_backlog ? tally.counters().skipped : tally.counters().dropped) += new_drops();
-    tally.flush();
-  }
-
-  /// Anyone can send to the port, so strangers are a problem only while no exporter has been heard.
-  [[nodiscard]] std::string problem() const override {
-    if (heard_exporter_ || !last_refused_) {
-      return {};
+    std::erase_if(exporters_, [&](const auto& exporter) { return exporter.second.forgotten(now); });
+    for (auto& [agent, exporter] : exporters_) {
+      exporter.end_pull(now, tally);
     }
-    return fmt::format("sFlow from {} is refused. If that is your exporter, add it to the list of exporters.",
-                       last_refused_->to_string());
   }
 
- private:
-  void take(Bytes datagram, const Address& sender, Tally& tally) {
-    if (std::ranges::none_of(exporters_, [&](const Prefix& exporter) { return exporter.contains(sender); })) {
+  void take(Bytes bytes, const Address& sender, Time now, Tally& tally) {
+    if (std::ranges::none_of(allowed_, [&](const Prefix& exporter) { return exporter.contains(sender); })) {
       ++tally.counters().refused;
       last_refused_ = sender;
       return;
     }
-    heard_exporter_ = true;
-    if (!parse_sflow(datagram, [&tally](const Packet& packet, std::uint32_t rate) { tally.count(packet, rate); })) {
-      ++tally.counters().malformed;
+    std::optional<SflowDatagram> datagram = parse_sflow(bytes);
+    tally.counters().malformed += !datagram || datagram->damaged ? 1 : 0;
+    if (!datagram) {
+      last_unreadable_ = sender;
+      return;
+    }
+    unheard_.erase(sender);
+    if (datagram->agent.address == Address{}) {
+      datagram->agent.address = sender;
+    }
+    const bool followed = exporters_.size() < kMostExporters || exporters_.contains(datagram->agent);
+    if (followed && !exporters_[datagram->agent].admit(*datagram, bytes, now, tally)) {
+      return;
+    }
+    for (const FlowSample& sample : datagram->samples) {
+      tally.note_sampled(sample.rate);
+      tally.count(inside(inside_, sample.packet), sample.rate);
+    }
+  }
+
+  void add_troubles(Time now, std::vector<Trouble>& troubles) const override {
+    // Anyone can send to the port, so strangers are a problem only while an exporter is missing.
+    const bool someone_is_missing = exporters_.empty() || !unheard_.empty();
+    if (someone_is_missing && last_refused_) {
+      troubles.push_back(
+          {"sflow_refused",
+           fmt::format("sFlow from {} is refused. If that is your exporter, add it to the list of exporters.",
+                       last_refused_->to_string())});
+    } else if (someone_is_missing && last_unreadable_) {
+      troubles.push_back(
+          {"sflow_unreadable", fmt::format("What {} sends is not sFlow version 5. NetFlow and IPFIX are not supported.",
+                                           last_unreadable_->to_string())});
+    } else if (someone_is_missing && since_start_.overdue(now)) {
+      troubles.push_back(
+          {"sflow_silent",
+           fmt::format("Nothing has come from {} for {}. Check the exporter's collector address, and the firewall.",
+                       unheard_.empty() ? "any exporter" : unheard_.begin()->to_string(), name())});
+    }
+    for (const auto& [agent, exporter] : exporters_) {
+      if (troubles.size() < kMostTroubles) {
+        exporter.add_troubles(agent.address, now, troubles);
+      }
     }
   }
 
@@ -117,10 +163,15 @@ class SflowSource final : public Source {
   }
 
   Descriptor socket_;
-  std::vector<Prefix> exporters_;
+  std::vector<Prefix> allowed_;
+  Tunnel inside_;
+  std::map<SflowAgent, SflowExporter> exporters_;
+  /// Those of `allowed_` that are single addresses, and have sent nothing yet.
+  std::set<Address> unheard_;
+  Pulse since_start_;
   bool started_ = false;
-  bool heard_exporter_ = false;
   std::optional<Address> last_refused_;
+  std::optional<Address> last_unreadable_;
   std::uint32_t drops_ = 0;
   std::array<std::uint8_t, 65'536> buffer_{};
 };

@@ -6,19 +6,28 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <string_view>
+#include <utility>
 #include <vector>
 
 #include "detector/ingest/prefix.hpp"
+#include "detector/ingest/pulse.hpp"
 #include "detector/ingest/tally.hpp"
 #include "tallycast/types.hpp"
 
 namespace tallycast::ingest {
 
+/// Why a source's traffic is not all counted.
+struct Trouble {
+  /// A constant, for a metric's label.
+  std::string_view cause;
+  std::string sentence;
+};
+
 /// A source has no thread. It is pulled from Observer::on_tick, so its counts land in the tick whose span holds
 /// their time, even after a pause. What came before the first pull belongs to no tick, and is skipped.
 class Source {
  public:
-  Source() = default;
   Source(const Source&) = delete;
   Source& operator=(const Source&) = delete;
   Source(Source&&) = delete;
@@ -26,11 +35,36 @@ class Source {
   virtual ~Source() = default;
 
   /// Counts the traffic up to `now` and flushes the tally. Never waits for traffic, and bad input never throws.
-  virtual void pull(Time now, Tally& tally) = 0;
+  void pull(Time now, Tally& tally);
+  /// As of the last pull. Empty while all is well.
+  [[nodiscard]] std::vector<Trouble> troubles() const;
   /// True once a file has been read to its end.
   [[nodiscard]] virtual bool finished() const { return false; }
-  /// What is wrong, such as a damaged file or a lost interface. Empty while all is well.
-  [[nodiscard]] virtual std::string problem() const { return {}; }
+  /// True once an interface has been deleted. Only a new source can read one that takes its name.
+  [[nodiscard]] virtual bool lost() const { return false; }
+
+ protected:
+  /// `name` is as in "the interface mirror0".
+  explicit Source(std::string name) : name_(std::move(name)) {}
+
+  virtual void read(Time now, Tally& tally) = 0;
+  virtual void add_troubles(Time now, std::vector<Trouble>& troubles) const = 0;
+
+  [[nodiscard]] const std::string& name() const { return name_; }
+  /// Whether frames or samples have stopped coming, or never began.
+  [[nodiscard]] bool silent() const { return arrivals_.overdue(now_); }
+
+ private:
+  std::string name_;
+  Time now_;
+  Pulse arrivals_;
+  Pulse matches_;
+  std::uint64_t unmatched_in_a_row_ = 0;
+  /// The tunnel of the last sample of each pull, and for how many samples that has been so.
+  Tunnel tunnel_ = Tunnel::kNone;
+  std::uint64_t tunnelled_in_a_row_ = 0;
+  Lately dropped_;
+  Lately overstated_;
 };
 
 struct ReplayOptions {
@@ -44,19 +78,22 @@ struct ReplayOptions {
   /// Keeps share number `share` of `shares`, by a hash of the source address. Frames without one go to share 0.
   std::uint32_t share = 0;
   std::uint32_t shares = 1;
+  /// Packets in this tunnel count as what they carry.
+  Tunnel inside = Tunnel::kNone;
 };
 
 /// Plays a capture file once, at its recorded pace.
 std::unique_ptr<Source> open_replay(const ReplayOptions& options);
 
 /// Captures what an interface receives, in promiscuous mode. Needs CAP_NET_RAW.
-std::unique_ptr<Source> open_interface(const std::string& name);
+std::unique_ptr<Source> open_interface(const std::string& name, Tunnel inside = Tunnel::kNone);
 
 struct SflowOptions {
   /// A numeric address and UDP port, as "192.0.2.1:6343" or "[2001:db8::1]:6343".
   std::string listen = "127.0.0.1:6343";
   /// Datagrams from other addresses are refused, since sFlow has no authentication. Empty: loopback only.
   std::vector<Prefix> exporters;
+  Tunnel inside = Tunnel::kNone;
 };
 
 /// Receives sFlow version 5, and scales each flow sample by its own rate.

@@ -14,6 +14,10 @@ std::vector<Metric> TrafficCounters::metrics() const {
       {"traffic_dropped", "Frames and sFlow datagrams that the kernel or the interface lost.", true, dropped},
       {"traffic_skipped", "Frames and sFlow datagrams from before the replica could publish.", true, skipped},
       {"traffic_refused", "sFlow datagrams from an address that is not a listed exporter.", true, refused},
+      {"traffic_overstated", "Packets whose IP header states more bytes than their frame had.", true, overstated},
+      {"sflow_duplicates", "sFlow datagrams that came a second time, and were ignored.", true, duplicates},
+      {"sflow_missed", "sFlow datagrams whose sequence numbers were skipped.", true, missed},
+      {"sflow_exporter_drops", "Samples that sFlow exporters say they dropped.", true, exporter_drops},
   };
 }
 
@@ -27,6 +31,8 @@ void Tally::count(const Packet& packet, std::uint32_t rate) {
   Batch& batch = batches_[raw(packet.destination.family)];
   batch.addresses[batch.size] = packet.destination;
   batch.counts[batch.size] = {std::uint64_t{packet.ip_bytes} * rate, rate};
+  batch.samples[batch.size] = sampler_.offer(packet, rate);
+  counters_.overstated += packet.stated_bytes > packet.ip_bytes ? 1 : 0;
   if (++batch.size == Matcher::kBatch) {
     flush(batch);
   }
@@ -43,6 +49,9 @@ void Tally::flush(Batch& batch) {
   std::array<Key, Matcher::kBatch> keys;
   matcher_.match(std::span(batch.addresses).first(size), keys);
   for (std::size_t i = 0; i < size; ++i) {
+    if (batch.samples[i] != nullptr) {
+      batch.samples[i]->key = keys[i];
+    }
     // The adder refuses kNoKey.
     if (traffic_->add(keys[i], batch.counts[i])) {
       ++counters_.matched;

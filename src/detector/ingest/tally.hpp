@@ -1,13 +1,16 @@
 // The packet path: from a parsed packet to a key's counters.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <utility>
 #include <vector>
 
 #include "detector/ingest/matcher.hpp"
 #include "detector/ingest/packet.hpp"
+#include "detector/ingest/sampler.hpp"
 #include "tallycast/adder.hpp"
 #include "tallycast/node.hpp"
 
@@ -28,13 +31,20 @@ struct TrafficCounters {
   std::uint64_t skipped = 0;
   /// sFlow datagrams from an address that is not a listed exporter.
   std::uint64_t refused = 0;
+  /// Their IP header states more bytes than the frame had.
+  std::uint64_t overstated = 0;
+  /// sFlow datagrams that came again, and those that never came.
+  std::uint64_t duplicates = 0;
+  std::uint64_t missed = 0;
+  /// Samples that an sFlow exporter says it could not take.
+  std::uint64_t exporter_drops = 0;
 
   /// Named "traffic_matched" and so on.
   [[nodiscard]] std::vector<Metric> metrics() const;
 };
 
 /// Credits packets to the longest prefix of their destination. For one thread at a time; any number of sources
-/// may share it. It takes no lock, allocates nothing and makes no system call.
+/// may share it. Counting takes no lock, allocates nothing and makes no system call.
 class Tally {
  public:
   Tally(Matcher matcher, Adder& traffic);
@@ -45,6 +55,14 @@ class Tally {
   /// Later packets use `matcher`. Returns the old one, so that the caller can free it off the packet thread.
   Matcher replace(Matcher matcher);
 
+  /// Says that one independent observation stood for this many packets.
+  void note_sampled(std::uint64_t packets) { largest_sample_ = std::max(largest_sample_, packets); }
+  /// The largest since the last call.
+  std::uint64_t take_largest_sample() { return std::exchange(largest_sample_, 0); }
+
+  /// Other threads may use its const methods.
+  [[nodiscard]] Sampler& sampler() { return sampler_; }
+  [[nodiscard]] const Sampler& sampler() const { return sampler_; }
   [[nodiscard]] TrafficCounters& counters() { return counters_; }
   [[nodiscard]] const TrafficCounters& counters() const { return counters_; }
 
@@ -53,6 +71,8 @@ class Tally {
     std::size_t size = 0;
     std::array<Address, Matcher::kBatch> addresses;
     std::array<Counts, Matcher::kBatch> counts;
+    /// Null for a packet that is not a sample.
+    std::array<Sample*, Matcher::kBatch> samples;
   };
   void flush(Batch& batch);
 
@@ -61,6 +81,8 @@ class Tally {
   /// One for each family.
   std::array<Batch, 2> batches_;
   TrafficCounters counters_;
+  std::uint64_t largest_sample_ = 0;
+  Sampler sampler_;
 };
 
 }  // namespace tallycast::ingest

@@ -10,6 +10,8 @@
 namespace tallycast::service {
 namespace {
 
+constexpr Duration kReopenInterval = std::chrono::seconds(1);
+
 Time read_start_file(const std::filesystem::path& file) {
   std::int64_t nanoseconds = 0;
   if (!absl::SimpleAtoi(read_text_file(file), &nanoseconds)) {
@@ -24,7 +26,8 @@ void write_start_file(const std::filesystem::path& file, Time start) {
   replace_file(file, fmt::format("{}\n", start.time_since_epoch().count()));
 }
 
-Inputs::Inputs(const Settings& settings, std::uint16_t id, const Replica& replica) : replica_(&replica) {
+Inputs::Inputs(const Settings& settings, std::uint16_t id, const Replica& replica)
+    : replica_(&replica), traffic_(replica.variable(kTrafficVariable)) {
   for (const InputSpec& input : settings.inputs) {
     const auto place = std::ranges::find(input.replicas, id);
     if (place == input.replicas.end()) {
@@ -33,18 +36,20 @@ Inputs::Inputs(const Settings& settings, std::uint16_t id, const Replica& replic
     if (input.sflow) {
       sources_.push_back(ingest::open_sflow(*input.sflow));
     } else if (input.pcap.empty()) {
-      sources_.push_back(ingest::open_interface(input.interface));
+      interfaces_.emplace(sources_.size(), input);
+      sources_.push_back(ingest::open_interface(input.interface, input.inside));
     } else {
       // If the capture has already begun, an earlier life has counted that part.
       waiting_.push_back({input.start_file,
                           {.file = input.pcap,
                            .skip_missed = std::filesystem::exists(input.start_file),
                            .share = static_cast<std::uint32_t>(place - input.replicas.begin()),
-                           .shares = static_cast<std::uint32_t>(input.replicas.size())}});
+                           .shares = static_cast<std::uint32_t>(input.replicas.size()),
+                           .inside = input.inside}});
     }
   }
   if (!sources_.empty() || !waiting_.empty()) {
-    adder_ = &replica.variable(kTrafficVariable).make_adder();
+    adder_ = &traffic_.make_adder();
   }
 }
 
@@ -63,7 +68,28 @@ void Inputs::use(const ingest::PrefixTable& table) {
   });
 }
 
+void Inputs::reopen_lost_interfaces() {
+  if (interfaces_.empty() || Clock::now() < next_reopening_) {
+    return;
+  }
+  next_reopening_ = Clock::now() + kReopenInterval;
+  for (const auto& [place, input] : interfaces_) {
+    std::unique_ptr<ingest::Source>& source = sources_[place];
+    bool lost = false;
+    replica_->exclusively([&] { lost = source->lost(); });
+    try {
+      if (lost) {
+        std::unique_ptr<ingest::Source> other = ingest::open_interface(input.interface, input.inside);
+        replica_->exclusively([&] { source.swap(other); });
+      }
+    } catch (const Error&) {
+      continue;  // It is not back yet, and the lost source goes on saying so.
+    }
+  }
+}
+
 void Inputs::poll() {
+  reopen_lost_interfaces();
   const auto due = std::ranges::find_if(waiting_, [](const auto& replay) { return exists(replay.start_file); });
   if (due != waiting_.end()) {
     due->options.start = read_start_file(due->start_file);
@@ -78,6 +104,10 @@ void Inputs::pull(Time now) {
     for (const auto& source : sources_) {
       source->pull(now, *tally_);
     }
+    tally_->sampler().end_tick(now);
+    if (const std::uint64_t packets = tally_->take_largest_sample(); packets > 1) {
+      traffic_.note_sampled(static_cast<std::uint32_t>(std::min<std::uint64_t>(packets, UINT32_MAX)));
+    }
   }
 }
 
@@ -88,8 +118,8 @@ void Inputs::report(NodeStatus& status) const {
     counters = tally_ ? tally_->counters() : counters;
     for (const auto& source : sources_) {
       finished += source->finished() ? 1 : 0;
-      if (std::string problem = source->problem(); !problem.empty()) {
-        status.problems.push_back(std::move(problem));
+      for (ingest::Trouble& trouble : source->troubles()) {
+        status.problems.push_back(std::move(trouble.sentence));
       }
     }
   });

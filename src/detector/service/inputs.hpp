@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -25,7 +26,7 @@ class Inputs {
 
   /// Counts by `table` from now on. Nothing is counted before the first call.
   void use(const ingest::PrefixTable& table);
-  /// Opens the captures whose start file has appeared.
+  /// Opens the captures whose start file has appeared, and the interfaces that were deleted and are back.
   void poll();
   void pull(Time now);
   /// Adds the counters and problems of the sources.
@@ -37,10 +38,16 @@ class Inputs {
     ingest::ReplayOptions options;
   };
 
+  void reopen_lost_interfaces();
+
   const Replica* replica_;
+  Variable traffic_;
   /// Null for a replica with no input, which then needs no matcher either.
   Adder* adder_ = nullptr;
   std::vector<WaitingReplay> waiting_;
+  /// By place in `sources_`.
+  std::map<std::size_t, InputSpec> interfaces_;
+  Time next_reopening_;
   // These change only inside Replica::exclusively.
   std::vector<std::unique_ptr<ingest::Source>> sources_;
   std::optional<ingest::Tally> tally_;

@@ -48,8 +48,18 @@ std::vector<std::uint32_t> read_readers(Section& section, std::size_t replicas) 
   return ids;
 }
 
+ingest::Tunnel read_tunnel(Section& section) {
+  std::string name;
+  section.read("inside", name);
+  const auto* found = std::ranges::find(ingest::kTunnelNames, name);
+  if (found == ingest::kTunnelNames.end()) {
+    section.fail("inside", R"(must be "erspan", "gre" or "vxlan")");
+  }
+  return static_cast<ingest::Tunnel>(found - ingest::kTunnelNames.begin());
+}
+
 InputSpec read_input(Section& section, std::size_t replicas) {
-  InputSpec input{.replicas = read_readers(section, replicas)};
+  InputSpec input{.replicas = read_readers(section, replicas), .inside = read_tunnel(section)};
   if (std::ranges::count_if(std::array{"interface", "sflow", "pcap"}, [&](auto key) { return section.has(key); }) !=
       1) {
     section.fail("interface", "or sflow or pcap must be given, and only one of them");
@@ -57,6 +67,7 @@ InputSpec read_input(Section& section, std::size_t replicas) {
   if (section.has("sflow")) {
     input.sflow.emplace().listen = read_address(section, "sflow", true);
     input.sflow->exporters = read_prefixes(section, "exporters");
+    input.sflow->inside = input.inside;
   } else if (section.has("pcap")) {
     section.read("pcap", input.pcap);
     section.require("start_file", input.start_file);

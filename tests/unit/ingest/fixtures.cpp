@@ -57,20 +57,35 @@ Buffer ip_header(std::string_view destination, std::uint16_t ip_bytes, std::uint
                words({0x20010DB8, 0, 0, source}), bytes_of(target)});
 }
 
+Buffer carrying(std::string_view destination, std::uint8_t protocol, const Buffer& load) {
+  const bool is_ipv4 = address(destination).family == Family::kIpv4;
+  Buffer header = ip_header(destination, static_cast<std::uint16_t>(load.size() + (is_ipv4 ? 20 : 40)));
+  header[is_ipv4 ? 9 : 6] = protocol;
+  return join({header, load});
+}
+
 Buffer ethernet(std::uint16_t type, const Buffer& payload) {
   return join({halves({0x0200, 0, 1, 0x0200, 0, 2, type}), payload});
 }
 
 Buffer ipv4_frame(std::string_view destination, std::uint16_t ip_bytes, std::uint32_t source) {
-  return ethernet(0x0800, ip_header(destination, ip_bytes, source));
+  return ethernet(0x0800, join({ip_header(destination, ip_bytes, source), Buffer(std::max<int>(ip_bytes, 20) - 20)}));
 }
 
-PrefixTable table_of(std::string_view text, std::uint32_t spare_keys) {
-  return PrefixTable(parse_prefix_text(text, "list"), spare_keys);
-}
+PrefixList list_of(std::string_view text) { return read_prefix_file(Scratch().write("list", text)); }
+
+PrefixTable table_of(std::string_view text, std::uint32_t spare_keys) { return PrefixTable(list_of(text), spare_keys); }
 
 PrefixChange adding(std::string_view prefix) { return {PrefixChange::Kind::kAdd, Prefix::parse(prefix)}; }
 PrefixChange retiring(std::string_view prefix) { return {PrefixChange::Kind::kRetire, Prefix::parse(prefix)}; }
+
+std::vector<std::string> troubles_of(const Source& source) {
+  std::vector<std::string> texts;
+  for (const auto& [cause, sentence] : source.troubles()) {
+    texts.push_back(std::string(cause) + ": " + sentence);
+  }
+  return texts;
+}
 
 bool eventually(const std::function<bool()>& condition) {
   const Time deadline = Clock::now() + std::chrono::seconds(30);

@@ -39,12 +39,20 @@ Buffer words(std::initializer_list<std::uint32_t> values);
 Address address(std::string_view text);
 /// Only the header, of the destination's family, stating `ip_bytes`.
 Buffer ip_header(std::string_view destination, std::uint16_t ip_bytes, std::uint32_t source = 0xC6336401);
+/// A whole IP packet of that protocol.
+Buffer carrying(std::string_view destination, std::uint8_t protocol, const Buffer& load);
 Buffer ethernet(std::uint16_t type, const Buffer& payload);
+/// As long as its header states.
 Buffer ipv4_frame(std::string_view destination, std::uint16_t ip_bytes, std::uint32_t source = 0xC6336401);
 
+/// Reads the text as a prefix file named "list".
+PrefixList list_of(std::string_view text);
 PrefixTable table_of(std::string_view text, std::uint32_t spare_keys = 0);
 PrefixChange adding(std::string_view prefix);
 PrefixChange retiring(std::string_view prefix);
+
+/// The source's troubles, as "cause: sentence".
+std::vector<std::string> troubles_of(const Source& source);
 
 /// Polls for up to 30 s.
 bool eventually(const std::function<bool()>& condition);

@@ -62,7 +62,7 @@ TEST_F(Interface, CountsOnlyWhatArrivesAfterTheFirstPull) {
   send("far", ipv4_frame("192.0.2.1", 999), 5);
   source->pull(Clock::now(), meter.tally());
   send("near", ipv4_frame("192.0.2.1", 999), 7);
-  send("far", join({ipv4_frame("192.0.2.1", 1000), Buffer(980)}), 10);
+  send("far", ipv4_frame("192.0.2.1", 1000), 10);
   send("far", ethernet(0x8100, join({halves({10, 0x86DD}), ip_header("2001:db8::1", 40)})), 3);
   ASSERT_TRUE(meter.pull_until(*source, [&] { return meter.total("2001:db8::/32") == Counts{120, 3}; }));
   EXPECT_EQ(meter.total("192.0.2.0/24"), (Counts{10'000, 10}));
@@ -77,23 +77,36 @@ TEST_F(Interface, CountsWhatTheRingDrops) {
   source->pull(Clock::now(), meter.tally());
   EXPECT_GT(meter.counters().dropped, 0U);
   EXPECT_EQ(meter.counters().matched + meter.counters().dropped, kSent) << "one pull empties the ring";
+  EXPECT_THAT(troubles_of(*source), testing::ElementsAre(testing::StartsWith("input_drops")));
 }
 
 TEST_F(Interface, ResumesAfterTheLinkWasDown) {
   ASSERT_TRUE(ip({"set", "near", "down"}));
   source->pull(Clock::now(), meter.tally());
+  EXPECT_THAT(troubles_of(*source),
+              testing::ElementsAre(testing::StartsWith("input_down: The interface near is down")));
   ASSERT_TRUE(ip({"set", "near", "up"}));
   EXPECT_TRUE(meter.pull_until(*source, [&] {
     send("far", ipv4_frame("192.0.2.1", 20), 1);
     return meter.counters().matched > 0;
   }));
-  EXPECT_EQ(source->problem(), "");
+  EXPECT_TRUE(eventually([&] { return source->troubles().empty(); }));
+}
+
+TEST_F(Interface, TellsASilentLinkFromOneWithNoCarrier) {
+  const Time start = Clock::now();
+  source->pull(start, meter.tally());
+  ASSERT_TRUE(eventually([&] { return source->troubles().empty(); }));
+  source->pull(start + std::chrono::seconds(2), meter.tally());
+  EXPECT_THAT(troubles_of(*source), testing::ElementsAre(testing::StartsWith("input_silent")));
+  ASSERT_TRUE(ip({"set", "far", "down"}));
+  EXPECT_TRUE(eventually([&] { return source->troubles().at(0).cause == "input_no_carrier"; }));
 }
 
 TEST_F(Interface, SaysWhenItIsGone) {
   ASSERT_TRUE(ip({"delete", "near"}));
-  ASSERT_TRUE(meter.pull_until(*source, [&] { return !source->problem().empty(); }));
-  EXPECT_THAT(source->problem(), testing::HasSubstr("disappeared"));
+  ASSERT_TRUE(meter.pull_until(*source, [&] { return source->lost(); }));
+  EXPECT_THAT(troubles_of(*source), testing::ElementsAre(testing::HasSubstr("disappeared")));
   EXPECT_THAT([] { open_interface("near"); }, refuses("\"near\": No such device"));
 }
 

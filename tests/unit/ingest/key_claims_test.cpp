@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <future>
+#include <thread>
 
 #include "fixtures.hpp"
 #include "process/ports.hpp"
@@ -83,6 +84,39 @@ TEST_F(KeyClaims, ARaceHasAtMostOneWinnerAndLeavesTheKeyUsable) {
     ASSERT_TRUE(claim(0, agreed));
     ASSERT_TRUE(claim(1, agreed));
   }
+}
+
+TEST_F(KeyClaims, ANodeThatDiesAtAnyPointOfARaceLeavesTheKeyUsable) {
+  std::vector<PrefixChange> agreed;
+  for (int round = 0; round < 12; ++round) {
+    std::array<std::vector<PrefixChange>, 2> histories{agreed, agreed};
+    const auto race = [&](std::uint16_t id, Duration limit) {
+      histories.at(id).push_back(adding(fmt::format("1.{}.{}.0/24", round, id)));
+      try {
+        return claim(id, histories.at(id), limit);
+      } catch (const Error&) {
+        return false;
+      }
+    };
+    std::future<bool> doomed = std::async(std::launch::async, race, 1, std::chrono::milliseconds(300));
+    std::future<bool> survivor = std::async(std::launch::async, race, 0, kLimit);
+    std::this_thread::sleep_for(std::chrono::milliseconds(4 * round));
+    replicas[1]->stop(Duration::zero());
+    const bool doomed_won = doomed.get();
+    const bool survivor_won = survivor.get();
+    ASSERT_FALSE(doomed_won && survivor_won);
+    agreed = histories.at(survivor_won ? 0 : 1);
+    start(1);
+    ASSERT_TRUE(claim(0, agreed));
+    ASSERT_TRUE(claim(1, agreed));
+  }
+}
+
+TEST_F(KeyClaims, ClaimsOfRelease020StillHold) {
+  const Entry twice{Key{0}, {Prefix::parse("1.0.0.0/8").hash() * 2, 2}};
+  ASSERT_EQ(replicas[0]->variable("key-claims").publish({&twice, 1}).get().outcome, Outcome::kSaved);
+  EXPECT_THAT([&] { return claim(1, {adding("2.0.0.0/8")}); }, refuses("uses the key of 2.0.0.0/8"));
+  EXPECT_TRUE(claim(1, {adding("1.0.0.0/8")}));
 }
 
 TEST_F(KeyClaims, ACutOffNodeGetsNoNewKey) {

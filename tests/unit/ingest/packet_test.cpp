@@ -26,7 +26,7 @@ std::vector<std::pair<Link, Buffer>> carriers(const Buffer& ip, std::uint16_t ty
 
 void check_carriers(std::string_view destination, std::uint16_t type, std::uint16_t ppp_protocol) {
   for (const auto& [link, frame] : carriers(ip_header(destination, 100), type, ppp_protocol)) {
-    const Packet packet = parse(frame, link);
+    const Packet packet = parse_packet(link, frame, 200);
     EXPECT_EQ(packet.kind, Packet::Kind::kIp);
     EXPECT_EQ(packet.destination, address(destination));
     EXPECT_EQ(packet.ip_bytes, 100U);
@@ -53,11 +53,71 @@ TEST(Packet, AnOffloadedSegmentCountsItsLengthOnTheWire) {
   EXPECT_EQ(parse_packet(Link::kEthernet, ipv6, 60).ip_bytes, 40U) << "padding is not payload";
 }
 
+TEST(Packet, CountsNoMoreThanWasOnTheWire) {
+  EXPECT_EQ(parse_packet(Link::kEthernet, ethernet(0x0800, ip_header("192.0.2.7", 65'535)), 64).ip_bytes, 50U);
+  EXPECT_EQ(parse_packet(Link::kEthernet, ethernet(0x86DD, ip_header("2001:db8::1", 1500)), 64).ip_bytes, 50U);
+}
+
+TEST(Packet, LooksInsideOnlyTheTunnelThatItIsTold) {
+  const Buffer frame = ipv4_frame("192.0.2.7", 100);
+  const Buffer ip(frame.begin() + 14, frame.end());
+  const std::vector<std::tuple<Tunnel, std::uint8_t, Buffer>> wrappings{
+      {Tunnel::kErspan, 47, join({halves({0, 0x88BE}), frame})},
+      {Tunnel::kErspan, 47, join({halves({0x1000, 0x88BE, 0, 1, 0x1000, 0, 0, 0}), frame})},
+      {Tunnel::kErspan, 47, join({halves({0x1000, 0x22EB, 0, 1, 0x2000, 0, 0, 0, 0, 1}), Buffer(8), frame})},
+      {Tunnel::kErspan, 47, join({halves({0x1000, 0x22EB, 0, 1, 0x2000, 0, 0, 0, 0, 2U << 10U}), ip})},
+      // The mirror cut this one short, and says so.
+      {Tunnel::kErspan, 47,
+       join({halves({0x1000, 0x88BE, 0, 1, 0x1000, 0x0400, 0, 0}), Buffer(frame.begin(), frame.begin() + 64)})},
+      {Tunnel::kGre, 47, join({halves({0xB000, 0x0800}), Buffer(12), ip})},
+      {Tunnel::kGre, 47, join({halves({0x2000, 0x6558}), Buffer(4), frame})},
+      {Tunnel::kVxlan, 17, join({halves({5000, 4789, 0, 0, 0x0800, 0, 0, 0x100}), frame})},
+  };
+  for (const auto& [tunnel, protocol, load] : wrappings) {
+    for (const char* collector : {"203.0.113.1", "2001:db8::9"}) {
+      const Buffer wrapped = carrying(collector, protocol, load);
+      const Packet outer = parse(wrapped, Link::kRawIp);
+      EXPECT_EQ(tunnel_of(outer.captured), tunnel);
+      EXPECT_EQ(inside(tunnel, outer).destination, address("192.0.2.7"));
+      EXPECT_EQ(inside(tunnel, outer).ip_bytes, 100U);
+      EXPECT_EQ(inside(tunnel == Tunnel::kGre ? Tunnel::kErspan : Tunnel::kGre, outer).destination, address(collector));
+    }
+  }
+  const Buffer liar = carrying("203.0.113.1", 47, join({halves({0, 0x0800}), ip_header("192.0.2.7", 1500)}));
+  EXPECT_EQ(inside(Tunnel::kGre, parse(liar, Link::kRawIp)).ip_bytes, 20U);
+}
+
+TEST(Sampler, KeepsAnUnbiasedSampleOfASuddenFloodInBoundedRoom) {
+  using std::chrono::milliseconds;
+  Meter meter(table_of("192.0.2.0/24\n198.51.100.0/24"));
+  Sampler& sampler = meter.tally().sampler();
+  const std::array frames{ipv4_frame("192.0.2.7", 100), ipv4_frame("198.51.100.7", 100)};
+  const Time start = Clock::now();
+  for (int tick = 0; tick <= 100; ++tick) {
+    for (int i = 0; tick > 50 && i < 20'000; ++i) {
+      meter.tally().count(parse(frames.at(i % 4 == 0 ? 1 : 0)));
+    }
+    meter.tally().flush();
+    sampler.end_tick(start + milliseconds(10 * tick));
+  }
+  std::array<double, 2> packets{};
+  int samples = 0;
+  const Duration covered = sampler.visit(start + milliseconds(400), [&](const Sample& sample) {
+    packets.at(raw(sample.key)) += static_cast<double>(sample.packets);
+    ++samples;
+  });
+  EXPECT_EQ(covered, milliseconds(600));
+  EXPECT_NEAR(packets[0], 750'000, 60'000);
+  EXPECT_NEAR(packets[1], 250'000, 35'000);
+  EXPECT_LT(samples, 17'000);
+}
+
 TEST(Tally, AccountsForEveryFrame) {
   Meter meter(table_of("192.0.0.0/22\n192.0.2.7\n2001:db8::/32"));
   for (int round = 0; round < 50; ++round) {
-    for (const Buffer& frame : {ipv4_frame("192.0.2.7", 100), ipv4_frame("192.0.2.8", 200), ipv4_frame("10.0.0.1", 30),
-                                ethernet(0x86DD, ip_header("2001:db8::1", 300)), ethernet(0x0806, {}), Buffer(3)}) {
+    for (const Buffer& frame :
+         {ipv4_frame("192.0.2.7", 100), ipv4_frame("192.0.2.8", 200), ipv4_frame("10.0.0.1", 30),
+          ethernet(0x86DD, carrying("2001:db8::1", 17, Buffer(260))), ethernet(0x0806, {}), Buffer(3)}) {
       meter.tally().count(parse(frame));
     }
   }

@@ -48,8 +48,34 @@ TEST(PrefixFile, ReadsListsAsPeopleKeepThem) {
            "10.0.0.0/8\xC2\xA0\n\xEF\xBB\xBF"
            "192.0.2.1|64500\n2001:db8::/32 ; SBL1\n",
        }) {
-    EXPECT_EQ(parse_prefix_text(text, "list"), parse_prefix_text(kClean, "list")) << text;
+    EXPECT_EQ(list_of(text), list_of(kClean)) << text;
   }
+}
+
+TEST(PrefixFile, ReadsASpreadsheetAsItIsMeant) {
+  for (const std::string_view text : {
+           "prefix,note\n10.0.0.0/8,\"moved from\n172.16.0.0/12 in May\"\n192.0.2.1,\n2001:db8::/32,19\" rack\n",
+           "10.0.0.0/8;rack #3;\"says \"\"old\"\"\r\n\r\n172.16.0.0/12\"\r\n192.0.2.1\r\n2001:db8::/32 "
+           "\"a\r11.0.0.0/8\"",
+           "# it's a \"list\n10.0.0.0/8 # the \"core\n; a \"note\n192.0.2.1\n2001:db8::/32\n",
+           "customer,prefix\nAcme Net,10.0.0.0/8\n\"Smith, Jones\",192.0.2.1\n,\"2001:db8::/32\"\n,,\n",
+           "\xEF\xBB\xBF\"Customer, or site\";Description;IP "
+           "Network\n\"a\n11.0.0.0/8\";;10.0.0.0/8\n;;192.0.2.1\nc;d;2001:db8::/32",
+           "Our networks\n\nrouter ip\tPrefix\tparent\n1.1.1.1\t10.0.0.0/8\t0.0.0.0/0\n\t192.0.2.1\n# "
+           "a\nx\t2001:db8::/32",
+           "asn prefix\n64500 10.0.0.0/8\n64501 192.0.2.1\n64502 2001:db8::/32",
+       }) {
+    EXPECT_EQ(list_of(text), list_of(kClean)) << text;
+  }
+}
+
+TEST(PrefixFile, KeepsANoteWholeAcrossBlocks) {
+  std::string text = "prefix,note\n";
+  for (int i = 0; i < 40'000; ++i) {
+    text += "10.0.0.0/8,\"\"\"a\"\"\n11.0.0.0/8\"\n";
+  }
+  EXPECT_EQ(list_of(text), list_of("10.0.0.0/8"));
+  EXPECT_THAT([&] { list_of(text + "oops"); }, refuses("list:80002: "));
 }
 
 TEST(PrefixFile, RefusesABadLineWithItsPlaceAndCause) {
@@ -65,6 +91,13 @@ TEST(PrefixFile, RefusesABadLineWithItsPlaceAndCause) {
       {"prefix,owner", "list holds no prefix"},
       {"default\n10.0.0.0/8", "list:1: \"default\" is not a prefix"},
       {"ip route 10.0.0.0/8\n11.0.0.0/8", "must be the first word"},
+      {"10.0.0.0/8,\"a\n11.0.0.0/8\n", "list:1: a quotation mark opens here"},
+      {"10.0.0.0/8,\"a\n11.0.0.0/8,\"b\"\n", "list:1: a quotation mark opens here"},
+      {"Acme,10.0.0.0/8", "a column with the heading"},
+      {"Netco,10.0.0.1/8\n11.0.0.0/8", "list:1: "},
+      {"name,prefix\na,10.0.0.0/8\nb,\n", "list:3: column 2 holds the prefixes"},
+      {"name,old net,new net\na,10.0.0.0/8,11.0.0.0/8", "more than one column"},
+      {"name,address,length\na,10.0.0.0,8", "length, mask or range"},
       {"10.0.0.0/8, 11.0.0.0/8", "second prefix"},
       {"10.0.0.0 255.0.0.0", "length, mask or range"},
       {"10.0.0.0 /8", "length, mask or range"},
@@ -77,7 +110,7 @@ TEST(PrefixFile, RefusesABadLineWithItsPlaceAndCause) {
       {"# nothing\n", "list holds no prefix"},
   };
   for (const auto& bad : cases) {
-    EXPECT_THAT([&] { parse_prefix_text(bad.first, "list"); }, refuses(bad.second));
+    EXPECT_THAT([&] { list_of(bad.first); }, refuses(bad.second));
   }
 }
 
@@ -97,7 +130,7 @@ TEST(PrefixFile, ReadsGzipAndRefusesItCutShort) {
   gzFile out = gzopen(file.c_str(), "wb");
   gzputs(out, text.c_str());
   ASSERT_EQ(gzclose(out), Z_OK);
-  EXPECT_EQ(read_prefix_file(file), parse_prefix_text(text, "list"));
+  EXPECT_EQ(read_prefix_file(file), list_of(text));
 
   std::filesystem::resize_file(file, std::filesystem::file_size(file) / 2);
   EXPECT_THAT([&] { read_prefix_file(file); }, refuses("list.gz: unexpected end of file"));
@@ -112,7 +145,7 @@ TEST(PrefixFile, RefusesWhatIsNotAList) {
 
 TEST(PrefixFile, ReadsBackWhatItWrote) {
   const Scratch scratch;
-  const PrefixList list = parse_prefix_text(many_lines(1000, "\n") + "::/0\n::ffff:192.0.2.0/120\n0.0.0.0/0", "list");
+  const PrefixList list = list_of(many_lines(1000, "\n") + "::/0\n::ffff:192.0.2.0/120\n0.0.0.0/0");
   write_prefix_file(scratch.path("list"), list);
   EXPECT_EQ(read_prefix_file(scratch.path("list")), list);
   write_packed_prefixes(scratch.path("packed"), list);
@@ -121,7 +154,7 @@ TEST(PrefixFile, ReadsBackWhatItWrote) {
 
 TEST(PrefixFile, RefusesAPackedListWithAnyByteWrongOrMissing) {
   const Scratch scratch;
-  const std::string packed = parse_prefix_text(kClean, "list").pack();
+  const std::string packed = list_of(kClean).pack();
   for (std::size_t at = PrefixList::kPackedMagic.size(); at < packed.size(); ++at) {
     std::string damaged = packed;
     ++damaged[at];

@@ -12,7 +12,7 @@ namespace tallycast::ingest {
 namespace {
 
 using Row = std::map<std::string, std::string>;
-using Sample = std::pair<Packet, std::uint32_t>;
+using Scaled = std::pair<Packet, std::uint32_t>;
 
 std::uint64_t number(const Row& row, const std::string& column) { return std::stoull(row.at(column)); }
 
@@ -64,18 +64,22 @@ class PublicData : public testing::Test {
   }
 
   /// The datagrams are taken straight from the file, where each is in Ethernet, IP and UDP.
-  [[nodiscard]] std::vector<Sample> samples(const std::string& file) const {
+  [[nodiscard]] std::vector<Scaled> samples(const std::string& file) const {
     std::array<char, PCAP_ERRBUF_SIZE> cause{};
     const std::unique_ptr<pcap_t, decltype(&pcap_close)> in(pcap_open_offline((folder / file).c_str(), cause.data()),
                                                             &pcap_close);
-    std::vector<Sample> found;
+    std::vector<Scaled> found;
     pcap_pkthdr* header = nullptr;
     const std::uint8_t* data = nullptr;
     while (in && pcap_next_ex(in.get(), &header, &data) == 1) {
       const Bytes frame(data, header->caplen);
       const Bytes datagram = frame.subspan(u16_at(frame, 12) == 0x86DD ? 62 : 42);
-      EXPECT_TRUE(
-          parse_sflow(datagram, [&](const Packet& packet, std::uint32_t rate) { found.emplace_back(packet, rate); }));
+      const SflowDatagram parsed = parse_sflow(datagram).value();
+      EXPECT_FALSE(parsed.damaged);
+      for (FlowSample sample : parsed.samples) {
+        sample.packet.captured = {};
+        found.emplace_back(sample.packet, sample.rate);
+      }
     }
     return found;
   }

@@ -45,7 +45,7 @@ TEST_F(Replay, PlaysOnceAtTheRecordedPace) {
   record({0ms, 4ms, 10ms, 11ms, 35ms});
   EXPECT_THAT(pull_at({-10ms, 0ms, 10ms, 20ms, 30ms, 40ms, 50ms}), ElementsAre(0, 1, 2, 1, 0, 1, 0));
   EXPECT_TRUE(source->finished());
-  EXPECT_EQ(source->problem(), "");
+  EXPECT_THAT(troubles_of(*source), ElementsAre());
   EXPECT_EQ(meter.total("192.0.2.0/24"), (Counts{500, 5}));
 }
 
@@ -100,7 +100,33 @@ TEST_F(Replay, AFileCutShortCountsWhatItHoldsAndSaysSo) {
   EXPECT_THAT(pull_at({0ms, 10ms}), ElementsAre(2, 0));
   EXPECT_TRUE(source->finished());
   EXPECT_EQ(meter.counters().malformed, 1U);
-  EXPECT_THAT(source->problem(), testing::HasSubstr("as far as frame 2: truncated"));
+  EXPECT_THAT(troubles_of(*source), ElementsAre(testing::HasSubstr("as far as frame 2: truncated")));
+}
+
+TEST_F(Replay, NamesTheTunnelThatHidesItsTrafficAndCanCountInside) {
+  // The mirror's own destination is in the tracked prefix.
+  frame = ethernet(0x0800, carrying("192.0.2.9", 47, join({halves({0x1000, 0x88BE, 0, 1, 0x1000, 0, 0, 0}), frame})));
+  std::vector<RecordedFrame> frames;
+  frames.reserve(60);
+  for (int i = 0; i < 60; ++i) {
+    frames.push_back({kRecorded + i * 1ms, frame});
+  }
+  options.file = scratch.write_capture(frames);
+  pull_at({0ms, 10ms, 100ms});
+  EXPECT_THAT(troubles_of(*source), ElementsAre(testing::ContainsRegex("input_tunnelled: .*ERSPAN.*inside = .erspan")));
+  const Counts wrapped = meter.total("192.0.2.0/24");
+  options.inside = Tunnel::kErspan;
+  pull_at({0ms, 10ms, 100ms});
+  EXPECT_THAT(troubles_of(*source), ElementsAre());
+  EXPECT_EQ(meter.total("192.0.2.0/24").bytes - wrapped.bytes, 6000U);
+}
+
+TEST_F(Replay, SaysWhenNothingMatchesOrFramesAreCutShort) {
+  frame = ethernet(0x0800, ip_header("203.0.113.1", 1500));
+  record(std::vector<Duration>(30, 0ms));
+  pull_at({0ms, 2s});
+  EXPECT_THAT(troubles_of(*source),
+              ElementsAre(testing::StartsWith("input_unmatched"), testing::StartsWith("input_truncated")));
 }
 
 TEST_F(Replay, RefusesWhatItCannotRead) {

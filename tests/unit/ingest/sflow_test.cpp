@@ -11,6 +11,11 @@
 namespace tallycast::ingest {
 namespace {
 
+using std::chrono_literals::operator""ms;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::StartsWith;
+
 Buffer opaque(const Buffer& bytes) {
   return join({words({static_cast<std::uint32_t>(bytes.size())}), bytes, Buffer((4 - bytes.size() % 4) % 4)});
 }
@@ -22,23 +27,34 @@ Buffer list(std::initializer_list<Buffer> items) {
 }
 
 Buffer header_record(std::uint16_t ip_bytes) {
-  return tagged(1, join({words({1, ip_bytes + 18U, 4}), opaque(ipv4_frame("192.0.2.1", ip_bytes))}));
+  return tagged(1, join({words({1, ip_bytes + 18U, 4}), opaque(ethernet(0x0800, ip_header("192.0.2.1", ip_bytes)))}));
+}
+
+/// The exporter gives `frame_bytes`, with a checksum of 4, and sends at most 128 of them.
+Buffer cut_record(std::uint32_t frame_bytes, std::uint16_t stated) {
+  Buffer header = ethernet(0x0800, ip_header("192.0.2.1", stated));
+  header.resize(std::min(frame_bytes - 4, 128U));
+  return tagged(1, join({words({1, frame_bytes, 4}), opaque(header)}));
 }
 
 Buffer ipv4_record(std::uint32_t ip_bytes) { return tagged(3, words({ip_bytes, 17, 1, 0xC0000201, 0, 0, 0, 0})); }
 
-Buffer flow_sample(std::uint32_t rate, std::initializer_list<Buffer> records) {
-  return tagged(1, join({words({1, 1, rate, 0, 0, 1, 2}), list(records)}));
+Buffer flow_sample(std::uint32_t rate, std::initializer_list<Buffer> records, std::uint32_t drops = 0) {
+  return tagged(1, join({words({1, 1, rate, 0, drops, 1, 2}), list(records)}));
 }
 
-Buffer datagram(std::initializer_list<Buffer> samples) {
-  return join({words({5, 1, 0xC6336401, 0, 1, 1000}), list(samples)});
+Buffer datagram(std::initializer_list<Buffer> samples, std::uint32_t sequence = 0) {
+  return join({words({5, 1, 0xC6336401, 0, sequence, sequence}), list(samples)});
 }
 
 class Sflow : public testing::Test {
  protected:
   bool parse(const Buffer& bytes) {
-    return parse_sflow(bytes, [this](const Packet& packet, std::uint32_t rate) { meter.tally().count(packet, rate); });
+    const SflowDatagram parsed = parse_sflow(bytes).value_or(SflowDatagram{.damaged = true});
+    for (const FlowSample& sample : parsed.samples) {
+      meter.tally().count(sample.packet, sample.rate);
+    }
+    return !parsed.damaged;
   }
 
   Meter meter{table_of("192.0.2.0/24\n2001:db8::/32")};
@@ -116,7 +132,7 @@ TEST_F(SflowSocket, RefusesAndNamesAStranger) {
   send(sample);
   ASSERT_TRUE(meter.pull_until(*source, [&] { return meter.counters().refused == 1; }));
   EXPECT_EQ(meter.total("192.0.2.0/24"), Counts{});
-  EXPECT_THAT(source->problem(), testing::HasSubstr("from 127.0.0.1 is refused"));
+  EXPECT_THAT(troubles_of(*source), ElementsAre(HasSubstr("from 127.0.0.1 is refused")));
 }
 
 TEST_F(SflowSocket, CountsWhatTheKernelDrops) {
@@ -127,6 +143,81 @@ TEST_F(SflowSocket, CountsWhatTheKernelDrops) {
   }
   ASSERT_TRUE(meter.pull_until(*source, [&] { return meter.counters().matched + meter.counters().dropped == kSent; }));
   EXPECT_GT(meter.counters().dropped, 0U);
+}
+
+/// A listener whose time the test sets.
+class SflowExport : public SflowSocket {
+ protected:
+  /// Loopback delivers before sendto returns.
+  void after(Duration wait, std::initializer_list<Buffer> datagrams = {}) {
+    for (const Buffer& bytes : datagrams) {
+      send(bytes);
+    }
+    source->pull(now += wait, meter.tally());
+  }
+  static Buffer numbered(std::uint32_t sequence, std::uint32_t drops = 7) {
+    return datagram({flow_sample(10, {header_record(100)}, drops)}, sequence);
+  }
+
+  std::unique_ptr<Source> source = listen();
+  Time now = Clock::now();
+};
+
+TEST_F(SflowExport, BelievesAnIpLengthOnlyWhereTheExporterGivesNoOther) {
+  const auto counted = [&](std::uint32_t frame_bytes, std::uint16_t stated) {
+    const std::uint64_t before = meter.total("192.0.2.0/24").bytes;
+    after(10ms, {datagram({flow_sample(1, {cut_record(frame_bytes, stated)})})});
+    return meter.total("192.0.2.0/24").bytes - before;
+  };
+  EXPECT_EQ(counted(68, 65'535), 50U);
+  EXPECT_EQ(counted(68, 1500), 50U);
+  EXPECT_EQ(counted(132, 65'535), 114U);
+  EXPECT_EQ(counted(132, 1500), 1500U);
+  EXPECT_EQ(counted(514, 500), 500U) << "the length leaves out the checksum that was stripped";
+  EXPECT_EQ(counted(132, 1500), 114U) << "it has shown that it gives true lengths";
+}
+
+TEST_F(SflowExport, CountsADuplicateOnceAndTellsLossFromReorderingAndRestarts) {
+  after(10ms,
+        {numbered(1001), numbered(1001), numbered(1003), numbered(1002), numbered(1003), numbered(1), numbered(2)});
+  after(600ms, {numbered(3)});
+  EXPECT_EQ(meter.total("192.0.2.0/24").packets, 60U);
+  EXPECT_EQ(meter.counters().duplicates, 2U);
+  EXPECT_THAT(troubles_of(*source), ElementsAre());
+  after(10ms, {numbered(6)});
+  after(600ms);
+  EXPECT_EQ(meter.counters().missed, 2U);
+  EXPECT_THAT(troubles_of(*source), ElementsAre(StartsWith("sflow_missed: The sFlow exporter 198.51.100.1 skips")));
+}
+
+TEST_F(SflowExport, NamesEachWayInWhichAnExporterFails) {
+  after(2000ms);
+  EXPECT_THAT(troubles_of(*source), ElementsAre(StartsWith("sflow_silent: Nothing has come")));
+  after(10ms, {words({9U << 16U, 0, 0, 0, 0, 0, 0})});
+  EXPECT_THAT(troubles_of(*source), ElementsAre(HasSubstr("NetFlow")));
+  after(10ms, {datagram({tagged(2, Buffer(20))}, 1)});
+  after(2000ms);
+  EXPECT_THAT(troubles_of(*source), ElementsAre(StartsWith("sflow_no_samples")));
+  after(10ms, {numbered(2)});
+  EXPECT_THAT(troubles_of(*source), ElementsAre());
+  after(10ms, {numbered(3, 12)});
+  EXPECT_EQ(meter.counters().exporter_drops, 5U);
+  EXPECT_THAT(troubles_of(*source), ElementsAre(StartsWith("sflow_drops")));
+  after(31'000ms);
+  EXPECT_THAT(troubles_of(*source),
+              ElementsAre(StartsWith("sflow_silent: The sFlow exporter 198.51.100.1 has stopped")));
+}
+
+TEST_F(SflowExport, SamplesThatWereHeldBackAreOneObservation) {
+  after(10ms, {sample});
+  meter.tally().take_largest_sample();
+  after(10ms, {sample, sample, sample, sample, sample});
+  EXPECT_EQ(meter.tally().take_largest_sample(), 10U);
+  for (int tick = 0; tick < 99; ++tick) {
+    after(10ms);
+  }
+  after(10ms, {sample, sample, sample, sample, sample});
+  EXPECT_EQ(meter.tally().take_largest_sample(), 49U);
 }
 
 TEST_F(SflowSocket, RefusesABadOrBusyAddress) {
@@ -145,11 +236,11 @@ TEST_F(SflowSocket, CountsWhatPmacctExports) {
   const Scratch scratch;
   std::vector<RecordedFrame> frames;
   for (int i = 0; i < 50; ++i) {
-    frames.push_back({std::chrono::seconds(1), join({ipv4_frame("192.0.2.1", 500), Buffer(480)})});
+    frames.push_back({std::chrono::seconds(1), ipv4_frame("192.0.2.1", 500)});
     frames.push_back({std::chrono::seconds(1), ethernet(0x86DD, join({ip_header("2001:db8::1", 300), Buffer(260)}))});
   }
   // pmacctd sometimes keeps its last few samples for good, so untracked traffic follows to push these out.
-  frames.resize(400, {std::chrono::seconds(1), join({ipv4_frame("203.0.113.1", 500), Buffer(480)})});
+  frames.resize(400, {std::chrono::seconds(1), ipv4_frame("203.0.113.1", 500)});
   const auto config =
       scratch.write("pmacctd.conf", fmt::format("pcap_savefile: {}\n"
                                                 "plugins: sfprobe\n"

@@ -1,0 +1,53 @@
+// Telling when an input has gone wrong, from the times at which things happen to it.
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+#include <optional>
+
+#include "tallycast/types.hpp"
+
+namespace tallycast::ingest {
+
+/// Follows something that should keep happening, at whatever pace it has.
+class Pulse {
+ public:
+  /// The first call starts the wait for the first beat.
+  void begin(Time now) { last_ = last_.value_or(now); }
+
+  /// Beats at one instant count as one.
+  void beat(Time now) {
+    if (beaten_ && now > *last_) {
+      // An outage must not teach it that long gaps are usual, so a gap counts as no more than the patience.
+      mean_gap_ += (std::min(now - *last_, patience()) - mean_gap_) / 8;
+    }
+    last_ = now;
+    beaten_ = true;
+  }
+
+  [[nodiscard]] bool beaten() const { return beaten_; }
+  [[nodiscard]] Duration quiet_for(Time now) const { return now - last_.value_or(now); }
+  [[nodiscard]] bool overdue(Time now) const { return quiet_for(now) > patience(); }
+
+ private:
+  /// With random arrivals, one gap in nine million is 16 times the mean. sFlow exporters may hold samples for 1 s.
+  [[nodiscard]] Duration patience() const {
+    return std::clamp<Duration>(16 * mean_gap_, std::chrono::milliseconds(1500), std::chrono::minutes(2));
+  }
+
+  std::optional<Time> last_;
+  Duration mean_gap_{};
+  bool beaten_ = false;
+};
+
+/// Follows something that should not happen, and keeps it in view for long enough that a scrape sees it.
+class Lately {
+ public:
+  void note(Time now) { last_ = now; }
+  [[nodiscard]] bool at(Time now) const { return last_ && now - *last_ < std::chrono::seconds(30); }
+
+ private:
+  std::optional<Time> last_;
+};
+
+}  // namespace tallycast::ingest

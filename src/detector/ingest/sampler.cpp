@@ -1,0 +1,94 @@
+#include "detector/ingest/sampler.hpp"
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+namespace tallycast::ingest {
+namespace {
+
+constexpr double kSamplesPerSecond = 25'000;
+constexpr std::size_t kKept = 32'768;
+/// The stride doubles after each so many samples in one tick, so a sudden flood cannot flush out the rest.
+constexpr std::size_t kSamplesPerStride = 512;
+constexpr std::size_t kMostStaged = 8192;
+
+/// An exporter that parses packets itself sends no header, so this one has only the addresses and the length.
+void write_bare_header(const Packet& packet, Sample& sample) {
+  constexpr std::uint8_t kUnknownProtocol = 255;
+  const bool is_ipv4 = packet.destination.family == Family::kIpv4;
+  const auto put = [&](std::uint64_t bits, unsigned size) {
+    for (unsigned left = size; left > 0; --left) {
+      sample.bytes[sample.size++] = static_cast<std::uint8_t>(bits >> (8 * (left - 1)));
+    }
+  };
+  if (is_ipv4) {
+    put(std::uint64_t{0x4500'0000U | packet.ip_bytes} << 32U, 8);
+    put(kUnknownProtocol << 16U, 4);
+  } else {
+    put(0x6000'0000, 4);
+    put(std::max(packet.ip_bytes, 40U) - 40, 2);
+    put(kUnknownProtocol << 8U, 2);
+  }
+  for (const Address& address : {packet.source, packet.destination}) {
+    put(is_ipv4 ? address.ipv4_bits() : address.high, is_ipv4 ? 4 : 8);
+    put(address.low, is_ipv4 ? 0 : 8);
+  }
+}
+
+}  // namespace
+
+// NOLINTNEXTLINE(cert-msc32-c,cert-msc51-cpp): the seed is not fixed.
+Sampler::Sampler() : random_(std::random_device()()) { staged_.reserve(kMostStaged); }
+
+Sample* Sampler::take(const Packet& packet, std::uint32_t rate) {
+  const std::uint64_t stride = stride_;
+  offered_ += stride;
+  stride_ *= ++taken_ % kSamplesPerStride == 0 ? 2 : 1;
+  draw_skip();
+  if (staged_.size() == kMostStaged) {
+    return nullptr;
+  }
+  Sample& sample = staged_.emplace_back(Sample{.packets = stride * rate, .ip_bytes = packet.ip_bytes});
+  sample.size = static_cast<std::uint8_t>(std::min(packet.captured.size(), sample.bytes.size()));
+  std::copy_n(packet.captured.begin(), sample.size, sample.bytes.begin());
+  if (sample.size == 0) {
+    write_bare_header(packet, sample);
+  }
+  return &sample;
+}
+
+// Gaps with no memory, so that neither a pattern in the traffic nor a new draw at a tick's end biases the sample.
+void Sampler::draw_skip() {
+  skip_ = stride_ == 1 ? 1 : 1 + std::geometric_distribution<std::uint64_t>(1 / static_cast<double>(stride_))(random_);
+}
+
+void Sampler::end_tick(Time now) {
+  const double seconds = std::chrono::duration<double>(now - std::exchange(last_tick_, now)).count();
+  const double wanted = std::max(seconds * kSamplesPerSecond, 1.0);
+  stride_ = 1 + static_cast<std::uint64_t>(static_cast<double>(std::exchange(offered_, 0)) / wanted);
+  draw_skip();
+  for (Sample& sample : staged_) {
+    sample.time = sample.time == Time{} ? now : sample.time;
+  }
+  taken_ = 0;
+  if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) {
+    begin_ = end_ == Time{} ? now : begin_;
+    end_ = now;
+    kept_.insert(kept_.end(), staged_.begin(), staged_.end());
+    staged_.clear();
+    for (; kept_.size() > kKept || (!kept_.empty() && kept_.front().time <= begin_); kept_.pop_front()) {
+      begin_ = kept_.front().time;
+    }
+  }
+}
+
+Duration Sampler::visit(Time since, const std::function<void(const Sample&)>& visitor) const {
+  const std::scoped_lock lock(mutex_);
+  for (auto sample = kept_.rbegin(); sample != kept_.rend() && sample->time > since; ++sample) {
+    visitor(*sample);
+  }
+  return std::max(end_ - std::max(since, begin_), Duration::zero());
+}
+
+}  // namespace tallycast::ingest

@@ -1,0 +1,78 @@
+#include "detector/ingest/source.hpp"
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+namespace tallycast::ingest {
+namespace {
+
+/// Fewer than this may be a link's own chatter.
+constexpr std::uint64_t kEnoughToJudge = 20;
+
+std::uint64_t ip_packets(const TrafficCounters& counters) { return counters.matched + counters.unmatched; }
+
+}  // namespace
+
+void Source::pull(Time now, Tally& tally) {
+  const TrafficCounters before = tally.counters();
+  read(now, tally);
+  tally.flush();
+  const TrafficCounters& after = tally.counters();
+  const std::uint64_t packets = ip_packets(after) - ip_packets(before);
+
+  now_ = now;
+  arrivals_.begin(now);
+  matches_.begin(now);
+  if (packets != 0 || after.not_ip != before.not_ip || after.malformed != before.malformed) {
+    arrivals_.beat(now);
+  }
+  if (after.matched != before.matched) {
+    matches_.beat(now);
+    unmatched_in_a_row_ = 0;
+  } else {
+    unmatched_in_a_row_ += packets;
+  }
+  if (const Sample* sample = tally.sampler().latest(); sample != nullptr && packets != 0) {
+    const Tunnel tunnel = tunnel_of(sample->captured());
+    tunnelled_in_a_row_ = std::exchange(tunnel_, tunnel) == tunnel ? tunnelled_in_a_row_ + packets : 0;
+  }
+  if (after.dropped != before.dropped) {
+    dropped_.note(now);
+  }
+  if (packets >= kEnoughToJudge && after.overstated - before.overstated > packets / 4) {
+    overstated_.note(now);
+  }
+}
+
+std::vector<Trouble> Source::troubles() const {
+  std::vector<Trouble> troubles;
+  add_troubles(now_, troubles);
+  const bool nothing_matches =
+      unmatched_in_a_row_ >= kEnoughToJudge && matches_.overdue(now_) && (!silent() || !matches_.beaten());
+  // Only mirrors use ERSPAN, and a mirror's own destination may well be in a tracked prefix.
+  if ((nothing_matches && tunnel_ != Tunnel::kNone) ||
+      (tunnel_ == Tunnel::kErspan && tunnelled_in_a_row_ >= kEnoughToJudge)) {
+    const std::string tunnel(kTunnelNames.at(raw(tunnel_)));
+    troubles.push_back(
+        {"input_tunnelled", fmt::format("The traffic of {} arrives inside {}. Set inside = \"{}\" in its [[input]].",
+                                        name_, absl::AsciiStrToUpper(tunnel), tunnel)});
+  } else if (nothing_matches) {
+    troubles.push_back({"input_unmatched", fmt::format("None of the traffic of {} goes to a tracked prefix. Check the "
+                                                       "prefix list, and the direction that is mirrored or sampled.",
+                                                       name_)});
+  }
+  if (dropped_.at(now_)) {
+    troubles.push_back(
+        {"input_drops",
+         fmt::format("The kernel has dropped traffic of {}, as it came faster than it was read.", name_)});
+  }
+  if (overstated_.at(now_)) {
+    troubles.push_back(
+        {"input_truncated", fmt::format("Many packets of {} are shorter than their IP headers state, and count only as "
+                                        "long as they are. Turn truncation off if the mirror has it on.",
+                                        name_)});
+  }
+  return troubles;
+}
+
+}  // namespace tallycast::ingest
