@@ -67,8 +67,8 @@ struct PublishedUpdate {
 
 /// A rollup that a replica which takes sums has just adopted.
 struct AppliedRollup {
-  /// How many keys it carried, of those that the replica takes. Zero if it can have changed no total.
-  std::uint64_t keys = 0;
+  /// False if it can have changed none of the totals that the replica takes.
+  bool changed = false;
 };
 
 struct RateReport;

@@ -129,6 +129,7 @@ void Driver::multicast(Fanout fanout) {
 }
 
 void Driver::run(const std::stop_token& stop) {
+  own_thread_ = std::this_thread::get_id();
   Urgency urgency = Urgency::kUsual;
   const Duration rest = machine().rest();
   while (!stop.stop_requested()) {
@@ -137,7 +138,7 @@ void Driver::run(const std::stop_token& stop) {
     Time now = Clock::now();
     const Time delayed = impairer_.release(now, [&](const Delivery& delivery) { deliver(delivery, now); });
     const Time due = machine().poll(now);
-    context_.metrics.dropped_send += outbox_.flush();
+    flush();
     ++context_.metrics.turns;
     if (const Urgency wanted = urgency_of(context_); std::exchange(urgency, wanted) != wanted) {
       prefer_this_thread(wanted);

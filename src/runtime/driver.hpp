@@ -26,8 +26,8 @@ class Driver : private Network {
 
   /// Whoever holds it may use the machine. It is recursive so that observers can read.
   [[nodiscard]] std::unique_lock<std::recursive_mutex> lock() const { return std::unique_lock(mutex_); }
-  [[nodiscard]] NodeStatus status();
-  void cut(bool deaf, bool mute);
+  [[nodiscard]] virtual NodeStatus status();
+  virtual void cut(bool deaf, bool mute);
 
   [[nodiscard]] const Context& context() const { return context_; }
 
@@ -35,6 +35,10 @@ class Driver : private Network {
   virtual Machine& machine() = 0;
   [[nodiscard]] Context& context() { return context_; }
   [[nodiscard]] const NodeSpec& spec() const;
+  [[nodiscard]] const Socket& socket() const { return socket_; }
+  /// Sends what the machine has sent outside a turn. Only under the lock.
+  void flush() { context_.metrics.dropped_send += outbox_.flush(); }
+  [[nodiscard]] bool is_own_thread() const { return own_thread_ == std::this_thread::get_id(); }
   [[nodiscard]] bool started() const { return thread_.joinable(); }
 
  private:
@@ -58,6 +62,7 @@ class Driver : private Network {
   bool deaf_ = false;
   bool mute_ = false;
   mutable std::recursive_mutex mutex_;
+  std::atomic<std::thread::id> own_thread_;
   std::jthread thread_;
 };
 

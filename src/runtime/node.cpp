@@ -41,6 +41,9 @@ class WitnessDriver final : public Driver {
 };
 
 std::unique_ptr<Driver> make_driver(const Cluster& cluster, Role role, std::uint16_t id, const Impairment& impairment) {
+  if (role == Role::kAggregator) {
+    throw Error("an aggregator is started with the class Aggregator");
+  }
   if (role == Role::kReplica) {
     throw Error("a replica is started with the class Replica");
   }

@@ -17,6 +17,15 @@ void require_in_range(const Variable& variable, Key key) {
   }
 }
 
+void require_subscribed(const Variable& variable, std::span<const Key> keys) {
+  for (const Key key : keys) {
+    require_in_range(variable, key);
+    if (!variable.subscribed(key)) {
+      throw Error(fmt::format("this replica does not subscribe to the topic of key {}", raw(key)));
+    }
+  }
+}
+
 }  // namespace
 
 std::uint32_t Variable::keys() const { return layout_of(*driver_).variables()[index_].keys; }
@@ -27,10 +36,7 @@ Topic Variable::topic_of(Key key) const {
 }
 
 // A subscription never changes, so this takes no lock.
-bool Variable::subscribed(Key key) const {
-  const Subscriber* const subscriber = driver_->machine().subscriber();
-  return subscriber != nullptr && raw(key) < keys() && subscriber->follower().ledger.subscribed(topic_of(key));
-}
+bool Variable::subscribed(Key key) const { return raw(key) < keys() && driver_->machine().subscribed(topic_of(key)); }
 
 Adder& Variable::make_adder(std::size_t queue) const { return driver_->make_adder(index_, queue); }
 
@@ -52,26 +58,38 @@ std::future<PublishResult> Variable::publish(std::span<const Entry> entries) con
   return driver_->publish(index_, entries);
 }
 
-std::optional<Reading> Variable::read(std::span<const Key> keys) const { return read_local(keys); }
+std::optional<Reading> Variable::read(std::span<const Key> keys) const {
+  if (driver_->machine().sums() == nullptr) {
+    return read_local(keys);
+  }
+  require_subscribed(*this, keys);
+  if (keys.size() > kMaxReadKeys) {
+    throw Error(fmt::format("a read from an aggregator has at most {} keys, not {}; read_local takes any number",
+                            kMaxReadKeys, keys.size()));
+  }
+  std::optional<Answer> answer = driver_->read_sums(index_, keys);
+  if (!answer) {
+    return std::nullopt;
+  }
+  return Reading(
+      freshness_of(std::as_const(*driver_).context().cluster, answer->standing, answer->current, Clock::now()),
+      std::move(answer->totals));
+}
 
 std::optional<Reading> Variable::read_local(std::span<const Key> keys) const {
-  for (const Key key : keys) {
-    require_in_range(*this, key);
-    if (!subscribed(key)) {
-      throw Error(fmt::format("this replica does not subscribe to the topic of key {}", raw(key)));
-    }
-  }
-  std::vector<Counts> totals(keys.size());
+  require_subscribed(*this, keys);
   const auto held = driver_->lock();
   if (!driver_->machine().caught_up()) {
     return std::nullopt;
   }
-  Subscriber& subscriber = *driver_->machine().subscriber();
-  subscriber.follower().ledger.totals[index_].read(keys, totals);
-  return Reading(subscriber.freshness(Clock::now()), std::move(totals));
+  std::vector<Counts> totals = driver_->machine().read_own(index_, keys);
+  return Reading(driver_->machine().freshness(Clock::now()), std::move(totals));
 }
 
 Watch& Variable::watch() const {
+  if (driver_->machine().sums() != nullptr) {
+    throw Error(R"(a Watch needs every update, and this replica takes sums; give it takes = "updates")");
+  }
   Subscriber* const subscriber = driver_->machine().subscriber();
   if (subscriber == nullptr) {
     throw Error("a replica that only publishes has nothing to watch");
@@ -99,28 +117,14 @@ bool Replica::caught_up() const {
 
 Freshness Replica::freshness() const {
   const auto held = self_->lock();
-  return self_->machine().caught_up() ? self_->machine().subscriber()->freshness(Clock::now()) : Freshness{};
+  return self_->machine().caught_up() ? self_->machine().freshness(Clock::now()) : Freshness{};
 }
 
 std::vector<Position> Replica::positions() const {
-  std::vector<Position> positions;
-  auto held = self_->lock();
-  if (const Subscriber* const subscriber = self_->machine().subscriber()) {
-    const Streams& streams = subscriber->follower().ledger.streams;
-    for (const Stream& stream : streams.all()) {
-      if (stream.through > streams.start()) {
-        positions.push_back({stream.publisher, stream.life, stream.through});
-      }
-    }
-  }
-  held.unlock();
-  std::ranges::sort(positions);
-  return positions;
+  const auto held = self_->lock();
+  return self_->machine().positions();
 }
 
-void Replica::exclusively(const std::function<void()>& work) const {
-  const auto held = self_->lock();
-  work();
-}
+void Replica::exclusively(const std::function<void()>& work) const { self_->exclusively(work); }
 
 }  // namespace tallycast

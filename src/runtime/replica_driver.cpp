@@ -1,5 +1,7 @@
 #include "runtime/replica_driver.hpp"
 
+#include <absl/cleanup/cleanup.h>
+
 namespace tallycast {
 namespace {
 
@@ -27,6 +29,10 @@ std::span<std::uint8_t> ReplicaDriver::open_spool() {
 }
 
 void ReplicaDriver::observe(Observer& observer) {
+  if (machine_.sums() != nullptr && !observer.works_with_sums()) {
+    throw Error(
+        R"(this replica takes sums, so on_applied would never be called; give it takes = "updates", or override Observer::works_with_sums)");
+  }
   const auto held = lock();
   observers_.push_back(&observer);
 }
@@ -46,6 +52,34 @@ std::future<PublishResult> ReplicaDriver::publish(std::uint32_t variable, std::s
     machine_.publisher().add(variable, entry);
   }
   return entries.empty() ? settled(Outcome::kSaved) : waiters_.add(variable, entries);
+}
+
+std::optional<Answer> ReplicaDriver::read_sums(std::uint32_t variable, std::span<const Key> keys) {
+  auto held = lock();
+  if (!machine_.caught_up()) {
+    return std::nullopt;
+  }
+  SumsTaker& sums = *machine_.sums();
+  if (stopping_ || is_exclusive_ || is_own_thread()) {
+    return sums.read_without_waiting(variable, keys);
+  }
+  const auto promise = std::make_shared<std::promise<std::optional<Answer>>>();
+  std::future<std::optional<Answer>> future = promise->get_future();
+  const Time overdue = sums.read(
+      variable, keys, [promise](std::optional<Answer> answer) { promise->set_value(std::move(answer)); }, Clock::now());
+  flush();
+  held.unlock();
+  // The replica's thread is woken for the read's timer only if that is needed.
+  if (future.wait_for(overdue - Clock::now()) == std::future_status::timeout) {
+    wake();
+  }
+  return future.get();
+}
+
+void ReplicaDriver::exclusively(const std::function<void()>& work) {
+  const auto held = lock();
+  const absl::Cleanup restore = [this, before = std::exchange(is_exclusive_, true)] { is_exclusive_ = before; };
+  work();
 }
 
 void ReplicaDriver::begin() {
@@ -69,6 +103,7 @@ bool ReplicaDriver::stop(Duration limit) {
   held.lock();
   waiters_.end_turn();
   waiters_.abandon(true);
+  refuse_reads();
   return publisher.drained() && !publisher.superseded();
 }
 
@@ -115,10 +150,29 @@ void ReplicaDriver::on_snapshot(Time now) {
   }
 }
 
+void ReplicaDriver::on_rollup(const AppliedRollup& rollup, Time now) {
+  for (Observer* const observer : observers_) {
+    observer->on_rollup(rollup, now);
+  }
+}
+
+void ReplicaDriver::refuse_reads() {
+  if (SumsTaker* const sums = machine_.sums()) {
+    sums->refuse_reads();
+  }
+}
+
+void ReplicaDriver::on_rates(const RateReport& report, Time now) {
+  for (Observer* const observer : observers_) {
+    observer->on_rates(report, now);
+  }
+}
+
 void ReplicaDriver::on_turn(Time now) {
   waiters_.end_turn();
   if (machine_.publisher().superseded()) {
     waiters_.abandon(true);
+    refuse_reads();
   }
   for (Observer* const observer : observers_) {
     observer->on_turn(now);

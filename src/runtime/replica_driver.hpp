@@ -22,6 +22,9 @@ class ReplicaDriver final : public Driver, private Observer {
   void observe(Observer& observer);
   Adder& make_adder(std::uint32_t variable, std::size_t queue);
   std::future<PublishResult> publish(std::uint32_t variable, std::span<const Entry> entries);
+  /// Only at a replica that takes sums. It waits for an aggregator, unless that would hold up the replica's thread.
+  std::optional<Answer> read_sums(std::uint32_t variable, std::span<const Key> keys);
+  void exclusively(const std::function<void()>& work);
   /// Starts the thread, unless the replica has been stopped.
   void begin();
   bool stop(Duration limit);
@@ -35,10 +38,13 @@ class ReplicaDriver final : public Driver, private Observer {
   void on_saved(const Ack& ack, Time now) override;
   void on_applied(const AppliedUpdate& update, Time now) override;
   void on_snapshot(Time now) override;
+  void on_rollup(const AppliedRollup& rollup, Time now) override;
+  void on_rates(const RateReport& report, Time now) override;
   void on_turn(Time now) override;
 
   std::span<std::uint8_t> open_spool();
   void collect();
+  void refuse_reads();
 
   std::optional<Folder> folder_;
   std::optional<MappedFile> spool_;
@@ -48,6 +54,8 @@ class ReplicaDriver final : public Driver, private Observer {
   /// Taken before the driver's lock. `stopping_` is written under both.
   std::mutex starting_or_stopping_;
   bool stopping_ = false;
+  /// The holder of the lock is inside exclusively().
+  bool is_exclusive_ = false;
   std::condition_variable_any turned_;
   ReplicaMachine machine_;
 };

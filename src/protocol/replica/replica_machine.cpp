@@ -11,7 +11,24 @@ constexpr Duration kProgressOverdue = std::chrono::milliseconds(10);
 
 using Topics = std::optional<std::vector<Topic>>;
 
-Interest interest_in(const Topics& topics) {
+bool takes_sums(const Context& context) {
+  return context.cluster.replicas.at(index_of(context.self)).takes == Takes::kSums;
+}
+
+/// The topics whose updates the replica takes. Throws Error for one that does not exist.
+Topics updates_of(const Context& context, const Topics& topics) {
+  for (const Topic topic : topics.value_or(std::vector<Topic>{})) {
+    if (raw(topic) >= context.layout.topics()) {
+      throw Error(fmt::format("there is no topic {}: the cluster has {}", raw(topic), context.layout.topics()));
+    }
+  }
+  return takes_sums(context) ? std::vector<Topic>{} : topics;
+}
+
+Interest interest_in(const Context& context, const Topics& topics) {
+  if (takes_sums(context)) {
+    return Interest::kSavedOnly;
+  }
   if (!topics) {
     return Interest::kAllTopics;
   }
@@ -21,9 +38,6 @@ Interest interest_in(const Topics& topics) {
 Buffer groups_of(const Topics& topics, const Layout& layout) {
   Buffer groups;
   for (const Topic topic : topics.value_or(std::vector<Topic>{})) {
-    if (raw(topic) >= layout.topics()) {
-      throw Error(fmt::format("there is no topic {}: the cluster has {}", raw(topic), layout.topics()));
-    }
     const std::size_t group = layout.group_of(topic);
     groups.resize(std::max(groups.size(), (group / 8) + 1));
     groups[group / 8] |= 1U << (group % 8);
@@ -45,10 +59,14 @@ ReplicaMachine::ReplicaMachine(Context& context, Observer& observer, const Topic
                                std::span<std::uint8_t> spool, Time now)
     : context_(&context),
       observer_(&observer),
-      link_(context, interest_in(topics), groups_of(topics, context.layout)),
-      stand_in_(context, link_, subscription_for(context, interest_in(topics), groups_of(topics, context.layout))),
+      link_(context, interest_in(context, topics), groups_of(updates_of(context, topics), context.layout)),
+      stand_in_(context, link_,
+                subscription_for(context, interest_in(context, topics),
+                                 groups_of(updates_of(context, topics), context.layout))),
       publisher_(context, link_, observer, spool, now) {
-  if (interest_in(topics) != Interest::kSavedOnly) {
+  if (takes_sums(context)) {
+    sums_.emplace(context, link_, observer, topics, flags_of(topics, context.layout), now);
+  } else if (interest_in(context, topics) != Interest::kSavedOnly) {
     subscriber_.emplace(context, link_, observer, flags_of(topics, context.layout),
                         [this](std::size_t witness, const WitnessLives& named) { return admit(witness, named); });
   }
@@ -68,20 +86,7 @@ bool ReplicaMachine::admit(std::size_t witness, const WitnessLives& named) {
       subscriber_->forget(restarted);
     }
   });
-  outranked_[witness] = !counts;
   return counts;
-}
-
-/// A life that died before it was announced may be known here alone. Its witness must hear of it and take a higher one,
-/// or nothing that it says would ever count here again.
-void ReplicaMachine::tell_outranked(Time now) {
-  for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
-    if (outranked_[witness] && now >= outranked_told_ + kHeartbeat) {
-      context_->send(node_id(Role::kWitness, witness), VectorRequest{.announce = witness_lives_.all()[witness]});
-      outranked_[witness] = false;
-      outranked_told_ = now;
-    }
-  }
 }
 
 /// Most receipts for saving concern other publishers, and only a partial subscriber has a use for those.
@@ -148,6 +153,9 @@ void ReplicaMachine::receive(NodeId from, Bytes datagram, Time now) {
       repair_server().serve(from, *frame, [this](const UpdateId& id) { return publisher_.find(id); }, now);
       break;
     default:
+      if (sums_) {
+        sums_->receive(from, *frame, now);
+      }
       break;
   }
 }
@@ -194,27 +202,63 @@ Time ReplicaMachine::poll(Time now) {
     return kNever;
   }
   stand_in_.poll(now);
-  tell_outranked(now);
+  witness_lives_.tell_outranked(now);
   if (subscriber_) {
     take_own(now);
   }
   const Time watch = watch_receipts(now);
   // The subscriber goes first, so that observers see a proof that counts this turn's updates.
-  const Time next = std::min({subscriber_ ? subscriber_->poll(now) : kNever, link_.poll(now), publisher_.poll(now)});
+  const Time next = std::min({subscriber_ ? subscriber_->poll(now) : kNever, sums_ ? sums_->poll(now) : kNever,
+                              link_.poll(now), publisher_.poll(now)});
   observer_->on_turn(now);
   return std::min({next, watch, now + context_->cluster.tuning.tick});
+}
+
+bool ReplicaMachine::subscribed(Topic topic) const {
+  return subscriber_ ? subscriber_->follower().ledger.subscribed(topic) : sums_ && sums_->subscribed(topic);
+}
+
+std::vector<Counts> ReplicaMachine::read_own(std::uint32_t variable, std::span<const Key> keys) {
+  if (sums_) {
+    return sums_->read_own(variable, keys).totals;
+  }
+  std::vector<Counts> totals(keys.size());
+  subscriber_->follower().ledger.totals[variable].read(keys, totals);
+  return totals;
+}
+
+Freshness ReplicaMachine::freshness(Time now) const {
+  return sums_ ? sums_->freshness(now) : subscriber_->freshness(now);
+}
+
+std::vector<UpdateId> ReplicaMachine::positions() const {
+  if (!subscriber_) {
+    return sums_ ? sums_->positions() : std::vector<UpdateId>{};
+  }
+  std::vector<UpdateId> positions;
+  const Streams& streams = subscriber_->follower().ledger.streams;
+  for (const Stream& stream : streams.all()) {
+    if (stream.through > streams.start()) {
+      positions.push_back(stream.at(stream.through));
+    }
+  }
+  std::ranges::sort(positions);
+  return positions;
 }
 
 NodeStatus ReplicaMachine::status(Time now) const {
   NodeStatus status = context_->status(now);
   status.run = raw(publisher_.life());
   status.failed = publisher_.superseded();
-  status.ready = publisher_.life() != Life{} && (!subscriber_ || subscriber_->caught_up());
+  status.ready = publisher_.life() != Life{} && ((!subscriber_ && !sums_) || caught_up());
   if (status.failed) {
     status.problems.emplace_back("A later run of this replica has taken over, so this one has stopped. Run only one.");
     return status;
   }
   link_.add_problems(status.problems, now);
+  if (sums_) {
+    sums_->add_problems(status, now);
+  }
   if (!status.ready) {
     status.problems.emplace_back("Still registering or catching up. Both need two witnesses that have recovered.");
   } else if (!publisher_.accepting(now)) {

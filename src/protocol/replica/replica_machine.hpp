@@ -8,6 +8,8 @@
 #include "protocol/replica/publisher.hpp"
 #include "protocol/replica/stand_in.hpp"
 #include "protocol/replica/subscriber.hpp"
+#include "protocol/sums/sums_taker.hpp"
+#include "protocol/sync/heard_lives.hpp"
 
 namespace tallycast {
 
@@ -23,16 +25,26 @@ class ReplicaMachine final : public Machine {
   [[nodiscard]] NodeStatus status(Time now) const override;
 
   [[nodiscard]] Publisher& publisher() { return publisher_; }
-  /// Null at a replica that only publishes.
+  /// Null unless the replica takes updates.
   [[nodiscard]] Subscriber* subscriber() { return subscriber_ ? &*subscriber_ : nullptr; }
-  /// Whether it may give totals.
-  [[nodiscard]] bool caught_up() const { return subscriber_ && subscriber_->caught_up() && !publisher_.superseded(); }
+  /// Null unless it takes sums.
+  [[nodiscard]] SumsTaker* sums() { return sums_ ? &*sums_ : nullptr; }
+
+  /// Whether it may give totals and flags.
+  [[nodiscard]] bool caught_up() const {
+    return (subscriber_ ? subscriber_->caught_up() : sums_ && sums_->caught_up()) && !publisher_.superseded();
+  }
+  /// This never changes.
+  [[nodiscard]] bool subscribed(Topic topic) const;
+  /// These three concern the totals in its own memory. Read them only once it has caught up.
+  [[nodiscard]] std::vector<Counts> read_own(std::uint32_t variable, std::span<const Key> keys);
+  [[nodiscard]] Freshness freshness(Time now) const;
+  [[nodiscard]] std::vector<UpdateId> positions() const;
 
  private:
   [[nodiscard]] bool ignores(Bytes datagram) const;
   RepairServer& repair_server();
   bool admit(std::size_t witness, const WitnessLives& named);
-  void tell_outranked(Time now);
   Time watch_receipts(Time now);
   void take_own(Time now);
   void on_saved(std::size_t witness, const Saved& receipt, Time now);
@@ -41,14 +53,13 @@ class ReplicaMachine final : public Machine {
   Observer* observer_;
   SwitchLink link_;
   StandIn stand_in_;
-  KnownLives witness_lives_;
-  /// By witness: its last message came from a life below the latest known.
-  std::array<bool, kWitnesses> outranked_{};
-  Time outranked_told_ = kLongAgo;
+  HeardLives witness_lives_{*context_};
   /// When each witness's progress last came.
   Tally<Time> progress_heard_{kLongAgo};
   Publisher publisher_;
+  /// A replica has at most one of these two.
   std::optional<Subscriber> subscriber_;
+  std::optional<SumsTaker> sums_;
   /// Only without a subscriber, which has one.
   std::optional<RepairServer> publishers_server_;
 };

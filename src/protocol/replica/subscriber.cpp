@@ -19,6 +19,12 @@ constexpr std::size_t kMostOrphansOffered = 16;
 /// A dead life's last updates stay pinned until a vector shows them saved.
 constexpr Duration kPinnedCheck = 1s;
 
+/// An aggregator's ring must outlast the time that saving takes, since it reads its saved updates from there.
+std::size_t retain_bytes_of(const Context& context) {
+  const Tuning& tuning = context.cluster.tuning;
+  return role_of(context.self) == Role::kAggregator ? tuning.witness_retain_bytes : tuning.replica_retain_bytes;
+}
+
 }  // namespace
 
 Subscriber::Subscriber(Context& context, const SwitchLink& link, Observer& observer, std::vector<bool> topics,
@@ -27,7 +33,7 @@ Subscriber::Subscriber(Context& context, const SwitchLink& link, Observer& obser
       link_(&link),
       observer_(&observer),
       admit_(std::move(admit)),
-      follower_(context, *this, link, context.cluster.tuning.replica_retain_bytes, std::move(topics)) {}
+      follower_(context, *this, link, retain_bytes_of(context), std::move(topics)) {}
 
 /// A publisher's lives never overlap, so neither may their places, however late each was first heard.
 PublisherClock::Placement Subscriber::place(Stream& stream, Time publisher_end) const {
@@ -50,6 +56,10 @@ void Subscriber::on_applied(Stream& stream, const Update& update, std::optional<
   const UpdateHeader& header = update.header;
   follower_.ledger.retained.release(stream,
                                     header.id.number - std::min<std::uint64_t>(header.unsaved, header.id.number));
+  // Two witnesses had the end of the earlier life on disk before this one was registered.
+  if (Stream* const earlier = header.has_predecessor ? follower_.ledger.streams.find(header.predecessor) : nullptr) {
+    follower_.ledger.retained.release(*earlier, header.predecessor.number);
+  }
   if (!caught_up_ || !entries) {
     return;
   }

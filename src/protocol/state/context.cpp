@@ -25,8 +25,12 @@ bool may_bring(NodeId from, const Frame& frame) {
   if (kind == Kind::kProgress || kind == Kind::kSaved) {
     return from_fabric && role_of(frame.sender()) == Role::kWitness && index_of(frame.sender()) < kWitnesses;
   }
+  // Peers pass a rollup's pages on as they are.
+  if (kind == Kind::kRollup) {
+    return role_of(frame.sender()) == Role::kAggregator;
+  }
   if (is_multicast(kind) && from_fabric) {
-    return (kind == Kind::kRates || kind == Kind::kRollup) == (role_of(frame.sender()) == Role::kAggregator);
+    return (kind == Kind::kRates) == (role_of(frame.sender()) == Role::kAggregator);
   }
   if (kind == Kind::kPartialWelcome && role_of(from) == Role::kReplica) {
     return frame.sender() == from;

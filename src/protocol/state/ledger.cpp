@@ -25,7 +25,7 @@ Ledger::Ledger(Context& context, Listener& listener, std::size_t retain_bytes, s
       most_held_bytes_(std::max(2 * retain_bytes, kLeastHeldBytes)),
       heard_(context.cluster.replicas.size(), kLongAgo) {
   // An entry takes about five bytes in the ring, so recall reaches back about a third as far as repair does.
-  const std::size_t history = role_of(context.self) == Role::kReplica ? std::max(retain_bytes / 13, kLeastHistory) : 0;
+  const std::size_t history = role_of(context.self) != Role::kWitness ? std::max(retain_bytes / 13, kLeastHistory) : 0;
   for (const VariableSpec& variable : context.layout.variables()) {
     totals.emplace_back(variable.keys, context.random(), history);
   }

@@ -27,6 +27,12 @@ struct Metrics {
   std::uint64_t snapshots_served = 0;
   std::uint64_t snapshots_installed = 0;
   std::uint64_t snapshots_refused = 0;
+  std::uint64_t rollups_sent = 0;
+  std::uint64_t rollup_pages_resent = 0;
+  std::uint64_t rollups_adopted = 0;
+  std::uint64_t reads_served = 0;
+  std::uint64_t reads_repeated = 0;
+  std::uint64_t reads_refused = 0;
   std::uint64_t switch_moves = 0;
   std::uint64_t leaf_moves = 0;
   std::uint64_t stand_in_moves = 0;

@@ -62,6 +62,10 @@ void Streams::grow(std::size_t publishers) {
   current_weight_.resize(publishers);
 }
 
+std::uint64_t Streams::weight_of(const UpdateId& stream) {
+  return load<8>(sha256(serialize(Mark{{stream.publisher, stream.life, 0}})).data()) | 1U;
+}
+
 Stream* Streams::find(const UpdateId& id) const {
   if (!valid(id)) {
     return nullptr;
@@ -79,7 +83,7 @@ Stream& Streams::open_other(const UpdateId& id) {
   stream.publisher = id.publisher;
   stream.life = id.life;
   stream.through = stream.wanted = stream.released = stream.dropped = stream.on_disk = start_;
-  stream.weight = load<8>(sha256(serialize(stream.at(0))).data()) | 1U;
+  stream.weight = weight_of(id);
   std::vector<Stream*>& lives = lives_[id.publisher];
   lives.insert(std::ranges::lower_bound(lives, id.life, {}, &Stream::life), &stream);
   grow(std::size_t{id.publisher} + 1);

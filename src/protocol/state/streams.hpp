@@ -111,6 +111,8 @@ class Streams {
   [[nodiscard]] std::uint64_t start() const { return start_; }
   [[nodiscard]] static bool valid(const UpdateId& id) { return id.publisher < kMaxReplicas && id.life != Life{}; }
 
+  /// A stream's factor in the digest of a vector.
+  [[nodiscard]] static std::uint64_t weight_of(const UpdateId& stream);
   /// The stream of a valid id, made if it is new. Streams never move or go.
   Stream& open(const UpdateId& id) {
     Stream* const current = id.publisher < current_.size() ? current_[id.publisher] : nullptr;

@@ -110,6 +110,9 @@ enum class Kind : std::uint8_t {
   kQuery,
   kReply,
   kPageRequest,
+  // Between an aggregator and a witness.
+  kDiskQuery,
+  kDiskReport,
   // Between witnesses.
   kIdentity,
 };

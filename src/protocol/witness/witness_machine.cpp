@@ -64,6 +64,11 @@ void WitnessMachine::receive(NodeId from, Bytes datagram, Time now) {
     case Kind::kDetour:
       context_->with<Detour>(*frame, [&](const Detour& detour) { receipts_.on_detour(detour, now); });
       break;
+    case Kind::kDiskQuery:
+      if (phase_ == Phase::kActive && role_of(from) == Role::kAggregator) {
+        disk_reports_.serve(from, *frame, lives_.all());
+      }
+      break;
     case Kind::kOffer:
       context_->with<Offer>(*frame, [&](const Offer& offer) { on_offer(offer); });
       break;
@@ -246,6 +251,7 @@ Time WitnessMachine::poll(Time now) {
   recover(now);
   std::vector<Stream*> synced;
   Time next = log_.poll(phase_ >= Phase::kStoring, synced, now);
+  disk_reports_.on_synced(synced);
   // The checkpoint is not enough: until the sync after it, Stream::on_disk may date from an outranked life.
   if (phase_ == Phase::kStoring && log_.synced_until() > merged_at_) {
     phase_ = Phase::kActive;

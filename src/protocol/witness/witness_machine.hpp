@@ -6,6 +6,7 @@
 #include <optional>
 #include <utility>
 
+#include "protocol/witness/disk_reports.hpp"
 #include "protocol/witness/identity_check.hpp"
 #include "protocol/witness/log.hpp"
 #include "protocol/witness/receipts.hpp"
@@ -74,6 +75,7 @@ class WitnessMachine final : public Machine, private Follower::Host {
   Follower follower_;
   Log log_;
   Receipts receipts_;
+  DiskReports disk_reports_{*context_};
   IdentityCheck identity_;
   Phase phase_ = Phase::kLearning;
   bool failed_ = false;

@@ -54,9 +54,9 @@ inline void write_file(const std::filesystem::path& file, Bytes bytes) {
 
 /// Gives every node a loopback address, and a data folder such as `folder`/witness-0.
 inline Cluster on_loopback(Cluster cluster, process::Ports& ports, const std::filesystem::path& folder = {}) {
-  for (const auto& [name, nodes] :
-       {std::pair{"switch-", &cluster.switches}, std::pair{"leaf-", &cluster.leaves},
-        std::pair{"witness-", &cluster.witnesses}, std::pair{"replica-", &cluster.replicas}}) {
+  for (const auto& [name, nodes] : {std::pair{"switch-", &cluster.switches}, std::pair{"leaf-", &cluster.leaves},
+                                    std::pair{"witness-", &cluster.witnesses}, std::pair{"replica-", &cluster.replicas},
+                                    std::pair{"aggregator-", &cluster.aggregators}}) {
     for (std::size_t id = 0; id < nodes->size(); ++id) {
       (*nodes)[id] = {.address = ports.take_address(), .data_dir = folder / (name + std::to_string(id))};
     }

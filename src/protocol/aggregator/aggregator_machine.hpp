@@ -1,0 +1,44 @@
+// An aggregator's first thread: it takes every update, shows it to the observer, and feeds the second thread.
+#pragma once
+
+#include "protocol/aggregator/feeder.hpp"
+#include "protocol/aggregator/saved_proof.hpp"
+#include "protocol/rates/sender.hpp"
+#include "protocol/replica/subscriber.hpp"
+#include "protocol/sync/heard_lives.hpp"
+
+namespace tallycast {
+
+/// Queries, requests for pages and the echoes of rollups are passed on unread, so that they never delay rates.
+class AggregatorMachine final : public Machine {
+ public:
+  /// All three must outlive it.
+  AggregatorMachine(Context& context, Observer& observer, FeedSink& sink);
+
+  void anticipate(Bytes train, std::size_t segment) const override;
+  void receive(NodeId from, Bytes datagram, Time now) override;
+  Time poll(Time now) override;
+  [[nodiscard]] NodeStatus status(Time now) const override;
+
+  [[nodiscard]] Subscriber& subscriber() { return subscriber_; }
+  [[nodiscard]] RateSender& rates() { return rates_; }
+
+ private:
+  bool admit(std::size_t witness, const WitnessLives& named);
+  void fill_feed(Time now);
+
+  Context* context_;
+  Observer* observer_;
+  FeedSink* sink_;
+  SwitchLink link_;
+  HeardLives witness_lives_;
+  Subscriber subscriber_;
+  SavedProof proof_;
+  Feeder feeder_;
+  RateSender rates_{*context_, link_};
+  /// What this turn has for the second thread.
+  Feed feed_;
+  bool has_fed_ = false;
+};
+
+}  // namespace tallycast

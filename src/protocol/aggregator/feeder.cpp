@@ -1,0 +1,78 @@
+#include "protocol/aggregator/feeder.hpp"
+
+#include <algorithm>
+
+#include "protocol/state/invariant.hpp"
+#include "protocol/sums/segments.hpp"
+#include "protocol/wire/entries.hpp"
+
+namespace tallycast {
+
+std::uint64_t Feeder::fed(const Stream& stream) const {
+  return std::max(fed_.number_of(stream.at(0)), ledger_->streams.start());
+}
+
+std::uint64_t Feeder::target(const Stream& stream) const { return std::min(stream.through, stream.released); }
+
+void Feeder::fill(Feed& feed) {
+  if (!add_updates(feed)) {
+    feed.updates.clear();
+    feed.restart = restart();
+  }
+}
+
+bool Feeder::add_updates(Feed& feed) {
+  for (std::uint16_t publisher = 0; publisher < kMaxReplicas; ++publisher) {
+    // Oldest first, so that no life is fed before the saved end of the one before it.
+    for (const Stream* const stream : ledger_->streams.lives_of(publisher)) {
+      const std::uint64_t first = fed(*stream) + 1;
+      const std::uint64_t last = target(*stream);
+      if (first > last) {
+        continue;
+      }
+      const Retained::Found bodies = ledger_->retained.find(*stream, first, last);
+      if (bodies.size() != last - first + 1) {
+        return false;
+      }
+      for (const auto& [number, body] : bodies) {
+        Writer(feed.updates).append(body);
+      }
+      fed_.advance(stream->at(last));
+    }
+  }
+  return true;
+}
+
+Feed::Restart Feeder::restart() {
+  const Segments segments(*layout_);
+  Feed::Restart restart;
+  restart.totals.reserve(segments.keys());
+  for (const Totals& totals : ledger_->totals) {
+    for (std::uint32_t key = 0; key < totals.keys(); ++key) {
+      restart.totals.push_back(totals.get(Key{key}));
+    }
+  }
+  OwnColumns entries;
+  for (const Stream& stream : ledger_->streams.all()) {
+    // The ledger keeps the body of every update that is not known to be saved, so those can be taken out again.
+    const Retained::Found unsaved = ledger_->retained.find(stream, target(stream) + 1, stream.through);
+    TALLYCAST_ASSERT(unsaved.size() == stream.through - target(stream));
+    for (const auto& [number, body] : unsaved) {
+      const std::optional<Update> update = Update::open(body);
+      if (update && decode_block(update->block, layout_->keys_of(update->frame.topic()), entries)) {
+        const std::uint32_t offset = segments.offset_of(layout_->variable_of(update->frame.topic()));
+        for (std::size_t index = 0; index < entries.size; ++index) {
+          const Counts counts = entries.counts_at(index);
+          restart.totals[offset + entries.keys[index]] += {-counts.bytes, -counts.packets};
+        }
+      }
+    }
+    if (target(stream) > ledger_->streams.start()) {
+      fed_.advance(stream.at(target(stream)));
+    }
+  }
+  restart.vector = fed_.positions();
+  return restart;
+}
+
+}  // namespace tallycast

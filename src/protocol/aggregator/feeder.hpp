@@ -1,0 +1,32 @@
+// Taking the saved updates out of an aggregator's ledger.
+#pragma once
+
+#include "protocol/aggregator/feed.hpp"
+#include "protocol/state/ledger.hpp"
+#include "protocol/sums/saved_vector.hpp"
+
+namespace tallycast {
+
+/// Replicas that take sums have no bodies to offer, so they could never get an unsaved update saved, or take it out
+/// again. Only what two witnesses have on disk may reach them.
+class Feeder {
+ public:
+  Feeder(const Layout& layout, Ledger& ledger) : layout_(&layout), ledger_(&ledger) {}
+
+  /// Adds to the feed whatever has become both applied and saved since the last call.
+  void fill(Feed& feed);
+
+ private:
+  /// How far the stream has been fed, and how far it may be.
+  [[nodiscard]] std::uint64_t fed(const Stream& stream) const;
+  [[nodiscard]] std::uint64_t target(const Stream& stream) const;
+  /// False if a body is gone.
+  bool add_updates(Feed& feed);
+  Feed::Restart restart();
+
+  const Layout* layout_;
+  Ledger* ledger_;
+  SavedVector fed_;
+};
+
+}  // namespace tallycast

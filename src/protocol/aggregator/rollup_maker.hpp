@@ -1,0 +1,67 @@
+// When an aggregator cuts its totals, and the rollups that it makes of the cuts.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "protocol/aggregator/rollup_sender.hpp"
+#include "protocol/aggregator/rota.hpp"
+#include "protocol/aggregator/saved_totals.hpp"
+
+namespace tallycast {
+
+/// The sender cuts for each rollup. The others cut too, and send nothing, so that each always has a recent vector that
+/// the replicas have reached, from which it can take over. Any of them makes a whole rollup when a replica asks.
+class RollupMaker {
+ public:
+  RollupMaker(Context& context, const Segments& segments, SavedTotals& totals, std::uint64_t run, Time now);
+
+  void want_whole(Time now);
+  /// The totals have been replaced.
+  void abandon_cut();
+  /// Handles kPageRequest and kEcho.
+  void receive(NodeId from, const Frame& frame, const Feed::Situation& situation, Time now);
+  void on_reply(std::size_t aggregator, const Reply& reply, Time now) {
+    rota_.on_reply(aggregator, reply, lanes_[0].sender.sent(), now);
+  }
+  /// `standing` is that of the totals as they are now.
+  Time poll(const Standing& standing, const Feed::Situation& situation, Time now);
+
+  void describe(Reply& reply) const {
+    reply.rollup = lanes_[0].sender.sent();
+    reply.whole = lanes_[1].sender.sent();
+  }
+
+ private:
+  /// The first is for all replicas, and the second for those that are catching up.
+  struct Lane {
+    RollupSender sender;
+    std::optional<RollupDraft> draft;
+
+    [[nodiscard]] bool busy() const { return draft || sender.busy(); }
+  };
+
+  Time consider_cut(const Standing& standing, Time now);
+  void sweep_segment();
+  void sign(Time now);
+
+  Context* context_;
+  const Segments* segments_;
+  SavedTotals* totals_;
+  Rota rota_;
+  std::array<Lane, 2> lanes_;
+  Budget served_;
+  /// The next segment of the last cut to sweep.
+  std::size_t segment_;
+  Time cut_at_ = kLongAgo;
+  bool cut_was_sent_ = false;
+  /// Of the last cut that was sent to all.
+  Time sent_cut_at_ = kLongAgo;
+  Time sent_proven_ = kLongAgo;
+  std::uint64_t sent_version_ = 0;
+  /// The rollup being made replaces a sender's that is overdue.
+  bool is_late_ = false;
+  std::optional<Time> whole_wanted_;
+};
+
+}  // namespace tallycast

@@ -1,0 +1,65 @@
+#include "protocol/aggregator/rota.hpp"
+
+#include <algorithm>
+
+#include "protocol/sums/fragments.hpp"
+#include "protocol/sums/timing.hpp"
+
+namespace tallycast {
+
+Rota::Rota(Context& context, std::uint64_t run, Time now)
+    : context_(&context),
+      run_(run),
+      others_(context.cluster.aggregators.size()),
+      earliest_(now + (2 * sums::kKeenPoll) + (index_of(context.self) * sums::kRollupSending)) {}
+
+void Rota::on_reply(std::size_t aggregator, const Reply& reply, const SentRollup& own, Time now) {
+  const ClockReading clock = ClockReading::of(reply);
+  if (aggregator >= others_.size() || reply.ticket.run != run_ || clock.sent <= others_[aggregator].asked) {
+    return;
+  }
+  Other& other = others_[aggregator];
+  other.asked = clock.sent;
+  if (std::exchange(other.rollup, reply.rollup.id) == reply.rollup.id || !reply.rollup.multicast) {
+    return;
+  }
+  other.proven = clock.earliest(reply.rollup.proven_ns);
+  other.heard = now;
+  const bool is_sound = reply.rollup.timely && now - other.proven < sums::kRollupOverdue;
+  if (is_sound && (aggregator < index_of(context_->self) || (own.id != 0 && !own.timely))) {
+    leading_ = false;
+  }
+}
+
+Time Rota::poll(Time now) {
+  if (now >= poll_due_) {
+    for (std::size_t index = 0; index < others_.size(); ++index) {
+      if (index != index_of(context_->self)) {
+        send_in_fragments(*context_, node_id(Role::kAggregator, index), Query{.ticket = {run_, to_ns(now)}});
+      }
+    }
+    poll_due_ = now + sums::kKeenPoll;
+  }
+  return poll_due_;
+}
+
+/// By the age of the last rollup's proof, and not by silence, so that a sender that lags is replaced too.
+Time Rota::due(Time last_cut) const {
+  const Time next_in_turn = last_cut + sums::kRollupInterval;
+  if (leading_) {
+    return next_in_turn;
+  }
+  const Time newest = std::ranges::max(others_, {}, &Other::proven).proven;
+  return std::max({earliest_, next_in_turn, newest + sums::kRollupOverdue + (index_of(context_->self) * sums::kTakeoverStep)});
+}
+
+bool Rota::is_covered(Time cut, bool was_sent, Time now) const {
+  const auto covers = [cut](const Other& other) { return other.proven >= cut; };
+  // After a fork, some replicas are on the other sender's branch. A rollup from before both serves them all.
+  const auto may_lead_elsewhere = [&](const Other& other) {
+    return !covers(other) && now - other.heard < sums::kRollupOverdue;
+  };
+  return (was_sent || std::ranges::any_of(others_, covers)) && std::ranges::none_of(others_, may_lead_elsewhere);
+}
+
+}  // namespace tallycast

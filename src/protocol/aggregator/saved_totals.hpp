@@ -1,0 +1,70 @@
+// An aggregator's totals of saved updates, and the cuts that rollups are made from.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <array>
+#include <span>
+
+#include "protocol/aggregator/feed.hpp"
+#include "protocol/state/pages.hpp"
+#include "protocol/sums/saved_vector.hpp"
+#include "protocol/sums/segments.hpp"
+#include "protocol/wire/entries.hpp"
+
+namespace tallycast {
+
+/// A cut takes no time: it only switches the array that updates are added to. The counts up to the cut are then swept
+/// into the totals a segment at a time, while adding and reading go on.
+class SavedTotals {
+ public:
+  SavedTotals(const Layout& layout, const Segments& segments);
+
+  void add(const Update& update);
+  /// Voids the last cut. The next rollup starts from the empty vector.
+  void restart(const Feed::Restart& restart);
+  [[nodiscard]] Counts get(std::uint32_t variable, Key key) const;
+  /// Rises whenever the totals change.
+  [[nodiscard]] std::uint64_t version() const { return version_; }
+  [[nodiscard]] const SavedVector& vector() const { return vector_; }
+
+  /// Only once every segment of the last cut is swept. With `from_last_cut`, growth counts from there from now on.
+  void cut(bool from_last_cut);
+  /// The two vectors of a rollup for the last cut.
+  [[nodiscard]] const SavedVector& base() const { return base_; }
+  [[nodiscard]] const SavedVector& last_cut() const { return cut_; }
+
+  struct Swept {
+    /// At the cut.
+    std::span<const Counts> totals;
+    /// Since the base. The greatest value stands for any more.
+    std::span<const Counts> growth;
+  };
+  /// Call once for each segment after a cut.
+  Swept sweep(const Segment& segment);
+
+ private:
+  /// The counts that were added between two cuts.
+  struct Layer {
+    explicit Layer(std::size_t keys) : counts(keys, Touch::kNow) {}
+
+    Pages<Counts> counts;
+    /// Places at which a count has passed 2^64.
+    absl::flat_hash_set<std::uint32_t> wrapped;
+  };
+
+  const Layout* layout_;
+  const Segments* segments_;
+  Pages<Counts> totals_;
+  Pages<Counts> growth_;
+  std::array<Layer, 2> layers_;
+  std::size_t live_ = 0;
+  bool keeps_growth_ = false;
+  SavedVector vector_;
+  SavedVector cut_;
+  SavedVector base_;
+  std::uint64_t version_ = 0;
+  OwnColumns entries_;
+};
+
+}  // namespace tallycast

@@ -1,0 +1,132 @@
+#include "protocol/sums/reads.hpp"
+
+#include <algorithm>
+
+#include "protocol/sums/fragments.hpp"
+#include "protocol/sums/timing.hpp"
+
+namespace tallycast {
+namespace {
+
+/// A read gives up after this many timeouts, and the time that an aggregator may wait for a proof.
+constexpr int kTimeoutsInRead = 4;
+
+}  // namespace
+
+Reads::Reads(Context& context, std::uint64_t run, Own own)
+    : context_(&context),
+      run_(run),
+      own_(std::move(own)),
+      aggregators_(context.cluster.aggregators.size()),
+      home_(index_of(context.self) % aggregators_.size()),
+      preferred_(home_) {}
+
+bool Reads::is_sound(std::size_t aggregator, Time now) const {
+  return now - aggregators_[aggregator].sound_at < 3 * sums::kIdlePoll;
+}
+
+std::size_t Reads::after(std::size_t aggregator, Time now) const {
+  for (std::size_t step = 1; step < aggregators_.size(); ++step) {
+    if (const std::size_t other = (aggregator + step) % aggregators_.size(); is_sound(other, now)) {
+      return other;
+    }
+  }
+  return (aggregator + 1) % aggregators_.size();
+}
+
+void Reads::ask(std::uint64_t id, Read& read, std::size_t aggregator, Time now) {
+  const bool wants_proof = !order_.follows(aggregators_[aggregator].run);
+  send_in_fragments(*context_, node_id(Role::kAggregator, aggregator),
+                    Query{{run_, to_ns(now), id}, wants_proof, false, read.variable, read.keys});
+  read.asked = aggregator;
+  read.overdue = now + read.timeout + (wants_proof ? 2 * sums::kDiskPoll : Duration{});
+}
+
+Time Reads::start(std::uint32_t variable, std::span<const Key> keys, Done done, Duration timeout, Time now) {
+  if (aggregators_[home_].sound_at > left_home_ + sums::kIdlePoll) {
+    preferred_ = home_;
+  }
+  // A microsecond for each key is ample for the aggregator's work and for the datagrams.
+  timeout += std::chrono::microseconds(keys.size());
+  Read& read = reads_[++started_] = {.variable = variable,
+                                     .keys = {keys.begin(), keys.end()},
+                                     .done = std::move(done),
+                                     .timeout = timeout,
+                                     .deadline = now + (kTimeoutsInRead * timeout) + sums::kProofPatience};
+  ask(started_, read, preferred_, now);
+  return read.overdue;
+}
+
+void Reads::refuse_all() {
+  for (auto& [id, read] : std::exchange(reads_, {})) {
+    read.done(std::nullopt);
+  }
+}
+
+std::optional<Answer> Reads::without_waiting(std::uint32_t variable, std::span<const Key> keys) {
+  Answer answer = own_(variable, keys);
+  // No totals show nothing, so they need no place in the order.
+  if (keys.empty() || order_.admit(answer)) {
+    return answer;
+  }
+  ++context_->metrics.reads_refused;
+  return std::nullopt;
+}
+
+void Reads::on_reply(std::size_t aggregator, const Reply& reply, Time now) {
+  const Standing& standing = reply.standing;
+  const bool is_current = Duration(standing.at_ns - standing.current_ns) <= context_->cluster.tuning.freshness_bound;
+  aggregators_[aggregator] = {standing.run, is_current ? now : kLongAgo};
+
+  const auto found = reads_.find(reply.ticket.read);
+  if (found == reads_.end() || reply.totals.size() != found->second.keys.size()) {
+    return;
+  }
+  Read& read = found->second;
+  const ClockReading clock = ClockReading::of(reply);
+  Answer answer{.totals = {reply.totals.begin(), reply.totals.end()},
+                .standing = standing,
+                .proven = clock.earliest(standing.proven_ns),
+                .current = clock.earliest(standing.current_ns),
+                .source = standing.run,
+                .version = reply.version,
+                .obtained = now};
+  const std::size_t next = after(aggregator, now);
+  if (!is_current && is_sound(next, now)) {
+    read.stale = std::move(answer);
+    if (aggregator == read.asked) {
+      ask(found->first, read, next, now);
+    }
+  } else if (read.keys.empty() || order_.admit(answer)) {
+    left_home_ = aggregator != preferred_ ? now : left_home_;
+    preferred_ = aggregator;
+    reads_.extract(found).mapped().done(std::move(answer));
+  } else if (aggregator == read.asked && is_current) {
+    // Another read was answered meanwhile, or the aggregator has restarted.
+    ask(found->first, read,
+        aggregators_[preferred_].run != 0 && order_.follows(aggregators_[preferred_].run) ? preferred_ : aggregator,
+        now);
+  }
+}
+
+Time Reads::poll(Time now) {
+  Time next = kNever;
+  for (auto following = reads_.begin(); following != reads_.end();) {
+    const auto found = following++;
+    Read& read = found->second;
+    if (now >= read.deadline) {
+      const bool has_stale = read.stale && (read.keys.empty() || order_.admit(*read.stale));
+      std::optional<Answer> answer = has_stale ? std::move(read.stale) : without_waiting(read.variable, read.keys);
+      reads_.extract(found).mapped().done(std::move(answer));
+      continue;
+    }
+    if (now >= read.overdue) {
+      ++context_->metrics.reads_repeated;
+      ask(found->first, read, after(read.asked, now), now);
+    }
+    next = std::min({next, read.overdue, read.deadline});
+  }
+  return next;
+}
+
+}  // namespace tallycast

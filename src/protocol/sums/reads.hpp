@@ -1,0 +1,113 @@
+// Reading totals from the aggregators.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "protocol/state/context.hpp"
+#include "protocol/sums/standing.hpp"
+
+namespace tallycast {
+
+/// Totals of one vector, and the proof of how current they are.
+struct Answer {
+  std::vector<Counts> totals;
+  Standing standing;
+  /// On this node's clock: they hold everything that was on two disks before the first, and their age counts from the
+  /// second. Both are kLongAgo if nothing is proved.
+  Time proven = kLongAgo;
+  Time current = kLongAgo;
+  /// The aggregator's run and version, or zero and a count of rollups for the replica's own totals.
+  std::uint64_t source = 0;
+  std::uint64_t version = 0;
+  /// When the totals came here. Every update in them was on two disks before that.
+  Time obtained;
+};
+
+/// Keeps a replica's answers from ever going down. One source's totals only grow. Another's hold at least as much if
+/// they are proved to have everything that was on two disks when the last answer was obtained.
+class AnswerOrder {
+ public:
+  [[nodiscard]] bool follows(std::uint64_t source) const { return !last_ || last_->source == source; }
+
+  /// If the answer may be given, it becomes the last.
+  bool admit(const Answer& answer) {
+    const bool covers = !last_ || (last_->source == answer.source ? answer.version >= last_->version
+                                                                  : answer.proven >= last_->obtained);
+    if (covers) {
+      last_ = {answer.source, answer.version, answer.obtained};
+    }
+    return covers;
+  }
+
+ private:
+  struct Given {
+    std::uint64_t source = 0;
+    std::uint64_t version = 0;
+    Time obtained;
+  };
+
+  std::optional<Given> last_;
+};
+
+/// Asks one aggregator, and the next whenever an answer is overdue or stale.
+class Reads {
+ public:
+  /// Gets nothing if the read is refused.
+  using Done = std::function<void(std::optional<Answer>)>;
+  /// The replica's own totals of these keys.
+  using Own = std::function<Answer(std::uint32_t variable, std::span<const Key> keys)>;
+
+  /// `run` goes into each ticket.
+  Reads(Context& context, std::uint64_t run, Own own);
+
+  /// `timeout` is how long an answer may take. Returns when it is overdue.
+  Time start(std::uint32_t variable, std::span<const Key> keys, Done done, Duration timeout, Time now);
+  /// Gives the replica's own totals, unless they might lack what an earlier answer had.
+  std::optional<Answer> without_waiting(std::uint32_t variable, std::span<const Key> keys);
+  /// For every reply of this run, also one that belongs to no read.
+  void on_reply(std::size_t aggregator, const Reply& reply, Time now);
+  Time poll(Time now);
+  void refuse_all();
+
+ private:
+  struct Read {
+    std::uint32_t variable = 0;
+    std::vector<Key> keys;
+    Done done;
+    Duration timeout{};
+    std::size_t asked = 0;
+    Time overdue;
+    Time deadline;
+    /// From an aggregator that lags, in case no other does better.
+    std::optional<Answer> stale;
+  };
+
+  struct Aggregator {
+    std::uint64_t run = 0;
+    /// When it last replied with totals that were current there.
+    Time sound_at = kLongAgo;
+  };
+
+  [[nodiscard]] bool is_sound(std::size_t aggregator, Time now) const;
+  /// The next after it that is sound, or else just the next.
+  [[nodiscard]] std::size_t after(std::size_t aggregator, Time now) const;
+  void ask(std::uint64_t id, Read& read, std::size_t aggregator, Time now);
+
+  Context* context_;
+  std::uint64_t run_;
+  Own own_;
+  std::vector<Aggregator> aggregators_;
+  /// Replicas are dealt over the aggregators, and return to their own when it is sound again.
+  std::size_t home_;
+  std::size_t preferred_;
+  Time left_home_ = kLongAgo;
+  AnswerOrder order_;
+  std::map<std::uint64_t, Read> reads_;
+  std::uint64_t started_ = 0;
+};
+
+}  // namespace tallycast

@@ -1,0 +1,62 @@
+// The totals of a replica that takes sums.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <deque>
+#include <span>
+#include <vector>
+
+#include "protocol/state/machine.hpp"
+#include "protocol/state/pages.hpp"
+#include "protocol/sums/rollup.hpp"
+#include "protocol/sums/saved_vector.hpp"
+#include "protocol/sums/segments.hpp"
+
+namespace tallycast {
+
+/// A rollup is adopted in one instant, and stays coded. Its pages are folded into the totals later, a segment at a time
+/// and together with those of other rollups, or when a read needs them. So every read sees whole rollups only.
+class RolledTotals {
+ public:
+  /// `taken` has a flag for each segment. `random` staggers the work of replicas that share a machine.
+  RolledTotals(const Segments& segments, std::vector<bool> taken, std::uint64_t random);
+
+  [[nodiscard]] bool takes(std::size_t segment) const { return taken_[segment]; }
+  [[nodiscard]] bool takes_all() const { return std::ranges::count(taken_, false) == 0; }
+  [[nodiscard]] const SavedVector& vector() const { return vector_; }
+
+  /// The vector must lie within the rollup's two, and the rollup must have all pages of the segments that are taken.
+  /// Returns how many pages those are.
+  std::size_t adopt(Rollup rollup, const RollupHead& head);
+  /// A rollup that was adopted lately.
+  [[nodiscard]] const Rollup* find(std::uint64_t id) const;
+
+  void read(std::uint32_t variable, std::span<const Key> keys, std::span<Counts> totals);
+  /// Folds the segments whose turn has come. Call at least once a tick.
+  void work(Time now);
+
+ private:
+  struct Adopted {
+    Rollup rollup;
+    bool whole = false;
+    /// One more than there are segments.
+    std::vector<std::uint32_t> first_page;
+  };
+
+  void fold(std::size_t segment);
+
+  const Segments* segments_;
+  std::vector<bool> taken_;
+  Pages<Counts> totals_;
+  SavedVector vector_;
+  /// Oldest first. They are numbered from `dropped_`.
+  std::deque<Adopted> adopted_;
+  std::uint64_t dropped_ = 0;
+  /// By segment: the number of the first rollup that it lacks.
+  std::vector<std::uint64_t> unfolded_;
+  std::size_t cursor_;
+  Time fold_due_ = kLongAgo;
+};
+
+}  // namespace tallycast

@@ -1,0 +1,49 @@
+// A vector of saved updates: what an aggregator's totals, or those of a replica that takes sums, consist of.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "protocol/wire/sums_messages.hpp"
+
+namespace tallycast {
+
+class SavedVector {
+ public:
+  /// Where a vector lies relative to the two of a rollup.
+  enum class Fit : std::uint8_t {
+    /// Between them, so the rollup applies.
+    kWithin,
+    /// It lacks part of the first.
+    kBehind,
+    /// It has something that the second lacks.
+    kBeyond,
+  };
+
+  /// Zero for a stream that it has nothing of.
+  [[nodiscard]] std::uint64_t number_of(const UpdateId& stream) const;
+  void advance(const UpdateId& to);
+
+  /// Fills in the streams and the digest of a rollup from `earlier` to this one.
+  void describe(const SavedVector& earlier, RollupHead& head) const;
+  [[nodiscard]] Fit fit(const RollupHead& head) const;
+
+  /// Sorted.
+  [[nodiscard]] std::vector<UpdateId> positions() const;
+  [[nodiscard]] bool empty() const { return streams_.empty(); }
+  /// The sum of weight * number over all streams, with the weights of a receipt's digest.
+  [[nodiscard]] std::uint64_t digest() const { return digest_; }
+
+ private:
+  struct Row {
+    std::uint64_t number = 0;
+    std::uint64_t weight = 0;
+  };
+
+  std::map<std::pair<std::uint16_t, Life>, Row> streams_;
+  std::uint64_t digest_ = 0;
+};
+
+}  // namespace tallycast

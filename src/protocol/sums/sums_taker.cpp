@@ -1,0 +1,194 @@
+#include "protocol/sums/sums_taker.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "protocol/sums/timing.hpp"
+
+namespace tallycast {
+namespace {
+
+using Topics = std::optional<std::vector<Topic>>;
+
+std::vector<bool> segments_of(const Topics& topics, const Layout& layout, const Segments& segments) {
+  std::vector<bool> taken(segments.all().size(), !topics);
+  for (const Topic topic : topics.value_or(std::vector<Topic>{})) {
+    const std::uint32_t variable = layout.variable_of(topic);
+    const KeyRange keys = layout.keys_of(topic);
+    for (std::size_t segment = segments.index_of(variable, Key{keys.begin});
+         segment <= segments.index_of(variable, Key{keys.end - 1}); ++segment) {
+      taken[segment] = true;
+    }
+  }
+  return taken;
+}
+
+}  // namespace
+
+SumsTaker::SumsTaker(Context& context, SwitchLink& link, Observer& observer, const Topics& topics,
+                     std::vector<bool> flags, Time now)
+    : context_(&context),
+      link_(&link),
+      observer_(&observer),
+      started_(now),
+      run_(context.random()),
+      topics_(std::move(flags)),
+      segments_(context.layout),
+      reads_(context, run_,
+             [this](std::uint32_t variable, std::span<const Key> keys) { return read_own(variable, keys); }),
+      aggregators_(context.cluster.aggregators.size()) {
+  if (!topics || !topics->empty()) {
+    totals_.emplace(segments_, segments_of(topics, context.layout, segments_), context.random());
+    intake_.emplace(context, segments_, *totals_, std::bind_front(&SumsTaker::on_adopted, this));
+  }
+}
+
+void SumsTaker::receive(NodeId from, const Frame& frame, Time now) {
+  const auto is_aggregator = [this](NodeId node) {
+    return role_of(node) == Role::kAggregator && index_of(node) < aggregators_.size();
+  };
+  if (frame.kind() == Kind::kRates && caught_up_) {
+    rates_.receive(frame, now);
+  } else if (frame.kind() == Kind::kRollup && intake_ && is_aggregator(frame.sender())) {
+    if (role_of(from) == Role::kReplica || role_of(from) == Role::kAggregator) {
+      context_->metrics.repair_bytes_received += frame.bytes().size() + kNetworkOverhead;
+    }
+    intake_->on_page(frame, now);
+  } else if (frame.kind() == Kind::kPageRequest && intake_) {
+    context_->metrics.repair_bytes_received += frame.bytes().size() + kNetworkOverhead;
+    context_->with<PageRequest>(frame, [&](const PageRequest& request) { intake_->serve(from, request, now); });
+  } else if (frame.kind() == Kind::kReply && is_aggregator(from)) {
+    if (const std::optional<Reply> reply = replies_.add(frame); reply && reply->ticket.run == run_) {
+      on_reply(from, *reply, now);
+    }
+  }
+}
+
+void SumsTaker::on_reply(NodeId from, const Reply& reply, Time now) {
+  Aggregator& aggregator = aggregators_[index_of(from)];
+  if (const ClockReading clock = ClockReading::of(reply); clock.sent > aggregator.clock.sent) {
+    aggregator.clock = clock;
+    aggregator.replied = now;
+    aggregator.poll_due = std::max(aggregator.poll_due, now + sums::kKeenPoll);
+    own_.standing = reply.standing;
+    if (intake_) {
+      intake_->on_announced(from, reply.rollup, false, now);
+      // One that was cut before this replica began to wait has not been multicast to it.
+      if (stuck_since_ && reply.whole.id != 0 && clock.earliest(reply.whole.cut_ns) >= *stuck_since_) {
+        intake_->on_announced(from, reply.whole, true, now);
+      }
+      prove();
+    } else {
+      caught_up_ = caught_up_ || clock.earliest(reply.standing.proven_ns) >= started_;
+    }
+  }
+  reads_.on_reply(index_of(from), reply, now);
+}
+
+void SumsTaker::on_adopted(NodeId sender, const RollupHead& head, std::size_t pages, Time now) {
+  own_.standing = rollup_standing_ = head.standing;
+  own_.obtained = now;
+  ++own_.version;
+  if (Aggregator& aggregator = aggregators_[index_of(sender)]; aggregator.clock.run != head.standing.run) {
+    aggregator.poll_due = now;
+  }
+  prove();
+  observer_->on_rollup({.changed = pages > 0}, now);
+}
+
+void SumsTaker::prove() {
+  for (const Aggregator& aggregator : aggregators_) {
+    // The totals only grow, so an earlier rollup's proof still holds.
+    if (own_.version > 0 && aggregator.clock.run == rollup_standing_.run) {
+      own_.proven = std::max(own_.proven, aggregator.clock.earliest(rollup_standing_.proven_ns));
+      own_.current = std::max(own_.current, aggregator.clock.earliest(rollup_standing_.current_ns));
+    }
+  }
+  caught_up_ = caught_up_ || own_.proven >= started_;
+}
+
+Answer SumsTaker::read_own(std::uint32_t variable, std::span<const Key> keys) {
+  Answer answer = own_;
+  answer.totals.resize(keys.size());
+  if (totals_) {
+    totals_->read(variable, keys, answer.totals);
+  }
+  return answer;
+}
+
+std::vector<UpdateId> SumsTaker::positions() const {
+  return totals_ ? totals_->vector().positions() : std::vector<UpdateId>{};
+}
+
+/// Replicas that need one at the same time choose alike, and so share one multicast. The last aggregator is the least
+/// likely to be busy with the other rollups.
+std::size_t SumsTaker::choose_whole_source(Time now) const {
+  std::vector<std::size_t> answering;
+  for (std::size_t index = aggregators_.size(); index-- > 0;) {
+    if (now - aggregators_[index].replied < sums::kIdlePoll + sums::kStalled + link_->timeout()) {
+      answering.push_back(index);
+    }
+  }
+  const auto turn = static_cast<std::size_t>((now - stuck_since_.value_or(now)) / sums::kRollupOverdue);
+  return answering.empty() ? aggregators_.size() - 1 : answering[turn % answering.size()];
+}
+
+Time SumsTaker::poll_aggregators(Time now) {
+  const bool wants_whole = stuck_since_ && !intake_->is_getting_whole();
+  const std::size_t whole_source = wants_whole ? choose_whole_source(now) : aggregators_.size();
+  const bool is_overdue = totals_ && now - own_.obtained > sums::kRollupOverdue;
+  Time next = kNever;
+  for (std::size_t index = 0; index < aggregators_.size(); ++index) {
+    Aggregator& aggregator = aggregators_[index];
+    const bool is_keen = !caught_up_ || index == whole_source;
+    aggregator.poll_due = std::min(aggregator.poll_due, now + (is_keen ? 2 * sums::kKeenPoll : sums::kIdlePoll));
+    if (now >= aggregator.poll_due) {
+      send_in_fragments(*context_, node_id(Role::kAggregator, index),
+                        Query{.ticket = {run_, to_ns(now)}, .wants_whole = index == whole_source});
+      aggregator.poll_due = now + (is_overdue ? sums::kIdlePoll / 4 : sums::kIdlePoll);
+    }
+    next = std::min(next, is_keen ? aggregator.poll_due : kNever);
+  }
+  return next;
+}
+
+Time SumsTaker::poll(Time now) {
+  Time next = kNever;
+  if (intake_) {
+    next = intake_->poll(link_->timeout(), now);
+    totals_->work(now);
+    stuck_since_ = intake_->needs_whole() ? std::optional(stuck_since_.value_or(now)) : std::nullopt;
+  }
+  if (std::exchange(subscribed_to_whole_, stuck_since_.has_value()) != stuck_since_.has_value()) {
+    OwnTopicSet topics;
+    topics.set(own_index(kRatesTopic));
+    for (std::size_t index = 0; totals_ && index < segments_.all().size(); ++index) {
+      for (const bool for_catching_up : {false, stuck_since_.has_value()}) {
+        topics.set(own_index(rollup_topic(for_catching_up, kRollupLanes)));
+        if (totals_->takes(index)) {
+          topics.set(own_index(rollup_topic(for_catching_up, segments_.all()[index].lane)));
+        }
+      }
+    }
+    link_->subscribe_own(topics);
+  }
+  // Idle polls ride on the replica's ticks, so they cost no wake-up of their own.
+  return std::min({next, poll_aggregators(now), reads_.poll(now)});
+}
+
+void SumsTaker::add_problems(NodeStatus& status, Time now) const {
+  for (std::size_t index = 0; index < aggregators_.size(); ++index) {
+    if (now - std::max(aggregators_[index].replied, started_) > 4 * sums::kIdlePoll) {
+      status.problems.push_back(
+          fmt::format("Aggregator {} does not answer. Check that it runs, has caught up, and that UDP reaches {}.",
+                      index, context_->cluster.aggregators[index].address));
+    }
+  }
+  if (totals_ && caught_up_ && now - own_.obtained > 3 * sums::kRollupOverdue) {
+    status.problems.emplace_back(
+        "No rollup has come lately, so this replica's own totals are old. They need an aggregator and two witnesses.");
+  }
+}
+
+}  // namespace tallycast

@@ -1,0 +1,90 @@
+// The half of a replica that takes sums: its own totals from rollups, and fresh ones from the aggregators.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "protocol/rates/receiver.hpp"
+#include "protocol/sums/fragments.hpp"
+#include "protocol/sums/reads.hpp"
+#include "protocol/sums/rollup_intake.hpp"
+#include "protocol/sync/switch_link.hpp"
+#include "tallycast/observer.hpp"
+
+namespace tallycast {
+
+class SumsTaker {
+ public:
+  /// `topics` is as in ReplicaOptions, and `flags` has one for each topic or is empty for all.
+  /// The context, link and observer must outlive it.
+  SumsTaker(Context& context, SwitchLink& link, Observer& observer, const std::optional<std::vector<Topic>>& topics,
+            std::vector<bool> flags, Time now);
+
+  /// Handles the kinds of frame that concern sums, and ignores the rest.
+  void receive(NodeId from, const Frame& frame, Time now);
+  Time poll(Time now);
+
+  /// Its totals, or an aggregator's if it keeps none, have been proved to hold all that was saved before it started.
+  [[nodiscard]] bool caught_up() const { return caught_up_; }
+  [[nodiscard]] bool subscribed(Topic topic) const { return topics_.empty() || topics_[raw(topic)]; }
+  /// These two describe its own totals.
+  [[nodiscard]] Freshness freshness(Time now) const {
+    return freshness_of(context_->cluster, own_.standing, own_.current, now);
+  }
+  [[nodiscard]] std::vector<UpdateId> positions() const;
+  void add_problems(NodeStatus& status, Time now) const;
+
+  /// These three are for keys that it subscribes to, once it has caught up.
+  [[nodiscard]] Answer read_own(std::uint32_t variable, std::span<const Key> keys);
+  [[nodiscard]] std::optional<Answer> read_without_waiting(std::uint32_t variable, std::span<const Key> keys) {
+    return reads_.without_waiting(variable, keys);
+  }
+  /// Sends a query. `done` is called from receive() or poll(). Returns when to poll, at the latest.
+  Time read(std::uint32_t variable, std::span<const Key> keys, Reads::Done done, Time now) {
+    return reads_.start(variable, keys, std::move(done), link_->timeout(), now);
+  }
+  /// For a replica that will not be polled again.
+  void refuse_reads() { reads_.refuse_all(); }
+
+ private:
+  struct Aggregator {
+    ClockReading clock;
+    Time replied = kLongAgo;
+    Time poll_due = kLongAgo;
+  };
+
+  void on_reply(NodeId from, const Reply& reply, Time now);
+  void on_adopted(NodeId sender, const RollupHead& head, std::size_t pages, Time now);
+  /// Places the last rollup's proof on this node's clock, if its sender's has been read.
+  void prove();
+  [[nodiscard]] std::size_t choose_whole_source(Time now) const;
+  Time poll_aggregators(Time now);
+
+  Context* context_;
+  SwitchLink* link_;
+  Observer* observer_;
+  Time started_;
+  std::uint64_t run_;
+  /// A flag for each topic, or empty for all.
+  std::vector<bool> topics_;
+  Segments segments_;
+  /// Both are empty at a replica that takes only rates.
+  std::optional<RolledTotals> totals_;
+  std::optional<RollupIntake> intake_;
+  Reads reads_;
+  RateReceiver rates_{*context_, *link_, *observer_};
+  Reassembler<Reply> replies_;
+  std::vector<Aggregator> aggregators_;
+
+  /// All of an answer from its own totals but the totals themselves.
+  Answer own_;
+  /// The last rollup's.
+  Standing rollup_standing_;
+  bool caught_up_ = false;
+  /// Since when it has needed a whole rollup.
+  std::optional<Time> stuck_since_;
+  std::optional<bool> subscribed_to_whole_;
+};
+
+}  // namespace tallycast

@@ -1,0 +1,100 @@
+#include "tallycast/aggregator.hpp"
+
+#include <vector>
+
+#include "protocol/aggregator/aggregator_machine.hpp"
+#include "runtime/driver.hpp"
+#include "runtime/sums_thread.hpp"
+
+namespace tallycast {
+
+class AggregatorDriver final : public Driver, private Observer {
+ public:
+  AggregatorDriver(const Cluster& cluster, std::uint16_t id, const Impairment& impairment)
+      : Driver(cluster, Role::kAggregator, id, impairment),
+        sums(context(), socket()),
+        machine_(context(), *this, sums) {}
+
+  /// Only under the lock.
+  AggregatorMachine& machine() override { return machine_; }
+
+  NodeStatus status() override {
+    NodeStatus status = Driver::status();
+    sums.add_metrics(status.metrics);
+    return status;
+  }
+  void cut(bool deaf, bool mute) override {
+    Driver::cut(deaf, mute);
+    sums.mute(mute);
+  }
+
+  SumsThread sums;
+  std::vector<Observer*> observers;
+
+ private:
+  void on_applied(const AppliedUpdate& update, Time now) override {
+    for (Observer* const observer : observers) {
+      observer->on_applied(update, now);
+    }
+  }
+  void on_snapshot(Time now) override {
+    for (Observer* const observer : observers) {
+      observer->on_snapshot(now);
+    }
+  }
+  void on_turn(Time now) override {
+    for (Observer* const observer : observers) {
+      observer->on_turn(now);
+    }
+  }
+
+  AggregatorMachine machine_;
+};
+
+Aggregator::Aggregator(const Cluster& cluster, std::uint16_t id, const Impairment& impairment)
+    : Node(std::make_unique<AggregatorDriver>(cluster, id, impairment)),
+      self_(&dynamic_cast<AggregatorDriver&>(driver())) {}
+
+Aggregator::~Aggregator() { stop(); }
+
+std::uint32_t Aggregator::index_of(std::string_view variable) const {
+  return std::as_const(*self_).context().layout.variable_named(variable);
+}
+
+Watch& Aggregator::watch(std::string_view variable) const {
+  return self_->machine().subscriber().follower().ledger.totals[index_of(variable)];
+}
+
+void Aggregator::observe(Observer& observer) {
+  const auto held = self_->lock();
+  self_->observers.push_back(&observer);
+}
+
+void Aggregator::start() {
+  self_->sums.start();
+  self_->start();
+}
+
+void Aggregator::stop() {
+  self_->halt();
+  self_->sums.halt();
+}
+
+bool Aggregator::caught_up() const {
+  const auto held = self_->lock();
+  return self_->machine().subscriber().caught_up();
+}
+
+Freshness Aggregator::freshness() const {
+  const auto held = self_->lock();
+  return self_->machine().subscriber().freshness(Clock::now());
+}
+
+void Aggregator::send_rates(const RateReport& report, Time now) { self_->machine().rates().send(report, now); }
+
+void Aggregator::exclusively(const std::function<void()>& work) const {
+  const auto held = self_->lock();
+  work();
+}
+
+}  // namespace tallycast

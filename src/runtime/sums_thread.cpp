@@ -1,0 +1,78 @@
+#include "runtime/sums_thread.hpp"
+
+#include <bit>
+
+#include "runtime/scheduling.hpp"
+
+namespace tallycast {
+
+SumsThread::SumsThread(const Context& first, const Socket& socket)
+    : context_(first.cluster, first.self, *this, std::bit_cast<Seed>(make_cluster_key())),
+      outbox_(socket),
+      machine_(context_) {}
+
+void SumsThread::start() {
+  if (!thread_.joinable()) {
+    thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+  }
+}
+
+void SumsThread::halt() { thread_ = {}; }
+
+void SumsThread::add_metrics(std::vector<Metric>& metrics) const {
+  std::unique_lock held(mutex_);
+  const Metrics copy = metrics_;
+  held.unlock();
+  const std::vector<Metric> own = copy.list();
+  for (std::size_t index = 0; index < own.size(); ++index) {
+    metrics.at(index).value += own[index].value;
+  }
+}
+
+void SumsThread::take(Feed feed) {
+  {
+    const std::scoped_lock held(mutex_);
+    backlog_ += feed.bytes();
+    feeds_.push_back(std::move(feed));
+  }
+  fed_.notify_one();
+}
+
+std::size_t SumsThread::backlog() const {
+  const std::scoped_lock held(mutex_);
+  return backlog_;
+}
+
+void SumsThread::send(NodeId to, Bytes datagram) {
+  if (!mute_) {
+    outbox_.add(to, datagram);
+  }
+}
+
+void SumsThread::multicast(Fanout /*fanout*/) { throw std::logic_error("only a switch copies frames"); }
+
+void SumsThread::run(const std::stop_token& stop) {
+  prefer_this_thread(Urgency::kWitness);
+  std::vector<Feed> feeds;
+  for (Time due = kLongAgo; !stop.stop_requested();) {
+    std::unique_lock held(mutex_);
+    metrics_ = context_.metrics;
+    backlog_ = machine_.backlog();
+    for (const Feed& feed : feeds_) {
+      backlog_ += feed.bytes();
+    }
+    if (const Time now = Clock::now(); due > now) {
+      fed_.wait_for(held, stop, std::min<Duration>(due - now, std::chrono::seconds(1)), [this] { return !feeds_.empty(); });
+    }
+    feeds.swap(feeds_);
+    held.unlock();
+    for (Feed& feed : feeds) {
+      machine_.take(std::move(feed));
+    }
+    feeds.clear();
+    due = machine_.poll(Clock::now());
+    context_.metrics.dropped_send += outbox_.flush();
+  }
+}
+
+}  // namespace tallycast

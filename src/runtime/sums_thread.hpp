@@ -1,0 +1,50 @@
+// Drives an aggregator's second machine.
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "protocol/aggregator/sums_machine.hpp"
+#include "runtime/udp.hpp"
+
+namespace tallycast {
+
+/// It sends on the aggregator's socket, and receives only what the first thread hands it.
+class SumsThread final : public FeedSink, private Network {
+ public:
+  /// `first` is the first thread's context. The socket must outlive it.
+  SumsThread(const Context& first, const Socket& socket);
+
+  void start();
+  /// Safe to repeat.
+  void halt();
+  void mute(bool on) { mute_ = on; }
+  /// Adds its counts to the first thread's.
+  void add_metrics(std::vector<Metric>& metrics) const;
+
+  void take(Feed feed) override;
+  [[nodiscard]] std::size_t backlog() const override;
+
+ private:
+  void send(NodeId to, Bytes datagram) override;
+  void multicast(Fanout fanout) override;
+  void run(const std::stop_token& stop);
+
+  Context context_;
+  Outbox outbox_;
+  SumsMachine machine_;
+  std::atomic<bool> mute_ = false;
+
+  /// Guards the fields after it, and is never held while the machine works.
+  mutable std::mutex mutex_;
+  std::condition_variable_any fed_;
+  std::vector<Feed> feeds_;
+  std::size_t backlog_ = 0;
+  Metrics metrics_;
+  std::jthread thread_;
+};
+
+}  // namespace tallycast

@@ -1,0 +1,140 @@
+// Replicas that take sums, as an application uses them.
+#include "tallycast/aggregator.hpp"
+#include "unit/library/fixture.hpp"
+
+namespace tallycast {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+class Sums : public Unstarted {
+ protected:
+  Sums() {
+    cluster.variables[0].keys = kManyKeys;
+    cluster.aggregators.resize(aggregators.size());
+    cluster = rig::on_loopback(cluster, ports, scratch.path);
+    for (NodeSpec& replica : cluster.replicas) {
+      replica.takes = Takes::kSums;
+    }
+  }
+
+  void SetUp() override {
+    start_nodes();
+    for (std::size_t id = 0; id < aggregators.size(); ++id) {
+      start_aggregator(id);
+    }
+  }
+  void start_aggregator(std::size_t id) {
+    aggregators.at(id) = std::make_unique<Aggregator>(cluster, id);
+    aggregators.at(id)->start();
+  }
+  /// Nothing if the read is refused or stale.
+  static std::optional<Counts> fresh(const Replica& replica, std::uint32_t key) {
+    const std::optional<Reading> reading = replica.variable("traffic").read(std::array{Key{key}});
+    return reading && reading->if_fresh() != nullptr ? std::optional(reading->if_fresh()->at(0)) : std::nullopt;
+  }
+  static Counts own(const Replica& replica, std::uint32_t key) {
+    return replica.variable("traffic").read_local(std::array{Key{key}}).value().even_if_stale()[0];
+  }
+
+  static constexpr std::uint32_t kManyKeys = 100'000;
+  std::array<std::unique_ptr<Aggregator>, 2> aggregators;
+};
+
+TEST_F(Sums, ATotalIsReadFreshAndThenReachesEveryReplicasOwnMemory) {
+  const auto writer = join(0);
+  const auto reader = join(1);
+  save(*writer, 1, {1500, 1});
+  save(*writer, kManyKeys - 1, {UINT64_MAX, 7});
+  EXPECT_TRUE(eventually([&] { return fresh(*reader, 1) == Counts{1500, 1}; }));
+  EXPECT_TRUE(eventually([&] { return own(*reader, kManyKeys - 1) == Counts{UINT64_MAX, 7}; }));
+  save(*writer, kManyKeys - 1, {UINT64_MAX, 1});
+  save(*writer, kManyKeys - 1, {5, 1});
+  EXPECT_TRUE(eventually([&] { return own(*reader, kManyKeys - 1) == Counts{3, 9}; }));
+  EXPECT_EQ(own(*join(2), kManyKeys - 1), (Counts{3, 9}));
+}
+
+TEST_F(Sums, ManyKeysAreReadAtOnceUpToTheLimit) {
+  const auto replica = join(0);
+  const auto other = join(1);
+  save(*replica, kMaxReadKeys - 1, {64, 1});
+  std::vector<Key> keys(kMaxReadKeys);
+  std::ranges::generate(keys, [next = 0U]() mutable { return Key{next++}; });
+  EXPECT_TRUE(eventually([&] {
+    const std::optional<Reading> reading = other->variable("traffic").read(keys);
+    return reading && reading->even_if_stale().back() == Counts{64, 1};
+  }));
+  keys.push_back(Key{0});
+  EXPECT_THAT([&] { (void)other->variable("traffic").read(keys); }, ThrowsMessage<Error>(HasSubstr("at most 16384")));
+  EXPECT_TRUE(other->variable("traffic").read_local(keys).has_value());
+}
+
+TEST_F(Sums, EitherAggregatorIsEnoughAndNoAnswerGoesDown) {
+  const auto writer = join(0);
+  const auto reader = join(1);
+  for (std::uint64_t round = 1; round <= 4; ++round) {
+    aggregators.at(round % 2).reset();
+    save(*writer, 7, {100, 1});
+    ASSERT_TRUE(eventually([&] {
+      const std::optional<Reading> reading = reader->variable("traffic").read(std::array{Key{7}});
+      EXPECT_GE(reading ? reading->even_if_stale()[0].packets : round, round - 1);
+      return reading && reading->even_if_stale()[0].packets == round && own(*reader, 7).packets == round;
+    }));
+    start_aggregator(round % 2);
+  }
+}
+
+TEST_F(Sums, WithNoAggregatorAReadIsRefusedRatherThanGoDown) {
+  const auto replica = join(0);
+  const auto other = join(1);
+  save(*replica, 7, {100, 1});
+  ASSERT_TRUE(eventually([&] { return fresh(*replica, 7) == Counts{100, 1}; }));
+  aggregators = {};
+  const std::optional<Reading> reading = replica->variable("traffic").read(std::array{Key{7}});
+  EXPECT_EQ(reading ? reading->even_if_stale()[0] : (Counts{100, 1}), (Counts{100, 1}));
+  // This one has given no answer yet, so its own totals will do.
+  const std::optional<Reading> first = other->variable("traffic").read(std::array{Key{7}});
+  ASSERT_TRUE(first.has_value());
+  EXPECT_GT(first->freshness().age, 20ms);
+  EXPECT_FALSE(first->freshness().fresh);
+}
+
+TEST_F(Sums, TotalsConvergeWithEverySwitchDown) {
+  const auto writer = join(0);
+  const auto reader = join(1);
+  save(*writer, 7, {100, 1});
+  nodes[0].reset();
+  nodes[1].reset();
+  EXPECT_TRUE(eventually([&] { return own(*reader, 7) == Counts{100, 1}; }));
+  EXPECT_EQ(own(*join(2), 7), (Counts{100, 1}));
+}
+
+TEST_F(Sums, AReplicaTakesSomeRollupsOrNone) {
+  const auto writer = join(0, {.topics = std::vector<Topic>{}});
+  const auto reader = join(1, {.topics = std::vector{Topic{3}}});
+  save(*writer, 7, {100, 1});
+  save(*writer, kManyKeys - 1, {200, 2});
+  EXPECT_TRUE(eventually([&] { return own(*reader, kManyKeys - 1) == Counts{200, 2}; }));
+  EXPECT_THROW(own(*reader, 7), Error);
+  EXPECT_THROW(own(*writer, 7), Error);
+  EXPECT_EQ(writer->status().metric("rollups_adopted"), 0U);
+}
+
+TEST_F(Sums, CallsThatNeedEveryUpdateAreRefused) {
+  Replica replica(cluster, 0);
+  Observer observer;
+  EXPECT_THAT([&] { replica.observe(observer); }, ThrowsMessage<Error>(HasSubstr("takes sums")));
+  EXPECT_THAT([&] { (void)replica.variable("traffic").watch(); }, ThrowsMessage<Error>(HasSubstr("takes sums")));
+}
+
+TEST_F(Sums, AReadThatHoldsTheReplicasLockDoesNotWait) {
+  const auto replica = join(0);
+  std::optional<Reading> reading;
+  replica->exclusively([&] { reading = replica->variable("traffic").read(std::array{Key{7}}); });
+  EXPECT_TRUE(reading.has_value());
+}
+
+}  // namespace
+}  // namespace tallycast

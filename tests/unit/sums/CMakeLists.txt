@@ -1,0 +1,1 @@
+tallycast_test(sums_test tallycast_library absl::flat_hash_map)
