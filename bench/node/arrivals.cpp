@@ -48,7 +48,7 @@ void Arrivals::on_applied(const AppliedUpdate& update, Time now) {
 void Arrivals::on_snapshot(Time now) { record_.last_change = record_.since_start(now); }
 
 void Arrivals::on_rollup(const AppliedRollup& rollup, Time now) {
-  if (rollup.keys > 0) {
+  if (rollup.changed) {
     record_.last_change = record_.since_start(now);
   }
 }
