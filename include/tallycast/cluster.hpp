@@ -51,6 +51,12 @@ struct NodeSpec {
   std::optional<std::uint16_t> leaf;
   /// Replicas only. Sums need at least one aggregator.
   Takes takes = Takes::kUpdates;
+  /// Replicas only, and optional. It starts with a letter, and has up to 63 letters, digits, '.', '_' and '-'.
+  std::string name;
+  /// Replicas only. A retired one keeps its id, and its counts stay in the totals, but no node expects it to run.
+  bool retired = false;
+
+  friend bool operator==(const NodeSpec&, const NodeSpec&) = default;
 };
 
 struct VariableSpec {
@@ -111,6 +117,10 @@ struct Cluster {
   /// Throws Error, naming the cause, if a limit above is broken.
   void validate() const;
 };
+
+/// Whether `next` is `replicas` with only such changes as running nodes can take: other names, retirements, and more
+/// replicas at the end.
+bool extends(const std::vector<NodeSpec>& next, const std::vector<NodeSpec>& replicas);
 
 /// A new random key.
 ClusterKey make_cluster_key();

@@ -89,6 +89,10 @@ class Node {
   /// This lets it go on without them. Returns false, and does nothing, at a node that is not waiting for that.
   bool accept_loss();
 
+  /// Tells the running node of replicas that were added or retired. Throws Error, and changes nothing, unless the list
+  /// extends() the one that it has.
+  void set_replicas(const std::vector<NodeSpec>& replicas);
+
   /// For tests: a deaf node receives nothing, and a mute one sends nothing.
   void cut(bool deaf, bool mute);
 

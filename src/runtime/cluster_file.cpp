@@ -43,12 +43,14 @@ void variable_fields(Fields& variable, Visit visit) {
 
 template <typename Fields, typename Visit>
 void node_fields(Fields& node, Visit visit) {
+  visit("name", node.name);
   visit("address", node.address);
   visit("http", node.http);
   visit("data_dir", node.data_dir);
   visit("serves_peers", node.serves_peers);
   visit("leaf", node.leaf);
   visit("takes", node.takes);
+  visit("retired", node.retired);
 }
 
 // A value as TOML. Empty for one that is left out of the file.
@@ -149,7 +151,7 @@ void save_cluster(const Cluster& cluster, const std::filesystem::path& file, std
     for (const NodeSpec& node : cluster.nodes(role)) {
       text += fmt::format("\n[[{}]]\n", name_of(role));
       node_fields(node, [&](std::string_view key, const auto& value) {
-        if (key != "serves_peers" || !node.serves_peers) {
+        if ((key != "serves_peers" || !node.serves_peers) && (key != "retired" || node.retired)) {
           write(key, value);
         }
       });

@@ -28,6 +28,12 @@ class Driver : private Network {
   [[nodiscard]] std::unique_lock<std::recursive_mutex> lock() const { return std::unique_lock(mutex_); }
   [[nodiscard]] virtual NodeStatus status();
   virtual void cut(bool deaf, bool mute);
+  /// See Node::set_replicas. A subclass with a second context or socket must pass it on.
+  virtual void set_replicas(const std::vector<NodeSpec>& replicas) {
+    const auto held = lock();
+    socket_.learn(context_.with_replicas(replicas));
+    context_.set_replicas(replicas);
+  }
 
   [[nodiscard]] const Context& context() const { return context_; }
 

@@ -71,6 +71,8 @@ bool Node::accept_loss() {
   return witness != nullptr && witness->accept_loss();
 }
 
+void Node::set_replicas(const std::vector<NodeSpec>& replicas) { driver_->set_replicas(replicas); }
+
 void Node::cut(bool deaf, bool mute) { driver_->cut(deaf, mute); }
 
 }  // namespace tallycast

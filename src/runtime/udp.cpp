@@ -45,16 +45,7 @@ Descriptor open_for_sending() {
 }  // namespace
 
 Socket::Socket(const Cluster& cluster, NodeId self) : addresses_(kNodeIds), self_(self), socket_(open_for_sending()) {
-  for (const Role role : kAllRoles) {
-    const std::vector<NodeSpec>& nodes = cluster.nodes(role);
-    for (std::size_t index = 0; index < nodes.size(); ++index) {
-      const NodeId node = node_id(role, index);
-      addresses_[raw(node)] = parse_address(nodes[index].address, node);
-      if (!nodes_.emplace(key_of(addresses_[raw(node)]), node).second) {
-        throw Error(fmt::format("two nodes have the address {}", nodes[index].address));
-      }
-    }
-  }
+  learn(cluster);
   set_option(socket_, SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
   // With CAP_NET_ADMIN the cap does not apply. Without, this does nothing.
   setsockopt(fd(), SOL_SOCKET, SO_RCVBUFFORCE, &kSocketBufferBytes, sizeof kSocketBufferBytes);
@@ -62,6 +53,27 @@ Socket::Socket(const Cluster& cluster, NodeId self) : addresses_(kNodeIds), self
   set_option(socket_, SOL_UDP, UDP_GRO, 1);
   checked(bind(fd(), reinterpret_cast<const sockaddr*>(&address_of(self)), sizeof(sockaddr_in)),
           fmt::format("{} cannot listen on {}", name_of(self), cluster.nodes(role_of(self))[index_of(self)].address));
+}
+
+void Socket::learn(const Cluster& cluster) {
+  auto known = nodes_;
+  std::vector<std::pair<NodeId, sockaddr_in>> added;
+  for (const Role role : kAllRoles) {
+    const std::vector<NodeSpec>& nodes = cluster.nodes(role);
+    for (std::size_t index = 0; index < nodes.size(); ++index) {
+      if (const NodeId node = node_id(role, index); address_of(node).sin_family == 0) {
+        added.emplace_back(node, parse_address(nodes[index].address, node));
+        if (!known.emplace(key_of(added.back().second), node).second) {
+          throw Error(fmt::format("two nodes have the address {}", nodes[index].address));
+        }
+      }
+    }
+  }
+  // Sending threads read the other addresses meanwhile, so those are not written again.
+  for (const auto& [node, address] : added) {
+    addresses_[raw(node)] = address;
+  }
+  nodes_ = std::move(known);
 }
 
 void Socket::time_arrivals() const { set_option(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1); }

@@ -25,6 +25,8 @@ class Socket {
   /// The family is zero for a node that the cluster lacks.
   [[nodiscard]] const sockaddr_in& address_of(NodeId node) const { return addresses_.at(raw(node)); }
   [[nodiscard]] std::optional<NodeId> node_at(const sockaddr_in& address) const;
+  /// Takes the addresses of the nodes that it does not know yet. If it throws Error, it has taken none.
+  void learn(const Cluster& cluster);
   void time_arrivals() const;
   /// Another socket with the same address, which only sends. Threads that share one fight over its counters.
   [[nodiscard]] Descriptor open_sender() const;

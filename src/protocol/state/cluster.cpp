@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <openssl/rand.h>
 
+#include <algorithm>
 #include <cmath>
 #include <set>
 
@@ -40,6 +41,37 @@ void validate_variables(const std::vector<VariableSpec>& variables) {
     keys += variable.keys;
   }
   require_range("the keys of all variables together", keys, 1, kMaxKeys);
+}
+
+bool is_name(std::string_view text) {
+  constexpr std::size_t kLongest = 63;
+  const auto is_letter = [](char c) { return (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z'); };
+  const auto fits = [&](char c) { return is_letter(c) || (c >= '0' && c <= '9') || c == '.' || c == '_' || c == '-'; };
+  return text.size() <= kLongest && is_letter(text.front()) && std::ranges::all_of(text, fits);
+}
+
+void validate_roster(const Cluster& cluster) {
+  std::set<std::string_view> names;
+  for (const Role role : kAllRoles) {
+    for (const NodeSpec& node : cluster.nodes(role)) {
+      if (role != Role::kReplica && (node.retired || !node.name.empty())) {
+        throw Error(fmt::format("the {} at {} has a name or is retired, which is for replicas only", name_of(role),
+                                node.address));
+      }
+      if (!node.name.empty() && !is_name(node.name)) {
+        throw Error(
+            fmt::format("the name {:?} must start with a letter, and have up to 63 letters, digits, '.', '_' "
+                        "and '-'",
+                        node.name));
+      }
+      if (!node.name.empty() && !node.retired && !names.insert(node.name).second) {
+        throw Error(fmt::format("two replicas have the name {}", node.name));
+      }
+    }
+  }
+  if (std::ranges::all_of(cluster.replicas, &NodeSpec::retired)) {
+    throw Error("a cluster needs a replica that is not retired");
+  }
 }
 
 void validate_tuning(const Tuning& tuning) {
@@ -106,8 +138,18 @@ void Cluster::validate() const {
       }
     }
   }
+  validate_roster(*this);
   validate_variables(variables);
   validate_tuning(tuning);
+}
+
+bool extends(const std::vector<NodeSpec>& next, const std::vector<NodeSpec>& replicas) {
+  const auto same_node = [](const NodeSpec& before, NodeSpec after) {
+    after.name = before.name;
+    after.retired = before.retired;
+    return before == after;
+  };
+  return std::ranges::mismatch(replicas, next, same_node).in1 == replicas.end();
 }
 
 ClusterKey make_cluster_key() {

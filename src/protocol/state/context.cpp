@@ -44,15 +44,35 @@ bool may_bring(NodeId from, const Frame& frame) {
 std::string name_of(NodeId node) { return fmt::format("{} {}", name_of(role_of(node)), index_of(node)); }
 
 Context::Context(Cluster of_cluster, NodeId node, Network& to_network, const Seed& seed)
-    : cluster(std::move(of_cluster)),
+    : cluster_(std::move(of_cluster)),
       layout(cluster.variables),
       self(node),
       network(to_network),
       random_(make_generator(seed)),
       run_(random() >> kTokenCountBits),
       signer_(cluster.key, layout.digest(), Nonce{random(), static_cast<std::uint32_t>(random())}) {
+  cluster_.replicas.reserve(kMaxReplicas);
   if (cluster.other_key) {
     other_signer_.emplace(*cluster.other_key, layout.digest(), Nonce{});
+  }
+}
+
+Cluster Context::with_replicas(const std::vector<NodeSpec>& replicas) const {
+  if (!extends(replicas, cluster.replicas)) {
+    throw Error("a running node can take only new names, retirements, and more replicas at the end");
+  }
+  Cluster next = cluster;
+  next.replicas = replicas;
+  next.validate();
+  return next;
+}
+
+void Context::set_replicas(const std::vector<NodeSpec>& replicas) {
+  for (std::size_t index = 0; index < replicas.size(); ++index) {
+    if (index == cluster_.replicas.size()) {
+      cluster_.replicas.push_back(replicas[index]);
+    }
+    cluster_.replicas[index].retired = replicas[index].retired;
   }
 }
 
@@ -85,14 +105,25 @@ std::optional<Frame> Context::admit(NodeId from, Bytes datagram, Time now) {
   } else if (frame->layout() != layout.tag()) {
     ++metrics.dropped_other_layout;
     other_layout_ = {frame->sender(), now};
-  } else if (frame->kind() == Kind::kEcho || signer_.verify(frame->bytes()) ||
-             (other_signer_ && other_signer_->verify(frame->bytes()))) {
+  } else if (frame->kind() == Kind::kEcho || is_signed(*frame)) {
     return is_of_this_cluster(*frame, now) ? frame : std::nullopt;
   } else {
     ++metrics.dropped_forged;
     forged_ = {frame->sender(), now};
   }
   return std::nullopt;
+}
+
+void Context::refuse_stranger(Bytes datagram, Time now) {
+  ++metrics.dropped_foreign;
+  // Only a node that has the key is worth a word. Anyone can send noise.
+  if (const std::optional<Frame> frame = Frame::open(datagram); frame && is_signed(*frame)) {
+    stranger_ = {frame->sender(), now};
+  }
+}
+
+bool Context::is_signed(const Frame& frame) {
+  return signer_.verify(frame.bytes()) || (other_signer_ && other_signer_->verify(frame.bytes()));
 }
 
 bool Context::is_of_this_cluster(const Frame& frame, Time now) {
@@ -121,9 +152,19 @@ bool Context::is_of_this_cluster(const Frame& frame, Time now) {
 NodeStatus Context::status(Time now) const {
   NodeStatus status{.role = role_of(self), .id = index_of(self), .metrics = metrics.list()};
   if (now - other_layout_.at < kRefusalShown) {
-    status.problems.push_back(
+    status.weaken(
+        "other_variables",
         fmt::format("Refusing {}, whose variables, topics or prefix list differ. Give both the same cluster file.",
-                    name_of(other_layout_.node)));
+                    name_of(other_layout_.node)),
+        Counts{});
+  }
+  if (now - stranger_.at < kRefusalShown) {
+    status.weaken(
+        "unknown_node",
+        fmt::format("Refusing {}, which is missing from this node's cluster file or has another address there. Give "
+                    "both the same cluster file, and reload.",
+                    name_of(stranger_.node)),
+        Counts{});
   }
   if (now - other_cluster_.at < kRefusalShown) {
     status.problems.push_back(fmt::format(

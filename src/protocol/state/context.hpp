@@ -18,9 +18,17 @@ namespace tallycast {
 using Seed = std::array<std::uint32_t, 8>;
 
 class Context {
+  /// First, because the public members are made from it.
+  Cluster cluster_;
+
  public:
   /// The network must outlive the context.
   Context(Cluster of_cluster, NodeId node, Network& to_network, const Seed& seed);
+  Context(const Context&) = delete;
+  Context& operator=(const Context&) = delete;
+  Context(Context&&) = delete;
+  Context& operator=(Context&&) = delete;
+  ~Context() = default;
 
   std::uint64_t random() { return random_(); }
   /// For a request to a witness. The answer starts with it, which shows that the answer is no replay.
@@ -46,6 +54,9 @@ class Context {
   /// The frame in `datagram`, if it is well formed, signed, and of a kind that `from` may bring. Counts it otherwise.
   std::optional<Frame> admit(NodeId from, Bytes datagram, Time now);
 
+  /// Counts a datagram from an address that the cluster lacks.
+  void refuse_stranger(Bytes datagram, Time now);
+
   /// Calls `handle` with the frame's message, or counts the frame as malformed.
   template <typename Message>
   void with(const Frame& frame, const auto& handle) {
@@ -59,7 +70,13 @@ class Context {
   /// The part of a status that all roles share.
   [[nodiscard]] NodeStatus status(Time now) const;
 
-  const Cluster cluster;
+  /// The cluster as set_replicas() would leave it. Throws Error if a running node cannot take the change.
+  [[nodiscard]] Cluster with_replicas(const std::vector<NodeSpec>& replicas) const;
+  /// For a list that with_replicas() accepts. References to the replicas stay valid.
+  void set_replicas(const std::vector<NodeSpec>& replicas);
+
+  /// Only its replicas ever change.
+  const Cluster& cluster = cluster_;
   const Layout layout;
   const NodeId self;
   Network& network;
@@ -81,6 +98,7 @@ class Context {
 
   static constexpr unsigned kTokenCountBits = 16;
 
+  bool is_signed(const Frame& frame);
   bool is_of_this_cluster(const Frame& frame, Time now);
 
   std::mt19937_64 random_;
@@ -92,6 +110,7 @@ class Context {
   Refusal other_layout_;
   Refusal forged_;
   Refusal other_cluster_;
+  Refusal stranger_;
 };
 
 /// As "replica 3".
