@@ -42,7 +42,8 @@ void declare_options(CLI::App& app, Options& options) {
                    ->check(any_count)
                    ->needs(hosts));
   hosts->needs(app.add_option("--key-file", options.key_file, "A secret that all hosts share")->needs(hosts));
-  app.add_option("--service-hosts", options.service_hosts, "This many hosts run the switches and witnesses alone")
+  app.add_option("--service-hosts", options.service_hosts,
+                 "This many hosts run the switches, witnesses and aggregators alone")
       ->check(any_count)
       ->needs(hosts);
 }

@@ -54,3 +54,34 @@ prefixes flooded at once, overlapping faults, faults that never end, 44,000 pref
 
 The first run showed an apply p99.9 of 10.5 ms beside a p99 of 0.8 ms, all at time zero. An update is timed from the oldest
 tick that it carries, so that a backlog is charged in full, and each replica's first tick was empty. Ticks that add nothing no longer count.
+
+## When ticks stopped being whole
+
+The truth above leaned on one rule: a tick's updates hold all that was added before it, in key ranges. Heavy first broke that, since
+light counts now wait for an unknown time. A dead publisher's last updates can no longer be rebuilt from cursors.
+
+| option | why not |
+| --- | --- |
+| Ask the publisher whether it holds counts back, and which | The judge would believe the mechanism that it is there to check. |
+| Rebuild the publisher's choice of entries in the judge | A second copy of the controller, whose inputs are timing. |
+| Log all entries of the lives that a fault will end | 6 GB in `kestrel-faults`, and for those lives the truth is the library's word again. |
+| Compare two running sums, and log only what follows the last time that they were equal | Chosen. |
+
+The harness adds up what it feeds and what `on_published` shows. When bytes and packets are both equal, nothing is held back, whatever
+the library says, and the generator alone gives the truth up to there. A count under the wrong key still shows in the final totals.
+The same comparison gives `drain_ms`, and says which publishers a fresh answer must name. In a healthy run the log is one tick long.
+
+## What an audit found lenient
+
+Each of these passed a run that broke a promise, and each now has a unit test that spoils a flawless record.
+
+- Eight busy keys were read, which a replica keeps warm. Half of the reads now take any key. That made the judge look up an eighth
+  of all entries, so reads are sorted by key and deadline, and each entry costs one addition for each bound.
+- Answers had a lower bound only, and only when fresh. They now have both bounds, at their own proven age.
+- A tick that was 100 periods late was one sample among thousands. It is now 100 samples.
+- Work that was finished 15 s late counted, a flag that was seconds late counted, and so did a flood "excused" by a deaf ingress that could still send.
+- Retention was sized from the known load, and the detector's survey was off.
+
+The survey was the expensive one. On `box-400`, with the machine already full, the flag p99 was 87 and 185 ms without it and 575 and
+965 ms with it (0.2.0's own harness gave 91 ms that hour). We first suspected the cold reads. They left the flags alone, and took the
+share of fresh answers from 0.92 to 0.84 in that state.

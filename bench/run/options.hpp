@@ -30,7 +30,7 @@ struct Options {
   /// Each is `ADDRESS` or `ADDRESS:PORT`. Empty for a run on this machine alone.
   std::vector<std::string> hosts;
   std::size_t host_index = 0;
-  /// This many hosts, from the first, run the switches and witnesses, and no replicas.
+  /// This many hosts, from the first, run the switches, witnesses and aggregators, and no replicas.
   std::size_t service_hosts = 0;
   std::filesystem::path key_file;
 };

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "bench/judge/truth.hpp"
 #include "bench/node/harness.hpp"
@@ -12,15 +13,12 @@
 namespace tallycast::bench {
 namespace {
 
-/// The hosts that leaves are dealt over. A host with nothing but a switch needs none. Witnesses' hosts come last, to
-/// stay out of the first tier, where their own traffic would compete with that of every leaf below.
+/// The hosts that leaves are dealt over: service hosts that have nothing else to run, then those with replicas.
 std::vector<std::size_t> leaf_hosts(const ClusterShape& cluster, const Options& options) {
-  const bool apart = options.service_hosts >= cluster.switches + kWitnesses;
-  std::vector<std::size_t> hosts;
-  for (std::size_t host = apart ? cluster.switches : 0; host < std::max<std::size_t>(1, options.hosts.size()); ++host) {
-    hosts.push_back(host);
-  }
-  std::ranges::rotate(hosts, hosts.begin() + (apart ? std::ptrdiff_t{kWitnesses} : 0));
+  const std::size_t services = cluster.switches + ((kWitnesses + cluster.aggregators.value_or(0)) * cluster.shards);
+  const std::size_t first = std::min(services, options.service_hosts);
+  std::vector<std::size_t> hosts(std::max<std::size_t>(1, options.hosts.size()) - first);
+  std::iota(hosts.begin(), hosts.end(), first);
   return hosts;
 }
 
@@ -143,12 +141,12 @@ Cluster write_cluster(const Scenario& scenario, const Options& options, const Ho
     spec.address = options.hosts.empty() ? ports.take_address() : hosts.addresses()[host].text(++placed[host]);
     if (node.role == Role::kWitness || node.role == Role::kReplica) {
       spec.data_dir = folder_name(node);
-      spec.leaf = local_leaf(host, placed[host], with_leaves, *scenario.cluster.leaves);
     } else if (node.role == Role::kLeaf && options.first_tier > 0 && node.id >= options.first_tier) {
       spec.leaf = node.id % options.first_tier;
     }
     if (node.role == Role::kReplica) {
       const Subscription subscription = subscription_of(scenario.cluster, node.id);
+      spec.leaf = local_leaf(host, placed[host], with_leaves, *scenario.cluster.leaves);
       spec.serves_peers = subscription == Subscription::kAll;
       spec.takes =
           scenario.cluster.takes_sums() && subscription != Subscription::kNone ? Takes::kSums : Takes::kUpdates;

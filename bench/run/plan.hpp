@@ -19,7 +19,7 @@ Brief make_brief(Scenario scenario, const Options& options);
 /// The options that change what is measured, as they would be typed. Empty if there are none.
 std::string describe_overrides(const Options& options);
 
-/// Switches and witnesses, leaves, and replicas are each dealt in turn over their hosts.
+/// Switches, witnesses and aggregators are dealt in turn over their hosts, and so are leaves, and replicas.
 std::size_t host_of(NodeId node, const ClusterShape& cluster, const Options& options);
 
 /// The nodes of this host.

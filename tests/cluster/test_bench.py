@@ -192,7 +192,7 @@ def test_three_hosts_make_one_report(scenario, host, options):
     reports = [outcome(process, 0) for process in [host(path, index, 3, *options) for index in (2, 0, 1)]]
     assert reports[0] == reports[1] == reports[2]
     assert reports[0]["totals_checked"] == 20_000
-    assert "leaves 3" in reports[0]["cluster"]
+    assert ("leaves 2" if options else "leaves 3") in reports[0]["cluster"]
     assert reports[0]["clock_error_ms"] > 0 and reports[0]["clock_offsets_ms"].count("+-") == 3
 
 
