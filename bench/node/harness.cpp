@@ -28,7 +28,11 @@ ReplicaHarness::ReplicaHarness(const Scenario& scenario, const Cluster& cluster,
         record.flags.push({*alert.key, record.now()});
       }
     };
-    detector_.emplace(variable_.watch(), [this] { return replica_.freshness(); }, std::move(options));
+    if (scenario.cluster.takes_sums()) {
+      detector_.emplace(std::move(options));
+    } else {
+      detector_.emplace(variable_.watch(), [this] { return replica_.freshness(); }, options);
+    }
     reader_.emplace(scenario, variable_, record);
     replica_.observe(arrivals_);
     replica_.observe(*detector_);
@@ -49,6 +53,17 @@ bool ReplicaHarness::serving(Duration healed) const {
   const std::optional<Reading> reading = variable_.read({});
   const std::optional<Duration> age = reading ? reading->freshness().age : std::nullopt;
   return age && asked - *age >= healed;
+}
+
+AggregatorHarness::AggregatorHarness(const Scenario& scenario, const Cluster& cluster, Record& record)
+    : aggregator_(cluster, record.orders.node.id, impairment_of(scenario, record.orders.node)),
+      arrivals_(scenario, record) {
+  detect::DetectorOptions options = detector_options(scenario);
+  options.on_report = [this](const RateReport& report, Time now) { aggregator_.send_rates(report, now); };
+  detector_.emplace(aggregator_.watch(kVariable), [this] { return aggregator_.freshness(); }, options);
+  aggregator_.observe(arrivals_);
+  aggregator_.observe(*detector_);
+  aggregator_.start();
 }
 
 }  // namespace tallycast::bench

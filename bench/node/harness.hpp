@@ -8,6 +8,7 @@
 #include "bench/node/reader.hpp"
 #include "bench/node/record.hpp"
 #include "detector/detect/detector.hpp"
+#include "tallycast/aggregator.hpp"
 #include "tallycast/replica.hpp"
 
 namespace tallycast::bench {
@@ -38,6 +39,24 @@ class ReplicaHarness {
   Arrivals arrivals_;
   std::optional<detect::Detector> detector_;
   std::optional<Reader> reader_;
+};
+
+/// Starts an aggregator that reports rates, as a deployed one does.
+class AggregatorHarness {
+ public:
+  AggregatorHarness(const Scenario& scenario, const Cluster& cluster, Record& record);
+  AggregatorHarness(const AggregatorHarness&) = delete;
+  AggregatorHarness& operator=(const AggregatorHarness&) = delete;
+  AggregatorHarness(AggregatorHarness&&) = delete;
+  AggregatorHarness& operator=(AggregatorHarness&&) = delete;
+  ~AggregatorHarness() { aggregator_.stop(); }
+
+  [[nodiscard]] Node& node() { return aggregator_; }
+
+ private:
+  Aggregator aggregator_;
+  Arrivals arrivals_;
+  std::optional<detect::Detector> detector_;
 };
 
 }  // namespace tallycast::bench

@@ -107,8 +107,11 @@ class Attendant {
     const std::uint64_t item = (std::uint64_t{raw(node.role)} << 16U) | node.id;
     if (node.role == Role::kReplica) {
       harness_.emplace(scenario, cluster, record);
+      node_ = &harness_->replica();
+    } else if (node.role == Role::kAggregator) {
+      node_ = &aggregator_.emplace(scenario, cluster, record).node();
     } else {
-      other_.emplace(cluster, node.role, node.id, impairment_of(scenario, node));
+      node_ = &other_.emplace(cluster, node.role, node.id, impairment_of(scenario, node));
     }
     // All subscribers together read about 8,500 times a second at most, and out of step with the ticks.
     read_interval_ = std::max(microseconds(20'370), microseconds(117) * scenario.cluster.subscribers + microseconds(7));
@@ -133,7 +136,7 @@ class Attendant {
       next_read_ = next_read_ + read_interval_ < record_.orders.length ? next_read_ + read_interval_ : kNever;
     }
     if (meter_.due() <= record_.now()) {
-      meter_.measure(node(), record_.now());
+      meter_.measure(*node_, record_.now());
     }
     const Duration now = record_.now();
     return std::min({next_read_, next_vector_, meter_.due(), now + (serving ? kMeterInterval : kServingInterval)}) -
@@ -141,11 +144,9 @@ class Attendant {
   }
 
  private:
-  Node& node() { return harness_ ? harness_->replica() : *other_; }
-
   void follow_orders() {
     if (const std::pair<bool, bool> cut(record_.orders.deaf, record_.orders.mute); std::exchange(cut_, cut) != cut) {
-      node().cut(cut.first, cut.second);
+      node_->cut(cut.first, cut.second);
     }
     if (const Task task = record_.orders.task; task != record_.done) {
       if (task == Task::kGivePositions) {
@@ -173,11 +174,11 @@ class Attendant {
     if (served_after_ == healed) {
       return true;
     }
-    if (harness_ ? !harness_->serving(healed) : !node().status().ready) {
+    if (harness_ ? !harness_->serving(healed) : !node_->status().ready) {
       if (!served_after_ && Clock::now() > explain_at_) {
         explain_at_ = Clock::now() + kMeterInterval;
         meter_.forget_problems();
-        meter_.note_problems(node().status(), record_.now());
+        meter_.note_problems(node_->status(), record_.now());
       }
       return false;
     }
@@ -192,7 +193,10 @@ class Attendant {
   Record& record_;
   Meter meter_;
   std::optional<ReplicaHarness> harness_;
+  std::optional<AggregatorHarness> aggregator_;
   std::optional<Node> other_;
+  /// Whichever of those three there is.
+  Node* node_ = nullptr;
   std::pair<bool, bool> cut_;
   std::optional<Duration> served_after_;
   /// When to record next why it has not yet started.

@@ -64,9 +64,10 @@ Brief make_brief(Scenario scenario, const Options& options) {
   ClusterShape& cluster = scenario.cluster;
   cluster.switches = options.switches.value_or(cluster.switches);
   cluster.shards = options.shards.value_or(cluster.shards);
-  cluster.aggregators = options.aggregators.value_or(cluster.aggregators.value_or(0));
-  if (cluster.takes_sums() || cluster.shards > 1) {
-    throw Error("this build runs only with --aggregators 0 and --shards 1");
+  cluster.aggregators =
+      options.aggregators.value_or(cluster.aggregators.value_or(default_aggregators(cluster.replicas)));
+  if (cluster.shards > 1) {
+    throw Error("this build runs only with --shards 1");
   }
   cluster.rates_only = options.rates_only;
   if (const int most = cluster.takes_sums() ? cluster.subscribers - cluster.partial_subscribers : 0;

@@ -66,6 +66,22 @@ def test_a_healthy_run_checks_everything_and_leaves_nothing(scenario, tmp_path):
     assert not list((tmp_path / "runs").iterdir())
 
 
+def test_subscribers_of_every_kind_take_sums_while_aggregators_fail(scenario):
+    path = scenario(
+        "[[spray]]\nat_s = 0.2\nseconds = 0.3\ningresses = 2\nprefixes_per_tick = 4000\n",
+        fault(1.0, "kill", "aggregator", for_s=0.3),
+        fault(1.2, "kill", "replica", for_s=0.3, disk="empty"),
+        fault(1.8, "pause", "aggregator", count=2, for_s=0.3),
+        cluster="aggregators = 2\npartial_subscribers = 1\ntopics = 4",
+        seconds=3,
+    )
+    report = bench(path, "--rates-only", "1")
+    assert [report[field] for field in WRONG] == [0, 0, 0, 0]
+    assert (report["totals_checked"], report["floods_judged"], report["faults_injected"]) == (12_500, 1, 3)
+    assert report["aggregator_cores"] > 0 and report["apply_p50_ms"] > 0 and report["deliveries_per_s"] == 0
+    assert None not in report.values()
+
+
 def test_an_expectation_that_does_not_hold_fails_the_run(scenario):
     output = run("bench", scenario("[expect]\nevictions_min = 1\n"), status=1).stdout
     assert "FAILED: evictions is 0, expected at least 1" in output
@@ -111,6 +127,7 @@ def test_it_notices_when_stale_answers_are_really_called_fresh(scenario):
     [
         (("--set", "speed=9"), "tuning.speed is not a known key"),
         (("--set", "registers"), "name=value"),
+        (("--rates-only", "1"), "it needs aggregators"),
         (("--seconds", "0"), "--seconds must be from"),
         (("--hosts", "127.0.0.1,127.0.0.2"), "requires"),
         (("--hosts", "127.0.0.1", "--host-index", "1", "--key-file", "key"), "less than the number of hosts"),
