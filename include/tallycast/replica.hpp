@@ -22,10 +22,12 @@ namespace tallycast {
 /// Totals together with their freshness. Stale ones can be had only by asking for them by name.
 class Reading {
  public:
-  Reading(Freshness freshness, std::vector<Counts> totals)
-      : freshness_(std::move(freshness)), totals_(std::move(totals)) {}
+  Reading(Freshness freshness, std::vector<Counts> totals, Time at = Clock::now())
+      : freshness_(std::move(freshness)), totals_(std::move(totals)), at_(at) {}
 
   [[nodiscard]] const Freshness& freshness() const { return freshness_; }
+  /// The moment at which freshness() held. Whoever passes the totals on later should add the time since to their age.
+  [[nodiscard]] Time at() const { return at_; }
   /// One total for each key asked for, or null if they are stale.
   [[nodiscard]] const std::vector<Counts>* if_fresh() const { return freshness_.fresh ? &totals_ : nullptr; }
   /// Stale totals are a lower bound.
@@ -34,6 +36,7 @@ class Reading {
  private:
   Freshness freshness_;
   std::vector<Counts> totals_;
+  Time at_;
 };
 
 enum class Outcome : std::uint8_t {

@@ -13,6 +13,7 @@
 #include "cli/text_output.hpp"
 #include "detector/ingest/prefix_file.hpp"
 #include "detector/ingest/text.hpp"
+#include "runtime/sizing.hpp"
 
 namespace tallycast::cli {
 namespace {
@@ -25,7 +26,6 @@ using service::NodeName;
 constexpr double kLimitPacketsPerSecond = 50'000;
 constexpr auto kPatience = 30s;
 constexpr unsigned kPublishes = 40;
-constexpr NodeName kFirstSwitch{Role::kSwitch, 0};
 
 template <typename... Values>
 void say(fmt::format_string<Values...> text, Values&&... values) {
@@ -48,7 +48,11 @@ class Demo {
   Demo(const LocalPlan& plan, DemoTraffic traffic)
       : traffic_(std::move(traffic)),
         cluster_(plan),
-        replicas_(service::names_of(cluster_.settings().cluster, Role::kReplica)) {}
+        replicas_(service::names_of(cluster_.settings().cluster, Role::kReplica)) {
+    if (plan.aggregators > 1) {
+      stateless_casualties_.push_back({Role::kAggregator, 0});
+    }
+  }
 
   void run() {
     cluster_.wait_until_ready();
@@ -123,9 +127,13 @@ class Demo {
 
   void show_failures() {
     const NodeName casualty = replicas_.back();
-    say("\n2. SIGKILL for {}, and for {}, whose disk is wiped too.", kFirstSwitch.to_string(), casualty.to_string());
+    std::vector<std::string> names;
+    std::ranges::transform(stateless_casualties_, std::back_inserter(names), &NodeName::to_string);
+    say("\n2. SIGKILL for {}, and for {}, whose disk is wiped too.", fmt::join(names, ", "), casualty.to_string());
     const std::string old_epoch = publish(casualty, 0);
-    cluster_.kill(kFirstSwitch);
+    for (const NodeName name : stateless_casualties_) {
+      cluster_.kill(name);
+    }
     cluster_.kill(casualty);
     std::filesystem::remove_all(casualty.in(cluster_.settings().cluster).data_dir);
     std::string epoch;
@@ -140,9 +148,11 @@ class Demo {
   }
 
   void show_recovery() {
-    say("\n3. Both start again, with nothing on disk.");
+    say("\n3. They start again, with nothing on disk.");
     const Time start = Clock::now();
-    cluster_.start(kFirstSwitch);
+    for (const NodeName name : stateless_casualties_) {
+      cluster_.start(name);
+    }
     cluster_.start(replicas_.back());
     await_exact_totals();
     Counts sum;
@@ -168,6 +178,7 @@ class Demo {
   DemoTraffic traffic_;
   LocalCluster cluster_;
   std::vector<NodeName> replicas_;
+  std::vector<NodeName> stateless_casualties_{{Role::kSwitch, 0}};
 };
 
 std::filesystem::path make_scratch_folder() {
@@ -180,18 +191,21 @@ std::filesystem::path make_scratch_folder() {
 
 }  // namespace
 
-int demo(std::optional<std::uint16_t> replicas) {
+int demo(std::optional<std::uint16_t> replicas, std::optional<std::uint16_t> aggregators) {
   const std::filesystem::path dir = make_scratch_folder();
+  const std::uint16_t count = replicas.value_or(replicas_for_this_machine());
   const LocalPlan plan{
       .deployment = {.dir = dir, .prefixes = dir / "customers.txt", .threshold_pps = kLimitPacketsPerSecond},
-      .replicas = replicas.value_or(replicas_for_this_machine()),
+      .replicas = count,
+      .aggregators = aggregators.value_or(default_aggregators(count)),
       .pcap = dir / "traffic.pcap"};
   int status = 0;
   try {
     DemoTraffic traffic;
     ingest::write_prefix_file(plan.deployment.prefixes, ingest::PrefixList(traffic.prefixes()));
     traffic.write_capture(plan.pcap);
-    say("Starting 2 switches, 3 witnesses and {} replicas on loopback, each its own process.", *plan.replicas);
+    say("Starting 2 switches, 3 witnesses{} and {} replicas on loopback, each its own process.",
+        plan.aggregators > 0 ? fmt::format(", {} aggregators", *plan.aggregators) : "", count);
     Demo(plan, std::move(traffic)).run();
     say("\nFor a cluster that stays up, see `tallycast up --help`.");
   } catch (const Interrupted&) {

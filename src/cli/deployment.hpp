@@ -36,6 +36,11 @@ struct DeploymentOptions {
 /// A new key and the program's variables, for counting `prefixes`. It has no nodes yet.
 Cluster new_cluster(const ingest::PrefixList& prefixes, const DeploymentOptions& options);
 
+/// What a new replica of this cluster takes.
+inline Takes usual_intake(const Cluster& cluster) {
+  return cluster.aggregators.empty() ? Takes::kUpdates : Takes::kSums;
+}
+
 /// Writes the cluster file, with `inputs` at its end. Of the files that it names, those that exist are kept, except
 /// that a threshold or window in `options` replaces the rules.
 void write_deployment(const Cluster& cluster, const ingest::PrefixList& prefixes, const DeploymentOptions& options,

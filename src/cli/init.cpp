@@ -5,6 +5,7 @@
 #include <set>
 
 #include "detector/ingest/prefix_file.hpp"
+#include "detector/ingest/text.hpp"
 #include "detector/service/http_client.hpp"
 #include "detector/service/rules_file.hpp"
 #include "runtime/cluster_file.hpp"
@@ -14,26 +15,47 @@
 namespace tallycast::cli {
 namespace {
 
-std::vector<std::string> hosts_of(const InitOptions& options, Role role) {
-  if (const auto named = options.hosts_by_role.find(role);
-      named != options.hosts_by_role.end() && !named->second.empty()) {
-    return named->second;
+using Hosts = std::vector<std::string>;
+
+Hosts named_hosts(const InitOptions& options, Role role) {
+  const auto named = options.hosts_by_role.find(role);
+  return named == options.hosts_by_role.end() ? Hosts() : named->second;
+}
+
+Hosts dealt(const Hosts& from, std::size_t count) {
+  Hosts hosts;
+  hosts.reserve(count);
+  for (std::size_t i = 0; i < count; ++i) {
+    hosts.push_back(from[i % from.size()]);
   }
-  if (role == Role::kLeaf || role == Role::kAggregator) {
-    return {};
+  return hosts;
+}
+
+/// For any role but the aggregator's.
+Hosts hosts_of(const InitOptions& options, Role role) {
+  if (Hosts named = named_hosts(options, role); !named.empty() || role == Role::kLeaf) {
+    return named;
   }
   if (options.hosts.empty()) {
     throw Error(fmt::format("no host is given for a {}: use --hosts, or name the hosts of every role", name_of(role)));
   }
   const std::map<Role, std::size_t> counts{
       {Role::kSwitch, kDefaultSwitches}, {Role::kWitness, kWitnesses}, {Role::kReplica, options.hosts.size()}};
-  const std::size_t count = counts.at(role);
-  std::vector<std::string> hosts;
-  hosts.reserve(count);
-  for (std::size_t i = 0; i < count; ++i) {
-    hosts.push_back(options.hosts[i % options.hosts.size()]);
+  return dealt(options.hosts, counts.at(role));
+}
+
+/// The option may give a number in place of hosts.
+Hosts aggregator_hosts(const InitOptions& options) {
+  Hosts named = named_hosts(options, Role::kAggregator);
+  const std::optional<unsigned> count = named.size() == 1 ? ingest::parse_number(named.front()) : std::nullopt;
+  if (!named.empty() && !count) {
+    return named;
   }
-  return hosts;
+  if (count > kMaxAggregators) {
+    throw Error(fmt::format("--aggregators takes hosts, or a number up to {}", kMaxAggregators));
+  }
+  return dealt(hosts_of(options, Role::kWitness),
+               count.value_or(default_aggregators(hosts_of(options, Role::kReplica).size())));
 }
 
 void print_next_steps(const Cluster& cluster, const std::filesystem::path& dir) {
@@ -65,7 +87,7 @@ int init(const InitOptions& options) {
   std::map<std::string, unsigned> ports_used;
   for (const Role role : kAllRoles) {
     std::vector<NodeSpec>& nodes = nodes_of(cluster, role);
-    for (const std::string& name : hosts_of(options, role)) {
+    for (const std::string& name : role == Role::kAggregator ? aggregator_hosts(options) : hosts_of(options, role)) {
       // Nodes accept datagrams by source address, so a name is resolved once, here.
       const std::string host = HostPort{name}.resolved().host;
       NodeSpec node{.address = fmt::format("{}:{}", host, options.first_port + ports_used[host]++)};
@@ -76,6 +98,9 @@ int init(const InitOptions& options) {
       }
       nodes.push_back(std::move(node));
     }
+  }
+  for (NodeSpec& replica : cluster.replicas) {
+    replica.takes = usual_intake(cluster);
   }
   size_retention(cluster);
   // The folder is copied to other hosts, so it must hold the rules too.

@@ -109,10 +109,17 @@ service::Settings lay_out(const LocalPlan& plan, process::Ports& ports) {
   cluster.switches.resize(plan.switches.value_or(old ? cluster.switches.size() : kDefaultSwitches));
   cluster.leaves.resize(plan.leaves.value_or(cluster.leaves.size()));
   cluster.witnesses.resize(kWitnesses);
-  const bool resized = plan.replicas && *plan.replicas != cluster.replicas.size();
-  cluster.replicas.resize(plan.replicas.value_or(cluster.replicas.size()));
+  const std::size_t kept = cluster.replicas.size();
+  cluster.replicas.resize(plan.replicas.value_or(kept));
+  const std::size_t aggregators =
+      plan.aggregators.value_or(old ? cluster.aggregators.size() : default_aggregators(cluster.replicas.size()));
+  const bool changes_kind = (aggregators == 0) != cluster.aggregators.empty();
+  cluster.aggregators.resize(aggregators);
+  for (std::size_t id = changes_kind ? 0 : kept; id < cluster.replicas.size(); ++id) {
+    cluster.replicas[id].takes = usual_intake(cluster);
+  }
   place_nodes(cluster, ports);
-  if (resized) {
+  if (changes_kind || cluster.replicas.size() != kept) {
     size_retention(cluster);
   }
   write_deployment(cluster, prefixes, options, inputs);

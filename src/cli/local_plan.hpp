@@ -17,6 +17,7 @@ struct LocalPlan {
   std::optional<std::uint16_t> replicas;
   std::optional<std::uint16_t> switches;
   std::optional<std::uint16_t> leaves;
+  std::optional<std::uint16_t> aggregators;
   double loss = 0;
   std::filesystem::path pcap;
 };

@@ -104,16 +104,24 @@ class CommandLine {
                 ->check(between(1, 60'000)));
   }
 
+  void add_aggregators_option(CLI::App& command) {
+    command
+        .add_option("--aggregators", plan_.aggregators,
+                    "How many aggregators. With 0, replicas take every update [by the cluster's size]")
+        ->check(between(0, kMaxAggregators));
+  }
+
   void add_loss_option(CLI::App& command) {
     command.add_option("--loss", plan_.loss, "The share of received datagrams to drop on purpose")
         ->check(between(0, 1));
   }
 
   void add_demo() {
-    add_command(app_, "demo", "Show a flood being flagged, and totals surviving failures",
-                [this] { return demo(plan_.replicas); })
-        .add_option("--replicas", plan_.replicas, "How many replicas [2 for each core, from 8 to 64]")
+    CLI::App& command = add_command(app_, "demo", "Show a flood being flagged, and totals surviving failures",
+                                    [this] { return demo(plan_.replicas, plan_.aggregators); });
+    command.add_option("--replicas", plan_.replicas, "How many replicas [2 for each core, from 8 to 64]")
         ->check(between(kMinDemoReplicas, kMaxReplicas));
+    add_aggregators_option(command);
   }
 
   void add_up() {
@@ -122,6 +130,7 @@ class CommandLine {
     command.add_option("--replicas", plan_.replicas, "How many replicas")->check(between(1, kMaxReplicas));
     command.add_option("--switches", plan_.switches, "How many switches [2]")->check(between(1, kMaxSwitches));
     command.add_option("--leaves", plan_.leaves, "How many leaves [0]")->check(between(0, kMaxLeaves));
+    add_aggregators_option(command);
     add_loss_option(command);
     command.add_option("--pcap", plan_.pcap, "A capture to play once, split among the replicas")->type_name("FILE");
   }
@@ -138,6 +147,8 @@ class CommandLine {
     add_hosts("--switches", init_.hosts_by_role[Role::kSwitch], "The switches' hosts, in place of the above");
     add_hosts("--leaves", init_.hosts_by_role[Role::kLeaf], "The leaves' hosts");
     add_hosts("--witnesses", init_.hosts_by_role[Role::kWitness], "The three witnesses' hosts");
+    add_hosts("--aggregators", init_.hosts_by_role[Role::kAggregator],
+              "The aggregators' hosts, or 0 for none [the witnesses' hosts, in a large cluster]");
     add_hosts("--replicas", init_.hosts_by_role[Role::kReplica], "The replicas' hosts");
     command.add_option("--port", init_.first_port, "The first port on each host, for UDP and TCP [7400]")
         ->check(between(1, 65'535));
@@ -150,9 +161,11 @@ class CommandLine {
     command.add_option("--id", id_, "Its place among the nodes of its role, from 0")->required();
     add_loss_option(command);
     if (role == Role::kReplica) {
-      command.add_option("--subscribe", topics_, "Keep totals for these topics only")
-          ->delimiter(',')
-          ->type_name("TOPIC");
+      CLI::Option* const subscribe = command.add_option("--subscribe", topics_, "Keep totals for these topics only")
+                                         ->delimiter(',')
+                                         ->type_name("TOPIC");
+      command.add_flag("--no-totals", no_totals_, "Keep no totals. With sums, floods are still flagged")
+          ->excludes(subscribe);
       command.add_option("--back-off", back_off_file_, "Count failed runs in this file, and wait longer after each")
           ->type_name("FILE");
     }
@@ -160,7 +173,7 @@ class CommandLine {
 
   [[nodiscard]] int run_node(Role role) const {
     ReplicaOptions options{.impairment = {.loss = plan_.loss, .seed = (std::uint64_t{raw(role)} << 16U) + id_ + 1}};
-    if (!topics_.empty()) {
+    if (!topics_.empty() || no_totals_) {
       std::ranges::transform(topics_, std::back_inserter(options.topics.emplace()), [](auto n) { return Topic{n}; });
     }
     return service::run_node(look_.cluster, {role, id_}, {options, back_off_file_});
@@ -213,6 +226,7 @@ class CommandLine {
   std::filesystem::path prefix_list_;
   std::filesystem::path back_off_file_;
   unsigned count_ = service::kDefaultTopCount;
+  bool no_totals_ = false;
   bool once_ = false;
   bool fresh_ = false;
 };

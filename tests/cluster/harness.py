@@ -20,7 +20,7 @@ import pytest
 
 ROOT = Path(__file__).resolve().parents[2]
 PROGRAM = os.environ.get("TALLYCAST", str(ROOT / "build/release/tallycast"))
-PATIENCE_S = 60
+PATIENCE_S = int(os.environ.get("TALLYCAST_PATIENCE_S", 60))
 
 A, B, V6 = "192.0.2.0/24", "198.51.100.0/24", "2001:db8::/32"
 PREFIXES = (A, B, V6)
@@ -201,8 +201,9 @@ class Cluster:
         assert self.process.stdout.readline() == b"ready\n"
         self.token = (self.dir / "api-token").read_text().strip()
         self.nodes = [Node(entry, self.token) for entry in json.loads((self.dir / "nodes.json").read_text())]
-        self.switches, self.leaves, self.witnesses, self.replicas = (
-            [node for node in self.nodes if node.role == role] for role in ("switch", "leaf", "witness", "replica")
+        self.switches, self.leaves, self.witnesses, self.aggregators, self.replicas = (
+            [node for node in self.nodes if node.role == role]
+            for role in ("switch", "leaf", "witness", "aggregator", "replica")
         )
 
     def run(self, *arguments, status=0):

@@ -98,15 +98,15 @@ Response CountsApi::totals(const Request& request) const {
   for (const ingest::Prefix& prefix : asked.prefixes) {
     keys.push_back(key_of(*table, prefix));
   }
-  // Taken before the read, so that a pause at any point can only overstate the age.
-  const Time before = Clock::now();
-  const std::optional<Reading> reading = traffic_.read(keys);
+  const std::optional<Reading> reading = asked.local ? traffic_.read_local(keys) : traffic_.read(keys);
   if (!reading) {
-    throw not_caught_up();
+    throw HttpError(http_status::kUnavailable,
+                    "the replica is catching up, or no aggregator answers and its own totals may lack counts that "
+                    "it has already given; source=local gives those regardless");
   }
   // The long part of the answer is written first, so that the age includes the time that it takes.
   const std::string totals = to_text(totals_json(request.values("prefix"), reading->even_if_stale()));
-  const Freshness freshness = aged(reading->freshness(), Clock::now() - before, freshness_bound_);
+  const Freshness freshness = aged(reading->freshness(), Clock::now() - reading->at(), freshness_bound_);
   Json head = to_json(freshness);
   if (asked.require_fresh && !freshness.fresh) {
     head["error"] = "the totals are stale";

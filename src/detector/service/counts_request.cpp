@@ -56,6 +56,17 @@ PrefixCounts parse_item(const Body& item, std::string_view where) {
           {whole_number(item, "bytes", where), whole_number(item, "packets", where)}};
 }
 
+/// For a parameter that has one possible value.
+bool is_set(const Request& request, std::string_view name, std::string_view only) {
+  const std::vector<std::string_view> values = request.values(name);
+  for (const std::string_view value : values) {
+    if (value != only) {
+      malformed(fmt::format("{} takes only \"{}\", not {}", name, only, ingest::quote(value)));
+    }
+  }
+  return !values.empty();
+}
+
 }  // namespace
 
 std::vector<PrefixCounts> parse_publish(std::string_view body) {
@@ -74,14 +85,9 @@ std::vector<PrefixCounts> parse_publish(std::string_view body) {
 }
 
 TotalsRequest parse_totals(const Request& request) {
-  request.allow_only({"prefix", "require"});
-  TotalsRequest totals;
-  for (const std::string_view value : request.values("require")) {
-    if (value != "fresh") {
-      malformed(fmt::format("require takes only \"fresh\", not {}", ingest::quote(value)));
-    }
-    totals.require_fresh = true;
-  }
+  request.allow_only({"prefix", "require", "source"});
+  TotalsRequest totals{.require_fresh = is_set(request, "require", "fresh"),
+                       .local = is_set(request, "source", "local")};
   const std::vector<std::string_view> texts = request.values("prefix");
   if (texts.empty() || texts.size() > kMaxPrefixesInRead) {
     malformed(fmt::format("name 1 to {} prefixes, each as prefix=CIDR", kMaxPrefixesInRead));

@@ -25,6 +25,8 @@ std::vector<PrefixCounts> parse_publish(std::string_view body);
 struct TotalsRequest {
   std::vector<ingest::Prefix> prefixes;
   bool require_fresh = false;
+  /// From the replica's own memory, even if it takes sums.
+  bool local = false;
 };
 
 /// The query of /v1/totals.

@@ -10,6 +10,7 @@
 #include "detector/service/monitor.hpp"
 #include "detector/service/reloader.hpp"
 #include "detector/service/signals.hpp"
+#include "detector/service/traffic_aggregator.hpp"
 #include "detector/service/traffic_replica.hpp"
 
 namespace tallycast::service {
@@ -40,6 +41,9 @@ class PlainNode final : public NodeService {
 std::unique_ptr<NodeService> make_service(const Settings& settings, NodeName name, const ReplicaOptions& options) {
   if (name.role == Role::kReplica) {
     return std::make_unique<TrafficReplica>(settings, name.id, options);
+  }
+  if (name.role == Role::kAggregator) {
+    return std::make_unique<TrafficAggregator>(settings, name.id, options.impairment);
   }
   return std::make_unique<PlainNode>(settings.cluster, name, options.impairment);
 }

@@ -36,7 +36,7 @@ TrafficReplica::TrafficReplica(const Settings& settings, std::uint16_t id, const
       inputs_(settings, id, replica_),
       detection_(Configuration::load(settings),
                  {.exclusively = [this](const auto& work) { replica_.exclusively(work); },
-                  .freshness = [this] { return replica_.freshness(); },
+                  .freshness = [this] { return freshness(); },
                   .serving = [this] { return active_ && replica_.caught_up(); },
                   .make_detector = [this](detect::DetectorOptions some) { return make_detector(std::move(some)); }}),
       counts_(traffic_, settings.cluster.tuning.freshness_bound, [this] { return detection_.serving_table(); }),
@@ -55,8 +55,16 @@ std::unique_ptr<detect::Detector> TrafficReplica::make_detector(detect::Detector
       actions_->on_alert(alert);
     }
   };
+  if (settings_->cluster.replicas[id_].takes == Takes::kSums) {
+    return std::make_unique<detect::Detector>(std::move(options));
+  }
   return std::make_unique<detect::Detector>(
       traffic_.watch(), [this] { return replica_.freshness(); }, std::move(options));
+}
+
+Freshness TrafficReplica::freshness() const {
+  const std::optional<Reading> reading = traffic_.read({});
+  return reading ? reading->freshness() : replica_.freshness();
 }
 
 void TrafficReplica::start() {

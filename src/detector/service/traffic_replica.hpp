@@ -36,6 +36,8 @@ class TrafficReplica final : public NodeService, private Observer {
   [[nodiscard]] bool works_with_sums() const override { return true; }
 
   std::unique_ptr<detect::Detector> make_detector(detect::DetectorOptions options);
+  /// Of an answer given now. With sums, this asks an aggregator.
+  [[nodiscard]] Freshness freshness() const;
   /// False if the cluster has not confirmed the keys of added prefixes in time. Throws Error if it refuses them.
   [[nodiscard]] bool claim_keys(const ingest::PrefixTable& table) const;
   /// Starts counting, acting and answering, all of which rely on what the keys mean.

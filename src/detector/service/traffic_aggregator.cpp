@@ -1,0 +1,42 @@
+#include "detector/service/traffic_aggregator.hpp"
+
+namespace tallycast::service {
+
+TrafficAggregator::TrafficAggregator(const Settings& settings, std::uint16_t id, const Impairment& impairment)
+    : settings_(&settings),
+      aggregator_(settings.cluster, id, impairment),
+      detection_(Configuration::load(settings),
+                 {.exclusively = [this](const auto& work) { aggregator_.exclusively(work); },
+                  .freshness = [this] { return aggregator_.freshness(); },
+                  .serving = [this] { return aggregator_.caught_up(); },
+                  .make_detector = [this](detect::DetectorOptions some) { return make_detector(std::move(some)); }}) {
+  aggregator_.observe(detection_.detector());
+}
+
+std::unique_ptr<detect::Detector> TrafficAggregator::make_detector(detect::DetectorOptions options) {
+  options.variable = aggregator_.index_of(kTrafficVariable);
+  options.on_report = [this](const RateReport& report, Time now) { aggregator_.send_rates(report, now); };
+  return std::make_unique<detect::Detector>(
+      aggregator_.watch(kTrafficVariable), [this] { return aggregator_.freshness(); }, options);
+}
+
+Routes TrafficAggregator::routes() {
+  Routes routes;
+  detection_.add_to(routes);
+  return routes;
+}
+
+NodeReport TrafficAggregator::report() const {
+  NodeReport report{.status = aggregator_.status()};
+  detection_.add_to(report);
+  return report;
+}
+
+// An aggregator counts nothing and acts on nothing, so it may take any change file.
+void TrafficAggregator::reload() {
+  Configuration next = Configuration::load(*settings_);
+  detection_.check(next);
+  detection_.apply(std::move(next));
+}
+
+}  // namespace tallycast::service

@@ -1,0 +1,33 @@
+// The program's aggregator: it measures the rates of the traffic for the replicas that take sums.
+#pragma once
+
+#include "detector/service/detection.hpp"
+#include "detector/service/node_service.hpp"
+#include "tallycast/aggregator.hpp"
+
+namespace tallycast::service {
+
+class TrafficAggregator final : public NodeService {
+ public:
+  /// `settings` must outlive it.
+  TrafficAggregator(const Settings& settings, std::uint16_t id, const Impairment& impairment);
+  TrafficAggregator(const TrafficAggregator&) = delete;
+  TrafficAggregator& operator=(const TrafficAggregator&) = delete;
+  TrafficAggregator(TrafficAggregator&&) = delete;
+  TrafficAggregator& operator=(TrafficAggregator&&) = delete;
+  ~TrafficAggregator() override { aggregator_.stop(); }
+
+  Routes routes() override;
+  void start() override { aggregator_.start(); }
+  [[nodiscard]] NodeReport report() const override;
+  void reload() override;
+
+ private:
+  std::unique_ptr<detect::Detector> make_detector(detect::DetectorOptions options);
+
+  const Settings* settings_;
+  Aggregator aggregator_;
+  Detection detection_;
+};
+
+}  // namespace tallycast::service
