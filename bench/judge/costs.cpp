@@ -13,8 +13,15 @@ namespace {
 struct Sum {
   Usage usage;
   std::map<std::string, std::uint64_t> metrics;
+  /// The mean over the run. On an overloaded machine a life's last measurement can come long after the end.
+  double cores = 0;
 
-  void add(const LifeEvidence& life) {
+  void add(const LifeEvidence& life, Duration length) {
+    const Duration late = std::max(std::max(life.born, Duration{}) + life.usage.elapsed - length, Duration{});
+    if (life.usage.elapsed > late) {
+      cores += to_seconds(life.usage.user + life.usage.system) / to_seconds(life.usage.elapsed) *
+               to_seconds(life.usage.elapsed - late) / to_seconds(length);
+    }
     usage.elapsed += life.usage.elapsed;
     usage.user += life.usage.user;
     usage.system += life.usage.system;
@@ -57,7 +64,8 @@ double bytes_lost(const ClusterShape& cluster, std::map<Role, Sum>& roles, const
 
 void Judge::add_costs(Report& report) const {
   const ClusterShape& cluster = brief_.scenario.cluster;
-  const double seconds = to_seconds(brief_.scenario.length);
+  const Duration length = brief_.scenario.length;
+  const double seconds = to_seconds(length);
   Subscription typical = Subscription::kRates;
   for (std::uint16_t replica = 0; replica < cluster.replicas; ++replica) {
     typical = std::max(typical, subscription_of(cluster, replica));
@@ -67,10 +75,10 @@ void Judge::add_costs(Report& report) const {
   std::map<Role, Sum> roles;
   std::vector<std::string> complaints;
   for (const LifeEvidence& life : evidence_.lives) {
-    all.add(life);
-    roles[life.node.role].add(life);
+    all.add(life, length);
+    roles[life.node.role].add(life, length);
     if (life.node.role == Role::kReplica && subscription_of(cluster, life.node.id) == typical) {
-      subscribers.add(life);
+      subscribers.add(life, length);
     }
     if (!life.complaints.empty()) {
       complaints.push_back(fmt::format("{}: {}", name_of(life.node), life.complaints));
@@ -89,11 +97,11 @@ void Judge::add_costs(Report& report) const {
       report.details.push_back("every subscriber: " + subscribers.describe(seconds));
     }
   }
-  report.set("switch_cores", (roles[Role::kSwitch].cpu_seconds() + roles[Role::kLeaf].cpu_seconds()) / seconds);
-  report.set("witness_cores", roles[Role::kWitness].cpu_seconds() / seconds);
+  report.set("switch_cores", roles[Role::kSwitch].cores + roles[Role::kLeaf].cores);
+  report.set("witness_cores", roles[Role::kWitness].cores);
   report.set("witness_mib", static_cast<double>(roles[Role::kWitness].usage.peak_kib) / 1024);
-  report.set("aggregator_cores", roles[Role::kAggregator].cpu_seconds() / seconds);
-  report.set("total_cores", all.cpu_seconds() / seconds);
+  report.set("aggregator_cores", roles[Role::kAggregator].cores);
+  report.set("total_cores", all.cores);
   const double lost = bytes_lost(cluster, roles, all);
   report.set("repair_ratio", lost > 0 ? all.metric("repair_bytes_received") / lost : 0);
   report.set("datagrams_lost", all.metric("impaired_datagrams"));

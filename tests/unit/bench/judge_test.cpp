@@ -420,6 +420,12 @@ TEST_F(JudgeTest, FailsANodeThatNeverServesAgain) {
   EXPECT_THAT(verdict().problems, Contains(HasSubstr("witness 1, back at 0.20 s, never served")));
 }
 
+TEST_F(JudgeTest, ChargesTheRunOnlyItsShareOfALateMeasurement) {
+  evidence.lives[0].usage = {.elapsed = 4s, .user = 1s, .system = 1s};
+  evidence.lives[1].usage = {.elapsed = 500ms, .user = 250ms};
+  EXPECT_EQ(verdict().get("total_cores"), 0.75);
+}
+
 TEST_F(JudgeTest, HoldsTheReportToItsExpectations) {
   brief.scenario.expect = {{"flag_p99_ms", true, 15}, {"ack_p99_ms", true, 2}, {"evictions", false, 1}};
   EXPECT_THAT(verdict().problems,
