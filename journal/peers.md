@@ -84,3 +84,27 @@ how many cores other work took.
 
 Valkey's cluster mode; NATS leaf nodes, or a NATS newer than 2.9; and a relay that batches several ticks into one
 message, which would cut the brokers' work but is the start of a switch of one's own.
+
+## Judging by flags
+
+With aggregators no replica applies updates, so the apply p99 stopped being a figure that all systems share. The comparison now asks
+what a user asks: at 400 replicas, how much traffic can there be before floods are flagged late? Tallycast could pass that at any load
+by holding light counts back, so a load is held only if all totals are also exact within 2 s, which is what the brokers always had.
+
+The brokers had been tuned for a 10 ms apply time, and a 50 ms flag might have favoured longer rests and fewer servers. It did not.
+These are single runs of 3 or 4 s, at 48 prefixes a tick:
+
+| setup | flag p99, ms | all cores |
+| --- | --- | --- |
+| Valkey, 14 servers, read every 3.4 ms (kept) | 265 | 30.5 |
+| 11, every 5 ms | 240 | 31.2 |
+| 13, every 10 ms | 462 | 30.2 |
+| 11 on cores of their own, every 10 ms | 388 | 30.8 |
+| 10, every 10 ms | 21 of 25 missed | 25.2 |
+| NATS, 14 servers, every 3.4 ms (kept) | 545 | 31.5 |
+| 14, every 10 ms | 525 | 31.2 |
+| 17, every 10 ms | 7 of 25 missed | 31.3 |
+
+A broker's cost here is its 16 million messages a second, not their size: at 8 prefixes a tick both still took 30 cores. So the load
+that they hold swings widely with the machine's speed. They held 64 when 0.2.0 was measured. On the day of these runs they did not, and
+neither did 0.2.0 itself (a flag p99 of 91 ms, against 20). Only runs that took turns in one search can be compared.

@@ -89,7 +89,10 @@ class Run {
     }
     process::weigh_session(members_.size(), bench::usable_cores());
     carry_load();
-    if (!reach(Stage::kApplied, kDrainLimit)) {
+    const Time ended = Clock::now();
+    if (reach(Stage::kApplied, kDrainLimit)) {
+      report_.set("converge_ms", bench::to_ms(Clock::now() - ended));
+    } else {
       report_.problems.push_back(fmt::format("messages were still missing {} s after the end", kDrainLimit / 1s));
     }
     for (Member& member : members_) {
@@ -145,6 +148,7 @@ class Run {
     Time at;
     Duration servers{};
     Duration subscribers{};
+    Duration publishers{};
   };
 
   Meter meter_at(Time time) {
@@ -154,7 +158,7 @@ class Run {
       meter.servers += cpu_time(server);
     }
     for (const Member& member : members_) {
-      meter.subscribers += member.subscribes ? cpu_time(*member.process) : Duration{};
+      (member.subscribes ? meter.subscribers : meter.publishers) += cpu_time(*member.process);
     }
     return meter;
   }
@@ -169,6 +173,8 @@ class Run {
     const Meter last = meter_at(first.at + scenario_.length);
     const double seconds = bench::to_seconds(last.at - first.at);
     report_.set("switch_cores", bench::to_seconds(last.servers - first.servers) / seconds);
+    const auto all = [](const Meter& meter) { return meter.servers + meter.subscribers + meter.publishers; };
+    report_.set("total_cores", bench::to_seconds(all(last) - all(first)) / seconds);
     report_.set("replica_cores",
                 bench::to_seconds(last.subscribers - first.subscribers) / seconds / scenario_.cluster.subscribers);
   }
@@ -241,8 +247,9 @@ bench::Report run_scenario(const std::filesystem::path& file, std::optional<doub
   scenario.length = seconds ? bench::from_seconds(*seconds) : scenario.length;
   const Impairment& network = scenario.network;
   const bool impaired = network.loss + network.duplicate + network.reorder > 0 || network.delay + network.jitter > 0s;
-  if (impaired || !scenario.faults.empty() || scenario.cluster.partial_subscribers > 0) {
-    throw Error(file.string() + ": brokers are not run with faults, an impaired network or partial subscribers");
+  if (impaired || !scenario.faults.empty() || !scenario.sprays.empty() || scenario.cluster.partial_subscribers > 0) {
+    throw Error(file.string() +
+                ": brokers are not run with faults, sprays, an impaired network or partial subscribers");
   }
   bench::catch_interrupts();
   return Run(file, scenario, setup).measure();

@@ -1,5 +1,6 @@
 """The benchmark against Redis and NATS, on servers that it starts itself."""
 
+import importlib
 import json
 import os
 import shutil
@@ -61,6 +62,7 @@ def test_every_total_is_right_and_the_flood_is_flagged(tmp_path, broker, servers
     assert (report["wrong_totals"], report["floods_judged"], report["missed_floods"]) == (0, 1, 0)
     assert 0 < report["apply_p50_ms"] <= report["apply_p99_ms"]
     assert report["flag_p99_ms"] > 0 and report["switch_cores"] > 0 and report["replica_cores"] > 0
+    assert report["total_cores"] > report["switch_cores"] + report["replica_cores"]
 
 
 def test_a_server_that_drops_its_subscribers_gives_wrong_totals(tmp_path):
@@ -89,11 +91,30 @@ def test_the_comparison_rewrites_only_its_part_of_the_page(tmp_path):
     page = tmp_path / "page.md"
     page.write_text("Before.\n<!-- compare.py writes from here -->\nStale.\n<!-- to here -->\nAfter.\n")
     options = ["--build", BUILD, "--page", page, "--valkey", "redis-server", "--scenario", write_scenario(tmp_path)]
-    options += ["--rounds", "1", "--replicas", "2", "--prefixes=", "--seconds", "0.5"]
-    subprocess.run([sys.executable, "-B", ROOT / "bench/peers/compare.py", *options], check=True, timeout=600)
+    options += ["--prefixes", "50", "--seconds", "1"]
+    for more in (["--systems", "valkey", "nats"], ["--resume"]):
+        subprocess.run(
+            [sys.executable, "-B", ROOT / "bench/peers/compare.py", *options, *more], check=True, timeout=600
+        )
 
     text = page.read_text()
     assert text.startswith("Before.\n") and text.endswith("After.\n") and "Stale" not in text
-    assert text.count("| 1 of 1 |\n") == 3
-    labels = set(ElementTree.parse(tmp_path / "page/replicas.svg").getroot().itertext())
+    runs = [json.loads(line) for line in (tmp_path / "page/results.jsonl").read_text().splitlines()[1:]]
+    assert {run["system"] for run in runs} == {"tallycast", "tallycast-updates", "valkey", "nats"}
+    assert all(run["wrong_totals"] == 0 and run["total_cores"] > 0 for run in runs)
+    labels = set(ElementTree.parse(tmp_path / "page/prefixes.svg").getroot().itertext())
     assert {"Tallycast", "Valkey", "NATS"} <= labels
+
+
+@pytest.mark.parametrize("limit", range(17))
+def test_the_search_finds_the_greatest_load_held_in_a_few_runs(monkeypatch, limit):
+    pytest.importorskip("matplotlib")
+    monkeypatch.syspath_prepend(ROOT / "bench/peers")
+    monkeypatch.setattr(sys, "dont_write_bytecode", True)
+    compare = importlib.import_module("compare")
+    runs = []
+    while rung := compare.next_rung(list(range(1, 17)), 8, runs):
+        flag_ms = 20 if rung <= limit else 900
+        runs.append({"prefixes": rung, "problems": [], "wrong_totals": 0, "converge_ms": 1, "flag_p99_ms": flag_ms})
+    assert max((run["prefixes"] for run in runs if compare.held(run)), default=0) == limit
+    assert len(runs) <= 6
