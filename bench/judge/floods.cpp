@@ -70,16 +70,21 @@ std::optional<Slowest> slowest_flag(const Attack& attack, const Scenario& scenar
   return slowest;
 }
 
-/// One line for each hot key that some life did not flag, though the whole cluster was up for a while within it.
+/// One line for each hot key that some life did not flag in time, though the whole cluster was up for a while within
+/// it.
 std::vector<std::string> missed_hot_keys(const Scenario& scenario, const Evidence& evidence, const Timeline& timeline,
                                          const Truth& truth) {
   const Duration needed = afterglow(scenario) + kGrace;
   std::vector<std::string> lines;
   for (const Key key : truth.hot) {
     const auto missed = std::ranges::find_if(evidence.lives, [&](const LifeEvidence& life) {
-      return life.node.role == Role::kReplica && detects_key(scenario, life.node.id, key) &&
-             std::ranges::find(life.flags, key, &Flag::key) == life.flags.end() &&
-             timeline.calm(std::max(life.born, Duration{}), std::min(life.died, scenario.length), needed);
+      if (life.node.role != Role::kReplica || !detects_key(scenario, life.node.id, key)) {
+        return false;
+      }
+      const auto flag = std::ranges::find(life.flags, key, &Flag::key);
+      const Duration from = std::max(life.born, Duration{});
+      return flag != life.flags.end() ? timeline.calm(from, flag->at, afterglow(scenario) + kLatestFlag)
+                                      : timeline.calm(from, std::min(life.died, scenario.length), needed);
     });
     if (missed != evidence.lives.end()) {
       lines.push_back(fmt::format("key {}, always above twice the threshold, at {}", raw(key), name_of(missed->node)));

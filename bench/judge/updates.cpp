@@ -75,6 +75,18 @@ std::vector<Batch> batches_of(const LifeEvidence& life) {
   return batches;
 }
 
+/// Adds the time from each of the batch's ticks until `end`, which was taken at the node `at`.
+void time_ticks(const Timeline& timeline, const LifeEvidence& life, const Batch& batch, Duration end, NodeId at,
+                Latencies& to) {
+  for (std::uint32_t feed = batch.before + 1; feed <= batch.feed && end != kNever; ++feed) {
+    for (const Duration due : schedule_of(life, feed)) {
+      if (!timeline.down(life.node, due, end) && !timeline.down(at, due, end)) {
+        to.add(due, end);
+      }
+    }
+  }
+}
+
 /// The entries that a subscriber's vector stands for. A life that has a successor there is complete.
 std::uint64_t entries_within(std::span<const UpdateId> positions, const Coverages& coverages) {
   std::uint64_t entries = 0;
@@ -100,23 +112,14 @@ void Judge::time_updates(Report& report) const {
   Latencies apply;
   Latencies ack;
   Latencies tick;
-  const auto time_ticks = [&](const LifeEvidence& life, const Batch& batch, Duration end, NodeId at, Latencies& to) {
-    for (std::uint32_t feed = batch.before + 1; feed <= batch.feed && end != kNever; ++feed) {
-      for (const Duration due : schedule_of(life, feed)) {
-        if (!timeline_.down(life.node, due, end) && !timeline_.down(at, due, end)) {
-          to.add(due, end);
-        }
-      }
-    }
-  };
   std::map<const LifeEvidence*, std::vector<Batch>> batches;
   for (const LifeEvidence& life : evidence_.lives) {
     batches[&life] = batches_of(life);
     for (const Batch& batch : std::span(batches[&life]).subspan(1)) {
-      time_ticks(life, batch, life.updates[batch.last].saved, life.node, ack);
+      time_ticks(timeline_, life, batch, life.updates[batch.last].saved, life.node, ack);
     }
     for (std::uint32_t feed = 1; feed < life.feeds.size(); ++feed) {
-      time_ticks(life, {feed - 1, feed}, life.feeds[feed].now, life.node, tick);
+      time_ticks(timeline_, life, {feed - 1, feed}, life.feeds[feed].now, life.node, tick);
     }
   }
   for (const LifeEvidence& life : evidence_.lives) {
@@ -125,7 +128,7 @@ void Judge::time_updates(Report& report) const {
         const std::vector<Batch>& own = batches[from->life];
         if (const auto batch = std::ranges::lower_bound(own.begin() + 1, own.end(), position, {}, &Batch::last);
             batch != own.end()) {
-          time_ticks(*from->life, *batch, sample.at, life.node, apply);
+          time_ticks(timeline_, *from->life, *batch, sample.at, life.node, apply);
         }
       }
     }

@@ -108,7 +108,7 @@ def next_rung(rungs: list[int], guess: int, runs: list[Json]) -> int | None:
     untried = [rung for rung in rungs if holds < rung < misses]
     if not untried:
         return None
-    stride = min(2 ** (len({run["prefixes"] for run in runs}) - 1), len(untried))
+    stride: int = min(2 ** (len({run["prefixes"] for run in runs}) - 1), len(untried))
     if misses == math.inf:
         return untried[stride - 1]
     return untried[-stride] if holds == 0 else untried[len(untried) // 2]

@@ -56,7 +56,7 @@ def limits_table(results: Json) -> str:
     rows = [["", "most prefixes a tick held", *(title for title, _ in COLUMNS.values()), "least not held"]]
     for system, name in NAMES.items():
         if runs := runs_of(results, system):
-            best = max(filter(held, runs), key=itemgetter("prefixes"), default={})
+            best: Json = max(filter(held, runs), key=itemgetter("prefixes"), default={})
             missed = min((run["prefixes"] for run in runs if run["prefixes"] > best.get("prefixes", 0)), default="none")
             rows.append([name, f"{best.get('prefixes', 'none')}", *cells(best), f"{missed}"])
     return table(rows)

@@ -413,6 +413,8 @@ TEST_F(JudgeTest, DemandsHotPrefixesAndLeavesWarmOnesUnjudged) {
     life.flags.push_back({traffic.shared_key(0, 50), 20ms});
   }
   EXPECT_EQ(verdict().get("missed_floods"), *report.get("missed_floods") - 1);
+  evidence.lives[3].flags.back().at = 1100ms;
+  EXPECT_EQ(verdict().get("missed_floods"), report.get("missed_floods"));
 }
 
 TEST_F(JudgeTest, FailsANodeThatNeverServesAgain) {
