@@ -135,7 +135,7 @@ void Driver::run(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     auto held = lock();
     receive();
-    Time now = Clock::now();
+    const Time now = latest_ = Clock::now();
     const Time delayed = impairer_.release(now, [&](const Delivery& delivery) { deliver(delivery, now); });
     const Time due = machine().poll(now);
     flush();
@@ -143,6 +143,7 @@ void Driver::run(const std::stop_token& stop) {
     if (const Urgency wanted = urgency_of(context_); std::exchange(urgency, wanted) != wanted) {
       prefer_this_thread(wanted);
     }
+    const bool dozing = dozes();
     held.unlock();
     if (rest > Duration{}) {
       std::this_thread::sleep_for(now + rest - Clock::now());
@@ -155,15 +156,16 @@ void Driver::run(const std::stop_token& stop) {
       // A batch of merging would otherwise hold up every node that waits for this core.
       std::this_thread::yield();
     }
-    wait_until(std::min(due, delayed));
+    wait_until(std::min(due, delayed), dozing);
   }
 }
 
-void Driver::wait_until(Time deadline) const {
+void Driver::wait_until(Time deadline, bool dozing) const {
   const Time now = Clock::now();
   const Duration wait = std::clamp(deadline, now, now + 500ms) - now;
   const timespec timeout{0, wait.count()};
-  std::array<pollfd, 2> watched{{{socket_.fd(), POLLIN, 0}, {wake_.fd(), POLLIN, 0}}};
+  std::array<pollfd, 3> watched{
+      {{socket_.fd(), POLLIN, 0}, {wake_.fd(), POLLIN, 0}, {dozing ? -1 : socket_.fd(Queue::kCanWait), POLLIN, 0}}};
   ppoll(watched.data(), watched.size(), &timeout, nullptr);
   if (eventfd_t count = 0; watched[1].revents != 0) {
     eventfd_read(wake_.fd(), &count);
@@ -172,8 +174,17 @@ void Driver::wait_until(Time deadline) const {
 
 void Driver::receive() {
   Time limit = kNever;
+  // What has waited comes first, so that the machine's time never runs backwards.
+  const bool left_waiting = socket_.fd(Queue::kCanWait) >= 0 && receive(Queue::kCanWait, limit);
+  const bool unfinished = receive(Queue::kUrgent, limit) || left_waiting;
+  // Once can be a single large batch.
+  context_.backlogged = std::exchange(unfinished_, unfinished) && unfinished;
+  context_.metrics.dropped_receive = inbox_.overflows();
+}
+
+bool Driver::receive(Queue queue, Time& limit) {
   while (true) {
-    const std::span<const Delivery> deliveries = inbox_.receive();
+    const std::span<const Delivery> deliveries = inbox_.receive(queue);
     const Time now = Clock::now();
     for (const Delivery& delivery : deliveries) {
       if (!delivery.from) {
@@ -185,7 +196,8 @@ void Driver::receive() {
       } else if (impairer_.active()) {
         impairer_.take(*delivery.from, delivery, now);
       } else {
-        deliver(delivery, now);
+        // The wait is measured on the wall clock, which may step. No proof rests on when these kinds came.
+        deliver(delivery, latest_ = queue == Queue::kCanWait ? std::max(latest_, now - delivery.waited) : now);
       }
     }
     limit = std::min(limit, now + kMostReceiving);
@@ -193,13 +205,9 @@ void Driver::receive() {
     const Time done = Clock::now();
     const bool more = deliveries.size() == Inbox::kBatch || done - now > kStaleLook;
     if (!more || done >= limit) {
-      // Once can be a single large batch.
-      const bool unfinished = more && !deliveries.empty();
-      context_.backlogged = std::exchange(unfinished_, unfinished) && unfinished;
-      break;
+      return more && !deliveries.empty();
     }
   }
-  context_.metrics.dropped_receive = inbox_.overflows();
 }
 
 void Driver::deliver(const Delivery& delivery, Time now) {

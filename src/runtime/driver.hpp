@@ -39,6 +39,8 @@ class Driver : private Network {
 
  protected:
   virtual Machine& machine() = 0;
+  /// As Machine::dozes.
+  virtual bool dozes() { return false; }
   [[nodiscard]] Context& context() { return context_; }
   [[nodiscard]] const NodeSpec& spec() const;
   [[nodiscard]] const Socket& socket() const { return socket_; }
@@ -52,8 +54,10 @@ class Driver : private Network {
   void multicast(Fanout fanout) override;
 
   void run(const std::stop_token& stop);
-  void wait_until(Time deadline) const;
+  void wait_until(Time deadline, bool dozing) const;
   void receive();
+  /// Returns true if it had to leave some.
+  bool receive(Queue queue, Time& limit);
   void deliver(const Delivery& delivery, Time now);
 
   Context context_;
@@ -65,6 +69,8 @@ class Driver : private Network {
   Impairer impairer_;
   /// The last turn left datagrams in the socket.
   bool unfinished_ = false;
+  /// The latest time that the machine has been given.
+  Time latest_ = kLongAgo;
   bool deaf_ = false;
   bool mute_ = false;
   mutable std::recursive_mutex mutex_;

@@ -33,6 +33,8 @@ class ReplicaDriver final : public Driver, private Observer {
   ReplicaMachine& machine() override { return machine_; }
 
  private:
+  /// Someone who waits for an acknowledgment gets it at once.
+  bool dozes() override { return machine_.dozes() && waiters_.empty() && !stopping_; }
   void on_tick(Time due, Time now) override;
   void on_published(const PublishedUpdate& update) override;
   void on_saved(const Ack& ack, Time now) override;

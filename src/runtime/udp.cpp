@@ -2,6 +2,7 @@
 
 #include <arpa/inet.h>
 #include <fmt/format.h>
+#include <linux/filter.h>
 #include <netinet/udp.h>
 
 #include <algorithm>
@@ -42,17 +43,45 @@ Descriptor open_for_sending() {
   return made;
 }
 
+void prepare_for_receiving(const Descriptor& socket) {
+  set_option(socket, SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
+  // With CAP_NET_ADMIN the cap does not apply. Without, this does nothing.
+  setsockopt(socket.fd(), SOL_SOCKET, SO_RCVBUFFORCE, &kSocketBufferBytes, sizeof kSocketBufferBytes);
+  set_option(socket, SOL_SOCKET, SO_RXQ_OVFL, 1);
+  set_option(socket, SOL_UDP, UDP_GRO, 1);
+}
+
 }  // namespace
 
 Socket::Socket(const Cluster& cluster, NodeId self) : addresses_(kNodeIds), self_(self), socket_(open_for_sending()) {
   learn(cluster);
-  set_option(socket_, SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
-  // With CAP_NET_ADMIN the cap does not apply. Without, this does nothing.
-  setsockopt(fd(), SOL_SOCKET, SO_RCVBUFFORCE, &kSocketBufferBytes, sizeof kSocketBufferBytes);
-  set_option(socket_, SOL_SOCKET, SO_RXQ_OVFL, 1);
-  set_option(socket_, SOL_UDP, UDP_GRO, 1);
+  prepare_for_receiving(socket_);
   checked(bind(fd(), reinterpret_cast<const sockaddr*>(&address_of(self)), sizeof(sockaddr_in)),
           fmt::format("{} cannot listen on {}", name_of(self), cluster.nodes(role_of(self))[index_of(self)].address));
+  if (cluster.nodes(role_of(self))[index_of(self)].takes == Takes::kSums) {
+    open_second_queue();
+  }
+}
+
+/// The first socket was bound without sharing its address, so a second run of the node still finds it taken.
+void Socket::open_second_queue() {
+  const Descriptor& second = can_wait_.emplace(open_for_sending());
+  prepare_for_receiving(second);
+  set_option(second, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  set_option(socket_, SOL_SOCKET, SO_REUSEPORT, 1);
+  set_option(second, SOL_SOCKET, SO_REUSEPORT, 1);
+  checked(bind(second.fd(), reinterpret_cast<const sockaddr*>(&address_of(self_)), sizeof(sockaddr_in)),
+          "cannot open a second socket");
+  // The kernel runs this on each datagram's payload, and takes the result for the number of a socket.
+  std::vector<sock_filter> steps{{BPF_LD | BPF_B | BPF_ABS, 0, 0, kSignedFrom}};
+  for (std::size_t left = kKindsThatCanWait.size(); left > 0; --left) {
+    steps.push_back(
+        {BPF_JMP | BPF_JEQ | BPF_K, static_cast<std::uint8_t>(left), 0, raw(kKindsThatCanWait.at(left - 1))});
+  }
+  steps.push_back({BPF_RET | BPF_K, 0, 0, raw(Queue::kUrgent)});
+  steps.push_back({BPF_RET | BPF_K, 0, 0, raw(Queue::kCanWait)});
+  const sock_fprog program{static_cast<std::uint16_t>(steps.size()), steps.data()};
+  checked(setsockopt(fd(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program), "cannot steer datagrams");
 }
 
 void Socket::learn(const Cluster& cluster) {
@@ -194,9 +223,9 @@ void Inbox::prepare(std::size_t index) {
                               1,           parts.control.data(), parts.control.size()};
 }
 
-std::span<const Delivery> Inbox::receive() {
-  const auto count =
-      static_cast<std::size_t>(std::max(0, recvmmsg(socket_->fd(), messages_.data(), kBatch, MSG_DONTWAIT, nullptr)));
+std::span<const Delivery> Inbox::receive(Queue queue) {
+  const auto count = static_cast<std::size_t>(
+      std::max(0, recvmmsg(socket_->fd(queue), messages_.data(), kBatch, MSG_DONTWAIT, nullptr)));
   for (std::size_t index = 0; index < count; ++index) {
     mmsghdr& message = messages_[index];
     Delivery& delivery = deliveries_[index];
@@ -207,7 +236,7 @@ std::span<const Delivery> Inbox::receive() {
       if (note->cmsg_level == SOL_UDP && note->cmsg_type == UDP_GRO && value > 0) {
         delivery.segment = value;
       } else if (note->cmsg_level == SOL_SOCKET && note->cmsg_type == SO_RXQ_OVFL) {
-        overflows_ = value;
+        overflows_.at(raw(queue)) = value;
       } else if (note->cmsg_level == SOL_SOCKET && note->cmsg_type == SCM_TIMESTAMPNS) {
         timespec arrived{};
         std::memcpy(&arrived, CMSG_DATA(note), sizeof arrived);

@@ -16,12 +16,21 @@
 
 namespace tallycast {
 
+/// A replica that takes sums has a second socket on its address, for the kinds of frame that need not wake it.
+enum class Queue : std::uint8_t { kUrgent, kCanWait };
+
 /// The socket, and the address of every node.
 class Socket {
  public:
   Socket(const Cluster& cluster, NodeId self);
 
-  [[nodiscard]] int fd() const { return socket_.fd(); }
+  /// Negative for a queue that the node lacks.
+  [[nodiscard]] int fd(Queue queue = Queue::kUrgent) const {
+    if (queue == Queue::kUrgent) {
+      return socket_.fd();
+    }
+    return can_wait_ ? can_wait_->fd() : -1;
+  }
   /// The family is zero for a node that the cluster lacks.
   [[nodiscard]] const sockaddr_in& address_of(NodeId node) const { return addresses_.at(raw(node)); }
   [[nodiscard]] std::optional<NodeId> node_at(const sockaddr_in& address) const;
@@ -37,10 +46,13 @@ class Socket {
   [[nodiscard]] bool was_full() const { return was_full_; }
 
  private:
+  void open_second_queue();
+
   std::vector<sockaddr_in> addresses_;
   absl::flat_hash_map<std::uint64_t, NodeId> nodes_;
   NodeId self_;
   Descriptor socket_;
+  std::optional<Descriptor> can_wait_;
   mutable std::atomic<bool> was_full_{false};
 };
 
@@ -97,7 +109,7 @@ struct Delivery {
   std::optional<NodeId> from;
   Bytes bytes;
   std::size_t segment = 0;
-  /// How long it lay in the socket. Zero unless Socket::time_arrivals was called.
+  /// How long it lay in the socket. In the urgent queue, zero unless Socket::time_arrivals was called.
   Duration waited{};
 
   void for_each(const auto& take) const {
@@ -116,9 +128,9 @@ class Inbox {
   explicit Inbox(const Socket& socket);
 
   /// What is waiting, up to kBatch trains. Valid until the next call. Never blocks.
-  std::span<const Delivery> receive();
+  std::span<const Delivery> receive(Queue queue = Queue::kUrgent);
   /// The kernel's count of receives dropped because the socket was full.
-  [[nodiscard]] std::uint32_t overflows() const { return overflows_; }
+  [[nodiscard]] std::uint32_t overflows() const { return overflows_[0] + overflows_[1]; }
 
  private:
   struct Parts {
@@ -134,7 +146,8 @@ class Inbox {
   std::array<mmsghdr, kBatch> messages_{};
   std::array<Parts, kBatch> parts_{};
   std::array<Delivery, kBatch> deliveries_{};
-  std::uint32_t overflows_ = 0;
+  /// By queue.
+  std::array<std::uint32_t, 2> overflows_{};
 };
 
 }  // namespace tallycast

@@ -22,6 +22,7 @@ class Waiters {
   void on_saved(const Ack& ack);
   /// No acknowledgment will come for what has been published, or with `all`, for anything.
   void abandon(bool all);
+  [[nodiscard]] bool empty() const { return unpublished_.empty() && published_.empty(); }
 
  private:
   struct Waiter {

@@ -17,11 +17,12 @@ std::size_t pages_in_train() { return Train::most_datagrams(kMaxDatagram); }
 
 }  // namespace
 
-RollupMaker::RollupMaker(Context& context, const Segments& segments, SavedTotals& totals, std::uint64_t run, Time now)
+RollupMaker::RollupMaker(Context& context, const Segments& segments, SavedTotals& totals, PagePool& pool, std::uint64_t run, Time now)
     : context_(&context),
       segments_(&segments),
       totals_(&totals),
       rota_(context, run, now),
+      pool_(&pool),
       lanes_{Lane{RollupSender(context)}, Lane{RollupSender(context)}},
       served_(kPagesServedPerSecond, kPagesServedAtOnce),
       segment_(segments.all().size()) {}
@@ -102,7 +103,7 @@ void RollupMaker::sweep_segment() {
 void RollupMaker::sign(Time now) {
   const bool for_catching_up = !lanes_[0].draft;
   Lane& lane = lanes_.at(for_catching_up ? 1 : 0);
-  if (std::optional<Rollup> rollup = lane.draft->sign(*context_, for_catching_up)) {
+  if (std::optional<Rollup> rollup = lane.draft->sign(*context_, *pool_, for_catching_up)) {
     // Coding has used part of the time, but a slow aggregator must not make up for that with a flood.
     const Duration spent = now - from_ns(lane.draft->standing().at_ns);
     const Duration span = std::max(sums::kRollupSending * (is_late_ ? 3 : 4) / 4 - spent, sums::kRollupSending / 2);
@@ -123,7 +124,8 @@ Time RollupMaker::poll(const Standing& standing, const Feed::Situation& situatio
   } else {
     next = std::max(next, consider_cut(standing, now));
   }
-  return std::min({next, rota_.poll(now), lanes_[0].sender.poll(situation, now), lanes_[1].sender.poll(situation, now)});
+  return std::min(
+      {next, rota_.poll(now), lanes_[0].sender.poll(situation, now), lanes_[1].sender.poll(situation, now)});
 }
 
 }  // namespace tallycast

@@ -14,7 +14,7 @@ namespace tallycast {
 /// the replicas have reached, from which it can take over. Any of them makes a whole rollup when a replica asks.
 class RollupMaker {
  public:
-  RollupMaker(Context& context, const Segments& segments, SavedTotals& totals, std::uint64_t run, Time now);
+  RollupMaker(Context& context, const Segments& segments, SavedTotals& totals, PagePool& pool, std::uint64_t run, Time now);
 
   void want_whole(Time now);
   /// The totals have been replaced.
@@ -49,6 +49,7 @@ class RollupMaker {
   const Segments* segments_;
   SavedTotals* totals_;
   Rota rota_;
+  PagePool* pool_;
   std::array<Lane, 2> lanes_;
   Budget served_;
   /// The next segment of the last cut to sweep.

@@ -13,7 +13,7 @@ constexpr std::size_t kPagesSignedAtOnce = 256;
 constexpr std::size_t kMostKept = 3;
 /// A page that this many have asked for was lost before it was copied, so one more multicast serves them all.
 constexpr std::uint8_t kAskersOfOneMulticast = 4;
-constexpr std::size_t kBurstsInFlight = 4;
+constexpr std::size_t kBurstsInFlight = 1;
 
 }  // namespace
 
@@ -24,7 +24,7 @@ void RollupDraft::add(std::uint32_t lane, std::vector<Buffer> pages) {
   }
 }
 
-std::optional<Rollup> RollupDraft::sign(Context& context, bool for_catching_up) {
+std::optional<Rollup> RollupDraft::sign(Context& context, PagePool& pool, bool for_catching_up) {
   if (!rollup_) {
     const Buffer head = serialize(head_);
     const std::size_t head_pages = (head.size() + room() - 1) / room();
@@ -32,7 +32,7 @@ std::optional<Rollup> RollupDraft::sign(Context& context, bool for_catching_up) 
       const Bytes part = Bytes(head).subspan(page * room(), std::min(room(), head.size() - (page * room())));
       pages_.emplace_front(kRollupLanes, Buffer(part.begin(), part.end()));
     }
-    rollup_.emplace(context.random() | 1U, pages_.size(), head_pages);
+    rollup_.emplace(pool, context.random() | 1U, pages_.size(), head_pages);
   }
   Buffer frame;
   for (std::size_t done = 0; done < kPagesSignedAtOnce && !pages_.empty(); ++done, pages_.pop_front()) {
@@ -52,6 +52,7 @@ void RollupSender::start(Rollup rollup, const Standing& standing, std::size_t pa
               .description = description,
               .pages_in_burst = pages_in_burst,
               .echoed = std::vector<bool>(description.pages),
+              .sent = std::vector<Time>(description.pages),
               .progressed = now,
               .burst_due = now};
   passed_over_ = 0;
@@ -67,6 +68,7 @@ void RollupSender::on_echo(const Frame& echo, Time now) {
   Reader{echo.body()}(page.rollup, page.index);
   if (sending_ && page.rollup == sending_->rollup.id() && page.index < sending_->echoed.size()) {
     sending_->echoed[page.index] = true;
+    sending_->answered_until = std::max(sending_->answered_until, sending_->sent[page.index]);
     sending_->progressed = now;
   }
 }
@@ -78,16 +80,24 @@ void RollupSender::send_burst(const Feed::Situation& situation, Time now) {
   std::size_t room = sending.pages_in_burst;
   const auto send = [&](std::uint32_t page) {
     context_->network.send(through(situation), rollup.frame(page));
-    sending.in_flight.emplace_back(now, page);
+    sending.sent[page] = now;
+    sending.in_flight.push_back(page);
     --room;
   };
-  if (!sending.in_flight.empty() && now - std::max(sending.in_flight.front().first, sending.progressed) >= timeout) {
-    ++passed_over_;
-  }
-  while (room > 0 && !sending.in_flight.empty() && now - sending.in_flight.front().first >= timeout) {
-    send(sending.in_flight.front().second);
+  const auto resend_oldest = [&] {
+    send(sending.in_flight.front());
     sending.in_flight.pop_front();
     ++context_->metrics.rollup_pages_resent;
+  };
+  const auto oldest = [&] { return sending.in_flight.empty() ? now : sending.sent[sending.in_flight.front()]; };
+  // Every replica pays for a resend, so a switch that may only be slow is tried with one page, through another.
+  if (now - std::max({oldest(), sending.progressed, sending.probed}) >= timeout) {
+    ++passed_over_;
+    sending.probed = now;
+    resend_oldest();
+  }
+  while (room > 0 && oldest() < sending.answered_until && now - oldest() >= 2 * timeout) {
+    resend_oldest();
   }
   const std::uint32_t key_pages = rollup.pages() - rollup.head_pages();
   const std::size_t most_in_flight = (kBurstsInFlight + (timeout / sums::kBurstInterval)) * sending.pages_in_burst;
@@ -117,7 +127,7 @@ Time RollupSender::poll(const Feed::Situation& situation, Time now) {
   }
   Sending& sending = *sending_;
   if (now >= sending.burst_due || sending.next + sending.rollup.head_pages() >= sending.rollup.pages()) {
-    std::erase_if(sending.in_flight, [&](const auto& sent) { return sending.echoed[sent.second]; });
+    std::erase_if(sending.in_flight, [&](std::uint32_t page) { return sending.echoed[page]; });
   }
   if (sending.next == sending.rollup.pages() && sending.in_flight.empty()) {
     finish(true, now);

@@ -23,7 +23,7 @@ class RollupDraft {
   /// Call for each segment in turn.
   void add(std::uint32_t lane, std::vector<Buffer> pages);
   /// Signs the next few pages. Returns the rollup once all are.
-  std::optional<Rollup> sign(Context& context, bool for_catching_up);
+  std::optional<Rollup> sign(Context& context, PagePool& pool, bool for_catching_up);
   [[nodiscard]] const Standing& standing() const { return head_.standing; }
 
  private:
@@ -59,8 +59,13 @@ class RollupSender {
     /// How many pages have been sent once. They go in the order of their numbers, but starting after the head.
     std::uint32_t next = 0;
     std::vector<bool> echoed;
+    /// By page: when it was last sent.
+    std::vector<Time> sent;
+    /// The latest sending that has been echoed. Pages from before it are lost, and not merely late.
+    Time answered_until = kLongAgo;
+    Time probed = kLongAgo;
     /// Sent and not known to be echoed, oldest first.
-    std::deque<std::pair<Time, std::uint32_t>> in_flight;
+    std::deque<std::uint32_t> in_flight;
     Time progressed;
     Time burst_due;
   };

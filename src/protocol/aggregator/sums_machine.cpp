@@ -62,7 +62,7 @@ void SumsMachine::add_updates(Time now) {
       situation_ = std::move(*feed.situation);
       context_->cluster_id = situation_.cluster_id;
       if (!rollups_) {
-        rollups_.emplace(*context_, segments_, totals_, run_, now);
+        rollups_.emplace(*context_, segments_, totals_, pool_, run_, now);
       }
     }
     backlog_ -= std::exchange(added_bytes_, 0);

@@ -42,6 +42,7 @@ class SumsMachine final : public FeedSink {
   std::uint64_t run_;
   Segments segments_;
   SavedTotals totals_;
+  PagePool pool_{std::size_t{segments_.keys()} * sizeof(Counts)};
   /// Made when the first proof comes.
   std::optional<RollupMaker> rollups_;
   Feed::Situation situation_;

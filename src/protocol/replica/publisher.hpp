@@ -36,6 +36,12 @@ class Publisher {
   void forget(std::size_t witness);
   Time poll(Time now);
 
+  /// Whether its timers can all wait for the next tick: that is near, and nothing is left to send before it.
+  [[nodiscard]] bool can_doze() const {
+    return window_ && !registration_ && window_->has_sent_all() && context_->cluster.tuning.tick <= Tuning{}.tick;
+  }
+  [[nodiscard]] Time tick_due() const { return tick_due_; }
+
   /// An unsaved update of this life, or one from the spool. Empty if there is none.
   [[nodiscard]] Bytes find(const UpdateId& id) const;
 

@@ -208,10 +208,11 @@ Time ReplicaMachine::poll(Time now) {
   }
   const Time watch = watch_receipts(now);
   // The subscriber goes first, so that observers see a proof that counts this turn's updates.
-  const Time next = std::min({subscriber_ ? subscriber_->poll(now) : kNever, sums_ ? sums_->poll(now) : kNever,
-                              link_.poll(now), publisher_.poll(now)});
+  const Time next =
+      std::min({subscriber_ ? subscriber_->poll(now) : kNever, sums_ ? sums_->poll(now) : kNever, link_.poll(now)});
+  const Time publisher = publisher_.poll(now);
   observer_->on_turn(now);
-  return std::min({next, watch, now + context_->cluster.tuning.tick});
+  return std::min({next, watch, dozes() ? publisher_.tick_due() : publisher, now + context_->cluster.tuning.tick});
 }
 
 bool ReplicaMachine::subscribed(Topic topic) const {

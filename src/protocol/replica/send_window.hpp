@@ -38,6 +38,7 @@ class SendWindow {
   /// The frame must carry next_id().
   void push(Buffer frame, Time now);
   [[nodiscard]] const std::deque<Outgoing>& updates() const { return updates_; }
+  [[nodiscard]] bool has_sent_all() const { return sent_ == updates_.size(); }
   [[nodiscard]] Bytes find(const UpdateId& id) const;
   /// About a second's updates are unsaved, or some are not even sent.
   [[nodiscard]] bool full(Time now) const;

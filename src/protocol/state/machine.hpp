@@ -76,6 +76,9 @@ class Machine {
   virtual Time poll(Time now) = 0;
   /// The least time between two polls. A switch rests so that frames gather and leave together.
   [[nodiscard]] virtual Duration rest() const { return {}; }
+  /// While this holds, frames for which can_wait() is true need not wake it. They must still be received before its
+  /// next poll, each with the time at which it came.
+  [[nodiscard]] virtual bool dozes() const { return false; }
   [[nodiscard]] virtual NodeStatus status(Time now) const = 0;
   virtual ~Machine() = default;
 };

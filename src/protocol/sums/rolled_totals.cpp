@@ -15,12 +15,22 @@ constexpr std::size_t kLeastKept = 2;
 /// A replica that was paused does not make up for all of it in one turn.
 constexpr Duration kMostOverdue = std::chrono::milliseconds(30);
 
+/// The rollups of one cycle and two more, at the 19 bits that a key takes in each when nearly all keys are busy. More
+/// keys than this are seldom all busy.
+std::size_t pool_bytes(const Segments& segments, const std::vector<bool>& taken) {
+  constexpr std::size_t kBytesForKey = 15;
+  constexpr std::size_t kMostBusyKeys = 4'000'000;
+  const auto segments_taken = static_cast<std::size_t>(std::ranges::count(taken, true));
+  return kBytesForKey * std::min({segments_taken * Segment::kMostKeys, std::size_t{segments.keys()}, kMostBusyKeys});
+}
+
 }  // namespace
 
 RolledTotals::RolledTotals(const Segments& segments, std::vector<bool> taken, std::uint64_t random)
     : segments_(&segments),
       taken_(std::move(taken)),
       totals_(segments.keys(), takes_all() ? Touch::kNow : Touch::kLater),
+      pool_(pool_bytes(segments, taken_)),
       unfolded_(taken_.size()),
       cursor_(random % taken_.size()) {}
 

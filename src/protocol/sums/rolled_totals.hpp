@@ -25,6 +25,7 @@ class RolledTotals {
   [[nodiscard]] bool takes(std::size_t segment) const { return taken_[segment]; }
   [[nodiscard]] bool takes_all() const { return std::ranges::count(taken_, false) == 0; }
   [[nodiscard]] const SavedVector& vector() const { return vector_; }
+  [[nodiscard]] PagePool& pool() { return pool_; }
 
   /// The vector must lie within the rollup's two, and the rollup must have all pages of the segments that are taken.
   /// Returns how many pages those are.
@@ -49,6 +50,7 @@ class RolledTotals {
   const Segments* segments_;
   std::vector<bool> taken_;
   Pages<Counts> totals_;
+  PagePool pool_;
   SavedVector vector_;
   /// Oldest first. They are numbered from `dropped_`.
   std::deque<Adopted> adopted_;

@@ -3,14 +3,23 @@
 #include "protocol/state/uncached_copy.hpp"
 
 namespace tallycast {
+namespace {
 
-Rollup::Rollup(std::uint64_t id, std::uint32_t pages, std::uint16_t head_pages)
-    : id_(id), head_pages_(head_pages), sizes_(pages), chunks_((pages + kPagesInChunk - 1) / kPagesInChunk) {}
+constexpr std::size_t kPagesInChunk = PagePool::kPagesInChunk;
+
+}  // namespace
+
+Rollup::Rollup(PagePool& pool, std::uint64_t id, std::uint32_t pages, std::uint16_t head_pages)
+    : pool_(&pool),
+      id_(id),
+      head_pages_(head_pages),
+      sizes_(pages),
+      chunks_((pages + kPagesInChunk - 1) / kPagesInChunk) {}
 
 void Rollup::keep(std::uint32_t page, Bytes frame) {
-  std::unique_ptr<Chunk>& chunk = chunks_[page / kPagesInChunk];
+  PagePool::Lease& chunk = chunks_[page / kPagesInChunk];
   if (!chunk) {
-    chunk = std::make_unique_for_overwrite<Chunk>();
+    chunk = pool_->take();
   }
   uncached_copy(chunk->frames[page % kPagesInChunk].data(), frame);
   sizes_[page] = static_cast<std::uint16_t>(frame.size());

@@ -1,12 +1,11 @@
 // The frames of one rollup, as its sender and its receivers keep them.
 #pragma once
 
-#include <array>
 #include <cstdint>
-#include <memory>
 #include <optional>
 #include <vector>
 
+#include "protocol/sums/page_pool.hpp"
 #include "protocol/wire/sums_messages.hpp"
 
 namespace tallycast {
@@ -14,7 +13,8 @@ namespace tallycast {
 /// Frames are kept with the aggregator's signature, so any node can pass them on as they are.
 class Rollup {
  public:
-  Rollup(std::uint64_t id, std::uint32_t pages, std::uint16_t head_pages);
+  /// The pool must outlive it.
+  Rollup(PagePool& pool, std::uint64_t id, std::uint32_t pages, std::uint16_t head_pages);
 
   [[nodiscard]] std::uint64_t id() const { return id_; }
   [[nodiscard]] std::uint32_t pages() const { return static_cast<std::uint32_t>(sizes_.size()); }
@@ -41,17 +41,12 @@ class Rollup {
   }
 
  private:
-  /// Small enough for the allocator to reuse, so that a steady stream of rollups touches no fresh memory.
-  static constexpr std::size_t kPagesInChunk = 32;
-  struct alignas(64) Chunk {
-    std::array<std::array<std::uint8_t, kMaxDatagram>, kPagesInChunk> frames;
-  };
-
+  PagePool* pool_;
   std::uint64_t id_;
   std::uint16_t head_pages_;
   /// Zero for a page that is missing.
   std::vector<std::uint16_t> sizes_;
-  std::vector<std::unique_ptr<Chunk>> chunks_;
+  std::vector<PagePool::Lease> chunks_;
 };
 
 }  // namespace tallycast

@@ -49,8 +49,8 @@ RollupIntake::Assembly* RollupIntake::open(NodeId sender, const SentRollup& shap
     const auto plain = std::ranges::find(assemblies_, false, &Assembly::only_whole);
     close(plain == assemblies_.end() ? assemblies_.begin() : plain);
   }
-  Assembly& assembly = assemblies_.emplace_back(
-      Assembly{Rollup(shape.id, shape.pages, shape.head_pages), sender, only_whole, /*progressed=*/now});
+  Assembly& assembly = assemblies_.emplace_back(Assembly{
+      Rollup(totals_->pool(), shape.id, shape.pages, shape.head_pages), sender, only_whole, /*progressed=*/now});
   assembly.missing.resize(shape.head_pages);
   std::iota(assembly.missing.begin(), assembly.missing.end(), 0U);
   return &assembly;

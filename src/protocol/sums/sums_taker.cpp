@@ -157,6 +157,7 @@ Time SumsTaker::poll(Time now) {
   Time next = kNever;
   if (intake_) {
     next = intake_->poll(link_->timeout(), now);
+    is_fetching_ = next != kNever;
     totals_->work(now);
     stuck_since_ = intake_->needs_whole() ? std::optional(stuck_since_.value_or(now)) : std::nullopt;
   }

@@ -27,6 +27,8 @@ class SumsTaker {
 
   /// Its totals, or an aggregator's if it keeps none, have been proved to hold all that was saved before it started.
   [[nodiscard]] bool caught_up() const { return caught_up_; }
+  /// It awaits pages that it has asked for.
+  [[nodiscard]] bool is_fetching() const { return is_fetching_; }
   [[nodiscard]] bool subscribed(Topic topic) const { return topics_.empty() || topics_[raw(topic)]; }
   /// These two describe its own totals.
   [[nodiscard]] Freshness freshness(Time now) const {
@@ -82,6 +84,7 @@ class SumsTaker {
   /// The last rollup's.
   Standing rollup_standing_;
   bool caught_up_ = false;
+  bool is_fetching_ = false;
   /// Since when it has needed a whole rollup.
   std::optional<Time> stuck_since_;
   std::optional<bool> subscribed_to_whole_;

@@ -1,6 +1,7 @@
 // The envelope of every datagram: stamp, header, body, signature. docs/wire.md has the layout.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bitset>
 #include <cstddef>
@@ -118,6 +119,10 @@ enum class Kind : std::uint8_t {
 };
 
 constexpr bool is_multicast(Kind kind) { return kind >= Kind::kUpdate && kind <= Kind::kRollup; }
+
+/// Most of what a replica that takes sums receives. No flag and no read waits for these.
+inline constexpr std::array kKindsThatCanWait{Kind::kEcho, Kind::kSaved, Kind::kRollup};
+constexpr bool can_wait(Kind kind) { return std::ranges::count(kKindsThatCanWait, kind) > 0; }
 
 struct Stamp {
   Epoch epoch{};
