@@ -61,8 +61,8 @@ struct NodeStatus {
   std::vector<Weakness> weaknesses;
 
   /// Adds a problem that is also a weakness.
-  void weaken(std::string_view cause, std::string problem, std::optional<Counts> unseen = {}) {
-    problems.push_back(std::move(problem));
+  void weaken(std::string_view cause, std::string_view problem, std::optional<Counts> unseen = {}) {
+    problems.emplace_back(problem);
     weaknesses.push_back({cause, unseen});
   }
   /// Throws Error for an unknown name.

@@ -95,7 +95,7 @@ class RatePlan {
 
   /// The position of the subject's group in RateQuery::each or RateQuery::sums, if it has one.
   [[nodiscard]] std::optional<std::size_t> group_of(Subject subject) const;
-  /// Equal for equal queries.
+  /// Of all but RateQuery::limit.
   [[nodiscard]] std::uint64_t digest() const;
 
  private:

@@ -78,13 +78,21 @@ std::string render_problems(const Json& problems) {
   return text;
 }
 
+std::string render_sampling(const Json& sampling) {
+  return sampling.is_null()
+             ? ""
+             : fmt::format("With samples of 1 packet in {}, a flood of twice the limit takes about {} ms to prove.\n",
+                           grouped(sampling.at("one_in")), grouped(sampling.at("proof_ms")));
+}
+
 std::string render_cluster(const Json& cluster) {
   Rows rows{{"NODE", "ADDRESS", "STATE", "TOTALS"}};
   for (const Json& node : cluster.at("nodes")) {
     rows.push_back({fmt::format("{} {}", node.at("role").get<std::string>(), node.at("id").get<unsigned>()),
                     node.at("address"), node.at("state"), node.contains("fresh") ? describe_freshness(node) : ""});
   }
-  return fmt::format("{}\n{}", table("<<<<", rows), render_problems(cluster.at("problems")));
+  return fmt::format("{}\n{}{}", table("<<<<", rows), render_sampling(cluster.at("sampling")),
+                     render_problems(cluster.at("problems")));
 }
 
 std::string render_replica(const Json& node) {

@@ -18,18 +18,21 @@ constexpr std::uint32_t kNoGroup = std::numeric_limits<std::uint32_t>::max();
 constexpr std::uint32_t kAllowed = kNoGroup - 1;
 constexpr const char* kAllowName = "allow";
 
-bool limits_each(const Group& group) { return group.bits_per_s || group.packets_per_s; }
 bool limits_sum(const Group& group) { return group.sum_limit != detect::Rate{}; }
+bool limits_each(const Group& group) {
+  return group.bits_per_s || group.packets_per_s || (group.window && !limits_sum(group));
+}
 
 detect::Rule rule_for_each(const Policy& policy, const Group& group) {
   return {
       group.name,
       {group.bits_per_s.value_or(policy.limit.bits_per_s), group.packets_per_s.value_or(policy.limit.packets_per_s)},
-      group.hold.value_or(policy.hold)};
+      group.hold.value_or(policy.hold),
+      group.window};
 }
 
 detect::Rule rule_for_sum(const Policy& policy, const Group& group) {
-  return {group.name, group.sum_limit, group.hold.value_or(policy.hold)};
+  return {group.name, group.sum_limit, group.hold.value_or(policy.hold), group.window};
 }
 
 detect::Rules defaults_of(const Policy& policy) {

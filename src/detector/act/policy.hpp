@@ -22,6 +22,8 @@ struct Group {
   /// Limits on all members together. Zero: none.
   detect::Rate sum_limit;
   std::optional<Duration> hold;
+  /// For the limits that the group sets. A group that sets only this has the default limits on each member.
+  std::optional<Duration> window;
 };
 
 struct Policy {

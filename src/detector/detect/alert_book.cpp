@@ -12,11 +12,7 @@ constexpr std::size_t kEndedPart = 8;
 constexpr Duration kJoint = std::chrono::milliseconds(5);
 
 /// Whether a rate that passes neither figure of `level` cannot pass `limit`.
-bool is_within(const Rate& level, const Rate& limit) {
-  const bool lacks_figure =
-      (limit.bits_per_s > 0 && level.bits_per_s == 0) || (limit.packets_per_s > 0 && level.packets_per_s == 0);
-  return !lacks_figure && !exceeds(level, limit);
-}
+bool is_within(const Rate& level, const Rate& limit) { return !lacks_figure(level, limit) && !exceeds(level, limit); }
 
 double size_of(const Alert& alert) { return share_of(alert.peak, alert.limit); }
 
@@ -94,7 +90,8 @@ bool AlertBook::prove_calm(Book::value_type& entry, const RatePeak* listed, cons
                            const RateCoverage& coverage, const RuleTable& rules) {
   auto& [subject, active] = entry;
   const Rule& rule = rules.rule(subject);
-  const Rate& metered = listed == nullptr && report.digest == rules.plan().digest() ? rule.limit : active.metered;
+  const Rate& metered =
+      listed == nullptr && rules.is_metered_by(report.limit, report.digest) ? rule.limit : active.metered;
   active.calm.resize(std::max<std::size_t>(active.calm.size(), report.source + 1));
   Calm& calm = active.calm[report.source];
   // A list says nothing of rates under its floor.

@@ -8,6 +8,8 @@ namespace {
 
 /// A list that stays on this node costs little, and frequent ones end alerts on time.
 constexpr Duration kLocalListEvery = std::chrono::milliseconds(50);
+/// As a multiple of the limit.
+constexpr double kLargestFlood = 1e12;
 constexpr Duration kSurveyKept = std::chrono::seconds(3);
 
 }  // namespace
@@ -49,6 +51,7 @@ void Detector::on_rates(const RateReport& report, Time now) {
     return;
   }
   book_.judge(report, *table_, now);
+  outlook_.note(report, *table_, now);
   // An aggregator that has lost its updates would show a network with no traffic.
   if (report.survey && (meter_ || (report.age && *report.age < kSurveyKept))) {
     survey_ = *report.survey;
@@ -60,6 +63,7 @@ void Detector::on_turn(Time now) {
   if (meter_) {
     meter_->on_turn(now);
   }
+  outlook_.expect(now);
   if (now >= survey_expires_) [[unlikely]] {
     survey_ = {};
     survey_expires_ = Time::max();
@@ -84,6 +88,38 @@ std::vector<KeyRate> Detector::busiest(std::size_t count) const {
 
 DetectorStats Detector::stats() const {
   return {meter_ ? meter_->stats() : RateMeterStats{}, book_.started(), book_.active()};
+}
+
+void Detector::add_status(NodeStatus& status, Time now) const {
+  const DetectorStats counts = stats();
+  const std::uint32_t sampling = outlook_.sampling(now);
+  const std::optional<Duration> proof = sampling > 1 ? time_to_prove(table_->general(), 2, sampling) : Duration{};
+  status.metrics.insert(
+      status.metrics.end(),
+      {{"alerts_started", "Alerts raised.", true, counts.alerts_started},
+       {"alerts_active", "Alerts that have not ended.", false, counts.alerts_active},
+       {"detector_entries", "Entries that the detector looked at.", true, counts.entries_seen},
+       {"detector_tracks", "Prefixes whose rate is followed exactly.", false, counts.tracks},
+       {"detector_tracks_dropped", "Prefixes not followed for lack of room.", true, counts.tracks_dropped},
+       {"detector_sampling", "The most packets that one sample stood for lately.", false, sampling},
+       {"detector_proof_ms", "How long samples take to prove a flood of twice the default limit.", false,
+        static_cast<std::uint64_t>(std::chrono::ceil<std::chrono::milliseconds>(proof.value_or(Duration{})).count())}});
+  outlook_.add_weaknesses(status, *table_, meter_.has_value(), now);
+  if (!proof && table_->general().rate != Rate{}) {
+    double times = 2;
+    while (!time_to_prove(table_->general(), times, sampling) && times < kLargestFlood) {
+      times *= 2;
+    }
+    status.weaken("sparse_samples",
+                  "Samples are too rare to prove a flood of twice the limit. Sample more often, or lengthen window_ms.",
+                  excess(*table_, times));
+  }
+  if (book_.bar() > 1) {
+    status.weaken("too_many_alerts",
+                  "There are as many alerts as can be kept, so only the larger floods get one. Raise the limits if "
+                  "this is ordinary traffic.",
+                  excess(*table_, book_.bar()));
+  }
 }
 
 }  // namespace tallycast::detect

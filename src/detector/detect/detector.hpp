@@ -11,6 +11,7 @@
 
 #include "detector/detect/alert.hpp"
 #include "detector/detect/alert_book.hpp"
+#include "detector/detect/outlook.hpp"
 #include "detector/detect/rule_table.hpp"
 #include "tallycast/observer.hpp"
 #include "tallycast/rates.hpp"
@@ -85,11 +86,14 @@ class Detector final : public Observer {
   /// All keys together, over the last whole second. Zero without a recent survey.
   [[nodiscard]] Rate network_rate() const { return survey_.all_keys; }
   [[nodiscard]] DetectorStats stats() const;
+  /// Adds the detector's metrics, and whatever keeps it from flagging every flood in time.
+  void add_status(NodeStatus& status, Time now) const;
 
  private:
   std::uint32_t variable_;
   std::unique_ptr<RuleTable> table_;
   AlertBook book_;
+  Outlook outlook_;
   RateSurvey survey_;
   Time survey_expires_ = Time::max();
   std::optional<RateMeter> meter_;

@@ -6,6 +6,11 @@
 
 namespace tallycast::detect {
 
+/// Whether `limit` has a figure, in bits or in packets, of which `level` says nothing.
+constexpr bool lacks_figure(const Rate& level, const Rate& limit) {
+  return (limit.bits_per_s > 0 && level.bits_per_s == 0) || (limit.packets_per_s > 0 && level.packets_per_s == 0);
+}
+
 class RuleTable {
  public:
   /// `window` is for the rules that have none of their own. Throws Error for a bad rule.
@@ -14,7 +19,11 @@ class RuleTable {
   [[nodiscard]] const RatePlan& plan() const { return plan_; }
   /// For a sum that is not in the rules, one with no limit.
   [[nodiscard]] const Rule& rule(Subject subject) const;
-  [[nodiscard]] const Rule& fallback() const { return rules_.fallback; }
+  [[nodiscard]] RateLimit general() const { return {rules_.fallback.limit, window(rules_.fallback)}; }
+  /// Whether a meter that states these has the same rules.
+  [[nodiscard]] bool is_metered_by(const RateLimit& limit, std::uint64_t digest) const {
+    return limit == general() && digest == plan_.digest();
+  }
   [[nodiscard]] Duration window(const Rule& rule) const { return rule.window.value_or(window_); }
   [[nodiscard]] unsigned min_samples() const { return rules_.min_samples; }
 

@@ -16,14 +16,6 @@ namespace {
 /// More than a detector can have.
 constexpr unsigned kAllAlerts = 1'000'000;
 
-std::vector<Metric> metrics_of(const detect::DetectorStats& stats) {
-  return {{"alerts_started", "Alerts raised.", true, stats.alerts_started},
-          {"alerts_active", "Alerts that have not ended.", false, stats.alerts_active},
-          {"detector_entries", "Entries that the detector looked at.", true, stats.entries_seen},
-          {"detector_tracks", "Prefixes whose rate is followed exactly.", false, stats.tracks},
-          {"detector_tracks_dropped", "Prefixes not followed for lack of room.", true, stats.tracks_dropped}};
-}
-
 Json to_json(const detect::Rate& rate) {
   return {{"bits_per_s", std::round(rate.bits_per_s)}, {"packets_per_s", std::round(rate.packets_per_s)}};
 }
@@ -77,9 +69,7 @@ void Detection::apply(Configuration next) {
 
 void Detection::add_to(NodeReport& report) const {
   const auto current = configuration();
-  detect::DetectorStats stats;
-  host_.exclusively([&] { stats = detector_->stats(); });
-  std::ranges::copy(metrics_of(stats), std::back_inserter(report.status.metrics));
+  host_.exclusively([&] { detector_->add_status(report.status, Clock::now()); });
   report.loaded = {current->table->changes().size(), current->rules.digest};
   report.freshness = host_.freshness();
 }

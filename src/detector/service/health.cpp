@@ -53,6 +53,14 @@ std::string_view state_of(const Answer& answer) {
   return answer.body.value("ready", false) ? "ready" : "starting";
 }
 
+/// Keeps the figures of the node whose samples take longest to prove a flood.
+void note_sampling(const Json& metrics, Json& slowest) {
+  const auto proof_ms = metrics.value("detector_proof_ms", std::uint64_t{0});
+  if (proof_ms > 0 && (slowest.is_null() || proof_ms > slowest.at("proof_ms"))) {
+    slowest = {{"one_in", metrics.value("detector_sampling", std::uint64_t{1})}, {"proof_ms", proof_ms}};
+  }
+}
+
 /// Sorts the nodes by what is wrong with them, so that one cause gives one line however many nodes share it.
 class Findings {
  public:
@@ -121,6 +129,7 @@ class Findings {
 Json diagnose(const Cluster& cluster, std::span<const NodeName> nodes, std::span<const Answer> answers) {
   Findings findings;
   Json rows = Json::array();
+  Json sampling;
   bool all_ready = true;
   for (std::size_t i = 0; i < nodes.size(); ++i) {
     findings.add(nodes[i], answers[i]);
@@ -130,10 +139,14 @@ Json diagnose(const Cluster& cluster, std::span<const NodeName> nodes, std::span
                 {"address", nodes[i].in(cluster).address},
                 {"state", state_of(answers[i])}};
     row.update(answers[i].body);
+    note_sampling(row.value("metrics", Json::object()), sampling);
     row.erase("metrics");
     rows.push_back(std::move(row));
   }
-  return {{"all_ready", all_ready}, {"problems", findings.problems(cluster)}, {"nodes", std::move(rows)}};
+  return {{"all_ready", all_ready},
+          {"problems", findings.problems(cluster)},
+          {"sampling", std::move(sampling)},
+          {"nodes", std::move(rows)}};
 }
 
 Json survey(const Client& client) {

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
-
 #include "detector/detect/detector.hpp"
 #include "detector/ingest/text.hpp"
 #include "detector/service/prefix_fields.hpp"
@@ -15,8 +13,6 @@ namespace {
 
 constexpr unsigned kVersion = 1;
 constexpr double kBitsInMegabit = 1e6;
-/// One sample at a high sampling rate looks like a flood.
-constexpr unsigned kMinSamplesWithSflow = 3;
 
 std::optional<double> read_bits(Section& section, std::string_view key) {
   std::optional<double> megabits;
@@ -24,12 +20,18 @@ std::optional<double> read_bits(Section& section, std::string_view key) {
   return megabits ? std::optional(*megabits * kBitsInMegabit) : std::nullopt;
 }
 
-void read_detect(Section section, RulesFile& rules) {
-  section.read("window_ms", rules.window);
-  if (rules.window < detect::kMinWindow || rules.window > detect::kMaxWindow) {
+std::optional<Duration> read_window(Section& section) {
+  std::optional<Duration> window;
+  section.read("window_ms", window);
+  if (window && (*window < kMinWindow || *window > kMaxWindow)) {
     const auto ms = [](Duration span) { return span / std::chrono::milliseconds(1); };
-    section.fail("window_ms", fmt::format("must be from {} to {}", ms(detect::kMinWindow), ms(detect::kMaxWindow)));
+    section.fail("window_ms", fmt::format("must be from {} to {}", ms(kMinWindow), ms(kMaxWindow)));
   }
+  return window;
+}
+
+void read_detect(Section section, RulesFile& rules) {
+  rules.window = read_window(section).value_or(rules.window);
   act::Policy& policy = rules.policy;
   section.read("pps", policy.limit.packets_per_s);
   policy.limit.bits_per_s = read_bits(section, "mbps").value_or(0);
@@ -48,6 +50,7 @@ act::Group read_group(Section& section) {
   section.read("sum_pps", group.sum_limit.packets_per_s);
   group.sum_limit.bits_per_s = read_bits(section, "sum_mbps").value_or(0);
   section.read("hold_ms", group.hold);
+  group.window = read_window(section);
   section.finish();
   return group;
 }
@@ -90,7 +93,7 @@ RulesFile RulesFile::load(const Settings& settings) {
   const std::string text = read_text_file(rules.file);
   rules.digest = ingest::sha256_hex({std::as_bytes(std::span(text))});
   if (std::ranges::any_of(settings.inputs, [](const InputSpec& input) { return input.sflow.has_value(); })) {
-    rules.policy.min_samples = kMinSamplesWithSflow;
+    rules.policy.min_samples = 3;
   }
   Section top = Section::parse(rules.file);
   top.require_version(kVersion);

@@ -42,7 +42,10 @@ class Out {
     write_(is_there);
     return is_there;
   }
-  void count(const auto& items, std::size_t /*most*/) { write_(static_cast<std::uint8_t>(items.size())); }
+  auto list(const auto& items, std::size_t most) {
+    write_(static_cast<std::uint8_t>(std::min(items.size(), most)));
+    return std::span(items).first(std::min(items.size(), most));
+  }
 
  private:
   Writer write_;
@@ -66,10 +69,11 @@ class In {
   void span(Duration& value) { value = microseconds(take<std::uint32_t>()); }
   void time(Time& value) { value = made_ - microseconds(take<std::int32_t>()); }
   bool present(bool /*is_there*/) { return take<std::uint8_t>() != 0; }
-  void count(auto& items, std::size_t most) {
+  auto list(auto& items, std::size_t most) {
     const std::size_t size = take<std::uint8_t>();
     ok_ = ok_ && size <= most;
     items.resize(std::min(size, most));
+    return std::span(items);
   }
 
   [[nodiscard]] bool ok() const { return ok_ && read_.ok(); }
@@ -129,8 +133,7 @@ void peak_fields(auto& io, auto& peak, const RateLimit& general) {
   io.time(peak.at);
   optional_field(io, peak.last_over, [&](auto& time) { io.time(time); });
   io.whole(peak.samples);
-  io.count(peak.ingresses, kMostIngresses);
-  for (auto& ingress : peak.ingresses) {
+  for (auto& ingress : io.list(peak.ingresses, kMostIngresses)) {
     io.whole(ingress.replica);
     io.share(ingress.share);
   }
@@ -156,8 +159,7 @@ void head_fields(auto& io, auto& report) {
   });
   optional_field(io, report.survey, [&](auto& survey) {
     kRateFields(io, survey.all_keys);
-    io.count(survey.busiest, kBusiestKeys);
-    for (auto& busy : survey.busiest) {
+    for (auto& busy : io.list(survey.busiest, kBusiestKeys)) {
       io.whole(busy.key);
       kRateFields(io, busy.rate);
     }
@@ -171,23 +173,27 @@ std::vector<Buffer> encode(const RateReport& report, Time made) {
                   .limit = report.limit,
                   .digest = report.digest,
                   .fresh = report.fresh,
-                  .age = report.age,
-                  .coverage = report.coverage,
-                  .survey = report.survey};
-  const auto encode_head = [&] {
+                  .age = report.age};
+  const auto encode_head = [made](const RateReport& of) {
     Buffer bytes;
     Out out(bytes, made);
-    head_fields(out, std::as_const(head));
+    head_fields(out, of);
     return bytes;
   };
-  const std::size_t room = kMostPartBytes - encode_head().size();
   std::vector<Buffer> parts;
+  if (report.survey) {
+    RateReport survey = head;
+    survey.survey = report.survey;
+    parts.push_back(encode_head(survey));
+  }
+  head.coverage = report.coverage;
+  const std::size_t room = kMostPartBytes - encode_head(head).size();
   Buffer peaks;
   const auto finish_part = [&](std::size_t size, Subject last) {
     if (head.coverage) {
       head.coverage->last = last;
     }
-    Writer(parts.emplace_back(encode_head())).append(std::span(peaks).first(size));
+    Writer(parts.emplace_back(encode_head(head))).append(std::span(peaks).first(size));
     peaks.erase(peaks.begin(), peaks.begin() + static_cast<std::ptrdiff_t>(size));
     if (head.coverage) {
       head.coverage->first = Subject{raw(last) + 1};
@@ -201,7 +207,9 @@ std::vector<Buffer> encode(const RateReport& report, Time made) {
       finish_part(before, Subject{raw(peak.subject) - 1});
     }
   }
-  finish_part(peaks.size(), report.coverage ? report.coverage->last : kLastSubject);
+  if (report.coverage || !peaks.empty()) {
+    finish_part(peaks.size(), report.coverage ? report.coverage->last : kLastSubject);
+  }
   return parts;
 }
 

@@ -236,7 +236,7 @@ class RateMeter::State {
       if (const float level = lanes_[profile.window].sieve.note(seen.key, share / pressure_, seen.end, extra);
           level > 0) {
         float& noted = promoted_[seen.key];
-        noted = std::max(noted, level * pressure_);
+        noted = std::max(noted, level);
         const Time from = seen.end - std::min(seen.span, kUsualTick) - profile.limit.window - kUsualTick;
         recall_from_ = std::min(recall_from_, from);
       }
@@ -284,9 +284,7 @@ class RateMeter::State {
     }
     std::vector<Key> keys(std::min(ranked.size(), max_tracks_ - by_key_.size()));
     std::ranges::transform(std::span(ranked).first(keys.size()), keys.begin(), &std::pair<float, Key>::second);
-    if (keys.size() < ranked.size()) {
-      give_way(ranked.size() - keys.size(), ranked[keys.size()].first);
-    }
+    stats_.tracks_dropped += ranked.size() - keys.size();
     return keys;
   }
 
@@ -302,18 +300,14 @@ class RateMeter::State {
     }
     std::ranges::nth_element(quietest, quietest.begin() + static_cast<std::ptrdiff_t>(count) - 1);
     quietest.resize(count);
-    give_way(count, quietest.back().first);
+    stats_.tracks_dropped += count;
+    pressure_ = std::max(pressure_, kPressureOfLevel * quietest.back().first);
+    reporter_.note_pressure(pressure_);
     // From the back, because a drop moves only tracks that lie behind it.
     std::ranges::sort(quietest, std::greater<>(), &std::pair<float, std::size_t>::second);
     for (const auto& [level, position] : quietest) {
       drop(position);
     }
-  }
-
-  void give_way(std::size_t count, float highest_level) {
-    stats_.tracks_dropped += count;
-    pressure_ = std::max(pressure_, kPressureOfLevel * highest_level);
-    reporter_.note_pressure(pressure_);
   }
 
   void drop(std::size_t position) {
@@ -334,7 +328,7 @@ class RateMeter::State {
     in_round_ = true;
     next_round_ = now + kRound;
     unreviewed_ = tracks_.size();
-    pressure_ = std::max(pressure_ * kPressureKept, 1.0F);
+    pressure_ = by_key_.size() < max_tracks_ / 2 ? 1 : std::max(pressure_ * kPressureKept, 1.0F);
     reporter_.note_pressure(pressure_);
     reporter_.begin_round(now);
     for (Lane& lane : lanes_) {

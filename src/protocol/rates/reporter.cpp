@@ -28,7 +28,9 @@ void Reporter::set_table(const Table& table) {
 }
 
 void Reporter::note_strain(const AppliedUpdate& update, Time now) {
-  listing_.note({.sampling = update.sampling});
+  // No sample is larger than the entry that holds it.
+  const std::uint64_t mean_entry = update.sum.packets / std::max(update.size, 1U);
+  listing_.note({.sampling = static_cast<std::uint32_t>(std::min<std::uint64_t>(update.sampling, mean_entry))});
   if (update.cut != Shortfall{}) {
     cuts_.resize(std::max<std::size_t>(cuts_.size(), update.id.publisher + 1));
     Cut& cut = cuts_[update.id.publisher];

@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kPeriod = std::chrono::seconds(1);
 constexpr std::size_t kSamplesWanted = 8192;
-constexpr std::size_t kMostEntries = 200'000;
+constexpr std::size_t kMostEntries = 20'000;
 constexpr std::size_t kMostKeys = 16'384;
 
 Counts step_for(const Counts& total, Duration span) {

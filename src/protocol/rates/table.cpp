@@ -32,7 +32,6 @@ std::uint64_t digest_of(const RateQuery& query) {
     write(std::bit_cast<std::uint64_t>(limit.rate.bits_per_s), std::bit_cast<std::uint64_t>(limit.rate.packets_per_s),
           limit.window.count());
   };
-  write_limit(query.limit);
   write(query.min_samples, query.each.size());
   for (const RateGroup& group : query.each) {
     write_limit(group.limit);

@@ -9,28 +9,10 @@
 namespace tallycast::detect {
 namespace {
 
+using testing::ElementsAre;
 using testing::HasSubstr;
+using testing::IsEmpty;
 using testing::ThrowsMessage;
-
-constexpr Duration kForever = std::chrono::hours(1);
-const Flow kFlood{kVictim, 2 * kLimit, 0ms, kForever};
-
-std::vector<Key> keys_from(std::uint32_t first, std::uint32_t count) {
-  std::vector<Key> keys(count);
-  std::ranges::generate(keys, [&] { return Key{first++}; });
-  return keys;
-}
-
-std::vector<Flow> flows_on(const std::vector<Key>& keys, double bits_per_s) {
-  std::vector<Flow> flows(keys.size());
-  std::ranges::transform(keys, flows.begin(), [&](Key key) { return Flow{key, bits_per_s, 0ms, kForever}; });
-  return flows;
-}
-
-GroupRule group(const char* name, Rate limit, std::vector<Key> keys) {
-  Rule rule{.name = name, .limit = limit};
-  return {std::move(rule), std::move(keys)};
-}
 
 TEST(Detector, AnAlertSaysWhatHappened) {
   Rig rig;
@@ -86,6 +68,102 @@ TEST(Detector, TotalsOfUnknownAgeRaiseAnAlertAndNeverClearOne) {
   EXPECT_TRUE(rig.ended.empty());
   rig.run({}, 200ms);
   EXPECT_EQ(rig.ended.size(), 1U);
+}
+
+TEST(Detector, AnAlertEndsOnAProofOfCalmHoweverOld) {
+  for (const Duration age : {31ms, 400ms, 5000ms}) {
+    Rig rig;
+    rig.freshness = {.fresh = false, .age = age};
+    rig.run({kFlood}, 1s);
+    rig.run({}, age + 190ms);
+    EXPECT_THAT(rig.ended, IsEmpty());
+    rig.run({}, 200ms);
+    EXPECT_EQ(rig.ended.size(), 1U);
+    rig.run({kFlood}, 40ms);
+    EXPECT_EQ(rig.started.size(), 2U);
+  }
+}
+
+TEST(Detector, AnAlertEndsOnlyWhenTheRatePlusTheCutsIsUnderTheLimit) {
+  const Network holding{.ingresses = 40, .cut = {.share = 0.08 / 40}};
+  Rig rig;
+  rig.run({kFlood}, 40ms);
+  rig.run({{kVictim, 0.95 * kLimit, 0ms, kForever}}, 1s, holding);
+  EXPECT_THAT(rig.ended, IsEmpty());
+  EXPECT_THAT(rig.weaknesses(), IsEmpty());
+  rig.run({{kVictim, 0.9 * kLimit, 0ms, kForever}}, 400ms, holding);
+  EXPECT_EQ(rig.ended.size(), 1U);
+}
+
+TEST(Detector, CutsThatCouldHideAFloodKeepItsAlertAndAreReported) {
+  Rig rig;
+  rig.run({kFlood}, 40ms);
+  rig.run({}, 1s, {.ingresses = 40, .cut = {.rate = {3 * kLimit / 40}}});
+  EXPECT_THAT(rig.ended, IsEmpty());
+  EXPECT_NEAR(rig.weaknesses().at("cuts"), 4 * kLimit, 0.01 * kLimit);
+  rig.run({}, 1s);
+  EXPECT_EQ(rig.ended.size(), 1U);
+  EXPECT_THAT(rig.weaknesses(), IsEmpty());
+}
+
+TEST(Detector, DrainedCountsRaiseNoRate) {
+  Rules rules = rules_with({kLimit});
+  rules.sums = {group("all", {kLimit}, {kVictim})};
+  Rig rig({.rules = rules});
+  rig.run({{kVictim, 0.9 * kLimit, 0ms, kForever}}, 100ms);
+  const Time now = kStart + rig.elapsed;
+  rig.apply({0, now - 100ms, now, now, {{kVictim, {20'000'000, 1}}}}, now);
+  rig.run({{kVictim, 0.9 * kLimit, 0ms, kForever}}, 100ms);
+  EXPECT_THAT(rig.started, IsEmpty());
+}
+
+TEST(Detector, TotalsThatFallBehindAreReported) {
+  Rig rig;
+  rig.run({}, 100ms);
+  rig.freshness = {.age = 300ms};
+  rig.run({}, 1900ms);
+  EXPECT_THAT(rig.weaknesses(), ElementsAre(testing::Pair("late_totals", INFINITY)));
+}
+
+TEST(Detector, TheLargestFloodIsFlaggedAtOnceBesideMoreAlertsThanTracks) {
+  Rig rig;
+  std::vector<Flow> flows = flows_on(keys_from(100, 34'000), 2 * kLimit);
+  flows.push_back({kVictim, 3000 * kLimit, 600ms, 30ms});
+  rig.run(flows, 630ms, {.ingresses = 2});
+  ASSERT_EQ(rig.started.size(), 34'001U);
+  EXPECT_EQ(rig.started.back().key, kVictim);
+  EXPECT_LE(rig.started.back().started, kStart + 610ms);
+  rig.run(flows, 300ms, {.ingresses = 2});
+  EXPECT_THAT(rig.ended, IsEmpty());
+  EXPECT_NEAR(rig.weaknesses().at("too_many_floods"), 6 * kLimit, 0.1 * kLimit);
+}
+
+TEST(Detector, AFloodAtTheStatedRateIsFlaggedInTimeWhileTracksAreShort) {
+  for (const double each : {0.5, 2.0, 50.0}) {
+    Rig rig({.rules = rules_with({kLimit}), .max_tracks = 200});
+    std::vector<Flow> flows = flows_on(keys_from(100, 1000), each * kLimit);
+    rig.run(flows, 500ms, {.ingresses = 4});
+    flows.push_back({kVictim, 1.15 * rig.weaknesses().at("too_many_floods"), 510ms, 30ms});
+    rig.run(flows, 50ms, {.ingresses = 4});
+    EXPECT_EQ(std::ranges::count(rig.started, kVictim, &Alert::key), 1) << each;
+    EXPECT_THAT(rig.ended, IsEmpty());
+    rig.run({}, 4s, {.ingresses = 4});
+    EXPECT_EQ(rig.ended.size(), rig.started.size());
+    EXPECT_THAT(rig.weaknesses(), IsEmpty());
+  }
+}
+
+TEST(Detector, TheSmallestAlertsGiveWayWhenNoMoreCanBeKept) {
+  Rig rig({.rules = rules_with({kLimit}), .max_alerts = 64});
+  std::vector<Flow> flows = flows_on(keys_from(100, 100), 2 * kLimit);
+  flows.push_back({Key{1}, 50 * kLimit, 0ms, kForever});
+  flows.push_back({kVictim, 9 * kLimit, 300ms, kForever});
+  rig.run(flows, 400ms, {.ingresses = 4});
+  const std::vector<Alert> active = rig.detector.active_alerts();
+  EXPECT_LE(active.size(), 64U);
+  EXPECT_EQ(std::ranges::count(active, Key{1}, &Alert::key), 1);
+  EXPECT_EQ(std::ranges::count(active, kVictim, &Alert::key), 1);
+  EXPECT_LT(rig.weaknesses().at("too_many_alerts"), 2.1 * kLimit);
 }
 
 TEST(Detector, NeitherAPauseNorASnapshotCountsAsCalm) {
@@ -177,6 +255,24 @@ TEST(Rules, GroupsOverrideTheDefault) {
   ASSERT_EQ(rig.started.size(), 1U);
   EXPECT_EQ(rig.started[0].rule, "strict");
   EXPECT_EQ(rig.watch.step().bytes, 1U << 17U) << "a small strict group must not lower the step of all keys";
+}
+
+TEST(Rules, AGroupHasAWindowOfItsOwn) {
+  Rules rules = rules_with({kLimit});
+  rules.each = {group("slow", {kLimit}, {Key{1}, Key{2}})};
+  rules.sums = {group("quick", {kLimit}, {Key{4}, Key{5}})};
+  rules.each[0].rule.window = 1s;
+  rules.sums[0].rule.window = 2ms;
+  Rig rig({.rules = rules});
+  rig.run({{Key{1}, 4 * kLimit, 0ms, 200ms}, {Key{2}, 1.3 * kLimit, 0ms, 2s}, {Key{3}, 4 * kLimit, 0ms, 200ms}}, 700ms);
+  ASSERT_EQ(rig.started.size(), 1U);
+  EXPECT_EQ(rig.started[0].key, Key{3});
+  rig.run({{Key{2}, 1.3 * kLimit, 0ms, 2s}}, 300ms);
+  ASSERT_EQ(rig.started.size(), 2U);
+  EXPECT_EQ(rig.started[1].key, Key{2});
+  rig.send(0, {Key{4}, {3'000'000, 1}});
+  ASSERT_EQ(rig.started.size(), 3U);
+  EXPECT_EQ(rig.started[2].rule, "quick");
 }
 
 TEST(Rules, AHugeSumSeesEveryEntryWithoutMarkingItsKeys) {

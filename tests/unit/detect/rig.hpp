@@ -3,7 +3,9 @@
 
 #include <algorithm>
 #include <chrono>
+#include <cmath>
 #include <functional>
+#include <map>
 #include <optional>
 #include <random>
 #include <vector>
@@ -20,6 +22,7 @@ using std::chrono_literals::operator""s;
 inline constexpr Time kStart{std::chrono::hours(1000)};
 inline constexpr double kLimit = 2e9;
 inline constexpr Key kVictim{7};
+inline constexpr Duration kForever = std::chrono::hours(1);
 
 struct Tick {
   std::uint16_t ingress = 0;
@@ -27,6 +30,8 @@ struct Tick {
   Time end;
   Time arrival;
   std::vector<Entry> entries;
+  Shortfall cut;
+  std::uint32_t sampling = 1;
 };
 
 /// Steady traffic in packets of 1,000 bytes, divided evenly among the ingresses. Times count from kStart.
@@ -37,6 +42,8 @@ struct Flow {
   Duration length{};
 };
 
+inline constexpr Flow kFlood{kVictim, 2 * kLimit, 0ms, kForever};
+
 struct Network {
   unsigned ingresses = 40;
   bool aligned = false;
@@ -46,6 +53,8 @@ struct Network {
   /// Every tick comes this late.
   Duration delay{};
   std::uint64_t seed = 0;
+  /// What each ingress says that it holds back.
+  Shortfall cut;
 };
 
 inline std::vector<Entry> entries_of(const std::vector<Flow>& flows, Time begin, Time end, unsigned ingresses) {
@@ -75,8 +84,8 @@ inline std::vector<Tick> ticks_of(const Network& network, const std::vector<Flow
       const Time end = begin + 10ms;
       arrival =
           std::max(arrival, end + network.delay + std::chrono::duration_cast<Duration>(network.most_late * lateness));
-      ticks.push_back(
-          {static_cast<std::uint16_t>(ingress), begin, end, arrival, entries_of(flows, begin, end, network.ingresses)});
+      ticks.push_back({static_cast<std::uint16_t>(ingress), begin, end, arrival,
+                       entries_of(flows, begin, end, network.ingresses), network.cut});
     }
   }
   std::ranges::stable_sort(ticks, {}, &Tick::arrival);
@@ -84,6 +93,34 @@ inline std::vector<Tick> ticks_of(const Network& network, const std::vector<Flow
 }
 
 inline Rules rules_with(Rate limit, Duration hold = 200ms) { return {.fallback = {.limit = limit, .hold = hold}}; }
+
+inline std::vector<Key> keys_from(std::uint32_t first, std::uint32_t count) {
+  std::vector<Key> keys(count);
+  std::ranges::generate(keys, [&] { return Key{first++}; });
+  return keys;
+}
+
+inline std::vector<Flow> flows_on(const std::vector<Key>& keys, double bits_per_s) {
+  std::vector<Flow> flows(keys.size());
+  std::ranges::transform(keys, flows.begin(), [&](Key key) { return Flow{key, bits_per_s, 0ms, kForever}; });
+  return flows;
+}
+
+inline GroupRule group(const char* name, Rate limit, std::vector<Key> keys) {
+  Rule rule{.name = name, .limit = limit};
+  return {std::move(rule), std::move(keys)};
+}
+
+/// The causes of the detector's weaknesses, each with the bits a second from which a flood is still sure to be flagged.
+inline std::map<std::string_view, double> weaknesses_of(const Detector& detector, Time now) {
+  NodeStatus status;
+  detector.add_status(status, now);
+  std::map<std::string_view, double> found;
+  for (const Weakness& weakness : status.weaknesses) {
+    found[weakness.cause] = weakness.unseen ? kLimit + (8 * static_cast<double>(weakness.unseen->bytes)) : INFINITY;
+  }
+  return found;
+}
 
 class Rig {
  public:
@@ -96,7 +133,9 @@ class Rig {
     AppliedUpdate update{.id = {.publisher = tick.ingress},
                          .begin = tick.begin,
                          .end = tick.end,
-                         .unseen_from = unseen_from.value_or(tick.begin)};
+                         .unseen_from = unseen_from.value_or(tick.begin),
+                         .cut = tick.cut,
+                         .sampling = tick.sampling};
     watch.filter(tick.entries, update);
     detector.on_applied(update, tick.arrival);
     detector.on_turn(tick.arrival);
@@ -116,6 +155,8 @@ class Rig {
     apply({ingress, begin, begin + 10ms, begin + 10ms, {entry}});
     elapsed += 10ms;
   }
+
+  [[nodiscard]] auto weaknesses() const { return weaknesses_of(detector, kStart + elapsed); }
 
   Duration elapsed{};
   Freshness freshness{.fresh = true, .age = 3ms};

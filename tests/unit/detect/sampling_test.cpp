@@ -1,0 +1,126 @@
+// Traffic that is counted from random samples.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "unit/detect/rig.hpp"
+
+namespace tallycast::detect {
+namespace {
+
+using testing::IsEmpty;
+
+constexpr double kPps = 500'000;
+
+struct Exporters {
+  std::uint32_t one_in = 1000;
+  unsigned count = 1;
+};
+
+/// Packets arrive at random, and so do their sizes.
+class SampledRig : public Rig {
+ public:
+  explicit SampledRig(Exporters exporters, unsigned seed = 0, Rate limit = {.packets_per_s = kPps})
+      : Rig({.rules = rules_with(limit, kDefaultHold)}), exporters_(exporters), random_(seed) {}
+
+  /// Stops early at a new alert, and returns how long it ran.
+  Duration carry(double times_limit, Duration length) {
+    std::poisson_distribution<unsigned> samples(times_limit * kPps / 100 / exporters_.one_in / exporters_.count);
+    const Duration began = elapsed;
+    for (const std::size_t alerts = started.size(); elapsed < began + length && started.size() == alerts;) {
+      for (unsigned ingress = 0; ingress < exporters_.count; ++ingress) {
+        const Time begin = kStart + elapsed + (Duration(10ms) * ingress / exporters_.count);
+        Tick tick{static_cast<std::uint16_t>(ingress), begin, begin + 10ms, begin + 10ms};
+        Counts counts;
+        for (unsigned left = samples(random_); left > 0; --left) {
+          counts += {std::uint64_t{exporters_.one_in} * (random_() % 2 == 0 ? 1500 : 100), exporters_.one_in};
+        }
+        if (counts != Counts{}) {
+          tick.entries = {{kVictim, counts}};
+          tick.sampling = exporters_.one_in;
+        }
+        apply(tick);
+      }
+      elapsed += 10ms;
+    }
+    return elapsed - began;
+  }
+
+ private:
+  Exporters exporters_;
+  std::mt19937_64 random_;
+};
+
+class Sampling : public testing::TestWithParam<Exporters> {};
+
+TEST_P(Sampling, NoiseRaisesNoAlert) {
+  for (const double times : {0.5, 0.9}) {
+    for (const Rate limit : {Rate{.packets_per_s = kPps}, Rate{.bits_per_s = kPps * 800 * 8}}) {
+      SampledRig rig(GetParam(), 1, limit);
+      rig.carry(times, 600s / GetParam().count);
+      EXPECT_THAT(rig.started, IsEmpty()) << times;
+    }
+  }
+}
+
+TEST_P(Sampling, AFloodIsFlaggedInAboutTheStatedTime) {
+  for (const double times : {2.0, 10.0, 1000.0}) {
+    const std::optional<Duration> stated = time_to_prove({{.packets_per_s = kPps}}, times, GetParam().one_in);
+    std::vector<Duration> taken;
+    for (unsigned seed = 0; stated && seed < 9; ++seed) {
+      SampledRig rig(GetParam(), seed);
+      rig.carry(0.5, 300ms);
+      taken.push_back(rig.carry(times, (*stated * 4) + 50ms));
+      ASSERT_EQ(rig.started.size(), 1U) << times;
+    }
+    std::ranges::sort(taken);
+    if (stated) {
+      EXPECT_LT(taken[4], (*stated * 3 / 2) + 30ms) << times;
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Rates, Sampling,
+                         testing::Values(Exporters{10, 1}, Exporters{100, 10}, Exporters{1000, 1}, Exporters{1000, 10},
+                                         Exporters{16'384, 1}, Exporters{16'384, 10}, Exporters{262'144, 2},
+                                         Exporters{4'000'000, 1}));
+
+TEST(Samples, AWeakFloodKeepsOneAlertAndItEndsInNoisyTraffic) {
+  for (unsigned seed = 0; seed < 10; ++seed) {
+    SampledRig rig({1000, 2}, seed);
+    rig.carry(1.4, 10s);
+    rig.carry(1.4, 20s);
+    ASSERT_EQ(rig.started.size(), 1U);
+    EXPECT_THAT(rig.ended, IsEmpty());
+    rig.carry(0.9, 10s);
+    EXPECT_EQ(rig.ended.size(), 1U);
+    EXPECT_EQ(rig.started.size(), 1U);
+  }
+}
+
+TEST(Samples, AnExactFloodBesideSamplesNeedsNoProof) {
+  SampledRig rig({1000, 1});
+  rig.carry(0.3, 1s);
+  const Duration from = rig.elapsed;
+  rig.run({{kVictim, 2 * kPps * 8000, from + 10ms, 1s}}, 40ms);
+  EXPECT_EQ(rig.started.size(), 1U);
+}
+
+TEST(Samples, TheStatusSaysHowLongAProofTakesOrThatThereIsNone) {
+  SampledRig usual({1000, 1});
+  usual.carry(0.5, 300ms);
+  NodeStatus status;
+  usual.detector.add_status(status, kStart + usual.elapsed);
+  EXPECT_THAT(status.problems, IsEmpty());
+  EXPECT_EQ(status.metric("detector_sampling"), 1000U);
+  EXPECT_NEAR(static_cast<double>(status.metric("detector_proof_ms")), 100, 15);
+
+  SampledRig sparse({4'000'000, 1});
+  while (sparse.detector.stats().tracks == 0) {
+    sparse.carry(1, 100ms);
+  }
+  sparse.carry(0, 100ms);
+  EXPECT_TRUE(sparse.weaknesses().contains("sparse_samples"));
+}
+
+}  // namespace
+}  // namespace tallycast::detect
