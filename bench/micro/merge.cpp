@@ -1,4 +1,5 @@
-// Coding and merging a scenario's ticks on one core, with no network: merge_benchmark SCENARIO.toml
+// Coding and merging a scenario's ticks on one core, with no network: merge_benchmark SCENARIO.toml [SCALE]
+// Every count is multiplied by SCALE.
 #include <fmt/format.h>
 
 #include <bit>
@@ -6,8 +7,9 @@
 #include <map>
 
 #include "bench/workload/traffic.hpp"
-#include "protocol/replica/pending_tick.hpp"
+#include "protocol/replica/gatherer.hpp"
 #include "protocol/state/totals.hpp"
+#include "protocol/wire/messages.hpp"
 
 namespace tallycast {
 namespace {
@@ -47,11 +49,10 @@ class Entropy {
   std::map<std::pair<std::uint64_t, std::uint64_t>, double> classes_;
 };
 
-void run(const bench::Scenario& scenario) {
+void run(const bench::Scenario& scenario, std::uint64_t scale) {
   const std::uint32_t keys = scenario.cluster.prefixes;
-  const Layout layout({{"traffic", keys, scenario.cluster.topics, ""}});
   bench::Traffic traffic(scenario);
-  PendingTick pending(layout);
+  Gatherer gatherer;
   Entropy entropy;
   std::vector<Buffer> blocks;
   double entries = 0;
@@ -64,14 +65,13 @@ void run(const bench::Scenario& scenario) {
       entries += static_cast<double>(drawn.size());
       const Time start = Clock::now();
       for (const Entry& entry : drawn) {
-        pending.add(0, entry);
+        gatherer.add({entry.key, {entry.counts.bytes * scale, entry.counts.packets * scale}});
       }
-      const std::vector<PendingTick::Piece> pieces = pending.cut();
+      for (std::span<const Entry> rest = gatherer.take(); !rest.empty();) {
+        rest = rest.subspan(encode_block(rest, kMaxBody - UpdateHeader::kMaxBytes, blocks.emplace_back()));
+        bytes += static_cast<double>(blocks.back().size());
+      }
       coding += Clock::now() - start;
-      for (const PendingTick::Piece& piece : pieces) {
-        blocks.push_back(piece.block);
-        bytes += static_cast<double>(piece.block.size());
-      }
     }
   }
   fmt::print("{:.1f} bits an entry in {:.2f} updates a tick; entropy {:.1f} for the key and {:.1f} for the counts\n",
@@ -97,7 +97,7 @@ void run(const bench::Scenario& scenario) {
 
 int main(int argc, char** argv) {
   try {
-    tallycast::run(tallycast::bench::load_scenario(argc == 2 ? argv[1] : "scenarios/kestrel-sample.toml"));
+    tallycast::run(tallycast::bench::load_scenario(argc > 1 ? argv[1] : "scenarios/kestrel-sample.toml"), argc > 2 ? std::stoull(argv[2]) : 1);
   } catch (const std::exception& error) {
     std::fputs(error.what(), stderr);
     return 1;

@@ -51,6 +51,12 @@ void Variable::note_sampled(std::uint32_t packets) const {
   driver_->machine().publisher().note_sampled(index_, packets);
 }
 
+Shortfall Variable::shortfall() const {
+  const auto held = driver_->lock();
+  const Subscriber* const subscriber = driver_->machine().subscriber();
+  return subscriber != nullptr ? subscriber->follower().ledger.cuts.sum(index_, Clock::now()) : Shortfall{};
+}
+
 std::future<PublishResult> Variable::publish(std::span<const Entry> entries) const {
   for (const Entry& entry : entries) {
     require_in_range(*this, entry.key);

@@ -49,7 +49,7 @@ std::future<PublishResult> ReplicaDriver::publish(std::uint32_t variable, std::s
     return settled(Outcome::kRefused);
   }
   for (const Entry& entry : entries) {
-    machine_.publisher().add(variable, entry);
+    machine_.publisher().add_in_order(variable, entry);
   }
   return entries.empty() ? settled(Outcome::kSaved) : waiters_.add(variable, entries);
 }
@@ -95,6 +95,7 @@ bool ReplicaDriver::stop(Duration limit) {
   Publisher& publisher = machine_.publisher();
   if (!std::exchange(stopping_, true)) {
     collect();
+    publisher.hurry();
     turned_.wait_for(held, std::min(limit, kLongestStop),
                      [&] { return !started() || publisher.drained() || publisher.superseded(); });
   }

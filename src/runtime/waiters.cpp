@@ -24,7 +24,7 @@ void Waiters::on_published(const PublishedUpdate& update) {
     abandon(false);
   }
   for (Waiter& waiter : unpublished_) {
-    if (waiter.in_tick && waiter.variable == update.variable && !update.entries.empty()) {
+    if (waiter.in_tick && waiter.variable == update.variable && !update.entries.empty() && !update.drained) {
       const auto key = std::ranges::lower_bound(waiter.keys, update.entries.front().key);
       if (key != waiter.keys.end() && *key <= update.entries.back().key) {
         waiter.numbers.push_back(update.id.number);

@@ -79,6 +79,20 @@ class Backlog : public Script {
     return hosts.sum(&Metrics::ticks_carried) - before;
   }
 
+  /// At the replicas that are not on `but_host`.
+  std::uint64_t ticks_cut_in(Duration length, std::size_t but_host = 0) {
+    const auto sum = [&] {
+      std::uint64_t ticks = 0;
+      for (const NodeId node : hosts.nodes(Role::kReplica)) {
+        ticks += host_of(node) == but_host ? 0 : metrics(node).ticks_cut + metrics(node).ticks_carried;
+      }
+      return ticks;
+    };
+    const std::uint64_t before = sum();
+    run_for(length);
+    return sum() - before;
+  }
+
   /// Of each host's link, as a multiple of the stream. Host 0 has no limit.
   std::array<double, kHosts> capacity{};
 
@@ -118,21 +132,22 @@ TEST(Backlogs, CrossANetworkThatIsTooNarrowWithinASecond) {
   fmt::print("converged after {} ms\n", (sim.world.now() - began) / 1ms);
 }
 
-TEST(Backlogs, TicksAreShortAgainSoonAfterTheOverload) {
+TEST(Backlogs, TicksAreWholeAgainSoonAfterTheOverload) {
   Backlog sim;
   sim.capacity.fill(0.5);
-  EXPECT_GT(sim.ticks_carried_in(900ms), 0);
+  EXPECT_GT(sim.ticks_cut_in(900ms), 0);
   sim.capacity.fill(Backlog::kAmple);
   sim.run_for(300ms);
-  EXPECT_EQ(sim.ticks_carried_in(500ms), 0);
+  EXPECT_EQ(sim.ticks_carried_in(1500ms), 0);
+  EXPECT_EQ(sim.ticks_cut_in(500ms), 0);
 }
 
-TEST(Backlogs, NoTickIsCarriedForOneNarrowLink) {
+TEST(Backlogs, OneNarrowLinkSlowsNoOtherHost) {
   for (const auto& [host, queue, capacity] :
        {std::tuple(1, 5ms, 0.2), {1, 50ms, 0.2}, {1, 200ms, 0.5}, {3, 50ms, 0.2}}) {
     Backlog sim(queue);
     sim.capacity.at(host) = capacity;
-    EXPECT_EQ(sim.ticks_carried_in(900ms), 0) << "host " << host << ", queue " << queue / 1ms;
+    EXPECT_EQ(sim.ticks_cut_in(900ms, host), 0) << "host " << host << ", queue " << queue / 1ms;
   }
 }
 

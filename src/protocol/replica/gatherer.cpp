@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 #include <numeric>
+#include <utility>
 
 namespace tallycast {
 
@@ -35,7 +36,7 @@ std::span<const Entry> Gatherer::take() {
   }
   entries_.swap(sorted_);
   entries_.clear();
-  resize(std::max(kFewestPlaces, std::bit_ceil(sorted_.size() * kPlacesPerEntry)));
+  resize(std::max(kFewestPlaces, std::bit_ceil((sorted_.size() + std::exchange(split_off_, 0)) * kPlacesPerEntry)));
   return sorted_;
 }
 

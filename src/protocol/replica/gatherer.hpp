@@ -25,6 +25,25 @@ class Gatherer {
     }
   }
   [[nodiscard]] bool empty() const { return entries_.empty(); }
+  /// One for each key, in no set order.
+  [[nodiscard]] std::span<const Entry> entries() const { return entries_; }
+  /// Of a key that has been added.
+  [[nodiscard]] std::size_t position_of(Key key) { return place_of(key) - 1; }
+
+  /// Moves the entries whose positions `leaves` picks into `left`. Call take() before anything is added again.
+  void split(std::vector<Entry>& left, const auto& leaves) {
+    left.resize(entries_.size());
+    std::size_t kept = 0;
+    for (std::size_t position = 0; position < entries_.size(); ++position) {
+      const Entry entry = entries_[position];
+      left[position - kept] = entry;
+      entries_[kept] = entry;
+      kept += leaves(position) ? 0 : 1;
+    }
+    split_off_ = entries_.size() - kept;
+    left.resize(split_off_);
+    entries_.resize(kept);
+  }
 
   /// Empties it. The entries are in key order, and stay valid until the next call.
   std::span<const Entry> take();
@@ -47,6 +66,7 @@ class Gatherer {
   /// A hash table of positions in `entries_`, plus one.
   std::vector<std::uint32_t> places_ = std::vector<std::uint32_t>(kFewestPlaces);
   std::vector<Entry> sorted_;
+  std::size_t split_off_ = 0;
 };
 
 }  // namespace tallycast

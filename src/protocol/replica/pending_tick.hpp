@@ -1,16 +1,16 @@
-// The counts that a replica has yet to publish.
+// Turning all that a replica has yet to publish into the contents of one tick's updates.
 #pragma once
 
+#include <deque>
 #include <span>
 #include <vector>
 
-#include "protocol/replica/gatherer.hpp"
-#include "protocol/replica/key_limits.hpp"
-#include "protocol/state/layout.hpp"
+#include "protocol/replica/pending_counts.hpp"
+#include "protocol/state/budget.hpp"
+#include "protocol/state/context.hpp"
 
 namespace tallycast {
 
-/// Its size is bounded by the number of keys, however long an outage lasts.
 class PendingTick {
  public:
   /// The contents of one update.
@@ -19,27 +19,50 @@ class PendingTick {
     Topic topic{};
     std::span<const Entry> entries;
     Buffer block;
+    Time begin;
+    /// As in its header.
+    std::uint8_t flags = 0;
+    Cut cut;
     std::uint32_t sampling = 1;
   };
+  struct Pieces {
+    /// The largest come first: a switch sorts each batch that way, and would otherwise reorder them.
+    std::vector<Piece> all;
+    /// How much of the quota's paced part they use.
+    std::size_t paced = 0;
+  };
 
-  explicit PendingTick(const Layout& layout);
+  explicit PendingTick(Context& context);
 
-  void add(std::uint32_t variable, const Entry& entry) { counts_[variable].add(entry); }
-  void set_limits(std::uint32_t variable, KeyLimits limits) { limits_[variable] = std::move(limits); }
-  void note_sampled(std::uint32_t variable, std::uint32_t packets) {
-    sampling_[variable] = std::max(sampling_[variable], packets);
-  }
+  [[nodiscard]] PendingCounts& of(std::uint32_t variable) { return variables_[variable].counts; }
   [[nodiscard]] bool empty() const;
+  /// How many keys have counts that are held back.
+  [[nodiscard]] std::size_t held() const;
+  [[nodiscard]] bool has_in_order() const;
 
-  /// Empties it into pieces, which stay valid until the next cut. The largest come first: a switch sorts each batch
-  /// that way, and would otherwise reorder them.
-  std::vector<Piece> cut();
+  /// Ends the tick that spans from `begin` to `now`. The pieces stay valid until the next cut. A variable whose counts
+  /// are held back has a piece that says so, even without entries, unless the quota has no paced part.
+  Pieces cut(const Quota& quota, Time begin, Time now);
 
  private:
-  const Layout* layout_;
-  std::vector<Gatherer> counts_;
-  std::vector<KeyLimits> limits_;
-  std::vector<std::uint32_t> sampling_;
+  struct Variable {
+    explicit Variable(std::uint32_t keys) : counts(keys) {}
+    PendingCounts counts;
+    /// What its last update said.
+    bool holding = false;
+  };
+
+  /// The topic that all of a variable's subscribers get.
+  [[nodiscard]] Topic shared_topic(std::uint32_t variable) const;
+  /// Whether the entries may go under their own topics, which takes a frame for each.
+  bool affords_topics(std::uint32_t variable, std::span<const Entry> entries, Time now);
+  /// Appends pieces that are like `model`.
+  void encode(const Piece& model, std::span<const Entry> entries, bool shared, std::vector<Piece>& pieces) const;
+
+  Context* context_;
+  std::deque<Variable> variables_;
+  /// Frames that are spent on keeping topics apart.
+  Budget frames_;
 };
 
 }  // namespace tallycast

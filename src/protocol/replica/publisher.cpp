@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/state/invariant.hpp"
+
 namespace tallycast {
 namespace {
 
@@ -12,6 +14,8 @@ constexpr std::size_t kSpoolRewindBytes = std::size_t{256} << 10U;
 constexpr Duration kGatheringCreep = 100us;
 constexpr Duration kMostUsualGathering = 3ms;
 constexpr Duration kLeftoverInterval = 50ms;
+constexpr Duration kReceiptsStopped = 500ms;
+constexpr Duration kCapShown = 1s;
 constexpr unsigned kLeftoverOffers = 40;
 
 std::uint64_t in_us(Duration duration) {
@@ -24,12 +28,12 @@ Publisher::Publisher(Context& context, SwitchLink& link, Observer& observer, std
     : context_(&context),
       link_(&link),
       observer_(&observer),
-      pending_(context.layout),
+      pending_(context),
       spool_(spool, context.layout),
       registration_(std::in_place, context, link),
       leftovers_(spool_.read()),
       span_begin_(now),
-      pace_(context.cluster.tuning.tick, context.random()) {
+      pacer_(context.cluster) {
   refill_spool();
 }
 
@@ -79,6 +83,8 @@ void Publisher::on_registered(std::size_t witness, const Registered& answer, Tim
 }
 
 void Publisher::on_saved(std::size_t witness, const Saved& receipt, Time now) {
+  receipts_.state(witness, now);
+  pacer_.on_lag(witness, std::chrono::microseconds(receipt.lag_us), now);
   for (const Mark& mark : receipt.marks) {
     if (mark.publisher != index_of(context_->self) || !window_) {
       continue;
@@ -157,49 +163,65 @@ Time Publisher::tick_after(Time now) const {
 void Publisher::tick(Time now) {
   const Time due = std::exchange(tick_due_, tick_after(now));
   observer_->on_tick(due, now);
-  const bool too_soon = pace_.postpones(context_->backlogged ? Duration::max() : now - due, now - span_begin_, now);
-  const bool no_room = !window_ || window_->postpones(now - span_begin_, now) || window_->full(now);
   // Two witnesses must agree on where this life ends, so it stands still for the last step of its replacement.
-  const bool ending = registration_ && registration_->has_chosen();
-  if (no_room || too_soon || ending) {
+  const bool may_publish = window_ && !(registration_ && registration_->has_chosen());
+  if (!may_publish && pending_.has_in_order()) {
     ++context_->metrics.ticks_carried;
     return;
   }
-  std::vector<PendingTick::Piece> pieces = pending_.cut();
-  if (!pieces.empty()) {
-    last_with_entries_ = window_->next_id().number + pieces.size() - 1;
-  } else if (now - published_at_ >= kHeartbeat) {
-    pieces.emplace_back();
+  using Room = SendWindow::Room;
+  const Room room = may_publish ? window_->room(now) : Room::kNone;
+  const std::size_t allowance = pacer_.begin_tick(now - span_begin_, context_->backlogged ? Duration::max() : now - due, room != Room::kAmple, now);
+  const Quota quota{room < Room::kNone ? pacer_.cap() : 0, room < Room::kHeavyOnly ? allowance : 0};
+  context_->metrics.ticks_carried += room == Room::kNone ? 1 : 0;
+  PendingTick::Pieces pieces = pending_.cut(quota, span_begin_, now);
+  pacer_.end_tick(pieces.paced, !pending_.empty(), now);
+  if (pieces.all.empty() && room < Room::kNone && !window_->stalled(now) && now - published_at_ >= kHeartbeat) {
+    pieces.all.push_back({.begin = span_begin_});
   }
-  if (!pieces.empty()) {
-    if (spool_.used() > (window_->updates().empty() && leftovers_.empty()
-                             ? 0
-                             : kSpoolRewindBytes + (2 * context_->metrics.unsaved_bytes))) {
-      refill_spool();
-    }
-    send_manifests(window_->next_id(), pieces);
-    published_at_ = now;
-  }
-  for (const PendingTick::Piece& piece : pieces) {
-    publish(piece, now);
+  if (!pieces.all.empty()) {
+    publish(pieces.all, now);
   }
   span_begin_ = now;
+  Metrics& metrics = context_->metrics;
+  metrics.ticks_cut += std::ranges::any_of(pieces.all, [](const PendingTick::Piece& piece) { return piece.cut.billionths > 0; }) ? 1 : 0;
+  metrics.held_keys = pending_.held();
+  metrics.allowance = allowance;
+  metrics.unsaved_bytes = window_ ? window_->bytes() : 0;
 }
 
-void Publisher::publish(const PendingTick::Piece& piece, Time now) {
-  if (!window_) {
-    return;
+void Publisher::publish(const std::vector<PendingTick::Piece>& pieces, Time now) {
+  TALLYCAST_ASSERT(window_);
+  if (spool_.used() > (window_->updates().empty() && leftovers_.empty() ? 0 : kSpoolRewindBytes + (2 * window_->bytes()))) {
+    refill_spool();
   }
-  const Mark id = window_->next_id();
+  send_manifests(window_->next_id(), pieces);
+  published_at_ = now;
+  for (const PendingTick::Piece& piece : pieces) {
+    publish(*window_, piece, now);
+  }
+}
+
+void Publisher::publish(SendWindow& window, const PendingTick::Piece& piece, Time now) {
+  const Mark id = window.next_id();
   const std::uint64_t end_us = in_us((now + stalled_).time_since_epoch());
+  const bool follows = id.number == context_->cluster.tuning.counters_start + 1 && predecessor_.life != Life{};
   const UpdateHeader header{
       .id = id,
-      .unsaved = static_cast<std::uint32_t>(window_->updates().size() + 1),
+      .unsaved = static_cast<std::uint32_t>(window.updates().size() + 1),
       .end_us = end_us,
-      .span_us = std::max<std::uint64_t>(1, end_us - in_us(span_begin_.time_since_epoch())),
+      .span_us = std::max<std::uint64_t>(1, end_us - in_us(piece.begin.time_since_epoch())),
       .uplink_us = static_cast<std::uint16_t>(std::min<std::uint64_t>(in_us(link_->uplink()), UINT16_MAX)),
-      .has_predecessor = id.number == context_->cluster.tuning.counters_start + 1 && predecessor_.life != Life{},
-      .predecessor = predecessor_};
+      .flags = static_cast<std::uint8_t>(piece.flags | (follows ? UpdateHeader::kHasPredecessor : 0)),
+      .predecessor = predecessor_,
+      .cut = piece.cut,
+      .sampling = piece.sampling};
+  context_->metrics.entries_drained += header.drained() ? piece.entries.size() : 0;
+  last_with_entries_ = piece.entries.empty() ? last_with_entries_ : id.number;
+  if (piece.cut.shortfall().share * static_cast<double>(context_->cluster.replicas.size()) > kMostShortfall) {
+    capped_at_ = now;
+    capped_ = piece.cut;
+  }
   Buffer frame;
   frame.reserve(kHeaderBytes + UpdateHeader::kMaxBytes + piece.block.size() + kSignatureBytes);
   Context::begin(frame, piece.topic);
@@ -207,9 +229,9 @@ void Publisher::publish(const PendingTick::Piece& piece, Time now) {
   writer(header);
   writer.append(piece.block);
   context_->finish(frame, Kind::kUpdate);
-  observer_->on_published({id, piece.variable, piece.topic, span_begin_, now, piece.entries});
+  observer_->on_published({id, piece.variable, piece.topic, piece.begin, now, piece.entries, header.drained()});
   spool_.append(frame);
-  window_->push(std::move(frame), now);
+  window.push(std::move(frame), now);
 }
 
 void Publisher::send_manifests(Mark first, const std::vector<PendingTick::Piece>& pieces) {
@@ -236,6 +258,23 @@ void Publisher::refill_spool() {
     for (const SendWindow::Outgoing& update : window_->updates()) {
       spool_.append(update.frame);
     }
+  }
+}
+
+void Publisher::add_problems(NodeStatus& status, Time now) const {
+  const bool stalled = window_ && window_->stalled(now);
+  const bool full = window_ && window_->room(now) == SendWindow::Room::kNone;
+  if (window_ && window_->unheard(now)) {
+    status.weaken("no_switch", "No switch echoes this replica's updates, so its traffic is not seen and its counts are held back. Check the switches and the way to them.");
+  } else if (stalled && now - receipts_.of_two() > kReceiptsStopped) {
+    status.weaken("no_witnesses", "Fewer than two witnesses acknowledge updates, so nothing is saved and counts are held back. Check the witnesses.");
+  } else if (stalled || full) {
+    status.weaken("witnesses_behind", "The witnesses answer but are far behind in saving updates, so counts are held back. Their status says whether the disks or the load are the cause.",
+                  full ? std::nullopt : std::optional(Counts{}));
+  }
+  if (now - capped_at_ < kCapShown) {
+    status.weaken("hard_cap", "This replica has more heavy entries than a tick may carry, so floods near their limits may be missed. Raise the limits or split its traffic.",
+                  Counts{capped_.bytes_per_s, capped_.packets_per_s});
   }
 }
 

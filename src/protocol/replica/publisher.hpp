@@ -4,11 +4,11 @@
 #include <map>
 #include <optional>
 
+#include "protocol/replica/pacer.hpp"
 #include "protocol/replica/pending_tick.hpp"
 #include "protocol/replica/registration.hpp"
 #include "protocol/replica/send_window.hpp"
 #include "protocol/replica/spool.hpp"
-#include "protocol/replica/tick_pace.hpp"
 
 namespace tallycast {
 
@@ -19,9 +19,14 @@ class Publisher {
  public:
   Publisher(Context& context, SwitchLink& link, Observer& observer, std::span<std::uint8_t> spool, Time now);
 
-  void add(std::uint32_t variable, const Entry& entry) { pending_.add(variable, entry); }
-  void set_limits(std::uint32_t variable, KeyLimits limits) { pending_.set_limits(variable, std::move(limits)); }
-  void note_sampled(std::uint32_t variable, std::uint32_t packets) { pending_.note_sampled(variable, packets); }
+  /// Under overload, these counts may be held back.
+  void add(std::uint32_t variable, const Entry& entry) { pending_.of(variable).add(entry); }
+  /// These go with the next tick, whatever the load. Call it only while accepting().
+  void add_in_order(std::uint32_t variable, const Entry& entry) { pending_.of(variable).add_in_order(entry); }
+  void set_limits(std::uint32_t variable, KeyLimits limits) { pending_.of(variable).set_limits(std::move(limits)); }
+  void note_sampled(std::uint32_t variable, std::uint32_t packets) { pending_.of(variable).note_sampled(packets); }
+  /// The replica is stopping, so what is held back should go as fast as the cluster takes it.
+  void hurry() { pacer_.hurry(); }
 
   /// Call from Observer::on_tick, once the counts are in, with how long after its `now` that was. If the process
   /// stalled meanwhile, the tick may hold the traffic of the stall, and its span must cover that or it would show a
@@ -48,13 +53,15 @@ class Publisher {
   /// Zero until it is registered.
   [[nodiscard]] Life life() const { return window_ ? window_->life() : Life{}; }
   /// Whether the next tick will be published, and can be acknowledged.
-  [[nodiscard]] bool accepting(Time now) const { return window_ && !registration_ && !window_->full(now); }
+  [[nodiscard]] bool accepting(Time now) const { return window_ && !registration_ && window_->room(now) < SendWindow::Room::kHeavyOnly; }
   /// Whether all that has been added is saved.
   [[nodiscard]] bool drained() const {
     return pending_.empty() && !lost_track_ && (!window_ || saved_through() >= last_with_entries_);
   }
   /// A later life has published, so this one has stopped for good.
   [[nodiscard]] bool superseded() const { return superseded_; }
+  /// Adds whatever keeps this replica's traffic from being seen.
+  void add_problems(NodeStatus& status, Time now) const;
 
  private:
   [[nodiscard]] std::uint64_t saved_through() const {
@@ -62,7 +69,8 @@ class Publisher {
   }
   [[nodiscard]] Time tick_after(Time now) const;
   void tick(Time now);
-  void publish(const PendingTick::Piece& piece, Time now);
+  void publish(const std::vector<PendingTick::Piece>& pieces, Time now);
+  void publish(SendWindow& window, const PendingTick::Piece& piece, Time now);
   void send_manifests(Mark first, const std::vector<PendingTick::Piece>& pieces);
   void refill_spool();
   void on_later_life(const Mark& mark);
@@ -95,7 +103,12 @@ class Publisher {
   /// A steady delay only shifts all spans alike. What exceeds it lengthens this tick's.
   Duration usual_gathering_{};
   Duration stalled_{};
-  TickPace pace_;
+  Pacer pacer_;
+  /// When the hard cap last pushed a cut above its bound.
+  Time capped_at_ = kLongAgo;
+  Cut capped_;
+  /// When each witness last sent a receipt.
+  Tally<Time> receipts_{kLongAgo};
   Time tick_due_ = kNever;
   Time published_at_ = kLongAgo;
 };

@@ -38,9 +38,11 @@ Interest interest_in(const Context& context, const Topics& topics) {
 Buffer groups_of(const Topics& topics, const Layout& layout) {
   Buffer groups;
   for (const Topic topic : topics.value_or(std::vector<Topic>{})) {
-    const std::size_t group = layout.group_of(topic);
+    for (const Topic wanted : {topic, layout.catch_all(layout.variable_of(topic))}) {
+    const std::size_t group = layout.group_of(wanted);
     groups.resize(std::max(groups.size(), (group / 8) + 1));
     groups[group / 8] |= 1U << (group % 8);
+    }
   }
   return groups;
 }
@@ -262,10 +264,8 @@ NodeStatus ReplicaMachine::status(Time now) const {
   }
   if (!status.ready) {
     status.problems.emplace_back("Still registering or catching up. Both need two witnesses that have recovered.");
-  } else if (!publisher_.accepting(now)) {
-    status.problems.emplace_back(
-        "Updates are not being saved, so counts carry forward. Saving needs a switch and two witnesses.");
   }
+  publisher_.add_problems(status, now);
   return status;
 }
 

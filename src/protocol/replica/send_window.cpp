@@ -10,6 +10,17 @@ using namespace std::chrono_literals;
 
 constexpr Duration kWindowTime = 1s;
 constexpr std::size_t kWindowBytes = std::size_t{2} << 20U;
+/// Past kWindowTime, all publishers together have no more unsaved than this, since subscribers must keep it.
+constexpr std::size_t kStalledBytesOfAll = std::size_t{128} << 20U;
+constexpr std::size_t kMostStalledUpdates = 1024;
+/// Longer than a move to another switch takes. All that goes into an outage must be resent before the present can be
+/// heard, so after this silence only a few updates may wait.
+constexpr Duration kSilence = 60ms;
+constexpr std::size_t kMostUnheard = 20;
+constexpr Duration kEchoOverdue = 30ms;
+constexpr Duration kReceiptOverdue = 100ms;
+/// A disk that always takes long is no sign of overload, up to this.
+constexpr Duration kSlowestDisk = 400ms;
 constexpr std::size_t kMostUnechoed = 256;
 constexpr double kFramesPerSecond = 40'000;
 constexpr double kFrameBurst = 160;
@@ -36,12 +47,10 @@ SendWindow::SendWindow(Context& context, SwitchLink& link, Observer& observer, L
       saved_(context.cluster.tuning.counters_start),
       pace_(kFramesPerSecond, kFrameBurst),
       resends_(kResendsPerSecond, kResendBurst),
-      doubtful_(kDoubtfulPerSecond, kDoubtfulBurst) {
-  context.metrics.unsaved_bytes = 0;
-}
+      doubtful_(kDoubtfulPerSecond, kDoubtfulBurst) {}
 
 void SendWindow::push(Buffer frame, Time now) {
-  context_->metrics.unsaved_bytes += frame.size();
+  bytes_ += frame.size();
   ++context_->metrics.updates_published;
   updates_.push_back({.frame = std::move(frame), .made = now});
 }
@@ -51,27 +60,32 @@ Bytes SendWindow::find(const UpdateId& id) const {
   return index < sent_ && id == id_at(index) ? Bytes(updates_[index].frame) : Bytes{};
 }
 
-bool SendWindow::full(Time now) const {
-  return sent_ < updates_.size() || context_->metrics.unsaved_bytes > kWindowBytes ||
-         (!updates_.empty() && now - updates_.front().made > kWindowTime);
+Duration SendWindow::wait_for_echo(Time now) const {
+  const auto oldest = unechoed_ == 0 ? updates_.end() : std::ranges::find_if_not(updates_, &Outgoing::is_echoed);
+  return oldest == updates_.end() ? Duration{} : now - oldest->made - link_->timeout();
 }
 
-bool SendWindow::postpones(Duration span, Time now) {
-  if (strain_.needs_receipts() && last_echoed_ > saved_) {
-    offer_to_those_without(last_echoed_);
-  }
-  const auto unechoed = std::ranges::find_if_not(updates_, &Outgoing::is_echoed);
-  const Duration for_echo = unechoed == updates_.end() ? Duration{} : now - unechoed->made - (2 * link_->uplink());
-  return strain_.postpones(for_echo, since_echo_after(disks_.of_two(), now), span, now);
-}
+bool SendWindow::stalled(Time now) const { return !updates_.empty() && now - updates_.front().made > kWindowTime; }
 
-Duration SendWindow::since_echo_after(std::uint64_t number, Time now) const {
-  for (std::uint64_t index = std::max(number, saved_) - saved_; index < sent_; ++index) {
-    if (updates_[index].is_echoed()) {
-      return now - updates_[index].echoed;
-    }
+bool SendWindow::unheard(Time now) const { return now - heard_at_ > kSilence && wait_for_echo(now) > kSilence; }
+
+SendWindow::Room SendWindow::room(Time now) const {
+  if (updates_.empty()) {
+    return Room::kAmple;
   }
-  return {};
+  const Outgoing& oldest = updates_.front();
+  if ((unheard(now) && unechoed_ >= kMostUnheard) || bytes_ > kWindowBytes || updates_.size() - sent_ > kMostUnechoed ||
+      (stalled(now) && (bytes_ > kStalledBytesOfAll / context_->cluster.replicas.size() || updates_.size() > kMostStalledUpdates))) {
+    return Room::kNone;
+  }
+  if (stalled(now) || unheard(now) || sent_ < updates_.size() || bytes_ > kWindowBytes / 2) {
+    return Room::kHeavyOnly;
+  }
+  // Until the first echo, nothing is known of the distance to the switch.
+  const bool echo_overdue = last_echoed_ != 0 && wait_for_echo(now) > kEchoOverdue;
+  const Duration usual = std::min(saving_.least(), kSlowestDisk);
+  const bool receipt_overdue = oldest.is_echoed() && now - oldest.echoed > kReceiptOverdue + (2 * usual);
+  return echo_overdue || receipt_overdue ? Room::kOverdue : Room::kAmple;
 }
 
 SendWindow::Outgoing* SendWindow::in_flight(std::uint64_t number) {
@@ -89,7 +103,7 @@ void SendWindow::on_echo(NodeId from, std::uint64_t number, const Stamp& stamp, 
   }
   update->stamp = stamp;
   update->echoed = now;
-  strain_.on_echo();
+  heard_at_ = now;
   last_echoed_ = std::max(last_echoed_, number);
   if (update->resends == 0) {
     link_->sample_round_trip(update->sent, now);
@@ -107,8 +121,9 @@ void SendWindow::on_echo(NodeId from, std::uint64_t number, const Stamp& stamp, 
 }
 
 void SendWindow::on_disk(std::size_t witness, std::uint64_t number, Time now) {
+  // The witnesses have heard this node, even if it misses its echoes.
+  heard_at_ = number > disks_.of(witness) ? now : heard_at_;
   disks_.state(witness, number);
-  strain_.on_receipt(witness, since_echo_after(number, now));
   acknowledge(now);
 }
 
@@ -116,7 +131,8 @@ void SendWindow::acknowledge(Time now) {
   while (!updates_.empty() && updates_.front().is_echoed() && saved_ < disks_.of_two()) {
     const Outgoing& update = updates_.front();
     const Ack ack{id_at(0), Frame(update.frame).topic(), update.stamp.epoch, update.stamp.sequence};
-    context_->metrics.unsaved_bytes -= update.frame.size();
+    bytes_ -= update.frame.size();
+    saving_.observe(now - update.echoed, now);
     ++context_->metrics.updates_saved;
     updates_.pop_front();
     ++saved_;

@@ -3,9 +3,9 @@
 
 #include <deque>
 
-#include "protocol/replica/network_strain.hpp"
 #include "protocol/state/budget.hpp"
 #include "protocol/state/context.hpp"
+#include "protocol/state/recent_least.hpp"
 #include "protocol/state/witnesses.hpp"
 #include "protocol/sync/switch_link.hpp"
 #include "tallycast/observer.hpp"
@@ -31,6 +31,17 @@ class SendWindow {
     [[nodiscard]] bool is_echoed() const { return stamp.epoch != Epoch{}; }
   };
 
+  /// What a tick may add, from the best state to the worst.
+  enum class Room : std::uint8_t {
+    kAmple,
+    /// Echoes or receipts are later than they should be.
+    kOverdue,
+    /// Nothing has been saved for long, so only what detection needs may go.
+    kHeavyOnly,
+    /// No switch echoes, or the window is at its bounds. Whatever was added now would stand before the present later.
+    kNone,
+  };
+
   SendWindow(Context& context, SwitchLink& link, Observer& observer, Life life);
 
   [[nodiscard]] Life life() const { return life_; }
@@ -40,11 +51,12 @@ class SendWindow {
   [[nodiscard]] const std::deque<Outgoing>& updates() const { return updates_; }
   [[nodiscard]] bool has_sent_all() const { return sent_ == updates_.size(); }
   [[nodiscard]] Bytes find(const UpdateId& id) const;
-  /// About a second's updates are unsaved, or some are not even sent.
-  [[nodiscard]] bool full(Time now) const;
-
-  /// Call for every tick. True if the pending one, which covers `span`, should wait because the network is full.
-  bool postpones(Duration span, Time now);
+  [[nodiscard]] std::size_t bytes() const { return bytes_; }
+  [[nodiscard]] Room room(Time now) const;
+  /// Whether an update has been unsaved for about a second.
+  [[nodiscard]] bool stalled(Time now) const;
+  /// Whether updates wait for their echoes, and nothing has shown for long that any gets through.
+  [[nodiscard]] bool unheard(Time now) const;
 
   /// One of this life's frames came back, stamped, from `from`.
   void on_echo(NodeId from, std::uint64_t number, const Stamp& stamp, Time now);
@@ -56,8 +68,8 @@ class SendWindow {
   [[nodiscard]] Mark id_at(std::size_t index) const { return {{index_of(context_->self), life_, saved_ + 1 + index}}; }
   /// Null unless it has been sent and not yet echoed.
   Outgoing* in_flight(std::uint64_t number);
-  /// How long ago the first update above `number` that has come back did so. Zero if none has.
-  [[nodiscard]] Duration since_echo_after(std::uint64_t number, Time now) const;
+  /// For how long the oldest update without an echo has waited, beyond a round trip.
+  [[nodiscard]] Duration wait_for_echo(Time now) const;
   void acknowledge(Time now);
   Time send_new(Time now);
   void resend(Time now);
@@ -72,6 +84,7 @@ class SendWindow {
   /// The number before the first of `updates_`.
   std::uint64_t saved_;
   std::deque<Outgoing> updates_;
+  std::size_t bytes_ = 0;
   std::size_t sent_ = 0;
   std::size_t unechoed_ = 0;
   std::uint64_t last_echoed_ = 0;
@@ -86,7 +99,10 @@ class SendWindow {
   unsigned strikes_ = 0;
   Time offered_ = kLongAgo;
   unsigned offers_ = 0;
-  NetworkStrain strain_;
+  /// The latest sign that updates get through.
+  Time heard_at_ = kLongAgo;
+  /// From an echo to its acknowledgment.
+  RecentLeast saving_;
 };
 
 }  // namespace tallycast

@@ -57,7 +57,7 @@ void Subscriber::on_applied(Stream& stream, const Update& update, std::optional<
   follower_.ledger.retained.release(stream,
                                     header.id.number - std::min<std::uint64_t>(header.unsaved, header.id.number));
   // Two witnesses had the end of the earlier life on disk before this one was registered.
-  if (Stream* const earlier = header.has_predecessor ? follower_.ledger.streams.find(header.predecessor) : nullptr) {
+  if (Stream* const earlier = header.has_predecessor() ? follower_.ledger.streams.find(header.predecessor) : nullptr) {
     follower_.ledger.retained.release(*earlier, header.predecessor.number);
   }
   if (!caught_up_ || !entries) {
@@ -72,11 +72,14 @@ void Subscriber::on_applied(Stream& stream, const Update& update, std::optional<
                          .topic = update.frame.topic(),
                          .begin = begin,
                          .end = placed.end,
-                         .unseen_from = std::max(begin, placed.taken_until),
+                         .unseen_from = std::max(header.drained() ? placed.end : begin, placed.taken_until),
                          .publisher_end = publisher_end,
                          .size = *entries,
                          .sum = follower_.ledger.totals[variable].sum(),
-                         .entries = follower_.ledger.totals[variable].passed()},
+                         .entries = follower_.ledger.totals[variable].passed(),
+                         .drained = header.drained(),
+                         .cut = header.cut.shortfall(),
+                         .sampling = header.sampling},
                         now);
 }
 
@@ -164,7 +167,7 @@ Time Subscriber::compare_vectors(Time now) {
   const Time overdue = caught_up_ && !unreadable ? readable_.of_two() + kPathDead : kLongAgo;
   if (now < overdue) {
     comparisons_ = 0;
-    if (context_->metrics.pinned_bytes == 0 || now - compared_at_ < kPinnedCheck) {
+    if (follower_.ledger.retained.pinned_bytes() == 0 || now - compared_at_ < kPinnedCheck) {
       return overdue;
     }
   }
@@ -189,10 +192,13 @@ Time Subscriber::compare_vectors(Time now) {
 }
 
 Freshness Subscriber::freshness(Time now) const {
-  Freshness freshness;
+  Freshness freshness{.holding_publishers = follower_.ledger.cuts.holding(now)};
   const std::vector<Time>& heard = follower_.ledger.heard();
-  for (std::size_t publisher = 0; publisher < heard.size(); ++publisher) {
-    if (now - heard[publisher] > kSilent) {
+  const std::vector<NodeSpec>& replicas = context_->cluster.replicas;
+  std::size_t publishers = 0;
+  for (std::size_t publisher = 0; publisher < replicas.size(); ++publisher) {
+    publishers += replicas[publisher].retired ? 0 : 1;
+    if (!replicas[publisher].retired && now - heard[publisher] > kSilent) {
       freshness.silent_publishers.push_back(static_cast<std::uint16_t>(publisher));
     }
   }
@@ -201,7 +207,7 @@ Freshness Subscriber::freshness(Time now) const {
     freshness.age = now - proof_.proven();
     freshness.fresh =
         *freshness.age <= tuning.freshness_bound && static_cast<double>(freshness.silent_publishers.size()) <=
-                                                        tuning.max_silent_share * static_cast<double>(heard.size());
+                                                        tuning.max_silent_share * static_cast<double>(publishers);
   }
   return freshness;
 }

@@ -23,6 +23,7 @@ class Budget {
     return true;
   }
   void earn(double amount) { tokens_ = std::min(burst_, tokens_ + amount); }
+  [[nodiscard]] double burst() const { return burst_; }
 
  private:
   double per_second_;

@@ -19,15 +19,25 @@ constexpr std::size_t kLeastHistory = 65'536;
 Ledger::Ledger(Context& context, Listener& listener, std::size_t retain_bytes, std::vector<bool> topics)
     : streams(context.cluster.tuning.counters_start, context.cluster.replicas.size()),
       retained(retain_bytes, context.metrics),
+      cuts(context.layout.variables().size(), context.cluster.replicas.size()),
       context_(&context),
       listener_(&listener),
       topics_(std::move(topics)),
       most_held_bytes_(std::max(2 * retain_bytes, kLeastHeldBytes)),
-      heard_(context.cluster.replicas.size(), kLongAgo) {
+      heard_(kMaxReplicas, kLongAgo) {
   // An entry takes about five bytes in the ring, so recall reaches back about a third as far as repair does.
   const std::size_t history = role_of(context.self) != Role::kWitness ? std::max(retain_bytes / 13, kLeastHistory) : 0;
   for (const VariableSpec& variable : context.layout.variables()) {
     totals.emplace_back(variable.keys, context.random(), history);
+  }
+  if (partial()) {
+    const Layout& layout = context.layout;
+    topics_.resize(layout.all_topics());
+    for (Topic topic{}; raw(topic) < layout.topics(); topic = Topic{raw(topic) + 1}) {
+      if (topics_[raw(topic)]) {
+        topics_[raw(layout.catch_all(layout.variable_of(topic)))] = true;
+      }
+    }
   }
 }
 
@@ -77,7 +87,7 @@ void Ledger::accept(const Manifest& manifest, Time now) {
   std::uint64_t number = manifest.first.number;
   for (const Topic topic : manifest.topics) {
     // A life's first update is always fetched, because it names what must be applied before it.
-    if (number > std::max(stream.through, streams.start() + 1) && raw(topic) < context_->layout.topics() &&
+    if (number > std::max(stream.through, streams.start() + 1) && raw(topic) < context_->layout.all_topics() &&
         !subscribed(topic)) {
       hold(stream, number, {}, now);
     }
@@ -97,7 +107,7 @@ bool Ledger::has_turn(const Stream& stream, const Update& update, Time now) {
   if (header.id.number != stream.through + 1) {
     return false;
   }
-  if (!header.has_predecessor || !Streams::valid(header.predecessor)) {
+  if (!header.has_predecessor() || !Streams::valid(header.predecessor)) {
     return true;
   }
   Stream& predecessor = streams.open(header.predecessor);
@@ -111,8 +121,12 @@ std::optional<std::uint32_t> Ledger::merge(const Update& update) {
     return std::nullopt;
   }
   const Layout& layout = context_->layout;
-  const std::optional<std::uint32_t> entries =
-      totals[layout.variable_of(topic)].merge(update.block, layout.keys_of(topic));
+  const std::uint32_t variable = layout.variable_of(topic);
+  std::function<bool(Key)> wanted;
+  if (partial() && layout.is_catch_all(topic)) {
+    wanted = [this, variable](Key key) { return subscribed(context_->layout.topic_of(variable, key)); };
+  }
+  const std::optional<std::uint32_t> entries = totals[variable].merge(update.block, layout.keys_of(topic), wanted);
   // Every node takes a signed but malformed block as empty, so they still agree.
   context_->metrics.dropped_malformed += entries ? 0 : 1;
   return entries.value_or(0);
@@ -123,6 +137,9 @@ void Ledger::apply(Stream& stream, const Update& update, Time now) {
   retained.keep(stream, update.header.id.number, update.frame);
   streams.advance(stream, update.header.id.number);
   stream.advanced_at = now;
+  if (stream.newest) {
+    cuts.on_update(context_->layout.variable_of(update.frame.topic()), update.header, now);
+  }
   context_->metrics.updates_applied += entries ? 1 : 0;
   context_->metrics.entries_applied += entries.value_or(0);
   listener_->on_applied(stream, update, entries, now);
@@ -131,19 +148,20 @@ void Ledger::apply(Stream& stream, const Update& update, Time now) {
 void Ledger::hold(Stream& stream, std::uint64_t number, Bytes frame, Time now) {
   Metrics& metrics = context_->metrics;
   want(stream, number, std::nullopt, now);
-  if (metrics.held_bytes + frame.size() > most_held_bytes_) {
+  if (held_bytes_ + frame.size() > most_held_bytes_) {
     ++metrics.dropped_early;
     return;
   }
   const auto [held, is_new] = stream.early.try_emplace(number);
-  metrics.held_bytes += is_new ? kHeldOverhead : 0;
+  held_bytes_ += is_new ? kHeldOverhead : 0;
   stream.has_early = true;
   if (held->second.empty()) {
     held->second.assign(frame.begin(), frame.end());
-    metrics.held_bytes += frame.size();
+    held_bytes_ += frame.size();
   } else if (!frame.empty()) {
     ++metrics.dropped_duplicate;
   }
+  metrics.held_bytes = held_bytes_;
 }
 
 bool Ledger::drain_one(Stream& stream, Time now) {
@@ -164,7 +182,7 @@ bool Ledger::drain_one(Stream& stream, Time now) {
       return false;
     }
   }
-  context_->metrics.held_bytes -= body.size() + kHeldOverhead;
+  context_->metrics.held_bytes = held_bytes_ -= body.size() + kHeldOverhead;
   stream.early.erase(first);
   stream.has_early = !stream.early.empty();
   return true;
@@ -219,7 +237,7 @@ void Ledger::release(Stream& stream, std::uint64_t number, Time now) {
 
 void Ledger::give_up(Stream& stream) {
   for (const auto& [number, body] : stream.early) {
-    context_->metrics.held_bytes -= body.size() + kHeldOverhead;
+    context_->metrics.held_bytes = held_bytes_ -= body.size() + kHeldOverhead;
     ++context_->metrics.dropped_early;
   }
   stream.early.clear();

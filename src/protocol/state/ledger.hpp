@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/state/context.hpp"
+#include "protocol/state/cuts.hpp"
 #include "protocol/state/retained.hpp"
 #include "protocol/state/streams.hpp"
 #include "protocol/state/totals.hpp"
@@ -47,9 +48,10 @@ class Ledger {
   std::optional<std::uint32_t> merge(const Update& update);
 
   [[nodiscard]] bool well_formed(const Update& update) const {
-    return Streams::valid(update.header.id) && raw(update.frame.topic()) < context_->layout.topics();
+    return Streams::valid(update.header.id) && raw(update.frame.topic()) < context_->layout.all_topics();
   }
   [[nodiscard]] bool partial() const { return !topics_.empty(); }
+  /// A variable's catch-all topic comes with any of its others.
   [[nodiscard]] bool subscribed(Topic topic) const { return topics_.empty() || topics_[raw(topic)]; }
   /// `when` is when its word should have arrived. What waited in a socket through a pause is no sign of life now.
   void hear(std::uint16_t publisher, Time when);
@@ -58,6 +60,7 @@ class Ledger {
 
   Streams streams;
   Retained retained;
+  Cuts cuts;
   /// By variable.
   std::deque<Totals> totals;
   /// Streams that have had wanted > through. Whoever repairs them takes them off.
@@ -72,6 +75,8 @@ class Ledger {
   Context* context_;
   Listener* listener_;
   std::vector<bool> topics_;
+  /// Of early updates.
+  std::size_t held_bytes_ = 0;
   std::size_t most_held_bytes_;
   std::vector<Time> heard_;
 };

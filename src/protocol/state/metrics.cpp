@@ -13,7 +13,10 @@ std::vector<Metric> Metrics::list() const {
       {"updates_published", "Updates that this life has published.", true, updates_published},
       {"updates_saved", "Those of them that were acknowledged.", true, updates_saved},
       {"updates_resent", "Updates sent again because their echo was overdue.", true, updates_resent},
-      {"ticks_carried", "Ticks carried forward because of overload or a full window.", true, ticks_carried},
+      {"ticks_carried", "Ticks held back whole, because no switch echoed or the window was full.", true, ticks_carried},
+      {"ticks_cut", "Ticks whose light entries were held back.", true, ticks_cut},
+      {"ticks_aggregated", "Times that entries of many topics shared frames.", true, ticks_aggregated},
+      {"entries_drained", "Entries published after they had been held back.", true, entries_drained},
       {"updates_applied", "Updates merged into the totals one by one.", true, updates_applied},
       {"entries_applied", "Entries in those updates.", true, entries_applied},
       {"sequence_gaps", "Gaps seen in a switch's sequence.", true, sequence_gaps},
@@ -64,6 +67,8 @@ std::vector<Metric> Metrics::list() const {
       {"held_bytes", "Bytes of early updates waiting for a hole to be filled.", false, held_bytes},
       {"pinned_bytes", "Bytes of old updates kept because they may not be saved.", false, pinned_bytes},
       {"unsaved_bytes", "Bytes that this life has published and not yet seen saved.", false, unsaved_bytes},
+      {"held_keys", "Keys with counts that are held back.", false, held_keys},
+      {"allowance", "The light and drained entries that a tick may carry.", false, allowance},
       {"subscribers", "Nodes subscribed at this switch, leaf or stand-in.", false, subscribers},
   };
 }

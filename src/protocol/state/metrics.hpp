@@ -16,6 +16,9 @@ struct Metrics {
   std::uint64_t updates_saved = 0;
   std::uint64_t updates_resent = 0;
   std::uint64_t ticks_carried = 0;
+  std::uint64_t ticks_cut = 0;
+  std::uint64_t ticks_aggregated = 0;
+  std::uint64_t entries_drained = 0;
   std::uint64_t updates_applied = 0;
   std::uint64_t entries_applied = 0;
   std::uint64_t sequence_gaps = 0;
@@ -61,6 +64,8 @@ struct Metrics {
   std::uint64_t held_bytes = 0;
   std::uint64_t pinned_bytes = 0;
   std::uint64_t unsaved_bytes = 0;
+  std::uint64_t held_keys = 0;
+  std::uint64_t allowance = 0;
   std::uint64_t subscribers = 0;
 
   [[nodiscard]] std::vector<Metric> list() const;

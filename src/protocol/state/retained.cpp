@@ -65,7 +65,7 @@ void Retained::drop_oldest() {
 
 void Retained::pin(Stream& stream, std::uint64_t number, Bytes frame) {
   if (stream.pinned.try_emplace(number, frame.begin(), frame.end()).second) {
-    metrics_->pinned_bytes += frame.size();
+    metrics_->pinned_bytes = pinned_bytes_ += frame.size();
     stream.has_pinned = true;
   }
 }
@@ -81,7 +81,7 @@ void Retained::keep_all(bool on, Streams& streams) {
 void Retained::unpin(Stream& stream) {
   while (!stream.pinned.empty() && stream.pinned.begin()->first <= stream.released) {
     stream.dropped = std::max(stream.dropped, stream.pinned.begin()->first);
-    metrics_->pinned_bytes -= stream.pinned.begin()->second.size();
+    metrics_->pinned_bytes = pinned_bytes_ -= stream.pinned.begin()->second.size();
     stream.pinned.erase(stream.pinned.begin());
   }
   stream.has_pinned = !stream.pinned.empty();

@@ -30,6 +30,9 @@ class Retained {
     }
   }
 
+  /// Of the bodies on the heap.
+  [[nodiscard]] std::size_t pinned_bytes() const { return pinned_bytes_; }
+
   /// While this is on, released bodies are kept too. Turning it off drops them.
   void keep_all(bool on, Streams& streams);
 
@@ -65,6 +68,7 @@ class Retained {
   std::uint64_t oldest_ = 1;
   std::uint64_t next_ = 1;
   std::uint64_t position_ = 0;
+  std::size_t pinned_bytes_ = 0;
   bool keeps_all_ = false;
 };
 

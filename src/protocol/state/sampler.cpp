@@ -1,5 +1,7 @@
 #include "protocol/state/sampler.hpp"
 
+#include <algorithm>
+#include <bit>
 #include <utility>
 
 namespace tallycast {
@@ -16,11 +18,17 @@ void Sampler::take(const Columns& entries) {
     return;
   }
   Bar bar;
+  Counts level{UINT64_MAX, UINT64_MAX};
   if (step_.bytes != 0) {
     phase_ += kGolden;
-    const auto part = [this](std::uint64_t step) { return static_cast<std::uint32_t>((step * phase_) >> 32U); };
-    bar = {part(step_.bytes), (part(step_.packets) << small::kPacketsAt) | small::kBytesField};
+    const auto part = [this](std::uint64_t step) { return static_cast<std::uint64_t>((__uint128_t{step} * phase_) >> 32U); };
+    level = {part(step_.bytes), part(step_.packets)};
+    // Counts that are too large to pack are above any bar, and are then compared with the level itself.
+    constexpr Counts kHighest = small::unpack(small::kTooLarge - 1);
+    bar = {static_cast<std::uint32_t>(std::min(level.bytes, kHighest.bytes)),
+           static_cast<std::uint32_t>(std::min(level.packets, kHighest.packets) << small::kPacketsAt) | small::kBytesField};
   }
+  const auto is_above = [level](Counts counts) { return (counts.bytes > level.bytes ? 1U : 0U) | (counts.packets > level.packets ? 1U : 0U); };
   search({entries.keys, entries.counts, entries.size}, filter_, bar, found_);
   if (specials_.size() > kCrowded) {
     refine(entries, bar);
@@ -29,7 +37,7 @@ void Sampler::take(const Columns& entries) {
   for (const std::uint32_t index : found_.filtered.all()) {
     const Key key{entries.keys[index]};
     const Counts counts = entries.counts_at(index);
-    bool passes = bar.is_below(entries.counts[index]);
+    bool passes = is_above(counts) != 0;
     if (const auto special = specials_.find(key); special != specials_.end()) [[likely]] {
       special->second.total += counts;
       passes |= special->second.marked;
@@ -39,9 +47,14 @@ void Sampler::take(const Columns& entries) {
     count += passes ? 1 : 0;
   }
   for (const std::uint32_t index : found_.above.all()) {
-    passed_[count++] = entries[index];
+    passed_[count] = entries[index];
+    count += is_above(passed_[count].counts);
   }
   passed_count_ = count;
+}
+
+void Sampler::set_step(Counts step) {
+  step_ = {std::bit_floor(step.bytes | 1U), std::bit_floor(step.packets | 1U)};
 }
 
 void Sampler::refine(const Columns& entries, Bar bar) {

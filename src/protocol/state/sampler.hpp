@@ -26,7 +26,7 @@ class Sampler {
   /// What the Watch lets through of the entries last taken.
   [[nodiscard]] std::span<const Entry> passed(const Columns& entries);
 
-  void set_step(Counts step) { step_ = small::round_step(step); }
+  void set_step(Counts step);
   void set_marked(Key key, bool marked);
 
   /// The key's total is `total` now, and is kept up to date from here on.

@@ -19,6 +19,19 @@ constexpr std::size_t kMostHistoryPerKey = 1024;
 /// A push must not overwrite what has yet to be added.
 constexpr std::size_t kPushRoom = 2 * Columns::kRoom;
 
+void keep_only(Columns& entries, const std::function<bool(Key)>& wanted) {
+  const std::size_t size = std::exchange(entries.size, 0);
+  entries.sum = {};
+  for (std::size_t index = 0; index < size; ++index) {
+    if (const Entry entry = entries[index]; wanted(entry.key)) {
+      entries.keys[entries.size] = raw(entry.key);
+      entries.counts[entries.size] = entries.counts[index];
+      entries.large[entries.size++] = entry.counts;
+      entries.sum += entry.counts;
+    }
+  }
+}
+
 }  // namespace
 
 Totals::Totals(std::uint32_t keys, std::uint64_t random, std::size_t history)
@@ -30,7 +43,7 @@ Totals::Totals(std::uint32_t keys, std::uint64_t random, std::size_t history)
       batch_due_(random % batch_),
       sampler_(keys) {}
 
-std::optional<std::uint32_t> Totals::merge(Bytes block, KeyRange keys) {
+std::optional<std::uint32_t> Totals::merge(Bytes block, KeyRange keys, const std::function<bool(Key)>& wanted) {
   if (queue_.end() - added_ + kPushRoom > queue_.capacity()) {
     add_queued(queue_.capacity());
   }
@@ -39,17 +52,32 @@ std::optional<std::uint32_t> Totals::merge(Bytes block, KeyRange keys) {
   if (!valid) {
     decode_block({}, keys, decoded_);
   }
+  if (wanted) [[unlikely]] {
+    keep_only(decoded_, wanted);
+  }
   sampler_.take(decoded_);
-  for (std::size_t index = 0; decoded_.any_large && index < decoded_.size; ++index) {
-    if (decoded_.counts[index] == small::kTooLarge) {
-      // The queue will add the marker as if it were a count.
-      constexpr Counts kMarker = small::unpack(small::kTooLarge);
-      add_to_base(decoded_.keys[index], {decoded_.large[index].bytes, decoded_.large[index].packets - kMarker.packets});
-    }
+  if (decoded_.any_large) {
+    add_large();
   }
   queue_.push(decoded_);
   pristine_ = false;
   return valid ? std::optional(static_cast<std::uint32_t>(decoded_.size)) : std::nullopt;
+}
+
+void Totals::add_large() {
+  // A base is seldom in the cache, so all are asked for before any is used.
+  std::array<std::uint16_t, kMaxBlockEntries + 1> indexes;
+  std::size_t count = 0;
+  for (std::size_t index = 0; index < decoded_.size; ++index) {
+    indexes[count] = static_cast<std::uint16_t>(index);
+    count += decoded_.counts[index] == small::kTooLarge ? 1 : 0;
+  }
+  for (const std::uint16_t index : std::span(indexes).first(count)) {
+    __builtin_prefetch(&bases_[decoded_.keys[index]], 1, 2);
+  }
+  for (const std::uint16_t index : std::span(indexes).first(count)) {
+    add_to_base(decoded_.keys[index], decoded_.large[index]);
+  }
 }
 
 bool Totals::work() {
@@ -70,7 +98,7 @@ void Totals::add_queued(std::size_t most) const {
       // Past the slice lie stale keys, which are harmless to prefetch.
       __builtin_prefetch(residuals + keys[index + kLookAhead], 0, 2);
       std::uint32_t& residual = residuals[keys[index]];
-      residual += counts[index];
+      residual += counts[index] & ~small::kTooLarge;
       if ((residual & small::kCarries) != 0) [[unlikely]] {
         // Its base is seldom in the cache, so each spill waits for the next while the base is fetched.
         __builtin_prefetch(&bases_[keys[index]], 1);

@@ -23,7 +23,8 @@ class Totals final : public Watch {
   explicit Totals(std::uint32_t keys, std::uint64_t random = 0, std::size_t history = 0);
 
   /// Merges a block, all of it or none. Returns how many entries it had, or nothing if it is malformed.
-  std::optional<std::uint32_t> merge(Bytes block, KeyRange keys);
+  /// With `wanted`, the entries of other keys are left out, and not counted.
+  std::optional<std::uint32_t> merge(Bytes block, KeyRange keys, const std::function<bool(Key)>& wanted = {});
   /// Starts fetching what the next merges will write.
   void anticipate() const { queue_.prefetch_room(); }
   /// The entries of the last merge that the Watch lets through.
@@ -64,6 +65,8 @@ class Totals final : public Watch {
     std::uint32_t next_key;
   };
 
+  /// Counts that are too large to pack skip the queue, which has only a marker for them.
+  void add_large();
   // These change where counts are kept, and no total.
   void add_to_base(std::uint32_t key, Counts counts) const;
   void add_queued(std::size_t most) const;

@@ -21,6 +21,7 @@ Follower::Follower(Context& context, Host& host, const SwitchLink& link, std::si
       repair_server(context, ledger, link, peers),
       vectors(context, ledger.streams),
       snapshots(context, ledger),
+      lag(context),
       context_(&context),
       host_(&host),
       link_(&link),
@@ -34,6 +35,7 @@ void Follower::receive(NodeId from, const Frame& frame, Time now) {
   const bool repaired = is_repair(from, frame);
   if (!from_peer && !repaired && is_multicast(frame.kind())) {
     hearsay_.on_stamped(frame.stamp(), now);
+    lag.on_frame(link_->since(frame.stamp(), now), now);
   }
   switch (frame.kind()) {
     case Kind::kUpdate:
@@ -103,6 +105,9 @@ void Follower::receive(NodeId from, const Frame& frame, Time now) {
 }
 
 Time Follower::poll(Time now) {
+  if (role_of(context_->self) != Role::kWitness && !ledger.partial()) {
+    lag.report(now);
+  }
   bool merging = false;
   for (Totals& totals : ledger.totals) {
     merging = totals.work() || merging;
@@ -111,7 +116,7 @@ Time Follower::poll(Time now) {
   const Time repair = std::min(repairer.poll(now), hearsay);
   // An image is refused if it lacks something dropped here, and the ring may turn over while one is on its way.
   const bool awaits_image = repairer.needs_snapshot() || snapshot_client_.busy();
-  ledger.retained.keep_all(awaits_image && context_->metrics.pinned_bytes < most_kept_for_image_, ledger.streams);
+  ledger.retained.keep_all(awaits_image && ledger.retained.pinned_bytes() < most_kept_for_image_, ledger.streams);
   return std::min({merging ? now + kAtLeisure : kNever, repair, snapshot_client_.poll(repairer.needs_snapshot(), now),
                    snapshots.poll(now)});
 }

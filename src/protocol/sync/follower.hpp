@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "protocol/state/lag.hpp"
 #include "protocol/state/ledger.hpp"
 #include "protocol/sync/hearsay.hpp"
 #include "protocol/sync/repair.hpp"
@@ -50,6 +51,7 @@ class Follower {
   RepairServer repair_server;
   VectorExchange vectors;
   SnapshotServer snapshots;
+  LagMeter lag;
 
  private:
   void on_vector(NodeId from, const PeerVector& vector, Time now);

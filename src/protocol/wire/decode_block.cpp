@@ -42,9 +42,11 @@ std::uint64_t read_bits(Bytes from, std::size_t at, unsigned bits) {
   const unsigned packets_bits = source.group.packets_bits;
   const std::size_t step = source.shape.record_bits;
   const Bytes records = source.records;
-  // One load fetches a whole small record, unless it would run past the block.
-  const bool one_load = step > 0 && is_small(source.group) && records.size() >= 8;
-  const std::size_t quick = one_load ? std::min(count, ((records.size() - 8) * 8 / step) + 1) : 0;
+  // One load fetches a whole small record, or any field of up to 57 bits, unless it would run past the block.
+  const bool is_wide = !is_small(source.group);
+  const std::size_t reach = 8 + (is_wide ? (low_bits + bytes_bits + 7) / 8 : 0);
+  const bool by_words = step > 0 && std::max(bytes_bits, packets_bits) <= 57 && records.size() >= reach;
+  const std::size_t quick = by_words ? std::min(count, ((records.size() - reach) * 8 / step) + 1) : 0;
   const std::array masks{mask(low_bits), mask(bytes_bits), mask(packets_bits)};
   const Header header = source.header;
   std::uint64_t highest = 0;
@@ -56,21 +58,26 @@ std::uint64_t read_bits(Bytes from, std::size_t at, unsigned bits) {
     counts[nth] = packed;
     sum += entry;
   };
-  for (std::size_t nth = 0, at = 0; nth < quick; ++nth, at += step) {
-    const std::uint64_t record = load<8>(&records[at / 8]) >> (at % 8);
+  const auto word = [&records](std::size_t at) { return load<8>(&records[at / 8]) >> (at % 8); };
+  std::uint32_t any_packed = 0;
+  const auto put_wide = [&, large = &out.large[out.size]](std::size_t nth, std::uint64_t low, Counts entry) {
+    put(nth, low, entry, small::pack(entry.bytes, entry.packets));
+    large[nth] = entry;
+    any_packed |= counts[nth];
+  };
+  for (std::size_t nth = 0, at = 0; nth < quick && !is_wide; ++nth, at += step) {
+    const std::uint64_t record = word(at);
     const Counts entry{(record >> low_bits) & masks[1], (record >> (low_bits + bytes_bits)) & masks[2]};
     put(nth, record & masks[0], entry, static_cast<std::uint32_t>(entry.bytes | (entry.packets << small::kPacketsAt)));
   }
-  for (std::size_t nth = quick; nth < count; ++nth) {
-    const std::size_t at = nth * step;
-    const Counts entry{read_bits(records, at + low_bits, bytes_bits),
-                       read_bits(records, at + low_bits + bytes_bits, packets_bits)};
-    put(nth, read_bits(records, at, low_bits), entry, small::pack(entry.bytes, entry.packets));
-    if (counts[nth] == small::kTooLarge) {
-      out.large[out.size + nth] = entry;
-      out.any_large = true;
-    }
+  for (std::size_t nth = 0, at = 0; nth < quick && is_wide; ++nth, at += step) {
+    put_wide(nth, word(at) & masks[0], {word(at + low_bits) & masks[1], word(at + low_bits + bytes_bits) & masks[2]});
   }
+  for (std::size_t nth = quick, at = quick * step; nth < count; ++nth, at += step) {
+    put_wide(nth, read_bits(records, at, low_bits),
+             {read_bits(records, at + low_bits, bytes_bits), read_bits(records, at + low_bits + bytes_bits, packets_bits)});
+  }
+  out.any_large |= (any_packed & small::kTooLarge) != 0;
   out.sum += sum;
   return highest <= header.span;
 }

@@ -114,6 +114,8 @@ enum class Kind : std::uint8_t {
   // Between an aggregator and a witness.
   kDiskQuery,
   kDiskReport,
+  // From a subscriber to a witness.
+  kLag,
   // Between witnesses.
   kIdentity,
 };

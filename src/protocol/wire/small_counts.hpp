@@ -1,8 +1,6 @@
 // Small counts packed into 32 bits, so that one addition and one test serve both.
 #pragma once
 
-#include <algorithm>
-#include <bit>
 #include <cstdint>
 
 #include "tallycast/types.hpp"
@@ -25,12 +23,5 @@ constexpr std::uint32_t pack(std::uint64_t bytes, std::uint64_t packets) {
 
 /// Takes the sum of two packed values too.
 constexpr Counts unpack(std::uint32_t packed) { return {packed & kBytesField, packed >> kPacketsAt}; }
-
-/// The largest step that is a power of two in both counts, is no more than `step`, and can be compared with packed
-/// counts.
-constexpr Counts round_step(Counts step) {
-  return {std::bit_floor(std::clamp<std::uint64_t>(step.bytes, 1, 1U << kBytesBits)),
-          std::bit_floor(std::clamp<std::uint64_t>(step.packets, 1, 1U << kPacketsBits))};
-}
 
 }  // namespace tallycast::small

@@ -56,14 +56,14 @@ void Log::demand_checkpoint() {
   meets_demand_ = false;
 }
 
-bool Log::untrimmed() const { return context_->metrics.pinned_bytes > most_backlog_; }
+bool Log::untrimmed() const { return follower_->ledger.retained.pinned_bytes() > most_backlog_; }
 
 bool Log::outlasts_ring() const {
-  return context_->metrics.pinned_bytes > 0 && context_->metrics.pinned_bytes < most_backlog_ / 4;
+  return follower_->ledger.retained.pinned_bytes() > 0 && follower_->ledger.retained.pinned_bytes() < most_backlog_ / 4;
 }
 
 bool Log::overwhelmed() const {
-  return (sync_ || stage_ == Stage::kWriting) && pending_.size() + context_->metrics.pinned_bytes > most_backlog_ &&
+  return (sync_ || stage_ == Stage::kWriting) && pending_.size() + follower_->ledger.retained.pinned_bytes() > most_backlog_ &&
          (awaits_checkpoint_ || pending_.size() > most_backlog_ / 4);
 }
 

@@ -49,13 +49,13 @@ void Receipts::on_echo(NodeId from) {
   }
 }
 
-Time Receipts::poll(bool with_progress, Time now) {
+Time Receipts::poll(bool with_progress, Duration lag, Time now) {
   if (unechoed_since_ != kNever && now - unechoed_since_ >= link_->timeout()) {
     link_->move(now);
     unechoed_since_ = kNever;
     progress_due_ = now;
   }
-  send_saved(now);
+  send_saved(lag, now);
   if (with_progress && now >= progress_due_) {
     Progress receipt{.lives = lives_->all()};
     streams_->describe(receipt, low_bits_);
@@ -71,13 +71,13 @@ Time Receipts::poll(bool with_progress, Time now) {
                   unechoed_since_ == kNever ? kNever : unechoed_since_ + link_->timeout());
 }
 
-void Receipts::send_saved(Time now) {
+void Receipts::send_saved(Duration lag, Time now) {
   const auto topic_of = [this](std::uint16_t publisher) {
     return in_blocks_ ? saved_topic_of(publisher) : kSavedTopic;
   };
   std::ranges::sort(listed_, {}, [&](std::uint16_t publisher) { return std::pair(topic_of(publisher), publisher); });
   listed_.erase(std::ranges::unique(listed_).begin(), listed_.end());
-  Saved receipt{.lives = lives_->all()};
+  Saved receipt{.lives = lives_->all(), .lag_us = lag_in_us(std::max(lag, subscribers_.median(now)))};
   for (std::size_t nth = 0; nth < listed_.size(); ++nth) {
     const std::uint16_t publisher = listed_[nth];
     const Topic topic = topic_of(publisher);

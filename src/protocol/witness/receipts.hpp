@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "protocol/state/lag.hpp"
 #include "protocol/state/streams.hpp"
 #include "protocol/sync/switch_link.hpp"
 
@@ -17,13 +18,14 @@ class Receipts {
   /// One of this witness's receipts came back from a switch.
   void on_echo(NodeId from);
   void on_detour(const Detour& detour, Time now);
-  /// Without `with_progress` it proves no freshness.
-  Time poll(bool with_progress, Time now);
+  void on_lag(NodeId from, const Lag& report, Time now) { subscribers_.on_report(from, report, now); }
+  /// Without `with_progress` it proves no freshness. `lag` is this witness's own.
+  Time poll(bool with_progress, Duration lag, Time now);
 
  private:
   /// Calls `send` with the current switch, and with each other that has been asked for lately.
   void for_each_switch(Time now, const auto& send) const;
-  void send_saved(Time now);
+  void send_saved(Duration lag, Time now);
 
   Context* context_;
   SwitchLink* link_;
@@ -32,6 +34,7 @@ class Receipts {
   /// Whether acknowledgments go to the topics of their blocks, or all to one.
   bool in_blocks_;
   std::vector<std::uint16_t> listed_;
+  SubscriberLags subscribers_;
   Buffer low_bits_;
   /// By switch.
   std::vector<Time> detour_until_;

@@ -46,6 +46,9 @@ void WitnessMachine::receive(NodeId from, Bytes datagram, Time now) {
     return;
   }
   switch (frame->kind()) {
+    case Kind::kLag:
+      context_->with<Lag>(*frame, [&](const Lag& report) { receipts_.on_lag(from, report, now); });
+      break;
     case Kind::kProgress:
     case Kind::kEcho:
       if (frame->sender() == context_->self) {
@@ -131,7 +134,8 @@ void WitnessMachine::on_vector(NodeId from, const PeerVector& vector, Target tar
       !(other.merge && other.merge->target.covered())) {
     other.merge = Goal{now, std::move(target)};
   }
-  if (phase_ == Phase::kActive && counts && replaceable(other.trim)) {
+  // A witness that lags would never reach a goal that kept moving, and so never trim.
+  if (phase_ == Phase::kActive && counts && !other.trim) {
     other.trim = Goal{now};
     for (const VectorRow& row : vector.rows) {
       other.trim->target.need(follower_.ledger.streams.open(row.applied), row.on_disk);
@@ -262,7 +266,7 @@ Time WitnessMachine::poll(Time now) {
       receipts_.list(stream->publisher);
     }
     trim(now);
-    next = std::min(next, receipts_.poll(now - log_.synced_until() < kDiskStalled && !log_.untrimmed(), now));
+    next = std::min(next, receipts_.poll(now - log_.synced_until() < kDiskStalled && !log_.untrimmed(), follower_.lag.lag(), now));
   }
   return std::min({next, log_.overwhelmed() ? kNever : follower_.poll(now), link_.poll(now), ask_others(now)});
 }

@@ -5,9 +5,6 @@
 
 namespace tallycast::sim {
 
-/// How long P10 gives a cluster to return to normal, and to save all that was held back.
-inline constexpr Duration kDrainBound = 10s;
-
 /// A cluster whose ordinary traffic takes a fifth to a half of its capacity. With `replicas` zero, the seed picks.
 Plan draw_overload_plan(std::uint64_t seed, std::size_t replicas);
 

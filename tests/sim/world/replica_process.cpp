@@ -13,6 +13,7 @@ ReplicaProcess::ReplicaProcess(World& world, NodeId node, Medium files)
   auto machine =
       std::make_unique<ReplicaMachine>(context_, observer, plan.topics[index_of(node)], medium.spool, local_now());
   replica_ = machine.get();
+  replica_->publisher().set_limits(0, KeyLimits(flags_.options().rules.limits(), plan.cluster.variables[0].keys));
   if (Subscriber* const subscriber = replica_->subscriber()) {
     Ledger& ledger = subscriber->follower().ledger;
     audit_ledger(ledger);

@@ -196,6 +196,11 @@ std::string Simulation::unconverged(bool saving) {
 void Simulation::await_convergence(bool saving, bool linger) {
   world.tell("the traffic stops");
   world.publishing = false;
+  // After an overload, the second starts when the drain ends.
+  const auto draining = [this](NodeId node) { return hosts.process(node).awake() && hosts.process(node).metrics().held_keys > 0; };
+  if (saving && !run_until([&] { return std::ranges::none_of(hosts.nodes(Role::kReplica), draining); }, kDrainBound)) {
+    throw Violation("P10", "counts are still held back {} s after the traffic stopped", kDrainBound / 1s);
+  }
   const Time end = world.now() + kRecoveryBound;
   demand("P3", [this, saving] { return unconverged(saving); });
   if (linger) {

@@ -7,6 +7,8 @@ namespace tallycast::sim {
 
 /// How long the promises give for catching up, and for converging.
 inline constexpr Duration kRecoveryBound = 1s;
+/// How long a cluster has to drain what it held back, once the load is ordinary again.
+inline constexpr Duration kDrainBound = 10s;
 /// A node that has just recovered may not have heard from every switch yet.
 inline constexpr Duration kSettling = 120ms;
 

@@ -33,7 +33,7 @@ class History {
           const Mark id{{publisher, Life{life}, cluster.tuning.counters_start + nth}};
           Made& made = updates.emplace_back(Made{id, static_cast<Topic>(random.below(4))});
           made.entries = random.entries(random.below(20), author.context.layout.keys_of(made.topic));
-          made.frame = author.update({.id = id, .has_predecessor = nth == 1 && life > 1, .predecessor = last},
+          made.frame = author.update({.id = id, .flags = nth == 1 && life > 1 ? UpdateHeader::kHasPredecessor : std::uint8_t{0}, .predecessor = last},
                                      made.topic, made.entries);
           last = id;
         }
@@ -125,7 +125,7 @@ TEST(Ledger, CountsUpdatesWithABadIdentityTopicOrBlockAsMalformed) {
   const std::array entries{Entry{Key{0}, {1, 1}}};
   holder.accept(holder.peer.update({{{kMaxReplicas, Life{1}, 1}}}, {}, entries));
   holder.accept(holder.peer.update({{{0, Life{}, 1}}}, {}, entries));
-  holder.accept(holder.peer.update({{{0, Life{1}, 1}}}, Topic{4}, entries));
+  holder.accept(holder.peer.update({{{0, Life{1}, 1}}}, Topic{holder.peer.context.layout.all_topics()}, entries));
   EXPECT_TRUE(holder.applied.empty());
   // Its key lies in another topic. It takes its place in the stream, and adds nothing.
   holder.accept(holder.peer.update({{{0, Life{1}, 1}}}, Topic{3}, entries));

@@ -39,10 +39,9 @@ class Model {
     ASSERT_EQ(totals.sum(), sum);
   }
   void set_step() {
-    const Counts asked{random.wide(24), random.wide(12)};
+    const Counts asked{random.wide(40), random.wide(30)};
     totals.set_step(asked);
-    step_ = {std::bit_floor(std::clamp<std::uint64_t>(asked.bytes, 1, 1U << 20U)),
-             std::bit_floor(std::clamp<std::uint64_t>(asked.packets, 1, 1U << 10U))};
+    step_ = {std::bit_floor(std::max<std::uint64_t>(asked.bytes, 1)), std::bit_floor(std::max<std::uint64_t>(asked.packets, 1))};
   }
   void toggle_mark() {
     const auto key = static_cast<Key>(random.below(kKeys.end));

@@ -48,7 +48,7 @@ class Filler {
 
 template <typename Message>
 class EveryMessage : public testing::Test {};
-using Messages = testing::Types<UpdateHeader, Progress, Saved, Manifest, Hello, Welcome, RangeRequest, RepairRequest,
+using Messages = testing::Types<UpdateHeader, Progress, Saved, Lag, Manifest, Hello, Welcome, RangeRequest, RepairRequest,
                                 Gone, Offer, VectorRequest, VectorPage, SnapshotRequest, SnapshotPage, SnapshotWait,
                                 Register, Registered, Detour, PartialWelcome, Answered>;
 TYPED_TEST_SUITE(EveryMessage, Messages);
@@ -92,7 +92,7 @@ TEST(Messages, TheLongestListOfEachKindJustFitsADatagram) {
 TEST(Messages, TheOtherLargestBodiesFitADatagram) {
   EXPECT_EQ(kHeaderBytes + kMaxBody + kSignatureBytes + kNetworkOverhead, 1500U);
   EXPECT_EQ(serialize(Mark{}).size(), Mark::kBytes);
-  EXPECT_EQ(serialize(UpdateHeader{.has_predecessor = true}).size(), UpdateHeader::kMaxBytes);
+  EXPECT_EQ(serialize(UpdateHeader{.flags = UINT8_MAX}).size(), UpdateHeader::kMaxBytes);
   const Buffer page(SnapshotPage::kDataBytes);
   EXPECT_EQ(serialize(SnapshotPage{.data = page}).size(), kMaxBody);
   Hello widest;

@@ -1,0 +1,103 @@
+#include "protocol/replica/held_counts.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+#include "protocol/wire/small_counts.hpp"
+
+namespace tallycast {
+namespace {
+
+/// Overload is the worst time for page faults, so up to this many keys have their memory from the start.
+constexpr std::uint32_t kMostKeysTouched = 1U << 22U;
+constexpr std::size_t kLookAhead = 16;
+
+}  // namespace
+
+HeldCounts::HeldCounts(std::uint32_t keys)
+    : cells_(((std::size_t{keys} + kKeysPerLine - 1) / kKeysPerLine) * kKeysPerLine,
+             keys <= kMostKeysTouched ? Touch::kNow : Touch::kLater),
+      lines_((cells_.size() / kKeysPerLine / 64) + 1) {}
+
+void HeldCounts::add(std::span<const Entry> entries) {
+  for (std::size_t index = 0; index < entries.size(); ++index) {
+    __builtin_prefetch(&cells_[raw(entries[std::min(index + kLookAhead, entries.size() - 1)].key)], 1);
+    const auto& [key, counts] = entries[index];
+    std::uint32_t& cell = cells_[raw(key)];
+    const std::uint32_t packed = small::pack(counts.bytes, counts.packets);
+    size_ += static_cast<std::size_t>(cell == 0) & static_cast<std::size_t>(packed != 0);
+    if (((cell | packed | (cell + packed)) & small::kCarries) != 0) [[unlikely]] {
+      add_wide(cell, counts);
+    } else {
+      cell += packed;
+    }
+    const std::uint32_t line = raw(key) / kKeysPerLine;
+    lines_[line / 64] |= std::uint64_t{1} << (line % 64);
+  }
+}
+
+void HeldCounts::add_wide(std::uint32_t& cell, Counts counts) {
+  if (cell < small::kTooLarge) {
+    if (first_free_ == 0) {
+      wide_.emplace_back();
+      first_free_ = static_cast<std::uint32_t>(wide_.size());
+    }
+    const std::uint32_t place = first_free_ - 1;
+    first_free_ = static_cast<std::uint32_t>(std::exchange(wide_[place], small::unpack(cell)).bytes);
+    cell = small::kTooLarge + place;
+  }
+  wide_[cell - small::kTooLarge] += counts;
+}
+
+void HeldCounts::drain_line(std::size_t most) {
+  const std::uint32_t line = cursor_ / kKeysPerLine;
+  const std::span<std::uint32_t> cells = cells_.all().subspan(std::size_t{line} * kKeysPerLine, kKeysPerLine);
+  std::uint32_t filled = 0;
+  for (std::uint32_t nth = 0; nth < kKeysPerLine; ++nth) {
+    filled |= static_cast<std::uint32_t>(cells[nth] != 0) << nth;
+  }
+  std::uint32_t ahead = filled & (~0U << (cursor_ % kKeysPerLine));
+  for (; ahead != 0 && drained_.size() < most; ahead &= ahead - 1) {
+    const auto nth = static_cast<std::uint32_t>(std::countr_zero(ahead));
+    const std::uint32_t cell = std::exchange(cells[nth], 0);
+    Counts counts = small::unpack(cell);
+    if (cell >= small::kTooLarge) [[unlikely]] {
+      const std::uint32_t place = cell - small::kTooLarge;
+      counts = std::exchange(wide_[place], {.bytes = std::exchange(first_free_, place + 1)});
+    }
+    drained_.push_back({Key{(line * kKeysPerLine) + nth}, counts});
+    filled &= ~(1U << nth);
+  }
+  if (filled == 0) {
+    lines_[line / 64] &= ~(std::uint64_t{1} << (line % 64));
+  }
+  cursor_ = (line * kKeysPerLine) + std::min<std::uint32_t>(std::countr_zero(ahead), kKeysPerLine);
+}
+
+std::span<const Entry> HeldCounts::drain(std::size_t most) {
+  most = std::min(most, size_);
+  drained_.clear();
+  std::size_t before_wrap = 0;
+  while (drained_.size() < most) {
+    const std::uint32_t line = cursor_ / kKeysPerLine;
+    if (cursor_ >= cells_.size()) {
+      cursor_ = 0;
+      before_wrap = drained_.size();
+    } else if (const std::uint64_t ahead = lines_[line / 64] >> (line % 64); (ahead & 1U) != 0) {
+      __builtin_prefetch(&cells_[std::min<std::size_t>(cursor_ + (kLookAhead * kKeysPerLine), cells_.size() - 1)], 1);
+      drain_line(most);
+    } else {
+      cursor_ = (line + std::min<std::uint32_t>(std::countr_zero(ahead), 64 - (line % 64))) * kKeysPerLine;
+    }
+  }
+  std::ranges::rotate(drained_, drained_.begin() + static_cast<std::ptrdiff_t>(before_wrap));
+  size_ -= most;
+  if (size_ == 0 && !wide_.empty()) {
+    wide_ = std::deque<Counts>();
+    first_free_ = 0;
+  }
+  return drained_;
+}
+
+}  // namespace tallycast

@@ -1,0 +1,77 @@
+#include "protocol/replica/pacer.hpp"
+
+#include <algorithm>
+
+#include "protocol/state/lag.hpp"
+
+namespace tallycast {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Numbers of entries, and steps of growth, are for a tick of this length.
+constexpr Duration kUsualTick = 10ms;
+/// So that the drain never stops. A frame of fewer would cost its readers nearly as much.
+constexpr double kLeast = 64;
+constexpr double kMost = 32'768;
+/// All publishers share these, so that their number does not change what they do together: the allowance for the first
+/// entries, the least that an unused one shrinks to, and its growth in a tick.
+constexpr double kFirstOfAll = 400'000;
+constexpr double kIdleOfAll = 2000;
+constexpr double kStepOfAll = 200;
+
+constexpr double kDecrease = 0.8;
+/// About the time that it takes to hear what the last decrease did.
+constexpr Duration kDecreaseGap = 40ms;
+/// Growth is slow near a limit that has just been found, and reaches its full pace this long after.
+constexpr Duration kRamp = 1s;
+constexpr double kLeastPace = 0.1;
+constexpr double kGrowth = 0.03;
+constexpr double kHurriedGrowth = 0.25;
+/// An allowance that is not used shrinks to this multiple of what is, or the first tick of a spray could spend it.
+constexpr double kHeadroom = 1.2;
+constexpr double kPeakKept = 0.99;
+/// A late tick has more traffic, and so a larger allowance, up to this many times.
+constexpr double kMostStretch = 3;
+
+constexpr int kTicksAveraged = 8;
+/// One long pause says nothing about the load, so it counts no more than a short one.
+constexpr Duration kMostLateness = 15ms;
+constexpr Duration kReportStands = 100ms;
+
+}  // namespace
+
+Pacer::Pacer(const Cluster& cluster)
+    : cluster_(&cluster),
+      ticks_(std::chrono::duration<double>(cluster.tuning.tick) / kUsualTick),
+      least_(kLeast * std::max(ticks_, 1.0)),
+      most_(std::max(kMost * ticks_, least_)),
+      allowance_(std::clamp(part_of(kFirstOfAll), least_, most_)) {}
+
+std::size_t Pacer::begin_tick(Duration span, Duration late, bool overdue, Time now) {
+  stretch_ = std::clamp(std::chrono::duration<double>(span) / cluster_->tuning.tick, 1.0, kMostStretch);
+  lateness_ += (std::min(late, kMostLateness) - lateness_) / kTicksAveraged;
+  const auto behind = std::ranges::count_if(
+      lags_, [now](const Report& report) { return report.lag > kMostLag && now - report.at < kReportStands; });
+  if (overdue || behind >= 2 || lateness_ > kMostLag) {
+    congested_at_ = now;
+    if (now - lowered_at_ >= kDecreaseGap && peak_ > 0) {
+      lowered_at_ = now;
+      allowance_ = std::max(allowance_ * kDecrease, least_);
+    }
+  }
+  return static_cast<std::size_t>(allowance_ * stretch_);
+}
+
+void Pacer::end_tick(std::size_t used, bool wants_more, Time now) {
+  peak_ = std::max({static_cast<double>(used) / stretch_, peak_ * kPeakKept, peak_ > 0 || wants_more ? 1.0 : 0.0});
+  const double pace = std::clamp(std::chrono::duration<double>(now - congested_at_) / kRamp, kLeastPace, 1.0);
+  const double growth = std::min(ticks_, 10.0) * pace * ((allowance_ * kGrowth) + part_of(kStepOfAll));
+  const double highest = congested_at_ == now ? allowance_ : allowance_ + growth + (hurried_ ? allowance_ * kHurriedGrowth : 0);
+  const double needed = wants_more ? most_ : std::max(peak_ * kHeadroom, part_of(kIdleOfAll));
+  if (peak_ > 0) {
+    allowance_ = std::clamp(std::min(needed, highest), least_, most_);
+  }
+}
+
+}  // namespace tallycast

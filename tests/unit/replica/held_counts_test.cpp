@@ -1,0 +1,53 @@
+// The table of held counts against a plain map.
+#include "protocol/replica/held_counts.hpp"
+
+#include <gtest/gtest.h>
+
+#include "unit/state/rig.hpp"
+
+namespace tallycast {
+namespace {
+
+TEST(HeldCounts, GivesBackExactlyWhatWasAddedWhateverItsSize) {
+  rig::Random random(1);
+  for (const std::uint32_t keys : {1U, 15U, 16U, 1000U, 1024U, 70'001U}) {
+    HeldCounts held(keys);
+    std::map<Key, Counts> expected;
+    for (int tick = 0; tick < 500 || !expected.empty(); ++tick) {
+      std::vector<Entry> entries(tick < 500 ? random.below(60) : 0);
+      for (Entry& entry : entries) {
+        entry = {static_cast<Key>(random.below(keys)), {1 + random.wide(tick % 50), random.wide(tick % 13)}};
+        expected[entry.key] += entry.counts;
+      }
+      held.add(entries);
+      ASSERT_EQ(held.size(), expected.size());
+      const std::size_t most = random.below(50);
+      const std::span<const Entry> drained = held.drain(most);
+      ASSERT_EQ(drained.size(), std::min(most, expected.size()));
+      ASSERT_TRUE(std::ranges::is_sorted(drained, {}, &Entry::key));
+      for (const Entry& entry : drained) {
+        ASSERT_EQ(entry.counts, expected.at(entry.key)) << keys << " keys, tick " << tick;
+        expected.erase(entry.key);
+      }
+    }
+  }
+}
+
+TEST(HeldCounts, NoKeyStarvesWhileLowerOnesKeepComing) {
+  HeldCounts held(4096);
+  std::vector<Entry> low;
+  for (std::uint32_t key = 0; key < 100; ++key) {
+    low.push_back({Key{key}, {64, 1}});
+  }
+  const Entry last{Key{4095}, {64, 1}};
+  held.add({&last, 1});
+  std::vector<Entry> drained;
+  for (int tick = 0; tick < 11; ++tick) {
+    held.add(low);
+    std::ranges::copy(held.drain(10), std::back_inserter(drained));
+  }
+  EXPECT_EQ(std::ranges::count(drained, last), 1);
+}
+
+}  // namespace
+}  // namespace tallycast
