@@ -13,9 +13,12 @@
 
 namespace tallycast {
 
+inline constexpr std::size_t kMaxShards = 16;
+/// In each shard.
 inline constexpr std::size_t kWitnesses = 3;
 inline constexpr std::size_t kMaxSwitches = 16;
 inline constexpr std::size_t kMaxLeaves = 256;
+/// In each shard.
 inline constexpr std::size_t kMaxAggregators = 8;
 /// A witness's receipt names every replica in one datagram.
 inline constexpr std::size_t kMaxReplicas = 1300;
@@ -24,6 +27,11 @@ inline constexpr std::uint32_t kMaxKeys = 1U << 26U;
 inline constexpr std::uint32_t kMaxRegisters = 65'536;
 /// Three registers serve the protocol's own topics.
 inline constexpr std::uint32_t kMinRegisters = 4;
+
+inline constexpr std::size_t kMinRetainBytes = 4096;
+
+/// Whether each shard has its own nodes of the role.
+constexpr bool is_sharded(Role role) { return role == Role::kWitness || role == Role::kAggregator; }
 
 inline constexpr std::array kAllRoles{Role::kSwitch, Role::kLeaf, Role::kWitness, Role::kAggregator, Role::kReplica};
 
@@ -110,10 +118,16 @@ struct Cluster {
   Tuning tuning;
   /// Any one of them is enough for the replicas that take sums.
   std::vector<NodeSpec> aggregators;
+  /// Each shard has an equal run of `witnesses` and of `aggregators`, and an equal range of each variable's topics.
+  /// A variable with fewer topics than there are shards lies in shard 0.
+  std::uint8_t shards = 1;
+  /// For the library's own use: this is one shard's view of the cluster, and lists no other's nodes.
+  std::optional<std::uint8_t> only_shard;
 
   [[nodiscard]] const std::vector<NodeSpec>& nodes(Role role) const;
   /// For choosing a subscription. Throws Error for an unknown variable or a key out of range.
   [[nodiscard]] Topic topic_of(std::string_view variable, Key of_key) const;
+  [[nodiscard]] std::uint8_t shard_of(std::string_view variable, Key of_key) const;
   /// Throws Error, naming the cause, if a limit above is broken.
   void validate() const;
 };

@@ -64,6 +64,8 @@ struct UpdateId {
   std::uint16_t publisher = 0;
   Life life{};
   std::uint64_t number = 0;
+  /// A publisher has separate lives in each shard.
+  std::uint8_t shard = 0;
   friend auto operator<=>(const UpdateId&, const UpdateId&) = default;
 };
 

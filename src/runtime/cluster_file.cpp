@@ -141,6 +141,9 @@ void save_cluster(const Cluster& cluster, const std::filesystem::path& file, std
   if (cluster.other_key) {
     write("other_key_file", save_key(*cluster.other_key, file, ".other.key"));
   }
+  if (cluster.shards > 1) {
+    write("shards", cluster.shards);
+  }
   text += "\n[tuning]\n";
   tuning_fields(cluster.tuning, write);
   for (const VariableSpec& variable : cluster.variables) {
@@ -164,6 +167,12 @@ Cluster load_cluster(const std::filesystem::path& file) {
   Section top = Section::parse(file);
   top.require_version(kClusterFileVersion);
   Cluster cluster;
+  std::uint16_t shards = 1;
+  top.read("shards", shards);
+  if (shards < 1 || shards > kMaxShards) {
+    top.fail("shards", fmt::format("must be from 1 to {}", kMaxShards));
+  }
+  cluster.shards = static_cast<std::uint8_t>(shards);
   Section tuning = top.table("tuning");
   tuning_fields(cluster.tuning, reader(tuning));
   tuning.finish();

@@ -8,6 +8,7 @@
 #include <bit>
 #include <utility>
 
+#include "protocol/shards/shard_map.hpp"
 #include "runtime/scheduling.hpp"
 
 namespace tallycast {
@@ -24,7 +25,7 @@ constexpr std::size_t kBufferPerPublisher = 8192;
 /// A fan-out waits there for the device, and so do datagrams for a dead neighbour until its lookup fails.
 constexpr std::size_t kSendBuffer = std::size_t{16} << 20U;
 
-Cluster validated(const Cluster& cluster, Role role, std::uint16_t id) {
+std::deque<Context> make_contexts(const Cluster& cluster, Role role, std::uint16_t id, Network& network) {
   cluster.validate();
   if (id >= cluster.nodes(role).size()) {
     throw Error(fmt::format("the cluster has no {} {}", name_of(role), id));
@@ -32,7 +33,12 @@ Cluster validated(const Cluster& cluster, Role role, std::uint16_t id) {
   if (role == Role::kWitness && cluster.witnesses[id].data_dir.empty()) {
     throw Error(fmt::format("witness {} needs a data folder", id));
   }
-  return cluster;
+  std::deque<Context> contexts;
+  const Place place = place_of(cluster, role, id);
+  for (const std::uint8_t shard : place.shards) {
+    contexts.emplace_back(view_of_shard(cluster, shard), place.node, network, std::bit_cast<Seed>(make_cluster_key()));
+  }
+  return contexts;
 }
 
 unsigned egress_threads(const Cluster& cluster, Role role) {
@@ -62,8 +68,8 @@ Urgency urgency_of(const Context& context) {
 }  // namespace
 
 Driver::Driver(const Cluster& cluster, Role role, std::uint16_t id, const Impairment& impairment)
-    : context_(validated(cluster, role, id), node_id(role, id), *this, std::bit_cast<Seed>(make_cluster_key())),
-      socket_(cluster, context_.self),
+    : contexts_(make_contexts(cluster, role, id, *this)),
+      socket_(cluster, context_.self, context_.shard()),
       wake_(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot make an eventfd")),
       inbox_(socket_),
       outbox_(socket_),
@@ -106,6 +112,14 @@ NodeStatus Driver::status() {
         "The socket has had no room to send. Run sysctl -w net.core.wmem_max={}, then restart.", kSendBuffer));
   }
   return status;
+}
+
+void Driver::set_replicas(const std::vector<NodeSpec>& replicas) {
+  const auto held = lock();
+  socket_.learn({.replicas = context_.with_replicas(replicas).replicas});
+  for (Context& context : contexts_) {
+    context.set_replicas(replicas);
+  }
 }
 
 void Driver::cut(bool deaf, bool mute) {
@@ -178,7 +192,10 @@ void Driver::receive() {
   const bool left_waiting = socket_.fd(Queue::kCanWait) >= 0 && receive(Queue::kCanWait, limit);
   const bool unfinished = receive(Queue::kUrgent, limit) || left_waiting;
   // Once can be a single large batch.
-  context_.backlogged = std::exchange(unfinished_, unfinished) && unfinished;
+  const bool backlogged = std::exchange(unfinished_, unfinished) && unfinished;
+  for (Context& context : contexts_) {
+    context.backlogged = backlogged;
+  }
   context_.metrics.dropped_receive = inbox_.overflows();
 }
 

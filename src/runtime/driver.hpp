@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <memory>
 #include <mutex>
 #include <thread>
@@ -29,12 +30,9 @@ class Driver : private Network {
   [[nodiscard]] virtual NodeStatus status();
   virtual void cut(bool deaf, bool mute);
   /// See Node::set_replicas. A subclass with a second context or socket must pass it on.
-  virtual void set_replicas(const std::vector<NodeSpec>& replicas) {
-    const auto held = lock();
-    socket_.learn(context_.with_replicas(replicas));
-    context_.set_replicas(replicas);
-  }
+  virtual void set_replicas(const std::vector<NodeSpec>& replicas);
 
+  /// That of the node's first shard, which also has the counts that belong to no shard.
   [[nodiscard]] const Context& context() const { return context_; }
 
  protected:
@@ -42,6 +40,8 @@ class Driver : private Network {
   /// As Machine::dozes.
   virtual bool dozes() { return false; }
   [[nodiscard]] Context& context() { return context_; }
+  /// One for each shard that the node works in.
+  [[nodiscard]] std::deque<Context>& contexts() { return contexts_; }
   [[nodiscard]] const NodeSpec& spec() const;
   [[nodiscard]] const Socket& socket() const { return socket_; }
   /// Sends what the machine has sent outside a turn. Only under the lock.
@@ -60,7 +60,8 @@ class Driver : private Network {
   bool receive(Queue queue, Time& limit);
   void deliver(const Delivery& delivery, Time now);
 
-  Context context_;
+  std::deque<Context> contexts_;
+  Context& context_ = contexts_.front();
   Socket socket_;
   Descriptor wake_;
   Inbox inbox_;

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "protocol/shards/multiplexer.hpp"
 #include "protocol/switch/switch_machine.hpp"
 #include "protocol/witness/witness_machine.hpp"
 #include "runtime/driver.hpp"
@@ -13,12 +14,17 @@ namespace {
 class SwitchDriver final : public Driver {
  public:
   SwitchDriver(const Cluster& cluster, Role role, std::uint16_t id, const Impairment& impairment)
-      : Driver(cluster, role, id, impairment), machine_(context(), Clock::now()) {}
+      : Driver(cluster, role, id, impairment) {
+    for (Context& context : contexts()) {
+      machine_.add(shards_.emplace_back(context, Clock::now()));
+    }
+  }
 
  private:
   Machine& machine() override { return machine_; }
 
-  SwitchMachine machine_;
+  std::deque<SwitchMachine> shards_;
+  Multiplexer machine_;
 };
 
 class WitnessDriver final : public Driver {

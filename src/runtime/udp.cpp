@@ -7,7 +7,7 @@
 
 #include <algorithm>
 
-#include "protocol/state/context.hpp"
+#include "protocol/shards/shard_map.hpp"
 #include "runtime/host_port.hpp"
 
 namespace tallycast {
@@ -18,10 +18,10 @@ constexpr int kSocketBufferBytes = 16 << 20;
 constexpr std::size_t kLargestReceive = 65'536;
 constexpr std::size_t kMostMessages = 1024;
 
-sockaddr_in parse_address(const std::string& text, NodeId node) {
+sockaddr_in parse_address(const std::string& text, Role role, std::size_t id) {
   const sockaddr_in address = HostPort::split(text).value_or(HostPort{}).socket_address();
   if (address.sin_addr.s_addr == 0) {
-    throw Error(fmt::format("the address of {} must be like 192.0.2.1:7400, not \"{}\"", name_of(node), text));
+    throw Error(fmt::format("the address of {} {} must be like 192.0.2.1:7400, not \"{}\"", name_of(role), id, text));
   }
   return address;
 }
@@ -53,12 +53,16 @@ void prepare_for_receiving(const Descriptor& socket) {
 
 }  // namespace
 
-Socket::Socket(const Cluster& cluster, NodeId self) : addresses_(kNodeIds), self_(self), socket_(open_for_sending()) {
+Socket::Socket(const Cluster& cluster, NodeId self, std::uint8_t shard)
+    : addresses_(kNodeIds * cluster.shards), socket_(open_for_sending()) {
   learn(cluster);
+  own_ = address_of(self, shard);
+  const std::vector<NodeSpec>& nodes = cluster.nodes(role_of(self));
+  const std::size_t id = index_of(self) + (is_sharded(role_of(self)) ? nodes.size() / cluster.shards * shard : 0);
   prepare_for_receiving(socket_);
-  checked(bind(fd(), reinterpret_cast<const sockaddr*>(&address_of(self)), sizeof(sockaddr_in)),
-          fmt::format("{} cannot listen on {}", name_of(self), cluster.nodes(role_of(self))[index_of(self)].address));
-  if (cluster.nodes(role_of(self))[index_of(self)].takes == Takes::kSums) {
+  checked(bind(fd(), reinterpret_cast<const sockaddr*>(&own_), sizeof(sockaddr_in)),
+          fmt::format("{} {} cannot listen on {}", name_of(role_of(self)), id, nodes[id].address));
+  if (nodes[id].takes == Takes::kSums) {
     open_second_queue();
   }
 }
@@ -70,7 +74,7 @@ void Socket::open_second_queue() {
   set_option(second, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   set_option(socket_, SOL_SOCKET, SO_REUSEPORT, 1);
   set_option(second, SOL_SOCKET, SO_REUSEPORT, 1);
-  checked(bind(second.fd(), reinterpret_cast<const sockaddr*>(&address_of(self_)), sizeof(sockaddr_in)),
+  checked(bind(second.fd(), reinterpret_cast<const sockaddr*>(&own_), sizeof(sockaddr_in)),
           "cannot open a second socket");
   // The kernel runs this on each datagram's payload, and takes the result for the number of a socket.
   std::vector<sock_filter> steps{{BPF_LD | BPF_B | BPF_ABS, 0, 0, kSignedFrom}};
@@ -86,12 +90,13 @@ void Socket::open_second_queue() {
 
 void Socket::learn(const Cluster& cluster) {
   auto known = nodes_;
-  std::vector<std::pair<NodeId, sockaddr_in>> added;
+  std::vector<std::pair<std::size_t, sockaddr_in>> added;
   for (const Role role : kAllRoles) {
     const std::vector<NodeSpec>& nodes = cluster.nodes(role);
     for (std::size_t index = 0; index < nodes.size(); ++index) {
-      if (const NodeId node = node_id(role, index); address_of(node).sin_family == 0) {
-        added.emplace_back(node, parse_address(nodes[index].address, node));
+      const auto [node, shards] = place_of(cluster, role, index);
+      if (address_of(node, shards.front()).sin_family == 0) {
+        added.emplace_back(slot_of(node, shards.front()), parse_address(nodes[index].address, role, index));
         if (!known.emplace(key_of(added.back().second), node).second) {
           throw Error(fmt::format("two nodes have the address {}", nodes[index].address));
         }
@@ -99,8 +104,8 @@ void Socket::learn(const Cluster& cluster) {
     }
   }
   // Sending threads read the other addresses meanwhile, so those are not written again.
-  for (const auto& [node, address] : added) {
-    addresses_[raw(node)] = address;
+  for (const auto& [slot, address] : added) {
+    addresses_[slot] = address;
   }
   nodes_ = std::move(known);
 }
@@ -109,7 +114,7 @@ void Socket::time_arrivals() const { set_option(socket_, SOL_SOCKET, SO_TIMESTAM
 
 Descriptor Socket::open_sender() const {
   Descriptor sender = open_for_sending();
-  const auto* const own = reinterpret_cast<const sockaddr*>(&address_of(self_));
+  const auto* const own = reinterpret_cast<const sockaddr*>(&own_);
   // The address is open to sharing only for this moment, so a second run of the node still finds it taken.
   set_option(socket_, SOL_SOCKET, SO_REUSEADDR, 1);
   set_option(sender, SOL_SOCKET, SO_REUSEADDR, 1);
@@ -134,7 +139,7 @@ std::size_t Socket::buffer_bytes(int option) const {
 }
 
 void SendBatch::add(NodeId to, Bytes train, std::size_t segment) {
-  const sockaddr_in& address = socket_->address_of(to);
+  const sockaddr_in& address = socket_->address_of(to, Frame::shard_of(train, socket_->shards()));
   if (address.sin_family == 0) {
     return;
   }
@@ -188,12 +193,13 @@ std::size_t SendBatch::send(int flags) {
 }
 
 void Outbox::add(NodeId to, Bytes datagram) {
+  const std::uint8_t shard = Frame::shard_of(datagram);
   const auto joins = [&](const Run& run) {
-    return run.to == to && run.size % run.segment == 0 && datagram.size() <= run.segment &&
+    return run.to == to && run.shard == shard && run.size % run.segment == 0 && datagram.size() <= run.segment &&
            run.size / run.segment < Train::most_datagrams(run.segment);
   };
   if (runs_.empty() || !joins(runs_.back())) {
-    runs_.push_back({to, 0, datagram.size()});
+    runs_.push_back({to, shard, 0, datagram.size()});
   }
   runs_.back().size += datagram.size();
   Writer(bytes_).append(datagram);

@@ -22,7 +22,8 @@ enum class Queue : std::uint8_t { kUrgent, kCanWait };
 /// The socket, and the address of every node.
 class Socket {
  public:
-  Socket(const Cluster& cluster, NodeId self);
+  /// Takes the whole cluster. Witnesses and aggregators go by their names within their shards, here as everywhere.
+  Socket(const Cluster& cluster, NodeId self, std::uint8_t shard = 0);
 
   /// Negative for a queue that the node lacks.
   [[nodiscard]] int fd(Queue queue = Queue::kUrgent) const {
@@ -32,7 +33,10 @@ class Socket {
     return can_wait_ ? can_wait_->fd() : -1;
   }
   /// The family is zero for a node that the cluster lacks.
-  [[nodiscard]] const sockaddr_in& address_of(NodeId node) const { return addresses_.at(raw(node)); }
+  [[nodiscard]] const sockaddr_in& address_of(NodeId node, std::uint8_t shard = 0) const {
+    return addresses_.at(slot_of(node, shard));
+  }
+  [[nodiscard]] std::size_t shards() const { return addresses_.size() / kNodeIds; }
   [[nodiscard]] std::optional<NodeId> node_at(const sockaddr_in& address) const;
   /// Takes the addresses of the nodes that it does not know yet. If it throws Error, it has taken none.
   void learn(const Cluster& cluster);
@@ -46,11 +50,14 @@ class Socket {
   [[nodiscard]] bool was_full() const { return was_full_; }
 
  private:
+  static std::size_t slot_of(NodeId node, std::size_t shard) {
+    return (is_sharded(role_of(node)) ? shard * kNodeIds : 0) + raw(node);
+  }
   void open_second_queue();
 
   std::vector<sockaddr_in> addresses_;
   absl::flat_hash_map<std::uint64_t, NodeId> nodes_;
-  NodeId self_;
+  sockaddr_in own_{};
   Descriptor socket_;
   std::optional<Descriptor> can_wait_;
   mutable std::atomic<bool> was_full_{false};
@@ -95,6 +102,7 @@ class Outbox {
  private:
   struct Run {
     NodeId to{};
+    std::uint8_t shard = 0;
     std::size_t size = 0;
     std::size_t segment = 0;
   };

@@ -82,12 +82,31 @@ void validate_tuning(const Tuning& tuning) {
   require_range("the registers", tuning.registers, kMinRegisters, kMaxRegisters);
   require_range("the switch's threads", tuning.switch_threads, 0, 64);
   require_range("the trunk's bytes", tuning.trunk_bytes, kMaxDatagram, 65'000);
-  require_range("a replica's retained bytes", tuning.replica_retain_bytes, 4096, kMostMemory);
-  require_range("a witness's retained bytes", tuning.witness_retain_bytes, 4096, kMostMemory);
+  require_range("a replica's retained bytes", tuning.replica_retain_bytes, kMinRetainBytes, kMostMemory);
+  require_range("a witness's retained bytes", tuning.witness_retain_bytes, kMinRetainBytes, kMostMemory);
   require_range("a witness's log bytes", tuning.witness_log_bytes, 4096, kMostMemory);
   require_range("the start of the counters", tuning.counters_start, 0, std::uint64_t{1} << 47U);
   if (std::isnan(tuning.max_silent_share) || tuning.max_silent_share < 0 || tuning.max_silent_share > 1) {
     throw Error("the share of silent publishers must be from 0 to 1");
+  }
+}
+
+void validate_shards(const Cluster& cluster) {
+  require_range("the number of shards", cluster.shards, 1, kMaxShards);
+  const std::size_t listed = cluster.only_shard ? 1 : cluster.shards;
+  if (cluster.witnesses.size() != kWitnesses * listed) {
+    throw Error(fmt::format("the number of witnesses must be {}, which is {} for each shard, not {}",
+                            kWitnesses * listed, kWitnesses, cluster.witnesses.size()));
+  }
+  require_range("the number of aggregators", cluster.aggregators.size(), 0, kMaxAggregators * listed);
+  if (cluster.aggregators.size() % listed != 0) {
+    throw Error(
+        fmt::format("{} aggregators cannot be shared equally among {} shards", cluster.aggregators.size(), listed));
+  }
+  require_range("the registers, which the shards share,", cluster.tuning.registers, kMinRegisters * listed,
+                kMaxRegisters);
+  if (std::ranges::max(cluster.variables, {}, &VariableSpec::topics).topics < cluster.shards) {
+    throw Error(fmt::format("{0} shards need a variable with at least {0} topics", cluster.shards));
   }
 }
 
@@ -105,12 +124,20 @@ Topic Cluster::topic_of(std::string_view variable, Key of_key) const {
   return layout.topic_of(index, of_key);
 }
 
+std::uint8_t Cluster::shard_of(std::string_view variable, Key of_key) const {
+  const std::uint32_t index = Layout(variables).variable_named(variable);
+  require_range("a key", raw(of_key), 0, variables[index].keys - 1);
+  std::uint8_t shard = 0;
+  while (raw(of_key) >= part_of(variables[index], shard, shards).keys.end) {
+    ++shard;
+  }
+  return shard;
+}
+
 void Cluster::validate() const {
   require_range("the number of switches", switches.size(), 1, kMaxSwitches);
   require_range("the number of leaves", leaves.size(), 0, kMaxLeaves);
-  require_range("the number of witnesses", witnesses.size(), kWitnesses, kWitnesses);
   require_range("the number of replicas", replicas.size(), 1, kMaxReplicas);
-  require_range("the number of aggregators", aggregators.size(), 0, kMaxAggregators);
   if (key == ClusterKey{}) {
     throw Error("the cluster has no key");
   }
@@ -141,6 +168,7 @@ void Cluster::validate() const {
   validate_roster(*this);
   validate_variables(variables);
   validate_tuning(tuning);
+  validate_shards(*this);
 }
 
 bool extends(const std::vector<NodeSpec>& next, const std::vector<NodeSpec>& replicas) {

@@ -45,7 +45,7 @@ std::string name_of(NodeId node) { return fmt::format("{} {}", name_of(role_of(n
 
 Context::Context(Cluster of_cluster, NodeId node, Network& to_network, const Seed& seed)
     : cluster_(std::move(of_cluster)),
-      layout(cluster.variables),
+      layout(cluster.variables, shard(), cluster.shards),
       self(node),
       network(to_network),
       random_(make_generator(seed)),
@@ -76,6 +76,15 @@ void Context::set_replicas(const std::vector<NodeSpec>& replicas) {
   }
 }
 
+std::uint16_t Context::id_of(NodeId node) const {
+  const std::size_t before = is_sharded(role_of(node)) ? shard() * cluster.nodes(role_of(node)).size() : 0;
+  return static_cast<std::uint16_t>(before + index_of(node));
+}
+
+std::string Context::name_of_node(NodeId node) const {
+  return fmt::format("{} {}", name_of(role_of(node)), id_of(node));
+}
+
 void Context::begin(Buffer& frame, Topic topic) {
   frame.assign(kHeaderBytes, 0);
   Frame::set_topic(frame.data(), topic);
@@ -85,7 +94,7 @@ void Context::finish(Buffer& frame, Kind kind, NodeId to) {
   frame.resize(frame.size() + kSignatureBytes);
   Frame::set_shape(frame.data(), kind, frame.size());
   Frame::set_origin(frame.data(), self, layout.tag());
-  Frame::set_scope(frame.data(), cluster_id, to, 0);
+  Frame::set_scope(frame.data(), cluster_id, to, shard());
   signer_.sign(frame);
 }
 
@@ -150,12 +159,13 @@ bool Context::is_of_this_cluster(const Frame& frame, Time now) {
 }
 
 NodeStatus Context::status(Time now) const {
-  NodeStatus status{.role = role_of(self), .id = index_of(self), .metrics = metrics.list()};
+  NodeStatus status{.role = role_of(self), .id = id_of(self), .metrics = metrics.list()};
   if (now - other_layout_.at < kRefusalShown) {
     status.weaken(
         "other_variables",
-        fmt::format("Refusing {}, whose variables, topics or prefix list differ. Give both the same cluster file.",
-                    name_of(other_layout_.node)),
+        fmt::format(
+            "Refusing {}, whose variables, topics, shards or prefix list differ. Give both the same cluster file.",
+            name_of_node(other_layout_.node)),
         Counts{});
   }
   if (now - stranger_.at < kRefusalShown) {
@@ -163,19 +173,19 @@ NodeStatus Context::status(Time now) const {
         "unknown_node",
         fmt::format("Refusing {}, which is missing from this node's cluster file or has another address there. Give "
                     "both the same cluster file, and reload.",
-                    name_of(stranger_.node)),
+                    name_of_node(stranger_.node)),
         Counts{});
   }
   if (now - other_cluster_.at < kRefusalShown) {
     status.problems.push_back(fmt::format(
         "Refusing {}, which has the right key but belongs to another cluster. If the witnesses have started afresh or "
         "lost data, restart every replica and aggregator that ran before.",
-        name_of(other_cluster_.node)));
+        name_of_node(other_cluster_.node)));
   }
   if (now - forged_.at < kRefusalShown) {
     status.problems.push_back(
         fmt::format("Datagrams in the name of {} have a wrong signature. Check that both have the same key.",
-                    name_of(forged_.node)));
+                    name_of_node(forged_.node)));
   }
   return status;
 }

@@ -22,13 +22,18 @@ class Context {
   Cluster cluster_;
 
  public:
-  /// The network must outlive the context.
+  /// A cluster of several shards must be given as the view of one. The network must outlive the context.
   Context(Cluster of_cluster, NodeId node, Network& to_network, const Seed& seed);
   Context(const Context&) = delete;
   Context& operator=(const Context&) = delete;
   Context(Context&&) = delete;
   Context& operator=(Context&&) = delete;
   ~Context() = default;
+
+  [[nodiscard]] std::uint8_t shard() const { return cluster_.only_shard.value_or(0); }
+  /// The number by which an operator knows a node: its place in the cluster file, and not in this shard.
+  [[nodiscard]] std::uint16_t id_of(NodeId node) const;
+  [[nodiscard]] std::string name_of_node(NodeId node) const;
 
   std::uint64_t random() { return random_(); }
   /// For a request to a witness. The answer starts with it, which shows that the answer is no replay.

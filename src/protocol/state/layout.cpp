@@ -4,13 +4,41 @@
 #include <utility>
 
 namespace tallycast {
+namespace {
 
-Layout::Layout(std::vector<VariableSpec> variables) : variables_(std::move(variables)) {
+/// The least number that floor(n * parts / size) puts in part `nth` or later.
+std::uint32_t first_of(std::uint64_t nth, std::uint64_t size, std::uint64_t parts) {
+  return static_cast<std::uint32_t>(((nth * size) + parts - 1) / parts);
+}
+
+}  // namespace
+
+VariablePart part_of(const VariableSpec& variable, std::size_t shard, std::size_t shards) {
+  const auto first_topic = [&](std::size_t of) {
+    return variable.topics < shards && of > 0 ? variable.topics : first_of(of, variable.topics, shards);
+  };
+  const std::uint32_t first = first_topic(shard);
+  const std::uint32_t end = first_topic(shard + 1);
+  return {{first_of(first, variable.keys, variable.topics), first_of(end, variable.keys, variable.topics)},
+          first,
+          end - first};
+}
+
+Layout::Layout(std::vector<VariableSpec> variables, std::uint8_t shard, std::uint8_t shards)
+    : variables_(std::move(variables)) {
   Buffer description;
-  for (const VariableSpec& variable : variables_) {
-    first_topic_.push_back(first_topic_.back() + variable.topics);
+  for (VariableSpec& variable : variables_) {
     Writer{description}(Buffer(variable.name.begin(), variable.name.end()), variable.keys, variable.topics,
                         Buffer(variable.schema.begin(), variable.schema.end()));
+    const VariablePart part = tallycast::part_of(variable, shard, shards);
+    parts_.push_back({part, variable.keys, variable.topics});
+    variable.keys = std::max(part.keys.end - part.keys.begin, 1U);
+    variable.topics = std::max(part.topics, 1U);
+    first_topic_.push_back(first_topic_.back() + variable.topics);
+  }
+  // A cluster of one shard keeps the digest that its folders had before there were shards.
+  if (shards > 1) {
+    Writer{description}(shard, shards);
   }
   digest_ = sha256(description);
 }
@@ -40,11 +68,10 @@ KeyRange Layout::keys_of(Topic topic) const {
   if (spec.topics == 1 || is_catch_all(topic)) {
     return {0, spec.keys};
   }
-  const auto first_key = [&spec](std::uint64_t nth) {
-    return static_cast<std::uint32_t>(((nth * spec.keys) + spec.topics - 1) / spec.topics);
-  };
-  const std::uint32_t nth = raw(topic) - first_topic_[variable];
-  return {first_key(nth), first_key(nth + 1)};
+  const auto& [part, whole_keys, whole_topics] = parts_[variable];
+  const std::uint32_t nth = raw(topic) - first_topic_[variable] + part.first_topic;
+  return {first_of(nth, whole_keys, whole_topics) - part.keys.begin,
+          first_of(nth + 1, whole_keys, whole_topics) - part.keys.begin};
 }
 
 }  // namespace tallycast

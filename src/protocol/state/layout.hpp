@@ -13,9 +13,21 @@ namespace tallycast {
 /// A subscription has one bit for each group. With more topics than this, neighbours share a group.
 inline constexpr std::uint32_t kTopicGroups = 8192;
 
+/// What one shard has of a variable, in the numbers of the whole variable.
+struct VariablePart {
+  KeyRange keys;
+  std::uint32_t first_topic = 0;
+  std::uint32_t topics = 0;
+};
+VariablePart part_of(const VariableSpec& variable, std::size_t shard, std::size_t shards);
+
+/// That of one shard has only the shard's keys and topics, numbered from 0. So that every variable keeps its index, one
+/// that lies in another shard has a single key here, which nothing uses.
 class Layout {
  public:
-  explicit Layout(std::vector<VariableSpec> variables);
+  explicit Layout(std::vector<VariableSpec> variables, std::uint8_t shard = 0, std::uint8_t shards = 1);
+
+  [[nodiscard]] const VariablePart& part_of(std::uint32_t variable) const { return parts_[variable].part; }
 
   [[nodiscard]] const std::vector<VariableSpec>& variables() const { return variables_; }
   /// Throws Error if there is none.
@@ -30,8 +42,11 @@ class Layout {
   [[nodiscard]] std::uint16_t tag() const { return static_cast<std::uint16_t>(load<2>(digest_.data())); }
 
   [[nodiscard]] Topic topic_of(std::uint32_t variable, Key key) const {
-    const VariableSpec& spec = variables_[variable];
-    return static_cast<Topic>(first_topic_[variable] + (std::uint64_t{raw(key)} * spec.topics / spec.keys));
+    const Division& division = parts_[variable];
+    const std::uint64_t nth =
+        (std::uint64_t{raw(key)} + division.part.keys.begin) * division.whole_topics / division.whole_keys;
+    return static_cast<Topic>(first_topic_[variable] +
+                              (division.part.topics == 0 ? 0 : nth - division.part.first_topic));
   }
   /// These take a topic below all_topics().
   [[nodiscard]] std::uint32_t variable_of(Topic topic) const;
@@ -41,7 +56,15 @@ class Layout {
   }
 
  private:
+  /// Topics keep the bounds that they have in the whole variable.
+  struct Division {
+    VariablePart part;
+    std::uint32_t whole_keys = 0;
+    std::uint32_t whole_topics = 0;
+  };
+
   std::vector<VariableSpec> variables_;
+  std::vector<Division> parts_;
   /// One more than there are variables.
   std::vector<std::uint32_t> first_topic_{0};
   Digest digest_{};

@@ -151,6 +151,11 @@ class Frame {
     return Frame(datagram.first(length));
   }
 
+  /// The shard that a datagram names, or 0 if it names none below `shards`. Nothing in it need be valid.
+  static std::uint8_t shard_of(Bytes datagram, std::size_t shards = kMaxShards) {
+    return datagram.size() > kShardAt && datagram[kShardAt] < shards ? datagram[kShardAt] : 0;
+  }
+
   [[nodiscard]] Bytes bytes() const { return bytes_; }
   [[nodiscard]] Stamp stamp() const {
     return {Epoch{load<8>(&bytes_[kEpochAt])}, Sequence{load<6>(&bytes_[kSequenceAt])}, load<6>(&bytes_[kTimeAt])};
@@ -161,7 +166,6 @@ class Frame {
   [[nodiscard]] Topic topic() const { return static_cast<Topic>(load<4>(&bytes_[kTopicAt])); }
   [[nodiscard]] ClusterId cluster() const { return static_cast<ClusterId>(load<4>(&bytes_[kClusterAt])); }
   [[nodiscard]] NodeId receiver() const { return static_cast<NodeId>(load<2>(&bytes_[kReceiverAt])); }
-  [[nodiscard]] std::uint8_t shard() const { return bytes_[kShardAt]; }
   /// The end of the signature, which tells this frame from all others.
   [[nodiscard]] std::uint64_t tag() const { return load<8>(bytes_.last(8).data()); }
   [[nodiscard]] Bytes body() const {

@@ -153,7 +153,7 @@ void IdentityCheck::add_problems(std::vector<std::string>& problems) const {
     problems.push_back(
         fmt::format("The data folder {} and that of witness {} belong to different clusters, so neither is used. "
                     "Start the witness that has the wrong one with its own folder, or with an empty one.",
-                    folder, others.front()));
+                    folder, context_->id_of(node_id(Role::kWitness, others.front()))));
   } else if (may_have_lost_data()) {
     problems.push_back(fmt::format(
         "The data folder {} is {}, and another witness's is {}, so saved updates may be lost and nothing is served. "

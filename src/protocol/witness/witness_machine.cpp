@@ -288,7 +288,8 @@ NodeStatus WitnessMachine::status(Time now) const {
   for (const std::size_t witness : others()) {
     if (now - std::max(others_[witness].heard, others_[witness].greeted) > kUnheard) {
       status.problems.push_back(fmt::format(
-          "Witness {} does not answer, and {}. Start it again, with an empty folder if its disk is lost.", witness,
+          "Witness {} does not answer, and {}. Start it again, with an empty folder if its disk is lost.",
+          context_->id_of(node_id(Role::kWitness, witness)),
           status.ready ? "no other witness can restart until it does" : "this one cannot recover without it"));
     }
   }
