@@ -2,11 +2,42 @@
 groups:
   - name: tallycast
     rules:
+      # A series stays for five minutes after its alert ends, so a flood between two scrapes fires this too.
       - alert: TallycastFlood
-        expr: max(tallycast_alerts_active) > 0
+        expr: max by (prefix, rule) (tallycast_alert)
         labels: {severity: page}
         annotations:
-          summary: Traffic is over a limit. `tallycast alerts` names the prefixes.
+          summary: >-
+            Traffic to {{ $labels.prefix }} {{ if $value }}is{{ else }}was{{ end }} over the limit of the rule
+            {{ $labels.rule }}.
+
+      - alert: TallycastManyFloods
+        expr: max(tallycast_alerts_active) > 100
+        labels: {severity: page}
+        annotations:
+          summary: Only the largest of {{ $value }} floods have an alert of their own. `tallycast alerts` lists all.
+
+      # A node that is only starting is left to TallycastNodeDown.
+      - alert: TallycastBlind
+        expr: >
+          count by (cause) (
+            tallycast_detection_weakened{cause!="not_ready"} and on (role, id) tallycast_detection_blind == 1)
+        labels: {severity: page}
+        annotations:
+          summary: >-
+            Because of {{ $labels.cause }}, {{ $value }} of the nodes are not sure to flag a flood at any rate.
+            `tallycast status` says what to do.
+
+      - alert: TallycastWeakened
+        expr: count by (cause) (tallycast_detection_weakened unless on (role, id) tallycast_detection_blind == 1)
+        labels: {severity: ticket}
+        annotations:
+          summary: >-
+            Detection is weakened by {{ $labels.cause }}.
+            {{ range query "8 * max(tallycast_detection_sure_bytes_per_second < +Inf)" }}A flood of
+            {{ .Value | humanize }}bit/s is still sure to be flagged. {{ end }}
+            {{- range query "max(tallycast_detection_sure_packets_per_second < +Inf)" }}A flood of
+            {{ .Value | humanize }}pps is still sure to be flagged. {{ end }}`tallycast status` says what to do.
 
       - alert: TallycastNotSaving
         expr: (sum(tallycast_ready{role="witness"}) or vector(0)) < 2

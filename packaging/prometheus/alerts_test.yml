@@ -24,3 +24,49 @@ tests:
           - exp_labels: {severity: ticket, role: replica, id: "0"}
             exp_annotations:
               summary: Replica 0 gives mostly stale answers.
+
+  - name: a flood that starts and ends between two scrapes
+    interval: 1m
+    input_series:
+      - {series: 'tallycast_alert{role="replica",id="0",prefix="192.0.2.0/24",rule="default"}', values: _ _ 0x4 stale}
+      - {series: 'tallycast_alert{role="replica",id="1",prefix="192.0.2.0/24",rule="default"}', values: _ _ 0x4 stale}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: TallycastFlood}
+      - eval_time: 2m
+        alertname: TallycastFlood
+        exp_alerts:
+          - exp_labels: {severity: page, prefix: 192.0.2.0/24, rule: default}
+            exp_annotations:
+              summary: Traffic to 192.0.2.0/24 was over the limit of the rule default.
+      - {eval_time: 8m, alertname: TallycastFlood}
+
+  - name: detection is weakened, then blind, and then a node restarts
+    interval: 1m
+    input_series:
+      - {series: 'tallycast_detection_weakened{role="replica",id="0",cause="cuts"}', values: _ 1 stale}
+      - {series: 'tallycast_detection_weakened{role="replica",id="0",cause="no_switch"}', values: _ _ 1 stale}
+      - {series: 'tallycast_detection_weakened{role="replica",id="0",cause="not_ready"}', values: _ _ _ 1}
+      - {series: 'tallycast_detection_blind{role="replica",id="0"}', values: 0 0 1 1}
+      - {series: 'tallycast_detection_sure_bytes_per_second{role="replica",id="0"}', values: 1e9 2e9 Inf Inf}
+      - {series: 'tallycast_detection_sure_packets_per_second{role="replica",id="0"}', values: Inf Inf Inf Inf}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: TallycastWeakened}
+      - {eval_time: 1m, alertname: TallycastBlind}
+      - eval_time: 1m
+        alertname: TallycastWeakened
+        exp_alerts:
+          - exp_labels: {severity: ticket, cause: cuts}
+            exp_annotations:
+              summary: >-
+                Detection is weakened by cuts. A flood of 16Gbit/s is still sure to be flagged. `tallycast status` says
+                what to do.
+      - {eval_time: 2m, alertname: TallycastWeakened}
+      - eval_time: 2m
+        alertname: TallycastBlind
+        exp_alerts:
+          - exp_labels: {severity: page, cause: no_switch}
+            exp_annotations:
+              summary: >-
+                Because of no_switch, 1 of the nodes are not sure to flag a flood at any rate. `tallycast status` says
+                what to do.
+      - {eval_time: 3m, alertname: TallycastBlind}

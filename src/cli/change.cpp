@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "cli/text_output.hpp"
 #include "detector/ingest/change_file.hpp"
@@ -25,24 +26,42 @@ std::string objection(const Settings& settings, const service::Json& expected, c
   if (!answer.ok()) {
     return answer.error();
   }
-  return answer.body.empty() || answer.body == expected
-             ? ""
-             : fmt::format("its files differ from these. Copy {} and {} there, then run `tallycast reload`",
-                           settings.changes_file.string(), settings.rules_file.string());
+  std::set<std::string> files;
+  for (const auto& [field, file] : {std::pair{"variables", settings.file}, {"nodes", settings.file},
+                                    {"prefix_changes", settings.changes_file}, {"rules", settings.rules_file}}) {
+    if (answer.body.value(field, expected.at(field)) != expected.at(field)) {
+      files.insert(file);
+    }
+  }
+  return files.empty() ? ""
+             : fmt::format("its files differ from these. Copy {} there, then run `tallycast reload`", fmt::join(files, " and "));
 }
 
-int reload_nodes(const Settings& settings, const ingest::PrefixTable& table) {
-  const service::Json expected =
-      to_json(service::Loaded{table.changes().size(), service::RulesFile::load(settings).digest});
-  const std::vector<service::NodeName> nodes = service::names_of(settings.cluster);
+int reload_nodes(const Settings& settings, const ingest::PrefixTable& table,
+                 std::optional<service::NodeName> excused = {}) {
+  const service::Json expected = to_json(service::ClusterDigests::of(settings.cluster),
+      service::Loaded{table.changes().size(), service::RulesFile::load(settings).digest});
+  const service::Client client(settings.cluster, settings.token);
   const service::Call call{.path = "/v1/reload", .method = service::Method::kPost, .timeout = kReloadLimit};
-  const std::vector<service::Answer> answers = service::Client(settings.cluster, settings.token).ask_all(nodes, call);
+  std::vector<service::NodeName> nodes = service::names_of(settings.cluster);
+  std::erase(nodes, excused);
+  const std::vector<service::Answer> answers = client.ask_all(nodes, call);
+  // A retired replica that still runs stops when it reloads.
+  std::vector<service::NodeName> retired;
+  for (std::size_t id = 0; id < settings.cluster.replicas.size(); ++id) {
+    if (settings.cluster.replicas[id].retired) {
+      retired.push_back({Role::kReplica, static_cast<std::uint16_t>(id)});
+    }
+  }
+  std::ignore = client.ask_all(retired, {.path = call.path, .method = call.method});
   std::map<std::string, std::vector<service::NodeName>> objections;
+  std::map<Role, std::size_t> asked;
   std::map<Role, std::size_t> done;
   for (std::size_t i = 0; i < nodes.size(); ++i) {
     const std::string text = objection(settings, expected, answers[i]);
     // Other nodes read no rules, so one of them that is down misses nothing.
     const bool detects = nodes[i].role == Role::kReplica || nodes[i].role == Role::kAggregator;
+    ++asked[nodes[i].role];
     if (text.empty()) {
       ++done[nodes[i].role];
     } else if (detects || answers[i].status != 0) {
@@ -51,12 +70,12 @@ int reload_nodes(const Settings& settings, const ingest::PrefixTable& table) {
   }
   for (const auto& [text, objectors] : objections) {
     std::vector<std::string> names;
-    std::ranges::transform(objectors, std::back_inserter(names), &service::NodeName::to_string);
+    std::ranges::transform(objectors, std::back_inserter(names), [&](auto node) { return node.in_full(settings.cluster); });
     fmt::print(stderr, "{}: {}\n", fmt::join(names, ", "), text);
   }
   const std::size_t aggregators = settings.cluster.aggregators.size();
   fmt::print("{} of {} replicas{} use these files.\n", done[Role::kReplica],
-             service::names_of(settings.cluster, Role::kReplica).size(),
+             asked[Role::kReplica],
              aggregators == 0 ? "" : fmt::format(" and {} of {} aggregators", done[Role::kAggregator], aggregators));
   return objections.empty() ? 0 : 1;
 }
@@ -78,7 +97,8 @@ int check(const std::filesystem::path& cluster) {
   fmt::print("The configuration is valid.\n{}",
              cli::table("<<", {{"switches", grouped(nodes.switches.size())},
                                {"leaves", grouped(nodes.leaves.size())},
-                               {"replicas", grouped(nodes.replicas.size())},
+                               {"aggregators", grouped(nodes.aggregators.size())},
+{"replicas", grouped(service::names_of(nodes, Role::kReplica).size())},
                                {"inputs", grouped(settings.inputs.size())},
                                {"prefixes", grouped(table.used_keys() - table.retired_keys())},
                                {"retired", grouped(table.retired_keys())},
@@ -88,9 +108,9 @@ int check(const std::filesystem::path& cluster) {
   return 0;
 }
 
-int reload(const std::filesystem::path& cluster) {
+int reload(const std::filesystem::path& cluster, std::optional<service::NodeName> excused) {
   const Settings settings = Settings::load(cluster);
-  return reload_nodes(settings, current_table(settings));
+  return reload_nodes(settings, current_table(settings), excused);
 }
 
 int accept_loss(const std::filesystem::path& cluster) {

@@ -2,18 +2,20 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "detector/ingest/prefix_table.hpp"
+#include "detector/service/node_name.hpp"
 
 namespace tallycast::cli {
 
 /// Reads every file that a node would, and starts nothing.
 int check(const std::filesystem::path& cluster);
 
-/// Has every replica read its rules and prefix changes again.
-int reload(const std::filesystem::path& cluster);
+/// Has every node read its files again. The node `excused` need not be running.
+int reload(const std::filesystem::path& cluster, std::optional<service::NodeName> excused = {});
 
 /// Lets the witnesses that wait because their folders are damaged go on without what is lost.
 int accept_loss(const std::filesystem::path& cluster);

@@ -12,6 +12,8 @@
 namespace tallycast::cli {
 
 inline constexpr std::size_t kDefaultSwitches = 2;
+/// A host's nodes take this port and the next ones.
+inline constexpr std::uint16_t kFirstPort = 7400;
 
 inline constexpr std::string_view kClusterFileName = "cluster.toml";
 inline constexpr std::string_view kTokenFileName = "api-token";

@@ -1,5 +1,6 @@
 #include "cli/init.hpp"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <set>
@@ -14,6 +15,8 @@
 
 namespace tallycast::cli {
 namespace {
+
+constexpr std::size_t kLongestName = 63;
 
 using Hosts = std::vector<std::string>;
 
@@ -58,6 +61,14 @@ Hosts aggregator_hosts(const InitOptions& options) {
                count.value_or(default_aggregators(hosts_of(options, Role::kReplica).size())));
 }
 
+/// From "NAME=HOST". A replica is otherwise named after its host, unless that is an address or has another replica.
+std::string name_for(const std::string& text, const std::vector<NodeSpec>& earlier) {
+  if (const std::size_t equals = text.find('='); equals != std::string::npos) {
+    return text.substr(0, equals);
+  }
+  return text.size() <= kLongestName && absl::ascii_isalpha(text.front()) && std::ranges::find(earlier, text, &NodeSpec::name) == earlier.end() ? text : "";
+}
+
 void print_next_steps(const Cluster& cluster, const std::filesystem::path& dir) {
   fmt::print("Wrote {}. Copy the folder to each host, keeping cluster.key and api-token private, then run:\n",
              (dir / kClusterFileName).string());
@@ -87,12 +98,13 @@ int init(const InitOptions& options) {
   std::map<std::string, unsigned> ports_used;
   for (const Role role : kAllRoles) {
     std::vector<NodeSpec>& nodes = nodes_of(cluster, role);
-    for (const std::string& name : role == Role::kAggregator ? aggregator_hosts(options) : hosts_of(options, role)) {
+    for (const std::string& text : role == Role::kAggregator ? aggregator_hosts(options) : hosts_of(options, role)) {
       // Nodes accept datagrams by source address, so a name is resolved once, here.
-      const std::string host = HostPort{name}.resolved().host;
+      const std::string host = HostPort{text.substr(text.find('=') + 1)}.resolved().host;
       NodeSpec node{.address = fmt::format("{}:{}", host, options.first_port + ports_used[host]++)};
       HostPort::parse(node.address);
       node.http = node.address;
+      node.name = role == Role::kReplica ? name_for(text, nodes) : "";
       if (role == Role::kWitness || role == Role::kReplica) {
         node.data_dir = options.data_dir / fmt::format("{}-{}", name_of(role), nodes.size());
       }

@@ -16,7 +16,7 @@ struct InitOptions {
   /// Stands in for each role that has no list: the first two are switches, the first three witnesses, all replicas.
   std::vector<std::string> hosts;
   std::map<Role, std::vector<std::string>> hosts_by_role;
-  std::uint16_t first_port = 7400;
+  std::uint16_t first_port = kFirstPort;
   std::filesystem::path data_dir = "/var/lib/tallycast";
 };
 

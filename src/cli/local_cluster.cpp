@@ -20,6 +20,8 @@ constexpr auto kUnexplainedWait = std::chrono::seconds(3);
 constexpr auto kReadyLimit = 120s;
 constexpr auto kFreshLimit = 2s;
 constexpr auto kStopGrace = 4s;
+/// For replicas that still have held counts to save.
+constexpr auto kDrainGrace = 65s;
 constexpr auto kPollInterval = 20ms;
 /// Long enough for every replica to find the start file and open the capture.
 constexpr auto kReplayLead = 500ms;
@@ -50,6 +52,8 @@ LocalCluster::LocalCluster(const LocalPlan& plan)
 }
 
 LocalCluster::~LocalCluster() {
+  const Answer first = client_.ask(service::names_of(settings_.cluster, Role::kReplica).front(), {.path = "/v1/status"});
+  const bool draining = !first.body.value("holding_publishers", service::Json()).empty();
   for (const bool replicas : {true, false}) {
     std::vector<process::Child*> group;
     for (auto& [name, child] : children_) {
@@ -58,7 +62,7 @@ LocalCluster::~LocalCluster() {
         group.push_back(&child);
       }
     }
-    process::stop_all(group, kStopGrace);
+    process::stop_all(group, replicas && draining ? kDrainGrace : kStopGrace);
   }
 }
 

@@ -9,6 +9,7 @@
 #include "cli/text_output.hpp"
 #include "detector/service/health.hpp"
 #include "detector/service/settings.hpp"
+#include "runtime/cluster_file.hpp"
 
 namespace tallycast::cli {
 namespace {
@@ -18,7 +19,7 @@ using service::Call;
 using service::Json;
 using service::NodeName;
 using Rows = std::vector<std::vector<std::string>>;
-using Render = std::string (*)(const Json&);
+using Render = std::string (*)(const Json&, const Cluster&);
 
 /// A carpet bombing can raise tens of thousands of alerts, and a busy host needs over a second to list them.
 constexpr auto kAlertsLimit = std::chrono::seconds(3);
@@ -32,10 +33,28 @@ class Viewer {
 
   [[nodiscard]] const service::Client& client() const { return client_; }
 
+  [[nodiscard]] const Cluster& cluster() const { return settings_.cluster; }
+
+  /// The node that the options name, if any.
+  [[nodiscard]] std::optional<NodeName> chosen() const {
+    if (options_.replica) {
+      return NodeName::find(cluster(), Role::kReplica, *options_.replica);
+    }
+    if (!options_.node) {
+      return std::nullopt;
+    }
+    for (const Role role : kAllRoles) {
+      if (const std::string start = fmt::format("{}@", name_of(role)); options_.node->starts_with(start)) {
+        return NodeName::find(cluster(), role, options_.node->substr(start.size()));
+      }
+    }
+    throw Error("--node takes a role and an id, as witness@1");
+  }
+
   /// Passes over replicas that are down, starting or stale, unless one was named. Partial subscribers come last.
   [[nodiscard]] Answer ask(const Call& call) const {
-    if (options_.replica) {
-      return client_.ask({Role::kReplica, *options_.replica}, call);
+    if (const std::optional<NodeName> node = chosen()) {
+      return client_.ask(*node, call);
     }
     std::vector<NodeName> replicas = service::names_of(settings_.cluster, Role::kReplica);
     std::ranges::stable_partition(replicas, [&](NodeName name) { return name.in(settings_.cluster).serves_peers; });
@@ -56,7 +75,7 @@ class Viewer {
     if (options_.json) {
       std::cout << service::to_text(answer.body) << '\n';
     } else if (answer.ok()) {
-      std::cout << render(answer.body);
+      std::cout << render(answer.body, cluster());
     }
     if (!answer.ok()) {
       throw Error(answer.error());
@@ -85,45 +104,57 @@ std::string render_sampling(const Json& sampling) {
                            grouped(sampling.at("one_in")), grouped(sampling.at("proof_ms")));
 }
 
-std::string render_cluster(const Json& cluster) {
-  Rows rows{{"NODE", "ADDRESS", "STATE", "TOTALS"}};
-  for (const Json& node : cluster.at("nodes")) {
-    rows.push_back({fmt::format("{} {}", node.at("role").get<std::string>(), node.at("id").get<unsigned>()),
-                    node.at("address"), node.at("state"), node.contains("fresh") ? describe_freshness(node) : ""});
+std::string render_cluster(const Json& answer, const Cluster& cluster) {
+  Rows rows{{"NODE", "ADDRESS", "STATE", "DETECTION", "TOTALS"}};
+  const std::vector<NodeName> names = service::names_of(cluster);
+  for (std::size_t i = 0; i < names.size(); ++i) {
+    const Json& node = answer.at("nodes").at(i);
+    const bool detects = node.contains("detection");
+    rows.push_back({names[i].in_full(cluster), node.at("address"), node.at("state"),
+                    detects ? node.at("detection").at("state") : "", detects ? describe_freshness(node, cluster) : ""});
   }
-  return fmt::format("{}\n{}{}", table("<<<<", rows), render_sampling(cluster.at("sampling")),
-                     render_problems(cluster.at("problems")));
+  return fmt::format("{}\n{}{}", table("<<<<<", rows), render_sampling(answer.at("sampling")),
+                     render_problems(answer.at("problems")));
 }
 
-std::string render_replica(const Json& node) {
+std::string render_node(const Json& node, const Cluster& cluster) {
   Rows rows;
   for (const auto& [name, value] : node.at("metrics").items()) {
     rows.push_back({name, grouped(value)});
   }
-  return fmt::format("{}\n{}; {}\n{}", table("<>", rows), node.at("ready") == true ? "Ready" : "Not ready",
-                     describe_freshness(node), render_problems(node.at("problems")));
+  return fmt::format("{}\n{}{}\n{}", table("<>", rows), node.at("ready") == true ? "Ready" : "Not ready",
+                     node.contains("fresh") ? "; " + describe_freshness(node, cluster) : "",
+                     render_problems(node.at("problems")));
 }
 
-std::string render_totals(const Json& answer) {
+std::string render_totals(const Json& answer, const Cluster& cluster) {
   Rows rows{{"PREFIX", "BYTES", "PACKETS"}};
   for (const Json& total : answer.at("totals")) {
     rows.push_back({total.at("prefix"), grouped(total.at("bytes")), grouped(total.at("packets"))});
   }
-  return fmt::format("{}({})\n", table("<>>", rows), describe_freshness(answer));
+  return fmt::format("{}({})\n", table("<>>", rows), describe_freshness(answer, cluster));
 }
 
-std::string render_alerts(const Json& answer) {
-  Rows rows{{"PREFIX", "STATE", "STARTED", "PEAK", "LIMIT", "RULE"}};
+std::string describe_ingress(const Json& ingresses, const Cluster& cluster) {
+  return ingresses.empty()
+             ? ""
+             : fmt::format("{}: {:.0f}%", NodeName{Role::kReplica, ingresses[0].at("replica")}.in_full(cluster),
+                           100 * ingresses[0].at("share").get<double>());
+}
+
+std::string render_alerts(const Json& answer, const Cluster& cluster) {
+  Rows rows{{"PREFIX", "STATE", "STARTED", "PEAK", "LIMIT", "RULE", "LARGEST INGRESS"}};
   for (const Json& alert : answer.at("alerts")) {
     const std::string state = alert.at("active") == true ? "ACTIVE" : "ended";
     rows.push_back({alert.at("prefix").is_null() ? "(sum)" : alert.at("prefix").get<std::string>(),
                     state + (alert.at("fresh") == true ? "" : " (stale)"), alert.at("started"),
-                    describe_rate(alert.at("peak")), describe_rate(alert.at("limit")), alert.at("rule")});
+                    describe_rate(alert.at("peak")), describe_rate(alert.at("limit")), alert.at("rule"),
+                    describe_ingress(alert.at("ingresses"), cluster)});
   }
-  return rows.size() == 1 ? "No alerts.\n" : table("<<<<<<", rows);
+  return rows.size() == 1 ? "No alerts.\n" : table("<<<<<<<", rows);
 }
 
-std::string render_top(const Json& answer) {
+std::string render_top(const Json& answer, const Cluster& cluster) {
   const auto row = [](const std::string& name, const Json& rate) {
     return std::vector{name, scaled(rate.at("bits_per_s"), "bit/s"), scaled(rate.at("packets_per_s"), "pps")};
   };
@@ -131,16 +162,16 @@ std::string render_top(const Json& answer) {
   for (const Json& entry : answer.at("prefixes")) {
     rows.push_back(row(entry.at("prefix"), entry));
   }
-  return fmt::format("{}({})\n", table("<>>", rows), describe_freshness(answer));
+  return fmt::format("{}({})\n", table("<>>", rows), describe_freshness(answer, cluster));
 }
 
 }  // namespace
 
 int status(const LookOptions& options) {
   const Viewer viewer(options);
-  if (options.replica) {
+  if (viewer.chosen()) {
     const Answer answer = viewer.ask({.path = "/v1/status"});
-    return viewer.show(answer, render_replica) == 0 && answer.body.at("ready") == true ? 0 : 1;
+    return viewer.show(answer, render_node) == 0 && answer.body.at("ready") == true ? 0 : 1;
   }
   const Answer answer{service::http_status::kOk, service::survey(viewer.client())};
   return viewer.show(answer, render_cluster) == 0 && answer.body.at("all_ready") == true ? 0 : 1;
@@ -172,7 +203,8 @@ int top(const LookOptions& options, unsigned count, bool once) {
   constexpr std::string_view kClearScreen = "\x1b[H\x1b[J";
   for (;; std::this_thread::sleep_for(std::chrono::seconds(1))) {
     const Answer answer = viewer.ask(call);
-    std::cout << kClearScreen << (answer.ok() ? render_top(answer.body) : answer.error() + "\n") << std::flush;
+    std::cout << kClearScreen << (answer.ok() ? render_top(answer.body, viewer.cluster()) : answer.error() + "\n")
+              << std::flush;
   }
 }
 

@@ -13,7 +13,10 @@ struct LookOptions {
   std::filesystem::path cluster;
   bool json = false;
   /// Absent: the first replica that can answer.
-  std::optional<std::uint16_t> replica;
+  /// An id or a name.
+  std::optional<std::string> replica;
+  /// As "witness@1". For `status` only.
+  std::optional<std::string> node;
 };
 
 /// Fails unless every node is ready. With a replica named, shows only that one.

@@ -15,6 +15,8 @@
 #include "detector/service/detection.hpp"
 #include "detector/service/node_service.hpp"
 #include "runtime/cluster_file.hpp"
+#include "cli/ingress.hpp"
+#include "detector/ingest/text.hpp"
 
 namespace tallycast::cli {
 namespace {
@@ -45,6 +47,7 @@ class CommandLine {
     }
     add_looks();
     add_changes();
+    add_ingress_changes();
     app_.add_subcommand("bench", "Run a scenario and report its figures");
   }
 
@@ -149,7 +152,7 @@ class CommandLine {
     add_hosts("--witnesses", init_.hosts_by_role[Role::kWitness], "The three witnesses' hosts");
     add_hosts("--aggregators", init_.hosts_by_role[Role::kAggregator],
               "The aggregators' hosts, or 0 for none [the witnesses' hosts, in a large cluster]");
-    add_hosts("--replicas", init_.hosts_by_role[Role::kReplica], "The replicas' hosts");
+    add_hosts("--replicas", init_.hosts_by_role[Role::kReplica], "The replicas' hosts, each as HOST or NAME=HOST");
     command.add_option("--port", init_.first_port, "The first port on each host, for UDP and TCP [7400]")
         ->check(between(1, 65'535));
     command.add_option("--data-dir", init_.data_dir, "Holds each node's folder [/var/lib/tallycast]")->type_name("DIR");
@@ -158,7 +161,7 @@ class CommandLine {
   void add_node(Role role) {
     CLI::App& command = add_cluster_command(app_, std::string(name_of(role)), fmt::format("Run one {}", name_of(role)),
                                             [this, role] { return run_node(role); });
-    command.add_option("--id", id_, "Its place among the nodes of its role, from 0")->required();
+    command.add_option("--id", id_, "Its place among the nodes of its role, from 0, or a replica's name")->required();
     add_loss_option(command);
     if (role == Role::kReplica) {
       CLI::Option* const subscribe = command.add_option("--subscribe", topics_, "Keep totals for these topics only")
@@ -172,22 +175,28 @@ class CommandLine {
   }
 
   [[nodiscard]] int run_node(Role role) const {
-    ReplicaOptions options{.impairment = {.loss = plan_.loss, .seed = (std::uint64_t{raw(role)} << 16U) + id_ + 1}};
+    // A file is read before the node backs off only if it must be.
+    const std::optional<unsigned> number = ingest::parse_number(id_);
+    const service::NodeName name = number && *number < kMaxReplicas
+                                       ? service::NodeName{role, static_cast<std::uint16_t>(*number)}
+                                       : service::NodeName::find(load_cluster(look_.cluster), role, id_);
+    ReplicaOptions options{.impairment = {.loss = plan_.loss, .seed = (std::uint64_t{raw(role)} << 16U) + name.id + 1}};
     if (!topics_.empty() || no_totals_) {
       std::ranges::transform(topics_, std::back_inserter(options.topics.emplace()), [](auto n) { return Topic{n}; });
     }
-    return service::run_node(look_.cluster, {role, id_}, {options, back_off_file_});
+    return service::run_node(look_.cluster, name, {options, back_off_file_});
   }
 
   CLI::App& add_look(const std::string& name, const std::string& help, std::function<int()> action) {
     CLI::App& command = add_cluster_command(app_, name, help, std::move(action));
     command.add_flag("--json", look_.json, "Print what the HTTP call answers");
-    command.add_option("--replica", look_.replica, "Ask this replica only");
+    command.add_option("--replica", look_.replica, "Ask only the replica with this id or name");
     return command;
   }
 
   void add_looks() {
-    add_look("status", "Say what is wrong and what to do about it", [this] { return status(look_); });
+    add_look("status", "Say what is wrong and what to do about it", [this] { return status(look_); })
+        .add_option("--node", look_.node, "Ask only this node, as witness@1")->type_name("ROLE@ID")->excludes("--replica");
     CLI::App& busiest = add_look("top", "Show the busiest prefixes", [this] { return top(look_, count_, once_); });
     busiest.add_option("--count", count_, "How many prefixes [20]")->check(between(1, service::kMaxTopCount));
     busiest.add_flag("--once", once_, "Print once, as when the output is not a terminal");
@@ -200,7 +209,7 @@ class CommandLine {
 
   void add_changes() {
     add_cluster_command(app_, "check", "Validate a cluster's files", [this] { return check(look_.cluster); });
-    add_cluster_command(app_, "reload", "Apply changed rules and prefixes", [this] { return reload(look_.cluster); });
+    add_cluster_command(app_, "reload", "Apply changed rules, prefixes and ingresses", [this] { return reload(look_.cluster); });
     add_cluster_command(app_, "accept-loss", "Go on without the saved updates that damaged witnesses have lost",
                         [this] { return accept_loss(look_.cluster); });
     CLI::App& group =
@@ -215,18 +224,35 @@ class CommandLine {
     add("retire", "Stop counting prefixes, and keep their totals", ingest::PrefixChange::Kind::kRetire);
   }
 
+  void add_ingress_changes() {
+    CLI::App& group = *app_.add_subcommand("ingress", "Add or retire replicas on a running cluster")->require_subcommand(1);
+    CLI::App& add = add_cluster_command(group, "add", "Add a replica", [this] { return reload_after(add_ingress(look_.cluster, id_, host_)); });
+    add.add_option("name", id_, "What alerts will call it")->required();
+    add.add_option("host", host_, "Where it will run [the host's first free port from 7400]")->required()->type_name("HOST[:PORT]");
+    CLI::App& retire = add_cluster_command(group, "retire", "Stop a replica for good, and keep its counts",
+                        [this] { return reload_after(retire_ingress(look_.cluster, id_)); });
+    retire.add_option("replica", id_, "Its name or id")->required();
+    for (CLI::App* const command : {&add, &retire}) {
+      command->add_flag("--no-reload", no_reload_, "Only change the cluster file, which is still to be copied");
+    }
+  }
+
+  [[nodiscard]] int reload_after(service::NodeName changed) const { return no_reload_ ? 0 : reload(look_.cluster, changed); }
+
   CLI::App app_{"Exact network-wide traffic totals at every ingress, and flood alerts from them.", "tallycast"};
   std::function<int()> chosen_;
   LocalPlan plan_;
   InitOptions init_;
   LookOptions look_;
-  std::uint16_t id_ = 0;
+  std::string id_;
+  std::string host_;
   std::vector<std::uint32_t> topics_;
   std::vector<std::string> prefixes_;
   std::filesystem::path prefix_list_;
   std::filesystem::path back_off_file_;
   unsigned count_ = service::kDefaultTopCount;
   bool no_totals_ = false;
+  bool no_reload_ = false;
   bool once_ = false;
   bool fresh_ = false;
 };

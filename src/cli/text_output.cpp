@@ -3,37 +3,30 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
+
+#include "detector/service/node_name.hpp"
 
 namespace tallycast::cli {
 
-std::string scaled(double value, std::string_view unit) {
-  constexpr std::array kMultiples{"", "k", "M", "G", "T", "P", "E"};
-  std::size_t step = 0;
-  for (; value >= 999.5 && step + 1 < kMultiples.size(); ++step) {
-    value /= 1000;
-  }
-  return fmt::format("{:.3g} {}{}", value, kMultiples.at(step), unit);
-}
-
 std::string grouped(std::uint64_t value) { return fmt::format("{}", fmt::group_digits(value)); }
 
-std::string describe_freshness(const service::Json& answer) {
+std::string describe_freshness(const service::Json& answer, const Cluster& cluster) {
   const service::Json& age = answer.at("age_ms");
-  const std::vector<unsigned> silent = answer.at("silent_publishers");
-  return fmt::format("{}, {}{}", answer.at("fresh") == true ? "fresh" : "STALE",
-                     age.is_null() ? "age unknown" : fmt::format("{:.1f} ms old", age.get<double>()),
-                     silent.empty() ? "" : fmt::format(", without silent replicas {}", fmt::join(silent, " ")));
+  std::string text = fmt::format("{}, {}", answer.at("fresh") == true ? "fresh" : "STALE",
+                                 age.is_null() ? "age unknown" : fmt::format("{:.1f} ms old", age.get<double>()));
+  for (const auto& [field, words] : {std::pair{"silent_publishers", "silent"}, {"holding_publishers", "holding counts back"}}) {
+    std::vector<service::NodeName> nodes;
+    for (const service::Json& id : answer.at(field)) {
+      nodes.push_back({Role::kReplica, id});
+    }
+    text += nodes.empty() ? "" : fmt::format("; {}: {}", words, list(nodes, cluster));
+  }
+  return text;
 }
 
 std::string describe_rate(const service::Json& rate) {
-  std::vector<std::string> parts;
-  for (const auto& [field, unit] : {std::pair{"bits_per_s", "bit/s"}, std::pair{"packets_per_s", "pps"}}) {
-    if (rate.at(field).is_number() && rate.at(field) > 0) {
-      parts.push_back(scaled(rate.at(field), unit));
-    }
-  }
-  return fmt::to_string(fmt::join(parts, ", "));
+  const auto figure = [&](const char* field) { return rate.at(field).is_number() ? rate.at(field).get<double>() : 0; };
+  return service::describe({figure("bits_per_s"), figure("packets_per_s")});
 }
 
 std::string table(std::string_view alignments, const std::vector<std::vector<std::string>>& rows) {

@@ -6,17 +6,18 @@
 #include <vector>
 
 #include "detector/service/json.hpp"
+#include "detector/service/figures.hpp"
+#include "tallycast/cluster.hpp"
 
 namespace tallycast::cli {
 
-/// As "1.25 Mbit/s".
-std::string scaled(double value, std::string_view unit);
+using service::scaled;
 
 /// As "1,513,640".
 std::string grouped(std::uint64_t value);
 
 /// As "fresh, 3.1 ms old", from an answer with the fields of a Freshness.
-std::string describe_freshness(const service::Json& answer);
+std::string describe_freshness(const service::Json& answer, const Cluster& cluster);
 
 /// The figures that are not zero, from an object with "bits_per_s" and "packets_per_s".
 std::string describe_rate(const service::Json& rate);

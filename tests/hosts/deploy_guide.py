@@ -66,7 +66,7 @@ def main(program):
     load.stop_and_check()
 
     owners = owners_of_nodes()
-    assert len(owners) == 8 and 0 not in owners, owners
+    assert len(owners) == 11 and 0 not in owners, owners
 
 
 if __name__ == "__main__":

@@ -9,6 +9,7 @@
 #include "detector/detect/rule_table.hpp"
 #include "detector/ingest/text.hpp"
 #include "detector/service/counts_api.hpp"
+#include "detector/service/outlook.hpp"
 
 namespace tallycast::service {
 namespace {
@@ -34,10 +35,13 @@ unsigned count_of(const Request& request, unsigned usual, unsigned most) {
 
 }  // namespace
 
-Detection::Detection(Configuration first, Host host)
-    : host_(std::move(host)),
-      detector_(host_.make_detector(
-          {.window = first.rules.window, .rules = std::exchange(first.compiled, {}), .survey = true})),
+Detection::Detection(Configuration first, const Roster& roster, Host host)
+    : roster_(&roster),
+      host_(std::move(host)),
+      detector_(host_.make_detector({.window = first.rules.window,
+                                     .rules = std::exchange(first.compiled, {}),
+                                     .survey = true,
+                                     .on_alert = [this](const detect::Alert& alert) { floods_.note(alert); }})),
       configuration_(std::make_shared<const Configuration>(std::move(first))) {}
 
 std::shared_ptr<const Configuration> Detection::configuration() const {
@@ -52,12 +56,6 @@ std::shared_ptr<const ingest::PrefixTable> Detection::serving_table() const {
   return configuration()->table;
 }
 
-void Detection::check(const Configuration& next) const {
-  if (next.rules.window != configuration()->rules.window) {
-    throw Error("a change of window_ms needs a restart");
-  }
-}
-
 void Detection::apply(Configuration next) {
   // The new table is built, and the old one freed, while the host runs on.
   auto table = std::make_unique<detect::RuleTable>(std::exchange(next.compiled, {}), next.rules.window);
@@ -69,9 +67,16 @@ void Detection::apply(Configuration next) {
 
 void Detection::add_to(NodeReport& report) const {
   const auto current = configuration();
-  host_.exclusively([&] { detector_->add_status(report.status, Clock::now()); });
+  host_.exclusively([&] {
+    detector_->add_status(report.status, Clock::now());
+    for (const detect::Alert& alert : detector_->active_alerts(kMostFloodSeries)) {
+      floods_.note(alert);
+    }
+    report.floods = floods_.list(*current->table, Clock::now());
+  });
   report.loaded = {current->table->changes().size(), current->rules.digest};
   report.freshness = host_.freshness();
+  assess(report, current->rules.policy.limit, roster_->get()->cluster);
 }
 
 void Detection::add_to(Routes& routes) const {

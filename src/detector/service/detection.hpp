@@ -7,6 +7,7 @@
 
 #include "detector/detect/detector.hpp"
 #include "detector/service/configuration.hpp"
+#include "detector/service/flood_board.hpp"
 #include "detector/service/http.hpp"
 #include "detector/service/node_report.hpp"
 
@@ -28,7 +29,8 @@ class Detection {
     std::function<std::unique_ptr<detect::Detector>(detect::DetectorOptions)> make_detector;
   };
 
-  Detection(Configuration first, Host host);
+  /// `roster` must outlive it.
+  Detection(Configuration first, const Roster& roster, Host host);
 
   /// For the host's thread, or inside `exclusively`.
   [[nodiscard]] detect::Detector& detector() const { return *detector_; }
@@ -37,10 +39,9 @@ class Detection {
   /// Throws HttpError until the host is serving.
   [[nodiscard]] std::shared_ptr<const ingest::PrefixTable> serving_table() const;
 
-  /// Throws Error if apply() could not take `next`.
-  void check(const Configuration& next) const;
   void apply(Configuration next);
 
+  /// Call it last, since it judges all the weaknesses in the report.
   void add_to(NodeReport& report) const;
   /// /v1/alerts and /v1/top.
   void add_to(Routes& routes) const;
@@ -49,7 +50,10 @@ class Detection {
   [[nodiscard]] Response alerts(const Request& request) const;
   [[nodiscard]] Response top(const Request& request) const;
 
+  const Roster* roster_;
   Host host_;
+  /// For the host's thread, or inside `exclusively`.
+  mutable FloodBoard floods_;
   std::unique_ptr<detect::Detector> detector_;
   mutable std::mutex mutex_;
   std::shared_ptr<const Configuration> configuration_;

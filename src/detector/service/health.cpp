@@ -5,23 +5,13 @@
 
 #include <algorithm>
 #include <map>
+#include "detector/service/roster.hpp"
 
 namespace tallycast::service {
 namespace {
 
 using Problems = std::vector<std::string>;
 using Group = std::vector<NodeName>;
-
-/// As "replica 1, replica 2 and 7 more".
-std::string list(const Group& nodes) {
-  constexpr std::size_t kNamed = 4;
-  std::vector<std::string> names;
-  for (const NodeName node : std::span(nodes).first(std::min(kNamed, nodes.size()))) {
-    names.push_back(node.to_string());
-  }
-  const std::string rest = nodes.size() > kNamed ? fmt::format(" and {} more", nodes.size() - kNamed) : "";
-  return fmt::format("{}{}", fmt::join(names, ", "), rest);
-}
 
 std::string_view consequence(Role role, std::size_t down, std::size_t all) {
   switch (role) {
@@ -64,6 +54,8 @@ void note_sampling(const Json& metrics, Json& slowest) {
 /// Sorts the nodes by what is wrong with them, so that one cause gives one line however many nodes share it.
 class Findings {
  public:
+  explicit Findings(const Cluster& cluster) : own_(ClusterDigests::of(cluster)) {}
+
   void add(NodeName node, const Answer& answer) {
     const std::string_view state = state_of(answer);
     const Json& status = answer.body;
@@ -80,6 +72,11 @@ class Findings {
     } else if (!status.value("fresh", true)) {
       note(node, "Totals are stale. If this lasts, check the switches, the witnesses and the round trips to them.");
     }
+    if (status.value("variables", own_.variables) != own_.variables) {
+      note_other_file(node, "variables, topics or prefixes", "restart it");
+    } else if (status.value("nodes", own_.nodes) != own_.nodes) {
+      note_other_file(node, "nodes", "run tallycast reload");
+    }
     if (state == "ready" && status.contains("prefix_changes")) {
       prefix_changes_[status["prefix_changes"].get<std::size_t>()].push_back(node);
     }
@@ -88,28 +85,31 @@ class Findings {
   [[nodiscard]] Problems problems(const Cluster& cluster) const {
     Problems problems;
     for (const auto& [role, nodes] : down_) {
-      problems.push_back(fmt::format("{}: No answer. {} To start it: tallycast {} --cluster FILE --id {}", list(nodes),
-                                     consequence(role, nodes.size(), cluster.nodes(role).size()), name_of(role),
-                                     nodes.front().id));
+      problems.push_back(fmt::format("{}: No answer. {} To start it: tallycast {} --cluster FILE --id {}",
+                                     list(nodes, cluster), consequence(role, nodes.size(), cluster.nodes(role).size()),
+                                     name_of(role), nodes.front().id));
     }
     for (const auto& [text, nodes] : notes_) {
-      if (!repeats_a_down_node(text)) {
-        problems.push_back(fmt::format("{}: {}", list(nodes), text));
+      if (!is_explained(text)) {
+        problems.push_back(fmt::format("{}: {}", list(nodes, cluster), text));
       }
     }
     for (const auto& [count, nodes] : prefix_changes_) {
       if (const std::size_t most = prefix_changes_.rbegin()->first; count < most) {
         problems.push_back(
             fmt::format("{}: {} of {} prefix changes loaded. Copy the change file there and run tallycast reload.",
-                        list(nodes), count, most));
+                        list(nodes, cluster), count, most));
       }
     }
     return problems;
   }
 
  private:
-  /// Nodes complain of a switch or witness that is down. That is news only when it seems well from here.
-  [[nodiscard]] bool repeats_a_down_node(const std::string& text) const {
+  /// Nodes complain of one that does not answer. That is news only when it runs, and all have the same cluster file.
+  [[nodiscard]] bool is_explained(const std::string& text) const {
+    if (files_differ_ && absl::StrContains(text, "UDP")) {
+      return true;
+    }
     return std::ranges::any_of(down_, [&](const auto& down) {
       return std::ranges::any_of(down.second, [&](NodeName node) {
         return absl::StartsWithIgnoreCase(text, node.to_string() + " does not answer");
@@ -119,6 +119,14 @@ class Findings {
 
   void note(NodeName node, const std::string& text) { notes_[text].push_back(node); }
 
+  void note_other_file(NodeName node, std::string_view what, std::string_view remedy) {
+    note(node,
+         fmt::format("Its cluster file has other {} than this one. Give it the same file, and {}.", what, remedy));
+    files_differ_ = true;
+  }
+
+  ClusterDigests own_;
+  bool files_differ_ = false;
   std::map<Role, Group> down_;
   std::map<std::string, Group> notes_;
   std::map<std::size_t, Group> prefix_changes_;
@@ -127,7 +135,7 @@ class Findings {
 }  // namespace
 
 Json diagnose(const Cluster& cluster, std::span<const NodeName> nodes, std::span<const Answer> answers) {
-  Findings findings;
+  Findings findings(cluster);
   Json rows = Json::array();
   Json sampling;
   bool all_ready = true;
@@ -136,6 +144,7 @@ Json diagnose(const Cluster& cluster, std::span<const NodeName> nodes, std::span
     all_ready = all_ready && state_of(answers[i]) == "ready";
     Json row = {{"role", name_of(nodes[i].role)},
                 {"id", nodes[i].id},
+                {"name", nodes[i].in(cluster).name.empty() ? Json() : Json(nodes[i].in(cluster).name)},
                 {"address", nodes[i].in(cluster).address},
                 {"state", state_of(answers[i])}};
     row.update(answers[i].body);

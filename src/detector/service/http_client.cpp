@@ -6,7 +6,6 @@
 #include <atomic>
 #include <future>
 
-#include "runtime/cluster_file.hpp"
 #include "runtime/host_port.hpp"
 
 namespace tallycast::service {
@@ -17,34 +16,6 @@ constexpr std::size_t kCallsAtOnce = 64;
 Answer failure(unsigned status, std::string_view cause) { return {status, {{"error", cause}}}; }
 
 }  // namespace
-
-std::string NodeName::to_string() const { return fmt::format("{} {}", name_of(role), id); }
-
-const NodeSpec& NodeName::in(const Cluster& cluster) const {
-  const std::vector<NodeSpec>& nodes = cluster.nodes(role);
-  if (id >= nodes.size()) {
-    throw Error(fmt::format("there is no {}: the cluster file has {} of that role, numbered from 0", to_string(),
-                            nodes.size()));
-  }
-  return nodes[id];
-}
-
-std::vector<NodeName> names_of(const Cluster& cluster, Role role) {
-  std::vector<NodeName> names;
-  names.reserve(cluster.nodes(role).size());
-  for (std::size_t id = 0; id < cluster.nodes(role).size(); ++id) {
-    names.push_back({role, static_cast<std::uint16_t>(id)});
-  }
-  return names;
-}
-
-std::vector<NodeName> names_of(const Cluster& cluster) {
-  std::vector<NodeName> names;
-  for (const Role role : kAllRoles) {
-    std::ranges::copy(names_of(cluster, role), std::back_inserter(names));
-  }
-  return names;
-}
 
 Answer Client::ask(NodeName node, const Call& call) const {
   const std::string& address = node.in(*cluster_).http;

@@ -9,24 +9,9 @@
 
 #include "detector/service/http.hpp"
 #include "detector/service/json.hpp"
-#include "tallycast/cluster.hpp"
+#include "detector/service/node_name.hpp"
 
 namespace tallycast::service {
-
-struct NodeName {
-  Role role{};
-  std::uint16_t id = 0;
-
-  /// As "replica 3".
-  [[nodiscard]] std::string to_string() const;
-  /// Throws Error if the cluster has no such node.
-  [[nodiscard]] const NodeSpec& in(const Cluster& cluster) const;
-  friend auto operator<=>(const NodeName&, const NodeName&) = default;
-};
-
-std::vector<NodeName> names_of(const Cluster& cluster, Role role);
-/// Switches, leaves, witnesses, then replicas.
-std::vector<NodeName> names_of(const Cluster& cluster);
 
 struct Call {
   std::string path;

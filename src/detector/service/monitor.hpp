@@ -9,7 +9,7 @@
 #include <string>
 #include <thread>
 
-#include "detector/service/http_client.hpp"
+#include "detector/service/node_name.hpp"
 #include "detector/service/node_report.hpp"
 
 namespace tallycast::service {

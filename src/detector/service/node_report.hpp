@@ -4,32 +4,50 @@
 #include <cstddef>
 #include <optional>
 #include <string>
+#include <vector>
 
+#include "detector/ingest/prefix.hpp"
 #include "detector/service/json.hpp"
+#include "detector/service/roster.hpp"
 #include "tallycast/node.hpp"
 #include "tallycast/observer.hpp"
 
 namespace tallycast::service {
 
-/// Which files a node runs by, so that copies on different hosts can be compared.
+/// Which rules and prefixes a node runs by, so that copies on different hosts can be compared.
 struct Loaded {
   std::size_t prefix_changes = 0;
   /// RulesFile::digest.
   std::string rules;
 };
 
+/// An alert that is active, or has ended lately.
+struct FloodSeries {
+  /// Empty for a group's sum.
+  std::optional<ingest::Prefix> prefix;
+  std::string rule;
+  Rate peak;
+  bool active = false;
+};
+
 struct NodeReport {
   NodeStatus status;
+  /// A replica's, if it has one.
+  std::string name;
+  ClusterDigests digests;
   /// The rest is for replicas and aggregators.
   std::optional<Freshness> freshness;
   std::optional<Loaded> loaded;
+  /// The rate from which a flood is sure to be flagged, with zero for no limit. Empty if the node is blind.
+  std::optional<Rate> sure;
+  std::vector<FloodSeries> floods;
 };
 
 /// The fields "fresh", "age_ms", "silent_publishers" and "holding_publishers".
 Json to_json(const Freshness& freshness);
 
 /// The answer of /v1/reload.
-Json to_json(const std::optional<Loaded>& loaded);
+Json to_json(const ClusterDigests& digests, const std::optional<Loaded>& loaded);
 
 /// The answer of /v1/status.
 Json to_json(const NodeReport& report);

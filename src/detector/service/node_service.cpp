@@ -25,6 +25,7 @@ class PlainNode final : public NodeService {
       : cluster_(&cluster), name_(name), impairment_(impairment) {}
 
   void start() override { node_ = std::make_unique<Node>(*cluster_, name_.role, name_.id, impairment_); }
+  Node& node() override { return *node_; }
   [[nodiscard]] NodeReport report() const override { return {node_->status()}; }
   Routes routes() override {
     const auto accept = [this](const Request&) { return Response::json({{"accepted", node_->accept_loss()}}); };
@@ -38,12 +39,12 @@ class PlainNode final : public NodeService {
   std::unique_ptr<Node> node_;
 };
 
-std::unique_ptr<NodeService> make_service(const Settings& settings, NodeName name, const ReplicaOptions& options) {
+std::unique_ptr<NodeService> make_service(const Settings& settings, const Roster& roster, NodeName name, const ReplicaOptions& options) {
   if (name.role == Role::kReplica) {
-    return std::make_unique<TrafficReplica>(settings, name.id, options);
+    return std::make_unique<TrafficReplica>(settings, roster, name.id, options);
   }
   if (name.role == Role::kAggregator) {
-    return std::make_unique<TrafficAggregator>(settings, name.id, options.impairment);
+    return std::make_unique<TrafficAggregator>(settings, roster, name.id, options.impairment);
   }
   return std::make_unique<PlainNode>(settings.cluster, name, options.impairment);
 }
@@ -61,8 +62,9 @@ class RunningNode {
   RunningNode(const Settings& settings, NodeName name, const ReplicaOptions& options)
       : name_(name),
         spec_(&name.in(settings.cluster)),
-        node_(make_service(settings, name, options)),
-        reloader_(settings, name, *node_),
+        roster_(settings.cluster),
+ node_(make_service(settings, roster_, name, options)),
+        reloader_(settings, name, roster_, *node_),
         server_(spec_->http) {
     node_->start();
     log(name, fmt::format("started on {}, with HTTP on {}", spec_->address, spec_->http));
@@ -70,9 +72,9 @@ class RunningNode {
     server_.serve(settings.token, routes());
   }
 
-  /// True if a signal asked the node to stop, false if it failed.
+  /// True if a signal or its retirement asks the node to stop, false if it failed.
   bool supervise(const Signals& signals, BackOff& back_off) {
-    for (;;) {
+    while (!name_.in(roster_.get()->cluster).retired) {
       node_->poll();
       back_off.poll();
       if (const auto latest = monitor_->latest(); latest && latest->status.failed) {
@@ -81,9 +83,10 @@ class RunningNode {
       if (const std::optional<int> signal = signals.wait(kPollInterval); signal == SIGHUP) {
         log(name_, reload().status == http_status::kOk ? "reloaded" : "not reloaded in full");
       } else if (signal) {
-        return true;
+        break;
       }
     }
+    return true;
   }
 
   bool stop() { return node_->stop(); }
@@ -91,6 +94,9 @@ class RunningNode {
  private:
   [[nodiscard]] NodeReport report() const {
     NodeReport report = node_->report();
+    const auto known = roster_.get();
+    report.name = name_.in(known->cluster).name;
+    report.digests = known->digests;
     std::ranges::copy(reloader_.problems(), std::back_inserter(report.status.problems));
     return report;
   }
@@ -118,7 +124,8 @@ class RunningNode {
     } catch (const Error& error) {
       return Response::error(http_status::kConflict, error.what());
     }
-    return Response::json(to_json(report().loaded));
+    const NodeReport now = report();
+    return Response::json(to_json(now.digests, now.loaded));
   }
 
   Routes routes() {
@@ -135,6 +142,7 @@ class RunningNode {
 
   NodeName name_;
   const NodeSpec* spec_;
+  Roster roster_;
   std::unique_ptr<NodeService> node_;
   Reloader reloader_;
   std::unique_ptr<Monitor> monitor_;
@@ -155,6 +163,10 @@ int run_node(const std::filesystem::path& cluster_file, NodeName name, const Nod
     }
   }
   const Settings settings = Settings::load(cluster_file);
+  if (name.in(settings.cluster).retired) {
+    log(name, "retired, so not starting");
+    return 0;
+  }
   raise_file_limit();
   std::optional<RunningNode> node(std::in_place, settings, name, options.replica);
   const bool asked = node->supervise(signals, back_off);

@@ -4,7 +4,7 @@
 #include <filesystem>
 
 #include "detector/service/http.hpp"
-#include "detector/service/http_client.hpp"
+#include "detector/service/node_name.hpp"
 #include "detector/service/node_report.hpp"
 #include "detector/service/settings.hpp"
 #include "tallycast/replica.hpp"
@@ -20,6 +20,8 @@ class NodeService {
   virtual Routes routes() { return {}; }
   /// Joins the cluster. Nothing that a restart would meet again may fail after this.
   virtual void start() = 0;
+  /// After start().
+  virtual Node& node() = 0;
   /// Called from any thread.
   [[nodiscard]] virtual NodeReport report() const = 0;
   /// Called several times a second from the main thread. An Error ends the node.

@@ -10,10 +10,10 @@
 
 namespace tallycast::service {
 
-/// Usable from any thread. `settings` and `node` must outlive it.
+/// Usable from any thread. `settings`, `roster` and `node` must outlive it.
 class Reloader {
  public:
-  Reloader(const Settings& settings, NodeName name, NodeService& node);
+  Reloader(const Settings& settings, NodeName name, Roster& roster, NodeService& node);
 
   /// Applies all that can change while the node runs. Throws Error if that fails, or if the files have other changes.
   void reload();
@@ -21,11 +21,12 @@ class Reloader {
   [[nodiscard]] std::vector<std::string> problems() const;
 
  private:
-  /// Empty if a restart would change nothing.
-  [[nodiscard]] std::string reason_to_restart() const;
+  /// Takes the changes to the replicas. Returns the names of the changed parts that need a restart.
+  std::vector<std::string> reload_cluster_file();
 
   const Settings* settings_;
   NodeName name_;
+  Roster* roster_;
   NodeService* node_;
   StartFiles started_with_;
   std::mutex reloading_;

@@ -13,7 +13,7 @@ namespace tallycast::service {
 StartFiles::StartFiles(const Settings& settings, NodeName node) {
   Section top = Section::parse(settings.file);
   parts_ = top.canonical();
-  for (const char* const apart : {"application", "input", "key_file", "other_key_file"}) {
+  for (const char* const apart : {"application", "input", "key_file", "other_key_file", "replica"}) {
     parts_.erase(apart);
   }
   const std::vector<Section> inputs = top.tables("input");

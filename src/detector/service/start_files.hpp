@@ -5,12 +5,12 @@
 #include <string>
 #include <vector>
 
-#include "detector/service/http_client.hpp"
+#include "detector/service/node_name.hpp"
 #include "detector/service/settings.hpp"
 
 namespace tallycast::service {
 
-/// The parts of the cluster file that concern one node, the keys and the token. Comments and layout do not count.
+/// The keys, the token, and the parts of the cluster file that concern one node, apart from the list of replicas. Comments and layout do not count.
 class StartFiles {
  public:
   StartFiles(const Settings& settings, NodeName node);

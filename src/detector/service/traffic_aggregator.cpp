@@ -2,10 +2,11 @@
 
 namespace tallycast::service {
 
-TrafficAggregator::TrafficAggregator(const Settings& settings, std::uint16_t id, const Impairment& impairment)
+TrafficAggregator::TrafficAggregator(const Settings& settings, const Roster& roster, std::uint16_t id,
+                                     const Impairment& impairment)
     : settings_(&settings),
       aggregator_(settings.cluster, id, impairment),
-      detection_(Configuration::load(settings),
+      detection_(Configuration::load(settings), roster,
                  {.exclusively = [this](const auto& work) { aggregator_.exclusively(work); },
                   .freshness = [this] { return aggregator_.freshness(); },
                   .serving = [this] { return aggregator_.caught_up(); },
@@ -33,10 +34,6 @@ NodeReport TrafficAggregator::report() const {
 }
 
 // An aggregator counts nothing and acts on nothing, so it may take any change file.
-void TrafficAggregator::reload() {
-  Configuration next = Configuration::load(*settings_);
-  detection_.check(next);
-  detection_.apply(std::move(next));
-}
+void TrafficAggregator::reload() { detection_.apply(Configuration::load(*settings_)); }
 
 }  // namespace tallycast::service

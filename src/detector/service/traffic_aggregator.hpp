@@ -9,8 +9,8 @@ namespace tallycast::service {
 
 class TrafficAggregator final : public NodeService {
  public:
-  /// `settings` must outlive it.
-  TrafficAggregator(const Settings& settings, std::uint16_t id, const Impairment& impairment);
+  /// `settings` and `roster` must outlive it.
+  TrafficAggregator(const Settings& settings, const Roster& roster, std::uint16_t id, const Impairment& impairment);
   TrafficAggregator(const TrafficAggregator&) = delete;
   TrafficAggregator& operator=(const TrafficAggregator&) = delete;
   TrafficAggregator(TrafficAggregator&&) = delete;
@@ -18,6 +18,7 @@ class TrafficAggregator final : public NodeService {
   ~TrafficAggregator() override { aggregator_.stop(); }
 
   Routes routes() override;
+  Node& node() override { return aggregator_; }
   void start() override { aggregator_.start(); }
   [[nodiscard]] NodeReport report() const override;
   void reload() override;

@@ -12,6 +12,8 @@ namespace tallycast::service {
 namespace {
 
 constexpr auto kStopLimit = std::chrono::seconds(10);
+/// Counts that were held back drain at the pace of the witnesses.
+constexpr auto kDrainLimit = std::chrono::seconds(60);
 constexpr auto kClaimLimit = std::chrono::seconds(2);
 
 /// A partial subscriber still needs the small variables in which replicas record claims.
@@ -28,19 +30,20 @@ ReplicaOptions with_claim_topics(const Settings& settings, ReplicaOptions option
 
 }  // namespace
 
-TrafficReplica::TrafficReplica(const Settings& settings, std::uint16_t id, const ReplicaOptions& options)
+TrafficReplica::TrafficReplica(const Settings& settings, const Roster& roster, std::uint16_t id,
+                               const ReplicaOptions& options)
     : settings_(&settings),
+      roster_(&roster),
       id_(id),
       replica_(settings.cluster, id, with_claim_topics(settings, options)),
       traffic_(replica_.variable(kTrafficVariable)),
       inputs_(settings, id, replica_),
-      detection_(Configuration::load(settings),
+      detection_(Configuration::load(settings), roster,
                  {.exclusively = [this](const auto& work) { replica_.exclusively(work); },
                   .freshness = [this] { return freshness(); },
                   .serving = [this] { return active_ && replica_.caught_up(); },
                   .make_detector = [this](detect::DetectorOptions some) { return make_detector(std::move(some)); }}),
-      counts_(traffic_, settings.cluster.tuning.freshness_bound, [this] { return detection_.serving_table(); }),
-      client_(settings.cluster, settings.token) {
+      counts_(traffic_, settings.cluster.tuning.freshness_bound, [this] { return detection_.serving_table(); }) {
   replica_.observe(*this);
   replica_.observe(detection_.detector());
 }
@@ -50,7 +53,8 @@ TrafficReplica::~TrafficReplica() { replica_.stop(Duration::zero()); }
 std::unique_ptr<detect::Detector> TrafficReplica::make_detector(detect::DetectorOptions options) {
   traffic_.set_limits(options.rules.limits());
   options.variable = traffic_.index();
-  options.on_alert = [this](const detect::Alert& alert) {
+  options.on_alert = [this, first = std::move(options.on_alert)](const detect::Alert& alert) {
+    first(alert);
     if (actions_) {
       actions_->on_alert(alert);
     }
@@ -120,7 +124,6 @@ void TrafficReplica::reload() {
   const auto loaded = detection_.configuration()->table;
   // Until it is active the replica has used none of the changes, so the file may have been replaced by another.
   Configuration next = active_ ? Configuration::load(*settings_, *loaded) : Configuration::load(*settings_);
-  detection_.check(next);
   const auto table = next.table;
   if ((!active_ || table->used_keys() > loaded->used_keys()) && !claim_keys(*table)) {
     throw Error("the cluster did not confirm the added prefixes in time");
@@ -137,22 +140,27 @@ void TrafficReplica::reload() {
   }
 }
 
-bool TrafficReplica::stop() { return replica_.stop(kStopLimit); }
+bool TrafficReplica::stop() {
+  const Freshness now = freshness();
+  const bool is_draining =
+      std::ranges::count(now.holding_publishers, id_) > 0 && std::ranges::count(now.silent_publishers, id_) == 0;
+  return replica_.stop(is_draining ? kDrainLimit : kStopLimit);
+}
 
 NodeReport TrafficReplica::report() const {
   NodeReport report{.status = replica_.status()};
   NodeStatus& status = report.status;
   inputs_.report(status);
-  detection_.add_to(report);
   if (active_) {
     std::ranges::copy(actions_->metrics(), std::back_inserter(status.metrics));
     std::ranges::copy(actions_->problems(), std::back_inserter(status.problems));
-    return report;
+  } else {
+    status.ready = false;
+    if (const std::scoped_lock lock(mutex_); !refusal_.empty()) {
+      status.weaken("prefix_changes", fmt::format("Not counting or answering, because {}, then reload.", refusal_));
+    }
   }
-  status.ready = false;
-  if (const std::scoped_lock lock(mutex_); !refusal_.empty()) {
-    status.problems.push_back(fmt::format("Not counting or answering, because {}, then reload.", refusal_));
-  }
+  detection_.add_to(report);
   return report;
 }
 
@@ -163,7 +171,8 @@ Routes TrafficReplica::routes() {
   routes["/v1/totals"].handle = [this](const Request& request) { return counts_.totals(request); };
   routes["/v1/cluster"].handle = [this](const Request&) {
     const std::scoped_lock lock(surveying_);
-    return Response::json(survey(client_));
+    const auto known = roster_->get();
+    return Response::json(survey(Client(known->cluster, settings_->token)));
   };
   return routes;
 }

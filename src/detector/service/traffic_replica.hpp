@@ -16,8 +16,8 @@ namespace tallycast::service {
 
 class TrafficReplica final : public NodeService, private Observer {
  public:
-  /// `settings` must outlive it.
-  TrafficReplica(const Settings& settings, std::uint16_t id, const ReplicaOptions& options);
+  /// `settings` and `roster` must outlive it.
+  TrafficReplica(const Settings& settings, const Roster& roster, std::uint16_t id, const ReplicaOptions& options);
   TrafficReplica(const TrafficReplica&) = delete;
   TrafficReplica& operator=(const TrafficReplica&) = delete;
   TrafficReplica(TrafficReplica&&) = delete;
@@ -26,6 +26,7 @@ class TrafficReplica final : public NodeService, private Observer {
 
   [[nodiscard]] NodeReport report() const override;
   Routes routes() override;
+  Node& node() override { return replica_; }
   void start() override;
   void poll() override;
   void reload() override;
@@ -44,13 +45,13 @@ class TrafficReplica final : public NodeService, private Observer {
   void activate();
 
   const Settings* settings_;
+  const Roster* roster_;
   std::uint16_t id_;
   Replica replica_;
   Variable traffic_;
   Inputs inputs_;
   Detection detection_;
   CountsApi counts_;
-  Client client_;
   /// Set before `active_`.
   std::unique_ptr<act::Actions> actions_;
   std::atomic<bool> active_ = false;

@@ -37,7 +37,9 @@ class DiagnosisTest : public testing::Test {
  protected:
   DiagnosisTest() {
     for (const NodeName name : names) {
-      answers.push_back({http_status::kOk, to_json(NodeReport{{.role = name.role, .id = name.id, .ready = true}})});
+      answers.push_back(
+          {http_status::kOk,
+           to_json(NodeReport{{.role = name.role, .id = name.id, .ready = true}, {}, ClusterDigests::of(cluster)})});
     }
   }
 

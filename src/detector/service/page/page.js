@@ -8,6 +8,7 @@ const PLOT = { left: 66, right: 630, top: 8, bottom: 245 };
 const byId = (id) => document.getElementById(id);
 const samples = [];
 let colours = new Map();
+let names = new Map();
 
 // Strings among the children become text nodes, so nothing from the cluster is ever read as markup.
 function element(tag, className, ...children) {
@@ -30,6 +31,7 @@ function scaled(value, unit) {
   return `${Number((value / 1000 ** step).toPrecision(3))} ${["", "k", "M", "G", "T", "P"][step]}${unit}`;
 }
 
+const nameOf = (replica) => names.get(replica) ?? `replica ${replica}`;
 const bits = (rate) => scaled(rate.bits_per_s, "bit/s");
 const packets = (rate) => scaled(rate.packets_per_s, "pps");
 const both = (rate) => [rate.bits_per_s && bits(rate), rate.packets_per_s && packets(rate)].filter(Boolean).join(", ");
@@ -93,7 +95,8 @@ function showTop(top) {
     return row("", element("span", "", swatch, entry.prefix), bits(entry), packets(entry));
   });
   byId("top").replaceChildren(...(rows.length ? rows : [row("", top.fresh ? "No traffic" : "Unknown")]));
-  const silent = top.silent_publishers.length ? `. ${top.silent_publishers.length} of the replicas silent` : "";
+  const count = (replicas, state) => (replicas.length ? `. ${replicas.length} of the replicas ${state}` : "");
+  const silent = count(top.silent_publishers, "silent") + count(top.holding_publishers, "holding counts back");
   if (top.fresh) showState("", silent ? "warn" : "good", `Fresh, ${age(top)}${silent}`);
   else showState("stale", "warn", `STALE, ${age(top)}. Figures are a lower bound${silent}`);
 }
@@ -109,7 +112,7 @@ function showAlerts({ alerts, ...counts }) {
       alert.started.replace("T", " ").replace("Z", ""),
       both(alert.peak),
       both(alert.limit),
-      alert.ingresses.slice(0, 3).map((part) => `replica ${part.replica}: ${Math.round(100 * part.share)}%`).join(", "),
+      alert.ingresses.slice(0, 3).map((part) => `${nameOf(part.replica)}: ${Math.round(100 * part.share)}%`).join(", "),
     ),
   );
   const unlisted = counts.active + counts.ended - rows.length;
@@ -121,11 +124,13 @@ function showAlerts({ alerts, ...counts }) {
 function nodeCard(node) {
   let [tone, text] = ["good", node.state];
   if (node.state !== "ready") tone = node.state === "starting" ? "warn" : "bad";
-  else if (node.role === "replica") [tone, text] = [node.fresh ? "good" : "warn", `${node.fresh ? "fresh" : "stale"}, ${age(node)}`];
-  return element("li", tone, element("b", "", `${node.role} ${node.id}`), text);
+  else if (node.detection && node.detection.state !== "full") [tone, text] = [node.detection.sure ? "warn" : "bad", node.detection.state];
+  else if (node.detection) [tone, text] = [node.fresh ? "good" : "warn", `${node.fresh ? "fresh" : "stale"}, ${age(node)}`];
+  return element("li", tone, element("b", "", node.name ?? `${node.role} ${node.id}`), text);
 }
 
 function showCluster({ nodes, problems }) {
+  names = new Map(nodes.filter((node) => node.name).map((node) => [node.id, node.name]));
   byId("nodes").replaceChildren(...nodes.map(nodeCard));
   byId("problems").replaceChildren(...problems.map((problem) => element("li", "", problem)));
   byId("ready").textContent = `${nodes.filter((node) => node.state === "ready").length} of ${nodes.length}`;

@@ -1,0 +1,129 @@
+#include "cli/ingress.hpp"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cli/deployment.hpp"
+#include "detector/service/rules_file.hpp"
+#include "runtime/cluster_file.hpp"
+#include "runtime/cluster_file_section.hpp"
+#include "runtime/folder.hpp"
+#include "runtime/host_port.hpp"
+
+namespace tallycast::cli {
+namespace {
+
+using service::NodeName;
+using service::Settings;
+
+/// Edits the file as text, so that its comments stay.
+class ClusterEdit {
+ public:
+  explicit ClusterEdit(const std::filesystem::path& file)
+      : settings_(Settings::load(file)), lock_(settings_.file.parent_path()), text_(read_text_file(file)) {
+    // Another edit may have ended just before the lock was taken.
+    settings_ = Settings::load(file);
+  }
+
+  [[nodiscard]] const Settings& settings() const { return settings_; }
+  [[nodiscard]] const std::string& text() const { return text_; }
+
+  /// Replaces the file, if `text` reads back with exactly these replicas.
+  void commit(const std::string& text, std::vector<NodeSpec> replicas) const {
+    Cluster meant = settings_.cluster;
+    meant.replicas = std::move(replicas);
+    meant.validate();
+    const std::filesystem::path draft = settings_.file.string() + ".draft";
+    const absl::Cleanup remove_draft = [&] { std::filesystem::remove(draft); };
+    replace_file(draft, text);
+    if (Settings::load(draft).cluster.replicas != meant.replicas) {
+      throw Error(fmt::format("{} is laid out in a way that this command cannot change. Edit it by hand, and reload",
+                              settings_.file.string()));
+    }
+    std::filesystem::permissions(draft, std::filesystem::status(settings_.file).permissions());
+    std::filesystem::rename(draft, settings_.file);
+    lock_.sync();
+  }
+
+ private:
+  Settings settings_;
+  Folder lock_;
+  std::string text_;
+};
+
+std::string address_for(const Cluster& cluster, const std::string& host) {
+  const std::optional<HostPort> asked = HostPort::split(host, kFirstPort);
+  if (!asked) {
+    throw Error(fmt::format("{:?} is not a host, or a host and a port", host));
+  }
+  HostPort place = asked->resolved();
+  const auto address = [&] { return fmt::format("{}:{}", place.host, place.port); };
+  const auto is_there = [&](const NodeSpec& node) { return node.address == address() || node.http == address(); };
+  while (asked->host == host &&
+         std::ranges::any_of(kAllRoles, [&](Role role) { return std::ranges::any_of(cluster.nodes(role), is_there); })) {
+    ++place.port;
+  }
+  return address();
+}
+
+/// `text` with a line after the header of one replica's table.
+std::string with_line(const std::string& text, std::size_t replica, const std::string& line) {
+  std::vector<std::string> lines = absl::StrSplit(text, '\n');
+  std::size_t seen = 0;
+  for (std::string& one : lines) {
+    if (absl::StrReplaceAll(one, {{" ", ""}, {"\t", ""}}).starts_with("[[replica]]") && seen++ == replica) {
+      one += "\n" + line;
+    }
+  }
+  return absl::StrJoin(lines, "\n");
+}
+
+}  // namespace
+
+NodeName add_ingress(const std::filesystem::path& file, const std::string& name, const std::string& host) {
+  const ClusterEdit edit(file);
+  const Cluster& cluster = edit.settings().cluster;
+  const NodeName added{Role::kReplica, static_cast<std::uint16_t>(cluster.replicas.size())};
+  NodeSpec node{.address = address_for(cluster, host), .takes = usual_intake(cluster), .name = name};
+  node.http = node.address;
+  // Its folder goes beside the witnesses', and moves with the cluster's if theirs do.
+  const std::filesystem::path beside = cluster.witnesses.front().data_dir.parent_path();
+  const std::string folder = fmt::format("replica-{}", added.id);
+  node.data_dir = beside / folder;
+  const std::string text = fmt::format(
+      "{}\n[[replica]]\nname = {}\naddress = {}\nhttp = {}\ndata_dir = {}\n{}", edit.text(), toml_string(name),
+      toml_string(node.address), toml_string(node.http),
+      toml_string(beside == edit.settings().file.parent_path() ? folder : node.data_dir.string()),
+      node.takes == Takes::kSums ? "takes = \"sums\"\n" : "");
+  std::vector<NodeSpec> replicas = cluster.replicas;
+  replicas.push_back(node);
+  edit.commit(text, replicas);
+  fmt::print("{} is replica {}, at {}. Start it there with:\n"
+             "  tallycast replica --cluster {} --id {}\n", name, added.id, node.address, file.string(), added.id);
+  return added;
+}
+
+NodeName retire_ingress(const std::filesystem::path& file, const std::string& replica) {
+  const ClusterEdit edit(file);
+  const Cluster& cluster = edit.settings().cluster;
+  const NodeName node = NodeName::find(cluster, Role::kReplica, replica);
+  const act::ActionConfig actions = service::RulesFile::load(edit.settings()).actions;
+  if (const auto actors = actions.actors_in(cluster); !actions.watch_only() && std::ranges::count(actors, node.id) > 0) {
+    throw Error(fmt::format("{} is an actor. First name other `actors` in {}, and restart the replicas concerned",
+                            node.in_full(cluster), edit.settings().rules_file.string()));
+  }
+  if (!node.in(cluster).retired) {
+    std::vector<NodeSpec> replicas = cluster.replicas;
+    replicas[node.id].retired = true;
+    edit.commit(with_line(edit.text(), node.id, "retired = true"), replicas);
+  }
+  fmt::print("{} is retired. It stops when it reloads, and its counts stay in the totals.\n", node.in_full(cluster));
+  return node;
+}
+
+}  // namespace tallycast::cli

@@ -1,0 +1,45 @@
+// The alerts that /metrics names.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "detector/detect/alert.hpp"
+#include "detector/ingest/prefix_table.hpp"
+#include "detector/service/node_report.hpp"
+
+namespace tallycast::service {
+
+/// Bounds the series of one node, however many prefixes are attacked.
+inline constexpr std::size_t kMostFloodSeries = 100;
+/// So that a scrape sees a flood that started and ended after the one before.
+inline constexpr Duration kFloodSeriesLinger = std::chrono::minutes(5);
+
+/// Keeps the latest alert of each prefix or sum. When it is full, ended alerts give way first, then the smallest.
+/// It has no lock.
+class FloodBoard {
+ public:
+  /// For an alert that has started, grown or ended.
+  void note(const detect::Alert& alert);
+  /// Drops the alerts that ended long ago, and returns the rest.
+  std::vector<FloodSeries> list(const ingest::PrefixTable& table, Time now);
+
+ private:
+  struct Flood {
+    Rate peak;
+    /// The peak over the limit.
+    double size = 0;
+    std::optional<Time> ended;
+
+    [[nodiscard]] std::pair<bool, double> rank() const { return {!ended, size}; }
+  };
+
+  std::map<std::pair<std::optional<Key>, std::string>, Flood> floods_;
+  /// No flood on a full board ranks below this, so that thousands of small alerts cost no search.
+  std::pair<bool, double> least_;
+};
+
+}  // namespace tallycast::service

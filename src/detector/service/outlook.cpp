@@ -1,0 +1,77 @@
+#include "detector/service/outlook.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "detector/service/figures.hpp"
+#include "detector/service/node_name.hpp"
+
+namespace tallycast::service {
+namespace {
+
+/// A flood of this many times the limit is always flagged, if nothing is wrong.
+constexpr double kSureMargin = 1.15;
+
+bool is_blind(const NodeStatus& status) {
+  return std::ranges::any_of(status.weaknesses, [](const Weakness& weakness) { return !weakness.unseen; });
+}
+
+void note_silence(NodeStatus& status, const std::vector<std::uint16_t>& silent, const Cluster& cluster) {
+  if (silent.size() >= cluster.replicas.size() - std::ranges::count_if(cluster.replicas, &NodeSpec::retired)) {
+    status.weaken("no_updates", "No ingress is heard. Check the switches, the leaves and the witnesses.");
+  } else if (!silent.empty()) {
+    std::vector<NodeName> nodes;
+    std::ranges::transform(silent, std::back_inserter(nodes), [](auto id) { return NodeName{Role::kReplica, id}; });
+    status.weaken("silent_ingress",
+                  fmt::format("Nothing is heard from {}, so traffic that enters there is not seen.", list(nodes, cluster)),
+                  Counts{});
+  }
+}
+
+/// To two digits, so that the sentence does not change at every look.
+double rounded_up(double value) {
+  const double step = value > 0 ? std::pow(10, std::floor(std::log10(value)) - 1) : 1;
+  return std::ceil(value / step) * step;
+}
+
+Rate sure_rate(const NodeStatus& status, const Rate& limit) {
+  Rate unseen;
+  for (const Weakness& weakness : status.weaknesses) {
+    const Counts counts = weakness.unseen.value_or(Counts{});
+    unseen.bits_per_s += 8 * static_cast<double>(counts.bytes);
+    unseen.packets_per_s += static_cast<double>(counts.packets);
+  }
+  const auto sure = [](double most, double lack) {
+    return most > 0 ? std::round((kSureMargin * most) + rounded_up(lack)) : 0;
+  };
+  return {sure(limit.bits_per_s, unseen.bits_per_s), sure(limit.packets_per_s, unseen.packets_per_s)};
+}
+
+}  // namespace
+
+void assess(NodeReport& report, const Rate& limit, const Cluster& cluster) {
+  NodeStatus& status = report.status;
+  if (!status.ready) {
+    if (!is_blind(status)) {
+      status.weaknesses.push_back({"not_ready"});
+    }
+    return;
+  }
+  if (report.freshness && !is_blind(status)) {
+    note_silence(status, report.freshness->silent_publishers, cluster);
+  }
+  if (is_blind(status)) {
+    status.problems.emplace_back("Detection is blind: no flood is sure to be flagged, at any rate.");
+    return;
+  }
+  report.sure = sure_rate(status, limit);
+  if (!status.weaknesses.empty() && limit != Rate{}) {
+    status.problems.push_back(
+        fmt::format("Detection is weakened. Under the default limit, a flood is still sure to be flagged if the "
+                    "ingresses that are seen carry {}.", describe(*report.sure, " or ")));
+  }
+}
+
+}  // namespace tallycast::service

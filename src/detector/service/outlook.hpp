@@ -1,0 +1,12 @@
+// From a node's weaknesses to the size of flood that it is still sure to flag.
+#pragma once
+
+#include "detector/service/node_report.hpp"
+
+namespace tallycast::service {
+
+/// Adds the weaknesses that the report's readiness and freshness show, then sets NodeReport::sure for prefixes with
+/// this limit, and says it among the problems.
+void assess(NodeReport& report, const Rate& limit, const Cluster& cluster);
+
+}  // namespace tallycast::service

@@ -1,0 +1,47 @@
+#include "detector/service/roster.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "detector/ingest/text.hpp"
+#include "runtime/cluster_file.hpp"
+
+namespace tallycast::service {
+namespace {
+
+std::string short_digest(std::string_view text) {
+  constexpr std::size_t kDigits = 12;
+  return ingest::sha256_hex({std::as_bytes(std::span(text))}).substr(0, kDigits);
+}
+
+}  // namespace
+
+ClusterDigests ClusterDigests::of(const Cluster& cluster) {
+  std::string variables;
+  for (const VariableSpec& variable : cluster.variables) {
+    variables += fmt::format("{:?} {} {} {:?}\n", variable.name, variable.keys, variable.topics, variable.schema);
+  }
+  std::string nodes;
+  for (const Role role : kAllRoles) {
+    for (const NodeSpec& node : cluster.nodes(role)) {
+      nodes += fmt::format("{} {} {}\n", name_of(role), node.name, node.retired);
+    }
+  }
+  return {short_digest(variables), short_digest(nodes)};
+}
+
+std::shared_ptr<const Roster::State> Roster::get() const {
+  const std::scoped_lock lock(mutex_);
+  return state_;
+}
+
+void Roster::set(Cluster cluster) {
+  State next{.digests = ClusterDigests::of(cluster)};
+  std::ranges::transform(cluster.replicas, std::back_inserter(next.names), &NodeSpec::name);
+  next.cluster = std::move(cluster);
+  const std::scoped_lock lock(mutex_);
+  state_ = std::make_shared<const State>(std::move(next));
+}
+
+}  // namespace tallycast::service

@@ -1,0 +1,42 @@
+// The cluster as a running node knows it. Replicas are added, named and retired with no restart.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "tallycast/cluster.hpp"
+
+namespace tallycast::service {
+
+/// What tells whether two nodes' cluster files agree.
+struct ClusterDigests {
+  std::string variables;
+  /// Of how many nodes each role has, and of the replicas' names and retirements.
+  std::string nodes;
+
+  static ClusterDigests of(const Cluster& cluster);
+};
+
+/// Usable from any thread.
+class Roster {
+ public:
+  struct State {
+    Cluster cluster;
+    ClusterDigests digests;
+    /// By replica id. Empty for one with no name.
+    std::vector<std::string> names;
+  };
+
+  explicit Roster(Cluster cluster) { set(std::move(cluster)); }
+
+  [[nodiscard]] std::shared_ptr<const State> get() const;
+  void set(Cluster cluster);
+
+ private:
+  mutable std::mutex mutex_;
+  std::shared_ptr<const State> state_;
+};
+
+}  // namespace tallycast::service
