@@ -23,6 +23,7 @@ class SumsMachine final : public FeedSink {
   /// Does a bounded amount of work. Call after take(), and by the time that it returns.
   Time poll(Time now);
 
+  [[nodiscard]] std::uint64_t run() const { return run_; }
   [[nodiscard]] const SavedTotals& totals() const { return totals_; }
 
  private:

@@ -13,6 +13,15 @@ constexpr int kTimeoutsInRead = 4;
 
 }  // namespace
 
+bool AnswerOrder::admit(const Answer& answer) {
+  const bool covers =
+      !last_ || (last_->source == answer.source ? answer.version >= last_->version : answer.proven >= last_->obtained);
+  if (covers) {
+    last_ = {answer.source, answer.version, answer.obtained};
+  }
+  return covers;
+}
+
 Reads::Reads(Context& context, std::uint64_t run, Own own)
     : context_(&context),
       run_(run),

@@ -34,14 +34,7 @@ class AnswerOrder {
   [[nodiscard]] bool follows(std::uint64_t source) const { return !last_ || last_->source == source; }
 
   /// If the answer may be given, it becomes the last.
-  bool admit(const Answer& answer) {
-    const bool covers = !last_ || (last_->source == answer.source ? answer.version >= last_->version
-                                                                  : answer.proven >= last_->obtained);
-    if (covers) {
-      last_ = {answer.source, answer.version, answer.obtained};
-    }
-    return covers;
-  }
+  bool admit(const Answer& answer);
 
  private:
   struct Given {

@@ -115,6 +115,17 @@ void Audit::require(const std::vector<History::Event>& events, std::size_t& next
   }
 }
 
+void Audit::require_age(const World& world, const LocalClock& clock, const Freshness& freshness,
+                        Duration stamped_bound) {
+  if (freshness.age) {
+    require_saved(clock.real(clock.local(world.now()) - *freshness.age), "P4");
+  }
+  if (freshness.fresh) {
+    require_saved(world.now() - context_->cluster.tuning.freshness_bound, "P4");
+    require_stamped(world.flawless ? world.now() - stamped_bound : kLongAgo, "P4");
+  }
+}
+
 std::string Audit::describe() const {
   std::string text;
   for (const UpdateId& position : holdings_->positions()) {

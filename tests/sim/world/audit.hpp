@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "sim/world/holdings.hpp"
+#include "sim/world/world.hpp"
 
 namespace tallycast::sim {
 
@@ -23,6 +24,8 @@ class Audit {
   /// Every update of the node's topics that was saved, or first stamped, before that time is applied.
   void require_saved(Time before, std::string_view promise) { require(history_->saved, saved_, before, promise); }
   void require_stamped(Time before, std::string_view promise) { require(history_->stamped, stamped_, before, promise); }
+  /// P4, for an answer that is given now. A fresh one owes what was stamped `stamped_bound` ago, in a flawless run.
+  void require_age(const World& world, const LocalClock& clock, const Freshness& freshness, Duration stamped_bound);
   [[nodiscard]] bool has(const UpdateId& id) const { return applied(id) >= history_->count_of(id.number); }
   /// Whether it has every update with entries that was saved before that time.
   [[nodiscard]] bool has_all_saved(Time before = kNever);

@@ -15,7 +15,7 @@
 
 #include "bench/workload/random.hpp"
 #include "bench/workload/scenario.hpp"
-#include "protocol/state/machine.hpp"
+#include "protocol/state/context.hpp"
 
 namespace tallycast::sim {
 
@@ -48,6 +48,11 @@ class Dice {
   bool chance(double share) { return share > 0 && random_.share() < share; }
   Duration between(Duration least, Duration most) {
     return least + std::chrono::duration_cast<Duration>((most - least) * random_.share());
+  }
+  Seed seed() {
+    Seed seed{};
+    std::ranges::generate(seed, [this] { return static_cast<std::uint32_t>(bits()); });
+    return seed;
   }
   template <typename T>
   T pick(std::initializer_list<T> choices) {

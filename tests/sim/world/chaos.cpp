@@ -11,7 +11,11 @@ Match traffic_of(NodeId node, bool received, bool sent) {
 }
 
 Chaos::Chaos(Simulation& simulation)
-    : simulation_(&simulation), world_(&simulation.world), hosts_(&simulation.hosts), dice_(&simulation.world.dice) {}
+    : simulation_(&simulation), world_(&simulation.world), hosts_(&simulation.hosts), dice_(&simulation.world.dice) {
+  if (has_sums()) {
+    roles_.insert(roles_.end(), 3, Role::kAggregator);
+  }
+}
 
 void Chaos::run(Duration length) {
   end_ = world_->now() + length;
@@ -23,6 +27,9 @@ void Chaos::run(Duration length) {
   std::vector favoured{&Chaos::back_up};
   for (int kinds = dice_->pick({2, 4, 6, 12}); kinds > 0; --kinds) {
     favoured.push_back(kKinds.at(dice_->below(kKinds.size())));
+  }
+  if (has_sums() && dice_->chance(0.4)) {
+    favoured.push_back(&Chaos::stall_second_thread);
   }
   if (dice_->chance(0.2)) {
     roles_ = {Role::kWitness, Role::kWitness, Role::kWitness, dice_->pick({Role::kWitness, Role::kReplica})};
@@ -121,8 +128,11 @@ void Chaos::cut_link() {
 }
 
 void Chaos::cut_kind() {
-  const Kind kind = dice_->chance(0.6) ? dice_->pick({Kind::kUpdate, Kind::kUpdate, Kind::kSaved, Kind::kProgress})
-                                       : static_cast<Kind>(1 + dice_->below(raw(Kind::kAnswered)));
+  const Kind kind = has_sums() && dice_->chance(0.6)
+                        ? dice_->pick({Kind::kRollup, Kind::kRollup, Kind::kReply, Kind::kQuery, Kind::kDiskReport,
+                                       Kind::kEcho, Kind::kRates})
+                    : dice_->chance(0.6) ? dice_->pick({Kind::kUpdate, Kind::kUpdate, Kind::kSaved, Kind::kProgress})
+                                         : static_cast<Kind>(1 + dice_->below(raw(Kind::kAnswered)));
   const NodeId node = draw_node();
   const std::size_t way = dice_->below(4);
   hinder(fmt::format("kind {} {} {}", raw(kind), std::array{"to", "not to", "of", "not of"}.at(way), name_of(node)),
@@ -195,6 +205,13 @@ void Chaos::power_loss() {
     }
     later(dice_->between(0ms, 20ms), [this, node] { hosts_->start(node); });
   }
+}
+
+void Chaos::stall_second_thread() {
+  const NodeId node = aggregator_id(dice_->below(world_->plan.cluster.aggregators.size()));
+  const Duration length = draw_length();
+  world_->tell("the second thread of {} stalls for {:.1f} ms", name_of(node), to_ms(length));
+  hosts_->aggregator(node).second.stall_until(world_->now() + length, dice_->chance(0.5));
 }
 
 void Chaos::hinder_disk() {

@@ -21,6 +21,7 @@ class Chaos {
   void change_weather();
 
  private:
+  [[nodiscard]] bool has_sums() const { return !world_->plan.cluster.aggregators.empty(); }
   void later(Duration wait, std::function<void()> action);
   Duration draw_length();
   NodeId draw_node();
@@ -40,6 +41,7 @@ class Chaos {
   void switch_outage();
   void power_loss();
   void hinder_disk();
+  void stall_second_thread();
   void back_up();
 
   Simulation* simulation_;

@@ -68,7 +68,7 @@ void History::on_overtaken(const UpdateId& life, std::size_t count) {
 void History::check_no_gaps() const {
   // Every stamped update is seen, because its sender gets either the frame or an echo.
   for (const auto& [of, counter] : counters_) {
-    if (of.second < kProgressTopic && std::ranges::count(counter, std::optional<Issued>()) > 0) {
+    if (of.second < kFirstOwnTopic && std::ranges::count(counter, std::optional<Issued>()) > 0) {
       throw Violation("P7", "a switch has skipped a sequence number");
     }
   }
@@ -87,7 +87,7 @@ void History::on_stamped(const Frame& frame) {
   if (std::exchange(counter[index], issued).value_or(issued) != issued) {
     throw Violation("P7", "sequence {} of topic {} is issued twice", raw(stamp.sequence), raw(frame.topic()));
   }
-  if (frame.topic() >= kProgressTopic) {
+  if (frame.topic() >= kFirstOwnTopic) {
     return;
   }
   const UpdateId id = id_in(issued.identity);

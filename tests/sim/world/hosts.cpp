@@ -3,10 +3,10 @@
 namespace tallycast::sim {
 
 Hosts::Hosts(World& world) : world_(&world) {
-  for (const Role role : {Role::kSwitch, Role::kLeaf, Role::kWitness, Role::kReplica}) {
+  for (const Role role : {Role::kSwitch, Role::kLeaf, Role::kWitness, Role::kAggregator, Role::kReplica}) {
     std::ranges::copy(nodes(role), std::back_inserter(nodes_));
   }
-  hosts_.resize(raw(nodes_.back()) + 1);
+  hosts_.resize(raw(std::ranges::max(nodes_)) + 1);
 }
 
 std::vector<NodeId> Hosts::nodes(Role role) const {
@@ -22,6 +22,8 @@ void Hosts::launch(NodeId node) {
   Host& host = hosts_[raw(node)];
   if (role_of(node) == Role::kReplica) {
     all_.push_back(std::make_unique<ReplicaProcess>(*world_, node, std::move(host.medium)));
+  } else if (role_of(node) == Role::kAggregator) {
+    all_.push_back(std::make_unique<AggregatorProcess>(*world_, node));
   } else if (role_of(node) == Role::kWitness) {
     all_.push_back(make_witness(*world_, node, std::move(host.medium)));
   } else {
@@ -116,7 +118,9 @@ void Hosts::deliver(const Packet& packet) {
 std::uint64_t Hosts::sum(std::uint64_t Metrics::* metric) const {
   std::uint64_t total = 0;
   for (const std::unique_ptr<Process>& run : all_) {
-    total += run->metrics().*metric;
+    for (const Metrics* const metrics : run->all_metrics()) {
+      total += metrics->*metric;
+    }
   }
   return total;
 }

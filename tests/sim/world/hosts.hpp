@@ -4,12 +4,14 @@
 #include <map>
 #include <string>
 
+#include "sim/world/aggregator_process.hpp"
 #include "sim/world/replica_process.hpp"
 
 namespace tallycast::sim {
 
 constexpr NodeId switch_id(std::size_t index) { return node_id(Role::kSwitch, index); }
 constexpr NodeId witness_id(std::size_t index) { return node_id(Role::kWitness, index); }
+constexpr NodeId aggregator_id(std::size_t index) { return node_id(Role::kAggregator, index); }
 constexpr NodeId replica_id(std::size_t index) { return node_id(Role::kReplica, index); }
 
 /// What a node's next process finds in its folder.
@@ -36,12 +38,15 @@ class Hosts {
 
   void deliver(const Packet& packet);
 
-  /// Switches, leaves, witnesses, then replicas.
+  /// Switches, leaves, witnesses, aggregators, then replicas.
   [[nodiscard]] const std::vector<NodeId>& nodes() const { return nodes_; }
   [[nodiscard]] std::vector<NodeId> nodes(Role role) const;
   /// The node's latest process, running or not. Only after its first start.
   [[nodiscard]] Process& process(NodeId node) const { return *hosts_[raw(node)].process; }
   [[nodiscard]] ReplicaProcess& replica(NodeId node) const { return dynamic_cast<ReplicaProcess&>(process(node)); }
+  [[nodiscard]] AggregatorProcess& aggregator(NodeId node) const {
+    return dynamic_cast<AggregatorProcess&>(process(node));
+  }
   [[nodiscard]] bool had_zombie(NodeId node) const { return hosts_[raw(node)].had_zombie; }
   /// Every process that there has been.
   [[nodiscard]] const std::vector<std::unique_ptr<Process>>& all() const { return all_; }

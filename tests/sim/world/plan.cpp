@@ -94,6 +94,29 @@ Background random_background(const Plan& plan, std::size_t most) {
   };
 }
 
+Plan with_sums(Plan plan, std::size_t aggregators) {
+  plan.cluster.aggregators.resize(aggregators);
+  for (NodeSpec& replica : plan.cluster.replicas) {
+    replica.takes = Takes::kSums;
+  }
+  return plan;
+}
+
+Plan draw_sums(Plan plan) {
+  Dice dice(plan.seed + 1);
+  plan = with_sums(std::move(plan), dice.pick({1, 2, 2, 3, 3}));
+  const double share_of_updates = dice.pick({0.0, 0.0, 0.4});
+  for (NodeSpec& replica : plan.cluster.replicas) {
+    replica.takes = dice.chance(share_of_updates) ? Takes::kUpdates : Takes::kSums;
+  }
+  // Rollups of so many keys have several segments, and partial subscribers take only some.
+  if (!plan.capacity && dice.chance(0.04)) {
+    plan.cluster.variables[0].keys = 70'000;
+    plan.background = random_background(plan, plan.topics.size() <= kFewReplicas ? 20 : 2);
+  }
+  return plan;
+}
+
 Plan draw_plan(std::uint64_t seed, std::size_t replicas) {
   Dice dice(seed);
   replicas = replicas > 0 ? replicas : dice.pick({1, 2, 2, 2, 3, 3, 3, 4, 4, 5, 8});

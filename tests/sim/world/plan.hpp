@@ -49,4 +49,9 @@ Background random_background(const Plan& plan, std::size_t most);
 /// The seed picks the cluster's size and limits. With `replicas` zero, it picks a few.
 Plan draw_plan(std::uint64_t seed, std::size_t replicas);
 
+/// Adds aggregators, and makes every replica take sums.
+Plan with_sums(Plan plan, std::size_t aggregators);
+/// Adds one to three aggregators, and makes all or most replicas take sums.
+Plan draw_sums(Plan plan);
+
 }  // namespace tallycast::sim

@@ -12,12 +12,6 @@ constexpr unsigned kMostSpins = 200;
 constexpr Duration kMostInBatch = 1ms;
 constexpr Duration kMostReceiving = 6ms;
 
-Seed draw_seed(Dice& dice) {
-  Seed seed{};
-  std::ranges::generate(seed, [&dice] { return static_cast<std::uint32_t>(dice.bits()); });
-  return seed;
-}
-
 std::string describe(const Frame& frame) {
   const std::optional<Update> update = Update::open(frame);
   return fmt::format("kind {} of {} {}", raw(frame.kind()), name_of(frame.sender()),
@@ -44,7 +38,8 @@ class WitnessProcess final : public Process {
       : Process(world, node, std::move(files)),
         disk_(medium, world.scheduler, world.dice, world.plan, [this] { wake(world_->now()); }) {
     auto machine = std::make_unique<WitnessMachine>(context_, disk_, local_now());
-    audit_ledger(machine->ledger());
+    ledger_ = &machine->ledger();
+    audit_ledger(*ledger_);
     run(std::move(machine));
   }
 
@@ -53,6 +48,10 @@ class WitnessProcess final : public Process {
     Process::kill();
   }
   SimulatedDisk* disk() override { return &disk_; }
+  [[nodiscard]] bool has_on_disk(const UpdateId& id) const override {
+    const Stream* const stream = ledger_->streams.find(id);
+    return stream != nullptr && stream->on_disk >= id.number;
+  }
 
  private:
   void on_sent(const Frame& frame) override {
@@ -62,6 +61,7 @@ class WitnessProcess final : public Process {
   }
 
   SimulatedDisk disk_;
+  const Ledger* ledger_ = nullptr;
 };
 
 }  // namespace
@@ -71,7 +71,7 @@ Process::Process(World& world, NodeId node, Medium files)
       world_(&world),
       started_(world.now()),
       clock_(world.dice),
-      context_(world.plan.cluster, node, *this, draw_seed(world.dice)) {}
+      context_(world.plan.cluster, node, *this, world.dice.seed()) {}
 
 void Process::run(std::unique_ptr<Machine> machine) {
   machine_ = std::move(machine);
@@ -109,8 +109,12 @@ void Process::deliver(const Packet& packet) {
     ++context_.metrics.dropped_receive;
     return;
   }
-  inbox_.push_back(packet);
   inbox_bytes_ += packet.bytes.size();
+  if (dozing_ && can_wait(packet.frame().kind())) {
+    inbox_.emplace_back(packet, local_now());
+    return;
+  }
+  inbox_.emplace_back(packet, std::nullopt);
   wake(world_->now());
 }
 
@@ -132,13 +136,14 @@ bool Process::receive_batch() {
   const Time now = local_now();
   Duration work{};
   for (; !inbox_.empty() && work < kMostInBatch; inbox_.pop_front()) {
-    const Packet& packet = inbox_.front();
+    const auto& [packet, came] = inbox_.front();
     if (world_->now() >= world_->telling.datagrams_from) {
       world_->tell("  {} gets from {}: {}", name_of(node()), name_of(packet.from), describe(packet.frame()));
     }
     inbox_bytes_ -= packet.bytes.size();
     work += capacity ? time_to_receive(*capacity, node(), packet.bytes) : 0ms;
-    machine_->receive(packet.from, packet.bytes, now);
+    latest_ = std::max(latest_, came.value_or(now));
+    machine_->receive(packet.from, packet.bytes, latest_);
   }
   if (!capacity) {
     return true;
@@ -161,7 +166,8 @@ void Process::turn() {
     return;
   }
   const Time now = local_now();
-  const Time polled = machine_->poll(now);
+  const Time polled = machine_->poll(latest_ = now);
+  dozing_ = machine_->dozes();
   const Time due = inbox_.empty() ? polled : now;
   spins_ = due <= now && !had_input ? spins_ + 1 : 0;
   if (spins_ > kMostSpins) {
@@ -174,16 +180,8 @@ void Process::turn() {
 }
 
 void Process::send(NodeId to, Bytes datagram) {
-  if (datagram.size() > kMaxDatagram) {
-    throw Violation("bounds", "{} sends a datagram of {} bytes", name_of(node()), datagram.size());
-  }
   on_sent(Frame(datagram));
-  if (world_->plan.capacity) {
-    spend(time_to_send(*world_->plan.capacity, node(), datagram));
-  }
-  auto owner = std::make_shared<const Buffer>(datagram.begin(), datagram.end());
-  const Bytes bytes = *owner;
-  world_->fabric.send({node(), to, bytes, std::move(owner)});
+  spend(world_->send(node(), to, datagram));
 }
 
 void Process::multicast(Fanout fanout) {

@@ -23,7 +23,7 @@ class Process : public Network {
 
   void deliver(const Packet& packet);
   /// A paused process's clock runs on, and its socket fills.
-  void pause(bool paused);
+  virtual void pause(bool paused);
   /// For scripts whose plan has no capacity. With one, a process finds out as the runtime does.
   void set_backlogged(bool backlogged) { context_.backlogged = backlogged; }
   virtual void kill();
@@ -32,14 +32,18 @@ class Process : public Network {
 
   [[nodiscard]] NodeId node() const { return context_.self; }
   [[nodiscard]] const Metrics& metrics() const { return context_.metrics; }
+  /// One for each of its threads.
+  [[nodiscard]] virtual std::vector<const Metrics*> all_metrics() const { return {&metrics()}; }
   /// Only while running.
   [[nodiscard]] NodeStatus status() const { return machine_->status(local_now()); }
-  /// Null unless it is running and has a ledger.
+  /// Null unless it is running and keeps totals.
   [[nodiscard]] Audit* audit() { return audit_ ? &*audit_ : nullptr; }
   /// Reads the totals, if it keeps any, and throws Violation if they are wrong.
   virtual void check_totals();
   /// Null except at a witness.
   [[nodiscard]] virtual SimulatedDisk* disk() { return nullptr; }
+  /// Only at a running witness.
+  [[nodiscard]] virtual bool has_on_disk(const UpdateId& /*id*/) const { return false; }
 
   Medium medium;
 
@@ -66,7 +70,11 @@ class Process : public Network {
   void spend(Duration work) { rests_until_ = std::max(rests_until_, world_->now()) + work; }
 
   std::unique_ptr<Machine> machine_;
-  std::deque<Packet> inbox_;
+  /// With the local time at which each came, if it came without waking the process.
+  std::deque<std::pair<Packet, std::optional<Time>>> inbox_;
+  bool dozing_ = false;
+  /// The latest time that the machine has been given.
+  Time latest_ = kLongAgo;
   std::size_t inbox_bytes_ = 0;
   /// When the present turn began to receive, or kNever between turns.
   Time receiving_since_ = kNever;

@@ -1,6 +1,11 @@
 #include "sim/world/replica_process.hpp"
 
 namespace tallycast::sim {
+namespace {
+
+constexpr Duration kMostBetweenReads = 12ms;
+
+}  // namespace
 
 ReplicaProcess::ReplicaProcess(World& world, NodeId node, Medium files)
     : Process(world, node, std::move(files)),
@@ -18,6 +23,13 @@ ReplicaProcess::ReplicaProcess(World& world, NodeId node, Medium files)
     Ledger& ledger = subscriber->follower().ledger;
     audit_ledger(ledger);
     detector_.emplace(ledger.totals[0], [this] { return ask().value_or(Freshness{}); }, flags_.options());
+  } else if (SumsTaker* const taker = replica_->sums()) {
+    client_.emplace(world, context_, clock_, *taker);
+    if (const auto& topics = plan.topics[index_of(node)]; !topics || !topics->empty()) {
+      audit_.emplace(client_->audit_own());
+    }
+    detector_.emplace(flags_.options());
+    world.scheduler.after(0ms, [this] { keep_reading(); });
   }
   run(std::move(machine));
 }
@@ -26,6 +38,7 @@ void ReplicaProcess::kill() {
   detector_.reset();
   replica_ = nullptr;
   Process::kill();
+  client_.reset();
 }
 
 void ReplicaProcess::check_totals() {
@@ -45,11 +58,7 @@ void ReplicaProcess::add(std::uint32_t variable, const Entry& entry) {
   replica_->publisher().add(variable, entry);
 }
 
-Counts ReplicaProcess::total(Key key) const {
-  Counts found;
-  replica_->subscriber()->follower().ledger.totals[0].read({&key, 1}, {&found, 1});
-  return found;
-}
+Counts ReplicaProcess::total(Key key) const { return replica_->read_own(0, {&key, 1}).at(0); }
 
 void ReplicaProcess::on_tick(Time /*due*/, Time /*now*/) {
   const Time before = std::exchange(ticked_, world_->now());
@@ -127,6 +136,18 @@ void ReplicaProcess::on_snapshot(Time now) {
   detector_->on_snapshot(now);
 }
 
+void ReplicaProcess::on_rollup(const AppliedRollup& /*rollup*/, Time /*now*/) {
+  client_->on_rollup();
+  world_->tell("{} takes a rollup to{}", name_of(node()), audit_->describe());
+}
+
+void ReplicaProcess::on_rates(const RateReport& report, Time now) {
+  if (!replica_->caught_up()) {
+    throw Violation("P5", "{} is given rates before it has caught up", name_of(node()));
+  }
+  detector_->on_rates(report, now);
+}
+
 void ReplicaProcess::on_turn(Time now) {
   if (replica_->publisher().drained() && !drained()) {
     throw Violation("P6", "{} says that all is saved, and it is not", name_of(node()));
@@ -141,18 +162,27 @@ std::optional<Freshness> ReplicaProcess::ask() {
   if (!replica_->caught_up()) {
     return std::nullopt;
   }
-  audit_->require_saved(started_, "P5");
-  const Time now = local_now();
-  Freshness freshness = replica_->subscriber()->freshness(now);
-  if (freshness.age) {
-    audit_->require_saved(clock_.real(now - *freshness.age), "P4");
+  Freshness freshness = replica_->freshness(local_now());
+  if (audit_) {
+    audit_->require_saved(started_, "P5");
+    audit_->require_age(*world_, clock_, freshness,
+                        client_ ? kStampedBoundWithSums : context_.cluster.tuning.freshness_bound);
   }
-  if (freshness.fresh) {
-    const Time bound = world_->now() - context_.cluster.tuning.freshness_bound;
-    audit_->require_saved(bound, "P4");
-    audit_->require_stamped(world_->flawless ? bound : kLongAgo, "P4");
-  }
-  return freshness;
+  return client_ ? client_->freshness() : freshness;
 }
+
+void ReplicaProcess::keep_reading() {
+  if (!running()) {
+    return;
+  }
+  if (awake() && replica_->caught_up()) {
+    client_->read_at_random();
+    wake(world_->now());
+  }
+  // Some reads overlap.
+  world_->scheduler.after(world_->dice.between(0ms, kMostBetweenReads), [this] { keep_reading(); });
+}
+
+bool ReplicaProcess::detects(Key key) { return client_ || (audit_ && audit_->subscribed(0, key)); }
 
 }  // namespace tallycast::sim

@@ -6,6 +6,7 @@
 #include "protocol/replica/replica_machine.hpp"
 #include "sim/world/flags.hpp"
 #include "sim/world/process.hpp"
+#include "sim/world/sums_client.hpp"
 
 namespace tallycast::sim {
 
@@ -20,8 +21,14 @@ class ReplicaProcess final : public Process, private Observer {
   void add(std::uint32_t variable, const Entry& entry);
 
   /// What a client would be told now, after checking it against P4 and P5. Empty until the replica has caught up.
+  /// With sums, that is what the last read through an aggregator said.
   std::optional<Freshness> ask();
-  /// As a client reads it. Only at a subscriber.
+  /// Null unless it takes sums.
+  [[nodiscard]] SumsClient* client() { return client_ ? &*client_ : nullptr; }
+  /// Whether it does more than publish.
+  [[nodiscard]] bool subscribes() const { return detector_.has_value(); }
+  [[nodiscard]] bool detects(Key key);
+  /// From its own memory, as a client reads it. Only where it keeps totals.
   [[nodiscard]] Counts total(Key key) const;
   [[nodiscard]] bool has_flagged(Key key) const { return flags_.has_flagged(key); }
   [[nodiscard]] const Flags& flags() const { return flags_; }
@@ -49,9 +56,13 @@ class ReplicaProcess final : public Process, private Observer {
   void on_saved(const Ack& ack, Time now) override;
   void on_applied(const AppliedUpdate& update, Time now) override;
   void on_snapshot(Time now) override;
+  void on_rollup(const AppliedRollup& rollup, Time now) override;
+  void on_rates(const RateReport& report, Time now) override;
   void on_turn(Time now) override;
+  void keep_reading();
 
   ReplicaMachine* replica_ = nullptr;
+  std::optional<SumsClient> client_;
   Flags flags_;
   std::optional<detect::Detector> detector_;
   /// The latest life that had published when this process started, and then its own.

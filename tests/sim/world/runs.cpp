@@ -27,10 +27,8 @@ Report report_on(Simulation& simulation, const std::function<void()>& run) {
                    {"flags", figures.flags},
                    {"draining_ms", figures.draining_ms}};
   for (const std::unique_ptr<Process>& process : simulation.hosts.all()) {
-    for (const Metric& metric : process->metrics().list()) {
-      if (metric.is_counter && metric.value > 0) {
-        report.counts[std::string(metric.name)] += metric.value;
-      }
+    for (const Metrics* const metrics : process->all_metrics()) {
+      report.add(metrics->list());
     }
   }
   return report;
@@ -70,7 +68,9 @@ class RandomRun {
       chaos_.change_weather();
     }
     // The long ones outlast the publishers' window and the protocol's slowest timers.
-    chaos_.run(dice_->chance(0.04) ? dice_->between(1s, 4s) : dice_->between(50ms, 500ms));
+    // Forks and takeovers need the time of a few rollups.
+    const bool sums = !world_->plan.cluster.aggregators.empty();
+    chaos_.run(dice_->chance(sums ? 0.3 : 0.04) ? dice_->between(1s, sums ? 3s : 4s) : dice_->between(50ms, 500ms));
     simulation_->heal();
   }
 
@@ -114,7 +114,9 @@ class RandomRun {
   }
 
   void lose_one() {
-    const Role role = dice_->pick({Role::kSwitch, Role::kSwitch, Role::kLeaf, Role::kWitness, Role::kReplica});
+    const Role role = world_->plan.cluster.aggregators.size() > 1 && dice_->chance(0.4)
+                          ? Role::kAggregator
+                          : dice_->pick({Role::kSwitch, Role::kSwitch, Role::kLeaf, Role::kWitness, Role::kReplica});
     const std::size_t count = world_->plan.cluster.nodes(role).size();
     if (count < 2) {
       return;
@@ -174,6 +176,9 @@ Plan plan_of(const bench::Scenario& scenario, bench::Traffic& traffic) {
   for (std::uint16_t replica = 0; replica < shape.replicas; ++replica) {
     plan.topics[replica] = bench::topics_of(scenario, replica);
     cluster.replicas[replica].serves_peers = !plan.topics[replica];
+  }
+  if (const std::size_t aggregators = shape.aggregators.value_or(0); aggregators > 0) {
+    plan = with_sums(std::move(plan), aggregators);
   }
   plan.inspections_per_read = 10;
   plan.window = scenario.detect.window;
@@ -236,9 +241,20 @@ void Report::add(const Report& other) {
   }
 }
 
+void Report::add(const std::vector<Metric>& metrics) {
+  for (const Metric& metric : metrics) {
+    if (metric.is_counter && metric.value > 0) {
+      counts[std::string(metric.name)] += metric.value;
+    }
+  }
+}
+
 Report run_seed(std::uint64_t seed, Choices choices, Telling telling) {
-  const bool overloads = choices.trial == Trial::kOverload;
-  Simulation simulation((overloads ? draw_overload_plan : draw_plan)(seed, choices.replicas), telling);
+  const Trial trial = choices.trial;
+  const bool overloads = trial == Trial::kOverload || trial == Trial::kOverloadWithSums;
+  Plan drawn = (overloads ? draw_overload_plan : draw_plan)(seed, choices.replicas);
+  const bool sums = trial == Trial::kSums || trial == Trial::kOverloadWithSums;
+  Simulation simulation(sums ? draw_sums(std::move(drawn)) : std::move(drawn), telling);
   const Plan& plan = simulation.world.plan;
   const Tuning& tuning = plan.cluster.tuning;
   simulation.world.tell("{} topics, {} registers, rings of {} and {} bytes, radius {} ms{}",

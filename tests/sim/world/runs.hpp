@@ -18,6 +18,8 @@ struct Report {
 
   /// Adds another run's trace and counts.
   void add(const Report& other);
+  /// Adds those that are counters.
+  void add(const std::vector<Metric>& metrics);
 };
 
 /// The kinds of run.
@@ -26,8 +28,11 @@ enum class Trial : std::uint8_t {
   kAny,
   /// Many faults, on machines of unlimited capacity.
   kFaults,
+  /// The same with aggregators, and replicas that take sums.
+  kSums,
   /// More load than the machines can carry.
   kOverload,
+  kOverloadWithSums,
 };
 
 /// What a seed is not left to pick.

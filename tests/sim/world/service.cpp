@@ -12,7 +12,7 @@ constexpr Duration kSurelySilent = 500ms;
 Service::Service(World& world, Hosts& hosts)
     : world_(&world),
       hosts_(&hosts),
-      sound_from_(raw(hosts.nodes().back()) + 1, kNever),
+      sound_from_(raw(std::ranges::max(hosts.nodes())) + 1, kNever),
       last_fresh_(sound_from_.size(), kLongAgo),
       replicas_(hosts.nodes(Role::kReplica)) {}
 
@@ -25,7 +25,8 @@ std::size_t Service::count_sound(Role role, Time since) const {
 
 bool Service::core_sound(Time since) const {
   return count_sound(Role::kSwitch, since) > 0 && count_sound(Role::kWitness, since) >= 2 &&
-         (world_->plan.cluster.leaves.empty() || count_sound(Role::kLeaf, since) > 0);
+         (world_->plan.cluster.leaves.empty() || count_sound(Role::kLeaf, since) > 0) &&
+         (world_->plan.cluster.aggregators.empty() || count_sound(Role::kAggregator, since) > 0);
 }
 
 void Service::inspect() {
@@ -52,7 +53,7 @@ void Service::inspect_replica(ReplicaProcess& replica, Time since, bool owes_fre
   if (sound(node, since) && (replica.waiting_since() < since || replica.last_saved() < since - (2 * kHeartbeat))) {
     throw Violation("liveness", "{} gets no acknowledgment", name_of(node));
   }
-  if (replica.audit() == nullptr) {
+  if (!replica.subscribes()) {
     return;
   }
   const Freshness freshness = replica.ask().value_or(Freshness{});
@@ -109,7 +110,7 @@ void Service::check_flags(const bench::Attack& attack) {
   }
   for (const NodeId node : replicas_) {
     ReplicaProcess& replica = hosts_->replica(node);
-    if (!sound(node, begin) || replica.audit() == nullptr || !replica.audit()->subscribed(0, attack.key)) {
+    if (!sound(node, begin) || !replica.detects(attack.key)) {
       continue;
     }
     if (!replica.has_flagged(attack.key)) {

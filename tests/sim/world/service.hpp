@@ -38,7 +38,7 @@ class Service {
  private:
   [[nodiscard]] bool sound(NodeId node, Time since) const { return sound_from_[raw(node)] <= since; }
   [[nodiscard]] std::size_t count_sound(Role role, Time since) const;
-  /// A switch, a leaf if there are any, and two witnesses.
+  /// A switch, a leaf and an aggregator if there are any, and two witnesses.
   [[nodiscard]] bool core_sound(Time since) const;
   void inspect_replica(ReplicaProcess& replica, Time since, bool owes_freshness);
   void inspect_silence(NodeId reader, const Freshness& freshness) const;

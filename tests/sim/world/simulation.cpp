@@ -18,7 +18,16 @@ Simulation::Simulation(Plan plan, Telling telling)
       hosts(world),
       service(world, hosts) {
   world.telling = telling;
-  world.on_saved = [this](const UpdateId& saved) { check_durable(saved); };
+  world.on_saved = [this](const UpdateId& saved) {
+    if (two_lack([&](Process& witness) { return witness.audit()->has(saved); })) {
+      throw Violation("P6", "update {} is acknowledged while two witnesses lack it", name_of(saved));
+    }
+  };
+  world.on_summed = [this](const UpdateId& summed) {
+    if (two_lack([&](const Process& witness) { return witness.has_on_disk(summed); })) {
+      throw Violation("P1", "update {} is in sums while two disks lack it", name_of(summed));
+    }
+  };
   for (const NodeId node : hosts.nodes()) {
     hosts.start(node);
   }
@@ -55,18 +64,14 @@ void Simulation::inspect() {
   world.scheduler.after(kInspectionInterval, [this] { inspect(); });
 }
 
-void Simulation::check_durable(const UpdateId& saved) const {
+bool Simulation::two_lack(const std::function<bool(Process& witness)>& has) const {
   // A zombie may have outranked the node's present process, whose word then does not count.
   const auto lacks = [&](NodeId node) {
-    Process& witness = hosts.process(node);
-    return witness.running() && !hosts.had_zombie(node) && !witness.audit()->has(saved);
+    return hosts.process(node).running() && !hosts.had_zombie(node) && !has(hosts.process(node));
   };
-  const auto recovered = [&](NodeId node) { return hosts.process(node).status().ready; };
-  std::vector<NodeId> lacking = hosts.nodes(Role::kWitness);
-  std::erase_if(lacking, std::not_fn(lacks));
-  if (lacking.size() >= 2 && std::ranges::count_if(lacking, recovered) >= 2) {
-    throw Violation("P6", "update {} is acknowledged while two witnesses lack it", name_of(saved));
-  }
+  const auto recovered = [&](NodeId node) { return lacks(node) && hosts.process(node).status().ready; };
+  constexpr std::array kAll{witness_id(0), witness_id(1), witness_id(2)};
+  return std::ranges::count_if(kAll, lacks) >= 2 && std::ranges::count_if(kAll, recovered) >= 2;
 }
 
 void Simulation::check_memory(const Process& process) const {
@@ -100,6 +105,9 @@ void Simulation::heal() {
     }
     hosts.start(node);
     hosts.process(node).pause(false);
+    if (role_of(node) == Role::kAggregator) {
+      hosts.aggregator(node).second.stall_until(world.now(), false);
+    }
   }
   supervising_ = true;
 }
@@ -133,7 +141,7 @@ std::string Simulation::unrecovered(Time since, bool fresh) const {
     if (replica.last_saved() < since || replica.waiting_since() < since) {
       return name_of(node) + " gets no acknowledgment";
     }
-    if (fresh && replica.audit() != nullptr && !replica.ask().value_or(Freshness{}).fresh) {
+    if (fresh && replica.subscribes() && !replica.ask().value_or(Freshness{}).fresh) {
       return name_of(node) + " is stale";
     }
   }
@@ -173,7 +181,9 @@ std::string Simulation::unconverged(bool saving) {
       return name_of(node) + " has counts that are not saved";
     }
     const bool partial = is_replica && world.plan.topics[index_of(node)];
-    if (!process.awake() || process.audit() == nullptr || (partial && !witness_left)) {
+    // Sums hold only what witnesses say that they have.
+    const bool needs_witness = partial || (is_replica && hosts.replica(node).client() != nullptr);
+    if (!process.awake() || process.audit() == nullptr || (needs_witness && !witness_left)) {
       continue;
     }
     if (is_replica && !hosts.replica(node).ask()) {
@@ -197,7 +207,9 @@ void Simulation::await_convergence(bool saving, bool linger) {
   world.tell("the traffic stops");
   world.publishing = false;
   // After an overload, the second starts when the drain ends.
-  const auto draining = [this](NodeId node) { return hosts.process(node).awake() && hosts.process(node).metrics().held_keys > 0; };
+  const auto draining = [this](NodeId node) {
+    return hosts.process(node).awake() && hosts.process(node).metrics().held_keys > 0;
+  };
   if (saving && !run_until([&] { return std::ranges::none_of(hosts.nodes(Role::kReplica), draining); }, kDrainBound)) {
     throw Violation("P10", "counts are still held back {} s after the traffic stopped", kDrainBound / 1s);
   }

@@ -49,7 +49,8 @@ class Simulation {
 
  private:
   void inspect();
-  void check_durable(const UpdateId& saved) const;
+  /// Whether two witnesses that have recovered both fail the test.
+  [[nodiscard]] bool two_lack(const std::function<bool(Process& witness)>& has) const;
   void check_memory(const Process& process) const;
   /// Each returns what is still wrong, or nothing.
   std::string unrecovered(Time since, bool fresh) const;

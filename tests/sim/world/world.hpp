@@ -3,6 +3,7 @@
 
 #include "bench/workload/floods.hpp"
 #include "protocol/state/metrics.hpp"
+#include "protocol/sums/saved_vector.hpp"
 #include "sim/world/fabric.hpp"
 #include "sim/world/history.hpp"
 #include "sim/world/plan.hpp"
@@ -24,6 +25,17 @@ struct World {
 
   [[nodiscard]] Time now() const { return scheduler.now(); }
 
+  /// Returns the time that it takes the sender.
+  Duration send(NodeId from, NodeId to, Bytes datagram) {
+    if (datagram.size() > kMaxDatagram) {
+      throw Violation("bounds", "{} sends a datagram of {} bytes", name_of(from), datagram.size());
+    }
+    auto owner = std::make_shared<const Buffer>(datagram.begin(), datagram.end());
+    const Bytes bytes = *owner;
+    fabric.send({from, to, bytes, std::move(owner)});
+    return plan.capacity ? time_to_send(*plan.capacity, from, datagram) : Duration{};
+  }
+
   /// Prints a line of the story, if it is being told.
   template <typename... Args>
   void tell(fmt::format_string<Args...> what, Args&&... args) const {
@@ -44,6 +56,10 @@ struct World {
   std::vector<bench::Attack> attacks;
   /// Sees each acknowledgment.
   std::function<void(const UpdateId&)> on_saved;
+  /// Sees the last update of each life in any sums.
+  std::function<void(const UpdateId&)> on_summed;
+  /// The vector of each run and version of an aggregator's totals that it has answered from.
+  std::map<std::pair<std::uint64_t, std::uint64_t>, SavedVector> answered;
   /// Replicas get traffic.
   bool publishing = true;
   /// Nothing has been lost, reordered or down so far.

@@ -1,0 +1,50 @@
+#include "sim/world/aggregator_process.hpp"
+
+namespace tallycast::sim {
+
+AggregatorProcess::AggregatorProcess(World& world, NodeId node)
+    : Process(world, node, {}), second(world, *this, clock_), flags_(world, node) {
+  Observer& observer = *this;
+  auto machine = std::make_unique<AggregatorMachine>(context_, observer, second);
+  Subscriber& subscriber = machine->subscriber();
+  Ledger& ledger = subscriber.follower().ledger;
+  audit_ledger(ledger);
+  detect::DetectorOptions options = flags_.options();
+  options.on_report = [aggregator = machine.get()](const RateReport& report, Time now) {
+    aggregator->rates().send(report, now);
+  };
+  detector_.emplace(ledger.totals[0], [this, &subscriber] { return subscriber.freshness(local_now()); }, options);
+  run(std::move(machine));
+}
+
+void AggregatorProcess::pause(bool paused) {
+  Process::pause(paused);
+  second.resume();
+}
+
+void AggregatorProcess::kill() {
+  detector_.reset();
+  Process::kill();
+  second.kill();
+}
+
+void AggregatorProcess::check_totals() {
+  Process::check_totals();
+  second.check_totals();
+}
+
+void AggregatorProcess::on_applied(const AppliedUpdate& update, Time now) {
+  audit_->require_saved(started_, "P5");
+  audit_->on_applied(update);
+  detector_->on_applied(update, now);
+}
+
+void AggregatorProcess::on_snapshot(Time now) {
+  world_->tell("{} installs a snapshot", name_of(node()));
+  audit_->check_all();
+  detector_->on_snapshot(now);
+}
+
+void AggregatorProcess::on_turn(Time now) { detector_->on_turn(now); }
+
+}  // namespace tallycast::sim

@@ -1,0 +1,112 @@
+#include "sim/world/sums_thread.hpp"
+
+#include "sim/world/sum_holdings.hpp"
+
+namespace tallycast::sim {
+namespace {
+
+/// Coding a rollup takes a turn for each segment, and signing it a few more.
+constexpr unsigned kMostSpins = 2000;
+
+}  // namespace
+
+SumsThread::SumsThread(World& world, const Process& process, const LocalClock& clock)
+    : world_(&world),
+      process_(&process),
+      clock_(&clock),
+      context_(world.plan.cluster, process.node(), *this, world.dice.seed()),
+      machine_(std::in_place, context_),
+      lag_(world.dice.pick<Duration>({20us, 20us, 200us, 1ms})) {
+  const SavedTotals& totals = machine_->totals();
+  audit_.emplace(world.history, context_,
+                 std::make_unique<SumHoldings>(
+                     totals.vector(), [](std::uint32_t, Key) { return true; },
+                     [&totals](std::uint32_t variable, Key key) { return totals.get(variable, key); }));
+}
+
+void SumsThread::take(Feed feed) {
+  feeds_.push_back(std::move(feed));
+  wake(world_->now());
+}
+
+std::size_t SumsThread::backlog() const {
+  if (clogged_ && world_->now() < stalled_until_) {
+    return SIZE_MAX;
+  }
+  std::size_t bytes = machine_ ? machine_->backlog() : 0;
+  for (const Feed& feed : feeds_) {
+    bytes += feed.bytes();
+  }
+  return bytes;
+}
+
+void SumsThread::stall_until(Time end, bool clogged) {
+  stalled_until_ = end;
+  clogged_ = clogged;
+  turn_due_ = kNever;
+  wake(end);
+}
+
+void SumsThread::kill() {
+  audit_.reset();
+  machine_.reset();
+  feeds_ = {};
+}
+
+void SumsThread::check_totals() {
+  if (audit_) {
+    audit_->check_recent();
+  }
+}
+
+void SumsThread::wake(Time when) {
+  when = std::max({when, busy_until_, stalled_until_});
+  if (turn_due_ <= when + lag_) {
+    return;
+  }
+  turn_due_ = when + world_->dice.between(1us, lag_);
+  world_->scheduler.at(turn_due_, [this] {
+    if (turn_due_ == world_->now()) {
+      turn_due_ = kNever;
+      turn();
+    }
+  });
+}
+
+void SumsThread::turn() {
+  if (!machine_ || !process_->awake()) {
+    return;
+  }
+  const bool had_input = !feeds_.empty();
+  busy_until_ = world_->now();
+  for (Feed& feed : std::exchange(feeds_, {})) {
+    if (const std::optional<Capacity>& capacity = world_->plan.capacity) {
+      busy_until_ += bench::from_seconds(static_cast<double>(feed.updates.size()) / capacity->node_bytes_per_s);
+    }
+    machine_->take(std::move(feed));
+  }
+  const Time now = clock_->local(world_->now());
+  const Time due = machine_->poll(now);
+  if (const SavedTotals& totals = machine_->totals(); std::exchange(checked_, totals.version()) != totals.version()) {
+    std::ranges::for_each(totals.vector().positions(), std::ref(world_->on_summed));
+  }
+  spins_ = due <= now + kAtLeisure && !had_input ? spins_ + 1 : 0;
+  if (spins_ > kMostSpins) {
+    throw Violation("bounds", "the second thread of {} spins", name_of(context_.self));
+  }
+  if (due != kNever) {
+    wake(clock_->real(std::max(due, now)));
+  }
+}
+
+void SumsThread::send(NodeId to, Bytes datagram) {
+  if (machine_ && Frame(datagram).kind() == Kind::kReply) {
+    const SavedTotals& totals = machine_->totals();
+    world_->answered.try_emplace({machine_->run(), totals.version()}, totals.vector());
+  }
+  busy_until_ += world_->send(context_.self, to, datagram);
+}
+
+void SumsThread::multicast(Fanout /*fanout*/) { throw std::logic_error("only a switch copies frames"); }
+
+}  // namespace tallycast::sim
