@@ -8,6 +8,9 @@
 namespace tallycast {
 namespace {
 
+constexpr std::size_t kMostFromOneBase = 8;
+/// One burst, whose size makes no difference.
+constexpr std::size_t kFewPages = 32;
 constexpr double kPagesServedPerSecond = 400'000;
 constexpr double kPagesServedAtOnce = 2048;
 /// Whole trains, for those who are catching up. It comes to about 400 Mbit/s.
@@ -53,6 +56,13 @@ void RollupMaker::receive(NodeId from, const Frame& frame, const Feed::Situation
   }
 }
 
+/// A rollup from the same vector as the last replaces it, which spares every replica the folding of that one. While the
+/// same keys stay busy, that costs only two bits for each key whenever the span doubles.
+bool RollupMaker::has_outgrown_base() const {
+  const std::size_t pages = lanes_[0].sender.sent().pages;
+  return totals_->base().empty() || sent_from_base_ >= kMostFromOneBase || (pages > kFewPages && 3 * pages > 4 * first_pages_);
+}
+
 Time RollupMaker::consider_cut(const Standing& standing, Time now) {
   const Time proven = from_ns(standing.proven_ns);
   const Time due = rota_.due(sent_cut_at_);
@@ -65,7 +75,11 @@ Time RollupMaker::consider_cut(const Standing& standing, Time now) {
     return due > now ? due : kNever;
   }
 
-  totals_->cut(is_covered);
+  const bool moves_base = is_covered && (!rota_.leading() || has_outgrown_base());
+  totals_->cut(moves_base);
+  if (moves_base) {
+    sent_from_base_ = 0;
+  }
   segment_ = 0;
   cut_at_ = now;
   cut_was_sent_ = sends;
@@ -109,6 +123,9 @@ void RollupMaker::sign(Time now) {
     const Duration span = std::max(sums::kRollupSending * (is_late_ ? 3 : 4) / 4 - spent, sums::kRollupSending / 2);
     const std::size_t in_burst = 1 + (rollup->pages() / static_cast<std::size_t>(span / sums::kBurstInterval));
     const std::size_t trains = (in_burst + pages_in_train() - 1) / pages_in_train();
+    if (!for_catching_up && sent_from_base_++ == 0) {
+      first_pages_ = rollup->pages();
+    }
     lane.sender.start(std::move(*rollup), lane.draft->standing(),
                       (for_catching_up ? kTrainsInWholeBurst : trains) * pages_in_train(), now);
     lane.draft.reset();

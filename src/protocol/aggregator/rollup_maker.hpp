@@ -41,6 +41,7 @@ class RollupMaker {
     [[nodiscard]] bool busy() const { return draft || sender.busy(); }
   };
 
+  [[nodiscard]] bool has_outgrown_base() const;
   Time consider_cut(const Standing& standing, Time now);
   void sweep_segment();
   void sign(Time now);
@@ -60,6 +61,9 @@ class RollupMaker {
   Time sent_cut_at_ = kLongAgo;
   Time sent_proven_ = kLongAgo;
   std::uint64_t sent_version_ = 0;
+  /// How many rollups have been sent from the present base, and the size of the first.
+  std::size_t sent_from_base_ = 0;
+  std::size_t first_pages_ = 0;
   /// The rollup being made replaces a sender's that is overdue.
   bool is_late_ = false;
   std::optional<Time> whole_wanted_;

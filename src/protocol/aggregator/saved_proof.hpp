@@ -27,8 +27,8 @@ class SavedProof {
   void forget(std::size_t witness);
   Time poll(Time now);
 
-  /// Whether advance() is worth calling: a report has come since its last call, or none for some time.
-  [[nodiscard]] bool has_news(Time now) const { return has_news_ || now - advanced_at_ > sums::kKeenPoll; }
+  /// Whether advance() is worth calling: a second witness has answered some question, or none has for a while.
+  [[nodiscard]] bool has_news(Time now) const { return has_news_ || now - advanced_at_ > 2 * sums::kDiskPoll; }
   /// Call after applying updates. The ledger has all that was stamped before `stamped`.
   void advance(Time stamped, Time now);
   /// Everything that was on two disks before this is both applied and known to be saved.

@@ -44,10 +44,14 @@ class SavedTotals {
   Swept sweep(const Segment& segment);
 
  private:
-  /// The counts that were added between two cuts.
+  /// The counts that were added between two cuts. Most entries touch only a packed residual, and those stay in reach of
+  /// the processor's caches. One that is full spills into the counts.
   struct Layer {
-    explicit Layer(std::size_t keys) : counts(keys, Touch::kNow) {}
+    explicit Layer(std::size_t keys) : residuals(keys, Touch::kNow), counts(keys, Touch::kNow) {}
 
+    void spill(std::uint32_t place, Counts added);
+
+    Pages<std::uint32_t> residuals;
     Pages<Counts> counts;
     /// Places at which a count has passed 2^64.
     absl::flat_hash_set<std::uint32_t> wrapped;
@@ -65,6 +69,8 @@ class SavedTotals {
   SavedVector base_;
   std::uint64_t version_ = 0;
   OwnColumns entries_;
+  /// Of the update being added: an entry, and what its residual held.
+  std::array<std::pair<std::uint32_t, std::uint32_t>, kMaxBlockEntries + 1> spills_;
 };
 
 }  // namespace tallycast

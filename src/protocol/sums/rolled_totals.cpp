@@ -10,15 +10,13 @@
 namespace tallycast {
 namespace {
 
-/// Peers may still be repairing these.
-constexpr std::size_t kLeastKept = 2;
 /// A replica that was paused does not make up for all of it in one turn.
 constexpr Duration kMostOverdue = std::chrono::milliseconds(30);
 
-/// The rollups of one cycle and two more, at the 19 bits that a key takes in each when nearly all keys are busy. More
-/// keys than this are seldom all busy.
+/// One rollup is arriving, one is the latest and one is being folded. When nearly all keys are busy, each takes about
+/// three bytes in each. More keys than these are seldom all busy.
 std::size_t pool_bytes(const Segments& segments, const std::vector<bool>& taken) {
-  constexpr std::size_t kBytesForKey = 15;
+  constexpr std::size_t kBytesForKey = 10;
   constexpr std::size_t kMostBusyKeys = 4'000'000;
   const auto segments_taken = static_cast<std::size_t>(std::ranges::count(taken, true));
   return kBytesForKey * std::min({segments_taken * Segment::kMostKeys, std::size_t{segments.keys()}, kMostBusyKeys});
@@ -26,13 +24,12 @@ std::size_t pool_bytes(const Segments& segments, const std::vector<bool>& taken)
 
 }  // namespace
 
-RolledTotals::RolledTotals(const Segments& segments, std::vector<bool> taken, std::uint64_t random)
+RolledTotals::RolledTotals(const Segments& segments, std::vector<bool> taken)
     : segments_(&segments),
       taken_(std::move(taken)),
       totals_(segments.keys(), takes_all() ? Touch::kNow : Touch::kLater),
       pool_(pool_bytes(segments, taken_)),
-      unfolded_(taken_.size()),
-      cursor_(random % taken_.size()) {}
+      unfolded_(taken_.size()) {}
 
 std::size_t RolledTotals::adopt(Rollup rollup, const RollupHead& head) {
   TALLYCAST_ASSERT(head.pages.size() == taken_.size());
@@ -49,8 +46,15 @@ std::size_t RolledTotals::adopt(Rollup rollup, const RollupHead& head) {
     dropped_ += adopted_.size();
     adopted_.clear();
     std::ranges::fill(unfolded_, dropped_);
+    cursor_ = 0;
+  } else if (!adopted_.empty() && adopted_.back().from_digest == head.from_digest) {
+    // With or without the earlier one folded in, a segment lies between this one's two vectors.
+    adopted_.pop_back();
+    for (std::uint64_t& next : unfolded_) {
+      next = std::min(next, end());
+    }
   }
-  adopted_.push_back({std::move(rollup), head.whole, std::move(first_page)});
+  adopted_.push_back({std::move(rollup), head.whole, head.from_digest, std::move(first_page)});
   return pages;
 }
 
@@ -59,10 +63,10 @@ const Rollup* RolledTotals::find(std::uint64_t id) const {
   return found == adopted_.end() ? nullptr : &found->rollup;
 }
 
-void RolledTotals::fold(std::size_t segment) {
+void RolledTotals::fold(std::size_t segment, std::uint64_t end) {
   const Segment& place = segments_->all()[segment];
   const std::span<Counts> totals = totals_.all().subspan(place.offset, place.keys);
-  for (std::uint64_t& next = unfolded_[segment]; next < dropped_ + adopted_.size(); ++next) {
+  for (std::uint64_t& next = unfolded_[segment]; next < end; ++next) {
     const Adopted& adopted = adopted_[next - dropped_];
     if (!taken_[segment]) {
       continue;
@@ -70,9 +74,9 @@ void RolledTotals::fold(std::size_t segment) {
     if (adopted.whole) {
       std::ranges::fill(totals, Counts{});
     }
-    const std::uint32_t end = adopted.first_page[segment + 1];
-    for (std::uint32_t page = adopted.first_page[segment]; page < end; ++page) {
-      prefetch_all(adopted.rollup.frame(std::min(page + 1, end - 1)));
+    const std::uint32_t last = adopted.first_page[segment + 1] - 1;
+    for (std::uint32_t page = adopted.first_page[segment]; page <= last; ++page) {
+      prefetch_all(adopted.rollup.frame(std::min(page + 1, last)));
       // Every replica stops at the same place in a page that is signed but malformed, so they still agree.
       apply_page(adopted.rollup.data(page), totals);
     }
@@ -82,22 +86,22 @@ void RolledTotals::fold(std::size_t segment) {
 void RolledTotals::read(std::uint32_t variable, std::span<const Key> keys, std::span<Counts> totals) {
   const std::uint32_t offset = segments_->offset_of(variable);
   for (std::size_t index = 0; index < keys.size(); ++index) {
-    fold(segments_->index_of(variable, keys[index]));
+    fold(segments_->index_of(variable, keys[index]), end());
     totals[index] = totals_[offset + raw(keys[index])];
   }
 }
 
 void RolledTotals::work(Time now) {
-  if (now < fold_due_) {
-    return;
-  }
-  for (fold_due_ = std::max(fold_due_, now - kMostOverdue); fold_due_ <= now;) {
-    fold(cursor_ = (cursor_ + 1) % taken_.size());
-    fold_due_ += sums::kFoldCycle / std::ssize(taken_);
-  }
-  for (const std::uint64_t needed = std::ranges::min(unfolded_); dropped_ < needed && adopted_.size() > kLeastKept;) {
-    adopted_.pop_front();
-    ++dropped_;
+  fold_due_ = std::max(fold_due_, now - (adopted_.size() > 1 ? kMostOverdue : Duration{}));
+  while (adopted_.size() > 1 && fold_due_ <= now) {
+    fold(cursor_, dropped_ + 1);
+    // Rollups that pile up are folded faster.
+    fold_due_ += sums::kFolding / std::ssize(taken_) / (1 << std::min<std::size_t>(adopted_.size() - 2, 8));
+    if (++cursor_ == taken_.size()) {
+      adopted_.pop_front();
+      ++dropped_;
+      cursor_ = 0;
+    }
   }
 }
 

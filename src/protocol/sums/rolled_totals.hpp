@@ -15,12 +15,13 @@
 
 namespace tallycast {
 
-/// A rollup is adopted in one instant, and stays coded. Its pages are folded into the totals later, a segment at a time
-/// and together with those of other rollups, or when a read needs them. So every read sees whole rollups only.
+/// A rollup is adopted in one instant, and stays coded. A read folds the pages of its segments into the totals first, so
+/// it sees whole rollups only. Most rollups are never folded at all, because the next starts from the same vector and
+/// so takes its place. The others are folded a segment at a time.
 class RolledTotals {
  public:
-  /// `taken` has a flag for each segment. `random` staggers the work of replicas that share a machine.
-  RolledTotals(const Segments& segments, std::vector<bool> taken, std::uint64_t random);
+  /// `taken` has a flag for each segment.
+  RolledTotals(const Segments& segments, std::vector<bool> taken);
 
   [[nodiscard]] bool takes(std::size_t segment) const { return taken_[segment]; }
   [[nodiscard]] bool takes_all() const { return std::ranges::count(taken_, false) == 0; }
@@ -41,11 +42,14 @@ class RolledTotals {
   struct Adopted {
     Rollup rollup;
     bool whole = false;
+    std::uint64_t from_digest = 0;
     /// One more than there are segments.
     std::vector<std::uint32_t> first_page;
   };
 
-  void fold(std::size_t segment);
+  /// Up to the rollup with this number.
+  void fold(std::size_t segment, std::uint64_t end);
+  [[nodiscard]] std::uint64_t end() const { return dropped_ + adopted_.size(); }
 
   const Segments* segments_;
   std::vector<bool> taken_;
@@ -57,7 +61,8 @@ class RolledTotals {
   std::uint64_t dropped_ = 0;
   /// By segment: the number of the first rollup that it lacks.
   std::vector<std::uint64_t> unfolded_;
-  std::size_t cursor_;
+  /// The next segment to fold the oldest rollup into.
+  std::size_t cursor_ = 0;
   Time fold_due_ = kLongAgo;
 };
 

@@ -21,6 +21,7 @@ void SavedVector::advance(const UpdateId& to) {
 
 void SavedVector::describe(const SavedVector& earlier, RollupHead& head) const {
   head.whole = earlier.empty();
+  head.from_digest = earlier.digest_;
   head.digest = digest_;
   for (const UpdateId& position : positions()) {
     if (const std::uint64_t from = earlier.number_of(position); from != position.number) {

@@ -26,7 +26,7 @@ class SavedVector {
   [[nodiscard]] std::uint64_t number_of(const UpdateId& stream) const;
   void advance(const UpdateId& to);
 
-  /// Fills in the streams and the digest of a rollup from `earlier` to this one.
+  /// Fills in the streams and the digests of a rollup from `earlier` to this one.
   void describe(const SavedVector& earlier, RollupHead& head) const;
   [[nodiscard]] Fit fit(const RollupHead& head) const;
 

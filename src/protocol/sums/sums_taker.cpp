@@ -39,7 +39,7 @@ SumsTaker::SumsTaker(Context& context, SwitchLink& link, Observer& observer, con
              [this](std::uint32_t variable, std::span<const Key> keys) { return read_own(variable, keys); }),
       aggregators_(context.cluster.aggregators.size()) {
   if (!topics || !topics->empty()) {
-    totals_.emplace(segments_, segments_of(topics, context.layout, segments_), context.random());
+    totals_.emplace(segments_, segments_of(topics, context.layout, segments_));
     intake_.emplace(context, segments_, *totals_, std::bind_front(&SumsTaker::on_adopted, this));
   }
 }

@@ -24,8 +24,8 @@ inline constexpr Duration kKeenPoll = std::chrono::milliseconds(20);
 inline constexpr Duration kIdlePoll = std::chrono::milliseconds(250);
 /// A sending or a repair that has made no progress for this long is given up. The next rollup makes up for it.
 inline constexpr Duration kStalled = std::chrono::milliseconds(150);
-/// A replica goes through its totals once in this time. Applying several rollups in one pass saves memory traffic.
-inline constexpr Duration kFoldCycle = 4 * kRollupInterval;
+/// A replica spreads the folding of a rollup over this long, since all on one machine start it in the same instant.
+inline constexpr Duration kFolding = 3 * kRollupInterval;
 /// An aggregator asks the witnesses about their disks this often. It is the least age that an answer can be sure of.
 inline constexpr Duration kDiskPoll = std::chrono::microseconds(2500);
 /// A fresh answer has all that was stamped this much longer ago than the freshness bound.

@@ -53,12 +53,13 @@ struct RollupHead {
   bool whole = false;
   /// The streams in which the two vectors differ.
   std::vector<StreamSpan> streams;
-  /// Of the whole later vector.
+  /// Of the whole of each vector.
+  std::uint64_t from_digest = 0;
   std::uint64_t digest = 0;
   /// How many pages each segment has.
   std::vector<std::uint16_t> pages;
 
-  static void fields(auto& io, auto& m) { io(m.standing, m.whole, m.streams, m.digest, m.pages); }
+  static void fields(auto& io, auto& m) { io(m.standing, m.whole, m.streams, m.from_digest, m.digest, m.pages); }
 };
 
 struct PageRequest {
