@@ -67,7 +67,7 @@ struct PublishedUpdate {
 
 /// A rollup that a replica which takes sums has just adopted.
 struct AppliedRollup {
-  /// False if it can have changed none of the totals that the replica takes.
+  /// Whether the sum of all keys has changed, those that the replica does not take included.
   bool changed = false;
 };
 

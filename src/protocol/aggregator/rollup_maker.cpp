@@ -60,7 +60,8 @@ void RollupMaker::receive(NodeId from, const Frame& frame, const Feed::Situation
 /// same keys stay busy, that costs only two bits for each key whenever the span doubles.
 bool RollupMaker::has_outgrown_base() const {
   const std::size_t pages = lanes_[0].sender.sent().pages;
-  return totals_->base().empty() || sent_from_base_ >= kMostFromOneBase || (pages > kFewPages && 3 * pages > 4 * first_pages_);
+  const bool is_idle = totals_->sum() == sent_sum_;
+  return is_idle || totals_->base().empty() || sent_from_base_ >= kMostFromOneBase || (pages > kFewPages && 3 * pages > 4 * first_pages_);
 }
 
 Time RollupMaker::consider_cut(const Standing& standing, Time now) {
@@ -84,17 +85,18 @@ Time RollupMaker::consider_cut(const Standing& standing, Time now) {
   cut_at_ = now;
   cut_was_sent_ = sends;
   if (sends) {
-    RollupHead head{standing};
+    RollupHead head{standing, {totals_->sum()}};
     totals_->last_cut().describe(totals_->base(), head);
     lanes_[0].draft.emplace(std::move(head));
     is_late_ = !rota_.leading();
     rota_.on_sending();
     sent_cut_at_ = now;
     sent_proven_ = proven;
+    sent_sum_ = totals_->sum();
     sent_version_ = totals_->version();
   }
   if (sends_whole) {
-    RollupHead head{standing};
+    RollupHead head{standing, {totals_->sum()}};
     totals_->last_cut().describe({}, head);
     lanes_[1].draft.emplace(std::move(head));
     whole_wanted_.reset();
@@ -104,8 +106,8 @@ Time RollupMaker::consider_cut(const Standing& standing, Time now) {
 }
 
 void RollupMaker::sweep_segment() {
-  const Segment& segment = segments_->all()[segment_++];
-  const auto [totals, growth] = totals_->sweep(segment);
+  const Segment& segment = segments_->all()[segment_];
+  const auto [totals, growth] = totals_->sweep(segment_++);
   if (lanes_[0].draft) {
     lanes_[0].draft->add(segment.lane, encode_segment(totals, growth, RollupDraft::room()));
   }

@@ -61,6 +61,7 @@ class RollupMaker {
   Time sent_cut_at_ = kLongAgo;
   Time sent_proven_ = kLongAgo;
   std::uint64_t sent_version_ = 0;
+  Counts sent_sum_;
   /// How many rollups have been sent from the present base, and the size of the first.
   std::size_t sent_from_base_ = 0;
   std::size_t first_pages_ = 0;

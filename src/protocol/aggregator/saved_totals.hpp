@@ -1,12 +1,11 @@
 // An aggregator's totals of saved updates, and the cuts that rollups are made from.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include <array>
 #include <span>
 
 #include "protocol/aggregator/feed.hpp"
+#include "protocol/aggregator/layer.hpp"
 #include "protocol/state/pages.hpp"
 #include "protocol/sums/saved_vector.hpp"
 #include "protocol/sums/segments.hpp"
@@ -26,6 +25,8 @@ class SavedTotals {
   [[nodiscard]] Counts get(std::uint32_t variable, Key key) const;
   /// Rises whenever the totals change.
   [[nodiscard]] std::uint64_t version() const { return version_; }
+  /// Of all keys together.
+  [[nodiscard]] Counts sum() const { return sum_; }
   [[nodiscard]] const SavedVector& vector() const { return vector_; }
 
   /// Only once every segment of the last cut is swept. With `from_last_cut`, growth counts from there from now on.
@@ -41,36 +42,23 @@ class SavedTotals {
     std::span<const Counts> growth;
   };
   /// Call once for each segment after a cut.
-  Swept sweep(const Segment& segment);
+  Swept sweep(std::size_t segment);
 
  private:
-  /// The counts that were added between two cuts. Most entries touch only a packed residual, and those stay in reach of
-  /// the processor's caches. One that is full spills into the counts.
-  struct Layer {
-    explicit Layer(std::size_t keys) : residuals(keys, Touch::kNow), counts(keys, Touch::kNow) {}
-
-    void spill(std::uint32_t place, Counts added);
-
-    Pages<std::uint32_t> residuals;
-    Pages<Counts> counts;
-    /// Places at which a count has passed 2^64.
-    absl::flat_hash_set<std::uint32_t> wrapped;
-  };
-
   const Layout* layout_;
   const Segments* segments_;
   Pages<Counts> totals_;
   Pages<Counts> growth_;
-  std::array<Layer, 2> layers_;
+  /// Reading one changes where it keeps its counts.
+  mutable std::array<Layer, 2> layers_;
   std::size_t live_ = 0;
   bool keeps_growth_ = false;
   SavedVector vector_;
   SavedVector cut_;
   SavedVector base_;
   std::uint64_t version_ = 0;
+  Counts sum_;
   OwnColumns entries_;
-  /// Of the update being added: an entry, and what its residual held.
-  std::array<std::pair<std::uint32_t, std::uint32_t>, kMaxBlockEntries + 1> spills_;
 };
 
 }  // namespace tallycast

@@ -31,16 +31,14 @@ RolledTotals::RolledTotals(const Segments& segments, std::vector<bool> taken)
       pool_(pool_bytes(segments, taken_)),
       unfolded_(taken_.size()) {}
 
-std::size_t RolledTotals::adopt(Rollup rollup, const RollupHead& head) {
+void RolledTotals::adopt(Rollup rollup, const RollupHead& head) {
   TALLYCAST_ASSERT(head.pages.size() == taken_.size());
   for (const StreamSpan& span : head.streams) {
     vector_.advance(span.to);
   }
   std::vector<std::uint32_t> first_page{rollup.head_pages()};
-  std::size_t pages = 0;
   for (std::size_t segment = 0; segment < taken_.size(); ++segment) {
     first_page.push_back(first_page.back() + head.pages[segment]);
-    pages += taken_[segment] ? head.pages[segment] : 0;
   }
   if (head.whole) {
     dropped_ += adopted_.size();
@@ -55,7 +53,6 @@ std::size_t RolledTotals::adopt(Rollup rollup, const RollupHead& head) {
     }
   }
   adopted_.push_back({std::move(rollup), head.whole, head.from_digest, std::move(first_page)});
-  return pages;
 }
 
 const Rollup* RolledTotals::find(std::uint64_t id) const {

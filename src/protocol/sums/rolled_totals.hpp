@@ -29,8 +29,7 @@ class RolledTotals {
   [[nodiscard]] PagePool& pool() { return pool_; }
 
   /// The vector must lie within the rollup's two, and the rollup must have all pages of the segments that are taken.
-  /// Returns how many pages those are.
-  std::size_t adopt(Rollup rollup, const RollupHead& head);
+  void adopt(Rollup rollup, const RollupHead& head);
   /// A rollup that was adopted lately.
   [[nodiscard]] const Rollup* find(std::uint64_t id) const;
 

@@ -66,7 +66,7 @@ TALLYCAST_CLONES std::optional<Shape> shape_for(std::span<const Counts> growth) 
     return std::nullopt;
   }
   const std::size_t excess = bytes_bits - std::min(bytes_bits, packet_bits);
-  return Shape{static_cast<std::uint8_t>(3 * grown > 2 * growth.size() ? 0 : width_of(growth.size() / grown)),
+  return Shape{static_cast<std::uint8_t>(5 * grown > 3 * growth.size() ? 0 : width_of(growth.size() / grown)),
                static_cast<std::uint8_t>(std::max<std::size_t>(packet_bits / grown, 6) - 5),
                static_cast<std::uint8_t>((excess + (grown * 3 / 4)) / grown)};
 }
@@ -153,6 +153,113 @@ TALLYCAST_CLONES std::size_t encode_page(std::span<const Counts> totals, std::sp
   return key;
 }
 
+/// A page that is being applied.
+struct Cursor {
+  Shape shape;
+  Classes classes;
+  const std::uint8_t* kinds = nullptr;
+  const std::uint8_t* bits = nullptr;
+  /// In bits.
+  std::size_t end = 0;
+  std::size_t at = 0;
+  std::size_t key = 0;
+};
+
+/// Applies the records from `first` up to `last`.
+[[gnu::always_inline]] inline bool apply_records(Cursor& page, std::size_t first, std::size_t last,
+                                                 std::span<Counts> totals) {
+  const unsigned gap_bits = page.shape.gap_bits;
+  const std::uint64_t gap_mask = mask_of(gap_bits);
+  const std::uint8_t* const kinds = page.kinds;
+  const std::uint8_t* const bits = page.bits;
+  const std::size_t end = page.end;
+  std::size_t key = page.key;
+  std::size_t at = page.at;
+  for (std::size_t index = first; index < last; ++index, ++key) {
+    const Widths& widths = page.classes[(kinds[index / 2] >> (4 * (index % 2))) & 15U];
+    const std::uint64_t word = bits_at(bits, at);
+    key += word & gap_mask;
+    if (key >= totals.size()) [[unlikely]] {
+      return false;
+    }
+    Counts& total = totals[key];
+    if (widths.bits <= kMostBitsAtOnce) [[likely]] {
+      const std::uint64_t counts = word >> gap_bits;
+      total.bytes += (counts - total.bytes) & widths.bytes_mask;
+      total.packets += ((counts >> widths.bytes_bits) - total.packets) & widths.packets_mask;
+      at += widths.bits;
+    } else {
+      at = take_wide(bits, take_wide(bits, at + gap_bits, end, total.bytes), end, total.packets);
+    }
+    if (at > end) [[unlikely]] {
+      return false;
+    }
+  }
+  page.key = key;
+  page.at = at;
+  return true;
+}
+
+TALLYCAST_CLONES bool apply_plain(Cursor& page, std::size_t count, std::span<Counts> totals) {
+  return apply_records(page, 0, count, totals);
+}
+
+#ifdef TALLYCAST_AVX512
+TALLYCAST_AVX512 __m512i widen(std::uint64_t eight_bytes) {
+  return _mm512_maskz_cvtepu8_epi64(0xFF, _mm_cvtsi64_si128(static_cast<std::int64_t>(eight_bytes)));
+}
+
+/// For a page without gaps, eight keys at a time. Each of the sixteen bytes of a vector of widths stands for one count.
+TALLYCAST_AVX512 bool apply_avx512(Cursor& page, std::size_t count, std::span<Counts> totals) {
+  constexpr std::uint64_t kEachByte = 0x0101'0101'0101'0101;
+  constexpr std::uint8_t kNotPlain = 0x80;
+  alignas(16) std::array<std::uint8_t, kSpelledOut + 1> bytes_bits{};
+  alignas(16) std::array<std::uint8_t, kSpelledOut + 1> packet_bits{};
+  for (std::size_t kind = 0; kind <= kSpelledOut; ++kind) {
+    const Widths& widths = page.classes[kind];
+    bytes_bits[kind] = widths.bits <= kMostBitsAtOnce ? widths.bytes_bits : kNotPlain;
+    packet_bits[kind] = widths.bits - widths.bytes_bits;
+  }
+  const __m128i bytes_table = _mm_load_si128(reinterpret_cast<const __m128i*>(bytes_bits.data()));
+  const __m128i packets_table = _mm_load_si128(reinterpret_cast<const __m128i*>(packet_bits.data()));
+  const __m512i first_byte = _mm512_set4_epi64(8 * kEachByte, 0, 8 * kEachByte, 0);
+  std::size_t index = 0;
+  for (; index + 8 <= count && page.key + 8 <= totals.size(); index += 8) {
+    const __m128i kinds =
+        _mm_cvtsi64_si128(static_cast<std::int64_t>(_pdep_u64(load<4>(page.kinds + (index / 2)), 15 * kEachByte)));
+    const __m128i of_bytes = _mm_shuffle_epi8(bytes_table, kinds);
+    const __m128i widths = _mm_unpacklo_epi8(of_bytes, _mm_shuffle_epi8(packets_table, kinds));
+    const std::array halves{static_cast<std::uint64_t>(_mm_cvtsi128_si64(widths)),
+                            static_cast<std::uint64_t>(_mm_extract_epi64(widths, 1))};
+    // Each byte of a product is the sum of the widths up to its own. Four records have fewer than 256 bits.
+    const std::size_t bits = ((halves[0] * kEachByte) >> 56U) + ((halves[1] * kEachByte) >> 56U);
+    if ((_mm_movemask_epi8(of_bytes) & 0xFF) != 0 || page.at + bits > page.end) [[unlikely]] {
+      if (!apply_records(page, index, index + 8, totals)) {
+        return false;
+      }
+      continue;
+    }
+    for (const std::uint64_t half : halves) {
+      const std::uint64_t ends = half * kEachByte;
+      const __m512i starts = widen((ends << 8U) + ((page.at % 8) * kEachByte));
+      const __m512i window =
+          _mm512_maskz_loadu_epi8(_bzhi_u64(~0ULL, ((page.at % 8) + (ends >> 56U) + 7) / 8), page.bits + (page.at / 8));
+      const __m512i places = _mm512_shuffle_epi8(starts >> 3, first_byte) + 0x0706'0504'0302'0100;
+      const __m512i low =
+          _mm512_maskz_srlv_epi64(0xFF, _mm512_maskz_permutexvar_epi8(~0ULL, places, window), starts & 7);
+      const __m512i mask = _mm512_maskz_sllv_epi64(0xFF, _mm512_set1_epi64(1), widen(half)) - 1;
+      Counts* const four = &totals[page.key];
+      __builtin_prefetch(four + 128, 1);
+      const __m512i own = _mm512_loadu_si512(four);
+      _mm512_storeu_si512(four, _mm512_add_epi64(own, _mm512_sub_epi64(low, own) & mask));
+      page.at += ends >> 56U;
+      page.key += 4;
+    }
+  }
+  return apply_records(page, index, count, totals);
+}
+#endif
+
 }  // namespace
 
 std::vector<Buffer> encode_segment(std::span<const Counts> totals, std::span<const Counts> growth, std::size_t room) {
@@ -168,7 +275,7 @@ std::vector<Buffer> encode_segment(std::span<const Counts> totals, std::span<con
   return pages;
 }
 
-TALLYCAST_CLONES bool apply_page(Bytes page, std::span<Counts> totals) {
+bool apply_page(Bytes page, std::span<Counts> totals, [[maybe_unused]] Instructions instructions) {
   std::uint16_t first = 0;
   std::uint16_t count = 0;
   Shape shape;
@@ -178,33 +285,13 @@ TALLYCAST_CLONES bool apply_page(Bytes page, std::span<Counts> totals) {
   if (!reader.ok() || shape.gap_bits > kMostGapBits) {
     return false;
   }
-  const Classes classes = classes_of(shape);
-  const std::uint64_t gap_mask = mask_of(shape.gap_bits);
-  const std::uint8_t* const bits = reader.rest().data();
-  const std::size_t end = reader.rest().size() * 8;
-  std::size_t key = first;
-  std::size_t at = 0;
-  for (std::size_t index = 0; index < count; ++index, ++key) {
-    const Widths& widths = classes[(kinds[index / 2] >> (4 * (index % 2))) & 15U];
-    const std::uint64_t word = bits_at(bits, at);
-    key += word & gap_mask;
-    if (key >= totals.size()) [[unlikely]] {
-      return false;
-    }
-    Counts& total = totals[key];
-    if (widths.bits <= kMostBitsAtOnce) [[likely]] {
-      const std::uint64_t counts = word >> shape.gap_bits;
-      total.bytes += (counts - total.bytes) & widths.bytes_mask;
-      total.packets += ((counts >> widths.bytes_bits) - total.packets) & widths.packets_mask;
-      at += widths.bits;
-    } else {
-      at = take_wide(bits, take_wide(bits, at + shape.gap_bits, end, total.bytes), end, total.packets);
-    }
-    if (at > end) [[unlikely]] {
-      return false;
-    }
+  Cursor cursor{shape, classes_of(shape), kinds, reader.rest().data(), reader.rest().size() * 8, 0, first};
+#ifdef TALLYCAST_AVX512
+  if (instructions == Instructions::kAvx512 && shape.gap_bits == 0) {
+    return apply_avx512(cursor, count, totals);
   }
-  return true;
+#endif
+  return apply_plain(cursor, count, totals);
 }
 
 }  // namespace tallycast

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "protocol/wire/bytes.hpp"
+#include "protocol/wire/instructions.hpp"
 #include "tallycast/types.hpp"
 
 namespace tallycast {
@@ -20,6 +21,6 @@ std::vector<Buffer> encode_segment(std::span<const Counts> totals, std::span<con
 
 /// Brings a segment's totals up to those of one of its pages. Eight bytes after the page must be readable.
 /// False if the page is malformed.
-bool apply_page(Bytes page, std::span<Counts> totals);
+bool apply_page(Bytes page, std::span<Counts> totals, Instructions instructions = best_instructions());
 
 }  // namespace tallycast

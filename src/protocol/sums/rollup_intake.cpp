@@ -131,11 +131,11 @@ void RollupIntake::settle(Time now) {
     } else if (assembly->missing.empty() && assembly->fit == Fit::kWithin) {
       const RollupHead head = std::move(*assembly->head);
       const NodeId sender = assembly->sender;
-      const std::size_t pages = totals_->adopt(std::move(assembly->rollup), head);
+      totals_->adopt(std::move(assembly->rollup), head);
       close(assembly);
       adopted_at_ = now;
       ++(head.whole ? context_->metrics.snapshots_installed : context_->metrics.rollups_adopted);
-      on_adopted_(sender, head, pages, now);
+      on_adopted_(sender, head, now);
       for (Assembly& other : assemblies_) {
         other.fit = other.head ? totals_->vector().fit(*other.head) : other.fit;
         other.progressed = now;

@@ -17,8 +17,8 @@ namespace tallycast {
 /// is asked of a random peer, and of the sender if that fails.
 class RollupIntake {
  public:
-  /// Gets the sender and the head of each rollup that is adopted, and how many of its pages were taken.
-  using OnAdopted = std::function<void(NodeId, const RollupHead&, std::size_t pages, Time now)>;
+  /// Gets the sender and the head of each rollup that is adopted.
+  using OnAdopted = std::function<void(NodeId, const RollupHead&, Time now)>;
 
   RollupIntake(Context& context, const Segments& segments, RolledTotals& totals, OnAdopted on_adopted);
 

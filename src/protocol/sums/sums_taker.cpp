@@ -86,7 +86,7 @@ void SumsTaker::on_reply(NodeId from, const Reply& reply, Time now) {
   reads_.on_reply(index_of(from), reply, now);
 }
 
-void SumsTaker::on_adopted(NodeId sender, const RollupHead& head, std::size_t pages, Time now) {
+void SumsTaker::on_adopted(NodeId sender, const RollupHead& head, Time now) {
   own_.standing = rollup_standing_ = head.standing;
   own_.obtained = now;
   ++own_.version;
@@ -94,7 +94,7 @@ void SumsTaker::on_adopted(NodeId sender, const RollupHead& head, std::size_t pa
     aggregator.poll_due = now;
   }
   prove();
-  observer_->on_rollup({.changed = pages > 0}, now);
+  observer_->on_rollup({.changed = std::exchange(sum_, head.sum) != head.sum}, now);
 }
 
 void SumsTaker::prove() {

@@ -57,7 +57,7 @@ class SumsTaker {
   };
 
   void on_reply(NodeId from, const Reply& reply, Time now);
-  void on_adopted(NodeId sender, const RollupHead& head, std::size_t pages, Time now);
+  void on_adopted(NodeId sender, const RollupHead& head, Time now);
   /// Places the last rollup's proof on this node's clock, if its sender's has been read.
   void prove();
   [[nodiscard]] std::size_t choose_whole_source(Time now) const;
@@ -83,6 +83,7 @@ class SumsTaker {
   Answer own_;
   /// The last rollup's.
   Standing rollup_standing_;
+  Counts sum_;
   bool caught_up_ = false;
   bool is_fetching_ = false;
   /// Since when it has needed a whole rollup.

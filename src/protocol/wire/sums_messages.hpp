@@ -47,8 +47,14 @@ struct StreamSpan {
   static void fields(auto& io, auto& m) { io(m.to, U48(m.from)); }
 };
 
+struct Total : Counts {
+  static void fields(auto& io, auto& m) { io(m.bytes, m.packets); }
+};
+
 struct RollupHead {
   Standing standing;
+  /// Of all keys together, at the later vector.
+  Total sum;
   /// It starts from the empty vector, so it replaces the totals.
   bool whole = false;
   /// The streams in which the two vectors differ.
@@ -59,7 +65,7 @@ struct RollupHead {
   /// How many pages each segment has.
   std::vector<std::uint16_t> pages;
 
-  static void fields(auto& io, auto& m) { io(m.standing, m.whole, m.streams, m.from_digest, m.digest, m.pages); }
+  static void fields(auto& io, auto& m) { io(m.standing, m.sum, m.whole, m.streams, m.from_digest, m.digest, m.pages); }
 };
 
 struct PageRequest {
@@ -125,10 +131,6 @@ struct SentRollup {
   bool timely = false;
 
   static void fields(auto& io, auto& m) { io(m.id, m.pages, m.head_pages, m.cut_ns, m.proven_ns, m.multicast, m.timely); }
-};
-
-struct Total : Counts {
-  static void fields(auto& io, auto& m) { io(m.bytes, m.packets); }
 };
 
 struct Reply {

@@ -15,19 +15,19 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t kRoom = 1300;
 
-bool apply_all(std::vector<Buffer> pages, std::span<Counts> totals) {
+bool apply_all(std::vector<Buffer> pages, std::span<Counts> totals, Instructions instructions) {
   return std::ranges::all_of(pages, [&](Buffer& page) {
     const std::size_t size = page.size();
     page.resize(size + 8, 0xFF);
-    return size <= kRoom && apply_page(Bytes(page).first(size), totals);
+    return size <= kRoom && apply_page(Bytes(page).first(size), totals, instructions);
   });
 }
 
 TEST(RollupCode, APageAppliesAnywhereBetweenItsTwoVectors) {
-  for (unsigned seed = 0; seed < 300; ++seed) {
+  for (unsigned seed = 0; seed < 1000; ++seed) {
     std::mt19937_64 random(seed);
     const std::size_t keys = 1 + (random() % (seed % 10 == 0 ? 32'768 : 700));
-    const std::uint64_t one_in = std::uint64_t{1} << (random() % 12);
+    const std::uint64_t one_in = std::uint64_t{1} << (seed % 2 == 0 ? 0 : random() % 12);
     const std::uint64_t usual_bits = random() % 64;
     const auto draw = [&] { return random() >> (random() % 8 == 0 ? random() % 64 : usual_bits); };
     std::vector<Counts> growth(keys);
@@ -39,8 +39,11 @@ TEST(RollupCode, APageAppliesAnywhereBetweenItsTwoVectors) {
       totals[key] += growth[key];
       own[key] += {growth[key].bytes / (1 + (random() % 3)), growth[key].packets * (random() % 2)};
     }
-    ASSERT_TRUE(apply_all(encode_segment(totals, growth, kRoom), own)) << seed;
-    ASSERT_EQ(own, totals) << seed;
+    for (const Instructions instructions : {Instructions::kPlain, best_instructions()}) {
+      std::vector<Counts> result = own;
+      ASSERT_TRUE(apply_all(encode_segment(totals, growth, kRoom), result, instructions)) << seed;
+      ASSERT_EQ(result, totals) << seed;
+    }
   }
 }
 
@@ -49,14 +52,18 @@ TEST(RollupCode, ASegmentThatHasNotGrownTakesNoPage) {
   EXPECT_TRUE(encode_segment(totals, std::vector<Counts>(100), kRoom).empty());
 }
 
-TEST(RollupCode, NoiseStaysInsideTheSegment) {
+TEST(RollupCode, NoiseStaysInsideTheSegmentAndDoesTheSameOnEveryProcessor) {
   std::mt19937_64 random(1);
   unsigned refused = 0;
   for (int round = 0; round < 20'000; ++round) {
     Buffer page(random() % 200);
     std::ranges::generate(page, [&] { return random() % 3 == 0 ? random() : random() % 4; });
     std::vector<Counts> totals(50);
-    refused += apply_all({page}, totals) ? 0 : 1;
+    std::vector<Counts> plain = totals;
+    const bool valid = apply_all({page}, totals, best_instructions());
+    ASSERT_EQ(valid, apply_all({page}, plain, Instructions::kPlain));
+    ASSERT_EQ(totals, plain);
+    refused += valid ? 0 : 1;
   }
   EXPECT_GT(refused, 10'000U);
 }

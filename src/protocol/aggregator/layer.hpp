@@ -1,0 +1,49 @@
+// The counts that an aggregator has added between two cuts.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "protocol/state/pages.hpp"
+#include "protocol/sums/segments.hpp"
+#include "protocol/wire/entries.hpp"
+
+namespace tallycast {
+
+/// Adding each entry at once would miss the cache nearly every time. So entries wait in a bucket for their segment,
+/// which is emptied when it is full or is read. They then go into packed residuals, and a full one spills into counts.
+class Layer {
+ public:
+  explicit Layer(const Segments& segments);
+
+  void add(std::uint32_t variable, const Columns& entries);
+  [[nodiscard]] Counts get(std::uint32_t variable, Key key);
+  /// Takes a segment's counts out, and adds them to `totals` and `growth`, which stops at the greatest value.
+  void move(std::size_t segment, std::span<Counts> totals, std::span<Counts> growth);
+  void clear();
+
+ private:
+  struct Waiting {
+    /// Within its segment.
+    std::uint32_t key = 0;
+    std::uint32_t counts = 0;
+  };
+
+  void empty_bucket(std::size_t segment);
+  void spill(std::uint32_t place, Counts added);
+
+  const Segments* segments_;
+  std::size_t bucket_size_;
+  Pages<Waiting> buckets_;
+  /// By segment: where its bucket's next entry goes.
+  std::vector<std::uint32_t> ends_;
+  Pages<std::uint32_t> residuals_;
+  Pages<Counts> counts_;
+  /// Places at which the sum may have passed 2^64.
+  absl::flat_hash_set<std::uint32_t> wrapped_;
+};
+
+}  // namespace tallycast
