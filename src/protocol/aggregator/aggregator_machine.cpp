@@ -54,6 +54,9 @@ void AggregatorMachine::receive(NodeId from, Bytes datagram, Time now) {
     });
   } else if (frame && frame->kind() == Kind::kDiskReport) {
     proof_.on_report(from, *frame, now);
+  } else if (frame && frame->kind() == Kind::kRepairRequest) {
+    // It may have the only copy of a dead publisher's last updates, and its answers are stale until those are saved.
+    subscriber_.follower().repair_server.serve(from, *frame, [](const UpdateId&) { return Bytes{}; }, now);
   }
 }
 

@@ -79,7 +79,7 @@ void Simulation::check_memory(const Process& process) const {
   constexpr std::size_t kKeptForImage = std::size_t{9} << 20U;
   const Tuning& tuning = world.plan.cluster.tuning;
   const std::size_t retained =
-      role_of(process.node()) == Role::kWitness ? tuning.witness_retain_bytes : tuning.replica_retain_bytes;
+      role_of(process.node()) == Role::kReplica ? tuning.replica_retain_bytes : tuning.witness_retain_bytes;
   const Metrics& metrics = process.metrics();
   if (metrics.held_bytes > (2 * retained) + (std::size_t{64} << 10U) || metrics.unsaved_bytes > kMostUnsaved) {
     throw Violation("bounds", "{} holds {} early and {} unsaved bytes", name_of(process.node()), metrics.held_bytes,
@@ -182,7 +182,8 @@ std::string Simulation::unconverged(bool saving) {
     }
     const bool partial = is_replica && world.plan.topics[index_of(node)];
     // Sums hold only what witnesses say that they have.
-    const bool needs_witness = partial || (is_replica && hosts.replica(node).client() != nullptr);
+    const bool needs_witness =
+        partial || role_of(node) == Role::kAggregator || (is_replica && hosts.replica(node).client() != nullptr);
     if (!process.awake() || process.audit() == nullptr || (needs_witness && !witness_left)) {
       continue;
     }
