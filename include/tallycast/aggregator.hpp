@@ -14,7 +14,8 @@ namespace tallycast {
 class AggregatorDriver;
 
 /// It answers the reads of replicas that take sums, and sends them rollups and rates. It publishes nothing, needs no
-/// disk and has no vote. Observers get on_applied, on_snapshot and on_turn, as at a replica that takes updates.
+/// disk and has no vote. Observers get on_applied, on_snapshot and on_turn, as at a replica that takes updates,
+/// for the keys of its shard.
 class Aggregator final : public Node {
  public:
   /// Binds the socket and takes the memory. Nothing is sent before start().

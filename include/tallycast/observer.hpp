@@ -21,6 +21,8 @@ struct Freshness {
   std::vector<std::uint16_t> silent_publishers;
   /// Replicas that hold counts back, because of overload or after an outage. Those counts are not in the totals yet.
   std::vector<std::uint16_t> holding_publishers;
+  /// The shards that make the answer stale. The totals of keys in other shards are fresh. See Cluster::shard_of.
+  std::vector<std::uint8_t> stale_shards;
 };
 
 /// An update that has just been merged into the totals.

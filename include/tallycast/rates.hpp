@@ -158,6 +158,15 @@ struct RateSurvey {
   std::vector<KeyRate> busiest;
 };
 
+/// The part of the cluster that a meter sees. It has measured only the keys from `begin` to before `end`, and its
+/// figure for a sum has only those of the group's keys.
+struct MeterShard {
+  std::uint8_t index = 0;
+  std::uint8_t count = 1;
+  Key begin{};
+  Key end{UINT32_MAX};
+};
+
 /// Either the subjects that have just risen through their limits, or a part of the regular list, or a survey.
 struct RateReport {
   /// The aggregator that sent it, or 0 from a meter on this node.
@@ -175,6 +184,8 @@ struct RateReport {
   /// Set in a list.
   std::optional<RateCoverage> coverage;
   std::optional<RateSurvey> survey;
+  /// Set by a replica that takes sums, in a cluster of several shards.
+  MeterShard shard;
 };
 
 struct RateMeterOptions {

@@ -80,10 +80,11 @@ class Variable {
   [[nodiscard]] Shortfall shortfall() const;
 
   /// Puts the counts into the next tick. Refused at once while the replica is not registered or has a full window of
-  /// unsaved updates. Throws Error for a key out of range.
+  /// unsaved updates, in any of the keys' shards; then no shard gets any of them. Throws Error for a key out of range.
   [[nodiscard]] std::future<PublishResult> publish(std::span<const Entry> entries) const;
 
-  /// All keys are read at one instant. Empty until the replica has caught up.
+  /// The keys of each shard are read at one instant, and the answer has the age of the oldest of those shards. Empty
+  /// until the replica has caught up in all of them.
   /// Throws Error for a key that is out of range or not subscribed to.
   ///
   /// A replica that takes sums asks an aggregator, for at most kMaxReadKeys, and waits for the answer. If none comes in
@@ -130,7 +131,9 @@ class Replica final : public Node {
   /// It is final. Do not call it from an observer or inside exclusively().
   bool stop(Duration limit);
 
+  /// In every shard. Until then, only the keys of shards in which it has caught up can be read.
   [[nodiscard]] bool caught_up() const;
+  [[nodiscard]] bool caught_up_in_any_shard() const;
   [[nodiscard]] Freshness freshness() const;
   /// The replica's vector, sorted. Full subscribers with equal vectors have equal totals.
   [[nodiscard]] std::vector<Position> positions() const;

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "protocol/aggregator/aggregator_machine.hpp"
+#include "protocol/shards/whole_view.hpp"
 #include "runtime/driver.hpp"
 #include "runtime/sums_thread.hpp"
 
@@ -13,7 +14,11 @@ class AggregatorDriver final : public Driver, private Observer {
   AggregatorDriver(const Cluster& cluster, std::uint16_t id, const Impairment& impairment)
       : Driver(cluster, Role::kAggregator, id, impairment),
         sums(context(), socket()),
-        machine_(context(), *this, sums) {}
+        view(context().cluster, *this),
+        part_(view, context().shard()),
+        machine_(context(), part_, sums) {
+    view.attach(context().shard(), machine_.subscriber().follower().ledger);
+  }
 
   /// Only under the lock.
   AggregatorMachine& machine() override { return machine_; }
@@ -29,6 +34,7 @@ class AggregatorDriver final : public Driver, private Observer {
   }
 
   SumsThread sums;
+  WholeView view;
   std::vector<Observer*> observers;
 
  private:
@@ -48,6 +54,7 @@ class AggregatorDriver final : public Driver, private Observer {
     }
   }
 
+  WholeView::Part part_;
   AggregatorMachine machine_;
 };
 
@@ -61,9 +68,7 @@ std::uint32_t Aggregator::index_of(std::string_view variable) const {
   return std::as_const(*self_).context().layout.variable_named(variable);
 }
 
-Watch& Aggregator::watch(std::string_view variable) const {
-  return self_->machine().subscriber().follower().ledger.totals[index_of(variable)];
-}
+Watch& Aggregator::watch(std::string_view variable) const { return *self_->view.watch(index_of(variable)); }
 
 void Aggregator::observe(Observer& observer) {
   const auto held = self_->lock();

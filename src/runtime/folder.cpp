@@ -8,10 +8,14 @@
 
 namespace tallycast {
 
-Folder::Folder(std::filesystem::path path) : path_(std::move(path)) {
-  if (std::error_code cause; !std::filesystem::create_directories(path_, cause) && cause) {
-    throw Error("cannot make the data folder " + path_.string() + ": " + cause.message());
+void make_folder(const std::filesystem::path& path) {
+  if (std::error_code cause; !std::filesystem::create_directories(path, cause) && cause) {
+    throw Error("cannot make the data folder " + path.string() + ": " + cause.message());
   }
+}
+
+Folder::Folder(std::filesystem::path path) : path_(std::move(path)) {
+  make_folder(path_);
   descriptor_ = Descriptor(checked(::open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC),
                                    "cannot open the data folder " + path_.string()));
   checked(flock(descriptor_.fd(), LOCK_EX | LOCK_NB), "another process is using " + path_.string());

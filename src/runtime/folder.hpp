@@ -10,6 +10,9 @@
 
 namespace tallycast {
 
+/// Does nothing if it exists. Throws Error.
+void make_folder(const std::filesystem::path& path);
+
 /// Made if it is missing, and locked against a second process. Methods throw Error.
 class Folder {
  public:

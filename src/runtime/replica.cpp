@@ -9,7 +9,7 @@
 namespace tallycast {
 namespace {
 
-const Layout& layout_of(const ReplicaDriver& driver) { return driver.context().layout; }
+const Layout& layout_of(ReplicaDriver& driver) { return driver.machine().map().whole(); }
 
 void require_in_range(const Variable& variable, Key key) {
   if (raw(key) >= variable.keys()) {
@@ -36,25 +36,27 @@ Topic Variable::topic_of(Key key) const {
 }
 
 // A subscription never changes, so this takes no lock.
-bool Variable::subscribed(Key key) const { return raw(key) < keys() && driver_->machine().subscribed(topic_of(key)); }
+bool Variable::subscribed(Key key) const { return raw(key) < keys() && driver_->machine().subscribed(index_, key); }
 
 Adder& Variable::make_adder(std::size_t queue) const { return driver_->make_adder(index_, queue); }
 
 void Variable::set_limits(const Limits& limits) const {
-  KeyLimits prepared(limits, keys());
+  ShardedReplica& machine = driver_->machine();
+  std::vector<KeyLimits> prepared = machine.divide(index_, limits);
   const auto held = driver_->lock();
-  driver_->machine().publisher().set_limits(index_, std::move(prepared));
+  for (std::uint8_t shard = 0; shard < machine.map().shards(); ++shard) {
+    machine.shard(shard).publisher().set_limits(index_, std::move(prepared[shard]));
+  }
 }
 
 void Variable::note_sampled(std::uint32_t packets) const {
   const auto held = driver_->lock();
-  driver_->machine().publisher().note_sampled(index_, packets);
+  driver_->machine().tell_publishers([&](Publisher& publisher) { publisher.note_sampled(index_, packets); });
 }
 
 Shortfall Variable::shortfall() const {
   const auto held = driver_->lock();
-  const Subscriber* const subscriber = driver_->machine().subscriber();
-  return subscriber != nullptr ? subscriber->follower().ledger.cuts.sum(index_, Clock::now()) : Shortfall{};
+  return driver_->machine().shortfall(index_, Clock::now());
 }
 
 std::future<PublishResult> Variable::publish(std::span<const Entry> entries) const {
@@ -65,7 +67,7 @@ std::future<PublishResult> Variable::publish(std::span<const Entry> entries) con
 }
 
 std::optional<Reading> Variable::read(std::span<const Key> keys) const {
-  if (driver_->machine().sums() == nullptr) {
+  if (!driver_->machine().takes_sums()) {
     return read_local(keys);
   }
   require_subscribed(*this, keys);
@@ -73,34 +75,32 @@ std::optional<Reading> Variable::read(std::span<const Key> keys) const {
     throw Error(fmt::format("a read from an aggregator has at most {} keys, not {}; read_local takes any number",
                             kMaxReadKeys, keys.size()));
   }
-  std::optional<Answer> answer = driver_->read_sums(index_, keys);
+  std::optional<WholeAnswer> answer = driver_->read_sums(index_, keys);
   if (!answer) {
     return std::nullopt;
   }
-  return Reading(
-      freshness_of(std::as_const(*driver_).context().cluster, answer->standing, answer->current, Clock::now()),
-      std::move(answer->totals));
+  return Reading(answer->freshness(std::as_const(*driver_).context().cluster, Clock::now()), std::move(answer->totals));
 }
 
 std::optional<Reading> Variable::read_local(std::span<const Key> keys) const {
   require_subscribed(*this, keys);
   const auto held = driver_->lock();
-  if (!driver_->machine().caught_up()) {
+  std::optional<ShardedReplica::OwnTotals> own = driver_->machine().read_own(index_, keys, Clock::now());
+  if (!own) {
     return std::nullopt;
   }
-  std::vector<Counts> totals = driver_->machine().read_own(index_, keys);
-  return Reading(driver_->machine().freshness(Clock::now()), std::move(totals));
+  return Reading(std::move(own->freshness), std::move(own->totals));
 }
 
 Watch& Variable::watch() const {
-  if (driver_->machine().sums() != nullptr) {
+  if (driver_->machine().takes_sums()) {
     throw Error(R"(a Watch needs every update, and this replica takes sums; give it takes = "updates")");
   }
-  Subscriber* const subscriber = driver_->machine().subscriber();
-  if (subscriber == nullptr) {
+  Watch* const watch = driver_->machine().watch(index_);
+  if (watch == nullptr) {
     throw Error("a replica that only publishes has nothing to watch");
   }
-  return subscriber->follower().ledger.totals[index_];
+  return *watch;
 }
 
 Replica::Replica(const Cluster& cluster, std::uint16_t id, const ReplicaOptions& options)
@@ -121,9 +121,14 @@ bool Replica::caught_up() const {
   return self_->machine().caught_up();
 }
 
+bool Replica::caught_up_in_any_shard() const {
+  const auto held = self_->lock();
+  return self_->machine().caught_up_in_part();
+}
+
 Freshness Replica::freshness() const {
   const auto held = self_->lock();
-  return self_->machine().caught_up() ? self_->machine().freshness(Clock::now()) : Freshness{};
+  return self_->machine().freshness(Clock::now());
 }
 
 std::vector<Position> Replica::positions() const {

@@ -1,6 +1,7 @@
 #include "runtime/replica_driver.hpp"
 
 #include <absl/cleanup/cleanup.h>
+#include <fmt/format.h>
 
 namespace tallycast {
 namespace {
@@ -19,17 +20,42 @@ std::future<PublishResult> settled(Outcome outcome) {
 
 ReplicaDriver::ReplicaDriver(const Cluster& cluster, std::uint16_t id, const ReplicaOptions& options)
     : Driver(cluster, Role::kReplica, id, options.impairment),
-      machine_(context(), *this, options.topics, open_spool(), Clock::now()) {}
+      waiters_(cluster.shards),
+      machine_(contexts(), *this, options.topics, open_spool(), Clock::now()) {}
 
 std::span<std::uint8_t> ReplicaDriver::open_spool() {
   if (spec().data_dir.empty()) {
     return {};
   }
-  return spool_.emplace(folder_.emplace(spec().data_dir), "spool", kSpoolBytes).bytes();
+  // No promise rests on the spool, so a full or read-only disk must not keep the replica from running.
+  try {
+    make_folder(spec().data_dir);
+  } catch (const Error& error) {
+    spool_failure_ = error.what();
+    return {};
+  }
+  folder_.emplace(spec().data_dir);
+  try {
+    return spool_.emplace(*folder_, "spool", kSpoolBytes * contexts().size()).bytes();
+  } catch (const Error& error) {
+    spool_failure_ = error.what();
+    return {};
+  }
+}
+
+NodeStatus ReplicaDriver::status() {
+  NodeStatus status = Driver::status();
+  if (!spool_failure_.empty()) {
+    status.problems.push_back(
+        fmt::format("Running without a spool, so a crash would lose the updates that are not yet saved: {}. Free space "
+                    "or mend the folder, then restart.",
+                    spool_failure_));
+  }
+  return status;
 }
 
 void ReplicaDriver::observe(Observer& observer) {
-  if (machine_.sums() != nullptr && !observer.works_with_sums()) {
+  if (machine_.takes_sums() && !observer.works_with_sums()) {
     throw Error(
         R"(this replica takes sums, so on_applied would never be called; give it takes = "updates", or override Observer::works_with_sums)");
   }
@@ -38,40 +64,38 @@ void ReplicaDriver::observe(Observer& observer) {
 }
 
 Adder& ReplicaDriver::make_adder(std::uint32_t variable, std::size_t queue) {
-  auto adder = std::make_unique<Adder>(context().layout.variables()[variable].keys, queue);
+  auto adder = std::make_unique<Adder>(machine_.map().whole().variables()[variable].keys, queue);
   const auto held = lock();
   return *adders_.emplace_back(variable, std::move(adder)).second;
 }
 
 std::future<PublishResult> ReplicaDriver::publish(std::uint32_t variable, std::span<const Entry> entries) {
   const auto held = lock();
-  if (stopping_ || !machine_.publisher().accepting(Clock::now())) {
-    return settled(Outcome::kRefused);
+  const auto shares = stopping_ ? std::nullopt : machine_.publish(variable, entries, Clock::now());
+  if (!shares || shares->empty()) {
+    return settled(shares ? Outcome::kSaved : Outcome::kRefused);
   }
-  for (const Entry& entry : entries) {
-    machine_.publisher().add_in_order(variable, entry);
+  const auto call = std::make_shared<PublishCall>(shares->size());
+  for (const ShardedReplica::Share& share : *shares) {
+    waiters_[share.shard].add(variable, share.entries, call);
   }
-  return entries.empty() ? settled(Outcome::kSaved) : waiters_.add(variable, entries);
+  return call->result();
 }
 
-std::optional<Answer> ReplicaDriver::read_sums(std::uint32_t variable, std::span<const Key> keys) {
+std::optional<WholeAnswer> ReplicaDriver::read_sums(std::uint32_t variable, std::span<const Key> keys) {
   auto held = lock();
-  if (!machine_.caught_up()) {
-    return std::nullopt;
-  }
-  SumsTaker& sums = *machine_.sums();
-  if (stopping_ || is_exclusive_ || is_own_thread()) {
-    return sums.read_without_waiting(variable, keys);
-  }
-  const auto promise = std::make_shared<std::promise<std::optional<Answer>>>();
-  std::future<std::optional<Answer>> future = promise->get_future();
-  const Time overdue = sums.read(
-      variable, keys, [promise](std::optional<Answer> answer) { promise->set_value(std::move(answer)); }, Clock::now());
-  flush();
-  held.unlock();
-  // The replica's thread is woken for the read's timer only if that is needed.
-  if (future.wait_for(overdue - Clock::now()) == std::future_status::timeout) {
-    wake();
+  const auto promise = std::make_shared<std::promise<std::optional<WholeAnswer>>>();
+  std::future<std::optional<WholeAnswer>> future = promise->get_future();
+  const Time overdue = machine_.read_sums(
+      variable, keys, !stopping_ && !is_exclusive_ && !is_own_thread(),
+      [promise](std::optional<WholeAnswer> answer) { promise->set_value(std::move(answer)); }, Clock::now());
+  if (overdue != kNever) {
+    flush();
+    held.unlock();
+    // The replica's thread is woken for the read's timer only if that is needed.
+    if (future.wait_for(overdue - Clock::now()) == std::future_status::timeout) {
+      wake();
+    }
   }
   return future.get();
 }
@@ -92,25 +116,22 @@ void ReplicaDriver::begin() {
 bool ReplicaDriver::stop(Duration limit) {
   const std::scoped_lock alone(starting_or_stopping_);
   auto held = lock();
-  Publisher& publisher = machine_.publisher();
   if (!std::exchange(stopping_, true)) {
     collect();
-    publisher.hurry();
+    machine_.tell_publishers(&Publisher::hurry);
     turned_.wait_for(held, std::min(limit, kLongestStop),
-                     [&] { return !started() || publisher.drained() || publisher.superseded(); });
+                     [&] { return !started() || machine_.drained() || machine_.superseded(); });
   }
   held.unlock();
   halt();
   held.lock();
-  waiters_.end_turn();
-  waiters_.abandon(true);
-  refuse_reads();
-  return publisher.drained() && !publisher.superseded();
+  abandon_calls();
+  return machine_.drained() && !machine_.superseded();
 }
 
 void ReplicaDriver::collect() {
   for (const auto& [variable, adder] : adders_) {
-    adder->collect([this, index = variable](const Entry& entry) { machine_.publisher().add(index, entry); });
+    adder->collect([this, index = variable](const Entry& entry) { machine_.add(index, entry); });
   }
 }
 
@@ -121,12 +142,11 @@ void ReplicaDriver::on_tick(Time due, Time now) {
     }
     collect();
   }
-  waiters_.on_tick();
-  machine_.publisher().gathered_after(Clock::now() - now);
+  machine_.tell_publishers([delay = Clock::now() - now](Publisher& publisher) { publisher.gathered_after(delay); });
 }
 
 void ReplicaDriver::on_published(const PublishedUpdate& update) {
-  waiters_.on_published(update);
+  waiters_[update.id.shard].on_published(update);
   for (Observer* const observer : observers_) {
     observer->on_published(update);
   }
@@ -136,7 +156,7 @@ void ReplicaDriver::on_saved(const Ack& ack, Time now) {
   for (Observer* const observer : observers_) {
     observer->on_saved(ack, now);
   }
-  waiters_.on_saved(ack);
+  waiters_[ack.update.shard].on_saved(ack);
 }
 
 void ReplicaDriver::on_applied(const AppliedUpdate& update, Time now) {
@@ -157,10 +177,12 @@ void ReplicaDriver::on_rollup(const AppliedRollup& rollup, Time now) {
   }
 }
 
-void ReplicaDriver::refuse_reads() {
-  if (SumsTaker* const sums = machine_.sums()) {
-    sums->refuse_reads();
+void ReplicaDriver::abandon_calls() {
+  for (Waiters& waiters : waiters_) {
+    waiters.end_turn();
+    waiters.abandon(true);
   }
+  machine_.refuse_reads();
 }
 
 void ReplicaDriver::on_rates(const RateReport& report, Time now) {
@@ -170,10 +192,9 @@ void ReplicaDriver::on_rates(const RateReport& report, Time now) {
 }
 
 void ReplicaDriver::on_turn(Time now) {
-  waiters_.end_turn();
-  if (machine_.publisher().superseded()) {
-    waiters_.abandon(true);
-    refuse_reads();
+  std::ranges::for_each(waiters_, &Waiters::end_turn);
+  if (machine_.superseded()) {
+    abandon_calls();
   }
   for (Observer* const observer : observers_) {
     observer->on_turn(now);

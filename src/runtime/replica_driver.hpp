@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/replica/replica_machine.hpp"
+#include "protocol/shards/sharded_replica.hpp"
 #include "runtime/driver.hpp"
 #include "runtime/folder.hpp"
 #include "runtime/waiters.hpp"
@@ -15,7 +15,7 @@
 namespace tallycast {
 
 /// Public methods take the lock themselves.
-class ReplicaDriver final : public Driver, private Observer {
+class ReplicaDriver final : public Driver, private ShardedReplica::Host {
  public:
   ReplicaDriver(const Cluster& cluster, std::uint16_t id, const ReplicaOptions& options);
 
@@ -23,19 +23,21 @@ class ReplicaDriver final : public Driver, private Observer {
   Adder& make_adder(std::uint32_t variable, std::size_t queue);
   std::future<PublishResult> publish(std::uint32_t variable, std::span<const Entry> entries);
   /// Only at a replica that takes sums. It waits for an aggregator, unless that would hold up the replica's thread.
-  std::optional<Answer> read_sums(std::uint32_t variable, std::span<const Key> keys);
+  std::optional<WholeAnswer> read_sums(std::uint32_t variable, std::span<const Key> keys);
   void exclusively(const std::function<void()>& work);
   /// Starts the thread, unless the replica has been stopped.
   void begin();
   bool stop(Duration limit);
+  [[nodiscard]] NodeStatus status() override;
 
   /// Only under the lock.
-  ReplicaMachine& machine() override { return machine_; }
+  ShardedReplica& machine() override { return machine_; }
 
  private:
   /// Someone who waits for an acknowledgment gets it at once.
-  bool dozes() override { return machine_.dozes() && waiters_.empty() && !stopping_; }
+  bool dozes() override { return machine_.dozes() && std::ranges::all_of(waiters_, &Waiters::empty) && !stopping_; }
   void on_tick(Time due, Time now) override;
+  void on_cut(std::uint8_t shard) override { waiters_[shard].on_tick(); }
   void on_published(const PublishedUpdate& update) override;
   void on_saved(const Ack& ack, Time now) override;
   void on_applied(const AppliedUpdate& update, Time now) override;
@@ -46,20 +48,23 @@ class ReplicaDriver final : public Driver, private Observer {
 
   std::span<std::uint8_t> open_spool();
   void collect();
-  void refuse_reads();
+  void abandon_calls();
 
   std::optional<Folder> folder_;
   std::optional<MappedFile> spool_;
+  /// Why there is no spool, although the replica has a folder.
+  std::string spool_failure_;
   std::vector<Observer*> observers_;
   std::vector<std::pair<std::uint32_t, std::unique_ptr<Adder>>> adders_;
-  Waiters waiters_;
+  /// By shard.
+  std::deque<Waiters> waiters_;
   /// Taken before the driver's lock. `stopping_` is written under both.
   std::mutex starting_or_stopping_;
   bool stopping_ = false;
   /// The holder of the lock is inside exclusively().
   bool is_exclusive_ = false;
   std::condition_variable_any turned_;
-  ReplicaMachine machine_;
+  ShardedReplica machine_;
 };
 
 }  // namespace tallycast

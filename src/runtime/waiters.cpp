@@ -5,12 +5,21 @@
 
 namespace tallycast {
 
-std::future<PublishResult> Waiters::add(std::uint32_t variable, std::span<const Entry> entries) {
+void PublishCall::end_part(Outcome outcome, std::span<const Ack> acks) {
+  const Outcome so_far = outcome_.value_or(outcome) == outcome ? outcome : Outcome::kUnknown;
+  outcome_ = so_far;
+  acks_.insert(acks_.end(), acks.begin(), acks.end());
+  if (--parts_left_ == 0) {
+    promise_.set_value({so_far, so_far == Outcome::kSaved ? std::move(acks_) : std::vector<Ack>{}});
+  }
+}
+
+void Waiters::add(std::uint32_t variable, std::span<const Entry> entries, std::shared_ptr<PublishCall> call) {
   Waiter& waiter = unpublished_.emplace_back();
   waiter.variable = variable;
   std::ranges::transform(entries, std::back_inserter(waiter.keys), &Entry::key);
   std::ranges::sort(waiter.keys);
-  return waiter.promise.get_future();
+  waiter.call = std::move(call);
 }
 
 void Waiters::on_tick() {
@@ -48,19 +57,19 @@ void Waiters::on_saved(const Ack& ack) {
     if (waiter.acks.size() < waiter.numbers.size()) {
       return false;
     }
-    waiter.promise.set_value({Outcome::kSaved, std::move(waiter.acks)});
+    waiter.call->end_part(Outcome::kSaved, waiter.acks);
     return true;
   });
 }
 
 void Waiters::abandon(bool all) {
   for (Waiter& waiter : published_) {
-    waiter.promise.set_value({Outcome::kUnknown});
+    waiter.call->end_part(Outcome::kUnknown);
   }
   published_.clear();
   if (all) {
     for (Waiter& waiter : unpublished_) {
-      waiter.promise.set_value({Outcome::kRefused});
+      waiter.call->end_part(Outcome::kRefused);
     }
     unpublished_.clear();
   }

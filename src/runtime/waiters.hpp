@@ -3,6 +3,8 @@
 
 #include <deque>
 #include <future>
+#include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -10,10 +12,27 @@
 
 namespace tallycast {
 
+/// One call, which has a part in each shard of its keys.
+class PublishCall {
+ public:
+  explicit PublishCall(std::size_t parts) : parts_left_(parts) {}
+
+  std::future<PublishResult> result() { return promise_.get_future(); }
+  /// The call is saved if every part is, and refused if every part is. Otherwise its outcome is unknown.
+  void end_part(Outcome outcome, std::span<const Ack> acks = {});
+
+ private:
+  std::size_t parts_left_;
+  std::optional<Outcome> outcome_;
+  std::vector<Ack> acks_;
+  std::promise<PublishResult> promise_;
+};
+
+/// For one shard.
 class Waiters {
  public:
   /// The entries go into the next tick that is published.
-  std::future<PublishResult> add(std::uint32_t variable, std::span<const Entry> entries);
+  void add(std::uint32_t variable, std::span<const Entry> entries, std::shared_ptr<PublishCall> call);
   /// A tick is about to be cut. Whatever is added from now on, even while it is being published, is not in it.
   void on_tick();
   void on_published(const PublishedUpdate& update);
@@ -33,7 +52,7 @@ class Waiters {
     /// The updates that it awaits, rising.
     std::vector<std::uint64_t> numbers;
     std::vector<Ack> acks;
-    std::promise<PublishResult> promise;
+    std::shared_ptr<PublishCall> call;
   };
 
   /// The life whose numbers they await.

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "protocol/wire/entries.hpp"
 #include "tallycast/limits.hpp"
 
 namespace tallycast {
@@ -15,6 +16,16 @@ class KeyLimits {
   KeyLimits() = default;
   /// Throws Error for a figure that is negative or not finite, and for a key that is out of range.
   KeyLimits(const Limits& limits, std::uint32_t keys);
+
+  /// The limits of some of the keys, which it numbers from 0.
+  [[nodiscard]] KeyLimits part(KeyRange keys) const {
+    KeyLimits part;
+    part.scales_ = scales_;
+    if (!scale_of_.empty()) {
+      part.scale_of_.assign(scale_of_.begin() + keys.begin, scale_of_.begin() + keys.end);
+    }
+    return part;
+  }
 
   /// For how many seconds the key's limit would have to last to bring these counts, by whichever counter gives more.
   [[nodiscard]] float weight(const Entry& entry) const {

@@ -30,6 +30,7 @@ class ShardMap {
 
   [[nodiscard]] std::uint8_t shards() const { return static_cast<std::uint8_t>(parts_.size()); }
   [[nodiscard]] const Layout& whole() const { return whole_; }
+  [[nodiscard]] const Layout& part(std::uint8_t shard) const { return parts_[shard]; }
 
   /// The variable's keys that the shard has, which may be none.
   [[nodiscard]] KeyRange keys_of(std::uint8_t shard, std::uint32_t variable) const {

@@ -9,17 +9,31 @@ TEST(Waiters, AnAcknowledgmentOfALaterLifeSavesNothingOfAnEarlierOne) {
   const std::vector<Entry> entries{{Key{7}, {1500, 1}}};
   Waiters waiters;
   const auto publish_in = [&](Life life) {
-    std::future<PublishResult> result = waiters.add(0, entries);
+    const auto call = std::make_shared<PublishCall>(1);
+    waiters.add(0, entries, call);
     waiters.on_tick();
     waiters.on_published({.id = {0, life, 1}, .entries = entries});
     waiters.end_turn();
-    return result;
+    return call->result();
   };
   std::future<PublishResult> earlier = publish_in(Life{1});
   std::future<PublishResult> later = publish_in(Life{2});
   waiters.on_saved({.update = {0, Life{2}, 1}});
   EXPECT_EQ(earlier.get().outcome, Outcome::kUnknown);
   EXPECT_EQ(later.get().outcome, Outcome::kSaved);
+}
+
+TEST(Waiters, ACallIsRefusedOnlyIfNoPartOfItWasSent) {
+  const auto outcome_of = [](Outcome first, Outcome second) {
+    PublishCall call(2);
+    call.end_part(first);
+    call.end_part(second);
+    return call.result().get().outcome;
+  };
+  EXPECT_EQ(outcome_of(Outcome::kSaved, Outcome::kSaved), Outcome::kSaved);
+  EXPECT_EQ(outcome_of(Outcome::kRefused, Outcome::kRefused), Outcome::kRefused);
+  EXPECT_EQ(outcome_of(Outcome::kSaved, Outcome::kRefused), Outcome::kUnknown);
+  EXPECT_EQ(outcome_of(Outcome::kRefused, Outcome::kUnknown), Outcome::kUnknown);
 }
 
 }  // namespace

@@ -1,0 +1,246 @@
+#include "protocol/shards/sharded_replica.hpp"
+
+#include <algorithm>
+#include <memory>
+#include <utility>
+
+#include "protocol/sums/standing.hpp"
+
+namespace tallycast {
+namespace {
+
+using Topics = std::optional<std::vector<Topic>>;
+
+Topics topics_in(const ShardMap& map, std::uint8_t shard, const Topics& topics) {
+  if (!topics) {
+    return std::nullopt;
+  }
+  std::vector<Topic> own;
+  for (const Topic topic : *topics) {
+    if (const std::optional<Topic> local = map.local_topic(shard, topic)) {
+      own.push_back(*local);
+    }
+  }
+  return own;
+}
+
+void scatter(std::span<const Counts> part, std::span<const std::size_t> places, std::vector<Counts>& totals) {
+  for (std::size_t index = 0; index < places.size(); ++index) {
+    totals[places[index]] = part[index];
+  }
+}
+
+}  // namespace
+
+Freshness WholeAnswer::freshness(const Cluster& cluster, Time now) const {
+  std::optional<Freshness> whole;
+  for (const Part& part : parts) {
+    add_freshness(whole, freshness_of(cluster, part.standing, part.current, now), part.shard);
+  }
+  return whole.value_or(Freshness{});
+}
+
+ShardedReplica::ShardedReplica(std::deque<Context>& contexts, Host& host, const Topics& topics,
+                               std::span<std::uint8_t> spool, Time now)
+    : host_(&host),
+      takes_sums_(contexts.front().cluster.replicas.at(index_of(contexts.front().self)).takes == Takes::kSums),
+      view_(contexts.front().cluster, host) {
+  const std::size_t spool_bytes = spool.size() / contexts.size();
+  for (Context& context : contexts) {
+    const std::uint8_t shard = context.shard();
+    ReplicaMachine& machine =
+        machines_.emplace_back(context, parts_.emplace_back(*this, shard), topics_in(map(), shard, topics),
+                               spool.subspan(shard * spool_bytes, spool_bytes), now);
+    Multiplexer::add(machine);
+    if (machine.subscriber() != nullptr) {
+      view_.attach(shard, machine.subscriber()->follower().ledger);
+    }
+    if (machine.subscriber() != nullptr || machine.sums() != nullptr) {
+      followed_.push_back(shard);
+    }
+  }
+}
+
+/// A publisher has the same phase in every shard, so they tick in one turn. One that does not tick keeps its counts.
+void ShardedReplica::Part::on_tick(Time due, Time now) {
+  if (!std::exchange(replica_->ticked_, true)) {
+    replica_->host_->on_tick(due, now);
+  }
+  replica_->host_->on_cut(shard_);
+}
+
+Time ShardedReplica::poll(Time now) {
+  ticked_ = false;
+  // A run that has been taken over in one shard must not go on in the others, where it would report calls as refused.
+  const Time next = superseded() ? kNever : Multiplexer::poll(now);
+  host_->on_turn(now);
+  return next;
+}
+
+std::optional<std::vector<ShardedReplica::Share>> ShardedReplica::publish(std::uint32_t variable,
+                                                                          std::span<const Entry> entries, Time now) {
+  std::vector<Share> shares(machines_.size());
+  for (const Entry& entry : entries) {
+    const std::uint8_t shard = map().shard_of(variable, entry.key);
+    shares[shard].shard = shard;
+    shares[shard].entries.push_back(entry);
+  }
+  std::erase_if(shares, [](const Share& share) { return share.entries.empty(); });
+  const auto accepts = [&](const Share& share) { return machines_[share.shard].publisher().accepting(now); };
+  if (shares.empty() ? !accepts({}) : !std::ranges::all_of(shares, accepts)) {
+    return std::nullopt;
+  }
+  for (const Share& share : shares) {
+    for (const Entry& entry : share.entries) {
+      machines_[share.shard].publisher().add_in_order(
+          variable, {map().local_key(share.shard, variable, entry.key), entry.counts});
+    }
+  }
+  return shares;
+}
+
+std::vector<KeyLimits> ShardedReplica::divide(std::uint32_t variable, const Limits& limits) const {
+  const KeyLimits whole(limits, map().whole().variables()[variable].keys);
+  std::vector<KeyLimits> parts;
+  for (std::uint8_t shard = 0; shard < map().shards(); ++shard) {
+    parts.push_back(whole.part(map().keys_of(shard, variable)));
+  }
+  return parts;
+}
+
+bool ShardedReplica::drained() {
+  return std::ranges::all_of(machines_, [](ReplicaMachine& machine) { return machine.publisher().drained(); });
+}
+
+bool ShardedReplica::superseded() {
+  return std::ranges::any_of(machines_, [](ReplicaMachine& machine) { return machine.publisher().superseded(); });
+}
+
+bool ShardedReplica::subscribed(std::uint32_t variable, Key key) const {
+  const std::uint8_t shard = map().shard_of(variable, key);
+  return machines_[shard].subscribed(map().part(shard).topic_of(variable, map().local_key(shard, variable, key)));
+}
+
+bool ShardedReplica::caught_up() const {
+  return !followed_.empty() &&
+         std::ranges::all_of(followed_, [this](std::uint8_t shard) { return machines_[shard].caught_up(); });
+}
+
+bool ShardedReplica::caught_up_in_part() const { return std::ranges::any_of(machines_, &ReplicaMachine::caught_up); }
+
+Freshness ShardedReplica::freshness(Time now) const {
+  std::optional<Freshness> whole;
+  for (const std::uint8_t shard : followed_) {
+    add_freshness(whole, machines_[shard].caught_up() ? machines_[shard].freshness(now) : Freshness{}, shard);
+  }
+  return whole.value_or(Freshness{});
+}
+
+std::vector<UpdateId> ShardedReplica::positions() const {
+  std::vector<UpdateId> positions;
+  for (const std::uint8_t shard : followed_) {
+    for (const UpdateId& id : machines_[shard].positions()) {
+      positions.push_back({id.publisher, id.life, id.number, shard});
+    }
+  }
+  std::ranges::sort(positions);
+  return positions;
+}
+
+Shortfall ShardedReplica::shortfall(std::uint32_t variable, Time now) {
+  Shortfall worst;
+  for (ReplicaMachine& machine : machines_) {
+    if (const Subscriber* const subscriber = machine.subscriber()) {
+      const Shortfall part = subscriber->follower().ledger.cuts.sum(variable, now);
+      worst = {{std::max(worst.rate.bits_per_s, part.rate.bits_per_s),
+                std::max(worst.rate.packets_per_s, part.rate.packets_per_s)},
+               std::max(worst.share, part.share)};
+    }
+  }
+  return worst;
+}
+
+std::optional<std::vector<ShardedReplica::Query>> ShardedReplica::plan_read(std::uint32_t variable,
+                                                                            std::span<const Key> keys) const {
+  std::vector<Query> queries(machines_.size());
+  for (std::uint8_t shard = 0; shard < map().shards(); ++shard) {
+    queries[shard].shard = shard;
+  }
+  for (std::size_t place = 0; place < keys.size(); ++place) {
+    Query& query = queries[map().shard_of(variable, keys[place])];
+    query.keys.push_back(map().local_key(query.shard, variable, keys[place]));
+    query.places.push_back(place);
+  }
+  std::erase_if(queries, [&](const Query& query) {
+    const KeyRange range = map().keys_of(query.shard, variable);
+    return keys.empty() ? range.begin == range.end || std::ranges::count(followed_, query.shard) == 0
+                        : query.keys.empty();
+  });
+  const auto can_answer = [this](const Query& query) { return machines_[query.shard].caught_up(); };
+  if (queries.empty() || !std::ranges::all_of(queries, can_answer)) {
+    return std::nullopt;
+  }
+  return queries;
+}
+
+std::optional<ShardedReplica::OwnTotals> ShardedReplica::read_own(std::uint32_t variable, std::span<const Key> keys,
+                                                                  Time now) {
+  const std::optional<std::vector<Query>> queries = plan_read(variable, keys);
+  if (!queries) {
+    return std::nullopt;
+  }
+  std::vector<Counts> totals(keys.size());
+  std::optional<Freshness> whole;
+  for (const Query& query : *queries) {
+    scatter(machines_[query.shard].read_own(variable, query.keys), query.places, totals);
+    add_freshness(whole, machines_[query.shard].freshness(now), query.shard);
+  }
+  return OwnTotals{whole.value_or(Freshness{}), std::move(totals)};
+}
+
+Time ShardedReplica::read_sums(std::uint32_t variable, std::span<const Key> keys, bool may_wait,
+                               std::function<void(std::optional<WholeAnswer>)> done, Time now) {
+  std::optional<std::vector<Query>> queries = plan_read(variable, keys);
+  if (!queries) {
+    done(std::nullopt);
+    return kNever;
+  }
+  struct Gathering {
+    std::optional<WholeAnswer> whole;
+    std::size_t left = 0;
+    std::function<void(std::optional<WholeAnswer>)> done;
+  };
+  const auto gathering = std::make_shared<Gathering>(
+      Gathering{WholeAnswer{.totals = std::vector<Counts>(keys.size())}, queries->size(), std::move(done)});
+  Time overdue = kNever;
+  for (Query& query : *queries) {
+    auto take = [gathering, shard = query.shard, places = std::move(query.places)](std::optional<Answer> answer) {
+      if (answer && gathering->whole) {
+        scatter(answer->totals, places, gathering->whole->totals);
+        gathering->whole->parts.push_back({shard, std::move(answer->standing), answer->current});
+      } else {
+        gathering->whole.reset();
+      }
+      if (--gathering->left == 0) {
+        gathering->done(std::move(gathering->whole));
+      }
+    };
+    SumsTaker& sums = *machines_[query.shard].sums();
+    if (may_wait) {
+      overdue = std::min(overdue, sums.read(variable, query.keys, std::move(take), now));
+    } else {
+      take(sums.read_without_waiting(variable, query.keys));
+    }
+  }
+  return overdue;
+}
+
+void ShardedReplica::refuse_reads() {
+  for (ReplicaMachine& machine : machines_) {
+    if (SumsTaker* const sums = machine.sums()) {
+      sums->refuse_reads();
+    }
+  }
+}
+
+}  // namespace tallycast

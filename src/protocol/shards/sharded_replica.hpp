@@ -1,0 +1,131 @@
+// A replica of a whole cluster: one ReplicaMachine for each shard, shown to the application as one.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "protocol/replica/replica_machine.hpp"
+#include "protocol/shards/multiplexer.hpp"
+#include "protocol/shards/whole_view.hpp"
+
+namespace tallycast {
+
+/// Totals of several shards, each read at one instant.
+struct WholeAnswer {
+  struct Part {
+    std::uint8_t shard = 0;
+    Standing standing;
+    Time current;
+  };
+
+  std::vector<Counts> totals;
+  std::vector<Part> parts;
+
+  [[nodiscard]] Freshness freshness(const Cluster& cluster, Time now) const;
+};
+
+/// All keys and topics here are the whole cluster's.
+class ShardedReplica final : public Multiplexer {
+ public:
+  /// Gets one on_tick for all shards that tick in a turn, and one on_turn.
+  class Host : public Observer {
+   public:
+    /// The shard is about to cut its tick, so what is added from now on is not in it.
+    virtual void on_cut(std::uint8_t /*shard*/) {}
+  };
+  /// The entries of one call that lie in one shard.
+  struct Share {
+    std::uint8_t shard = 0;
+    std::vector<Entry> entries;
+  };
+  struct OwnTotals {
+    Freshness freshness;
+    std::vector<Counts> totals;
+  };
+
+  /// Takes a context for each shard, which share `spool` equally. Otherwise as ReplicaMachine.
+  ShardedReplica(std::deque<Context>& contexts, Host& host, const std::optional<std::vector<Topic>>& topics,
+                 std::span<std::uint8_t> spool, Time now);
+
+  Time poll(Time now) override;
+
+  [[nodiscard]] const ShardMap& map() const { return view_.map(); }
+  [[nodiscard]] ReplicaMachine& shard(std::uint8_t shard) { return machines_[shard]; }
+  /// Calls a method of every shard's Publisher.
+  void tell_publishers(const auto& tell) {
+    for (ReplicaMachine& machine : machines_) {
+      std::invoke(tell, machine.publisher());
+    }
+  }
+
+  void add(std::uint32_t variable, const Entry& entry) {
+    const std::uint8_t shard = map().shard_of(variable, entry.key);
+    machines_[shard].publisher().add(variable, {map().local_key(shard, variable, entry.key), entry.counts});
+  }
+  /// Puts all the entries into their shards' next ticks, or if any of those shards is not accepting, none of them.
+  /// Returns the shares, of which a call with no entries has none.
+  std::optional<std::vector<Share>> publish(std::uint32_t variable, std::span<const Entry> entries, Time now);
+  /// One for each shard. This may be called from any thread. Throws Error as KeyLimits does.
+  [[nodiscard]] std::vector<KeyLimits> divide(std::uint32_t variable, const Limits& limits) const;
+  /// Whether all that has been added is saved.
+  [[nodiscard]] bool drained();
+  /// A later run has taken over in some shard.
+  [[nodiscard]] bool superseded();
+
+  /// These three never change.
+  [[nodiscard]] bool takes_sums() const { return takes_sums_; }
+  [[nodiscard]] bool subscribed(std::uint32_t variable, Key key) const;
+  /// Null unless the replica takes updates.
+  [[nodiscard]] Watch* watch(std::uint32_t variable) const { return view_.watch(variable); }
+
+  /// In every shard of which it keeps totals, and in at least one.
+  [[nodiscard]] bool caught_up() const;
+  [[nodiscard]] bool caught_up_in_part() const;
+  [[nodiscard]] Freshness freshness(Time now) const;
+  [[nodiscard]] std::vector<UpdateId> positions() const;
+  /// That of the worst shard.
+  [[nodiscard]] Shortfall shortfall(std::uint32_t variable, Time now);
+
+  /// A read concerns the shards of its keys, or with no keys, those that have any of the variable. It gives nothing
+  /// unless they have all caught up.
+  [[nodiscard]] std::optional<OwnTotals> read_own(std::uint32_t variable, std::span<const Key> keys, Time now);
+  /// As SumsTaker::read, or unless `may_wait`, as read_without_waiting. `done` may be called before this returns.
+  Time read_sums(std::uint32_t variable, std::span<const Key> keys, bool may_wait,
+                 std::function<void(std::optional<WholeAnswer>)> done, Time now);
+  void refuse_reads();
+
+ private:
+  class Part final : public WholeView::Part {
+   public:
+    Part(ShardedReplica& replica, std::uint8_t shard)
+        : WholeView::Part(replica.view_, shard), replica_(&replica), shard_(shard) {}
+    void on_tick(Time due, Time now) override;
+    void on_turn(Time /*now*/) override {}
+
+   private:
+    ShardedReplica* replica_;
+    std::uint8_t shard_;
+  };
+  /// The keys of a read that lie in one shard, by its own numbers, and the place of each in the read.
+  struct Query {
+    std::uint8_t shard = 0;
+    std::vector<Key> keys;
+    std::vector<std::size_t> places;
+  };
+
+  [[nodiscard]] std::optional<std::vector<Query>> plan_read(std::uint32_t variable, std::span<const Key> keys) const;
+
+  Host* host_;
+  bool takes_sums_;
+  WholeView view_;
+  std::deque<Part> parts_;
+  std::deque<ReplicaMachine> machines_;
+  /// The shards of which it keeps totals or hears rates.
+  std::vector<std::uint8_t> followed_;
+  bool ticked_ = false;
+};
+
+}  // namespace tallycast

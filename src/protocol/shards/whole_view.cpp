@@ -1,0 +1,107 @@
+#include "protocol/shards/whole_view.hpp"
+
+#include <algorithm>
+
+#include "tallycast/rates.hpp"
+
+namespace tallycast {
+namespace {
+
+void unite(std::vector<std::uint16_t>& sorted, const std::vector<std::uint16_t>& other) {
+  std::vector<std::uint16_t> both;
+  std::ranges::set_union(sorted, other, std::back_inserter(both));
+  sorted = std::move(both);
+}
+
+}  // namespace
+
+WholeView::WholeView(const Cluster& cluster, Observer& observer)
+    : map_(cluster),
+      aggregators_(cluster.aggregators.size()),
+      observer_(&observer),
+      watches_(cluster.variables.size()) {
+  for (std::uint32_t variable = 0; variable < watches_.size() && map_.shards() > 1; ++variable) {
+    joined_.emplace_back(map_, variable);
+  }
+}
+
+void WholeView::attach(std::uint8_t shard, Ledger& ledger) {
+  for (std::uint32_t variable = 0; variable < watches_.size(); ++variable) {
+    watches_[variable] = &ledger.totals[variable];
+    if (!joined_.empty()) {
+      joined_[variable].attach(shard, ledger.totals[variable]);
+      watches_[variable] = &joined_[variable];
+    }
+  }
+}
+
+template <typename Update>
+Update WholeView::Part::translate(Update update) {
+  const ShardMap& map = view_->map_;
+  entries_.clear();
+  for (const Entry& entry : update.entries) {
+    entries_.push_back({map.whole_key(shard_, update.variable, entry.key), entry.counts});
+  }
+  update.entries = entries_;
+  update.id.shard = shard_;
+  update.topic = map.whole_topic(shard_, update.topic);
+  return update;
+}
+
+void WholeView::Part::on_published(const PublishedUpdate& update) {
+  view_->observer_->on_published(view_->joined_.empty() ? update : translate(update));
+}
+
+void WholeView::Part::on_saved(const Ack& ack, Time now) {
+  Ack whole = ack;
+  whole.update.shard = shard_;
+  whole.topic = view_->map_.whole_topic(shard_, ack.topic);
+  view_->observer_->on_saved(whole, now);
+}
+
+void WholeView::Part::on_applied(const AppliedUpdate& update, Time now) {
+  if (view_->joined_.empty()) {
+    view_->observer_->on_applied(update, now);
+  } else {
+    view_->joined_[update.variable].on_applied(shard_);
+    view_->observer_->on_applied(translate(update), now);
+  }
+}
+
+void WholeView::Part::on_snapshot(Time now) {
+  std::ranges::for_each(view_->joined_, &WholeWatch::on_snapshot);
+  view_->observer_->on_snapshot(now);
+}
+
+/// An aggregator's meter works with the whole cluster's keys, but has seen only those of its shard.
+void WholeView::Part::on_rates(const RateReport& report, Time now) {
+  const ShardMap& map = view_->map_;
+  if (map.shards() == 1) {
+    view_->observer_->on_rates(report, now);
+    return;
+  }
+  if (report.variable >= view_->watches_.size()) {
+    return;
+  }
+  RateReport whole = report;
+  whole.source = static_cast<std::uint16_t>((shard_ * view_->aggregators_) + report.source);
+  const KeyRange keys = map.keys_of(shard_, report.variable);
+  whole.shard = {shard_, map.shards(), Key{keys.begin}, Key{keys.end}};
+  view_->observer_->on_rates(whole, now);
+}
+
+void add_freshness(std::optional<Freshness>& whole, const Freshness& part, std::uint8_t shard) {
+  if (!whole) {
+    whole = part;
+  } else {
+    whole->fresh = whole->fresh && part.fresh;
+    whole->age = whole->age && part.age ? std::max(whole->age, part.age) : std::nullopt;
+    unite(whole->silent_publishers, part.silent_publishers);
+    unite(whole->holding_publishers, part.holding_publishers);
+  }
+  if (!part.fresh) {
+    whole->stale_shards.insert(std::ranges::lower_bound(whole->stale_shards, shard), shard);
+  }
+}
+
+}  // namespace tallycast

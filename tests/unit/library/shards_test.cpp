@@ -1,0 +1,222 @@
+// A cluster of three shards, through the library's public interface.
+#include <set>
+
+#include "tallycast/aggregator.hpp"
+#include "unit/library/fixture.hpp"
+
+namespace tallycast {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr std::uint8_t kShards = 3;
+/// The first and the last key of each shard.
+constexpr std::array kEdges{Key{0}, Key{4285}, Key{4286}, Key{7142}, Key{7143}, Key{9999}};
+
+std::vector<Entry> entries_at(std::span<const Key> keys) {
+  std::vector<Entry> entries;
+  std::ranges::transform(keys, std::back_inserter(entries), [](Key key) { return Entry{key, {raw(key) + 1, 1}}; });
+  return entries;
+}
+
+class ShardedCluster : public Unstarted {
+ protected:
+  ShardedCluster() {
+    cluster.shards = kShards;
+    cluster.variables = {{"small", 5, 1, ""}, {"traffic", kKeys, 7, ""}};
+    cluster.tuning.max_silent_share = 1;
+    cluster.witnesses.resize(kWitnesses * kShards);
+    cluster = rig::on_loopback(cluster, ports, scratch.path);
+  }
+  void start(Takes takes) {
+    for (std::uint8_t shard = 0; shard < kShards && takes == Takes::kSums; ++shard) {
+      cluster.aggregators.push_back({.address = ports.take_address()});
+    }
+    for (NodeSpec& replica : cluster.replicas) {
+      replica.takes = takes;
+    }
+    start_nodes();
+    for (std::size_t id = 0; id < cluster.aggregators.size(); ++id) {
+      aggregators.push_back(std::make_unique<Aggregator>(cluster, id));
+    }
+  }
+  static PublishResult save_all(const Replica& replica, std::span<const Key> keys) {
+    PublishResult result;
+    EXPECT_TRUE(eventually([&] {
+      result = replica.variable("traffic").publish(entries_at(keys)).get();
+      return result.outcome == Outcome::kSaved;
+    }));
+    return result;
+  }
+  /// Whether a fresh read finds that entries_at() was counted so many times.
+  static bool reads(const Replica& replica, std::span<const Key> keys, std::uint64_t times) {
+    return eventually([&] {
+      const std::optional<Reading> reading = replica.variable("traffic").read(keys);
+      return reading && reading->freshness().fresh &&
+             std::ranges::equal(reading->even_if_stale(), keys, {}, {},
+                                [times](Key key) { return Counts{times * (raw(key) + 1), times}; });
+    });
+  }
+  void stop_shard_1() {
+    witness(3).reset();
+    witness(4).reset();
+  }
+
+  std::vector<std::unique_ptr<Aggregator>> aggregators;
+};
+
+class Shards : public ShardedCluster, public testing::WithParamInterface<Takes> {
+ protected:
+  void SetUp() override {
+    start(GetParam());
+    std::ranges::for_each(aggregators, [](const auto& aggregator) { aggregator->start(); });
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, Shards, testing::Values(Takes::kUpdates, Takes::kSums),
+                         [](const auto& info) { return info.param == Takes::kSums ? "Sums" : "Updates"; });
+
+TEST_P(Shards, APublishIsSavedInEachOfItsShardsAndReadUnderTheSameKeys) {
+  const auto writer = join(0);
+  const auto reader = join(1);
+  std::set<Topic> acknowledged;
+  for (const Ack& ack : save_all(*writer, kEdges).acks) {
+    acknowledged.insert(ack.topic);
+  }
+  std::set<Topic> expected;
+  for (std::size_t index = 0; index < kEdges.size(); ++index) {
+    EXPECT_EQ(cluster.shard_of("traffic", kEdges[index]), index / 2);
+    expected.insert(cluster.topic_of("traffic", kEdges[index]));
+    writer->variable("traffic").make_adder().add(kEdges[index], {raw(kEdges[index]) + 1, 1});
+  }
+  EXPECT_EQ(acknowledged, expected);
+  EXPECT_TRUE(reads(*reader, kEdges, 2));
+  EXPECT_TRUE(reads(*reader, std::array{Key{1}, Key{4287}, Key{7144}}, 0));
+  ASSERT_EQ(writer->variable("small").publish(std::array{Entry{Key{4}, {9, 9}}}).get().outcome, Outcome::kSaved);
+  EXPECT_TRUE(eventually([&] {
+    return reader->variable("small").read_local(std::array{Key{4}}).value().even_if_stale()[0] == Counts{9, 9};
+  }));
+  EXPECT_TRUE(writer->stop(60s));
+  EXPECT_TRUE(reads(*join(2), kEdges, 2));
+}
+
+TEST_P(Shards, OneThatIsDownDelaysNoOtherAndAPublishThatNeedsItIsRefusedWhole) {
+  const auto writer = join(0);
+  const auto reader = join(1);
+  ASSERT_TRUE(eventually([&] { return witness(5)->status().ready; }));
+  save_all(*writer, kEdges);
+  stop_shard_1();
+  const Variable traffic = writer->variable("traffic");
+  ASSERT_TRUE(eventually(
+      [&] { return traffic.publish(std::array{Entry{Key{5000}, {1, 1}}}).wait_for(0s) == std::future_status::ready; }));
+  EXPECT_EQ(traffic.publish(entries_at(kEdges)).get().outcome, Outcome::kRefused);
+  traffic.make_adder().add(kEdges[2], {raw(kEdges[2]) + 1, 1});
+  constexpr std::array kElsewhere{kEdges[0], kEdges[1], kEdges[4], kEdges[5]};
+  save_all(*writer, kElsewhere);
+  EXPECT_TRUE(reads(*reader, kElsewhere, 2));
+  EXPECT_THAT(writer->status().problems, Contains(HasSubstr("Shard 1: ")));
+  EXPECT_TRUE(eventually([&] {
+    const std::optional<Reading> reading = reader->variable("traffic").read(kEdges);
+    return reading && !reading->freshness().fresh && reading->freshness().age > 500ms &&
+           reading->freshness().stale_shards == std::vector<std::uint8_t>{1};
+  }));
+
+  Replica late(cluster, 2);
+  late.start();
+  EXPECT_TRUE(reads(late, kElsewhere, 2));
+  EXPECT_TRUE(late.caught_up_in_any_shard() && !late.caught_up());
+  EXPECT_FALSE(late.variable("traffic").read_local(kEdges));
+  save_all(late, std::array{Key{1}});
+
+  for (const std::size_t id : {3, 4}) {
+    witness(id) = std::make_unique<Node>(cluster, Role::kWitness, id);
+  }
+  EXPECT_TRUE(reads(late, std::array{kEdges[2]}, 2));
+  EXPECT_TRUE(reads(late, std::array{kEdges[3]}, 1));
+}
+
+TEST_P(Shards, APartialSubscriberNeedsOnlyTheShardsOfItsTopics) {
+  cluster.replicas[1].serves_peers = false;
+  save_all(*join(0), kEdges);
+  const auto reader = join(1, {.topics = {{cluster.topic_of("traffic", kEdges[4])}}});
+  EXPECT_FALSE(reader->variable("traffic").subscribed(kEdges[0]));
+  stop_shard_1();
+  EXPECT_TRUE(reads(*reader, std::array{kEdges[4]}, 1));
+}
+
+TEST_F(ShardedCluster, TheFoldersOfAnotherShardAreRefused) {
+  start(Takes::kUpdates);
+  save_all(*join(0), kEdges);
+  ASSERT_TRUE(eventually([&] { return witness(0)->status().ready && witness(3)->status().ready; }));
+  nodes.clear();
+  std::swap(cluster.witnesses[0].data_dir, cluster.witnesses[3].data_dir);
+  EXPECT_THAT([&] { Node(cluster, Role::kWitness, 3); }, testing::ThrowsMessage<Error>(HasSubstr("shards")));
+}
+
+/// Keeps the entries of each update of the traffic.
+class Recorder final : public Observer {
+ public:
+  void on_applied(const AppliedUpdate& update, Time /*now*/) override {
+    if (update.variable == 1) {
+      updates.emplace_back(update.entries.begin(), update.entries.end());
+    }
+  }
+  void on_snapshot(Time /*now*/) override { updates.clear(); }
+
+  std::vector<std::vector<Entry>> updates;
+};
+
+TEST_F(ShardedCluster, OneWatchRecallsTheUpdatesOfAllShardsInTheOrderThatTheyWereShown) {
+  start(Takes::kUpdates);
+  Recorder recorder;
+  Replica reader(cluster, 1);
+  reader.observe(recorder);
+  reader.start();
+  ASSERT_TRUE(eventually([&] { return reader.caught_up(); }));
+  const auto writer = join(0);
+  for (int round = 0; round < 3; ++round) {
+    save_all(*writer, kEdges);
+  }
+  ASSERT_TRUE(reads(reader, kEdges, 3));
+  reader.exclusively([&] {
+    std::vector<std::vector<Entry>> recalled(recorder.updates.size());
+    reader.variable("traffic").watch().recall(kEdges, recalled.size(), [&](std::size_t distance, const Entry& entry) {
+      recalled.at(recalled.size() - 1 - distance).push_back(entry);
+    });
+    EXPECT_EQ(recalled, recorder.updates);
+    EXPECT_GE(recalled.size(), 3U * kShards);
+  });
+}
+
+TEST_F(ShardedCluster, AnAggregatorShowsItsObserversTheWholeClustersKeys) {
+  start(Takes::kSums);
+  Recorder recorder;
+  aggregators[2]->observe(recorder);
+  std::ranges::for_each(aggregators, [](const auto& aggregator) { aggregator->start(); });
+  const auto writer = join(0);
+  save_all(*writer, kEdges);
+  ASSERT_TRUE(reads(*writer, kEdges, 1));
+  aggregators[2]->stop();
+  std::vector<Key> seen;
+  for (const std::vector<Entry>& entries : recorder.updates) {
+    std::ranges::transform(entries, std::back_inserter(seen), &Entry::key);
+  }
+  std::ranges::sort(seen);
+  EXPECT_THAT(seen, ElementsAre(kEdges[4], kEdges[5]));
+}
+
+TEST_F(Library, AReplicaThatCannotHaveASpoolRunsWithoutAndSaysSo) {
+  std::filesystem::create_directories(cluster.replicas[0].data_dir / "spool");
+  rig::write_file(cluster.replicas[1].data_dir, {});
+  for (const std::uint16_t id : {0, 1}) {
+    const auto replica = join(id);
+    save(*replica, 1, {1, 1});
+    EXPECT_THAT(replica->status().problems, Contains(HasSubstr("without a spool")));
+  }
+}
+
+}  // namespace
+}  // namespace tallycast
