@@ -18,6 +18,14 @@ constexpr std::uint32_t kDefaultSpareKeys = 4096;
 constexpr std::string_view kPrefixFileName = "prefixes.packed";
 constexpr std::string_view kChangesFileName = "prefix-changes.txt";
 
+/// Shards divide all keys evenly, so spare ones must not be so many that they leave the last shards with no traffic.
+std::uint32_t default_spare_keys(const ingest::PrefixList& prefixes, std::uint8_t shards) {
+  constexpr std::size_t kFewest = 16;
+  constexpr std::size_t kPrefixesForEach = 16;
+  return shards == 1 ? kDefaultSpareKeys
+                     : std::clamp<std::size_t>(prefixes.size() / kPrefixesForEach, kFewest, kDefaultSpareKeys);
+}
+
 /// Topics divide all keys evenly, spare ones too. So for the listed prefixes to fill as many topics as were asked for,
 /// the spare keys get further ones of the same size.
 std::uint32_t topics_with_spares(std::uint32_t asked, const ingest::PrefixTable& table) {
@@ -44,11 +52,16 @@ void write_rules(const DeploymentOptions& options) {
 }  // namespace
 
 Cluster new_cluster(const ingest::PrefixList& prefixes, const DeploymentOptions& options) {
-  const ingest::PrefixTable table(prefixes, options.spare_keys.value_or(kDefaultSpareKeys));
-  Cluster cluster{.key = make_cluster_key()};
-  cluster.variables = {{std::string(service::kTrafficVariable), table.keys(),
-                        topics_with_spares(options.topics.value_or(1), table), table.schema()},
-                       act::claims_variable()};
+  const auto shards = static_cast<std::uint8_t>(options.shards.value_or(1));
+  const ingest::PrefixTable table(prefixes, options.spare_keys.value_or(default_spare_keys(prefixes, shards)));
+  Cluster cluster{.key = make_cluster_key(), .shards = shards};
+  if (table.keys() < shards) {
+    throw Error(fmt::format("{} shards need at least as many prefixes and spare keys", shards));
+  }
+  cluster.variables = {
+      {std::string(service::kTrafficVariable), table.keys(),
+       std::max<std::uint32_t>(topics_with_spares(options.topics.value_or(1), table), shards), table.schema()},
+      act::claims_variable()};
   if (table.keys() > table.base_keys()) {
     cluster.variables.push_back(ingest::key_claims_variable(table));
   }

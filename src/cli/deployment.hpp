@@ -24,6 +24,7 @@ struct DeploymentOptions {
   std::filesystem::path dir;
   std::filesystem::path prefixes;
   std::optional<std::uint32_t> topics;
+  std::optional<std::uint16_t> shards;
   std::optional<std::uint32_t> registers;
   std::optional<std::uint32_t> spare_keys;
   std::optional<double> threshold_pps;

@@ -37,13 +37,17 @@ Hosts dealt(const Hosts& from, std::size_t count) {
 /// For any role but the aggregator's.
 Hosts hosts_of(const InitOptions& options, Role role) {
   if (Hosts named = named_hosts(options, role); !named.empty() || role == Role::kLeaf) {
-    return named;
+    // Three hosts serve every shard.
+    return role == Role::kWitness && named.size() == kWitnesses
+               ? dealt(named, kWitnesses * options.deployment.shards.value_or(1))
+               : named;
   }
   if (options.hosts.empty()) {
     throw Error(fmt::format("no host is given for a {}: use --hosts, or name the hosts of every role", name_of(role)));
   }
-  const std::map<Role, std::size_t> counts{
-      {Role::kSwitch, kDefaultSwitches}, {Role::kWitness, kWitnesses}, {Role::kReplica, options.hosts.size()}};
+  const std::map<Role, std::size_t> counts{{Role::kSwitch, kDefaultSwitches},
+                                           {Role::kWitness, kWitnesses * options.deployment.shards.value_or(1)},
+                                           {Role::kReplica, options.hosts.size()}};
   return dealt(options.hosts, counts.at(role));
 }
 
@@ -51,14 +55,16 @@ Hosts hosts_of(const InitOptions& options, Role role) {
 Hosts aggregator_hosts(const InitOptions& options) {
   Hosts named = named_hosts(options, Role::kAggregator);
   const std::optional<unsigned> count = named.size() == 1 ? ingest::parse_number(named.front()) : std::nullopt;
+  const std::size_t shards = options.deployment.shards.value_or(1);
   if (!named.empty() && !count) {
-    return named;
+    // A longer list is divided among the shards, as the witnesses are.
+    return named.size() > kWitnesses && named.size() % shards == 0 ? named : dealt(named, named.size() * shards);
   }
   if (count > kMaxAggregators) {
     throw Error(fmt::format("--aggregators takes hosts, or a number up to {}", kMaxAggregators));
   }
   return dealt(hosts_of(options, Role::kWitness),
-               count.value_or(default_aggregators(hosts_of(options, Role::kReplica).size())));
+               shards * count.value_or(default_aggregators(hosts_of(options, Role::kReplica).size())));
 }
 
 /// From "NAME=HOST". A replica is otherwise named after its host, unless that is an address or has another replica.
@@ -66,21 +72,24 @@ std::string name_for(const std::string& text, const std::vector<NodeSpec>& earli
   if (const std::size_t equals = text.find('='); equals != std::string::npos) {
     return text.substr(0, equals);
   }
-  return text.size() <= kLongestName && absl::ascii_isalpha(text.front()) && std::ranges::find(earlier, text, &NodeSpec::name) == earlier.end() ? text : "";
+  return text.size() <= kLongestName && absl::ascii_isalpha(text.front()) &&
+                 std::ranges::find(earlier, text, &NodeSpec::name) == earlier.end()
+             ? text
+             : "";
 }
 
 void print_next_steps(const Cluster& cluster, const std::filesystem::path& dir) {
   fmt::print("Wrote {}. Copy the folder to each host, keeping cluster.key and api-token private, then run:\n",
              (dir / kClusterFileName).string());
-  std::set<std::string> witness_hosts;
+  std::set<std::pair<std::size_t, std::string>> witness_hosts;
   for (const service::NodeName name : service::names_of(cluster)) {
     const std::string& address = name.in(cluster).address;
     fmt::print("  {:<22} tallycast {} --cluster {} --id {}\n", address, name_of(name.role), kClusterFileName, name.id);
     if (name.role == Role::kWitness) {
-      witness_hosts.insert(HostPort::parse(address).host);
+      witness_hosts.emplace(name.id / kWitnesses, HostPort::parse(address).host);
     }
   }
-  if (witness_hosts.size() < kWitnesses) {
+  if (witness_hosts.size() < cluster.witnesses.size()) {
     fmt::print("Warning: witnesses share a host, so losing that host can lose saved totals.\n");
   }
 }

@@ -40,6 +40,11 @@ Cluster resumed_cluster(const service::Settings& old, const ingest::PrefixList& 
   const ingest::PrefixTable table = old.table_of(prefixes, options.prefixes);
   const std::uint32_t spare_keys = table.keys() - table.base_keys();
   asked.spare_keys = spare_keys;
+  asked.shards = old.cluster.shards;
+  if (options.shards.value_or(old.cluster.shards) != old.cluster.shards) {
+    throw Error(fmt::format("the cluster in {} has {} shards; `tallycast reshard` changes that", options.dir.string(),
+                            old.cluster.shards));
+  }
   if (options.spare_keys.value_or(spare_keys) != spare_keys ||
       (options.topics && new_cluster(prefixes, asked).variables.front().topics != old.traffic().topics)) {
     throw Error(fmt::format("--topics and --spare-keys cannot change under the totals saved in {}; use another --dir",
@@ -108,13 +113,13 @@ service::Settings lay_out(const LocalPlan& plan, process::Ports& ports) {
   Cluster cluster = old ? resumed_cluster(*old, prefixes, options) : new_cluster(prefixes, options);
   cluster.switches.resize(plan.switches.value_or(old ? cluster.switches.size() : kDefaultSwitches));
   cluster.leaves.resize(plan.leaves.value_or(cluster.leaves.size()));
-  cluster.witnesses.resize(kWitnesses);
+  cluster.witnesses.resize(kWitnesses * cluster.shards);
   const std::size_t kept = cluster.replicas.size();
   cluster.replicas.resize(plan.replicas.value_or(kept));
-  const std::size_t aggregators =
-      plan.aggregators.value_or(old ? cluster.aggregators.size() : default_aggregators(cluster.replicas.size()));
+  const std::size_t aggregators = plan.aggregators.value_or(old ? cluster.aggregators.size() / cluster.shards
+                                                                : default_aggregators(cluster.replicas.size()));
   const bool changes_kind = (aggregators == 0) != cluster.aggregators.empty();
-  cluster.aggregators.resize(aggregators);
+  cluster.aggregators.resize(aggregators * cluster.shards);
   for (std::size_t id = changes_kind ? 0 : kept; id < cluster.replicas.size(); ++id) {
     cluster.replicas[id].takes = usual_intake(cluster);
   }

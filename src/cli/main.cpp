@@ -9,14 +9,14 @@
 #include "bench/command.hpp"
 #include "cli/change.hpp"
 #include "cli/demo.hpp"
+#include "cli/ingress.hpp"
 #include "cli/init.hpp"
 #include "cli/local_cluster.hpp"
 #include "cli/look.hpp"
+#include "detector/ingest/text.hpp"
 #include "detector/service/detection.hpp"
 #include "detector/service/node_service.hpp"
 #include "runtime/cluster_file.hpp"
-#include "cli/ingress.hpp"
-#include "detector/ingest/text.hpp"
 
 namespace tallycast::cli {
 namespace {
@@ -92,6 +92,10 @@ class CommandLine {
     command
         .add_option("--topics", options.topics, "Groups of prefixes that are stamped and subscribed to together [1]")
         ->check(between(1, kMaxKeys));
+    command
+        .add_option("--shards", options.shards,
+                    "Parts of the prefixes, each with its own witnesses and aggregators [1]")
+        ->check(between(1, kMaxShards));
     command.add_option("--registers", options.registers, "Registers in each switch [65536]")
         ->check(between(kMinRegisters, kMaxRegisters));
     command.add_option("--spare-keys", options.spare_keys, "How many prefixes can be added later [4096]");
@@ -110,7 +114,7 @@ class CommandLine {
   void add_aggregators_option(CLI::App& command) {
     command
         .add_option("--aggregators", plan_.aggregators,
-                    "How many aggregators. With 0, replicas take every update [by the cluster's size]")
+                    "How many aggregators in each shard. With 0, replicas take every update [by the cluster's size]")
         ->check(between(0, kMaxAggregators));
   }
 
@@ -149,7 +153,8 @@ class CommandLine {
     add_hosts("--hosts", init_.hosts, "Each runs a replica, the first two a switch, and the first three a witness");
     add_hosts("--switches", init_.hosts_by_role[Role::kSwitch], "The switches' hosts, in place of the above");
     add_hosts("--leaves", init_.hosts_by_role[Role::kLeaf], "The leaves' hosts");
-    add_hosts("--witnesses", init_.hosts_by_role[Role::kWitness], "The three witnesses' hosts");
+    add_hosts("--witnesses", init_.hosts_by_role[Role::kWitness],
+              "The witnesses' hosts: three, or three for each shard");
     add_hosts("--aggregators", init_.hosts_by_role[Role::kAggregator],
               "The aggregators' hosts, or 0 for none [the witnesses' hosts, in a large cluster]");
     add_hosts("--replicas", init_.hosts_by_role[Role::kReplica], "The replicas' hosts, each as HOST or NAME=HOST");
@@ -196,7 +201,9 @@ class CommandLine {
 
   void add_looks() {
     add_look("status", "Say what is wrong and what to do about it", [this] { return status(look_); })
-        .add_option("--node", look_.node, "Ask only this node, as witness@1")->type_name("ROLE@ID")->excludes("--replica");
+        .add_option("--node", look_.node, "Ask only this node, as witness@1")
+        ->type_name("ROLE@ID")
+        ->excludes("--replica");
     CLI::App& busiest = add_look("top", "Show the busiest prefixes", [this] { return top(look_, count_, once_); });
     busiest.add_option("--count", count_, "How many prefixes [20]")->check(between(1, service::kMaxTopCount));
     busiest.add_flag("--once", once_, "Print once, as when the output is not a terminal");
@@ -209,7 +216,8 @@ class CommandLine {
 
   void add_changes() {
     add_cluster_command(app_, "check", "Validate a cluster's files", [this] { return check(look_.cluster); });
-    add_cluster_command(app_, "reload", "Apply changed rules, prefixes and ingresses", [this] { return reload(look_.cluster); });
+    add_cluster_command(app_, "reload", "Apply changed rules, prefixes and ingresses",
+                        [this] { return reload(look_.cluster); });
     add_cluster_command(app_, "accept-loss", "Go on without the saved updates that damaged witnesses have lost",
                         [this] { return accept_loss(look_.cluster); });
     CLI::App& group =
@@ -225,19 +233,25 @@ class CommandLine {
   }
 
   void add_ingress_changes() {
-    CLI::App& group = *app_.add_subcommand("ingress", "Add or retire replicas on a running cluster")->require_subcommand(1);
-    CLI::App& add = add_cluster_command(group, "add", "Add a replica", [this] { return reload_after(add_ingress(look_.cluster, id_, host_)); });
+    CLI::App& group =
+        *app_.add_subcommand("ingress", "Add or retire replicas on a running cluster")->require_subcommand(1);
+    CLI::App& add = add_cluster_command(group, "add", "Add a replica",
+                                        [this] { return reload_after(add_ingress(look_.cluster, id_, host_)); });
     add.add_option("name", id_, "What alerts will call it")->required();
-    add.add_option("host", host_, "Where it will run [the host's first free port from 7400]")->required()->type_name("HOST[:PORT]");
+    add.add_option("host", host_, "Where it will run [the host's first free port from 7400]")
+        ->required()
+        ->type_name("HOST[:PORT]");
     CLI::App& retire = add_cluster_command(group, "retire", "Stop a replica for good, and keep its counts",
-                        [this] { return reload_after(retire_ingress(look_.cluster, id_)); });
+                                           [this] { return reload_after(retire_ingress(look_.cluster, id_)); });
     retire.add_option("replica", id_, "Its name or id")->required();
     for (CLI::App* const command : {&add, &retire}) {
       command->add_flag("--no-reload", no_reload_, "Only change the cluster file, which is still to be copied");
     }
   }
 
-  [[nodiscard]] int reload_after(service::NodeName changed) const { return no_reload_ ? 0 : reload(look_.cluster, changed); }
+  [[nodiscard]] int reload_after(service::NodeName changed) const {
+    return no_reload_ ? 0 : reload(look_.cluster, changed);
+  }
 
   CLI::App app_{"Exact network-wide traffic totals at every ingress, and flood alerts from them.", "tallycast"};
   std::function<int()> chosen_;

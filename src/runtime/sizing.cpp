@@ -39,7 +39,7 @@ void size_retention(Cluster& cluster) {
   const std::size_t wanted = std::min(second / 2, kMostRetainedOnAHost / most_takers_of_updates_on_a_host(cluster));
   cluster.tuning.replica_retain_bytes = std::clamp(wanted / kMebibyte, std::size_t{8}, std::size_t{64}) * kMebibyte;
   cluster.tuning.witness_retain_bytes =
-      std::clamp(3 * second / kMebibyte, std::size_t{32}, std::size_t{1024}) * kMebibyte;
+      std::clamp(3 * second / cluster.shards / kMebibyte, std::size_t{32}, std::size_t{1024}) * kMebibyte;
 }
 
 }  // namespace tallycast

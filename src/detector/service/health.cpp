@@ -54,13 +54,13 @@ void note_sampling(const Json& metrics, Json& slowest) {
 /// Sorts the nodes by what is wrong with them, so that one cause gives one line however many nodes share it.
 class Findings {
  public:
-  explicit Findings(const Cluster& cluster) : own_(ClusterDigests::of(cluster)) {}
+  explicit Findings(const Cluster& cluster) : cluster_(&cluster), own_(ClusterDigests::of(cluster)) {}
 
   void add(NodeName node, const Answer& answer) {
     const std::string_view state = state_of(answer);
     const Json& status = answer.body;
     if (state == "down") {
-      down_[node.role].push_back(node);
+      down_[{node.role, node.shard_in(*cluster_)}].push_back(node);
     } else if (state == "refusing") {
       note(node, fmt::format("The call was refused ({}). Give every host the same API token.", answer.error()));
     } else if (status.contains("problems") && !status["problems"].empty()) {
@@ -82,12 +82,15 @@ class Findings {
     }
   }
 
-  [[nodiscard]] Problems problems(const Cluster& cluster) const {
+  [[nodiscard]] Problems problems() const {
+    const Cluster& cluster = *cluster_;
     Problems problems;
-    for (const auto& [role, nodes] : down_) {
-      problems.push_back(fmt::format("{}: No answer. {} To start it: tallycast {} --cluster FILE --id {}",
-                                     list(nodes, cluster), consequence(role, nodes.size(), cluster.nodes(role).size()),
-                                     name_of(role), nodes.front().id));
+    for (const auto& [place, nodes] : down_) {
+      const auto [role, shard] = place;
+      const std::size_t all = cluster.nodes(role).size() / (shard ? cluster.shards : 1);
+      problems.push_back(fmt::format("{}: No answer. {}{} To start it: tallycast {} --cluster FILE --id {}",
+                                     list(nodes, cluster), consequence(role, nodes.size(), all),
+                                     shard ? " Other shards are not affected." : "", name_of(role), nodes.front().id));
     }
     for (const auto& [text, nodes] : notes_) {
       if (!is_explained(text)) {
@@ -125,9 +128,11 @@ class Findings {
     files_differ_ = true;
   }
 
+  const Cluster* cluster_;
   ClusterDigests own_;
   bool files_differ_ = false;
-  std::map<Role, Group> down_;
+  /// By role and shard.
+  std::map<std::pair<Role, std::optional<std::size_t>>, Group> down_;
   std::map<std::string, Group> notes_;
   std::map<std::size_t, Group> prefix_changes_;
 };
@@ -147,13 +152,16 @@ Json diagnose(const Cluster& cluster, std::span<const NodeName> nodes, std::span
                 {"name", nodes[i].in(cluster).name.empty() ? Json() : Json(nodes[i].in(cluster).name)},
                 {"address", nodes[i].in(cluster).address},
                 {"state", state_of(answers[i])}};
+    if (const std::optional<std::size_t> shard = nodes[i].shard_in(cluster)) {
+      row["shard"] = *shard;
+    }
     row.update(answers[i].body);
     note_sampling(row.value("metrics", Json::object()), sampling);
     row.erase("metrics");
     rows.push_back(std::move(row));
   }
   return {{"all_ready", all_ready},
-          {"problems", findings.problems(cluster)},
+          {"problems", findings.problems()},
           {"sampling", std::move(sampling)},
           {"nodes", std::move(rows)}};
 }

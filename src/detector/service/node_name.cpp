@@ -22,9 +22,8 @@ NodeName NodeName::find(const Cluster& cluster, Role role, std::string_view text
   const std::vector<NodeSpec>& nodes = cluster.nodes(role);
   const std::optional<unsigned> number = ingest::parse_number(text);
   // A retired replica's name may be in use again.
-  const auto named = std::ranges::max_element(nodes, {}, [&](const NodeSpec& node) {
-    return std::pair(node.name == text, !node.retired);
-  });
+  const auto named = std::ranges::max_element(
+      nodes, {}, [&](const NodeSpec& node) { return std::pair(node.name == text, !node.retired); });
   if (number ? *number >= nodes.size() : text.empty() || named == nodes.end() || named->name != text) {
     throw no_such_node(cluster, role, number ? std::string(text) : ingest::quote(text));
   }
@@ -33,7 +32,15 @@ NodeName NodeName::find(const Cluster& cluster, Role role, std::string_view text
 
 std::string NodeName::to_string() const { return fmt::format("{} {}", name_of(role), id); }
 
+std::optional<std::size_t> NodeName::shard_in(const Cluster& cluster) const {
+  return cluster.shards > 1 && is_sharded(role) ? std::optional(id / (cluster.nodes(role).size() / cluster.shards))
+                                                : std::nullopt;
+}
+
 std::string NodeName::in_full(const Cluster& cluster) const {
+  if (const std::optional<std::size_t> shard = shard_in(cluster)) {
+    return fmt::format("{} (shard {})", to_string(), *shard);
+  }
   const bool has_name = id < cluster.nodes(role).size() && !in(cluster).name.empty();
   return has_name ? fmt::format("{} ({})", to_string(), in(cluster).name) : to_string();
 }
