@@ -29,7 +29,7 @@ void declare_options(CLI::App& app, Options& options) {
   app.add_option("--switches", options.switches, "In place of the scenario's")
       ->check(CLI::Range(std::size_t{1}, kMaxSwitches));
   app.add_option("--shards", options.shards, "In place of the scenario's")
-      ->check(CLI::Range(std::uint16_t{1}, kMostShards));
+      ->check(CLI::Range(std::size_t{1}, kMaxShards));
   app.add_option("--rates-only", options.rates_only, "This many subscribers take rates, and keep no totals");
   app.add_option("--first-tier", options.first_tier, "The switches feed this many leaves, which feed the others")
       ->check(CLI::Range(kMaxLeaves));

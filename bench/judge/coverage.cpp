@@ -6,17 +6,18 @@
 #include <map>
 #include <numeric>
 #include <ranges>
+#include <set>
 
 namespace tallycast::bench {
 namespace {
 
-using Positions = std::map<std::pair<std::uint16_t, Life>, std::uint64_t>;
+using Positions = std::map<std::tuple<std::uint16_t, std::uint8_t, Life>, std::uint64_t>;
 
 Positions furthest_positions(const Evidence& evidence) {
   Positions furthest;
   for (const LifeEvidence& life : evidence.lives) {
     for (const UpdateId& position : life.positions) {
-      std::uint64_t& number = furthest[{position.publisher, position.life}];
+      std::uint64_t& number = furthest[{position.publisher, position.shard, position.life}];
       number = std::max(number, position.number);
     }
   }
@@ -25,25 +26,26 @@ Positions furthest_positions(const Evidence& evidence) {
 
 /// Up to the last update that left nothing behind, the generator says what the updates held.
 void include_updates(Coverage& coverage) {
-  const LifeEvidence& life = *coverage.life;
+  const Stream& stream = *coverage.stream;
   std::size_t complete = coverage.updates;
-  while (complete > 0 && !life.updates[complete - 1].complete) {
+  while (complete > 0 && !stream.updates[complete - 1].complete) {
     --complete;
   }
-  coverage.whole = complete > 0 ? life.updates[complete - 1].feed : 0;
-  const std::uint64_t unlisted = life.entries_before(life.updates.size()) - life.last_entries.size();
+  coverage.whole = complete > 0 ? stream.updates[complete - 1].feed : 0;
+  const std::uint64_t unlisted = stream.entries_before(stream.updates.size()) - stream.last_entries.size();
   // Only a process that crashed has no such list, and that fails the run.
-  if (life.entries_before(complete) >= unlisted) {
-    coverage.beyond = std::span(life.last_entries)
-                          .first(life.entries_before(coverage.updates) - unlisted)
-                          .subspan(life.entries_before(complete) - unlisted);
+  if (stream.entries_before(complete) >= unlisted) {
+    coverage.beyond = std::span(stream.last_entries)
+                          .first(stream.entries_before(coverage.updates) - unlisted)
+                          .subspan(stream.entries_before(complete) - unlisted);
   }
 }
 
 void time_feeds(Coverage& coverage) {
   const LifeEvidence& life = *coverage.life;
-  for (std::size_t i = 0; i < life.updates.size(); ++i) {
-    const Published& update = life.updates[i];
+  const Stream& stream = *coverage.stream;
+  for (std::size_t i = 0; i < stream.updates.size(); ++i) {
+    const Published& update = stream.updates[i];
     while (update.complete && coverage.steps.size() <= update.feed) {
       coverage.steps.push_back({life.feeds[coverage.steps.size()].now, coverage.stamped[i], update.saved});
     }
@@ -53,12 +55,13 @@ void time_feeds(Coverage& coverage) {
   }
 }
 
-std::size_t updates_that_count(const LifeEvidence& life, const Positions& furthest) {
-  const auto unsaved = std::ranges::find(life.updates, kNever, &Published::saved);
-  const auto found = furthest.find({life.node.id, life.life});
-  const bool seen = found != furthest.end() && found->second >= life.first_number;
-  const std::size_t applied = seen ? found->second - life.first_number + 1 : 0;
-  return std::clamp(applied, static_cast<std::size_t>(unsaved - life.updates.begin()), life.updates.size());
+std::size_t updates_that_count(const Coverage& coverage, const Positions& furthest) {
+  const Stream& stream = *coverage.stream;
+  const auto unsaved = std::ranges::find(stream.updates, kNever, &Published::saved);
+  const auto found = furthest.find({coverage.life->node.id, coverage.shard, stream.life});
+  const bool seen = found != furthest.end() && found->second >= stream.first_number;
+  const std::size_t applied = seen ? found->second - stream.first_number + 1 : 0;
+  return std::clamp(applied, static_cast<std::size_t>(unsaved - stream.updates.begin()), stream.updates.size());
 }
 
 }  // namespace
@@ -66,35 +69,37 @@ std::size_t updates_that_count(const LifeEvidence& life, const Positions& furthe
 Coverages::Coverages(const Scenario& scenario, const Evidence& evidence, const Timeline& timeline)
     : by_replica_(scenario.cluster.replicas) {
   const Positions furthest = furthest_positions(evidence);
-  std::vector<std::uint16_t> undrained;
   for (const LifeEvidence& life : evidence.lives) {
-    if (life.node.role != Role::kReplica || life.feeds.empty()) {
+    for (std::size_t shard = 0; !life.feeds.empty() && shard < life.streams.size(); ++shard) {
+      by_replica_.at(life.node.id).push_back({&life, &life.streams[shard], static_cast<std::uint8_t>(shard)});
+    }
+  }
+  std::set<std::uint16_t> undrained;
+  for (Coverage& coverage : std::views::join(by_replica_)) {
+    const LifeEvidence& life = *coverage.life;
+    coverage.updates = updates_that_count(coverage, furthest);
+    std::ranges::transform(coverage.stream->updates, std::back_inserter(coverage.stamped), &Published::saved);
+    if (life.died != kNever || timeline.faulted_for_good(life.node) || timeline.ends_in_outage(coverage.shard)) {
+      include_updates(coverage);
       continue;
     }
-    Coverage& coverage = by_replica_.at(life.node.id).emplace_back();
-    coverage.life = &life;
-    coverage.updates = updates_that_count(life, furthest);
-    std::ranges::transform(life.updates, std::back_inserter(coverage.stamped), &Published::saved);
-    if (life.died == kNever && !timeline.faulted_for_good(life.node) && !timeline.ends_in_outage()) {
-      coverage.whole = static_cast<std::uint32_t>(life.feeds.size() - 1);
-      if (!life.drained) {
-        undrained.push_back(life.node.id);
-      }
-    } else {
-      include_updates(coverage);
+    coverage.whole = static_cast<std::uint32_t>(life.feeds.size() - 1);
+    if (!life.drained && !timeline.ends_in_any_outage()) {
+      undrained.insert(life.node.id);
     }
   }
   time_steps(evidence);
   if (!undrained.empty()) {
     problems_.push_back(fmt::format("{} replicas did not get all of their counts saved, such as replica {}",
-                                    undrained.size(), undrained.front()));
+                                    undrained.size(), *undrained.begin()));
   }
   for (const auto& [stream, number] : furthest) {
-    const auto& [publisher, life] = stream;
-    const std::vector<Coverage>& lives = by_replica_.at(publisher);
-    const auto found = std::ranges::find(lives, life, [](const Coverage& it) { return it.life->life; });
-    if (found != lives.end() && number >= found->life->first_number + found->life->updates.size()) {
-      problems_.push_back(fmt::format("update {} of replica {} was applied but never published", number, publisher));
+    const auto& [publisher, shard, life] = stream;
+    for (const Coverage& it : of(publisher)) {
+      if (it.shard == shard && it.stream->life == life &&
+          number >= it.stream->first_number + it.stream->updates.size()) {
+        problems_.push_back(fmt::format("update {} of replica {} was applied but never published", number, publisher));
+      }
     }
   }
 }
@@ -118,8 +123,9 @@ void Coverages::time_steps(const Evidence& evidence) {
 
 std::pair<const Coverage*, std::size_t> Coverages::find(const UpdateId& update) const {
   for (const Coverage& coverage : of(update.publisher)) {
-    const std::uint64_t position = update.number - coverage.life->first_number;
-    if (coverage.life->life == update.life && position < coverage.life->updates.size()) {
+    const std::uint64_t position = update.number - coverage.stream->first_number;
+    if (coverage.shard == update.shard && coverage.stream->life == update.life &&
+        position < coverage.stream->updates.size()) {
       return {&coverage, position};
     }
   }

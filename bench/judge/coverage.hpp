@@ -13,9 +13,11 @@
 
 namespace tallycast::bench {
 
-/// One life of one publisher.
+/// One life of one publisher, in one shard.
 struct Coverage {
   const LifeEvidence* life = nullptr;
+  const Stream* stream = nullptr;
+  std::uint8_t shard = 0;
   /// The totals must hold the generator's counts up to this feed, and `beyond`.
   std::uint32_t whole = 0;
   /// Part of the later feeds' counts, as the last updates of a life that was cut short carried them.
@@ -34,6 +36,7 @@ class Coverages {
   /// and the unknown ones as far as any live subscriber says that it got. `evidence` must outlive this.
   Coverages(const Scenario& scenario, const Evidence& evidence, const Timeline& timeline);
 
+  /// Life after life, and within each in order of shard.
   [[nodiscard]] const std::vector<Coverage>& of(std::uint16_t replica) const { return by_replica_.at(replica); }
   [[nodiscard]] const std::vector<std::vector<Coverage>>& all() const { return by_replica_; }
   /// The update's life and its position there. Null if nobody published it.

@@ -40,17 +40,17 @@ struct Feed {
   Duration now{};
   /// Ordinary ticks below this number have been added.
   std::uint32_t ticks = 0;
-  /// False if there was no traffic, so that nothing waited from `due`.
-  bool added = false;
+  /// A bit for each shard that got counts. In the others, nothing waited from `due`.
+  std::uint16_t shards = 0;
 };
 
 /// An update, at its publisher.
 struct Published {
-  /// In this update and the life's earlier ones.
+  /// In this update and its stream's earlier ones.
   std::uint64_t entries_so_far = 0;
   /// The last feed before it.
   std::uint32_t feed = 0;
-  /// With it, the life had published all that it had been fed.
+  /// With it, the life had published all that it had been fed for this shard.
   bool complete = false;
   Duration saved = kNever;
 };
@@ -98,9 +98,6 @@ struct Usage {
 /// The fixed part of one process's record.
 struct LifeSummary {
   NodeId node;
-  Life life{};
-  /// The number of its first update.
-  std::uint64_t first_number = 0;
   Duration born{};
   Duration died = kNever;
   /// The generator had ended, and all that it added was saved.
@@ -112,13 +109,27 @@ struct LifeSummary {
   Usage usage;
 };
 
-struct LifeEvidence : LifeSummary {
-  std::vector<Feed> feeds;
+/// What one life of a replica published in one shard.
+struct Stream {
+  Life life{};
+  /// The number of its first update.
+  std::uint64_t first_number = 0;
   std::vector<Published> updates;
   /// The entries of its updates since the last complete one that was saved. Kept only if a fault may cut it short.
   std::vector<Entry> last_entries;
   /// The times during which it had been given more counts than it had published.
   std::vector<Interval> holds;
+
+  /// How many entries its first `count` updates hold.
+  [[nodiscard]] std::uint64_t entries_before(std::size_t count) const {
+    return count > 0 ? updates[count - 1].entries_so_far : 0;
+  }
+};
+
+struct LifeEvidence : LifeSummary {
+  std::vector<Feed> feeds;
+  /// At a replica, one for each shard.
+  std::vector<Stream> streams;
   /// A random sample.
   std::vector<Applied> samples;
   /// Every update that was applied after a fresh answer that its age alone would have put it in.
@@ -134,11 +145,6 @@ struct LifeEvidence : LifeSummary {
   std::map<std::string, std::uint64_t> metrics;
   /// What the node said was wrong, one line each.
   std::string complaints;
-
-  /// How many entries its first `count` updates hold.
-  [[nodiscard]] std::uint64_t entries_before(std::size_t count) const {
-    return count > 0 ? updates[count - 1].entries_so_far : 0;
-  }
 };
 
 /// A time during which a node was under one fault or more.

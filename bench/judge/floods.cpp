@@ -45,7 +45,8 @@ bool excused(const Attack& attack, const Scenario& scenario, const Timeline& tim
       ++left;
     }
   }
-  return timeline.outage(attack.begin - kGrace, attack.end) || attack.strength * left <= attack.ingresses;
+  return timeline.outage(ShardKeys(scenario.cluster).of(attack.key), attack.begin - kGrace, attack.end) ||
+         attack.strength * left <= attack.ingresses;
 }
 
 struct Slowest {

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <ranges>
 
 namespace tallycast::bench {
 
@@ -21,7 +22,8 @@ Report Judge::report(std::span<const Comparison> comparisons) const {
   judge_totals(comparisons, report);
   judge_reads(report);
   judge_floods(report);
-  time_updates(report);
+  time_arrivals(report);
+  time_publishers(report);
   count_work(report);
   time_recovery(report);
   time_drains(report);
@@ -50,7 +52,7 @@ void Judge::judge_totals(std::span<const Comparison> comparisons, Report& report
                                   it.found.counts.packets, it.expected.bytes, it.expected.packets));
     }
     // In an outage that never ends, a restarted replica is right to refuse.
-    if (!it.answered && !timeline_.ends_in_outage()) {
+    if (!it.answered && !timeline_.ends_in_any_outage()) {
       (brief_.came_to_rest ? wrong : pending) += brief_.scenario.cluster.prefixes;
       lines.push_back(fmt::format("replica {} gave no totals", it.replica));
     }
@@ -85,14 +87,15 @@ void Judge::time_recovery(Report& report) const {
   std::vector<std::string> lines;
   for (const auto& [node, healed, took] : catch_ups) {
     const std::string who = fmt::format("{}, back at {:.2f} s,", name_of(node), to_seconds(healed));
-    const bool peer_is_gone = node.role == Role::kWitness &&
-                              std::ranges::any_of(std::array<std::uint16_t, kWitnesses>{0, 1, 2}, [&](auto id) {
-                                return timeline_.faulted_for_good({Role::kWitness, id});
-                              });
+    bool peer_is_gone = false;
+    for (std::size_t peer = 0; node.role == Role::kWitness && peer < kWitnesses; ++peer) {
+      const auto id = static_cast<std::uint16_t>(node.id - (node.id % kWitnesses) + peer);
+      peer_is_gone |= timeline_.faulted_for_good({Role::kWitness, id});
+    }
     if (took != kNever) {
       longest = std::max(longest, took);
       lines.push_back(fmt::format("{} served after {:.0f} ms", who, to_ms(took)));
-    } else if (!timeline_.ends_in_outage() && !peer_is_gone) {
+    } else if (!timeline_.ends_in_any_outage() && !peer_is_gone) {
       report.problems.push_back(fmt::format("{} never served again", who));
     }
   }
@@ -102,8 +105,9 @@ void Judge::time_recovery(Report& report) const {
 
 void Judge::time_drains(Report& report) const {
   std::vector<Interval> holds;
-  for (const LifeEvidence& life : evidence_.lives) {
-    for (const Interval& hold : life.holds) {
+  for (const Coverage& coverage : std::views::join(coverages_.all())) {
+    const LifeEvidence& life = *coverage.life;
+    for (const Interval& hold : coverage.stream->holds) {
       if (!timeline_.faulted_for_good(life.node) || hold.end != kNever) {
         holds.push_back({hold.begin, std::min(hold.end, life.died)});
       }
@@ -114,7 +118,7 @@ void Judge::time_drains(Report& report) const {
   const Traffic traffic(brief_.scenario);
   std::ranges::transform(traffic.sprays(), std::back_inserter(ends),
                          [](const Spray& it) { return it.end_tick * kTick; });
-  std::ranges::transform(timeline_.outages(), std::back_inserter(ends), &Interval::end);
+  std::ranges::transform(std::views::join(timeline_.outages()), std::back_inserter(ends), &Interval::end);
   Duration longest{};
   for (const Duration end : ends) {
     Duration drained = end;

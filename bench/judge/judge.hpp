@@ -27,7 +27,8 @@ class Judge {
   void judge_totals(std::span<const Comparison> comparisons, Report& report) const;
   void judge_reads(Report& report) const;
   void judge_floods(Report& report) const;
-  void time_updates(Report& report) const;
+  void time_publishers(Report& report) const;
+  void time_arrivals(Report& report) const;
   void count_work(Report& report) const;
   void time_recovery(Report& report) const;
   void time_drains(Report& report) const;

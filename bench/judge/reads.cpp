@@ -20,7 +20,11 @@ class Examiner {
  public:
   Examiner(const Brief& brief, const Evidence& evidence, const Timeline& timeline, const Coverages& coverages,
            const Truth& truth)
-      : brief_(brief), timeline_(timeline), coverages_(coverages), bounds_(truth.reads) {
+      : brief_(brief),
+        timeline_(timeline),
+        coverages_(coverages),
+        bounds_(truth.reads),
+        shard_keys_(brief.scenario.cluster) {
     const Impairment& network = brief.scenario.network;
     const auto overflowed = [](const LifeEvidence& life) {
       return std::ranges::any_of(
@@ -54,6 +58,9 @@ class Examiner {
   }
 
  private:
+  /// An answer speaks only for the shard of its key.
+  [[nodiscard]] std::uint8_t shard_of(const Read& read) const { return shard_keys_.of(read.key.value_or(Key{})); }
+
   /// Whether nothing was lost, reordered or down around the time of the read.
   [[nodiscard]] bool owes_stamped(const Read& read) const {
     const Duration from = read.asked - kNoticedWithin;
@@ -87,10 +94,9 @@ class Examiner {
     bool holding = false;
     for (const Coverage& it : coverages_.of(read.publisher)) {
       alive |= it.life->born <= read.answered && from < it.life->died;
-      holding |=
-          read.answered < it.life->died &&
+      holding |= it.shard == shard_of(read) && read.answered < it.life->died &&
           std::ranges::any_of(
-              it.life->holds, [&](const Interval& hold) { return hold.begin <= from && read.answered < hold.end; });
+              it.stream->holds, [&](const Interval& hold) { return hold.begin <= from && read.answered < hold.end; });
     }
     if (!read.named_silent && (!alive || (holding && !read.named_holding))) {
       return fmt::format("it did not say that replica {} {}", read.publisher,
@@ -110,8 +116,8 @@ class Examiner {
       const Duration stamped = from->stamped[position];
       for (auto read = std::ranges::upper_bound(life.reads, stamped + bound, {}, &Read::asked);
            read != life.reads.end() && read->answered < applied; ++read) {
-        const bool saved = from->life->updates[position].saved < read->asked - bound;
-        if (read->answer == Answer::kFresh && (saved || owes_stamped(*read))) {
+        const bool saved = from->stream->updates[position].saved < read->asked - bound;
+        if (read->answer == Answer::kFresh && shard_of(*read) == update.shard && (saved || owes_stamped(*read))) {
           found.emplace(read - life.reads.begin(),
                         fmt::format("update {} of replica {} had long been {}, and was applied at {:.4f} s",
                                     update.number, update.publisher, saved ? "saved" : "stamped", to_seconds(applied)));
@@ -124,6 +130,7 @@ class Examiner {
   const Timeline& timeline_;
   const Coverages& coverages_;
   const ReadBounds& bounds_;
+  ShardKeys shard_keys_;
   bool lossless_ = false;
 };
 

@@ -12,7 +12,7 @@ bool overlaps(const std::vector<Interval>& intervals, Duration begin, Duration e
 
 }  // namespace
 
-Timeline::Timeline(const ClusterShape& cluster, const Evidence& evidence) {
+Timeline::Timeline(const ClusterShape& cluster, const Evidence& evidence) : outages_(cluster.shards) {
   std::map<NodeId, std::set<Duration>> served;
   for (const LifeEvidence& life : evidence.lives) {
     served[life.node].insert(life.served.begin(), life.served.end());
@@ -35,19 +35,21 @@ Timeline::Timeline(const ClusterShape& cluster, const Evidence& evidence) {
     }
   }
   std::ranges::sort(all_down_, {}, &Interval::begin);
-  add_outages(Role::kSwitch, cluster.switches);
-  add_outages(Role::kWitness, kWitnesses - 1);
-  if (cluster.takes_sums()) {
-    add_outages(Role::kAggregator, cluster.aggregators.value_or(0));
+  for (std::size_t shard = 0; shard < cluster.shards; ++shard) {
+    add_outages(cluster, shard, Role::kSwitch, cluster.switches);
+    add_outages(cluster, shard, Role::kWitness, kWitnesses - 1);
+    if (cluster.takes_sums()) {
+      add_outages(cluster, shard, Role::kAggregator, cluster.aggregators.value_or(0));
+    }
   }
 }
 
 // A witness cannot recover while another is gone, so one that is gone for good can make an outage last too.
-void Timeline::add_outages(Role role, std::size_t too_many) {
+void Timeline::add_outages(const ClusterShape& cluster, std::size_t shard, Role role, std::size_t too_many) {
   std::vector<std::pair<Duration, int>> changes;
   bool some_for_good = false;
   for (const auto& [node, intervals] : down_) {
-    if (node.role == role) {
+    if (node.role == role && (role == Role::kSwitch || shard_of(cluster, node) == shard)) {
       some_for_good |= faulted_for_good(node);
       for (const Interval& interval : intervals) {
         changes.insert(changes.end(), {{interval.begin, 1}, {interval.end, -1}});
@@ -59,8 +61,8 @@ void Timeline::add_outages(Role role, std::size_t too_many) {
   for (std::size_t i = 0; i + 1 < changes.size(); ++i) {
     down += changes[i].second;
     if (down >= static_cast<int>(too_many) && changes[i].first != kNever) {
-      outages_.push_back({changes[i].first, changes[i + 1].first});
-      ends_in_outage_ |= some_for_good && outages_.back().end == kNever;
+      outages_[shard].push_back({changes[i].first, changes[i + 1].first});
+      ends_in_outage_.set(shard, ends_in_outage_[shard] || (some_for_good && changes[i + 1].first == kNever));
     }
   }
 }
@@ -80,7 +82,9 @@ bool Timeline::faulted_for_good(NodeId node) const {
   return found != last_healed_.end() && found->second == kNever;
 }
 
-bool Timeline::outage(Duration begin, Duration end) const { return overlaps(outages_, begin, end); }
+bool Timeline::outage(std::size_t shard, Duration begin, Duration end) const {
+  return overlaps(outages_[shard], begin, end);
+}
 
 bool Timeline::calm(Duration begin, Duration end, Duration length) const {
   for (const Interval& interval : all_down_) {

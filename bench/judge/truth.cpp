@@ -54,7 +54,12 @@ std::vector<bool> keys_to_follow(const Brief& brief, const Evidence& evidence) {
 class Replay {
  public:
   Replay(const Brief& brief, const Coverages& coverages, const std::vector<bool>& follow, Truth& truth)
-      : brief_(&brief), coverages_(&coverages), follow_(&follow), truth_(&truth), traffic_(brief.scenario) {}
+      : brief_(&brief),
+        coverages_(&coverages),
+        follow_(&follow),
+        truth_(&truth),
+        traffic_(brief.scenario),
+        shard_keys_(brief.scenario.cluster) {}
 
   void run(std::uint32_t first, std::uint32_t end) {
     const Scenario& scenario = brief_->scenario;
@@ -77,28 +82,34 @@ class Replay {
   absl::flat_hash_map<Key, std::uint32_t> hot_windows;
 
  private:
-  /// The life that was fed a tick, and in which feed. Null if the replica was down.
-  [[nodiscard]] std::pair<const Coverage*, std::uint32_t> feed_of(std::uint16_t replica, std::uint32_t tick) const {
-    for (const Coverage& coverage : coverages_->of(replica)) {
-      const std::vector<Feed>& feeds = coverage.life->feeds;
+  /// The coverages of the life that was fed a tick, by shard, and in which feed. None if the replica was down.
+  [[nodiscard]] std::pair<std::span<const Coverage>, std::uint32_t> feed_of(std::uint16_t replica,
+                                                                            std::uint32_t tick) const {
+    const std::size_t shards = brief_->scenario.cluster.shards;
+    for (std::span rest(coverages_->of(replica)); !rest.empty(); rest = rest.subspan(shards)) {
+      const std::vector<Feed>& feeds = rest.front().life->feeds;
       if (feeds.front().ticks <= tick && tick < feeds.back().ticks) {
-        return {&coverage, std::ranges::upper_bound(feeds, tick, {}, &Feed::ticks) - feeds.begin()};
+        return {rest.first(shards), std::ranges::upper_bound(feeds, tick, {}, &Feed::ticks) - feeds.begin()};
       }
     }
-    return {nullptr, 0};
+    return {};
   }
 
   void replay(std::uint16_t replica, std::uint32_t tick, bool own_tick) {
     const std::span<const Entry> entries = traffic_.draw(replica, tick);
-    const auto [coverage, feed] = feed_of(replica, tick);
-    const bool fed = own_tick && coverage != nullptr;
-    for (const Entry& entry : fed&& feed <= coverage->whole ? entries : std::span<const Entry>()) {
-      totals[raw(entry.key)] += entry.counts;
+    const auto [shards, feed] = feed_of(replica, tick);
+    const std::span<const Entry> fed = entries.first(own_tick && !shards.empty() ? entries.size() : 0);
+    for (const Entry& entry : fed) {
+      if (feed <= shards[shard_keys_.of(entry.key)].whole) {
+        totals[raw(entry.key)] += entry.counts;
+      }
+    }
+    for (const Entry& entry : fed) {
+      if (truth_->reads.was_read(entry.key)) {
+        truth_->reads.add(entry.key, entry.counts.bytes, shards[shard_keys_.of(entry.key)].steps[feed]);
+      }
     }
     for (const Entry& entry : entries) {
-      if (fed && truth_->reads.was_read(entry.key)) {
-        truth_->reads.add(entry.key, entry.counts.bytes, coverage->steps[feed]);
-      }
       if ((*follow_)[raw(entry.key)]) {
         recent_.back()[entry.key] += entry.counts.bytes;
         in_window_[entry.key] += entry.counts.bytes;
@@ -129,14 +140,16 @@ class Replay {
   const std::vector<bool>* follow_;
   Truth* truth_;
   Traffic traffic_;
+  ShardKeys shard_keys_;
   std::deque<BytesByKey> recent_;
   BytesByKey in_window_;
 };
 
 void add_floods(const Brief& brief, const Coverage& coverage, Truth& truth) {
   const std::vector<Feed>& feeds = coverage.life->feeds;
+  const ShardKeys shard_keys(brief.scenario.cluster);
   for (const Attack& attack : brief.attacks) {
-    if (!attack.enters_by(coverage.life->node.id)) {
+    if (!attack.enters_by(coverage.life->node.id) || shard_keys.of(attack.key) != coverage.shard) {
       continue;
     }
     truth.totals[raw(attack.key)] += attack.between(feeds.front().now, feeds[coverage.whole].now);
@@ -154,7 +167,7 @@ void add_floods(const Brief& brief, const Coverage& coverage, Truth& truth) {
 bool was_given_the_rest(const Brief& brief, const Coverage& coverage, Traffic& traffic) {
   const LifeEvidence& life = *coverage.life;
   const Feed& from = life.feeds[coverage.whole];
-  const Feed& to = life.feeds[life.updates[coverage.updates - 1].feed];
+  const Feed& to = life.feeds[coverage.stream->updates[coverage.updates - 1].feed];
   absl::flat_hash_map<Key, Counts> unexplained;
   for (const Entry& entry : coverage.beyond) {
     unexplained[entry.key] += entry.counts;

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 #include "bench/judge/judge.hpp"
 
@@ -47,10 +48,10 @@ class Latencies {
 std::vector<Duration> schedule_of(const LifeEvidence& life, std::size_t position) {
   const Feed& feed = life.feeds[position];
   std::vector<Duration> ticks;
-  for (std::uint32_t tick = life.feeds[position - 1].ticks; feed.added && tick < feed.ticks; ++tick) {
+  for (std::uint32_t tick = life.feeds[position - 1].ticks; tick < feed.ticks; ++tick) {
     ticks.push_back(((tick + 1) * kTick) + (feed.due % kTick));
   }
-  return feed.added && ticks.empty() ? std::vector{feed.due} : ticks;
+  return ticks.empty() ? std::vector{feed.due} : ticks;
 }
 
 /// The updates that were published after one feed and before the next.
@@ -62,12 +63,12 @@ struct Batch {
   std::size_t last = 0;
 };
 
-std::vector<Batch> batches_of(const LifeEvidence& life) {
-  std::vector<Batch> batches{{}};
-  for (std::size_t i = 0; i < life.updates.size(); ++i) {
-    if (life.entries_before(i + 1) > life.entries_before(i)) {
-      if (const std::uint32_t feed = life.updates[i].feed; feed != batches.back().feed) {
-        batches.push_back({batches.back().feed, feed});
+std::vector<Batch> batches_of(const Stream& stream) {
+  std::vector<Batch> batches;
+  for (std::size_t i = 0; i < stream.updates.size(); ++i) {
+    if (stream.entries_before(i + 1) > stream.entries_before(i)) {
+      if (const std::uint32_t feed = stream.updates[i].feed; batches.empty() || feed != batches.back().feed) {
+        batches.push_back({batches.empty() ? 0 : batches.back().feed, feed});
       }
       batches.back().last = i;
     }
@@ -75,69 +76,94 @@ std::vector<Batch> batches_of(const LifeEvidence& life) {
   return batches;
 }
 
-/// Adds the time from each of the batch's ticks until `end`, which was taken at the node `at`.
-void time_ticks(const Timeline& timeline, const LifeEvidence& life, const Batch& batch, Duration end, NodeId at,
+/// Adds the time from each of a feed's ticks until `end`, which was taken at the node `at`.
+void time_ticks(const Timeline& timeline, const LifeEvidence& life, std::uint32_t feed, Duration end, NodeId at,
                 Latencies& to) {
-  for (std::uint32_t feed = batch.before + 1; feed <= batch.feed && end != kNever; ++feed) {
-    for (const Duration due : schedule_of(life, feed)) {
-      if (!timeline.down(life.node, due, end) && !timeline.down(at, due, end)) {
-        to.add(due, end);
-      }
+  for (const Duration due : schedule_of(life, feed)) {
+    if (end != kNever && !timeline.down(life.node, due, end) && !timeline.down(at, due, end)) {
+      to.add(due, end);
     }
   }
 }
 
-/// The entries that a subscriber's vector stands for. A life that has a successor there is complete.
-std::uint64_t entries_within(std::span<const UpdateId> positions, const Coverages& coverages) {
-  std::uint64_t entries = 0;
-  std::map<std::uint16_t, UpdateId> latest;
-  for (const UpdateId& position : positions) {
-    UpdateId& known = latest.try_emplace(position.publisher, position).first->second;
-    known = known.life < position.life ? position : known;
-  }
-  for (const auto& [publisher, position] : latest) {
-    for (const Coverage& it : coverages.of(publisher)) {
-      const std::uint64_t applied = std::max(position.number + 1, it.life->first_number) - it.life->first_number;
-      if (it.life->life <= position.life) {
-        entries += it.life->entries_before(it.life->life < position.life ? it.updates : std::min(applied, it.updates));
-      }
+/// The batch's feeds that had counts for its shard.
+auto feeds_in(const Batch& batch, const Coverage& coverage) {
+  return std::views::iota(batch.before + 1, batch.feed + 1) | std::views::filter([&coverage](std::uint32_t feed) {
+           return ((coverage.life->feeds[feed].shards >> coverage.shard) & 1U) != 0;
+         });
+}
+
+/// The entries of one stream that a subscriber's vector stands for. It has them all if it has a later life's.
+std::uint64_t entries_within(const std::multimap<std::uint16_t, UpdateId>& positions, const Coverage& coverage) {
+  const Stream& stream = *coverage.stream;
+  std::uint64_t applied = 0;
+  for (auto [at, end] = positions.equal_range(coverage.life->node.id); at != end; ++at) {
+    const UpdateId& position = at->second;
+    if (position.shard == coverage.shard && position.life >= stream.life) {
+      const std::uint64_t next = std::max(position.number + 1, stream.first_number);
+      applied = std::max(applied, position.life > stream.life ? coverage.updates : next - stream.first_number);
     }
+  }
+  return stream.entries_before(std::min(applied, coverage.updates));
+}
+
+std::uint64_t timely_entries(const LifeEvidence& subscriber, const Coverages& coverages) {
+  std::multimap<std::uint16_t, UpdateId> positions;
+  for (const UpdateId& position : subscriber.timely_positions) {
+    positions.emplace(position.publisher, position);
+  }
+  std::uint64_t entries = 0;
+  for (const Coverage& coverage : std::views::join(coverages.all())) {
+    entries += entries_within(positions, coverage);
   }
   return entries;
 }
 
 }  // namespace
 
-void Judge::time_updates(Report& report) const {
-  Latencies apply;
-  Latencies ack;
-  Latencies tick;
-  std::map<const LifeEvidence*, std::vector<Batch>> batches;
-  for (const LifeEvidence& life : evidence_.lives) {
-    batches[&life] = batches_of(life);
-    for (const Batch& batch : std::span(batches[&life]).subspan(1)) {
-      time_ticks(timeline_, life, batch, life.updates[batch.last].saved, life.node, ack);
-    }
-    for (std::uint32_t feed = 1; feed < life.feeds.size(); ++feed) {
-      time_ticks(timeline_, life, {feed - 1, feed}, life.feeds[feed].now, life.node, tick);
+void Judge::time_publishers(Report& report) const {
+  // For each feed with counts, when the last of its shards acknowledged it.
+  std::map<const LifeEvidence*, std::map<std::uint32_t, Duration>> acknowledged;
+  for (const Coverage& coverage : std::views::join(coverages_.all())) {
+    std::map<std::uint32_t, Duration>& times = acknowledged[coverage.life];
+    for (const Batch& batch : batches_of(*coverage.stream)) {
+      for (const std::uint32_t feed : feeds_in(batch, coverage)) {
+        times[feed] = std::max(times[feed], coverage.stream->updates[batch.last].saved);
+      }
     }
   }
+  Latencies ack;
+  Latencies tick;
+  for (const auto& [life, times] : acknowledged) {
+    for (const auto& [feed, saved] : times) {
+      time_ticks(timeline_, *life, feed, saved, life->node, ack);
+      time_ticks(timeline_, *life, feed, life->feeds[feed].now, life->node, tick);
+    }
+  }
+  report.set("ack_p50_ms", ack.at(0.5));
+  ack.report_tail("ack", report);
+  tick.report_tail("tick_late", report);
+}
+
+void Judge::time_arrivals(Report& report) const {
+  std::map<const Coverage*, std::vector<Batch>> batches;
+  for (const Coverage& coverage : std::views::join(coverages_.all())) {
+    batches[&coverage] = batches_of(*coverage.stream);
+  }
+  Latencies apply;
   for (const LifeEvidence& life : evidence_.lives) {
     for (const Applied& sample : life.samples) {
-      if (const auto [from, position] = coverages_.find(sample.update); from != nullptr) {
-        const std::vector<Batch>& own = batches[from->life];
-        if (const auto batch = std::ranges::lower_bound(own.begin() + 1, own.end(), position, {}, &Batch::last);
-            batch != own.end()) {
-          time_ticks(timeline_, *from->life, *batch, sample.at, life.node, apply);
+      const auto [from, position] = coverages_.find(sample.update);
+      const std::vector<Batch>& own = batches[from];
+      if (const auto batch = std::ranges::lower_bound(own, position, {}, &Batch::last); batch != own.end()) {
+        for (const std::uint32_t feed : feeds_in(*batch, *from)) {
+          time_ticks(timeline_, *from->life, feed, sample.at, life.node, apply);
         }
       }
     }
   }
   report.set("apply_p50_ms", apply.at(0.5));
-  report.set("ack_p50_ms", ack.at(0.5));
   apply.report_tail("apply", report);
-  ack.report_tail("ack", report);
-  tick.report_tail("tick_late", report);
 }
 
 void Judge::count_work(Report& report) const {
@@ -151,7 +177,7 @@ void Judge::count_work(Report& report) const {
     deliveries += life.deliveries;
     if (subscription_of(scenario.cluster, life.node.id) == Subscription::kAll && life.died == kNever &&
         !timeline_.down(life.node, scenario.length, scenario.length + kLatestWork)) {
-      entries.push_back(static_cast<double>(entries_within(life.timely_positions, coverages_)));
+      entries.push_back(static_cast<double>(timely_entries(life, coverages_)));
     }
   }
   const double seconds = to_seconds(scenario.length);

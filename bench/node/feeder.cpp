@@ -9,22 +9,26 @@ namespace tallycast::bench {
 Feeder::Feeder(const Scenario& scenario, const Variable& variable, Record& record)
     : scenario_(scenario),
       record_(record),
+      shard_keys_(scenario.cluster),
       tape_(record.orders.tape_path.str(), scenario.ticks()),
-      adder_(variable.make_adder(tape_.adder_queue())) {
+      adder_(variable.make_adder(tape_.adder_queue())),
+      shards_(scenario.cluster.shards) {
   if (const std::string path = record.orders.journal_path.str(); !path.empty()) {
     journal_.emplace(path, MemoryFile::Access::kReadWrite);
   }
 }
 
 void Feeder::on_tick(Time due, Time now) {
-  if (added_ != published_ && !std::exchange(holding_, true)) {
-    record_.holds.push({last_tick_, kNever});
+  for (std::size_t i = 0; i < shards_.size(); ++i) {
+    if (!shards_[i].complete() && !std::exchange(shards_[i].holding, true)) {
+      record_.streams.at(i).holds.push({last_tick_, kNever});
+    }
   }
   last_tick_ = record_.since_start(now);
   const std::span<const Feed> feeds = record_.feeds.items();
   const bool ended = !feeds.empty() && feeds.back().ticks == scenario_.ticks() && feeds.back().now >= scenario_.length;
   if (ended) {
-    record_.drained.store(added_ == published_ && saved_ >= must_be_saved_, std::memory_order_relaxed);
+    record_.drained.store(std::ranges::all_of(shards_, &Shard::drained), std::memory_order_relaxed);
   } else if (feeds.empty() || last_tick_ > Duration{}) {
     feed(record_.since_start(due), last_tick_);
   }
@@ -37,62 +41,70 @@ void Feeder::feed(Duration due, Duration now) {
   if (const std::span<const Feed> feeds = record_.feeds.items(); !feeds.empty()) {
     const Feed& before = feeds.back();
     feed.ticks = std::max(feed.ticks, before.ticks);
-    Counts added = tape_.add_floods(before.now, now, adder_);
+    tape_.read_floods(before.now, now, entries_);
+    add_entries(feed);
     for (std::uint32_t tick = before.ticks; tick < feed.ticks; ++tick) {
-      added += tape_.add_tick(tick, adder_);
+      tape_.read_tick(tick, entries_);
+      add_entries(feed);
     }
-    feed.added = added != Counts{};
-    added_ += added;
   }
   record_.feeds.push(feed);
 }
 
+void Feeder::add_entries(Feed& feed) {
+  for (const Entry& entry : entries_) {
+    const std::uint8_t shard = shard_keys_.of(entry.key);
+    adder_.add(entry.key, entry.counts);
+    shards_[shard].added += entry.counts;
+    feed.shards |= 1U << shard;
+  }
+  entries_.clear();
+}
+
 void Feeder::on_published(const PublishedUpdate& update) {
-  const std::size_t before = record_.updates.items().size();
+  Shard& shard = shards_.at(update.id.shard);
+  StreamRecord& stream = record_.streams.at(update.id.shard);
+  const std::size_t before = stream.updates.items().size();
   if (before == 0) {
-    record_.life = update.id.life;
-    record_.first_number = update.id.number;
-  } else if (update.id.life != record_.life || update.id.number != record_.first_number + before) {
+    stream.life = update.id.life;
+    stream.first_number = update.id.number;
+  } else if (update.id.life != stream.life || update.id.number != stream.first_number + before) {
     record_.complain(fmt::format("published update {} out of order", update.id.number));
   }
   if (!update.entries.empty()) {
     if (journal_) {
-      journal_->write(entries_ * sizeof(Entry), update.entries);
+      journal_->write(journal_offset(update.id.shard, shard.entries), update.entries);
     }
-    entries_ += update.entries.size();
+    shard.entries += update.entries.size();
     for (const Entry& entry : update.entries) {
-      published_ += entry.counts;
+      shard.published += entry.counts;
     }
-    must_be_saved_ = before + 1;
+    shard.must_be_saved = before + 1;
     const Duration now = record_.now();
     record_.last_publish.store(now, std::memory_order_relaxed);
-    if (added_ == published_ && std::exchange(holding_, false)) {
-      record_.holds.items().back().end = now;
+    if (shard.complete() && std::exchange(shard.holding, false)) {
+      stream.holds.items().back().end = now;
     }
   }
-  record_.updates.push({.entries_so_far = entries_,
-                        .feed = static_cast<std::uint32_t>(std::max<std::size_t>(record_.feeds.items().size(), 1) - 1),
-                        .complete = added_ == published_});
+  stream.updates.push({.entries_so_far = shard.entries,
+                       .feed = static_cast<std::uint32_t>(std::max<std::size_t>(record_.feeds.items().size(), 1) - 1),
+                       .complete = shard.complete()});
 }
 
 void Feeder::on_saved(const Ack& ack, Time /*now*/) {
-  const std::span<Published> updates = record_.updates.items();
-  if (saved_ >= updates.size() || ack.update.number != record_.first_number + saved_) {
+  constexpr std::uint64_t kTrimmedAtOnce = 10'000;
+  Shard& shard = shards_.at(ack.update.shard);
+  StreamRecord& stream = record_.streams.at(ack.update.shard);
+  const std::span<Published> updates = stream.updates.items();
+  if (shard.saved >= updates.size() || ack.update.number != stream.first_number + shard.saved) {
     record_.complain(fmt::format("was handed the acknowledgment of update {} out of order", ack.update.number));
     return;
   }
-  Published& update = updates[saved_++];
+  Published& update = updates[shard.saved++];
   update.saved = record_.now();
-  if (journal_ && update.complete) {
-    trim_journal(update.entries_so_far * sizeof(Entry));
-  }
-}
-
-void Feeder::trim_journal(std::uint64_t needed_from) {
-  constexpr std::uint64_t kStepBytes = 1U << 18U;
-  if (needed_from - trimmed_ >= kStepBytes) {
-    trimmed_ = needed_from;
-    journal_->discard_before(needed_from);
+  if (journal_ && update.complete && update.entries_so_far - shard.trimmed >= kTrimmedAtOnce) {
+    shard.trimmed = update.entries_so_far;
+    journal_->discard(journal_offset(ack.update.shard, 0), journal_offset(ack.update.shard, shard.trimmed));
   }
 }
 

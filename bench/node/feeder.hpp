@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "bench/node/record.hpp"
 #include "bench/node/tape.hpp"
@@ -22,24 +23,34 @@ class Feeder final : public Observer {
   [[nodiscard]] bool works_with_sums() const override { return true; }
 
  private:
+  struct Shard {
+    Counts added;
+    Counts published;
+    std::uint64_t entries = 0;
+    /// The entries that the journal no longer has.
+    std::uint64_t trimmed = 0;
+    bool holding = false;
+    /// How many updates there are up to the last one with entries, and how many are saved.
+    std::size_t must_be_saved = 0;
+    std::size_t saved = 0;
+
+    [[nodiscard]] bool complete() const { return added == published; }
+    [[nodiscard]] bool drained() const { return complete() && saved >= must_be_saved; }
+  };
+
   void feed(Duration due, Duration now);
-  void trim_journal(std::uint64_t needed_from);
+  /// Hands over `entries_`, and notes their shards in `feed`.
+  void add_entries(Feed& feed);
 
   const Scenario& scenario_;
   Record& record_;
+  ShardKeys shard_keys_;
   Tape tape_;
   Adder& adder_;
   std::optional<MemoryFile> journal_;
-
-  Counts added_;
-  Counts published_;
-  std::uint64_t entries_ = 0;
-  std::uint64_t trimmed_ = 0;
+  std::vector<Shard> shards_;
+  std::vector<Entry> entries_;
   Duration last_tick_{};
-  bool holding_ = false;
-  /// How many updates there are up to the last one with entries, and how many are saved.
-  std::size_t must_be_saved_ = 0;
-  std::size_t saved_ = 0;
 };
 
 }  // namespace tallycast::bench

@@ -51,8 +51,9 @@ void MemoryFile::read_bytes(std::uint64_t offset, std::span<std::byte> bytes) co
   }
 }
 
-void MemoryFile::discard_before(std::uint64_t offset) const {
-  ::fallocate(descriptor_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(offset));
+void MemoryFile::discard(std::uint64_t from, std::uint64_t to) const {
+  ::fallocate(descriptor_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(from),
+              static_cast<off_t>(to - from));
 }
 
 void* MemoryFile::map(std::size_t size) {

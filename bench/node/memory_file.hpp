@@ -36,8 +36,8 @@ class MemoryFile {
     read_bytes(offset, std::as_writable_bytes(items));
   }
 
-  /// Gives back the memory of all that lies before `offset`.
-  void discard_before(std::uint64_t offset) const;
+  /// Gives back the memory between two offsets.
+  void discard(std::uint64_t from, std::uint64_t to) const;
 
   /// Sets the size and maps it all, once. Pages take memory only when they are touched.
   void* map(std::size_t size);

@@ -81,12 +81,22 @@ struct Orders {
 
 inline constexpr std::size_t kMostMetrics = 512;
 
+struct StreamRecord {
+  std::atomic<Life> life;
+  std::atomic<std::uint64_t> first_number;
+  Log<Interval, 1U << 20U> holds;
+  Log<Published, 1U << 24U> updates;
+};
+
+/// Where a shard's entries stand in a replica's journal, which is a sparse file.
+constexpr std::uint64_t journal_offset(std::size_t shard, std::uint64_t entries) {
+  return (std::uint64_t{shard} << 48U) + (entries * sizeof(Entry));
+}
+
 /// Everything starts as zero. Only the pages that are written take memory.
 struct Record {
   Orders orders;
 
-  std::atomic<Life> life;
-  std::atomic<std::uint64_t> first_number;
   std::atomic<bool> drained;
   std::atomic<std::uint64_t> deliveries;
   std::atomic<Duration> last_change;
@@ -103,7 +113,6 @@ struct Record {
   Text problem;
 
   Log<Duration, 1U << 18U> served;
-  Log<Interval, 1U << 22U> holds;
   Log<UpdateId, 1U << 20U> positions;
   Log<UpdateId, 1U << 20U> timely_positions;
   Log<Flag, 1U << 22U> flags;
@@ -111,7 +120,7 @@ struct Record {
   Log<Applied, 1U << 20U> samples;
   Log<Applied, 1U << 22U> latecomers;
   Log<Feed, 1U << 24U> feeds;
-  Log<Published, 1U << 25U> updates;
+  std::array<StreamRecord, kMaxShards> streams;
 
   [[nodiscard]] Duration since_start(Time time) const { return time - orders.start.load(std::memory_order_relaxed); }
   [[nodiscard]] Duration now() const { return since_start(Clock::now()); }

@@ -67,30 +67,21 @@ std::size_t Tape::adder_queue() const {
   return std::bit_ceil(std::max(2 * entries, std::min(16 * entries, kAmple)) + kRoomForFloods);
 }
 
-Counts Tape::add_tick(std::uint32_t tick, Adder& adder) {
+void Tape::read_tick(std::uint32_t tick, std::vector<Entry>& entries) {
   words_.resize((offsets_[tick + 1] - offsets_[tick]) / kTapeEntryBytes);
   file_.read(offsets_[tick], std::span(words_));
-  Counts added;
-  for (const std::uint64_t word : words_) {
-    const Entry entry = unpack(word);
-    adder.add(entry.key, entry.counts);
-    added += entry.counts;
-  }
-  return added;
+  std::ranges::transform(words_, std::back_inserter(entries), unpack);
 }
 
-Counts Tape::add_floods(Duration from, Duration to, Adder& adder) {
+void Tape::read_floods(Duration from, Duration to, std::vector<Entry>& entries) {
   while (first_running_ < attacks_.size() && attacks_[first_running_].end <= from) {
     ++first_running_;
   }
-  Counts added;
   for (std::size_t i = first_running_; i < attacks_.size() && attacks_[i].begin < to; ++i) {
     if (const Counts counts = attacks_[i].between(from, to); counts != Counts{}) {
-      adder.add(attacks_[i].key, counts);
-      added += counts;
+      entries.push_back({attacks_[i].key, counts});
     }
   }
-  return added;
 }
 
 }  // namespace tallycast::bench

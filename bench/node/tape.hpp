@@ -9,7 +9,6 @@
 #include "bench/node/memory_file.hpp"
 #include "bench/workload/floods.hpp"
 #include "bench/workload/traffic.hpp"
-#include "tallycast/adder.hpp"
 
 namespace tallycast::bench {
 
@@ -26,10 +25,10 @@ class Tape {
 
   /// A queue that holds any two ticks, or sixteen small ones.
   [[nodiscard]] std::size_t adder_queue() const;
-  /// Each returns the sum of what it added.
-  Counts add_tick(std::uint32_t tick, Adder& adder);
+  /// Each appends to `entries`.
+  void read_tick(std::uint32_t tick, std::vector<Entry>& entries);
   /// Calls come in order of time.
-  Counts add_floods(Duration from, Duration to, Adder& adder);
+  void read_floods(Duration from, Duration to, std::vector<Entry>& entries);
 
  private:
   MemoryFile file_;

@@ -27,9 +27,15 @@ bool copy_record(Record& record, LifeEvidence& life) {
     whole &= !log.overflowed();
   };
   life.drained = record.drained;
-  copy(record.updates, life.updates);
+  for (std::size_t shard = 0; shard < life.streams.size(); ++shard) {
+    StreamRecord& from = record.streams.at(shard);
+    Stream& stream = life.streams[shard];
+    copy(from.updates, stream.updates);
+    copy(from.holds, stream.holds);
+    stream.life = from.life;
+    stream.first_number = from.first_number;
+  }
   copy(record.feeds, life.feeds);
-  copy(record.holds, life.holds);
   copy(record.samples, life.samples);
   copy(record.latecomers, life.latecomers);
   copy(record.reads, life.reads);
@@ -37,8 +43,6 @@ bool copy_record(Record& record, LifeEvidence& life) {
   copy(record.served, life.served);
   copy(record.positions, life.positions);
   copy(record.timely_positions, life.timely_positions);
-  life.life = record.life;
-  life.first_number = record.first_number;
   life.deliveries = record.deliveries;
   life.last_change = record.last_change;
   life.last_publish = record.last_publish;
@@ -52,13 +56,13 @@ bool copy_record(Record& record, LifeEvidence& life) {
   return whole;
 }
 
-void copy_journal(const MemoryFile& journal, LifeEvidence& life) {
-  std::size_t settled = life.updates.size();
-  while (settled > 0 && (!life.updates[settled - 1].complete || life.updates[settled - 1].saved == kNever)) {
+void copy_journal(const MemoryFile& journal, std::size_t shard, Stream& stream) {
+  std::size_t settled = stream.updates.size();
+  while (settled > 0 && (!stream.updates[settled - 1].complete || stream.updates[settled - 1].saved == kNever)) {
     --settled;
   }
-  life.last_entries.resize(life.entries_before(life.updates.size()) - life.entries_before(settled));
-  journal.read(life.entries_before(settled) * sizeof(Entry), std::span(life.last_entries));
+  stream.last_entries.resize(stream.entries_before(stream.updates.size()) - stream.entries_before(settled));
+  journal.read(journal_offset(shard, stream.entries_before(settled)), std::span(stream.last_entries));
 }
 
 }  // namespace
@@ -222,11 +226,12 @@ void Member::testify() {
   life.node = node_;
   life.born = life_->born;
   life.died = life_->died;
+  life.streams.resize(node_.role == Role::kReplica ? stage_->brief->scenario.cluster.shards : 0);
   if (!copy_record(record(), life)) {
     evidence.problems.push_back(fmt::format("{} had more to record than fits; shorten the run", name_of(node_)));
   }
-  if (life_->journal) {
-    copy_journal(*life_->journal, life);
+  for (std::size_t shard = 0; life_->journal && shard < life.streams.size(); ++shard) {
+    copy_journal(*life_->journal, shard, life.streams[shard]);
   }
   if (const std::string problem = record().problem.str(); !problem.empty()) {
     evidence.problems.push_back(fmt::format("{} {}", name_of(node_), problem));

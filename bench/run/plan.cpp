@@ -66,9 +66,10 @@ Brief make_brief(Scenario scenario, const Options& options) {
   cluster.shards = options.shards.value_or(cluster.shards);
   cluster.aggregators =
       options.aggregators.value_or(cluster.aggregators.value_or(default_aggregators(cluster.replicas)));
-  if (cluster.shards > 1) {
-    throw Error("this build runs only with --shards 1");
+  if (cluster.shards > cluster.prefixes) {
+    throw Error(fmt::format("{0} shards need at least {0} prefixes", cluster.shards));
   }
+  cluster.topics = std::max<std::uint32_t>(cluster.topics, cluster.shards);
   cluster.rates_only = options.rates_only;
   if (const int most = cluster.takes_sums() ? cluster.subscribers - cluster.partial_subscribers : 0;
       cluster.rates_only > most) {
@@ -132,6 +133,7 @@ Cluster write_cluster(const Scenario& scenario, const Options& options, const Ho
   Cluster cluster;
   cluster.key = hosts.cluster_key();
   cluster.variables = {{std::string(kVariable), scenario.cluster.prefixes, scenario.cluster.topics, "bench"}};
+  cluster.shards = static_cast<std::uint8_t>(scenario.cluster.shards);
   cluster.tuning.aligned_ticks = scenario.traffic.aligned_ticks;
   cluster.tuning.registers = scenario.cluster.registers;
   const std::vector<std::size_t> with_leaves = leaf_hosts(scenario.cluster, options);

@@ -70,10 +70,23 @@ std::vector<NodeId> nodes_of(const ClusterShape& cluster) {
   };
   add(Role::kSwitch, cluster.switches);
   add(Role::kLeaf, cluster.leaves.value_or(0));
-  add(Role::kWitness, kWitnesses);
+  add(Role::kWitness, kWitnesses * cluster.shards);
   add(Role::kReplica, cluster.replicas);
   add(Role::kAggregator, std::size_t{cluster.aggregators.value_or(0)} * cluster.shards);
   return nodes;
+}
+
+std::uint8_t shard_of(const ClusterShape& cluster, NodeId node) {
+  const std::size_t each = node.role == Role::kWitness ? kWitnesses : cluster.aggregators.value_or(1);
+  return static_cast<std::uint8_t>(node.id / each);
+}
+
+ShardKeys::ShardKeys(const ClusterShape& cluster) {
+  for (std::uint64_t shard = 1; shard < cluster.shards; ++shard) {
+    const std::uint64_t topic = ((shard * cluster.topics) + cluster.shards - 1) / cluster.shards;
+    firsts_.push_back(
+        Key{static_cast<std::uint32_t>(((topic * cluster.prefixes) + cluster.topics - 1) / cluster.topics)});
+  }
 }
 
 Impairment impairment_of(const Scenario& scenario, NodeId node) {

@@ -22,6 +22,27 @@ std::string name_of(NodeId node);
 /// Switches, leaves, witnesses, replicas, then aggregators. An absent number counts as none.
 std::vector<NodeId> nodes_of(const ClusterShape& cluster);
 
+/// The shard of a witness or an aggregator.
+std::uint8_t shard_of(const ClusterShape& cluster, NodeId node);
+
+/// Which shard has each key, worked out apart from the library.
+class ShardKeys {
+ public:
+  explicit ShardKeys(const ClusterShape& cluster);
+
+  [[nodiscard]] std::uint8_t of(Key key) const {
+    std::uint8_t shard = 0;
+    for (const Key first : firsts_) {
+      shard += key >= first ? 1 : 0;
+    }
+    return shard;
+  }
+
+ private:
+  /// The first key of each shard after shard 0.
+  std::vector<Key> firsts_;
+};
+
 /// What the scenario's network does to the datagrams that a node receives.
 Impairment impairment_of(const Scenario& scenario, NodeId node);
 

@@ -91,7 +91,7 @@ ClusterShape read_cluster(Section& in, const TrafficShape& traffic) {
   const auto filled = static_cast<std::uint32_t>(traffic.prefixes_per_tick / kEntriesInAFrame);
   out.topics = whole<std::uint32_t>(in, "topics", 1, out.prefixes).value_or(std::clamp(filled, 1U, out.prefixes));
   out.aggregators = whole<std::uint16_t>(in, "aggregators", 0, kMaxAggregators);
-  out.shards = whole<std::uint16_t>(in, "shards", 1, kMostShards).value_or(1);
+  out.shards = whole<std::uint16_t>(in, "shards", 1, kMaxShards).value_or(1);
   finish(in, {"replicas", "prefixes"});
   if (traffic.prefixes_per_tick > out.prefixes) {
     in.fail("prefixes", "must be at least traffic.prefixes_per_tick");

@@ -119,7 +119,6 @@ struct Scenario {
   [[nodiscard]] std::uint32_t ticks() const { return static_cast<std::uint32_t>(length / kTick); }
 };
 
-inline constexpr std::uint16_t kMostShards = 16;
 inline constexpr double kMinSeconds = 0.01;
 inline constexpr double kMaxSeconds = 86'400;
 

@@ -82,6 +82,15 @@ def test_subscribers_of_every_kind_take_sums_while_aggregators_fail(scenario):
     assert None not in report.values()
 
 
+@pytest.mark.parametrize("aggregators", [0, 2])
+def test_shards_keep_every_total_through_a_restart_of_everything(scenario, aggregators):
+    path = scenario(fault(1.0, "kill", "replica", for_s=0.2), fault(1.6, "kill", "all", for_s=0.2), seconds=3)
+    report = bench(path, "--shards", "3", "--aggregators", aggregators)
+    assert [report[field] for field in WRONG] == [0, 0, 0, 0]
+    assert (report["totals_checked"], report["floods_judged"]) == (20_000, 1)
+    assert "shards 3, topics 3" in report["cluster"]
+
+
 def test_an_expectation_that_does_not_hold_fails_the_run(scenario):
     output = run("bench", scenario("[expect]\nevictions_min = 1\n"), status=1).stdout
     assert "FAILED: evictions is 0, expected at least 1" in output

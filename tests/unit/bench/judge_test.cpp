@@ -39,8 +39,7 @@ class JudgeTest : public testing::Test {
     for (std::uint16_t replica = 0; replica < 4; ++replica) {
       LifeEvidence& life = evidence.lives[replica];
       life.node = {Role::kReplica, replica};
-      life.life = Life{7};
-      life.first_number = 1;
+      life.streams.assign(brief.scenario.cluster.shards, {.life = Life{7}, .first_number = 1});
       life.drained = true;
       life.feeds = {{}};
       life.flags = {{brief.attacks[kFlood].key, 515ms}};
@@ -61,12 +60,15 @@ class JudgeTest : public testing::Test {
       counts[attack.key] += attack.enters_by(life.node.id) ? attack.between(now - kTick, now) : Counts{};
     }
     std::erase_if(counts, [](const auto& it) { return it.second == Counts{}; });
-    life.feeds.push_back({now, now, tick + 1, true});
+    life.feeds.push_back({now, now, tick + 1, 0b11});
     const auto middle = counts.lower_bound(Key{5000});
     for (const std::map<Key, Counts>& body : {std::map(counts.begin(), middle), std::map(middle, counts.end())}) {
-      const std::size_t before = life.updates.size();
-      life.updates.push_back({life.entries_before(before) + body.size(), tick + 1, before % 2 == 1, now + 3ms});
-      life.samples.push_back({{life.node.id, life.life, life.updates.size()}, now + 1ms});
+      const std::uint8_t shard = ShardKeys(brief.scenario.cluster).of(body.begin()->first);
+      Stream& stream = life.streams[shard];
+      const std::size_t before = stream.updates.size();
+      const bool complete = before % 2 == 1 || life.streams.size() == 2;
+      stream.updates.push_back({stream.entries_before(before) + body.size(), tick + 1, complete, now + 3ms});
+      life.samples.push_back({{life.node.id, stream.life, before + 1, shard}, now + 1ms});
       bodies[life.node.id].push_back(body);
     }
   }
@@ -99,13 +101,15 @@ class JudgeTest : public testing::Test {
     LifeEvidence& life = evidence.lives[3];
     life.died = 315ms;
     life.drained = false;
-    life.updates.resize(61);
+    life.streams[0].updates.resize(61);
     life.feeds.resize(32);
-    std::ranges::for_each(std::span(life.updates).subspan(50), [](Published& update) { update.saved = kNever; });
+    std::ranges::for_each(std::span(life.streams[0].updates).subspan(50),
+                          [](Published& update) { update.saved = kNever; });
     evidence.spells = {{life.node, life.died}};
-    evidence.lives[0].positions = {{3, life.life, claimed}};
+    evidence.lives[0].positions = {{3, Life{7}, claimed}};
     for (const auto& body : std::span(bodies[3]).first(61).subspan(40)) {
-      std::ranges::for_each(body, [&](const auto& it) { life.last_entries.push_back({it.first, it.second}); });
+      std::ranges::for_each(body,
+                            [&](const auto& it) { life.streams[0].last_entries.push_back({it.first, it.second}); });
     }
     bodies[3].resize(applied);
   }
@@ -127,7 +131,7 @@ class JudgeTest : public testing::Test {
 
   void delay_saving(Duration more) {
     for (LifeEvidence& life : evidence.lives) {
-      std::ranges::for_each(life.updates, [&](Published& update) { update.saved += more; });
+      std::ranges::for_each(life.streams[0].updates, [&](Published& update) { update.saved += more; });
     }
   }
 
@@ -148,6 +152,41 @@ TEST_F(JudgeTest, PassesAFlawlessRun) {
   EXPECT_EQ(report.get("fresh_share"), 1);
 }
 
+TEST_F(JudgeTest, FollowsEachShardOfADeadPublisherByItself) {
+  brief.scenario.cluster.shards = 2;
+  perform();
+  EXPECT_THAT(verdict().problems, IsEmpty());
+  LifeEvidence& life = evidence.lives[3];
+  life.died = 315ms;
+  life.streams[0].updates.resize(30);
+  life.streams[1].updates.resize(29);
+  bodies[3].resize(59);
+  EXPECT_THAT(verdict().problems, IsEmpty());
+  life.streams[0].updates.resize(29);
+  life.streams[1].updates.resize(28);
+  EXPECT_GT(verdict().get("wrong_totals"), 0);
+}
+
+TEST_F(JudgeTest, AcknowledgesATickWithItsLastShard) {
+  brief.scenario.cluster.shards = 2;
+  perform();
+  delay_saving(5ms);
+  EXPECT_EQ(verdict().get("ack_p50_ms"), 8);
+}
+
+TEST_F(JudgeTest, ExcusesAFloodOnlyForAnOutageOfItsOwnShard) {
+  brief.scenario.cluster.shards = 2;
+  perform();
+  evidence.lives[2].flags.clear();
+  const std::uint16_t own = ShardKeys(brief.scenario.cluster).of(brief.attacks[kFlood].key) * 3;
+  for (const int witness : {own + 0, 3 - own, 4 - own}) {
+    fault(Role::kWitness, witness, 400ms, 700ms, 700ms);
+  }
+  EXPECT_EQ(verdict().get("missed_floods"), 1);
+  fault(Role::kWitness, own + 1, 400ms, 700ms, 700ms);
+  EXPECT_EQ(verdict().get("floods_excused"), 1);
+}
+
 TEST_F(JudgeTest, CatchesADroppedUpdate) {
   const std::size_t keys = bodies[2][40].size();
   bodies[2].erase(bodies[2].begin() + 40);
@@ -166,7 +205,7 @@ TEST_F(JudgeTest, CatchesOneLostPacket) {
 }
 
 TEST_F(JudgeTest, CatchesALivePublisherThatKeptCountsToItself) {
-  evidence.lives[1].updates.resize(190);
+  evidence.lives[1].streams[0].updates.resize(190);
   bodies[1].resize(190);
   EXPECT_GT(verdict().get("wrong_totals"), 0);
 }
@@ -185,10 +224,10 @@ TEST_F(JudgeTest, TellsTotalsOnTheirWayFromWrongOnesInARunThatWasStopped) {
 TEST_F(JudgeTest, TimesTheDrainAfterASprayUntilNobodyHoldsCountsBack) {
   EXPECT_EQ(verdict().get("drain_ms"), 0);
   brief.scenario.sprays = {{.at = 100ms, .length = 100ms}};
-  evidence.lives[0].holds = {{110ms, 300ms}, {600ms, 900ms}};
-  evidence.lives[1].holds = {{250ms, 450ms}};
+  evidence.lives[0].streams[0].holds = {{110ms, 300ms}, {600ms, 900ms}};
+  evidence.lives[1].streams[0].holds = {{250ms, 450ms}};
   EXPECT_EQ(verdict().get("drain_ms"), 250);
-  evidence.lives[2].holds = {{990ms, kNever}};
+  evidence.lives[2].streams[0].holds = {{990ms, kNever}};
   EXPECT_EQ(verdict().get("drain_ms"), std::nullopt);
 }
 
@@ -219,9 +258,10 @@ TEST_F(JudgeTest, CatchesAnUpdateThatNobodyPublished) {
 
 TEST_F(JudgeTest, TakesADeadPublishersWordOnlyForCountsThatItWasGiven) {
   kill_a_publisher(55, 55);
-  std::ranges::for_each(std::span(evidence.lives[3].updates).subspan(40), [](Published& it) { it.complete = false; });
+  std::ranges::for_each(std::span(evidence.lives[3].streams[0].updates).subspan(40),
+                        [](Published& it) { it.complete = false; });
   EXPECT_THAT(verdict().problems, IsEmpty());
-  Entry& entry = evidence.lives[3].last_entries.front();
+  Entry& entry = evidence.lives[3].streams[0].last_entries.front();
   entry.counts.packets += 1'000'000;
   bodies[3][40][entry.key].packets += 1'000'000;
   EXPECT_THAT(verdict().problems, testing::ElementsAre("replica 3 published counts that it was never given"));
@@ -291,7 +331,7 @@ TEST_F(JudgeTest, CatchesAFreshAnswerThatDoesNotNameASilentOrHoldingPublisher) {
   read.named_silent = false;
   read.publisher = 2;
   EXPECT_EQ(verdict().get("false_fresh"), 0);
-  evidence.lives[2].holds = {{100ms, 1500ms}};
+  evidence.lives[2].streams[0].holds = {{100ms, 1500ms}};
   EXPECT_EQ(verdict().get("false_fresh"), 1);
   read.named_holding = true;
   EXPECT_EQ(verdict().get("false_fresh"), 0);
@@ -299,9 +339,9 @@ TEST_F(JudgeTest, CatchesAFreshAnswerThatDoesNotNameASilentOrHoldingPublisher) {
 
 TEST_F(JudgeTest, TimesEveryTickOfALateFeed) {
   LifeEvidence& life = evidence.lives[0];
-  life.feeds = {{}, {10ms, 1000ms, 100, true}};
-  life.updates = {{1, 1, true, 1003ms}};
-  life.samples = {{{0, life.life, 1}, 1001ms}};
+  life.feeds = {{}, {10ms, 1000ms, 100, 1}};
+  life.streams[0].updates = {{1, 1, true, 1003ms}};
+  life.samples = {{{0, Life{7}, 1}, 1001ms}};
   // The slowest hundredth of 400 ticks are the four oldest of the late hundred.
   EXPECT_EQ(verdict().get("ack_p99_ms"), 953);
   EXPECT_EQ(verdict().get("tick_late_p99_ms"), 950);
@@ -314,7 +354,7 @@ TEST_F(JudgeTest, CountsOnlyTheEntriesThatTheSlowestSubscriberHadInTime) {
   }
   evidence.lives[2].timely_positions[1].number = 100;
   EXPECT_EQ(verdict().get("entries_per_s"),
-            evidence.lives[0].entries_before(200) + evidence.lives[1].entries_before(100));
+            evidence.lives[0].streams[0].entries_before(200) + evidence.lives[1].streams[0].entries_before(100));
 }
 
 TEST_F(JudgeTest, CatchesAFreshAnswerGivenWithoutAnOldUpdate) {

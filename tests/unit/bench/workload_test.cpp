@@ -160,13 +160,11 @@ TEST(Tape, GivesBackTheTicksAndFloodsExactly) {
   record_tape(file, traffic, attacks, 2, scenario.ticks());
 
   Tape tape(file.path(), scenario.ticks());
-  Adder adder(scenario.cluster.prefixes, tape.adder_queue());
   std::vector<Entry> expected;
   std::vector<Entry> added;
   for (std::uint32_t tick = 0; tick < scenario.ticks(); ++tick) {
-    tape.add_tick(tick, adder);
-    tape.add_floods(tick * kTick, (tick + 1) * kTick, adder);
-    adder.collect([&](const Entry& entry) { added.push_back(entry); });
+    tape.read_tick(tick, added);
+    tape.read_floods(tick * kTick, (tick + 1) * kTick, added);
     std::ranges::copy(traffic.draw(2, tick), std::back_inserter(expected));
   }
   for (const Attack& attack : attacks) {
