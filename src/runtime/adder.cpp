@@ -80,8 +80,10 @@ Adder::~Adder() = default;
 void Adder::overflow(Key key, Counts counts) noexcept { overflow_->add(key, counts); }
 
 void Adder::collect(const std::function<void(const Entry&)>& take) {
+  constexpr std::size_t kLookAhead = 32;
   const std::size_t head = head_.load(std::memory_order_acquire);
   for (std::size_t at = tail_.load(std::memory_order_relaxed); at != head; ++at) {
+    __builtin_prefetch(&queue_[(at + kLookAhead) & mask_]);
     take(queue_[at & mask_]);
   }
   tail_.store(head, std::memory_order_release);

@@ -16,27 +16,32 @@ void Gatherer::resize(std::size_t places) {
 }
 
 std::span<const Entry> Gatherer::take() {
+  const std::size_t size = entries_.size();
+  next_places_ =
+      std::max(kFewestPlaces, std::bit_ceil(std::max(size, std::exchange(most_entries_, 0)) * kPlacesPerEntry));
   std::uint32_t any_key = 0;
-  for (const Entry& entry : entries_) {
-    any_key |= raw(entry.key);
+  order_.resize(size);
+  reordered_.resize(size);
+  for (std::size_t position = 0; position < size; ++position) {
+    any_key |= raw(entries_[position].key);
+    order_[position] = (std::uint64_t{raw(entries_[position].key)} << 32U) | position;
   }
   // A radix sort, a byte at a time: comparing random keys would mispredict half of its branches.
-  sorted_.resize(entries_.size());
-  for (unsigned shift = 0; shift < static_cast<unsigned>(std::bit_width(any_key)); shift += 8) {
-    const auto digit = [shift](const Entry& entry) { return (raw(entry.key) >> shift) & 0xFFU; };
+  for (unsigned shift = 32; shift < 32 + static_cast<unsigned>(std::bit_width(any_key)); shift += 8) {
     std::array<std::uint32_t, 256> starts{};
-    for (const Entry& entry : entries_) {
-      ++starts[digit(entry)];
+    for (const std::uint64_t item : order_) {
+      ++starts[(item >> shift) & 0xFFU];
     }
     std::exclusive_scan(starts.begin(), starts.end(), starts.begin(), 0U);
-    for (const Entry& entry : entries_) {
-      sorted_[starts[digit(entry)]++] = entry;
+    for (const std::uint64_t item : order_) {
+      reordered_[starts[(item >> shift) & 0xFFU]++] = item;
     }
-    entries_.swap(sorted_);
+    order_.swap(reordered_);
   }
-  entries_.swap(sorted_);
+  sorted_.resize(size);
+  std::ranges::transform(order_, sorted_.begin(),
+                         [this](std::uint64_t item) { return entries_[static_cast<std::uint32_t>(item)]; });
   entries_.clear();
-  resize(std::max(kFewestPlaces, std::bit_ceil((sorted_.size() + std::exchange(split_off_, 0)) * kPlacesPerEntry)));
   return sorted_;
 }
 

@@ -13,6 +13,10 @@ namespace tallycast {
 class Gatherer {
  public:
   void add(const Entry& entry) {
+    if (entries_.empty()) [[unlikely]] {
+      // Cleared now, the table is in the cache when it is needed.
+      resize(next_places_);
+    }
     std::uint32_t& place = place_of(entry.key);
     if (place != 0) {
       entries_[place - 1].counts += entry.counts;
@@ -40,8 +44,8 @@ class Gatherer {
       entries_[kept] = entry;
       kept += leaves(position) ? 0 : 1;
     }
-    split_off_ = entries_.size() - kept;
-    left.resize(split_off_);
+    left.resize(entries_.size() - kept);
+    most_entries_ = entries_.size();
     entries_.resize(kept);
   }
 
@@ -64,9 +68,14 @@ class Gatherer {
 
   std::vector<Entry> entries_;
   /// A hash table of positions in `entries_`, plus one.
-  std::vector<std::uint32_t> places_ = std::vector<std::uint32_t>(kFewestPlaces);
+  std::vector<std::uint32_t> places_;
   std::vector<Entry> sorted_;
-  std::size_t split_off_ = 0;
+  /// Each is a key, and in the low half a position in `entries_`.
+  std::vector<std::uint64_t> order_;
+  std::vector<std::uint64_t> reordered_;
+  /// How many there were before a split.
+  std::size_t most_entries_ = 0;
+  std::size_t next_places_ = kFewestPlaces;
 };
 
 }  // namespace tallycast

@@ -10,6 +10,8 @@ namespace {
 
 /// While counts wait, one part in this many of the paced entries is the drain's.
 constexpr std::size_t kDrainsShare = 4;
+/// A tick with fewer keys than this, beyond its quota, is cheap enough to gather whole.
+constexpr std::size_t kGatheredAnyway = 512;
 /// Keeps the sum of the stated cuts within its bound, though each is rounded up.
 constexpr double kRoundingMargin = 0.999;
 
@@ -19,27 +21,45 @@ std::uint64_t on_wire(double figure) {
 
 }  // namespace
 
-PendingCounts::Tick PendingCounts::cut(const Quota& quota, Time begin, Time end, std::size_t publishers) {
-  held_since_ = held_.size() == 0 ? begin : held_since_;
-  Tick tick{.held_since = held_since_, .paced = gathered_.entries().size(), .sampling = std::exchange(sampling_, 1)};
+void PendingCounts::prepare(const Quota& quota, Duration span, std::size_t publishers) {
+  seconds_ = std::chrono::duration<double>(std::max<Duration>(span, std::chrono::microseconds(1))).count();
+  // Each publisher may leave out an equal part of the shortfall that a rate can bear.
+  bound_ = static_cast<float>(kRoundingMargin * kMostShortfall * seconds_ / static_cast<double>(publishers));
+  holds_all_ = quota.heavy == 0;
+  gathers_freely_ = holds_all_ ? 0 : kGatheredAnyway + quota.paced;
+}
+
+void PendingCounts::hold_lightest() {
+  held_.add(lightest_);
+  lightest_.clear();
+}
+
+PendingCounts::Tick PendingCounts::cut(const Quota& quota, Time begin) {
+  hold_lightest();
+  gathers_freely_ = SIZE_MAX;
+  LightFilter::Passed lacking = filter_.reset();
+  Tick tick{.held_since = std::min(held_since_, begin),
+            .paced = gathered_.entries().size(),
+            .sampling = std::exchange(sampling_, 1)};
   const std::size_t light = quota.paced - std::min(held_.size(), (quota.paced + kDrainsShare - 1) / kDrainsShare);
   if (tick.paced > light) {
-    const std::chrono::duration<double> span = std::max<Duration>(end - begin, std::chrono::microseconds(1));
-    tick.paced = hold_back(quota.heavy, light, span.count(), publishers, tick.cut);
+    tick.paced = hold_back(quota.heavy, light, lacking);
   }
   in_order_.clear();
+  tick.cut = {on_wire(static_cast<double>(lacking.counts.bytes) / seconds_),
+              on_wire(static_cast<double>(lacking.counts.packets) / seconds_),
+              on_wire(1e9 * lacking.weight / seconds_)};
   tick.live = gathered_.take();
   tick.holding = held_.size() > 0;
   tick.drained = held_.drain(quota.paced - tick.paced);
   tick.paced += tick.drained.size();
+  held_since_ = held_.size() > 0 ? tick.held_since : kNever;
   return tick;
 }
 
-std::size_t PendingCounts::hold_back(std::size_t most_heavy, std::size_t light, double seconds, std::size_t publishers,
-                                     Cut& cut) {
+std::size_t PendingCounts::hold_back(std::size_t most_heavy, std::size_t light, LightFilter::Passed& lacking) {
   const std::span<const Entry> entries = gathered_.entries();
-  // Each publisher may leave out an equal part of the shortfall that a rate can bear.
-  const auto bound = static_cast<float>(kRoundingMargin * kMostShortfall * seconds / static_cast<double>(publishers));
+  const float bound = bound_ - lacking.weight;
   weights_.resize(entries.size());
   std::ranges::transform(entries, weights_.begin(), [this](const Entry& entry) { return limits_.weight(entry); });
   for (const Key key : in_order_) {
@@ -60,14 +80,13 @@ std::size_t PendingCounts::hold_back(std::size_t most_heavy, std::size_t light, 
     level = std::min(level, *first_without);
   }
   gathered_.split(lightest_, [&](std::size_t position) { return weights_[position] <= level; });
-  held_.add(lightest_);
-
   Counts most;
   for (const Entry& entry : lightest_) {
     most = {std::max(most.bytes, entry.counts.bytes), std::max(most.packets, entry.counts.packets)};
   }
-  cut = {on_wire(static_cast<double>(most.bytes) / seconds), on_wire(static_cast<double>(most.packets) / seconds),
-         lightest_.empty() ? 0 : on_wire(1e9 * level / seconds)};
+  lacking.counts += most;
+  lacking.weight += lightest_.empty() ? 0 : level;
+  hold_lightest();
   const std::size_t live = gathered_.entries().size();
   return std::min(live - std::min(live, unpaced), light);
 }

@@ -6,7 +6,8 @@
 
 #include "protocol/replica/gatherer.hpp"
 #include "protocol/replica/held_counts.hpp"
-#include "protocol/replica/key_limits.hpp"
+#include "protocol/replica/light_filter.hpp"
+#include "protocol/state/machine.hpp"
 #include "protocol/wire/messages.hpp"
 
 namespace tallycast {
@@ -39,37 +40,61 @@ class PendingCounts {
 
   explicit PendingCounts(std::uint32_t keys) : held_(keys) {}
 
-  void add(const Entry& entry) { gathered_.add(entry); }
+  /// The counts of a tick that lasted `span` are about to be added, at one of so many publishers. If they far exceed
+  /// the quota, the light ones are held back as they come.
+  void prepare(const Quota& quota, Duration span, std::size_t publishers);
+  void add(const Entry& entry) {
+    if (gathered_.entries().size() < gathers_freely_ || !(holds_all_ || filter_.passes(entry, limits_, bound_ / 2))) {
+      gathered_.add(entry);
+    } else if (lightest_.push_back(entry); lightest_.size() == kHeldAtOnce) {
+      hold_lightest();
+    }
+  }
   /// Adds an entry that is never held back, and so keeps its place in the publisher's order.
   void add_in_order(const Entry& entry) {
-    add(entry);
+    gathered_.add(entry);
     in_order_.push_back(entry.key);
   }
   void set_limits(KeyLimits limits) { limits_ = std::move(limits); }
   void note_sampled(std::uint32_t packets) { sampling_ = std::max(sampling_, packets); }
 
   /// How many entries it would take to publish everything.
-  [[nodiscard]] std::size_t size() const { return gathered_.entries().size() + held_.size(); }
+  [[nodiscard]] std::size_t size() const { return gathered_.entries().size() + lightest_.size() + held_.size(); }
   [[nodiscard]] std::size_t held() const { return held_.size(); }
   [[nodiscard]] bool has_in_order() const { return !in_order_.empty(); }
 
-  /// Ends the tick that spans from `begin` to `end`, at one of so many publishers.
-  Tick cut(const Quota& quota, Time begin, Time end, std::size_t publishers);
+  /// Ends the tick that has been prepared, which began at `begin`.
+  Tick cut(const Quota& quota, Time begin);
 
  private:
+  /// So that their cache misses overlap.
+  static constexpr std::size_t kHeldAtOnce = 512;
+
+  void hold_lightest();
   /// Holds back all but the heavy entries, and the heaviest `light` of the others. Returns how many of those stay.
-  std::size_t hold_back(std::size_t most_heavy, std::size_t light, double seconds, std::size_t publishers, Cut& cut);
+  /// `lacking` is the most that any key lacks of the tick, before and after.
+  std::size_t hold_back(std::size_t most_heavy, std::size_t light, LightFilter::Passed& lacking);
 
   Gatherer gathered_;
   std::vector<Key> in_order_;
   KeyLimits limits_;
   std::uint32_t sampling_ = 1;
   HeldCounts held_;
-  Time held_since_;
+  Time held_since_ = kNever;
+
+  /// Of the tick that is being gathered: its length, and the most weight that a key may lack of it.
+  double seconds_ = 1;
+  float bound_ = 0;
+  /// Past this many keys, entries meet the filter first.
+  std::size_t gathers_freely_ = SIZE_MAX;
+  bool holds_all_ = false;
+  LightFilter filter_;
+  /// On their way to `held_`.
+  std::vector<Entry> lightest_;
+
   /// Scratch space.
   std::vector<float> weights_;
   std::vector<float> ranked_;
-  std::vector<Entry> lightest_;
 };
 
 }  // namespace tallycast

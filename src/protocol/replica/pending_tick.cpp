@@ -47,6 +47,12 @@ bool PendingTick::has_in_order() const {
   return std::ranges::any_of(variables_, [](const Variable& variable) { return variable.counts.has_in_order(); });
 }
 
+void PendingTick::prepare(const Quota& quota, Duration span) {
+  for (Variable& variable : variables_) {
+    variable.counts.prepare(quota, span, context_->cluster.replicas.size());
+  }
+}
+
 PendingTick::Pieces PendingTick::cut(const Quota& quota, Time begin, Time now) {
   // Max-min fairness: those that want least choose first, and leave what they do not need to the others.
   std::vector<std::uint32_t> order(variables_.size());
@@ -58,8 +64,7 @@ PendingTick::Pieces PendingTick::cut(const Quota& quota, Time begin, Time now) {
     Variable& variable = variables_[index];
     const std::size_t part = (quota.paced - pieces.paced + waiting - 1) / waiting;
     --waiting;
-    const PendingCounts::Tick tick =
-        variable.counts.cut({quota.heavy, part}, begin, now, context_->cluster.replicas.size());
+    const PendingCounts::Tick tick = variable.counts.cut({quota.heavy, part}, begin);
     pieces.paced += tick.paced;
     Piece model{.variable = index,
                 .topic = shared_topic(index),
@@ -94,9 +99,11 @@ bool PendingTick::affords_topics(std::uint32_t variable, std::span<const Entry> 
     return true;
   }
   // The frames that the entries would fill anyway are free, unless each may also need a register.
-  const bool all_mapped = layout.all_topics() + kMinRegisters <= std::min<std::size_t>(context_->cluster.tuning.registers, kTopicsMappedAtStart);
+  const bool all_mapped = layout.all_topics() + kMinRegisters <=
+                          std::min<std::size_t>(context_->cluster.tuning.registers, kTopicsMappedAtStart);
   double cost = all_mapped ? -std::ceil(static_cast<double>(entries.size()) / kUsualEntriesInFrame) : 0;
-  for (; !entries.empty() && cost <= frames_.burst(); entries = entries.subspan(first_topics(layout, variable, entries))) {
+  for (; !entries.empty() && cost <= frames_.burst();
+       entries = entries.subspan(first_topics(layout, variable, entries))) {
     ++cost;
   }
   if (frames_.spend(std::max(cost, 0.0), now)) {

@@ -40,6 +40,8 @@ class PendingTick {
   [[nodiscard]] std::size_t held() const;
   [[nodiscard]] bool has_in_order() const;
 
+  /// Call before the counts of a tick that lasted `span` are added.
+  void prepare(const Quota& quota, Duration span);
   /// Ends the tick that spans from `begin` to `now`. The pieces stay valid until the next cut. A variable whose counts
   /// are held back has a piece that says so, even without entries, unless the quota has no paced part.
   Pieces cut(const Quota& quota, Time begin, Time now);

@@ -162,18 +162,19 @@ Time Publisher::tick_after(Time now) const {
 
 void Publisher::tick(Time now) {
   const Time due = std::exchange(tick_due_, tick_after(now));
-  observer_->on_tick(due, now);
   // Two witnesses must agree on where this life ends, so it stands still for the last step of its replacement.
   const bool may_publish = window_ && !(registration_ && registration_->has_chosen());
-  if (!may_publish && pending_.has_in_order()) {
-    ++context_->metrics.ticks_carried;
-    return;
-  }
   using Room = SendWindow::Room;
   const Room room = may_publish ? window_->room(now) : Room::kNone;
-  const std::size_t allowance = pacer_.begin_tick(now - span_begin_, context_->backlogged ? Duration::max() : now - due, room != Room::kAmple, now);
+  const std::size_t allowance = pacer_.begin_tick(now - span_begin_, context_->backlogged ? Duration::max() : now - due,
+                                                  room != Room::kAmple, now);
   const Quota quota{room < Room::kNone ? pacer_.cap() : 0, room < Room::kHeavyOnly ? allowance : 0};
   context_->metrics.ticks_carried += room == Room::kNone ? 1 : 0;
+  pending_.prepare(quota, now - span_begin_);
+  observer_->on_tick(due, now);
+  if (!may_publish && pending_.has_in_order()) {
+    return;
+  }
   PendingTick::Pieces pieces = pending_.cut(quota, span_begin_, now);
   pacer_.end_tick(pieces.paced, !pending_.empty(), now);
   if (pieces.all.empty() && room < Room::kNone && !window_->stalled(now) && now - published_at_ >= kHeartbeat) {
@@ -184,7 +185,8 @@ void Publisher::tick(Time now) {
   }
   span_begin_ = now;
   Metrics& metrics = context_->metrics;
-  metrics.ticks_cut += std::ranges::any_of(pieces.all, [](const PendingTick::Piece& piece) { return piece.cut.billionths > 0; }) ? 1 : 0;
+  metrics.ticks_cut +=
+      std::ranges::any_of(pieces.all, [](const PendingTick::Piece& piece) { return piece.cut.billionths > 0; }) ? 1 : 0;
   metrics.held_keys = pending_.held();
   metrics.allowance = allowance;
   metrics.unsaved_bytes = window_ ? window_->bytes() : 0;
@@ -192,7 +194,8 @@ void Publisher::tick(Time now) {
 
 void Publisher::publish(const std::vector<PendingTick::Piece>& pieces, Time now) {
   TALLYCAST_ASSERT(window_);
-  if (spool_.used() > (window_->updates().empty() && leftovers_.empty() ? 0 : kSpoolRewindBytes + (2 * window_->bytes()))) {
+  if (spool_.used() >
+      (window_->updates().empty() && leftovers_.empty() ? 0 : kSpoolRewindBytes + (2 * window_->bytes()))) {
     refill_spool();
   }
   send_manifests(window_->next_id(), pieces);
@@ -265,15 +268,23 @@ void Publisher::add_problems(NodeStatus& status, Time now) const {
   const bool stalled = window_ && window_->stalled(now);
   const bool full = window_ && window_->room(now) == SendWindow::Room::kNone;
   if (window_ && window_->unheard(now)) {
-    status.weaken("no_switch", "No switch echoes this replica's updates, so its traffic is not seen and its counts are held back. Check the switches and the way to them.");
+    status.weaken("no_switch",
+                  "No switch echoes this replica's updates, so its traffic is not seen and its counts are held back. "
+                  "Check the switches and the way to them.");
   } else if (stalled && now - receipts_.of_two() > kReceiptsStopped) {
-    status.weaken("no_witnesses", "Fewer than two witnesses acknowledge updates, so nothing is saved and counts are held back. Check the witnesses.");
+    status.weaken("no_witnesses",
+                  "Fewer than two witnesses acknowledge updates, so nothing is saved and counts are held back. Check "
+                  "the witnesses.");
   } else if (stalled || full) {
-    status.weaken("witnesses_behind", "The witnesses answer but are far behind in saving updates, so counts are held back. Their status says whether the disks or the load are the cause.",
+    status.weaken("witnesses_behind",
+                  "The witnesses answer but are far behind in saving updates, so counts are held back. Their status "
+                  "says whether the disks or the load are the cause.",
                   full ? std::nullopt : std::optional(Counts{}));
   }
   if (now - capped_at_ < kCapShown) {
-    status.weaken("hard_cap", "This replica has more heavy entries than a tick may carry, so floods near their limits may be missed. Raise the limits or split its traffic.",
+    status.weaken("hard_cap",
+                  "This replica has more heavy entries than a tick may carry, so floods near their limits may be "
+                  "missed. Raise the limits or split its traffic.",
                   Counts{capped_.bytes_per_s, capped_.packets_per_s});
   }
 }

@@ -27,7 +27,8 @@ class HeavyFirst : public testing::Test {
   }
   PendingCounts::Tick cut(std::size_t paced, std::size_t heavy = 1000) {
     now += 10ms;
-    return pending.cut({heavy, paced}, now - 10ms, now, kPublishers);
+    pending.prepare({heavy, paced}, 10ms, kPublishers);
+    return pending.cut({heavy, paced}, now - 10ms);
   }
   static double share_of_all(const PendingCounts::Tick& tick) { return tick.cut.shortfall().share * kPublishers; }
 
@@ -118,6 +119,22 @@ TEST_F(HeavyFirst, ABacklogStaysOutOfThePresentAndKeepsAShareOfEveryTick) {
   EXPECT_EQ(tick.live.front(), (Entry{Key{0}, {2000, 1}}));
   EXPECT_EQ(tick.drained.size(), 25U);
   EXPECT_EQ(tick.held_since, began);
+}
+
+TEST_F(HeavyFirst, AFloodOfTinyPacketsInsideASprayLacksNoMoreThanTheStatedCut) {
+  constexpr Key kVictim{kKeys - 1};
+  pending.prepare({1000, 64}, 10ms, kPublishers);
+  for (std::uint32_t round = 0; round < 100; ++round) {
+    add(round * 99, 99, {64, 1});
+    pending.add({kVictim, {64, 1}});
+  }
+  const PendingCounts::Tick tick = pending.cut({1000, 64}, now);
+  EXPECT_LT(tick.live.size(), 100U);
+  ASSERT_EQ(tick.live.back().key, kVictim);
+  const auto lacking = static_cast<double>(6400 - tick.live.back().counts.bytes);
+  EXPECT_GT(lacking, 0) << "the filter was not used";
+  EXPECT_LE(lacking * 800, tick.cut.shortfall().rate.bits_per_s);
+  EXPECT_LE(share_of_all(tick), kMostShortfall);
 }
 
 TEST(KeyLimits, RefusesBadFiguresAndKeys) {
