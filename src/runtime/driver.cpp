@@ -56,10 +56,10 @@ unsigned egress_threads(const Cluster& cluster, Role role) {
 }
 
 Urgency urgency_of(const Context& context) {
-  if (role_of(context.self) == Role::kWitness) {
+  if (role_of(context.self) == Role::kWitness || role_of(context.self) == Role::kAggregator) {
     return Urgency::kWitness;
   }
-  if (role_of(context.self) != Role::kReplica || context.stands_in) {
+  if (role_of(context.self) != Role::kReplica) {
     return Urgency::kSwitch;
   }
   return context.cluster.replicas[index_of(context.self)].serves_peers ? Urgency::kSubscriber : Urgency::kUsual;
@@ -205,7 +205,7 @@ bool Driver::receive(Queue queue, Time& limit) {
     const Time now = Clock::now();
     for (const Delivery& delivery : deliveries) {
       if (!delivery.from) {
-        ++context_.metrics.dropped_foreign;
+        context_.refuse_stranger(delivery.bytes, now);
       } else if (delivery.bytes.empty()) {
         ++context_.metrics.dropped_malformed;
       } else if (deaf_) {

@@ -6,6 +6,22 @@
 #include "runtime/scheduling.hpp"
 
 namespace tallycast {
+namespace {
+
+/// The kernel takes about as long for one send as for copying this many bytes.
+constexpr std::size_t kSendCostBytes = 16'384;
+/// Waking a thread costs about as much as a few sends, so one more is woken only for this much work.
+constexpr std::size_t kWorkPerThread = 24 * kSendCostBytes;
+
+std::size_t work_of(const Fanout& fanout) {
+  std::size_t for_each_port = 0;
+  for (const Train& train : fanout.trains) {
+    for_each_port += kSendCostBytes + train.bytes.size();
+  }
+  return for_each_port * fanout.ports->size();
+}
+
+}  // namespace
 
 bool EgressQueue::push(std::shared_ptr<const Fanout> fanout, Time now) {
   std::size_t bytes = 0;
@@ -30,6 +46,11 @@ std::vector<std::shared_ptr<const Fanout>> EgressQueue::take() {
 
 Egress::Egress(const Socket& socket, unsigned threads)
     : socket_(&socket), own_batch_(socket), lanes_(std::max<std::size_t>(threads * kLanesPerThread, 1)) {
+  for (Class& queues : classes_) {
+    // Nothing slows down for the other classes, so their queues must outlast a switch's wait for a core.
+    const bool is_paced = &queues == &classes_[raw(TrafficClass::kUpdates)];
+    queues.lanes.assign(lanes_, {EgressQueue(is_paced ? EgressLimits{} : EgressLimits{.delay = kLongestPause})});
+  }
   for (unsigned index = 0; index < threads; ++index) {
     threads_.emplace_back([this, sender = socket.open_sender()](const std::stop_token& stop) { run(sender, stop); });
   }
@@ -40,47 +61,56 @@ void Egress::push(Fanout fanout, Metrics& metrics) {
   if (threads_.empty()) {
     send({&shared, 1}, 0, own_batch_);
   } else {
-    metrics.dropped_egress += enqueue(shared);
-    if (shared->ports->size() > 1) {
+    const std::size_t wanted = (enqueue(shared, metrics) ? 1 : 0) + (work_of(*shared) / kWorkPerThread);
+    if (wanted >= threads_.size()) {
       has_work_.notify_all();
-    } else {
+    }
+    for (std::size_t woken = 0; woken < wanted && wanted < threads_.size(); ++woken) {
       has_work_.notify_one();
     }
   }
   metrics.dropped_send += refused_.exchange(0, std::memory_order_relaxed);
 }
 
-std::size_t Egress::enqueue(const std::shared_ptr<const Fanout>& fanout) {
+bool Egress::enqueue(const std::shared_ptr<const Fanout>& fanout, Metrics& metrics) {
   std::size_t datagrams = 0;
   for (const Train& train : fanout->trains) {
     datagrams += train.datagrams();
   }
   const Time now = Clock::now();
-  std::vector<std::optional<bool>> accepted(lanes_.size());
-  std::size_t dropped = 0;
+  std::vector<std::optional<bool>> accepted(lanes_);
   const std::scoped_lock lock(mutex_);
+  Class& queues = classes_.at(raw(fanout->traffic_class));
+  // A thread has been woken for the lanes that are ready, and it goes on until none is.
+  const bool needs_thread = queues.ready.empty();
   for (const NodeId port : *fanout->ports) {
     const std::size_t index = lane_of(port);
     if (!accepted[index]) {
-      accepted[index] = lanes_[index].queue.push(fanout, now);
-      if (!std::exchange(lanes_[index].taken, true)) {
-        ready_.push_back(index);
-        busy_since_ = lanes_taken_++ == 0 ? now : busy_since_;
+      accepted[index] = queues.lanes[index].queue.push(fanout, now);
+      if (!std::exchange(queues.lanes[index].taken, true)) {
+        queues.ready.push_back(index);
+        queues.busy_since = queues.lanes_taken++ == 0 ? now : queues.busy_since;
       }
     }
-    dropped += *accepted[index] ? 0 : datagrams;
+    metrics.dropped_egress += *accepted[index] ? 0 : datagrams;
   }
-  return dropped;
+  return needs_thread;
+}
+
+Egress::Class* Egress::most_urgent() {
+  auto* const found = std::ranges::find_if(classes_, [](const Class& queues) { return !queues.ready.empty(); });
+  return found == classes_.end() ? nullptr : found;
 }
 
 void Egress::run(const Descriptor& sender, const std::stop_token& stop) {
   prefer_this_thread(Urgency::kSwitch);
   SendBatch batch(*socket_, sender);
   std::unique_lock lock(mutex_);
-  while (has_work_.wait(lock, stop, [this] { return !ready_.empty(); })) {
-    const std::size_t index = ready_.front();
-    ready_.pop_front();
-    Lane& lane = lanes_[index];
+  while (has_work_.wait(lock, stop, [this] { return most_urgent() != nullptr; })) {
+    Class& queues = *most_urgent();
+    const std::size_t index = queues.ready.front();
+    queues.ready.pop_front();
+    Lane& lane = queues.lanes[index];
     std::vector<std::shared_ptr<const Fanout>> fanouts = lane.queue.take();
     lock.unlock();
     send(fanouts, index, batch);
@@ -88,8 +118,8 @@ void Egress::run(const Descriptor& sender, const std::stop_token& stop) {
     lock.lock();
     lane.taken = !lane.queue.empty();
     if (lane.taken) {
-      ready_.push_back(index);
-    } else if (--lanes_taken_ == 0) {
+      queues.ready.push_back(index);
+    } else if (--queues.lanes_taken == 0) {
       idle_.notify_one();
     }
   }
@@ -97,8 +127,9 @@ void Egress::run(const Descriptor& sender, const std::stop_token& stop) {
 
 void Egress::keep_pace() {
   std::unique_lock lock(mutex_);
-  if (lanes_taken_ > 0) {
-    idle_.wait_for(lock, busy_since_ + kLongestPause - Clock::now(), [this] { return lanes_taken_ == 0; });
+  if (const Class& updates = classes_[raw(TrafficClass::kUpdates)]; updates.lanes_taken > 0) {
+    idle_.wait_for(lock, updates.busy_since + kLongestPause - Clock::now(),
+                   [&updates] { return updates.lanes_taken == 0; });
   }
 }
 

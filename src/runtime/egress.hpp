@@ -1,6 +1,7 @@
-// A switch's egress: one bounded buffer with tail drop, and the threads that empty it.
+// A switch's egress: bounded queues with strict priority and tail drop, and the threads that empty them.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <condition_variable>
 #include <deque>
@@ -43,25 +44,35 @@ class Egress {
   Egress(const Socket& socket, unsigned threads);
 
   void push(Fanout fanout, Metrics& metrics);
-  /// Waits until all has been sent, so that a switch which is short of processor time slows down as a whole. A frame
-  /// that it dropped after stamping would cost a repair for each port, and starve it further.
+  /// Waits until all updates have been sent, so that a switch which is short of processor time slows down as a whole.
+  /// An update that it dropped after stamping would cost a repair for each port, and starve it further. It does not
+  /// wait for the other classes, whose many ports must not hold up the updates on their way to the aggregators.
   void keep_pace();
 
  private:
-  /// Each port belongs to one lane, and one thread at a time serves a lane, which keeps its frames in order. There are
-  /// more lanes than threads, so a thread that loses its core holds up only a few ports.
+  /// Each port belongs to one lane of each class, and one thread at a time serves a lane, which keeps its frames in
+  /// order. There are more lanes than threads, so a thread that loses its core holds up only a few ports.
   struct Lane {
     EgressQueue queue;
-    /// It is in `ready_`, or a thread has it.
+    /// It is in `ready`, or a thread has it.
     bool taken = false;
+  };
+  struct Class {
+    std::vector<Lane> lanes;
+    std::deque<std::size_t> ready;
+    std::size_t lanes_taken = 0;
+    /// When its lanes last ceased to be idle.
+    Time busy_since;
   };
   static constexpr std::size_t kLanesPerThread = 8;
   /// After this long the others go on without a thread that is stuck, and its lane overflows.
   static constexpr Duration kLongestPause = std::chrono::milliseconds(200);
 
-  [[nodiscard]] std::size_t lane_of(NodeId port) const { return raw(port) % lanes_.size(); }
-  /// Returns how many datagrams it had to drop.
-  std::size_t enqueue(const std::shared_ptr<const Fanout>& fanout);
+  [[nodiscard]] std::size_t lane_of(NodeId port) const { return raw(port) % lanes_; }
+  /// Returns whether a thread must be woken for it.
+  bool enqueue(const std::shared_ptr<const Fanout>& fanout, Metrics& metrics);
+  /// The first class with a lane that waits for a thread, if any.
+  [[nodiscard]] Class* most_urgent();
   void run(const Descriptor& sender, const std::stop_token& stop);
   void send(std::span<const std::shared_ptr<const Fanout>> fanouts, std::size_t lane, SendBatch& batch);
 
@@ -71,11 +82,9 @@ class Egress {
   std::mutex mutex_;
   std::condition_variable_any has_work_;
   std::condition_variable idle_;
-  std::size_t lanes_taken_ = 0;
-  /// When the lanes last ceased to be idle.
-  Time busy_since_;
-  std::vector<Lane> lanes_;
-  std::deque<std::size_t> ready_;
+  /// In each class.
+  std::size_t lanes_;
+  std::array<Class, raw(TrafficClass::kBulk) + 1> classes_;
   std::vector<std::jthread> threads_;
 };
 

@@ -66,7 +66,6 @@ TEST(Faults, ABackloggedReplicaResendsNothingUntilItsBacklogClears) {
     sim.run_for(200ms);
     EXPECT_EQ(sim.metrics(kR0).updates_resent == 0, backlogged);
     EXPECT_EQ(sim.metrics(kR0).switch_moves == 0, backlogged);
-    EXPECT_EQ(sim.metrics(kR0).ticks_carried > 0, backlogged);
     sim.fabric.lift(loss);
     sim.hosts.process(kR0).set_backlogged(false);
     sim.run_for(kHeartbeat + 50ms);

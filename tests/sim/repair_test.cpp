@@ -7,8 +7,8 @@ namespace {
 constexpr std::size_t kReplicas = 12;
 constexpr NodeId kLast = replica_id(kReplicas - 1);
 
-/// All replicas are neighbours, and each tick is several updates.
-Plan neighbours_plan(std::size_t replica_ring_bytes) {
+/// All replicas share a leaf, and each tick is several updates.
+Plan one_leaf_plan(std::size_t replica_ring_bytes) {
   Plan plan = small_plan(kReplicas);
   plan.cluster.variables[0].topics = 8;
   plan.cluster.leaves.resize(1);
@@ -20,9 +20,8 @@ Plan neighbours_plan(std::size_t replica_ring_bytes) {
 /// The parameter is the size of a replica's ring in KiB. The smaller does not outlast the cut.
 class NoAnswerEnds : public testing::TestWithParam<std::size_t> {};
 
-// Nodes of 0.1.0 answer like this.
 TEST_P(NoAnswerEnds, AndAReplicaStillConvergesAfterACut) {
-  Script sim(neighbours_plan(GetParam() << 10U));
+  Script sim(one_leaf_plan(GetParam() << 10U));
   sim.fabric.drop(of_kind({Kind::kAnswered}));
   const Fabric::RuleId cut = sim.fabric.drop(traffic_of(kLast, true, true));
   sim.run_for(1500ms);
@@ -32,22 +31,14 @@ TEST_P(NoAnswerEnds, AndAReplicaStillConvergesAfterACut) {
 
 INSTANTIATE_TEST_SUITE_P(Faults, NoAnswerEnds, testing::Values(256, 8192), testing::PrintToStringParamName());
 
-TEST(Faults, WhenAPromiseIsNotKeptTheNextNeighbourFetchesForAll) {
-  Script sim(neighbours_plan(std::size_t{1} << 20U));
-  // Replica 0 promises, but has nobody to fetch from.
+TEST(Faults, AReplicaThatCannotFetchHoldsNoOtherUp) {
+  Script sim(one_leaf_plan(std::size_t{1} << 20U));
   sim.fabric.drop(from({kR0}) & of_kind({Kind::kRepairRequest, Kind::kRangeRequest}));
-  std::set<NodeId> fetchers;
-  sim.fabric.drop(of_kind({Kind::kRepairRequest}) & ~to({kR0, kR1}) & ~from({kW0, kW1, kW2}) &
-                  [&fetchers](const Packet& packet) {
-                    fetchers.insert(packet.from);
-                    return false;
-                  });
   const Fabric::RuleId burst = sim.fabric.drop(from({kS0, kS1}) & to({kL0}) & updates_of(replica_id(8)));
   sim.run_for(20ms);
   sim.fabric.lift(burst);
   sim.run_for(180ms);
   EXPECT_TRUE(sim.fresh(kLast));
-  EXPECT_EQ(fetchers, std::set{kR1});
 }
 
 }  // namespace

@@ -19,9 +19,8 @@ TEST_P(Seeds, KeepEveryPromise) {
     all.add(report);
   }
   // Seeds that no longer reach the rare paths would pass for the wrong reason.
-  for (const char* const path :
-       {"flags", "evictions", "snapshots_installed", "damaged_files", "checkpoints", "receipts_unreadable",
-        "leaf_moves", "stand_in_moves", "switch_moves", "sequence_gaps"}) {
+  for (const char* const path : {"flags", "evictions", "snapshots_installed", "damaged_files", "checkpoints",
+                                 "receipts_unreadable", "leaf_moves", "switch_moves", "sequence_gaps"}) {
     EXPECT_GT(all.counts[path], 0) << path;
   }
   EXPECT_GE(all.counts["fresh_reads"] * 100, all.counts["reads"] * 98);

@@ -40,7 +40,7 @@ inline Match of_kind(std::set<Kind> kinds) {
   return [kinds = std::move(kinds)](const Packet& packet) { return kinds.contains(packet.frame().kind()); };
 }
 /// Every way in which the counts in an update can travel.
-inline Match counts() { return of_kind({Kind::kUpdate, Kind::kSnapshotPage}); }
+inline Match counts() { return of_kind({Kind::kUpdate, Kind::kRepair, Kind::kSnapshotPage}); }
 /// Multicast or repaired. With a life, only that life's.
 inline Match updates_of(NodeId publisher, std::optional<Life> life = {}) {
   return [=](const Packet& packet) {

@@ -1,29 +1,26 @@
-// A crowd of replicas behind one leaf, and the one link into their host.
+// Many replicas behind one leaf, and the one link into their host.
 #pragma once
 
 #include "sim/script.hpp"
 
 namespace tallycast::sim {
 
-inline constexpr std::size_t kNeighbours = 12;
-inline constexpr std::size_t kSubscribers = kNeighbours + 4;
+inline constexpr std::size_t kOnHost = 12;
+inline constexpr std::size_t kSubscribers = kOnHost + 4;
 inline constexpr NodeId kLeaf = node_id(Role::kLeaf, 1);
+inline constexpr NodeId kSecondLeaf = node_id(Role::kLeaf, 2);
+inline constexpr NodeId kThirdLeaf = node_id(Role::kLeaf, 3);
 
-/// The first replicas share a host with leaf 1. The rest, most of which only publish, are behind leaf 0 with the
-/// witnesses.
+/// The first replicas share a host with leaf 1. The rest, most of which only publish, are behind leaf 0.
 inline Plan crowded_plan() {
-  Plan plan = small_plan(kNeighbours + 36);
+  Plan plan = small_plan(kOnHost + 36);
   plan.cluster.variables[0].keys = 20'000;
   plan.cluster.leaves.resize(2);
   plan.cluster.tuning.replica_retain_bytes = std::size_t{2} << 20U;
   plan.cluster.tuning.witness_retain_bytes = plan.cluster.tuning.witness_log_bytes = std::size_t{8} << 20U;
-  for (NodeSpec& witness : plan.cluster.witnesses) {
-    witness.leaf = 0;
-  }
   for (std::size_t replica = 0; replica < plan.topics.size(); ++replica) {
-    plan.cluster.replicas[replica].leaf = replica < kNeighbours ? 1 : 0;
-    plan.cluster.replicas[replica].address =
-        fmt::format("192.0.2.{}:{}", replica < kNeighbours ? 1 : 2, 7401 + replica);
+    plan.cluster.replicas[replica].leaf = replica < kOnHost ? 1 : 0;
+    plan.cluster.replicas[replica].address = fmt::format("192.0.2.{}:{}", replica < kOnHost ? 1 : 2, 7401 + replica);
     if (replica >= kSubscribers) {
       plan.cluster.replicas[replica].serves_peers = false;
       plan.topics[replica].emplace();
@@ -35,8 +32,14 @@ inline Plan crowded_plan() {
   return busy(std::move(plan), 800);
 }
 
+/// Gives the host a leaf that is nobody's home.
+inline Plan with_second_leaf(Plan plan) {
+  plan.cluster.leaves.push_back({.address = fmt::format("192.0.2.1:{}", 7300 + plan.cluster.leaves.size())});
+  return plan;
+}
+
 inline bool on_host(NodeId node) {
-  return node == kLeaf || (role_of(node) == Role::kReplica && index_of(node) < kNeighbours);
+  return (role_of(node) == Role::kLeaf && node != kL0) || (role_of(node) == Role::kReplica && index_of(node) < kOnHost);
 }
 
 /// A cluster in which all that enters the host passes one queue with tail drop. The link usually has room for half as
@@ -45,7 +48,7 @@ class Storm : public Script {
  public:
   static constexpr double kUsualCapacity = 1.5;
 
-  explicit Storm(Duration queue) : Script(crowded_plan()), queue_(queue) {
+  explicit Storm(Duration queue, Plan plan = crowded_plan()) : Script(std::move(plan)), queue_(queue) {
     run_for(400ms);
     fabric.queueing = [this](const Packet& packet) { return enter(packet); };
     run_for(200ms);
@@ -81,7 +84,7 @@ class Storm : public Script {
   double capacity = kUsualCapacity;
   /// Bytes that the link has dropped.
   double lost = 0;
-  /// Bytes sent to the host beyond one copy of the stream: repairs, vectors, snapshots and other leaves' frames.
+  /// Bytes sent to the host beyond the stream to its first leaf: repairs, vectors, snapshots and further copies.
   double extra = 0;
 
  private:
@@ -91,7 +94,10 @@ class Storm : public Script {
     }
     const auto bytes = static_cast<double>(packet.bytes.size() + kNetworkOverhead);
     offered_ += bytes;
-    extra += role_of(packet.from) == Role::kSwitch ? 0 : bytes;
+    const bool is_second_copy =
+        role_of(packet.to) == Role::kLeaf && packet.to != kLeaf && packet.frame().kind() != Kind::kProgress;
+    const bool is_keeping_in_touch = packet.frame().kind() == Kind::kHello || packet.frame().kind() == Kind::kWelcome;
+    extra += (role_of(packet.from) == Role::kSwitch && !is_second_copy) || is_keeping_in_touch ? 0 : bytes;
     if (usual_bytes_per_s_ == 0) {
       return Duration{};
     }

@@ -55,17 +55,15 @@ TEST(Storms, FramesThatAreOnlyLateAreNotFetched) {
 }
 
 TEST(Storms, ALeafThatStallsStartsNone) {
-  Storm sim(50ms);
+  Storm sim(50ms, with_second_leaf(crowded_plan()));
   for (const Duration length : {30ms, 30ms, 60ms, 15ms, 30ms}) {
-    const std::uint64_t abroad = sim.hosts.sum(&Metrics::leaf_moves);
-    const std::uint64_t at_home = sim.hosts.sum(&Metrics::stand_in_moves);
+    const std::uint64_t moves = sim.hosts.sum(&Metrics::leaf_moves);
     const double extra = sim.extra;
     sim.hosts.process(kLeaf).pause(true);
     sim.run_for(length);
     sim.hosts.process(kLeaf).pause(false);
     sim.expect_calm();
-    EXPECT_LE(sim.hosts.sum(&Metrics::leaf_moves) - abroad, 1) << "only the first stand-in may go to another leaf";
-    EXPECT_LE(sim.hosts.sum(&Metrics::stand_in_moves) - at_home, kNeighbours - 1) << "each of the rest moves once";
+    EXPECT_LE(sim.hosts.sum(&Metrics::leaf_moves) - moves, kOnHost) << "each replica moves once";
     EXPECT_LE(sim.extra - extra, 1.5 * sim.usual_bytes(length));
   }
   EXPECT_EQ(sim.lost, 0);
@@ -82,12 +80,12 @@ void expect_flags_despite_a_dead_leaf(Script& sim) {
   EXPECT_EQ(sim.service.figures.flags, kSubscribers);
 }
 
-TEST(Storms, ACrowdStillLeavesADeadLeafInTimeForAFlood) {
+TEST(Storms, AHostStillLeavesADeadLeafInTimeForAFlood) {
   Script sim(crowded_plan());
   expect_flags_despite_a_dead_leaf(sim);
 }
 
-TEST(Storms, ACrowdDoesNotTakeAnotherNodesPauseForAStallOfItsLeaf) {
+TEST(Storms, AHostDoesNotTakeAnotherNodesPauseForAStallOfItsLeaf) {
   for (const std::vector<NodeId>& nodes : {std::vector{kS0, kS1}, std::vector{kR1}}) {
     Script sim(crowded_plan());
     for (const bool paused : {true, false}) {
@@ -100,7 +98,7 @@ TEST(Storms, ACrowdDoesNotTakeAnotherNodesPauseForAStallOfItsLeaf) {
   }
 }
 
-TEST(Storms, ACrowdDoesNotBlameItsLeafForAnAnswerThatLayUnread) {
+TEST(Storms, AHostDoesNotBlameItsLeafForAnAnswerThatLayUnread) {
   Script sim(crowded_plan());
   const Fabric::RuleId asleep =
       sim.fabric.drop(from({kLeaf}) & to({kR1}) & of_kind({Kind::kWelcome}) & [&sim](const Packet& /*packet*/) {
@@ -114,7 +112,7 @@ TEST(Storms, ACrowdDoesNotBlameItsLeafForAnAnswerThatLayUnread) {
   expect_flags_despite_a_dead_leaf(sim);
 }
 
-TEST(Storms, ACrowdDoesNotTakeAnEarlierDeathOfItsLeafForAStall) {
+TEST(Storms, AHostDoesNotTakeAnEarlierDeathOfItsLeafForAStall) {
   Script sim(crowded_plan());
   for (int death = 0; death < 2; ++death) {
     sim.hosts.kill(kLeaf);
@@ -125,7 +123,7 @@ TEST(Storms, ACrowdDoesNotTakeAnEarlierDeathOfItsLeafForAStall) {
   expect_flags_despite_a_dead_leaf(sim);
 }
 
-TEST(Storms, ANeighbourThatIsDeadOrCutOffHoldsNobodyUp) {
+TEST(Storms, APeerThatIsDeadOrCutOffHoldsNobodyUp) {
   // At some moments a stream has a second hole by the time that its first is filled.
   for (const Duration moment : {0us, 29'410us, 46'710us, 79'580us}) {
     Storm sim(50ms);
@@ -136,7 +134,7 @@ TEST(Storms, ANeighbourThatIsDeadOrCutOffHoldsNobodyUp) {
     sim.run_for(20ms);
     sim.fabric.lift(burst);
     sim.run_for(200ms);
-    for (std::size_t replica = 3; replica < kNeighbours; ++replica) {
+    for (std::size_t replica = 3; replica < kOnHost; ++replica) {
       EXPECT_TRUE(sim.fresh(replica_id(replica))) << replica << " at " << moment / 1us;
     }
   }
@@ -165,7 +163,8 @@ TEST(Storms, WitnessesTooFarBehindForRepairStillFetchWhatOnlyPublishersHave) {
   plan.cluster.tuning.witness_retain_bytes = plan.cluster.tuning.witness_log_bytes = std::size_t{16} << 20U;
   plan.inspections_per_read = 1000;
   Script sim(std::move(plan));
-  const Fabric::RuleId lost = sim.fabric.drop(to({kW0, kW1, kW2}) & of_kind({Kind::kUpdate, Kind::kOffer}));
+  const Fabric::RuleId lost =
+      sim.fabric.drop(to({kW0, kW1, kW2}) & of_kind({Kind::kUpdate, Kind::kRepair, Kind::kOffer}));
   for (const NodeId replica : {kR0, kR1, kR2}) {
     for (std::uint32_t key = 0; key < kUpdatesEach; ++key) {
       sim.hosts.replica(replica).add(0, {Key{key}, {1, 1}});

@@ -39,9 +39,9 @@ Buffer groups_of(const Topics& topics, const Layout& layout) {
   Buffer groups;
   for (const Topic topic : topics.value_or(std::vector<Topic>{})) {
     for (const Topic wanted : {topic, layout.catch_all(layout.variable_of(topic))}) {
-    const std::size_t group = layout.group_of(wanted);
-    groups.resize(std::max(groups.size(), (group / 8) + 1));
-    groups[group / 8] |= 1U << (group % 8);
+      const std::size_t group = layout.group_of(wanted);
+      groups.resize(std::max(groups.size(), (group / 8) + 1));
+      groups[group / 8] |= 1U << (group % 8);
     }
   }
   return groups;
@@ -62,9 +62,6 @@ ReplicaMachine::ReplicaMachine(Context& context, Observer& observer, const Topic
     : context_(&context),
       observer_(&observer),
       link_(context, interest_in(context, topics), groups_of(updates_of(context, topics), context.layout)),
-      stand_in_(context, link_,
-                subscription_for(context, interest_in(context, topics),
-                                 groups_of(updates_of(context, topics), context.layout))),
       publisher_(context, link_, observer, spool, now) {
   if (takes_sums(context)) {
     sums_.emplace(context, link_, observer, topics, flags_of(topics, context.layout), now);
@@ -112,11 +109,8 @@ void ReplicaMachine::receive(NodeId from, Bytes datagram, Time now) {
   if (publisher_.superseded()) {
     return;
   }
-  const bool is_for_others = stand_in_.concerns(from) && !stand_in_.sort(from, datagram, caught_up());
-  if (is_for_others || ignores(datagram)) {
-    if (role_of(from) == Role::kLeaf) {
-      link_.hear_leaf(now);
-    }
+  if (ignores(datagram)) {
+    link_.hear_ignored(from, now);
     return;
   }
   Follower* const follower = subscriber_ ? &subscriber_->follower() : nullptr;
@@ -127,6 +121,7 @@ void ReplicaMachine::receive(NodeId from, Bytes datagram, Time now) {
   const std::size_t witness = index_of(frame->sender());
   switch (frame->kind()) {
     case Kind::kUpdate:
+    case Kind::kRepair:
     case Kind::kEcho:
       publisher_.on_returned(from, *frame, now);
       break;
@@ -147,9 +142,6 @@ void ReplicaMachine::receive(NodeId from, Bytes datagram, Time now) {
           publisher_.on_registered(witness, answer, now);
         }
       });
-      break;
-    case Kind::kHello:
-      context_->with<Hello>(*frame, [&](const Hello& hello) { stand_in_.on_hello(from, hello, now); });
       break;
     case Kind::kRepairRequest:
       repair_server().serve(from, *frame, [this](const UpdateId& id) { return publisher_.find(id); }, now);
@@ -203,7 +195,6 @@ Time ReplicaMachine::poll(Time now) {
     observer_->on_turn(now);
     return kNever;
   }
-  stand_in_.poll(now);
   witness_lives_.tell_outranked(now);
   if (subscriber_) {
     take_own(now);

@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "protocol/replica/publisher.hpp"
-#include "protocol/replica/stand_in.hpp"
 #include "protocol/replica/subscriber.hpp"
 #include "protocol/sums/sums_taker.hpp"
 #include "protocol/sync/heard_lives.hpp"
@@ -54,7 +53,6 @@ class ReplicaMachine final : public Machine {
   Context* context_;
   Observer* observer_;
   SwitchLink link_;
-  StandIn stand_in_;
   HeardLives witness_lives_{*context_};
   /// When each witness's progress last came.
   Tally<Time> progress_heard_{kLongAgo};

@@ -164,7 +164,7 @@ Time Subscriber::poll(Time now) {
 Time Subscriber::compare_vectors(Time now) {
   // Receipts that do not come at all are more often late than lost, and vectors would add to whatever delays them.
   const bool unreadable = unreadable_at_ > readable_.of_two() + kReceiptsUnreadable;
-  const Time overdue = caught_up_ && !unreadable ? readable_.of_two() + kPathDead : kLongAgo;
+  const Time overdue = caught_up_ && !unreadable ? readable_.of_two() + timers::kPathDead : kLongAgo;
   if (now < overdue) {
     comparisons_ = 0;
     if (follower_.ledger.retained.pinned_bytes() == 0 || now - compared_at_ < kPinnedCheck) {

@@ -29,14 +29,14 @@ bool may_bring(NodeId from, const Frame& frame) {
   if (kind == Kind::kRollup) {
     return role_of(frame.sender()) == Role::kAggregator;
   }
-  if (is_multicast(kind) && from_fabric) {
-    return (kind == Kind::kRates) == (role_of(frame.sender()) == Role::kAggregator);
+  if (is_multicast(kind)) {
+    return from_fabric && (kind == Kind::kRates) == (role_of(frame.sender()) == Role::kAggregator);
   }
-  if (kind == Kind::kPartialWelcome && role_of(from) == Role::kReplica) {
-    return frame.sender() == from;
+  if (kind == Kind::kRepair && role_of(from) == Role::kLeaf) {
+    return role_of(frame.sender()) == Role::kReplica;
   }
-  const bool welcomes = kind == Kind::kWelcome || kind == Kind::kPartialWelcome;
-  return frame.sender() == from && (kind == Kind::kHello || kind == Kind::kDetour || from_fabric == welcomes);
+  return frame.sender() == from &&
+         (kind == Kind::kHello || kind == Kind::kDetour || from_fabric == (kind == Kind::kWelcome));
 }
 
 }  // namespace
@@ -100,7 +100,7 @@ void Context::finish(Buffer& frame, Kind kind, NodeId to) {
 
 void Context::relay(NodeId to, Bytes frame) {
   scratch_.assign(frame.begin(), frame.end() - kSignatureBytes);
-  finish(scratch_, Kind::kUpdate);
+  finish(scratch_, Kind::kRepair);
   network.send(to, scratch_);
   ++metrics.repairs_served;
 }

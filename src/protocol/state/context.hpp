@@ -92,8 +92,6 @@ class Context {
   /// Set by the runtime while datagrams arrive faster than the node gets through them. An answer that seems overdue is
   /// then most likely in its own socket, and asking again would only add to the load.
   bool backlogged = false;
-  /// Set by a replica while its neighbours take their frames from it, so that its thread is preferred as a leaf's is.
-  bool stands_in = false;
 
  private:
   struct Refusal {

@@ -31,10 +31,21 @@ struct Train {
   static std::size_t most_datagrams(std::size_t segment) { return std::min<std::size_t>(64, 65'000 / segment); }
 };
 
+/// A switch's egress queues, in the order in which they are served. Frames keep their order only within one.
+enum class TrafficClass : std::uint8_t {
+  /// Rates, echoes and receipts. They are few, and someone is waiting for each.
+  kPrompt,
+  /// Updates, and the receipts that go with them.
+  kUpdates,
+  /// Rollups. They are many, and can wait.
+  kBulk,
+};
+
 /// Trains that go, in order, to each of some ports.
 struct Fanout {
   std::shared_ptr<const std::vector<NodeId>> ports;
   std::vector<Train> trains;
+  TrafficClass traffic_class = TrafficClass::kPrompt;
 };
 
 /// Sending never blocks, and may lose, repeat or reorder anything.

@@ -38,7 +38,6 @@ std::vector<Metric> Metrics::list() const {
        reads_refused},
       {"switch_moves", "Moves away from a switch that did not echo.", true, switch_moves},
       {"leaf_moves", "Moves to another leaf, from one that is silent or late.", true, leaf_moves},
-      {"stand_in_moves", "Moves to a replica that stands in for this host's leaf.", true, stand_in_moves},
       {"disk_syncs", "Completed syncs of the log.", true, disk_syncs},
       {"checkpoints", "Completed checkpoints.", true, checkpoints},
       {"damaged_files", "Files found torn or corrupt at start.", true, damaged_files},

@@ -38,7 +38,6 @@ struct Metrics {
   std::uint64_t reads_refused = 0;
   std::uint64_t switch_moves = 0;
   std::uint64_t leaf_moves = 0;
-  std::uint64_t stand_in_moves = 0;
   std::uint64_t disk_syncs = 0;
   std::uint64_t checkpoints = 0;
   std::uint64_t damaged_files = 0;

@@ -53,19 +53,12 @@ struct alignas(64) Stream {
     Time due = kLongAgo;
     std::uint64_t asked_through = 0;
     std::uint64_t tag = 0;
-    /// Requests to neighbours that came to nothing, those that got a promise, and requests to all others.
-    unsigned neighbours_tried = 0;
-    unsigned promises = 0;
+    /// Requests since it last advanced, and answers that say that the body is gone.
     unsigned attempts = 0;
-    /// Neighbours that have not kept a promise, and how many in the line are therefore asked no more.
-    unsigned let_downs = 0;
-    unsigned passed_over = 0;
     unsigned gone = 0;
     /// A node that said it has what is wanted.
     std::optional<NodeId> source;
   } repair;
-  /// Neighbours wait for what this node lacks up to here.
-  std::uint64_t promised = 0;
 
   /// At a replica: how far each witness has it on disk.
   Tally<std::uint64_t> disks;

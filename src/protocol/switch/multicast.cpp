@@ -3,14 +3,12 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/sync/peers.hpp"
+#include "protocol/state/timers.hpp"
+#include "protocol/sync/leaf_choice.hpp"
 
 namespace tallycast {
 namespace {
 
-using namespace std::chrono_literals;
-
-constexpr Duration kLapse = 1s;
 constexpr std::size_t kMostPadding = 10'000;
 
 /// On the way to a leaf, frames may lie end to end in one large datagram.
@@ -50,9 +48,8 @@ Way cheapest_way(std::span<const Bytes> frames, std::span<const Way> rests, std:
 
 /// A leaf is near the replicas whose home it is. Any other port is behind a link whose bandwidth counts.
 bool is_far(const Context& context, NodeId port) {
-  return role_of(context.self) == Role::kSwitch ||
-         (role_of(context.self) == Role::kLeaf && role_of(port) == Role::kReplica &&
-          home_leaf(context.cluster, port) != index_of(context.self));
+  return role_of(context.self) == Role::kSwitch || role_of(port) != Role::kReplica ||
+         home_leaf(context.cluster, port) != context.self;
 }
 
 /// With few ports, sends are cheap and the subscribers' bandwidth counts for more.
@@ -94,7 +91,8 @@ void Multicast::subscribe(NodeId port, const Hello& hello, Time now) {
 void Multicast::announce(std::uint16_t unheard) {
   for (std::size_t node = 0; node < ports_.size(); ++node) {
     if (!ports_[node].subscription.empty()) {
-      context_->send(static_cast<NodeId>(node), PartialWelcome{ports_[node].run, PartialWelcome::kUnasked, unheard});
+      context_->send(static_cast<NodeId>(node),
+                     Welcome{.run = ports_[node].run, .sent_ns = Welcome::kUnasked, .unheard = unheard});
     }
   }
 }
@@ -103,9 +101,9 @@ void Multicast::expire(Time now) {
   if (now < expiry_due_) {
     return;
   }
-  expiry_due_ = now + (kLapse / 10);
+  expiry_due_ = now + (timers::kSubscriptionLapse / 10);
   for (Port& port : ports_) {
-    if (!port.subscription.empty() && now - port.renewed > kLapse) {
+    if (!port.subscription.empty() && now - port.renewed > timers::kSubscriptionLapse) {
       port = {};
       changed_ = true;
     }
@@ -117,22 +115,30 @@ void Multicast::regroup() {
   if (!std::exchange(changed_, false)) {
     return;
   }
-  // Node ids put the witnesses first, which is as it should be: everything waits for them.
+  // Node ids put the witnesses and aggregators before the replicas, which all wait for them.
   std::map<Audience, std::vector<NodeId>> ports;
+  wanted_ = {};
   context_->metrics.subscribers = 0;
   for (std::size_t node = 0; node < ports_.size(); ++node) {
-    if (!ports_[node].subscription.empty()) {
-      const auto port = static_cast<NodeId>(node);
-      const bool takes_trunks = role_of(port) == Role::kLeaf && context_->cluster.tuning.trunk_bytes > kMaxDatagram;
-      ports[{role_of(port) == Role::kAggregator, takes_trunks, is_far(*context_, port), ports_[node].subscription}]
-          .push_back(port);
-      ++context_->metrics.subscribers;
+    Subscription rest = ports_[node].subscription;
+    if (rest.empty()) {
+      continue;
     }
+    wanted_.add(rest);
+    ++context_->metrics.subscribers;
+    const auto port = static_cast<NodeId>(node);
+    const bool takes_trunks = role_of(port) == Role::kLeaf && context_->cluster.tuning.trunk_bytes > kMaxDatagram;
+    const auto join = [&](TrafficClass traffic_class, const Subscription& part) {
+      if (!part.empty()) {
+        ports[{traffic_class, takes_trunks, is_far(*context_, port), part}].push_back(port);
+      }
+    };
+    join(TrafficClass::kPrompt, rest.split_off(kRatesTopic, own_topic(own_index(kRatesTopic) + 1)));
+    join(TrafficClass::kBulk, rest.split_off(kFirstOwnTopic, kRatesTopic));
+    join(rest.takes_data() ? TrafficClass::kUpdates : TrafficClass::kPrompt, rest);
   }
   audiences_.clear();
-  wanted_ = {};
   for (auto& [audience, nodes] : ports) {
-    wanted_.add(audience.subscription);
     audiences_[audience] = std::make_shared<const std::vector<NodeId>>(std::move(nodes));
   }
 }
@@ -152,8 +158,10 @@ void Multicast::send(std::span<const Departure> batch) {
     if (chosen_.empty()) {
       continue;
     }
-    Fanout fanout{ports, audience.takes_trunks ? make_trunks(chosen_, trunk_bytes)
-                                               : make_trains(chosen_, train_cost(audience.is_far, ports->size()))};
+    Fanout fanout{ports,
+                  audience.takes_trunks ? make_trunks(chosen_, trunk_bytes)
+                                        : make_trains(chosen_, train_cost(audience.is_far, ports->size())),
+                  audience.traffic_class};
     context_->metrics.trains_sent += fanout.trains.size() * ports->size();
     context_->network.multicast(std::move(fanout));
   }

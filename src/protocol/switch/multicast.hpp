@@ -35,8 +35,6 @@ class Multicast {
     return wanted_;
   }
   void send(std::span<const Departure> batch);
-  /// Whether the last batch had no subscriber to go to.
-  [[nodiscard]] bool empty() const { return audiences_.empty(); }
   /// Tells every subscriber which switches this leaf cannot hear.
   void announce(std::uint16_t unheard);
 
@@ -48,10 +46,10 @@ class Multicast {
     std::int64_t sent_ns = 0;
   };
 
-  /// Ports that get the same trains.
+  /// Ports that get the same trains. A port is in one audience for its rates, one for its rollups and one for the rest,
+  /// so that each kind has trains of its own and those are made once for all.
   struct Audience {
-    /// Every flag waits for an aggregator.
-    bool goes_first = false;
+    TrafficClass traffic_class{};
     bool takes_trunks = false;
     bool is_far = false;
     Subscription subscription;
@@ -64,7 +62,7 @@ class Multicast {
   /// By node id.
   std::vector<Port> ports_;
   /// In the order of sending.
-  std::map<Audience, std::shared_ptr<const std::vector<NodeId>>, std::greater<>> audiences_;
+  std::map<Audience, std::shared_ptr<const std::vector<NodeId>>> audiences_;
   Subscription wanted_;
   bool changed_ = false;
   Time expiry_due_ = kLongAgo;

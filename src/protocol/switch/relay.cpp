@@ -1,14 +1,8 @@
 #include "protocol/switch/relay.hpp"
 
 #include "protocol/switch/slots.hpp"
-#include "protocol/sync/follower.hpp"
 
 namespace tallycast {
-
-std::uint16_t relayed_group(const Layout& layout, const Frame& frame) {
-  const bool is_copied_repair = frame.kind() == Kind::kUpdate && is_signed_for_another(frame);
-  return group_of(layout, is_copied_repair ? kProgressTopic : frame.topic());
-}
 
 void Relay::add(const Frame& frame) {
   if (gathered_.size() > kMostBatchBytes) {
@@ -19,19 +13,17 @@ void Relay::add(const Frame& frame) {
 }
 
 void Relay::answer(NodeId to, const Hello& hello, Time now) {
-  const Stamp newest = upstream_->newest(now);
-  const std::uint16_t unheard = upstream_->unheard(now);
-  // A Welcome may set a clock, so none is taken from a replica.
-  if (unheard != 0 || role_of(context_->self) == Role::kReplica) {
-    context_->send(to, PartialWelcome{hello.run, hello.sent_ns, unheard, newest.epoch, newest.time_us});
-  } else {
-    context_->send(to, Welcome{hello.run, hello.sent_ns, newest.epoch, newest.time_us});
-  }
+  context_->send(
+      to,
+      Welcome{
+          .run = hello.run, .sent_ns = hello.sent_ns, .unheard = upstream_->unheard(now), .late = upstream_->late()});
 }
 
 void Relay::flush(Time now) {
   for (Bytes rest = gathered_; const std::optional<Frame> frame = Frame::open(rest);) {
-    departures_.push_back({frame->bytes(), relayed_group(context_->layout, *frame)});
+    // A repair goes to all who take any updates, since a partial subscriber has lost its manifest with it.
+    departures_.push_back(
+        {frame->bytes(), group_of(context_->layout, frame->kind() == Kind::kRepair ? kProgressTopic : frame->topic())});
     rest = rest.subspan(frame->bytes().size());
   }
   multicast_->send(departures_);

@@ -1,4 +1,4 @@
-// Passing stamped frames on unread: the work of a leaf, and of a replica that stands in for one.
+// Passing stamped frames on unread: the work of a leaf.
 #pragma once
 
 #include <vector>
@@ -10,10 +10,6 @@ namespace tallycast {
 
 /// How much a switch or a relay gathers between two polls.
 inline constexpr std::size_t kMostBatchBytes = std::size_t{8} << 20U;
-
-/// The group that a frame is passed on to. A repair goes to partial subscribers of other topics too: they have lost its
-/// manifest with it, and wait for it.
-std::uint16_t relayed_group(const Layout& layout, const Frame& frame);
 
 class Relay {
  public:
@@ -32,7 +28,7 @@ class Relay {
   Multicast* multicast_;
   const SwitchLink* upstream_;
   /// As last announced.
-  std::uint16_t unheard_ = 0;
+  SwitchSet unheard_ = 0;
   /// Frames, end to end.
   Buffer gathered_;
   std::vector<Departure> departures_;

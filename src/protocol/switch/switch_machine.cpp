@@ -2,15 +2,10 @@
 
 #include <algorithm>
 
-#include "protocol/sync/peers.hpp"
-
 namespace tallycast {
 namespace {
 
 using namespace std::chrono_literals;
-
-/// A switch has already gathered what a leaf receives.
-constexpr Duration kLeafRest = 200us;
 
 /// The role that may send this kind of frame on its topic, if any may.
 std::optional<Role> rightful_sender(const Frame& frame, const Layout& layout) {
@@ -40,7 +35,7 @@ SwitchMachine::SwitchMachine(Context& context, Time now)
     : context_(&context),
       epoch_(Epoch{std::max<std::uint64_t>(context.random(), 1)}),
       started_(now),
-      rest_(role_of(context.self) == Role::kLeaf ? kLeafRest : batch_interval(context.cluster)),
+      rest_(role_of(context.self) == Role::kLeaf ? timers::kLeafBatch : batch_interval(context.cluster)),
       multicast_(context) {
   if (role_of(context.self) == Role::kLeaf) {
     relay_.emplace(context, multicast_, upstream_.emplace(context, Interest::kRelay, Buffer{}));
@@ -55,22 +50,24 @@ std::uint64_t SwitchMachine::clock_us(Time now) const { return static_cast<std::
 bool SwitchMachine::may_multicast(NodeId from, const Frame& frame) const {
   const std::optional<Role> sender = rightful_sender(frame, context_->layout);
   if (upstream_) {
-    // A replica hands its leaf the repairs that it has fetched for its neighbours.
-    const bool is_repair = frame.kind() == Kind::kUpdate && frame.sender() == from && role_of(from) == Role::kReplica &&
-                           home_leaf(context_->cluster, from) == index_of(context_->self);
-    return sender && (role_of(from) == (upstream_->uses_leaf() ? Role::kLeaf : Role::kSwitch) || is_repair);
+    return sender && role_of(from) == (upstream_->uses_leaf() ? Role::kLeaf : Role::kSwitch);
   }
   return frame.sender() == from && role_of(from) == sender;
 }
 
 void SwitchMachine::receive(NodeId from, Bytes datagram, Time now) {
   std::optional<Frame> frame = Frame::open(datagram);
+  // A replica hands its leaf the repairs that it has fetched, and the leaf copies them to its neighbours.
+  if (relay_ && frame && frame->kind() == Kind::kRepair && frame->sender() == from && role_of(from) == Role::kReplica) {
+    relay_->add(*frame);
+    return;
+  }
   if (!frame || !is_multicast(frame->kind()) || frame->layout() != context_->layout.tag()) {
     control(from, datagram, now);
     return;
   }
-  if (upstream_ && role_of(from) < Role::kWitness) {
-    upstream_->hear_unread(from, frame->stamp(), now);
+  if (upstream_ && may_multicast(from, *frame)) {
+    upstream_->hear_relayed(from, frame->stamp(), now);
   }
   while (frame) {
     enqueue(from, *frame);

@@ -7,8 +7,6 @@
 namespace tallycast {
 namespace {
 
-using namespace std::chrono_literals;
-
 constexpr std::size_t kLeastKeptForImage = std::size_t{8} << 20U;
 
 }  // namespace
@@ -18,39 +16,25 @@ Follower::Follower(Context& context, Host& host, const SwitchLink& link, std::si
     : ledger(context, host, retain_bytes, std::move(topics)),
       peers(context),
       repairer(context, ledger, link, peers),
-      repair_server(context, ledger, link, peers),
+      repair_server(context, &ledger),
       vectors(context, ledger.streams),
       snapshots(context, ledger),
       lag(context),
       context_(&context),
       host_(&host),
       link_(&link),
-      hearsay_(ledger, link),
       snapshot_client_(context, link, peers),
       most_kept_for_image_(std::max(4 * retain_bytes, kLeastKeptForImage)) {}
 
 void Follower::receive(NodeId from, const Frame& frame, Time now) {
   Context& context = *context_;
-  const bool from_peer = role_of(from) >= Role::kWitness;
-  const bool repaired = is_repair(from, frame);
-  if (!from_peer && !repaired && is_multicast(frame.kind())) {
-    hearsay_.on_stamped(frame.stamp(), now);
+  if (is_fabric(from) && is_multicast(frame.kind())) {
     lag.on_frame(link_->since(frame.stamp(), now), now);
   }
   switch (frame.kind()) {
     case Kind::kUpdate:
-      if (const std::optional<Update> update = Update::open(frame)) {
-        if (from_peer) {
-          repairer.on_update(from, now);
-        }
-        const bool was_owed = from_peer && repair_server.owes(update->header.id);
-        ledger.accept(*update, now, repaired ? link_->since(frame.stamp(), now) : Duration{});
-        if (was_owed) {
-          repair_server.pass_on(*update, now);
-        }
-      } else {
-        ++context.metrics.dropped_malformed;
-      }
+    case Kind::kRepair:
+      on_update(from, frame, now);
       break;
     case Kind::kManifest:
       context.with<Manifest>(frame, [&](const Manifest& manifest) {
@@ -90,7 +74,7 @@ void Follower::receive(NodeId from, const Frame& frame, Time now) {
                                       [&](const SnapshotRequest& request) { snapshots.serve(from, request, now); });
       } else {
         // A neighbour does better to wait until this node has caught up than to fetch a second image.
-        context.send(from, SnapshotWait{!ledger.partial() && peers.is_behind(from, kSnapshotLine)});
+        context.send(from, SnapshotWait{!ledger.partial() && peers.rank() == 0 && peers.is_neighbour(from)});
       }
       break;
     case Kind::kSnapshotWait:
@@ -104,6 +88,18 @@ void Follower::receive(NodeId from, const Frame& frame, Time now) {
   }
 }
 
+void Follower::on_update(NodeId from, const Frame& frame, Time now) {
+  const std::optional<Update> update = Update::open(frame);
+  if (!update) {
+    ++context_->metrics.dropped_malformed;
+  } else if (frame.kind() == Kind::kRepair) {
+    repairer.on_repair(from, *update, now);
+    ledger.accept(*update, now, link_->since(frame.stamp(), now));
+  } else {
+    ledger.accept(*update, now);
+  }
+}
+
 Time Follower::poll(Time now) {
   if (role_of(context_->self) != Role::kWitness && !ledger.partial()) {
     lag.report(now);
@@ -112,8 +108,7 @@ Time Follower::poll(Time now) {
   for (Totals& totals : ledger.totals) {
     merging = totals.work() || merging;
   }
-  const Time hearsay = hearsay_.poll(now);
-  const Time repair = std::min(repairer.poll(now), hearsay);
+  const Time repair = repairer.poll(now);
   // An image is refused if it lacks something dropped here, and the ring may turn over while one is on its way.
   const bool awaits_image = repairer.needs_snapshot() || snapshot_client_.busy();
   ledger.retained.keep_all(awaits_image && ledger.retained.pinned_bytes() < most_kept_for_image_, ledger.streams);
@@ -128,7 +123,7 @@ void Follower::on_vector(NodeId from, const PeerVector& vector, Time now) {
     Stream& stream = ledger.streams.open(row.applied);
     theirs[&stream] = row.applied.number;
     if (row.applied.number > stream.through) {
-      hearsay_.add(stream, row.applied.number, from, now);
+      ledger.want(stream, row.applied.number, from, now);
       target.need(stream, row.applied.number);
     }
   }
@@ -144,7 +139,7 @@ void Follower::on_vector(NodeId from, const PeerVector& vector, Time now) {
 }
 
 void Follower::offer(NodeId to, std::vector<Stream*> streams, Time now, std::size_t most) {
-  const Time still_since = now - 20ms - (2 * link_->timeout());
+  const Time still_since = now - timers::kInFlight - (2 * link_->timeout());
   std::erase_if(streams, [&](const Stream* stream) { return stream->advanced_at >= still_since; });
   if (streams.size() > most) {
     std::ranges::rotate(streams, streams.begin() + static_cast<std::ptrdiff_t>(context_->random() % streams.size()));
@@ -163,7 +158,7 @@ void Follower::offer(NodeId to, std::vector<Stream*> streams, Time now, std::siz
 void Follower::on_offer(NodeId from, const Offer& offer, Time now) {
   for (const Mark& mark : offer.marks) {
     if (Streams::valid(mark)) {
-      hearsay_.add(ledger.streams.open(mark), mark.number, from, now);
+      ledger.want(ledger.streams.open(mark), mark.number, from, now);
     }
   }
 }

@@ -5,23 +5,12 @@
 
 #include "protocol/state/lag.hpp"
 #include "protocol/state/ledger.hpp"
-#include "protocol/sync/hearsay.hpp"
 #include "protocol/sync/repair.hpp"
 #include "protocol/sync/repair_server.hpp"
 #include "protocol/sync/snapshots.hpp"
 #include "protocol/sync/vectors.hpp"
 
 namespace tallycast {
-
-/// Whether an update's signer is not its publisher.
-inline bool is_signed_for_another(const Frame& update) {
-  return load<2>(&update.bytes()[kHeaderBytes]) != index_of(update.sender());
-}
-
-/// An update from a peer, or one that a leaf has copied for a replica other than its publisher.
-inline bool is_repair(NodeId from, const Frame& frame) {
-  return frame.kind() == Kind::kUpdate && (role_of(from) >= Role::kWitness || is_signed_for_another(frame));
-}
 
 class Follower {
  public:
@@ -54,6 +43,7 @@ class Follower {
   LagMeter lag;
 
  private:
+  void on_update(NodeId from, const Frame& frame, Time now);
   void on_vector(NodeId from, const PeerVector& vector, Time now);
   void on_offer(NodeId from, const Offer& offer, Time now);
   void on_snapshot_page(NodeId from, const SnapshotPage& page, Time now);
@@ -61,7 +51,6 @@ class Follower {
   Context* context_;
   Host* host_;
   const SwitchLink* link_;
-  Hearsay hearsay_;
   SnapshotClient snapshot_client_;
   std::size_t most_kept_for_image_;
 };

@@ -17,13 +17,11 @@ inline std::optional<Frame> take_in(Context& context, SwitchLink& link, Follower
     return std::nullopt;
   }
   const Kind kind = frame->kind();
-  const bool repaired = is_repair(from, *frame);
-  if (repaired || (kind >= Kind::kRangeRequest && kind <= Kind::kOffer) || kind == Kind::kAnswered) {
+  if (kind == Kind::kRepair || (kind >= Kind::kRangeRequest && kind <= Kind::kOffer) || kind == Kind::kAnswered) {
     context.metrics.repair_bytes_received += datagram.size() + kNetworkOverhead;
   }
-  // Repairs come in no order, so their stamps would show gaps that are none.
-  const std::optional<RangeRequest> gap = repaired ? std::nullopt : link.observe(from, *frame, now);
-  if (follower != nullptr && (takes_updates || kind != Kind::kUpdate)) {
+  const std::optional<RangeRequest> gap = link.observe(from, *frame, now);
+  if (follower != nullptr && (takes_updates || !carries_update(kind))) {
     if (gap) {
       follower->repairer.on_gap(frame->topic(), *gap, now);
     }

@@ -4,219 +4,213 @@
 #include <bit>
 #include <utility>
 
+#include "protocol/state/invariant.hpp"
+#include "protocol/state/timers.hpp"
 #include "protocol/sync/peers.hpp"
 
 namespace tallycast {
 namespace {
 
-using namespace std::chrono_literals;
+constexpr unsigned kMostFailoversCounted = 4;
 
-/// Receipts come every few milliseconds.
-constexpr Duration kSilence = 8ms;
-/// A leaf of the second tier leaves one whose frames are this much later than another's.
-constexpr Duration kLate = 8ms;
-constexpr Duration kLookInterval = 2ms;
+bool is_subset(SwitchSet part, SwitchSet whole) { return (part & ~whole) == 0; }
 
 }  // namespace
 
+NodeId home_leaf(const Cluster& cluster, NodeId node) {
+  const NodeSpec& spec = cluster.nodes(role_of(node)).at(index_of(node));
+  return node_id(Role::kLeaf, spec.leaf.value_or(index_of(node) % cluster.leaves.size()));
+}
+
 std::vector<NodeId> usable_leaves(const Cluster& cluster, NodeId node) {
-  const bool is_leaf = role_of(node) == Role::kLeaf;
+  const bool is_second_tier = role_of(node) == Role::kLeaf && cluster.leaves[index_of(node)].leaf;
   std::vector<NodeId> usable;
   for (std::size_t index = 0; index < cluster.leaves.size(); ++index) {
-    if (role_of(node) == Role::kReplica ||
-        (is_leaf && cluster.leaves[index_of(node)].leaf && !cluster.leaves[index].leaf)) {
+    if (role_of(node) == Role::kReplica || (is_second_tier && !cluster.leaves[index].leaf)) {
       usable.push_back(node_id(Role::kLeaf, index));
     }
   }
   return usable;
 }
 
-LeafChoice::LeafChoice(Context& context, const Greeter& greeter)
+LeafChoice::LeafChoice(Context& context, std::uint64_t run)
     : context_(&context),
-      greeter_(&greeter),
+      run_(run),
       leaves_(usable_leaves(context.cluster, context.self)),
-      crowd_(context.cluster, context.self),
-      home_(node_id(Role::kLeaf, home_leaf(context.cluster, context.self))),
-      source_(home_) {}
-
-std::optional<NodeId> LeafChoice::copier() const {
-  if (!is_abroad()) {
-    return source_;
-  }
-  return serving_ ? std::optional(context_->self) : std::nullopt;
+      home_(home_leaf(context.cluster, context.self)),
+      source_(context, run, home_) {
+  arrange(std::nullopt);
 }
 
-void LeafChoice::learn_lacks(std::uint16_t unheard, Time now) {
-  if (std::exchange(lacks_, unheard) != unheard) {
-    lacks_since_ = now;
+void LeafChoice::subscribe(const Subscription& subscription) {
+  whole_ = subscription;
+  light_ = {};
+  if (role_of(context_->self) == Role::kReplica && whole_.takes(kRatesTopic)) {
+    light_.add(kRatesTopic);
+  }
+  source_.subscribe(whole_);
+  arrange(std::nullopt);
+}
+
+void LeafChoice::arrange(std::optional<NodeId> avoided) {
+  if (source() != home_ && !at_home_) {
+    at_home_.emplace(*context_, run_, home_);
+  }
+  if (const std::optional<NodeId> chosen = standby_ ? std::nullopt : choose_standby(avoided)) {
+    standby_.emplace(*context_, run_, *chosen);
+  }
+  if (at_home_) {
+    at_home_->subscribe(light_);
+  }
+  if (standby_ && overlap_until_ == kNever) {
+    standby_->subscribe(light_);
   }
 }
 
-void LeafChoice::on_welcome(NodeId from, const PartialWelcome& welcome, Duration lead, const Outlook& outlook,
-                            Time now) {
-  const Time sent{Duration(welcome.sent_ns)};
-  if (welcome.run != greeter_->run || (role_of(from) != Role::kLeaf && !crowd_.is_stand_in(from))) {
+/// A second leaf on this host is best, since its copy of the stream crosses the host's link once for all who move.
+/// Next comes one of the same tier, as those above are the busiest, and then one that is fed by another way. Among
+/// other hosts, a random choice spreads a dead leaf's subscribers.
+std::optional<NodeId> LeafChoice::choose_standby(std::optional<NodeId> avoided) const {
+  const Cluster& cluster = context_->cluster;
+  const auto above = [&](NodeId leaf) { return cluster.leaves[index_of(leaf)].leaf; };
+  std::vector<NodeId> others = leaves_;
+  std::erase_if(others, [this](NodeId leaf) { return leaf == home_ || leaf == source(); });
+  const auto prefer = [&others](const auto& is_better) {
+    if (std::ranges::any_of(others, is_better)) {
+      std::erase_if(others, std::not_fn(is_better));
+    }
+  };
+  const auto is_here = [&](NodeId leaf) { return share_host(cluster, context_->self, leaf); };
+  // A node that has left its host keeps asking there, so that it can return.
+  prefer([&](NodeId leaf) { return leaf != avoided || (!is_near_ && is_here(leaf)); });
+  prefer(is_here);
+  prefer([&](NodeId leaf) { return above(leaf).has_value() == above(home_).has_value(); });
+  prefer([&](NodeId leaf) { return above(leaf) != above(home_); });
+  if (others.empty()) {
+    return std::nullopt;
+  }
+  return others[(is_here(others.front()) ? index_of(home_) : context_->random()) % others.size()];
+}
+
+/// Without the witnesses' progress, only the answers to its Hellos are sure to come.
+Duration LeafChoice::patience() const {
+  return whole_.takes(kProgressTopic) ? timers::kProbeInterval : timers::kHelloInterval + timers::kHelloRetry;
+}
+
+void LeafChoice::hear(NodeId from, Time now) {
+  if (from == source()) {
+    source_.hear(now + patience());
+    failovers_ = 0;
+  }
+}
+
+void LeafChoice::learn(SwitchSet unheard, SwitchSet late, Time now) {
+  const SwitchSet lacked = lacks();
+  unheard_ = unheard;
+  late_ = late;
+  lacks_since_ = is_subset(lacks(), lacked) ? lacks_since_ : now;
+}
+
+void LeafChoice::on_welcome(NodeId from, const Welcome& welcome, const Outlook& outlook, Time now) {
+  if (from == source()) {
+    const bool is_notice = welcome.run == run_ && welcome.sent_ns == Welcome::kUnasked;
+    if (is_notice || source_.on_welcome(welcome, now)) {
+      learn(welcome.unheard, late_, now);
+      hear(from, now);
+    }
     return;
   }
-  if (welcome.sent_ns == PartialWelcome::kUnasked) {
-    learn_lacks(from == source_ ? welcome.unheard : lacks_, now);
+  std::optional<Contact>& other = from == home_ ? at_home_ : standby_;
+  if (!other || other->node() != from || !other->on_welcome(welcome, now) || other->answered() < moved_at_) {
     return;
   }
-  if (sent > now || sent < moved_at_) {
-    return;
-  }
-  stand_in_answered_ = role_of(from) == Role::kReplica ? now : stand_in_answered_;
-  if (from == source_) {
-    answered_ = now;
-    hello_due_ = sent >= greeter_->changed_at ? now + kHelloInterval : hello_due_;
-    learn_lacks(welcome.unheard, now);
-    return;
-  }
-  const bool is_no_worse = (welcome.unheard & ~lacks_) == 0;
-  // The present leaf gets time to bring something.
-  const bool is_ahead = lead > kLate && sent > moved_at_ + outlook.timeout;
-  const bool is_better = is_ahead || (welcome.unheard != lacks_ && falls_short(outlook, now));
-  if (is_no_worse && (is_better || (lead > -kLate / 2 && would_return(from, sent, outlook.timeout, now)))) {
-    context_->metrics.leaf_moves += is_ahead ? 1 : 0;
-    move(from, now);
+  // A host that is short of processor time makes its leaf late too, so only leaves route around lateness.
+  const SwitchSet theirs = welcome.unheard | (role_of(context_->self) == Role::kLeaf ? welcome.late : 0);
+  const bool is_no_worse = is_subset(theirs & outlook.prompt, lacks()) && other->round_trip() <= outlook.timeout;
+  const bool is_better = is_no_worse && !is_subset(lacks() & outlook.confirmed, theirs) && !had_better_wait(from, now);
+  const bool is_nearer = from == home_ || (!is_near_ && share_host(context_->cluster, context_->self, from));
+  if (is_nearer && is_no_worse) {
+    Contact left = move(other, now);
+    if (standby_) {
+      standby_->leave(now);
+    }
+    standby_ = std::move(left);
+    overlap_until_ = now + outlook.timeout;
+    learn(welcome.unheard, 0, now);
+  } else if (is_nearer) {
+    other->ask(other->round_trip() > outlook.timeout ? timers::kProbeInterval : timers::kHelloInterval);
+  } else if (is_better) {
+    fail_over(now);
+    learn(welcome.unheard, 0, now);
+  } else if ((lacks() & outlook.confirmed) != 0 && now - lacks_since_ > timers::kHelloInterval) {
+    replace_standby(now);
   }
 }
 
-/// One lost link takes one switch from a leaf. If it has lost several at once, the link that it shares with its crowd
-/// is more likely late, and another copy would only lengthen the queue.
-bool LeafChoice::falls_short(const Outlook& outlook, Time now) const {
-  const std::size_t switches = context_->cluster.switches.size();
-  const bool seems_late = !crowd_.empty() && source_ == home_ && switches > 1 && now - lacks_since_ < kHelloInterval &&
-                          std::cmp_equal(std::popcount(lacks_), switches);
-  return outlook.falls_short && !seems_late;
+/// One lost link takes one switch from a leaf. If it has lost several at once, its host's link is more likely late, and
+/// a copy of the stream for each replica from another host would only lengthen the queue.
+bool LeafChoice::had_better_wait(NodeId other, Time now) const {
+  return role_of(context_->self) == Role::kReplica && std::popcount(unheard_) > 1 &&
+         now - lacks_since_ < timers::kHelloInterval && !share_host(context_->cluster, context_->self, other);
 }
 
-std::span<const NodeId> LeafChoice::preferred_stand_ins() const {
-  const std::span<const NodeId> line = crowd_.stand_ins();
-  return source_ == home_ ? line.first(0) : std::span(line.begin(), std::ranges::find(line, source_));
+Contact LeafChoice::move(std::optional<Contact>& to, Time now) {
+  TALLYCAST_ASSERT(to.has_value());
+  Contact left = std::exchange(source_, *std::exchange(to, std::nullopt));
+  source_.subscribe(whole_);
+  source_.hear(now);
+  is_near_ = source() == home_ || share_host(context_->cluster, context_->self, source());
+  moved_at_ = now;
+  overlap_until_ = kNever;
+  unheard_ = late_ = 0;
+  return left;
 }
 
-/// Each of a crowd that is abroad costs its link a copy of the stream, so only the first few may stay there a while.
-/// A stand-in that comes and goes must not take all with it each time.
-bool LeafChoice::would_return(NodeId to, Time sent, Duration timeout, Time now) const {
-  const bool has_settled = sent > moved_at_ + kResubscribed;
-  if (to == home_) {
-    return has_settled || !crowd_.empty();
-  }
-  return std::ranges::count(preferred_stand_ins(), to) > 0 && now - sent <= timeout &&
-         (has_settled || (is_abroad() && !crowd_.may_stand_in()));
+void LeafChoice::fail_over(Time now) {
+  ++context_->metrics.leaf_moves;
+  Contact left = move(standby_ ? standby_ : at_home_, now);
+  left.leave(now);
+  arrange(left.node());
 }
 
-Time LeafChoice::silent_at() const {
-  // A stand-in may have no frames yet, but it answers at once.
-  if (is_at_stand_in() && last_word() < moved_at_) {
-    return moved_at_;
+void LeafChoice::replace_standby(Time now) {
+  if (standby_ && leaves_.size() > (at_home_ ? 3U : 2U)) {
+    standby_->leave(now);
+    overlap_until_ = kNever;
+    arrange(std::exchange(standby_, std::nullopt)->node());
   }
-  Time expected = std::max(last_word(), moved_at_);
-  // A node that only publishes can count on nothing but the acknowledgment of its own updates.
-  if (const Subscription& own = greeter_->subscription; !own.takes(kProgressTopic) && !own.takes(kRatesTopic)) {
-    expected = echoed_ > heard_ ? std::max(expected, echoed_) + kSilence : expected + (2 * kHelloInterval);
-  }
-  return expected + kSilence;
 }
 
 Time LeafChoice::poll(const Outlook& outlook, Time now) {
-  if (moved_at_ == kLongAgo) {
-    moved_at_ = now;
+  source_.expect_by(now + patience());
+  const auto poll_source = [&] { return source_.poll(outlook.timeout * (1 + failovers_), now); };
+  Time next = poll_source();
+  if (source_.state() == Contact::State::kLost && has_choice()) {
+    failovers_ = std::min(failovers_ + 1, kMostFailoversCounted);
+    fail_over(now);
+    next = poll_source();
   }
-  const Time look = look_around(outlook, now);
-  // A leaf that brings nothing is asked. If it answers, the delay is further up, and another leaf would share it.
-  // This node may have been paused with the leaf, so the wait for an answer starts only when it has asked.
-  const auto due = [&] {
-    return asked_ < silent_at() ? silent_at() : asked_ + (outlook.timeout * (1 + std::min(attempts_, 4U)));
-  };
-  if (now >= due() && asked_ < silent_at()) {
-    asked_ = hello_due_ = now;
-  } else if (now >= due()) {
-    const NodeId next = next_source();
-    attempts_ += role_of(next) == Role::kLeaf ? 1 : 0;
-    context_->metrics.leaf_moves += role_of(next) == Role::kLeaf ? 1 : 0;
-    move(next, now);
+  if (standby_ && standby_->state() == Contact::State::kLost) {
+    replace_standby(now);
   }
-  if (now >= hello_due_) {
-    renew(now);
+  if (now >= overlap_until_) {
+    overlap_until_ = kNever;
+    arrange(std::nullopt);
   }
-  return std::min({hello_due_, due(), look});
-}
-
-void LeafChoice::renew(Time now) {
-  greeter_->subscribe(source_, now);
-  if (source_ != home_) {
-    greeter_->probe(home_, now);
-  }
-  for (const NodeId stand_in : preferred_stand_ins()) {
-    greeter_->probe(stand_in, now);
-  }
-  hello_due_ = now + kHelloRetry;
-}
-
-/// Asks others whether they do better, while the source lacks a switch, or is late: one link can slow to a crawl
-/// without losing anything.
-Time LeafChoice::look_around(const Outlook& outlook, Time now) {
-  const bool is_short = falls_short(outlook, now);
-  short_since_ = is_short ? std::min(short_since_, now) : kNever;
-  if (leaves_.size() < 2) {
-    return kNever;
-  }
-  if (!is_short && outlook.late.value_or(Duration{}) < kLate) {
-    return outlook.late ? now + (kLate - *outlook.late) : kNever;
-  }
-  if (now < look_due_) {
-    return look_due_;
-  }
-  const Duration lasted = is_short ? now - short_since_ : outlook.late.value_or(Duration{});
-  for (const NodeId stand_in : crowd_.stand_ins()) {
-    if (stand_in != source_) {
-      greeter_->probe(stand_in, now);
+  for (std::optional<Contact>* const other : {&standby_, &at_home_}) {
+    if (!other->has_value()) {
+      continue;
+    }
+    Contact& contact = **other;
+    if ((lacks() & outlook.confirmed) != 0) {
+      contact.ask(now - lacks_since_ < timers::kHelloRetry ? timers::kProbeInterval : timers::kHelloRetry);
+    }
+    next = std::min(next, contact.poll(outlook.timeout, now));
+    if (contact.asked() > contact.answered()) {
+      contact.expect_by(contact.asked() + timers::kUnanswered);
     }
   }
-  // Each stand-in that is ahead gets time to find a leaf for all.
-  const Duration turn = stand_in_answered_ >= short_since_ ? kResubscribed : 2 * outlook.timeout;
-  if (lasted >= std::ssize(crowd_.stand_ins()) * turn) {
-    greeter_->probe(other_leaf(false), now);
-  }
-  return look_due_ = now + (lasted < kHelloInterval ? kLookInterval : kHelloRetry);
-}
-
-NodeId LeafChoice::next_source() const {
-  const std::span<const NodeId> line = crowd_.stand_ins();
-  const auto next = is_at_stand_in() ? std::ranges::find(line, source_) + 1 : line.begin();
-  return is_abroad() || next == line.end() ? other_leaf(attempts_ == 0) : *next;
-}
-
-/// A random choice spreads a dead leaf's subscribers over the others. The first try is on this host if it can be, and
-/// in the same tier: those above are the busiest, and one of them still sends to the dead leaf.
-NodeId LeafChoice::other_leaf(bool first_try) const {
-  std::vector<NodeId> others = leaves_;
-  std::erase(others, is_at_stand_in() ? home_ : source_);
-  const auto avoid = [&others](const auto& is_worse) {
-    if (!std::ranges::all_of(others, is_worse)) {
-      std::erase_if(others, is_worse);
-    }
-  };
-  const Cluster& cluster = context_->cluster;
-  const auto is_first_tier = [&](NodeId leaf) { return !cluster.leaves[index_of(leaf)].leaf; };
-  if (first_try) {
-    avoid([&](NodeId leaf) { return crowd_.empty() && !share_host(cluster, context_->self, leaf); });
-    avoid([&](NodeId leaf) { return is_first_tier(leaf) && !is_first_tier(home_); });
-  }
-  return others.empty() ? source_ : others[context_->random() % others.size()];
-}
-
-void LeafChoice::move(NodeId to, Time now) {
-  if (to != source_) {
-    greeter_->probe(source_, now);
-    lacks_ = 0;
-    short_since_ = kNever;
-  }
-  context_->metrics.stand_in_moves += role_of(to) == Role::kReplica ? 1 : 0;
-  source_ = to;
-  moved_at_ = asked_ = hello_due_ = now;
+  return std::min(next, overlap_until_);
 }
 
 }  // namespace tallycast

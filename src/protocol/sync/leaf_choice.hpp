@@ -1,94 +1,96 @@
-// Which leaf or stand-in a node takes its frames from, and staying subscribed there.
+// Which leaf a node takes its frames from.
 #pragma once
 
 #include <cstdint>
 #include <optional>
-#include <span>
 #include <vector>
 
-#include "protocol/state/context.hpp"
-#include "protocol/sync/crowd.hpp"
-#include "protocol/sync/greeter.hpp"
+#include "protocol/sync/contact.hpp"
 
 namespace tallycast {
 
+/// One bit for each switch.
+using SwitchSet = std::uint16_t;
+static_assert(kMaxSwitches <= 16);
+
+/// The leaf that a replica, or a leaf of the second tier, prefers. Only if there are leaves.
+NodeId home_leaf(const Cluster& cluster, NodeId node);
 /// The leaves that a node may take its frames from. None if it takes them from the switches.
 std::vector<NodeId> usable_leaves(const Cluster& cluster, NodeId node);
 
-/// A node prefers its home leaf, then the stand-ins of its crowd in their order, and then any other leaf.
+/// A node uses its home leaf unless that is lost, or lacks a switch that another leaf brings. It keeps in touch with
+/// one more leaf, its standby, which is where it goes next. A replica takes the rates from every leaf that it is in
+/// touch with, so a flag never waits for it to find out that one is dead or slow.
 class LeafChoice {
  public:
   /// What the node knows from its own dealings with the switches.
   struct Outlook {
     Duration timeout{};
-    /// The leaf lacks a switch that has answered this node since, so that another leaf may do better.
-    bool falls_short = false;
-    /// At a leaf: how late its newest frame is.
-    std::optional<Duration> late;
+    /// The switches that answer this node promptly. If it cannot hear one, no leaf is to blame for lacking it.
+    SwitchSet prompt = 0;
+    /// Those that have answered since the leaf was found to lack them, so that another leaf may do better.
+    SwitchSet confirmed = 0;
   };
 
-  /// Only for a node that has usable leaves. The greeter must outlive it.
-  LeafChoice(Context& context, const Greeter& greeter);
+  /// Only for a node that has usable leaves.
+  LeafChoice(Context& context, std::uint64_t run);
 
+  void subscribe(const Subscription& subscription);
   /// For each frame that a leaf brings.
-  void hear(Time now) {
-    heard_ = now;
-    attempts_ = 0;
-  }
-  /// A switch has returned one of this node's frames.
-  void on_echo(Time now) { echoed_ = echoed_ <= heard_ ? now : echoed_; }
-  /// `lead` is how much later this node's newest frame is than the one that the answer names.
-  void on_welcome(NodeId from, const PartialWelcome& welcome, Duration lead, const Outlook& outlook, Time now);
-  void stand_in(bool serving) { serving_ = serving; }
-  void resubscribe(Time now) { hello_due_ = now; }
+  void hear(NodeId from, Time now);
+  /// At a leaf: these switches' frames have lately come too slowly by this way.
+  void set_late(SwitchSet late, Time now) { learn(unheard_, late, now); }
+  /// Something that should have come through the leaf is overdue.
+  void suspect(Time now) { source_.expect_by(now); }
+  void on_welcome(NodeId from, const Welcome& welcome, const Outlook& outlook, Time now);
   Time poll(const Outlook& outlook, Time now);
 
-  /// Who copies frames to this node and its neighbours. Nobody if it has a leaf to itself.
-  [[nodiscard]] std::optional<NodeId> copier() const;
-  /// One bit for each switch that the leaf last said it cannot hear, and since when it has said so.
-  [[nodiscard]] std::uint16_t lacks() const { return lacks_; }
+  [[nodiscard]] NodeId source() const { return source_.node(); }
+  /// The source, unless it is another host's leaf.
+  [[nodiscard]] std::optional<NodeId> shared() const { return is_near_ ? std::optional(source()) : std::nullopt; }
+  [[nodiscard]] bool is_up(Duration timeout, Time now) const { return source_.is_up(timeout, now); }
+  /// Whether there is another leaf to go to.
+  [[nodiscard]] bool has_choice() const { return leaves_.size() > 1; }
+  /// The switches that the source last said it cannot hear.
+  [[nodiscard]] SwitchSet unheard() const { return unheard_; }
+  /// Those, and the ones whose frames it brings late.
+  [[nodiscard]] SwitchSet lacks() const { return unheard_ | late_; }
   [[nodiscard]] Time lacks_since() const { return lacks_since_; }
-  /// When a leaf last brought a frame or an answer.
-  [[nodiscard]] Time last_word() const { return std::max(answered_, heard_); }
 
  private:
-  void learn_lacks(std::uint16_t unheard, Time now);
-  [[nodiscard]] bool is_at_stand_in() const { return role_of(source_) == Role::kReplica; }
-  [[nodiscard]] bool is_abroad() const { return source_ != home_ && !is_at_stand_in(); }
-  [[nodiscard]] bool falls_short(const Outlook& outlook, Time now) const;
-  [[nodiscard]] std::span<const NodeId> preferred_stand_ins() const;
-  /// Whether one that has answered, and is no worse, is preferred to the present source.
-  [[nodiscard]] bool would_return(NodeId to, Time sent, Duration timeout, Time now) const;
-  [[nodiscard]] Time silent_at() const;
-  void renew(Time now);
-  Time look_around(const Outlook& outlook, Time now);
-  [[nodiscard]] NodeId next_source() const;
-  [[nodiscard]] NodeId other_leaf(bool first_try) const;
-  void move(NodeId to, Time now);
+  void learn(SwitchSet unheard, SwitchSet late, Time now);
+  /// How long the source may be silent before it is suspected.
+  [[nodiscard]] Duration patience() const;
+  /// Keeps in touch with the home leaf while away, and with a standby other than `avoided` if there is one.
+  void arrange(std::optional<NodeId> avoided);
+  [[nodiscard]] std::optional<NodeId> choose_standby(std::optional<NodeId> avoided) const;
+  [[nodiscard]] bool had_better_wait(NodeId other, Time now) const;
+  /// Makes `to`, which is one of the two other contacts, the source. Returns the old source.
+  Contact move(std::optional<Contact>& to, Time now);
+  void fail_over(Time now);
+  void replace_standby(Time now);
 
   Context* context_;
-  const Greeter* greeter_;
-  bool serving_ = false;
+  std::uint64_t run_;
   std::vector<NodeId> leaves_;
-  Crowd crowd_;
   NodeId home_;
-  NodeId source_;
-  Time heard_ = kLongAgo;
-  /// When the first echo since then came from a switch.
-  Time echoed_ = kLongAgo;
-  /// When it was last asked because of its silence, and when it last answered any Hello.
-  Time asked_ = kLongAgo;
-  Time answered_ = kLongAgo;
+  /// What it takes from the source, and what from the others.
+  Subscription whole_;
+  Subscription light_;
+  Contact source_;
+  bool is_near_ = true;
+  /// Only while the source is another leaf.
+  std::optional<Contact> at_home_;
+  /// Never the home leaf.
+  std::optional<Contact> standby_;
+  /// Until then the standby, which was the source, still sends everything, while the new source subscribes upstream.
+  Time overlap_until_ = kNever;
   Time moved_at_ = kLongAgo;
-  Time hello_due_ = kLongAgo;
-  Time look_due_ = kLongAgo;
-  /// Since when the source has fallen short, and when a stand-in last answered.
-  Time short_since_ = kNever;
-  Time stand_in_answered_ = kLongAgo;
-  std::uint16_t lacks_ = 0;
+  SwitchSet unheard_ = 0;
+  SwitchSet late_ = 0;
   Time lacks_since_ = kLongAgo;
-  /// Moves to another leaf since one last brought a frame.
-  unsigned attempts_ = 0;
+  /// Moves since a leaf was last heard. Each makes the node wait longer for the next leaf.
+  unsigned failovers_ = 0;
 };
 
 }  // namespace tallycast

@@ -10,9 +10,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kRecheck = 1ms;
-constexpr Duration kReordering = 1ms;
-constexpr Duration kHopeless = 2s;
 /// Past this many missing updates a snapshot is cheaper.
 constexpr std::uint64_t kMostRepaired = 32'768;
 /// Or past this many streams, since every turn looks at each. A node that starts lacks one for every earlier life.
@@ -21,8 +18,8 @@ constexpr unsigned kAttemptsAtWitnesses = 4;
 constexpr double kGapRequestsPerSecond = 2000;
 /// Once all who could have an update have been asked, further requests are spaced out.
 constexpr unsigned kAttemptsWithoutPause = 4;
-/// A neighbour may be cut off from the only node that has an update.
-constexpr Duration kNeighbourPatience = 100ms;
+/// Each neighbour ahead that is down costs a timeout, so those of higher ranks wait alike.
+constexpr std::size_t kMostRanks = 8;
 
 }  // namespace
 
@@ -31,46 +28,54 @@ Repairer::Repairer(Context& context, Ledger& ledger, const SwitchLink& link, con
       ledger_(&ledger),
       link_(&link),
       peers_(&peers),
-      near_(context, link, 1),
-      far_(context, link, peers.fetchers()),
+      window_(context, link),
       gap_budget_(kGapRequestsPerSecond, 32) {}
 
-/// If the neighbour has the same gap, identity takes over, and one node fetches each update for all.
 void Repairer::on_gap(Topic topic, const RangeRequest& gap, Time now) {
-  const std::optional<NodeId> neighbour = link_->copier() ? peers_->neighbour() : std::nullopt;
-  RepairWindow& window = neighbour ? near_ : far_;
   if (!context_->cluster.tuning.repair_by_sequence ||
-      gap.count > std::min<std::uint64_t>(kMostAskedAtOnce, window.room()) || !gap_budget_.spend(1, now)) {
+      gap.count > std::min<std::uint64_t>(kMostAskedAtOnce, window_.room()) || !gap_budget_.spend(1, now)) {
     return;
   }
   // Gaps that are seen together go to one peer, which then wakes once.
   if (std::exchange(gap_seen_, now) != now) {
-    gap_peer_ = neighbour ? *neighbour : peers_->any();
+    gap_peer_ = is_among_neighbours() ? peers_->neighbour() : peers_->any();
   }
-  gap_tag_ = context_->send(gap_peer_, gap, topic).tag();
-  window.add({.tag = gap_tag_, .to = gap_peer_, .sent = now, .updates = gap.count});
   ++context_->metrics.repair_requests_sent;
-  gap_answered_by_ = now + window.timeout();
+  gap_tag_ = context_->send(gap_peer_, gap, topic).tag();
+  if (!is_among_neighbours()) {
+    window_.add({.tag = gap_tag_, .to = gap_peer_, .sent = now, .updates = gap.count});
+    gap_answered_by_ = now + window_.timeout();
+  }
 }
 
-void Repairer::on_update(NodeId from, Time now) {
-  for (RepairWindow* const window : {&near_, &far_}) {
-    // Updates are only counted, so one of a later answer may have stood in for one that is still on its way.
-    if (const std::optional<RepairWindow::Request> request = window->on_update(from, now)) {
-      settle(*request, nullptr, now + window->disorder());
-    }
+void Repairer::on_repair(NodeId from, const Update& update, Time now) {
+  const Mark& id = update.header.id;
+  const Stream* const stream = ledger_->streams.find(id);
+  const bool is_new = stream != nullptr && id.number > stream->through && !stream->early.contains(id.number);
+  if (role_of(from) == Role::kLeaf) {
+    shared_repair_at_ = is_new ? now : shared_repair_at_;
+    return;
+  }
+  if (const std::optional<NodeId> leaf = link_->shared_leaf();
+      leaf && is_new && peers_->has_neighbours() && !peers_->is_neighbour(from)) {
+    context_->relay(*leaf, update.frame.bytes());
+  }
+  // Updates are only counted, so one of a later answer may have been taken for one that is still on its way.
+  if (const std::optional<RepairWindow::Request> request = window_.on_update(from, now)) {
+    settle(*request, now + window_.disorder());
   }
 }
 
 void Repairer::on_answered(const Answered& answer, Time now) {
-  for (RepairWindow* const window : {&near_, &far_}) {
-    if (const std::optional<RepairWindow::Request> request = window->on_answered(answer, now)) {
-      settle(*request, &answer, request->arrived < answer.sent ? now + window->disorder() : now);
-    }
+  if (answer.tag == neighbour_tag_ && answer.sent > 0) {
+    neighbour_due_ = now;
+  }
+  if (const std::optional<RepairWindow::Request> request = window_.on_answered(answer, now)) {
+    settle(*request, request->arrived < answer.sent ? now + window_.disorder() : now);
   }
 }
 
-void Repairer::settle(const RepairWindow::Request& request, const Answered* answer, Time over) {
+void Repairer::settle(const RepairWindow::Request& request, Time over) {
   if (request.tag == gap_tag_) {
     gap_answered_by_ = over;
     return;
@@ -81,21 +86,15 @@ void Repairer::settle(const RepairWindow::Request& request, const Answered* answ
       continue;
     }
     repair.due = over;
-    if (answer != nullptr && std::ranges::find(answer->promised, stream->publisher) != answer->promised.end()) {
-      // It is asked again only in case what it passes on is lost.
-      repair.neighbours_tried -= repair.neighbours_tried > repair.passed_over ? 1 : 0;
-      repair.due = over + link_->backoff(++repair.promises + 1);
-    } else if (repair.attempts >= kAttemptsWithoutPause) {
+    if (repair.attempts >= kAttemptsWithoutPause) {
       repair.due = std::max(over, request.sent + link_->backoff(std::min(repair.attempts / 4, 8U)));
     }
   }
 }
 
 void Repairer::on_gone(NodeId from, const Gone& gone, Time now) {
-  for (RepairWindow* const window : {&near_, &far_}) {
-    if (const std::optional<RepairWindow::Request> request = window->on_gone(from, now)) {
-      settle(*request, nullptr, now);
-    }
+  if (const std::optional<RepairWindow::Request> request = window_.on_gone(from, now)) {
+    settle(*request, now);
   }
   for (const Mark& mark : gone.marks) {
     Stream* const stream = ledger_->streams.find(mark);
@@ -105,9 +104,8 @@ void Repairer::on_gone(NodeId from, const Gone& gone, Time now) {
       Stream::Repair& repair = stream->repair;
       repair.gone += role_of(from) == Role::kWitness ? 1 : 0;
       repair.gone += repair.attempts > kAttemptsAtWitnesses ? 1 : 0;
-    } else if (stream != nullptr && stream->lagging && mark.number == 0 && stream->repair.promises > 0) {
-      // The neighbour that promised has asked for all, and the link may have no room for each to ask again.
-      stream->repair.gone += 2;
+      // A neighbour's snapshot does not cross the link, and after this long no flag is left to save by repair.
+      repair.gone += peers_->is_neighbour(from) && now - repair.since > timers::kPathDead ? 1 : 0;
     }
   }
 }
@@ -131,12 +129,9 @@ bool Repairer::review(Time now) {
                 .due = all_came ? kLongAgo : repair.due,
                 .asked_through = repair.asked_through,
                 .tag = all_came ? 0 : repair.tag,
-                .neighbours_tried = repair.passed_over,
                 .attempts = all_came ? 0 : repair.attempts,
-                .let_downs = all_came ? 0 : repair.let_downs,
-                .passed_over = repair.passed_over,
                 .source = repair.source};
-    } else if (now - repair.since > kHopeless + (8 * link_->timeout())) {
+    } else if (now - repair.since > timers::kHopeless + (8 * link_->timeout())) {
       ledger_->give_up(*stream);
     }
     stream->lagging = stream->wanted > stream->through;
@@ -155,14 +150,48 @@ Time Repairer::due(const Stream& stream) const {
     return stream.repair.due;
   }
   // The answer to a request by sequence may be on its way, and a second request would double the repair.
-  const Time earliest = stream.repair.since + kReordering;
+  const Time earliest = stream.repair.since + timers::kReordering;
   return std::clamp(gap_answered_by_, earliest, earliest + link_->timeout());
 }
 
-/// How long a partial subscriber waits for others' topics to be saved, before it fetches their bodies instead.
-Duration Repairer::foreign_patience() const { return 20ms + (2 * link_->timeout()); }
+Time Repairer::suppressed_until(const Stream& stream) const {
+  if (!is_among_neighbours()) {
+    return kLongAgo;
+  }
+  // The timeout is slow to follow a queue that builds up on the link.
+  const Duration answer = std::max(link_->timeout(), link_->last_round_trip());
+  const Duration wait = (2 * timers::kReordering) + (answer * std::min(peers_->rank(), kMostRanks));
+  // A neighbour that has been seen to fetch may be backing off on a full link, which is no reason to fetch as well.
+  const Duration backoff = peers_->rank() > 0 ? timers::kMostBackoff : Duration{};
+  return std::max(stream.repair.since, shared_repair_at_ + backoff) + wait;
+}
 
-std::uint64_t Repairer::add_holes(Stream& stream, std::uint64_t room, RepairRequest& request, Time now) {
+Time Repairer::ask_neighbour(Time now) {
+  if (ledger_->lagging.empty() || !is_among_neighbours()) {
+    return kNever;
+  }
+  if (now < neighbour_due_) {
+    return neighbour_due_;
+  }
+  RepairRequest request;
+  std::uint64_t room = kMostAskedAtOnce;
+  const std::size_t streams = ledger_->lagging.size();
+  for (std::size_t step = 0, first = context_->random() % streams; step < streams && room > 0; ++step) {
+    const Stream& stream = *ledger_->lagging[(first + step) % streams];
+    room -= now >= stream.repair.since + timers::kReordering ? add_holes(stream, room, request, now) : 0;
+  }
+  if (request.runs.empty()) {
+    return now + timers::kReordering;
+  }
+  neighbour_tag_ = context_->send(peers_->neighbour(), request).tag();
+  ++context_->metrics.repair_requests_sent;
+  return neighbour_due_ = now + link_->timeout();
+}
+
+/// How long a partial subscriber waits for others' topics to be saved, before it fetches their bodies instead.
+Duration Repairer::foreign_patience() const { return timers::kInFlight + (2 * link_->timeout()); }
+
+std::uint64_t Repairer::add_holes(const Stream& stream, std::uint64_t room, RepairRequest& request, Time now) const {
   const bool stuck = now - stream.repair.since > foreign_patience();
   std::uint64_t asked = 0;
   std::uint64_t from = stream.through + 1;
@@ -174,7 +203,6 @@ std::uint64_t Repairer::add_holes(Stream& stream, std::uint64_t room, RepairRequ
     const std::uint64_t end = held == stream.early.end() ? stream.wanted + 1 : held->first;
     if (const std::uint64_t count = std::min(end - from, room - asked); count > 0) {
       request.runs.push_back({stream.at(from), static_cast<std::uint16_t>(count)});
-      stream.repair.asked_through = from + count - 1;
       asked += count;
     }
     if (held == stream.early.end()) {
@@ -183,22 +211,6 @@ std::uint64_t Repairer::add_holes(Stream& stream, std::uint64_t room, RepairRequ
     from = end + 1;
   }
   return asked;
-}
-
-/// When a promise is not kept, the next in line gets one chance to fetch for all. On a crowded link, a neighbour that
-/// is slow to fetch is no reason to fetch as well.
-std::optional<NodeId> Repairer::neighbour_to_ask(Stream& stream, Time now) const {
-  Stream::Repair& repair = stream.repair;
-  const Duration patience = (kNeighbourPatience + (2 * link_->timeout())) * (repair.let_downs + 1);
-  if (repair.promises > 0 && !crowded_ && now - repair.since > patience) {
-    repair.promises = 0;
-    repair.passed_over = ++repair.neighbours_tried;
-    ++repair.let_downs;
-  }
-  if (!link_->copier() || (repair.let_downs > 1 && !crowded_)) {
-    return std::nullopt;
-  }
-  return peers_->ahead(stream.publisher, repair.neighbours_tried);
 }
 
 /// After one peer come those who cannot all share the loss: a saved update is at one of any two witnesses, and an
@@ -214,42 +226,30 @@ NodeId Repairer::whom_to_ask(const Stream& stream, NodeId peer) const {
   return peers_->witness(attempts / 2);
 }
 
-bool Repairer::ask(Stream& stream, NodeId to, Round& round, Time now) {
-  Draft& draft = round.drafts[to];
+void Repairer::ask(Stream& stream, Round& round, Time now) {
+  round.peer = round.peer ? round.peer : peers_->any();
+  Draft& draft = round.drafts[whom_to_ask(stream, *round.peer)];
   const std::uint64_t asked =
       add_holes(stream, std::min<std::uint64_t>(round.room, kMostAskedAtOnce), draft.request, now);
   if (asked == 0) {
-    stream.repair.due = now + kRecheck;
-    return false;
+    stream.repair.due = now + timers::kReordering;
+    return;
   }
   stream.repair.due = kNever;
+  stream.repair.asked_through = draft.request.runs.back().first.number + draft.request.runs.back().count - 1;
+  ++stream.repair.attempts;
   draft.streams.push_back(&stream);
   draft.updates += asked;
   round.room -= asked;
-  return true;
 }
 
-bool Repairer::take_turn(Stream& stream, Round& near, Round& far, Time now) {
-  Stream::Repair& repair = stream.repair;
-  if (const std::optional<NodeId> neighbour = neighbour_to_ask(stream, now)) {
-    repair.neighbours_tried += near.room > 0 && ask(stream, *neighbour, near, now) ? 1 : 0;
-    return true;
-  }
-  if (far.room == 0) {
-    return false;
-  }
-  far.peer = far.peer ? far.peer : peers_->any();
-  repair.attempts += ask(stream, whom_to_ask(stream, *far.peer), far, now) ? 1 : 0;
-  return true;
-}
-
-void Repairer::send(const Round& round, RepairWindow& window, Time now) {
+void Repairer::send(const Round& round, Time now) {
   for (const auto& [to, draft] : round.drafts) {
     if (draft.updates == 0) {
       continue;
     }
     const std::uint64_t tag = context_->send(to, draft.request).tag();
-    window.add({.tag = tag, .to = to, .sent = now, .updates = draft.updates});
+    window_.add({.tag = tag, .to = to, .sent = now, .updates = draft.updates});
     ++context_->metrics.repair_requests_sent;
     for (Stream* const stream : draft.streams) {
       stream->repair.tag = tag;
@@ -258,34 +258,31 @@ void Repairer::send(const Round& round, RepairWindow& window, Time now) {
 }
 
 Time Repairer::poll(Time now) {
-  for (RepairWindow* const window : {&near_, &far_}) {
-    for (const RepairWindow::Request& request : window->expire(now)) {
-      settle(request, nullptr, now);
-    }
+  for (const RepairWindow::Request& request : window_.expire(now)) {
+    settle(request, now);
   }
   // Saving waits for a witness, and what it lacks may be in no other witness's snapshot.
   if (review(now) && role_of(context_->self) != Role::kWitness) {
     return now + 10ms;
   }
-  Round near{.room = near_.room()};
-  Round far{.room = far_.room()};
-  bool crowded = false;
-  Time next = kNever;
+  Round round{.room = window_.room()};
+  Time next = ask_neighbour(now);
   for (Stream* const stream : ledger_->lagging) {
     Stream::Repair& repair = stream->repair;
     // The timeout may have shrunk since the last request.
     repair.due = repair.due == kNever ? kNever : std::min(repair.due, now + link_->backoff(8));
-    crowded = (due(*stream) <= now && !take_turn(*stream, near, far, now)) || crowded;
-    next = std::min(next, std::max(due(*stream), now + kRecheck));
+    const Time allowed = suppressed_until(*stream);
+    if (std::max(due(*stream), allowed) <= now && round.room > 0) {
+      ask(*stream, round, now);
+    }
+    next = std::min(next, std::max({due(*stream), allowed, now + timers::kReordering}));
   }
-  crowded_ = crowded;
   // Streams that have had their turn go to the back.
-  if (!near.drafts.empty() || !far.drafts.empty()) {
+  if (!round.drafts.empty()) {
     std::ranges::stable_partition(ledger_->lagging, [](const Stream* stream) { return stream->repair.due != kNever; });
   }
-  send(near, near_, now);
-  send(far, far_, now);
-  return std::min({next, near_.due(), far_.due()});
+  send(round, now);
+  return std::min(next, window_.due());
 }
 
 }  // namespace tallycast

@@ -12,13 +12,17 @@ namespace tallycast {
 
 /// A gap in a switch's sequence gets one request at once. Whatever is still missing after that is known by identity,
 /// from a later update, a receipt or a vector, and is asked for until it comes or nobody has had it for two seconds.
+///
+/// Neighbours lose the same frames and share the link that repairs come by, so they suppress each other's requests, as
+/// in reliable multicast. Each asks its neighbours at once, but anyone else only after a wait that grows with its rank.
+/// What it fetches from afar it hands to the leaf, whose copies fill the others' holes and start their waits again.
 class Repairer {
  public:
   Repairer(Context& context, Ledger& ledger, const SwitchLink& link, const Peers& peers);
 
   void on_gap(Topic topic, const RangeRequest& gap, Time now);
-  /// An update has come from a peer.
-  void on_update(NodeId from, Time now);
+  /// Call before the ledger is given an update that has come as a repair.
+  void on_repair(NodeId from, const Update& update, Time now);
   void on_answered(const Answered& answer, Time now);
   void on_gone(NodeId from, const Gone& gone, Time now);
   Time poll(Time now);
@@ -44,34 +48,34 @@ class Repairer {
   /// Takes finished and hopeless streams off the list. Returns whether the rest are too much to repair.
   bool review(Time now);
   [[nodiscard]] Time due(const Stream& stream) const;
-  /// Empty if the stream's holes are to be fetched from elsewhere.
-  [[nodiscard]] std::optional<NodeId> neighbour_to_ask(Stream& stream, Time now) const;
+  [[nodiscard]] bool is_among_neighbours() const { return peers_->has_neighbours() && link_->shared_leaf(); }
+  /// Until then the stream's holes are left to the neighbours.
+  [[nodiscard]] Time suppressed_until(const Stream& stream) const;
+  Time ask_neighbour(Time now);
   [[nodiscard]] NodeId whom_to_ask(const Stream& stream, NodeId peer) const;
   /// Adds the stream's first holes to the request, up to `room` updates. Returns how many it added.
-  std::uint64_t add_holes(Stream& stream, std::uint64_t room, RepairRequest& request, Time now);
-  /// False if there is nothing to ask for.
-  bool ask(Stream& stream, NodeId to, Round& round, Time now);
-  /// False if the far window has no room for the stream.
-  bool take_turn(Stream& stream, Round& near, Round& far, Time now);
-  void send(const Round& round, RepairWindow& window, Time now);
-  /// The request has ended, with or without an `answer`. Nothing more of it will come after `over`.
-  void settle(const RepairWindow::Request& request, const Answered* answer, Time over);
+  std::uint64_t add_holes(const Stream& stream, std::uint64_t room, RepairRequest& request, Time now) const;
+  void ask(Stream& stream, Round& round, Time now);
+  void send(const Round& round, Time now);
+  /// The request has ended, with or without an answer. Nothing more of it will come after `over`.
+  void settle(const RepairWindow::Request& request, Time over);
   [[nodiscard]] Duration foreign_patience() const;
 
   Context* context_;
   Ledger* ledger_;
   const SwitchLink* link_;
   const Peers* peers_;
-  /// For requests to neighbours, and for all others.
-  RepairWindow near_;
-  RepairWindow far_;
-  /// The last turn left a stream without room in the far window.
-  bool crowded_ = false;
+  RepairWindow window_;
   Budget gap_budget_;
   Time gap_seen_ = kLongAgo;
   NodeId gap_peer_{};
   std::uint64_t gap_tag_ = 0;
   Time gap_answered_by_ = kLongAgo;
+  /// One request at a time goes to a neighbour, outside the window.
+  std::uint64_t neighbour_tag_ = 0;
+  Time neighbour_due_ = kLongAgo;
+  /// When the leaf last brought a repair that was new here.
+  Time shared_repair_at_ = kLongAgo;
   bool needs_snapshot_ = false;
 };
 

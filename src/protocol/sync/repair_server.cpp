@@ -7,8 +7,6 @@ namespace {
 
 constexpr double kUsualRepairBytes = 800;
 
-Budget byte_budget() { return {kServedPerSecond * kUsualRepairBytes, kServedPerSecond * kUsualRepairBytes / 100}; }
-
 Bytes held_early(const Stream* stream, std::uint64_t number) {
   if (stream == nullptr) {
     return {};
@@ -19,10 +17,10 @@ Bytes held_early(const Stream* stream, std::uint64_t number) {
 
 }  // namespace
 
-RepairServer::RepairServer(Context& context) : context_(&context), bytes_(byte_budget()) {}
-
-RepairServer::RepairServer(Context& context, Ledger& ledger, const SwitchLink& link, const Peers& peers)
-    : context_(&context), ledger_(&ledger), link_(&link), peers_(&peers), bytes_(byte_budget()) {}
+RepairServer::RepairServer(Context& context, const Ledger* ledger)
+    : context_(&context),
+      ledger_(ledger),
+      bytes_(kServedPerSecond * kUsualRepairBytes, kServedPerSecond * kUsualRepairBytes / 100) {}
 
 bool RepairServer::send(NodeId to, Bytes frame, Time now) {
   if (!bytes_.spend(static_cast<double>(std::max(frame.size(), kMaxDatagram / 2)), now)) {
@@ -65,7 +63,7 @@ bool RepairServer::serve(const Run& run, const Own& own, Reply& reply, Time now)
     return true;
   }
   const std::uint64_t last = run.first.number + std::min(run.count, kMostAskedAtOnce) - 1;
-  Stream* const stream = ledger_ != nullptr ? ledger_->streams.find(run.first) : nullptr;
+  const Stream* const stream = ledger_ != nullptr ? ledger_->streams.find(run.first) : nullptr;
   const Retained::Found kept =
       stream != nullptr ? ledger_->retained.find(*stream, run.first.number, last) : Retained::Found{};
   auto next_kept = kept.begin();
@@ -81,48 +79,9 @@ bool RepairServer::serve(const Run& run, const Own& own, Reply& reply, Time now)
     } else if (stream != nullptr && id.number <= stream->dropped) {
       reply.gone.marks.push_back(id);
       break;
-    } else if (stream != nullptr && has_failed_to_fetch(*stream, id.number, reply.to)) {
-      reply.gone.marks.push_back(stream->at(0));
-      break;
-    } else if (stream != nullptr) {
-      promise(*stream, id.number, reply, now);
     }
   }
   return true;
-}
-
-bool RepairServer::has_failed_to_fetch(const Stream& stream, std::uint64_t number, NodeId asker) const {
-  return stream.lagging && stream.repair.gone >= 2 && number == stream.through + 1 && number <= stream.promised &&
-         peers_->is_behind(asker, stream.publisher);
-}
-
-/// A neighbour is not made to wait for a node that is far behind it. A publisher hands the leaf none of its own
-/// updates, which would not be known for repairs.
-void RepairServer::promise(Stream& stream, std::uint64_t number, Reply& reply, Time now) {
-  if (number <= stream.through || number > stream.through + kMostAskedAtOnce || ledger_->partial() ||
-      stream.publisher == index_of(context_->self) || !link_->copier() ||
-      !peers_->is_behind(reply.to, stream.publisher)) {
-    return;
-  }
-  ledger_->want(stream, number, std::nullopt, now);
-  stream.promised = std::max(stream.promised, number);
-  std::vector<std::uint16_t>& publishers = reply.answered.promised;
-  if (publishers.empty() || publishers.back() != stream.publisher) {
-    publishers.push_back(stream.publisher);
-  }
-}
-
-bool RepairServer::owes(const Mark& id) const {
-  const Stream* const stream = ledger_->streams.find(id);
-  return stream != nullptr && id.number <= stream->promised && id.number > stream->through &&
-         held_early(stream, id.number).empty();
-}
-
-/// A stand-in's copy may come back looking like an answer, so an update that could not be kept would go round for ever.
-void RepairServer::pass_on(const Update& update, Time now) {
-  if (const std::optional<NodeId> copier = link_->copier(); copier && !owes(update.header.id)) {
-    send(*copier, update.frame.bytes(), now);
-  }
 }
 
 }  // namespace tallycast

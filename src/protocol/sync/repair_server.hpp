@@ -5,8 +5,6 @@
 
 #include "protocol/state/budget.hpp"
 #include "protocol/state/ledger.hpp"
-#include "protocol/sync/peers.hpp"
-#include "protocol/sync/switch_link.hpp"
 
 namespace tallycast {
 
@@ -21,18 +19,13 @@ class RepairServer {
   /// Finds this node's unsaved updates.
   using Own = std::function<Bytes(const UpdateId&)>;
 
-  /// For a replica that only publishes.
-  explicit RepairServer(Context& context);
-  RepairServer(Context& context, Ledger& ledger, const SwitchLink& link, const Peers& peers);
+  /// A replica that takes no updates has no ledger, and serves only its own.
+  explicit RepairServer(Context& context, const Ledger* ledger = nullptr);
 
   /// For a frame of kRangeRequest. Only with a ledger.
   void serve_range(NodeId to, const Frame& frame, Time now);
   /// For a frame of kRepairRequest.
   void serve(NodeId to, const Frame& frame, const Own& own, Time now);
-  /// Whether this node has promised the update to a neighbour, and still lacks it.
-  [[nodiscard]] bool owes(const Mark& id) const;
-  /// Call once the ledger has been given an update that was owed. If it was kept, the leaf copies it to all neighbours.
-  void pass_on(const Update& update, Time now);
 
  private:
   struct Reply {
@@ -44,14 +37,9 @@ class RepairServer {
   /// These two return false at the rate limit.
   bool send(NodeId to, Bytes frame, Time now);
   bool serve(const Run& run, const Own& own, Reply& reply, Time now);
-  /// Whether this node has promised the update, and has since found that it needs a snapshot itself.
-  [[nodiscard]] bool has_failed_to_fetch(const Stream& stream, std::uint64_t number, NodeId asker) const;
-  void promise(Stream& stream, std::uint64_t number, Reply& reply, Time now);
 
   Context* context_;
-  Ledger* ledger_ = nullptr;
-  const SwitchLink* link_ = nullptr;
-  const Peers* peers_ = nullptr;
+  const Ledger* ledger_;
   Budget bytes_;
 };
 

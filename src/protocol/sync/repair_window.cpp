@@ -13,24 +13,12 @@ constexpr std::uint64_t kUsualWindow = 512;
 constexpr std::uint64_t kMostWindow = 1024;
 constexpr std::size_t kSamples = 8;
 constexpr std::size_t kMostExpired = 256;
-/// After this long without an answer, what was learned of the path is forgotten.
-constexpr Duration kRemembered = 1s;
-/// Repairs share their queue with live updates, and must not make those stale.
-constexpr Duration kMostQueueing = 5ms;
 constexpr Duration kLeastMargin = 1ms;
-constexpr Duration kMostBackoff = 60ms;
-
-std::uint64_t share(std::uint64_t window, std::size_t sharers) { return std::max<std::uint64_t>(window / sharers, 1); }
 
 }  // namespace
 
-RepairWindow::RepairWindow(const Context& context, const SwitchLink& link, std::size_t sharers)
-    : context_(&context),
-      link_(&link),
-      least_(share(kLeastWindow, sharers)),
-      usual_(share(kUsualWindow, sharers)),
-      most_(share(kMostWindow, sharers)),
-      size_(usual_) {}
+RepairWindow::RepairWindow(const Context& context, const SwitchLink& link)
+    : context_(&context), link_(&link), size_(kUsualWindow) {}
 
 /// One slow peer says little about the next, so the slowest quarter of the answers is left out. Answers are too rare to
 /// show that a slow spell has ended, but the switch's are not.
@@ -39,7 +27,7 @@ Duration RepairWindow::timeout() const {
   const Duration usual = sorted_.empty() || context_->backlogged
                              ? of_link
                              : std::min((sorted_[sorted_.size() * 3 / 4] * 3 / 2) + kLeastMargin, 3 * of_link);
-  return std::clamp(kMostBackoff, usual, usual * (1U << std::min(strikes_ / 2, 6U)));
+  return std::clamp(timers::kMostBackoff, usual, usual * (1U << std::min(strikes_ / 2, 6U)));
 }
 
 /// The answers may date from a slow spell that is over, which the switch's timeout has forgotten.
@@ -49,10 +37,10 @@ Duration RepairWindow::disorder() const {
 }
 
 void RepairWindow::add(const Request& request) {
-  if (!recent_.empty() && request.sent - sampled_at_ > kRemembered) {
+  if (!recent_.empty() && request.sent - sampled_at_ > timers::kRepairPathRemembered) {
     recent_.clear();
     sorted_.clear();
-    size_ = usual_;
+    size_ = kUsualWindow;
   }
   open_.push_back(request);
   awaited_ += request.updates;
@@ -93,11 +81,11 @@ RepairWindow::Request RepairWindow::close(const std::deque<Request>::iterator& f
   open_.erase(found);
   strikes_ = 0;
   sample(now - request.sent, now);
-  const bool queued = sorted_[(sorted_.size() - 1) / 2] > (2 * quickest_.least()) + kMostQueueing;
+  const bool queued = sorted_[(sorted_.size() - 1) / 2] > (2 * quickest_.least()) + timers::kMostQueueing;
   if (queued || 4 * request.arrived < 3 * sent) {
     shrink(request, now);
-  } else if (size_ < usual_ || 2 * awaited_ > size_) {
-    size_ = std::min(size_ + ((request.arrived + 3) / 4), most_);
+  } else if (size_ < kUsualWindow || 2 * awaited_ > size_) {
+    size_ = std::min(size_ + ((request.arrived + 3) / 4), kMostWindow);
   }
   awaited_ -= request.updates;
   return request;
@@ -117,7 +105,7 @@ void RepairWindow::sample(Duration round_trip, Time now) {
 /// Once for all requests that were on their way together.
 void RepairWindow::shrink(const Request& request, Time now) {
   if (request.sent >= shrunk_at_) {
-    size_ = std::max(size_ / 2, least_);
+    size_ = std::max(size_ / 2, kLeastWindow);
     shrunk_at_ = now;
   }
 }

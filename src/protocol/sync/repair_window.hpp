@@ -9,7 +9,7 @@
 
 namespace tallycast {
 
-/// The requests that await their answers on one kind of path. Fewer updates may be asked for when answers queue or are
+/// The requests that await their answers. Fewer updates may be asked for when answers queue or are
 /// lost, and the timeout follows the time that recent answers took.
 class RepairWindow {
  public:
@@ -24,8 +24,7 @@ class RepairWindow {
     Time heard = sent;
   };
 
-  /// `sharers` nodes, this one included, fetch over the same link.
-  RepairWindow(const Context& context, const SwitchLink& link, std::size_t sharers);
+  RepairWindow(const Context& context, const SwitchLink& link);
 
   /// How many more updates may be asked for.
   [[nodiscard]] std::uint64_t room() const { return size_ - std::min(size_, awaited_); }
@@ -50,9 +49,6 @@ class RepairWindow {
 
   const Context* context_;
   const SwitchLink* link_;
-  std::uint64_t least_;
-  std::uint64_t usual_;
-  std::uint64_t most_;
   std::uint64_t size_;
   std::uint64_t awaited_ = 0;
   Time shrunk_at_ = kLongAgo;

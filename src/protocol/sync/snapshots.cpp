@@ -120,7 +120,7 @@ Time SnapshotClient::poll(bool wanted, Time now) {
     transfer_.reset();
   }
   if (!transfer_ && !wanted) {
-    attempts_ = neighbours_tried_ = 0;
+    attempts_ = 0;
     return kNever;
   }
   if (now < due_) {
@@ -140,11 +140,10 @@ Time SnapshotClient::poll(bool wanted, Time now) {
 /// image delays its flags. A witness may fold in only what another witness has, or two could each hold sums that the
 /// other cannot take.
 NodeId SnapshotClient::choose_server() {
-  if (const std::optional<NodeId> neighbour = peers_->ahead(kSnapshotLine, neighbours_tried_++);
-      neighbour && peers_->far_from_witnesses()) {
+  if (const std::optional<NodeId> neighbour = peers_->snapshot_neighbour(); attempts_++ == 0 && neighbour) {
     return *neighbour;
   }
-  return role_of(context_->self) == Role::kWitness || attempts_++ % 2 == 0 ? peers_->witness() : peers_->any();
+  return role_of(context_->self) == Role::kWitness || attempts_ % 2 == 1 ? peers_->witness() : peers_->any();
 }
 
 void SnapshotClient::ask(Transfer& transfer, Time now) {

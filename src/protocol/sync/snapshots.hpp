@@ -13,9 +13,6 @@
 
 namespace tallycast {
 
-/// For snapshots, neighbours stand in the line of this publisher.
-inline constexpr std::size_t kSnapshotLine = 0;
-
 /// Makes images of a ledger and serves their pages. Nodes that restart together share one image.
 class SnapshotServer {
  public:
@@ -66,8 +63,8 @@ class SnapshotClient {
   void on_wait(NodeId from, const SnapshotWait& wait, Time now);
   /// Returns the image that this page completes.
   std::optional<Buffer> on_page(NodeId from, const SnapshotPage& page, Time now);
-  /// If another image is needed, the neighbours are asked first again.
-  void on_installed() { neighbours_tried_ = 0; }
+  /// If another image is needed, the neighbour is asked first again.
+  void on_installed() { attempts_ = 0; }
 
  private:
   struct Transfer {
@@ -91,7 +88,6 @@ class SnapshotClient {
   const SwitchLink* link_;
   const Peers* peers_;
   std::optional<Transfer> transfer_;
-  unsigned neighbours_tried_ = 0;
   unsigned attempts_ = 0;
   Time due_ = kLongAgo;
   /// When the last image came.

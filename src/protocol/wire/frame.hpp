@@ -103,9 +103,8 @@ enum class Kind : std::uint8_t {
   kRegister,
   kRegistered,
   kDetour,
-  // From a leaf's control plane.
-  kPartialWelcome,
-  // Between nodes.
+  /// An update that a node sends to another on request. It keeps its stamp, and is signed by that node.
+  kRepair,
   kAnswered,
   // With an aggregator, or among replicas that take sums.
   kQuery,
@@ -120,6 +119,7 @@ enum class Kind : std::uint8_t {
   kIdentity,
 };
 
+constexpr bool carries_update(Kind kind) { return kind == Kind::kUpdate || kind == Kind::kRepair; }
 constexpr bool is_multicast(Kind kind) { return kind >= Kind::kUpdate && kind <= Kind::kRollup; }
 
 /// Most of what a replica that takes sums receives. No flag and no read waits for these.

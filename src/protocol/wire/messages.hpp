@@ -8,8 +8,8 @@
 
 #include "protocol/wire/bytes.hpp"
 #include "protocol/wire/frame.hpp"
-#include "tallycast/limits.hpp"
 #include "protocol/wire/subscription.hpp"
+#include "tallycast/limits.hpp"
 
 namespace tallycast {
 
@@ -32,7 +32,8 @@ struct Cut {
   static void fields(auto& io, auto& m) { io(U48(m.bytes_per_s), U48(m.packets_per_s), U48(m.billionths)); }
 
   [[nodiscard]] Shortfall shortfall() const {
-    return {{8 * static_cast<double>(bytes_per_s), static_cast<double>(packets_per_s)}, static_cast<double>(billionths) / 1e9};
+    return {{8 * static_cast<double>(bytes_per_s), static_cast<double>(packets_per_s)},
+            static_cast<double>(billionths) / 1e9};
   }
 };
 
@@ -89,7 +90,7 @@ struct Update {
     UpdateHeader header;
     Reader reader(frame.body());
     reader(header);
-    if (!reader.ok() || frame.kind() != Kind::kUpdate) {
+    if (!reader.ok() || !carries_update(frame.kind())) {
       return std::nullopt;
     }
     return Update{frame, header, reader.rest()};
@@ -163,31 +164,21 @@ struct Hello {
   static void fields(auto& io, auto& m) { io(m.run, m.sent_ns, m.subscription); }
 };
 
+/// Answers a Hello.
 struct Welcome {
   static constexpr Kind kKind = Kind::kWelcome;
-  /// Copied from the Hello.
-  std::uint64_t run = 0;
-  std::int64_t sent_ns = 0;
-  /// A switch's own epoch and clock. From a leaf, those of the newest frame that it has passed on.
-  Epoch epoch{};
-  std::uint64_t time_us = 0;
-  static void fields(auto& io, auto& m) { io(m.run, m.sent_ns, m.epoch, U48(m.time_us)); }
-};
-
-/// A leaf's answer to a Hello while it cannot bring the frames of every switch, and a stand-in's at all times.
-struct PartialWelcome {
-  static constexpr Kind kKind = Kind::kPartialWelcome;
-  /// In place of `sent_ns`, when the leaf tells its subscribers of a change.
+  /// In place of `sent_ns`, when a leaf tells its subscribers of a change.
   static constexpr std::int64_t kUnasked = -1;
   /// Copied from the Hello.
   std::uint64_t run = 0;
   std::int64_t sent_ns = 0;
-  /// One bit for each switch.
-  std::uint16_t unheard = 0;
-  /// As in a leaf's Welcome.
+  /// From a switch: its epoch and clock.
   Epoch epoch{};
   std::uint64_t time_us = 0;
-  static void fields(auto& io, auto& m) { io(m.run, m.sent_ns, m.unheard, m.epoch, U48(m.time_us)); }
+  /// From a leaf: one bit for each switch that it cannot hear, and for each whose frames come late.
+  std::uint16_t unheard = 0;
+  std::uint16_t late = 0;
+  static void fields(auto& io, auto& m) { io(m.run, m.sent_ns, m.epoch, U48(m.time_us), m.unheard, m.late); }
 };
 
 /// Asks for the updates that had these stamps. The frame's header has the topic.
@@ -219,9 +210,7 @@ struct Answered {
   /// Of the request's frame.
   std::uint64_t tag = 0;
   std::uint16_t sent = 0;
-  /// Publishers whose updates the sender is fetching, and will pass on.
-  std::vector<std::uint16_t> promised;
-  static void fields(auto& io, auto& m) { io(m.tag, m.sent, m.promised); }
+  static void fields(auto& io, auto& m) { io(m.tag, m.sent); }
 };
 
 template <Kind kOfKind>
@@ -232,7 +221,7 @@ struct Marks {
   static void fields(auto& io, auto& m) { io(m.marks); }
 };
 
-/// The sender applied these updates and no longer has their bodies. Number 0: what it promised is gone elsewhere too.
+/// The sender applied these updates and no longer has their bodies.
 using Gone = Marks<Kind::kGone>;
 /// The sender has these streams up to here, and thinks that the receiver lacks some of it.
 using Offer = Marks<Kind::kOffer>;

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <functional>
+#include <utility>
 
 #include "protocol/state/layout.hpp"
 #include "protocol/wire/bytes.hpp"
@@ -58,6 +59,19 @@ class Subscription {
     }
   }
 
+  /// Those of its groups from `first` up to, but without, `end`, which must both be the protocol's own topics. Removes
+  /// them from this subscription.
+  Subscription split_off(Topic first, Topic end) {
+    Subscription part;
+    const Buffer own = std::exchange(own_, {});
+    for (std::size_t nth = 0; nth < own.size() * 8; ++nth) {
+      if (has(own, nth)) {
+        set(nth >= own_index(first) && nth < own_index(end) ? part.own_ : own_, nth);
+      }
+    }
+    return part;
+  }
+
   [[nodiscard]] bool takes(std::uint16_t group) const {
     return group >= kTopicGroups ? has(own_, group - kTopicGroups) : all_data_ || has(data_, group);
   }
@@ -67,7 +81,6 @@ class Subscription {
   /// False for one from the network that names groups which cannot exist.
   [[nodiscard]] bool valid() const { return data_.size() <= kTopicGroups / 8 && own_.size() <= kOwnTopicCount / 8; }
 
-  /// Those that take all data sort last.
   friend auto operator<=>(const Subscription&, const Subscription&) = default;
   static void fields(auto& io, auto& m) { io(m.all_data_, m.data_, m.own_); }
 

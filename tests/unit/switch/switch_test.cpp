@@ -130,6 +130,15 @@ TEST_F(Switch, SendsRatesAndRollupsToThoseWhoNameTheirTopicsAndEchoesThem) {
   EXPECT_EQ(deliveries(), Got{});
 }
 
+TEST_F(Switch, RatesLeaveBeforeRollupsThatCameFirst) {
+  subscribe(1, Interest::kSavedOnly, {}, OwnTopicSet(kRates).set(0));
+  machine.receive(kAggregator, aggregator.sign(Kind::kRollup, Buffer(1000), own_topic(0)), now);
+  machine.receive(kAggregator, aggregator.sign(Kind::kRates, Buffer(900), kRatesTopic), now);
+  const std::vector<rig::Datagram> sent = poll();
+  EXPECT_EQ(Frame(sent.at(0).bytes).kind(), Kind::kRates);
+  EXPECT_EQ(metrics.trains_sent, 2U) << "a receiver sorts a whole train by its first datagram";
+}
+
 TEST_F(Switch, AStormOfMissesHoldsUpNeitherRatesNorRollups) {
   subscribe(1, Interest::kSavedOnly, {}, OwnTopicSet(kRates).set(0));
   for (int round = 0; round < 3; ++round) {

@@ -66,7 +66,7 @@ TEST_F(MissingUpdate, ThousandsOfEarlierLivesComeAsASnapshot) {
 }
 
 TEST_F(MissingUpdate, ARequestThatIsFilledNeedsNoEndToItsAnswer) {
-  RepairWindow window(holder.peer.context, link, 1);
+  RepairWindow window(holder.peer.context, link);
   const std::uint64_t room = window.room();
   window.add({.tag = 1, .to = rig::witness(0), .sent = now, .updates = 2});
   window.on_update(rig::witness(0), now + 1ms);
@@ -80,7 +80,7 @@ TEST_F(MissingUpdate, ARequestThatIsFilledNeedsNoEndToItsAnswer) {
 }
 
 TEST_F(MissingUpdate, NorDoesOneWhoseUpdatesAreGone) {
-  RepairWindow window(holder.peer.context, link, 1);
+  RepairWindow window(holder.peer.context, link);
   const std::uint64_t room = window.room();
   window.add({.tag = 1, .to = rig::witness(0), .sent = now, .updates = 2});
   EXPECT_FALSE(window.on_gone(rig::witness(1), now + 1ms));

@@ -48,9 +48,9 @@ class Filler {
 
 template <typename Message>
 class EveryMessage : public testing::Test {};
-using Messages = testing::Types<UpdateHeader, Progress, Saved, Lag, Manifest, Hello, Welcome, RangeRequest, RepairRequest,
-                                Gone, Offer, VectorRequest, VectorPage, SnapshotRequest, SnapshotPage, SnapshotWait,
-                                Register, Registered, Detour, PartialWelcome, Answered>;
+using Messages = testing::Types<UpdateHeader, Progress, Saved, Lag, Manifest, Hello, Welcome, RangeRequest,
+                                RepairRequest, Gone, Offer, VectorRequest, VectorPage, SnapshotRequest, SnapshotPage,
+                                SnapshotWait, Register, Registered, Detour, Answered>;
 TYPED_TEST_SUITE(EveryMessage, Messages);
 
 TYPED_TEST(EveryMessage, RoundTripsAndRefusesAnyOtherLength) {

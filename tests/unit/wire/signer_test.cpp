@@ -82,7 +82,7 @@ TEST(Admission, AnyFlippedBitOutsideTheStampIsRefusedAndCounted) {
     changed[bit / 8] ^= 1U << (bit % 8);
     // One flip makes it an echo, which is not signed, and which only a switch may bring.
     const bool in_stamp = bit >= 8 && bit / 8 < kSignedFrom;
-    ASSERT_EQ(receiver.context.admit(replica(1), changed, kStart).has_value(), in_stamp) << bit;
+    ASSERT_EQ(receiver.context.admit(node_id(Role::kLeaf, 0), changed, kStart).has_value(), in_stamp) << bit;
     refused += in_stamp ? 0 : 1;
   }
   const Metrics& counts = receiver.context.metrics;

@@ -1,0 +1,76 @@
+// The protocol's timers, each with its reason. Waits that depend on the network are multiples of the retransmission
+// timeout instead, which sync/round_trip.hpp measures.
+#pragma once
+
+#include <chrono>
+
+#include "tallycast/types.hpp"
+
+namespace tallycast::timers {
+
+using namespace std::chrono_literals;
+
+// Subscriptions.
+
+/// A node renews each subscription this often. It bounds how long a restarted switch sends the node nothing.
+inline constexpr Duration kHelloInterval = 100ms;
+/// An unanswered Hello is repeated after this long, so a switch or leaf that comes back is found soon.
+inline constexpr Duration kHelloRetry = 20ms;
+/// A switch that has answered no Hello for this long counts as down. It is also how long a restarted switch is left
+/// alone, because every node must have subscribed there again before its frames reach them all.
+inline constexpr Duration kUnanswered = 3 * kHelloInterval;
+/// A subscription that is not renewed ends after this long, which is how long a dead node still costs bandwidth.
+inline constexpr Duration kSubscriptionLapse = 1s;
+
+// Failover. With the retransmission timeout, these must leave room for a flag within 50 ms.
+
+/// A switch or leaf that is in use sends more often than this. After such a silence it is asked, and asked once more
+/// after the same time, so that one lost datagram moves nobody.
+inline constexpr Duration kProbeInterval = 4ms;
+/// Frames that take this much longer than usual have queued on a slow link, which a leaf should route around.
+inline constexpr Duration kLateFrames = 8ms;
+
+// Round trips.
+
+/// The retransmission timeout of a node that has not measured one, and the largest first sample that it believes.
+inline constexpr Duration kAssumedRoundTrip = 10ms;
+inline constexpr Duration kMostFirstRoundTrip = 50ms;
+/// The timeout exceeds the round trip and a switch's batch by at least this, for the scheduler's delays.
+inline constexpr Duration kLeastTimeoutMargin = 2ms;
+/// The timeout never exceeds this. It is also the timeout of a node that is behind on its own socket.
+inline constexpr Duration kLongestTimeout = 500ms;
+/// Backing off stops here, so that a network which heals is used again well within the second that P3 allows.
+inline constexpr Duration kMostBackoff = 60ms;
+/// A node states its delay to a switch only after measuring it for this long, since the first samples are slow.
+inline constexpr Duration kUplinkSampled = 500ms;
+
+// Batches.
+
+/// A switch gathers frames for between these two times. A longer batch saves sends and wake-ups, and delays flags.
+inline constexpr Duration kShortestBatch = 500us;
+inline constexpr Duration kLongestBatch = 2500us;
+/// A switch has already gathered what a leaf receives.
+inline constexpr Duration kLeafBatch = 200us;
+
+// Receipts.
+
+/// Each witness reports its progress this often, so a few reports may be lost within the freshness bound of 20 ms.
+inline constexpr Duration kProgressInterval = 2500us;
+/// A path that has brought no progress for this long is taken to be dead rather than late, and vectors are compared.
+inline constexpr Duration kPathDead = 100ms;
+
+// Repair.
+
+/// A hole is left alone for this long, because the network may only have reordered two frames.
+inline constexpr Duration kReordering = 1ms;
+/// An update that nobody has supplied for this long is given up, since its publisher died with the only copy.
+inline constexpr Duration kHopeless = 2s;
+/// Repairs share their queue with live updates. The window shrinks when they queue for longer than this.
+inline constexpr Duration kMostQueueing = 5ms;
+/// After this long without a repair, what was learned about the path is forgotten.
+inline constexpr Duration kRepairPathRemembered = 1s;
+/// An update that still moves through the cluster by itself is past within this time and two timeouts. A stream that
+/// has stood still for longer is offered to those who lack it, and a partial subscriber fetches what it waits for.
+inline constexpr Duration kInFlight = 20ms;
+
+}  // namespace tallycast::timers

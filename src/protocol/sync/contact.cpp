@@ -1,0 +1,67 @@
+#include "protocol/sync/contact.hpp"
+
+#include <algorithm>
+
+#include "protocol/state/timers.hpp"
+
+namespace tallycast {
+
+void Contact::subscribe(const Subscription& subscription) {
+  if (subscription != subscription_) {
+    subscription_ = subscription;
+    changed_at_ = kNever;
+    ask();
+  }
+}
+
+void Contact::leave(Time now) {
+  subscription_ = {};
+  send_hello(now);
+}
+
+void Contact::send_hello(Time now) {
+  context_->send(with_, Hello{run_, now.time_since_epoch().count(), subscription_});
+  hello_sent_ = now;
+  changed_at_ = std::min(changed_at_, now);
+}
+
+bool Contact::on_welcome(const Welcome& welcome, Time now) {
+  const Time sent{Duration(welcome.sent_ns)};
+  if (welcome.run != run_ || sent > now || sent <= answered_) {
+    return false;
+  }
+  answered_ = sent;
+  round_trip_ = now - sent;
+  hello_due_ = sent >= changed_at_ ? now + timers::kHelloInterval : hello_due_;
+  // A deadline that still lies ahead is one for its frames, and an answer does not show that those come.
+  deadline_ = state_ == State::kAnswering && deadline_ > now ? deadline_ : kNever;
+  state_ = State::kAnswering;
+  return true;
+}
+
+Time Contact::poll(Duration timeout, Time now) {
+  // This node may have been paused, so the other side's time starts only when it is asked.
+  if (is_overdue(now)) {
+    state_ = State::kSuspected;
+    suspected_at_ = hello_due_ = now;
+  }
+  const Time lost_at = suspected_at_ + timers::kProbeInterval + timeout;
+  if (state_ == State::kSuspected && now >= lost_at) {
+    state_ = State::kLost;
+  }
+  if (now >= hello_due_) {
+    send_hello(now);
+    hello_due_ = now + (state_ == State::kSuspected ? timers::kProbeInterval
+                                                    : std::clamp(timeout, timers::kHelloRetry, timers::kHelloInterval));
+  }
+  if (state_ == State::kLost) {
+    return hello_due_;
+  }
+  return std::min(hello_due_, state_ == State::kSuspected ? lost_at : deadline_);
+}
+
+bool Contact::is_up(Duration timeout, Time now) const {
+  return state_ != State::kLost && now - answered_ < timers::kUnanswered + timeout;
+}
+
+}  // namespace tallycast

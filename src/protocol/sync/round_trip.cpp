@@ -1,0 +1,40 @@
+#include "protocol/sync/round_trip.hpp"
+
+#include <algorithm>
+
+#include "protocol/state/timers.hpp"
+
+namespace tallycast {
+
+void RoundTrip::sample(Time sent, Time now) {
+  Duration sample = now - sent;
+  last_ = std::min(sample, timers::kLongestTimeout);
+  if (!mean_) {
+    mean_ = std::min(sample, timers::kMostFirstRoundTrip);
+    return;
+  }
+  // One pause of either side says little about the next round trip, however many answers it held up.
+  if (sample > timeout()) {
+    if (sent < slow_at_) {
+      return;
+    }
+    slow_at_ = now;
+    sample = std::min(sample, 2 * timeout());
+  }
+  deviation_ += (std::chrono::abs(sample - *mean_) - deviation_) / 8;
+  *mean_ += (sample - *mean_) / 8;
+  // An idle node has few samples, and must not take seconds to forget a slow spell.
+  if (sample < *mean_ / 2) {
+    *mean_ /= 2;
+  }
+  if (sample < deviation_) {
+    deviation_ -= deviation_ / 4;
+  }
+}
+
+Duration RoundTrip::timeout() const {
+  const Duration margin = std::max(4 * deviation_, batch_ + timers::kLeastTimeoutMargin);
+  return std::min(mean_.value_or(timers::kAssumedRoundTrip) + margin, timers::kLongestTimeout);
+}
+
+}  // namespace tallycast

@@ -1,0 +1,252 @@
+// Many replicas on one host, whose leaf stalls, dies or is cut off.
+#include "sim/storm.hpp"
+
+namespace tallycast::sim {
+namespace {
+
+/// A switch goes on sending to a dead leaf for 1 s.
+constexpr double kThreeStreams = 3.3;
+
+void kill(Script& sim, NodeId node) {
+  sim.service.doubt(node);
+  sim.hosts.kill(node);
+}
+
+void stall_leaf(Script& sim) {
+  for (const Duration length : {30ms, 120ms, 15ms}) {
+    sim.hosts.process(kLeaf).pause(true);
+    sim.run_for(length);
+    sim.hosts.process(kLeaf).pause(false);
+    sim.run_for(150ms);
+  }
+}
+
+/// Starts a flood, and returns how many replicas flagged it. Any sound one that is late ends the test.
+std::uint64_t flags_despite(Script& sim, Duration wait, const std::function<void()>& fault) {
+  const std::uint64_t before = sim.service.figures.flags;
+  // Without one of its ingresses it is still 1.15 times the threshold.
+  sim.flood(Key{0}, 1.18, 30ms, sim.world.plan.topics.size());
+  sim.run_for(wait);
+  fault();
+  sim.run_for(60ms - wait);
+  return sim.service.figures.flags - before;
+}
+
+/// Every answer must be fresh, and the link must carry one stream for the host and next to no repairs.
+void expect_one_copy(Storm& sim, Duration length) {
+  sim.run_for(100ms);
+  const Service::Figures before = sim.service.figures;
+  const double extra = sim.extra;
+  const std::uint64_t requests = sim.hosts.sum(&Metrics::repair_requests_sent);
+  sim.run_for(length);
+  EXPECT_GT(sim.service.figures.reads, before.reads);
+  EXPECT_EQ(sim.service.figures.fresh_reads - before.fresh_reads, sim.service.figures.reads - before.reads);
+  EXPECT_LE((sim.extra - extra) / sim.usual_bytes(length), 1.1);
+  EXPECT_EQ(sim.hosts.sum(&Metrics::repair_requests_sent), requests);
+  EXPECT_EQ(sim.lost, 0);
+}
+
+/// The parameter is how many milliseconds into a flood the fault comes.
+class MidFlood : public testing::TestWithParam<int> {
+ protected:
+  MidFlood() { sim_.capacity = kThreeStreams; }
+
+  std::uint64_t flags(const std::function<void()>& fault) { return flags_despite(sim_, GetParam() * 1ms, fault); }
+
+  Storm sim_{50ms, with_second_leaf(crowded_plan())};
+};
+
+TEST_P(MidFlood, ALeafThatHasStalledDies) {
+  stall_leaf(sim_);
+  sim_.service.trust_all(sim_.world.now());
+  EXPECT_EQ(flags([this] { kill(sim_, kLeaf); }), kSubscribers);
+  expect_one_copy(sim_, 200ms);
+}
+
+TEST_P(MidFlood, ALeafDiesWhileAReplicaOnItsHostIsDead) {
+  sim_.service.trust_all(sim_.world.now());
+  kill(sim_, kR0);
+  EXPECT_EQ(flags([this] { kill(sim_, kLeaf); }), kSubscribers - 1);
+  expect_one_copy(sim_, 200ms);
+}
+
+TEST_P(MidFlood, TheLeafThatTookOverDiesToo) {
+  Storm sim(50ms, with_second_leaf(with_second_leaf(crowded_plan())));
+  sim.capacity = kThreeStreams;
+  sim.service.trust_all(sim.world.now());
+  kill(sim, kLeaf);
+  sim.run_for(100ms);
+  const NodeId in_use = sim.metrics(kSecondLeaf).subscribers > 0 ? kSecondLeaf : kThirdLeaf;
+  EXPECT_EQ(flags_despite(sim, GetParam() * 1ms, [&] { kill(sim, in_use); }), kSubscribers);
+  EXPECT_TRUE(sim.all_fresh());
+  EXPECT_EQ(sim.lost, 0);
+}
+
+TEST_P(MidFlood, ALeafLosesItsLinkFromASwitch) {
+  sim_.service.trust_all(sim_.world.now());
+  EXPECT_EQ(flags([this] { sim_.fabric.drop(from({kS0}) & to({kLeaf})); }), kSubscribers);
+  sim_.run_for(500ms);
+  EXPECT_TRUE(sim_.all_fresh());
+  EXPECT_EQ(sim_.lost, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Leaves, MidFlood, testing::Values(0, 10, 17, 24), testing::PrintToStringParamName());
+
+/// A host with two leaves, on a link with room for three streams. The first leaf has died.
+class LeafIsDead : public testing::Test {
+ protected:
+  LeafIsDead() {
+    sim_.capacity = kThreeStreams;
+    sim_.service.trust_all(sim_.world.now());
+    kill(sim_, kLeaf);
+    sim_.run_for(100ms);
+  }
+
+  [[nodiscard]] std::uint64_t served_by(NodeId node) const { return sim_.metrics(node).subscribers; }
+
+  Storm sim_{50ms, with_second_leaf(crowded_plan())};
+};
+
+TEST_F(LeafIsDead, ItsReplicasStayFreshAndGoHomeWithoutAGapWhenItIsBack) {
+  expect_one_copy(sim_, 2200ms);
+  EXPECT_EQ(served_by(kSecondLeaf), kOnHost);
+  const std::uint64_t repairs = sim_.hosts.sum(&Metrics::repairs_served);
+  sim_.restart(kLeaf, Fate::kEmpty);
+  sim_.run_for(250ms);
+  EXPECT_EQ(served_by(kLeaf), kOnHost);
+  EXPECT_EQ(served_by(kSecondLeaf), 0);
+  EXPECT_EQ(sim_.hosts.sum(&Metrics::repairs_served), repairs);
+  sim_.expect_calm();
+  sim_.finish();
+}
+
+TEST_F(LeafIsDead, ASecondLeafThatIsPausedIsLeftUntilItRecovers) {
+  sim_.capacity = 2 * kOnHost;
+  sim_.service.doubt(kSecondLeaf);
+  sim_.hosts.process(kSecondLeaf).pause(true);
+  sim_.run_for(150ms);
+  EXPECT_TRUE(sim_.all_fresh());
+  sim_.hosts.process(kSecondLeaf).pause(false);
+  sim_.run_for(500ms);
+  sim_.capacity = kThreeStreams;
+  expect_one_copy(sim_, 200ms);
+  sim_.finish();
+}
+
+TEST_F(LeafIsDead, ASecondLeafThatCannotHearTheSwitchesIsLeft) {
+  sim_.capacity = 2 * kOnHost;
+  sim_.service.trust_all(kNever);
+  sim_.fabric.drop(from({kS0, kS1}) & to({kSecondLeaf}));
+  sim_.run_for(800ms);
+  EXPECT_TRUE(sim_.all_fresh());
+  sim_.finish();
+}
+
+TEST_F(LeafIsDead, NobodyBehindASecondLeafThatIsLateIsFreshOrFetches) {
+  sim_.service.trust_all(kNever);
+  const std::uint64_t requests = sim_.hosts.sum(&Metrics::repair_requests_sent);
+  const Fabric::RuleId late = sim_.fabric.hold(from({kS0, kS1}) & to({kSecondLeaf}) & ~of_kind({Kind::kWelcome}));
+  sim_.run_for(40ms);
+  EXPECT_FALSE(sim_.fresh(kR1));
+  sim_.fabric.lift(late);
+  sim_.run_for(50ms);
+  EXPECT_TRUE(sim_.all_fresh());
+  EXPECT_EQ(sim_.hosts.sum(&Metrics::repair_requests_sent), requests);
+}
+
+TEST(Leaves, ASecondLeafServesPartialSubscribersAndThoseThatOnlyPublish) {
+  Plan plan = with_second_leaf(crowded_plan());
+  plan.cluster.variables[0].topics = 2;
+  plan.cluster.tuning.trunk_bytes = 9000;
+  for (std::size_t replica = 0; replica < kOnHost; ++replica) {
+    plan.cluster.replicas[replica].serves_peers = false;
+    plan.topics[replica] = replica % 3 == 0 ? std::vector<Topic>{} : std::vector{static_cast<Topic>(replica % 2)};
+  }
+  Script sim(std::move(plan));
+  sim.service.trust_all(sim.world.now());
+  kill(sim, kLeaf);
+  sim.run_for(400ms);
+  EXPECT_EQ(sim.metrics(kSecondLeaf).subscribers, kOnHost);
+  const std::uint64_t repaired = sim.hosts.sum(&Metrics::repairs_served);
+  sim.run_for(300ms);
+  EXPECT_EQ(sim.hosts.sum(&Metrics::repairs_served), repaired);
+  EXPECT_TRUE(sim.fresh(kR1) && sim.fresh(kR2));
+  sim.finish();
+}
+
+TEST(Leaves, APartialSubscriberIsSoonFreshAfterItsLeafLostUpdatesAndManifests) {
+  constexpr NodeId kPartial = replica_id(kOnHost - 1);
+  Plan plan = crowded_plan();
+  plan.cluster.variables[0].topics = 2;
+  plan.cluster.replicas[index_of(kPartial)].serves_peers = false;
+  plan.topics[index_of(kPartial)] = {Topic{0}};
+  Script sim(std::move(plan));
+  sim.run_for(200ms);
+  const Fabric::RuleId burst = sim.fabric.drop(from({kS0}) & to({kLeaf}) & of_kind({Kind::kUpdate, Kind::kManifest}));
+  sim.run_for(30ms);
+  sim.fabric.lift(burst);
+  sim.run_for(20ms);
+  EXPECT_TRUE(sim.fresh(kPartial));
+}
+
+TEST(Leaves, APartialSubscriberFetchesAnUnsavedUpdateOfAnotherTopicFromItsPublisher) {
+  constexpr NodeId kPartial = replica_id(kOnHost - 1);
+  for (const bool leaf_runs : {true, false}) {
+    Plan plan = with_second_leaf(crowded_plan());
+    plan.background = Plan{}.background;
+    plan.cluster.variables[0].topics = 2;
+    plan.cluster.replicas[index_of(kPartial)].serves_peers = false;
+    plan.topics[index_of(kPartial)] = {Topic{0}};
+    Script sim(std::move(plan));
+    if (!leaf_runs) {
+      kill(sim, kLeaf);
+    }
+    sim.run_for(200ms);
+    sim.fabric.drop(updates_of(kR0) & to({kW0, kW1, kW2}));
+    sim.fabric.drop(counts() & to({kPartial}) & ~from({kR0, kLeaf, kSecondLeaf}));
+    sim.publish(kR0, Key{19'999});
+    sim.publish(kR0);
+    sim.run_for(500ms);
+    EXPECT_EQ(sim.total(kPartial), kCounts) << leaf_runs;
+    sim.finish();
+  }
+}
+
+TEST(Leaves, AHostThatLostWhatNobodyKeepsIsSoonFreshFromSnapshots) {
+  constexpr NodeId kPublisher = replica_id(kOnHost + 1);
+  Script sim(busy(forgetful(with_second_leaf(crowded_plan())), 5));
+  kill(sim, kLeaf);
+  sim.run_for(400ms);
+  const Match to_host = [](const Packet& packet) { return on_host(packet.to); };
+  const Fabric::RuleId lost = sim.fabric.drop(updates_of(kPublisher) & to_host);
+  sim.hosts.replica(kPublisher).add(0, {kKey, kCounts});
+  sim.run_for(10ms);
+  sim.fabric.lift(lost);
+  const std::uint64_t installed = sim.metrics(kR0).snapshots_installed;
+  sim.fabric.drop(updates_of(kPublisher) & of_kind({Kind::kRepair}) & to_host);
+  sim.run_for(25ms);
+  const auto is_fresh = [&sim](NodeId replica) { return !on_host(replica) || sim.fresh(replica); };
+  EXPECT_TRUE(sim.run_until([&] { return std::ranges::all_of(sim.hosts.nodes(Role::kReplica), is_fresh); }, 100ms));
+  EXPECT_GT(sim.metrics(kR0).snapshots_installed, installed);
+}
+
+TEST(Leaves, OneReplicaThatHasLostItsLeafCostsTheLinkOneCopy) {
+  Storm sim(50ms, with_second_leaf(crowded_plan()));
+  sim.capacity = kThreeStreams;
+  sim.service.trust_all(sim.world.now());
+  sim.service.doubt(kR2);
+  sim.fabric.drop(from({kLeaf}) & to({kR2}));
+  expect_one_copy(sim, 200ms);
+}
+
+TEST(Leaves, AHostWithOneLeafAndANarrowLinkRecoversWhenTheLeafIsBack) {
+  Storm sim(50ms);
+  sim.hosts.kill(kLeaf);
+  sim.run_for(200ms);
+  sim.hosts.start(kLeaf);
+  sim.expect_calm();
+  sim.finish();
+}
+
+}  // namespace
+}  // namespace tallycast::sim
