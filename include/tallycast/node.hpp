@@ -53,6 +53,8 @@ struct NodeStatus {
   bool ready = false;
   /// The node has stopped for good, because a later life took over or its disk failed. `problems` says which.
   bool failed = false;
+  /// A witness waits because of what is in the witnesses' folders. `problems` says what to do.
+  bool needs_operator = false;
   /// The node's life, or a switch's epoch.
   std::uint64_t run = 0;
   /// What is wrong and what to do about it, a sentence or two each.

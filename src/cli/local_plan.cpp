@@ -62,7 +62,9 @@ void place_nodes(Cluster& cluster, process::Ports& ports) {
       node.address = ports.take_address();
     }
     node.http = node.address;
-    node.data_dir = fmt::format("{}-{}", name_of(name.role), name.id);
+    // `reshard` gives the witnesses' folders other names.
+    const std::string kept = node.data_dir.filename();
+    node.data_dir = kept.empty() ? fmt::format("{}-{}", name_of(name.role), name.id) : kept;
   }
 }
 

@@ -13,6 +13,7 @@
 #include "cli/init.hpp"
 #include "cli/local_cluster.hpp"
 #include "cli/look.hpp"
+#include "cli/reshard.hpp"
 #include "detector/ingest/text.hpp"
 #include "detector/service/detection.hpp"
 #include "detector/service/node_service.hpp"
@@ -218,6 +219,12 @@ class CommandLine {
     add_cluster_command(app_, "check", "Validate a cluster's files", [this] { return check(look_.cluster); });
     add_cluster_command(app_, "reload", "Apply changed rules, prefixes and ingresses",
                         [this] { return reload(look_.cluster); });
+    CLI::App& resharding = add_cluster_command(app_, "reshard", "Change the number of shards of a stopped cluster",
+                                               [this] { return reshard(look_.cluster, reshard_); });
+    resharding.add_option("--shards", reshard_.shards, "The new number")->required()->check(between(1, kMaxShards));
+    resharding
+        .add_option("--folders", reshard_.folders, "Holds copies of the witnesses' folders, and gets the new ones")
+        ->type_name("DIR");
     add_cluster_command(app_, "accept-loss", "Go on without the saved updates that damaged witnesses have lost",
                         [this] { return accept_loss(look_.cluster); });
     CLI::App& group =
@@ -258,6 +265,7 @@ class CommandLine {
   LocalPlan plan_;
   InitOptions init_;
   LookOptions look_;
+  ReshardOptions reshard_;
   std::string id_;
   std::string host_;
   std::vector<std::uint32_t> topics_;

@@ -266,7 +266,8 @@ Time WitnessMachine::poll(Time now) {
       receipts_.list(stream->publisher);
     }
     trim(now);
-    next = std::min(next, receipts_.poll(now - log_.synced_until() < kDiskStalled && !log_.untrimmed(), follower_.lag.lag(), now));
+    next = std::min(
+        next, receipts_.poll(now - log_.synced_until() < kDiskStalled && !log_.untrimmed(), follower_.lag.lag(), now));
   }
   return std::min({next, log_.overwhelmed() ? kNever : follower_.poll(now), link_.poll(now), ask_others(now)});
 }
@@ -277,7 +278,9 @@ NodeStatus WitnessMachine::status(Time now) const {
   const std::string failure = log_.failure();
   status.failed = !failure.empty() || identity_.is_foreign();
   status.ready = phase_ == Phase::kActive && !status.failed;
+  const std::size_t known = status.problems.size();
   identity_.add_problems(status.problems);
+  status.needs_operator = status.problems.size() > known;
   if (!failure.empty()) {
     status.problems.push_back(fmt::format("The disk failed: {}. Free space or replace it, then restart.", failure));
   }

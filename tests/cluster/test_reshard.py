@@ -1,0 +1,69 @@
+"""Changing the number of shards of a cluster that has data."""
+
+import shutil
+
+from harness import V6, A, B, Cluster, run
+
+PREFIXES = [f"10.{high}.{low}.0/24" for high in range(2) for low in range(100)] + [A, B, V6]
+TOTALS = {prefix: (2**63 + index, index + 1) for index, prefix in enumerate(PREFIXES)}
+ADDED = "203.0.113.0/24"
+
+
+def files_in(folders):
+    return {file: file.read_bytes() for folder in folders for file in folder.iterdir()}
+
+
+def test_totals_and_added_prefixes_outlast_each_change_of_shards(up):
+    cluster = up("--spare-keys", 8, "--aggregators", 1, prefixes=PREFIXES, replicas=2)
+    cluster.run("prefixes", "add", ADDED)
+    cluster.replicas[0].save(TOTALS)
+    assert "another process is using" in cluster.run("reshard", "--shards", 3, status=1).stderr
+    for saves, shards in enumerate((3, 2, 1), start=1):
+        try:
+            cluster.replicas[1].save({ADDED: (10, 1)})
+        finally:
+            cluster.stop()
+        old = [witness.data_dir for witness in cluster.witnesses]
+        before = files_in(old)
+        cluster.run("reshard", "--shards", shards)
+        assert files_in(old) == before
+        cluster = Cluster(cluster.dir)
+        try:
+            assert (len(cluster.witnesses), len(cluster.aggregators)) == (3 * shards, shards)
+            cluster.await_totals({**TOTALS, ADDED: (10 * saves, saves)})
+        except BaseException:
+            cluster.stop()
+            raise
+    cluster.stop()
+
+
+def test_folders_that_were_gathered_from_other_hosts(up, tmp_path):
+    cluster = up("--spare-keys", 0, prefixes=PREFIXES, replicas=1)
+    cluster.replicas[0].save(TOTALS)
+    cluster.stop()
+    gathered = tmp_path / "gathered"
+    gathered.mkdir()
+    for witness in cluster.witnesses:
+        shutil.move(witness.data_dir, gathered)
+    before = cluster.file.read_text()
+    assert "--folders" in cluster.run("reshard", "--shards", 2, status=1).stderr
+    assert cluster.file.read_text() == before
+    for line in cluster.run("reshard", "--shards", 2, "--folders", gathered).stdout.splitlines()[2:]:
+        source, destination = line.strip().split(" to 127.0.0.1:")
+        shutil.move(source, destination)
+    again = Cluster(cluster.dir)
+    try:
+        again.await_totals(TOTALS)
+    finally:
+        again.stop()
+
+
+def test_damaged_folders_are_refused_and_nothing_is_changed(up):
+    cluster = up(replicas=1)
+    cluster.replicas[0].save({A: (1, 1)})
+    cluster.stop()
+    for witness in cluster.witnesses:
+        (witness.data_dir / "checkpoint").write_bytes(b"damaged")
+    before = sorted(cluster.dir.iterdir()), cluster.file.read_text()
+    assert "may be lost" in run("reshard", "--cluster", cluster.file, "--shards", 2, status=1).stderr
+    assert (sorted(cluster.dir.iterdir()), cluster.file.read_text()) == before
