@@ -40,7 +40,7 @@ groups:
             {{ .Value | humanize }}pps is still sure to be flagged. {{ end }}`tallycast status` says what to do.
 
       - alert: TallycastNotSaving
-        expr: (sum(tallycast_ready{role="witness"}) or vector(0)) < 2
+        expr: sum by (shard) (tallycast_ready{role="witness"}) < 2 or sum(absent(tallycast_ready{role="witness"}))
         for: 15s
         labels: {severity: page}
         annotations:
@@ -60,6 +60,13 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Replica {{ $labels.id }} could not act on an alert. `tallycast status` says why.
+
+      - alert: TallycastProblems
+        expr: count(tallycast_problems > 0) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: Problems are reported by {{ $value }} of the nodes. `tallycast status` says what to do.
 
       - alert: TallycastNodeDown
         expr: up{job="tallycast"} == 0 or tallycast_ready == 0

@@ -79,17 +79,20 @@ std::optional<Reading> Variable::read(std::span<const Key> keys) const {
   if (!answer) {
     return std::nullopt;
   }
-  return Reading(answer->freshness(std::as_const(*driver_).context().cluster, Clock::now()), std::move(answer->totals));
+  const auto held = driver_->lock();
+  const Time now = Clock::now();
+  return Reading(answer->freshness(std::as_const(*driver_).context().cluster, now), std::move(answer->totals), now);
 }
 
 std::optional<Reading> Variable::read_local(std::span<const Key> keys) const {
   require_subscribed(*this, keys);
   const auto held = driver_->lock();
-  std::optional<ShardedReplica::OwnTotals> own = driver_->machine().read_own(index_, keys, Clock::now());
+  const Time now = Clock::now();
+  std::optional<ShardedReplica::OwnTotals> own = driver_->machine().read_own(index_, keys, now);
   if (!own) {
     return std::nullopt;
   }
-  return Reading(std::move(own->freshness), std::move(own->totals));
+  return Reading(std::move(own->freshness), std::move(own->totals), now);
 }
 
 Watch& Variable::watch() const {

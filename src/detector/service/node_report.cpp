@@ -38,8 +38,9 @@ std::string label(std::string_view name, std::string_view value) {
 class Exposition {
  public:
   explicit Exposition(const NodeReport& report)
-      : labels_(fmt::format(R"(role="{}",id="{}"{})", name_of(report.status.role), report.status.id,
-                            report.name.empty() ? "" : label("name", report.name))) {}
+      : labels_(fmt::format(R"(role="{}",id="{}"{}{})", name_of(report.status.role), report.status.id,
+                            report.name.empty() ? "" : label("name", report.name),
+                            report.shard ? label("shard", std::to_string(*report.shard)) : "")) {}
 
   void gauge(std::string_view name, std::string_view help, auto value, std::string_view labels = {}) {
     add(fmt::format("tallycast_{}", name), help, "gauge", fmt::to_string(value), labels);
@@ -96,10 +97,14 @@ void add_detection(Exposition& out, const NodeReport& report) {
 }  // namespace
 
 Json to_json(const Freshness& freshness) {
-  return {{"fresh", freshness.fresh},
-          {"age_ms", milliseconds_json(freshness.age)},
-          {"silent_publishers", freshness.silent_publishers},
-          {"holding_publishers", freshness.holding_publishers}};
+  Json json = {{"fresh", freshness.fresh},
+               {"age_ms", milliseconds_json(freshness.age)},
+               {"silent_publishers", freshness.silent_publishers},
+               {"holding_publishers", freshness.holding_publishers}};
+  if (!freshness.stale_shards.empty()) {
+    json["stale_shards"] = freshness.stale_shards;
+  }
+  return json;
 }
 
 Json to_json(const ClusterDigests& digests, const std::optional<Loaded>& loaded) {
@@ -120,6 +125,9 @@ Json to_json(const NodeReport& report) {
                {"failed", status.failed},
                {"run", fmt::format("{:016x}", status.run)},
                {"problems", status.problems}};
+  if (report.shard) {
+    json["shard"] = *report.shard;
+  }
   if (report.freshness) {
     json.update(to_json(*report.freshness));
     json["detection"] = detection_json(report);

@@ -35,6 +35,8 @@ struct NodeReport {
   /// A replica's, if it has one.
   std::string name;
   ClusterDigests digests;
+  /// A witness's or an aggregator's, if there are several.
+  std::optional<std::size_t> shard;
   /// The rest is for replicas and aggregators.
   std::optional<Freshness> freshness;
   std::optional<Loaded> loaded;
@@ -43,7 +45,7 @@ struct NodeReport {
   std::vector<FloodSeries> floods;
 };
 
-/// The fields "fresh", "age_ms", "silent_publishers" and "holding_publishers".
+/// The fields "fresh", "age_ms", "silent_publishers" and "holding_publishers", and "stale_shards" if there are any.
 Json to_json(const Freshness& freshness);
 
 /// The answer of /v1/reload.

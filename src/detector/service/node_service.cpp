@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "detector/service/back_off.hpp"
+#include "detector/service/clock_check.hpp"
 #include "detector/service/http_server.hpp"
 #include "detector/service/monitor.hpp"
 #include "detector/service/reloader.hpp"
@@ -39,7 +40,8 @@ class PlainNode final : public NodeService {
   std::unique_ptr<Node> node_;
 };
 
-std::unique_ptr<NodeService> make_service(const Settings& settings, const Roster& roster, NodeName name, const ReplicaOptions& options) {
+std::unique_ptr<NodeService> make_service(const Settings& settings, const Roster& roster, NodeName name,
+                                          const ReplicaOptions& options) {
   if (name.role == Role::kReplica) {
     return std::make_unique<TrafficReplica>(settings, roster, name.id, options);
   }
@@ -63,7 +65,7 @@ class RunningNode {
       : name_(name),
         spec_(&name.in(settings.cluster)),
         roster_(settings.cluster),
- node_(make_service(settings, roster_, name, options)),
+        node_(make_service(settings, roster_, name, options)),
         reloader_(settings, name, roster_, *node_),
         server_(spec_->http) {
     node_->start();
@@ -97,6 +99,10 @@ class RunningNode {
     const auto known = roster_.get();
     report.name = name_.in(known->cluster).name;
     report.digests = known->digests;
+    report.shard = name_.shard_in(known->cluster);
+    if (std::optional<std::string> problem = clock_problem()) {
+      report.status.problems.push_back(std::move(*problem));
+    }
     std::ranges::copy(reloader_.problems(), std::back_inserter(report.status.problems));
     return report;
   }

@@ -18,7 +18,7 @@ std::string short_digest(std::string_view text) {
 }  // namespace
 
 ClusterDigests ClusterDigests::of(const Cluster& cluster) {
-  std::string variables;
+  std::string variables = fmt::format("{} shards\n", cluster.shards);
   for (const VariableSpec& variable : cluster.variables) {
     variables += fmt::format("{:?} {} {} {:?}\n", variable.name, variable.keys, variable.topics, variable.schema);
   }
