@@ -62,7 +62,7 @@ Socket::Socket(const Cluster& cluster, NodeId self, std::uint8_t shard)
   prepare_for_receiving(socket_);
   checked(bind(fd(), reinterpret_cast<const sockaddr*>(&own_), sizeof(sockaddr_in)),
           fmt::format("{} {} cannot listen on {}", name_of(role_of(self)), id, nodes[id].address));
-  if (nodes[id].takes == Takes::kSums) {
+  if (nodes[id].takes == Takes::kSums || !nodes[id].serves_peers) {
     open_second_queue();
   }
 }

@@ -169,7 +169,7 @@ void Publisher::tick(Time now) {
   const std::size_t allowance = pacer_.begin_tick(now - span_begin_, context_->backlogged ? Duration::max() : now - due,
                                                   room != Room::kAmple, now);
   const Quota quota{room < Room::kNone ? pacer_.cap() : 0, room < Room::kHeavyOnly ? allowance : 0};
-  context_->metrics.ticks_carried += room == Room::kNone ? 1 : 0;
+  context_->metrics.ticks_carried += room == Room::kNone || window_->stalled(now) ? 1 : 0;
   pending_.prepare(quota, now - span_begin_);
   observer_->on_tick(due, now);
   if (!may_publish && pending_.has_in_order()) {
@@ -238,7 +238,10 @@ void Publisher::publish(SendWindow& window, const PendingTick::Piece& piece, Tim
 }
 
 void Publisher::send_manifests(Mark first, const std::vector<PendingTick::Piece>& pieces) {
-  if (context_->layout.topics() == 1) {
+  // Every subscriber of a lone variable gets its catch-all topic, and so has nothing to pass over.
+  const Layout& layout = context_->layout;
+  const auto is_shared = [&layout](const PendingTick::Piece& piece) { return layout.is_catch_all(piece.topic); };
+  if (layout.topics() == 1 || (layout.variables().size() == 1 && std::ranges::all_of(pieces, is_shared))) {
     return;
   }
   Manifest manifest{.first = first};

@@ -53,7 +53,10 @@ class Publisher {
   /// Zero until it is registered.
   [[nodiscard]] Life life() const { return window_ ? window_->life() : Life{}; }
   /// Whether the next tick will be published, and can be acknowledged.
-  [[nodiscard]] bool accepting(Time now) const { return window_ && !registration_ && window_->room(now) < SendWindow::Room::kHeavyOnly; }
+  [[nodiscard]] bool accepting(Time now) const {
+    return window_ && !registration_ && window_->has_sent_all() && !window_->stalled(now) &&
+           window_->room(now) < SendWindow::Room::kNone;
+  }
   /// Whether all that has been added is saved.
   [[nodiscard]] bool drained() const {
     return pending_.empty() && !lost_track_ && (!window_ || saved_through() >= last_with_entries_);

@@ -21,8 +21,11 @@ class ReplicaMachine final : public Machine {
   void anticipate(Bytes train, std::size_t segment) const override;
   void receive(NodeId from, Bytes datagram, Time now) override;
   Time poll(Time now) override;
-  /// Waking costs a replica that takes sums more than all its work, so it looks at its echoes and receipts once a tick.
-  [[nodiscard]] bool dozes() const override { return sums_ && !sums_->is_fetching() && publisher_.can_doze(); }
+  /// Waking costs a replica that takes no updates more than all its work, so it looks at its echoes and receipts once a
+  /// tick.
+  [[nodiscard]] bool dozes() const override {
+    return !subscriber_ && !(sums_ && sums_->is_fetching()) && publisher_.can_doze();
+  }
   [[nodiscard]] NodeStatus status(Time now) const override;
 
   [[nodiscard]] Publisher& publisher() { return publisher_; }
