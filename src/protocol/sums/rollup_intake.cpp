@@ -134,6 +134,7 @@ void RollupIntake::settle(Time now) {
       totals_->adopt(std::move(assembly->rollup), head);
       close(assembly);
       adopted_at_ = now;
+      followed_ = sender;
       ++(head.whole ? context_->metrics.snapshots_installed : context_->metrics.rollups_adopted);
       on_adopted_(sender, head, now);
       for (Assembly& other : assemblies_) {
@@ -180,6 +181,8 @@ Time RollupIntake::poll(Duration timeout, Time now) {
   }
   Time next = kNever;
   bool can_advance = false;
+  // With two senders, the rollup of the one that it follows may be yet to come.
+  const bool has_waited = now - adopted_at_ > sums::kRollupInterval + sums::kStalled;
   bool is_behind = adopted_at_ == kLongAgo;
   for (auto following = assemblies_.begin(); following != assemblies_.end();) {
     const auto assembly = following++;
@@ -190,7 +193,7 @@ Time RollupIntake::poll(Duration timeout, Time now) {
       assemblies_.erase(assembly);
       continue;
     }
-    is_behind = is_behind || assembly->fit == Fit::kBehind;
+    is_behind = is_behind || (assembly->fit == Fit::kBehind && (has_waited || assembly->sender == followed_));
     can_advance = can_advance || (is_repairing && assembly->head && !assembly->only_whole);
     // Several senders' rollups lead to much the same place, so only the oldest is fetched.
     if (is_repairing && (next == kNever || !assembly->head)) {
@@ -200,8 +203,7 @@ Time RollupIntake::poll(Duration timeout, Time now) {
       next = std::min(next, assembly->due);
     }
   }
-  // With two senders, the rollup of the one that it follows may be yet to come.
-  needs_whole_ = is_behind && !can_advance && now - adopted_at_ > sums::kRollupInterval + sums::kStalled;
+  needs_whole_ = is_behind && !can_advance;
   return next;
 }
 

@@ -78,6 +78,8 @@ class RollupIntake {
   std::deque<std::uint64_t> closed_;
   bool unsettled_ = false;
   Time adopted_at_ = kLongAgo;
+  /// The sender of the last one adopted.
+  NodeId followed_{};
   bool needs_whole_ = true;
   Budget served_;
 };

@@ -70,7 +70,10 @@ void SumsTaker::on_reply(NodeId from, const Reply& reply, Time now) {
   if (const ClockReading clock = ClockReading::of(reply); clock.sent > aggregator.clock.sent) {
     aggregator.clock = clock;
     aggregator.replied = now;
-    aggregator.poll_due = std::max(aggregator.poll_due, now + sums::kKeenPoll);
+    // The reply to a read serves as that to a poll, but only a poll can ask for a whole rollup.
+    if (!stuck_since_) {
+      aggregator.poll_due = std::max(aggregator.poll_due, now + sums::kKeenPoll);
+    }
     own_.standing = reply.standing;
     if (intake_) {
       intake_->on_announced(from, reply.rollup, false, now);
