@@ -1,7 +1,7 @@
 # Each mutant is the scripted tests linked with an edited copy of a source file, which takes the place of the library's
 # own. Its test passes only if a checker then reports the named promise as broken.
 
-add_library(mutant_scripts OBJECT EXCLUDE_FROM_ALL ../rules_test.cpp)
+add_library(mutant_scripts OBJECT EXCLUDE_FROM_ALL ../rules_test.cpp ../sums_rules_test.cpp)
 tallycast_defaults(mutant_scripts)
 target_link_libraries(mutant_scripts PUBLIC tallycast_simulator GTest::gtest_main)
 # The same file is in the list of compile commands already.
@@ -35,7 +35,7 @@ function(mutant name test promise file old new)
   set_target_properties(mutant_${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
   edit(${name} ${file} "${old}" "${new}")
   add_dependencies(mutants mutant_${name})
-  add_test(NAME mutants.${name} COMMAND mutant_${name} --gtest_filter=Rules.${test}/*)
+  add_test(NAME mutants.${name} COMMAND mutant_${name} --gtest_filter=*Rules.${test}/*)
   set_tests_properties(mutants.${name} PROPERTIES FIXTURES_REQUIRED mutants LABELS mutants
                                                   PASS_REGULAR_EXPRESSION "exception with description \"${promise}: ")
 endfunction()
@@ -90,3 +90,39 @@ mutant(any_snapshot_is_taken ASnapshotThatLacksWhatWasDroppedIsRefused P1 state/
 
 mutant(partial_passes_unsaved APartialSubscriberPassesOnlySavedUpdates P3 state/ledger.cpp
        "number <= stream.released" "true")
+
+# Rollups.
+mutant(rollup_on_any_vector ARollupAppliesOnlyOnTopOfItsFirstVector P1 sums/saved_vector.cpp
+       "digest == head.digest && !behind" "digest == head.digest")
+mutant(rollup_behind_replica ALateRollupTakesNothingBack P2 sums/saved_vector.cpp "own.number > span.to.number" "false")
+edit(rollup_behind_replica sums/rolled_totals.cpp "vector_.advance(span.to);"
+     "SavedVector next; for (UpdateId at : vector_.positions()) { if (at.life != span.to.life) { next.advance(at); } } next.advance(span.to); vector_ = next;")
+mutant(rollup_ignores_other_streams ALaterCutThatLacksAnUpdateDoesNotCoverAnEarlierOne P1 sums/saved_vector.cpp
+       "digest == head.digest && !behind" "!behind")
+mutant(read_before_folding AReadOfOwnTotalsSeesWholeRollups P1 sums/rolled_totals.cpp
+       "fold(segments_->index_of(variable, keys[index]), end());" "")
+mutant(growth_wraps ATotalThatWrapsIsRightOnEveryBranch P1 aggregator/layer.cpp "wrapped_.insert(place);" "")
+mutant(unsaved_in_sums SumsHoldOnlyWhatTwoDisksHave P1 aggregator/feeder.cpp
+       "std::min(stream.through, stream.released)" "stream.through")
+mutant(unsaved_in_new_totals UnsavedUpdatesAreTakenOutOfNewTotals P1 aggregator/feeder.cpp
+       "{-counts.bytes, -counts.packets}" "{}")
+mutant(any_rollup_catches_up ARestartedReplicaWaitsForAllThatWasSaved P5 sums/sums_taker.cpp
+       "own_.proven >= started_" "own_.version > 0")
+mutant(takeover_by_silence ASenderThatLagsIsReplacedThoughItIsNotSilent P3 aggregator/rota.cpp
+       "&Other::proven).proven" "&Other::heard).heard")
+
+# Reads.
+mutant(age_from_arrival AnAnswerIsAsOldAsItsQuery P4 sums/reads.cpp "clock.earliest(standing.current_ns)"
+       "now - Duration(standing.at_ns - standing.current_ns)")
+mutant(earlier_version_answers AnAnswerThatIsOvertakenIsNotGiven P2 sums/reads.cpp
+       "answer.version >= last_->version" "true")
+mutant(any_aggregator_answers AnotherAggregatorAnswersOnlyOnceItCoversTheLast P2 sums/reads.cpp
+       "answer.proven >= last_->obtained" "(answer.source != 0 || answer.proven >= last_->obtained)")
+mutant(later_proof_answers ALaterProofAloneDoesNotCoverTheLastAnswer P2 sums/reads.cpp
+       "answer.version, answer.obtained}" "answer.version, answer.proven}")
+mutant(own_totals_answer OwnTotalsAnswerOnlyOnceTheyCoverTheLast P2 sums/reads.cpp
+       "if (keys.empty() || order_.admit(answer))" "if (true)")
+mutant(lower_disk_proves WithAWitnessUnheardEitherOtherDiskMayHaveWhatIsSaved P4 aggregator/saved_proof.cpp
+       "std::max(stream.disks.of(by_age[1])" "std::min(stream.disks.of(by_age[1])")
+mutant(fresh_while_disks_stall AnswersAreStaleWhileStampedUpdatesWaitForTheDisks P4 aggregator/aggregator_machine.cpp
+       "std::clamp(stamped, just_stale, proof_.proven())" "proof_.proven()")

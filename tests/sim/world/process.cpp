@@ -13,6 +13,10 @@ constexpr Duration kMostInBatch = 1ms;
 constexpr Duration kMostReceiving = 6ms;
 
 std::string describe(const Frame& frame) {
+  if (const auto page = frame.kind() == Kind::kRollup ? parse<RollupPage>(frame.body()) : std::nullopt) {
+    return fmt::format("page {} of {} of rollup {:04x} of {}{}", page->index, page->pages, page->rollup & 0xFFFFU,
+                       name_of(frame.sender()), frame.topic() >= rollup_topic(true, 0) ? ", for catching up" : "");
+  }
   const std::optional<Update> update = Update::open(frame);
   return fmt::format("kind {} of {} {}", raw(frame.kind()), name_of(frame.sender()),
                      update ? name_of(update->header.id) : "");
@@ -138,7 +142,8 @@ bool Process::receive_batch() {
   for (; !inbox_.empty() && work < kMostInBatch; inbox_.pop_front()) {
     const auto& [packet, came] = inbox_.front();
     if (world_->now() >= world_->telling.datagrams_from) {
-      world_->tell("  {} gets from {}: {}", name_of(node()), name_of(packet.from), describe(packet.frame()));
+      world_->tell("  {} gets from {}: {}", name_of(node()), name_of(packet.from),
+                   describe(Frame::open(packet.bytes).value_or(packet.frame())));
     }
     inbox_bytes_ -= packet.bytes.size();
     work += capacity ? time_to_receive(*capacity, node(), packet.bytes) : 0ms;

@@ -1,0 +1,161 @@
+// What faults cost a cluster with aggregators: time, and traffic that must not grow with the replicas.
+#include "sim/sums_script.hpp"
+
+namespace tallycast::sim {
+namespace {
+
+constexpr std::size_t kReplicas = 24;
+
+/// Each rollup has dozens of pages.
+Plan many_keys() {
+  Plan plan = with_sums(small_plan(kReplicas), 3);
+  plan.cluster.variables[0].keys = 40'000;
+  plan.cluster.tuning.replica_retain_bytes = plan.cluster.tuning.witness_retain_bytes = std::size_t{4} << 20U;
+  plan.inspections_per_read = 100;
+  return busy(std::move(plan), 30);
+}
+
+/// Counts the pages of rollups that go to switches, and those that go straight to one replica.
+class Pages : public SumsScript {
+ public:
+  Pages() : SumsScript(many_keys()) {
+    fabric.queueing = [this](const Packet& packet) {
+      if (packet.frame().kind() == Kind::kRollup && role_of(packet.from) != Role::kSwitch) {
+        ++(role_of(packet.to) == Role::kSwitch ? multicast : unicast);
+      }
+      return Duration{};
+    };
+    run_for(2 * sums::kRollupInterval);
+    in_rollup = std::exchange(multicast, 0) / 2;
+  }
+
+  [[nodiscard]] std::set<NodeId> replicas(std::size_t parity) const {
+    std::set<NodeId> half;
+    for (std::size_t index = parity; index < kReplicas; index += 2) {
+      half.insert(replica_id(index));
+    }
+    return half;
+  }
+
+  std::uint64_t multicast = 0;
+  std::uint64_t unicast = 0;
+  /// When nothing is wrong.
+  std::uint64_t in_rollup = 0;
+};
+
+TEST(Sums, OnlyOneAggregatorSendsAndNothingIsRepaired) {
+  Pages sim;
+  const std::uint64_t at_start = sim.rollups_sent_by(kA1) + sim.rollups_sent_by(kA2);
+  sim.run_for(2s);
+  EXPECT_GT(sim.in_rollup, 10);
+  EXPECT_EQ(sim.rollups_sent_by(kA1) + sim.rollups_sent_by(kA2), at_start);
+  EXPECT_EQ(sim.unicast, 0);
+}
+
+TEST(Sums, AForkCostsMulticastsAndNoTransferForEachReplica) {
+  Pages sim;
+  sim.fork();
+  sim.fabric.drop(signed_by(kA0) & to(sim.replicas(0)));
+  sim.fabric.drop(signed_by(kA1) & to(sim.replicas(1)));
+  sim.run_for(2s);
+  sim.unicast = 0;
+  const std::uint64_t wholes = sim.hosts.sum(&Metrics::snapshots_served);
+  sim.heal();
+  sim.run_for(2s);
+  EXPECT_LE(sim.hosts.sum(&Metrics::snapshots_served) - wholes, 1);
+  EXPECT_LE(sim.unicast, 2 * sim.in_rollup);
+  const std::uint64_t sent = sim.rollups_sent_by(kA1);
+  sim.run_for(1s);
+  EXPECT_EQ(sim.rollups_sent_by(kA1), sent);
+  sim.finish();
+}
+
+TEST(Sums, ATakeoverCostsNoWholeRollup) {
+  Pages sim;
+  const std::uint64_t wholes = sim.hosts.sum(&Metrics::snapshots_installed);
+  for (const NodeId sender : {kA0, kA1}) {
+    sim.hosts.kill(sender);
+    sim.run_for(1500ms);
+  }
+  sim.await_convergence(true);
+  EXPECT_EQ(sim.hosts.sum(&Metrics::snapshots_installed), wholes);
+  EXPECT_EQ(sim.unicast, 0);
+}
+
+TEST(Sums, ARestartOfAllReplicasIsAnsweredByMulticast) {
+  Pages sim;
+  const std::uint64_t wholes = sim.hosts.sum(&Metrics::snapshots_served);
+  for (const NodeId replica : sim.hosts.nodes(Role::kReplica)) {
+    sim.crash(replica, Fate::kEmpty);
+  }
+  for (const NodeId replica : sim.hosts.nodes(Role::kReplica)) {
+    sim.hosts.start(replica);
+    sim.run_for(2ms);
+  }
+  sim.await_recovery();
+  EXPECT_LE(sim.hosts.sum(&Metrics::snapshots_served) - wholes, 3);
+  EXPECT_LE(sim.unicast, 4 * sim.in_rollup);
+  sim.finish();
+}
+
+TEST(Sums, PagesThatAllHaveLostAreMulticastAgain) {
+  Pages sim;
+  // The echo reaches the sender, so only the replicas can tell.
+  const auto lost = std::make_shared<std::set<std::pair<NodeId, std::uint32_t>>>();
+  sim.fabric.drop(of_kind({Kind::kRollup}) & from({kS0, kS1}) & [lost](const Packet& packet) {
+    const std::uint32_t index = parse<RollupPage>(Frame::open(packet.bytes).value().body()).value().index;
+    return index >= 3 && index < 8 && lost->emplace(packet.to, index).second;
+  });
+  sim.run_for(2 * sums::kRollupInterval);
+  EXPECT_EQ(lost->size(), 5 * kReplicas);
+  EXPECT_LE(sim.unicast, lost->size() / 3);
+  sim.finish();
+}
+
+TEST(Sums, ReachEveryReplicaWithEverySwitchDown) {
+  Pages sim;
+  sim.publish(kR0, Key{1});
+  sim.hosts.kill(kS0);
+  sim.hosts.kill(kS1);
+  sim.await_convergence(false, true);
+  EXPECT_EQ(sim.total(kR1, Key{1}), kCounts);
+}
+
+TEST(Sums, AReplicaThatIsReadAllTheTimeCatchesUpAtOnceAfterAPause) {
+  SumsScript sim(busy(with_sums(small_plan(2), 1), 5));
+  sim.hosts.process(kR1).pause(true);
+  sim.run_for(1s);
+  // It wakes to old rollups that it can take, and has missed those that lead on from them.
+  const Fabric::RuleId full = sim.fabric.drop(to({kR1}));
+  sim.run_for(12 * sums::kRollupInterval);
+  sim.publish(kR0, Key{1});
+  sim.fabric.lift(full);
+  sim.hosts.process(kR1).pause(false);
+  EXPECT_TRUE(sim.run_until([&] { return sim.total(kR1, Key{1}) == kCounts; }, sums::kRollupInterval));
+}
+
+TEST(Sums, AnAggregatorGetsTheLastUpdatesOfADeadPublisherSaved) {
+  SumsScript sim(with_sums(small_plan(3), 1));
+  sim.fabric.drop(to({kW0, kW1, kW2}) & updates_of(kR1));
+  sim.publish(kR1, Key{1});
+  sim.crash(kR1, Fate::kEmpty);
+  sim.finish();
+  EXPECT_EQ(sim.total(kR0, Key{1}), kCounts);
+}
+
+TEST(Sums, FloodsAreFlaggedWhileNoReadIsAnswered) {
+  SumsScript sim(busy(with_sums(small_plan(4), 2), 5));
+  sim.service.trust_all(sim.world.now());
+  sim.service.overloaded = true;
+  for (const NodeId aggregator : {kA0, kA1}) {
+    sim.hosts.aggregator(aggregator).second.stall_until(sim.world.now() + 1h, true);
+  }
+  sim.run_for(100ms);
+  sim.flood(Key{1}, 1.15, 30ms, 4);
+  sim.run_for(60ms);
+  EXPECT_FALSE(sim.fresh(kR0));
+  EXPECT_EQ(sim.service.figures.flags, 4);
+}
+
+}  // namespace
+}  // namespace tallycast::sim
