@@ -113,8 +113,10 @@ void LocalCluster::wait_until_fresh() const {
 Time LocalCluster::start_replay() {
   const Time start = Clock::now() + kReplayLead;
   for (const service::InputSpec& input : settings_.inputs) {
-    service::write_start_file(input.start_file, start);
-    pause(start - Clock::now());
+    if (!input.pcap.empty()) {
+      service::write_start_file(input.start_file, start);
+      pause(start - Clock::now());
+    }
   }
   return start;
 }

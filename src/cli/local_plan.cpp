@@ -1,10 +1,12 @@
 #include "cli/local_plan.hpp"
 
 #include <fmt/format.h>
+#include <toml++/toml.h>
 
 #include <algorithm>
 #include <fstream>
 #include <iostream>
+#include <sstream>
 
 #include "detector/ingest/prefix_file.hpp"
 #include "detector/ingest/source.hpp"
@@ -84,6 +86,29 @@ void refuse_running_nodes(const service::Settings& old) {
   }
 }
 
+/// The sections of an earlier cluster file that its user wrote.
+std::string kept_sections(const std::filesystem::path& file) {
+  toml::table old = toml::parse(read_text_file(file));
+  toml::table kept;
+  if (const toml::node* const application = old.get("application")) {
+    kept.insert("application", *application);
+  }
+  toml::array inputs;
+  if (const toml::array* const all = old["input"].as_array()) {
+    for (const toml::node& input : *all) {
+      if (input.at_path("start_file") != kStartFileName) {
+        inputs.push_back(input);
+      }
+    }
+  }
+  if (!inputs.empty()) {
+    kept.insert("input", std::move(inputs));
+  }
+  std::ostringstream text;
+  text << '\n' << kept << '\n';
+  return kept.empty() ? "" : text.str();
+}
+
 std::string input_section(const std::filesystem::path& pcap) {
   if (pcap.empty()) {
     return {};
@@ -110,7 +135,7 @@ service::Settings lay_out(const LocalPlan& plan, process::Ports& ports) {
   } else if (options.prefixes.empty() || !plan.replicas) {
     throw Error("a new cluster needs --replicas and --prefixes");
   }
-  const std::string inputs = input_section(plan.pcap);
+  const std::string inputs = (old ? kept_sections(file) : "") + input_section(plan.pcap);
   const ingest::PrefixList prefixes = ingest::read_prefix_file(options.prefixes);
   Cluster cluster = old ? resumed_cluster(*old, prefixes, options) : new_cluster(prefixes, options);
   cluster.switches.resize(plan.switches.value_or(old ? cluster.switches.size() : kDefaultSwitches));

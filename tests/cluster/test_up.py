@@ -4,6 +4,8 @@ import resource
 import shutil
 import signal
 import stat
+import tomllib
+from urllib.parse import urlsplit
 
 import pytest
 from harness import A, B, V6, Cluster, eventually, run, steady, write_capture
@@ -47,6 +49,15 @@ def test_a_resumed_cluster_needs_no_options_and_can_grow(up):
             assert [replica.totals([A]) for replica in again.replicas] == [{A: (1, 1)}] * count
         finally:
             again.stop()
+
+
+def test_a_second_run_keeps_the_sections_that_the_user_wrote_but_not_the_capture(up, tmp_path):
+    first = up("--pcap", write_capture(tmp_path / "in.pcap", steady("192.0.2.1", 10, 0, 1)))
+    first.stop()
+    address = f"127.0.0.2:{urlsplit(first.replicas[0].url).port}"
+    own = f'[[input]]\nreplicas = [0]\nsflow = "{address}"\n[application]\nowner = "noc"\n'
+    first.file.write_text(first.file.read_text() + own)
+    assert tomllib.loads(own).items() <= tomllib.loads(up().file.read_text()).items()
 
 
 def test_up_refuses_what_would_harm_saved_totals(up, tmp_path):
