@@ -16,7 +16,8 @@ namespace tallycast {
 /// The replica collects them at each tick. Get one from Variable::make_adder.
 class Adder {
  public:
-  Adder(std::uint32_t keys, std::size_t queue);
+  /// `when_full` is called on the adding thread. If that thread may collect, it does so and returns true.
+  Adder(std::uint32_t keys, std::size_t queue, std::function<bool()> when_full = {});
   Adder(const Adder&) = delete;
   Adder& operator=(const Adder&) = delete;
   Adder(Adder&&) = delete;
@@ -30,8 +31,9 @@ class Adder {
     }
     const std::size_t head = head_.load(std::memory_order_relaxed);
     if (head - tail_.load(std::memory_order_acquire) > mask_) [[unlikely]] {
-      overflow(key, counts);
-      return true;
+      if (!make_room_or_add(key, counts)) {
+        return true;
+      }
     }
     queue_[head & mask_] = {key, counts};
     head_.store(head + 1, std::memory_order_release);
@@ -43,12 +45,14 @@ class Adder {
 
  private:
   class Overflow;
-  void overflow(Key key, Counts counts) noexcept;
+  /// True if the queue has been emptied. Otherwise the counts have gone into the overflow table.
+  bool make_room_or_add(Key key, Counts counts) noexcept;
 
   std::uint32_t keys_;
   std::size_t mask_;
   std::vector<Entry> queue_;
   std::unique_ptr<Overflow> overflow_;
+  std::function<bool()> when_full_;
   std::atomic<std::size_t> head_{0};
   alignas(64) std::atomic<std::size_t> tail_{0};
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 #include "protocol/state/pages.hpp"
 
@@ -69,15 +70,22 @@ class Adder::Overflow {
   std::atomic<bool> any_{false};
 };
 
-Adder::Adder(std::uint32_t keys, std::size_t queue)
+Adder::Adder(std::uint32_t keys, std::size_t queue, std::function<bool()> when_full)
     : keys_(keys),
       mask_(std::bit_ceil(std::max<std::size_t>(queue, 1)) - 1),
       queue_(mask_ + 1),
-      overflow_(std::make_unique<Overflow>(keys)) {}
+      overflow_(std::make_unique<Overflow>(keys)),
+      when_full_(std::move(when_full)) {}
 
 Adder::~Adder() = default;
 
-void Adder::overflow(Key key, Counts counts) noexcept { overflow_->add(key, counts); }
+bool Adder::make_room_or_add(Key key, Counts counts) noexcept {
+  if (when_full_ && when_full_()) {
+    return true;
+  }
+  overflow_->add(key, counts);
+  return false;
+}
 
 void Adder::collect(const std::function<void(const Entry&)>& take) {
   constexpr std::size_t kLookAhead = 32;

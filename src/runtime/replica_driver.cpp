@@ -64,7 +64,15 @@ void ReplicaDriver::observe(Observer& observer) {
 }
 
 Adder& ReplicaDriver::make_adder(std::uint32_t variable, std::size_t queue) {
-  auto adder = std::make_unique<Adder>(machine_.map().whole().variables()[variable].keys, queue);
+  // A late tick brings more than the queue holds. The slower table would make the next tick later still.
+  const auto collect_if_ticking = [this] {
+    const bool ticking = ticking_on_.load(std::memory_order_relaxed) == std::this_thread::get_id();
+    if (ticking) {
+      collect();
+    }
+    return ticking;
+  };
+  auto adder = std::make_unique<Adder>(machine_.map().whole().variables()[variable].keys, queue, collect_if_ticking);
   const auto held = lock();
   return *adders_.emplace_back(variable, std::move(adder)).second;
 }
@@ -137,9 +145,11 @@ void ReplicaDriver::collect() {
 
 void ReplicaDriver::on_tick(Time due, Time now) {
   if (!stopping_) {
+    ticking_on_.store(std::this_thread::get_id(), std::memory_order_relaxed);
     for (Observer* const observer : observers_) {
       observer->on_tick(due, now);
     }
+    ticking_on_.store({}, std::memory_order_relaxed);
     collect();
   }
   machine_.tell_publishers([delay = Clock::now() - now](Publisher& publisher) { publisher.gathered_after(delay); });

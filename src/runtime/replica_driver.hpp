@@ -1,9 +1,11 @@
 // Joins a replica's machine to the application's threads.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <optional>
+#include <thread>
 #include <vector>
 
 #include "protocol/shards/sharded_replica.hpp"
@@ -56,6 +58,8 @@ class ReplicaDriver final : public Driver, private ShardedReplica::Host {
   std::string spool_failure_;
   std::vector<Observer*> observers_;
   std::vector<std::pair<std::uint32_t, std::unique_ptr<Adder>>> adders_;
+  /// The replica's thread, while observers add the counts of a tick.
+  std::atomic<std::thread::id> ticking_on_;
   /// By shard.
   std::deque<Waiters> waiters_;
   /// Taken before the driver's lock. `stopping_` is written under both.
