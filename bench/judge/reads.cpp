@@ -94,7 +94,8 @@ class Examiner {
     bool holding = false;
     for (const Coverage& it : coverages_.of(read.publisher)) {
       alive |= it.life->born <= read.answered && from < it.life->died;
-      holding |= it.shard == shard_of(read) && read.answered < it.life->died &&
+      holding |=
+          it.shard == shard_of(read) && read.answered < it.life->died &&
           std::ranges::any_of(
               it.stream->holds, [&](const Interval& hold) { return hold.begin <= from && read.answered < hold.end; });
     }

@@ -97,7 +97,8 @@ void run(const bench::Scenario& scenario, std::uint64_t scale) {
 
 int main(int argc, char** argv) {
   try {
-    tallycast::run(tallycast::bench::load_scenario(argc > 1 ? argv[1] : "scenarios/kestrel-sample.toml"), argc > 2 ? std::stoull(argv[2]) : 1);
+    tallycast::run(tallycast::bench::load_scenario(argc > 1 ? argv[1] : "scenarios/kestrel-sample.toml"),
+                   argc > 2 ? std::stoull(argv[2]) : 1);
   } catch (const std::exception& error) {
     std::fputs(error.what(), stderr);
     return 1;
