@@ -7,3 +7,7 @@ target_link_libraries(packet_path_benchmark PRIVATE tallycast_ingest benchmark::
 add_executable(merge_benchmark merge.cpp)
 tallycast_defaults(merge_benchmark)
 target_link_libraries(merge_benchmark PRIVATE tallycast_library tallycast_workload)
+
+add_executable(meter_benchmark meter.cpp)
+tallycast_defaults(meter_benchmark)
+target_link_libraries(meter_benchmark PRIVATE tallycast_detect tallycast_workload)

@@ -82,7 +82,6 @@ class Watch {
   /// From now on, unmarked keys are sampled by size: an entry passes with a chance of its bytes over the step's, or its
   /// packets over the step's, whichever is more. So an entry as large as the step always passes, and a key passes about
   /// once for each step that it gathers, at nearly even intervals.
-  /// Each step is rounded down to a power of two.
   virtual void set_step(Counts step) = 0;
   /// Every entry of a marked key is passed. Marks outlast a snapshot.
   virtual void mark(Key key) = 0;

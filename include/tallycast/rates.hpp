@@ -165,6 +165,8 @@ struct MeterShard {
   std::uint8_t count = 1;
   Key begin{};
   Key end{UINT32_MAX};
+
+  [[nodiscard]] bool has(Key key) const { return key >= begin && key < end; }
 };
 
 /// Either the subjects that have just risen through their limits, or a part of the regular list, or a survey.

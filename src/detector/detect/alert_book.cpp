@@ -31,7 +31,12 @@ void AlertBook::judge(const RateReport& report, const RuleTable& rules, Time now
     listed =
         std::find_if(listed, report.peaks.end(), [&](const RatePeak& peak) { return peak.subject >= active->first; });
     const bool is_listed = listed != report.peaks.end() && listed->subject == active->first;
-    const bool is_calm = prove_calm(*active, is_listed ? &*listed : nullptr, report, coverage, rules);
+    const std::optional<Key> key = key_of(active->first);
+    bool is_calm = (!key || report.shard.has(*key)) &&
+                   prove_calm(*active, is_listed ? &*listed : nullptr, report, coverage, rules);
+    if (!key) {
+      is_calm = active->second.calm_shards.set(report.shard.index, is_calm).count() == report.shard.count;
+    }
     active = is_calm ? end(active, coverage.current_to.value_or(now), now) : std::next(active);
   }
   if (coverage.last == kLastSubject) {
@@ -62,6 +67,7 @@ void AlertBook::take_peak(const RatePeak& peak, const RateReport& report, const 
       top = {std::max(top.bits_per_s, peak.rate.bits_per_s), std::max(top.packets_per_s, peak.rate.packets_per_s)};
       active.alert.ingresses = peak.ingresses.empty() ? active.alert.ingresses : peak.ingresses;
       active.last_over = std::max(active.last_over, peak.at);
+      active.calm_shards.reset();
     }
   } else if (is_over && is_news(peak, now) && (bar_ == 1 || share_of(peak.rate, rule.limit) > bar_)) {
     if (active_.size() >= max_alerts_) {

@@ -1,6 +1,7 @@
 // Starts, updates and ends alerts, by reports of rates and this node's own rules.
 #pragma once
 
+#include <bitset>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
@@ -11,6 +12,7 @@
 
 #include "detector/detect/alert.hpp"
 #include "detector/detect/rule_table.hpp"
+#include "tallycast/cluster.hpp"
 
 namespace tallycast::detect {
 
@@ -46,6 +48,8 @@ class AlertBook {
     Rate metered;
     /// By source. One source's word never fills a gap in another's, which may have seen what the first had not yet.
     std::vector<Calm> calm;
+    /// For a sum, of which each shard sees a part: those that have proved its hold time calm.
+    std::bitset<kMaxShards> calm_shards;
   };
   using Book = std::map<Subject, Active>;
 

@@ -1,6 +1,7 @@
 #include "detector/detect/detector.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 namespace tallycast::detect {
@@ -54,8 +55,7 @@ void Detector::on_rates(const RateReport& report, Time now) {
   outlook_.note(report, *table_, now);
   // An aggregator that has lost its updates would show a network with no traffic.
   if (report.survey && (meter_ || (report.age && *report.age < kSurveyKept))) {
-    survey_ = *report.survey;
-    survey_expires_ = now + kSurveyKept;
+    surveys_[report.shard.index] = {now + kSurveyKept, *report.survey};
   }
 }
 
@@ -64,10 +64,7 @@ void Detector::on_turn(Time now) {
     meter_->on_turn(now);
   }
   outlook_.expect(now);
-  if (now >= survey_expires_) [[unlikely]] {
-    survey_ = {};
-    survey_expires_ = Time::max();
-  }
+  last_turn_ = now;
 }
 
 void Detector::set_rules(Rules rules) {
@@ -82,8 +79,25 @@ std::unique_ptr<RuleTable> Detector::set_table(std::unique_ptr<RuleTable> table)
 }
 
 std::vector<KeyRate> Detector::busiest(std::size_t count) const {
-  const auto first = survey_.busiest.begin();
-  return {first, first + static_cast<std::ptrdiff_t>(std::min(count, survey_.busiest.size()))};
+  std::vector<KeyRate> keys;
+  for (const auto& [expires, survey] : surveys_ | std::views::values) {
+    if (last_turn_ < expires) {
+      std::ranges::copy(survey.busiest, std::back_inserter(keys));
+    }
+  }
+  std::ranges::stable_sort(keys, std::greater<>(), [](const KeyRate& key) { return key.rate.bits_per_s; });
+  keys.resize(std::min(count, keys.size()));
+  return keys;
+}
+
+Rate Detector::network_rate() const {
+  Rate sum;
+  for (const auto& [expires, survey] : surveys_ | std::views::values) {
+    if (last_turn_ < expires) {
+      sum = {sum.bits_per_s + survey.all_keys.bits_per_s, sum.packets_per_s + survey.all_keys.packets_per_s};
+    }
+  }
+  return sum;
 }
 
 DetectorStats Detector::stats() const {

@@ -5,8 +5,10 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "detector/detect/alert.hpp"
@@ -84,7 +86,7 @@ class Detector final : public Observer {
   /// Estimates for the last whole second, by bits and highest first. Empty without a recent survey.
   [[nodiscard]] std::vector<KeyRate> busiest(std::size_t count) const;
   /// All keys together, over the last whole second. Zero without a recent survey.
-  [[nodiscard]] Rate network_rate() const { return survey_.all_keys; }
+  [[nodiscard]] Rate network_rate() const;
   [[nodiscard]] DetectorStats stats() const;
   /// Adds the detector's metrics, and whatever keeps it from flagging every flood in time.
   void add_status(NodeStatus& status, Time now) const;
@@ -94,8 +96,9 @@ class Detector final : public Observer {
   std::unique_ptr<RuleTable> table_;
   AlertBook book_;
   Outlook outlook_;
-  RateSurvey survey_;
-  Time survey_expires_ = Time::max();
+  /// By shard, each with the time when it expires.
+  std::map<std::size_t, std::pair<Time, RateSurvey>> surveys_;
+  Time last_turn_;
   std::optional<RateMeter> meter_;
 };
 

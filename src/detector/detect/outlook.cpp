@@ -46,52 +46,65 @@ void Outlook::note(const RateReport& report, const RuleTable& rules, Time now) {
   sources_.resize(std::max<std::size_t>(sources_.size(), report.source + 1));
   std::optional<Source>& source = sources_[report.source];
   const bool is_timely = coverage.current_to >= coverage.made - kLate && now - coverage.made <= kOldPeak;
-  const std::optional<Time> timely = is_timely ? now : (source ? source->timely : std::nullopt);
-  source = {now, timely, coverage, report.limit, report.digest};
-  if (is_timely && rules.is_metered_by(report.limit, report.digest)) {
-    agreed_ = now;
-  }
+  const Source before = source.value_or(Source{});
+  const std::optional<Time> agreed = rules.is_metered_by(report.limit, report.digest) ? now : before.agreed;
+  source = {now, is_timely ? now : before.timely, agreed, coverage, report.limit, report.digest, report.shard};
+  shards_ = report.shard.count;
 }
 
-const Outlook::Source* Outlook::best(const RuleTable& rules, Time now) const {
-  const auto rank = [&](const Source& source) {
-    return std::pair(!rules.is_metered_by(source.limit, source.digest),
-                     source.coverage.floor + source.coverage.shortfall);
+const Outlook::Source* Outlook::deciding(const RuleTable& rules, Time now) const {
+  const auto rank = [&](const Source* source) {
+    return source == nullptr ? std::pair(2, 0.0)
+                             : std::pair(rules.is_metered_by(source->limit, source->digest) ? 0 : 1,
+                                         source->coverage.floor + source->coverage.shortfall);
   };
-  const Source* found = nullptr;
+  std::vector<const Source*> best(shards_);
   for (const std::optional<Source>& source : sources_) {
-    if (source && source->timely >= now - kPatience && (found == nullptr || rank(*source) < rank(*found))) {
-      found = &*source;
+    if (source && source->timely >= now - kPatience) {
+      const Source*& of_shard = best.at(source->shard.index);
+      of_shard = std::ranges::min(of_shard, &*source, {}, rank);
     }
   }
-  return found;
+  return std::ranges::max(best, {}, rank);
+}
+
+void Outlook::add_blindness(NodeStatus& status, bool has_meter, Time now) const {
+  if (has_meter) {
+    // Until its totals have been current once, the node itself says that it is catching up.
+    if (any_source([](const Source& own) { return own.timely.has_value(); })) {
+      status.weaken("late_totals",
+                    "The totals here are not proved current, so floods may be flagged late or not at all. Check the "
+                    "switches, the witnesses and this node's load.");
+    }
+  } else if (!began_ || now - *began_ <= kPatience) {
+    return;
+  } else if (any_source([now](const Source& other) {
+               return now - other.heard <= kPatience && other.timely < now - kPatience;
+             })) {
+    status.weaken("late_rates",
+                  "The aggregators' totals are not proved current, so floods may be flagged late or not at all. Check "
+                  "the witnesses and the aggregators' load.");
+  } else {
+    status.weaken("no_rates", shards_ == 1 ? "No aggregator's rates arrive here, so no flood is flagged. Check that a "
+                                             "switch and an aggregator run."
+                                           : "No rates arrive here from the aggregators of a shard, so floods on its "
+                                             "prefixes are not flagged. Check that they and a switch run.");
+  }
 }
 
 void Outlook::add_weaknesses(NodeStatus& status, const RuleTable& rules, bool has_meter, Time now) const {
-  const auto any_source = [this](const auto& holds) {
-    return std::ranges::any_of(sources_, [&](const std::optional<Source>& source) { return source && holds(*source); });
-  };
-  const Source* const source = best(rules, now);
+  const Source* const source = deciding(rules, now);
   if (source == nullptr) {
-    if (has_meter) {
-      // Until its totals have been current once, the node itself says that it is catching up.
-      if (any_source([](const Source& own) { return own.timely.has_value(); })) {
-        status.weaken("late_totals",
-                      "The totals here are not proved current, so floods may be flagged late or not at all. Check the "
-                      "switches, the witnesses and this node's load.");
-      }
-    } else if (any_source([now](const Source& other) { return now - other.heard <= kPatience; })) {
-      status.weaken("late_rates",
-                    "No aggregator's totals are proved current, so floods may be flagged late or not at all. Check the "
-                    "witnesses and the aggregators' load.");
-    } else if (began_ && now - *began_ > kPatience) {
-      status.weaken("no_rates",
-                    "No aggregator's rates arrive here, so no flood is flagged. Check that a switch and an aggregator "
-                    "run.");
-    }
+    add_blindness(status, has_meter, now);
     return;
   }
-  if (!rules.is_metered_by(source->limit, source->digest) && agreed_ < now - kPatience) {
+  if (any_source([&](const Source& other) { return rules.splits_a_sum(other.shard); })) {
+    status.weaken("split_sum",
+                  "A group with a limit on its sum has prefixes in several shards, and is flagged only when one "
+                  "shard's part passes the limit. Divide the group, or let this replica take updates.",
+                  Counts{});
+  }
+  if (!rules.is_metered_by(source->limit, source->digest) && source->agreed < now - kPatience) {
     status.weaken("other_rules",
                   "The aggregators measure by other limits, windows or groups than this replica's, so floods may be "
                   "flagged late or not at all. Give all nodes the same rules file, and reload.",

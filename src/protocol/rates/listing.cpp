@@ -15,7 +15,7 @@ bool Listing::add(const RatePeak& peak) {
   Listed& listed = listed_[peak.subject];
   const std::optional<Time> last_over = std::max(listed.peak.last_over, peak.last_over);
   const double share = share_of(peak.proven, peak.limit.rate);
-  const bool is_highest = share >= listed.share || peak.limit != listed.peak.limit;
+  const bool is_highest = share > listed.share || peak.limit != listed.peak.limit;
   if (is_highest) {
     listed.peak = peak;
     listed.share = share;

@@ -25,6 +25,10 @@ constexpr std::size_t kEvictedPart = 8;
 constexpr float kPressureOfLevel = 3;
 /// In each round. As it falls, the evicted get another turn, so each of them is reported sooner or later.
 constexpr float kPressureKept = 0.9F;
+/// Past this many tracks, one that is over its limit is measured in only one round of a few, and rests in the others.
+/// So floods that have been reported take little time from those that have not.
+constexpr std::size_t kCrowd = 256;
+constexpr std::uint32_t kRoundsOfCycle = 5;
 constexpr Duration kUsualTick = std::chrono::milliseconds(10);
 constexpr Duration kUsualReach = std::chrono::milliseconds(80);
 constexpr Duration kLongestRecallPause = std::chrono::milliseconds(20);
@@ -93,8 +97,10 @@ class RateMeter::State {
     tracked_.clear();
     for (const Entry& entry : update.entries) {
       if (const auto found = by_key_.find(entry.key); found != by_key_.end()) {
-        found->second->prefetch(general.spread);
-        tracked_.emplace_back(found->second, Amount::of(entry.counts));
+        if (found->second != nullptr) {
+          found->second->prefetch(general.spread);
+          tracked_.emplace_back(found->second, Amount::of(entry.counts));
+        }
       } else if (const Lane& lane = lanes_.size() == 1 ? general : lanes_[table_->profile(entry.key).window];
                  lane.is_recent) {
         lane.sieve.prefetch(entry.key);
@@ -218,8 +224,26 @@ class RateMeter::State {
     if (update.sampling > 1 || track.is_sampled()) [[unlikely]] {
       track.add_evidence(update, lane.grid.believed_end(update, now), amount);
     }
-    if (track.add(lane.spread, amount, update.id.publisher)) [[unlikely]] {
-      reporter_.evaluate(track, lane.grid, update.id.publisher, now);
+    if (track.add(lane.spread, amount, update.id.publisher) &&
+        reporter_.evaluate(track, lane.grid, update.id.publisher, now)) [[unlikely]] {
+      set_resting(track, may_rest(track));
+    }
+  }
+
+  /// One round must be enough to fill its window, and samples are too rare to miss any.
+  [[nodiscard]] bool may_rest(const Track& track) const {
+    return by_key_.size() > kCrowd && track.limit().window <= Sieve::kRecalledWindow && !track.is_sampled();
+  }
+
+  void set_resting(Track& track, bool resting) {
+    if (const std::optional<Key> key = key_of(track.subject()); key && resting != track.is_resting()) {
+      track.set_resting(resting);
+      by_key_[*key] = resting ? nullptr : &track;
+      if (!resting) {
+        watch_.mark(*key);
+      } else if (!table_->profile(*key).pinned) {
+        watch_.unmark(*key);
+      }
     }
   }
 
@@ -247,15 +271,16 @@ class RateMeter::State {
   /// Starts the tracks of the keys that the sieve let through, and fills in what they gathered before.
   void start_tracks(Time now) {
     const std::vector<Key> keys = admit();
+    const bool in_crowd = keys.size() > kCrowd / 4;
     for (const Key key : keys) {
       const Profile& profile = table_->profile(key);
       lanes_[profile.window].sieve.forget(key);
       watch_.mark(key);
-      by_key_.emplace(key, tracks_.emplace_back(std::make_unique<Track>(subject_of(key), profile)).get());
+      by_key_.emplace(key, tracks_.emplace_back(std::make_unique<Track>(subject_of(key), profile, in_crowd)).get());
     }
     // Waiting loses nothing, so a storm of new keys shares a few searches.
     const Duration reach = now - std::min(recall_from_, now);
-    next_recall_ = now + std::min<Duration>(reach / (reach < kUsualReach ? 32 : 8), kLongestRecallPause);
+    next_recall_ = now + std::min<Duration>(reach / (reach < kUsualReach && !in_crowd ? 32 : 8), kLongestRecallPause);
     std::size_t in_hand = SIZE_MAX;
     AppliedUpdate update;
     watch_.recall(keys, recent_.count_since(recall_from_), [&](std::size_t distance, const Entry& entry) {
@@ -263,7 +288,7 @@ class RateMeter::State {
         update = recent_.at(distance);
         spread(update, now);
       }
-      if (const auto found = by_key_.find(entry.key); found != by_key_.end()) {
+      if (const auto found = by_key_.find(entry.key); found != by_key_.end() && found->second != nullptr) {
         add(*found->second, update, Amount::of(entry.counts), now);
       }
     });
@@ -326,6 +351,7 @@ class RateMeter::State {
 
   void begin_round(Time now) {
     in_round_ = true;
+    ++rounds_;
     next_round_ = now + kRound;
     unreviewed_ = tracks_.size();
     pressure_ = by_key_.size() < max_tracks_ / 2 ? 1 : std::max(pressure_ * kPressureKept, 1.0F);
@@ -340,7 +366,9 @@ class RateMeter::State {
   void review(std::size_t position, Time now) {
     Track& track = *tracks_[position];
     const Lane& lane = lanes_[track.window()];
-    reporter_.evaluate(track, lane.grid, std::nullopt, now);
+    const bool is_over = reporter_.evaluate(track, lane.grid, std::nullopt, now);
+    const bool has_turn = (rounds_ + raw(track.subject())) % kRoundsOfCycle == 0;
+    set_resting(track, (is_over || track.is_resting()) && !has_turn && may_rest(track));
     if (lane.ends_period) {
       track.end_period(lane.grid, lane.sieve.leak());
       if (track.cold(lane.sieve.leak()) && key_of(track.subject())) {
@@ -380,12 +408,15 @@ class RateMeter::State {
 
   void add_to_survey(const AppliedUpdate& update) {
     for (const Entry& entry : update.entries) {
-      const bool marked = !step_ || by_key_.contains(entry.key) || table_->profile(entry.key).pinned;
+      const auto tracked = by_key_.find(entry.key);
+      const bool marked =
+          !step_ || (tracked != by_key_.end() && tracked->second != nullptr) || table_->profile(entry.key).pinned;
       survey_->add_entry(entry, marked ? kEveryEntry : *step_);
     }
   }
 
   std::uint32_t variable_;
+  /// Null for a track that rests, so that its entries cost one look.
   absl::flat_hash_map<Key, Track*> by_key_;
   std::shared_ptr<const Table> table_;
   /// In the order of Table::windows.
@@ -405,6 +436,7 @@ class RateMeter::State {
   bool watch_is_set_ = false;
   bool is_cold_ = true;
   bool in_round_ = false;
+  std::uint64_t rounds_ = 0;
   Time next_round_ = Time::min();
   /// The first this many of `tracks_` await this round's review.
   std::size_t unreviewed_ = 0;

@@ -39,14 +39,14 @@ void Reporter::note_strain(const AppliedUpdate& update, Time now) {
   }
 }
 
-void Reporter::evaluate(Track& track, const Grid& grid, std::optional<std::uint16_t> ingress, Time now) {
+bool Reporter::evaluate(Track& track, const Grid& grid, std::optional<std::uint16_t> ingress, Time now) {
   std::optional<RatePeak> peak = track.evaluate(grid, ingress, shortfall_, now);
   if (!peak) {
-    return;
+    return false;
   }
   const bool is_highest = listing_.add(*peak);
   if (!exceeds(peak->proven, peak->limit.rate) || peak->samples < min_samples_) {
-    return;
+    return false;
   }
   // A flood that goes on is left to the lists.
   const bool has_risen = !track.is_over();
@@ -58,6 +58,7 @@ void Reporter::evaluate(Track& track, const Grid& grid, std::optional<std::uint1
   if (has_risen) {
     risen_.push_back(*std::move(peak));
   }
+  return true;
 }
 
 RateReport Reporter::blank_report(Time now) {

@@ -30,8 +30,8 @@ class Reporter {
   /// Updates have gone unseen, so the time before now proves no calm.
   void restart(Time now) { listing_.restart(now + longest_window_); }
 
-  /// `ingress` sent the last entry, if one caused this.
-  void evaluate(Track& track, const Grid& grid, std::optional<std::uint16_t> ingress, Time now);
+  /// `ingress` sent the last entry, if one caused this. True if the track is over its limit.
+  bool evaluate(Track& track, const Grid& grid, std::optional<std::uint16_t> ingress, Time now);
   /// Reports what has risen through its limit since the last call.
   void flush(Time now) {
     if (!risen_.empty()) [[unlikely]] {

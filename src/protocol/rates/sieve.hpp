@@ -21,6 +21,8 @@ namespace tallycast::rates {
 /// reach back through a long window, so there it is fine, and little is lost: see docs/detection.md.
 class Sieve {
  public:
+  static constexpr Duration kRecalledWindow = std::chrono::milliseconds(40);
+
   explicit Sieve(Duration window)
       : depth_(window <= kRecalledWindow ? 0.2F : 0.05F),
         leak_(window <= kRecalledWindow ? 1.0F / 3 : 1.0F / 32),
@@ -57,7 +59,6 @@ class Sieve {
   }
 
  private:
-  static constexpr Duration kRecalledWindow = std::chrono::milliseconds(40);
   /// Four buckets for each track that a meter has by default.
   static constexpr unsigned kMostSetBits = 15;
   /// The table grows if more than kMostSpilled of this many notes each cost another key its level.

@@ -47,10 +47,8 @@ std::uint64_t digest_of(const RateQuery& query) {
 }  // namespace
 
 Counts step_within(double bytes, double packets) {
-  const auto round_down = [](double value, double most) {
-    return std::bit_floor(static_cast<std::uint64_t>(std::clamp(value, 1.0, most)));
-  };
-  return {round_down(bytes, 0x1p20), round_down(packets, 0x1p10)};
+  const auto whole = [](double value) { return static_cast<std::uint64_t>(std::clamp(value, 1.0, 0x1p60)); };
+  return {whole(bytes), whole(packets)};
 }
 
 Table::Table(const RateQuery& query) : min_samples_(query.min_samples), digest_(digest_of(query)) {

@@ -61,7 +61,7 @@ class Table {
   std::uint64_t digest_;
 };
 
-/// The largest step that Watch::set_step keeps as it is, and that is no more than `bytes` and `packets`.
+/// The largest step that is no more than `bytes` and `packets`.
 Counts step_within(double bytes, double packets);
 
 }  // namespace tallycast::rates

@@ -15,7 +15,9 @@ constexpr std::size_t kIngressesShown = 5;
 
 }  // namespace
 
-Track::Track(Subject subject, const Profile& profile) : subject_(subject) { set_profile(profile); }
+Track::Track(Subject subject, const Profile& profile, bool in_crowd) : in_crowd_(in_crowd), subject_(subject) {
+  set_profile(profile);
+}
 
 void Track::set_profile(const Profile& profile) {
   limit_ = profile.limit;
@@ -40,18 +42,25 @@ std::optional<RatePeak> Track::evaluate(const Grid& grid, std::optional<std::uin
                                         Time now) {
   const Peak fullest = timeline_.take_peak(grid.slots_in_window(), scale_);
   period_peak_ = std::max(period_peak_, fullest.share);
-  if (!suspect_ && level() >= kSuspectLevel) {
+  in_crowd_ = in_crowd_ && ingress;
+  if (!suspect_ && !in_crowd_ && level() >= kSuspectLevel) {
     suspect_ = true;
     if (ingress) {
       credit(*ingress, last_share_);
     }
   }
   settle_credit();
-  if (!ingress && over_until_ < now) {
+  std::optional<RatePeak> peak = describe(fullest, grid, shortfall, now);
+  if (!ingress && over_until_ < now && !(peak && peak->last_over)) {
     over_until_.reset();
   }
   reset_headroom();
-  if (fullest.share <= kRateFloor && fullest.share + shortfall <= 1) {
+  return peak;
+}
+
+std::optional<RatePeak> Track::describe(const Peak& fullest, const Grid& grid, float shortfall, Time now) {
+  const bool may_be_over = resting_ || fullest.share + shortfall > 1;
+  if (fullest.share <= kRateFloor && !may_be_over) {
     return std::nullopt;
   }
   const Rate rate = rate_of(fullest.amount, limit_.window);
@@ -60,7 +69,7 @@ std::optional<RatePeak> Track::evaluate(const Grid& grid, std::optional<std::uin
                 .rate = rate,
                 .proven = rate,
                 .at = std::min(grid.end_of(fullest.slot), now),
-                .last_over = fullest.share + shortfall > 1 ? std::optional(now) : std::nullopt,
+                .last_over = may_be_over ? std::optional(now) : std::nullopt,
                 .samples = comparable_entries()};
   if (samples_) {
     weigh_samples(peak, now);
@@ -122,7 +131,7 @@ void Track::end_period(const Grid& grid, float leak) {
 
 void Track::reset_headroom() {
   headroom_ = is_over() ? std::numeric_limits<float>::infinity()
-                        : std::max((suspect_ ? 1 : kSuspectLevel) - level(), kLeastHeadroom);
+                        : std::max((suspect_ || in_crowd_ ? 1 : kSuspectLevel) - level(), kLeastHeadroom);
 }
 
 float Track::level() const { return std::max(period_peak_, std::ranges::max(earlier_peaks_)); }

@@ -16,7 +16,8 @@ namespace tallycast::rates {
 
 class alignas(64) Track {
  public:
-  Track(Subject subject, const Profile& profile);
+  /// A track that starts `in_crowd` notes no ingresses before its first review, since that would slow the flags of all.
+  Track(Subject subject, const Profile& profile, bool in_crowd = false);
 
   /// The profile must have the same window as before.
   void set_profile(const Profile& profile);
@@ -56,6 +57,10 @@ class alignas(64) Track {
   /// It counts as over for a window from now.
   void set_over(Time now);
 
+  /// A resting track gets no entries, and nothing rules out that it is still over its limit.
+  [[nodiscard]] bool is_resting() const { return resting_; }
+  void set_resting(bool resting) { resting_ = resting; }
+
   /// The share of the limit in the fullest window that a late update can still change.
   [[nodiscard]] float level() const;
   /// It has been under the sieve's leak for as long as a ring lasts.
@@ -86,6 +91,7 @@ class alignas(64) Track {
 
   /// How many entries of equal size the recent traffic amounts to.
   [[nodiscard]] std::uint8_t comparable_entries() const;
+  std::optional<RatePeak> describe(const Peak& fullest, const Grid& grid, float shortfall, Time now);
   void weigh_samples(RatePeak& peak, Time now);
   /// An ingress's cell is seldom in the cache, so each entry waits for the next while its cell is fetched.
   void credit(std::uint16_t ingress, float share) {
@@ -106,6 +112,8 @@ class alignas(64) Track {
   float sum_of_squares_ = 0;
   /// Near enough to the limit to be worth knowing its ingresses.
   bool suspect_ = false;
+  bool in_crowd_;
+  bool resting_ = false;
   std::uint8_t window_ = 0;
   std::uint16_t uncredited_ingress_ = 0;
   float uncredited_ = 0;

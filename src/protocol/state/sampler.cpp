@@ -1,7 +1,6 @@
 #include "protocol/state/sampler.hpp"
 
 #include <algorithm>
-#include <bit>
 #include <utility>
 
 namespace tallycast {
@@ -21,19 +20,29 @@ void Sampler::take(const Columns& entries) {
   Counts level{UINT64_MAX, UINT64_MAX};
   if (step_.bytes != 0) {
     phase_ += kGolden;
-    const auto part = [this](std::uint64_t step) { return static_cast<std::uint64_t>((__uint128_t{step} * phase_) >> 32U); };
+    const auto part = [this](std::uint64_t step) {
+      return static_cast<std::uint64_t>((__uint128_t{step} * phase_) >> 32U);
+    };
     level = {part(step_.bytes), part(step_.packets)};
     // Counts that are too large to pack are above any bar, and are then compared with the level itself.
     constexpr Counts kHighest = small::unpack(small::kTooLarge - 1);
     bar = {static_cast<std::uint32_t>(std::min(level.bytes, kHighest.bytes)),
-           static_cast<std::uint32_t>(std::min(level.packets, kHighest.packets) << small::kPacketsAt) | small::kBytesField};
+           static_cast<std::uint32_t>(std::min(level.packets, kHighest.packets) << small::kPacketsAt) |
+               small::kBytesField};
   }
-  const auto is_above = [level](Counts counts) { return (counts.bytes > level.bytes ? 1U : 0U) | (counts.packets > level.packets ? 1U : 0U); };
+  const auto is_above = [level](Counts counts) {
+    return (counts.bytes > level.bytes ? 1U : 0U) | (counts.packets > level.packets ? 1U : 0U);
+  };
   search({entries.keys, entries.counts, entries.size}, filter_, bar, found_);
+  std::size_t count = 0;
   if (specials_.size() > kCrowded) {
     refine(entries, bar);
+    // Then every special key is a marked one, and need not be looked up.
+    if (followed_.empty()) {
+      std::ranges::for_each(found_.filtered.all(), [&](std::uint32_t index) { passed_[count++] = entries[index]; });
+      found_.filtered.size = 0;
+    }
   }
-  std::size_t count = 0;
   for (const std::uint32_t index : found_.filtered.all()) {
     const Key key{entries.keys[index]};
     const Counts counts = entries.counts_at(index);
@@ -54,7 +63,7 @@ void Sampler::take(const Columns& entries) {
 }
 
 void Sampler::set_step(Counts step) {
-  step_ = {std::bit_floor(step.bytes | 1U), std::bit_floor(step.packets | 1U)};
+  step_ = {std::max<std::uint64_t>(step.bytes, 1), std::max<std::uint64_t>(step.packets, 1)};
 }
 
 void Sampler::refine(const Columns& entries, Bar bar) {

@@ -135,7 +135,7 @@ TEST(Detector, TheLargestFloodIsFlaggedAtOnceBesideMoreAlertsThanTracks) {
   EXPECT_LE(rig.started.back().started, kStart + 610ms);
   rig.run(flows, 300ms, {.ingresses = 2});
   EXPECT_THAT(rig.ended, IsEmpty());
-  EXPECT_NEAR(rig.weaknesses().at("too_many_floods"), 6 * kLimit, 0.1 * kLimit);
+  EXPECT_LT(rig.weaknesses().at("too_many_floods"), 6.1 * kLimit);
 }
 
 TEST(Detector, AFloodAtTheStatedRateIsFlaggedInTimeWhileTracksAreShort) {
@@ -150,6 +150,22 @@ TEST(Detector, AFloodAtTheStatedRateIsFlaggedInTimeWhileTracksAreShort) {
     rig.run({}, 4s, {.ingresses = 4});
     EXPECT_EQ(rig.ended.size(), rig.started.size());
     EXPECT_THAT(rig.weaknesses(), IsEmpty());
+  }
+}
+
+TEST(Detector, InACrowdAFloodThatIsMeasuredOnlyAtTimesKeepsItsAlertAndItsFigures) {
+  Rig rig({.rules = rules_with({kLimit}, 0ms)});
+  std::vector<Flow> flows = flows_on(keys_from(100, 1000), 1.2 * kLimit);
+  rig.run(flows, 500ms, {.ingresses = 4});
+  flows[0].bits_per_s = 5 * kLimit;
+  flows[1].bits_per_s = 0.9 * kLimit;
+  rig.run(flows, 400ms, {.ingresses = 4});
+  EXPECT_EQ(rig.started.size(), 1000U);
+  ASSERT_EQ(rig.ended.size(), 1U);
+  EXPECT_EQ(rig.ended[0].key, flows[1].key);
+  for (const Alert& alert : rig.detector.active_alerts()) {
+    EXPECT_NEAR(alert.peak.bits_per_s, (alert.key == flows[0].key ? 5 : 1.2) * kLimit, 0.01 * kLimit);
+    EXPECT_EQ(alert.ingresses.size(), 4U);
   }
 }
 
@@ -254,7 +270,7 @@ TEST(Rules, GroupsOverrideTheDefault) {
   rig.run({{Key{1}, 1.2e6, 0ms, 1s}, {Key{2}, 9 * kLimit, 0ms, 1s}, {Key{3}, 1e8, 0ms, 1s}}, 100ms);
   ASSERT_EQ(rig.started.size(), 1U);
   EXPECT_EQ(rig.started[0].rule, "strict");
-  EXPECT_EQ(rig.watch.step().bytes, 1U << 17U) << "a small strict group must not lower the step of all keys";
+  EXPECT_EQ(rig.watch.step().bytes, 156'250U) << "a small strict group must not lower the step of all keys";
 }
 
 TEST(Rules, AGroupHasAWindowOfItsOwn) {

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <algorithm>
-#include <bit>
 #include <cstdint>
 #include <deque>
 #include <random>
@@ -19,8 +18,7 @@ class FakeWatch final : public Watch {
   explicit FakeWatch(std::uint32_t keys) : marks_(keys) {}
 
   void set_step(Counts step) override {
-    step_ = {std::bit_floor(std::min<std::uint64_t>(step.bytes, 1U << 20U)),
-             std::bit_floor(std::min<std::uint64_t>(step.packets, 1U << 10U))};
+    step_ = {std::min<std::uint64_t>(step.bytes, UINT32_MAX), std::min<std::uint64_t>(step.packets, UINT32_MAX)};
   }
   void mark(Key key) override { marks_.at(raw(key)) = true; }
   void unmark(Key key) override { marks_.at(raw(key)) = false; }

@@ -216,6 +216,61 @@ TEST(Sums, GroupsSumsAndTheBusiestKeysArrive) {
   EXPECT_THAT(rig.detector.busiest(1), IsEmpty());
 }
 
+/// Two shards, which divide the keys at 100. Their reports are scripted.
+class Shards : public testing::Test {
+ protected:
+  static Rules with_a_split_sum() {
+    Rules rules = rules_with({kLimit});
+    rules.sums = {group("both", {kLimit}, {Key{1}, Key{101}})};
+    return rules;
+  }
+
+  RateReport report_of(std::uint8_t shard) {
+    return {.source = shard,
+            .limit = {{kLimit}},
+            .digest = RuleTable(with_a_split_sum(), 20ms).plan().digest(),
+            .age = 1ms,
+            .shard = {shard, 2, Key{shard * 100U}, Key{(shard + 1) * 100U}}};
+  }
+  void flood(std::uint8_t shard, Subject subject) {
+    RateReport report = report_of(shard);
+    report.peaks = {{subject, report.limit, {2 * kLimit}, {2 * kLimit}, now, now, 1}};
+    detector.on_rates(report, now);
+  }
+  void calm(std::initializer_list<std::uint8_t> shards) {
+    for (const Time end = now + 2s; now < end; now += 200ms) {
+      for (const std::uint8_t shard : shards) {
+        RateReport report = report_of(shard);
+        report.coverage = {.since = now - 1s, .made = now, .peaks_since = now - 200ms, .current_to = now};
+        report.survey = {{kLimit}, {{Key{shard * 100U}, {1.0 + shard}}}};
+        detector.on_rates(report, now);
+      }
+      detector.on_turn(now);
+    }
+  }
+
+  Time now = kStart;
+  Detector detector{{.rules = with_a_split_sum()}};
+};
+
+TEST_F(Shards, OneShardsListsProveNothingOfAnothersKeysOrOfASum) {
+  flood(0, subject_of(kVictim));
+  flood(0, subject_of_sum("both"));
+  calm({1});
+  EXPECT_EQ(detector.stats().alerts_active, 2U);
+  EXPECT_THAT(weaknesses_of(detector, now), ElementsAre(Pair("no_rates", INFINITY)));
+  calm({0, 1});
+  EXPECT_EQ(detector.stats().alerts_active, 0U);
+  EXPECT_THAT(weaknesses_of(detector, now), ElementsAre(testing::Key("split_sum")));
+}
+
+TEST_F(Shards, TheirSurveysAreMerged) {
+  calm({0, 1});
+  EXPECT_EQ(detector.network_rate(), Rate{2 * kLimit});
+  ASSERT_EQ(detector.busiest(5).size(), 2U);
+  EXPECT_EQ(detector.busiest(5)[0].key, Key{100});
+}
+
 TEST(Frames, TheFullestPartsFitAndDamagedOnesAreRefusedOrHarmless) {
   const RatePeak peak{.limit = {{1}}, .rate = {2}, .last_over = kStart, .ingresses = std::vector<IngressShare>(5)};
   const RateReport report{.age = 1ms,

@@ -41,7 +41,7 @@ class Model {
   void set_step() {
     const Counts asked{random.wide(40), random.wide(30)};
     totals.set_step(asked);
-    step_ = {std::bit_floor(std::max<std::uint64_t>(asked.bytes, 1)), std::bit_floor(std::max<std::uint64_t>(asked.packets, 1))};
+    step_ = {std::max<std::uint64_t>(asked.bytes, 1), std::max<std::uint64_t>(asked.packets, 1)};
   }
   void toggle_mark() {
     const auto key = static_cast<Key>(random.below(kKeys.end));
