@@ -14,30 +14,27 @@
 namespace tallycast {
 
 /// Adding each entry at once would miss the cache nearly every time. So entries wait in a bucket for their segment,
-/// which is emptied when it is full or is read. They then go into packed residuals, and a full one spills into counts.
+/// which a read searches. When it is full they go into packed residuals, and a full one spills into counts.
 class Layer {
  public:
   explicit Layer(const Segments& segments);
 
   void add(std::uint32_t variable, const Columns& entries);
-  [[nodiscard]] Counts get(std::uint32_t variable, Key key);
+  [[nodiscard]] Counts get(std::uint32_t variable, Key key) const;
   /// Takes a segment's counts out, and adds them to `totals` and `growth`, which stops at the greatest value.
   void move(std::size_t segment, std::span<Counts> totals, std::span<Counts> growth);
+  /// Makes the reading of many of a segment's keys cheaper.
+  void empty_bucket(std::size_t segment);
   void clear();
 
  private:
-  struct Waiting {
-    /// Within its segment.
-    std::uint32_t key = 0;
-    std::uint32_t counts = 0;
-  };
-
-  void empty_bucket(std::size_t segment);
   void spill(std::uint32_t place, Counts added);
 
   const Segments* segments_;
   std::size_t bucket_size_;
-  Pages<Waiting> buckets_;
+  /// The buckets, end to end: keys within their segments, and packed counts.
+  Pages<std::uint16_t> waiting_keys_;
+  Pages<std::uint32_t> waiting_counts_;
   /// By segment: where its bucket's next entry goes.
   std::vector<std::uint32_t> ends_;
   Pages<std::uint32_t> residuals_;

@@ -13,10 +13,8 @@ constexpr std::size_t kMostFromOneBase = 8;
 constexpr std::size_t kFewPages = 32;
 constexpr double kPagesServedPerSecond = 400'000;
 constexpr double kPagesServedAtOnce = 2048;
-/// Whole trains, for those who are catching up. It comes to about 400 Mbit/s.
-constexpr std::size_t kTrainsInWholeBurst = 8;
-
-std::size_t pages_in_train() { return Train::most_datagrams(kMaxDatagram); }
+/// Fewer in a lull would make rollups that are short at any pace.
+constexpr std::uint64_t kEntriesOfBusyLull = 10'000;
 
 }  // namespace
 
@@ -34,6 +32,21 @@ void RollupMaker::want_whole(Time now) {
   // A replica asks until the first page reaches it, and once more if its word crossed the last.
   if (!lanes_[1].busy() && now - lanes_[1].sender.finished_at() > 3 * sums::kKeenPoll) {
     whole_wanted_ = whole_wanted_.value_or(now);
+  }
+}
+
+/// Its totals were current at the cut, and the rollup is being made, is getting through, or has got through.
+bool RollupMaker::is_on_schedule(Time now) const {
+  const Lane& lane = lanes_[0];
+  const bool is_going = lane.draft || (lane.sender.busy() ? lane.sender.is_heard(now) : lane.sender.sent().multicast);
+  const Duration allowed = lane.busy() ? 2 * sums::kLongestSending : sums::kRollupInterval;
+  return rota_.leading() && is_going && sent_cut_at_ - sent_proven_ < sums::kStalled && now - sent_cut_at_ < allowed;
+}
+
+void RollupMaker::on_reply(std::size_t aggregator, const Reply& reply, Time now) {
+  rota_.on_reply(aggregator, reply, is_on_schedule(now), now);
+  if (!rota_.leading()) {
+    lanes_[0].sender.abandon();
   }
 }
 
@@ -88,7 +101,6 @@ Time RollupMaker::consider_cut(const Standing& standing, Time now) {
     RollupHead head{standing, {totals_->sum()}};
     totals_->last_cut().describe(totals_->base(), head);
     lanes_[0].draft.emplace(std::move(head));
-    is_late_ = !rota_.leading();
     rota_.on_sending();
     sent_cut_at_ = now;
     sent_proven_ = proven;
@@ -120,17 +132,20 @@ void RollupMaker::sign(Time now) {
   const bool for_catching_up = !lanes_[0].draft;
   Lane& lane = lanes_.at(for_catching_up ? 1 : 0);
   if (std::optional<Rollup> rollup = lane.draft->sign(*context_, *pool_, for_catching_up)) {
-    // Coding has used part of the time, but a slow aggregator must not make up for that with a flood.
-    const Duration spent = now - from_ns(lane.draft->standing().at_ns);
-    const Duration span = std::max(sums::kRollupSending * (is_late_ ? 3 : 4) / 4 - spent, sums::kRollupSending / 2);
-    const std::size_t in_burst = 1 + (rollup->pages() / static_cast<std::size_t>(span / sums::kBurstInterval));
-    const std::size_t trains = (in_burst + pages_in_train() - 1) / pages_in_train();
     if (!for_catching_up && sent_from_base_++ == 0) {
       first_pages_ = rollup->pages();
     }
-    lane.sender.start(std::move(*rollup), lane.draft->standing(),
-                      (for_catching_up ? kTrainsInWholeBurst : trains) * pages_in_train(), now);
+    lane.sender.start(std::move(*rollup), lane.draft->standing(), now);
     lane.draft.reset();
+  }
+}
+
+void RollupMaker::watch_traffic(Time now) {
+  // Entries that trickle in never add up to a busy spell.
+  if (totals_->entries() - entries_ >= kEntriesOfBusyLull) {
+    busy_at_ = now - counted_at_ < sums::kLull ? now : busy_at_;
+    counted_at_ = now;
+    entries_ = totals_->entries();
   }
 }
 
@@ -143,8 +158,9 @@ Time RollupMaker::poll(const Standing& standing, const Feed::Situation& situatio
   } else {
     next = std::max(next, consider_cut(standing, now));
   }
-  return std::min(
-      {next, rota_.poll(now), lanes_[0].sender.poll(situation, now), lanes_[1].sender.poll(situation, now)});
+  watch_traffic(now);
+  const Duration span = now - busy_at_ < sums::kLull ? sums::kLongestSending : sums::kRollupSending;
+  return std::min({next, rota_.poll(now), lanes_[0].sender.poll(situation, span, now), lanes_[1].sender.poll(situation, sums::kRollupSending, now)});
 }
 
 }  // namespace tallycast

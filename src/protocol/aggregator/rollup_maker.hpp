@@ -21,13 +21,12 @@ class RollupMaker {
   void abandon_cut();
   /// Handles kPageRequest and kEcho.
   void receive(NodeId from, const Frame& frame, const Feed::Situation& situation, Time now);
-  void on_reply(std::size_t aggregator, const Reply& reply, Time now) {
-    rota_.on_reply(aggregator, reply, lanes_[0].sender.sent(), now);
-  }
+  void on_reply(std::size_t aggregator, const Reply& reply, Time now);
   /// `standing` is that of the totals as they are now.
   Time poll(const Standing& standing, const Feed::Situation& situation, Time now);
 
-  void describe(Reply& reply) const {
+  void describe(Reply& reply, Time now) const {
+    reply.on_schedule = is_on_schedule(now);
     reply.rollup = lanes_[0].sender.sent();
     reply.whole = lanes_[1].sender.sent();
   }
@@ -41,6 +40,8 @@ class RollupMaker {
     [[nodiscard]] bool busy() const { return draft || sender.busy(); }
   };
 
+  [[nodiscard]] bool is_on_schedule(Time now) const;
+  void watch_traffic(Time now);
   [[nodiscard]] bool has_outgrown_base() const;
   Time consider_cut(const Standing& standing, Time now);
   void sweep_segment();
@@ -65,8 +66,10 @@ class RollupMaker {
   /// How many rollups have been sent from the present base, and the size of the first.
   std::size_t sent_from_base_ = 0;
   std::size_t first_pages_ = 0;
-  /// The rollup being made replaces a sender's that is overdue.
-  bool is_late_ = false;
+  /// When the totals were last seen to be busy, and when they had this many entries.
+  Time busy_at_ = kLongAgo;
+  Time counted_at_ = kLongAgo;
+  std::uint64_t entries_ = 0;
   std::optional<Time> whole_wanted_;
 };
 

@@ -45,17 +45,24 @@ std::optional<Rollup> RollupDraft::sign(Context& context, PagePool& pool, bool f
   return pages_.empty() ? std::move(rollup_) : std::nullopt;
 }
 
-void RollupSender::start(Rollup rollup, const Standing& standing, std::size_t pages_in_burst, Time now) {
+void RollupSender::start(Rollup rollup, const Standing& standing, Time now) {
   TALLYCAST_ASSERT(!busy());
   const SentRollup description{rollup.id(), rollup.pages(), rollup.head_pages(), standing.at_ns, standing.proven_ns};
   sending_ = {.rollup = std::move(rollup),
               .description = description,
-              .pages_in_burst = pages_in_burst,
               .echoed = std::vector<bool>(description.pages),
               .sent = std::vector<Time>(description.pages),
               .progressed = now,
               .burst_due = now};
   passed_over_ = 0;
+}
+
+bool RollupSender::is_heard(Time now) const { return sending_ && now - sending_->progressed < sums::kStalled; }
+
+void RollupSender::abandon() {
+  if (sending_ && 2 * sending_->next < sending_->rollup.pages()) {
+    sending_.reset();
+  }
 }
 
 /// Updates prefer the first switch, so rollups prefer the last.
@@ -73,11 +80,12 @@ void RollupSender::on_echo(const Frame& echo, Time now) {
   }
 }
 
-void RollupSender::send_burst(const Feed::Situation& situation, Time now) {
+void RollupSender::send_burst(const Feed::Situation& situation, Duration span, Time now) {
   Sending& sending = *sending_;
   const Rollup& rollup = sending.rollup;
   const Duration timeout = situation.timeout + sums::kBurstInterval;
-  std::size_t room = sending.pages_in_burst;
+  const std::size_t in_burst = std::max<std::size_t>(Train::most_datagrams(kMaxDatagram), 1 + (rollup.pages() / (span / sums::kBurstInterval)));
+  std::size_t room = in_burst;
   const auto send = [&](std::uint32_t page) {
     context_->network.send(through(situation), rollup.frame(page));
     sending.sent[page] = now;
@@ -100,7 +108,7 @@ void RollupSender::send_burst(const Feed::Situation& situation, Time now) {
     resend_oldest();
   }
   const std::uint32_t key_pages = rollup.pages() - rollup.head_pages();
-  const std::size_t most_in_flight = (kBurstsInFlight + (timeout / sums::kBurstInterval)) * sending.pages_in_burst;
+  const std::size_t most_in_flight = (kBurstsInFlight + (timeout / sums::kBurstInterval)) * in_burst;
   while (room > 0 && sending.next < rollup.pages() && sending.in_flight.size() < most_in_flight &&
          (sending.next != key_pages || sending.in_flight.empty())) {
     send((sending.next++ + rollup.head_pages()) % rollup.pages());
@@ -111,7 +119,6 @@ void RollupSender::send_burst(const Feed::Situation& situation, Time now) {
 void RollupSender::finish(bool multicast, Time now) {
   sent_ = sending_->description;
   sent_.multicast = multicast;
-  sent_.timely = multicast && now - from_ns(sent_.proven_ns) < sums::kRollupOverdue - sums::kRollupInterval;
   finished_at_ = now;
   kept_.push_back({std::move(sending_->rollup), multicast, std::vector<std::uint8_t>(sent_.pages), now});
   sending_.reset();
@@ -121,7 +128,7 @@ void RollupSender::finish(bool multicast, Time now) {
   ++context_->metrics.rollups_sent;
 }
 
-Time RollupSender::poll(const Feed::Situation& situation, Time now) {
+Time RollupSender::poll(const Feed::Situation& situation, Duration span, Time now) {
   if (!sending_) {
     return kNever;
   }
@@ -135,7 +142,7 @@ Time RollupSender::poll(const Feed::Situation& situation, Time now) {
     // Replicas learn of it by asking, and fetch it from here and from each other.
     finish(false, now);
   } else if (now >= sending.burst_due) {
-    send_burst(situation, now);
+    send_burst(situation, span, now);
   }
   return sending_ ? sending.burst_due : kNever;
 }

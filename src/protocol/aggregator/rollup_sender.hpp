@@ -44,18 +44,23 @@ class RollupSender {
   [[nodiscard]] const SentRollup& sent() const { return sent_; }
   [[nodiscard]] Time finished_at() const { return finished_at_; }
 
+  /// A switch has echoed some of the present rollup lately.
+  [[nodiscard]] bool is_heard(Time now) const;
+
   /// Only while not busy().
-  void start(Rollup rollup, const Standing& standing, std::size_t pages_in_burst, Time now);
+  void start(Rollup rollup, const Standing& standing, Time now);
+  /// Gives up the present rollup, unless most of it has gone.
+  void abandon();
   void on_echo(const Frame& echo, Time now);
   /// Each page is paid from `budget`. Does nothing for a rollup that is not one of its last few.
   void serve(NodeId to, const PageRequest& request, const Feed::Situation& situation, Budget& budget, Time now);
-  Time poll(const Feed::Situation& situation, Time now);
+  /// Sends at least a train in each burst, and more if the whole would otherwise take longer than `span`.
+  Time poll(const Feed::Situation& situation, Duration span, Time now);
 
  private:
   struct Sending {
     Rollup rollup;
     SentRollup description;
-    std::size_t pages_in_burst = 0;
     /// How many pages have been sent once. They go in the order of their numbers, but starting after the head.
     std::uint32_t next = 0;
     std::vector<bool> echoed;
@@ -81,7 +86,7 @@ class RollupSender {
   };
 
   [[nodiscard]] NodeId through(const Feed::Situation& situation) const;
-  void send_burst(const Feed::Situation& situation, Time now);
+  void send_burst(const Feed::Situation& situation, Duration span, Time now);
   void finish(bool multicast, Time now);
 
   Context* context_;

@@ -13,22 +13,22 @@ Rota::Rota(Context& context, std::uint64_t run, Time now)
       others_(context.cluster.aggregators.size()),
       earliest_(now + (2 * sums::kKeenPoll) + (index_of(context.self) * sums::kRollupSending)) {}
 
-void Rota::on_reply(std::size_t aggregator, const Reply& reply, const SentRollup& own, Time now) {
+void Rota::on_reply(std::size_t aggregator, const Reply& reply, bool on_schedule, Time now) {
   const ClockReading clock = ClockReading::of(reply);
   if (aggregator >= others_.size() || reply.ticket.run != run_ || clock.sent <= others_[aggregator].asked) {
     return;
   }
   Other& other = others_[aggregator];
   other.asked = clock.sent;
+  if (reply.on_schedule) {
+    other_on_schedule_ = now;
+    leading_ = leading_ && on_schedule && index_of(context_->self) < aggregator;
+  }
   if (std::exchange(other.rollup, reply.rollup.id) == reply.rollup.id || !reply.rollup.multicast) {
     return;
   }
   other.proven = clock.earliest(reply.rollup.proven_ns);
   other.heard = now;
-  const bool is_sound = reply.rollup.timely && now - other.proven < sums::kRollupOverdue;
-  if (is_sound && (aggregator < index_of(context_->self) || (own.id != 0 && !own.timely))) {
-    leading_ = false;
-  }
 }
 
 Time Rota::poll(Time now) {
@@ -43,14 +43,15 @@ Time Rota::poll(Time now) {
   return poll_due_;
 }
 
-/// By the age of the last rollup's proof, and not by silence, so that a sender that lags is replaced too.
+/// Not by silence, so that a sender that lags is replaced too.
 Time Rota::due(Time last_cut) const {
   const Time next_in_turn = last_cut + sums::kRollupInterval;
   if (leading_) {
     return next_in_turn;
   }
   const Time newest = std::ranges::max(others_, {}, &Other::proven).proven;
-  return std::max({earliest_, next_in_turn, newest + sums::kRollupOverdue + (index_of(context_->self) * sums::kTakeoverStep)});
+  const Time overdue = std::max(newest + sums::kRollupOverdue, other_on_schedule_ + sums::kStalled);
+  return std::max({earliest_, next_in_turn, overdue + (index_of(context_->self) * sums::kTakeoverStep)});
 }
 
 bool Rota::is_covered(Time cut, bool was_sent, Time now) const {

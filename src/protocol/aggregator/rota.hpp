@@ -14,7 +14,8 @@ class Rota {
  public:
   Rota(Context& context, std::uint64_t run, Time now);
 
-  void on_reply(std::size_t aggregator, const Reply& reply, const SentRollup& own, Time now);
+  /// `on_schedule` is what this aggregator would say of itself.
+  void on_reply(std::size_t aggregator, const Reply& reply, bool on_schedule, Time now);
   Time poll(Time now);
 
   /// When this aggregator should make the cut for its next rollup. `last_cut` is that of its last.
@@ -40,6 +41,8 @@ class Rota {
   /// It leaves the others time to answer, and those before it time to start.
   Time earliest_;
   bool leading_ = false;
+  /// When another last said that it is sending on schedule.
+  Time other_on_schedule_ = kLongAgo;
   Time poll_due_ = kLongAgo;
 };
 

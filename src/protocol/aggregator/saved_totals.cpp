@@ -19,6 +19,7 @@ void SavedTotals::add(const Update& update) {
   if (decode_block(update.block, layout_->keys_of(topic), entries_)) {
     layers_.at(live_).add(layout_->variable_of(topic), entries_);
     sum_ += entries_.sum;
+    added_ += entries_.size;
   }
 }
 
@@ -36,10 +37,22 @@ void SavedTotals::restart(const Feed::Restart& restart) {
 
 Counts SavedTotals::get(std::uint32_t variable, Key key) const {
   Counts total = totals_[segments_->offset_of(variable) + raw(key)];
-  for (Layer& layer : layers_) {
+  for (const Layer& layer : layers_) {
     total += layer.get(variable, key);
   }
   return total;
+}
+
+void SavedTotals::prepare_read(std::uint32_t variable, std::span<const Key> keys) {
+  // Emptying a bucket costs about as much as searching it this many times.
+  constexpr std::size_t kSearches = 8;
+  if (keys.size() > kSearches * segments_->all().size()) {
+    for (const Key key : keys) {
+      for (Layer& layer : layers_) {
+        layer.empty_bucket(segments_->index_of(variable, key));
+      }
+    }
+  }
 }
 
 void SavedTotals::cut(bool from_last_cut) {

@@ -23,8 +23,12 @@ class SavedTotals {
   /// Voids the last cut. The next rollup starts from the empty vector.
   void restart(const Feed::Restart& restart);
   [[nodiscard]] Counts get(std::uint32_t variable, Key key) const;
+  /// Makes get() cheaper for these keys, if they are many.
+  void prepare_read(std::uint32_t variable, std::span<const Key> keys);
   /// Rises whenever the totals change.
   [[nodiscard]] std::uint64_t version() const { return version_; }
+  /// How many have been added.
+  [[nodiscard]] std::uint64_t entries() const { return added_; }
   /// Of all keys together.
   [[nodiscard]] Counts sum() const { return sum_; }
   [[nodiscard]] const SavedVector& vector() const { return vector_; }
@@ -49,14 +53,14 @@ class SavedTotals {
   const Segments* segments_;
   Pages<Counts> totals_;
   Pages<Counts> growth_;
-  /// Reading one changes where it keeps its counts.
-  mutable std::array<Layer, 2> layers_;
+  std::array<Layer, 2> layers_;
   std::size_t live_ = 0;
   bool keeps_growth_ = false;
   SavedVector vector_;
   SavedVector cut_;
   SavedVector base_;
   std::uint64_t version_ = 0;
+  std::uint64_t added_ = 0;
   Counts sum_;
   OwnColumns entries_;
 };

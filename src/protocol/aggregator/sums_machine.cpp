@@ -90,7 +90,7 @@ Standing SumsMachine::standing(Time at) const {
   return {run_, to_ns(at), to_ns(situation_.proven), to_ns(situation_.current), situation_.silent, situation_.holding};
 }
 
-void SumsMachine::answer(const Waiting& waiting) {
+void SumsMachine::answer(const Waiting& waiting, Time now) {
   const Query& query = waiting.query;
   const std::vector<VariableSpec>& variables = context_->layout.variables();
   if (query.variable >= variables.size() || query.keys.size() > kMaxReadKeys ||
@@ -99,7 +99,8 @@ void SumsMachine::answer(const Waiting& waiting) {
     return;
   }
   Reply reply{.ticket = query.ticket, .standing = standing(waiting.came), .version = totals_.version()};
-  rollups_->describe(reply);
+  rollups_->describe(reply, now);
+  totals_.prepare_read(query.variable, query.keys);
   reply.totals.reserve(query.keys.size());
   for (const Key key : query.keys) {
     reply.totals.push_back({totals_.get(query.variable, key)});
@@ -123,7 +124,7 @@ Time SumsMachine::answer_queries(Time now) {
     if (waiting.query.wants_whole) {
       rollups_->want_whole(now);
     }
-    answer(waiting);
+    answer(waiting, now);
     done += kQueryCost + waiting.query.keys.size();
     return true;
   });

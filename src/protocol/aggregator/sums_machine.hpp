@@ -36,7 +36,7 @@ class SumsMachine final : public FeedSink {
   void receive(NodeId from, Bytes datagram, Time now);
   void add_updates(Time now);
   [[nodiscard]] Standing standing(Time at) const;
-  void answer(const Waiting& waiting);
+  void answer(const Waiting& waiting, Time now);
   Time answer_queries(Time now);
 
   Context* context_;

@@ -7,14 +7,19 @@
 
 namespace tallycast::sums {
 
-/// Between two cuts. A rollup's size grows far slower than its span, so longer saves bandwidth. But a cut, its sending
-/// and a takeover must all fit in the second that convergence may take.
+/// The least time between two cuts. A rollup's size grows far slower than its span, so longer saves bandwidth. But a
+/// cut, its sending and a takeover must all fit in the second that convergence may take.
 inline constexpr Duration kRollupInterval = std::chrono::milliseconds(400);
-/// A rollup is spread over this long, so that it never fills a link that rates share.
-inline constexpr Duration kRollupSending = std::chrono::milliseconds(240);
-/// Pages leave this often. Each burst wakes every replica.
-inline constexpr Duration kBurstInterval = std::chrono::milliseconds(10);
-/// A replica's own totals are never older than this while a sender is sound, so past it the next in line takes over.
+/// A train of pages leaves this often, which comes to 75 Mbit/s. A rollup that takes longer than the interval at this
+/// pace puts off the next cut, so a replica's cost stays the same as the load grows.
+inline constexpr Duration kBurstInterval = std::chrono::milliseconds(7);
+/// A rollup goes faster if it would otherwise take longer than this.
+inline constexpr Duration kLongestSending = std::chrono::milliseconds(900);
+/// It takes at most this once traffic has stopped, since totals must then converge.
+inline constexpr Duration kRollupSending = std::chrono::milliseconds(200);
+/// Traffic counts as stopped when it has brought few entries for this long.
+inline constexpr Duration kLull = std::chrono::milliseconds(50);
+/// The next in line takes over when the last rollup is this old, unless another is being sent on schedule.
 inline constexpr Duration kRollupOverdue = kRollupInterval + kRollupSending + std::chrono::milliseconds(100);
 /// Each aggregator waits this much longer than the one before it, so that they seldom take over together.
 inline constexpr Duration kTakeoverStep = std::chrono::milliseconds(40);

@@ -127,10 +127,8 @@ struct SentRollup {
   std::int64_t proven_ns = 0;
   /// A switch echoed all of it.
   bool multicast = false;
-  /// That was soon after it was proved.
-  bool timely = false;
 
-  static void fields(auto& io, auto& m) { io(m.id, m.pages, m.head_pages, m.cut_ns, m.proven_ns, m.multicast, m.timely); }
+  static void fields(auto& io, auto& m) { io(m.id, m.pages, m.head_pages, m.cut_ns, m.proven_ns, m.multicast); }
 };
 
 struct Reply {
@@ -142,9 +140,11 @@ struct Reply {
   std::uint64_t version = 0;
   SentRollup rollup;
   SentRollup whole;
+  /// It is the sender of rollups, and is keeping to its schedule.
+  bool on_schedule = false;
   std::vector<Total> totals;
 
-  static void fields(auto& io, auto& m) { io(m.ticket, m.standing, m.version, m.rollup, m.whole, m.totals); }
+  static void fields(auto& io, auto& m) { io(m.ticket, m.standing, m.version, m.rollup, m.whole, m.on_schedule, m.totals); }
 };
 
 /// From an aggregator: asks a witness what its disk has gained.
