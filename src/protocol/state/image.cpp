@@ -56,7 +56,7 @@ void adopt_row(Ledger& ledger, const StreamRow& row, Time now) {
 
 ImageBuilder::ImageBuilder(Ledger& ledger) : ledger_(&ledger) {
   std::vector<StreamRow> rows;
-  for (const Stream& stream : ledger.streams.all()) {
+  for (const Stream& stream : ledger.streams.worth_telling()) {
     StreamRow& row = rows.emplace_back(StreamRow{stream.at(stream.through), std::min(stream.released, stream.through)});
     for (const auto& [number, body] : ledger.retained.find(stream, row.released + 1, stream.through)) {
       row.bodies.push_back(body);

@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <ranges>
 #include <utility>
 #include <vector>
 
@@ -129,6 +130,14 @@ class Streams {
   /// Whether a later life has had an update applied. One that has only been heard of may have died unregistered.
   [[nodiscard]] bool is_overtaken(const Stream& stream) const {
     return !stream.newest && current_[stream.publisher] != nullptr && current_[stream.publisher]->life > stream.life;
+  }
+
+  /// A life that has no update here and is not its publisher's newest. Knowing of it is the same as not knowing, so it is
+  /// left out of vectors, images and logs, and is forgotten at the next start.
+  [[nodiscard]] bool is_void(const Stream& stream) const { return !stream.newest && stream.through == start_; }
+  /// All that are not void, in the order in which they were opened.
+  [[nodiscard]] auto worth_telling() const {
+    return all_ | std::views::filter([this](const Stream& stream) { return !is_void(stream); });
   }
 
   void advance(Stream& stream, std::uint64_t through);

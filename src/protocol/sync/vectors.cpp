@@ -52,7 +52,7 @@ void VectorExchange::serve(NodeId to, const VectorRequest& request, const Witnes
     return;
   }
   Answer answer{context_->random() | 1U, {.witness = witness, .omits_settled = request.settled == settled_digest()}};
-  for (const Stream& stream : streams_->all()) {
+  for (const Stream& stream : streams_->worth_telling()) {
     if (!answer.vector.omits_settled || !settled(stream)) {
       answer.vector.rows.push_back({stream.at(stream.through), stream.on_disk});
     }

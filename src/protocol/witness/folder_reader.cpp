@@ -30,6 +30,7 @@ class FolderReader {
     is_checkpoint_ = files_++ == 0;
     expects_image_ = expects_image_ || (is_checkpoint_ && !file.empty());
     version_ = 0;
+    trims_hold_ = true;
     Bytes rest = file;
     while (const std::optional<Record> record = take_record(rest)) {
       if (!take(*record)) {
@@ -132,10 +133,11 @@ class FolderReader {
   }
 
   void take_trim(const std::vector<Mark>& marks) {
-    // Damage before this record may have taken away part of what allowed the trim.
-    if (std::ranges::all_of(marks, [&](const Mark& mark) {
-          return Streams::valid(mark) && ledger_->streams.open(mark).through >= mark.number;
-        })) {
+    // Damage to an earlier file may have taken away part of what allowed this trim, on which the file's later ones build.
+    trims_hold_ = trims_hold_ && std::ranges::all_of(marks, [&](const Mark& mark) {
+      return Streams::valid(mark) && ledger_->streams.open(mark).through >= mark.number;
+    });
+    if (trims_hold_) {
       for (const Mark& mark : marks) {
         ledger_->retained.release(ledger_->streams.open(mark), mark.number);
       }
@@ -149,6 +151,7 @@ class FolderReader {
   std::size_t files_ = 0;
   bool is_checkpoint_ = false;
   std::uint32_t version_ = 0;
+  bool trims_hold_ = true;
   Buffer image_;
   ClusterId cluster_{};
   std::optional<WitnessSet> founded_;

@@ -39,7 +39,7 @@ bool IdentityCheck::may_hear(Bytes datagram) {
 Identity IdentityCheck::describe() const {
   Identity claim = own_;
   claim.founded = *founded_;
-  for (const Stream& stream : streams_->all() | std::views::take(Identity::kMaxStreams)) {
+  for (const Stream& stream : streams_->worth_telling() | std::views::take(Identity::kMaxStreams)) {
     claim.streams.push_back(stream.at(0));
   }
   return claim;

@@ -101,17 +101,16 @@ Time Log::poll(bool may_checkpoint, std::vector<Stream*>& synced, Time now) {
 void Log::begin_sync(Time now) {
   std::deque<Stream>& streams = follower_->ledger.streams.all();
   for (; lives_logged_ < streams.size(); ++lives_logged_) {
-    append_record(pending_, RecordType::kPublisherLife, serialize(streams[lives_logged_].at(0)));
-    touch(streams[lives_logged_]);
+    if (Stream& stream = streams[lives_logged_]; !follower_->ledger.streams.is_void(stream)) {
+      append_record(pending_, RecordType::kPublisherLife, serialize(stream.at(0)));
+      touch(stream);
+    }
   }
   if (lives_on_disk_ != lives_->all()) {
     append_record(pending_, RecordType::kWitnessLives, serialize(lives_->all()));
   }
   if (trimmed_ && now - trim_logged_ >= kTrimInterval) {
-    std::vector<Mark> marks;
-    std::ranges::transform(streams, std::back_inserter(marks),
-                           [](const Stream& stream) { return stream.at(stream.released); });
-    append_record(pending_, RecordType::kTrim, serialize(marks));
+    log_trim();
     trimmed_ = false;
     trim_logged_ = now;
   }
@@ -126,6 +125,21 @@ void Log::begin_sync(Time now) {
   write();
   sync_due_ = now + kSyncInterval;
   seal_due_ = now + kSealAfter;
+}
+
+/// A segment's first trim names every stream, and later ones only those that have moved. Past lives would otherwise be
+/// written five times a second for ever.
+void Log::log_trim() {
+  const Streams& streams = follower_->ledger.streams;
+  trims_logged_.resize(streams.all().size(), streams.start());
+  std::vector<Mark> marks;
+  for (std::size_t index = 0; index < trims_logged_.size(); ++index) {
+    const Stream& stream = streams.all()[index];
+    if (std::exchange(trims_logged_[index], stream.released) != stream.released) {
+      marks.push_back(stream.at(stream.released));
+    }
+  }
+  append_record(pending_, RecordType::kTrim, serialize(marks));
 }
 
 void Log::write() {
@@ -171,6 +185,7 @@ void Log::advance_checkpoint(Time now) {
     disk_->next_segment();
     segment_bytes_ = 0;
     segment_on_disk_ = false;
+    trims_logged_.clear();
     stage_ = Stage::kWaiting;
   }
   if (stage_ == Stage::kImaging && (!meets_demand_ || (!images.building() && images.image(image_) == nullptr))) {

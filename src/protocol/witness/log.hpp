@@ -57,6 +57,7 @@ class Log {
   void start_file(Buffer& file) const;
   [[nodiscard]] bool has_work() const;
   void begin_sync(Time now);
+  void log_trim();
   void write();
   void end_sync(std::vector<Stream*>& synced);
   void advance_checkpoint(Time now);
@@ -74,6 +75,8 @@ class Log {
   WitnessLives lives_on_disk_{};
   bool trimmed_ = false;
   Time trim_logged_ = kLongAgo;
+  /// By stream, in the order of Streams::all(): what this segment says is released.
+  std::vector<std::uint64_t> trims_logged_;
   std::optional<Sync> sync_;
   Time sync_due_ = kLongAgo;
   Time synced_until_ = kLongAgo;
