@@ -45,3 +45,16 @@ I expected start-up with 2 million prefixes to be the worst figure, so the libra
 while the list loads, and the list is kept packed. A restart then took 56 ms with empty totals and 242 ms with 2 million
 non-zero ones: what remains is the snapshot. The slowest call is a publish of 10,000 counts at 20 ms, two ticks, and the
 slowest read takes 1.5 ms. Neither seemed worth a hand-written JSON reader or writer, so nothing was tuned after measuring.
+
+## Connections with no token
+
+1,100 connections that each sent a byte now and then took all 1,024 places, and `/healthz`, `/metrics` and publishing
+became unreachable. A shorter timeout for headers would not help, since a client can reconnect, or finish a call to
+`/healthz` and stay. A limit for each address would not either: behind a proxy, and on loopback, all clients have one.
+
+So a connection is anonymous until it shows the token, and a new one ends the oldest anonymous one of the address that has
+the most. An honest client is then lost only if over a hundred connections arrive from its own address between its
+connecting and its first request. The test holds 1,100 connections in three states: silent, inside a header, and idle after a call.
+
+Those calls also took the merge lock, through the node's status. They are now answered from a report that one thread takes
+every 100 ms, as the log already did. A report that is 2 s old means that the node's thread is stuck, and gives 503.

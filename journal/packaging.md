@@ -47,3 +47,15 @@ installed with apt, and all eight nodes as services. Every node ran as `tallycas
 override a replica counted 5 pings as 5 packets and 420 bytes, and the total survived a restart of all three witnesses
 together. A killed replica was restarted, `reload` worked for each role, and removing the package stopped every node and
 kept the data. `systemd-analyze security` gave the witness 4.2, "OK".
+
+## Weights, scripts and restarts
+
+That run missed two things. systemd puts a template's instances into a slice of their own, so `CPUWeight` ranked a node only
+against its siblings. The units now name `system.slice`. And six of the sandbox's settings each stop set-user-ID programs, so
+lifting `NoNewPrivileges` alone does not let a script use `sudo` or `mail`. The package ships a drop-in that lifts them all. Both are
+checked with `systemd-analyze verify`, and have not been run under a booted systemd.
+
+A replica that failed at once was restarted every second, and registered a life each time. It now reads all its files and
+binds its ports before it sends anything. For failures after that, `RestartSteps` would do, but Debian 12's systemd lacks it.
+So the replica counts its failed runs in the unit's runtime folder and waits by itself. This is not the default outside the unit, since
+a killed run cannot be told from a crashed one, and whoever kills a replica on purpose wants it back at once.

@@ -42,6 +42,7 @@ def firing(tmp_path, name, *scrapes):
         (("--aggregators", 3), "switches", 2, "no_switch"),
         (("--aggregators", 3), "witnesses", 2, "no_witnesses"),
         (("--aggregators", 3), "aggregators", 3, "no_rates"),
+        (("--leaves", 2), "leaves", 2, "no_leaf"),
     ],
 )
 def test_an_outage_is_called_blindness_until_it_ends(up, tmp_path, options, role, count, cause):

@@ -274,6 +274,9 @@ void Publisher::add_problems(NodeStatus& status, Time now) const {
     status.weaken("no_switch",
                   "No switch echoes this replica's updates, so its traffic is not seen and its counts are held back. "
                   "Check the switches and the way to them.");
+  } else if (stalled && link_->has_lost_leaf(now)) {
+    status.weaken("no_leaf",
+                  "No leaf answers, so no receipts or updates arrive here and counts are held back. Check the leaves.");
   } else if (stalled && now - receipts_.of_two() > kReceiptsStopped) {
     status.weaken("no_witnesses",
                   "Fewer than two witnesses acknowledge updates, so nothing is saved and counts are held back. Check "

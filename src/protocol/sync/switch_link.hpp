@@ -42,6 +42,7 @@ class SwitchLink {
   Time poll(Time now);
 
   [[nodiscard]] bool uses_leaf() const { return leaf_.has_value(); }
+  [[nodiscard]] bool has_lost_leaf(Time now) const { return leaf_ && !leaf_->is_up(timeout(), now); }
   /// The leaf in use, if it is the home leaf or on the same host, so that this node's neighbours use it too.
   [[nodiscard]] std::optional<NodeId> shared_leaf() const { return leaf_ ? leaf_->shared() : std::nullopt; }
   /// The switch to send through.
