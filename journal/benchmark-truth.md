@@ -85,3 +85,9 @@ Each of these passed a run that broke a promise, and each now has a unit test th
 The survey was the expensive one. On `box-400`, with the machine already full, the flag p99 was 87 and 185 ms without it and 575 and
 965 ms with it (0.2.0's own harness gave 91 ms that hour). We first suspected the cold reads. They left the flags alone, and took the
 share of fresh answers from 0.92 to 0.84 in that state.
+
+The check on named publishers found a real gap at once, in one answer of `failover`. 17 ms after a publisher's 2 s isolation ended,
+a fresh answer named it neither silent nor holding counts back, though 2 s of its traffic was missing.
+
+With shards, each shard of a publisher has its own two sums, its own log and its own outages. A tick is acknowledged when its last
+shard is, since timing the shards apart would have hidden a slow one behind the others.
