@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "cli/reclaim.hpp"
 #include "cli/text_output.hpp"
 #include "detector/ingest/change_file.hpp"
 #include "detector/ingest/prefix_file.hpp"
@@ -150,7 +151,20 @@ int change_prefixes(const std::filesystem::path& cluster, ingest::PrefixChange::
     throw Error("name some prefixes, or a list of them with --file");
   }
   const Settings settings = Settings::load(cluster);
-  const ingest::PrefixTable before = current_table(settings);
+  ingest::PrefixTable before = current_table(settings);
+  // A node that still knew a key by its old prefix would count or answer wrongly once the key had a new one.
+  const auto require_all_in_step = [&] {
+    if (reload_nodes(settings, before) != 0) {
+      throw Error("the keys of retired prefixes can be reused only when all of those have the change file. See to that, and run this again");
+    }
+  };
+  if (lacks_room(before, changes) && before.retired_keys() != 0) {
+    require_all_in_step();
+    before = ingest::append_changes(before, settings.changes_file, plan_reclaiming(settings, before, changes));
+  }
+  if (!before.changes().empty() && before.changes().back().kind == ingest::PrefixChange::Kind::kReclaim) {
+    require_all_in_step();
+  }
   const ingest::PrefixTable after = ingest::append_changes(before, settings.changes_file, changes);
   fmt::print("Changes recorded in {}: {}\n", settings.changes_file.string(),
              after.changes().size() - before.changes().size());

@@ -6,6 +6,7 @@
 #include <iostream>
 #include <thread>
 
+#include "cli/attack_text.hpp"
 #include "cli/text_output.hpp"
 #include "detector/service/health.hpp"
 #include "detector/service/settings.hpp"
@@ -23,6 +24,8 @@ using Render = std::string (*)(const Json&, const Cluster&);
 
 /// A carpet bombing can raise tens of thousands of alerts, and a busy host needs over a second to list them.
 constexpr auto kAlertsLimit = std::chrono::seconds(3);
+/// A replica passes these calls on, and may have to try each actor in turn.
+constexpr auto kActorsLimit = std::chrono::seconds(6);
 
 class Viewer {
  public:
@@ -143,15 +146,15 @@ std::string describe_ingress(const Json& ingresses, const Cluster& cluster) {
 }
 
 std::string render_alerts(const Json& answer, const Cluster& cluster) {
-  Rows rows{{"PREFIX", "STATE", "STARTED", "PEAK", "LIMIT", "RULE", "LARGEST INGRESS"}};
+  Rows rows{{"PREFIX", "STATE", "STARTED", "PEAK", "LIMIT", "RULE", "LARGEST INGRESS", "VICTIM"}};
   for (const Json& alert : answer.at("alerts")) {
     const std::string state = alert.at("active") == true ? "ACTIVE" : "ended";
     rows.push_back({alert.at("prefix").is_null() ? "(sum)" : alert.at("prefix").get<std::string>(),
                     state + (alert.at("fresh") == true ? "" : " (stale)"), alert.at("started"),
                     describe_rate(alert.at("peak")), describe_rate(alert.at("limit")), alert.at("rule"),
-                    describe_ingress(alert.at("ingresses"), cluster)});
+                    describe_ingress(alert.at("ingresses"), cluster), describe_findings(alert)});
   }
-  return rows.size() == 1 ? "No alerts.\n" : table("<<<<<<<", rows);
+  return rows.size() == 1 ? "No alerts.\n" : table("<<<<<<<<", rows);
 }
 
 std::string render_top(const Json& answer, const Cluster& cluster) {
@@ -192,6 +195,27 @@ int get(const LookOptions& options, const std::vector<std::string>& prefixes, bo
 int alerts(const LookOptions& options) {
   const Viewer viewer(options);
   return viewer.show(viewer.ask({.path = "/v1/alerts", .timeout = kAlertsLimit}), render_alerts);
+}
+
+int attacks(const LookOptions& options, unsigned count) {
+  const Viewer viewer(options);
+  return viewer.show(
+      viewer.ask({.path = "/v1/attacks", .query = {{"count", std::to_string(count)}}, .timeout = kAlertsLimit}),
+      render_attacks);
+}
+
+int bans(const LookOptions& options) {
+  const Viewer viewer(options);
+  return viewer.show(viewer.ask({.path = "/v1/bans", .timeout = kAlertsLimit}), render_bans);
+}
+
+int order(const LookOptions& options, const std::string& verb, const std::string& prefix) {
+  const Viewer viewer(options);
+  const Call call{.path = "/v1/" + verb,
+                  .method = service::Method::kPost,
+                  .body = service::to_text({{"prefix", prefix}}),
+                  .timeout = kActorsLimit};
+  return viewer.show(viewer.ask(call), render_order);
 }
 
 int top(const LookOptions& options, unsigned count, bool once) {

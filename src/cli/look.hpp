@@ -23,6 +23,10 @@ struct LookOptions {
 int status(const LookOptions& options);
 int get(const LookOptions& options, const std::vector<std::string>& prefixes, bool require_fresh);
 int alerts(const LookOptions& options);
+int attacks(const LookOptions& options, unsigned count);
+int bans(const LookOptions& options);
+/// `verb` is "ban" or "unban".
+int order(const LookOptions& options, const std::string& verb, const std::string& prefix);
 /// Redraws every second on a terminal, unless `once` is set.
 int top(const LookOptions& options, unsigned count, bool once);
 

@@ -14,6 +14,7 @@
 #include "cli/local_cluster.hpp"
 #include "cli/look.hpp"
 #include "cli/reshard.hpp"
+#include "detector/act/exabgp_bridge.hpp"
 #include "detector/ingest/text.hpp"
 #include "detector/service/detection.hpp"
 #include "detector/service/node_service.hpp"
@@ -47,6 +48,7 @@ class CommandLine {
       add_node(role);
     }
     add_looks();
+    add_bans();
     add_changes();
     add_ingress_changes();
     app_.add_subcommand("bench", "Run a scenario and report its figures");
@@ -215,6 +217,27 @@ class CommandLine {
     add_look("alerts", "List active and recent alerts", [this] { return alerts(look_); });
   }
 
+  void add_bans() {
+    add_look("attacks", "List the cluster's past attacks", [this] { return attacks(look_, attack_count_); })
+        .add_option("--count", attack_count_, "How many of the latest [100]")
+        ->check(between(1, service::kAttacksKept));
+    add_look("bans", "List the bans that are in force", [this] { return bans(look_); });
+    for (const auto& [verb, help] :
+         {std::pair("ban", "Ban an address until it is unbanned"), std::pair("unban", "Lift a ban at once")}) {
+      add_look(verb, help, [this, verb = verb] { return order(look_, verb, banned_); })
+          .add_option("address", banned_, "An address or a prefix")
+          ->required();
+    }
+    add_command(app_, "exabgp", "Run inside ExaBGP, and pass it the actors' routes",
+                [this] {
+                  act::run_exabgp_bridge(pipe_);
+                  return 0;
+                })
+        .add_option("pipe", pipe_, "The named pipe of [actions.exabgp]")
+        ->required()
+        ->type_name("FILE");
+  }
+
   void add_changes() {
     add_cluster_command(app_, "check", "Validate a cluster's files", [this] { return check(look_.cluster); });
     add_cluster_command(app_, "reload", "Apply changed rules, prefixes and ingresses",
@@ -272,6 +295,9 @@ class CommandLine {
   std::vector<std::string> prefixes_;
   std::filesystem::path prefix_list_;
   std::filesystem::path back_off_file_;
+  std::string banned_;
+  std::filesystem::path pipe_;
+  unsigned attack_count_ = service::kDefaultAttackCount;
   unsigned count_ = service::kDefaultTopCount;
   bool no_totals_ = false;
   bool no_reload_ = false;

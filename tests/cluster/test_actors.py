@@ -8,7 +8,7 @@ import time
 
 import pytest
 from harness import A, eventually, steady, write_capture
-from test_rules import Speaker, rules
+from test_rules import VICTIM, Speaker, rules
 
 
 @pytest.mark.parametrize("killed", ["before", "after"])
@@ -72,5 +72,5 @@ def test_a_kill_in_the_middle_of_an_action_repeats_nothing(up, tmp_path, action,
     # A repeat of the last action would come within the linger time and one takeover for each actor.
     time.sleep(3)
     cluster.stop()
-    assert speaker.commands() == [("announce", A), ("withdraw", A)]
+    assert speaker.commands() == [("announce", VICTIM), ("withdraw", VICTIM)]
     assert logged() == ["announce", "ban", "unban", "withdraw"]

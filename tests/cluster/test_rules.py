@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import signal
 import socket
 from datetime import datetime
@@ -10,6 +11,7 @@ from datetime import datetime
 import pytest
 from harness import A, B, eventually, frame_to, sflow_datagram, steady, write_capture
 
+VICTIM = "192.0.2.1/32"
 NEW = "192.0.2.128/25"
 
 
@@ -31,6 +33,10 @@ class Speaker:
     def __init__(self, path):
         os.mkfifo(path)
         self.path, self.file, self.text = path, os.open(path, os.O_RDWR | os.O_NONBLOCK), ""
+
+    def restart(self):
+        os.close(self.file)
+        self.file, self.text = os.open(self.path, os.O_RDWR | os.O_NONBLOCK), ""
 
     def commands(self):
         with contextlib.suppress(BlockingIOError):
@@ -88,7 +94,7 @@ def test_a_restart_during_an_attack_gives_one_announcement_and_one_withdrawal(up
     cluster.await_capture()
     eventually(lambda: len(speaker.commands()) > 1 and len(log.read_text().splitlines()) > 3)
     cluster.stop()
-    assert speaker.commands() == [("announce", A), ("withdraw", A)]
+    assert speaker.commands() == [("announce", VICTIM), ("withdraw", VICTIM)]
     assert sorted(json.loads(line)["action"] for line in log.read_text().splitlines()) == [
         "announce",
         "ban",
@@ -123,7 +129,7 @@ def test_the_default_route_is_never_announced(up, tmp_path, speaker):
     cluster = up(
         "--pcap", write_capture(tmp_path / "in.pcap", packets), prefixes=["0.0.0.0/0", A], rules=rules(actions)
     )
-    assert eventually(speaker.commands) == [("announce", A)]
+    assert eventually(speaker.commands) == [("announce", VICTIM)]
     assert flagged(cluster.replicas[0]) == {"0.0.0.0/0", A}
     assert "0.0.0.0/0" in cluster.run("status").stdout
     (tmp_path / "rules.toml").write_text(rules(actions + "shortest_v4 = 0\n"))
@@ -161,6 +167,37 @@ def test_prefixes_are_added_and_retired_under_traffic_and_no_packet_is_lost(up, 
     totals = replica.totals([A, NEW])
     replica.restart()
     cluster.await_totals(totals)
+
+
+@pytest.mark.parametrize("aggregators", [0, 3])
+def test_churn_reuses_keys_and_each_new_prefix_starts_from_zero(up, aggregators):
+    cluster = up("--spare-keys", 2, "--aggregators", aggregators, rules=rules())
+    replica, stale = cluster.replicas[:2]
+    live = [A, B]
+    for turn in range(4):
+        replica.save({prefix: (10**7, 10**5) for prefix in live})
+        eventually(lambda: set(live) <= flagged(replica) and replica.get("/v1/alerts")["active"] == 0)
+        cluster.run("prefixes", "retire", *live)
+        gone, live = live, [f"198.18.{turn}.0/25", f"198.18.{turn}.128/25"]
+        cluster.run("prefixes", "add", *live)
+        assert not flagged(replica) & set(live)
+        replica.save({live[0]: (7, 1)})
+        cluster.await_totals({live[0]: (7, 1), live[1]: (0, 0)})
+    assert replica.read([A])[0] == 404
+    assert "room for 2 more prefixes, not 3" in cluster.run("prefixes", "add", A, B, NEW, status=1).stderr
+
+    # A replica with a file from before the reuse would count other prefixes under those keys.
+    changes = cluster.dir / re.search(r'changes_file = "(.*)"', cluster.file.read_text())[1]
+    changes.rename(changes.with_name("kept"))
+    stale.stop()
+    stale.start()
+    eventually(lambda: "copy the file" in " ".join(stale.get("/v1/status")["problems"]))
+    assert not stale.ready()
+    changes.with_name("kept").rename(changes)
+    stale.stop()
+    assert "replica 1" in cluster.run("prefixes", "add", A, status=1).stderr
+    stale.start()
+    cluster.await_totals({live[0]: (7, 1), live[1]: (0, 0)})
 
 
 def test_a_replica_that_missed_a_change_is_named_and_loads_it_when_it_starts(up):

@@ -73,7 +73,7 @@ def test_rules_sums_and_actions_work_and_a_reload_reaches_the_aggregators(up, tm
         return [line for line in map(json.loads, log.read_text().splitlines()) if line["action"] == "ban"]
 
     eventually(lambda: log.exists() and len(bans()) >= 2)
-    assert [ban.get("prefix") for ban in bans()].count(A) == 1
+    assert [ban.get("prefix") for ban in bans()].count("192.0.2.1/32") == 1
 
 
 def test_prefixes_are_added_through_the_aggregators(up):

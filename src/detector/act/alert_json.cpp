@@ -2,6 +2,7 @@
 
 #include <fmt/chrono.h>
 
+#include <algorithm>
 #include <cmath>
 #include <nlohmann/json.hpp>
 
@@ -23,11 +24,42 @@ Json limit_json(const detect::Rate& limit) {
 
 }  // namespace
 
-Json alert_json(const detect::Alert& alert, const ingest::PrefixTable& table) {
+Json kind_json(const TrafficKind& kind) {
+  return {{"protocol", kind.protocol ? Json(protocol_name(*kind.protocol)) : Json()},
+          {"source_port", kind.source_port ? Json(*kind.source_port) : Json()},
+          {"tcp_flags", kind.tcp_flags ? Json(flag_letters(*kind.tcp_flags)) : Json()},
+          {"fragment", kind.fragment}};
+}
+
+Json findings_json(const Findings& findings) {
+  Json json{{"victims", Json::array()}, {"kinds", Json::array()}};
+  for (const auto& [address, share] : findings.victims) {
+    json["victims"].push_back({{"address", address.to_string()}, {"share", to_thousandths(share)}});
+  }
+  for (const auto& [kind, share] : findings.kinds) {
+    json["kinds"].push_back(kind_json(kind));
+    json["kinds"].back()["share"] = to_thousandths(share);
+  }
+  return json;
+}
+
+Json ban_json(const Ban& ban) {
+  Json filters = Json::array();
+  std::ranges::transform(ban.filters, std::back_inserter(filters), kind_json);
+  return {{"prefix", ban.prefix.to_string()},
+          {"by_hand", ban.by_hand},
+          {"blackholed", ban.blackholed},
+          {"filters", std::move(filters)}};
+}
+
+Json alert_json(const detect::Alert& alert, const ingest::PrefixTable& table, std::span<const std::string> names) {
   const std::optional<ingest::Prefix> prefix = alert.key ? table.prefix_of(*alert.key) : std::nullopt;
   Json ingresses = Json::array();
   for (const detect::IngressShare& ingress : alert.ingresses) {
-    ingresses.push_back({{"replica", ingress.replica}, {"share", to_thousandths(ingress.share)}});
+    const bool is_named = ingress.replica < names.size() && !names[ingress.replica].empty();
+    ingresses.push_back({{"replica", ingress.replica},
+                         {"name", is_named ? Json(names[ingress.replica]) : Json()},
+                         {"share", to_thousandths(ingress.share)}});
   }
   using Milliseconds = std::chrono::duration<double, std::milli>;
   return {{"id", alert.id},
@@ -42,7 +74,9 @@ Json alert_json(const detect::Alert& alert, const ingest::PrefixTable& table) {
           {"ended", alert.ended ? Json(wall_time(*alert.ended)) : Json()},
           {"fresh", alert.fresh},
           {"age_ms", alert.age ? Json(to_thousandths(Milliseconds(*alert.age).count())) : Json()},
-          {"ingresses", std::move(ingresses)}};
+          {"ingresses", std::move(ingresses)},
+          {"victims", Json::array()},
+          {"kinds", Json::array()}};
 }
 
 std::string wall_time(Time time) {

@@ -1,18 +1,26 @@
-// An alert as people and other programs see it.
+// The JSON of alerts and bans, which the HTTP interface and the actions' lines share.
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
+#include <span>
 #include <string>
 
+#include "detector/act/coordinator.hpp"
+#include "detector/act/findings.hpp"
 #include "detector/detect/alert.hpp"
 #include "detector/ingest/prefix_table.hpp"
 
 namespace tallycast::act {
 
-/// docs/detection.md lists the fields.
-nlohmann::ordered_json alert_json(const detect::Alert& alert, const ingest::PrefixTable& table);
+/// `names` are the ingresses', by replica id. It may be shorter, and a name may be empty.
+nlohmann::ordered_json alert_json(const detect::Alert& alert, const ingest::PrefixTable& table,
+                                  std::span<const std::string> names = {});
+/// The fields "victims" and "kinds", which alert_json() leaves empty.
+nlohmann::ordered_json findings_json(const Findings& findings);
+nlohmann::ordered_json kind_json(const TrafficKind& kind);
+nlohmann::ordered_json ban_json(const Ban& ban);
 
-/// As "2027-01-05T00:07:05.123Z", by the wall clock as it is set now.
+/// In UTC, as "2027-01-05T00:07:05.123Z".
 std::string wall_time(Time time);
 
 }  // namespace tallycast::act

@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -33,6 +34,9 @@ struct ExabgpConfig {
   unsigned shortest_v6 = 48;
   /// At once, over the whole cluster.
   unsigned max_announcements = 20;
+  /// Where nearly all of a victim's traffic is of one kind, drop only that kind. Groups, by name, may differ.
+  bool flowspec = false;
+  std::map<std::string, bool, std::less<>> flowspec_by_group;
 };
 
 /// The same on every replica. With no file, script or pipe, the cluster only watches.

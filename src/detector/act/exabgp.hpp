@@ -1,4 +1,4 @@
-// Blackhole routes, as commands for ExaBGP's API.
+// Blackhole and Flowspec routes, as commands for ExaBGP's API.
 #pragma once
 
 #include <optional>
@@ -6,7 +6,7 @@
 #include <string>
 
 #include "detector/act/config.hpp"
-#include "detector/ingest/prefix.hpp"
+#include "detector/act/record.hpp"
 
 namespace tallycast::act {
 
@@ -14,7 +14,7 @@ namespace tallycast::act {
 std::optional<std::string> unfit_to_announce(const ingest::Prefix& prefix, const ExabgpConfig& config,
                                              std::span<const ingest::Prefix> allow);
 
-std::string announce_command(const ingest::Prefix& prefix, const ExabgpConfig& config);
-std::string withdraw_command(const ingest::Prefix& prefix, const ExabgpConfig& config);
+std::string announce_command(const Target& target, const ExabgpConfig& config);
+std::string withdraw_command(const Target& target, const ExabgpConfig& config);
 
 }  // namespace tallycast::act

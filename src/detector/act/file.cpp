@@ -69,6 +69,16 @@ Descriptor open_pipe(const std::filesystem::path& pipe) {
   return open_to_write(pipe, 0);
 }
 
+// The mark is an unusual capacity. The kernel forgets it with the pipe's buffer, at the last close.
+bool mark_pipe(const Descriptor& pipe) {
+  constexpr int kMarkedBytes = 128 << 10;
+  const bool marked = ::fcntl(pipe.fd(), F_GETPIPE_SZ) == kMarkedBytes;
+  if (!marked) {
+    ::fcntl(pipe.fd(), F_SETPIPE_SZ, kMarkedBytes);
+  }
+  return marked;
+}
+
 void write_together(std::span<Write> writes) {
   // Shared memory, because the thread sanitizer turns vfork into fork.
   const std::size_t bytes = writes.size() * sizeof(int);

@@ -21,6 +21,10 @@ namespace tallycast::act {
 Descriptor open_to_append(const std::filesystem::path& file);
 Descriptor open_pipe(const std::filesystem::path& pipe);
 
+/// Whether the pipe bears a mark, which it does from now on. A pipe loses it when nothing has it open, as when its
+/// reader restarts.
+bool mark_pipe(const Descriptor& pipe);
+
 struct Write {
   /// Negative: there is nothing to write to, which is no failure.
   int fd = -1;

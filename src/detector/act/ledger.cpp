@@ -12,7 +12,7 @@ Ledger::Ledger(Variable variable, std::vector<std::uint16_t> actors, std::size_t
   }
 }
 
-std::optional<View> Ledger::read() {
+std::optional<View> Ledger::read(Duration oldest) {
   const Time now = Clock::now();
   const std::optional<Reading> reading = variable_.read(keys_);
   if (!reading) {
@@ -20,14 +20,11 @@ std::optional<View> Ledger::read() {
   }
   const Freshness& freshness = reading->freshness();
   const std::vector<Counts>& totals = reading->even_if_stale();
-  View view{.fresh = freshness.fresh};
+  View view{.fresh = freshness.fresh || (freshness.age && *freshness.age <= oldest)};
   for (std::size_t rank = 0; rank < kMaxActors; ++rank) {
     view.silent[rank] = rank >= actors_.size() || std::ranges::count(freshness.silent_publishers, actors_[rank]) > 0;
-  }
-  for (std::size_t key = 0; key < totals.size(); ++key) {
-    if (const std::optional<Record> record = totals[key] == Counts{} ? std::nullopt : decode(totals[key])) {
-      view.records.push_back({key / kBankSize, key % kBankSize, *record});
-    }
+    std::ranges::move(decode(rank, std::span(totals).subspan(rank * kBankSize, kBankSize)),
+                      std::back_inserter(view.records));
   }
   const auto bank = totals.begin() + static_cast<std::ptrdiff_t>(first_key_);
   seen_.assign(bank, bank + kBankSize);
@@ -41,7 +38,10 @@ std::optional<View> Ledger::read() {
 }
 
 void Ledger::write(std::size_t slot, const std::optional<Record>& record) {
-  written_.try_emplace(slot, Slot{.saved = seen_.at(slot)}).first->second.wanted = record ? encode(*record) : Counts{};
+  for (const Counts& counts : record ? encode(*record) : std::vector<Counts>(1)) {
+    written_.try_emplace(slot, Slot{.saved = seen_.at(slot)}).first->second.wanted = counts;
+    ++slot;
+  }
 }
 
 void Ledger::flush(Duration limit) {

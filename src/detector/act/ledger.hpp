@@ -20,8 +20,9 @@ class Ledger {
   /// `actors` are replica ids, by rank.
   Ledger(Variable variable, std::vector<std::uint16_t> actors, std::size_t rank);
 
-  /// Empty until the replica has caught up.
-  std::optional<View> read();
+  /// Empty until the replica has caught up, and while no aggregator answers one that takes sums. The view counts as
+  /// fresh up to the age `oldest`, so that a distant actor can lift its bans too.
+  std::optional<View> read(Duration oldest);
   /// Only after a read() that gave a view.
   void write(std::size_t slot, const std::optional<Record>& record);
   /// Publishes what is still unwritten, unless an earlier publish is outstanding. Never waits longer than `limit`.

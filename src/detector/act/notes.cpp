@@ -48,10 +48,9 @@ void Notes::add_to(View& view) const {
   for (std::size_t rank = 0; rank < kMaxActors; ++rank) {
     const std::optional<std::vector<Counts>> slots = rank < files_.size() ? read(rank) : std::vector<Counts>();
     view.keeps_notes[rank] = slots.has_value();
-    for (std::size_t slot = 0; slots && slot < slots->size(); ++slot) {
-      if (const std::optional<Record> record = decode((*slots)[slot])) {
-        noted.push_back({rank, slot, *record, true});
-      }
+    for (Placed& placed : decode(rank, slots.value_or(std::vector<Counts>()))) {
+      placed.noted = true;
+      noted.push_back(placed);
     }
   }
   std::map<std::tuple<std::size_t, std::size_t, Subject>, std::uint32_t> recorded;
@@ -72,7 +71,7 @@ Write Notes::note(const Placed& done) {
 // If either of these fails, the note stays, and the next life lifts whatever it says is in force.
 void Notes::erase(std::size_t slot) {
   if (!empty_) {
-    const Write blank = entry(slot, {});
+    const Write blank = entry(slot, {Counts{}});
     std::ignore = ::pwrite(blank.fd, blank.text.data(), blank.text.size(), *blank.at);
   }
 }
@@ -92,10 +91,10 @@ std::optional<std::vector<Counts>> Notes::read(std::size_t rank) const {
   return slots;
 }
 
-Write Notes::entry(std::size_t slot, Counts counts) const {
+Write Notes::entry(std::size_t slot, const std::vector<Counts>& counts) const {
   return {.fd = own_.fd(),
-          .text = std::string(reinterpret_cast<const char*>(&counts), sizeof counts),
-          .at = static_cast<off_t>(header_.size() + slot * sizeof counts)};
+          .text = std::string(reinterpret_cast<const char*>(counts.data()), counts.size() * sizeof(Counts)),
+          .at = static_cast<off_t>(header_.size() + slot * sizeof(Counts))};
 }
 
 }  // namespace tallycast::act

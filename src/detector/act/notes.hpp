@@ -30,7 +30,7 @@ class Notes {
 
  private:
   [[nodiscard]] std::optional<std::vector<Counts>> read(std::size_t rank) const;
-  [[nodiscard]] Write entry(std::size_t slot, Counts counts) const;
+  [[nodiscard]] Write entry(std::size_t slot, const std::vector<Counts>& counts) const;
 
   /// The format's version, this boot of the host and the file's identity. Each slot's two counters follow, in the
   /// host's byte order.

@@ -33,7 +33,8 @@ constexpr std::array<Kind, 8> kKinds{{
 void Report::count(Event event, std::string cause) {
   const std::scoped_lock lock(mutex_);
   Entry& entry = entries_.at(raw(event));
-  entry = {entry.count + 1, std::move(cause), Clock::now()};
+  entry = cause.empty() ? Entry{entry.count + 1, entry.cause, entry.last}
+                        : Entry{entry.count + 1, std::move(cause), Clock::now()};
 }
 
 void Report::set_in_force(std::size_t count) {
@@ -41,9 +42,17 @@ void Report::set_in_force(std::size_t count) {
   in_force_ = count;
 }
 
+void Report::set_speaker_trouble(std::string cause) {
+  const std::scoped_lock lock(mutex_);
+  speaker_trouble_ = std::move(cause);
+}
+
 std::vector<Metric> Report::metrics() const {
   const std::scoped_lock lock(mutex_);
-  std::vector<Metric> metrics{{"actions_in_force", "Bans and routes that this replica owns.", false, in_force_}};
+  std::vector<Metric> metrics{
+      {"actions_in_force", "Bans and routes that this replica owns.", false, in_force_},
+      {"actions_exabgp_down", "1 while this actor's ExaBGP is not running or has no BGP session.", false,
+       speaker_trouble_.empty() ? 0U : 1U}};
   for (std::size_t i = 0; i < entries_.size(); ++i) {
     metrics.push_back({kKinds.at(i).name, kKinds.at(i).help, true, entries_[i].count});
   }
@@ -53,6 +62,11 @@ std::vector<Metric> Report::metrics() const {
 std::vector<std::string> Report::problems() const {
   const std::scoped_lock lock(mutex_);
   std::vector<std::string> problems;
+  if (!speaker_trouble_.empty()) {
+    problems.push_back(
+        fmt::format("Actions: this actor can announce nothing, as {}. Check that ExaBGP runs and has a BGP session up.",
+                    speaker_trouble_));
+  }
   for (std::size_t i = 0; i < entries_.size(); ++i) {
     if (!entries_[i].cause.empty() && Clock::now() - entries_[i].last < kProblemsLast) {
       problems.push_back(fmt::format("Actions: {}. {}", entries_[i].cause, kKinds.at(i).advice));

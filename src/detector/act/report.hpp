@@ -29,6 +29,8 @@ class Report {
   /// `cause` is for a refusal or failure.
   void count(Event event, std::string cause = {});
   void set_in_force(std::size_t count);
+  /// Why ExaBGP cannot take routes at present, or empty.
+  void set_speaker_trouble(std::string cause);
 
   [[nodiscard]] std::vector<Metric> metrics() const;
   [[nodiscard]] std::vector<std::string> problems() const;
@@ -43,6 +45,7 @@ class Report {
   mutable std::mutex mutex_;
   std::array<Entry, raw(Event::kExabgpFailure) + 1> entries_;
   std::size_t in_force_ = 0;
+  std::string speaker_trouble_;
 };
 
 }  // namespace tallycast::act

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spawn.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -67,7 +68,21 @@ void Scripts::queue(ScriptRun run) {
   if (waiting_.size() >= kMostWaiting) {
     throw Error(fmt::format("{} runs of {} are waiting already", kMostWaiting, run.script.path.string()));
   }
+  waiting_for_.insert(run.arguments[0]);
   waiting_.push_back(std::move(run));
+}
+
+bool Scripts::is_running(const std::string& argument) const {
+  return std::ranges::any_of(running_, [&](const Running& running) { return running.run.arguments[0] == argument; });
+}
+
+bool Scripts::would_wait(const std::string& argument) const {
+  return running_.size() >= kMostAtOnce || is_running(argument) || is_waiting(argument);
+}
+
+void Scripts::report(const std::string& cause) const {
+  const bool sandboxed = ::prctl(PR_GET_NO_NEW_PRIVS, 0, 0, 0, 0) == 1;
+  on_failure_(sandboxed ? cause + ". The service's sandbox stops sudo, mail and ip; see Scripts in deploy.md" : cause);
 }
 
 void Scripts::turn(Time now) {
@@ -77,7 +92,7 @@ void Scripts::turn(Time now) {
 
 void Scripts::start_waiting(Time now) {
   for (auto next = waiting_.begin(); next != waiting_.end() && running_.size() < kMostAtOnce;) {
-    if (std::ranges::any_of(running_, [&](const Running& r) { return r.run.arguments[0] == next->arguments[0]; })) {
+    if (is_running(next->arguments[0])) {
       ++next;
       continue;
     }
@@ -85,8 +100,9 @@ void Scripts::start_waiting(Time now) {
       const pid_t pid = spawn(*next);
       running_.push_back({*next, pid, now + next->script.timeout});
     } catch (const Error& error) {
-      on_failure_(error.what());
+      report(error.what());
     }
+    waiting_for_.erase(waiting_for_.find(next->arguments[0]));
     next = waiting_.erase(next);
   }
 }
@@ -100,10 +116,10 @@ bool Scripts::finished(const Running& running, Time now) const {
     return false;
   }
   if (WIFSIGNALED(status)) {
-    on_failure_(now >= running.deadline ? fmt::format("{} passed its timeout and was killed", describe(running.run))
-                                        : fmt::format("{} died of signal {}", describe(running.run), WTERMSIG(status)));
+    report(now >= running.deadline ? fmt::format("{} passed its timeout and was killed", describe(running.run))
+                                   : fmt::format("{} died of signal {}", describe(running.run), WTERMSIG(status)));
   } else if (WEXITSTATUS(status) != 0) {
-    on_failure_(fmt::format("{} exited with status {}", describe(running.run), WEXITSTATUS(status)));
+    report(fmt::format("{} exited with status {}", describe(running.run), WEXITSTATUS(status)));
   }
   return true;
 }

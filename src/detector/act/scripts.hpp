@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <deque>
 #include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -41,6 +42,9 @@ class Scripts {
   void turn(Time now);
   /// Only starts scripts, so any number of calls start at most kMostAtOnce.
   void start_waiting(Time now);
+  /// By their first argument: whether a run is waiting, and whether a new one would have to.
+  [[nodiscard]] bool is_waiting(const std::string& argument) const { return waiting_for_.contains(argument); }
+  [[nodiscard]] bool would_wait(const std::string& argument) const;
   [[nodiscard]] bool idle() const { return waiting_.empty() && running_.empty(); }
 
  private:
@@ -50,10 +54,13 @@ class Scripts {
     Time deadline;
   };
 
+  [[nodiscard]] bool is_running(const std::string& argument) const;
+  void report(const std::string& cause) const;
   bool finished(const Running& running, Time now) const;
 
   std::function<void(const std::string&)> on_failure_;
   std::deque<ScriptRun> waiting_;
+  std::multiset<std::string> waiting_for_;
   std::vector<Running> running_;
 };
 

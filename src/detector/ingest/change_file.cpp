@@ -4,7 +4,10 @@
 #include <fmt/format.h>
 #include <sys/file.h>
 
+#include <algorithm>
+#include <array>
 #include <cerrno>
+#include <charconv>
 #include <map>
 #include <string>
 #include <thread>
@@ -21,8 +24,13 @@ namespace {
 constexpr std::string_view kMagic = "tallycast-prefix-changes";
 constexpr std::string_view kVersion = "1";
 
+/// In the order of PrefixChange::Kind.
+constexpr std::array<std::string_view, 3> kVerbs{"add", "retire", "reclaim"};
+
 std::string describe(const PrefixChange& change) {
-  return fmt::format("{} {}", change.kind == PrefixChange::Kind::kAdd ? "add" : "retire", change.prefix.to_string());
+  const auto& [kind, prefix, origin, claims] = change;
+  const std::string totals = fmt::format(" {} {} {} {}", origin.bytes, origin.packets, claims.bytes, claims.packets);
+  return fmt::format("{} {}{}", kVerbs.at(raw(kind)), prefix.to_string(), kind == PrefixChange::Kind::kReclaim ? totals : "");
 }
 
 /// Each line ends with a digest of itself and all before it. A line's position decides its key, so one that was
@@ -61,11 +69,18 @@ class ChangeReader {
 
   void read_change(std::string_view line) {
     const std::string_view verb = take_word(line);
-    if (verb != "add" && verb != "retire") {
-      throw Error(fmt::format("expected add or retire, not {}", quote(verb)));
+    const auto* known = std::ranges::find(kVerbs, verb);
+    if (known == kVerbs.end()) {
+      throw Error(fmt::format("expected add, retire or reclaim, not {}", quote(verb)));
     }
-    const PrefixChange change{verb == "add" ? PrefixChange::Kind::kAdd : PrefixChange::Kind::kRetire,
-                              Prefix::parse(take_word(line))};
+    PrefixChange change{static_cast<PrefixChange::Kind>(known - kVerbs.begin()), Prefix::parse(take_word(line))};
+    for (Counts* counts : {&change.origin, &change.claims_origin}) {
+      for (std::uint64_t* number : {&counts->bytes, &counts->packets}) {
+        // The check value catches whatever is not a number.
+        const std::string_view digits = change.kind == PrefixChange::Kind::kReclaim ? take_word(line) : "";
+        std::from_chars(digits.data(), digits.data() + digits.size(), *number);
+      }
+    }
     link_ = chain(link_, change);
     if (take_word(line) != link_) {
       throw Error("the check value is wrong, so the file was edited or cut short; restore it from another node");

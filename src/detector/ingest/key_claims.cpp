@@ -28,13 +28,28 @@ std::uint32_t bids_in(const Counts& entry) { return static_cast<std::uint32_t>(e
 std::uint32_t bid_for(const Prefix& prefix) { return static_cast<std::uint32_t>(prefix.hash()) << 12U | 1U; }
 bool all_for(const Prefix& prefix, std::uint32_t bids) { return bids == bid_for(prefix) * (bids & 0xFFFU); }
 
+/// A claim of an entry that has served before counts as this many, which shows even to a node that knows of neither.
+constexpr std::uint64_t kReusedWeight = 1U << 16U;
+
+Counts counts_of(const KeyClaim& claim) {
+  const std::uint64_t weight = claim.reused ? kReusedWeight : 1;
+  return {claim.prefix.hash() * weight, weight};
+}
+
 class Claim {
  public:
   Claim(const Variable& variable, const PrefixTable& table, Duration limit)
       : variable_(variable), deadline_(Clock::now() + limit) {
-    for (std::uint32_t key = table.base_keys(); key < table.used_keys(); ++key) {
-      open_.push_back({Key{key - table.base_keys()}, *table.prefix_of(Key{key})});
+    std::ranges::transform(table.claims(), std::back_inserter(open_), [](const KeyClaim& claim) { return Open{claim}; });
+  }
+
+  /// For a node that knows of no added prefix, and so has no claim that could show that it is out of date.
+  [[nodiscard]] bool check_nothing_is_reused() const {
+    const std::optional<Reading> reading = read_current({Key{0}});
+    if (reading && claims_in(reading->even_if_stale()[0]) >= kReusedWeight) {
+      throw Error("other nodes have given retired prefixes' keys to new ones, and the file of prefix changes here lacks that; copy the file from a node that reports no such problem");
     }
+    return reading.has_value();
   }
 
   bool make() {
@@ -45,7 +60,7 @@ class Claim {
       if (rivalled && !give_way()) {
         return false;
       }
-      if (!add([](const Prefix& prefix) { return Counts{0, std::uint64_t{bid_for(prefix)} << 32U}; }) || !look()) {
+      if (!add([](const KeyClaim& claim) { return Counts{0, std::uint64_t{bid_for(claim.prefix)} << 32U}; }) || !look()) {
         return false;
       }
       if (!rivals_since_last_look_) {
@@ -57,19 +72,18 @@ class Claim {
 
  private:
   struct Open {
-    Key key;
-    Prefix prefix;
+    KeyClaim claim;
     std::uint32_t bids = 0;
   };
 
   bool claim() {
     const std::vector<Open> claimed = open_;
     try {
-      return add([](const Prefix& prefix) { return Counts{prefix.hash(), 1}; }) && look() && open_.empty();
+      return add(counts_of) && look() && open_.empty();
     } catch (const Error&) {
       // A rival was held up for longer than its bid lasted. Counters wrap, so this node can take its claim back.
       open_ = claimed;
-      add([](const Prefix& prefix) { return Counts{-prefix.hash(), ~std::uint64_t{0}}; });
+      add([](const KeyClaim& claim) { return Counts{-counts_of(claim).bytes, -counts_of(claim).packets}; });
       throw;
     }
   }
@@ -81,11 +95,11 @@ class Claim {
     return look();
   }
 
-  bool add(Counts (*counts_for)(const Prefix&)) {
+  bool add(Counts (*counts_for)(const KeyClaim&)) {
     std::vector<Entry> entries;
     entries.reserve(open_.size());
     for (const Open& open : open_) {
-      entries.push_back({open.key, counts_for(open.prefix)});
+      entries.push_back({open.claim.entry, counts_for(open.claim)});
     }
     if (entries.empty()) {
       return true;
@@ -96,9 +110,7 @@ class Claim {
   }
 
   /// Totals that hold everything saved before this call. They need not be fresh, so far sites can claim too.
-  [[nodiscard]] std::optional<Reading> read_current() const {
-    std::vector<Key> keys(open_.size());
-    std::ranges::transform(open_, keys.begin(), &Open::key);
+  [[nodiscard]] std::optional<Reading> read_current(const std::vector<Key>& keys) const {
     const Time asked = Clock::now();
     for (Time now = asked; now < deadline_; now = Clock::now()) {
       std::optional<Reading> reading = variable_.read(keys);
@@ -112,12 +124,16 @@ class Claim {
 
   /// Leaves open the keys that nobody has claimed. False if the cluster does not answer in time.
   bool look() {
-    const std::optional<Reading> reading = open_.empty() ? std::nullopt : read_current();
+    std::vector<Key> keys(open_.size());
+    std::ranges::transform(open_, keys.begin(), [](const Open& open) { return open.claim.entry; });
+    const std::optional<Reading> reading = keys.empty() ? std::nullopt : read_current(keys);
     std::vector<Open> unclaimed;
     rivals_since_last_look_ = false;
     for (std::size_t i = 0; reading && i < open_.size(); ++i) {
-      const auto& [key, prefix, bids] = open_[i];
-      const Counts& entry = reading->even_if_stale()[i];
+      const auto& [claim, bids] = open_[i];
+      const Prefix& prefix = claim.prefix;
+      const Counts& total = reading->even_if_stale()[i];
+      const Counts entry{total.bytes - claim.origin.bytes, total.packets - claim.origin.packets};
       if (entry.bytes != prefix.hash() * claims_in(entry)) {
         throw Error(fmt::format(
             "another node uses the key of {} for a different prefix, so their files of prefix changes differ; "
@@ -126,7 +142,7 @@ class Claim {
       }
       if (claims_in(entry) == 0) {
         rivals_since_last_look_ = rivals_since_last_look_ || !all_for(prefix, bids_in(entry) - bids);
-        unclaimed.push_back({key, prefix, bids_in(entry)});
+        unclaimed.push_back({claim, bids_in(entry)});
       }
     }
     return std::exchange(open_, std::move(unclaimed)).empty() || reading;
@@ -145,7 +161,9 @@ VariableSpec key_claims_variable(const PrefixTable& table) {
 }
 
 bool claim_keys(const Variable& claims, const PrefixTable& table, Duration limit) {
-  return Claim(claims, table, limit).make();
+  Claim claim(claims, table, limit);
+  const bool has_reclaimed = std::ranges::count(table.changes(), PrefixChange::Kind::kReclaim, &PrefixChange::kind) != 0;
+  return has_reclaimed || !table.claims().empty() ? claim.make() : claim.check_nothing_is_reused();
 }
 
 }  // namespace tallycast::ingest

@@ -11,8 +11,8 @@ namespace tallycast::ingest {
 /// A cluster with spare keys needs it, and every replica must subscribe to it.
 VariableSpec key_claims_variable(const PrefixTable& table);
 
-/// Call before using a table that has added prefixes, and not from an Observer. It blocks for a few
-/// acknowledgments, about a second more if another node wants the same key, and not at all if nothing was added.
+/// Call before using a table that has spare keys, and not from an Observer. It blocks for a few acknowledgments, and
+/// about a second more if another node wants the same key.
 ///
 /// True: no node has used or will use these keys for other prefixes. False: the cluster did not answer within
 /// `limit`, so try again. Throws Error, naming the prefix, if another node has claimed a key for something else.

@@ -43,6 +43,9 @@ struct Packet {
 /// the capture cut it, and stands in for a length field that segmentation offload left at zero.
 Packet parse_packet(Link link, Bytes frame, std::uint32_t wire_bytes);
 
+/// A number that IANA reserves. It stands for a protocol that an sFlow sample does not show.
+inline constexpr std::uint8_t kUnknownProtocol = 255;
+
 /// What follows the IP header and its extensions.
 struct Transport {
   std::uint8_t protocol = 0;

@@ -15,7 +15,6 @@ constexpr std::size_t kMostStaged = 8192;
 
 /// An exporter that parses packets itself sends no header, so this one has only the addresses and the length.
 void write_bare_header(const Packet& packet, Sample& sample) {
-  constexpr std::uint8_t kUnknownProtocol = 255;
   const bool is_ipv4 = packet.destination.family == Family::kIpv4;
   const auto put = [&](std::uint64_t bits, unsigned size) {
     for (unsigned left = size; left > 0; --left) {
@@ -65,6 +64,7 @@ void Sampler::draw_skip() {
 
 void Sampler::end_tick(Time now) {
   const double seconds = std::chrono::duration<double>(now - std::exchange(last_tick_, now)).count();
+  last_thinned_ = stride_ > 1 || staged_.size() == kMostStaged ? now : last_thinned_;
   const double wanted = std::max(seconds * kSamplesPerSecond, 1.0);
   stride_ = 1 + static_cast<std::uint64_t>(static_cast<double>(std::exchange(offered_, 0)) / wanted);
   draw_skip();
@@ -73,22 +73,21 @@ void Sampler::end_tick(Time now) {
   }
   taken_ = 0;
   if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) {
-    begin_ = end_ == Time{} ? now : begin_;
-    end_ = now;
     kept_.insert(kept_.end(), staged_.begin(), staged_.end());
     staged_.clear();
-    for (; kept_.size() > kKept || (!kept_.empty() && kept_.front().time <= begin_); kept_.pop_front()) {
-      begin_ = kept_.front().time;
+    whole_since_ = std::max(whole_since_, last_thinned_);
+    for (; kept_.size() > kKept; kept_.pop_front()) {
+      whole_since_ = std::max(whole_since_, kept_.front().time);
     }
   }
 }
 
-Duration Sampler::visit(Time since, const std::function<void(const Sample&)>& visitor) const {
+bool Sampler::visit(Time since, const std::function<void(const Sample&)>& visitor) const {
   const std::scoped_lock lock(mutex_);
   for (auto sample = kept_.rbegin(); sample != kept_.rend() && sample->time > since; ++sample) {
     visitor(*sample);
   }
-  return std::max(end_ - std::max(since, begin_), Duration::zero());
+  return whole_since_ <= since;
 }
 
 }  // namespace tallycast::ingest

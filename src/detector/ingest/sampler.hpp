@@ -27,6 +27,7 @@ struct Sample {
 
   /// From the IP header on. It is never shorter than that header's fixed part.
   [[nodiscard]] Bytes captured() const { return Bytes(bytes).first(size); }
+  [[nodiscard]] Address destination() const { return parse_packet(Link::kRawIp, captured(), ip_bytes).destination; }
 };
 
 /// Takes every packet while there are few, and about 25,000 a second at random when there are more. One thread feeds
@@ -41,9 +42,9 @@ class Sampler {
   [[nodiscard]] const Sample* latest() const { return staged_.empty() ? nullptr : &staged_.back(); }
   void end_tick(Time now);
 
-  /// Visits the samples of the ticks that ended after `since`, newest first, and returns the time that they cover.
-  /// Any thread may call it.
-  Duration visit(Time since, const std::function<void(const Sample&)>& visitor) const;
+  /// Visits the samples of the ticks that ended after `since`, newest first. True if they are all the packets of that
+  /// time. Any thread may call it.
+  bool visit(Time since, const std::function<void(const Sample&)>& visitor) const;
 
  private:
   Sample* take(const Packet& packet, std::uint32_t rate);
@@ -56,14 +57,14 @@ class Sampler {
   std::size_t taken_ = 0;
   std::minstd_rand random_;
   Time last_tick_;
+  Time last_thinned_;
   /// Its capacity is fixed, so that the packet path allocates nothing.
   std::vector<Sample> staged_;
 
   mutable std::mutex mutex_;
   std::deque<Sample> kept_;
-  /// The time that `kept_` covers.
-  Time begin_;
-  Time end_;
+  /// `kept_` has every packet since.
+  Time whole_since_;
 };
 
 }  // namespace tallycast::ingest

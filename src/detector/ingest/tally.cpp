@@ -7,6 +7,10 @@ namespace tallycast::ingest {
 std::vector<Metric> TrafficCounters::metrics() const {
   return {
       {"traffic_matched", "Frames and sFlow samples that were counted for a prefix.", true, matched},
+      {"traffic_matched_bytes", "IP bytes that were counted for a prefix, scaled by the sampling rate.", true,
+       matched_sum.bytes},
+      {"traffic_matched_packets", "Packets that were counted for a prefix, scaled by the sampling rate.", true,
+       matched_sum.packets},
       {"traffic_unmatched", "Frames and sFlow samples whose destination is in no tracked prefix.", true, unmatched},
       {"traffic_unmatched_bytes", "IP bytes to no tracked prefix, scaled by the sampling rate.", true, unmatched_bytes},
       {"traffic_not_ip", "Frames and sFlow samples that carry no IP.", true, not_ip},
@@ -55,6 +59,7 @@ void Tally::flush(Batch& batch) {
     // The adder refuses kNoKey.
     if (traffic_->add(keys[i], batch.counts[i])) {
       ++counters_.matched;
+      counters_.matched_sum += batch.counts[i];
     } else {
       ++counters_.unmatched;
       counters_.unmatched_bytes += batch.counts[i].bytes;

@@ -19,6 +19,8 @@ namespace tallycast::ingest {
 /// What became of the input. Each field counts frames or sFlow samples, unscaled, unless it says otherwise.
 struct TrafficCounters {
   std::uint64_t matched = 0;
+  /// Scaled by the sampling rate.
+  Counts matched_sum;
   std::uint64_t unmatched = 0;
   /// IP bytes, scaled by the sampling rate.
   std::uint64_t unmatched_bytes = 0;

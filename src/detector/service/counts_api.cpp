@@ -10,6 +10,7 @@
 namespace tallycast::service {
 namespace {
 
+constexpr auto kOldestCounters = std::chrono::milliseconds(250);
 constexpr auto kSaveLimit = std::chrono::seconds(2);
 /// So that publishes that wait out an outage leave connections for other calls.
 constexpr unsigned kMaxWaitingPublishes = kMaxConnections / 2;
@@ -29,6 +30,16 @@ Response acknowledge(const PublishResult& result) {
                     {"sequence", raw(ack.sequence)}});
   }
   return Response::json({{"acks", std::move(acks)}});
+}
+
+/// A key that was reclaimed has another prefix's counts under its own. Totals that lag may not have reached them.
+std::vector<Counts> since_origins(const ingest::PrefixTable& table, std::span<const Key> keys, std::vector<Counts> totals) {
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    const Counts origin = table.origin(keys[i]).value_or(Counts{});
+    const Counts gained{totals[i].bytes - origin.bytes, totals[i].packets - origin.packets};
+    totals[i] = origin != Counts{} && static_cast<std::int64_t>(gained.packets | gained.bytes) < 0 ? Counts{} : gained;
+  }
+  return totals;
 }
 
 /// Each prefix is spelt as the client spelt it.
@@ -105,7 +116,7 @@ Response CountsApi::totals(const Request& request) const {
                     "it has already given; source=local gives those regardless");
   }
   // The long part of the answer is written first, so that the age includes the time that it takes.
-  const std::string totals = to_text(totals_json(request.values("prefix"), reading->even_if_stale()));
+  const std::string totals = to_text(totals_json(request.values("prefix"), since_origins(*table, keys, reading->even_if_stale())));
   const Freshness freshness = aged(reading->freshness(), Clock::now() - reading->at(), freshness_bound_);
   Json head = to_json(freshness);
   if (asked.require_fresh && !freshness.fresh) {
@@ -113,6 +124,24 @@ Response CountsApi::totals(const Request& request) const {
     return Response::json(head, http_status::kUnavailable);
   }
   return {http_status::kOk, with_field(head, "totals", totals)};
+}
+
+Response raw_counters(const Replica& replica, const Request& request) try {
+  const Json body = Json::parse(request.body);
+  const Variable variable = replica.variable(body.at("variable").get<std::string>());
+  const std::optional<Reading> reading = variable.read(body.at("keys").get<std::vector<Key>>());
+  if (!reading || reading->freshness().age.value_or(Duration::max()) > kOldestCounters || !reading->freshness().holding_publishers.empty()) {
+    throw HttpError(http_status::kUnavailable, "the totals are stale, or some counts are held back");
+  }
+  Json counters = Json::array();
+  for (const Counts& total : reading->even_if_stale()) {
+    counters.push_back({total.bytes, total.packets});
+  }
+  return Response::json({{"counters", std::move(counters)}});
+} catch (const Json::exception& error) {
+  throw HttpError(http_status::kMalformed, error.what());
+} catch (const Error& error) {
+  throw HttpError(http_status::kNotFound, error.what());
 }
 
 }  // namespace tallycast::service

@@ -7,7 +7,6 @@
 
 #include "detector/act/alert_json.hpp"
 #include "detector/detect/rule_table.hpp"
-#include "detector/ingest/text.hpp"
 #include "detector/service/counts_api.hpp"
 #include "detector/service/outlook.hpp"
 
@@ -21,23 +20,12 @@ Json to_json(const detect::Rate& rate) {
   return {{"bits_per_s", std::round(rate.bits_per_s)}, {"packets_per_s", std::round(rate.packets_per_s)}};
 }
 
-unsigned count_of(const Request& request, unsigned usual, unsigned most) {
-  request.allow_only({"count"});
-  unsigned count = usual;
-  for (const std::string_view text : request.values("count")) {
-    count = ingest::parse_number(text).value_or(0);
-  }
-  if (count == 0 || count > most) {
-    throw HttpError(http_status::kMalformed, fmt::format("count must be from 1 to {}", most));
-  }
-  return count;
-}
-
 }  // namespace
 
 Detection::Detection(Configuration first, const Roster& roster, Host host)
     : roster_(&roster),
       host_(std::move(host)),
+      attacks_(host_.peers, [this] { return configuration(); }),
       detector_(host_.make_detector({.window = first.rules.window,
                                      .rules = std::exchange(first.compiled, {}),
                                      .survey = true,
@@ -59,10 +47,21 @@ std::shared_ptr<const ingest::PrefixTable> Detection::serving_table() const {
 void Detection::apply(Configuration next) {
   // The new table is built, and the old one freed, while the host runs on.
   auto table = std::make_unique<detect::RuleTable>(std::exchange(next.compiled, {}), next.rules.window);
-  host_.exclusively([&] { table = detector_->set_table(std::move(table)); });
+  std::vector<detect::Alert> ended;
+  host_.exclusively([&] {
+    table = detector_->set_table(std::move(table));
+    ended = detector_->ended_alerts();
+  });
   auto applied = std::make_shared<const Configuration>(std::move(next));
   const std::scoped_lock lock(mutex_);
   configuration_.swap(applied);
+  const std::set<std::uint64_t> before = std::exchange(outdated_, {});
+  for (const detect::Alert& alert : ended) {
+    const std::optional<ingest::Prefix> was = alert.key ? applied->table->prefix_of(*alert.key) : std::nullopt;
+    if (before.contains(alert.id) || (was && was != configuration_->table->prefix_of(*alert.key))) {
+      outdated_.insert(alert.id);
+    }
+  }
 }
 
 void Detection::add_to(NodeReport& report) const {
@@ -82,10 +81,11 @@ void Detection::add_to(NodeReport& report) const {
 void Detection::add_to(Routes& routes) const {
   routes["/v1/alerts"].handle = [this](const Request& request) { return alerts(request); };
   routes["/v1/top"].handle = [this](const Request& request) { return top(request); };
+  attacks_.add_to(routes);
 }
 
 Response Detection::alerts(const Request& request) const {
-  const std::size_t count = count_of(request, kAllAlerts, kAllAlerts);
+  const std::size_t count = request.count(kAllAlerts, kAllAlerts);
   const auto table = serving_table();
   std::vector<detect::Alert> shown;
   std::vector<detect::Alert> ended;
@@ -95,11 +95,19 @@ Response Detection::alerts(const Request& request) const {
     ended = detector_->ended_alerts();
     active = detector_->stats().alerts_active;
   });
+  {
+    const std::scoped_lock lock(mutex_);
+    std::erase_if(ended, [this](const detect::Alert& alert) { return outdated_.contains(alert.id); });
+  }
   std::ranges::move(std::span(ended).last(std::min(ended.size(), count - shown.size())), std::back_inserter(shown));
   std::vector<std::string> texts;
   texts.reserve(shown.size());
-  for (const detect::Alert& alert : shown) {
-    texts.push_back(to_text(act::alert_json(alert, *table)));
+  const std::vector<Json> findings = attacks_.findings(shown);
+  const auto roster = roster_->get();
+  for (std::size_t i = 0; i < shown.size(); ++i) {
+    Json alert = act::alert_json(shown[i], *table, roster->names);
+    alert.update(findings[i]);
+    texts.push_back(to_text(alert));
   }
   Json head = to_json(host_.freshness());
   head.update({{"active", active}, {"ended", ended.size()}});
@@ -107,7 +115,7 @@ Response Detection::alerts(const Request& request) const {
 }
 
 Response Detection::top(const Request& request) const {
-  const unsigned count = count_of(request, kDefaultTopCount, kMaxTopCount);
+  const unsigned count = request.count(kDefaultTopCount, kMaxTopCount);
   const auto table = serving_table();
   std::vector<detect::KeyRate> busiest;
   detect::Rate network;

@@ -4,8 +4,10 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <set>
 
 #include "detector/detect/detector.hpp"
+#include "detector/service/attacks_api.hpp"
 #include "detector/service/configuration.hpp"
 #include "detector/service/flood_board.hpp"
 #include "detector/service/http.hpp"
@@ -25,6 +27,7 @@ class Detection {
     std::function<Freshness()> freshness;
     /// Whether clients may be answered.
     std::function<bool()> serving;
+    Peers peers;
     /// Completes the options.
     std::function<std::unique_ptr<detect::Detector>(detect::DetectorOptions)> make_detector;
   };
@@ -43,7 +46,7 @@ class Detection {
 
   /// Call it last, since it judges all the weaknesses in the report.
   void add_to(NodeReport& report) const;
-  /// /v1/alerts and /v1/top.
+  /// /v1/top, and the calls on alerts, attacks and bans.
   void add_to(Routes& routes) const;
 
  private:
@@ -52,11 +55,14 @@ class Detection {
 
   const Roster* roster_;
   Host host_;
+  AttacksApi attacks_;
   /// For the host's thread, or inside `exclusively`.
   mutable FloodBoard floods_;
   std::unique_ptr<detect::Detector> detector_;
   mutable std::mutex mutex_;
   std::shared_ptr<const Configuration> configuration_;
+  /// Ended alerts whose keys have gone to other prefixes.
+  std::set<std::uint64_t> outdated_;
 };
 
 }  // namespace tallycast::service

@@ -27,6 +27,18 @@ void Request::allow_only(std::initializer_list<std::string_view> names) const {
   }
 }
 
+unsigned Request::count(unsigned usual, unsigned most) const {
+  allow_only({"count"});
+  unsigned count = usual;
+  for (const std::string_view text : values("count")) {
+    count = ingest::parse_number(text).value_or(0);
+  }
+  if (count == 0 || count > most) {
+    throw HttpError(http_status::kMalformed, fmt::format("count must be from 1 to {}", most));
+  }
+  return count;
+}
+
 Response Response::json(const Json& value, unsigned status) { return {status, to_text(value) + "\n"}; }
 
 Response Response::error(unsigned status, std::string_view cause) { return json({{"error", cause}}, status); }

@@ -38,6 +38,8 @@ struct Request {
   [[nodiscard]] std::vector<std::string_view> values(std::string_view name) const;
   /// Throws HttpError for any other parameter, since a misspelt `require` must not pass unnoticed.
   void allow_only(std::initializer_list<std::string_view> names) const;
+  /// The parameter `count`, which must be the only one. Throws HttpError unless it is from 1 to `most`.
+  [[nodiscard]] unsigned count(unsigned usual, unsigned most) const;
 };
 
 struct Response {

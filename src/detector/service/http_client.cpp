@@ -29,6 +29,7 @@ Answer Client::ask(NodeName node, const Call& call) const {
   client.set_write_timeout(call.timeout);
   client.set_tcp_nodelay(true);
   client.set_bearer_token_auth(token_);
+  const Time sent = Clock::now();
   const httplib::Result result =
       call.method == Method::kPost
           ? client.Post(call.path, call.body, "application/json")
@@ -37,11 +38,12 @@ Answer Client::ask(NodeName node, const Call& call) const {
     const bool connected = result.error() == httplib::Error::Read || result.error() == httplib::Error::Write;
     return failure(0, fmt::format("{} {}", connected ? "no answer from" : "cannot connect to", address));
   }
+  const Time midway = sent + (Clock::now() - sent) / 2;
   Json body = Json::parse(result->body, nullptr, false);
   if (!body.is_object()) {
     return failure(http_status::kInternal, fmt::format("{} answered {} without JSON", address, result->status));
   }
-  return {static_cast<unsigned>(result->status), std::move(body)};
+  return {static_cast<unsigned>(result->status), std::move(body), midway};
 }
 
 std::vector<Answer> Client::ask_all(std::span<const NodeName> nodes, const Call& call) const {

@@ -26,6 +26,8 @@ struct Answer {
   unsigned status = 0;
   /// An object, which has "error" unless ok().
   Json body = Json::object();
+  /// Half way through the call, which is about when the node made the answer.
+  Time midway;
 
   [[nodiscard]] bool ok() const { return status == http_status::kOk; }
   [[nodiscard]] std::string error() const { return body.value("error", ""); }

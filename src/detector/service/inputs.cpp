@@ -118,8 +118,8 @@ void Inputs::report(NodeStatus& status) const {
     counters = tally_ ? tally_->counters() : counters;
     for (const auto& source : sources_) {
       finished += source->finished() ? 1 : 0;
-      for (ingest::Trouble& trouble : source->troubles()) {
-        status.problems.push_back(std::move(trouble.sentence));
+      for (const auto& [cause, sentence] : source->troubles()) {
+        status.weaken(cause, sentence);
       }
     }
   });

@@ -29,6 +29,8 @@ class Inputs {
   /// Opens the captures whose start file has appeared, and the interfaces that were deleted and are back.
   void poll();
   void pull(Time now);
+  /// Null for a replica with no input. Only after use(), and then for any thread.
+  [[nodiscard]] const ingest::Sampler* sampler() const { return tally_ ? &tally_->sampler() : nullptr; }
   /// Adds the counters and problems of the sources.
   void report(NodeStatus& status) const;
 

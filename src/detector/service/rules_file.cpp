@@ -41,7 +41,7 @@ void read_detect(Section section, RulesFile& rules) {
   section.finish();
 }
 
-act::Group read_group(Section& section) {
+act::Group read_group(Section& section, act::ExabgpConfig& exabgp) {
   act::Group group;
   section.require("name", group.name);
   group.prefixes = read_prefixes(section, "prefixes");
@@ -51,6 +51,12 @@ act::Group read_group(Section& section) {
   group.sum_limit.bits_per_s = read_bits(section, "sum_mbps").value_or(0);
   section.read("hold_ms", group.hold);
   group.window = read_window(section);
+  if (section.has("flowspec")) {
+    if (!group.packets_per_s && !group.bits_per_s) {
+      section.fail("flowspec", "applies only to a group that sets pps or mbps");
+    }
+    section.read("flowspec", exabgp.flowspec_by_group[group.name]);
+  }
   section.finish();
   return group;
 }
@@ -63,6 +69,7 @@ void read_exabgp(Section section, act::ExabgpConfig& exabgp) {
   section.read("shortest_v4", exabgp.shortest_v4);
   section.read("shortest_v6", exabgp.shortest_v6);
   section.read("max_announcements", exabgp.max_announcements);
+  section.read("flowspec", exabgp.flowspec);
   section.finish();
 }
 
@@ -99,7 +106,7 @@ RulesFile RulesFile::load(const Settings& settings) {
   top.require_version(kVersion);
   read_detect(top.table("detect"), rules);
   for (Section& group : top.tables("group")) {
-    rules.policy.groups.push_back(read_group(group));
+    rules.policy.groups.push_back(read_group(group, rules.actions.exabgp));
   }
   read_actions(top.table("actions"), rules.actions);
   top.finish();

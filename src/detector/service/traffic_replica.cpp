@@ -42,6 +42,7 @@ TrafficReplica::TrafficReplica(const Settings& settings, const Roster& roster, s
                  {.exclusively = [this](const auto& work) { replica_.exclusively(work); },
                   .freshness = [this] { return freshness(); },
                   .serving = [this] { return active_ && replica_.caught_up(); },
+                  .peers = peers(),
                   .make_detector = [this](detect::DetectorOptions some) { return make_detector(std::move(some)); }}),
       counts_(traffic_, settings.cluster.tuning.freshness_bound, [this] { return detection_.serving_table(); }) {
   replica_.observe(*this);
@@ -55,9 +56,7 @@ std::unique_ptr<detect::Detector> TrafficReplica::make_detector(detect::Detector
   options.variable = traffic_.index();
   options.on_alert = [this, first = std::move(options.on_alert)](const detect::Alert& alert) {
     first(alert);
-    if (actions_) {
-      actions_->on_alert(alert);
-    }
+    on_alert(alert);
   };
   if (settings_->cluster.replicas[id_].takes == Takes::kSums) {
     return std::make_unique<detect::Detector>(std::move(options));
@@ -66,13 +65,22 @@ std::unique_ptr<detect::Detector> TrafficReplica::make_detector(detect::Detector
       traffic_.watch(), [this] { return replica_.freshness(); }, std::move(options));
 }
 
+void TrafficReplica::on_alert(const detect::Alert& alert) {
+  if (actions_) {
+    actions_->on_alert(alert);
+  }
+  if (tracker_) {
+    tracker_->on_alert(alert);
+  }
+}
+
 Freshness TrafficReplica::freshness() const {
   const std::optional<Reading> reading = traffic_.read({});
   return reading ? reading->freshness() : replica_.freshness();
 }
 
 void TrafficReplica::start() {
-  if (const auto table = detection_.configuration()->table; table->used_keys() == table->base_keys()) {
+  if (const auto table = detection_.configuration()->table; table->keys() == table->base_keys()) {
     activate();
   }
   replica_.start();
@@ -100,20 +108,44 @@ void TrafficReplica::poll() {
 }
 
 bool TrafficReplica::claim_keys(const ingest::PrefixTable& table) const {
-  return table.used_keys() == table.base_keys() ||
+  return table.keys() == table.base_keys() ||
          ingest::claim_keys(replica_.variable(ingest::key_claims_variable(table).name), table, kClaimLimit);
+}
+
+Peers TrafficReplica::peers() const {
+  return {roster_, settings_->token, [this] { return replica_.freshness().silent_publishers; }};
+}
+
+act::ActionSettings TrafficReplica::action_settings(const Configuration& configuration) const {
+  return {configuration.rules.actions, configuration.rules.policy, configuration.table, roster_->get()->names};
+}
+
+std::unique_ptr<AttackTracker> TrafficReplica::make_tracker(act::Actions& actions) const {
+  if (std::ranges::count(detection_.configuration()->rules.actions.actors_in(settings_->cluster), id_) == 0) {
+    return nullptr;
+  }
+  const auto active_alerts = [this](std::size_t most) {
+    std::vector<detect::Alert> alerts;
+    replica_.exclusively([&] { alerts = detection_.detector().active_alerts(most); });
+    return alerts;
+  };
+  const auto may_have_input = [this](std::uint16_t id) {
+    const auto lists_it = [id](const InputSpec& input) { return std::ranges::count(input.replicas, id) != 0; };
+    return id >= settings_->cluster.replicas.size() || std::ranges::any_of(settings_->inputs, lists_it);
+  };
+  return std::make_unique<AttackTracker>(
+      AttackTracker::Host{[this] { return detection_.configuration(); }, active_alerts, may_have_input, peers()}, actions,
+      settings_->cluster.replicas[id_].data_dir);
 }
 
 void TrafficReplica::activate() {
   const auto current = detection_.configuration();
-  auto actions = std::make_unique<act::Actions>(
-      settings_->cluster, replica_, id_,
-      act::ActionSettings{current->rules.actions, current->rules.policy, current->table});
+  auto actions = std::make_unique<act::Actions>(settings_->cluster, replica_, id_, action_settings(*current));
+  auto tracker = make_tracker(*actions);
   replica_.exclusively([&] {
     actions_ = std::move(actions);
-    for (const detect::Alert& alert : detection_.detector().active_alerts()) {
-      actions_->on_alert(alert);
-    }
+    tracker_ = std::move(tracker);
+    std::ranges::for_each(detection_.detector().active_alerts(), [this](const detect::Alert& alert) { on_alert(alert); });
   });
   inputs_.use(*current->table);
   active_ = true;
@@ -125,11 +157,11 @@ void TrafficReplica::reload() {
   // Until it is active the replica has used none of the changes, so the file may have been replaced by another.
   Configuration next = active_ ? Configuration::load(*settings_, *loaded) : Configuration::load(*settings_);
   const auto table = next.table;
-  if ((!active_ || table->used_keys() > loaded->used_keys()) && !claim_keys(*table)) {
+  if ((!active_ || table->claims() != loaded->claims()) && !claim_keys(*table)) {
     throw Error("the cluster did not confirm the added prefixes in time");
   }
   if (active_) {
-    actions_->reconfigure({next.rules.actions, next.rules.policy, table});
+    actions_->reconfigure(action_settings(next));
   }
   traffic_.set_limits(next.compiled.limits());
   detection_.apply(std::move(next));
@@ -154,6 +186,7 @@ NodeReport TrafficReplica::report() const {
   if (active_) {
     std::ranges::copy(actions_->metrics(), std::back_inserter(status.metrics));
     std::ranges::copy(actions_->problems(), std::back_inserter(status.problems));
+    std::ranges::copy(tracker_ ? tracker_->problems() : std::vector<std::string>(), std::back_inserter(status.problems));
   } else {
     status.ready = false;
     if (const std::scoped_lock lock(mutex_); !refusal_.empty()) {
@@ -169,6 +202,14 @@ Routes TrafficReplica::routes() {
   detection_.add_to(routes);
   routes["/v1/publish"] = {Method::kPost, [this](const Request& request) { return counts_.publish(request); }};
   routes["/v1/totals"].handle = [this](const Request& request) { return counts_.totals(request); };
+  routes["/v1/peer/counters"] = {Method::kPost, [this](const Request& request) { return raw_counters(replica_, request); }};
+  routes[std::string(kSamplesPath)] = {Method::kPost, [this](const Request& request) { return serve_samples(request, id_, active_ ? inputs_.sampler() : nullptr); }};
+  add_actor_routes(routes, [this] {
+    if (!active_ || !tracker_) {
+      throw HttpError(http_status::kUnavailable, "it is starting, or is not an actor");
+    }
+    return Actor{actions_.get(), tracker_.get()};
+  });
   routes["/v1/cluster"].handle = [this](const Request&) {
     const std::scoped_lock lock(surveying_);
     const auto known = roster_->get();

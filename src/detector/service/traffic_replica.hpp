@@ -37,12 +37,17 @@ class TrafficReplica final : public NodeService, private Observer {
   [[nodiscard]] bool works_with_sums() const override { return true; }
 
   std::unique_ptr<detect::Detector> make_detector(detect::DetectorOptions options);
+  void on_alert(const detect::Alert& alert);
   /// Of an answer given now. With sums, this asks an aggregator.
   [[nodiscard]] Freshness freshness() const;
   /// False if the cluster has not confirmed the keys of added prefixes in time. Throws Error if it refuses them.
   [[nodiscard]] bool claim_keys(const ingest::PrefixTable& table) const;
   /// Starts counting, acting and answering, all of which rely on what the keys mean.
   void activate();
+  [[nodiscard]] Peers peers() const;
+  [[nodiscard]] act::ActionSettings action_settings(const Configuration& configuration) const;
+  /// Null on a replica that is not an actor.
+  [[nodiscard]] std::unique_ptr<AttackTracker> make_tracker(act::Actions& actions) const;
 
   const Settings* settings_;
   const Roster* roster_;
@@ -52,8 +57,9 @@ class TrafficReplica final : public NodeService, private Observer {
   Inputs inputs_;
   Detection detection_;
   CountsApi counts_;
-  /// Set before `active_`.
+  /// Both are set before `active_`.
   std::unique_ptr<act::Actions> actions_;
+  std::unique_ptr<AttackTracker> tracker_;
   std::atomic<bool> active_ = false;
 
   /// Held throughout a change of configuration.

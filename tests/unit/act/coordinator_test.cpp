@@ -22,13 +22,26 @@ constexpr unsigned kSeeds = 300;
 /// Keyed by rank and slot.
 using Records = std::map<std::pair<std::size_t, std::size_t>, std::optional<Record>>;
 
+/// Odd keys stand for IPv6 addresses, whose records take two slots.
+ingest::Prefix victim(std::uint32_t key) {
+  return key % 2 == 0 ? ingest::Prefix(ingest::Address::ipv4(key), 32)
+                      : ingest::Prefix(ingest::Address::ipv6(1, key), 128);
+}
+
 struct Actor final : Effects {
   bool ready(const Subject& subject) override { return !subject.speaker || pipe_works; }
-  bool start(const Placed& done, const detect::Alert& /*alert*/) override {
+  bool start(const Placed& done, const Demand& /*demand*/) override {
     return act(done, done.record.subject.speaker ? "announce" : "ban");
   }
   bool stop(const Placed& done) override { return act(done, done.record.subject.speaker ? "withdraw" : "unban"); }
   void refuse(const Subject& /*subject*/, Refusal /*refusal*/) override { ++refusals; }
+  Speaker speaker() override {
+    if (!pipe_works) {
+      return Speaker::kAway;
+    }
+    return std::exchange(speaker_is_new, false) ? Speaker::kBack : Speaker::kListening;
+  }
+  bool script_waits(const Target& /*target*/, bool /*is_queued*/) override { return scripts_hang; }
   void write(std::size_t slot, const std::optional<Record>& record) override {
     if (survives()) {
       unsent[{rank, slot}] = record;
@@ -64,6 +77,8 @@ struct Actor final : Effects {
   bool cut_off = false;
   bool mute = false;
   bool pipe_works = true;
+  bool speaker_is_new = false;
+  bool scripts_hang = false;
   unsigned refusals = 0;
   Records unsent;
   View view;
@@ -88,7 +103,7 @@ class World {
     actor.unsent.clear();
     actor.alerts.clear();
     actor.effects_left.reset();
-    actor.coordinator.emplace(rank, one_host_ ? 0 : rank, actor).configure(kTiming, kCap);
+    actor.coordinator.emplace(rank, one_host_ ? 0 : rank, actor).configure(kTiming, kCap, true);
   }
 
   /// A record takes one step to reach the other actors.
@@ -132,7 +147,10 @@ class World {
   void detect(Actor& actor) {
     for (const std::uint32_t key : flooded) {
       if (!actor.alerts.contains(key)) {
-        actor.coordinator->demand({actor.alerts[key] = {.id = ++alerts_, .key = Key{key}}, true, true});
+        actor.coordinator->demand({{.prefix = victim(key)},
+                                   actor.alerts[key] = {.id = ++alerts_, .key = Key{key}, .started = now_},
+                                   true,
+                                   true});
       }
     }
     for (auto alert = actor.alerts.begin(); alert != actor.alerts.end() && actor.view.fresh;) {
@@ -141,7 +159,7 @@ class World {
         continue;
       }
       alert->second.ended = now_;
-      actor.coordinator->demand({alert->second, true, true});
+      actor.coordinator->demand({{.prefix = victim(alert->first)}, alert->second, true, true});
       alert = actor.alerts.erase(alert);
     }
   }
@@ -153,7 +171,8 @@ class World {
     }
     for (const auto& [place, record] : saved_) {
       if (record) {
-        view.records.push_back({place.first, place.second, decode(encode(*record)).value()});
+        view.records.push_back(
+            {place.first, place.second, decode(0, encode(*record)).at(0).record, false, width_of(record->subject)});
       }
     }
     return view;
@@ -170,7 +189,8 @@ class World {
                  placed.record.subject == note.second.subject && placed.record.version >= note.second.version;
         };
         if (view.keeps_notes[actor.rank] && std::ranges::none_of(recorded, covers)) {
-          view.records.insert(view.records.begin(), {actor.rank, note.first, note.second, true});
+          view.records.insert(view.records.begin(),
+                              {actor.rank, note.first, note.second, true, width_of(note.second.subject)});
         }
       }
     }
@@ -442,15 +462,98 @@ TEST(Coordinator, UnderRandomFaultsEveryAttackIsActedOnAndEverythingIsLifted) {
   }
 }
 
+TEST(Coordinator, ARouteThatExabgpLostIsAnnouncedAgainEvenIfItsOwnerIsDead) {
+  World world;
+  flood(world, 1s);
+  world.actors[0].speaker_is_new = true;
+  world.run(300ms);
+  world.kill(0);
+  world.actors[2].speaker_is_new = true;
+  world.run(1s);
+  world.flooded = {};
+  world.run(10s);
+  EXPECT_THAT(world.routes, ElementsAre("announce by 0", "announce by 0", "announce by 1", "withdraw by 1"));
+  EXPECT_THAT(world.bans, ElementsAre("ban by 0", "unban by 1"));
+}
+
+TEST(Coordinator, TheNextHostAnnouncesWhenASessionGoesDown) {
+  World world(false);
+  flood(world, 1s);
+  world.actors[0].pipe_works = false;
+  world.run(1s);
+  EXPECT_EQ(world.actors[0].coordinator->in_force(), 1U) << "only the ban";
+  world.actors[0].pipe_works = true;
+  world.run(5s);
+  EXPECT_THAT(world.routes, ElementsAre("announce by 0", "announce by 1"));
+  world.flooded = {};
+  world.run(10s);
+  EXPECT_EQ(world.records(), 0U);
+}
+
+TEST(Coordinator, ABanWhoseScriptNeverStartedPassesToTheNextActorOnlyIfItsOwnerDies) {
+  World world;
+  world.actors[0].scripts_hang = true;
+  flood(world, 30s);
+  EXPECT_THAT(world.bans, ElementsAre("ban by 0"));
+  world.kill(0);
+  world.run(3s);
+  EXPECT_THAT(world.bans, ElementsAre("ban by 0", "ban by 1"));
+}
+
+TEST(Coordinator, ABanByHandOutlastsEveryRestartUntilItIsLifted) {
+  World world;
+  ASSERT_TRUE(world.actors[2].coordinator->order(victim(1), true));
+  world.run(1s);
+  for (std::size_t rank = 0; rank < 3; ++rank) {
+    world.restart(rank);
+  }
+  world.run(30s);
+  EXPECT_THAT(world.routes, ElementsAre("announce by 0"));
+  EXPECT_TRUE(world.actors[1].coordinator->bans().at(0).by_hand);
+  world.actors[1].coordinator->order(victim(1), false);
+  world.run(150ms);
+  EXPECT_THAT(world.routes, ElementsAre("announce by 0", "withdraw by 0"));
+  world.run(10s);
+  EXPECT_THAT(world.bans, ElementsAre("ban by 0", "unban by 0"));
+  EXPECT_EQ(world.records(), 0U);
+}
+
+TEST(Coordinator, AnUnbanHoldsForTheRunningAlertThroughARestartButNotForTheNext) {
+  World world;
+  flood(world, 3s);
+  world.actors[0].coordinator->order(victim(1), false);
+  world.run(100ms);
+  EXPECT_THAT(world.routes, ElementsAre("announce by 0", "withdraw by 0"));
+  world.run(10s);
+  world.restart(0);
+  world.run(30s);
+  EXPECT_EQ(world.routes.size(), 2U);
+  EXPECT_THAT(world.actors[1].coordinator->bans(), testing::IsEmpty());
+  world.flooded = {};
+  world.run(100ms);
+  flood(world, 10s);
+  EXPECT_THAT(world.routes, ElementsAre("announce by 0", "withdraw by 0", "announce by 0"));
+}
+
 TEST(Record, OneSpoiltByALateUpdateIsNotBelieved) {
-  const Record route{{{false, 77}, 2}, 5, true, 123'456};
-  const Record ban{{sum_target("customer")}, 1, false, 0};
-  EXPECT_EQ(decode(encode(route)), route);
-  EXPECT_EQ(decode(encode(ban)), ban);
-  EXPECT_FALSE(decode({}));
-  Counts spoilt = encode(route);
-  spoilt += encode(ban);
-  EXPECT_FALSE(decode(spoilt));
+  const TrafficKind filter{6, 443, 0x12};
+  const Record route{{{.prefix = victim(1), .filter = filter}, 2}, 5, true};
+  const Record ban{{sum_target("customer")}, 1, false, 123'456};
+  std::vector<Counts> bank = encode(route);
+  bank.push_back(encode(ban).at(0));
+  EXPECT_THAT(decode(0, bank),
+              ElementsAre(testing::Field(&Placed::record, route), testing::Field(&Placed::record, ban)));
+  for (const std::size_t slot : {0, 1}) {
+    std::vector<Counts> spoilt = encode(route);
+    spoilt[slot] += encode(ban)[0];
+    EXPECT_THAT(decode(0, spoilt), testing::IsEmpty());
+  }
+}
+
+TEST(Record, OneOfRelease020IsStillRead) {
+  const Counts stored{0x4d00000005, 0x1e240ff93dbd2};
+  const Record route{{{Target::Type::kKey, 77}, 2}, 5, true, 123'456};
+  EXPECT_THAT(decode(0, {&stored, 1}), ElementsAre(testing::Field(&Placed::record, route)));
 }
 
 }  // namespace

@@ -29,7 +29,7 @@ class Note : public testing::Test {
   Folder folder;
   /// The third actor is on another host, and there is no fourth.
   std::vector<std::filesystem::path> folders{folder / "0", folder / "1", {}};
-  Placed done{0, 7, {{{false, 77}, 0}, 2, true}};
+  Placed done{0, 7, {{{.prefix = ingest::Prefix::parse("2001:db8::7")}, 0}, 2, true}};
 };
 
 TEST_F(Note, ComesFirstUntilTheLedgerHasIt) {

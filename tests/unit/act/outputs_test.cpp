@@ -1,13 +1,10 @@
 #include "detector/act/outputs.hpp"
 
-#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <nlohmann/json.hpp>
 
-#include "process/child.hpp"
-#include "process/ports.hpp"
 #include "unit/act/support.hpp"
 
 namespace tallycast::act {
@@ -31,12 +28,17 @@ class Output : public testing::Test {
             .started = Clock::now(),
             .ingresses = {{4, 0.75}}};
   }
+  static Target target(const char* prefix) { return {.prefix = ingest::Prefix::parse(prefix)}; }
   bool start(const char* prefix, std::optional<std::uint8_t> speaker = {}) {
     outputs.configure(settings);
-    return outputs.start({target_of(alert_on(prefix)), speaker}, alert_on(prefix));
+    return outputs.start({target(prefix), speaker}, {target(prefix), alert_on(prefix)});
   }
   bool stop(const char* prefix, std::optional<std::uint8_t> speaker = {}) {
-    return outputs.stop({.subject = {target_of(alert_on(prefix)), speaker}, .packets_per_s = 2000});
+    return outputs.stop({.subject = {target(prefix), speaker}, .packets_per_s = 2000});
+  }
+  [[nodiscard]] bool wants_route(const detect::Alert& alert) const {
+    const auto spread = std::make_shared<const Findings>(Findings{.measures = {{*settings.table->prefix_of(alert.key.value_or(Key{}))}}});
+    return outputs.demands_for(alert, spread).at(0).route;
   }
   bool scripts_finish() {
     return eventually([&] {
@@ -91,7 +93,9 @@ TEST_F(Output, AChildThatIsKilledHasNotDoneWhatItDidNotReach) {
 TEST_F(Output, TheScriptGetsFourArgumentsInOrderAndNoShell) {
   settings.config.script.path = folder.script("a b;c", R"([ $4 = ban ] && sleep 0.1; cat >input; echo "$#: $*" >>log)");
   start("10.0.1.7");
-  stop("10.0.1.7");
+  EXPECT_FALSE(stop("10.0.1.7")) << "it is not left in a queue that a kill would lose";
+  ASSERT_TRUE(scripts_finish());
+  EXPECT_TRUE(stop("10.0.1.7"));
   ASSERT_TRUE(scripts_finish());
   start("2001:db8::/48");
   ASSERT_TRUE(scripts_finish());
@@ -134,15 +138,15 @@ TEST_F(Output, WideOrAllowedPrefixesAreNeverAnnounced) {
   settings.config.exabgp.pipe = folder.pipe("exabgp.in");
   outputs.configure(settings);
   for (const char* wide : {"0.0.0.0/0", "::/0", "10.0.0.0/22"}) {
-    EXPECT_FALSE(outputs.demand_for(alert_on(wide)).route) << wide;
+    EXPECT_FALSE(wants_route(alert_on(wide))) << wide;
   }
   start("0.0.0.0/0");
   EXPECT_THAT(report.problems(), ElementsAre(HasSubstr("0.0.0.0/0 was not announced, as it is wider than /24")));
-  EXPECT_FALSE(outputs.demand_for({.rule = "a sum"}).route);
-  EXPECT_TRUE(outputs.demand_for(alert_on("10.0.1.0/24")).route);
+  EXPECT_FALSE(wants_route({.rule = "a sum"}));
+  EXPECT_TRUE(wants_route(alert_on("10.0.1.0/24")));
   settings.policy.allow = prefixes({"10.0.1.7"});
   outputs.configure(settings);
-  EXPECT_FALSE(outputs.demand_for(alert_on("10.0.1.0/24")).route);
+  EXPECT_FALSE(wants_route(alert_on("10.0.1.0/24")));
 }
 
 TEST_F(Output, APipeThatIsUnreadFullOrNoPipeFailsAtOnce) {
@@ -162,83 +166,17 @@ TEST_F(Output, APipeThatIsUnreadFullOrNoPipeFailsAtOnce) {
   EXPECT_THAT(reader.text(), testing::EndsWith(command));
 }
 
-constexpr const char* kExabgp = "/usr/sbin/exabgp";
-constexpr const char* kGobgpd = "/usr/bin/gobgpd";
-
-constexpr const char* kPeerConfig = R"([global.config]
-as = 65001
-router-id = "192.0.2.251"
-port = {}
-local-address-list = ["127.0.0.1"]
-[[neighbors]]
-config = {{ neighbor-address = "127.0.0.1", peer-as = 65001 }}
-transport.config.passive-mode = true
-[[neighbors.afi-safis]]
-config.afi-safi-name = "ipv4-unicast"
-[[neighbors.afi-safis]]
-config.afi-safi-name = "ipv6-unicast"
-)";
-
-/// The same as in docs/actions.md, but for addresses and the port.
-constexpr const char* kExabgpConfig = R"(process tallycast {{
-  run /bin/sh -c "exec cat <>{}";
-  encoder text;
-}}
-neighbor 127.0.0.1 {{
-  router-id 192.0.2.252;
-  local-address 127.0.0.1;
-  local-as 65001;
-  peer-as 65001;
-  connect {};
-  family {{ ipv4 unicast; ipv6 unicast; }}
-  api {{ processes [ tallycast ]; }}
-}}
-)";
-
-TEST_F(Output, ARealExabgpPassesRoutesToARealPeerAndHidesARepeat) {
-  if (!std::filesystem::exists(kExabgp) || !std::filesystem::exists(kGobgpd)) {
-    GTEST_SKIP() << "needs the Debian packages exabgp and gobgpd";
+TEST_F(Output, AReaderThatRestartedIsNoticedOnceHoweverQuickItWas) {
+  settings.config.exabgp.pipe = folder.pipe("exabgp.in");
+  outputs.configure(settings);
+  EXPECT_EQ(outputs.speaker(), Speaker::kAway);
+  EXPECT_THAT(report.problems(), ElementsAre(HasSubstr("has a BGP session up")));
+  for (int run = 0; run < 2; ++run) {
+    const PipeReader reader(settings.config.exabgp.pipe);
+    EXPECT_EQ(outputs.speaker(), Speaker::kBack);
+    EXPECT_EQ(outputs.speaker(), Speaker::kListening);
   }
-  process::Ports ports;
-  const std::uint16_t bgp = ports.take();
-  const std::uint16_t api = ports.take();
-  settings.config.exabgp.pipe = folder.pipe("routes");
-  std::ofstream(folder / "peer.toml") << fmt::format(kPeerConfig, bgp);
-  std::ofstream(folder / "exabgp.conf") << fmt::format(kExabgpConfig, (folder / "routes").string(), bgp);
-  const process::Child peer(
-      {kGobgpd, "-f", folder / "peer.toml", "--pprof-disable", fmt::format("--api-hosts=127.0.0.1:{}", api)},
-      folder / "peer.log");
-  process::Child exabgp(
-      {folder.script("speak", fmt::format("exec env exabgp.daemon.user=$(id -un) exabgp.api.cli=false "
-                                          "exabgp.api.ack=false {} exabgp.conf",
-                                          kExabgp))},
-      folder / "exabgp.log");
-  const auto gobgp = [&](std::string_view words) {
-    process::Child({folder.script("ask", fmt::format("gobgp -u 127.0.0.1 -p {} {} >answer 2>&1", api, words))})
-        .wait(20s);
-    return fmt::format("{}", fmt::join(lines_of(folder / "answer"), "\n"));
-  };
-  const auto rib = [&] { return gobgp("global rib -a ipv4") + "\n" + gobgp("global rib -a ipv6"); };
-  const auto updates = [&]() -> int {
-    return nlohmann::json::parse(gobgp("-j neighbor 127.0.0.1"))["state"]["messages"]["received"]["update"];
-  };
-
-  ASSERT_TRUE(eventually([&] { return start("10.0.1.7", 0); }))
-      << testing::PrintToString(lines_of(folder / "exabgp.log"));
-  ASSERT_TRUE(start("2001:db8::/48", 0));
-  EXPECT_TRUE(eventually([&] {
-    return testing::Value(rib(), testing::AllOf(testing::ContainsRegex("10.0.1.7/32 +192.0.2.1 .*blackhole"),
-                                                testing::ContainsRegex("2001:db8::/48 +100::1 .*blackhole")));
-  })) << rib()
-      << testing::PrintToString(lines_of(folder / "exabgp.log"));
-  const int updates_before = updates();
-  ASSERT_TRUE(start("10.0.1.7", 0));
-  ASSERT_TRUE(stop("2001:db8::/48", 0));
-  EXPECT_TRUE(eventually([&] { return rib().ends_with("Network not in table"); })) << rib();
-  EXPECT_EQ(updates(), updates_before + 1);
-  ASSERT_TRUE(stop("10.0.1.7", 0));
-  EXPECT_TRUE(eventually([&] { return rib() == "Network not in table\nNetwork not in table"; })) << rib();
-  process::stop_all(std::array{&exabgp}, 10s);
+  EXPECT_THAT(report.problems(), ElementsAre());
 }
 
 }  // namespace

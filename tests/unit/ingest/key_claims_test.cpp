@@ -121,7 +121,6 @@ TEST_F(KeyClaims, ClaimsOfRelease020StillHold) {
 
 TEST_F(KeyClaims, ACutOffNodeGetsNoNewKey) {
   replicas[0]->cut(true, true);
-  EXPECT_TRUE(claim(0, {retiring("10.0.0.0/8")}));
   EXPECT_FALSE(claim(0, {adding("1.0.0.0/8")}, std::chrono::milliseconds(200)));
   replicas[0]->cut(false, false);
   EXPECT_TRUE(eventually([&] { return claim(0, {adding("1.0.0.0/8")}); }));

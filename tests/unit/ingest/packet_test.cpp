@@ -102,11 +102,11 @@ TEST(Sampler, KeepsAnUnbiasedSampleOfASuddenFloodInBoundedRoom) {
   }
   std::array<double, 2> packets{};
   int samples = 0;
-  const Duration covered = sampler.visit(start + milliseconds(400), [&](const Sample& sample) {
+  const bool whole = sampler.visit(start + milliseconds(400), [&](const Sample& sample) {
     packets.at(raw(sample.key)) += static_cast<double>(sample.packets);
     ++samples;
   });
-  EXPECT_EQ(covered, milliseconds(600));
+  EXPECT_FALSE(whole);
   EXPECT_NEAR(packets[0], 750'000, 60'000);
   EXPECT_NEAR(packets[1], 250'000, 35'000);
   EXPECT_LT(samples, 17'000);

@@ -46,6 +46,25 @@ TEST(PrefixTable, AKeyKeepsItsMeaningThroughChanges) {
   EXPECT_EQ(changed.with_changes(history).longest_match(address("10.0.5.1")), Key{3});
 }
 
+TEST(PrefixTable, AReclaimedKeyIsSpareAgainWithoutEnd) {
+  PrefixTable table = table_of(kBase, 2);
+  Changes history;
+  std::string live = "10.1.0.0/16";
+  for (std::uint64_t round = 0; round < 50; ++round) {
+    const std::string gone = std::exchange(live, fmt::format("10.2.{}.0/24", round));
+    const Key key = table.find(Prefix::parse(gone)).value();
+    history.insert(history.end(), {adding(live), retiring(gone), {PrefixChange::Kind::kReclaim, Prefix::parse(gone), {round, 1}}});
+    table = table.with_changes(history);
+    EXPECT_EQ(table.find(Prefix::parse(gone)), std::nullopt);
+    EXPECT_EQ(table.prefix_of(key), std::nullopt);
+    EXPECT_EQ(table.origin(key), (Counts{round, 1}));
+    EXPECT_THAT(table.keys_within(Prefix()), ElementsAre(Key{0}, table.find(Prefix::parse(live))));
+    EXPECT_EQ(table.used_keys(), 3U);
+  }
+  history.push_back({PrefixChange::Kind::kReclaim, Prefix::parse(live)});
+  EXPECT_THAT([&] { return table.with_changes(history); }, refuses("not retired"));
+}
+
 TEST(PrefixTable, RefusesImpossibleChanges) {
   const PrefixTable table = table_of(kBase, 1);
   const auto applying = [&table](const Changes& history) { return [=] { return table.with_changes(history); }; };

@@ -2,6 +2,7 @@ const POLL_MS = 1000;
 const SPAN_MS = 60_000;
 const OLDEST_PLOTTED_MS = 250;
 const ALERT_ROWS = 20;
+const BAN_ROWS = 100;
 const COLOURS = ["#d55e00", "#0072b2", "#009e73", "#cc79a7", "#e69f00"];
 const PLOT = { left: 66, right: 630, top: 8, bottom: 245 };
 
@@ -101,6 +102,48 @@ function showTop(top) {
   else showState("stale", "warn", `STALE, ${age(top)}. Figures are a lower bound${silent}`);
 }
 
+const percent = (share) => `${Math.round(100 * share)}%`;
+const largest = (parts, describe) => parts.slice(0, 3).map((part) => `${describe(part)}: ${percent(part.share)}`).join("\n");
+
+function describeKind({ protocol, source_port: port, tcp_flags: flags, fragment }) {
+  const words = [protocol ?? "unknown", fragment && "fragments", port !== null && `from port ${port}`, flags && `[${flags}]`];
+  return words.filter(Boolean).join(" ");
+}
+
+// Shows what went wrong beside the form, since the rest of the page may be working.
+async function attempt(work) {
+  try {
+    byId("outcome").replaceChildren((await work()) ?? "");
+  } catch (error) {
+    byId("outcome").replaceChildren(element("span", "bad", error.message));
+  }
+}
+
+function button(label, work) {
+  return Object.assign(element("button", "", label), { onclick: () => attempt(work) });
+}
+
+async function downloadSample(prefix) {
+  const href = URL.createObjectURL(await call(`v1/sample?prefix=${encodeURIComponent(prefix)}`, 5 * POLL_MS));
+  Object.assign(element("a", ""), { href, download: `${prefix.replace(/[:/]/g, "_")}.pcap` }).click();
+  URL.revokeObjectURL(href);
+}
+
+async function order(verb, prefix) {
+  const answer = await call(`v1/${verb}`, 15 * POLL_MS, { prefix });
+  return `${answer.prefix} is ${answer.banned ? "banned" : "no longer banned"}.`;
+}
+
+function showBans({ bans }) {
+  const rows = bans.slice(0, BAN_ROWS).map((ban) => {
+    const routes = [...(ban.blackholed ? ["blackhole"] : []), ...ban.filters.map((kind) => `discard ${describeKind(kind)}`)];
+    const unban = button("Unban", () => order("unban", ban.prefix));
+    return row("", ban.prefix, ban.by_hand ? "an operator" : "an alert", routes.join(", ") || "none", unban);
+  });
+  if (bans.length > BAN_ROWS) rows.push(row("", `and ${bans.length - BAN_ROWS} more`));
+  byId("bans").replaceChildren(...(rows.length ? rows : [row("", "None")]));
+}
+
 function showAlerts({ alerts, ...counts }) {
   const active = alerts.filter((alert) => alert.active);
   const ended = alerts.filter((alert) => !alert.active).reverse();
@@ -109,10 +152,13 @@ function showAlerts({ alerts, ...counts }) {
       alert.active ? "bad" : "",
       alert.prefix ?? `sum of ${alert.rule}`,
       (alert.active ? "active" : "ended") + (alert.fresh ? "" : ", raised on stale totals"),
+      largest(alert.victims, (victim) => victim.address),
+      largest(alert.kinds, describeKind),
       alert.started.replace("T", " ").replace("Z", ""),
       both(alert.peak),
       both(alert.limit),
-      alert.ingresses.slice(0, 3).map((part) => `${nameOf(part.replica)}: ${Math.round(100 * part.share)}%`).join(", "),
+      largest(alert.ingresses, (part) => nameOf(part.replica)),
+      alert.victims.length ? button("pcap", () => downloadSample(alert.prefix)) : "",
     ),
   );
   const unlisted = counts.active + counts.ended - rows.length;
@@ -142,12 +188,13 @@ function showView() {
   document.querySelector("main").hidden = !signedIn;
 }
 
-async function call(path, timeoutMs) {
+async function call(path, timeoutMs, posted) {
   const response = await fetch(path, {
+    ...(posted && { method: "POST", body: JSON.stringify(posted) }),
     headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}` },
     signal: AbortSignal.timeout(timeoutMs),
   });
-  const body = await response.json();
+  const body = await (response.headers.get("Content-Type").endsWith("pcap") ? response.blob() : response.json());
   if (response.status === 401) {
     sessionStorage.removeItem("token");
     showView();
@@ -157,14 +204,18 @@ async function call(path, timeoutMs) {
   return body;
 }
 
-async function follow(path, show, intervalMs, timeoutMs) {
+function showLoss(error) {
+  const silence = ["TypeError", "TimeoutError", "AbortError"].includes(error.name);
+  showState("lost", "bad", `No current data: ${silence ? "this replica does not answer" : error.message}`);
+}
+
+async function follow(path, show, intervalMs, timeoutMs, fail = showLoss) {
   for (;;) {
     const signedIn = sessionStorage.getItem("token") !== null;
     try {
       if (signedIn) show(await call(path, timeoutMs));
     } catch (error) {
-      const silence = ["TypeError", "TimeoutError", "AbortError"].includes(error.name);
-      showState("lost", "bad", `No current data: ${silence ? "this replica does not answer" : error.message}`);
+      fail(error);
     }
     await new Promise((resolve) => setTimeout(resolve, signedIn ? intervalMs : 100));
   }
@@ -176,7 +227,13 @@ byId("sign-in").addEventListener("submit", (event) => {
   showView();
 });
 
+byId("ban").addEventListener("submit", (event) => {
+  event.preventDefault();
+  attempt(() => order("ban", byId("ban-prefix").value.trim()));
+});
+
 showView();
+follow("v1/bans", showBans, POLL_MS, 5 * POLL_MS, (error) => byId("bans").replaceChildren(row("warn", `Unknown: ${error.message}`)));
 follow("v1/top?count=10", showTop, POLL_MS, POLL_MS);
 follow(`v1/alerts?count=${ALERT_ROWS}`, showAlerts, POLL_MS, 5 * POLL_MS);
 follow("v1/cluster", showCluster, 2 * POLL_MS, 30 * POLL_MS);

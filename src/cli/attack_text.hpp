@@ -1,0 +1,19 @@
+// Attacks and bans, for a terminal.
+#pragma once
+
+#include <string>
+
+#include "detector/service/json.hpp"
+#include "tallycast/cluster.hpp"
+
+namespace tallycast::cli {
+
+/// An alert's largest victim and kind of traffic, as "192.0.2.7 (98%), udp from port 123 (97%)".
+std::string describe_findings(const service::Json& alert);
+
+/// From the answers of /v1/attacks, /v1/bans, and /v1/ban or /v1/unban.
+std::string render_attacks(const service::Json& answer, const Cluster& cluster);
+std::string render_bans(const service::Json& answer, const Cluster& cluster);
+std::string render_order(const service::Json& answer, const Cluster& cluster);
+
+}  // namespace tallycast::cli

@@ -1,0 +1,56 @@
+#include "detector/act/traffic_kind.hpp"
+
+#include <netinet/in.h>
+
+#include <string_view>
+
+#include "detector/ingest/packet.hpp"
+
+namespace tallycast::act {
+
+TrafficKind TrafficKind::of(ingest::Bytes ip) {
+  constexpr std::size_t kFlagsOffset = 13;
+  const std::optional<ingest::Transport> transport = ingest::transport_of(ip);
+  if (!transport || transport->protocol == ingest::kUnknownProtocol) {
+    return {};
+  }
+  const auto& [protocol, fragment, header] = *transport;
+  TrafficKind kind{.protocol = protocol, .fragment = fragment};
+  if (!fragment && (protocol == IPPROTO_TCP || protocol == IPPROTO_UDP) && header.size() >= 2) {
+    kind.source_port = ingest::u16_at(header, 0);
+  }
+  if (!fragment && protocol == IPPROTO_TCP && header.size() > kFlagsOffset) {
+    kind.tcp_flags = header[kFlagsOffset];
+  }
+  return kind;
+}
+
+std::string protocol_name(std::uint8_t protocol) {
+  switch (protocol) {
+    case IPPROTO_ICMP:
+      return "icmp";
+    case IPPROTO_TCP:
+      return "tcp";
+    case IPPROTO_UDP:
+      return "udp";
+    case IPPROTO_GRE:
+      return "gre";
+    case IPPROTO_ESP:
+      return "esp";
+    case IPPROTO_ICMPV6:
+      return "icmpv6";
+    default:
+      return std::to_string(protocol);
+  }
+}
+
+std::string flag_letters(std::uint8_t flags) {
+  constexpr std::string_view kLetters = "FSRP.UEW";
+  std::string letters;
+  for (unsigned bit = 0; bit < kLetters.size(); ++bit) {
+    letters += kLetters.substr(bit, flags >> bit & 1U);
+  }
+  return letters.empty() ? "none" : letters;
+}
+
+}  // namespace tallycast::act

@@ -1,0 +1,31 @@
+// What sort of packets an attack is made of.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "detector/ingest/bytes.hpp"
+
+namespace tallycast::act {
+
+/// A field is empty where the packets differ in it, do not have it, or were captured without it.
+struct TrafficKind {
+  std::optional<std::uint8_t> protocol;
+  std::optional<std::uint16_t> source_port;
+  std::optional<std::uint8_t> tcp_flags;
+  /// Fragments have no port or flags here, since only the first of each packet shows them.
+  bool fragment = false;
+
+  /// `ip` is a packet from its IP header on.
+  static TrafficKind of(ingest::Bytes ip);
+  friend auto operator<=>(const TrafficKind&, const TrafficKind&) = default;
+};
+
+/// As "udp", or the number for one that is rare.
+std::string protocol_name(std::uint8_t protocol);
+/// As tcpdump writes them, such as "S." for SYN and ACK.
+std::string flag_letters(std::uint8_t flags);
+
+}  // namespace tallycast::act

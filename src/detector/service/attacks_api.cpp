@@ -1,0 +1,188 @@
+#include "detector/service/attacks_api.hpp"
+
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
+
+#include "detector/act/alert_json.hpp"
+#include "detector/ingest/text.hpp"
+
+namespace tallycast::service {
+namespace {
+
+using std::chrono::microseconds;
+
+/// An actor that has only just stopped must not hold a list of alerts up for long.
+constexpr Duration kFindingsTimeout = std::chrono::milliseconds(250);
+constexpr Duration kListTimeout = std::chrono::seconds(2);
+constexpr Duration kOrderTimeout = std::chrono::seconds(4);
+constexpr std::size_t kMostFindings = 4096;
+
+ingest::Prefix parse_prefix(std::string_view text) {
+  std::string cause;
+  if (const std::optional<ingest::Prefix> prefix = ingest::Prefix::try_parse(text, cause)) {
+    return *prefix;
+  }
+  throw HttpError(http_status::kMalformed, cause);
+}
+
+/// From a body such as {"prefix": "192.0.2.7"}.
+ingest::Prefix prefix_in(const Request& request) {
+  request.allow_only({});
+  const Json body = Json::parse(request.body, nullptr, false);
+  if (!body.is_object() || body.size() != 1 || !body.contains("prefix") || !body["prefix"].is_string()) {
+    throw HttpError(http_status::kMalformed, R"(the body must be like {"prefix": "192.0.2.7"})");
+  }
+  return parse_prefix(body["prefix"].get<std::string>());
+}
+
+Response order(act::Actions& actions, const ingest::Prefix& prefix, bool ban) {
+  // In the order of OrderResult::Outcome.
+  constexpr std::array kStatuses{http_status::kOk, http_status::kConflict, http_status::kNotFound,
+                                 http_status::kUnavailable, http_status::kTimedOut};
+  const auto [outcome, cause] = actions.order(prefix, ban);
+  return outcome == act::OrderResult::Outcome::kSaved ? Response::json({{"prefix", prefix.to_string()}, {"banned", ban}})
+                                                      : Response::error(kStatuses.at(raw(outcome)), cause);
+}
+
+Response list_bans(const act::Actions& actions) {
+  const auto bans = actions.bans();
+  if (!bans) {
+    throw HttpError(http_status::kUnavailable, "the actor has not caught up");
+  }
+  Json list = Json::array();
+  std::ranges::transform(*bans, std::back_inserter(list), act::ban_json);
+  return Response::json({{"bans", std::move(list)}});
+}
+
+Response list_findings(const AttackTracker& tracker, const Request& request) try {
+  const Time now = Clock::now();
+  Json list = Json::array();
+  for (const auto& [key, age_us] : Json::parse(request.body).get<std::vector<std::pair<std::uint32_t, std::uint64_t>>>()) {
+    const Time started = now - microseconds(std::min<std::uint64_t>(age_us, now.time_since_epoch() / microseconds(1)));
+    const std::optional<act::Findings> findings = tracker.findings(Key{key}, started);
+    list.push_back(findings ? act::findings_json(*findings) : Json::object());
+  }
+  return Response::json({{"findings", std::move(list)}});
+} catch (const Json::exception& error) {
+  throw HttpError(http_status::kMalformed, error.what());
+}
+
+Response relay(const Answer& answer) { return Response::json(answer.body, answer.status); }
+
+}  // namespace
+
+std::vector<NodeName> AttacksApi::actors() const {
+  std::vector<NodeName> names;
+  for (const std::uint16_t id : configuration_()->rules.actions.actors_in(peers_.roster->get()->cluster)) {
+    names.push_back({Role::kReplica, id});
+  }
+  return peers_.heard(std::move(names));
+}
+
+Answer AttacksApi::ask_actors(const Call& call) const {
+  std::string cause = "the cluster has none";
+  for (const NodeName actor : actors()) {
+    Answer answer = peers_.ask(actor, call);
+    if (answer.status != 0 && answer.status != http_status::kUnavailable) {
+      return answer;
+    }
+    cause = fmt::format("{}: {}", actor.to_string(), answer.error());
+  }
+  throw HttpError(http_status::kUnavailable, "no actor can answer; " + cause);
+}
+
+std::vector<Json> AttacksApi::findings(std::span<const detect::Alert> alerts) const {
+  std::vector<Json> found(alerts.size(), Json::object());
+  for (const NodeName actor : actors()) {
+    std::vector<std::size_t> places;
+    Json body = Json::array();
+    for (std::size_t i = 0; i < std::min(alerts.size(), kMostFindings); ++i) {
+      if (alerts[i].key && found[i].empty()) {
+        places.push_back(i);
+        body.push_back({raw(*alerts[i].key), (Clock::now() - alerts[i].started) / microseconds(1)});
+      }
+    }
+    if (places.empty()) {
+      break;
+    }
+    Answer answer = peers_.ask(actor, {.path = "/v1/peer/findings", .method = Method::kPost, .body = to_text(body), .timeout = kFindingsTimeout});
+    for (std::size_t i = 0; answer.ok() && i < places.size(); ++i) {
+      found[places[i]] = std::move(answer.body.at("findings").at(i));
+    }
+  }
+  return found;
+}
+
+Response AttacksApi::attacks(const Request& request) const {
+  const unsigned count = request.count(kDefaultAttackCount, kAttacksKept);
+  std::vector<Json> attacks;
+  bool answered = false;
+  const Call call{.path = "/v1/peer/attacks", .query = {{"count", std::to_string(count)}}, .timeout = kListTimeout};
+  for (Answer& answer : peers_.ask_all(actors(), call)) {
+    if (answer.ok()) {
+      answered = true;
+      std::ranges::move(answer.body.at("attacks"), std::back_inserter(attacks));
+    }
+  }
+  if (!answered) {
+    throw HttpError(http_status::kUnavailable, "no actor can answer, and only they keep the history");
+  }
+  attacks = merge_attacks(std::move(attacks));
+  attacks.resize(std::min<std::size_t>(attacks.size(), count));
+  return Response::json({{"attacks", std::move(attacks)}});
+}
+
+Response AttacksApi::sample(const Request& request) const {
+  request.allow_only({"prefix"});
+  const std::vector<std::string_view> texts = request.values("prefix");
+  if (texts.size() != 1) {
+    throw HttpError(http_status::kMalformed, "give one prefix, or a victim's address");
+  }
+  const ingest::Prefix prefix = parse_prefix(texts[0]);
+  const auto table = configuration_()->table;
+  std::optional<Key> key = table->find(prefix);
+  key = key ? key : table->longest_match(prefix.address());
+  for (const NodeName actor : key ? actors() : std::vector<NodeName>()) {
+    const Answer answer = peers_.ask(actor, {.path = "/v1/peer/sample", .method = Method::kPost, .body = std::to_string(raw(*key))});
+    if (std::string file; absl::Base64Unescape(answer.body.value("pcap", ""), &file) && !file.empty()) {
+      return {http_status::kOk, std::move(file), "application/vnd.tcpdump.pcap"};
+    }
+  }
+  throw HttpError(http_status::kNotFound, fmt::format("no actor has packets of an attack on {}", prefix.to_string()));
+}
+
+void AttacksApi::add_to(Routes& routes) const {
+  routes["/v1/attacks"].handle = [this](const Request& request) { return attacks(request); };
+  routes["/v1/sample"].handle = [this](const Request& request) { return sample(request); };
+  routes["/v1/bans"].handle = [this](const Request& request) {
+    request.allow_only({});
+    return relay(ask_actors({.path = "/v1/peer/bans"}));
+  };
+  for (const std::string verb : {"ban", "unban"}) {
+    routes["/v1/" + verb] = {Method::kPost, [this, verb](const Request& request) {
+      const Json body{{"prefix", prefix_in(request).to_string()}};
+      return relay(ask_actors({.path = "/v1/peer/" + verb, .method = Method::kPost, .body = to_text(body), .timeout = kOrderTimeout}));
+    }};
+  }
+}
+
+void add_actor_routes(Routes& routes, const std::function<Actor()>& actor) {
+  const auto add = [&](const std::string& name, Method method, Response (*handle)(const Actor&, const Request&)) {
+    routes["/v1/peer/" + name] = {method, [actor, handle](const Request& request) { return handle(actor(), request); }};
+  };
+  add("ban", Method::kPost, [](const Actor& at, const Request& request) { return order(*at.actions, prefix_in(request), true); });
+  add("unban", Method::kPost, [](const Actor& at, const Request& request) { return order(*at.actions, prefix_in(request), false); });
+  add("bans", Method::kGet, [](const Actor& at, const Request&) { return list_bans(*at.actions); });
+  add("findings", Method::kPost, [](const Actor& at, const Request& request) { return list_findings(*at.tracker, request); });
+  add("sample", Method::kPost, [](const Actor& at, const Request& request) {
+    const Key key{ingest::parse_number(request.body).value_or(raw(ingest::kNoKey))};
+    return Response::json({{"pcap", absl::Base64Escape(at.tracker->sample(key))}});
+  });
+  add("attacks", Method::kGet, [](const Actor& at, const Request& request) {
+    const std::vector<std::string> texts = at.tracker->history().newest(request.count(kDefaultAttackCount, kAttacksKept));
+    return Response{http_status::kOk, fmt::format("{{\"attacks\":[{}]}}\n", fmt::join(texts, ","))};
+  });
+}
+
+}  // namespace tallycast::service

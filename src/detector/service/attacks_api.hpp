@@ -1,0 +1,45 @@
+// The calls on attacks and bans. Actors hold the answers, and any replica passes the calls on to them.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "detector/service/attack_tracker.hpp"
+
+namespace tallycast::service {
+
+inline constexpr unsigned kDefaultAttackCount = 100;
+
+/// Usable from any thread.
+class AttacksApi {
+ public:
+  AttacksApi(Peers peers, std::function<std::shared_ptr<const Configuration>()> configuration)
+      : peers_(std::move(peers)), configuration_(std::move(configuration)) {}
+
+  /// The fields "victims" and "kinds" for each alert, or an empty object where they are not known.
+  [[nodiscard]] std::vector<Json> findings(std::span<const detect::Alert> alerts) const;
+  void add_to(Routes& routes) const;
+
+ private:
+  /// Those that are not silent, in order of preference.
+  [[nodiscard]] std::vector<NodeName> actors() const;
+  /// The answer of the first actor that has one.
+  [[nodiscard]] Answer ask_actors(const Call& call) const;
+  [[nodiscard]] Response attacks(const Request& request) const;
+  [[nodiscard]] Response sample(const Request& request) const;
+
+  Peers peers_;
+  std::function<std::shared_ptr<const Configuration>()> configuration_;
+};
+
+/// An actor's side of those calls.
+struct Actor {
+  act::Actions* actions = nullptr;
+  const AttackTracker* tracker = nullptr;
+};
+/// `actor` throws HttpError if the replica is not an actor that is at work.
+void add_actor_routes(Routes& routes, const std::function<Actor()>& actor);
+
+}  // namespace tallycast::service
