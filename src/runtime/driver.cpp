@@ -152,6 +152,7 @@ void Driver::run(const std::stop_token& stop) {
     const Time now = latest_ = Clock::now();
     const Time delayed = impairer_.release(now, [&](const Delivery& delivery) { deliver(delivery, now); });
     const Time due = machine().poll(now);
+    egress_.start();
     flush();
     ++context_.metrics.turns;
     if (const Urgency wanted = urgency_of(context_); std::exchange(urgency, wanted) != wanted) {

@@ -11,7 +11,7 @@ namespace {
 /// The kernel takes about as long for one send as for copying this many bytes.
 constexpr std::size_t kSendCostBytes = 16'384;
 /// Waking a thread costs about as much as a few sends, so one more is woken only for this much work.
-constexpr std::size_t kWorkPerThread = 24 * kSendCostBytes;
+constexpr std::size_t kWorkPerThread = 32 * kSendCostBytes;
 
 std::size_t work_of(const Fanout& fanout) {
   std::size_t for_each_port = 0;
@@ -23,7 +23,7 @@ std::size_t work_of(const Fanout& fanout) {
 
 }  // namespace
 
-bool EgressQueue::push(std::shared_ptr<const Fanout> fanout, Time now) {
+bool EgressQueue::push(std::shared_ptr<const Outgoing> fanout, Time now) {
   std::size_t bytes = 0;
   for (const Train& train : fanout->trains) {
     bytes += train.bytes.size();
@@ -39,7 +39,7 @@ bool EgressQueue::push(std::shared_ptr<const Fanout> fanout, Time now) {
   return true;
 }
 
-std::vector<std::shared_ptr<const Fanout>> EgressQueue::take() {
+std::vector<std::shared_ptr<const Outgoing>> EgressQueue::take() {
   bytes_ = 0;
   return std::exchange(waiting_, {});
 }
@@ -57,22 +57,25 @@ Egress::Egress(const Socket& socket, unsigned threads)
 }
 
 void Egress::push(Fanout fanout, Metrics& metrics) {
-  const auto shared = std::make_shared<const Fanout>(std::move(fanout));
+  SharedTrains trains = threads_.empty() ? SharedTrains() : SharedTrains(fanout);
+  const auto outgoing = std::make_shared<const Outgoing>(Outgoing{std::move(fanout), std::move(trains)});
   if (threads_.empty()) {
-    send({&shared, 1}, 0, own_batch_);
+    send({&outgoing, 1}, 0, own_batch_, {});
   } else {
-    const std::size_t wanted = (enqueue(shared, metrics) ? 1 : 0) + (work_of(*shared) / kWorkPerThread);
-    if (wanted >= threads_.size()) {
-      has_work_.notify_all();
-    }
-    for (std::size_t woken = 0; woken < wanted && wanted < threads_.size(); ++woken) {
-      has_work_.notify_one();
-    }
+    enqueue(outgoing, metrics);
+    work_ += work_of(*outgoing);
   }
   metrics.dropped_send += refused_.exchange(0, std::memory_order_relaxed);
 }
 
-bool Egress::enqueue(const std::shared_ptr<const Fanout>& fanout, Metrics& metrics) {
+void Egress::start() {
+  const std::size_t wanted = (std::exchange(work_, 0) + kWorkPerThread - 1) / kWorkPerThread;
+  for (std::size_t woken = 0; woken < std::min(wanted, threads_.size()); ++woken) {
+    has_work_.notify_one();
+  }
+}
+
+void Egress::enqueue(const std::shared_ptr<const Outgoing>& fanout, Metrics& metrics) {
   std::size_t datagrams = 0;
   for (const Train& train : fanout->trains) {
     datagrams += train.datagrams();
@@ -81,8 +84,6 @@ bool Egress::enqueue(const std::shared_ptr<const Fanout>& fanout, Metrics& metri
   std::vector<std::optional<bool>> accepted(lanes_);
   const std::scoped_lock lock(mutex_);
   Class& queues = classes_.at(raw(fanout->traffic_class));
-  // A thread has been woken for the lanes that are ready, and it goes on until none is.
-  const bool needs_thread = queues.ready.empty();
   for (const NodeId port : *fanout->ports) {
     const std::size_t index = lane_of(port);
     if (!accepted[index]) {
@@ -94,7 +95,6 @@ bool Egress::enqueue(const std::shared_ptr<const Fanout>& fanout, Metrics& metri
     }
     metrics.dropped_egress += *accepted[index] ? 0 : datagrams;
   }
-  return needs_thread;
 }
 
 Egress::Class* Egress::most_urgent() {
@@ -111,9 +111,9 @@ void Egress::run(const Descriptor& sender, const std::stop_token& stop) {
     const std::size_t index = queues.ready.front();
     queues.ready.pop_front();
     Lane& lane = queues.lanes[index];
-    std::vector<std::shared_ptr<const Fanout>> fanouts = lane.queue.take();
+    std::vector<std::shared_ptr<const Outgoing>> fanouts = lane.queue.take();
     lock.unlock();
-    send(fanouts, index, batch);
+    send(fanouts, index, batch, sender);
     fanouts.clear();
     lock.lock();
     lane.taken = !lane.queue.empty();
@@ -133,18 +133,31 @@ void Egress::keep_pace() {
   }
 }
 
-void Egress::send(std::span<const std::shared_ptr<const Fanout>> fanouts, std::size_t lane, SendBatch& batch) {
-  for (const std::shared_ptr<const Fanout>& fanout : fanouts) {
-    for (const NodeId port : *fanout->ports) {
-      if (lane_of(port) != lane) {
-        continue;
+void Egress::send(std::span<const std::shared_ptr<const Outgoing>> fanouts, std::size_t lane, SendBatch& batch,
+                  const Descriptor& sender) {
+  std::size_t refused = 0;
+  const auto send_to = [&](NodeId port, const Outgoing& fanout) {
+    for (std::size_t nth = 0; nth < fanout.trains.size(); ++nth) {
+      const Train& train = fanout.trains[nth];
+      if (fanout.shared.has(nth)) {
+        // A port's trains must keep their order.
+        refused += batch.send(MSG_DONTWAIT);
+        if (fanout.shared.send(sender, socket_->address_of(port, Frame::shard_of(train.bytes, socket_->shards())),
+                               train, nth)) {
+          continue;
+        }
       }
-      for (const Train& train : fanout->trains) {
-        batch.add(port, train.bytes, train.segment);
+      batch.add(port, train.bytes, train.segment);
+    }
+  };
+  for (const std::shared_ptr<const Outgoing>& fanout : fanouts) {
+    for (const NodeId port : *fanout->ports) {
+      if (lane_of(port) == lane) {
+        send_to(port, *fanout);
       }
     }
   }
-  refused_.fetch_add(batch.send(MSG_DONTWAIT), std::memory_order_relaxed);
+  refused_.fetch_add(refused + batch.send(MSG_DONTWAIT), std::memory_order_relaxed);
 }
 
 }  // namespace tallycast

@@ -10,9 +10,14 @@
 #include <thread>
 
 #include "protocol/state/metrics.hpp"
+#include "runtime/shared_trains.hpp"
 #include "runtime/udp.hpp"
 
 namespace tallycast {
+
+struct Outgoing : Fanout {
+  SharedTrains shared;
+};
 
 /// The bounds on what waits for one group of ports.
 struct EgressLimits {
@@ -26,14 +31,14 @@ class EgressQueue {
   explicit EgressQueue(EgressLimits limits = {}) : limits_(limits) {}
 
   /// False if the queue is too large, or its head has waited too long.
-  bool push(std::shared_ptr<const Fanout> fanout, Time now);
+  bool push(std::shared_ptr<const Outgoing> fanout, Time now);
   /// Empties the queue.
-  std::vector<std::shared_ptr<const Fanout>> take();
+  std::vector<std::shared_ptr<const Outgoing>> take();
   [[nodiscard]] bool empty() const { return waiting_.empty(); }
 
  private:
   EgressLimits limits_;
-  std::vector<std::shared_ptr<const Fanout>> waiting_;
+  std::vector<std::shared_ptr<const Outgoing>> waiting_;
   std::size_t bytes_ = 0;
   Time oldest_;
 };
@@ -43,7 +48,9 @@ class Egress {
   /// With no threads, the caller's own does the sending.
   Egress(const Socket& socket, unsigned threads);
 
+  /// Call start() after the last push of a turn. Only then are as many threads woken as the work needs.
   void push(Fanout fanout, Metrics& metrics);
+  void start();
   /// Waits until all updates have been sent, so that a switch which is short of processor time slows down as a whole.
   /// An update that it dropped after stamping would cost a repair for each port, and starve it further. It does not
   /// wait for the other classes, whose many ports must not hold up the updates on their way to the aggregators.
@@ -69,16 +76,18 @@ class Egress {
   static constexpr Duration kLongestPause = std::chrono::milliseconds(200);
 
   [[nodiscard]] std::size_t lane_of(NodeId port) const { return raw(port) % lanes_; }
-  /// Returns whether a thread must be woken for it.
-  bool enqueue(const std::shared_ptr<const Fanout>& fanout, Metrics& metrics);
+  void enqueue(const std::shared_ptr<const Outgoing>& fanout, Metrics& metrics);
   /// The first class with a lane that waits for a thread, if any.
   [[nodiscard]] Class* most_urgent();
   void run(const Descriptor& sender, const std::stop_token& stop);
-  void send(std::span<const std::shared_ptr<const Fanout>> fanouts, std::size_t lane, SendBatch& batch);
+  void send(std::span<const std::shared_ptr<const Outgoing>> fanouts, std::size_t lane, SendBatch& batch,
+            const Descriptor& sender);
 
   const Socket* socket_;
   SendBatch own_batch_;
   std::atomic<std::uint64_t> refused_{0};
+  /// Pushed since the last start, in bytes.
+  std::size_t work_ = 0;
   std::mutex mutex_;
   std::condition_variable_any has_work_;
   std::condition_variable idle_;

@@ -129,42 +129,72 @@ void Multicast::regroup() {
     const auto port = static_cast<NodeId>(node);
     const bool takes_trunks = role_of(port) == Role::kLeaf && context_->cluster.tuning.trunk_bytes > kMaxDatagram;
     const auto join = [&](TrafficClass traffic_class, const Subscription& part) {
+      const bool gathers = role_of(port) == Role::kReplica && !part.takes_data() && !part.takes(kRatesTopic);
       if (!part.empty()) {
-        ports[{traffic_class, takes_trunks, is_far(*context_, port), part}].push_back(port);
+        ports[{traffic_class, gathers, takes_trunks, is_far(*context_, port), part}].push_back(port);
       }
     };
     join(TrafficClass::kPrompt, rest.split_off(kRatesTopic, own_topic(own_index(kRatesTopic) + 1)));
     join(TrafficClass::kBulk, rest.split_off(kFirstOwnTopic, kRatesTopic));
     join(rest.takes_data() ? TrafficClass::kUpdates : TrafficClass::kPrompt, rest);
   }
+  for (auto& [audience, members] : audiences_) {
+    send_gathered(audience, members);
+  }
   audiences_.clear();
   for (auto& [audience, nodes] : ports) {
-    audiences_[audience] = std::make_shared<const std::vector<NodeId>>(std::move(nodes));
+    audiences_[audience].ports = std::make_shared<const std::vector<NodeId>>(std::move(nodes));
   }
 }
 
 bool Multicast::reaches(NodeId port, std::uint16_t group) const { return ports_[raw(port)].subscription.takes(group); }
 
-void Multicast::send(std::span<const Departure> batch) {
+void Multicast::send_chosen(const Audience& audience, const Members& members) {
+  if (chosen_.empty()) {
+    return;
+  }
+  const std::size_t ports = members.ports->size();
+  Fanout fanout{members.ports,
+                audience.takes_trunks ? make_trunks(chosen_, context_->cluster.tuning.trunk_bytes)
+                                      : make_trains(chosen_, train_cost(audience.is_far, ports)),
+                audience.traffic_class};
+  chosen_.clear();
+  context_->metrics.trains_sent += fanout.trains.size() * ports;
+  context_->network.multicast(std::move(fanout));
+}
+
+void Multicast::send_gathered(const Audience& audience, Members& members) {
+  for (Bytes rest = members.gathered; const std::optional<Frame> frame = Frame::open(rest);) {
+    chosen_.push_back(frame->bytes());
+    rest = rest.subspan(frame->bytes().size());
+  }
+  send_chosen(audience, members);
+  members.gathered.clear();
+  members.due = kNever;
+}
+
+Time Multicast::send(std::span<const Departure> batch, Time now) {
   regroup();
-  const std::size_t trunk_bytes = context_->cluster.tuning.trunk_bytes;
-  for (const auto& [audience, ports] : audiences_) {
-    chosen_.clear();
+  Time next = kNever;
+  for (auto& [audience, members] : audiences_) {
     for (const Departure& departure : batch) {
-      if (audience.subscription.takes(departure.group)) {
+      if (!audience.subscription.takes(departure.group)) {
+        continue;
+      }
+      if (audience.gathers) {
+        Writer(members.gathered).append(departure.frame);
+        members.due = std::min(members.due, now + timers::kLightBatch);
+      } else {
         chosen_.push_back(departure.frame);
       }
     }
-    if (chosen_.empty()) {
-      continue;
+    send_chosen(audience, members);
+    if (now >= members.due) {
+      send_gathered(audience, members);
     }
-    Fanout fanout{ports,
-                  audience.takes_trunks ? make_trunks(chosen_, trunk_bytes)
-                                        : make_trains(chosen_, train_cost(audience.is_far, ports->size())),
-                  audience.traffic_class};
-    context_->metrics.trains_sent += fanout.trains.size() * ports->size();
-    context_->network.multicast(std::move(fanout));
+    next = std::min(next, members.due);
   }
+  return next;
 }
 
 }  // namespace tallycast

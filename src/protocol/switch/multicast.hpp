@@ -34,7 +34,8 @@ class Multicast {
     regroup();
     return wanted_;
   }
-  void send(std::span<const Departure> batch);
+  /// Returns when it must be called again, even with no frames, to send what it has let gather.
+  Time send(std::span<const Departure> batch, Time now);
   /// Tells every subscriber which switches this leaf cannot hear.
   void announce(std::uint16_t unheard);
 
@@ -50,19 +51,31 @@ class Multicast {
   /// so that each kind has trains of its own and those are made once for all.
   struct Audience {
     TrafficClass traffic_class{};
+    /// Its frames wait for timers::kLightBatch.
+    bool gathers = false;
     bool takes_trunks = false;
     bool is_far = false;
     Subscription subscription;
     friend auto operator<=>(const Audience&, const Audience&) = default;
   };
 
+  struct Members {
+    std::shared_ptr<const std::vector<NodeId>> ports;
+    /// Frames that are gathering, end to end, and when they leave.
+    Buffer gathered;
+    Time due = kNever;
+  };
+
   void regroup();
+  /// Sends `chosen_`, and then empties it.
+  void send_chosen(const Audience& audience, const Members& members);
+  void send_gathered(const Audience& audience, Members& members);
 
   Context* context_;
   /// By node id.
   std::vector<Port> ports_;
   /// In the order of sending.
-  std::map<Audience, std::shared_ptr<const std::vector<NodeId>>> audiences_;
+  std::map<Audience, Members> audiences_;
   Subscription wanted_;
   bool changed_ = false;
   Time expiry_due_ = kLongAgo;

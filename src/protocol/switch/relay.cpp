@@ -19,19 +19,20 @@ void Relay::answer(NodeId to, const Hello& hello, Time now) {
           .run = hello.run, .sent_ns = hello.sent_ns, .unheard = upstream_->unheard(now), .late = upstream_->late()});
 }
 
-void Relay::flush(Time now) {
+Time Relay::flush(Time now) {
   for (Bytes rest = gathered_; const std::optional<Frame> frame = Frame::open(rest);) {
     // A repair goes to all who take any updates, since a partial subscriber has lost its manifest with it.
     departures_.push_back(
         {frame->bytes(), group_of(context_->layout, frame->kind() == Kind::kRepair ? kProgressTopic : frame->topic())});
     rest = rest.subspan(frame->bytes().size());
   }
-  multicast_->send(departures_);
+  const Time next = multicast_->send(departures_, now);
   gathered_.clear();
   departures_.clear();
   if (upstream_->unheard(now) != unheard_) {
     multicast_->announce(unheard_ = upstream_->unheard(now));
   }
+  return next;
 }
 
 }  // namespace tallycast

@@ -20,8 +20,9 @@ class Relay {
   /// Keeps a copy until the next flush.
   void add(const Frame& frame);
   void answer(NodeId to, const Hello& hello, Time now);
-  /// Sends what was added, and tells the subscribers if the switches that are heard have changed.
-  void flush(Time now);
+  /// Sends what was added, and tells the subscribers if the switches that are heard have changed. Returns when
+  /// to flush again.
+  Time flush(Time now);
 
  private:
   Context* context_;

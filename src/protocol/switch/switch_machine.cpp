@@ -171,28 +171,30 @@ void SwitchMachine::send_echoes() {
   }
 }
 
-void SwitchMachine::send_batch(Slots& slots, Time now) {
+Time SwitchMachine::send_batch(Slots& slots, Time now) {
   stamp_batch(slots, now);
   serve_misses(slots, now);
-  multicast_.send(departures_);
+  const Time next = multicast_.send(departures_, now);
   send_echoes();
   arrived_.clear();
   arrivals_.clear();
   departures_.clear();
   returns_.clear();
+  return next;
 }
 
 Time SwitchMachine::poll(Time now) {
+  Time next = now + timers::kSubscriptionLapse;
   if (slots_) {
-    send_batch(*slots_, now);
+    next = std::min(next, send_batch(*slots_, now));
   } else if (relay_) {
-    relay_->flush(now);
+    next = std::min(next, relay_->flush(now));
   }
   multicast_.expire(now);
   if (upstream_) {
     upstream_->subscribe(multicast_.wanted());
   }
-  return std::min(upstream_ ? upstream_->poll(now) : kNever, now + 500ms);
+  return std::min(upstream_ ? upstream_->poll(now) : kNever, next);
 }
 
 NodeStatus SwitchMachine::status(Time now) const {

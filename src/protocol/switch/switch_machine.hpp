@@ -10,7 +10,7 @@
 
 namespace tallycast {
 
-/// Frames gather between polls, and each poll sends them all. None is kept afterwards.
+/// Frames gather between polls, and each poll stamps them all. None is kept once it has been sent.
 class SwitchMachine final : public Machine {
  public:
   /// A leaf if the context's node is one. The context must outlive it.
@@ -42,7 +42,7 @@ class SwitchMachine final : public Machine {
   void stamp_batch(Slots& slots, Time now);
   void serve_misses(Slots& slots, Time now);
   void send_echoes();
-  void send_batch(Slots& slots, Time now);
+  Time send_batch(Slots& slots, Time now);
   [[nodiscard]] std::uint64_t clock_us(Time now) const;
 
   Context* context_;

@@ -15,7 +15,9 @@ constexpr std::uint32_t kRegistersForBlocks = 2 * kSavedBlocks;
 
 /// Blocks make more frames, which only costs a replica that takes every update and so hears them all.
 bool has_light_subscribers(const Cluster& cluster) {
-  return std::ranges::any_of(cluster.replicas, [](const NodeSpec& replica) { return replica.takes == Takes::kSums; }) ||
+  return std::ranges::any_of(
+             cluster.replicas,
+             [](const NodeSpec& replica) { return replica.takes == Takes::kSums || !replica.serves_peers; }) ||
          2 * std::ranges::count(cluster.replicas, false, &NodeSpec::serves_peers) > std::ssize(cluster.replicas);
 }
 

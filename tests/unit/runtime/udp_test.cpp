@@ -120,6 +120,7 @@ TEST_F(Udp, EgressReachesEveryPortOnceWithAnyNumberOfThreads) {
     Metrics metrics;
     Egress egress(sender, threads);
     egress.push({both, {{{mark, 1, 2, 3, 4}, 2}, {{5}, 1}}}, metrics);
+    egress.start();
     const std::vector<Buffer> expected{{mark, 1}, {2, 3}, {4}, {5}};
     EXPECT_EQ(receive(receiver, 4), expected);
     EXPECT_EQ(receive(second, 4), expected);
@@ -127,8 +128,35 @@ TEST_F(Udp, EgressReachesEveryPortOnceWithAnyNumberOfThreads) {
   }
 }
 
-std::shared_ptr<const Fanout> fanout_of(std::size_t bytes) {
-  return std::make_shared<const Fanout>(Fanout{.trains = {{Buffer(bytes), 1000}}});
+TEST(Egress, LargeAndSmallTrainsReachManyPortsWholeAndInOrder) {
+  constexpr std::size_t kPorts = 20;
+  process::Ports ports;
+  const Cluster cluster = rig::on_loopback(rig::small_cluster(1000, 4, kPorts), ports);
+  const Socket sender(cluster, kSwitch);
+  std::deque<Socket> receivers;
+  std::vector<NodeId> all;
+  for (std::size_t index = 0; index < kPorts; ++index) {
+    receivers.emplace_back(cluster, all.emplace_back(replica(index)));
+  }
+  rig::Random random(1);
+  Fanout fanout{std::make_shared<const std::vector<NodeId>>(all)};
+  std::vector<Buffer> expected;
+  for (const std::size_t bytes : {300, 64'500, 2'000, 20'001}) {
+    const Train& train = fanout.trains.emplace_back(random.bytes(bytes), kMaxDatagram);
+    Delivery{.bytes = train.bytes, .segment = train.segment}.for_each(
+        [&](Bytes datagram) { expected.emplace_back(datagram.begin(), datagram.end()); });
+  }
+  Metrics metrics;
+  Egress egress(sender, 2);
+  egress.push(std::move(fanout), metrics);
+  egress.start();
+  for (const Socket& receiver : receivers) {
+    ASSERT_EQ(receive(receiver, expected.size()), expected);
+  }
+}
+
+std::shared_ptr<const Outgoing> fanout_of(std::size_t bytes) {
+  return std::make_shared<const Outgoing>(Outgoing{{.trains = {{Buffer(bytes), 1000}}}, {}});
 }
 
 TEST(EgressQueue, HoldsAtMost22MegabytesAndDropsTheTail) {

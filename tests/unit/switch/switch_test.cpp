@@ -77,6 +77,7 @@ class Switch : public testing::Test {
   void publish(std::uint32_t topic) { machine.receive(replica(0), publisher.update({}, Topic{topic}, {}), now); }
   std::vector<rig::Datagram> poll() {
     machine.poll(now += 1ms);
+    machine.poll(now += timers::kLightBatch);
     return self.take();
   }
   /// Who got which kind.
@@ -159,6 +160,21 @@ TEST_F(Switch, APublisherHearsOnlyTheAcknowledgmentsOfItsBlock) {
   subscribe(3, Interest::kAllTopics);
   machine.receive(rig::witness(0), rig::Peer(cluster, rig::witness(0)).frame(Saved{}, saved_topic_of(1)), now);
   EXPECT_EQ(deliveries(), (Got{{1, Kind::kSaved}, {3, Kind::kSaved}}));
+}
+
+TEST_F(Switch, ThreeWitnessesAcknowledgmentsShareATrainThatNoRateWaitsFor) {
+  subscribe(1, Interest::kSavedOnly, {}, kRates);
+  const Time first = now;
+  for (std::size_t index = 0; index < kWitnesses; ++index, now += 500us) {
+    const NodeId witness = rig::witness(index);
+    machine.receive(witness, rig::Peer(cluster, witness).frame(Saved{}, saved_topic_of(1)), now);
+    EXPECT_EQ(machine.poll(now), first + timers::kLightBatch);
+  }
+  machine.receive(kAggregator, aggregator.sign(Kind::kRates, {}, kRatesTopic), now);
+  machine.poll(now);
+  EXPECT_EQ(Frame(self.take().at(0).bytes).kind(), Kind::kRates);
+  EXPECT_EQ(deliveries().count({1, Kind::kSaved}), kWitnesses);
+  EXPECT_EQ(metrics.trains_sent, 2U);
 }
 
 TEST(Leaf, AsksTheSwitchAtOnceForWhatItsSubscribersWantAndForNoMore) {
