@@ -23,7 +23,7 @@ std::size_t work_of(const Fanout& fanout) {
 
 }  // namespace
 
-bool EgressQueue::push(std::shared_ptr<const Outgoing> fanout, Time now) {
+bool EgressQueue::push(std::shared_ptr<const Fanout> fanout, Time now) {
   std::size_t bytes = 0;
   for (const Train& train : fanout->trains) {
     bytes += train.bytes.size();
@@ -39,7 +39,7 @@ bool EgressQueue::push(std::shared_ptr<const Outgoing> fanout, Time now) {
   return true;
 }
 
-std::vector<std::shared_ptr<const Outgoing>> EgressQueue::take() {
+std::vector<std::shared_ptr<const Fanout>> EgressQueue::take() {
   bytes_ = 0;
   return std::exchange(waiting_, {});
 }
@@ -57,10 +57,9 @@ Egress::Egress(const Socket& socket, unsigned threads)
 }
 
 void Egress::push(Fanout fanout, Metrics& metrics) {
-  SharedTrains trains = threads_.empty() ? SharedTrains() : SharedTrains(fanout);
-  const auto outgoing = std::make_shared<const Outgoing>(Outgoing{std::move(fanout), std::move(trains)});
+  const auto outgoing = std::make_shared<const Fanout>(std::move(fanout));
   if (threads_.empty()) {
-    send({&outgoing, 1}, 0, own_batch_, {});
+    send({&outgoing, 1}, 0, own_batch_);
   } else {
     enqueue(outgoing, metrics);
     work_ += work_of(*outgoing);
@@ -75,7 +74,7 @@ void Egress::start() {
   }
 }
 
-void Egress::enqueue(const std::shared_ptr<const Outgoing>& fanout, Metrics& metrics) {
+void Egress::enqueue(const std::shared_ptr<const Fanout>& fanout, Metrics& metrics) {
   std::size_t datagrams = 0;
   for (const Train& train : fanout->trains) {
     datagrams += train.datagrams();
@@ -111,9 +110,9 @@ void Egress::run(const Descriptor& sender, const std::stop_token& stop) {
     const std::size_t index = queues.ready.front();
     queues.ready.pop_front();
     Lane& lane = queues.lanes[index];
-    std::vector<std::shared_ptr<const Outgoing>> fanouts = lane.queue.take();
+    std::vector<std::shared_ptr<const Fanout>> fanouts = lane.queue.take();
     lock.unlock();
-    send(fanouts, index, batch, sender);
+    send(fanouts, index, batch);
     fanouts.clear();
     lock.lock();
     lane.taken = !lane.queue.empty();
@@ -133,31 +132,18 @@ void Egress::keep_pace() {
   }
 }
 
-void Egress::send(std::span<const std::shared_ptr<const Outgoing>> fanouts, std::size_t lane, SendBatch& batch,
-                  const Descriptor& sender) {
-  std::size_t refused = 0;
-  const auto send_to = [&](NodeId port, const Outgoing& fanout) {
-    for (std::size_t nth = 0; nth < fanout.trains.size(); ++nth) {
-      const Train& train = fanout.trains[nth];
-      if (fanout.shared.has(nth)) {
-        // A port's trains must keep their order.
-        refused += batch.send(MSG_DONTWAIT);
-        if (fanout.shared.send(sender, socket_->address_of(port, Frame::shard_of(train.bytes, socket_->shards())),
-                               train, nth)) {
-          continue;
-        }
-      }
-      batch.add(port, train.bytes, train.segment);
-    }
-  };
-  for (const std::shared_ptr<const Outgoing>& fanout : fanouts) {
+void Egress::send(std::span<const std::shared_ptr<const Fanout>> fanouts, std::size_t lane, SendBatch& batch) {
+  for (const std::shared_ptr<const Fanout>& fanout : fanouts) {
     for (const NodeId port : *fanout->ports) {
-      if (lane_of(port) == lane) {
-        send_to(port, *fanout);
+      if (lane_of(port) != lane) {
+        continue;
+      }
+      for (const Train& train : fanout->trains) {
+        batch.add(port, train.bytes, train.segment);
       }
     }
   }
-  refused_.fetch_add(refused + batch.send(MSG_DONTWAIT), std::memory_order_relaxed);
+  refused_.fetch_add(batch.send(MSG_DONTWAIT), std::memory_order_relaxed);
 }
 
 }  // namespace tallycast

@@ -10,14 +10,9 @@
 #include <thread>
 
 #include "protocol/state/metrics.hpp"
-#include "runtime/shared_trains.hpp"
 #include "runtime/udp.hpp"
 
 namespace tallycast {
-
-struct Outgoing : Fanout {
-  SharedTrains shared;
-};
 
 /// The bounds on what waits for one group of ports.
 struct EgressLimits {
@@ -31,14 +26,14 @@ class EgressQueue {
   explicit EgressQueue(EgressLimits limits = {}) : limits_(limits) {}
 
   /// False if the queue is too large, or its head has waited too long.
-  bool push(std::shared_ptr<const Outgoing> fanout, Time now);
+  bool push(std::shared_ptr<const Fanout> fanout, Time now);
   /// Empties the queue.
-  std::vector<std::shared_ptr<const Outgoing>> take();
+  std::vector<std::shared_ptr<const Fanout>> take();
   [[nodiscard]] bool empty() const { return waiting_.empty(); }
 
  private:
   EgressLimits limits_;
-  std::vector<std::shared_ptr<const Outgoing>> waiting_;
+  std::vector<std::shared_ptr<const Fanout>> waiting_;
   std::size_t bytes_ = 0;
   Time oldest_;
 };
@@ -76,12 +71,11 @@ class Egress {
   static constexpr Duration kLongestPause = std::chrono::milliseconds(200);
 
   [[nodiscard]] std::size_t lane_of(NodeId port) const { return raw(port) % lanes_; }
-  void enqueue(const std::shared_ptr<const Outgoing>& fanout, Metrics& metrics);
+  void enqueue(const std::shared_ptr<const Fanout>& fanout, Metrics& metrics);
   /// The first class with a lane that waits for a thread, if any.
   [[nodiscard]] Class* most_urgent();
   void run(const Descriptor& sender, const std::stop_token& stop);
-  void send(std::span<const std::shared_ptr<const Outgoing>> fanouts, std::size_t lane, SendBatch& batch,
-            const Descriptor& sender);
+  void send(std::span<const std::shared_ptr<const Fanout>> fanouts, std::size_t lane, SendBatch& batch);
 
   const Socket* socket_;
   SendBatch own_batch_;

@@ -36,7 +36,7 @@ void set_option(const Descriptor& socket, int level, int option, int value) {
 }
 
 Descriptor open_for_sending() {
-  Descriptor made(checked(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0), "cannot open a UDP socket"));
+  Descriptor made(checked(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot open a UDP socket"));
   set_option(made, SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
   // Routers may fragment, so that a narrow path whose ICMP is filtered does not swallow every full datagram.
   set_option(made, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DONT);
@@ -138,14 +138,6 @@ std::size_t Socket::buffer_bytes(int option) const {
   return static_cast<std::size_t>(doubled / 2);
 }
 
-SegmentNote segment_note(std::size_t segment) {
-  SegmentNote note;
-  const cmsghdr header{CMSG_LEN(sizeof(std::uint16_t)), SOL_UDP, UDP_SEGMENT};
-  std::memcpy(note.bytes.data(), &header, sizeof header);
-  store<2>(&note.bytes[CMSG_LEN(0)], segment);
-  return note;
-}
-
 void SendBatch::add(NodeId to, Bytes train, std::size_t segment) {
   const sockaddr_in& address = socket_->address_of(to, Frame::shard_of(train, socket_->shards()));
   if (address.sin_family == 0) {
@@ -156,8 +148,10 @@ void SendBatch::add(NodeId to, Bytes train, std::size_t segment) {
   msghdr& message = messages_.emplace_back().msg_hdr;
   message = {.msg_name = const_cast<sockaddr_in*>(&address), .msg_namelen = sizeof address, .msg_iovlen = 1};
   if (train.size() > segment) {
-    parts.note = segment_note(segment);
-    message.msg_controllen = parts.note.bytes.size();
+    const cmsghdr header{CMSG_LEN(sizeof(std::uint16_t)), SOL_UDP, UDP_SEGMENT};
+    std::memcpy(parts.control.data(), &header, sizeof header);
+    store<2>(&parts.control[CMSG_LEN(0)], segment);
+    message.msg_controllen = parts.control.size();
   }
 }
 
@@ -183,7 +177,7 @@ bool SendBatch::retry(const msghdr& message, int flags) const {
 std::size_t SendBatch::send(int flags) {
   for (std::size_t index = 0; index < messages_.size(); ++index) {
     messages_[index].msg_hdr.msg_iov = &parts_[index].bytes;
-    messages_[index].msg_hdr.msg_control = parts_[index].note.bytes.data();
+    messages_[index].msg_hdr.msg_control = parts_[index].control.data();
   }
   std::size_t refused = 0;
   for (std::span<mmsghdr> rest = messages_; !rest.empty();) {

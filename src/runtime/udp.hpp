@@ -63,12 +63,6 @@ class Socket {
   mutable std::atomic<bool> was_full_{false};
 };
 
-/// The control message that has the kernel cut a train into datagrams.
-struct SegmentNote {
-  alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(std::uint16_t))> bytes{};
-};
-SegmentNote segment_note(std::size_t segment);
-
 /// Sends trains in one system call. One for each sending thread.
 class SendBatch {
  public:
@@ -84,7 +78,7 @@ class SendBatch {
  private:
   struct Parts {
     iovec bytes{};
-    SegmentNote note;
+    alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(std::uint16_t))> control{};
   };
 
   /// For a message that has just failed: sends its datagrams one by one if that can help, and says whether it did.

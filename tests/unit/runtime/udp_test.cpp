@@ -155,8 +155,8 @@ TEST(Egress, LargeAndSmallTrainsReachManyPortsWholeAndInOrder) {
   }
 }
 
-std::shared_ptr<const Outgoing> fanout_of(std::size_t bytes) {
-  return std::make_shared<const Outgoing>(Outgoing{{.trains = {{Buffer(bytes), 1000}}}, {}});
+std::shared_ptr<const Fanout> fanout_of(std::size_t bytes) {
+  return std::make_shared<const Fanout>(Fanout{.trains = {{Buffer(bytes), 1000}}});
 }
 
 TEST(EgressQueue, HoldsAtMost22MegabytesAndDropsTheTail) {
