@@ -129,7 +129,7 @@ void Multicast::regroup() {
     const auto port = static_cast<NodeId>(node);
     const bool takes_trunks = role_of(port) == Role::kLeaf && context_->cluster.tuning.trunk_bytes > kMaxDatagram;
     const auto join = [&](TrafficClass traffic_class, const Subscription& part) {
-      const bool gathers = role_of(port) == Role::kReplica && !part.takes_data() && !part.takes(kRatesTopic);
+      const bool gathers = role_of(port) == Role::kReplica && !part.takes_data() && part.takes(kSavedTopic);
       if (!part.empty()) {
         ports[{traffic_class, gathers, takes_trunks, is_far(*context_, port), part}].push_back(port);
       }
