@@ -34,3 +34,17 @@ The first run never reached 7,200 starts. Past about 6,000, the eight replicas b
 no longer ready within 10 s. Each lacked a few updates of every past life. That is below the 32,768 updates at which a snapshot
 takes over, so they repaired thousands of streams, and every turn of repair looks at all of them. We did not profile it.
 A node that lags on more than 2,600 streams, twice the most replicas, now takes a snapshot. The table is from after that change.
+
+## What was cut later
+
+The table above is from release 0.2.0. Three things have changed since, none of which needs a floor:
+
+- A trim record names only the streams that have moved, so past lives are written once in each log, not five times a second.
+- A life that never published is left out of vectors, images and logs once a later one exists. Knowing of it is the same as not.
+- A lost page of a vector is asked for again. With 200 pages and 10% loss, no whole answer would ever have arrived. The test of
+  that case completes it with fewer than 240 pages.
+
+We looked again at forgetting lives that did publish, and again kept them. A replica that is cut off may hold a dead life's last
+unsaved update for any length of time. Once the witnesses had closed that life, the update could be neither saved nor taken out of
+that replica's sums, and the vectors that name rollups would have to be renamed everywhere at once. `reshard` does start a cluster's
+history afresh, as a side effect.
