@@ -28,20 +28,24 @@ std::string objection(const Settings& settings, const service::Json& expected, c
     return answer.error();
   }
   std::set<std::string> files;
-  for (const auto& [field, file] : {std::pair{"variables", settings.file}, {"nodes", settings.file},
-                                    {"prefix_changes", settings.changes_file}, {"rules", settings.rules_file}}) {
+  for (const auto& [field, file] : {std::pair{"variables", settings.file},
+                                    {"nodes", settings.file},
+                                    {"prefix_changes", settings.changes_file},
+                                    {"rules", settings.rules_file}}) {
     if (answer.body.value(field, expected.at(field)) != expected.at(field)) {
       files.insert(file);
     }
   }
   return files.empty() ? ""
-             : fmt::format("its files differ from these. Copy {} there, then run `tallycast reload`", fmt::join(files, " and "));
+                       : fmt::format("its files differ from these. Copy {} there, then run `tallycast reload`",
+                                     fmt::join(files, " and "));
 }
 
 int reload_nodes(const Settings& settings, const ingest::PrefixTable& table,
                  std::optional<service::NodeName> excused = {}) {
-  const service::Json expected = to_json(service::ClusterDigests::of(settings.cluster),
-      service::Loaded{table.changes().size(), service::RulesFile::load(settings).digest});
+  const service::Json expected =
+      to_json(service::ClusterDigests::of(settings.cluster),
+              service::Loaded{table.changes().size(), service::RulesFile::load(settings).digest});
   const service::Client client(settings.cluster, settings.token);
   const service::Call call{.path = "/v1/reload", .method = service::Method::kPost, .timeout = kReloadLimit};
   std::vector<service::NodeName> nodes = service::names_of(settings.cluster);
@@ -71,12 +75,12 @@ int reload_nodes(const Settings& settings, const ingest::PrefixTable& table,
   }
   for (const auto& [text, objectors] : objections) {
     std::vector<std::string> names;
-    std::ranges::transform(objectors, std::back_inserter(names), [&](auto node) { return node.in_full(settings.cluster); });
+    std::ranges::transform(objectors, std::back_inserter(names),
+                           [&](auto node) { return node.in_full(settings.cluster); });
     fmt::print(stderr, "{}: {}\n", fmt::join(names, ", "), text);
   }
   const std::size_t aggregators = settings.cluster.aggregators.size();
-  fmt::print("{} of {} replicas{} use these files.\n", done[Role::kReplica],
-             asked[Role::kReplica],
+  fmt::print("{} of {} replicas{} use these files.\n", done[Role::kReplica], asked[Role::kReplica],
              aggregators == 0 ? "" : fmt::format(" and {} of {} aggregators", done[Role::kAggregator], aggregators));
   return objections.empty() ? 0 : 1;
 }
@@ -99,7 +103,7 @@ int check(const std::filesystem::path& cluster) {
              cli::table("<<", {{"switches", grouped(nodes.switches.size())},
                                {"leaves", grouped(nodes.leaves.size())},
                                {"aggregators", grouped(nodes.aggregators.size())},
-{"replicas", grouped(service::names_of(nodes, Role::kReplica).size())},
+                               {"replicas", grouped(service::names_of(nodes, Role::kReplica).size())},
                                {"inputs", grouped(settings.inputs.size())},
                                {"prefixes", grouped(table.used_keys() - table.retired_keys())},
                                {"retired", grouped(table.retired_keys())},
@@ -155,7 +159,9 @@ int change_prefixes(const std::filesystem::path& cluster, ingest::PrefixChange::
   // A node that still knew a key by its old prefix would count or answer wrongly once the key had a new one.
   const auto require_all_in_step = [&] {
     if (reload_nodes(settings, before) != 0) {
-      throw Error("the keys of retired prefixes can be reused only when all of those have the change file. See to that, and run this again");
+      throw Error(
+          "the keys of retired prefixes can be reused only when all of those have the change file. See to that, and "
+          "run this again");
     }
   };
   if (lacks_room(before, changes) && before.retired_keys() != 0) {

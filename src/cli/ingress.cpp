@@ -64,8 +64,9 @@ std::string address_for(const Cluster& cluster, const std::string& host) {
   HostPort place = asked->resolved();
   const auto address = [&] { return fmt::format("{}:{}", place.host, place.port); };
   const auto is_there = [&](const NodeSpec& node) { return node.address == address() || node.http == address(); };
-  while (asked->host == host &&
-         std::ranges::any_of(kAllRoles, [&](Role role) { return std::ranges::any_of(cluster.nodes(role), is_there); })) {
+  while (asked->host == host && std::ranges::any_of(kAllRoles, [&](Role role) {
+           return std::ranges::any_of(cluster.nodes(role), is_there);
+         })) {
     ++place.port;
   }
   return address();
@@ -95,16 +96,18 @@ NodeName add_ingress(const std::filesystem::path& file, const std::string& name,
   const std::filesystem::path beside = cluster.witnesses.front().data_dir.parent_path();
   const std::string folder = fmt::format("replica-{}", added.id);
   node.data_dir = beside / folder;
-  const std::string text = fmt::format(
-      "{}\n[[replica]]\nname = {}\naddress = {}\nhttp = {}\ndata_dir = {}\n{}", edit.text(), toml_string(name),
-      toml_string(node.address), toml_string(node.http),
-      toml_string(beside == edit.settings().file.parent_path() ? folder : node.data_dir.string()),
-      node.takes == Takes::kSums ? "takes = \"sums\"\n" : "");
+  const std::string text =
+      fmt::format("{}\n[[replica]]\nname = {}\naddress = {}\nhttp = {}\ndata_dir = {}\n{}", edit.text(),
+                  toml_string(name), toml_string(node.address), toml_string(node.http),
+                  toml_string(beside == edit.settings().file.parent_path() ? folder : node.data_dir.string()),
+                  node.takes == Takes::kSums ? "takes = \"sums\"\n" : "");
   std::vector<NodeSpec> replicas = cluster.replicas;
   replicas.push_back(node);
   edit.commit(text, replicas);
-  fmt::print("{} is replica {}, at {}. Start it there with:\n"
-             "  tallycast replica --cluster {} --id {}\n", name, added.id, node.address, file.string(), added.id);
+  fmt::print(
+      "{} is replica {}, at {}. Start it there with:\n"
+      "  tallycast replica --cluster {} --id {}\n",
+      name, added.id, node.address, file.string(), added.id);
   return added;
 }
 
@@ -113,7 +116,8 @@ NodeName retire_ingress(const std::filesystem::path& file, const std::string& re
   const Cluster& cluster = edit.settings().cluster;
   const NodeName node = NodeName::find(cluster, Role::kReplica, replica);
   const act::ActionConfig actions = service::RulesFile::load(edit.settings()).actions;
-  if (const auto actors = actions.actors_in(cluster); !actions.watch_only() && std::ranges::count(actors, node.id) > 0) {
+  if (const auto actors = actions.actors_in(cluster);
+      !actions.watch_only() && std::ranges::count(actors, node.id) > 0) {
     throw Error(fmt::format("{} is an actor. First name other `actors` in {}, and restart the replicas concerned",
                             node.in_full(cluster), edit.settings().rules_file.string()));
   }

@@ -52,7 +52,8 @@ LocalCluster::LocalCluster(const LocalPlan& plan)
 }
 
 LocalCluster::~LocalCluster() {
-  const Answer first = client_.ask(service::names_of(settings_.cluster, Role::kReplica).front(), {.path = "/v1/status"});
+  const Answer first =
+      client_.ask(service::names_of(settings_.cluster, Role::kReplica).front(), {.path = "/v1/status"});
   const bool draining = !first.body.value("holding_publishers", service::Json()).empty();
   for (const bool replicas : {true, false}) {
     std::vector<process::Child*> group;

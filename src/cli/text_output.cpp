@@ -14,14 +14,16 @@ std::string describe_freshness(const service::Json& answer, const Cluster& clust
   const service::Json& age = answer.at("age_ms");
   std::string text = fmt::format("{}, {}", answer.at("fresh") == true ? "fresh" : "STALE",
                                  age.is_null() ? "age unknown" : fmt::format("{:.1f} ms old", age.get<double>()));
-  for (const auto& [field, words] : {std::pair{"silent_publishers", "silent"}, {"holding_publishers", "holding counts back"}}) {
+  for (const auto& [field, words] :
+       {std::pair{"silent_publishers", "silent"}, {"holding_publishers", "holding counts back"}}) {
     std::vector<service::NodeName> nodes;
     for (const service::Json& id : answer.at(field)) {
       nodes.push_back({Role::kReplica, id});
     }
     text += nodes.empty() ? "" : fmt::format("; {}: {}", words, list(nodes, cluster));
   }
-  return text;
+  const std::vector<unsigned> shards = answer.value("stale_shards", service::Json::array());
+  return shards.empty() ? text : fmt::format("{}; stale shards: {}", text, fmt::join(shards, ", "));
 }
 
 std::string describe_rate(const service::Json& rate) {

@@ -29,6 +29,12 @@ def test_a_shard_that_is_down_is_named_and_holds_up_no_other(up, aggregators):
     eventually(lambda: replica.save({HOSTS[1]: (0, 10**6)}) and HOSTS[1] in flagged(cluster.replicas[1]))
     eventually(lambda: replica.read([FIRST], require="fresh")[0] == 200)
     assert replica.read([LAST], require="fresh")[0] == 503
+    both = eventually(lambda: (answer := replica.read([FIRST, LAST])[1]).get("stale_shards") == [1] and answer)
+    assert [total["shard"] for total in both["totals"]] == [0, 1]
+    replica.stop()
+    replica.start()
+    eventually(lambda: replica.totals([FIRST])[FIRST][0] == 1)
+    assert replica.read([LAST])[0] == 503
     for witness in cluster.witnesses[2:5]:
         witness.send(signal.SIGCONT)
     eventually(lambda: replica.read([FIRST, LAST], require="fresh")[0] == 200)

@@ -33,7 +33,8 @@ Response acknowledge(const PublishResult& result) {
 }
 
 /// A key that was reclaimed has another prefix's counts under its own. Totals that lag may not have reached them.
-std::vector<Counts> since_origins(const ingest::PrefixTable& table, std::span<const Key> keys, std::vector<Counts> totals) {
+std::vector<Counts> since_origins(const ingest::PrefixTable& table, std::span<const Key> keys,
+                                  std::vector<Counts> totals) {
   for (std::size_t i = 0; i < keys.size(); ++i) {
     const Counts origin = table.origin(keys[i]).value_or(Counts{});
     const Counts gained{totals[i].bytes - origin.bytes, totals[i].packets - origin.packets};
@@ -116,7 +117,11 @@ Response CountsApi::totals(const Request& request) const {
                     "it has already given; source=local gives those regardless");
   }
   // The long part of the answer is written first, so that the age includes the time that it takes.
-  const std::string totals = to_text(totals_json(request.values("prefix"), since_origins(*table, keys, reading->even_if_stale())));
+  Json list = totals_json(request.values("prefix"), since_origins(*table, keys, reading->even_if_stale()));
+  for (std::size_t i = 0; shards_.shards() > 1 && i < keys.size(); ++i) {
+    list[i]["shard"] = shards_.shard_of(traffic_.index(), keys[i]);
+  }
+  const std::string totals = to_text(list);
   const Freshness freshness = aged(reading->freshness(), Clock::now() - reading->at(), freshness_bound_);
   Json head = to_json(freshness);
   if (asked.require_fresh && !freshness.fresh) {
@@ -130,7 +135,8 @@ Response raw_counters(const Replica& replica, const Request& request) try {
   const Json body = Json::parse(request.body);
   const Variable variable = replica.variable(body.at("variable").get<std::string>());
   const std::optional<Reading> reading = variable.read(body.at("keys").get<std::vector<Key>>());
-  if (!reading || reading->freshness().age.value_or(Duration::max()) > kOldestCounters || !reading->freshness().holding_publishers.empty()) {
+  if (!reading || reading->freshness().age.value_or(Duration::max()) > kOldestCounters ||
+      !reading->freshness().holding_publishers.empty()) {
     throw HttpError(http_status::kUnavailable, "the totals are stale, or some counts are held back");
   }
   Json counters = Json::array();

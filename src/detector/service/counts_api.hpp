@@ -7,6 +7,7 @@
 
 #include "detector/ingest/prefix_table.hpp"
 #include "detector/service/http.hpp"
+#include "protocol/shards/shard_map.hpp"
 #include "tallycast/replica.hpp"
 
 namespace tallycast::service {
@@ -19,8 +20,11 @@ class CountsApi {
   /// Gives the current table, or throws HttpError while there is none.
   using Tables = std::function<std::shared_ptr<const ingest::PrefixTable>()>;
 
-  CountsApi(Variable traffic, Duration freshness_bound, Tables tables)
-      : traffic_(traffic), freshness_bound_(freshness_bound), tables_(std::move(tables)) {}
+  CountsApi(Variable traffic, const Cluster& cluster, Tables tables)
+      : traffic_(traffic),
+        freshness_bound_(cluster.tuning.freshness_bound),
+        shards_(cluster),
+        tables_(std::move(tables)) {}
 
   Response publish(const Request& request);
   [[nodiscard]] Response totals(const Request& request) const;
@@ -30,6 +34,7 @@ class CountsApi {
 
   Variable traffic_;
   Duration freshness_bound_;
+  ShardMap shards_;
   Tables tables_;
   std::atomic<unsigned> waiting_ = 0;
 };

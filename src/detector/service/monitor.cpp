@@ -11,8 +11,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kStartingPace = 5ms;
-constexpr Duration kReadyPace = 100ms;
 constexpr Duration kStuck = 2s;
 
 }  // namespace

@@ -14,6 +14,10 @@
 
 namespace tallycast::service {
 
+/// How often a node is looked at.
+inline constexpr Duration kStartingPace = std::chrono::milliseconds(5);
+inline constexpr Duration kReadyPace = std::chrono::milliseconds(100);
+
 /// Writes a line about the node to standard error.
 void log(NodeName node, std::string_view text);
 

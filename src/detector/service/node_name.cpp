@@ -11,9 +11,9 @@
 namespace tallycast::service {
 namespace {
 
-Error no_such_node(const Cluster& cluster, Role role, std::string_view text) {
-  return Error(fmt::format("there is no {} {}: the cluster file has {} of that role, numbered from 0", name_of(role),
-                           text, cluster.nodes(role).size()));
+[[noreturn]] void no_such_node(const Cluster& cluster, Role role, std::string_view text) {
+  throw Error(fmt::format("there is no {} {}: the cluster file has {} of that role, numbered from 0", name_of(role),
+                          text, cluster.nodes(role).size()));
 }
 
 }  // namespace
@@ -25,7 +25,7 @@ NodeName NodeName::find(const Cluster& cluster, Role role, std::string_view text
   const auto named = std::ranges::max_element(
       nodes, {}, [&](const NodeSpec& node) { return std::pair(node.name == text, !node.retired); });
   if (number ? *number >= nodes.size() : text.empty() || named == nodes.end() || named->name != text) {
-    throw no_such_node(cluster, role, number ? std::string(text) : ingest::quote(text));
+    no_such_node(cluster, role, number ? std::string(text) : ingest::quote(text));
   }
   return {role, static_cast<std::uint16_t>(number.value_or(named - nodes.begin()))};
 }
@@ -47,7 +47,7 @@ std::string NodeName::in_full(const Cluster& cluster) const {
 
 const NodeSpec& NodeName::in(const Cluster& cluster) const {
   if (id >= cluster.nodes(role).size()) {
-    throw no_such_node(cluster, role, std::to_string(id));
+    no_such_node(cluster, role, std::to_string(id));
   }
   return cluster.nodes(role)[id];
 }

@@ -17,13 +17,11 @@
 namespace tallycast::service {
 namespace {
 
-constexpr auto kPollInterval = std::chrono::milliseconds(100);
-
 /// A switch, leaf or witness.
 class PlainNode final : public NodeService {
  public:
-  PlainNode(const Cluster& cluster, NodeName name, const Impairment& impairment)
-      : cluster_(&cluster), name_(name), impairment_(impairment) {}
+  PlainNode(const Cluster& cluster, NodeName name, Impairment impairment)
+      : cluster_(&cluster), name_(name), impairment_(std::move(impairment)) {}
 
   void start() override { node_ = std::make_unique<Node>(*cluster_, name_.role, name_.id, impairment_); }
   Node& node() override { return *node_; }
@@ -79,10 +77,12 @@ class RunningNode {
     while (!name_.in(roster_.get()->cluster).retired) {
       node_->poll();
       back_off.poll();
-      if (const auto latest = monitor_->latest(); latest && latest->status.failed) {
+      const auto latest = monitor_->latest();
+      if (latest && latest->status.failed) {
         return false;
       }
-      if (const std::optional<int> signal = signals.wait(kPollInterval); signal == SIGHUP) {
+      if (const std::optional<int> signal = signals.wait(latest && latest->status.ready ? kReadyPace : kStartingPace);
+          signal == SIGHUP) {
         log(name_, reload().status == http_status::kOk ? "reloaded" : "not reloaded in full");
       } else if (signal) {
         break;

@@ -24,9 +24,10 @@ void note_silence(NodeStatus& status, const std::vector<std::uint16_t>& silent, 
   } else if (!silent.empty()) {
     std::vector<NodeName> nodes;
     std::ranges::transform(silent, std::back_inserter(nodes), [](auto id) { return NodeName{Role::kReplica, id}; });
-    status.weaken("silent_ingress",
-                  fmt::format("Nothing is heard from {}, so traffic that enters there is not seen.", list(nodes, cluster)),
-                  Counts{});
+    status.weaken(
+        "silent_ingress",
+        fmt::format("Nothing is heard from {}, so traffic that enters there is not seen.", list(nodes, cluster)),
+        Counts{});
   }
 }
 
@@ -70,7 +71,8 @@ void assess(NodeReport& report, const Rate& limit, const Cluster& cluster) {
   if (!status.weaknesses.empty() && limit != Rate{}) {
     status.problems.push_back(
         fmt::format("Detection is weakened. Under the default limit, a flood is still sure to be flagged if the "
-                    "ingresses that are seen carry {}.", describe(*report.sure, " or ")));
+                    "ingresses that are seen carry {}.",
+                    describe(*report.sure, " or ")));
   }
 }
 

@@ -17,7 +17,7 @@ void Reloader::reload() {
     }
   } catch (const Error& error) {
     problems.push_back(fmt::format("The node could not restart from its files as they are now. Fix this and reload: {}",
-                       error.what()));
+                                   error.what()));
   }
   // New rules may be urgent, so they apply whatever is wrong with the cluster file.
   try {

@@ -7,6 +7,7 @@
 
 #include "detector/ingest/prefix_file.hpp"
 #include "detector/service/prefix_fields.hpp"
+#include "detector/service/replica_fields.hpp"
 #include "runtime/cluster_file.hpp"
 #include "runtime/cluster_file_section.hpp"
 #include "runtime/host_port.hpp"
@@ -37,10 +38,11 @@ std::string read_address(Section& section, std::string_view key, bool allow_ipv6
   return address;
 }
 
-std::vector<std::uint32_t> read_readers(Section& section, std::size_t replicas) {
+std::vector<std::uint32_t> read_readers(Section& section, const Cluster& cluster) {
+  const std::size_t replicas = cluster.replicas.size();
   std::vector<std::uint32_t> ids(replicas);
   std::iota(ids.begin(), ids.end(), 0);
-  section.read("replicas", ids);
+  read_replicas(section, "replicas", cluster, ids);
   std::ranges::sort(ids);
   if (ids.empty() || ids.back() >= replicas || std::ranges::adjacent_find(ids) != ids.end()) {
     section.fail("replicas", fmt::format("must list replica ids below {}, each once", replicas));
@@ -58,8 +60,8 @@ ingest::Tunnel read_tunnel(Section& section) {
   return static_cast<ingest::Tunnel>(found - ingest::kTunnelNames.begin());
 }
 
-InputSpec read_input(Section& section, std::size_t replicas) {
-  InputSpec input{.replicas = read_readers(section, replicas), .inside = read_tunnel(section)};
+InputSpec read_input(Section& section, const Cluster& cluster) {
+  InputSpec input{.replicas = read_readers(section, cluster), .inside = read_tunnel(section)};
   if (std::ranges::count_if(std::array{"interface", "sflow", "pcap"}, [&](auto key) { return section.has(key); }) !=
       1) {
     section.fail("interface", "or sflow or pcap must be given, and only one of them");
@@ -102,7 +104,7 @@ Settings Settings::load(const std::filesystem::path& file) {
   service.require("rules_file", settings.rules_file);
   service.finish();
   for (Section& input : top.tables("input")) {
-    settings.inputs.push_back(read_input(input, settings.cluster.replicas.size()));
+    settings.inputs.push_back(read_input(input, settings.cluster));
   }
   settings.token = load_token(token_file);
   return settings;

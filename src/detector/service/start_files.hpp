@@ -10,7 +10,8 @@
 
 namespace tallycast::service {
 
-/// The keys, the token, and the parts of the cluster file that concern one node, apart from the list of replicas. Comments and layout do not count.
+/// The keys, the token, and the parts of the cluster file that concern one node, apart from the list of replicas.
+/// Comments and layout do not count.
 class StartFiles {
  public:
   StartFiles(const Settings& settings, NodeName node);

@@ -41,10 +41,10 @@ TrafficReplica::TrafficReplica(const Settings& settings, const Roster& roster, s
       detection_(Configuration::load(settings), roster,
                  {.exclusively = [this](const auto& work) { replica_.exclusively(work); },
                   .freshness = [this] { return freshness(); },
-                  .serving = [this] { return active_ && replica_.caught_up(); },
+                  .serving = [this] { return active_ && replica_.caught_up_in_any_shard(); },
                   .peers = peers(),
                   .make_detector = [this](detect::DetectorOptions some) { return make_detector(std::move(some)); }}),
-      counts_(traffic_, settings.cluster.tuning.freshness_bound, [this] { return detection_.serving_table(); }) {
+      counts_(traffic_, settings.cluster, [this] { return detection_.serving_table(); }) {
   replica_.observe(*this);
   replica_.observe(detection_.detector());
 }
@@ -134,8 +134,8 @@ std::unique_ptr<AttackTracker> TrafficReplica::make_tracker(act::Actions& action
     return id >= settings_->cluster.replicas.size() || std::ranges::any_of(settings_->inputs, lists_it);
   };
   return std::make_unique<AttackTracker>(
-      AttackTracker::Host{[this] { return detection_.configuration(); }, active_alerts, may_have_input, peers()}, actions,
-      settings_->cluster.replicas[id_].data_dir);
+      AttackTracker::Host{[this] { return detection_.configuration(); }, active_alerts, may_have_input, peers()},
+      actions, settings_->cluster.replicas[id_].data_dir);
 }
 
 void TrafficReplica::activate() {
@@ -145,7 +145,8 @@ void TrafficReplica::activate() {
   replica_.exclusively([&] {
     actions_ = std::move(actions);
     tracker_ = std::move(tracker);
-    std::ranges::for_each(detection_.detector().active_alerts(), [this](const detect::Alert& alert) { on_alert(alert); });
+    std::ranges::for_each(detection_.detector().active_alerts(),
+                          [this](const detect::Alert& alert) { on_alert(alert); });
   });
   inputs_.use(*current->table);
   active_ = true;
@@ -186,7 +187,8 @@ NodeReport TrafficReplica::report() const {
   if (active_) {
     std::ranges::copy(actions_->metrics(), std::back_inserter(status.metrics));
     std::ranges::copy(actions_->problems(), std::back_inserter(status.problems));
-    std::ranges::copy(tracker_ ? tracker_->problems() : std::vector<std::string>(), std::back_inserter(status.problems));
+    std::ranges::copy(tracker_ ? tracker_->problems() : std::vector<std::string>(),
+                      std::back_inserter(status.problems));
   } else {
     status.ready = false;
     if (const std::scoped_lock lock(mutex_); !refusal_.empty()) {
@@ -202,8 +204,11 @@ Routes TrafficReplica::routes() {
   detection_.add_to(routes);
   routes["/v1/publish"] = {Method::kPost, [this](const Request& request) { return counts_.publish(request); }};
   routes["/v1/totals"].handle = [this](const Request& request) { return counts_.totals(request); };
-  routes["/v1/peer/counters"] = {Method::kPost, [this](const Request& request) { return raw_counters(replica_, request); }};
-  routes[std::string(kSamplesPath)] = {Method::kPost, [this](const Request& request) { return serve_samples(request, id_, active_ ? inputs_.sampler() : nullptr); }};
+  routes["/v1/peer/counters"] = {Method::kPost,
+                                 [this](const Request& request) { return raw_counters(replica_, request); }};
+  routes[std::string(kSamplesPath)] = {Method::kPost, [this](const Request& request) {
+                                         return serve_samples(request, id_, active_ ? inputs_.sampler() : nullptr);
+                                       }};
   add_actor_routes(routes, [this] {
     if (!active_ || !tracker_) {
       throw HttpError(http_status::kUnavailable, "it is starting, or is not an actor");
