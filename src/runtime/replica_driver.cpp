@@ -202,6 +202,9 @@ void ReplicaDriver::on_rates(const RateReport& report, Time now) {
 }
 
 void ReplicaDriver::on_turn(Time now) {
+  for (Context& context : contexts()) {
+    context.busy = busy_.share(now);
+  }
   std::ranges::for_each(waiters_, &Waiters::end_turn);
   if (machine_.superseded()) {
     abandon_calls();

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "protocol/shards/sharded_replica.hpp"
+#include "runtime/busy_meter.hpp"
 #include "runtime/driver.hpp"
 #include "runtime/folder.hpp"
 #include "runtime/waiters.hpp"
@@ -60,6 +61,7 @@ class ReplicaDriver final : public Driver, private ShardedReplica::Host {
   std::vector<std::pair<std::uint32_t, std::unique_ptr<Adder>>> adders_;
   /// The replica's thread, while observers add the counts of a tick.
   std::atomic<std::thread::id> ticking_on_;
+  BusyMeter busy_;
   /// By shard.
   std::deque<Waiters> waiters_;
   /// Taken before the driver's lock. `stopping_` is written under both.

@@ -23,10 +23,14 @@ constexpr double kStepOfAll = 200;
 constexpr double kDecrease = 0.8;
 /// About the time that it takes to hear what the last decrease did.
 constexpr Duration kDecreaseGap = 40ms;
-/// Growth is slow near a limit that has just been found, and reaches its full pace this long after.
-constexpr Duration kRamp = 1s;
+/// As in CUBIC, growth is quick up to this part of the allowance that was too much, slow from there, and at its full
+/// pace again once that is long past.
+constexpr double kSafePart = 0.7;
+constexpr Duration kRamp = 3s;
 constexpr double kLeastPace = 0.1;
-constexpr double kGrowth = 0.03;
+constexpr double kGrowth = 0.015;
+/// Signs of congestion that are this close together have one cause.
+constexpr Duration kEpisode = 200ms;
 constexpr double kHurriedGrowth = 0.25;
 /// An allowance that is not used shrinks to this multiple of what is, or the first tick of a spray could spend it.
 constexpr double kHeadroom = 1.2;
@@ -54,6 +58,7 @@ std::size_t Pacer::begin_tick(Duration span, Duration late, bool overdue, Time n
   const auto behind = std::ranges::count_if(
       lags_, [now](const Report& report) { return report.lag > kMostLag && now - report.at < kReportStands; });
   if (overdue || behind >= 2 || lateness_ > kMostLag) {
+    ceiling_ = now - congested_at_ > kEpisode ? allowance_ : ceiling_;
     congested_at_ = now;
     if (now - lowered_at_ >= kDecreaseGap && peak_ > 0) {
       lowered_at_ = now;
@@ -65,7 +70,8 @@ std::size_t Pacer::begin_tick(Duration span, Duration late, bool overdue, Time n
 
 void Pacer::end_tick(std::size_t used, bool wants_more, Time now) {
   peak_ = std::max({static_cast<double>(used) / stretch_, peak_ * kPeakKept, peak_ > 0 || wants_more ? 1.0 : 0.0});
-  const double pace = std::clamp(std::chrono::duration<double>(now - congested_at_) / kRamp, kLeastPace, 1.0);
+  const double calm = std::chrono::duration<double>(now - congested_at_) / kRamp;
+  const double pace = allowance_ < kSafePart * ceiling_ ? 1 : std::clamp(calm * calm, kLeastPace, 1.0);
   const double growth = std::min(ticks_, 10.0) * pace * ((allowance_ * kGrowth) + part_of(kStepOfAll));
   const double highest = congested_at_ == now ? allowance_ : allowance_ + growth + (hurried_ ? allowance_ * kHurriedGrowth : 0);
   const double needed = wants_more ? most_ : std::max(peak_ * kHeadroom, part_of(kIdleOfAll));

@@ -44,6 +44,8 @@ class Pacer {
   double least_;
   double most_;
   double allowance_;
+  /// The allowance when the last congestion began.
+  double ceiling_ = 0;
   /// How many ticks the present one spans.
   double stretch_ = 1;
   /// The most that a recent tick has used. Zero until one has had entries.

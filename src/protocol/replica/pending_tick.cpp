@@ -53,11 +53,12 @@ void PendingTick::prepare(const Quota& quota, Duration span) {
   }
 }
 
-PendingTick::Pieces PendingTick::cut(const Quota& quota, Time begin, Time now) {
+PendingTick::Pieces PendingTick::cut(const Quota& quota, bool beats, Time begin, Time now) {
   // Max-min fairness: those that want least choose first, and leave what they do not need to the others.
   std::vector<std::uint32_t> order(variables_.size());
   std::iota(order.begin(), order.end(), 0);
   std::ranges::sort(order, {}, [this](std::uint32_t index) { return std::pair(of(index).size(), index); });
+  const bool may_be_empty = beats || quota.paced > 0;
   Pieces pieces;
   std::size_t waiting = order.size();
   for (const std::uint32_t index : order) {
@@ -76,10 +77,10 @@ PendingTick::Pieces PendingTick::cut(const Quota& quota, Time begin, Time now) {
     // Every subscriber of the variable must hear the cut, and hear when there no longer is one.
     const bool tells_all = tick.holding || variable.holding;
     encode(model, tick.live, tells_all || !affords_topics(index, tick.live, now), pieces.all);
-    if (tick.live.empty() && tells_all && quota.paced > 0) {
+    if (tick.live.empty() && tells_all && may_be_empty) {
       pieces.all.push_back(model);
     }
-    variable.holding = tick.live.empty() && quota.paced == 0 ? variable.holding : tick.holding;
+    variable.holding = tick.live.empty() && !may_be_empty ? variable.holding : tick.holding;
     model.begin = tick.held_since;
     model.flags |= UpdateHeader::kDrained;
     encode(model, tick.drained, !affords_topics(index, tick.drained, now), pieces.all);

@@ -43,8 +43,8 @@ class PendingTick {
   /// Call before the counts of a tick that lasted `span` are added.
   void prepare(const Quota& quota, Duration span);
   /// Ends the tick that spans from `begin` to `now`. The pieces stay valid until the next cut. A variable whose counts
-  /// are held back has a piece that says so, even without entries, unless the quota has no paced part.
-  Pieces cut(const Quota& quota, Time begin, Time now);
+  /// are held back has a piece that says so, even without entries, if the quota has a paced part or the tick `beats`.
+  Pieces cut(const Quota& quota, bool beats, Time begin, Time now);
 
  private:
   struct Variable {

@@ -175,9 +175,10 @@ void Publisher::tick(Time now) {
   if (!may_publish && pending_.has_in_order()) {
     return;
   }
-  PendingTick::Pieces pieces = pending_.cut(quota, span_begin_, now);
+  const bool beats = room < Room::kNone && !window_->stalled(now) && now - published_at_ >= kHeartbeat;
+  PendingTick::Pieces pieces = pending_.cut(quota, beats, span_begin_, now);
   pacer_.end_tick(pieces.paced, !pending_.empty(), now);
-  if (pieces.all.empty() && room < Room::kNone && !window_->stalled(now) && now - published_at_ >= kHeartbeat) {
+  if (pieces.all.empty() && beats) {
     pieces.all.push_back({.begin = span_begin_});
   }
   if (!pieces.all.empty()) {

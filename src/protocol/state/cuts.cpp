@@ -17,9 +17,10 @@ void Cuts::note(std::uint32_t variable, const UpdateHeader& header, Time now) {
     publishers_ = std::max(publishers_, publisher + 1);
     statements.resize(publishers_);
     lapses_ = now + kStands;
-    statements[publisher] = {header.cut, lapses_};
-  } else if (publisher < statements.size()) {
-    statements[publisher] = {};
+  }
+  // What is resent after an outage is older than the statement that the publisher has made since.
+  if (publisher < statements.size() && header.id > statements[publisher].made_in) {
+    statements[publisher] = {header.cut, header.holding() ? lapses_ : kLongAgo, header.id};
   }
 }
 

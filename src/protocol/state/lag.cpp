@@ -9,6 +9,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kPeriod = 15ms;
+/// A subscriber that is busier counts as behind. By the time that the faster half lag, the others are far behind.
+constexpr double kMostBusy = 0.65;
 constexpr Duration kGapPerSubscriber = 250us;
 constexpr Duration kCalmGap = 500ms;
 /// A subscriber that has stopped must not go on counting as behind.
@@ -18,9 +20,10 @@ constexpr Duration kReportLapses = 1200ms;
 
 LagMeter::LagMeter(Context& context)
     : context_(&context),
-      least_gap_(std::max(kPeriod, kGapPerSubscriber * std::ranges::count_if(context.cluster.replicas, [](const NodeSpec& replica) {
-                                     return replica.serves_peers && replica.takes == Takes::kUpdates;
-                                   }))) {}
+      least_gap_(std::max(
+          kPeriod, kGapPerSubscriber * std::ranges::count_if(context.cluster.replicas, [](const NodeSpec& replica) {
+                     return replica.serves_peers && replica.takes == Takes::kUpdates;
+                   }))) {}
 
 void LagMeter::end_period(Time now) {
   const Duration mean = sum_ / frames_;
@@ -32,11 +35,12 @@ void LagMeter::end_period(Time now) {
   period_end_ = now + kPeriod;
 }
 
-void LagMeter::report(Time now) {
-  const bool behind = lag_ > kMostLag;
+void LagMeter::report(bool clogged, Time now) {
+  const Duration lag = std::max(lag_, clogged || context_->busy > kMostBusy ? 2 * kMostLag : Duration{});
+  const bool behind = lag > kMostLag;
   if (now - reported_at_ >= (behind || reported_behind_ ? least_gap_ : kCalmGap) && now < period_end_ + kPeriod) {
     for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
-      context_->send(node_id(Role::kWitness, witness), Lag{lag_in_us(lag_)});
+      context_->send(node_id(Role::kWitness, witness), Lag{lag_in_us(lag)});
     }
     reported_at_ = now;
     reported_behind_ = behind;

@@ -26,8 +26,8 @@ class LagMeter {
     }
   }
   [[nodiscard]] Duration lag() const { return lag_; }
-  /// Tells the witnesses, if that is due: seldom while all is well.
-  void report(Time now);
+  /// Tells the witnesses, if that is due: seldom while all is well. A `clogged` node is behind whatever its lag.
+  void report(bool clogged, Time now);
 
  private:
   void end_period(Time now);

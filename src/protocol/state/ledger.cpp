@@ -11,6 +11,8 @@ constexpr std::size_t kHeldOverhead = 64;
 constexpr unsigned kAttemptsBeforeBackoff = 8;
 /// A switch may reorder a whole tick.
 constexpr std::size_t kLeastHeldBytes = std::size_t{64} << 10U;
+/// Filling fresh memory is slower than the stream, so holding more would only put a node further behind.
+constexpr std::size_t kMostHeldBytes = std::size_t{96} << 20U;
 /// A short ring costs only snapshots, but a short history would hide the start of a flood.
 constexpr std::size_t kLeastHistory = 65'536;
 
@@ -23,7 +25,7 @@ Ledger::Ledger(Context& context, Listener& listener, std::size_t retain_bytes, s
       context_(&context),
       listener_(&listener),
       topics_(std::move(topics)),
-      most_held_bytes_(std::max(2 * retain_bytes, kLeastHeldBytes)),
+      most_held_bytes_(std::clamp(2 * retain_bytes, kLeastHeldBytes, kMostHeldBytes)),
       heard_(kMaxReplicas, kLongAgo) {
   // An entry takes about five bytes in the ring, so recall reaches back about a third as far as repair does.
   const std::size_t history = role_of(context.self) != Role::kWitness ? std::max(retain_bytes / 13, kLeastHistory) : 0;
@@ -69,6 +71,7 @@ void Ledger::accept(const Update& update, Time now, Duration late) {
   stream.clock.observe(at_switch + late, now);
   if (!streams.is_overtaken(stream)) {
     hear(stream.publisher, stream.clock.local(at_switch));
+    cuts.on_update(context_->layout.variable_of(update.frame.topic()), header, now);
   }
   if (has_turn(stream, update, now)) {
     apply(stream, update, now);
@@ -137,9 +140,6 @@ void Ledger::apply(Stream& stream, const Update& update, Time now) {
   retained.keep(stream, update.header.id.number, update.frame);
   streams.advance(stream, update.header.id.number);
   stream.advanced_at = now;
-  if (stream.newest) {
-    cuts.on_update(context_->layout.variable_of(update.frame.topic()), update.header, now);
-  }
   context_->metrics.updates_applied += entries ? 1 : 0;
   context_->metrics.entries_applied += entries.value_or(0);
   listener_->on_applied(stream, update, entries, now);

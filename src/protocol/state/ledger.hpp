@@ -50,6 +50,8 @@ class Ledger {
   [[nodiscard]] bool well_formed(const Update& update) const {
     return Streams::valid(update.header.id) && raw(update.frame.topic()) < context_->layout.all_topics();
   }
+  /// Whether so much waits behind holes that repair is not keeping up.
+  [[nodiscard]] bool is_clogged() const { return held_bytes_ > most_held_bytes_ / 8; }
   [[nodiscard]] bool partial() const { return !topics_.empty(); }
   /// A variable's catch-all topic comes with any of its others.
   [[nodiscard]] bool subscribed(Topic topic) const { return topics_.empty() || topics_[raw(topic)]; }

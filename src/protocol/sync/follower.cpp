@@ -102,7 +102,7 @@ void Follower::on_update(NodeId from, const Frame& frame, Time now) {
 
 Time Follower::poll(Time now) {
   if (role_of(context_->self) != Role::kWitness && !ledger.partial()) {
-    lag.report(now);
+    lag.report(ledger.is_clogged(), now);
   }
   bool merging = false;
   for (Totals& totals : ledger.totals) {

@@ -14,6 +14,7 @@ using namespace std::chrono_literals;
 constexpr std::uint64_t kMostRepaired = 32'768;
 /// Or past this many streams, since every turn looks at each. A node that starts lacks one for every earlier life.
 constexpr std::size_t kMostLagging = 2 * kMaxReplicas;
+constexpr std::size_t kManyLagging = 16;
 constexpr unsigned kAttemptsAtWitnesses = 4;
 constexpr double kGapRequestsPerSecond = 2000;
 /// Once all who could have an update have been asked, further requests are spaced out.
@@ -117,11 +118,18 @@ void Repairer::on_snapshot(Time now) {
   }
 }
 
+bool Repairer::is_witness_in_need() const {
+  return role_of(context_->self) == Role::kWitness && ledger_->lagging.size() > kManyLagging;
+}
+
 bool Repairer::review(Time now) {
   std::uint64_t missing = 0;
   bool gone = false;
+  const bool many = is_witness_in_need();
   std::erase_if(ledger_->lagging, [&](Stream* stream) {
     Stream::Repair& repair = stream->repair;
+    // Giving up starts its round of askings afresh, so among many it would never come to the one who has the update.
+    const bool waits_its_turn = many && repair.attempts < kAttemptsAtWitnesses;
     if (stream->through != repair.seen_through) {
       const bool all_came = stream->through >= repair.asked_through;
       repair = {.since = now,
@@ -131,7 +139,7 @@ bool Repairer::review(Time now) {
                 .tag = all_came ? 0 : repair.tag,
                 .attempts = all_came ? 0 : repair.attempts,
                 .source = repair.source};
-    } else if (now - repair.since > timers::kHopeless + (8 * link_->timeout())) {
+    } else if (now - repair.since > timers::kHopeless + (8 * link_->timeout()) && !waits_its_turn) {
       ledger_->give_up(*stream);
     }
     stream->lagging = stream->wanted > stream->through;
@@ -216,7 +224,8 @@ std::uint64_t Repairer::add_holes(const Stream& stream, std::uint64_t room, Repa
 /// After one peer come those who cannot all share the loss: a saved update is at one of any two witnesses, and an
 /// unsaved one is at its publisher.
 NodeId Repairer::whom_to_ask(const Stream& stream, NodeId peer) const {
-  const unsigned attempts = stream.repair.attempts;
+  // A witness that lacks much has most likely lost it together with all others, and nothing is saved until it has it.
+  const unsigned attempts = stream.repair.attempts + (is_witness_in_need() ? 2 : 0);
   if (attempts % 4 == 0) {
     return attempts % 8 == 0 ? stream.repair.source.value_or(peer) : peer;
   }

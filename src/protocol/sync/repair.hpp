@@ -47,6 +47,7 @@ class Repairer {
 
   /// Takes finished and hopeless streams off the list. Returns whether the rest are too much to repair.
   bool review(Time now);
+  [[nodiscard]] bool is_witness_in_need() const;
   [[nodiscard]] Time due(const Stream& stream) const;
   [[nodiscard]] bool is_among_neighbours() const { return peers_->has_neighbours() && link_->shared_leaf(); }
   /// Until then the stream's holes are left to the neighbours.

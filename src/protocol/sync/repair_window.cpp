@@ -9,6 +9,8 @@ using namespace std::chrono_literals;
 
 /// Updates on their way over one link.
 constexpr std::uint64_t kLeastWindow = 32;
+/// Saving waits for a witness, and publishers slow down meanwhile, which leaves room on its link.
+constexpr std::uint64_t kLeastAtWitness = 256;
 constexpr std::uint64_t kUsualWindow = 512;
 constexpr std::uint64_t kMostWindow = 1024;
 constexpr std::size_t kSamples = 8;
@@ -81,7 +83,9 @@ RepairWindow::Request RepairWindow::close(const std::deque<Request>::iterator& f
   open_.erase(found);
   strikes_ = 0;
   sample(now - request.sent, now);
-  const bool queued = sorted_[(sorted_.size() - 1) / 2] > (2 * quickest_.least()) + timers::kMostQueueing;
+  // Answers that wait in this node's own socket say nothing about the path.
+  const bool queued =
+      !context_->backlogged && sorted_[(sorted_.size() - 1) / 2] > (2 * quickest_.least()) + timers::kMostQueueing;
   if (queued || 4 * request.arrived < 3 * sent) {
     shrink(request, now);
   } else if (size_ < kUsualWindow || 2 * awaited_ > size_) {
@@ -105,7 +109,7 @@ void RepairWindow::sample(Duration round_trip, Time now) {
 /// Once for all requests that were on their way together.
 void RepairWindow::shrink(const Request& request, Time now) {
   if (request.sent >= shrunk_at_) {
-    size_ = std::max(size_ / 2, kLeastWindow);
+    size_ = std::max(size_ / 2, role_of(context_->self) == Role::kWitness ? kLeastAtWitness : kLeastWindow);
     shrunk_at_ = now;
   }
 }

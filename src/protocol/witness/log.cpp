@@ -13,6 +13,10 @@ constexpr Duration kTrimInterval = 200ms;
 /// Damage to the last write looks like a crash during it, so an idle log adds a write that says the last one ended.
 constexpr Duration kSealAfter = 20ms;
 constexpr std::size_t kLeastBacklog = std::size_t{1} << 20U;
+constexpr std::size_t kMostBacklog = std::size_t{256} << 20U;
+/// A checkpoint holds every body that is not trimmed, so a witness that is behind puts it off until its log is this
+/// many times the usual size.
+constexpr std::size_t kLongestLog = 8;
 
 }  // namespace
 
@@ -21,7 +25,7 @@ Log::Log(Context& context, Disk& disk, Follower& follower, KnownLives& lives)
       disk_(&disk),
       follower_(&follower),
       lives_(&lives),
-      most_backlog_(std::max(2 * context.cluster.tuning.witness_retain_bytes, kLeastBacklog)) {}
+      most_backlog_(std::clamp(2 * context.cluster.tuning.witness_retain_bytes, kLeastBacklog, kMostBacklog)) {}
 
 FolderContents Log::replay(Time now) {
   replaying_ = true;
@@ -63,7 +67,8 @@ bool Log::outlasts_ring() const {
 }
 
 bool Log::overwhelmed() const {
-  return (sync_ || stage_ == Stage::kWriting) && pending_.size() + follower_->ledger.retained.pinned_bytes() > most_backlog_ &&
+  return (sync_ || stage_ == Stage::kWriting) &&
+         pending_.size() + follower_->ledger.retained.pinned_bytes() > most_backlog_ &&
          (awaits_checkpoint_ || pending_.size() > most_backlog_ / 4);
 }
 
@@ -109,9 +114,8 @@ void Log::begin_sync(Time now) {
   if (lives_on_disk_ != lives_->all()) {
     append_record(pending_, RecordType::kWitnessLives, serialize(lives_->all()));
   }
-  if (trimmed_ && now - trim_logged_ >= kTrimInterval) {
+  if (trimmed_at_ >= trim_logged_ && trimmed_at_ != kLongAgo && now - trim_logged_ >= kTrimInterval) {
     log_trim();
-    trimmed_ = false;
     trim_logged_ = now;
   }
   Sync& sync = sync_.emplace(Sync{now, lives_->all(), !awaits_checkpoint_});
@@ -181,7 +185,8 @@ void Log::advance_checkpoint(Time now) {
   // The witnesses' limits differ, so that they seldom do this at the same moment.
   const std::size_t limit =
       std::max(context_->cluster.tuning.witness_log_bytes, 2 * image_bytes_) * (7 + (2 * index_of(context_->self))) / 9;
-  if (stage_ == Stage::kIdle && !sync_ && (awaits_checkpoint_ || segment_bytes_ > limit)) {
+  if (stage_ == Stage::kIdle && !sync_ &&
+      (awaits_checkpoint_ || segment_bytes_ > limit * (now - trimmed_at_ > kTrimInterval ? kLongestLog : 1))) {
     disk_->next_segment();
     segment_bytes_ = 0;
     segment_on_disk_ = false;

@@ -28,7 +28,9 @@ class Log {
   void on_founded(std::size_t witness) { founded_.at(witness) = true; }
   [[nodiscard]] const WitnessSet& founded() const { return founded_; }
   /// Bodies have been released.
-  void on_trimmed() { trimmed_ = true; }
+  void on_trimmed(Time now) { trimmed_at_ = now; }
+  /// It acknowledges nothing until what it took from a snapshot is in a checkpoint.
+  [[nodiscard]] bool awaits_checkpoint() const { return awaits_checkpoint_; }
 
   /// Adds to `synced` the streams whose place on disk has moved. Checkpoints are made only if `may_checkpoint`.
   Time poll(bool may_checkpoint, std::vector<Stream*>& synced, Time now);
@@ -73,7 +75,7 @@ class Log {
   std::vector<Stream*> unsynced_;
   std::size_t lives_logged_ = 0;
   WitnessLives lives_on_disk_{};
-  bool trimmed_ = false;
+  Time trimmed_at_ = kLongAgo;
   Time trim_logged_ = kLongAgo;
   /// By stream, in the order of Streams::all(): what this segment says is released.
   std::vector<std::uint64_t> trims_logged_;

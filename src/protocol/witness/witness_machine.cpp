@@ -229,7 +229,7 @@ void WitnessMachine::trim(Time now) {
         follower_.ledger.retained.release(*stream, number);
       }
       other.trim.reset();
-      log_.on_trimmed();
+      log_.on_trimmed(now);
     }
   }
 }
@@ -296,7 +296,13 @@ NodeStatus WitnessMachine::status(Time now) const {
           status.ready ? "no other witness can restart until it does" : "this one cannot recover without it"));
     }
   }
-  if (status.ready && now - log_.synced_until() >= kDiskStalled) {
+  const bool stalled = now - log_.synced_until() >= kDiskStalled;
+  if (status.ready &&
+      (ledger().is_clogged() || log_.untrimmed() || (stalled && (log_.awaits_checkpoint() || context_->backlogged)))) {
+    status.problems.emplace_back(
+        "This witness has fallen behind the stream and is catching up. If that lasts, give it more processor time or "
+        "bandwidth.");
+  } else if (status.ready && stalled) {
     status.problems.emplace_back("The disk is stalled, so this witness acknowledges nothing. Check the device.");
   }
   return status;
