@@ -219,7 +219,7 @@ void run_node(const std::filesystem::path& folder, const std::string& record_pat
   ::prctl(PR_SET_NAME, name_of(record.orders.node).c_str());
   // Without the privilege, a switch cannot rise above the hundreds of replicas on its machine. So they step down.
   if (const Role role = record.orders.node.role; ::geteuid() != 0 && role >= Role::kWitness) {
-    ::setpriority(PRIO_PROCESS, 0, role == Role::kReplica ? 15 : 9);
+    ::setpriority(PRIO_PROCESS, 0, role == Role::kReplica ? 19 : 2);
   }
   Scenario scenario = load_scenario(folder / kScenarioFile);
   scenario.seed = record.orders.seed;

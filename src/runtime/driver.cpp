@@ -62,7 +62,8 @@ Urgency urgency_of(const Context& context) {
   if (role_of(context.self) != Role::kReplica) {
     return Urgency::kSwitch;
   }
-  return context.cluster.replicas[index_of(context.self)].serves_peers ? Urgency::kSubscriber : Urgency::kUsual;
+  const NodeSpec& spec = context.cluster.replicas[index_of(context.self)];
+  return spec.serves_peers && spec.takes == Takes::kUpdates ? Urgency::kSubscriber : Urgency::kUsual;
 }
 
 }  // namespace

@@ -13,10 +13,10 @@ enum class Urgency : std::int8_t {
   kUsual = 0,
   /// A replica that merges, and so must not wait behind its host's other work.
   kSubscriber = -3,
-  /// Acknowledgments wait for it, but it is busy enough to starve a subscriber that shares its core.
-  kWitness = -9,
+  /// Witnesses and aggregators. One that falls behind loses frames, and repairing those costs more than taking them.
+  kWitness = -17,
   /// Everything waits for it.
-  kSwitch = -18,
+  kSwitch = -19,
 };
 
 /// Without the privilege it does nothing.
