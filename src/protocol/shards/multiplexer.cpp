@@ -48,7 +48,8 @@ Time Multiplexer::poll(Time now) {
 
 NodeStatus Multiplexer::status(Time now) const {
   std::vector<NodeStatus> parts;
-  std::ranges::transform(machines_, std::back_inserter(parts), [now](Machine* machine) { return machine->status(now); });
+  std::ranges::transform(machines_, std::back_inserter(parts),
+                         [now](Machine* machine) { return machine->status(now); });
   NodeStatus status = parts.front();
   status.problems = join_problems(parts);
   for (const NodeStatus& part : std::span(parts).subspan(1)) {

@@ -102,6 +102,7 @@ std::optional<std::vector<ShardedReplica::Share>> ShardedReplica::publish(std::u
 std::vector<KeyLimits> ShardedReplica::divide(std::uint32_t variable, const Limits& limits) const {
   const KeyLimits whole(limits, map().whole().variables()[variable].keys);
   std::vector<KeyLimits> parts;
+  parts.reserve(map().shards());
   for (std::uint8_t shard = 0; shard < map().shards(); ++shard) {
     parts.push_back(whole.part(map().keys_of(shard, variable)));
   }

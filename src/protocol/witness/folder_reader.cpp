@@ -133,10 +133,11 @@ class FolderReader {
   }
 
   void take_trim(const std::vector<Mark>& marks) {
-    // Damage to an earlier file may have taken away part of what allowed this trim, on which the file's later ones build.
+    // Damage to an earlier file may have taken away part of what allowed this trim, on which the file's later ones
+    // build.
     trims_hold_ = trims_hold_ && std::ranges::all_of(marks, [&](const Mark& mark) {
-      return Streams::valid(mark) && ledger_->streams.open(mark).through >= mark.number;
-    });
+                    return Streams::valid(mark) && ledger_->streams.open(mark).through >= mark.number;
+                  });
     if (trims_hold_) {
       for (const Mark& mark : marks) {
         ledger_->retained.release(ledger_->streams.open(mark), mark.number);
