@@ -73,7 +73,11 @@ void time_ticks(benchmark::State& state, Adder& adder, Work work) {
     work(first);
     first = (first + kFramesPerTick) % kFrames;
     state.PauseTiming();
-    adder.collect([](const Entry& entry) { benchmark::DoNotOptimize(entry); });
+    adder.collect([](std::span<const Entry> entries) {
+      for (const Entry& entry : entries) {
+        benchmark::DoNotOptimize(entry);
+      }
+    });
     state.ResumeTiming();
   }
   state.SetItemsProcessed(state.iterations());

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "tallycast/types.hpp"
@@ -41,7 +42,7 @@ class Adder {
   }
 
   /// For the replica's thread: hands over all that has been added.
-  void collect(const std::function<void(const Entry&)>& take);
+  void collect(const std::function<void(std::span<const Entry>)>& take);
 
  private:
   class Overflow;

@@ -87,15 +87,15 @@ bool Adder::make_room_or_add(Key key, Counts counts) noexcept {
   return false;
 }
 
-void Adder::collect(const std::function<void(const Entry&)>& take) {
-  constexpr std::size_t kLookAhead = 32;
+void Adder::collect(const std::function<void(std::span<const Entry>)>& take) {
   const std::size_t head = head_.load(std::memory_order_acquire);
-  for (std::size_t at = tail_.load(std::memory_order_relaxed); at != head; ++at) {
-    __builtin_prefetch(&queue_[(at + kLookAhead) & mask_]);
-    take(queue_[at & mask_]);
+  for (std::size_t at = tail_.load(std::memory_order_relaxed); at != head;) {
+    const std::size_t count = std::min(head - at, queue_.size() - (at & mask_));
+    take(std::span(queue_).subspan(at & mask_, count));
+    at += count;
   }
   tail_.store(head, std::memory_order_release);
-  overflow_->collect(take);
+  overflow_->collect([&take](const Entry& entry) { take({&entry, 1}); });
 }
 
 }  // namespace tallycast

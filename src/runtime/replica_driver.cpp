@@ -139,7 +139,7 @@ bool ReplicaDriver::stop(Duration limit) {
 
 void ReplicaDriver::collect() {
   for (const auto& [variable, adder] : adders_) {
-    adder->collect([this, index = variable](const Entry& entry) { machine_.add(index, entry); });
+    adder->collect([this, index = variable](std::span<const Entry> entries) { machine_.add(index, entries); });
   }
 }
 

@@ -11,7 +11,7 @@ namespace {
 
 /// Overload is the worst time for page faults, so up to this many keys have their memory from the start.
 constexpr std::uint32_t kMostKeysTouched = 1U << 22U;
-constexpr std::size_t kLookAhead = 16;
+constexpr std::size_t kLookAhead = 24;
 
 }  // namespace
 
@@ -21,12 +21,13 @@ HeldCounts::HeldCounts(std::uint32_t keys)
       lines_((cells_.size() / kKeysPerLine / 64) + 1) {}
 
 void HeldCounts::add(std::span<const Entry> entries) {
+  std::size_t size = size_;
   for (std::size_t index = 0; index < entries.size(); ++index) {
     __builtin_prefetch(&cells_[raw(entries[std::min(index + kLookAhead, entries.size() - 1)].key)], 1);
     const auto& [key, counts] = entries[index];
     std::uint32_t& cell = cells_[raw(key)];
     const std::uint32_t packed = small::pack(counts.bytes, counts.packets);
-    size_ += static_cast<std::size_t>(cell == 0) & static_cast<std::size_t>(packed != 0);
+    size += static_cast<std::size_t>(cell == 0) & static_cast<std::size_t>(packed != 0);
     if (((cell | packed | (cell + packed)) & small::kCarries) != 0) [[unlikely]] {
       add_wide(cell, counts);
     } else {
@@ -35,6 +36,7 @@ void HeldCounts::add(std::span<const Entry> entries) {
     const std::uint32_t line = raw(key) / kKeysPerLine;
     lines_[line / 64] |= std::uint64_t{1} << (line % 64);
   }
+  size_ = size;
 }
 
 void HeldCounts::add_wide(std::uint32_t& cell, Counts counts) {

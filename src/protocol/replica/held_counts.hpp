@@ -17,6 +17,7 @@ class HeldCounts {
   explicit HeldCounts(std::uint32_t keys);
 
   void add(std::span<const Entry> entries);
+  void prefetch(Key key) const { __builtin_prefetch(&cells_[raw(key)], 1, 2); }
   /// How many keys have counts here.
   [[nodiscard]] std::size_t size() const { return size_; }
 

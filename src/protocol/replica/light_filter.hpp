@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstdint>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -22,22 +23,30 @@ class LightFilter {
     float weight = 0;
   };
 
-  /// Whether the entry is let through, because all that has been of its key then still weighs no more than `level`.
-  bool passes(const Entry& entry, const KeyLimits& limits, float level) {
-    if (offered_++ == 0) [[unlikely]] {
+  /// Gives `light` each entry after which all that has passed of its key still weighs no more than `level`, and `other`
+  /// the rest.
+  void sort(std::span<const Entry> entries, const KeyLimits& limits, float level, const auto& light,
+            const auto& other) {
+    if (std::exchange(offered_, offered_ + entries.size()) == 0) {
       buckets_.assign(size_, 0);
     }
-    std::uint32_t& bucket = buckets_[(std::uint32_t{raw(entry.key) * kGolden} * size_) >> 32U];
-    const std::uint32_t packed = bucket + small::pack(entry.counts.bytes, entry.counts.packets);
-    const Counts sum = small::unpack(packed);
-    const float weight = limits.weight({entry.key, sum});
-    if ((packed & small::kCarries) != 0 || weight > level) {
-      return false;
+    const std::span buckets(buckets_);
+    Passed passed = passed_;
+    for (const Entry& entry : entries) {
+      std::uint32_t& bucket = buckets[(std::uint32_t{raw(entry.key) * kGolden} * buckets.size()) >> 32U];
+      const std::uint32_t packed = bucket + small::pack(entry.counts.bytes, entry.counts.packets);
+      const Counts sum = small::unpack(packed);
+      const float weight = limits.weight({entry.key, sum});
+      if ((packed & small::kCarries) != 0 || weight > level) {
+        other(entry);
+        continue;
+      }
+      bucket = packed;
+      passed = {{std::max(passed.counts.bytes, sum.bytes), std::max(passed.counts.packets, sum.packets)},
+                std::max(passed.weight, weight)};
+      light(entry);
     }
-    bucket = packed;
-    passed_ = {{std::max(passed_.counts.bytes, sum.bytes), std::max(passed_.counts.packets, sum.packets)},
-               std::max(passed_.weight, weight)};
-    return true;
+    passed_ = passed;
   }
 
   /// Starts afresh, with a size that suits as many entries as it was just offered.

@@ -25,17 +25,35 @@ void PendingCounts::prepare(const Quota& quota, Duration span, std::size_t publi
   seconds_ = std::chrono::duration<double>(std::max<Duration>(span, std::chrono::microseconds(1))).count();
   // Each publisher may leave out an equal part of the shortfall that a rate can bear.
   bound_ = static_cast<float>(kRoundingMargin * kMostShortfall * seconds_ / static_cast<double>(publishers));
-  holds_all_ = quota.heavy == 0;
-  gathers_freely_ = holds_all_ ? 0 : kGatheredAnyway + quota.paced;
+  gathers_freely_ = quota.heavy == 0 ? 0 : kGatheredAnyway + quota.paced;
 }
 
-void PendingCounts::hold_lightest() {
-  held_.add(lightest_);
-  lightest_.clear();
+void PendingCounts::add(std::span<const Entry> entries) {
+  std::size_t next = 0;
+  for (; next < entries.size() && gathered_.entries().size() < gathers_freely_; ++next) {
+    gathered_.add(entries[next]);
+  }
+  entries = entries.subspan(next);
+  if (gathers_freely_ == 0) {
+    held_.add(entries);
+    return;
+  }
+  // The cells of one batch are fetched while it is being filtered.
+  auto& light = filtered_;
+  for (; !entries.empty(); entries = entries.subspan(std::min(entries.size(), light.size()))) {
+    std::size_t count = 0;
+    filter_.sort(
+        entries.first(std::min(entries.size(), light.size())), limits_, bound_ / 2,
+        [&](const Entry& entry) {
+          held_.prefetch(entry.key);
+          light[count++] = entry;
+        },
+        [this](const Entry& entry) { gathered_.add(entry); });
+    held_.add(std::span(light).first(count));
+  }
 }
 
 PendingCounts::Tick PendingCounts::cut(const Quota& quota, Time begin) {
-  hold_lightest();
   gathers_freely_ = SIZE_MAX;
   LightFilter::Passed lacking = filter_.reset();
   Tick tick{.held_since = std::min(held_since_, begin),
@@ -86,7 +104,7 @@ std::size_t PendingCounts::hold_back(std::size_t most_heavy, std::size_t light, 
   }
   lacking.counts += most;
   lacking.weight += lightest_.empty() ? 0 : level;
-  hold_lightest();
+  held_.add(lightest_);
   const std::size_t live = gathered_.entries().size();
   return std::min(live - std::min(live, unpaced), light);
 }

@@ -1,6 +1,7 @@
 // The counts of one variable that a replica has yet to publish.
 #pragma once
 
+#include <array>
 #include <span>
 #include <vector>
 
@@ -43,13 +44,7 @@ class PendingCounts {
   /// The counts of a tick that lasted `span` are about to be added, at one of so many publishers. If they far exceed
   /// the quota, the light ones are held back as they come.
   void prepare(const Quota& quota, Duration span, std::size_t publishers);
-  void add(const Entry& entry) {
-    if (gathered_.entries().size() < gathers_freely_ || !(holds_all_ || filter_.passes(entry, limits_, bound_ / 2))) {
-      gathered_.add(entry);
-    } else if (lightest_.push_back(entry); lightest_.size() == kHeldAtOnce) {
-      hold_lightest();
-    }
-  }
+  void add(std::span<const Entry> entries);
   /// Adds an entry that is never held back, and so keeps its place in the publisher's order.
   void add_in_order(const Entry& entry) {
     gathered_.add(entry);
@@ -59,7 +54,7 @@ class PendingCounts {
   void note_sampled(std::uint32_t packets) { sampling_ = std::max(sampling_, packets); }
 
   /// How many entries it would take to publish everything.
-  [[nodiscard]] std::size_t size() const { return gathered_.entries().size() + lightest_.size() + held_.size(); }
+  [[nodiscard]] std::size_t size() const { return gathered_.entries().size() + held_.size(); }
   [[nodiscard]] std::size_t held() const { return held_.size(); }
   [[nodiscard]] bool has_in_order() const { return !in_order_.empty(); }
 
@@ -67,10 +62,6 @@ class PendingCounts {
   Tick cut(const Quota& quota, Time begin);
 
  private:
-  /// So that their cache misses overlap.
-  static constexpr std::size_t kHeldAtOnce = 512;
-
-  void hold_lightest();
   /// Holds back all but the heavy entries, and the heaviest `light` of the others. Returns how many of those stay.
   /// `lacking` is the most that any key lacks of the tick, before and after.
   std::size_t hold_back(std::size_t most_heavy, std::size_t light, LightFilter::Passed& lacking);
@@ -85,16 +76,15 @@ class PendingCounts {
   /// Of the tick that is being gathered: its length, and the most weight that a key may lack of it.
   double seconds_ = 1;
   float bound_ = 0;
-  /// Past this many keys, entries meet the filter first.
+  /// Past this many keys, entries meet the filter first. Zero: all are held back.
   std::size_t gathers_freely_ = SIZE_MAX;
-  bool holds_all_ = false;
   LightFilter filter_;
-  /// On their way to `held_`.
-  std::vector<Entry> lightest_;
 
   /// Scratch space.
   std::vector<float> weights_;
   std::vector<float> ranked_;
+  std::array<Entry, 256> filtered_;
+  std::vector<Entry> lightest_;
 };
 
 }  // namespace tallycast

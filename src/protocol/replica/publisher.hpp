@@ -20,7 +20,8 @@ class Publisher {
   Publisher(Context& context, SwitchLink& link, Observer& observer, std::span<std::uint8_t> spool, Time now);
 
   /// Under overload, these counts may be held back.
-  void add(std::uint32_t variable, const Entry& entry) { pending_.of(variable).add(entry); }
+  void add(std::uint32_t variable, const Entry& entry) { add(variable, std::span(&entry, 1)); }
+  void add(std::uint32_t variable, std::span<const Entry> entries) { pending_.of(variable).add(entries); }
   /// These go with the next tick, whatever the load. Call it only while accepting().
   void add_in_order(std::uint32_t variable, const Entry& entry) { pending_.of(variable).add_in_order(entry); }
   void set_limits(std::uint32_t variable, KeyLimits limits) { pending_.of(variable).set_limits(std::move(limits)); }

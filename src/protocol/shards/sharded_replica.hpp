@@ -65,6 +65,15 @@ class ShardedReplica final : public Multiplexer {
     const std::uint8_t shard = map().shard_of(variable, entry.key);
     machines_[shard].publisher().add(variable, {map().local_key(shard, variable, entry.key), entry.counts});
   }
+  void add(std::uint32_t variable, std::span<const Entry> entries) {
+    if (machines_.size() == 1) {
+      machines_[0].publisher().add(variable, entries);
+      return;
+    }
+    for (const Entry& entry : entries) {
+      add(variable, entry);
+    }
+  }
   /// Puts all the entries into their shards' next ticks, or if any of those shards is not accepting, none of them.
   /// Returns the shares, of which a call with no entries has none.
   std::optional<std::vector<Share>> publish(std::uint32_t variable, std::span<const Entry> entries, Time now);

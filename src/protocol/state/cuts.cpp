@@ -17,10 +17,9 @@ void Cuts::note(std::uint32_t variable, const UpdateHeader& header, Time now) {
     publishers_ = std::max(publishers_, publisher + 1);
     statements.resize(publishers_);
     lapses_ = now + kStands;
-  }
-  // What is resent after an outage is older than the statement that the publisher has made since.
-  if (publisher < statements.size() && header.id > statements[publisher].made_in) {
-    statements[publisher] = {header.cut, header.holding() ? lapses_ : kLongAgo, header.id};
+    statements[publisher] = {header.cut, lapses_};
+  } else if (publisher < statements.size()) {
+    statements[publisher] = {};
   }
 }
 

@@ -15,7 +15,8 @@ class Cuts {
  public:
   Cuts(std::size_t variables, std::size_t publishers) : variables_(variables), publishers_(publishers) {}
 
-  /// Call for each update as it arrives, since that is also when its publisher stops being silent. The topic of a heartbeat names a variable like any other.
+  /// Call for each update as it is applied, since that is also when its publisher stops being silent. The topic of a
+  /// heartbeat names a variable like any other.
   void on_update(std::uint32_t variable, const UpdateHeader& header, Time now) {
     if (header.holding() || now < lapses_) {
       note(variable, header, now);
@@ -31,7 +32,6 @@ class Cuts {
   struct Statement {
     Cut cut;
     Time lapses = kLongAgo;
-    UpdateId made_in;
   };
 
   void note(std::uint32_t variable, const UpdateHeader& header, Time now);

@@ -16,6 +16,11 @@ constexpr std::size_t kMostHeldBytes = std::size_t{96} << 20U;
 /// A short ring costs only snapshots, but a short history would hide the start of a flood.
 constexpr std::size_t kLeastHistory = 65'536;
 
+/// When the update could have reached its switch, on its publisher's clock.
+Time at_switch(const Stream& stream, const UpdateHeader& header) {
+  return Time{std::chrono::microseconds(header.end_us + stream.clock.believed(header.uplink_us))};
+}
+
 }  // namespace
 
 Ledger::Ledger(Context& context, Listener& listener, std::size_t retain_bytes, std::vector<bool> topics)
@@ -67,12 +72,7 @@ void Ledger::accept(const Update& update, Time now, Duration late) {
     return;
   }
   stream.clock.on_uplink(header.uplink_us, header.end_us);
-  const Time at_switch{std::chrono::microseconds(header.end_us + stream.clock.believed(header.uplink_us))};
-  stream.clock.observe(at_switch + late, now);
-  if (!streams.is_overtaken(stream)) {
-    hear(stream.publisher, stream.clock.local(at_switch));
-    cuts.on_update(context_->layout.variable_of(update.frame.topic()), header, now);
-  }
+  stream.clock.observe(at_switch(stream, header) + late, now);
   if (has_turn(stream, update, now)) {
     apply(stream, update, now);
     drain(stream, now);
@@ -140,6 +140,11 @@ void Ledger::apply(Stream& stream, const Update& update, Time now) {
   retained.keep(stream, update.header.id.number, update.frame);
   streams.advance(stream, update.header.id.number);
   stream.advanced_at = now;
+  // An update that waits behind a hole is not in the totals, so it does not keep its publisher from being silent.
+  if (!streams.is_overtaken(stream)) {
+    hear(stream.publisher, stream.clock.local(at_switch(stream, update.header)));
+    cuts.on_update(context_->layout.variable_of(update.frame.topic()), update.header, now);
+  }
   context_->metrics.updates_applied += entries ? 1 : 0;
   context_->metrics.entries_applied += entries.value_or(0);
   listener_->on_applied(stream, update, entries, now);

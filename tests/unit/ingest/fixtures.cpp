@@ -142,7 +142,11 @@ std::filesystem::path Scratch::write_capture(const std::vector<RecordedFrame>& f
 
 Counts Meter::total(std::string_view prefix) {
   tally_.flush();
-  adder_.collect([this](const Entry& entry) { totals_[entry.key] += entry.counts; });
+  adder_.collect([this](std::span<const Entry> entries) {
+    for (const Entry& entry : entries) {
+      totals_[entry.key] += entry.counts;
+    }
+  });
   return totals_[table_.find(Prefix::parse(prefix)).value()];
 }
 

@@ -22,7 +22,7 @@ class HeavyFirst : public testing::Test {
   void limit(const Limits& limits) { pending.set_limits(KeyLimits(limits, kKeys)); }
   void add(std::uint32_t first, std::uint32_t count, Counts each) {
     for (std::uint32_t key = first; key < first + count; ++key) {
-      pending.add({Key{key}, each});
+      pending.add(std::array{Entry{Key{key}, each}});
     }
   }
   PendingCounts::Tick cut(std::size_t paced, std::size_t heavy = 1000) {
@@ -126,7 +126,7 @@ TEST_F(HeavyFirst, AFloodOfTinyPacketsInsideASprayLacksNoMoreThanTheStatedCut) {
   pending.prepare({1000, 64}, 10ms, kPublishers);
   for (std::uint32_t round = 0; round < 100; ++round) {
     add(round * 99, 99, {64, 1});
-    pending.add({kVictim, {64, 1}});
+    add(raw(kVictim), 1, {64, 1});
   }
   const PendingCounts::Tick tick = pending.cut({1000, 64}, now);
   EXPECT_LT(tick.live.size(), 100U);
