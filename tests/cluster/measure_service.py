@@ -1,4 +1,4 @@
-"""Times start-up and the HTTP calls, for docs/http.md. Needs wrk. Its argument is the number of prefixes."""
+"""Times start-up and the HTTP calls, for docs/http.md. Needs wrk. Takes the numbers of prefixes and aggregators."""
 
 import contextlib
 import json
@@ -106,10 +106,10 @@ def time_refusals(cluster):
         print(f"refusing {name}: {1000 * (time.monotonic() - start):.1f} ms")
 
 
-def main(count, folder):
+def main(folder, count=2_000_000, aggregators=0):
     indexes = write_list(folder / "list", count)
     start = time.monotonic()
-    cluster = launch(folder, replicas=4, prefixes=folder / "list", rules="version = 1\n")
+    cluster = launch(folder, "--aggregators", aggregators, replicas=4, prefixes=folder / "list", rules="version = 1\n")
     try:
         print(f"up, until ready: {time.monotonic() - start:.2f} s")
         print("restart, all totals zero:", time_restarts(cluster.replicas[-1]))
@@ -131,4 +131,4 @@ def main(count, folder):
 
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as scratch:
-        main(int(sys.argv[1]) if len(sys.argv) > 1 else 2_000_000, Path(scratch))
+        main(Path(scratch), *map(int, sys.argv[1:]))

@@ -1,4 +1,7 @@
-"""Cuts the network between three hosts in several ways while every replica publishes, and checks the totals."""
+"""Cuts the network between three hosts in several ways while every replica publishes, and checks the totals.
+
+With the argument `sums`, each host also has an aggregator.
+"""
 
 import subprocess
 import sys
@@ -6,7 +9,9 @@ import sys
 from load import BITS, PREFIXES, Api, Load, write_prefixes
 from network import make_hosts, wait_for
 
-NODES = [("switch", 0), ("switch", 1)] + [(role, i) for role in ("witness", "replica") for i in range(3)]
+SUMS = sys.argv[2:] == ["sums"]
+ROLES = ("witness", "aggregator", "replica") if SUMS else ("witness", "replica")
+NODES = [("switch", 0), ("switch", 1)] + [(role, i) for role in ROLES for i in range(3)]
 EVERY = [0, 1, 2]
 
 # Node number n of each role is on host n. Each row: for each host, those it cannot hear; then the replicas that must
@@ -25,7 +30,15 @@ def start_cluster(program, hosts):
     write_prefixes("prefixes.txt")
     addresses = ",".join(host.address for host in hosts)
     subprocess.run(
-        [program, "init", "--dir=cluster", "--prefixes=prefixes.txt", f"--hosts={addresses}", "--data-dir=data"],
+        [
+            program,
+            "init",
+            "--dir=cluster",
+            "--prefixes=prefixes.txt",
+            f"--hosts={addresses}",
+            "--data-dir=data",
+            f"--aggregators={3 if SUMS else 0}",
+        ],
         check=True,
     )
     return [
@@ -36,6 +49,9 @@ def start_cluster(program, hosts):
 
 def check_not_falsely_fresh(api, replica, saved):
     answer = api.read(replica, [PREFIXES[saved // BITS]])
+    # A replica that takes sums refuses a read rather than answer with less than it has given before.
+    if SUMS and answer is None:
+        return
     assert not answer["fresh"] or answer["totals"][0]["bytes"] >> saved % BITS & 1, f"fresh, but lacks publish {saved}"
 
 
@@ -50,7 +66,9 @@ def go_through(partition, hosts, api, load):
     for saved in latest:
         for replica in EVERY:
             check_not_falsely_fresh(api, replica, saved)
-    wait_for(lambda: all(api.fresh(replica) is False for replica in stale), "stale answers")
+    wait_for(
+        lambda: all(api.fresh(replica) in ((False, None) if SUMS else (False,)) for replica in stale), "stale answers"
+    )
     # Stay until their windows are full, so that healing meets a backlog.
     wait_for(lambda: all(load.last_status[replica] == 503 for replica in stale), "publishes to be refused")
 
