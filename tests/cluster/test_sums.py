@@ -93,6 +93,10 @@ def test_a_replica_can_flag_floods_and_keep_no_totals(up):
     assert lean.read([B])[0] == 404
 
 
+def test_without_sums_a_replica_must_keep_totals(up):
+    assert "could flag nothing" in run(*up().replicas[0].argv[1:], "--no-totals", status=1).stderr
+
+
 def test_a_cluster_gains_and_loses_aggregators_and_keeps_its_totals(up):
     cluster = up()
     total = 0

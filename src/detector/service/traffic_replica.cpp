@@ -17,7 +17,10 @@ constexpr auto kDrainLimit = std::chrono::seconds(60);
 constexpr auto kClaimLimit = std::chrono::seconds(2);
 
 /// A partial subscriber still needs the small variables in which replicas record claims.
-ReplicaOptions with_claim_topics(const Settings& settings, ReplicaOptions options) {
+ReplicaOptions with_claim_topics(const Settings& settings, std::uint16_t id, ReplicaOptions options) {
+  if (options.topics && options.topics->empty() && settings.cluster.replicas[id].takes != Takes::kSums) {
+    throw Error(R"(a replica with no totals could flag nothing, unless it has takes = "sums")");
+  }
   std::uint32_t topic = 0;
   for (const VariableSpec& variable : settings.cluster.variables) {
     for (std::uint32_t i = 0; options.topics && variable.name != kTrafficVariable && i < variable.topics; ++i) {
@@ -35,7 +38,7 @@ TrafficReplica::TrafficReplica(const Settings& settings, const Roster& roster, s
     : settings_(&settings),
       roster_(&roster),
       id_(id),
-      replica_(settings.cluster, id, with_claim_topics(settings, options)),
+      replica_(settings.cluster, id, with_claim_topics(settings, id, options)),
       traffic_(replica_.variable(kTrafficVariable)),
       inputs_(settings, id, replica_),
       detection_(Configuration::load(settings), roster,
