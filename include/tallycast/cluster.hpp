@@ -92,7 +92,7 @@ struct Tuning {
   Duration switch_batch{};
   /// Sending threads in each switch or leaf. Zero: chosen from the size of the cluster.
   unsigned switch_threads = 0;
-  /// The largest datagram on the way to a leaf. Above 1,472, frames on that hop share datagrams.
+  /// The largest datagram on the way to a leaf, witness or aggregator. Above 1,472, frames on that hop share datagrams.
   std::size_t trunk_bytes = 1472;
   /// Recent updates kept in memory for repairs. Half a second of the cluster's traffic suits a replica.
   std::size_t replica_retain_bytes = std::size_t{32} << 20U;

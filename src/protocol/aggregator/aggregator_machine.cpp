@@ -41,6 +41,10 @@ void AggregatorMachine::anticipate(Bytes train, std::size_t segment) const {
 }
 
 void AggregatorMachine::receive(NodeId from, Bytes datagram, Time now) {
+  split_trunk(datagram, [&](Bytes frame) { receive_frame(from, frame, now); });
+}
+
+void AggregatorMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
   if (is_for_second_thread(datagram)) {
     feed_.datagrams.emplace_back(from, Buffer(datagram.begin(), datagram.end()));
     return;

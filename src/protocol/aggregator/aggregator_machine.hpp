@@ -24,6 +24,7 @@ class AggregatorMachine final : public Machine {
   [[nodiscard]] RateSender& rates() { return rates_; }
 
  private:
+  void receive_frame(NodeId from, Bytes datagram, Time now);
   bool admit(std::size_t witness, const WitnessLives& named);
   void fill_feed(Time now);
 

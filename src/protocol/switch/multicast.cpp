@@ -127,7 +127,7 @@ void Multicast::regroup() {
     wanted_.add(rest);
     ++context_->metrics.subscribers;
     const auto port = static_cast<NodeId>(node);
-    const bool takes_trunks = role_of(port) == Role::kLeaf && context_->cluster.tuning.trunk_bytes > kMaxDatagram;
+    const bool takes_trunks = role_of(port) != Role::kReplica && context_->cluster.tuning.trunk_bytes > kMaxDatagram;
     const auto join = [&](TrafficClass traffic_class, const Subscription& part) {
       const bool gathers = role_of(port) == Role::kReplica && !part.takes_data() && part.takes(kSavedTopic);
       if (!part.empty()) {

@@ -209,4 +209,18 @@ class Frame {
   Bytes bytes_;
 };
 
+/// Calls `take` with each frame of a trunk, or with any other datagram as it is.
+void split_trunk(Bytes datagram, const auto& take) {
+  for (std::optional<Frame> frame = Frame::open(datagram); frame;) {
+    const Bytes rest = datagram.subspan(frame->bytes().size());
+    const std::optional<Frame> next = Frame::open(rest);
+    if (next) {
+      take(frame->bytes());
+      datagram = rest;
+    }
+    frame = next;
+  }
+  take(datagram);
+}
+
 }  // namespace tallycast

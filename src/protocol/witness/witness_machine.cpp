@@ -32,6 +32,10 @@ WitnessMachine::WitnessMachine(Context& context, Disk& disk, Time now)
       identity_(context, follower_.ledger.streams, log_.founded(), log_.replay(now)) {}
 
 void WitnessMachine::receive(NodeId from, Bytes datagram, Time now) {
+  split_trunk(datagram, [&](Bytes frame) { receive_frame(from, frame, now); });
+}
+
+void WitnessMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
   // A witness whose disk has failed must not answer, or the others would wait for it with nothing to report.
   if (failed_ || log_.overwhelmed()) {
     return;
