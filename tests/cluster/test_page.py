@@ -3,6 +3,7 @@
 import pytest
 from browser import Browser
 from harness import A, eventually, steady, write_capture
+from packets import stream, udp, write_pcap
 
 MARKUP = "<img src=x onerror=alert(1)>"
 RULES = f"""version = 1
@@ -57,3 +58,19 @@ def test_the_page_shows_traffic_and_alerts_and_says_when_they_are_stale(browser,
     replica.stop()
     shows("#freshness", "does not answer")
     assert dimmed()
+
+
+def test_the_page_names_the_victim_and_bans_and_unbans(browser, up, tmp_path):
+    capture = write_pcap(tmp_path / "in.pcap", stream(lambda i: udp("192.0.2.7", 123, source=i), 1000, 0, 60))
+    cluster = up("--pcap", capture, rules=f'{RULES}[actions]\njson_lines = "{tmp_path}/actions.jsonl"\n')
+    browser.open(cluster.replicas[2].url)
+    browser.submit("#token", cluster.token)
+    eventually(lambda: "192.0.2.7: 100%" in browser.text("#alerts") and "udp from port 123" in browser.text("#alerts"))
+    eventually(lambda: "192.0.2.7/32 an alert" in browser.text("#bans"))
+    browser.submit("#ban-prefix", MARKUP)
+    eventually(lambda: "is not a prefix" in browser.text("#outcome"))
+    browser.submit("#ban-prefix", "198.51.100.9")
+    eventually(lambda: "198.51.100.9/32 an operator" in browser.text("#bans"))
+    browser.evaluate("document.querySelector('#bans button').click()")
+    eventually(lambda: "192.0.2.7" not in browser.text("#bans"))
+    assert browser.evaluate("document.images.length") == 0

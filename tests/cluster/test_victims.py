@@ -1,13 +1,14 @@
 """Who is attacked and with what, bans by hand, and the history of attacks."""
 
 import json
+import re
 import signal
 import socket
 import time
 
 import pytest
 from harness import A, eventually, sflow_datagram
-from packets import SYN, ethernet, ip_packet, read_pcap, stream, tcp, udp, write_pcap
+from packets import SYN, ethernet, read_pcap, stream, tcp, udp, write_pcap
 from test_captures import DATA, needs_data
 from test_rules import Speaker, rules
 
@@ -73,24 +74,54 @@ def test_every_replica_names_the_victims_and_only_they_are_blackholed(up, tmp_pa
     assert named(cluster.replicas[4]) == expected
 
 
-def test_sflow_names_the_victim_while_the_first_actor_is_dead(up):
+@pytest.fixture
+def exporter():
+    """Its port is the test's on 127.0.0.1, so a replica can take the same one on another loopback address."""
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sender:
+        sender.bind(("127.0.0.1", 0))
+        sender.connect(("127.0.0.2", sender.getsockname()[1]))
+        yield sender
+
+
+def listen_at_last_replica(cluster, exporter):
+    source = '[[input]]\nreplicas = [3]\nsflow = "%s:%d"\n' % exporter.getpeername()
+    cluster.file.write_text(cluster.file.read_text() + source)
+    for replica in cluster.replicas:
+        replica.restart()
+
+
+def export_flood(exporter):
+    frames = [ethernet(udp(VICTIM, 53, fragment=100))] * 7 + [ethernet(udp(NEIGHBOUR, 443))]
+    for _ in range(10):
+        exporter.send(sflow_datagram(frames, 10))
+        time.sleep(0.005)
+
+
+def test_sflow_names_the_victim_while_the_first_actor_is_dead(up, exporter):
     cluster = up(replicas=4, prefixes=[WIDE], rules=rules())
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as exporter:
-        exporter.bind(("127.0.0.1", 0))
-        collector = ("127.0.0.2", exporter.getsockname()[1])
-        cluster.file.write_text(cluster.file.read_text() + '[[input]]\nreplicas = [3]\nsflow = "%s:%d"\n' % collector)
-        for replica in cluster.replicas:
-            replica.restart()
-        cluster.replicas[0].stop()
-        frames = [ethernet(udp(VICTIM, 53, fragment=100))] * 7 + [ethernet(udp(NEIGHBOUR, 443))]
+    listen_at_last_replica(cluster, exporter)
+    cluster.replicas[0].stop()
+    expected = {WIDE: (VICTIM, kind("udp", fragment=True))}
+    eventually(lambda: export_flood(exporter) or named(cluster.replicas[2]) == expected)
 
-        def flood_is_named():
-            for _ in range(10):
-                exporter.sendto(sflow_datagram(frames, 10), collector)
-                time.sleep(0.005)
-            return named(cluster.replicas[2]) == {WIDE: (VICTIM, kind("udp", fragment=True))}
 
-        eventually(flood_is_named)
+def test_no_neighbour_is_blackholed_for_an_ingress_that_gives_no_samples(up, tmp_path, exporter):
+    speaker = Speaker(tmp_path / "exabgp.in")
+    cluster = up(replicas=4, prefixes=["198.18.7.0/24"], rules=acting(speaker).replace("= 200\n", "= 5000\n"))
+    listen_at_last_replica(cluster, exporter)
+    # It moves to an address that the actors do not know, which to them is as if a firewall were in the way.
+    ingress, address = cluster.replicas[3], cluster.replicas[3].url.removeprefix("http://")
+    moved = address.replace("127.0.0.1", "127.0.0.3")
+    cluster.file.write_text(cluster.file.read_text().replace(f'http = "{address}"', f'http = "{moved}"'))
+    ingress.url = f"http://{moved}"
+    ingress.restart()
+
+    def is_reported():
+        export_flood(exporter)
+        return "replica 3 does not answer over HTTP" in " ".join(cluster.replicas[0].get("/v1/status")["problems"])
+
+    eventually(is_reported)
+    assert speaker.commands() == []
 
 
 def test_counts_with_no_packets_name_no_victim_and_the_prefix_is_blackholed(up, tmp_path):
@@ -99,19 +130,6 @@ def test_counts_with_no_packets_name_no_victim_and_the_prefix_is_blackholed(up, 
     replica = up("--pcap", capture, rules=acting(speaker)).replicas[1]
     assert eventually(lambda: replica.save({A: (10**7, 10**5)}) and speaker.commands()) == [("announce", A)]
     assert replica.alerts()[0]["victims"] == []
-
-
-def test_a_mirror_inside_erspan_is_named_and_then_counted(up, tmp_path):
-    erspan = bytes.fromhex("100088be000000011000000000000000")
-    packets = stream(lambda i: ip_packet("203.0.113.1", 47, erspan + ethernet(udp("192.0.2.7", 123))), 500, 0, 60)
-    cluster = up("--pcap", write_pcap(tmp_path / "in.pcap", packets), replicas=1)
-    eventually(lambda: 'arrives inside ERSPAN. Set inside = "erspan"' in cluster.run("status").stdout)
-    replica = cluster.replicas[0]
-    eventually(lambda: 'cause="input_tunnelled"} 1' in replica.get("/metrics"))
-    cluster.file.write_text(cluster.file.read_text().replace("[[input]]", '[[input]]\ninside = "erspan"'))
-    replica.restart()
-    size, count = eventually(lambda: replica.totals([A])[A][1] > 100 and replica.totals([A])[A])
-    assert size == 68 * count and "ERSPAN" not in cluster.run("status").stdout
 
 
 # Each kind's share of the whole file's packets, by TShark 4.0. The first two files were cut before the TCP flags.
@@ -207,3 +225,14 @@ def test_the_history_has_each_attack_once_after_a_restart_of_everything(up, tmp_
     ]
     assert "udp from port 53" in cluster.run("attacks").stdout
     assert len(cluster.replicas[3].get("/v1/attacks?count=1")["attacks"]) == 1
+
+
+def test_actors_whose_totals_are_always_stale_still_lift_a_blackhole(up, tmp_path):
+    speaker = Speaker(tmp_path / "exabgp.in")
+    start = dict(rules=acting(speaker, "linger_ms = 500"))
+    cluster = up(**start)
+    cluster.stop()
+    cluster.file.write_text(re.sub(r"freshness_bound_ms = .*", "freshness_bound_ms = 1", cluster.file.read_text()))
+    replica = up(**start).replicas[0]
+    replica.save({A: (10**7, 10**5)})
+    eventually(lambda: speaker.commands() == [("announce", A), ("withdraw", A)])

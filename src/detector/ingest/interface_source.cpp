@@ -1,8 +1,10 @@
 // Frames from a live interface.
 #include <fmt/format.h>
+#include <net/ethernet.h>
 #include <net/if.h>
 #include <sys/ioctl.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "detector/ingest/capture.hpp"
@@ -13,6 +15,8 @@ namespace {
 
 /// More than the kernel's ring holds, so no backlog outlasts a pull. It stops a flood from holding the thread.
 constexpr unsigned kMaxFramesPerPull = 200'000;
+/// Network cards take frames that are a little over the MTU.
+constexpr int kMtuSlackBytes = 512;
 
 class InterfaceSource final : public Source {
  public:
@@ -24,8 +28,16 @@ class InterfaceSource final : public Source {
   [[nodiscard]] bool lost() const override { return !capture_.error().empty(); }
 
  private:
-  void read(Time /*now*/, Tally& tally) override {
+  /// Empty for a name such as "any".
+  [[nodiscard]] std::optional<ifreq> ask_kernel(unsigned long question) const {
+    ifreq request{};
+    interface_.copy(request.ifr_name, sizeof request.ifr_name - 1);
+    return ::ioctl(capture_.socket(), question, &request) == 0 ? std::optional(request) : std::nullopt;
+  }
+
+  void read(Time now, Tally& tally) override {
     const bool is_backlog = !std::exchange(started_, true);
+    std::uint32_t largest = 0;
     for (unsigned taken = 0; taken < kMaxFramesPerPull; ++taken) {
       const std::optional<Frame> frame = capture_.next();
       if (!frame) {
@@ -35,17 +47,26 @@ class InterfaceSource final : public Source {
         ++tally.counters().skipped;
       } else {
         tally.count(frame->packet);
+        largest = std::max(largest, frame->packet.ip_bytes);
       }
     }
     (is_backlog ? tally.counters().skipped : tally.counters().dropped) += capture_.new_drops();
+    const std::optional<ifreq> mtu = largest > ETHERMTU ? ask_kernel(SIOCGIFMTU) : std::nullopt;
+    if (mtu && std::cmp_greater(largest, mtu->ifr_mtu + kMtuSlackBytes)) {
+      merged_.note(now);
+    }
   }
 
-  void add_troubles(Time /*now*/, std::vector<Trouble>& troubles) const override {
-    ifreq request{};
-    interface_.copy(request.ifr_name, sizeof request.ifr_name - 1);
-    // A name such as "any" has no flags.
-    const int flags =
-        ::ioctl(capture_.socket(), SIOCGIFFLAGS, &request) == 0 ? request.ifr_flags : IFF_UP | IFF_RUNNING;
+  void add_troubles(Time now, std::vector<Trouble>& troubles) const override {
+    if (merged_.at(now)) {
+      troubles.push_back(
+          {"input_offload",
+           fmt::format(
+               "The interface {0} merges packets, so packet rates read too low. Run `ethtool -K {0} gro off lro off`.",
+               interface_)});
+    }
+    const std::optional<ifreq> state = ask_kernel(SIOCGIFFLAGS);
+    const int flags = state ? state->ifr_flags : IFF_UP | IFF_RUNNING;
     if (lost()) {
       troubles.push_back(
           {"input_down", fmt::format("Capture on {} has stopped: {}. It resumes when the interface is back.",
@@ -67,6 +88,7 @@ class InterfaceSource final : public Source {
   std::string interface_;
   Capture capture_;
   bool started_ = false;
+  Lately merged_;
 };
 
 }  // namespace

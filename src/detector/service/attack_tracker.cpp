@@ -36,7 +36,8 @@ constexpr std::size_t kPcapsKept = 256;
 
 double severity(const detect::Alert& alert) {
   const auto over = [](double rate, double limit) { return limit > 0 ? rate / limit : 0; };
-  return std::max(over(alert.peak.bits_per_s, alert.limit.bits_per_s), over(alert.peak.packets_per_s, alert.limit.packets_per_s));
+  return std::max(over(alert.peak.bits_per_s, alert.limit.bits_per_s),
+                  over(alert.peak.packets_per_s, alert.limit.packets_per_s));
 }
 
 Duration hold_of(const act::Policy& policy, const std::string& rule) {
@@ -101,7 +102,9 @@ void AttackTracker::run() {
       record(attack);
     }
     history_.flush();
-    std::erase_if(cases_, [now = Clock::now()](const auto& entry) { return now - entry.second.alert.ended.value_or(now) > kOpenAfterEnd; });
+    std::erase_if(cases_, [now = Clock::now()](const auto& entry) {
+      return now - entry.second.alert.ended.value_or(now) > kOpenAfterEnd;
+    });
     if (const std::scoped_lock lock(mutex_); cases_.empty()) {
       problem_.clear();
     }
@@ -135,7 +138,8 @@ std::vector<AttackTracker::Case*> AttackTracker::due_cases(Time now) {
   }
   const auto kept = due.begin() + std::min<std::ptrdiff_t>(std::ssize(due), kMostKeysInCall);
   std::ranges::partial_sort(due, kept, {}, [](const Case* attack) {
-    return attack->interval == Duration::zero() ? std::tuple(false, Time{}, -severity(attack->alert)) : std::tuple(true, attack->due, 0.0);
+    return attack->interval == Duration::zero() ? std::tuple(false, Time{}, -severity(attack->alert))
+                                                : std::tuple(true, attack->due, 0.0);
   });
   due.erase(kept, due.end());
   return due;
@@ -145,39 +149,52 @@ void AttackTracker::study(std::span<Case* const> cases) {
   const Time now = Clock::now();
   std::vector<SampleQuery> queries;
   for (const Case* attack : cases) {
-    const Time since = attack->decided() ? now - 2 * kLookBack : std::max(attack->alert.started - kLookBack, now - kLongestLookBack);
+    const Time since =
+        attack->decided() ? now - 2 * kLookBack : std::max(attack->alert.started - kLookBack, now - kLongestLookBack);
     queries.push_back({*attack->alert.key, since});
-    std::ranges::transform(attack->alert.ingresses, std::back_inserter(queries.back().largest), &detect::IngressShare::replica);
+    std::ranges::transform(attack->alert.ingresses, std::back_inserter(queries.back().largest),
+                           &detect::IngressShare::replica);
   }
   // All are asked, because a replica may have been given an input since this one read the cluster file.
-  const std::vector<NodeName> ingresses = names_of(host_.peers.roster->get()->cluster, Role::kReplica);
+  const std::vector<NodeName> asked = host_.peers.heard(names_of(host_.peers.roster->get()->cluster, Role::kReplica));
   const bool is_first_look = cases.front()->interval == Duration::zero();
-  FetchedSamples fetched = fetch_samples(host_.peers, host_.peers.heard(ingresses), queries, is_first_look ? kFirstTimeout : kLaterTimeout);
+  FetchedSamples fetched = fetch_samples(host_.peers, asked, queries, is_first_look ? kFirstTimeout : kLaterTimeout);
 
-  const auto missing = std::ranges::find_if(ingresses, [&](NodeName name) { return !fetched.answered.contains(name.id) && host_.may_have_input(name.id); });
+  const auto missing = std::ranges::find_if(
+      asked, [&](NodeName name) { return !fetched.answered.contains(name.id) && host_.may_have_input(name.id); });
+  // Only then can samples that explain no alert prove that its counts came through the library or HTTP.
+  const auto has_shown_all = [&](const detect::IngressShare& ingress) {
+    const auto answer = fetched.answered.find(ingress.replica);
+    return answer == fetched.answered.end() ? !host_.may_have_input(ingress.replica)
+                                            : answer->second && missing == asked.end();
+  };
   std::string problem;
   for (std::size_t i = 0; i < cases.size(); ++i) {
     Case& attack = *cases[i];
     last_second_look_ = attack.decided() ? Clock::now() : last_second_look_;
-    conclude(attack, fetched.samples[i], came_without_packets(attack.alert, fetched));
+    const detect::Alert& alert = attack.alert;
+    if (!lacks_most(alert, fetched)) {
+      conclude(attack, fetched.samples[i],
+               alert.ingresses.empty() ? missing == asked.end() : has_shown_all(alert.ingresses.front()));
+    }
     attack.interval = std::clamp(2 * attack.interval, attack.decided() ? kSecondLook : kFirstLook, kLongestInterval);
     attack.due = attack.decided() && attack.findings->victims.empty() ? Time::max() : Clock::now() + attack.interval;
-    if (!attack.decided() && now - attack.alert.started > kUndecidedTooLong) {
+    if (!attack.decided() && now - alert.started > kUndecidedTooLong) {
       problem = fmt::format("An attack's victim is not known yet, so nothing is done about it: {}.",
-                            missing == ingresses.end() ? "too few of its packets have been sampled" : missing->to_string() + " does not answer over HTTP");
+                            missing == asked.end() ? "too few of its packets have been sampled"
+                                                   : missing->to_string() + " does not answer over HTTP");
     }
   }
   const std::scoped_lock lock(mutex_);
   problem_ = is_first_look ? problem_ : problem;
 }
 
-bool AttackTracker::came_without_packets(const detect::Alert& alert, const FetchedSamples& fetched) const {
-  const auto has_shown_all = [&](std::uint16_t id) {
-    const auto answer = fetched.answered.find(id);
-    return answer == fetched.answered.end() ? !host_.may_have_input(id) : answer->second;
-  };
-  return alert.ingresses.empty() ? std::ranges::all_of(names_of(host_.peers.roster->get()->cluster, Role::kReplica), has_shown_all, &NodeName::id)
-                                 : has_shown_all(alert.ingresses.front().replica);
+bool AttackTracker::lacks_most(const detect::Alert& alert, const FetchedSamples& fetched) const {
+  double share = 0;
+  for (const detect::IngressShare& ingress : alert.ingresses) {
+    share += !fetched.answered.contains(ingress.replica) && host_.may_have_input(ingress.replica) ? ingress.share : 0;
+  }
+  return share >= 0.5;
 }
 
 void AttackTracker::conclude(Case& attack, std::vector<ingest::Sample>& samples, bool has_no_packets) {
@@ -189,7 +206,8 @@ void AttackTracker::conclude(Case& attack, std::vector<ingest::Sample>& samples,
   }
   // An ingress with an older change file may have had another prefix under this key.
   std::erase_if(samples, [&](const ingest::Sample& sample) { return !tracked->contains(sample.destination()); });
-  std::optional<act::Findings> findings = act::examine(samples, alert.limit, configuration.rules.window, *attack.findings);
+  std::optional<act::Findings> findings =
+      act::examine(samples, alert.limit, configuration.rules.window, *attack.findings);
   // It takes two looks, because an ingress's last tick may have been on its way into its store.
   if (std::exchange(attack.unexplained, !findings && has_no_packets) && attack.unexplained && !attack.decided()) {
     findings = act::Findings{.measures = {{*tracked}}};
@@ -225,7 +243,8 @@ void AttackTracker::note_actions() {
       }
     };
     std::vector<act::Measure> measures = attack.findings->measures;
-    if (const auto tracked = attack.alert.key ? attack.configuration->table->prefix_of(*attack.alert.key) : std::nullopt) {
+    if (const auto tracked =
+            attack.alert.key ? attack.configuration->table->prefix_of(*attack.alert.key) : std::nullopt) {
       measures.push_back({*tracked});
     }
     for (const act::Measure& measure : measures) {
@@ -293,7 +312,8 @@ std::optional<act::Findings> AttackTracker::findings(Key key, Time time) const {
 
 std::string AttackTracker::sample(Key key) const {
   const std::scoped_lock lock(mutex_);
-  const auto found = std::find_if(pcaps_.rbegin(), pcaps_.rend(), [&](const auto& pcap) { return pcap.second.first == key; });
+  const auto found =
+      std::find_if(pcaps_.rbegin(), pcaps_.rend(), [&](const auto& pcap) { return pcap.second.first == key; });
   return found == pcaps_.rend() ? "" : found->second.second;
 }
 

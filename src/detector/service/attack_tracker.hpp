@@ -81,8 +81,8 @@ class AttackTracker {
   std::vector<Case*> due_cases(Time now);
   void study(std::span<Case* const> cases);
   void conclude(Case& attack, std::vector<ingest::Sample>& samples, bool has_no_packets);
-  /// Whether the alert's counts came through the library or HTTP, given that the samples do not explain it.
-  [[nodiscard]] bool came_without_packets(const detect::Alert& alert, const FetchedSamples& fetched) const;
+  /// Whether most of the alert's traffic passed ingresses that did not answer. The rest would show only its neighbours.
+  [[nodiscard]] bool lacks_most(const detect::Alert& alert, const FetchedSamples& fetched) const;
   void note_actions();
   void record(Case& attack);
   void publish(const Case& attack);

@@ -103,6 +103,20 @@ TEST_F(Interface, TellsASilentLinkFromOneWithNoCarrier) {
   EXPECT_TRUE(eventually([&] { return source->troubles().at(0).cause == "input_no_carrier"; }));
 }
 
+TEST_F(Interface, SaysWhenFramesAreFarOverItsMtu) {
+  ASSERT_TRUE(ip({"set", "near", "mtu", "9000"}));
+  ASSERT_TRUE(ip({"set", "far", "mtu", "9000"}));
+  source->pull(Clock::now(), meter.tally());
+  send("far", ipv4_frame("192.0.2.1", 8000), 1);
+  source->pull(Clock::now(), meter.tally());
+  EXPECT_THAT(troubles_of(*source), testing::Not(testing::Contains(testing::StartsWith("input_offload"))));
+  // A frame that is already in the ring stands in for segments that the card has merged.
+  send("far", ipv4_frame("192.0.2.1", 8000), 1);
+  ASSERT_TRUE(ip({"set", "near", "mtu", "1500"}));
+  source->pull(Clock::now(), meter.tally());
+  EXPECT_THAT(troubles_of(*source), testing::Contains(testing::StartsWith("input_offload")));
+}
+
 TEST_F(Interface, SaysWhenItIsGone) {
   ASSERT_TRUE(ip({"delete", "near"}));
   ASSERT_TRUE(meter.pull_until(*source, [&] { return source->lost(); }));

@@ -1,0 +1,127 @@
+"""Times victims, bans, the history and the reuse of keys on the real program: measure_attacks.py [PART...]"""
+
+import json
+import statistics
+import sys
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from datetime import datetime
+from pathlib import Path
+
+from harness import eventually, launch
+from packets import stream, udp, write_pcap
+from test_rules import Speaker
+
+
+@contextmanager
+def cluster_of(packets, *options, **named):
+    with tempfile.TemporaryDirectory() as name:
+        folder = Path(name)
+        speaker = Speaker(folder / "pipe")
+        rules = f'version = 1\n[detect]\npps = 200\nhold_ms = 500\n[actions.exabgp]\npipe = "{speaker.path}"\n'
+        rules += "max_announcements = 1000\n"
+        if packets:
+            options += ("--pcap", write_pcap(folder / "in.pcap", packets))
+        cluster = launch(folder, *options, rules=rules, **named)
+        try:
+            yield cluster, speaker
+        finally:
+            cluster.stop()
+
+
+def report(what, seconds):
+    print(f"{what}: median {statistics.median(seconds) * 1000:.0f} ms, most {max(seconds) * 1000:.0f} ms")
+
+
+def timed(work):
+    start = time.monotonic()
+    work()
+    return time.monotonic() - start
+
+
+def block(number):
+    return f"10.{number >> 8}.{number & 255}"
+
+
+def victims(replicas, floods, gap):
+    """From the flag to the first answer with a victim, at the last replica, for floods `gap` seconds apart."""
+    packets = []
+    for n in range(floods):
+        start = 1 + n * gap
+        packets += stream(lambda i: udp(f"{block(n)}.7", 123, source=i), 500, start, start + (0.3 if gap else 2))
+    with cluster_of(packets, replicas=replicas, prefixes=[f"{block(n)}.0/24" for n in range(floods)]) as (cluster, _):
+        delays, deadline = {}, time.monotonic() + 8
+        while len(delays) < floods and time.monotonic() < deadline:
+            alerts = cluster.replicas[-1].alerts()
+            now = time.time()
+            for alert in alerts:
+                if alert["victims"]:
+                    delays.setdefault(alert["prefix"], now - datetime.fromisoformat(alert["started"]).timestamp())
+            time.sleep(0.005)
+        report(f"victims of {len(delays)} of {floods} floods, {replicas} replicas", list(delays.values()))
+
+
+def bans():
+    with cluster_of([], replicas=4, prefixes=["10.0.0.0/8"]) as (cluster, speaker):
+        replica = cluster.replicas[3]
+
+        def order(verb, host):
+            before = len(speaker.commands())
+            assert replica.call(f"/v1/{verb}", json.dumps({"prefix": host}))[0] == 200
+            while len(speaker.commands()) == before:
+                time.sleep(0.001)
+
+        for standing in (100, 1000):
+            with ThreadPoolExecutor(16) as pool:
+                list(
+                    pool.map(
+                        lambda n: replica.call("/v1/ban", json.dumps({"prefix": f"{block(n)}.2"})), range(standing - 10)
+                    )
+                )
+            eventually(lambda: len(speaker.commands()) >= standing - 10)
+            hosts = [f"{block(standing + n)}.1" for n in range(10)]
+            report(f"ban to pipe, {standing} in force", [timed(lambda: order("ban", host)) for host in hosts])
+            time.sleep(0.5)
+            report("unban to pipe", [timed(lambda: order("unban", host)) for host in hosts])
+            report("bans", [timed(lambda: replica.get("/v1/bans")) for _ in range(5)])
+
+
+def history():
+    for count in (1000, 10_000):
+        prefixes = [f"{block(n)}.0/24" for n in range(count)]
+        with cluster_of([], replicas=4, prefixes=prefixes) as (cluster, _):
+            for first in range(0, count, 1000):
+                cluster.replicas[3].save({prefix: (10**6, 10**4) for prefix in prefixes[first : first + 1000]})
+            path = f"/v1/attacks?count={count}"
+            eventually(lambda: len(cluster.replicas[3].get(path)["attacks"]) == count)
+            time.sleep(5)
+            report(f"all {count} attacks", [timed(lambda: cluster.replicas[3].get(path)) for _ in range(3)])
+            report("the latest 100", [timed(lambda: cluster.replicas[3].get("/v1/attacks")) for _ in range(3)])
+
+
+def churn():
+    for count in (4096, 40_960):
+        lists = [[f"{10 + turn}.{n >> 8}.{n & 255}.0/24" for n in range(count)] for turn in range(4)]
+        with cluster_of([], "--spare-keys", count, replicas=4, prefixes=lists[0]) as (cluster, _):
+            files = [cluster.dir / f"list-{turn}" for turn in range(4)]
+            for file, prefixes in zip(files, lists):
+                file.write_text("\n".join(prefixes))
+            seconds = []
+            for old, new in zip(files, files[1:]):
+                cluster.run("prefixes", "retire", "--file", old)
+                seconds.append(timed(lambda: cluster.run("prefixes", "add", "--file", new)))
+            report(f"adding {count} prefixes on reused keys", seconds[1:])
+
+
+PARTS = {
+    "victims": lambda: [victims(*size) for size in ((8, 20, 0.15), (80, 20, 0.15), (8, 100, 0), (8, 1000, 0))],
+    "bans": bans,
+    "history": history,
+    "churn": churn,
+}
+
+if __name__ == "__main__":
+    for part in sys.argv[1:] or PARTS:
+        PARTS[part]()
