@@ -10,7 +10,7 @@
 #include "protocol/rates/sieve.hpp"
 #include "protocol/rates/survey.hpp"
 #include "protocol/rates/table.hpp"
-#include "protocol/rates/track.hpp"
+#include "protocol/rates/track_pool.hpp"
 #include "tallycast/rates.hpp"
 
 namespace tallycast {
@@ -89,27 +89,20 @@ class RateMeter::State {
       return;
     }
     // A turn starts with cold caches. A few tracks take most entries, and fetching them together overlaps the misses.
-    Lane& general = lanes_.front();
+    const Lane& general = lanes_.front();
     if (std::exchange(is_cold_, false) && tracks_.size() <= kMostTracksFetched) {
       std::ranges::for_each(tracks_, [&](const auto& track) { track->prefetch(general.spread); });
     }
-    // A track is seldom in the cache, so all are asked for before any is used.
-    tracked_.clear();
     for (const Entry& entry : update.entries) {
       if (const auto found = by_key_.find(entry.key); found != by_key_.end()) {
-        if (found->second != nullptr) {
-          found->second->prefetch(general.spread);
-          tracked_.emplace_back(found->second, Amount::of(entry.counts));
-        }
+        expect(found->second, entry);
       } else if (const Lane& lane = lanes_.size() == 1 ? general : lanes_[table_->profile(entry.key).window];
                  lane.is_recent) {
         lane.sieve.prefetch(entry.key);
         sightings_.push_back({entry.key, Amount::of(entry.counts), update.end, update.end - update.begin});
       }
     }
-    for (const auto& [track, amount] : tracked_) {
-      add(*track, update, amount, now);
-    }
+    add_expected(update, now);
     if (!sums_.empty()) {
       add_to_sums(update, now);
     }
@@ -176,7 +169,7 @@ class RateMeter::State {
     }
     for (const auto& [subject, profile] : table_->sums()) {
       if (Track*& sum = sums_[profile.group.value_or(0)]; sum == nullptr) {
-        sum = tracks_.emplace_back(std::make_unique<Track>(subject, profile)).get();
+        sum = tracks_.emplace_back(pool_.make(subject, profile)).get();
       }
     }
   }
@@ -206,6 +199,21 @@ class RateMeter::State {
       counts = counts || !lane.spread.empty();
     }
     return counts;
+  }
+
+  /// A track is seldom in the cache, so all of an update's are asked for before any is used.
+  void expect(Track* track, const Entry& entry) {
+    if (track != nullptr) {
+      track->prefetch(lanes_.front().spread);
+      expected_.emplace_back(track, Amount::of(entry.counts));
+    }
+  }
+
+  void add_expected(const AppliedUpdate& update, Time now) {
+    for (const auto& [track, amount] : expected_) {
+      add(*track, update, amount, now);
+    }
+    expected_.clear();
   }
 
   void add_to_sums(const AppliedUpdate& update, Time now) {
@@ -276,7 +284,7 @@ class RateMeter::State {
       const Profile& profile = table_->profile(key);
       lanes_[profile.window].sieve.forget(key);
       watch_.mark(key);
-      by_key_.emplace(key, tracks_.emplace_back(std::make_unique<Track>(subject_of(key), profile, in_crowd)).get());
+      by_key_.emplace(key, tracks_.emplace_back(pool_.make(subject_of(key), profile, in_crowd)).get());
     }
     // Waiting loses nothing, so a storm of new keys shares a few searches.
     const Duration reach = now - std::min(recall_from_, now);
@@ -285,13 +293,15 @@ class RateMeter::State {
     AppliedUpdate update;
     watch_.recall(keys, recent_.count_since(recall_from_), [&](std::size_t distance, const Entry& entry) {
       if (std::exchange(in_hand, distance) != distance) {
+        add_expected(update, now);
         update = recent_.at(distance);
         spread(update, now);
       }
-      if (const auto found = by_key_.find(entry.key); found != by_key_.end() && found->second != nullptr) {
-        add(*found->second, update, Amount::of(entry.counts), now);
+      if (const auto found = by_key_.find(entry.key); found != by_key_.end()) {
+        expect(found->second, entry);
       }
     });
+    add_expected(update, now);
     recall_from_ = Time::max();
   }
 
@@ -440,13 +450,14 @@ class RateMeter::State {
   Time next_round_ = Time::min();
   /// The first this many of `tracks_` await this round's review.
   std::size_t unreviewed_ = 0;
-  std::vector<std::pair<Track*, Amount>> tracked_;
+  std::vector<std::pair<Track*, Amount>> expected_;
 
   Watch& watch_;
   std::optional<Counts> step_;
   /// Keys that may be marked for no reason.
   std::vector<Key> unpinned_;
-  std::vector<std::unique_ptr<Track>> tracks_;
+  TrackPool pool_;
+  std::vector<TrackPool::Handle> tracks_;
   /// In the order of RateQuery::sums.
   std::vector<Track*> sums_;
   std::size_t max_tracks_;

@@ -81,19 +81,26 @@ void Timeline::advance(std::int64_t head) {
 }
 
 Peak Timeline::take_peak(int slots_in_window, Scale scale) {
-  const std::int64_t from = std::max(2 * touched_first_ - slots_in_window + 1, 2 * head_ + 2 - kSlots);
-  const std::int64_t to = std::min(2 * touched_last_ + slots_in_window, 2 * head_ + 1);
   Peak peak;
-  double bytes = 0;
-  double packets = 0;
-  for (std::int64_t slot = from; slot <= to; ++slot) {
-    const Amount leaving = slot - slots_in_window >= from ? in_slot(slot - slots_in_window) : Amount{};
-    bytes += static_cast<double>(in_slot(slot).bytes) - leaving.bytes;
-    packets += static_cast<double>(in_slot(slot).packets) - leaving.packets;
-    const Amount amount{static_cast<float>(bytes), static_cast<float>(packets)};
-    const float share = scale.share(amount);
-    if (slot >= 2 * touched_first_ && share > peak.share) {
-      peak = {share, amount, slot};
+  if (touched_first_ == kNever) {
+    return peak;
+  }
+  const std::int64_t from = std::max((2 * touched_first_) - slots_in_window + 1, (2 * head_) + 2 - kSlots);
+  const std::int64_t to = std::min((2 * touched_last_) + slots_in_window, (2 * head_) + 1);
+  // Each window is the difference of two running sums, which are in double precision so that it stays exact.
+  using Sums = double __attribute__((vector_size(16)));
+  std::array<Sums, kSlots + kMostSlotsInWindow> sums;  // NOLINT(*-member-init): only what is written is read.
+  std::fill_n(sums.begin(), kMostSlotsInWindow, Sums{});
+  Sums* sum = &sums[kMostSlotsInWindow - 1];
+  for (std::int64_t slot = from; slot <= to; ++slot, ++sum) {
+    const Amount entering = in_slot(slot);
+    sum[1] = sum[0] + Sums{entering.bytes, entering.packets};
+    if (slot >= 2 * touched_first_) {
+      const Sums window = sum[1] - sum[1 - slots_in_window];
+      const Amount amount{static_cast<float>(window[0]), static_cast<float>(window[1])};
+      if (const float share = scale.share(amount); share > peak.share) {
+        peak = {share, amount, slot};
+      }
     }
   }
   touched_first_ = kNever;

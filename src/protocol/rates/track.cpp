@@ -23,7 +23,7 @@ void Track::set_profile(const Profile& profile) {
   limit_ = profile.limit;
   scale_ = profile.scale;
   window_ = static_cast<std::uint8_t>(profile.window);
-  headroom_ = 0;
+  reset_headroom();
 }
 
 void Track::add_evidence(const AppliedUpdate& update, Time end, Amount amount) {

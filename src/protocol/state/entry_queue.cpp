@@ -17,6 +17,43 @@ constexpr std::size_t kMostUpdates = 32'768;
 constexpr std::size_t kPerLine = 16;
 constexpr std::size_t kWriteAhead = 512;
 
+/// Takes the false positives out of what a KeyFilter has found.
+class KeySet {
+ public:
+  explicit KeySet(std::span<const Key> keys) {
+    if (keys.size() <= kMostHashed) {
+      hashed_.insert(keys.begin(), keys.end());
+      return;
+    }
+    bits_.resize((raw(std::ranges::max(keys)) / 64) + 2);
+    for (const Key key : keys) {
+      bits_[raw(key) / 64] |= std::uint64_t{1} << (raw(key) % 64);
+    }
+  }
+
+  void keep_only(Slice slice, Hits& hits) const {
+    std::size_t kept = 0;
+    for (const std::uint32_t index : hits.all()) {
+      hits.room[kept] = index;
+      kept += count(slice.keys[index]);
+    }
+    hits.size = kept;
+  }
+
+ private:
+  /// With more keys the filter lets many others through, and a bit for each key is worth its clearing.
+  static constexpr std::size_t kMostHashed = 128;
+
+  [[nodiscard]] std::size_t count(std::uint32_t key) const {
+    return bits_.empty() ? hashed_.count(Key{key})
+                         : (bits_[std::min<std::size_t>(key / 64, bits_.size() - 1)] >> (key % 64)) & 1U;
+  }
+
+  absl::flat_hash_set<Key> hashed_;
+  /// The last word is zero, and stands for all higher keys.
+  std::vector<std::uint64_t> bits_;
+};
+
 }  // namespace
 
 EntryQueue::EntryQueue(std::size_t capacity)
@@ -91,7 +128,7 @@ void EntryQueue::recall(std::span<const Key> keys, std::size_t updates,
   if (update == updates_) {
     return;
   }
-  const absl::flat_hash_set<Key> wanted(keys.begin(), keys.end());
+  const KeySet wanted(keys);
   KeyFilter filter;
   std::ranges::for_each(keys, [&filter](Key key) { filter.add(key); });
   Found found;
@@ -99,10 +136,8 @@ void EntryQueue::recall(std::span<const Key> keys, std::size_t updates,
     const Slice part = slice(position, kPart);
     prefetch(position + kReadAhead, false);
     search(part, filter, Bar{}, found);
+    wanted.keep_only(part, found.filtered);
     for (const std::uint32_t index : found.filtered.all()) {
-      if (!wanted.contains(Key{part.keys[index]})) {
-        continue;
-      }
       Entry entry{Key{part.keys[index]}, small::unpack(part.counts[index])};
       if (part.counts[index] == small::kTooLarge) {
         entry.counts =
