@@ -39,6 +39,10 @@ constexpr double share_of(const Rate& rate, const Rate& limit) {
                   limit.packets_per_s > 0 ? rate.packets_per_s / limit.packets_per_s : 0);
 }
 
+constexpr Rate highest(const Rate& one, const Rate& other) {
+  return {std::max(one.bits_per_s, other.bits_per_s), std::max(one.packets_per_s, other.packets_per_s)};
+}
+
 constexpr Rate operator*(const Rate& rate, double factor) {
   return {rate.bits_per_s * factor, rate.packets_per_s * factor};
 }
@@ -114,7 +118,8 @@ struct RatePeak {
   Subject subject{};
   /// The meter's limit for it.
   RateLimit limit;
-  /// In the fullest window since the last list. A lower bound, unless the counts are estimates from samples.
+  /// For each counter, in its fullest window since the last list. A lower bound, unless the counts are estimates from
+  /// samples.
   Rate rate;
   /// A lower bound in any case: `rate`, less what sampling noise could explain.
   Rate proven;
@@ -197,6 +202,9 @@ struct RateMeterOptions {
   Duration list_every = std::chrono::milliseconds(200);
   /// Report a RateSurvey each second.
   bool survey = false;
+  /// With `survey`, list the 16 busiest keys by each counter however far under their limits they are. A meter with no
+  /// general limit always does.
+  bool list_busiest = false;
   /// The most keys followed exactly at once, at about 2 KiB each. Past it the quietest give way, and the floor rises.
   std::size_t max_tracks = 32'768;
   /// Called from within the Observer calls. It must be short, and must not throw or call RateMeter::set_plan.

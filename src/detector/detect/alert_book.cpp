@@ -63,8 +63,7 @@ void AlertBook::take_peak(const RatePeak& peak, const RateReport& report, const 
       active.last_over = std::max(active.last_over, *peak.last_over);
     }
     if (is_over) {
-      Rate& top = active.alert.peak;
-      top = {std::max(top.bits_per_s, peak.rate.bits_per_s), std::max(top.packets_per_s, peak.rate.packets_per_s)};
+      active.alert.peak = highest(active.alert.peak, peak.rate);
       active.alert.ingresses = peak.ingresses.empty() ? active.alert.ingresses : peak.ingresses;
       active.last_over = std::max(active.last_over, peak.at);
       active.calm_shards.reset();

@@ -26,6 +26,7 @@ Detector::Detector(Watch& watch, std::function<Freshness()> freshness, const Det
                  RateMeterOptions{.variable = variable_,
                                   .list_every = options.on_report ? RateMeterOptions{}.list_every : kLocalListEvery,
                                   .survey = options.survey,
+                                  .list_busiest = static_cast<bool>(options.on_report),
                                   .max_tracks = options.max_tracks,
                                   .on_report = [this, pass_on = options.on_report](const RateReport& report, Time now) {
                                     if (pass_on) {
@@ -52,6 +53,9 @@ void Detector::on_rates(const RateReport& report, Time now) {
     return;
   }
   book_.judge(report, *table_, now);
+  if (report.coverage) {
+    std::ranges::for_each(report.peaks, [this](const RatePeak& peak) { peaks_.record(peak); });
+  }
   outlook_.note(report, *table_, now);
   // An aggregator that has lost its updates would show a network with no traffic.
   if (report.survey && (meter_ || (report.age && *report.age < kSurveyKept))) {

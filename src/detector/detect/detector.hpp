@@ -14,6 +14,7 @@
 #include "detector/detect/alert.hpp"
 #include "detector/detect/alert_book.hpp"
 #include "detector/detect/outlook.hpp"
+#include "detector/detect/peak_book.hpp"
 #include "detector/detect/rule_table.hpp"
 #include "tallycast/observer.hpp"
 #include "tallycast/rates.hpp"
@@ -87,6 +88,8 @@ class Detector final : public Observer {
   [[nodiscard]] std::vector<KeyRate> busiest(std::size_t count) const;
   /// All keys together, over the last whole second. Zero without a recent survey.
   [[nodiscard]] Rate network_rate() const;
+  /// Of the keys and sums that have been on a list.
+  [[nodiscard]] std::vector<RecordedPeak> peaks(Time now) const { return peaks_.peaks(now); }
   [[nodiscard]] DetectorStats stats() const;
   /// Adds the detector's metrics, and whatever keeps it from flagging every flood in time.
   void add_status(NodeStatus& status, Time now) const;
@@ -96,6 +99,7 @@ class Detector final : public Observer {
   std::unique_ptr<RuleTable> table_;
   AlertBook book_;
   Outlook outlook_;
+  PeakBook peaks_;
   /// By shard, each with the time when it expires.
   std::map<std::size_t, std::pair<Time, RateSurvey>> surveys_;
   Time last_turn_;

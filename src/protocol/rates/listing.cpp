@@ -12,14 +12,19 @@ void Strain::include(const Strain& other) {
 }
 
 bool Listing::add(const RatePeak& peak) {
-  Listed& listed = listed_[peak.subject];
+  Listed& listed = listed_.try_emplace(peak.subject, Listed{.peak = peak}).first->second;
   const std::optional<Time> last_over = std::max(listed.peak.last_over, peak.last_over);
   const double share = share_of(peak.proven, peak.limit.rate);
   const bool is_highest = share > listed.share || peak.limit != listed.peak.limit;
-  if (is_highest) {
-    listed.peak = peak;
-    listed.share = share;
+  if (peak.limit != listed.peak.limit) {
+    listed = {.peak = peak};
   }
+  if (share >= listed.share && peak.rate != Rate{}) {
+    listed.share = share;
+    listed.peak.at = peak.at;
+  }
+  listed.peak.rate = highest(listed.peak.rate, peak.rate);
+  listed.peak.proven = highest(listed.peak.proven, peak.proven);
   listed.peak.samples = std::max(listed.peak.samples, peak.samples);
   listed.peak.last_over = last_over;
   listed.last_list = lists_;

@@ -1,8 +1,10 @@
 // Follows the busy keys exactly, and lets the sieve choose which those are.
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <optional>
+#include <ranges>
 #include <utility>
 
 #include "protocol/rates/recent_updates.hpp"
@@ -36,6 +38,7 @@ constexpr Duration kLongestRecallPause = std::chrono::milliseconds(20);
 constexpr std::size_t kSightingsAtOnce = 32;
 constexpr std::size_t kMostTracksFetched = 64;
 constexpr int kSlotsRecalled = 150;
+constexpr std::size_t kBusiestListed = 16;
 constexpr Counts kEveryEntry{1, 1};
 
 /// An entry that passed the Watch by its size.
@@ -70,6 +73,7 @@ class RateMeter::State {
  public:
   State(Watch& watch, std::function<Freshness()> freshness, RateMeterOptions options)
       : variable_(options.variable),
+        lists_busiest_(options.list_busiest),
         survey_(options.survey ? std::make_unique<Survey>() : nullptr),
         watch_(watch),
         max_tracks_(std::max<std::size_t>(options.max_tracks, 1)),
@@ -136,6 +140,7 @@ class RateMeter::State {
     if (survey_ && survey_->turn(now)) {
       set_step();
       if (std::optional<RateSurvey> finished = survey_->take()) {
+        keep_busiest(finished->busiest);
         reporter_.report_survey(*std::move(finished), now);
       }
     }
@@ -376,12 +381,15 @@ class RateMeter::State {
   void review(std::size_t position, Time now) {
     Track& track = *tracks_[position];
     const Lane& lane = lanes_[track.window()];
+    // Sums are few, and always followed.
+    const std::optional<Key> key = key_of(track.subject());
+    track.set_busiest(key ? busiest_.contains(*key) : !busiest_.empty());
     const bool is_over = reporter_.evaluate(track, lane.grid, std::nullopt, now);
     const bool has_turn = (rounds_ + raw(track.subject())) % kRoundsOfCycle == 0;
     set_resting(track, (is_over || track.is_resting()) && !has_turn && may_rest(track));
     if (lane.ends_period) {
       track.end_period(lane.grid, lane.sieve.leak());
-      if (track.cold(lane.sieve.leak()) && key_of(track.subject())) {
+      if (track.cold(lane.sieve.leak()) && key) {
         drop(position);
       }
     }
@@ -416,6 +424,22 @@ class RateMeter::State {
     }
   }
 
+  void keep_busiest(std::vector<KeyRate> busy) {
+    if (!lists_busiest_ && table_->general().limit.rate != Rate{}) {
+      busy.clear();
+    }
+    busiest_.clear();
+    for (const auto figure : {&Rate::bits_per_s, &Rate::packets_per_s}) {
+      std::ranges::stable_sort(busy, std::greater<>(), [figure](const KeyRate& key) { return key.rate.*figure; });
+      for (const KeyRate& key : busy | std::views::take(kBusiestListed)) {
+        busiest_.insert(key.key);
+        if (!by_key_.contains(key.key)) {
+          promoted_.try_emplace(key.key);
+        }
+      }
+    }
+  }
+
   void add_to_survey(const AppliedUpdate& update) {
     for (const Entry& entry : update.entries) {
       const auto tracked = by_key_.find(entry.key);
@@ -426,12 +450,14 @@ class RateMeter::State {
   }
 
   std::uint32_t variable_;
+  bool lists_busiest_;
   /// Null for a track that rests, so that its entries cost one look.
   absl::flat_hash_map<Key, Track*> by_key_;
   std::shared_ptr<const Table> table_;
   /// In the order of Table::windows.
   std::vector<Lane> lanes_;
   std::unique_ptr<Survey> survey_;
+  absl::flat_hash_set<Key> busiest_;
   RecentUpdates recent_;
   std::vector<Sighting> sightings_;
   /// Keys that get a track at the end of this turn with their levels, and the time from which their traffic is wanted.

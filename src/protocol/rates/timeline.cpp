@@ -98,8 +98,10 @@ Peak Timeline::take_peak(int slots_in_window, Scale scale) {
     if (slot >= 2 * touched_first_) {
       const Sums window = sum[1] - sum[1 - slots_in_window];
       const Amount amount{static_cast<float>(window[0]), static_cast<float>(window[1])};
-      if (const float share = scale.share(amount); share > peak.share) {
-        peak = {share, amount, slot};
+      peak.amount = {std::max(peak.amount.bytes, amount.bytes), std::max(peak.amount.packets, amount.packets)};
+      if (const float share = scale.share(amount); share >= peak.share) {
+        peak.share = share;
+        peak.slot = slot;
       }
     }
   }

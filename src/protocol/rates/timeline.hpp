@@ -83,11 +83,11 @@ class Grid {
   Duration most_ahead_;
 };
 
-/// The fullest of some windows.
+/// The most of each counter in any of some windows.
 struct Peak {
   float share = 0;
   Amount amount;
-  /// The last slot of the window.
+  /// The last slot of the window with the highest share.
   std::int64_t slot = 0;
 };
 

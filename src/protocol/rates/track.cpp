@@ -60,7 +60,7 @@ std::optional<RatePeak> Track::evaluate(const Grid& grid, std::optional<std::uin
 
 std::optional<RatePeak> Track::describe(const Peak& fullest, const Grid& grid, float shortfall, Time now) {
   const bool may_be_over = resting_ || fullest.share + shortfall > 1;
-  if (fullest.share <= kRateFloor && !may_be_over) {
+  if (fullest.share <= kRateFloor && !may_be_over && !is_busiest_) {
     return std::nullopt;
   }
   const Rate rate = rate_of(fullest.amount, limit_.window);
@@ -74,7 +74,8 @@ std::optional<RatePeak> Track::describe(const Peak& fullest, const Grid& grid, f
   if (samples_) {
     weigh_samples(peak, now);
   }
-  return peak.last_over || exceeds(peak.proven, limit_.rate * kRateFloor) ? std::optional(peak) : std::nullopt;
+  return is_busiest_ || peak.last_over || exceeds(peak.proven, limit_.rate * kRateFloor) ? std::optional(peak)
+                                                                                         : std::nullopt;
 }
 
 void Track::weigh_samples(RatePeak& peak, Time now) {
@@ -122,7 +123,8 @@ void Track::end_period(const Grid& grid, float leak) {
     const float leaked = leak * kPeriodSlots / static_cast<float>(grid.slots_in_window());
     samples_->warmth = std::max(samples_->warmth - leaked, 0.0F);
     // The evidence must stay for as long as a sample is in the ring, where it could pass for exact counts.
-    if (samples_->warmth == 0 && (periods_ - samples_->last_period > kPeriodsKept || level() < leak)) {
+    if (samples_->warmth == 0 &&
+        (periods_ - samples_->last_period > kPeriodsKept || (level() < leak && !is_busiest_))) {
       samples_.reset();
     }
   }
@@ -136,7 +138,7 @@ void Track::reset_headroom() {
 
 float Track::level() const { return std::max(period_peak_, std::ranges::max(earlier_peaks_)); }
 
-bool Track::cold(float leak) const { return periods_ >= kPeriodsKept && level() < leak && !samples_; }
+bool Track::cold(float leak) const { return periods_ >= kPeriodsKept && level() < leak && !samples_ && !is_busiest_; }
 
 // Kish's effective sample size. Half a sample is allowed for the decay between entries.
 std::uint8_t Track::comparable_entries() const {

@@ -61,6 +61,9 @@ class alignas(64) Track {
   [[nodiscard]] bool is_resting() const { return resting_; }
   void set_resting(bool resting) { resting_ = resting; }
 
+  /// One of the busiest keys is kept and listed at any rate.
+  void set_busiest(bool is_busiest) { is_busiest_ = is_busiest; }
+
   /// The share of the limit in the fullest window that a late update can still change.
   [[nodiscard]] float level() const;
   /// It has been under the sieve's leak for as long as a ring lasts.
@@ -114,6 +117,7 @@ class alignas(64) Track {
   bool suspect_ = false;
   bool in_crowd_;
   bool resting_ = false;
+  bool is_busiest_ = false;
   std::uint8_t window_ = 0;
   std::uint16_t uncredited_ingress_ = 0;
   float uncredited_ = 0;

@@ -1,0 +1,39 @@
+// The highest rates that busy keys and sums have reached, for choosing limits.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <chrono>
+#include <cstddef>
+#include <vector>
+
+#include "tallycast/rates.hpp"
+
+namespace tallycast::detect {
+
+/// Past this, the lowest give way.
+inline constexpr std::size_t kMostPeaks = 4096;
+inline constexpr Duration kPeakKept = std::chrono::days(7);
+
+struct RecordedPeak {
+  Subject subject{};
+  Duration window{};
+  /// Proven, as for an alert. The two figures may be from different times.
+  Rate rate;
+  /// When either figure last rose.
+  Time at;
+};
+
+class PeakBook {
+ public:
+  void record(const RatePeak& peak);
+  /// By bits, highest first.
+  [[nodiscard]] std::vector<RecordedPeak> peaks(Time now) const;
+
+ private:
+  void make_room(Time now);
+
+  absl::flat_hash_map<Subject, RecordedPeak> peaks_;
+};
+
+}  // namespace tallycast::detect
