@@ -207,6 +207,8 @@ struct RateMeterOptions {
   bool list_busiest = false;
   /// The most keys followed exactly at once, at about 2 KiB each. Past it the quietest give way, and the floor rises.
   std::size_t max_tracks = 32'768;
+  /// The memory for this many is taken at the start, so that thousands of floods at once do not wait for it.
+  std::size_t reserved_tracks = 4096;
   /// Called from within the Observer calls. It must be short, and must not throw or call RateMeter::set_plan.
   std::function<void(const RateReport&, Time now)> on_report;
 };

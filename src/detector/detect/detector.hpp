@@ -36,6 +36,7 @@ struct DetectorOptions {
   bool survey = false;
   /// As in RateMeterOptions.
   std::size_t max_tracks = RateMeterOptions{}.max_tracks;
+  std::size_t reserved_tracks = RateMeterOptions{}.reserved_tracks;
   /// Called at the instant that an alert starts, and again when it ends, from within the Observer calls.
   /// It must be short, and must not throw or call Detector::set_rules.
   std::function<void(const Alert&)> on_alert;

@@ -76,6 +76,7 @@ class RateMeter::State {
         lists_busiest_(options.list_busiest),
         survey_(options.survey ? std::make_unique<Survey>() : nullptr),
         watch_(watch),
+        pool_(std::min(options.reserved_tracks, options.max_tracks)),
         max_tracks_(std::max<std::size_t>(options.max_tracks, 1)),
         reporter_(std::move(freshness), std::move(options)) {}
 

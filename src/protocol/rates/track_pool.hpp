@@ -11,8 +11,8 @@
 
 namespace tallycast::rates {
 
-/// Thousands of floods that start together need megabytes at once. Taking those from the heap a page at a time would
-/// delay their flags by 10 ms, so all but the first few tracks come from huge pages, which are kept.
+/// Thousands of floods that start together need megabytes at once, and touching that much fresh memory would delay their
+/// flags by 10 ms or more. So some is taken at the start, and what is taken later is kept.
 class TrackPool {
  public:
   struct Return {
@@ -25,13 +25,11 @@ class TrackPool {
   /// The pool must outlive it.
   using Handle = std::unique_ptr<Track, Return>;
 
+  explicit TrackPool(std::size_t reserved) { grow(reserved, Touch::kNow); }
+
   Handle make(Subject subject, const Profile& profile, bool in_crowd = false) {
     if (free_.empty()) {
-      const std::size_t count = chunks_.empty() ? kFirstChunk : kLaterChunks;
-      const Touch touch = chunks_.empty() ? Touch::kLater : Touch::kNow;
-      for (Track& room : chunks_.emplace_back(count, touch).all() | std::views::reverse) {
-        free_.push_back(&room);
-      }
+      grow(kChunk, Touch::kLater);
     }
     Handle track(std::construct_at(free_.back(), subject, profile, in_crowd), {this});
     free_.pop_back();
@@ -39,9 +37,13 @@ class TrackPool {
   }
 
  private:
-  static constexpr std::size_t kFirstChunk = 256;
-  /// Two huge pages.
-  static constexpr std::size_t kLaterChunks = (std::size_t{4} << 20U) / sizeof(Track);
+  static constexpr std::size_t kChunk = 512;
+
+  void grow(std::size_t count, Touch touch) {
+    for (Track& room : chunks_.emplace_back(count, touch).all() | std::views::reverse) {
+      free_.push_back(&room);
+    }
+  }
 
   std::deque<Pages<Track>> chunks_;
   std::vector<Track*> free_;
