@@ -80,7 +80,7 @@ void run(const bench::Scenario& scenario, std::uint32_t from, std::uint32_t to) 
   std::map<Key, Time> flags;
   Time now = blocks.at(0).end;
   Duration turn_began{};
-  detect::DetectorOptions options{.window = scenario.detect.window, .survey = true};
+  detect::DetectorOptions options{.window = scenario.detect.window, .survey = true, .reserved_tracks = kReservedTracks};
   options.rules.fallback.limit.bits_per_s = scenario.detect.threshold_gbps * 1e9;
   options.on_report = [](const RateReport&, Time) {};
   options.on_alert = [&](const detect::Alert& alert) {

@@ -5,7 +5,7 @@ namespace {
 
 /// As a deployed node's are, apart from the scenario's window and threshold.
 detect::DetectorOptions detector_options(const Scenario& scenario) {
-  detect::DetectorOptions options{.window = scenario.detect.window, .survey = true};
+  detect::DetectorOptions options{.window = scenario.detect.window, .survey = true, .reserved_tracks = kReservedTracks};
   options.rules.fallback.limit.bits_per_s = scenario.detect.threshold_gbps * 1e9;
   return options;
 }

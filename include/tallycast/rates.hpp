@@ -26,6 +26,7 @@ inline constexpr unsigned kMaxMinSamples = 10;
 /// A report lists the keys that pass this share of their limit.
 inline constexpr double kRateFloor = 0.6;
 inline constexpr std::size_t kBusiestKeys = 100;
+inline constexpr std::size_t kReservedTracks = 4096;
 
 /// Whether either figure is above the limit's. A figure of zero in the limit means no limit.
 constexpr bool exceeds(const Rate& rate, const Rate& limit) {
@@ -208,7 +209,7 @@ struct RateMeterOptions {
   /// The most keys followed exactly at once, at about 2 KiB each. Past it the quietest give way, and the floor rises.
   std::size_t max_tracks = 32'768;
   /// The memory for this many is taken at the start, so that thousands of floods at once do not wait for it.
-  std::size_t reserved_tracks = 4096;
+  std::size_t reserved_tracks = kReservedTracks;
   /// Called from within the Observer calls. It must be short, and must not throw or call RateMeter::set_plan.
   std::function<void(const RateReport&, Time now)> on_report;
 };

@@ -204,6 +204,15 @@ int attacks(const LookOptions& options, unsigned count) {
       render_attacks);
 }
 
+int limits(const LookOptions& options, const LimitsOptions& asked) {
+  const Viewer viewer(options);
+  Answer answer = viewer.ask({.path = "/v1/peaks"});
+  if (answer.ok()) {
+    answer.body = advise_limits(service::Settings::load(options.cluster), asked, answer.body);
+  }
+  return viewer.show(answer, render_limits);
+}
+
 int bans(const LookOptions& options) {
   const Viewer viewer(options);
   return viewer.show(viewer.ask({.path = "/v1/bans", .timeout = kAlertsLimit}), render_bans);

@@ -7,6 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "cli/limits.hpp"
+
 namespace tallycast::cli {
 
 struct LookOptions {
@@ -27,6 +29,7 @@ int attacks(const LookOptions& options, unsigned count);
 int bans(const LookOptions& options);
 /// `verb` is "ban" or "unban".
 int order(const LookOptions& options, const std::string& verb, const std::string& prefix);
+int limits(const LookOptions& options, const LimitsOptions& asked);
 /// Redraws every second on a terminal, unless `once` is set.
 int top(const LookOptions& options, unsigned count, bool once);
 

@@ -215,6 +215,11 @@ class CommandLine {
     totals.add_option("prefix,--prefix", prefixes_, "Tracked prefixes")->required()->type_name("CIDR");
     totals.add_flag("--require-fresh", fresh_, "Fail instead of printing stale totals");
     add_look("alerts", "List active and recent alerts", [this] { return alerts(look_); });
+    CLI::App& advice =
+        add_look("limits", "Suggest limits from recorded peaks, and show what the rules would have flagged",
+                 [this] { return limits(look_, limits_); });
+    advice.add_option("--rules", limits_.rules, "Try this rules file in place of the cluster's")->type_name("FILE");
+    advice.add_option("--except", limits_.except, "Prefixes or sums whose peaks were attacks")->type_name("CIDR");
   }
 
   void add_bans() {
@@ -296,6 +301,7 @@ class CommandLine {
   std::filesystem::path prefix_list_;
   std::filesystem::path back_off_file_;
   std::string banned_;
+  LimitsOptions limits_;
   std::filesystem::path pipe_;
   unsigned attack_count_ = service::kDefaultAttackCount;
   unsigned count_ = service::kDefaultTopCount;

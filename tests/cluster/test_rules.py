@@ -4,8 +4,10 @@ import contextlib
 import json
 import os
 import re
+import random
 import signal
 import socket
+import time
 from datetime import datetime
 
 import pytest
@@ -19,8 +21,8 @@ def rules(more="", pps=2000):
     return f"version = 1\n[detect]\nwindow_ms = 100\nhold_ms = 200\npps = {pps}\n{more}"
 
 
-def seconds_of(time):
-    return datetime.fromisoformat(time).timestamp()
+def seconds_of(text):
+    return datetime.fromisoformat(text).timestamp()
 
 
 def flagged(replica):
@@ -51,22 +53,65 @@ def speaker(tmp_path):
     os.close(reader.file)
 
 
-def test_one_huge_sflow_sample_is_counted_exactly_and_raises_no_alert(up):
-    cluster = up(rules=rules())
+@contextlib.contextmanager
+def exporting(cluster, rate):
+    """Yields a function that sends one sFlow sample for a prefix to replica 0."""
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as exporter:
         # The port is this test's on 127.0.0.1, and the replica takes the same one on another loopback address.
         exporter.bind(("127.0.0.1", 0))
         collector = ("127.0.0.2", exporter.getsockname()[1])
         cluster.add_input('sflow = "%s:%d"' % collector)
-        replica = cluster.replicas[0]
 
         def sample(prefix):
-            exporter.sendto(sflow_datagram([frame_to(prefix, 1500)], 4_000_000), collector)
+            exporter.sendto(sflow_datagram([frame_to(prefix, 1500)], rate), collector)
 
-        eventually(lambda: sample("203.0.113.0/24") or replica.metric("traffic_unmatched"))
+        eventually(lambda: sample("203.0.113.0/24") or cluster.replicas[0].metric("traffic_unmatched"))
+        yield sample
+
+
+def test_one_huge_sflow_sample_is_counted_exactly_and_raises_no_alert(up):
+    cluster = up(rules=rules())
+    with exporting(cluster, 4_000_000) as sample:
         sample(A)
         cluster.await_totals({A: (6_000_000_000, 4_000_000)})
-        assert eventually(lambda: sample(B) or flagged(replica)) == {B}
+        assert eventually(lambda: sample(B) or flagged(cluster.replicas[0])) == {B}
+
+
+def test_sampling_noise_raises_no_alert_and_a_flood_does(up):
+    cluster = up(rules="version = 1\n[detect]\npps = 500_000\n")
+    replica, arrivals = cluster.replicas[1], random.Random(1)
+    with exporting(cluster, 1000) as sample:
+        for _ in range(1000):
+            time.sleep(arrivals.expovariate(250))
+            sample(A)
+        assert "a flood of twice the limit takes about" in cluster.run("status").stdout
+        assert flagged(replica) == set()
+        assert eventually(lambda: any(sample(B) for _ in range(200)) or flagged(replica)) == {B}
+
+
+def test_a_group_has_a_window_of_its_own(up, tmp_path):
+    burst = steady("192.0.2.1", 5000, 0, 0.5) + steady("198.51.100.1", 5000, 0.5, 1.5)
+    slow = f'[[group]]\nname = "slow"\nprefixes = ["{A}"]\nwindow_ms = 2000\n'
+    cluster = up("--pcap", write_capture(tmp_path / "in.pcap", burst), rules=rules(slow))
+    assert eventually(flagged, cluster.replicas[0]) == {B}
+
+
+def test_limits_are_suggested_from_peaks_and_a_rules_file_can_be_tried(up, tmp_path):
+    packets = steady("192.0.2.1", 4000, 0, 3) + steady("198.51.100.1", 400, 0, 3)
+    cluster = up("--pcap", write_capture(tmp_path / "in.pcap", sorted(packets)), rules=rules(pps=0))
+    cluster.await_capture()
+
+    def advice(*options):
+        return json.loads(cluster.run("limits", "--json", *options).stdout)
+
+    [default] = eventually(lambda: advice()["suggestions"])
+    assert 3900 < default["highest"]["packets_per_s"] < default["suggested"]["packets_per_s"] < 12_000
+    assert advice("--except", A)["suggestions"][0]["suggested"]["packets_per_s"] < 1200
+    assert "would have flagged none" in cluster.run("limits").stdout
+    (tmp_path / "tried.toml").write_text(rules())
+    assert [peak["prefix"] for peak in advice("--rules", tmp_path / "tried.toml")["flagged"]] == [A]
+    assert A in cluster.run("limits", "--rules", tmp_path / "tried.toml").stdout
+    assert "holds no tracked prefix" in cluster.run("limits", "--except", "10.0.0.0/8", status=1).stderr
 
 
 def test_the_longest_match_decides_which_limit_applies(up, tmp_path):

@@ -27,7 +27,8 @@ Detector::Detector(Watch& watch, std::function<Freshness()> freshness, const Det
                                   .list_every = options.on_report ? RateMeterOptions{}.list_every : kLocalListEvery,
                                   .survey = options.survey,
                                   .list_busiest = static_cast<bool>(options.on_report),
-                                  .max_tracks = options.max_tracks, .reserved_tracks = options.reserved_tracks,
+                                  .max_tracks = options.max_tracks,
+                                  .reserved_tracks = options.reserved_tracks,
                                   .on_report = [this, pass_on = options.on_report](const RateReport& report, Time now) {
                                     if (pass_on) {
                                       pass_on(report, now);
@@ -79,6 +80,7 @@ std::unique_ptr<RuleTable> Detector::set_table(std::unique_ptr<RuleTable> table)
   if (meter_) {
     meter_->set_plan(table->plan());
   }
+  peaks_.forget([&](Subject subject) { return !key_of(subject) && !table->plan().group_of(subject); });
   return std::exchange(table_, std::move(table));
 }
 

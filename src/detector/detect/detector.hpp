@@ -34,9 +34,9 @@ struct DetectorOptions {
   Rules rules;
   /// Keep the figures behind Detector::busiest. A replica that takes sums has them if its aggregators keep them.
   bool survey = false;
-  /// As in RateMeterOptions.
+  /// As in RateMeterOptions. A deployed node reserves kReservedTracks.
   std::size_t max_tracks = RateMeterOptions{}.max_tracks;
-  std::size_t reserved_tracks = RateMeterOptions{}.reserved_tracks;
+  std::size_t reserved_tracks = 0;
   /// Called at the instant that an alert starts, and again when it ends, from within the Observer calls.
   /// It must be short, and must not throw or call Detector::set_rules.
   std::function<void(const Alert&)> on_alert;
@@ -77,6 +77,7 @@ class Detector final : public Observer {
   /// The same with a table, which may have another window. Large rules take long to build and to free, so the caller
   /// can do both while the node runs on. Returns the old table.
   std::unique_ptr<RuleTable> set_table(std::unique_ptr<RuleTable> table);
+  [[nodiscard]] const RuleTable& rules() const { return *table_; }
 
   /// The oldest `most`, oldest first.
   [[nodiscard]] std::vector<Alert> active_alerts(std::size_t most = SIZE_MAX) const {

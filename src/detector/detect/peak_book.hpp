@@ -27,6 +27,10 @@ struct RecordedPeak {
 class PeakBook {
  public:
   void record(const RatePeak& peak);
+  /// Forgets the subjects for which `is_gone` holds.
+  void forget(const auto& is_gone) {
+    absl::erase_if(peaks_, [&](const auto& entry) { return is_gone(entry.first); });
+  }
   /// By bits, highest first.
   [[nodiscard]] std::vector<RecordedPeak> peaks(Time now) const;
 

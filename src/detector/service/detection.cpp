@@ -29,6 +29,7 @@ Detection::Detection(Configuration first, const Roster& roster, Host host)
       detector_(host_.make_detector({.window = first.rules.window,
                                      .rules = std::exchange(first.compiled, {}),
                                      .survey = true,
+                                     .reserved_tracks = kReservedTracks,
                                      .on_alert = [this](const detect::Alert& alert) { floods_.note(alert); }})),
       configuration_(std::make_shared<const Configuration>(std::move(first))) {}
 
@@ -81,6 +82,7 @@ void Detection::add_to(NodeReport& report) const {
 void Detection::add_to(Routes& routes) const {
   routes["/v1/alerts"].handle = [this](const Request& request) { return alerts(request); };
   routes["/v1/top"].handle = [this](const Request& request) { return top(request); };
+  routes["/v1/peaks"].handle = [this](const Request& request) { return peaks(request); };
   attacks_.add_to(routes);
 }
 
@@ -130,6 +132,34 @@ Response Detection::top(const Request& request) const {
     if (const std::optional<ingest::Prefix> prefix = table->prefix_of(key)) {
       prefixes.push_back({{"prefix", prefix->to_string()}});
       prefixes.back().update(to_json(rate));
+    }
+  }
+  return Response::json(answer);
+}
+
+Response Detection::peaks(const Request& request) const {
+  request.allow_only({});
+  const auto table = serving_table();
+  const Time now = Clock::now();
+  std::vector<detect::RecordedPeak> recorded;
+  std::vector<std::string> rules;
+  host_.exclusively([&] {
+    recorded = detector_->peaks(now);
+    std::ranges::transform(recorded, std::back_inserter(rules), [this](const detect::RecordedPeak& peak) {
+      return detector_->rules().rule(peak.subject).name;
+    });
+  });
+  Json answer{{"since", act::wall_time(std::max(started_, now - detect::kPeakKept))}, {"peaks", Json::array()}};
+  for (std::size_t index = 0; index < recorded.size(); ++index) {
+    const detect::RecordedPeak& peak = recorded[index];
+    const std::optional<Key> key = key_of(peak.subject);
+    const std::optional<ingest::Prefix> prefix = key ? table->prefix_of(*key) : std::nullopt;
+    if (prefix || !key) {
+      answer["peaks"].push_back({{"prefix", prefix ? Json(prefix->to_string()) : Json()},
+                                 {"rule", rules[index]},
+                                 {"window_ms", std::chrono::duration<double, std::milli>(peak.window).count()},
+                                 {"peak", to_json(peak.rate)},
+                                 {"at", act::wall_time(peak.at)}});
     }
   }
   return Response::json(answer);

@@ -52,9 +52,11 @@ class Detection {
  private:
   [[nodiscard]] Response alerts(const Request& request) const;
   [[nodiscard]] Response top(const Request& request) const;
+  [[nodiscard]] Response peaks(const Request& request) const;
 
   const Roster* roster_;
   Host host_;
+  Time started_ = Clock::now();
   AttacksApi attacks_;
   /// For the host's thread, or inside `exclusively`.
   mutable FloodBoard floods_;

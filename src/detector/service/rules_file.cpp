@@ -99,9 +99,6 @@ RulesFile RulesFile::load(const Settings& settings) {
   RulesFile rules{.file = settings.rules_file};
   const std::string text = read_text_file(rules.file);
   rules.digest = ingest::sha256_hex({std::as_bytes(std::span(text))});
-  if (std::ranges::any_of(settings.inputs, [](const InputSpec& input) { return input.sflow.has_value(); })) {
-    rules.policy.min_samples = 3;
-  }
   Section top = Section::parse(rules.file);
   top.require_version(kVersion);
   read_detect(top.table("detect"), rules);

@@ -14,7 +14,7 @@ bool is_for_second_thread(Bytes datagram) {
   const std::optional<Frame> frame = Frame::open(datagram);
   const Kind kind = frame ? frame->kind() : Kind::kUpdate;
   return kind == Kind::kQuery || kind == Kind::kReply || kind == Kind::kPageRequest ||
-         (kind == Kind::kEcho && frame->topic() != kRatesTopic);
+         (kind == Kind::kEcho && frame->topic() < kRatesTopic);
 }
 
 }  // namespace

@@ -21,11 +21,16 @@ struct Anchor {
 inline constexpr std::size_t kMostAnchors = 3;
 
 struct RatesFrame {
-  static constexpr Kind kKind = Kind::kRates;
   std::vector<Anchor> anchors;
   /// A part of a report, whose times count back from the anchors.
   Bytes part;
   static void fields(auto& io, auto& m) { io(m.anchors, m.part); }
+};
+
+/// The first sending of what has risen wakes every replica. The other kind waits for a replica's next tick.
+template <Kind kOfKind>
+struct RatesMessage : RatesFrame {
+  static constexpr Kind kKind = kOfKind;
 };
 
 /// Cuts a report that was made at `made` into parts that each fit a frame and mean something alone: each part of a list

@@ -13,7 +13,7 @@ class RateReceiver {
   RateReceiver(Context& context, const SwitchLink& link, Observer& observer)
       : context_(&context), link_(&link), observer_(&observer) {}
 
-  /// For an admitted frame of Kind::kRates. Shows its report to the observer, with the times on this node's clock.
+  /// For an admitted frame that carries rates. Shows its report to the observer, with the times on this node's clock.
   /// A report whose switch's clock is not known here is dropped, since it could be of any age.
   void receive(const Frame& frame, Time now);
 

@@ -10,7 +10,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// After the first sending and after the second. Every frame wakes every replica, so there are no more.
+/// After the first sending and after the second. Three aggregators then make nine copies.
 constexpr std::array<Duration, 2> kRepeatAfter{4ms, 12ms};
 /// A lone flood goes at once. In a storm, this pause lets floods share frames, and keeps bursts within a socket's
 /// buffer.
@@ -50,7 +50,7 @@ std::size_t RateSender::send_due(std::size_t nth, std::size_t most, Time now) {
   std::size_t sent = 0;
   for (; sent < most && !queue.empty() && queue.front().due <= now; ++sent, queue.pop_front()) {
     Part& part = queue.front();
-    transmit(part, switch_for(nth, now));
+    transmit(part, switch_for(nth, now), nth == 0);
     if (nth < kRepeatAfter.size() && urgent_.at(nth + 1).size() < kMostParts) {
       urgent_.at(nth + 1).push_back({std::move(part.bytes), part.made, now + kRepeatAfter.at(nth)});
     }
@@ -72,7 +72,7 @@ Time RateSender::poll(Time now) {
   }
   if (now >= next_regular_ && !regular_.empty()) {
     for (std::size_t sent = 0; sent < kRegularBurst && !regular_.empty(); ++sent, regular_.pop_front()) {
-      transmit(regular_.front(), switch_for(0, now));
+      transmit(regular_.front(), switch_for(0, now), false);
     }
     next_regular_ = now + kRegularPause;
   }
@@ -92,7 +92,7 @@ NodeId RateSender::switch_for(std::size_t nth, Time now) const {
   return through;
 }
 
-void RateSender::transmit(const Part& part, NodeId through) {
+void RateSender::transmit(const Part& part, NodeId through, bool is_news) {
   rates::RatesFrame frame{.part = part.bytes};
   const std::size_t switches = context_->cluster.switches.size();
   for (std::size_t step = 0; step < switches && frame.anchors.size() < rates::kMostAnchors; ++step) {
@@ -104,8 +104,13 @@ void RateSender::transmit(const Part& part, NodeId through) {
       }
     }
   }
-  if (!frame.anchors.empty()) {
-    context_->send(through, frame, kRatesTopic);
+  if (frame.anchors.empty()) {
+    return;
+  }
+  if (is_news) {
+    context_->send(through, rates::RatesMessage<Kind::kRates>{frame}, kRatesTopic);
+  } else {
+    context_->send(through, rates::RatesMessage<Kind::kRateList>{frame}, kRateListTopic);
   }
 }
 

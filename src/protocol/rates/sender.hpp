@@ -36,7 +36,7 @@ class RateSender {
   std::size_t send_due(std::size_t nth, std::size_t most, Time now);
   /// The `nth` sending of a part goes through the `nth` working switch, counted from this aggregator's own.
   [[nodiscard]] NodeId switch_for(std::size_t nth, Time now) const;
-  void transmit(const Part& part, NodeId through);
+  void transmit(const Part& part, NodeId through, bool is_news);
 
   Context* context_;
   const SwitchLink* link_;

@@ -30,7 +30,7 @@ bool may_bring(NodeId from, const Frame& frame) {
     return role_of(frame.sender()) == Role::kAggregator;
   }
   if (is_multicast(kind)) {
-    return from_fabric && (kind == Kind::kRates) == (role_of(frame.sender()) == Role::kAggregator);
+    return from_fabric && carries_rates(kind) == (role_of(frame.sender()) == Role::kAggregator);
   }
   if (kind == Kind::kRepair && role_of(from) == Role::kLeaf) {
     return role_of(frame.sender()) == Role::kReplica;

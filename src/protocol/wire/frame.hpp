@@ -72,7 +72,9 @@ inline constexpr std::size_t kRollupLanes = 64;
 constexpr Topic rollup_topic(bool for_catching_up, std::size_t lane) {
   return own_topic((for_catching_up ? kRollupLanes + 1 : 0) + lane);
 }
+/// What has just risen through a limit. All other reports of rates, repeats included, may wait and have the next topic.
 inline constexpr Topic kRatesTopic = own_topic(2 * (kRollupLanes + 1));
+inline constexpr Topic kRateListTopic = own_topic(own_index(kRatesTopic) + 1);
 inline constexpr Topic kProgressTopic{0xFFFF'FFFDU};
 inline constexpr Topic kSavedTopic{0xFFFF'FFFEU};
 inline constexpr Topic kManifestTopic{0xFFFF'FFFFU};
@@ -84,6 +86,7 @@ enum class Kind : std::uint8_t {
   kSaved,
   kManifest,
   kRates,
+  kRateList,
   kRollup,
   // A frame's fixed bytes, returned to its sender by a switch. Not signed.
   kEcho,
@@ -120,10 +123,11 @@ enum class Kind : std::uint8_t {
 };
 
 constexpr bool carries_update(Kind kind) { return kind == Kind::kUpdate || kind == Kind::kRepair; }
+constexpr bool carries_rates(Kind kind) { return kind == Kind::kRates || kind == Kind::kRateList; }
 constexpr bool is_multicast(Kind kind) { return kind >= Kind::kUpdate && kind <= Kind::kRollup; }
 
 /// Most of what a replica that takes sums receives. No flag and no read waits for these.
-inline constexpr std::array kKindsThatCanWait{Kind::kEcho, Kind::kSaved, Kind::kRollup};
+inline constexpr std::array kKindsThatCanWait{Kind::kEcho, Kind::kSaved, Kind::kRateList, Kind::kRollup};
 constexpr bool can_wait(Kind kind) { return std::ranges::count(kKindsThatCanWait, kind) > 0; }
 
 struct Stamp {

@@ -167,7 +167,6 @@ class Rig {
 
  private:
   DetectorOptions recording(DetectorOptions options) {
-    options.reserved_tracks = 0;
     options.on_alert = [this](const Alert& alert) { (alert.active() ? started : ended).push_back(alert); };
     return options;
   }

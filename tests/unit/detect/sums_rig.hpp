@@ -104,7 +104,7 @@ class SumsRig {
         link.observe(datagram.to, Frame(welcome), own_now);
       }
     }
-    std::erase_if(datagrams, [](const rig::Datagram& other) { return Frame(other.bytes).kind() != Kind::kRates; });
+    std::erase_if(datagrams, [](const rig::Datagram& other) { return !carries_rates(Frame(other.bytes).kind()); });
     return datagrams;
   }
 

@@ -70,6 +70,8 @@ TEST(Sums, FloodsThatGoOnAndBusyKeysCostFewFrames) {
   rig.sent.clear();
   rig.run(flows, 2s);
   EXPECT_LE(rig.sent.size(), 3U + 10U + 2U) << "the flood three times, the lists and the surveys";
+  EXPECT_EQ(std::ranges::count(rig.sent, false, [](const Sent& sent) { return can_wait(Frame(sent.frame).kind()); }),
+            1);
 }
 
 TEST(Sums, ThousandsOfFloodsAtOnceFitAndTheirListsStayLight) {
