@@ -20,12 +20,12 @@ constexpr double kFirstOfAll = 400'000;
 constexpr double kIdleOfAll = 2000;
 constexpr double kStepOfAll = 200;
 
-constexpr double kDecrease = 0.8;
+constexpr double kDecrease = 0.7;
 /// About the time that it takes to hear what the last decrease did.
 constexpr Duration kDecreaseGap = 40ms;
 /// As in CUBIC, growth is quick up to this part of the allowance that was too much, slow from there, and at its full
 /// pace again once that is long past.
-constexpr double kSafePart = 0.7;
+constexpr double kSafePart = 0.65;
 constexpr Duration kRamp = 3s;
 constexpr double kLeastPace = 0.1;
 constexpr double kGrowth = 0.015;
@@ -38,9 +38,11 @@ constexpr double kPeakKept = 0.99;
 /// A late tick has more traffic, and so a larger allowance, up to this many times.
 constexpr double kMostStretch = 3;
 
+/// Ticks that are this late on average show that the host is short of processor time.
+constexpr Duration kLate = 1500us;
 constexpr int kTicksAveraged = 8;
 /// One long pause says nothing about the load, so it counts no more than a short one.
-constexpr Duration kMostLateness = 15ms;
+constexpr Duration kMostLateness = 8ms;
 constexpr Duration kReportStands = 100ms;
 
 }  // namespace
@@ -57,7 +59,7 @@ std::size_t Pacer::begin_tick(Duration span, Duration late, bool overdue, Time n
   lateness_ += (std::min(late, kMostLateness) - lateness_) / kTicksAveraged;
   const auto behind = std::ranges::count_if(
       lags_, [now](const Report& report) { return report.lag > kMostLag && now - report.at < kReportStands; });
-  if (overdue || behind >= 2 || lateness_ > kMostLag) {
+  if (overdue || behind >= 2 || lateness_ > kLate) {
     ceiling_ = now - congested_at_ > kEpisode ? allowance_ : ceiling_;
     congested_at_ = now;
     if (now - lowered_at_ >= kDecreaseGap && peak_ > 0) {
@@ -73,7 +75,8 @@ void Pacer::end_tick(std::size_t used, bool wants_more, Time now) {
   const double calm = std::chrono::duration<double>(now - congested_at_) / kRamp;
   const double pace = allowance_ < kSafePart * ceiling_ ? 1 : std::clamp(calm * calm, kLeastPace, 1.0);
   const double growth = std::min(ticks_, 10.0) * pace * ((allowance_ * kGrowth) + part_of(kStepOfAll));
-  const double highest = congested_at_ == now ? allowance_ : allowance_ + growth + (hurried_ ? allowance_ * kHurriedGrowth : 0);
+  const double highest =
+      congested_at_ == now ? allowance_ : allowance_ + growth + (hurried_ ? allowance_ * kHurriedGrowth : 0);
   const double needed = wants_more ? most_ : std::max(peak_ * kHeadroom, part_of(kIdleOfAll));
   if (peak_ > 0) {
     allowance_ = std::clamp(std::min(needed, highest), least_, most_);

@@ -8,8 +8,9 @@
 namespace tallycast {
 namespace {
 
-/// While counts wait, one part in this many of the paced entries is the drain's.
-constexpr std::size_t kDrainsShare = 4;
+/// While counts wait, the drain may take all but one part in this many of the paced entries. Light entries that are
+/// held back in its place merge with what waits, so there is less to send in all.
+constexpr std::size_t kLightShare = 4;
 /// A tick with fewer keys than this, beyond its quota, is cheap enough to gather whole.
 constexpr std::size_t kGatheredAnyway = 512;
 /// Keeps the sum of the stated cuts within its bound, though each is rounded up.
@@ -59,7 +60,7 @@ PendingCounts::Tick PendingCounts::cut(const Quota& quota, Time begin) {
   Tick tick{.held_since = std::min(held_since_, begin),
             .paced = gathered_.entries().size(),
             .sampling = std::exchange(sampling_, 1)};
-  const std::size_t light = quota.paced - std::min(held_.size(), (quota.paced + kDrainsShare - 1) / kDrainsShare);
+  const std::size_t light = quota.paced - std::min(held_.size(), quota.paced - (quota.paced / kLightShare));
   if (tick.paced > light) {
     tick.paced = hold_back(quota.heavy, light, lacking);
   }

@@ -115,9 +115,9 @@ TEST_F(HeavyFirst, ABacklogStaysOutOfThePresentAndKeepsAShareOfEveryTick) {
     add(key, 1, {2000 - key, 1});
   }
   const PendingCounts::Tick tick = cut(100);
-  EXPECT_EQ(tick.live.size(), 75U);
+  EXPECT_EQ(tick.live.size(), 25U);
   EXPECT_EQ(tick.live.front(), (Entry{Key{0}, {2000, 1}}));
-  EXPECT_EQ(tick.drained.size(), 25U);
+  EXPECT_EQ(tick.drained.size(), 75U);
   EXPECT_EQ(tick.held_since, began);
 }
 
