@@ -75,6 +75,25 @@ TEST_F(Library, AnOutageRefusesPublishesAndCarriesAddsForward) {
   EXPECT_EQ(total(*join(1), 2), (Counts{30, 3}));
 }
 
+TEST_F(Library, AnObserverMayAddFarMoreInATickThanItsAdderHolds) {
+  struct Feeder : Observer {
+    void on_tick(Time /*due*/, Time /*now*/) override {
+      for (; added < 1000; ++added) {
+        adder->add(Key{added % 3}, {100, 1});
+      }
+    }
+    Adder* adder = nullptr;
+    std::atomic<std::uint32_t> added = 0;
+  } feeder;
+  Replica writer(cluster, 0);
+  feeder.adder = &writer.variable("traffic").make_adder(8);
+  writer.observe(feeder);
+  writer.start();
+  ASSERT_TRUE(eventually([&] { return feeder.added == 1000; }));
+  ASSERT_TRUE(writer.stop(60s));
+  EXPECT_EQ(total(*join(1), 2), (Counts{33'300, 333}));
+}
+
 TEST_F(Library, APublishMadeWhileATickIsGoingOutWaitsForTheNextTick) {
   struct Republisher : Observer {
     void on_published(const PublishedUpdate& update) override {
