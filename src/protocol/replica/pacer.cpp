@@ -35,6 +35,10 @@ constexpr double kHurriedGrowth = 0.25;
 /// An allowance that is not used shrinks to this multiple of what is, or the first tick of a spray could spend it.
 constexpr double kHeadroom = 1.2;
 constexpr double kPeakKept = 0.99;
+/// A spray takes processor time by itself, and may be starting at every ingress. So one that breaks into steady traffic
+/// lowers the allowance before any node has fallen behind.
+constexpr unsigned kSteadyTicks = 20;
+constexpr double kAtSpray = 0.3;
 /// A late tick has more traffic, and so a larger allowance, up to this many times.
 constexpr double kMostStretch = 3;
 
@@ -70,7 +74,12 @@ std::size_t Pacer::begin_tick(Duration span, Duration late, bool overdue, Time n
   return static_cast<std::size_t>(allowance_ * stretch_);
 }
 
-void Pacer::end_tick(std::size_t used, bool wants_more, Time now) {
+void Pacer::end_tick(std::size_t used, std::size_t held, Time now) {
+  const bool wants_more = held > 0;
+  if (whole_ticks_ >= kSteadyTicks && static_cast<double>(held) > 2 * allowance_ * stretch_) {
+    allowance_ *= kAtSpray;
+  }
+  whole_ticks_ = wants_more || used == 0 ? 0 : std::min(whole_ticks_ + 1, kSteadyTicks);
   peak_ = std::max({static_cast<double>(used) / stretch_, peak_ * kPeakKept, peak_ > 0 || wants_more ? 1.0 : 0.0});
   const double calm = std::chrono::duration<double>(now - congested_at_) / kRamp;
   const double pace = allowance_ < kSafePart * ceiling_ ? 1 : std::clamp(calm * calm, kLeastPace, 1.0);

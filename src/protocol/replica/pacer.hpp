@@ -23,15 +23,17 @@ class Pacer {
 
   /// Call for every tick, with how late it is and whether echoes or receipts are overdue. Returns the allowance.
   std::size_t begin_tick(Duration span, Duration late, bool overdue, Time now);
-  /// The tick used this much of it, and left some counts behind or none.
-  void end_tick(std::size_t used, bool wants_more, Time now);
+  /// The tick used this much of it, and left so many keys with counts that are held back.
+  void end_tick(std::size_t used, std::size_t held, Time now);
 
   /// The hard cap: no tick has more heavy entries of one variable than this, nor a larger allowance.
   [[nodiscard]] std::size_t cap() const { return static_cast<std::size_t>(most_); }
 
  private:
   /// This publisher's part of a number of entries that all share in 10 ms, for one of its ticks.
-  [[nodiscard]] double part_of(double all) const { return all * ticks_ / static_cast<double>(cluster_->replicas.size()); }
+  [[nodiscard]] double part_of(double all) const {
+    return all * ticks_ / static_cast<double>(cluster_->replicas.size());
+  }
 
   struct Report {
     Duration lag{};
@@ -55,6 +57,8 @@ class Pacer {
   std::array<Report, kWitnesses> lags_;
   Time congested_at_ = kLongAgo;
   Time lowered_at_ = kLongAgo;
+  /// For how many ticks in a row there have been entries, and none has been held back.
+  unsigned whole_ticks_ = 0;
   bool hurried_ = false;
 };
 

@@ -177,7 +177,7 @@ void Publisher::tick(Time now) {
   }
   const bool beats = room < Room::kNone && !window_->stalled(now) && now - published_at_ >= kHeartbeat;
   PendingTick::Pieces pieces = pending_.cut(quota, beats, span_begin_, now);
-  pacer_.end_tick(pieces.paced, !pending_.empty(), now);
+  pacer_.end_tick(pieces.paced, pending_.held(), now);
   if (pieces.all.empty() && beats) {
     pieces.all.push_back({.begin = span_begin_});
   }

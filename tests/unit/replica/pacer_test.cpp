@@ -21,7 +21,7 @@ class PacerTest : public testing::Test {
         pacer.on_lag(witness, witness < witnesses_behind ? 20ms : 0ms, now);
       }
       sent = std::min(demand, pacer.begin_tick(10ms, {}, false, now));
-      pacer.end_tick(sent, sent < demand, now);
+      pacer.end_tick(sent, demand - sent, now);
     }
     return sent;
   }
@@ -31,10 +31,10 @@ class PacerTest : public testing::Test {
   Time now{1h};
 };
 
-TEST_F(PacerTest, TheFirstTicksOfASprayAreLittleLargerThanThoseBefore) {
+TEST_F(PacerTest, TheFirstTicksOfASprayAreNoLargerThanThoseBefore) {
   EXPECT_EQ(run(100, 1000), 1000U);
   EXPECT_LE(run(1, 44'000), 1200U);
-  EXPECT_LE(run(5, 44'000), 1400U);
+  EXPECT_LE(run(5, 44'000), 500U);
   EXPECT_EQ(run(500, 44'000), pacer.cap());
 }
 
