@@ -1,5 +1,7 @@
 # Slowing down for a full network
 
+The longer ticks below have been replaced: see [heavy-first.md](heavy-first.md).
+
 ## The problem
 
 When the stream is more than the links below the switch carry, publishers went on at full speed until 1 s of their updates was

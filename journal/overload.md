@@ -1,5 +1,7 @@
 # Overload
 
+The longer ticks below have been replaced: see [heavy-first.md](heavy-first.md).
+
 ## The problem
 
 With a little more work than the machine could do, `box-400` did not get a little slower. Updates were applied 10 s late

@@ -26,7 +26,7 @@ constexpr Duration kDecreaseGap = 40ms;
 /// As in CUBIC, growth is quick up to this part of the allowance that was too much, slow from there, and at its full
 /// pace again once that is long past.
 constexpr double kSafePart = 0.65;
-constexpr Duration kRamp = 3s;
+constexpr Duration kRamp = 4s;
 constexpr double kLeastPace = 0.1;
 constexpr double kGrowth = 0.015;
 /// Signs of congestion that are this close together have one cause.

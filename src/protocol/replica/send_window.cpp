@@ -75,7 +75,8 @@ SendWindow::Room SendWindow::room(Time now) const {
   }
   const Outgoing& oldest = updates_.front();
   if ((unheard(now) && unechoed_ >= kMostUnheard) || bytes_ > kWindowBytes || updates_.size() - sent_ > kMostUnechoed ||
-      (stalled(now) && (bytes_ > kStalledBytesOfAll / context_->cluster.replicas.size() || updates_.size() > kMostStalledUpdates))) {
+      (stalled(now) &&
+       (bytes_ > kStalledBytesOfAll / context_->cluster.replicas.size() || updates_.size() > kMostStalledUpdates))) {
     return Room::kNone;
   }
   if (stalled(now) || unheard(now) || sent_ < updates_.size() || bytes_ > kWindowBytes / 2) {

@@ -10,7 +10,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kPeriod = 15ms;
 /// A subscriber that is busier counts as behind. By the time that the faster half lag, the others are far behind.
-constexpr double kMostBusy = 0.8;
+constexpr double kMostBusy = 0.72;
 constexpr Duration kGapPerSubscriber = 250us;
 constexpr Duration kCalmGap = 500ms;
 /// A subscriber that has stopped must not go on counting as behind.

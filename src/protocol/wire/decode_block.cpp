@@ -74,8 +74,9 @@ std::uint64_t read_bits(Bytes from, std::size_t at, unsigned bits) {
     put_wide(nth, word(at) & masks[0], {word(at + low_bits) & masks[1], word(at + low_bits + bytes_bits) & masks[2]});
   }
   for (std::size_t nth = quick, at = quick * step; nth < count; ++nth, at += step) {
-    put_wide(nth, read_bits(records, at, low_bits),
-             {read_bits(records, at + low_bits, bytes_bits), read_bits(records, at + low_bits + bytes_bits, packets_bits)});
+    put_wide(
+        nth, read_bits(records, at, low_bits),
+        {read_bits(records, at + low_bits, bytes_bits), read_bits(records, at + low_bits + bytes_bits, packets_bits)});
   }
   out.any_large |= (any_packed & small::kTooLarge) != 0;
   out.sum += sum;
