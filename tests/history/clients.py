@@ -1,18 +1,28 @@
 """The HTTP clients: one publisher and one reader for each replica. They record, and judge nothing."""
 
 import asyncio
+import contextlib
 import json
 import random
+import re
 import time
+from collections import Counter
 from datetime import datetime
 
 from cluster import Cluster, Node
-from record import FIRST_FLOOD_KEY, SHARED_KEY, WIDE_KEYS, Event, key_of, packet_bytes, prefix_of
+from record import FIRST_FLOOD_KEY, SHARED_KEY, TOPICS, WIDE_KEYS, Event, key_of, packet_bytes, prefix_of, twin_of
 
 NO_ANSWER = 0
 NOT_SENT = -1
 PATIENCE_S = 60
 WIDE_SHARE = 0.05
+LOCAL_SHARE = 0.25
+STRICT_SHARE = 0.1
+
+
+def ledger_stride(replicas: int) -> int:
+    """From one ledger of a replica to its next, which is then in the same topic."""
+    return -(-2 * replicas // TOPICS) * TOPICS
 
 
 class Connection:
@@ -58,14 +68,14 @@ class Connection:
                 facts["status"] = NO_ANSWER
                 self.close()
         facts["t1"] = time.monotonic()
-        return facts, json.loads(answer) if answer.startswith(b"{") else {}
+        return facts, json.loads(answer) if answer.startswith(b"{") else {"text": answer.decode()}
 
 
 class Clients:
     """A ledger is a key that one connection publishes to, one call after another, each with 1 packet and random bytes.
 
-    Its total therefore says exactly which calls it holds. Each call also adds a packet to the key that all share.
-    Some add to many more shared keys, with counts of all widths, so that their updates have full blocks.
+    Its total therefore says exactly which calls it holds. Each call adds the same to the ledger's twin, and a packet to
+    the key that all share. Some add to many more shared keys, with counts of all widths, so that they fill blocks.
     """
 
     def __init__(self, cluster: Cluster, token: str, ledgers: range, rate: float, seed: int) -> None:
@@ -75,8 +85,8 @@ class Clients:
         self.first_ledger = ledgers.start
         self.random = random.Random(seed)
         count = len(cluster.replicas)
-        each = len(ledgers) // count
-        self.unused = [iter(ledgers[i * each : (i + 1) * each]) for i in range(count)]
+        self.unused = [iter(ledgers[2 * i :: ledger_stride(count)]) for i in range(count)]
+        self.saved = Counter[int]()  # The saved calls of each ledger.
         self.used: list[list[int]] = [[] for _ in range(count)]
         self.gap_s = count / rate
         self.publishing = True
@@ -84,11 +94,8 @@ class Clients:
         self.watched: list[Node] = []  # Replicas in trouble, which are read more often.
 
     async def call(self, node: Node, path: str) -> tuple[Event, Event]:
-        connection = Connection(node, self.token)
-        try:
+        with contextlib.closing(Connection(node, self.token)) as connection:
             return await connection.call(path)
-        finally:
-            connection.close()
 
     async def publish_forever(self, node: Node) -> None:
         connection = Connection(node, self.token)
@@ -108,18 +115,20 @@ class Clients:
         size = 1 + self.random.getrandbits(self.random.choice((11, 20, 33, 63)))
         shared = [(SHARED_KEY, 1)]
         if self.random.random() < WIDE_SHARE:
-            widths = self.random.sample((0, 3, 8, 11), 2)
+            widths = self.random.sample((0, 3, 6, 8), 2)
             keys = self.random.sample(WIDE_KEYS, self.random.randint(1, len(WIDE_KEYS)))
             shared += [(each, 1 + self.random.getrandbits(self.random.choice(widths))) for each in keys]
-        counts = [{"prefix": prefix_of(key), "bytes": size, "packets": 1}]
+        counts = [{"prefix": prefix_of(each), "bytes": size, "packets": 1} for each in (key, twin_of(key))]
         counts += [{"prefix": prefix_of(each), "bytes": n * packet_bytes(each), "packets": n} for each, n in shared]
         facts, answer = await connection.call("/v1/publish", json.dumps({"counts": counts}))
         acks = [[ack["epoch"], ack["topic"], ack["sequence"]] for ack in answer.get("acks", [])]
         self.recorder.add("publish", **facts, key=key, bytes=size, shared=shared, acks=acks)
+        self.saved[key] += bool(acks)
 
     def some_keys(self) -> list[int]:
         chosen = self.random.sample(self.used, min(8, len(self.used)))
-        return [SHARED_KEY, self.random.choice(WIDE_KEYS)] + [key for ledgers in chosen for key in ledgers[-2:]]
+        latest = [twin_of(ledgers[-1]) for ledgers in chosen if ledgers]
+        return [SHARED_KEY, self.random.choice(WIDE_KEYS), *latest, *(key for each in chosen for key in each[-2:])]
 
     async def read_forever(self, node: Node) -> None:
         connection = Connection(node, self.token)
@@ -130,24 +139,38 @@ class Clients:
                 due = time.monotonic() + self.random.uniform(0, self.gap_s)
                 if node in self.watched and node.process and not serving:
                     await self.read_alerts(node, range(FIRST_FLOOD_KEY, self.first_ledger))
-                serving = bool(await self.read(connection, self.some_keys()))
+                local = self.random.random() < LOCAL_SHARE
+                strict = self.random.random() < STRICT_SHARE
+                serving = bool(await self.read(connection, self.some_keys(), local, strict))
 
-    async def read(self, connection: Connection, keys: list[int]) -> Event | None:
-        strict = self.random.random() < 0.1 and self.publishing
-        query = "&".join(f"prefix={prefix_of(key)}" for key in keys) + "&require=fresh" * strict
-        facts, answer = await connection.call(f"/v1/totals?{query}")
+    async def read(self, connection: Connection, keys: list[int], local: bool, strict: bool = False) -> Event | None:
+        query = "&".join(f"prefix={prefix_of(key)}" for key in keys)
+        facts, answer = await connection.call(f"/v1/totals?{query}{'&source=local' * local}{'&require=fresh' * strict}")
         if facts["status"] == 200:
-            facts.update(fresh=answer["fresh"], age_ms=answer["age_ms"], silent=answer["silent_publishers"])
+            facts.update(fresh=answer["fresh"], age_ms=answer["age_ms"], stale_shards=answer.get("stale_shards", []))
+            facts.update(silent=answer["silent_publishers"], holding=answer["holding_publishers"])
             facts["totals"] = [[key_of(t["prefix"]), t["bytes"], t["packets"]] for t in answer["totals"]]
         if facts["status"] != NOT_SENT:
-            self.recorder.add("read", **facts, require_fresh=strict)
+            self.recorder.add("read", **facts, local=local, require_fresh=strict, error=answer.get("error"))
         return facts if facts["status"] == 200 else None
 
+    async def read_once(self, node: Node, keys: list[int], local: bool = False) -> Event | None:
+        with contextlib.closing(Connection(node, self.token)) as connection:
+            return await self.read(connection, keys, local)
+
     async def read_all(self, node: Node, keys: list[int]) -> list[list[int]] | None:
-        connection = Connection(node, self.token)
-        parts = [await self.read(connection, keys[at : at + 1000]) for at in range(0, len(keys), 1000)]
-        connection.close()
+        """From the replica's own memory."""
+        parts = [await self.read_once(node, keys[at : at + 1000], local=True) for at in range(0, len(keys), 1000)]
         return [total for part in parts if part for total in part["totals"]] if all(parts) else None
+
+    async def read_detection(self, node: Node) -> Event:
+        """What the node says of its detection, in its status and in its metrics."""
+        facts, status = await self.call(node, "/v1/status")
+        metrics = (await self.call(node, "/metrics"))[1].get("text", "")
+        facts.update(detection=status.get("detection"), problems=status.get("problems"), fresh=status.get("fresh"))
+        facts["metric_causes"] = re.findall(r'(?m)^tallycast_detection_weakened{.*cause="(\w+)".*} 1$', metrics)
+        facts["active"] = (await self.call(node, "/v1/alerts?count=1"))[1].get("active")
+        return facts
 
     async def read_alerts(self, node: Node, skip: range) -> Event:
         """Records the replica's alerts, except those for the keys in `skip`."""

@@ -15,13 +15,12 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from record import Recorder
+from record import TOPICS, Recorder
 
 CLONE_NEWNET = 0x40000000
 FIRST_SFLOW_PORT = 2000
-RETIRED_KEYS = ("leaf_patience_ms", "repair_grace_ms", "repairs_per_s")  # CHANGELOG.md: delete them before upgrading.
 # A Register whose life is not zero. The offsets are those of docs/wire.md, in bits from the UDP header.
-ASKS_FOR_LIFE = "@th,232,8 17 @th,384,64 != 0"
+ASKS_FOR_LIFE = "@th,232,8 19 @th,440,64 != 0"
 
 
 def enter_private_network() -> bool:
@@ -65,7 +64,7 @@ class Node:
 def up(options: Namespace, *arguments: object) -> Iterator[list[Node]]:
     """Runs `tallycast up` for the length of the block, and gives the nodes that it lists."""
     folder = options.dir / "cluster"
-    command = [options.upgrade_from or options.tallycast, "up", "--dir", folder, *arguments]
+    command = [options.tallycast, "up", "--dir", folder, *arguments]
     with (options.dir / "up.log").open("a") as log:
         process = subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, stderr=log, text=True)
     try:
@@ -85,10 +84,11 @@ def create(options: Namespace, prefixes: list[str], limit_pps: int) -> list[Node
     prefix_file, rules_file = options.dir / "prefixes.txt", options.dir / "rules.toml"
     prefix_file.write_text("\n".join(prefixes) + "\n")
     rules_file.write_text(f"version = 1\n[detect]\nwindow_ms = 20\npps = {limit_pps}\nmin_samples = 1\n")
-    passed = [f"--{name}={getattr(options, name)}" for name in ("replicas", "leaves", "topics", "registers", "loss")]
-    with up(options, *passed, "--prefixes", prefix_file, "--rules", rules_file) as nodes:
+    passed = ("replicas", "leaves", "aggregators", "shards", "registers", "loss")
+    shape = [f"--topics={TOPICS}", "--spare-keys=0", *(f"--{name}={getattr(options, name)}" for name in passed)]
+    with up(options, *shape, "--prefixes", prefix_file, "--rules", rules_file) as nodes:
         path = options.dir / "cluster/cluster.toml"
-    text = re.sub(rf"(?m)^({'|'.join(RETIRED_KEYS)}) = .*$", "", path.read_text())
+    text = path.read_text()
     for setting in [f"counters_start={options.counters_start}", *options.tune]:
         text, found = re.subn(rf"(?m)^{re.escape(setting.split('=')[0])} = .*$", setting, text)
         if not found:
@@ -118,11 +118,18 @@ class Cluster:
     def __init__(self, nodes: list[Node], recorder: Recorder) -> None:
         self.nodes = nodes
         self.recorder = recorder
-        self.switches, self.leaves, self.witnesses, self.replicas = (
-            [node for node in nodes if node.role == role] for role in ("switch", "leaf", "witness", "replica")
+        roles = ("switch", "leaf", "witness", "aggregator", "replica")
+        self.switches, self.leaves, self.witnesses, self.aggregators, self.replicas = (
+            [node for node in nodes if node.role == role] for role in roles
         )
+        self.shards = len(self.witnesses) // 3
 
-    def crowd_of(self, leaf: Node) -> list[Node]:
+    def in_shard(self, nodes: list[Node], shard: int) -> list[Node]:
+        """Of all the witnesses, or all the aggregators."""
+        each = len(nodes) // self.shards
+        return nodes[shard * each : (shard + 1) * each]
+
+    def replicas_of(self, leaf: Node) -> list[Node]:
         return self.replicas[leaf.id :: len(self.leaves)]
 
     def note(self, node: Node, action: str, **more: object) -> None:
@@ -187,6 +194,12 @@ class Cluster:
 
     async def firewall(self, command: str) -> None:
         await asyncio.to_thread(subprocess.run, ["nft", command], check=True)
+
+    def sflow_drops(self) -> int:
+        """The datagrams for which the running replicas' sFlow sockets had no room, by the kernel's count."""
+        ports = range(FIRST_SFLOW_PORT, FIRST_SFLOW_PORT + len(self.replicas))
+        sockets = [line.split() for line in Path("/proc/net/udp").read_text().splitlines()[1:]]
+        return sum(int(fields[-1]) for fields in sockets if int(fields[1].split(":")[1], 16) in ports)
 
     def run_queue_seconds(self) -> dict[tuple[str, str], float]:
         """How long each thread has been runnable without a core, by the kernel's count."""

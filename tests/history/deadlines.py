@@ -10,16 +10,18 @@ from record import FIRST_FLOOD_KEY, Event, History
 DETECT_S = 0.05
 STARVED_S = 0.1  # Of waiting for a core, between two samples.
 RECOVERY_S = 3
+SAY_SO_S = 2
 CLOCK_S = 0.002  # An alert's time is cut to a millisecond, and converted from the wall clock.
 
 
 def path_wait(waits: dict[str, float], replica: int) -> float:
-    """The wait for a core along an update's path: a typical ingress, the worst switch and leaf, and the replica."""
+    """The wait for a core along an update's path: a typical ingress, the worst node of each hop, and the replica."""
 
     def of(role: str) -> list[float]:
         return [wait for node, wait in waits.items() if node.startswith(role)] or [0]
 
-    return median(of("replica")) + max(of("switch")) + max(of("leaf")) + waits.get(f"replica {replica}", 0)
+    hops = sum(max(of(role)) for role in ("switch", "leaf", "aggregator"))
+    return median(of("replica")) + hops + waits.get(f"replica {replica}", 0)
 
 
 def offered_as_planned(flood: Event) -> bool:
@@ -88,13 +90,44 @@ def check_false_alerts(history: History, _: Facts) -> Iterator[Finding]:
                 yield Finding("P8 false alert", alert["started"], evidence)
 
 
+def agreed(comparison: Event) -> bool:
+    return bool(comparison["digests"][0] and len(set(comparison["digests"])) == 1 and not comparison["behind"])
+
+
 def check_convergence(history: History, _: Facts) -> Iterator[Finding]:
     for settle in history("settle"):
-        agreed = [r["t"] for r in settle["rounds"] if r["digests"][0] and len(set(r["digests"])) == 1]
-        if not agreed:
-            yield Finding("P3 agree", settle["t"], f"{settle['during']}: {set(settle['rounds'][-1]['digests'])}")
-        elif agreed[0] != settle["rounds"][0]["t"]:
+        first, last = settle["rounds"][0], settle["rounds"][-1]
+        if not agreed(last):
+            yield Finding("P3 agree", settle["t"], f"{settle['during']}: {set(last['digests'])}, {last['behind']=}")
+        elif last is not first:
             wait = max(path_wait(settle["waits"], replica) for replica in settle["replicas"])
-            excess = agreed[0] - settle["t"] - 1
+            excess = last["t"] - settle["t"] - 1
             evidence = f"{settle['during']}: agreed after {1 + excess:.1f} s, {wait:.2f} s without a core"
             yield Finding("P3 in 1 s", settle["t"], evidence, "starved" if excess <= wait else "late")
+
+
+def cluster_causes(causes: list[str]) -> list[str]:
+    """Leaves out those of the inputs, which this program's own pauses in its traffic bring about."""
+    return [cause for cause in causes if not cause.startswith(("sflow_", "input_"))]
+
+
+def check_warnings(history: History, _: Facts) -> Iterator[Finding]:
+    for warning in history("warning"):
+        for answer in warning["answers"]:
+            detection = answer["detection"] or {"state": "full"}
+            said = detection["state"] != "full" and cluster_causes(detection["causes"]) and answer["problems"]
+            if not (said and cluster_causes(answer["metric_causes"])):
+                starved = warning["waits"].get(f"replica {answer['replica']}", 0) > SAY_SO_S / 2
+                evidence = f"{warning['during']}: {answer}"
+                yield Finding("P9 says so", warning["t"], evidence, "starved" if starved else "late")
+
+
+def recovered(answer: Event) -> bool:
+    return bool(answer["fresh"] and answer["active"] == 0 and not cluster_causes(answer["detection"]["causes"]))
+
+
+def check_recovery(history: History, _: Facts) -> Iterator[Finding]:
+    for recovery in history("recovery"):
+        for answer in recovery["answers"]:
+            if not recovered(answer):
+                yield Finding("P10 recovers", recovery["t"], f"{recovery['during']}: {answer}", "late")

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from itertools import accumulate
 from typing import NamedTuple
 
-from record import CROWD_KEY, Event, History, packet_bytes
+from record import CROWD_KEY, TOPICS, Event, History, packet_bytes, shard_of, topic_of, twin_of
 
 FRESH_MS = 20
 SILENT_S = 1  # The protocol's 300 ms, with room for updates that were on their way.
@@ -37,7 +37,6 @@ class Ledger:
     sent: list[float] = field(default_factory=list)
     saved_at: list[float] = field(default_factory=list)
     saved_count: list[int] = field(default_factory=lambda: [0])
-    topics: set[int] = field(default_factory=set)
     earlier: int | None = None  # The ledger that its replica had before.
 
     def add(self, call: Event) -> None:
@@ -46,11 +45,13 @@ class Ledger:
         if call["status"] == 200:
             self.saved_at.append(call["t1"])
             self.saved_count.append(len(self.sent))
-            if len(call["shared"]) == 1:
-                self.topics.update(topic for _, topic, _ in call["acks"])
 
     def saved_before(self, t: float) -> int:
         return self.saved_count[bisect_left(self.saved_at, t)]
+
+    def saved_before_call(self, number: int) -> int:
+        """How many calls must come before the one with this number, from 1, wherever it has been applied."""
+        return self.saved_count[max(0, bisect_left(self.saved_count, number) - 1)]
 
 
 class Pool:
@@ -85,12 +86,14 @@ class Facts:
     """What was published, and when each node was certainly dead or paused."""
 
     def __init__(self, history: History) -> None:
+        self.setup = next(iter(history("setup")))
         self.ledgers: dict[int, Ledger] = {}
         latest: dict[int, int] = {}
         shared: dict[int, list[tuple[Event, int]]] = defaultdict(list)
         for call in history("publish"):
             if call["key"] not in self.ledgers:
                 self.ledgers[call["key"]] = Ledger(call["replica"], earlier=latest.get(call["replica"]))
+                self.ledgers[twin_of(call["key"])] = self.ledgers[call["key"]]
                 latest[call["replica"]] = call["key"]
             if call["status"] in (200, *UNKNOWN):
                 self.ledgers[call["key"]].add(call)
@@ -115,7 +118,9 @@ class Facts:
         return max(t, spans[at - 1][1]) if at else t
 
     def down_throughout(self, role: str, t0: float, t1: float) -> list[bool]:
-        return [self.down_until(node, t0) > t1 for node in self.down if node.startswith(role)]
+        """For each node of the role, in the order of their ids."""
+        count = sum(node.startswith(role) for node in self.down)
+        return [self.down_until(f"{role} {number}", t0) > t1 for number in range(count)]
 
     def saved_before(self, key: int, t: float) -> int:
         if key < CROWD_KEY:
@@ -130,7 +135,7 @@ def wrong_sum(facts: Facts, key: int, size: int, packets: int, t: float) -> bool
     return packets > bisect_left(ledger.sent, t) or size != ledger.sums[packets]
 
 
-def check_totals(facts: Facts, read: Event, first_ledger: int) -> Iterator[tuple[str, str]]:
+def check_totals(facts: Facts, read: Event) -> Iterator[tuple[str, str]]:
     node = f"replica {read['replica']}"
     given = facts.down_until(node, read["t0"])
     given = given if given <= read["t1"] else read["t0"]
@@ -139,7 +144,7 @@ def check_totals(facts: Facts, read: Event, first_ledger: int) -> Iterator[tuple
         owed["P4 age"] = given - read["age_ms"] / 1000
     seen = {key: packets for key, _, packets in read["totals"]}
     for key, size, packets in read["totals"]:
-        if CROWD_KEY <= key < first_ledger:
+        if CROWD_KEY <= key < facts.setup["first_ledger"]:
             if size != packets * packet_bytes(key):
                 yield "P1 sum", f"key {key} has {size} bytes for {packets} packets"
             continue
@@ -148,22 +153,28 @@ def check_totals(facts: Facts, read: Event, first_ledger: int) -> Iterator[tuple
         for check, t in owed.items():
             if packets < facts.saved_before(key, t):
                 yield check, f"key {key} holds {packets} of {facts.saved_before(key, t)}, at age {read['age_ms']} ms"
-    yield from check_order_of_lives(facts, seen)
+    yield from check_order(facts, seen)
 
 
-def check_order_of_lives(facts: Facts, seen: dict[int, int]) -> Iterator[tuple[str, str]]:
+def check_order(facts: Facts, seen: dict[int, int]) -> Iterator[tuple[str, str]]:
     for key, packets in seen.items():
-        ledger = facts.ledgers.get(key)
-        if packets and ledger and ledger.earlier is not None and ledger.earlier in seen:
-            earlier = facts.ledgers[ledger.earlier]
-            if ledger.topics and ledger.topics == earlier.topics and seen[ledger.earlier] < earlier.saved_count[-1]:
+        if not packets or not (ledger := facts.ledgers.get(key)):
+            continue
+        if ledger.earlier is not None and ledger.earlier in seen and key % 2 == 0:
+            if seen[ledger.earlier] < facts.ledgers[ledger.earlier].saved_count[-1]:
                 yield "P2 lives", f"key {key} has begun, but key {ledger.earlier} lacks saved calls"
+        if seen.get(twin_of(key), packets) < ledger.saved_before_call(packets):
+            yield "P2 one instant", f"key {key} holds {packets} calls, and its twin {seen[twin_of(key)]}"
 
 
 def check_labels(facts: Facts, read: Event) -> Iterator[tuple[str, str]]:
     if not read["fresh"]:
         if read["require_fresh"]:
             yield "P4 label", "a stale answer to require=fresh"
+        if facts.setup["shards"] > 1:
+            asked = {shard_of(key, facts.setup["shards"]) for key, _, _ in read["totals"]}
+            if not read["stale_shards"] or not asked.issuperset(read["stale_shards"]):
+                yield "P4 label", f"stale for the shards {read['stale_shards']}, with keys in {asked}"
         return
     if read["age_ms"] is None or not 0 <= read["age_ms"] <= FRESH_MS:
         yield "P4 label", f"fresh at age {read['age_ms']} ms"
@@ -171,35 +182,56 @@ def check_labels(facts: Facts, read: Event) -> Iterator[tuple[str, str]]:
         yield "P4 label", "fresh with most publishers silent"
 
 
+class Highest:
+    """The most that one run of a replica has answered for each key, and when."""
+
+    def __init__(self) -> None:
+        self.totals: dict[int, tuple[int, float]] = {}
+
+    def note(self, read: Event) -> None:
+        for key, _, packets in read["totals"]:
+            if packets > self.totals.get(key, (0, 0))[0]:
+                self.totals[key] = (packets, read["t1"])
+
+    def falls(self, read: Event) -> Iterator[tuple[str, str]]:
+        for key, _, packets in read["totals"]:
+            most, when = self.totals.get(key, (0, 0))
+            if packets < most and when < read["t0"]:
+                yield "P2 never falls", f"key {key} fell from {most} to {packets}"
+
+
 def check_reads(history: History, facts: Facts) -> Iterator[Finding]:
-    first_ledger = next(iter(history("setup")))["first_ledger"]
-    highest: dict[tuple[int, int], dict[int, tuple[int, float]]] = defaultdict(dict)
+    """With sums, an answer from own memory need only cover the earlier ones of its kind. Any other must cover all."""
+    highest: dict[tuple[int, int], tuple[Highest, Highest]] = defaultdict(lambda: (Highest(), Highest()))
     for read in history("read"):
-        who = f"replica {read['replica']}, life {read['life']}"
+        who = f"replica {read['replica']}, life {read['life']}{', own memory' * read['local']}"
         if read["status"] not in (0, 200, 503):
             yield Finding("HTTP status", read["t0"], f"{who} answered a read with {read['status']}")
         if read["status"] != 200:
             continue
-        for check, evidence in (*check_totals(facts, read, first_ledger), *check_labels(facts, read)):
+        of_all, of_local = highest[read["replica"], read["life"]]
+        before = of_local if read["local"] and facts.setup["sums"] else of_all
+        for check, evidence in (*check_totals(facts, read), *check_labels(facts, read), *before.falls(read)):
             yield Finding(check, read["t0"], f"{who}: {evidence}")
-        before = highest[read["replica"], read["life"]]
-        for key, _, packets in read["totals"]:
-            most, when = before.get(key, (0, 0))
-            if packets > most:
-                before[key] = (packets, read["t1"])
-            elif packets < most and when < read["t0"]:
-                yield Finding("P1 never falls", read["t0"], f"{who}: key {key} fell from {most} to {packets}")
+        of_all.note(read)
+        before.note(read)
 
 
-def check_early_flags(history: History, _: Facts) -> Iterator[Finding]:
-    """A replica that refuses a plain read has not caught up, so it cannot have listed its alerts before."""
+def check_early_flags(history: History, facts: Facts) -> Iterator[Finding]:
+    """A replica that refuses to read its own memory has not caught up, so it cannot have listed its alerts before.
+
+    With several shards it may, since it serves those in which it has caught up.
+    """
+    if facts.setup["shards"] > 1:
+        return
     listed: dict[tuple[int, int], float] = {}
     for answer in history("alerts"):
         if answer["status"] == 200:
             listed.setdefault((answer["replica"], answer["life"]), answer["t1"])
     for read in history("read"):
         run = (read["replica"], read["life"])
-        if read["status"] == 503 and not read["require_fresh"] and listed.get(run, math.inf) < read["t0"]:
+        own = read["local"] or not facts.setup["sums"]
+        if read["status"] == 503 and own and not read["require_fresh"] and listed.get(run, math.inf) < read["t0"]:
             yield Finding("P5 flags", read["t0"], f"replica {run[0]}, life {run[1]} listed alerts before catching up")
 
 
@@ -214,6 +246,7 @@ def check_silence(history: History, facts: Facts) -> Iterator[Finding]:
 
 
 def check_publishes(history: History, facts: Facts) -> Iterator[Finding]:
+    """Under overload, a call's counts may travel in a catch-all topic, whose number is above those of the keys."""
     stamps: set[tuple[str, int, int]] = set()
     for call in history("publish"):
         t0, t1, who = call["t0"], call["t1"], f"replica {call['replica']}, key {call['key']}"
@@ -221,7 +254,13 @@ def check_publishes(history: History, facts: Facts) -> Iterator[Finding]:
             yield Finding("HTTP status", t0, f"{who}: {call['status']} with stamps {call['acks']}")
         if call["status"] != 200:
             continue
-        if sum(facts.down_throughout("witness", t0, t1)) >= 2 or all(facts.down_throughout("switch", t0, t1)):
+        keys = [call["key"], twin_of(call["key"]), *(key for key, _ in call["shared"])]
+        stamped, topics = {topic for _, topic, _ in call["acks"]}, set(map(topic_of, keys))
+        if stamped and stamped != topics and not (max(stamped) >= TOPICS and topics >= stamped & set(range(TOPICS))):
+            yield Finding("P7 stamp", t0, f"{who}: the stamps {call['acks']} are not for the topics of its keys")
+        down = facts.down_throughout("witness", t0, t1)
+        shards = {shard_of(key, facts.setup["shards"]) for key in keys}
+        if any(sum(down[3 * at : 3 * at + 3]) >= 2 for at in shards) or all(facts.down_throughout("switch", t0, t1)):
             yield Finding("P6 false save", t0, f"{who}: saved with two witnesses or all switches down")
         for stamp in set(map(tuple, call["acks"])):
             if stamp in stamps:
@@ -240,6 +279,27 @@ def check_settled_totals(history: History, facts: Facts) -> Iterator[Finding]:
                 yield Finding("P1 sum", settle["t"], f"key {key}: no choice of the unknown calls gives {packets}")
             if key in flooded and packets > flooded[key]["packets"]:
                 yield Finding("P1 sum", settle["t"], f"key {key} has {packets} of {flooded[key]['packets']} packets")
+
+
+def check_sprays(history: History, _: Facts) -> Iterator[Finding]:
+    """Every datagram that reached a replica is counted once in the end. Until then, fresh answers say who is behind."""
+    ever_sent = 0
+    for spray in history("spray"):
+        times, sent = zip(*spray["sent"])
+        ever_sent += sent[-1]
+        first, last = spray["polls"][0], spray["polls"][-1]
+        base = first["count"] - spray["dropped"]
+        if last["count"] > ever_sent:
+            yield Finding("P1 sum", spray["t"], f"{spray['during']}: {last['count']} of {ever_sent} datagrams")
+        if last["count"] < base + sent[-1] or last["holding"]:
+            evidence = f"{spray['during']}: {base + sent[-1] - last['count']} missing, and {last['holding']} hold back"
+            yield Finding("P6 carried forward", spray["t"], evidence)
+            continue
+        for poll in spray["polls"]:
+            owed = base + sent[max(0, bisect_left(times, poll["t0"] - SILENT_S) - 1)]
+            if poll["fresh"] and not poll["holding"] and not poll["silent"] and poll["count"] < owed:
+                evidence = f"replica {poll['replica']} names nobody, and lacks {owed - poll['count']} old datagrams"
+                yield Finding("P4 holding", poll["t0"], evidence)
 
 
 def check_processes(history: History, facts: Facts) -> Iterator[Finding]:

@@ -28,9 +28,14 @@ class Faults:
             self.switch_down,
             self.leaf_down,
             self.witness_down,
+            self.aggregator_down,
             self.replicas_down,
+            self.replica_cut_off,
             self.every_switch_down,
             self.two_witnesses_down,
+            self.every_aggregator_down,
+            self.aggregators_in_turn,
+            self.aggregators_split,
             self.everything_killed,
             self.saved_then_disks_lost,
             self.witness_disks_in_turn,
@@ -44,9 +49,11 @@ class Faults:
             self.narrow_link,
             self.leaf_stutters,
             self.leaf_away,
-            self.stand_in_down,
-            self.stand_in_restarted,
             self.dead_run_turns_up,
+            self.spray,
+            self.spray_in_outage,
+            self.spray_on_narrow_links,
+            self.spray_and_clean_stop,
             self.mixture,
         )
         return {fault.__name__: fault for fault in faults}
@@ -79,6 +86,17 @@ class Faults:
         chosen = self.random.sample(replicas, self.random.randint(1, max(1, len(replicas) // 4)))
         self.clients.watched = chosen[:3]
         return chosen
+
+    def some_shard(self) -> int:
+        return self.random.randrange(self.cluster.shards)
+
+    def shuffled(self, nodes: list[Node], shard: int | None = None) -> list[Node]:
+        """The witnesses or the aggregators of one shard."""
+        chosen = self.cluster.in_shard(nodes, self.some_shard() if shard is None else shard)
+        return self.random.sample(chosen, len(chosen))
+
+    def one_witness_of_each_shard(self) -> list[Node]:
+        return [self.shuffled(self.cluster.witnesses, shard)[0] for shard in range(self.cluster.shards)]
 
     async def kill(self, nodes: list[Node], disk: str = "kept", how: signal.Signals = signal.SIGKILL) -> None:
         doomed = [node for node in nodes if node not in self.survivors]
@@ -115,6 +133,17 @@ class Faults:
         await self.probes.flood(f"{self.name}, once it is {how}", others)
         await self.hold(1)
 
+    async def flood_after_outage(self, nodes: list[Node]) -> None:
+        await self.cluster.heal()
+        await self.cluster.start(nodes)
+        await self.clients.wait_until_ready(nodes)
+        await asyncio.sleep(0.2)
+        await self.probes.flood(f"{self.name}, 200 ms after it", self.cluster.replicas)
+
+    async def flood_other_shards(self, shard: int) -> None:
+        if self.cluster.shards > 1:
+            await self.probes.flood(f"{self.name}, in another shard", self.cluster.replicas, avoid_shard=shard)
+
     async def calm(self) -> None:
         await asyncio.sleep(0.5)
         for share, slots in ((2, 100), (1.15, 30), (1.15, 30)):
@@ -130,6 +159,17 @@ class Faults:
     async def witness_down(self) -> None:
         await self.flood_without([self.random.choice(self.cluster.witnesses)], self.random.choice(DISKS))
 
+    async def aggregator_down(self) -> None:
+        aggregators = self.cluster.in_shard(self.cluster.aggregators, self.some_shard())
+        if len(aggregators) > 1:
+            await self.flood_without([self.random.choice(aggregators[:1] + aggregators)], self.random.choice(DISKS))
+
+    async def replica_cut_off(self) -> None:
+        """It sees nothing, and the others do not see its traffic. All must say so."""
+        replica = self.some_replicas()[0]
+        await self.isolate([replica])
+        await self.probes.expect_warning(self.name, [replica, *(n for n in self.cluster.replicas if n is not replica)])
+
     async def replicas_down(self) -> None:
         await self.flood_without(self.some_replicas(), self.random.choice(DISKS))
 
@@ -139,34 +179,72 @@ class Faults:
         await self.hold(0.3)
         await self.kill(self.cluster.switches)
         await self.cluster.heal()
-        await self.hold(2.5)
+        await self.probes.expect_warning(self.name, self.cluster.replicas)
         await self.settle(self.name)
-        await self.hold(0.5)
+        await self.flood_after_outage(self.cluster.switches)
 
     async def two_witnesses_down(self) -> None:
-        first, second = self.random.sample(self.cluster.witnesses, 2)
+        shard = self.some_shard()
+        first, second, _ = self.shuffled(self.cluster.witnesses, shard)
         await self.take_down([first], self.random.choice(DISKS))
         await self.hold(0.5)
         await self.take_down([second])
-        await self.hold(2.5)
-        await self.kill(self.some_replicas(), self.random.choice(DISKS))
+        await self.probes.expect_warning(self.name, self.cluster.replicas)
+        await self.flood_other_shards(shard)
+        if self.random.random() < 0.5:
+            await self.kill(self.some_replicas(), self.random.choice(DISKS))
+        else:
+            await self.flood_after_outage([first, second])
+
+    async def every_aggregator_down(self) -> None:
+        """Those of one shard."""
+        shard = self.some_shard()
+        if aggregators := self.shuffled(self.cluster.aggregators, shard):
+            self.some_replicas()
+            await self.take_down(aggregators, self.random.choice(DISKS))
+            await self.probes.expect_warning(self.name, self.cluster.replicas)
+            await self.flood_other_shards(shard)
+            await self.flood_after_outage(aggregators)
+
+    async def aggregators_in_turn(self) -> None:
+        """Each goes down as soon as the one before has been started again, so reads and rollups keep changing hands."""
+        self.some_replicas()
+        for aggregator in self.shuffled(self.cluster.aggregators) * 2:
+            await self.take_down([aggregator], self.random.choice(DISKS))
+            await self.hold(0.8)
+            await self.cluster.heal()
+            await self.cluster.start([aggregator])
+
+    async def aggregators_split(self) -> None:
+        """One aggregator falls behind, and then some replicas can reach only that one."""
+        cluster = self.cluster
+        if len(aggregators := self.shuffled(cluster.aggregators)) > 1:
+            laggard, *others = aggregators
+            replicas = self.some_replicas()
+            await cluster.cut([node for node in cluster.nodes if node not in replicas], [laggard])
+            await self.hold(1)
+            await cluster.cut(others, replicas)
+            await self.hold(1.5)
+            await cluster.cut([*cluster.switches, *cluster.leaves], replicas)
+            await self.hold(1.5)
 
     async def everything_killed(self) -> None:
         await self.kill(self.cluster.nodes)
-        await self.change_disks([self.random.choice(self.cluster.witnesses)], self.random.choice(DISKS))
+        await self.change_disks(self.one_witness_of_each_shard(), self.random.choice(DISKS))
         await self.change_disks(self.some_replicas(), "empty")
 
     async def saved_then_disks_lost(self) -> None:
         """Updates are saved on two witnesses only. Then all nodes die, and only one of those disks remains."""
-        absent, loser = self.random.sample(self.cluster.witnesses, 2)
+        absent, loser, _ = self.shuffled(self.cluster.witnesses)
         await self.isolate([absent])
         await self.hold(1.5)
         await self.kill(self.cluster.nodes)
-        await self.change_disks([loser, *self.cluster.replicas], self.random.choice(DISKS[1:]))
+        losers = [loser, *self.cluster.aggregators, *self.cluster.replicas]
+        await self.change_disks(losers, self.random.choice(DISKS[1:]))
         self.some_replicas()
 
     async def witness_disks_in_turn(self) -> None:
-        for witness in self.random.sample(self.cluster.witnesses, 3):
+        for witness in self.shuffled(self.cluster.witnesses):
             await self.kill([witness], self.random.choice(DISKS[1:]))
             await self.restore()
 
@@ -182,7 +260,7 @@ class Faults:
     async def replica_paused(self) -> None:
         replica = self.some_replicas()[0]
         await self.cluster.pause([replica])
-        waiting = asyncio.create_task(self.clients.read_all(replica, self.clients.some_keys()))
+        waiting = asyncio.create_task(self.clients.read_once(replica, self.clients.some_keys()))
         await asyncio.sleep(self.random.choice((0.05, 1, 5)))
         await self.cluster.start([replica])
         await waiting
@@ -212,7 +290,7 @@ class Faults:
     async def partition(self) -> None:
         cluster = self.cluster
         side = self.some_replicas()
-        for group in (cluster.switches, cluster.leaves, cluster.witnesses):
+        for group in (cluster.switches, cluster.leaves, cluster.witnesses, cluster.aggregators):
             side += self.random.sample(group, self.random.randint(0, max(0, len(group) - 1)))
         others = [node for node in cluster.nodes if node not in side]
         for senders, receivers in self.random.sample([(side, others), (others, side)], self.random.choice((1, 2, 2))):
@@ -240,7 +318,7 @@ class Faults:
         inside = self.some_replicas()
         if cluster.leaves:
             leaf = self.random.choice(cluster.leaves)
-            inside = [leaf, *cluster.crowd_of(leaf)]
+            inside = [leaf, *cluster.replicas_of(leaf)]
         rate = self.random.choice((3, 10)) * len(cluster.replicas)
         outside = [node for node in cluster.nodes if node not in inside]
         await cluster.cut(outside, inside, f"limit rate over {rate} kbytes/second")
@@ -253,58 +331,22 @@ class Faults:
             await self.cluster.start([leaf])
             await self.hold(0.2)
 
-    async def lose_leaf(self) -> list[Node]:
-        """Kills or pauses a leaf as a flood begins. Gives its replicas, of which the first stands in for it."""
-        cluster = self.cluster
-        leaf, how = self.random.choice(cluster.leaves), self.random.choice(("killed", "paused"))
-        crowd = cluster.crowd_of(leaf)
-        self.clients.watched = crowd[:3] + crowd[3:][-1:]
-        striking = self.take_down([leaf], how=how)
-        await self.probes.flood(f"{self.name}, as the leaf is {how}", cluster.replicas, fault=striking)
-        return crowd
-
     async def leaf_away(self) -> None:
         """For so long that its subscriptions lapse."""
         cluster = self.cluster
         if len(cluster.leaves) > 1:
-            await self.probes.watch_crowd(await self.lose_leaf(), 2)
+            leaf, how = self.random.choice(cluster.leaves), self.random.choice(("killed", "paused"))
+            self.clients.watched = cluster.replicas_of(leaf)[:3]
+            await self.probes.flood(f"{self.name}, {how}", cluster.replicas, fault=self.take_down([leaf], how=how))
+            await asyncio.sleep(2)
             await self.probes.flood(f"{self.name}, while it is away", cluster.replicas, 1.15, 30)
-            await self.probes.flood(
-                f"{self.name}, as it returns", cluster.replicas, fault=cluster.start(cluster.leaves)
-            )
-
-    async def stand_in_down(self) -> None:
-        """The leaf goes, then its first stand-in, and perhaps the second."""
-        if len(self.cluster.leaves) > 1:
-            crowd, live = await self.lose_leaf(), list(self.cluster.replicas)
-            for _ in range(min(self.random.choice((1, 1, 2)), len(crowd) - 1)):
-                stand_in, how = crowd.pop(0), self.random.choice(("killed", "paused"))
-                live.remove(stand_in)
-                striking = self.take_down([stand_in], self.random.choice(DISKS), how)
-                await self.probes.flood(f"{self.name}, as it is {how}", live, fault=striking, timed=False)
-            await self.probes.watch_crowd(crowd, 0.5)
-            await self.probes.settle(self.name, live)
-            await self.probes.resume()
-            await self.cluster.start(self.cluster.replicas)
-            await self.hold(1)
-
-    async def stand_in_restarted(self) -> None:
-        """The leaf goes. Its first stand-in loses its disk twice, and may be in use again before it has caught up."""
-        cluster = self.cluster
-        if len(cluster.leaves) > 1:
-            crowd = await self.lose_leaf()
-            others = [node for node in cluster.replicas if node not in crowd[:1]]
-            for disk in self.random.sample(DISKS[1:], 2):
-                await self.kill(crowd[:1], disk)
-                await asyncio.sleep(self.random.choice((0, 0.4)))
-                await self.probes.flood(f"{self.name}, as it starts", others, fault=cluster.start(crowd), timed=False)
-            await self.probes.watch_crowd(crowd, 0.5)
+            await self.probes.flood(f"{self.name}, as it returns", cluster.replicas, fault=cluster.start([leaf]))
 
     async def dead_run_turns_up(self) -> None:
         """Two runs of a replica die registered at one witness only. The next run hears of them during a flood."""
         cluster = self.cluster
         replica = self.some_replicas()[0]
-        lone, *others = self.random.sample(cluster.witnesses, 3)
+        lone, *others = self.shuffled(cluster.witnesses, 0)
         if replica in self.survivors:
             return
         await cluster.cut([lone], [node for node in cluster.nodes if node is not replica])
@@ -324,29 +366,59 @@ class Faults:
         await self.probes.flood(self.name, cluster.replicas, fault=cluster.heal())
         cluster.recorder.add("outranked", before=before, after=await self.clients.life_of(replica))
 
-    async def mixture(self) -> None:
-        """Overlapping faults on any nodes. One witness alone may lose its disk."""
+    async def spray(self) -> None:
+        async with self.probes.spray(self.name):
+            for share, slots in ((2, 100), (1.15, 30), (2, 100)):
+                await self.probes.flood(self.name, self.cluster.replicas, share, slots)
+        await self.settle(self.name)
+
+    async def spray_in_outage(self) -> None:
+        """The whole spray has to be held back, and is drained while it goes on."""
         cluster = self.cluster
-        fragile = [self.random.choice(cluster.witnesses), *cluster.replicas]
-        nodes = [*cluster.switches, *cluster.leaves, *cluster.witnesses, *self.some_replicas()[:4]]
+        nodes = self.random.choice((cluster.switches, self.shuffled(cluster.witnesses)[:2]))
+        async with self.probes.spray(self.name):
+            await self.hold(0.5)
+            await self.take_down(nodes)
+            await self.probes.expect_warning(self.name, cluster.replicas)
+            await self.flood_after_outage(nodes)
+            await self.hold(1)
+        await self.probes.await_recovery(self.name)
+        await self.settle(self.name)
+
+    async def spray_on_narrow_links(self) -> None:
+        """Each witness can take in only a part of the spray, which overloads a cluster on any machine."""
+        cluster = self.cluster
+        rate = round(self.probes.spray_rate / cluster.shards / 1000) + 60 * len(cluster.replicas)
+        async with self.probes.spray(self.name):
+            for witness in cluster.witnesses:
+                await cluster.cut(cluster.nodes, [witness], f"limit rate over {rate} kbytes/second")
+            await asyncio.sleep(3)
+            await self.probes.flood(self.name, cluster.replicas)
+            await self.hold(1)
+            await cluster.heal()
+        await self.settle(self.name)
+
+    async def spray_and_clean_stop(self) -> None:
+        """Replicas are asked to stop while they hold counts back, and the outage ends a moment later."""
+        cluster = self.cluster
+        async with self.probes.spray(self.name) as spray:
+            await cluster.pause(cluster.switches)
+            await asyncio.sleep(1)
+            await self.probes.end_spray(spray)
+            replicas = [node for node in self.some_replicas() if node not in self.survivors]
+            stopping = asyncio.create_task(cluster.stop(replicas, signal.SIGTERM))
+            await self.hold(0.5)
+            await cluster.start(cluster.switches)
+            await stopping
+            await self.restore()
+
+    async def mixture(self) -> None:
+        """Overlapping faults on any nodes. One witness alone of each shard may lose its disk."""
+        cluster = self.cluster
+        fragile = [*self.one_witness_of_each_shard(), *cluster.aggregators, *cluster.replicas]
+        nodes = [*cluster.switches, *cluster.leaves, *cluster.witnesses, *cluster.aggregators]
+        nodes += self.some_replicas()[:4]
         for node in self.random.choices(nodes, k=8):
             await cluster.start([node, self.random.choice(nodes)])
             await self.take_down([node], self.random.choice(DISKS) if node in fragile else "kept")
             await self.hold(0.4)
-
-    async def upgrade(self, program: str) -> None:
-        """Restarts every node on `program`, one at a time in any order. At each quarter a leaf is killed."""
-        cluster = self.cluster
-        self.name, began = "upgrade", time.monotonic()
-        nodes = self.random.sample(cluster.nodes, len(cluster.nodes))
-        for quarter in range(4):
-            for node in nodes[quarter::4]:
-                await cluster.stop([node], signal.SIGTERM)
-                node.argv[0] = program
-                await self.clients.wait_until_ready([node])
-            for leaf in self.random.sample(cluster.leaves, 1 if len(cluster.leaves) > 1 else 0):
-                await self.probes.flood(self.name, cluster.replicas, fault=self.kill([leaf]), timed=False)
-                await self.probes.watch_crowd(cluster.crowd_of(leaf), 1)
-            await self.settle(self.name)
-            await self.restore()
-        cluster.recorder.add("fault", name="upgrade", t0=began, t1=time.monotonic())

@@ -1,21 +1,26 @@
 """A history on disk: one file of JSON lines for each kind of event. Times are seconds on the monotonic clock."""
 
+import ipaddress
 import json
 from collections.abc import Callable, Iterable, Iterator
+from functools import cache
 from pathlib import Path
 from typing import Any, TextIO
 
 Event = dict[str, Any]
 History = Callable[[str], Iterable[Event]]  # The events of one kind, in the order in which they ended.
 
-VERSION = 3
+VERSION = 4
 
-# Keys are numbered, and each stands for one /24. Floods and then ledgers follow these.
+# Keys are numbered, and each stands for one /29. Floods and then ledgers follow these.
+TOPICS = 16
 SHARED_KEY = 0
 WIDE_KEYS = range(1, 257)
 CROWD_KEY = WIDE_KEYS.stop
-FIRST_FLOOD_KEY = CROWD_KEY + 1
-PACKET_BYTES = 100  # Of every packet of the crowd or a flood.
+SPRAY_KEYS = range(2048, 34048)
+FIRST_FLOOD_KEY = SPRAY_KEYS.stop
+MOST_KEYS = 1 << 17
+PACKET_BYTES = 100  # Of every packet of the crowd, a spray or a flood.
 
 
 def packet_bytes(key: int) -> int:
@@ -23,13 +28,32 @@ def packet_bytes(key: int) -> int:
     return PACKET_BYTES + 5 * key * (key in WIDE_KEYS)
 
 
+def topic_of(key: int) -> int:
+    """The first keys lie side by side, so that they fill blocks. The others are dealt over the topics in turn."""
+    return key * TOPICS // SPRAY_KEYS.start if key < SPRAY_KEYS.start else key % TOPICS
+
+
+def shard_of(key: int, shards: int) -> int:
+    return topic_of(key) * shards // TOPICS
+
+
+def twin_of(key: int) -> int:
+    """A ledger has two keys, an even one and the next. They are in two topics of one shard."""
+    return key ^ 1
+
+
+def address_of(key: int) -> int:
+    return 10 << 24 | topic_of(key) << 20 | key << 3
+
+
+@cache
 def prefix_of(key: int) -> str:
-    return f"10.{key >> 8}.{key & 255}.0/24"
+    return f"{ipaddress.IPv4Address(address_of(key))}/29"
 
 
+@cache
 def key_of(prefix: str) -> int:
-    parts = prefix.split(".")
-    return int(parts[1]) << 8 | int(parts[2])
+    return int(ipaddress.IPv4Network(prefix).network_address) >> 3 & MOST_KEYS - 1
 
 
 class Recorder:

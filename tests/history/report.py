@@ -14,11 +14,14 @@ CHECKS = (
     exactness.check_silence,
     exactness.check_publishes,
     exactness.check_settled_totals,
+    exactness.check_sprays,
     exactness.check_processes,
     deadlines.check_convergence,
     deadlines.check_floods,
     deadlines.check_alert_times,
     deadlines.check_false_alerts,
+    deadlines.check_warnings,
+    deadlines.check_recovery,
 )
 PERIODS = 6
 
@@ -46,24 +49,27 @@ def print_coverage(history: History) -> None:
     print("faults:", tally(Counter(fault["name"] for fault in history("fault"))))
     print("nodes:", tally(Counter(event["action"] for event in history("node"))))
     print("publishes:", tally(Counter(outcomes.get(call["status"], "other") for call in history("publish"))))
-    print("reads:", tally(Counter(map(read_outcome, history("read")))))
+    for title, local in (("reads:", False), ("reads of own memory:", True)):
+        print(title, tally(Counter(read_outcome(read) for read in history("read") if read["local"] == local)))
     print("comparisons of all replicas:", sum(1 for _ in history("settle")))
     outranked = [event["before"] != event["after"] for event in history("outranked")]
     print(f"replicas that took a new life while running: {sum(outranked)} of {len(outranked)} tries")
-    print_crowds(history)
+    print_sprays(list(history("spray")))
+    said = [answer["detection"] for warning in history("warning") for answer in warning["answers"]]
+    print("warnings:", tally(Counter(cause for detection in said if detection for cause in detection["causes"])))
+    recoveries = [max(answer["t1"] for answer in each["answers"]) - each["t"] for each in history("recovery")]
+    print(f"returns to normal, with all alerts ended: {len(recoveries)}, after {spread_ms(recoveries)} ms")
     for title, timed in (("floods", True), ("floods with no deadline", False)):
         print_floods(title, [flood for flood in history("flood") if flood["timed"] == timed])
 
 
-def print_crowds(history: History) -> None:
-    spans = list(history("crowd"))
-    reads = Counter[object](
-        read_outcome(read)
-        for read in history("read")
-        if any(span["t0"] < read["t0"] < span["t1"] and read["replica"] in span["replicas"] for span in spans)
-    )
-    served = [span["served"] for span in spans]
-    print(f"while a leaf was away: stand-ins served {served} replicas; reads there: {tally(reads)}")
+def print_sprays(sprays: list[Event]) -> None:
+    sent, dropped = sum(spray["sent"][-1][1] for spray in sprays), sum(spray["dropped"] for spray in sprays)
+    polls = [poll for spray in sprays for poll in spray["polls"]]
+    drains = [max(0, spray["polls"][-1]["t1"] - spray["t"]) for spray in sprays]
+    print(f"sprays: {len(sprays)}, of {sent} datagrams, {dropped} dropped by the kernel;", end=" ")
+    print(f"{sum(bool(poll['holding']) for poll in polls)} of {len(polls)} reads named holders;", end=" ")
+    print(f"drained after {spread_ms(drains)} ms")
 
 
 def print_floods(title: str, floods: list[Event]) -> None:

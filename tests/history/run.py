@@ -10,22 +10,27 @@ import tempfile
 import time
 from pathlib import Path
 
-from clients import Clients
+from clients import Clients, ledger_stride
 from cluster import Cluster, create, enter_private_network, replace_folder
 from faults import Faults
 from probes import Probes
-from record import FIRST_FLOOD_KEY, VERSION, Recorder, open_history, prefix_of
+from record import FIRST_FLOOD_KEY, MOST_KEYS, TOPICS, VERSION, Recorder, open_history, prefix_of
 from report import report
-from traffic import Traffic, limit_pps
+from traffic import limit_pps
 
 SKIPPED = 77
+
+
+def ledger_keys(options: argparse.Namespace) -> range:
+    """They come last, and end where every topic has equally many keys."""
+    first = FIRST_FLOOD_KEY + TOPICS * (64 + int(options.seconds))
+    return range(first, first + ledger_stride(options.replicas) * (32 + int(options.seconds / 4)))
 
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     add = parser.add_argument
     add("--tallycast", type=Path, default=Path("build/release/tallycast"), help="the program")
-    add("--upgrade-from", type=Path, metavar="PROGRAM", help="begin with an older release, and upgrade under load")
     add("--dir", type=Path, help="a new folder to keep the run in; otherwise a temporary one, kept after a breach")
     add("--check", type=Path, metavar="DIR", help="only check the run that was kept there")
     add("--seed", type=int, default=1, help="chooses the faults")
@@ -34,17 +39,21 @@ def parse_options() -> argparse.Namespace:
     add("--counters-start", type=int, default=0, help="where sequence and update numbers start")
     add("--leaves", type=int, default=2, help="as for `tallycast up`")
     add("--leaf-hosts", action="store_true", help="give each leaf and its replicas a loopback address of their own")
-    add("--topics", type=int, default=16, help="as for `tallycast up`")
+    add("--aggregators", type=int, default=0, help="for each shard; with any, the replicas take sums")
+    add("--shards", type=int, default=1, choices=(1, 2, 4, 8), help="as for `tallycast up`")
     add("--registers", type=int, default=12, help="as for `tallycast up`; the default forces evictions")
     add("--loss", type=float, default=0, help="as for `tallycast up`")
     add("--tune", action="append", default=[], metavar="KEY=VALUE", help="a tuning key of the cluster file")
     add("--rate", type=float, default=400, help="the most publishes a second, over all replicas")
+    add("--spray", type=float, default=1e6, help="the samples a second of a spray, over all replicas")
     add("--faults", help="names from faults.py, with commas; each runs at least once")
     add("--survivors-after", type=float, metavar="SECONDS", help="from then on, node 0 of each role is never killed")
     add("--no-deadlines", action="store_true", help="report missed time bounds without failing")
     options = parser.parse_args()
     if not 2 <= options.replicas <= 400 or not 0 <= options.seconds <= 3600 or options.rate <= 0:
         parser.error("--replicas is from 2 to 400, --seconds is at most 3600, and --rate is above 0")
+    if ledger_keys(options).stop > MOST_KEYS:
+        parser.error("there are not enough keys for so long a run with so many replicas")
     if options.dir and options.dir.exists():
         parser.error(f"{options.dir} already exists")
     return options
@@ -73,7 +82,7 @@ async def inject(options: argparse.Namespace, faults: Faults) -> None:
 
 async def exercise(options: argparse.Namespace, clients: Clients) -> None:
     cluster = clients.cluster
-    probes = Probes(clients, Traffic(options.replicas))
+    probes = Probes(clients, options.spray)
     faults = Faults(probes, options.seed)
     await faults.restore()
     for node in cluster.witnesses:
@@ -86,10 +95,9 @@ async def exercise(options: argparse.Namespace, clients: Clients) -> None:
             tasks += [group.create_task(clients.publish_forever(node)), group.create_task(clients.read_forever(node))]
         await probes.resume()
         await faults.run("calm")
-        if options.upgrade_from:
-            await faults.upgrade(str(options.tallycast))
         await inject(options, faults)
         await faults.run("calm")
+        await probes.await_recovery("the end")
         await probes.settle("the end", cluster.replicas)
         for node in cluster.nodes:
             cluster.recorder.add("status", node=node.name, answer=(await clients.call(node, "/v1/status"))[1])
@@ -102,10 +110,10 @@ async def exercise(options: argparse.Namespace, clients: Clients) -> None:
 
 
 async def record(options: argparse.Namespace) -> None:
-    first_ledger = FIRST_FLOOD_KEY + 64 + 3 * int(options.seconds)
-    ledgers = range(first_ledger, first_ledger + options.replicas * (16 + int(options.seconds / 4)))
+    ledgers = ledger_keys(options)
     recorder = Recorder(options.dir / "history")
-    recorder.add("setup", version=VERSION, t=time.monotonic(), command=sys.argv[1:], first_ledger=first_ledger)
+    shape = {"first_ledger": ledgers.start, "sums": options.aggregators > 0, "shards": options.shards}
+    recorder.add("setup", version=VERSION, t=time.monotonic(), command=sys.argv[1:], **shape)
     nodes = create(options, [prefix_of(key) for key in range(ledgers.stop)], limit_pps(options.replicas))
     cluster = Cluster(nodes, recorder)
     token = (options.dir / "cluster/api-token").read_text().strip()

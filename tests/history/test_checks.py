@@ -5,13 +5,14 @@ from collections import defaultdict
 from collections.abc import Callable
 from typing import Any
 
-from record import CROWD_KEY, FIRST_FLOOD_KEY, SHARED_KEY, WIDE_KEYS, Event, packet_bytes
+from record import CROWD_KEY, FIRST_FLOOD_KEY, SHARED_KEY, WIDE_KEYS, Event, packet_bytes, twin_of
 from report import find
 
-OLD, NEW = 400, 401  # The ledgers of replica 0's first and second life.
+OLD, NEW = 40000, 40016  # The ledgers of replica 0's first and second life.
+TWIN = twin_of(OLD)
 WIDE = WIDE_KEYS[0]
 WIDE_CALLS = (2, 4, 8)  # The calls with these bytes add as many packets to the wide key.
-NODES = ("switch 0", "witness 0", "witness 1", "witness 2", "replica 0", "replica 1")
+NODES = ("switch 0", *(f"witness {number}" for number in range(6)), "replica 0", "replica 1")
 
 Events = dict[str, list[Event]]
 
@@ -21,7 +22,7 @@ def node(name: str, action: str, t: float, life: int = 1, **more: Any) -> Event:
 
 
 def publish(key: int, t: float, size: int, status: int) -> Event:
-    acks = [["epoch", 0, size]] if status == 200 else []
+    acks = [["epoch", topic, size] for topic in (0, 1)] if status == 200 else []
     counts = {"key": key, "bytes": size, "shared": [[SHARED_KEY, 1]] + [[WIDE, size]] * (size in WIDE_CALLS)}
     return {"replica": 0, "t0": t, "t1": t + 0.01, "status": status, "acks": acks, **counts}
 
@@ -33,7 +34,7 @@ def wide(packets: int) -> list[list[int]]:
 def read(t: float, old: tuple[int, int], new: tuple[int, int] = (0, 0), **more: Any) -> Event:
     calls = old[1] + new[1]
     totals = [[SHARED_KEY, 100 * calls, calls], [OLD, *old], [NEW, *new]]
-    label = {"fresh": True, "age_ms": 5, "silent": [], "require_fresh": False}
+    label = {"fresh": True, "age_ms": 5, "silent": [], "stale_shards": [], "require_fresh": False, "local": False}
     return {"replica": 1, "life": 1, "t0": t, "t1": t + 0.001, "status": 200, "totals": totals, **label, **more}
 
 
@@ -42,13 +43,27 @@ def alerts(t: float, started: float | None, key: int = FIRST_FLOOD_KEY) -> Event
     return {"replica": 1, "life": 1, "t0": t, "t1": t + 0.001, "status": 200, "alerts": raised}
 
 
+def comparison(t: float, *digests: str | None, behind: bool = False) -> Event:
+    return {"t": t, "digests": digests, "behind": behind}
+
+
+def poll(t: float, count: int, **more: Any) -> Event:
+    return {"replica": 1, "t0": t, "count": count, "fresh": True, "silent": [], "holding": [], **more}
+
+
+def detection(*causes: str, **more: Any) -> Event:
+    said = {"detection": {"state": "blind" if causes else "full", "causes": causes}, "problems": causes}
+    return {"replica": 1, "fresh": not causes, "active": 0, "metric_causes": causes, **said, **more}
+
+
 def right_history() -> Events:
     """Replica 0 has 1 and 2 bytes saved and 4 refused, dies while publishing 8, and later has 16 saved."""
     idle = dict.fromkeys(NODES, 0)
     flood = {"key": FIRST_FLOOD_KEY, "during": "calm", "share": 2, "timed": True, "packets": 60, "waits": idle}
     settle = {"during": "the end", "t": 30, "replicas": [0, 1], "waits": idle}
+    spray = {"during": "a spray", "t": 24, "sent": [(22, 0), (22.4, 100), (24, 200)], "dropped": 0}
     return {
-        "setup": [{"first_ledger": OLD}],
+        "setup": [{"first_ledger": OLD, "sums": False, "shards": 1}],
         "node": [
             *(node(name, "start", 0) for name in NODES),
             node("replica 0", "stop", 4.01, signal=9, code=-9),
@@ -71,7 +86,10 @@ def right_history() -> Events:
             }
         ],
         "alerts": [alerts(21, 20.02)],
-        "settle": [{**settle, "rounds": [{"t": 31, "digests": ["a", "a"]}], "totals": [[OLD, 3, 2], [NEW, 16, 1]]}],
+        "spray": [{**spray, "polls": [poll(22, 0), poll(23.5, 50, holding=[0]), poll(25, 200)]}],
+        "warning": [{"during": "an outage", "t": 26, "answers": [detection("no_switch")], "waits": idle}],
+        "recovery": [{"during": "the end", "t": 29, "answers": [detection()]}],
+        "settle": [{**settle, "rounds": [comparison(31, "a", "a")], "totals": [[OLD, 3, 2], [NEW, 16, 1]]}],
         "end": [{}],
     }
 
@@ -89,7 +107,7 @@ def change(kind: str, **fields: Any) -> Callable[[Events], None]:
 
 
 def rounds(*digests: list[str | None]) -> Callable[[Events], None]:
-    return change("settle", rounds=[{"t": 31 + i / 2, "digests": each} for i, each in enumerate(digests)])
+    return change("settle", rounds=[comparison(31 + i / 2, *each) for i, each in enumerate(digests)])
 
 
 def paused(t0: float, t1: float, *names: str) -> Callable[[Events], None]:
@@ -100,8 +118,15 @@ def waited(t: float) -> Callable[[Events], None]:
     return add("usage", *({"node": "replica 0", "life": 2, "t": t + 2 * i, "wait_s": i} for i in (0, 1)))
 
 
+def polls(*later: Event) -> Callable[[Events], None]:
+    return change("spray", polls=[poll(22, 0), *later])
+
+
+SUMS, SHARDS = change("setup", sums=True), change("setup", shards=2)
 BRIEF_MISS = change("flood", share=1.15, early=[], late=[alerts(21, None)])
 STALE = {"fresh": False, "age_ms": None}
+FALL = add("read", read(10, (3, 2), **STALE))
+LOCAL_FALL = add("read", read(10, (3, 2), local=True, **STALE))
 SLOW_FLAG = change("flood", early=[alerts(20.05, None)], late=[alerts(21, 20.07)])
 
 # What was done to the history: what must be found, and nothing else; then the edits.
@@ -120,11 +145,22 @@ CASES: dict[str, tuple[str, list[Callable[[Events], None]]]] = {
     "a fresh answer lacks a wide call": ("breach P4 age", [change("read", totals=wide(0))]),
     "a flood counts twice": ("breach P1 sum", [change("settle", totals=[[FIRST_FLOOD_KEY, 12000, 120]])]),
     "a flood loses bytes": ("breach P1 sum", [change("read", totals=[[FIRST_FLOOD_KEY, 150, 2]])]),
-    "a total falls": ("breach P1 never falls", [add("read", read(10, (3, 2), **STALE))]),
+    "a total falls": ("breach P2 never falls", [FALL]),
+    "it falls at an aggregator": ("breach P2 never falls", [SUMS, FALL]),
+    "own memory lags an aggregator": ("", [SUMS, LOCAL_FALL]),
+    "own memory falls, with updates": ("breach P2 never falls", [LOCAL_FALL]),
+    "own memory falls, with sums": ("breach P2 never falls", [SUMS, change("read", local=True), LOCAL_FALL]),
+    "an aggregator lags own memory": ("breach P2 never falls", [SUMS, change("read", local=True), FALL]),
+    "a twin lacks the last call": ("", [add("read", read(2.005, (0, 0), totals=[[OLD, 3, 2], [TWIN, 1, 1]]))]),
+    "an answer mixes two instants": (
+        "breach P2 one instant",
+        [add("read", read(2.005, (0, 0), totals=[[OLD, 3, 2], [TWIN, 0, 0]], **STALE))],
+    ),
     "a call overtakes another": ("breach P1 sum", [add("read", read(2.005, (2, 1)))]),
     "a life overtakes another": ("breach P2 lives", [add("read", read(8.5, (1, 1), (16, 1), replica=0, **STALE))]),
     "replicas never agree": ("breach P3 agree", [rounds(["a", "b"], ["a", "b"])]),
     "no replica answers": ("breach P3 agree", [rounds([None, None])]),
+    "all agree on old totals": ("breach P3 agree", [change("settle", rounds=[comparison(31, "a", "a", behind=True)])]),
     "replicas agree late": ("late P3 in 1 s", [rounds(["a", "b"], ["a", "a"])]),
     "a fresh answer lags": ("breach P4 age", [add("read", read(2.016, (1, 1)))]),
     "a stale answer flatters its age": ("breach P4 age", [add("read", read(2.5, (1, 1), fresh=False, age_ms=400))]),
@@ -135,6 +171,14 @@ CASES: dict[str, tuple[str, list[Callable[[Events], None]]]] = {
     "an old answer is called fresh": ("breach P4 label", [change("read", age_ms=21)]),
     "require=fresh is ignored": ("breach P4 label", [change("read", require_fresh=True, **STALE)]),
     "fresh with everyone silent": ("breach P4 label", [change("read", silent=[0, 1])]),
+    "a stale shard is named": ("", [SHARDS, change("read", stale_shards=[0], **STALE)]),
+    "no stale shard is named": ("breach P4 label", [SHARDS, change("read", **STALE)]),
+    "a shard that was not read is named": ("breach P4 label", [SHARDS, change("read", stale_shards=[1], **STALE)]),
+    "a holder is not named": ("breach P4 holding", [polls(poll(23.5, 50), poll(25, 200))]),
+    "a spray loses counts": ("breach P6 carried forward", [polls(poll(25, 199))]),
+    "the kernel dropped them": ("", [polls(poll(25, 199)), change("spray", dropped=1)]),
+    "a drain never ends": ("breach P6 carried forward", [polls(poll(25, 200, holding=[0]))]),
+    "a spray counts twice": ("breach P1 sum", [polls(poll(25, 201))]),
     "a dead publisher is not named": ("breach P4 silent", [add("read", read(6.5, (3, 2)))]),
     "an answer before catching up": (
         "breach P5 caught up",
@@ -142,9 +186,12 @@ CASES: dict[str, tuple[str, list[Callable[[Events], None]]]] = {
     ),
     "alerts before catching up": ("breach P5 flags", [add("read", read(22, (0, 0), status=503, fresh=False))]),
     "saved on one witness": ("breach P6 false save", [paused(7.5, 8.5, "witness 0", "witness 2")]),
+    "saved while another shard is down": ("", [SHARDS, paused(7.5, 8.5, "witness 2", "witness 3", "witness 4")]),
     "saved with no switch": ("breach P6 false save", [paused(7.5, 8.5, "switch 0")]),
     "all lose a saved call": ("breach P6 saved is kept", [change("settle", totals=[[OLD, 1, 1]])]),
-    "a stamp is issued twice": ("breach P7 stamp", [change("publish", acks=[["epoch", 0, 1]])]),
+    "a stamp is issued twice": ("breach P7 stamp", [change("publish", acks=[["epoch", 0, 1], ["epoch", 1, 99]])]),
+    "a topic has no stamp": ("breach P7 stamp", [change("publish", acks=[["epoch", 0, 99]])]),
+    "a catch-all topic carries the call": ("", [change("publish", acks=[["epoch", 17, 99]])]),
     "a flood is missed": ("late P8 missed", [change("flood", early=[], late=[alerts(21, None)])]),
     "a brief one, just after starving": ("starved P8 missed", [BRIEF_MISS, waited(17)]),
     "a brief one, long after starving": ("late P8 missed", [BRIEF_MISS, waited(10)]),
@@ -155,6 +202,13 @@ CASES: dict[str, tuple[str, list[Callable[[Events], None]]]] = {
     "later than its wait explains": ("late P8 in 50 ms", [SLOW_FLAG, change("flood", waits={"replica 1": 0.005})]),
     "an alert is backdated": ("late P8 true time", [change("flood", early=[alerts(20.05, None)])]),
     "a crowd is flagged": ("breach P8 false alert", [add("alerts", alerts(22, 21.5, CROWD_KEY))]),
+    "blind in silence": ("late P9 says so", [change("warning", answers=[detection()])]),
+    "only an input is blamed": ("late P9 says so", [change("warning", answers=[detection("sflow_silent")])]),
+    "no metric says so": ("late P9 says so", [change("warning", answers=[detection("no_rates", metric_causes=[])])]),
+    "no problem is listed": ("late P9 says so", [change("warning", answers=[detection("no_rates", problems=[])])]),
+    "it stays weakened": ("late P10 recovers", [change("recovery", answers=[detection("cuts", fresh=True)])]),
+    "it stays stale": ("late P10 recovers", [change("recovery", answers=[detection(fresh=False)])]),
+    "an alert never ends": ("late P10 recovers", [change("recovery", answers=[detection(active=1)])]),
     "a node crashes": ("breach stays up", [add("node", node("switch 0", "crash", 40, code=-11))]),
     "a node crashes as it stops": ("breach stays up", [add("node", node("switch 0", "stop", 40, signal=15, code=-6))]),
     "a read fails": ("breach HTTP status", [change("read", status=500)]),
