@@ -86,6 +86,13 @@ def test_an_input_can_name_its_replicas(up):
     assert cluster.run("reload", status=1).stderr.startswith("replica 1 (lon1): These have changed")
 
 
+def test_the_rules_can_name_an_actor_that_has_just_been_given_its_name(up, tmp_path):
+    cluster = up("--aggregators", 1, rules=rules("[actions]\nactors = [1]\n"))
+    cluster.file.write_text(cluster.file.read_text().replace('"replica-1"', '"replica-1"\nname = "lon1"'))
+    (tmp_path / "rules.toml").write_text(rules('[actions]\nactors = ["lon1"]\n'))
+    assert "3 of 3 replicas and 1 of 1 aggregators" in cluster.run("reload").stdout
+
+
 def test_status_names_the_nodes_that_have_not_heard_of_a_new_ingress(up):
     cluster = up()
     new = add(cluster, "ams1", "--no-reload")

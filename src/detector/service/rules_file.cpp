@@ -5,6 +5,7 @@
 #include "detector/detect/detector.hpp"
 #include "detector/ingest/text.hpp"
 #include "detector/service/prefix_fields.hpp"
+#include "detector/service/replica_fields.hpp"
 #include "runtime/cluster_file.hpp"
 #include "runtime/cluster_file_section.hpp"
 
@@ -73,12 +74,12 @@ void read_exabgp(Section section, act::ExabgpConfig& exabgp) {
   section.finish();
 }
 
-void read_actions(Section section, act::ActionConfig& actions) {
+void read_actions(Section section, const Cluster& cluster, act::ActionConfig& actions) {
   section.read("json_lines", actions.json_lines);
   section.read("takeover_ms", actions.takeover);
   section.read("linger_ms", actions.linger);
   std::vector<std::uint32_t> actors;
-  section.read("actors", actors);
+  read_replicas(section, "actors", cluster, actors);
   for (const std::uint32_t id : actors) {
     if (id >= kMaxReplicas) {
       section.fail("actors", fmt::format("has {}, which is not a replica's id", id));
@@ -105,7 +106,7 @@ RulesFile RulesFile::load(const Settings& settings) {
   for (Section& group : top.tables("group")) {
     rules.policy.groups.push_back(read_group(group, rules.actions.exabgp));
   }
-  read_actions(top.table("actions"), rules.actions);
+  read_actions(top.table("actions"), settings.cluster, rules.actions);
   top.finish();
   naming_file(rules.file, [&] {
     rules.policy.validate();

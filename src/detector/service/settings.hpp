@@ -41,6 +41,12 @@ struct Settings {
   /// Reads the cluster file, the key and the token. Throws Error with the file, line and cause.
   static Settings load(const std::filesystem::path& file);
 
+  /// A copy for a running node whose replicas have changed since it read the file.
+  [[nodiscard]] Settings with(const Cluster& running) const {
+    Settings copy = *this;
+    copy.cluster = running;
+    return copy;
+  }
   [[nodiscard]] const VariableSpec& traffic() const;
   /// Reads the prefix file, without later changes. Throws Error if it is not the list that the cluster was made with.
   [[nodiscard]] ingest::PrefixTable load_base_prefixes() const;

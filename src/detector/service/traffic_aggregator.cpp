@@ -5,6 +5,7 @@ namespace tallycast::service {
 TrafficAggregator::TrafficAggregator(const Settings& settings, const Roster& roster, std::uint16_t id,
                                      const Impairment& impairment)
     : settings_(&settings),
+      roster_(&roster),
       aggregator_(settings.cluster, id, impairment),
       detection_(Configuration::load(settings), roster,
                  {.exclusively = [this](const auto& work) { aggregator_.exclusively(work); },
@@ -35,6 +36,6 @@ NodeReport TrafficAggregator::report() const {
 }
 
 // An aggregator counts nothing and acts on nothing, so it may take any change file.
-void TrafficAggregator::reload() { detection_.apply(Configuration::load(*settings_)); }
+void TrafficAggregator::reload() { detection_.apply(Configuration::load(settings_->with(roster_->get()->cluster))); }
 
 }  // namespace tallycast::service

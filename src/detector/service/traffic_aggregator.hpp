@@ -27,6 +27,7 @@ class TrafficAggregator final : public NodeService {
   std::unique_ptr<detect::Detector> make_detector(detect::DetectorOptions options);
 
   const Settings* settings_;
+  const Roster* roster_;
   Aggregator aggregator_;
   Detection detection_;
 };

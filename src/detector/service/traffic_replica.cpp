@@ -158,8 +158,9 @@ void TrafficReplica::activate() {
 void TrafficReplica::reload() {
   const std::scoped_lock lock(changing_);
   const auto loaded = detection_.configuration()->table;
+  const Settings settings = settings_->with(roster_->get()->cluster);
   // Until it is active the replica has used none of the changes, so the file may have been replaced by another.
-  Configuration next = active_ ? Configuration::load(*settings_, *loaded) : Configuration::load(*settings_);
+  Configuration next = active_ ? Configuration::load(settings, *loaded) : Configuration::load(settings);
   const auto table = next.table;
   if ((!active_ || table->claims() != loaded->claims()) && !claim_keys(*table)) {
     throw Error("the cluster did not confirm the added prefixes in time");
