@@ -112,7 +112,9 @@ TEST_P(Shards, OneThatIsDownDelaysNoOtherAndAPublishThatNeedsItIsRefusedWhole) {
   const Variable traffic = writer->variable("traffic");
   ASSERT_TRUE(eventually(
       [&] { return traffic.publish(std::array{Entry{Key{5000}, {1, 1}}}).wait_for(0s) == std::future_status::ready; }));
-  EXPECT_EQ(traffic.publish(entries_at(kEdges)).get().outcome, Outcome::kRefused);
+  std::future<PublishResult> spanning = traffic.publish(entries_at(kEdges));
+  ASSERT_EQ(spanning.wait_for(0s), std::future_status::ready);
+  EXPECT_EQ(spanning.get().outcome, Outcome::kRefused);
   traffic.make_adder().add(kEdges[2], {raw(kEdges[2]) + 1, 1});
   constexpr std::array kElsewhere{kEdges[0], kEdges[1], kEdges[4], kEdges[5]};
   save_all(*writer, kElsewhere);
