@@ -42,3 +42,5 @@ read back. It uses only the public library, and an interruption leaves the old c
 `tallycast bench scenarios/failover.toml --aggregators 3 --shards 3`, one run of 30 s on one machine of 32 cores, met all of the
 scenario's limits: no wrong total and no missed flood in 18 faults, flags in 24.3 ms at the 99th percentile and 33.5 ms at worst,
 0.040 core for each replica, and 17.1 cores in all.
+
+`reshard` took 5.2 s to move 2 million random totals from one shard into three, and 3.7 s from three into eight, one run each.
