@@ -13,6 +13,11 @@
 namespace tallycast {
 
 /// How current a replica's totals are at the moment of an answer.
+struct ShardAge {
+  std::uint8_t shard = 0;
+  std::optional<Duration> age;
+};
+
 struct Freshness {
   bool fresh = false;
   /// The totals hold every update that was saved longer ago than this. Empty when nothing can be proved.
@@ -21,8 +26,10 @@ struct Freshness {
   std::vector<std::uint16_t> silent_publishers;
   /// Replicas that hold counts back, because of overload or after an outage. Those counts are not in the totals yet.
   std::vector<std::uint16_t> holding_publishers;
-  /// The shards that make the answer stale. The totals of keys in other shards are fresh. See Cluster::shard_of.
+  /// In a cluster of several shards: those that make the answer stale, and the age of each that it draws on. The totals
+  /// of keys in other shards are fresh. See Cluster::shard_of.
   std::vector<std::uint8_t> stale_shards;
+  std::vector<ShardAge> shard_ages;
 };
 
 /// An update that has just been merged into the totals.

@@ -35,7 +35,7 @@ void scatter(std::span<const Counts> part, std::span<const std::size_t> places, 
 Freshness WholeAnswer::freshness(const Cluster& cluster, Time now) const {
   std::optional<Freshness> whole;
   for (const Part& part : parts) {
-    add_freshness(whole, freshness_of(cluster, part.standing, part.current, now), part.shard);
+    add_freshness(whole, freshness_of(cluster, part.standing, part.current, now), part.shard, cluster.shards);
   }
   return whole.value_or(Freshness{});
 }
@@ -132,7 +132,8 @@ bool ShardedReplica::caught_up_in_part() const { return std::ranges::any_of(mach
 Freshness ShardedReplica::freshness(Time now) const {
   std::optional<Freshness> whole;
   for (const std::uint8_t shard : followed_) {
-    add_freshness(whole, machines_[shard].caught_up() ? machines_[shard].freshness(now) : Freshness{}, shard);
+    add_freshness(whole, machines_[shard].caught_up() ? machines_[shard].freshness(now) : Freshness{}, shard,
+                  map().shards());
   }
   return whole.value_or(Freshness{});
 }
@@ -194,7 +195,7 @@ std::optional<ShardedReplica::OwnTotals> ShardedReplica::read_own(std::uint32_t 
   std::optional<Freshness> whole;
   for (const Query& query : *queries) {
     scatter(machines_[query.shard].read_own(variable, query.keys), query.places, totals);
-    add_freshness(whole, machines_[query.shard].freshness(now), query.shard);
+    add_freshness(whole, machines_[query.shard].freshness(now), query.shard, map().shards());
   }
   return OwnTotals{whole.value_or(Freshness{}), std::move(totals)};
 }

@@ -90,7 +90,7 @@ void WholeView::Part::on_rates(const RateReport& report, Time now) {
   view_->observer_->on_rates(whole, now);
 }
 
-void add_freshness(std::optional<Freshness>& whole, const Freshness& part, std::uint8_t shard) {
+void add_freshness(std::optional<Freshness>& whole, const Freshness& part, std::uint8_t shard, std::size_t shards) {
   if (!whole) {
     whole = part;
   } else {
@@ -99,6 +99,10 @@ void add_freshness(std::optional<Freshness>& whole, const Freshness& part, std::
     unite(whole->silent_publishers, part.silent_publishers);
     unite(whole->holding_publishers, part.holding_publishers);
   }
+  if (shards == 1) {
+    return;
+  }
+  whole->shard_ages.push_back({shard, part.age});
   if (!part.fresh) {
     whole->stale_shards.insert(std::ranges::lower_bound(whole->stale_shards, shard), shard);
   }

@@ -21,6 +21,11 @@ TEST(FreshnessTest, AnAnswerAgesWhileItIsWritten) {
   EXPECT_FALSE(aged({.fresh = false, .age = 1ms}, 0ms, 20ms).fresh);
 }
 
+TEST(FreshnessTest, AShardThatTurnsStaleWhileTheAnswerIsWrittenIsNamed) {
+  const Freshness read{.age = 1s, .stale_shards = {2}, .shard_ages = {{0, 18ms}, {1, 3ms}, {2, 1s}}};
+  EXPECT_EQ(aged(read, 5ms, 20ms).stale_shards, (std::vector<std::uint8_t>{0, 2}));
+}
+
 TEST(FreshnessTest, AnAgeIsRoundedUpAndAnUnprovenOneIsNull) {
   EXPECT_EQ(to_json(Freshness{.age = 3'100'001ns})["age_ms"], 3.101);
   EXPECT_EQ(to_text(to_json(Freshness{})),
