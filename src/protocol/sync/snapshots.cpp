@@ -11,7 +11,8 @@ using namespace std::chrono_literals;
 
 /// A node that takes an older image would have too much to repair after it.
 constexpr Duration kRecent = 200ms;
-constexpr Duration kKeptAfterUse = 500ms;
+/// A busy client may wait its longest timeout for a lost page, and would otherwise have to start again, for ever.
+constexpr Duration kKeptAfterUse = 3 * timers::kLongestTimeout;
 constexpr std::size_t kMostClients = 12;
 constexpr Duration kClientKept = 50ms;
 constexpr std::size_t kMostImages = 3;
@@ -123,7 +124,9 @@ Time SnapshotClient::poll(bool wanted, Time now) {
     attempts_ = 0;
     return kNever;
   }
-  if (now < due_) {
+  // The timeout is long during a backlog, and shrinks when that ends.
+  const Time overdue = now + link_->timeout() + 4ms;
+  if (due_ = transfer_ ? std::min(due_, overdue) : due_; now < due_) {
     return due_;
   }
   if (transfer_ && ++transfer_->silent_rounds > (transfer_->image == 0 ? 3U : 12U)) {
@@ -133,7 +136,7 @@ Time SnapshotClient::poll(bool wanted, Time now) {
     transfer_ = Transfer{.server = choose_server(), .began = now, .window = kFirstWindow};
   }
   ask(*transfer_, now);
-  return due_ = now + link_->timeout() + 4ms;
+  return due_ = overdue;
 }
 
 /// One image should cross a host's link for all replicas on it. Otherwise a replica is second choice, because making an
