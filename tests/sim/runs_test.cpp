@@ -19,14 +19,27 @@ TEST_P(Seeds, KeepEveryPromise) {
     all.add(report);
   }
   // Seeds that no longer reach the rare paths would pass for the wrong reason.
-  for (const char* const path : {"flags", "evictions", "snapshots_installed", "damaged_files", "checkpoints",
-                                 "receipts_unreadable", "leaf_moves", "switch_moves", "sequence_gaps"}) {
+  for (const char* const path :
+       {"flags", "evictions", "snapshots_installed", "damaged_files", "checkpoints", "receipts_unreadable",
+        "leaf_moves", "switch_moves", "sequence_gaps", "rollups_adopted", "reads_refused"}) {
     EXPECT_GT(all.counts[path], 0) << path;
   }
   EXPECT_GE(all.counts["fresh_reads"] * 100, all.counts["reads"] * 98);
 }
 
 INSTANTIATE_TEST_SUITE_P(Runs, Seeds, testing::Range(std::uint64_t{0}, kShards));
+
+TEST(Runs, OverloadsEndInACalm) {
+  Report all;
+  for (const Trial trial : {Trial::kOverload, Trial::kOverloadWithSums}) {
+    for (std::uint64_t seed = 1; seed <= kSeedsInShard / 50; ++seed) {
+      const Report report = run_seed(seed, {trial});
+      ASSERT_EQ(report.violation, "") << "seed " << seed;
+      all.add(report);
+    }
+  }
+  EXPECT_GT(all.counts["entries_drained"], 0);
+}
 
 TEST(Runs, ASeedReplaysExactly) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
@@ -37,6 +50,8 @@ TEST(Runs, ASeedReplaysExactly) {
     EXPECT_EQ(again.counts, first.counts);
   }
 }
+
+TEST(Runs, AHundredReplicasThatTakeSumsKeepEveryPromise) { EXPECT_EQ(run_seed(1, {Trial::kSums, 100}).violation, ""); }
 
 TEST(Runs, AHundredReplicasKeepEveryPromise) { EXPECT_EQ(run_seed(1, {Trial::kFaults, 100}).violation, ""); }
 

@@ -13,11 +13,15 @@ bool forwards(NodeId node) { return role_of(node) == Role::kSwitch || role_of(no
 }  // namespace
 
 double weight_of(Bytes datagram) {
-  // There are as many of these in a small cluster as in a large one, where they are a far smaller part of the load.
-  constexpr double kShareOfSteadyMessages = 0.1;
+  // These do not shrink with the cluster, as its machines do here, and are a far smaller part of a real one's load.
+  constexpr std::array kSteady{Kind::kProgress,  Kind::kSaved,      Kind::kHello, Kind::kWelcome,
+                               Kind::kDiskQuery, Kind::kDiskReport, Kind::kQuery, Kind::kReply};
+  constexpr double kShareOfSteady = 0.1;
+  // The same holds for a burst of a rollup, which a real node gets through in a fraction of a millisecond.
+  constexpr double kShareOfRollup = 0.02;
   const Kind kind = Frame(datagram).kind();
-  const bool steady = kind == Kind::kProgress || kind == Kind::kSaved || kind == Kind::kHello || kind == Kind::kWelcome;
-  return static_cast<double>(datagram.size() + kNetworkOverhead) * (steady ? kShareOfSteadyMessages : 1);
+  const double share = std::ranges::count(kSteady, kind) > 0 ? kShareOfSteady : 1;
+  return static_cast<double>(datagram.size() + kNetworkOverhead) * (kind == Kind::kRollup ? kShareOfRollup : share);
 }
 
 Duration time_to_receive(const Capacity& capacity, NodeId node, Bytes datagram) {

@@ -5,8 +5,9 @@
 namespace tallycast::sim {
 
 detect::DetectorOptions Flags::options() {
+  // A short hold lets alerts end within a run.
   return {.window = world_->plan.window,
-          .rules = {.fallback = {.limit = {.bits_per_s = world_->plan.threshold_gbps * 1e9}}},
+          .rules = {.fallback = {.limit = {.bits_per_s = world_->plan.threshold_gbps * 1e9}, .hold = 50ms}},
           .on_alert = [this](const detect::Alert& alert) { on_alert(alert); }};
 }
 

@@ -8,9 +8,14 @@ constexpr std::uint32_t kFirstLightKey = 512;
 /// About what a light entry takes on the wire.
 constexpr double kEntryBytes = 4;
 constexpr double kTicksPerSecond = 100;
+constexpr double kMostOrdinaryLoad = 0.5;
+/// The drain must get at least one part in this many of the capacity.
+constexpr int kDrainDivisor = 5;
 constexpr Duration kFloodLength = 30ms;
 /// P8 holds again this long after an outage.
 constexpr Duration kAfterOutage = 200ms;
+
+Duration scaled(Duration length, double times) { return std::chrono::duration_cast<Duration>(length * times); }
 
 /// How many light entries in each publisher's tick would take all of the capacity.
 double entries_that_fit(const Plan& plan) {
@@ -18,12 +23,12 @@ double entries_that_fit(const Plan& plan) {
          kEntryBytes;
 }
 
-/// `entries` in each tick of the first `ingresses`, with up to `most_bytes` each.
-Background light_traffic(const Plan& plan, std::size_t ingresses, double entries, std::size_t most_bytes, Dice dice) {
+/// `entries` in each tick of the first `ingresses`, of `bytes` to twice that.
+Background traffic(const Plan& plan, std::size_t ingresses, double entries, std::size_t bytes, Dice dice) {
   return [=, keys = plan.cluster.variables[0].keys](std::uint16_t replica, Time, const auto& add) mutable {
     for (auto left = static_cast<std::size_t>(replica < ingresses ? entries : 0); left > 0; --left) {
       const auto key = static_cast<Key>(kFirstLightKey + dice.below(keys - kFirstLightKey));
-      add(0, Entry{key, {1 + dice.below(most_bytes), 1}});
+      add(0, Entry{key, {bytes + dice.below(bytes), 1}});
     }
   };
 }
@@ -60,8 +65,8 @@ Plan draw_overload_plan(std::uint64_t seed, std::size_t replicas) {
   plan.socket_room = SIZE_MAX;
   plan.spool_bytes = 0;
   plan.inspections_per_read = 100;
-  const double load = dice.pick({0.2, 0.35, 0.5});
-  plan.background = light_traffic(plan, replicas, load * entries_that_fit(plan), 1500, Dice(~plan.seed));
+  const double load = dice.pick({0.2, 0.35, kMostOrdinaryLoad});
+  plan.background = traffic(plan, replicas, load * entries_that_fit(plan), 750, Dice(~plan.seed));
   return plan;
 }
 
@@ -78,13 +83,15 @@ void OverloadRun::run() {
   floods_ = dice_->chance(0.7);
   simulation_->service.overloaded = true;
   for (int episodes = dice_->pick({1, 1, 1, 2, 3}); episodes > 0; --episodes) {
-    (this->*dice_->pick({&OverloadRun::spray, &OverloadRun::spray, &OverloadRun::outage, &OverloadRun::outage,
-                         &OverloadRun::slow_down}))();
+    const auto episode = dice_->pick({&OverloadRun::spray, &OverloadRun::spray, &OverloadRun::outage,
+                                      &OverloadRun::outage, &OverloadRun::slow_down});
+    (this->*(dice_->chance(0.08) ? &OverloadRun::swamp : episode))();
     endure(dice_->between(0ms, 200ms));
   }
   calm_down();
   floods_ = true;
   endure(150ms);
+  simulation_->await_end_of_alerts();
   simulation_->service.trust_all(kNever);
   simulation_->await_convergence(true);
 }
@@ -107,7 +114,8 @@ void OverloadRun::spray() {
   world_->tell("{} ingresses are sprayed with {} times the capacity for {:.1f} ms", ingresses, times, to_ms(length));
   const double entries =
       times * entries_that_fit(world_->plan) * static_cast<double>(replicas) / static_cast<double>(ingresses);
-  world_->spray = light_traffic(world_->plan, ingresses, entries, 64, Dice(dice_->bits()));
+  excess_ += scaled(length, times);
+  world_->spray = traffic(world_->plan, ingresses, entries, 64, Dice(dice_->bits()));
   endure(length);
   world_->spray = nullptr;
   world_->tell("the spray ends");
@@ -116,11 +124,15 @@ void OverloadRun::spray() {
 void OverloadRun::outage() {
   Hosts& hosts = simulation_->hosts;
   const Duration length = dice_->between(100ms, dice_->pick<Duration>({1s, 3s, 3s, 8s}));
+  excess_ += scaled(length, kMostOrdinaryLoad);
   simulation_->service.trust_all(kNever);
   for (const NodeId node : hosts.nodes(Role::kSwitch)) {
     hosts.kill(node);
   }
   simulation_->run_for(length);
+  for (const NodeId node : hosts.nodes(Role::kReplica)) {
+    simulation_->service.require_weakened(node, world_->now() - length);
+  }
   // A node that restarts inside the outage has that much more to do when it ends.
   const std::optional<NodeId> restarted =
       dice_->chance(0.25) ? std::optional(hosts.nodes()[dice_->below(hosts.nodes().size())]) : std::nullopt;
@@ -143,17 +155,43 @@ void OverloadRun::slow_down() {
   const std::size_t which = dice_->below(3);
   double& rate = *std::array{&capacity.disk_bytes_per_s, &capacity.link_bytes_per_s, &capacity.node_bytes_per_s}[which];
   const double share = dice_->pick({0.15, 0.3});
-  const Duration length = dice_->between(200ms, 2s);
+  const Duration length = dice_->between(200ms, 3s);
   world_->tell("every {} carries {} of the capacity for {:.1f} ms", std::array{"disk", "link", "node"}.at(which), share,
                to_ms(length));
+  excess_ += scaled(length, kMostOrdinaryLoad);
   const double usual = std::exchange(rate, share * capacity.node_bytes_per_s);
   // A slow disk must blind nobody. Links and nodes that suddenly carry less than the ordinary load may, for a while.
-  const bool floods = std::exchange(floods_, floods_ && which == 0);
+  if (which == 0) {
+    endure(length);
+    rate = usual;
+  } else {
+    endure_swamped(length, [&] { rate = usual; });
+  }
+}
+
+void OverloadRun::swamp() {
+  // Above any cut, and on so many keys that none comes near the threshold.
+  constexpr std::size_t kHeavyBytes = 30'000;
+  const Duration length = dice_->between(500ms, 3s);
+  world_->tell("heavy entries take more than the capacity for {:.1f} ms", to_ms(length));
+  excess_ += length;
+  const Plan& plan = world_->plan;
+  world_->spray = traffic(plan, plan.topics.size(), entries_that_fit(plan), kHeavyBytes, Dice(dice_->bits()));
+  endure_swamped(length, [this] { world_->spray = nullptr; });
+  // Its backlog is heavy too, so only P10 says when that is gone.
+  simulation_->service.swamped = true;
+  calm_down();
+  simulation_->service.swamped = false;
+  simulation_->service.overloaded = true;
+}
+
+void OverloadRun::endure_swamped(Duration length, const std::function<void()>& end) {
+  simulation_->service.swamped = true;
   endure(length);
-  rate = usual;
-  world_->tell("the machines are as fast as before");
-  endure(which == 0 ? 0ms : 1s);
-  floods_ = floods;
+  end();
+  world_->tell("that ends");
+  endure(1s);
+  simulation_->service.swamped = false;
 }
 
 void OverloadRun::calm_down() {
@@ -169,8 +207,9 @@ void OverloadRun::calm_down() {
     }
     return world_->now() - normal_since >= kSteady;
   };
-  if (!simulation_->run_until(steady, kDrainBound + kSteady)) {
-    throw Violation("P10", "{} s after the overload, {}", kDrainBound / 1s, complaint);
+  const Duration bound = kDrainBound + (kDrainDivisor * std::exchange(excess_, {}));
+  if (!simulation_->run_until(steady, bound + kSteady)) {
+    throw Violation("P10", "{} s after the overload, {}", bound / 1s, complaint);
   }
   world_->tell("the cluster returned to normal after {:.1f} ms", to_ms(normal_since - began));
   simulation_->service.figures.draining_ms += (normal_since - began) / 1ms;

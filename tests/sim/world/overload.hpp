@@ -19,6 +19,10 @@ class OverloadRun {
   void spray();
   void outage();
   void slow_down();
+  /// Entries that are all too heavy to be held back.
+  void swamp();
+  /// Floods may be missed for this long, and for a second after `end` is called.
+  void endure_swamped(Duration length, const std::function<void()>& end);
   /// Lets time pass, with one flood after another in runs that have floods.
   void endure(Duration length);
   void calm_down();
@@ -27,6 +31,8 @@ class OverloadRun {
   World* world_;
   Dice* dice_;
   bool floods_ = true;
+  /// The load beyond what could be carried since the last calm, as time at the full capacity.
+  Duration excess_{};
   std::uint32_t next_flood_key_ = 1;
 };
 

@@ -35,7 +35,7 @@ class Process : public Network {
   /// One for each of its threads.
   [[nodiscard]] virtual std::vector<const Metrics*> all_metrics() const { return {&metrics()}; }
   /// Only while running.
-  [[nodiscard]] NodeStatus status() const { return machine_->status(local_now()); }
+  [[nodiscard]] virtual NodeStatus status() const { return machine_->status(local_now()); }
   /// Null unless it is running and keeps totals.
   [[nodiscard]] Audit* audit() { return audit_ ? &*audit_ : nullptr; }
   /// Reads the totals, if it keeps any, and throws Violation if they are wrong.

@@ -52,6 +52,14 @@ void ReplicaProcess::check_totals() {
   }
 }
 
+NodeStatus ReplicaProcess::status() const {
+  NodeStatus status = Process::status();
+  if (detector_) {
+    detector_->add_status(status, local_now());
+  }
+  return status;
+}
+
 void ReplicaProcess::add(std::uint32_t variable, const Entry& entry) {
   last_complete_ = last_complete();
   unpublished_[{variable, entry.key}] += entry.counts;

@@ -16,6 +16,7 @@ class ReplicaProcess final : public Process, private Observer {
 
   void kill() override;
   void check_totals() override;
+  [[nodiscard]] NodeStatus status() const override;
 
   /// Puts counts into the next tick.
   void add(std::uint32_t variable, const Entry& entry);

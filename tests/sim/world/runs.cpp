@@ -91,6 +91,9 @@ class RandomRun {
       }
     }
     simulation_->run_for(dice_->pick<Duration>({110ms, 110ms, 110ms, 110ms, 110ms, 110ms, 110ms, 600ms}));
+    if (dice_->chance(0.1)) {
+      simulation_->await_end_of_alerts();
+    }
     simulation_->service.trust_all(kNever);
   }
 
@@ -160,6 +163,16 @@ class RandomRun {
   Chaos chaos_;
   std::optional<Fabric::RuleId> cut_;
 };
+
+/// The shares follow their cost: a run with sums takes as long as three with faults alone, and an overload as fifty.
+Trial draw_trial(std::uint64_t seed) {
+  Dice dice(~seed);
+  const bool sums = dice.chance(0.35);
+  if (dice.chance(0.01)) {
+    return sums ? Trial::kOverloadWithSums : Trial::kOverload;
+  }
+  return sums ? Trial::kSums : Trial::kFaults;
+}
 
 Plan plan_of(const bench::Scenario& scenario, bench::Traffic& traffic) {
   const bench::ClusterShape& shape = scenario.cluster;
@@ -250,7 +263,7 @@ void Report::add(const std::vector<Metric>& metrics) {
 }
 
 Report run_seed(std::uint64_t seed, Choices choices, Telling telling) {
-  const Trial trial = choices.trial;
+  const Trial trial = choices.trial == Trial::kAny ? draw_trial(seed) : choices.trial;
   const bool overloads = trial == Trial::kOverload || trial == Trial::kOverloadWithSums;
   Plan drawn = (overloads ? draw_overload_plan : draw_plan)(seed, choices.replicas);
   const bool sums = trial == Trial::kSums || trial == Trial::kOverloadWithSums;

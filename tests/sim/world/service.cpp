@@ -4,7 +4,8 @@ namespace tallycast::sim {
 namespace {
 
 constexpr Duration kFlagBound = 50ms;
-/// A publisher that has said nothing for this long must be named as silent.
+constexpr Duration kBlindnessBound = 2s;
+/// A publisher that has said nothing, or held counts back, for this long must be named.
 constexpr Duration kSurelySilent = 500ms;
 
 }  // namespace
@@ -14,6 +15,7 @@ Service::Service(World& world, Hosts& hosts)
       hosts_(&hosts),
       sound_from_(raw(std::ranges::max(hosts.nodes())) + 1, kNever),
       last_fresh_(sound_from_.size(), kLongAgo),
+      blind_since_(sound_from_.size(), kNever),
       replicas_(hosts.nodes(Role::kReplica)) {}
 
 void Service::trust_all(Time from) { std::ranges::fill(sound_from_, from); }
@@ -31,7 +33,11 @@ bool Service::core_sound(Time since) const {
 
 void Service::inspect() {
   const Time now = world_->now();
-  if (overloaded || !core_sound(now)) {
+  if (!core_sound(now)) {
+    return;
+  }
+  if (overloaded) {
+    inspect_holding(hosts_->replica(replicas_.front()));
     return;
   }
   const Time since = core_sound(now - kPatience) ? now - kPatience : kLongAgo;
@@ -84,6 +90,35 @@ void Service::inspect_silence(NodeId reader, const Freshness& freshness) const {
   }
 }
 
+void Service::inspect_holding(ReplicaProcess& reader) const {
+  const Time since = world_->now() - kSurelySilent;
+  const Freshness freshness = sound(reader.node(), since) ? reader.ask().value_or(Freshness{}) : Freshness{};
+  for (const NodeId publisher : replicas_) {
+    const auto in = [&](const auto& named) { return std::ranges::binary_search(named, index_of(publisher)); };
+    if (freshness.fresh && sound(publisher, since) && hosts_->replica(publisher).last_complete() < since &&
+        !in(freshness.holding_publishers) && !in(freshness.silent_publishers)) {
+      throw Violation("P4", "{} does not say that {} holds counts back", name_of(reader.node()), name_of(publisher));
+    }
+  }
+}
+
+void Service::require_weakened(NodeId replica, Time blind_since) const {
+  if (world_->now() - blind_since > kBlindnessBound && hosts_->process(replica).status().weaknesses.empty()) {
+    throw Violation("P9", "{} has been blind since {:.3f} ms, and does not say so", name_of(replica),
+                    to_ms(blind_since.time_since_epoch()));
+  }
+}
+
+std::string Service::alerting() const {
+  for (const NodeId node : replicas_) {
+    if (const std::set<Key>& active = hosts_->replica(node).flags().active();
+        sound(node, world_->now()) && !active.empty()) {
+      return fmt::format("{} still has an alert on key {}", name_of(node), raw(*active.begin()));
+    }
+  }
+  return {};
+}
+
 void Service::inspect_witness(const Process& witness) const {
   // The log grows on while a checkpoint is written.
   const std::size_t while_writing = std::size_t{world_->plan.capacity ? 512U : 32U} << 10U;
@@ -96,10 +131,11 @@ void Service::inspect_witness(const Process& witness) const {
 
 void Service::attack(const bench::Attack& attack) {
   world_->attacks.push_back(attack);
-  world_->scheduler.at(Time(attack.begin + kFlagBound), [this, attack] { check_flags(attack); });
+  world_->scheduler.at(Time(attack.begin + kFlagBound),
+                       [this, attack, may_miss = swamped] { check_flags(attack, may_miss || swamped); });
 }
 
-void Service::check_flags(const bench::Attack& attack) {
+void Service::check_flags(const bench::Attack& attack, bool may_miss) {
   const Time begin(attack.begin);
   const auto ingresses = std::ranges::count_if(
       replicas_, [&](NodeId node) { return attack.enters_by(index_of(node)) && sound(node, begin); });
@@ -113,10 +149,15 @@ void Service::check_flags(const bench::Attack& attack) {
     if (!sound(node, begin) || !replica.detects(attack.key)) {
       continue;
     }
-    if (!replica.has_flagged(attack.key)) {
+    Time& blind_since = blind_since_[raw(node)];
+    if (replica.has_flagged(attack.key)) {
+      blind_since = kNever;
+      ++figures.flags;
+    } else if (may_miss) {
+      require_weakened(node, blind_since = std::min(blind_since, begin));
+    } else {
       throw Violation("P8", "{} has not flagged the flood on key {} after 50 ms", name_of(node), raw(attack.key));
     }
-    ++figures.flags;
   }
 }
 

@@ -28,12 +28,18 @@ class Service {
 
   /// Adds a flood, and checks P8 for it when its time is up.
   void attack(const bench::Attack& attack);
+  /// P9: a replica that has been blind since then must say so, once that is 2 s ago.
+  void require_weakened(NodeId replica, Time blind_since) const;
+  /// Names a sound replica that has an alert, if there is one.
+  [[nodiscard]] std::string alerting() const;
   /// Call every few milliseconds. Throws Violation.
   void inspect();
 
   Figures figures;
   /// Meanwhile the cluster owes flags on time, but neither fresh answers nor prompt acknowledgments.
   bool overloaded = false;
+  /// Even the heavy entries do not fit. Floods that begin meanwhile may be missed, but not in silence.
+  bool swamped = false;
 
  private:
   [[nodiscard]] bool sound(NodeId node, Time since) const { return sound_from_[raw(node)] <= since; }
@@ -42,14 +48,17 @@ class Service {
   [[nodiscard]] bool core_sound(Time since) const;
   void inspect_replica(ReplicaProcess& replica, Time since, bool owes_freshness);
   void inspect_silence(NodeId reader, const Freshness& freshness) const;
+  void inspect_holding(ReplicaProcess& reader) const;
   void inspect_witness(const Process& witness) const;
-  void check_flags(const bench::Attack& attack);
+  void check_flags(const bench::Attack& attack, bool may_miss);
 
   World* world_;
   Hosts* hosts_;
-  /// Both by node id.
+  /// All by node id.
   std::vector<Time> sound_from_;
   std::vector<Time> last_fresh_;
+  /// The start of the first of the floods that it has missed in a row.
+  std::vector<Time> blind_since_;
   std::vector<NodeId> replicas_;
 };
 

@@ -168,6 +168,10 @@ void Simulation::await_recovery(bool fresh) {
   world.tell("the cluster has recovered");
 }
 
+void Simulation::await_end_of_alerts() {
+  demand("P8", [this] { return service.alerting(); });
+}
+
 std::string Simulation::unconverged(bool saving) {
   std::vector<Process*> subscribers;
   const Audit* full = nullptr;
