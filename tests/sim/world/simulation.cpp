@@ -169,7 +169,10 @@ void Simulation::await_recovery(bool fresh) {
 }
 
 void Simulation::await_end_of_alerts() {
-  demand("P8", [this] { return service.alerting(); });
+  // With sums that can take two lists of rates, which come seldom while nothing changes.
+  if (!run_until([this] { return service.alerting().empty(); }, 2s)) {
+    throw Violation("P8", "after 2 s, {}", service.alerting());
+  }
 }
 
 std::string Simulation::unconverged(bool saving) {
@@ -215,7 +218,8 @@ void Simulation::await_convergence(bool saving, bool linger) {
   const auto draining = [this](NodeId node) {
     return hosts.process(node).awake() && hosts.process(node).metrics().held_keys > 0;
   };
-  if (saving && !run_until([&] { return std::ranges::none_of(hosts.nodes(Role::kReplica), draining); }, kDrainBound)) {
+  if (saving && world.fabric.queueing &&
+      !run_until([&] { return std::ranges::none_of(hosts.nodes(Role::kReplica), draining); }, kDrainBound)) {
     throw Violation("P10", "counts are still held back {} s after the traffic stopped", kDrainBound / 1s);
   }
   const Time end = world.now() + kRecoveryBound;

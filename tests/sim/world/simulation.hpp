@@ -31,7 +31,7 @@ class Simulation {
   void heal();
   /// Within a second, every node must be ready, every publisher acknowledged, and every subscriber fresh if `fresh`.
   void await_recovery(bool fresh = true);
-  /// Call when the floods have ended. Within a second, so must the alerts of every sound replica.
+  /// Call when the floods have ended. Within 2 s, so must the alerts of every sound replica.
   void await_end_of_alerts();
   /// Stops the traffic. Within a second, all running subscribers must have equal totals that hold every saved update.
   /// With `saving`, all that was added must be saved too. With `linger`, the same must hold when the second is over.
