@@ -61,7 +61,10 @@ Freshness aged(Freshness freshness, Duration elapsed, Duration bound) {
   freshness.fresh = freshness.fresh && freshness.age && *freshness.age <= bound;
   std::vector<std::uint8_t>& stale = freshness.stale_shards;
   for (auto& [shard, age] : freshness.shard_ages) {
-    if (age && (*age += elapsed) > bound && !std::ranges::binary_search(stale, shard)) {
+    if (age) {
+      *age += elapsed;
+    }
+    if (age > bound && !std::ranges::binary_search(stale, shard)) {
       stale.insert(std::ranges::lower_bound(stale, shard), shard);
     }
   }
