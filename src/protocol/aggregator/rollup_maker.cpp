@@ -18,7 +18,8 @@ constexpr std::uint64_t kEntriesOfBusyLull = 10'000;
 
 }  // namespace
 
-RollupMaker::RollupMaker(Context& context, const Segments& segments, SavedTotals& totals, PagePool& pool, std::uint64_t run, Time now)
+RollupMaker::RollupMaker(Context& context, const Segments& segments, SavedTotals& totals, PagePool& pool,
+                         std::uint64_t run, Time now)
     : context_(&context),
       segments_(&segments),
       totals_(&totals),
@@ -74,12 +75,16 @@ void RollupMaker::receive(NodeId from, const Frame& frame, const Feed::Situation
 bool RollupMaker::has_outgrown_base() const {
   const std::size_t pages = lanes_[0].sender.sent().pages;
   const bool is_idle = totals_->sum() == sent_sum_;
-  return is_idle || totals_->base().empty() || sent_from_base_ >= kMostFromOneBase || (pages > kFewPages && 3 * pages > 4 * first_pages_);
+  return is_idle || totals_->base().empty() || sent_from_base_ >= kMostFromOneBase ||
+         (pages > kFewPages && 3 * pages > 4 * first_pages_);
 }
 
 Time RollupMaker::consider_cut(const Standing& standing, Time now) {
   const Time proven = from_ns(standing.proven_ns);
-  const Time due = rota_.due(sent_cut_at_);
+  // The last of heavy traffic does not wait for its turn, since its rollup takes long enough to make and send.
+  const bool ends_traffic =
+      sent_cut_at_ < busy_at_ + sums::kLull && now > busy_at_ + sums::kLull && totals_->sum() != sent_sum_;
+  const Time due = rota_.due(sent_cut_at_ + (ends_traffic ? sums::kRollupSending : sums::kRollupInterval));
   const bool has_news = totals_->version() != sent_version_ || proven > sent_proven_;
   const bool sends = now >= due && has_news && !lanes_[0].busy();
   // A cut that is proved after the request lets the replica serve as soon as it has it.
@@ -150,6 +155,11 @@ void RollupMaker::watch_traffic(Time now) {
 }
 
 Time RollupMaker::poll(const Standing& standing, const Feed::Situation& situation, Time now) {
+  // It was paused or cut off.
+  if (const Time before = std::exchange(proven_, from_ns(standing.proven_ns)); proven_ - before > sums::kStalled) {
+    rota_.step_back(now);
+    lanes_[0].sender.abandon();
+  }
   Time next = now + kAtLeisure;
   if (segment_ < segments_->all().size()) {
     sweep_segment();
@@ -160,7 +170,8 @@ Time RollupMaker::poll(const Standing& standing, const Feed::Situation& situatio
   }
   watch_traffic(now);
   const Duration span = now - busy_at_ < sums::kLull ? sums::kLongestSending : sums::kRollupSending;
-  return std::min({next, rota_.poll(now), lanes_[0].sender.poll(situation, span, now), lanes_[1].sender.poll(situation, sums::kRollupSending, now)});
+  return std::min({next, rota_.poll(now), lanes_[0].sender.poll(situation, span, now),
+                   lanes_[1].sender.poll(situation, sums::kRollupSending, now)});
 }
 
 }  // namespace tallycast

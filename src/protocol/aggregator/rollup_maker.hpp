@@ -14,7 +14,8 @@ namespace tallycast {
 /// the replicas have reached, from which it can take over. Any of them makes a whole rollup when a replica asks.
 class RollupMaker {
  public:
-  RollupMaker(Context& context, const Segments& segments, SavedTotals& totals, PagePool& pool, std::uint64_t run, Time now);
+  RollupMaker(Context& context, const Segments& segments, SavedTotals& totals, PagePool& pool, std::uint64_t run,
+              Time now);
 
   void want_whole(Time now);
   /// The totals have been replaced.
@@ -56,6 +57,8 @@ class RollupMaker {
   Budget served_;
   /// The next segment of the last cut to sweep.
   std::size_t segment_;
+  /// As of the last poll.
+  Time proven_ = kLongAgo;
   Time cut_at_ = kLongAgo;
   bool cut_was_sent_ = false;
   /// Of the last cut that was sent to all.

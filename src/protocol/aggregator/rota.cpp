@@ -31,6 +31,11 @@ void Rota::on_reply(std::size_t aggregator, const Reply& reply, bool on_schedule
   other.heard = now;
 }
 
+void Rota::step_back(Time now) {
+  leading_ = false;
+  earliest_ = std::max(earliest_, now + (2 * sums::kKeenPoll));
+}
+
 Time Rota::poll(Time now) {
   if (now >= poll_due_) {
     for (std::size_t index = 0; index < others_.size(); ++index) {
@@ -44,8 +49,7 @@ Time Rota::poll(Time now) {
 }
 
 /// Not by silence, so that a sender that lags is replaced too.
-Time Rota::due(Time last_cut) const {
-  const Time next_in_turn = last_cut + sums::kRollupInterval;
+Time Rota::due(Time next_in_turn) const {
   if (leading_) {
     return next_in_turn;
   }

@@ -18,9 +18,11 @@ class Rota {
   void on_reply(std::size_t aggregator, const Reply& reply, bool on_schedule, Time now);
   Time poll(Time now);
 
-  /// When this aggregator should make the cut for its next rollup. `last_cut` is that of its last.
-  [[nodiscard]] Time due(Time last_cut) const;
+  /// When this aggregator should make the cut for its next rollup. If it leads, that is `next_in_turn`.
+  [[nodiscard]] Time due(Time next_in_turn) const;
   void on_sending() { leading_ = true; }
+  /// Another may have taken over meanwhile, so this aggregator listens before it sends again.
+  void step_back(Time now);
   [[nodiscard]] bool leading() const { return leading_; }
   /// Whether replicas can be expected to have all of a cut that was made at this time, whichever sender they follow.
   /// `was_sent` says that it went out in this aggregator's own rollup.

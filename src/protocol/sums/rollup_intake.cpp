@@ -64,7 +64,7 @@ void RollupIntake::close(std::list<Assembly>::iterator assembly) {
   assemblies_.erase(assembly);
 }
 
-void RollupIntake::on_page(const Frame& frame, Time now) {
+void RollupIntake::on_page(NodeId from, const Frame& frame, Time now) {
   context_->with<RollupPage>(frame, [&](const RollupPage& page) {
     const bool only_whole = frame.topic() >= rollup_topic(true, 0);
     Assembly* const assembly = open(frame.sender(), {page.rollup, page.pages, page.head_pages}, only_whole, now);
@@ -78,6 +78,11 @@ void RollupIntake::on_page(const Frame& frame, Time now) {
       // A replica that joins late does better to wait for the next multicast than to fetch most of this one alone.
       assembly->worth_fetching =
           !totals_->takes_all() || page.index <= page.head_pages + (page.pages / 4) + kLeastWindow;
+    }
+    if (is_fabric(from)) {
+      multicast_at_ = now;
+      const bool is_short = page.pages <= 2U * page.head_pages || !totals_->takes_all();
+      assembly->was_multicast = is_short || 2 * assembly->arrived > page.pages;
     }
     assembly->progressed = now;
     assembly->sealed = assembly->sealed || page.index < page.head_pages;
@@ -141,6 +146,8 @@ void RollupIntake::settle(Time now) {
         other.fit = other.head ? totals_->vector().fit(*other.head) : other.fit;
         other.progressed = now;
       }
+      // What has only been heard of is most likely older. If it is not, its sender will name it again.
+      assemblies_.remove_if([](const Assembly& other) { return other.arrived == 0; });
       next = assemblies_.begin();
     }
   }
@@ -186,7 +193,20 @@ Time RollupIntake::poll(Duration timeout, Time now) {
   bool is_behind = adopted_at_ == kLongAgo;
   for (auto following = assemblies_.begin(); following != assemblies_.end();) {
     const auto assembly = following++;
-    const bool is_repairing = assembly->sealed && assembly->fit == Fit::kWithin;
+    // All replicas fetching a rollup at once is a heavy load, so they do it only when no switch brings them any.
+    const bool is_wanted =
+        assembly->was_multicast || assembly->only_whole || now - multicast_at_ > sums::kRollupInterval + sums::kStalled;
+    if (!is_wanted && assembly->sealed) {
+      assembly->progressed = now;
+    }
+    // Its head has been lost.
+    if (!assembly->sealed &&
+        assembly->arrived + assembly->rollup.head_pages() + kLeastWindow >= assembly->rollup.pages() &&
+        now - assembly->progressed > sums::kLull + (2 * timeout)) {
+      assembly->sealed = true;
+      assembly->progressed = now;
+    }
+    const bool is_repairing = is_wanted && assembly->sealed && assembly->fit == Fit::kWithin;
     const Duration patience = is_repairing || assembly->only_whole ? sums::kStalled : 2 * sums::kRollupOverdue;
     // It is forgotten and not closed, so that its sender's next word starts another try.
     if (now - assembly->progressed > patience + (4 * timeout)) {

@@ -22,7 +22,7 @@ class RollupIntake {
 
   RollupIntake(Context& context, const Segments& segments, RolledTotals& totals, OnAdopted on_adopted);
 
-  void on_page(const Frame& frame, Time now);
+  void on_page(NodeId from, const Frame& frame, Time now);
   /// An aggregator says that it has finished sending this. `only_whole` if it is for replicas that catch up.
   void on_announced(NodeId sender, const SentRollup& sent, bool only_whole, Time now);
   void serve(NodeId to, const PageRequest& request, Time now);
@@ -46,6 +46,8 @@ class RollupIntake {
     /// It was here for the first page, or no page has come at all: waiting for another multicast would not help.
     bool worth_fetching = true;
     std::uint32_t arrived = 0;
+    /// A switch has brought most of it, as far as can be told.
+    bool was_multicast = false;
     std::optional<RollupHead> head;
     SavedVector::Fit fit = SavedVector::Fit::kWithin;
     /// The pages that it needs and lacked when last asked for. Complete only once the head is here.
@@ -78,6 +80,8 @@ class RollupIntake {
   std::deque<std::uint64_t> closed_;
   bool unsettled_ = false;
   Time adopted_at_ = kLongAgo;
+  /// When a switch last brought a page.
+  Time multicast_at_ = kLongAgo;
   /// The sender of the last one adopted.
   NodeId followed_{};
   bool needs_whole_ = true;

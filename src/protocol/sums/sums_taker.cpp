@@ -54,7 +54,7 @@ void SumsTaker::receive(NodeId from, const Frame& frame, Time now) {
     if (role_of(from) == Role::kReplica || role_of(from) == Role::kAggregator) {
       context_->metrics.repair_bytes_received += frame.bytes().size() + kNetworkOverhead;
     }
-    intake_->on_page(frame, now);
+    intake_->on_page(from, frame, now);
   } else if (frame.kind() == Kind::kPageRequest && intake_) {
     context_->metrics.repair_bytes_received += frame.bytes().size() + kNetworkOverhead;
     context_->with<PageRequest>(frame, [&](const PageRequest& request) { intake_->serve(from, request, now); });
