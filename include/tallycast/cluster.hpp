@@ -25,6 +25,8 @@ inline constexpr std::size_t kMaxReplicas = 1300;
 /// Over all variables.
 inline constexpr std::uint32_t kMaxKeys = 1U << 26U;
 inline constexpr std::uint32_t kMaxRegisters = 65'536;
+/// The least that Tuning::datagram_bytes may be.
+inline constexpr std::size_t kMinDatagramBytes = 1200;
 /// Three registers serve the protocol's own topics.
 inline constexpr std::uint32_t kMinRegisters = 4;
 
@@ -54,7 +56,7 @@ struct NodeSpec {
   std::filesystem::path data_dir;
   /// Replicas only. False: it does not take every topic, so peers never ask it for repairs or snapshots.
   bool serves_peers = true;
-  /// Replicas and witnesses, when there are leaves: the one to try first. By default they are dealt in turn.
+  /// Replicas, when there are leaves: the one to try first. By default they are dealt in turn.
   /// A leaf that names one is in the second tier: it takes its frames from that leaf, which must name none.
   std::optional<std::uint16_t> leaf;
   /// Replicas only. Sums need at least one aggregator.
@@ -103,6 +105,8 @@ struct Tuning {
   bool repair_by_sequence = true;
   /// Update numbers and switch sequences start after this. For testing counters near their widths.
   std::uint64_t counters_start = 0;
+  /// The largest datagram that a node sends: the path's MTU less 28, and at most 1,472.
+  std::size_t datagram_bytes = 1472;
 };
 
 struct Cluster {

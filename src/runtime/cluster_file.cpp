@@ -25,6 +25,7 @@ void tuning_fields(Fields& tuning, Visit visit) {
   visit("spread_over_switches", tuning.spread_over_switches);
   visit("switch_batch_ms", tuning.switch_batch);
   visit("switch_threads", tuning.switch_threads);
+  visit("datagram_bytes", tuning.datagram_bytes);
   visit("trunk_bytes", tuning.trunk_bytes);
   visit("replica_retain_bytes", tuning.replica_retain_bytes);
   visit("witness_retain_bytes", tuning.witness_retain_bytes);

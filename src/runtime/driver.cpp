@@ -19,6 +19,7 @@ using namespace std::chrono_literals;
 /// Input that never lets up must not starve the timers, or a reader who waits for the lock.
 constexpr Duration kMostReceiving = 6ms;
 constexpr Duration kStaleLook = 1ms;
+constexpr Duration kDropShown = 5s;
 constexpr std::size_t kPortsPerThread = 16;
 /// A subscriber's socket should hold a few ticks from every publisher.
 constexpr std::size_t kBufferPerPublisher = 8192;
@@ -62,8 +63,16 @@ Urgency urgency_of(const Context& context) {
   if (role_of(context.self) != Role::kReplica) {
     return Urgency::kSwitch;
   }
-  const NodeSpec& spec = context.cluster.replicas[index_of(context.self)];
-  return spec.serves_peers && spec.takes == Takes::kUpdates ? Urgency::kSubscriber : Urgency::kUsual;
+  const std::vector<NodeSpec>& replicas = context.cluster.replicas;
+  const auto takes_all = [](const NodeSpec& replica) {
+    return replica.serves_peers && replica.takes == Takes::kUpdates;
+  };
+  // A few that merge the updates of many publishers on their host would starve among them.
+  if (takes_all(replicas[index_of(context.self)]) &&
+      8 * std::ranges::count_if(replicas, takes_all) <= std::ssize(replicas)) {
+    return Urgency::kWitness;
+  }
+  return takes_all(replicas[index_of(context.self)]) ? Urgency::kSubscriber : Urgency::kUsual;
 }
 
 }  // namespace
@@ -112,6 +121,17 @@ NodeStatus Driver::status() {
     status.problems.push_back(fmt::format(
         "The socket has had no room to send. Run sysctl -w net.core.wmem_max={}, then restart.", kSendBuffer));
   }
+  if (Clock::now() - socket_.queue_dropped_at() < kDropShown) {
+    status.problems.emplace_back(
+        "This host's own network queue is dropping what the node sends. Check the device's queue and any rate limit "
+        "with tc -s qdisc.");
+  }
+  if (socket_.route_mtu() - kNetworkOverhead < context_.cluster.tuning.datagram_bytes) {
+    status.problems.push_back(fmt::format(
+        "A route to another node has an MTU of {}, so full datagrams are fragmented, which is slow and multiplies "
+        "losses. Set datagram_bytes = {} under [tuning] at every node.",
+        socket_.route_mtu(), std::max(socket_.route_mtu() - kNetworkOverhead, kMinDatagramBytes)));
+  }
   return status;
 }
 
@@ -145,7 +165,9 @@ void Driver::multicast(Fanout fanout) {
 
 void Driver::run(const std::stop_token& stop) {
   own_thread_ = std::this_thread::get_id();
-  Urgency urgency = Urgency::kUsual;
+  if (const auto held = lock(); urgency_of(context_) != Urgency::kUsual) {
+    prefer_this_thread(urgency_of(context_));
+  }
   const Duration rest = machine().rest();
   while (!stop.stop_requested()) {
     auto held = lock();
@@ -156,9 +178,6 @@ void Driver::run(const std::stop_token& stop) {
     egress_.start();
     flush();
     ++context_.metrics.turns;
-    if (const Urgency wanted = urgency_of(context_); std::exchange(urgency, wanted) != wanted) {
-      prefer_this_thread(wanted);
-    }
     const bool dozing = dozes();
     held.unlock();
     if (rest > Duration{}) {

@@ -45,7 +45,10 @@ std::vector<std::shared_ptr<const Fanout>> EgressQueue::take() {
 }
 
 Egress::Egress(const Socket& socket, unsigned threads)
-    : socket_(&socket), own_batch_(socket), lanes_(std::max<std::size_t>(threads * kLanesPerThread, 1)) {
+    : socket_(&socket),
+      own_sender_(socket.open_sender()),
+      own_batch_(socket, own_sender_),
+      lanes_(std::max<std::size_t>(threads * kLanesPerThread, 1)) {
   for (Class& queues : classes_) {
     // Nothing slows down for the other classes, so their queues must outlast a switch's wait for a core.
     const bool is_paced = &queues == &classes_[raw(TrafficClass::kUpdates)];

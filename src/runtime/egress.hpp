@@ -78,6 +78,7 @@ class Egress {
   void send(std::span<const std::shared_ptr<const Fanout>> fanouts, std::size_t lane, SendBatch& batch);
 
   const Socket* socket_;
+  Descriptor own_sender_;
   SendBatch own_batch_;
   std::atomic<std::uint64_t> refused_{0};
   /// Pushed since the last start, in bytes.

@@ -51,6 +51,16 @@ void prepare_for_receiving(const Descriptor& socket) {
   set_option(socket, SOL_UDP, UDP_GRO, 1);
 }
 
+/// Connecting a UDP socket sends nothing. Returns the largest size if there is no route yet.
+std::size_t mtu_of_route(const sockaddr_in& to) {
+  const Descriptor probe(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  int mtu = 0;
+  socklen_t size = sizeof mtu;
+  const bool known = connect(probe.fd(), reinterpret_cast<const sockaddr*>(&to), sizeof to) == 0 &&
+                     getsockopt(probe.fd(), IPPROTO_IP, IP_MTU, &mtu, &size) == 0;
+  return known ? static_cast<std::size_t>(mtu) : SIZE_MAX;
+}
+
 }  // namespace
 
 Socket::Socket(const Cluster& cluster, NodeId self, std::uint8_t shard)
@@ -64,6 +74,13 @@ Socket::Socket(const Cluster& cluster, NodeId self, std::uint8_t shard)
           fmt::format("{} {} cannot listen on {}", name_of(role_of(self)), id, nodes[id].address));
   if (nodes[id].takes == Takes::kSums || !nodes[id].serves_peers) {
     open_second_queue();
+  }
+  // Nodes of one host are usually listed together.
+  in_addr_t last = 0;
+  for (const sockaddr_in& address : addresses_) {
+    if (address.sin_family != 0 && std::exchange(last, address.sin_addr.s_addr) != address.sin_addr.s_addr) {
+      route_mtu_ = std::min(route_mtu_, mtu_of_route(address));
+    }
   }
 }
 
@@ -116,13 +133,21 @@ Descriptor Socket::open_sender() const {
   Descriptor sender = open_for_sending();
   const auto* const own = reinterpret_cast<const sockaddr*>(&own_);
   // The address is open to sharing only for this moment, so a second run of the node still finds it taken.
-  set_option(socket_, SOL_SOCKET, SO_REUSEADDR, 1);
+  const auto share_address = [this](int shared) {
+    set_option(socket_, SOL_SOCKET, SO_REUSEADDR, shared);
+    if (can_wait_) {
+      set_option(*can_wait_, SOL_SOCKET, SO_REUSEADDR, shared);
+    }
+  };
+  share_address(1);
   set_option(sender, SOL_SOCKET, SO_REUSEADDR, 1);
   const int bound = bind(sender.fd(), own, sizeof(sockaddr_in));
-  set_option(socket_, SOL_SOCKET, SO_REUSEADDR, 0);
+  share_address(0);
   checked(bound, "cannot open a second socket");
   // Connected to itself, it is given no other node's datagrams, and can still send anywhere.
   checked(connect(sender.fd(), own, sizeof(sockaddr_in)), "cannot open a second socket");
+  // Without this the kernel calls a send that the queue dropped a success. Being connected, it gets no ICMP errors.
+  set_option(sender, IPPROTO_IP, IP_RECVERR, 1);
   return sender;
 }
 
@@ -158,6 +183,8 @@ void SendBatch::add(NodeId to, Bytes train, std::size_t segment) {
 bool SendBatch::retry(const msghdr& message, int flags) const {
   if (errno == EAGAIN) {
     socket_->note_full();
+  } else if (errno == ENOBUFS) {
+    socket_->note_queue_drop();
   }
   // The kernel will not segment a train whose datagrams exceed the route's MTU (EMSGSIZE, or EINVAL in older kernels),
   // or that leaves through IPsec or, in older kernels, a device without checksum offload (EIO).

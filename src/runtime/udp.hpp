@@ -41,11 +41,17 @@ class Socket {
   /// Takes the addresses of the nodes that it does not know yet. If it throws Error, it has taken none.
   void learn(const Cluster& cluster);
   void time_arrivals() const;
-  /// Another socket with the same address, which only sends. Threads that share one fight over its counters.
+  /// Another socket with the same address, which only sends. Threads that share one fight over its counters. Unlike the
+  /// first, it reports what the device's queue drops.
   [[nodiscard]] Descriptor open_sender() const;
   /// What the kernel granted for SO_RCVBUF or SO_SNDBUF.
   [[nodiscard]] std::size_t buffer_bytes(int option) const;
-  /// A send has found the buffer full. These two may be called from any thread.
+  /// The least MTU of this host's routes to the other nodes, when the socket was opened.
+  [[nodiscard]] std::size_t route_mtu() const { return route_mtu_; }
+  /// A device's queue has dropped a send. These four may be called from any thread.
+  void note_queue_drop() const { queue_dropped_at_ = Clock::now(); }
+  [[nodiscard]] Time queue_dropped_at() const { return queue_dropped_at_; }
+  /// A send has found the socket's buffer full.
   void note_full() const { was_full_ = true; }
   [[nodiscard]] bool was_full() const { return was_full_; }
 
@@ -60,13 +66,14 @@ class Socket {
   sockaddr_in own_{};
   Descriptor socket_;
   std::optional<Descriptor> can_wait_;
+  std::size_t route_mtu_ = SIZE_MAX;
   mutable std::atomic<bool> was_full_{false};
+  mutable std::atomic<Time> queue_dropped_at_{kLongAgo};
 };
 
 /// Sends trains in one system call. One for each sending thread.
 class SendBatch {
  public:
-  explicit SendBatch(const Socket& socket) : socket_(&socket), fd_(socket.fd()) {}
   /// Sends through one of Socket::open_sender, which must outlive it.
   SendBatch(const Socket& socket, const Descriptor& sender) : socket_(&socket), fd_(sender.fd()) {}
 
@@ -93,7 +100,7 @@ class SendBatch {
 /// Collects single datagrams, and joins those that can share a train.
 class Outbox {
  public:
-  explicit Outbox(const Socket& socket) : batch_(socket) {}
+  explicit Outbox(const Socket& socket) : sender_(socket.open_sender()), batch_(socket, sender_) {}
 
   void add(NodeId to, Bytes datagram);
   /// Never blocks. Returns how many trains the kernel refused.
@@ -107,6 +114,7 @@ class Outbox {
     std::size_t segment = 0;
   };
 
+  Descriptor sender_;
   SendBatch batch_;
   Buffer bytes_;
   std::vector<Run> runs_;

@@ -1,5 +1,6 @@
 // Many replicas on one host, whose leaf stalls, dies or is cut off.
 #include "sim/storm.hpp"
+#include "sim/sums_script.hpp"
 
 namespace tallycast::sim {
 namespace {
@@ -246,6 +247,68 @@ TEST(Leaves, AHostWithOneLeafAndANarrowLinkRecoversWhenTheLeafIsBack) {
   sim.hosts.start(kLeaf);
   sim.expect_calm();
   sim.finish();
+}
+
+/// The same hosts with sums. Nothing but the light stream may enter the crowded one.
+Plan crowded_with_sums() {
+  Plan plan = busy(with_sums(crowded_plan(), 3), 20);
+  plan.cluster.tuning.spread_over_switches = true;
+  return plan;
+}
+
+/// The parameter is what happens to the host's only leaf, ten milliseconds into a flood.
+class SumsBehindOneLeaf : public testing::TestWithParam<std::string_view> {};
+
+TEST_P(SumsBehindOneLeaf, FlagInTimeAndConverge) {
+  SumsScript sim(crowded_with_sums());
+  std::size_t updates = 0;
+  sim.fabric.drop(of_kind({Kind::kUpdate}) & [&updates](const Packet& packet) {
+    updates += on_host(packet.to) ? 1 : 0;
+    return false;
+  });
+  sim.service.trust_all(sim.world.now());
+  const std::uint64_t usual = flags_despite(sim, 10ms, [] {});
+  EXPECT_GE(usual, kSubscribers);
+  sim.run_for(1500ms);
+  const auto fault = [&sim] {
+    sim.service.doubt(kLeaf);
+    if (GetParam() == "dies") {
+      sim.hosts.kill(kLeaf);
+    } else if (GetParam() == "stalls") {
+      sim.hosts.process(kLeaf).pause(true);
+    } else {
+      sim.fabric.hold(from({kS0, kS1}) & to({kLeaf}) & of_kind({Kind::kRates}));
+    }
+  };
+  EXPECT_EQ(flags_despite(sim, 10ms, fault), usual);
+  sim.run_for(500ms);
+  EXPECT_EQ(updates, 0);
+  sim.finish();
+}
+
+INSTANTIATE_TEST_SUITE_P(Leaves, SumsBehindOneLeaf, testing::Values("dies", "stalls", "is_late"),
+                         [](const auto& fault) { return std::string(fault.param); });
+
+TEST(Datagrams, NoneExceedsTheSettingWithUpdatesOrSumsThroughRestarts) {
+  for (const bool sums : {false, true}) {
+    Plan plan = small_plan(70);
+    plan.cluster.variables[0].keys = 20'000;
+    plan.cluster.tuning.datagram_bytes = kMinDatagramBytes;
+    plan.cluster.tuning.replica_retain_bytes = plan.cluster.tuning.witness_retain_bytes = std::size_t{2} << 20U;
+    plan.inspections_per_read = 100;
+    Script sim(busy(sums ? with_sums(std::move(plan), 2) : std::move(plan), 400));
+    std::size_t largest = 0;
+    sim.fabric.drop([&largest](const Packet& packet) {
+      largest = std::max(largest, packet.bytes.size());
+      return false;
+    });
+    sim.flood(Key{0}, 2, 30ms, 70);
+    sim.restart(kW0, Fate::kEmpty);
+    sim.restart(kR0, Fate::kEmpty);
+    sim.finish();
+    EXPECT_LE(largest, kMinDatagramBytes);
+    EXPECT_GT(largest, kMinDatagramBytes - 100);
+  }
 }
 
 }  // namespace

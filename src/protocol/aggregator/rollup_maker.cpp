@@ -126,10 +126,10 @@ void RollupMaker::sweep_segment() {
   const Segment& segment = segments_->all()[segment_];
   const auto [totals, growth] = totals_->sweep(segment_++);
   if (lanes_[0].draft) {
-    lanes_[0].draft->add(segment.lane, encode_segment(totals, growth, RollupDraft::room()));
+    lanes_[0].draft->add(segment.lane, encode_segment(totals, growth, RollupDraft::room(*context_)));
   }
   if (lanes_[1].draft) {
-    lanes_[1].draft->add(segment.lane, encode_segment(totals, totals, RollupDraft::room()));
+    lanes_[1].draft->add(segment.lane, encode_segment(totals, totals, RollupDraft::room(*context_)));
   }
 }
 

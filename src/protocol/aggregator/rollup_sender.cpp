@@ -27,9 +27,10 @@ void RollupDraft::add(std::uint32_t lane, std::vector<Buffer> pages) {
 std::optional<Rollup> RollupDraft::sign(Context& context, PagePool& pool, bool for_catching_up) {
   if (!rollup_) {
     const Buffer head = serialize(head_);
-    const std::size_t head_pages = (head.size() + room() - 1) / room();
+    const std::size_t head_pages = (head.size() + room(context) - 1) / room(context);
     for (std::size_t page = head_pages; page-- > 0;) {
-      const Bytes part = Bytes(head).subspan(page * room(), std::min(room(), head.size() - (page * room())));
+      const Bytes part =
+          Bytes(head).subspan(page * room(context), std::min(room(context), head.size() - (page * room(context))));
       pages_.emplace_front(kRollupLanes, Buffer(part.begin(), part.end()));
     }
     rollup_.emplace(pool, context.random() | 1U, pages_.size(), head_pages);
@@ -84,7 +85,8 @@ void RollupSender::send_burst(const Feed::Situation& situation, Duration span, T
   Sending& sending = *sending_;
   const Rollup& rollup = sending.rollup;
   const Duration timeout = situation.timeout + sums::kBurstInterval;
-  const std::size_t in_burst = std::max<std::size_t>(Train::most_datagrams(kMaxDatagram), 1 + (rollup.pages() / (span / sums::kBurstInterval)));
+  const std::size_t in_burst =
+      std::max<std::size_t>(Train::most_datagrams(kMaxDatagram), 1 + (rollup.pages() / (span / sums::kBurstInterval)));
   std::size_t room = in_burst;
   const auto send = [&](std::uint32_t page) {
     context_->network.send(through(situation), rollup.frame(page));

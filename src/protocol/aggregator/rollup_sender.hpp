@@ -19,7 +19,7 @@ class RollupDraft {
   explicit RollupDraft(RollupHead head) : head_(std::move(head)) {}
 
   /// The most that a page may hold.
-  static std::size_t room() { return kMaxBody - RollupPage::kOverhead; }
+  static std::size_t room(const Context& context) { return max_body(context.cluster.tuning) - RollupPage::kOverhead; }
   /// Call for each segment in turn.
   void add(std::uint32_t lane, std::vector<Buffer> pages);
   /// Signs the next few pages. Returns the rollup once all are.

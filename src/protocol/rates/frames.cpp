@@ -6,13 +6,15 @@
 #include <type_traits>
 #include <utility>
 
+#include "protocol/wire/datagram_size.hpp"
+
 namespace tallycast::rates {
 namespace {
 
 using std::chrono::microseconds;
 
 /// The anchors and two lengths.
-constexpr std::size_t kMostPartBytes = kMaxBody - (kMostAnchors * 14) - 8;
+constexpr std::size_t kMostPartBytes = kLeastMaxBody - (kMostAnchors * 14) - 8;
 constexpr std::size_t kMostIngresses = 5;
 
 /// The two directions of each kind of field. The layout below is written once for both.

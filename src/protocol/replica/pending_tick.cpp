@@ -123,7 +123,8 @@ void PendingTick::encode(const Piece& model, std::span<const Entry> entries, boo
       piece.topic = context_->layout.topic_of(model.variable, entries.front().key);
       candidates = entries.first(first_topics(context_->layout, model.variable, entries));
     }
-    piece.entries = entries.first(encode_block(candidates, kMaxBody - UpdateHeader::kMaxBytes, piece.block));
+    piece.entries = entries.first(
+        encode_block(candidates, max_body(context_->cluster.tuning) - UpdateHeader::kMaxBytes, piece.block));
     entries = entries.subspan(piece.entries.size());
   }
 }

@@ -9,6 +9,7 @@
 
 #include "protocol/state/layout.hpp"
 #include "protocol/wire/frame.hpp"
+#include "protocol/wire/messages.hpp"
 
 namespace tallycast {
 namespace {
@@ -81,6 +82,7 @@ void validate_tuning(const Tuning& tuning) {
   require_range("the switch's batch", tuning.switch_batch, 0ms, 5ms);
   require_range("the registers", tuning.registers, kMinRegisters, kMaxRegisters);
   require_range("the switch's threads", tuning.switch_threads, 0, 64);
+  require_range("datagram_bytes", tuning.datagram_bytes, kMinDatagramBytes, kMaxDatagram);
   require_range("the trunk's bytes", tuning.trunk_bytes, kMaxDatagram, 65'000);
   require_range("a replica's retained bytes", tuning.replica_retain_bytes, kMinRetainBytes, kMostMemory);
   require_range("a witness's retained bytes", tuning.witness_retain_bytes, kMinRetainBytes, kMostMemory);
@@ -168,6 +170,8 @@ void Cluster::validate() const {
   validate_roster(*this);
   validate_variables(variables);
   validate_tuning(tuning);
+  require_range("with datagrams of this size, the number of replicas", replicas.size(), 1,
+                max_body(tuning) - Progress::kOverhead);
   validate_shards(*this);
 }
 

@@ -10,9 +10,6 @@
 namespace tallycast {
 namespace {
 
-/// Up to this many publishers, two bytes for each fit in a receipt.
-constexpr std::size_t kMostWidePublishers = 660;
-
 /// What an odd number must be multiplied by to give 1, modulo 2^64. Each step doubles the bits that are right.
 constexpr std::uint64_t inverse(std::uint64_t odd) {
   std::uint64_t result = odd;
@@ -107,8 +104,8 @@ void Streams::advance(Stream& stream, std::uint64_t through) {
   }
 }
 
-void Streams::describe(Progress& receipt, Buffer& storage) const {
-  receipt.width = current_low_.size() <= kMostWidePublishers ? 2 : 1;
+void Streams::describe(Progress& receipt, Buffer& storage, std::size_t room) const {
+  receipt.width = 2 * current_low_.size() <= room - Progress::kOverhead ? 2 : 1;
   storage.resize(current_low_.size() * receipt.width);
   for (std::size_t publisher = 0; publisher < current_low_.size(); ++publisher) {
     std::memcpy(&storage[publisher * receipt.width], &current_low_[publisher], receipt.width);

@@ -132,8 +132,8 @@ class Streams {
     return !stream.newest && current_[stream.publisher] != nullptr && current_[stream.publisher]->life > stream.life;
   }
 
-  /// A life that has no update here and is not its publisher's newest. Knowing of it is the same as not knowing, so it is
-  /// left out of vectors, images and logs, and is forgotten at the next start.
+  /// A life that has no update here and is not its publisher's newest. Knowing of it is the same as not knowing, so it
+  /// is left out of vectors, images and logs, and is forgotten at the next start.
   [[nodiscard]] bool is_void(const Stream& stream) const { return !stream.newest && stream.through == start_; }
   /// All that are not void, in the order in which they were opened.
   [[nodiscard]] auto worth_telling() const {
@@ -142,8 +142,8 @@ class Streams {
 
   void advance(Stream& stream, std::uint64_t through);
 
-  /// Puts the whole vector in a receipt. `storage` holds its bytes.
-  void describe(Progress& receipt, Buffer& storage) const;
+  /// Puts the whole vector in a receipt whose body may have `room` bytes. `storage` holds its bytes.
+  void describe(Progress& receipt, Buffer& storage, std::size_t room) const;
   /// Rebuilds the vector in a receipt from this node's own, and returns the part that is ahead. Fails unless the two
   /// are near each other and agree on which lives are current and where the others ended, except that this node
   /// may have more of one of those.

@@ -14,6 +14,8 @@ using namespace std::chrono_literals;
 
 /// A node renews each subscription this often. It bounds how long a restarted switch sends the node nothing.
 inline constexpr Duration kHelloInterval = 100ms;
+/// A renewal may be this late, so that it leaves with a tick and needs no wake-up of its own.
+inline constexpr Duration kHelloSlack = 10ms;
 /// An unanswered Hello is repeated after this long, so a switch or leaf that comes back is found soon.
 inline constexpr Duration kHelloRetry = 20ms;
 /// A switch that has answered no Hello for this long counts as down. It is also how long a restarted switch is left
@@ -59,6 +61,9 @@ inline constexpr Duration kLightBatch = 3ms;
 
 /// Each witness reports its progress this often, so a few reports may be lost within the freshness bound of 20 ms.
 inline constexpr Duration kProgressInterval = 2500us;
+/// A witness sends its receipts through a second switch for this long after a node last asked, so two requests may be
+/// lost.
+inline constexpr Duration kDetourKept = kUnanswered + (kHelloInterval / 2);
 /// A path that has brought no progress for this long is taken to be dead rather than late, and vectors are compared.
 inline constexpr Duration kPathDead = 100ms;
 

@@ -14,7 +14,7 @@ namespace tallycast {
 template <typename Message>
 void send_in_fragments(Context& context, NodeId to, const Message& message) {
   using Part = Fragment<Message::kKind>;
-  const std::size_t room = kMaxBody - Part::kOverhead;
+  const std::size_t room = kLeastMaxBody - Part::kOverhead;
   const Buffer bytes = serialize(message);
   Part part{.message = context.random(), .count = static_cast<std::uint16_t>((bytes.size() + room - 1) / room)};
   for (Bytes rest = bytes; !rest.empty(); rest = rest.subspan(part.data.size()), ++part.index) {

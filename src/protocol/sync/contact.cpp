@@ -57,7 +57,9 @@ Time Contact::poll(Duration timeout, Time now) {
   if (state_ == State::kLost) {
     return hello_due_;
   }
-  return std::min(hello_due_, state_ == State::kSuspected ? lost_at : deadline_);
+  const bool is_routine = hello_due_ >= answered_ + timers::kHelloInterval && answered_ == hello_sent_;
+  return std::min(hello_due_ + (is_routine ? timers::kHelloSlack : Duration{}),
+                  state_ == State::kSuspected ? lost_at : deadline_);
 }
 
 bool Contact::is_up(Duration timeout, Time now) const {

@@ -38,6 +38,10 @@ class LeafChoice {
   void subscribe(const Subscription& subscription);
   /// For each frame that a leaf brings.
   void hear(NodeId from, Time now);
+  /// A leaf has brought an update. If it is a new source, it has subscribed upstream, and the old one can be let go.
+  void on_update(NodeId from, Time now) {
+    overlap_until_ = from == source() && overlap_until_ != kNever ? now : overlap_until_;
+  }
   /// At a leaf: these switches' frames have lately come too slowly by this way.
   void set_late(SwitchSet late, Time now) { learn(unheard_, late, now); }
   /// Something that should have come through the leaf is overdue.

@@ -95,6 +95,9 @@ std::optional<RangeRequest> SwitchLink::observe(NodeId from, const Frame& frame,
     return std::nullopt;
   }
   hear_ignored(from, now);
+  if (leaf_ && frame.kind() == Kind::kUpdate) {
+    leaf_->on_update(from, now);
+  }
   const std::optional<std::size_t> index = find(frame.stamp().epoch);
   if (!index) {
     // Some switch has restarted.

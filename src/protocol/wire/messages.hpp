@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/wire/bytes.hpp"
+#include "protocol/wire/datagram_size.hpp"
 #include "protocol/wire/frame.hpp"
 #include "protocol/wire/subscription.hpp"
 #include "tallycast/limits.hpp"
@@ -104,6 +105,8 @@ struct Update {
 /// A witness's whole vector in memory, captured after the switch's time `tau_us`.
 struct Progress {
   static constexpr Kind kKind = Kind::kProgress;
+  /// All but `low_bits`.
+  static constexpr std::size_t kOverhead = 51;
   WitnessLives lives{};
   Epoch epoch{};
   std::uint64_t tau_us = 0;
@@ -120,7 +123,7 @@ struct Progress {
 struct Saved {
   static constexpr Kind kKind = Kind::kSaved;
   static constexpr std::size_t kMarksAt = 32;
-  static constexpr std::size_t kMaxMarks = (kMaxBody - kMarksAt) / Mark::kBytes;
+  static constexpr std::size_t kMaxMarks = (kLeastMaxBody - kMarksAt) / Mark::kBytes;
   WitnessLives lives{};
   /// How far the witness is behind the stream, or the faster half of the subscribers if they are further.
   std::uint32_t lag_us = 0;
@@ -148,7 +151,7 @@ struct Lag {
 /// The topics of consecutive updates, so that a partial subscriber can tell which it need not wait for.
 struct Manifest {
   static constexpr Kind kKind = Kind::kManifest;
-  static constexpr std::size_t kMaxTopics = (kMaxBody - 20) / 4;
+  static constexpr std::size_t kMaxTopics = (kLeastMaxBody - 20) / 4;
   Mark first;
   std::vector<Topic> topics;
   static void fields(auto& io, auto& m) { io(m.first, m.topics); }
@@ -199,7 +202,7 @@ struct Run {
 /// Asks for updates by identity.
 struct RepairRequest {
   static constexpr Kind kKind = Kind::kRepairRequest;
-  static constexpr std::size_t kMaxRuns = (kMaxBody - 4) / 18;
+  static constexpr std::size_t kMaxRuns = (kLeastMaxBody - 4) / 18;
   std::vector<Run> runs;
   static void fields(auto& io, auto& m) { io(m.runs); }
 };
@@ -216,7 +219,7 @@ struct Answered {
 template <Kind kOfKind>
 struct Marks {
   static constexpr Kind kKind = kOfKind;
-  static constexpr std::size_t kMaxMarks = (kMaxBody - 4) / Mark::kBytes;
+  static constexpr std::size_t kMaxMarks = (kLeastMaxBody - 4) / Mark::kBytes;
   std::vector<Mark> marks;
   static void fields(auto& io, auto& m) { io(m.marks); }
 };
@@ -228,7 +231,7 @@ using Offer = Marks<Kind::kOffer>;
 
 struct VectorRequest {
   static constexpr Kind kKind = Kind::kVectorRequest;
-  static constexpr std::size_t kMaxPages = (kMaxBody - 36) / 2;
+  static constexpr std::size_t kMaxPages = (kLeastMaxBody - 36) / 2;
   std::uint64_t token = 0;
   /// From a witness: its life, which the receiver must put on disk. From a replica: the receiver's, if it is outranked.
   Life announce{};
@@ -257,7 +260,7 @@ struct WitnessState {
 
 struct VectorPage {
   static constexpr Kind kKind = Kind::kVectorPage;
-  static constexpr std::size_t kMaxRows = (kMaxBody - 74) / 22;
+  static constexpr std::size_t kMaxRows = (kLeastMaxBody - 74) / 22;
   std::uint64_t token = 0;
   /// Tells apart two answers to a request that the network doubled.
   std::uint64_t answer = 0;
@@ -278,7 +281,7 @@ struct PageRun {
 
 struct SnapshotRequest {
   static constexpr Kind kKind = Kind::kSnapshotRequest;
-  static constexpr std::size_t kMaxRuns = (kMaxBody - 16) / 6;
+  static constexpr std::size_t kMaxRuns = (kLeastMaxBody - 16) / 6;
   /// Zero asks for a recent one.
   std::uint64_t image = 0;
   std::vector<PageRun> runs;
@@ -289,7 +292,7 @@ struct SnapshotRequest {
 
 struct SnapshotPage {
   static constexpr Kind kKind = Kind::kSnapshotPage;
-  static constexpr std::size_t kDataBytes = kMaxBody - 22;
+  static constexpr std::size_t kDataBytes = kLeastMaxBody - 22;
   std::uint64_t image = 0;
   std::uint64_t image_bytes = 0;
   std::uint32_t page = 0;

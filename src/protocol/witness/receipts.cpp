@@ -5,11 +5,6 @@
 namespace tallycast {
 namespace {
 
-using namespace std::chrono_literals;
-
-constexpr Duration kProgressInterval = 2500us;
-/// A replica renews a detour every 100 ms.
-constexpr Duration kDetourKept = 350ms;
 /// With fewer registers, the topics of the blocks would keep evicting those of the data.
 constexpr std::uint32_t kRegistersForBlocks = 2 * kSavedBlocks;
 
@@ -33,7 +28,7 @@ Receipts::Receipts(Context& context, SwitchLink& link, const Streams& streams, c
 
 void Receipts::on_detour(const Detour& detour, Time now) {
   if (detour.through_switch < detour_until_.size()) {
-    detour_until_[detour.through_switch] = now + kDetourKept;
+    detour_until_[detour.through_switch] = now + timers::kDetourKept;
   }
 }
 
@@ -61,14 +56,14 @@ Time Receipts::poll(bool with_progress, Duration lag, Time now) {
   send_saved(lag, now);
   if (with_progress && now >= progress_due_) {
     Progress receipt{.lives = lives_->all()};
-    streams_->describe(receipt, low_bits_);
+    streams_->describe(receipt, low_bits_, max_body(context_->cluster.tuning));
     for_each_switch(now, [&](NodeId through) {
       receipt.epoch = link_->latest(through).epoch;
       receipt.tau_us = link_->latest(through).time_us;
       context_->send(through, receipt, kProgressTopic);
     });
     unechoed_since_ = std::min(unechoed_since_, now);
-    progress_due_ = now + kProgressInterval;
+    progress_due_ = now + timers::kProgressInterval;
   }
   return std::min(with_progress ? progress_due_ : kNever,
                   unechoed_since_ == kNever ? kNever : unechoed_since_ + link_->timeout());

@@ -39,7 +39,8 @@ TEST_F(Library, EveryRoleCountsAndDropsBadDatagrams) {
            {rig::kSwitch, nodes[0].get()}, {rig::witness(0), witness(0).get()}, {rig::replica(0), replica.get()}}) {
     for (const auto& [socket, datagram, metric] : cases) {
       const std::uint64_t before = node->status().metric(metric);
-      SendBatch batch(*socket);
+      const Descriptor sender = socket->open_sender();
+      SendBatch batch(*socket, sender);
       batch.add(id, datagram, datagram.size());
       ASSERT_EQ(batch.send(0), 0U);
       ASSERT_TRUE(eventually([&] { return node->status().metric(metric) == before + 1; })) << name_of(id) << metric;

@@ -2,11 +2,9 @@
 #include "runtime/udp.hpp"
 
 #include <gmock/gmock.h>
-#include <net/if.h>
-#include <sched.h>
-#include <sys/ioctl.h>
 
 #include "runtime/egress.hpp"
+#include "unit/runtime/own_network.hpp"
 #include "unit/runtime/support.hpp"
 
 namespace tallycast {
@@ -62,35 +60,51 @@ TEST_F(Udp, DatagramsKeepTheirBoundariesAndOrder) { expect_datagrams_arrive_whol
 TEST_F(Udp, TrainsArriveWhereTheKernelRefusesToSegment) {
   // A socket with checksums off is refused segmentation, as a device without checksum offload is by older kernels.
   const int on = 1;
-  ASSERT_EQ(setsockopt(sender.fd(), SOL_SOCKET, SO_NO_CHECK, &on, sizeof on), 0);
-  expect_datagrams_arrive_whole(sender, receiver);
-}
-
-/// Moves the calling thread to a network of its own, with only a loopback device.
-bool enter_network(int mtu) {
-  if (unshare(CLONE_NEWNET) != 0) {
-    return false;
-  }
-  const Descriptor control(socket(AF_INET, SOCK_DGRAM, 0));
-  ifreq device{.ifr_ifrn = {"lo"}};
-  device.ifr_mtu = mtu;
-  checked(ioctl(control.fd(), SIOCSIFMTU, &device), "cannot set the MTU");
-  device.ifr_flags = IFF_UP;
-  checked(ioctl(control.fd(), SIOCSIFFLAGS, &device), "cannot bring up loopback");
-  return true;
+  const Descriptor unchecked = sender.open_sender();
+  ASSERT_EQ(setsockopt(unchecked.fd(), SOL_SOCKET, SO_NO_CHECK, &on, sizeof on), 0);
+  SendBatch batch(sender, unchecked);
+  const Buffer train{1, 2, 3, 4, 5};
+  batch.add(replica(0), train, 2);
+  ASSERT_EQ(batch.send(MSG_DONTWAIT), 0U);
+  EXPECT_EQ(receive(receiver, 3), (std::vector<Buffer>{{1, 2}, {3, 4}, {5}}));
 }
 
 TEST_F(Udp, TrainsArriveOverALinkWithASmallMtu) {
   std::jthread([this] {
-    if (!enter_network(1280)) {
+    if (!rig::enter_network(1280)) {
       GTEST_SKIP() << "needs the privilege to make a network namespace";
     }
     expect_datagrams_arrive_whole(Socket(cluster, kSwitch), Socket(cluster, replica(0)));
   }).join();
 }
 
+TEST_F(Udp, WhatTheHostsOwnQueueDropsIsCounted) {
+  std::jthread([this] {
+    // NOLINTNEXTLINE(cert-env33-c,concurrency-mt-unsafe): a fixed command, which acts on this thread's own network.
+    if (!rig::enter_network(1500) || std::system("tc qdisc add dev lo root pfifo limit 0") != 0) {
+      GTEST_SKIP() << "needs tc, and the privilege to make a network namespace";
+    }
+    const Socket socket(cluster, kSwitch);
+    Outbox outbox(socket);
+    outbox.add(replica(0), Buffer(100));
+    EXPECT_EQ(outbox.flush(), 1U);
+    EXPECT_GT(socket.queue_dropped_at(), kLongAgo);
+  }).join();
+}
+
+TEST_F(Udp, ADeadNodeCostsNoDatagramToAnother) {
+  Outbox outbox(sender);
+  for (std::uint8_t round = 0; round < 3; ++round) {
+    outbox.add(replica(1), Buffer{round});
+    outbox.add(replica(0), Buffer{round});
+    EXPECT_EQ(outbox.flush(), 0U);
+    EXPECT_EQ(receive(receiver, 1), std::vector<Buffer>(1, Buffer{round}));
+  }
+}
+
 TEST_F(Udp, ARefusedSendIsCountedAndDoesNotStopTheRest) {
-  SendBatch batch(sender);
+  const Descriptor descriptor = sender.open_sender();
+  SendBatch batch(sender, descriptor);
   const Buffer small{1, 2, 3};
   const Buffer too_large(70'000);
   batch.add(replica(0), small, small.size());

@@ -15,7 +15,7 @@ void reach(Streams& streams, std::size_t publisher, std::uint64_t life, std::uin
 std::optional<Target> read(const Streams& reader, const Streams& witness, std::vector<Stream*>* behind = nullptr) {
   Progress receipt;
   Buffer storage;
-  witness.describe(receipt, storage);
+  witness.describe(receipt, storage, kMaxBody);
   const Buffer body = serialize(receipt);
   EXPECT_LE(body.size(), kMaxBody);
   return reader.read(parse<Progress>(body).value(), behind);

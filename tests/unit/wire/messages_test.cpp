@@ -74,9 +74,9 @@ void expect_limit(std::vector<Item> Message::* list, std::size_t most) {
   rig::Peer peer(rig::small_cluster(), rig::replica(0));
   Message message;
   (message.*list).resize(most);
-  EXPECT_TRUE(Frame::open(peer.frame(message))) << "kind " << int{raw(Message::kKind)};
+  EXPECT_LE(peer.frame(message).size(), kMinDatagramBytes) << "kind " << int{raw(Message::kKind)};
   (message.*list).emplace_back();
-  EXPECT_GT(peer.frame(message).size(), kMaxDatagram) << "kind " << int{raw(Message::kKind)};
+  EXPECT_GT(peer.frame(message).size(), kMinDatagramBytes) << "kind " << int{raw(Message::kKind)};
 }
 
 TEST(Messages, TheLongestListOfEachKindJustFitsADatagram) {
@@ -94,11 +94,12 @@ TEST(Messages, TheOtherLargestBodiesFitADatagram) {
   EXPECT_EQ(serialize(Mark{}).size(), Mark::kBytes);
   EXPECT_EQ(serialize(UpdateHeader{.flags = UINT8_MAX}).size(), UpdateHeader::kMaxBytes);
   const Buffer page(SnapshotPage::kDataBytes);
-  EXPECT_EQ(serialize(SnapshotPage{.data = page}).size(), kMaxBody);
+  EXPECT_EQ(serialize(SnapshotPage{.data = page}).size(), kLeastMaxBody);
   Hello widest;
   widest.subscription.add(static_cast<std::uint16_t>(kTopicGroups - 1));
   widest.subscription.add(kManifestTopic);
-  EXPECT_LE(serialize(widest).size(), kMaxBody);
+  EXPECT_LE(serialize(widest).size(), kLeastMaxBody);
+  EXPECT_EQ(serialize(Progress{}).size(), Progress::kOverhead);
   // Each repair request can be answered by one list of what is gone.
   EXPECT_LE(RepairRequest::kMaxRuns, Gone::kMaxMarks);
 }
