@@ -121,26 +121,47 @@ TEST_F(LeafIsDead, ItsReplicasStayFreshAndGoHomeWithoutAGapWhenItIsBack) {
   sim_.finish();
 }
 
-TEST_F(LeafIsDead, ASecondLeafThatIsPausedIsLeftUntilItRecovers) {
-  sim_.capacity = 2 * kOnHost;
-  sim_.service.doubt(kSecondLeaf);
-  sim_.hosts.process(kSecondLeaf).pause(true);
-  sim_.run_for(150ms);
-  EXPECT_TRUE(sim_.all_fresh());
-  sim_.hosts.process(kSecondLeaf).pause(false);
-  sim_.run_for(500ms);
-  sim_.capacity = kThreeStreams;
-  expect_one_copy(sim_, 200ms);
-  sim_.finish();
+/// The same with three leaves. Returns the one that has taken over.
+NodeId lose_first_of_three(Storm& sim) {
+  sim.capacity = kThreeStreams;
+  sim.service.trust_all(sim.world.now());
+  kill(sim, kLeaf);
+  sim.run_for(100ms);
+  return sim.metrics(kSecondLeaf).subscribers > 0 ? kSecondLeaf : kThirdLeaf;
 }
 
-TEST_F(LeafIsDead, ASecondLeafThatCannotHearTheSwitchesIsLeft) {
-  sim_.capacity = 2 * kOnHost;
+TEST(Leaves, OneThatTookOverAndIsPausedIsReplaced) {
+  Storm sim(50ms, with_second_leaf(with_second_leaf(crowded_plan())));
+  const NodeId in_use = lose_first_of_three(sim);
+  sim.service.doubt(in_use);
+  sim.hosts.process(in_use).pause(true);
+  sim.run_for(150ms);
+  EXPECT_TRUE(sim.all_fresh());
+  sim.hosts.process(in_use).pause(false);
+  sim.run_for(500ms);
+  expect_one_copy(sim, 200ms);
+  sim.finish();
+}
+
+TEST(Leaves, OneThatTookOverAndCannotHearTheSwitchesIsLeft) {
+  Storm sim(50ms, with_second_leaf(with_second_leaf(crowded_plan())));
+  const NodeId in_use = lose_first_of_three(sim);
+  sim.service.trust_all(kNever);
+  sim.fabric.drop(from({kS0, kS1}) & to({in_use}));
+  sim.run_for(800ms);
+  EXPECT_TRUE(sim.all_fresh());
+  sim.finish();
+}
+
+TEST_F(LeafIsDead, WhatTheSecondLeafLostCrossesTheLinkAboutOnce) {
   sim_.service.trust_all(kNever);
-  sim_.fabric.drop(from({kS0, kS1}) & to({kSecondLeaf}));
-  sim_.run_for(800ms);
+  const double before = sim_.extra;
+  const Fabric::RuleId burst = sim_.fabric.drop(from({kS0, kS1}) & to({kSecondLeaf}) & counts());
+  sim_.run_for(50ms);
+  sim_.fabric.lift(burst);
+  sim_.run_for(50ms);
   EXPECT_TRUE(sim_.all_fresh());
-  sim_.finish();
+  EXPECT_LE(sim_.extra - before, 1.25 * sim_.usual_bytes(100ms));
 }
 
 TEST_F(LeafIsDead, NobodyBehindASecondLeafThatIsLateIsFreshOrFetches) {
