@@ -1,5 +1,7 @@
 # A stand-in for a crowd's leaf
 
+Release 0.3.0 replaced this with [a standby leaf](standby-leaf.md).
+
 ## The problem
 
 A crowd is four or more replicas with the only leaf on their host. When it left that leaf, each member took a whole stream over
