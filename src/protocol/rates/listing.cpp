@@ -11,6 +11,14 @@ void Strain::include(const Strain& other) {
   sampling = std::max(sampling, other.sampling);
 }
 
+Listing::Listing(std::size_t reserved) {
+  listed_.reserve(reserved);
+  for (std::size_t index = 0; index < reserved; ++index) {
+    listed_.try_emplace(Subject{index});
+  }
+  absl::erase_if(listed_, [](const auto&) { return true; });
+}
+
 bool Listing::add(const RatePeak& peak) {
   Listed& listed = listed_.try_emplace(peak.subject, Listed{.peak = peak}).first->second;
   const std::optional<Time> last_over = std::max(listed.peak.last_over, peak.last_over);

@@ -27,6 +27,9 @@ struct Strain {
 /// with no gap in it.
 class Listing {
  public:
+  /// Touches the memory for this many subjects now.
+  explicit Listing(std::size_t reserved);
+
   /// True if this is the subject's highest peak since the last list.
   bool add(const RatePeak& peak);
   void set_ingresses(Subject subject, std::vector<IngressShare> ingresses);

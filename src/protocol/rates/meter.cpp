@@ -294,7 +294,7 @@ class RateMeter::State {
     }
     // Waiting loses nothing, so a storm of new keys shares a few searches.
     const Duration reach = now - std::min(recall_from_, now);
-    next_recall_ = now + std::min<Duration>(reach / (reach < kUsualReach && !in_crowd ? 32 : 8), kLongestRecallPause);
+    next_recall_ = now + std::min<Duration>(reach / (reach < kUsualReach ? 32 : 8), kLongestRecallPause);
     std::size_t in_hand = SIZE_MAX;
     AppliedUpdate update;
     watch_.recall(keys, recent_.count_since(recall_from_), [&](std::size_t distance, const Entry& entry) {

@@ -18,7 +18,7 @@ inline constexpr Duration kRound = std::chrono::milliseconds(50);
 class Reporter {
  public:
   Reporter(std::function<Freshness()> freshness, RateMeterOptions options)
-      : freshness_(std::move(freshness)), options_(std::move(options)) {}
+      : freshness_(std::move(freshness)), options_(std::move(options)), listing_(options_.reserved_tracks) {}
 
   void set_table(const Table& table);
   /// Notes what an update says of its publisher's cut and sampling.

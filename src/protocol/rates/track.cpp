@@ -11,6 +11,8 @@ namespace {
 constexpr float kSuspectLevel = 0.25F;
 /// Keeps a key that sits at its limit from being evaluated at every entry. The end of the period catches the rest.
 constexpr float kLeastHeadroom = 1.0F / 256;
+/// The first period may be short.
+constexpr std::size_t kPeriodsInCrowd = 2;
 constexpr std::size_t kIngressesShown = 5;
 
 }  // namespace
@@ -42,7 +44,7 @@ std::optional<RatePeak> Track::evaluate(const Grid& grid, std::optional<std::uin
                                         Time now) {
   const Peak fullest = timeline_.take_peak(grid.slots_in_window(), scale_);
   period_peak_ = std::max(period_peak_, fullest.share);
-  in_crowd_ = in_crowd_ && ingress;
+  in_crowd_ = in_crowd_ && periods_ < kPeriodsInCrowd;
   if (!suspect_ && !in_crowd_ && level() >= kSuspectLevel) {
     suspect_ = true;
     if (ingress) {

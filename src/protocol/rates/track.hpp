@@ -16,7 +16,7 @@ namespace tallycast::rates {
 
 class alignas(64) Track {
  public:
-  /// A track that starts `in_crowd` notes no ingresses before its first review, since that would slow the flags of all.
+  /// A track that starts `in_crowd` notes no ingresses at first, since that would slow the flags of all.
   Track(Subject subject, const Profile& profile, bool in_crowd = false);
 
   /// The profile must have the same window as before.

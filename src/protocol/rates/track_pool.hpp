@@ -11,8 +11,8 @@
 
 namespace tallycast::rates {
 
-/// Thousands of floods that start together need megabytes at once, and touching that much fresh memory would delay their
-/// flags by 10 ms or more. So some is taken at the start, and what is taken later is kept.
+/// Thousands of floods that start together need megabytes at once, and touching that much fresh memory would delay
+/// their flags by 10 ms or more. So some is taken at the start, and what is taken later is kept.
 class TrackPool {
  public:
   struct Return {
