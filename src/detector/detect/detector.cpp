@@ -9,7 +9,12 @@ namespace {
 
 /// A list that stays on this node costs little, and frequent ones end alerts on time.
 constexpr Duration kLocalListEvery = std::chrono::milliseconds(50);
-/// As a multiple of the limit.
+constexpr Duration kPromisedFlag = std::chrono::milliseconds(50);
+/// The shortest flood that is promised a flag lasts 30 ms. Chance can double the time of a proof, and so can the ticks
+/// at its ends.
+constexpr Duration kSureProof = std::chrono::milliseconds(7);
+/// As multiples of the limit.
+constexpr double kWeakestFlood = 1.15;
 constexpr double kLargestFlood = 1e12;
 constexpr Duration kSurveyKept = std::chrono::seconds(3);
 
@@ -110,6 +115,17 @@ DetectorStats Detector::stats() const {
   return {meter_ ? meter_->stats() : RateMeterStats{}, book_.started(), book_.active()};
 }
 
+Rate Detector::provable_limit(Time now) const {
+  const RateLimit limit = table_->general();
+  const std::uint32_t sampling = outlook_.sampling(now);
+  double times = kWeakestFlood;
+  while (sampling > 1 && limit.rate != Rate{} && times < kLargestFlood &&
+         time_to_prove(limit, times, sampling).value_or(Duration::max()) > kSureProof) {
+    times *= kWeakestFlood;
+  }
+  return limit.rate * (times / kWeakestFlood);
+}
+
 void Detector::add_status(NodeStatus& status, Time now) const {
   const DetectorStats counts = stats();
   const std::uint32_t sampling = outlook_.sampling(now);
@@ -125,14 +141,12 @@ void Detector::add_status(NodeStatus& status, Time now) const {
        {"detector_proof_ms", "How long samples take to prove a flood of twice the default limit.", false,
         static_cast<std::uint64_t>(std::chrono::ceil<std::chrono::milliseconds>(proof.value_or(Duration{})).count())}});
   outlook_.add_weaknesses(status, *table_, meter_.has_value(), now);
-  if (!proof && table_->general().rate != Rate{}) {
-    double times = 2;
-    while (!time_to_prove(table_->general(), times, sampling) && times < kLargestFlood) {
-      times *= 2;
-    }
-    status.weaken("sparse_samples",
-                  "Samples are too rare to prove a flood of twice the limit. Sample more often, or lengthen window_ms.",
-                  excess(*table_, times));
+  if (table_->general().rate != Rate{} && proof.value_or(Duration::max()) > kPromisedFlag) {
+    status.weaken(
+        "sparse_samples",
+        "Samples are too rare to prove a flood of twice the limit within 50 ms, so smaller floods are flagged "
+        "later, and short ones not at all. To flag them sooner, sample more often.",
+        Counts{});
   }
   if (book_.bar() > 1) {
     status.weaken("too_many_alerts",

@@ -93,6 +93,8 @@ class Detector final : public Observer {
   /// Of the keys and sums that have been on a list.
   [[nodiscard]] std::vector<RecordedPeak> peaks(Time now) const { return peaks_.peaks(now); }
   [[nodiscard]] DetectorStats stats() const;
+  /// The general limit, raised by as much as the present sampling needs to prove a short flood. Weaknesses add to it.
+  [[nodiscard]] Rate provable_limit(Time now) const;
   /// Adds the detector's metrics, and whatever keeps it from flagging every flood in time.
   void add_status(NodeStatus& status, Time now) const;
 

@@ -67,7 +67,9 @@ void Detection::apply(Configuration next) {
 
 void Detection::add_to(NodeReport& report) const {
   const auto current = configuration();
+  Rate limit;
   host_.exclusively([&] {
+    limit = detector_->provable_limit(Clock::now());
     detector_->add_status(report.status, Clock::now());
     for (const detect::Alert& alert : detector_->active_alerts(kMostFloodSeries)) {
       floods_.note(alert);
@@ -76,7 +78,7 @@ void Detection::add_to(NodeReport& report) const {
   });
   report.loaded = {current->table->changes().size(), current->rules.digest};
   report.freshness = host_.freshness();
-  assess(report, current->rules.policy.limit, roster_->get()->cluster);
+  assess(report, limit, roster_->get()->cluster);
 }
 
 void Detection::add_to(Routes& routes) const {

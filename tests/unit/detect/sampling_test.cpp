@@ -105,21 +105,27 @@ TEST(Samples, AnExactFloodBesideSamplesNeedsNoProof) {
   EXPECT_EQ(rig.started.size(), 1U);
 }
 
-TEST(Samples, TheStatusSaysHowLongAProofTakesOrThatThereIsNone) {
-  SampledRig usual({1000, 1});
-  usual.carry(0.5, 300ms);
-  NodeStatus status;
-  usual.detector.add_status(status, kStart + usual.elapsed);
-  EXPECT_THAT(status.problems, IsEmpty());
-  EXPECT_EQ(status.metric("detector_sampling"), 1000U);
-  EXPECT_NEAR(static_cast<double>(status.metric("detector_proof_ms")), 100, 15);
-
-  SampledRig sparse({4'000'000, 1});
-  while (sparse.detector.stats().tracks == 0) {
-    sparse.carry(1, 100ms);
+TEST(Samples, TheStatusSaysHowLongAProofTakesAndWhenThatIsTooLong) {
+  for (const std::uint32_t one_in : {100U, 1000U}) {
+    SampledRig rig({one_in, 1});
+    rig.carry(0.5, 300ms);
+    NodeStatus status;
+    rig.detector.add_status(status, kStart + rig.elapsed);
+    EXPECT_EQ(rig.weaknesses().contains("sparse_samples"), one_in == 1000);
+    EXPECT_EQ(status.metric("detector_sampling"), one_in);
+    EXPECT_NEAR(static_cast<double>(status.metric("detector_proof_ms")), one_in / 10.0, one_in / 100.0);
   }
-  sparse.carry(0, 100ms);
-  EXPECT_TRUE(sparse.weaknesses().contains("sparse_samples"));
+}
+
+TEST(Samples, AShortFloodAtTheStatedRateIsFlagged) {
+  for (unsigned seed = 0; seed < 100; ++seed) {
+    SampledRig rig({seed % 2 == 0 ? 100U : 1000U, 4}, seed);
+    rig.carry(0.5, 300ms);
+    const double times = 1.15 * rig.detector.provable_limit(kStart + rig.elapsed).packets_per_s / kPps;
+    ASSERT_LT(times, 7);
+    rig.carry(times, 30ms);
+    ASSERT_EQ(rig.started.size(), 1U) << seed;
+  }
 }
 
 }  // namespace

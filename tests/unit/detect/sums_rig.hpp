@@ -39,7 +39,7 @@ class SumsRig {
     std::deque<Tick> inbox;
   };
 
-  explicit SumsRig(std::size_t count, const Rules& theirs = rules_with({kLimit}), std::optional<Rules> own = {})
+  explicit SumsRig(std::size_t count, const Rules& theirs = rules_with({kLimit}), const std::optional<Rules>& own = {})
       : detector({.rules = own.value_or(theirs),
                   .on_alert = [this](const Alert& alert) { (alert.active() ? started : ended).push_back(alert); }}) {
     for (std::size_t index = 0; index < count; ++index) {

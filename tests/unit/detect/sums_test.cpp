@@ -227,7 +227,7 @@ class Shards : public testing::Test {
     return rules;
   }
 
-  RateReport report_of(std::uint8_t shard) {
+  static RateReport report_of(std::uint8_t shard) {
     return {.source = shard,
             .limit = {{kLimit}},
             .digest = RuleTable(with_a_split_sum(), 20ms).plan().digest(),
