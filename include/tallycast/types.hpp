@@ -28,7 +28,7 @@ constexpr std::underlying_type_t<Id> raw(Id id) {
   return static_cast<std::underlying_type_t<Id>>(id);
 }
 
-/// Time on this machine. It never steps, and it counts through pauses and suspension (CLOCK_BOOTTIME).
+/// Time on this machine. It never steps, no time daemon slews it, and it counts through pauses and suspension.
 struct Clock {
   using duration = std::chrono::nanoseconds;
   using rep = duration::rep;

@@ -6,7 +6,6 @@
 #include <algorithm>
 
 #include "detector/service/back_off.hpp"
-#include "detector/service/clock_check.hpp"
 #include "detector/service/http_server.hpp"
 #include "detector/service/monitor.hpp"
 #include "detector/service/reloader.hpp"
@@ -100,9 +99,6 @@ class RunningNode {
     report.name = name_.in(known->cluster).name;
     report.digests = known->digests;
     report.shard = name_.shard_in(known->cluster);
-    if (std::optional<std::string> problem = clock_problem()) {
-      report.status.problems.push_back(std::move(*problem));
-    }
     std::ranges::copy(reloader_.problems(), std::back_inserter(report.status.problems));
     return report;
   }

@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "detector/service/clock_check.hpp"
 #include "detector/service/counts_api.hpp"
 #include "detector/service/health.hpp"
 #include "detector/service/node_report.hpp"
@@ -37,12 +36,6 @@ TEST(PrometheusTest, CountersKeepAllTheirDigits) {
   EXPECT_THAT(to_prometheus(report),
               HasSubstr("# TYPE tallycast_drops_total counter\n"
                         "tallycast_drops_total{role=\"witness\",id=\"2\"} 18446744073709551615\n"));
-}
-
-TEST(ClockTest, FastSlewingIsAProblem) {
-  EXPECT_FALSE(clock_problem({.freq = 400 << 16, .tick = 10'000}));
-  EXPECT_FALSE(clock_problem({.freq = -(500 << 16), .tick = 10'006}));
-  EXPECT_TRUE(clock_problem({.tick = 9'167}));
 }
 
 class DiagnosisTest : public testing::Test {

@@ -29,7 +29,7 @@ class Link : public testing::Test {
   SwitchLink link{node.context, Interest::kAllTopics, {}};
 };
 
-// chronyd corrects an offset by running the clock up to a twelfth fast, and CLOCK_BOOTTIME follows.
+// A hypervisor may run a guest's clock fast for a while, to make up for lost time.
 TEST_F(Link, ASlewedSwitchClockLeavesNoLastingError) {
   Duration switch_clock{};
   for (int round = 0; round < 120; ++round) {
