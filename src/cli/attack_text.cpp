@@ -26,8 +26,8 @@ std::string describe_findings(const Json& alert) {
   }
   const Json& victim = alert.at("victims").at(0);
   const Json& kind = alert.at("kinds").at(0);
-  return fmt::format("{} ({:.0f}%), {} ({:.0f}%)", victim.at("address").get<std::string>(), 100 * victim.at("share").get<double>(),
-                     describe_kind(kind), 100 * kind.at("share").get<double>());
+  return fmt::format("{} ({:.0f}%), {} ({:.0f}%)", victim.at("address").get<std::string>(),
+                     100 * victim.at("share").get<double>(), describe_kind(kind), 100 * kind.at("share").get<double>());
 }
 
 std::string render_attacks(const Json& answer, const Cluster& /*cluster*/) {
@@ -37,10 +37,12 @@ std::string render_attacks(const Json& answer, const Cluster& /*cluster*/) {
     for (const Json& action : attack.at("actions")) {
       actions.insert(action.at("action").get<std::string>());
     }
-    rows.push_back({attack.at("sum") == true ? "sum of " + attack.at("rule").get<std::string>() : attack.at("prefix").is_null() ? "unknown" : attack.at("prefix").get<std::string>(),
-                    attack.at("started"),
-                    attack.at("active") == true ? "ACTIVE" : fmt::format("{:.1f} s", attack.at("duration_ms").get<double>() / 1000),
-                    describe_rate(attack.at("peak")), fmt::to_string(fmt::join(actions, ", ")), describe_findings(attack)});
+    const std::string prefix = attack.at("prefix").is_null() ? "unknown" : attack.at("prefix").get<std::string>();
+    rows.push_back(
+        {attack.at("sum") == true ? "sum of " + attack.at("rule").get<std::string>() : prefix, attack.at("started"),
+         attack.at("active") == true ? "ACTIVE"
+                                     : fmt::format("{:.1f} s", attack.at("duration_ms").get<double>() / 1000),
+         describe_rate(attack.at("peak")), fmt::to_string(fmt::join(actions, ", ")), describe_findings(attack)});
   }
   return rows.size() == 1 ? "No attacks.\n" : table("<<><<<", rows);
 }
@@ -52,13 +54,15 @@ std::string render_bans(const Json& answer, const Cluster& /*cluster*/) {
     for (const Json& filter : ban.at("filters")) {
       routes.push_back("discard " + describe_kind(filter));
     }
-    rows.push_back({ban.at("prefix"), ban.at("by_hand") == true ? "an operator" : "an alert", routes.empty() ? "none" : fmt::to_string(fmt::join(routes, ", "))});
+    rows.push_back({ban.at("prefix"), ban.at("by_hand") == true ? "an operator" : "an alert",
+                    routes.empty() ? "none" : fmt::to_string(fmt::join(routes, ", "))});
   }
   return rows.size() == 1 ? "No bans.\n" : table("<<<", rows);
 }
 
 std::string render_order(const Json& answer, const Cluster& /*cluster*/) {
-  return fmt::format("{} is {}.\n", answer.at("prefix").get<std::string>(), answer.at("banned") == true ? "banned" : "no longer banned");
+  return fmt::format("{} is {}.\n", answer.at("prefix").get<std::string>(),
+                     answer.at("banned") == true ? "banned" : "no longer banned");
 }
 
 }  // namespace tallycast::cli

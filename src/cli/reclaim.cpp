@@ -49,7 +49,8 @@ std::vector<Counts> counters_of(const service::Client& client, std::string_view 
   while (counters.size() < keys.size()) {
     const auto some = keys.subspan(counters.size(), std::min(keys.size() - counters.size(), kKeysInCall));
     const Json body{{"variable", variable}, {"keys", std::vector(some.begin(), some.end())}};
-    const Json answer = ask_any(client, {.path = "/v1/peer/counters", .method = service::Method::kPost, .body = service::to_text(body)});
+    const Json answer = ask_any(
+        client, {.path = "/v1/peer/counters", .method = service::Method::kPost, .body = service::to_text(body)});
     for (const Json& pair : answer.at("counters")) {
       counters.push_back({pair.at(0), pair.at(1)});
     }
@@ -58,7 +59,8 @@ std::vector<Counts> counters_of(const service::Client& client, std::string_view 
 }
 
 /// Retired keys that are being added again, have an alert, or are all that a rule has left.
-std::set<Key> keys_to_keep(const service::Client& client, const service::Settings& settings, const PrefixTable& table, std::span<const PrefixChange> additions) {
+std::set<Key> keys_to_keep(const service::Client& client, const service::Settings& settings, const PrefixTable& table,
+                           std::span<const PrefixChange> additions) {
   std::set<Key> kept;
   const auto keep = [&](const Prefix& prefix) { kept.insert(table.find(prefix).value_or(ingest::kNoKey)); };
   std::ranges::for_each(additions, keep, &PrefixChange::prefix);
@@ -88,14 +90,17 @@ bool lacks_room(const PrefixTable& table, std::span<const PrefixChange> addition
   return keys_needed(table, additions) > table.keys() - table.used_keys();
 }
 
-std::vector<PrefixChange> plan_reclaiming(const service::Settings& settings, const PrefixTable& table, std::span<const PrefixChange> additions) {
+std::vector<PrefixChange> plan_reclaiming(const service::Settings& settings, const PrefixTable& table,
+                                          std::span<const PrefixChange> additions) {
   const service::Client client(settings.cluster, settings.token);
   std::vector<Key> keys = table.retired_in_order();
-  std::erase_if(keys, [kept = keys_to_keep(client, settings, table, additions)](Key key) { return kept.contains(key); });
+  std::erase_if(keys,
+                [kept = keys_to_keep(client, settings, table, additions)](Key key) { return kept.contains(key); });
   const std::vector<Key> entries = table.next_claim_entries();
   keys.resize(std::min(keys.size(), entries.size()));
   if (const std::size_t room = table.keys() - table.used_keys() + keys.size(); keys_needed(table, additions) > room) {
-    throw Error(fmt::format("there is room for {} more prefixes, not {}: retire some, or add no more than {} at a time", room, keys_needed(table, additions), table.keys() - table.base_keys()));
+    throw Error(fmt::format("there is room for {} more prefixes, not {}: retire some, or add no more than {} at a time",
+                            room, keys_needed(table, additions), table.keys() - table.base_keys()));
   }
   std::this_thread::sleep_for(kSettling);
   const std::vector<Counts> origins = counters_of(client, service::kTrafficVariable, keys);

@@ -223,7 +223,7 @@ def test_churn_reuses_keys_and_each_new_prefix_starts_from_zero(up, aggregators)
         replica.save({prefix: (10**7, 10**5) for prefix in live})
         eventually(lambda: set(live) <= flagged(replica) and replica.get("/v1/alerts")["active"] == 0)
         cluster.run("prefixes", "retire", *live)
-        gone, live = live, [f"198.18.{turn}.0/25", f"198.18.{turn}.128/25"]
+        live = [f"198.18.{turn}.0/25", f"198.18.{turn}.128/25"]
         cluster.run("prefixes", "add", *live)
         assert not flagged(replica) & set(live)
         replica.save({live[0]: (7, 1)})

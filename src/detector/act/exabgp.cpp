@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <array>
-#include <vector>
 
 namespace tallycast::act {
 namespace {
@@ -13,9 +12,9 @@ bool is_ipv4(const ingest::Prefix& prefix) { return prefix.family() == ingest::F
 /// Of the flags that tell one kind of segment from another, those that the filter has must be set, and no others.
 std::string flags_match(std::uint8_t flags) {
   constexpr std::array<std::string_view, 6> kNames{"fin", "syn", "rst", "push", "ack", "urgent"};
-  std::vector<std::string> terms;
+  std::array<std::string, kNames.size()> terms;
   for (unsigned bit = 0; bit < kNames.size(); ++bit) {
-    terms.push_back(fmt::format("{}{}", (flags >> bit & 1U) != 0 ? "=" : "!", kNames[bit]));
+    terms[bit] = fmt::format("{}{}", (flags >> bit & 1U) != 0 ? "=" : "!", kNames[bit]);
   }
   return fmt::format(" tcp-flags [ {} ];", fmt::join(terms, "&"));
 }

@@ -139,8 +139,9 @@ Prefix narrowest(std::vector<Seen> seen) {
   const double total = load_of(seen);
   std::ranges::sort(seen, {}, &Seen::destination);
   auto middle = seen.begin();
-  for (double load = middle->load; load < total / 2; load += middle->load) {
-    ++middle;
+  double load = middle->load;
+  while (load < total / 2) {
+    load += (++middle)->load;
   }
   Prefix prefix(middle->destination, middle->destination.width());
   while (prefix.length() > 0 && load_of(within(seen, prefix)) < kNearlyAll * total) {

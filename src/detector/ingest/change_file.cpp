@@ -30,7 +30,8 @@ constexpr std::array<std::string_view, 3> kVerbs{"add", "retire", "reclaim"};
 std::string describe(const PrefixChange& change) {
   const auto& [kind, prefix, origin, claims] = change;
   const std::string totals = fmt::format(" {} {} {} {}", origin.bytes, origin.packets, claims.bytes, claims.packets);
-  return fmt::format("{} {}{}", kVerbs.at(raw(kind)), prefix.to_string(), kind == PrefixChange::Kind::kReclaim ? totals : "");
+  return fmt::format("{} {}{}", kVerbs.at(raw(kind)), prefix.to_string(),
+                     kind == PrefixChange::Kind::kReclaim ? totals : "");
 }
 
 /// Each line ends with a digest of itself and all before it. A line's position decides its key, so one that was

@@ -40,14 +40,17 @@ class Claim {
  public:
   Claim(const Variable& variable, const PrefixTable& table, Duration limit)
       : variable_(variable), deadline_(Clock::now() + limit) {
-    std::ranges::transform(table.claims(), std::back_inserter(open_), [](const KeyClaim& claim) { return Open{claim}; });
+    std::ranges::transform(table.claims(), std::back_inserter(open_),
+                           [](const KeyClaim& claim) { return Open{claim}; });
   }
 
   /// For a node that knows of no added prefix, and so has no claim that could show that it is out of date.
   [[nodiscard]] bool check_nothing_is_reused() const {
     const std::optional<Reading> reading = read_current({Key{0}});
     if (reading && claims_in(reading->even_if_stale()[0]) >= kReusedWeight) {
-      throw Error("other nodes have given retired prefixes' keys to new ones, and the file of prefix changes here lacks that; copy the file from a node that reports no such problem");
+      throw Error(
+          "other nodes have given retired prefixes' keys to new ones, and the file of prefix changes here lacks that; "
+          "copy the file from a node that reports no such problem");
     }
     return reading.has_value();
   }
@@ -60,7 +63,8 @@ class Claim {
       if (rivalled && !give_way()) {
         return false;
       }
-      if (!add([](const KeyClaim& claim) { return Counts{0, std::uint64_t{bid_for(claim.prefix)} << 32U}; }) || !look()) {
+      if (!add([](const KeyClaim& claim) { return Counts{0, std::uint64_t{bid_for(claim.prefix)} << 32U}; }) ||
+          !look()) {
         return false;
       }
       if (!rivals_since_last_look_) {
@@ -162,7 +166,8 @@ VariableSpec key_claims_variable(const PrefixTable& table) {
 
 bool claim_keys(const Variable& claims, const PrefixTable& table, Duration limit) {
   Claim claim(claims, table, limit);
-  const bool has_reclaimed = std::ranges::count(table.changes(), PrefixChange::Kind::kReclaim, &PrefixChange::kind) != 0;
+  const bool has_reclaimed =
+      std::ranges::count(table.changes(), PrefixChange::Kind::kReclaim, &PrefixChange::kind) != 0;
   return has_reclaimed || !table.claims().empty() ? claim.make() : claim.check_nothing_is_reused();
 }
 

@@ -62,7 +62,8 @@ void PrefixTable::apply(const PrefixChange& change) {
 void PrefixTable::reclaim(const PrefixChange& change) {
   const std::optional<Key> key = find(change.prefix);
   if (!key || spare_now() == spare_keys_ || retired_.erase(*key) == 0) {
-    throw Error(fmt::format("cannot reclaim the key of {}: it is not retired, or enough keys are spare", change.prefix.to_string()));
+    throw Error(fmt::format("cannot reclaim the key of {}: it is not retired, or enough keys are spare",
+                            change.prefix.to_string()));
   }
   added_keys_.erase(change.prefix);
   added_.erase(*key);

@@ -93,8 +93,12 @@ class PrefixTable {
 
   void apply(const PrefixChange& change);
   void reclaim(const PrefixChange& change);
-  [[nodiscard]] std::uint32_t spare_now() const { return static_cast<std::uint32_t>(spare_keys_ + reclaimed_ - granted_); }
-  [[nodiscard]] bool has_base_prefix(std::size_t index) const { return !origins_.contains(Key{static_cast<std::uint32_t>(index)}); }
+  [[nodiscard]] std::uint32_t spare_now() const {
+    return static_cast<std::uint32_t>(spare_keys_ + reclaimed_ - granted_);
+  }
+  [[nodiscard]] bool has_base_prefix(std::size_t index) const {
+    return !origins_.contains(Key{static_cast<std::uint32_t>(index)});
+  }
 
   std::shared_ptr<const PrefixList> base_;
   std::uint32_t spare_keys_;

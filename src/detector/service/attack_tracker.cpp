@@ -1,7 +1,6 @@
 #include "detector/service/attack_tracker.hpp"
 
 #include <algorithm>
-#include <ranges>
 #include <tuple>
 #include <utility>
 
@@ -162,20 +161,13 @@ void AttackTracker::study(std::span<Case* const> cases) {
 
   const auto missing = std::ranges::find_if(
       asked, [&](NodeName name) { return !fetched.answered.contains(name.id) && host_.may_have_input(name.id); });
-  // Only then can samples that explain no alert prove that its counts came through the library or HTTP.
-  const auto has_shown_all = [&](const detect::IngressShare& ingress) {
-    const auto answer = fetched.answered.find(ingress.replica);
-    return answer == fetched.answered.end() ? !host_.may_have_input(ingress.replica)
-                                            : answer->second && missing == asked.end();
-  };
   std::string problem;
   for (std::size_t i = 0; i < cases.size(); ++i) {
     Case& attack = *cases[i];
     last_second_look_ = attack.decided() ? Clock::now() : last_second_look_;
     const detect::Alert& alert = attack.alert;
     if (!lacks_most(alert, fetched)) {
-      conclude(attack, fetched.samples[i],
-               alert.ingresses.empty() ? missing == asked.end() : has_shown_all(alert.ingresses.front()));
+      conclude(attack, fetched.samples[i], has_shown_all(alert, fetched, missing == asked.end()));
     }
     attack.interval = std::clamp(2 * attack.interval, attack.decided() ? kSecondLook : kFirstLook, kLongestInterval);
     attack.due = attack.decided() && attack.findings->victims.empty() ? Time::max() : Clock::now() + attack.interval;
@@ -195,6 +187,15 @@ bool AttackTracker::lacks_most(const detect::Alert& alert, const FetchedSamples&
     share += !fetched.answered.contains(ingress.replica) && host_.may_have_input(ingress.replica) ? ingress.share : 0;
   }
   return share >= 0.5;
+}
+
+bool AttackTracker::has_shown_all(const detect::Alert& alert, const FetchedSamples& fetched, bool all_answered) const {
+  if (alert.ingresses.empty()) {
+    return all_answered;
+  }
+  const std::uint16_t largest = alert.ingresses.front().replica;
+  const auto answer = fetched.answered.find(largest);
+  return answer == fetched.answered.end() ? !host_.may_have_input(largest) : answer->second && all_answered;
 }
 
 void AttackTracker::conclude(Case& attack, std::vector<ingest::Sample>& samples, bool has_no_packets) {
@@ -225,7 +226,7 @@ void AttackTracker::conclude(Case& attack, std::vector<ingest::Sample>& samples,
     const std::scoped_lock lock(mutex_);
     pcaps_[alert.id] = {*alert.key, std::move(pcap)};
     if (pcaps_.size() > kPcapsKept) {
-      pcaps_.erase(pcaps_.begin());
+      pcaps_.erase(std::prev(pcaps_.end()));
     }
   }
 }
@@ -312,9 +313,8 @@ std::optional<act::Findings> AttackTracker::findings(Key key, Time time) const {
 
 std::string AttackTracker::sample(Key key) const {
   const std::scoped_lock lock(mutex_);
-  const auto found =
-      std::find_if(pcaps_.rbegin(), pcaps_.rend(), [&](const auto& pcap) { return pcap.second.first == key; });
-  return found == pcaps_.rend() ? "" : found->second.second;
+  const auto found = std::ranges::find(pcaps_, key, [](const auto& pcap) { return pcap.second.first; });
+  return found == pcaps_.end() ? "" : found->second.second;
 }
 
 std::vector<std::string> AttackTracker::problems() const {

@@ -83,6 +83,8 @@ class AttackTracker {
   void conclude(Case& attack, std::vector<ingest::Sample>& samples, bool has_no_packets);
   /// Whether most of the alert's traffic passed ingresses that did not answer. The rest would show only its neighbours.
   [[nodiscard]] bool lacks_most(const detect::Alert& alert, const FetchedSamples& fetched) const;
+  /// Only then can samples that explain no alert prove that its counts came through the library or HTTP.
+  [[nodiscard]] bool has_shown_all(const detect::Alert& alert, const FetchedSamples& fetched, bool all_answered) const;
   void note_actions();
   void record(Case& attack);
   void publish(const Case& attack);
@@ -104,8 +106,8 @@ class AttackTracker {
   /// By key and alert id. `known_order_` has the same, oldest first.
   std::map<std::pair<Key, std::uint64_t>, Known> known_;
   std::set<std::pair<std::uint64_t, Key>> known_order_;
-  /// Of the latest attacks, by alert id.
-  std::map<std::uint64_t, std::pair<Key, std::string>> pcaps_;
+  /// Of the latest attacks, by alert id and newest first.
+  std::map<std::uint64_t, std::pair<Key, std::string>, std::greater<>> pcaps_;
   std::string problem_;
   std::thread thread_;
 };

@@ -41,8 +41,9 @@ Response order(act::Actions& actions, const ingest::Prefix& prefix, bool ban) {
   constexpr std::array kStatuses{http_status::kOk, http_status::kConflict, http_status::kNotFound,
                                  http_status::kUnavailable, http_status::kTimedOut};
   const auto [outcome, cause] = actions.order(prefix, ban);
-  return outcome == act::OrderResult::Outcome::kSaved ? Response::json({{"prefix", prefix.to_string()}, {"banned", ban}})
-                                                      : Response::error(kStatuses.at(raw(outcome)), cause);
+  return outcome == act::OrderResult::Outcome::kSaved
+             ? Response::json({{"prefix", prefix.to_string()}, {"banned", ban}})
+             : Response::error(kStatuses.at(raw(outcome)), cause);
 }
 
 Response list_bans(const act::Actions& actions) {
@@ -58,7 +59,8 @@ Response list_bans(const act::Actions& actions) {
 Response list_findings(const AttackTracker& tracker, const Request& request) try {
   const Time now = Clock::now();
   Json list = Json::array();
-  for (const auto& [key, age_us] : Json::parse(request.body).get<std::vector<std::pair<std::uint32_t, std::uint64_t>>>()) {
+  for (const auto& [key, age_us] :
+       Json::parse(request.body).get<std::vector<std::pair<std::uint32_t, std::uint64_t>>>()) {
     const Time started = now - microseconds(std::min<std::uint64_t>(age_us, now.time_since_epoch() / microseconds(1)));
     const std::optional<act::Findings> findings = tracker.findings(Key{key}, started);
     list.push_back(findings ? act::findings_json(*findings) : Json::object());
@@ -106,7 +108,9 @@ std::vector<Json> AttacksApi::findings(std::span<const detect::Alert> alerts) co
     if (places.empty()) {
       break;
     }
-    Answer answer = peers_.ask(actor, {.path = "/v1/peer/findings", .method = Method::kPost, .body = to_text(body), .timeout = kFindingsTimeout});
+    Answer answer = peers_.ask(
+        actor,
+        {.path = "/v1/peer/findings", .method = Method::kPost, .body = to_text(body), .timeout = kFindingsTimeout});
     for (std::size_t i = 0; answer.ok() && i < places.size(); ++i) {
       found[places[i]] = std::move(answer.body.at("findings").at(i));
     }
@@ -144,7 +148,8 @@ Response AttacksApi::sample(const Request& request) const {
   std::optional<Key> key = table->find(prefix);
   key = key ? key : table->longest_match(prefix.address());
   for (const NodeName actor : key ? actors() : std::vector<NodeName>()) {
-    const Answer answer = peers_.ask(actor, {.path = "/v1/peer/sample", .method = Method::kPost, .body = std::to_string(raw(*key))});
+    const Answer answer =
+        peers_.ask(actor, {.path = "/v1/peer/sample", .method = Method::kPost, .body = std::to_string(raw(*key))});
     if (std::string file; absl::Base64Unescape(answer.body.value("pcap", ""), &file) && !file.empty()) {
       return {http_status::kOk, std::move(file), "application/vnd.tcpdump.pcap"};
     }
@@ -160,10 +165,12 @@ void AttacksApi::add_to(Routes& routes) const {
     return relay(ask_actors({.path = "/v1/peer/bans"}));
   };
   for (const std::string verb : {"ban", "unban"}) {
-    routes["/v1/" + verb] = {Method::kPost, [this, verb](const Request& request) {
-      const Json body{{"prefix", prefix_in(request).to_string()}};
-      return relay(ask_actors({.path = "/v1/peer/" + verb, .method = Method::kPost, .body = to_text(body), .timeout = kOrderTimeout}));
-    }};
+    routes["/v1/" + verb] = {
+        Method::kPost, [this, verb](const Request& request) {
+          const Json body{{"prefix", prefix_in(request).to_string()}};
+          return relay(ask_actors(
+              {.path = "/v1/peer/" + verb, .method = Method::kPost, .body = to_text(body), .timeout = kOrderTimeout}));
+        }};
   }
 }
 
@@ -171,16 +178,20 @@ void add_actor_routes(Routes& routes, const std::function<Actor()>& actor) {
   const auto add = [&](const std::string& name, Method method, Response (*handle)(const Actor&, const Request&)) {
     routes["/v1/peer/" + name] = {method, [actor, handle](const Request& request) { return handle(actor(), request); }};
   };
-  add("ban", Method::kPost, [](const Actor& at, const Request& request) { return order(*at.actions, prefix_in(request), true); });
-  add("unban", Method::kPost, [](const Actor& at, const Request& request) { return order(*at.actions, prefix_in(request), false); });
+  add("ban", Method::kPost,
+      [](const Actor& at, const Request& request) { return order(*at.actions, prefix_in(request), true); });
+  add("unban", Method::kPost,
+      [](const Actor& at, const Request& request) { return order(*at.actions, prefix_in(request), false); });
   add("bans", Method::kGet, [](const Actor& at, const Request&) { return list_bans(*at.actions); });
-  add("findings", Method::kPost, [](const Actor& at, const Request& request) { return list_findings(*at.tracker, request); });
+  add("findings", Method::kPost,
+      [](const Actor& at, const Request& request) { return list_findings(*at.tracker, request); });
   add("sample", Method::kPost, [](const Actor& at, const Request& request) {
     const Key key{ingest::parse_number(request.body).value_or(raw(ingest::kNoKey))};
     return Response::json({{"pcap", absl::Base64Escape(at.tracker->sample(key))}});
   });
   add("attacks", Method::kGet, [](const Actor& at, const Request& request) {
-    const std::vector<std::string> texts = at.tracker->history().newest(request.count(kDefaultAttackCount, kAttacksKept));
+    const std::vector<std::string> texts =
+        at.tracker->history().newest(request.count(kDefaultAttackCount, kAttacksKept));
     return Response{http_status::kOk, fmt::format("{{\"attacks\":[{}]}}\n", fmt::join(texts, ","))};
   });
 }

@@ -18,14 +18,18 @@ struct Peers {
   std::string token;
   std::function<std::vector<std::uint16_t>()> silent_publishers;
 
-  [[nodiscard]] Answer ask(NodeName node, const Call& call) const { return Client(roster->get()->cluster, token).ask(node, call); }
+  [[nodiscard]] Answer ask(NodeName node, const Call& call) const {
+    return Client(roster->get()->cluster, token).ask(node, call);
+  }
   [[nodiscard]] std::vector<Answer> ask_all(std::span<const NodeName> nodes, const Call& call) const {
     return Client(roster->get()->cluster, token).ask_all(nodes, call);
   }
 
   /// Leaves out the silent ones, which would cost a timeout. With no switch all are silent, and none is left out.
   [[nodiscard]] std::vector<NodeName> heard(std::vector<NodeName> replicas) const {
-    const auto is_silent = [silent = silent_publishers()](NodeName name) { return std::ranges::count(silent, name.id) != 0; };
+    const auto is_silent = [silent = silent_publishers()](NodeName name) {
+      return std::ranges::count(silent, name.id) != 0;
+    };
     if (!std::ranges::all_of(replicas, is_silent)) {
       std::erase_if(replicas, is_silent);
     }

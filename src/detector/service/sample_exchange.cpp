@@ -38,13 +38,15 @@ void append_bytes(std::string& out, const Plain& value) {
 /// Keeps at most `quota`, which then stand for the others too.
 std::string pack(const std::vector<Sample>& samples, std::size_t quota, Time now) {
   std::vector<Sample> kept;
-  std::ranges::sample(samples, std::back_inserter(kept), static_cast<std::ptrdiff_t>(quota), std::minstd_rand(std::random_device()()));
+  std::ranges::sample(samples, std::back_inserter(kept), static_cast<std::ptrdiff_t>(quota),
+                      std::minstd_rand(std::random_device()()));
   std::string bytes;
   std::uint64_t owed = 0;
   for (const Sample& sample : kept) {
     owed += sample.packets * samples.size();
     const auto age = std::chrono::duration_cast<microseconds>(std::max(now - sample.time, Duration::zero()));
-    append_bytes(bytes, Packed{owed / kept.size(), static_cast<std::uint32_t>(age.count()), sample.ip_bytes, sample.size, sample.bytes});
+    append_bytes(bytes, Packed{owed / kept.size(), static_cast<std::uint32_t>(age.count()), sample.ip_bytes,
+                               sample.size, sample.bytes});
     owed %= kept.size();
   }
   return absl::Base64Escape(bytes);
@@ -56,7 +58,8 @@ void unpack(const std::string& text, Time now, std::vector<Sample>& samples) {
   for (std::size_t at = 0; at + sizeof(Packed) <= bytes.size(); at += sizeof(Packed)) {
     Packed packed;
     std::memcpy(&packed, &bytes[at], sizeof packed);
-    const Sample sample{now - microseconds(packed.age_us), packed.packets, {}, packed.ip_bytes, packed.size, packed.bytes};
+    const Sample sample{
+        now - microseconds(packed.age_us), packed.packets, {}, packed.ip_bytes, packed.size, packed.bytes};
     if (sample.size <= sample.bytes.size() &&
         parse_packet(ingest::Link::kRawIp, sample.captured(), sample.ip_bytes).kind == ingest::Packet::Kind::kIp) {
       samples.push_back(sample);
@@ -73,10 +76,12 @@ FetchedSamples fetch_samples(const Peers& peers, std::span<const NodeName> ingre
   const std::size_t askable = std::max<std::size_t>(ingresses.size(), 1);
   Json body{{"quota", 1 + for_key / askable}, {"large_quota", for_key / std::min(askable, kLargestIngresses)}};
   for (const SampleQuery& query : queries) {
-    body["keys"].push_back({{"key", raw(query.key)}, {"span_us", (now - query.since) / microseconds(1)}, {"largest", query.largest}});
+    body["keys"].push_back(
+        {{"key", raw(query.key)}, {"span_us", (now - query.since) / microseconds(1)}, {"largest", query.largest}});
   }
   const std::vector<Answer> answers = peers.ask_all(
-      ingresses, {.path = std::string(kSamplesPath), .method = Method::kPost, .body = to_text(body), .timeout = timeout});
+      ingresses,
+      {.path = std::string(kSamplesPath), .method = Method::kPost, .body = to_text(body), .timeout = timeout});
   FetchedSamples fetched;
   fetched.samples.resize(queries.size());
   for (std::size_t i = 0; i < answers.size(); ++i) {
@@ -140,14 +145,16 @@ std::string to_pcap(std::span<const Sample> samples) {
   const std::uint64_t step = std::max(heaviest, 1 + total / kPacketsInPcap);
   std::uint64_t passed = 0;
   for (const Sample& sample : samples) {
-    if ((passed += sample.packets) < step) {
+    passed += sample.packets;
+    if (passed < step) {
       continue;
     }
     passed -= step;
     const auto us = (sample.time.time_since_epoch() + clock_offset) / microseconds(1);
     // What follows the packet is the frame's padding.
     const std::uint32_t size = std::min<std::uint32_t>(sample.size, sample.ip_bytes);
-    append_bytes(file, std::array{static_cast<std::uint32_t>(us / 1'000'000), static_cast<std::uint32_t>(us % 1'000'000), size, sample.ip_bytes});
+    append_bytes(file, std::array{static_cast<std::uint32_t>(us / 1'000'000),
+                                  static_cast<std::uint32_t>(us % 1'000'000), size, sample.ip_bytes});
     file.append(sample.bytes.begin(), sample.bytes.begin() + size);
   }
   return file;

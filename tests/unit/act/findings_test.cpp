@@ -62,10 +62,10 @@ class Examination : public testing::Test {
     samples.clear();
     std::vector<std::string> texts;
     for (const auto& [prefix, kind] : findings.measures) {
-      texts.push_back(prefix.to_string() + (!kind ? ""
-                                            : kind->fragment
-                                                ? " fragments"
-                                                : " port " + std::to_string(kind->source_port.value_or(0))));
+      std::string& text = texts.emplace_back(prefix.to_string());
+      if (kind) {
+        text += kind->fragment ? " fragments" : " port " + std::to_string(kind->source_port.value_or(0));
+      }
     }
     return texts;
   }

@@ -37,7 +37,8 @@ class Output : public testing::Test {
     return outputs.stop({.subject = {target(prefix), speaker}, .packets_per_s = 2000});
   }
   [[nodiscard]] bool wants_route(const detect::Alert& alert) const {
-    const auto spread = std::make_shared<const Findings>(Findings{.measures = {{*settings.table->prefix_of(alert.key.value_or(Key{}))}}});
+    const auto spread = std::make_shared<const Findings>(
+        Findings{.measures = {{*settings.table->prefix_of(alert.key.value_or(Key{}))}}});
     return outputs.demands_for(alert, spread).at(0).route;
   }
   bool scripts_finish() {

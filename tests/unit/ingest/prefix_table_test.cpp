@@ -53,7 +53,8 @@ TEST(PrefixTable, AReclaimedKeyIsSpareAgainWithoutEnd) {
   for (std::uint64_t round = 0; round < 50; ++round) {
     const std::string gone = std::exchange(live, fmt::format("10.2.{}.0/24", round));
     const Key key = table.find(Prefix::parse(gone)).value();
-    history.insert(history.end(), {adding(live), retiring(gone), {PrefixChange::Kind::kReclaim, Prefix::parse(gone), {round, 1}}});
+    history.insert(history.end(),
+                   {adding(live), retiring(gone), {PrefixChange::Kind::kReclaim, Prefix::parse(gone), {round, 1}}});
     table = table.with_changes(history);
     EXPECT_EQ(table.find(Prefix::parse(gone)), std::nullopt);
     EXPECT_EQ(table.prefix_of(key), std::nullopt);
