@@ -20,10 +20,9 @@ An ingress sends packets and not counts. Counts by kind would have to be cut sho
 the same packets make the download. From the flag to the victim took a median of 27 ms with 8 replicas and 35 ms with 80. Twenty of
 those are a deliberate wait for two more ticks. With 1,000 floods at once it took 152 ms, and the slowest 281.
 
-The packet path takes one packet in n, and copies 79 bytes of it. In three alternating runs on a full routing table, IPv4 went from
-16.3, 17.2 and 24.4 million packets a second to 16.8, 16.1 and 22.5, and IPv6 from 14.5, 14.8 and 17.1 to 9.9, 12.3 and 15.4. An earlier
-run of the new code alone gave 9.3 to 12.6 for IPv4 and 11.4 to 11.6 for IPv6. A profile puts most of the time in the lookup's cache misses,
-which vary that much with the machine's other tenants.
+The packet path takes one packet in n, and copies 79 bytes of it. In six alternating runs on a full routing table, the median for IPv4 went from
+19.1 million packets a second to 21.0, and for IPv6 from 16.1 to 15.5, both within the noise. Three more runs of the new code alone gave 9.3 to 12.6 for
+IPv4 and 11.4 to 11.6 for IPv6. A profile puts most of the time in the lookup's cache misses.
 
 ## Not blaming a neighbour
 
