@@ -52,6 +52,11 @@ Following the median subscriber drives that one to saturation, and so the slower
 | --- | --- | --- | --- | --- |
 | 60% | 22 s | 0 | 79, 100 | 20.9 |
 | 80%, and the allowance falls as a spray begins | 30 s | 0 | 54, 86 | 14.0 |
+| 72%, with subscribers at nice -3 | 30 s | 0 | 76, 140 | 10.4 |
+| 72%, and the allowance stays low while the spray lasts | 30 s | 0 | 35, 52 | 20.8 |
+
+The scenario asks for 35, 50 and 15, and no run met all three. The drain's figure jumps when the first backlog is still there as the second spray
+begins. The allowance now returns to its earlier level as a spray ends, which should gain most of a second; that has not been timed.
 
 At nice -3, the eight subscribers got under 0.6 core while they were seconds behind, because 400 publishers were runnable beside them. With the
 witnesses' priority, 52 missed floods became 21, in a run with one other change.
@@ -64,7 +69,19 @@ the update before it asked the publisher, and gave up after 2 s, which started i
 first, keeps a window of 256, and gives up no stream that is waiting its turn. It also puts off checkpoints while it cannot trim. We changed
 these together, and no later run stayed down.
 
+## Other loads
+
+| load | result |
+| --- | --- |
+| `outage.toml`, 32 s | No flood missed, the worst flag after 19 ms, drained in 4.8 s, witnesses at 444 MiB |
+| `many-topics.toml`, 13 s | No flood missed, flag p99 17.6 ms |
+| A limit of 1 Gbit/s at 200 replicas, with repeated outages of 1 s and a witness and ten replicas restarting inside them | No flood missed, the worst flag after 29 ms |
+| 100 ingresses sprayed with 350 million entries a second, about five times what a subscriber merges | The worst flag after 34 ms, and one of 70 floods missed, which began as the spray did and ticks ran up to 85 ms late |
+| All three witnesses deaf for 2 s at Kestrel's load | It recovers, but misses 21 floods while they fetch 180 MB each, and a witness reaches 1,382 MiB |
+
 ## What is left
+
+Counts too large to pack merge at 20 ns an entry, against 4 ns for others.
 
 Early updates still wait in fresh heap memory, which on this machine fills more slowly than the stream arrives. A subscriber that
 overflows its socket at full load can stay behind until the load falls or it takes a snapshot.

@@ -1,6 +1,7 @@
 #include "protocol/replica/pacer.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/state/lag.hpp"
 
@@ -36,7 +37,7 @@ constexpr double kHurriedGrowth = 0.25;
 constexpr double kHeadroom = 1.2;
 constexpr double kPeakKept = 0.99;
 /// A spray takes processor time by itself, and may be starting at every ingress. So one that breaks into steady traffic
-/// lowers the allowance before any node has fallen behind.
+/// lowers the allowance before any node has fallen behind, and keeps it low while what is held back grows.
 constexpr unsigned kSteadyTicks = 20;
 constexpr double kAtSpray = 0.3;
 /// A late tick has more traffic, and so a larger allowance, up to this many times.
@@ -78,11 +79,16 @@ void Pacer::end_tick(std::size_t used, std::size_t held, Time now) {
   const bool wants_more = held > 0;
   if (whole_ticks_ >= kSteadyTicks && static_cast<double>(held) > 2 * allowance_ * stretch_) {
     allowance_ *= kAtSpray;
+    sprayed_ = true;
+  }
+  if (std::exchange(held_, held) >= held && std::exchange(sprayed_, false)) {
+    allowance_ /= kAtSpray;
   }
   whole_ticks_ = wants_more || used == 0 ? 0 : std::min(whole_ticks_ + 1, kSteadyTicks);
   peak_ = std::max({static_cast<double>(used) / stretch_, peak_ * kPeakKept, peak_ > 0 || wants_more ? 1.0 : 0.0});
   const double calm = std::chrono::duration<double>(now - congested_at_) / kRamp;
-  const double pace = allowance_ < kSafePart * ceiling_ ? 1 : std::clamp(calm * calm, kLeastPace, 1.0);
+  const double usual_pace = allowance_ < kSafePart * ceiling_ ? 1 : std::clamp(calm * calm, kLeastPace, 1.0);
+  const double pace = sprayed_ ? kLeastPace : usual_pace;
   const double growth = std::min(ticks_, 10.0) * pace * ((allowance_ * kGrowth) + part_of(kStepOfAll));
   const double highest =
       congested_at_ == now ? allowance_ : allowance_ + growth + (hurried_ ? allowance_ * kHurriedGrowth : 0);

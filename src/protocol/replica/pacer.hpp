@@ -59,6 +59,9 @@ class Pacer {
   Time lowered_at_ = kLongAgo;
   /// For how many ticks in a row there have been entries, and none has been held back.
   unsigned whole_ticks_ = 0;
+  /// A spray has broken into such ticks, and still brings new keys faster than they drain.
+  bool sprayed_ = false;
+  std::size_t held_ = 0;
   bool hurried_ = false;
 };
 

@@ -35,9 +35,9 @@ TEST(HeldCounts, GivesBackExactlyWhatWasAddedWhateverItsSize) {
 
 TEST(HeldCounts, NoKeyStarvesWhileLowerOnesKeepComing) {
   HeldCounts held(4096);
-  std::vector<Entry> low;
+  std::vector<Entry> low(100);
   for (std::uint32_t key = 0; key < 100; ++key) {
-    low.push_back({Key{key}, {64, 1}});
+    low[key] = {Key{key}, {64, 1}};
   }
   const Entry last{Key{4095}, {64, 1}};
   held.add({&last, 1});
