@@ -21,13 +21,15 @@ class PacerTest : public testing::Test {
         pacer.on_lag(witness, witness < witnesses_behind ? 20ms : 0ms, now);
       }
       sent = std::min(demand, pacer.begin_tick(10ms, {}, false, now));
-      pacer.end_tick(sent, demand - sent, now);
+      held = sent == demand ? 0 : std::min<std::size_t>(held + demand - sent, 2'000'000);
+      pacer.end_tick(sent, held, now);
     }
     return sent;
   }
 
   Cluster cluster{.replicas = std::vector<NodeSpec>(40)};
   Pacer pacer{cluster};
+  std::size_t held = 0;
   Time now{1h};
 };
 
