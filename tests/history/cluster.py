@@ -84,8 +84,9 @@ def create(options: Namespace, prefixes: list[str], limit_pps: int) -> list[Node
     prefix_file, rules_file = options.dir / "prefixes.txt", options.dir / "rules.toml"
     prefix_file.write_text("\n".join(prefixes) + "\n")
     rules_file.write_text(f"version = 1\n[detect]\nwindow_ms = 20\npps = {limit_pps}\nmin_samples = 1\n")
-    passed = ("replicas", "leaves", "aggregators", "shards", "registers", "loss")
-    shape = [f"--topics={TOPICS}", "--spare-keys=0", *(f"--{name}={getattr(options, name)}" for name in passed)]
+    passed = ("replicas", "leaves", "aggregators", "shards", "loss")
+    shape = [f"--topics={TOPICS}", "--spare-keys=0", f"--registers={options.registers * options.shards}"]
+    shape += [f"--{name}={getattr(options, name)}" for name in passed]
     with up(options, *shape, "--prefixes", prefix_file, "--rules", rules_file) as nodes:
         path = options.dir / "cluster/cluster.toml"
     text = path.read_text()

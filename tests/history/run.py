@@ -41,7 +41,7 @@ def parse_options() -> argparse.Namespace:
     add("--leaf-hosts", action="store_true", help="give each leaf and its replicas a loopback address of their own")
     add("--aggregators", type=int, default=0, help="for each shard; with any, the replicas take sums")
     add("--shards", type=int, default=1, choices=(1, 2, 4, 8), help="as for `tallycast up`")
-    add("--registers", type=int, default=12, help="as for `tallycast up`; the default forces evictions")
+    add("--registers", type=int, default=6, help="for each shard; the default forces evictions")
     add("--loss", type=float, default=0, help="as for `tallycast up`")
     add("--tune", action="append", default=[], metavar="KEY=VALUE", help="a tuning key of the cluster file")
     add("--rate", type=float, default=400, help="the most publishes a second, over all replicas")
