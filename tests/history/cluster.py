@@ -20,7 +20,7 @@ from record import TOPICS, Recorder
 CLONE_NEWNET = 0x40000000
 FIRST_SFLOW_PORT = 2000
 # A Register whose life is not zero. The offsets are those of docs/wire.md, in bits from the UDP header.
-ASKS_FOR_LIFE = "@th,232,8 19 @th,440,64 != 0"
+ASKS_FOR_LIFE = "@th,232,8 20 @th,440,64 != 0"
 
 
 def enter_private_network() -> bool:
