@@ -183,6 +183,8 @@ void SnapshotClient::on_wait(NodeId from, const SnapshotWait& wait, Time now) {
   const bool is_witness = role_of(from) == Role::kWitness;
   if (wait.coming && (is_witness || now - transfer_->began < kNeighbourPatience)) {
     transfer_->silent_rounds = 0;
+    // A long timeout would outlast the time for which the image counts as recent.
+    due_ = std::min(due_, now + kBetweenImages);
   } else {
     transfer_.reset();
     due_ = std::min(due_, now + 2ms);
