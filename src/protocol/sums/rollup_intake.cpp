@@ -30,7 +30,8 @@ RollupIntake::RollupIntake(Context& context, const Segments& segments, RolledTot
       served_(kPagesServedPerSecond, 2 * kMostWindow) {
   const std::vector<NodeSpec>& replicas = context.cluster.replicas;
   for (std::size_t index = 0; index < replicas.size(); ++index) {
-    if (replicas[index].takes == Takes::kSums && replicas[index].serves_peers && index != index_of(context.self)) {
+    if (replicas[index].takes == Takes::kSums && replicas[index].serves_peers && !replicas[index].retired &&
+        index != index_of(context.self)) {
       peers_.push_back(node_id(Role::kReplica, index));
     }
   }
@@ -193,9 +194,12 @@ Time RollupIntake::poll(Duration timeout, Time now) {
   bool is_behind = adopted_at_ == kLongAgo;
   for (auto following = assemblies_.begin(); following != assemblies_.end();) {
     const auto assembly = following++;
+    // After a fork, every replica on one branch would fetch the other's last rollup. The next multicast serves both.
+    const bool is_other_branch = assembly->head && assembly->sender != followed_ && !has_waited;
     // All replicas fetching a rollup at once is a heavy load, so they do it only when no switch brings them any.
     const bool is_wanted =
-        assembly->was_multicast || assembly->only_whole || now - multicast_at_ > sums::kRollupInterval + sums::kStalled;
+        assembly->only_whole ||
+        (!is_other_branch && (assembly->was_multicast || now - multicast_at_ > sums::kRollupInterval + sums::kStalled));
     if (!is_wanted && assembly->sealed) {
       assembly->progressed = now;
     }
