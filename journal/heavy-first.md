@@ -44,6 +44,8 @@ We had thought of overload as a matter of what is sent. Half of it was what the 
 The first controller gave an idle publisher 400,000 entries a tick, shared among all. The simulator's small clusters drowned in the first tick
 of a spray in 4 of 60 seeds. The allowance now shrinks to what is used.
 
+A fixed threshold of 1.5 ms on late ticks kept one simulated replica holding counts back for good. Lateness now counts beyond the least recent average.
+
 With a quarter of the allowance, the drain was slow: light entries that go live do not merge. It now takes up to three quarters.
 
 Following the median subscriber drives that one to saturation, and so the slower half past it. A subscriber now counts as behind by its share of a core. With both sprays:

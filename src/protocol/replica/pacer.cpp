@@ -43,8 +43,10 @@ constexpr double kAtSpray = 0.3;
 /// A late tick has more traffic, and so a larger allowance, up to this many times.
 constexpr double kMostStretch = 3;
 
-/// Ticks that are this late on average show that the host is short of processor time.
+/// Ticks that are this much later than usual show that the host is short of processor time.
 constexpr Duration kLate = 1500us;
+/// Coarse timers, or a batch that always comes just before the tick, are no reason to hold counts back for good.
+constexpr Duration kMostUsualLateness = 5ms;
 constexpr int kTicksAveraged = 8;
 /// One long pause says nothing about the load, so it counts no more than a short one.
 constexpr Duration kMostLateness = 8ms;
@@ -62,9 +64,10 @@ Pacer::Pacer(const Cluster& cluster)
 std::size_t Pacer::begin_tick(Duration span, Duration late, bool overdue, Time now) {
   stretch_ = std::clamp(std::chrono::duration<double>(span) / cluster_->tuning.tick, 1.0, kMostStretch);
   lateness_ += (std::min(late, kMostLateness) - lateness_) / kTicksAveraged;
+  usual_lateness_.observe(lateness_, now);
   const auto behind = std::ranges::count_if(
       lags_, [now](const Report& report) { return report.lag > kMostLag && now - report.at < kReportStands; });
-  if (overdue || behind >= 2 || lateness_ > kLate) {
+  if (overdue || behind >= 2 || lateness_ > kLate + std::min(usual_lateness_.least(), kMostUsualLateness)) {
     ceiling_ = now - congested_at_ > kEpisode ? allowance_ : ceiling_;
     congested_at_ = now;
     if (now - lowered_at_ >= kDecreaseGap && peak_ > 0) {

@@ -5,6 +5,7 @@
 #include <cstddef>
 
 #include "protocol/state/machine.hpp"
+#include "protocol/state/recent_least.hpp"
 #include "tallycast/cluster.hpp"
 
 namespace tallycast {
@@ -54,6 +55,7 @@ class Pacer {
   double peak_ = 0;
   /// An average over the last few ticks.
   Duration lateness_{};
+  RecentLeast usual_lateness_;
   std::array<Report, kWitnesses> lags_;
   Time congested_at_ = kLongAgo;
   Time lowered_at_ = kLongAgo;

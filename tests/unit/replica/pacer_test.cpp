@@ -20,7 +20,7 @@ class PacerTest : public testing::Test {
       for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
         pacer.on_lag(witness, witness < witnesses_behind ? 20ms : 0ms, now);
       }
-      sent = std::min(demand, pacer.begin_tick(10ms, {}, false, now));
+      sent = std::min(demand, pacer.begin_tick(10ms, late, false, now));
       held = sent == demand ? 0 : std::min<std::size_t>(held + demand - sent, 2'000'000);
       pacer.end_tick(sent, held, now);
     }
@@ -30,6 +30,7 @@ class PacerTest : public testing::Test {
   Cluster cluster{.replicas = std::vector<NodeSpec>(40)};
   Pacer pacer{cluster};
   std::size_t held = 0;
+  Duration late{};
   Time now{1h};
 };
 
@@ -45,6 +46,13 @@ TEST_F(PacerTest, OneSlowWitnessHoldsNobodyUpAndTwoNeverStopTheDrain) {
   EXPECT_LT(run(10, 1000, 2), 500U);
   EXPECT_EQ(run(100, 1000, 2), 64U);
   EXPECT_EQ(run(300, 1000), 1000U);
+}
+
+TEST_F(PacerTest, TicksThatTurnLateLowerItButNotForGoodIfTheyStaySo) {
+  EXPECT_EQ(run(100, 1000), 1000U);
+  late = 3ms;
+  EXPECT_LT(run(50, 1000), 500U);
+  EXPECT_EQ(run(900, 1000), 1000U);
 }
 
 TEST(SubscriberLags, FollowTheFasterHalfAndForgetThoseThatHaveStopped) {
