@@ -23,6 +23,7 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | --- | --- |
 | [rollups](rollups.md) | A rollup carries the low bits of totals, so a takeover has nothing to undo. |
 | [fresh-reads](fresh-reads.md) | Aggregators answer from saved updates only, and prove it by asking the witnesses directly. |
+| [rates](rates.md) | A meter makes reports and the detector judges only those, whether they come from its own node or an aggregator. |
 | [dozing](dozing.md) | A replica leaves frames that can wait in a second socket until its next tick. |
 | [light-stream](light-stream.md) | The switch sends in three classes, and acknowledgments are split by blocks of publishers. |
 

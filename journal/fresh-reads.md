@@ -2,7 +2,7 @@
 
 ## The problem
 
-Its own totals are up to 800 ms old, and an answer must be provably younger than 20 ms, for any key. So it asks an
+Its own totals are most of a second old or more, and an answer must be provably younger than 20 ms, for any key. So it asks an
 aggregator. Three things then have to hold: the proof must not wait for a disk, it must survive the loss of every
 switch, and answers must never go down when the replica changes aggregators.
 

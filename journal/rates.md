@@ -2,7 +2,7 @@
 
 ## The problem
 
-A replica that takes sums has no updates to detect on, and its totals are up to 800 ms old. The detector was one class that
+A replica that takes sums has no updates to detect on, and its totals are most of a second old or more. The detector was one class that
 measured, judged and kept alerts in its tracks. That tie had two more faults. An alert held its track for good, so past 32,768
 alerts no flood of any size was flagged. And an alert ended by counting periods in which the totals were fresh, so at a site
 15 ms from the switches it never ended.

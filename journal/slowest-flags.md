@@ -13,7 +13,7 @@ We recorded every context switch and wake-up for 6 s, and listed what ran on a c
 | the wait | behind | how often |
 | --- | --- | --- |
 | 5 to 9 ms | A kernel thread that samples memory | Twice a second |
-| 24 ms | A script in another session | Once |
+| 24 ms | An unrelated script | Once |
 | 8 to 26 ms | Nothing: the host had taken the virtual core away | About once a second |
 
 The first two ran at the usual priority, and the waiting replica at a higher one. The cause was Linux's autogroups. All processes
