@@ -122,6 +122,12 @@ def check_warnings(history: History, _: Facts) -> Iterator[Finding]:
                 yield Finding("P9 says so", warning["t"], evidence, "starved" if starved else "late")
 
 
+def check_other_shards(history: History, _: Facts) -> Iterator[Finding]:
+    for read in history("other_shard"):
+        if not read["fresh"]:
+            yield Finding("shards apart", read["t"], f"{read['during']}: key {read['key']} was never fresh", "late")
+
+
 def recovered(answer: Event) -> bool:
     return bool(answer["fresh"] and answer["active"] == 0 and not cluster_causes(answer["detection"]["causes"]))
 

@@ -143,6 +143,7 @@ class Faults:
     async def flood_other_shards(self, shard: int) -> None:
         if self.cluster.shards > 1:
             await self.probes.flood(f"{self.name}, in another shard", self.cluster.replicas, avoid_shard=shard)
+            await self.probes.expect_fresh(self.name, self.probes.flooded[-1])
 
     async def calm(self) -> None:
         await asyncio.sleep(0.5)

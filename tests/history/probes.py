@@ -88,6 +88,14 @@ class Probes:
         waits = await asyncio.to_thread(self.cluster.waits_since, before)
         self.cluster.recorder.add("warning", during=during, t=began, answers=answers, waits=waits)
 
+    async def expect_fresh(self, during: str, key: int) -> None:
+        """Reads a key from one replica after another, for up to 2 s, until an answer is fresh."""
+        began, fresh = time.monotonic(), False
+        while not fresh and time.monotonic() < began + SAY_SO_S:
+            answer = await self.clients.read_once(self.clients.random.choice(self.cluster.replicas), [key])
+            fresh = bool(answer and answer["fresh"])
+        self.cluster.recorder.add("other_shard", during=during, t=began, key=key, fresh=fresh)
+
     async def await_recovery(self, during: str) -> None:
         """Asks each replica until it says that all is normal, and that its alerts have ended."""
         began = time.monotonic()

@@ -21,6 +21,7 @@ CHECKS = (
     deadlines.check_alert_times,
     deadlines.check_false_alerts,
     deadlines.check_warnings,
+    deadlines.check_other_shards,
     deadlines.check_recovery,
 )
 PERIODS = 6
