@@ -62,7 +62,8 @@ void SumsThread::run(const std::stop_token& stop) {
       backlog_ += feed.bytes();
     }
     if (const Time now = Clock::now(); due > now) {
-      fed_.wait_for(held, stop, std::min<Duration>(due - now, std::chrono::seconds(1)), [this] { return !feeds_.empty(); });
+      fed_.wait_for(held, stop, std::min<Duration>(due - now, std::chrono::seconds(1)),
+                    [this] { return !feeds_.empty(); });
     }
     feeds.swap(feeds_);
     held.unlock();

@@ -56,7 +56,7 @@ std::size_t mtu_of_route(const sockaddr_in& to) {
   const Descriptor probe(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   int mtu = 0;
   socklen_t size = sizeof mtu;
-  const bool known = connect(probe.fd(), reinterpret_cast<const sockaddr*>(&to), sizeof to) == 0 &&
+  const bool known = probe.fd() >= 0 && connect(probe.fd(), reinterpret_cast<const sockaddr*>(&to), sizeof to) == 0 &&
                      getsockopt(probe.fd(), IPPROTO_IP, IP_MTU, &mtu, &size) == 0;
   return known ? static_cast<std::size_t>(mtu) : SIZE_MAX;
 }

@@ -237,7 +237,7 @@ void AttackTracker::note_actions() {
     return;
   }
   for (auto& [id, attack] : cases_) {
-    const auto note = [&attack = attack](const Json& action) {
+    const auto note = [&attack](const Json& action) {
       if (std::ranges::count(attack.actions, action) == 0) {
         attack.actions.push_back(action);
         attack.changed = true;

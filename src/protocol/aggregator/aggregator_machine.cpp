@@ -72,7 +72,7 @@ void AggregatorMachine::fill_feed(Time now) {
   }
   feeder_.fill(feed_);
   has_fed_ = true;
-  Feed::Situation& situation = feed_.situation.emplace();
+  Feed::Situation& situation = feed_.situation.emplace(Feed::Situation{});
   situation.cluster_id = context_->cluster_id;
   situation.proven = proof_.proven();
   // While stamped updates wait to be saved, or no switch can prove that none does, answers are stale.

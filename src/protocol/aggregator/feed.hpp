@@ -41,7 +41,9 @@ struct Feed {
   std::vector<std::pair<NodeId, Buffer>> datagrams;
 
   [[nodiscard]] bool empty() const { return !restart && updates.empty() && !situation && datagrams.empty(); }
-  [[nodiscard]] std::size_t bytes() const { return updates.size() + (restart ? restart->totals.size() * sizeof(Counts) : 0); }
+  [[nodiscard]] std::size_t bytes() const {
+    return updates.size() + (restart ? restart->totals.size() * sizeof(Counts) : 0);
+  }
 };
 
 class FeedSink {

@@ -17,7 +17,8 @@ constexpr std::size_t kWriteAhead = 32;
 std::uint64_t add_saturating(std::uint64_t one, std::uint64_t other) { return one + std::min(other, ~one); }
 
 /// Looks at the counts only where a run of keys has the wanted one.
-TALLYCAST_CLONES Counts sum_of_key(std::span<const std::uint16_t> keys, const std::uint32_t* counts, std::uint16_t key) {
+TALLYCAST_CLONES Counts sum_of_key(std::span<const std::uint16_t> keys, const std::uint32_t* counts,
+                                   std::uint16_t key) {
   constexpr std::size_t kRun = 128;
   Counts sum;
   for (std::size_t first = 0; first < keys.size(); first += kRun) {
@@ -41,7 +42,8 @@ TALLYCAST_CLONES void move_counts(std::span<Counts> from, std::uint32_t* __restr
   for (std::size_t key = 0; key < from.size(); ++key) {
     const Counts counts = std::exchange(from[key], {}) += small::unpack(std::exchange(residuals[key], 0));
     totals[key] += counts;
-    growth[key] = {add_saturating(growth[key].bytes, counts.bytes), add_saturating(growth[key].packets, counts.packets)};
+    growth[key] = {add_saturating(growth[key].bytes, counts.bytes),
+                   add_saturating(growth[key].packets, counts.packets)};
   }
 }
 
@@ -50,7 +52,9 @@ TALLYCAST_CLONES void move_counts(std::span<Counts> from, std::uint32_t* __restr
 Layer::Layer(const Segments& segments)
     : segments_(&segments),
       // An odd size keeps the buckets' ends out of each other's way in the cache.
-      bucket_size_(std::min<std::size_t>(kMostWaiting / segments.all().size(), std::min(segments.keys(), Segment::kMostKeys)) | 31U),
+      bucket_size_(
+          std::min<std::size_t>(kMostWaiting / segments.all().size(), std::min(segments.keys(), Segment::kMostKeys)) |
+          31U),
       waiting_keys_((bucket_size_ * segments.all().size()) + kWriteAhead, Touch::kNow),
       waiting_counts_(waiting_keys_.size(), Touch::kNow),
       ends_(segments.all().size()),
@@ -107,7 +111,8 @@ void Layer::spill(std::uint32_t place, Counts added) {
   const Counts sum = counts_[place] += added;
   // A residual may yet be added.
   constexpr std::uint64_t kNearWrapping = UINT64_MAX - UINT32_MAX;
-  if (sum.bytes < added.bytes || sum.packets < added.packets || std::max(sum.bytes, sum.packets) > kNearWrapping) [[unlikely]] {
+  if (sum.bytes < added.bytes || sum.packets < added.packets || std::max(sum.bytes, sum.packets) > kNearWrapping)
+      [[unlikely]] {
     wrapped_.insert(place);
   }
 }

@@ -64,7 +64,8 @@ void SavedProof::on_report(NodeId from, const Frame& frame, Time now) {
   mirror.life = report->lives.at(witness);
   mirror.version = std::max(mirror.version, report->version);
   mirror.as_of = std::max(mirror.as_of, report->complete ? from_ns(report->ticket.sent_ns) : kLongAgo);
-  has_news_ = has_news_ || std::ranges::count_if(mirrors_, [&](const Mirror& one) { return one.as_of >= mirror.as_of; }) >= 2;
+  has_news_ =
+      has_news_ || std::ranges::count_if(mirrors_, [&](const Mirror& one) { return one.as_of >= mirror.as_of; }) >= 2;
 }
 
 void SavedProof::forget(std::size_t witness) {

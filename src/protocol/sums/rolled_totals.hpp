@@ -15,9 +15,9 @@
 
 namespace tallycast {
 
-/// A rollup is adopted in one instant, and stays coded. A read folds the pages of its segments into the totals first, so
-/// it sees whole rollups only. Most rollups are never folded at all, because the next starts from the same vector and
-/// so takes its place. The others are folded a segment at a time.
+/// A rollup is adopted in one instant, and stays coded. A read folds the pages of its segments into the totals first,
+/// so it sees whole rollups only. Most rollups are never folded at all, because the next starts from the same vector
+/// and so takes its place. The others are folded a segment at a time.
 class RolledTotals {
  public:
   /// `taken` has a flag for each segment.

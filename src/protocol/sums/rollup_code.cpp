@@ -82,10 +82,10 @@ class BitWriter {
     last_ >>= ((size_ % 8) + bits) & ~7U;
     size_ += bits;
   }
-  void put_wide(std::uint64_t value, unsigned bits) {
-    put(bits, kWidthBits);
-    put(value & mask_of(std::min(bits, 32U)), std::min(bits, 32U));
-    put((value & mask_of(bits)) >> 32U, bits - std::min(bits, 32U));
+  void put_wide(std::uint64_t value, unsigned length) {
+    put(length, kWidthBits);
+    put(value & mask_of(std::min(length, 32U)), std::min(length, 32U));
+    put((value & mask_of(length)) >> 32U, length - std::min(length, 32U));
   }
   [[nodiscard]] std::size_t size() const { return size_; }
 

@@ -183,6 +183,18 @@ void RollupIntake::ask(Assembly& assembly, Duration timeout, Time now) {
   assembly.due = now + (timeout * (1 + (assembly.failures / 4)));
 }
 
+void RollupIntake::seal_if_head_is_lost(Assembly& assembly, Duration timeout, Time now) {
+  if (!assembly.sealed && assembly.arrived + assembly.rollup.head_pages() + kLeastWindow >= assembly.rollup.pages() &&
+      now - assembly.progressed > sums::kLull + (2 * timeout)) {
+    assembly.sealed = true;
+    assembly.progressed = now;
+  }
+}
+
+bool RollupIntake::may_fetch(const Assembly& assembly, Time now) const {
+  return assembly.was_multicast || now - multicast_at_ > sums::kRollupInterval + sums::kStalled;
+}
+
 Time RollupIntake::poll(Duration timeout, Time now) {
   if (std::exchange(unsettled_, false)) {
     settle(now);
@@ -196,20 +208,11 @@ Time RollupIntake::poll(Duration timeout, Time now) {
     const auto assembly = following++;
     // After a fork, every replica on one branch would fetch the other's last rollup. The next multicast serves both.
     const bool is_other_branch = assembly->head && assembly->sender != followed_ && !has_waited;
-    // All replicas fetching a rollup at once is a heavy load, so they do it only when no switch brings them any.
-    const bool is_wanted =
-        assembly->only_whole ||
-        (!is_other_branch && (assembly->was_multicast || now - multicast_at_ > sums::kRollupInterval + sums::kStalled));
+    const bool is_wanted = assembly->only_whole || (!is_other_branch && may_fetch(*assembly, now));
     if (!is_wanted && assembly->sealed) {
       assembly->progressed = now;
     }
-    // Its head has been lost.
-    if (!assembly->sealed &&
-        assembly->arrived + assembly->rollup.head_pages() + kLeastWindow >= assembly->rollup.pages() &&
-        now - assembly->progressed > sums::kLull + (2 * timeout)) {
-      assembly->sealed = true;
-      assembly->progressed = now;
-    }
+    seal_if_head_is_lost(*assembly, timeout, now);
     const bool is_repairing = is_wanted && assembly->sealed && assembly->fit == Fit::kWithin;
     const Duration patience = is_repairing || assembly->only_whole ? sums::kStalled : 2 * sums::kRollupOverdue;
     // It is forgotten and not closed, so that its sender's next word starts another try.

@@ -144,7 +144,9 @@ struct Reply {
   bool on_schedule = false;
   std::vector<Total> totals;
 
-  static void fields(auto& io, auto& m) { io(m.ticket, m.standing, m.version, m.rollup, m.whole, m.on_schedule, m.totals); }
+  static void fields(auto& io, auto& m) {
+    io(m.ticket, m.standing, m.version, m.rollup, m.whole, m.on_schedule, m.totals);
+  }
 };
 
 /// From an aggregator: asks a witness what its disk has gained.

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
+#include <iterator>
 #include <set>
 
 namespace tallycast::sim {
@@ -13,7 +15,7 @@ Match traffic_of(NodeId node, bool received, bool sent) {
 Chaos::Chaos(Simulation& simulation)
     : simulation_(&simulation), world_(&simulation.world), hosts_(&simulation.hosts), dice_(&simulation.world.dice) {
   if (has_sums()) {
-    roles_.insert(roles_.end(), 3, Role::kAggregator);
+    std::fill_n(std::back_inserter(roles_), 3, Role::kAggregator);
   }
 }
 

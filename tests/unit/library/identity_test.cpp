@@ -210,7 +210,7 @@ INSTANTIATE_TEST_SUITE_P(, DamagedFolders,
                                          Damage{"NoCheckpoint", "checkpoint", erase},
                                          Damage{"BitInLog", "log-", flip_middle},
                                          Damage{"FirstBitOfLog", "log-", flip_first}, Damage{"NoLog", "log-", erase}),
-                         [](const auto& info) { return info.param.name; });
+                         [](const auto& run) { return run.param.name; });
 
 TEST_F(Folders, ADamagedOneBesideAnEmptyOneWaitsToo) {
   run_and_save(1, {10, 1});

@@ -77,7 +77,7 @@ class Shards : public ShardedCluster, public testing::WithParamInterface<Takes> 
 };
 
 INSTANTIATE_TEST_SUITE_P(, Shards, testing::Values(Takes::kUpdates, Takes::kSums),
-                         [](const auto& info) { return info.param == Takes::kSums ? "Sums" : "Updates"; });
+                         [](const auto& run) { return run.param == Takes::kSums ? "Sums" : "Updates"; });
 
 TEST_P(Shards, APublishIsSavedInEachOfItsShardsAndReadUnderTheSameKeys) {
   const auto writer = join(0);

@@ -33,7 +33,9 @@ class History {
           const Mark id{{publisher, Life{life}, cluster.tuning.counters_start + nth}};
           Made& made = updates.emplace_back(Made{id, static_cast<Topic>(random.below(4))});
           made.entries = random.entries(random.below(20), author.context.layout.keys_of(made.topic));
-          made.frame = author.update({.id = id, .flags = nth == 1 && life > 1 ? UpdateHeader::kHasPredecessor : std::uint8_t{0}, .predecessor = last},
+          made.frame = author.update({.id = id,
+                                      .flags = nth == 1 && life > 1 ? UpdateHeader::kHasPredecessor : std::uint8_t{0},
+                                      .predecessor = last},
                                      made.topic, made.entries);
           last = id;
         }
