@@ -14,8 +14,7 @@ detect::DetectorOptions detector_options(const Scenario& scenario) {
 
 ReplicaHarness::ReplicaHarness(const Scenario& scenario, const Cluster& cluster, Record& record)
     : record_(record),
-      replica_(cluster, record.orders.node.id,
-               {topics_of(scenario, record.orders.node.id), impairment_of(scenario, record.orders.node)}),
+      replica_(cluster, record.orders.node.id, {topics_of(scenario, record.orders.node.id)}),
       variable_(replica_.variable(kVariable)),
       feeder_(scenario, variable_, record),
       arrivals_(scenario, record) {
@@ -37,6 +36,7 @@ ReplicaHarness::ReplicaHarness(const Scenario& scenario, const Cluster& cluster,
     replica_.observe(arrivals_);
     replica_.observe(*detector_);
   }
+  TestHooks::impair(replica_, impairment_of(scenario, record.orders.node));
   replica_.start();
 }
 
@@ -56,13 +56,13 @@ bool ReplicaHarness::serving(Duration healed) const {
 }
 
 AggregatorHarness::AggregatorHarness(const Scenario& scenario, const Cluster& cluster, Record& record)
-    : aggregator_(cluster, record.orders.node.id, impairment_of(scenario, record.orders.node)),
-      arrivals_(scenario, record) {
+    : aggregator_(cluster, record.orders.node.id), arrivals_(scenario, record) {
   detect::DetectorOptions options = detector_options(scenario);
   options.on_report = [this](const RateReport& report, Time now) { aggregator_.send_rates(report, now); };
   detector_.emplace(aggregator_.watch(kVariable), [this] { return aggregator_.freshness(); }, options);
   aggregator_.observe(arrivals_);
   aggregator_.observe(*detector_);
+  TestHooks::impair(aggregator_, impairment_of(scenario, record.orders.node));
   aggregator_.start();
 }
 

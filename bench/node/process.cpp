@@ -111,7 +111,8 @@ class Attendant {
     } else if (node.role == Role::kAggregator) {
       node_ = &aggregator_.emplace(scenario, cluster, record).node();
     } else {
-      node_ = &other_.emplace(cluster, node.role, node.id, impairment_of(scenario, node));
+      node_ = &other_.emplace(cluster, node.role, node.id);
+      TestHooks::impair(*node_, impairment_of(scenario, node));
     }
     // All subscribers together read about 8,500 times a second at most, and out of step with the ticks.
     read_interval_ = std::max(microseconds(20'370), microseconds(117) * scenario.cluster.subscribers + microseconds(7));
@@ -146,7 +147,7 @@ class Attendant {
  private:
   void follow_orders() {
     if (const std::pair<bool, bool> cut(record_.orders.deaf, record_.orders.mute); std::exchange(cut_, cut) != cut) {
-      node_->cut(cut.first, cut.second);
+      TestHooks::cut(*node_, cut.first, cut.second);
     }
     if (const Task task = record_.orders.task; task != record_.done) {
       if (task == Task::kGivePositions) {

@@ -19,7 +19,7 @@ class AggregatorDriver;
 class Aggregator final : public Node {
  public:
   /// Binds the socket and takes the memory. Nothing is sent before start().
-  Aggregator(const Cluster& cluster, std::uint16_t id, const Impairment& impairment = {});
+  Aggregator(const Cluster& cluster, std::uint16_t id);
   ~Aggregator() override;
 
   /// The variable's position in Cluster::variables. Both throw Error for an unknown name.

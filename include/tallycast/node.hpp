@@ -15,21 +15,6 @@
 
 namespace tallycast {
 
-/// Damage done on purpose to what a node receives, for each sender independently. For tests and demonstrations.
-struct Impairment {
-  double loss = 0;
-  /// The mean length of a run of lost datagrams.
-  double loss_burst = 1;
-  double duplicate = 0;
-  /// The share held back by up to 2 ms more.
-  double reorder = 0;
-  Duration delay{};
-  Duration jitter{};
-  std::uint64_t seed = 0;
-  /// Senders of these roles stand beside the node: their datagrams have no delay or jitter.
-  std::vector<Role> beside;
-};
-
 /// One count or level. docs/metrics.md lists them.
 struct Metric {
   std::string_view name;
@@ -78,7 +63,7 @@ class Driver;
 class Node {
  public:
   /// Starts a switch, leaf or witness. For a replica, see Replica.
-  Node(const Cluster& cluster, Role role, std::uint16_t id, const Impairment& impairment = {});
+  Node(const Cluster& cluster, Role role, std::uint16_t id);
   Node(const Node&) = delete;
   Node& operator=(const Node&) = delete;
   Node(Node&&) = delete;
@@ -95,14 +80,13 @@ class Node {
   /// extends() the one that it has.
   void set_replicas(const std::vector<NodeSpec>& replicas);
 
-  /// For tests: a deaf node receives nothing, and a mute one sends nothing.
-  void cut(bool deaf, bool mute);
-
  protected:
   explicit Node(std::unique_ptr<Driver> driver);
   [[nodiscard]] Driver& driver() const { return *driver_; }
 
  private:
+  friend struct TestHooks;
+
   std::unique_ptr<Driver> driver_;
 };
 

@@ -108,7 +108,6 @@ class Variable {
 struct ReplicaOptions {
   /// The topics to subscribe to. Absent: all. Empty: the replica only publishes, and keeps no totals.
   std::optional<std::vector<Topic>> topics;
-  Impairment impairment;
 };
 
 /// How far a replica has applied one life of one publisher, with no hole.

@@ -188,11 +188,12 @@ class CommandLine {
     const service::NodeName name = number && *number < kMaxReplicas
                                        ? service::NodeName{role, static_cast<std::uint16_t>(*number)}
                                        : service::NodeName::find(load_cluster(look_.cluster), role, id_);
-    ReplicaOptions options{.impairment = {.loss = plan_.loss, .seed = (std::uint64_t{raw(role)} << 16U) + name.id + 1}};
+    const Impairment impairment{.loss = plan_.loss, .seed = (std::uint64_t{raw(role)} << 16U) + name.id + 1};
+    ReplicaOptions options;
     if (!topics_.empty() || no_totals_) {
       std::ranges::transform(topics_, std::back_inserter(options.topics.emplace()), [](auto n) { return Topic{n}; });
     }
-    return service::run_node(look_.cluster, name, {options, back_off_file_});
+    return service::run_node(look_.cluster, name, {options, back_off_file_, impairment});
   }
 
   CLI::App& add_look(const std::string& name, const std::string& help, std::function<int()> action) {

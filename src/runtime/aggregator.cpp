@@ -11,8 +11,8 @@ namespace tallycast {
 
 class AggregatorDriver final : public Driver, private Observer {
  public:
-  AggregatorDriver(const Cluster& cluster, std::uint16_t id, const Impairment& impairment)
-      : Driver(cluster, Role::kAggregator, id, impairment),
+  AggregatorDriver(const Cluster& cluster, std::uint16_t id)
+      : Driver(cluster, Role::kAggregator, id),
         sums(context(), socket()),
         view(context().cluster, *this),
         part_(view, context().shard()),
@@ -58,9 +58,8 @@ class AggregatorDriver final : public Driver, private Observer {
   AggregatorMachine machine_;
 };
 
-Aggregator::Aggregator(const Cluster& cluster, std::uint16_t id, const Impairment& impairment)
-    : Node(std::make_unique<AggregatorDriver>(cluster, id, impairment)),
-      self_(&dynamic_cast<AggregatorDriver&>(driver())) {}
+Aggregator::Aggregator(const Cluster& cluster, std::uint16_t id)
+    : Node(std::make_unique<AggregatorDriver>(cluster, id)), self_(&dynamic_cast<AggregatorDriver&>(driver())) {}
 
 Aggregator::~Aggregator() { stop(); }
 

@@ -77,18 +77,14 @@ Urgency urgency_of(const Context& context) {
 
 }  // namespace
 
-Driver::Driver(const Cluster& cluster, Role role, std::uint16_t id, const Impairment& impairment)
+Driver::Driver(const Cluster& cluster, Role role, std::uint16_t id)
     : contexts_(make_contexts(cluster, role, id, *this)),
       socket_(cluster, context_.self, context_.shard()),
       wake_(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot make an eventfd")),
       inbox_(socket_),
       outbox_(socket_),
       egress_(socket_, egress_threads(cluster, role)),
-      impairer_(impairment, context_.self, context_.metrics) {
-  if (impairer_.active()) {
-    socket_.time_arrivals();
-  }
-}
+      impairer_({}, context_.self, context_.metrics) {}
 
 const NodeSpec& Driver::spec() const { return context_.cluster.nodes(role_of(context_.self))[index_of(context_.self)]; }
 
@@ -140,6 +136,14 @@ void Driver::set_replicas(const std::vector<NodeSpec>& replicas) {
   socket_.learn({.replicas = context_.with_replicas(replicas).replicas});
   for (Context& context : contexts_) {
     context.set_replicas(replicas);
+  }
+}
+
+void Driver::impair(const Impairment& impairment) {
+  const auto held = lock();
+  impairer_ = Impairer(impairment, context_.self, context_.metrics);
+  if (impairer_.active()) {
+    socket_.time_arrivals();
   }
 }
 

@@ -17,7 +17,7 @@ namespace tallycast {
 /// A subclass owns the machine, and must call halt() before it destroys it.
 class Driver : private Network {
  public:
-  Driver(const Cluster& cluster, Role role, std::uint16_t id, const Impairment& impairment);
+  Driver(const Cluster& cluster, Role role, std::uint16_t id);
 
   void start();
   /// Ends the thread. Safe to repeat.
@@ -28,6 +28,7 @@ class Driver : private Network {
   /// Whoever holds it may use the machine. It is recursive so that observers can read.
   [[nodiscard]] std::unique_lock<std::recursive_mutex> lock() const { return std::unique_lock(mutex_); }
   [[nodiscard]] virtual NodeStatus status();
+  void impair(const Impairment& impairment);
   virtual void cut(bool deaf, bool mute);
   /// See Node::set_replicas. A subclass with a second context or socket must pass it on.
   virtual void set_replicas(const std::vector<NodeSpec>& replicas);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/state/metrics.hpp"
+#include "runtime/test_hooks.hpp"
 #include "runtime/udp.hpp"
 
 namespace tallycast {

@@ -13,8 +13,7 @@ namespace {
 
 class SwitchDriver final : public Driver {
  public:
-  SwitchDriver(const Cluster& cluster, Role role, std::uint16_t id, const Impairment& impairment)
-      : Driver(cluster, role, id, impairment) {
+  SwitchDriver(const Cluster& cluster, Role role, std::uint16_t id) : Driver(cluster, role, id) {
     for (Context& context : contexts()) {
       machine_.add(shards_.emplace_back(context, Clock::now()));
     }
@@ -29,8 +28,8 @@ class SwitchDriver final : public Driver {
 
 class WitnessDriver final : public Driver {
  public:
-  WitnessDriver(const Cluster& cluster, std::uint16_t id, const Impairment& impairment)
-      : Driver(cluster, Role::kWitness, id, impairment),
+  WitnessDriver(const Cluster& cluster, std::uint16_t id)
+      : Driver(cluster, Role::kWitness, id),
         disk_(spec().data_dir, [this] { wake(); }),
         machine_(context(), disk_, Clock::now()) {}
 
@@ -46,7 +45,7 @@ class WitnessDriver final : public Driver {
   WitnessMachine machine_;
 };
 
-std::unique_ptr<Driver> make_driver(const Cluster& cluster, Role role, std::uint16_t id, const Impairment& impairment) {
+std::unique_ptr<Driver> make_driver(const Cluster& cluster, Role role, std::uint16_t id) {
   if (role == Role::kAggregator) {
     throw Error("an aggregator is started with the class Aggregator");
   }
@@ -54,15 +53,14 @@ std::unique_ptr<Driver> make_driver(const Cluster& cluster, Role role, std::uint
     throw Error("a replica is started with the class Replica");
   }
   if (role == Role::kWitness) {
-    return std::make_unique<WitnessDriver>(cluster, id, impairment);
+    return std::make_unique<WitnessDriver>(cluster, id);
   }
-  return std::make_unique<SwitchDriver>(cluster, role, id, impairment);
+  return std::make_unique<SwitchDriver>(cluster, role, id);
 }
 
 }  // namespace
 
-Node::Node(const Cluster& cluster, Role role, std::uint16_t id, const Impairment& impairment)
-    : driver_(make_driver(cluster, role, id, impairment)) {
+Node::Node(const Cluster& cluster, Role role, std::uint16_t id) : driver_(make_driver(cluster, role, id)) {
   driver_->start();
 }
 
@@ -79,6 +77,8 @@ bool Node::accept_loss() {
 
 void Node::set_replicas(const std::vector<NodeSpec>& replicas) { driver_->set_replicas(replicas); }
 
-void Node::cut(bool deaf, bool mute) { driver_->cut(deaf, mute); }
+void TestHooks::impair(Node& node, const Impairment& impairment) { node.driver().impair(impairment); }
+
+void TestHooks::cut(Node& node, bool deaf, bool mute) { node.driver().cut(deaf, mute); }
 
 }  // namespace tallycast

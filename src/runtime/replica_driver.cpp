@@ -19,7 +19,7 @@ std::future<PublishResult> settled(Outcome outcome) {
 }  // namespace
 
 ReplicaDriver::ReplicaDriver(const Cluster& cluster, std::uint16_t id, const ReplicaOptions& options)
-    : Driver(cluster, Role::kReplica, id, options.impairment),
+    : Driver(cluster, Role::kReplica, id),
       waiters_(cluster.shards),
       machine_(contexts(), *this, options.topics, open_spool(), Clock::now()) {}
 

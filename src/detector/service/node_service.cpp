@@ -19,10 +19,9 @@ namespace {
 /// A switch, leaf or witness.
 class PlainNode final : public NodeService {
  public:
-  PlainNode(const Cluster& cluster, NodeName name, Impairment impairment)
-      : cluster_(&cluster), name_(name), impairment_(std::move(impairment)) {}
+  PlainNode(const Cluster& cluster, NodeName name) : cluster_(&cluster), name_(name) {}
 
-  void start() override { node_ = std::make_unique<Node>(*cluster_, name_.role, name_.id, impairment_); }
+  void start() override { node_ = std::make_unique<Node>(*cluster_, name_.role, name_.id); }
   Node& node() override { return *node_; }
   [[nodiscard]] NodeReport report() const override { return {node_->status()}; }
   Routes routes() override {
@@ -33,7 +32,6 @@ class PlainNode final : public NodeService {
  private:
   const Cluster* cluster_;
   NodeName name_;
-  Impairment impairment_;
   std::unique_ptr<Node> node_;
 };
 
@@ -43,9 +41,9 @@ std::unique_ptr<NodeService> make_service(const Settings& settings, const Roster
     return std::make_unique<TrafficReplica>(settings, roster, name.id, options);
   }
   if (name.role == Role::kAggregator) {
-    return std::make_unique<TrafficAggregator>(settings, roster, name.id, options.impairment);
+    return std::make_unique<TrafficAggregator>(settings, roster, name.id);
   }
-  return std::make_unique<PlainNode>(settings.cluster, name, options.impairment);
+  return std::make_unique<PlainNode>(settings.cluster, name);
 }
 
 /// Each connection takes a file, and the usual soft limit is no more than kMaxConnections.
@@ -58,14 +56,15 @@ void raise_file_limit() {
 
 class RunningNode {
  public:
-  RunningNode(const Settings& settings, NodeName name, const ReplicaOptions& options)
+  RunningNode(const Settings& settings, NodeName name, const NodeOptions& options)
       : name_(name),
         spec_(&name.in(settings.cluster)),
         roster_(settings.cluster),
-        node_(make_service(settings, roster_, name, options)),
+        node_(make_service(settings, roster_, name, options.replica)),
         reloader_(settings, name, roster_, *node_),
         server_(spec_->http) {
     node_->start();
+    TestHooks::impair(node_->node(), options.impairment);
     log(name, fmt::format("started on {}, with HTTP on {}", spec_->address, spec_->http));
     monitor_ = std::make_unique<Monitor>(name, [this] { return report(); });
     server_.serve(settings.token, routes());
@@ -170,7 +169,7 @@ int run_node(const std::filesystem::path& cluster_file, NodeName name, const Nod
     return 0;
   }
   raise_file_limit();
-  std::optional<RunningNode> node(std::in_place, settings, name, options.replica);
+  std::optional<RunningNode> node(std::in_place, settings, name, options);
   const bool asked = node->supervise(signals, back_off);
   const bool clean = asked && node->stop();
   node.reset();

@@ -7,6 +7,7 @@
 #include "detector/service/node_name.hpp"
 #include "detector/service/node_report.hpp"
 #include "detector/service/settings.hpp"
+#include "runtime/test_hooks.hpp"
 #include "tallycast/replica.hpp"
 
 namespace tallycast::service {
@@ -36,6 +37,7 @@ struct NodeOptions {
   ReplicaOptions replica;
   /// See BackOff.
   std::filesystem::path back_off_file;
+  Impairment impairment;
 };
 
 /// Runs a node until SIGINT or SIGTERM, or until it fails. Returns the exit status.

@@ -2,11 +2,10 @@
 
 namespace tallycast::service {
 
-TrafficAggregator::TrafficAggregator(const Settings& settings, const Roster& roster, std::uint16_t id,
-                                     const Impairment& impairment)
+TrafficAggregator::TrafficAggregator(const Settings& settings, const Roster& roster, std::uint16_t id)
     : settings_(&settings),
       roster_(&roster),
-      aggregator_(settings.cluster, id, impairment),
+      aggregator_(settings.cluster, id),
       detection_(Configuration::load(settings), roster,
                  {.exclusively = [this](const auto& work) { aggregator_.exclusively(work); },
                   .freshness = [this] { return aggregator_.freshness(); },

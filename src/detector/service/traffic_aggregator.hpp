@@ -10,7 +10,7 @@ namespace tallycast::service {
 class TrafficAggregator final : public NodeService {
  public:
   /// `settings` and `roster` must outlive it.
-  TrafficAggregator(const Settings& settings, const Roster& roster, std::uint16_t id, const Impairment& impairment);
+  TrafficAggregator(const Settings& settings, const Roster& roster, std::uint16_t id);
   TrafficAggregator(const TrafficAggregator&) = delete;
   TrafficAggregator& operator=(const TrafficAggregator&) = delete;
   TrafficAggregator(TrafficAggregator&&) = delete;

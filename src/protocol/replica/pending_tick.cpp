@@ -8,7 +8,7 @@ namespace tallycast {
 namespace {
 
 /// For all publishers together. A switch can map a third of its 100,000 writes a second to new topics.
-constexpr double kTopicFramesPerSecond = 30'000;
+constexpr double kTopicFramesPerSecond = 33'000;
 constexpr double kTopicBurstSeconds = 0.04;
 constexpr double kLeastTopicBurst = 8;
 constexpr std::size_t kUsualEntriesInFrame = 256;

@@ -7,6 +7,7 @@
 #include <memory>
 #include <optional>
 
+#include "runtime/test_hooks.hpp"
 #include "sim/world/basics.hpp"
 
 namespace tallycast::sim {

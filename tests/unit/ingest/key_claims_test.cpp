@@ -7,6 +7,7 @@
 
 #include "fixtures.hpp"
 #include "process/ports.hpp"
+#include "runtime/test_hooks.hpp"
 
 namespace tallycast::ingest {
 namespace {
@@ -120,9 +121,9 @@ TEST_F(KeyClaims, ClaimsOfRelease020StillHold) {
 }
 
 TEST_F(KeyClaims, ACutOffNodeGetsNoNewKey) {
-  replicas[0]->cut(true, true);
+  TestHooks::cut(*replicas[0], true, true);
   EXPECT_FALSE(claim(0, {adding("1.0.0.0/8")}, std::chrono::milliseconds(200)));
-  replicas[0]->cut(false, false);
+  TestHooks::cut(*replicas[0], false, false);
   EXPECT_TRUE(eventually([&] { return claim(0, {adding("1.0.0.0/8")}); }));
 }
 

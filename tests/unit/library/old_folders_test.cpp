@@ -1,5 +1,6 @@
 // Data folders that earlier releases wrote. Every release must open them: fix the code, never the files.
 #include "protocol/wire/records.hpp"
+#include "runtime/test_hooks.hpp"
 #include "unit/library/fixture.hpp"
 
 namespace tallycast {
@@ -71,7 +72,7 @@ TEST_F(OldFolders, DISABLED_WriteThisVersion) {
     const std::uint64_t syncs = witness(0)->status().metric("disk_syncs");
     ASSERT_TRUE(eventually([&] { return witness(0)->status().metric("disk_syncs") > syncs + 4; }));
   }
-  writer->cut(true, true);
+  TestHooks::cut(*writer, true, true);
   std::future<PublishResult> spooled = writer->variable("traffic").publish(entries_in(kSpool));
   writer->stop(500ms);
   ASSERT_EQ(spooled.get().outcome, Outcome::kUnknown);

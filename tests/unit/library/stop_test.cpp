@@ -1,4 +1,5 @@
 // Stopping a replica, and what becomes of each publish.
+#include "runtime/test_hooks.hpp"
 #include "unit/library/fixture.hpp"
 
 namespace tallycast {
@@ -45,7 +46,7 @@ TEST_F(Library, StopInAnOutageGivesUnknownAndTheNextRunDeliversTheSpoolOnce) {
   std::uint64_t unsaved = 0;
   std::future<PublishResult> pending;
   writer->exclusively([&] {
-    writer->cut(true, true);
+    TestHooks::cut(*writer, true, true);
     unsaved = writer->status().metric("unsaved_bytes");
     pending = publish(*writer, 7, {70, 1});
   });
@@ -65,12 +66,12 @@ TEST_F(Library, StopInAnOutageGivesUnknownAndTheNextRunDeliversTheSpoolOnce) {
 TEST_F(Library, AnOutageRefusesPublishesAndCarriesAddsForward) {
   const auto writer = join(0);
   Adder& adder = writer->variable("traffic").make_adder();
-  writer->cut(true, true);
+  TestHooks::cut(*writer, true, true);
   ASSERT_TRUE(eventually([&] { return writer->status().metric("ticks_carried") > 0; }));
   EXPECT_EQ(publish(*writer, 2, {1000, 1}).get().outcome, Outcome::kRefused);
   EXPECT_TRUE(adder.add(Key{2}, {30, 3}));
   EXPECT_FALSE(adder.add(Key{kKeys}, {30, 3}));
-  writer->cut(false, false);
+  TestHooks::cut(*writer, false, false);
   ASSERT_TRUE(writer->stop(60s));
   EXPECT_EQ(total(*join(1), 2), (Counts{30, 3}));
 }

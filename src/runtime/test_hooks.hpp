@@ -1,0 +1,33 @@
+// Faults that tests, benchmarks and the demonstration inflict on a running node. They are no part of the library's API.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "tallycast/node.hpp"
+
+namespace tallycast {
+
+/// Damage done on purpose to what a node receives, for each sender independently.
+struct Impairment {
+  double loss = 0;
+  /// The mean length of a run of lost datagrams.
+  double loss_burst = 1;
+  double duplicate = 0;
+  /// The share held back by up to 2 ms more.
+  double reorder = 0;
+  Duration delay{};
+  Duration jitter{};
+  std::uint64_t seed = 0;
+  /// Senders of these roles stand beside the node: their datagrams have no delay or jitter.
+  std::vector<Role> beside;
+};
+
+struct TestHooks {
+  /// Call at most once. Throws Error for an impairment that makes no sense.
+  static void impair(Node& node, const Impairment& impairment);
+  /// A deaf node receives nothing, and a mute one sends nothing.
+  static void cut(Node& node, bool deaf, bool mute);
+};
+
+}  // namespace tallycast
