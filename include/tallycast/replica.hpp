@@ -92,7 +92,7 @@ class Variable {
   /// Inside an observer or Replica::exclusively it never waits.
   [[nodiscard]] std::optional<Reading> read(std::span<const Key> keys) const;
   /// Like read(), but always from the replica's own memory, so it never waits for another node. With sums these totals
-  /// are up to 800 ms old, and may be behind an earlier answer of read().
+  /// are up to about 0.7 s old, or 2 s under the heaviest load, and may be behind an earlier answer of read().
   [[nodiscard]] std::optional<Reading> read_local(std::span<const Key> keys) const;
 
   [[nodiscard]] Watch& watch() const;
