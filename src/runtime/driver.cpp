@@ -72,7 +72,7 @@ Urgency urgency_of(const Context& context) {
       8 * std::ranges::count_if(replicas, takes_all) <= std::ssize(replicas)) {
     return Urgency::kWitness;
   }
-  return takes_all(replicas[index_of(context.self)]) ? Urgency::kSubscriber : Urgency::kUsual;
+  return replicas[index_of(context.self)].serves_peers ? Urgency::kSubscriber : Urgency::kUsual;
 }
 
 }  // namespace

@@ -11,7 +11,7 @@ namespace tallycast {
 /// As a nice value.
 enum class Urgency : std::int8_t {
   kUsual = 0,
-  /// A replica that merges, and so must not wait behind its host's other work.
+  /// A replica that flags, and so must not wait behind its host's other work.
   kSubscriber = -3,
   /// Witnesses and aggregators. One that falls behind loses frames, and repairing those costs more than taking them.
   kWitness = -17,
