@@ -68,7 +68,7 @@ std::vector<Metric> Metrics::list() const {
       {"unsaved_bytes", "Bytes that this life has published and not yet seen saved.", false, unsaved_bytes},
       {"held_keys", "Keys with counts that are held back.", false, held_keys},
       {"allowance", "The light and drained entries that a tick may carry.", false, allowance},
-      {"subscribers", "Nodes subscribed at this switch, leaf or stand-in.", false, subscribers},
+      {"subscribers", "Nodes subscribed at this switch or leaf.", false, subscribers},
   };
 }
 
