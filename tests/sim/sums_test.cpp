@@ -143,6 +143,17 @@ TEST(Sums, AnAggregatorGetsTheLastUpdatesOfADeadPublisherSaved) {
   EXPECT_EQ(sim.total(kR0, Key{1}), kCounts);
 }
 
+TEST(Sums, AnAlertEndsAtAReplicaThatIsCutOffFromOneSwitch) {
+  SumsScript sim(busy(with_sums(small_plan(2), 1), 5));
+  sim.fabric.drop(from({kS0}) & to({kR1}));
+  sim.run_for(300ms);
+  sim.service.trust_all(sim.world.now());
+  sim.flood(Key{1}, 2, 30ms, 2);
+  sim.run_for(60ms);
+  EXPECT_EQ(sim.service.figures.flags, 2);
+  sim.await_end_of_alerts();
+}
+
 TEST(Sums, FloodsAreFlaggedWhileNoReadIsAnswered) {
   SumsScript sim(busy(with_sums(small_plan(4), 2), 5));
   sim.service.trust_all(sim.world.now());

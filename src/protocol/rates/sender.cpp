@@ -25,8 +25,9 @@ constexpr std::size_t kMostParts = 4096;
 
 void RateSender::send(const RateReport& report, Time now) {
   if (report.coverage || report.survey) {
+    lists_ += report.coverage ? 1 : 0;
     for (Buffer& bytes : rates::encode(report, now)) {
-      regular_.push_back({std::move(bytes), now, now});
+      regular_.push_back({std::move(bytes), now, now, lists_ % context_->cluster.switches.size()});
     }
     regular_.erase(regular_.begin(),
                    regular_.end() - static_cast<std::ptrdiff_t>(std::min(regular_.size(), kMostParts)));
@@ -72,7 +73,7 @@ Time RateSender::poll(Time now) {
   }
   if (now >= next_regular_ && !regular_.empty()) {
     for (std::size_t sent = 0; sent < kRegularBurst && !regular_.empty(); ++sent, regular_.pop_front()) {
-      transmit(regular_.front(), switch_for(0, now), false);
+      transmit(regular_.front(), switch_for(regular_.front().way, now), false);
     }
     next_regular_ = now + kRegularPause;
   }
@@ -84,7 +85,7 @@ Time RateSender::poll(Time now) {
 }
 
 NodeId RateSender::switch_for(std::size_t nth, Time now) const {
-  const std::size_t own = index_of(context_->self) % context_->cluster.switches.size();
+  const std::size_t own = context_->id_of(context_->self) % context_->cluster.switches.size();
   NodeId through = node_id(Role::kSwitch, own);
   for (std::size_t step = link_->usable(own, now) ? 1 : 0; step <= nth; ++step) {
     through = link_->after(through, now);

@@ -29,6 +29,8 @@ class RateSender {
     Buffer bytes;
     Time made;
     Time due;
+    /// For a list or survey: which of the working switches it takes.
+    std::size_t way = 0;
   };
 
   void queue_risen(Time now);
@@ -46,6 +48,8 @@ class RateSender {
   std::array<std::deque<Part>, 3> urgent_;
   /// The parts of lists and surveys.
   std::deque<Part> regular_;
+  /// Lists take the switches in turn, or a replica that is cut off from one would never learn that a flood has ended.
+  std::size_t lists_ = 0;
   Time next_urgent_ = kLongAgo;
   Time next_regular_ = kLongAgo;
 };
