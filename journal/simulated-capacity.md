@@ -30,3 +30,15 @@ In 19 the cluster is calm, and one replica stays 4,426 updates behind on one str
 - A missed flood ends a run, and so hid every collapse behind it. Three runs in ten now have no floods until the calm.
 - "Normal" first meant fresh and acknowledged, which a cluster with one witness far behind also is. It now includes the witnesses.
 - A run costs about 0.5 s, against 15 ms for one with faults alone, so the default draw has few of them.
+
+**What it found after heavy first.** The controller alone did not make P10 hold. With entries too heavy to hold back, 5 of
+the first 100 seeds had not recovered after 10 s, and four of them not after 60 s either. A backlogged subscriber waited 504 ms for a lost
+page of a snapshot, its server dropped the image after 500, and it began again. A scripted test of that showed a second
+loop: it asked every 500 ms, and an image is offered for 200. We first took these failures for too tight a bound, and
+for one seed that was so. The bound now grows with the excess load.
+
+Three more seeds gave fresh answers that did not name a publisher whose stream had been stuck for half a second. Updates that were only held
+behind the hole counted as hearing from it.
+
+With aggregators, 60 of 200 seeds failed until queries, disk reports and rollups were weighted as receipts are, and 4 of 100 after. A burst of a
+rollup is 64 kB in any cluster, and a node that is slowed a hundredfold needs four ticks for it.

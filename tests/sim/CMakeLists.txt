@@ -14,7 +14,7 @@ tallycast_test(sim_test tallycast_simulator)
 if(TALLYCAST_SANITIZE)
   target_compile_definitions(sim_test PRIVATE TALLYCAST_SEEDS=400)
 else()
-  target_compile_definitions(sim_test PRIVATE TALLYCAST_SEEDS=2000)
+  target_compile_definitions(sim_test PRIVATE TALLYCAST_SEEDS=2400)
 endif()
 
 # Addresses, and so the order of some hash tables, differ between two processes.

@@ -56,6 +56,10 @@ NodeStatus ReplicaProcess::status() const {
   NodeStatus status = Process::status();
   if (detector_) {
     detector_->add_status(status, local_now());
+    // The program's HTTP service, which is not simulated, adds this one from the same list.
+    if (!replica_->freshness(local_now()).silent_publishers.empty()) {
+      status.weaken("silent_ingress", "Nothing is heard from some ingresses.", Counts{});
+    }
   }
   return status;
 }
@@ -152,6 +156,10 @@ void ReplicaProcess::on_rollup(const AppliedRollup& /*rollup*/, Time /*now*/) {
 void ReplicaProcess::on_rates(const RateReport& report, Time now) {
   if (!replica_->caught_up()) {
     throw Violation("P5", "{} is given rates before it has caught up", name_of(node()));
+  }
+  if (const auto& list = report.coverage; list && world_->now() >= world_->telling.datagrams_from) {
+    world_->tell("  {} gets a list of {} peaks, with a floor of {} and a shortfall of {}, {}proved", name_of(node()),
+                 report.peaks.size(), list->floor, list->shortfall, list->current_to ? "" : "not ");
   }
   detector_->on_rates(report, now);
 }

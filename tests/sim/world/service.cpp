@@ -110,6 +110,13 @@ void Service::require_weakened(NodeId replica, Time blind_since) const {
 }
 
 std::string Service::alerting() const {
+  // A deaf replica says that it holds everything back, and then no rate can be proved to be under its limit.
+  const auto may_be_deaf = [this](NodeId node) {
+    return hosts_->process(node).running() && !sound(node, world_->now());
+  };
+  if (std::ranges::any_of(replicas_, may_be_deaf)) {
+    return {};
+  }
   for (const NodeId node : replicas_) {
     if (const std::set<Key>& active = hosts_->replica(node).flags().active();
         sound(node, world_->now()) && !active.empty()) {
