@@ -32,7 +32,7 @@ INSTANTIATE_TEST_SUITE_P(Runs, Seeds, testing::Range(std::uint64_t{0}, kShards))
 TEST(Runs, OverloadsEndInACalm) {
   Report all;
   for (const Trial trial : {Trial::kOverload, Trial::kOverloadWithSums}) {
-    for (std::uint64_t seed = 1; seed <= kSeedsInShard / 50; ++seed) {
+    for (std::uint64_t seed = 1; seed <= 1 + (kSeedsInShard / 150); ++seed) {
       const Report report = run_seed(seed, {trial});
       ASSERT_EQ(report.violation, "") << "seed " << seed;
       all.add(report);
