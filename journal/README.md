@@ -82,6 +82,7 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | --- | --- |
 | [simulator](simulator.md) | The simulator checks totals at every step, and mutants show that it can fail. |
 | [simulated-capacity](simulated-capacity.md) | Simulated processors, links and disks have finite rates, so that overload can be found. |
+| [simulated-sums](simulated-sums.md) | Each answer from an aggregator is checked through the vector that it claims. |
 | [protocol-bugs](protocol-bugs.md) | Each bug of the protocol is listed, with what found it. |
 | [spin-model](spin-model.md) | The models are kept small enough to search on every change. |
 | [independent-check](independent-check.md) | The promises are checked from outside, on real processes, with totals that show what is in them. |
