@@ -17,6 +17,7 @@ constexpr Duration kLeftoverInterval = 50ms;
 constexpr Duration kReceiptsStopped = 500ms;
 constexpr Duration kCapShown = 1s;
 constexpr unsigned kLeftoverOffers = 40;
+constexpr int kTicksPostponed = 3;
 
 std::uint64_t in_us(Duration duration) {
   return static_cast<std::uint64_t>(std::chrono::duration_cast<std::chrono::microseconds>(duration).count());
@@ -164,6 +165,10 @@ void Publisher::tick(Time now) {
   const Time due = std::exchange(tick_due_, tick_after(now));
   // Two witnesses must agree on where this life ends, so it stands still for the last step of its replacement.
   const bool may_publish = window_ && !(registration_ && registration_->has_chosen());
+  // That step is short, and ends with a tick. Counts that were held back meanwhile would be left out of every rate.
+  if (window_ && !may_publish && now - span_begin_ < kTicksPostponed * context_->cluster.tuning.tick) {
+    return;
+  }
   using Room = SendWindow::Room;
   const Room room = may_publish ? window_->room(now) : Room::kNone;
   const std::size_t allowance = pacer_.begin_tick(now - span_begin_, context_->backlogged ? Duration::max() : now - due,
