@@ -230,7 +230,7 @@ class CommandLine {
     add_look("bans", "List the bans that are in force", [this] { return bans(look_); });
     for (const auto& [verb, help] :
          {std::pair("ban", "Ban an address until it is unbanned"), std::pair("unban", "Lift a ban at once")}) {
-      add_look(verb, help, [this, verb = verb] { return order(look_, verb, banned_); })
+      add_look(verb, help, [this, verb] { return order(look_, verb, banned_); })
           .add_option("address", banned_, "An address or a prefix")
           ->required();
     }
