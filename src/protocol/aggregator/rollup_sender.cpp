@@ -66,9 +66,10 @@ void RollupSender::abandon() {
   }
 }
 
-/// Updates prefer the first switch, so rollups prefer the last.
+/// Updates prefer the first switch, so rollups prefer the last, and each further shard's the one before.
 NodeId RollupSender::through(const Feed::Situation& situation) const {
-  return situation.switches[situation.switches.size() - 1 - (passed_over_ % situation.switches.size())];
+  return situation
+      .switches[situation.switches.size() - 1 - ((context_->shard() + passed_over_) % situation.switches.size())];
 }
 
 void RollupSender::on_echo(const Frame& echo, Time now) {
@@ -85,8 +86,9 @@ void RollupSender::send_burst(const Feed::Situation& situation, Duration span, T
   Sending& sending = *sending_;
   const Rollup& rollup = sending.rollup;
   const Duration timeout = situation.timeout + sums::kBurstInterval;
-  const std::size_t in_burst =
-      std::max<std::size_t>(Train::most_datagrams(kMaxDatagram), 1 + (rollup.pages() / (span / sums::kBurstInterval)));
+  // The shards' rollups share each replica's link, and so its pace.
+  const std::size_t in_burst = std::max<std::size_t>(Train::most_datagrams(kMaxDatagram) / context_->cluster.shards,
+                                                     1 + (rollup.pages() / (span / sums::kBurstInterval)));
   std::size_t room = in_burst;
   const auto send = [&](std::uint32_t page) {
     context_->network.send(through(situation), rollup.frame(page));

@@ -7,18 +7,20 @@
 namespace tallycast {
 namespace {
 
-/// The moment of the first anchor that the link can place, on this node's clock.
+/// The anchors' moment on this node's clock. Each gives a time that is no later, so the latest is the best.
 std::optional<Time> place(const std::vector<rates::Anchor>& anchors, const SwitchLink& link, std::size_t switches) {
+  std::optional<Time> best;
   for (const rates::Anchor& anchor : anchors) {
     for (std::size_t index = 0; index < switches; ++index) {
       const Stamp latest = link.latest(node_id(Role::kSwitch, index));
       if (const std::optional<Time> shown = link.earliest(latest.epoch, latest.time_us);
           shown && latest.epoch == anchor.epoch) {
-        return *shown + std::chrono::microseconds(static_cast<std::int64_t>(anchor.time_us - latest.time_us));
+        const std::chrono::microseconds later(static_cast<std::int64_t>(anchor.time_us - latest.time_us));
+        best = std::max(best, std::optional(*shown + later));
       }
     }
   }
-  return std::nullopt;
+  return best;
 }
 
 }  // namespace

@@ -244,6 +244,10 @@ void Publisher::publish(SendWindow& window, const PendingTick::Piece& piece, Tim
 }
 
 void Publisher::send_manifests(Mark first, const std::vector<PendingTick::Piece>& pieces) {
+  // Only a replica that takes some of the updates needs them.
+  if (!context_->has_takers_of_updates()) {
+    return;
+  }
   // Every subscriber of a lone variable gets its catch-all topic, and so has nothing to pass over.
   const Layout& layout = context_->layout;
   const auto is_shared = [&layout](const PendingTick::Piece& piece) { return layout.is_catch_all(piece.topic); };

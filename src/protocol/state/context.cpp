@@ -52,6 +52,7 @@ Context::Context(Cluster of_cluster, NodeId node, Network& to_network, const See
       run_(random() >> kTokenCountBits),
       signer_(cluster.key, layout.digest(), Nonce{random(), static_cast<std::uint32_t>(random())}) {
   cluster_.replicas.reserve(kMaxReplicas);
+  set_replicas(cluster_.replicas);
   if (cluster.other_key) {
     other_signer_.emplace(*cluster.other_key, layout.digest(), Nonce{});
   }
@@ -73,6 +74,7 @@ void Context::set_replicas(const std::vector<NodeSpec>& replicas) {
       cluster_.replicas.push_back(replicas[index]);
     }
     cluster_.replicas[index].retired = replicas[index].retired;
+    has_takers_of_updates_ = has_takers_of_updates_ || replicas[index].takes == Takes::kUpdates;
   }
 }
 

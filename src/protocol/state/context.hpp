@@ -20,6 +20,7 @@ using Seed = std::array<std::uint32_t, 8>;
 class Context {
   /// First, because the public members are made from it.
   Cluster cluster_;
+  bool has_takers_of_updates_ = false;
 
  public:
   /// A cluster of several shards must be given as the view of one. The network must outlive the context.
@@ -34,6 +35,9 @@ class Context {
   /// The number by which an operator knows a node: its place in the cluster file, and not in this shard.
   [[nodiscard]] std::uint16_t id_of(NodeId node) const;
   [[nodiscard]] std::string name_of_node(NodeId node) const;
+
+  /// Whether any replica takes updates.
+  [[nodiscard]] bool has_takers_of_updates() const { return has_takers_of_updates_; }
 
   std::uint64_t random() { return random_(); }
   /// For a request to a witness. The answer starts with it, which shows that the answer is no replay.

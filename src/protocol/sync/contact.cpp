@@ -1,6 +1,7 @@
 #include "protocol/sync/contact.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/state/timers.hpp"
 
@@ -11,6 +12,12 @@ void Contact::subscribe(const Subscription& subscription) {
     subscription_ = subscription;
     changed_at_ = kNever;
     ask();
+  }
+}
+
+void Contact::set_thinning(unsigned times) {
+  if (times < std::exchange(thinning_, times)) {
+    ask(timers::kHelloInterval * times);
   }
 }
 
@@ -32,7 +39,8 @@ bool Contact::on_welcome(const Welcome& welcome, Time now) {
   }
   answered_ = sent;
   round_trip_ = now - sent;
-  hello_due_ = sent >= changed_at_ ? now + timers::kHelloInterval : hello_due_;
+  hello_due_ = sent >= changed_at_ ? now + (timers::kHelloInterval * thinning_) : hello_due_;
+  answer_stands_ = timers::kUnanswered * thinning_;
   // A deadline that still lies ahead is one for its frames, and an answer does not show that those come.
   deadline_ = state_ == State::kAnswering && deadline_ > now ? deadline_ : kNever;
   state_ = State::kAnswering;
@@ -51,8 +59,9 @@ Time Contact::poll(Duration timeout, Time now) {
   }
   if (now >= hello_due_) {
     send_hello(now);
-    hello_due_ = now + (state_ == State::kSuspected ? timers::kProbeInterval
-                                                    : std::clamp(timeout, timers::kHelloRetry, timers::kHelloInterval));
+    hello_due_ = now + (state_ == State::kSuspected
+                            ? timers::kProbeInterval
+                            : std::clamp(timeout, timers::kHelloRetry, timers::kHelloInterval) * thinning_);
   }
   if (state_ == State::kLost) {
     return hello_due_;
@@ -63,7 +72,7 @@ Time Contact::poll(Duration timeout, Time now) {
 }
 
 bool Contact::is_up(Duration timeout, Time now) const {
-  return state_ != State::kLost && now - answered_ < timers::kUnanswered + timeout;
+  return state_ != State::kLost && now - answered_ < answer_stands_ + timeout;
 }
 
 }  // namespace tallycast

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "protocol/state/context.hpp"
+#include "protocol/state/timers.hpp"
 
 namespace tallycast {
 
@@ -23,6 +24,8 @@ class Contact {
   void leave(Time now);
   /// Makes the next poll send a Hello, unless one has left within `unless_within`.
   void ask(Duration unless_within = {}) { hello_due_ = std::min(hello_due_, hello_sent_ + unless_within); }
+  /// Sends only one Hello in this many from now on, and is that much slower to miss the answers.
+  void set_thinning(unsigned times);
   /// It becomes suspected unless it is heard by then.
   void expect_by(Time deadline) { deadline_ = std::min(deadline_, deadline); }
   /// It has brought a frame, so it is answering, and should bring another by `deadline`.
@@ -64,6 +67,9 @@ class Contact {
   Time hello_due_ = kLongAgo;
   Time answered_ = kLongAgo;
   Duration round_trip_{};
+  unsigned thinning_ = 1;
+  /// How long the latest answer shows that the other side is up.
+  Duration answer_stands_ = timers::kUnanswered;
 };
 
 }  // namespace tallycast

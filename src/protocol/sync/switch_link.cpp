@@ -14,9 +14,30 @@ constexpr SwitchSet bit_of(std::size_t index) { return static_cast<SwitchSet>(1U
 
 /// Without leaves, each switch in use wakes every subscriber. With them, a second costs little, and halves what one
 /// link carries and what its loss disturbs.
-std::size_t home_switch(const Cluster& cluster, NodeId node) {
-  const bool spread = cluster.tuning.spread_over_switches.value_or(!cluster.leaves.empty());
-  return spread ? index_of(node) % cluster.switches.size() : 0;
+std::size_t place_in_deal(const Context& context) {
+  const bool spread = context.cluster.tuning.spread_over_switches.value_or(!context.cluster.leaves.empty());
+  return spread ? context.id_of(context.self) : 0;
+}
+
+/// One cycle through all switches. Nodes with the same home enter the rest at different places, so that a dead switch's
+/// load is shared by all the others.
+std::vector<std::size_t> make_successors(std::size_t switches, std::size_t place) {
+  const std::size_t home = place % switches;
+  std::vector<std::size_t> successors(switches, home);
+  std::size_t last = home;
+  for (std::size_t step = 0; step + 1 < switches; ++step) {
+    const std::size_t next = (home + 1 + (((place / switches) + step) % (switches - 1))) % switches;
+    successors[std::exchange(last, next)] = next;
+  }
+  return successors;
+}
+
+/// A node that subscribes at the switches, or proves freshness by their clocks, has no spare ones.
+unsigned spare_thinning(const Context& context) {
+  const Cluster& cluster = context.cluster;
+  const bool has_spares = role_of(context.self) == Role::kReplica && cluster.leaves.size() > 1 &&
+                          cluster.replicas[index_of(context.self)].takes == Takes::kSums;
+  return has_spares && cluster.switches.size() > 3 ? static_cast<unsigned>(cluster.switches.size()) - 2 : 1;
 }
 
 }  // namespace
@@ -29,7 +50,9 @@ Duration batch_interval(const Cluster& cluster) {
   // less, and one that takes sums gets too few frames for a batch to save it anything.
   Duration interval{};
   for (const NodeSpec& replica : cluster.replicas) {
-    interval += replica.takes == Takes::kSums ? 0us : (replica.serves_peers ? 12us : 5us);
+    if (replica.takes == Takes::kUpdates) {
+      interval += replica.serves_peers ? 12us : 5us;
+    }
   }
   return std::clamp<Duration>(interval, timers::kShortestBatch, timers::kLongestBatch);
 }
@@ -40,8 +63,10 @@ SwitchLink::SwitchLink(Context& context, Interest interest, const Buffer& groups
       base_(subscription_for(context, interest, groups)),
       batch_(batch_interval(context.cluster)),
       round_trip_(batch_),
-      home_(home_switch(context.cluster, context.self)),
-      current_(home_) {
+      home_(place_in_deal(context) % context.cluster.switches.size()),
+      current_(home_),
+      successors_(make_successors(context.cluster.switches.size(), place_in_deal(context))),
+      spare_thinning_(spare_thinning(context)) {
   for (std::size_t index = 0; index < context.cluster.switches.size(); ++index) {
     switches_.push_back({.contact{context, run_, node_id(Role::kSwitch, index)}, .clock = SwitchClock()});
   }
@@ -137,8 +162,10 @@ void SwitchLink::doubt_switches(Time now) {
     return;
   }
   doubted_at_ = now;
-  for (Switch& known : switches_) {
-    known.contact.expect_by(now);
+  for (std::size_t index = 0; index < switches_.size(); ++index) {
+    if (!is_spare(index)) {
+      switches_[index].contact.expect_by(now);
+    }
   }
   if (leaf_) {
     leaf_->suspect(now);
@@ -247,9 +274,13 @@ LeafChoice::Outlook SwitchLink::outlook(Time now) const {
   return outlook;
 }
 
+bool SwitchLink::is_spare(std::size_t index) const {
+  return spare_thinning_ > 1 && index != home_ && index != current_ && index != successors_[current_];
+}
+
 NodeId SwitchLink::after(NodeId last, Time now) const {
-  for (std::size_t step = 1; step < switches_.size(); ++step) {
-    if (const std::size_t index = (index_of(last) + step) % switches_.size(); usable(index, now)) {
+  for (std::size_t index = successors_[index_of(last)]; index != index_of(last); index = successors_[index]) {
+    if (usable(index, now)) {
       return node_id(Role::kSwitch, index);
     }
   }
@@ -276,6 +307,7 @@ Time SwitchLink::poll(Time now) {
       std::ranges::any_of(switches_, [now](const Switch& known) { return known.contact.is_overdue(now); });
   for (std::size_t index = 0; index < switches_.size(); ++index) {
     Contact& contact = switches_[index].contact;
+    contact.set_thinning(is_spare(index) ? spare_thinning_ : 1);
     // Only a switch's own answer tells a leaf's lost link from a dead switch.
     if (leaf_ && (leaf_->lacks() & bit_of(index)) != 0 && contact.asked() < leaf_->lacks_since()) {
       contact.ask();
@@ -289,19 +321,27 @@ Time SwitchLink::poll(Time now) {
   if (switches_[current_].contact.state() == Contact::State::kLost || leaf_cannot_hear(current_)) {
     move(now);
   }
-  return std::min(next, role_of(context_->self) != Role::kWitness ? poll_detour(now) : kNever);
+  return std::min(next, role_of(context_->self) != Role::kWitness && !leaf_ ? poll_detour(now) : kNever);
 }
 
-/// Each witness sends its receipts through one switch, which may be one that this replica or leaf cannot hear.
+/// Each witness sends its receipts through one switch, which may be one that this node cannot hear. Every subscriber
+/// gets a copy of them for each switch that is asked for, so all ask for the same one unless they have seen it fail,
+/// and nodes behind a leaf leave the asking to it.
 Time SwitchLink::poll_detour(Time now) {
   bool needed = current_ != home_;
   for (std::size_t index = 0; index < switches_.size(); ++index) {
     needed = needed || !answers(index, now);
   }
-  const std::optional<std::size_t> through = needed && answers(current_, now) ? std::optional(current_) : std::nullopt;
+  const bool has_seen_failure =
+      current_ != (usable(home_, now) ? home_ : index_of(after(node_id(Role::kSwitch, home_), now)));
+  std::size_t best = has_seen_failure ? current_ : 0;
+  while (best != current_ && !usable(best, now)) {
+    ++best;
+  }
+  const std::optional<std::size_t> through = needed && answers(best, now) ? std::optional(best) : std::nullopt;
   if (std::exchange(detour_, through) != through || now >= detour_due_) {
     for (std::size_t witness = 0; witness < kWitnesses && through; ++witness) {
-      context_->send(node_id(Role::kWitness, witness), Detour{static_cast<std::uint16_t>(current_)});
+      context_->send(node_id(Role::kWitness, witness), Detour{static_cast<std::uint16_t>(best)});
     }
     detour_due_ = now + timers::kHelloInterval;
   }

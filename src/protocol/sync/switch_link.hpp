@@ -99,6 +99,8 @@ class SwitchLink {
   [[nodiscard]] bool answers(std::size_t index, Time now) const;
   [[nodiscard]] bool leaf_cannot_hear(std::size_t index) const;
   [[nodiscard]] LeafChoice::Outlook outlook(Time now) const;
+  /// This node only reads that switch's clock, and would come to send through it only after two others had failed.
+  [[nodiscard]] bool is_spare(std::size_t index) const;
   Time poll_detour(Time now);
 
   Context* context_;
@@ -111,6 +113,10 @@ class SwitchLink {
   std::vector<Switch> switches_;
   std::size_t home_;
   std::size_t current_;
+  /// For each switch, the one that this node tries next.
+  std::vector<std::size_t> successors_;
+  /// The spare switches together get about as many Hellos as one that is in use, however many they are.
+  unsigned spare_thinning_;
   Time moved_at_ = kLongAgo;
   Time doubted_at_ = kLongAgo;
   SwitchSet late_ = 0;

@@ -3,6 +3,10 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
+#include <set>
+
+#include "protocol/shards/shard_map.hpp"
 #include "unit/state/rig.hpp"
 
 namespace tallycast {
@@ -86,6 +90,122 @@ TEST(HomeSwitch, IsSpreadByDefaultOnlyWithLeaves) {
   EXPECT_EQ(home(0, true), 1);
   EXPECT_EQ(home(2, std::nullopt), 1);
   EXPECT_EQ(home(2, false), 0);
+}
+
+/// A node of a cluster with twelve switches, whose Hellos are answered at once by all but `dead`.
+class AmongManySwitches {
+ public:
+  static constexpr std::size_t kSwitches = 12;
+
+  static Cluster cluster() {
+    Cluster made = rig::small_cluster(1000, 4, kSwitches);
+    made.switches.resize(kSwitches);
+    made.leaves.resize(kSwitches);
+    made.aggregators.resize(3);
+    for (NodeSpec& replica : made.replicas) {
+      replica.takes = Takes::kSums;
+    }
+    return made;
+  }
+
+  AmongManySwitches(NodeId node, Interest interest, const Cluster& of = cluster())
+      : self_(of, node), link(self_.context, interest, {}) {}
+
+  void run(Duration span) {
+    hellos.assign(kSwitches, 0);
+    for (const Time end = now + span; now < end; now += 1ms) {
+      link.poll(now);
+      for (const rig::Datagram& sent : self_.take()) {
+        take(sent.to, Frame(sent.bytes));
+      }
+    }
+  }
+
+ private:
+  void take(NodeId to, const Frame& frame) {
+    if (frame.kind() == Kind::kDetour) {
+      detours.insert(parse<Detour>(frame.body()).value().through_switch);
+    } else if (to != dead) {
+      hellos[index_of(to)] += role_of(to) == Role::kSwitch ? 1 : 0;
+      const Hello hello = parse<Hello>(frame.body()).value();
+      link.observe(to, Frame(self_.frame(Welcome{hello.run, hello.sent_ns, Epoch{1U + index_of(to)}, 0})), now);
+    }
+  }
+
+  rig::Peer self_;
+
+ public:
+  SwitchLink link;
+  Time now = rig::kStart;
+  std::optional<NodeId> dead;
+  std::vector<int> hellos;
+  std::set<std::size_t> detours;
+};
+
+TEST(ManySwitches, CostAReplicaThatTakesSumsNoMoreHellosThanFour) {
+  AmongManySwitches replica(rig::replica(5), Interest::kSavedOnly);
+  replica.run(1s);
+  replica.run(10s);
+  EXPECT_LE(std::accumulate(replica.hellos.begin(), replica.hellos.end(), 0), 400);
+  EXPECT_GE(std::min(replica.hellos[5], replica.hellos[6]), 99);
+  std::vector<std::string> problems;
+  replica.link.add_problems(problems, replica.now);
+  EXPECT_TRUE(problems.empty());
+
+  replica.run(50ms);
+  replica.link.doubt_switches(replica.now);
+  replica.run(2ms);
+  EXPECT_GE(std::min(replica.hellos[5], replica.hellos[6]), 1);
+  EXPECT_EQ(replica.hellos[0], 0);
+
+  replica.dead = node_id(Role::kSwitch, 0);
+  replica.run(4s);
+  EXPECT_FALSE(replica.link.usable(0, replica.now));
+}
+
+TEST(ManySwitches, ADeadOneAddsOneCopyOfTheReceipts) {
+  std::set<std::size_t> asked;
+  for (const Role role : {Role::kLeaf, Role::kReplica}) {
+    for (std::size_t index = 0; index < AmongManySwitches::kSwitches; ++index) {
+      AmongManySwitches node(node_id(role, index), role == Role::kLeaf ? Interest::kRelay : Interest::kSavedOnly);
+      node.run(1s);
+      node.detours.clear();
+      node.dead = node_id(Role::kSwitch, 0);
+      node.run(4s);
+      EXPECT_EQ(node.detours.empty(), role == Role::kReplica);
+      asked.merge(node.detours);
+    }
+  }
+  EXPECT_EQ(asked, std::set<std::size_t>{1});
+}
+
+TEST(ManySwitches, ShareTheLoadOfADeadOne) {
+  Cluster cluster = AmongManySwitches::cluster();
+  constexpr std::size_t kSwitches = AmongManySwitches::kSwitches;
+  cluster.replicas.resize(kSwitches * (kSwitches - 1), cluster.replicas.front());
+  std::set<NodeId> taken;
+  for (std::size_t index = 3; index < cluster.replicas.size(); index += kSwitches) {
+    AmongManySwitches replica(rig::replica(index), Interest::kSavedOnly, cluster);
+    replica.run(1s);
+    replica.dead = replica.link.current();
+    replica.run(1s);
+    ASSERT_NE(replica.link.current(), replica.dead);
+    taken.insert(replica.link.current());
+  }
+  EXPECT_EQ(taken.size(), kSwitches - 1);
+}
+
+TEST(ManySwitches, TheWitnessesOfAllShardsUseDifferentOnes) {
+  Cluster cluster = AmongManySwitches::cluster();
+  cluster.shards = 3;
+  cluster.witnesses.resize(9);
+  std::set<NodeId> used;
+  for (std::size_t id = 0; id < cluster.witnesses.size(); ++id) {
+    const Place place = place_of(cluster, Role::kWitness, id);
+    rig::Peer self(view_of_shard(cluster, place.shards.front()), place.node);
+    used.insert(SwitchLink(self.context, Interest::kAllTopics, {}).current());
+  }
+  EXPECT_EQ(used.size(), 9);
 }
 
 TEST(Placement, AnOvertakenUpdateDoesNotBringBackALongDelay) {
