@@ -31,7 +31,8 @@ std::uint16_t default_leaves(const Scenario& scenario, const Options& options) {
   return static_cast<std::uint16_t>(std::min(leaves, kMaxLeaves));
 }
 
-/// Deals a host's nodes over the leaves on that host. Empty if it has none.
+/// Deals a host's nodes over the leaves on that host, but for the first of several, which stands by. Empty if it has
+/// none.
 std::optional<std::uint16_t> local_leaf(std::size_t host, std::size_t turn, const std::vector<std::size_t>& hosts,
                                         std::size_t leaves) {
   const auto first = static_cast<std::size_t>(std::ranges::find(hosts, host) - hosts.begin());
@@ -39,7 +40,8 @@ std::optional<std::uint16_t> local_leaf(std::size_t host, std::size_t turn, cons
     return std::nullopt;
   }
   const std::size_t here = (leaves - first + hosts.size() - 1) / hosts.size();
-  return static_cast<std::uint16_t>(first + ((turn % here) * hosts.size()));
+  const std::size_t nth = here == 1 ? 0 : 1 + (turn % (here - 1));
+  return static_cast<std::uint16_t>(first + (nth * hosts.size()));
 }
 
 /// Replaces one line of the file's [tuning], so that the file's own reader checks the name and the value.
