@@ -6,6 +6,7 @@ The cluster must be new, and made from the list that load.write_prefixes writes.
 """
 
 import json
+import random
 import sys
 import threading
 import time
@@ -19,19 +20,28 @@ FRESHNESS_BOUND_S = 0.020
 
 
 def read_all_along(load, replica, verdicts):
-    """A fresh answer must hold what any replica had acknowledged a freshness bound before it was asked for."""
+    """A fresh answer must hold what any replica had acknowledged a freshness bound before it was asked for.
+
+    No answer may lack a saved publish that an earlier one had.
+    """
+    shown = set()
     while not load.stopping.is_set():
         saved = [numbers[-1] for numbers in load.saved_by if numbers]
         time.sleep(FRESHNESS_BOUND_S)
         answer = load.api.read(replica, [PREFIXES[number // BITS] for number in saved] or PREFIXES[:1])
-        if not answer or not answer["fresh"]:
+        totals = answer["totals"] if answer else []
+        lacking = {number for number, total in zip(saved, totals) if not total["bytes"] >> number % BITS & 1}
+        if lacking & shown:
+            verdicts.append("went back")
+        elif not answer or not answer["fresh"]:
             verdicts.append("stale" if answer else "absent")
         else:
-            whole = all(total["bytes"] >> number % BITS & 1 for number, total in zip(saved, answer["totals"]))
-            verdicts.append("fresh" if whole else "falsely fresh")
+            verdicts.append("falsely fresh" if lacking else "fresh")
+        shown.update(set(saved) - lacking if answer else ())
 
 
 def main(folder, seconds, record):
+    random.Random(0).shuffle(PREFIXES)  # So that every shard takes part from the start.
     replicas = len(tomllib.loads((Path(folder) / "cluster.toml").read_text())["replica"])
     load = Load(Api(folder), replicas)
     verdicts = [["absent"] for _ in range(replicas)]
@@ -48,7 +58,7 @@ def main(folder, seconds, record):
         load.stop_and_check()
     finally:
         Path(record).write_text(json.dumps({"statuses": load.statuses, "totals": load.agreed_totals()}))
-    assert reads["falsely fresh"] == 0
+    assert reads["falsely fresh"] == reads["went back"] == 0
     print("Every saved publish is in every replica's totals once, and no refused one is.")
 
 
