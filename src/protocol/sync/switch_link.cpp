@@ -125,15 +125,23 @@ std::optional<RangeRequest> SwitchLink::observe(NodeId from, const Frame& frame,
   }
   const std::optional<std::size_t> index = find(frame.stamp().epoch);
   if (!index) {
-    // Some switch has restarted.
-    for (Switch& known : switches_) {
-      known.contact.ask(timeout());
-    }
+    ask_for_epochs(now);
     return std::nullopt;
   }
   Switch& source = switches_[*index];
   source.clock.see(frame.stamp().time_us, now);
   return frame.kind() == Kind::kUpdate ? source.sequences.follow(frame, *context_) : std::nullopt;
+}
+
+/// Some switch has restarted. If one has been down, the spare ones that answer need not be asked as well.
+void SwitchLink::ask_for_epochs(Time now) {
+  const bool any_down =
+      std::ranges::any_of(switches_, [&](const Switch& known) { return !known.contact.is_up(timeout(), now); });
+  for (std::size_t index = 0; index < switches_.size(); ++index) {
+    if (!any_down || !is_spare(index) || !answers(index, now)) {
+      switches_[index].contact.ask(timeout());
+    }
+  }
 }
 
 void SwitchLink::hear_relayed(NodeId from, const Stamp& stamp, Time now) {
@@ -325,23 +333,18 @@ Time SwitchLink::poll(Time now) {
 }
 
 /// Each witness sends its receipts through one switch, which may be one that this node cannot hear. Every subscriber
-/// gets a copy of them for each switch that is asked for, so all ask for the same one unless they have seen it fail,
-/// and nodes behind a leaf leave the asking to it.
+/// gets the further copy, so only such a witness sends one. Nodes behind a leaf leave the asking to it.
 Time SwitchLink::poll_detour(Time now) {
-  bool needed = current_ != home_;
-  for (std::size_t index = 0; index < switches_.size(); ++index) {
-    needed = needed || !answers(index, now);
+  Detour detour{.through_switch = static_cast<std::uint16_t>(current_), .avoided = unheard(now)};
+  for (std::size_t left = home_; left != current_; left = successors_[left]) {
+    detour.avoided |= bit_of(left);
   }
-  const bool has_seen_failure =
-      current_ != (usable(home_, now) ? home_ : index_of(after(node_id(Role::kSwitch, home_), now)));
-  std::size_t best = has_seen_failure ? current_ : 0;
-  while (best != current_ && !usable(best, now)) {
-    ++best;
+  if (detour.avoided == 0 || !answers(current_, now)) {
+    detour = {};
   }
-  const std::optional<std::size_t> through = needed && answers(best, now) ? std::optional(best) : std::nullopt;
-  if (std::exchange(detour_, through) != through || now >= detour_due_) {
-    for (std::size_t witness = 0; witness < kWitnesses && through; ++witness) {
-      context_->send(node_id(Role::kWitness, witness), Detour{static_cast<std::uint16_t>(best)});
+  if (std::exchange(detour_, detour) != detour || now >= detour_due_) {
+    for (std::size_t witness = 0; witness < kWitnesses && detour.avoided != 0; ++witness) {
+      context_->send(node_id(Role::kWitness, witness), detour);
     }
     detour_due_ = now + timers::kHelloInterval;
   }

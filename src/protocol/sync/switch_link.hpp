@@ -92,6 +92,7 @@ class SwitchLink {
   /// The index of the switch that has this epoch now.
   [[nodiscard]] std::optional<std::size_t> find(Epoch epoch) const;
   void send_subscription(const Subscription& subscription);
+  void ask_for_epochs(Time now);
   void on_welcome(NodeId from, const Welcome& welcome, Time now);
   void on_switch_welcome(std::size_t index, const Welcome& welcome, Time now);
   /// At a leaf: notes whether a frame with this time has come late.
@@ -120,8 +121,8 @@ class SwitchLink {
   Time moved_at_ = kLongAgo;
   Time doubted_at_ = kLongAgo;
   SwitchSet late_ = 0;
-  /// The switch through which the witnesses were last asked to send their receipts as well.
-  std::optional<std::size_t> detour_;
+  /// What the witnesses were last asked for.
+  Detour detour_;
   Time detour_due_ = kLongAgo;
   std::optional<LeafChoice> leaf_;
 };

@@ -327,11 +327,14 @@ struct Registered {
   static void fields(auto& io, auto& m) { io(m.token, m.lives, m.newest, m.on_disk, m.predecessor); }
 };
 
-/// From a replica or leaf that cannot use some switch: asks a witness to send its receipts through this one too.
+/// Asks a witness that sends its receipts through one of the `avoided` switches to send them through another too.
 struct Detour {
   static constexpr Kind kKind = Kind::kDetour;
   std::uint16_t through_switch = 0;
-  static void fields(auto& io, auto& m) { io(m.through_switch); }
+  /// One bit for each switch.
+  std::uint16_t avoided = 0;
+  bool operator==(const Detour&) const = default;
+  static void fields(auto& io, auto& m) { io(m.through_switch, m.avoided); }
 };
 
 }  // namespace tallycast

@@ -24,18 +24,24 @@ Receipts::Receipts(Context& context, SwitchLink& link, const Streams& streams, c
       streams_(&streams),
       lives_(&lives),
       in_blocks_(context.cluster.tuning.registers >= kRegistersForBlocks && has_light_subscribers(context.cluster)),
-      detour_until_(context.cluster.switches.size(), kLongAgo) {}
+      detour_until_(context.cluster.switches.size()) {
+  for (auto& by_avoided : detour_until_) {
+    by_avoided.fill(kLongAgo);
+  }
+}
 
 void Receipts::on_detour(const Detour& detour, Time now) {
-  if (detour.through_switch < detour_until_.size()) {
-    detour_until_[detour.through_switch] = now + timers::kDetourKept;
+  for (std::size_t index = 0; index < kMaxSwitches && detour.through_switch < detour_until_.size(); ++index) {
+    if (((detour.avoided >> index) & 1U) != 0) {
+      detour_until_[detour.through_switch].at(index) = now + timers::kDetourKept;
+    }
   }
 }
 
 void Receipts::for_each_switch(Time now, const auto& send) const {
   for (std::size_t index = 0; index < detour_until_.size(); ++index) {
     if (const NodeId through = node_id(Role::kSwitch, index);
-        through == link_->current() || now < detour_until_[index]) {
+        through == link_->current() || now < detour_until_[index].at(index_of(link_->current()))) {
       send(through);
     }
   }

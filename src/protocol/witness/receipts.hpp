@@ -36,8 +36,8 @@ class Receipts {
   std::vector<std::uint16_t> listed_;
   SubscriberLags subscribers_;
   Buffer low_bits_;
-  /// By switch.
-  std::vector<Time> detour_until_;
+  /// By the switch to send through, and then by the one to be avoided.
+  std::vector<std::array<Time, kMaxSwitches>> detour_until_;
   Time progress_due_ = kLongAgo;
   /// When the oldest receipt that has not been echoed was sent.
   Time unechoed_since_ = kNever;

@@ -124,7 +124,7 @@ class AmongManySwitches {
  private:
   void take(NodeId to, const Frame& frame) {
     if (frame.kind() == Kind::kDetour) {
-      detours.insert(parse<Detour>(frame.body()).value().through_switch);
+      detours.insert(parse<Detour>(frame.body()).value().avoided);
     } else if (to != dead) {
       hellos[index_of(to)] += role_of(to) == Role::kSwitch ? 1 : 0;
       const Hello hello = parse<Hello>(frame.body()).value();
@@ -139,6 +139,7 @@ class AmongManySwitches {
   Time now = rig::kStart;
   std::optional<NodeId> dead;
   std::vector<int> hellos;
+  /// The sets of switches that it has asked to have avoided.
   std::set<std::size_t> detours;
 };
 
@@ -163,7 +164,7 @@ TEST(ManySwitches, CostAReplicaThatTakesSumsNoMoreHellosThanFour) {
   EXPECT_FALSE(replica.link.usable(0, replica.now));
 }
 
-TEST(ManySwitches, ADeadOneAddsOneCopyOfTheReceipts) {
+TEST(ManySwitches, OnlyWitnessesThatUseADeadOneAreAskedForADetour) {
   std::set<std::size_t> asked;
   for (const Role role : {Role::kLeaf, Role::kReplica}) {
     for (std::size_t index = 0; index < AmongManySwitches::kSwitches; ++index) {
@@ -176,7 +177,7 @@ TEST(ManySwitches, ADeadOneAddsOneCopyOfTheReceipts) {
       asked.merge(node.detours);
     }
   }
-  EXPECT_EQ(asked, std::set<std::size_t>{1});
+  EXPECT_EQ(asked, std::set<std::size_t>{0b1});
 }
 
 TEST(ManySwitches, ShareTheLoadOfADeadOne) {
