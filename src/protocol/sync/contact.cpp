@@ -59,8 +59,9 @@ Time Contact::poll(Duration timeout, Time now) {
   }
   if (now >= hello_due_) {
     send_hello(now);
+    // Answers are slow when the other side is swamped, so a longer wait must not mean more probes.
     hello_due_ = now + (state_ == State::kSuspected
-                            ? timers::kProbeInterval
+                            ? std::max(timers::kProbeInterval, timeout / 2)
                             : std::clamp(timeout, timers::kHelloRetry, timers::kHelloInterval) * thinning_);
   }
   if (state_ == State::kLost) {

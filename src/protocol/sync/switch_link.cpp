@@ -317,7 +317,7 @@ Time SwitchLink::poll(Time now) {
     Contact& contact = switches_[index].contact;
     contact.set_thinning(is_spare(index) ? spare_thinning_ : 1);
     // Only a switch's own answer tells a leaf's lost link from a dead switch.
-    if (leaf_ && (leaf_->lacks() & bit_of(index)) != 0 && contact.asked() < leaf_->lacks_since()) {
+    if (leaf_ && !is_spare(index) && (leaf_->lacks() & bit_of(index)) != 0 && contact.asked() < leaf_->lacks_since()) {
       contact.ask();
     }
     // A leaf asks all switches if it asks one, so that it can say whether it has lost one or all.
