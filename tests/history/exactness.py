@@ -5,7 +5,7 @@ that favours the product, so a slow client can hide a breach but never invent on
 """
 
 import math
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -57,8 +57,12 @@ class Ledger:
 class Pool:
     """The calls to a key that all publishers share, with their packets, except those that were refused."""
 
-    def __init__(self, calls: list[tuple[Event, int]]) -> None:
-        self.calls = calls
+    def __init__(self, calls: list[tuple[Event, int]], settle_times: list[float]) -> None:
+        self.open_calls = [
+            (call, packets)
+            for call, packets in calls
+            if call["status"] != 200 or bisect_right(settle_times, call["t0"]) < bisect_right(settle_times, call["t1"])
+        ]
         self.sent = self.running_sums((call["t0"], packets) for call, packets in calls)
         self.saved = self.running_sums((call["t1"], packets) for call, packets in calls if call["status"] == 200)
 
@@ -76,7 +80,7 @@ class Pool:
     def can_settle_at(self, total: int, t: float) -> bool:
         """Whether the calls that were saved before `t`, and any of the others made by then, add up to `total`."""
         sums = 1 << self.saved_before(t)  # One bit for each sum that is possible.
-        for call, packets in self.calls:
+        for call, packets in self.open_calls:
             if call["t0"] < t and not (call["status"] == 200 and call["t1"] < t):
                 sums |= sums << packets
         return bool(sums >> total & 1)
@@ -99,7 +103,8 @@ class Facts:
                 self.ledgers[call["key"]].add(call)
                 for key, packets in call["shared"]:
                     shared[key].append((call, packets))
-        self.pools = [Pool(shared[key]) for key in range(CROWD_KEY)]
+        settle_times = [settle["t"] for settle in history("settle")]
+        self.pools = [Pool(shared[key], settle_times) for key in range(CROWD_KEY)]
         self.started = {(e["node"], e["life"]): e["t"] for e in history("node") if e["action"] == "start"}
         self.down: dict[str, list[Span]] = {node: [] for node, _ in self.started}
         since: dict[str, float] = {}
