@@ -6,10 +6,11 @@ version. Each answer must then equal the sum of that vector's updates in the his
 before, and hold all that was saved before its stated age. The label is the system's own word, but a false one
 makes the totals wrong. An answer with no keys has nothing to compare, so its freshness is not checked.
 
-**No seed gave a wrong total.** All that they found was a failure to make progress, or a cost.
+**One seed gave a wrong answer.** The rest was failure to make progress, or cost.
 
 | found by | what happened | cause |
 | --- | --- | --- |
+| 1 in 10,000 | A restarted replica's first answer lacked updates that were saved before it started (P5). | Its own totals had caught up, but the read went to an aggregator that lagged. With no earlier answer, any was accepted. |
 | 42 of the first 1,000 seeds | Every answer stayed stale, or an aggregator kept other totals than the witnesses. | It had the only copy of a dead publisher's updates and offered them, but served no repair. |
 | 1 in 1,000 | A replica that had fallen behind never caught up. | Each reply to a read put off the poll that asks for a whole rollup. It takes a client that reads more often than every 20 ms. |
 | 4 in 100 | Some replicas behind a leaf got no rates. | Not traced. It ended when stand-ins were deleted. |

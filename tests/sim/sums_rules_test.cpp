@@ -98,6 +98,18 @@ TEST_P(SumsRules, ARestartedReplicaWaitsForAllThatWasSaved) {
   sim.finish();
 }
 
+TEST_P(SumsRules, ARestartedReplicasFirstAnswerIsNotFromAnAggregatorThatLags) {
+  SumsScript sim(plan(2, 2));
+  sim.fabric.drop(to({kA1}) & counts());
+  sim.run_for(50ms);
+  sim.crash(kR1, Fate::kEmpty);
+  sim.hosts.start(kR1);
+  // Only the second aggregator answers its reads.
+  sim.fabric.drop(from({kA0}) & to({kR1}) & of_kind({Kind::kReply}) & [&sim](const Packet&) { return sim.ready(kR1); });
+  ASSERT_TRUE(sim.run_until([&] { return sim.ready(kR1); }, 3s));
+  sim.run_for(100ms);
+}
+
 TEST_P(SumsRules, AnAnswerIsAsOldAsItsQuery) {
   SumsScript sim(plan(2, 1));
   for (int round = 0; round < 10; ++round) {

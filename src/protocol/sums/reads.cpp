@@ -14,21 +14,24 @@ constexpr int kTimeoutsInRead = 4;
 }  // namespace
 
 bool AnswerOrder::admit(const Answer& answer) {
-  const bool covers =
-      !last_ || (last_->source == answer.source ? answer.version >= last_->version : answer.proven >= last_->obtained);
+  bool covers = answer.proven >= started_;
+  if (last_) {
+    covers = last_->source == answer.source ? answer.version >= last_->version : answer.proven >= last_->obtained;
+  }
   if (covers) {
     last_ = {answer.source, answer.version, answer.obtained};
   }
   return covers;
 }
 
-Reads::Reads(Context& context, std::uint64_t run, Own own)
+Reads::Reads(Context& context, std::uint64_t run, Own own, Time now)
     : context_(&context),
       run_(run),
       own_(std::move(own)),
       aggregators_(context.cluster.aggregators.size()),
       home_(index_of(context.self) % aggregators_.size()),
-      preferred_(home_) {}
+      preferred_(home_),
+      order_(now) {}
 
 bool Reads::is_sound(std::size_t aggregator, Time now) const {
   return now - aggregators_[aggregator].sound_at < 3 * sums::kIdlePoll;

@@ -31,6 +31,9 @@ struct Answer {
 /// they are proved to have everything that was on two disks when the last answer was obtained.
 class AnswerOrder {
  public:
+  /// The first answer must have everything that was on two disks when the replica started.
+  explicit AnswerOrder(Time started = kLongAgo) : started_(started) {}
+
   [[nodiscard]] bool follows(std::uint64_t source) const { return !last_ || last_->source == source; }
 
   /// If the answer may be given, it becomes the last.
@@ -43,6 +46,7 @@ class AnswerOrder {
     Time obtained;
   };
 
+  Time started_;
   std::optional<Given> last_;
 };
 
@@ -55,7 +59,7 @@ class Reads {
   using Own = std::function<Answer(std::uint32_t variable, std::span<const Key> keys)>;
 
   /// `run` goes into each ticket.
-  Reads(Context& context, std::uint64_t run, Own own);
+  Reads(Context& context, std::uint64_t run, Own own, Time now);
 
   /// `timeout` is how long an answer may take. Returns when it is overdue.
   Time start(std::uint32_t variable, std::span<const Key> keys, Done done, Duration timeout, Time now);

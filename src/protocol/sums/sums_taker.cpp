@@ -35,8 +35,9 @@ SumsTaker::SumsTaker(Context& context, SwitchLink& link, Observer& observer, con
       run_(context.random()),
       topics_(std::move(flags)),
       segments_(context.layout),
-      reads_(context, run_,
-             [this](std::uint32_t variable, std::span<const Key> keys) { return read_own(variable, keys); }),
+      reads_(
+          context, run_, [this](std::uint32_t variable, std::span<const Key> keys) { return read_own(variable, keys); },
+          now),
       aggregators_(context.cluster.aggregators.size()) {
   if (!topics || !topics->empty()) {
     totals_.emplace(segments_, segments_of(topics, context.layout, segments_));
