@@ -29,7 +29,7 @@ class Pages : public SumsScript {
     in_rollup = std::exchange(multicast, 0) / 2;
   }
 
-  [[nodiscard]] std::set<NodeId> replicas(std::size_t parity) const {
+  static std::set<NodeId> replicas(std::size_t parity) {
     std::set<NodeId> half;
     for (std::size_t index = parity; index < kReplicas; index += 2) {
       half.insert(replica_id(index));
@@ -55,8 +55,8 @@ TEST(Sums, OnlyOneAggregatorSendsAndNothingIsRepaired) {
 TEST(Sums, AForkCostsMulticastsAndNoTransferForEachReplica) {
   Pages sim;
   sim.fork();
-  sim.fabric.drop(signed_by(kA0) & to(sim.replicas(0)));
-  sim.fabric.drop(signed_by(kA1) & to(sim.replicas(1)));
+  sim.fabric.drop(signed_by(kA0) & to(Pages::replicas(0)));
+  sim.fabric.drop(signed_by(kA1) & to(Pages::replicas(1)));
   sim.run_for(2s);
   sim.unicast = 0;
   const std::uint64_t wholes = sim.hosts.sum(&Metrics::snapshots_served);

@@ -129,12 +129,17 @@ void Chaos::cut_link() {
          [from, to](const Packet& packet) { return packet.from == from && packet.to == to; });
 }
 
+Kind Chaos::draw_kind() {
+  if (has_sums() && dice_->chance(0.6)) {
+    return dice_->pick(
+        {Kind::kRollup, Kind::kRollup, Kind::kReply, Kind::kQuery, Kind::kDiskReport, Kind::kEcho, Kind::kRates});
+  }
+  return dice_->chance(0.6) ? dice_->pick({Kind::kUpdate, Kind::kUpdate, Kind::kSaved, Kind::kProgress})
+                            : static_cast<Kind>(1 + dice_->below(raw(Kind::kAnswered)));
+}
+
 void Chaos::cut_kind() {
-  const Kind kind = has_sums() && dice_->chance(0.6)
-                        ? dice_->pick({Kind::kRollup, Kind::kRollup, Kind::kReply, Kind::kQuery, Kind::kDiskReport,
-                                       Kind::kEcho, Kind::kRates})
-                    : dice_->chance(0.6) ? dice_->pick({Kind::kUpdate, Kind::kUpdate, Kind::kSaved, Kind::kProgress})
-                                         : static_cast<Kind>(1 + dice_->below(raw(Kind::kAnswered)));
+  const Kind kind = draw_kind();
   const NodeId node = draw_node();
   const std::size_t way = dice_->below(4);
   hinder(fmt::format("kind {} {} {}", raw(kind), std::array{"to", "not to", "of", "not of"}.at(way), name_of(node)),

@@ -26,6 +26,7 @@ class Chaos {
   Duration draw_length();
   NodeId draw_node();
   Fate draw_fate();
+  Kind draw_kind();
   void hinder(std::string_view what, Match match);
 
   void crash();
