@@ -191,7 +191,11 @@ void RollupIntake::seal_if_head_is_lost(Assembly& assembly, Duration timeout, Ti
   }
 }
 
-bool RollupIntake::may_fetch(const Assembly& assembly, Time now) const {
+bool RollupIntake::may_fetch(const Assembly& assembly, bool has_waited, Time now) const {
+  // After a fork, every replica on one branch would fetch the other's last rollup. The next multicast serves both.
+  if (assembly.head && assembly.sender != followed_ && !has_waited) {
+    return false;
+  }
   return assembly.was_multicast || now - multicast_at_ > sums::kRollupInterval + sums::kStalled;
 }
 
@@ -206,9 +210,7 @@ Time RollupIntake::poll(Duration timeout, Time now) {
   bool is_behind = adopted_at_ == kLongAgo;
   for (auto following = assemblies_.begin(); following != assemblies_.end();) {
     const auto assembly = following++;
-    // After a fork, every replica on one branch would fetch the other's last rollup. The next multicast serves both.
-    const bool is_other_branch = assembly->head && assembly->sender != followed_ && !has_waited;
-    const bool is_wanted = assembly->only_whole || (!is_other_branch && may_fetch(*assembly, now));
+    const bool is_wanted = assembly->only_whole || may_fetch(*assembly, has_waited, now);
     if (!is_wanted && assembly->sealed) {
       assembly->progressed = now;
     }

@@ -70,7 +70,7 @@ class RollupIntake {
   void ask(Assembly& assembly, Duration timeout, Time now);
   static void seal_if_head_is_lost(Assembly& assembly, Duration timeout, Time now);
   /// All replicas fetching a rollup at once is a heavy load, so they do it only when no switch brings them any.
-  [[nodiscard]] bool may_fetch(const Assembly& assembly, Time now) const;
+  [[nodiscard]] bool may_fetch(const Assembly& assembly, bool has_waited, Time now) const;
 
   Context* context_;
   const Segments* segments_;
