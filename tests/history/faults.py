@@ -36,6 +36,7 @@ class Faults:
             self.every_aggregator_down,
             self.aggregators_in_turn,
             self.aggregators_split,
+            self.rollups_overtake_reads,
             self.everything_killed,
             self.saved_then_disks_lost,
             self.witness_disks_in_turn,
@@ -228,6 +229,17 @@ class Faults:
             await self.hold(1.5)
             await cluster.cut([*cluster.switches, *cluster.leaves], replicas)
             await self.hold(1.5)
+
+    async def rollups_overtake_reads(self) -> None:
+        """Some replicas can ask only one aggregator, which then stands still while the others' rollups go on."""
+        cluster = self.cluster
+        if len(aggregators := self.shuffled(cluster.aggregators)) > 1:
+            laggard, *others = aggregators
+            replicas = self.some_replicas()
+            await cluster.cut(others, replicas)
+            await self.hold(1)
+            await cluster.cut([node for node in cluster.nodes if node not in replicas], [laggard])
+            await asyncio.sleep(2.5)
 
     async def everything_killed(self) -> None:
         await self.kill(self.cluster.nodes)
