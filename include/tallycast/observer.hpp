@@ -123,7 +123,7 @@ class Observer {
   virtual void on_rates(const RateReport& /*report*/, Time /*now*/) {}
   /// Whether the observer does its job without on_applied. A replica that takes sums refuses one that does not.
   [[nodiscard]] virtual bool works_with_sums() const { return false; }
-  /// Ends each turn of the replica's loop: after every batch of datagrams, and at least once a tick.
+  /// Ends each turn of the replica's loop: at least once a tick, and after every batch of updates.
   virtual void on_turn(Time /*now*/) {}
 
   virtual ~Observer() = default;

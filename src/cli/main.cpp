@@ -1,5 +1,6 @@
 // The command line: every command and option is declared here, and carried out elsewhere.
 #include <fmt/format.h>
+#include <malloc.h>
 
 #include <CLI/CLI.hpp>
 #include <cmath>
@@ -320,6 +321,9 @@ int main(int argc, char** argv) {
     if (argc > 1 && std::string_view(argv[1]) == "bench") {
       return tallycast::bench::main(argc - 2, argv + 2);
     }
+    // Each HTTP thread would otherwise leave an arena behind, so that memory crept up for hours.
+    constexpr int kMostArenas = 4;
+    ::mallopt(M_ARENA_MAX, kMostArenas);  // NOLINT(concurrency-mt-unsafe): no other thread has started.
     return tallycast::cli::CommandLine().run(argc, argv);
   } catch (const std::exception& error) {
     std::cerr << "tallycast: " << error.what() << '\n';

@@ -195,11 +195,24 @@ void Driver::run(const std::stop_token& stop) {
       // A batch of merging would otherwise hold up every node that waits for this core.
       std::this_thread::yield();
     }
-    wait_until(std::min(due, delayed), dozing);
+    // A flag wakes every replica in the same instant, so each does no more than raise it.
+    while (wait_until(std::min(due, delayed), dozing) && dozing && !impairer_.active()) {
+      glance();
+    }
   }
 }
 
-void Driver::wait_until(Time deadline, bool dozing) const {
+void Driver::glance() {
+  const auto held = lock();
+  // What can wait is still given the time at which it came.
+  const Time latest = latest_;
+  Time limit = kNever;
+  receive(Queue::kUrgent, limit);
+  latest_ = latest;
+  flush();
+}
+
+bool Driver::wait_until(Time deadline, bool dozing) const {
   const Time now = Clock::now();
   const Duration wait = std::clamp(deadline, now, now + 500ms) - now;
   const timespec timeout{0, wait.count()};
@@ -209,6 +222,7 @@ void Driver::wait_until(Time deadline, bool dozing) const {
   if (eventfd_t count = 0; watched[1].revents != 0) {
     eventfd_read(wake_.fd(), &count);
   }
+  return watched[0].revents != 0 && watched[1].revents == 0 && Clock::now() < deadline;
 }
 
 void Driver::receive() {

@@ -55,7 +55,10 @@ class Driver : private Network {
   void multicast(Fanout fanout) override;
 
   void run(const std::stop_token& stop);
-  void wait_until(Time deadline, bool dozing) const;
+  /// Returns true if nothing but an urgent datagram has ended the wait.
+  [[nodiscard]] bool wait_until(Time deadline, bool dozing) const;
+  /// Delivers what is urgent, and leaves the rest of a turn for later.
+  void glance();
   void receive();
   /// Returns true if it had to leave some.
   bool receive(Queue queue, Time& limit);

@@ -181,6 +181,8 @@ bool TrafficReplica::stop() {
   const Freshness now = freshness();
   const bool is_draining =
       std::ranges::count(now.holding_publishers, id_) > 0 && std::ranges::count(now.silent_publishers, id_) == 0;
+  // No further tick will ask the inputs for what they have received.
+  replica_.exclusively([this] { inputs_.pull(Clock::now()); });
   return replica_.stop(is_draining ? kDrainLimit : kStopLimit);
 }
 

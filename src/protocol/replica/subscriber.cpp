@@ -5,6 +5,8 @@
 
 #include "protocol/replica/publisher.hpp"
 
+#include "protocol/state/silence.hpp"
+
 namespace tallycast {
 namespace {
 
@@ -195,9 +197,7 @@ Freshness Subscriber::freshness(Time now) const {
   Freshness freshness{.holding_publishers = follower_.ledger.cuts.holding(now)};
   const std::vector<Time>& heard = follower_.ledger.heard();
   const std::vector<NodeSpec>& replicas = context_->cluster.replicas;
-  std::size_t publishers = 0;
   for (std::size_t publisher = 0; publisher < replicas.size(); ++publisher) {
-    publishers += replicas[publisher].retired ? 0 : 1;
     if (!replicas[publisher].retired && now - heard[publisher] > kSilent) {
       freshness.silent_publishers.push_back(static_cast<std::uint16_t>(publisher));
     }
@@ -205,9 +205,7 @@ Freshness Subscriber::freshness(Time now) const {
   if (caught_up_ && proof_.proven() != kLongAgo) {
     const Tuning& tuning = context_->cluster.tuning;
     freshness.age = now - proof_.proven();
-    freshness.fresh =
-        *freshness.age <= tuning.freshness_bound && static_cast<double>(freshness.silent_publishers.size()) <=
-                                                        tuning.max_silent_share * static_cast<double>(publishers);
+    freshness.fresh = *freshness.age <= tuning.freshness_bound && has_enough_publishers(context_->cluster, freshness);
   }
   return freshness;
 }

@@ -35,7 +35,7 @@ void scatter(std::span<const Counts> part, std::span<const std::size_t> places, 
 Freshness WholeAnswer::freshness(const Cluster& cluster, Time now) const {
   std::optional<Freshness> whole;
   for (const Part& part : parts) {
-    add_freshness(whole, freshness_of(cluster, part.standing, part.current, now), part.shard, cluster.shards);
+    add_freshness(whole, freshness_of(cluster, part.standing, part.current, now), part.shard, cluster);
   }
   return whole.value_or(Freshness{});
 }
@@ -43,6 +43,7 @@ Freshness WholeAnswer::freshness(const Cluster& cluster, Time now) const {
 ShardedReplica::ShardedReplica(std::deque<Context>& contexts, Host& host, const Topics& topics,
                                std::span<std::uint8_t> spool, Time now)
     : host_(&host),
+      cluster_(&contexts.front().cluster),
       takes_sums_(contexts.front().cluster.replicas.at(index_of(contexts.front().self)).takes == Takes::kSums),
       view_(contexts.front().cluster, host) {
   const std::size_t spool_bytes = spool.size() / contexts.size();
@@ -133,7 +134,7 @@ Freshness ShardedReplica::freshness(Time now) const {
   std::optional<Freshness> whole;
   for (const std::uint8_t shard : followed_) {
     add_freshness(whole, machines_[shard].caught_up() ? machines_[shard].freshness(now) : Freshness{}, shard,
-                  map().shards());
+                  *cluster_);
   }
   return whole.value_or(Freshness{});
 }
@@ -195,7 +196,7 @@ std::optional<ShardedReplica::OwnTotals> ShardedReplica::read_own(std::uint32_t 
   std::optional<Freshness> whole;
   for (const Query& query : *queries) {
     scatter(machines_[query.shard].read_own(variable, query.keys), query.places, totals);
-    add_freshness(whole, machines_[query.shard].freshness(now), query.shard, map().shards());
+    add_freshness(whole, machines_[query.shard].freshness(now), query.shard, *cluster_);
   }
   return OwnTotals{whole.value_or(Freshness{}), std::move(totals)};
 }

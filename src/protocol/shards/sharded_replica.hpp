@@ -128,6 +128,8 @@ class ShardedReplica final : public Multiplexer {
   [[nodiscard]] std::optional<std::vector<Query>> plan_read(std::uint32_t variable, std::span<const Key> keys) const;
 
   Host* host_;
+  /// As one shard sees it.
+  const Cluster* cluster_;
   bool takes_sums_;
   WholeView view_;
   std::deque<Part> parts_;

@@ -4,6 +4,8 @@
 
 #include "tallycast/rates.hpp"
 
+#include "protocol/state/silence.hpp"
+
 namespace tallycast {
 namespace {
 
@@ -90,16 +92,16 @@ void WholeView::Part::on_rates(const RateReport& report, Time now) {
   view_->observer_->on_rates(whole, now);
 }
 
-void add_freshness(std::optional<Freshness>& whole, const Freshness& part, std::uint8_t shard, std::size_t shards) {
+void add_freshness(std::optional<Freshness>& whole, const Freshness& part, std::uint8_t shard, const Cluster& cluster) {
   if (!whole) {
     whole = part;
   } else {
-    whole->fresh = whole->fresh && part.fresh;
     whole->age = whole->age && part.age ? std::max(whole->age, part.age) : std::nullopt;
     unite(whole->silent_publishers, part.silent_publishers);
     unite(whole->holding_publishers, part.holding_publishers);
+    whole->fresh = whole->fresh && part.fresh && has_enough_publishers(cluster, *whole);
   }
-  if (shards == 1) {
+  if (cluster.shards == 1) {
     return;
   }
   whole->shard_ages.push_back({shard, part.age});

@@ -57,6 +57,6 @@ class WholeView {
 };
 
 /// Adds one shard's part of an answer to the rest, which has the age of its oldest part. `whole` starts empty.
-void add_freshness(std::optional<Freshness>& whole, const Freshness& part, std::uint8_t shard, std::size_t shards);
+void add_freshness(std::optional<Freshness>& whole, const Freshness& part, std::uint8_t shard, const Cluster& cluster);
 
 }  // namespace tallycast

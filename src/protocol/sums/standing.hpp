@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/state/machine.hpp"
+#include "protocol/state/silence.hpp"
 #include "protocol/wire/sums_messages.hpp"
 #include "tallycast/cluster.hpp"
 #include "tallycast/observer.hpp"
@@ -53,9 +54,7 @@ inline Freshness freshness_of(const Cluster& cluster, const Standing& standing, 
   freshness.holding_publishers = from_bits(standing.holding);
   if (current != kLongAgo) {
     freshness.age = std::max(now - current, Duration{});
-    freshness.fresh = *freshness.age <= cluster.tuning.freshness_bound &&
-                      static_cast<double>(freshness.silent_publishers.size()) <=
-                          cluster.tuning.max_silent_share * static_cast<double>(cluster.replicas.size());
+    freshness.fresh = *freshness.age <= cluster.tuning.freshness_bound && has_enough_publishers(cluster, freshness);
   }
   return freshness;
 }
