@@ -12,7 +12,7 @@ std::uint64_t Feeder::fed(const Stream& stream) const {
   return std::max(fed_.number_of(stream.at(0)), ledger_->streams.start());
 }
 
-std::uint64_t Feeder::target(const Stream& stream) const { return std::min(stream.through, stream.released); }
+std::uint64_t Feeder::target(const Stream& stream) { return std::min(stream.through, stream.released); }
 
 void Feeder::fill(Feed& feed) {
   if (!add_updates(feed)) {

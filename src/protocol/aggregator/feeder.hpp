@@ -19,7 +19,7 @@ class Feeder {
  private:
   /// How far the stream has been fed, and how far it may be.
   [[nodiscard]] std::uint64_t fed(const Stream& stream) const;
-  [[nodiscard]] std::uint64_t target(const Stream& stream) const;
+  [[nodiscard]] static std::uint64_t target(const Stream& stream);
   /// False if a body is gone.
   bool add_updates(Feed& feed);
   Feed::Restart restart();

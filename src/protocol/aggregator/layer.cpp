@@ -52,9 +52,8 @@ TALLYCAST_CLONES void move_counts(std::span<Counts> from, std::uint32_t* __restr
 Layer::Layer(const Segments& segments)
     : segments_(&segments),
       // An odd size keeps the buckets' ends out of each other's way in the cache.
-      bucket_size_(
-          std::min<std::size_t>(kMostWaiting / segments.all().size(), std::min(segments.keys(), Segment::kMostKeys)) |
-          31U),
+      bucket_size_(std::min<std::size_t>({kMostWaiting / segments.all().size(), segments.keys(), Segment::kMostKeys}) |
+                   31U),
       waiting_keys_((bucket_size_ * segments.all().size()) + kWriteAhead, Touch::kNow),
       waiting_counts_(waiting_keys_.size(), Touch::kNow),
       ends_(segments.all().size()),
