@@ -12,5 +12,5 @@ foreach(file ${files})
   set_tests_properties(${name} PROPERTIES ENVIRONMENT TALLYCAST=$<TARGET_FILE:tallycast> TIMEOUT 900)
 endforeach()
 
-# Sixteen replicas play a short flood in real time. If other tests starve them, it comes too late to raise an alert.
-set_tests_properties(cluster.captures PROPERTIES RUN_SERIAL ON)
+# These play a short flood in real time. If other tests starve the replicas, it comes too late to raise an alert.
+set_tests_properties(cluster.captures cluster.demo PROPERTIES RUN_SERIAL ON)

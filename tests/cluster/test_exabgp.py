@@ -122,7 +122,8 @@ def test_exabgp_with_acknowledgments_takes_over_a_thousand_commands(bgp, up):
     for verb, expected in (("ban", hosts), ("unban", [])):
         with ThreadPoolExecutor(32) as pool:
             answers = pool.map(lambda host: replica.call(f"/v1/{verb}", json.dumps({"prefix": host})), hosts)
-            assert {status for status, _ in answers} == {200}
+            # 504 means that an actor has the order and is still saving it. Every one must take effect all the same.
+            assert {status for status, _ in answers} - {504} == {200}
         eventually(bgp.has, *expected)
 
 

@@ -176,7 +176,7 @@ def test_the_default_route_is_never_announced(up, tmp_path, speaker):
     )
     assert eventually(speaker.commands) == [("announce", VICTIM)]
     assert flagged(cluster.replicas[0]) == {"0.0.0.0/0", A}
-    assert "0.0.0.0/0" in cluster.run("status").stdout
+    eventually(lambda: "0.0.0.0/0" in cluster.run("status").stdout)
     (tmp_path / "rules.toml").write_text(rules(actions + "shortest_v4 = 0\n"))
     assert "shortest_v4" in cluster.run("check", status=1).stderr
 

@@ -134,8 +134,3 @@ def test_init_chooses_aggregators_by_size_unless_told(tmp_path, hosts, option, a
         f"127.0.0.{i}" for i in aggregators
     ]
     assert {node.get("takes") for node in cluster["replica"]} == {"sums" if aggregators else None}
-
-
-def test_the_demo_passes_with_aggregators():
-    output = run("demo", "--replicas", 6, *SUMS).stdout
-    assert "All 6 replicas flagged it" in output and "aggregator 0" in output and "180,041 packets" in output

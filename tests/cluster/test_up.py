@@ -1,4 +1,4 @@
-"""`up`, `demo`, and the life of a node's process."""
+"""`up`, and the life of a node's process."""
 
 import resource
 import shutil
@@ -147,8 +147,3 @@ def test_a_clean_stop_saves_what_was_counted(up, tmp_path):
     shutil.rmtree(replica.data_dir)
     replica.start()
     cluster.await_totals({A: (300_000, 3000)})
-
-
-def test_the_demo_passes_its_own_checks():
-    output = run("demo", "--replicas", 6).stdout
-    assert "All 6 replicas flagged it" in output and "180,041 packets" in output
