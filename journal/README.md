@@ -90,3 +90,4 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [benchmark-truth](benchmark-truth.md) | The benchmark works out the true totals without asking the system. |
 | [benchmark-harness](benchmark-harness.md) | Load is drawn ahead and added on the replica's own thread, to keep the harness out of its figures. |
 | [peers](peers.md) | The brokers share our generator, merge and detector, and were tuned before they were compared. |
+| [figures-0.2.0](figures-0.2.0.md) | The figures of the design in which every replica took every update are kept for comparison. |

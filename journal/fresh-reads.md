@@ -37,7 +37,7 @@ entry). Measured at 20 million entries a second, beside 200 replicas that keep e
 | --- | --- |
 | Straight into 16-byte counts, with prefetching (1003131) | 9.8 |
 | Straight into 4-byte residuals (89f8bf4) | 9.0 |
-| A bucket for each 32,768 keys, emptied when full or read (903c8bb) | 10.3 |
+| A bucket for each 32,768 keys, emptied when full or read (903c8bb); reads later came to search a bucket instead | 10.3 |
 
 I expected the residuals to cut the cost to a third, thinking that page walks were the limit. They were not: each cache line is gone
 before it is used again, whatever its array's size. The buckets cost the same at this load, because reads empty each one

@@ -55,6 +55,24 @@ The first sender sent every page again whose echo was overdue. When the switch w
 that made it slow: 17 million duplicate pages in 6 s, 383 Mbit/s at each replica, and a flag p99 of 247 ms. Now a page is
 sent again only once a later sending has been echoed. While nothing is echoed, one page probes the next switch.
 
+## Pacing, and who gets the processor
+
+The first rollups came every 400 ms and were sent in 240 ms. At 300 replicas that was 123 Mbit/s each and 21 cores in all, and at 400
+the machine collapsed. We had budgeted the bytes. The cost was in the wake-ups: each train of datagrams wakes every replica. One train
+every 7 ms, a rollup in at most 900 ms, and a faster pace only in a lull gave 67 Mbit/s and 0.028 core at 400. The price is that a
+replica's own totals are up to 2 s old at the heaviest load, where the design had 800 ms.
+
+With `kestrel` confined to 18 cores, all 64 floods were missed. The 400 replicas starved the three witnesses and three aggregators that
+they all wait for. Raising those six to niceness -17 gave no missed flood, at a flag p99 of 440 ms. We also tried letting a replica glance
+at its socket between pieces of other work, to get flags sooner. It made no difference that we could measure.
+
+## A plain read after a local one
+
+The independent check found that a `read` could give less than an earlier `read_local`, when the only aggregator within reach stood still
+and another's rollups went on. We had thought of own totals as always the older. Showing them now sets a floor: the next aggregator's answer
+must be proved to hold all that was saved when that rollup came. Putting local reads wholly into the order of answers would have
+made them refusable, and they are the read that must always work.
+
 ## Smaller choices
 
 - The head, which has the vectors, goes last. A replica that has it knows that what it lacks is lost, so there are no

@@ -144,7 +144,8 @@ void ReplicaMachine::receive(NodeId from, Bytes datagram, Time now) {
       });
       break;
     case Kind::kRepairRequest:
-      repair_server().serve(from, *frame, [this](const UpdateId& id) { return publisher_.find(id); }, now);
+      repair_server().serve(
+          from, *frame, [this](const UpdateId& id) { return publisher_.find(id); }, now);
       break;
     default:
       if (sums_) {
@@ -214,7 +215,7 @@ bool ReplicaMachine::subscribed(Topic topic) const {
 
 std::vector<Counts> ReplicaMachine::read_own(std::uint32_t variable, std::span<const Key> keys) {
   if (sums_) {
-    return sums_->read_own(variable, keys).totals;
+    return sums_->show_own(variable, keys);
   }
   std::vector<Counts> totals(keys.size());
   subscriber_->follower().ledger.totals[variable].read(keys, totals);

@@ -93,6 +93,7 @@ void WholeView::Part::on_rates(const RateReport& report, Time now) {
 }
 
 void add_freshness(std::optional<Freshness>& whole, const Freshness& part, std::uint8_t shard, const Cluster& cluster) {
+  const bool was_fresh = whole && whole->fresh;
   if (!whole) {
     whole = part;
   } else {
@@ -105,7 +106,8 @@ void add_freshness(std::optional<Freshness>& whole, const Freshness& part, std::
     return;
   }
   whole->shard_ages.push_back({shard, part.age});
-  if (!part.fresh) {
+  // A shard that is fresh alone can add one silent publisher too many.
+  if (!part.fresh || (was_fresh && !whole->fresh)) {
     whole->stale_shards.insert(std::ranges::lower_bound(whole->stale_shards, shard), shard);
   }
 }

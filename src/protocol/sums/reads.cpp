@@ -13,13 +13,22 @@ constexpr int kTimeoutsInRead = 4;
 
 }  // namespace
 
+void AnswerOrder::shown(const Answer& own) {
+  uncovered_ = uncovered_ || own.obtained != shown_;
+  shown_ = own.obtained;
+}
+
 bool AnswerOrder::admit(const Answer& answer) {
+  if (uncovered_ && answer.source != 0 && answer.proven < shown_) {
+    return false;
+  }
   bool covers = answer.proven >= started_;
   if (last_) {
     covers = last_->source == answer.source ? answer.version >= last_->version : answer.proven >= last_->obtained;
   }
   if (covers) {
     last_ = {answer.source, answer.version, answer.obtained};
+    uncovered_ = false;
   }
   return covers;
 }
@@ -47,7 +56,7 @@ std::size_t Reads::after(std::size_t aggregator, Time now) const {
 }
 
 void Reads::ask(std::uint64_t id, Read& read, std::size_t aggregator, Time now) {
-  const bool wants_proof = !order_.follows(aggregators_[aggregator].run);
+  const bool wants_proof = order_.needs_proof(aggregators_[aggregator].run);
   send_in_fragments(*context_, node_id(Role::kAggregator, aggregator),
                     Query{{run_, to_ns(now), id}, wants_proof, false, read.variable, read.keys});
   read.asked = aggregator;

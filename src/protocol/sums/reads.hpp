@@ -35,6 +35,11 @@ class AnswerOrder {
   explicit AnswerOrder(Time started = kLongAgo) : started_(started) {}
 
   [[nodiscard]] bool follows(std::uint64_t source) const { return !last_ || last_->source == source; }
+  /// Whether only an answer with a new proof is likely to be admitted from this aggregator's run.
+  [[nodiscard]] bool needs_proof(std::uint64_t source) const { return !follows(source) || uncovered_; }
+
+  /// The replica's own totals were shown outside this order. The next answer must hold them too.
+  void shown(const Answer& own);
 
   /// If the answer may be given, it becomes the last.
   bool admit(const Answer& answer);
@@ -48,6 +53,9 @@ class AnswerOrder {
 
   Time started_;
   std::optional<Given> last_;
+  /// When the own totals that were last shown were obtained, and whether no answer has been given since.
+  Time shown_ = kLongAgo;
+  bool uncovered_ = false;
 };
 
 /// Asks one aggregator, and the next whenever an answer is overdue or stale.
@@ -65,6 +73,7 @@ class Reads {
   Time start(std::uint32_t variable, std::span<const Key> keys, Done done, Duration timeout, Time now);
   /// Gives the replica's own totals, unless they might lack what an earlier answer had.
   std::optional<Answer> without_waiting(std::uint32_t variable, std::span<const Key> keys);
+  void shown(const Answer& own) { order_.shown(own); }
   /// For every reply of this run, also one that belongs to no read.
   void on_reply(std::size_t aggregator, const Reply& reply, Time now);
   Time poll(Time now);

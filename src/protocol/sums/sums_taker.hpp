@@ -37,8 +37,13 @@ class SumsTaker {
   [[nodiscard]] std::vector<UpdateId> positions() const;
   void add_problems(NodeStatus& status, Time now) const;
 
-  /// These three are for keys that it subscribes to, once it has caught up.
+  /// These four are for keys that it subscribes to, once it has caught up.
   [[nodiscard]] Answer read_own(std::uint32_t variable, std::span<const Key> keys);
+  /// Its own totals, for a user. No later read gives less.
+  [[nodiscard]] std::vector<Counts> show_own(std::uint32_t variable, std::span<const Key> keys) {
+    reads_.shown(own_);
+    return read_own(variable, keys).totals;
+  }
   [[nodiscard]] std::optional<Answer> read_without_waiting(std::uint32_t variable, std::span<const Key> keys) {
     return reads_.without_waiting(variable, keys);
   }

@@ -101,5 +101,18 @@ TEST(AnswerOrder, AnotherSourceMustBeProvedAfterTheLastAnswerCame) {
   EXPECT_FALSE(order.admit({.proven = start + 8ms, .source = 1, .version = 10, .obtained = start + 12ms}));
 }
 
+TEST(AnswerOrder, AnAnswerMustHoldTheOwnTotalsThatWereShownBeforeIt) {
+  AnswerOrder order;
+  const Time start{1s};
+  EXPECT_TRUE(order.admit({.proven = start, .source = 1, .version = 9, .obtained = start + 1ms}));
+  EXPECT_FALSE(order.needs_proof(1));
+  order.shown({.obtained = start + 5ms});
+  EXPECT_TRUE(order.needs_proof(1));
+  EXPECT_FALSE(order.admit({.proven = start + 4ms, .source = 1, .version = 10, .obtained = start + 9ms}));
+  EXPECT_TRUE(order.admit({.proven = start + 5ms, .source = 1, .version = 11, .obtained = start + 9ms}));
+  order.shown({.obtained = start + 5ms});
+  EXPECT_FALSE(order.needs_proof(1));
+}
+
 }  // namespace
 }  // namespace tallycast
