@@ -4,7 +4,8 @@
 could feed six hosts, and 400 subscribers need about 60 cores. I added a second tier of leaves before trying a flat layout,
 on that arithmetic alone. Two tiers cannot form a cycle, and a leaf fails over with the code that a replica already had.
 
-I expected bandwidth to be the whole problem. It was the smaller one. [fleet.md](../docs/fleet.md) has the result.
+I expected bandwidth to be the whole problem. It was the smaller one. The result is [at the end](#the-last-figures-without-aggregators), and
+[fleet-storms.md](fleet-storms.md) goes on from there with aggregators and shards.
 
 ## The first runs, with three tuning keys
 
@@ -66,7 +67,7 @@ a core (with 20 ports, down from 25). A subscriber receives about a fifth more b
 ## Without the keys
 
 [storms.md](storms.md) has the change of design. These runs had 26 hosts, no `--set` but the trunk, and five leaves in the
-first tier, except runs 18 to 20 with four. The last eight runs are in [fleet.md](../docs/fleet.md). "Traced" builds logged
+first tier, except runs 18 to 20 with four. The last eight runs are [below](#the-last-figures-without-aggregators). "Traced" builds logged
 each node's lateness, turn times and page faults every 100 ms. None had a false fresh answer or a false flag.
 
 | # | prefixes | s | build | fresh | missed floods | flag p99 | apply p99 |
@@ -135,3 +136,64 @@ link from the other. Set B shows that as stale spells of 300 ms. It now goes by 
 
 The partitions and power losses found no fault. A test that finds nothing may have no teeth, so I ran it again with `fsync`
 replaced by a function that does nothing. It then lost 2,430 acknowledged publishes, and said so.
+
+## The last figures without aggregators
+
+```sh
+tallycast bench scenarios/fleet-400.toml --hosts "$HOSTS" --host-index "$I" --key-file bench.key \
+    --service-hosts 10 --first-tier 5 --set trunk_bytes=59000
+```
+
+The hosts were 26 virtual machines with 8 AMD EPYC cores each: 2 for switches, 3 for witnesses, 5 for the first tier, and
+16 with 25 replicas. Their network is tunnelled through their own cores, with an MTU of 60,000 and round trips of about
+2 ms. Speeds vary between machines and runs. Each column is one run; other prefix counts are edits of that one key.
+
+**Except in the column marked "no trunk", frames shared datagrams of up to 59,000 bytes on the way to a leaf.** Leaves sent
+ordinary datagrams to replicas. In the columns marked "leaves", the scenario's fault is replaced: every 2 s one leaf is dead for 1 s.
+
+| prefixes in a tick | 200 | 200 | 200 | 200, leaves | 200, leaves | 200, no trunk | 400 | 600 | 1,000 (`kestrel`) |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Seconds; a switch is lost at 30 | 60 | 60 | 60 | 50 | 50 | 35 | 20 | 10 | 5 |
+| Million entries a second | 8.1 | 8.1 | 8.1 | 8.1 | 8.1 | 7.9 | 15.9 | 22.2 | 27.9 |
+| Wrong totals, false fresh answers, false flags | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| Floods that some subscriber missed | 0 of 762 | 0 | 0 | 8 of 633 | 0 | 190 of 439 | 137 of 245 | all | all |
+| Flag p50, ms | 21.4 | 21.3 | 21.4 | 21.5 | 21.3 | 22.7 | 23.9 | | |
+| Flag p99, ms | 29.2 | 26.7 | 27.5 | 187 | 41 | 1,473 | 479 | | |
+| Worst flag, ms | 35 | 65 | 90 | 1,177 | 53 | 1,705 | 556 | | |
+| Apply p50, ms | 4.5 | 4.4 | 4.3 | 4.3 | 4.3 | 5.9 | 4.9 | 6.2 | 272 |
+| Apply p99, ms | 9.7 | 8.6 | 8.8 | 8.1 | 7.6 | 539 | 90 | 2,096 | 15,369 |
+| Acknowledgment p99, ms | 19 | 16 | 17 | 14 | 13 | 184 | 35 | 1,352 | 15,068 |
+| Fresh share | 0.9991 | 0.9993 | 0.9994 | 0.997 | 0.9986 | 0.773 | 0.967 | 0.728 | 0.007 |
+| Converged after, ms | 7 | 7 | 6 | 6 | 6 | 13 | 6 | 2,010 | 2,512 |
+| A subscriber's cores | 0.09 | 0.09 | 0.08 | 0.09 | 0.09 | 0.12 | 0.13 | 0.19 | 0.22 |
+| A subscriber's Mbit/s, with padding | 414 | 412 | 412 | 419 | 420 | 427 | 631 | 771 | 683 |
+| Clock error, ms, at most | 4.2 | 4.3 | 4.4 | 3.8 | 3.8 | 3.0 | 2.2 | 1.8 | 2.0 |
+
+The build was 5c5bd2d, in which a replica took over from a dead leaf. Times between machines are uncertain by the clock error, which is as large as the median apply time.
+
+## What gave
+
+- **At 200 prefixes, single links.** The tunnels are TCP, and now and then one slows to 85 Mbit/s for 200 ms. The leaves below it
+  move after about 10 ms. About one flag in 1,000 then takes over 50 ms.
+- **At a leaf's death, the slowest hosts' cores.** Their replicas hold the whole stream while they repair the gap. In one death of 48,
+  a host stayed behind for a second and missed floods. Others took flags to 53 ms.
+- **From 400 prefixes, or without trunks, the same cores.** A flag counts when the last of 400 replicas has it, so the slowest host
+  decides. Three runs of slightly earlier builds at 400 prefixes had a flag p99 of 38, 77 and 354 ms.
+- **From 600, the fan-out.** The stream is 335 Mbit/s at 200 prefixes and about 570 at 400. One pair of machines carries about 450, and
+  one machine sends about 2 Gbit/s. Totals end exact, but the backlog takes more than the promised second to cross the network.
+
+## Partitions and power loss
+
+`tests/hosts/watch.py` publishes through every replica's HTTP call while you inject faults. It checks fresh reads all
+along, and at the end that each publish is in each replica's totals once, or not at all if it was refused. These runs had
+five machines (three witnesses, two switches, a replica on each) and a sixth for the client. A power loss killed a
+virtual machine's processes and dropped its unsynced writes; the disks' own caches were not tested.
+
+| run | saved | of those, lost or doubled | refused | of those, applied | unknown (applied) | fresh reads | false |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Six partitions, two of them one-way; power lost at one witness, and three times everywhere | 34,206 | 0 | 3,872 | 0 | 42 (33) | 12,027 | 0 |
+| Disks held to 300 operations a second; power lost three times everywhere | 3,603 | 0 | 655 | 0 | 24 (3) | 6,680 | 0 |
+| Control: `fsync` disabled; power lost once everywhere | 3,433 | 2,430 lost | 229 | 0 | 6 (0) | 1,280 | 575 |
+
+All replicas agreed at the end of each run. In each of the first two, one restart had the replicas' folders emptied, and
+in the second another had one witness's folder emptied. These runs had no leaves.
