@@ -53,6 +53,7 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [slowest-flags](slowest-flags.md) | The slowest flags came from the scheduler's groups, so a local cluster runs in one session with a higher weight. |
 | [unseen-loads](unseen-loads.md) | Loads that nothing was tuned for were tried, and three faults that they showed were fixed. |
 | [fleet](fleet.md) | Across machines, leaves have two tiers, and all switches are used at once. |
+| [fleet-storms](fleet-storms.md) | Hellos and copies of receipts must not grow with switches times shards. |
 
 ## The detector
 

@@ -59,6 +59,10 @@ the run ended, but it still collapsed in its first 100 ms. Once a link drops, ev
 snapshots went to replicas, and 20 s were not enough to recover. With 100 replicas, an overload was met by holding counts back, and no flood
 was missed. So a large fleet on links that are too small is not yet protected as a small one is.
 
+With an MTU of 1,500 we expected two shards to do better than one, since each witness would receive half. They collapsed, in the same way, while
+one shard passed twice. Receipts do not shrink with a shard's share of the keys, and without trunks each is a datagram for every port. Sending
+each witness and aggregator one receipt for a sync, in place of one for each block of publishers, is the next thing to try.
+
 The controller makes the limit of a shard hard to find. It lowers its allowance when the witnesses or aggregators lag by 3 ms, which one
 slow moment of these machines causes, and takes seconds to raise it again. So one run at 25 million entries a second held back more than
 another at 40.
