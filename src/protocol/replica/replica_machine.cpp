@@ -144,8 +144,7 @@ void ReplicaMachine::receive(NodeId from, Bytes datagram, Time now) {
       });
       break;
     case Kind::kRepairRequest:
-      repair_server().serve(
-          from, *frame, [this](const UpdateId& id) { return publisher_.find(id); }, now);
+      repair_server().serve(from, *frame, [this](const UpdateId& id) { return publisher_.find(id); }, now);
       break;
     default:
       if (sums_) {
