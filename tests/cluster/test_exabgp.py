@@ -119,11 +119,12 @@ def test_exabgp_with_acknowledgments_takes_over_a_thousand_commands(bgp, up):
     hosts = [f"198.18.{i // 250}.{i % 250}/32" for i in range(600)]
     replica = up(prefixes=[WIDE], rules=bgp.rules("max_announcements = 1000")).replicas[1]
     await_session(replica)
-    for verb, expected in (("ban", hosts), ("unban", [])):
+    # An actor that is slow may still be saving an order (504). If it does not answer in time, the next is asked, and
+    # may find the ban lifted already (404). Every order must take effect all the same.
+    for verb, expected, late in (("ban", hosts, {504}), ("unban", [], {504, 404})):
         with ThreadPoolExecutor(32) as pool:
             answers = pool.map(lambda host: replica.call(f"/v1/{verb}", json.dumps({"prefix": host})), hosts)
-            # 504 means that an actor has the order and is still saving it. Every one must take effect all the same.
-            assert {status for status, _ in answers} - {504} == {200}
+            assert {status for status, _ in answers} - late == {200}
         eventually(bgp.has, *expected)
 
 

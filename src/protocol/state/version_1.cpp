@@ -43,7 +43,6 @@ Buffer convert_update(Bytes frame) {
     return {};
   }
   Buffer converted;
-  converted.reserve(frame.size() + kSignatureBytes);
   Context::begin(converted, head.topic);
   Writer writer(converted);
   writer(head.update);

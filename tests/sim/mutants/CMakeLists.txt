@@ -115,7 +115,8 @@ mutant(takeover_by_silence ASenderThatLagsIsReplacedThoughItIsNotSilent P3 aggre
 mutant(age_from_arrival AnAnswerIsAsOldAsItsQuery P4 sums/reads.cpp "clock.earliest(standing.current_ns)"
        "now - Duration(standing.at_ns - standing.current_ns)")
 mutant(any_first_answer ARestartedReplicasFirstAnswerIsNotFromAnAggregatorThatLags P5 sums/reads.cpp
-       "answer.proven >= started_" "true")
+       "answer.proven < shown_) {\n    return false;\n  }\n  bool covers = answer.proven >= started_;"
+       "answer.proven < shown_ && last_) { return false; } bool covers = true;")
 mutant(earlier_version_answers AnAnswerThatIsOvertakenIsNotGiven P2 sums/reads.cpp
        "answer.version >= last_->version" "true")
 mutant(any_aggregator_answers AnotherAggregatorAnswersOnlyOnceItCoversTheLast P2 sums/reads.cpp
