@@ -19,6 +19,7 @@ namespace {
 constexpr unsigned kFirstPort = 10'240;
 constexpr unsigned kPortCount = 65'536 - kFirstPort;
 constexpr unsigned kBlockSize = 32;
+constexpr unsigned kMostDraws = 64;
 
 /// Empty if the address is taken.
 template <typename Address>
@@ -42,8 +43,16 @@ bool can_bind(std::uint16_t port, int type) {
 
 }  // namespace
 
-Ports::Ports() : cursor_(std::random_device()() % (kPortCount / kBlockSize) * kBlockSize) {
+Ports::Ports() {
   std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> ephemeral_first_ >> ephemeral_last_;
+  // Every start inside the ephemeral range would lead to the same block, which a stopped cluster may want back.
+  std::random_device random;
+  for (unsigned draw = 0; draw < kMostDraws; ++draw) {
+    cursor_ = random() % (kPortCount / kBlockSize) * kBlockSize;
+    if (!is_ephemeral(kFirstPort + cursor_)) {
+      break;
+    }
+  }
 }
 
 std::uint16_t Ports::take() {
@@ -51,7 +60,7 @@ std::uint16_t Ports::take() {
   for (const bool allow_ephemeral : {false, true}) {
     for (unsigned tried = 0; tried < kPortCount; ++tried) {
       const auto port = static_cast<std::uint16_t>(kFirstPort + (cursor_++ % kPortCount));
-      if ((allow_ephemeral || port < ephemeral_first_ || port > ephemeral_last_) && claim(port)) {
+      if ((allow_ephemeral || !is_ephemeral(port)) && claim(port)) {
         return port;
       }
     }
@@ -65,6 +74,8 @@ bool Ports::claim(std::uint16_t port) {
   // The block comes first: probing another cluster's port could make its node's bind fail.
   return hold_block_of(port) && taken_.insert(port).second && can_bind(port, SOCK_DGRAM) && can_bind(port, SOCK_STREAM);
 }
+
+bool Ports::is_ephemeral(unsigned port) const { return port >= ephemeral_first_ && port <= ephemeral_last_; }
 
 bool Ports::hold_block_of(std::uint16_t port) {
   const unsigned block = port / kBlockSize;

@@ -26,11 +26,12 @@ class Ports {
   bool claim(std::uint16_t port);
 
  private:
+  [[nodiscard]] bool is_ephemeral(unsigned port) const;
   bool hold_block_of(std::uint16_t port);
 
   unsigned ephemeral_first_ = 0;
   unsigned ephemeral_last_ = 0;
-  unsigned cursor_;
+  unsigned cursor_ = 0;
   /// For each block of ports that is held, the socket whose abstract name says so.
   std::map<unsigned, Descriptor> blocks_;
   std::set<std::uint16_t> taken_;

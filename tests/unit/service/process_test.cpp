@@ -55,9 +55,12 @@ TEST(PortsTest, StaysOutOfTheEphemeralRange) {
   if (high - low > 50'000) {
     GTEST_SKIP() << "the ephemeral range leaves too few ports";
   }
+  std::multiset<unsigned> taken;
   for (int i = 0; i < 50; ++i) {
     const unsigned port = Ports().take();
     EXPECT_TRUE(port < low || port > high) << port;
+    taken.insert(port);
+    EXPECT_LT(taken.count(port), 10U) << "clusters crowd at " << port;
   }
 }
 
