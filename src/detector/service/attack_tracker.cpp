@@ -237,10 +237,10 @@ void AttackTracker::note_actions() {
     return;
   }
   for (auto& [id, attack] : cases_) {
-    const auto note = [&attack](const Json& action) {
-      if (std::ranges::count(attack.actions, action) == 0) {
-        attack.actions.push_back(action);
-        attack.changed = true;
+    const auto note = [&noted = attack](const Json& action) {
+      if (std::ranges::count(noted.actions, action) == 0) {
+        noted.actions.push_back(action);
+        noted.changed = true;
       }
     };
     std::vector<act::Measure> measures = attack.findings->measures;

@@ -52,7 +52,8 @@ TALLYCAST_CLONES void move_counts(std::span<Counts> from, std::uint32_t* __restr
 Layer::Layer(const Segments& segments)
     : segments_(&segments),
       // An odd size keeps the buckets' ends out of each other's way in the cache.
-      bucket_size_(std::min<std::size_t>({kMostWaiting / segments.all().size(), segments.keys(), Segment::kMostKeys}) |
+      bucket_size_(std::min({kMostWaiting / segments.all().size(), std::size_t{segments.keys()},
+                             std::size_t{Segment::kMostKeys}}) |
                    31U),
       waiting_keys_((bucket_size_ * segments.all().size()) + kWriteAhead, Touch::kNow),
       waiting_counts_(waiting_keys_.size(), Touch::kNow),
