@@ -80,6 +80,7 @@ void ActionConfig::validate(const Cluster& cluster) const {
   require(script.timeout >= milliseconds(10) && script.timeout <= hours(1),
           "the script's timeout must be from 10 ms to 1 hour");
   require(takeover >= milliseconds(100) && takeover <= hours(1), "the takeover time must be from 100 ms to 1 hour");
+  require(confirm >= milliseconds(10) && confirm <= milliseconds(60'000), "confirm_ms must be from 10 to 60000");
   require(linger >= Duration::zero() && linger <= hours(24 * 7), "the linger time must be from 0 to 7 days");
   require(actors.size() <= kMaxActors, fmt::format("there are over {} actors", kMaxActors));
   require(std::set(actors.begin(), actors.end()).size() == actors.size(), "an actor is named twice");

@@ -50,7 +50,9 @@ struct ActionConfig {
   std::vector<std::uint16_t> actors;
   /// How long each actor waits for the one before it.
   Duration takeover = std::chrono::milliseconds(500);
-  /// How long a ban outlasts its alert. A blackhole hides the attack, so this sets how often it is let in again.
+  /// An address is banned once its traffic within this time has passed what its limit allows in this time.
+  Duration confirm = std::chrono::seconds(1);
+  /// How long a ban outlasts its flood. A blackhole hides the attack, so this sets how often it is let in again.
   Duration linger = std::chrono::seconds(60);
 
   [[nodiscard]] bool watch_only() const { return json_lines.empty() && script.path.empty() && exabgp.pipe.empty(); }

@@ -51,7 +51,7 @@ void validate_group(const Policy& policy, const Group& group) {
   if (group.prefixes.empty()) {
     throw Error(fmt::format("group '{}' has no prefixes", group.name));
   }
-  if (!limits_each(group) && !limits_sum(group)) {
+  if (!limits_each(group) && !limits_sum(group) && !group.ban_prefixes && !group.alert_only) {
     throw Error(fmt::format("group '{}' sets no limit, on its prefixes or on their sum", group.name));
   }
   rule_for_each(policy, group).validate();
@@ -96,6 +96,19 @@ std::vector<std::uint32_t> deciding_groups(const Policy& policy, const ingest::P
 
 }  // namespace
 
+bool Policy::bans_whole(const Prefix& tracked) const {
+  // Where two groups name the same prefix, the one that bans less wins.
+  std::pair<int, bool> deciding{-1, !ban_prefixes};
+  for (const Group& group : groups) {
+    for (const Prefix& prefix : group.prefixes) {
+      if (group.ban_prefixes && prefix.contains(tracked)) {
+        deciding = std::max(deciding, std::pair(static_cast<int>(prefix.length()), !*group.ban_prefixes));
+      }
+    }
+  }
+  return !deciding.second;
+}
+
 void Policy::validate() const {
   defaults_of(*this).validate();
   std::set<std::string_view> names{"default", kAllowName};
@@ -136,7 +149,9 @@ detect::Rules compile(const Policy& policy, const ingest::PrefixTable& table) {
   }
   std::erase_if(rules.each, [](const detect::GroupRule& group) { return group.keys.empty(); });
   for (const Group& group : policy.groups) {
-    if (limits_sum(group)) {
+    if (!limits_each(group) && !limits_sum(group)) {
+      std::ranges::for_each(group.prefixes, [&](const Prefix& prefix) { members(table, prefix, group.name); });
+    } else if (limits_sum(group)) {
       detect::GroupRule& sum = rules.sums.emplace_back();
       sum.rule = rule_for_sum(policy, group);
       for (const Prefix& prefix : group.prefixes) {

@@ -24,6 +24,10 @@ struct Group {
   std::optional<Duration> hold;
   /// For the limits that the group sets. A group that sets only this has the default limits on each member.
   std::optional<Duration> window;
+  /// Absent: the default's. Among the groups that set it, the one with the longest matching prefix decides.
+  std::optional<bool> ban_prefixes;
+  /// No ban may overlap its prefixes.
+  bool alert_only = false;
 };
 
 struct Policy {
@@ -32,8 +36,13 @@ struct Policy {
   Duration hold = detect::kDefaultHold;
   unsigned min_samples = 1;
   std::vector<Group> groups;
-  /// Nothing inside these raises an alert, counts toward a sum, or is covered by an announcement.
+  /// Nothing inside these raises an alert, counts toward a sum, or is covered by a ban.
   std::vector<ingest::Prefix> allow;
+  /// A flood that no single address accounts for may get a whole prefix banned.
+  bool ban_prefixes = false;
+
+  /// What `ban_prefixes` says for this tracked prefix.
+  [[nodiscard]] bool bans_whole(const ingest::Prefix& tracked) const;
 
   /// Checks all that needs no prefix table. Throws Error, naming the group and the cause.
   void validate() const;

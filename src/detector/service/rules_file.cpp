@@ -38,6 +38,7 @@ void read_detect(Section section, RulesFile& rules) {
   policy.limit.bits_per_s = read_bits(section, "mbps").value_or(0);
   section.read("hold_ms", policy.hold);
   section.read("min_samples", policy.min_samples);
+  section.read("ban_prefixes", policy.ban_prefixes);
   policy.allow = read_prefixes(section, "allow");
   section.finish();
 }
@@ -52,6 +53,8 @@ act::Group read_group(Section& section, act::ExabgpConfig& exabgp) {
   group.sum_limit.bits_per_s = read_bits(section, "sum_mbps").value_or(0);
   section.read("hold_ms", group.hold);
   group.window = read_window(section);
+  section.read("ban_prefixes", group.ban_prefixes);
+  section.read("alert_only", group.alert_only);
   if (section.has("flowspec")) {
     if (!group.packets_per_s && !group.bits_per_s) {
       section.fail("flowspec", "applies only to a group that sets pps or mbps");
@@ -77,6 +80,7 @@ void read_exabgp(Section section, act::ExabgpConfig& exabgp) {
 void read_actions(Section section, const Cluster& cluster, act::ActionConfig& actions) {
   section.read("json_lines", actions.json_lines);
   section.read("takeover_ms", actions.takeover);
+  section.read("confirm_ms", actions.confirm);
   section.read("linger_ms", actions.linger);
   std::vector<std::uint32_t> actors;
   read_replicas(section, "actors", cluster, actors);
