@@ -13,9 +13,8 @@ needs_data = pytest.mark.skipif(not DATA.is_dir(), reason=f"the public captures 
 
 
 def expected_rows():
-    if not DATA.is_dir():
-        return []
-    return list(csv.DictReader((DATA / "expected-packets.tsv").read_text().splitlines(), delimiter="\t"))
+    lines = (DATA / "expected-packets.tsv").read_text().splitlines() if DATA.is_dir() else []
+    return [pytest.param(row, id=row["file"]) for row in csv.DictReader(lines, delimiter="\t")]
 
 
 def test_a_capture_is_split_by_source_and_counted_once(up, tmp_path):
@@ -72,7 +71,7 @@ def test_sixteen_replicas_flag_a_real_flood_that_none_sees_alone(up):
 
 
 @needs_data
-@pytest.mark.parametrize("row", expected_rows(), ids=lambda row: row["file"])
+@pytest.mark.parametrize("row", expected_rows())
 def test_a_real_capture_gives_the_independent_totals_under_a_real_routing_table(up, tmp_path, row):
     table = tmp_path / "table.txt"
     table.write_bytes(gzip.decompress((DATA / "routing-table.txt.gz").read_bytes()) + f"\n{row['top_dst']}\n".encode())
