@@ -108,7 +108,7 @@ class Watch {
 class Observer {
  public:
   /// A tick that was scheduled for `due` is being cut at `now`. Counts added during this call are part of it.
-  /// Calls start once the replica may publish, and go on while an outage makes ticks carry forward.
+  /// Calls go on whatever the state of saving. Counts that cannot be published yet carry forward.
   virtual void on_tick(Time /*due*/, Time /*now*/) {}
   virtual void on_published(const PublishedUpdate& /*update*/) {}
   /// Called once for each of this life's updates, in order.

@@ -16,12 +16,18 @@ std::future<PublishResult> settled(Outcome outcome) {
   return promise.get_future();
 }
 
+std::vector<Context*> pointers_to(std::deque<Context>& contexts) {
+  std::vector<Context*> pointers;
+  std::ranges::transform(contexts, std::back_inserter(pointers), [](Context& context) { return &context; });
+  return pointers;
+}
+
 }  // namespace
 
 ReplicaDriver::ReplicaDriver(const Cluster& cluster, std::uint16_t id, const ReplicaOptions& options)
     : Driver(cluster, Role::kReplica, id),
       waiters_(cluster.shards),
-      machine_(contexts(), *this, options.topics, open_spool(), Clock::now()) {}
+      machine_(pointers_to(contexts()), *this, options.topics, open_spool(), Clock::now()) {}
 
 std::span<std::uint8_t> ReplicaDriver::open_spool() {
   if (spec().data_dir.empty()) {
@@ -152,7 +158,8 @@ void ReplicaDriver::on_tick(Time due, Time now) {
     ticking_on_.store({}, std::memory_order_relaxed);
     collect();
   }
-  machine_.tell_publishers([delay = Clock::now() - now](Publisher& publisher) { publisher.gathered_after(delay); });
+  machine_.gathered_after(Clock::now() - now);
+  std::ranges::for_each(waiters_, &Waiters::on_tick);
 }
 
 void ReplicaDriver::on_published(const PublishedUpdate& update) {

@@ -18,7 +18,7 @@
 namespace tallycast {
 
 /// Public methods take the lock themselves.
-class ReplicaDriver final : public Driver, private ShardedReplica::Host {
+class ReplicaDriver final : public Driver, private Observer {
  public:
   ReplicaDriver(const Cluster& cluster, std::uint16_t id, const ReplicaOptions& options);
 
@@ -40,7 +40,6 @@ class ReplicaDriver final : public Driver, private ShardedReplica::Host {
   /// Someone who waits for an acknowledgment gets it at once.
   bool dozes() override { return machine_.dozes() && std::ranges::all_of(waiters_, &Waiters::empty) && !stopping_; }
   void on_tick(Time due, Time now) override;
-  void on_cut(std::uint8_t shard) override { waiters_[shard].on_tick(); }
   void on_published(const PublishedUpdate& update) override;
   void on_saved(const Ack& ack, Time now) override;
   void on_applied(const AppliedUpdate& update, Time now) override;

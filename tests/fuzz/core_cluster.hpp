@@ -4,7 +4,7 @@
 #include <deque>
 #include <memory>
 
-#include "protocol/replica/replica_machine.hpp"
+#include "protocol/shards/sharded_replica.hpp"
 #include "protocol/switch/switch_machine.hpp"
 #include "protocol/witness/witness_machine.hpp"
 #include "unit/state/rig.hpp"
@@ -64,8 +64,9 @@ class Machines {
     for (std::size_t index = 0; index < topics.size(); ++index) {
       Member& member = members.emplace_back(cluster, replica(index));
       Writer(member.spool).append(index == 0 ? file : Bytes{});
-      auto machine = std::make_unique<ReplicaMachine>(member.peer.context, observer, topics[index], member.spool, now);
-      machine->publisher().add(0, {static_cast<Key>(300 * index), {1500, 1}});
+      auto machine = std::make_unique<ShardedReplica>(std::array{&member.peer.context}, observer, topics[index],
+                                                      member.spool, now);
+      machine->add(0, {static_cast<Key>(300 * index), {1500, 1}});
       member.machine = std::move(machine);
     }
   }

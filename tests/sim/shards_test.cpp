@@ -48,7 +48,7 @@ class Member {
   std::forward_list<std::shared_ptr<void>> parts_;
 };
 
-class ShardedWorld final : private ShardedReplica::Host {
+class ShardedWorld final : private Observer {
  public:
   ShardedWorld(std::uint32_t seed, double loss) : random_(seed), loss_(loss) {
     cluster_.shards = static_cast<std::uint8_t>(2 + random_.below(3));
@@ -118,9 +118,11 @@ class ShardedWorld final : private ShardedReplica::Host {
           member.make<Context>(first.cluster, first.self, member.wire, Seed{first.shard(), 1, 2, 3}));
       member.machine = &member.make<AggregatorMachine>(first, member.make<Observer>(), *member.sums);
     } else if (role == Role::kReplica) {
-      ShardedReplica::Host& host = *this;
+      Observer& host = *this;
+      std::vector<Context*> contexts;
+      std::ranges::transform(member.contexts, std::back_inserter(contexts), [](Context& one) { return &one; });
       member.machine = replicas_.emplace_back(
-          &member.make<ShardedReplica>(member.contexts, host, std::nullopt, std::span<std::uint8_t>{}, now_));
+          &member.make<ShardedReplica>(contexts, host, std::nullopt, std::span<std::uint8_t>{}, now_));
     } else {
       auto& all = member.make<Multiplexer>();
       for (Context& context : member.contexts) {

@@ -11,13 +11,10 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kSpoolRewindBytes = std::size_t{256} << 10U;
-constexpr Duration kGatheringCreep = 100us;
-constexpr Duration kMostUsualGathering = 3ms;
 constexpr Duration kLeftoverInterval = 50ms;
 constexpr Duration kReceiptsStopped = 500ms;
 constexpr Duration kCapShown = 1s;
 constexpr unsigned kLeftoverOffers = 40;
-constexpr int kTicksPostponed = 3;
 
 std::uint64_t in_us(Duration duration) {
   return static_cast<std::uint64_t>(std::chrono::duration_cast<std::chrono::microseconds>(duration).count());
@@ -36,11 +33,6 @@ Publisher::Publisher(Context& context, SwitchLink& link, Observer& observer, std
       span_begin_(now),
       pacer_(context.cluster) {
   refill_spool();
-}
-
-void Publisher::gathered_after(Duration delay) {
-  usual_gathering_ = std::min({delay, usual_gathering_ + kGatheringCreep, kMostUsualGathering});
-  stalled_ = delay - usual_gathering_;
 }
 
 void Publisher::on_returned(NodeId from, const Frame& frame, Time now) {
@@ -73,7 +65,6 @@ void Publisher::on_registered(std::size_t witness, const Registered& answer, Tim
     const ClusterId cluster = Frame(leftover.second).cluster();
     return cluster != context_->cluster_id && (cluster != ClusterId{} || leftover.first.life != end.life);
   });
-  tick_due_ = window_ ? now : tick_after(now);
   retire(end.life == life() ? end.number : 0);
   registration_.reset();
   window_.emplace(*context_, *link_, *observer_, result->life);
@@ -144,44 +135,30 @@ Bytes Publisher::find(const UpdateId& id) const {
 }
 
 Time Publisher::poll(Time now) {
-  if (now >= tick_due_) {
-    tick(now);
-  }
   // Leftovers go first, so that they are usually applied before the new life's updates.
   const Time leftovers = offer_leftovers(now);
   return std::min(
-      {leftovers, registration_ ? registration_->poll(now) : kNever, window_ ? window_->poll(now) : kNever, tick_due_});
+      {leftovers, registration_ ? registration_->poll(now) : kNever, window_ ? window_->poll(now) : kNever});
 }
 
-Time Publisher::tick_after(Time now) const {
-  const Tuning& tuning = context_->cluster.tuning;
-  // Steps of the golden ratio spread any run of ids evenly.
-  const auto share = static_cast<std::uint16_t>(tuning.aligned_ticks ? 0 : index_of(context_->self) * 40'503U);
-  const Duration phase = tuning.tick * share / 65'536;
-  return now + tuning.tick - ((now.time_since_epoch() + tuning.tick - phase) % tuning.tick);
-}
-
-void Publisher::tick(Time now) {
-  const Time due = std::exchange(tick_due_, tick_after(now));
-  // Two witnesses must agree on where this life ends, so it stands still for the last step of its replacement.
-  const bool may_publish = window_ && !(registration_ && registration_->has_chosen());
-  // That step is short, and ends with a tick. Counts that were held back meanwhile would be left out of every rate.
-  if (window_ && !may_publish && now - span_begin_ < kTicksPostponed * context_->cluster.tuning.tick) {
-    return;
-  }
+void Publisher::begin_tick(Time due, Time now) {
   using Room = SendWindow::Room;
-  const Room room = may_publish ? window_->room(now) : Room::kNone;
+  const Room room = may_publish() ? window_->room(now) : Room::kNone;
   const std::size_t allowance = pacer_.begin_tick(now - span_begin_, context_->backlogged ? Duration::max() : now - due,
                                                   room != Room::kAmple, now);
-  const Quota quota{room < Room::kNone ? pacer_.cap() : 0, room < Room::kHeavyOnly ? allowance : 0};
-  context_->metrics.ticks_carried += room == Room::kNone || window_->stalled(now) ? 1 : 0;
-  pending_.prepare(quota, now - span_begin_);
-  observer_->on_tick(due, now);
-  if (!may_publish && pending_.has_in_order()) {
+  quota_ = {room < Room::kNone ? pacer_.cap() : 0, room < Room::kHeavyOnly ? allowance : 0};
+  context_->metrics.ticks_carried += window_ && (room == Room::kNone || window_->stalled(now)) ? 1 : 0;
+  context_->metrics.allowance = allowance;
+  pending_.prepare(quota_, now - span_begin_);
+}
+
+void Publisher::end_tick(Time end, Time now) {
+  span_end_ = end;
+  if (!may_publish() && pending_.has_in_order()) {
     return;
   }
-  const bool beats = room < Room::kNone && !window_->stalled(now) && now - published_at_ >= kHeartbeat;
-  PendingTick::Pieces pieces = pending_.cut(quota, beats, span_begin_, now);
+  const bool beats = quota_.heavy > 0 && !window_->stalled(now) && now - published_at_ >= kHeartbeat;
+  PendingTick::Pieces pieces = pending_.cut(quota_, beats, span_begin_, now);
   pacer_.end_tick(pieces.paced, pending_.held(), now);
   if (pieces.all.empty() && beats) {
     pieces.all.push_back({.begin = span_begin_});
@@ -194,7 +171,6 @@ void Publisher::tick(Time now) {
   metrics.ticks_cut +=
       std::ranges::any_of(pieces.all, [](const PendingTick::Piece& piece) { return piece.cut.billionths > 0; }) ? 1 : 0;
   metrics.held_keys = pending_.held();
-  metrics.allowance = allowance;
   metrics.unsaved_bytes = window_ ? window_->bytes() : 0;
 }
 
@@ -213,7 +189,7 @@ void Publisher::publish(const std::vector<PendingTick::Piece>& pieces, Time now)
 
 void Publisher::publish(SendWindow& window, const PendingTick::Piece& piece, Time now) {
   const Mark id = window.next_id();
-  const std::uint64_t end_us = in_us((now + stalled_).time_since_epoch());
+  const std::uint64_t end_us = in_us(span_end_.time_since_epoch());
   const bool follows = id.number == context_->cluster.tuning.counters_start + 1 && predecessor_.life != Life{};
   const UpdateHeader header{
       .id = id,

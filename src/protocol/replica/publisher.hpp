@@ -29,10 +29,9 @@ class Publisher {
   /// The replica is stopping, so what is held back should go as fast as the cluster takes it.
   void hurry() { pacer_.hurry(); }
 
-  /// Call from Observer::on_tick, once the counts are in, with how long after its `now` that was. If the process
-  /// stalled meanwhile, the tick may hold the traffic of the stall, and its span must cover that or it would show a
-  /// false rate.
-  void gathered_after(Duration delay);
+  /// A tick's counts are added between these two calls. The traffic in them passed before `end`.
+  void begin_tick(Time due, Time now);
+  void end_tick(Time end, Time now);
 
   /// A frame that may be one of this life's own updates, or its fixed bytes, coming back.
   void on_returned(NodeId from, const Frame& frame, Time now);
@@ -46,7 +45,6 @@ class Publisher {
   [[nodiscard]] bool can_doze() const {
     return window_ && !registration_ && window_->has_sent_all() && context_->cluster.tuning.tick <= Tuning{}.tick;
   }
-  [[nodiscard]] Time tick_due() const { return tick_due_; }
 
   /// An unsaved update of this life, or one from the spool. Empty if there is none.
   [[nodiscard]] Bytes find(const UpdateId& id) const;
@@ -58,9 +56,10 @@ class Publisher {
     return window_ && !registration_ && window_->has_sent_all() && !window_->stalled(now) &&
            window_->room(now) < SendWindow::Room::kNone;
   }
-  /// Whether all that has been added is saved.
+  /// Whether all that has been added is saved. Calls that an earlier life left open end when this one first publishes.
   [[nodiscard]] bool drained() const {
-    return pending_.empty() && !lost_track_ && (!window_ || saved_through() >= last_with_entries_);
+    return pending_.empty() && !lost_track_ &&
+           (!window_ || (published_at_ != kLongAgo && saved_through() >= last_with_entries_));
   }
   /// A later life has published, so this one has stopped for good.
   [[nodiscard]] bool superseded() const { return superseded_; }
@@ -71,8 +70,8 @@ class Publisher {
   [[nodiscard]] std::uint64_t saved_through() const {
     return window_->next_id().number - 1 - window_->updates().size();
   }
-  [[nodiscard]] Time tick_after(Time now) const;
-  void tick(Time now);
+  /// Two witnesses must agree on where this life ends, so it stands still for the last step of its replacement.
+  [[nodiscard]] bool may_publish() const { return window_ && !(registration_ && registration_->has_chosen()); }
   void publish(const std::vector<PendingTick::Piece>& pieces, Time now);
   void publish(SendWindow& window, const PendingTick::Piece& piece, Time now);
   void send_manifests(Mark first, const std::vector<PendingTick::Piece>& pieces);
@@ -104,16 +103,14 @@ class Publisher {
   Time leftovers_due_ = kLongAgo;
 
   Time span_begin_;
-  /// A steady delay only shifts all spans alike. What exceeds it lengthens this tick's.
-  Duration usual_gathering_{};
-  Duration stalled_{};
+  Time span_end_;
+  Quota quota_;
   Pacer pacer_;
   /// When the hard cap last pushed a cut above its bound.
   Time capped_at_ = kLongAgo;
   Cut capped_;
   /// When each witness last sent a receipt.
   Tally<Time> receipts_{kLongAgo};
-  Time tick_due_ = kNever;
   Time published_at_ = kLongAgo;
 };
 

@@ -205,7 +205,7 @@ Time ReplicaMachine::poll(Time now) {
       std::min({subscriber_ ? subscriber_->poll(now) : kNever, sums_ ? sums_->poll(now) : kNever, link_.poll(now)});
   const Time publisher = publisher_.poll(now);
   observer_->on_turn(now);
-  return std::min({next, watch, dozes() ? publisher_.tick_due() : publisher, now + context_->cluster.tuning.tick});
+  return std::min({next, watch, dozes() ? kNever : publisher});
 }
 
 bool ReplicaMachine::subscribed(Topic topic) const {

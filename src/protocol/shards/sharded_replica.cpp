@@ -40,17 +40,18 @@ Freshness WholeAnswer::freshness(const Cluster& cluster, Time now) const {
   return whole.value_or(Freshness{});
 }
 
-ShardedReplica::ShardedReplica(std::deque<Context>& contexts, Host& host, const Topics& topics,
+ShardedReplica::ShardedReplica(std::span<Context* const> contexts, Observer& host, const Topics& topics,
                                std::span<std::uint8_t> spool, Time now)
     : host_(&host),
-      cluster_(&contexts.front().cluster),
-      takes_sums_(contexts.front().cluster.replicas.at(index_of(contexts.front().self)).takes == Takes::kSums),
-      view_(contexts.front().cluster, host) {
+      cluster_(&contexts.front()->cluster),
+      takes_sums_(contexts.front()->cluster.replicas.at(index_of(contexts.front()->self)).takes == Takes::kSums),
+      view_(contexts.front()->cluster, host),
+      ticks_(cluster_->tuning, index_of(contexts.front()->self), now) {
   const std::size_t spool_bytes = spool.size() / contexts.size();
-  for (Context& context : contexts) {
-    const std::uint8_t shard = context.shard();
+  for (Context* const context : contexts) {
+    const std::uint8_t shard = context->shard();
     ReplicaMachine& machine =
-        machines_.emplace_back(context, parts_.emplace_back(*this, shard), topics_in(map(), shard, topics),
+        machines_.emplace_back(*context, parts_.emplace_back(view_, shard), topics_in(map(), shard, topics),
                                spool.subspan(shard * spool_bytes, spool_bytes), now);
     Multiplexer::add(machine);
     if (machine.subscriber() != nullptr) {
@@ -62,18 +63,22 @@ ShardedReplica::ShardedReplica(std::deque<Context>& contexts, Host& host, const 
   }
 }
 
-/// A publisher has the same phase in every shard, so they tick in one turn. One that does not tick keeps its counts.
-void ShardedReplica::Part::on_tick(Time due, Time now) {
-  if (!std::exchange(replica_->ticked_, true)) {
-    replica_->host_->on_tick(due, now);
-  }
-  replica_->host_->on_cut(shard_);
+void ShardedReplica::tick(Time now) {
+  const Time due = ticks_.begin(now);
+  tell_publishers([&](Publisher& publisher) { publisher.begin_tick(due, now); });
+  host_->on_tick(due, now);
+  tell_publishers([&](Publisher& publisher) { publisher.end_tick(ticks_.end_of_span(now), now); });
 }
 
 Time ShardedReplica::poll(Time now) {
-  ticked_ = false;
   // A run that has been taken over in one shard must not go on in the others, where it would report calls as refused.
-  const Time next = superseded() ? kNever : Multiplexer::poll(now);
+  Time next = kNever;
+  if (!superseded()) {
+    if (now >= ticks_.due()) {
+      tick(now);
+    }
+    next = std::min(Multiplexer::poll(now), ticks_.due());
+  }
   host_->on_turn(now);
   return next;
 }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "protocol/replica/replica_machine.hpp"
+#include "protocol/replica/tick_clock.hpp"
 #include "protocol/shards/multiplexer.hpp"
 #include "protocol/shards/whole_view.hpp"
 
@@ -30,12 +31,6 @@ struct WholeAnswer {
 /// All keys and topics here are the whole cluster's.
 class ShardedReplica final : public Multiplexer {
  public:
-  /// Gets one on_tick for all shards that tick in a turn, and one on_turn.
-  class Host : public Observer {
-   public:
-    /// The shard is about to cut its tick, so what is added from now on is not in it.
-    virtual void on_cut(std::uint8_t /*shard*/) {}
-  };
   /// The entries of one call that lie in one shard.
   struct Share {
     std::uint8_t shard = 0;
@@ -47,10 +42,12 @@ class ShardedReplica final : public Multiplexer {
   };
 
   /// Takes a context for each shard, which share `spool` equally. Otherwise as ReplicaMachine.
-  ShardedReplica(std::deque<Context>& contexts, Host& host, const std::optional<std::vector<Topic>>& topics,
+  ShardedReplica(std::span<Context* const> contexts, Observer& host, const std::optional<std::vector<Topic>>& topics,
                  std::span<std::uint8_t> spool, Time now);
 
   Time poll(Time now) override;
+  /// Call at the end of Observer::on_tick. See TickClock.
+  void gathered_after(Duration delay) { ticks_.gathered_after(delay); }
 
   [[nodiscard]] const ShardMap& map() const { return view_.map(); }
   [[nodiscard]] ReplicaMachine& shard(std::uint8_t shard) { return machines_[shard]; }
@@ -109,14 +106,8 @@ class ShardedReplica final : public Multiplexer {
  private:
   class Part final : public WholeView::Part {
    public:
-    Part(ShardedReplica& replica, std::uint8_t shard)
-        : WholeView::Part(replica.view_, shard), replica_(&replica), shard_(shard) {}
-    void on_tick(Time due, Time now) override;
+    using WholeView::Part::Part;
     void on_turn(Time /*now*/) override {}
-
-   private:
-    ShardedReplica* replica_;
-    std::uint8_t shard_;
   };
   /// The keys of a read that lie in one shard, by its own numbers, and the place of each in the read.
   struct Query {
@@ -127,7 +118,9 @@ class ShardedReplica final : public Multiplexer {
 
   [[nodiscard]] std::optional<std::vector<Query>> plan_read(std::uint32_t variable, std::span<const Key> keys) const;
 
-  Host* host_;
+  void tick(Time now);
+
+  Observer* host_;
   /// As one shard sees it.
   const Cluster* cluster_;
   bool takes_sums_;
@@ -136,7 +129,7 @@ class ShardedReplica final : public Multiplexer {
   std::deque<ReplicaMachine> machines_;
   /// The shards of which it keeps totals or hears rates.
   std::vector<std::uint8_t> followed_;
-  bool ticked_ = false;
+  TickClock ticks_;
 };
 
 }  // namespace tallycast

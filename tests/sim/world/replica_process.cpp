@@ -15,9 +15,9 @@ ReplicaProcess::ReplicaProcess(World& world, NodeId node, Medium files)
   const Plan& plan = world.plan;
   medium.spool.resize(plan.spool_bytes);
   Observer& observer = *this;
-  auto machine =
-      std::make_unique<ReplicaMachine>(context_, observer, plan.topics[index_of(node)], medium.spool, local_now());
-  replica_ = machine.get();
+  auto machine = std::make_unique<ShardedReplica>(std::array{&context_}, observer, plan.topics[index_of(node)],
+                                                  medium.spool, local_now());
+  replica_ = &machine->shard(0);
   replica_->publisher().set_limits(0, KeyLimits(flags_.options().rules.limits(), plan.cluster.variables[0].keys));
   if (Subscriber* const subscriber = replica_->subscriber()) {
     Ledger& ledger = subscriber->follower().ledger;

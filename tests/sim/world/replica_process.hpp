@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "protocol/replica/replica_machine.hpp"
+#include "protocol/shards/sharded_replica.hpp"
 #include "sim/world/flags.hpp"
 #include "sim/world/process.hpp"
 #include "sim/world/sums_client.hpp"
