@@ -98,6 +98,7 @@ void Judge::add_costs(Report& report) const {
     }
   }
   report.set("switch_cores", roles[Role::kSwitch].cores + roles[Role::kLeaf].cores);
+  report.set("switch_datagrams_per_s", roles[Role::kSwitch].metric("datagrams_sent") / seconds);
   report.set("witness_cores", roles[Role::kWitness].cores);
   report.set("witness_mib", static_cast<double>(roles[Role::kWitness].usage.peak_kib) / 1024);
   report.set("aggregator_cores", roles[Role::kAggregator].cores);

@@ -149,6 +149,9 @@ class Attendant {
     if (const std::pair<bool, bool> cut(record_.orders.deaf, record_.orders.mute); std::exchange(cut_, cut) != cut) {
       TestHooks::cut(*node_, cut.first, cut.second);
     }
+    if (const double rate = record_.orders.throttle; std::exchange(throttle_, rate) != rate) {
+      TestHooks::throttle(*node_, rate);
+    }
     if (const Task task = record_.orders.task; task != record_.done) {
       if (task == Task::kGivePositions) {
         std::ranges::for_each(harness_->replica().positions(), [&](const Position& it) { record_.positions.push(it); });
@@ -199,6 +202,7 @@ class Attendant {
   /// Whichever of those three there is.
   Node* node_ = nullptr;
   std::pair<bool, bool> cut_;
+  double throttle_ = 0;
   std::optional<Duration> served_after_;
   /// When to record next why it has not yet started.
   Time explain_at_;

@@ -74,6 +74,8 @@ struct Orders {
   std::atomic<Time> latest_start;
   std::atomic<bool> deaf;
   std::atomic<bool> mute;
+  /// In datagrams a second. Zero for none.
+  std::atomic<double> throttle;
   /// When the last fault on this life ended.
   std::atomic<Duration> healed;
   std::atomic<Task> task;

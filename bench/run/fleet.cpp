@@ -104,7 +104,7 @@ void Fleet::run(Time start, std::vector<Time> publisher_starts) {
     }
     events.emplace(fault.begin, [this, i] { strike(i); });
     if (fault.end) {
-      events.emplace(*fault.end, [this, &fault] { for_own(fault, [&](Member& member) { member.lift(fault.harm); }); });
+      events.emplace(*fault.end, [this, &fault] { for_own(fault, [&](Member& member) { member.lift(fault); }); });
     }
   }
   for (const auto& [time, event] : events) {
@@ -121,7 +121,7 @@ void Fleet::back_up(std::size_t fault) {
 // All get their signal before any is waited for, so that they die together.
 void Fleet::strike(std::size_t fault) {
   const Fault& it = brief_.faults[fault];
-  for_own(it, [&](Member& member) { member.strike(it.harm); });
+  for_own(it, [&](Member& member) { member.strike(it); });
   if (it.harm == Harm::kKill) {
     for_own(it, [&](Member& member) {
       member.bury();

@@ -111,12 +111,16 @@ void Member::start() {
 }
 
 void Member::give_orders() {
+  if (!life_) {
+    return;
+  }
   Orders& orders = record().orders;
   std::ranges::copy(stage_->publisher_starts, orders.publisher_starts.begin());
   orders.latest_start = stage_->publisher_starts.empty() ? Time{} : std::ranges::max(stage_->publisher_starts);
   orders.start = stage_->start;
   orders.deaf = silenced_ || under(Harm::kIsolate) || under(Harm::kDeafen);
   orders.mute = silenced_ || under(Harm::kIsolate) || under(Harm::kMute);
+  orders.throttle = throttles_.empty() ? 0 : *throttles_.begin();
   if (life_->child) {
     life_->child->signal(kOrdersSignal);
   }
@@ -134,7 +138,13 @@ void Member::ask(Task task) {
   give_orders();
 }
 
-void Member::strike(Harm harm) {
+void Member::strike(const Fault& fault) {
+  const Harm harm = fault.harm;
+  if (harm == Harm::kThrottle) {
+    throttles_.insert(fault.datagrams_per_s);
+    give_orders();
+    return;
+  }
   if (!faulted()) {
     spell_ = stage_->evidence.spells.size();
     stage_->evidence.spells.push_back({.node = node_, .begin = stage_->now(), .only_deaf = true});
@@ -155,8 +165,13 @@ void Member::strike(Harm harm) {
   }
 }
 
-void Member::lift(Harm harm) {
-  --harms_.at(raw(harm));
+void Member::lift(const Fault& fault) {
+  if (fault.harm == Harm::kThrottle) {
+    throttles_.erase(throttles_.find(fault.datagrams_per_s));
+    give_orders();
+    return;
+  }
+  --harms_.at(raw(fault.harm));
   if (under(Harm::kKill)) {
     return;
   }

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -49,9 +50,10 @@ class Member {
   void silence();
   void ask(Task task);
 
-  /// Faults may overlap: each kind lasts until its last one is lifted. After a kill, call bury().
-  void strike(Harm harm);
-  void lift(Harm harm);
+  /// Faults may overlap: each kind lasts until its last one is lifted, and the tightest throttle holds. After a kill,
+  /// call bury().
+  void strike(const Fault& fault);
+  void lift(const Fault& fault);
   /// Waits for a killed process to end, and moves its record to the evidence.
   void bury();
 
@@ -89,6 +91,8 @@ class Member {
   NodeFolder folder_;
   std::unique_ptr<Process> life_;
   std::array<unsigned, raw(Harm::kMute) + 1> harms_{};
+  /// The rates of the throttles in force. Under those alone a node counts as up.
+  std::multiset<double> throttles_;
   /// The position of its last spell in the evidence.
   std::size_t spell_ = 0;
   bool silenced_ = false;

@@ -162,7 +162,7 @@ std::vector<Fault> plan_faults(const Scenario& scenario) {
   std::vector<Fault> faults;
   for (const auto& [begin, spec] : starts) {
     const auto end = spec->length ? std::optional(begin + *spec->length) : std::nullopt;
-    faults.push_back({begin, end, spec->harm, spec->disk, {}});
+    faults.push_back({begin, end, spec->harm, spec->disk, {}, spec->datagrams_per_s});
     dealer.deal(*spec, faults.back());
   }
   // An option may have taken away all the nodes of a role.

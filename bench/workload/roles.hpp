@@ -68,6 +68,8 @@ struct Fault {
   Harm harm = Harm::kKill;
   Disk disk = Disk::kKept;
   std::vector<NodeId> nodes;
+  /// Zero unless it is a throttle.
+  double datagrams_per_s = 0;
 };
 
 /// Every fault that finishes within the run, in order of `begin`. Each role's nodes are struck in turn, passing over

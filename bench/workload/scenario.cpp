@@ -12,7 +12,7 @@
 namespace tallycast::bench {
 namespace {
 
-constexpr std::array<std::string_view, 5> kHarms{"kill", "pause", "isolate", "deafen", "mute"};
+constexpr std::array<std::string_view, 6> kHarms{"kill", "pause", "isolate", "deafen", "mute", "throttle"};
 constexpr std::array<std::string_view, 3> kDisks{"kept", "empty", "old"};
 constexpr std::array<std::string_view, 6> kRoles{"switch", "leaf", "witness", "replica", "aggregator", "all"};
 constexpr double kShortestFlood = 1e-6;
@@ -164,7 +164,11 @@ FaultSpec read_fault(Section& in, const ClusterShape& cluster) {
   out.length = span(in, "for_s", 0);
   out.disk = static_cast<Disk>(choice(in, "disk", kDisks));
   out.every = span(in, "every_s", kShortestRepeat);
+  out.datagrams_per_s = number(in, "datagrams_per_s", 1, 1e9).value_or(0);
   finish(in, {"at_s", "do", "role"});
+  if ((out.harm == Harm::kThrottle) != in.has("datagrams_per_s")) {
+    in.fail("datagrams_per_s", out.harm == Harm::kThrottle ? "is missing" : "is only for do = \"throttle\"");
+  }
   return out;
 }
 

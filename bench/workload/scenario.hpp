@@ -78,7 +78,7 @@ struct SpraySpec {
   std::uint32_t packet_bytes = 64;
 };
 
-enum class Harm : std::uint8_t { kKill, kPause, kIsolate, kDeafen, kMute };
+enum class Harm : std::uint8_t { kKill, kPause, kIsolate, kDeafen, kMute, kThrottle };
 enum class Disk : std::uint8_t { kKept, kEmpty, kOld };
 
 std::string_view name_of(Harm harm);
@@ -93,6 +93,8 @@ struct FaultSpec {
   std::optional<Duration> length;
   Disk disk = Disk::kKept;
   std::optional<Duration> every;
+  /// Zero unless it is a throttle.
+  double datagrams_per_s = 0;
 };
 
 /// A limit on one field of the report.

@@ -28,10 +28,6 @@ class AggregatorDriver final : public Driver, private Observer {
     sums.add_metrics(status.metrics);
     return status;
   }
-  void cut(bool deaf, bool mute) override {
-    Driver::cut(deaf, mute);
-    sums.mute(mute);
-  }
 
   SumsThread sums;
   WholeView view;

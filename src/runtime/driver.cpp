@@ -83,8 +83,7 @@ Driver::Driver(const Cluster& cluster, Role role, std::uint16_t id)
       wake_(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot make an eventfd")),
       inbox_(socket_),
       outbox_(socket_),
-      egress_(socket_, egress_threads(cluster, role)),
-      impairer_({}, context_.self, context_.metrics) {}
+      egress_(socket_, egress_threads(cluster, role)) {}
 
 const NodeSpec& Driver::spec() const { return context_.cluster.nodes(role_of(context_.self))[index_of(context_.self)]; }
 
@@ -107,6 +106,8 @@ void Driver::wake() const { eventfd_write(wake_.fd(), 1); }
 NodeStatus Driver::status() {
   const std::size_t granted = socket_.buffer_bytes(SO_RCVBUF);
   const auto held = lock();
+  impairer_.report(context_.metrics);
+  context_.metrics.datagrams_sent = socket_.datagrams_sent();
   NodeStatus status = machine().status(Clock::now());
   if (const std::size_t needed = context_.cluster.replicas.size() * kBufferPerPublisher;
       granted < needed && context_.metrics.dropped_receive > 0) {
@@ -140,32 +141,20 @@ void Driver::set_replicas(const std::vector<NodeSpec>& replicas) {
 }
 
 void Driver::impair(const Impairment& impairment) {
-  const auto held = lock();
-  impairer_ = Impairer(impairment, context_.self, context_.metrics);
-  if (impairer_.active()) {
+  impairer_.impair(impairment);
+  if (impairer_.impairs_receiving()) {
     socket_.time_arrivals();
   }
 }
 
-void Driver::cut(bool deaf, bool mute) {
-  const auto held = lock();
-  deaf_ = deaf;
-  mute_ = mute;
+void Driver::throttle(double datagrams_per_s) {
+  socket_.time_arrivals();
+  impairer_.throttle(datagrams_per_s);
 }
 
-void Driver::send(NodeId to, Bytes datagram) {
-  if (mute_) {
-    impairer_.lose(datagram);
-  } else {
-    outbox_.add(to, datagram);
-  }
-}
+void Driver::send(NodeId to, Bytes datagram) { outbox_.add(to, datagram); }
 
-void Driver::multicast(Fanout fanout) {
-  if (!mute_) {
-    egress_.push(std::move(fanout), context_.metrics);
-  }
-}
+void Driver::multicast(Fanout fanout) { egress_.push(std::move(fanout), context_.metrics); }
 
 void Driver::run(const std::stop_token& stop) {
   own_thread_ = std::this_thread::get_id();
@@ -196,7 +185,7 @@ void Driver::run(const std::stop_token& stop) {
       std::this_thread::yield();
     }
     // A flag wakes every replica in the same instant, so each does no more than raise it.
-    while (wait_until(std::min(due, delayed), dozing) && dozing && !impairer_.active()) {
+    while (wait_until(std::min(due, delayed), dozing) && dozing && !impairer_.impairs_receiving()) {
       glance();
     }
   }
@@ -247,10 +236,8 @@ bool Driver::receive(Queue queue, Time& limit) {
         context_.refuse_stranger(delivery.bytes, now);
       } else if (delivery.bytes.empty()) {
         ++context_.metrics.dropped_malformed;
-      } else if (deaf_) {
-        delivery.for_each([this](Bytes datagram) { impairer_.lose(datagram); });
-      } else if (impairer_.active()) {
-        impairer_.take(*delivery.from, delivery, now);
+      } else if (impairer_.impairs_receiving()) {
+        impairer_.take(delivery, now);
       } else {
         // The wait is measured on the wall clock, which may step. No proof rests on when these kinds came.
         deliver(delivery, latest_ = queue == Queue::kCanWait ? std::max(latest_, now - delivery.waited) : now);

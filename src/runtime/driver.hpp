@@ -29,7 +29,8 @@ class Driver : private Network {
   [[nodiscard]] std::unique_lock<std::recursive_mutex> lock() const { return std::unique_lock(mutex_); }
   [[nodiscard]] virtual NodeStatus status();
   void impair(const Impairment& impairment);
-  virtual void cut(bool deaf, bool mute);
+  void cut(bool deaf, bool mute) { impairer_.cut(deaf, mute); }
+  void throttle(double datagrams_per_s);
   /// See Node::set_replicas. A subclass with a second context or socket must pass it on.
   virtual void set_replicas(const std::vector<NodeSpec>& replicas);
 
@@ -71,13 +72,11 @@ class Driver : private Network {
   Inbox inbox_;
   Outbox outbox_;
   Egress egress_;
-  Impairer impairer_;
+  Impairer& impairer_ = socket_.impairer();
   /// The last turn left datagrams in the socket.
   bool unfinished_ = false;
   /// The latest time that the machine has been given.
   Time latest_ = kLongAgo;
-  bool deaf_ = false;
-  bool mute_ = false;
   mutable std::recursive_mutex mutex_;
   std::atomic<std::thread::id> own_thread_;
   std::jthread thread_;

@@ -1,46 +1,67 @@
-// Damages what a node receives, as an Impairment says.
+// The damage that TestHooks do to what one node receives and sends.
 #pragma once
 
+#include <atomic>
 #include <map>
+#include <mutex>
 #include <random>
 #include <vector>
 
 #include "protocol/state/metrics.hpp"
 #include "runtime/test_hooks.hpp"
+#include "runtime/throttle.hpp"
 #include "runtime/udp.hpp"
 
 namespace tallycast {
 
+/// A node has one, in its Socket, and any of its threads may call it. So a run of losses or a throttle's queue takes in
+/// all of the node's sockets. A node that is not impaired takes no lock, and none is held across a send.
 class Impairer {
  public:
-  Impairer(const Impairment& impairment, NodeId self, Metrics& metrics);
+  /// Each thread that receives has a number below this, and gets back the deliveries that it gave.
+  static constexpr std::size_t kReaders = 2;
 
-  /// False if it would change nothing.
-  [[nodiscard]] bool active() const;
-  void take(NodeId from, const Delivery& delivery, Time now);
-  /// Counts a datagram as lost on purpose.
-  void lose(Bytes datagram);
+  /// The socket must outlive it. Without one, nothing that is sent can be throttled.
+  explicit Impairer(NodeId self, const Socket* socket = nullptr) : self_(self), socket_(socket) {}
 
-  /// Passes on the deliveries that are due, and returns when the next one is.
-  Time release(Time now, const auto& deliver) {
-    while (!parcels_.empty() && parcels_.begin()->first <= now) {
-      Parcels::node_type node = parcels_.extract(parcels_.begin());
+  /// These three are as in TestHooks.
+  void impair(const Impairment& impairment);
+  void cut(bool deaf, bool mute);
+  void throttle(double datagrams_per_s);
+
+  /// If so, give deliveries to take() and not to the machine.
+  [[nodiscard]] bool impairs_receiving() const { return deaf_ || damages_ || throttled_; }
+  /// `delivery.from` must be set.
+  void take(const Delivery& delivery, Time now, std::size_t reader = 0);
+  /// Passes on the deliveries that are due, and returns when to call it next. Call it in every turn.
+  Time release(Time now, const auto& deliver, std::size_t reader = 0) {
+    Time next = kNever;
+    for (Parcels::node_type node; readers_.at(reader).parcels > 0 && pop(node, now, reader, next);) {
       const Parcel& parcel = node.mapped();
       deliver(Delivery{parcel.from, parcel.train.bytes, parcel.train.segment});
-      if (spare_.size() < kMostSpare) {
-        spare_.push_back(std::move(node));
-      }
     }
-    return parcels_.empty() ? kNever : parcels_.begin()->first;
+    return next;
   }
+
+  /// If so, give trains to send() and not to the kernel. SendBatch does that.
+  [[nodiscard]] bool impairs_sending() const { return mute_ || throttled_; }
+  void send(NodeId to, Bytes train, std::size_t segment);
+
+  /// Sets the counts of what it has lost.
+  void report(Metrics& metrics) const;
 
  private:
   struct Parcel {
     NodeId from{};
+    std::size_t reader = 0;
     Train train;
   };
-
   using Parcels = std::multimap<Time, Parcel>;
+  struct Recipient {
+    Parcels due;
+    /// Its parcels, here and in `arriving_`.
+    std::atomic<std::size_t> parcels = 0;
+  };
   /// Whether a link is in a run of losses, and in how many datagrams that changes.
   struct Link {
     bool losing = false;
@@ -54,20 +75,44 @@ class Impairer {
   bool happens(std::uint64_t& left, double chance);
   bool loses(Link& link);
   Duration up_to(Duration most) { return std::chrono::duration_cast<Duration>(most * uniform()); }
+  void lose(const Delivery& train);
   /// The empty train of a new parcel.
-  Buffer& post(Time due, NodeId from, std::size_t segment);
+  Buffer& post(Time due, NodeId from, std::size_t segment, std::size_t reader);
+  void pass_through_throttle(Time now);
+  /// Swaps `node` for the reader's next parcel if that is due. If not, sets `next`.
+  bool pop(Parcels::node_type& node, Time now, std::size_t reader, Time& next);
 
+  NodeId self_;
+  const Socket* socket_;
+  std::atomic<bool> deaf_ = false;
+  std::atomic<bool> mute_ = false;
+  std::atomic<bool> damages_ = false;
+  std::atomic<bool> throttled_ = false;
+  std::atomic<std::uint64_t> lost_datagrams_ = 0;
+  std::atomic<std::uint64_t> lost_bytes_ = 0;
+  /// Of the updates that it should have received.
+  std::atomic<std::uint64_t> lost_update_bytes_ = 0;
+
+  /// Guards the fields down to the next mutex.
+  std::mutex receiving_;
   Impairment impairment_;
-  Metrics* metrics_;
-  std::mt19937_64 random_;
+  std::mt19937_64 random_{raw(self_)};
   /// The chances that a link's state changes at its next datagram: while it is sound, and while it is losing.
   std::array<double, 2> change_{};
   /// By sender.
   std::vector<Link> links_;
   std::uint64_t until_duplicate_ = 0;
   std::uint64_t until_reorder_ = 0;
-  Parcels parcels_;
+  Throttle inward_;
+  /// What the throttle has yet to admit or drop, by when it reached the host.
+  Parcels arriving_;
+  std::array<Recipient, kReaders> readers_;
   std::vector<Parcels::node_type> spare_;
+
+  std::mutex sending_;
+  Throttle outward_;
+  /// Made by the first throttle.
+  std::optional<DelayLine> line_;
 };
 
 }  // namespace tallycast

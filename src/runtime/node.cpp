@@ -81,4 +81,6 @@ void TestHooks::impair(Node& node, const Impairment& impairment) { node.driver()
 
 void TestHooks::cut(Node& node, bool deaf, bool mute) { node.driver().cut(deaf, mute); }
 
+void TestHooks::throttle(Node& node, double datagrams_per_s) { node.driver().throttle(datagrams_per_s); }
+
 }  // namespace tallycast

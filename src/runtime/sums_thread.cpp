@@ -43,11 +43,7 @@ std::size_t SumsThread::backlog() const {
   return backlog_;
 }
 
-void SumsThread::send(NodeId to, Bytes datagram) {
-  if (!mute_) {
-    outbox_.add(to, datagram);
-  }
-}
+void SumsThread::send(NodeId to, Bytes datagram) { outbox_.add(to, datagram); }
 
 void SumsThread::multicast(Fanout /*fanout*/) { throw std::logic_error("only a switch copies frames"); }
 

@@ -1,7 +1,6 @@
 // Drives an aggregator's second machine.
 #pragma once
 
-#include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <thread>
@@ -21,7 +20,6 @@ class SumsThread final : public FeedSink, private Network {
   void start();
   /// Safe to repeat.
   void halt();
-  void mute(bool on) { mute_ = on; }
   /// Adds its counts to the first thread's.
   void add_metrics(std::vector<Metric>& metrics) const;
 
@@ -36,7 +34,6 @@ class SumsThread final : public FeedSink, private Network {
   Context context_;
   Outbox outbox_;
   SumsMachine machine_;
-  std::atomic<bool> mute_ = false;
 
   /// Guards the fields after it, and is never held while the machine works.
   mutable std::mutex mutex_;

@@ -28,6 +28,8 @@ struct TestHooks {
   static void impair(Node& node, const Impairment& impairment);
   /// A deaf node receives nothing, and a mute one sends nothing.
   static void cut(Node& node, bool deaf, bool mute);
+  /// The node's host carries this many datagrams a second each way, behind a queue of 5 ms. Zero ends that.
+  static void throttle(Node& node, double datagrams_per_s);
 };
 
 }  // namespace tallycast

@@ -9,6 +9,7 @@
 
 #include "protocol/shards/shard_map.hpp"
 #include "runtime/host_port.hpp"
+#include "runtime/impairer.hpp"
 
 namespace tallycast {
 namespace {
@@ -64,7 +65,9 @@ std::size_t mtu_of_route(const sockaddr_in& to) {
 }  // namespace
 
 Socket::Socket(const Cluster& cluster, NodeId self, std::uint8_t shard)
-    : addresses_(kNodeIds * cluster.shards), socket_(open_for_sending()) {
+    : addresses_(kNodeIds * cluster.shards),
+      socket_(open_for_sending()),
+      impairer_(std::make_unique<Impairer>(self, this)) {
   learn(cluster);
   own_ = address_of(self, shard);
   const std::vector<NodeSpec>& nodes = cluster.nodes(role_of(self));
@@ -83,6 +86,8 @@ Socket::Socket(const Cluster& cluster, NodeId self, std::uint8_t shard)
     }
   }
 }
+
+Socket::~Socket() = default;
 
 /// The first socket was bound without sharing its address, so a second run of the node still finds it taken.
 void Socket::open_second_queue() {
@@ -164,6 +169,15 @@ std::size_t Socket::buffer_bytes(int option) const {
 }
 
 void SendBatch::add(NodeId to, Bytes train, std::size_t segment) {
+  datagrams_ += train.size() > segment ? (train.size() + segment - 1) / segment : 1;
+  if (Impairer& impairer = socket_->impairer(); impairer.impairs_sending()) [[unlikely]] {
+    impairer.send(to, train, segment);
+  } else {
+    add_unimpaired(to, train, segment);
+  }
+}
+
+void SendBatch::add_unimpaired(NodeId to, Bytes train, std::size_t segment) {
   const sockaddr_in& address = socket_->address_of(to, Frame::shard_of(train, socket_->shards()));
   if (address.sin_family == 0) {
     return;
@@ -202,6 +216,9 @@ bool SendBatch::retry(const msghdr& message, int flags) const {
 }
 
 std::size_t SendBatch::send(int flags) {
+  if (datagrams_ > 0) {
+    socket_->datagrams_sent() += std::exchange(datagrams_, 0);
+  }
   for (std::size_t index = 0; index < messages_.size(); ++index) {
     messages_[index].msg_hdr.msg_iov = &parts_[index].bytes;
     messages_[index].msg_hdr.msg_control = parts_[index].control.data();

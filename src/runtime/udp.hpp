@@ -7,6 +7,7 @@
 
 #include <array>
 #include <atomic>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -16,6 +17,8 @@
 
 namespace tallycast {
 
+class Impairer;
+
 /// A replica that takes sums has a second socket on its address, for the kinds of frame that need not wake it.
 enum class Queue : std::uint8_t { kUrgent, kCanWait };
 
@@ -24,6 +27,11 @@ class Socket {
  public:
   /// Takes the whole cluster. Witnesses and aggregators go by their names within their shards, here as everywhere.
   Socket(const Cluster& cluster, NodeId self, std::uint8_t shard = 0);
+  Socket(const Socket&) = delete;
+  Socket& operator=(const Socket&) = delete;
+  Socket(Socket&&) = delete;
+  Socket& operator=(Socket&&) = delete;
+  ~Socket();
 
   /// Negative for a queue that the node lacks.
   [[nodiscard]] int fd(Queue queue = Queue::kUrgent) const {
@@ -54,6 +62,9 @@ class Socket {
   /// A send has found the socket's buffer full.
   void note_full() const { was_full_ = true; }
   [[nodiscard]] bool was_full() const { return was_full_; }
+  /// The datagrams that all threads have sent, with those that were then dropped.
+  [[nodiscard]] std::atomic<std::uint64_t>& datagrams_sent() const { return datagrams_sent_; }
+  [[nodiscard]] Impairer& impairer() const { return *impairer_; }
 
  private:
   static std::size_t slot_of(NodeId node, std::size_t shard) {
@@ -69,6 +80,9 @@ class Socket {
   std::size_t route_mtu_ = SIZE_MAX;
   mutable std::atomic<bool> was_full_{false};
   mutable std::atomic<Time> queue_dropped_at_{kLongAgo};
+  mutable std::atomic<std::uint64_t> datagrams_sent_{0};
+  /// Last, because its threads use the rest.
+  std::unique_ptr<Impairer> impairer_;
 };
 
 /// Sends trains in one system call. One for each sending thread.
@@ -79,6 +93,8 @@ class SendBatch {
 
   /// The bytes must stay valid until send().
   void add(NodeId to, Bytes train, std::size_t segment);
+  /// The same, for a train that has been counted and has passed the Impairer.
+  void add_unimpaired(NodeId to, Bytes train, std::size_t segment);
   /// Returns how many trains the kernel refused.
   std::size_t send(int flags);
 
@@ -93,6 +109,7 @@ class SendBatch {
 
   const Socket* socket_;
   int fd_;
+  std::uint64_t datagrams_ = 0;
   std::vector<mmsghdr> messages_;
   std::vector<Parts> parts_;
 };

@@ -9,6 +9,7 @@ std::vector<Metric> Metrics::list() const {
   return {
       {"datagrams_received", "Datagrams received.", true, datagrams_received},
       {"bytes_received", "Bytes received, with IP and UDP headers.", true, bytes_received},
+      {"datagrams_sent", "Datagrams sent. A switch counts each copy.", true, datagrams_sent},
       {"turns", "Turns of the node's loop.", true, turns},
       {"updates_published", "Updates that this life has published.", true, updates_published},
       {"updates_saved", "Those of them that were acknowledged.", true, updates_saved},

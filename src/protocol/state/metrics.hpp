@@ -11,6 +11,7 @@ namespace tallycast {
 struct Metrics {
   std::uint64_t datagrams_received = 0;
   std::uint64_t bytes_received = 0;
+  std::uint64_t datagrams_sent = 0;
   std::uint64_t turns = 0;
   std::uint64_t updates_published = 0;
   std::uint64_t updates_saved = 0;

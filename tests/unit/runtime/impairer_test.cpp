@@ -5,7 +5,7 @@
 
 #include <cmath>
 
-#include "unit/state/rig.hpp"
+#include "unit/runtime/support.hpp"
 
 namespace tallycast {
 namespace {
@@ -37,7 +37,8 @@ struct Outcome {
 /// Passes numbered datagrams through, one train at each step. Another sender's come between them.
 Outcome impair(const Impairment& impairment) {
   Outcome outcome;
-  Impairer impairer(impairment, rig::replica(0), outcome.metrics);
+  Impairer impairer(rig::replica(0));
+  impairer.impair(impairment);
   for (std::uint64_t step = 0; step < (kDatagrams / kPerTrain) + 1000; ++step) {
     const Time now = rig::kStart + (kStep * step);
     Buffer train;
@@ -45,7 +46,7 @@ Outcome impair(const Impairment& impairment) {
       Writer{train}(number);
     }
     for (const NodeId from : {rig::kSwitch, rig::witness(0)}) {
-      impairer.take(from, {from, train, 8}, now);
+      impairer.take({from, train, 8}, now);
     }
     impairer.release(now, [&](const Delivery& delivery) {
       delivery.for_each([&](Bytes datagram) {
@@ -56,6 +57,7 @@ Outcome impair(const Impairment& impairment) {
       });
     });
   }
+  impairer.report(outcome.metrics);
   return outcome;
 }
 
@@ -99,15 +101,103 @@ TEST(Impairer, TheSeedDecidesWhatIsLost) {
   EXPECT_FALSE(first.copies == impair({.loss = 0.1, .seed = 8}).copies);
 }
 
-TEST(Impairer, RefusesSettingsThatMeanNothing) {
+TEST(Throttle, QueuesFiveMillisecondsAndDropsTheRest) {
+  Throttle throttle;
+  throttle.set_rate(10'000);
+  const Throttle::Passage first = throttle.admit(40, rig::kStart);
+  EXPECT_EQ(first.datagrams, 40U);
+  EXPECT_EQ(first.leaves, rig::kStart + 3900us);
+  const Throttle::Passage second = throttle.admit(40, rig::kStart);
+  EXPECT_EQ(second.datagrams, 11U);
+  EXPECT_EQ(second.leaves, rig::kStart + 5ms);
+  EXPECT_EQ(throttle.admit(1, rig::kStart).datagrams, 0U);
+  EXPECT_EQ(throttle.admit(40, rig::kStart + 1ms).datagrams, 10U);
+  throttle.set_rate(0);
+  EXPECT_EQ(throttle.admit(4000, rig::kStart + 1ms).datagrams, 4000U);
+}
+
+TEST(Throttle, PassesItsRateOverItsWholeRange) {
+  for (const double rate : {1.0, 150.0, 25'000.0, 3e6, 1e9}) {
+    Throttle throttle;
+    throttle.set_rate(rate);
+    double passed = 0;
+    for (Duration at{}; at < 100s; at += 1ms) {
+      passed += static_cast<double>(throttle.admit(2'000'000, rig::kStart + at).datagrams);
+    }
+    EXPECT_NEAR(passed, 100 * rate, 1 + (rate / 100)) << rate;
+  }
+}
+
+TEST(Impairer, ReadersShareOneThrottleHoweverOftenTheyLook) {
+  Impairer impairer(rig::kSwitch);
+  impairer.throttle(5000);
+  rig::Random random(1);
+  const Buffer datagram(8);
+  std::array<std::vector<Time>, 2> sockets;
+  std::array<double, 2> passed{};
+  // Each is sent 10,000 a second for 10 s. One looks every 50 us, and the other every 3 ms.
+  for (std::int64_t step = 0; step < 200'000; ++step) {
+    const Time now = rig::kStart + (50us * step);
+    sockets.at(random.below(2)).push_back(now);
+    for (std::size_t reader = 0; reader < (step % 60 == 0 ? 2U : 1U); ++reader) {
+      for (const Time arrived : std::exchange(sockets.at(reader), {})) {
+        impairer.take({rig::replica(0), datagram, 8, now - arrived}, now, reader);
+      }
+      impairer.release(
+          now, [&](const Delivery& delivery) { delivery.for_each([&](Bytes) { ++passed.at(reader); }); }, reader);
+    }
+  }
+  EXPECT_NEAR(passed[0], 25'000, 750);
+  EXPECT_NEAR(passed[1], 25'000, 750);
+}
+
+TEST(Impairer, SendingThreadsShareOneThrottle) {
+  process::Ports ports;
+  const Cluster cluster = rig::on_loopback(rig::small_cluster(), ports);
+  const Socket from(cluster, rig::kSwitch);
+  const Socket to(cluster, rig::replica(0));
+  from.impairer().throttle(2000);
+  const auto send = [&](Outbox& outbox) {
+    for (int count = 0; count < 5000; ++count) {
+      outbox.add(rig::replica(0), Buffer(8));
+    }
+    outbox.flush();
+  };
+  Outbox first(from);
+  Outbox second(from);
+  const Time begin = Clock::now();
+  std::jthread other([&] { send(first); });
+  send(second);
+  other.join();
+  const double seconds = std::chrono::duration<double>(Clock::now() - begin).count();
+
   Metrics metrics;
+  from.impairer().report(metrics);
+  const std::uint64_t passed = from.datagrams_sent() - metrics.impaired_datagrams;
+  EXPECT_EQ(from.datagrams_sent(), 10'000U);
+  EXPECT_GE(passed, 11U);
+  EXPECT_LE(static_cast<double>(passed), 11 + (2000 * seconds));
+  Inbox inbox(to);
+  std::uint64_t received = 0;
+  EXPECT_TRUE(rig::eventually([&] {
+    for (const Delivery& delivery : inbox.receive()) {
+      received += delivery.bytes.size() / 8;
+    }
+    return received == passed;
+  }));
+  EXPECT_GE(Clock::now() - begin, 5ms);
+}
+
+TEST(Impairer, RefusesSettingsThatMeanNothing) {
+  Impairer impairer(rig::kSwitch);
+  EXPECT_THROW(impairer.throttle(-1), Error);
   for (const Impairment& bad : std::vector<Impairment>{{.loss = 1.5},
                                                        {.loss = std::nan("")},
                                                        {.loss_burst = std::nan("")},
                                                        {.duplicate = -0.1},
                                                        {.delay = -1ms},
                                                        {.jitter = Duration::max()}}) {
-    EXPECT_THROW(Impairer(bad, rig::kSwitch, metrics), Error);
+    EXPECT_THROW(impairer.impair(bad), Error);
   }
 }
 
