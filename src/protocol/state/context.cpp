@@ -47,7 +47,7 @@ Context::Context(Cluster of_cluster, NodeId node, Network& to_network, const See
     : cluster_(std::move(of_cluster)),
       layout(cluster.variables, shard(), cluster.shards),
       self(node),
-      network(to_network),
+      network(to_network, metrics),
       random_(make_generator(seed)),
       run_(random() >> kTokenCountBits),
       signer_(cluster.key, layout.digest(), Nonce{random(), static_cast<std::uint32_t>(random())}) {

@@ -6,6 +6,7 @@
 #include <optional>
 #include <random>
 
+#include "protocol/state/counting_network.hpp"
 #include "protocol/state/layout.hpp"
 #include "protocol/state/machine.hpp"
 #include "protocol/state/metrics.hpp"
@@ -88,8 +89,8 @@ class Context {
   const Cluster& cluster = cluster_;
   const Layout layout;
   const NodeId self;
-  Network& network;
   Metrics metrics;
+  CountingNetwork network;
   /// None at first, and always at a switch or leaf. A witness takes it from its folder, and any other node from the
   /// first witness that answers its Register or VectorRequest. Until then it admits nothing of the cluster's data.
   ClusterId cluster_id{};

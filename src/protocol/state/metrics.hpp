@@ -12,6 +12,16 @@ struct Metrics {
   std::uint64_t datagrams_received = 0;
   std::uint64_t bytes_received = 0;
   std::uint64_t datagrams_sent = 0;
+  std::uint64_t sent_updates = 0;
+  std::uint64_t sent_echoes = 0;
+  std::uint64_t sent_saved = 0;
+  std::uint64_t sent_progress = 0;
+  std::uint64_t sent_rollups = 0;
+  std::uint64_t sent_hellos = 0;
+  std::uint64_t sent_repairs = 0;
+  std::uint64_t sent_requests = 0;
+  std::uint64_t sent_reads = 0;
+  std::uint64_t sent_other = 0;
   std::uint64_t turns = 0;
   std::uint64_t updates_published = 0;
   std::uint64_t updates_saved = 0;
