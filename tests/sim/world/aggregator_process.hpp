@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/aggregator/aggregator_machine.hpp"
+#include "protocol/shards/whole_view.hpp"
 #include "sim/world/flags.hpp"
 #include "sim/world/sums_thread.hpp"
 
@@ -14,7 +15,7 @@ class AggregatorProcess final : public Process, private Observer {
   void pause(bool paused) override;
   void kill() override;
   void check_totals() override;
-  [[nodiscard]] std::vector<const Metrics*> all_metrics() const override { return {&metrics(), &second.metrics()}; }
+  [[nodiscard]] std::vector<const Metrics*> all_metrics() const override;
 
   SumsThread second;
 
@@ -23,6 +24,8 @@ class AggregatorProcess final : public Process, private Observer {
   void on_snapshot(Time now) override;
   void on_turn(Time now) override;
 
+  WholeView view_;
+  WholeView::Part part_;
   Flags flags_;
   std::optional<detect::Detector> detector_;
 };

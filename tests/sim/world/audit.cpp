@@ -3,11 +3,7 @@
 namespace tallycast::sim {
 
 Audit::Audit(History& history, const Context& context, std::unique_ptr<Holdings> holdings)
-    : history_(&history), context_(&context), holdings_(std::move(holdings)) {
-  for (const VariableSpec& variable : context.layout.variables()) {
-    expected_.emplace_back(variable.keys);
-  }
-}
+    : history_(&history), context_(&context), holdings_(std::move(holdings)) {}
 
 std::size_t Audit::applied(const UpdateId& life) const {
   const std::uint64_t number = holdings_->number_of(life);
@@ -20,12 +16,16 @@ void Audit::compare(std::uint32_t variable, Key key) const {
   }
   const Counts has = holdings_->total(variable, key);
   if (const Counts right = expected_[variable][raw(key)]; has != right) {
-    throw Violation("P1", "{} has ({}, {}) for key {}, and its updates add up to ({}, {})", name_of(context_->self),
-                    has.bytes, has.packets, raw(key), right.bytes, right.packets);
+    throw Violation("P1", "{} has ({}, {}) for key {}, and its updates add up to ({}, {})", name(), has.bytes,
+                    has.packets, raw(key), right.bytes, right.packets);
   }
 }
 
 void Audit::check_recent() {
+  // Most clients in a large cluster never read a total, and so never need these.
+  for (const VariableSpec& variable : std::span(context_->layout.variables()).subspan(expected_.size())) {
+    expected_.emplace_back(variable.keys);
+  }
   std::vector<const History::Published*> added;
   for (const UpdateId& id : holdings_->positions()) {
     const std::size_t count = history_->count_of(id.number);
@@ -35,8 +35,7 @@ void Audit::check_recent() {
     }
     const std::vector<History::Published>& updates = history_->stream(id).updates;
     if (count < before || count > updates.size()) {
-      throw Violation("P1", "{} has gone back, or past what was published, to {}", name_of(context_->self),
-                      name_of(id));
+      throw Violation("P1", "{} has gone back, or past what was published, to {}", name(), name_of(id));
     }
     if (before == 0) {
       check_order(id);
@@ -60,8 +59,9 @@ void Audit::check_recent() {
 }
 
 bool Audit::every_key(const std::function<bool(std::uint32_t variable, Key key)>& holds) const {
-  for (std::uint32_t variable = 0; variable < expected_.size(); ++variable) {
-    for (std::uint32_t key = 0; key < expected_[variable].size(); ++key) {
+  for (std::uint32_t variable = 0; variable < context_->layout.variables().size(); ++variable) {
+    const KeyRange keys = context_->layout.part_of(variable).keys;
+    for (std::uint32_t key = 0; key < keys.end - keys.begin; ++key) {
       if (subscribed(variable, Key{key}) && !holds(variable, Key{key})) {
         return false;
       }
@@ -95,7 +95,7 @@ void Audit::check_order(const UpdateId& id) {
 void Audit::on_applied(const AppliedUpdate& update) {
   const std::uint64_t before = std::exchange(reported_[{update.id.publisher, update.id.life}], update.id.number);
   if (update.id.number <= before) {
-    throw Violation("P2", "{} applies {} after number {}", name_of(context_->self), name_of(update.id), before);
+    throw Violation("P2", "{} applies {} after number {}", name(), name_of(update.id), before);
   }
   if (before == 0) {
     check_order(update.id);
@@ -108,8 +108,8 @@ void Audit::require(const std::vector<History::Event>& events, std::size_t& next
                     std::string_view promise) {
   for (; next < events.size() && events[next].at < before; ++next) {
     if (!has(events[next])) {
-      throw Violation(promise, "{} lacks update {} of {:.3f} ms, and should have all before {:.3f} ms",
-                      name_of(context_->self), name_of(events[next].id), to_ms(events[next].at.time_since_epoch()),
+      throw Violation(promise, "{} lacks update {} of {:.3f} ms, and should have all before {:.3f} ms", name(),
+                      name_of(events[next].id), to_ms(events[next].at.time_since_epoch()),
                       to_ms(before.time_since_epoch()));
     }
   }

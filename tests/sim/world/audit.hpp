@@ -1,4 +1,4 @@
-// Compares one node's totals with the history.
+// Compares one node's totals in one shard with that shard's history.
 #pragma once
 
 #include <memory>
@@ -39,6 +39,7 @@ class Audit {
   [[nodiscard]] bool subscribed(std::uint32_t variable, Key key) const { return holdings_->shows(variable, key); }
 
  private:
+  [[nodiscard]] std::string name() const { return context_->name_of_node(context_->self); }
   [[nodiscard]] std::size_t applied(const UpdateId& life) const;
   [[nodiscard]] bool has(const History::Event& event) const;
   void require(const std::vector<History::Event>& events, std::size_t& next, Time before, std::string_view promise);

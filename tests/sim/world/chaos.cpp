@@ -56,8 +56,10 @@ Duration Chaos::draw_length() { return dice_->between(0ms, dice_->pick<Duration>
 NodeId Chaos::draw_node() {
   const Role role = roles_[dice_->below(roles_.size())];
   const std::size_t count = world_->plan.cluster.nodes(role).size();
-  return count > 0 ? node_id(role, dice_->below(count)) : witness_id(dice_->below(kWitnesses));
+  return count > 0 ? node_id(role, dice_->below(count)) : draw_witness();
 }
+
+NodeId Chaos::draw_witness() { return witness_id(dice_->below(world_->plan.cluster.witnesses.size())); }
 
 Fate Chaos::draw_fate() { return dice_->pick({Fate::kKept, Fate::kOld, Fate::kEmpty, Fate::kCorrupt}); }
 
@@ -160,7 +162,7 @@ void Chaos::ration() {
     const std::optional<Update> update =
         role_of(packet.to) == Role::kWitness ? Update::open(packet.frame()) : std::nullopt;
     const unsigned group = update && uneven ? update->header.id.publisher % 3 : 0;
-    return update && ((fed >> ((group * kWitnesses) + index_of(packet.to))) & 1U) == 0;
+    return update && ((fed >> ((group * kWitnesses) + (index_of(packet.to) % kWitnesses))) & 1U) == 0;
   });
   later(length, [this, rule] {
     world_->fabric.lift(rule);
@@ -199,7 +201,7 @@ void Chaos::switch_outage() {
 }
 
 void Chaos::power_loss() {
-  const NodeId unlucky = witness_id(dice_->below(kWitnesses));
+  const NodeId unlucky = draw_witness();
   const Fate fate = draw_fate();
   hosts_->kill(unlucky);
   hosts_->harm_disk(unlucky, fate);
@@ -222,7 +224,7 @@ void Chaos::stall_second_thread() {
 }
 
 void Chaos::hinder_disk() {
-  const NodeId node = witness_id(dice_->below(kWitnesses));
+  const NodeId node = draw_witness();
   SimulatedDisk& disk = *hosts_->process(node).disk();
   const Duration length = draw_length();
   if (dice_->chance(0.7)) {

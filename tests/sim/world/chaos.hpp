@@ -25,6 +25,7 @@ class Chaos {
   void later(Duration wait, std::function<void()> action);
   Duration draw_length();
   NodeId draw_node();
+  NodeId draw_witness();
   Fate draw_fate();
   Kind draw_kind();
   void hinder(std::string_view what, Match match);

@@ -31,11 +31,11 @@ Life History::latest_life(std::uint16_t publisher) {
   return latest;
 }
 
-void History::on_published(const PublishedUpdate& update) {
-  std::vector<Published>& updates = stream(update.id).updates;
-  updates.push_back({update.variable, update.topic, {update.entries.begin(), update.entries.end()}});
-  if (count_of(update.id.number) != updates.size()) {
-    throw Violation("P1", "update {} is not the next of its life", name_of(update.id));
+void History::on_published(const UpdateId& id, Published update) {
+  std::vector<Published>& updates = stream(id).updates;
+  updates.push_back(std::move(update));
+  if (count_of(id.number) != updates.size()) {
+    throw Violation("P1", "update {} is not the next of its life", name_of(id));
   }
 }
 

@@ -1,4 +1,4 @@
-// The truth, recorded outside the system: what was published, stamped and saved, and when.
+// The truth, recorded outside the system: what was published, stamped and saved in one shard, and when.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -39,7 +39,7 @@ class History {
   History(const Scheduler& scheduler, std::uint64_t counters_start);
 
   /// Each of these throws Violation.
-  void on_published(const PublishedUpdate& update);
+  void on_published(const UpdateId& id, Published update);
   void on_saved(const Ack& ack);
   /// A switch has sent a stamped frame, or its echo.
   void on_stamped(const Frame& frame);

@@ -50,13 +50,14 @@ bool Hosts::may_harm_disk(NodeId node) {
   if (role_of(node) != Role::kWitness) {
     return true;
   }
-  if (harmed_witness_.value_or(node) != node) {
-    const Host& harmed = hosts_[raw(*harmed_witness_)];
+  std::optional<NodeId>& last = harmed_witnesses_[process(node).shard()];
+  if (last.value_or(node) != node) {
+    const Host& harmed = hosts_[raw(*last)];
     if (harmed.zombie != nullptr || !harmed.process->running() || !harmed.process->status().ready) {
       return false;
     }
   }
-  harmed_witness_ = node;
+  last = node;
   return true;
 }
 

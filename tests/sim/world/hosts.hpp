@@ -25,8 +25,8 @@ class Hosts {
   /// Does nothing to a node that is already in that state.
   void start(NodeId node);
   void kill(NodeId node);
-  /// Harms the folder of a node that is down. The promises assume that only one witness's is harmed at a time, so this
-  /// does nothing to a second until the first has recovered.
+  /// Harms the folder of a node that is down. The promises assume that only one witness's in a shard is harmed at a
+  /// time, so this does nothing to a second until the first has recovered.
   void harm_disk(NodeId node, Fate fate);
   /// Keeps a copy of the folder for Fate::kOld.
   void back_up(NodeId node);
@@ -70,7 +70,8 @@ class Hosts {
   std::vector<NodeId> nodes_;
   std::vector<Host> hosts_;
   std::vector<std::unique_ptr<Process>> all_;
-  std::optional<NodeId> harmed_witness_;
+  /// By shard.
+  std::map<std::uint8_t, std::optional<NodeId>> harmed_witnesses_;
 };
 
 }  // namespace tallycast::sim

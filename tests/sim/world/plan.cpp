@@ -82,12 +82,30 @@ Plan small_plan(std::size_t replicas) {
   return plan;
 }
 
+Plan with_shards(Plan plan, std::uint8_t shards) {
+  Cluster& cluster = plan.cluster;
+  cluster.shards = shards;
+  cluster.witnesses.resize(kWitnesses * shards);
+  cluster.variables[0].topics = std::max<std::uint32_t>(cluster.variables[0].topics, shards);
+  cluster.tuning.registers *= shards;
+  cluster.tuning.replica_retain_bytes *= shards;
+  return plan;
+}
+
+Key flood_key(const Plan& plan, std::uint32_t nth) {
+  return Key{plan.cluster.shards > 1 && nth % 2 == 1 ? plan.cluster.variables[0].keys - nth : nth};
+}
+
+Key draw_ordinary_key(Dice& dice, std::uint32_t keys, std::uint32_t reserved, std::uint8_t shards) {
+  return static_cast<Key>(reserved + dice.below(keys - (shards > 1 ? 2 * reserved : reserved)));
+}
+
 Background random_background(const Plan& plan, std::size_t most) {
-  return [variables = plan.cluster.variables, most, dice = Dice(~plan.seed)](std::uint16_t, Time,
-                                                                             const auto& add) mutable {
+  return [variables = plan.cluster.variables, shards = plan.cluster.shards, most, dice = Dice(~plan.seed)](
+             std::uint16_t, Time, const auto& add) mutable {
     for (std::size_t left = dice.below(most + 1); left > 0; --left) {
       const auto variable = static_cast<std::uint32_t>(dice.below(variables.size()));
-      const auto key = static_cast<Key>(kFloodKeys + dice.below(variables[variable].keys - kFloodKeys));
+      const Key key = draw_ordinary_key(dice, variables[variable].keys, kFloodKeys, shards);
       const std::uint64_t shift = variable == 0 ? 56 : dice.pick({0, 30, 44, 56});
       add(variable, Entry{key, {1 + (dice.bits() >> shift), 1 + (dice.bits() >> (shift + 4))}});
     }
@@ -95,7 +113,7 @@ Background random_background(const Plan& plan, std::size_t most) {
 }
 
 Plan with_sums(Plan plan, std::size_t aggregators) {
-  plan.cluster.aggregators.resize(aggregators);
+  plan.cluster.aggregators.resize(aggregators * plan.cluster.shards);
   for (NodeSpec& replica : plan.cluster.replicas) {
     replica.takes = Takes::kSums;
   }

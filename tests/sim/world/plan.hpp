@@ -43,13 +43,23 @@ Plan small_plan(std::size_t replicas);
 /// Keys of the first variable below this get no ordinary traffic from random_background, and so are free for floods.
 inline constexpr std::uint32_t kFloodKeys = 8;
 
+/// The keys that are free for floods, in turn. With several shards, every other one is from the end of the variable,
+/// where as many are free.
+Key flood_key(const Plan& plan, std::uint32_t nth);
+/// Draws one of a variable's keys that is not among the `reserved` which are free for floods.
+Key draw_ordinary_key(Dice& dice, std::uint32_t keys, std::uint32_t reserved, std::uint8_t shards);
+
 /// Up to `most` entries a tick. Those of the first variable are far below the threshold, and others' may be huge.
 Background random_background(const Plan& plan, std::size_t most);
 
 /// The seed picks the cluster's size and limits. With `replicas` zero, it picks a few.
 Plan draw_plan(std::uint64_t seed, std::size_t replicas);
 
-/// Adds aggregators, and makes every replica take sums.
+/// Divides the first variable among up to five shards, each with as many witnesses and registers as the plan had. Give
+/// the plan its subscriptions, traffic and aggregators afterwards.
+Plan with_shards(Plan plan, std::uint8_t shards);
+
+/// Adds aggregators to each shard, and makes every replica take sums.
 Plan with_sums(Plan plan, std::size_t aggregators);
 /// Adds one to three aggregators, and makes all or most replicas take sums.
 Plan draw_sums(Plan plan);

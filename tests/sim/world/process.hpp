@@ -1,45 +1,53 @@
-// One run of one node: the real state machine, driven as the runtime drives it.
+// One run of one node: the real state machines, each on a simulated thread.
 #pragma once
 
-#include <deque>
 #include <memory>
 #include <optional>
 
 #include "sim/world/audit.hpp"
 #include "sim/world/disk.hpp"
-#include "sim/world/world.hpp"
+#include "sim/world/thread.hpp"
 
 namespace tallycast::sim {
 
 /// Scheduled events point at it, so it stays in place after it is killed.
-class Process : public Network {
+class Process {
  public:
   Process(World& world, NodeId node, Medium files);
   Process(const Process&) = delete;
   Process& operator=(const Process&) = delete;
   Process(Process&&) = delete;
   Process& operator=(Process&&) = delete;
-  ~Process() override = default;
+  virtual ~Process() = default;
 
-  void deliver(const Packet& packet);
-  /// A paused process's clock runs on, and its socket fills.
-  virtual void pause(bool paused);
+  void deliver(const Packet& packet) { main_.deliver(packet); }
+  /// A paused process's clock runs on, and its sockets fill.
+  virtual void pause(bool paused) { main_.pause(paused); }
   /// For scripts whose plan has no capacity. With one, a process finds out as the runtime does.
-  void set_backlogged(bool backlogged) { context_.backlogged = backlogged; }
+  void set_backlogged(bool backlogged) { context().backlogged = backlogged; }
   virtual void kill();
-  [[nodiscard]] bool running() const { return machine_ != nullptr; }
-  [[nodiscard]] bool awake() const { return running() && !paused_; }
+  [[nodiscard]] bool running() const { return main_.running(); }
+  [[nodiscard]] bool awake() const { return main_.awake(); }
 
-  [[nodiscard]] NodeId node() const { return context_.self; }
-  [[nodiscard]] const Metrics& metrics() const { return context_.metrics; }
-  /// One for each of its threads.
-  [[nodiscard]] virtual std::vector<const Metrics*> all_metrics() const { return {&metrics()}; }
+  /// As the cluster file numbers it, whatever its shard calls it.
+  [[nodiscard]] NodeId node() const { return node_; }
+  /// A witness or aggregator has one shard. Any other node has them all, and this is the first.
+  [[nodiscard]] std::uint8_t shard() const { return main_.contexts.front().shard(); }
+  /// Of that shard.
+  [[nodiscard]] const Metrics& metrics() const { return main_.contexts.front().metrics; }
+  /// One for each shard on each of its threads.
+  [[nodiscard]] virtual std::vector<const Metrics*> all_metrics() const;
   /// Only while running.
-  [[nodiscard]] virtual NodeStatus status() const { return machine_->status(local_now()); }
-  /// Null unless it is running and keeps totals.
-  [[nodiscard]] Audit* audit() { return audit_ ? &*audit_ : nullptr; }
+  [[nodiscard]] virtual NodeStatus status() const { return main_.machine().status(local_now()); }
+  /// Null unless it is running and keeps totals of the shard.
+  [[nodiscard]] Audit* audit(std::uint8_t of_shard) { return audits_[of_shard].get(); }
+  [[nodiscard]] Audit* audit() { return audit(shard()); }
   /// Reads the totals, if it keeps any, and throws Violation if they are wrong.
   virtual void check_totals();
+  /// The same for every key, and not only for those that have changed.
+  virtual void check_all_totals();
+  /// Its vectors, for a story.
+  [[nodiscard]] std::string describe_totals() const;
   /// Null except at a witness.
   [[nodiscard]] virtual SimulatedDisk* disk() { return nullptr; }
   /// Only at a running witness.
@@ -50,41 +58,17 @@ class Process : public Network {
  protected:
   /// Sees each frame that leaves.
   virtual void on_sent(const Frame& /*frame*/) {}
-  void run(std::unique_ptr<Machine> machine);
-  void audit_ledger(const Ledger& ledger);
-  void wake(Time when);
+  void audit_ledger(const Context& of_context, const Ledger& ledger);
+  [[nodiscard]] Context& context() { return main_.contexts.front(); }
   [[nodiscard]] Time local_now() const { return clock_.local(world_->now()); }
 
   World* world_;
+  NodeId node_;
   Time started_;
   LocalClock clock_;
-  Context context_;
-  std::optional<Audit> audit_;
-
- private:
-  void send(NodeId to, Bytes datagram) override;
-  void multicast(Fanout fanout) override;
-  void turn();
-  /// False if the turn goes on with another batch, once this one's time has passed.
-  bool receive_batch();
-  void spend(Duration work) { rests_until_ = std::max(rests_until_, world_->now()) + work; }
-
-  std::unique_ptr<Machine> machine_;
-  /// With the local time at which each came, if it came without waking the process.
-  std::deque<std::pair<Packet, std::optional<Time>>> inbox_;
-  bool dozing_ = false;
-  /// The latest time that the machine has been given.
-  Time latest_ = kLongAgo;
-  std::size_t inbox_bytes_ = 0;
-  /// When the present turn began to receive, or kNever between turns.
-  Time receiving_since_ = kNever;
-  /// The last turn left datagrams waiting.
-  bool unfinished_ = false;
-  bool paused_ = false;
-  Time rests_until_;
-  Time turn_due_ = kNever;
-  /// Turns in a row that had no input and asked for another at once.
-  unsigned spins_ = 0;
+  Thread main_;
+  /// By shard.
+  std::vector<std::unique_ptr<Audit>> audits_;
 };
 
 /// A switch or a leaf.

@@ -9,44 +9,59 @@ constexpr Duration kMostBetweenReads = 12ms;
 
 ReplicaProcess::ReplicaProcess(World& world, NodeId node, Medium files)
     : Process(world, node, std::move(files)),
+      shards_(world.plan.cluster.shards),
       flags_(world, node),
-      life_(world.history.latest_life(index_of(node))),
       ticked_(world.now()) {
-  const Plan& plan = world.plan;
-  medium.spool.resize(plan.spool_bytes);
+  medium.spool.resize(world.plan.spool_bytes);
   Observer& observer = *this;
-  auto machine = std::make_unique<ShardedReplica>(std::array{&context_}, observer, plan.topics[index_of(node)],
-                                                  medium.spool, local_now());
-  replica_ = &machine->shard(0);
-  replica_->publisher().set_limits(0, KeyLimits(flags_.options().rules.limits(), plan.cluster.variables[0].keys));
-  if (Subscriber* const subscriber = replica_->subscriber()) {
-    Ledger& ledger = subscriber->follower().ledger;
-    audit_ledger(ledger);
-    detector_.emplace(ledger.totals[0], [this] { return ask().value_or(Freshness{}); }, flags_.options());
-  } else if (SumsTaker* const taker = replica_->sums()) {
-    client_.emplace(world, context_, clock_, *taker);
-    if (const auto& topics = plan.topics[index_of(node)]; !topics || !topics->empty()) {
-      audit_.emplace(client_->audit_own());
-    }
+  std::vector<Context*> contexts;
+  std::ranges::transform(main_.contexts, std::back_inserter(contexts), [](Context& own) { return &own; });
+  auto machine = std::make_unique<ShardedReplica>(contexts, observer, world.plan.topics[index_of(node)], medium.spool,
+                                                  local_now());
+  replica_ = machine.get();
+  std::vector<KeyLimits> limits = replica_->divide(0, flags_.options().rules.limits());
+  for (const Context& own : main_.contexts) {
+    replica_->shard(own.shard()).publisher().set_limits(0, std::move(limits[own.shard()]));
+    follow(own.shard());
+  }
+  if (replica_->takes_sums()) {
     detector_.emplace(flags_.options());
     world.scheduler.after(0ms, [this] { keep_reading(); });
+  } else if (Watch* const watch = replica_->watch(0)) {
+    detector_.emplace(*watch, [this] { return ask().value_or(Freshness{}); }, flags_.options());
   }
-  run(std::move(machine));
+  main_.run(std::move(machine));
+}
+
+void ReplicaProcess::follow(std::uint8_t in_shard) {
+  Shard& own = shards_[in_shard];
+  own.life = world_->histories[in_shard].latest_life(index_of(node()));
+  if (Subscriber* const subscriber = replica_->shard(in_shard).subscriber()) {
+    audit_ledger(main_.contexts[in_shard], subscriber->follower().ledger);
+  } else if (SumsTaker* const taker = replica_->shard(in_shard).sums()) {
+    own.client = std::make_unique<SumsClient>(*world_, main_.contexts[in_shard], clock_, *taker);
+    const auto is_here = [&](Topic topic) { return replica_->map().local_topic(in_shard, topic).has_value(); };
+    if (const auto& topics = world_->plan.topics[index_of(node())]; !topics || std::ranges::any_of(*topics, is_here)) {
+      audits_[in_shard] = own.client->audit_own();
+    }
+  }
 }
 
 void ReplicaProcess::kill() {
   detector_.reset();
   replica_ = nullptr;
   Process::kill();
-  client_.reset();
+  for (Shard& own : shards_) {
+    own.client.reset();
+  }
 }
 
 void ReplicaProcess::check_totals() {
   Process::check_totals();
   // A key that is read again and again is kept up to date by another path.
   for (const Key key : {Key{0}, Key{kFloodKeys}}) {
-    if (audit_ && raw(key) < context_.layout.variables()[0].keys && audit_->subscribed(0, key) &&
-        total(key) != audit_->expected(0, key)) {
+    if (audit() != nullptr && raw(key) < context().layout.variables()[0].keys && audit()->subscribed(0, key) &&
+        total(key) != audit()->expected(0, key)) {
       throw Violation("P1", "{} gives a client a wrong total for key {}", name_of(node()), raw(key));
     }
   }
@@ -67,10 +82,35 @@ NodeStatus ReplicaProcess::status() const {
 void ReplicaProcess::add(std::uint32_t variable, const Entry& entry) {
   last_complete_ = last_complete();
   unpublished_[{variable, entry.key}] += entry.counts;
-  replica_->publisher().add(variable, entry);
+  replica_->add(variable, entry);
 }
 
-Counts ReplicaProcess::total(Key key) const { return replica_->read_own(0, {&key, 1}).at(0); }
+Counts ReplicaProcess::total(Key key) const {
+  const std::uint8_t in_shard = replica_->map().shard_of(0, key);
+  return replica_->shard(in_shard).read_own(0, std::array{replica_->map().local_key(in_shard, 0, key)}).at(0);
+}
+
+bool ReplicaProcess::drained() const {
+  return unpublished_.empty() && std::ranges::all_of(shards_, [](const Shard& own) { return own.with_entries == 0; });
+}
+
+Time ReplicaProcess::last_saved() const {
+  return std::ranges::min_element(shards_, {}, &Shard::last_saved)->last_saved;
+}
+
+Time ReplicaProcess::waiting_since() const {
+  Time since = kNever;
+  for (const Shard& own : shards_) {
+    since = own.unsaved.empty() ? since : std::min(since, own.unsaved.front().published);
+  }
+  return since;
+}
+
+Topic ReplicaProcess::local_topic(std::uint8_t in_shard, Topic topic) const {
+  const ShardMap& map = replica_->map();
+  return map.whole().is_catch_all(topic) ? map.part(in_shard).catch_all(map.whole().variable_of(topic))
+                                         : map.local_topic(in_shard, topic).value();
+}
 
 void ReplicaProcess::on_tick(Time /*due*/, Time /*now*/) {
   const Time before = std::exchange(ticked_, world_->now());
@@ -106,55 +146,70 @@ void ReplicaProcess::take_unpublished(const PublishedUpdate& update, const Entry
 }
 
 void ReplicaProcess::on_published(const PublishedUpdate& update) {
-  if (world_->history.count_of(update.id.number) == 1) {
-    world_->tell("{} publishes as {}", name_of(node()), name_of(update.id));
-    if (update.id.life <= std::exchange(life_, update.id.life)) {
+  const std::uint8_t in_shard = update.id.shard;
+  History& history = world_->histories[in_shard];
+  Shard& own = shards_[in_shard];
+  if (history.count_of(update.id.number) == 1) {
+    world_->tell("{} publishes as {} in shard {}", name_of(node()), name_of(update.id), in_shard);
+    if (update.id.life <= std::exchange(own.life, update.id.life)) {
       throw Violation("P2", "{} takes a life that is not above those before it", name_of(node()));
     }
     // The outcome of what an earlier life of this process left unsaved is unknown.
-    unsaved_.clear();
-    with_entries_ = 0;
+    own.unsaved.clear();
+    own.with_entries = 0;
   }
+  History::Published local{update.variable, local_topic(in_shard, update.topic)};
+  local.entries.reserve(update.entries.size());
   for (const Entry& entry : update.entries) {
     take_unpublished(update, entry);
+    local.entries.push_back({replica_->map().local_key(in_shard, update.variable, entry.key), entry.counts});
   }
-  world_->history.on_published(update);
-  unsaved_.push_back({last_published_ = world_->now(), !update.entries.empty()});
-  with_entries_ += update.entries.empty() ? 0 : 1;
+  history.on_published(update.id, std::move(local));
+  own.unsaved.push_back({last_published_ = world_->now(), !update.entries.empty()});
+  own.with_entries += update.entries.empty() ? 0 : 1;
 }
 
 void ReplicaProcess::on_saved(const Ack& ack, Time /*now*/) {
-  world_->history.on_saved(ack);
-  world_->on_saved(ack.update);
-  with_entries_ -= unsaved_.front().has_entries ? 1 : 0;
-  unsaved_.pop_front();
-  last_saved_ = world_->now();
+  const std::uint8_t in_shard = ack.update.shard;
+  Ack local = ack;
+  local.update.shard = 0;
+  local.topic = local_topic(in_shard, ack.topic);
+  world_->histories[in_shard].on_saved(local);
+  world_->on_saved(in_shard, local.update);
+  Shard& own = shards_[in_shard];
+  own.with_entries -= own.unsaved.front().has_entries ? 1 : 0;
+  own.unsaved.pop_front();
+  own.last_saved = world_->now();
 }
 
 void ReplicaProcess::on_applied(const AppliedUpdate& update, Time now) {
-  audit_->require_saved(started_, "P5");
+  audit(update.id.shard)->require_saved(started_, "P5");
   if (world_->now() >= world_->telling.datagrams_from) {
     const auto ms = [this](Time local) { return to_ms(clock_.real(local).time_since_epoch()); };
     world_->tell("  {} applies {}: {} bytes from {:.3f} to {:.3f} ms, unseen from {:.3f}", name_of(node()),
                  name_of(update.id), update.sum.bytes, ms(update.begin), ms(update.end), ms(update.unseen_from));
   }
-  audit_->on_applied(update);
+  audit(update.id.shard)->on_applied(update);
   detector_->on_applied(update, now);
 }
 
 void ReplicaProcess::on_snapshot(Time now) {
   world_->tell("{} installs a snapshot", name_of(node()));
-  audit_->check_all();
+  check_all_totals();
   detector_->on_snapshot(now);
 }
 
 void ReplicaProcess::on_rollup(const AppliedRollup& /*rollup*/, Time /*now*/) {
-  client_->on_rollup();
-  world_->tell("{} takes a rollup to{}", name_of(node()), audit_->describe());
+  for (const Shard& own : shards_) {
+    own.client->on_rollup();
+  }
+  if (world_->telling.story) {
+    world_->tell("{} takes a rollup to{}", name_of(node()), describe_totals());
+  }
 }
 
 void ReplicaProcess::on_rates(const RateReport& report, Time now) {
-  if (!replica_->caught_up()) {
+  if (!replica_->caught_up_in_part()) {
     throw Violation("P5", "{} is given rates before it has caught up", name_of(node()));
   }
   if (const auto& list = report.coverage; list && world_->now() >= world_->telling.datagrams_from) {
@@ -165,7 +220,7 @@ void ReplicaProcess::on_rates(const RateReport& report, Time now) {
 }
 
 void ReplicaProcess::on_turn(Time now) {
-  if (replica_->publisher().drained() && !drained()) {
+  if (replica_->drained() && !drained()) {
     throw Violation("P6", "{} says that all is saved, and it is not", name_of(node()));
   }
   if (detector_) {
@@ -175,30 +230,40 @@ void ReplicaProcess::on_turn(Time now) {
 }
 
 std::optional<Freshness> ReplicaProcess::ask() {
-  if (!replica_->caught_up()) {
-    return std::nullopt;
+  std::optional<Freshness> whole;
+  for (const Context& own : main_.contexts) {
+    if (replica_->shard(own.shard()).caught_up()) {
+      add_freshness(whole, ask(own.shard()), own.shard(), own.cluster);
+    }
   }
-  Freshness freshness = replica_->freshness(local_now());
-  if (audit_) {
-    audit_->require_saved(started_, "P5");
-    audit_->require_age(*world_, clock_, freshness,
-                        client_ ? kStampedBoundWithSums : context_.cluster.tuning.freshness_bound);
+  return replica_->caught_up() ? whole : std::nullopt;
+}
+
+Freshness ReplicaProcess::ask(std::uint8_t in_shard) {
+  const SumsClient* const reader = shards_[in_shard].client.get();
+  Freshness freshness = replica_->shard(in_shard).freshness(local_now());
+  if (Audit* const kept = audit(in_shard)) {
+    kept->require_saved(started_, "P5");
+    kept->require_age(*world_, clock_, freshness,
+                      reader != nullptr ? kStampedBoundWithSums : world_->plan.cluster.tuning.freshness_bound);
   }
-  return client_ ? client_->freshness() : freshness;
+  return reader != nullptr ? reader->freshness() : freshness;
 }
 
 void ReplicaProcess::keep_reading() {
   if (!running()) {
     return;
   }
-  if (awake() && replica_->caught_up()) {
-    client_->read_at_random();
-    wake(world_->now());
+  for (const Context& own : main_.contexts) {
+    if (awake() && !replica_->superseded() && replica_->shard(own.shard()).caught_up()) {
+      shards_[own.shard()].client->read_at_random();
+      main_.wake(world_->now());
+    }
   }
   // Some reads overlap.
   world_->scheduler.after(world_->dice.between(0ms, kMostBetweenReads), [this] { keep_reading(); });
 }
 
-bool ReplicaProcess::detects(Key key) { return client_ || (audit_ && audit_->subscribed(0, key)); }
+bool ReplicaProcess::detects(Key key) { return detector_ && (replica_->takes_sums() || replica_->subscribed(0, key)); }
 
 }  // namespace tallycast::sim

@@ -24,8 +24,8 @@ class ReplicaProcess final : public Process, private Observer {
   /// What a client would be told now, after checking it against P4 and P5. Empty until the replica has caught up.
   /// With sums, that is what the last read through an aggregator said.
   std::optional<Freshness> ask();
-  /// Null unless it takes sums.
-  [[nodiscard]] SumsClient* client() { return client_ ? &*client_ : nullptr; }
+  /// That of the first shard. Null unless it takes sums.
+  [[nodiscard]] SumsClient* client() { return shards_.front().client.get(); }
   /// Whether it does more than publish.
   [[nodiscard]] bool subscribes() const { return detector_.has_value(); }
   [[nodiscard]] bool detects(Key key);
@@ -34,13 +34,14 @@ class ReplicaProcess final : public Process, private Observer {
   [[nodiscard]] bool has_flagged(Key key) const { return flags_.has_flagged(key); }
   [[nodiscard]] const Flags& flags() const { return flags_; }
   /// Whether all that was added is saved, by the checker's count.
-  [[nodiscard]] bool drained() const { return unpublished_.empty() && with_entries_ == 0; }
+  [[nodiscard]] bool drained() const;
   /// When all that had been added was last published.
   [[nodiscard]] Time last_complete() const { return unpublished_.empty() ? world_->now() : last_complete_; }
-  [[nodiscard]] Time last_saved() const { return last_saved_; }
+  /// In the shard that has waited longest.
+  [[nodiscard]] Time last_saved() const;
   [[nodiscard]] Time last_published() const { return last_published_; }
   /// When the oldest update that awaits its acknowledgment was published.
-  [[nodiscard]] Time waiting_since() const { return unsaved_.empty() ? kNever : unsaved_.front().published; }
+  [[nodiscard]] Time waiting_since() const;
 
   /// Floods enter by the process that has the node's address.
   bool gets_floods = true;
@@ -51,6 +52,20 @@ class ReplicaProcess final : public Process, private Observer {
     bool has_entries = false;
   };
 
+  /// What is checked for each shard by itself.
+  struct Shard {
+    std::unique_ptr<SumsClient> client;
+    /// The latest life that had published when this process started, and then its own.
+    Life life{};
+    Time last_saved = kLongAgo;
+    std::deque<Unsaved> unsaved;
+    std::size_t with_entries = 0;
+  };
+
+  void follow(std::uint8_t in_shard);
+  /// The shard's part of ask().
+  Freshness ask(std::uint8_t in_shard);
+  [[nodiscard]] Topic local_topic(std::uint8_t in_shard, Topic topic) const;
   void take_unpublished(const PublishedUpdate& update, const Entry& entry);
   void on_tick(Time due, Time now) override;
   void on_published(const PublishedUpdate& update) override;
@@ -62,19 +77,14 @@ class ReplicaProcess final : public Process, private Observer {
   void on_turn(Time now) override;
   void keep_reading();
 
-  ReplicaMachine* replica_ = nullptr;
-  std::optional<SumsClient> client_;
+  ShardedReplica* replica_ = nullptr;
+  std::vector<Shard> shards_;
   Flags flags_;
   std::optional<detect::Detector> detector_;
-  /// The latest life that had published when this process started, and then its own.
-  Life life_;
   Time ticked_;
   Time last_complete_;
-  Time last_saved_ = kLongAgo;
   Time last_published_ = kLongAgo;
   absl::flat_hash_map<std::pair<std::uint32_t, Key>, Counts> unpublished_;
-  std::deque<Unsaved> unsaved_;
-  std::size_t with_entries_ = 0;
 };
 
 }  // namespace tallycast::sim

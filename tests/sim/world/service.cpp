@@ -21,8 +21,11 @@ Service::Service(World& world, Hosts& hosts)
 void Service::trust_all(Time from) { std::ranges::fill(sound_from_, from); }
 
 std::size_t Service::count_sound(Role role, Time since) const {
-  return std::ranges::count_if(hosts_->nodes(),
-                               [&](NodeId node) { return role_of(node) == role && sound(node, since); });
+  std::vector<std::size_t> by_shard(is_sharded(role) ? world_->plan.cluster.shards : 1);
+  for (const NodeId node : hosts_->nodes(role)) {
+    by_shard[hosts_->process(node).shard()] += sound(node, since) ? 1 : 0;
+  }
+  return std::ranges::min(by_shard);
 }
 
 bool Service::core_sound(Time since) const {

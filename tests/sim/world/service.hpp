@@ -43,6 +43,7 @@ class Service {
 
  private:
   [[nodiscard]] bool sound(NodeId node, Time since) const { return sound_from_[raw(node)] <= since; }
+  /// Witnesses and aggregators are counted in the shard that has the fewest.
   [[nodiscard]] std::size_t count_sound(Role role, Time since) const;
   /// A switch, a leaf and an aggregator if there are any, and two witnesses.
   [[nodiscard]] bool core_sound(Time since) const;

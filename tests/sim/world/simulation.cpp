@@ -18,13 +18,13 @@ Simulation::Simulation(Plan plan, Telling telling)
       hosts(world),
       service(world, hosts) {
   world.telling = telling;
-  world.on_saved = [this](const UpdateId& saved) {
-    if (two_lack([&](Process& witness) { return witness.audit()->has(saved); })) {
+  world.on_saved = [this](std::uint8_t shard, const UpdateId& saved) {
+    if (two_lack(shard, [&](Process& witness) { return witness.audit()->has(saved); })) {
       throw Violation("P6", "update {} is acknowledged while two witnesses lack it", name_of(saved));
     }
   };
-  world.on_summed = [this](const UpdateId& summed) {
-    if (two_lack([&](const Process& witness) { return witness.has_on_disk(summed); })) {
+  world.on_summed = [this](std::uint8_t shard, const UpdateId& summed) {
+    if (two_lack(shard, [&](const Process& witness) { return witness.has_on_disk(summed); })) {
       throw Violation("P1", "update {} is in sums while two disks lack it", name_of(summed));
     }
   };
@@ -51,7 +51,9 @@ void Simulation::inspect() {
     if (reads) {
       process->check_totals();
     }
-    check_memory(*process);
+    for (const Metrics* const metrics : process->all_metrics()) {
+      check_memory(*process, *metrics);
+    }
   }
   for (const NodeId node : hosts.nodes()) {
     // A zombie that was still registering may come out ahead of its successor, which then stops.
@@ -64,23 +66,23 @@ void Simulation::inspect() {
   world.scheduler.after(kInspectionInterval, [this] { inspect(); });
 }
 
-bool Simulation::two_lack(const std::function<bool(Process& witness)>& has) const {
+bool Simulation::two_lack(std::uint8_t shard, const std::function<bool(Process& witness)>& has) const {
   // A zombie may have outranked the node's present process, whose word then does not count.
   const auto lacks = [&](NodeId node) {
     return hosts.process(node).running() && !hosts.had_zombie(node) && !has(hosts.process(node));
   };
   const auto recovered = [&](NodeId node) { return lacks(node) && hosts.process(node).status().ready; };
-  constexpr std::array kAll{witness_id(0), witness_id(1), witness_id(2)};
-  return std::ranges::count_if(kAll, lacks) >= 2 && std::ranges::count_if(kAll, recovered) >= 2;
+  const std::array all{world.member(shard, witness_id(0)), world.member(shard, witness_id(1)),
+                       world.member(shard, witness_id(2))};
+  return std::ranges::count_if(all, lacks) >= 2 && std::ranges::count_if(all, recovered) >= 2;
 }
 
-void Simulation::check_memory(const Process& process) const {
+void Simulation::check_memory(const Process& process, const Metrics& metrics) const {
   constexpr std::size_t kMostUnsaved = std::size_t{4} << 20U;
   constexpr std::size_t kKeptForImage = std::size_t{9} << 20U;
   const Tuning& tuning = world.plan.cluster.tuning;
   const std::size_t retained =
       role_of(process.node()) == Role::kReplica ? tuning.replica_retain_bytes : tuning.witness_retain_bytes;
-  const Metrics& metrics = process.metrics();
   if (metrics.held_bytes > (2 * retained) + (std::size_t{64} << 10U) || metrics.unsaved_bytes > kMostUnsaved) {
     throw Violation("bounds", "{} holds {} early and {} unsaved bytes", name_of(process.node()), metrics.held_bytes,
                     metrics.unsaved_bytes);
@@ -117,8 +119,7 @@ void Simulation::tell_state() const {
     if (Process& process = hosts.process(node); process.running() && role_of(node) >= Role::kWitness) {
       const Metrics& metrics = process.metrics();
       world.tell("{} is {}ready, has refused {} snapshots, and has{}", name_of(node),
-                 process.status().ready ? "" : "not ", metrics.snapshots_refused,
-                 process.audit() != nullptr ? process.audit()->describe() : " no totals");
+                 process.status().ready ? "" : "not ", metrics.snapshots_refused, process.describe_totals());
     }
   }
 }
@@ -176,35 +177,47 @@ void Simulation::await_end_of_alerts() {
 }
 
 std::string Simulation::unconverged(bool saving) {
+  for (const NodeId node : hosts.nodes(Role::kReplica)) {
+    if (saving && hosts.process(node).awake() && !hosts.replica(node).drained()) {
+      return name_of(node) + " has counts that are not saved";
+    }
+  }
+  for (std::uint8_t shard = 0; shard < world.plan.cluster.shards; ++shard) {
+    if (std::string complaint = disagreement(shard); !complaint.empty()) {
+      return complaint;
+    }
+  }
+  return {};
+}
+
+std::string Simulation::disagreement(std::uint8_t shard) {
   std::vector<Process*> subscribers;
   const Audit* full = nullptr;
   // The only copies of a saved update may be at the witnesses, and a partial subscriber may have passed it.
-  const bool witness_left =
-      std::ranges::any_of(hosts.nodes(Role::kWitness), [this](NodeId node) { return hosts.process(node).awake(); });
+  const bool witness_left = std::ranges::any_of(hosts.nodes(Role::kWitness), [&](NodeId node) {
+    return hosts.process(node).awake() && hosts.process(node).shard() == shard;
+  });
   for (const NodeId node : hosts.nodes()) {
     Process& process = hosts.process(node);
     const bool is_replica = role_of(node) == Role::kReplica;
-    if (saving && is_replica && process.awake() && !hosts.replica(node).drained()) {
-      return name_of(node) + " has counts that are not saved";
-    }
     const bool partial = is_replica && world.plan.topics[index_of(node)];
     // Sums hold only what witnesses say that they have.
     const bool needs_witness =
         partial || role_of(node) == Role::kAggregator || (is_replica && hosts.replica(node).client() != nullptr);
-    if (!process.awake() || process.audit() == nullptr || (needs_witness && !witness_left)) {
+    if (!process.awake() || process.audit(shard) == nullptr || (needs_witness && !witness_left)) {
       continue;
     }
     if (is_replica && !hosts.replica(node).ask()) {
       return name_of(node) + " has not caught up";
     }
-    if (witness_left && !process.audit()->has_all_saved()) {
+    if (witness_left && !process.audit(shard)->has_all_saved()) {
       return name_of(node) + " lacks a saved update";
     }
     subscribers.push_back(&process);
-    full = full == nullptr && !partial ? process.audit() : full;
+    full = full == nullptr && !partial ? process.audit(shard) : full;
   }
   for (Process* const process : subscribers) {
-    if (full != nullptr && !process->audit()->agrees_with(*full)) {
+    if (full != nullptr && !process->audit(shard)->agrees_with(*full)) {
       return name_of(process->node()) + " has other totals than " + name_of(subscribers.front()->node());
     }
   }
@@ -216,7 +229,9 @@ void Simulation::await_convergence(bool saving, bool linger) {
   world.publishing = false;
   // After an overload, the second starts when the drain ends.
   const auto draining = [this](NodeId node) {
-    return hosts.process(node).awake() && hosts.process(node).metrics().held_keys > 0;
+    return hosts.process(node).awake() &&
+           std::ranges::any_of(hosts.process(node).all_metrics(),
+                               [](const Metrics* metrics) { return metrics->held_keys > 0; });
   };
   if (saving && world.fabric.queueing &&
       !run_until([&] { return std::ranges::none_of(hosts.nodes(Role::kReplica), draining); }, kDrainBound)) {
@@ -231,11 +246,9 @@ void Simulation::await_convergence(bool saving, bool linger) {
     }
   }
   for (const std::unique_ptr<Process>& process : hosts.all()) {
-    if (Audit* const audit = process->audit()) {
-      audit->check_all();
-    }
+    process->check_all_totals();
   }
-  world.history.check_no_gaps();
+  std::ranges::for_each(world.histories, &History::check_no_gaps);
 }
 
 void Simulation::flood(Key key, double strength, Duration length, std::size_t ingresses) {

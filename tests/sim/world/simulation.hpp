@@ -51,12 +51,13 @@ class Simulation {
 
  private:
   void inspect();
-  /// Whether two witnesses that have recovered both fail the test.
-  [[nodiscard]] bool two_lack(const std::function<bool(Process& witness)>& has) const;
-  void check_memory(const Process& process) const;
+  /// Whether two of the shard's witnesses that have recovered both fail the test.
+  [[nodiscard]] bool two_lack(std::uint8_t shard, const std::function<bool(Process& witness)>& has) const;
+  void check_memory(const Process& process, const Metrics& metrics) const;
   /// Each returns what is still wrong, or nothing.
   std::string unrecovered(Time since, bool fresh) const;
   std::string unconverged(bool saving);
+  std::string disagreement(std::uint8_t shard);
   void demand(std::string_view promise, const std::function<std::string()>& complaint);
 
   unsigned inspections_ = 0;

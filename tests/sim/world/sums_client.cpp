@@ -17,26 +17,26 @@ SumsClient::SumsClient(World& world, const Context& context, const LocalClock& c
       started_(world.now()),
       dice_(world.dice.bits()),
       // It only adds up the vector. check() compares the keys that were read.
-      answers_(world.history, context,
+      answers_(world.histories[context.shard()], context,
                std::make_unique<SumHoldings>(shown_, [](std::uint32_t, Key) { return false; }, nullptr)) {}
 
 bool SumsClient::takes(std::uint32_t variable, Key key) const {
-  return taker_->subscribed(context_->layout.topic_of(variable, key));
+  return context_->layout.part_of(variable).topics > 0 && taker_->subscribed(context_->layout.topic_of(variable, key));
 }
 
-Audit SumsClient::audit_own() const {
+std::unique_ptr<Audit> SumsClient::audit_own() const {
   const auto total = [this](std::uint32_t variable, Key key) {
     return taker_->read_own(variable, {&key, 1}).totals[0];
   };
-  return {world_->history, *context_,
-          std::make_unique<SumHoldings>(own_, std::bind_front(&SumsClient::takes, this), total)};
+  return std::make_unique<Audit>(world_->histories[context_->shard()], *context_,
+                                 std::make_unique<SumHoldings>(own_, std::bind_front(&SumsClient::takes, this), total));
 }
 
 void SumsClient::on_rollup() {
   SavedVector now;
   for (const UpdateId& position : taker_->positions()) {
     now.advance(position);
-    world_->on_summed(position);
+    world_->on_summed(context_->shard(), position);
   }
   if (!covers(now, own_)) {
     throw Violation("P2", "{} takes a rollup that lacks what it had", name_of(context_->self));

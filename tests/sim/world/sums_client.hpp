@@ -1,4 +1,4 @@
-// The client of a replica that takes sums. It reads through the aggregators, and checks every answer.
+// The client of a replica that takes sums, in one shard. It reads through the aggregators, and checks every answer.
 #pragma once
 
 #include "protocol/sums/sums_taker.hpp"
@@ -17,7 +17,7 @@ class SumsClient {
   SumsClient(World& world, const Context& context, const LocalClock& clock, SumsTaker& taker);
 
   /// An audit of the replica's own totals, which is valid while this lives.
-  [[nodiscard]] Audit audit_own() const;
+  [[nodiscard]] std::unique_ptr<Audit> audit_own() const;
   void on_rollup();
 
   /// Starts a read of these keys. Only once the replica has caught up.

@@ -1,5 +1,6 @@
 #include "sim/world/sums_thread.hpp"
 
+#include "protocol/shards/shard_map.hpp"
 #include "sim/world/sum_holdings.hpp"
 
 namespace tallycast::sim {
@@ -14,11 +15,12 @@ SumsThread::SumsThread(World& world, const Process& process, const LocalClock& c
     : world_(&world),
       process_(&process),
       clock_(&clock),
-      context_(world.plan.cluster, process.node(), *this, world.dice.seed()),
+      context_(view_of_shard(world.plan.cluster, process.shard()), world.name_in_shard(process.node()), *this,
+               world.dice.seed()),
       machine_(std::in_place, context_),
       lag_(world.dice.pick<Duration>({20us, 20us, 200us, 1ms})) {
   const SavedTotals& totals = machine_->totals();
-  audit_.emplace(world.history, context_,
+  audit_.emplace(world.histories[process.shard()], context_,
                  std::make_unique<SumHoldings>(
                      totals.vector(), [](std::uint32_t, Key) { return true; },
                      [&totals](std::uint32_t variable, Key key) { return totals.get(variable, key); }));
@@ -88,11 +90,13 @@ void SumsThread::turn() {
   const Time now = clock_->local(world_->now());
   const Time due = machine_->poll(now);
   if (const SavedTotals& totals = machine_->totals(); std::exchange(checked_, totals.version()) != totals.version()) {
-    std::ranges::for_each(totals.vector().positions(), std::ref(world_->on_summed));
+    for (const UpdateId& position : totals.vector().positions()) {
+      world_->on_summed(context_.shard(), position);
+    }
   }
   spins_ = due <= now + kAtLeisure && !had_input ? spins_ + 1 : 0;
   if (spins_ > kMostSpins) {
-    throw Violation("bounds", "the second thread of {} spins", name_of(context_.self));
+    throw Violation("bounds", "the second thread of {} spins", name_of(process_->node()));
   }
   if (due != kNever) {
     wake(clock_->real(std::max(due, now)));
@@ -104,7 +108,7 @@ void SumsThread::send(NodeId to, Bytes datagram) {
     const SavedTotals& totals = machine_->totals();
     world_->answered.try_emplace({machine_->run(), totals.version()}, totals.vector());
   }
-  busy_until_ += world_->send(context_.self, to, datagram);
+  busy_until_ += world_->send(process_->node(), to, datagram);
 }
 
 void SumsThread::multicast(Fanout /*fanout*/) { throw std::logic_error("only a switch copies frames"); }

@@ -15,7 +15,7 @@ struct World {
       : plan(std::move(of_plan)),
         dice(plan.seed),
         fabric(scheduler, dice, plan.radius, std::move(deliver)),
-        history(scheduler, plan.cluster.tuning.counters_start) {
+        histories(plan.cluster.shards, History(scheduler, plan.cluster.tuning.counters_start)) {
     if (plan.capacity) {
       fabric.queueing = [this](const Packet& packet) {
         return links.cross(*plan.capacity, packet.from, packet.to, packet.bytes, now());
@@ -25,14 +25,29 @@ struct World {
 
   [[nodiscard]] Time now() const { return scheduler.now(); }
 
-  /// Returns the time that it takes the sender.
+  /// The simulator numbers witnesses and aggregators as the cluster file does, while each shard's machines number their
+  /// own from 0. These three translate, as a socket does between addresses and names.
+  [[nodiscard]] NodeId member(std::uint8_t shard, NodeId name) const {
+    return is_sharded(role_of(name)) ? node_id(role_of(name), (shard * in_each_shard(role_of(name))) + index_of(name))
+                                     : name;
+  }
+  [[nodiscard]] NodeId addressee(NodeId name, Bytes datagram) const { return member(Frame::shard_of(datagram), name); }
+  [[nodiscard]] NodeId name_in_shard(NodeId node) const {
+    return is_sharded(role_of(node)) ? node_id(role_of(node), index_of(node) % in_each_shard(role_of(node))) : node;
+  }
+  /// For witnesses and aggregators.
+  [[nodiscard]] std::size_t in_each_shard(Role role) const {
+    return plan.cluster.nodes(role).size() / plan.cluster.shards;
+  }
+
+  /// `to` is a name within the datagram's shard. Returns the time that it takes the sender.
   Duration send(NodeId from, NodeId to, Bytes datagram) {
     if (datagram.size() > kMaxDatagram) {
       throw Violation("bounds", "{} sends a datagram of {} bytes", name_of(from), datagram.size());
     }
     auto owner = std::make_shared<const Buffer>(datagram.begin(), datagram.end());
     const Bytes bytes = *owner;
-    fabric.send({from, to, bytes, std::move(owner)});
+    fabric.send({from, addressee(to, datagram), bytes, std::move(owner)});
     return plan.capacity ? time_to_send(*plan.capacity, from, datagram) : Duration{};
   }
 
@@ -49,15 +64,16 @@ struct World {
   Dice dice;
   Fabric fabric;
   Links links;
-  History history;
+  /// By shard, each with its own numbers for keys and topics.
+  std::vector<History> histories;
   /// If set, traffic on top of the plan's.
   Background spray;
   /// On the first variable, with times that count from the start of the simulation.
   std::vector<bench::Attack> attacks;
   /// Sees each acknowledgment.
-  std::function<void(const UpdateId&)> on_saved;
+  std::function<void(std::uint8_t shard, const UpdateId&)> on_saved;
   /// Sees the last update of each life in any sums.
-  std::function<void(const UpdateId&)> on_summed;
+  std::function<void(std::uint8_t shard, const UpdateId&)> on_summed;
   /// The vector of each run and version of an aggregator's totals that it has answered from.
   std::map<std::pair<std::uint64_t, std::uint64_t>, SavedVector> answered;
   /// Replicas get traffic.

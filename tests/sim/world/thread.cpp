@@ -1,0 +1,159 @@
+#include "sim/world/thread.hpp"
+
+namespace tallycast::sim {
+namespace {
+
+constexpr Duration kMostWakeDelay = 60us;
+constexpr unsigned kMostSpins = 200;
+/// As in the runtime: how much a node receives before it reads its clock again, and before it runs its timers.
+constexpr Duration kMostInBatch = 1ms;
+constexpr Duration kMostReceiving = 6ms;
+
+std::string describe(const Frame& frame) {
+  if (const auto page = frame.kind() == Kind::kRollup ? parse<RollupPage>(frame.body()) : std::nullopt) {
+    return fmt::format("page {} of {} of rollup {:04x} of {}{}", page->index, page->pages, page->rollup & 0xFFFFU,
+                       name_of(frame.sender()), frame.topic() >= rollup_topic(true, 0) ? ", for catching up" : "");
+  }
+  const std::optional<Update> update = Update::open(frame);
+  return fmt::format("kind {} of {} {}", raw(frame.kind()), name_of(frame.sender()),
+                     update ? name_of(update->header.id) : "");
+}
+
+}  // namespace
+
+Thread::Thread(World& world, NodeId node, const LocalClock& clock, std::function<void(const Frame&)> on_sent)
+    : world_(&world), node_(node), clock_(&clock), on_sent_(std::move(on_sent)) {}
+
+void Thread::run(std::unique_ptr<Machine> machine) {
+  machine_ = std::move(machine);
+  wake(world_->now());
+}
+
+void Thread::stop() {
+  machine_.reset();
+  inbox_ = {};
+}
+
+void Thread::stall_until(Time end) {
+  stalled_until_ = end;
+  turn_due_ = kNever;
+  wake(end);
+}
+
+void Thread::pause(bool paused) {
+  paused_ = paused;
+  turn_due_ = kNever;
+  wake(world_->now());
+}
+
+void Thread::deliver(const Packet& packet) {
+  if (!running()) {
+    return;
+  }
+  const Plan& plan = world_->plan;
+  if (inbox_.size() >= plan.socket_room || (plan.capacity && inbox_bytes_ > plan.capacity->socket_bytes)) {
+    ++contexts.front().metrics.dropped_receive;
+    return;
+  }
+  inbox_bytes_ += packet.bytes.size();
+  if (dozing_ && can_wait(packet.frame().kind())) {
+    inbox_.emplace_back(packet, local_now());
+    return;
+  }
+  inbox_.emplace_back(packet, std::nullopt);
+  wake(world_->now());
+}
+
+void Thread::wake(Time when) {
+  when = std::max({when, rests_until_, stalled_until_});
+  if (!awake() || turn_due_ <= when + kMostWakeDelay) {
+    return;
+  }
+  turn_due_ = when + world_->dice.between(1us, kMostWakeDelay);
+  world_->scheduler.at(turn_due_, [this] {
+    if (awake() && turn_due_ == world_->now()) {
+      turn();
+    }
+  });
+}
+
+bool Thread::receive_batch() {
+  const std::optional<Capacity>& capacity = world_->plan.capacity;
+  const Time now = local_now();
+  Duration work{};
+  for (; !inbox_.empty() && work < kMostInBatch; inbox_.pop_front()) {
+    const auto& [packet, came] = inbox_.front();
+    if (world_->now() >= world_->telling.datagrams_from) {
+      world_->tell("  {} gets from {}: {}", name_of(node_), name_of(packet.from),
+                   describe(Frame::open(packet.bytes).value_or(packet.frame())));
+    }
+    inbox_bytes_ -= packet.bytes.size();
+    work += capacity ? time_to_receive(*capacity, node_, packet.bytes) : 0ms;
+    latest_ = std::max(latest_, came.value_or(now));
+    machine_->receive(world_->name_in_shard(packet.from), packet.bytes, latest_);
+  }
+  if (!capacity) {
+    return true;
+  }
+  spend(work);
+  receiving_since_ = std::min(receiving_since_, world_->now());
+  if (!inbox_.empty() && rests_until_ - receiving_since_ < kMostReceiving) {
+    return false;
+  }
+  receiving_since_ = kNever;
+  const bool backlogged = std::exchange(unfinished_, !inbox_.empty()) && !inbox_.empty();
+  for (Context& context : contexts) {
+    context.backlogged = backlogged;
+  }
+  return true;
+}
+
+void Thread::turn() {
+  turn_due_ = kNever;
+  const bool had_input = !inbox_.empty();
+  if (!receive_batch()) {
+    wake(world_->now());
+    return;
+  }
+  const Time now = local_now();
+  const Time polled = machine_->poll(latest_ = now);
+  dozing_ = machine_->dozes();
+  const Time due = inbox_.empty() ? polled : now;
+  spins_ = due <= now && !had_input ? spins_ + 1 : 0;
+  if (spins_ > kMostSpins) {
+    throw Violation("bounds", "{} spins", name_of(node_));
+  }
+  rests_until_ = std::max(rests_until_, world_->now() + machine_->rest());
+  if (due != kNever) {
+    wake(clock_->real(std::max(due, now)));
+  }
+}
+
+void Thread::send(NodeId to, Bytes datagram) {
+  on_sent_(Frame(datagram));
+  spend(world_->send(node_, to, datagram));
+}
+
+void Thread::multicast(Fanout fanout) {
+  for (Train& train : fanout.trains) {
+    Packet packet{.from = node_, .owner = std::make_shared<const Buffer>(std::move(train.bytes))};
+    for (Bytes rest = *packet.owner; !rest.empty(); rest = rest.subspan(packet.bytes.size())) {
+      packet.bytes = rest.first(std::min(rest.size(), train.segment));
+      // A trunk has several frames.
+      Bytes frames = packet.bytes;
+      while (const std::optional<Frame> frame = Frame::open(frames)) {
+        on_sent_(*frame);
+        frames = frames.subspan(frame->bytes().size());
+      }
+      if (world_->plan.capacity) {
+        spend(time_to_send(*world_->plan.capacity, node_, packet.bytes) * std::ssize(*fanout.ports));
+      }
+      for (const NodeId port : *fanout.ports) {
+        packet.to = world_->addressee(port, packet.bytes);
+        world_->fabric.send(packet);
+      }
+    }
+  }
+}
+
+}  // namespace tallycast::sim
