@@ -8,10 +8,6 @@
 
 namespace tallycast {
 
-std::uint64_t Feeder::fed(const Stream& stream) const {
-  return std::max(fed_.number_of(stream.at(0)), ledger_->streams.start());
-}
-
 std::uint64_t Feeder::target(const Stream& stream) { return std::min(stream.through, stream.released); }
 
 void Feeder::fill(Feed& feed) {
@@ -22,23 +18,23 @@ void Feeder::fill(Feed& feed) {
 }
 
 bool Feeder::add_updates(Feed& feed) {
-  for (std::uint16_t publisher = 0; publisher < kMaxReplicas; ++publisher) {
-    // Oldest first, so that no life is fed before the saved end of the one before it.
-    for (const Stream* const stream : ledger_->streams.lives_of(publisher)) {
-      const std::uint64_t first = fed(*stream) + 1;
-      const std::uint64_t last = target(*stream);
-      if (first > last) {
-        continue;
-      }
-      const Retained::Found bodies = ledger_->retained.find(*stream, first, last);
-      if (bodies.size() != last - first + 1) {
-        return false;
-      }
-      for (const auto& [number, body] : bodies) {
-        Writer(feed.updates).append(body);
-      }
-      fed_.advance(stream->at(last));
+  std::vector<Stream*> due;
+  ledger_->streams.for_each_unretired([&due](Stream& stream) {
+    if (stream.summed < target(stream)) {
+      due.push_back(&stream);
     }
+  });
+  // Oldest first, so that no life is fed before the saved end of the one before it.
+  std::ranges::sort(due, {}, [](const Stream* stream) { return std::pair(stream->publisher, stream->life); });
+  for (Stream* const stream : due) {
+    const Retained::Found bodies = ledger_->retained.find(*stream, stream->summed + 1, target(*stream));
+    if (bodies.size() != target(*stream) - stream->summed) {
+      return false;
+    }
+    for (const auto& [number, body] : bodies) {
+      Writer(feed.updates).append(body);
+    }
+    stream->summed = target(*stream);
   }
   return true;
 }
@@ -53,7 +49,7 @@ Feed::Restart Feeder::restart() {
     }
   }
   OwnColumns entries;
-  for (const Stream& stream : ledger_->streams.all()) {
+  for (Stream& stream : ledger_->streams.all()) {
     // The ledger keeps the body of every update that is not known to be saved, so those can be taken out again.
     const Retained::Found unsaved = ledger_->retained.find(stream, target(stream) + 1, stream.through);
     TALLYCAST_ASSERT(unsaved.size() == stream.through - target(stream));
@@ -67,11 +63,11 @@ Feed::Restart Feeder::restart() {
         }
       }
     }
-    if (target(stream) > ledger_->streams.start()) {
-      fed_.advance(stream.at(target(stream)));
+    stream.summed = target(stream);
+    if (stream.summed > ledger_->streams.start()) {
+      restart.vector.push_back(stream.at(stream.summed));
     }
   }
-  restart.vector = fed_.positions();
   return restart;
 }
 

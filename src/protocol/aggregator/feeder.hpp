@@ -3,7 +3,6 @@
 
 #include "protocol/aggregator/feed.hpp"
 #include "protocol/state/ledger.hpp"
-#include "protocol/sums/saved_vector.hpp"
 
 namespace tallycast {
 
@@ -17,8 +16,7 @@ class Feeder {
   void fill(Feed& feed);
 
  private:
-  /// How far the stream has been fed, and how far it may be.
-  [[nodiscard]] std::uint64_t fed(const Stream& stream) const;
+  /// How far the stream may be fed.
   [[nodiscard]] static std::uint64_t target(const Stream& stream);
   /// False if a body is gone.
   bool add_updates(Feed& feed);
@@ -26,7 +24,6 @@ class Feeder {
 
   const Layout* layout_;
   Ledger* ledger_;
-  SavedVector fed_;
 };
 
 }  // namespace tallycast

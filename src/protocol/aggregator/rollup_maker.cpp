@@ -75,7 +75,7 @@ void RollupMaker::receive(NodeId from, const Frame& frame, const Feed::Situation
 bool RollupMaker::has_outgrown_base() const {
   const std::size_t pages = lanes_[0].sender.sent().pages;
   const bool is_idle = totals_->sum() == sent_sum_;
-  return is_idle || totals_->base().empty() || sent_from_base_ >= kMostFromOneBase ||
+  return is_idle || !totals_->base().digest || sent_from_base_ >= kMostFromOneBase ||
          (pages > kFewPages && 3 * pages > 4 * first_pages_);
 }
 
@@ -104,7 +104,7 @@ Time RollupMaker::consider_cut(const Standing& standing, Time now) {
   cut_was_sent_ = sends;
   if (sends) {
     RollupHead head{standing, {totals_->sum()}};
-    totals_->last_cut().describe(totals_->base(), head);
+    totals_->vector().describe(totals_->base(), head);
     lanes_[0].draft.emplace(std::move(head));
     rota_.on_sending();
     sent_cut_at_ = now;
@@ -114,7 +114,7 @@ Time RollupMaker::consider_cut(const Standing& standing, Time now) {
   }
   if (sends_whole) {
     RollupHead head{standing, {totals_->sum()}};
-    totals_->last_cut().describe({}, head);
+    totals_->vector().describe({}, head);
     lanes_[1].draft.emplace(std::move(head));
     whole_wanted_.reset();
     ++context_->metrics.snapshots_served;

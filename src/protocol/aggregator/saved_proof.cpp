@@ -18,11 +18,11 @@ void SavedProof::Claims::add(Time time, const Streams& streams, const auto& need
     return;
   }
   Claim claim{time};
-  for (const Stream& stream : streams.all()) {
+  streams.for_each_unretired([&](const Stream& stream) {
     if (const std::uint64_t number = need(stream); number > saved_through(stream)) {
       claim.needs.push_back(stream.at(number));
     }
-  }
+  });
   // The oldest are the first to be reached.
   if (claims_.size() == kMostClaims) {
     claims_.pop_back();
@@ -57,6 +57,9 @@ void SavedProof::on_report(NodeId from, const Frame& frame, Time now) {
     if (Streams::valid(mark) && mark.number > ledger_->streams.start()) {
       Stream& stream = ledger_->streams.open(mark);
       stream.disks.state(witness, mark.number);
+      if (mark.number > stream.through) {
+        ledger_->streams.revive(stream);
+      }
       ledger_->release(stream, stream.disks.of_two(), now);
     }
   }

@@ -12,7 +12,8 @@ SavedTotals::SavedTotals(const Layout& layout, const Segments& segments)
       layers_{Layer(segments), Layer(segments)} {}
 
 void SavedTotals::add(const Update& update) {
-  vector_.advance(update.header.id);
+  const UpdateId& id = update.header.id;
+  cut_.moved.try_emplace({id.publisher, id.life}, vector_.advance(id));
   ++version_;
   const Topic topic = update.frame.topic();
   // A ledger takes a malformed block as empty too.
@@ -59,8 +60,10 @@ void SavedTotals::cut(bool from_last_cut) {
   keeps_growth_ = !from_last_cut;
   if (from_last_cut) {
     base_ = std::move(cut_);
+  } else {
+    base_.moved.merge(cut_.moved);
   }
-  cut_ = vector_;
+  cut_ = vector_.remember();
   live_ = 1 - live_;
 }
 
@@ -73,7 +76,7 @@ SavedTotals::Swept SavedTotals::sweep(std::size_t segment) {
   }
   layers_.at(1 - live_).move(segment, totals, growth);
   // A rollup from the empty vector replaces the totals, so it does not matter whether they have wrapped.
-  return {totals, base_.empty() ? totals : growth};
+  return {totals, base_.digest ? growth : totals};
 }
 
 }  // namespace tallycast

@@ -35,9 +35,8 @@ class SavedTotals {
 
   /// Only once every segment of the last cut is swept. With `from_last_cut`, growth counts from there from now on.
   void cut(bool from_last_cut);
-  /// The two vectors of a rollup for the last cut.
-  [[nodiscard]] const SavedVector& base() const { return base_; }
-  [[nodiscard]] const SavedVector& last_cut() const { return cut_; }
+  /// Where a rollup for the last cut starts. It leads to vector() until the next update is added.
+  [[nodiscard]] const SavedVector::Earlier& base() const { return base_; }
 
   struct Swept {
     /// At the cut.
@@ -57,8 +56,8 @@ class SavedTotals {
   std::size_t live_ = 0;
   bool keeps_growth_ = false;
   SavedVector vector_;
-  SavedVector cut_;
-  SavedVector base_;
+  SavedVector::Earlier cut_;
+  SavedVector::Earlier base_;
   std::uint64_t version_ = 0;
   std::uint64_t added_ = 0;
   Counts sum_;

@@ -213,6 +213,14 @@ void Ledger::drain_all(Time now) {
   }
 }
 
+void Ledger::retire_lives() {
+  streams.retire([role = role_of(context_->self)](const Stream& stream) {
+    const std::uint64_t end = stream.through;
+    return stream.released >= end && stream.disks.of_any() <= end &&
+           (role != Role::kWitness || stream.on_disk >= end) && (role != Role::kAggregator || stream.summed >= end);
+  });
+}
+
 void Ledger::want(Stream& stream, std::uint64_t number, std::optional<NodeId> source, Time now) {
   if (number <= stream.through) {
     return;

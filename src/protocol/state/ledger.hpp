@@ -43,6 +43,8 @@ class Ledger {
   /// Applies whatever was held and now has its turn.
   void drain(Stream& stream, Time now);
   void drain_all(Time now);
+  /// Retires the past lives that are saved to their ends, and of which this node has nothing left to store or fetch.
+  void retire_lives();
 
   /// Merges an update into the totals alone. Returns nothing for a topic that is not subscribed to.
   std::optional<std::uint32_t> merge(const Update& update);

@@ -79,18 +79,29 @@ Stream& Streams::open_other(const UpdateId& id) {
   Stream& stream = all_.emplace_back();
   stream.publisher = id.publisher;
   stream.life = id.life;
-  stream.through = stream.wanted = stream.released = stream.dropped = stream.on_disk = start_;
+  stream.through = stream.wanted = stream.released = stream.dropped = stream.on_disk = stream.summed = start_;
   stream.weight = weight_of(id);
   std::vector<Stream*>& lives = lives_[id.publisher];
+  stream.newest = lives.empty() || lives.back()->life < id.life;
+  if (!lives.empty()) {
+    past_.push_back(stream.newest ? lives.back() : &stream);
+    past_.back()->newest = false;
+  }
   lives.insert(std::ranges::lower_bound(lives, id.life, {}, &Stream::life), &stream);
   grow(std::size_t{id.publisher} + 1);
-  for (Stream* const life : lives) {
-    life->newest = life == lives.back();
-  }
   return stream;
 }
 
+void Streams::revive(Stream& stream) {
+  if (stream.retired) {
+    stream.retired = false;
+    retired_digest_ -= digest_of(stream);
+    past_.push_back(&stream);
+  }
+}
+
 void Streams::advance(Stream& stream, std::uint64_t through) {
+  revive(stream);
   digest_ += stream.weight * (through - stream.through);
   stream.through = through;
   stream.wanted = std::max(stream.wanted, through);
@@ -116,12 +127,10 @@ void Streams::describe(Progress& receipt, Buffer& storage, std::size_t room) con
 
 /// The earlier life whose last unsaved updates add `excess` to the digest, if there is one.
 Stream* Streams::orphaned(std::uint64_t excess) const {
-  for (const std::vector<Stream*>& lives : std::span(lives_).first(current_.size())) {
-    for (Stream* const stream : lives) {
-      if (is_overtaken(*stream) && stream->released < stream->through &&
-          excess * inverse(stream->weight) <= stream->through - stream->released) {
-        return stream;
-      }
+  for (Stream* const stream : past_) {
+    if (is_overtaken(*stream) && stream->released < stream->through &&
+        excess * inverse(stream->weight) <= stream->through - stream->released) {
+      return stream;
     }
   }
   return nullptr;

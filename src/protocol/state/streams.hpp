@@ -1,11 +1,13 @@
 // A node's vector: how far it has applied each life of each publisher.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <map>
 #include <optional>
 #include <ranges>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -37,6 +39,8 @@ struct alignas(64) Stream {
   bool has_pinned = false;
   /// No later life of the publisher has been heard of.
   bool newest = false;
+  /// See Streams::retire().
+  bool retired = false;
   PublisherClock clock;
   /// Some body up to here has been dropped, and none after.
   std::uint64_t dropped = 0;
@@ -67,6 +71,8 @@ struct alignas(64) Stream {
   std::uint64_t on_disk = 0;
   bool life_on_disk = false;
   bool unsynced = false;
+  /// At an aggregator: how far its sums have it.
+  std::uint64_t summed = 0;
 
   [[nodiscard]] Mark at(std::uint64_t number) const { return {{publisher, life, number}}; }
 };
@@ -124,7 +130,7 @@ class Streams {
   [[nodiscard]] Stream* find(const UpdateId& id) const;
   /// Oldest first.
   [[nodiscard]] const std::vector<Stream*>& lives_of(std::uint16_t publisher) const { return lives_[publisher]; }
-  /// In the order in which they were opened.
+  /// In the order in which they were opened. Every restart adds one, so nothing that is done routinely may use this.
   [[nodiscard]] std::deque<Stream>& all() { return all_; }
   [[nodiscard]] const std::deque<Stream>& all() const { return all_; }
   /// Whether a later life has had an update applied. One that has only been heard of may have died unregistered.
@@ -142,6 +148,36 @@ class Streams {
 
   void advance(Stream& stream, std::uint64_t through);
 
+  /// Takes past lives that are `finished` out of all routine work. Only a record of where each ended stays, so that a
+  /// late copy of an update is never taken for new. One call looks at only a few that are not finished.
+  void retire(const auto& finished) {
+    for (std::size_t left = std::min(past_.size(), kUnfinishedInTurn); left > 0 && !past_.empty(); past_.pop_front()) {
+      Stream* const stream = past_.front();
+      if (finished(*stream)) {
+        stream->retired = true;
+        retired_digest_ += digest_of(*stream);
+      } else {
+        past_.push_back(stream);
+        --left;
+      }
+    }
+  }
+  /// A retired life has turned out to have more updates, which were unsaved when it ended.
+  void revive(Stream& stream);
+  /// Visits the past lives that are not retired, in no order, and then each publisher's newest.
+  void for_each_unretired(const auto& visit) const {
+    for (Stream* const stream : past_) {
+      visit(*stream);
+    }
+    for (const std::vector<Stream*>& lives : std::span(lives_).first(current_.size())) {
+      if (!lives.empty()) {
+        visit(*lives.back());
+      }
+    }
+  }
+  /// The part of the vector's digest that comes from retired lives.
+  [[nodiscard]] std::uint64_t retired_digest() const { return retired_digest_; }
+
   /// Puts the whole vector in a receipt whose body may have `room` bytes. `storage` holds its bytes.
   void describe(Progress& receipt, Buffer& storage, std::size_t room) const;
   /// Rebuilds the vector in a receipt from this node's own, and returns the part that is ahead. Fails unless the two
@@ -151,6 +187,11 @@ class Streams {
   [[nodiscard]] std::optional<Target> read(const Progress& receipt, std::vector<Stream*>* behind) const;
 
  private:
+  static constexpr std::size_t kUnfinishedInTurn = 4;
+
+  [[nodiscard]] std::uint64_t digest_of(const Stream& stream) const {
+    return stream.weight * (stream.through - start_);
+  }
   Stream& open_other(const UpdateId& id);
   [[nodiscard]] Stream* orphaned(std::uint64_t excess) const;
   void grow(std::size_t publishers);
@@ -158,7 +199,10 @@ class Streams {
   std::uint64_t start_;
   /// The sum of weight * (through - start) over all streams.
   std::uint64_t digest_ = 0;
+  std::uint64_t retired_digest_ = 0;
   std::deque<Stream> all_;
+  /// Those that are neither their publisher's newest nor retired.
+  std::deque<Stream*> past_;
   std::vector<std::vector<Stream*>> lives_;
   // By publisher, and apart from the streams so that a receipt is read from a few cache lines. The current stream is
   // the latest life with anything applied.

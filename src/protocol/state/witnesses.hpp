@@ -19,6 +19,7 @@ class Tally {
   /// A witness that has restarted may have lost what its earlier life stated.
   void forget(std::size_t witness) { stated_[witness] = least_; }
   [[nodiscard]] T of(std::size_t witness) const { return stated_[witness]; }
+  [[nodiscard]] T of_any() const { return std::ranges::max(stated_); }
   [[nodiscard]] T of_two() const {
     return std::clamp(stated_[2], std::min(stated_[0], stated_[1]), std::max(stated_[0], stated_[1]));
   }

@@ -10,23 +10,28 @@ std::uint64_t SavedVector::number_of(const UpdateId& stream) const {
   return found == streams_.end() ? 0 : found->second.number;
 }
 
-void SavedVector::advance(const UpdateId& to) {
+std::uint64_t SavedVector::advance(const UpdateId& to) {
   Row& row = streams_[{to.publisher, to.life}];
   TALLYCAST_ASSERT(to.number >= row.number);
   if (row.weight == 0) {
     row.weight = Streams::weight_of(to);
   }
-  digest_ += row.weight * (to.number - std::exchange(row.number, to.number));
+  digest_ += row.weight * (to.number - row.number);
+  return std::exchange(row.number, to.number);
 }
 
-void SavedVector::describe(const SavedVector& earlier, RollupHead& head) const {
-  head.whole = earlier.empty();
-  head.from_digest = earlier.digest_;
+void SavedVector::describe(const Earlier& earlier, RollupHead& head) const {
+  head.whole = !earlier.digest;
+  head.from_digest = earlier.digest.value_or(0);
   head.digest = digest_;
-  for (const UpdateId& position : positions()) {
-    if (const std::uint64_t from = earlier.number_of(position); from != position.number) {
-      head.streams.push_back({{position}, from});
+  if (head.whole) {
+    for (const UpdateId& position : positions()) {
+      head.streams.push_back({{position}, 0});
     }
+    return;
+  }
+  for (const auto& [stream, from] : earlier.moved) {
+    head.streams.push_back({{{stream.first, stream.second, streams_.at(stream).number}}, from});
   }
 }
 

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -22,12 +23,23 @@ class SavedVector {
     kBeyond,
   };
 
+  /// An earlier state of a vector, kept as what has changed since, so that its size does not grow with past lives.
+  struct Earlier {
+    /// None stands for the empty vector.
+    std::optional<std::uint64_t> digest;
+    /// Where each stream that has moved stood then.
+    std::map<std::pair<std::uint16_t, Life>, std::uint64_t> moved;
+  };
+
   /// Zero for a stream that it has nothing of.
   [[nodiscard]] std::uint64_t number_of(const UpdateId& stream) const;
-  void advance(const UpdateId& to);
+  /// Returns where the stream stood before.
+  std::uint64_t advance(const UpdateId& to);
+  /// This vector as it is now. Its holder must note each stream that moves.
+  [[nodiscard]] Earlier remember() const { return {empty() ? std::nullopt : std::optional(digest_)}; }
 
   /// Fills in the streams and the digests of a rollup from `earlier` to this one.
-  void describe(const SavedVector& earlier, RollupHead& head) const;
+  void describe(const Earlier& earlier, RollupHead& head) const;
   [[nodiscard]] Fit fit(const RollupHead& head) const;
 
   /// Sorted.

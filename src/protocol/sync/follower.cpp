@@ -108,6 +108,7 @@ Time Follower::poll(Time now) {
   for (Totals& totals : ledger.totals) {
     merging = totals.work() || merging;
   }
+  ledger.retire_lives();
   const Time repair = repairer.poll(now);
   // An image is refused if it lacks something dropped here, and the ring may turn over while one is on its way.
   const bool awaits_image = repairer.needs_snapshot() || snapshot_client_.busy();
@@ -128,11 +129,15 @@ void Follower::on_vector(NodeId from, const PeerVector& vector, Time now) {
     }
   }
   std::vector<Stream*> ahead;
-  for (Stream& stream : ledger.streams.all()) {
-    if (!(vector.omits_settled && vectors.settled(stream)) &&
-        stream.through > std::max(theirs[&stream], ledger.streams.start())) {
+  const auto compare = [&](Stream& stream) {
+    if (stream.through > std::max(theirs[&stream], ledger.streams.start())) {
       ahead.push_back(&stream);
     }
+  };
+  if (vector.omits_retired) {
+    ledger.streams.for_each_unretired(compare);
+  } else {
+    std::ranges::for_each(ledger.streams.all(), compare);
   }
   offer(from, ahead, now);
   host_->on_vector(from, vector, std::move(target), now);

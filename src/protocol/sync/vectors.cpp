@@ -15,21 +15,8 @@ constexpr std::size_t kMostRowsKept = 200'000;
 VectorExchange::VectorExchange(Context& context, const Streams& streams)
     : context_(&context), streams_(&streams), token_(context.make_token()) {}
 
-bool VectorExchange::settled(const Stream& stream) const {
-  return !stream.newest && stream.released >= stream.through &&
-         (role_of(context_->self) != Role::kWitness || stream.on_disk >= stream.through);
-}
-
-std::uint64_t VectorExchange::settled_digest() const {
-  std::uint64_t digest = 0;
-  for (const Stream& stream : streams_->all()) {
-    digest += settled(stream) ? stream.weight * (stream.through - streams_->start()) : 0;
-  }
-  return digest;
-}
-
 void VectorExchange::request(NodeId to, Life announce) {
-  VectorRequest request{token_, announce, settled_digest()};
+  VectorRequest request{token_, announce, streams_->retired_digest()};
   if (const auto found = assemblies_.find(to); found != assemblies_.end()) {
     Assembly& assembly = found->second;
     if (++assembly.fruitless <= kMostFruitless) {
@@ -51,11 +38,17 @@ void VectorExchange::serve(NodeId to, const VectorRequest& request, const Witnes
     }
     return;
   }
-  Answer answer{context_->random() | 1U, {.witness = witness, .omits_settled = request.settled == settled_digest()}};
-  for (const Stream& stream : streams_->worth_telling()) {
-    if (!answer.vector.omits_settled || !settled(stream)) {
+  Answer answer{context_->random() | 1U,
+                {.witness = witness, .omits_retired = request.settled == streams_->retired_digest()}};
+  const auto add_row = [&](const Stream& stream) {
+    if (!streams_->is_void(stream)) {
       answer.vector.rows.push_back({stream.at(stream.through), stream.on_disk});
     }
+  };
+  if (answer.vector.omits_retired) {
+    streams_->for_each_unretired(add_row);
+  } else {
+    std::ranges::for_each(streams_->all(), add_row);
   }
   for (std::uint16_t page = 0; page < answer.pages(); ++page) {
     send_page(to, request.token, answer, page);
@@ -75,7 +68,7 @@ void VectorExchange::send_page(NodeId to, std::uint64_t token, const Answer& ans
                                   answer.pages(),
                                   answer.vector.witness,
                                   {rows.begin(), rows.end()},
-                                  answer.vector.omits_settled});
+                                  answer.vector.omits_retired});
   }
 }
 
@@ -104,7 +97,7 @@ std::optional<PeerVector> VectorExchange::on_page(NodeId from, const VectorPage&
   if (assembly.pages.size() < page.pages) {
     return std::nullopt;
   }
-  PeerVector vector{.witness = page.witness, .omits_settled = page.omits_settled};
+  PeerVector vector{.witness = page.witness, .omits_retired = page.omits_settled};
   for (const auto& [index, rows] : assembly.pages) {
     std::ranges::copy_if(rows, std::back_inserter(vector.rows), Streams::valid, &VectorRow::applied);
   }

@@ -14,8 +14,8 @@ namespace tallycast {
 struct PeerVector {
   WitnessState witness;
   std::vector<VectorRow> rows;
-  /// It also has this node's settled streams, exactly as far as this node does.
-  bool omits_settled = false;
+  /// It also has this node's retired lives, exactly as far as this node does.
+  bool omits_retired = false;
 };
 
 class VectorExchange {
@@ -27,8 +27,6 @@ class VectorExchange {
   void serve(NodeId to, const VectorRequest& request, const WitnessState& witness);
   /// Returns the vector that this page completes.
   std::optional<PeerVector> on_page(NodeId from, const VectorPage& page);
-  /// An earlier life whose updates are all safe. Every restart adds one, so they are kept out of routine answers.
-  [[nodiscard]] bool settled(const Stream& stream) const;
 
  private:
   struct Assembly {
@@ -46,7 +44,6 @@ class VectorExchange {
     }
   };
 
-  [[nodiscard]] std::uint64_t settled_digest() const;
   void send_page(NodeId to, std::uint64_t token, const Answer& answer, std::uint16_t page);
   void keep(Answer answer);
 

@@ -81,7 +81,9 @@ SavedVector vector_of(std::initializer_list<std::uint64_t> numbers) {
 TEST(SavedVector, ARollupFitsOnlyVectorsBetweenItsTwo) {
   using Fit = SavedVector::Fit;
   RollupHead head;
-  vector_of({5, 7, 2}).describe(vector_of({3, 7, 0}), head);
+  SavedVector::Earlier base = vector_of({3, 7, 0}).remember();
+  base.moved = {{{0, Life{1}}, 3}, {{2, Life{1}}, 0}};
+  vector_of({5, 7, 2}).describe(base, head);
   EXPECT_EQ(vector_of({3, 7, 0}).fit(head), Fit::kWithin);
   EXPECT_EQ(vector_of({4, 7, 1}).fit(head), Fit::kWithin);
   EXPECT_EQ(vector_of({2, 7, 2}).fit(head), Fit::kBehind);

@@ -76,5 +76,29 @@ TEST_F(Vectors, LivesThatNeverPublishedAreInNoVectorOrImageUnlessTheyAreTheNewes
   EXPECT_EQ(asker.ledger.streams.all().size(), 2U);
 }
 
+TEST_F(Vectors, RetiredLivesAreInNoRoutineWorkUntilOneTurnsOutToHaveMore) {
+  add_lives(6000, 5);
+  ASSERT_TRUE(asker.install(server.image()));
+  const auto unretired = [](Ledger& ledger, std::uint64_t saved) {
+    for (Stream& stream : ledger.streams.all()) {
+      ledger.retained.release(stream, saved);
+    }
+    ledger.retire_lives();
+    std::size_t count = 0;
+    ledger.streams.for_each_unretired([&count](const Stream&) { ++count; });
+    return count;
+  };
+  EXPECT_EQ(unretired(server.ledger, 4), 6000U);
+  EXPECT_EQ(unretired(server.ledger, 5), 1U);
+  EXPECT_EQ(unretired(asker.ledger, 5), 1U);
+  EXPECT_EQ(exchange(0).value_or(PeerVector{}).rows.size(), 1U);
+
+  server.ledger.streams.advance(server.ledger.streams.all().at(17), 6);
+  EXPECT_EQ(unretired(server.ledger, 5), 2U);
+  EXPECT_EQ(exchange(0).value_or(PeerVector{}).rows.size(), 6000U);
+  EXPECT_EQ(unretired(server.ledger, 6), 1U);
+  EXPECT_EQ(exchange(0).value_or(PeerVector{}).rows.size(), 6000U);
+}
+
 }  // namespace
 }  // namespace tallycast
