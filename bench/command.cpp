@@ -26,6 +26,9 @@ void declare_options(CLI::App& app, Options& options) {
   app.add_option("--leaves", options.leaves, "In place of the scenario's")->check(CLI::Range(kMaxLeaves));
   app.add_option("--aggregators", options.aggregators, "For each shard. With 0, every subscriber takes updates")
       ->check(CLI::Range(kMaxAggregators));
+  app.add_option("--takes", options.takes,
+                 "Where subscribers get their totals (default: sums, if there are aggregators)")
+      ->check(CLI::IsMember({"sums", "updates"}));
   app.add_option("--switches", options.switches, "In place of the scenario's")
       ->check(CLI::Range(std::size_t{1}, kMaxSwitches));
   app.add_option("--shards", options.shards, "In place of the scenario's")

@@ -9,6 +9,9 @@
 namespace tallycast::bench {
 namespace {
 
+/// How the metrics begin that count the sent datagrams of one kind.
+constexpr std::string_view kSent = "sent_";
+
 /// Some lives together.
 struct Sum {
   Usage usage;
@@ -46,7 +49,22 @@ struct Sum {
         static_cast<double>(usage.waits) / seconds, static_cast<double>(usage.preemptions) / seconds,
         usage.peak_kib / 1024);
     for (const auto& [name, value] : metrics) {
-      text += value != 0 ? fmt::format(" {}={}", name, value) : "";
+      text += value != 0 && !name.starts_with(kSent) ? fmt::format(" {}={}", name, value) : "";
+    }
+    return text;
+  }
+
+  /// Datagrams a second in all, and then by kind, the commonest first.
+  [[nodiscard]] std::string describe_sent(double seconds) const {
+    std::multimap<std::uint64_t, std::string, std::greater<>> kinds;
+    for (const auto& [name, value] : metrics) {
+      if (value != 0 && name.starts_with(kSent)) {
+        kinds.emplace(value, name.substr(kSent.size()));
+      }
+    }
+    std::string text = fmt::format("{:.0f} datagrams a second", metric("datagrams_sent") / seconds);
+    for (const auto& [value, kind] : kinds) {
+      text += fmt::format(", {} {:.1f}", kind, static_cast<double>(value) / seconds);
     }
     return text;
   }
@@ -88,6 +106,7 @@ void Judge::add_costs(Report& report) const {
   report.explain("node output", evidence_.output);
   for (const auto& [role, sum] : roles) {
     report.details.push_back(fmt::format("every {}: {}", tallycast::name_of(role), sum.describe(seconds)));
+    report.details.push_back(fmt::format("every {} sent: {}", tallycast::name_of(role), sum.describe_sent(seconds)));
   }
   if (const double elapsed = to_seconds(subscribers.usage.elapsed); elapsed > 0) {
     report.set("replica_cores", subscribers.cpu_seconds() / elapsed);

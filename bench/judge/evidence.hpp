@@ -147,13 +147,15 @@ struct LifeEvidence : LifeSummary {
   std::string complaints;
 };
 
-/// A time during which a node was under one fault or more.
+/// A time during which a node was under one fault or more, other than a throttle.
 struct Spell {
   NodeId node;
   Duration begin{};
   Duration healed = kNever;
   /// It could send all the while.
   bool only_deaf = false;
+  /// It had to be started again.
+  bool killed = false;
 };
 
 struct Evidence {

@@ -45,7 +45,7 @@ bool excused(const Attack& attack, const Scenario& scenario, const Timeline& tim
       ++left;
     }
   }
-  return timeline.outage(ShardKeys(scenario.cluster).of(attack.key), attack.begin - kGrace, attack.end) ||
+  return timeline.blind(ShardKeys(scenario.cluster).of(attack.key), attack.begin - kGrace, attack.end) ||
          attack.strength * left <= attack.ingresses;
 }
 
@@ -55,41 +55,52 @@ struct Slowest {
   Duration flagged{};
 };
 
-/// Among the subscribers that take the key and were up until they flagged it. Empty if there was none.
+/// Among the subscribers that take the key and were up until they flagged it. If none was, then among those that had
+/// been working for a while, since slow totals excuse no flood. Empty if there was none of those either.
 std::optional<Slowest> slowest_flag(const Attack& attack, const Scenario& scenario, const FirstFlags& first,
                                     const Timeline& timeline) {
   const Duration owed_by = attack.end + kGrace + (2 * (scenario.network.delay + scenario.network.jitter));
-  std::optional<Slowest> slowest;
+  std::optional<Slowest> of_the_up;
+  std::optional<Slowest> of_the_working;
   for (const auto& [replica, flags] : first) {
     const auto found = flags.find(attack.key);
     const Duration flagged = found != flags.end() ? found->second : kNever;
+    const NodeId node{Role::kReplica, replica};
+    const Duration until = std::min(flagged, owed_by);
+    const bool up = !timeline.down(node, attack.begin, until);
+    std::optional<Slowest>& slowest = up ? of_the_up : of_the_working;
     if (detects_key(scenario, replica, attack.key) && (!slowest || flagged > slowest->flagged) &&
-        !timeline.down({Role::kReplica, replica}, attack.begin, std::min(flagged, owed_by))) {
+        (up || !timeline.stopped(node, attack.begin - kGrace, until))) {
       slowest = {replica, flagged};
     }
   }
-  return slowest;
+  return of_the_up ? of_the_up : of_the_working;
 }
 
-/// One line for each hot key that some life did not flag in time, though the whole cluster was up for a while within
-/// it.
+/// One line for each hot key that some life did not flag in time, though nothing hid the key from it for a while.
 std::vector<std::string> missed_hot_keys(const Scenario& scenario, const Evidence& evidence, const Timeline& timeline,
                                          const Truth& truth) {
-  const Duration needed = afterglow(scenario) + kGrace;
-  std::vector<std::string> lines;
-  for (const Key key : truth.hot) {
-    const auto missed = std::ranges::find_if(evidence.lives, [&](const LifeEvidence& life) {
-      if (life.node.role != Role::kReplica || !detects_key(scenario, life.node.id, key)) {
-        return false;
-      }
-      const auto flag = std::ranges::find(life.flags, key, &Flag::key);
-      const Duration from = std::max(life.born, Duration{});
-      return flag != life.flags.end() ? timeline.calm(from, flag->at, afterglow(scenario) + kLatestFlag)
-                                      : timeline.calm(from, std::min(life.died, scenario.length), needed);
-    });
-    if (missed != evidence.lives.end()) {
-      lines.push_back(fmt::format("key {}, always above twice the threshold, at {}", raw(key), name_of(missed->node)));
+  std::map<Key, NodeId> missed;
+  for (const LifeEvidence& life : evidence.lives) {
+    if (life.node.role != Role::kReplica || truth.hot.empty()) {
+      continue;
     }
+    const auto seen_for = [&](Duration length) {
+      return timeline.first_clear_view(life.node, std::max(life.born, Duration{}), afterglow(scenario) + length);
+    };
+    const bool owes_flags = seen_for(kGrace) <= std::min(life.died, scenario.length);
+    const Duration latest = seen_for(kLatestFlag);
+    for (const Key key : truth.hot) {
+      const auto flag = std::ranges::find(life.flags, key, &Flag::key);
+      if (detects_key(scenario, life.node.id, key) && (flag != life.flags.end() ? flag->at > latest : owes_flags)) {
+        missed.emplace(key, life.node);
+      }
+    }
+  }
+  std::vector<std::string> lines;
+  lines.reserve(missed.size());
+  for (const auto& [key, node] : missed) {
+    lines.push_back(fmt::format("key {}, always above twice the threshold, at {}", raw(key), name_of(node)));
   }
   return lines;
 }
@@ -130,7 +141,8 @@ void Judge::judge_floods(Report& report) const {
   std::vector<std::string> missed;
   std::vector<double> times;
   std::multimap<double, std::string, std::greater<>> by_time;
-  std::size_t excuses = 0;
+  std::size_t judged = 0;
+  std::vector<Duration> excuses;
   for (const Attack& attack : brief_.attacks) {
     if (!attack.must_be_flagged() || truth_.warm.contains(attack.key)) {
       continue;
@@ -138,21 +150,26 @@ void Judge::judge_floods(Report& report) const {
     const auto slowest =
         excused(attack, scenario, timeline_) ? std::nullopt : slowest_flag(attack, scenario, first, timeline_);
     if (!slowest) {
-      ++excuses;
+      excuses.push_back(attack.begin);
       continue;
     }
+    ++judged;
     const std::string what =
         fmt::format("key {} from {:.4f} s, at replica {}", raw(attack.key), to_seconds(attack.begin), slowest->replica);
     if (slowest->flagged > attack.begin + afterglow(scenario) + kLatestFlag) {
       missed.push_back(
           slowest->flagged == kNever ? what : fmt::format("{}, until {:.4f} s", what, to_seconds(slowest->flagged)));
-    } else {
+    }
+    if (slowest->flagged != kNever) {
       times.push_back(to_ms(slowest->flagged - attack.begin));
       by_time.emplace(times.back(), fmt::format("{:.1f} ms for {}", times.back(), what));
     }
   }
-  report.count("floods_judged", times.size() + missed.size());
-  report.count("floods_excused", excuses);
+  report.count("floods_judged", judged);
+  report.count("floods_excused", excuses.size());
+  if (!excuses.empty()) {
+    report.details.push_back("excused floods: " + when(excuses));
+  }
   report.count("hot_prefixes", truth_.hot.size());
   report.set("flag_p50_ms", percentile(times, 0.5));
   report.set("flag_p99_ms", percentile(times, 0.99));

@@ -10,7 +10,7 @@ namespace tallycast::bench {
 Judge::Judge(const Brief& brief, const Evidence& evidence)
     : brief_(brief),
       evidence_(evidence),
-      timeline_(brief.scenario.cluster, evidence),
+      timeline_(brief, evidence),
       coverages_(brief.scenario, evidence, timeline_),
       truth_(find_truth(brief, evidence, coverages_)) {}
 
@@ -104,27 +104,32 @@ void Judge::time_recovery(Report& report) const {
 }
 
 void Judge::time_drains(Report& report) const {
-  std::vector<Interval> holds;
+  struct Hold : Interval {
+    /// The oldest traffic that it may hold. A publisher that was stalled is given its backlog late.
+    Duration since{};
+  };
+  std::vector<Hold> holds;
   for (const Coverage& coverage : std::views::join(coverages_.all())) {
     const LifeEvidence& life = *coverage.life;
     for (const Interval& hold : coverage.stream->holds) {
+      const auto feed = std::ranges::lower_bound(life.feeds, hold.begin, {}, &Feed::now);
+      const Duration fed_before = feed != life.feeds.begin() ? feed[-1].now : hold.begin;
       if (!timeline_.faulted_for_good(life.node) || hold.end != kNever) {
-        holds.push_back({hold.begin, std::min(hold.end, life.died)});
+        holds.push_back({{hold.begin, std::min(hold.end, life.died)}, std::min(fed_before, hold.begin - kTick)});
       }
     }
   }
   std::ranges::sort(holds, {}, &Interval::begin);
-  std::vector<Duration> ends{brief_.scenario.length};
+  std::vector<Duration> ends = timeline_.reliefs();
+  ends.push_back(brief_.scenario.length);
   const Traffic traffic(brief_.scenario);
   std::ranges::transform(traffic.sprays(), std::back_inserter(ends),
                          [](const Spray& it) { return it.end_tick * kTick; });
-  std::ranges::transform(std::views::join(timeline_.outages()), std::back_inserter(ends), &Interval::end);
   Duration longest{};
   for (const Duration end : ends) {
     Duration drained = end;
-    // A tick's traffic reaches its replica up to one tick after its end.
-    for (const Interval& hold : holds) {
-      drained = hold.begin - kTick <= end || hold.begin <= drained ? std::max(drained, hold.end) : drained;
+    for (const Hold& hold : holds) {
+      drained = hold.since <= end || hold.begin <= drained ? std::max(drained, hold.end) : drained;
     }
     if (drained == kNever) {
       return;

@@ -63,8 +63,7 @@ class Examiner {
 
   /// Whether nothing was lost, reordered or down around the time of the read.
   [[nodiscard]] bool owes_stamped(const Read& read) const {
-    const Duration from = read.asked - kNoticedWithin;
-    return lossless_ && timeline_.calm(from, read.answered, read.answered - from);
+    return lossless_ && timeline_.calm(read.asked - kNoticedWithin, read.answered);
   }
 
   [[nodiscard]] std::string check_total(const Read& read, std::uint64_t earlier) const {
@@ -158,9 +157,7 @@ void Judge::judge_reads(Report& report) const {
         continue;
       }
       ++tallies[life.node].all;
-      if (read.answer != Answer::kSkipped) {
-        waits_ms.push_back(to_ms(read.answered - read.asked));
-      }
+      waits_ms.push_back(to_ms(read.answered - read.due));
       if (read.answer == Answer::kFresh) {
         ++tallies[life.node].fresh;
       } else {

@@ -1,6 +1,7 @@
 #include "bench/judge/timeline.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 namespace tallycast::bench {
@@ -10,90 +11,132 @@ bool overlaps(const std::vector<Interval>& intervals, Duration begin, Duration e
   return std::ranges::any_of(intervals, [&](const Interval& it) { return it.begin <= end && begin < it.end; });
 }
 
+bool overlaps(const std::map<NodeId, std::vector<Interval>>& intervals, NodeId node, Duration begin, Duration end) {
+  const auto found = intervals.find(node);
+  return found != intervals.end() && overlaps(found->second, begin, end);
+}
+
+/// The times at which at least `too_many` of the chosen nodes were within their intervals.
+std::vector<Interval> together(const std::map<NodeId, std::vector<Interval>>& intervals, const auto& is_chosen,
+                               std::size_t too_many) {
+  std::vector<std::pair<Duration, int>> changes;
+  for (const auto& [node, own] : intervals) {
+    for (const Interval& interval : is_chosen(node) ? std::span(own) : std::span<const Interval>()) {
+      changes.insert(changes.end(), {{interval.begin, 1}, {interval.end, -1}});
+    }
+  }
+  std::ranges::sort(changes);
+  std::vector<Interval> found;
+  int within = 0;
+  for (std::size_t i = 0; i + 1 < changes.size(); ++i) {
+    within += changes[i].second;
+    if (within >= static_cast<int>(too_many) && changes[i].first != kNever) {
+      found.push_back({changes[i].first, changes[i + 1].first});
+    }
+  }
+  return found;
+}
+
 }  // namespace
 
-Timeline::Timeline(const ClusterShape& cluster, const Evidence& evidence) : outages_(cluster.shards) {
+Timeline::Timeline(const Brief& brief, const Evidence& evidence) : blind_(brief.scenario.cluster.shards) {
+  add_spells(evidence);
+  for (const Fault& fault : brief.faults) {
+    if (fault.harm == Harm::kThrottle) {
+      disturbed_.push_back({fault.begin, fault.end.value_or(kNever)});
+    }
+    if (fault.end && (fault.harm == Harm::kThrottle || fault.harm == Harm::kPause)) {
+      reliefs_.push_back(*fault.end);
+    }
+  }
+  const ClusterShape& cluster = brief.scenario.cluster;
+  for (std::size_t shard = 0; shard < cluster.shards; ++shard) {
+    add_outages(cluster, shard, Role::kSwitch, cluster.switches);
+    add_outages(cluster, shard, Role::kWitness, kWitnesses - 1);
+    if (cluster.has_aggregators()) {
+      add_outages(cluster, shard, Role::kAggregator, cluster.aggregators.value_or(0));
+    }
+  }
+}
+
+void Timeline::add_spells(const Evidence& evidence) {
   std::map<NodeId, std::set<Duration>> served;
   for (const LifeEvidence& life : evidence.lives) {
     served[life.node].insert(life.served.begin(), life.served.end());
   }
   std::vector<Spell> spells = evidence.spells;
   std::ranges::sort(spells, {}, [](const Spell& spell) { return std::pair(spell.node, spell.begin); });
+  // A node that is struck again before it has served is still starting when that fault ends.
+  bool starting = false;
   for (std::size_t i = 0; i < spells.size(); ++i) {
-    const auto& [node, begin, healed, only_deaf] = spells[i];
+    const auto& [node, begin, healed, only_deaf, killed] = spells[i];
     const auto first = served[node].lower_bound(healed);
     const Duration next = i + 1 < spells.size() && spells[i + 1].node == node ? spells[i + 1].begin : kNever;
     const Duration up = std::min(next, first != served[node].end() ? *first : kNever);
-    down_[node].push_back({begin, up});
-    if (!only_deaf) {
-      muted_[node].push_back({begin, up});
+    starting |= killed;
+    faulted_[node].push_back({begin, healed});
+    stopped_[node].push_back({begin, starting ? up : healed});
+    if (!only_deaf || starting) {
+      muted_[node].push_back(stopped_[node].back());
     }
-    all_down_.push_back({begin, up});
-    last_healed_[node] = healed;
+    down_[node].push_back({begin, up});
+    disturbed_.push_back({begin, up});
     if (healed != kNever) {
       catch_ups_.push_back({node, healed, up == kNever ? kNever : up - healed});
     }
-  }
-  std::ranges::sort(all_down_, {}, &Interval::begin);
-  for (std::size_t shard = 0; shard < cluster.shards; ++shard) {
-    add_outages(cluster, shard, Role::kSwitch, cluster.switches);
-    add_outages(cluster, shard, Role::kWitness, kWitnesses - 1);
-    if (cluster.takes_sums()) {
-      add_outages(cluster, shard, Role::kAggregator, cluster.aggregators.value_or(0));
-    }
+    starting &= next != kNever && up == next;
   }
 }
 
-// A witness cannot recover while another is gone, so one that is gone for good can make an outage last too.
 void Timeline::add_outages(const ClusterShape& cluster, std::size_t shard, Role role, std::size_t too_many) {
-  std::vector<std::pair<Duration, int>> changes;
-  bool some_for_good = false;
-  for (const auto& [node, intervals] : down_) {
-    if (node.role == role && (role == Role::kSwitch || shard_of(cluster, node) == shard)) {
-      some_for_good |= faulted_for_good(node);
-      for (const Interval& interval : intervals) {
-        changes.insert(changes.end(), {{interval.begin, 1}, {interval.end, -1}});
-      }
-    }
+  const auto is_chosen = [&](NodeId node) {
+    return node.role == role && (role == Role::kSwitch || shard_of(cluster, node) == shard);
+  };
+  std::ranges::transform(together(faulted_, is_chosen, too_many), std::back_inserter(reliefs_), &Interval::end);
+  std::erase(reliefs_, kNever);
+  if (role != Role::kWitness) {
+    std::ranges::copy(together(stopped_, is_chosen, too_many), std::back_inserter(blind_[shard]));
   }
-  std::ranges::sort(changes);
-  int down = 0;
-  for (std::size_t i = 0; i + 1 < changes.size(); ++i) {
-    down += changes[i].second;
-    if (down >= static_cast<int>(too_many) && changes[i].first != kNever) {
-      outages_[shard].push_back({changes[i].first, changes[i + 1].first});
-      ends_in_outage_.set(shard, ends_in_outage_[shard] || (some_for_good && changes[i + 1].first == kNever));
-    }
+  // A witness cannot recover while another is gone, so one that is gone for good can make an outage last too.
+  const bool some_for_good = std::ranges::any_of(
+      std::views::keys(faulted_), [&](NodeId node) { return is_chosen(node) && faulted_for_good(node); });
+  const std::vector<Interval> outages = together(down_, is_chosen, too_many);
+  if (some_for_good && !outages.empty() && outages.back().end == kNever &&
+      (role != Role::kAggregator || cluster.takes_sums())) {
+    ends_in_outage_.set(shard);
   }
 }
 
-bool Timeline::down(NodeId node, Duration begin, Duration end) const {
-  const auto found = down_.find(node);
-  return found != down_.end() && overlaps(found->second, begin, end);
-}
+bool Timeline::down(NodeId node, Duration begin, Duration end) const { return overlaps(down_, node, begin, end); }
 
-bool Timeline::muted(NodeId node, Duration begin, Duration end) const {
-  const auto found = muted_.find(node);
-  return found != muted_.end() && overlaps(found->second, begin, end);
-}
+bool Timeline::stopped(NodeId node, Duration begin, Duration end) const { return overlaps(stopped_, node, begin, end); }
+
+bool Timeline::muted(NodeId node, Duration begin, Duration end) const { return overlaps(muted_, node, begin, end); }
 
 bool Timeline::faulted_for_good(NodeId node) const {
-  const auto found = last_healed_.find(node);
-  return found != last_healed_.end() && found->second == kNever;
+  const auto found = faulted_.find(node);
+  return found != faulted_.end() && found->second.back().end == kNever;
 }
 
-bool Timeline::outage(std::size_t shard, Duration begin, Duration end) const {
-  return overlaps(outages_[shard], begin, end);
+bool Timeline::blind(std::size_t shard, Duration begin, Duration end) const {
+  return overlaps(blind_[shard], begin, end);
 }
 
-bool Timeline::calm(Duration begin, Duration end, Duration length) const {
-  for (const Interval& interval : all_down_) {
-    if (interval.begin - length >= begin) {
-      break;
+Duration Timeline::first_clear_view(NodeId subscriber, Duration from, Duration length) const {
+  std::vector<Interval> hindrances = down_.contains(subscriber) ? down_.at(subscriber) : std::vector<Interval>();
+  std::ranges::copy(std::views::join(blind_), std::back_inserter(hindrances));
+  for (const auto& [node, intervals] : muted_) {
+    if (node.role == Role::kReplica) {
+      std::ranges::copy(intervals, std::back_inserter(hindrances));
     }
-    begin = std::max(begin, interval.end);
   }
-  return end - length >= begin;
+  std::ranges::sort(hindrances, {}, &Interval::begin);
+  for (const Interval& interval : hindrances) {
+    from = interval.begin - length < from ? std::max(from, interval.end) : from;
+  }
+  return from == kNever ? kNever : from + length;
 }
+
+bool Timeline::calm(Duration begin, Duration end) const { return !overlaps(disturbed_, begin, end); }
 
 }  // namespace tallycast::bench

@@ -16,34 +16,45 @@ struct CatchUp {
   Duration took{};
 };
 
+/// A node *works* again as soon as it is resumed or healed. Only after a kill does that wait until it serves.
 class Timeline {
  public:
-  Timeline(const ClusterShape& cluster, const Evidence& evidence);
+  Timeline(const Brief& brief, const Evidence& evidence);
 
   /// Whether the node was faulted or catching up at any time from `begin` to `end`.
   [[nodiscard]] bool down(NodeId node, Duration begin, Duration end) const;
+  /// The same, for not working.
+  [[nodiscard]] bool stopped(NodeId node, Duration begin, Duration end) const;
   /// The same, for faults that keep a node from sending.
   [[nodiscard]] bool muted(NodeId node, Duration begin, Duration end) const;
   [[nodiscard]] bool faulted_for_good(NodeId node) const;
-  /// Whether the shard had at any time no working switch, no two witnesses, or no aggregator where sums are taken.
-  [[nodiscard]] bool outage(std::size_t shard, Duration begin, Duration end) const;
-  /// By shard.
-  [[nodiscard]] const std::vector<std::vector<Interval>>& outages() const { return outages_; }
-  /// Whether faults that never end made an outage last to the end.
+  /// Whether the shard had at any time no working switch, or aggregators and none that worked.
+  [[nodiscard]] bool blind(std::size_t shard, Duration begin, Duration end) const;
+  /// The end of the first `length` after `from` in which the subscriber was up, no replica muted and no shard blind.
+  [[nodiscard]] Duration first_clear_view(NodeId subscriber, Duration from, Duration length) const;
+  /// When a pause or a throttle ended, or faults ceased to hold all switches, all aggregators or two witnesses.
+  [[nodiscard]] const std::vector<Duration>& reliefs() const { return reliefs_; }
+  /// Whether faults that never end keep the shard's totals from coming to rest.
   [[nodiscard]] bool ends_in_outage(std::size_t shard) const { return ends_in_outage_[shard]; }
   [[nodiscard]] bool ends_in_any_outage() const { return ends_in_outage_.any(); }
-  /// Whether every node was up for some `length` on end between `begin` and `end`.
-  [[nodiscard]] bool calm(Duration begin, Duration end, Duration length) const;
+  /// Whether every node was up, and none throttled, all the time from `begin` to `end`.
+  [[nodiscard]] bool calm(Duration begin, Duration end) const;
   [[nodiscard]] const std::vector<CatchUp>& catch_ups() const { return catch_ups_; }
 
  private:
+  using Intervals = std::map<NodeId, std::vector<Interval>>;
+
+  void add_spells(const Evidence& evidence);
   void add_outages(const ClusterShape& cluster, std::size_t shard, Role role, std::size_t too_many);
 
-  std::map<NodeId, std::vector<Interval>> down_;
-  std::map<NodeId, std::vector<Interval>> muted_;
-  std::map<NodeId, Duration> last_healed_;
-  std::vector<Interval> all_down_;
-  std::vector<std::vector<Interval>> outages_;
+  Intervals faulted_;
+  Intervals stopped_;
+  Intervals muted_;
+  Intervals down_;
+  std::vector<Interval> disturbed_;
+  /// By shard.
+  std::vector<std::vector<Interval>> blind_;
+  std::vector<Duration> reliefs_;
   std::vector<CatchUp> catch_ups_;
   std::bitset<kMaxShards> ends_in_outage_;
 };

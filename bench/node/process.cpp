@@ -8,9 +8,11 @@
 #include <csignal>
 #include <memory>
 #include <set>
+#include <thread>
 
 #include "bench/node/harness.hpp"
 #include "bench/node/record.hpp"
+#include "runtime/scheduling.hpp"
 
 namespace tallycast::bench {
 namespace {
@@ -213,6 +215,15 @@ class Attendant {
 
 }  // namespace
 
+bool may_raise_priority() {
+  bool raised = false;
+  std::jthread([&raised] {
+    prefer_this_thread(Urgency::kSwitch);
+    raised = ::getpriority(PRIO_PROCESS, static_cast<id_t>(::gettid())) == raw(Urgency::kSwitch);
+  }).join();
+  return raised;
+}
+
 void run_node(const std::filesystem::path& folder, const std::string& record_path) {
   sigset_t orders;
   ::sigemptyset(&orders);
@@ -222,9 +233,8 @@ void run_node(const std::filesystem::path& folder, const std::string& record_pat
   MemoryFile file(record_path, MemoryFile::Access::kReadWrite);
   Record& record = Record::in(file);
   ::prctl(PR_SET_NAME, name_of(record.orders.node).c_str());
-  // Without the privilege, a switch cannot rise above the hundreds of replicas on its machine. So they step down.
-  if (const Role role = record.orders.node.role; ::geteuid() != 0 && role >= Role::kWitness) {
-    ::setpriority(PRIO_PROCESS, 0, role == Role::kReplica ? 19 : 2);
+  if (const Role role = record.orders.node.role; !may_raise_priority() && role >= Role::kWitness) {
+    ::setpriority(PRIO_PROCESS, 0, role == Role::kReplica ? kLoweredReplica : kLoweredService);
   }
   Scenario scenario = load_scenario(folder / kScenarioFile);
   scenario.seed = record.orders.seed;

@@ -150,6 +150,7 @@ void Member::strike(const Fault& fault) {
     stage_->evidence.spells.push_back({.node = node_, .begin = stage_->now(), .only_deaf = true});
   }
   stage_->evidence.spells[spell_].only_deaf &= harm == Harm::kDeafen;
+  stage_->evidence.spells[spell_].killed |= harm == Harm::kKill;
   ++harms_.at(raw(harm));
   if (!life_) {
     return;

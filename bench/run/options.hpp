@@ -21,6 +21,8 @@ struct Options {
   std::optional<std::uint16_t> aggregators;
   std::optional<std::uint16_t> switches;
   std::optional<std::uint16_t> shards;
+  /// "sums", "updates", or empty for sums wherever there are aggregators.
+  std::string takes;
   std::uint16_t rates_only = 0;
   /// This many leaves take their frames from the switches, and the rest from these. Zero: all from the switches.
   std::uint16_t first_tier = 0;

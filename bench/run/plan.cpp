@@ -72,11 +72,15 @@ Brief make_brief(Scenario scenario, const Options& options) {
     throw Error(fmt::format("{0} shards need at least {0} prefixes", cluster.shards));
   }
   cluster.topics = std::max<std::uint32_t>(cluster.topics, cluster.shards);
+  cluster.prefers_updates = options.takes == "updates";
+  if (options.takes == "sums" && !cluster.has_aggregators()) {
+    throw Error("--takes sums needs aggregators; add --aggregators 3");
+  }
   cluster.rates_only = options.rates_only;
   if (const int most = cluster.takes_sums() ? cluster.subscribers - cluster.partial_subscribers : 0;
       cluster.rates_only > most) {
     throw Error(fmt::format(
-        "--rates-only can be {} at most: it needs aggregators, and subscribers that are not partial", most));
+        "--rates-only can be {} at most: it needs aggregators, and subscribers that take all the sums", most));
   }
   if (options.leaves || !scenario.cluster.leaves) {
     scenario.cluster.leaves = options.leaves.value_or(default_leaves(scenario, options));
@@ -90,6 +94,7 @@ std::string describe_overrides(const Options& options) {
   text += options.seconds ? fmt::format(" --seconds {}", *options.seconds) : "";
   text += options.leaves ? fmt::format(" --leaves {}", *options.leaves) : "";
   text += options.aggregators ? fmt::format(" --aggregators {}", *options.aggregators) : "";
+  text += options.takes.empty() ? "" : " --takes " + options.takes;
   text += options.switches ? fmt::format(" --switches {}", *options.switches) : "";
   text += options.shards ? fmt::format(" --shards {}", *options.shards) : "";
   text += options.rates_only > 0 ? fmt::format(" --rates-only {}", options.rates_only) : "";

@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <set>
 
 #include "bench/judge/judge.hpp"
 #include "bench/node/process.hpp"
@@ -29,6 +30,20 @@ struct HostFacts {
   bool folders_in_memory = false;
   ClockOffset before;
   ClockOffset after;
+  bool may_raise_priority = bench::may_raise_priority();
+  /// The nice values that the run was started with, and that its session was given.
+  int own_nice = ::getpriority(PRIO_PROCESS, 0);
+  long session_nice = 0;
+
+  /// How its nodes' priorities differ from those of deployed ones.
+  [[nodiscard]] std::string priorities() const {
+    std::string text = may_raise_priority
+                           ? "the program's own"
+                           : fmt::format("none raised, replicas at nice {}, witnesses and aggregators at nice {}",
+                                         kLoweredReplica, kLoweredService);
+    text += own_nice != 0 ? fmt::format(", started at nice {}", own_nice) : "";
+    return text + (session_nice != 0 ? fmt::format(", in an autogroup at nice {}", session_nice) : "");
+  }
 
   /// Times are taken with the first offset, so its drift adds to the error.
   [[nodiscard]] Duration clock_error() const {
@@ -113,8 +128,10 @@ void add_labels(const Scenario& scenario, const Options& options, const Tuning& 
   const ClusterShape& cluster = scenario.cluster;
   std::vector<std::uint64_t> cores;
   std::vector<std::string> clocks;
+  std::set<std::string> priorities;
   for (const HostFacts& host : hosts) {
     cores.push_back(host.cores);
+    priorities.insert(host.priorities());
     clocks.push_back(fmt::format("{:.3f} +- {:.3f}", to_ms(host.before.offset), to_ms(host.clock_error())));
   }
   report.labels = {
@@ -126,6 +143,7 @@ void add_labels(const Scenario& scenario, const Options& options, const Tuning& 
                    cluster.replicas, cluster.subscribers, cluster.switches, *cluster.leaves, *cluster.aggregators,
                    cluster.shards, cluster.topics)},
       {"folders", std::ranges::any_of(hosts, &HostFacts::folders_in_memory) ? "memory" : "disk"},
+      {"priorities", fmt::to_string(fmt::join(priorities, "; "))},
       {"overrides", describe_overrides(options)}};
   if (hosts.size() > 1) {
     report.labels.emplace_back("clock_offsets_ms", fmt::to_string(fmt::join(clocks, ", ")));
@@ -157,8 +175,9 @@ Report run_scenario(const Options& options) {
   fleet.start();
   hosts.wait_for_all();
 
-  process::weigh_session(nodes.size(), usable_cores());
+  const long session_nice = process::weigh_session(nodes.size(), usable_cores());
   HostFacts own{usable_cores(), folder.in_memory(), hosts.measure_clock()};
+  own.session_nice = session_nice;
   run_traffic(brief, options, own.before.offset, hosts, fleet);
   brief.came_to_rest = wait_for_rest(brief, hosts, fleet);
   own.after = hosts.measure_clock();

@@ -68,7 +68,7 @@ struct Fault {
   Harm harm = Harm::kKill;
   Disk disk = Disk::kKept;
   std::vector<NodeId> nodes;
-  /// Zero unless it is a throttle.
+  /// Only for a throttle.
   double datagrams_per_s = 0;
 };
 

@@ -166,8 +166,8 @@ FaultSpec read_fault(Section& in, const ClusterShape& cluster) {
   out.every = span(in, "every_s", kShortestRepeat);
   out.datagrams_per_s = number(in, "datagrams_per_s", 1, 1e9).value_or(0);
   finish(in, {"at_s", "do", "role"});
-  if ((out.harm == Harm::kThrottle) != in.has("datagrams_per_s")) {
-    in.fail("datagrams_per_s", out.harm == Harm::kThrottle ? "is missing" : "is only for do = \"throttle\"");
+  if (out.harm == Harm::kThrottle) {
+    finish(in, {"datagrams_per_s"});
   }
   return out;
 }

@@ -40,9 +40,12 @@ struct ClusterShape {
   std::uint16_t shards = 1;
   /// This many of the subscribers take rates and no totals. Only an option sets it.
   std::uint16_t rates_only = 0;
+  /// The subscribers take their totals from updates even if there are aggregators. Only an option sets it.
+  bool prefers_updates = false;
 
-  /// Whether the subscribers take sums. An absent `aggregators` counts as none.
-  [[nodiscard]] bool takes_sums() const { return aggregators.value_or(0) > 0; }
+  /// If so, the subscribers take their rates from them. An absent `aggregators` counts as none.
+  [[nodiscard]] bool has_aggregators() const { return aggregators.value_or(0) > 0; }
+  [[nodiscard]] bool takes_sums() const { return has_aggregators() && !prefers_updates; }
 };
 
 struct TrafficShape {
@@ -93,7 +96,7 @@ struct FaultSpec {
   std::optional<Duration> length;
   Disk disk = Disk::kKept;
   std::optional<Duration> every;
-  /// Zero unless it is a throttle.
+  /// Only for a throttle.
   double datagrams_per_s = 0;
 };
 

@@ -6,7 +6,9 @@
 #include <algorithm>
 #include <fstream>
 #include <iostream>
+#include <span>
 #include <sstream>
+#include <utility>
 
 #include "detector/ingest/prefix_file.hpp"
 #include "detector/ingest/source.hpp"
@@ -55,6 +57,23 @@ Cluster resumed_cluster(const service::Settings& old, const ingest::PrefixList& 
   Cluster cluster = old.cluster;
   cluster.tuning.registers = options.registers.value_or(cluster.tuning.registers);
   return cluster;
+}
+
+/// With no wish, the first `kept` replicas take what they did, and the others join them if that is updates alone.
+/// Returns whether any has changed.
+bool choose_intakes(Cluster& cluster, const std::optional<std::string>& wish, std::size_t kept) {
+  if (wish == "sums" && cluster.aggregators.empty()) {
+    throw Error("--takes sums needs aggregators; add --aggregators 3");
+  }
+  const std::span replicas(cluster.replicas);
+  const std::span old = replicas.first(wish ? 0 : std::min(kept, replicas.size()));
+  const bool only_updates = !old.empty() && std::ranges::find(old, Takes::kSums, &NodeSpec::takes) == old.end();
+  const Takes takes = wish == "updates" || only_updates ? Takes::kUpdates : usual_intake(cluster);
+  bool changed = false;
+  for (NodeSpec& replica : replicas.subspan(old.size())) {
+    changed |= std::exchange(replica.takes, takes) != takes;
+  }
+  return changed;
 }
 
 void place_nodes(Cluster& cluster, process::Ports& ports) {
@@ -147,11 +166,9 @@ service::Settings lay_out(const LocalPlan& plan, process::Ports& ports) {
                                                                 : default_aggregators(cluster.replicas.size()));
   const bool changes_kind = (aggregators == 0) != cluster.aggregators.empty();
   cluster.aggregators.resize(aggregators * cluster.shards);
-  for (std::size_t id = changes_kind ? 0 : kept; id < cluster.replicas.size(); ++id) {
-    cluster.replicas[id].takes = usual_intake(cluster);
-  }
+  const bool changes_intake = choose_intakes(cluster, plan.takes, changes_kind ? 0 : kept);
   place_nodes(cluster, ports);
-  if (changes_kind || cluster.replicas.size() != kept) {
+  if (changes_kind || changes_intake || cluster.replicas.size() != kept) {
     size_retention(cluster);
   }
   write_deployment(cluster, prefixes, options, inputs);

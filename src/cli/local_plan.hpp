@@ -18,6 +18,8 @@ struct LocalPlan {
   std::optional<std::uint16_t> switches;
   std::optional<std::uint16_t> leaves;
   std::optional<std::uint16_t> aggregators;
+  /// "sums" or "updates", for every replica.
+  std::optional<std::string> takes;
   double loss = 0;
   std::filesystem::path pcap;
 };

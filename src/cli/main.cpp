@@ -142,6 +142,8 @@ class CommandLine {
     command.add_option("--switches", plan_.switches, "How many switches [2]")->check(between(1, kMaxSwitches));
     command.add_option("--leaves", plan_.leaves, "How many leaves [0]")->check(between(0, kMaxLeaves));
     add_aggregators_option(command);
+    command.add_option("--takes", plan_.takes, "Where replicas get their totals [sums, if there are aggregators]")
+        ->check(CLI::IsMember({"sums", "updates"}));
     add_loss_option(command);
     command.add_option("--pcap", plan_.pcap, "A capture to play once, split among the replicas")->type_name("FILE");
   }

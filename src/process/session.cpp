@@ -43,12 +43,13 @@ void continue_in_own_session() {
   ::_exit(WIFEXITED(status) ? WEXITSTATUS(status) : kSignalled + WTERMSIG(status));
 }
 
-void weigh_session(std::size_t nodes, std::size_t cores) {
-  if (nodes > cores && ::getsid(0) == ::getpid()) {
-    // Each step of niceness is a quarter more weight.
-    const long steps = std::lround(std::log(2.0 * static_cast<double>(cores)) / std::log(1.25));
-    std::ofstream("/proc/self/autogroup") << -std::min(steps, 20L);
+long weigh_session(std::size_t nodes, std::size_t cores) {
+  if (nodes <= cores || ::getsid(0) != ::getpid()) {
+    return 0;
   }
+  // Each step of niceness is a quarter more weight.
+  const long nice = -std::min(std::lround(std::log(2.0 * static_cast<double>(cores)) / std::log(1.25)), 20L);
+  return std::ofstream("/proc/self/autogroup") << nice << std::flush ? nice : 0;
 }
 
 }  // namespace tallycast::process

@@ -11,7 +11,7 @@ void continue_in_own_session();
 
 /// With autogroups, Linux gives a whole session the weight of one task, so any kernel thread can keep the nodes on its
 /// core waiting. If they outnumber the cores, this asks for the weight of two tasks a core. It does nothing without the
-/// privilege, or in a process that does not lead its session.
-void weigh_session(std::size_t nodes, std::size_t cores);
+/// privilege, or in a process that does not lead its session. Returns the nice value that the session got, or 0.
+long weigh_session(std::size_t nodes, std::size_t cores);
 
 }  // namespace tallycast::process

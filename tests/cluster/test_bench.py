@@ -4,6 +4,7 @@ import json
 import signal
 import socket
 import subprocess
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -91,6 +92,34 @@ def test_shards_keep_every_total_through_a_restart_of_everything(scenario, aggre
     assert "shards 3, topics 3" in report["cluster"]
 
 
+def test_subscribers_take_updates_beside_aggregators(scenario):
+    report = bench(scenario(), "--aggregators", "2", "--takes", "updates")
+    assert [report[field] for field in WRONG] == [0, 0, 0, 0]
+    assert report["deliveries_per_s"] > 0 and report["aggregator_cores"] > 0 and report["floods_judged"] == 1
+    assert report["overrides"] == "--aggregators 2 --takes updates"
+
+
+def test_throttled_nodes_lose_datagrams_and_count_as_up(scenario):
+    faults = [
+        fault(1.0, "throttle", "all", for_s=0.5, datagrams_per_s=100),
+        fault(1.2, "throttle", "switch", for_s=0.6, datagrams_per_s=1),
+    ]
+    report = bench(scenario(*faults, seconds=2))
+    assert (report["faults_injected"], report["catch_up_ms"], report["totals_checked"]) == (2, 0, 20_000)
+    assert report["datagrams_lost"] > 0 and report["switch_datagrams_per_s"] > 0
+
+
+def test_nodes_have_the_tuning_that_init_writes_and_the_report_names_their_priorities(scenario, tmp_path):
+    report = bench(scenario(), "--keep")
+    (tmp_path / "prefixes.txt").write_text("192.0.2.0/24\n")
+    hosts = ",".join(["127.0.0.1"] * 4)
+    run("init", "--dir", tmp_path / "deployed", "--prefixes", tmp_path / "prefixes.txt", "--hosts", hosts)
+    files = [tmp_path / "deployed/cluster.toml", *(tmp_path / "runs").glob("*/cluster.toml")]
+    deployed, measured = (tomllib.loads(file.read_text())["tuning"] for file in files)
+    assert measured == deployed
+    assert report["priorities"].startswith(("the program's own", "none raised"))
+
+
 def test_an_expectation_that_does_not_hold_fails_the_run(scenario):
     output = run("bench", scenario("[expect]\nevictions_min = 1\n"), status=1).stdout
     assert "FAILED: evictions is 0, expected at least 1" in output
@@ -137,6 +166,7 @@ def test_it_notices_when_stale_answers_are_really_called_fresh(scenario):
         (("--set", "speed=9"), "tuning.speed is not a known key"),
         (("--set", "registers"), "name=value"),
         (("--rates-only", "1"), "it needs aggregators"),
+        (("--takes", "sums"), "--takes sums needs aggregators"),
         (("--seconds", "0"), "--seconds must be from"),
         (("--hosts", "127.0.0.1,127.0.0.2"), "requires"),
         (("--hosts", "127.0.0.1", "--host-index", "1", "--key-file", "key"), "less than the number of hosts"),

@@ -147,3 +147,22 @@ def test_a_clean_stop_saves_what_was_counted(up, tmp_path):
     shutil.rmtree(replica.data_dir)
     replica.start()
     cluster.await_totals({A: (300_000, 3000)})
+
+
+def test_replicas_take_updates_beside_aggregators_until_told_otherwise(up):
+    cluster = up("--aggregators", 1, "--takes", "updates")
+    cluster.replicas[0].save({A: (9, 1)})
+    for options, takes in ((("--replicas", 4), "updates"), (("--takes", "sums"), "sums")):
+        cluster.stop()
+        cluster = Cluster(cluster.dir, *options)
+        try:
+            replicas = tomllib.loads(cluster.file.read_text())["replica"]
+            assert [replica.get("takes", "updates") for replica in replicas] == [takes] * 4
+            cluster.await_totals({A: (9, 1)})
+        except BaseException:
+            cluster.stop()
+            raise
+    cluster.stop()
+    assert (
+        "needs aggregators" in run("up", "--dir", cluster.dir, "--aggregators", 0, "--takes", "sums", status=1).stderr
+    )

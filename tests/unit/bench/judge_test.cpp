@@ -114,8 +114,8 @@ class JudgeTest : public testing::Test {
     bodies[3].resize(applied);
   }
 
-  void fault(Role role, std::uint16_t id, Duration begin, Duration healed, Duration served, bool only_deaf = false) {
-    evidence.spells.push_back({{role, id}, begin, healed, only_deaf});
+  void fault(Role role, std::uint16_t id, Duration begin, Duration healed, Duration served, Harm harm = Harm::kKill) {
+    evidence.spells.push_back({{role, id}, begin, healed, harm == Harm::kDeafen, harm == Harm::kKill});
     LifeEvidence& life = role == Role::kReplica ? evidence.lives[id] : evidence.lives.emplace_back();
     life.node = {role, id};
     life.served.push_back(served);
@@ -178,12 +178,13 @@ TEST_F(JudgeTest, ExcusesAFloodOnlyForAnOutageOfItsOwnShard) {
   brief.scenario.cluster.shards = 2;
   perform();
   evidence.lives[2].flags.clear();
-  const std::uint16_t own = ShardKeys(brief.scenario.cluster).of(brief.attacks[kFlood].key) * 3;
-  for (const int witness : {own + 0, 3 - own, 4 - own}) {
-    fault(Role::kWitness, witness, 400ms, 700ms, 700ms);
+  brief.scenario.cluster.aggregators = 2;
+  const std::uint16_t own = ShardKeys(brief.scenario.cluster).of(brief.attacks[kFlood].key) * 2;
+  for (const int aggregator : {own + 0, 2 - own, 3 - own}) {
+    fault(Role::kAggregator, aggregator, 400ms, 700ms, 700ms);
   }
   EXPECT_EQ(verdict().get("missed_floods"), 1);
-  fault(Role::kWitness, own + 1, 400ms, 700ms, 700ms);
+  fault(Role::kAggregator, own + 1, 400ms, 700ms, 700ms);
   EXPECT_EQ(verdict().get("floods_excused"), 1);
 }
 
@@ -316,6 +317,9 @@ TEST_F(JudgeTest, DemandsStampedUpdatesOnlyWhereNothingIsLostOrDown) {
   evidence.lives[3].metrics["dropped_receive"] = 1;
   EXPECT_EQ(verdict().get("false_fresh"), 0);
   evidence.lives[3].metrics.clear();
+  brief.faults = {{100ms, 200ms, Harm::kThrottle}};
+  EXPECT_EQ(verdict().get("false_fresh"), 0);
+  brief.faults.clear();
   fault(Role::kSwitch, 0, 100ms, 200ms, 200ms);
   EXPECT_EQ(verdict().get("false_fresh"), 0);
 }
@@ -390,10 +394,9 @@ TEST_F(JudgeTest, CatchesAFloodThatOneSubscriberMissed) {
 TEST_F(JudgeTest, ExcusesAFloodOnlyNearAnOutage) {
   evidence.lives[2].flags.clear();
   fault(Role::kSwitch, 0, 100ms, 700ms, 700ms);
-  fault(Role::kWitness, 0, 100ms, 700ms, 700ms);
   fault(Role::kSwitch, 1, 200ms, 290ms, 295ms);
   EXPECT_EQ(verdict().get("missed_floods"), 1);
-  fault(Role::kWitness, 1, 200ms, 290ms, 305ms);
+  fault(Role::kSwitch, 1, 296ms, 298ms, 305ms);
   EXPECT_EQ(verdict().get("missed_floods"), 0);
   EXPECT_EQ(verdict().get("floods_excused"), 1);
 }
@@ -409,7 +412,7 @@ TEST_F(JudgeTest, ExcusesAFloodThatFaultsPutUnderTheThreshold) {
 TEST_F(JudgeTest, ExcusesNoFloodForADeafIngressOrALateFault) {
   evidence.lives[2].flags.clear();
   fault(Role::kReplica, 0, 400ms, 700ms, 700ms);
-  fault(Role::kReplica, 1, 400ms, 700ms, 700ms, true);
+  fault(Role::kReplica, 1, 400ms, 700ms, 700ms, Harm::kDeafen);
   fault(Role::kReplica, 3, 560ms, 700ms, 700ms);
   EXPECT_EQ(verdict().get("missed_floods"), 1);
 }
@@ -428,6 +431,116 @@ TEST_F(JudgeTest, AFlagMoreThanASecondLateIsAMiss) {
   EXPECT_EQ(verdict().get("missed_floods"), 0);
   evidence.lives[2].flags[0].at = 1530ms;
   EXPECT_EQ(verdict().get("missed_floods"), 1);
+  EXPECT_EQ(verdict().get("floods_judged"), 1);
+  EXPECT_EQ(verdict().get("flag_worst_ms"), 1030);
+}
+
+TEST_F(JudgeTest, DeadWitnessesAndThrottlesExcuseNoFlood) {
+  evidence.lives[2].flags.clear();
+  for (const int witness : {0, 1, 2}) {
+    fault(Role::kWitness, witness, 0ms, 1000ms, 1000ms);
+  }
+  brief.faults = {{.harm = Harm::kThrottle, .nodes = nodes_of(brief.scenario.cluster), .datagrams_per_s = 1}};
+  const Report report = verdict();
+  EXPECT_EQ(report.get("missed_floods"), 1);
+  EXPECT_EQ(report.get("floods_excused"), 0);
+  EXPECT_EQ(report.get("reads_judged"), 4);
+}
+
+TEST_F(JudgeTest, DeadSwitchesExcuseAHotPrefixAndDeadWitnessesDoNot) {
+  brief.scenario.detect.threshold_gbps = 0.012;
+  perform();
+  evidence.lives[2].flags.clear();
+  const Report healthy = verdict();
+  ASSERT_GE(healthy.get("hot_prefixes"), 1);
+  ASSERT_GE(healthy.get("missed_floods"), healthy.get("hot_prefixes"));
+  for (const int witness : {0, 1, 2}) {
+    fault(Role::kWitness, witness, 0ms, 1000ms, 1000ms);
+  }
+  EXPECT_EQ(verdict().get("missed_floods"), healthy.get("missed_floods"));
+  fault(Role::kSwitch, 0, 0ms, 1000ms, 1000ms);
+  fault(Role::kSwitch, 1, 100ms, 900ms, 900ms);
+  EXPECT_EQ(verdict().get("missed_floods"), 0);
+}
+
+TEST_F(JudgeTest, TheExcuseEndsWithAPauseHoweverLongTheTotalsTakeToCatchUp) {
+  brief.scenario.cluster.aggregators = 1;
+  evidence.lives[2].flags.clear();
+  for (const NodeId node : nodes_of(brief.scenario.cluster)) {
+    fault(node.role, node.id, 100ms, 290ms, 900ms, Harm::kPause);
+  }
+  EXPECT_EQ(verdict().get("missed_floods"), 1);
+  EXPECT_EQ(verdict().get("floods_excused"), 0);
+  evidence.spells.back().healed = 310ms;
+  EXPECT_EQ(verdict().get("floods_excused"), 1);
+}
+
+TEST_F(JudgeTest, ANodeThatIsStruckWhileItStartsWorksOnlyOnceItServes) {
+  brief.scenario.cluster.aggregators = 1;
+  evidence.lives[2].flags.clear();
+  fault(Role::kAggregator, 0, 150ms, 200ms, 400ms, Harm::kPause);
+  EXPECT_EQ(verdict().get("floods_excused"), 0);
+  fault(Role::kAggregator, 0, 50ms, 100ms, 400ms);
+  EXPECT_EQ(verdict().get("floods_excused"), 1);
+}
+
+TEST_F(JudgeTest, ReplicasThatTakeUpdatesNeedAggregatorsForFlagsAndNotForTotals) {
+  brief.scenario.cluster.aggregators = 1;
+  brief.scenario.cluster.prefers_updates = true;
+  evidence.spells = {{{Role::kAggregator, 0}, 100ms}};
+  evidence.lives[1].drained = false;
+  EXPECT_EQ(verdict().get("floods_excused"), 1);
+  EXPECT_THAT(verdict().problems, Contains(HasSubstr("did not get all of their counts saved")));
+}
+
+TEST_F(JudgeTest, TimesTheDrainFromTheEndOfEachKindOfOutage) {
+  brief.scenario.cluster.aggregators = 3;
+  evidence.lives[0].streams[0].holds = {{110ms, 600ms}};
+  for (const auto& [role, too_many] : {std::pair(Role::kSwitch, 2), {Role::kWitness, 2}, {Role::kAggregator, 3}}) {
+    evidence.spells.clear();
+    for (int id = 0; id < too_many; ++id) {
+      EXPECT_EQ(verdict().get("drain_ms"), 0);
+      fault(role, id, 100ms, 200ms, 300ms);
+    }
+    EXPECT_EQ(verdict().get("drain_ms"), 400);
+  }
+}
+
+TEST_F(JudgeTest, TimesTheDrainFromTheEndOfAThrottleAPauseAndTheTraffic) {
+  evidence.lives[0].streams[0].holds = {{110ms, 600ms}};
+  for (const Harm harm : {Harm::kThrottle, Harm::kPause}) {
+    brief.faults = {{100ms, 250ms, harm}};
+    EXPECT_EQ(verdict().get("drain_ms"), 350);
+  }
+  evidence.lives[1].streams[0].holds = {{1000ms, 1700ms}};
+  EXPECT_EQ(verdict().get("drain_ms"), 700);
+}
+
+TEST_F(JudgeTest, TimesTheDrainOfAPublisherThatWakesLate) {
+  brief.faults = {{100ms, 250ms, Harm::kPause}};
+  LifeEvidence& life = evidence.lives[0];
+  std::ranges::for_each(std::span(life.feeds).subspan(11, 20), [](Feed& feed) { feed.now = 300ms; });
+  life.streams[0].holds = {{300ms, 600ms}};
+  EXPECT_EQ(verdict().get("drain_ms"), 350);
+}
+
+TEST_F(JudgeTest, TimesReadsFromWhenTheyWereDue) {
+  evidence.lives[0].reads[0].due = 698ms;
+  EXPECT_EQ(verdict().get("read_p99_ms"), 7);
+  evidence.lives[1].reads[0] = {.due = 600ms, .asked = 705ms, .answered = 705ms, .answer = Answer::kSkipped};
+  EXPECT_EQ(verdict().get("read_p99_ms"), 105);
+}
+
+TEST_F(JudgeTest, CountsTheDatagramsOfStampingSwitchesAndListsThemByKind) {
+  brief.scenario.length = 2s;
+  for (const NodeId node : {NodeId{Role::kSwitch, 0}, {Role::kSwitch, 1}, {Role::kLeaf, 0}}) {
+    LifeEvidence& life = evidence.lives.emplace_back();
+    life.node = node;
+    life.metrics = {{"datagrams_sent", 700}, {"sent_saved", 200}, {"sent_update", 500}};
+  }
+  const Report report = verdict();
+  EXPECT_EQ(report.get("switch_datagrams_per_s"), 700);
+  EXPECT_THAT(report.details, Contains("every switch sent: 700 datagrams a second, update 500.0, saved 200.0"));
 }
 
 TEST_F(JudgeTest, CatchesAFinishedFloodThatIsFlaggedAgain) {

@@ -131,6 +131,8 @@ TEST(Scenario, RefusesMistakesByLineAndCause) {
       {"[[flood]]\nevery_s = 0", "flood.every_s must be from 0.001"},
       {"[[fault]]\ndo = \"melt\"", "fault.do must be one of \"kill\""},
       {"[[fault]]\nrole = \"witness\"\ncount = 4", "fault.count must be from 1 to 3"},
+      {"[[fault]]\nat_s = 1\ndo = \"throttle\"\nrole = \"all\"", "fault.datagrams_per_s is missing"},
+      {"[[fault]]\ndatagrams_per_s = 0", "fault.datagrams_per_s must be from 1 to"},
       {"leaves = 0\n[[fault]]\nrole = \"leaf\"", "but cluster.leaves is 0"},
       {"aggregators = 0\n[[fault]]\nrole = \"aggregator\"", "but cluster.aggregators is 0"},
       {"shards = 0", "cluster.shards must be from 1 to"},
