@@ -23,7 +23,6 @@ using std::chrono::milliseconds;
 
 /// Longer than the second within which totals must converge, so that a late repair shows as slow and not as wrong.
 constexpr Duration kQuiet = milliseconds(1200);
-constexpr Duration kRestLimit = std::chrono::seconds(20);
 
 struct HostFacts {
   std::uint64_t cores = 0;
@@ -79,7 +78,7 @@ bool wait_for_rest(const Brief& brief, Hosts& hosts, Fleet& fleet) {
   const auto at_rest = [&](const Rest& rest) {
     return rest.drained ? rest.quiet > kQuiet + slack : lasting_fault && rest.quiet > 4 * kQuiet + slack;
   };
-  const Time deadline = Clock::now() + kRestLimit + (4 * slack);
+  const Time deadline = Clock::now() + rest_limit(brief.scenario) + (4 * slack);
   while (!std::ranges::all_of(hosts.exchange(fleet.rest()), at_rest)) {
     if (hosts.share(Clock::now() > deadline)) {
       fleet.silence();

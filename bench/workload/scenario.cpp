@@ -194,6 +194,16 @@ std::vector<Expectation> read_expectations(Section& in) {
 
 std::string_view name_of(Harm harm) { return kHarms.at(raw(harm)); }
 
+Duration rest_limit(const Scenario& scenario) {
+  constexpr double kUsualSeconds = 20;
+  // Rest itself takes a while to recognise.
+  double seconds = 5;
+  for (const auto& [field, is_maximum, limit] : scenario.expect) {
+    seconds += is_maximum && (field == "drain_ms" || field == "converge_ms") ? limit / 1e3 : 0;
+  }
+  return from_seconds(std::clamp(seconds, kUsualSeconds, kMaxSeconds));
+}
+
 Scenario load_scenario(const std::filesystem::path& file) {
   Section top = Section::parse(file);
   Scenario out{.name = file.stem()};

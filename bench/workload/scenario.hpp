@@ -128,6 +128,9 @@ struct Scenario {
 inline constexpr double kMinSeconds = 0.01;
 inline constexpr double kMaxSeconds = 86'400;
 
+/// How long after its traffic a cluster may take to come to rest: 20 s, or longer if `[expect]` allows that.
+Duration rest_limit(const Scenario& scenario);
+
 /// Throws Error with the file, the line and the cause, for bad syntax, an unknown key or a value out of range.
 Scenario load_scenario(const std::filesystem::path& file);
 

@@ -8,7 +8,7 @@ import tomllib
 from pathlib import Path
 
 import pytest
-from harness import PATIENCE_S, PROGRAM, eventually, run
+from harness import PATIENCE_S, PROGRAM, ROOT, eventually, run
 
 SCENARIO = """
 seconds = {seconds}
@@ -118,6 +118,16 @@ def test_nodes_have_the_tuning_that_init_writes_and_the_report_names_their_prior
     deployed, measured = (tomllib.loads(file.read_text())["tuning"] for file in files)
     assert measured == deployed
     assert report["priorities"].startswith(("the program's own", "none raised"))
+
+
+def test_the_load_curve_runs_each_load_and_draws_them(scenario, tmp_path):
+    path = scenario("[expect]\ndrain_ms_max = 1\n")
+    options = ["--scenario", path, "--saved-per-s", "8000", "--loads", "1", "5"]
+    subprocess.run([ROOT / "bench/load_curve.py", tmp_path / "curve", f"ours={PROGRAM}", *options], check=True)
+    runs = [json.loads(line) for line in (tmp_path / "curve.jsonl").read_text().splitlines()]
+    assert [(run["load"], run["offered_per_s"], run["wrong_totals"]) for run in runs] == [(1, 8000, 0), (5, 40_000, 0)]
+    assert runs[1]["entries_per_s"] > runs[0]["entries_per_s"]
+    assert "ours" in (tmp_path / "curve.svg").read_text()
 
 
 def test_an_expectation_that_does_not_hold_fails_the_run(scenario):

@@ -106,6 +106,30 @@ TEST(Scenario, ASprayAddsOnePacketToDistinctPrefixesAtSomeIngresses) {
   }
 }
 
+TEST(Scenario, WaitsForRestAsLongAsItsExpectationsAllow) {
+  EXPECT_EQ(rest_limit(load("[expect]\ndrain_ms_max = 3000")), 20s);
+  EXPECT_EQ(rest_limit(load("[expect]\ndrain_ms_max = 60_000\nconverge_ms_max = 1000")), 66s);
+}
+
+TEST(Scenario, ARateIsAcceptedOnAnyFault) {
+  const Scenario scenario = load(R"([[fault]]
+at_s = 1
+do = "throttle"
+role = "witness"
+datagrams_per_s = 25_000
+[[fault]]
+at_s = 2
+do = "kill"
+role = "switch"
+datagrams_per_s = 200_000
+)");
+  const std::vector<Fault> faults = plan_faults(scenario);
+  ASSERT_EQ(faults.size(), 2);
+  EXPECT_EQ(faults[0].harm, Harm::kThrottle);
+  EXPECT_EQ(faults[0].datagrams_per_s, 25'000);
+  EXPECT_EQ(faults[1].harm, Harm::kKill);
+}
+
 TEST(Scenario, OnlyLinksWithinTheCoreHaveNoDelay) {
   using testing::ElementsAre;
   const Scenario apart = load("");
