@@ -206,8 +206,8 @@ TEST_P(Rules, ASnapshotThatLacksWhatWasDroppedIsRefused) {
   sim.fabric.drop(of_kind({Kind::kSnapshotPage}) & ~from({kW0}));
   sim.run_for(200ms);
   sim.fabric.drop(updates_of(kR0) & to({kR1}));
-  sim.run_for(600ms);
-  EXPECT_GT(sim.metrics(kR1).snapshots_refused, 0);
+  // It picks whom to ask at random, and only witness 0 is heard.
+  EXPECT_TRUE(sim.run_until([&] { return sim.metrics(kR1).snapshots_refused > 0; }, 5s));
   sim.finish();
 }
 

@@ -21,6 +21,12 @@ Subscription subscription_for(const Context& context, Interest interest, Bytes g
     return of_idle_leaf(context.cluster);
   }
   Subscription subscription;
+  // Witnesses and aggregators publish nothing, and ask for what the disks have.
+  if (role_of(context.self) != Role::kReplica) {
+    subscription.add(kProgressTopic);
+    subscription.add_all_data();
+    return subscription;
+  }
   subscription.add(kSavedTopic);
   if (interest == Interest::kSavedOnly) {
     subscription.add(saved_topic_of(index_of(context.self)));

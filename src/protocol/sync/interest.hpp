@@ -10,7 +10,7 @@ enum class Interest : std::uint8_t {
   kSavedOnly,
   /// Some multicast groups, with the manifests and all receipts.
   kSomeTopics,
-  /// Every update, and all receipts.
+  /// Every update and all Progress. Replicas also take all Saved, so that one copy of the stream serves them all.
   kAllTopics,
   /// A leaf. Whatever its subscribers want comes on top of this.
   kRelay,

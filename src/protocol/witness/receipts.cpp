@@ -24,6 +24,7 @@ Receipts::Receipts(Context& context, SwitchLink& link, const Streams& streams, c
       streams_(&streams),
       lives_(&lives),
       in_blocks_(context.cluster.tuning.registers >= kRegistersForBlocks && has_light_subscribers(context.cluster)),
+      queues_(context.cluster.switches.size()),
       detour_until_(context.cluster.switches.size()) {
   for (auto& by_avoided : detour_until_) {
     by_avoided.fill(kLongAgo);
@@ -47,19 +48,42 @@ void Receipts::for_each_switch(Time now, const auto& send) const {
   }
 }
 
-void Receipts::on_echo(NodeId from) {
-  if (from == link_->current()) {
+void Receipts::on_frame(NodeId from, const Frame& frame, Time now) {
+  if (role_of(from) != Role::kSwitch) {
+    return;
+  }
+  if (is_multicast(frame.kind())) {
+    queues_.at(index_of(from)).on_frame(link_->since(frame.stamp(), now), now);
+  }
+  if (frame.sender() == context_->self && from == link_->current()) {
     unechoed_since_ = kNever;
   }
 }
 
-Time Receipts::poll(bool with_progress, Duration lag, Time now) {
+/// A receipt may have been lost, and a publisher whose window is full sends nothing that would bring another.
+void Receipts::list_the_rest() {
+  for (std::uint16_t publisher = 0; publisher < context_->cluster.replicas.size(); ++publisher) {
+    if (!named_[publisher] && !streams_->lives_of(publisher).empty()) {
+      list(publisher);
+    }
+  }
+}
+
+Time Receipts::poll(bool with_progress, Time now) {
   if (unechoed_since_ != kNever && now - unechoed_since_ >= link_->timeout()) {
     link_->move(now);
     unechoed_since_ = kNever;
     progress_due_ = now;
   }
-  send_saved(lag, now);
+  const bool repeats = now >= repeat_due_;
+  if (repeats) {
+    list_the_rest();
+    repeat_due_ = now + timers::kSavedRepeat;
+  }
+  send_saved(now);
+  if (repeats) {
+    named_.reset();
+  }
   if (with_progress && now >= progress_due_) {
     Progress receipt{.lives = lives_->all()};
     streams_->describe(receipt, low_bits_, max_body(context_->cluster.tuning));
@@ -71,20 +95,25 @@ Time Receipts::poll(bool with_progress, Duration lag, Time now) {
     unechoed_since_ = std::min(unechoed_since_, now);
     progress_due_ = now + timers::kProgressInterval;
   }
-  return std::min(with_progress ? progress_due_ : kNever,
+  return std::min(with_progress ? progress_due_ : repeat_due_,
                   unechoed_since_ == kNever ? kNever : unechoed_since_ + link_->timeout());
 }
 
-void Receipts::send_saved(Duration lag, Time now) {
+void Receipts::send_saved(Time now) {
   const auto topic_of = [this](std::uint16_t publisher) {
     return in_blocks_ ? saved_topic_of(publisher) : kSavedTopic;
   };
   std::ranges::sort(listed_, {}, [&](std::uint16_t publisher) { return std::pair(topic_of(publisher), publisher); });
   listed_.erase(std::ranges::unique(listed_).begin(), listed_.end());
-  Saved receipt{.lives = lives_->all(), .lag_us = lag_in_us(std::max(lag, subscribers_.median(now)))};
+  Duration queued{};
+  for (const StandingQueue& queue : queues_) {
+    queued = std::max(queued, std::min(queue.delay(now), timers::kLongestTimeout));
+  }
+  Saved receipt{.lives = lives_->all(), .lag_us = static_cast<std::uint32_t>(queued / std::chrono::microseconds(1))};
   for (std::size_t nth = 0; nth < listed_.size(); ++nth) {
     const std::uint16_t publisher = listed_[nth];
     const Topic topic = topic_of(publisher);
+    named_.set(publisher);
     // Naming only the newest life is what stops the earlier ones from being acknowledged.
     const Stream& newest = *streams_->lives_of(publisher).back();
     receipt.marks.push_back(newest.at(newest.on_disk));

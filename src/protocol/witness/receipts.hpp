@@ -1,31 +1,33 @@
 // What a witness tells all replicas, through a switch.
 #pragma once
 
+#include <bitset>
 #include <vector>
 
-#include "protocol/state/lag.hpp"
 #include "protocol/state/streams.hpp"
 #include "protocol/sync/switch_link.hpp"
+#include "protocol/witness/standing_queue.hpp"
 
 namespace tallycast {
 
+/// Receipts leave on the witness's own clock and never in answer, so publishers that are kept waiting cannot add to them.
 class Receipts {
  public:
   Receipts(Context& context, SwitchLink& link, const Streams& streams, const KnownLives& lives);
 
   /// The next receipt will say how far the disk has this publisher's newest life.
   void list(std::uint16_t publisher) { listed_.push_back(publisher); }
-  /// One of this witness's receipts came back from a switch.
-  void on_echo(NodeId from);
+  /// Shows it every admitted frame.
+  void on_frame(NodeId from, const Frame& frame, Time now);
   void on_detour(const Detour& detour, Time now);
-  void on_lag(NodeId from, const Lag& report, Time now) { subscribers_.on_report(from, report, now); }
-  /// Without `with_progress` it proves no freshness. `lag` is this witness's own.
-  Time poll(bool with_progress, Duration lag, Time now);
+  /// Without `with_progress` it proves no freshness.
+  Time poll(bool with_progress, Time now);
 
  private:
   /// Calls `send` with the current switch, and with each other that has been asked for lately.
   void for_each_switch(Time now, const auto& send) const;
-  void send_saved(Duration lag, Time now);
+  void list_the_rest();
+  void send_saved(Time now);
 
   Context* context_;
   SwitchLink* link_;
@@ -34,7 +36,11 @@ class Receipts {
   /// Whether acknowledgments go to the topics of their blocks, or all to one.
   bool in_blocks_;
   std::vector<std::uint16_t> listed_;
-  SubscriberLags subscribers_;
+  /// The publishers that a receipt has named since the others were last listed.
+  std::bitset<kMaxReplicas> named_;
+  Time repeat_due_ = kLongAgo;
+  /// By switch.
+  std::vector<StandingQueue> queues_;
   Buffer low_bits_;
   /// By the switch to send through, and then by the one to be avoided.
   std::vector<std::array<Time, kMaxSwitches>> detour_until_;

@@ -49,16 +49,8 @@ void WitnessMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
   if (!frame) {
     return;
   }
+  receipts_.on_frame(from, *frame, now);
   switch (frame->kind()) {
-    case Kind::kLag:
-      context_->with<Lag>(*frame, [&](const Lag& report) { receipts_.on_lag(from, report, now); });
-      break;
-    case Kind::kProgress:
-    case Kind::kEcho:
-      if (frame->sender() == context_->self) {
-        receipts_.on_echo(from);
-      }
-      break;
     case Kind::kIdentity:
       if (role_of(from) == Role::kWitness) {
         others_.at(index_of(from)).greeted = now;
@@ -75,9 +67,6 @@ void WitnessMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
       if (phase_ == Phase::kActive && role_of(from) == Role::kAggregator) {
         disk_reports_.serve(from, *frame, lives_.all());
       }
-      break;
-    case Kind::kOffer:
-      context_->with<Offer>(*frame, [&](const Offer& offer) { on_offer(offer); });
       break;
     case Kind::kRepairRequest:
       follower_.repair_server.serve(from, *frame, [](const UpdateId&) { return Bytes{}; }, now);
@@ -165,7 +154,6 @@ void WitnessMachine::on_register(NodeId from, const Register& request, Time now)
   }
   // An old process must not outrank its successor. It stops at the first receipt that shows the successor's updates.
   if (has_successor({index_of(from), request.life, 0}, now)) {
-    receipts_.list(index_of(from));
     return;
   }
   if (auto& [life, asked_at] = registering_[index_of(from)]; request.life >= life) {
@@ -187,15 +175,6 @@ void WitnessMachine::on_register(NodeId from, const Register& request, Time now)
     }
   }
   context_->send(from, answer);
-}
-
-/// A publisher offers what it has not seen saved. It may only have missed the receipt.
-void WitnessMachine::on_offer(const Offer& offer) {
-  for (const Mark& mark : offer.marks) {
-    if (phase_ == Phase::kActive && follower_.ledger.streams.find(mark) != nullptr) {
-      receipts_.list(mark.publisher);
-    }
-  }
 }
 
 void WitnessMachine::recover(Time now) {
@@ -271,7 +250,7 @@ Time WitnessMachine::poll(Time now) {
     }
     trim(now);
     next = std::min(
-        next, receipts_.poll(now - log_.synced_until() < kDiskStalled && !log_.untrimmed(), follower_.lag.lag(), now));
+        next, receipts_.poll(now - log_.synced_until() < kDiskStalled && !log_.untrimmed(), now));
   }
   return std::min({next, log_.overwhelmed() ? kNever : follower_.poll(now), link_.poll(now), ask_others(now)});
 }

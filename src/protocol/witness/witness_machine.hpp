@@ -61,7 +61,6 @@ class WitnessMachine final : public Machine, private Follower::Host {
   bool admit(std::size_t witness, const WitnessLives& named);
   void on_register(NodeId from, const Register& request, Time now);
   [[nodiscard]] bool has_successor(const UpdateId& life, Time now) const;
-  void on_offer(const Offer& offer);
   void recover(Time now);
   void trim(Time now);
   Time ask_others(Time now);
