@@ -123,7 +123,7 @@ void parse_match_add(benchmark::State& state, Mix mix) {
       tally.count(parse_packet(Link::kEthernet, frame, frame.size()));
     }
     tally.flush();
-    tally.sampler().end_tick(Clock::now());
+    tally.sampler().end_tick(Clock::now(), Clock::now());
   });
   if (tally.counters().matched != static_cast<std::uint64_t>(state.iterations())) {
     state.SkipWithError("some frames matched no prefix");

@@ -19,6 +19,17 @@ enum class Tunnel : std::uint8_t { kNone, kErspan, kGre, kVxlan };
 /// As the cluster file spells them, in the order of Tunnel.
 inline constexpr std::array<std::string_view, 4> kTunnelNames{"", "erspan", "gre", "vxlan"};
 
+/// A number that IANA reserves. It stands for a protocol that an sFlow sample does not show.
+inline constexpr std::uint8_t kUnknownProtocol = 255;
+
+/// What an sFlow exporter says of a packet whose header it does not send.
+struct ParsedFields {
+  std::uint8_t protocol = kUnknownProtocol;
+  std::uint8_t tcp_flags = 0;
+  std::uint16_t source_port = 0;
+  std::uint16_t destination_port = 0;
+};
+
 struct Packet {
   enum class Kind : std::uint8_t {
     kIp,
@@ -34,6 +45,8 @@ struct Packet {
   std::uint32_t stated_bytes = 0;
   /// What was captured from the IP header on. It lasts as long as the frame.
   Bytes captured;
+  /// Only where nothing was captured.
+  ParsedFields fields;
 
   /// For a frame that is known to have been cut on its way. Even then, no packet is larger than a jumbo frame.
   void trust_stated_length() { ip_bytes = stated_bytes <= 9216 ? stated_bytes : ip_bytes; }
@@ -42,9 +55,6 @@ struct Packet {
 /// Looks through VLAN tags, MPLS labels and PPPoE, but not into tunnels. `wire_bytes` is the frame's length before
 /// the capture cut it, and stands in for a length field that segmentation offload left at zero.
 Packet parse_packet(Link link, Bytes frame, std::uint32_t wire_bytes);
-
-/// A number that IANA reserves. It stands for a protocol that an sFlow sample does not show.
-inline constexpr std::uint8_t kUnknownProtocol = 255;
 
 /// What follows the IP header and its extensions.
 struct Transport {

@@ -1,5 +1,7 @@
 #include "detector/ingest/sampler.hpp"
 
+#include <netinet/in.h>
+
 #include <algorithm>
 #include <chrono>
 #include <utility>
@@ -13,9 +15,10 @@ constexpr std::size_t kKept = 32'768;
 constexpr std::size_t kSamplesPerStride = 512;
 constexpr std::size_t kMostStaged = 8192;
 
-/// An exporter that parses packets itself sends no header, so this one has only the addresses and the length.
+/// An exporter that parses packets itself sends no header, so this one is made of the fields that it does send.
 void write_bare_header(const Packet& packet, Sample& sample) {
   const bool is_ipv4 = packet.destination.family == Family::kIpv4;
+  const auto& [protocol, tcp_flags, source_port, destination_port] = packet.fields;
   const auto put = [&](std::uint64_t bits, unsigned size) {
     for (unsigned left = size; left > 0; --left) {
       sample.bytes[sample.size++] = static_cast<std::uint8_t>(bits >> (8 * (left - 1)));
@@ -23,15 +26,22 @@ void write_bare_header(const Packet& packet, Sample& sample) {
   };
   if (is_ipv4) {
     put(std::uint64_t{0x4500'0000U | packet.ip_bytes} << 32U, 8);
-    put(kUnknownProtocol << 16U, 4);
+    put(unsigned{protocol} << 16U, 4);
   } else {
     put(0x6000'0000, 4);
     put(std::max(packet.ip_bytes, 40U) - 40, 2);
-    put(kUnknownProtocol << 8U, 2);
+    put(unsigned{protocol} << 8U, 2);
   }
   for (const Address& address : {packet.source, packet.destination}) {
     put(is_ipv4 ? address.ipv4_bits() : address.high, is_ipv4 ? 4 : 8);
     put(address.low, is_ipv4 ? 0 : 8);
+  }
+  // Exporters give two zeros for ports that they did not see, as in a fragment.
+  if (source_port != 0 || destination_port != 0) {
+    put(source_port, 2);
+    put(destination_port, 2);
+    put(0, 8);
+    put(protocol == IPPROTO_TCP ? 0x5000U | tcp_flags : 0, 2);
   }
 }
 
@@ -48,7 +58,10 @@ Sample* Sampler::take(const Packet& packet, std::uint32_t rate) {
   if (staged_.size() == kMostStaged) {
     return nullptr;
   }
-  Sample& sample = staged_.emplace_back(Sample{.packets = stride * rate, .ip_bytes = packet.ip_bytes});
+  Sample& sample = staged_.emplace_back(Sample{.since = backdated_,
+                                               .packets = stride * rate,
+                                               .stride = static_cast<std::uint32_t>(stride),
+                                               .ip_bytes = packet.ip_bytes});
   sample.size = static_cast<std::uint8_t>(std::min(packet.captured.size(), sample.bytes.size()));
   std::copy_n(packet.captured.begin(), sample.size, sample.bytes.begin());
   if (sample.size == 0) {
@@ -62,32 +75,37 @@ void Sampler::draw_skip() {
   skip_ = stride_ == 1 ? 1 : 1 + std::geometric_distribution<std::uint64_t>(1 / static_cast<double>(stride_))(random_);
 }
 
-void Sampler::end_tick(Time now) {
-  const double seconds = std::chrono::duration<double>(now - std::exchange(last_tick_, now)).count();
-  last_thinned_ = stride_ > 1 || staged_.size() == kMostStaged ? now : last_thinned_;
-  const double wanted = std::max(seconds * kSamplesPerSecond, 1.0);
+void Sampler::end_tick(Time began, Time ended) {
+  const Time before = std::exchange(last_tick_, began);
+  const double wanted = std::max(std::chrono::duration<double>(began - before).count() * kSamplesPerSecond, 1.0);
   stride_ = 1 + static_cast<std::uint64_t>(static_cast<double>(std::exchange(offered_, 0)) / wanted);
   draw_skip();
   for (Sample& sample : staged_) {
-    sample.time = sample.time == Time{} ? now : sample.time;
+    if (sample.time == Time{}) {
+      sample.since = std::min(sample.since, before == Time{} ? began : before);
+      sample.time = ended;
+    }
   }
   taken_ = 0;
-  if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) {
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  behind_ = !lock;
+  if (lock) {
     kept_.insert(kept_.end(), staged_.begin(), staged_.end());
     staged_.clear();
-    whole_since_ = std::max(whole_since_, last_thinned_);
+    range_.until = ended;
     for (; kept_.size() > kKept; kept_.pop_front()) {
-      whole_since_ = std::max(whole_since_, kept_.front().time);
+      range_.after = kept_.front().time;
     }
   }
 }
 
-bool Sampler::visit(Time since, const std::function<void(const Sample&)>& visitor) const {
+Sampler::Range Sampler::visit(Time after, const std::function<void(const Sample&)>& visitor) const {
   const std::scoped_lock lock(mutex_);
-  for (auto sample = kept_.rbegin(); sample != kept_.rend() && sample->time > since; ++sample) {
+  const Range range{range_.after, range_.until, behind_};
+  for (auto sample = kept_.rbegin(); sample != kept_.rend() && sample->time > after; ++sample) {
     visitor(*sample);
   }
-  return whole_since_ <= since;
+  return range;
 }
 
 }  // namespace tallycast::ingest

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
@@ -16,10 +17,13 @@
 namespace tallycast::ingest {
 
 struct Sample {
-  /// The end of the tick that counted it.
+  /// The packet passed between these two times. They are a tick apart, unless it waited in a buffer or at an exporter.
+  Time since;
   Time time;
   /// How many packets it stands for.
   std::uint64_t packets = 0;
+  /// The sampler was taking one in so many of the packets and sFlow samples that it was offered.
+  std::uint32_t stride = 1;
   Key key{};
   std::uint32_t ip_bytes = 0;
   std::uint8_t size = 0;
@@ -40,11 +44,21 @@ class Sampler {
   Sample* offer(const Packet& packet, std::uint32_t rate) { return --skip_ == 0 ? take(packet, rate) : nullptr; }
   /// This tick's last sample, or null.
   [[nodiscard]] const Sample* latest() const { return staged_.empty() ? nullptr : &staged_.back(); }
-  void end_tick(Time now);
+  /// The packets that are offered from now on may have passed as early as `since`.
+  void backdate(Time since) { backdated_ = since; }
+  /// The tick read its sources from `began` to `ended`.
+  void end_tick(Time began, Time ended);
 
-  /// Visits the samples of the ticks that ended after `since`, newest first. True if they are all the packets of that
-  /// time. Any thread may call it.
-  bool visit(Time since, const std::function<void(const Sample&)>& visitor) const;
+  /// The ticks whose samples are kept.
+  struct Range {
+    /// Those that ended after the first time, and no later than the second.
+    Time after;
+    Time until;
+    /// A later tick has ended, but found a reader in its way.
+    bool behind = false;
+  };
+  /// Visits the samples of the ticks that ended after `after`, newest first. Any thread may call it.
+  Range visit(Time after, const std::function<void(const Sample&)>& visitor) const;
 
  private:
   Sample* take(const Packet& packet, std::uint32_t rate);
@@ -57,14 +71,14 @@ class Sampler {
   std::size_t taken_ = 0;
   std::minstd_rand random_;
   Time last_tick_;
-  Time last_thinned_;
+  Time backdated_ = Time::max();
   /// Its capacity is fixed, so that the packet path allocates nothing.
   std::vector<Sample> staged_;
 
   mutable std::mutex mutex_;
   std::deque<Sample> kept_;
-  /// `kept_` has every packet since.
-  Time whole_since_;
+  Range range_;
+  std::atomic<bool> behind_ = false;
 };
 
 }  // namespace tallycast::ingest

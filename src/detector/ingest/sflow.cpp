@@ -86,7 +86,7 @@ void read_header_record(Reader record, FlowSample& sample) {
   }
 }
 
-/// A length, a protocol and the two addresses, which the exporter has parsed itself.
+/// A length, a protocol, the two addresses, the two ports and the TCP flags, which the exporter has parsed itself.
 Packet from_ip_record(Bytes record, Family family) {
   const std::size_t address_bytes = family == Family::kIpv4 ? 4 : 16;
   if (record.size() < 8 + 2 * address_bytes) {
@@ -98,6 +98,11 @@ Packet from_ip_record(Bytes record, Family family) {
   Packet packet{Packet::Kind::kIp, family == Family::kIpv4 ? 20U : 40U, address_at(record, 8),
                 address_at(record, 8 + address_bytes), stated};
   packet.trust_stated_length();
+  Reader rest(record.subspan(8 + 2 * address_bytes));
+  packet.fields = {.protocol = static_cast<std::uint8_t>(std::min<std::uint32_t>(u32_at(record, 4), kUnknownProtocol))};
+  packet.fields.source_port = static_cast<std::uint16_t>(rest.word());
+  packet.fields.destination_port = static_cast<std::uint16_t>(rest.word());
+  packet.fields.tcp_flags = static_cast<std::uint8_t>(rest.word());
   return packet;
 }
 

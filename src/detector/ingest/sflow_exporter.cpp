@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kReorderingLasts = std::chrono::milliseconds(500);
 /// Samples that are held for no longer than this are dated well enough by their arrival.
 constexpr Duration kHarmlessHold = std::chrono::milliseconds(20);
+constexpr Duration kLongestHold = std::chrono::minutes(1);
 /// A larger step in the sequence is a restart.
 constexpr std::uint32_t kLargestGap = 1U << 20U;
 constexpr std::size_t kMostSources = 4096;
@@ -33,6 +34,7 @@ bool SflowExporter::admit(SflowDatagram& datagram, Bytes bytes, Time now, Tally&
   follow_sequence(datagram, now);
   datagrams_.beat(now);
   samples_.begin(now);
+  tally.sampler().backdate(held_since(now));
   for (FlowSample& sample : datagram.samples) {
     if (sample.rate != 0) {
       follow_drops(sample, now, tally);
@@ -43,7 +45,18 @@ bool SflowExporter::admit(SflowDatagram& datagram, Bytes bytes, Time now, Tally&
   return true;
 }
 
+// Samples that come after a pause may have been held all through it, and their burst may reach into the next pulls.
+Time SflowExporter::held_since(Time now) {
+  const Duration gap = samples_.beaten() ? std::min(samples_.quiet_for(now), kLongestHold) : kLongestHold;
+  if (gap > kHarmlessHold) {
+    pause_began_ = now - gap;
+    pause_ended_ = now;
+  }
+  return now - pause_ended_ <= kHarmlessHold ? pause_began_ : now - gap;
+}
+
 void SflowExporter::end_pull(Time now, Tally& tally) {
+  tally.sampler().backdate(Time::max());
   const Duration harmless = std::max(kHarmlessHold, now - std::exchange(last_pull_, now));
   if (awaited_ != 0 && now - awaited_since_ >= kReorderingLasts) {
     tally.counters().missed += std::exchange(awaited_, 0);

@@ -27,6 +27,7 @@ class SflowExporter {
  private:
   void follow_sequence(const SflowDatagram& datagram, Time now);
   void follow_drops(const FlowSample& sample, Time now, Tally& tally);
+  Time held_since(Time now);
   void correct_length(FlowSample& sample);
 
   /// Hashes of the latest datagrams, placed by sequence number.
@@ -41,6 +42,9 @@ class SflowExporter {
   /// The packets that this pull's samples stand for.
   std::uint64_t pulled_ = 0;
   Time last_pull_;
+  /// The latest pause between samples that was long enough to have held some back.
+  Time pause_began_;
+  Time pause_ended_;
   Pulse datagrams_;
   Pulse samples_;
   Lately skipped_;

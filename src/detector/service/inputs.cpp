@@ -104,7 +104,7 @@ void Inputs::pull(Time now) {
     for (const auto& source : sources_) {
       source->pull(now, *tally_);
     }
-    tally_->sampler().end_tick(now);
+    tally_->sampler().end_tick(now, Clock::now());
     if (const std::uint64_t packets = tally_->take_largest_sample(); packets > 1) {
       traffic_.note_sampled(static_cast<std::uint32_t>(std::min<std::uint64_t>(packets, UINT32_MAX)));
     }

@@ -59,7 +59,7 @@ void unpack(const std::string& text, Time now, std::vector<Sample>& samples) {
     Packed packed;
     std::memcpy(&packed, &bytes[at], sizeof packed);
     const Sample sample{
-        now - microseconds(packed.age_us), packed.packets, {}, packed.ip_bytes, packed.size, packed.bytes};
+        {}, now - microseconds(packed.age_us), packed.packets, 1, {}, packed.ip_bytes, packed.size, packed.bytes};
     if (sample.size <= sample.bytes.size() &&
         parse_packet(ingest::Link::kRawIp, sample.captured(), sample.ip_bytes).kind == ingest::Packet::Kind::kIp) {
       samples.push_back(sample);
@@ -114,11 +114,16 @@ Response serve_samples(const Request& request, std::uint16_t id, const ingest::S
     wanted[Key{query.at("key").get<std::uint32_t>()}].since = since;
     earliest = std::min(earliest, since);
   }
-  const bool complete = sampler == nullptr || sampler->visit(earliest, [&](const Sample& sample) {
+  bool complete = true;
+  const auto collect = [&](const Sample& sample) {
+    complete = complete && sample.stride == 1;
     if (const auto found = wanted.find(sample.key); found != wanted.end() && sample.time > found->second.since) {
       found->second.samples.push_back(sample);
     }
-  });
+  };
+  if (sampler != nullptr && sampler->visit(earliest, collect).after > earliest) {
+    complete = false;
+  }
   Json answer{{"complete", complete}, {"samples", Json::array()}};
   for (const Json& query : queries) {
     const bool is_large = std::ranges::count(query.at("largest").get<std::vector<std::uint16_t>>(), id) != 0;

@@ -26,7 +26,9 @@ class Examination : public testing::Test {
         const auto host = static_cast<std::uint8_t>(first + random() % (last - first + 1));
         const auto source = static_cast<std::uint16_t>(port != 0 ? port : random());
         samples.push_back({Time(tick),
+                           Time(tick),
                            50,
+                           1,
                            {},
                            100,
                            28,

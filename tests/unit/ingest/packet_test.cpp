@@ -98,15 +98,15 @@ TEST(Sampler, KeepsAnUnbiasedSampleOfASuddenFloodInBoundedRoom) {
       meter.tally().count(parse(frames.at(i % 4 == 0 ? 1 : 0)));
     }
     meter.tally().flush();
-    sampler.end_tick(start + milliseconds(10 * tick));
+    sampler.end_tick(start + milliseconds(10 * tick), start + milliseconds(10 * tick));
   }
   std::array<double, 2> packets{};
   int samples = 0;
-  const bool whole = sampler.visit(start + milliseconds(400), [&](const Sample& sample) {
+  const Sampler::Range kept = sampler.visit(start + milliseconds(400), [&](const Sample& sample) {
     packets.at(raw(sample.key)) += static_cast<double>(sample.packets);
     ++samples;
   });
-  EXPECT_FALSE(whole);
+  EXPECT_LT(kept.after, start + milliseconds(400));
   EXPECT_NEAR(packets[0], 750'000, 60'000);
   EXPECT_NEAR(packets[1], 250'000, 35'000);
   EXPECT_LT(samples, 17'000);
