@@ -6,7 +6,6 @@
 #include <map>
 #include <set>
 
-#include "cli/reclaim.hpp"
 #include "cli/text_output.hpp"
 #include "detector/ingest/change_file.hpp"
 #include "detector/ingest/prefix_file.hpp"
@@ -30,7 +29,7 @@ std::string objection(const Settings& settings, const service::Json& expected, c
   std::set<std::string> files;
   for (const auto& [field, file] : {std::pair{"variables", settings.file},
                                     {"nodes", settings.file},
-                                    {"prefix_changes", settings.changes_file},
+                                    {"prefix_digest", settings.changes_file},
                                     {"rules", settings.rules_file}}) {
     if (answer.body.value(field, expected.at(field)) != expected.at(field)) {
       files.insert(file);
@@ -43,9 +42,9 @@ std::string objection(const Settings& settings, const service::Json& expected, c
 
 int reload_nodes(const Settings& settings, const ingest::PrefixTable& table,
                  std::optional<service::NodeName> excused = {}) {
-  const service::Json expected =
-      to_json(service::ClusterDigests::of(settings.cluster),
-              service::Loaded{table.changes().size(), service::RulesFile::load(settings).digest});
+  const service::Json expected = to_json(
+      service::ClusterDigests::of(settings.cluster),
+      service::Loaded{table.changes().size(), table.changes_digest(), service::RulesFile::load(settings).digest});
   const service::Client client(settings.cluster, settings.token);
   const service::Call call{.path = "/v1/reload", .method = service::Method::kPost, .timeout = kReloadLimit};
   std::vector<service::NodeName> nodes = service::names_of(settings.cluster);
@@ -107,7 +106,7 @@ int check(const std::filesystem::path& cluster) {
                                {"inputs", grouped(settings.inputs.size())},
                                {"prefixes", grouped(table.used_keys() - table.retired_keys())},
                                {"retired", grouped(table.retired_keys())},
-                               {"room for more", grouped(table.keys() - table.used_keys())},
+                               {"room for more", grouped(table.room())},
                                {"default limit", limit.empty() ? "none" : limit},
                                {"groups", grouped(rules.policy.groups.size())}}));
   return 0;
@@ -140,40 +139,36 @@ int accept_loss(const std::filesystem::path& cluster) {
   return std::ranges::all_of(answers, &service::Answer::ok) ? 0 : 1;
 }
 
-int change_prefixes(const std::filesystem::path& cluster, ingest::PrefixChange::Kind kind,
-                    const std::vector<std::string>& prefixes, const std::filesystem::path& list) {
+ingest::PrefixList named_prefixes(const std::vector<std::string>& prefixes, const std::filesystem::path& list) {
   const ingest::PrefixList listed = list.empty() ? ingest::PrefixList() : ingest::read_prefix_file(list);
-  std::vector<ingest::PrefixChange> changes;
-  changes.reserve(prefixes.size() + listed.size());
+  ingest::PrefixList::Builder all;
   for (const std::string& prefix : prefixes) {
-    changes.push_back({kind, ingest::Prefix::parse(prefix)});
+    all.add(ingest::Prefix::parse(prefix));
   }
   for (std::size_t i = 0; i < listed.size(); ++i) {
-    changes.push_back({kind, listed[i]});
+    all.add(listed[i]);
+  }
+  return std::move(all).finish();
+}
+
+int change_prefixes(const std::filesystem::path& cluster, ingest::PrefixChange::Kind kind,
+                    const ingest::PrefixList& prefixes) {
+  std::vector<ingest::PrefixChange> changes;
+  changes.reserve(prefixes.size());
+  for (std::size_t i = 0; i < prefixes.size(); ++i) {
+    changes.push_back({kind, prefixes[i]});
   }
   if (changes.empty()) {
     throw Error("name some prefixes, or a list of them with --file");
   }
   const Settings settings = Settings::load(cluster);
-  ingest::PrefixTable before = current_table(settings);
-  // A node that still knew a key by its old prefix would count or answer wrongly once the key had a new one.
-  const auto require_all_in_step = [&] {
-    if (reload_nodes(settings, before) != 0) {
-      throw Error(
-          "the keys of retired prefixes can be reused only when all of those have the change file. See to that, and "
-          "run this again");
-    }
-  };
-  if (lacks_room(before, changes) && before.retired_keys() != 0) {
-    require_all_in_step();
-    before = ingest::append_changes(before, settings.changes_file, plan_reclaiming(settings, before, changes));
-  }
-  if (!before.changes().empty() && before.changes().back().kind == ingest::PrefixChange::Kind::kReclaim) {
-    require_all_in_step();
-  }
+  const ingest::PrefixTable before = current_table(settings);
   const ingest::PrefixTable after = ingest::append_changes(before, settings.changes_file, changes);
-  fmt::print("Changes recorded in {}: {}\n", settings.changes_file.string(),
-             after.changes().size() - before.changes().size());
+  if (Settings::load(cluster).traffic().schema != after.schema()) {
+    throw Error("the prefixes were renumbered meanwhile; run this again");
+  }
+  fmt::print("Changes recorded in {}: {}\nRoom for more prefixes: {}\n", settings.changes_file.string(),
+             after.changes().size() - before.changes().size(), grouped(after.room()));
   return reload_nodes(settings, after);
 }
 

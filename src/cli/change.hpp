@@ -20,8 +20,11 @@ int reload(const std::filesystem::path& cluster, std::optional<service::NodeName
 /// Lets the witnesses that wait because their folders are damaged go on without what is lost.
 int accept_loss(const std::filesystem::path& cluster);
 
-/// Appends to the change file, then reloads. `list` may name a prefix file with more prefixes.
+/// Those on the command line, and those in the prefix file `list` if there is one.
+ingest::PrefixList named_prefixes(const std::vector<std::string>& prefixes, const std::filesystem::path& list);
+
+/// Appends to the change file, then reloads.
 int change_prefixes(const std::filesystem::path& cluster, ingest::PrefixChange::Kind kind,
-                    const std::vector<std::string>& prefixes, const std::filesystem::path& list);
+                    const ingest::PrefixList& prefixes);
 
 }  // namespace tallycast::cli

@@ -7,7 +7,6 @@
 #include <thread>
 
 #include "process/ports.hpp"
-#include "tallycast/replica.hpp"
 
 namespace tallycast::cli {
 namespace {
@@ -15,14 +14,12 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::uint32_t kKeysAtOnce = 16'384;
-/// For any one step. The longest is a witness's recovery, which writes a whole checkpoint.
-constexpr Duration kPatience = 120s;
 constexpr Duration kPause = 2ms;
 
 /// Runs the real protocol on loopback over some witnesses' folders, so that they are judged and merged as at any start.
 class Workshop {
  public:
-  explicit Workshop(const Cluster& of) {
+  explicit Workshop(const Cluster& of) : variables_(of.variables) {
     Cluster cluster{.key = make_cluster_key(),
                     .switches = {{.address = ports_.take_address()}},
                     .replicas = {{.address = ports_.take_address()}},
@@ -43,21 +40,33 @@ class Workshop {
     await([this] { return replica_->status().ready; });
   }
 
-  /// The totals that are not zero, among the next kKeysAtOnce.
-  [[nodiscard]] std::vector<Entry> read(const VariableSpec& variable, std::uint32_t first) const {
-    std::vector<Key> keys;
-    for (std::uint32_t key = first; key < std::min(variable.keys, first + kKeysAtOnce); ++key) {
-      keys.push_back(Key{key});
+  [[nodiscard]] const Replica& replica() const { return *replica_; }
+
+  /// Calls `visit(variable, entries)` with the totals that are not zero, a few thousand at a time.
+  void for_each_run(const auto& visit) const {
+    for (const VariableSpec& variable : variables_) {
+      for (std::uint32_t first = 0; first < variable.keys; first += kKeysAtOnce) {
+        std::vector<Entry> entries;
+        for (std::uint32_t key = first; key < std::min(variable.keys, first + kKeysAtOnce); ++key) {
+          entries.push_back({Key{key}});
+        }
+        entries = read(variable, std::move(entries));
+        std::erase_if(entries, [](const Entry& entry) { return entry.counts == Counts{}; });
+        visit(variable, entries);
+      }
     }
+  }
+
+  /// `entries`, with their keys' totals.
+  [[nodiscard]] std::vector<Entry> read(const VariableSpec& variable, std::vector<Entry> entries) const {
+    std::vector<Key> keys(entries.size());
+    std::ranges::transform(entries, keys.begin(), &Entry::key);
     const std::optional<Reading> reading = replica_->variable(variable.name).read_local(keys);
     if (!reading) {
       throw Error("the totals could not be read");
     }
-    std::vector<Entry> entries;
     for (std::size_t index = 0; index < keys.size(); ++index) {
-      if (const Counts total = reading->even_if_stale()[index]; total != Counts{}) {
-        entries.push_back({keys[index], total});
-      }
+      entries[index].counts = reading->even_if_stale()[index];
     }
     return entries;
   }
@@ -76,7 +85,7 @@ class Workshop {
 
  private:
   void await(const auto& done) const {
-    for (const Time limit = Clock::now() + kPatience; !done(); std::this_thread::sleep_for(kPause)) {
+    for (const Time limit = Clock::now() + kCopyPatience; !done(); std::this_thread::sleep_for(kPause)) {
       const bool overdue = Clock::now() > limit;
       for (const std::unique_ptr<Node>& node : nodes_) {
         const NodeStatus status = node->status();
@@ -85,46 +94,55 @@ class Workshop {
         }
       }
       if (overdue) {
-        throw Error(fmt::format("the witnesses made no progress for {} s", kPatience / 1s));
+        throw Error(fmt::format("the witnesses made no progress for {} s", kCopyPatience / 1s));
       }
     }
   }
 
+  std::vector<VariableSpec> variables_;
   process::Ports ports_;
   std::vector<std::unique_ptr<Node>> nodes_;
   std::unique_ptr<Replica> replica_;
 };
 
-void for_each_run_of_keys(const Cluster& cluster, const auto& visit) {
-  for (const VariableSpec& variable : cluster.variables) {
-    for (std::uint32_t first = 0; first < variable.keys; first += kKeysAtOnce) {
-      visit(variable, first);
-    }
-  }
-}
-
 }  // namespace
 
-std::uint64_t copy_totals(const Cluster& from, const Cluster& to) {
+std::uint64_t copy_totals(const Cluster& from, const Cluster& to, const MovePlan& plan) {
   const Workshop source(from);
-  std::uint64_t keys = 0;
-  {
-    const Workshop target(to);
-    for_each_run_of_keys(from, [&](const VariableSpec& variable, std::uint32_t first) {
-      if (const std::vector<Entry> entries = source.read(variable, first); !entries.empty()) {
-        target.save(variable, entries);
-        keys += entries.size();
+  const Move move = plan(source.replica());
+  const auto for_each_moved_run = [&](const auto& visit) {
+    source.for_each_run([&](const VariableSpec& variable, std::span<const Entry> entries) {
+      std::vector<Entry> moved;
+      for (const Entry& entry : entries) {
+        if (const std::optional<Entry> next = move(variable, entry); next && next->counts != Counts{}) {
+          moved.push_back(*next);
+        }
+      }
+      if (!moved.empty()) {
+        visit(variable, moved);
       }
     });
+  };
+  {
+    const Workshop target(to);
+    for_each_moved_run(
+        [&](const VariableSpec& variable, std::span<const Entry> moved) { target.save(variable, moved); });
   }
   // This start also leaves every total in a checkpoint of all three witnesses.
   const Workshop reopened(to);
-  for_each_run_of_keys(from, [&](const VariableSpec& variable, std::uint32_t first) {
-    if (reopened.read(variable, first) != source.read(variable, first)) {
+  std::uint64_t matching = 0;
+  for_each_moved_run([&](const VariableSpec& variable, const std::vector<Entry>& moved) {
+    if (reopened.read(variable, moved) != moved) {
       throw Error(fmt::format("the new folders do not hold the totals of \"{}\"", variable.name));
     }
+    matching += moved.size();
   });
-  return keys;
+  std::uint64_t held = 0;
+  reopened.for_each_run([&](const VariableSpec&, std::span<const Entry> entries) { held += entries.size(); });
+  if (held != matching) {
+    throw Error("the new folders hold totals that the old ones do not");
+  }
+  return held;
 }
 
 }  // namespace tallycast::cli

@@ -2,14 +2,25 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <optional>
 
 #include "tallycast/cluster.hpp"
+#include "tallycast/replica.hpp"
 
 namespace tallycast::cli {
 
-/// Both have the same variables, apart from their topics. Only their witnesses' data_dir are used, and those of `to`
-/// must be empty. The new folders are read back from disk and compared. Returns how many keys had a total.
+/// For any one step. The longest is a witness's recovery, which writes a whole checkpoint.
+inline constexpr Duration kCopyPatience = std::chrono::seconds(120);
+
+/// What a total of an old variable becomes in the new one of that name, if anything. No two may get the same key.
+using Move = std::function<std::optional<Entry>(const VariableSpec&, Entry)>;
+/// Gets a replica that has the old totals.
+using MovePlan = std::function<Move(const Replica&)>;
+
+/// Of the two clusters' nodes, only the witnesses' data_dir are used, and those of `to` must be empty. The new folders
+/// are read back from disk and compared. Returns how many totals were moved.
 /// Throws Error with the witnesses' own words if the old folders do not open.
-std::uint64_t copy_totals(const Cluster& from, const Cluster& to);
+std::uint64_t copy_totals(const Cluster& from, const Cluster& to, const MovePlan& plan);
 
 }  // namespace tallycast::cli

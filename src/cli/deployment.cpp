@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "detector/act/config.hpp"
-#include "detector/ingest/key_claims.hpp"
+#include "detector/ingest/claim_records.hpp"
 #include "detector/ingest/prefix_file.hpp"
 #include "detector/service/rules_file.hpp"
 #include "runtime/cluster_file.hpp"
@@ -14,16 +14,16 @@
 namespace tallycast::cli {
 namespace {
 
-constexpr std::uint32_t kDefaultSpareKeys = 4096;
-constexpr std::string_view kPrefixFileName = "prefixes.packed";
-constexpr std::string_view kChangesFileName = "prefix-changes.txt";
+std::string numbered(std::string_view stem, unsigned numbering, std::string_view extension) {
+  return numbering == 0 ? fmt::format("{}{}", stem, extension) : fmt::format("{}-{}{}", stem, numbering, extension);
+}
 
 /// Shards divide all keys evenly, so spare ones must not be so many that they leave the last shards with no traffic.
 std::uint32_t default_spare_keys(const ingest::PrefixList& prefixes, std::uint8_t shards) {
-  constexpr std::size_t kFewest = 16;
+  const std::size_t fewest = shards == 1 ? 4096 : 16;
+  constexpr std::size_t kMost = 65'536;
   constexpr std::size_t kPrefixesForEach = 16;
-  return shards == 1 ? kDefaultSpareKeys
-                     : std::clamp<std::size_t>(prefixes.size() / kPrefixesForEach, kFewest, kDefaultSpareKeys);
+  return std::clamp(prefixes.size() / kPrefixesForEach, fewest, kMost);
 }
 
 /// Topics divide all keys evenly, spare ones too. So for the listed prefixes to fill as many topics as were asked for,
@@ -51,6 +51,9 @@ void write_rules(const DeploymentOptions& options) {
 
 }  // namespace
 
+std::string prefix_file_name(unsigned numbering) { return numbered("prefixes", numbering, ".packed"); }
+std::string changes_file_name(unsigned numbering) { return numbered("prefix-changes", numbering, ".txt"); }
+
 Cluster new_cluster(const ingest::PrefixList& prefixes, const DeploymentOptions& options) {
   const auto shards = static_cast<std::uint8_t>(options.shards.value_or(1));
   const ingest::PrefixTable table(prefixes, options.spare_keys.value_or(default_spare_keys(prefixes, shards)));
@@ -63,7 +66,7 @@ Cluster new_cluster(const ingest::PrefixList& prefixes, const DeploymentOptions&
        std::max<std::uint32_t>(topics_with_spares(options.topics.value_or(1), table), shards), table.schema()},
       act::claims_variable()};
   if (table.keys() > table.base_keys()) {
-    cluster.variables.push_back(ingest::key_claims_variable(table));
+    cluster.variables.push_back(ingest::key_claims_variable(table.spare_keys(), shards));
   }
   cluster.tuning.registers = options.registers.value_or(cluster.tuning.registers);
   return cluster;
@@ -80,14 +83,15 @@ void write_deployment(const Cluster& cluster, const ingest::PrefixList& prefixes
     service::RulesFile::load({.cluster = cluster, .rules_file = options.rules});
     rules = absolute(options.rules);
   }
-  ingest::write_packed_prefixes(options.dir / kPrefixFileName, prefixes);
+  const unsigned numbering = ingest::numbering_of(cluster.variables.front().schema);
+  ingest::write_packed_prefixes(options.dir / prefix_file_name(numbering), prefixes);
   if (!exists(options.dir / kTokenFileName)) {
     replace_file(options.dir / kTokenFileName, to_hex(make_cluster_key()) + "\n", Readers::kOwnerOnly);
   }
   save_cluster(cluster, options.dir / kClusterFileName,
                fmt::format("[service]\ntoken_file = {}\nprefix_file = {}\nchanges_file = {}\nrules_file = {}\n{}",
-                           toml_string(kTokenFileName), toml_string(kPrefixFileName), toml_string(kChangesFileName),
-                           toml_string(rules), inputs));
+                           toml_string(kTokenFileName), toml_string(prefix_file_name(numbering)),
+                           toml_string(changes_file_name(numbering)), toml_string(rules), inputs));
 }
 
 }  // namespace tallycast::cli

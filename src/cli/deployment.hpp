@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <string>
 #include <string_view>
 
 #include "detector/ingest/prefix_list.hpp"
@@ -18,6 +19,10 @@ inline constexpr std::uint16_t kFirstPort = 7400;
 inline constexpr std::string_view kClusterFileName = "cluster.toml";
 inline constexpr std::string_view kTokenFileName = "api-token";
 inline constexpr std::string_view kRulesFileName = "rules.toml";
+
+/// Each numbering of the prefixes has files of its own, so that renumbering replaces only the cluster file.
+std::string prefix_file_name(unsigned numbering);
+std::string changes_file_name(unsigned numbering);
 
 /// The choices that `init` and `up` share.
 struct DeploymentOptions {

@@ -15,6 +15,7 @@
 #include "detector/service/http_client.hpp"
 #include "runtime/cluster_file.hpp"
 #include "runtime/cluster_file_section.hpp"
+#include "runtime/folder.hpp"
 #include "runtime/host_port.hpp"
 #include "runtime/sizing.hpp"
 
@@ -42,7 +43,7 @@ Cluster resumed_cluster(const service::Settings& old, const ingest::PrefixList& 
                         const DeploymentOptions& options) {
   DeploymentOptions asked = options;
   const ingest::PrefixTable table = old.table_of(prefixes, options.prefixes);
-  const std::uint32_t spare_keys = table.keys() - table.base_keys();
+  const std::uint32_t spare_keys = table.spare_keys();
   asked.spare_keys = spare_keys;
   asked.shards = old.cluster.shards;
   if (options.shards.value_or(old.cluster.shards) != old.cluster.shards) {
@@ -51,8 +52,10 @@ Cluster resumed_cluster(const service::Settings& old, const ingest::PrefixList& 
   }
   if (options.spare_keys.value_or(spare_keys) != spare_keys ||
       (options.topics && new_cluster(prefixes, asked).variables.front().topics != old.traffic().topics)) {
-    throw Error(fmt::format("--topics and --spare-keys cannot change under the totals saved in {}; use another --dir",
-                            options.dir.string()));
+    throw Error(
+        fmt::format("--topics and --spare-keys cannot change under the totals saved in {}; use another --dir, or "
+                    "`tallycast prefixes renumber` for more spare keys",
+                    options.dir.string()));
   }
   Cluster cluster = old.cluster;
   cluster.tuning.registers = options.registers.value_or(cluster.tuning.registers);
@@ -143,6 +146,8 @@ std::string input_section(const std::filesystem::path& pcap) {
 service::Settings lay_out(const LocalPlan& plan, process::Ports& ports) {
   DeploymentOptions options = plan.deployment;
   const std::filesystem::path file = options.dir / kClusterFileName;
+  // Other commands replace the cluster file too.
+  const Folder lock(options.dir);
   std::optional<service::Settings> old;
   if (exists(file)) {
     old = service::Settings::load(file);

@@ -14,6 +14,7 @@
 #include "cli/init.hpp"
 #include "cli/local_cluster.hpp"
 #include "cli/look.hpp"
+#include "cli/renumber.hpp"
 #include "cli/reshard.hpp"
 #include "detector/act/exabgp_bridge.hpp"
 #include "detector/ingest/text.hpp"
@@ -51,6 +52,7 @@ class CommandLine {
     add_looks();
     add_bans();
     add_changes();
+    add_prefix_changes();
     add_ingress_changes();
     app_.add_subcommand("bench", "Run a scenario and report its figures");
   }
@@ -102,7 +104,8 @@ class CommandLine {
         ->check(between(1, kMaxShards));
     command.add_option("--registers", options.registers, "Registers in each switch [65536]")
         ->check(between(kMinRegisters, kMaxRegisters));
-    command.add_option("--spare-keys", options.spare_keys, "How many prefixes can be added later [4096]");
+    command.add_option("--spare-keys", options.spare_keys,
+                       "How many prefixes can be added later [4096, or a sixteenth of a long list]");
     command.add_option("--rules", options.rules, "A file of limits, groups and actions")
         ->type_name("FILE")
         ->excludes(
@@ -254,21 +257,38 @@ class CommandLine {
     CLI::App& resharding = add_cluster_command(app_, "reshard", "Change the number of shards of a stopped cluster",
                                                [this] { return reshard(look_.cluster, reshard_); });
     resharding.add_option("--shards", reshard_.shards, "The new number")->required()->check(between(1, kMaxShards));
-    resharding
-        .add_option("--folders", reshard_.folders, "Holds copies of the witnesses' folders, and gets the new ones")
-        ->type_name("DIR");
+    add_folders_option(resharding, reshard_.folders);
     add_cluster_command(app_, "accept-loss", "Go on without the saved updates that damaged witnesses have lost",
                         [this] { return accept_loss(look_.cluster); });
-    CLI::App& group =
-        *app_.add_subcommand("prefixes", "Add or retire prefixes on a running cluster")->require_subcommand(1);
-    const auto add = [&](const std::string& name, const std::string& help, ingest::PrefixChange::Kind kind) {
+  }
+
+  static void add_folders_option(CLI::App& command, std::filesystem::path& folders) {
+    command.add_option("--folders", folders, "Holds copies of the witnesses' folders, and gets the new ones")
+        ->type_name("DIR");
+  }
+
+  void add_prefix_changes() {
+    using Kind = ingest::PrefixChange::Kind;
+    CLI::App& group = *app_.add_subcommand("prefixes", "Change which prefixes are counted")->require_subcommand(1);
+    const auto add = [&](const std::string& name, const std::string& help, auto action) {
       CLI::App& command = add_cluster_command(
-          group, name, help, [this, kind] { return change_prefixes(look_.cluster, kind, prefixes_, prefix_list_); });
+          group, name, help, [this, action] { return action(named_prefixes(prefixes_, prefix_list_)); });
       command.add_option("prefix", prefixes_, "The prefixes")->type_name("CIDR");
       command.add_option("--file", prefix_list_, "A prefix file that lists them")->type_name("FILE");
+      return &command;
     };
-    add("add", "Start counting prefixes", ingest::PrefixChange::Kind::kAdd);
-    add("retire", "Stop counting prefixes, and keep their totals", ingest::PrefixChange::Kind::kRetire);
+    add("add", "Start counting prefixes",
+        [this](const auto& named) { return change_prefixes(look_.cluster, Kind::kAdd, named); });
+    add("retire", "Stop counting prefixes, and keep their totals",
+        [this](const auto& named) { return change_prefixes(look_.cluster, Kind::kRetire, named); });
+    CLI::App& anew =
+        *add("renumber", "In a stopped cluster, forget retired prefixes, add these, and make room for more",
+             [this](const auto& named) { return renumber(look_.cluster, named, renumber_); });
+    anew.add_option("--spare-keys", renumber_.spare_keys, "How many prefixes can be added afterwards [as at first]")
+        ->check(between(0, kMaxKeys));
+    add_folders_option(anew, renumber_.folders);
+    anew.add_flag("--trust-change-file", renumber_.trust_change_file,
+                  "Go on even if the cluster has recorded other additions than the change file has");
   }
 
   void add_ingress_changes() {
@@ -298,6 +318,7 @@ class CommandLine {
   InitOptions init_;
   LookOptions look_;
   ReshardOptions reshard_;
+  RenumberOptions renumber_;
   std::string id_;
   std::string host_;
   std::vector<std::uint32_t> topics_;

@@ -17,3 +17,19 @@ def up(tmp_path):
     yield start
     for cluster in clusters:
         cluster.stop()
+
+
+@pytest.fixture
+def resume():
+    """Starts the cluster in a folder again, and stops it after the test."""
+    from harness import Cluster
+
+    clusters = []
+
+    def start(folder):
+        clusters.append(Cluster(folder))
+        return clusters[-1]
+
+    yield start
+    for cluster in clusters:
+        cluster.stop()

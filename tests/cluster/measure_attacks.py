@@ -101,25 +101,10 @@ def history():
             report("the latest 100", [timed(lambda: cluster.replicas[3].get("/v1/attacks")) for _ in range(3)])
 
 
-def churn():
-    for count in (4096, 40_960):
-        lists = [[f"{10 + turn}.{n >> 8}.{n & 255}.0/24" for n in range(count)] for turn in range(4)]
-        with cluster_of([], "--spare-keys", count, replicas=4, prefixes=lists[0]) as (cluster, _):
-            files = [cluster.dir / f"list-{turn}" for turn in range(4)]
-            for file, prefixes in zip(files, lists):
-                file.write_text("\n".join(prefixes))
-            seconds = []
-            for old, new in zip(files, files[1:]):
-                cluster.run("prefixes", "retire", "--file", old)
-                seconds.append(timed(lambda: cluster.run("prefixes", "add", "--file", new)))
-            report(f"adding {count} prefixes on reused keys", seconds[1:])
-
-
 PARTS = {
     "victims": lambda: [victims(*size) for size in ((8, 20, 0.15), (80, 20, 0.15), (8, 100, 0), (8, 1000, 0))],
     "bans": bans,
     "history": history,
-    "churn": churn,
 }
 
 if __name__ == "__main__":

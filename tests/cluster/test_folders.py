@@ -4,24 +4,11 @@ import shutil
 import subprocess
 
 import pytest
-from harness import PROGRAM, ROOT, V6, A, B, Cluster, eventually, launch, run
+from harness import PROGRAM, ROOT, V6, A, B, eventually, launch, run
 
 # Release 0.2.0 wrote this folder with `up`, and was killed. Witness 2 died before the last count was saved.
 OLD_CLUSTER = ROOT / "tests/fixtures/cluster-0.2.0"
 OLD_TOTALS = {A: (1200, 12), B: (34, 4), V6: (2**63, 7), "203.0.113.0/24": (55, 5)}
-
-
-@pytest.fixture
-def resume():
-    clusters = []
-
-    def start(folder):
-        clusters.append(Cluster(folder))
-        return clusters[-1]
-
-    yield start
-    for cluster in clusters:
-        cluster.stop()
 
 
 @pytest.mark.parametrize("with_new_key", [False, True])

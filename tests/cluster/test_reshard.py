@@ -1,8 +1,12 @@
-"""Changing the number of shards of a cluster that has data."""
+"""Changing the number of shards of a cluster that has data, and what that shares with renumbering."""
 
 import shutil
+import signal
+import subprocess
+import time
 
-from harness import V6, A, B, Cluster, run
+import pytest
+from harness import PATIENCE_S, PROGRAM, V6, A, B, Cluster, run
 
 PREFIXES = [f"10.{high}.{low}.0/24" for high in range(2) for low in range(100)] + [A, B, V6]
 TOTALS = {prefix: (2**63 + index, index + 1) for index, prefix in enumerate(PREFIXES)}
@@ -67,3 +71,58 @@ def test_damaged_folders_are_refused_and_nothing_is_changed(up):
     before = sorted(cluster.dir.iterdir()), cluster.file.read_text()
     assert "may be lost" in run("reshard", "--cluster", cluster.file, "--shards", 2, status=1).stderr
     assert (sorted(cluster.dir.iterdir()), cluster.file.read_text()) == before
+
+
+REBUILDS = [("reshard", "--shards", "2"), ("prefixes", "renumber")]
+
+
+def stopped_with_totals(up):
+    cluster = up("--spare-keys", 2, prefixes=PREFIXES, replicas=1)
+    cluster.run("prefixes", "add", ADDED)
+    cluster.replicas[0].save({**TOTALS, ADDED: (5, 1)})
+    cluster.stop()
+    return cluster
+
+
+def at_work(cluster, command):
+    """Starts the command, and returns once it has begun to copy the folders."""
+    process = subprocess.Popen([PROGRAM, *command, "--cluster", cluster.file])
+    while not any(cluster.dir.glob("*.rebuilding")):
+        assert process.poll() is None
+    return process
+
+
+@pytest.mark.parametrize("command", REBUILDS)
+def test_other_commands_are_refused_while_one_runs_and_it_finishes(up, resume, command):
+    cluster = stopped_with_totals(up)
+    first = at_work(cluster, command)
+    first.send_signal(signal.SIGSTOP)
+    try:
+        for other in REBUILDS:
+            assert "another process is using" in cluster.run(*other, status=1).stderr
+        assert "another process is using" in run("up", "--dir", cluster.dir, status=1).stderr
+    finally:
+        first.send_signal(signal.SIGCONT)
+    assert first.wait(3 * PATIENCE_S) == 0
+    resume(cluster.dir).await_totals({**TOTALS, ADDED: (5, 1)})
+
+
+@pytest.mark.parametrize("command", REBUILDS)
+def test_a_command_that_is_killed_loses_nothing_and_can_be_run_again(up, resume, command):
+    cluster = stopped_with_totals(up)
+    before = cluster.file.read_text()
+    for delay in (0, 0.02, 0.08, 0.2, 0.4):
+        process = subprocess.Popen([PROGRAM, *command, "--cluster", cluster.file])
+        time.sleep(delay)
+        process.kill()
+        process.wait()
+        # This is also the state after a kill just before the last step.
+        cluster.file.write_text(before)
+    cluster.run(*command)
+    cluster.file.write_text(before)
+    old = resume(cluster.dir)
+    old.replicas[0].save({ADDED: (1, 1)})
+    old.stop()
+    cluster.run(*command)
+    assert not any(cluster.dir.glob("*.rebuil*"))
+    resume(cluster.dir).await_totals({**TOTALS, ADDED: (6, 2)})

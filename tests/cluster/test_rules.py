@@ -3,7 +3,6 @@
 import contextlib
 import json
 import os
-import re
 import random
 import signal
 import socket
@@ -212,37 +211,6 @@ def test_prefixes_are_added_and_retired_under_traffic_and_no_packet_is_lost(up, 
     totals = replica.totals([A, NEW])
     replica.restart()
     cluster.await_totals(totals)
-
-
-@pytest.mark.parametrize("aggregators", [0, 3])
-def test_churn_reuses_keys_and_each_new_prefix_starts_from_zero(up, aggregators):
-    cluster = up("--spare-keys", 2, "--aggregators", aggregators, rules=rules())
-    replica, stale = cluster.replicas[:2]
-    live = [A, B]
-    for turn in range(4):
-        replica.save({prefix: (10**7, 10**5) for prefix in live})
-        eventually(lambda: set(live) <= flagged(replica) and replica.get("/v1/alerts")["active"] == 0)
-        cluster.run("prefixes", "retire", *live)
-        live = [f"198.18.{turn}.0/25", f"198.18.{turn}.128/25"]
-        cluster.run("prefixes", "add", *live)
-        assert not flagged(replica) & set(live)
-        replica.save({live[0]: (7, 1)})
-        cluster.await_totals({live[0]: (7, 1), live[1]: (0, 0)})
-    assert replica.read([A])[0] == 404
-    assert "room for 2 more prefixes, not 3" in cluster.run("prefixes", "add", A, B, NEW, status=1).stderr
-
-    # A replica with a file from before the reuse would count other prefixes under those keys.
-    changes = cluster.dir / re.search(r'changes_file = "(.*)"', cluster.file.read_text())[1]
-    changes.rename(changes.with_name("kept"))
-    stale.stop()
-    stale.start()
-    eventually(lambda: "copy the file" in " ".join(stale.get("/v1/status")["problems"]))
-    assert not stale.ready()
-    changes.with_name("kept").rename(changes)
-    stale.stop()
-    assert "replica 1" in cluster.run("prefixes", "add", A, status=1).stderr
-    stale.start()
-    cluster.await_totals({live[0]: (7, 1), live[1]: (0, 0)})
 
 
 def test_a_replica_that_missed_a_change_is_named_and_loads_it_when_it_starts(up):

@@ -16,7 +16,6 @@
 #include "detector/ingest/lines.hpp"
 #include "detector/ingest/text.hpp"
 #include "runtime/cluster_file.hpp"
-#include "runtime/descriptor.hpp"
 
 namespace tallycast::ingest {
 namespace {
@@ -110,6 +109,7 @@ std::string file_text(const PrefixTable& table) {
 std::vector<PrefixChange> extended_history(const PrefixTable& table, std::span<const PrefixChange> changes) {
   std::vector<PrefixChange> history = table.changes();
   std::map<Prefix, PrefixChange::Kind> latest;
+  std::size_t keys_needed = 0;
   for (const PrefixChange& change : changes) {
     if (const std::optional<Key> key = table.find(change.prefix)) {
       latest.try_emplace(change.prefix, table.retired(*key) ? PrefixChange::Kind::kRetire : PrefixChange::Kind::kAdd);
@@ -118,12 +118,24 @@ std::vector<PrefixChange> extended_history(const PrefixTable& table, std::span<c
     if (is_new || std::exchange(state->second, change.kind) != change.kind) {
       history.push_back(change);
     }
+    keys_needed += is_new && change.kind == PrefixChange::Kind::kAdd ? 1 : 0;
+  }
+  if (keys_needed > table.room()) {
+    throw Error(
+        fmt::format("there is room for {} more prefixes, not {}, so nothing was changed. To make room, stop the "
+                    "cluster and run `tallycast prefixes renumber`, which can add them too",
+                    table.room(), keys_needed));
   }
   return history;
 }
 
-void wait_for_lock(const Descriptor& lock, std::string_view name) {
+}  // namespace
+
+Descriptor lock_changes(const std::filesystem::path& file) {
   constexpr std::chrono::seconds kLimit{10};
+  // Not the file itself, which is replaced.
+  const std::string name = file.string() + ".lock";
+  Descriptor lock(checked(::open(name.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0644), "cannot write " + file.string()));
   const Time deadline = Clock::now() + kLimit;
   while (::flock(lock.fd(), LOCK_EX | LOCK_NB) != 0) {
     if (errno != EWOULDBLOCK) {
@@ -134,9 +146,8 @@ void wait_for_lock(const Descriptor& lock, std::string_view name) {
     }
     std::this_thread::sleep_for(std::chrono::milliseconds(5));
   }
+  return lock;
 }
-
-}  // namespace
 
 PrefixTable load_changes(const PrefixTable& table, const std::filesystem::path& file) {
   ChangeReader reader(table.schema());
@@ -155,13 +166,10 @@ PrefixTable load_changes(const PrefixTable& table, const std::filesystem::path& 
 
 PrefixTable append_changes(const PrefixTable& table, const std::filesystem::path& file,
                            std::span<const PrefixChange> changes) {
-  // Not the file itself, which is replaced, nor its folder, which a running cluster keeps locked.
-  const std::string lock_file = file.string() + ".lock";
+  const Descriptor lock = lock_changes(file);
   const std::string failure = "cannot write " + file.string();
-  const Descriptor lock(checked(::open(lock_file.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0644), failure));
   const Descriptor folder(
       checked(::open(std::filesystem::absolute(file).parent_path().c_str(), O_RDONLY | O_CLOEXEC), failure));
-  wait_for_lock(lock, lock_file);
   const PrefixTable current = load_changes(table, file);
   PrefixTable next = current.with_changes(extended_history(current, changes));
   replace_file(file, file_text(next));

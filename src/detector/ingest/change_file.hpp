@@ -5,12 +5,16 @@
 #include <span>
 
 #include "detector/ingest/prefix_table.hpp"
+#include "runtime/descriptor.hpp"
 
 namespace tallycast::ingest {
 
 /// `table` with the changes in `file`. A missing file holds none. Throws Error if the file is empty, belongs to another
 /// base list, was edited by hand, or does not begin with the changes that `table` already has.
 PrefixTable load_changes(const PrefixTable& table, const std::filesystem::path& file);
+
+/// Keeps other commands from changing `file` while the result lives. Throws Error after waiting 10 s for one.
+[[nodiscard]] Descriptor lock_changes(const std::filesystem::path& file);
 
 /// Adds `changes` to the end of `file`, all or none, durably, and under a lock. Leaves out those that would do nothing
 /// (adding a tracked prefix, retiring a retired one). Returns the table that the file now describes.

@@ -1,21 +1,44 @@
 // Keeps two nodes whose change files have diverged from giving one key two meanings.
 #pragma once
 
-#include "detector/ingest/prefix_table.hpp"
-#include "tallycast/cluster.hpp"
-#include "tallycast/replica.hpp"
+#include <map>
+#include <set>
+
+#include "detector/ingest/claim_records.hpp"
+#include "detector/ingest/reused_keys.hpp"
 
 namespace tallycast::ingest {
 
-/// The variable in which nodes record what each spare key means: one topic, one key for each spare key.
-/// A cluster with spare keys needs it, and every replica must subscribe to it.
-VariableSpec key_claims_variable(const PrefixTable& table);
+/// What the cluster has confirmed to one replica about the keys of added prefixes. One thread at a time may use it.
+class KeyClaims {
+ public:
+  /// `replica` must outlive it.
+  KeyClaims(const Replica& replica, const Cluster& cluster)
+      : replica_(&replica), places_(cluster), reused_(replica, places_) {}
+  KeyClaims(const KeyClaims&) = delete;
+  KeyClaims& operator=(const KeyClaims&) = delete;
+  KeyClaims(KeyClaims&&) = delete;
+  KeyClaims& operator=(KeyClaims&&) = delete;
+  ~KeyClaims() = default;
 
-/// Call before using a table that has spare keys, and not from an Observer. It blocks for a few acknowledgments, and
-/// about a second more if another node wants the same key.
-///
-/// True: no node has used or will use these keys for other prefixes. False: the cluster did not answer within
-/// `limit`, so try again. Throws Error, naming the prefix, if another node has claimed a key for something else.
-[[nodiscard]] bool claim_keys(const Variable& claims, const PrefixTable& table, Duration limit);
+  /// Claims the keys that are not confirmed yet, shard by shard. It blocks for a few acknowledgments, and about a
+  /// second more if another node wants the same key, so do not call it from an Observer.
+  ///
+  /// True: no node has used or will use these keys for other prefixes. False: some shard did not answer within
+  /// `limit`, so try again. Throws Error, naming the prefix, if another node has claimed a key for something else.
+  [[nodiscard]] bool confirm(const PrefixTable& table, Duration limit);
+  [[nodiscard]] std::set<Key> unconfirmed(const PrefixTable& table) const;
+  /// `table`, for counting and reading.
+  [[nodiscard]] PrefixTable usable(const PrefixTable& table) const;
+
+  /// Throws Error if some node has claimed a key to which `table` gives no prefix.
+  void require_every_addition(const PrefixTable& table, Duration limit) const;
+
+ private:
+  const Replica* replica_;
+  ClaimPlaces places_;
+  ReusedKeys reused_;
+  std::map<Key, Prefix> confirmed_;
+};
 
 }  // namespace tallycast::ingest

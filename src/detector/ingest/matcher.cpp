@@ -137,7 +137,7 @@ Matcher::Matcher(const PrefixTable& table) {
   const auto add_family = [&table](auto& ranges, const Address& zero) {
     for (const Key key : table.keys_within(Prefix(zero, 0))) {
       if (!table.retired(key)) {
-        ranges.add(*table.prefix_of(key), key);
+        ranges.add(*table.prefix_of(key), table.withheld().contains(key) ? kNoKey : key);
       }
     }
     ranges.finish();

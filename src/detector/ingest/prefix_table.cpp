@@ -3,17 +3,22 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
+#include "detector/ingest/text.hpp"
 #include "tallycast/cluster.hpp"
 
 namespace tallycast::ingest {
 
-PrefixTable::PrefixTable(PrefixList base, std::uint32_t spare_keys)
+unsigned numbering_of(std::string_view schema) {
+  const std::size_t mark = schema.find('/');
+  return mark == std::string_view::npos ? 0 : parse_number(schema.substr(mark + 1)).value_or(0);
+}
+
+PrefixTable::PrefixTable(PrefixList base, std::uint32_t spare_keys, unsigned numbering)
     : base_(std::make_shared<const PrefixList>(std::move(base))),
       spare_keys_(spare_keys),
-      schema_("prefixes-1:" + base_->digest().substr(0, 32)) {
+      schema_("prefixes-1:" + base_->digest().substr(0, 32) + (numbering == 0 ? "" : fmt::format("/{}", numbering))) {
   if (base_->size() + spare_keys > kMaxKeys) {
     throw Error(fmt::format("{} prefixes and {} spare keys are more than the limit of {} keys", base_->size(),
                             spare_keys, kMaxKeys));
@@ -33,71 +38,62 @@ PrefixTable PrefixTable::with_changes(std::span<const PrefixChange> history) con
   return next;
 }
 
+PrefixTable PrefixTable::as_confirmed(std::set<Key> withheld, std::span<const Key> emptied) const {
+  PrefixTable next = *this;
+  next.withheld_ = std::move(withheld);
+  for (const Key key : emptied) {
+    next.origins_.at(key) = {};
+  }
+  return next;
+}
+
 void PrefixTable::apply(const PrefixChange& change) {
   const std::optional<Key> key = find(change.prefix);
   if (change.kind == PrefixChange::Kind::kReclaim) {
     reclaim(change);
   } else if (change.kind == PrefixChange::Kind::kRetire) {
-    if (!key || !retired_.emplace(*key, changes_.size()).second) {
+    if (!key || !retired_.insert(*key).second) {
       throw Error(fmt::format("cannot retire {}: it is not tracked", change.prefix.to_string()));
     }
   } else if (key) {
     if (retired_.erase(*key) == 0) {
       throw Error(fmt::format("cannot add {}: it is already tracked", change.prefix.to_string()));
     }
-  } else if (spare_now() == 0) {
+  } else if (unused_keys() == 0) {
     throw Error(fmt::format("cannot add {}: all {} spare keys are in use", change.prefix.to_string(), spare_keys_));
   } else {
     if (granted_ < spare_keys_) {
-      grants_.push_back({Key{base_keys() + static_cast<std::uint32_t>(granted_)}});
+      claims_.push_back({Key{base_keys() + static_cast<std::uint32_t>(granted_)}});
     }
-    Grant& grant = grants_[granted_++ % spare_keys_];
+    KeyClaim& grant = claims_[granted_++ % spare_keys_];
     grant.prefix = change.prefix;
     added_keys_.emplace(change.prefix, grant.key);
     added_.emplace(grant.key, change.prefix);
   }
   changes_.push_back(change);
+  constexpr std::uint64_t kOddMultiplier = 0x9E3779B97F4A7C15;
+  changes_hash_ = (changes_hash_ + change.prefix.hash() + raw(change.kind)) * kOddMultiplier;
 }
 
 void PrefixTable::reclaim(const PrefixChange& change) {
   const std::optional<Key> key = find(change.prefix);
-  if (!key || spare_now() == spare_keys_ || retired_.erase(*key) == 0) {
+  if (!key || unused_keys() == spare_keys_ || retired_.erase(*key) == 0) {
     throw Error(fmt::format("cannot reclaim the key of {}: it is not retired, or enough keys are spare",
                             change.prefix.to_string()));
   }
   added_keys_.erase(change.prefix);
   added_.erase(*key);
   origins_[*key] = change.origin;
-  grants_[reclaimed_++ % spare_keys_] = {*key, change.claims_origin};
+  claims_[reclaimed_++ % spare_keys_] = {*key, std::nullopt, change.claims_origin};
 }
 
-std::vector<Key> PrefixTable::retired_in_order() const {
-  const auto retired = std::views::keys(retired_);
-  std::vector<Key> keys(retired.begin(), retired.end());
-  std::ranges::sort(keys, {}, [this](Key key) { return retired_.at(key); });
-  return keys;
-}
+std::string PrefixTable::changes_digest() const { return fmt::format("{:016x}", changes_hash_); }
 
-std::vector<Key> PrefixTable::next_claim_entries() const {
-  std::vector<Key> entries;
-  for (std::size_t grant = reclaimed_; grant < granted_; ++grant) {
-    entries.push_back(Key{static_cast<std::uint32_t>(grant % spare_keys_)});
-  }
-  return entries;
-}
-
-std::vector<KeyClaim> PrefixTable::claims() const {
-  std::vector<KeyClaim> claims;
-  std::size_t grant = reclaimed_;
-  for (const Key entry : next_claim_entries()) {
-    claims.push_back({entry, grants_[raw(entry)].prefix, grants_[raw(entry)].claims_origin, grant++ >= spare_keys_});
-  }
-  return claims;
-}
-
-std::optional<Counts> PrefixTable::origin(Key key) const {
+Counts PrefixTable::own_part(Key key, Counts total) const {
   const auto found = origins_.find(key);
-  return found == origins_.end() ? std::nullopt : std::optional(found->second);
+  const Counts origin = found == origins_.end() ? Counts{} : found->second;
+  // Totals that lag may not have reached the origin.
+  return covers(total, origin) ? Counts{total.bytes - origin.bytes, total.packets - origin.packets} : Counts{};
 }
 
 std::optional<Key> PrefixTable::find(const Prefix& prefix) const {

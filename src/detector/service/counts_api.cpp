@@ -10,7 +10,6 @@
 namespace tallycast::service {
 namespace {
 
-constexpr auto kOldestCounters = std::chrono::milliseconds(250);
 constexpr auto kSaveLimit = std::chrono::seconds(2);
 /// So that publishes that wait out an outage leave connections for other calls.
 constexpr unsigned kMaxWaitingPublishes = kMaxConnections / 2;
@@ -30,17 +29,6 @@ Response acknowledge(const PublishResult& result) {
                     {"sequence", raw(ack.sequence)}});
   }
   return Response::json({{"acks", std::move(acks)}});
-}
-
-/// A key that was reclaimed has another prefix's counts under its own. Totals that lag may not have reached them.
-std::vector<Counts> since_origins(const ingest::PrefixTable& table, std::span<const Key> keys,
-                                  std::vector<Counts> totals) {
-  for (std::size_t i = 0; i < keys.size(); ++i) {
-    const Counts origin = table.origin(keys[i]).value_or(Counts{});
-    const Counts gained{totals[i].bytes - origin.bytes, totals[i].packets - origin.packets};
-    totals[i] = origin != Counts{} && static_cast<std::int64_t>(gained.packets | gained.bytes) < 0 ? Counts{} : gained;
-  }
-  return totals;
 }
 
 /// Each prefix is spelt as the client spelt it.
@@ -85,6 +73,9 @@ Key CountsApi::key_of(const ingest::PrefixTable& table, const ingest::Prefix& pr
     throw HttpError(http_status::kNotFound, fmt::format("{} is in topic {}, to which this replica does not subscribe",
                                                         prefix.to_string(), raw(traffic_.topic_of(*key))));
   }
+  if (table.withheld().contains(*key)) {
+    throw not_caught_up();
+  }
   return *key;
 }
 
@@ -125,8 +116,11 @@ Response CountsApi::totals(const Request& request) const {
                     "the replica is catching up, or no aggregator answers and its own totals may lack counts that "
                     "it has already given; source=local gives those regardless");
   }
+  std::vector<Counts> own(keys.size());
+  std::ranges::transform(keys, reading->even_if_stale(), own.begin(),
+                         std::bind_front(&ingest::PrefixTable::own_part, table));
   // The long part of the answer is written first, so that the age includes the time that it takes.
-  Json list = totals_json(request.values("prefix"), since_origins(*table, keys, reading->even_if_stale()));
+  Json list = totals_json(request.values("prefix"), own);
   for (std::size_t i = 0; shards_.shards() > 1 && i < keys.size(); ++i) {
     list[i]["shard"] = shards_.shard_of(traffic_.index(), keys[i]);
   }
@@ -138,25 +132,6 @@ Response CountsApi::totals(const Request& request) const {
     return Response::json(head, http_status::kUnavailable);
   }
   return {http_status::kOk, with_field(head, "totals", totals)};
-}
-
-Response raw_counters(const Replica& replica, const Request& request) try {
-  const Json body = Json::parse(request.body);
-  const Variable variable = replica.variable(body.at("variable").get<std::string>());
-  const std::optional<Reading> reading = variable.read(body.at("keys").get<std::vector<Key>>());
-  if (!reading || reading->freshness().age.value_or(Duration::max()) > kOldestCounters ||
-      !reading->freshness().holding_publishers.empty()) {
-    throw HttpError(http_status::kUnavailable, "the totals are stale, or some counts are held back");
-  }
-  Json counters = Json::array();
-  for (const Counts& total : reading->even_if_stale()) {
-    counters.push_back({total.bytes, total.packets});
-  }
-  return Response::json({{"counters", std::move(counters)}});
-} catch (const Json::exception& error) {
-  throw HttpError(http_status::kMalformed, error.what());
-} catch (const Error& error) {
-  throw HttpError(http_status::kNotFound, error.what());
 }
 
 }  // namespace tallycast::service

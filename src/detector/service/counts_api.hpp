@@ -42,7 +42,4 @@ class CountsApi {
 /// The answer to a call that needs totals before there are any.
 HttpError not_caught_up();
 
-/// For `tallycast prefixes add`: some keys of any variable as they stand, with nothing still on its way to them.
-Response raw_counters(const Replica& replica, const Request& request);
-
 }  // namespace tallycast::service

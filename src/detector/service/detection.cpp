@@ -48,21 +48,10 @@ std::shared_ptr<const ingest::PrefixTable> Detection::serving_table() const {
 void Detection::apply(Configuration next) {
   // The new table is built, and the old one freed, while the host runs on.
   auto table = std::make_unique<detect::RuleTable>(std::exchange(next.compiled, {}), next.rules.window);
-  std::vector<detect::Alert> ended;
-  host_.exclusively([&] {
-    table = detector_->set_table(std::move(table));
-    ended = detector_->ended_alerts();
-  });
+  host_.exclusively([&] { table = detector_->set_table(std::move(table)); });
   auto applied = std::make_shared<const Configuration>(std::move(next));
   const std::scoped_lock lock(mutex_);
   configuration_.swap(applied);
-  const std::set<std::uint64_t> before = std::exchange(outdated_, {});
-  for (const detect::Alert& alert : ended) {
-    const std::optional<ingest::Prefix> was = alert.key ? applied->table->prefix_of(*alert.key) : std::nullopt;
-    if (before.contains(alert.id) || (was && was != configuration_->table->prefix_of(*alert.key))) {
-      outdated_.insert(alert.id);
-    }
-  }
 }
 
 void Detection::add_to(NodeReport& report) const {
@@ -76,7 +65,7 @@ void Detection::add_to(NodeReport& report) const {
     }
     report.floods = floods_.list(*current->table, Clock::now());
   });
-  report.loaded = {current->table->changes().size(), current->rules.digest};
+  report.loaded = {current->table->changes().size(), current->table->changes_digest(), current->rules.digest};
   report.freshness = host_.freshness();
   assess(report, limit, roster_->get()->cluster);
 }
@@ -99,10 +88,6 @@ Response Detection::alerts(const Request& request) const {
     ended = detector_->ended_alerts();
     active = detector_->stats().alerts_active;
   });
-  {
-    const std::scoped_lock lock(mutex_);
-    std::erase_if(ended, [this](const detect::Alert& alert) { return outdated_.contains(alert.id); });
-  }
   std::ranges::move(std::span(ended).last(std::min(ended.size(), count - shown.size())), std::back_inserter(shown));
   std::vector<std::string> texts;
   texts.reserve(shown.size());

@@ -4,7 +4,6 @@
 #include <functional>
 #include <memory>
 #include <mutex>
-#include <set>
 
 #include "detector/detect/detector.hpp"
 #include "detector/service/attacks_api.hpp"
@@ -63,8 +62,6 @@ class Detection {
   std::unique_ptr<detect::Detector> detector_;
   mutable std::mutex mutex_;
   std::shared_ptr<const Configuration> configuration_;
-  /// Ended alerts whose keys have gone to other prefixes.
-  std::set<std::uint64_t> outdated_;
 };
 
 }  // namespace tallycast::service

@@ -78,7 +78,7 @@ class Findings {
       note_other_file(node, "nodes", "run tallycast reload");
     }
     if (state == "ready" && status.contains("prefix_changes")) {
-      prefix_changes_[status["prefix_changes"].get<std::size_t>()].push_back(node);
+      prefix_changes_[status["prefix_changes"].get<std::size_t>()][status.value("prefix_digest", "")].push_back(node);
     }
   }
 
@@ -97,17 +97,29 @@ class Findings {
         problems.push_back(fmt::format("{}: {}", list(nodes, cluster), text));
       }
     }
-    for (const auto& [count, nodes] : prefix_changes_) {
-      if (const std::size_t most = prefix_changes_.rbegin()->first; count < most) {
-        problems.push_back(
-            fmt::format("{}: {} of {} prefix changes loaded. Copy the change file there and run tallycast reload.",
-                        list(nodes, cluster), count, most));
-      }
-    }
+    add_prefix_problems(problems);
     return problems;
   }
 
  private:
+  void add_prefix_problems(Problems& problems) const {
+    for (const auto& [count, by_digest] : prefix_changes_) {
+      const std::size_t most = prefix_changes_.rbegin()->first;
+      for (const auto& [digest, nodes] : by_digest) {
+        if (count < most) {
+          problems.push_back(
+              fmt::format("{}: {} of {} prefix changes loaded. Copy the change file there and run tallycast reload.",
+                          list(nodes, *cluster_), count, most));
+        } else if (by_digest.size() > 1) {
+          problems.push_back(fmt::format(
+              "{}: Other nodes have loaded other prefix changes. Give all one change file, and restart those that "
+              "had another.",
+              list(nodes, *cluster_)));
+        }
+      }
+    }
+  }
+
   /// Nodes complain of one that does not answer. That is news only when it runs, and all have the same cluster file.
   [[nodiscard]] bool is_explained(const std::string& text) const {
     if (files_differ_ && absl::StrContains(text, "UDP")) {
@@ -134,7 +146,8 @@ class Findings {
   /// By role and shard.
   std::map<std::pair<Role, std::optional<std::size_t>>, Group> down_;
   std::map<std::string, Group> notes_;
-  std::map<std::size_t, Group> prefix_changes_;
+  /// By their number and their digest.
+  std::map<std::size_t, std::map<std::string, Group>> prefix_changes_;
 };
 
 }  // namespace

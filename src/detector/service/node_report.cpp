@@ -110,7 +110,9 @@ Json to_json(const Freshness& freshness) {
 Json to_json(const ClusterDigests& digests, const std::optional<Loaded>& loaded) {
   Json json = {{"variables", digests.variables}, {"nodes", digests.nodes}};
   if (loaded) {
-    json.update({{"prefix_changes", loaded->prefix_changes}, {"rules", loaded->rules}});
+    json.update({{"prefix_changes", loaded->prefix_changes},
+                 {"prefix_digest", loaded->prefix_digest},
+                 {"rules", loaded->rules}});
   }
   return json;
 }

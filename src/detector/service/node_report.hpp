@@ -17,6 +17,7 @@ namespace tallycast::service {
 /// Which rules and prefixes a node runs by, so that copies on different hosts can be compared.
 struct Loaded {
   std::size_t prefix_changes = 0;
+  std::string prefix_digest;
   /// RulesFile::digest.
   std::string rules;
 };

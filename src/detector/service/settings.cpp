@@ -125,7 +125,7 @@ ingest::PrefixTable Settings::load_base_prefixes() const {
 ingest::PrefixTable Settings::table_of(ingest::PrefixList list, const std::filesystem::path& source) const {
   const std::uint32_t keys = traffic().keys;
   const auto spare = static_cast<std::uint32_t>(keys - std::min<std::size_t>(keys, list.size()));
-  ingest::PrefixTable table(std::move(list), spare);
+  ingest::PrefixTable table(std::move(list), spare, ingest::numbering_of(traffic().schema));
   if (table.keys() != keys || table.schema() != traffic().schema) {
     throw Error(
         fmt::format("{} is not the prefix list that {} was made with, so totals would go to the wrong prefixes. "

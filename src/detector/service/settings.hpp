@@ -14,8 +14,7 @@
 
 namespace tallycast::service {
 
-/// The variable that counts bytes and packets for each prefix.
-inline constexpr std::string_view kTrafficVariable = "traffic";
+using ingest::kTrafficVariable;
 
 /// One source of traffic: an interface, an sFlow listener or a capture file.
 struct InputSpec {

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "detector/ingest/key_claims.hpp"
 #include "detector/service/health.hpp"
 #include "detector/service/page.hpp"
 
@@ -44,10 +43,11 @@ TrafficReplica::TrafficReplica(const Settings& settings, const Roster& roster, s
       detection_(Configuration::load(settings), roster,
                  {.exclusively = [this](const auto& work) { replica_.exclusively(work); },
                   .freshness = [this] { return freshness(); },
-                  .serving = [this] { return active_ && replica_.caught_up_in_any_shard(); },
+                  .serving = [this] { return usable_table() && replica_.caught_up_in_any_shard(); },
                   .peers = peers(),
                   .make_detector = [this](detect::DetectorOptions some) { return make_detector(std::move(some)); }}),
-      counts_(traffic_, settings.cluster, [this] { return detection_.serving_table(); }) {
+      counts_(traffic_, settings.cluster, [this] { return table_for_clients(); }),
+      claims_(replica_, settings.cluster) {
   replica_.observe(*this);
   replica_.observe(detection_.detector());
 }
@@ -83,8 +83,8 @@ Freshness TrafficReplica::freshness() const {
 }
 
 void TrafficReplica::start() {
-  if (const auto table = detection_.configuration()->table; table->keys() == table->base_keys()) {
-    activate();
+  if (const auto table = detection_.configuration()->table; table->spare_keys() == 0) {
+    confirm_keys();
   }
   replica_.start();
 }
@@ -93,26 +93,58 @@ void TrafficReplica::on_tick(Time /*due*/, Time now) { inputs_.pull(now); }
 
 void TrafficReplica::poll() {
   inputs_.poll();
-  if (active_) {
-    return;
+  if (!keys_confirmed_ && replica_.caught_up_in_any_shard()) {
+    const std::scoped_lock lock(changing_);
+    confirm_keys();
   }
-  const std::scoped_lock lock(changing_);
-  // A refusal does not end the replica, because it could then not say why, and each restart would take a new life.
-  std::string refusal;
-  try {
-    if (!active_ && claim_keys(*detection_.configuration()->table)) {
-      activate();
-    }
-  } catch (const Error& error) {
-    refusal = error.what();
-  }
-  const std::scoped_lock inner(mutex_);
-  refusal_ = refusal;
 }
 
-bool TrafficReplica::claim_keys(const ingest::PrefixTable& table) const {
-  return table.keys() == table.base_keys() ||
-         ingest::claim_keys(replica_.variable(ingest::key_claims_variable(table).name), table, kClaimLimit);
+void TrafficReplica::confirm_keys() {
+  const auto table = detection_.configuration()->table;
+  try {
+    const bool all = claims_.confirm(*table, kClaimLimit);
+    // Only the keys that a shard has not confirmed wait for it.
+    if (all || (settings_->cluster.shards > 1 && refusal_.empty())) {
+      use(*table);
+    }
+    keys_confirmed_ = all;
+  } catch (const Error& error) {
+    // A refusal does not end the replica, because it could then not say why, and each restart would take a new life.
+    if (usable_table()) {
+      inputs_.use(ingest::PrefixTable({}));
+    }
+    const std::scoped_lock lock(mutex_);
+    usable_ = nullptr;
+    refusal_ = error.what();
+  }
+}
+
+void TrafficReplica::use(const ingest::PrefixTable& table) {
+  const auto before = usable_table();
+  if (before && before->changes() == table.changes() && before->withheld() == claims_.unconfirmed(table)) {
+    return;
+  }
+  if (!active_) {
+    activate();
+  }
+  auto usable = std::make_shared<const ingest::PrefixTable>(claims_.usable(table));
+  inputs_.use(*usable);
+  const std::scoped_lock lock(mutex_);
+  usable_ = std::move(usable);
+  refusal_.clear();
+}
+
+std::shared_ptr<const ingest::PrefixTable> TrafficReplica::usable_table() const {
+  const std::scoped_lock lock(mutex_);
+  return usable_;
+}
+
+std::shared_ptr<const ingest::PrefixTable> TrafficReplica::table_for_clients() const {
+  auto table = usable_table();
+  if (!table || !replica_.caught_up_in_any_shard()) {
+    throw not_caught_up();
+  }
+  return table;
 }
 
 Peers TrafficReplica::peers() const {
@@ -151,18 +183,17 @@ void TrafficReplica::activate() {
     std::ranges::for_each(detection_.detector().active_alerts(),
                           [this](const detect::Alert& alert) { on_alert(alert); });
   });
-  inputs_.use(*current->table);
   active_ = true;
 }
 
 void TrafficReplica::reload() {
   const std::scoped_lock lock(changing_);
-  const auto loaded = detection_.configuration()->table;
+  const auto in_use = usable_table();
   const Settings settings = settings_->with(roster_->get()->cluster);
-  // Until it is active the replica has used none of the changes, so the file may have been replaced by another.
-  Configuration next = active_ ? Configuration::load(settings, *loaded) : Configuration::load(settings);
-  const auto table = next.table;
-  if ((!active_ || table->claims() != loaded->claims()) && !claim_keys(*table)) {
+  // A replica that is starting or was refused has used no change that the cluster lacks, so its file may be replaced.
+  Configuration next =
+      in_use ? Configuration::load(settings, *detection_.configuration()->table) : Configuration::load(settings);
+  if ((!in_use || next.table->claims() != in_use->claims()) && !claims_.confirm(*next.table, kClaimLimit)) {
     throw Error("the cluster did not confirm the added prefixes in time");
   }
   if (active_) {
@@ -170,11 +201,7 @@ void TrafficReplica::reload() {
   }
   traffic_.set_limits(next.compiled.limits());
   detection_.apply(std::move(next));
-  if (!active_) {
-    activate();
-  } else if (table->changes() != loaded->changes()) {
-    inputs_.use(*table);
-  }
+  use(*detection_.configuration()->table);
 }
 
 bool TrafficReplica::stop() {
@@ -186,6 +213,20 @@ bool TrafficReplica::stop() {
   return replica_.stop(is_draining ? kDrainLimit : kStopLimit);
 }
 
+void TrafficReplica::report_keys(NodeStatus& status) const {
+  const std::scoped_lock lock(mutex_);
+  status.ready = status.ready && usable_ && keys_confirmed_;
+  if (!refusal_.empty()) {
+    status.weaken("prefix_changes", fmt::format("Not counting or answering, because {}, then reload.", refusal_));
+  } else if (usable_ && !usable_->withheld().empty()) {
+    status.weaken("prefix_changes",
+                  keys_confirmed_
+                      ? "Not counting for prefixes on reused keys, since their shard has lost totals. Stop the cluster "
+                        "and run tallycast prefixes renumber."
+                      : "Not counting for some added prefixes, until the shard that records their keys answers.");
+  }
+}
+
 NodeReport TrafficReplica::report() const {
   NodeReport report{.status = replica_.status()};
   NodeStatus& status = report.status;
@@ -195,12 +236,8 @@ NodeReport TrafficReplica::report() const {
     std::ranges::copy(actions_->problems(), std::back_inserter(status.problems));
     std::ranges::copy(tracker_ ? tracker_->problems() : std::vector<std::string>(),
                       std::back_inserter(status.problems));
-  } else {
-    status.ready = false;
-    if (const std::scoped_lock lock(mutex_); !refusal_.empty()) {
-      status.weaken("prefix_changes", fmt::format("Not counting or answering, because {}, then reload.", refusal_));
-    }
   }
+  report_keys(status);
   detection_.add_to(report);
   return report;
 }
@@ -210,8 +247,6 @@ Routes TrafficReplica::routes() {
   detection_.add_to(routes);
   routes["/v1/publish"] = {Method::kPost, [this](const Request& request) { return counts_.publish(request); }};
   routes["/v1/totals"].handle = [this](const Request& request) { return counts_.totals(request); };
-  routes["/v1/peer/counters"] = {Method::kPost,
-                                 [this](const Request& request) { return raw_counters(replica_, request); }};
   routes[std::string(kSamplesPath)] = {Method::kPost, [this](const Request& request) {
                                          return serve_samples(request, id_, active_ ? inputs_.sampler() : nullptr);
                                        }};

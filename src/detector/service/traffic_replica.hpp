@@ -7,6 +7,7 @@
 #include <string>
 
 #include "detector/act/actions.hpp"
+#include "detector/ingest/key_claims.hpp"
 #include "detector/service/counts_api.hpp"
 #include "detector/service/detection.hpp"
 #include "detector/service/inputs.hpp"
@@ -40,9 +41,15 @@ class TrafficReplica final : public NodeService, private Observer {
   void on_alert(const detect::Alert& alert);
   /// Of an answer given now. With sums, this asks an aggregator.
   [[nodiscard]] Freshness freshness() const;
-  /// False if the cluster has not confirmed the keys of added prefixes in time. Throws Error if it refuses them.
-  [[nodiscard]] bool claim_keys(const ingest::PrefixTable& table) const;
-  /// Starts counting, acting and answering, all of which rely on what the keys mean.
+  /// Asks the cluster what it has not yet confirmed of the keys, and uses them, or records its refusal.
+  void confirm_keys();
+  /// Counts and answers by as much of the table as is confirmed.
+  void use(const ingest::PrefixTable& table);
+  /// Null while the replica starts, or is refused.
+  [[nodiscard]] std::shared_ptr<const ingest::PrefixTable> usable_table() const;
+  [[nodiscard]] std::shared_ptr<const ingest::PrefixTable> table_for_clients() const;
+  void report_keys(NodeStatus& status) const;
+  /// Starts acting, which relies on what the keys mean.
   void activate();
   [[nodiscard]] Peers peers() const;
   [[nodiscard]] act::ActionSettings action_settings(const Configuration& configuration) const;
@@ -57,6 +64,9 @@ class TrafficReplica final : public NodeService, private Observer {
   Inputs inputs_;
   Detection detection_;
   CountsApi counts_;
+  /// Guarded by `changing_`.
+  ingest::KeyClaims claims_;
+  std::atomic<bool> keys_confirmed_ = false;
   /// Both are set before `active_`.
   std::unique_ptr<act::Actions> actions_;
   std::unique_ptr<AttackTracker> tracker_;
@@ -67,7 +77,8 @@ class TrafficReplica final : public NodeService, private Observer {
   /// Held throughout a survey, which opens many connections.
   std::mutex surveying_;
   mutable std::mutex mutex_;
-  /// Why the cluster refuses this replica's prefix changes. Guarded by `mutex_`.
+  /// Guarded by `mutex_`, as is why the cluster refuses this replica's prefix changes.
+  std::shared_ptr<const ingest::PrefixTable> usable_;
   std::string refusal_;
 };
 

@@ -15,11 +15,11 @@ namespace {
 constexpr Duration kLimit = std::chrono::seconds(30);
 
 /// A real cluster in this process, with two replicas.
-class KeyClaims : public testing::Test {
+class Claiming : public testing::Test {
  protected:
   void SetUp() override {
     cluster.key = make_cluster_key();
-    cluster.variables = {key_claims_variable(base)};
+    cluster.variables = {{std::string(kTrafficVariable), base.keys()}, key_claims_variable(base.spare_keys(), 1)};
     cluster.switches = {{.address = ports.take_address()}};
     cluster.replicas = {{.address = ports.take_address()}, {.address = ports.take_address()}};
     for (std::size_t id = 0; id < kWitnesses; ++id) {
@@ -41,7 +41,7 @@ class KeyClaims : public testing::Test {
   }
 
   bool claim(std::uint16_t id, const std::vector<PrefixChange>& history, Duration limit = kLimit) {
-    return claim_keys(replicas.at(id)->variable(cluster.variables[0].name), base.with_changes(history), limit);
+    return KeyClaims(*replicas.at(id), cluster).confirm(base.with_changes(history), limit);
   }
 
   Scratch scratch;
@@ -52,20 +52,20 @@ class KeyClaims : public testing::Test {
   std::array<std::unique_ptr<Replica>, 2> replicas;
 };
 
-TEST_F(KeyClaims, NodesMayLoadTheSameChangesInAnyOrder) {
+TEST_F(Claiming, NodesMayLoadTheSameChangesInAnyOrder) {
   EXPECT_TRUE(claim(0, {adding("1.0.0.0/8"), adding("2.0.0.0/8")}));
   EXPECT_TRUE(claim(1, {adding("1.0.0.0/8")}));
   EXPECT_TRUE(claim(1, {adding("1.0.0.0/8"), adding("2.0.0.0/8")}));
 }
 
-TEST_F(KeyClaims, ADivergedNodeIsRefusedAndHarmsNobody) {
+TEST_F(Claiming, ADivergedNodeIsRefusedAndHarmsNobody) {
   ASSERT_TRUE(claim(0, {adding("1.0.0.0/8")}));
   start(0);
   EXPECT_THAT([&] { return claim(1, {adding("2.0.0.0/8")}); }, refuses("uses the key of 2.0.0.0/8"));
   EXPECT_TRUE(claim(0, {adding("1.0.0.0/8")}));
 }
 
-TEST_F(KeyClaims, ARaceHasAtMostOneWinnerAndLeavesTheKeyUsable) {
+TEST_F(Claiming, ARaceHasAtMostOneWinnerAndLeavesTheKeyUsable) {
   std::vector<PrefixChange> agreed;
   for (int round = 0; round < 10; ++round) {
     std::array<std::vector<PrefixChange>, 2> histories{agreed, agreed};
@@ -87,7 +87,7 @@ TEST_F(KeyClaims, ARaceHasAtMostOneWinnerAndLeavesTheKeyUsable) {
   }
 }
 
-TEST_F(KeyClaims, ANodeThatDiesAtAnyPointOfARaceLeavesTheKeyUsable) {
+TEST_F(Claiming, ANodeThatDiesAtAnyPointOfARaceLeavesTheKeyUsable) {
   std::vector<PrefixChange> agreed;
   for (int round = 0; round < 12; ++round) {
     std::array<std::vector<PrefixChange>, 2> histories{agreed, agreed};
@@ -113,14 +113,14 @@ TEST_F(KeyClaims, ANodeThatDiesAtAnyPointOfARaceLeavesTheKeyUsable) {
   }
 }
 
-TEST_F(KeyClaims, ClaimsOfRelease020StillHold) {
+TEST_F(Claiming, ClaimsOfRelease020StillHold) {
   const Entry twice{Key{0}, {Prefix::parse("1.0.0.0/8").hash() * 2, 2}};
   ASSERT_EQ(replicas[0]->variable("key-claims").publish({&twice, 1}).get().outcome, Outcome::kSaved);
   EXPECT_THAT([&] { return claim(1, {adding("2.0.0.0/8")}); }, refuses("uses the key of 2.0.0.0/8"));
   EXPECT_TRUE(claim(1, {adding("1.0.0.0/8")}));
 }
 
-TEST_F(KeyClaims, ACutOffNodeGetsNoNewKey) {
+TEST_F(Claiming, ACutOffNodeGetsNoNewKey) {
   TestHooks::cut(*replicas[0], true, true);
   EXPECT_FALSE(claim(0, {adding("1.0.0.0/8")}, std::chrono::milliseconds(200)));
   TestHooks::cut(*replicas[0], false, false);

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "detector/ingest/change_file.hpp"
+#include "detector/ingest/matcher.hpp"
 #include "fixtures.hpp"
 #include "runtime/cluster_file.hpp"
 #include "runtime/descriptor.hpp"
@@ -46,7 +47,7 @@ TEST(PrefixTable, AKeyKeepsItsMeaningThroughChanges) {
   EXPECT_EQ(changed.with_changes(history).longest_match(address("10.0.5.1")), Key{3});
 }
 
-TEST(PrefixTable, AReclaimedKeyIsSpareAgainWithoutEnd) {
+TEST(PrefixTable, ReadsTheReuseOfRelease030) {
   PrefixTable table = table_of(kBase, 2);
   Changes history;
   std::string live = "10.1.0.0/16";
@@ -58,12 +59,26 @@ TEST(PrefixTable, AReclaimedKeyIsSpareAgainWithoutEnd) {
     table = table.with_changes(history);
     EXPECT_EQ(table.find(Prefix::parse(gone)), std::nullopt);
     EXPECT_EQ(table.prefix_of(key), std::nullopt);
-    EXPECT_EQ(table.origin(key), (Counts{round, 1}));
+    EXPECT_EQ(table.own_part(key, {round + 5, 3}), (Counts{5, 2}));
+    EXPECT_EQ(table.room(), 0U);
     EXPECT_THAT(table.keys_within(Prefix()), ElementsAre(Key{0}, table.find(Prefix::parse(live))));
     EXPECT_EQ(table.used_keys(), 3U);
   }
   history.push_back({PrefixChange::Kind::kReclaim, Prefix::parse(live)});
   EXPECT_THAT([&] { return table.with_changes(history); }, refuses("not retired"));
+}
+
+TEST(PrefixTable, EachNumberingHasItsOwnSchema) {
+  const PrefixTable later(PrefixList(), 2, 12);
+  EXPECT_NE(later.schema(), PrefixTable(PrefixList(), 2).schema());
+  EXPECT_EQ(numbering_of(later.schema()), 12U);
+  EXPECT_EQ(numbering_of(table_of(kBase).schema()), 0U);
+}
+
+TEST(PrefixTable, AWithheldKeysTrafficIsNotCountedForThePrefixAroundIt) {
+  const Matcher matcher(table_of(kBase, 1).with_changes(Changes{adding("10.0.5.0/24")}).as_confirmed({Key{3}}, {}));
+  EXPECT_EQ(matcher.match(address("10.0.5.1")), kNoKey);
+  EXPECT_EQ(matcher.match(address("10.0.6.1")), Key{0});
 }
 
 TEST(PrefixTable, RefusesImpossibleChanges) {

@@ -1,0 +1,37 @@
+// Editing a cluster file as a document, so that it keeps the sections and the relative paths that a Cluster does not.
+#pragma once
+
+#include <toml++/toml.h>
+
+#include <filesystem>
+#include <map>
+#include <string>
+
+#include "tallycast/cluster.hpp"
+
+namespace tallycast::cli {
+
+class ClusterDocument {
+ public:
+  /// `cluster` is what `file` describes.
+  ClusterDocument(const std::filesystem::path& file, const Cluster& cluster);
+
+  /// New witnesses and aggregators are dealt to the hosts of the old ones in turn, each on the next port there.
+  void set_shards(std::uint8_t shards);
+  /// Replaces the variable of that name, or adds it. One with no keys is removed.
+  void set_variable(const VariableSpec& variable);
+  void set_service_file(std::string_view key, std::string_view name);
+  /// Gives each witness a folder beside its present one, named like "witness-0-of-3" and then `suffix`.
+  void rename_witness_folders(std::string_view suffix);
+
+  [[nodiscard]] std::string text() const;
+
+ private:
+  void note_port(const std::string& address);
+  void resize(toml::array& nodes, std::size_t count);
+
+  toml::table root_;
+  std::map<std::string, unsigned> last_port_;
+};
+
+}  // namespace tallycast::cli

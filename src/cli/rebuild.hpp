@@ -1,0 +1,56 @@
+// Giving a stopped cluster another layout, with new folders for its witnesses.
+#pragma once
+
+#include <deque>
+#include <filesystem>
+#include <optional>
+
+#include "cli/cluster_document.hpp"
+#include "cli/copy_totals.hpp"
+#include "runtime/folder.hpp"
+
+namespace tallycast::cli {
+
+/// Nothing that the old cluster file names is changed, and the new file takes its place in one step. So if the command
+/// is killed, one cluster or the other is whole.
+class Rebuild {
+ public:
+  /// Keeps other commands from the cluster file while it lives. `gathered` holds copies of the witnesses' folders, and
+  /// gets the new ones. If it is empty, they are where the cluster file says.
+  Rebuild(std::filesystem::path cluster_file, std::filesystem::path gathered);
+  Rebuild(const Rebuild&) = delete;
+  Rebuild& operator=(const Rebuild&) = delete;
+  Rebuild(Rebuild&&) = delete;
+  Rebuild& operator=(Rebuild&&) = delete;
+  ~Rebuild();
+
+  [[nodiscard]] const Cluster& old() const { return old_; }
+  /// The new cluster file. Edit it before build().
+  [[nodiscard]] ClusterDocument& document() { return document_; }
+  /// The new cluster, from the start of build().
+  [[nodiscard]] const Cluster& next() const { return next_; }
+
+  /// Fills the new folders, and returns how many keys had a total.
+  std::uint64_t build(const MovePlan& plan);
+  /// Replaces the cluster file, and keeps the old one under its name and `kept_suffix`. Prints `summary`, and what is
+  /// to be copied to other hosts, which includes `new_file` if there is one.
+  void commit(std::string_view summary, std::string_view kept_suffix, const std::filesystem::path& new_file = {});
+
+ private:
+  [[nodiscard]] std::filesystem::path folder_of(const NodeSpec& witness) const;
+  [[nodiscard]] std::filesystem::path draft() const { return file_.string() + ".rebuilt"; }
+  void lock_witnesses();
+  void write_draft();
+
+  std::filesystem::path file_;
+  std::filesystem::path gathered_;
+  Folder home_;
+  Cluster old_;
+  ClusterDocument document_;
+  Cluster next_;
+  std::deque<Folder> witnesses_;
+  /// Set once the witnesses' locks make it this command's.
+  std::filesystem::path scratch_;
+};
+
+}  // namespace tallycast::cli

@@ -1,0 +1,26 @@
+// `tallycast prefixes renumber`: giving a stopped cluster all its spare keys back.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+
+#include "detector/ingest/prefix_list.hpp"
+
+namespace tallycast::cli {
+
+struct RenumberOptions {
+  /// Empty: as many as the cluster was made with.
+  std::optional<std::uint32_t> spare_keys;
+  /// As in ReshardOptions.
+  std::filesystem::path folders;
+  /// Goes on even if the cluster has recorded other prefixes for some keys than the change file gives them.
+  bool trust_change_file = false;
+};
+
+/// The tracked prefixes and `added` become the base list of a new numbering, with their totals. Other retired
+/// prefixes are forgotten.
+int renumber(const std::filesystem::path& cluster_file, const ingest::PrefixList& added,
+             const RenumberOptions& options);
+
+}  // namespace tallycast::cli

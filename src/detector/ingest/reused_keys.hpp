@@ -1,0 +1,40 @@
+// Keys that release 0.3.0 gave from one prefix to another. Renumbering leaves a cluster with none.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "detector/ingest/claim_records.hpp"
+
+namespace tallycast::ingest {
+
+/// Finds out whether a table has all the reuse that the cluster has seen, and whether the totals still hold the counts
+/// of the keys' former prefixes. It only reads.
+class ReusedKeys {
+ public:
+  ReusedKeys(const Replica& replica, const ClaimPlaces& places) : replica_(&replica), places_(&places) {}
+
+  /// For a table with no added prefix, and so no claim that could show that it is out of date.
+  [[nodiscard]] bool check_there_are_none(Duration limit) const;
+  /// For a table with origins. Both return and throw as KeyClaims::confirm.
+  [[nodiscard]] bool check(const PrefixTable& table, Duration limit);
+
+  /// Those that are not checked yet, and emptied ones while only their low totals show the loss. Counting for these
+  /// would hide it from the next node to start.
+  [[nodiscard]] std::set<Key> unusable(const PrefixTable& table) const;
+  /// The keys whose shards have lost what the former prefixes counted.
+  [[nodiscard]] std::vector<Key> emptied(const PrefixTable& table) const;
+
+ private:
+  [[nodiscard]] std::set<Key> unchecked(const PrefixTable& table) const;
+  bool check_records(const PrefixTable& table, Duration limit);
+
+  const Replica* replica_;
+  const ClaimPlaces* places_;
+  std::vector<KeyClaim> checked_;
+  bool records_lost_ = false;
+  /// For each shard that has been looked at.
+  std::map<std::uint8_t, bool> emptied_;
+};
+
+}  // namespace tallycast::ingest
