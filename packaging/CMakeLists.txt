@@ -23,6 +23,8 @@ if(TALLYCAST_IPSEC_MB)
 endif()
 configure_file(tallycast.pc.in tallycast.pc @ONLY)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/tallycast.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig COMPONENT library)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/examples DESTINATION ${CMAKE_INSTALL_DATAROOTDIR}/doc/libtallycast-dev
+        COMPONENT library)
 
 if(NOT TALLYCAST_PROGRAM)
   return()
@@ -31,8 +33,8 @@ endif()
 install(TARGETS tallycast RUNTIME COMPONENT program)
 install(FILES sysctl.conf scripts.conf DESTINATION ${CMAKE_INSTALL_DATADIR}/tallycast COMPONENT program)
 install(DIRECTORY prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/tallycast COMPONENT program)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs TYPE DOC COMPONENT program)
-install(FILES ${PROJECT_SOURCE_DIR}/README.md TYPE DOC COMPONENT program OPTIONAL)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/examples TYPE DOC COMPONENT program)
+install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC COMPONENT program)
 
 # A unit names the program by a bare name, which systemd looks for in /usr/local/bin and /usr/bin.
 set(roles switch leaf witness aggregator replica)
@@ -56,14 +58,15 @@ set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 set(CPACK_DEBIAN_PROGRAM_PACKAGE_NAME tallycast)
 set(CPACK_DEBIAN_PROGRAM_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PROGRAM_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_PROGRAM_PACKAGE_DEPENDS passwd)
+# procps has the kill that reloads a unit, and sysctl.
+set(CPACK_DEBIAN_PROGRAM_PACKAGE_DEPENDS "passwd, procps")
 set(CPACK_DEBIAN_PROGRAM_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst
                                                ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm)
 set(CPACK_DEBIAN_PROGRAM_DESCRIPTION "The program, and systemd units for each kind of node.")
 
 set(CPACK_DEBIAN_LIBRARY_PACKAGE_NAME libtallycast-dev)
 set(CPACK_DEBIAN_LIBRARY_PACKAGE_SECTION libdevel)
-set(CPACK_DEBIAN_LIBRARY_PACKAGE_DEPENDS "libabsl-dev, libfmt-dev, libisal-dev, libssl-dev, libtomlplusplus-dev")
+set(CPACK_DEBIAN_LIBRARY_PACKAGE_DEPENDS "pkgconf, libabsl-dev, libfmt-dev, libisal-dev, libssl-dev, libtomlplusplus-dev")
 if(TALLYCAST_IPSEC_MB)
   string(APPEND CPACK_DEBIAN_LIBRARY_PACKAGE_DEPENDS ", libipsec-mb-dev")
 endif()

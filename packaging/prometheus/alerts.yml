@@ -39,12 +39,18 @@ groups:
             {{- range query "max(tallycast_detection_sure_packets_per_second < +Inf)" }}A flood of
             {{ .Value | humanize }}pps is still sure to be flagged. {{ end }}`tallycast status` says what to do.
 
+      # A shard whose witnesses are all down has no series, so the second part counts the shards that have some.
       - alert: TallycastNotSaving
-        expr: sum by (shard) (tallycast_ready{role="witness"}) < 2 or sum(absent(tallycast_ready{role="witness"}))
+        expr: >
+          sum by (shard) (tallycast_ready{role="witness"}) < 2
+          or (count(count by (shard) (tallycast_ready{role="witness"})) or vector(0))
+            < (max(tallycast_shards)
+               or count(count by (shard) (last_over_time(tallycast_ready{role="witness"}[1h])))
+               or vector(1))
         for: 15s
         labels: {severity: page}
         annotations:
-          summary: Fewer than two witnesses are ready, so nothing is saved and every answer is stale.
+          summary: A shard has fewer than two witnesses ready, so nothing in it is saved and its answers are stale.
 
       - alert: TallycastNoSwitch
         expr: (sum(tallycast_ready{role="switch"}) or vector(0)) < 1

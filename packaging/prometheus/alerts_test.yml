@@ -15,15 +15,45 @@ tests:
       - eval_time: 10m
         alertname: TallycastNotSaving
         exp_alerts:
-          - exp_labels: {severity: page}
+          - &not_saving
+            exp_labels: {severity: page}
             exp_annotations:
-              summary: Fewer than two witnesses are ready, so nothing is saved and every answer is stale.
+              summary: A shard has fewer than two witnesses ready, so nothing in it is saved and its answers are stale.
       - eval_time: 10m
         alertname: TallycastStale
         exp_alerts:
           - exp_labels: {severity: ticket, role: replica, id: "0"}
             exp_annotations:
               summary: Replica 0 gives mostly stale answers.
+
+  - name: all three witnesses of one shard stop, and stay down for longer than Prometheus looks back
+    interval: 1m
+    input_series:
+      - {series: 'tallycast_shards{role="switch",id="0"}', values: 2x200}
+      - {series: 'tallycast_ready{role="witness",id="0",shard="0"}', values: 1x200}
+      - {series: 'tallycast_ready{role="witness",id="1",shard="0"}', values: 1x200}
+      - {series: 'tallycast_ready{role="witness",id="3",shard="1"}', values: 1 1 stale}
+      - {series: 'tallycast_ready{role="witness",id="4",shard="1"}', values: 1 1 stale}
+      - {series: 'tallycast_ready{role="witness",id="5",shard="1"}', values: 1 1 stale}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: TallycastNotSaving}
+      - {eval_time: 3m, alertname: TallycastNotSaving, exp_alerts: [*not_saving]}
+      - {eval_time: 3h, alertname: TallycastNotSaving, exp_alerts: [*not_saving]}
+
+  - name: two shards become one
+    interval: 1m
+    input_series:
+      - {series: 'tallycast_shards{role="switch",id="0"}', values: 2 2 1x9}
+      - {series: 'tallycast_ready{role="witness",id="0",shard="0"}', values: 1 1 stale}
+      - {series: 'tallycast_ready{role="witness",id="3",shard="1"}', values: 1 1 stale}
+      - {series: 'tallycast_ready{role="witness",id="0"}', values: _ _ 1x9}
+      - {series: 'tallycast_ready{role="witness",id="1"}', values: _ _ 1x9}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: TallycastNotSaving}
+
+  - name: no node answers
+    alert_rule_test:
+      - {eval_time: 1m, alertname: TallycastNotSaving, exp_alerts: [*not_saving]}
 
   - name: a flood that starts and ends between two scrapes
     interval: 1m

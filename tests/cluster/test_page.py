@@ -15,6 +15,9 @@ name = "{MARKUP}"
 prefixes = ["{A}"]
 sum_pps = 200
 """
+HIDDEN_BUTTONS = """[...document.querySelectorAll('#alerts button')]
+  .filter(b => b.getBoundingClientRect().right > b.closest('section').getBoundingClientRect().right)
+  .map(b => b.textContent)"""
 
 
 @pytest.fixture
@@ -66,6 +69,9 @@ def test_the_page_names_the_victim_and_bans_and_unbans(browser, up, tmp_path):
     browser.open(cluster.replicas[2].url)
     browser.submit("#token", cluster.token)
     eventually(lambda: "192.0.2.7: 100%" in browser.text("#alerts") and "udp from port 123" in browser.text("#alerts"))
+    for width in (1300, 1000, 500):
+        browser.call("/window/rect", {"width": width, "height": 1000})
+        assert "pcap" in browser.text("#alerts") and browser.evaluate(HIDDEN_BUTTONS) == []
     eventually(lambda: "192.0.2.7/32 an alert" in browser.text("#bans"))
     browser.submit("#ban-prefix", MARKUP)
     eventually(lambda: "is not a prefix" in browser.text("#outcome"))

@@ -30,6 +30,8 @@ def give_own_files(host):
 def prepare_workstation(program, hosts):
     """Leaves what `./dev package` would, and a list of prefixes."""
     subprocess.run(["cpack", "--config", program.parent / "CPackConfig.cmake", "-B", "build/packages"], check=True)
+    (package,) = Path("build/packages").glob("tallycast_*.deb")
+    assert b"procps" in subprocess.check_output(["dpkg-deb", "--field", package, "Depends"])
     Path("build/release").mkdir()
     Path("build/release/tallycast").symlink_to(program)
     write_prefixes("prefixes.txt")

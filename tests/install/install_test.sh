@@ -17,6 +17,7 @@ install_component() {
 case $1 in
   demo)
     install_component program
+    ls prefix/share/doc/tallycast/{README.md,CHANGELOG.md,docs/deploy.md,examples/cluster.toml}
     prefix/bin/tallycast demo
     ;;
   find_package)
@@ -29,7 +30,7 @@ case $1 in
       echo "The library holds bytecode, which ties it to one release of GCC." >&2
       exit 1
     fi
-    cp --recursive "$here/../../examples" .
+    cp --recursive prefix/share/doc/libtallycast-dev/examples .
     cmake -S examples -B out -G Ninja -DCMAKE_PREFIX_PATH="$work/prefix"
     cmake --build out
     read -ra flags < <(PKG_CONFIG_PATH=$(find "$work/prefix" -name pkgconfig) pkg-config --cflags --libs tallycast)

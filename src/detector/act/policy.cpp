@@ -16,7 +16,7 @@ using ingest::Prefix;
 constexpr std::size_t kLongestName = 100;
 constexpr std::uint32_t kNoGroup = std::numeric_limits<std::uint32_t>::max();
 constexpr std::uint32_t kAllowed = kNoGroup - 1;
-constexpr const char* kAllowName = "allow";
+using detect::kAllowName;
 
 bool limits_sum(const Group& group) { return group.sum_limit != detect::Rate{}; }
 bool limits_each(const Group& group) {

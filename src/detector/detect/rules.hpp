@@ -14,6 +14,8 @@ namespace tallycast::detect {
 using tallycast::Rate;
 
 inline constexpr Duration kDefaultHold = std::chrono::seconds(2);
+/// The rule of the prefixes that are never flagged. No group may take its name.
+inline constexpr const char* kAllowName = "allow";
 
 struct Rule {
   std::string name = "default";

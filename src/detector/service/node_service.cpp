@@ -98,6 +98,7 @@ class RunningNode {
     report.name = name_.in(known->cluster).name;
     report.digests = known->digests;
     report.shard = name_.shard_in(known->cluster);
+    report.status.metrics.push_back({"shards", "How many shards the cluster has.", false, known->cluster.shards});
     std::ranges::copy(reloader_.problems(), std::back_inserter(report.status.problems));
     return report;
   }

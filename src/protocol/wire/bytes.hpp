@@ -59,8 +59,9 @@ class Writer {
  private:
   template <std::size_t kWidth>
   void number(std::uint64_t value) {
-    out_->resize(out_->size() + kWidth);
-    store<kWidth>(&(*out_)[out_->size() - kWidth], value);
+    const std::size_t at = out_->size();
+    out_->resize(at + kWidth);
+    store<kWidth>(&(*out_)[at], value);
   }
   template <typename T>
   void put(const T& value) {

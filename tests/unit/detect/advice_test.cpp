@@ -59,5 +59,15 @@ TEST(Advice, SuggestsForEachRuleAndSaysWhatItWouldFlag) {
   EXPECT_FALSE(advice.flagged[2].is_sure);
 }
 
+TEST(Advice, SuggestsNoLimitForWhatIsAllowed) {
+  Rules rules = rules_with({kLimit});
+  rules.each = {group(kAllowName, {}, {Key{3}}), group("unset", {}, {Key{4}})};
+  const RuleTable table(rules, 20ms);
+  const std::vector<RecordedPeak> peaks{{Subject{3}, 20ms, {3e10, 1}}, {Subject{4}, 20ms, {3e9, 1}}};
+  const Advice advice = advise(table, peaks, {});
+  ASSERT_EQ(advice.suggestions.size(), 1U);
+  EXPECT_EQ(advice.suggestions[0].rule->name, "unset");
+}
+
 }  // namespace
 }  // namespace tallycast::detect

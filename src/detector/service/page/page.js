@@ -35,7 +35,7 @@ function scaled(value, unit) {
 const nameOf = (replica) => names.get(replica) ?? `replica ${replica}`;
 const bits = (rate) => scaled(rate.bits_per_s, "bit/s");
 const packets = (rate) => scaled(rate.packets_per_s, "pps");
-const both = (rate) => [rate.bits_per_s && bits(rate), rate.packets_per_s && packets(rate)].filter(Boolean).join(", ");
+const both = (rate) => [rate.bits_per_s && bits(rate), rate.packets_per_s && packets(rate)].filter(Boolean).join("\n");
 
 function age({ age_ms: ms }) {
   if (ms === null) return "age unknown";
@@ -147,10 +147,11 @@ function showBans({ bans }) {
 function showAlerts({ alerts, ...counts }) {
   const active = alerts.filter((alert) => alert.active);
   const ended = alerts.filter((alert) => !alert.active).reverse();
+  const pcap = (alert) => (alert.victims.length ? button("pcap", () => downloadSample(alert.prefix)) : "");
   const rows = [...active, ...ended].map((alert) =>
     row(
       alert.active ? "bad" : "",
-      alert.prefix ?? `sum of ${alert.rule}`,
+      element("div", "", alert.prefix ?? `sum of ${alert.rule}`, pcap(alert)),
       (alert.active ? "active" : "ended") + (alert.fresh ? "" : ", raised on stale totals"),
       largest(alert.victims, (victim) => victim.address),
       largest(alert.kinds, describeKind),
@@ -158,7 +159,6 @@ function showAlerts({ alerts, ...counts }) {
       both(alert.peak),
       both(alert.limit),
       largest(alert.ingresses, (part) => nameOf(part.replica)),
-      alert.victims.length ? button("pcap", () => downloadSample(alert.prefix)) : "",
     ),
   );
   const unlisted = counts.active + counts.ended - rows.length;
