@@ -5,6 +5,7 @@ import os
 import socket
 import struct
 import subprocess
+import time
 
 import pytest
 from harness import A, eventually, need, sflow_datagram
@@ -93,3 +94,40 @@ def test_a_mirror_inside_erspan_is_named_and_then_counted(up, tmp_path):
     replica.restart()
     size, count = eventually(lambda: replica.totals([A])[A][1] > 100 and replica.totals([A])[A])
     assert size == 68 * count and "ERSPAN" not in cluster.run("status").stdout
+
+
+def test_floods_that_look_like_the_tunnel_are_counted_as_usual(up, tmp_path):
+    fragment = udp("192.0.2.7", 1, fragment=185)
+    to_the_port = ip_packet("192.0.2.7", 17, struct.pack("!4H40x", 9, 4789, 48, 0))
+    capture = write_pcap(tmp_path / "in.pcap", stream(lambda i: (fragment, to_the_port)[i % 2], 1000, 0, 0.2))
+    cluster = up(replicas=1)
+    cluster.add_input(f'pcap = "{capture}"\nstart_file = "{tmp_path}/start"\ninside = "vxlan"')
+    (tmp_path / "start.new").write_text("0")
+    (tmp_path / "start.new").rename(tmp_path / "start")
+    cluster.await_totals({A: (200 * 68, 200)})
+
+
+@pytest.mark.parametrize(
+    "frame, state, cause",
+    [
+        (ethernet(b"\x40" + bytes(60)), "blind", "sflow_unreadable"),
+    ],
+    ids=["unreadable"],
+)
+def test_detection_is_never_called_full_on_samples_that_cannot_show_a_flood(up, frame, state, cause):
+    cluster = up("--threshold-pps", 1_000_000, replicas=1)
+
+    def detection():
+        return cluster.replicas[0].get("/v1/status")["detection"]
+
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as exporter:
+        exporter.bind(("127.0.0.1", 0))
+        collector = ("127.0.0.2", exporter.getsockname()[1])
+        cluster.add_input('sflow = "%s:%d"' % collector)
+
+        def said_for_a_second():
+            exporter.sendto(sflow_datagram([frame], 16_384), collector)
+            seen = [time.sleep(0.1) or detection() for _ in range(10)]
+            return all(now["state"] == state and cause in now["causes"] for now in seen)
+
+        eventually(said_for_a_second)

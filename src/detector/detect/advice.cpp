@@ -26,7 +26,8 @@ Advice advise(const RuleTable& rules, std::span<const RecordedPeak> peaks, std::
       advice.flagged.push_back({peak, &rule, exceeds(peak.rate * diluted, rule.limit)});
     }
     const bool is_sum = !key_of(peak.subject);
-    if (rule.name == kAllowName || std::ranges::count(attacked, peak.subject) > 0 || (is_sum && !rules.plan().group_of(peak.subject))) {
+    if (rule.name == kAllowName || std::ranges::count(attacked, peak.subject) > 0 ||
+        (is_sum && !rules.plan().group_of(peak.subject))) {
       continue;
     }
     auto found = std::ranges::find(advice.suggestions, &rule, &Suggestion::rule);

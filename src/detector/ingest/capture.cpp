@@ -54,10 +54,10 @@ Duration timestamp_of(const timeval& stamp) {
 
 }  // namespace
 
-Capture::Capture(Handle handle, const std::string& name, Tunnel tunnel)
-    : handle_(std::move(handle)), link_(link_of(handle_.get(), name)), tunnel_(tunnel) {}
+Capture::Capture(Handle handle, const std::string& name)
+    : handle_(std::move(handle)), link_(link_of(handle_.get(), name)) {}
 
-Capture Capture::of_file(const std::filesystem::path& file, Tunnel tunnel) {
+Capture Capture::of_file(const std::filesystem::path& file) {
   const auto refusal = [&](std::string_view cause) {
     return Error(fmt::format("cannot read the capture {}: {}", file.string(), cause));
   };
@@ -72,7 +72,7 @@ Capture Capture::of_file(const std::filesystem::path& file, Tunnel tunnel) {
   if (!handle) {
     throw refusal(fmt::format("{} (expected uncompressed pcap or pcapng)", cause.data()));
   }
-  return {std::move(handle), file.string(), tunnel};
+  return {std::move(handle), file.string()};
 }
 
 Capture Capture::of_interface(const std::string& name, Tunnel tunnel) {
@@ -99,7 +99,7 @@ Capture Capture::of_interface(const std::string& name, Tunnel tunnel) {
   if (pcap_setdirection(handle.get(), PCAP_D_IN) != 0 || pcap_setnonblock(handle.get(), 1, cause.data()) != 0) {
     throw refusal(pcap_geterr(handle.get()));
   }
-  return {std::move(handle), name, tunnel};
+  return {std::move(handle), name};
 }
 
 std::optional<Frame> Capture::next() {
@@ -110,7 +110,7 @@ std::optional<Frame> Capture::next() {
   const std::uint8_t* data = nullptr;
   const int status = pcap_next_ex(handle_.get(), &header, &data);
   if (status == 1) {
-    return Frame{timestamp_of(header->ts), inside(tunnel_, parse_packet(link_, {data, header->caplen}, header->len))};
+    return Frame{timestamp_of(header->ts), parse_packet(link_, {data, header->caplen}, header->len)};
   }
   if (status == PCAP_ERROR) {
     error_ = pcap_geterr(handle_.get());

@@ -22,7 +22,8 @@ struct Frame {
 class Capture {
  public:
   /// Both throw Error with the cause.
-  static Capture of_file(const std::filesystem::path& file, Tunnel tunnel);
+  static Capture of_file(const std::filesystem::path& file);
+  /// With a tunnel, it takes more of each frame.
   static Capture of_interface(const std::string& name, Tunnel tunnel);
 
   /// Never waits, and the frame lasts until the next call. Empty at the end of a file, while an interface has nothing,
@@ -37,11 +38,10 @@ class Capture {
 
  private:
   using Handle = std::unique_ptr<pcap_t, decltype(&pcap_close)>;
-  Capture(Handle handle, const std::string& name, Tunnel tunnel);
+  Capture(Handle handle, const std::string& name);
 
   Handle handle_;
   Link link_;
-  Tunnel tunnel_;
   std::string error_;
   std::uint32_t drops_ = 0;
 };

@@ -1,5 +1,7 @@
 // Frames from a live interface.
 #include <fmt/format.h>
+#include <linux/ethtool.h>
+#include <linux/sockios.h>
 #include <net/ethernet.h>
 #include <net/if.h>
 #include <sys/ioctl.h>
@@ -21,18 +23,40 @@ constexpr int kMtuSlackBytes = 512;
 class InterfaceSource final : public Source {
  public:
   InterfaceSource(const std::string& interface, Tunnel tunnel)
-      : Source("the interface " + interface),
+      : Source("the interface " + interface, tunnel),
         interface_(interface),
-        capture_(Capture::of_interface(interface, tunnel)) {}
+        capture_(Capture::of_interface(interface, tunnel)) {
+    stop_merging();
+  }
 
   [[nodiscard]] bool lost() const override { return !capture_.error().empty(); }
 
  private:
   /// Empty for a name such as "any".
-  [[nodiscard]] std::optional<ifreq> ask_kernel(unsigned long question) const {
+  [[nodiscard]] std::optional<ifreq> ask_kernel(unsigned long question, ethtool_value* data = nullptr) const {
     ifreq request{};
+    request.ifr_data = reinterpret_cast<char*>(data);
     interface_.copy(request.ifr_name, sizeof request.ifr_name - 1);
     return ::ioctl(capture_.socket(), question, &request) == 0 ? std::optional(request) : std::nullopt;
+  }
+
+  /// Zero if the interface has no such setting, or may not be changed.
+  std::uint32_t ethtool(std::uint32_t command, std::uint32_t data = 0) const {
+    ethtool_value value{command, data};
+    return ask_kernel(SIOCETHTOOL, &value) ? value.data : 0;
+  }
+
+  /// Receive offload joins the segments of a flow, and leaves no sign of it where they are small.
+  [[nodiscard]] bool merges() const {
+    const bool is_loopback = (ask_kernel(SIOCGIFFLAGS).value_or(ifreq{}).ifr_flags & IFF_LOOPBACK) != 0;
+    return !is_loopback && (ethtool(ETHTOOL_GGRO) != 0 || (ethtool(ETHTOOL_GFLAGS) & ETH_FLAG_LRO) != 0);
+  }
+
+  void stop_merging() const {
+    if (merges()) {
+      ethtool(ETHTOOL_SGRO, 0);
+      ethtool(ETHTOOL_SFLAGS, ethtool(ETHTOOL_GFLAGS) & ~std::uint32_t{ETH_FLAG_LRO});
+    }
   }
 
   void read(Time now, Tally& tally) override {
@@ -46,7 +70,7 @@ class InterfaceSource final : public Source {
       if (is_backlog) {
         ++tally.counters().skipped;
       } else {
-        tally.count(frame->packet);
+        tally.count(unwrap(frame->packet, tally));
         largest = std::max(largest, frame->packet.ip_bytes);
       }
     }
@@ -58,7 +82,8 @@ class InterfaceSource final : public Source {
   }
 
   void add_troubles(Time now, std::vector<Trouble>& troubles) const override {
-    if (merged_.at(now)) {
+    add_if_unreadable(troubles);
+    if (merged_.at(now) || merges()) {
       troubles.push_back(
           {"input_offload",
            fmt::format(

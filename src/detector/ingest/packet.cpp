@@ -157,7 +157,8 @@ Wrapping wrapping_of(const Transport& transport) {
   }
   // The assigned port, and the one that Linux uses by default.
   const bool is_vxlan = transport.protocol == IPPROTO_UDP && (u16_at(header, 2) == 4789 || u16_at(header, 2) == 8472);
-  return is_vxlan ? Wrapping{Tunnel::kVxlan, 16} : Wrapping{};
+  const bool has_identifier = header.size() > 8 && (header[8] & 0x08U) != 0;
+  return is_vxlan && has_identifier ? Wrapping{Tunnel::kVxlan, 16} : Wrapping{};
 }
 
 }  // namespace
@@ -207,19 +208,18 @@ std::optional<Transport> transport_of(Bytes ip) {
 
 Tunnel tunnel_of(Bytes ip) { return wrapping_of(transport_of(ip).value_or(Transport{})).tunnel; }
 
-Packet inside(Tunnel tunnel, const Packet& outer) {
-  if (tunnel == Tunnel::kNone || outer.kind != Packet::Kind::kIp) {
-    return outer;
+std::optional<Packet> inside(Tunnel tunnel, const Packet& outer) {
+  if (tunnel == Tunnel::kNone || outer.captured.empty()) {
+    return std::nullopt;
   }
   const Transport transport = transport_of(outer.captured).value_or(Transport{});
-  // The first fragment counts for the whole of the packet inside.
   if (transport.fragment && transport.captured.empty() &&
       transport.protocol == (tunnel == Tunnel::kVxlan ? IPPROTO_UDP : IPPROTO_GRE)) {
     return kNotIp;
   }
   const Wrapping wrapping = wrapping_of(transport);
   if (wrapping.tunnel != tunnel) {
-    return outer;
+    return std::nullopt;
   }
   const std::size_t headers = outer.captured.size() - transport.captured.size() + wrapping.bytes;
   const std::size_t end = std::min<std::size_t>(outer.captured.size(), outer.ip_bytes);

@@ -69,7 +69,8 @@ struct Transport {
 std::optional<Transport> transport_of(Bytes ip);
 
 Tunnel tunnel_of(Bytes ip);
-/// The packet that `outer` carries, if it is in that tunnel. Otherwise `outer` itself.
-Packet inside(Tunnel tunnel, const Packet& outer);
+/// What `outer` carries, if it could be in that tunnel. A later fragment shows only its protocol, and carries kNotIp,
+/// because the first one counts for the whole of the packet inside.
+std::optional<Packet> inside(Tunnel tunnel, const Packet& outer);
 
 }  // namespace tallycast::ingest

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <cstdint>
 #include <optional>
 
 #include "tallycast/types.hpp"
@@ -48,6 +49,49 @@ class Lately {
 
  private:
   std::optional<Time> last_;
+};
+
+/// Fewer frames than this may be a link's own chatter.
+inline constexpr std::uint64_t kEnoughToJudge = 20;
+
+/// Follows how much of what arrives can be read as IP.
+class Legibility {
+ public:
+  struct Frames {
+    std::uint64_t ip = 0;
+    std::uint64_t not_ip = 0;
+    std::uint64_t malformed = 0;
+  };
+
+  void note(const Frames& frames, Time now) {
+    read_.begin(now);
+    if (frames.ip != 0 && read_.overdue(now)) {
+      round_ = {};
+      often_malformed_ = false;
+    }
+    if (frames.ip != 0) {
+      read_.beat(now);
+    }
+    doubt_ = frames.ip != 0 ? 0 : doubt_ + frames.not_ip + (frames.malformed * kEnoughToJudge);
+    round_.ip += frames.ip;
+    round_.malformed += frames.malformed;
+    if (round_.ip + round_.malformed >= kEnoughToJudge) {
+      often_malformed_ = round_.malformed * 3 > round_.ip;
+      round_ = {};
+    }
+  }
+
+  /// Over a quarter is malformed, or no IP has come for too long while other things have.
+  [[nodiscard]] bool poor(Time now) const {
+    return often_malformed_ || (doubt_ >= kEnoughToJudge && read_.overdue(now));
+  }
+
+ private:
+  Pulse read_;
+  /// Grows with what has come since the last IP packet.
+  std::uint64_t doubt_ = 0;
+  Frames round_;
+  bool often_malformed_ = false;
 };
 
 }  // namespace tallycast::ingest

@@ -46,9 +46,9 @@ class Pace {
 class ReplaySource final : public Source {
  public:
   explicit ReplaySource(const ReplayOptions& options)
-      : Source("the capture " + options.file.string()),
+      : Source("the capture " + options.file.string(), options.inside),
         options_(options),
-        capture_(Capture::of_file(options.file, options.inside)) {}
+        capture_(Capture::of_file(options.file)) {}
 
   [[nodiscard]] bool finished() const override { return start_ && !next_; }
 
@@ -69,6 +69,7 @@ class ReplaySource final : public Source {
   }
 
   void add_troubles(Time /*now*/, std::vector<Trouble>& troubles) const override {
+    add_if_unreadable(troubles);
     if (!capture_.error().empty()) {
       troubles.push_back({"input_damaged", fmt::format("The capture {} was read only as far as frame {}: {}.",
                                                        options_.file.string(), frames_, capture_.error())});
@@ -95,7 +96,7 @@ class ReplaySource final : public Source {
       return;
     }
     ++frames_;
-    next_ = frame->packet;
+    next_ = unwrap(frame->packet, tally);
     due_ = *start_ + pace_.advance(frame->timestamp);
   }
 

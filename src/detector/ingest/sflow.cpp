@@ -75,7 +75,7 @@ void read_header_record(Reader record, FlowSample& sample) {
   const std::uint32_t stripped = std::min(record.word(), sample.frame_bytes);
   const Bytes header = record.opaque();
   if (!record.ok() || !link) {
-    sample.packet = {.kind = record.ok() ? Packet::Kind::kNotIp : Packet::Kind::kMalformed};
+    sample.packet = {.kind = Packet::Kind::kMalformed};
     return;
   }
   sample.frame_is_header = sample.frame_bytes - stripped <= header.size() + kChecksumBytes;
@@ -108,7 +108,7 @@ Packet from_ip_record(Bytes record, Family family) {
 
 /// The sampled header decides if it shows IP, since it holds the outermost header for certain.
 void read_records(Reader& reader, FlowSample& sample) {
-  sample.packet = {.kind = Packet::Kind::kNotIp};
+  sample.packet = {.kind = Packet::Kind::kMalformed};
   Packet from_fields{.kind = Packet::Kind::kNotIp};
   std::uint32_t ethernet_bytes = ~std::uint32_t{0};
   for (std::uint32_t left = reader.word(); left > 0 && reader.ok(); --left) {

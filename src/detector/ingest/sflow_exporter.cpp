@@ -35,9 +35,11 @@ bool SflowExporter::admit(SflowDatagram& datagram, Bytes bytes, Time now, Tally&
   datagrams_.beat(now);
   samples_.begin(now);
   tally.sampler().backdate(held_since(now));
+  kinds_pulled_.malformed += datagram.damaged ? 1 : 0;
   for (FlowSample& sample : datagram.samples) {
     if (sample.rate != 0) {
       follow_drops(sample, now, tally);
+      follow_rate(sample.rate, now);
       correct_length(sample);
       pulled_ += sample.rate;
     }
@@ -55,8 +57,15 @@ Time SflowExporter::held_since(Time now) {
   return now - pause_ended_ <= kHarmlessHold ? pause_began_ : now - gap;
 }
 
+void SflowExporter::note(Packet::Kind kind) {
+  kinds_pulled_.ip += kind == Packet::Kind::kIp ? 1 : 0;
+  kinds_pulled_.not_ip += kind == Packet::Kind::kNotIp ? 1 : 0;
+  kinds_pulled_.malformed += kind == Packet::Kind::kMalformed ? 1 : 0;
+}
+
 void SflowExporter::end_pull(Time now, Tally& tally) {
   tally.sampler().backdate(Time::max());
+  legibility_.note(std::exchange(kinds_pulled_, {}), now);
   const Duration harmless = std::max(kHarmlessHold, now - std::exchange(last_pull_, now));
   if (awaited_ != 0 && now - awaited_since_ >= kReorderingLasts) {
     tally.counters().missed += std::exchange(awaited_, 0);
@@ -101,6 +110,13 @@ void SflowExporter::follow_drops(const FlowSample& sample, Time now, Tally& tall
   drops = sample.drops;
 }
 
+void SflowExporter::follow_rate(std::uint32_t rate, Time now) {
+  if (rate >= sampling_ || sparsest_.overdue(now)) {
+    sampling_ = rate;
+    sparsest_.beat(now);
+  }
+}
+
 // Some exporters give the length of the sampled header as that of every frame. Only the IP header is left to go by,
 // until the exporter shows that it knows better.
 void SflowExporter::correct_length(FlowSample& sample) {
@@ -116,7 +132,11 @@ void SflowExporter::add_troubles(const Address& address, Time now, std::vector<T
   };
   // Counter samples may be half a minute apart, so any that came after the last flow sample count as a sign of life.
   const bool has_sent_counters = datagrams_.quiet_for(now) < samples_.quiet_for(now) || !samples_.beaten();
-  if (samples_.overdue(now) && has_sent_counters && datagrams_.quiet_for(now) < std::chrono::minutes(1)) {
+  if (legibility_.poor(now) && !datagrams_.overdue(now)) {
+    add("sflow_unreadable",
+        "sends samples that cannot be read as IP packets, and are not counted. Have it send the first 128 bytes of "
+        "each frame, and its sampling rate.");
+  } else if (samples_.overdue(now) && has_sent_counters && datagrams_.quiet_for(now) < std::chrono::minutes(1)) {
     add("sflow_no_samples", "sends only counter samples. Turn packet sampling on for its ports.");
   } else if (samples_.overdue(now)) {
     add("sflow_silent", "has stopped sending. Check it, and the path from it.");

@@ -18,9 +18,12 @@ class SflowExporter {
  public:
   /// False for a datagram that has come before. Otherwise corrects its samples' lengths if the exporter needs that.
   bool admit(SflowDatagram& datagram, Bytes bytes, Time now, Tally& tally);
+  /// Says what one of its samples turned out to be.
+  void note(Packet::Kind kind);
   void end_pull(Time now, Tally& tally);
 
   void add_troubles(const Address& address, Time now, std::vector<Trouble>& troubles) const;
+  [[nodiscard]] std::uint32_t sampling() const { return sampling_; }
   /// It has been silent for so long that it must have been retired.
   [[nodiscard]] bool forgotten(Time now) const { return datagrams_.quiet_for(now) > std::chrono::hours(24); }
 
@@ -28,6 +31,7 @@ class SflowExporter {
   void follow_sequence(const SflowDatagram& datagram, Time now);
   void follow_drops(const FlowSample& sample, Time now, Tally& tally);
   Time held_since(Time now);
+  void follow_rate(std::uint32_t rate, Time now);
   void correct_length(FlowSample& sample);
 
   /// Hashes of the latest datagrams, placed by sequence number.
@@ -41,6 +45,11 @@ class SflowExporter {
   bool gives_true_lengths_ = false;
   /// The packets that this pull's samples stand for.
   std::uint64_t pulled_ = 0;
+  Legibility::Frames kinds_pulled_;
+  Legibility legibility_;
+  /// The largest rate in use, and the samples that have it.
+  std::uint32_t sampling_ = 1;
+  Pulse sparsest_;
   Time last_pull_;
   /// The latest pause between samples that was long enough to have held some back.
   Time pause_began_;

@@ -58,10 +58,9 @@ Address address_of(const sockaddr_in6& sender) {
 class SflowSource final : public Source {
  public:
   SflowSource(const SflowOptions& options, const addrinfo& local)
-      : Source("sFlow on " + options.listen),
+      : Source("sFlow on " + options.listen, options.inside),
         socket_(::socket(local.ai_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)),
-        allowed_(options.exporters),
-        inside_(options.inside) {
+        allowed_(options.exporters) {
     if (socket_.fd() < 0 ||
         ::setsockopt(socket_.fd(), SOL_SOCKET, SO_RCVBUF, &kSocketBufferBytes, sizeof kSocketBufferBytes) != 0 ||
         ::bind(socket_.fd(), local.ai_addr, local.ai_addrlen) != 0) {
@@ -75,6 +74,14 @@ class SflowSource final : public Source {
     if (allowed_.empty()) {
       allowed_ = {Prefix::parse("127.0.0.0/8"), Prefix::parse("::1")};
     }
+  }
+
+  [[nodiscard]] std::uint32_t sampling() const override {
+    std::uint32_t most = 1;
+    for (const auto& [agent, exporter] : exporters_) {
+      most = std::max(most, exporter.sampling());
+    }
+    return most;
   }
 
  private:
@@ -119,12 +126,17 @@ class SflowSource final : public Source {
       datagram->agent.address = sender;
     }
     const bool followed = exporters_.size() < kMostExporters || exporters_.contains(datagram->agent);
-    if (followed && !exporters_[datagram->agent].admit(*datagram, bytes, now, tally)) {
+    SflowExporter* const exporter = followed ? &exporters_[datagram->agent] : nullptr;
+    if (followed && !exporter->admit(*datagram, bytes, now, tally)) {
       return;
     }
     for (const FlowSample& sample : datagram->samples) {
       tally.note_sampled(sample.rate);
-      tally.count(inside(inside_, sample.packet), sample.rate);
+      const Packet packet = unwrap(sample.packet, tally);
+      tally.count(packet, sample.rate);
+      if (followed) {
+        exporter->note(packet.kind);
+      }
     }
   }
 
@@ -164,7 +176,6 @@ class SflowSource final : public Source {
 
   Descriptor socket_;
   std::vector<Prefix> allowed_;
-  Tunnel inside_;
   std::map<SflowAgent, SflowExporter> exporters_;
   /// Those of `allowed_` that are single addresses, and have sent nothing yet.
   std::set<Address> unheard_;

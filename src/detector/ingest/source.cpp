@@ -6,9 +6,6 @@
 namespace tallycast::ingest {
 namespace {
 
-/// Fewer than this may be a link's own chatter.
-constexpr std::uint64_t kEnoughToJudge = 20;
-
 std::uint64_t ip_packets(const TrafficCounters& counters) { return counters.matched + counters.unmatched; }
 
 }  // namespace
@@ -21,6 +18,7 @@ void Source::pull(Time now, Tally& tally) {
   const std::uint64_t packets = ip_packets(after) - ip_packets(before);
 
   now_ = now;
+  legibility_.note({packets, after.not_ip - before.not_ip, after.malformed - before.malformed}, now);
   arrivals_.begin(now);
   matches_.begin(now);
   if (packets != 0 || after.not_ip != before.not_ip || after.malformed != before.malformed) {
@@ -44,14 +42,23 @@ void Source::pull(Time now, Tally& tally) {
   }
 }
 
+void Source::add_if_unreadable(std::vector<Trouble>& troubles) const {
+  if (legibility_.poor(now_) && !silent() && !finished()) {
+    troubles.push_back(
+        {"input_unreadable", fmt::format("Much of what comes from {} cannot be read as IP packets, and is not counted. "
+                                         "Check what is mirrored, and that the mirror keeps whole IP headers.",
+                                         name_)});
+  }
+}
+
 std::vector<Trouble> Source::troubles() const {
   std::vector<Trouble> troubles;
   add_troubles(now_, troubles);
   const bool nothing_matches =
       unmatched_in_a_row_ >= kEnoughToJudge && matches_.overdue(now_) && (!silent() || !matches_.beaten());
   // Only mirrors use ERSPAN, and a mirror's own destination may well be in a tracked prefix.
-  if ((nothing_matches && tunnel_ != Tunnel::kNone) ||
-      (tunnel_ == Tunnel::kErspan && tunnelled_in_a_row_ >= kEnoughToJudge)) {
+  const bool is_mirror = tunnel_ == Tunnel::kErspan && tunnelled_in_a_row_ >= kEnoughToJudge;
+  if (tunnel_ != Tunnel::kNone && tunnel_ != unwrapper_.tunnel() && (nothing_matches || is_mirror)) {
     const std::string tunnel(kTunnelNames.at(raw(tunnel_)));
     troubles.push_back(
         {"input_tunnelled", fmt::format("The traffic of {} arrives inside {}. Set inside = \"{}\" in its [[input]].",

@@ -13,6 +13,7 @@
 #include "detector/ingest/prefix.hpp"
 #include "detector/ingest/pulse.hpp"
 #include "detector/ingest/tally.hpp"
+#include "detector/ingest/unwrapper.hpp"
 #include "tallycast/types.hpp"
 
 namespace tallycast::ingest {
@@ -42,21 +43,28 @@ class Source {
   [[nodiscard]] virtual bool finished() const { return false; }
   /// True once an interface has been deleted. Only a new source can read one that takes its name.
   [[nodiscard]] virtual bool lost() const { return false; }
+  /// The most packets that one sample stands for. It holds between samples, however rare they are.
+  [[nodiscard]] virtual std::uint32_t sampling() const { return 1; }
 
  protected:
   /// `name` is as in "the interface mirror0".
-  explicit Source(std::string name) : name_(std::move(name)) {}
+  Source(std::string name, Tunnel inside) : name_(std::move(name)), unwrapper_(inside) {}
 
   virtual void read(Time now, Tally& tally) = 0;
   virtual void add_troubles(Time now, std::vector<Trouble>& troubles) const = 0;
 
+  Packet unwrap(const Packet& outer, const Tally& tally) { return unwrapper_.unwrap(outer, tally); }
+  /// For a source of frames. One of samples judges each exporter by itself.
+  void add_if_unreadable(std::vector<Trouble>& troubles) const;
   [[nodiscard]] const std::string& name() const { return name_; }
   /// Whether frames or samples have stopped coming, or never began.
   [[nodiscard]] bool silent() const { return arrivals_.overdue(now_); }
 
  private:
   std::string name_;
+  Unwrapper unwrapper_;
   Time now_;
+  Legibility legibility_;
   Pulse arrivals_;
   Pulse matches_;
   std::uint64_t unmatched_in_a_row_ = 0;
@@ -85,7 +93,8 @@ struct ReplayOptions {
 /// Plays a capture file once, at its recorded pace.
 std::unique_ptr<Source> open_replay(const ReplayOptions& options);
 
-/// Captures what an interface receives, in promiscuous mode. Needs CAP_NET_RAW.
+/// Captures what an interface receives, in promiscuous mode. Needs CAP_NET_RAW. With CAP_NET_ADMIN it also stops the
+/// interface from merging packets.
 std::unique_ptr<Source> open_interface(const std::string& name, Tunnel inside = Tunnel::kNone);
 
 struct SflowOptions {

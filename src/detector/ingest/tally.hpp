@@ -54,6 +54,7 @@ class Tally {
   /// Counts one packet that stands for `rate` of them. It reaches the adder by the next flush().
   void count(const Packet& packet, std::uint32_t rate = 1);
   void flush();
+  [[nodiscard]] bool tracks(const Address& address) const { return matcher_.match(address) != kNoKey; }
   /// Later packets use `matcher`. Returns the old one, so that the caller can free it off the packet thread.
   Matcher replace(Matcher matcher);
 

@@ -11,6 +11,7 @@ namespace tallycast::service {
 namespace {
 
 constexpr Duration kReopenInterval = std::chrono::seconds(1);
+constexpr Duration kPromisedFlag = std::chrono::milliseconds(50);
 
 Time read_start_file(const std::filesystem::path& file) {
   std::int64_t nanoseconds = 0;
@@ -111,18 +112,29 @@ void Inputs::pull(Time now) {
   }
 }
 
-void Inputs::report(NodeStatus& status) const {
+void Inputs::report(NodeStatus& status, const RateLimit& limit) const {
   ingest::TrafficCounters counters;
   std::uint64_t finished = 0;
+  std::uint32_t sampling = 1;
   replica_->exclusively([&] {
     counters = tally_ ? tally_->counters() : counters;
     for (const auto& source : sources_) {
       finished += source->finished() ? 1 : 0;
+      sampling = std::max(sampling, source->sampling());
       for (const auto& [cause, sentence] : source->troubles()) {
         status.weaken(cause, sentence);
       }
     }
   });
+  if (sampling > 1 && limit.rate != Rate{} &&
+      time_to_prove(limit, 2, sampling).value_or(Duration::max()) > kPromisedFlag) {
+    status.weaken(
+        "sparse_samples",
+        fmt::format("Samples of 1 in {} are too rare to prove a flood of twice the limit within 50 ms. To flag "
+                    "floods sooner, sample more often.",
+                    sampling),
+        Counts{});
+  }
   std::ranges::copy(counters.metrics(), std::back_inserter(status.metrics));
   status.metrics.push_back({"captures_finished", "Capture files that have been read to their end.", false, finished});
 }

@@ -11,6 +11,7 @@
 #include "detector/ingest/source.hpp"
 #include "detector/ingest/tally.hpp"
 #include "detector/service/settings.hpp"
+#include "tallycast/rates.hpp"
 #include "tallycast/replica.hpp"
 
 namespace tallycast::service {
@@ -31,8 +32,9 @@ class Inputs {
   void pull(Time now);
   /// Null for a replica with no input. Only after use(), and then for any thread.
   [[nodiscard]] const ingest::Sampler* sampler() const { return tally_ ? &tally_->sampler() : nullptr; }
-  /// Adds the counters and problems of the sources.
-  void report(NodeStatus& status) const;
+  /// Adds the counters and problems of the sources. `limit` is the default one, which their samples must be able to
+  /// prove.
+  void report(NodeStatus& status, const RateLimit& limit = {}) const;
 
  private:
   struct WaitingReplay {

@@ -1,7 +1,10 @@
 #include <fcntl.h>
+#include <linux/ethtool.h>
 #include <linux/if_packet.h>
+#include <linux/sockios.h>
 #include <net/if.h>
 #include <sched.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include "fixtures.hpp"
@@ -115,6 +118,30 @@ TEST_F(Interface, SaysWhenFramesAreFarOverItsMtu) {
   ASSERT_TRUE(ip({"set", "near", "mtu", "1500"}));
   source->pull(Clock::now(), meter.tally());
   EXPECT_THAT(troubles_of(*source), testing::Contains(testing::StartsWith("input_offload")));
+}
+
+TEST_F(Interface, TurnsReceiveOffloadOffAndSaysWhenItIsOn) {
+  const Descriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  ethtool_value value{ETHTOOL_SGRO, 1};
+  ifreq request{.ifr_ifrn = {"near"}};
+  request.ifr_data = reinterpret_cast<char*>(&value);
+  ASSERT_EQ(::ioctl(socket.fd(), SIOCETHTOOL, &request), 0);
+  EXPECT_THAT(troubles_of(*source), testing::Contains(testing::StartsWith("input_offload")));
+
+  source = open_interface("near");
+  value.cmd = ETHTOOL_GGRO;
+  ASSERT_EQ(::ioctl(socket.fd(), SIOCETHTOOL, &request), 0);
+  EXPECT_EQ(value.data, 0U);
+  EXPECT_THAT(troubles_of(*source), testing::Not(testing::Contains(testing::StartsWith("input_offload"))));
+}
+
+TEST_F(Interface, SaysWhenNothingThatArrivesIsIp) {
+  const Time start = Clock::now();
+  for (int tick = 0; tick < 40; ++tick) {
+    send("far", ethernet(0x88E5, Buffer(100)), 1);
+    source->pull(start + std::chrono::milliseconds(50 * tick), meter.tally());
+  }
+  EXPECT_THAT(troubles_of(*source), testing::Contains(testing::StartsWith("input_unreadable")));
 }
 
 TEST_F(Interface, SaysWhenItIsGone) {

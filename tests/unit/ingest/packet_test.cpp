@@ -78,13 +78,66 @@ TEST(Packet, LooksInsideOnlyTheTunnelThatItIsTold) {
       const Buffer wrapped = carrying(collector, protocol, load);
       const Packet outer = parse(wrapped, Link::kRawIp);
       EXPECT_EQ(tunnel_of(outer.captured), tunnel);
-      EXPECT_EQ(inside(tunnel, outer).destination, address("192.0.2.7"));
-      EXPECT_EQ(inside(tunnel, outer).ip_bytes, 100U);
-      EXPECT_EQ(inside(tunnel == Tunnel::kGre ? Tunnel::kErspan : Tunnel::kGre, outer).destination, address(collector));
+      EXPECT_EQ(inside(tunnel, outer).value().destination, address("192.0.2.7"));
+      EXPECT_EQ(inside(tunnel, outer).value().ip_bytes, 100U);
+      EXPECT_FALSE(inside(tunnel == Tunnel::kGre ? Tunnel::kErspan : Tunnel::kGre, outer));
     }
   }
   const Buffer liar = carrying("203.0.113.1", 47, join({halves({0, 0x0800}), ip_header("192.0.2.7", 1500)}));
-  EXPECT_EQ(inside(Tunnel::kGre, parse(liar, Link::kRawIp)).ip_bytes, 20U);
+  EXPECT_EQ(inside(Tunnel::kGre, parse(liar, Link::kRawIp)).value().ip_bytes, 20U);
+}
+
+Buffer later_fragment(std::string_view destination, std::uint8_t protocol) {
+  if (address(destination).family == Family::kIpv6) {
+    return carrying(destination, 44, join({Buffer{protocol, 0}, halves({1480}), Buffer(64)}));
+  }
+  Buffer packet = carrying(destination, protocol, Buffer(60));
+  packet[7] = 185;
+  return packet;
+}
+
+TEST(Unwrapper, AFloodThatLooksLikeTheTunnelCountsForItsVictim) {
+  const Buffer udp = halves({5000, 4789, 0, 0});
+  const Buffer vxlan = join({udp, halves({0x0800, 0, 0, 0x100})});
+  const Buffer erspan = halves({0, 0x88BE});
+  const Buffer elsewhere = ipv4_frame("203.0.113.1", 100);
+  const std::vector<std::tuple<Tunnel, std::uint8_t, Buffer>> floods{
+      {Tunnel::kVxlan, 17, udp},
+      {Tunnel::kVxlan, 17, join({udp, Buffer(100)})},
+      {Tunnel::kVxlan, 17, join({udp, Buffer(100, 0xFF)})},
+      {Tunnel::kVxlan, 17, join({udp, Buffer(8), ipv4_frame("192.0.2.99", 100)})},
+      {Tunnel::kVxlan, 17, join({vxlan, Buffer(3)})},
+      {Tunnel::kVxlan, 17, join({vxlan, elsewhere})},
+      {Tunnel::kGre, 47, join({halves({0, 0x0800}), Buffer(100)})},
+      {Tunnel::kGre, 47, join({halves({0, 0x6558}), elsewhere})},
+      {Tunnel::kErspan, 47, join({erspan, Buffer(100)})},
+      {Tunnel::kErspan, 47, join({erspan, elsewhere})},
+  };
+  Meter meter(table_of("192.0.2.0/24\n2001:db8::/32"));
+  for (const auto& [tunnel, protocol, load] : floods) {
+    Unwrapper unwrapper(tunnel);
+    for (const char* victim : {"192.0.2.7", "2001:db8::7"}) {
+      for (const Buffer& sent : {carrying(victim, protocol, load), later_fragment(victim, protocol)}) {
+        const Packet counted = unwrapper.unwrap(parse(sent, Link::kRawIp), meter.tally());
+        EXPECT_EQ(counted.destination, address(victim));
+        EXPECT_EQ(counted.ip_bytes, sent.size());
+      }
+    }
+  }
+}
+
+TEST(Unwrapper, NothingThatAMirrorCarriesCountsForItsTrackedCollector) {
+  const auto mirrored = [](const Buffer& frame) {
+    return carrying("198.51.100.9", 17, join({halves({5000, 4789, 0, 0, 0x0800, 0, 0, 0x100}), frame}));
+  };
+  Meter meter(table_of("192.0.2.0/24\n198.51.100.0/24"));
+  Unwrapper unwrapper(Tunnel::kVxlan);
+  for (const Buffer& sent : {mirrored(ipv4_frame("192.0.2.7", 100)), mirrored(ipv4_frame("203.0.113.1", 100)),
+                             mirrored(ethernet(0x0806, Buffer(28))), later_fragment("198.51.100.9", 17)}) {
+    meter.tally().count(unwrapper.unwrap(parse(sent, Link::kRawIp), meter.tally()));
+  }
+  EXPECT_EQ(meter.total("192.0.2.0/24"), (Counts{100, 1}));
+  EXPECT_EQ(meter.total("198.51.100.0/24"), Counts{});
 }
 
 TEST(Sampler, KeepsAnUnbiasedSampleOfASuddenFloodInBoundedRoom) {

@@ -208,6 +208,45 @@ TEST_F(SflowExport, NamesEachWayInWhichAnExporterFails) {
               ElementsAre(StartsWith("sflow_silent: The sFlow exporter 198.51.100.1 has stopped")));
 }
 
+TEST_F(SflowExport, NamesAnExporterWhoseSamplesCannotBeReadBesideOneThatWorks) {
+  const Buffer neighbour = join({words({5, 1, 0xC6336402, 0, 0, 0}), list({flow_sample(10, {header_record(100)})})});
+  const Buffer readable = flow_sample(10, {header_record(100)});
+  const Buffer cut_short =
+      flow_sample(10, {tagged(1, join({words({1, 118, 4}), opaque(ethernet(0x0800, Buffer(8)))}))});
+  const Buffer token_ring = flow_sample(10, {tagged(1, join({words({3, 118, 4}), opaque(Buffer(64))}))});
+  const Buffer not_ip = flow_sample(10, {tagged(1, join({words({1, 118, 4}), opaque(Buffer(64))}))});
+  for (const Buffer& bad : {datagram({cut_short}), datagram({token_ring}), datagram({not_ip}),
+                            datagram({flow_sample(10, {})}), datagram({flow_sample(0, {header_record(100)})}),
+                            Buffer(sample.begin(), sample.end() - 8), datagram({readable, cut_short})}) {
+    for (int tick = 0; tick < 40; ++tick) {
+      after(50ms, {bad, neighbour});
+    }
+    EXPECT_THAT(troubles_of(*source), ElementsAre(StartsWith("sflow_unreadable: The sFlow exporter 198.51.100.1 ")));
+    for (int tick = 0; tick < 40; ++tick) {
+      after(50ms, {datagram({readable, not_ip}), neighbour});
+    }
+    EXPECT_THAT(troubles_of(*source), ElementsAre());
+  }
+}
+
+TEST_F(SflowExport, KeepsTheSparsestRateBetweenSamplesUntilTheExporterLeavesIt) {
+  for (int tick = 0; tick < 50; ++tick) {
+    after(100ms, {tick % 10 == 0 ? datagram({flow_sample(16'384, {header_record(100)})}) : sample});
+    EXPECT_EQ(source->sampling(), 16'384U);
+  }
+  for (int tick = 0; tick < 100; ++tick) {
+    after(100ms, {sample});
+  }
+  EXPECT_EQ(source->sampling(), 10U);
+}
+
+TEST_F(SflowSocket, ASampleWithNoHeaderCountsWhereATunnelIsExpected) {
+  options.inside = Tunnel::kVxlan;
+  const auto source = listen();
+  send(datagram({flow_sample(10, {ipv4_record(100)})}));
+  EXPECT_TRUE(meter.pull_until(*source, [&] { return meter.total("192.0.2.0/24") == Counts{1000, 10}; }));
+}
+
 TEST_F(SflowExport, SamplesThatWereHeldBackAreOneObservation) {
   after(10ms, {sample});
   meter.tally().take_largest_sample();
