@@ -27,7 +27,7 @@ difference. So a node now adds a bid to the upper half of the second counter, an
 looks. A bid binds nobody: one that has not become a claim in 0.7 s is passed over. The claim itself is unchanged, so safety rests on
 no timer, and the claims of 0.2.0 still hold. A node that finds its claim already there writes nothing.
 
-**Keys are reused.** With 4,096 spare keys and no reuse, ordinary routing churn used a cluster up.
+**Keys were reused,** until [renumbering](renumbering.md) replaced that. With 4,096 spare keys and no reuse, ordinary routing churn used a cluster up.
 
 | option | verdict |
 | --- | --- |

@@ -24,6 +24,8 @@ class ClusterDocument {
   /// Gives each witness a folder beside its present one, named like "witness-0-of-3" and then `suffix`.
   void rename_witness_folders(std::string_view suffix);
 
+  /// A cluster of the library alone has no such section.
+  [[nodiscard]] bool has_service() const { return root_.contains("service"); }
   [[nodiscard]] std::string text() const;
 
  private:

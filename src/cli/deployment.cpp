@@ -7,6 +7,7 @@
 #include "detector/act/config.hpp"
 #include "detector/ingest/claim_records.hpp"
 #include "detector/ingest/prefix_file.hpp"
+#include "detector/service/http_client.hpp"
 #include "detector/service/rules_file.hpp"
 #include "runtime/cluster_file.hpp"
 #include "runtime/cluster_file_section.hpp"
@@ -70,6 +71,16 @@ Cluster new_cluster(const ingest::PrefixList& prefixes, const DeploymentOptions&
   }
   cluster.tuning.registers = options.registers.value_or(cluster.tuning.registers);
   return cluster;
+}
+
+void require_stopped(const service::Settings& settings) {
+  const std::vector<service::NodeName> names = service::names_of(settings.cluster);
+  const auto answers = service::Client(settings.cluster, settings.token).ask_all(names, {.path = "/v1/status"});
+  if (const auto running = std::ranges::find_if(answers, &service::Answer::ok); running != answers.end()) {
+    const service::NodeName name = names[running - answers.begin()];
+    throw Error(fmt::format("{} of this cluster still runs, on {}; stop it first", name.to_string(),
+                            name.in(settings.cluster).http));
+  }
 }
 
 void write_deployment(const Cluster& cluster, const ingest::PrefixList& prefixes, const DeploymentOptions& options,

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "detector/ingest/prefix_list.hpp"
+#include "detector/service/settings.hpp"
 #include "tallycast/cluster.hpp"
 
 namespace tallycast::cli {
@@ -48,6 +49,9 @@ Cluster new_cluster(const ingest::PrefixList& prefixes, const DeploymentOptions&
 inline Takes usual_intake(const Cluster& cluster) {
   return cluster.aggregators.empty() ? Takes::kUpdates : Takes::kSums;
 }
+
+/// Throws Error, naming a node, if any answers.
+void require_stopped(const service::Settings& settings);
 
 /// Writes the cluster file, with `inputs` at its end. Of the files that it names, those that exist are kept, except
 /// that a threshold or window in `options` replaces the rules.

@@ -12,7 +12,7 @@
 
 #include "detector/ingest/prefix_file.hpp"
 #include "detector/ingest/source.hpp"
-#include "detector/service/http_client.hpp"
+#include "detector/service/node_name.hpp"
 #include "runtime/cluster_file.hpp"
 #include "runtime/cluster_file_section.hpp"
 #include "runtime/folder.hpp"
@@ -94,18 +94,12 @@ void place_nodes(Cluster& cluster, process::Ports& ports) {
 
 /// Two processes must not share a data folder, and a node that was restarted by hand outlives `up`.
 void refuse_running_nodes(const service::Settings& old) {
-  const std::vector<service::NodeName> names = service::names_of(old.cluster);
-  for (const service::NodeName name : names) {
+  for (const service::NodeName name : service::names_of(old.cluster)) {
     if (!name.in(old.cluster).address.starts_with("127.0.0.1:")) {
       throw Error(fmt::format("{} describes other machines; `up` needs a folder of its own", old.file.string()));
     }
   }
-  const auto answers = service::Client(old.cluster, old.token).ask_all(names, {.path = "/v1/status"});
-  if (const auto running = std::ranges::find_if(answers, &service::Answer::ok); running != answers.end()) {
-    const service::NodeName name = names[running - answers.begin()];
-    throw Error(fmt::format("{} of this cluster still runs, on {}; stop it first", name.to_string(),
-                            name.in(old.cluster).http));
-  }
+  require_stopped(old);
 }
 
 /// The sections of an earlier cluster file that its user wrote.

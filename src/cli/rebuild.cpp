@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "cli/deployment.hpp"
 #include "detector/ingest/prefix_table.hpp"
 #include "runtime/cluster_file.hpp"
 #include "runtime/host_port.hpp"
@@ -70,6 +71,10 @@ void Rebuild::write_draft() {
 
 std::uint64_t Rebuild::build(const MovePlan& plan) {
   lock_witnesses();
+  // The locks say nothing of other hosts, where whatever is counted from now on would be left behind.
+  if (document_.has_service()) {
+    require_stopped(service::Settings::load(file_));
+  }
   write_draft();
   scratch_ = witnesses_.front().path().string() + ".rebuilding";
   fs::remove_all(scratch_);

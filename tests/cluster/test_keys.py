@@ -65,12 +65,14 @@ def test_counts_that_were_held_back_never_go_to_another_prefix(up, resume):
     cluster = up("--spare-keys", 1)
     cluster.run("prefixes", "add", NEW[0])
     changes = cluster.dir / "prefix-changes.txt"
-    with paused(cluster.switches):
-        assert cluster.replicas[2].publish({NEW[0]: (700, 7)})[0] == 504
-        cluster.run("prefixes", "retire", NEW[0])
-        before = changes.read_text()
-        assert "prefixes renumber" in cluster.run("prefixes", "add", NEW[1], status=1).stderr
-        assert changes.read_text() == before
+    for switch in cluster.switches:
+        switch.stop()
+    assert cluster.replicas[2].publish({NEW[0]: (700, 7)})[0] == 504
+    cluster.run("prefixes", "retire", NEW[0])
+    before = changes.read_text()
+    assert "prefixes renumber" in cluster.run("prefixes", "add", NEW[1], status=1).stderr
+    assert changes.read_text() == before
+    cluster.switches[0].start()
     cluster.await_totals({NEW[0]: (700, 7)})
     assert "another process is using" in renumber(cluster.dir, status=1).stderr
     cluster.stop()

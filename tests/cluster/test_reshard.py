@@ -11,6 +11,7 @@ from harness import PATIENCE_S, PROGRAM, V6, A, B, Cluster, run
 PREFIXES = [f"10.{high}.{low}.0/24" for high in range(2) for low in range(100)] + [A, B, V6]
 TOTALS = {prefix: (2**63 + index, index + 1) for index, prefix in enumerate(PREFIXES)}
 ADDED = "203.0.113.0/24"
+REBUILDS = [("reshard", "--shards", "2"), ("prefixes", "renumber")]
 
 
 def files_in(folders):
@@ -41,18 +42,23 @@ def test_totals_and_added_prefixes_outlast_each_change_of_shards(up):
     cluster.stop()
 
 
-def test_folders_that_were_gathered_from_other_hosts(up, tmp_path):
+@pytest.mark.parametrize("command", REBUILDS)
+def test_folders_that_were_gathered_from_other_hosts(up, tmp_path, command):
     cluster = up("--spare-keys", 0, prefixes=PREFIXES, replicas=1)
     cluster.replicas[0].save(TOTALS)
-    cluster.stop()
     gathered = tmp_path / "gathered"
+    for witness in cluster.witnesses:
+        shutil.copytree(witness.data_dir, gathered / witness.data_dir.name)
+    assert "still runs" in cluster.run(*command, "--folders", gathered, status=1).stderr
+    cluster.stop()
+    shutil.rmtree(gathered)
     gathered.mkdir()
     for witness in cluster.witnesses:
         shutil.move(witness.data_dir, gathered)
     before = cluster.file.read_text()
-    assert "--folders" in cluster.run("reshard", "--shards", 2, status=1).stderr
+    assert "--folders" in cluster.run(*command, status=1).stderr
     assert cluster.file.read_text() == before
-    for line in cluster.run("reshard", "--shards", 2, "--folders", gathered).stdout.splitlines()[2:]:
+    for line in cluster.run(*command, "--folders", gathered).stdout.splitlines()[2:]:
         source, destination = line.strip().split(" to 127.0.0.1:")
         shutil.move(source, destination)
     again = Cluster(cluster.dir)
@@ -71,9 +77,6 @@ def test_damaged_folders_are_refused_and_nothing_is_changed(up):
     before = sorted(cluster.dir.iterdir()), cluster.file.read_text()
     assert "may be lost" in run("reshard", "--cluster", cluster.file, "--shards", 2, status=1).stderr
     assert (sorted(cluster.dir.iterdir()), cluster.file.read_text()) == before
-
-
-REBUILDS = [("reshard", "--shards", "2"), ("prefixes", "renumber")]
 
 
 def stopped_with_totals(up):
