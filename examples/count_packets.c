@@ -36,6 +36,7 @@ int main(int argc, char** argv) {
   for (uint64_t i = 0; i < packets; ++i) {
     tallycast_add(adder, key, 1500, 1);
   }
+  tallycast_free_adder(requests, adder);
 
   tallycast_counts total = {0};
   while (tallycast_read(requests, &key, 1, &total, NULL) != TALLYCAST_OK || total.packets < before.packets + packets) {

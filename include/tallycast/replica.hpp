@@ -69,6 +69,8 @@ class Variable {
   /// A new adder for one packet thread, owned by the replica. It can hold `queue` adds between two ticks before it
   /// falls back to a slower table.
   [[nodiscard]] Adder& make_adder(std::size_t queue = std::size_t{1} << 18U) const;
+  /// For a packet thread that ends. What it has added is still published. Throws Error for another variable's adder.
+  void free_adder(Adder& adder) const;
 
   /// Says which rates the application watches for. Under overload, this replica then holds back only those counts of
   /// its adders that are too light to hide such a rate. Without limits it sends the largest first. Give every replica

@@ -15,7 +15,7 @@ extern "C" {
 #endif
 
 typedef struct tallycast_replica tallycast_replica;
-/// A named array of counters. Variables and adders last until their replica is closed.
+/// A named array of counters. Variables, and adders that are not freed, last until their replica is closed.
 typedef struct tallycast_variable tallycast_variable;
 typedef struct tallycast_adder tallycast_adder;
 
@@ -54,6 +54,10 @@ typedef struct tallycast_freshness {
 /// The cause of this thread's last failure. It lasts until the next one.
 const char* tallycast_last_error(void);
 
+/// Sets `topic` to that of a variable's key, for tallycast_open(). It reads the cluster file at each call. A topic is a
+/// contiguous range of keys, so the first and last key of a range give all its topics.
+tallycast_result tallycast_topic_of(const char* cluster_file, const char* variable, uint32_t key, uint32_t* topic);
+
 /// Joins the cluster as replica `id`, and starts the replica's thread. With NULL for `topics` it keeps the totals of
 /// every topic, and otherwise of the `topic_count` listed.
 tallycast_replica* tallycast_open(const char* cluster_file, uint16_t id, const uint32_t* topics, size_t topic_count);
@@ -71,8 +75,10 @@ uint32_t tallycast_keys(const tallycast_variable* variable);
 /// would show it. Zero means no limit.
 tallycast_result tallycast_set_limit(tallycast_variable* variable, double bits_per_s, double packets_per_s);
 
-/// A new adder for one packet thread.
+/// A new adder for one packet thread. It takes 6 MiB.
 tallycast_adder* tallycast_make_adder(tallycast_variable* variable);
+/// For a packet thread that ends. What it has added is still published. A NULL adder is ignored.
+tallycast_result tallycast_free_adder(tallycast_variable* variable, tallycast_adder* adder);
 /// Takes no lock, allocates nothing and makes no system call. False, and nothing is added, if the key is out of range.
 bool tallycast_add(tallycast_adder* adder, uint32_t key, uint64_t bytes, uint64_t packets);
 

@@ -40,15 +40,17 @@ std::string objection(const Settings& settings, const service::Json& expected, c
                                      fmt::join(files, " and "));
 }
 
-int reload_nodes(const Settings& settings, const ingest::PrefixTable& table,
+service::Loaded loaded_from(const Settings& settings, const ingest::PrefixTable& table) {
+  return {table.changes().size(), table.changes_digest(), service::RulesFile::load(settings).digest};
+}
+
+int reload_nodes(const Settings& settings, const service::Loaded& loaded,
                  std::optional<service::NodeName> excused = {}) {
-  const service::Json expected = to_json(
-      service::ClusterDigests::of(settings.cluster),
-      service::Loaded{table.changes().size(), table.changes_digest(), service::RulesFile::load(settings).digest});
+  const service::Json expected = to_json(service::ClusterDigests::of(settings.cluster), loaded);
   const service::Client client(settings.cluster, settings.token);
   const service::Call call{.path = "/v1/reload", .method = service::Method::kPost, .timeout = kReloadLimit};
   std::vector<service::NodeName> nodes = service::names_of(settings.cluster);
-  std::erase(nodes, excused);
+  std::erase_if(nodes, [&](auto node) { return node == excused || node.in(settings.cluster).http.empty(); });
   const std::vector<service::Answer> answers = client.ask_all(nodes, call);
   // A retired replica that still runs stops when it reloads.
   std::vector<service::NodeName> retired;
@@ -92,6 +94,10 @@ ingest::PrefixTable current_table(const Settings& settings) {
 
 int check(const std::filesystem::path& cluster) {
   const Settings settings = Settings::load(cluster);
+  if (!settings.detects()) {
+    fmt::print("The configuration is valid, for replicas that embed the library.\n");
+    return 0;
+  }
   const ingest::PrefixTable table = current_table(settings);
   const service::RulesFile rules = service::RulesFile::load(settings);
   const detect::Rules compiled = rules.compile(table);
@@ -114,7 +120,8 @@ int check(const std::filesystem::path& cluster) {
 
 int reload(const std::filesystem::path& cluster, std::optional<service::NodeName> excused) {
   const Settings settings = Settings::load(cluster);
-  return reload_nodes(settings, current_table(settings), excused);
+  return reload_nodes(settings, settings.detects() ? loaded_from(settings, current_table(settings)) : service::Loaded{},
+                      excused);
 }
 
 int accept_loss(const std::filesystem::path& cluster) {
@@ -169,7 +176,7 @@ int change_prefixes(const std::filesystem::path& cluster, ingest::PrefixChange::
   }
   fmt::print("Changes recorded in {}: {}\nRoom for more prefixes: {}\n", settings.changes_file.string(),
              after.changes().size() - before.changes().size(), grouped(after.room()));
-  return reload_nodes(settings, after);
+  return reload_nodes(settings, loaded_from(settings, after));
 }
 
 }  // namespace tallycast::cli

@@ -88,6 +88,14 @@ using tallycast::guarded;
 
 const char* tallycast_last_error() { return tallycast::last_error().c_str(); }
 
+tallycast_result tallycast_topic_of(const char* cluster_file, const char* variable, uint32_t key, uint32_t* topic) {
+  return guarded(TALLYCAST_ERROR, [&] {
+    const tallycast::Cluster cluster = tallycast::load_cluster(given(cluster_file, "cluster_file"));
+    *given(topic, "topic") = raw(cluster.topic_of(given(variable, "variable"), tallycast::Key{key}));
+    return TALLYCAST_OK;
+  });
+}
+
 tallycast_replica* tallycast_open(const char* cluster_file, uint16_t id, const uint32_t* topics, size_t topic_count) {
   return guarded<tallycast_replica*>(nullptr, [&] {
     tallycast::ReplicaOptions options;
@@ -144,6 +152,15 @@ tallycast_result tallycast_set_limit(tallycast_variable* variable, double bits_p
 tallycast_adder* tallycast_make_adder(tallycast_variable* variable) {
   return guarded<tallycast_adder*>(
       nullptr, [&] { return reinterpret_cast<tallycast_adder*>(&given(variable, "variable")->variable.make_adder()); });
+}
+
+tallycast_result tallycast_free_adder(tallycast_variable* variable, tallycast_adder* adder) {
+  return guarded(TALLYCAST_ERROR, [&] {
+    if (adder != nullptr) {
+      given(variable, "variable")->variable.free_adder(*reinterpret_cast<tallycast::Adder*>(adder));
+    }
+    return TALLYCAST_OK;
+  });
 }
 
 bool tallycast_add(tallycast_adder* adder, uint32_t key, uint64_t bytes, uint64_t packets) {

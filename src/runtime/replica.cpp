@@ -40,6 +40,8 @@ bool Variable::subscribed(Key key) const { return raw(key) < keys() && driver_->
 
 Adder& Variable::make_adder(std::size_t queue) const { return driver_->make_adder(index_, queue); }
 
+void Variable::free_adder(Adder& adder) const { driver_->free_adder(index_, adder); }
+
 void Variable::set_limits(const Limits& limits) const {
   ShardedReplica& machine = driver_->machine();
   std::vector<KeyLimits> prepared = machine.divide(index_, limits);

@@ -83,6 +83,19 @@ Adder& ReplicaDriver::make_adder(std::uint32_t variable, std::size_t queue) {
   return *adders_.emplace_back(variable, std::move(adder)).second;
 }
 
+void ReplicaDriver::free_adder(std::uint32_t variable, Adder& adder) {
+  // Declared first, so that its memory is given back after the lock.
+  std::unique_ptr<Adder> freed;
+  const auto held = lock();
+  const auto found = std::ranges::find(adders_, &adder, [](const auto& each) { return each.second.get(); });
+  if (found == adders_.end() || found->first != variable) {
+    throw Error("the adder is not one of this variable's");
+  }
+  collect();
+  freed = std::move(found->second);
+  adders_.erase(found);
+}
+
 std::future<PublishResult> ReplicaDriver::publish(std::uint32_t variable, std::span<const Entry> entries) {
   const auto held = lock();
   const auto shares = stopping_ ? std::nullopt : machine_.publish(variable, entries, Clock::now());

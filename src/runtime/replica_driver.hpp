@@ -24,6 +24,7 @@ class ReplicaDriver final : public Driver, private Observer {
 
   void observe(Observer& observer);
   Adder& make_adder(std::uint32_t variable, std::size_t queue);
+  void free_adder(std::uint32_t variable, Adder& adder);
   std::future<PublishResult> publish(std::uint32_t variable, std::span<const Entry> entries);
   /// Only at a replica that takes sums. It waits for an aggregator, unless that would hold up the replica's thread.
   std::optional<WholeAnswer> read_sums(std::uint32_t variable, std::span<const Key> keys);

@@ -150,6 +150,14 @@ class Findings {
   std::map<std::size_t, std::map<std::string, Group>> prefix_changes_;
 };
 
+Json row_of(const Cluster& cluster, NodeName node, std::string_view state) {
+  return {{"role", name_of(node.role)},
+          {"id", node.id},
+          {"name", node.in(cluster).name.empty() ? Json() : Json(node.in(cluster).name)},
+          {"address", node.in(cluster).address},
+          {"state", state}};
+}
+
 }  // namespace
 
 Json diagnose(const Cluster& cluster, std::span<const NodeName> nodes, std::span<const Answer> answers) {
@@ -158,13 +166,13 @@ Json diagnose(const Cluster& cluster, std::span<const NodeName> nodes, std::span
   Json sampling;
   bool all_ready = true;
   for (std::size_t i = 0; i < nodes.size(); ++i) {
+    if (nodes[i].role == Role::kReplica && nodes[i].in(cluster).http.empty() && answers[i].status == 0) {
+      rows.push_back(row_of(cluster, nodes[i], "embedded"));
+      continue;
+    }
     findings.add(nodes[i], answers[i]);
     all_ready = all_ready && state_of(answers[i]) == "ready";
-    Json row = {{"role", name_of(nodes[i].role)},
-                {"id", nodes[i].id},
-                {"name", nodes[i].in(cluster).name.empty() ? Json() : Json(nodes[i].in(cluster).name)},
-                {"address", nodes[i].in(cluster).address},
-                {"state", state_of(answers[i])}};
+    Json row = row_of(cluster, nodes[i], state_of(answers[i]));
     if (const std::optional<std::size_t> shard = nodes[i].shard_in(cluster)) {
       row["shard"] = *shard;
     }

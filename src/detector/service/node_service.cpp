@@ -16,12 +16,20 @@
 namespace tallycast::service {
 namespace {
 
-/// A switch, leaf or witness.
+/// A switch, leaf or witness, or an aggregator that flags nothing.
 class PlainNode final : public NodeService {
  public:
   PlainNode(const Cluster& cluster, NodeName name) : cluster_(&cluster), name_(name) {}
 
-  void start() override { node_ = std::make_unique<Node>(*cluster_, name_.role, name_.id); }
+  void start() override {
+    if (name_.role == Role::kAggregator) {
+      auto aggregator = std::make_unique<Aggregator>(*cluster_, name_.id);
+      aggregator->start();
+      node_ = std::move(aggregator);
+    } else {
+      node_ = std::make_unique<Node>(*cluster_, name_.role, name_.id);
+    }
+  }
   Node& node() override { return *node_; }
   [[nodiscard]] NodeReport report() const override { return {node_->status()}; }
   Routes routes() override {
@@ -38,9 +46,10 @@ class PlainNode final : public NodeService {
 std::unique_ptr<NodeService> make_service(const Settings& settings, const Roster& roster, NodeName name,
                                           const ReplicaOptions& options) {
   if (name.role == Role::kReplica) {
+    settings.require_detector();
     return std::make_unique<TrafficReplica>(settings, roster, name.id, options);
   }
-  if (name.role == Role::kAggregator) {
+  if (name.role == Role::kAggregator && settings.detects()) {
     return std::make_unique<TrafficAggregator>(settings, roster, name.id);
   }
   return std::make_unique<PlainNode>(settings.cluster, name);

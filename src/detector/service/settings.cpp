@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "detector/ingest/prefix_file.hpp"
+#include "detector/ingest/text.hpp"
 #include "detector/service/prefix_fields.hpp"
 #include "detector/service/replica_fields.hpp"
 #include "runtime/cluster_file.hpp"
@@ -80,14 +81,30 @@ InputSpec read_input(Section& section, const Cluster& cluster) {
   return input;
 }
 
-void check_addresses(Section& top) {
+void check_addresses(Section& top, bool needs_http) {
   for (const Role role : kAllRoles) {
     for (Section& node : top.tables(name_of(role))) {
-      for (const std::string_view key : {"address", "http"}) {
-        read_address(node, key);
+      read_address(node, "address");
+      if (needs_http || node.has("http")) {
+        read_address(node, "http");
       }
     }
   }
+}
+
+/// The nodes that this program runs serve HTTP on the same port number as their UDP, as `init` would have it.
+void default_http(Cluster& cluster) {
+  for (const Role role : kAllRoles) {
+    for (NodeSpec& node : nodes_of(cluster, role)) {
+      node.http = node.http.empty() && role != Role::kReplica ? node.address : node.http;
+    }
+  }
+}
+
+/// Whoever has the key may do anything, and the token tells nothing about the key.
+std::string token_from(const ClusterKey& key) {
+  constexpr std::string_view kPurpose = "tallycast api token";
+  return ingest::sha256_hex({std::as_bytes(std::span(kPurpose)), std::as_bytes(std::span(key))});
 }
 
 }  // namespace
@@ -95,22 +112,38 @@ void check_addresses(Section& top) {
 Settings Settings::load(const std::filesystem::path& file) {
   Settings settings{.file = std::filesystem::absolute(file), .cluster = load_cluster(file)};
   Section top = Section::parse(file);
-  check_addresses(top);
   Section service = top.table("service");
+  const bool detects =
+      top.has("input") || service.has("prefix_file") || service.has("changes_file") || service.has("rules_file");
+  check_addresses(top, detects);
+  default_http(settings.cluster);
   std::filesystem::path token_file;
-  service.require("token_file", token_file);
-  service.require("prefix_file", settings.prefix_file);
-  service.require("changes_file", settings.changes_file);
-  service.require("rules_file", settings.rules_file);
+  service.read("token_file", token_file);
+  if (detects) {
+    service.require("token_file", token_file);
+    service.require("prefix_file", settings.prefix_file);
+    service.require("changes_file", settings.changes_file);
+    service.require("rules_file", settings.rules_file);
+  }
   service.finish();
   for (Section& input : top.tables("input")) {
     settings.inputs.push_back(read_input(input, settings.cluster));
   }
-  settings.token = load_token(token_file);
+  settings.token = token_file.empty() ? token_from(settings.cluster.key) : load_token(token_file);
   return settings;
 }
 
+void Settings::require_detector() const {
+  if (!detects()) {
+    throw Error(
+        fmt::format("{} has no prefix_file in [service], so its replicas are programs that embed the library. "
+                    "To count prefixes, make a cluster with `tallycast init`",
+                    file.string()));
+  }
+}
+
 const VariableSpec& Settings::traffic() const {
+  require_detector();
   const auto found = std::ranges::find(cluster.variables, kTrafficVariable, &VariableSpec::name);
   if (found == cluster.variables.end()) {
     throw Error(fmt::format("{} has no variable named \"{}\"", file.string(), kTrafficVariable));
@@ -119,6 +152,7 @@ const VariableSpec& Settings::traffic() const {
 }
 
 ingest::PrefixTable Settings::load_base_prefixes() const {
+  require_detector();
   return table_of(ingest::read_prefix_file(prefix_file), prefix_file);
 }
 

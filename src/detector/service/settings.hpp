@@ -46,6 +46,10 @@ struct Settings {
     copy.cluster = running;
     return copy;
   }
+  /// False for a cluster whose replicas are other programs, which embed the library. It has no prefixes or rules.
+  [[nodiscard]] bool detects() const { return !prefix_file.empty(); }
+  /// Throws Error unless it detects.
+  void require_detector() const;
   [[nodiscard]] const VariableSpec& traffic() const;
   /// Reads the prefix file, without later changes. Throws Error if it is not the list that the cluster was made with.
   [[nodiscard]] ingest::PrefixTable load_base_prefixes() const;

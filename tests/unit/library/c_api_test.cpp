@@ -45,6 +45,28 @@ TEST_F(CApi, CountsFromSeveralThreadsAndAPublishAddUp) {
   EXPECT_TRUE(eventually([&] { return total(*other, key) == Counts{2'000'100, 1'000'001}; }));
 }
 
+TEST_F(CApi, AFreedAdderLosesNothingOfTheOneTopicThatIsTaken) {
+  start_nodes();
+  const std::uint32_t last = kKeys - 1;
+  std::uint32_t topic = 0;
+  EXPECT_EQ(tallycast_topic_of(file.c_str(), "traffic", kKeys, &topic), TALLYCAST_ERROR);
+  ASSERT_EQ(tallycast_topic_of(file.c_str(), "traffic", last, &topic), TALLYCAST_OK);
+  tallycast_replica* const replica = tallycast_open(file.c_str(), 0, &topic, 1);
+  tallycast_variable* const traffic = tallycast_find_variable(replica, "traffic");
+  tallycast_adder* adder = nullptr;
+  for (int round = 0; round < 20; ++round) {
+    adder = tallycast_make_adder(traffic);
+    tallycast_add(adder, last, 100, 1);
+    ASSERT_EQ(tallycast_free_adder(traffic, adder), TALLYCAST_OK);
+  }
+  EXPECT_EQ(tallycast_free_adder(traffic, adder), TALLYCAST_ERROR) << "the replica no longer holds it";
+  EXPECT_TRUE(eventually([&] {
+    return tallycast_read(traffic, &last, 1, &counts, nullptr) != TALLYCAST_NOT_READY && counts.packets == 20;
+  }));
+  EXPECT_EQ(tallycast_read(traffic, &key, 1, &counts, nullptr), TALLYCAST_ERROR);
+  EXPECT_EQ(tallycast_close(replica, 30'000), TALLYCAST_OK);
+}
+
 TEST_F(CApi, WithNoClusterItRefusesAndSaysWhy) {
   tallycast_replica* const replica = tallycast_open(file.c_str(), 0, nullptr, 0);
   tallycast_variable* const traffic = tallycast_find_variable(replica, "traffic");
