@@ -61,6 +61,9 @@ std::string render_bans(const Json& answer, const Cluster& /*cluster*/) {
 }
 
 std::string render_order(const Json& answer, const Cluster& /*cluster*/) {
+  if (answer.contains("all")) {
+    return "Every ban is lifted.\n";
+  }
   return fmt::format("{} is {}.\n", answer.at("prefix").get<std::string>(),
                      answer.at("banned") == true ? "banned" : "no longer banned");
 }

@@ -118,7 +118,7 @@ NodeName retire_ingress(const std::filesystem::path& file, const std::string& re
   const act::ActionConfig actions = service::RulesFile::load(edit.settings()).actions;
   if (const auto actors = actions.actors_in(cluster);
       !actions.watch_only() && std::ranges::count(actors, node.id) > 0) {
-    throw Error(fmt::format("{} is an actor. First name other `actors` in {}, and restart the replicas concerned",
+    throw Error(fmt::format("{} is an actor. First name other `actors` in {}, and run tallycast reload",
                             node.in_full(cluster), edit.settings().rules_file.string()));
   }
   if (!node.in(cluster).retired) {

@@ -8,6 +8,7 @@
 
 #include "cli/attack_text.hpp"
 #include "cli/text_output.hpp"
+#include "detector/service/attacks_api.hpp"
 #include "detector/service/health.hpp"
 #include "detector/service/settings.hpp"
 #include "runtime/cluster_file.hpp"
@@ -25,7 +26,7 @@ using Render = std::string (*)(const Json&, const Cluster&);
 /// A carpet bombing can raise tens of thousands of alerts, and a busy host needs over a second to list them.
 constexpr auto kAlertsLimit = std::chrono::seconds(3);
 /// A replica passes these calls on, and may have to try each actor in turn.
-constexpr auto kActorsLimit = std::chrono::seconds(6);
+constexpr auto kActorsLimit = std::chrono::seconds(20);
 
 class Viewer {
  public:
@@ -218,12 +219,12 @@ int bans(const LookOptions& options) {
   return viewer.show(viewer.ask({.path = "/v1/bans", .timeout = kAlertsLimit}), render_bans);
 }
 
-int order(const LookOptions& options, const std::string& verb, const std::string& prefix) {
+int order(const LookOptions& options, const std::string& verb, const std::optional<std::string>& prefix) {
   const Viewer viewer(options);
-  const Call call{.path = "/v1/" + verb,
-                  .method = service::Method::kPost,
-                  .body = service::to_text({{"prefix", prefix}}),
-                  .timeout = kActorsLimit};
+  Json body = prefix ? Json{{"prefix", *prefix}} : Json{{"all", true}};
+  body["request"] = service::new_request_id();
+  const Call call{
+      .path = "/v1/" + verb, .method = service::Method::kPost, .body = service::to_text(body), .timeout = kActorsLimit};
   return viewer.show(viewer.ask(call), render_order);
 }
 

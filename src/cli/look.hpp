@@ -27,8 +27,8 @@ int get(const LookOptions& options, const std::vector<std::string>& prefixes, bo
 int alerts(const LookOptions& options);
 int attacks(const LookOptions& options, unsigned count);
 int bans(const LookOptions& options);
-/// `verb` is "ban" or "unban".
-int order(const LookOptions& options, const std::string& verb, const std::string& prefix);
+/// `verb` is "ban" or "unban". With no prefix, an unban lifts every ban.
+int order(const LookOptions& options, const std::string& verb, const std::optional<std::string>& prefix);
 int limits(const LookOptions& options, const LimitsOptions& asked);
 /// Redraws every second on a terminal, unless `once` is set.
 int top(const LookOptions& options, unsigned count, bool once);

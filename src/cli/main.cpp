@@ -234,12 +234,15 @@ class CommandLine {
         .add_option("--count", attack_count_, "How many of the latest [100]")
         ->check(between(1, service::kAttacksKept));
     add_look("bans", "List the bans that are in force", [this] { return bans(look_); });
-    for (const auto& [verb, help] :
-         {std::pair("ban", "Ban an address until it is unbanned"), std::pair("unban", "Lift a ban at once")}) {
-      add_look(verb, help, [this, verb] { return order(look_, verb, banned_); })
-          .add_option("address", banned_, "An address or a prefix")
-          ->required();
-    }
+    add_look("ban", "Ban an address until it is unbanned", [this] { return order(look_, "ban", banned_); })
+        .add_option("address", banned_, "An address or a prefix")
+        ->required();
+    CLI::App& lifted = *add_look("unban", "Lift a ban at once", [this] {
+                          return order(look_, "unban", banned_);
+                        }).add_option_group("What to lift");
+    lifted.add_option("address", banned_, "An address or a prefix");
+    lifted.add_flag("--all")->description("Every ban");
+    lifted.require_option(1);
     add_command(app_, "exabgp", "Run inside ExaBGP, and pass it the actors' routes",
                 [this] {
                   act::run_exabgp_bridge(pipe_);
@@ -325,7 +328,7 @@ class CommandLine {
   std::vector<std::string> prefixes_;
   std::filesystem::path prefix_list_;
   std::filesystem::path back_off_file_;
-  std::string banned_;
+  std::optional<std::string> banned_;
   LimitsOptions limits_;
   std::filesystem::path pipe_;
   unsigned attack_count_ = service::kDefaultAttackCount;

@@ -1,76 +1,243 @@
-"""One attack makes one action, whichever replicas die."""
+"""One ban runs the script once and makes one route, whichever replicas die."""
 
 import fcntl
 import json
 import os
+import re
+import shutil
 import signal
 import time
+from pathlib import Path
 
 import pytest
-from harness import A, eventually, steady, write_capture
-from test_rules import VICTIM, Speaker, rules
+from bgp import Speaker
+from harness import ROOT, Cluster, eventually, steady, write_capture
+from test_rules import VICTIM, rules
+
+HOST, HOST_V6 = "192.0.2.7/32", "2001:db8::7/128"
+
+
+class Outputs:
+    """A speaker, a file of JSON lines and a script. While the file `hold` exists, an unban script does not finish."""
+
+    def __init__(self, folder):
+        (folder / "lines").mkdir()
+        self.speaker, self.log = Speaker(folder / "pipe"), folder / "lines/actions.jsonl"
+        self.script, self.calls, self.hold, self.pid = (folder / name for name in ("notify", "calls", "hold", "pid"))
+        wait = f"[ $4 = unban ] && echo $$ > {self.pid} && while [ -e {self.hold} ]; do sleep 0.05; done"
+        self.script.write_text(f"#!/bin/sh\n{wait}\necho $1 $4 >> {self.calls}\n")
+        self.script.chmod(0o755)
+
+    def rules(self, more="linger_ms = 1000", script=True):
+        text = f'[actions]\n{more}\njson_lines = "{self.log}"\n[actions.exabgp]\npipe = "{self.speaker.path}"\n'
+        return rules(text + script * f'[actions.script]\npath = "{self.script}"\ntimeout_ms = 200_000\n')
+
+    def lines(self):
+        return [json.loads(line) for line in self.log.read_text().splitlines()] if self.log.exists() else []
+
+    def logged(self):
+        return sorted(line["action"] for line in self.lines())
+
+    def told(self):
+        return self.calls.read_text().splitlines() if self.calls.exists() else []
+
+
+@pytest.fixture
+def outputs(tmp_path):
+    made = Outputs(tmp_path)
+    yield made
+    made.hold.unlink(missing_ok=True)
+    made.speaker.close()
+
+
+def flood(folder, seconds, start=1):
+    return write_capture(folder / "in.pcap", [(0, "198.51.100.1", 100)] + steady("192.0.2.1", 12_000, start, seconds))
+
+
+def bans(replica):
+    return {ban["prefix"]: (ban["by_hand"], ban["blackholed"]) for ban in replica.get("/v1/bans")["bans"]}
 
 
 @pytest.mark.parametrize("killed", ["before", "after"])
-def test_another_replica_acts_for_a_dead_one(up, tmp_path, killed):
-    speaker, log = Speaker(tmp_path / "exabgp.in"), tmp_path / "actions.jsonl"
-    actions = f'[actions]\nlinger_ms = 1000\njson_lines = "{log}"\n[actions.exabgp]\npipe = "{speaker.path}"\n'
-    cluster = up(rules=rules(actions))
-    first, _, last = cluster.replicas
-
-    def attack_is_announced():
-        last.publish({A: (1_000_000, 10_000)})
-        return speaker.commands()
-
-    if killed == "before":
-        first.stop(signal.SIGKILL)
-    eventually(attack_is_announced)
+def test_another_replica_acts_for_a_dead_one(up, tmp_path, outputs, killed):
+    cluster = up("--pcap", flood(tmp_path, 6, start=2), rules=outputs.rules())
     if killed == "after":
-        first.stop(signal.SIGKILL)
-    eventually(lambda: len(speaker.commands()) > 1)
+        eventually(lambda: len(outputs.lines()) == 2)
+    cluster.replicas[0].stop()
+    eventually(lambda: len(outputs.lines()) == 4 and len(outputs.told()) == 2 and len(outputs.speaker.commands()) == 2)
     cluster.stop()
-    assert speaker.commands() == [("announce", A), ("withdraw", A)]
-    lines = [json.loads(line) for line in log.read_text().splitlines()]
-    assert [line["actor"] for line in lines if line["action"] == "withdraw"] in ([1], [2])
+    assert outputs.speaker.commands() == [("announce", VICTIM), ("withdraw", VICTIM)]
+    assert outputs.told() == ["192.0.2.1 ban", "192.0.2.1 unban"]
+    assert [line["actor"] for line in outputs.lines() if line["action"] == "withdraw"] in ([1], [2])
 
 
-def kill_at_next_write(node, file):
-    """The kernel kills the node inside the write: to `file` if it is a pipe, or to any file in it if it is a folder."""
+def kill_at_next_write(node, folder):
+    """The kernel kills the node inside its write to any file in the folder."""
+    file = os.open(folder, os.O_RDONLY)
     fcntl.fcntl(file, fcntl.F_SETOWN, node.pid)
     fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGKILL)
-    if os.path.isdir(file):
-        fcntl.fcntl(file, fcntl.F_NOTIFY, fcntl.DN_MODIFY)
-    else:
-        fcntl.fcntl(file, fcntl.F_SETFL, os.O_NONBLOCK | os.O_ASYNC)
+    fcntl.fcntl(file, fcntl.F_NOTIFY, fcntl.DN_MODIFY)
     eventually(node.gone)
+    os.close(file)
 
 
 @pytest.mark.parametrize("returns", [True, False])
-@pytest.mark.parametrize("action", ["ban", "announce", "unban", "withdraw"])
-def test_a_kill_in_the_middle_of_an_action_repeats_nothing(up, tmp_path, action, returns):
-    (tmp_path / "lines").mkdir()
-    speaker, log = Speaker(tmp_path / "exabgp.in"), tmp_path / "lines/actions.jsonl"
-    actions = f'[actions]\nlinger_ms = 1000\njson_lines = "{log}"\n[actions.exabgp]\npipe = "{speaker.path}"\n'
-    # Longer than the 10 s after which an action that is in doubt would be done again.
-    seconds = 14 if action == "announce" else 4
-    capture = write_capture(tmp_path / "in.pcap", [(0, "198.51.100.1", 100)] + steady("192.0.2.1", 8000, 1, seconds))
-    cluster = up("--pcap", capture, rules=rules(actions))
+@pytest.mark.parametrize("action", ["ban", "unban"])
+def test_a_kill_in_the_middle_of_an_action_repeats_nothing(up, tmp_path, outputs, action, returns):
+    cluster = up("--pcap", flood(tmp_path, 5), rules=outputs.rules(script=False))
     first = cluster.replicas[0]
-
-    def logged():
-        return sorted(json.loads(line)["action"] for line in log.read_text().splitlines()) if log.exists() else []
-
-    if action in ("unban", "withdraw"):
-        eventually(lambda: len(logged()) == 2)
-    folder = os.open(log.parent, os.O_RDONLY)
-    kill_at_next_write(first, folder if action.endswith("ban") else speaker.file)
-    os.close(folder)
-    eventually(lambda: action in logged())
+    if action == "unban":
+        eventually(lambda: len(outputs.lines()) == 2)
+    kill_at_next_write(first, outputs.log.parent)
+    eventually(lambda: action in outputs.logged())
     if returns:
         first.start()
-    eventually(lambda: {"unban", "withdraw"} <= set(logged()))
+    eventually(lambda: {"unban", "withdraw"} <= set(outputs.logged()))
     # A repeat of the last action would come within the linger time and one takeover for each actor.
     time.sleep(3)
     cluster.stop()
-    assert speaker.commands() == [("announce", VICTIM), ("withdraw", VICTIM)]
-    assert logged() == ["announce", "ban", "unban", "withdraw"]
+    assert outputs.speaker.commands() == [("announce", VICTIM), ("withdraw", VICTIM)]
+    assert outputs.logged() == ["announce", "ban", "unban", "withdraw"]
+
+
+@pytest.mark.parametrize("fault", ["stop", "stop all", "crash all"])
+def test_an_unban_script_finishes_whatever_ends_its_replica(up, outputs, fault):
+    cluster = up(rules=outputs.rules())
+    first = cluster.replicas[0]
+    cluster.run("ban", HOST)
+    eventually(outputs.told)
+    outputs.hold.touch()
+    cluster.run("unban", HOST)
+    script = int(eventually(lambda: outputs.pid.exists() and outputs.pid.read_text()))
+    number = signal.SIGKILL if fault == "crash all" else signal.SIGTERM
+    first.send(number)
+    if fault == "stop":
+        # Longer than a stop waits for a ban script.
+        time.sleep(6)
+        assert Path(f"/proc/{script}").exists() and int(outputs.pid.read_text()) == script
+    else:
+        os.killpg(script, number)
+    outputs.hold.unlink()
+    eventually(lambda: first.gone() and len(outputs.told()) == 2)
+    cluster.stop()
+    assert outputs.told() == ["192.0.2.7 ban", "192.0.2.7 unban"]
+
+
+@pytest.mark.parametrize("aggregators, disks", [(0, "kept"), (0, "lost"), (3, "lost")])
+def test_a_ban_by_hand_outlasts_a_restart_of_everything(up, outputs, aggregators, disks):
+    start = dict(replicas=4, prefixes=["192.0.0.0/16", "2001:db8::/32"], rules=outputs.rules())
+    cluster = up("--aggregators", aggregators, **start)
+    cluster.run("ban", HOST)
+    assert cluster.replicas[3].call("/v1/ban", json.dumps({"prefix": HOST_V6}))[0] == 200
+    refusals = (("203.0.113.1", "in no tracked prefix"), ("192.0.0.0/16", "wider than /24"), ("x", "not a prefix"))
+    for address, cause in refusals:
+        assert cause in cluster.run("ban", address, status=1).stderr
+    assert "is not banned" in cluster.run("unban", VICTIM, status=1).stderr
+    eventually(lambda: cluster.replicas[0].metric("actions_backed_up") == 2)
+    eventually(lambda: len(outputs.told()) == 2)
+
+    cluster.stop()
+    outputs.speaker.restart()
+    for replica in cluster.replicas if disks == "lost" else []:
+        shutil.rmtree(replica.data_dir, ignore_errors=True)
+    cluster = up(**start)
+    for replica in cluster.replicas:
+        eventually(lambda: bans(replica) == {HOST: (True, True), HOST_V6: (True, True)})
+    assert disks == "lost" or len(outputs.told()) == 2
+    cluster.replicas[0].stop()
+    cluster.run("unban", HOST_V6)
+    eventually(lambda: outputs.speaker.commands()[2:] == [("withdraw", HOST_V6)])
+    assert "192.0.2.7" in cluster.run("bans").stdout and "2001" not in cluster.run("bans").stdout
+
+
+def test_an_unban_is_not_undone_by_the_running_alert(up, tmp_path, outputs):
+    cluster = up("--pcap", flood(tmp_path, 20), rules=outputs.rules().replace("hold_ms = 200", "hold_ms = 1500"))
+    eventually(outputs.speaker.commands)
+    assert f"but {VICTIM} is" in cluster.run("unban", "192.0.2.0/24", status=1).stderr
+    cluster.run("ban", HOST)
+    eventually(lambda: len(outputs.speaker.commands()) == 2)
+    assert cluster.run("unban", "--all").stdout == "Every ban is lifted.\n"
+    assert bans(cluster.replicas[2]) == {}
+    eventually(lambda: len(outputs.speaker.commands()) == 4)
+    cluster.replicas[0].restart()
+    # Long enough for the new life to flag the flood and prove its victim.
+    time.sleep(4)
+    assert [alert["active"] for alert in cluster.replicas[1].alerts()] == [True]
+    assert [verb for verb, _ in outputs.speaker.commands()] == ["announce"] * 2 + ["withdraw"] * 2
+    for arguments in (["unban"], ["unban", "--all", HOST], ["ban", "--all"]):
+        assert cluster.run(*arguments, status=2).stderr
+    for verb, body in (("ban", {"all": True}), ("unban", {"all": False}), ("unban", {}), ("peer/board", {})):
+        assert cluster.replicas[0].call(f"/v1/{verb}", json.dumps(body))[0] == 400
+
+
+def test_an_unban_that_waits_at_a_paused_actor_works_once(up, outputs):
+    cluster = up(rules=outputs.rules())
+    first, _, last = cluster.replicas
+    cluster.run("ban", HOST)
+    order = json.dumps({"prefix": HOST, "request": "mine"})
+    first.pause()
+    waiting = first.connect()
+    waiting.request("POST", "/v1/peer/unban", order, {"Authorization": f"Bearer {first.token}"})
+    assert [last.call("/v1/unban", order)[0] for _ in range(2)] == [200, 200]
+    assert last.call("/v1/unban", json.dumps({"prefix": HOST}))[0] == 404
+    assert last.call("/v1/ban", json.dumps({"prefix": HOST}))[0] == 200
+    first.send(signal.SIGCONT)
+    assert waiting.getresponse().status == 503
+    waiting.close()
+    eventually(lambda: bans(first) == {HOST: (True, True)})
+
+
+def test_a_route_that_exabgp_refuses_is_not_listed_and_is_tried_again(up, outputs):
+    outputs.speaker.refused = HOST
+    cluster = up(rules=outputs.rules())
+    for host in (HOST, HOST_V6):
+        cluster.run("ban", host)
+    eventually(lambda: f"ExaBGP refuses the route for {HOST}" in cluster.run("status").stdout)
+    eventually(lambda: bans(cluster.replicas[1]) == {HOST: (True, False), HOST_V6: (True, True)})
+    outputs.speaker.refused = None
+    eventually(lambda: bans(cluster.replicas[1])[HOST] == (True, True))
+
+
+def test_the_default_actors_are_not_retired_ones(up, tmp_path, outputs):
+    cluster = up("--pcap", flood(tmp_path, 60), replicas=4, rules=rules(pps=1000))
+    for replica in cluster.replicas[:3]:
+        cluster.run("ingress", "retire", replica.id)
+    (tmp_path / "rules.toml").write_text(outputs.rules("actors = [0]"))
+    assert "every one of the actors is retired" in cluster.run("check", status=1).stderr
+    (tmp_path / "rules.toml").write_text(outputs.rules().replace("pps = 2000", "pps = 1000"))
+    cluster.run("reload")
+    eventually(lambda: outputs.speaker.commands() == [("announce", VICTIM)] and outputs.told() == ["192.0.2.1 ban"])
+
+
+def test_bans_need_neither_a_witness_nor_a_switch(up, outputs):
+    cluster = up(rules=outputs.rules())
+    for node in cluster.witnesses + cluster.switches:
+        node.stop()
+    cluster.run("ban", HOST)
+    eventually(lambda: outputs.told() and outputs.speaker.commands())
+    cluster.replicas[0].stop()
+    cluster.run("unban", HOST)
+    eventually(lambda: outputs.told() == ["192.0.2.7 ban", "192.0.2.7 unban"])
+    eventually(lambda: outputs.speaker.commands() == [("announce", HOST), ("withdraw", HOST)])
+
+
+def test_actors_whose_totals_are_always_stale_still_lift_a_blackhole(up, tmp_path, outputs):
+    cluster = up()
+    cluster.stop()
+    cluster.file.write_text(re.sub(r"freshness_bound_ms = .*", "freshness_bound_ms = 1", cluster.file.read_text()))
+    up("--pcap", flood(tmp_path, 4), rules=outputs.rules("linger_ms = 500"))
+    eventually(lambda: outputs.speaker.commands() == [("announce", VICTIM), ("withdraw", VICTIM)])
+
+
+def test_the_bans_of_0_3_0_are_taken_over(tmp_path, outputs):
+    # Release 0.3.0 wrote this folder, and was killed. It had banned two hosts by hand, lifted a third ban, and banned
+    # 192.0.2.1 for a flood. Then, with no witness left, it had banned 198.51.100.1, which only its notes have.
+    folder = shutil.copytree(ROOT / "tests/fixtures/bans-0.3.0", tmp_path / "cluster")
+    (folder / "rules.toml").write_text(outputs.rules())
+    cluster = Cluster(folder)
+    try:
+        eventually(lambda: bans(cluster.replicas[1]) == {HOST: (True, True), HOST_V6: (True, True)})
+        eventually(lambda: sorted(outputs.told()) == ["192.0.2.1 unban", "198.51.100.1 unban"])
+        assert "192.0.2.0/24" in cluster.run("attacks").stdout
+    finally:
+        cluster.stop()

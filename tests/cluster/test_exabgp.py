@@ -1,155 +1,296 @@
-"""Routes through a real ExaBGP, with its defaults and the manual's configuration, to a real GoBGP."""
+"""What a real GoBGP router holds, behind real ExaBGP."""
 
-import getpass
 import json
 import os
-import re
-import socket
-import subprocess
+import random
+import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import PROGRAM, ROOT, eventually, need
+from bgp import FLOWSPEC, UNICAST, Exabgp, Router
+from harness import eventually
 from packets import ACK, SYN, stream, tcp, udp, write_pcap
 from test_rules import rules
 
 WIDE, V6 = "198.18.0.0/16", "2001:db8::/32"
-FAMILIES = ("ipv4-unicast", "ipv6-unicast", "ipv4-flowspec", "ipv6-flowspec")
-PEER = """[global.config]
-as = 65001
-router-id = "192.0.2.251"
-port = {port}
-local-address-list = ["127.0.0.1"]
-[[neighbors]]
-config = {{ neighbor-address = "127.0.0.1", peer-as = 65001 }}
-transport.config.passive-mode = true
-""" + "".join(
-    f'[[neighbors.afi-safis]]\nconfig.afi-safi-name = "{family}"\n' for family in FAMILIES
-)
-
-
-def free_port():
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        return probe.getsockname()[1]
-
-
-class Bgp:
-    def __init__(self, folder):
-        self.folder, self.pipe, self.api, self.running = folder, folder / "commands", free_port(), {}
-        port = free_port()
-        os.mkfifo(self.pipe)
-        (folder / "peer.toml").write_text(PEER.format(port=port))
-        manual = re.search(
-            r"^process tallycast.*?^}\n^neighbor.*?^}", (ROOT / "docs/actions.md").read_text(), re.S | re.M
-        )
-        config = re.sub(r"run \S+ (\w+) \S+;", rf"run {PROGRAM} \1 {self.pipe};", manual[0])
-        config = re.sub(r"(neighbor|local-address) 198\S+?([ ;])", r"\1 127.0.0.1\2", config)
-        (folder / "exabgp.conf").write_text(config.replace("peer-as", f"connect {port};\n  peer-as"))
-        self.commands = {
-            "peer": [need("gobgpd"), "-f", "peer.toml", "--pprof-disable", f"--api-hosts=127.0.0.1:{self.api}"],
-            "exabgp": [need("exabgp"), folder / "exabgp.conf"],
-        }
-
-    def start(self, name):
-        # Neither setting bears on the API: the first keeps it this user, and the second from looking for its own pipes.
-        environment = {**os.environ, "exabgp_daemon_user": getpass.getuser(), "exabgp_api_cli": "false"}
-        with open(self.folder / f"{name}.log", "a") as log:
-            self.running[name] = subprocess.Popen(
-                self.commands[name], cwd=self.folder, env=environment, stdout=log, stderr=log
-            )
-
-    def kill(self, name):
-        self.running[name].kill()
-        self.running.pop(name).wait()
-
-    def routes(self, *families):
-        ask = ["gobgp", "-u", "127.0.0.1", "-p", str(self.api), "-j", "global", "rib", "-a"]
-        answers = [
-            subprocess.run([*ask, family], capture_output=True, text=True) for family in families or ("ipv4", "ipv6")
-        ]
-        assert all(answer.returncode == 0 for answer in answers)
-        return {route: paths for answer in answers for route, paths in json.loads(answer.stdout).items()}
-
-    def has(self, *routes, families=()):
-        assert set(self.routes(*families)) == set(routes)
-        return True
-
-    def rules(self, more=""):
-        return rules(f'[actions]\nlinger_ms = 500\n[actions.exabgp]\npipe = "{self.pipe}"\n{more}')
+HOST, OTHER, HOST_V6 = "198.18.7.7/32", "198.18.7.8/32", "2001:db8::7/128"
+ECE_CWR = 0xC0
 
 
 @pytest.fixture
-def bgp(tmp_path):
-    both = Bgp(tmp_path)
-    both.start("peer")
-    both.start("exabgp")
-    yield both
-    for name in list(both.running):
-        both.kill(name)
+def started():
+    programs = []
+
+    def start(program):
+        programs.append(program)
+        program.start()
+        return program
+
+    yield start
+    for program in programs:
+        program.kill()
+
+
+@pytest.fixture
+def router(started, tmp_path):
+    return started(Router(tmp_path / "router"))
+
+
+@pytest.fixture
+def exabgp(started, router, tmp_path):
+    return started(Exabgp(tmp_path / "exabgp", router))
+
+
+def announcing(pipe, more="", actions=""):
+    return rules(f'[actions]\nlinger_ms = 500\n{actions}\n[actions.exabgp]\npipe = "{pipe}"\n{more}')
 
 
 def await_session(replica, up=True):
-    eventually(lambda: replica.metric("actions_exabgp_down") == (0 if up else 1))
+    eventually(lambda: replica.metric("actions_exabgp_up" if up else "actions_exabgp_down"))
 
 
-def test_a_blackhole_returns_after_a_restart_of_exabgp_or_its_peer(bgp, up, tmp_path):
+def listed(replica):
+    return {ban["prefix"]: ban["blackholed"] for ban in replica.get("/v1/bans")["bans"]}
+
+
+def problems(replica):
+    return " ".join(replica.get("/v1/status")["problems"])
+
+
+def test_a_blackhole_returns_after_a_restart_of_exabgp_or_its_peer(router, exabgp, up, tmp_path):
     capture = write_pcap(tmp_path / "in.pcap", stream(lambda i: udp("198.18.7.7", 123, source=i), 4000, 0, 60))
-    cluster = up("--pcap", capture, prefixes=[WIDE, V6], rules=bgp.rules())
+    cluster = up("--pcap", capture, prefixes=[WIDE, V6], rules=announcing(exabgp.pipe))
     actor = cluster.replicas[0]
-    cluster.run("ban", "2001:db8::7")
-    eventually(bgp.has, "198.18.7.7/32", "2001:db8::7/128")
-    assert {"type": 8, "communities": [65535 << 16 | 666]} in bgp.routes()["198.18.7.7/32"][0]["attrs"]
+    cluster.run("ban", HOST_V6)
+    eventually(router.has, HOST, HOST_V6)
+    assert {"type": 8, "communities": [65535 << 16 | 666]} in router.routes()[HOST][0]["attrs"]
 
-    bgp.kill("exabgp")
+    exabgp.kill()
     await_session(actor, up=False)
-    eventually(lambda: not any(ban["blackholed"] for ban in actor.get("/v1/bans")["bans"]))
-    eventually(bgp.has)
-    bgp.start("exabgp")
-    eventually(bgp.has, "198.18.7.7/32", "2001:db8::7/128")
+    eventually(lambda: listed(actor) == {HOST: False, HOST_V6: False})
+    eventually(lambda: "every actor's ExaBGP is down" in problems(actor))
+    assert (actor.metric("actions_exabgp_wanted"), actor.metric("actions_exabgp_up")) == (1, 0)
+    eventually(router.has)
+    exabgp.start()
+    eventually(router.has, HOST, HOST_V6)
 
-    bgp.kill("peer")
+    router.kill()
     eventually(lambda: "has a BGP session up" in cluster.run("status").stdout)
-    cluster.run("unban", "2001:db8::7")
-    bgp.start("peer")
-    eventually(bgp.has, "198.18.7.7/32")
+    cluster.run("unban", HOST_V6)
+    router.start()
+    eventually(router.has, HOST)
 
 
-def test_exabgp_with_acknowledgments_takes_over_a_thousand_commands(bgp, up):
+def test_a_route_that_nobody_renews_is_withdrawn_even_by_a_new_bridge(router, exabgp, up):
+    exabgp.kill()
+    exabgp.conf.write_text(
+        exabgp.conf.read_text().replace("api {", f"static {{ route {OTHER} next-hop 192.0.2.9; }}\napi {{")
+    )
+    exabgp.start()
+    cluster = up(prefixes=[WIDE], rules=announcing(exabgp.pipe, actions="actors = [1]"))
+    actor = cluster.replicas[1]
+    cluster.run("ban", HOST)
+    for kills_bridge in (False, True):
+        eventually(router.has, HOST, OTHER)
+        actor.stop()
+        if kills_bridge:
+            os.kill(exabgp.bridges()[0], signal.SIGKILL)
+        eventually(router.has, OTHER)
+        actor.start()
+
+
+def test_routes_follow_each_change_of_the_rules(router, exabgp, up, tmp_path):
+    cluster = up(replicas=4, prefixes=[WIDE, HOST], rules=announcing(exabgp.pipe))
+    first, *_, last = cluster.replicas
+    cluster.run("ban", HOST)
+    eventually(router.has, HOST)
+
+    def reload(text):
+        (tmp_path / "rules.toml").write_text(text)
+        cluster.run("reload")
+
+    reload(announcing(exabgp.pipe, 'next_hop_v4 = "192.0.2.99"', "actors = [3]"))
+    eventually(lambda: {"type": 3, "nexthop": "192.0.2.99"} in router.routes()[HOST][0]["attrs"])
+    eventually(lambda: last.metric("actions_in_force") == 1 and not (first.data_dir / "bans").exists())
+    reload(rules())
+    eventually(router.has)
+    assert listed(first) == {}
+
+    (tmp_path / "rules.toml").write_text(announcing(exabgp.pipe, actions="actors = [2]"))
+    for replica in cluster.replicas:
+        replica.restart()
+    eventually(router.has, HOST)
+    reload(announcing(exabgp.pipe, actions="actors = [2]").replace("[actions]", f'allow = ["{HOST}"]\n[actions]'))
+    eventually(router.has)
+    eventually(lambda: f"the ban of {HOST} was lifted, as it overlaps" in cluster.run("status").stdout)
+
+
+@pytest.mark.parametrize("acknowledges", ["true", "false"])
+def test_only_what_the_router_can_have_is_listed_as_blackholed(router, exabgp, started, up, tmp_path, acknowledges):
+    router.kill()
+    router.configure(UNICAST[:1])
+    router.start()
+    exabgp.kill()
+    exabgp.environment["exabgp_api_ack"] = acknowledges
+    if acknowledges == "true":
+        # This router has IPv6, but the process is not among its own.
+        other = started(Router(tmp_path / "other", "127.0.0.3"))
+        neighbour = exabgp.neighbour(other).replace("api { processes [ tallycast ]; }", "")
+        exabgp.conf.write_text(exabgp.conf.read_text() + neighbour)
+    exabgp.start()
+    cluster = up(prefixes=[WIDE, V6], rules=announcing(exabgp.pipe, "max_announcements = 2"))
+    actor = cluster.replicas[0]
+    for host in (HOST, HOST_V6, OTHER):
+        cluster.run("ban", host)
+    eventually(router.has, HOST)
+    eventually(lambda: listed(actor) == {HOST: True, HOST_V6: False, OTHER: False})
+    eventually(lambda: "no BGP session has the family ipv6 unicast" in problems(actor))
+    assert f"first that for {OTHER}" in problems(actor)
+    eventually(lambda: actor.metric("actions_routes_missing") == 2)
+    cluster.run("unban", HOST_V6)
+    eventually(router.has, HOST, OTHER)
+    eventually(lambda: "Actions" not in problems(actor))
+
+
+def test_every_one_of_over_a_thousand_orders_is_answered_truly(router, exabgp, up):
     hosts = [f"198.18.{i // 250}.{i % 250}/32" for i in range(600)]
-    replica = up(prefixes=[WIDE], rules=bgp.rules("max_announcements = 1000")).replicas[1]
+    replica = up(prefixes=[WIDE], rules=announcing(exabgp.pipe, "max_announcements = 1000")).replicas[1]
     await_session(replica)
-    # An actor that is slow may still be saving an order (504). If it does not answer in time, the next is asked, and
-    # may find the ban lifted already (404). Every order must take effect all the same.
-    for verb, expected, late in (("ban", hosts, {504}), ("unban", [], {504, 404})):
+    for verb, expected in (("ban", hosts), ("unban", [])):
         with ThreadPoolExecutor(32) as pool:
             answers = pool.map(lambda host: replica.call(f"/v1/{verb}", json.dumps({"prefix": host})), hosts)
-            assert {status for status, _ in answers} - late == {200}
-        eventually(bgp.has, *expected)
+            assert {status for status, _ in answers} == {200}
+        eventually(router.has, *expected)
+        eventually(lambda: listed(replica) == dict.fromkeys(expected, True))
 
 
-def test_flowspec_drops_only_the_kind_that_dominates(bgp, up, tmp_path):
+def test_flowspec_drops_only_the_kind_that_dominates(router, exabgp, up, tmp_path):
     floods = {
         "198.18.1.1": lambda i: udp("198.18.1.1", 123),
-        "198.18.2.1": lambda i: tcp("198.18.2.1", 1024 + i, SYN),
+        "198.18.2.1": lambda i: tcp("198.18.2.1", 1024 + i % 60_000, SYN),
         "198.18.3.1": lambda i: udp("198.18.3.1", 53, fragment=100),
-        "198.18.4.1": lambda i: udp("198.18.4.1", 123) if i % 2 else tcp("198.18.4.1", 80, ACK),
+        "198.18.4.1": lambda i: tcp("198.18.4.1", 1024 + i % 60_000, SYN | ECE_CWR),
         "198.18.5.1": lambda i: udp("198.18.5.1", 123),
         "2001:db8:1::1": lambda i: tcp("2001:db8:1::1", 80, SYN | ACK),
         "2001:db8:2::1": lambda i: udp("2001:db8:2::1", 53, fragment=100),
     }
-    capture = write_pcap(tmp_path / "in.pcap", sum((stream(make, 4000, 0, 8) for make in floods.values()), []))
+    capture = write_pcap(tmp_path / "in.pcap", sum((stream(make, 4000, 0, 10) for make in floods.values()), []))
     prefixes = [address[:-1] + ("0/24" if "." in address else "/48") for address in floods]
     group = '[[group]]\nname = "plain"\nprefixes = ["198.18.5.0/24"]\npps = 2000\nflowspec = false\n'
-    up("--pcap", capture, prefixes=prefixes, rules=bgp.rules(f"flowspec = true\n{group}"))
-    eventually(bgp.has, "198.18.4.1/32", "198.18.5.1/32")
-    flags = "[tcp-flags: !F&=S&!R&!P&{}A&!U]"
+    cluster = up("--pcap", capture, prefixes=prefixes, rules=announcing(exabgp.pipe, f"flowspec = true\n{group}"))
+    eventually(router.has, "198.18.5.1/32")
+    flags = "[tcp-flags: !F&=S&!R&!P&{0}A&!U&{1}E&{1}C]"
     filters = (
         "[destination: 198.18.1.1/32][protocol: ==udp][source-port: ==123]",
-        "[destination: 198.18.2.1/32][protocol: ==tcp]" + flags.format("!"),
+        "[destination: 198.18.2.1/32][protocol: ==tcp]" + flags.format("!", "!"),
         "[destination: 198.18.3.1/32][protocol: ==udp][fragment: is-fragment first-fragment]",
-        "[destination: 2001:db8:1::1/128/0][protocol: ==tcp][source-port: ==80]" + flags.format("="),
+        "[destination: 198.18.4.1/32][protocol: ==tcp]" + flags.format("!", "="),
+        "[destination: 2001:db8:1::1/128/0][protocol: ==tcp][source-port: ==80]" + flags.format("=", "!"),
         "[destination: 2001:db8:2::1/128/0][protocol: ==udp][fragment: is-fragment first-fragment]",
     )
-    eventually(lambda: bgp.has(*filters, families=FAMILIES[2:]))
-    eventually(lambda: bgp.has() and bgp.has(families=FAMILIES[2:]))
+    eventually(lambda: router.has(*filters, families=FLOWSPEC))
+    eventually(lambda: sum(len(ban["filters"]) for ban in cluster.replicas[2].get("/v1/bans")["bans"]) == len(filters))
+    eventually(lambda: router.has() and router.has(families=FLOWSPEC))
+
+
+class Havoc:
+    """Replicas 0 and 1 share one ExaBGP, as if on one host, and replicas 2 and 3 another."""
+
+    def __init__(self, seed, cluster, router, speakers, rules_file):
+        self.random, self.cluster, self.router, self.speakers = random.Random(seed), cluster, router, speakers
+        self.rules_file, self.actors, self.announces, self.banned = rules_file, [0, 1, 2], True, set()
+        for replica in cluster.replicas:
+            replica.argv = ["env", "-C", speakers[replica.id // 2].folder, *replica.argv]
+            replica.restart()
+
+    @staticmethod
+    def rules(actors, announces=True):
+        actions = f'actors = {actors}\njson_lines = "/dev/null"'
+        return announcing("/proc/self/cwd/commands", actions=actions) if announces else rules(f"[actions]\n{actions}")
+
+    def running(self, ids=range(4)):
+        return [self.cluster.replicas[i] for i in ids if not self.cluster.replicas[i].gone()]
+
+    def order(self):
+        host = self.random.choice([HOST, OTHER, HOST_V6, "198.18.9.0/24"])
+        if actors := self.running(self.actors):
+            # The ban may be known only to actors that are down.
+            actors[0].call("/v1/ban", json.dumps({"prefix": host}))
+            if host in self.banned:
+                assert actors[0].call("/v1/unban", json.dumps({"prefix": host}))[0] == 200
+            self.banned ^= {host}
+            assert (host in listed(actors[0])) == (host in self.banned)
+
+    def switch_replica(self):
+        replica = self.random.choice(self.cluster.replicas)
+        if replica.gone():
+            replica.start()
+            eventually(replica.ready)
+        else:
+            replica.stop(self.random.choice([signal.SIGKILL, signal.SIGTERM]))
+
+    def switch_speaker(self):
+        speaker = self.random.choice(self.speakers)
+        speaker.kill() if speaker.process else speaker.start()
+
+    def kill_bridge(self):
+        speaker = self.random.choice(self.speakers)
+        for bridge in speaker.bridges() if speaker.process else []:
+            os.kill(bridge, signal.SIGKILL)
+
+    def reload_speaker(self):
+        speaker = self.random.choice(self.speakers)
+        if speaker.process and speaker.bridges():
+            speaker.process.send_signal(signal.SIGUSR1)
+
+    def restart_router(self):
+        self.router.kill()
+        self.router.start()
+
+    def reconfigure(self):
+        self.actors, self.announces = (
+            self.random.sample(range(4), self.random.randint(1, 3)),
+            self.random.random() > 0.2,
+        )
+        self.rules_file.write_text(self.rules(self.actors, self.announces))
+        for replica in self.running():
+            assert replica.call("/v1/reload", "")[0] == 200
+
+    def strike(self):
+        faults = [self.switch_replica, self.switch_speaker, self.kill_bridge, self.reload_speaker, self.restart_router]
+        event = self.random.choice([*faults, self.switch_replica, self.reconfigure, self.order, self.order])
+        print(event.__name__)
+        event()
+
+    def is_right(self):
+        """The router holds every ban if any actor can announce it, and otherwise none, and `bans` says which."""
+        for speaker in self.speakers:
+            # ExaBGP gives up on a process that dies too often, and systemd would start it again.
+            if speaker.process and speaker.process.poll() is not None:
+                speaker.start()
+        actors = self.running(self.actors)
+        can_announce = self.announces and any(self.speakers[actor.id // 2].process for actor in actors)
+        said = [listed(actor) for actor in actors]
+        assert all(bans == dict.fromkeys(said[0], can_announce) for bans in said)
+        assert can_announce or not self.announces or all("ExaBGP is down" in problems(actor) for actor in actors)
+        return self.router.has(*(said[0] if can_announce else []))
+
+
+@pytest.mark.parametrize("seed", json.loads(os.environ.get("TALLYCAST_BGP_SEEDS", "[1]")))
+def test_the_router_holds_what_bans_says_whatever_dies_or_is_reconfigured(router, exabgp, started, up, tmp_path, seed):
+    speakers = [exabgp, started(Exabgp(tmp_path / "second", router, "127.0.0.2"))]
+    cluster = up(replicas=4, prefixes=[WIDE, V6], rules=Havoc.rules([0, 1, 2]))
+    havoc = Havoc(seed, cluster, router, speakers, tmp_path / "rules.toml")
+    havoc.order()
+    for _ in range(8):
+        for _ in range(3):
+            havoc.strike()
+        struck = time.monotonic()
+        eventually(havoc.is_right)
+        print(f"right after {time.monotonic() - struck:.1f} s")
+    for replica in cluster.replicas:
+        if replica.gone():
+            replica.start()
+    eventually(lambda: all(set(listed(replica)) == havoc.banned for replica in cluster.replicas))
+    eventually(havoc.is_right)

@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import os
 import random
 import signal
 import socket
@@ -10,6 +9,7 @@ import time
 from datetime import datetime
 
 import pytest
+from bgp import Speaker
 from harness import A, B, eventually, frame_to, sflow_datagram, steady, write_capture
 
 VICTIM = "192.0.2.1/32"
@@ -28,28 +28,11 @@ def flagged(replica):
     return {alert["prefix"] for alert in replica.alerts()}
 
 
-class Speaker:
-    """The reading end of a named pipe, as ExaBGP would hold it."""
-
-    def __init__(self, path):
-        os.mkfifo(path)
-        self.path, self.file, self.text = path, os.open(path, os.O_RDWR | os.O_NONBLOCK), ""
-
-    def restart(self):
-        os.close(self.file)
-        self.file, self.text = os.open(self.path, os.O_RDWR | os.O_NONBLOCK), ""
-
-    def commands(self):
-        with contextlib.suppress(BlockingIOError):
-            self.text += os.read(self.file, 65536).decode()
-        return [(words[0], words[2]) for words in map(str.split, self.text.splitlines())]
-
-
 @pytest.fixture
 def speaker(tmp_path):
     reader = Speaker(tmp_path / "exabgp.in")
     yield reader
-    os.close(reader.file)
+    reader.close()
 
 
 @contextlib.contextmanager

@@ -1,7 +1,6 @@
 """Who is attacked and with what, bans by hand, and the history of attacks."""
 
 import json
-import re
 import signal
 import socket
 import time
@@ -32,10 +31,6 @@ def largest(alert):
 
 def named(replica):
     return {alert["prefix"]: largest(alert) for alert in replica.alerts()}
-
-
-def banned(replica):
-    return [ban["prefix"] for ban in replica.get("/v1/bans")["bans"]]
 
 
 def download(replica, path):
@@ -157,48 +152,6 @@ def test_a_real_attack_is_described_as_tshark_describes_it(up, name):
     eventually(is_described)
 
 
-@pytest.mark.parametrize("aggregators", [0, 3])
-def test_a_ban_by_hand_outlasts_a_restart_of_everything(up, tmp_path, aggregators):
-    speaker = Speaker(tmp_path / "exabgp.in")
-    start = dict(replicas=4, prefixes=[WIDE, V6], rules=acting(speaker))
-    cluster = up("--aggregators", aggregators, **start)
-    cluster.run("ban", VICTIM)
-    assert cluster.replicas[3].call("/v1/ban", json.dumps({"prefix": VICTIM_V6}))[0] == 200
-    hosts = [f"{VICTIM}/32", f"{VICTIM_V6}/128"]
-    eventually(lambda: speaker.commands() == [("announce", host) for host in hosts])
-    for address, cause in (("203.0.113.1", "in no tracked prefix"), (WIDE, "wider than /24"), ("x", "not a prefix")):
-        assert cause in cluster.run("ban", address, status=1).stderr
-    assert "is not banned" in cluster.run("unban", NEIGHBOUR, status=1).stderr
-
-    cluster.stop()
-    speaker.restart()
-    cluster = up(**start)
-    for replica in cluster.replicas:
-        eventually(lambda: banned(replica) == hosts)
-    eventually(lambda: sorted(speaker.commands()) == [("announce", host) for host in hosts])
-    assert [ban["by_hand"] for ban in json.loads(cluster.run("bans", "--json").stdout)["bans"]] == [True, True]
-    cluster.replicas[0].stop()
-    cluster.run("unban", VICTIM_V6)
-    eventually(lambda: speaker.commands()[2:] == [("withdraw", hosts[1])])
-    assert VICTIM in cluster.run("bans").stdout and VICTIM_V6 not in cluster.run("bans").stdout
-
-
-def test_an_unban_is_not_undone_by_the_running_alert(up, tmp_path):
-    speaker = Speaker(tmp_path / "exabgp.in")
-    capture = write_pcap(tmp_path / "in.pcap", stream(lambda i: udp(VICTIM, 123, source=i), 6000, 0, 20))
-    cluster = up("--pcap", capture, prefixes=[WIDE], rules=acting(speaker).replace("hold_ms = 200", "hold_ms = 1500"))
-    eventually(speaker.commands)
-    assert f"but {VICTIM}/32 is" in cluster.run("unban", WIDE, status=1).stderr
-    cluster.run("unban", VICTIM)
-    assert banned(cluster.replicas[2]) == []
-    eventually(lambda: len(speaker.commands()) == 2)
-    cluster.replicas[0].restart()
-    # Longer than the hold time and a takeover time for each actor.
-    time.sleep(4)
-    assert [alert["active"] for alert in cluster.replicas[1].alerts()] == [True]
-    assert speaker.commands() == [("announce", f"{VICTIM}/32"), ("withdraw", f"{VICTIM}/32")]
-
-
 def test_the_history_has_each_attack_once_after_a_restart_of_everything(up, tmp_path):
     speaker = Speaker(tmp_path / "exabgp.in")
     packets = stream(lambda i: udp(VICTIM, 123, source=i), 5000, 0, 2)
@@ -225,14 +178,3 @@ def test_the_history_has_each_attack_once_after_a_restart_of_everything(up, tmp_
     ]
     assert "udp from port 53" in cluster.run("attacks").stdout
     assert len(cluster.replicas[3].get("/v1/attacks?count=1")["attacks"]) == 1
-
-
-def test_actors_whose_totals_are_always_stale_still_lift_a_blackhole(up, tmp_path):
-    speaker = Speaker(tmp_path / "exabgp.in")
-    start = dict(rules=acting(speaker, "linger_ms = 500"))
-    cluster = up(**start)
-    cluster.stop()
-    cluster.file.write_text(re.sub(r"freshness_bound_ms = .*", "freshness_bound_ms = 1", cluster.file.read_text()))
-    replica = up(**start).replicas[0]
-    replica.save({A: (10**7, 10**5)})
-    eventually(lambda: speaker.commands() == [("announce", A), ("withdraw", A)])

@@ -5,62 +5,33 @@
 #include <algorithm>
 #include <condition_variable>
 #include <csignal>
-#include <future>
-#include <map>
 #include <mutex>
-#include <optional>
+#include <nlohmann/json.hpp>
+#include <random>
 #include <thread>
 #include <utility>
 
+#include "detector/act/alert_json.hpp"
+#include "detector/act/announcer.hpp"
+#include "detector/act/backup.hpp"
+#include "detector/act/board_file.hpp"
 #include "detector/act/coordinator.hpp"
-#include "detector/act/ledger.hpp"
-#include "detector/act/notes.hpp"
-#include "detector/act/outputs.hpp"
-#include "detector/act/report.hpp"
+#include "detector/act/notifier.hpp"
 
 namespace tallycast::act {
 namespace {
 
+using Lock = std::unique_lock<std::mutex>;
+
+/// Between steps, and between calls to another actor.
 constexpr int kStepsInTakeover = 5;
 constexpr Duration kLongestStep = std::chrono::milliseconds(100);
+/// While a script runs or a receipt is expected.
 constexpr Duration kShortStep = std::chrono::milliseconds(5);
-/// How long a stop waits for each publish of the last records, and for scripts.
-constexpr Duration kStopGrace = std::chrono::seconds(1);
+/// How long a stop waits for a ban script.
 constexpr Duration kScriptGrace = std::chrono::seconds(5);
-constexpr Duration kOrderLimit = std::chrono::seconds(3);
-/// How long an alert that has ended waits for its findings.
-constexpr Duration kFindingsLimit = std::chrono::seconds(5);
-/// How long notes outlast their saving. Other actors have the records by then.
-constexpr Duration kNotesKeptFor = std::chrono::seconds(5);
-
-std::string_view host_of(const NodeSpec& node) {
-  return std::string_view(node.address).substr(0, node.address.rfind(':'));
-}
-
-/// Actors on one host write to one pipe, so any of them can withdraw another's route.
-std::uint8_t speaker_of(const Cluster& cluster, const std::vector<std::uint16_t>& actors, std::uint16_t id) {
-  const auto first = std::ranges::find(actors, host_of(cluster.replicas.at(id)),
-                                       [&](std::uint16_t actor) { return host_of(cluster.replicas[actor]); });
-  return static_cast<std::uint8_t>(first - actors.begin());
-}
-
-std::vector<std::filesystem::path> folders_beside(const Cluster& cluster, const std::vector<std::uint16_t>& actors,
-                                                  std::uint16_t id) {
-  std::vector<std::filesystem::path> folders;
-  for (const std::uint16_t actor : actors) {
-    const NodeSpec& node = cluster.replicas[actor];
-    folders.push_back(host_of(node) == host_of(cluster.replicas[id]) ? node.data_dir : std::filesystem::path());
-  }
-  return folders;
-}
-
-Timing timing_of(const ActionSettings& settings) {
-  Timing timing{settings.config.takeover, settings.config.linger, settings.policy.hold};
-  for (const Group& group : settings.policy.groups) {
-    timing.hold = std::max(timing.hold, group.hold.value_or(Duration::zero()));
-  }
-  return timing;
-}
+/// How long to wait for an order to be saved, for the backup at a first start, or before naming a silent actor.
+constexpr Duration kPatience = std::chrono::seconds(2);
 
 void block_sigpipe() {
   sigset_t signals;
@@ -69,312 +40,464 @@ void block_sigpipe() {
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 }
 
+std::uint64_t new_life() {
+  std::random_device random;
+  return std::uniform_int_distribution<std::uint64_t>(1)(random);
+}
+
+Coordinator::Rules rules_of(const std::shared_ptr<const ActionSettings>& settings) {
+  std::vector<std::string> names;
+  std::ranges::transform(settings->cluster.replicas, std::back_inserter(names), &NodeSpec::name);
+  return {settings->config, settings->config.actors_in(settings->cluster),
+          [settings](const ingest::Prefix& prefix) {
+            return why_never_banned(prefix, settings->policy, settings->config.exabgp, *settings->table);
+          },
+          [settings, names](const Verdict& verdict) {
+            nlohmann::ordered_json json = alert_json(verdict.alert, *settings->table, names);
+            json.update(findings_json(*verdict.findings));
+            return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+          }};
+}
+
 }  // namespace
 
-class Actions::Worker final : private Effects {
+/// One thread takes steps, one calls each other actor, and one keeps the backup. None does I/O under the lock.
+class Actions::Actor {
  public:
-  Worker(const Cluster& cluster, const Replica& replica, std::uint16_t id, ActionSettings settings)
-      : cluster_(cluster),
-        replica_(replica),
-        actors_(settings.config.actors_in(cluster)),
-        rank_(std::ranges::find(actors_, id) - actors_.begin()),
-        outputs_(id, report_) {
+  Actor(const Replica& replica, std::uint16_t id, ActionSettings settings, Call call)
+      : replica_(&replica),
+        id_(id),
+        call_(std::move(call)),
+        folder_(settings.cluster.replicas.at(id).data_dir),
+        coordinator_(id, new_life(), born_, std::chrono::system_clock::now().time_since_epoch()),
+        file_(folder_),
+        notifier_(id, report_),
+        announcer_(report_) {
+    merge(file_.read());
+    written_ = board().serial();
     reconfigure(std::move(settings));
-    if (rank_ < actors_.size()) {
-      coordinator_.emplace(rank_, speaker_of(cluster, actors_, id), static_cast<Effects&>(*this));
-      thread_ = std::thread([this] { run(); });
-    }
   }
-  Worker(const Worker&) = delete;
-  Worker& operator=(const Worker&) = delete;
-  Worker(Worker&&) = delete;
-  Worker& operator=(Worker&&) = delete;
+  Actor(const Actor&) = delete;
+  Actor& operator=(const Actor&) = delete;
+  Actor(Actor&&) = delete;
+  Actor& operator=(Actor&&) = delete;
 
-  ~Worker() override {
-    if (thread_.joinable()) {
-      post([](Mail& mail) { mail.stop = true; });
-      thread_.join();
-    }
-  }
-
-  void on_alert(const detect::Alert& alert) {
-    if (rank_ < actors_.size()) {
-      post([&](Mail& mail) { mail.alerts.insert_or_assign(target_of(alert), alert); });
-    }
-  }
-
-  void on_findings(Key key, std::uint64_t alert, std::shared_ptr<const Findings> findings) {
-    post([&](Mail& mail) { mail.findings.insert_or_assign(key, std::pair(alert, std::move(findings))); });
-  }
-
-  OrderResult order(const ingest::Prefix& prefix, bool ban) {
-    const auto order = std::make_shared<Order>(Order{prefix, ban, Clock::now() + kOrderLimit});
-    std::future<OrderResult> result = order->result.get_future();
-    post([&](Mail& mail) { mail.orders.push_back(order); });
-    return result.wait_for(2 * kOrderLimit) == std::future_status::ready
-               ? result.get()
-               : OrderResult{OrderResult::Outcome::kUnavailable, "the actor is stopping"};
-  }
-
-  [[nodiscard]] std::shared_ptr<const std::vector<Ban>> bans() const {
-    const std::scoped_lock lock(mutex_);
-    return bans_;
+  ~Actor() {
+    Lock lock(mutex_);
+    stopping_ = true;
+    crew().resign();
+    lock.unlock();
+    changed_.notify_all();
+    threads_.clear();
   }
 
   void reconfigure(ActionSettings settings) {
-    settings.config.validate(cluster_);
-    if (settings.config.actors_in(cluster_) != actors_) {
-      throw Error("actions: the list of actors changes only when the replicas restart");
+    const Lock lock(mutex_);
+    settings_ = std::make_shared<const ActionSettings>(std::move(settings));
+    coordinator_.configure(rules_of(settings_), Clock::now());
+    if (threads_.empty()) {
+      report_.set({.exabgp_wanted = !settings_->config.exabgp.pipe.empty()});
     }
-    std::optional<Variable> claims;
-    if (!settings.config.watch_only()) {
-      claims = replica_.variable(claims_variable().name);
+    if (threads_.empty() && (crew().is_actor() || board().size() != 0)) {
+      threads_.emplace_back([this] { take_steps(); });
+      threads_.emplace_back([this] { keep_backup(); });
+      for (std::size_t rank = 0; rank < kMaxActors; ++rank) {
+        threads_.emplace_back([this, rank] { keep_calling(rank); });
+      }
     }
-    post([&](Mail& mail) {
-      mail.settings = std::move(settings);
-      mail.claims = claims;
-    });
+    ask_for_step();
+  }
+
+  void want(std::vector<Verdict> verdicts) {
+    const Lock lock(mutex_);
+    coordinator_.want(std::move(verdicts));
+    ask_for_step();
+  }
+
+  OrderResult order(const Order& order) {
+    using enum OrderResult::Outcome;
+    Lock lock(mutex_);
+    if (!can_answer()) {
+      return {kUnavailable, "it has yet to hear from the other actors"};
+    }
+    try {
+      order.ban ? coordinator_.ban(*order.prefix, order.request, Clock::now())
+                : coordinator_.unban(order.prefix, order.request, Clock::now());
+    } catch (const Error& error) {
+      return {order.ban ? kRefused : kNotBanned, error.what()};
+    }
+    return save(lock)
+               ? OrderResult{}
+               : OrderResult{kNotYetSaved, "one actor has the order, but could not save it; see `tallycast status`"};
+  }
+
+  std::optional<std::string> exchange(Message message) {
+    Lock lock(mutex_);
+    if (!crew().is_actor() || !crew().is_stepping(Clock::now())) {
+      return std::nullopt;
+    }
+    const std::uint16_t from = message.from;
+    hear(std::move(message));
+    const Message answer = crew().message_for(from, Clock::now());
+    lock.unlock();
+    return encode(answer);
+  }
+
+  std::shared_ptr<const std::vector<Ban>> bans() {
+    const Lock lock(mutex_);
+    return can_answer() ? std::make_shared<const std::vector<Ban>>(coordinator_.bans(Clock::now())) : nullptr;
   }
 
   [[nodiscard]] const Report& report() const { return report_; }
 
  private:
-  struct Order {
-    ingest::Prefix prefix;
-    bool ban = false;
-    Time deadline;
-    bool recorded = false;
-    std::promise<OrderResult> result;
-  };
-  struct Case {
-    detect::Alert alert;
-    std::shared_ptr<const Findings> findings;
-    std::vector<Demand> demands;
-  };
-  /// From other threads.
-  struct Mail {
-    /// Only the latest for each target, which bounds it.
-    std::map<Target, detect::Alert> alerts;
-    std::map<Key, std::pair<std::uint64_t, std::shared_ptr<const Findings>>> findings;
-    std::vector<std::shared_ptr<Order>> orders;
-    std::optional<ActionSettings> settings;
-    std::optional<Variable> claims;
-    bool stop = false;
+  Board& board() { return coordinator_.board(); }
+  Crew& crew() { return coordinator_.crew(); }
+  [[nodiscard]] Duration pace() const { return std::min(settings_->config.takeover / kStepsInTakeover, kLongestStep); }
+  bool is_restored() { return board().find({RecordKind::kRestored}) != nullptr; }
 
-    [[nodiscard]] bool empty() const {
-      return alerts.empty() && findings.empty() && orders.empty() && !settings && !stop;
-    }
-  };
-
-  template <typename Fill>
-  void post(const Fill& fill) {
-    {
-      const std::scoped_lock lock(mutex_);
-      fill(mail_);
-    }
-    wake_.notify_one();
+  bool can_answer() {
+    const Time now = Clock::now();
+    return crew().is_settled(now) && (is_restored() || !coordinator_.has_work() || now - born_ > kPatience);
   }
 
-  Mail wait_for_mail(Duration limit) {
-    std::unique_lock lock(mutex_);
-    wake_.wait_for(lock, limit, [this] { return !mail_.empty(); });
-    return std::exchange(mail_, {});
+  void ask_for_step() {
+    step_is_due_ = true;
+    changed_.notify_all();
   }
 
-  void run() {
+  void merge(std::vector<Record> records) {
+    for (Record& record : records) {
+      board().merge(std::move(record));
+    }
+  }
+
+  void hear(Message message) {
+    const std::uint64_t serial = board().serial();
+    const bool is_news = crew().hear(std::move(message), Clock::now());
+    if (is_news || board().serial() != serial) {
+      ask_for_step();
+    }
+    changed_.notify_all();
+  }
+
+  /// Waits until the other actors that are alive have the board as it is now. True if it would also outlast this one.
+  bool save(Lock& lock) {
+    const std::uint64_t serial = board().serial();
+    const auto lacks_it = [&](std::uint16_t it) {
+      return !crew().has(it, serial) && crew().is_alive(it, Clock::now());
+    };
+    ask_for_step();
+    changed_.wait_for(lock, kPatience, [&] {
+      return (written_ >= serial || !disk_trouble_.empty()) && std::ranges::none_of(crew().actors(), lacks_it);
+    });
+    const bool is_written = written_ >= serial;
+    const bool is_copied =
+        std::ranges::any_of(crew().actors(), [&](std::uint16_t it) { return it != id_ && crew().has(it, serial); });
+    lock.unlock();
+    const bool is_synced = is_written && (folder_.empty() || file_.sync());
+    lock.lock();
+    return is_synced || is_copied;
+  }
+
+  void take_steps() {
     block_sigpipe();
-    for (Time next_step = Clock::now();;) {
-      Mail mail = wait_for_mail(outputs_.scripts().idle() ? next_step - Clock::now() : kShortStep);
-      if (mail.stop) {
+    Lock lock(mutex_);
+    std::optional<Time> stop_time;
+    do {
+      changed_.wait_for(lock, hurry_ ? kShortStep : pace(), [&] { return step_is_due_ || (stopping_ && !stop_time); });
+      step_is_due_ = false;
+      if (stopping_ && !stop_time) {
+        stop_time = Clock::now();
+        notifier_.scripts().hurry_bans(*stop_time + kScriptGrace);
+      }
+      step(lock);
+      changed_.notify_all();
+    } while (!stop_time || !notifier_.scripts().running().empty());
+    write_board(lock);
+    stopped_ = true;
+    changed_.notify_all();
+  }
+
+  void step(Lock& lock) {
+    const auto settings = settings_;
+    const bool led = crew().leads();
+    for (std::string& lifted : coordinator_.step(Clock::now())) {
+      report_.count(Event::kRefusal, std::move(lifted));
+    }
+    if (crew().leads() && !led) {
+      read_notes_of_others(lock, settings->cluster);
+    }
+    keep_routes(lock, settings->config.exabgp);
+    write_board(lock);
+    notifier_.configure(settings->config);
+    const bool has_more = do_deeds(lock);
+    hurry_ = has_more || speaker_.is_expecting || !notifier_.scripts().running().empty();
+    report_.set(condition(Clock::now()));
+  }
+
+  /// A leader on this host may have been killed between an action and its next message.
+  void read_notes_of_others(Lock& lock, const Cluster& cluster) {
+    for (const std::uint16_t actor : std::vector(crew().actors())) {
+      if (!crew().is_alive(actor, Clock::now()) && actor < cluster.replicas.size()) {
+        lock.unlock();
+        std::vector<Record> records;
+        try {
+          records = BoardFile(cluster.replicas[actor].data_dir).read();
+        } catch (const Error&) {
+          records.clear();
+        }
+        lock.lock();
+        merge(std::move(records));
+      }
+    }
+  }
+
+  void keep_routes(Lock& lock, const ExabgpConfig& config) {
+    if (!crew().is_actor()) {
+      announcer_.forget();
+      speaker_ = {};
+    } else if (crew().is_settled(Clock::now())) {
+      const std::map<Route, std::uint64_t> routes = coordinator_.plan().routes;
+      lock.unlock();
+      speaker_ = announcer_.keep(routes, config, Clock::now());
+      lock.lock();
+    }
+    crew().set_speaker(speaker_.speaks, speaker_.accepted);
+    changed_.notify_all();
+  }
+
+  void write_board(Lock& lock) {
+    // One that is no longer an actor would otherwise offer an ever older board at each start.
+    const bool is_handed_over =
+        !crew().is_actor() && !crew().actors().empty() &&
+        std::ranges::all_of(crew().actors(), [&](std::uint16_t it) { return !crew().has_news(it); });
+    const bool replaces = file_.needs_replacing(board().size());
+    if (is_handed_over) {
+      written_ = 0;
+      file_.remove();
+      return;
+    }
+    auto [records, serial] = board().changes(replaces ? 0 : written_);
+    lock.unlock();
+    std::string trouble;
+    try {
+      replaces ? file_.replace(std::move(records)) : file_.append(std::move(records));
+    } catch (const Error& error) {
+      trouble = error.what();
+    }
+    lock.lock();
+    written_ = trouble.empty() ? serial : written_;
+    disk_trouble_ = std::move(trouble);
+  }
+
+  /// True if there may be more to do at once.
+  bool do_deeds(Lock& lock) {
+    Scripts& scripts = notifier_.scripts();
+    for (const ingest::Prefix& prefix : scripts.reap(Clock::now())) {
+      coordinator_.script_ended(prefix);
+    }
+    bool has_acted = false;
+    for (Coordinator::Deed& deed : coordinator_.deeds(scripts.running(), Clock::now())) {
+      // After a stall, another actor may have done the rest.
+      if (!crew().is_stepping(Clock::now())) {
         break;
       }
-      if (!mail.empty() || Clock::now() >= next_step) {
-        open(mail);
-        step();
-        next_step = Clock::now() + (coordinator_->in_a_hurry() || !orders_.empty()
-                                        ? kShortStep
-                                        : std::min(takeover_ / kStepsInTakeover, kLongestStep));
+      lock.unlock();
+      const bool is_done = notifier_.perform(deed, file_.note(deed.record), Clock::now());
+      lock.lock();
+      const Subject subject = deed.record.subject;
+      if (is_done) {
+        has_acted = true;
+        board().merge(std::move(deed.record));
+        changed_.notify_all();
       }
-      outputs_.scripts().turn(Clock::now());
+      if (subject.kind == RecordKind::kScript && !scripts.running().contains(*subject.target.prefix)) {
+        coordinator_.script_ended(*subject.target.prefix);
+      }
     }
-    finish();
+    return has_acted;
   }
 
-  void open(Mail& mail) {
-    if (mail.claims && !ledger_) {
-      ledger_.emplace(*mail.claims, actors_, rank_);
-      notes_.emplace(folders_beside(cluster_, actors_, actors_[rank_]), rank_);
+  Condition condition(Time now) {
+    const ExabgpConfig& exabgp = settings_->config.exabgp;
+    Condition condition{.exabgp_wanted = !exabgp.pipe.empty()};
+    if (!crew().is_actor() || !coordinator_.has_work()) {
+      return condition;
     }
-    if (mail.settings) {
-      const ActionConfig& config = mail.settings->config;
-      takeover_ = config.takeover;
-      coordinator_->configure(timing_of(*mail.settings), config.exabgp.max_announcements, !config.exabgp.pipe.empty());
-      outputs_.configure(std::move(*mail.settings));
-      // The key of an alert that has ended may now stand for another prefix.
-      std::erase_if(cases_, [](const auto& known) { return !known.second.alert.active(); });
-      for (auto& [target, known] : cases_) {
-        restate(known);
+    const Plan& plan = coordinator_.plan();
+    count_changes(plan);
+    condition.in_force = crew().leads() ? plan.bans.size() : 0;
+    condition.backed_up = backed_up_ ? backed_up_->size() : 0;
+    condition.routes_missing = coordinator_.missing_routes(now);
+    condition.exabgp_up = speaker_.speaks;
+    condition.exabgp_down = condition.exabgp_wanted && !speaker_.speaks;
+    std::vector<std::string>& problems = condition.problems;
+    if (!speaker_.trouble.empty()) {
+      problems.push_back(fmt::format("Actions: {}.", speaker_.trouble));
+      if (std::ranges::none_of(crew().standings(now), &Standing::speaks)) {
+        problems.emplace_back("Actions: every actor's ExaBGP is down, so no attack is blackholed or filtered.");
       }
     }
-    for (auto& [target, alert] : mail.alerts) {
-      Case& known = cases_[target];
-      known.findings = known.alert.id == alert.id ? known.findings : nullptr;
-      known.alert = std::move(alert);
-      restate(known);
+    if (!plan.waiting.empty()) {
+      problems.push_back(
+          fmt::format("Actions: max_announcements is {}, so routes wait for room: {} in all, and first that for {}. "
+                      "Raise it, or lift "
+                      "other bans.",
+                      exabgp.max_announcements, plan.waiting.size(), plan.waiting.front().prefix.to_string()));
     }
-    for (auto& [key, found] : mail.findings) {
-      const auto known = cases_.find({Target::Type::kKey, raw(key)});
-      if (known != cases_.end() && known->second.alert.id == found.first) {
-        known->second.findings = std::move(found.second);
-        restate(known->second);
+    if (!disk_trouble_.empty()) {
+      problems.push_back(fmt::format("Actions: this actor's bans will not outlast a restart: {}.", disk_trouble_));
+    }
+    for (const std::uint16_t actor : crew().actors()) {
+      if (!crew().is_alive(actor, now - kPatience)) {
+        problems.push_back(fmt::format(
+            "Replica {} does not answer over HTTP, so that actor may have other bans, and scripts may run twice.",
+            actor));
       }
     }
-    std::erase_if(cases_, [now = Clock::now()](const auto& known) {
-      return now - known.second.alert.ended.value_or(now) > kFindingsLimit;
-    });
-    std::ranges::move(mail.orders, std::back_inserter(orders_));
+    return condition;
   }
 
-  /// Ends what the case called for, and demands what it calls for now.
-  void restate(Case& known) {
-    const std::vector<Demand> before = std::exchange(known.demands, outputs_.demands_for(known.alert, known.findings));
-    for (Demand demand : before) {
-      if (demand.alert.active()) {
-        demand.alert.ended = Clock::now();
-        coordinator_->demand(std::move(demand));
+  void count_changes(const Plan& plan) {
+    std::set<Target> before = std::exchange(counted_, {});
+    for (const auto& [target, item] : plan.bans) {
+      counted_.insert(counted_.end(), target);
+      if (before.erase(target) == 0 && crew().leads()) {
+        report_.count(Event::kBan);
       }
     }
-    for (const Demand& demand : known.demands) {
-      // One that had ended has had its turn.
-      const auto same = std::ranges::find(before, demand.target, &Demand::target);
-      if (same == before.end() || same->alert.active() || same->alert.id != demand.alert.id) {
-        coordinator_->demand(demand);
-      }
-    }
-  }
-
-  void step() {
-    std::optional<View> view = ledger_ ? ledger_->read(takeover_ / 2) : std::nullopt;
-    if (view) {
-      notes_->add_to(*view);
-      outputs_.name_prefixes(*view);
-      coordinator_->step(*view, Clock::now());
-    }
-    if (view || !ledger_) {
-      auto bans = std::make_shared<const std::vector<Ban>>(coordinator_->bans());
-      const std::scoped_lock lock(mutex_);
-      bans_.swap(bans);
-    }
-    std::erase_if(orders_, [&](const std::shared_ptr<Order>& order) {
-      std::optional<OrderResult> result = advance(*order, view.has_value());
-      if (result) {
-        order->result.set_value(std::move(*result));
-      }
-      return result.has_value();
-    });
-    if (view) {
-      ledger_->flush();
-      if (ledger_->settled_for() > kNotesKeptFor) {
-        notes_->clear();
-      }
-      report_.set_in_force(coordinator_->in_force());
+    for (std::size_t i = 0; i < before.size() && crew().leads(); ++i) {
+      report_.count(Event::kUnban);
     }
   }
 
-  /// Empty while the order has to wait.
-  std::optional<OrderResult> advance(Order& order, bool has_view) {
-    using enum OrderResult::Outcome;
-    const std::string name = order.prefix.to_string();
-    if (const std::optional<std::string> cause = outputs_.why_no_ban(order.prefix); cause && (order.ban || !ledger_)) {
-      return OrderResult{kRefused, fmt::format("{} cannot be banned, as {}", name, *cause)};
-    }
-    if (order.recorded && coordinator_->order_is_known(order.prefix) && ledger_->settled_for() > Duration::zero()) {
-      return OrderResult{};
-    }
-    if (Clock::now() > order.deadline) {
-      return order.recorded
-                 ? OrderResult{kNotYetSaved,
-                               "one actor has the order, but the cluster has not saved it yet; see `tallycast status`"}
-                 : OrderResult{kUnavailable, "the actor has not caught up"};
-    }
-    if (order.recorded || !has_view) {
-      return std::nullopt;
-    }
-    if (!order.ban && std::ranges::count(*bans_, order.prefix, &Ban::prefix) == 0) {
-      const auto near = std::ranges::find_if(*bans_, [&](const Ban& ban) {
-        return ban.prefix.contains(order.prefix) || order.prefix.contains(ban.prefix);
-      });
-      return OrderResult{kNotBanned, name + " is not banned" +
-                                         (near == bans_->end() ? "" : ", but " + near->prefix.to_string() + " is")};
-    }
-    order.recorded = coordinator_->order(order.prefix, order.ban);
-    return order.recorded ? std::nullopt
-                          : std::optional(OrderResult{kUnavailable, "the actor has no room to record another order"});
-  }
-
-  void finish() {
-    if (ledger_) {
-      ledger_->flush(kStopGrace);
-    }
-    for (const Time deadline = Clock::now() + kScriptGrace; !outputs_.scripts().idle() && Clock::now() < deadline;) {
-      outputs_.scripts().turn(Clock::now());
-      std::this_thread::sleep_for(kShortStep);
+  /// Calls the actor of this rank at once when there is news, and otherwise at each pace. The last call says goodbye.
+  void keep_calling(std::size_t rank) {
+    Lock lock(mutex_);
+    const auto callee = [&]() -> std::optional<std::uint16_t> {
+      const bool is_other = rank < crew().actors().size() && crew().actors()[rank] != id_;
+      const bool is_wanted =
+          is_other && (crew().is_actor() ? coordinator_.has_work() : crew().has_news(crew().actors()[rank]));
+      return is_wanted && crew().is_stepping(Clock::now()) ? std::optional(crew().actors()[rank]) : std::nullopt;
+    };
+    for (bool answered = true, is_last = false; !is_last;) {
+      changed_.wait_for(lock, pace(), [&] { return stopped_ || (answered && callee() && crew().has_news(*callee())); });
+      is_last = stopped_;
+      if (const std::optional<std::uint16_t> peer = callee()) {
+        const Message message = crew().message_for(*peer, Clock::now());
+        lock.unlock();
+        std::optional<Message> answer = ask(*peer, message);
+        lock.lock();
+        answered = answer.has_value();
+        if (answer) {
+          hear(std::move(*answer));
+        }
+      }
     }
   }
 
-  bool ready(const Subject& subject) override { return outputs_.ready(subject); }
-  bool start(const Placed& done, const Demand& demand) override {
-    return outputs_.start(done.record.subject, demand, notes_->note(done));
+  [[nodiscard]] std::optional<Message> ask(std::uint16_t peer, const Message& message) const try {
+    const std::optional<std::string> text = call_(peer, encode(message));
+    std::optional<Message> answer = text ? std::optional(decode(*text)) : std::nullopt;
+    return answer && answer->from == peer ? answer : std::nullopt;
+  } catch (const Error&) {
+    return std::nullopt;
   }
-  bool stop(const Placed& done) override { return outputs_.stop(done.record, notes_->note(done)); }
-  void refuse(const Subject& subject, Refusal refusal) override { outputs_.refuse(subject, refusal); }
-  Speaker speaker() override { return outputs_.speaker(); }
-  bool script_waits(const Target& target, bool is_queued) override { return outputs_.script_waits(target, is_queued); }
-  void write(std::size_t slot, const std::optional<Record>& record) override {
-    ledger_->write(slot, record);
-    if (!record) {
-      notes_->erase(slot);
+
+  void keep_backup() {
+    bool has_old_notes = !read_old_notes(folder_).empty();
+    Lock lock(mutex_);
+    std::optional<Backup> backup;
+    if (std::ranges::count(settings_->cluster.variables, claims_variable().name, &VariableSpec::name) != 0) {
+      backup.emplace(replica_->variable(claims_variable().name));
+    }
+    while (backup && !changed_.wait_for(lock, kLongestStep, [this] { return stopping_; })) {
+      if (!crew().is_settled(Clock::now()) || !coordinator_.has_work()) {
+        continue;
+      }
+      if (!is_restored() || has_old_notes) {
+        has_old_notes = !restore(lock, *backup) && has_old_notes;
+        continue;
+      }
+      std::vector<ingest::Prefix> bans;
+      for (const Record& order : board().of(RecordKind::kOrder)) {
+        if (order.on) {
+          bans.push_back(*order.subject.target.prefix);
+        }
+      }
+      if (!crew().leads()) {
+        backed_up_.reset();
+      } else if (backed_up_ != bans) {
+        lock.unlock();
+        const bool is_kept = backup->keep(bans);
+        lock.lock();
+        backed_up_ = is_kept ? std::optional(bans) : std::nullopt;
+      }
     }
   }
 
-  const Cluster cluster_;
-  const Replica& replica_;
-  const std::vector<std::uint16_t> actors_;
-  /// Past the last actor on a replica that is not one.
-  const std::size_t rank_;
+  /// False if the backup cannot be read yet.
+  bool restore(Lock& lock, const Backup& backup) {
+    const auto settings = settings_;
+    lock.unlock();
+    const std::optional<Reading> reading = backup.read();
+    std::vector<Counts> counters = read_old_notes(folder_);
+    lock.lock();
+    if (reading) {
+      std::ranges::copy(reading->even_if_stale(), std::back_inserter(counters));
+      merge(decode_backup(counters, settings->policy, *settings->table, Clock::now()));
+      board().merge({.subject = {RecordKind::kRestored}, .stamp = 1, .on = true});
+      if (std::error_code absent; save(lock)) {
+        std::filesystem::remove(old_notes_in(folder_), absent);
+      }
+    }
+    return reading.has_value();
+  }
+
+  const Replica* replica_;
+  const std::uint16_t id_;
+  const Call call_;
+  const std::filesystem::path folder_;
+  const Time born_ = Clock::now();
   Report report_;
 
-  mutable std::mutex mutex_;
-  std::condition_variable wake_;
-  Mail mail_;
-  std::shared_ptr<const std::vector<Ban>> bans_;
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::shared_ptr<const ActionSettings> settings_;
+  Coordinator coordinator_;
+  /// The file has the board up to this serial.
+  std::uint64_t written_ = 0;
+  std::string disk_trouble_;
+  /// The bans by hand that this leader has seen the backup hold.
+  std::optional<std::vector<ingest::Prefix>> backed_up_;
+  bool step_is_due_ = false;
+  bool stopping_ = false;
+  /// The last step has been taken.
+  bool stopped_ = false;
 
-  // The thread's own.
-  Outputs outputs_;
-  std::optional<Coordinator> coordinator_;
-  /// From the first settings that call for actions.
-  std::optional<Ledger> ledger_;
-  std::optional<Notes> notes_;
-  /// By target_of(). Kept so that findings and new settings apply to them.
-  std::map<Target, Case> cases_;
-  std::vector<std::shared_ptr<Order>> orders_;
-  Duration takeover_{};
-  std::thread thread_;
+  // The stepping thread's own.
+  BoardFile file_;
+  Notifier notifier_;
+  Announcer announcer_;
+  Announcer::State speaker_;
+  std::set<Target> counted_;
+  bool hurry_ = false;
+
+  std::vector<std::jthread> threads_;
 };
 
-Actions::Actions(const Cluster& cluster, const Replica& replica, std::uint16_t id, ActionSettings settings)
-    : worker_(std::make_unique<Worker>(cluster, replica, id, std::move(settings))) {}
+Actions::Actions(const Replica& replica, std::uint16_t id, ActionSettings settings, Call call)
+    : actor_(std::make_unique<Actor>(replica, id, std::move(settings), std::move(call))) {}
 
 Actions::~Actions() = default;
 
-void Actions::on_alert(const detect::Alert& alert) { worker_->on_alert(alert); }
-void Actions::on_findings(Key key, std::uint64_t alert, std::shared_ptr<const Findings> findings) {
-  worker_->on_findings(key, alert, std::move(findings));
-}
-OrderResult Actions::order(const ingest::Prefix& prefix, bool ban) { return worker_->order(prefix, ban); }
-std::shared_ptr<const std::vector<Ban>> Actions::bans() const { return worker_->bans(); }
-void Actions::reconfigure(ActionSettings settings) { worker_->reconfigure(std::move(settings)); }
-std::vector<Metric> Actions::metrics() const { return worker_->report().metrics(); }
-std::vector<std::string> Actions::problems() const { return worker_->report().problems(); }
+void Actions::reconfigure(ActionSettings settings) { actor_->reconfigure(std::move(settings)); }
+void Actions::want(std::vector<Verdict> verdicts) { actor_->want(std::move(verdicts)); }
+OrderResult Actions::order(const Order& order) { return actor_->order(order); }
+std::optional<std::string> Actions::exchange(const std::string& text) { return actor_->exchange(decode(text)); }
+std::shared_ptr<const std::vector<Ban>> Actions::bans() const { return actor_->bans(); }
+std::vector<Metric> Actions::metrics() const { return actor_->report().metrics(); }
+std::vector<std::string> Actions::problems() const { return actor_->report().problems(); }
 
 }  // namespace tallycast::act

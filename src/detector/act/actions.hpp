@@ -1,15 +1,17 @@
-// Acts on alerts, once for the whole cluster, on a thread of its own.
+// Keeps routes, the script and the JSON lines in step with the cluster's bans, on threads of its own.
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "detector/act/ban.hpp"
 #include "detector/act/config.hpp"
-#include "detector/act/coordinator.hpp"
 #include "detector/act/policy.hpp"
-#include "detector/detect/alert.hpp"
+#include "detector/act/verdict.hpp"
 #include "detector/ingest/prefix_table.hpp"
 #include "tallycast/node.hpp"
 #include "tallycast/replica.hpp"
@@ -17,52 +19,62 @@
 namespace tallycast::act {
 
 struct ActionSettings {
+  /// It has been validated for `cluster`.
   ActionConfig config;
   Policy policy;
   std::shared_ptr<const ingest::PrefixTable> table;
-  /// By replica id. It may be shorter, and a name may be empty.
-  std::vector<std::string> ingress_names;
+  Cluster cluster;
 };
 
-/// What became of an operator's order.
+/// An operator's order.
+struct Order {
+  bool ban = false;
+  /// Empty: lift every ban.
+  std::optional<ingest::Prefix> prefix;
+  /// The same for each attempt at one order, so that a second attempt answers as the first would have.
+  std::string request;
+};
+
 struct OrderResult {
   enum class Outcome : std::uint8_t { kSaved, kRefused, kNotBanned, kUnavailable, kNotYetSaved };
   Outcome outcome = Outcome::kSaved;
   std::string cause;
 };
 
-/// Make one on every replica that detects. It has nothing to do on one that is not an actor.
+/// Make one on every replica that detects. On one that is not an actor, it only hands over what it kept while it was.
+/// Any thread may use it.
 class Actions {
  public:
-  /// `replica` has the given id, and must outlive this. Throws Error for bad settings, or if they call for actions and
-  /// the cluster lacks claims_variable(). Does not call into the replica's lock, so it may run inside `exclusively`.
-  Actions(const Cluster& cluster, const Replica& replica, std::uint16_t id, ActionSettings settings);
+  /// Gives a text to that replica's exchange(), and returns its answer if there is one.
+  using Call = std::function<std::optional<std::string>(std::uint16_t replica, const std::string& text)>;
+
+  /// `replica` has the given id, and must outlive this. Throws Error if the file of bans is a later release's.
+  Actions(const Replica& replica, std::uint16_t id, ActionSettings settings, Call call);
   Actions(const Actions&) = delete;
   Actions& operator=(const Actions&) = delete;
   Actions(Actions&&) = delete;
   Actions& operator=(Actions&&) = delete;
-  /// Withdraws nothing: bans pass to this replica's next life or to another actor. Not inside `exclusively`.
+  /// Waits for running scripts. It withdraws nothing: bans pass to another actor or to this replica's next life.
   ~Actions();
 
-  /// For DetectorOptions::on_alert. Only queues the alert.
-  void on_alert(const detect::Alert& alert);
-  /// For the alert with that key and id, which may have ended in the last few seconds.
-  void on_findings(Key key, std::uint64_t alert, std::shared_ptr<const Findings> findings);
-  /// Bans the prefix, or lifts its ban. Only on an actor. It waits up to 3 s for the order to be saved.
-  OrderResult order(const ingest::Prefix& prefix, bool ban);
-  /// The whole cluster's. Null on a replica that is no actor, or has not read the actors' records yet.
-  [[nodiscard]] std::shared_ptr<const std::vector<Ban>> bans() const;
-  /// For new rules, prefixes or outputs. Throws as the constructor does, and then changes nothing.
   void reconfigure(ActionSettings settings);
+  /// The whole set that this actor's evidence calls for. Each verdict lapses soon after its time.
+  void want(std::vector<Verdict> verdicts);
+  /// Waits up to 2 s, until the order is on this actor's disk and every other actor that is alive has it.
+  OrderResult order(const Order& order);
+  /// Answers another actor's message. Empty if this replica is not an actor at work. Throws Error for a bad one.
+  std::optional<std::string> exchange(const std::string& text);
 
+  /// The whole cluster's, in order of prefix. Null on a replica that is no actor, or has yet to hear from the others.
+  [[nodiscard]] std::shared_ptr<const std::vector<Ban>> bans() const;
   /// Names start with "action".
   [[nodiscard]] std::vector<Metric> metrics() const;
-  /// What has failed or been refused in the last five minutes, and what to do about it.
+  /// What is wrong, or has failed in the last five minutes, and what to do about it.
   [[nodiscard]] std::vector<std::string> problems() const;
 
  private:
-  class Worker;
-  std::unique_ptr<Worker> worker_;
+  class Actor;
+  std::unique_ptr<Actor> actor_;
 };
 
 }  // namespace tallycast::act

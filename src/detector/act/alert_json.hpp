@@ -5,7 +5,7 @@
 #include <span>
 #include <string>
 
-#include "detector/act/coordinator.hpp"
+#include "detector/act/ban.hpp"
 #include "detector/act/findings.hpp"
 #include "detector/detect/alert.hpp"
 #include "detector/ingest/prefix_table.hpp"

@@ -7,7 +7,6 @@
 #include <charconv>
 #include <set>
 
-#include "detector/act/record.hpp"
 #include "detector/ingest/prefix.hpp"
 
 namespace tallycast::act {
@@ -65,8 +64,9 @@ void validate_exabgp(const ExabgpConfig& exabgp) {
 
 std::vector<std::uint16_t> ActionConfig::actors_in(const Cluster& cluster) const {
   std::vector<std::uint16_t> chosen = actors;
+  std::erase_if(chosen, [&](std::uint16_t id) { return id < cluster.replicas.size() && cluster.replicas[id].retired; });
   for (std::size_t id = 0; actors.empty() && id < cluster.replicas.size() && chosen.size() < kDefaultActors; ++id) {
-    if (cluster.replicas[id].serves_peers) {
+    if (cluster.replicas[id].serves_peers && !cluster.replicas[id].retired) {
       chosen.push_back(static_cast<std::uint16_t>(id));
     }
   }
@@ -88,11 +88,13 @@ void ActionConfig::validate(const Cluster& cluster) const {
     require(id < cluster.replicas.size(), fmt::format("actor {} is not a replica of this cluster", id));
     require(cluster.replicas[id].serves_peers, fmt::format("actor {} does not subscribe to every topic", id));
   }
-  require(watch_only() || !actors_in(cluster).empty(), "no replica subscribes to every topic, so none could act");
+  require(watch_only() || !actors_in(cluster).empty(), actors.empty()
+                                                           ? "no replica subscribes to every topic, so none could act"
+                                                           : "every one of the actors is retired");
 }
 
 VariableSpec claims_variable() {
-  return {.name = "actions", .keys = kMaxActors * kBankSize, .topics = 1, .schema = "action records, version 1"};
+  return {.name = "actions", .keys = 2 * kMostBansByHand, .topics = 1, .schema = "action records, version 1"};
 }
 
 }  // namespace tallycast::act

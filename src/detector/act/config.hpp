@@ -15,6 +15,8 @@ namespace tallycast::act {
 
 inline constexpr std::size_t kMaxActors = 4;
 inline constexpr unsigned kMostAnnouncements = 1000;
+/// As many as the backup has room for, if all are IPv6.
+inline constexpr unsigned kMostBansByHand = 8192;
 
 struct ScriptConfig {
   /// An absolute path. Empty: no script.
@@ -56,13 +58,13 @@ struct ActionConfig {
   Duration linger = std::chrono::seconds(60);
 
   [[nodiscard]] bool watch_only() const { return json_lines.empty() && script.path.empty() && exabgp.pipe.empty(); }
-  /// `actors`, or its default.
+  /// `actors`, or its default, without the replicas that are retired.
   [[nodiscard]] std::vector<std::uint16_t> actors_in(const Cluster& cluster) const;
   /// Looks at no file, so that any host can check a configuration. Throws Error, naming the setting and the cause.
   void validate(const Cluster& cluster) const;
 };
 
-/// The variable in which actors record what they have done. A cluster that acts needs it, under this name.
+/// The variable that backs up the bans by hand. A cluster can act without it.
 VariableSpec claims_variable();
 
 }  // namespace tallycast::act

@@ -1,20 +1,37 @@
-// Blackhole and Flowspec routes, as commands for ExaBGP's API.
+// The language of the pipe between the actors and the bridge: ExaBGP's commands one way, and receipts the other.
 #pragma once
 
-#include <optional>
-#include <span>
+#include <chrono>
+#include <cstdint>
 #include <string>
+#include <string_view>
 
+#include "detector/act/ban.hpp"
 #include "detector/act/config.hpp"
-#include "detector/act/record.hpp"
+#include "runtime/descriptor.hpp"
 
 namespace tallycast::act {
 
-/// Why the prefix must never be announced, if so.
-std::optional<std::string> unfit_to_announce(const ingest::Prefix& prefix, const ExabgpConfig& config,
-                                             std::span<const ingest::Prefix> allow);
+/// The bridge withdraws a route that no actor has announced for this long.
+inline constexpr Duration kLease = std::chrono::seconds(15);
+inline constexpr Duration kRenewal = std::chrono::seconds(2);
 
-std::string announce_command(const Target& target, const ExabgpConfig& config);
-std::string withdraw_command(const Target& target, const ExabgpConfig& config);
+std::string announce_command(const Route& route, const ExabgpConfig& config);
+/// The command that undoes an announcement.
+std::string withdraw_command(std::string_view announcement);
+/// It is the same for both commands, and for any next hop and communities.
+std::uint64_t route_id(std::string_view command);
+std::uint64_t route_id(const Route& route);
+/// As ExaBGP names it, such as "ipv6 flow".
+std::string family_of(std::string_view command);
+
+enum class Receipt : std::uint8_t { kNone, kAccepted, kRefused, kNoSession };
+/// The receipt with this id is for the speaker as a whole. kRefused then means that it refuses a withdrawal.
+inline constexpr std::uint64_t kSpeakerId = 0;
+
+/// A pipe has no way back, so a receipt is a lock that the bridge holds on one byte of it. That needs no other file or
+/// permission, any number of actors can read it, and the kernel takes it away when the bridge dies.
+void give_receipt(const Descriptor& pipe, std::uint64_t id, Receipt receipt);
+Receipt receipt_for(const Descriptor& pipe, std::uint64_t id);
 
 }  // namespace tallycast::act

@@ -28,8 +28,7 @@ void write_each(std::span<const Write> writes, std::span<int> errors) {
     if (write.fd < 0) {
       continue;
     }
-    const ssize_t written = write.at ? ::pwrite(write.fd, write.text.data(), write.text.size(), *write.at)
-                                     : ::write(write.fd, write.text.data(), write.text.size());
+    const ssize_t written = ::write(write.fd, write.text.data(), write.text.size());
     const int failure = written < 0 ? errno : ENOSPC;
     errors[i] = written == std::ssize(write.text) ? 0 : failure;
     if (errors[i] != 0 && write.vital) {
@@ -67,16 +66,6 @@ Descriptor open_pipe(const std::filesystem::path& pipe) {
     throw Error(fmt::format("{} is not a named pipe that this user can reach", pipe.string()));
   }
   return open_to_write(pipe, 0);
-}
-
-// The mark is an unusual capacity. The kernel forgets it with the pipe's buffer, at the last close.
-bool mark_pipe(const Descriptor& pipe) {
-  constexpr int kMarkedBytes = 128 << 10;
-  const bool marked = ::fcntl(pipe.fd(), F_GETPIPE_SZ) == kMarkedBytes;
-  if (!marked) {
-    ::fcntl(pipe.fd(), F_SETPIPE_SZ, kMarkedBytes);
-  }
-  return marked;
 }
 
 void write_together(std::span<Write> writes) {

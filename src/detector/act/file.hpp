@@ -1,10 +1,7 @@
 // The files that actions write to.
 #pragma once
 
-#include <sys/types.h>
-
 #include <filesystem>
-#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -21,15 +18,10 @@ namespace tallycast::act {
 Descriptor open_to_append(const std::filesystem::path& file);
 Descriptor open_pipe(const std::filesystem::path& pipe);
 
-/// Whether the pipe bears a mark, which it does from now on. A pipe loses it when nothing has it open, as when its
-/// reader restarts.
-bool mark_pipe(const Descriptor& pipe);
-
 struct Write {
   /// Negative: there is nothing to write to, which is no failure.
   int fd = -1;
   std::string text;
-  std::optional<off_t> at;
   /// If it fails, the writes after it are not made.
   bool vital = false;
   /// The outcome: an errno value, or zero. ECANCELED if it was not reached.

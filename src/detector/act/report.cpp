@@ -22,10 +22,10 @@ constexpr std::array<Kind, 8> kKinds{{
     {"action_unbans", "Bans that this replica lifted."},
     {"action_announcements", "Routes that this replica gave to ExaBGP."},
     {"action_withdrawals", "Routes that this replica withdrew."},
-    {"action_refusals", "Actions not taken because of a limit.", "Deal with that attack by hand, or change the limit."},
+    {"action_refusals", "Bans by hand that new rules lifted.", "Ban it again if the rules were wrong."},
     {"action_line_failures", "JSON lines that could not be written.", "Check the file's folder, owner and disk."},
     {"action_script_failures", "Scripts that did not start, failed or timed out.", "Try the script as this user."},
-    {"action_exabgp_failures", "Commands that ExaBGP's pipe did not take.", "Check that ExaBGP runs and reads it."},
+    {"action_exabgp_failures", "Routes that ExaBGP refused."},
 }};
 
 }  // namespace
@@ -37,22 +37,23 @@ void Report::count(Event event, std::string cause) {
                         : Entry{entry.count + 1, std::move(cause), Clock::now()};
 }
 
-void Report::set_in_force(std::size_t count) {
+void Report::set(Condition condition) {
   const std::scoped_lock lock(mutex_);
-  in_force_ = count;
-}
-
-void Report::set_speaker_trouble(std::string cause) {
-  const std::scoped_lock lock(mutex_);
-  speaker_trouble_ = std::move(cause);
+  condition_ = std::move(condition);
 }
 
 std::vector<Metric> Report::metrics() const {
   const std::scoped_lock lock(mutex_);
+  const auto flag = [](bool is_set) { return is_set ? 1U : 0U; };
   std::vector<Metric> metrics{
-      {"actions_in_force", "Bans and routes that this replica owns.", false, in_force_},
+      {"actions_in_force", "Bans in force, at the actor that leads.", false, condition_.in_force},
+      {"actions_backed_up", "Bans by hand in the cluster's backup, at the actor that leads.", false,
+       condition_.backed_up},
+      {"actions_routes_missing", "Routes that bans call for and no ExaBGP has.", false, condition_.routes_missing},
+      {"actions_exabgp_wanted", "1 if the rules name an ExaBGP pipe.", false, flag(condition_.exabgp_wanted)},
+      {"actions_exabgp_up", "1 on an actor whose ExaBGP has a BGP session.", false, flag(condition_.exabgp_up)},
       {"actions_exabgp_down", "1 while this actor's ExaBGP is not running or has no BGP session.", false,
-       speaker_trouble_.empty() ? 0U : 1U}};
+       flag(condition_.exabgp_down)}};
   for (std::size_t i = 0; i < entries_.size(); ++i) {
     metrics.push_back({kKinds.at(i).name, kKinds.at(i).help, true, entries_[i].count});
   }
@@ -61,12 +62,7 @@ std::vector<Metric> Report::metrics() const {
 
 std::vector<std::string> Report::problems() const {
   const std::scoped_lock lock(mutex_);
-  std::vector<std::string> problems;
-  if (!speaker_trouble_.empty()) {
-    problems.push_back(
-        fmt::format("Actions: this actor can announce nothing, as {}. Check that ExaBGP runs and has a BGP session up.",
-                    speaker_trouble_));
-  }
+  std::vector<std::string> problems = condition_.problems;
   for (std::size_t i = 0; i < entries_.size(); ++i) {
     if (!entries_[i].cause.empty() && Clock::now() - entries_[i].last < kProblemsLast) {
       problems.push_back(fmt::format("Actions: {}. {}", entries_[i].cause, kKinds.at(i).advice));

@@ -23,14 +23,24 @@ enum class Event : std::uint8_t {
   kExabgpFailure,
 };
 
+/// How things stand at present.
+struct Condition {
+  std::size_t in_force = 0;
+  std::size_t backed_up = 0;
+  std::size_t routes_missing = 0;
+  bool exabgp_wanted = false;
+  /// Neither holds on a replica that is no actor.
+  bool exabgp_up = false;
+  bool exabgp_down = false;
+  std::vector<std::string> problems;
+};
+
 /// Any thread may use it.
 class Report {
  public:
   /// `cause` is for a refusal or failure.
   void count(Event event, std::string cause = {});
-  void set_in_force(std::size_t count);
-  /// Why ExaBGP cannot take routes at present, or empty.
-  void set_speaker_trouble(std::string cause);
+  void set(Condition condition);
 
   [[nodiscard]] std::vector<Metric> metrics() const;
   [[nodiscard]] std::vector<std::string> problems() const;
@@ -44,8 +54,7 @@ class Report {
 
   mutable std::mutex mutex_;
   std::array<Entry, raw(Event::kExabgpFailure) + 1> entries_;
-  std::size_t in_force_ = 0;
-  std::string speaker_trouble_;
+  Condition condition_;
 };
 
 }  // namespace tallycast::act

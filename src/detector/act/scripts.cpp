@@ -17,9 +17,14 @@
 namespace tallycast::act {
 namespace {
 
-std::string describe(const ScriptRun& run) {
-  return fmt::format("{} {}", run.script.path.string(), fmt::join(run.arguments, " "));
+std::vector<std::string> words_of(const ScriptRun& run) {
+  // A wider prefix keeps its length: its first address alone would have the script ban the wrong thing.
+  const bool is_host = run.prefix.length() == run.prefix.address().width();
+  return {run.script.path, is_host ? run.prefix.address().to_string() : run.prefix.to_string(), "incoming",
+          std::to_string(run.packets_per_s), run.ban ? "ban" : "unban"};
 }
+
+std::string describe(const ScriptRun& run) { return fmt::to_string(fmt::join(words_of(run), " ")); }
 
 /// Not fork: it would hold up the merge while it copies the page tables, and then with a fault on every page.
 /// The input is a file in memory, so there is no pipe to fill or break.
@@ -28,8 +33,7 @@ pid_t spawn(const ScriptRun& run) {
   if (input.fd() < 0 || ::pwrite(input.fd(), run.input.data(), run.input.size(), 0) < 0) {
     fail("cannot prepare a script's input", errno);
   }
-  std::vector<std::string> words = run.arguments;
-  words.insert(words.begin(), run.script.path);
+  std::vector<std::string> words = words_of(run);
   std::vector<char*> argv(words.size() + 1);
   std::ranges::transform(words, argv.begin(), [](std::string& word) { return word.data(); });
 
@@ -64,20 +68,30 @@ Scripts::~Scripts() {
   }
 }
 
-void Scripts::queue(ScriptRun run) {
-  if (waiting_.size() >= kMostWaiting) {
-    throw Error(fmt::format("{} runs of {} are waiting already", kMostWaiting, run.script.path.string()));
+std::set<ingest::Prefix> Scripts::running() const {
+  std::set<ingest::Prefix> prefixes;
+  for (const Running& running : running_) {
+    prefixes.insert(running.run.prefix);
   }
-  waiting_for_.insert(run.arguments[0]);
-  waiting_.push_back(std::move(run));
+  return prefixes;
 }
 
-bool Scripts::is_running(const std::string& argument) const {
-  return std::ranges::any_of(running_, [&](const Running& running) { return running.run.arguments[0] == argument; });
+bool Scripts::start(ScriptRun run, Time now) {
+  try {
+    const pid_t pid = spawn(run);
+    const Time deadline = now + run.script.timeout;
+    running_.push_back({std::move(run), pid, deadline});
+    return true;
+  } catch (const Error& error) {
+    report(error.what());
+    return false;
+  }
 }
 
-bool Scripts::would_wait(const std::string& argument) const {
-  return running_.size() >= kMostAtOnce || is_running(argument) || is_waiting(argument);
+void Scripts::hurry_bans(Time deadline) {
+  for (Running& running : running_) {
+    running.deadline = running.run.ban ? std::min(running.deadline, deadline) : running.deadline;
+  }
 }
 
 void Scripts::report(const std::string& cause) const {
@@ -85,43 +99,29 @@ void Scripts::report(const std::string& cause) const {
   on_failure_(sandboxed ? cause + ". The service's sandbox stops sudo, mail and ip; see Scripts in deploy.md" : cause);
 }
 
-void Scripts::turn(Time now) {
-  std::erase_if(running_, [&](const Running& running) { return finished(running, now); });
-  start_waiting(now);
-}
-
-void Scripts::start_waiting(Time now) {
-  for (auto next = waiting_.begin(); next != waiting_.end() && running_.size() < kMostAtOnce;) {
-    if (is_running(next->arguments[0])) {
-      ++next;
-      continue;
+std::vector<ingest::Prefix> Scripts::reap(Time now) {
+  std::vector<ingest::Prefix> ended;
+  std::erase_if(running_, [&](const Running& running) {
+    const bool is_late = now >= running.deadline;
+    int status = 0;
+    if (::waitpid(running.pid, &status, WNOHANG) == 0) {
+      if (is_late) {
+        ::kill(-running.pid, SIGKILL);
+      }
+      return false;
     }
-    try {
-      const pid_t pid = spawn(*next);
-      running_.push_back({*next, pid, now + next->script.timeout});
-    } catch (const Error& error) {
-      report(error.what());
+    if (WIFSIGNALED(status)) {
+      report(is_late ? fmt::format("{} passed its timeout and was killed", describe(running.run))
+                     : fmt::format("{} died of signal {}", describe(running.run), WTERMSIG(status)));
+    } else if (WEXITSTATUS(status) != 0) {
+      report(fmt::format("{} exited with status {}", describe(running.run), WEXITSTATUS(status)));
     }
-    waiting_for_.erase(waiting_for_.find(next->arguments[0]));
-    next = waiting_.erase(next);
-  }
-}
-
-bool Scripts::finished(const Running& running, Time now) const {
-  int status = 0;
-  if (::waitpid(running.pid, &status, WNOHANG) == 0) {
-    if (now >= running.deadline) {
-      ::kill(-running.pid, SIGKILL);
+    if (running.run.ban || is_late || !WIFSIGNALED(status)) {
+      ended.push_back(running.run.prefix);
     }
-    return false;
-  }
-  if (WIFSIGNALED(status)) {
-    report(now >= running.deadline ? fmt::format("{} passed its timeout and was killed", describe(running.run))
-                                   : fmt::format("{} died of signal {}", describe(running.run), WTERMSIG(status)));
-  } else if (WEXITSTATUS(status) != 0) {
-    report(fmt::format("{} exited with status {}", describe(running.run), WEXITSTATUS(status)));
-  }
-  return true;
+    return true;
+  });
+  return ended;
 }
 
 }  // namespace tallycast::act

@@ -1,6 +1,7 @@
 #include "detector/service/attack_tracker.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <tuple>
 #include <utility>
 
@@ -74,7 +75,7 @@ void AttackTracker::on_alert(const detect::Alert& alert) {
 void AttackTracker::run() {
   Time next_refresh;
   for (bool stopping = false; !stopping;) {
-    Time wake = Clock::now() + (cases_.empty() ? seconds(60) : kIdleStep);
+    Time wake = Clock::now() + (cases_.empty() && verdicts_.empty() ? seconds(60) : kIdleStep);
     for (const auto& [id, attack] : cases_) {
       wake = attack.decided() ? wake : std::min(wake, attack.due);
     }
@@ -96,6 +97,7 @@ void AttackTracker::run() {
     if (const std::vector<Case*> due = due_cases(Clock::now()); !due.empty() && !stopping) {
       study(due);
     }
+    state_verdicts();
     note_actions();
     for (auto& [id, attack] : cases_) {
       record(attack);
@@ -219,7 +221,6 @@ void AttackTracker::conclude(Case& attack, std::vector<ingest::Sample>& samples,
   }
   attack.findings = std::make_shared<const act::Findings>(std::move(*findings));
   attack.changed = true;
-  actions_->on_findings(*alert.key, alert.id, attack.findings);
   publish(attack);
   if (!samples.empty()) {
     std::string pcap = to_pcap(samples);
@@ -229,6 +230,35 @@ void AttackTracker::conclude(Case& attack, std::vector<ingest::Sample>& samples,
       pcaps_.erase(std::prev(pcaps_.end()));
     }
   }
+}
+
+void AttackTracker::state_verdicts() {
+  const Time now = Clock::now();
+  const auto configuration = host_.configuration();
+  const act::ActionConfig& config = configuration->rules.actions;
+  for (const auto& [id, attack] : cases_) {
+    const detect::Alert& alert = attack.alert;
+    const act::Verdict verdict{
+        {}, {}, alert.rate, alert.ended.value_or(now + kIdleStep) + config.linger, alert, attack.findings};
+    if (!alert.key) {
+      verdicts_[{.group = alert.rule}] = verdict;
+    }
+    const auto group = config.exabgp.flowspec_by_group.find(alert.rule);
+    const bool filters = group == config.exabgp.flowspec_by_group.end() ? config.exabgp.flowspec : group->second;
+    for (const auto& [prefix, kind] : attack.findings->measures) {
+      if (configuration->table->prefix_of(*alert.key)->length() == 0) {
+        const std::scoped_lock lock(mutex_);
+        problem_ = "Nothing is banned for an alert on 0.0.0.0/0 or ::/0, since their addresses are not yours.";
+        break;
+      }
+      act::Verdict& stated = verdicts_[{prefix}] = verdict;
+      stated.prefix = prefix;
+      stated.filters = filters && kind ? std::vector{*kind} : std::vector<act::TrafficKind>();
+    }
+  }
+  std::erase_if(verdicts_, [now](const auto& entry) { return entry.second.until < now; });
+  const auto all = std::views::values(verdicts_);
+  actions_->want({all.begin(), all.end()});
 }
 
 void AttackTracker::note_actions() {

@@ -85,6 +85,7 @@ class AttackTracker {
   [[nodiscard]] bool lacks_most(const detect::Alert& alert, const FetchedSamples& fetched) const;
   /// Only then can samples that explain no alert prove that its counts came through the library or HTTP.
   [[nodiscard]] bool has_shown_all(const detect::Alert& alert, const FetchedSamples& fetched, bool all_answered) const;
+  void state_verdicts();
   void note_actions();
   void record(Case& attack);
   void publish(const Case& attack);
@@ -94,6 +95,7 @@ class AttackTracker {
   AttackHistory history_;
   /// The thread's own, by alert id.
   std::map<std::uint64_t, Case> cases_;
+  std::map<act::Target, act::Verdict> verdicts_;
   Time last_second_look_;
 
   /// Guards the mail alone, so that the replica's thread never waits for a reader.

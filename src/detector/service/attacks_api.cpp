@@ -3,6 +3,8 @@
 #include <absl/strings/escaping.h>
 
 #include <algorithm>
+#include <random>
+#include <thread>
 
 #include "detector/act/alert_json.hpp"
 #include "detector/ingest/text.hpp"
@@ -16,6 +18,10 @@ using std::chrono::microseconds;
 constexpr Duration kFindingsTimeout = std::chrono::milliseconds(250);
 constexpr Duration kListTimeout = std::chrono::seconds(2);
 constexpr Duration kOrderTimeout = std::chrono::seconds(4);
+/// An actor that has just started or woken takes up to this long to be able to answer.
+constexpr Duration kSettlingLimit = std::chrono::seconds(3);
+constexpr Duration kRetryPause = std::chrono::milliseconds(50);
+constexpr std::size_t kLongestRequest = 100;
 constexpr std::size_t kMostFindings = 4096;
 
 ingest::Prefix parse_prefix(std::string_view text) {
@@ -26,30 +32,55 @@ ingest::Prefix parse_prefix(std::string_view text) {
   throw HttpError(http_status::kMalformed, cause);
 }
 
-/// From a body such as {"prefix": "192.0.2.7"}.
-ingest::Prefix prefix_in(const Request& request) {
+/// From a body such as {"prefix": "192.0.2.7"} or, for an unban, {"all": true}. It may also have a "request".
+act::Order order_in(const Request& request, bool ban) {
   request.allow_only({});
-  const Json body = Json::parse(request.body, nullptr, false);
-  if (!body.is_object() || body.size() != 1 || !body.contains("prefix") || !body["prefix"].is_string()) {
-    throw HttpError(http_status::kMalformed, R"(the body must be like {"prefix": "192.0.2.7"})");
+  Json body = Json::parse(request.body, nullptr, false);
+  act::Order order{.ban = ban, .request = new_request_id()};
+  if (body.is_object() && body.contains("request") && body["request"].is_string()) {
+    order.request = body["request"];
+    body.erase("request");
   }
-  return parse_prefix(body["prefix"].get<std::string>());
+  if (order.request.empty() || order.request.size() > kLongestRequest) {
+    throw HttpError(http_status::kMalformed, fmt::format("a request is a text of 1 to {} bytes", kLongestRequest));
+  }
+  if (body.is_object() && body.size() == 1 && body.contains("prefix") && body["prefix"].is_string()) {
+    order.prefix = parse_prefix(body["prefix"].get<std::string>());
+  } else if (ban || body != Json{{"all", true}}) {
+    throw HttpError(http_status::kMalformed, fmt::format(R"(the body must be like {{"prefix": "192.0.2.7"}}{})",
+                                                         ban ? "" : R"( or {"all": true})"));
+  }
+  return order;
 }
 
-Response order(act::Actions& actions, const ingest::Prefix& prefix, bool ban) {
+Json subject_of(const act::Order& order) {
+  return order.prefix ? Json{{"prefix", order.prefix->to_string()}} : Json{{"all", true}};
+}
+
+Response carry_out(act::Actions& actions, const act::Order& order) {
   // In the order of OrderResult::Outcome.
   constexpr std::array kStatuses{http_status::kOk, http_status::kConflict, http_status::kNotFound,
                                  http_status::kUnavailable, http_status::kTimedOut};
-  const auto [outcome, cause] = actions.order(prefix, ban);
-  return outcome == act::OrderResult::Outcome::kSaved
-             ? Response::json({{"prefix", prefix.to_string()}, {"banned", ban}})
-             : Response::error(kStatuses.at(raw(outcome)), cause);
+  const auto [outcome, cause] = actions.order(order);
+  Json answer = subject_of(order);
+  answer["banned"] = order.ban;
+  return outcome == act::OrderResult::Outcome::kSaved ? Response::json(answer)
+                                                      : Response::error(kStatuses.at(raw(outcome)), cause);
+}
+
+Response exchange(const Actor& at, const Request& request) try {
+  if (std::optional<std::string> answer = at.actions->exchange(request.body)) {
+    return {http_status::kOk, std::move(*answer)};
+  }
+  throw HttpError(http_status::kUnavailable, "it is not an actor at work");
+} catch (const Error& error) {
+  throw HttpError(http_status::kMalformed, error.what());
 }
 
 Response list_bans(const act::Actions& actions) {
   const auto bans = actions.bans();
   if (!bans) {
-    throw HttpError(http_status::kUnavailable, "the actor has not caught up");
+    throw HttpError(http_status::kUnavailable, "it is no actor, or has yet to hear from the others");
   }
   Json list = Json::array();
   std::ranges::transform(*bans, std::back_inserter(list), act::ban_json);
@@ -74,22 +105,45 @@ Response relay(const Answer& answer) { return Response::json(answer.body, answer
 
 }  // namespace
 
-std::vector<NodeName> AttacksApi::actors() const {
+std::string new_request_id() {
+  std::random_device random;
+  return fmt::format("{:016x}", std::uniform_int_distribution<std::uint64_t>()(random));
+}
+
+act::Actions::Call call_to_actors(Peers peers) {
+  return [peers = std::move(peers)](std::uint16_t replica, const std::string& text) {
+    const Answer answer =
+        peers.ask({Role::kReplica, replica}, {.path = "/v1/peer/board", .method = Method::kPost, .body = text});
+    return answer.ok() ? std::optional(to_text(answer.body)) : std::nullopt;
+  };
+}
+
+std::vector<NodeName> AttacksApi::all_actors() const {
   std::vector<NodeName> names;
   for (const std::uint16_t id : configuration_()->rules.actions.actors_in(peers_.roster->get()->cluster)) {
     names.push_back({Role::kReplica, id});
   }
-  return peers_.heard(std::move(names));
+  return names;
 }
 
 Answer AttacksApi::ask_actors(const Call& call) const {
   std::string cause = "the cluster has none";
-  for (const NodeName actor : actors()) {
-    Answer answer = peers_.ask(actor, call);
-    if (answer.status != 0 && answer.status != http_status::kUnavailable) {
-      return answer;
+  const Time deadline = Clock::now() + kSettlingLimit;
+  for (bool may_settle = true; may_settle && Clock::now() < deadline; std::this_thread::sleep_for(kRetryPause)) {
+    may_settle = false;
+    // One that is silent may only be cut off from the switches, which actors do not need.
+    std::vector<NodeName> names = actors();
+    std::ranges::copy_if(all_actors(), std::back_inserter(names), [heard = names](NodeName name) {
+      return std::ranges::count(heard, name.id, &NodeName::id) == 0;
+    });
+    for (const NodeName actor : names) {
+      Answer answer = peers_.ask(actor, call);
+      if (answer.status != 0 && answer.status != http_status::kUnavailable) {
+        return answer;
+      }
+      may_settle = may_settle || answer.status != 0;
+      cause = fmt::format("{}: {}", actor.to_string(), answer.error());
     }
-    cause = fmt::format("{}: {}", actor.to_string(), answer.error());
   }
   throw HttpError(http_status::kUnavailable, "no actor can answer; " + cause);
 }
@@ -167,7 +221,9 @@ void AttacksApi::add_to(Routes& routes) const {
   for (const std::string verb : {"ban", "unban"}) {
     routes["/v1/" + verb] = {
         Method::kPost, [this, verb](const Request& request) {
-          const Json body{{"prefix", prefix_in(request).to_string()}};
+          const act::Order order = order_in(request, verb == "ban");
+          Json body = subject_of(order);
+          body["request"] = order.request;
           return relay(ask_actors(
               {.path = "/v1/peer/" + verb, .method = Method::kPost, .body = to_text(body), .timeout = kOrderTimeout}));
         }};
@@ -179,9 +235,10 @@ void add_actor_routes(Routes& routes, const std::function<Actor()>& actor) {
     routes["/v1/peer/" + name] = {method, [actor, handle](const Request& request) { return handle(actor(), request); }};
   };
   add("ban", Method::kPost,
-      [](const Actor& at, const Request& request) { return order(*at.actions, prefix_in(request), true); });
+      [](const Actor& at, const Request& request) { return carry_out(*at.actions, order_in(request, true)); });
   add("unban", Method::kPost,
-      [](const Actor& at, const Request& request) { return order(*at.actions, prefix_in(request), false); });
+      [](const Actor& at, const Request& request) { return carry_out(*at.actions, order_in(request, false)); });
+  add("board", Method::kPost, exchange);
   add("bans", Method::kGet, [](const Actor& at, const Request&) { return list_bans(*at.actions); });
   add("findings", Method::kPost,
       [](const Actor& at, const Request& request) { return list_findings(*at.tracker, request); });

@@ -12,6 +12,11 @@ namespace tallycast::service {
 
 inline constexpr unsigned kDefaultAttackCount = 100;
 
+/// For the field "request" of an order, by which actors know a second attempt at it.
+std::string new_request_id();
+/// How an actor reaches the others.
+act::Actions::Call call_to_actors(Peers peers);
+
 /// Usable from any thread.
 class AttacksApi {
  public:
@@ -23,8 +28,9 @@ class AttacksApi {
   void add_to(Routes& routes) const;
 
  private:
-  /// Those that are not silent, in order of preference.
-  [[nodiscard]] std::vector<NodeName> actors() const;
+  /// In order of preference: all of them, and those that are not silent.
+  [[nodiscard]] std::vector<NodeName> all_actors() const;
+  [[nodiscard]] std::vector<NodeName> actors() const { return peers_.heard(all_actors()); }
   /// The answer of the first actor that has one.
   [[nodiscard]] Answer ask_actors(const Call& call) const;
   [[nodiscard]] Response attacks(const Request& request) const;

@@ -69,10 +69,8 @@ std::unique_ptr<detect::Detector> TrafficReplica::make_detector(detect::Detector
 }
 
 void TrafficReplica::on_alert(const detect::Alert& alert) {
-  if (actions_) {
-    actions_->on_alert(alert);
-  }
-  if (tracker_) {
+  // A tracker outlives its replica's time as an actor, and must still see its alerts end.
+  if (tracker_ && (is_actor_ || !alert.active())) {
     tracker_->on_alert(alert);
   }
 }
@@ -152,13 +150,10 @@ Peers TrafficReplica::peers() const {
 }
 
 act::ActionSettings TrafficReplica::action_settings(const Configuration& configuration) const {
-  return {configuration.rules.actions, configuration.rules.policy, configuration.table, roster_->get()->names};
+  return {configuration.rules.actions, configuration.rules.policy, configuration.table, roster_->get()->cluster};
 }
 
 std::unique_ptr<AttackTracker> TrafficReplica::make_tracker(act::Actions& actions) const {
-  if (std::ranges::count(detection_.configuration()->rules.actions.actors_in(settings_->cluster), id_) == 0) {
-    return nullptr;
-  }
   const auto active_alerts = [this](std::size_t most) {
     std::vector<detect::Alert> alerts;
     replica_.exclusively([&] { alerts = detection_.detector().active_alerts(most); });
@@ -174,16 +169,25 @@ std::unique_ptr<AttackTracker> TrafficReplica::make_tracker(act::Actions& action
 }
 
 void TrafficReplica::activate() {
-  const auto current = detection_.configuration();
-  auto actions = std::make_unique<act::Actions>(settings_->cluster, replica_, id_, action_settings(*current));
-  auto tracker = make_tracker(*actions);
-  replica_.exclusively([&] {
-    actions_ = std::move(actions);
-    tracker_ = std::move(tracker);
-    std::ranges::for_each(detection_.detector().active_alerts(),
-                          [this](const detect::Alert& alert) { on_alert(alert); });
-  });
+  actions_ = std::make_unique<act::Actions>(replica_, id_, action_settings(*detection_.configuration()),
+                                            call_to_actors(peers()));
+  follow_actors();
   active_ = true;
+}
+
+void TrafficReplica::follow_actors() {
+  const bool is_actor =
+      std::ranges::count(detection_.configuration()->rules.actions.actors_in(roster_->get()->cluster), id_) != 0;
+  auto tracker = is_actor && !tracker_ ? make_tracker(*actions_) : nullptr;
+  replica_.exclusively([&] {
+    if (tracker) {
+      tracker_ = std::move(tracker);
+    }
+    if (!is_actor_.exchange(is_actor) && is_actor) {
+      std::ranges::for_each(detection_.detector().active_alerts(),
+                            [this](const detect::Alert& alert) { on_alert(alert); });
+    }
+  });
 }
 
 void TrafficReplica::reload() {
@@ -201,6 +205,9 @@ void TrafficReplica::reload() {
   }
   traffic_.set_limits(next.compiled.limits());
   detection_.apply(std::move(next));
+  if (active_) {
+    follow_actors();
+  }
   use(*detection_.configuration()->table);
 }
 
@@ -230,11 +237,12 @@ void TrafficReplica::report_keys(NodeStatus& status) const {
 NodeReport TrafficReplica::report() const {
   NodeReport report{.status = replica_.status()};
   NodeStatus& status = report.status;
-  inputs_.report(status);
+  const auto files = detection_.configuration();
+  inputs_.report(status, {.rate = files->rules.policy.limit, .window = files->rules.window});
   if (active_) {
     std::ranges::copy(actions_->metrics(), std::back_inserter(status.metrics));
     std::ranges::copy(actions_->problems(), std::back_inserter(status.problems));
-    std::ranges::copy(tracker_ ? tracker_->problems() : std::vector<std::string>(),
+    std::ranges::copy(is_actor_ ? tracker_->problems() : std::vector<std::string>(),
                       std::back_inserter(status.problems));
   }
   report_keys(status);
@@ -251,7 +259,7 @@ Routes TrafficReplica::routes() {
                                          return serve_samples(request, id_, active_ ? inputs_.sampler() : nullptr);
                                        }};
   add_actor_routes(routes, [this] {
-    if (!active_ || !tracker_) {
+    if (!active_ || !is_actor_) {
       throw HttpError(http_status::kUnavailable, "it is starting, or is not an actor");
     }
     return Actor{actions_.get(), tracker_.get()};

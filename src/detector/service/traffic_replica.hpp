@@ -53,7 +53,8 @@ class TrafficReplica final : public NodeService, private Observer {
   void activate();
   [[nodiscard]] Peers peers() const;
   [[nodiscard]] act::ActionSettings action_settings(const Configuration& configuration) const;
-  /// Null on a replica that is not an actor.
+  /// Studies alerts from now on if the rules make this replica an actor, and otherwise no longer.
+  void follow_actors();
   [[nodiscard]] std::unique_ptr<AttackTracker> make_tracker(act::Actions& actions) const;
 
   const Settings* settings_;
@@ -67,9 +68,11 @@ class TrafficReplica final : public NodeService, private Observer {
   /// Guarded by `changing_`.
   ingest::KeyClaims claims_;
   std::atomic<bool> keys_confirmed_ = false;
-  /// Both are set before `active_`.
+  /// Set before `active_`.
   std::unique_ptr<act::Actions> actions_;
+  /// Set before `is_actor_` first is, and then kept.
   std::unique_ptr<AttackTracker> tracker_;
+  std::atomic<bool> is_actor_ = false;
   std::atomic<bool> active_ = false;
 
   /// Held throughout a change of configuration.

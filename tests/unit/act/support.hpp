@@ -4,7 +4,6 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include <array>
 #include <chrono>
 #include <cstdlib>
 #include <filesystem>
@@ -87,26 +86,6 @@ class Folder {
 
  private:
   std::filesystem::path path_;
-};
-
-/// Stands in for ExaBGP at the reading end of a pipe.
-class PipeReader {
- public:
-  explicit PipeReader(const std::filesystem::path& pipe)
-      : file_(::open(pipe.c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC)) {}
-
-  /// All that has come so far.
-  const std::string& text() {
-    std::array<char, 4096> buffer{};
-    for (ssize_t size = 0; (size = ::read(file_.fd(), buffer.data(), buffer.size())) > 0;) {
-      text_.append(buffer.data(), size);
-    }
-    return text_;
-  }
-
- private:
-  Descriptor file_;
-  std::string text_;
 };
 
 }  // namespace tallycast::act

@@ -1,0 +1,126 @@
+#include "detector/act/announcer.hpp"
+
+#include <fmt/format.h>
+#include <sys/ioctl.h>
+
+#include "detector/act/file.hpp"
+
+namespace tallycast::act {
+namespace {
+
+/// How often receipts are read once they have come, and how soon a route without one is sent again.
+constexpr Duration kRecheck = std::chrono::milliseconds(250);
+/// A bridge that leaves the pipe unread for this long, or a route without a receipt, is reported.
+constexpr Duration kPatience = std::chrono::seconds(5);
+
+std::string trouble_with(const Route& route, std::string_view command, Receipt receipt) {
+  const std::string prefix = route.prefix.to_string();
+  if (receipt == Receipt::kRefused) {
+    return fmt::format("ExaBGP refuses the route for {}. Its log says why", prefix);
+  }
+  if (receipt == Receipt::kNoSession) {
+    return fmt::format("{} is not announced, as no BGP session has the family {}. Turn it on in ExaBGP and the router",
+                       prefix, family_of(command));
+  }
+  return fmt::format("ExaBGP has not confirmed the route for {}. Check its log", prefix);
+}
+
+// A command is shorter than PIPE_BUF, so it goes whole or not at all, whoever else writes.
+bool send(const Descriptor& pipe, const std::string& command) {
+  const std::string line = command + "\n";
+  return ::write(pipe.fd(), line.data(), line.size()) >= 0;
+}
+
+}  // namespace
+
+Announcer::State Announcer::keep(const std::map<Route, std::uint64_t>& routes, const ExabgpConfig& config, Time now) {
+  if (config.pipe != pipe_) {
+    try {
+      withdraw_all_but({}, open_pipe(std::exchange(pipe_, config.pipe)));
+      leases_.clear();
+    } catch (const Error&) {
+      leases_.clear();  // A bridge that cannot be told withdraws the routes when their leases end.
+    }
+  }
+  try {
+    return pipe_.empty() ? State{} : keep_on_pipe(routes, config, now);
+  } catch (const Error& error) {
+    for (auto& [route, lease] : leases_) {
+      lease.began = now;
+    }
+    return {.trouble =
+                fmt::format("this actor can announce nothing, as {}. Check that ExaBGP runs and has a BGP session up",
+                            error.what())};
+  }
+}
+
+void Announcer::withdraw_all_but(const std::map<Route, std::uint64_t>& routes, const Descriptor& pipe) {
+  std::erase_if(leases_, [&](const auto& lease) {
+    const bool is_gone = !routes.contains(lease.first) && send(pipe, withdraw_command(lease.second.command));
+    if (is_gone) {
+      report_->count(Event::kWithdraw);
+    }
+    return is_gone;
+  });
+}
+
+Announcer::State Announcer::keep_on_pipe(const std::map<Route, std::uint64_t>& routes, const ExabgpConfig& config,
+                                         Time now) {
+  const Descriptor pipe = open_pipe(config.pipe);
+  const bool stuck = is_stuck(pipe, now);
+  State state{.speaks = true};
+  // New routes go first, so that traffic is not let in while a Flowspec rule gives way to a blackhole.
+  for (const auto& [route, id] : routes) {
+    const auto [found, is_new] = leases_.try_emplace(route);
+    Lease& lease = found->second;
+    if (std::string command = announce_command(route, config); command != lease.command) {
+      lease = {.command = std::move(command), .began = now};
+    }
+    if (is_new) {
+      report_->count(Event::kAnnounce);
+    }
+    renew(pipe, id, lease, now);
+    if (lease.receipt == Receipt::kAccepted) {
+      state.accepted.insert(id);
+    } else if (lease.receipt != Receipt::kNone || now - lease.began > kPatience) {
+      state.trouble = trouble_with(route, lease.command, lease.receipt);
+    } else {
+      state.is_expecting = state.is_expecting || now - lease.began < kRecheck;
+    }
+  }
+  withdraw_all_but(routes, pipe);
+  const Receipt speaker = receipt_for(pipe, kSpeakerId);
+  if (stuck || speaker == Receipt::kNone) {
+    throw Error(
+        fmt::format("the reader of {} is stuck, or is not this release's `tallycast exabgp`", config.pipe.string()));
+  }
+  if (speaker == Receipt::kNoSession) {
+    throw Error("its ExaBGP has no session, or does not answer");
+  }
+  if (speaker == Receipt::kRefused) {
+    state.trouble = "ExaBGP refuses to withdraw a route. Its log says why, and restarting it clears its routes";
+  }
+  return state;
+}
+
+void Announcer::renew(const Descriptor& pipe, std::uint64_t id, Lease& lease, Time now) {
+  if (lease.receipt == Receipt::kNone || now - lease.checked >= kRecheck) {
+    const Receipt before = std::exchange(lease.receipt, receipt_for(pipe, id));
+    lease.checked = now;
+    if (lease.receipt != before && lease.receipt == Receipt::kRefused) {
+      report_->count(Event::kExabgpFailure);
+    }
+  }
+  if (now - lease.sent >= (lease.receipt == Receipt::kNone ? kRecheck : kRenewal) && send(pipe, lease.command)) {
+    lease.sent = now;
+  }
+}
+
+bool Announcer::is_stuck(const Descriptor& pipe, Time now) {
+  int unread = 0;
+  ::ioctl(pipe.fd(), FIONREAD, &unread);
+  unread_since_ = unread == 0 ? std::nullopt : std::optional(unread_since_.value_or(now));
+  return now - unread_since_.value_or(now) > kPatience;
+}
+
+}  // namespace tallycast::act

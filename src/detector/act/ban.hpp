@@ -1,0 +1,36 @@
+// What is banned, and the routes that enforce it.
+#pragma once
+
+#include <compare>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "detector/act/traffic_kind.hpp"
+#include "detector/ingest/prefix.hpp"
+
+namespace tallycast::act {
+
+/// A prefix, or else the sum of a group, which gives only JSON lines.
+struct Target {
+  std::optional<ingest::Prefix> prefix;
+  std::string group;
+  friend auto operator<=>(const Target&, const Target&) = default;
+};
+
+struct Route {
+  ingest::Prefix prefix;
+  /// Set for a Flowspec rule, which drops only this traffic. Empty for a blackhole.
+  std::optional<TrafficKind> filter;
+  friend auto operator<=>(const Route&, const Route&) = default;
+};
+
+/// A ban that is in force, with those of its routes that a speaker has accepted.
+struct Ban {
+  ingest::Prefix prefix;
+  bool by_hand = false;
+  bool blackholed = false;
+  std::vector<TrafficKind> filters;
+};
+
+}  // namespace tallycast::act

@@ -1,0 +1,161 @@
+#include "detector/act/crew.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace tallycast::act {
+namespace {
+
+/// A wish has about 1 KB, and the body of a call at most 1 MiB.
+constexpr std::size_t kMostRecordsInMessage = 200;
+/// However long the takeover time is, routes wait no longer for an actor that does not answer.
+constexpr Duration kLongestSettling = std::chrono::milliseconds(500);
+/// Two steady clocks drift apart by less than one part in this many.
+constexpr int kDriftDivisor = 1000;
+
+}  // namespace
+
+void Crew::configure(std::vector<std::uint16_t> actors, Duration takeover, Time now) {
+  takeover_ = takeover;
+  if (std::exchange(actors_, std::move(actors)) != actors_) {
+    wake(now);
+  }
+}
+
+void Crew::wake(Time now) {
+  woke_ = now;
+  settled_ = own_.leads = false;
+  for (auto& [id, peer] : peers_) {
+    peer.current = false;
+  }
+  board_->touch();
+}
+
+void Crew::step(Time now) {
+  if (!is_stepping(now)) {
+    wake(now);
+    deaf_until_ = last_step_ ? now + std::min(takeover_, kLongestSettling) / 2 : now;
+  }
+  last_step_ = now;
+  settled_ = is_actor() && (settled_ || may_settle(now));
+  const bool willing = is_actor() && !resigned_;
+  const bool leads = willing && settled_ && should_lead(now);
+  if (willing != own_.willing || leads != own_.leads) {
+    own_.willing = willing;
+    own_.leads = leads;
+    board_->touch();
+  }
+}
+
+bool Crew::may_settle(Time now) const {
+  const bool has_waited = now - woke_ >= std::min(takeover_, kLongestSettling);
+  return now >= deaf_until_ && std::ranges::all_of(actors_, [&](std::uint16_t actor) {
+           const auto peer = peers_.find(actor);
+           const bool answers = peer != peers_.end() && peer->second.heard >= woke_ && is_alive(actor, now);
+           return actor == id_ || (answers ? peer->second.current : has_waited);
+         });
+}
+
+bool Crew::should_lead(Time now) const {
+  bool is_preferred = true;
+  for (const std::uint16_t actor : actors_) {
+    is_preferred = is_preferred && actor != id_;
+    if (actor == id_ || !is_alive(actor, now)) {
+      continue;
+    }
+    const auto found = peers_.find(actor);
+    if (found == peers_.end()) {
+      return false;
+    }
+    const Peer& peer = found->second;
+    if ((is_preferred && peer.standing.willing) || (!own_.leads && (peer.standing.leads || !peer.current))) {
+      return false;
+    }
+  }
+  return true;
+}
+
+void Crew::set_speaker(bool speaks, std::set<std::uint64_t> accepted) {
+  if (speaks != own_.speaks || accepted != own_.accepted) {
+    own_.speaks = speaks;
+    own_.accepted = std::move(accepted);
+    board_->touch();
+  }
+}
+
+Message Crew::message_for(std::uint16_t peer, Time now) const {
+  Message message{.from = id_, .life = life_, .sent = now, .standing = own_};
+  std::optional<std::uint64_t> skipped;
+  if (const auto found = peers_.find(peer); found != peers_.end()) {
+    skipped = message.your_life = found->second.life;
+    message.your_serial = found->second.taken;
+    message.after = found->second.given;
+  }
+  std::tie(message.records, message.up_to) = board_->changes(message.after, kMostRecordsInMessage, skipped);
+  message.more = message.up_to < board_->serial();
+  return message;
+}
+
+bool Crew::hear(Message message, Time now) {
+  if (const auto known = peers_.find(message.from); known == peers_.end() || known->second.life != message.life) {
+    // A life's first message sets its clock, so it must not be one that has waited through a pause.
+    if (now < deaf_until_ || !is_stepping(now)) {
+      return false;
+    }
+    peers_[message.from] = {.life = message.life, .offset = now - message.sent};
+  }
+  Peer& peer = peers_.at(message.from);
+  const Duration since_last = std::max(message.sent + peer.offset - peer.heard, Duration::zero());
+  peer.offset = std::min(peer.offset + since_last / kDriftDivisor, now - message.sent);
+  for (Record& record : message.records) {
+    shift(record, peer.offset);
+    // One that has lapsed would go round the actors for ever, since each would take it for new.
+    if (record.subject.kind != RecordKind::kWish || record.until >= now) {
+      board_->merge(std::move(record), message.life);
+    }
+  }
+  // What it left out for an earlier life of this actor, this life lacks.
+  const bool knows_me = message.your_life == life_;
+  if (knows_me) {
+    peer.given = message.your_serial;
+  }
+  const bool is_latest = message.up_to >= peer.taken;
+  if ((knows_me || message.your_life == 0) && message.after <= peer.taken) {
+    peer.taken = std::max(peer.taken, message.up_to);
+  }
+  peer.heard = std::max(peer.heard, message.sent + peer.offset);
+  if (!is_latest) {
+    return false;
+  }
+  const bool was_current =
+      std::exchange(peer.current, knows_me && peer.taken == message.up_to && !message.more && peer.heard >= woke_);
+  return std::exchange(peer.standing, std::move(message.standing)) != peer.standing || was_current != peer.current;
+}
+
+bool Crew::is_actor() const { return std::ranges::count(actors_, id_) != 0; }
+
+bool Crew::is_alive(std::uint16_t actor, Time now) const {
+  const auto peer = peers_.find(actor);
+  return actor == id_ || now - (peer == peers_.end() ? woke_ : std::max(woke_, peer->second.heard)) < takeover_;
+}
+
+bool Crew::has(std::uint16_t actor, std::uint64_t serial) const {
+  const auto peer = peers_.find(actor);
+  return actor == id_ || (peer != peers_.end() && peer->second.given >= serial);
+}
+
+bool Crew::has_news(std::uint16_t actor) const {
+  return actor != id_ && (!has(actor, board_->serial()) || !peers_.at(actor).current);
+}
+
+std::vector<const Standing*> Crew::standings(Time now) const {
+  std::vector standings{&own_};
+  for (const auto& [id, peer] : peers_) {
+    if (now - peer.heard < takeover_) {
+      standings.push_back(&peer.standing);
+    }
+  }
+  return standings;
+}
+
+}  // namespace tallycast::act

@@ -1,0 +1,80 @@
+// What one actor knows of the others: how far their boards agree, who is alive, and who leads. It has no I/O.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "detector/act/message.hpp"
+
+namespace tallycast::act {
+
+/// The first actor that is alive leads, but only once the last leader has stepped down or fallen silent. The message
+/// that says so also has the last of that leader's records, so a handover repeats nothing.
+class Crew {
+ public:
+  /// `board` must outlive it.
+  Crew(std::uint16_t id, std::uint64_t life, Board& board) : id_(id), life_(life), board_(&board) {}
+
+  /// `actors` are in order of preference, and need not include this replica.
+  void configure(std::vector<std::uint16_t> actors, Duration takeover, Time now);
+  /// Call several times in each takeover time, and before each action. After a longer gap, as after a start, the
+  /// board may be out of date, and the actor is not settled until it has heard from the others or they seem dead.
+  void step(Time now);
+  /// Starts anew, as after a gap.
+  void wake(Time now);
+  void set_speaker(bool speaks, std::set<std::uint64_t> accepted);
+  void resign() { resigned_ = true; }
+
+  [[nodiscard]] Message message_for(std::uint16_t peer, Time now) const;
+  /// True if the sender stands otherwise than it did.
+  bool hear(Message message, Time now);
+
+  [[nodiscard]] const std::vector<std::uint16_t>& actors() const { return actors_; }
+  [[nodiscard]] bool is_actor() const;
+  [[nodiscard]] bool leads() const { return own_.leads; }
+  /// False while steps are overdue. The actor must then fall silent, so that another takes over.
+  [[nodiscard]] bool is_stepping(Time now) const { return last_step_ && now - *last_step_ <= takeover_ / 2; }
+  [[nodiscard]] bool is_settled(Time now) const { return settled_ && is_stepping(now); }
+  [[nodiscard]] bool is_alive(std::uint16_t actor, Time now) const;
+  /// Whether that actor has this board up to the serial.
+  [[nodiscard]] bool has(std::uint16_t actor, std::uint64_t serial) const;
+  /// Whether a message would tell that actor anything, or its answer this one.
+  [[nodiscard]] bool has_news(std::uint16_t actor) const;
+  /// Of this actor and those that are alive.
+  [[nodiscard]] std::vector<const Standing*> standings(Time now) const;
+
+ private:
+  struct Peer {
+    std::uint64_t life = 0;
+    /// This clock less the peer's, by its quickest message. It dates a message that has waited in a queue.
+    Duration offset{};
+    /// When it sent its latest message, by this clock.
+    Time heard;
+    /// How far each has the other's board.
+    std::uint64_t taken = 0;
+    std::uint64_t given = 0;
+    /// Since this actor woke, a message has shown that the peer knows of it, and left nothing more to fetch.
+    bool current = false;
+    Standing standing;
+  };
+
+  [[nodiscard]] bool may_settle(Time now) const;
+  [[nodiscard]] bool should_lead(Time now) const;
+
+  std::uint16_t id_;
+  std::uint64_t life_;
+  Board* board_;
+  std::vector<std::uint16_t> actors_;
+  Duration takeover_{};
+  std::map<std::uint16_t, Peer> peers_;
+  Standing own_;
+  std::optional<Time> last_step_;
+  Time woke_;
+  /// After a pause, calls that waited meanwhile are refused until this time, since another actor has had them too.
+  Time deaf_until_;
+  bool settled_ = false;
+  bool resigned_ = false;
+};
+
+}  // namespace tallycast::act

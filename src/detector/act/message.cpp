@@ -1,0 +1,142 @@
+#include "detector/act/message.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+namespace tallycast::act {
+namespace {
+
+using Json = nlohmann::json;
+using std::chrono::microseconds;
+
+constexpr unsigned kVersion = 1;
+/// Over 70 years either way, and sums of such times do not overflow.
+constexpr std::int64_t kMostMicroseconds = INT64_MAX / 4000;
+
+std::int64_t time_json(Time time) { return std::chrono::floor<microseconds>(time.time_since_epoch()).count(); }
+
+Time time_in(const Json& json) {
+  return Time(microseconds(std::clamp(json.get<std::int64_t>(), -kMostMicroseconds, kMostMicroseconds)));
+}
+
+template <typename Number>
+Json number_json(std::optional<Number> number) {
+  return number ? Json(*number) : Json();
+}
+
+template <typename Number>
+std::optional<Number> number_in(const Json& json) {
+  return json.is_null() ? std::nullopt : std::optional(json.get<Number>());
+}
+
+Json filter_json(const TrafficKind& kind) {
+  return {number_json(kind.protocol), number_json(kind.source_port), number_json(kind.tcp_flags), kind.fragment};
+}
+
+TrafficKind filter_in(const Json& json) {
+  return {number_in<std::uint8_t>(json.at(0)), number_in<std::uint16_t>(json.at(1)),
+          number_in<std::uint8_t>(json.at(2)), json.at(3)};
+}
+
+Json record_json(const Record& record) {
+  const auto& [kind, target, filter, actor] = record.subject;
+  Json filters = Json::array();
+  std::ranges::transform(record.filters, std::back_inserter(filters), filter_json);
+  return {{"kind", raw(kind)},
+          {"prefix", target.prefix ? Json(target.prefix->to_string()) : Json()},
+          {"group", target.group},
+          {"filter", filter ? filter_json(*filter) : Json()},
+          {"actor", actor},
+          {"stamp", record.stamp},
+          {"on", record.on},
+          {"since", record.since},
+          {"at", time_json(record.at)},
+          {"until", time_json(record.until)},
+          {"filters", std::move(filters)},
+          {"pps", record.packets_per_s},
+          {"text", record.text},
+          {"runner", number_json(record.runner)},
+          {"runs", record.runs},
+          {"history", record.history},
+          {"in_doubt", record.in_doubt}};
+}
+
+Record record_in(const Json& json) {
+  Record record{.subject = {.kind = json.at("kind"), .target = {.group = json.at("group")}, .actor = json.at("actor")},
+                .stamp = json.at("stamp"),
+                .on = json.at("on"),
+                .since = json.at("since"),
+                .at = time_in(json.at("at")),
+                .until = time_in(json.at("until")),
+                .packets_per_s = json.at("pps"),
+                .text = json.at("text"),
+                .runner = number_in<std::uint16_t>(json.at("runner")),
+                .runs = json.at("runs"),
+                .history = json.at("history"),
+                .in_doubt = json.at("in_doubt")};
+  const RecordKind kind = record.subject.kind;
+  if (!json.at("prefix").is_null()) {
+    record.subject.target.prefix = ingest::Prefix::parse(json.at("prefix").get<std::string>());
+  } else if (kind != RecordKind::kWish && kind != RecordKind::kBanLine && kind != RecordKind::kRestored) {
+    throw Error("a record has no prefix");
+  }
+  if (!json.at("filter").is_null()) {
+    record.subject.filter = filter_in(json.at("filter"));
+  }
+  std::ranges::transform(json.at("filters"), std::back_inserter(record.filters), filter_in);
+  return record;
+}
+
+}  // namespace
+
+std::string encode(const Message& message) {
+  Json records = Json::array();
+  std::ranges::transform(message.records, std::back_inserter(records), record_json);
+  const Json json{{"version", kVersion},
+                  {"from", message.from},
+                  {"life", message.life},
+                  {"sent", time_json(message.sent)},
+                  {"willing", message.standing.willing},
+                  {"leads", message.standing.leads},
+                  {"speaks", message.standing.speaks},
+                  {"accepted", message.standing.accepted},
+                  {"your_life", message.your_life},
+                  {"your_serial", message.your_serial},
+                  {"after", message.after},
+                  {"up_to", message.up_to},
+                  {"more", message.more},
+                  {"records", std::move(records)}};
+  return json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
+Message decode(std::string_view text) try {
+  const Json json = Json::parse(text);
+  if (json.at("version") != kVersion) {
+    throw UnknownVersion(
+        fmt::format("it has version {}, and this release reads {}", json.at("version").dump(), kVersion));
+  }
+  Message message{.from = json.at("from"),
+                  .life = json.at("life"),
+                  .sent = time_in(json.at("sent")),
+                  .standing = {json.at("willing"), json.at("leads"), json.at("speaks"), json.at("accepted")},
+                  .your_life = json.at("your_life"),
+                  .your_serial = json.at("your_serial"),
+                  .after = json.at("after"),
+                  .up_to = json.at("up_to"),
+                  .more = json.at("more")};
+  std::ranges::transform(json.at("records"), std::back_inserter(message.records), record_in);
+  return message;
+} catch (const Json::exception& error) {
+  throw Error(error.what());
+}
+
+void shift(Record& record, Duration offset) {
+  if (record.subject.kind == RecordKind::kOrder || record.subject.kind == RecordKind::kWish) {
+    record.at += offset;
+    record.until += offset;
+  }
+}
+
+}  // namespace tallycast::act

@@ -1,0 +1,58 @@
+// What actors say to each other, and its text, which the board's file shares.
+#pragma once
+
+#include <cstdint>
+#include <set>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "detector/act/board.hpp"
+
+namespace tallycast::act {
+
+/// How an actor stands. Each message has all of it.
+struct Standing {
+  /// It could lead: it is an actor, and is not stopping.
+  bool willing = false;
+  /// It runs the scripts and writes the JSON lines.
+  bool leads = false;
+  /// Its speaker has a BGP session.
+  bool speaks = false;
+  /// The route_id() of each route that its speaker has accepted.
+  std::set<std::uint64_t> accepted;
+  friend bool operator==(const Standing&, const Standing&) = default;
+};
+
+/// A call and its answer both have this form, so one open direction is enough.
+struct Message {
+  std::uint16_t from = 0;
+  /// A random number for each run of the sender.
+  std::uint64_t life = 0;
+  /// By the sender's steady clock, as are the times in the records. No wall clock has to be right.
+  Time sent;
+  Standing standing;
+  /// The sender has the board of this life of the receiver, up to this serial.
+  std::uint64_t your_life = 0;
+  std::uint64_t your_serial = 0;
+  /// The records are the sender's changes between these serials. With `more`, its board has later ones.
+  std::uint64_t after = 0;
+  std::uint64_t up_to = 0;
+  bool more = false;
+  std::vector<Record> records;
+};
+
+/// One line, with its end.
+std::string encode(const Message& message);
+/// Throws Error for a text that is malformed, and UnknownVersion for that of another release.
+Message decode(std::string_view text);
+
+class UnknownVersion : public Error {
+ public:
+  using Error::Error;
+};
+
+/// Restates a record's times for a clock that is `offset` ahead.
+void shift(Record& record, Duration offset);
+
+}  // namespace tallycast::act

@@ -1,0 +1,145 @@
+"""BGP for the tests, all on loopback: a real GoBGP router behind real ExaBGP, and a stand-in for both."""
+
+import getpass
+import json
+import os
+import re
+import socket
+import subprocess
+import threading
+from pathlib import Path
+
+from harness import PROGRAM, ROOT, need
+
+UNICAST, FLOWSPEC = ("ipv4-unicast", "ipv6-unicast"), ("ipv4-flowspec", "ipv6-flowspec")
+
+
+def free_port():
+    with socket.socket() as probe:
+        probe.bind(("127.0.0.1", 0))
+        return probe.getsockname()[1]
+
+
+def from_manual(first_words):
+    """The block of docs/actions.md that starts with these words."""
+    blocks = re.findall(r"^```\w*\n(.*?)^```", (ROOT / "docs/actions.md").read_text(), re.S | re.M)
+    return next(block for block in blocks if block.startswith(first_words))
+
+
+class Program:
+    def __init__(self, folder, *argv):
+        self.folder, self.argv, self.process = folder, argv, None
+        # Neither setting bears on the API: the first keeps it this user, and the second from looking for its own pipes.
+        self.environment = {"exabgp_daemon_user": getpass.getuser(), "exabgp_api_cli": "false"}
+
+    def start(self):
+        with open(self.folder / "log", "a") as log:
+            environment = {**os.environ, **self.environment}
+            self.process = subprocess.Popen(self.argv, cwd=self.folder, env=environment, stdout=log, stderr=log)
+
+    def kill(self):
+        if self.process:
+            self.process.kill()
+            self.process.wait()
+        self.process = None
+
+
+class Router(Program):
+    """GoBGP with the manual's configuration, for speakers at 127.0.0.1 and 127.0.0.2."""
+
+    def __init__(self, folder, address="127.0.0.1"):
+        folder.mkdir()
+        self.address, self.port, self.api = address, free_port(), free_port()
+        super().__init__(folder, need("gobgpd"), "-f", "conf", "--pprof-disable", f"--api-hosts=127.0.0.1:{self.api}")
+        self.configure(UNICAST + FLOWSPEC)
+
+    def configure(self, families):
+        head, neighbour = from_manual("[global.config]").split("[[neighbors]]")
+        neighbour = re.sub(r'.*name = "(.*?)".*\n', lambda line: line[0] * (line[1] in families), neighbour)
+        neighbours = [f"[[neighbors]]{neighbour.replace('198.51.100.2', f'127.0.0.{i}')}" for i in (1, 2)]
+        listen = f'port = {self.port}\nlocal-address-list = ["{self.address}"]\n'
+        (self.folder / "conf").write_text(head + listen + "".join(neighbours))
+
+    def routes(self, families=UNICAST):
+        ask = ["gobgp", "-u", "127.0.0.1", "-p", str(self.api), "-j", "global", "rib", "-a"]
+        answers = [
+            subprocess.run([*ask, it.removesuffix("-unicast")], capture_output=True, text=True) for it in families
+        ]
+        assert all(answer.returncode == 0 for answer in answers)
+        return {route: paths for answer in answers for route, paths in json.loads(answer.stdout).items()}
+
+    def has(self, *routes, families=UNICAST):
+        assert set(self.routes(families)) == set(routes)
+        return True
+
+
+class Exabgp(Program):
+    """ExaBGP with its defaults and the manual's configuration."""
+
+    def __init__(self, folder, router, address="127.0.0.1"):
+        folder.mkdir()
+        self.address, self.pipe, self.conf = address, folder / "commands", folder / "conf"
+        super().__init__(folder, need("exabgp"), self.conf)
+        os.mkfifo(self.pipe)
+        process = from_manual("process tallycast").split("neighbor ")[0]
+        self.conf.write_text(re.sub(r"run \S+ (\w+) \S+;", rf"run {PROGRAM} \1 {self.pipe};", process))
+        self.conf.write_text(self.conf.read_text() + self.neighbour(router))
+
+    def neighbour(self, router):
+        block = "neighbor " + from_manual("process tallycast").split("neighbor ")[1]
+        block = block.replace("198.51.100.1", router.address).replace("198.51.100.2", self.address)
+        return block.replace("peer-as", f"connect {router.port};\n  peer-as")
+
+    def bridges(self):
+        pid = self.process.pid
+        children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+        return [int(child) for child in children]
+
+
+class Speaker:
+    """The real bridge, with a thread in the place of ExaBGP. It refuses the commands that contain `refused`."""
+
+    SESSIONS = "Neighbor 192.0.2.9\n state ESTABLISHED\n" + "".join(
+        f" {version} {kind}: enabled enabled disabled\n" for version in ("ipv4", "ipv6") for kind in ("unicast", "flow")
+    )
+
+    def __init__(self, path):
+        os.mkfifo(path)
+        self.path, self.refused = path, None
+        self.start()
+
+    def start(self):
+        self.changes = []
+        pipe = subprocess.PIPE
+        self.bridge = subprocess.Popen([PROGRAM, "exabgp", self.path], stdin=pipe, stdout=pipe, bufsize=0)
+        self.thread = threading.Thread(target=self.serve, daemon=True)
+        self.thread.start()
+
+    def serve(self):
+        held = set()
+        for line in map(bytes.decode, self.bridge.stdout):
+            verb, _, route, *rest = line.split()
+            answer = {"extensive": self.SESSIONS, "summary": "Peer AS\n"}.get(route, "") + "done\n"
+            route = " ".join(rest) if route == "route" else route
+            if self.refused and self.refused in line:
+                answer = "error\n"
+            elif verb != "show" and (verb == "announce") != (route in held):
+                held ^= {route}
+                self.changes.append((verb, route))
+            try:
+                self.bridge.stdin.write(answer.encode())
+            except (BrokenPipeError, ValueError):
+                return
+
+    def close(self):
+        self.bridge.stdin.close()
+        assert self.bridge.wait() == 0
+        self.thread.join()
+
+    def restart(self):
+        self.close()
+        self.start()
+
+    def commands(self):
+        """The changes that a router would have seen."""
+        return list(self.changes)

@@ -1,0 +1,119 @@
+#include "detector/act/notifier.hpp"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "unit/act/support.hpp"
+
+namespace tallycast::act {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class Notifying : public testing::Test {
+ protected:
+  bool tell(RecordKind kind, const char* prefix, bool ban) {
+    notifier.configure(config);
+    return notifier.perform(
+        {.record = {.subject = {kind, {ingest::Prefix::parse(prefix)}}, .on = ban, .packets_per_s = 2000},
+         .alert = ban ? R"json({"rule": "$(touch x) \"a\""})json" : ""},
+        {}, Clock::now());
+  }
+  /// How many of them count as ended.
+  std::size_t finish_scripts(Duration later = {}) {
+    std::size_t ended = 0;
+    EXPECT_TRUE(eventually([&] {
+      ended += notifier.scripts().reap(Clock::now() + later).size();
+      return notifier.scripts().running().empty();
+    }));
+    return ended;
+  }
+
+  Folder folder;
+  ActionConfig config;
+  Report report;
+  Notifier notifier{3, report};
+};
+
+TEST_F(Notifying, JsonLinesDescribeTheBan) {
+  config.json_lines = folder / "actions.jsonl";
+  ASSERT_TRUE(tell(RecordKind::kBanLine, "10.0.1.0/24", true));
+  ASSERT_TRUE(tell(RecordKind::kRouteLine, "10.0.1.0/24", false));
+  const std::vector<std::string> lines = lines_of(config.json_lines);
+  ASSERT_EQ(lines.size(), 2U);
+  const auto ban = nlohmann::json::parse(lines[0]);
+  EXPECT_EQ(ban["action"], "ban");
+  EXPECT_EQ(ban["actor"], 3);
+  EXPECT_EQ(ban["prefix"], "10.0.1.0/24");
+  EXPECT_EQ(ban["alert"]["rule"], "$(touch x) \"a\"");
+  EXPECT_THAT(ban["time"].get<std::string>(), testing::MatchesRegex("20..-..-..T..:..:..\\....Z"));
+  EXPECT_EQ(nlohmann::json::parse(lines[1])["action"], "withdraw");
+}
+
+TEST_F(Notifying, AFileThatCannotBeWrittenIsReportedAndTriedAgain) {
+  config.json_lines = folder / "missing" / "actions.jsonl";
+  EXPECT_FALSE(tell(RecordKind::kBanLine, "10.0.1.7", true));
+  EXPECT_THAT(report.problems(), ElementsAre(HasSubstr("No such file")));
+}
+
+TEST_F(Notifying, AChildThatIsKilledHasNotDoneWhatItDidNotReach) {
+  const Descriptor log = open_to_append(folder / "log");
+  Descriptor reader(::open(folder.pipe("pipe").c_str(), O_RDWR | O_CLOEXEC));
+  const Descriptor pipe = open_pipe(folder / "pipe");
+  reader = {};
+  // This thread does not block SIGPIPE, so the first write kills the child.
+  std::array writes{Write{.fd = pipe.fd(), .text = "line", .vital = true}, Write{.fd = log.fd(), .text = "note"}};
+  write_together(writes);
+  ASSERT_THAT(lines_of(folder / "log"), testing::IsEmpty());
+  EXPECT_NE(writes[0].error, 0);
+  EXPECT_NE(writes[1].error, 0);
+}
+
+TEST_F(Notifying, TheScriptGetsFourArgumentsAndNoShellAndLiftsItsBansOnceItIsOutOfTheRules) {
+  config.script.path = folder.script("a b;c", R"(cat >input; echo "$#: $*" >>log)");
+  tell(RecordKind::kScript, "2001:db8::/48", true);
+  finish_scripts();
+  EXPECT_EQ(nlohmann::json::parse(lines_of(folder / "input").at(0))["prefix"], "2001:db8::/48");
+  config.script.path.clear();
+  tell(RecordKind::kScript, "10.0.1.7", false);
+  finish_scripts();
+  EXPECT_THAT(lines_of(folder / "log"),
+              ElementsAre("4: 2001:db8::/48 incoming 2000 ban", "4: 10.0.1.7 incoming 2000 unban"));
+  EXPECT_THAT(report.problems(), ElementsAre());
+}
+
+TEST_F(Notifying, AScriptThatHangsHoldsNothingUpAndIsKilledWithItsChildren) {
+  config.script = {folder.script("notify", "[ $1 = 10.0.1.7 ] && { sleep 600 & echo $! >child; wait; }; echo $1 >log"),
+                   600s};
+  tell(RecordKind::kScript, "10.0.1.7", false);
+  tell(RecordKind::kScript, "10.0.1.0/24", true);
+  ASSERT_TRUE(eventually([&] { return !lines_of(folder / "log").empty() && !lines_of(folder / "child").empty(); }));
+  EXPECT_EQ(finish_scripts(601s), 2U);
+  EXPECT_THAT(report.problems(), ElementsAre(HasSubstr("passed its timeout")));
+  const std::string status = "/proc/" + lines_of(folder / "child")[0] + "/cmdline";
+  EXPECT_TRUE(eventually([&] { return lines_of(status).empty(); }));
+}
+
+TEST_F(Notifying, OnlyAnUnbanThatIsKilledFromOutsideHasNotEnded) {
+  config.script.path = folder.script("notify", "kill $$");
+  tell(RecordKind::kScript, "10.0.1.7", true);
+  EXPECT_EQ(finish_scripts(), 1U);
+  tell(RecordKind::kScript, "10.0.1.7", false);
+  EXPECT_EQ(finish_scripts(), 0U);
+}
+
+TEST_F(Notifying, AScriptThatFailsOrIsMissingIsReported) {
+  config.script.path = folder.script("notify", "exit 7");
+  tell(RecordKind::kScript, "10.0.1.7", false);
+  EXPECT_EQ(finish_scripts(), 1U);
+  EXPECT_THAT(report.problems(), ElementsAre(HasSubstr("exited with status 7")));
+  config.script.path = folder / "missing";
+  tell(RecordKind::kScript, "10.0.1.7", true);
+  EXPECT_THAT(report.problems(), ElementsAre(HasSubstr("No such file")));
+}
+
+}  // namespace
+}  // namespace tallycast::act

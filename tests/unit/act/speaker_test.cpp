@@ -1,0 +1,129 @@
+#include "detector/act/speaker.hpp"
+
+#include <absl/strings/str_split.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "detector/act/announcer.hpp"
+#include "unit/act/support.hpp"
+
+namespace tallycast::act {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+Route blackhole(const char* prefix) { return {ingest::Prefix::parse(prefix)}; }
+
+/// The test plays ExaBGP, with one neighbour that has IPv4 only.
+class Speaking : public testing::Test {
+ protected:
+  void announce(const char* prefix) { speaker.take(announce_command(blackhole(prefix), {}), now); }
+  Receipt receipt(const char* prefix) { return speaker.receipts()[route_id(blackhole(prefix))]; }
+
+  void run(Duration span) {
+    for (const Time end = now + span; now < end; now += 50ms) {
+      const std::vector<std::string> lines = absl::StrSplit(speaker.next_round(now), '\n', absl::SkipEmpty());
+      for (const std::string& line : lines) {
+        answer(line);
+      }
+    }
+  }
+  void answer(const std::string& line) {
+    const std::vector<std::string> words = absl::StrSplit(line, ' ');
+    if (is_frozen) {
+      return;
+    }
+    if (words[2] == "summary") {
+      speaker.hear("Peer            AS        up/down state       |     #sent     #recvd");
+    } else if (words[2] == "extensive") {
+      for (const char* text :
+           {"Neighbor 192.0.2.9", "   state   ESTABLISHED", "   ipv4 unicast: enabled enabled disabled",
+            "   ipv6 unicast: enabled disabled disabled"}) {
+        speaker.hear(text);
+      }
+    } else if (!refused.empty() && line.starts_with(refused)) {
+      speaker.hear("error");
+    } else if (words[0] == "announce") {
+      held.insert(words[2]);
+    } else {
+      held.erase(words[2]);
+    }
+  }
+
+  Speaker speaker;
+  Time now = Time(1000s);
+  std::set<std::string> held;
+  std::string refused;
+  bool is_frozen = false;
+};
+
+TEST_F(Speaking, ARouteThatNobodyRenewsIsWithdrawnAfterItsLease) {
+  announce("10.0.0.1");
+  announce("10.0.0.2");
+  speaker.take("shutdown", now);
+  run(10s);
+  announce("10.0.0.2");
+  run(4900ms);
+  EXPECT_THAT(held, ElementsAre("10.0.0.1/32", "10.0.0.2/32"));
+  run(200ms);
+  EXPECT_THAT(held, ElementsAre("10.0.0.2/32"));
+  EXPECT_EQ(receipt("10.0.0.1"), Receipt::kNone);
+}
+
+TEST_F(Speaking, AnErrorOrAMissingFamilyIsPutDownToItsOwnRoute) {
+  refused = "announce route 10.0.0.2";
+  for (const char* prefix : {"10.0.0.1", "10.0.0.2", "10.0.0.3", "2001:db8::1"}) {
+    announce(prefix);
+  }
+  run(1s);
+  EXPECT_THAT((std::array{receipt("10.0.0.1"), receipt("10.0.0.2"), receipt("10.0.0.3"), receipt("2001:db8::1")}),
+              ElementsAre(Receipt::kAccepted, Receipt::kRefused, Receipt::kAccepted, Receipt::kNoSession));
+  refused.clear();
+  announce("10.0.0.2");
+  run(1s);
+  EXPECT_EQ(receipt("10.0.0.2"), Receipt::kAccepted);
+}
+
+TEST_F(Speaking, AWithdrawalThatIsRefusedOrUnansweredIsReportedAndRepeated) {
+  announce("10.0.0.1");
+  run(1s);
+  refused = "withdraw";
+  run(kLease);
+  EXPECT_EQ(speaker.receipts()[kSpeakerId], Receipt::kRefused);
+  refused.clear();
+  is_frozen = true;
+  run(6s);
+  EXPECT_EQ(speaker.receipts()[kSpeakerId], Receipt::kNoSession);
+  is_frozen = false;
+  run(6s);
+  EXPECT_THAT(held, IsEmpty());
+  EXPECT_EQ(speaker.announcements(), "");
+  EXPECT_EQ(speaker.receipts()[kSpeakerId], Receipt::kAccepted);
+}
+
+TEST(Announcer, APipeThatIsUnreadStuckOrNoPipeIsReportedAndHoldsNothingUp) {
+  const Folder folder;
+  Report report;
+  Announcer announcer(report);
+  std::map<Route, std::uint64_t> routes;
+  for (unsigned host = 0; host < kMostAnnouncements; ++host) {
+    const Route route{{ingest::Address::ipv4(0x0A00'0000 + host), 32}};
+    routes[route] = route_id(route);
+  }
+  const Time now = Clock::now();
+  EXPECT_THAT(announcer.keep(routes, {.pipe = folder.script("file", "")}, now).trouble, HasSubstr("not a named pipe"));
+  const ExabgpConfig config{.pipe = folder.pipe("pipe")};
+  EXPECT_THAT(announcer.keep(routes, config, now).trouble, HasSubstr("nothing is reading"));
+
+  const Descriptor bridge(::open(config.pipe.c_str(), O_RDWR | O_CLOEXEC));
+  give_receipt(bridge, kSpeakerId, Receipt::kAccepted);
+  give_receipt(bridge, routes.begin()->second, Receipt::kAccepted);
+  EXPECT_THAT(announcer.keep(routes, config, now).accepted, ElementsAre(routes.begin()->second));
+  EXPECT_TRUE(announcer.keep(routes, config, now + 1s).speaks);
+  EXPECT_THAT(announcer.keep(routes, config, now + 7s).trouble, HasSubstr("is stuck"));
+}
+
+}  // namespace
+}  // namespace tallycast::act
