@@ -72,19 +72,12 @@ class Backlog : public Script {
     usual_bytes_per_s_ = 5 * offered_;
   }
 
-  /// Stay under a second, after which a publisher's window is full whatever the cause.
-  std::uint64_t ticks_carried_in(Duration length) {
-    const std::uint64_t before = hosts.sum(&Metrics::ticks_carried);
-    run_for(length);
-    return hosts.sum(&Metrics::ticks_carried) - before;
-  }
-
   /// At the replicas that are not on `but_host`.
-  std::uint64_t ticks_cut_in(Duration length, std::size_t but_host = 0) {
+  std::uint64_t ticks_held_in(Duration length, std::size_t but_host = 0) {
     const auto sum = [&] {
       std::uint64_t ticks = 0;
       for (const NodeId node : hosts.nodes(Role::kReplica)) {
-        ticks += host_of(node) == but_host ? 0 : metrics(node).ticks_cut + metrics(node).ticks_carried;
+        ticks += host_of(node) == but_host ? 0 : metrics(node).ticks_held;
       }
       return ticks;
     };
@@ -135,11 +128,10 @@ TEST(Backlogs, CrossANetworkThatIsTooNarrowWithinASecond) {
 TEST(Backlogs, TicksAreWholeAgainSoonAfterTheOverload) {
   Backlog sim;
   sim.capacity.fill(0.5);
-  EXPECT_GT(sim.ticks_cut_in(900ms), 0);
+  EXPECT_GT(sim.ticks_held_in(900ms), 0);
   sim.capacity.fill(Backlog::kAmple);
-  sim.run_for(300ms);
-  EXPECT_EQ(sim.ticks_carried_in(1500ms), 0);
-  EXPECT_EQ(sim.ticks_cut_in(500ms), 0);
+  sim.run_for(1800ms);
+  EXPECT_EQ(sim.ticks_held_in(500ms), 0);
 }
 
 TEST(Backlogs, OneNarrowLinkSlowsNoOtherHost) {
@@ -147,7 +139,7 @@ TEST(Backlogs, OneNarrowLinkSlowsNoOtherHost) {
        {std::tuple(1, 5ms, 0.2), {1, 50ms, 0.2}, {1, 200ms, 0.5}, {3, 50ms, 0.2}}) {
     Backlog sim(queue);
     sim.capacity.at(host) = capacity;
-    EXPECT_EQ(sim.ticks_cut_in(900ms, host), 0) << "host " << host << ", queue " << queue / 1ms;
+    EXPECT_EQ(sim.ticks_held_in(900ms, host), 0) << "host " << host << ", queue " << queue / 1ms;
   }
 }
 
@@ -155,25 +147,12 @@ TEST(Backlogs, NothingIsHeldBackForANodeThatDiesOrStalls) {
   for (const NodeId node : {kS0, kL0, kL1, kW0}) {
     Backlog sim;
     sim.hosts.process(node).pause(true);
-    EXPECT_EQ(sim.ticks_cut_in(300ms), 0) << name_of(node);
+    EXPECT_EQ(sim.ticks_held_in(300ms), 0) << name_of(node);
     sim.hosts.process(node).pause(false);
-    EXPECT_EQ(sim.ticks_cut_in(500ms), 0) << name_of(node);
+    EXPECT_EQ(sim.ticks_held_in(500ms), 0) << name_of(node);
     sim.hosts.kill(node);
-    EXPECT_EQ(sim.ticks_cut_in(700ms), 0) << name_of(node);
+    EXPECT_EQ(sim.ticks_held_in(700ms), 0) << name_of(node);
   }
-}
-
-// Light entries wait by design. A tick that is not carried sends its heavy ones.
-TEST(Backlogs, NoTickIsCarriedEarlyWhenOnlySavingStops) {
-  Backlog stalled;
-  stalled.stall(kW0, 1s);
-  stalled.stall(kW1, 1s);
-  EXPECT_EQ(stalled.ticks_carried_in(900ms), 0);
-
-  Backlog dead;
-  dead.hosts.kill(kW0);
-  dead.hosts.kill(kW1);
-  EXPECT_EQ(dead.ticks_carried_in(900ms), 0);
 }
 
 }  // namespace

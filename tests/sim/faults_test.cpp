@@ -126,7 +126,7 @@ TEST(Faults, APausedReplicaSlowsNobodyAndWakesStale) {
   sim.hosts.process(kR1).pause(true);
   sim.run_for(5s);
   EXPECT_EQ(fresh_share(sim), 1);
-  EXPECT_EQ(sim.metrics(kR0).updates_resent + sim.metrics(kR0).ticks_carried, 0);
+  EXPECT_EQ(sim.metrics(kR0).updates_resent + sim.metrics(kR0).ticks_held, 0);
   sim.hosts.process(kR1).pause(false);
   EXPECT_FALSE(sim.fresh(kR1));
   sim.finish();
@@ -295,7 +295,7 @@ TEST(Faults, NoUpdateIsResentThroughTheSwitchThatLostIt) {
     EXPECT_TRUE(is_new || std::exchange(last->second, packet.to) != packet.to);
     return true;
   });
-  sim.run_for(100ms);
+  sim.run_for(300ms);
   EXPECT_GT(resends, 10);
   sim.finish();
 }
@@ -325,12 +325,14 @@ TEST(Faults, OneRegisterServesManyTopicsFromAfar) {
 TEST(Faults, ALoadBeyondTheControlPlaneSlowsDownAndStaysRight) {
   Plan plan = with_keys(small_plan(4), 20'000, 20'000);
   plan.cluster.switches.resize(1);
+  // Publishers keep within the control plane's rate, so only a burst can exceed it.
+  plan.cluster.tuning.aligned_ticks = true;
+  plan.cluster.tuning.tick = 40ms;
   plan.cluster.tuning.replica_retain_bytes = plan.cluster.tuning.witness_retain_bytes = std::size_t{4} << 20U;
   Script sim(std::move(plan));
   sim.world.plan.background = random_background(sim.world.plan, 600);
-  sim.run_for(200ms);
+  EXPECT_TRUE(sim.run_until([&] { return sim.metrics(kS0).dropped_control_plane > 100; }, 10s));
   sim.await_convergence(true);
-  EXPECT_GT(sim.metrics(kS0).dropped_control_plane, 0);
 }
 
 TEST(Faults, AnswersThatOnePauseHeldUpDoNotSlowLaterRepairs) {

@@ -4,7 +4,6 @@
 #include <array>
 #include <bit>
 #include <numeric>
-#include <utility>
 
 namespace tallycast {
 
@@ -17,8 +16,7 @@ void Gatherer::resize(std::size_t places) {
 
 std::span<const Entry> Gatherer::take() {
   const std::size_t size = entries_.size();
-  next_places_ =
-      std::max(kFewestPlaces, std::bit_ceil(std::max(size, std::exchange(most_entries_, 0)) * kPlacesPerEntry));
+  next_places_ = std::max(kFewestPlaces, std::bit_ceil(size * kPlacesPerEntry));
   std::uint32_t any_key = 0;
   order_.resize(size);
   reordered_.resize(size);

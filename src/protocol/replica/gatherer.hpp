@@ -31,24 +31,7 @@ class Gatherer {
   [[nodiscard]] bool empty() const { return entries_.empty(); }
   /// One for each key, in no set order.
   [[nodiscard]] std::span<const Entry> entries() const { return entries_; }
-  /// Of a key that has been added.
-  [[nodiscard]] std::size_t position_of(Key key) { return place_of(key) - 1; }
-
-  /// Moves the entries whose positions `leaves` picks into `left`. Call take() before anything is added again.
-  void split(std::vector<Entry>& left, const auto& leaves) {
-    left.resize(entries_.size());
-    std::size_t kept = 0;
-    for (std::size_t position = 0; position < entries_.size(); ++position) {
-      const Entry entry = entries_[position];
-      left[position - kept] = entry;
-      entries_[kept] = entry;
-      kept += leaves(position) ? 0 : 1;
-    }
-    left.resize(entries_.size() - kept);
-    most_entries_ = entries_.size();
-    entries_.resize(kept);
-  }
-
+  void clear() { entries_.clear(); }
   /// Empties it. The entries are in key order, and stay valid until the next call.
   std::span<const Entry> take();
 
@@ -73,8 +56,6 @@ class Gatherer {
   /// Each is a key, and in the low half a position in `entries_`.
   std::vector<std::uint64_t> order_;
   std::vector<std::uint64_t> reordered_;
-  /// How many there were before a split.
-  std::size_t most_entries_ = 0;
   std::size_t next_places_ = kFewestPlaces;
 };
 

@@ -52,7 +52,7 @@ void HeldCounts::add_wide(std::uint32_t& cell, Counts counts) {
   wide_[cell - small::kTooLarge] += counts;
 }
 
-void HeldCounts::drain_line(std::size_t most) {
+void HeldCounts::take_line(std::size_t end, std::vector<Entry>& out) {
   const std::uint32_t line = cursor_ / kKeysPerLine;
   const std::span<std::uint32_t> cells = cells_.all().subspan(std::size_t{line} * kKeysPerLine, kKeysPerLine);
   std::uint32_t filled = 0;
@@ -60,7 +60,7 @@ void HeldCounts::drain_line(std::size_t most) {
     filled |= static_cast<std::uint32_t>(cells[nth] != 0) << nth;
   }
   std::uint32_t ahead = filled & (~0U << (cursor_ % kKeysPerLine));
-  for (; ahead != 0 && drained_.size() < most; ahead &= ahead - 1) {
+  for (; ahead != 0 && out.size() < end; ahead &= ahead - 1) {
     const auto nth = static_cast<std::uint32_t>(std::countr_zero(ahead));
     const std::uint32_t cell = std::exchange(cells[nth], 0);
     Counts counts = small::unpack(cell);
@@ -68,7 +68,7 @@ void HeldCounts::drain_line(std::size_t most) {
       const std::uint32_t place = cell - small::kTooLarge;
       counts = std::exchange(wide_[place], {.bytes = std::exchange(first_free_, place + 1)});
     }
-    drained_.push_back({Key{(line * kKeysPerLine) + nth}, counts});
+    out.push_back({Key{(line * kKeysPerLine) + nth}, counts});
     filled &= ~(1U << nth);
   }
   if (filled == 0) {
@@ -77,29 +77,40 @@ void HeldCounts::drain_line(std::size_t most) {
   cursor_ = (line * kKeysPerLine) + std::min<std::uint32_t>(std::countr_zero(ahead), kKeysPerLine);
 }
 
-std::span<const Entry> HeldCounts::drain(std::size_t most) {
-  most = std::min(most, size_);
-  drained_.clear();
-  std::size_t before_wrap = 0;
-  while (drained_.size() < most) {
+void HeldCounts::take(std::size_t most, bool may_wrap, std::vector<Entry>& out) {
+  const std::size_t before = out.size();
+  const std::size_t end = before + std::min(most, size_);
+  while (out.size() < end) {
     const std::uint32_t line = cursor_ / kKeysPerLine;
     if (cursor_ >= cells_.size()) {
+      if (!may_wrap || out.size() > before) {
+        break;
+      }
       cursor_ = 0;
-      before_wrap = drained_.size();
-    } else if (const std::uint64_t ahead = lines_[line / 64] >> (line % 64); (ahead & 1U) != 0) {
-      __builtin_prefetch(&cells_[std::min<std::size_t>(cursor_ + (kLookAhead * kKeysPerLine), cells_.size() - 1)], 1);
-      drain_line(most);
+      continue;
+    }
+    if (std::exchange(fetched_word_, line / 64) != line / 64 && (line / 64) + 1 < lines_.size()) {
+      for (std::uint64_t next = lines_[(line / 64) + 1]; next != 0; next &= next - 1) {
+        __builtin_prefetch(&cells_[((std::size_t{line / 64} + 1) * 64 + std::countr_zero(next)) * kKeysPerLine], 1);
+      }
+    }
+    if (const std::uint64_t ahead = lines_[line / 64] >> (line % 64); (ahead & 1U) != 0) {
+      take_line(end, out);
     } else {
       cursor_ = (line + std::min<std::uint32_t>(std::countr_zero(ahead), 64 - (line % 64))) * kKeysPerLine;
     }
   }
-  std::ranges::rotate(drained_, drained_.begin() + static_cast<std::ptrdiff_t>(before_wrap));
-  size_ -= most;
+  size_ -= out.size() - before;
+  cursor_ = size_ == 0 ? 0 : cursor_;
   if (size_ == 0 && !wide_.empty()) {
     wide_ = std::deque<Counts>();
     first_free_ = 0;
   }
-  return drained_;
+}
+
+void HeldCounts::put_back(std::span<const Entry> entries) {
+  add(entries);
+  cursor_ = entries.empty() ? cursor_ : raw(entries.front().key);
 }
 
 }  // namespace tallycast

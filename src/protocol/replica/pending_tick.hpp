@@ -5,12 +5,16 @@
 #include <span>
 #include <vector>
 
-#include "protocol/replica/pending_counts.hpp"
+#include "protocol/replica/gatherer.hpp"
+#include "protocol/replica/held_counts.hpp"
 #include "protocol/state/budget.hpp"
 #include "protocol/state/context.hpp"
 
 namespace tallycast {
 
+/// What does not fit a tick's frames is held back. While a variable has counts held back, its new ones join them, and
+/// the tick's frames are filled from all of them alike. Nothing is dropped, and memory is bounded by the number of
+/// keys.
 class PendingTick {
  public:
   /// The contents of one update.
@@ -20,51 +24,69 @@ class PendingTick {
     std::span<const Entry> entries;
     Buffer block;
     Time begin;
-    /// As in its header.
-    std::uint8_t flags = 0;
-    Cut cut;
+    /// The entries were held back, at some time since `begin`.
+    bool drained = false;
     std::uint32_t sampling = 1;
   };
   struct Pieces {
     /// The largest come first: a switch sorts each batch that way, and would otherwise reorder them.
     std::vector<Piece> all;
-    /// How much of the quota's paced part they use.
-    std::size_t paced = 0;
+    /// With more room there would have been more.
+    bool wanted_more = false;
   };
 
   explicit PendingTick(Context& context);
 
-  [[nodiscard]] PendingCounts& of(std::uint32_t variable) { return variables_[variable].counts; }
+  /// The tick whose counts are about to be added has room for this many frames.
+  void prepare(std::size_t room) { room_ = room; }
+  void add(std::uint32_t variable, std::span<const Entry> entries);
+  /// Adds an entry that is never held back, and so keeps its place in the publisher's order.
+  void add_in_order(std::uint32_t variable, const Entry& entry);
+  void note_sampled(std::uint32_t variable, std::uint32_t packets) {
+    variables_[variable].sampling = std::max(variables_[variable].sampling, packets);
+  }
+  /// Ends the tick that spans from `begin` to `now`. The pieces stay valid until the next call. Only entries in order
+  /// make them more than the room.
+  Pieces take(Time begin, Time now);
+
   [[nodiscard]] bool empty() const;
   /// How many keys have counts that are held back.
   [[nodiscard]] std::size_t held() const;
   [[nodiscard]] bool has_in_order() const;
-
-  /// Call before the counts of a tick that lasted `span` are added.
-  void prepare(const Quota& quota, Duration span);
-  /// Ends the tick that spans from `begin` to `now`. The pieces stay valid until the next cut. A variable whose counts
-  /// are held back has a piece that says so, even without entries, if the quota has a paced part or the tick `beats`.
-  Pieces cut(const Quota& quota, bool beats, Time begin, Time now);
+  /// A topic for a heartbeat. While counts are held back, it is one that all who miss them get.
+  [[nodiscard]] Piece heartbeat(Time begin) const;
 
  private:
   struct Variable {
-    explicit Variable(std::uint32_t keys) : counts(keys) {}
-    PendingCounts counts;
-    /// What its last update said.
-    bool holding = false;
+    explicit Variable(std::uint32_t keys) : held(keys) {}
+    [[nodiscard]] std::size_t size() const { return gathered.entries().size() + held.size(); }
+
+    Gatherer gathered;
+    bool has_in_order = false;
+    HeldCounts held;
+    Time held_since = kNever;
+    /// What the last tick took out of `held`.
+    std::vector<Entry> drained;
+    Time served_at = kLongAgo;
+    std::uint32_t sampling = 1;
   };
 
   /// The topic that all of a variable's subscribers get.
   [[nodiscard]] Topic shared_topic(std::uint32_t variable) const;
   /// Whether the entries may go under their own topics, which takes a frame for each.
-  bool affords_topics(std::uint32_t variable, std::span<const Entry> entries, Time now);
-  /// Appends pieces that are like `model`.
-  void encode(const Piece& model, std::span<const Entry> entries, bool shared, std::vector<Piece>& pieces) const;
+  bool affords_topics(std::uint32_t variable, std::span<const Entry> entries, std::size_t room, Pieces& pieces,
+                      Time now);
+  /// These two append pieces that are like `model`, until there are `end` in all.
+  void take_gathered(const Piece& model, std::size_t end, Pieces& pieces, Time now);
+  void take_held(const Piece& model, std::size_t end, std::vector<Piece>& pieces);
+  /// Puts as many of the first entries into the piece as a frame holds, and returns how many.
+  std::size_t encode(std::span<const Entry> entries, Piece& piece) const;
 
   Context* context_;
   std::deque<Variable> variables_;
+  std::size_t room_ = 0;
   /// Frames that are spent on keeping topics apart.
-  Budget frames_;
+  Budget topic_frames_;
 };
 
 }  // namespace tallycast

@@ -8,12 +8,7 @@
 namespace tallycast {
 namespace {
 
-using namespace std::chrono_literals;
-
 constexpr std::size_t kSpoolRewindBytes = std::size_t{256} << 10U;
-constexpr Duration kLeftoverInterval = 50ms;
-constexpr Duration kReceiptsStopped = 500ms;
-constexpr Duration kCapShown = 1s;
 constexpr unsigned kLeftoverOffers = 40;
 
 std::uint64_t in_us(Duration duration) {
@@ -30,8 +25,7 @@ Publisher::Publisher(Context& context, SwitchLink& link, Observer& observer, std
       spool_(spool, context.layout),
       registration_(std::in_place, context, link),
       leftovers_(spool_.read()),
-      span_begin_(now),
-      pacer_(context.cluster) {
+      span_begin_(now) {
   refill_spool();
 }
 
@@ -43,7 +37,7 @@ void Publisher::on_returned(NodeId from, const Frame& frame, Time now) {
   Mark id;
   Reader{frame.body()}(id);
   if (id.life == window_->life()) {
-    window_->on_echo(from, id.number, frame.stamp(), now);
+    window_->on_returned(from, id.number, frame, now);
   }
 }
 
@@ -76,12 +70,12 @@ void Publisher::on_registered(std::size_t witness, const Registered& answer, Tim
 
 void Publisher::on_saved(std::size_t witness, const Saved& receipt, Time now) {
   receipts_.state(witness, now);
-  pacer_.on_lag(witness, std::chrono::microseconds(receipt.lag_us), now);
   for (const Mark& mark : receipt.marks) {
     if (mark.publisher != index_of(context_->self) || !window_) {
       continue;
     }
     if (mark.life == window_->life()) {
+      window_->on_lag(witness, std::chrono::microseconds(receipt.lag_us), now);
       window_->on_disk(witness, mark.number, now);
     } else if (mark.life > window_->life()) {
       on_later_life(mark);
@@ -142,14 +136,8 @@ Time Publisher::poll(Time now) {
 }
 
 void Publisher::begin_tick(Time due, Time now) {
-  using Room = SendWindow::Room;
-  const Room room = may_publish() ? window_->room(now) : Room::kNone;
-  const std::size_t allowance = pacer_.begin_tick(now - span_begin_, context_->backlogged ? Duration::max() : now - due,
-                                                  room != Room::kAmple, now);
-  quota_ = {room < Room::kNone ? pacer_.cap() : 0, room < Room::kHeavyOnly ? allowance : 0};
-  context_->metrics.ticks_carried += window_ && (room == Room::kNone || window_->stalled(now)) ? 1 : 0;
-  context_->metrics.allowance = allowance;
-  pending_.prepare(quota_, now - span_begin_);
+  tick_due_ = due;
+  pending_.prepare(may_publish() ? window_->begin_tick(now - span_begin_, now) : 0);
 }
 
 void Publisher::end_tick(Time end, Time now) {
@@ -157,20 +145,21 @@ void Publisher::end_tick(Time end, Time now) {
   if (!may_publish() && pending_.has_in_order()) {
     return;
   }
-  const bool beats = quota_.heavy > 0 && !window_->stalled(now) && now - published_at_ >= kHeartbeat;
-  PendingTick::Pieces pieces = pending_.cut(quota_, beats, span_begin_, now);
-  pacer_.end_tick(pieces.paced, pending_.held(), now);
-  if (pieces.all.empty() && beats) {
-    pieces.all.push_back({.begin = span_begin_});
-  }
-  if (!pieces.all.empty()) {
-    publish(pieces.all, now);
+  PendingTick::Pieces pieces = pending_.take(span_begin_, now);
+  if (may_publish()) {
+    if (pieces.all.empty() && now - published_at_ >= kHeartbeat && window_->has_sent_all() && !window_->unheard(now) &&
+        window_->state(now) != SendWindow::State::kStalled) {
+      pieces.all.push_back(pending_.heartbeat(span_begin_));
+    }
+    if (!pieces.all.empty()) {
+      publish(pieces.all, now);
+    }
+    window_->end_tick(pieces.wanted_more, now);
   }
   span_begin_ = now;
   Metrics& metrics = context_->metrics;
-  metrics.ticks_cut +=
-      std::ranges::any_of(pieces.all, [](const PendingTick::Piece& piece) { return piece.cut.billionths > 0; }) ? 1 : 0;
   metrics.held_keys = pending_.held();
+  metrics.ticks_held += window_ && metrics.held_keys > 0 ? 1 : 0;
   metrics.unsaved_bytes = window_ ? window_->bytes() : 0;
 }
 
@@ -182,12 +171,13 @@ void Publisher::publish(const std::vector<PendingTick::Piece>& pieces, Time now)
   }
   send_manifests(window_->next_id(), pieces);
   published_at_ = now;
+  const bool holding = pending_.held() > 0;
   for (const PendingTick::Piece& piece : pieces) {
-    publish(*window_, piece, now);
+    publish(*window_, piece, holding, now);
   }
 }
 
-void Publisher::publish(SendWindow& window, const PendingTick::Piece& piece, Time now) {
+void Publisher::publish(SendWindow& window, const PendingTick::Piece& piece, bool holding, Time now) {
   const Mark id = window.next_id();
   const std::uint64_t end_us = in_us(span_end_.time_since_epoch());
   const bool follows = id.number == context_->cluster.tuning.counters_start + 1 && predecessor_.life != Life{};
@@ -197,16 +187,13 @@ void Publisher::publish(SendWindow& window, const PendingTick::Piece& piece, Tim
       .end_us = end_us,
       .span_us = std::max<std::uint64_t>(1, end_us - in_us(piece.begin.time_since_epoch())),
       .uplink_us = static_cast<std::uint16_t>(std::min<std::uint64_t>(in_us(link_->uplink()), UINT16_MAX)),
-      .flags = static_cast<std::uint8_t>(piece.flags | (follows ? UpdateHeader::kHasPredecessor : 0)),
+      .flags = static_cast<std::uint8_t>(
+          (follows ? UpdateHeader::kHasPredecessor : 0) | (holding ? UpdateHeader::kHolding : 0) |
+          (piece.drained ? UpdateHeader::kDrained : 0) | (piece.sampling > 1 ? UpdateHeader::kSampled : 0)),
       .predecessor = predecessor_,
-      .cut = piece.cut,
       .sampling = piece.sampling};
   context_->metrics.entries_drained += header.drained() ? piece.entries.size() : 0;
   last_with_entries_ = piece.entries.empty() ? last_with_entries_ : id.number;
-  if (piece.cut.shortfall().share * static_cast<double>(context_->cluster.replicas.size()) > kMostShortfall) {
-    capped_at_ = now;
-    capped_ = piece.cut;
-  }
   Buffer frame;
   frame.reserve(kHeaderBytes + UpdateHeader::kMaxBytes + piece.block.size() + kSignatureBytes);
   Context::begin(frame, piece.topic);
@@ -216,7 +203,7 @@ void Publisher::publish(SendWindow& window, const PendingTick::Piece& piece, Tim
   context_->finish(frame, Kind::kUpdate);
   observer_->on_published({id, piece.variable, piece.topic, piece.begin, now, piece.entries, header.drained()});
   spool_.append(frame);
-  window.push(std::move(frame), now);
+  window.push(std::move(frame), tick_due_);
 }
 
 void Publisher::send_manifests(Mark first, const std::vector<PendingTick::Piece>& pieces) {
@@ -254,8 +241,7 @@ void Publisher::refill_spool() {
 }
 
 void Publisher::add_problems(NodeStatus& status, Time now) const {
-  const bool stalled = window_ && window_->stalled(now);
-  const bool full = window_ && window_->room(now) == SendWindow::Room::kNone;
+  const bool stalled = window_ && window_->state(now) == SendWindow::State::kStalled;
   if (window_ && window_->unheard(now)) {
     status.weaken("no_switch",
                   "No switch echoes this replica's updates, so its traffic is not seen and its counts are held back. "
@@ -263,21 +249,15 @@ void Publisher::add_problems(NodeStatus& status, Time now) const {
   } else if (stalled && link_->has_lost_leaf(now)) {
     status.weaken("no_leaf",
                   "No leaf answers, so no receipts or updates arrive here and counts are held back. Check the leaves.");
-  } else if (stalled && now - receipts_.of_two() > kReceiptsStopped) {
+  } else if (stalled && now - receipts_.of_two() > timers::kUnanswered) {
     status.weaken("no_witnesses",
                   "Fewer than two witnesses acknowledge updates, so nothing is saved and counts are held back. Check "
                   "the witnesses.");
-  } else if (stalled || full) {
+  } else if (stalled) {
     status.weaken("witnesses_behind",
                   "The witnesses answer but are far behind in saving updates, so counts are held back. Their status "
                   "says whether the disks or the load are the cause.",
-                  full ? std::nullopt : std::optional(Counts{}));
-  }
-  if (now - capped_at_ < kCapShown) {
-    status.weaken("hard_cap",
-                  "This replica has more heavy entries than a tick may carry, so floods near their limits may be "
-                  "missed. Raise the limits or split its traffic.",
-                  Counts{capped_.bytes_per_s, capped_.packets_per_s});
+                  Counts{});
   }
 }
 
@@ -302,7 +282,7 @@ Time Publisher::offer_leftovers(Time now) {
   if (accepting(now) && ++leftover_offers_ == kLeftoverOffers) {
     leftovers_.clear();
   }
-  return leftovers_due_ = now + kLeftoverInterval;
+  return leftovers_due_ = now + timers::kLeftoverInterval;
 }
 
 }  // namespace tallycast

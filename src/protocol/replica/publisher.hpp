@@ -4,7 +4,7 @@
 #include <map>
 #include <optional>
 
-#include "protocol/replica/pacer.hpp"
+#include "protocol/replica/key_limits.hpp"
 #include "protocol/replica/pending_tick.hpp"
 #include "protocol/replica/registration.hpp"
 #include "protocol/replica/send_window.hpp"
@@ -12,8 +12,7 @@
 
 namespace tallycast {
 
-/// An idle publisher sends an empty update this often.
-inline constexpr Duration kHeartbeat = std::chrono::milliseconds(100);
+using timers::kHeartbeat;
 
 class Publisher {
  public:
@@ -21,13 +20,12 @@ class Publisher {
 
   /// Under overload, these counts may be held back.
   void add(std::uint32_t variable, const Entry& entry) { add(variable, std::span(&entry, 1)); }
-  void add(std::uint32_t variable, std::span<const Entry> entries) { pending_.of(variable).add(entries); }
+  void add(std::uint32_t variable, std::span<const Entry> entries) { pending_.add(variable, entries); }
   /// These go with the next tick, whatever the load. Call it only while accepting().
-  void add_in_order(std::uint32_t variable, const Entry& entry) { pending_.of(variable).add_in_order(entry); }
-  void set_limits(std::uint32_t variable, KeyLimits limits) { pending_.of(variable).set_limits(std::move(limits)); }
-  void note_sampled(std::uint32_t variable, std::uint32_t packets) { pending_.of(variable).note_sampled(packets); }
-  /// The replica is stopping, so what is held back should go as fast as the cluster takes it.
-  void hurry() { pacer_.hurry(); }
+  void add_in_order(std::uint32_t variable, const Entry& entry) { pending_.add_in_order(variable, entry); }
+  void set_limits(std::uint32_t /*variable*/, const KeyLimits& /*limits*/) {}
+  void hurry() {}
+  void note_sampled(std::uint32_t variable, std::uint32_t packets) { pending_.note_sampled(variable, packets); }
 
   /// A tick's counts are added between these two calls. The traffic in them passed before `end`.
   void begin_tick(Time due, Time now);
@@ -52,10 +50,7 @@ class Publisher {
   /// Zero until it is registered.
   [[nodiscard]] Life life() const { return window_ ? window_->life() : Life{}; }
   /// Whether the next tick will be published, and can be acknowledged.
-  [[nodiscard]] bool accepting(Time now) const {
-    return window_ && !registration_ && window_->has_sent_all() && !window_->stalled(now) &&
-           window_->room(now) < SendWindow::Room::kNone;
-  }
+  [[nodiscard]] bool accepting(Time now) const { return window_ && !registration_ && window_->accepting(now); }
   /// Whether all that has been added is saved. Calls that an earlier life left open end when this one first publishes.
   [[nodiscard]] bool drained() const {
     return pending_.empty() && !lost_track_ &&
@@ -63,7 +58,7 @@ class Publisher {
   }
   /// A later life has published, so this one has stopped for good.
   [[nodiscard]] bool superseded() const { return superseded_; }
-  /// Adds whatever keeps this replica's traffic from being seen.
+  /// Adds whatever keeps this replica's counts from being saved.
   void add_problems(NodeStatus& status, Time now) const;
 
  private:
@@ -73,7 +68,7 @@ class Publisher {
   /// Two witnesses must agree on where this life ends, so it stands still for the last step of its replacement.
   [[nodiscard]] bool may_publish() const { return window_ && !(registration_ && registration_->has_chosen()); }
   void publish(const std::vector<PendingTick::Piece>& pieces, Time now);
-  void publish(SendWindow& window, const PendingTick::Piece& piece, Time now);
+  void publish(SendWindow& window, const PendingTick::Piece& piece, bool holding, Time now);
   void send_manifests(Mark first, const std::vector<PendingTick::Piece>& pieces);
   void refill_spool();
   void on_later_life(const Mark& mark);
@@ -104,11 +99,7 @@ class Publisher {
 
   Time span_begin_;
   Time span_end_;
-  Quota quota_;
-  Pacer pacer_;
-  /// When the hard cap last pushed a cut above its bound.
-  Time capped_at_ = kLongAgo;
-  Cut capped_;
+  Time tick_due_;
   /// When each witness last sent a receipt.
   Tally<Time> receipts_{kLongAgo};
   Time published_at_ = kLongAgo;

@@ -3,39 +3,17 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/state/early_room.hpp"
+
 namespace tallycast {
 namespace {
 
-using namespace std::chrono_literals;
-
-constexpr Duration kWindowTime = 1s;
-constexpr std::size_t kWindowBytes = std::size_t{2} << 20U;
-/// Past kWindowTime, all publishers together have no more unsaved than this, since subscribers must keep it.
-constexpr std::size_t kStalledBytesOfAll = std::size_t{128} << 20U;
-constexpr std::size_t kMostStalledUpdates = 1024;
-/// Longer than a move to another switch takes. All that goes into an outage must be resent before the present can be
-/// heard, so after this silence only a few updates may wait.
-constexpr Duration kSilence = 60ms;
-constexpr std::size_t kMostUnheard = 20;
-constexpr Duration kEchoOverdue = 30ms;
-constexpr Duration kReceiptOverdue = 100ms;
-/// A disk that always takes long is no sign of overload, up to this.
-constexpr Duration kSlowestDisk = 400ms;
-constexpr std::size_t kMostUnechoed = 256;
-constexpr double kFramesPerSecond = 40'000;
-constexpr double kFrameBurst = 160;
-/// Resends may add a tenth to the load, or congestion would feed itself.
-constexpr double kResendShare = 0.1;
-constexpr double kResendsPerSecond = 200;
-constexpr double kResendBurst = 128;
-/// A resend that is echoed shows that the path works again, so the backlog goes out at a doubling pace.
-constexpr double kEarnedByEchoedResend = 2;
-/// An overdue echo may only be late, or be all that was lost. Every subscriber pays for a resend, so those that may be
-/// needless are few, unless their echoes show that they help.
-constexpr double kDoubtfulPerSecond = 25;
-constexpr double kDoubtfulBurst = 10;
-/// After this many unanswered offers, the switch is suspected of echoing without reaching the witnesses.
-constexpr unsigned kOffersBeforeMoving = 4;
+/// Sent or not. The spool holds twice this.
+constexpr std::size_t kMostUnsavedBytes = std::size_t{2} << 20U;
+/// So few updates are no load, however long they wait.
+constexpr std::size_t kFewUpdates = 16;
+/// After this many probes for receipts, the switch is suspected of echoing without reaching the witnesses.
+constexpr unsigned kProbesBeforeMoving = 3;
 
 }  // namespace
 
@@ -44,178 +22,228 @@ SendWindow::SendWindow(Context& context, SwitchLink& link, Observer& observer, L
       link_(&link),
       observer_(&observer),
       life_(life),
-      saved_(context.cluster.tuning.counters_start),
-      pace_(kFramesPerSecond, kFrameBurst),
-      resends_(kResendsPerSecond, kResendBurst),
-      doubtful_(kDoubtfulPerSecond, kDoubtfulBurst) {}
-
-void SendWindow::push(Buffer frame, Time now) {
-  bytes_ += frame.size();
-  ++context_->metrics.updates_published;
-  updates_.push_back({.frame = std::move(frame), .made = now});
-}
+      pace_(context),
+      saved_(context.cluster.tuning.counters_start) {}
 
 Bytes SendWindow::find(const UpdateId& id) const {
   const std::uint64_t index = id.number - saved_ - 1;
   return index < sent_ && id == id_at(index) ? Bytes(updates_[index].frame) : Bytes{};
 }
 
-Duration SendWindow::wait_for_echo(Time now) const {
-  const auto oldest = unechoed_ == 0 ? updates_.end() : std::ranges::find_if_not(updates_, &Outgoing::is_echoed);
-  return oldest == updates_.end() ? Duration{} : now - oldest->made - link_->timeout();
+SendWindow::State SendWindow::state(Time now) const {
+  const Duration waited = updates_.empty() ? Duration{} : now - updates_.front().made;
+  if (waited > timers::kSavingStalled) {
+    return State::kStalled;
+  }
+  const bool overdue = waited > timers::kReceiptsOverdue + (2 * usual_saving());
+  return overdue && updates_.size() >= kFewUpdates ? State::kShut : State::kOpen;
 }
 
-bool SendWindow::stalled(Time now) const { return !updates_.empty() && now - updates_.front().made > kWindowTime; }
-
-bool SendWindow::unheard(Time now) const { return now - heard_at_ > kSilence && wait_for_echo(now) > kSilence; }
-
-SendWindow::Room SendWindow::room(Time now) const {
-  if (updates_.empty()) {
-    return Room::kAmple;
-  }
-  const Outgoing& oldest = updates_.front();
-  if ((unheard(now) && unechoed_ >= kMostUnheard) || bytes_ > kWindowBytes || updates_.size() - sent_ > kMostUnechoed ||
-      (stalled(now) &&
-       (bytes_ > kStalledBytesOfAll / context_->cluster.replicas.size() || updates_.size() > kMostStalledUpdates))) {
-    return Room::kNone;
-  }
-  if (stalled(now) || unheard(now) || sent_ < updates_.size() || bytes_ > kWindowBytes / 2) {
-    return Room::kHeavyOnly;
-  }
-  // Until the first echo, nothing is known of the distance to the switch.
-  const bool echo_overdue = last_echoed_ != 0 && wait_for_echo(now) > kEchoOverdue;
-  const Duration usual = std::min(saving_.least(), kSlowestDisk);
-  const bool receipt_overdue = oldest.is_echoed() && now - oldest.echoed > kReceiptOverdue + (2 * usual);
-  return echo_overdue || receipt_overdue ? Room::kOverdue : Room::kAmple;
+bool SendWindow::unheard(Time now) const {
+  const auto oldest = std::ranges::find_if_not(updates_, &Outgoing::is_stamped);
+  return oldest != updates_.end() &&
+         now - std::max(heard_at_, oldest->made) > std::max(timers::kReceiptsOverdue, 2 * link_->timeout());
 }
 
-SendWindow::Outgoing* SendWindow::in_flight(std::uint64_t number) {
+bool SendWindow::accepting(Time now) const {
+  const State present = state(now);
+  return has_sent_all() && bytes_ < kMostUnsavedBytes && !pace_.is_overdrawn(now) &&
+         (present == State::kOpen || (present == State::kShut && !unheard(now)));
+}
+
+std::size_t SendWindow::begin_tick(Duration span, Time now) {
+  const bool is_open = state(now) == State::kOpen;
+  if (!is_open) {
+    pace_.on_overdue(now);
+  }
+  pace_.begin_tick(span);
+  const std::size_t free = is_open && has_sent_all() ? kMostUnsavedBytes - std::min(bytes_, kMostUnsavedBytes) : 0;
+  is_paced_ = pace_.room() < free / kMaxDatagram;
+  return std::min(pace_.room(), free / kMaxDatagram);
+}
+
+void SendWindow::push(Buffer frame, Time due) {
+  pace_.spend();
+  bytes_ += frame.size();
+  ++context_->metrics.updates_published;
+  updates_.push_back({.frame = std::move(frame), .made = due});
+}
+
+void SendWindow::on_returned(NodeId from, std::uint64_t number, const Frame& frame, Time now) {
+  strikes_ = from == link_->current() ? 0 : strikes_;
   const std::uint64_t index = number - saved_ - 1;
-  return index < sent_ && !updates_[index].is_echoed() ? &updates_[index] : nullptr;
-}
-
-void SendWindow::on_echo(NodeId from, std::uint64_t number, const Stamp& stamp, Time now) {
-  if (from == link_->current()) {
-    strikes_ = 0;
-  }
-  Outgoing* const update = in_flight(number);
-  if (update == nullptr || stamp.epoch == Epoch{}) {
+  const Stamp stamp = frame.stamp();
+  if (index >= sent_ || updates_[index].is_stamped()) {
     return;
   }
-  update->stamp = stamp;
-  update->echoed = now;
-  heard_at_ = now;
-  last_echoed_ = std::max(last_echoed_, number);
-  if (update->resends == 0) {
-    link_->sample_round_trip(update->sent, now);
-    answered_until_ = std::max(answered_until_, update->sent);
-  } else if (const Time stamped = link_->earliest(stamp.epoch, stamp.time_us).value_or(kLongAgo);
-             stamped >= update->sent - ((update->sent - update->sent_before) / 2)) {
-    resends_.earn(kEarnedByEchoedResend);
-    doubtful_.earn(1);
-    answered_until_ = std::max(answered_until_, update->sent);
+  Outgoing& update = updates_[index];
+  if (stamp.epoch == Epoch{}) {
+    // The witness has it from this node, and no switch may have seen it.
+    if (update.fetched) {
+      resend(update, now);
+    }
+    return;
   }
-  if (--unechoed_ == 0) {
-    resend_due_ = kNever;
+  update.stamp = stamp;
+  heard_at_ = now;
+  probes_ = index == 0 ? 0 : probes_;
+  if (frame.kind() != Kind::kRepair) {
+    const std::optional<Time> stamped = link_->earliest(stamp.epoch, stamp.time_us);
+    // Only the stamp tells which of several sendings this is the echo of.
+    const bool is_first = !update.resent && !update.fetched;
+    answered_until_ = std::max(answered_until_, is_first ? update.sent : stamped.value_or(kLongAgo));
+    recovery_due_ = is_first ? recovery_due_ : now;
+    if (is_first) {
+      link_->sample_round_trip(update.sent, now);
+    }
+    if (is_first && stamped && update.made > measured_tick_) {
+      measured_tick_ = update.made;
+      pace_.on_stamped(*stamped - update.made, now);
+    }
   }
   acknowledge(now);
 }
 
 void SendWindow::on_disk(std::size_t witness, std::uint64_t number, Time now) {
   // The witnesses have heard this node, even if it misses its echoes.
-  heard_at_ = number > disks_.of(witness) ? now : heard_at_;
+  if (number > disks_.of(witness)) {
+    heard_at_ = now;
+    recovery_due_ = recovery_due_ == kNever ? kNever : now;
+  }
   disks_.state(witness, number);
   acknowledge(now);
 }
 
 void SendWindow::acknowledge(Time now) {
-  while (!updates_.empty() && updates_.front().is_echoed() && saved_ < disks_.of_two()) {
+  while (!updates_.empty() && updates_.front().is_stamped() && saved_ < disks_.of_two()) {
     const Outgoing& update = updates_.front();
     const Ack ack{id_at(0), Frame(update.frame).topic(), update.stamp.epoch, update.stamp.sequence};
     bytes_ -= update.frame.size();
-    saving_.observe(now - update.echoed, now);
+    sent_bytes_ -= update.frame.size() + kEarlyOverhead;
+    saving_.observe(now - update.made, now);
+    pace_.on_saved(now);
     ++context_->metrics.updates_saved;
     updates_.pop_front();
     ++saved_;
     --sent_;
-    offers_ = 0;
+    probes_ = 0;
     observer_->on_saved(ack, now);
   }
 }
 
 Time SendWindow::poll(Time now) {
-  if (now >= resend_due_) {
-    resend(now);
+  if (now >= recovery_due_) {
+    recover_stamps(now);
   }
-  const Time more = send_new(now);
-  return std::min({more, resend_due_, offer(now)});
+  const Time probe_due = probe(now);
+  send_new(now);
+  return std::min(probe_due, recovery_due_);
 }
 
-Time SendWindow::send_new(Time now) {
-  while (sent_ < updates_.size() && unechoed_ < kMostUnechoed) {
-    if (!pace_.spend(1, now)) {
-      return now + 1ms;
+void SendWindow::send_new(Time now) {
+  // Whatever is lost, the witnesses and aggregators can keep all that comes behind it.
+  const Cluster& cluster = context_->cluster;
+  const std::size_t share = early_room(cluster.tuning.witness_retain_bytes) / cluster.replicas.size();
+  for (; sent_ < updates_.size(); ++sent_) {
+    Outgoing& update = updates_[sent_];
+    if (sent_ > 0 && sent_bytes_ + update.frame.size() + kEarlyOverhead > share) {
+      return;
     }
-    Outgoing& update = updates_[sent_++];
+    sent_bytes_ += update.frame.size() + kEarlyOverhead;
     update.through = link_->current();
-    context_->network.send(update.through, update.frame);
     update.sent = now;
-    ++unechoed_;
-    resends_.earn(kResendShare);
-    resend_due_ = std::min(resend_due_, now + link_->timeout());
+    context_->network.send(update.through, update.frame);
+    recovery_due_ = std::min(recovery_due_, now + patience());
   }
-  return kNever;
 }
 
-void SendWindow::resend(Time now) {
-  resend_due_ = kNever;
-  bool overdue = false;
-  for (std::size_t index = 0; index < sent_; ++index) {
-    Outgoing& update = updates_[index];
-    if (update.is_echoed()) {
-      continue;
-    }
-    const auto due = [&] { return update.sent + link_->backoff(std::clamp(update.resends / 2, 1U, 8U)); };
-    const bool surely_lost = update.sent <= answered_until_ && id_at(index).number > disks_.of_two();
-    if (due() <= now && (surely_lost ? resends_ : doubtful_).spend(1, now)) {
-      update.through = link_->after(update.through, now);
-      context_->network.send(update.through, update.frame);
-      ++update.resends;
-      ++context_->metrics.updates_resent;
-      update.sent_before = std::exchange(update.sent, now);
-      overdue = true;
-    }
-    resend_due_ = std::min(resend_due_, std::max(due(), now + 1ms));
+bool SendWindow::resend(Outgoing& update, Time now) {
+  if (!pace_.may_resend()) {
+    return false;
   }
-  if (overdue && ++strikes_ >= 2) {
+  pace_.spend();
+  update.through = link_->after(update.through, now);
+  update.sent = now;
+  update.resent = true;
+  update.fetched = false;
+  context_->network.send(update.through, update.frame);
+  ++context_->metrics.updates_resent;
+  recovery_due_ = std::min(recovery_due_, now + patience());
+  return true;
+}
+
+void SendWindow::strike(Time now) {
+  pace_.on_loss(now);
+  if (++strikes_ >= 2) {
     strikes_ = 0;
     link_->move(now);
   }
 }
 
-void SendWindow::offer_to_those_without(std::uint64_t number) {
-  for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
-    if (disks_.of(witness) < number) {
-      context_->send(node_id(Role::kWitness, witness), Offer{{id_at(last_echoed_ - saved_ - 1)}});
+/// Every subscriber pays for a resend, so a witness that has the update is first asked for its stamp.
+void SendWindow::recover_stamps(Time now) {
+  std::size_t witness = context_->random() % kWitnesses;
+  for (std::size_t other = 0; other < kWitnesses; ++other) {
+    witness = disks_.of(other) > disks_.of(witness) ? other : witness;
+  }
+  recovery_due_ = kNever;
+  RepairRequest fetch;
+  bool resent = false;
+  for (std::size_t index = 0; index < sent_; ++index) {
+    Outgoing& update = updates_[index];
+    if (update.is_stamped()) {
+      continue;
     }
+    if (const Mark id = id_at(index); now < update.sent + patience()) {
+      // Its echo may yet come.
+    } else if (!update.fetched && id.number <= disks_.of(witness) && fetch.runs.size() < RepairRequest::kMaxRuns) {
+      fetch.runs.push_back({id, 1});
+      update.fetched = true;
+      update.sent = now;
+    } else if (update.sent <= answered_until_) {
+      resent = resend(update, now) || resent;
+    }
+    const Time due = update.sent + patience();
+    recovery_due_ = std::min(recovery_due_, due > now ? due : now + patience());
+  }
+  if (!fetch.runs.empty()) {
+    context_->send(node_id(Role::kWitness, witness), fetch);
+    context_->metrics.stamps_fetched += fetch.runs.size();
+  }
+  if (resent || !fetch.runs.empty()) {
+    strike(now);
   }
 }
 
-Time SendWindow::offer(Time now) {
-  if (updates_.empty() || !updates_.front().is_echoed()) {
+/// While nothing is answered, one update at a time goes through another switch, at a falling rate. It is the oldest
+/// that lacks its stamp, or else the newest, which shows the witnesses all that they may have missed.
+Time SendWindow::probe(Time now) {
+  if (sent_ == 0) {
     return kNever;
   }
-  const Duration patience = (10ms + (2 * link_->timeout())) * std::clamp(offers_, 1U, 4U);
-  if (const Time due = std::max(updates_.front().echoed, offered_) + patience; now < due) {
+  const auto sent_end = updates_.begin() + static_cast<std::ptrdiff_t>(sent_);
+  const auto unstamped = std::ranges::find_if_not(updates_.begin(), sent_end, &Outgoing::is_stamped);
+  const bool for_echo = unstamped != sent_end && unstamped->sent > answered_until_;
+  const Duration first_wait = for_echo ? patience() : timers::kSavedRepeat + patience() + usual_saving();
+  const Duration wait = std::clamp(timers::kHeartbeat, first_wait, first_wait * std::max(probes_, 2U) / 2);
+  const Time due = std::max(for_echo ? unstamped->sent : updates_.front().sent, probed_at_) + wait;
+  if (now < due) {
     return due;
   }
-  offer_to_those_without(saved_ + 1);
-  offered_ = now;
-  link_->doubt_switches(now);
-  if (++offers_ % kOffersBeforeMoving == 0) {
-    link_->move(now);
+  if (!resend(for_echo ? *unstamped : updates_[sent_ - 1], now)) {
+    return now + patience();
   }
-  return now + patience;
+  probed_at_ = now;
+  ++probes_;
+  if (for_echo) {
+    strike(now);
+  } else {
+    link_->doubt_switches(now);
+    if (probes_ % kProbesBeforeMoving == 0) {
+      link_->move(now);
+    }
+  }
+  return now + wait;
 }
 
 }  // namespace tallycast

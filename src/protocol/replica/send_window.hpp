@@ -3,106 +3,111 @@
 
 #include <deque>
 
-#include "protocol/state/budget.hpp"
-#include "protocol/state/context.hpp"
-#include "protocol/state/recent_least.hpp"
+#include "protocol/replica/pace.hpp"
 #include "protocol/state/witnesses.hpp"
 #include "protocol/sync/switch_link.hpp"
 #include "tallycast/observer.hpp"
 
 namespace tallycast {
 
-/// Sends each update through a switch until it is echoed, offers it to the witnesses until two have it on disk, and
-/// then hands out its acknowledgment.
+/// Sends each update through a switch until it has a stamp, and hands out its acknowledgment once two witnesses have it
+/// on disk. Only that makes room in the window for more.
 class SendWindow {
  public:
   struct Outgoing {
     Buffer frame;
+    /// When its tick was due.
     Time made;
-    /// The last two times that it was sent.
+    /// When it was last sent, or its stamp asked for.
     Time sent;
-    Time sent_before;
-    Time echoed;
     Stamp stamp;
     /// The switch that it was last sent to.
     NodeId through{};
-    unsigned resends = 0;
+    bool resent = false;
+    /// Since it was last sent, a witness has been asked for its stamp.
+    bool fetched = false;
 
-    [[nodiscard]] bool is_echoed() const { return stamp.epoch != Epoch{}; }
+    [[nodiscard]] bool is_stamped() const { return stamp.epoch != Epoch{}; }
   };
 
-  /// What a tick may add, from the best state to the worst.
-  enum class Room : std::uint8_t {
-    kAmple,
-    /// Echoes or receipts are later than they should be.
-    kOverdue,
-    /// Nothing has been saved for long, so only what detection needs may go.
-    kHeavyOnly,
-    /// No switch echoes, or the window is at its bounds. Whatever was added now would stand before the present later.
-    kNone,
+  /// From the best to the worst. It follows from the age of the oldest update that is not saved.
+  enum class State : std::uint8_t {
+    kOpen,
+    /// Receipts are overdue. Counts are held back, and only heartbeats and counts in order go.
+    kShut,
+    /// Nothing has been saved for long, and nothing new goes.
+    kStalled,
   };
 
   SendWindow(Context& context, SwitchLink& link, Observer& observer, Life life);
 
   [[nodiscard]] Life life() const { return life_; }
   [[nodiscard]] Mark next_id() const { return id_at(updates_.size()); }
-  /// The frame must carry next_id().
-  void push(Buffer frame, Time now);
   [[nodiscard]] const std::deque<Outgoing>& updates() const { return updates_; }
   [[nodiscard]] bool has_sent_all() const { return sent_ == updates_.size(); }
   [[nodiscard]] Bytes find(const UpdateId& id) const;
   [[nodiscard]] std::size_t bytes() const { return bytes_; }
-  [[nodiscard]] Room room(Time now) const;
-  /// Whether an update has been unsaved for about a second.
-  [[nodiscard]] bool stalled(Time now) const;
-  /// Whether updates wait for their echoes, and nothing has shown for long that any gets through.
+  [[nodiscard]] State state(Time now) const;
+  /// Whether an update waits for its echo, and nothing has shown for long that any gets through.
   [[nodiscard]] bool unheard(Time now) const;
+  /// Whether it takes updates that cannot be held back.
+  [[nodiscard]] bool accepting(Time now) const;
 
-  /// One of this life's frames came back, stamped, from `from`.
-  void on_echo(NodeId from, std::uint64_t number, const Stamp& stamp, Time now);
+  /// Returns how many frames a tick that covers `span` has room for. Push them, and then end the tick.
+  std::size_t begin_tick(Duration span, Time now);
+  /// The frame must carry next_id().
+  void push(Buffer frame, Time due);
+  void end_tick(bool wanted_more, Time now) { pace_.end_tick(wanted_more && is_paced_, now); }
+
+  /// One of this life's frames came back from `from`: as its echo, or as a repair, which may have no stamp.
+  void on_returned(NodeId from, std::uint64_t number, const Frame& frame, Time now);
+  void on_lag(std::size_t witness, Duration lag, Time now) { pace_.on_lag(witness, lag, now); }
   void on_disk(std::size_t witness, std::uint64_t number, Time now);
   void forget(std::size_t witness) { disks_.forget(witness); }
   Time poll(Time now);
 
  private:
   [[nodiscard]] Mark id_at(std::size_t index) const { return {{index_of(context_->self), life_, saved_ + 1 + index}}; }
-  /// Null unless it has been sent and not yet echoed.
-  Outgoing* in_flight(std::uint64_t number);
-  /// For how long the oldest update without an echo has waited, beyond a round trip.
-  [[nodiscard]] Duration wait_for_echo(Time now) const;
+  /// From a sending to its acknowledgment, in good times.
+  [[nodiscard]] Duration usual_saving() const { return std::min(saving_.least(), timers::kSlowestSaving); }
+  /// The wait for an echo.
+  [[nodiscard]] Duration patience() const { return std::max(link_->timeout(), timers::kLeastResendWait); }
   void acknowledge(Time now);
-  Time send_new(Time now);
-  void resend(Time now);
-  /// Offers all that has come back to each witness that is not known to have `number` on disk.
-  void offer_to_those_without(std::uint64_t number);
-  Time offer(Time now);
+  void send_new(Time now);
+  bool resend(Outgoing& update, Time now);
+  void recover_stamps(Time now);
+  Time probe(Time now);
+  void strike(Time now);
 
   Context* context_;
   SwitchLink* link_;
   Observer* observer_;
   Life life_;
+  Pace pace_;
+  /// Nothing but the pace limits the present tick.
+  bool is_paced_ = false;
   /// The number before the first of `updates_`.
   std::uint64_t saved_;
   std::deque<Outgoing> updates_;
   std::size_t bytes_ = 0;
+  /// How many have been sent, and what those would take at a node that held them all.
   std::size_t sent_ = 0;
-  std::size_t unechoed_ = 0;
-  std::uint64_t last_echoed_ = 0;
+  std::size_t sent_bytes_ = 0;
   Tally<std::uint64_t> disks_;
-  Budget pace_;
-  Budget resends_;
-  Budget doubtful_;
-  /// The latest sending that has been echoed. Those before it are not merely late.
+  RecentLeast saving_;
+  /// The tick whose delay was last measured.
+  Time measured_tick_ = kLongAgo;
+
+  /// The latest sending that has been echoed. Those before it are lost, and not merely late.
   Time answered_until_ = kLongAgo;
-  Time resend_due_ = kNever;
-  /// Rounds of resends since the current switch last echoed.
-  unsigned strikes_ = 0;
-  Time offered_ = kLongAgo;
-  unsigned offers_ = 0;
+  Time recovery_due_ = kNever;
   /// The latest sign that updates get through.
   Time heard_at_ = kLongAgo;
-  /// From an echo to its acknowledgment.
-  RecentLeast saving_;
+  /// The last probe, and how many there have been since the oldest update last gained anything.
+  Time probed_at_ = kLongAgo;
+  unsigned probes_ = 0;
+  /// Times that something was overdue since the current switch last echoed.
+  unsigned strikes_ = 0;
 };
 
 }  // namespace tallycast

@@ -3,16 +3,12 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/state/early_room.hpp"
+
 namespace tallycast {
 namespace {
 
-/// What a held update costs beyond its bytes.
-constexpr std::size_t kHeldOverhead = 64;
 constexpr unsigned kAttemptsBeforeBackoff = 8;
-/// A switch may reorder a whole tick.
-constexpr std::size_t kLeastHeldBytes = std::size_t{64} << 10U;
-/// Filling fresh memory is slower than the stream, so holding more would only put a node further behind.
-constexpr std::size_t kMostHeldBytes = std::size_t{96} << 20U;
 /// A short ring costs only snapshots, but a short history would hide the start of a flood.
 constexpr std::size_t kLeastHistory = 65'536;
 
@@ -30,7 +26,7 @@ Ledger::Ledger(Context& context, Listener& listener, std::size_t retain_bytes, s
       context_(&context),
       listener_(&listener),
       topics_(std::move(topics)),
-      most_held_bytes_(std::clamp(2 * retain_bytes, kLeastHeldBytes, kMostHeldBytes)),
+      most_held_bytes_(early_room(retain_bytes)),
       heard_(kMaxReplicas, kLongAgo) {
   // An entry takes about five bytes in the ring, so recall reaches back about a third as far as repair does.
   const std::size_t history = role_of(context.self) != Role::kWitness ? std::max(retain_bytes / 13, kLeastHistory) : 0;
@@ -158,7 +154,7 @@ void Ledger::hold(Stream& stream, std::uint64_t number, Bytes frame, Time now) {
     return;
   }
   const auto [held, is_new] = stream.early.try_emplace(number);
-  held_bytes_ += is_new ? kHeldOverhead : 0;
+  held_bytes_ += is_new ? kEarlyOverhead : 0;
   stream.has_early = true;
   if (held->second.empty()) {
     held->second.assign(frame.begin(), frame.end());
@@ -187,7 +183,7 @@ bool Ledger::drain_one(Stream& stream, Time now) {
       return false;
     }
   }
-  context_->metrics.held_bytes = held_bytes_ -= body.size() + kHeldOverhead;
+  context_->metrics.held_bytes = held_bytes_ -= body.size() + kEarlyOverhead;
   stream.early.erase(first);
   stream.has_early = !stream.early.empty();
   return true;
@@ -250,7 +246,7 @@ void Ledger::release(Stream& stream, std::uint64_t number, Time now) {
 
 void Ledger::give_up(Stream& stream) {
   for (const auto& [number, body] : stream.early) {
-    context_->metrics.held_bytes = held_bytes_ -= body.size() + kHeldOverhead;
+    context_->metrics.held_bytes = held_bytes_ -= body.size() + kEarlyOverhead;
     ++context_->metrics.dropped_early;
   }
   stream.early.clear();

@@ -23,9 +23,10 @@ std::vector<Metric> Metrics::list() const {
       {"turns", "Turns of the node's loop.", true, turns},
       {"updates_published", "Updates that this life has published.", true, updates_published},
       {"updates_saved", "Those of them that were acknowledged.", true, updates_saved},
-      {"updates_resent", "Updates sent again because their echo was overdue.", true, updates_resent},
-      {"ticks_carried", "Ticks held back whole, because no switch echoed or the window was full.", true, ticks_carried},
-      {"ticks_cut", "Ticks whose light entries were held back.", true, ticks_cut},
+      {"updates_resent", "Updates sent again because their echo or receipts were overdue.", true, updates_resent},
+      {"stamps_fetched", "Stamps asked of a witness because their echo was lost.", true, stamps_fetched},
+      {"window_shrinks", "Times that the window shrank, for a queue or for overdue receipts.", true, window_shrinks},
+      {"ticks_held", "Ticks that left counts held back.", true, ticks_held},
       {"ticks_aggregated", "Times that entries of many topics shared frames.", true, ticks_aggregated},
       {"entries_drained", "Entries published after they had been held back.", true, entries_drained},
       {"updates_applied", "Updates merged into the totals one by one.", true, updates_applied},
@@ -78,7 +79,7 @@ std::vector<Metric> Metrics::list() const {
       {"pinned_bytes", "Bytes of old updates kept because they may not be saved.", false, pinned_bytes},
       {"unsaved_bytes", "Bytes that this life has published and not yet seen saved.", false, unsaved_bytes},
       {"held_keys", "Keys with counts that are held back.", false, held_keys},
-      {"allowance", "The light and drained entries that a tick may carry.", false, allowance},
+      {"window_frames", "The frames that a tick may send, rounded up.", false, window_frames},
       {"subscribers", "Nodes subscribed at this switch or leaf.", false, subscribers},
   };
 }

@@ -26,8 +26,9 @@ struct Metrics {
   std::uint64_t updates_published = 0;
   std::uint64_t updates_saved = 0;
   std::uint64_t updates_resent = 0;
-  std::uint64_t ticks_carried = 0;
-  std::uint64_t ticks_cut = 0;
+  std::uint64_t stamps_fetched = 0;
+  std::uint64_t window_shrinks = 0;
+  std::uint64_t ticks_held = 0;
   std::uint64_t ticks_aggregated = 0;
   std::uint64_t entries_drained = 0;
   std::uint64_t updates_applied = 0;
@@ -75,7 +76,7 @@ struct Metrics {
   std::uint64_t pinned_bytes = 0;
   std::uint64_t unsaved_bytes = 0;
   std::uint64_t held_keys = 0;
-  std::uint64_t allowance = 0;
+  std::uint64_t window_frames = 0;
   std::uint64_t subscribers = 0;
 
   [[nodiscard]] std::vector<Metric> list() const;

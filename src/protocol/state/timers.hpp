@@ -57,6 +57,30 @@ inline constexpr Duration kLeafBatch = 200us;
 /// of all three witnesses cost the switch one send.
 inline constexpr Duration kLightBatch = 3ms;
 
+// The window.
+
+/// An idle publisher sends an empty update this often. No window shrinks below that, and probes back off to it.
+inline constexpr Duration kHeartbeat = 100ms;
+/// An echo is waited for at least this long. By then a receipt has usually shown whether only the echo was lost, and
+/// the next tick has not yet shown the hole to every subscriber.
+inline constexpr Duration kLeastResendWait = 8ms;
+/// A window shrinks when frames queue for longer than this. Signals may share the queue, and links drop from 5 ms on.
+inline constexpr Duration kHarmlessQueue = 2ms;
+/// About how long it takes to hear what a change of pace has done, beyond the queue: a tick, a sync and a receipt.
+inline constexpr Duration kFeedback = 20ms;
+/// A pace grows twice as fast this long after the last queue, and five times as fast after twice as long. So it finds
+/// room that has come free within a second.
+inline constexpr Duration kCalm = 200ms;
+/// A window shuts when an update has been unsaved for this much longer than is usual. All that it sends after the
+/// witnesses have gone must be fetched when they return.
+inline constexpr Duration kReceiptsOverdue = 100ms;
+/// Saving that always takes long is no sign of trouble, up to this.
+inline constexpr Duration kSlowestSaving = 400ms;
+/// A publisher that has had nothing saved for this long refuses `publish`, and says why.
+inline constexpr Duration kSavingStalled = 1s;
+/// What an earlier life left unsaved is offered to the witnesses this often, for two seconds.
+inline constexpr Duration kLeftoverInterval = 50ms;
+
 // Receipts.
 
 /// Each witness reports its progress this often, so a few reports may be lost within the freshness bound of 20 ms.

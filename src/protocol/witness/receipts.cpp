@@ -53,7 +53,7 @@ void Receipts::on_frame(NodeId from, const Frame& frame, Time now) {
     return;
   }
   if (is_multicast(frame.kind())) {
-    queues_.at(index_of(from)).on_frame(link_->since(frame.stamp(), now), now);
+    queues_.at(index_of(from)).on_frame(frame.stamp(), now);
   }
   if (frame.sender() == context_->self && from == link_->current()) {
     unechoed_since_ = kNever;

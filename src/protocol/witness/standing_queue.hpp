@@ -13,10 +13,16 @@ namespace tallycast {
 /// Only a queue that never empties does not: at the switch, on the link or in this node's own socket.
 class StandingQueue {
  public:
-  /// A frame has been read `age` after it was stamped, give or take a constant.
-  void on_frame(Duration age, Time now) {
-    least_ = std::min(least_, age);
+  /// For each frame that one switch has stamped.
+  void on_frame(const Stamp& stamp, Time now) {
+    if (stamp.epoch != epoch_) {
+      *this = {};
+      epoch_ = stamp.epoch;
+      measured_at_ = now;
+    }
+    least_ = std::min(least_, now.time_since_epoch() - std::chrono::microseconds(stamp.time_us));
     if (++frames_ >= kLeastFrames && now - measured_at_ >= timers::kQueuePeriod) {
+      usual_.raise((now - measured_at_) / kDriftDivisor);
       usual_.observe(least_, now);
       delay_ = std::exchange(least_, Duration::max()) - usual_.least();
       frames_ = 0;
@@ -29,7 +35,11 @@ class StandingQueue {
  private:
   /// Of fewer, all might be late by jitter alone.
   static constexpr unsigned kLeastFrames = 24;
+  /// Two clocks may run apart by one part in this many.
+  static constexpr int kDriftDivisor = 1000;
 
+  Epoch epoch_{};
+  /// Of the delays in this period, each with the difference between the two clocks in it.
   Duration least_ = Duration::max();
   unsigned frames_ = 0;
   Time measured_at_ = kLongAgo;

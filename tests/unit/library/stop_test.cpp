@@ -67,7 +67,7 @@ TEST_F(Library, AnOutageRefusesPublishesAndCarriesAddsForward) {
   const auto writer = join(0);
   Adder& adder = writer->variable("traffic").make_adder();
   TestHooks::cut(*writer, true, true);
-  ASSERT_TRUE(eventually([&] { return writer->status().metric("ticks_carried") > 0; }));
+  ASSERT_TRUE(eventually([&] { return adder.add(Key{3}, {1, 1}) && writer->status().metric("held_keys") > 0; }));
   EXPECT_EQ(publish(*writer, 2, {1000, 1}).get().outcome, Outcome::kRefused);
   EXPECT_TRUE(adder.add(Key{2}, {30, 3}));
   EXPECT_FALSE(adder.add(Key{kKeys}, {30, 3}));
