@@ -95,7 +95,10 @@ void Timeline::add_outages(const ClusterShape& cluster, std::size_t shard, Role 
   std::ranges::transform(together(faulted_, is_chosen, too_many), std::back_inserter(reliefs_), &Interval::end);
   std::erase(reliefs_, kNever);
   if (role != Role::kWitness) {
-    std::ranges::copy(together(stopped_, is_chosen, too_many), std::back_inserter(blind_[shard]));
+    // Every aggregator meters the keys of all shards.
+    const auto has_role = [role](NodeId node) { return node.role == role; };
+    std::ranges::copy(together(stopped_, has_role, role == Role::kSwitch ? too_many : too_many * cluster.shards),
+                      std::back_inserter(blind_[shard]));
   }
   // A witness cannot recover while another is gone, so one that is gone for good can make an outage last too.
   const bool some_for_good = std::ranges::any_of(

@@ -27,14 +27,13 @@ ReplicaHarness::ReplicaHarness(const Scenario& scenario, const Cluster& cluster,
         record.flags.push({*alert.key, record.now()});
       }
     };
-    if (scenario.cluster.takes_sums()) {
-      detector_.emplace(std::move(options));
-    } else {
-      detector_.emplace(variable_.watch(), [this] { return replica_.freshness(); }, options);
+    options.meters = cluster.aggregators.empty();
+    detector_.emplace(std::move(options)).attach(replica_);
+    if (!scenario.cluster.takes_sums()) {
+      variable_.watch().set_step(kNoEntries);
     }
     reader_.emplace(scenario, variable_, record);
     replica_.observe(arrivals_);
-    replica_.observe(*detector_);
   }
   TestHooks::impair(replica_, impairment_of(scenario, record.orders.node));
   replica_.start();
@@ -59,9 +58,9 @@ AggregatorHarness::AggregatorHarness(const Scenario& scenario, const Cluster& cl
     : aggregator_(cluster, record.orders.node.id), arrivals_(scenario, record) {
   detect::DetectorOptions options = detector_options(scenario);
   options.on_report = [this](const RateReport& report, Time now) { aggregator_.send_rates(report, now); };
-  detector_.emplace(aggregator_.watch(kVariable), [this] { return aggregator_.freshness(); }, options);
+  detector_.emplace(std::move(options)).attach(aggregator_);
+  aggregator_.watch(kVariable).set_step(kNoEntries);
   aggregator_.observe(arrivals_);
-  aggregator_.observe(*detector_);
   TestHooks::impair(aggregator_, impairment_of(scenario, record.orders.node));
   aggregator_.start();
 }

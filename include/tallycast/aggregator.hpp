@@ -8,6 +8,7 @@
 #include "tallycast/cluster.hpp"
 #include "tallycast/node.hpp"
 #include "tallycast/observer.hpp"
+#include "tallycast/rates.hpp"
 
 namespace tallycast {
 
@@ -28,6 +29,8 @@ class Aggregator final : public Node {
 
   /// Call before start(). The observer must live until stop() has returned.
   void observe(Observer& observer);
+  /// The same for a meter, which sees the keys of all shards.
+  void observe(RateMeter& meter);
   void start();
   /// Ends its threads. Do not call it from an observer or inside exclusively().
   void stop();
@@ -36,10 +39,10 @@ class Aggregator final : public Node {
   /// Of the updates that observers have seen.
   [[nodiscard]] Freshness freshness() const;
 
-  /// Multicasts a RateMeter's report to the replicas that take sums. Call it only inside an observer.
+  /// Multicasts a RateMeter's report to the replicas. Call it from the meter's `on_report`.
   void send_rates(const RateReport& report, Time now);
 
-  /// Runs `work` on the caller's thread while the one that calls observers stands still.
+  /// Runs `work` on the caller's thread while those that call observers and meters stand still.
   void exclusively(const std::function<void()>& work) const;
 
  private:

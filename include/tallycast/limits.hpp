@@ -1,4 +1,4 @@
-// The rates that an application watches for, and how far overload can understate them.
+// The rates that an application watches for, and how far signals can understate them.
 #pragma once
 
 #include <vector>
@@ -23,10 +23,12 @@ struct Limits {
   Rate general;
   /// Keys with limits of their own. Groups may overlap. The lowest figures hold for a key, the general ones included.
   std::vector<Group> groups;
+  /// Limits on the sum of a group's keys, in the order of RateQuery::sums. The replica adds these up for the meters.
+  std::vector<Group> sums;
 };
 
-/// Under overload, publishers hold back the entries below their cuts. A shortfall is the most that a key's present rate
-/// lacks because of that: one publisher's cut, or the sum of them all.
+/// A replica's signal leaves out the entries below its cut. The shortfall is the sum of all replicas' cuts, and so the
+/// most that a key's measured rate lacks.
 struct Shortfall {
   /// For a key with the general limit.
   Rate rate;
@@ -35,7 +37,7 @@ struct Shortfall {
   friend bool operator==(const Shortfall&, const Shortfall&) = default;
 };
 
-/// The shortfall's share stays under this, unless a publisher has more heavy entries in a tick than it may ever send.
+/// The shortfall's share stays under this while each replica's entries above that part of its share fit one frame.
 inline constexpr double kMostShortfall = 0.09;
 
 }  // namespace tallycast

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
@@ -54,10 +53,6 @@ struct AppliedUpdate {
   /// Its counts were held back, and passed at unknown times in the span. Only a rate over the whole span may include
   /// them, so `unseen_from` is at least `end`.
   bool drained = false;
-  /// What its publisher held back of each key in this tick, at most.
-  Shortfall cut;
-  /// Its counts are estimates from samples, each of which stands for up to this many packets.
-  std::uint32_t sampling = 1;
 };
 
 /// An update that is about to be sent for the first time.
@@ -82,6 +77,9 @@ struct AppliedRollup {
 
 struct RateReport;
 
+/// For Watch::set_step: no entry passes unless its key is marked.
+inline constexpr Counts kNoEntries{UINT64_MAX, UINT64_MAX};
+
 /// Chooses which entries of one variable reach Observer::on_applied. By default all do, which doubles a merge's cost.
 /// Use it only inside an Observer's calls or Replica::exclusively.
 class Watch {
@@ -93,12 +91,6 @@ class Watch {
   /// Every entry of a marked key is passed. Marks outlast a snapshot.
   virtual void mark(Key key) = 0;
   virtual void unmark(Key key) = 0;
-  /// Finds these keys' entries, passed or not, in the variable's last `updates` updates, and gives each to `take` with
-  /// its update's distance from the newest, which is 0. Oldest first. It reaches back at most 32,768 updates, and one
-  /// entry for every 13 of Tuning::replica_retain_bytes, or 65,536 if that is more. It costs about half a nanosecond
-  /// for each entry searched. Distances match the calls of Observer::on_applied since the last snapshot.
-  virtual void recall(std::span<const Key> keys, std::size_t updates,
-                      const std::function<void(std::size_t distance, const Entry&)>& take) const = 0;
 
   virtual ~Watch() = default;
 };
@@ -119,7 +111,7 @@ class Observer {
   virtual void on_snapshot(Time /*now*/) {}
   /// At a replica that takes sums, in place of on_applied and on_snapshot.
   virtual void on_rollup(const AppliedRollup& /*rollup*/, Time /*now*/) {}
-  /// At a replica that takes sums: part of an aggregator's report.
+  /// At a replica that takes sums: part of an aggregator's report. Replica::listen gets it sooner.
   virtual void on_rates(const RateReport& /*report*/, Time /*now*/) {}
   /// Whether the observer does its job without on_applied. A replica that takes sums refuses one that does not.
   [[nodiscard]] virtual bool works_with_sums() const { return false; }

@@ -12,6 +12,7 @@
 #include <string_view>
 #include <vector>
 
+#include "tallycast/cluster.hpp"
 #include "tallycast/limits.hpp"
 #include "tallycast/observer.hpp"
 #include "tallycast/types.hpp"
@@ -73,6 +74,8 @@ struct RateQuery {
 
   /// Throws Error, naming the group and the cause.
   void validate() const;
+  /// For Variable::set_limits at every replica.
+  [[nodiscard]] Limits limits() const;
 };
 
 /// What a rate is of: one key, or the sum of a group. Keys sort before sums.
@@ -134,6 +137,32 @@ struct RatePeak {
   std::vector<IngressShare> ingresses;
 };
 
+/// Some replicas, of which only the first few are named.
+struct SomeReplicas {
+  static constexpr std::size_t kMostNamed = 16;
+  std::uint16_t count = 0;
+  std::vector<std::uint16_t> named;
+
+  void add(std::uint16_t replica) {
+    if (++count <= kMostNamed) {
+      named.push_back(replica);
+    }
+  }
+};
+
+/// How well the replicas' signals have reached a meter in the last second.
+struct SignalHealth {
+  /// The share of all ticks that did not come.
+  double loss = 0;
+  /// Nothing has come from these for 300 ms, so their traffic is in no rate.
+  SomeReplicas silent;
+  /// The traffic of these went unseen for over 30 ms longer than a tick, and `delay` is the longest such time.
+  SomeReplicas late;
+  Duration delay{};
+  /// Zero, unless a tick was itself that late. Its counts are spread over all of it, which thins a short flood.
+  Duration longest_tick{};
+};
+
 /// Says that a list is complete. Only this proves a rate low: a subject that no report mentions may have any rate.
 struct RateCoverage {
   /// The list holds each subject from `first` to `last` that passed `floor` of its limit between `since` and `made`.
@@ -144,12 +173,13 @@ struct RateCoverage {
   Time made;
   /// RatePeak::rate covers the time from here to `made`.
   Time peaks_since;
-  /// The meter has had every update that was saved before this. Empty if it can prove nothing.
+  /// The meter has heard every replica that is not silent up to this time. Empty if it hears none.
   std::optional<Time> current_to;
-  /// What a rate may lack, as a share of its limit, because publishers hold counts back.
+  /// What a rate may lack, as a share of its limit, because signals leave out the light entries.
   double shortfall = 0;
   /// The most packets that one sample stood for lately. It is 1 where every packet is counted.
   std::uint32_t sampling = 1;
+  SignalHealth health;
 };
 
 struct KeyRate {
@@ -164,17 +194,6 @@ struct RateSurvey {
   std::vector<KeyRate> busiest;
 };
 
-/// The part of the cluster that a meter sees. It has measured only the keys from `begin` to before `end`, and its
-/// figure for a sum has only those of the group's keys.
-struct MeterShard {
-  std::uint8_t index = 0;
-  std::uint8_t count = 1;
-  Key begin{};
-  Key end{UINT32_MAX};
-
-  [[nodiscard]] bool has(Key key) const { return key >= begin && key < end; }
-};
-
 /// Either the subjects that have just risen through their limits, or a part of the regular list, or a survey.
 struct RateReport {
   /// The aggregator that sent it, or 0 from a meter on this node.
@@ -184,7 +203,7 @@ struct RateReport {
   /// The meter's RateQuery::limit and RatePlan::digest.
   RateLimit limit;
   std::uint64_t digest = 0;
-  /// How current the meter's totals were, as in Freshness.
+  /// How long ago the newest traffic that the meter has seen passed, and whether that is within the freshness bound.
   bool fresh = false;
   std::optional<Duration> age;
   /// In a list they are sorted by subject.
@@ -192,12 +211,12 @@ struct RateReport {
   /// Set in a list.
   std::optional<RateCoverage> coverage;
   std::optional<RateSurvey> survey;
-  /// Set by a replica that takes sums, in a cluster of several shards.
-  MeterShard shard;
 };
 
+using RateCallback = std::function<void(const RateReport&, Time now)>;
+
 struct RateMeterOptions {
-  /// Updates of other variables are ignored.
+  /// Signals of other variables are ignored.
   std::uint32_t variable = 0;
   /// The time between lists, in steps of 50 ms. Lists of thousands come less often, but at least every 800 ms.
   Duration list_every = std::chrono::milliseconds(200);
@@ -210,8 +229,12 @@ struct RateMeterOptions {
   std::size_t max_tracks = 32'768;
   /// The memory for this many is taken at the start, so that thousands of floods at once do not wait for it.
   std::size_t reserved_tracks = kReservedTracks;
-  /// Called from within the Observer calls. It must be short, and must not throw or call RateMeter::set_plan.
-  std::function<void(const RateReport&, Time now)> on_report;
+  /// It must be short, and must not throw or call RateMeter::set_plan. It is called like an observer, on the node's
+  /// first thread.
+  RateCallback on_report;
+  /// Call `on_report` on the meter's own thread instead, so that it never waits for the merging of updates. It may
+  /// then call nothing of the node but Aggregator::send_rates, and only `exclusively` keeps it from running.
+  bool prompt = false;
 };
 
 struct RateMeterStats {
@@ -221,25 +244,26 @@ struct RateMeterStats {
   std::uint64_t tracks_dropped = 0;
 };
 
-/// Measures rates where every update arrives: at a replica that takes updates, or at an aggregator, which can pass the
-/// reports on to Observer::on_rates at the replicas that take sums.
-/// It has no clock, thread or lock. At a running node, call its methods inside `exclusively`.
-class RateMeter final : public Observer {
+class SignalSink;
+
+/// Measures rates from the signals of all replicas, whatever the state of saving. Give it to `observe` at a replica, or
+/// at an aggregator, which can pass the reports on to the replicas. It then runs on a thread of its own, so call its
+/// methods inside `exclusively`.
+class RateMeter final {
  public:
-  /// `watch` is the variable's and must outlive the meter, which first uses it in an Observer call.
-  RateMeter(Watch& watch, std::function<Freshness()> freshness, const RatePlan& plan, RateMeterOptions options);
+  RateMeter(const RatePlan& plan, RateMeterOptions options);
+  /// The same, for a node whose observers want no entries: it also sets the Watch to let none through.
+  RateMeter(Watch& watch, const std::function<Freshness()>& /*unused*/, const RatePlan& plan, RateMeterOptions options);
   RateMeter(const RateMeter&) = delete;
   RateMeter& operator=(const RateMeter&) = delete;
   RateMeter(RateMeter&&) = delete;
   RateMeter& operator=(RateMeter&&) = delete;
-  ~RateMeter() override;
-
-  void on_applied(const AppliedUpdate& update, Time now) override;
-  void on_snapshot(Time now) override;
-  void on_turn(Time now) override;
+  ~RateMeter();
 
   void set_plan(const RatePlan& plan);
   [[nodiscard]] RateMeterStats stats() const;
+  /// For the library's own use.
+  [[nodiscard]] SignalSink& sink();
 
  private:
   class State;

@@ -15,6 +15,7 @@
 #include "tallycast/cluster.hpp"
 #include "tallycast/node.hpp"
 #include "tallycast/observer.hpp"
+#include "tallycast/rates.hpp"
 #include "tallycast/types.hpp"
 
 namespace tallycast {
@@ -72,13 +73,13 @@ class Variable {
   /// For a packet thread that ends. What it has added is still published. Throws Error for another variable's adder.
   void free_adder(Adder& adder) const;
 
-  /// Says which rates the application watches for. Under overload, this replica then holds back only those counts of
-  /// its adders that are too light to hide such a rate. Without limits it sends the largest first. Give every replica
-  /// the same, at any time and from any thread. Throws Error for a negative figure or a key out of range.
+  /// Says which rates the application watches for. This replica's signals then leave out only the entries that are too
+  /// light to hide such a rate. Without limits they have the largest. Give every replica the same, at any time and
+  /// from any thread. Throws Error for a negative figure or a key out of range.
   void set_limits(const Limits& limits) const;
   /// Says that counts added for this tick are estimates from samples, each standing for up to this many packets.
   void note_sampled(std::uint32_t packets) const;
-  /// The sum of the publishers' present cuts. Zero at a replica that does not take updates.
+  /// By the latest list of a meter, here or at an aggregator. Zero until there has been one.
   [[nodiscard]] Shortfall shortfall() const;
 
   /// Puts the counts into the next tick. Refused at once while the replica is not registered or has a full window of
@@ -127,6 +128,12 @@ class Replica final : public Node {
 
   /// Call before start(). The observer must live until stop() has returned.
   void observe(Observer& observer);
+  /// The same for a meter. The replica then takes the signals of all replicas, and measures once it has caught up.
+  void observe(RateMeter& meter);
+  /// Gives `on_rates` each part of the aggregators' reports the moment it comes, once the replica has caught up,
+  /// whether it takes sums or updates. Calls come from any of the replica's threads, one at a time. They must be short
+  /// and must call nothing of the replica. Only exclusively() keeps them from running.
+  void listen(RateCallback on_rates);
   void start();
   /// Publishes what has been added, waits up to `limit` for it to be saved, and ends the thread. True if all was saved.
   /// It is final. Do not call it from an observer or inside exclusively().
@@ -139,7 +146,7 @@ class Replica final : public Node {
   /// The replica's vector, sorted. Full subscribers with equal vectors have equal totals.
   [[nodiscard]] std::vector<Position> positions() const;
 
-  /// Runs `work` on the caller's thread while the replica's own stands still, so it may touch observers' state.
+  /// Runs `work` on the caller's thread while the replica's own stand still, so it may touch observers and meters.
   void exclusively(const std::function<void()>& work) const;
 
  private:

@@ -70,6 +70,8 @@ void Aggregator::observe(Observer& observer) {
   self_->observers.push_back(&observer);
 }
 
+void Aggregator::observe(RateMeter& meter) { self_->fast().add_meter(meter); }
+
 void Aggregator::start() {
   self_->sums.start();
   self_->start();
@@ -90,11 +92,15 @@ Freshness Aggregator::freshness() const {
   return self_->machine().subscriber().freshness(Clock::now());
 }
 
-void Aggregator::send_rates(const RateReport& report, Time now) { self_->machine().rates().send(report, now); }
-
-void Aggregator::exclusively(const std::function<void()>& work) const {
-  const auto held = self_->lock();
-  work();
+void Aggregator::send_rates(const RateReport& report, Time now) {
+  FastThread& fast = self_->fast();
+  const auto held = fast.loop().lock();
+  fast.lane().send_rates(report, now);
+  if (!fast.loop().is_own_thread()) {
+    fast.loop().wake();
+  }
 }
+
+void Aggregator::exclusively(const std::function<void()>& work) const { self_->exclusively(work); }
 
 }  // namespace tallycast

@@ -1,85 +1,61 @@
-// Drives one node's machine with a real socket, a real clock and a thread.
+// Drives one node's machines with real sockets, a real clock and threads.
 #pragma once
 
-#include <atomic>
 #include <deque>
-#include <memory>
-#include <mutex>
-#include <thread>
+#include <functional>
+#include <optional>
 
-#include "protocol/state/context.hpp"
-#include "runtime/egress.hpp"
-#include "runtime/impairer.hpp"
-#include "runtime/udp.hpp"
+#include "protocol/shards/shard_map.hpp"
+#include "runtime/fast_thread.hpp"
+#include "runtime/loop.hpp"
 
 namespace tallycast {
 
-/// A subclass owns the machine, and must call halt() before it destroys it.
-class Driver : private Network {
+/// A subclass owns the machine of the exact lane, and must call halt() before it destroys it.
+class Driver : protected Loop::Work {
  public:
   Driver(const Cluster& cluster, Role role, std::uint16_t id);
 
   void start();
-  /// Ends the thread. Safe to repeat.
+  /// Ends the threads. Safe to repeat.
   void halt();
-  /// Makes the thread poll the machine. May be called from any thread.
-  void wake() const;
+  /// Makes the first thread poll the machine. May be called from any thread.
+  void wake() const { loop_.wake(); }
 
-  /// Whoever holds it may use the machine. It is recursive so that observers can read.
-  [[nodiscard]] std::unique_lock<std::recursive_mutex> lock() const { return std::unique_lock(mutex_); }
+  /// Whoever holds it may use the machine of the exact lane.
+  [[nodiscard]] std::unique_lock<std::recursive_mutex> lock() const { return loop_.lock(); }
+  /// Runs `work` while both lanes stand still.
+  virtual void exclusively(const std::function<void()>& work);
+  /// Not at a witness.
+  [[nodiscard]] FastThread& fast() { return fast_.value(); }
   [[nodiscard]] virtual NodeStatus status();
   void impair(const Impairment& impairment);
-  void cut(bool deaf, bool mute) { impairer_.cut(deaf, mute); }
+  void cut(bool deaf, bool mute) { socket_.impairer().cut(deaf, mute); }
   void throttle(double datagrams_per_s);
-  /// See Node::set_replicas. A subclass with a second context or socket must pass it on.
+  /// See Node::set_replicas. A subclass with a further context must pass it on.
   virtual void set_replicas(const std::vector<NodeSpec>& replicas);
 
   /// That of the node's first shard, which also has the counts that belong to no shard.
-  [[nodiscard]] const Context& context() const { return context_; }
+  [[nodiscard]] const Context& context() const { return contexts_.front(); }
 
  protected:
-  virtual Machine& machine() = 0;
-  /// As Machine::dozes.
-  virtual bool dozes() { return false; }
-  [[nodiscard]] Context& context() { return context_; }
+  [[nodiscard]] Context& context() { return contexts_.front(); }
   /// One for each shard that the node works in.
-  [[nodiscard]] std::deque<Context>& contexts() { return contexts_; }
+  [[nodiscard]] std::deque<Context>& contexts() override { return contexts_; }
   [[nodiscard]] const NodeSpec& spec() const;
   [[nodiscard]] const Socket& socket() const { return socket_; }
-  /// Sends what the machine has sent outside a turn. Only under the lock.
-  void flush() { context_.metrics.dropped_send += outbox_.flush(); }
-  [[nodiscard]] bool is_own_thread() const { return own_thread_ == std::this_thread::get_id(); }
-  [[nodiscard]] bool started() const { return thread_.joinable(); }
+  [[nodiscard]] Loop& loop() { return loop_; }
 
  private:
-  void send(NodeId to, Bytes datagram) override;
-  void multicast(Fanout fanout) override;
+  Driver(const Cluster& cluster, Role role, std::uint16_t id, const Place& place);
 
-  void run(const std::stop_token& stop);
-  /// Returns true if nothing but an urgent datagram has ended the wait.
-  [[nodiscard]] bool wait_until(Time deadline, bool dozing) const;
-  /// Delivers what is urgent, and leaves the rest of a turn for later.
-  void glance();
-  void receive();
-  /// Returns true if it had to leave some.
-  bool receive(Queue queue, Time& limit);
-  void deliver(const Delivery& delivery, Time now);
+  void pass_on(NodeId from, Bytes datagram) override;
+  void before_poll() override;
 
-  std::deque<Context> contexts_;
-  Context& context_ = contexts_.front();
   Socket socket_;
-  Descriptor wake_;
-  Inbox inbox_;
-  Outbox outbox_;
-  Egress egress_;
-  Impairer& impairer_ = socket_.impairer();
-  /// The last turn left datagrams in the socket.
-  bool unfinished_ = false;
-  /// The latest time that the machine has been given.
-  Time latest_ = kLongAgo;
-  mutable std::recursive_mutex mutex_;
-  std::atomic<std::thread::id> own_thread_;
-  std::jthread thread_;
+  Loop loop_;
+  std::deque<Context> contexts_;
+  std::optional<FastThread> fast_;
 };
 
 }  // namespace tallycast

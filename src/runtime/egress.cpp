@@ -44,9 +44,9 @@ std::vector<std::shared_ptr<const Fanout>> EgressQueue::take() {
   return std::exchange(waiting_, {});
 }
 
-Egress::Egress(const Socket& socket, unsigned threads)
+Egress::Egress(const Socket& socket, unsigned threads, Queue lane)
     : socket_(&socket),
-      own_sender_(socket.open_sender()),
+      own_sender_(socket.open_sender(lane)),
       own_batch_(socket, own_sender_),
       lanes_(std::max<std::size_t>(threads * kLanesPerThread, 1)) {
   for (Class& queues : classes_) {
@@ -55,7 +55,8 @@ Egress::Egress(const Socket& socket, unsigned threads)
     queues.lanes.assign(lanes_, {EgressQueue(is_paced ? EgressLimits{} : EgressLimits{.delay = kLongestPause})});
   }
   for (unsigned index = 0; index < threads; ++index) {
-    threads_.emplace_back([this, sender = socket.open_sender()](const std::stop_token& stop) { run(sender, stop); });
+    threads_.emplace_back(
+        [this, sender = socket.open_sender(lane)](const std::stop_token& stop) { run(sender, stop); });
   }
 }
 

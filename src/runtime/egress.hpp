@@ -41,7 +41,7 @@ class EgressQueue {
 class Egress {
  public:
   /// With no threads, the caller's own does the sending.
-  Egress(const Socket& socket, unsigned threads);
+  Egress(const Socket& socket, unsigned threads, Queue lane = Queue::kUrgent);
 
   /// Call start() after the last push of a turn. Only then are as many threads woken as the work needs.
   void push(Fanout fanout, Metrics& metrics);

@@ -43,23 +43,17 @@ Adder& Variable::make_adder(std::size_t queue) const { return driver_->make_adde
 void Variable::free_adder(Adder& adder) const { driver_->free_adder(index_, adder); }
 
 void Variable::set_limits(const Limits& limits) const {
-  ShardedReplica& machine = driver_->machine();
-  std::vector<KeyLimits> prepared = machine.divide(index_, limits);
+  KeyLimits prepared(limits, keys());
   const auto held = driver_->lock();
-  for (std::uint8_t shard = 0; shard < machine.map().shards(); ++shard) {
-    machine.shard(shard).publisher().set_limits(index_, std::move(prepared[shard]));
-  }
+  driver_->signaller().set_limits(index_, std::move(prepared));
 }
 
 void Variable::note_sampled(std::uint32_t packets) const {
   const auto held = driver_->lock();
-  driver_->machine().tell_publishers([&](Publisher& publisher) { publisher.note_sampled(index_, packets); });
+  driver_->signaller().note_sampled(index_, packets);
 }
 
-Shortfall Variable::shortfall() const {
-  const auto held = driver_->lock();
-  return driver_->machine().shortfall(index_, Clock::now());
-}
+Shortfall Variable::shortfall() const { return driver_->fast().shortfall(index_); }
 
 std::future<PublishResult> Variable::publish(std::span<const Entry> entries) const {
   for (const Entry& entry : entries) {
@@ -116,6 +110,10 @@ Replica::~Replica() { stop(std::chrono::seconds(2)); }
 Variable Replica::variable(std::string_view name) const { return {*self_, layout_of(*self_).variable_named(name)}; }
 
 void Replica::observe(Observer& observer) { self_->observe(observer); }
+
+void Replica::observe(RateMeter& meter) { self_->fast().add_meter(meter); }
+
+void Replica::listen(RateCallback on_rates) { self_->fast().add_listener(std::move(on_rates)); }
 
 void Replica::start() { self_->begin(); }
 

@@ -27,7 +27,8 @@ std::vector<Context*> pointers_to(std::deque<Context>& contexts) {
 ReplicaDriver::ReplicaDriver(const Cluster& cluster, std::uint16_t id, const ReplicaOptions& options)
     : Driver(cluster, Role::kReplica, id),
       waiters_(cluster.shards),
-      machine_(pointers_to(contexts()), *this, options.topics, open_spool(), Clock::now()) {}
+      signals_(cluster, context().self, socket(), fast()),
+      machine_(pointers_to(contexts()), signals_.signaller, *this, options.topics, open_spool(), Clock::now()) {}
 
 std::span<std::uint8_t> ReplicaDriver::open_spool() {
   if (spec().data_dir.empty()) {
@@ -50,7 +51,9 @@ std::span<std::uint8_t> ReplicaDriver::open_spool() {
 }
 
 NodeStatus ReplicaDriver::status() {
+  const auto held = lock();
   NodeStatus status = Driver::status();
+  add_up(status.metrics, signals_.context.metrics.list());
   if (!spool_failure_.empty()) {
     status.problems.push_back(
         fmt::format("Running without a spool, so a crash would lose the updates that are not yet saved: {}. Free space "
@@ -67,6 +70,15 @@ void ReplicaDriver::observe(Observer& observer) {
   }
   const auto held = lock();
   observers_.push_back(&observer);
+  if (machine_.takes_sums() && observers_.size() == 1) {
+    fast().add_listener(fast().on_first_thread([this](const RateReport& report, Time now) { on_rates(report, now); }));
+  }
+}
+
+void ReplicaDriver::set_replicas(const std::vector<NodeSpec>& replicas) {
+  const auto held = lock();
+  Driver::set_replicas(replicas);
+  signals_.context.set_replicas(replicas);
 }
 
 Adder& ReplicaDriver::make_adder(std::uint32_t variable, std::size_t queue) {
@@ -114,10 +126,10 @@ std::optional<WholeAnswer> ReplicaDriver::read_sums(std::uint32_t variable, std:
   const auto promise = std::make_shared<std::promise<std::optional<WholeAnswer>>>();
   std::future<std::optional<WholeAnswer>> future = promise->get_future();
   const Time overdue = machine_.read_sums(
-      variable, keys, !stopping_ && !is_exclusive_ && !is_own_thread(),
+      variable, keys, !stopping_ && !is_exclusive_ && !loop().is_own_thread(),
       [promise](std::optional<WholeAnswer> answer) { promise->set_value(std::move(answer)); }, Clock::now());
   if (overdue != kNever) {
-    flush();
+    loop().flush();
     held.unlock();
     // The replica's thread is woken for the read's timer only if that is needed.
     if (future.wait_for(overdue - Clock::now()) == std::future_status::timeout) {
@@ -130,7 +142,7 @@ std::optional<WholeAnswer> ReplicaDriver::read_sums(std::uint32_t variable, std:
 void ReplicaDriver::exclusively(const std::function<void()>& work) {
   const auto held = lock();
   const absl::Cleanup restore = [this, before = std::exchange(is_exclusive_, true)] { is_exclusive_ = before; };
-  work();
+  Driver::exclusively(work);
 }
 
 void ReplicaDriver::begin() {
@@ -147,7 +159,7 @@ bool ReplicaDriver::stop(Duration limit) {
     collect();
     machine_.tell_publishers(&Publisher::hurry);
     turned_.wait_for(held, std::min(limit, kLongestStop),
-                     [&] { return !started() || machine_.drained() || machine_.superseded(); });
+                     [&] { return !loop().started() || machine_.drained() || machine_.superseded(); });
   }
   held.unlock();
   halt();
@@ -222,6 +234,7 @@ void ReplicaDriver::on_rates(const RateReport& report, Time now) {
 }
 
 void ReplicaDriver::on_turn(Time now) {
+  fast().lane().set_open(machine_.may_flag());
   for (Context& context : contexts()) {
     context.busy = busy_.share(now);
   }

@@ -12,6 +12,7 @@
 #include "runtime/busy_meter.hpp"
 #include "runtime/driver.hpp"
 #include "runtime/folder.hpp"
+#include "runtime/signal_path.hpp"
 #include "runtime/waiters.hpp"
 #include "tallycast/replica.hpp"
 
@@ -28,7 +29,8 @@ class ReplicaDriver final : public Driver, private Observer {
   std::future<PublishResult> publish(std::uint32_t variable, std::span<const Entry> entries);
   /// Only at a replica that takes sums. It waits for an aggregator, unless that would hold up the replica's thread.
   std::optional<WholeAnswer> read_sums(std::uint32_t variable, std::span<const Key> keys);
-  void exclusively(const std::function<void()>& work);
+  void exclusively(const std::function<void()>& work) override;
+  void set_replicas(const std::vector<NodeSpec>& replicas) override;
   /// Starts the thread, unless the replica has been stopped.
   void begin();
   bool stop(Duration limit);
@@ -36,6 +38,7 @@ class ReplicaDriver final : public Driver, private Observer {
 
   /// Only under the lock.
   ShardedReplica& machine() override { return machine_; }
+  Signaller& signaller() { return signals_.signaller; }
 
  private:
   /// Someone who waits for an acknowledgment gets it at once.
@@ -70,6 +73,7 @@ class ReplicaDriver final : public Driver, private Observer {
   /// The holder of the lock is inside exclusively().
   bool is_exclusive_ = false;
   std::condition_variable_any turned_;
+  SignalPath signals_;
   ShardedReplica machine_;
 };
 

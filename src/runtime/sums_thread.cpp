@@ -23,10 +23,7 @@ void SumsThread::add_metrics(std::vector<Metric>& metrics) const {
   std::unique_lock held(mutex_);
   const Metrics copy = metrics_;
   held.unlock();
-  const std::vector<Metric> own = copy.list();
-  for (std::size_t index = 0; index < own.size(); ++index) {
-    metrics.at(index).value += own[index].value;
-  }
+  add_up(metrics, copy.list());
 }
 
 void SumsThread::take(Feed feed) {

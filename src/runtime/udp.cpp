@@ -18,6 +18,9 @@ namespace {
 constexpr int kSocketBufferBytes = 16 << 20;
 constexpr std::size_t kLargestReceive = 65'536;
 constexpr std::size_t kMostMessages = 1024;
+constexpr int kExpeditedForwarding = 46 << 2;
+/// The highest that needs no privilege.
+constexpr int kInteractivePriority = 6;
 
 sockaddr_in parse_address(const std::string& text, Role role, std::size_t id) {
   const sockaddr_in address = HostPort::split(text).value_or(HostPort{}).socket_address();
@@ -65,18 +68,17 @@ std::size_t mtu_of_route(const sockaddr_in& to) {
 }  // namespace
 
 Socket::Socket(const Cluster& cluster, NodeId self, std::uint8_t shard)
-    : addresses_(kNodeIds * cluster.shards),
-      socket_(open_for_sending()),
-      impairer_(std::make_unique<Impairer>(self, this)) {
+    : shards_(cluster.shards), addresses_(kNodeIds * (shards_ + 1)), impairer_(std::make_unique<Impairer>(self, this)) {
   learn(cluster);
   own_ = address_of(self, shard);
   const std::vector<NodeSpec>& nodes = cluster.nodes(role_of(self));
   const std::size_t id = index_of(self) + (is_sharded(role_of(self)) ? nodes.size() / cluster.shards * shard : 0);
-  prepare_for_receiving(socket_);
+  prepare_for_receiving(queues_.emplace_back(open_for_sending()));
   checked(bind(fd(), reinterpret_cast<const sockaddr*>(&own_), sizeof(sockaddr_in)),
           fmt::format("{} {} cannot listen on {}", name_of(role_of(self)), id, nodes[id].address));
-  if (nodes[id].takes == Takes::kSums || !nodes[id].serves_peers) {
-    open_second_queue();
+  if (role_of(self) != Role::kWitness) {
+    open_further_queues(nodes[id].takes == Takes::kSums || !nodes[id].serves_peers ? 2 : 1,
+                        role_of(self) == Role::kReplica);
   }
   // Nodes of one host are usually listed together.
   in_addr_t last = 0;
@@ -90,22 +92,27 @@ Socket::Socket(const Cluster& cluster, NodeId self, std::uint8_t shard)
 Socket::~Socket() = default;
 
 /// The first socket was bound without sharing its address, so a second run of the node still finds it taken.
-void Socket::open_second_queue() {
-  const Descriptor& second = can_wait_.emplace(open_for_sending());
-  prepare_for_receiving(second);
-  set_option(second, SOL_SOCKET, SO_TIMESTAMPNS, 1);
-  set_option(socket_, SOL_SOCKET, SO_REUSEPORT, 1);
-  set_option(second, SOL_SOCKET, SO_REUSEPORT, 1);
-  checked(bind(second.fd(), reinterpret_cast<const sockaddr*>(&own_), sizeof(sockaddr_in)),
-          "cannot open a second socket");
-  // The kernel runs this on each datagram's payload, and takes the result for the number of a socket.
-  std::vector<sock_filter> steps{{BPF_LD | BPF_B | BPF_ABS, 0, 0, kSignedFrom}};
-  for (std::size_t left = kKindsThatCanWait.size(); left > 0; --left) {
-    steps.push_back(
-        {BPF_JMP | BPF_JEQ | BPF_K, static_cast<std::uint8_t>(left), 0, raw(kKindsThatCanWait.at(left - 1))});
+void Socket::open_further_queues(std::size_t count, bool is_replica) {
+  set_option(queues_.front(), SOL_SOCKET, SO_REUSEPORT, 1);
+  while (queues_.size() <= count) {
+    const Descriptor& further = queues_.emplace_back(open_for_sending());
+    prepare_for_receiving(further);
+    set_option(further, SOL_SOCKET, SO_TIMESTAMPNS, further.fd() == fd(Queue::kCanWait) ? 1 : 0);
+    set_option(further, SOL_SOCKET, SO_REUSEPORT, 1);
+    checked(bind(further.fd(), reinterpret_cast<const sockaddr*>(&own_), sizeof(sockaddr_in)),
+            "cannot open a second socket");
   }
+  // The kernel runs this on each datagram's payload, and takes the result for the number of a socket. A replica with no
+  // socket for what can wait takes it on the first, which is awake anyway.
+  std::vector<sock_filter> steps{{BPF_LD | BPF_B | BPF_ABS, 0, 0, kSignedFrom}};
+  for (std::size_t left = is_replica ? kKindsThatCanWait.size() : 0; left > 0; --left) {
+    steps.push_back(
+        {BPF_JMP | BPF_JEQ | BPF_K, static_cast<std::uint8_t>(left + 2), 0, raw(kKindsThatCanWait.at(left - 1))});
+  }
+  steps.push_back({BPF_JMP | BPF_JGE | BPF_K, 1, 0, raw(Kind::kSignal)});
   steps.push_back({BPF_RET | BPF_K, 0, 0, raw(Queue::kUrgent)});
-  steps.push_back({BPF_RET | BPF_K, 0, 0, raw(Queue::kCanWait)});
+  steps.push_back({BPF_RET | BPF_K, 0, 0, raw(Queue::kFast)});
+  steps.push_back({BPF_RET | BPF_K, 0, 0, raw(count > 1 ? Queue::kCanWait : Queue::kUrgent)});
   const sock_fprog program{static_cast<std::uint16_t>(steps.size()), steps.data()};
   checked(setsockopt(fd(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program), "cannot steer datagrams");
 }
@@ -119,7 +126,12 @@ void Socket::learn(const Cluster& cluster) {
       const auto [node, shards] = place_of(cluster, role, index);
       if (address_of(node, shards.front()).sin_family == 0) {
         added.emplace_back(slot_of(node, shards.front()), parse_address(nodes[index].address, role, index));
-        if (!known.emplace(key_of(added.back().second), node).second) {
+        const sockaddr_in address = added.back().second;
+        const NodeId in_fast_lane = role == Role::kAggregator ? node_id(role, index) : node;
+        if (role == Role::kAggregator) {
+          added.emplace_back(slot_of(in_fast_lane, shards_), address);
+        }
+        if (!known.emplace(key_of(address), Names{node, in_fast_lane}).second) {
           throw Error(fmt::format("two nodes have the address {}", nodes[index].address));
         }
       }
@@ -132,16 +144,24 @@ void Socket::learn(const Cluster& cluster) {
   nodes_ = std::move(known);
 }
 
-void Socket::time_arrivals() const { set_option(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1); }
+void Socket::time_arrivals() const {
+  for (const Descriptor& queue : queues_) {
+    set_option(queue, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  }
+}
 
-Descriptor Socket::open_sender() const {
+Descriptor Socket::open_sender(Queue lane) const {
   Descriptor sender = open_for_sending();
+  // The mark also keeps a receiver's network card from joining the two lanes' datagrams.
+  if (lane == Queue::kFast) {
+    set_option(sender, IPPROTO_IP, IP_TOS, kExpeditedForwarding);
+    set_option(sender, SOL_SOCKET, SO_PRIORITY, kInteractivePriority);
+  }
   const auto* const own = reinterpret_cast<const sockaddr*>(&own_);
   // The address is open to sharing only for this moment, so a second run of the node still finds it taken.
   const auto share_address = [this](int shared) {
-    set_option(socket_, SOL_SOCKET, SO_REUSEADDR, shared);
-    if (can_wait_) {
-      set_option(*can_wait_, SOL_SOCKET, SO_REUSEADDR, shared);
+    for (const Descriptor& queue : queues_) {
+      set_option(queue, SOL_SOCKET, SO_REUSEADDR, shared);
     }
   };
   share_address(1);
@@ -156,9 +176,12 @@ Descriptor Socket::open_sender() const {
   return sender;
 }
 
-std::optional<NodeId> Socket::node_at(const sockaddr_in& address) const {
+std::optional<NodeId> Socket::node_at(const sockaddr_in& address, Bytes datagram) const {
   const auto found = nodes_.find(key_of(address));
-  return found == nodes_.end() ? std::nullopt : std::optional(found->second);
+  if (found == nodes_.end()) {
+    return std::nullopt;
+  }
+  return Frame::is_for_fast_lane(datagram) ? found->second.in_fast_lane : found->second.in_shard;
 }
 
 std::size_t Socket::buffer_bytes(int option) const {
@@ -178,7 +201,7 @@ void SendBatch::add(NodeId to, Bytes train, std::size_t segment) {
 }
 
 void SendBatch::add_unimpaired(NodeId to, Bytes train, std::size_t segment) {
-  const sockaddr_in& address = socket_->address_of(to, Frame::shard_of(train, socket_->shards()));
+  const sockaddr_in& address = socket_->address_for(to, train);
   if (address.sin_family == 0) {
     return;
   }
@@ -260,7 +283,7 @@ std::size_t Outbox::flush() {
   return refused;
 }
 
-Inbox::Inbox(const Socket& socket) : socket_(&socket), buffers_(kBatch * kLargestReceive, Touch::kNow) {
+Inbox::Inbox(const Socket& socket, Touch touch) : socket_(&socket), buffers_(kBatch * kLargestReceive, touch) {
   for (std::size_t index = 0; index < kBatch; ++index) {
     parts_[index].bytes = {&buffers_[index * kLargestReceive], kLargestReceive};
     prepare(index);
@@ -279,8 +302,8 @@ std::span<const Delivery> Inbox::receive(Queue queue) {
   for (std::size_t index = 0; index < count; ++index) {
     mmsghdr& message = messages_[index];
     Delivery& delivery = deliveries_[index];
-    delivery = {socket_->node_at(parts_[index].from), Bytes(&buffers_[index * kLargestReceive], message.msg_len),
-                message.msg_len};
+    const Bytes bytes(&buffers_[index * kLargestReceive], message.msg_len);
+    delivery = {socket_->node_at(parts_[index].from, bytes), bytes, bytes.size()};
     for (cmsghdr* note = CMSG_FIRSTHDR(&message.msg_hdr); note != nullptr; note = CMSG_NXTHDR(&message.msg_hdr, note)) {
       const auto value = static_cast<std::uint32_t>(load<4>(CMSG_DATA(note)));
       if (note->cmsg_level == SOL_UDP && note->cmsg_type == UDP_GRO && value > 0) {

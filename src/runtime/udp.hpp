@@ -7,6 +7,7 @@
 
 #include <array>
 #include <atomic>
+#include <deque>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -19,13 +20,15 @@ namespace tallycast {
 
 class Impairer;
 
-/// A replica that takes sums has a second socket on its address, for the kinds of frame that need not wake it.
-enum class Queue : std::uint8_t { kUrgent, kCanWait };
+/// A node has several sockets on its address, and the kernel steers each datagram to one by its kind. All but witnesses
+/// have one for the fast lane. A replica that takes few updates has one for the kinds that need not wake it.
+enum class Queue : std::uint8_t { kUrgent, kFast, kCanWait };
 
 /// The socket, and the address of every node.
 class Socket {
  public:
-  /// Takes the whole cluster. Witnesses and aggregators go by their names within their shards, here as everywhere.
+  /// Takes the whole cluster. Witnesses and aggregators go by their names within their shards, except in the
+  /// fast lane.
   Socket(const Cluster& cluster, NodeId self, std::uint8_t shard = 0);
   Socket(const Socket&) = delete;
   Socket& operator=(const Socket&) = delete;
@@ -35,23 +38,25 @@ class Socket {
 
   /// Negative for a queue that the node lacks.
   [[nodiscard]] int fd(Queue queue = Queue::kUrgent) const {
-    if (queue == Queue::kUrgent) {
-      return socket_.fd();
-    }
-    return can_wait_ ? can_wait_->fd() : -1;
+    return raw(queue) < queues_.size() ? queues_[raw(queue)].fd() : -1;
   }
   /// The family is zero for a node that the cluster lacks.
   [[nodiscard]] const sockaddr_in& address_of(NodeId node, std::uint8_t shard = 0) const {
     return addresses_.at(slot_of(node, shard));
   }
-  [[nodiscard]] std::size_t shards() const { return addresses_.size() / kNodeIds; }
-  [[nodiscard]] std::optional<NodeId> node_at(const sockaddr_in& address) const;
+  /// Where a datagram or a train for that node must go.
+  [[nodiscard]] const sockaddr_in& address_for(NodeId node, Bytes datagram) const {
+    return addresses_.at(
+        slot_of(node, Frame::is_for_fast_lane(datagram) ? shards_ : Frame::shard_of(datagram, shards_)));
+  }
+  /// The sender of a datagram, by the name that it has in the datagram's lane.
+  [[nodiscard]] std::optional<NodeId> node_at(const sockaddr_in& address, Bytes datagram) const;
   /// Takes the addresses of the nodes that it does not know yet. If it throws Error, it has taken none.
   void learn(const Cluster& cluster);
   void time_arrivals() const;
   /// Another socket with the same address, which only sends. Threads that share one fight over its counters. Unlike the
-  /// first, it reports what the device's queue drops.
-  [[nodiscard]] Descriptor open_sender() const;
+  /// first, it reports what the device's queue drops. With Queue::kFast, its datagrams ask for expedited forwarding.
+  [[nodiscard]] Descriptor open_sender(Queue lane = Queue::kUrgent) const;
   /// What the kernel granted for SO_RCVBUF or SO_SNDBUF.
   [[nodiscard]] std::size_t buffer_bytes(int option) const;
   /// The least MTU of this host's routes to the other nodes, when the socket was opened.
@@ -70,13 +75,20 @@ class Socket {
   static std::size_t slot_of(NodeId node, std::size_t shard) {
     return (is_sharded(role_of(node)) ? shard * kNodeIds : 0) + raw(node);
   }
-  void open_second_queue();
+  void open_further_queues(std::size_t count, bool is_replica);
 
+  struct Names {
+    NodeId in_shard{};
+    NodeId in_fast_lane{};
+  };
+
+  std::size_t shards_;
+  /// By shard, and after the last of those for the fast lane.
   std::vector<sockaddr_in> addresses_;
-  absl::flat_hash_map<std::uint64_t, NodeId> nodes_;
+  absl::flat_hash_map<std::uint64_t, Names> nodes_;
   sockaddr_in own_{};
-  Descriptor socket_;
-  std::optional<Descriptor> can_wait_;
+  /// By Queue.
+  std::deque<Descriptor> queues_;
   std::size_t route_mtu_ = SIZE_MAX;
   mutable std::atomic<bool> was_full_{false};
   mutable std::atomic<Time> queue_dropped_at_{kLongAgo};
@@ -117,7 +129,8 @@ class SendBatch {
 /// Collects single datagrams, and joins those that can share a train.
 class Outbox {
  public:
-  explicit Outbox(const Socket& socket) : sender_(socket.open_sender()), batch_(socket, sender_) {}
+  explicit Outbox(const Socket& socket, Queue lane = Queue::kUrgent)
+      : sender_(socket.open_sender(lane)), batch_(socket, sender_) {}
 
   void add(NodeId to, Bytes datagram);
   /// Never blocks. Returns how many trains the kernel refused.
@@ -142,7 +155,7 @@ struct Delivery {
   std::optional<NodeId> from;
   Bytes bytes;
   std::size_t segment = 0;
-  /// How long it lay in the socket. In the urgent queue, zero unless Socket::time_arrivals was called.
+  /// How long it lay in the socket. Outside Queue::kCanWait, zero unless Socket::time_arrivals was called.
   Duration waited{};
 
   void for_each(const auto& take) const {
@@ -158,12 +171,12 @@ class Inbox {
  public:
   static constexpr std::size_t kBatch = 32;
 
-  explicit Inbox(const Socket& socket);
+  explicit Inbox(const Socket& socket, Touch touch = Touch::kNow);
 
   /// What is waiting, up to kBatch trains. Valid until the next call. Never blocks.
   std::span<const Delivery> receive(Queue queue = Queue::kUrgent);
   /// The kernel's count of receives dropped because the socket was full.
-  [[nodiscard]] std::uint32_t overflows() const { return overflows_[0] + overflows_[1]; }
+  [[nodiscard]] std::uint32_t overflows() const { return overflows_[0] + overflows_[1] + overflows_[2]; }
 
  private:
   struct Parts {
@@ -180,7 +193,7 @@ class Inbox {
   std::array<Parts, kBatch> parts_{};
   std::array<Delivery, kBatch> deliveries_{};
   /// By queue.
-  std::array<std::uint32_t, 2> overflows_{};
+  std::array<std::uint32_t, 3> overflows_{};
 };
 
 }  // namespace tallycast

@@ -28,7 +28,7 @@ struct Alert {
   Time started;
   /// Empty while it is active.
   std::optional<Time> ended;
-  /// Whether the totals were fresh when it was raised, and their proven age.
+  /// When it was raised: how long ago the newest traffic that the meter had seen passed, and whether that is fresh.
   bool fresh = false;
   std::optional<Duration> age;
   /// Up to five replicas that carry the most, largest first, as of the last time that it was over the limit.

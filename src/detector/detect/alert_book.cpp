@@ -11,6 +11,9 @@ constexpr std::size_t kEndedPart = 8;
 /// Two lists are placed on this node's clock separately, so one may seem to begin this long after the other ended.
 constexpr Duration kJoint = std::chrono::milliseconds(5);
 
+/// A meter follows what stays above a third of the limit, so it loses no flood while the cuts hide less than this.
+constexpr double kMostHidden = 0.6;
+
 /// Whether a rate that passes neither figure of `level` cannot pass `limit`.
 bool is_within(const Rate& level, const Rate& limit) { return !lacks_figure(level, limit) && !exceeds(level, limit); }
 
@@ -31,12 +34,7 @@ void AlertBook::judge(const RateReport& report, const RuleTable& rules, Time now
     listed =
         std::find_if(listed, report.peaks.end(), [&](const RatePeak& peak) { return peak.subject >= active->first; });
     const bool is_listed = listed != report.peaks.end() && listed->subject == active->first;
-    const std::optional<Key> key = key_of(active->first);
-    bool is_calm = (!key || report.shard.has(*key)) &&
-                   prove_calm(*active, is_listed ? &*listed : nullptr, report, coverage, rules);
-    if (!key) {
-      is_calm = active->second.calm_shards.set(report.shard.index, is_calm).count() == report.shard.count;
-    }
+    const bool is_calm = prove_calm(*active, is_listed ? &*listed : nullptr, report, coverage, rules);
     active = is_calm ? end(active, coverage.current_to.value_or(now), now) : std::next(active);
   }
   if (coverage.last == kLastSubject) {
@@ -66,7 +64,6 @@ void AlertBook::take_peak(const RatePeak& peak, const RateReport& report, const 
       active.alert.peak = highest(active.alert.peak, peak.rate);
       active.alert.ingresses = peak.ingresses.empty() ? active.alert.ingresses : peak.ingresses;
       active.last_over = std::max(active.last_over, peak.at);
-      active.calm_shards.reset();
     }
   } else if (is_over && is_news(peak, now) && (bar_ == 1 || share_of(peak.rate, rule.limit) > bar_)) {
     if (active_.size() >= max_alerts_) {
@@ -99,8 +96,11 @@ bool AlertBook::prove_calm(Book::value_type& entry, const RatePeak* listed, cons
       listed == nullptr && rules.is_metered_by(report.limit, report.digest) ? rule.limit : active.metered;
   active.calm.resize(std::max<std::size_t>(active.calm.size(), report.source + 1));
   Calm& calm = active.calm[report.source];
-  // A list says nothing of rates under its floor.
-  if (coverage.made <= calm.to || !is_within(metered * (coverage.floor + coverage.shortfall), rule.limit)) {
+  // A list says nothing of rates under its floor, unless they may be over the meter's own limit.
+  const bool lists_all =
+      metered == rule.limit && coverage.floor < 1.01 * kRateFloor && coverage.shortfall < kMostHidden;
+  if (coverage.made <= calm.to ||
+      !(lists_all || is_within(metered * (coverage.floor + coverage.shortfall), rule.limit))) {
     return false;
   }
   const auto joined = [&calm](Time begin) { return begin - kJoint <= calm.to ? std::min(calm.from, begin) : begin; };

@@ -1,7 +1,6 @@
 // Starts, updates and ends alerts, by reports of rates and this node's own rules.
 #pragma once
 
-#include <bitset>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
@@ -12,13 +11,13 @@
 
 #include "detector/detect/alert.hpp"
 #include "detector/detect/rule_table.hpp"
-#include "tallycast/cluster.hpp"
 
 namespace tallycast::detect {
 
 inline constexpr std::size_t kEndedAlertsKept = 1000;
-/// A peak from longer ago than this starts no alert.
-inline constexpr Duration kOldPeak = std::chrono::seconds(1);
+/// A peak from longer ago than this starts no alert. A meter takes no tick that began much earlier than that before it,
+/// so nothing is flagged a second after its traffic.
+inline constexpr Duration kOldPeak = std::chrono::milliseconds(450);
 
 class AlertBook {
  public:
@@ -48,8 +47,6 @@ class AlertBook {
     Rate metered;
     /// By source. One source's word never fills a gap in another's, which may have seen what the first had not yet.
     std::vector<Calm> calm;
-    /// For a sum, of which each shard sees a part: those that have proved its hold time calm.
-    std::bitset<kMaxShards> calm_shards;
   };
   using Book = std::map<Subject, Active>;
 

@@ -1,7 +1,7 @@
 #include "detector/detect/detector.hpp"
 
 #include <algorithm>
-#include <ranges>
+#include <span>
 #include <utility>
 
 namespace tallycast::detect {
@@ -23,34 +23,33 @@ constexpr Duration kSurveyKept = std::chrono::seconds(3);
 Detector::Detector(DetectorOptions options)
     : variable_(options.variable),
       table_(std::make_unique<RuleTable>(std::move(options.rules), options.window)),
-      book_(options.max_alerts, std::move(options.on_alert)) {}
-
-Detector::Detector(Watch& watch, std::function<Freshness()> freshness, const DetectorOptions& options)
-    : Detector(options) {
-  meter_.emplace(watch, std::move(freshness), table_->plan(),
+      book_(options.max_alerts, std::move(options.on_alert)),
+      outlook_(options.started, options.meters) {
+  if (!options.meters) {
+    return;
+  }
+  const auto on_report = [this, pass_on = options.on_report](const RateReport& report, Time now) {
+    if (pass_on) {
+      pass_on(report, now);
+    }
+    on_rates(report, now);
+  };
+  meter_.emplace(table_->plan(),
                  RateMeterOptions{.variable = variable_,
                                   .list_every = options.on_report ? RateMeterOptions{}.list_every : kLocalListEvery,
                                   .survey = options.survey,
                                   .list_busiest = static_cast<bool>(options.on_report),
                                   .max_tracks = options.max_tracks,
                                   .reserved_tracks = options.reserved_tracks,
-                                  .on_report = [this, pass_on = options.on_report](const RateReport& report, Time now) {
-                                    if (pass_on) {
-                                      pass_on(report, now);
-                                    }
-                                    on_rates(report, now);
-                                  }});
+                                  .on_report = on_report,
+                                  .prompt = true});
 }
 
-void Detector::on_applied(const AppliedUpdate& update, Time now) {
+void Detector::attach(Replica& replica) {
   if (meter_) {
-    meter_->on_applied(update, now);
-  }
-}
-
-void Detector::on_snapshot(Time now) {
-  if (meter_) {
-    meter_->on_snapshot(now);
+    replica.observe(*meter_);
+  } else {
+    replica.listen([this](const RateReport& report, Time now) { on_rates(report, now); });
   }
 }
 
@@ -63,18 +62,11 @@ void Detector::on_rates(const RateReport& report, Time now) {
     std::ranges::for_each(report.peaks, [this](const RatePeak& peak) { peaks_.record(peak); });
   }
   outlook_.note(report, *table_, now);
-  // An aggregator that has lost its updates would show a network with no traffic.
+  // An aggregator that hears no signals would show a network with no traffic.
   if (report.survey && (meter_ || (report.age && *report.age < kSurveyKept))) {
-    surveys_[report.shard.index] = {now + kSurveyKept, *report.survey};
+    survey_ = *report.survey;
+    survey_expires_ = now + kSurveyKept;
   }
-}
-
-void Detector::on_turn(Time now) {
-  if (meter_) {
-    meter_->on_turn(now);
-  }
-  outlook_.expect(now);
-  last_turn_ = now;
 }
 
 void Detector::set_rules(Rules rules) {
@@ -89,27 +81,12 @@ std::unique_ptr<RuleTable> Detector::set_table(std::unique_ptr<RuleTable> table)
   return std::exchange(table_, std::move(table));
 }
 
-std::vector<KeyRate> Detector::busiest(std::size_t count) const {
-  std::vector<KeyRate> keys;
-  for (const auto& [expires, survey] : surveys_ | std::views::values) {
-    if (last_turn_ < expires) {
-      std::ranges::copy(survey.busiest, std::back_inserter(keys));
-    }
-  }
-  std::ranges::stable_sort(keys, std::greater<>(), [](const KeyRate& key) { return key.rate.bits_per_s; });
-  keys.resize(std::min(count, keys.size()));
-  return keys;
+std::vector<KeyRate> Detector::busiest(std::size_t count, Time now) const {
+  const std::span keys = std::span(survey_.busiest).first(std::min(count, survey_.busiest.size()));
+  return now < survey_expires_ ? std::vector(keys.begin(), keys.end()) : std::vector<KeyRate>{};
 }
 
-Rate Detector::network_rate() const {
-  Rate sum;
-  for (const auto& [expires, survey] : surveys_ | std::views::values) {
-    if (last_turn_ < expires) {
-      sum = {sum.bits_per_s + survey.all_keys.bits_per_s, sum.packets_per_s + survey.all_keys.packets_per_s};
-    }
-  }
-  return sum;
-}
+Rate Detector::network_rate(Time now) const { return now < survey_expires_ ? survey_.all_keys : Rate{}; }
 
 DetectorStats Detector::stats() const {
   return {meter_ ? meter_->stats() : RateMeterStats{}, book_.started(), book_.active()};
@@ -126,7 +103,7 @@ Rate Detector::provable_limit(Time now) const {
   return limit.rate * (times / kWeakestFlood);
 }
 
-void Detector::add_status(NodeStatus& status, Time now) const {
+void Detector::add_status(NodeStatus& status, Time now, const Outlook::Namer& name) const {
   const DetectorStats counts = stats();
   const std::uint32_t sampling = outlook_.sampling(now);
   const std::optional<Duration> proof = sampling > 1 ? time_to_prove(table_->general(), 2, sampling) : Duration{};
@@ -140,7 +117,7 @@ void Detector::add_status(NodeStatus& status, Time now) const {
        {"detector_sampling", "The most packets that one sample stood for lately.", false, sampling},
        {"detector_proof_ms", "How long samples take to prove a flood of twice the default limit.", false,
         static_cast<std::uint64_t>(std::chrono::ceil<std::chrono::milliseconds>(proof.value_or(Duration{})).count())}});
-  outlook_.add_weaknesses(status, *table_, meter_.has_value(), now);
+  outlook_.add_weaknesses(status, *table_, name, now);
   if (table_->general().rate != Rate{} && proof.value_or(Duration::max()) > kPromisedFlag) {
     status.weaken(
         "sparse_samples",

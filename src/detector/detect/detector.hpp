@@ -5,7 +5,6 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
-#include <map>
 #include <memory>
 #include <optional>
 #include <utility>
@@ -16,8 +15,9 @@
 #include "detector/detect/outlook.hpp"
 #include "detector/detect/peak_book.hpp"
 #include "detector/detect/rule_table.hpp"
-#include "tallycast/observer.hpp"
+#include "tallycast/aggregator.hpp"
 #include "tallycast/rates.hpp"
+#include "tallycast/replica.hpp"
 
 namespace tallycast::detect {
 
@@ -26,22 +26,26 @@ using tallycast::kMaxWindow;
 using tallycast::kMinWindow;
 
 struct DetectorOptions {
-  /// Updates and reports of other variables are ignored.
+  /// Signals and reports of other variables are ignored.
   std::uint32_t variable = 0;
   /// For the rules that have no window of their own.
   Duration window = std::chrono::milliseconds(20);
   /// The default limits are `rules.fallback.limit`.
   Rules rules;
-  /// Keep the figures behind Detector::busiest. A replica that takes sums has them if its aggregators keep them.
+  /// Measure the rates here: at an aggregator, or at a replica of a cluster that has none.
+  bool meters = true;
+  /// Reports are expected from this time on.
+  Time started = Clock::now();
+  /// Keep the figures behind Detector::busiest. A replica with no meter has them if its aggregators keep them.
   bool survey = false;
   /// As in RateMeterOptions. A deployed node reserves kReservedTracks.
   std::size_t max_tracks = RateMeterOptions{}.max_tracks;
   std::size_t reserved_tracks = 0;
-  /// Called at the instant that an alert starts, and again when it ends, from within the Observer calls.
-  /// It must be short, and must not throw or call Detector::set_rules.
+  /// Called at the instant that an alert starts, and again when it ends, as Replica::listen describes.
+  /// It must be short, and must not throw, or call the node or Detector::set_rules.
   std::function<void(const Alert&)> on_alert;
   /// At an aggregator: gets each of the meter's reports, for Aggregator::send_rates.
-  std::function<void(const RateReport&, Time now)> on_report;
+  RateCallback on_report;
   /// The most active alerts, at about 400 bytes each. Past it the smallest floods give way.
   std::size_t max_alerts = 262'144;
 };
@@ -53,23 +57,22 @@ struct DetectorStats : RateMeterStats {
 
 /// Judges reports of rates by its own rules. They come from a meter of its own, or from the aggregators.
 /// It has no clock, thread or lock. At a running node, call its methods inside `exclusively`.
-class Detector final : public Observer {
+class Detector final {
  public:
-  /// For a replica that takes sums. Throws Error for a bad window or rule.
+  /// Throws Error for a bad window or rule.
   explicit Detector(DetectorOptions options);
-  /// For a node that takes updates. `watch` and `freshness` are as for RateMeter.
-  Detector(Watch& watch, std::function<Freshness()> freshness, const DetectorOptions& options);
   Detector(const Detector&) = delete;
   Detector& operator=(const Detector&) = delete;
   Detector(Detector&&) = delete;
   Detector& operator=(Detector&&) = delete;
-  ~Detector() override = default;
+  ~Detector() = default;
 
-  void on_applied(const AppliedUpdate& update, Time now) override;
-  void on_snapshot(Time now) override;
-  void on_rates(const RateReport& report, Time now) override;
-  void on_turn(Time now) override;
-  [[nodiscard]] bool works_with_sums() const override { return !meter_; }
+  /// Call one of these before the node starts. The detector must live until it has stopped.
+  void attach(Replica& replica);
+  void attach(Aggregator& aggregator) { aggregator.observe(meter_.value()); }
+  /// For those that drive it without a node. Null unless it meters.
+  [[nodiscard]] RateMeter* meter() { return meter_ ? &*meter_ : nullptr; }
+  void on_rates(const RateReport& report, Time now);
 
   /// Active alerts go on under the new limits, and end after their hold time if they are now under them.
   /// Throws Error for a bad rule, and then changes nothing.
@@ -87,16 +90,17 @@ class Detector final : public Observer {
   [[nodiscard]] std::vector<Alert> ended_alerts() const { return {book_.ended().begin(), book_.ended().end()}; }
 
   /// Estimates for the last whole second, by bits and highest first. Empty without a recent survey.
-  [[nodiscard]] std::vector<KeyRate> busiest(std::size_t count) const;
+  [[nodiscard]] std::vector<KeyRate> busiest(std::size_t count, Time now) const;
   /// All keys together, over the last whole second. Zero without a recent survey.
-  [[nodiscard]] Rate network_rate() const;
+  [[nodiscard]] Rate network_rate(Time now) const;
   /// Of the keys and sums that have been on a list.
   [[nodiscard]] std::vector<RecordedPeak> peaks(Time now) const { return peaks_.peaks(now); }
   [[nodiscard]] DetectorStats stats() const;
   /// The general limit, raised by as much as the present sampling needs to prove a short flood. Weaknesses add to it.
   [[nodiscard]] Rate provable_limit(Time now) const;
   /// Adds the detector's metrics, and whatever keeps it from flagging every flood in time.
-  void add_status(NodeStatus& status, Time now) const;
+  /// `name` gives what to call a replica.
+  void add_status(NodeStatus& status, Time now, const Outlook::Namer& name = {}) const;
 
  private:
   std::uint32_t variable_;
@@ -104,9 +108,8 @@ class Detector final : public Observer {
   AlertBook book_;
   Outlook outlook_;
   PeakBook peaks_;
-  /// By shard, each with the time when it expires.
-  std::map<std::size_t, std::pair<Time, RateSurvey>> surveys_;
-  Time last_turn_;
+  RateSurvey survey_;
+  Time survey_expires_ = Time::min();
   std::optional<RateMeter> meter_;
 };
 

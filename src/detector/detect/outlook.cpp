@@ -1,10 +1,10 @@
 #include "detector/detect/outlook.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
-#include <utility>
-
-#include "detector/detect/alert_book.hpp"
+#include <tuple>
 
 namespace tallycast::detect {
 namespace {
@@ -13,10 +13,16 @@ using namespace std::chrono_literals;
 
 /// Lists come at least every 800 ms, and a reload reaches the nodes one by one.
 constexpr Duration kPatience = 1500ms;
-/// Totals that are never proved fresher than this hold floods back for longer than any usual distance explains.
-constexpr Duration kLate = 150ms;
-/// The margin between the limit and the weakest flood that is promised a flag.
+/// A flag takes 20 ms of its 50 when nothing is delayed.
+constexpr Duration kLate = 30ms;
+/// The shortest flood that is promised a flag, and how far over the limit it is.
+constexpr Duration kShortestFlood = 30ms;
+constexpr double kWeakestFlood = 1.15;
+/// These two share the margin between that flood and the limit.
 constexpr double kHarmlessShortfall = 0.1;
+constexpr double kHarmlessLoss = 0.03;
+/// One window may lose this many times the mean.
+constexpr double kLossOfWorstWindow = 2;
 
 Counts per_second(const Rate& rate) {
   const auto whole = [](double value) { return static_cast<std::uint64_t>(std::ceil(std::clamp(value, 0.0, 1e18))); };
@@ -34,6 +40,48 @@ std::optional<Counts> gap(const RateLimit& metered, std::uint64_t digest, const 
       {above(metered.rate.bits_per_s, own.rate.bits_per_s), above(metered.rate.packets_per_s, own.rate.packets_per_s)});
 }
 
+std::string describe(const SomeReplicas& some, const Outlook::Namer& name) {
+  const std::string named = name ? name(some.named) : fmt::format("replica {}", fmt::join(some.named, ", "));
+  return some.count > some.named.size() ? fmt::format("{} ingresses, among them {}", some.count, named) : named;
+}
+
+void add_health(NodeStatus& status, const RateCoverage& coverage, const RuleTable& rules, const Outlook::Namer& name) {
+  const SignalHealth& health = coverage.health;
+  const double sure = std::max(kWeakestFlood, 1 + coverage.shortfall);
+  if (health.silent.count > 0) {
+    status.weaken("silent_ingress",
+                  fmt::format("Nothing is heard from {}, so traffic that enters there is not seen.",
+                              describe(health.silent, name)),
+                  Counts{});
+  }
+  if (health.longest_tick > Duration{}) {
+    const double thinned = std::chrono::duration<double>(health.longest_tick) / kShortestFlood;
+    status.weaken("long_ticks",
+                  fmt::format("The ticks of {} are held up, so floods there are flagged late and short ones are "
+                              "thinned. Check for a CPU quota or a lack of cores.",
+                              describe(health.late, name)),
+                  excess(rules, 1 + (sure * (thinned - 1))));
+  } else if (health.late.count > 0) {
+    status.weaken("late_signals",
+                  fmt::format("The signals of {} come late or with gaps, so floods that enter there are flagged late. "
+                              "Check their links, and the load of the switches and the meters.",
+                              describe(health.late, name)),
+                  Counts{});
+  }
+  if (health.loss > kHarmlessLoss) {
+    status.weaken("lost_signals",
+                  "Signals are being lost, so floods near the limit may not be flagged. Larger floods still are. "
+                  "Check the links, and the load of the switches and the meters.",
+                  excess(rules, 1 + (sure * kLossOfWorstWindow * health.loss / std::max(1 - health.loss, 0.01))));
+  }
+  if (coverage.shortfall > kHarmlessShortfall) {
+    status.weaken("cuts",
+                  "The limits are so low that signals leave out entries which matter, so floods near the limit may not "
+                  "be flagged. Larger floods still are.",
+                  excess(rules, 1 + coverage.shortfall));
+  }
+}
+
 }  // namespace
 
 Counts excess(const RuleTable& rules, double times) { return per_second(rules.general().rate * (times - 1)); }
@@ -45,64 +93,48 @@ void Outlook::note(const RateReport& report, const RuleTable& rules, Time now) {
   const RateCoverage& coverage = *report.coverage;
   sources_.resize(std::max<std::size_t>(sources_.size(), report.source + 1));
   std::optional<Source>& source = sources_[report.source];
-  const bool is_timely = coverage.current_to >= coverage.made - kLate && now - coverage.made <= kOldPeak;
   const Source before = source.value_or(Source{});
-  const std::optional<Time> agreed = rules.is_metered_by(report.limit, report.digest) ? now : before.agreed;
-  source = {now, is_timely ? now : before.timely, agreed, coverage, report.limit, report.digest, report.shard};
-  shards_ = report.shard.count;
+  // The later parts of a long list are paced, so only the first shows how long the way is.
+  const bool is_late = !has_meter_ && coverage.first == Subject{} && now - coverage.made > kLate;
+  source = {now,
+            rules.is_metered_by(report.limit, report.digest) ? now : before.agreed,
+            is_late ? now : before.late,
+            coverage,
+            report.limit,
+            report.digest};
 }
 
-const Outlook::Source* Outlook::deciding(const RuleTable& rules, Time now) const {
-  const auto rank = [&](const Source* source) {
-    return source == nullptr ? std::pair(2, 0.0)
-                             : std::pair(rules.is_metered_by(source->limit, source->digest) ? 0 : 1,
-                                         source->coverage.floor + source->coverage.shortfall);
+const Outlook::Source* Outlook::best(const RuleTable& rules, Time now) const {
+  const auto rank = [&](const Source& source) {
+    const RateCoverage& coverage = source.coverage;
+    return std::tuple(!coverage.current_to, !rules.is_metered_by(source.limit, source.digest),
+                      coverage.health.silent.count, coverage.health.late.count > 0 || source.late >= now - kPatience,
+                      coverage.floor + coverage.shortfall + coverage.health.loss);
   };
-  std::vector<const Source*> best(shards_);
+  const Source* best = nullptr;
   for (const std::optional<Source>& source : sources_) {
-    if (source && source->timely >= now - kPatience) {
-      const Source*& of_shard = best.at(source->shard.index);
-      of_shard = std::ranges::min(of_shard, &*source, {}, rank);
+    if (source && now - source->coverage.made <= kPatience && (best == nullptr || rank(*source) < rank(*best))) {
+      best = &*source;
     }
   }
-  return std::ranges::max(best, {}, rank);
+  return best;
 }
 
-void Outlook::add_blindness(NodeStatus& status, bool has_meter, Time now) const {
-  if (has_meter) {
-    // Until its totals have been current once, the node itself says that it is catching up.
-    if (any_source([](const Source& own) { return own.timely.has_value(); })) {
-      status.weaken("late_totals",
-                    "The totals here are not proved current, so floods may be flagged late or not at all. Check the "
-                    "switches, the witnesses and this node's load.");
+void Outlook::add_weaknesses(NodeStatus& status, const RuleTable& rules, const Namer& name, Time now) const {
+  const Source* const source = best(rules, now);
+  if (source == nullptr || !source->coverage.current_to) {
+    // A node that is not ready says so itself.
+    if (!status.ready || now - started_ <= kPatience) {
+      return;
     }
-  } else if (!began_ || now - *began_ <= kPatience) {
+    if (source != nullptr) {
+      status.weaken("no_signals", "No ingress is heard, so no flood is flagged. Check the switches and the leaves.");
+    } else if (!has_meter_) {
+      status.weaken("no_rates",
+                    "No aggregator's rates arrive here, so no flood is flagged. Check that a switch and an aggregator "
+                    "run.");
+    }
     return;
-  } else if (any_source([now](const Source& other) {
-               return now - other.heard <= kPatience && other.timely < now - kPatience;
-             })) {
-    status.weaken("late_rates",
-                  "The aggregators' totals are not proved current, so floods may be flagged late or not at all. Check "
-                  "the witnesses and the aggregators' load.");
-  } else {
-    status.weaken("no_rates", shards_ == 1 ? "No aggregator's rates arrive here, so no flood is flagged. Check that a "
-                                             "switch and an aggregator run."
-                                           : "No rates arrive here from the aggregators of a shard, so floods on its "
-                                             "prefixes are not flagged. Check that they and a switch run.");
-  }
-}
-
-void Outlook::add_weaknesses(NodeStatus& status, const RuleTable& rules, bool has_meter, Time now) const {
-  const Source* const source = deciding(rules, now);
-  if (source == nullptr) {
-    add_blindness(status, has_meter, now);
-    return;
-  }
-  if (any_source([&](const Source& other) { return rules.splits_a_sum(other.shard); })) {
-    status.weaken("split_sum",
-                  "A group with a limit on its sum has prefixes in several shards, and is flagged only when one "
-                  "shard's part passes the limit. Divide the group, or let this replica take updates.",
-                  Counts{});
   }
   if (!rules.is_metered_by(source->limit, source->digest) && source->agreed < now - kPatience) {
     status.weaken("other_rules",
@@ -110,12 +142,13 @@ void Outlook::add_weaknesses(NodeStatus& status, const RuleTable& rules, bool ha
                   "flagged late or not at all. Give all nodes the same rules file, and reload.",
                   gap(source->limit, source->digest, rules));
   }
-  if (source->coverage.shortfall > kHarmlessShortfall) {
-    status.weaken("cuts",
-                  "Overloaded ingresses hold back so much that floods near the limit may not be flagged. Larger floods "
-                  "still are.",
-                  excess(rules, 1 + source->coverage.shortfall));
+  if (source->late >= now - kPatience) {
+    status.weaken("late_rates",
+                  "The aggregators' rates come late, so floods are flagged late here. Check this replica's link and "
+                  "its host's load.",
+                  Counts{});
   }
+  add_health(status, source->coverage, rules, name);
   if (const double pressure = source->coverage.floor / kRateFloor; pressure > 1.01) {
     status.weaken("too_many_floods",
                   "More prefixes are near or over their limits than can be followed at once, so the smaller floods "

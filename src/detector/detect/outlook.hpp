@@ -1,9 +1,10 @@
 // Says when the reports of rates are not enough to flag every flood in time.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "detector/detect/rule_table.hpp"
@@ -13,13 +14,15 @@ namespace tallycast::detect {
 
 class Outlook {
  public:
-  /// Reports are expected from the first call on.
-  void expect(Time now) { began_ = began_.value_or(now); }
-  void note(const RateReport& report, const RuleTable& rules, Time now);
+  /// Lists some replicas for a sentence.
+  using Namer = std::function<std::string(const std::vector<std::uint16_t>&)>;
 
-  /// One good source is enough for a shard, so it describes the best one of the worst shard.
-  /// `has_meter` says that the only source is on this node.
-  void add_weaknesses(NodeStatus& status, const RuleTable& rules, bool has_meter, Time now) const;
+  /// Reports are expected from `started` on. `has_meter` says that their only source is on this node.
+  Outlook(Time started, bool has_meter) : started_(started), has_meter_(has_meter) {}
+
+  void note(const RateReport& report, const RuleTable& rules, Time now);
+  /// One good source is enough, so it describes the best. Without a namer, replicas go by their ids.
+  void add_weaknesses(NodeStatus& status, const RuleTable& rules, const Namer& name, Time now) const;
   /// The most packets that one sample has stood for lately.
   [[nodiscard]] std::uint32_t sampling(Time now) const;
 
@@ -27,25 +30,19 @@ class Outlook {
   /// The latest list of one meter.
   struct Source {
     Time heard;
-    /// When a list last came from totals that were current.
-    std::optional<Time> timely;
-    /// When a list last came that was measured by this node's rules.
+    /// When a list last came that was measured by this node's rules, and when one last came late.
     std::optional<Time> agreed;
+    std::optional<Time> late;
     RateCoverage coverage;
     RateLimit limit;
     std::uint64_t digest = 0;
-    MeterShard shard;
   };
 
-  /// Null if some shard has no timely source.
-  [[nodiscard]] const Source* deciding(const RuleTable& rules, Time now) const;
-  void add_blindness(NodeStatus& status, bool has_meter, Time now) const;
-  [[nodiscard]] bool any_source(const auto& holds) const {
-    return std::ranges::any_of(sources_, [&](const std::optional<Source>& source) { return source && holds(*source); });
-  }
+  /// Null if no meter's lists arrive.
+  [[nodiscard]] const Source* best(const RuleTable& rules, Time now) const;
 
-  std::optional<Time> began_;
-  std::size_t shards_ = 1;
+  Time started_;
+  bool has_meter_;
   std::vector<std::optional<Source>> sources_;
 };
 

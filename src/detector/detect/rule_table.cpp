@@ -1,6 +1,5 @@
 #include "detector/detect/rule_table.hpp"
 
-#include <algorithm>
 #include <utility>
 
 namespace tallycast::detect {
@@ -9,18 +8,9 @@ RuleTable::RuleTable(Rules rules, Duration window)
     : plan_(rules.query(window)), rules_(std::move(rules)), window_(window) {
   for (std::vector<GroupRule>* const groups : {&rules_.each, &rules_.sums}) {
     for (GroupRule& group : *groups) {
-      if (!group.keys.empty()) {
-        const auto [lowest, highest] = std::ranges::minmax(group.keys);
-        group.keys = std::vector{lowest, highest};
-      }
+      group.keys = std::vector<Key>();
     }
   }
-}
-
-bool RuleTable::splits_a_sum(const MeterShard& shard) const {
-  return std::ranges::any_of(rules_.sums, [&](const GroupRule& sum) {
-    return !sum.keys.empty() && shard.has(sum.keys.front()) != shard.has(sum.keys.back());
-  });
 }
 
 const Rule& RuleTable::rule(Subject subject) const {

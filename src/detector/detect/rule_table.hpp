@@ -26,12 +26,10 @@ class RuleTable {
   }
   [[nodiscard]] Duration window(const Rule& rule) const { return rule.window.value_or(window_); }
   [[nodiscard]] unsigned min_samples() const { return rules_.min_samples; }
-  /// Whether the shard has some of the keys of a sum, and not all.
-  [[nodiscard]] bool splits_a_sum(const MeterShard& shard) const;
 
  private:
   RatePlan plan_;
-  /// The plan has their keys, so each group keeps only its lowest and its highest.
+  /// Without their keys, which the plan has.
   Rules rules_;
   Duration window_;
   Rule no_limit_;

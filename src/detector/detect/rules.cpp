@@ -37,18 +37,7 @@ RateQuery Rules::query(Duration window) const {
   return {limit_of(fallback, window), groups_of(each, window), groups_of(sums, window), min_samples};
 }
 
-Limits Rules::limits() const {
-  Limits limits{.general = fallback.limit};
-  for (const GroupRule& group : each) {
-    limits.groups.push_back({group.rule.limit, group.keys});
-  }
-  for (const GroupRule& group : sums) {
-    const auto parts = static_cast<double>(std::max<std::size_t>(group.keys.size(), 1));
-    limits.groups.push_back(
-        {{group.rule.limit.bits_per_s / parts, group.rule.limit.packets_per_s / parts}, group.keys});
-  }
-  return limits;
-}
+Limits Rules::limits() const { return query(RateLimit{}.window).limits(); }
 
 void Rules::validate() const { query(RateLimit{}.window).validate(); }
 

@@ -47,7 +47,7 @@ struct Rules {
 
   /// What a meter must measure for these rules. Throws Error for a bad hold time.
   [[nodiscard]] RateQuery query(Duration window) const;
-  /// For Variable::set_limits. Each key of a sum gets an equal part of its limit.
+  /// For Variable::set_limits.
   [[nodiscard]] Limits limits() const;
   /// Throws Error, naming the rule and the cause.
   void validate() const;

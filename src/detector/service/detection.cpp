@@ -8,6 +8,7 @@
 #include "detector/act/alert_json.hpp"
 #include "detector/detect/rule_table.hpp"
 #include "detector/service/counts_api.hpp"
+#include "detector/service/node_name.hpp"
 #include "detector/service/outlook.hpp"
 
 namespace tallycast::service {
@@ -56,10 +57,15 @@ void Detection::apply(Configuration next) {
 
 void Detection::add_to(NodeReport& report) const {
   const auto current = configuration();
+  const auto name = [known = roster_->get()](const std::vector<std::uint16_t>& replicas) {
+    std::vector<NodeName> nodes;
+    std::ranges::transform(replicas, std::back_inserter(nodes), [](auto id) { return NodeName{Role::kReplica, id}; });
+    return list(nodes, known->cluster);
+  };
   Rate limit;
   host_.exclusively([&] {
     limit = detector_->provable_limit(Clock::now());
-    detector_->add_status(report.status, Clock::now());
+    detector_->add_status(report.status, Clock::now(), name);
     for (const detect::Alert& alert : detector_->active_alerts(kMostFloodSeries)) {
       floods_.note(alert);
     }
@@ -67,7 +73,7 @@ void Detection::add_to(NodeReport& report) const {
   });
   report.loaded = {current->table->changes().size(), current->table->changes_digest(), current->rules.digest};
   report.freshness = host_.freshness();
-  assess(report, limit, roster_->get()->cluster);
+  assess(report, limit);
 }
 
 void Detection::add_to(Routes& routes) const {
@@ -109,8 +115,8 @@ Response Detection::top(const Request& request) const {
   std::vector<detect::KeyRate> busiest;
   detect::Rate network;
   host_.exclusively([&] {
-    busiest = detector_->busiest(count);
-    network = detector_->network_rate();
+    busiest = detector_->busiest(count, Clock::now());
+    network = detector_->network_rate(Clock::now());
   });
   Json answer = to_json(host_.freshness());
   answer["network"] = to_json(network);

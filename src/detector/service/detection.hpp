@@ -34,7 +34,7 @@ class Detection {
   /// `roster` must outlive it.
   Detection(Configuration first, const Roster& roster, Host host);
 
-  /// For the host's thread, or inside `exclusively`.
+  /// Use it inside `exclusively`.
   [[nodiscard]] detect::Detector& detector() const { return *detector_; }
   /// Its `compiled` is empty, since the detector has those.
   [[nodiscard]] std::shared_ptr<const Configuration> configuration() const;
@@ -57,7 +57,7 @@ class Detection {
   Host host_;
   Time started_ = Clock::now();
   AttacksApi attacks_;
-  /// For the host's thread, or inside `exclusively`.
+  /// For the detector's calls, or inside `exclusively`.
   mutable FloodBoard floods_;
   std::unique_ptr<detect::Detector> detector_;
   mutable std::mutex mutex_;

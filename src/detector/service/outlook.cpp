@@ -6,7 +6,6 @@
 #include <cmath>
 
 #include "detector/service/figures.hpp"
-#include "detector/service/node_name.hpp"
 
 namespace tallycast::service {
 namespace {
@@ -16,19 +15,6 @@ constexpr double kSureMargin = 1.15;
 
 bool is_blind(const NodeStatus& status) {
   return std::ranges::any_of(status.weaknesses, [](const Weakness& weakness) { return !weakness.unseen; });
-}
-
-void note_silence(NodeStatus& status, const std::vector<std::uint16_t>& silent, const Cluster& cluster) {
-  if (silent.size() >= cluster.replicas.size() - std::ranges::count_if(cluster.replicas, &NodeSpec::retired)) {
-    status.weaken("no_updates", "No ingress is heard. Check the switches, the leaves and the witnesses.");
-  } else if (!silent.empty()) {
-    std::vector<NodeName> nodes;
-    std::ranges::transform(silent, std::back_inserter(nodes), [](auto id) { return NodeName{Role::kReplica, id}; });
-    status.weaken(
-        "silent_ingress",
-        fmt::format("Nothing is heard from {}, so traffic that enters there is not seen.", list(nodes, cluster)),
-        Counts{});
-  }
 }
 
 /// To two digits, so that the sentence does not change at every look.
@@ -52,16 +38,13 @@ Rate sure_rate(const NodeStatus& status, const Rate& limit) {
 
 }  // namespace
 
-void assess(NodeReport& report, const Rate& limit, const Cluster& cluster) {
+void assess(NodeReport& report, const Rate& limit) {
   NodeStatus& status = report.status;
   if (!status.ready) {
     if (!is_blind(status)) {
       status.weaknesses.push_back({"not_ready"});
     }
     return;
-  }
-  if (report.freshness && !is_blind(status)) {
-    note_silence(status, report.freshness->silent_publishers, cluster);
   }
   if (is_blind(status)) {
     status.problems.emplace_back("Detection is blind: no flood is sure to be flagged, at any rate.");

@@ -5,8 +5,8 @@
 
 namespace tallycast::service {
 
-/// Adds the weaknesses that the report's readiness and freshness show, then sets NodeReport::sure for prefixes with
+/// Adds the weakness of a node that is not ready, then sets NodeReport::sure for prefixes with
 /// this limit, and says it among the problems.
-void assess(NodeReport& report, const Rate& limit, const Cluster& cluster);
+void assess(NodeReport& report, const Rate& limit);
 
 }  // namespace tallycast::service

@@ -12,14 +12,14 @@ TrafficAggregator::TrafficAggregator(const Settings& settings, const Roster& ros
                   .serving = [this] { return aggregator_.caught_up(); },
                   .peers = {&roster, settings.token, [this] { return aggregator_.freshness().silent_publishers; }},
                   .make_detector = [this](detect::DetectorOptions some) { return make_detector(std::move(some)); }}) {
-  aggregator_.observe(detection_.detector());
+  aggregator_.watch(kTrafficVariable).set_step(kNoEntries);
+  detection_.detector().attach(aggregator_);
 }
 
 std::unique_ptr<detect::Detector> TrafficAggregator::make_detector(detect::DetectorOptions options) {
   options.variable = aggregator_.index_of(kTrafficVariable);
   options.on_report = [this](const RateReport& report, Time now) { aggregator_.send_rates(report, now); };
-  return std::make_unique<detect::Detector>(
-      aggregator_.watch(kTrafficVariable), [this] { return aggregator_.freshness(); }, options);
+  return std::make_unique<detect::Detector>(std::move(options));
 }
 
 Routes TrafficAggregator::routes() {

@@ -1,4 +1,4 @@
-// The program's aggregator: it measures the rates of the traffic for the replicas that take sums.
+// The program's aggregator: it measures the rates of the traffic for the replicas.
 #pragma once
 
 #include "detector/service/detection.hpp"

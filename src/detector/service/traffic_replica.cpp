@@ -49,7 +49,10 @@ TrafficReplica::TrafficReplica(const Settings& settings, const Roster& roster, s
       counts_(traffic_, settings.cluster, [this] { return table_for_clients(); }),
       claims_(replica_, settings.cluster) {
   replica_.observe(*this);
-  replica_.observe(detection_.detector());
+  detection_.detector().attach(replica_);
+  if (settings.cluster.replicas[id].takes == Takes::kUpdates) {
+    traffic_.watch().set_step(kNoEntries);
+  }
 }
 
 TrafficReplica::~TrafficReplica() { replica_.stop(Duration::zero()); }
@@ -61,11 +64,8 @@ std::unique_ptr<detect::Detector> TrafficReplica::make_detector(detect::Detector
     first(alert);
     on_alert(alert);
   };
-  if (settings_->cluster.replicas[id_].takes == Takes::kSums) {
-    return std::make_unique<detect::Detector>(std::move(options));
-  }
-  return std::make_unique<detect::Detector>(
-      traffic_.watch(), [this] { return replica_.freshness(); }, std::move(options));
+  options.meters = settings_->cluster.aggregators.empty();
+  return std::make_unique<detect::Detector>(std::move(options));
 }
 
 void TrafficReplica::on_alert(const detect::Alert& alert) {

@@ -13,8 +13,7 @@ constexpr std::size_t kMostBacklog = std::size_t{32} << 20U;
 bool is_for_second_thread(Bytes datagram) {
   const std::optional<Frame> frame = Frame::open(datagram);
   const Kind kind = frame ? frame->kind() : Kind::kUpdate;
-  return kind == Kind::kQuery || kind == Kind::kReply || kind == Kind::kPageRequest ||
-         (kind == Kind::kEcho && frame->topic() < kRatesTopic);
+  return kind == Kind::kQuery || kind == Kind::kReply || kind == Kind::kPageRequest || kind == Kind::kEcho;
 }
 
 }  // namespace
@@ -93,7 +92,6 @@ Time AggregatorMachine::poll(Time now) {
   witness_lives_.tell_outranked(now);
   const Time next = std::min(subscriber_.poll(now), link_.poll(now));
   observer_->on_turn(now);
-  const Time rates = rates_.poll(now);
   const Time asked = subscriber_.caught_up() ? proof_.poll(now) : kNever;
   if (proof_.has_news(now)) {
     fill_feed(now);
@@ -101,7 +99,7 @@ Time AggregatorMachine::poll(Time now) {
   if (!feed_.empty()) {
     sink_->take(std::exchange(feed_, {}));
   }
-  return std::min({next, rates, asked, now + context_->cluster.tuning.tick});
+  return std::min({next, asked, now + context_->cluster.tuning.tick});
 }
 
 NodeStatus AggregatorMachine::status(Time now) const {

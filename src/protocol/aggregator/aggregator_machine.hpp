@@ -3,13 +3,12 @@
 
 #include "protocol/aggregator/feeder.hpp"
 #include "protocol/aggregator/saved_proof.hpp"
-#include "protocol/rates/sender.hpp"
 #include "protocol/replica/subscriber.hpp"
 #include "protocol/sync/heard_lives.hpp"
 
 namespace tallycast {
 
-/// Queries, requests for pages and the echoes of rollups are passed on unread, so that they never delay rates.
+/// Queries, requests for pages and the echoes of rollups are passed on unread, so that they never delay updates.
 class AggregatorMachine final : public Machine {
  public:
   /// All three must outlive it.
@@ -21,7 +20,6 @@ class AggregatorMachine final : public Machine {
   [[nodiscard]] NodeStatus status(Time now) const override;
 
   [[nodiscard]] Subscriber& subscriber() { return subscriber_; }
-  [[nodiscard]] RateSender& rates() { return rates_; }
 
  private:
   void receive_frame(NodeId from, Bytes datagram, Time now);
@@ -36,7 +34,6 @@ class AggregatorMachine final : public Machine {
   Subscriber subscriber_;
   SavedProof proof_;
   Feeder feeder_;
-  RateSender rates_{*context_, link_};
   /// What this turn has for the second thread.
   Feed feed_;
   bool has_fed_ = false;

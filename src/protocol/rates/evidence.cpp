@@ -38,10 +38,10 @@ void weigh(double mean, double sum, double variance, double strength, double& be
 
 }  // namespace
 
-void Evidence::add(const AppliedUpdate& update, Time end, Amount amount) {
+void Evidence::add(const Piece& piece, Time end, Amount amount) {
   Amount variance;
-  if (update.sampling > 1) {
-    const auto sampling = static_cast<float>(update.sampling);
+  if (piece.sampling > 1) {
+    const auto sampling = static_cast<float>(piece.sampling);
     const float packet = std::max(kFullPacket, amount.bytes / std::max(amount.packets, 1.0F));
     variance = {amount.bytes * std::min(amount.bytes, sampling * packet),
                 amount.packets * std::min(amount.packets, sampling)};
@@ -54,7 +54,7 @@ void Evidence::add(const AppliedUpdate& update, Time end, Amount amount) {
       bucket = {.number = number};
     }
     if (number == bucket.number) {
-      bucket.begin = std::min(bucket.begin, end - (update.end - update.begin));
+      bucket.begin = std::min(bucket.begin, end - piece.span);
       bucket.sum.add(amount, 1);
       bucket.variance.add(variance, 1);
     }

@@ -28,8 +28,8 @@ class Evidence {
 
   explicit Evidence(Duration window) : window_(window) {}
 
-  /// `end` is the update's, or earlier if that lies in the future.
-  void add(const AppliedUpdate& update, Time end, Amount amount);
+  /// `end` is the piece's, or earlier if that lies in the future.
+  void add(const Piece& piece, Time end, Amount amount);
   /// For each counter, the span that proves the most.
   [[nodiscard]] Estimate estimate(float strength) const;
   void clear() { scales_ = {}; }

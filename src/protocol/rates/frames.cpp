@@ -6,6 +6,7 @@
 #include <type_traits>
 #include <utility>
 
+#include "protocol/fast/messages.hpp"
 #include "protocol/wire/datagram_size.hpp"
 
 namespace tallycast::rates {
@@ -13,8 +14,7 @@ namespace {
 
 using std::chrono::microseconds;
 
-/// The anchors and two lengths.
-constexpr std::size_t kMostPartBytes = kLeastMaxBody - (kMostAnchors * 14) - 8;
+constexpr std::size_t kMostPartBytes = kLeastMaxBody - RatesFrame::kFixedBytes;
 constexpr std::size_t kMostIngresses = 5;
 
 /// The two directions of each kind of field. The layout below is written once for both.
@@ -141,12 +141,23 @@ void peak_fields(auto& io, auto& peak, const RateLimit& general) {
   }
 }
 
+void health_fields(auto& io, auto& health) {
+  io.single(health.loss);
+  for (auto* const some : {&health.silent, &health.late}) {
+    io.whole(some->count);
+    for (auto& replica : io.list(some->named, SomeReplicas::kMostNamed)) {
+      io.whole(replica);
+    }
+  }
+  io.span(health.delay);
+  io.span(health.longest_tick);
+}
+
 /// All but the peaks, which fill the rest of a part.
 void head_fields(auto& io, auto& report) {
   io.whole(report.variable);
   kLimitFields(io, report.limit);
   io.whole(report.digest);
-  io.whole(report.fresh);
   optional_field(io, report.age, [&](auto& age) { io.span(age); });
   optional_field(io, report.coverage, [&](auto& coverage) {
     io.subject(coverage.first);
@@ -158,6 +169,7 @@ void head_fields(auto& io, auto& report) {
     optional_field(io, coverage.current_to, [&](auto& time) { io.time(time); });
     io.single(coverage.shortfall);
     io.whole(coverage.sampling);
+    health_fields(io, coverage.health);
   });
   optional_field(io, report.survey, [&](auto& survey) {
     kRateFields(io, survey.all_keys);
@@ -171,11 +183,7 @@ void head_fields(auto& io, auto& report) {
 }  // namespace
 
 std::vector<Buffer> encode(const RateReport& report, Time made) {
-  RateReport head{.variable = report.variable,
-                  .limit = report.limit,
-                  .digest = report.digest,
-                  .fresh = report.fresh,
-                  .age = report.age};
+  RateReport head{.variable = report.variable, .limit = report.limit, .digest = report.digest, .age = report.age};
   const auto encode_head = [made](const RateReport& of) {
     Buffer bytes;
     Out out(bytes, made);

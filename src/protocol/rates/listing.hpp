@@ -34,7 +34,7 @@ class Listing {
   bool add(const RatePeak& peak);
   void set_ingresses(Subject subject, std::vector<IngressShare> ingresses);
   void note(const Strain& strain) { spans_[lists_ % kListsKept].strain.include(strain); }
-  /// Updates may have gone unseen, so no list is complete before this.
+  /// Signals may have gone unseen, so no list is complete before this.
   void restart(Time complete_from) { complete_from_ = std::max(complete_from_, complete_from); }
 
   [[nodiscard]] std::size_t size() const { return listed_.size(); }

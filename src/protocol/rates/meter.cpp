@@ -1,14 +1,18 @@
 // Follows the busy keys exactly, and lets the sieve choose which those are.
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <optional>
 #include <ranges>
 #include <utility>
 
-#include "protocol/rates/recent_updates.hpp"
+#include "protocol/fast/signal_sink.hpp"
+#include "protocol/fast/timers.hpp"
+#include "protocol/rates/reception.hpp"
 #include "protocol/rates/reporter.hpp"
+#include "protocol/rates/ring.hpp"
 #include "protocol/rates/sieve.hpp"
 #include "protocol/rates/survey.hpp"
 #include "protocol/rates/table.hpp"
@@ -40,8 +44,12 @@ constexpr std::size_t kMostTracksFetched = 64;
 constexpr int kSlotsRecalled = 150;
 constexpr std::size_t kBusiestListed = 16;
 constexpr Counts kEveryEntry{1, 1};
+/// The ring holds about 300 ms of signals of one full frame each.
+constexpr std::size_t kRingOfReplica = 8192;
+constexpr std::size_t kLeastRing = std::size_t{1} << 19U;
+constexpr std::size_t kMostRing = std::size_t{1} << 21U;
 
-/// An entry that passed the Watch by its size.
+/// An entry that passed the sampler by its size.
 struct Sighting {
   Key key{};
   Amount amount;
@@ -55,7 +63,7 @@ struct Lane {
 
   Grid grid;
   Sieve sieve;
-  /// Of the update in hand.
+  /// Of the piece in hand.
   Spread spread;
   /// Windows far behind the rest are past recall. A healed ingress's backlog would only make work.
   bool is_recent = false;
@@ -69,28 +77,51 @@ struct Lane {
 
 using namespace rates;  // NOLINT(google-build-using-namespace): the public class is built from these parts.
 
-class RateMeter::State {
+class RateMeter::State final : public SignalSink {
  public:
-  State(Watch& watch, std::function<Freshness()> freshness, RateMeterOptions options)
+  explicit State(RateMeterOptions options)
       : variable_(options.variable),
         lists_busiest_(options.list_busiest),
         survey_(options.survey ? std::make_unique<Survey>() : nullptr),
-        watch_(watch),
         pool_(std::min(options.reserved_tracks, options.max_tracks)),
         max_tracks_(std::max<std::size_t>(options.max_tracks, 1)),
-        reporter_(std::move(freshness), std::move(options)) {}
+        reporter_(std::move(options)) {}
 
-  void apply(const AppliedUpdate& update, Time now) {
-    if (update.variable != variable_) {
-      return;
+  void join(const Cluster& cluster) override {
+    if (variable_ >= cluster.variables.size() || ring_) {
+      throw Error(ring_ ? "a meter can run at only one node"
+                        : fmt::format("the cluster has no variable {}", variable_));
     }
-    recent_.add(update);
-    reporter_.note(update, now);
-    if (survey_ && survey_->add_update(update)) {
-      add_to_survey(update);
+    keys_ = cluster.variables[variable_].keys;
+    ring_.emplace(keys_ + kMostSums, std::clamp(cluster.replicas.size() * kRingOfReplica, kLeastRing, kMostRing));
+    reception_.emplace(cluster, variable_);
+    reporter_.set_freshness_bound(cluster.tuning.freshness_bound);
+    set_marks();
+  }
+
+  RateMeterOptions& options() override { return reporter_.options(); }
+
+  void receive(const Signal& signal, const SignalArrival& arrival) override {
+    const std::span<const Reception::Block> blocks = reception_->receive(signal, arrival, table_->general().limit.rate);
+    if (survey_ && !blocks.empty()) {
+      survey_->add_totals(signal.totals);
     }
-    stats_.entries_seen += update.entries.size();
-    if (update.entries.empty() || !spread(update, now)) {
+    for (const Reception::Block& block : blocks) {
+      apply(block, signal.sums_digest == table_->members().digest(), arrival.now);
+    }
+    reporter_.flush(arrival.now);
+  }
+
+  void apply(const Reception::Block& block, bool has_sums, Time now) {
+    const Piece& piece = block.piece;
+    const std::span<const Entry> entries = ring_->push(piece, block.entries);
+    reporter_.note(piece, ring_->last());
+    if (survey_ && survey_->wants(entries.size())) {
+      add_to_survey(entries);
+    }
+    stats_.entries_seen += entries.size();
+    const bool adds_up = !has_sums && !sums_.empty();
+    if ((entries.empty() && !adds_up) || !spread(piece, now)) {
       return;
     }
     // A turn starts with cold caches. A few tracks take most entries, and fetching them together overlaps the misses.
@@ -98,29 +129,28 @@ class RateMeter::State {
     if (std::exchange(is_cold_, false) && tracks_.size() <= kMostTracksFetched) {
       std::ranges::for_each(tracks_, [&](const auto& track) { track->prefetch(general.spread); });
     }
-    for (const Entry& entry : update.entries) {
-      if (const auto found = by_key_.find(entry.key); found != by_key_.end()) {
+    for (const Entry& entry : entries) {
+      if (raw(entry.key) >= keys_) [[unlikely]] {
+        const std::size_t sum = raw(entry.key) - keys_;
+        expect(has_sums && sum < sums_.size() ? sums_[sum] : nullptr, entry);
+      } else if (const auto found = by_key_.find(entry.key); found != by_key_.end()) {
         expect(found->second, entry);
       } else if (const Lane& lane = lanes_.size() == 1 ? general : lanes_[table_->profile(entry.key).window];
                  lane.is_recent) {
         lane.sieve.prefetch(entry.key);
-        sightings_.push_back({entry.key, Amount::of(entry.counts), update.end, update.end - update.begin});
+        sightings_.push_back({entry.key, Amount::of(entry.counts), piece.end, piece.span});
       }
     }
-    add_expected(update, now);
-    if (!sums_.empty()) {
-      add_to_sums(update, now);
+    if (adds_up) {
+      expect_members();
     }
+    add_expected(piece, now);
     if (sightings_.size() >= kSightingsAtOnce) {
       sift();
     }
-    reporter_.flush(now);
   }
 
-  void turn(Time now) {
-    if (!watch_is_set_) [[unlikely]] {
-      set_watch();
-    }
+  Time poll(Time now) override {
     is_cold_ = true;
     sift();
     if (!promoted_.empty() && now >= next_recall_) {
@@ -145,11 +175,7 @@ class RateMeter::State {
         reporter_.report_survey(*std::move(finished), now);
       }
     }
-  }
-
-  void on_snapshot(Time now) {
-    recent_.clear();
-    reporter_.restart(now);
+    return std::min(in_round_ ? now : next_round_, promoted_.empty() ? kNever : next_recall_);
   }
 
   /// A subject keeps its track for as long as its window stays.
@@ -157,7 +183,6 @@ class RateMeter::State {
     if (const auto old = std::exchange(table_, std::move(table))) {
       std::ranges::copy(old->pinned_keys(), std::back_inserter(unpinned_));
     }
-    watch_is_set_ = false;
     reporter_.set_table(*table_);
     set_lanes();
     sums_.assign(table_->sums().size(), nullptr);
@@ -178,6 +203,9 @@ class RateMeter::State {
         sum = tracks_.emplace_back(pool_.make(subject, profile)).get();
       }
     }
+    if (ring_) {
+      set_marks();
+    }
   }
 
   [[nodiscard]] RateMeterStats stats() const {
@@ -195,19 +223,19 @@ class RateMeter::State {
     }
   }
 
-  /// False if no part of the update may enter a window.
-  bool spread(const AppliedUpdate& update, Time now) {
-    const Duration behind = std::min(recent_.latest_end(), now) - update.end;
+  /// False if no part of the piece may enter a window.
+  bool spread(const Piece& piece, Time now) {
+    const Duration behind = std::min(ring_->latest_end(), now) - piece.end;
     bool counts = false;
     for (Lane& lane : lanes_) {
-      lane.grid.spread(update, now, lane.spread);
+      lane.grid.spread(piece, now, lane.spread);
       lane.is_recent = !lane.spread.empty() && behind < lane.grid.slot() * kSlotsRecalled;
       counts = counts || !lane.spread.empty();
     }
     return counts;
   }
 
-  /// A track is seldom in the cache, so all of an update's are asked for before any is used.
+  /// A track is seldom in the cache, so all of a piece's are asked for before any is used.
   void expect(Track* track, const Entry& entry) {
     if (track != nullptr) {
       track->prefetch(lanes_.front().spread);
@@ -215,31 +243,34 @@ class RateMeter::State {
     }
   }
 
-  void add_expected(const AppliedUpdate& update, Time now) {
+  void add_expected(const Piece& piece, Time now) {
     for (const auto& [track, amount] : expected_) {
-      add(*track, update, amount, now);
+      add(*track, piece, amount, now);
     }
     expected_.clear();
   }
 
-  void add_to_sums(const AppliedUpdate& update, Time now) {
-    for (const Entry& entry : update.entries) {
-      for (const std::uint32_t sum : table_->profile(entry.key).sums) {
-        add(*sums_[sum], update, Amount::of(entry.counts), now);
+  /// A replica with other groups has not added up these sums, so they get what its signal has of their members.
+  void expect_members() {
+    const Columns& entries = ring_->last();
+    for (std::size_t index = 0; index < entries.size; ++index) {
+      const Entry entry = entries[index];
+      for (const std::uint32_t sum : table_->members().of(entry.key)) {
+        expect(raw(entry.key) < keys_ ? sums_[sum] : nullptr, entry);
       }
     }
   }
 
-  void add(Track& track, const AppliedUpdate& update, Amount amount, Time now) {
+  void add(Track& track, const Piece& piece, Amount amount, Time now) {
     const Lane& lane = lanes_[track.window()];
     if (lane.spread.empty()) [[unlikely]] {
       return;
     }
-    if (update.sampling > 1 || track.is_sampled()) [[unlikely]] {
-      track.add_evidence(update, lane.grid.believed_end(update, now), amount);
+    if (piece.sampling > 1 || track.is_sampled()) [[unlikely]] {
+      track.add_evidence(piece, lane.grid.believed_end(piece, now), amount);
     }
-    if (track.add(lane.spread, amount, update.id.publisher) &&
-        reporter_.evaluate(track, lane.grid, update.id.publisher, now)) [[unlikely]] {
+    if (track.add(lane.spread, amount, piece.publisher) && reporter_.evaluate(track, lane.grid, piece.publisher, now))
+        [[unlikely]] {
       set_resting(track, may_rest(track));
     }
   }
@@ -254,9 +285,9 @@ class RateMeter::State {
       track.set_resting(resting);
       by_key_[*key] = resting ? nullptr : &track;
       if (!resting) {
-        watch_.mark(*key);
+        ring_->sampler().set_marked(*key, true);
       } else if (!table_->profile(*key).pinned) {
-        watch_.unmark(*key);
+        ring_->sampler().set_marked(*key, false);
       }
     }
   }
@@ -289,25 +320,23 @@ class RateMeter::State {
     for (const Key key : keys) {
       const Profile& profile = table_->profile(key);
       lanes_[profile.window].sieve.forget(key);
-      watch_.mark(key);
+      ring_->sampler().set_marked(key, true);
       by_key_.emplace(key, tracks_.emplace_back(pool_.make(subject_of(key), profile, in_crowd)).get());
     }
     // Waiting loses nothing, so a storm of new keys shares a few searches.
     const Duration reach = now - std::min(recall_from_, now);
     next_recall_ = now + std::min<Duration>(reach / (reach < kUsualReach ? 32 : 8), kLongestRecallPause);
-    std::size_t in_hand = SIZE_MAX;
-    AppliedUpdate update;
-    watch_.recall(keys, recent_.count_since(recall_from_), [&](std::size_t distance, const Entry& entry) {
-      if (std::exchange(in_hand, distance) != distance) {
-        add_expected(update, now);
-        update = recent_.at(distance);
-        spread(update, now);
+    const Piece* in_hand = nullptr;
+    ring_->recall(keys, recall_from_, [&](const Piece& piece, const Entry& entry) {
+      if (const Piece* const before = std::exchange(in_hand, &piece); before != &piece) {
+        add_expected(before != nullptr ? *before : piece, now);
+        spread(piece, now);
       }
       if (const auto found = by_key_.find(entry.key); found != by_key_.end()) {
         expect(found->second, entry);
       }
     });
-    add_expected(update, now);
+    add_expected(in_hand != nullptr ? *in_hand : Piece{}, now);
     recall_from_ = Time::max();
   }
 
@@ -368,11 +397,11 @@ class RateMeter::State {
   void begin_round(Time now) {
     in_round_ = true;
     ++rounds_;
-    next_round_ = now + kRound;
+    next_round_ = now + timers::kRound;
     unreviewed_ = tracks_.size();
     pressure_ = by_key_.size() < max_tracks_ / 2 ? 1 : std::max(pressure_ * kPressureKept, 1.0F);
     reporter_.note_pressure(pressure_);
-    reporter_.begin_round(now);
+    reporter_.begin_round(reception_->review(now), now);
     for (Lane& lane : lanes_) {
       lane.ends_period = now >= lane.period_end;
       lane.period_end = lane.ends_period ? now + (lane.grid.slot() * Track::kPeriodSlots) : lane.period_end;
@@ -399,16 +428,18 @@ class RateMeter::State {
   void unmark() {
     for (const Key key : unpinned_) {
       if (!by_key_.contains(key) && !table_->profile(key).pinned) {
-        watch_.unmark(key);
+        ring_->sampler().set_marked(key, false);
       }
     }
     unpinned_.clear();
   }
 
-  void set_watch() {
-    watch_is_set_ = true;
+  void set_marks() {
+    for (std::uint32_t sum = 0; sum < sums_.size(); ++sum) {
+      ring_->sampler().set_marked(Key{keys_ + sum}, true);
+    }
     for (const Key key : table_->pinned_keys()) {
-      watch_.mark(key);
+      ring_->sampler().set_marked(key, true);
     }
     set_step();
   }
@@ -421,7 +452,7 @@ class RateMeter::State {
     if (step != step_) {
       step_ = step;
       unseen_ = Amount::of({step.bytes - 1, step.packets - 1});
-      watch_.set_step(step);
+      ring_->sampler().set_step(step);
     }
   }
 
@@ -441,8 +472,8 @@ class RateMeter::State {
     }
   }
 
-  void add_to_survey(const AppliedUpdate& update) {
-    for (const Entry& entry : update.entries) {
+  void add_to_survey(std::span<const Entry> entries) {
+    for (const Entry& entry : entries | std::views::filter([this](const Entry& one) { return raw(one.key) < keys_; })) {
       const auto tracked = by_key_.find(entry.key);
       const bool marked =
           !step_ || (tracked != by_key_.end() && tracked->second != nullptr) || table_->profile(entry.key).pinned;
@@ -459,7 +490,10 @@ class RateMeter::State {
   std::vector<Lane> lanes_;
   std::unique_ptr<Survey> survey_;
   absl::flat_hash_set<Key> busiest_;
-  RecentUpdates recent_;
+  /// These three are set when it joins a node.
+  std::uint32_t keys_ = 0;
+  std::optional<Reception> reception_;
+  std::optional<Ring> ring_;
   std::vector<Sighting> sightings_;
   /// Keys that get a track at the end of this turn with their levels, and the time from which their traffic is wanted.
   absl::flat_hash_map<Key, float> promoted_;
@@ -470,7 +504,6 @@ class RateMeter::State {
   /// The sieve treats every limit as this many times higher.
   float pressure_ = 1;
   RateMeterStats stats_;
-  bool watch_is_set_ = false;
   bool is_cold_ = true;
   bool in_round_ = false;
   std::uint64_t rounds_ = 0;
@@ -479,7 +512,6 @@ class RateMeter::State {
   std::size_t unreviewed_ = 0;
   std::vector<std::pair<Track*, Amount>> expected_;
 
-  Watch& watch_;
   std::optional<Counts> step_;
   /// Keys that may be marked for no reason.
   std::vector<Key> unpinned_;
@@ -491,16 +523,20 @@ class RateMeter::State {
   Reporter reporter_;
 };
 
-RateMeter::RateMeter(Watch& watch, std::function<Freshness()> freshness, const RatePlan& plan, RateMeterOptions options)
-    : state_(std::make_unique<State>(watch, std::move(freshness), std::move(options))) {
+RateMeter::RateMeter(const RatePlan& plan, RateMeterOptions options)
+    : state_(std::make_unique<State>(std::move(options))) {
   set_plan(plan);
+}
+
+RateMeter::RateMeter(Watch& watch, const std::function<Freshness()>& /*unused*/, const RatePlan& plan,
+                     RateMeterOptions options)
+    : RateMeter(plan, std::move(options)) {
+  watch.set_step(kNoEntries);
 }
 
 RateMeter::~RateMeter() = default;
 
-void RateMeter::on_applied(const AppliedUpdate& update, Time now) { state_->apply(update, now); }
-void RateMeter::on_snapshot(Time now) { state_->on_snapshot(now); }
-void RateMeter::on_turn(Time now) { state_->turn(now); }
+SignalSink& RateMeter::sink() { return *state_; }
 void RateMeter::set_plan(const RatePlan& plan) { state_->set_table(plan.table_); }
 RateMeterStats RateMeter::stats() const { return state_->stats(); }
 

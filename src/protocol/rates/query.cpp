@@ -62,6 +62,17 @@ void RateQuery::validate() const {
   }
 }
 
+Limits RateQuery::limits() const {
+  Limits limits{.general = limit.rate};
+  for (const RateGroup& group : each) {
+    limits.groups.push_back({group.limit.rate, group.keys});
+  }
+  for (const RateGroup& group : sums) {
+    limits.sums.push_back({group.limit.rate, group.keys});
+  }
+  return limits;
+}
+
 RatePlan::RatePlan(const RateQuery& query) : table_(std::make_shared<const rates::Table>(query)) {}
 
 std::optional<std::size_t> RatePlan::group_of(Subject subject) const {

@@ -3,16 +3,15 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/fast/timers.hpp"
+
 namespace tallycast::rates {
 namespace {
 
 using namespace std::chrono_literals;
 
-/// A publisher that still holds counts back says so again within this time.
-constexpr Duration kCutStands = 250ms;
-/// When the proof of the totals leaps further than this, the updates in between came in a heap, and some of them lay
-/// too far behind the others to be placed in their windows.
-constexpr Duration kLongestLeap = kRound + 250ms;
+/// More loss than this is taken for a fault of some links, which must not keep every alert alive.
+constexpr double kMostLossAllowedFor = 0.3;
 /// Keeps long lists to about 6 Mbit/s.
 constexpr Duration kListTimeOfSubject = 50us;
 constexpr Duration kRarestList = 750ms;
@@ -27,20 +26,8 @@ void Reporter::set_table(const Table& table) {
   longest_window_ = std::ranges::max(table.windows());
 }
 
-void Reporter::note_strain(const AppliedUpdate& update, Time now) {
-  // No sample is larger than the entry that holds it.
-  const std::uint64_t mean_entry = update.sum.packets / std::max(update.size, 1U);
-  listing_.note({.sampling = static_cast<std::uint32_t>(std::min<std::uint64_t>(update.sampling, mean_entry))});
-  if (update.cut != Shortfall{}) {
-    cuts_.resize(std::max<std::size_t>(cuts_.size(), update.id.publisher + 1));
-    Cut& cut = cuts_[update.id.publisher];
-    const auto share = static_cast<float>(std::max(update.cut.share, share_of(update.cut.rate, blank_.limit.rate)));
-    cut = {cut.stated >= round_began_ ? std::max(cut.share, share) : share, now};
-  }
-}
-
 bool Reporter::evaluate(Track& track, const Grid& grid, std::optional<std::uint16_t> ingress, Time now) {
-  std::optional<RatePeak> peak = track.evaluate(grid, ingress, shortfall_, now);
+  std::optional<RatePeak> peak = track.evaluate(grid, ingress, unseen_, now);
   if (!peak) {
     return false;
   }
@@ -50,7 +37,7 @@ bool Reporter::evaluate(Track& track, const Grid& grid, std::optional<std::uint1
   }
   // A flood that goes on is left to the lists.
   const bool has_risen = !track.is_over();
-  track.set_over(now + kRound);
+  track.set_over(now + timers::kRound);
   if (has_risen || is_highest) {
     peak->ingresses = track.top_ingresses();
     listing_.set_ingresses(peak->subject, peak->ingresses);
@@ -61,13 +48,13 @@ bool Reporter::evaluate(Track& track, const Grid& grid, std::optional<std::uint1
   return true;
 }
 
-RateReport Reporter::blank_report(Time now) {
-  if (std::exchange(blank_made_, now) != now) {
-    const Freshness freshness = freshness_();
-    blank_.fresh = freshness.fresh;
-    blank_.age = freshness.age;
+RateReport Reporter::blank_report(Time now) const {
+  RateReport report = blank_;
+  if (newest_ != kLongAgo) {
+    report.age = std::max(now - newest_, Duration{});
+    report.fresh = report.age <= freshness_bound_;
   }
-  return blank_;
+  return report;
 }
 
 void Reporter::report_risen(Time now) {
@@ -76,23 +63,14 @@ void Reporter::report_risen(Time now) {
   options_.on_report(report, now);
 }
 
-void Reporter::begin_round(Time now) {
-  if (std::exchange(round_began_, now) == kLongAgo) {
-    restart(now);
+void Reporter::begin_round(Reception::Review review, Time now) {
+  // While the meter stood still or heard nobody, traffic went unseen, so that time proves no calm.
+  if (now - std::exchange(round_began_, now) > timers::kFastSilence || !review_.current_to) {
+    listing_.restart(now + longest_window_);
   }
-  shortfall_ = 0;
-  for (const Cut& cut : cuts_) {
-    shortfall_ += now - cut.stated < kCutStands ? cut.share : 0;
-  }
-  listing_.note({.shortfall = shortfall_});
-  const std::optional<Duration> age = blank_report(now).age;
-  is_proved_ = age.has_value();
-  if (age) {
-    if (now - *age - current_to_ > kLongestLeap) {
-      restart(now);
-    }
-    current_to_ = now - *age;
-  }
+  review_ = std::move(review);
+  listing_.note({.shortfall = review_.shortfall});
+  unseen_ = review_.shortfall + static_cast<float>(std::min(review_.health.loss, kMostLossAllowedFor));
 }
 
 void Reporter::end_round(Time now) {
@@ -103,8 +81,9 @@ void Reporter::end_round(Time now) {
   last_list_ = round_began_;
   RateReport report = blank_report(now);
   listing_.close(round_began_, report);
-  if (is_proved_ && report.coverage) {
-    report.coverage->current_to = current_to_;
+  if (report.coverage) {
+    report.coverage->current_to = review_.current_to;
+    report.coverage->health = review_.health;
   }
   options_.on_report(report, now);
 }

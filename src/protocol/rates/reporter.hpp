@@ -1,34 +1,34 @@
 // Turns what the meter's tracks show into reports.
 #pragma once
 
-#include <functional>
-#include <memory>
+#include <algorithm>
 #include <optional>
 #include <vector>
 
 #include "protocol/rates/listing.hpp"
+#include "protocol/rates/reception.hpp"
 #include "protocol/rates/table.hpp"
 #include "protocol/rates/track.hpp"
+#include "protocol/wire/entries.hpp"
 
 namespace tallycast::rates {
 
-/// Every track is evaluated once in each round.
-inline constexpr Duration kRound = std::chrono::milliseconds(50);
-
 class Reporter {
  public:
-  Reporter(std::function<Freshness()> freshness, RateMeterOptions options)
-      : freshness_(std::move(freshness)), options_(std::move(options)), listing_(options_.reserved_tracks) {}
+  explicit Reporter(RateMeterOptions options) : options_(std::move(options)), listing_(options_.reserved_tracks) {}
 
+  [[nodiscard]] RateMeterOptions& options() { return options_; }
   void set_table(const Table& table);
-  /// Notes what an update says of its publisher's cut and sampling.
-  void note(const AppliedUpdate& update, Time now) {
-    if (update.cut != Shortfall{} || update.sampling > 1) [[unlikely]] {
-      note_strain(update, now);
+  void set_freshness_bound(Duration bound) { freshness_bound_ = bound; }
+  /// Notes how new a piece is, and how its entries were sampled.
+  void note(const Piece& piece, const Columns& entries) {
+    newest_ = std::max(newest_, piece.end);
+    if (piece.sampling > 1 && entries.size > 0) [[unlikely]] {
+      // No sample is larger than the entry that holds it.
+      const std::uint64_t mean_entry = entries.sum.packets / entries.size;
+      listing_.note({.sampling = static_cast<std::uint32_t>(std::min<std::uint64_t>(piece.sampling, mean_entry))});
     }
   }
-  /// Updates have gone unseen, so the time before now proves no calm.
-  void restart(Time now) { listing_.restart(now + longest_window_); }
 
   /// `ingress` sent the last entry, if one caused this. True if the track is over its limit.
   bool evaluate(Track& track, const Grid& grid, std::optional<std::uint16_t> ingress, Time now);
@@ -41,37 +41,27 @@ class Reporter {
 
   void note_pressure(float pressure) { listing_.note({.pressure = pressure}); }
 
-  void begin_round(Time now);
+  void begin_round(Reception::Review review, Time now);
   /// Reports the list, if it is due.
   void end_round(Time now);
   void report_survey(RateSurvey survey, Time now);
 
  private:
-  struct Cut {
-    float share = 0;
-    Time stated = kLongAgo;
-  };
-
-  void note_strain(const AppliedUpdate& update, Time now);
   void report_risen(Time now);
-  /// Asks for the freshness at most once for each instant.
-  RateReport blank_report(Time now);
+  [[nodiscard]] RateReport blank_report(Time now) const;
 
-  std::function<Freshness()> freshness_;
   RateMeterOptions options_;
   RateReport blank_;
-  Time blank_made_ = kLongAgo;
+  Duration freshness_bound_{};
+  Time newest_ = kLongAgo;
   unsigned min_samples_ = 1;
   Duration longest_window_{};
   std::vector<RatePeak> risen_;
   Listing listing_;
-  /// By publisher.
-  std::vector<Cut> cuts_;
-  float shortfall_ = 0;
+  /// These three are of the present round. A track may be over its limit if it is within `unseen_` of it.
   Time round_began_ = kLongAgo;
-  /// Whether the totals had any proof when the round began, and the latest time that they were proved for.
-  bool is_proved_ = false;
-  Time current_to_ = kLongAgo;
+  Reception::Review review_;
+  float unseen_ = 0;
   Time last_list_ = kLongAgo;
 };
 

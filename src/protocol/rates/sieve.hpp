@@ -13,7 +13,7 @@
 
 namespace tallycast::rates {
 
-/// A leaky bucket for each key that passed the Watch lately, in a table that grows when it is crowded.
+/// A leaky bucket for each key that passed the sampler lately, in a table that grows when it is crowded.
 /// A note costs one cache line.
 /// Levels are shares of what the key's limit allows in a window.
 ///
@@ -37,7 +37,7 @@ class Sieve {
   /// Adds to the key's bucket for traffic that passed up to `when`. Returns its level if it overflows, and else zero.
   /// A tick that is `extra` longer than usual leaks for that long too, so a thin backlog does not look like a burst.
   float note(Key key, float share, Time when, Duration extra) {
-    // Only time that is new to the bucket drains it, so a late update adds its share and no more.
+    // Only time that is new to the bucket drains it, so a late tick adds its share and no more.
     const std::int64_t now = when.time_since_epoch().count();
     const std::int64_t begin = now - extra.count();
     if (++notes_ == kNotesCounted) [[unlikely]] {

@@ -19,9 +19,8 @@ Counts step_for(const Counts& total, Duration span) {
 
 }  // namespace
 
-bool Survey::add_update(const AppliedUpdate& update) {
-  total_ += update.sum;
-  offered_ += update.entries.size();
+bool Survey::wants(std::size_t entries) {
+  offered_ += entries;
   random_ = random_ * 6'364'136'223'846'793'005U + 1;
   return ((random_ >> 32U) * one_in_) >> 32U == 0;
 }

@@ -13,12 +13,13 @@
 
 namespace tallycast::rates {
 
-/// Treats the entries that pass the Watch as a sample, and asks for a step that keeps the sample at a useful size.
+/// Treats the entries that pass the sampler as a sample, and asks for a step that keeps the sample at a useful size.
 class Survey {
  public:
-  /// True if the update's entries are wanted too. Under a heavy load most are not.
-  bool add_update(const AppliedUpdate& update);
-  /// `step` is the Watch's for this key: {1, 1} if it is marked.
+  void add_totals(Counts totals) { total_ += totals; }
+  /// True if a piece with this many entries is wanted. Under a heavy load most are not.
+  bool wants(std::size_t entries);
+  /// `step` is the sampler's for this key: {1, 1} if it is marked.
   void add_entry(const Entry& entry, Counts step);
   /// True if a period ended, so that step() may have changed.
   bool turn(Time now);
@@ -34,7 +35,7 @@ class Survey {
   Counts step_{1, 1};
   Counts total_;
   std::size_t offered_ = 0;
-  /// One update in this many is looked at. Chosen at random, or the same publishers would always be left out.
+  /// One piece in this many is looked at. Chosen at random, or the same publishers would always be left out.
   std::size_t one_in_ = 1;
   std::uint64_t random_ = 1;
   absl::flat_hash_map<Key, Amount> amounts_;

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <bit>
 #include <limits>
-#include <map>
 #include <utility>
 
 #include "protocol/wire/frame.hpp"
@@ -13,7 +12,7 @@ namespace tallycast::rates {
 namespace {
 
 constexpr double kStepsInLimit = 32;
-/// A strict group of up to this many keys is pinned. Lowering the step for it would slow the merge of every key.
+/// A strict group of up to this many keys is pinned. Lowering the step for it would slow the meter for every key.
 constexpr std::size_t kMostKeysToPin = 65'536;
 
 Counts step_for(const RateLimit& limit) {
@@ -59,7 +58,9 @@ Table::Table(const RateQuery& query) : min_samples_(query.min_samples), digest_(
     add_each(query.each[position], position);
   }
   for (std::uint32_t position = 0; position < query.sums.size(); ++position) {
-    add_sum(query.sums[position], position);
+    const RateGroup& group = query.sums[position];
+    sums_.emplace(subject_of_sum(group.name), make_profile(group.limit, position));
+    members_.add(group.keys);
   }
   for (std::uint32_t key = 0; key < profile_of_.size(); ++key) {
     if (profiles_[profile_of_[key]].pinned) {
@@ -102,29 +103,6 @@ void Table::add_each(const RateGroup& group, std::uint32_t position) {
     slot(key) = static_cast<std::uint32_t>(profiles_.size());
   }
   profiles_.emplace_back(make_profile(group.limit, position)).pinned = pinned;
-}
-
-// Carpet bombing stays under the step on every member, so they are pinned, or else every entry passes.
-void Table::add_sum(const RateGroup& group, std::uint32_t position) {
-  sums_.emplace(subject_of_sum(group.name), make_profile(group.limit, position));
-  const bool pinned = group.keys.size() <= kMostKeysToPin;
-  step_ = pinned ? step_ : Counts{1, 1};
-  const auto first_new = static_cast<std::uint32_t>(profiles_.size());
-  std::map<std::uint32_t, std::uint32_t> with_this_sum;
-  for (const Key key : group.keys) {
-    std::uint32_t& current = slot(key);
-    if (current >= first_new) {
-      continue;  // Named twice.
-    }
-    const auto [found, is_new] = with_this_sum.try_emplace(current, profiles_.size());
-    if (is_new) {
-      Profile profile = profiles_[current];
-      profile.sums.push_back(position);
-      profile.pinned = profile.pinned || pinned;
-      profiles_.push_back(std::move(profile));
-    }
-    current = found->second;
-  }
 }
 
 }  // namespace tallycast::rates

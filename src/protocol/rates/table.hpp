@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/fast/sum_groups.hpp"
 #include "protocol/rates/timeline.hpp"
 #include "tallycast/rates.hpp"
 
@@ -19,8 +20,6 @@ struct Profile {
   std::uint32_t window = 0;
   /// A position in RateQuery::each, or for a sum in RateQuery::sums.
   std::optional<std::uint32_t> group;
-  /// The positions in RateQuery::sums of the sums that hold this key.
-  std::vector<std::uint32_t> sums;
   /// The key stays marked, so that none of its entries goes unseen.
   bool pinned = false;
 };
@@ -37,10 +36,11 @@ class Table {
   /// Null for a sum that the query does not have.
   [[nodiscard]] const Profile* find(Subject subject) const;
   [[nodiscard]] const std::map<Subject, Profile>& sums() const { return sums_; }
+  [[nodiscard]] const SumGroups& members() const { return members_; }
   /// The different windows, the general one first.
   [[nodiscard]] const std::vector<Duration>& windows() const { return windows_; }
   [[nodiscard]] const std::vector<Key>& pinned_keys() const { return pinned_keys_; }
-  /// For Watch::set_step: fine enough for the lowest limit on a key that is not pinned.
+  /// For the sampler: fine enough for the lowest limit on a key that is not pinned.
   [[nodiscard]] Counts step() const { return step_; }
   [[nodiscard]] unsigned min_samples() const { return min_samples_; }
   [[nodiscard]] std::uint64_t digest() const { return digest_; }
@@ -49,11 +49,11 @@ class Table {
   Profile make_profile(const RateLimit& limit, std::optional<std::uint32_t> group);
   std::uint32_t& slot(Key key);
   void add_each(const RateGroup& group, std::uint32_t position);
-  void add_sum(const RateGroup& group, std::uint32_t position);
 
   std::vector<Profile> profiles_;
   std::vector<std::uint32_t> profile_of_;
   std::map<Subject, Profile> sums_;
+  SumGroups members_;
   std::vector<Duration> windows_;
   std::vector<Key> pinned_keys_;
   Counts step_;

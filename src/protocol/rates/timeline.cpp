@@ -5,7 +5,7 @@ namespace {
 
 constexpr Duration kShortestSlot = std::chrono::milliseconds(1);
 constexpr std::int64_t kMostSlotsInWindow = 20;
-/// One update from the far future must not push the present out of a ring.
+/// One tick from the far future must not push the present out of a ring.
 constexpr int kMostSlotsAhead = 32;
 
 double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
@@ -28,13 +28,13 @@ Grid::Grid(Duration window)
       slots_per_ns_(slots_in_window_ / static_cast<double>(window.count())),
       most_ahead_(slot() * kMostSlotsAhead) {}
 
-void Grid::spread(const AppliedUpdate& update, Time now, Spread& out) const {
+void Grid::spread(const Piece& piece, Time now, Spread& out) const {
   // Positions count slots from a pair some way before the span's end, so that they are positive and precise.
-  const Time end = believed_end(update, now);
+  const Time end = believed_end(piece, now);
   const double end_in_slots = static_cast<double>(end.time_since_epoch().count()) * slots_per_ns_;
   const std::int64_t origin = static_cast<std::int64_t>(end_in_slots / 2) - kPairsInRing + 2;
   const double to = end_in_slots - 2 * static_cast<double>(origin);
-  const Duration seen = end - std::max(update.begin, update.unseen_from);
+  const Duration seen = end - piece.begin;
   if (seen <= Duration::zero()) {
     out.last = out.first - 1;
     return;
@@ -43,7 +43,7 @@ void Grid::spread(const AppliedUpdate& update, Time now, Spread& out) const {
   const auto first = static_cast<std::int64_t>(from / 2);
   const auto last = static_cast<std::int64_t>(to / 2);
   const auto start = static_cast<float>(from - (2 * static_cast<double>(first)));
-  const auto span = static_cast<double>((update.end - update.begin).count()) * slots_per_ns_;
+  const auto span = static_cast<double>(piece.span.count()) * slots_per_ns_;
   const auto per_slot = static_cast<float>(1 / span);
   const auto most = static_cast<float>(std::min(static_cast<double>(seen.count()) * slots_per_ns_, to) / span);
   // Weights are steps in the share that has passed, so they add up to the whole however short the span is.

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <limits>
 
+#include "protocol/rates/piece.hpp"
 #include "tallycast/rates.hpp"
 
 namespace tallycast::rates {
@@ -48,7 +49,7 @@ inline constexpr std::int64_t kPairsInRing = 128;
 /// Enough for the default tick and window, even if the tick is a little late. The loop for it is unrolled.
 inline constexpr std::int64_t kPairsInTick = 7;
 
-/// How each entry of one update divides among the pairs `first` to `last`. None, if `first` is past `last`.
+/// How each entry of one piece divides among the pairs `first` to `last`. None, if `first` is past `last`.
 struct Spread {
   std::int64_t first = 0;
   std::int64_t last = -1;
@@ -69,12 +70,10 @@ class Grid {
   [[nodiscard]] Time end_of(std::int64_t slot) const {
     return Time{Duration(static_cast<std::int64_t>(static_cast<double>(slot + 1) / slots_per_ns_))};
   }
-  /// The update's end, unless a wrong clock puts that far past `now`.
-  [[nodiscard]] Time believed_end(const AppliedUpdate& update, Time now) const {
-    return std::min(update.end, now + most_ahead_);
-  }
-  /// Leaves out what lies before `unseen_from`, which is all of a drained update, and what lies past believed_end().
-  void spread(const AppliedUpdate& update, Time now, Spread& out) const;
+  /// The piece's end, unless a wrong clock puts that far past `now`.
+  [[nodiscard]] Time believed_end(const Piece& piece, Time now) const { return std::min(piece.end, now + most_ahead_); }
+  /// Leaves out what lies past believed_end().
+  void spread(const Piece& piece, Time now, Spread& out) const;
 
  private:
   Duration window_;
@@ -91,7 +90,7 @@ struct Peak {
   std::int64_t slot = 0;
 };
 
-/// A ring of the slots that lead up to the newest one written. So updates may all be late by any time, as long as they
+/// A ring of the slots that lead up to the newest one written. So ticks may all be late by any time, as long as they
 /// are within the ring's length of each other.
 class Timeline {
  public:

@@ -28,13 +28,13 @@ void Track::set_profile(const Profile& profile) {
   reset_headroom();
 }
 
-void Track::add_evidence(const AppliedUpdate& update, Time end, Amount amount) {
+void Track::add_evidence(const Piece& piece, Time end, Amount amount) {
   if (!samples_) {
     samples_ = std::make_unique<Samples>(Samples{Evidence(limit_.window), Evidence(limit_.window)});
   }
-  samples_->strong.add(update, end, amount);
-  samples_->weak.add(update, end, amount);
-  if (update.sampling > 1) {
+  samples_->strong.add(piece, end, amount);
+  samples_->weak.add(piece, end, amount);
+  if (piece.sampling > 1) {
     samples_->last_period = periods_;
     samples_->warmth = std::min(samples_->warmth + scale_.share(amount), float{Evidence::kWindowsKept} / 3);
   }

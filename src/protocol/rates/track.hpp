@@ -22,7 +22,7 @@ class alignas(64) Track {
   /// The profile must have the same window as before.
   void set_profile(const Profile& profile);
 
-  /// Starts fetching what add() will touch for an update like this.
+  /// Starts fetching what add() will touch for a piece like this.
   void prefetch(const Spread& spread) const {
     __builtin_prefetch(this, 1);
     timeline_.prefetch(spread);
@@ -44,7 +44,7 @@ class alignas(64) Track {
 
   /// Whether entries must go to add_evidence() too, even if they are exact.
   [[nodiscard]] bool is_sampled() const { return samples_ != nullptr; }
-  void add_evidence(const AppliedUpdate& update, Time end, Amount amount);
+  void add_evidence(const Piece& piece, Time end, Amount amount);
 
   /// Looks at the windows that have changed. `ingress` sent the last entry, if one caused this.
   /// Returns the fullest, if it is above the floor or, with `shortfall` added, may be over the limit.
@@ -64,7 +64,7 @@ class alignas(64) Track {
   /// One of the busiest keys is kept and listed at any rate.
   void set_busiest(bool is_busiest) { is_busiest_ = is_busiest; }
 
-  /// The share of the limit in the fullest window that a late update can still change.
+  /// The share of the limit in the fullest window that a late tick can still change.
   [[nodiscard]] float level() const;
   /// It has been under the sieve's leak for as long as a ring lasts.
   [[nodiscard]] bool cold(float leak) const;

@@ -14,9 +14,13 @@ void Gatherer::resize(std::size_t places) {
   }
 }
 
+void Gatherer::clear() {
+  next_places_ = std::max(kFewestPlaces, std::bit_ceil(entries_.size() * kPlacesPerEntry));
+  entries_.clear();
+}
+
 std::span<const Entry> Gatherer::take() {
   const std::size_t size = entries_.size();
-  next_places_ = std::max(kFewestPlaces, std::bit_ceil(size * kPlacesPerEntry));
   std::uint32_t any_key = 0;
   order_.resize(size);
   reordered_.resize(size);
@@ -39,7 +43,7 @@ std::span<const Entry> Gatherer::take() {
   sorted_.resize(size);
   std::ranges::transform(order_, sorted_.begin(),
                          [this](std::uint64_t item) { return entries_[static_cast<std::uint32_t>(item)]; });
-  entries_.clear();
+  clear();
   return sorted_;
 }
 

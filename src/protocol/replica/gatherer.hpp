@@ -31,7 +31,7 @@ class Gatherer {
   [[nodiscard]] bool empty() const { return entries_.empty(); }
   /// One for each key, in no set order.
   [[nodiscard]] std::span<const Entry> entries() const { return entries_; }
-  void clear() { entries_.clear(); }
+  void clear();
   /// Empties it. The entries are in key order, and stay valid until the next call.
   std::span<const Entry> take();
 

@@ -80,10 +80,7 @@ PendingTick::Pieces PendingTick::take(Time begin, Time now) {
     const std::size_t before = pieces.all.size();
     const std::size_t end = before + ((room_ - std::min(room_, before) + waiting - 1) / waiting);
     --waiting;
-    Piece model{.variable = index,
-                .topic = shared_topic(index),
-                .begin = begin,
-                .sampling = std::exchange(variable.sampling, 1)};
+    Piece model{.variable = index, .topic = shared_topic(index), .begin = begin};
     take_gathered(model, end, pieces, now);
     model.begin = std::min(variable.held_since, begin);
     model.drained = true;

@@ -26,7 +26,6 @@ class PendingTick {
     Time begin;
     /// The entries were held back, at some time since `begin`.
     bool drained = false;
-    std::uint32_t sampling = 1;
   };
   struct Pieces {
     /// The largest come first: a switch sorts each batch that way, and would otherwise reorder them.
@@ -42,9 +41,6 @@ class PendingTick {
   void add(std::uint32_t variable, std::span<const Entry> entries);
   /// Adds an entry that is never held back, and so keeps its place in the publisher's order.
   void add_in_order(std::uint32_t variable, const Entry& entry);
-  void note_sampled(std::uint32_t variable, std::uint32_t packets) {
-    variables_[variable].sampling = std::max(variables_[variable].sampling, packets);
-  }
   /// Ends the tick that spans from `begin` to `now`. The pieces stay valid until the next call. Only entries in order
   /// make them more than the room.
   Pieces take(Time begin, Time now);
@@ -68,7 +64,6 @@ class PendingTick {
     /// What the last tick took out of `held`.
     std::vector<Entry> drained;
     Time served_at = kLongAgo;
-    std::uint32_t sampling = 1;
   };
 
   /// The topic that all of a variable's subscribers get.

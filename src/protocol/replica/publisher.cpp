@@ -187,11 +187,10 @@ void Publisher::publish(SendWindow& window, const PendingTick::Piece& piece, boo
       .end_us = end_us,
       .span_us = std::max<std::uint64_t>(1, end_us - in_us(piece.begin.time_since_epoch())),
       .uplink_us = static_cast<std::uint16_t>(std::min<std::uint64_t>(in_us(link_->uplink()), UINT16_MAX)),
-      .flags = static_cast<std::uint8_t>(
-          (follows ? UpdateHeader::kHasPredecessor : 0) | (holding ? UpdateHeader::kHolding : 0) |
-          (piece.drained ? UpdateHeader::kDrained : 0) | (piece.sampling > 1 ? UpdateHeader::kSampled : 0)),
-      .predecessor = predecessor_,
-      .sampling = piece.sampling};
+      .flags = static_cast<std::uint8_t>((follows ? UpdateHeader::kHasPredecessor : 0) |
+                                         (holding ? UpdateHeader::kHolding : 0) |
+                                         (piece.drained ? UpdateHeader::kDrained : 0)),
+      .predecessor = predecessor_};
   context_->metrics.entries_drained += header.drained() ? piece.entries.size() : 0;
   last_with_entries_ = piece.entries.empty() ? last_with_entries_ : id.number;
   Buffer frame;

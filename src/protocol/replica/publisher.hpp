@@ -4,7 +4,6 @@
 #include <map>
 #include <optional>
 
-#include "protocol/replica/key_limits.hpp"
 #include "protocol/replica/pending_tick.hpp"
 #include "protocol/replica/registration.hpp"
 #include "protocol/replica/send_window.hpp"
@@ -23,9 +22,7 @@ class Publisher {
   void add(std::uint32_t variable, std::span<const Entry> entries) { pending_.add(variable, entries); }
   /// These go with the next tick, whatever the load. Call it only while accepting().
   void add_in_order(std::uint32_t variable, const Entry& entry) { pending_.add_in_order(variable, entry); }
-  void set_limits(std::uint32_t /*variable*/, const KeyLimits& /*limits*/) {}
   void hurry() {}
-  void note_sampled(std::uint32_t variable, std::uint32_t packets) { pending_.note_sampled(variable, packets); }
 
   /// A tick's counts are added between these two calls. The traffic in them passed before `end`.
   void begin_tick(Time due, Time now);

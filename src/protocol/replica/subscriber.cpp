@@ -79,9 +79,7 @@ void Subscriber::on_applied(Stream& stream, const Update& update, std::optional<
                          .size = *entries,
                          .sum = follower_.ledger.totals[variable].sum(),
                          .entries = follower_.ledger.totals[variable].passed(),
-                         .drained = header.drained(),
-                         .cut = header.cut.shortfall(),
-                         .sampling = header.sampling},
+                         .drained = header.drained()},
                         now);
 }
 

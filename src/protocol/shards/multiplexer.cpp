@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/state/metrics.hpp"
+
 namespace tallycast {
 namespace {
 
@@ -55,9 +57,7 @@ NodeStatus Multiplexer::status(Time now) const {
   for (const NodeStatus& part : std::span(parts).subspan(1)) {
     status.ready = status.ready && part.ready;
     status.failed = status.failed || part.failed;
-    for (std::size_t index = 0; index < status.metrics.size(); ++index) {
-      status.metrics[index].value += part.metrics[index].value;
-    }
+    add_up(status.metrics, part.metrics);
     for (const Weakness& weakness : part.weaknesses) {
       add_weakness(status.weaknesses, weakness);
     }

@@ -40,9 +40,10 @@ Freshness WholeAnswer::freshness(const Cluster& cluster, Time now) const {
   return whole.value_or(Freshness{});
 }
 
-ShardedReplica::ShardedReplica(std::span<Context* const> contexts, Observer& host, const Topics& topics,
-                               std::span<std::uint8_t> spool, Time now)
-    : host_(&host),
+ShardedReplica::ShardedReplica(std::span<Context* const> contexts, Signaller& signaller, Observer& host,
+                               const Topics& topics, std::span<std::uint8_t> spool, Time now)
+    : signaller_(&signaller),
+      host_(&host),
       cluster_(&contexts.front()->cluster),
       takes_sums_(contexts.front()->cluster.replicas.at(index_of(contexts.front()->self)).takes == Takes::kSums),
       view_(contexts.front()->cluster, host),
@@ -67,6 +68,7 @@ void ShardedReplica::tick(Time now) {
   const Time due = ticks_.begin(now);
   tell_publishers([&](Publisher& publisher) { publisher.begin_tick(due, now); });
   host_->on_tick(due, now);
+  signaller_->end_tick(ticks_.end_of_span(now), now);
   tell_publishers([&](Publisher& publisher) { publisher.end_tick(ticks_.end_of_span(now), now); });
 }
 
@@ -79,8 +81,23 @@ Time ShardedReplica::poll(Time now) {
     }
     next = std::min(Multiplexer::poll(now), ticks_.due());
   }
+  const auto is_registered = [](ReplicaMachine& machine) { return machine.publisher().life() != Life{}; };
+  may_flag_ = !superseded() &&
+              (may_flag_ || (followed_.empty() ? std::ranges::any_of(machines_, is_registered) : caught_up_in_part()));
   host_->on_turn(now);
   return next;
+}
+
+void ShardedReplica::add(std::uint32_t variable, std::span<const Entry> entries) {
+  signaller_->add(variable, entries);
+  if (machines_.size() == 1) {
+    machines_[0].publisher().add(variable, entries);
+    return;
+  }
+  for (const Entry& entry : entries) {
+    const std::uint8_t shard = map().shard_of(variable, entry.key);
+    machines_[shard].publisher().add(variable, {map().local_key(shard, variable, entry.key), entry.counts});
+  }
 }
 
 std::optional<std::vector<ShardedReplica::Share>> ShardedReplica::publish(std::uint32_t variable,
@@ -96,6 +113,7 @@ std::optional<std::vector<ShardedReplica::Share>> ShardedReplica::publish(std::u
   if (shares.empty() ? !accepts({}) : !std::ranges::all_of(shares, accepts)) {
     return std::nullopt;
   }
+  signaller_->add(variable, entries);
   for (const Share& share : shares) {
     for (const Entry& entry : share.entries) {
       machines_[share.shard].publisher().add_in_order(
@@ -103,16 +121,6 @@ std::optional<std::vector<ShardedReplica::Share>> ShardedReplica::publish(std::u
     }
   }
   return shares;
-}
-
-std::vector<KeyLimits> ShardedReplica::divide(std::uint32_t variable, const Limits& limits) const {
-  const KeyLimits whole(limits, map().whole().variables()[variable].keys);
-  std::vector<KeyLimits> parts;
-  parts.reserve(map().shards());
-  for (std::uint8_t shard = 0; shard < map().shards(); ++shard) {
-    parts.push_back(whole.part(map().keys_of(shard, variable)));
-  }
-  return parts;
 }
 
 bool ShardedReplica::drained() {
@@ -153,19 +161,6 @@ std::vector<UpdateId> ShardedReplica::positions() const {
   }
   std::ranges::sort(positions);
   return positions;
-}
-
-Shortfall ShardedReplica::shortfall(std::uint32_t variable, Time now) {
-  Shortfall worst;
-  for (ReplicaMachine& machine : machines_) {
-    if (const Subscriber* const subscriber = machine.subscriber()) {
-      const Shortfall part = subscriber->follower().ledger.cuts.sum(variable, now);
-      worst = {{std::max(worst.rate.bits_per_s, part.rate.bits_per_s),
-                std::max(worst.rate.packets_per_s, part.rate.packets_per_s)},
-               std::max(worst.share, part.share)};
-    }
-  }
-  return worst;
 }
 
 std::optional<std::vector<ShardedReplica::Query>> ShardedReplica::plan_read(std::uint32_t variable,

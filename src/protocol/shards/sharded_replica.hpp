@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "protocol/fast/signaller.hpp"
 #include "protocol/replica/replica_machine.hpp"
 #include "protocol/replica/tick_clock.hpp"
 #include "protocol/shards/multiplexer.hpp"
@@ -41,9 +42,10 @@ class ShardedReplica final : public Multiplexer {
     std::vector<Counts> totals;
   };
 
-  /// Takes a context for each shard, which share `spool` equally. Otherwise as ReplicaMachine.
-  ShardedReplica(std::span<Context* const> contexts, Observer& host, const std::optional<std::vector<Topic>>& topics,
-                 std::span<std::uint8_t> spool, Time now);
+  /// Takes a context for each shard, which share `spool` equally. The signaller must outlive it, and gets every
+  /// count that the shards accept. Otherwise as ReplicaMachine.
+  ShardedReplica(std::span<Context* const> contexts, Signaller& signaller, Observer& host,
+                 const std::optional<std::vector<Topic>>& topics, std::span<std::uint8_t> spool, Time now);
 
   Time poll(Time now) override;
   /// Call at the end of Observer::on_tick. See TickClock.
@@ -58,24 +60,11 @@ class ShardedReplica final : public Multiplexer {
     }
   }
 
-  void add(std::uint32_t variable, const Entry& entry) {
-    const std::uint8_t shard = map().shard_of(variable, entry.key);
-    machines_[shard].publisher().add(variable, {map().local_key(shard, variable, entry.key), entry.counts});
-  }
-  void add(std::uint32_t variable, std::span<const Entry> entries) {
-    if (machines_.size() == 1) {
-      machines_[0].publisher().add(variable, entries);
-      return;
-    }
-    for (const Entry& entry : entries) {
-      add(variable, entry);
-    }
-  }
+  void add(std::uint32_t variable, const Entry& entry) { add(variable, std::span(&entry, 1)); }
+  void add(std::uint32_t variable, std::span<const Entry> entries);
   /// Puts all the entries into their shards' next ticks, or if any of those shards is not accepting, none of them.
   /// Returns the shares, of which a call with no entries has none.
   std::optional<std::vector<Share>> publish(std::uint32_t variable, std::span<const Entry> entries, Time now);
-  /// One for each shard. This may be called from any thread. Throws Error as KeyLimits does.
-  [[nodiscard]] std::vector<KeyLimits> divide(std::uint32_t variable, const Limits& limits) const;
   /// Whether all that has been added is saved.
   [[nodiscard]] bool drained();
   /// A later run has taken over in some shard.
@@ -90,10 +79,10 @@ class ShardedReplica final : public Multiplexer {
   /// In every shard of which it keeps totals, and in at least one.
   [[nodiscard]] bool caught_up() const;
   [[nodiscard]] bool caught_up_in_part() const;
+  /// For FastLane::set_open. Once it has caught up in any shard, only a later run can stop its flags.
+  [[nodiscard]] bool may_flag() const { return may_flag_; }
   [[nodiscard]] Freshness freshness(Time now) const;
   [[nodiscard]] std::vector<UpdateId> positions() const;
-  /// That of the worst shard.
-  [[nodiscard]] Shortfall shortfall(std::uint32_t variable, Time now);
 
   /// A read concerns the shards of its keys, or with no keys, those that have any of the variable. It gives nothing
   /// unless they have all caught up.
@@ -120,6 +109,7 @@ class ShardedReplica final : public Multiplexer {
 
   void tick(Time now);
 
+  Signaller* signaller_;
   Observer* host_;
   /// As one shard sees it.
   const Cluster* cluster_;
@@ -127,9 +117,10 @@ class ShardedReplica final : public Multiplexer {
   WholeView view_;
   std::deque<Part> parts_;
   std::deque<ReplicaMachine> machines_;
-  /// The shards of which it keeps totals or hears rates.
+  /// The shards of which it keeps totals, or takes sums.
   std::vector<std::uint8_t> followed_;
   TickClock ticks_;
+  bool may_flag_ = false;
 };
 
 }  // namespace tallycast

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "tallycast/rates.hpp"
-
 #include "protocol/state/silence.hpp"
 
 namespace tallycast {
@@ -18,10 +16,7 @@ void unite(std::vector<std::uint16_t>& sorted, const std::vector<std::uint16_t>&
 }  // namespace
 
 WholeView::WholeView(const Cluster& cluster, Observer& observer)
-    : map_(cluster),
-      aggregators_(cluster.aggregators.size()),
-      observer_(&observer),
-      watches_(cluster.variables.size()) {
+    : map_(cluster), observer_(&observer), watches_(cluster.variables.size()) {
   for (std::uint32_t variable = 0; variable < watches_.size() && map_.shards() > 1; ++variable) {
     joined_.emplace_back(map_, variable);
   }
@@ -65,31 +60,8 @@ void WholeView::Part::on_applied(const AppliedUpdate& update, Time now) {
   if (view_->joined_.empty()) {
     view_->observer_->on_applied(update, now);
   } else {
-    view_->joined_[update.variable].on_applied(shard_);
     view_->observer_->on_applied(translate(update), now);
   }
-}
-
-void WholeView::Part::on_snapshot(Time now) {
-  std::ranges::for_each(view_->joined_, &WholeWatch::on_snapshot);
-  view_->observer_->on_snapshot(now);
-}
-
-/// An aggregator's meter works with the whole cluster's keys, but has seen only those of its shard.
-void WholeView::Part::on_rates(const RateReport& report, Time now) {
-  const ShardMap& map = view_->map_;
-  if (map.shards() == 1) {
-    view_->observer_->on_rates(report, now);
-    return;
-  }
-  if (report.variable >= view_->watches_.size()) {
-    return;
-  }
-  RateReport whole = report;
-  whole.source = static_cast<std::uint16_t>((shard_ * view_->aggregators_) + report.source);
-  const KeyRange keys = map.keys_of(shard_, report.variable);
-  whole.shard = {shard_, map.shards(), Key{keys.begin}, Key{keys.end}};
-  view_->observer_->on_rates(whole, now);
 }
 
 void add_freshness(std::optional<Freshness>& whole, const Freshness& part, std::uint8_t shard, const Cluster& cluster) {

@@ -27,9 +27,8 @@ class WholeView {
     void on_published(const PublishedUpdate& update) override;
     void on_saved(const Ack& ack, Time now) override;
     void on_applied(const AppliedUpdate& update, Time now) override;
-    void on_snapshot(Time now) override;
+    void on_snapshot(Time now) override { view_->observer_->on_snapshot(now); }
     void on_rollup(const AppliedRollup& rollup, Time now) override { view_->observer_->on_rollup(rollup, now); }
-    void on_rates(const RateReport& report, Time now) override;
     void on_turn(Time now) override { view_->observer_->on_turn(now); }
 
    private:
@@ -49,7 +48,6 @@ class WholeView {
 
  private:
   ShardMap map_;
-  std::size_t aggregators_;
   Observer* observer_;
   /// By variable. With one shard there is nothing to join, and `watches_` are the ledger's own.
   std::deque<WholeWatch> joined_;

@@ -1,7 +1,6 @@
 // One variable's Watch over all the shards that a node follows.
 #pragma once
 
-#include <deque>
 #include <vector>
 
 #include "protocol/shards/shard_map.hpp"
@@ -16,15 +15,10 @@ class WholeWatch final : public Watch {
   WholeWatch(const ShardMap& map, std::uint32_t variable) : map_(&map), variable_(variable), parts_(map.shards()) {}
 
   void attach(std::uint8_t shard, Watch& part) { parts_.at(shard) = &part; }
-  /// Call these as observers are called, since recall() counts distances in those calls.
-  void on_applied(std::uint8_t shard);
-  void on_snapshot() { order_.clear(); }
 
   void set_step(Counts step) override;
   void mark(Key key) override { tell_owner(key, &Watch::mark); }
   void unmark(Key key) override { tell_owner(key, &Watch::unmark); }
-  void recall(std::span<const Key> keys, std::size_t updates,
-              const std::function<void(std::size_t distance, const Entry&)>& take) const override;
 
  private:
   void tell_owner(Key key, void (Watch::*tell)(Key));
@@ -33,8 +27,6 @@ class WholeWatch final : public Watch {
   std::uint32_t variable_;
   /// By shard. Null for one that is not followed.
   std::vector<Watch*> parts_;
-  /// The shard of each recent update, newest first.
-  std::deque<std::uint8_t> order_;
 };
 
 }  // namespace tallycast

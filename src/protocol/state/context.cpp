@@ -30,13 +30,16 @@ bool may_bring(NodeId from, const Frame& frame) {
     return role_of(frame.sender()) == Role::kAggregator;
   }
   if (is_multicast(kind)) {
-    return from_fabric && carries_rates(kind) == (role_of(frame.sender()) == Role::kAggregator);
+    return from_fabric && role_of(frame.sender()) != Role::kAggregator;
+  }
+  if (is_relayed(kind)) {
+    return from_fabric && role_of(frame.sender()) == maker_of_relayed(kind);
   }
   if (kind == Kind::kRepair && role_of(from) == Role::kLeaf) {
     return role_of(frame.sender()) == Role::kReplica;
   }
-  return frame.sender() == from &&
-         (kind == Kind::kHello || kind == Kind::kDetour || from_fabric == (kind == Kind::kWelcome));
+  return frame.sender() == from && (kind == Kind::kHello || kind == Kind::kFastHello || kind == Kind::kDetour ||
+                                    from_fabric == (kind == Kind::kWelcome || kind == Kind::kFastWelcome));
 }
 
 }  // namespace

@@ -45,6 +45,8 @@ class CountingNetwork final : public Network {
         return metrics_->sent_rollups;
       case Kind::kHello:
       case Kind::kWelcome:
+      case Kind::kFastHello:
+      case Kind::kFastWelcome:
       case Kind::kDetour:
         return metrics_->sent_hellos;
       case Kind::kRepair:
@@ -62,6 +64,11 @@ class CountingNetwork final : public Network {
       case Kind::kQuery:
       case Kind::kReply:
         return metrics_->sent_reads;
+      case Kind::kSignal:
+        return metrics_->sent_signals;
+      case Kind::kRates:
+      case Kind::kRatesAgain:
+        return metrics_->sent_rates;
       default:
         return metrics_->sent_other;
     }

@@ -12,7 +12,7 @@
 
 namespace tallycast {
 
-/// A ring of keys and packed counts. Entries wait here to be added to the totals, and stay afterwards to be recalled.
+/// A ring of keys and packed counts. Entries wait in one to be added to the totals, and in a meter's to be recalled.
 /// Positions count up through every lap. An update's entries are contiguous: the ring skips its end to keep them so.
 class EntryQueue {
  public:
@@ -40,7 +40,9 @@ class EntryQueue {
   /// Starts fetching one part into the cache.
   void prefetch(std::uint64_t position, bool counts_too) const;
 
-  /// As Watch::recall.
+  /// Finds these keys' entries in the last `updates` pushes, as far as the ring still has them, and gives each to
+  /// `take` with its push's distance from the newest, which is 0. Oldest first. It costs half a nanosecond for each
+  /// entry.
   void recall(std::span<const Key> keys, std::size_t updates,
               const std::function<void(std::size_t, const Entry&)>& take) const;
 

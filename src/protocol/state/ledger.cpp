@@ -10,7 +10,6 @@ namespace {
 
 constexpr unsigned kAttemptsBeforeBackoff = 8;
 /// A short ring costs only snapshots, but a short history would hide the start of a flood.
-constexpr std::size_t kLeastHistory = 65'536;
 
 /// When the update could have reached its switch, on its publisher's clock.
 Time at_switch(const Stream& stream, const UpdateHeader& header) {
@@ -29,9 +28,8 @@ Ledger::Ledger(Context& context, Listener& listener, std::size_t retain_bytes, s
       most_held_bytes_(early_room(retain_bytes)),
       heard_(kMaxReplicas, kLongAgo) {
   // An entry takes about five bytes in the ring, so recall reaches back about a third as far as repair does.
-  const std::size_t history = role_of(context.self) != Role::kWitness ? std::max(retain_bytes / 13, kLeastHistory) : 0;
   for (const VariableSpec& variable : context.layout.variables()) {
-    totals.emplace_back(variable.keys, context.random(), history);
+    totals.emplace_back(variable.keys, context.random());
   }
   if (partial()) {
     const Layout& layout = context.layout;

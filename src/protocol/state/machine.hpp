@@ -33,11 +33,11 @@ struct Train {
 
 /// A switch's egress queues, in the order in which they are served. Frames keep their order only within one.
 enum class TrafficClass : std::uint8_t {
-  /// Rates, echoes and receipts. They are few, and someone is waiting for each.
+  /// Echoes and receipts, or in the fast lane rates. They are few, and someone is waiting for each.
   kPrompt,
-  /// Updates, and the receipts that go with them.
+  /// Updates and the receipts that go with them, or signals.
   kUpdates,
-  /// Rollups. They are many, and can wait.
+  /// Rollups, or repeats of rates. They are many, and can wait.
   kBulk,
 };
 

@@ -10,6 +10,8 @@ std::vector<Metric> Metrics::list() const {
       {"datagrams_received", "Datagrams received.", true, datagrams_received},
       {"bytes_received", "Bytes received, with IP and UDP headers.", true, bytes_received},
       {"datagrams_sent", "Datagrams sent. A switch counts each copy.", true, datagrams_sent},
+      {"sent_signals", "Frames of signals sent.", true, sent_signals},
+      {"sent_rates", "Frames of rates sent, with their repeats.", true, sent_rates},
       {"sent_updates", "Updates and manifests sent.", true, sent_updates},
       {"sent_echoes", "Echoes sent.", true, sent_echoes},
       {"sent_saved", "Saved receipts sent.", true, sent_saved},

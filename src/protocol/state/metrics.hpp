@@ -12,6 +12,8 @@ struct Metrics {
   std::uint64_t datagrams_received = 0;
   std::uint64_t bytes_received = 0;
   std::uint64_t datagrams_sent = 0;
+  std::uint64_t sent_signals = 0;
+  std::uint64_t sent_rates = 0;
   std::uint64_t sent_updates = 0;
   std::uint64_t sent_echoes = 0;
   std::uint64_t sent_saved = 0;
@@ -81,5 +83,12 @@ struct Metrics {
 
   [[nodiscard]] std::vector<Metric> list() const;
 };
+
+/// Both must start with a Metrics::list().
+inline void add_up(std::vector<Metric>& sum, const std::vector<Metric>& more) {
+  for (std::size_t index = 0; index < more.size(); ++index) {
+    sum.at(index).value += more[index].value;
+  }
+}
 
 }  // namespace tallycast

@@ -13,12 +13,12 @@ constexpr std::size_t kCrowded = 256;
 
 void Sampler::take(const Columns& entries) {
   passed_count_ = 0;
-  if (step_.bytes == 0 && specials_.empty()) {
+  if ((step_.bytes == 0 || step_ == kNoEntries) && specials_.empty()) {
     return;
   }
   Bar bar;
   Counts level{UINT64_MAX, UINT64_MAX};
-  if (step_.bytes != 0) {
+  if (step_.bytes != 0 && step_ != kNoEntries) {
     phase_ += kGolden;
     const auto part = [this](std::uint64_t step) {
       return static_cast<std::uint64_t>((__uint128_t{step} * phase_) >> 32U);

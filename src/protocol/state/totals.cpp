@@ -14,8 +14,6 @@ constexpr std::size_t kEntriesPerWork = 32'768;
 constexpr std::size_t kLookAhead = 384;
 static_assert(kLookAhead <= EntryQueue::kSlack);
 constexpr std::size_t kMostFollowed = 512;
-/// A variable with few keys has few entries in a tick.
-constexpr std::size_t kMostHistoryPerKey = 1024;
 /// A push must not overwrite what has yet to be added.
 constexpr std::size_t kPushRoom = 2 * Columns::kRoom;
 
@@ -34,12 +32,11 @@ void keep_only(Columns& entries, const std::function<bool(Key)>& wanted) {
 
 }  // namespace
 
-Totals::Totals(std::uint32_t keys, std::uint64_t random, std::size_t history)
+Totals::Totals(std::uint32_t keys, std::uint64_t random)
     : residuals_(keys, Touch::kNow),
       bases_(keys, Touch::kNow),
       batch_(std::clamp<std::size_t>(keys / 2, 1, kMostBatch)),
-      queue_(std::max(batch_ + (batch_ / 4), std::min(history, std::size_t{keys} * kMostHistoryPerKey)) +
-             (2 * kPushRoom)),
+      queue_(batch_ + (batch_ / 4) + (2 * kPushRoom)),
       batch_due_(random % batch_),
       sampler_(keys) {}
 

@@ -19,8 +19,8 @@ namespace tallycast {
 /// touches little but the residuals. None of this shows: every read is exact.
 class Totals final : public Watch {
  public:
-  /// `random` staggers the batches of nodes that share a machine. `history` is how many entries to keep for recall().
-  explicit Totals(std::uint32_t keys, std::uint64_t random = 0, std::size_t history = 0);
+  /// `random` staggers the batches of nodes that share a machine.
+  explicit Totals(std::uint32_t keys, std::uint64_t random = 0);
 
   /// Merges a block, all of it or none. Returns how many entries it had, or nothing if it is malformed.
   /// With `wanted`, the entries of other keys are left out, and not counted.
@@ -44,10 +44,6 @@ class Totals final : public Watch {
   void set_step(Counts step) override { sampler_.set_step(step); }
   void mark(Key key) override { sampler_.set_marked(key, true); }
   void unmark(Key key) override { sampler_.set_marked(key, false); }
-  void recall(std::span<const Key> keys, std::size_t updates,
-              const std::function<void(std::size_t, const Entry&)>& take) const override {
-    queue_.recall(keys, updates, take);
-  }
 
   /// For installing a snapshot: zero every total, keeping the marks, and then add to some.
   void clear();

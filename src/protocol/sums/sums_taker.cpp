@@ -49,9 +49,7 @@ void SumsTaker::receive(NodeId from, const Frame& frame, Time now) {
   const auto is_aggregator = [this](NodeId node) {
     return role_of(node) == Role::kAggregator && index_of(node) < aggregators_.size();
   };
-  if (carries_rates(frame.kind()) && caught_up_) {
-    rates_.receive(frame, now);
-  } else if (frame.kind() == Kind::kRollup && intake_ && is_aggregator(frame.sender())) {
+  if (frame.kind() == Kind::kRollup && intake_ && is_aggregator(frame.sender())) {
     if (role_of(from) == Role::kReplica || role_of(from) == Role::kAggregator) {
       context_->metrics.repair_bytes_received += frame.bytes().size() + kNetworkOverhead;
     }
@@ -167,7 +165,6 @@ Time SumsTaker::poll(Time now) {
   }
   if (std::exchange(subscribed_to_whole_, stuck_since_.has_value()) != stuck_since_.has_value()) {
     OwnTopicSet topics;
-    topics.set(own_index(kRatesTopic)).set(own_index(kRateListTopic));
     for (std::size_t index = 0; totals_ && index < segments_.all().size(); ++index) {
       for (const bool for_catching_up : {false, stuck_since_.has_value()}) {
         topics.set(own_index(rollup_topic(for_catching_up, kRollupLanes)));

@@ -5,7 +5,6 @@
 #include <span>
 #include <vector>
 
-#include "protocol/rates/receiver.hpp"
 #include "protocol/sums/fragments.hpp"
 #include "protocol/sums/reads.hpp"
 #include "protocol/sums/rollup_intake.hpp"
@@ -80,7 +79,6 @@ class SumsTaker {
   std::optional<RolledTotals> totals_;
   std::optional<RollupIntake> intake_;
   Reads reads_;
-  RateReceiver rates_{*context_, *link_, *observer_};
   Reassembler<Reply> replies_;
   std::vector<Aggregator> aggregators_;
 

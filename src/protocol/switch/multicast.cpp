@@ -52,12 +52,11 @@ bool is_far(const Context& context, NodeId port) {
          home_leaf(context.cluster, port) != context.self;
 }
 
-/// With few ports, sends are cheap and the subscribers' bandwidth counts for more.
+}  // namespace
+
 std::size_t train_cost(bool are_far, std::size_t ports) {
   return are_far ? std::clamp<std::size_t>(ports * 24, 600, kMostPadding) : kMostPadding;
 }
-
-}  // namespace
 
 std::vector<Train> make_trains(std::span<const Bytes> frames, std::size_t train_cost) {
   std::vector<Way> ways(frames.size() + 1);
@@ -134,8 +133,7 @@ void Multicast::regroup() {
         ports[{traffic_class, gathers, takes_trunks, is_far(*context_, port), part}].push_back(port);
       }
     };
-    join(TrafficClass::kPrompt, rest.split_off(kRatesTopic, own_topic(own_index(kRatesTopic) + 1)));
-    join(TrafficClass::kBulk, rest.split_off(kFirstOwnTopic, kRatesTopic));
+    join(TrafficClass::kBulk, rest.split_off(kFirstOwnTopic, kEndOfRollupTopics));
     join(rest.takes_data() ? TrafficClass::kUpdates : TrafficClass::kPrompt, rest);
   }
   for (auto& [audience, members] : audiences_) {

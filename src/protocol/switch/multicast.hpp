@@ -20,6 +20,9 @@ struct Departure {
 /// between trains are the cheapest, if a train costs as much as `train_cost` bytes of padding.
 std::vector<Train> make_trains(std::span<const Bytes> frames, std::size_t train_cost);
 
+/// With few ports behind links, sends are cheap and the subscribers' bandwidth counts for more.
+std::size_t train_cost(bool are_far, std::size_t ports);
+
 class Multicast {
  public:
   explicit Multicast(Context& context);
@@ -47,8 +50,8 @@ class Multicast {
     std::int64_t sent_ns = 0;
   };
 
-  /// Ports that get the same trains. A port is in one audience for its rates, one for its rollups and one for the rest,
-  /// so that each kind has trains of its own and those are made once for all.
+  /// Ports that get the same trains. A port is in one audience for its rollups and one for the rest, so that each kind
+  /// has trains of its own and those are made once for all.
   struct Audience {
     TrafficClass traffic_class{};
     /// Its frames wait for timers::kLightBatch.

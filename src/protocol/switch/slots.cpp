@@ -9,14 +9,8 @@ namespace {
 constexpr double kWritesPerSecond = 100'000;
 constexpr double kWriteBurst = 1000;
 /// These have the first slots for good. The other topics of the protocol take their turn with those of the data.
-constexpr std::array kPinnedTopics{kProgressTopic, kSavedTopic, kManifestTopic, kRatesTopic};
+constexpr std::array kPinnedTopics{kProgressTopic, kSavedTopic, kManifestTopic};
 constexpr std::size_t kMostSwept = 4096;
-
-/// The rates come last, and are left out if there are none or the data would have no register.
-std::size_t pinned_topics(const Cluster& cluster) {
-  const bool pins_rates = !cluster.aggregators.empty() && cluster.tuning.registers > kPinnedTopics.size();
-  return kPinnedTopics.size() - (pins_rates ? 0 : 1);
-}
 
 }  // namespace
 
@@ -25,12 +19,9 @@ std::uint16_t group_of(const Layout& layout, Topic topic) {
 }
 
 Slots::Slots(Context& context)
-    : registers(context.cluster.tuning.registers),
-      context_(&context),
-      pinned_(pinned_topics(context.cluster)),
-      writes_(kWritesPerSecond, kWriteBurst) {
+    : registers(context.cluster.tuning.registers), context_(&context), writes_(kWritesPerSecond, kWriteBurst) {
   table.reserve(std::min(registers.size(), context.layout.topics() + kOwnTopicCount));
-  for (const Topic topic : std::span(kPinnedTopics).first(pinned_)) {
+  for (const Topic topic : kPinnedTopics) {
     install(topic, slots_.size());
   }
   // A few topics are mapped before the first packet. Any more take their turn at the write budget.
@@ -50,9 +41,9 @@ void Slots::install(Topic topic, std::size_t index) {
 }
 
 std::size_t Slots::find_cold() {
-  const std::size_t evictable = slots_.size() - pinned_;
+  const std::size_t evictable = slots_.size() - kPinnedTopics.size();
   for (std::size_t step = 1;; ++step) {
-    const std::size_t index = pinned_ + (hand_++ % evictable);
+    const std::size_t index = kPinnedTopics.size() + (hand_++ % evictable);
     const std::uint64_t sequence = registers[index].sequence;
     if (std::exchange(slots_[index].seen, sequence) == sequence || step == kMostSwept) {
       return index;

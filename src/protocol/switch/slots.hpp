@@ -38,7 +38,6 @@ class Slots {
 
   Context* context_;
   /// How many slots at the start are never evicted.
-  std::size_t pinned_;
   std::vector<Slot> slots_;
   std::size_t hand_ = 0;
   absl::flat_hash_map<Topic, std::uint64_t> evicted_;

@@ -20,12 +20,8 @@ std::optional<Role> rightful_sender(const Frame& frame, const Layout& layout) {
       return only_if(topic == kProgressTopic, Role::kWitness);
     case Kind::kSaved:
       return only_if(is_saved_topic(topic), Role::kWitness);
-    case Kind::kRates:
-      return only_if(topic == kRatesTopic, Role::kAggregator);
-    case Kind::kRateList:
-      return only_if(topic == kRateListTopic, Role::kAggregator);
     case Kind::kRollup:
-      return only_if(topic >= kFirstOwnTopic && topic < kRatesTopic, Role::kAggregator);
+      return only_if(topic >= kFirstOwnTopic && topic < kEndOfRollupTopics, Role::kAggregator);
     default:
       return std::nullopt;
   }

@@ -3,11 +3,10 @@
 namespace tallycast {
 namespace {
 
-/// A leaf that nobody uses still takes the rates, so that a replica which moves to it misses no flood, and the
-/// witnesses' progress, which shows those that take updates how late its frames are. Both are light.
+/// A leaf that nobody uses still takes the witnesses' progress, which shows those that take updates how late its frames
+/// are.
 Subscription of_idle_leaf(const Cluster& cluster) {
   Subscription subscription;
-  subscription.add(kRatesTopic);
   if (std::ranges::count(cluster.replicas, Takes::kUpdates, &NodeSpec::takes) > 0) {
     subscription.add(kProgressTopic);
   }

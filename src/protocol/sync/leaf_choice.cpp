@@ -44,10 +44,6 @@ LeafChoice::LeafChoice(Context& context, std::uint64_t run)
 
 void LeafChoice::subscribe(const Subscription& subscription) {
   whole_ = subscription;
-  light_ = {};
-  if (role_of(context_->self) == Role::kReplica && whole_.takes(kRatesTopic)) {
-    light_.add(kRatesTopic);
-  }
   source_.subscribe(whole_);
   arrange(std::nullopt);
 }
@@ -60,10 +56,10 @@ void LeafChoice::arrange(std::optional<NodeId> avoided) {
     standby_.emplace(*context_, run_, *chosen);
   }
   if (at_home_) {
-    at_home_->subscribe(light_);
+    at_home_->subscribe({});
   }
   if (standby_ && overlap_until_ == kNever) {
-    standby_->subscribe(light_);
+    standby_->subscribe({});
   }
 }
 

@@ -19,8 +19,7 @@ NodeId home_leaf(const Cluster& cluster, NodeId node);
 std::vector<NodeId> usable_leaves(const Cluster& cluster, NodeId node);
 
 /// A node uses its home leaf unless that is lost, or lacks a switch that another leaf brings. It keeps in touch with
-/// one more leaf, its standby, which is where it goes next. A replica takes the rates from every leaf that it is in
-/// touch with, so a flag never waits for it to find out that one is dead or slow.
+/// one more leaf, its standby, which is where it goes next.
 class LeafChoice {
  public:
   /// What the node knows from its own dealings with the switches.
@@ -80,7 +79,6 @@ class LeafChoice {
   NodeId home_;
   /// What it takes from the source, and what from the others.
   Subscription whole_;
-  Subscription light_;
   Contact source_;
   bool is_near_ = true;
   /// Only while the source is another leaf.

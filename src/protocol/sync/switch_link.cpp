@@ -92,13 +92,9 @@ void SwitchLink::subscribe_own(const OwnTopicSet& topics) {
 }
 
 void SwitchLink::send_subscription(const Subscription& subscription) {
-  Subscription direct = leaf_ ? Subscription{} : subscription;
+  const Subscription direct = leaf_ ? Subscription{} : subscription;
   if (leaf_) {
     leaf_->subscribe(subscription);
-    // With only one leaf, the switches are the second way for the rates.
-    if (!leaf_->has_choice() && role_of(context_->self) == Role::kReplica && subscription.takes(kRatesTopic)) {
-      direct.add(kRatesTopic);
-    }
   }
   for (Switch& known : switches_) {
     known.contact.subscribe(direct);

@@ -72,9 +72,7 @@ inline constexpr std::size_t kRollupLanes = 64;
 constexpr Topic rollup_topic(bool for_catching_up, std::size_t lane) {
   return own_topic((for_catching_up ? kRollupLanes + 1 : 0) + lane);
 }
-/// What has just risen through a limit. All other reports of rates, repeats included, may wait and have the next topic.
-inline constexpr Topic kRatesTopic = own_topic(2 * (kRollupLanes + 1));
-inline constexpr Topic kRateListTopic = own_topic(own_index(kRatesTopic) + 1);
+inline constexpr Topic kEndOfRollupTopics = rollup_topic(true, kRollupLanes + 1);
 inline constexpr Topic kProgressTopic{0xFFFF'FFFDU};
 inline constexpr Topic kSavedTopic{0xFFFF'FFFEU};
 inline constexpr Topic kManifestTopic{0xFFFF'FFFFU};
@@ -85,9 +83,7 @@ enum class Kind : std::uint8_t {
   kProgress,
   kSaved,
   kManifest,
-  kRates,
-  kRateList,
-  kRollup,
+  kRollup = 7,
   // A frame's fixed bytes, returned to its sender by a switch. Not signed.
   kEcho,
   // Between a node and a switch's control plane.
@@ -120,14 +116,23 @@ enum class Kind : std::uint8_t {
   kLag,
   // Between witnesses.
   kIdentity,
+  // The fast lane. A switch copies the first three without a stamp.
+  kSignal = 64,
+  kRates,
+  /// Rises that have been sent before. They wake nobody.
+  kRatesAgain,
+  kFastHello,
+  kFastWelcome,
 };
 
 constexpr bool carries_update(Kind kind) { return kind == Kind::kUpdate || kind == Kind::kRepair; }
-constexpr bool carries_rates(Kind kind) { return kind == Kind::kRates || kind == Kind::kRateList; }
 constexpr bool is_multicast(Kind kind) { return kind >= Kind::kUpdate && kind <= Kind::kRollup; }
+constexpr bool is_fast(Kind kind) { return kind >= Kind::kSignal; }
+constexpr bool is_relayed(Kind kind) { return kind >= Kind::kSignal && kind <= Kind::kRatesAgain; }
+constexpr Role maker_of_relayed(Kind kind) { return kind == Kind::kSignal ? Role::kReplica : Role::kAggregator; }
 
 /// Most of what a replica that takes sums receives. No flag and no read waits for these.
-inline constexpr std::array kKindsThatCanWait{Kind::kEcho, Kind::kSaved, Kind::kRateList, Kind::kRollup};
+inline constexpr std::array kKindsThatCanWait{Kind::kEcho, Kind::kSaved, Kind::kRollup, Kind::kRatesAgain};
 constexpr bool can_wait(Kind kind) { return std::ranges::count(kKindsThatCanWait, kind) > 0; }
 
 struct Stamp {
@@ -159,6 +164,9 @@ class Frame {
   static std::uint8_t shard_of(Bytes datagram, std::size_t shards = kMaxShards) {
     return datagram.size() > kShardAt && datagram[kShardAt] < shards ? datagram[kShardAt] : 0;
   }
+
+  /// Whether a datagram is for the fast lane. Nothing in it need be valid.
+  static bool is_for_fast_lane(Bytes datagram) { return datagram.size() > kKindAt && is_fast(Kind{datagram[kKindAt]}); }
 
   [[nodiscard]] Bytes bytes() const { return bytes_; }
   [[nodiscard]] Stamp stamp() const {

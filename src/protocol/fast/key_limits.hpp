@@ -5,27 +5,18 @@
 #include <cstdint>
 #include <vector>
 
-#include "protocol/wire/entries.hpp"
+#include "protocol/fast/sum_groups.hpp"
 #include "tallycast/limits.hpp"
 
 namespace tallycast {
 
+/// The keys from the variable's number of keys on are those of the sums.
 class KeyLimits {
  public:
-  /// No key has a limit. Entries then weigh next to nothing, in the order of their bytes.
+  /// No key has a limit. Entries then weigh next to nothing, in the order of their size.
   KeyLimits() = default;
   /// Throws Error for a figure that is negative or not finite, and for a key that is out of range.
   KeyLimits(const Limits& limits, std::uint32_t keys);
-
-  /// The limits of some of the keys, which it numbers from 0.
-  [[nodiscard]] KeyLimits part(KeyRange keys) const {
-    KeyLimits part;
-    part.scales_ = scales_;
-    if (!scale_of_.empty()) {
-      part.scale_of_.assign(scale_of_.begin() + keys.begin, scale_of_.begin() + keys.end);
-    }
-    return part;
-  }
 
   /// For how many seconds the key's limit would have to last to bring these counts, by whichever counter gives more.
   [[nodiscard]] float weight(const Entry& entry) const {
@@ -33,24 +24,28 @@ class KeyLimits {
     return std::max(static_cast<float>(entry.counts.bytes) * scale.per_byte,
                     static_cast<float>(entry.counts.packets) * scale.per_packet);
   }
+  /// The rate at which a key that no group names weighs one second in each second.
+  [[nodiscard]] Rate general() const { return {8.0 / scales_.front().per_byte, 1.0 / scales_.front().per_packet}; }
+  [[nodiscard]] const SumGroups& sums() const { return sums_; }
 
  private:
   struct Scale {
-    /// A petabit a second stands for no limit.
+    /// A petabit a second, in packets of 500 bytes, stands for no limit.
     float per_byte = 8e-15F;
-    float per_packet = 0;
+    float per_packet = 4e-12F;
 
     void lower_to(const Rate& limit);
     friend bool operator==(const Scale&, const Scale&) = default;
   };
 
-  /// The index of a scale that is like the one at `index`, and within `limit` too.
-  std::uint8_t lowered(std::uint8_t index, const Rate& limit);
+  /// The index of a scale that is like `scale`, and within `limit` too.
+  std::uint8_t lowered(Scale scale, const Rate& limit);
 
   /// The general one is first.
   std::vector<Scale> scales_{1};
-  /// By key. Empty if no group has a lower limit.
+  /// By key. Empty if all have the general one.
   std::vector<std::uint8_t> scale_of_;
+  SumGroups sums_;
 };
 
 }  // namespace tallycast

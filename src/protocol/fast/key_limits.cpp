@@ -1,10 +1,21 @@
-#include "protocol/replica/key_limits.hpp"
+#include "protocol/fast/key_limits.hpp"
 
 #include <fmt/format.h>
 
 #include <cmath>
 
 namespace tallycast {
+namespace {
+
+void require_in_range(const Limits::Group& group, std::uint32_t keys) {
+  for (const Key key : group.keys) {
+    if (raw(key) >= keys) {
+      throw Error(fmt::format("the limits name key {}, and the variable has {} keys", raw(key), keys));
+    }
+  }
+}
+
+}  // namespace
 
 void KeyLimits::Scale::lower_to(const Rate& limit) {
   const auto inverse = [](double figure, double unit) {
@@ -20,23 +31,26 @@ void KeyLimits::Scale::lower_to(const Rate& limit) {
 
 KeyLimits::KeyLimits(const Limits& limits, std::uint32_t keys) {
   scales_.front().lower_to(limits.general);
+  const std::size_t all_keys = keys + limits.sums.size();
   for (const Limits::Group& group : limits.groups) {
-    const std::uint8_t usual = lowered(0, group.limit);
-    scale_of_.resize(scales_.size() > 1 ? keys : 0);
-    for (const Key key : group.keys) {
-      if (raw(key) >= keys) {
-        throw Error(fmt::format("the limits name key {}, and the variable has {} keys", raw(key), keys));
-      }
-      if (usual != 0) {
+    require_in_range(group, keys);
+    if (const std::uint8_t usual = lowered(scales_.front(), group.limit); usual != 0) {
+      scale_of_.resize(all_keys);
+      for (const Key key : group.keys) {
         std::uint8_t& index = scale_of_[raw(key)];
-        index = index == 0 ? usual : lowered(index, group.limit);
+        index = index == 0 ? usual : lowered(scales_[index], group.limit);
       }
     }
   }
+  for (const Limits::Group& group : limits.sums) {
+    require_in_range(group, keys);
+    scale_of_.resize(all_keys);
+    scale_of_[keys + sums_.size()] = lowered({}, group.limit);
+    sums_.add(group.keys);
+  }
 }
 
-std::uint8_t KeyLimits::lowered(std::uint8_t index, const Rate& limit) {
-  Scale scale = scales_[index];
+std::uint8_t KeyLimits::lowered(Scale scale, const Rate& limit) {
   scale.lower_to(limit);
   const auto found = static_cast<std::size_t>(std::ranges::find(scales_, scale) - scales_.begin());
   if (found > UINT8_MAX) {

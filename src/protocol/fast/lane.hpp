@@ -1,0 +1,55 @@
+// The fast lane's part in a replica or an aggregator, apart from the making of signals.
+#pragma once
+
+#include <atomic>
+#include <vector>
+
+#include "protocol/fast/link.hpp"
+#include "protocol/fast/rate_sender.hpp"
+#include "protocol/fast/recent_tags.hpp"
+#include "protocol/fast/signal_sink.hpp"
+
+namespace tallycast {
+
+/// Gives signals to the node's meters and the aggregators' rates to its listeners. It needs nothing of the exact lane.
+class FastLane final : public Machine {
+ public:
+  /// The context must be of the fast_view(), and must outlive it.
+  FastLane(Context& context, Time now);
+
+  /// The meter must outlive the lane's last use.
+  void add_meter(RateMeter& meter);
+  /// Reports have their times on this node's clock. Each rise comes many times.
+  void add_listener(RateCallback listener);
+  /// A replica gives no flags until it has caught up, so its lane starts shut. Any thread may call this.
+  void set_open(bool open) { open_.store(open, std::memory_order_relaxed); }
+
+  /// At an aggregator. The next poll sends the report, or starts to.
+  void send_rates(const RateReport& report, Time now) { sender_.send(report, now); }
+  /// For the replica's Signaller.
+  [[nodiscard]] Ways ways(Time now) const { return link_.ways(now); }
+
+  void receive(NodeId from, Bytes datagram, Time now) override;
+  Time poll(Time now) override;
+  [[nodiscard]] NodeStatus status(Time now) const override;
+
+ private:
+  void on_signal(const Frame& frame, Time now);
+  void on_rates(const Frame& frame, Time now);
+  void subscribe();
+
+  Context* context_;
+  FastLink link_;
+  RateSender sender_{*context_, link_};
+  RecentTags seen_;
+  std::vector<SignalSink*> meters_;
+  std::vector<RateCallback> listeners_;
+  std::atomic<bool> open_;
+  /// Kept for the sake of its memory.
+  Signal signal_;
+};
+
+/// Adds the metrics of a node's other context to its status, and what the status does not say yet.
+void add_fast_status(NodeStatus& status, const NodeStatus& fast);
+
+}  // namespace tallycast

@@ -1,0 +1,113 @@
+#include "protocol/fast/rate_sender.hpp"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+#include "protocol/rates/frames.hpp"
+
+namespace tallycast {
+namespace {
+
+/// In each queue. It holds a part for every subject that a meter can track.
+constexpr std::size_t kMostParts = 4096;
+/// They fill one frame.
+constexpr std::size_t kMostRepeated = 48;
+
+double size_of(const RatePeak& peak) { return share_of(peak.proven, peak.limit.rate); }
+
+}  // namespace
+
+void RateSender::Queue::push(const RateReport& report, Time now) {
+  for (Buffer& bytes : rates::encode(report, now)) {
+    parts.push_back({std::move(bytes), now});
+  }
+  parts.erase(parts.begin(), parts.end() - static_cast<std::ptrdiff_t>(std::min(parts.size(), kMostParts)));
+}
+
+void RateSender::send(const RateReport& report, Time now) {
+  if (report.coverage || report.survey) {
+    lists_.push(report, now);
+  } else if (RateReport& waiting = rises_[report.variable].waiting; waiting.peaks.empty()) {
+    waiting = report;
+  } else {
+    std::ranges::copy(report.peaks, std::back_inserter(waiting.peaks));
+  }
+}
+
+void RateSender::queue_rises(Rises& rises, Time now) {
+  std::vector<RatePeak>& peaks = rises.waiting.peaks;
+  if (peaks.empty()) {
+    return;
+  }
+  std::ranges::sort(peaks, std::greater<>(), size_of);
+  news_.push(rises.waiting, now);
+  for (RatePeak& peak : peaks | std::views::take(kMostRepeated)) {
+    // The next list brings them, and twice as many rises fit a frame without.
+    peak.ingresses.resize(peaks.size() > 1 ? 0 : peak.ingresses.size());
+    rises.recent.emplace_back(std::move(peak), now + timers::kRepeatedFor);
+  }
+  peaks.clear();
+  repeat_due_ = std::min(repeat_due_, now + timers::kRepeatInterval);
+}
+
+void RateSender::repeat(Rises& rises, Time now) {
+  std::erase_if(rises.recent, [now](const auto& rise) { return rise.second < now; });
+  if (rises.recent.empty()) {
+    return;
+  }
+  std::ranges::stable_sort(rises.recent, std::greater<>(), [](const auto& rise) { return size_of(rise.first); });
+  rises.recent.resize(std::min(rises.recent.size(), kMostRepeated));
+  RateReport report = rises.waiting;
+  report.peaks.clear();
+  for (const auto& [peak, until] : rises.recent) {
+    report.peaks.push_back(peak);
+  }
+  const Part part{std::move(rates::encode(report, now).front()), now};
+  transmit({&part, 1}, Kind::kRatesAgain, now);
+  repeat_due_ = now + timers::kRepeatInterval;
+}
+
+Time RateSender::send_burst(Queue& queue, Time now) {
+  if (now >= queue.next && !queue.parts.empty()) {
+    std::vector<Part> burst;
+    for (; burst.size() < queue.burst && !queue.parts.empty(); queue.parts.pop_front()) {
+      burst.push_back(std::move(queue.parts.front()));
+    }
+    transmit(burst, Kind::kRates, now);
+    queue.next = now + queue.pause;
+  }
+  return queue.parts.empty() ? kNever : queue.next;
+}
+
+Time RateSender::poll(Time now) {
+  const bool repeats = now >= repeat_due_;
+  repeat_due_ = repeats ? kNever : repeat_due_;
+  const bool has_room = news_.parts.empty() && now >= news_.next;
+  bool waits = false;
+  for (auto& [variable, rises] : rises_) {
+    if (repeats) {
+      repeat(rises, now);
+    }
+    if (has_room) {
+      queue_rises(rises, now);
+    }
+    waits = waits || !rises.waiting.peaks.empty();
+  }
+  const Time next = std::min({send_burst(news_, now), send_burst(lists_, now), repeat_due_});
+  return waits ? std::min(next, news_.next) : next;
+}
+
+void RateSender::transmit(std::span<const Part> parts, Kind kind, Time now) {
+  const Ways ways = link_->ways(now, turn_++);
+  std::vector<Buffer> frames;
+  for (const Part& part : parts) {
+    Buffer& frame = frames.emplace_back();
+    Context::begin(frame, {});
+    Writer{frame}(RatesFrame{ways.anchors(part.made), part.bytes});
+    context_->finish(frame, kind);
+  }
+  ways.send(context_->network, frames);
+}
+
+}  // namespace tallycast

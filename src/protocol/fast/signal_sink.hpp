@@ -1,0 +1,34 @@
+// What the fast lane knows of a RateMeter.
+#pragma once
+
+#include <optional>
+
+#include "protocol/fast/messages.hpp"
+#include "tallycast/rates.hpp"
+
+namespace tallycast {
+
+/// How a signal reached this node.
+struct SignalArrival {
+  std::uint16_t publisher = 0;
+  /// The end of its tick by its anchors, on this node's clock. Empty if this node knows neither of their clocks.
+  std::optional<Time> anchored;
+  /// Signals come faster than this node gets through them.
+  bool backlogged = false;
+  Time now;
+};
+
+class SignalSink {
+ public:
+  /// Call once, before the others. It takes the memory. The cluster must outlive the sink's last use.
+  /// Throws Error if the cluster lacks the meter's variable.
+  virtual void join(const Cluster& cluster) = 0;
+  /// The caller may wrap `on_report`.
+  [[nodiscard]] virtual RateMeterOptions& options() = 0;
+  virtual void receive(const Signal& signal, const SignalArrival& arrival) = 0;
+  /// Call after each batch of signals, and by the time that it returns.
+  virtual Time poll(Time now) = 0;
+  virtual ~SignalSink() = default;
+};
+
+}  // namespace tallycast

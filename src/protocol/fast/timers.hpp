@@ -1,0 +1,36 @@
+// The fast lane's timers, each with its reason. None of them follows the network, so trouble changes no node's pace.
+#pragma once
+
+#include <chrono>
+
+#include "tallycast/types.hpp"
+
+namespace tallycast::timers {
+
+using namespace std::chrono_literals;
+
+/// A node greets every switch this often, and an idle replica signals this often. It bounds how long a restarted switch
+/// carries nothing.
+inline constexpr Duration kFastBeat = 100ms;
+/// A switch, leaf or ingress that has missed three beats is silent.
+inline constexpr Duration kFastSilence = 3 * kFastBeat;
+/// A subscription outlasts any likely run of lost Hellos.
+inline constexpr Duration kFastLapse = 3s;
+/// A switch gathers frames for this long, so that an aggregator wakes once for ten signals.
+inline constexpr Duration kFastBatch = 250us;
+
+/// Rises are repeated at this interval for this long, which outlasts a burst of loss on a quiet link.
+inline constexpr Duration kRepeatInterval = 3ms;
+inline constexpr Duration kRepeatedFor = 30ms;
+
+/// Every track is evaluated once in each round.
+inline constexpr Duration kRound = 50ms;
+/// A flag takes 20 ms of its 50 when nothing is delayed, so traffic that goes unseen for longer than this breaks P8.
+inline constexpr Duration kLateSignal = 30ms;
+/// A tick that began longer ago than this, beyond its usual length, enters no rate, and an older rate starts no alert.
+/// Together they keep every flag within a second of its traffic.
+inline constexpr Duration kTooOld = 450ms;
+/// Lists say for this long that signals were late, so that every replica hears of it.
+inline constexpr Duration kLatenessShown = 1s;
+
+}  // namespace tallycast::timers
