@@ -9,6 +9,7 @@
 #include "fuzz/core_cluster.hpp"
 #include "protocol/aggregator/aggregator_machine.hpp"
 #include "protocol/aggregator/sums_machine.hpp"
+#include "protocol/fast/view.hpp"
 #include "protocol/shards/sharded_replica.hpp"
 
 namespace tallycast {
@@ -121,8 +122,12 @@ class ShardedWorld final : private Observer {
       Observer& host = *this;
       std::vector<Context*> contexts;
       std::ranges::transform(member.contexts, std::back_inserter(contexts), [](Context& one) { return &one; });
+      // Its signals have no switch to go through.
+      auto& signaller =
+          member.make<Signaller>(member.make<Context>(fast_view(cluster_), first.self, member.wire, Seed{}),
+                                 Signaller::Host{[] { return Ways{}; }}, now_);
       member.machine = replicas_.emplace_back(
-          &member.make<ShardedReplica>(contexts, host, std::nullopt, std::span<std::uint8_t>{}, now_));
+          &member.make<ShardedReplica>(contexts, signaller, host, std::nullopt, std::span<std::uint8_t>{}, now_));
     } else {
       auto& all = member.make<Multiplexer>();
       for (Context& context : member.contexts) {

@@ -3,22 +3,15 @@
 namespace tallycast::sim {
 
 AggregatorProcess::AggregatorProcess(World& world, NodeId node)
-    : Process(world, node, {}),
-      second(world, *this, clock_),
-      view_(context().cluster, *this),
-      part_(view_, shard()),
-      flags_(world, node) {
-  auto machine = std::make_unique<AggregatorMachine>(context(), part_, second);
-  Subscriber& subscriber = machine->subscriber();
-  Ledger& ledger = subscriber.follower().ledger;
-  audit_ledger(context(), ledger);
-  view_.attach(shard(), ledger);
-  detect::DetectorOptions options = flags_.options();
-  options.on_report = [aggregator = machine.get()](const RateReport& report, Time now) {
-    aggregator->rates().send(report, now);
-  };
-  detector_.emplace(*view_.watch(0), [this, &subscriber] { return subscriber.freshness(local_now()); }, options);
+    : Process(world, node, {}), second(world, *this, clock_), flags_(world, node) {
+  Observer& observer = *this;
+  auto machine = std::make_unique<AggregatorMachine>(context(), observer, second);
+  audit_ledger(context(), machine->subscriber().follower().ledger);
   main_.run(std::move(machine));
+  FastLane& lane = run_fast_lane();
+  detect::DetectorOptions options = flags_.options(local_now());
+  options.on_report = std::bind_front(&FastLane::send_rates, &lane);
+  lane.add_meter(*detector_.emplace(std::move(options)).meter());
 }
 
 void AggregatorProcess::pause(bool paused) {
@@ -27,8 +20,8 @@ void AggregatorProcess::pause(bool paused) {
 }
 
 void AggregatorProcess::kill() {
-  detector_.reset();
   Process::kill();
+  detector_.reset();
   second.kill();
 }
 
@@ -40,24 +33,22 @@ std::vector<const Metrics*> AggregatorProcess::all_metrics() const {
 
 void AggregatorProcess::check_totals() {
   Process::check_totals();
-  // Reading each key that a spray has touched takes longer than the run. Answers and rollups are still checked.
-  if (!world_->plan.capacity) {
-    second.check_totals();
-  }
+  second.check_totals();
 }
 
-void AggregatorProcess::on_applied(const AppliedUpdate& update, Time now) {
+void AggregatorProcess::check_all_totals() {
+  Process::check_all_totals();
+  second.check_all_totals();
+}
+
+void AggregatorProcess::on_applied(const AppliedUpdate& update, Time /*now*/) {
   audit()->require_saved(started_, "P5");
   audit()->on_applied(update);
-  detector_->on_applied(update, now);
 }
 
-void AggregatorProcess::on_snapshot(Time now) {
+void AggregatorProcess::on_snapshot(Time /*now*/) {
   world_->tell("{} installs a snapshot", name_of(node()));
   audit()->check_all();
-  detector_->on_snapshot(now);
 }
-
-void AggregatorProcess::on_turn(Time now) { detector_->on_turn(now); }
 
 }  // namespace tallycast::sim

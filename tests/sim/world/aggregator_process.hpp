@@ -1,8 +1,7 @@
-// An aggregator: both of its threads, and the detector that reports rates.
+// An aggregator: its three threads, and the detector that reports rates.
 #pragma once
 
 #include "protocol/aggregator/aggregator_machine.hpp"
-#include "protocol/shards/whole_view.hpp"
 #include "sim/world/flags.hpp"
 #include "sim/world/sums_thread.hpp"
 
@@ -15,6 +14,7 @@ class AggregatorProcess final : public Process, private Observer {
   void pause(bool paused) override;
   void kill() override;
   void check_totals() override;
+  void check_all_totals() override;
   [[nodiscard]] std::vector<const Metrics*> all_metrics() const override;
 
   SumsThread second;
@@ -22,10 +22,7 @@ class AggregatorProcess final : public Process, private Observer {
  private:
   void on_applied(const AppliedUpdate& update, Time now) override;
   void on_snapshot(Time now) override;
-  void on_turn(Time now) override;
 
-  WholeView view_;
-  WholeView::Part part_;
   Flags flags_;
   std::optional<detect::Detector> detector_;
 };

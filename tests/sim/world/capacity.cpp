@@ -8,46 +8,51 @@ constexpr double kSendingSpeed = 3;
 constexpr double kForwardingSpeed = 4;
 constexpr double kFanOutSpeed = 40;
 
-bool forwards(NodeId node) { return role_of(node) == Role::kSwitch || role_of(node) == Role::kLeaf; }
-
 }  // namespace
 
-double weight_of(Bytes datagram) {
-  // These do not shrink with the cluster, as its machines do here, and are a far smaller part of a real one's load.
-  constexpr std::array kSteady{Kind::kProgress,  Kind::kSaved,      Kind::kHello, Kind::kWelcome,
-                               Kind::kDiskQuery, Kind::kDiskReport, Kind::kQuery, Kind::kReply};
-  constexpr double kShareOfSteady = 0.1;
-  // The same holds for a burst of a rollup, which a real node gets through in a fraction of a millisecond.
-  constexpr double kShareOfRollup = 0.02;
-  const Kind kind = Frame(datagram).kind();
-  const double share = std::ranges::count(kSteady, kind) > 0 ? kShareOfSteady : 1;
-  return static_cast<double>(datagram.size() + kNetworkOverhead) * (kind == Kind::kRollup ? kShareOfRollup : share);
+Duration Speed::time_for(Bytes datagram) const {
+  return bench::from_seconds((static_cast<double>(datagram.size() + kNetworkOverhead) / bytes_per_s) +
+                             (1 / datagrams_per_s));
 }
 
-Duration time_to_receive(const Capacity& capacity, NodeId node, Bytes datagram) {
-  return bench::from_seconds(weight_of(datagram) / capacity.node_bytes_per_s / (forwards(node) ? kForwardingSpeed : 1));
+Duration time_to_receive(const Speed& thread, NodeId node, Bytes datagram) {
+  return (thread * (is_fabric(node) ? kForwardingSpeed : 1)).time_for(datagram);
 }
 
-Duration time_to_send(const Capacity& capacity, NodeId node, Bytes datagram) {
-  return bench::from_seconds(weight_of(datagram) / capacity.node_bytes_per_s /
-                             (forwards(node) ? kFanOutSpeed : kSendingSpeed));
+Duration time_to_send(const Speed& thread, NodeId node, Bytes datagram) {
+  return (thread * (is_fabric(node) ? kFanOutSpeed : kSendingSpeed)).time_for(datagram);
 }
 
-std::optional<Duration> Links::cross(const Capacity& capacity, NodeId from, NodeId to, Bytes datagram, Time now) {
-  const Duration takes = bench::from_seconds(weight_of(datagram) / capacity.link_bytes_per_s);
-  Time through = now;
-  for (const auto& [queues, node] : {std::pair(&outward_, from), std::pair(&inward_, to)}) {
-    if (forwards(node)) {
-      continue;
-    }
-    Time& empty_at = (*queues)[node];
-    if (empty_at - now > capacity.link_queue) {
-      return std::nullopt;
-    }
-    empty_at = std::max(empty_at, now) + takes;
-    through = std::max(through, empty_at);
+std::optional<Time> Links::Direction::pass(const std::optional<Capacity>& capacity, NodeId node, const Packet& packet,
+                                           Time now) {
+  const Throttle::Passage passage = throttle.admit(1, now);
+  if (passage.datagrams == 0) {
+    return std::nullopt;
   }
-  return through - now;
+  if (!capacity) {
+    return passage.leaves;
+  }
+  const bool urgent = capacity->links_have_classes && is_fast(packet.frame().kind());
+  if ((urgent ? urgent_until : busy_until) - now > capacity->link_queue) {
+    return std::nullopt;
+  }
+  const Duration takes = (is_fabric(node) ? capacity->switch_link : capacity->link).time_for(packet.bytes);
+  busy_until = std::max(busy_until, now) + takes;
+  if (urgent) {
+    urgent_until = std::max(urgent_until, now) + takes;
+  }
+  return std::max(passage.leaves, urgent ? urgent_until : busy_until);
+}
+
+std::optional<Duration> Links::cross(const std::optional<Capacity>& capacity, const Packet& packet, Time now) {
+  const std::optional<Time> sent = outward_[packet.from].pass(capacity, packet.from, packet, now);
+  const std::optional<Time> received = sent ? inward_[packet.to].pass(capacity, packet.to, packet, now) : std::nullopt;
+  return sent && received ? std::optional(std::max({*sent, *received, now}) - now) : std::nullopt;
+}
+
+void Links::throttle(NodeId node, double datagrams_per_s) {
+  outward_[node].throttle.set_rate(datagrams_per_s);
+  inward_[node].throttle.set_rate(datagrams_per_s);
 }
 
 }  // namespace tallycast::sim

@@ -5,41 +5,65 @@
 
 #include <optional>
 
-#include "sim/world/basics.hpp"
+#include "runtime/throttle.hpp"
+#include "sim/world/fabric.hpp"
 
 namespace tallycast::sim {
 
-/// A simulated cluster has far fewer publishers than a real one, so its machines are slower in proportion. Each
+/// A datagram of any kind takes the time of its bytes and that of one datagram, added up.
+struct Speed {
+  double bytes_per_s = 0;
+  double datagrams_per_s = 0;
+
+  [[nodiscard]] Speed operator*(double times) const { return {bytes_per_s * times, datagrams_per_s * times}; }
+  [[nodiscard]] Duration time_for(Bytes datagram) const;
+};
+
+/// A simulated cluster usually has far fewer publishers than a real one, so its machines are slower in proportion. Each
 /// publisher then has the share of them that it would really have, which is what the protocol's limits are made for.
 struct Capacity {
-  /// The bytes a second that a witness or subscriber gets through. It sends faster than that, and so does a switch.
-  double node_bytes_per_s = 0;
-  /// Of each node's link, each way. A switch or leaf has a link for each of its ports.
-  double link_bytes_per_s = 0;
+  /// What the thread of a witness or subscriber receives. It sends faster than that, and so does a switch.
+  Speed node;
+  /// The same for the fast lane's thread.
+  Speed fast;
+  /// Each way. A switch or leaf has one link for all its ports.
+  Speed link;
+  Speed switch_link;
   double disk_bytes_per_s = 0;
   /// A link drops what would wait longer than this.
   Duration link_queue = 20ms;
-  /// A socket drops what does not fit in this.
+  /// Links serve the fast lane before all else. Otherwise they have one queue.
+  bool links_have_classes = true;
+  /// Each thread's socket drops what does not fit in this.
   std::size_t socket_bytes = 0;
+  std::size_t fast_socket_bytes = 0;
 };
 
-/// The bytes that a datagram counts for.
-double weight_of(Bytes datagram);
-
 /// How long a node's thread takes to receive a datagram, and to send it to one port.
-Duration time_to_receive(const Capacity& capacity, NodeId node, Bytes datagram);
-Duration time_to_send(const Capacity& capacity, NodeId node, Bytes datagram);
+Duration time_to_receive(const Speed& thread, NodeId node, Bytes datagram);
+Duration time_to_send(const Speed& thread, NodeId node, Bytes datagram);
 
-/// A queue with tail drop in each direction of each node's link.
+/// Queues with tail drop in each direction of each node's link.
 class Links {
  public:
-  /// The datagram's wait in both queues, or nothing if one of them is full.
-  std::optional<Duration> cross(const Capacity& capacity, NodeId from, NodeId to, Bytes datagram, Time now);
+  /// The datagram's wait at both ends, or nothing if a queue is full.
+  std::optional<Duration> cross(const std::optional<Capacity>& capacity, const Packet& packet, Time now);
+  /// The benchmark's fault of that name, on top of any capacity. Zero ends it.
+  void throttle(NodeId node, double datagrams_per_s);
 
  private:
-  /// When each queue will be empty.
-  absl::flat_hash_map<NodeId, Time> outward_;
-  absl::flat_hash_map<NodeId, Time> inward_;
+  struct Direction {
+    /// When its queues will be empty: that of the highest class, and all of them.
+    Time urgent_until;
+    Time busy_until;
+    Throttle throttle;
+
+    /// When the datagram is through.
+    std::optional<Time> pass(const std::optional<Capacity>& capacity, NodeId node, const Packet& packet, Time now);
+  };
+
+  absl::flat_hash_map<NodeId, Direction> outward_;
+  absl::flat_hash_map<NodeId, Direction> inward_;
 };
 
 }  // namespace tallycast::sim

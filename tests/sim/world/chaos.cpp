@@ -12,6 +12,34 @@ Match traffic_of(NodeId node, bool received, bool sent) {
   return [=](const Packet& packet) { return (received && packet.to == node) || (sent && packet.from == node); };
 }
 
+std::vector<NodeId> stop_witnesses(Simulation& simulation) {
+  World& world = simulation.world;
+  const auto shard = static_cast<std::uint8_t>(world.dice.below(world.plan.cluster.shards));
+  const std::size_t spared = world.dice.below(kWitnesses + 1);
+  const std::size_t way = world.dice.below(4);
+  std::vector<NodeId> stopped;
+  for (std::size_t index = 0; index < kWitnesses; ++index) {
+    if (index == spared) {
+      continue;
+    }
+    const NodeId witness = stopped.emplace_back(world.member(shard, witness_id(index)));
+    world.tell("{} {}", name_of(witness),
+               std::array{"is lost", "pauses", "has its disk stall", "fills its disk"}.at(way));
+    simulation.service.doubt(witness);
+    Process& process = simulation.hosts.process(witness);
+    if (way == 0) {
+      simulation.hosts.kill(witness);
+    } else if (way == 1) {
+      process.pause(true);
+    } else if (way == 2) {
+      process.disk()->stalled_until = kNever;
+    } else {
+      process.disk()->full = true;
+    }
+  }
+  return stopped;
+}
+
 Chaos::Chaos(Simulation& simulation)
     : simulation_(&simulation), world_(&simulation.world), hosts_(&simulation.hosts), dice_(&simulation.world.dice) {
   if (has_sums()) {
@@ -25,7 +53,8 @@ void Chaos::run(Duration length) {
   constexpr std::array kKinds{&Chaos::crash,         &Chaos::crash,      &Chaos::crash,       &Chaos::pause,
                               &Chaos::zombie,        &Chaos::cut_node,   &Chaos::cut_link,    &Chaos::cut_link,
                               &Chaos::cut_kind,      &Chaos::cut_kind,   &Chaos::partition,   &Chaos::shared_burst,
-                              &Chaos::switch_outage, &Chaos::power_loss, &Chaos::hinder_disk, &Chaos::change_weather};
+                              &Chaos::switch_outage, &Chaos::power_loss, &Chaos::hinder_disk, &Chaos::change_weather,
+                              &Chaos::stall_thread};
   std::vector favoured{&Chaos::back_up};
   for (int kinds = dice_->pick({2, 4, 6, 12}); kinds > 0; --kinds) {
     favoured.push_back(kKinds.at(dice_->below(kKinds.size())));
@@ -42,7 +71,15 @@ void Chaos::run(Duration length) {
     const auto kind = favoured[dice_->below(favoured.size())];
     later(dice_->between(0ms, length), [this, kind] { (this->*kind)(); });
   }
+  for (std::uint32_t nth = kFloodKeys / 2; nth < kFloodKeys; ++nth) {
+    later(dice_->between(0ms, 2 * length), [this, nth] { flood(nth); });
+  }
   simulation_->run_for(length);
+}
+
+void Chaos::flood(std::uint32_t nth) {
+  const Duration length = dice_->between(30ms, 100ms);
+  simulation_->flood(flood_key(world_->plan, nth), 2, length, 1 + dice_->below(world_->plan.topics.size()));
 }
 
 void Chaos::later(Duration wait, std::function<void()> action) {
@@ -136,6 +173,9 @@ Kind Chaos::draw_kind() {
     return dice_->pick(
         {Kind::kRollup, Kind::kRollup, Kind::kReply, Kind::kQuery, Kind::kDiskReport, Kind::kEcho, Kind::kRates});
   }
+  if (dice_->chance(0.1)) {
+    return dice_->pick({Kind::kSignal, Kind::kFastWelcome});
+  }
   return dice_->chance(0.6) ? dice_->pick({Kind::kUpdate, Kind::kUpdate, Kind::kSaved, Kind::kProgress})
                             : static_cast<Kind>(1 + dice_->below(raw(Kind::kAnswered)));
 }
@@ -221,6 +261,14 @@ void Chaos::stall_second_thread() {
   const Duration length = draw_length();
   world_->tell("the second thread of {} stalls for {:.1f} ms", name_of(node), to_ms(length));
   hosts_->aggregator(node).second.stall_until(world_->now() + length, dice_->chance(0.5));
+}
+
+void Chaos::stall_thread() {
+  const NodeId node = draw_node();
+  const bool fast = dice_->chance(0.5);
+  const Duration length = draw_length();
+  world_->tell("the {} thread of {} stalls for {:.1f} ms", fast ? "fast" : "first", name_of(node), to_ms(length));
+  hosts_->process(node).thread(fast ? Thread::Lane::kFast : Thread::Lane::kExact).stall_until(world_->now() + length);
 }
 
 void Chaos::hinder_disk() {

@@ -10,6 +10,9 @@ namespace tallycast::sim {
 /// Whatever a node receives, sends, or both.
 Match traffic_of(NodeId node, bool received, bool sent);
 
+/// Keeps two or three witnesses of one shard from saving: they are killed or paused, or their disks stall or fill.
+std::vector<NodeId> stop_witnesses(Simulation& simulation);
+
 class Chaos {
  public:
   explicit Chaos(Simulation& simulation);
@@ -44,7 +47,11 @@ class Chaos {
   void power_loss();
   void hinder_disk();
   void stall_second_thread();
+  /// The node's other threads run on.
+  void stall_thread();
   void back_up();
+  /// Nobody owes a flag for it, and nobody may raise one late.
+  void flood(std::uint32_t nth);
 
   Simulation* simulation_;
   World* world_;

@@ -3,16 +3,33 @@
 #include "protocol/state/context.hpp"
 
 namespace tallycast::sim {
+namespace {
 
-detect::DetectorOptions Flags::options() {
+constexpr Duration kLatestFlag = 1s;
+
+}  // namespace
+
+detect::DetectorOptions Flags::options(Time started) {
+  const Plan& plan = world_->plan;
   // A short hold lets alerts end within a run.
-  return {.window = world_->plan.window,
-          .rules = {.fallback = {.limit = {.bits_per_s = world_->plan.threshold_gbps * 1e9}, .hold = 50ms}},
+  detect::Rules rules{.fallback = {.limit = {.bits_per_s = plan.threshold_gbps * 1e9}, .hold = 50ms}};
+  if (!plan.summed.empty()) {
+    rules.sums.push_back({{.name = "sum", .limit = rules.fallback.limit}, plan.summed});
+  }
+  return {.window = plan.window,
+          .rules = std::move(rules),
+          .started = started,
           .on_alert = [this](const detect::Alert& alert) { on_alert(alert); }};
 }
 
 void Flags::on_alert(const detect::Alert& alert) {
-  const Key key = alert.key.value();
+  alerts_ += alert.active() ? 1 : 0;
+  if (!alert.key) {
+    has_flagged_sum_ = true;
+    return;
+  }
+  const Key key = *alert.key;
+  world_->tell("{} {} key {}", name_of(node_), alert.active() ? "flags" : "ends its alert on", raw(key));
   if (!alert.active()) {
     active_.erase(key);
     return;
@@ -23,6 +40,11 @@ void Flags::on_alert(const detect::Alert& alert) {
       })) {
     throw Violation("P8", "{} flags innocent key {} at {:.3f} Gbit/s", name_of(node_), raw(key),
                     alert.rate.bits_per_s / 1e9);
+  }
+  if (!popular && std::ranges::none_of(world_->attacks, [&](const bench::Attack& attack) {
+        return attack.key == key && world_->now() <= Time(attack.end) + kLatestFlag;
+      })) {
+    throw Violation("P8", "{} flags key {} more than a second after its traffic", name_of(node_), raw(key));
   }
   flagged_.insert(key);
   active_.insert(key);

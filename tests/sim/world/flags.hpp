@@ -12,9 +12,13 @@ class Flags {
  public:
   Flags(const World& world, NodeId node) : world_(&world), node_(node) {}
 
-  /// The plan's rule. A detector with these throws Violation when it flags an innocent key.
-  detect::DetectorOptions options();
+  /// The plan's rule. A detector with these throws Violation when it flags an innocent key, or a flood that is long
+  /// past.
+  detect::DetectorOptions options(Time started);
   [[nodiscard]] bool has_flagged(Key key) const { return flagged_.contains(key); }
+  [[nodiscard]] bool has_flagged_sum() const { return has_flagged_sum_; }
+  /// How many alerts have started.
+  [[nodiscard]] std::size_t alerts() const { return alerts_; }
   [[nodiscard]] const std::set<Key>& active() const { return active_; }
 
  private:
@@ -24,6 +28,8 @@ class Flags {
   NodeId node_;
   std::set<Key> flagged_;
   std::set<Key> active_;
+  bool has_flagged_sum_ = false;
+  std::size_t alerts_ = 0;
 };
 
 }  // namespace tallycast::sim

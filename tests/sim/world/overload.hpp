@@ -5,10 +5,11 @@
 
 namespace tallycast::sim {
 
-/// A cluster whose ordinary traffic takes a fifth to a half of its capacity. With `replicas` zero, the seed picks.
+/// A cluster whose ordinary entries take up to two fifths of a subscriber's capacity. With `replicas` zero, the seed
+/// picks: seldom hundreds, and otherwise a few.
 Plan draw_overload_plan(std::uint64_t seed, std::size_t replicas);
 
-/// Sprays, long outages and slow machines, with floods throughout, and then a calm in which all must return to normal.
+/// Up to three episodes of trouble, with floods throughout, and then a calm in which all must return to normal.
 class OverloadRun {
  public:
   explicit OverloadRun(Simulation& simulation);
@@ -16,12 +17,20 @@ class OverloadRun {
   void run();
 
  private:
+  /// These two add traffic. The entries of a swamp are all too heavy to be left out of a signal.
   void spray();
-  void outage();
-  void slow_down();
-  /// Entries that are all too heavy to be held back.
   void swamp();
-  /// Floods may be missed for this long, and for a second after `end` is called.
+  /// The rest add none, and so no node may either.
+  void outage();
+  void stall();
+  void stop_saving();
+  void slow_down();
+  void choke();
+  void lose();
+
+  void begin_count();
+  void end_count(std::string_view trouble) const;
+  /// Floods may be missed, though not in silence, for this long and for 200 ms after `end` is called.
   void endure_swamped(Duration length, const std::function<void()>& end);
   /// Lets time pass, with one flood after another in runs that have floods.
   void endure(Duration length);
@@ -31,9 +40,8 @@ class OverloadRun {
   World* world_;
   Dice* dice_;
   bool floods_ = true;
-  /// The load beyond what could be carried since the last calm, as time at the full capacity.
-  Duration excess_{};
-  std::uint32_t next_flood_key_ = 1;
+  bool first_episode_ = true;
+  std::uint32_t next_flood_ = 1;
 };
 
 }  // namespace tallycast::sim

@@ -6,8 +6,6 @@ namespace tallycast::sim {
 namespace {
 
 constexpr std::size_t kKiB = 1024;
-/// A cluster this small may have rings and logs that hold only a few updates.
-constexpr std::size_t kFewReplicas = 16;
 
 void draw_tuning(Tuning& tuning, std::size_t replicas, Dice& dice) {
   tuning.aligned_ticks = dice.chance(0.3);
@@ -149,6 +147,9 @@ Plan draw_plan(std::uint64_t seed, std::size_t replicas) {
     cluster.variables.push_back({.name = "wide", .keys = 300, .topics = dice.pick({1U, 2U})});
   }
   draw_tuning(cluster.tuning, replicas, dice);
+  if (replicas <= kFewReplicas && dice.chance(0.08)) {
+    plan = with_shards(std::move(plan), dice.pick({2, 2, 3}));
+  }
   draw_subscriptions(plan, dice);
   plan.radius = dice.pick<Duration>({20us, 100us, 100us, 800us});
   plan.longest_sync = dice.pick<Duration>({200us, 1ms, 3ms});

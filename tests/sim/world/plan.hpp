@@ -14,6 +14,9 @@ namespace tallycast::sim {
 using Background =
     std::function<void(std::uint16_t replica, Time now, const std::function<void(std::uint32_t, const Entry&)>& add)>;
 
+/// A cluster this small may have rings and logs that hold only a few updates.
+inline constexpr std::size_t kFewReplicas = 16;
+
 struct Plan {
   std::uint64_t seed = 1;
   Cluster cluster;
@@ -23,6 +26,8 @@ struct Plan {
   /// The detector's, on the first variable.
   Duration window = 20ms;
   double threshold_gbps = 1;
+  /// If not empty, the sum of these keys has the same limit as each key.
+  std::vector<Key> summed;
   /// By key: ordinary traffic may come near the threshold, so a flag proves nothing. May be empty.
   std::vector<bool> popular;
   /// Each node lies at most this far, one way, from the middle of the network.

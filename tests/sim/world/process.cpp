@@ -1,5 +1,7 @@
 #include "sim/world/process.hpp"
 
+#include "protocol/fast/relay.hpp"
+#include "protocol/fast/view.hpp"
 #include "protocol/shards/multiplexer.hpp"
 #include "protocol/shards/shard_map.hpp"
 #include "protocol/switch/switch_machine.hpp"
@@ -24,6 +26,7 @@ class SwitchProcess final : public Process {
  public:
   SwitchProcess(World& world, NodeId node) : Process(world, node, {}) {
     main_.run(std::make_unique<ShardedSwitch>(main_.contexts, local_now()));
+    fast_.run(std::make_unique<FastRelay>(fast_.contexts.front(), local_now()));
   }
 
  private:
@@ -74,12 +77,36 @@ Process::Process(World& world, NodeId node, Medium files)
       node_(node),
       started_(world.now()),
       clock_(world.dice),
-      main_(world, node, clock_, [this](const Frame& frame) { on_sent(frame); }),
+      main_(world, node, Thread::Lane::kExact, clock_, [this](const Frame& frame) { on_sent(frame); }),
+      fast_(world, node, Thread::Lane::kFast, clock_, [](const Frame&) {}),
       audits_(world.plan.cluster.shards) {
   const Place place = place_of(world.plan.cluster, role_of(node), index_of(node));
   for (const std::uint8_t own : place.shards) {
     main_.contexts.emplace_back(view_of_shard(world.plan.cluster, own), place.node, main_, world.dice.seed());
   }
+  if (role_of(node) != Role::kWitness) {
+    fast_.contexts.emplace_back(fast_view(world.plan.cluster), node, fast_, world.dice.seed());
+  }
+}
+
+FastLane& Process::run_fast_lane() {
+  auto machine = std::make_unique<FastLane>(fast_.contexts.front(), local_now());
+  FastLane& lane = *machine;
+  fast_.run(std::move(machine));
+  return lane;
+}
+
+void Process::pause(bool paused) {
+  main_.pause(paused);
+  fast_.pause(paused);
+}
+
+NodeStatus Process::status() const {
+  NodeStatus whole = main_.machine().status(local_now());
+  if (fast_.running()) {
+    add_fast_status(whole, fast_.machine().status(local_now()));
+  }
+  return whole;
 }
 
 void Process::audit_ledger(const Context& of_context, const Ledger& ledger) {
@@ -90,11 +117,14 @@ void Process::audit_ledger(const Context& of_context, const Ledger& ledger) {
 void Process::kill() {
   std::ranges::fill(audits_, nullptr);
   main_.stop();
+  fast_.stop();
 }
 
 std::vector<const Metrics*> Process::all_metrics() const {
   std::vector<const Metrics*> all;
-  std::ranges::transform(main_.contexts, std::back_inserter(all), [](const Context& own) { return &own.metrics; });
+  for (const Thread* const one : {&main_, &fast_}) {
+    std::ranges::transform(one->contexts, std::back_inserter(all), [](const Context& own) { return &own.metrics; });
+  }
   return all;
 }
 

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "protocol/fast/lane.hpp"
 #include "sim/world/audit.hpp"
 #include "sim/world/disk.hpp"
 #include "sim/world/thread.hpp"
@@ -20,11 +21,12 @@ class Process {
   Process& operator=(Process&&) = delete;
   virtual ~Process() = default;
 
-  void deliver(const Packet& packet) { main_.deliver(packet); }
+  void deliver(const Packet& packet) { (Frame::is_for_fast_lane(packet.bytes) ? fast_ : main_).deliver(packet); }
   /// A paused process's clock runs on, and its sockets fill.
-  virtual void pause(bool paused) { main_.pause(paused); }
-  /// For scripts whose plan has no capacity. With one, a process finds out as the runtime does.
-  void set_backlogged(bool backlogged) { context().backlogged = backlogged; }
+  virtual void pause(bool paused);
+  /// A witness's fast thread runs nothing.
+  [[nodiscard]] Thread& thread(Thread::Lane lane) { return lane == Thread::Lane::kFast ? fast_ : main_; }
+  void set_backlogged(bool backlogged) { main_.set_backlogged(backlogged); }
   virtual void kill();
   [[nodiscard]] bool running() const { return main_.running(); }
   [[nodiscard]] bool awake() const { return main_.awake(); }
@@ -38,7 +40,7 @@ class Process {
   /// One for each shard on each of its threads.
   [[nodiscard]] virtual std::vector<const Metrics*> all_metrics() const;
   /// Only while running.
-  [[nodiscard]] virtual NodeStatus status() const { return main_.machine().status(local_now()); }
+  [[nodiscard]] virtual NodeStatus status() const;
   /// Null unless it is running and keeps totals of the shard.
   [[nodiscard]] Audit* audit(std::uint8_t of_shard) { return audits_[of_shard].get(); }
   [[nodiscard]] Audit* audit() { return audit(shard()); }
@@ -58,6 +60,8 @@ class Process {
  protected:
   /// Sees each frame that leaves.
   virtual void on_sent(const Frame& /*frame*/) {}
+  /// Starts the fast thread of a replica or an aggregator. The lane lives until the process is killed.
+  FastLane& run_fast_lane();
   void audit_ledger(const Context& of_context, const Ledger& ledger);
   [[nodiscard]] Context& context() { return main_.contexts.front(); }
   [[nodiscard]] Time local_now() const { return clock_.local(world_->now()); }
@@ -67,6 +71,7 @@ class Process {
   Time started_;
   LocalClock clock_;
   Thread main_;
+  Thread fast_;
   /// By shard.
   std::vector<std::unique_ptr<Audit>> audits_;
 };

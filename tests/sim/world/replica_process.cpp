@@ -1,5 +1,7 @@
 #include "sim/world/replica_process.hpp"
 
+#include "protocol/fast/view.hpp"
+
 namespace tallycast::sim {
 namespace {
 
@@ -10,27 +12,48 @@ constexpr Duration kMostBetweenReads = 12ms;
 ReplicaProcess::ReplicaProcess(World& world, NodeId node, Medium files)
     : Process(world, node, std::move(files)),
       shards_(world.plan.cluster.shards),
+      lane_(&run_fast_lane()),
+      signal_context_(fast_view(world.plan.cluster), node, main_, world.dice.seed()),
+      signaller_(signal_context_, {[this] { return lane_->ways(local_now()); }}, local_now()),
       flags_(world, node),
       ticked_(world.now()) {
   medium.spool.resize(world.plan.spool_bytes);
   Observer& observer = *this;
   std::vector<Context*> contexts;
   std::ranges::transform(main_.contexts, std::back_inserter(contexts), [](Context& own) { return &own; });
-  auto machine = std::make_unique<ShardedReplica>(contexts, observer, world.plan.topics[index_of(node)], medium.spool,
-                                                  local_now());
+  auto machine = std::make_unique<ShardedReplica>(contexts, signaller_, observer, world.plan.topics[index_of(node)],
+                                                  medium.spool, local_now());
   replica_ = machine.get();
-  std::vector<KeyLimits> limits = replica_->divide(0, flags_.options().rules.limits());
   for (const Context& own : main_.contexts) {
-    replica_->shard(own.shard()).publisher().set_limits(0, std::move(limits[own.shard()]));
     follow(own.shard());
   }
   if (replica_->takes_sums()) {
-    detector_.emplace(flags_.options());
     world.scheduler.after(0ms, [this] { keep_reading(); });
-  } else if (Watch* const watch = replica_->watch(0)) {
-    detector_.emplace(*watch, [this] { return ask().value_or(Freshness{}); }, flags_.options());
   }
+  start_detector();
   main_.run(std::move(machine));
+}
+
+void ReplicaProcess::start_detector() {
+  const Cluster& cluster = world_->plan.cluster;
+  detect::DetectorOptions options = flags_.options(local_now());
+  signaller_.set_limits(0, KeyLimits(options.rules.limits(), cluster.variables[0].keys));
+  options.meters = cluster.aggregators.empty();
+  // A meter at every replica costs the square of their number.
+  if (options.meters && !subscribes() && (world_->plan.capacity || cluster.replicas.size() > kFewReplicas)) {
+    return;
+  }
+  options.on_alert = [this, check = options.on_alert](const detect::Alert& alert) {
+    if (subscribes() && !has_caught_up_) {
+      throw Violation("P5", "{} flags before it has caught up", name_of(node()));
+    }
+    check(alert);
+  };
+  if (RateMeter* const meter = detector_.emplace(std::move(options)).meter()) {
+    lane_->add_meter(*meter);
+  } else {
+    lane_->add_listener(std::bind_front(&detect::Detector::on_rates, &*detector_));
+  }
 }
 
 void ReplicaProcess::follow(std::uint8_t in_shard) {
@@ -48,9 +71,9 @@ void ReplicaProcess::follow(std::uint8_t in_shard) {
 }
 
 void ReplicaProcess::kill() {
-  detector_.reset();
   replica_ = nullptr;
   Process::kill();
+  detector_.reset();
   for (Shard& own : shards_) {
     own.client.reset();
   }
@@ -71,10 +94,6 @@ NodeStatus ReplicaProcess::status() const {
   NodeStatus status = Process::status();
   if (detector_) {
     detector_->add_status(status, local_now());
-    // The program's HTTP service, which is not simulated, adds this one from the same list.
-    if (!replica_->freshness(local_now()).silent_publishers.empty()) {
-      status.weaken("silent_ingress", "Nothing is heard from some ingresses.", Counts{});
-    }
   }
   return status;
 }
@@ -83,6 +102,15 @@ void ReplicaProcess::add(std::uint32_t variable, const Entry& entry) {
   last_complete_ = last_complete();
   unpublished_[{variable, entry.key}] += entry.counts;
   replica_->add(variable, entry);
+}
+
+bool ReplicaProcess::publish(const Entry& entry) {
+  if (!replica_->publish(0, std::array{entry}, local_now())) {
+    return false;
+  }
+  last_complete_ = last_complete();
+  unpublished_[{0, entry.key}] += entry.counts;
+  return true;
 }
 
 Counts ReplicaProcess::total(Key key) const {
@@ -182,21 +210,17 @@ void ReplicaProcess::on_saved(const Ack& ack, Time /*now*/) {
   own.last_saved = world_->now();
 }
 
-void ReplicaProcess::on_applied(const AppliedUpdate& update, Time now) {
+void ReplicaProcess::on_applied(const AppliedUpdate& update, Time /*now*/) {
   audit(update.id.shard)->require_saved(started_, "P5");
   if (world_->now() >= world_->telling.datagrams_from) {
-    const auto ms = [this](Time local) { return to_ms(clock_.real(local).time_since_epoch()); };
-    world_->tell("  {} applies {}: {} bytes from {:.3f} to {:.3f} ms, unseen from {:.3f}", name_of(node()),
-                 name_of(update.id), update.sum.bytes, ms(update.begin), ms(update.end), ms(update.unseen_from));
+    world_->tell("  {} applies {}", name_of(node()), name_of(update.id));
   }
   audit(update.id.shard)->on_applied(update);
-  detector_->on_applied(update, now);
 }
 
-void ReplicaProcess::on_snapshot(Time now) {
+void ReplicaProcess::on_snapshot(Time /*now*/) {
   world_->tell("{} installs a snapshot", name_of(node()));
   check_all_totals();
-  detector_->on_snapshot(now);
 }
 
 void ReplicaProcess::on_rollup(const AppliedRollup& /*rollup*/, Time /*now*/) {
@@ -208,25 +232,13 @@ void ReplicaProcess::on_rollup(const AppliedRollup& /*rollup*/, Time /*now*/) {
   }
 }
 
-void ReplicaProcess::on_rates(const RateReport& report, Time now) {
-  if (!replica_->caught_up_in_part()) {
-    throw Violation("P5", "{} is given rates before it has caught up", name_of(node()));
-  }
-  if (const auto& list = report.coverage; list && world_->now() >= world_->telling.datagrams_from) {
-    world_->tell("  {} gets a list of {} peaks, with a floor of {} and a shortfall of {}, {}proved", name_of(node()),
-                 report.peaks.size(), list->floor, list->shortfall, list->current_to ? "" : "not ");
-  }
-  detector_->on_rates(report, now);
-}
-
-void ReplicaProcess::on_turn(Time now) {
+void ReplicaProcess::on_turn(Time /*now*/) {
+  has_caught_up_ = has_caught_up_ || replica_->caught_up_in_part();
+  lane_->set_open(replica_->may_flag());
   if (replica_->drained() && !drained()) {
     throw Violation("P6", "{} says that all is saved, and it is not", name_of(node()));
   }
-  if (detector_) {
-    detector_->on_turn(now);
-    ask();
-  }
+  ask();
 }
 
 std::optional<Freshness> ReplicaProcess::ask() {
@@ -263,7 +275,5 @@ void ReplicaProcess::keep_reading() {
   // Some reads overlap.
   world_->scheduler.after(world_->dice.between(0ms, kMostBetweenReads), [this] { keep_reading(); });
 }
-
-bool ReplicaProcess::detects(Key key) { return detector_ && (replica_->takes_sums() || replica_->subscribed(0, key)); }
 
 }  // namespace tallycast::sim

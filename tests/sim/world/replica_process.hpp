@@ -20,15 +20,17 @@ class ReplicaProcess final : public Process, private Observer {
 
   /// Puts counts into the next tick.
   void add(std::uint32_t variable, const Entry& entry);
+  /// The same for the first variable, unless the replica refuses.
+  bool publish(const Entry& entry);
 
   /// What a client would be told now, after checking it against P4 and P5. Empty until the replica has caught up.
   /// With sums, that is what the last read through an aggregator said.
   std::optional<Freshness> ask();
   /// That of the first shard. Null unless it takes sums.
   [[nodiscard]] SumsClient* client() { return shards_.front().client.get(); }
-  /// Whether it does more than publish.
-  [[nodiscard]] bool subscribes() const { return detector_.has_value(); }
-  [[nodiscard]] bool detects(Key key);
+  /// These two hold only while it is running.
+  [[nodiscard]] bool subscribes() const { return replica_->takes_sums() || replica_->watch(0) != nullptr; }
+  [[nodiscard]] bool detects() const { return detector_.has_value(); }
   /// From its own memory, as a client reads it. Only where it keeps totals.
   [[nodiscard]] Counts total(Key key) const;
   [[nodiscard]] bool has_flagged(Key key) const { return flags_.has_flagged(key); }
@@ -62,6 +64,7 @@ class ReplicaProcess final : public Process, private Observer {
     std::size_t with_entries = 0;
   };
 
+  void start_detector();
   void follow(std::uint8_t in_shard);
   /// The shard's part of ask().
   Freshness ask(std::uint8_t in_shard);
@@ -73,12 +76,16 @@ class ReplicaProcess final : public Process, private Observer {
   void on_applied(const AppliedUpdate& update, Time now) override;
   void on_snapshot(Time now) override;
   void on_rollup(const AppliedRollup& rollup, Time now) override;
-  void on_rates(const RateReport& report, Time now) override;
   void on_turn(Time now) override;
   void keep_reading();
 
   ShardedReplica* replica_ = nullptr;
   std::vector<Shard> shards_;
+  FastLane* lane_;
+  /// Signals leave from the first thread, which has the ticks.
+  Context signal_context_;
+  Signaller signaller_;
+  bool has_caught_up_ = false;
   Flags flags_;
   std::optional<detect::Detector> detector_;
   Time ticked_;

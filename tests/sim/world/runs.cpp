@@ -25,6 +25,7 @@ Report report_on(Simulation& simulation, const std::function<void()>& run) {
                    {"reads", figures.reads},
                    {"fresh_reads", figures.fresh_reads},
                    {"flags", figures.flags},
+                   {"misses", figures.misses},
                    {"draining_ms", figures.draining_ms}};
   for (const std::unique_ptr<Process>& process : simulation.hosts.all()) {
     for (const Metrics* const metrics : process->all_metrics()) {
@@ -74,7 +75,7 @@ class RandomRun {
     simulation_->heal();
   }
 
-  /// Floods, and perhaps the loss of one node or link, which must not delay their flags.
+  /// Floods, and perhaps a stop of saving and the loss of one node or link, which must not delay their flags.
   void serve() {
     const bool may_lose = !world_->flawless;
     if (may_lose && dice_->chance(0.3) && lose_link()) {
@@ -82,19 +83,33 @@ class RandomRun {
     }
     simulation_->run_for(kSettling);
     simulation_->service.trust_all(world_->now());
-    for (std::uint32_t key = 1; key < 4; ++key) {
+    const bool unsaved = may_lose && dice_->chance(0.15);
+    if (unsaved) {
+      stop_witnesses(*simulation_);
+      // The longest outlasts the publishers' window.
+      simulation_->run_for(dice_->pick<Duration>({0ms, 100ms, 1500ms}));
+    }
+    for (std::uint32_t key = 1; key < kFloodKeys / 2; ++key) {
       simulation_->run_for(dice_->between(0ms, 10ms));
       const double strength = dice_->pick({1.15, 1.15, 2.0, 0.9});
-      simulation_->flood(Key{key}, strength, 30ms, 1 + dice_->below(world_->plan.topics.size()));
+      simulation_->flood(flood_key(world_->plan, key), strength, 30ms, 1 + dice_->below(world_->plan.topics.size()));
       if (key == 2 && may_lose && !cut_ && dice_->chance(0.9) && !(dice_->chance(0.3) && lose_link())) {
         lose_one();
       }
     }
     simulation_->run_for(dice_->pick<Duration>({110ms, 110ms, 110ms, 110ms, 110ms, 110ms, 110ms, 600ms}));
-    if (dice_->chance(0.1)) {
+    if (dice_->chance(0.25)) {
       simulation_->await_end_of_alerts();
     }
     simulation_->service.trust_all(kNever);
+    if (unsaved) {
+      simulation_->heal();
+      simulation_->await_recovery();
+    }
+  }
+
+  [[nodiscard]] std::size_t alternatives(Role role) const {
+    return is_sharded(role) ? world_->in_each_shard(role) : world_->plan.cluster.nodes(role).size();
   }
 
   /// Cuts one link that has an alternative, one way or both, if the one that it draws does.
@@ -102,7 +117,7 @@ class RandomRun {
     const std::vector<NodeId>& nodes = simulation_->hosts.nodes();
     const NodeId a = nodes[dice_->below(nodes.size() - world_->plan.topics.size())];
     const NodeId b = nodes[dice_->below(nodes.size())];
-    const auto alone = [this](NodeId node) { return world_->plan.cluster.nodes(role_of(node)).size() < 2; };
+    const auto alone = [this](NodeId node) { return alternatives(role_of(node)) < 2; };
     const auto [upper, lower] = std::minmax(a, b);
     const bool feeds_leaf = role_of(upper) == Role::kSwitch && role_of(lower) == Role::kLeaf;
     if (alone(upper) || (alone(lower) && !feeds_leaf)) {
@@ -117,17 +132,21 @@ class RandomRun {
   }
 
   void lose_one() {
-    const Role role = world_->plan.cluster.aggregators.size() > 1 && dice_->chance(0.4)
+    const Role role = alternatives(Role::kAggregator) > 1 && dice_->chance(0.4)
                           ? Role::kAggregator
                           : dice_->pick({Role::kSwitch, Role::kSwitch, Role::kLeaf, Role::kWitness, Role::kReplica});
     const std::size_t count = world_->plan.cluster.nodes(role).size();
-    if (count < 2) {
+    if (alternatives(role) < 2) {
       return;
     }
     const NodeId node = node_id(role, role == Role::kReplica ? 1 : dice_->below(count));
     const std::size_t way = dice_->below(3);
     world_->tell("{} is {}", name_of(node), std::array{"lost", "deaf", "mute"}.at(way));
-    simulation_->service.doubt(node);
+    if (role == Role::kReplica && way == 1) {
+      simulation_->service.doubt_hearing(node);
+    } else {
+      simulation_->service.doubt(node);
+    }
     if (way == 0) {
       simulation_->hosts.kill(node);
     } else {
@@ -219,6 +238,10 @@ std::function<void()> strike(Simulation& simulation, const bench::Fault& fault, 
     hosts.process(node).pause(true);
     return [&hosts, node] { hosts.process(node).pause(false); };
   }
+  if (fault.harm == bench::Harm::kThrottle) {
+    simulation.world.throttle(node, fault.datagrams_per_s);
+    return [&simulation, node] { simulation.world.throttle(node, 0); };
+  }
   const Fabric::RuleId rule =
       fabric.drop(traffic_of(node, fault.harm != bench::Harm::kMute, fault.harm != bench::Harm::kDeafen));
   return [&fabric, rule] { fabric.lift(rule); };
@@ -270,14 +293,16 @@ Report run_seed(std::uint64_t seed, Choices choices, Telling telling) {
   Simulation simulation(sums ? draw_sums(std::move(drawn)) : std::move(drawn), telling);
   const Plan& plan = simulation.world.plan;
   const Tuning& tuning = plan.cluster.tuning;
-  simulation.world.tell("{} topics, {} registers, rings of {} and {} bytes, radius {} ms{}",
-                        plan.cluster.variables[0].topics, tuning.registers, tuning.replica_retain_bytes,
-                        tuning.witness_retain_bytes, to_ms(plan.radius),
+  simulation.world.tell("{} shards, {} topics, {} registers, rings of {} and {} bytes, radius {} ms{}",
+                        plan.cluster.shards, plan.cluster.variables[0].topics, tuning.registers,
+                        tuning.replica_retain_bytes, tuning.witness_retain_bytes, to_ms(plan.radius),
                         tuning.spread_over_switches.value_or(false) ? ", spread" : "");
   if (const std::optional<Capacity>& capacity = plan.capacity) {
-    simulation.world.tell("{} replicas and {} keys; nodes, links and disks carry {}, {} and {} bytes a second",
-                          plan.topics.size(), plan.cluster.variables[0].keys, capacity->node_bytes_per_s,
-                          capacity->link_bytes_per_s, capacity->disk_bytes_per_s);
+    simulation.world.tell(
+        "{} replicas and {} keys; nodes, links and disks carry {}, {} and {} bytes a second; links queue {} ms, with{} "
+        "classes",
+        plan.topics.size(), plan.cluster.variables[0].keys, capacity->node.bytes_per_s, capacity->link.bytes_per_s,
+        capacity->disk_bytes_per_s, capacity->link_queue / 1ms, capacity->links_have_classes ? "" : "out");
     OverloadRun run(simulation);
     return report_on(simulation, [&run] { run.run(); });
   }

@@ -1,10 +1,16 @@
 #include "sim/world/service.hpp"
 
+#include <cmath>
+
 namespace tallycast::sim {
 namespace {
 
 constexpr Duration kFlagBound = 50ms;
 constexpr Duration kBlindnessBound = 2s;
+/// How often the status of a replica that has missed a flood is read.
+constexpr Duration kBetweenLooks = 100ms;
+/// As a multiple of the limit.
+constexpr double kWeakestFlood = 1.15;
 /// A publisher that has said nothing, or held counts back, for this long must be named.
 constexpr Duration kSurelySilent = 500ms;
 
@@ -14,11 +20,14 @@ Service::Service(World& world, Hosts& hosts)
     : world_(&world),
       hosts_(&hosts),
       sound_from_(raw(std::ranges::max(hosts.nodes())) + 1, kNever),
+      heard_from_(sound_from_),
       last_fresh_(sound_from_.size(), kLongAgo),
-      blind_since_(sound_from_.size(), kNever),
       replicas_(hosts.nodes(Role::kReplica)) {}
 
-void Service::trust_all(Time from) { std::ranges::fill(sound_from_, from); }
+void Service::trust_all(Time from) {
+  std::ranges::fill(sound_from_, from);
+  heard_from_ = sound_from_;
+}
 
 std::size_t Service::count_sound(Role role, Time since) const {
   std::vector<std::size_t> by_shard(is_sharded(role) ? world_->plan.cluster.shards : 1);
@@ -29,13 +38,20 @@ std::size_t Service::count_sound(Role role, Time since) const {
 }
 
 bool Service::core_sound(Time since) const {
-  return count_sound(Role::kSwitch, since) > 0 && count_sound(Role::kWitness, since) >= 2 &&
-         (world_->plan.cluster.leaves.empty() || count_sound(Role::kLeaf, since) > 0) &&
+  return can_detect(since) && count_sound(Role::kWitness, since) >= 2 &&
          (world_->plan.cluster.aggregators.empty() || count_sound(Role::kAggregator, since) > 0);
+}
+
+bool Service::can_detect(Time since) const {
+  return std::ranges::all_of(std::array{Role::kSwitch, Role::kLeaf, Role::kAggregator}, [&](Role role) {
+    const std::vector<NodeId> nodes = hosts_->nodes(role);
+    return nodes.empty() || std::ranges::any_of(nodes, [&](NodeId node) { return sound(node, since); });
+  });
 }
 
 void Service::inspect() {
   const Time now = world_->now();
+  inspect_misses();
   if (!core_sound(now)) {
     return;
   }
@@ -105,21 +121,52 @@ void Service::inspect_holding(ReplicaProcess& reader) const {
   }
 }
 
+bool Service::admits_missing(const ReplicaProcess& replica, double strength) const {
+  double sure = kWeakestFlood;
+  for (const Weakness& weakness : replica.status().weaknesses) {
+    // The rate that is stated is of the ingresses that are heard.
+    if (!weakness.unseen || weakness.cause == "silent_ingress") {
+      return true;
+    }
+    sure += static_cast<double>(weakness.unseen->bytes) / bench::gbps_to_bytes_per_s(world_->plan.threshold_gbps);
+  }
+  return sure > strength;
+}
+
+void Service::inspect_misses() {
+  if (misses_.empty() || world_->now() < next_look_) {
+    return;
+  }
+  next_look_ = world_->now() + kBetweenLooks;
+  std::erase_if(misses_, [this](const Miss& miss) {
+    return !miss.replica->awake() || admits_missing(*miss.replica, miss.strength);
+  });
+  if (!misses_.empty() && world_->now() - misses_.front().begin > kBlindnessBound) {
+    const Miss& miss = misses_.front();
+    throw Violation("P9",
+                    "{} did not flag {:.2f} times the limit in time at {:.3f} ms, and has not said that it might not",
+                    name_of(miss.replica->node()), miss.strength, to_ms(miss.begin.time_since_epoch()));
+  }
+}
+
+std::string Service::weakened() const {
+  for (const NodeId node : replicas_) {
+    if (const NodeStatus status = hosts_->process(node).status(); !status.weaknesses.empty()) {
+      return fmt::format("{} reports the weakness {}", name_of(node), status.weaknesses.front().cause);
+    }
+  }
+  return misses_.empty() ? "" : "a flood was missed";
+}
+
 void Service::require_weakened(NodeId replica, Time blind_since) const {
-  if (world_->now() - blind_since > kBlindnessBound && hosts_->process(replica).status().weaknesses.empty()) {
+  if (world_->now() - blind_since > kBlindnessBound && hosts_->replica(replica).detects() &&
+      !admits_missing(hosts_->replica(replica), INFINITY)) {
     throw Violation("P9", "{} has been blind since {:.3f} ms, and does not say so", name_of(replica),
                     to_ms(blind_since.time_since_epoch()));
   }
 }
 
 std::string Service::alerting() const {
-  // A deaf replica says that it holds everything back, and then no rate can be proved to be under its limit.
-  const auto may_be_deaf = [this](NodeId node) {
-    return hosts_->process(node).running() && !sound(node, world_->now());
-  };
-  if (std::ranges::any_of(replicas_, may_be_deaf)) {
-    return {};
-  }
   for (const NodeId node : replicas_) {
     if (const std::set<Key>& active = hosts_->replica(node).flags().active();
         sound(node, world_->now()) && !active.empty()) {
@@ -148,23 +195,22 @@ void Service::attack(const bench::Attack& attack) {
 void Service::check_flags(const bench::Attack& attack, bool may_miss) {
   const Time begin(attack.begin);
   const auto ingresses = std::ranges::count_if(
-      replicas_, [&](NodeId node) { return attack.enters_by(index_of(node)) && sound(node, begin); });
+      replicas_, [&](NodeId node) { return attack.enters_by(index_of(node)) && heard_from_[raw(node)] <= begin; });
   bench::Attack seen = attack;
   seen.strength *= static_cast<double>(ingresses) / attack.ingresses;
-  if (!core_sound(begin) || !seen.must_be_flagged() || !world_->publishing) {
+  if (!can_detect(begin) || !seen.must_be_flagged() || !world_->publishing) {
     return;
   }
   for (const NodeId node : replicas_) {
     ReplicaProcess& replica = hosts_->replica(node);
-    if (!sound(node, begin) || !replica.detects(attack.key)) {
+    if (!sound(node, begin) || !replica.detects()) {
       continue;
     }
-    Time& blind_since = blind_since_[raw(node)];
     if (replica.has_flagged(attack.key)) {
-      blind_since = kNever;
       ++figures.flags;
     } else if (may_miss) {
-      require_weakened(node, blind_since = std::min(blind_since, begin));
+      misses_.push_back({&replica, begin, seen.strength});
+      ++figures.misses;
     } else {
       throw Violation("P8", "{} has not flagged the flood on key {} after 50 ms", name_of(node), raw(attack.key));
     }

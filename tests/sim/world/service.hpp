@@ -16,14 +16,18 @@ class Service {
     std::uint64_t fresh_reads = 0;
     /// One for each flood and each replica that had to flag it.
     std::uint64_t flags = 0;
+    /// The same for those that it was allowed to miss, and did.
+    std::uint64_t misses = 0;
     /// From the end of an overload until the cluster was back to normal.
     std::uint64_t draining_ms = 0;
   };
 
   Service(World& world, Hosts& hosts);
 
-  void trust(NodeId node, Time from) { sound_from_[raw(node)] = from; }
+  void trust(NodeId node, Time from) { heard_from_[raw(node)] = sound_from_[raw(node)] = from; }
   void doubt(NodeId node) { trust(node, kNever); }
+  /// The replica hears nothing, and so owes nothing. Floods that enter by it must still be flagged by the others.
+  void doubt_hearing(NodeId replica) { sound_from_[raw(replica)] = kNever; }
   void trust_all(Time from);
 
   /// Adds a flood, and checks P8 for it when its time is up.
@@ -32,35 +36,52 @@ class Service {
   void require_weakened(NodeId replica, Time blind_since) const;
   /// Names a sound replica that has an alert, if there is one.
   [[nodiscard]] std::string alerting() const;
+  /// Names a replica that says that its detection is weakened, or has yet to, if there is one.
+  [[nodiscard]] std::string weakened() const;
   /// Call every few milliseconds. Throws Violation.
   void inspect();
 
   Figures figures;
   /// Meanwhile the cluster owes flags on time, but neither fresh answers nor prompt acknowledgments.
   bool overloaded = false;
-  /// Even the heavy entries do not fit. Floods that begin meanwhile may be missed, but not in silence.
+  /// Even signals are lost or late. A replica may miss a flood meanwhile, if within 2 s its status shows that it might.
   bool swamped = false;
 
  private:
+  /// A flood that a replica did not flag in time, and has not yet owned up to.
+  struct Miss {
+    const ReplicaProcess* replica = nullptr;
+    Time begin;
+    double strength = 0;
+  };
+
   [[nodiscard]] bool sound(NodeId node, Time since) const { return sound_from_[raw(node)] <= since; }
   /// Witnesses and aggregators are counted in the shard that has the fewest.
   [[nodiscard]] std::size_t count_sound(Role role, Time since) const;
-  /// A switch, a leaf and an aggregator if there are any, and two witnesses.
+  /// A switch, and a leaf and an aggregator if there are any.
+  [[nodiscard]] bool can_detect(Time since) const;
+  /// Those, with two witnesses and an aggregator in every shard.
   [[nodiscard]] bool core_sound(Time since) const;
   void inspect_replica(ReplicaProcess& replica, Time since, bool owes_freshness);
   void inspect_silence(NodeId reader, const Freshness& freshness) const;
   void inspect_holding(ReplicaProcess& reader) const;
   void inspect_witness(const Process& witness) const;
+  /// Whether the rate from which its status says that floods are sure to be flagged is above this multiple of the
+  /// limit.
+  [[nodiscard]] bool admits_missing(const ReplicaProcess& replica, double strength) const;
+  void inspect_misses();
   void check_flags(const bench::Attack& attack, bool may_miss);
 
   World* world_;
   Hosts* hosts_;
   /// All by node id.
   std::vector<Time> sound_from_;
+  std::vector<Time> heard_from_;
   std::vector<Time> last_fresh_;
-  /// The start of the first of the floods that it has missed in a row.
-  std::vector<Time> blind_since_;
   std::vector<NodeId> replicas_;
+  /// Oldest first.
+  std::vector<Miss> misses_;
+  Time next_look_;
 };
 
 }  // namespace tallycast::sim

@@ -98,20 +98,27 @@ void Simulation::heal() {
   world.fabric.lift_all();
   for (const NodeId node : hosts.nodes()) {
     hosts.kill_zombie(node);
-    if (SimulatedDisk* const disk = hosts.process(node).disk()) {
-      disk->stalled_until = {};
-      disk->full = false;
-      if (!disk->failure().empty()) {
-        hosts.kill(node);
-      }
-    }
-    hosts.start(node);
-    hosts.process(node).pause(false);
-    if (role_of(node) == Role::kAggregator) {
-      hosts.aggregator(node).second.stall_until(world.now(), false);
-    }
+    mend(node);
   }
   supervising_ = true;
+}
+
+void Simulation::mend(NodeId node) {
+  if (SimulatedDisk* const disk = hosts.process(node).disk()) {
+    disk->stalled_until = {};
+    disk->full = false;
+    if (!disk->failure().empty()) {
+      hosts.kill(node);
+    }
+  }
+  hosts.start(node);
+  hosts.process(node).pause(false);
+  for (const Thread::Lane lane : {Thread::Lane::kExact, Thread::Lane::kFast}) {
+    hosts.process(node).thread(lane).stall_until(world.now());
+  }
+  if (role_of(node) == Role::kAggregator) {
+    hosts.aggregator(node).second.stall_until(world.now(), false);
+  }
 }
 
 void Simulation::tell_state() const {
@@ -170,9 +177,14 @@ void Simulation::await_recovery(bool fresh) {
 }
 
 void Simulation::await_end_of_alerts() {
-  // With sums that can take two lists of rates, which come seldom while nothing changes.
-  if (!run_until([this] { return service.alerting().empty(); }, 2s)) {
-    throw Violation("P8", "after 2 s, {}", service.alerting());
+  demand("P8", [this] { return service.alerting(); });
+}
+
+void Simulation::await_full_detection() {
+  for (const Time end = world.now() + kDrainBound; !service.weakened().empty(); run_for(100ms)) {
+    if (world.now() >= end) {
+      throw Violation("P10", "after {} s of calm, {}", kDrainBound / 1s, service.weakened());
+    }
   }
 }
 

@@ -29,10 +29,14 @@ class Simulation {
 
   /// Ends every fault: clears the network, kills zombies, and wakes or restarts all nodes.
   void heal();
+  /// Wakes or restarts one node, with a disk that works.
+  void mend(NodeId node);
   /// Within a second, every node must be ready, every publisher acknowledged, and every subscriber fresh if `fresh`.
   void await_recovery(bool fresh = true);
-  /// Call when the floods have ended. Within 2 s, so must the alerts of every sound replica.
+  /// Call when the floods have ended. Within a second, so must the alerts of every sound replica.
   void await_end_of_alerts();
+  /// Call once the cluster is healthy. No replica may go on saying that its detection is weakened.
+  void await_full_detection();
   /// Stops the traffic. Within a second, all running subscribers must have equal totals that hold every saved update.
   /// With `saving`, all that was added must be saved too. With `linger`, the same must hold when the second is over.
   void await_convergence(bool saving, bool linger = false);

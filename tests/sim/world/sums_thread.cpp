@@ -55,9 +55,27 @@ void SumsThread::kill() {
   feeds_ = {};
 }
 
+void SumsThread::prepare_to_read_all() {
+  // Searching the entries that wait for each key of a spray would take far longer than the run.
+  if (world_->plan.capacity) {
+    std::vector<Key> keys(context_.layout.variables()[0].keys);
+    std::ranges::generate(keys, [next = 0U]() mutable { return Key{next++}; });
+    // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): a client's large read does the same.
+    const_cast<SavedTotals&>(machine_->totals()).prepare_read(0, keys);
+  }
+}
+
 void SumsThread::check_totals() {
   if (audit_) {
+    prepare_to_read_all();
     audit_->check_recent();
+  }
+}
+
+void SumsThread::check_all_totals() {
+  if (audit_) {
+    prepare_to_read_all();
+    audit_->check_all();
   }
 }
 
@@ -83,7 +101,7 @@ void SumsThread::turn() {
   busy_until_ = world_->now();
   for (Feed& feed : std::exchange(feeds_, {})) {
     if (const std::optional<Capacity>& capacity = world_->plan.capacity) {
-      busy_until_ += bench::from_seconds(static_cast<double>(feed.updates.size()) / capacity->node_bytes_per_s);
+      busy_until_ += bench::from_seconds(static_cast<double>(feed.updates.size()) / capacity->node.bytes_per_s);
     }
     machine_->take(std::move(feed));
   }
@@ -108,7 +126,10 @@ void SumsThread::send(NodeId to, Bytes datagram) {
     const SavedTotals& totals = machine_->totals();
     world_->answered.try_emplace({machine_->run(), totals.version()}, totals.vector());
   }
-  busy_until_ += world_->send(process_->node(), to, datagram);
+  world_->send(process_->node(), to, datagram);
+  if (const std::optional<Capacity>& capacity = world_->plan.capacity) {
+    busy_until_ += time_to_send(capacity->node, process_->node(), datagram);
+  }
 }
 
 void SumsThread::multicast(Fanout /*fanout*/) { throw std::logic_error("only a switch copies frames"); }

@@ -22,6 +22,7 @@ class SumsThread final : public FeedSink, private Network {
   void kill();
   /// Throws Violation if the totals are not the sum of their vector.
   void check_totals();
+  void check_all_totals();
   [[nodiscard]] const Metrics& metrics() const { return context_.metrics; }
 
  private:
@@ -29,6 +30,7 @@ class SumsThread final : public FeedSink, private Network {
   void multicast(Fanout fanout) override;
   void wake(Time when);
   void turn();
+  void prepare_to_read_all();
 
   World* world_;
   const Process* process_;

@@ -21,8 +21,8 @@ std::string describe(const Frame& frame) {
 
 }  // namespace
 
-Thread::Thread(World& world, NodeId node, const LocalClock& clock, std::function<void(const Frame&)> on_sent)
-    : world_(&world), node_(node), clock_(&clock), on_sent_(std::move(on_sent)) {}
+Thread::Thread(World& world, NodeId node, Lane lane, const LocalClock& clock, std::function<void(const Frame&)> on_sent)
+    : world_(&world), node_(node), lane_(lane), clock_(&clock), on_sent_(std::move(on_sent)) {}
 
 void Thread::run(std::unique_ptr<Machine> machine) {
   machine_ = std::move(machine);
@@ -32,6 +32,12 @@ void Thread::run(std::unique_ptr<Machine> machine) {
 void Thread::stop() {
   machine_.reset();
   inbox_ = {};
+}
+
+void Thread::set_backlogged(bool backlogged) {
+  for (Context& context : contexts) {
+    context.backlogged = backlogged;
+  }
 }
 
 void Thread::stall_until(Time end) {
@@ -51,7 +57,9 @@ void Thread::deliver(const Packet& packet) {
     return;
   }
   const Plan& plan = world_->plan;
-  if (inbox_.size() >= plan.socket_room || (plan.capacity && inbox_bytes_ > plan.capacity->socket_bytes)) {
+  if (inbox_.size() >= plan.socket_room ||
+      (plan.capacity &&
+       inbox_bytes_ > (lane_ == Lane::kFast ? plan.capacity->fast_socket_bytes : plan.capacity->socket_bytes))) {
     ++contexts.front().metrics.dropped_receive;
     return;
   }
@@ -88,9 +96,9 @@ bool Thread::receive_batch() {
                    describe(Frame::open(packet.bytes).value_or(packet.frame())));
     }
     inbox_bytes_ -= packet.bytes.size();
-    work += capacity ? time_to_receive(*capacity, node_, packet.bytes) : 0ms;
+    work += capacity ? time_to_receive(speed(*capacity), node_, packet.bytes) : 0ms;
     latest_ = std::max(latest_, came.value_or(now));
-    machine_->receive(world_->name_in_shard(packet.from), packet.bytes, latest_);
+    machine_->receive(lane_ == Lane::kFast ? packet.from : world_->name_in_shard(packet.from), packet.bytes, latest_);
   }
   if (!capacity) {
     return true;
@@ -101,10 +109,7 @@ bool Thread::receive_batch() {
     return false;
   }
   receiving_since_ = kNever;
-  const bool backlogged = std::exchange(unfinished_, !inbox_.empty()) && !inbox_.empty();
-  for (Context& context : contexts) {
-    context.backlogged = backlogged;
-  }
+  set_backlogged(std::exchange(unfinished_, !inbox_.empty()) && !inbox_.empty());
   return true;
 }
 
@@ -131,7 +136,10 @@ void Thread::turn() {
 
 void Thread::send(NodeId to, Bytes datagram) {
   on_sent_(Frame(datagram));
-  spend(world_->send(node_, to, datagram));
+  world_->send(node_, to, datagram);
+  if (const std::optional<Capacity>& capacity = world_->plan.capacity) {
+    spend(time_to_send(speed(*capacity), node_, datagram));
+  }
 }
 
 void Thread::multicast(Fanout fanout) {
@@ -146,7 +154,7 @@ void Thread::multicast(Fanout fanout) {
         frames = frames.subspan(frame->bytes().size());
       }
       if (world_->plan.capacity) {
-        spend(time_to_send(*world_->plan.capacity, node_, packet.bytes) * std::ssize(*fanout.ports));
+        spend(time_to_send(speed(*world_->plan.capacity), node_, packet.bytes) * std::ssize(*fanout.ports));
       }
       for (const NodeId port : *fanout.ports) {
         packet.to = world_->addressee(port, packet.bytes);

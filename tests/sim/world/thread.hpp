@@ -13,8 +13,11 @@ namespace tallycast::sim {
 /// Scheduled events point at it, so it stays in place after it is stopped.
 class Thread final : public Network {
  public:
+  /// Which of a node's datagrams it receives.
+  enum class Lane : std::uint8_t { kExact, kFast };
+
   /// `on_sent` sees each frame that leaves. The clock must outlive the thread.
-  Thread(World& world, NodeId node, const LocalClock& clock, std::function<void(const Frame&)> on_sent);
+  Thread(World& world, NodeId node, Lane lane, const LocalClock& clock, std::function<void(const Frame&)> on_sent);
   Thread(const Thread&) = delete;
   Thread& operator=(const Thread&) = delete;
   Thread(Thread&&) = delete;
@@ -33,6 +36,8 @@ class Thread final : public Network {
 
   void deliver(const Packet& packet);
   void wake(Time when);
+  /// For scripts whose plan has no capacity. With one, a thread finds out as the runtime does.
+  void set_backlogged(bool backlogged);
 
   /// Its machine's, which send through this thread. The first counts what the socket drops.
   std::deque<Context> contexts;
@@ -44,10 +49,14 @@ class Thread final : public Network {
   /// False if the turn goes on with another batch, once this one's time has passed.
   bool receive_batch();
   void spend(Duration work) { rests_until_ = std::max(rests_until_, world_->now()) + work; }
+  [[nodiscard]] const Speed& speed(const Capacity& capacity) const {
+    return lane_ == Lane::kFast ? capacity.fast : capacity.node;
+  }
   [[nodiscard]] Time local_now() const { return clock_->local(world_->now()); }
 
   World* world_;
   NodeId node_;
+  Lane lane_;
   const LocalClock* clock_;
   std::function<void(const Frame&)> on_sent_;
   std::unique_ptr<Machine> machine_;

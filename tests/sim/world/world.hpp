@@ -4,6 +4,7 @@
 #include "bench/workload/floods.hpp"
 #include "protocol/state/metrics.hpp"
 #include "protocol/sums/saved_vector.hpp"
+#include "sim/world/census.hpp"
 #include "sim/world/fabric.hpp"
 #include "sim/world/history.hpp"
 #include "sim/world/plan.hpp"
@@ -17,21 +18,27 @@ struct World {
         fabric(scheduler, dice, plan.radius, std::move(deliver)),
         histories(plan.cluster.shards, History(scheduler, plan.cluster.tuning.counters_start)) {
     if (plan.capacity) {
-      fabric.queueing = [this](const Packet& packet) {
-        return links.cross(*plan.capacity, packet.from, packet.to, packet.bytes, now());
-      };
+      use_links();
     }
+  }
+
+  /// Zero ends it.
+  void throttle(NodeId node, double datagrams_per_s) {
+    use_links();
+    links.throttle(node, datagrams_per_s);
   }
 
   [[nodiscard]] Time now() const { return scheduler.now(); }
 
   /// The simulator numbers witnesses and aggregators as the cluster file does, while each shard's machines number their
-  /// own from 0. These three translate, as a socket does between addresses and names.
+  /// own from 0. These three translate, as a socket does between addresses and names. The fast lane has no shards.
   [[nodiscard]] NodeId member(std::uint8_t shard, NodeId name) const {
     return is_sharded(role_of(name)) ? node_id(role_of(name), (shard * in_each_shard(role_of(name))) + index_of(name))
                                      : name;
   }
-  [[nodiscard]] NodeId addressee(NodeId name, Bytes datagram) const { return member(Frame::shard_of(datagram), name); }
+  [[nodiscard]] NodeId addressee(NodeId name, Bytes datagram) const {
+    return Frame::is_for_fast_lane(datagram) ? name : member(Frame::shard_of(datagram), name);
+  }
   [[nodiscard]] NodeId name_in_shard(NodeId node) const {
     return is_sharded(role_of(node)) ? node_id(role_of(node), index_of(node) % in_each_shard(role_of(node))) : node;
   }
@@ -40,15 +47,15 @@ struct World {
     return plan.cluster.nodes(role).size() / plan.cluster.shards;
   }
 
-  /// `to` is a name within the datagram's shard. Returns the time that it takes the sender.
-  Duration send(NodeId from, NodeId to, Bytes datagram) {
+  /// `to` is a name within the datagram's shard.
+  void send(NodeId from, NodeId to, Bytes datagram) {
     if (datagram.size() > kMaxDatagram) {
       throw Violation("bounds", "{} sends a datagram of {} bytes", name_of(from), datagram.size());
     }
+    census.on_sent(from, Frame(datagram).kind());
     auto owner = std::make_shared<const Buffer>(datagram.begin(), datagram.end());
     const Bytes bytes = *owner;
     fabric.send({from, addressee(to, datagram), bytes, std::move(owner)});
-    return plan.capacity ? time_to_send(*plan.capacity, from, datagram) : Duration{};
   }
 
   /// Prints a line of the story, if it is being told.
@@ -64,6 +71,7 @@ struct World {
   Dice dice;
   Fabric fabric;
   Links links;
+  Census census;
   /// By shard, each with its own numbers for keys and topics.
   std::vector<History> histories;
   /// If set, traffic on top of the plan's.
@@ -81,6 +89,11 @@ struct World {
   /// Nothing has been lost, reordered or down so far.
   bool flawless = false;
   Telling telling;
+
+ private:
+  void use_links() {
+    fabric.queueing = [this](const Packet& packet) { return links.cross(plan.capacity, packet, now()); };
+  }
 };
 
 }  // namespace tallycast::sim
