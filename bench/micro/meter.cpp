@@ -1,17 +1,17 @@
-// Merging and detecting a stretch of a scenario on one core, with no network:
+// Signalling and metering a stretch of a scenario on one core, with no network:
 // meter_benchmark SCENARIO.toml FROM_TICK TO_TICK
-// An update waits while the core is busy with earlier ones, so the flag times show when the core falls behind.
+// A signal waits while the core is busy with earlier ones, so the flag times show when the core falls behind.
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <ctime>
+#include <deque>
 #include <map>
 
 #include "bench/workload/floods.hpp"
 #include "detector/detect/detector.hpp"
-#include "protocol/replica/gatherer.hpp"
-#include "protocol/state/totals.hpp"
-#include "protocol/wire/messages.hpp"
+#include "protocol/fast/signal_sink.hpp"
+#include "protocol/fast/signaller.hpp"
 
 namespace tallycast {
 namespace {
@@ -22,12 +22,19 @@ constexpr Time kStart{1h};
 constexpr std::chrono::duration<double, std::milli> kMillisecond(1);
 constexpr Duration kTurn = 250us;
 constexpr Duration kLine = 200ms;
-constexpr std::size_t kHistory = 4'000'000;
 
-struct Block {
-  std::uint16_t replica = 0;
+struct Sent {
   Time end;
-  Buffer bytes;
+  Buffer frame;
+};
+
+class Recorder final : public Network {
+ public:
+  void send(NodeId /*to*/, Bytes datagram) override { sent.push_back({now, {datagram.begin(), datagram.end()}}); }
+  void multicast(Fanout /*fanout*/) override {}
+
+  Time now;
+  std::vector<Sent> sent;
 };
 
 Duration processor_time() {
@@ -36,27 +43,47 @@ Duration processor_time() {
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
-std::vector<Block> draw(const bench::Scenario& scenario, const std::vector<bench::Attack>& attacks, std::uint32_t from,
-                        std::uint32_t to) {
+std::vector<Sent> draw(const bench::Scenario& scenario, const Cluster& cluster, const Limits& limits,
+                       const std::vector<bench::Attack>& attacks, std::uint32_t from, std::uint32_t to) {
   bench::Traffic traffic(scenario);
-  Gatherer gatherer;
-  std::vector<Block> blocks;
+  Recorder recorder;
+  std::deque<Context> contexts;
+  std::deque<Signaller> signallers;
+  const auto end_of = [&](std::uint32_t tick, std::uint16_t replica) {
+    return (bench::kTick * tick) + (bench::kTick * replica / scenario.cluster.replicas);
+  };
+  for (std::uint16_t replica = 0; replica < scenario.cluster.replicas; ++replica) {
+    Context& context = contexts.emplace_back(cluster, node_id(Role::kReplica, replica), recorder, Seed{replica});
+    const Signaller::Host host{[] { return Ways{.count = 1}; }};
+    signallers.emplace_back(context, host, kStart + end_of(from, replica) - bench::kTick)
+        .set_limits(0, KeyLimits(limits, scenario.cluster.prefixes));
+  }
+  Duration busy{};
   for (std::uint32_t tick = from; tick < to; ++tick) {
     for (std::uint16_t replica = 0; replica < scenario.cluster.replicas; ++replica) {
-      const Duration end = (bench::kTick * tick) + (bench::kTick * replica / scenario.cluster.replicas);
-      std::ranges::for_each(traffic.draw(replica, tick), [&](const Entry& entry) { gatherer.add(entry); });
+      const Duration end = end_of(tick, replica);
+      const std::span<const Entry> drawn = traffic.draw(replica, tick);
+      std::vector<Entry> entries(drawn.begin(), drawn.end());
       for (const bench::Attack& attack : attacks) {
         if (attack.begin < end && attack.end > end - bench::kTick && attack.enters_by(replica)) {
-          gatherer.add({attack.key, attack.between(end - bench::kTick, end)});
+          entries.push_back({attack.key, attack.between(end - bench::kTick, end)});
         }
       }
-      for (std::span<const Entry> rest = gatherer.take(); !rest.empty();) {
-        Block& block = blocks.emplace_back(Block{replica, kStart + end});
-        rest = rest.subspan(encode_block(rest, kMaxBody - UpdateHeader::kMaxBytes, block.bytes));
-      }
+      const Duration began = processor_time();
+      recorder.now = kStart + end;
+      signallers[replica].add(0, entries);
+      signallers[replica].end_tick(recorder.now, recorder.now);
+      busy += processor_time() - began;
     }
   }
-  return blocks;
+  const double signals = 1.0 * (to - from) * scenario.cluster.replicas;
+  double bytes = 0;
+  for (const Sent& sent : recorder.sent) {
+    bytes += static_cast<double>(sent.frame.size());
+  }
+  fmt::print("A signal has {:.2f} frames and {:.0f} bytes, and takes {:.1f} us to make\n",
+             static_cast<double>(recorder.sent.size()) / signals, bytes / signals, 1000 * busy / kMillisecond / signals);
+  return std::move(recorder.sent);
 }
 
 void print_flags(const std::vector<bench::Attack>& attacks, const std::map<Key, Time>& flags, Time from, Time to) {
@@ -75,18 +102,24 @@ void print_flags(const std::vector<bench::Attack>& attacks, const std::map<Key, 
 
 void run(const bench::Scenario& scenario, std::uint32_t from, std::uint32_t to) {
   const std::vector<bench::Attack> attacks = plan_attacks(scenario, bench::Traffic(scenario));
-  const std::vector<Block> blocks = draw(scenario, attacks, from, to);
-  const auto totals = std::make_unique<Totals>(scenario.cluster.prefixes, 0, kHistory);
+  const Cluster cluster{.replicas = std::vector<NodeSpec>(scenario.cluster.replicas),
+                        .variables = {{.keys = scenario.cluster.prefixes}}};
+  const Rate limit{.bits_per_s = scenario.detect.threshold_gbps * 1e9};
+  const std::vector<Sent> blocks = draw(scenario, cluster, {limit}, attacks, from, to);
   std::map<Key, Time> flags;
   Time now = blocks.at(0).end;
+  double shortfall = 0;
   Duration turn_began{};
   detect::DetectorOptions options{.window = scenario.detect.window, .survey = true, .reserved_tracks = kReservedTracks};
-  options.rules.fallback.limit.bits_per_s = scenario.detect.threshold_gbps * 1e9;
-  options.on_report = [](const RateReport&, Time) {};
+  options.rules.fallback.limit = limit;
+  options.on_report = [&](const RateReport& report, Time) {
+ shortfall = report.coverage ? report.coverage->shortfall : shortfall; };
   options.on_alert = [&](const detect::Alert& alert) {
     flags.try_emplace(alert.key.value_or(Key{}), now + (processor_time() - turn_began));
   };
-  detect::Detector detector(*totals, [] { return Freshness{.fresh = true, .age = 1ms}; }, options);
+  detect::Detector detector(options);
+  SignalSink& meter = detector.meter()->sink();
+  meter.join(cluster);
   Time line_began = now;
   Duration busy{};
   for (auto block = blocks.begin(); block != blocks.end();) {
@@ -94,29 +127,20 @@ void run(const bench::Scenario& scenario, std::uint32_t from, std::uint32_t to) 
     turn_began = processor_time();
     for (const Time last = std::min(now, block->end + (4 * kTurn)); block != blocks.end() && block->end <= last;
          ++block) {
-      const std::uint32_t size = totals->merge(block->bytes, {0, scenario.cluster.prefixes}).value_or(0);
-      const Time begin = block->end - bench::kTick;
-      detector.on_applied({.id = {block->replica},
-                           .begin = begin,
-                           .end = block->end,
-                           .unseen_from = begin,
-                           .size = size,
-                           .sum = totals->sum(),
-                           .entries = totals->passed()},
-                          now);
+      const Frame frame(block->frame);
+      meter.receive(parse<Signal>(frame.body()).value(), {index_of(frame.sender()), block->end, false, now});
     }
-    totals->work();
-    detector.on_turn(now);
+    meter.poll(now);
     const Duration taken = processor_time() - turn_began;
     now += taken;
     busy += taken;
     if (const Time reached = std::prev(block)->end; reached - line_began >= kLine) {
-      fmt::print("{:.2f} s: {:.2f} cores, {} tracks, {:.1f} ms behind\n", (reached - kStart) / (1000 * kMillisecond),
+      fmt::print("{:.2f} s: {:.2f} cores, {} tracks, cuts of {:.3f}, {:.1f} ms behind\n", (reached - kStart) / (1000 * kMillisecond),
                  1.0 * std::exchange(busy, {}) / (reached - std::exchange(line_began, reached)),
-                 detector.stats().tracks, (now - reached) / kMillisecond);
+                 detector.stats().tracks, shortfall, (now - reached) / kMillisecond);
     }
   }
-  fmt::print("{} entries passed the watch\n", detector.stats().entries_seen);
+  fmt::print("{} entries passed the sampler\n", detector.stats().entries_seen);
   print_flags(attacks, flags, blocks.front().end + kLine, blocks.back().end);
 }
 

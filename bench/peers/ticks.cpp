@@ -11,8 +11,6 @@ using std::chrono::microseconds;
 
 /// A broker has no datagram to fit, so a block is limited only by its number of entries.
 constexpr std::size_t kBlockBytes = kMaxBlockEntries * kMinBlockBytes;
-/// As a Tallycast replica keeps by default.
-constexpr std::size_t kHistoryEntries = Tuning{}.replica_retain_bytes / 13;
 
 detect::DetectorOptions detector_options(const bench::Detection& detection, Board& board) {
   return {.window = detection.window,
@@ -77,18 +75,21 @@ Bytes Cutter::cut(Duration now) {
 Merger::Merger(const bench::Scenario& scenario, Board& board)
     : scenario_(&scenario),
       board_(&board),
-      totals_(scenario.cluster.prefixes, bench::Random(board.replica)(), kHistoryEntries),
-      // A broker proves nothing about freshness. The detector is told to assume it, so that alerts end as they would.
-      detector_(
-          totals_, [] { return Freshness{.fresh = true, .age = Duration{}}; },
-          detector_options(scenario.detect, board)),
+      cluster_{.replicas = std::vector<NodeSpec>(scenario.cluster.replicas),
+               .variables = {{.keys = scenario.cluster.prefixes}}},
+      totals_(scenario.cluster.prefixes, bench::Random(board.replica)()),
+      detector_(detector_options(scenario.detect, board)),
+      meter_(&detector_.meter()->sink()),
       next_numbers_(scenario.cluster.replicas),
       unheard_(next_numbers_.size()),
       unapplied_(unheard_ * scenario.ticks()),
       random_(board.replica),
       // About a million samples in all, and at most 100,000 here.
       sample_gap_(
-          1 + static_cast<std::uint32_t>(unapplied_ * std::max<int>(10, scenario.cluster.subscribers) / 1'000'000)) {}
+          1 + static_cast<std::uint32_t>(unapplied_ * std::max<int>(10, scenario.cluster.subscribers) / 1'000'000)) {
+  totals_.set_step(kNoEntries);
+  meter_->join(cluster_);
+}
 
 void Merger::apply(Bytes message, Time now) {
   Reader read(message);
@@ -107,20 +108,15 @@ void Merger::apply(Bytes message, Time now) {
   --unapplied_;
 
   const Time start = board_->start.load(std::memory_order_relaxed);
-  AppliedUpdate update{.id = {header.publisher, Life{1}, header.number}};
-  update.begin = update.unseen_from = start + microseconds(header.begin_us);
-  update.end = update.publisher_end = update.begin + microseconds(header.span_us);
-  while (!read.rest().empty()) {
-    Bytes block;
-    read(block);
-    const std::optional<std::uint32_t> merged = totals_.merge(block, {0, totals_.keys()});
-    if (!read.ok() || !merged) {
+  // A broker has no fast lane, so the meter takes the tick itself as its signal.
+  Signal signal{.run = 1, .tick = {header.number, header.begin_us + header.span_us, header.span_us}};
+  const SignalArrival arrival{header.publisher, start + microseconds(signal.tick.end_us), false, now};
+  for (; !read.rest().empty(); signal.rank = ++signal.tick.frame) {
+    read(signal.block);
+    if (!read.ok() || !totals_.merge(signal.block, {0, totals_.keys()})) {
       throw Error(fmt::format("tick {} of replica {} is malformed", header.number, header.publisher));
     }
-    update.size = *merged;
-    update.sum = totals_.sum();
-    update.entries = totals_.passed();
-    detector_.on_applied(update, now);
+    meter_->receive(signal, arrival);
   }
   if (until_sample_-- == 0) {
     until_sample_ = random_.below((2 * sample_gap_) - 1);
@@ -129,7 +125,7 @@ void Merger::apply(Bytes message, Time now) {
 }
 
 bool Merger::end_turn(Time now) {
-  detector_.on_turn(now);
+  meter_->poll(now);
   return totals_.work();
 }
 

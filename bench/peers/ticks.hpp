@@ -8,6 +8,7 @@
 #include "bench/workload/random.hpp"
 #include "board.hpp"
 #include "detector/detect/detector.hpp"
+#include "protocol/fast/signal_sink.hpp"
 #include "protocol/state/totals.hpp"
 
 namespace tallycast::peers {
@@ -68,8 +69,10 @@ class Merger {
  private:
   const bench::Scenario* scenario_;
   Board* board_;
+  Cluster cluster_;
   Totals totals_;
   detect::Detector detector_;
+  SignalSink* meter_;
   /// For each publisher. Zero until it is heard.
   std::vector<std::uint32_t> next_numbers_;
   std::size_t unheard_;

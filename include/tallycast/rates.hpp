@@ -154,7 +154,7 @@ struct SomeReplicas {
 struct SignalHealth {
   /// The share of all ticks that did not come.
   double loss = 0;
-  /// Nothing has come from these for 300 ms, so their traffic is in no rate.
+  /// Nothing has come from these for 300 ms, or nothing in time, so their traffic is in no rate.
   SomeReplicas silent;
   /// The traffic of these went unseen for over 30 ms longer than a tick, and `delay` is the longest such time.
   SomeReplicas late;

@@ -38,8 +38,11 @@ class InstantDisk final : public Disk {
 class Machines {
  public:
   struct Member {
-    Member(const Cluster& cluster, NodeId id) : peer(cluster, id) {}
+    Member(const Cluster& cluster, NodeId id) : peer(cluster, id), fast(cluster, id) {}
     Peer peer;
+    /// It has no way out, since the fast lane has a fuzzer of its own.
+    Peer fast;
+    Signaller signaller{fast.context, {[] { return Ways{}; }}, kStart};
     InstantDisk disk;
     Buffer spool;
     std::unique_ptr<Machine> machine;
@@ -64,7 +67,7 @@ class Machines {
     for (std::size_t index = 0; index < topics.size(); ++index) {
       Member& member = members.emplace_back(cluster, replica(index));
       Writer(member.spool).append(index == 0 ? file : Bytes{});
-      auto machine = std::make_unique<ShardedReplica>(std::array{&member.peer.context}, observer, topics[index],
+      auto machine = std::make_unique<ShardedReplica>(std::array{&member.peer.context}, member.signaller, observer, topics[index],
                                                       member.spool, now);
       machine->add(0, {static_cast<Key>(300 * index), {1500, 1}});
       member.machine = std::move(machine);

@@ -15,9 +15,9 @@
 namespace tallycast::detect {
 
 inline constexpr std::size_t kEndedAlertsKept = 1000;
-/// A peak from longer ago than this starts no alert. A meter takes no tick that began much earlier than that before it,
-/// so nothing is flagged a second after its traffic.
-inline constexpr Duration kOldPeak = std::chrono::milliseconds(450);
+/// A peak from longer ago than this starts no alert. A meter takes no tick longer than 300 ms, so nothing is flagged a
+/// second after its traffic.
+inline constexpr Duration kOldPeak = std::chrono::milliseconds(650);
 
 class AlertBook {
  public:

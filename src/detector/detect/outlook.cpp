@@ -50,7 +50,7 @@ void add_health(NodeStatus& status, const RateCoverage& coverage, const RuleTabl
   const double sure = std::max(kWeakestFlood, 1 + coverage.shortfall);
   if (health.silent.count > 0) {
     status.weaken("silent_ingress",
-                  fmt::format("Nothing is heard from {}, so traffic that enters there is not seen.",
+                  fmt::format("Nothing is heard in time from {}, so traffic that enters there is not seen.",
                               describe(health.silent, name)),
                   Counts{});
   }

@@ -66,7 +66,7 @@ void FastLink::on_welcome(const Frame& frame, Time now) {
   context_->with<FastWelcome>(frame, [&](const FastWelcome& welcome) {
     const Time asked{Duration(welcome.sent_ns)};
     // An answer that is this old may be a recording of the switch's earlier run.
-    if (source == sources.end() || welcome.run != run_ || asked > now || now - asked > 2 * timers::kTooOld) {
+    if (source == sources.end() || welcome.run != run_ || asked > now || now - asked > timers::kFastLapse / 2) {
       return;
     }
     source->heard = now;

@@ -24,6 +24,8 @@ Time end_of(const TickLabel& label, Duration offset) { return Time(microseconds(
 
 std::uint64_t bit_of(const TickLabel& label) { return std::uint64_t{1} << (label.frame % kMostSignalFrames); }
 
+bool is_usable(Duration span, Time end, Time now) { return span <= timers::kTooLong && now - end <= timers::kTooOld; }
+
 /// A meter that is short of time first drops the frames with the smaller entries, and then what has waited longest.
 bool gives_way(const Signal& signal, const SignalArrival& arrival) {
   const Duration patience = signal.rank == 0 ? 2 * timers::kLateSignal : timers::kLateSignal / 3;
@@ -136,8 +138,7 @@ void Reception::take(Tick& tick, std::uint64_t Tick::* seen, const TickLabel& la
                      const SignalArrival& arrival) {
   const bool is_new = (std::exchange(tick.*seen, tick.*seen | bit_of(label)) & bit_of(label)) == 0;
   const Duration span = microseconds(label.span_us);
-  const bool is_recent = arrival.now - (tick.end - span) <= timers::kTooOld + cluster_->tuning.tick;
-  if (is_new && is_recent && tick.begin < tick.end) {
+  if (is_new && is_usable(span, tick.end, arrival.now) && tick.begin < tick.end) {
     blocks_.push_back({{tick.begin, tick.end, span, label.sampling, arrival.publisher}, block});
   }
 }
@@ -147,7 +148,10 @@ void Reception::note_delay(Ingress& ingress, const TickLabel& label, std::uint64
   const Duration span = microseconds(label.span_us);
   // The heads that are repeated bridge a short gap.
   const Duration gap = skipped > kTicksRepeated ? usual * static_cast<std::int64_t>(skipped) : Duration{};
-  if (const Duration delay = now - end_of(label, ingress.offset) + span - usual + gap; delay > timers::kLateSignal) {
+  const Time end = end_of(label, ingress.offset);
+  if (!is_usable(span, end, now)) {
+    ingress.unseen_at = now;
+  } else if (const Duration delay = now - end + span - usual + gap; delay > timers::kLateSignal) {
     ingress.late_at = now;
     delay_.note(delay, now);
     longest_tick_.note(span - usual > timers::kLateSignal ? span : Duration{}, now);
@@ -167,7 +171,9 @@ Reception::Review Reception::review(Time now) {
       review.shortfall += cut;
       // While its tick is overdue, nothing says that a flood through it has ended.
       current_to = std::min({current_to, std::max(ingress.latest_end, now - timers::kTooOld), now});
-      if (now - ingress.late_at <= timers::kLatenessShown) {
+      if (now - ingress.unseen_at <= timers::kLatenessShown) {
+        health.silent.add(index);
+      } else if (now - ingress.late_at <= timers::kLatenessShown) {
         health.late.add(index);
       }
     } else if (!cluster_->replicas[index].retired && now - *began_ > timers::kFastSilence) {

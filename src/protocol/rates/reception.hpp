@@ -73,7 +73,9 @@ class Reception {
     Cut cut;
     /// Of the earlier ticks since the last review.
     float worst_cut = 0;
+    /// When a tick with traffic last came late, and when one last came too late to count.
     Time late_at = kLongAgo;
+    Time unseen_at = kLongAgo;
     std::size_t count = 0;
     /// In the order of their arrival.
     std::array<Tick, kTicksKept> ticks{};

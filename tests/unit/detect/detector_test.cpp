@@ -27,7 +27,7 @@ TEST(Detector, AnAlertSaysWhatHappened) {
   EXPECT_NEAR(alert.rate.packets_per_s, 400'000, 1);
   EXPECT_EQ(alert.limit, Rate{kLimit});
   EXPECT_TRUE(alert.fresh);
-  EXPECT_EQ(alert.age, 3ms);
+  EXPECT_EQ(alert.age, 1ms);
   ASSERT_EQ(alert.ingresses.size(), 2U);
   EXPECT_EQ(alert.ingresses[0].replica, 9);
   EXPECT_NEAR(alert.ingresses[0].share, 0.75, 1e-3);
@@ -56,30 +56,30 @@ TEST(Detector, AnEndedAlertDoesNotComeBackFromOldWindows) {
   EXPECT_EQ(rig.ended.size(), 1U);
 }
 
-TEST(Detector, TotalsOfUnknownAgeRaiseAnAlertAndNeverClearOne) {
+TEST(Detector, NoAlertEndsWhileNothingIsHeardAndThatIsReported) {
   Rig rig;
-  rig.freshness = {};
   rig.run({kFlood}, 40ms);
   ASSERT_EQ(rig.started.size(), 1U);
-  EXPECT_FALSE(rig.started[0].fresh);
-  rig.run({}, 3s);
-  rig.freshness = {.fresh = true, .age = 3ms};
+  for (; rig.elapsed < 3s; rig.elapsed += 10ms) {
+    rig.meter.poll(kStart + rig.elapsed + 10ms);
+  }
+  EXPECT_THAT(rig.weaknesses(), ElementsAre(testing::Pair("no_signals", INFINITY)));
   rig.run({}, 100ms);
   EXPECT_TRUE(rig.ended.empty());
-  rig.run({}, 200ms);
+  rig.run({}, 300ms);
   EXPECT_EQ(rig.ended.size(), 1U);
 }
 
-TEST(Detector, AnAlertEndsOnAProofOfCalmHoweverOld) {
-  for (const Duration age : {31ms, 400ms, 5000ms}) {
+TEST(Detector, AnAlertEndsAtAnyDistanceFromWhichItCanStart) {
+  for (const Duration delay : {31ms, 400ms, 600ms}) {
     Rig rig;
-    rig.freshness = {.fresh = false, .age = age};
-    rig.run({kFlood}, 1s);
-    rig.run({}, age + 190ms);
+    rig.run({kFlood}, 1s, {.delay = delay});
+    EXPECT_FALSE(rig.started.at(0).fresh);
+    rig.run({}, 190ms, {.delay = delay});
     EXPECT_THAT(rig.ended, IsEmpty());
-    rig.run({}, 200ms);
+    rig.run({}, 200ms, {.delay = delay});
     EXPECT_EQ(rig.ended.size(), 1U);
-    rig.run({kFlood}, 40ms);
+    rig.run({kFlood}, 40ms, {.delay = delay});
     EXPECT_EQ(rig.started.size(), 2U);
   }
 }
@@ -106,23 +106,23 @@ TEST(Detector, CutsThatCouldHideAFloodKeepItsAlertAndAreReported) {
   EXPECT_THAT(rig.weaknesses(), IsEmpty());
 }
 
-TEST(Detector, DrainedCountsRaiseNoRate) {
-  Rules rules = rules_with({kLimit});
-  rules.sums = {group("all", {kLimit}, {kVictim})};
-  Rig rig({.rules = rules});
-  rig.run({{kVictim, 0.9 * kLimit, 0ms, kForever}}, 100ms);
-  const Time now = kStart + rig.elapsed;
-  rig.apply({0, now - 100ms, now, now, {{kVictim, {20'000'000, 1}}}}, now);
-  rig.run({{kVictim, 0.9 * kLimit, 0ms, kForever}}, 100ms);
-  EXPECT_THAT(rig.started, IsEmpty());
+TEST(Detector, AnAlertEndsUnderTheCutsOfAVeryLowLimit) {
+  Rig rig;
+  const Network cut_at_half{.cut = {.share = 0.5 / 40}};
+  rig.run({kFlood}, 40ms);
+  rig.run({{kVictim, 0.55 * kLimit, 0ms, kForever}}, 1s, cut_at_half);
+  EXPECT_THAT(rig.ended, IsEmpty());
+  rig.run({}, 400ms, cut_at_half);
+  EXPECT_EQ(rig.ended.size(), 1U);
 }
 
-TEST(Detector, TotalsThatFallBehindAreReported) {
-  Rig rig;
-  rig.run({}, 100ms);
-  rig.freshness = {.age = 300ms};
-  rig.run({}, 1900ms);
-  EXPECT_THAT(rig.weaknesses(), ElementsAre(testing::Pair("late_totals", INFINITY)));
+TEST(Detector, SignalsThatComeLateAreReported) {
+  const std::vector<Flow> flows{{kVictim, 0.1 * kLimit, 0ms, kForever}};
+  for (const Duration delay : {25ms, 35ms, 300ms}) {
+    Rig rig;
+    rig.run(flows, 400ms, {.delay = delay});
+    EXPECT_EQ(weaknesses_of(rig.detector, kStart + rig.elapsed + delay).contains("late_signals"), delay > 30ms);
+  }
 }
 
 TEST(Detector, TheLargestFloodIsFlaggedAtOnceBesideMoreAlertsThanTracks) {
@@ -182,46 +182,64 @@ TEST(Detector, TheSmallestAlertsGiveWayWhenNoMoreCanBeKept) {
   EXPECT_LT(rig.weaknesses().at("too_many_alerts"), 2.1 * kLimit);
 }
 
-TEST(Detector, NeitherAPauseNorASnapshotCountsAsCalm) {
+TEST(Detector, APauseDoesNotCountAsCalm) {
   Rig rig;
   rig.run({kFlood}, 40ms);
   rig.elapsed += 5s;
-  rig.run({}, 160ms);
-  rig.detector.on_snapshot(kStart + rig.elapsed);
-  rig.run({}, 140ms);
+  rig.run({}, 200ms);
   EXPECT_TRUE(rig.ended.empty());
 }
 
-TEST(Detector, ABacklogIsJudgedByItsRate) {
-  Rig rig;
-  const std::vector<Flow> flows{{Key{1}, 0.9 * kLimit, 0ms, 3s}, {Key{2}, 1.2 * kLimit, 0ms, 3s}};
-  for (std::uint16_t ingress = 0; ingress < 400; ++ingress) {
-    rig.apply({ingress, kStart, kStart + 3s, kStart + 3s, entries_of(flows, kStart, kStart + 3s, 400)});
+TEST(Detector, ALongTickIsJudgedByItsRateUnlessItsTrafficMayBeOld) {
+  for (const Duration span : {290ms, 3000ms}) {
+    Rig rig;
+    const std::vector<Flow> flows{{Key{1}, 0.9 * kLimit, 0ms, span}, {Key{2}, 1.2 * kLimit, 0ms, span}};
+    for (std::uint16_t ingress = 0; ingress < 400; ++ingress) {
+      rig.apply({ingress, kStart, kStart + span, kStart + span, entries_of(flows, kStart, kStart + span, 400)});
+    }
+    ASSERT_EQ(rig.started.size(), span < 1s ? 1U : 0U);
+    EXPECT_TRUE(rig.started.empty() || rig.started[0].key == Key{2});
+    rig.elapsed = span;
+    rig.run({}, 100ms, {.ingresses = 400});
+    EXPECT_THAT(rig.weaknesses(), ElementsAre(testing::Key(span < 1s ? "long_ticks" : "silent_ingress")));
   }
-  ASSERT_EQ(rig.started.size(), 1U);
-  EXPECT_EQ(rig.started[0].key, Key{2});
 }
 
-TEST(Detector, ASpanThatMovedBackIsNotCountedTwice) {
-  Rig rig;
+TEST(Detector, NoSpanIsCountedTwiceWhateverTheOrderOrRunOfTheTicks) {
   const std::vector<Entry> entries{{kVictim, {2'250'000, 1}}};
-  rig.apply({0, kStart, kStart + 10ms, kStart + 20ms, entries});
-  rig.apply({0, kStart + 10ms, kStart + 20ms, kStart + 20ms, entries});
-  rig.apply({0, kStart + 5ms, kStart + 15ms, kStart + 21ms, entries}, kStart + 20ms);
-  rig.apply({0, kStart + 15ms, kStart + 25ms, kStart + 25ms, entries}, kStart + 20ms);
-  EXPECT_TRUE(rig.started.empty());
+  std::array begins{0ms, 5ms, 10ms, 15ms, 22ms};
+  do {
+    Rig rig;
+    for (const Duration begin : begins) {
+      const auto step = static_cast<std::uint32_t>(begin / 5ms);
+      rig.apply({0, kStart + begin, kStart + begin + 10ms, kStart + 40ms, entries}, 1 + step, 1 + (step % 2));
+    }
+    ASSERT_TRUE(rig.started.empty());
+  } while (std::ranges::next_permutation(begins).found);
 }
 
-TEST(Detector, AnUpdateFromTheFutureHidesNothing) {
+TEST(Detector, AMeterThatIsShortOfTimeTakesTheFirstFramesOnly) {
+  Rig rig;
+  rig.backlogged = true;
+  std::vector<Flow> flows = flows_on(keys_from(100, 2000), 0.001 * kLimit);
+  flows.push_back(kFlood);
+  flows.push_back({Key{5000}, 2 * kLimit, 0ms, kForever});
+  rig.run(flows, 40ms, {.ingresses = 2, .delay = 20ms});
+  EXPECT_THAT(rig.started, ElementsAre(testing::Field(&Alert::key, kVictim)));
+  rig.run({{Key{8}, 2 * kLimit, 0ms, kForever}}, 40ms, {.ingresses = 2, .delay = 100ms});
+  EXPECT_EQ(rig.started.size(), 1U);
+}
+
+TEST(Detector, ATickFromTheFutureHidesNothing) {
   Rig rig;
   rig.apply({0, kStart + 30s, kStart + 30010ms, kStart, {{kVictim, {1'000'000, 1}}}});
   rig.run({kFlood}, 40ms);
   EXPECT_EQ(rig.started.size(), 1U);
 }
 
-TEST(Detector, ATickOfOneNanosecondCountsWhole) {
+TEST(Detector, ATickOfOneMicrosecondCountsWhole) {
   Rig rig;
-  rig.apply({0, kStart, kStart + Duration(1), kStart + 1ms, {{kVictim, {6'000'000, 1}}}});
+  rig.apply({0, kStart, kStart + 1us, kStart + 1ms, {{kVictim, {6'000'000, 1}}}});
   ASSERT_EQ(rig.started.size(), 1U);
   EXPECT_NEAR(rig.started[0].rate.bits_per_s, 2.4e9, 1e5);
 }
@@ -232,12 +250,11 @@ TEST(Detector, OtherVariablesAreIgnored) {
   EXPECT_TRUE(rig.started.empty());
 }
 
-TEST(Detector, KeysThatCoolDownAreUnmarked) {
+TEST(Detector, KeysThatCoolDownLoseTheirTracks) {
   Rig rig;
   rig.run({{kVictim, 0.5 * kLimit, 0ms, kForever}}, 50ms);
-  EXPECT_TRUE(rig.watch.marked(kVictim));
+  EXPECT_EQ(rig.detector.stats().tracks, 1U);
   rig.run({}, 500ms);
-  EXPECT_FALSE(rig.watch.marked(kVictim));
   EXPECT_EQ(rig.detector.stats().tracks, 0U);
 }
 
@@ -270,7 +287,9 @@ TEST(Rules, GroupsOverrideTheDefault) {
   rig.run({{Key{1}, 1.2e6, 0ms, 1s}, {Key{2}, 9 * kLimit, 0ms, 1s}, {Key{3}, 1e8, 0ms, 1s}}, 100ms);
   ASSERT_EQ(rig.started.size(), 1U);
   EXPECT_EQ(rig.started[0].rule, "strict");
-  EXPECT_EQ(rig.watch.step().bytes, 156'250U) << "a small strict group must not lower the step of all keys";
+  const std::uint64_t seen = rig.detector.stats().entries_seen;
+  rig.run(flows_on(keys_from(100, 100), 1e6), 100ms);
+  EXPECT_LT(rig.detector.stats().entries_seen - seen, 100U) << "a small strict group must not lower the step of all keys";
 }
 
 TEST(Rules, AGroupHasAWindowOfItsOwn) {
@@ -291,7 +310,7 @@ TEST(Rules, AGroupHasAWindowOfItsOwn) {
   EXPECT_EQ(rig.started[2].rule, "quick");
 }
 
-TEST(Rules, AHugeSumSeesEveryEntryWithoutMarkingItsKeys) {
+TEST(Rules, ASumThatTheIngressesDoNotKnowGetsEveryEntryOfItsMembers) {
   Rules rules = rules_with({kLimit});
   rules.sums = {group("all", {kLimit}, keys_from(1000, 70'000))};
   Rig rig({.rules = rules});
@@ -299,7 +318,6 @@ TEST(Rules, AHugeSumSeesEveryEntryWithoutMarkingItsKeys) {
   EXPECT_TRUE(rig.started.empty());
   rig.run(flows_on(keys_from(1000, 2000), 1.2 * kLimit / 2000), 60ms, {.ingresses = 4});
   EXPECT_EQ(rig.started.size(), 1U);
-  EXPECT_FALSE(rig.watch.marked(Key{1000}));
 }
 
 TEST(Rules, ASumCatchesCarpetBombing) {
@@ -318,7 +336,6 @@ TEST(Rules, ASumCatchesCarpetBombing) {
   rig.detector.set_rules(rules_with({kLimit}));
   rig.run({}, kDefaultHold + 500ms);
   EXPECT_EQ(rig.ended.size(), 1U);
-  EXPECT_FALSE(rig.watch.marked(keys[0]));
 }
 
 TEST(Rules, TheyCanBeReplacedWhileRunning) {
@@ -381,25 +398,24 @@ TEST(Survey, ThinsAHeavyLoadWithoutBias) {
   std::vector<Flow> flows = flows_on(keys_from(100, 20), kLimit / 4);
   flows.push_back({Key{1}, kLimit / 2, 0ms, kForever});
   rig.run(flows, 2100ms, {.ingresses = 400});
-  EXPECT_EQ(rig.detector.busiest(1).at(0).key, Key{1});
-  EXPECT_NEAR(rig.detector.busiest(1).at(0).rate.bits_per_s, kLimit / 2, 0.05 * kLimit / 2);
+  EXPECT_EQ(rig.detector.busiest(1, kStart + rig.elapsed).at(0).key, Key{1});
+  EXPECT_NEAR(rig.detector.busiest(1, kStart + rig.elapsed).at(0).rate.bits_per_s, kLimit / 2, 0.05 * kLimit / 2);
 }
 
 TEST(Survey, RanksKeysAtAnyLoadWithOrWithoutLimits) {
   for (const double top : {1e6, 1e9, 1e11}) {
     Rig rig({.rules = top == 1e9 ? rules_with({kLimit}) : Rules{}, .survey = true});
-    rig.watch.even = true;
     std::vector<Flow> flows = flows_on(keys_from(100, 100), top / 100);
     flows.push_back({Key{1}, top / 2, 0ms, kForever});
     flows.push_back({Key{2}, top, 0ms, kForever});
     rig.run(flows, 2100ms, {.ingresses = 10});
-    const std::vector<KeyRate> busiest = rig.detector.busiest(3);
+    const std::vector<KeyRate> busiest = rig.detector.busiest(3, kStart + rig.elapsed);
     ASSERT_EQ(busiest.size(), 3U);
     EXPECT_EQ(busiest[0].key, Key{2});
     EXPECT_EQ(busiest[1].key, Key{1});
     EXPECT_NEAR(busiest[0].rate.bits_per_s, top, 0.05 * top);
     EXPECT_NEAR(busiest[2].rate.bits_per_s, top / 100, 0.25 * top / 100);
-    EXPECT_NEAR(rig.detector.network_rate().bits_per_s, 2.5 * top, 0.01 * top);
+    EXPECT_NEAR(rig.detector.network_rate(kStart + rig.elapsed).bits_per_s, 2.5 * top, 0.01 * top);
   }
 }
 

@@ -1,4 +1,4 @@
-// A detector on a fake Watch, and traffic for it.
+// A detector with a meter, and traffic for it in signals that leave nothing out.
 #pragma once
 
 #include <algorithm>
@@ -11,7 +11,8 @@
 #include <vector>
 
 #include "detector/detect/detector.hpp"
-#include "unit/detect/fake_watch.hpp"
+#include "protocol/fast/signal_sink.hpp"
+#include "protocol/wire/entries.hpp"
 
 namespace tallycast::detect {
 
@@ -53,7 +54,7 @@ struct Network {
   /// Every tick comes this late.
   Duration delay{};
   std::uint64_t seed = 0;
-  /// What each ingress says that it holds back.
+  /// What each ingress says that it leaves out.
   Shortfall cut;
 };
 
@@ -113,7 +114,7 @@ inline GroupRule group(const char* name, Rate limit, std::vector<Key> keys) {
 
 /// The causes of the detector's weaknesses, each with the bits a second from which a flood is still sure to be flagged.
 inline std::map<std::string_view, double> weaknesses_of(const Detector& detector, Time now) {
-  NodeStatus status;
+  NodeStatus status{.ready = true};
   detector.add_status(status, now);
   std::map<std::string_view, double> found;
   for (const Weakness& weakness : status.weaknesses) {
@@ -122,23 +123,52 @@ inline std::map<std::string_view, double> weaknesses_of(const Detector& detector
   return found;
 }
 
+/// Gives `take` the frames of a signal that has all of the tick's entries.
+void signal_of(const Tick& tick, std::uint32_t run, std::uint64_t number, const auto& take) {
+  const auto end_us = static_cast<std::uint64_t>(tick.end.time_since_epoch() / 1us);
+  const auto span_us = static_cast<std::uint32_t>(std::max<std::int64_t>((tick.end - tick.begin) / 1us, 1));
+  Signal signal{.run = run,
+                .tick = {number, end_us, span_us, tick.sampling},
+                .cut_share = Single::of(tick.cut.share),
+                .cut_bits = Single::of(tick.cut.rate.bits_per_s)};
+  std::map<Key, Counts> by_key;
+  for (const Entry& entry : tick.entries) {
+    by_key[entry.key] += entry.counts;
+    signal.totals += entry.counts;
+  }
+  std::vector<Entry> entries;
+  entries.reserve(by_key.size());
+  for (const auto& [key, counts] : by_key) {
+    entries.push_back({key, counts});
+  }
+  for (std::span<const Entry> rest = entries; signal.rank == 0 || !rest.empty(); signal.rank = ++signal.tick.frame) {
+    Buffer block;
+    rest = rest.subspan(encode_block(rest, kMaxBlockEntries * kMinBlockBytes, block));
+    signal.block = block;
+    take(signal);
+    signal.totals = {};
+  }
+}
+
+/// Nobody expects its replicas, so none counts as silent.
+inline Cluster any_ingresses() {
+  return {.replicas = std::vector<NodeSpec>(1000, {.retired = true}), .variables = {{.keys = 100'000}, {.keys = 10}}};
+}
+
 class Rig {
  public:
-  explicit Rig(DetectorOptions options = {.rules = rules_with({kLimit})})
-      : watch(100'000), detector(watch, [this] { return freshness; }, recording(std::move(options))) {
-    detector.on_turn(kStart);
+  explicit Rig(DetectorOptions options = {.rules = rules_with({kLimit})}, Cluster of_cluster = any_ingresses())
+      : cluster(std::move(of_cluster)), detector(recording(std::move(options))), meter(detector.meter()->sink()) {
+    meter.join(cluster);
+    meter.poll(kStart);
   }
 
-  void apply(const Tick& tick, std::optional<Time> unseen_from = {}) {
-    AppliedUpdate update{.id = {.publisher = tick.ingress},
-                         .begin = tick.begin,
-                         .end = tick.end,
-                         .unseen_from = unseen_from.value_or(tick.begin),
-                         .cut = tick.cut,
-                         .sampling = tick.sampling};
-    watch.filter(tick.entries, update);
-    detector.on_applied(update, tick.arrival);
-    detector.on_turn(tick.arrival);
+  /// A tick takes its ingress's next number, unless it is given one.
+  void apply(const Tick& tick, std::optional<std::uint64_t> number = {}, std::uint32_t run = 1) {
+    signal_of(tick, run, number.value_or(++numbers_[tick.ingress]), [&](const Signal& signal) {
+      meter.receive(signal, {tick.ingress, std::min(tick.end, tick.arrival), backlogged, tick.arrival});
+    });
+    meter.poll(tick.arrival);
   }
 
   /// Carries the flows for `length` more.
@@ -159,17 +189,21 @@ class Rig {
   [[nodiscard]] auto weaknesses() const { return weaknesses_of(detector, kStart + elapsed); }
 
   Duration elapsed{};
-  Freshness freshness{.fresh = true, .age = 3ms};
+  bool backlogged = false;
   std::vector<Alert> started;
   std::vector<Alert> ended;
-  FakeWatch watch;
+  Cluster cluster;
   Detector detector;
+  SignalSink& meter;
 
  private:
   DetectorOptions recording(DetectorOptions options) {
+    options.started = kStart;
     options.on_alert = [this](const Alert& alert) { (alert.active() ? started : ended).push_back(alert); };
     return options;
   }
+
+  std::map<std::uint16_t, std::uint64_t> numbers_;
 };
 
 }  // namespace tallycast::detect

@@ -1,11 +1,10 @@
-// Aggregators' meters and a replica's detector, joined by senders, a receiver and two scripted switches.
+// Aggregators' meters and a replica's detector, joined by their fast lanes and two scripted switches.
 #pragma once
 
 #include <array>
 #include <deque>
 
-#include "protocol/rates/receiver.hpp"
-#include "protocol/rates/sender.hpp"
+#include "protocol/fast/lane.hpp"
 #include "unit/detect/rig.hpp"
 #include "unit/state/rig.hpp"
 
@@ -28,23 +27,27 @@ class SumsRig {
     Aggregator(const Cluster& cluster, std::size_t index, const Rules& rules)
         : peer(cluster, node_id(Role::kAggregator, index)),
           rig({.rules = rules, .survey = true, .on_report = [this](const RateReport& report, Time now) {
-                 sender.send(report, now);
+                 lane.send_rates(report, now);
                }}) {}
 
     rig::Peer peer;
-    SwitchLink link{peer.context, Interest::kAllTopics, {}};
-    RateSender sender{peer.context, link};
+    FastLane lane{peer.context, kStart};
     Rig rig;
     bool paused = false;
+    bool deaf_to_signals = false;
     std::deque<Tick> inbox;
   };
 
   explicit SumsRig(std::size_t count, const Rules& theirs = rules_with({kLimit}), const std::optional<Rules>& own = {})
       : detector({.rules = own.value_or(theirs),
+                  .meters = false,
+                  .started = kStart + kSkew,
                   .on_alert = [this](const Alert& alert) { (alert.active() ? started : ended).push_back(alert); }}) {
     for (std::size_t index = 0; index < count; ++index) {
       aggregators.emplace_back(cluster_, index, theirs);
     }
+    lane_.add_listener([this](const RateReport& report, Time now) { detector.on_rates(report, now); });
+    lane_.set_open(true);
     run({}, 400ms);
   }
 
@@ -62,11 +65,10 @@ class SumsRig {
       for (Aggregator& aggregator : aggregators) {
         turn(aggregator);
       }
-      greet(replica_, link_, replica_now());
+      greet(replica_, lane_, replica_now());
       for (; !in_flight_.empty() && in_flight_.front().at + delay <= now(); in_flight_.pop_front()) {
-        receiver_.receive(Frame(in_flight_.front().frame), replica_now());
+        lane_.receive(node_id(Role::kSwitch, in_flight_.front().through), in_flight_.front().frame, replica_now());
       }
-      detector.on_turn(replica_now());
     }
   }
 
@@ -91,20 +93,21 @@ class SumsRig {
     return cluster;
   }
 
-  /// Answers the node's Hellos, and returns what else it has sent.
-  std::vector<rig::Datagram> greet(rig::Peer& peer, SwitchLink& link, Time own_now) {
-    link.poll(own_now);
+  /// Polls the node and answers its Hellos. Returns what else it has sent.
+  std::vector<rig::Datagram> greet(rig::Peer& peer, FastLane& lane, Time own_now) {
+    lane.poll(own_now);
     std::vector<rig::Datagram> datagrams = peer.take();
     for (const rig::Datagram& datagram : datagrams) {
       const std::size_t index = index_of(datagram.to);
-      if (Frame(datagram.bytes).kind() == Kind::kHello && switch_is_up.at(index)) {
-        const Hello hello = parse<Hello>(Frame(datagram.bytes).body()).value();
+      if (Frame(datagram.bytes).kind() == Kind::kFastHello && switch_is_up.at(index)) {
+        const FastHello hello = parse<FastHello>(Frame(datagram.bytes).body()).value();
         const auto time_us = static_cast<std::uint64_t>((elapsed_ + (index * 90s)) / 1us);
-        const Buffer welcome = switch_.frame(Welcome{hello.run, hello.sent_ns, Epoch{1 + index}, time_us});
-        link.observe(datagram.to, Frame(welcome), own_now);
+        const Frame welcome = switches_.at(index).context.send(
+            peer.context.self, FastWelcome{hello.run, hello.sent_ns, Epoch{1 + index}, time_us});
+        lane.receive(datagram.to, welcome.bytes(), own_now);
       }
     }
-    std::erase_if(datagrams, [](const rig::Datagram& other) { return !carries_rates(Frame(other.bytes).kind()); });
+    std::erase_if(datagrams, [](const rig::Datagram& other) { return !is_relayed(Frame(other.bytes).kind()); });
     return datagrams;
   }
 
@@ -114,11 +117,12 @@ class SumsRig {
     }
     for (; !aggregator.inbox.empty() && aggregator.inbox.front().arrival <= now(); aggregator.inbox.pop_front()) {
       aggregator.inbox.front().arrival = now();
-      aggregator.rig.apply(aggregator.inbox.front());
+      if (!aggregator.deaf_to_signals) {
+        aggregator.rig.apply(aggregator.inbox.front());
+      }
     }
-    aggregator.rig.detector.on_turn(now());
-    aggregator.sender.poll(now());
-    for (rig::Datagram& datagram : greet(aggregator.peer, aggregator.link, now())) {
+    aggregator.rig.meter.poll(now());
+    for (rig::Datagram& datagram : greet(aggregator.peer, aggregator.lane, now())) {
       const Sent& frame = sent.emplace_back(
           Sent{index_of(aggregator.peer.context.self), index_of(datagram.to), now(), std::move(datagram.bytes)});
       if (switch_is_up.at(frame.through) && !loses(frame)) {
@@ -129,10 +133,10 @@ class SumsRig {
 
   Cluster cluster_ = make_cluster();
   Duration elapsed_{};
-  rig::Peer switch_{cluster_, rig::kSwitch};
+  std::array<rig::Peer, 2> switches_{rig::Peer{cluster_, node_id(Role::kSwitch, 0)},
+                                     rig::Peer{cluster_, node_id(Role::kSwitch, 1)}};
   rig::Peer replica_{cluster_, rig::replica(0)};
-  SwitchLink link_{replica_.context, Interest::kSavedOnly, {}};
-  RateReceiver receiver_{replica_.context, link_, detector};
+  FastLane lane_{replica_.context, kStart + kSkew};
   std::deque<Sent> in_flight_;
 };
 

@@ -1,4 +1,4 @@
-// Flags at a replica that takes sums.
+// Flags at a replica that takes the aggregators' rates.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -46,20 +46,20 @@ TEST(Sums, TheDeathOfOneSwitchOrAggregatorCostsNoTime) {
   }
 }
 
-TEST(Sums, ALoneAggregatorRepeatsThroughTheOtherSwitchAndThenMovesThere) {
+TEST(Sums, ALoneAggregatorNeedNotNoticeADeadSwitch) {
   SumsRig rig(1);
   rig.switch_is_up[0] = false;
-  EXPECT_LE(time_to_flag(rig), 20ms);
+  EXPECT_LE(time_to_flag(rig), 16ms);
   rig.run({}, 300ms);
   EXPECT_LE(time_to_flag(rig, Key{8}), 16ms);
   rig.run({}, 300ms);
   EXPECT_EQ(rig.ended.size(), 2U);
 }
 
-TEST(Sums, TwoLossesCostNoRoundTrip) {
+TEST(Sums, TenLossesCostNoRoundTrip) {
   SumsRig rig(1);
   int lost = 0;
-  rig.loses = [&, from = rig.now() + 20ms](const Sent& frame) { return frame.at > from && ++lost <= 2; };
+  rig.loses = [&, from = rig.now() + 20ms](const Sent& frame) { return frame.at > from && ++lost <= 10; };
   EXPECT_LE(time_to_flag(rig), 32ms);
 }
 
@@ -69,9 +69,11 @@ TEST(Sums, FloodsThatGoOnAndBusyKeysCostFewFrames) {
   flows.push_back(kFlood);
   rig.sent.clear();
   rig.run(flows, 2s);
-  EXPECT_LE(rig.sent.size(), 3U + 10U + 2U) << "the flood three times, the lists and the surveys";
-  EXPECT_EQ(std::ranges::count(rig.sent, false, [](const Sent& sent) { return can_wait(Frame(sent.frame).kind()); }),
-            1);
+  const auto frames_of = [&](Kind kind) {
+    return std::ranges::count(rig.sent, kind, [](const Sent& sent) { return Frame(sent.frame).kind(); });
+  };
+  EXPECT_LE(frames_of(Kind::kRates), 2 * (1 + 10 + 2)) << "the flood, the lists and the surveys, through two switches";
+  EXPECT_EQ(frames_of(Kind::kRatesAgain), 2 * 10);
 }
 
 TEST(Sums, ThousandsOfFloodsAtOnceFitAndTheirListsStayLight) {
@@ -99,13 +101,13 @@ TEST(Sums, SilenceIsNotCalmAndIsReported) {
   EXPECT_THAT(rig.weaknesses(), ElementsAre(Pair("no_rates", INFINITY)));
 }
 
-TEST(Sums, AnAggregatorThatProvesNothingEndsNoAlertAndIsReported) {
+TEST(Sums, AnAggregatorThatHearsNothingEndsNoAlertAndIsReported) {
   SumsRig rig(1);
   rig.run({kFlood}, 100ms);
-  rig.aggregators[0].rig.freshness = {};
+  rig.aggregators[0].deaf_to_signals = true;
   rig.run({}, 1900ms);
   EXPECT_THAT(rig.ended, IsEmpty());
-  EXPECT_THAT(rig.weaknesses(), ElementsAre(Pair("late_rates", INFINITY)));
+  EXPECT_THAT(rig.weaknesses(), ElementsAre(Pair("no_signals", INFINITY)));
 }
 
 TEST(Sums, OnePageOfAListProvesNothingOfTheKeysOnOthers) {
@@ -161,7 +163,7 @@ TEST(Sums, AReportThatWasHeldUpOnItsWayStartsNothing) {
   rig.delay = 2s;
   rig.run({{kVictim, 2 * kLimit, 0ms, 40ms}}, 3s);
   EXPECT_THAT(rig.started, IsEmpty());
-  EXPECT_THAT(rig.weaknesses(), ElementsAre(Pair("late_rates", INFINITY)));
+  EXPECT_THAT(rig.weaknesses(), ElementsAre(Pair("no_rates", INFINITY)));
 }
 
 TEST(Sums, AReplicaJudgesByItsOwnLimit) {
@@ -211,66 +213,11 @@ TEST(Sums, GroupsSumsAndTheBusiestKeysArrive) {
   ASSERT_EQ(rig.started.size(), 2U);
   EXPECT_EQ(rig.started[0].rule, "all");
   EXPECT_EQ(rig.started[1].rule, "strict");
-  EXPECT_EQ(rig.detector.busiest(1).at(0).key, Key{2});
-  EXPECT_NEAR(rig.detector.network_rate().bits_per_s, 1.4 * kLimit, 0.03 * kLimit);
+  EXPECT_EQ(rig.detector.busiest(1, rig.replica_now()).at(0).key, Key{2});
+  EXPECT_NEAR(rig.detector.network_rate(rig.replica_now()).bits_per_s, 1.4 * kLimit, 0.03 * kLimit);
   rig.loses = [](const Sent&) { return true; };
   rig.run({}, 3100ms);
-  EXPECT_THAT(rig.detector.busiest(1), IsEmpty());
-}
-
-/// Two shards, which divide the keys at 100. Their reports are scripted.
-class Shards : public testing::Test {
- protected:
-  static Rules with_a_split_sum() {
-    Rules rules = rules_with({kLimit});
-    rules.sums = {group("both", {kLimit}, {Key{1}, Key{101}})};
-    return rules;
-  }
-
-  static RateReport report_of(std::uint8_t shard) {
-    return {.source = shard,
-            .limit = {{kLimit}},
-            .digest = RuleTable(with_a_split_sum(), 20ms).plan().digest(),
-            .age = 1ms,
-            .shard = {shard, 2, Key{shard * 100U}, Key{(shard + 1) * 100U}}};
-  }
-  void flood(std::uint8_t shard, Subject subject) {
-    RateReport report = report_of(shard);
-    report.peaks = {{subject, report.limit, {2 * kLimit}, {2 * kLimit}, now, now, 1}};
-    detector.on_rates(report, now);
-  }
-  void calm(std::initializer_list<std::uint8_t> shards) {
-    for (const Time end = now + 2s; now < end; now += 200ms) {
-      for (const std::uint8_t shard : shards) {
-        RateReport report = report_of(shard);
-        report.coverage = {.since = now - 1s, .made = now, .peaks_since = now - 200ms, .current_to = now};
-        report.survey = {{kLimit}, {{Key{shard * 100U}, {1.0 + shard}}}};
-        detector.on_rates(report, now);
-      }
-      detector.on_turn(now);
-    }
-  }
-
-  Time now = kStart;
-  Detector detector{{.rules = with_a_split_sum()}};
-};
-
-TEST_F(Shards, OneShardsListsProveNothingOfAnothersKeysOrOfASum) {
-  flood(0, subject_of(kVictim));
-  flood(0, subject_of_sum("both"));
-  calm({1});
-  EXPECT_EQ(detector.stats().alerts_active, 2U);
-  EXPECT_THAT(weaknesses_of(detector, now), ElementsAre(Pair("no_rates", INFINITY)));
-  calm({0, 1});
-  EXPECT_EQ(detector.stats().alerts_active, 0U);
-  EXPECT_THAT(weaknesses_of(detector, now), ElementsAre(testing::Key("split_sum")));
-}
-
-TEST_F(Shards, TheirSurveysAreMerged) {
-  calm({0, 1});
-  EXPECT_EQ(detector.network_rate(), Rate{2 * kLimit});
-  ASSERT_EQ(detector.busiest(5).size(), 2U);
-  EXPECT_EQ(detector.busiest(5)[0].key, Key{100});
+  EXPECT_THAT(rig.detector.busiest(1, rig.replica_now()), IsEmpty());
 }
 
 TEST(Frames, TheFullestPartsFitAndDamagedOnesAreRefusedOrHarmless) {
@@ -280,12 +227,12 @@ TEST(Frames, TheFullestPartsFitAndDamagedOnesAreRefusedOrHarmless) {
                           .coverage = RateCoverage{.current_to = kStart},
                           .survey = RateSurvey{.busiest = std::vector<KeyRate>(kBusiestKeys)}};
   const std::vector<Buffer> parts = rates::encode(report, kStart);
-  EXPECT_LE(serialize(rates::RatesFrame{std::vector<rates::Anchor>(rates::kMostAnchors), parts.at(0)}).size(),
+  EXPECT_LE(serialize(RatesFrame{.part = parts.at(0)}).size(),
             kMaxBody);
   const Buffer& part = parts.at(1);
   EXPECT_EQ(rates::decode(part, kStart + 1s).value().peaks.at(0).last_over, kStart + 1s);
   EXPECT_FALSE(rates::decode(std::span(part).first(part.size() - 1), kStart));
-  Detector detector({.rules = rules_with({1})});
+  Detector detector({.rules = rules_with({1}), .meters = false});
   for (std::size_t bit = 0; bit < part.size() * 8; ++bit) {
     Buffer damaged = part;
     damaged[bit / 8] ^= 1U << (bit % 8);

@@ -171,10 +171,14 @@ class Recorder final : public Observer {
   std::vector<std::vector<Entry>> updates;
 };
 
-TEST_F(ShardedCluster, OneWatchRecallsTheUpdatesOfAllShardsInTheOrderThatTheyWereShown) {
+TEST_F(ShardedCluster, OneWatchPassesTheMarkedKeysOfAllShards) {
   start(Takes::kUpdates);
   Recorder recorder;
   Replica reader(cluster, 1);
+  Watch& watch = reader.variable("traffic").watch();
+  watch.set_step(kNoEntries);
+  watch.mark(kEdges.front());
+  watch.mark(kEdges.back());
   reader.observe(recorder);
   reader.start();
   ASSERT_TRUE(eventually([&] { return reader.caught_up(); }));
@@ -183,14 +187,12 @@ TEST_F(ShardedCluster, OneWatchRecallsTheUpdatesOfAllShardsInTheOrderThatTheyWer
     save_all(*writer, kEdges);
   }
   ASSERT_TRUE(reads(reader, kEdges, 3));
-  reader.exclusively([&] {
-    std::vector<std::vector<Entry>> recalled(recorder.updates.size());
-    reader.variable("traffic").watch().recall(kEdges, recalled.size(), [&](std::size_t distance, const Entry& entry) {
-      recalled.at(recalled.size() - 1 - distance).push_back(entry);
-    });
-    EXPECT_EQ(recalled, recorder.updates);
-    EXPECT_GE(recalled.size(), 3U * kShards);
-  });
+  reader.stop({});
+  std::map<Key, int> passed;
+  for (const std::vector<Entry>& entries : recorder.updates) {
+    std::ranges::for_each(entries, [&](const Entry& entry) { ++passed[entry.key]; });
+  }
+  EXPECT_EQ(passed, (std::map<Key, int>{{kEdges.front(), 3}, {kEdges.back(), 3}}));
 }
 
 TEST_F(ShardedCluster, AnAggregatorShowsItsObserversTheWholeClustersKeys) {

@@ -1,8 +1,9 @@
-// The queue behind the totals, and what a Watch samples and recalls.
+// The queue behind the totals, and what a Watch samples and a meter recalls.
 #include <gtest/gtest.h>
 
 #include <set>
 
+#include "protocol/rates/ring.hpp"
 #include "protocol/state/totals.hpp"
 #include "unit/state/rig.hpp"
 
@@ -20,14 +21,33 @@ std::vector<Entry> merge_some(Totals& totals, std::vector<Entry> entries) {
   return entries;
 }
 
-Recalled recall(const Totals& totals, std::span<const Key> keys, std::size_t updates) {
-  Recalled found;
-  totals.recall(keys, updates, [&, last = SIZE_MAX](std::size_t distance, const Entry& entry) mutable {
-    EXPECT_LE(distance, std::exchange(last, distance));
-    EXPECT_TRUE(found.emplace(distance, entry.key, entry.counts.bytes, entry.counts.packets).second);
-  });
-  return found;
-}
+/// A ring whose pieces each end a nanosecond after the one before.
+class History {
+ public:
+  History(std::uint32_t keys, std::size_t entries) : ring_(keys, entries + (2 * Columns::kRoom)) {}
+
+  std::vector<Entry> push_some(std::vector<Entry> entries) {
+    Buffer block;
+    entries.resize(encode_block(entries, kMaxBody, block));
+    ring_.push({.end = end_ += Duration(1)}, block);
+    return entries;
+  }
+  [[nodiscard]] Recalled recall(std::span<const Key> keys, std::size_t updates) const {
+    Recalled found;
+    std::size_t last = SIZE_MAX;
+    const Time since = end_ - Duration(std::min<std::size_t>(updates, INT32_MAX));
+    ring_.recall(keys, since, [&](const rates::Piece& piece, const Entry& entry) {
+      const auto distance = static_cast<std::size_t>((end_ - piece.end).count());
+      EXPECT_LE(distance, std::exchange(last, distance));
+      EXPECT_TRUE(found.emplace(distance, entry.key, entry.counts.bytes, entry.counts.packets).second);
+    });
+    return found;
+  }
+
+ private:
+  rates::Ring ring_;
+  Time end_ = rig::kStart;
+};
 
 Recalled latest_of(const std::vector<std::vector<Entry>>& history, std::span<const Key> keys, std::size_t updates) {
   Recalled found;
@@ -98,14 +118,14 @@ TEST(Totals, AKeyThatWasReadBeforeASnapshotIsReadAfresh) {
   EXPECT_EQ(read[0], (Counts{7, 1}));
 }
 
-TEST(Watch, RecallsExactlyWithinItsHistoryAndNothingFalseBeyondIt) {
+TEST(Ring, RecallsExactlyWithinItsHistoryAndNothingFalseBeyondIt) {
   constexpr std::size_t kHistory = 4000;
   for (std::uint64_t seed = 0; seed < 10; ++seed) {
     rig::Random random(seed);
-    Totals totals(500, 0, kHistory);
+    History ring(500, kHistory);
     std::vector<std::vector<Entry>> history;
     for (int turn = 0; turn < 600; ++turn) {
-      history.push_back(merge_some(totals, random.entries(random.wide(8), {0, 500}, seed % 2 == 0 ? 64 : 21, 11)));
+      history.push_back(ring.push_some(random.entries(random.wide(8), {0, 500}, seed % 2 == 0 ? 64 : 21, 11)));
       std::vector<Key> keys(random.below(6));
       std::ranges::generate(keys, [&] { return static_cast<Key>(random.below(500)); });
       std::size_t reach = 0;
@@ -116,19 +136,19 @@ TEST(Watch, RecallsExactlyWithinItsHistoryAndNothingFalseBeyondIt) {
         }
       }
       const std::size_t updates = turn % 2 == 0 ? reach : random.below(reach + 1);
-      ASSERT_EQ(recall(totals, keys, updates), latest_of(history, keys, updates)) << seed << " " << turn;
+      ASSERT_EQ(ring.recall(keys, updates), latest_of(history, keys, updates)) << seed << " " << turn;
       ASSERT_TRUE(turn % 20 != 0 ||
-                  std::ranges::includes(latest_of(history, keys, SIZE_MAX), recall(totals, keys, SIZE_MAX)));
+                  std::ranges::includes(latest_of(history, keys, SIZE_MAX), ring.recall(keys, SIZE_MAX)));
     }
   }
 }
 
-TEST(Watch, RecallsAtMost32768Updates) {
-  Totals totals(1000, 0, 100'000);
+TEST(Ring, RecallsAtMost32768Updates) {
+  History ring(1000, 100'000);
   for (int update = 0; update < 40'000; ++update) {
-    merge_some(totals, {{Key{1}, {1, 1}}});
+    ring.push_some({{Key{1}, {1, 1}}});
   }
-  EXPECT_EQ(recall(totals, std::array{Key{1}}, SIZE_MAX).size(), 32'768U);
+  EXPECT_EQ(ring.recall(std::array{Key{1}}, SIZE_MAX).size(), 32'768U);
 }
 
 TEST(Watch, PassesASteadyKeyAboutOnceAStepAtNearlyEvenIntervals) {

@@ -13,7 +13,6 @@ using namespace std::chrono_literals;
 using rig::replica;
 
 constexpr NodeId kAggregator = node_id(Role::kAggregator, 0);
-const OwnTopicSet kRates = OwnTopicSet{}.set(own_index(kRatesTopic));
 
 void expect_in_order(const std::vector<Train>& trains, std::span<const Bytes> frames, std::size_t train_cost) {
   for (const Train& train : trains) {
@@ -116,40 +115,28 @@ TEST_F(Switch, SendsAFrameOnlyToItsSubscribersAndEchoesIfTheSenderIsNone) {
   EXPECT_EQ(deliveries(), Got{});
 }
 
-TEST_F(Switch, SendsRatesAndRollupsToThoseWhoNameTheirTopicsAndEchoesThem) {
-  subscribe(1, Interest::kSavedOnly, {}, kRates);
+TEST_F(Switch, SendsRollupsToThoseWhoNameTheirTopicsAndEchoesThem) {
+  subscribe(1, Interest::kSavedOnly);
   subscribe(2, Interest::kSavedOnly, {}, OwnTopicSet{}.set(own_index(rollup_topic(false, 3))));
   subscribe(3, Interest::kAllTopics);
-  machine.receive(kAggregator, aggregator.sign(Kind::kRates, Buffer(16), kRatesTopic), now);
-  EXPECT_EQ(deliveries(), (Got{{0, Kind::kEcho}, {1, Kind::kRates}}));
   for (const bool for_catching_up : {false, true}) {
     machine.receive(kAggregator, aggregator.sign(Kind::kRollup, Buffer(16), rollup_topic(for_catching_up, 3)), now);
   }
   EXPECT_EQ(deliveries(), (Got{{0, Kind::kEcho}, {0, Kind::kEcho}, {2, Kind::kRollup}}));
-  machine.receive(replica(0), publisher.sign(Kind::kRates, Buffer(16), kRatesTopic), now);
+  machine.receive(replica(0), publisher.sign(Kind::kRollup, Buffer(16), rollup_topic(false, 3)), now);
   machine.receive(kAggregator, aggregator.sign(Kind::kRollup, Buffer(16), kSavedTopic), now);
   EXPECT_EQ(deliveries(), Got{});
 }
 
-TEST_F(Switch, RatesLeaveBeforeRollupsThatCameFirst) {
-  subscribe(1, Interest::kSavedOnly, {}, OwnTopicSet(kRates).set(0));
-  machine.receive(kAggregator, aggregator.sign(Kind::kRollup, Buffer(1000), own_topic(0)), now);
-  machine.receive(kAggregator, aggregator.sign(Kind::kRates, Buffer(900), kRatesTopic), now);
-  const std::vector<rig::Datagram> sent = poll();
-  EXPECT_EQ(Frame(sent.at(0).bytes).kind(), Kind::kRates);
-  EXPECT_EQ(metrics.trains_sent, 2U) << "a receiver sorts a whole train by its first datagram";
-}
-
-TEST_F(Switch, AStormOfMissesHoldsUpNeitherRatesNorRollups) {
-  subscribe(1, Interest::kSavedOnly, {}, OwnTopicSet(kRates).set(0));
+TEST_F(Switch, AStormOfMissesHoldsUpNoRollup) {
+  subscribe(1, Interest::kSavedOnly, {}, OwnTopicSet{}.set(0));
   for (int round = 0; round < 3; ++round) {
     for (std::uint32_t topic = 0; topic < kTopics; ++topic) {
       publish(topic);
     }
-    machine.receive(kAggregator, aggregator.sign(Kind::kRates, {}, kRatesTopic), now);
     machine.receive(kAggregator, aggregator.sign(Kind::kRollup, {}, own_topic(0)), now);
     const Got got = deliveries();
-    EXPECT_EQ(got.count({1, Kind::kRates}) + got.count({1, Kind::kRollup}), 2U);
+    EXPECT_EQ(got.count({1, Kind::kRollup}), 1U);
   }
   EXPECT_GT(metrics.dropped_control_plane, 0U);
 }
@@ -162,19 +149,16 @@ TEST_F(Switch, APublisherHearsOnlyTheAcknowledgmentsOfItsBlock) {
   EXPECT_EQ(deliveries(), (Got{{1, Kind::kSaved}, {3, Kind::kSaved}}));
 }
 
-TEST_F(Switch, ThreeWitnessesAcknowledgmentsShareATrainThatNoRateWaitsFor) {
-  subscribe(1, Interest::kSavedOnly, {}, kRates);
+TEST_F(Switch, ThreeWitnessesAcknowledgmentsShareATrain) {
+  subscribe(1, Interest::kSavedOnly);
   const Time first = now;
   for (std::size_t index = 0; index < kWitnesses; ++index, now += 500us) {
     const NodeId witness = rig::witness(index);
     machine.receive(witness, rig::Peer(cluster, witness).frame(Saved{}, saved_topic_of(1)), now);
     EXPECT_EQ(machine.poll(now), first + timers::kLightBatch);
   }
-  machine.receive(kAggregator, aggregator.sign(Kind::kRates, {}, kRatesTopic), now);
-  machine.poll(now);
-  EXPECT_EQ(Frame(self.take().at(0).bytes).kind(), Kind::kRates);
   EXPECT_EQ(deliveries().count({1, Kind::kSaved}), kWitnesses);
-  EXPECT_EQ(metrics.trains_sent, 2U);
+  EXPECT_EQ(metrics.trains_sent, 1U);
 }
 
 TEST(Leaf, AsksTheSwitchAtOnceForWhatItsSubscribersWantAndForNoMore) {
@@ -194,7 +178,7 @@ TEST(Leaf, AsksTheSwitchAtOnceForWhatItsSubscribersWantAndForNoMore) {
     return upstream == sent.end() ? Subscription{} : parse<Hello>(Frame(upstream->bytes).body()).value().subscription;
   };
   const Subscription light = upstream_after(Interest::kSavedOnly);
-  EXPECT_TRUE(light.takes(saved_topic_of(1)) && light.takes(kRatesTopic) && !light.takes_data());
+  EXPECT_TRUE(light.takes(saved_topic_of(1)) && !light.takes_data());
   EXPECT_TRUE(upstream_after(Interest::kAllTopics).takes_data());
   EXPECT_EQ(upstream_after(Interest::kSavedOnly), light);
 }
