@@ -100,7 +100,7 @@ void Follower::on_update(NodeId from, const Frame& frame, Time now) {
   }
 }
 
-Time Follower::poll(Time now) {
+Time Follower::poll(Time now, std::optional<NodeId> holder) {
   if (role_of(context_->self) != Role::kWitness && !ledger.partial()) {
     lag.report(ledger.is_clogged(), now);
   }
@@ -111,9 +111,10 @@ Time Follower::poll(Time now) {
   ledger.retire_lives();
   const Time repair = repairer.poll(now);
   // An image is refused if it lacks something dropped here, and the ring may turn over while one is on its way.
-  const bool awaits_image = repairer.needs_snapshot() || snapshot_client_.busy();
+  const bool wants_image = repairer.needs_snapshot() || holder;
+  const bool awaits_image = wants_image || snapshot_client_.busy();
   ledger.retained.keep_all(awaits_image && ledger.retained.pinned_bytes() < most_kept_for_image_, ledger.streams);
-  return std::min({merging ? now + kAtLeisure : kNever, repair, snapshot_client_.poll(repairer.needs_snapshot(), now),
+  return std::min({merging ? now + kAtLeisure : kNever, repair, snapshot_client_.poll(wants_image, now, holder),
                    snapshots.poll(now)});
 }
 

@@ -28,7 +28,8 @@ class Follower {
 
   /// Handles the kinds of frame that concern the ledger, except kRepairRequest, and ignores the rest.
   void receive(NodeId from, const Frame& frame, Time now);
-  Time poll(Time now);
+  /// With a `holder`, it takes a snapshot from that node.
+  Time poll(Time now, std::optional<NodeId> holder = {});
 
   /// Tells a node about those of the streams that have stood still here, since live traffic will not bring it them.
   /// If there are more than `most`, it picks some.

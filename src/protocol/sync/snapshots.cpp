@@ -116,7 +116,7 @@ Time SnapshotServer::poll(Time now) {
 SnapshotClient::SnapshotClient(Context& context, const SwitchLink& link, const Peers& peers)
     : context_(&context), link_(&link), peers_(&peers) {}
 
-Time SnapshotClient::poll(bool wanted, Time now) {
+Time SnapshotClient::poll(bool wanted, Time now, std::optional<NodeId> server) {
   if (transfer_ && transfer_->image == 0 && !wanted) {
     transfer_.reset();
   }
@@ -133,7 +133,7 @@ Time SnapshotClient::poll(bool wanted, Time now) {
     transfer_.reset();
   }
   if (!transfer_) {
-    transfer_ = Transfer{.server = choose_server(), .began = now, .window = kFirstWindow};
+    transfer_ = Transfer{.server = server ? *server : choose_server(), .began = now, .window = kFirstWindow};
   }
   ask(*transfer_, now);
   return due_ = overdue;

@@ -57,8 +57,8 @@ class SnapshotClient {
  public:
   SnapshotClient(Context& context, const SwitchLink& link, const Peers& peers);
 
-  /// Works while `wanted`, and finishes a transfer that has begun.
-  Time poll(bool wanted, Time now);
+  /// Works while `wanted`, and finishes a transfer that has begun. With a `server`, it asks no other.
+  Time poll(bool wanted, Time now, std::optional<NodeId> server = {});
   [[nodiscard]] bool busy() const { return transfer_.has_value(); }
   void on_wait(NodeId from, const SnapshotWait& wait, Time now);
   /// Returns the image that this page completes.

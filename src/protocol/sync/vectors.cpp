@@ -16,7 +16,8 @@ VectorExchange::VectorExchange(Context& context, const Streams& streams)
     : context_(&context), streams_(&streams), token_(context.make_token()) {}
 
 void VectorExchange::request(NodeId to, Life announce) {
-  VectorRequest request{token_, announce, streams_->retired_digest()};
+  VectorRequest request{
+      .token = token_, .announce = announce, .retired = streams_->retired_digest(), .question = ++question_};
   if (const auto found = assemblies_.find(to); found != assemblies_.end()) {
     Assembly& assembly = found->second;
     if (++assembly.fruitless <= kMostFruitless) {
@@ -39,7 +40,9 @@ void VectorExchange::serve(NodeId to, const VectorRequest& request, const Witnes
     return;
   }
   Answer answer{context_->random() | 1U,
-                {.witness = witness, .omits_retired = request.settled == streams_->retired_digest()}};
+                {.witness = witness,
+                 .omits_retired = request.retired == streams_->retired_digest(),
+                 .question = request.question}};
   const auto add_row = [&](const Stream& stream) {
     if (!streams_->is_void(stream)) {
       answer.vector.rows.push_back({stream.at(stream.through), stream.on_disk});
@@ -68,7 +71,8 @@ void VectorExchange::send_page(NodeId to, std::uint64_t token, const Answer& ans
                                   answer.pages(),
                                   answer.vector.witness,
                                   {rows.begin(), rows.end()},
-                                  answer.vector.omits_retired});
+                                  answer.vector.omits_retired,
+                                  answer.vector.question});
   }
 }
 
@@ -97,7 +101,7 @@ std::optional<PeerVector> VectorExchange::on_page(NodeId from, const VectorPage&
   if (assembly.pages.size() < page.pages) {
     return std::nullopt;
   }
-  PeerVector vector{.witness = page.witness, .omits_retired = page.omits_settled};
+  PeerVector vector{.witness = page.witness, .omits_retired = page.omits_retired, .question = page.question};
   for (const auto& [index, rows] : assembly.pages) {
     std::ranges::copy_if(rows, std::back_inserter(vector.rows), Streams::valid, &VectorRow::applied);
   }

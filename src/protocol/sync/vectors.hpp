@@ -16,6 +16,8 @@ struct PeerVector {
   std::vector<VectorRow> rows;
   /// It also has this node's retired lives, exactly as far as this node does.
   bool omits_retired = false;
+  /// It was captured after this request was made.
+  std::uint32_t question = 0;
 };
 
 class VectorExchange {
@@ -27,6 +29,7 @@ class VectorExchange {
   void serve(NodeId to, const VectorRequest& request, const WitnessState& witness);
   /// Returns the vector that this page completes.
   std::optional<PeerVector> on_page(NodeId from, const VectorPage& page);
+  [[nodiscard]] std::uint32_t last_question() const { return question_; }
 
  private:
   struct Assembly {
@@ -51,6 +54,7 @@ class VectorExchange {
   const Streams* streams_;
   /// Marks this run's requests, so that an answer to an earlier run is ignored.
   std::uint64_t token_;
+  std::uint32_t question_ = 0;
   std::map<NodeId, Assembly> assemblies_;
   /// The latest that had several pages, of which one may be asked for again.
   std::deque<Answer> answers_;

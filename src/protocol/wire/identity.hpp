@@ -25,17 +25,19 @@ struct Identity {
   std::uint64_t token = 0;
   bool is_answer = false;
   ClusterId cluster{};
+  /// The identity in the sender's files when it started, even if they are damaged.
+  ClusterId on_disk{};
   /// The sender has passed its check, so `cluster` will not change while it runs.
   bool confirmed = false;
   FolderState folder{};
   /// The witnesses that the sender knows to have had a checkpoint. If one of them is empty now, it has lost its disk.
   WitnessSet founded{};
-  /// The first streams that the sender ever heard of. A life has 40 random bits, so no other cluster has any of them.
+  /// The first streams of which the sender has updates. A life has 40 random bits, so no other cluster has any.
   std::vector<Mark> streams;
   /// In an answer: the sender has one of the request's streams.
   bool related = false;
   static void fields(auto& io, auto& m) {
-    io(m.token, m.is_answer, m.cluster, m.confirmed, m.folder, m.founded, m.streams, m.related);
+    io(m.token, m.is_answer, m.cluster, m.on_disk, m.confirmed, m.folder, m.founded, m.streams, m.related);
   }
 };
 

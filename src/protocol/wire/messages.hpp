@@ -231,16 +231,18 @@ using Offer = Marks<Kind::kOffer>;
 
 struct VectorRequest {
   static constexpr Kind kKind = Kind::kVectorRequest;
-  static constexpr std::size_t kMaxPages = (kLeastMaxBody - 36) / 2;
+  static constexpr std::size_t kMaxPages = (kLeastMaxBody - 40) / 2;
   std::uint64_t token = 0;
   /// From a witness: its life, which the receiver must put on disk. From a replica: the receiver's, if it is outranked.
   Life announce{};
-  /// A digest of the sender's settled streams: earlier lives that it has nothing more to learn about.
-  std::uint64_t settled = 0;
+  /// A digest of the sender's retired lives.
+  std::uint64_t retired = 0;
   /// An earlier answer, and the pages of it that have not come. A receiver that no longer has it gives a new one.
   std::uint64_t answer = 0;
   std::vector<std::uint16_t> pages;
-  static void fields(auto& io, auto& m) { io(m.token, m.announce, m.settled, m.answer, m.pages); }
+  /// Counts the sender's requests.
+  std::uint32_t question = 0;
+  static void fields(auto& io, auto& m) { io(m.token, m.announce, m.retired, m.answer, m.pages, m.question); }
 };
 
 struct VectorRow {
@@ -260,7 +262,7 @@ struct WitnessState {
 
 struct VectorPage {
   static constexpr Kind kKind = Kind::kVectorPage;
-  static constexpr std::size_t kMaxRows = (kLeastMaxBody - 74) / 22;
+  static constexpr std::size_t kMaxRows = (kLeastMaxBody - 78) / 22;
   std::uint64_t token = 0;
   /// Tells apart two answers to a request that the network doubled.
   std::uint64_t answer = 0;
@@ -268,9 +270,13 @@ struct VectorPage {
   std::uint16_t pages = 0;
   WitnessState witness;
   std::vector<VectorRow> rows;
-  /// The digests of the settled streams agree, so those have no rows.
-  bool omits_settled = false;
-  static void fields(auto& io, auto& m) { io(m.token, m.answer, m.page, m.pages, m.witness, m.rows, m.omits_settled); }
+  /// The digests of the retired lives agree, so those have no rows.
+  bool omits_retired = false;
+  /// Of the request at which the vector was captured.
+  std::uint32_t question = 0;
+  static void fields(auto& io, auto& m) {
+    io(m.token, m.answer, m.page, m.pages, m.witness, m.rows, m.omits_retired, m.question);
+  }
 };
 
 struct PageRun {

@@ -49,10 +49,8 @@ class FolderReader {
     // With no record of who had a checkpoint, any data shows that witnesses have been saving.
     const bool has_data = !ledger_->streams.all().empty();
     const WitnessSet founded = founded_.value_or(WitnessSet{has_data, has_data, has_data});
-    // A damaged folder forgets its cluster. It learns it again from a whole one, and if none is left, the cluster gets
-    // a new identity, so that nodes which hold the lost updates cannot mix with those that never will.
     if (lost_records_ || (expects_image_ && !has_image_) || (expects_log_ && !has_log_)) {
-      return {FolderState::kDamaged, ClusterId{}, founded};
+      return {FolderState::kDamaged, cluster_, founded};
     }
     return {has_image_ ? FolderState::kWhole : FolderState::kEmpty, cluster_, founded};
   }

@@ -9,7 +9,7 @@ namespace tallycast {
 
 struct FolderContents {
   FolderState state = FolderState::kEmpty;
-  /// None unless the folder is whole and of disk version 2 or later.
+  /// None in disk version 1.
   ClusterId cluster{};
   /// As in Synced.
   WitnessSet founded{};

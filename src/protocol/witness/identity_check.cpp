@@ -5,16 +5,12 @@
 #include <algorithm>
 #include <ranges>
 #include <tuple>
+#include <utility>
 
 namespace tallycast {
 namespace {
 
 constexpr Duration kAskInterval = std::chrono::milliseconds(5);
-
-/// Of several identities that may be one cluster's, all witnesses take the one that ranks highest.
-auto rank(const Identity& claim) {
-  return std::tuple(claim.cluster != ClusterId{}, !claim.streams.empty(), claim.confirmed, claim.cluster);
-}
 
 auto given(const std::array<std::optional<Identity>, kWitnesses>& answers) {
   return answers | std::views::filter([](const auto& answer) { return answer.has_value(); }) |
@@ -28,18 +24,34 @@ IdentityCheck::IdentityCheck(Context& context, const Streams& streams, const Wit
     : context_(&context),
       streams_(&streams),
       founded_(&founded),
-      own_{.token = context.make_token(), .cluster = found.cluster, .folder = found.state},
+      // A damaged folder gets its identity back only from another. If none has it, the cluster gets a new one, so that
+      // nodes which hold the lost updates cannot mix with those that never will.
+      own_{.token = context.make_token(),
+           .cluster = found.state == FolderState::kDamaged ? ClusterId{} : found.cluster,
+           .on_disk = found.cluster,
+           .folder = found.state},
       stored_(found.state == FolderState::kWhole ? found.cluster : ClusterId{}) {}
 
-bool IdentityCheck::may_hear(Bytes datagram) {
+bool IdentityCheck::may_hear_early(Bytes datagram) const {
   const std::optional<Frame> frame = Frame::open(datagram);
-  return !frame || frame->kind() == Kind::kIdentity || is_fabric(frame->sender());
+  if (!frame || frame->kind() == Kind::kIdentity || is_fabric(frame->sender())) {
+    return true;
+  }
+  // A starting node keeps the first identity that it is told for as long as it runs.
+  return passed() && frame->cluster() != ClusterId{};
+}
+
+void IdentityCheck::on_recovered() {
+  own_.folder = FolderState::kWhole;
+  stored_ = own_.cluster;
 }
 
 Identity IdentityCheck::describe() const {
   Identity claim = own_;
   claim.founded = *founded_;
-  for (const Stream& stream : streams_->worth_telling() | std::views::take(Identity::kMaxStreams)) {
+  const auto has_updates = [this](const Stream& stream) { return stream.through > streams_->start(); };
+  for (const Stream& stream :
+       streams_->all() | std::views::filter(has_updates) | std::views::take(Identity::kMaxStreams)) {
     claim.streams.push_back(stream.at(0));
   }
   return claim;
@@ -59,15 +71,23 @@ void IdentityCheck::on_claim(std::size_t witness, const Identity& claim) {
   } else if (claim.token == own_.token && !passed()) {
     answers_.at(witness) = claim;
     decide();
+  } else if (claim.token == own_.token && claim.confirmed && claim.cluster != own_.cluster) {
+    rival_ = claim;
   }
 }
 
+bool IdentityCheck::is_related(const Identity& other) const {
+  const bool same_identity =
+      own_.on_disk != ClusterId{} && (own_.on_disk == other.on_disk || own_.on_disk == other.cluster);
+  return same_identity || other.related || has_any(other.streams);
+}
+
+/// A folder with no updates can bring nothing wrong into the totals, so it is nobody's stranger.
 std::vector<std::size_t> IdentityCheck::strangers() const {
   std::vector<std::size_t> found;
   for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
     const std::optional<Identity>& other = answers_[witness];
-    if (other && !other->streams.empty() && !streams_->all().empty() && !other->related && !has_any(other->streams) &&
-        (stored_ == ClusterId{} || other->cluster != stored_)) {
+    if (other && !other->streams.empty() && !is_related(*other) && !describe().streams.empty()) {
       found.push_back(witness);
     }
   }
@@ -93,10 +113,22 @@ bool IdentityCheck::may_have_lost_data() const {
   return false;
 }
 
+/// Of several identities that may be one cluster's, all witnesses take the one that ranks highest. One that a node may
+/// have been told is still on two disks, while one from a first start that was cut short may be on the third.
+bool IdentityCheck::outranks(const Identity& one, const Identity& other) const {
+  const auto rank = [this](const Identity& claim) {
+    const auto disks = std::ranges::count(given(answers_), claim.cluster, &Identity::on_disk) +
+                       (own_.on_disk == claim.cluster ? 1 : 0);
+    return std::tuple(claim.cluster != ClusterId{}, !claim.streams.empty(), claim.folder == FolderState::kWhole,
+                      disks > 1, claim.confirmed, claim.cluster);
+  };
+  return rank(one) > rank(other);
+}
+
 void IdentityCheck::choose() {
   Identity best = describe();
   for (const Identity& other : given(answers_)) {
-    best = rank(other) > rank(best) ? other : best;
+    best = outranks(other, best) ? other : best;
   }
   while (best.cluster == ClusterId{}) {
     best.cluster = static_cast<ClusterId>(context_->random());
@@ -131,6 +163,15 @@ bool IdentityCheck::accept_loss() {
 }
 
 Time IdentityCheck::poll(Time now) {
+  if (lasts()) {
+    return kNever;
+  }
+  // An answer from a run that has died since can make two witnesses of a new cluster pass with different identities.
+  if (const std::optional<Identity> rival = std::exchange(rival_, std::nullopt);
+      rival && outranks(*rival, describe())) {
+    own_.confirmed = false;
+    context_->cluster_id = {};
+  }
   if (now >= ask_due_) {
     for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
       if (witness != index_of(context_->self)) {

@@ -12,8 +12,8 @@
 namespace tallycast {
 
 /// A cluster's identity lives in its witnesses' folders and nowhere else. Three folders that have none draw one, and a
-/// folder that has none takes that of the others. One that has data but no identity, because it is damaged or of disk
-/// version 1, must first show a stream in common with them.
+/// folder that has none takes that of the others. One that has updates must first show that it belongs with them, by
+/// the identity in its files or by a stream in common.
 class IdentityCheck {
  public:
   /// The streams and `founded` must outlive it, and are read each time that it speaks.
@@ -21,25 +21,30 @@ class IdentityCheck {
 
   /// From then on the context has the cluster's identity. Before, the witness must take, serve and write nothing.
   [[nodiscard]] bool passed() const { return own_.confirmed; }
-  /// Whether a witness may act on a datagram before it has passed.
-  static bool may_hear(Bytes datagram);
+  /// Whether the witness may act on a datagram yet.
+  [[nodiscard]] bool may_hear(Bytes datagram) const { return lasts() || may_hear_early(datagram); }
   /// Both other witnesses hold the data of another cluster.
   [[nodiscard]] bool is_foreign() const { return strangers().size() == kWitnesses - 1; }
 
   void on_claim(std::size_t witness, const Identity& claim);
   /// The folder now has everything that the other two had.
-  void on_recovered() { own_.folder = FolderState::kWhole; }
+  void on_recovered();
   /// Returns whether the witness was waiting for it.
   bool accept_loss();
-  /// Only until it has passed.
+  /// Only until the witness begins a checkpoint. Until then it may find that it has to start the check again.
   Time poll(Time now);
   void add_problems(std::vector<std::string>& problems) const;
 
  private:
+  /// The identity has been on all three disks, so no restart can draw another.
+  [[nodiscard]] bool lasts() const { return passed() && own_.cluster == stored_; }
+  [[nodiscard]] bool may_hear_early(Bytes datagram) const;
   [[nodiscard]] Identity describe() const;
   [[nodiscard]] bool has_any(const std::vector<Mark>& streams) const;
+  [[nodiscard]] bool is_related(const Identity& other) const;
   [[nodiscard]] std::vector<std::size_t> strangers() const;
   [[nodiscard]] bool may_have_lost_data() const;
+  [[nodiscard]] bool outranks(const Identity& one, const Identity& other) const;
   void choose();
   void decide();
 
@@ -47,10 +52,12 @@ class IdentityCheck {
   const Streams* streams_;
   const WitnessSet* founded_;
   Identity own_;
-  /// The identity in the folder, if it is whole.
+  /// The identity in the folder, once it is whole.
   ClusterId stored_;
   /// The latest of each other witness, until the check has passed.
   std::array<std::optional<Identity>, kWitnesses> answers_;
+  /// Since it passed: a witness that passed with another identity.
+  std::optional<Identity> rival_;
   Time ask_due_ = kLongAgo;
 };
 

@@ -73,8 +73,9 @@ bool Log::overwhelmed() const {
 }
 
 bool Log::has_work() const {
-  return !pending_.empty() || segment_bytes_ == 0 || lives_logged_ < follower_->ledger.streams.all().size() ||
-         lives_on_disk_ != lives_->all() || (!unsynced_.empty() && !awaits_checkpoint_);
+  return !pending_.empty() || segment_bytes_ == 0 || cluster_logged_ != context_->cluster_id ||
+         lives_logged_ < follower_->ledger.streams.all().size() || lives_on_disk_ != lives_->all() ||
+         (!unsynced_.empty() && !awaits_checkpoint_);
 }
 
 Time Log::poll(bool may_checkpoint, std::vector<Stream*>& synced, Time now) {
@@ -131,23 +132,37 @@ void Log::begin_sync(Time now) {
   seal_due_ = now + kSealAfter;
 }
 
+void Log::trim(const Target& vector, Time now) {
+  for (const auto& [stream, number] : vector.needs()) {
+    if (number > stream->released) {
+      follower_->ledger.retained.release(*stream, number);
+      trimmed_.push_back(stream);
+    }
+  }
+  trimmed_at_ = now;
+}
+
 /// A segment's first trim names every stream, and later ones only those that have moved. Past lives would otherwise be
 /// written five times a second for ever.
 void Log::log_trim() {
-  const Streams& streams = follower_->ledger.streams;
-  trims_logged_.resize(streams.all().size(), streams.start());
-  std::vector<Mark> marks;
-  for (std::size_t index = 0; index < trims_logged_.size(); ++index) {
-    const Stream& stream = streams.all()[index];
-    if (std::exchange(trims_logged_[index], stream.released) != stream.released) {
-      marks.push_back(stream.at(stream.released));
+  if (!std::exchange(has_trim_, true)) {
+    for (const Stream& stream : follower_->ledger.streams.all()) {
+      if (stream.released > follower_->ledger.streams.start()) {
+        trimmed_.push_back(&stream);
+      }
     }
   }
+  std::vector<Mark> marks;
+  for (const Stream* const stream : std::exchange(trimmed_, {})) {
+    marks.push_back(stream->at(stream->released));
+  }
+  std::ranges::sort(marks);
+  marks.erase(std::ranges::unique(marks).begin(), marks.end());
   append_record(pending_, RecordType::kTrim, serialize(marks));
 }
 
 void Log::write() {
-  if (segment_bytes_ == 0) {
+  if (std::exchange(cluster_logged_, context_->cluster_id) != context_->cluster_id || segment_bytes_ == 0) {
     Buffer start;
     start_file(start);
     pending_.insert(pending_.begin(), start.begin(), start.end());
@@ -190,7 +205,7 @@ void Log::advance_checkpoint(Time now) {
     disk_->next_segment();
     segment_bytes_ = 0;
     segment_on_disk_ = false;
-    trims_logged_.clear();
+    has_trim_ = false;
     stage_ = Stage::kWaiting;
   }
   if (stage_ == Stage::kImaging && (!meets_demand_ || (!images.building() && images.image(image_) == nullptr))) {

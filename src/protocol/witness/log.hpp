@@ -27,8 +27,8 @@ class Log {
   /// That witness has a checkpoint.
   void on_founded(std::size_t witness) { founded_.at(witness) = true; }
   [[nodiscard]] const WitnessSet& founded() const { return founded_; }
-  /// Bodies have been released.
-  void on_trimmed(Time now) { trimmed_at_ = now; }
+  /// Releases the bodies up to another witness's disk vector, all of which this disk has too.
+  void trim(const Target& vector, Time now);
   /// It acknowledges nothing until what it took from a snapshot is in a checkpoint.
   [[nodiscard]] bool awaits_checkpoint() const { return awaits_checkpoint_; }
 
@@ -77,14 +77,16 @@ class Log {
   WitnessLives lives_on_disk_{};
   Time trimmed_at_ = kLongAgo;
   Time trim_logged_ = kLongAgo;
-  /// By stream, in the order of Streams::all(): what this segment says is released.
-  std::vector<std::uint64_t> trims_logged_;
+  /// Whether this segment has a trim, and the streams that have been released further since the last.
+  bool has_trim_ = false;
+  std::vector<const Stream*> trimmed_;
   std::optional<Sync> sync_;
   Time sync_due_ = kLongAgo;
   Time synced_until_ = kLongAgo;
   Time seal_due_ = kNever;
   std::size_t segment_bytes_ = 0;
   bool segment_on_disk_ = false;
+  ClusterId cluster_logged_{};
   WitnessSet founded_{};
 
   bool awaits_checkpoint_ = true;

@@ -37,10 +37,7 @@ void WitnessMachine::receive(NodeId from, Bytes datagram, Time now) {
 
 void WitnessMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
   // A witness whose disk has failed must not answer, or the others would wait for it with nothing to report.
-  if (failed_ || log_.overwhelmed()) {
-    return;
-  }
-  if (!identity_.passed() && !IdentityCheck::may_hear(datagram)) {
+  if (failed_ || log_.overwhelmed() || !identity_.may_hear(datagram)) {
     return;
   }
   // Trimming needs another witness, so without one the bodies would pile up for as long as the other two go on saving.
@@ -55,6 +52,11 @@ void WitnessMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
       if (role_of(from) == Role::kWitness) {
         others_.at(index_of(from)).greeted = now;
         context_->with<Identity>(*frame, [&](const Identity& claim) { identity_.on_claim(index_of(from), claim); });
+      }
+      break;
+    case Kind::kGone:
+      if (role_of(from) != Role::kWitness) {
+        context_->with<Gone>(*frame, [&](const Gone& gone) { lost_.on_gone(from, gone, now); });
       }
       break;
     case Kind::kRegister:
@@ -126,6 +128,9 @@ void WitnessMachine::on_vector(NodeId from, const PeerVector& vector, Target tar
   if (phase_ == Phase::kMerging && vector.witness.lives_on_disk[self_] == life_ && replaceable(other.merge) &&
       !(other.merge && other.merge->target.covered())) {
     other.merge = Goal{now, std::move(target)};
+  }
+  if (phase_ == Phase::kActive && counts) {
+    lost_.on_vector(index_of(from), vector, now);
   }
   // A witness that lags would never reach a goal that kept moving, and so never trim.
   if (phase_ == Phase::kActive && counts && !other.trim) {
@@ -208,11 +213,8 @@ void WitnessMachine::trim(Time now) {
     }
     const auto on_disk = [](const auto& need) { return need.first->on_disk >= need.second; };
     if (other.trim && std::ranges::all_of(other.trim->target.needs(), on_disk)) {
-      for (const auto& [stream, number] : other.trim->target.needs()) {
-        follower_.ledger.retained.release(*stream, number);
-      }
+      log_.trim(other.trim->target, now);
       other.trim.reset();
-      log_.on_trimmed(now);
     }
   }
 }
@@ -232,12 +234,13 @@ Time WitnessMachine::poll(Time now) {
   if (failed_) {
     return kNever;
   }
+  const Time greeting = phase_ < Phase::kStoring ? identity_.poll(now) : kNever;
   if (!identity_.passed()) {
-    return std::min(identity_.poll(now), link_.poll(now));
+    return std::min(greeting, link_.poll(now));
   }
   recover(now);
   std::vector<Stream*> synced;
-  Time next = log_.poll(phase_ >= Phase::kStoring, synced, now);
+  Time next = std::min(greeting, log_.poll(phase_ >= Phase::kStoring, synced, now));
   disk_reports_.on_synced(synced);
   // The checkpoint is not enough: until the sync after it, Stream::on_disk may date from an outranked life.
   if (phase_ == Phase::kStoring && log_.synced_until() > merged_at_) {
@@ -249,10 +252,12 @@ Time WitnessMachine::poll(Time now) {
       receipts_.list(stream->publisher);
     }
     trim(now);
-    next = std::min(
-        next, receipts_.poll(now - log_.synced_until() < kDiskStalled && !log_.untrimmed(), now));
+    next = std::min(next, receipts_.poll(now - log_.synced_until() < kDiskStalled && !log_.untrimmed(), now));
   }
-  return std::min({next, log_.overwhelmed() ? kNever : follower_.poll(now), link_.poll(now), ask_others(now)});
+  // Only one witness fetches what all have lost. Two snapshots from outside might each lack something of the other.
+  const std::optional<NodeId> holder =
+      self_ == 0 ? lost_.holder(follower_.repairer.needs_snapshot(), now) : std::nullopt;
+  return std::min({next, log_.overwhelmed() ? kNever : follower_.poll(now, holder), link_.poll(now), ask_others(now)});
 }
 
 NodeStatus WitnessMachine::status(Time now) const {
@@ -280,8 +285,13 @@ NodeStatus WitnessMachine::status(Time now) const {
     }
   }
   const bool stalled = now - log_.synced_until() >= kDiskStalled;
-  if (status.ready &&
-      (ledger().is_clogged() || log_.untrimmed() || (stalled && (log_.awaits_checkpoint() || context_->backlogged)))) {
+  if (lost_.proven(now)) {
+    status.problems.emplace_back(
+        "Two witnesses' folders were lost, with saved updates that the third lacks, so nothing more can be saved. They "
+        "are fetched from a replica or aggregator that has them. If this lasts a minute, none has: restart every "
+        "replica and aggregator, which gives those updates up.");
+  } else if (status.ready && (ledger().is_clogged() || log_.untrimmed() ||
+                              (stalled && (log_.awaits_checkpoint() || context_->backlogged)))) {
     status.problems.emplace_back(
         "This witness has fallen behind the stream and is catching up. If that lasts, give it more processor time or "
         "bandwidth.");

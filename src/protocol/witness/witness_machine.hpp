@@ -9,6 +9,7 @@
 #include "protocol/witness/disk_reports.hpp"
 #include "protocol/witness/identity_check.hpp"
 #include "protocol/witness/log.hpp"
+#include "protocol/witness/lost_updates.hpp"
 #include "protocol/witness/receipts.hpp"
 
 namespace tallycast {
@@ -77,6 +78,7 @@ class WitnessMachine final : public Machine, private Follower::Host {
   Receipts receipts_;
   DiskReports disk_reports_{*context_};
   IdentityCheck identity_;
+  LostUpdates lost_{follower_.ledger.streams, follower_.vectors};
   Phase phase_ = Phase::kLearning;
   bool failed_ = false;
   Life life_{};

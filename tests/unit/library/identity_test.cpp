@@ -1,6 +1,7 @@
 // Folders and frames of another cluster, and folders that have lost what was saved.
 #include "protocol/wire/records.hpp"
 #include "runtime/udp.hpp"
+#include "tallycast/aggregator.hpp"
 #include "unit/library/fixture.hpp"
 
 namespace tallycast {
@@ -220,6 +221,72 @@ TEST_F(Folders, ADamagedOneBesideAnEmptyOneWaitsToo) {
   ASSERT_TRUE(says(0, "accept-loss") && says(1, "accept-loss"));
   ASSERT_TRUE(witness(0)->accept_loss());
   EXPECT_EQ(total(*join(1), 1), (Counts{10, 1}));
+}
+
+/// One witness is down until no node keeps the updates that it lacks. Then the folders of the other two are lost.
+class TwoFoldersLost : public Folders, public testing::WithParamInterface<std::size_t> {
+ protected:
+  static constexpr std::uint32_t kSaved = 100;
+
+  TwoFoldersLost() { cluster.tuning.replica_retain_bytes = cluster.tuning.witness_retain_bytes = 4096; }
+
+  void lose_all_that_is_saved_by(const Replica& writer) {
+    ASSERT_TRUE(eventually([&] { return all_witnesses(&NodeStatus::ready); }));
+    witness(GetParam()).reset();
+    for (std::uint32_t key = 0; key < kSaved; ++key) {
+      save(writer, key, {10, 1});
+    }
+    for (std::size_t id = 0; id < kWitnesses; ++id) {
+      witness(id).reset();
+    }
+    for (std::size_t id = 0; id < kWitnesses; ++id) {
+      if (id != GetParam()) {
+        fs::remove_all(folder(id));
+      }
+      witness(id) = std::make_unique<Node>(cluster, Role::kWitness, id);
+    }
+  }
+  void expect_nothing_lost(const Replica& writer) {
+    save(writer, kSaved, {10, 1});
+    const auto reader = join(2);
+    for (std::uint32_t key = 0; key <= kSaved; ++key) {
+      ASSERT_EQ(total(*reader, key), (Counts{10, 1}));
+    }
+    EXPECT_TRUE(eventually([&] { return all_witnesses([](const NodeStatus& one) { return one.problems.empty(); }); }));
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, TwoFoldersLost, testing::Values(0, 2));
+
+TEST_P(TwoFoldersLost, SavingResumesWithAllThatAReplicaHas) {
+  start_nodes();
+  const auto writer = join(0);
+  lose_all_that_is_saved_by(*writer);
+  expect_nothing_lost(*writer);
+}
+
+TEST_P(TwoFoldersLost, SavingResumesWithAllThatAnAggregatorHas) {
+  cluster.aggregators.resize(1);
+  std::ranges::for_each(cluster.replicas, [](NodeSpec& replica) { replica.takes = Takes::kSums; });
+  cluster = rig::on_loopback(cluster, ports, scratch.path);
+  start_nodes();
+  Aggregator aggregator(cluster, 0);
+  aggregator.start();
+  const auto writer = join(0);
+  lose_all_that_is_saved_by(*writer);
+  expect_nothing_lost(*writer);
+}
+
+TEST_P(TwoFoldersLost, WhereNoNodeHasTheUpdatesStatusNamesTheStepThatResumesSaving) {
+  start_nodes();
+  auto writer = join(0, {.topics = std::vector<Topic>{}});
+  lose_all_that_is_saved_by(*writer);
+  EXPECT_TRUE(says(1, "restart every replica"));
+  writer->stop(0s);
+  writer.reset();
+  save(*join(0), kSaved, {10, 1});
+  EXPECT_EQ(total(*join(1), kSaved), (Counts{10, 1}));
+  EXPECT_TRUE(eventually([&] { return all_witnesses([](const NodeStatus& one) { return one.problems.empty(); }); }));
 }
 
 TEST_F(Folders, AWriteThatACrashToreInAllThreeIsNoLoss) {

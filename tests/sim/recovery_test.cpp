@@ -1,0 +1,157 @@
+// Restarts that once left a cluster stuck, and what past lives may and may not cost.
+#include "protocol/wire/records.hpp"
+#include "sim/sums_script.hpp"
+
+namespace tallycast::sim {
+namespace {
+
+/// The parameter seeds the clocks, the delays and the identities that are drawn.
+class Recovery : public testing::TestWithParam<std::uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(, Recovery, testing::Range<std::uint64_t>(1, 9));
+
+Plan plan_for(std::size_t replicas) {
+  Plan plan = small_plan(replicas);
+  plan.seed = Recovery::GetParam();
+  return plan;
+}
+
+void stall_disks(Simulation& sim, std::initializer_list<NodeId> witnesses) {
+  for (const NodeId witness : witnesses) {
+    sim.hosts.process(witness).disk()->stalled_until = kNever;
+  }
+}
+
+void lose_witnesses(Simulation& sim) {
+  for (const NodeId witness : {kW0, kW1, kW2}) {
+    sim.hosts.kill(witness);
+  }
+}
+
+void start_witnesses(Simulation& sim) {
+  for (const NodeId witness : {kW0, kW1, kW2}) {
+    sim.hosts.start(witness);
+  }
+}
+
+TEST_P(Recovery, ADamagedFolderThatHoldsOnlyALifeWhichNoOtherHasIsMended) {
+  Script sim(plan_for(2));
+  sim.publish(kR0);
+  sim.hosts.process(kW1).pause(true);
+  Medium& folder = sim.hosts.process(kW1).medium;
+  Bytes checkpoint = folder.checkpoint;
+  Buffer log;
+  append_record(log, RecordType::kFormat, take_record(checkpoint).value().payload);
+  append_record(log, RecordType::kPublisherLife, serialize(Mark{{1, life_after(sim.life(kR1), 1), 0}}));
+  append_record(log, RecordType::kSynced, serialize(Synced{0, {true, true, true}}));
+  sim.hosts.process(kW1).disk()->crash();
+  folder = {.segments = {{0, log}}};
+  sim.hosts.kill(kW1);
+  sim.hosts.kill(kR1);
+  sim.finish();
+  EXPECT_EQ(sim.total(kR1), kCounts);
+}
+
+TEST_P(Recovery, NoNodeIsToldAnIdentityThatARestartCouldReplace) {
+  Simulation sim(with_sums(plan_for(2), 1));
+  stall_disks(sim, {kW0, kW1, kW2});
+  sim.run_for(100ms);
+  lose_witnesses(sim);
+  start_witnesses(sim);
+  sim.await_recovery();
+}
+
+TEST_P(Recovery, AnOldFolderFromAFirstStartThatWasCutShortDoesNotChangeTheIdentity) {
+  Simulation sim(plan_for(2));
+  sim.hosts.kill(kR0);
+  sim.hosts.kill(kR1);
+  stall_disks(sim, {kW1, kW2});
+  sim.run_for(50ms);
+  ASSERT_GT(sim.hosts.process(kW0).medium.log_bytes(), 0);
+  sim.hosts.back_up(kW0);
+  lose_witnesses(sim);
+  sim.hosts.harm_disk(kW0, Fate::kEmpty);
+  start_witnesses(sim);
+  // The replicas learn the second identity, and no folder gets a life of theirs.
+  sim.world.fabric.drop(of_kind({Kind::kRegister}));
+  sim.hosts.start(kR0);
+  sim.hosts.start(kR1);
+  sim.run_for(200ms);
+  lose_witnesses(sim);
+  sim.hosts.harm_disk(kW0, Fate::kOld);
+  sim.heal();
+  sim.await_recovery();
+}
+
+TEST_P(Recovery, WitnessesThatPassedWithDifferentIdentitiesEndWithOne) {
+  const Match names_one = of_kind({Kind::kIdentity}) & [](const Packet& packet) {
+    return parse<Identity>(packet.frame().body()).value().cluster != ClusterId{};
+  };
+  const Match answers = of_kind({Kind::kIdentity}) &
+                        [](const Packet& packet) { return parse<Identity>(packet.frame().body()).value().is_answer; };
+  // It takes the odd one's draw to be the highest.
+  for (const NodeId odd : {kW0, kW1, kW2}) {
+    Simulation sim(plan_for(1));
+    Fabric& fabric = sim.world.fabric;
+    const Fabric::RuleId slow = fabric.hold(answers);
+    sim.run_for(3ms);
+    const Fabric::RuleId unheard = fabric.drop(answers & names_one & from({odd}));
+    const Fabric::RuleId deaf = fabric.drop(answers & names_one & to({odd}));
+    fabric.lift(slow);
+    sim.run_for(20ms);
+    // Its next run passes with what the other two have chosen. They then hear only from its last.
+    Process* const zombie = sim.hosts.make_zombie(odd, Fate::kKept, 1);
+    ASSERT_NE(zombie, nullptr);
+    fabric.lift(deaf);
+    sim.run_for(20ms);
+    fabric.drop(answers & to({odd}));
+    zombie->pause(false);
+    fabric.lift(unheard);
+    sim.run_for(20ms);
+    sim.heal();
+    sim.await_recovery();
+  }
+}
+
+TEST_P(Recovery, TheUnsavedEndOfARetiredLifeIsStillCountedOnceEverywhere) {
+  Plan plan = with_sums(plan_for(3), 1);
+  plan.cluster.replicas[1].takes = Takes::kUpdates;
+  SumsScript sim(std::move(plan));
+  const Life dead = sim.life(kR0);
+  const Fabric::RuleId unsaved = sim.fabric.drop(updates_of(kR0, dead) & ~to({kS0, kS1, kR1}));
+  sim.publish(kR0);
+  const Fabric::RuleId cut_off = sim.fabric.drop(traffic_of(kR1, true, true));
+  for (int restarts = 0; restarts < 3; ++restarts) {
+    sim.restart(kR0, Fate::kEmpty);
+    sim.run_for(500ms);
+  }
+  EXPECT_EQ(sim.total(kR2), Counts{});
+  sim.fabric.lift(unsaved);
+  sim.fabric.lift(cut_off);
+  sim.finish();
+  EXPECT_EQ(sim.total(kR2), kCounts);
+}
+
+TEST(PastLives, EveryRoleRetiresThemSoThatNoRoutineMessageNamesOne) {
+  Plan plan = with_sums(small_plan(3), 1);
+  plan.cluster.replicas[1].takes = Takes::kUpdates;
+  SumsScript sim(std::move(plan));
+  for (int restarts = 0; restarts < 20; ++restarts) {
+    sim.restart(kR0, Fate::kKept);
+    sim.publish(kR0);
+  }
+  sim.run_for(1s);
+  // Without receipts, subscribers compare vectors as witnesses do.
+  sim.fabric.drop(of_kind({Kind::kProgress}) & to({kA0, kR1}));
+  std::map<NodeId, std::size_t> most_rows;
+  sim.fabric.drop(of_kind({Kind::kVectorPage}) & [&](const Packet& packet) {
+    most_rows[packet.to] = std::max(most_rows[packet.to], parse<VectorPage>(packet.frame().body()).value().rows.size());
+    return false;
+  });
+  sim.run_for(500ms);
+  EXPECT_EQ(most_rows, (std::map<NodeId, std::size_t>{{kW0, 3}, {kW1, 3}, {kW2, 3}, {kA0, 3}, {kR1, 3}}));
+  sim.finish();
+}
+
+}  // namespace
+}  // namespace tallycast::sim
