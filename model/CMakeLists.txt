@@ -32,11 +32,18 @@ needs(NAMED_LIVES durable UPDATES=1 FAULTS=1)
 needs(SECOND_DISK mergeable UPDATES=2 FAULTS=0 TRIMMING)
 needs(COVERING mergeable UPDATES=2 FAULTS=0 TRIMMING)
 needs(NAMED_LIVES_IN_TRIM mergeable UPDATES=2 FAULTS=1 TRIMMING CALM)
+needs(LOSS_PROOF mergeable UPDATES=2 FAULTS=1 TRIMMING)
 needs(SNAPSHOT_CHECK fresh UPDATES=2 FAULTS=0 TRIMMING)
 
 needs(REGISTRATION ordered UPDATES=2 FAULTS=0 SUCCESSOR)
 needs(SAME_END durable UPDATES=2 FAULTS=0 SUCCESSOR)
 needs(SUPERSEDED_STOP ordered UPDATES=2 FAULTS=0 SUCCESSOR)
+
+set(model identity)
+model_test(restarts holds FAULTS=2)
+needs(LASTING kept FAULTS=1)
+needs(TWO_DISKS kept FAULTS=2)
+needs(GOING_BACK founded FAULTS=1)
 
 set(model rollups)
 model_test(forks holds UPDATES=3 FAULTS=0)

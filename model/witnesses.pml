@@ -354,6 +354,21 @@ inline take_snapshot(w, p) {
   MEMORY(w).folded = MEMORY(p).folded & ~n
 }
 
+/* The last resort after two disks are lost: a snapshot from a subscriber, which has dropped the body of a saved update.
+ * The worst case is that it has nothing else. While only one disk is lost, the proof must never be complete. */
+#ifdef NO_LOSS_PROOF
+#define IS_LOST(update) (saved & BIT(update))
+#else
+#define IS_LOST(update) (witness[0].denied & witness[1].denied & witness[2].denied & BIT(update))
+#endif
+#define CAN_RESCUE(w, update) (IS_ACTIVE(w) && IS_LOST(update) && !(MEMORY(w).have & BIT(update)) && !MEMORY(w).folded)
+
+inline rescue(w, update) {
+  printf("witness %d takes a subscriber's snapshot with update %d\n", w, update);
+  MEMORY(w).have = MEMORY(w).have | BIT(update);
+  MEMORY(w).folded = BIT(update)
+}
+
 /* The witnesses are alike, so they may as well be numbered in the order of their first faults. */
 #define CAN_FAIL(w) (faults < FAULTS && w <= faults && (!CALM || (IS_ACTIVE(0) && IS_ACTIVE(1) && IS_ACTIVE(2))))
 #define CAN_LOSE_POWER (POWER_LOSS && faults == FAULTS - 1 && CAN_FAIL(0))
@@ -367,6 +382,8 @@ inline take_snapshot(w, p) {
 #define TRIMS(w, p) \
   :: STEP(IS_ACTIVE(w) && (BODIES(w) & 1), trim(w, p, 0)) \
   :: STEP(IS_ACTIVE(w) && (BODIES(w) & 2), trim(w, p, 1)) \
+  :: STEP(CAN_RESCUE(w, 0), rescue(w, 0)) \
+  :: STEP(CAN_RESCUE(w, 1), rescue(w, 1)) \
   :: STEP(!COVERS(MEMORY(w).have, MEMORY(p).have) && SNAPSHOT_FITS(w, p), take_snapshot(w, p))
 #else
 #define TRIMS(w, p)
