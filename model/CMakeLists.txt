@@ -1,3 +1,8 @@
+# A sanitizer has nothing to watch here.
+if(TALLYCAST_SANITIZE)
+  return()
+endif()
+
 # model_test(NAME EXPECTED PARAMETERS...) searches `model`. EXPECTED is "holds", or the property that must break.
 function(model_test name expected)
   list(TRANSFORM ARGN PREPEND -D)

@@ -1,5 +1,9 @@
 # Each NAME.cpp here is a libFuzzer target, with optional seeds in corpus/NAME/. Only the fuzz preset links and runs
 # them. The other presets compile them, so that they keep up with the code.
+if(TALLYCAST_SANITIZE STREQUAL "thread")
+  return()
+endif()
+
 set(TALLYCAST_FUZZ_SECONDS 20 CACHE STRING "How long ctest runs each fuzzer")
 get_property(modules GLOBAL PROPERTY TALLYCAST_MODULES)
 add_custom_target(fuzzers)

@@ -32,14 +32,14 @@ case $1 in
     fi
     cp --recursive prefix/share/doc/libtallycast-dev/examples .
     cmake -S examples -B out -G Ninja -DCMAKE_PREFIX_PATH="$work/prefix"
-    cmake --build out
+    nice -n 19 cmake --build out
     read -ra flags < <(PKG_CONFIG_PATH=$(find "$work/prefix" -name pkgconfig) pkg-config --cflags --libs tallycast)
     cc -std=c11 -Wall -Wextra -Wpedantic -Werror examples/count_packets.c -o out/count_packets "${flags[@]}"
     "$here/run_examples.sh" out
     ;;
   fetch_content)
     cmake -S "$here/embedded" -B out -G Ninja
-    cmake --build out --parallel "${CMAKE_BUILD_PARALLEL_LEVEL:-2}"
+    nice -n 19 cmake --build out --parallel "${CMAKE_BUILD_PARALLEL_LEVEL:-2}"
     "$here/run_examples.sh" out/examples
     ;;
   *) exit 2 ;;
