@@ -67,6 +67,21 @@ groups:
         annotations:
           summary: Replica {{ $labels.id }} could not act on an alert. `tallycast status` says why.
 
+      # It fires too when every actor is dead, since each replica says whether routes are wanted.
+      - alert: TallycastNoBgp
+        expr: max(tallycast_actions_exabgp_wanted) == 1 and max(tallycast_actions_exabgp_up) == 0
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: No actor has an ExaBGP with a BGP session, so no ban reaches a router.
+
+      - alert: TallycastRoutesMissing
+        expr: max(tallycast_actions_routes_missing) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: No router has {{ $value }} of the routes that bans call for. `tallycast status` says why.
+
       - alert: TallycastProblems
         expr: count(tallycast_problems > 0) > 0
         for: 10m

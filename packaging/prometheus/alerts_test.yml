@@ -55,6 +55,37 @@ tests:
     alert_rule_test:
       - {eval_time: 1m, alertname: TallycastNotSaving, exp_alerts: [*not_saving]}
 
+  - name: one ExaBGP goes down, and then the other's actor dies
+    interval: 1m
+    input_series:
+      - {series: 'tallycast_actions_exabgp_wanted{id="0"}', values: 1x6}
+      - {series: 'tallycast_actions_exabgp_up{id="0"}', values: 1 0x5}
+      - {series: 'tallycast_actions_exabgp_up{id="1"}', values: 1x3 stale}
+      - {series: 'tallycast_actions_routes_missing{id="0"}', values: 0x3 2x2}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: TallycastNoBgp}
+      - {eval_time: 3m, alertname: TallycastRoutesMissing}
+      - eval_time: 5m
+        alertname: TallycastNoBgp
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: No actor has an ExaBGP with a BGP session, so no ban reaches a router.
+      - eval_time: 5m
+        alertname: TallycastRoutesMissing
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: No router has 2 of the routes that bans call for. `tallycast status` says why.
+
+  - name: a cluster that announces no routes
+    interval: 1m
+    input_series:
+      - {series: 'tallycast_actions_exabgp_wanted{id="0"}', values: 0x3}
+      - {series: 'tallycast_actions_exabgp_up{id="0"}', values: 0x3}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: TallycastNoBgp}
+
   - name: a flood that starts and ends between two scrapes
     interval: 1m
     input_series:

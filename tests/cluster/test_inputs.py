@@ -111,8 +111,9 @@ def test_floods_that_look_like_the_tunnel_are_counted_as_usual(up, tmp_path):
     "frame, state, cause",
     [
         (ethernet(b"\x40" + bytes(60)), "blind", "sflow_unreadable"),
+        (ethernet(udp("192.0.2.7", 1)), "weakened", "sparse_samples"),
     ],
-    ids=["unreadable"],
+    ids=["unreadable", "rare"],
 )
 def test_detection_is_never_called_full_on_samples_that_cannot_show_a_flood(up, frame, state, cause):
     cluster = up("--threshold-pps", 1_000_000, replicas=1)

@@ -34,7 +34,7 @@ class Inputs {
   [[nodiscard]] const ingest::Sampler* sampler() const { return tally_ ? &tally_->sampler() : nullptr; }
   /// Adds the counters and problems of the sources. `limit` is the default one, which their samples must be able to
   /// prove.
-  void report(NodeStatus& status, const RateLimit& limit = {}) const;
+  void report(NodeStatus& status, const RateLimit& limit) const;
 
  private:
   struct WaitingReplay {
