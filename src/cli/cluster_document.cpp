@@ -31,8 +31,10 @@ void ClusterDocument::set_shards(std::uint8_t shards) {
 
 void ClusterDocument::set_variable(const VariableSpec& variable) {
   toml::array& variables = *root_["variable"].as_array();
-  auto place = std::find_if(variables.cbegin(), variables.cend(),
-                            [&](const toml::node& node) { return node.at_path("name") == variable.name; });
+  auto place = variables.cbegin();
+  while (place != variables.cend() && place->at_path("name") != variable.name) {
+    ++place;
+  }
   if (place != variables.cend()) {
     place = variables.erase(place);
   }

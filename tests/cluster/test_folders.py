@@ -6,24 +6,40 @@ import subprocess
 import pytest
 from harness import PROGRAM, ROOT, V6, A, B, eventually, launch, run
 
-# Release 0.2.0 wrote this folder with `up`, and was killed. Witness 2 died before the last count was saved.
-OLD_CLUSTER = ROOT / "tests/fixtures/cluster-0.2.0"
-OLD_TOTALS = {A: (1200, 12), B: (34, 4), V6: (2**63, 7), "203.0.113.0/24": (55, 5)}
+ADDED = ["203.0.113.0/28", "203.0.113.16/28", "203.0.113.32/28"]
+# Each release wrote its folder with `up`, and was killed. In 0.2.0, witness 2 died before the last count was saved. The
+# cluster of 0.3.0 has two shards and aggregators, B is retired, and one key is spare.
+OLD_TOTALS = {
+    "0.2.0": {A: (1200, 12), B: (34, 4), V6: (2**63, 7), "203.0.113.0/24": (55, 5)},
+    "0.3.0": {A: (1201, 13), B: (34, 4), V6: (2**63, 7), ADDED[0]: (55, 5), ADDED[1]: (66, 6)},
+}
 
 
+@pytest.mark.parametrize("release", OLD_TOTALS)
 @pytest.mark.parametrize("with_new_key", [False, True])
-def test_a_cluster_of_0_2_0_keeps_every_saved_total(tmp_path, resume, with_new_key):
-    folder = shutil.copytree(OLD_CLUSTER, tmp_path / "cluster")
+def test_a_cluster_of_an_earlier_release_keeps_every_saved_total(tmp_path, resume, release, with_new_key):
+    original, totals = ROOT / f"tests/fixtures/cluster-{release}", OLD_TOTALS[release]
+    folder = shutil.copytree(original, tmp_path / "cluster")
     if with_new_key:
         (folder / "cluster.key").write_text("5a" * 32)
     cluster = resume(folder)
-    cluster.await_totals(OLD_TOTALS)
+    cluster.await_totals(totals)
     cluster.replicas[0].save({A: (1, 1)})
     cluster.stop()
     # A backup from before the upgrade is still this cluster's.
     shutil.rmtree(folder / "witness-0")
-    shutil.copytree(OLD_CLUSTER / "witness-0", folder / "witness-0")
-    resume(folder).await_totals({**OLD_TOTALS, A: (1201, 13)})
+    shutil.copytree(original / "witness-0", folder / "witness-0")
+    resume(folder).await_totals({**totals, A: (totals[A][0] + 1, totals[A][1] + 1)})
+
+
+@pytest.mark.parametrize("command", [("check",), ("reshard", "--shards", 3), ("prefixes", "renumber", B)])
+def test_a_cluster_of_0_3_0_can_be_rebuilt_before_its_first_start_and_takes_more_prefixes(tmp_path, resume, command):
+    folder = shutil.copytree(ROOT / "tests/fixtures/cluster-0.3.0", tmp_path / "cluster")
+    run(*command, "--cluster", folder / "cluster.toml")
+    cluster = resume(folder)
+    cluster.run("prefixes", "add", ADDED[2])
+    cluster.replicas[0].save({ADDED[2]: (1, 1)})
+    cluster.await_totals({**OLD_TOTALS["0.3.0"], ADDED[2]: (1, 1)})
 
 
 def test_a_witness_exits_on_the_folder_of_another_cluster(up, tmp_path):
@@ -42,10 +58,8 @@ def test_a_witness_exits_on_the_folder_of_another_cluster(up, tmp_path):
     cluster.await_totals({A: (0, 0), B: (20, 2)})
 
 
-def test_three_damaged_checkpoints_serve_nothing_until_the_loss_is_accepted(up):
-    cluster = up()
-    assert "no witness is waiting" in cluster.run("accept-loss", status=1).stderr
-    cluster.replicas[0].save({A: (10, 1)})
+def stop_and_damage_checkpoints(cluster):
+    """A witness puts all its totals in a checkpoint when it starts."""
     for witness in cluster.witnesses:
         witness.restart()
     cluster.stop()
@@ -53,6 +67,13 @@ def test_three_damaged_checkpoints_serve_nothing_until_the_loss_is_accepted(up):
         image = bytearray((witness.data_dir / "checkpoint").read_bytes())
         image[-1] ^= 1
         (witness.data_dir / "checkpoint").write_bytes(image)
+
+
+def test_three_damaged_checkpoints_serve_nothing_until_the_loss_is_accepted(up):
+    cluster = up()
+    assert "no witness is waiting" in cluster.run("accept-loss", status=1).stderr
+    cluster.replicas[0].save({A: (10, 1)})
+    stop_and_damage_checkpoints(cluster)
     command = [PROGRAM, "up", "--dir", cluster.dir]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as again:
         try:

@@ -7,6 +7,7 @@ from contextlib import contextmanager
 
 import pytest
 from harness import PROGRAM, ROOT, V6, A, B, eventually, run
+from test_folders import stop_and_damage_checkpoints
 from test_rules import flagged, rules
 
 NEW = [f"203.0.113.{16 * index}/28" for index in range(8)]
@@ -30,14 +31,7 @@ def problems(node):
 
 
 def accept_damage(cluster):
-    """Damages every checkpoint of a cluster whose totals are all in them, and accepts the loss."""
-    for witness in cluster.witnesses:
-        witness.restart()
-    cluster.stop()
-    for witness in cluster.witnesses:
-        image = bytearray((witness.data_dir / "checkpoint").read_bytes())
-        image[-1] ^= 1
-        (witness.data_dir / "checkpoint").write_bytes(image)
+    stop_and_damage_checkpoints(cluster)
     for replica in cluster.replicas:
         shutil.rmtree(replica.data_dir)
     command = [PROGRAM, "up", "--dir", cluster.dir]

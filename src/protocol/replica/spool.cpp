@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/state/version_1.hpp"
+#include "protocol/state/old_formats.hpp"
 #include "protocol/wire/records.hpp"
 
 namespace tallycast {
@@ -19,8 +19,7 @@ std::map<UpdateId, Buffer> Spool::read() const {
     return frames;
   }
   while (const std::optional<Record> record = take_record(rest)) {
-    Buffer frame = version_1::is_frame(record->payload) ? version_1::convert_update(record->payload)
-                                                        : Buffer(record->payload.begin(), record->payload.end());
+    Buffer frame = old_formats::convert_update(record->payload);
     if (const std::optional<Update> update = Update::open(frame)) {
       frames[update->header.id] = std::move(frame);
     }

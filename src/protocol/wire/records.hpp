@@ -10,7 +10,7 @@
 
 namespace tallycast {
 
-inline constexpr std::uint32_t kDiskVersion = 2;
+inline constexpr std::uint32_t kDiskVersion = 3;
 
 enum class RecordType : std::uint8_t {
   /// Starts every file.

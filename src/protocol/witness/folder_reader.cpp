@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "protocol/state/image.hpp"
-#include "protocol/state/version_1.hpp"
+#include "protocol/state/old_formats.hpp"
 #include "protocol/wire/records.hpp"
 
 namespace tallycast {
@@ -71,7 +71,7 @@ class FolderReader {
       case RecordType::kFormat:
         return take_format(parse<Format>(record.payload).value_or(Format{}));
       case RecordType::kUpdate:
-        take_update(version_ == 1 ? Bytes(version_1::convert_update(record.payload)) : record.payload);
+        take_update(version_ < kDiskVersion ? Bytes(old_formats::convert_update(record.payload)) : record.payload);
         break;
       case RecordType::kPublisherLife:
         if (const std::optional<Mark> mark = parse<Mark>(record.payload); mark && Streams::valid(*mark)) {
@@ -89,8 +89,8 @@ class FolderReader {
         break;
       case RecordType::kImage:
         Writer(image_).append(record.payload);
-        has_image_ =
-            install_image(*ledger_, version_ == 1 ? version_1::convert_image(image_) : std::move(image_), now_);
+        has_image_ = install_image(
+            *ledger_, version_ < kDiskVersion ? old_formats::convert_image(image_) : std::move(image_), now_);
         image_ = {};
         return has_image_;
       case RecordType::kSynced:

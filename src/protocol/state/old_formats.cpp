@@ -1,16 +1,18 @@
-#include "protocol/state/version_1.hpp"
+#include "protocol/state/old_formats.hpp"
 
 #include <deque>
 
 #include "protocol/state/image.hpp"
 
-namespace tallycast::version_1 {
+namespace tallycast::old_formats {
 namespace {
 
-constexpr std::uint8_t kFirstByte = 0xC1;
+constexpr std::uint8_t kWireVersion1 = 0xC1;
+constexpr std::uint8_t kWireVersion2 = 0xC2;
 constexpr std::size_t kSignature = 24;
 
-/// All that came before an update's block. It shares nothing with today's headers, so that those are free to change.
+/// All that came before an update's block in version 1. It shares nothing with today's headers, so that those are free
+/// to change.
 struct Head {
   std::uint8_t first_byte = 0;
   Stamp stamp;
@@ -31,11 +33,7 @@ struct Head {
   }
 };
 
-}  // namespace
-
-bool is_frame(Bytes bytes) { return !bytes.empty() && bytes[0] == kFirstByte; }
-
-Buffer convert_update(Bytes frame) {
+Buffer convert_version_1(Bytes frame) {
   Reader reader(frame);
   Head head;
   reader(head);
@@ -50,6 +48,19 @@ Buffer convert_update(Bytes frame) {
   converted.resize(converted.size() + kSignatureBytes);
   Frame::set_shape(converted.data(), Kind::kUpdate, converted.size());
   Frame::set_stamp(converted.data(), head.stamp);
+  return converted;
+}
+
+}  // namespace
+
+Buffer convert_update(Bytes frame) {
+  if (!frame.empty() && frame[0] == kWireVersion1) {
+    return convert_version_1(frame);
+  }
+  Buffer converted(frame.begin(), frame.end());
+  if (!frame.empty() && frame[0] == kWireVersion2) {
+    converted[0] = kWireVersion;
+  }
   return converted;
 }
 
@@ -71,4 +82,4 @@ Buffer convert_image(Bytes image) {
   return converted;
 }
 
-}  // namespace tallycast::version_1
+}  // namespace tallycast::old_formats
