@@ -83,7 +83,7 @@ Time RollupMaker::consider_cut(const Standing& standing, Time now) {
   const Time proven = from_ns(standing.proven_ns);
   // The last of heavy traffic does not wait for its turn, since its rollup takes long enough to make and send.
   const bool ends_traffic =
-      sent_cut_at_ < busy_at_ + sums::kLull && now > busy_at_ + sums::kLull && totals_->sum() != sent_sum_;
+      traffic_ == Traffic::kEnded && sent_cut_at_ < busy_at_ + sums::kLull && totals_->sum() != sent_sum_;
   const Time due = rota_.due(sent_cut_at_ + (ends_traffic ? sums::kRollupSending : sums::kRollupInterval));
   const bool has_news = totals_->version() != sent_version_ || proven > sent_proven_;
   const bool sends = now >= due && has_news && !lanes_[0].busy();
@@ -145,12 +145,18 @@ void RollupMaker::sign(Time now) {
   }
 }
 
-void RollupMaker::watch_traffic(Time now) {
+void RollupMaker::watch_traffic(const Feed::Situation& situation, Time now) {
   // Entries that trickle in never add up to a busy spell.
   if (totals_->entries() - entries_ >= kEntriesOfBusyLull) {
     busy_at_ = now - counted_at_ < sums::kLull ? now : busy_at_;
     counted_at_ = now;
     entries_ = totals_->entries();
+  }
+  const bool says_empty = std::exchange(empty_ticks_, totals_->empty_ticks()) != totals_->empty_ticks();
+  if (now - busy_at_ < sums::kLull) {
+    traffic_ = Traffic::kBusy;
+  } else if (traffic_ != Traffic::kEnded) {
+    traffic_ = says_empty && situation.holding.empty() ? Traffic::kEnded : Traffic::kLull;
   }
 }
 
@@ -168,8 +174,8 @@ Time RollupMaker::poll(const Standing& standing, const Feed::Situation& situatio
   } else {
     next = std::max(next, consider_cut(standing, now));
   }
-  watch_traffic(now);
-  const Duration span = now - busy_at_ < sums::kLull ? sums::kLongestSending : sums::kRollupSending;
+  watch_traffic(situation, now);
+  const Duration span = traffic_ == Traffic::kEnded ? sums::kRollupSending : sums::kLongestSending;
   return std::min({next, rota_.poll(now), lanes_[0].sender.poll(situation, span, now),
                    lanes_[1].sender.poll(situation, sums::kRollupSending, now)});
 }

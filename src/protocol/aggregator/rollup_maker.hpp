@@ -41,8 +41,16 @@ class RollupMaker {
     [[nodiscard]] bool busy() const { return draft || sender.busy(); }
   };
 
+  enum class Traffic : std::uint8_t {
+    kBusy,
+    /// Few entries come. That may be a stall, which hurrying would make worse.
+    kLull,
+    /// Publishers have said that their ticks are empty, so the totals must now converge.
+    kEnded,
+  };
+
   [[nodiscard]] bool is_on_schedule(Time now) const;
-  void watch_traffic(Time now);
+  void watch_traffic(const Feed::Situation& situation, Time now);
   [[nodiscard]] bool has_outgrown_base() const;
   Time consider_cut(const Standing& standing, Time now);
   void sweep_segment();
@@ -73,6 +81,8 @@ class RollupMaker {
   Time busy_at_ = kLongAgo;
   Time counted_at_ = kLongAgo;
   std::uint64_t entries_ = 0;
+  std::uint64_t empty_ticks_ = 0;
+  Traffic traffic_ = Traffic::kLull;
   std::optional<Time> whole_wanted_;
 };
 

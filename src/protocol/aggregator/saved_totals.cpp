@@ -15,6 +15,7 @@ void SavedTotals::add(const Update& update) {
   const UpdateId& id = update.header.id;
   cut_.moved.try_emplace({id.publisher, id.life}, vector_.advance(id));
   ++version_;
+  empty_ticks_ += update.block.empty() && !update.header.holding() ? 1 : 0;
   const Topic topic = update.frame.topic();
   // A ledger takes a malformed block as empty too.
   if (decode_block(update.block, layout_->keys_of(topic), entries_)) {

@@ -29,6 +29,8 @@ class SavedTotals {
   [[nodiscard]] std::uint64_t version() const { return version_; }
   /// How many have been added.
   [[nodiscard]] std::uint64_t entries() const { return added_; }
+  /// How many heartbeats of publishers that hold nothing back.
+  [[nodiscard]] std::uint64_t empty_ticks() const { return empty_ticks_; }
   /// Of all keys together.
   [[nodiscard]] Counts sum() const { return sum_; }
   [[nodiscard]] const SavedVector& vector() const { return vector_; }
@@ -60,6 +62,7 @@ class SavedTotals {
   SavedVector::Earlier base_;
   std::uint64_t version_ = 0;
   std::uint64_t added_ = 0;
+  std::uint64_t empty_ticks_ = 0;
   Counts sum_;
   OwnColumns entries_;
 };

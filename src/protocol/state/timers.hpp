@@ -16,19 +16,17 @@ using namespace std::chrono_literals;
 inline constexpr Duration kHelloInterval = 100ms;
 /// A renewal may be this late, so that it leaves with a tick and needs no wake-up of its own.
 inline constexpr Duration kHelloSlack = 10ms;
-/// An unanswered Hello is repeated after this long, so a switch or leaf that comes back is found soon.
-inline constexpr Duration kHelloRetry = 20ms;
 /// A switch that has answered no Hello for this long counts as down. It is also how long a restarted switch is left
 /// alone, because every node must have subscribed there again before its frames reach them all.
 inline constexpr Duration kUnanswered = 3 * kHelloInterval;
 /// A subscription that is not renewed ends after this long, which is how long a dead node still costs bandwidth.
 inline constexpr Duration kSubscriptionLapse = 1s;
 
-// Failover. With the retransmission timeout, these must leave room for a flag within 50 ms.
+// Failover.
 
-/// A switch or leaf that is in use sends more often than this. After such a silence it is asked, and asked once more
-/// after the same time, so that one lost datagram moves nobody.
-inline constexpr Duration kProbeInterval = 4ms;
+/// A switch or leaf that should bring the witnesses' progress is suspected after this much silence, which is four
+/// receipts from each. That leaves half of the freshness bound for moving to another.
+inline constexpr Duration kSuspectedAfter = 10ms;
 /// Frames that take this much longer than usual have queued on a slow link, which a leaf should route around.
 inline constexpr Duration kLateFrames = 8ms;
 

@@ -141,7 +141,6 @@ std::size_t SumsTaker::choose_whole_source(Time now) const {
 Time SumsTaker::poll_aggregators(Time now) {
   const bool wants_whole = stuck_since_ && !intake_->is_getting_whole();
   const std::size_t whole_source = wants_whole ? choose_whole_source(now) : aggregators_.size();
-  const bool is_overdue = totals_ && now - own_.obtained > sums::kRollupOverdue;
   Time next = kNever;
   for (std::size_t index = 0; index < aggregators_.size(); ++index) {
     Aggregator& aggregator = aggregators_[index];
@@ -150,7 +149,7 @@ Time SumsTaker::poll_aggregators(Time now) {
     if (now >= aggregator.poll_due) {
       send_in_fragments(*context_, node_id(Role::kAggregator, index),
                         Query{.ticket = {run_, to_ns(now)}, .wants_whole = index == whole_source});
-      aggregator.poll_due = now + (is_overdue ? sums::kIdlePoll / 4 : sums::kIdlePoll);
+      aggregator.poll_due = now + sums::kIdlePoll;
     }
     next = std::min(next, is_keen ? aggregator.poll_due : kNever);
   }

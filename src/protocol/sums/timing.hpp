@@ -17,7 +17,7 @@ inline constexpr Duration kBurstInterval = std::chrono::milliseconds(7);
 inline constexpr Duration kLongestSending = std::chrono::milliseconds(900);
 /// It takes at most this once traffic has stopped, since totals must then converge.
 inline constexpr Duration kRollupSending = std::chrono::milliseconds(200);
-/// Traffic counts as stopped when it has brought few entries for this long.
+/// Traffic may have stopped when it has brought few entries for this long.
 inline constexpr Duration kLull = std::chrono::milliseconds(50);
 /// The next in line takes over when the last rollup is this old, unless another is being sent on schedule.
 inline constexpr Duration kRollupOverdue = kRollupInterval + kRollupSending + std::chrono::milliseconds(100);

@@ -69,7 +69,7 @@ void SwitchMachine::receive(NodeId from, Bytes datagram, Time now) {
     return;
   }
   if (upstream_ && may_multicast(from, *frame)) {
-    upstream_->hear_relayed(from, frame->stamp(), now);
+    upstream_->hear_relayed(from, *frame, now);
   }
   while (frame) {
     enqueue(from, *frame);

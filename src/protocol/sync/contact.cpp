@@ -6,6 +6,14 @@
 #include "protocol/state/timers.hpp"
 
 namespace tallycast {
+namespace {
+
+/// In timeouts. Each further retry waits twice as long.
+constexpr unsigned kFirstRetry = 4;
+constexpr unsigned kMostCounted = 8;
+constexpr int kDoubtsAtOnce = 3;
+
+}  // namespace
 
 void Contact::subscribe(const Subscription& subscription) {
   if (subscription != subscription_) {
@@ -18,6 +26,18 @@ void Contact::subscribe(const Subscription& subscription) {
 void Contact::set_thinning(unsigned times) {
   if (times < std::exchange(thinning_, times)) {
     ask(timers::kHelloInterval * times);
+  }
+}
+
+void Contact::count_doubt(Time now) {
+  hello_due_ = now;
+  may_doubt_at_ =
+      std::max(may_doubt_at_, now - ((kDoubtsAtOnce - 1) * timers::kHelloInterval)) + timers::kHelloInterval;
+}
+
+void Contact::ask_again(Time now) {
+  if (now >= may_doubt_at_ && hello_due_ > now) {
+    count_doubt(now);
   }
 }
 
@@ -38,6 +58,7 @@ bool Contact::on_welcome(const Welcome& welcome, Time now) {
     return false;
   }
   answered_ = sent;
+  unanswered_ = 0;
   round_trip_ = now - sent;
   hello_due_ = sent >= changed_at_ ? now + (timers::kHelloInterval * thinning_) : hello_due_;
   answer_stands_ = timers::kUnanswered * thinning_;
@@ -51,25 +72,22 @@ Time Contact::poll(Duration timeout, Time now) {
   // This node may have been paused, so the other side's time starts only when it is asked.
   if (is_overdue(now)) {
     state_ = State::kSuspected;
-    suspected_at_ = hello_due_ = now;
-  }
-  const Time lost_at = suspected_at_ + timers::kProbeInterval + timeout;
-  if (state_ == State::kSuspected && now >= lost_at) {
-    state_ = State::kLost;
+    count_doubt(now);
+    unanswered_ = 0;
   }
   if (now >= hello_due_) {
+    state_ = state_ == State::kSuspected && unanswered_ >= 2 ? State::kLost : state_;
     send_hello(now);
-    // Answers are slow when the other side is swamped, so a longer wait must not mean more probes.
-    hello_due_ = now + (state_ == State::kSuspected
-                            ? std::max(timers::kProbeInterval, timeout / 2)
-                            : std::clamp(timeout, timers::kHelloRetry, timers::kHelloInterval) * thinning_);
+    // The second probe follows at once, so that one lost datagram moves nobody.
+    const Duration wait = state_ == State::kSuspected ? timeout : timeout * (kFirstRetry << unanswered_);
+    hello_due_ = now + (std::min(wait, state_ == State::kSuspected ? wait : timers::kHelloInterval) * thinning_);
+    unanswered_ = std::min(unanswered_ + 1, kMostCounted);
   }
-  if (state_ == State::kLost) {
+  if (state_ != State::kAnswering) {
     return hello_due_;
   }
   const bool is_routine = hello_due_ >= answered_ + timers::kHelloInterval && answered_ == hello_sent_;
-  return std::min(hello_due_ + (is_routine ? timers::kHelloSlack : Duration{}),
-                  state_ == State::kSuspected ? lost_at : deadline_);
+  return std::min(hello_due_ + (is_routine ? timers::kHelloSlack : Duration{}), suspicion_due());
 }
 
 bool Contact::is_up(Duration timeout, Time now) const {

@@ -10,7 +10,10 @@ namespace tallycast {
 
 /// Sends the Hellos that renew the subscription, and judges the other side by its answers:
 ///
-///     answering ──overdue──▶ suspected ──two probes and a timeout──▶ lost ──any answer──▶ answering
+///     answering ──overdue──▶ suspected ──two unanswered Hellos──▶ lost ──any answer──▶ answering
+///
+/// Trouble adds only a few Hellos. Unanswered ones back off to the usual interval, and doubts, which bring the next
+/// one forward, count only once in that interval after the first few.
 class Contact {
  public:
   enum class State : std::uint8_t { kAnswering, kSuspected, kLost };
@@ -24,6 +27,8 @@ class Contact {
   void leave(Time now);
   /// Makes the next poll send a Hello, unless one has left within `unless_within`.
   void ask(Duration unless_within = {}) { hello_due_ = std::min(hello_due_, hello_sent_ + unless_within); }
+  /// The same, on a doubt that the last answer still holds.
+  void ask_again(Time now);
   /// Sends only one Hello in this many from now on, and is that much slower to miss the answers.
   void set_thinning(unsigned times);
   /// It becomes suspected unless it is heard by then.
@@ -41,9 +46,13 @@ class Contact {
   [[nodiscard]] NodeId node() const { return with_; }
   [[nodiscard]] State state() const { return state_; }
   /// The next poll will suspect it.
-  [[nodiscard]] bool is_overdue(Time now) const { return state_ == State::kAnswering && now >= deadline_; }
+  [[nodiscard]] bool is_overdue(Time now) const { return state_ == State::kAnswering && now >= suspicion_due(); }
   /// It is not lost, and has answered lately.
   [[nodiscard]] bool is_up(Duration timeout, Time now) const;
+  /// Its frames are coming, whatever has become of its answers.
+  [[nodiscard]] bool is_streaming(Time now) const {
+    return state_ == State::kAnswering && deadline_ != kNever && now < deadline_;
+  }
   /// When the latest Hello was sent, and when the latest one was sent that has been answered.
   [[nodiscard]] Time asked() const { return hello_sent_; }
   [[nodiscard]] Time answered() const { return answered_; }
@@ -51,6 +60,8 @@ class Contact {
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
 
  private:
+  [[nodiscard]] Time suspicion_due() const { return std::max(deadline_, may_doubt_at_); }
+  void count_doubt(Time now);
   void send_hello(Time now);
 
   Context* context_;
@@ -60,13 +71,15 @@ class Contact {
   State state_ = State::kAnswering;
   /// While it is answering: when to suspect it.
   Time deadline_ = kNever;
-  Time suspected_at_ = kLongAgo;
+  Time may_doubt_at_ = kLongAgo;
   /// When the present subscription was first sent. An answer to an earlier Hello does not confirm it.
   Time changed_at_ = kLongAgo;
   Time hello_sent_ = kLongAgo;
   Time hello_due_ = kLongAgo;
   Time answered_ = kLongAgo;
   Duration round_trip_{};
+  /// Hellos since the last answer, or since it was suspected.
+  unsigned unanswered_ = 0;
   unsigned thinning_ = 1;
   /// How long the latest answer shows that the other side is up.
   Duration answer_stands_ = timers::kUnanswered;

@@ -94,7 +94,7 @@ std::optional<NodeId> LeafChoice::choose_standby(std::optional<NodeId> avoided) 
 
 /// Without the witnesses' progress, only the answers to its Hellos are sure to come.
 Duration LeafChoice::patience() const {
-  return whole_.takes(kProgressTopic) ? timers::kProbeInterval : timers::kHelloInterval + timers::kHelloRetry;
+  return whole_.takes(kProgressTopic) ? timers::kSuspectedAfter : timers::kHelloInterval + (2 * timers::kHelloSlack);
 }
 
 void LeafChoice::hear(NodeId from, Time now) {
@@ -113,9 +113,12 @@ void LeafChoice::learn(SwitchSet unheard, SwitchSet late, Time now) {
 
 void LeafChoice::on_welcome(NodeId from, const Welcome& welcome, const Outlook& outlook, Time now) {
   if (from == source()) {
-    const bool is_notice = welcome.run == run_ && welcome.sent_ns == Welcome::kUnasked;
-    if (is_notice || source_.on_welcome(welcome, now)) {
+    // A leaf that has gone deaf still sends notices, so only an answer shows that it works.
+    const bool is_answer = source_.on_welcome(welcome, now);
+    if (is_answer || (welcome.run == run_ && welcome.sent_ns == Welcome::kUnasked)) {
       learn(welcome.unheard, late_, now);
+    }
+    if (is_answer) {
       hear(from, now);
     }
     return;
@@ -138,7 +141,10 @@ void LeafChoice::on_welcome(NodeId from, const Welcome& welcome, const Outlook& 
     overlap_until_ = now + outlook.timeout;
     learn(welcome.unheard, 0, now);
   } else if (is_nearer) {
-    other->ask(other->round_trip() > outlook.timeout ? timers::kProbeInterval : timers::kHelloInterval);
+    // A late answer may only have waited out a pause that is over.
+    if (other->round_trip() > outlook.timeout) {
+      other->ask_again(now);
+    }
   } else if (is_better) {
     fail_over(now);
     learn(welcome.unheard, 0, now);
@@ -150,7 +156,7 @@ void LeafChoice::on_welcome(NodeId from, const Welcome& welcome, const Outlook& 
 /// One lost link takes one switch from a leaf. If it has lost several at once, its host's link is more likely late, and
 /// a copy of the stream for each replica from another host would only lengthen the queue.
 bool LeafChoice::had_better_wait(NodeId other, Time now) const {
-  return role_of(context_->self) == Role::kReplica && std::popcount(unheard_) > 1 &&
+  return role_of(context_->self) == Role::kReplica && whole_.takes_data() && std::popcount(unheard_) > 1 &&
          now - lacks_since_ < timers::kHelloInterval && !share_host(context_->cluster, context_->self, other);
 }
 
@@ -203,7 +209,8 @@ Time LeafChoice::poll(const Outlook& outlook, Time now) {
     }
     Contact& contact = **other;
     if ((lacks() & outlook.confirmed) != 0) {
-      contact.ask(now - lacks_since_ < timers::kHelloRetry ? timers::kProbeInterval : timers::kHelloRetry);
+      // The other leaf may find out a moment later than this one. The wait doubles with each Hello.
+      contact.ask(std::max(contact.asked() - lacks_since_, outlook.timeout));
     }
     next = std::min(next, contact.poll(outlook.timeout, now));
     if (contact.asked() > contact.answered()) {

@@ -139,16 +139,22 @@ void SwitchLink::ask_for_epochs(Time now) {
       std::ranges::any_of(switches_, [&](const Switch& known) { return !known.contact.is_up(timeout(), now); });
   for (std::size_t index = 0; index < switches_.size(); ++index) {
     if (!any_down || !is_spare(index) || !answers(index, now)) {
-      switches_[index].contact.ask(timeout());
+      // The answer to the last Hello may be on its way.
+      if (Contact& contact = switches_[index].contact; now - contact.asked() > timeout()) {
+        contact.ask_again(now);
+      }
     }
   }
 }
 
-void SwitchLink::hear_relayed(NodeId from, const Stamp& stamp, Time now) {
+void SwitchLink::hear_relayed(NodeId from, const Frame& frame, Time now) {
+  const Stamp stamp = frame.stamp();
   if (leaf_) {
     leaf_->hear(from, now);
-  } else {
-    switches_.at(index_of(from)).contact.hear(now + timers::kProbeInterval);
+  } else if (frame.kind() == Kind::kProgress || frame.kind() == Kind::kSaved) {
+    // Only receipts come steadily, so only their end is a sign of anything.
+    const Duration gap = base_.takes(kProgressTopic) ? Duration{} : timers::kSavedRepeat;
+    switches_.at(index_of(from)).contact.hear(now + gap + timers::kSuspectedAfter);
   }
   if (const std::optional<std::size_t> index = find(stamp.epoch); index && (!leaf_ || from == leaf_->source())) {
     judge_delay(*index, stamp.time_us, now);
@@ -166,10 +172,6 @@ void SwitchLink::judge_delay(std::size_t index, std::uint64_t time_us, Time now)
 }
 
 void SwitchLink::doubt_switches(Time now) {
-  if (now - doubted_at_ < timers::kHelloInterval) {
-    return;
-  }
-  doubted_at_ = now;
   for (std::size_t index = 0; index < switches_.size(); ++index) {
     if (!is_spare(index)) {
       switches_[index].contact.expect_by(now);
@@ -260,6 +262,14 @@ SwitchSet SwitchLink::unheard(Time now) const {
   if (leaf_) {
     return leaf_->is_up(timeout(), now) ? leaf_->unheard() : static_cast<SwitchSet>((1U << switches_.size()) - 1);
   }
+  SwitchSet lacked = silent(now);
+  for (std::size_t index = 0; index < switches_.size(); ++index) {
+    lacked &= switches_[index].contact.is_streaming(now) ? ~bit_of(index) : ~0;
+  }
+  return lacked;
+}
+
+SwitchSet SwitchLink::silent(Time now) const {
   SwitchSet silent = 0;
   for (std::size_t index = 0; index < switches_.size(); ++index) {
     silent |= answers(index, now) ? 0 : bit_of(index);
@@ -276,7 +286,7 @@ LeafChoice::Outlook SwitchLink::outlook(Time now) const {
     }
     outlook.prompt |= bit_of(index);
     // The leaves find a restarted switch one after another.
-    const bool is_known_to_all = now - known.running_since > (2 * timers::kHelloRetry) + timeout();
+    const bool is_known_to_all = now - known.running_since > timers::kHelloInterval + timeout();
     outlook.confirmed |= is_known_to_all && known.contact.answered() >= leaf_->lacks_since() ? bit_of(index) : 0;
   }
   return outlook;
@@ -329,15 +339,21 @@ Time SwitchLink::poll(Time now) {
   if (switches_[current_].contact.state() == Contact::State::kLost || leaf_cannot_hear(current_)) {
     move(now);
   }
-  return std::min(next, role_of(context_->self) != Role::kWitness && !leaf_ ? poll_detour(now) : kNever);
+  return std::min(next, role_of(context_->self) != Role::kWitness ? poll_detour(now) : kNever);
 }
 
 /// Each witness sends its receipts through one switch, which may be one that this node cannot hear. Every subscriber
-/// gets the further copy, so only such a witness sends one. Nodes behind a leaf leave the asking to it.
+/// gets the further copy, so only such a witness sends one.
+/// Nodes behind a leaf leave the asking to it, but for a switch that it hears and whose clock they cannot read.
 Time SwitchLink::poll_detour(Time now) {
-  Detour detour{.through_switch = static_cast<std::uint16_t>(current_), .avoided = unheard(now)};
-  for (std::size_t left = home_; left != current_; left = successors_[left]) {
-    detour.avoided |= bit_of(left);
+  Detour detour{.through_switch = static_cast<std::uint16_t>(current_)};
+  if (!leaf_) {
+    detour.avoided = silent(now);
+    for (std::size_t left = home_; left != current_; left = successors_[left]) {
+      detour.avoided |= bit_of(left);
+    }
+  } else if (role_of(context_->self) == Role::kReplica && base_.takes(kProgressTopic)) {
+    detour.avoided = silent(now) & ~leaf_->unheard();
   }
   if (detour.avoided == 0 || !answers(current_, now)) {
     detour = {};

@@ -38,7 +38,7 @@ class SwitchLink {
     }
   }
   /// In place of observe(), at a leaf, for a frame that is passed on unread.
-  void hear_relayed(NodeId from, const Stamp& stamp, Time now);
+  void hear_relayed(NodeId from, const Frame& frame, Time now);
   Time poll(Time now);
 
   [[nodiscard]] bool uses_leaf() const { return leaf_.has_value(); }
@@ -98,6 +98,8 @@ class SwitchLink {
   /// At a leaf: notes whether a frame with this time has come late.
   void judge_delay(std::size_t index, std::uint64_t time_us, Time now);
   [[nodiscard]] bool answers(std::size_t index, Time now) const;
+  /// Those that do not answer.
+  [[nodiscard]] SwitchSet silent(Time now) const;
   [[nodiscard]] bool leaf_cannot_hear(std::size_t index) const;
   [[nodiscard]] LeafChoice::Outlook outlook(Time now) const;
   /// This node only reads that switch's clock, and would come to send through it only after two others had failed.
@@ -119,7 +121,6 @@ class SwitchLink {
   /// The spare switches together get about as many Hellos as one that is in use, however many they are.
   unsigned spare_thinning_;
   Time moved_at_ = kLongAgo;
-  Time doubted_at_ = kLongAgo;
   SwitchSet late_ = 0;
   /// What the witnesses were last asked for.
   Detour detour_;

@@ -24,25 +24,33 @@ Receipts::Receipts(Context& context, SwitchLink& link, const Streams& streams, c
       streams_(&streams),
       lives_(&lives),
       in_blocks_(context.cluster.tuning.registers >= kRegistersForBlocks && has_light_subscribers(context.cluster)),
-      queues_(context.cluster.switches.size()),
-      detour_until_(context.cluster.switches.size()) {
-  for (auto& by_avoided : detour_until_) {
-    by_avoided.fill(kLongAgo);
-  }
-}
+      queues_(context.cluster.switches.size()) {}
 
-void Receipts::on_detour(const Detour& detour, Time now) {
-  for (std::size_t index = 0; index < kMaxSwitches && detour.through_switch < detour_until_.size(); ++index) {
+void Receipts::on_detour(NodeId from, const Detour& detour, Time now) {
+  // On a lossy network some node is always asking, so each gets no more than it reads.
+  const std::vector<NodeSpec>& replicas = context_->cluster.replicas;
+  std::optional<Topic> topic;
+  if (role_of(from) == Role::kAggregator) {
+    topic = kProgressTopic;
+  } else if (role_of(from) == Role::kReplica && replicas.at(index_of(from)).takes == Takes::kSums) {
+    topic = topic_of(index_of(from));
+  }
+  for (std::size_t index = 0; index < queues_.size() && detour.through_switch < queues_.size(); ++index) {
     if (((detour.avoided >> index) & 1U) != 0) {
-      detour_until_[detour.through_switch].at(index) = now + timers::kDetourKept;
+      detour_until_[{node_id(Role::kSwitch, index), node_id(Role::kSwitch, detour.through_switch), topic}] =
+          now + timers::kDetourKept;
     }
   }
 }
 
-void Receipts::for_each_switch(Time now, const auto& send) const {
-  for (std::size_t index = 0; index < detour_until_.size(); ++index) {
+void Receipts::for_each_switch(Topic topic, Time now, const auto& send) const {
+  const auto is_asked = [&](NodeId through, std::optional<Topic> of) {
+    const auto found = detour_until_.find({link_->current(), through, of});
+    return found != detour_until_.end() && now < found->second;
+  };
+  for (std::size_t index = 0; index < queues_.size(); ++index) {
     if (const NodeId through = node_id(Role::kSwitch, index);
-        through == link_->current() || now < detour_until_[index].at(index_of(link_->current()))) {
+        through == link_->current() || is_asked(through, topic) || is_asked(through, std::nullopt)) {
       send(through);
     }
   }
@@ -87,7 +95,7 @@ Time Receipts::poll(bool with_progress, Time now) {
   if (with_progress && now >= progress_due_) {
     Progress receipt{.lives = lives_->all()};
     streams_->describe(receipt, low_bits_, max_body(context_->cluster.tuning));
-    for_each_switch(now, [&](NodeId through) {
+    for_each_switch(kProgressTopic, now, [&](NodeId through) {
       receipt.epoch = link_->latest(through).epoch;
       receipt.tau_us = link_->latest(through).time_us;
       context_->send(through, receipt, kProgressTopic);
@@ -100,9 +108,6 @@ Time Receipts::poll(bool with_progress, Time now) {
 }
 
 void Receipts::send_saved(Time now) {
-  const auto topic_of = [this](std::uint16_t publisher) {
-    return in_blocks_ ? saved_topic_of(publisher) : kSavedTopic;
-  };
   std::ranges::sort(listed_, {}, [&](std::uint16_t publisher) { return std::pair(topic_of(publisher), publisher); });
   listed_.erase(std::ranges::unique(listed_).begin(), listed_.end());
   Duration queued{};
@@ -118,7 +123,7 @@ void Receipts::send_saved(Time now) {
     const Stream& newest = *streams_->lives_of(publisher).back();
     receipt.marks.push_back(newest.at(newest.on_disk));
     if (receipt.marks.size() == Saved::kMaxMarks || nth + 1 == listed_.size() || topic_of(listed_[nth + 1]) != topic) {
-      for_each_switch(now, [&](NodeId through) { context_->send(through, receipt, topic); });
+      for_each_switch(topic, now, [&](NodeId through) { context_->send(through, receipt, topic); });
       receipt.marks.clear();
     }
   }

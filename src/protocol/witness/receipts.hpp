@@ -2,6 +2,9 @@
 #pragma once
 
 #include <bitset>
+#include <map>
+#include <optional>
+#include <tuple>
 #include <vector>
 
 #include "protocol/state/streams.hpp"
@@ -10,7 +13,8 @@
 
 namespace tallycast {
 
-/// Receipts leave on the witness's own clock and never in answer, so publishers that are kept waiting cannot add to them.
+/// Receipts leave on the witness's own clock and never in answer, so publishers that are kept waiting cannot add to
+/// them.
 class Receipts {
  public:
   Receipts(Context& context, SwitchLink& link, const Streams& streams, const KnownLives& lives);
@@ -19,13 +23,16 @@ class Receipts {
   void list(std::uint16_t publisher) { listed_.push_back(publisher); }
   /// Shows it every admitted frame.
   void on_frame(NodeId from, const Frame& frame, Time now);
-  void on_detour(const Detour& detour, Time now);
+  void on_detour(NodeId from, const Detour& detour, Time now);
   /// Without `with_progress` it proves no freshness.
   Time poll(bool with_progress, Time now);
 
  private:
-  /// Calls `send` with the current switch, and with each other that has been asked for lately.
-  void for_each_switch(Time now, const auto& send) const;
+  /// Calls `send` with the current switch, and with each other that has been asked for lately for this topic.
+  void for_each_switch(Topic topic, Time now, const auto& send) const;
+  [[nodiscard]] Topic topic_of(std::uint16_t publisher) const {
+    return in_blocks_ ? saved_topic_of(publisher) : kSavedTopic;
+  }
   void list_the_rest();
   void send_saved(Time now);
 
@@ -42,8 +49,8 @@ class Receipts {
   /// By switch.
   std::vector<StandingQueue> queues_;
   Buffer low_bits_;
-  /// By the switch to send through, and then by the one to be avoided.
-  std::vector<std::array<Time, kMaxSwitches>> detour_until_;
+  /// By the switch to be avoided, the one to send through, and the topic. Without a topic it is for all receipts.
+  std::map<std::tuple<NodeId, NodeId, std::optional<Topic>>, Time> detour_until_;
   Time progress_due_ = kLongAgo;
   /// When the oldest receipt that has not been echoed was sent.
   Time unechoed_since_ = kNever;

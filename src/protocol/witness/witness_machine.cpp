@@ -63,7 +63,7 @@ void WitnessMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
       context_->with<Register>(*frame, [&](const Register& request) { on_register(from, request, now); });
       break;
     case Kind::kDetour:
-      context_->with<Detour>(*frame, [&](const Detour& detour) { receipts_.on_detour(detour, now); });
+      context_->with<Detour>(*frame, [&](const Detour& detour) { receipts_.on_detour(from, detour, now); });
       break;
     case Kind::kDiskQuery:
       if (phase_ == Phase::kActive && role_of(from) == Role::kAggregator) {
