@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "protocol/state/image.hpp"
-#include "protocol/state/version_1.hpp"
+#include "protocol/state/old_formats.hpp"
 #include "protocol/wire/records.hpp"
 
 namespace tallycast {
@@ -49,10 +49,8 @@ class FolderReader {
     // With no record of who had a checkpoint, any data shows that witnesses have been saving.
     const bool has_data = !ledger_->streams.all().empty();
     const WitnessSet founded = founded_.value_or(WitnessSet{has_data, has_data, has_data});
-    // A damaged folder forgets its cluster. It learns it again from a whole one, and if none is left, the cluster gets
-    // a new identity, so that nodes which hold the lost updates cannot mix with those that never will.
     if (lost_records_ || (expects_image_ && !has_image_) || (expects_log_ && !has_log_)) {
-      return {FolderState::kDamaged, ClusterId{}, founded};
+      return {FolderState::kDamaged, cluster_, founded};
     }
     return {has_image_ ? FolderState::kWhole : FolderState::kEmpty, cluster_, founded};
   }
@@ -73,7 +71,7 @@ class FolderReader {
       case RecordType::kFormat:
         return take_format(parse<Format>(record.payload).value_or(Format{}));
       case RecordType::kUpdate:
-        take_update(version_ == 1 ? Bytes(version_1::convert_update(record.payload)) : record.payload);
+        take_update(version_ < kDiskVersion ? Bytes(old_formats::convert_update(record.payload)) : record.payload);
         break;
       case RecordType::kPublisherLife:
         if (const std::optional<Mark> mark = parse<Mark>(record.payload); mark && Streams::valid(*mark)) {
@@ -91,8 +89,8 @@ class FolderReader {
         break;
       case RecordType::kImage:
         Writer(image_).append(record.payload);
-        has_image_ =
-            install_image(*ledger_, version_ == 1 ? version_1::convert_image(image_) : std::move(image_), now_);
+        has_image_ = install_image(
+            *ledger_, version_ < kDiskVersion ? old_formats::convert_image(image_) : std::move(image_), now_);
         image_ = {};
         return has_image_;
       case RecordType::kSynced:
