@@ -82,7 +82,8 @@ std::vector<Sent> draw(const bench::Scenario& scenario, const Cluster& cluster, 
     bytes += static_cast<double>(sent.frame.size());
   }
   fmt::print("A signal has {:.2f} frames and {:.0f} bytes, and takes {:.1f} us to make\n",
-             static_cast<double>(recorder.sent.size()) / signals, bytes / signals, 1000 * busy / kMillisecond / signals);
+             static_cast<double>(recorder.sent.size()) / signals, bytes / signals,
+             1000 * busy / kMillisecond / signals);
   return std::move(recorder.sent);
 }
 
@@ -113,7 +114,8 @@ void run(const bench::Scenario& scenario, std::uint32_t from, std::uint32_t to) 
   detect::DetectorOptions options{.window = scenario.detect.window, .survey = true, .reserved_tracks = kReservedTracks};
   options.rules.fallback.limit = limit;
   options.on_report = [&](const RateReport& report, Time) {
- shortfall = report.coverage ? report.coverage->shortfall : shortfall; };
+    shortfall = report.coverage ? report.coverage->shortfall : shortfall;
+  };
   options.on_alert = [&](const detect::Alert& alert) {
     flags.try_emplace(alert.key.value_or(Key{}), now + (processor_time() - turn_began));
   };
@@ -135,7 +137,8 @@ void run(const bench::Scenario& scenario, std::uint32_t from, std::uint32_t to) 
     now += taken;
     busy += taken;
     if (const Time reached = std::prev(block)->end; reached - line_began >= kLine) {
-      fmt::print("{:.2f} s: {:.2f} cores, {} tracks, cuts of {:.3f}, {:.1f} ms behind\n", (reached - kStart) / (1000 * kMillisecond),
+      fmt::print("{:.2f} s: {:.2f} cores, {} tracks, cuts of {:.3f}, {:.1f} ms behind\n",
+                 (reached - kStart) / (1000 * kMillisecond),
                  1.0 * std::exchange(busy, {}) / (reached - std::exchange(line_began, reached)),
                  detector.stats().tracks, shortfall, (now - reached) / kMillisecond);
     }

@@ -67,8 +67,8 @@ class Machines {
     for (std::size_t index = 0; index < topics.size(); ++index) {
       Member& member = members.emplace_back(cluster, replica(index));
       Writer(member.spool).append(index == 0 ? file : Bytes{});
-      auto machine = std::make_unique<ShardedReplica>(std::array{&member.peer.context}, member.signaller, observer, topics[index],
-                                                      member.spool, now);
+      auto machine = std::make_unique<ShardedReplica>(std::array{&member.peer.context}, member.signaller, observer,
+                                                      topics[index], member.spool, now);
       machine->add(0, {static_cast<Key>(300 * index), {1500, 1}});
       member.machine = std::move(machine);
     }

@@ -289,7 +289,8 @@ TEST(Rules, GroupsOverrideTheDefault) {
   EXPECT_EQ(rig.started[0].rule, "strict");
   const std::uint64_t seen = rig.detector.stats().entries_seen;
   rig.run(flows_on(keys_from(100, 100), 1e6), 100ms);
-  EXPECT_LT(rig.detector.stats().entries_seen - seen, 100U) << "a small strict group must not lower the step of all keys";
+  EXPECT_LT(rig.detector.stats().entries_seen - seen, 100U)
+      << "a small strict group must not lower the step of all keys";
 }
 
 TEST(Rules, AGroupHasAWindowOfItsOwn) {

@@ -227,8 +227,7 @@ TEST(Frames, TheFullestPartsFitAndDamagedOnesAreRefusedOrHarmless) {
                           .coverage = RateCoverage{.current_to = kStart},
                           .survey = RateSurvey{.busiest = std::vector<KeyRate>(kBusiestKeys)}};
   const std::vector<Buffer> parts = rates::encode(report, kStart);
-  EXPECT_LE(serialize(RatesFrame{.part = parts.at(0)}).size(),
-            kMaxBody);
+  EXPECT_LE(serialize(RatesFrame{.part = parts.at(0)}).size(), kMaxBody);
   const Buffer& part = parts.at(1);
   EXPECT_EQ(rates::decode(part, kStart + 1s).value().peaks.at(0).last_over, kStart + 1s);
   EXPECT_FALSE(rates::decode(std::span(part).first(part.size() - 1), kStart));

@@ -1,0 +1,1 @@
+tallycast_test(fast_test tallycast::tallycast absl::flat_hash_map)
