@@ -132,6 +132,40 @@ TEST_P(Recovery, TheUnsavedEndOfARetiredLifeIsStillCountedOnceEverywhere) {
   EXPECT_EQ(sim.total(kR2), kCounts);
 }
 
+TEST_P(Recovery, ASnapshotThatTakesSecondsIsEnoughThoughTheStreamGoesOnAndLosesUpdates) {
+  for (const NodeId node : {kW0, kR1}) {
+    Plan plan = plan_for(2);
+    plan.cluster.variables[0].keys = 20'000;
+    plan.cluster.tuning.replica_retain_bytes = plan.cluster.tuning.witness_retain_bytes = std::size_t{32} << 10U;
+    plan.background = [](std::uint16_t replica, Time, const auto& add) {
+      if (replica == 0) {
+        add(0, Entry{kKey, kCounts});
+      }
+    };
+    Script sim(std::move(plan));
+    const Fabric::RuleId deaf = sim.fabric.drop(to({node}));
+    for (std::uint32_t key = kFloodKeys; key < 20'000; ++key) {
+      sim.hosts.replica(kR0).add(0, {Key{key}, {key, 1}});
+    }
+    sim.run_for(3s);
+    sim.fabric.lift(deaf);
+    sim.fabric.drop(of_kind({Kind::kUpdate}) & to({node}) & [&](const Packet&) { return sim.world.dice.chance(0.05); });
+    sim.fabric.drop(of_kind({Kind::kRangeRequest}));
+    // However many pages the image has, they take 2.5 s.
+    Time next_page = kLongAgo;
+    sim.fabric.drop(of_kind({Kind::kSnapshotPage}) & [&](const Packet& packet) {
+      const auto pages = parse<SnapshotPage>(packet.frame().body()).value().image_bytes / SnapshotPage::kDataBytes;
+      const bool is_early = sim.world.now() < next_page;
+      next_page = is_early ? next_page : sim.world.now() + (Duration(2500ms) / static_cast<std::int64_t>(pages));
+      return is_early;
+    });
+    ASSERT_TRUE(sim.run_until([&] { return sim.metrics(node).snapshots_installed > 0; }, 5s));
+    sim.run_for(200ms);
+    EXPECT_TRUE(sim.hosts.process(node).audit()->has_all_saved(sim.world.now() - kPatience)) << name_of(node);
+    sim.finish();
+  }
+}
+
 TEST(PastLives, EveryRoleRetiresThemSoThatNoRoutineMessageNamesOne) {
   Plan plan = with_sums(small_plan(3), 1);
   plan.cluster.replicas[1].takes = Takes::kUpdates;

@@ -109,7 +109,7 @@ Time Follower::poll(Time now, std::optional<NodeId> holder) {
     merging = totals.work() || merging;
   }
   ledger.retire_lives();
-  const Time repair = repairer.poll(now);
+  const Time repair = repairer.poll(now, snapshot_client_.receiving());
   // An image is refused if it lacks something dropped here, and the ring may turn over while one is on its way.
   const bool wants_image = repairer.needs_snapshot() || holder;
   const bool awaits_image = wants_image || snapshot_client_.busy();

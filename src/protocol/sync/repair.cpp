@@ -139,7 +139,7 @@ bool Repairer::review(Time now) {
                 .tag = all_came ? 0 : repair.tag,
                 .attempts = all_came ? 0 : repair.attempts,
                 .source = repair.source};
-    } else if (now - repair.since > timers::kHopeless + (8 * link_->timeout()) && !waits_its_turn) {
+    } else if (now - repair.since > timers::kHopeless + (8 * link_->timeout()) && !waits_its_turn && !image_coming_) {
       ledger_->give_up(*stream);
     }
     stream->lagging = stream->wanted > stream->through;
@@ -202,7 +202,8 @@ Duration Repairer::foreign_patience() const { return timers::kInFlight + (2 * li
 std::uint64_t Repairer::add_holes(const Stream& stream, std::uint64_t room, RepairRequest& request, Time now) const {
   const bool stuck = now - stream.repair.since > foreign_patience();
   std::uint64_t asked = 0;
-  std::uint64_t from = stream.through + 1;
+  std::uint64_t from =
+      image_coming_ && stream.has_early && stream.repair.gone > 0 ? stream.early.begin()->first : stream.through + 1;
   for (auto held = stream.early.lower_bound(from);
        from <= stream.wanted && asked < room && request.runs.size() < RepairRequest::kMaxRuns; ++held) {
     while (stuck && held != stream.early.end() && held->second.empty()) {
@@ -266,7 +267,8 @@ void Repairer::send(const Round& round, Time now) {
   }
 }
 
-Time Repairer::poll(Time now) {
+Time Repairer::poll(Time now, bool image_coming) {
+  image_coming_ = image_coming;
   for (const RepairWindow::Request& request : window_.expire(now)) {
     settle(request, now);
   }

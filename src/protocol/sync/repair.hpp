@@ -25,7 +25,8 @@ class Repairer {
   void on_repair(NodeId from, const Update& update, Time now);
   void on_answered(const Answered& answer, Time now);
   void on_gone(NodeId from, const Gone& gone, Time now);
-  Time poll(Time now);
+  /// While `image_coming`, each stream's first hole is left to the image, and all that follows it is kept whole.
+  Time poll(Time now, bool image_coming = false);
 
   /// Repair would take too long, or the bodies are gone.
   [[nodiscard]] bool needs_snapshot() const { return needs_snapshot_; }
@@ -78,6 +79,7 @@ class Repairer {
   /// When the leaf last brought a repair that was new here.
   Time shared_repair_at_ = kLongAgo;
   bool needs_snapshot_ = false;
+  bool image_coming_ = false;
 };
 
 }  // namespace tallycast

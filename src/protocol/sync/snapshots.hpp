@@ -60,6 +60,8 @@ class SnapshotClient {
   /// Works while `wanted`, and finishes a transfer that has begun. With a `server`, it asks no other.
   Time poll(bool wanted, Time now, std::optional<NodeId> server = {});
   [[nodiscard]] bool busy() const { return transfer_.has_value(); }
+  /// Pages have begun to arrive.
+  [[nodiscard]] bool receiving() const { return transfer_ && transfer_->image != 0; }
   void on_wait(NodeId from, const SnapshotWait& wait, Time now);
   /// Returns the image that this page completes.
   std::optional<Buffer> on_page(NodeId from, const SnapshotPage& page, Time now);
