@@ -1,0 +1,30 @@
+# CI in rounds
+
+**Problem.** Five stages in turn took 27 minutes on 32 cores. And CI always had the public data beside it, so nobody saw that `./dev test`
+failed without it: given no rows, pytest called the function that names them on a placeholder.
+
+These are from a machine that was busy with other work, so they are rough.
+
+| work | cost |
+| --- | --- |
+| clang-tidy | 13 s of CPU a file over 26 files, so about 80 minutes for all 363 |
+| A release build | 12 minutes of CPU |
+| The simulator's tests | 216 s of CPU |
+| The cluster tests, without public data | 430 s one after another, at 0.7 cores on average |
+
+So the time is of two kinds: computing, which can fill the machine, and waiting on clusters, which leaves it idle but must not be starved.
+
+| option | why not |
+| --- | --- |
+| Start all five stages at once | The compilers would starve the cluster tests of whichever build finished first. |
+| Run lint at idle priority beside the cluster tests | It would still share caches and sibling threads with tests that play floods in real time. Not measured. |
+| One ctest over all three builds | Their tests have the same names. |
+
+The script therefore runs all the computing together, then the cluster tests of the three builds together, then the few that need the
+machine alone. `RUN_SERIAL` holds only within one ctest, so those carry a label. Of the capture tests only one needs that, so it is now
+an entry of its own. The thread sanitizer compiles 306 files where the address sanitizer compiles 376.
+
+The plain tests run in a copy of the tracked files. A switch that hid the data would have proved only that the switch works.
+
+The first build's `memcpy` warning came from link-time optimization. Appending with `insert` gave seven or more warnings in its place, and
+taking the offset before `resize` gave none.
