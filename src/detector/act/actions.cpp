@@ -1,7 +1,5 @@
 #include "detector/act/actions.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <condition_variable>
 #include <csignal>
@@ -15,7 +13,7 @@
 #include "detector/act/announcer.hpp"
 #include "detector/act/backup.hpp"
 #include "detector/act/board_file.hpp"
-#include "detector/act/coordinator.hpp"
+#include "detector/act/condition.hpp"
 #include "detector/act/notifier.hpp"
 
 namespace tallycast::act {
@@ -30,7 +28,7 @@ constexpr Duration kLongestStep = std::chrono::milliseconds(100);
 constexpr Duration kShortStep = std::chrono::milliseconds(5);
 /// How long a stop waits for a ban script.
 constexpr Duration kScriptGrace = std::chrono::seconds(5);
-/// How long to wait for an order to be saved, for the backup at a first start, or before naming a silent actor.
+/// How long to wait for an order to be saved, and for the backup at a first start.
 constexpr Duration kPatience = std::chrono::seconds(2);
 
 void block_sigpipe() {
@@ -233,7 +231,10 @@ class Actions::Actor {
     notifier_.configure(settings->config);
     const bool has_more = do_deeds(lock);
     hurry_ = has_more || speaker_.is_expecting || !notifier_.scripts().running().empty();
-    report_.set(condition(Clock::now()));
+    count_changes(coordinator_.plan());
+    Condition condition = condition_of(coordinator_, settings_->config.exabgp, speaker_, disk_trouble_, Clock::now());
+    condition.backed_up = backed_up_ ? backed_up_->size() : 0;
+    report_.set(std::move(condition));
   }
 
   /// A leader on this host may have been killed between an action and its next message.
@@ -306,57 +307,13 @@ class Actions::Actor {
       lock.unlock();
       const bool is_done = notifier_.perform(deed, file_.note(deed.record), Clock::now());
       lock.lock();
-      const Subject subject = deed.record.subject;
       if (is_done) {
         has_acted = true;
         board().merge(std::move(deed.record));
         changed_.notify_all();
       }
-      if (subject.kind == RecordKind::kScript && !scripts.running().contains(*subject.target.prefix)) {
-        coordinator_.script_ended(*subject.target.prefix);
-      }
     }
     return has_acted;
-  }
-
-  Condition condition(Time now) {
-    const ExabgpConfig& exabgp = settings_->config.exabgp;
-    Condition condition{.exabgp_wanted = !exabgp.pipe.empty()};
-    if (!crew().is_actor() || !coordinator_.has_work()) {
-      return condition;
-    }
-    const Plan& plan = coordinator_.plan();
-    count_changes(plan);
-    condition.in_force = crew().leads() ? plan.bans.size() : 0;
-    condition.backed_up = backed_up_ ? backed_up_->size() : 0;
-    condition.routes_missing = coordinator_.missing_routes(now);
-    condition.exabgp_up = speaker_.speaks;
-    condition.exabgp_down = condition.exabgp_wanted && !speaker_.speaks;
-    std::vector<std::string>& problems = condition.problems;
-    if (!speaker_.trouble.empty()) {
-      problems.push_back(fmt::format("Actions: {}.", speaker_.trouble));
-      if (std::ranges::none_of(crew().standings(now), &Standing::speaks)) {
-        problems.emplace_back("Actions: every actor's ExaBGP is down, so no attack is blackholed or filtered.");
-      }
-    }
-    if (!plan.waiting.empty()) {
-      problems.push_back(
-          fmt::format("Actions: max_announcements is {}, so routes wait for room: {} in all, and first that for {}. "
-                      "Raise it, or lift "
-                      "other bans.",
-                      exabgp.max_announcements, plan.waiting.size(), plan.waiting.front().prefix.to_string()));
-    }
-    if (!disk_trouble_.empty()) {
-      problems.push_back(fmt::format("Actions: this actor's bans will not outlast a restart: {}.", disk_trouble_));
-    }
-    for (const std::uint16_t actor : crew().actors()) {
-      if (!crew().is_alive(actor, now - kPatience)) {
-        problems.push_back(fmt::format(
-            "Replica {} does not answer over HTTP, so that actor may have other bans, and scripts may run twice.",
-            actor));
-      }
-    }
-    return condition;
   }
 
   void count_changes(const Plan& plan) {

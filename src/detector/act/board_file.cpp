@@ -93,7 +93,8 @@ void BoardFile::remove() {
 
 bool BoardFile::sync() const {
   return std::ranges::all_of(std::array{path_, path_.parent_path()}, [](const std::filesystem::path& path) {
-    return ::fsync(Descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC)).fd()) == 0;
+    const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    return file.fd() >= 0 && ::fsync(file.fd()) == 0;
   });
 }
 

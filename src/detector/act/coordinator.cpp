@@ -19,9 +19,12 @@ constexpr unsigned kIdBits = 16;
 constexpr Duration kLeastRenewal = std::chrono::seconds(1);
 
 constexpr std::size_t kMostScripts = 8;
-/// Each takes a tenth of a millisecond, and a step must stay well within a takeover time.
+/// In one step, which must stay well within a takeover time.
 constexpr std::size_t kMostLines = 64;
+constexpr std::size_t kMostWishesWritten = 512;
 constexpr std::array kNotices{RecordKind::kScript, RecordKind::kBanLine, RecordKind::kRouteLine};
+
+Target target_of(const Verdict& verdict) { return {verdict.prefix, verdict.prefix ? "" : verdict.alert.rule}; }
 
 Subject order_for(const Prefix& prefix) { return {RecordKind::kOrder, {prefix}}; }
 
@@ -37,9 +40,22 @@ void Coordinator::configure(Rules rules, Time now) {
   planned_at_.reset();
 }
 
+void Coordinator::want(std::vector<Verdict> verdicts) {
+  verdicts_ = std::move(verdicts);
+  left_out_ = verdicts_.size() - std::min(verdicts_.size(), kMostWishes);
+  if (left_out_ != 0) {
+    const auto fresh =
+        std::ranges::partition(verdicts_, [&](const Verdict& it) { return wished_.contains(target_of(it)); });
+    std::ranges::nth_element(fresh, verdicts_.begin() + kMostWishes, std::greater(),
+                             [](const Verdict& it) { return it.rate.bits_per_s; });
+    verdicts_.resize(kMostWishes);
+  }
+}
+
 std::uint64_t Coordinator::stamp(Time now) {
   const auto wall = static_cast<std::uint64_t>((wall_at_birth_ + (now - born_)) / kStampUnit);
-  last_stamp_ = std::max((std::max(last_stamp_, board_.latest_stamp()) >> kIdBits) + 1, wall) << kIdBits | 2U * id_;
+  last_stamp_ =
+      std::max((std::max(last_stamp_, board_.latest_stamp()) >> kIdBits) + 1, wall) << kIdBits | 2 * std::uint64_t{id_};
   return last_stamp_;
 }
 
@@ -70,7 +86,7 @@ std::vector<std::string> Coordinator::step(Time now) {
 }
 
 Record Coordinator::wish_for(const Verdict& verdict) const {
-  Record wish{.subject = {RecordKind::kWish, {verdict.prefix, verdict.prefix ? "" : verdict.alert.rule}},
+  Record wish{.subject = {RecordKind::kWish, target_of(verdict)},
               .on = true,
               .at = verdict.alert.started,
               .until = verdict.until + kGrace,
@@ -91,15 +107,20 @@ Record Coordinator::wish_for(const Verdict& verdict) const {
 
 void Coordinator::state_wishes(Time now) {
   std::set<Target> before = std::exchange(wished_, {});
+  std::size_t written = 0;
   for (const Verdict& verdict : verdicts_) {
     Record wish = wish_for(verdict);
     if (wish.until <= now || rules_.config.watch_only()) {
       continue;
     }
-    wished_.insert(wish.subject.target);
     const Record* old = before.erase(wish.subject.target) == 0 ? nullptr : board_.find(wish.subject);
-    if (old == nullptr || old->filters != wish.filters || old->at != wish.at ||
-        std::chrono::abs(wish.until - old->until) > std::max(kLeastRenewal, (old->until - now) / 8)) {
+    const bool is_due = old == nullptr || old->filters != wish.filters || old->at != wish.at ||
+                        std::chrono::abs(wish.until - old->until) > std::max(kLeastRenewal, (old->until - now) / 8);
+    const bool writes = is_due && ++written <= kMostWishesWritten;
+    if (writes || old != nullptr) {
+      wished_.insert(wish.subject.target);
+    }
+    if (writes) {
       wish.text = rules_.describe(verdict);
       write(std::move(wish), now);
     }
@@ -235,17 +256,11 @@ bool Coordinator::may_lift(const Record& told, Time now) const {
   return !runs_elsewhere(told, now) && (told.on ? !is_early : told.in_doubt || told.runs < kMostRuns);
 }
 
-std::vector<Coordinator::Deed> Coordinator::due_deeds(const std::set<Prefix>& running, Time now) {
+std::vector<Coordinator::Deed> Coordinator::due_deeds(const std::map<Subject, const Plan::Item*>& due, Time now) const {
   std::vector<Deed> deeds;
   const bool leads = crew_.leads();
-  const std::map<Subject, const Plan::Item*> due = due_notices(now);
   for (const RecordKind kind : kNotices) {
     for (const Record& told : board_.of(kind)) {
-      // A run here that was killed, or was an earlier life's, must not keep the leader waiting.
-      const bool is_cut_short = told.runner == id_ && !running.contains(*told.subject.target.prefix);
-      if (is_cut_short && (told.on || told.runs >= kMostRuns || due.contains(told.subject))) {
-        script_ended(*told.subject.target.prefix);
-      }
       // An actor that has stepped down still sees its own unban scripts through.
       const bool is_mine = leads || (told.runner == id_ && !told.on && crew_.is_settled(now));
       if (is_mine && told.is_open() && !due.contains(told.subject) && may_lift(told, now)) {
@@ -266,10 +281,18 @@ std::vector<Coordinator::Deed> Coordinator::due_deeds(const std::set<Prefix>& ru
 }
 
 std::vector<Coordinator::Deed> Coordinator::deeds(const std::set<Prefix>& running, Time now) {
+  const std::map<Subject, const Plan::Item*> due = due_notices(now);
+  for (const Record& told : board_.of(RecordKind::kScript)) {
+    // A run here that was killed, or was an earlier life's, must not keep the leader waiting.
+    const bool is_cut_short = told.runner == id_ && !running.contains(*told.subject.target.prefix);
+    if (is_cut_short && (told.on || told.runs >= kMostRuns || due.contains(told.subject))) {
+      script_ended(*told.subject.target.prefix);
+    }
+  }
   std::vector<Deed> deeds;
   std::size_t scripts = running.size();
   std::size_t lines = 0;
-  for (Deed& deed : due_deeds(running, now)) {
+  for (Deed& deed : due_deeds(due, now)) {
     Record& record = deed.record;
     const bool is_script = record.subject.kind == RecordKind::kScript;
     if (is_script ? running.contains(*record.subject.target.prefix) || ++scripts > kMostScripts

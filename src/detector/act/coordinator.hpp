@@ -21,6 +21,8 @@ class Coordinator {
  public:
   /// How long a wish outlasts its verdict's time, so that a restarted actor can prove the flood again.
   static constexpr Duration kGrace = std::chrono::seconds(3);
+  /// With more, a step would take so long that the actor seemed dead. Older wishes stay, and larger floods go first.
+  static constexpr std::size_t kMostWishes = 4096;
   /// An unban script that is cut short is started up to this many times.
   static constexpr unsigned kMostRuns = 3;
 
@@ -45,7 +47,9 @@ class Coordinator {
 
   void configure(Rules rules, Time now);
   /// The whole set that this actor's evidence calls for.
-  void want(std::vector<Verdict> verdicts) { verdicts_ = std::move(verdicts); }
+  void want(std::vector<Verdict> verdicts);
+  /// How many of them are beyond kMostWishes, and wait for room.
+  [[nodiscard]] std::size_t left_out() const { return left_out_; }
   /// As Crew::step(). Returns a sentence for each ban by hand that it has lifted, because the rules now forbid it.
   std::vector<std::string> step(Time now);
 
@@ -78,7 +82,7 @@ class Coordinator {
   [[nodiscard]] bool is_accepted(std::uint64_t route, Time now) const;
   /// What the outputs should have been told, each with the plan's reason for it.
   std::map<Subject, const Plan::Item*> due_notices(Time now);
-  std::vector<Deed> due_deeds(const std::set<ingest::Prefix>& running, Time now);
+  [[nodiscard]] std::vector<Deed> due_deeds(const std::map<Subject, const Plan::Item*>& due, Time now) const;
   /// For an open record of a ban or route that the plan lacks.
   [[nodiscard]] bool may_lift(const Record& told, Time now) const;
   [[nodiscard]] bool runs_elsewhere(const Record& told, Time now) const;
@@ -91,6 +95,7 @@ class Coordinator {
   Board board_;
   Crew crew_;
   std::vector<Verdict> verdicts_;
+  std::size_t left_out_ = 0;
   /// The targets of this life's wishes. Those of an earlier life are left to lapse, since a blackhole hides its attack.
   std::set<Target> wished_;
   Plan plan_;

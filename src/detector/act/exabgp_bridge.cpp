@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "detector/act/speaker.hpp"
+#include "detector/ingest/text.hpp"
 
 namespace tallycast::act {
 namespace {
@@ -39,8 +40,8 @@ bool read_lines(int file, std::string& text, const std::function<void(std::strin
 class Bequest {
  public:
   explicit Bequest(const std::filesystem::path& pipe)
-      : name_(fmt::format("/tallycast-bridge-1-{}-{:x}", ::geteuid(),
-                          route_id(std::filesystem::canonical(pipe).string()))) {}
+      : name_(fmt::format("/tallycast-bridge-1-{}-{}", ::geteuid(),
+                          ingest::sha256_hex({std::as_bytes(std::span(pipe.native()))}))) {}
 
   void read(const std::function<void(std::string_view)>& handle) const {
     std::string text;
@@ -100,7 +101,7 @@ void update_receipts(const Descriptor& pipe, std::map<std::uint64_t, Receipt>& g
 void run_exabgp_bridge(const std::filesystem::path& pipe) {
   const Descriptor input = open_to_read(pipe);
   Speaker speaker;
-  Bequest bequest(pipe);
+  Bequest bequest(std::filesystem::canonical(pipe));
   bequest.read([&](std::string_view line) { speaker.take(line, Clock::now(), kInheritedLease); });
   std::map<std::uint64_t, Receipt> given;
   std::string commands;

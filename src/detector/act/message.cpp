@@ -77,6 +77,9 @@ Record record_in(const Json& json) {
                 .history = json.at("history"),
                 .in_doubt = json.at("in_doubt")};
   const RecordKind kind = record.subject.kind;
+  if (kind > RecordKind::kRestored || (record.runner && kind != RecordKind::kScript)) {
+    throw Error("a record is of no known kind");
+  }
   if (!json.at("prefix").is_null()) {
     record.subject.target.prefix = ingest::Prefix::parse(json.at("prefix").get<std::string>());
   } else if (kind != RecordKind::kWish && kind != RecordKind::kBanLine && kind != RecordKind::kRestored) {

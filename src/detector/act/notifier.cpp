@@ -23,12 +23,17 @@ bool Notifier::perform(const Coordinator::Deed& deed, const Write& note, Time no
   if (record.subject.kind != RecordKind::kScript) {
     return json_lines_.empty() || append(line_for(deed), note);
   }
+  const ingest::Prefix& prefix = *record.subject.target.prefix;
+  if (script_.path.empty()) {
+    report_->count(Event::kScriptFailure, prefix.to_string() + " was banned by a script that the rules no longer name");
+    return true;
+  }
+  const bool has_started = scripts_.start({script_, prefix, record.packets_per_s, record.on, line_for(deed)}, now);
   // The note comes second, so that a kill in between repeats the script instead of losing it.
-  if (!script_.path.empty() &&
-      scripts_.start({script_, *record.subject.target.prefix, record.packets_per_s, record.on, line_for(deed)}, now)) {
+  if (has_started) {
     std::ignore = ::write(note.fd, note.text.data(), note.text.size());
   }
-  return true;
+  return has_started;
 }
 
 std::string Notifier::line_for(const Coordinator::Deed& deed) const {

@@ -68,18 +68,20 @@ std::string Speaker::next_round(Time now) {
 }
 
 std::string Speaker::due_commands(Round& round) {
-  std::string text;
+  std::string announcements;
+  std::string withdrawals;
   for (const bool suspects : {false, true}) {
     for (auto& [id, lease] : leases_) {
       if (lease.due && lease.suspect == suspects && round.routes.size() < (suspects ? 1 : kMostInRound)) {
         lease.due = false;
         round.routes.push_back(id);
-        // Announcements go first, so that traffic is not let in while one route gives way to another.
-        text = lease.withdrawn ? text + withdraw_command(lease.command) + "\n" : lease.command + "\n" + text;
+        (lease.withdrawn ? withdrawals : announcements) +=
+            (lease.withdrawn ? withdraw_command(lease.command) : lease.command) + "\n";
       }
     }
   }
-  return text;
+  // In this order, traffic is not let in while one route gives way to another.
+  return announcements + withdrawals;
 }
 
 std::string Speaker::probe(Round& round) const {

@@ -178,11 +178,11 @@ void TrafficReplica::activate() {
 void TrafficReplica::follow_actors() {
   const bool is_actor =
       std::ranges::count(detection_.configuration()->rules.actions.actors_in(roster_->get()->cluster), id_) != 0;
-  auto tracker = is_actor && !tracker_ ? make_tracker(*actions_) : nullptr;
+  if (is_actor && !tracker_) {
+    std::unique_ptr<AttackTracker> tracker = make_tracker(*actions_);
+    replica_.exclusively([&] { tracker_.swap(tracker); });
+  }
   replica_.exclusively([&] {
-    if (tracker) {
-      tracker_ = std::move(tracker);
-    }
     if (!is_actor_.exchange(is_actor) && is_actor) {
       std::ranges::for_each(detection_.detector().active_alerts(),
                             [this](const detect::Alert& alert) { on_alert(alert); });

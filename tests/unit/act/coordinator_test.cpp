@@ -301,6 +301,24 @@ TEST(Coordinator, ABoardOfAnySizeReachesAnEmptyActorBeforeItActs) {
   EXPECT_TRUE(std::ranges::all_of(world.told, [](const auto& told) { return told.second == "b"; }));
 }
 
+TEST(Coordinator, VictimsBeyondTheLimitWaitAndPushNoBanOut) {
+  World world;
+  world.config.script.path.clear();
+  world.kill(1);
+  world.kill(2);
+  world.configure(0);
+  world.floods = {victim(9999)};
+  world.run(kStep);
+  for (unsigned number = 0; number < Coordinator::kMostWishes; ++number) {
+    world.floods.insert(victim(number));
+  }
+  world.run(10 * kStep);
+  const std::vector<Ban> bans = world.at(0).bans(world.clock(0));
+  EXPECT_EQ(bans.size(), Coordinator::kMostWishes);
+  EXPECT_EQ(bans.back().prefix, victim(9999));
+  EXPECT_EQ(world.at(0).left_out(), 1U);
+}
+
 void disturb(World& world, std::mt19937& random, bool may_cut) {
   const auto id = static_cast<std::uint16_t>(random() % 3);
   World::Actor& actor = world.actors[id];
@@ -310,8 +328,10 @@ void disturb(World& world, std::mt19937& random, bool may_cut) {
     world.floods.insert(prefix);
   } else if (event == 2) {
     actor.running ? world.kill(id) : world.start(id);
-  } else if (event == 3 || event == 4) {
-    (event == 3 ? actor.paused : actor.cut_off) ^= event == 3 || may_cut;
+  } else if (event == 3) {
+    actor.paused = !actor.paused;
+  } else if (event == 4) {
+    actor.cut_off = may_cut && !actor.cut_off;
   } else if (event > 4 && actor.running && !actor.paused && world.at(id).crew().is_settled(world.clock(id))) {
     event == 5 ? world.ban(id, prefix) : world.unban(id, std::nullopt);
   }

@@ -111,7 +111,7 @@ TEST_F(Notifying, AScriptThatFailsOrIsMissingIsReported) {
   EXPECT_EQ(finish_scripts(), 1U);
   EXPECT_THAT(report.problems(), ElementsAre(HasSubstr("exited with status 7")));
   config.script.path = folder / "missing";
-  tell(RecordKind::kScript, "10.0.1.7", true);
+  EXPECT_FALSE(tell(RecordKind::kScript, "10.0.1.7", true)) << "it has not run, so it is tried again";
   EXPECT_THAT(report.problems(), ElementsAre(HasSubstr("No such file")));
 }
 

@@ -1,0 +1,53 @@
+#include "detector/act/condition.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace tallycast::act {
+
+Condition condition_of(Coordinator& coordinator, const ExabgpConfig& exabgp, const Announcer::State& speaker,
+                       const std::string& disk_trouble, Time now) {
+  // An actor that restarts is not named.
+  constexpr Duration kPatience = std::chrono::seconds(2);
+  const Crew& crew = coordinator.crew();
+  Condition condition{.exabgp_wanted = !exabgp.pipe.empty()};
+  if (!crew.is_actor() || !coordinator.has_work()) {
+    return condition;
+  }
+  const Plan& plan = coordinator.plan();
+  condition.in_force = crew.leads() ? plan.bans.size() : 0;
+  condition.routes_missing = coordinator.missing_routes(now);
+  condition.exabgp_up = speaker.speaks;
+  condition.exabgp_down = condition.exabgp_wanted && !speaker.speaks;
+  std::vector<std::string>& problems = condition.problems;
+  if (!speaker.trouble.empty()) {
+    problems.push_back(fmt::format("Actions: {}.", speaker.trouble));
+    if (std::ranges::none_of(crew.standings(now), &Standing::speaks)) {
+      problems.emplace_back("Actions: every actor's ExaBGP is down, so no attack is blackholed or filtered.");
+    }
+  }
+  if (!plan.waiting.empty()) {
+    problems.push_back(
+        fmt::format("Actions: max_announcements is {}, so routes wait for room: {} in all, and first that for {}. "
+                    "Raise it, or lift other bans.",
+                    exabgp.max_announcements, plan.waiting.size(), plan.waiting.front().prefix.to_string()));
+  }
+  if (coordinator.left_out() != 0) {
+    problems.push_back(fmt::format("Actions: {} victims wait to be banned, as an actor bans at most {} at once.",
+                                   coordinator.left_out(), Coordinator::kMostWishes));
+  }
+  if (!disk_trouble.empty()) {
+    problems.push_back(fmt::format("Actions: this actor's bans will not outlast a restart: {}.", disk_trouble));
+  }
+  for (const std::uint16_t actor : crew.actors()) {
+    if (!crew.is_alive(actor, now - kPatience)) {
+      problems.push_back(fmt::format(
+          "Replica {} does not answer over HTTP, so that actor may have other bans, and scripts may run twice.",
+          actor));
+    }
+  }
+  return condition;
+}
+
+}  // namespace tallycast::act
