@@ -70,6 +70,13 @@ therefore carry a version vector, and opposite runs that knew nothing of each ot
 
 The test of 0.3.0's folders found that only the first actor to read the backup read its own notes.
 
+On a machine with three times more work than cores, the test of a kill inside an action failed twice:
+
+- An actor withdrew a route and was killed before it had told the others why. They shared its pipe, found the route gone,
+  and announced it again. A withdrawal now waits until the other live actors have its cause. Giving each actor a lease of its own
+  would have kept an unbanned route out for 15 s after an actor's death.
+- A new leader read the file of a stalled one, and took the lapsed wishes in it too. That gave a ban of 5 ms.
+
 RESULTS
 
 ## What it cost

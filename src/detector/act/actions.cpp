@@ -166,7 +166,9 @@ class Actions::Actor {
 
   void merge(std::vector<Record> records) {
     for (Record& record : records) {
-      board().merge(std::move(record));
+      if (!record.has_lapsed(Clock::now())) {
+        board().merge(std::move(record));
+      }
     }
   }
 
@@ -182,12 +184,9 @@ class Actions::Actor {
   /// Waits until the other actors that are alive have the board as it is now. True if it would also outlast this one.
   bool save(Lock& lock) {
     const std::uint64_t serial = board().serial();
-    const auto lacks_it = [&](std::uint16_t it) {
-      return !crew().has(it, serial) && crew().is_alive(it, Clock::now());
-    };
     ask_for_step();
     changed_.wait_for(lock, kPatience, [&] {
-      return (written_ >= serial || !disk_trouble_.empty()) && std::ranges::none_of(crew().actors(), lacks_it);
+      return (written_ >= serial || !disk_trouble_.empty()) && crew().shared_serial(Clock::now()) >= serial;
     });
     const bool is_written = written_ >= serial;
     const bool is_copied =
@@ -259,9 +258,9 @@ class Actions::Actor {
       announcer_.forget();
       speaker_ = {};
     } else if (crew().is_settled(Clock::now())) {
-      const std::map<Route, std::uint64_t> routes = coordinator_.plan().routes;
+      const Announcer::Wanted wanted{coordinator_.plan().routes, board().serial(), crew().shared_serial(Clock::now())};
       lock.unlock();
-      speaker_ = announcer_.keep(routes, config, Clock::now());
+      speaker_ = announcer_.keep(wanted, config, Clock::now());
       lock.lock();
     }
     crew().set_speaker(speaker_.speaks, speaker_.accepted);

@@ -33,17 +33,17 @@ bool send(const Descriptor& pipe, const std::string& command) {
 
 }  // namespace
 
-Announcer::State Announcer::keep(const std::map<Route, std::uint64_t>& routes, const ExabgpConfig& config, Time now) {
+Announcer::State Announcer::keep(const Wanted& wanted, const ExabgpConfig& config, Time now) {
   if (config.pipe != pipe_) {
     try {
-      withdraw_all_but({}, open_pipe(std::exchange(pipe_, config.pipe)));
+      withdraw_all_but({.shared_serial = UINT64_MAX}, open_pipe(std::exchange(pipe_, config.pipe)), now);
       leases_.clear();
     } catch (const Error&) {
       leases_.clear();  // A bridge that cannot be told withdraws the routes when their leases end.
     }
   }
   try {
-    return pipe_.empty() ? State{} : keep_on_pipe(routes, config, now);
+    return pipe_.empty() ? State{} : keep_on_pipe(wanted, config, now);
   } catch (const Error& error) {
     for (auto& [route, lease] : leases_) {
       lease.began = now;
@@ -54,23 +54,32 @@ Announcer::State Announcer::keep(const std::map<Route, std::uint64_t>& routes, c
   }
 }
 
-void Announcer::withdraw_all_but(const std::map<Route, std::uint64_t>& routes, const Descriptor& pipe) {
-  std::erase_if(leases_, [&](const auto& lease) {
-    const bool is_gone = !routes.contains(lease.first) && send(pipe, withdraw_command(lease.second.command));
-    if (is_gone) {
-      report_->count(Event::kWithdraw);
+bool Announcer::withdraw_all_but(const Wanted& wanted, const Descriptor& pipe, Time now) {
+  bool waits = false;
+  for (auto next = leases_.begin(); next != leases_.end();) {
+    const auto lease = next++;
+    auto& dropped = lease->second.dropped;
+    if (wanted.routes.contains(lease->first)) {
+      dropped.reset();
+      continue;
     }
-    return is_gone;
-  });
+    dropped = dropped.value_or(std::pair(wanted.serial, now));
+    if (wanted.shared_serial < dropped->first && now - dropped->second < kRenewal) {
+      waits = true;
+    } else if (send(pipe, withdraw_command(lease->second.command))) {
+      report_->count(Event::kWithdraw);
+      leases_.erase(lease);
+    }
+  }
+  return waits;
 }
 
-Announcer::State Announcer::keep_on_pipe(const std::map<Route, std::uint64_t>& routes, const ExabgpConfig& config,
-                                         Time now) {
+Announcer::State Announcer::keep_on_pipe(const Wanted& wanted, const ExabgpConfig& config, Time now) {
   const Descriptor pipe = open_pipe(config.pipe);
   const bool stuck = is_stuck(pipe, now);
   State state{.speaks = true};
   // New routes go first, so that traffic is not let in while a Flowspec rule gives way to a blackhole.
-  for (const auto& [route, id] : routes) {
+  for (const auto& [route, id] : wanted.routes) {
     const auto [found, is_new] = leases_.try_emplace(route);
     Lease& lease = found->second;
     if (std::string command = announce_command(route, config); command != lease.command) {
@@ -88,7 +97,7 @@ Announcer::State Announcer::keep_on_pipe(const std::map<Route, std::uint64_t>& r
       state.is_expecting = state.is_expecting || now - lease.began < kRecheck;
     }
   }
-  withdraw_all_but(routes, pipe);
+  state.is_expecting = withdraw_all_but(wanted, pipe, now) || state.is_expecting;
   const Receipt speaker = receipt_for(pipe, kSpeakerId);
   if (stuck || speaker == Receipt::kNone) {
     throw Error(
@@ -107,6 +116,8 @@ void Announcer::renew(const Descriptor& pipe, std::uint64_t id, Lease& lease, Ti
   if (lease.receipt == Receipt::kNone || now - lease.checked >= kRecheck) {
     const Receipt before = std::exchange(lease.receipt, receipt_for(pipe, id));
     lease.checked = now;
+    // Another actor may have withdrawn it, a moment before this one would.
+    lease.sent = lease.receipt != before && lease.receipt == Receipt::kNone ? now : lease.sent;
     if (lease.receipt != before && lease.receipt == Receipt::kRefused) {
       report_->count(Event::kExabgpFailure);
     }

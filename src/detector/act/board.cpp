@@ -42,7 +42,7 @@ void Board::merge(Record record, std::uint64_t source) {
 bool Board::prune(Time now) {
   std::vector<const Record*> dropped;
   for (const Record& wish : of(RecordKind::kWish)) {
-    if (wish.until < now) {
+    if (wish.has_lapsed(now)) {
       dropped.push_back(&wish);
     }
   }

@@ -64,6 +64,7 @@ struct Record {
   /// Two actors told the script opposite things, and neither knew of the other. Stamps cannot say which came last.
   bool in_doubt = false;
 
+  [[nodiscard]] bool has_lapsed(Time now) const { return subject.kind == RecordKind::kWish && until < now; }
   /// The output may hold a ban, or its script has yet to finish.
   [[nodiscard]] bool is_open() const { return on || in_doubt || runner; }
 };

@@ -110,7 +110,7 @@ bool Crew::hear(Message message, Time now) {
   for (Record& record : message.records) {
     shift(record, peer.offset);
     // One that has lapsed would go round the actors for ever, since each would take it for new.
-    if (record.subject.kind != RecordKind::kWish || record.until >= now) {
+    if (!record.has_lapsed(now)) {
       board_->merge(std::move(record), message.life);
     }
   }
@@ -142,6 +142,16 @@ bool Crew::is_alive(std::uint16_t actor, Time now) const {
 bool Crew::has(std::uint16_t actor, std::uint64_t serial) const {
   const auto peer = peers_.find(actor);
   return actor == id_ || (peer != peers_.end() && peer->second.given >= serial);
+}
+
+std::uint64_t Crew::shared_serial(Time now) const {
+  std::uint64_t serial = board_->serial();
+  for (const std::uint16_t actor : actors_) {
+    if (actor != id_ && is_alive(actor, now)) {
+      serial = std::min(serial, peers_.contains(actor) ? peers_.at(actor).given : 0);
+    }
+  }
+  return serial;
 }
 
 bool Crew::has_news(std::uint16_t actor) const {

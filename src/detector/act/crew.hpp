@@ -39,6 +39,8 @@ class Crew {
   [[nodiscard]] bool is_alive(std::uint16_t actor, Time now) const;
   /// Whether that actor has this board up to the serial.
   [[nodiscard]] bool has(std::uint16_t actor, std::uint64_t serial) const;
+  /// How far every actor that is alive has this board.
+  [[nodiscard]] std::uint64_t shared_serial(Time now) const;
   /// Whether a message would tell that actor anything, or its answer this one.
   [[nodiscard]] bool has_news(std::uint16_t actor) const;
   /// Of this actor and those that are alive.

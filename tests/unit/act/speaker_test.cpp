@@ -113,16 +113,35 @@ TEST(Announcer, APipeThatIsUnreadStuckOrNoPipeIsReportedAndHoldsNothingUp) {
     routes[route] = route_id(route);
   }
   const Time now = Clock::now();
-  EXPECT_THAT(announcer.keep(routes, {.pipe = folder.script("file", "")}, now).trouble, HasSubstr("not a named pipe"));
+  EXPECT_THAT(announcer.keep({routes}, {.pipe = folder.script("file", "")}, now).trouble,
+              HasSubstr("not a named pipe"));
   const ExabgpConfig config{.pipe = folder.pipe("pipe")};
-  EXPECT_THAT(announcer.keep(routes, config, now).trouble, HasSubstr("nothing is reading"));
+  EXPECT_THAT(announcer.keep({routes}, config, now).trouble, HasSubstr("nothing is reading"));
 
   const Descriptor bridge(::open(config.pipe.c_str(), O_RDWR | O_CLOEXEC));
   give_receipt(bridge, kSpeakerId, Receipt::kAccepted);
   give_receipt(bridge, routes.begin()->second, Receipt::kAccepted);
-  EXPECT_THAT(announcer.keep(routes, config, now).accepted, ElementsAre(routes.begin()->second));
-  EXPECT_TRUE(announcer.keep(routes, config, now + 1s).speaks);
-  EXPECT_THAT(announcer.keep(routes, config, now + 7s).trouble, HasSubstr("is stuck"));
+  EXPECT_THAT(announcer.keep({routes}, config, now).accepted, ElementsAre(routes.begin()->second));
+  EXPECT_TRUE(announcer.keep({routes}, config, now + 1s).speaks);
+  EXPECT_THAT(announcer.keep({routes}, config, now + 7s).trouble, HasSubstr("is stuck"));
+}
+
+TEST(Announcer, AWithdrawalWaitsUntilTheOtherActorsKnowItsCause) {
+  const Folder folder;
+  Report report;
+  Announcer announcer(report);
+  const ExabgpConfig config{.pipe = folder.pipe("pipe")};
+  const Descriptor bridge(::open(config.pipe.c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC));
+  const auto sent = [&](const Announcer::Wanted& wanted) {
+    announcer.keep(wanted, config, Time(1000s));
+    std::string text(1000, ' ');
+    text.resize(std::max<ssize_t>(::read(bridge.fd(), text.data(), text.size()), 0));
+    return text;
+  };
+  EXPECT_EQ(sent({{{blackhole("10.0.0.1"), 1}}, 5, 0}),
+            "announce route 10.0.0.1/32 next-hop 192.0.2.1 community [ 65535:666 ]\n");
+  EXPECT_EQ(sent({{}, 6, 5}), "");
+  EXPECT_EQ(sent({{}, 7, 6}), "withdraw route 10.0.0.1/32 next-hop 192.0.2.1\n");
 }
 
 }  // namespace
