@@ -71,12 +71,13 @@ def test_another_replica_acts_for_a_dead_one(up, tmp_path, outputs, killed):
     assert [line["actor"] for line in outputs.lines() if line["action"] == "withdraw"] in ([1], [2])
 
 
-def kill_at_next_write(node, folder):
-    """The kernel kills the node inside its write to any file in the folder."""
+def kill_at_next_write(node, folder, cause=lambda: None):
+    """The kernel kills the node inside its write to any file in the folder, which `cause` may bring about."""
     file = os.open(folder, os.O_RDONLY)
     fcntl.fcntl(file, fcntl.F_SETOWN, node.pid)
     fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGKILL)
     fcntl.fcntl(file, fcntl.F_NOTIFY, fcntl.DN_MODIFY)
+    cause()
     eventually(node.gone)
     os.close(file)
 
@@ -98,6 +99,35 @@ def test_a_kill_in_the_middle_of_an_action_repeats_nothing(up, tmp_path, outputs
     cluster.stop()
     assert outputs.speaker.commands() == [("announce", VICTIM), ("withdraw", VICTIM)]
     assert outputs.logged() == ["announce", "ban", "unban", "withdraw"]
+
+
+@pytest.mark.parametrize("returns", [True, False])
+@pytest.mark.parametrize("moment", ["before ban", "after ban", "before unban"])
+def test_a_kill_around_the_start_of_a_script_neither_loses_nor_repeats_it(up, outputs, moment, returns):
+    cluster = up(rules=rules(f'[actions.script]\npath = "{outputs.script}"\n'))
+    first = cluster.replicas[0]
+    cluster.run("ban", HOST_V6)
+    eventually(lambda: first.metric("actions_backed_up") and outputs.told())
+    if moment == "after ban":
+        # It is tried until it can start, and the next write is then the note that it has.
+        outputs.script.chmod(0o644)
+        cluster.run("ban", HOST)
+        eventually(first.metric, "action_script_failures")
+        kill_at_next_write(first, first.data_dir, lambda: outputs.script.chmod(0o755))
+    elif moment == "before ban":
+        kill_at_next_write(first, first.data_dir, lambda: cluster.run("ban", HOST))
+    else:
+        cluster.run("ban", HOST)
+        eventually(lambda: first.metric("actions_backed_up") == 2 and len(outputs.told()) == 2)
+        kill_at_next_write(first, first.data_dir, lambda: cluster.run("unban", HOST))
+    if returns:
+        first.start()
+    if moment != "before unban":
+        eventually(lambda: len(outputs.told()) == 2)
+        cluster.run("unban", HOST)
+    eventually(lambda: len(outputs.told()) == 3)
+    cluster.stop()
+    assert outputs.told()[1:] == ["192.0.2.7 ban", "192.0.2.7 unban"]
 
 
 @pytest.mark.parametrize("fault", ["stop", "stop all", "crash all"])

@@ -24,6 +24,10 @@ bool same(const Record& a, const Record& b) {
 }  // namespace
 
 void Board::merge(Record record, std::uint64_t source) {
+  // One that was pruned would go round the actors, since each would take it for new.
+  if (!record.is_open() && record.stamp < kept_from_[record.subject.kind] && !slots_.contains(record.subject)) {
+    return;
+  }
   const auto [found, is_new] = slots_.try_emplace(record.subject);
   Slot& slot = found->second;
   if (!is_new) {
@@ -58,6 +62,7 @@ bool Board::prune(Time now) {
     if (off.size() > kMostKeptOff) {
       const auto kept = off.end() - kMostKeptOff;
       std::ranges::nth_element(off, kept, {}, &Record::stamp);
+      kept_from_[kind] = (*kept)->stamp;
       dropped.insert(dropped.end(), off.begin(), kept);
     }
   }

@@ -117,6 +117,8 @@ class Board {
 
   Slots slots_;
   std::map<std::uint64_t, Subject> by_serial_;
+  /// Records that are off and older than this stamp have been pruned.
+  std::map<RecordKind, std::uint64_t> kept_from_;
   std::uint64_t serial_ = 0;
   std::uint64_t latest_stamp_ = 0;
 };

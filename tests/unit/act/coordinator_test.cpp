@@ -353,6 +353,7 @@ TEST(Coordinator, UnderRandomFaultsTheActorsAgreeAndEverythingIsLifted) {
     }
     world.floods.clear();
     world.run(kLinger + Coordinator::kGrace + 1s);
+    ASSERT_TRUE(world.at(seed % 3).board().of(RecordKind::kWish).empty());
     const std::vector<Prefix> routes = world.routes(0);
     ASSERT_EQ(world.routes(1), routes);
     ASSERT_EQ(world.routes(2), routes);

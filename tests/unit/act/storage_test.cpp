@@ -60,6 +60,36 @@ TEST(BoardFile, OneOfALaterReleaseIsRefused) {
   EXPECT_THAT([&] { BoardFile(folder / "").read(); }, testing::ThrowsMessage<Error>(HasSubstr("has version 2")));
 }
 
+TEST(Backup, ABanOfRelease020IsStillRead) {
+  // A route for key 77, which follows from its ban, and a ban for key 1 at 123,456 packets a second.
+  const std::array stored{Counts{0x4d00000005, 0x1e240ff93dbd2}, Counts{0x100000005, 0x1e240d4704cc0}};
+  const std::vector<Record> records = decode_backup(stored, {}, *table_of({"10.0.0.0/24", "10.0.1.0/24"}), {});
+  ASSERT_THAT(describe(records), ElementsAre("3 on 10.0.1.0/24", "2 on 10.0.1.0/24"));
+  EXPECT_EQ(records[1].packets_per_s, 123'456U);
+}
+
+TEST(BoardFile, ItAndTheBoardForgetTheOldestUnbansForGood) {
+  const auto unban = [](std::uint32_t number) {
+    return Record{.subject = {RecordKind::kOrder, {ingest::Prefix(ingest::Address::ipv4(number), 32)}},
+                  .stamp = number};
+  };
+  Board board;
+  for (std::uint32_t number = 1; number <= Board::kMostKeptOff + 5; ++number) {
+    board.merge(unban(number));
+  }
+  board.prune({});
+  board.merge(unban(5));
+  EXPECT_EQ(board.size(), Board::kMostKeptOff);
+  EXPECT_EQ(board.changes(0, 1).first.at(0).stamp, 6U);
+
+  const Folder folder;
+  BoardFile file(folder / "");
+  file.append(board.changes(0, 1100).first);
+  ASSERT_TRUE(file.needs_replacing(1));
+  file.replace({unban(1)});
+  EXPECT_EQ(file.read().size(), 1U);
+}
+
 TEST(Backup, ARecordThatASecondWriterSpoiltIsNotBelieved) {
   const auto table = table_of({"10.0.0.0/8"});
   const std::vector<Counts> counters = encode_backup(prefixes({"2001:db8::7", "10.0.0.0/24"}));
