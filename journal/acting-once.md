@@ -1,5 +1,7 @@
 # One action from 400 detectors
 
+This was the design of releases 0.2.0 and 0.3.0. [leases.md](leases.md) says what replaced it, and why.
+
 ## The problem
 
 Every replica flags the same flood. An operator wants one blackhole, wants it even if the replica that would have sent it

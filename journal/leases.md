@@ -77,8 +77,13 @@ On a machine with three times more work than cores, the test of a kill inside an
   would have kept an unbanned route out for 15 s after an actor's death.
 - A new leader read the file of a stalled one, and took the lapsed wishes in it too. That gave a ban of 5 ms.
 
-RESULTS
+With these fixed, 20,000 seeds pass, and the test suite runs 200. A second test puts two real ExaBGPs before a real GoBGP,
+and kills or reconfigures actors, bridges, speakers and the router, three faults at a time. In 15 seeds of 8 such rounds, the
+router held what `bans` said after at most 15.2 s, which is a lease running out.
 
 ## What it cost
 
-COST
+I expected this to be smaller than what it replaces, and it is not: 3,845 lines against 2,932. The coordinator, with
+its ranks and unsure records, shrank from 685 lines to 430. But 0.3.0 had its replication and storage from the counters for
+nothing, and the board, its exchange and its file take 820. Asking ExaBGP what it accepted and keeping leases take about 450
+more. The lease alone, on the old records, would have been smaller, and would have left bans waiting for saving.
