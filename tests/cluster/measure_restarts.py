@@ -45,7 +45,9 @@ def main(aggregators, folder):
             time.sleep(IDLE_S)
             print(f"{done} restarts: the last took {sorted(times[-9:])[4]:.2f} s", flush=True)
             for node, used in zip(watched, before):
-                print(f"  {node.role}: {(cpu_seconds(node) - used) / IDLE_S:.1%} of a core, {resident_mib(node):.1f} MiB")
+                print(
+                    f"  {node.role}: {(cpu_seconds(node) - used) / IDLE_S:.1%} of a core, {resident_mib(node):.1f} MiB"
+                )
     finally:
         cluster.stop()
 

@@ -1,0 +1,75 @@
+// One lost or slow path, which must cost neither acknowledgments nor fresh answers, and never blind a node in silence.
+#include "sim/sums_script.hpp"
+
+namespace tallycast::sim {
+namespace {
+
+/// The parameter seeds the clocks and delays.
+class OnePath : public testing::TestWithParam<std::uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(, OnePath, testing::Range<std::uint64_t>(1, 5));
+
+Plan plan_for(std::size_t replicas) {
+  Plan plan = small_plan(replicas);
+  plan.seed = OnePath::GetParam();
+  return busy(std::move(plan), 5);
+}
+
+/// Both replicas are on the first leaf's host, and the second only publishes.
+Plan behind_leaves() {
+  Plan plan = plan_for(2);
+  plan.cluster.leaves = {{.address = "192.0.2.1:7400"}, {.address = "192.0.2.2:7400"}};
+  plan.cluster.replicas[0].address = "192.0.2.1:7401";
+  plan.cluster.replicas[1].address = "192.0.2.1:7402";
+  plan.cluster.replicas[0].leaf = plan.cluster.replicas[1].leaf = 0;
+  plan.cluster.replicas[1].serves_peers = false;
+  plan.topics[1].emplace();
+  return plan;
+}
+
+TEST_P(OnePath, ALeafThatSaysItHearsNoSwitchIsLeftInTimeForAcknowledgments) {
+  // Its word may come just while the publisher suspects it of being dead, and so end the suspicion.
+  for (Duration delay{}; delay < 50ms; delay += 3ms) {
+    Script sim(behind_leaves());
+    sim.service.trust_all(sim.world.now() - kPatience);
+    sim.service.doubt(kL0);
+    sim.fabric.drop(to({kL0}));
+    const Fabric::RuleId late = sim.fabric.hold(from({kL0}));
+    sim.run_for(delay);
+    sim.fabric.lift(late);
+    sim.run_for(300ms);
+    EXPECT_TRUE(sim.fresh(kR0));
+  }
+}
+
+TEST_P(OnePath, AReplicaThatCannotReachTheWitnessesSwitchStaysFreshThoughItsLeafHearsIt) {
+  Script sim(behind_leaves());
+  sim.fabric.drop(from({kR0}) & to({kS0}));
+  // What the replica knew of that switch's clock would otherwise take seconds to wear out.
+  sim.restart(kS0, Fate::kKept);
+  sim.run_for(1s);
+  sim.service.trust_all(sim.world.now());
+  sim.run_for(1s);
+  EXPECT_TRUE(sim.fresh(kR0));
+}
+
+TEST_P(OnePath, APublisherWhoseHostIsOftenBusyStillDrainsWhileItsTrafficGoesOn) {
+  Plan plan = plan_for(2);
+  plan.cluster.variables[0].keys = 20'000;
+  plan.cluster.tuning.replica_retain_bytes = plan.cluster.tuning.witness_retain_bytes = std::size_t{1} << 20U;
+  plan.inspections_per_read = 1000;
+  Script sim(busy(std::move(plan), 1000));
+  sim.hosts.process(kR0).pause(true);
+  sim.run_for(200ms);
+  sim.hosts.process(kR0).pause(false);
+  for (int spell = 0; spell < 30; ++spell) {
+    sim.hosts.process(kR0).set_backlogged(true);
+    sim.run_for(40ms);
+    sim.hosts.process(kR0).set_backlogged(false);
+    sim.run_for(60ms);
+  }
+  EXPECT_EQ(sim.abnormal(), "");
+}
+
+}  // namespace
+}  // namespace tallycast::sim
