@@ -70,6 +70,12 @@ void Rebuild::write_draft() {
 }
 
 std::uint64_t Rebuild::build(const MovePlan& plan) {
+  // A command that was killed may have left a draft half written.
+  for (const fs::directory_entry& entry : fs::directory_iterator(home_.path())) {
+    if (entry.path().filename().string().starts_with(draft().filename().string())) {
+      fs::remove(entry.path());
+    }
+  }
   lock_witnesses();
   // The locks say nothing of other hosts, where whatever is counted from now on would be left behind.
   if (document_.has_service()) {

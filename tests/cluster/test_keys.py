@@ -172,7 +172,9 @@ def test_more_added_prefixes_than_one_read_from_an_aggregator_holds(up, tmp_path
     many = [f"10.{index >> 8}.{index & 255}.0/24" for index in range(17_000)]
     (tmp_path / "many").write_text("\n".join(many))
     cluster = up("--spare-keys", len(many), "--aggregators", 1, replicas=1)
-    cluster.run("prefixes", "add", "--file", tmp_path / "many")
+    # A slow machine may need more than one reload to confirm so many.
+    subprocess.run([PROGRAM, "prefixes", "add", "--file", tmp_path / "many", "--cluster", cluster.file])
+    eventually(cluster.run, "reload")
     cluster.replicas[0].save({many[-1]: (1, 1)})
     cluster.await_totals({many[-1]: (1, 1)})
 

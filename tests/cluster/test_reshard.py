@@ -121,6 +121,7 @@ def test_a_command_that_is_killed_loses_nothing_and_can_be_run_again(up, resume,
         process.wait()
         # This is also the state after a kill just before the last step.
         cluster.file.write_text(before)
+    (cluster.dir / "cluster.toml.rebuilt.1.new").write_text("version")
     cluster.run(*command)
     cluster.file.write_text(before)
     old = resume(cluster.dir)

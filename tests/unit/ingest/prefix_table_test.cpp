@@ -111,6 +111,12 @@ TEST_F(ChangeFile, WritesAllOrNothing) {
   EXPECT_TRUE(load_changes(base, file).changes().empty());
 }
 
+TEST_F(ChangeFile, TheDraftOfAKilledWriterIsNoObstacle) {
+  std::ignore = scratch.write(fmt::format("changes.{}.new", ::getpid()), "half");
+  append_changes(base, file, Changes{adding("1.0.0.0/8")});
+  EXPECT_THAT(load_changes(base, file).changes(), ElementsAre(adding("1.0.0.0/8")));
+}
+
 TEST_F(ChangeFile, ConcurrentWritersLoseNothing) {
   std::vector<std::jthread> writers(8);
   for (std::size_t i = 0; i < writers.size(); ++i) {
