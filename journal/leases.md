@@ -77,6 +77,9 @@ On a machine with three times more work than cores, the test of a kill inside an
   would have kept an unbanned route out for 15 s after an actor's death.
 - A new leader read the file of a stalled one, and took the lapsed wishes in it too. That gave a ban of 5 ms.
 
+Under the thread sanitizer on that machine, an actor that was waiting for its unban script fell silent for half a second, and the next
+ran the script again. A running script now gets 3 s more before its actor is given up.
+
 With these fixed, 20,000 seeds pass, and the test suite runs 200. A second test puts two real ExaBGPs before a real GoBGP,
 and kills or reconfigures actors, bridges, speakers and the router, three faults at a time. In 15 seeds of 8 such rounds, the
 router held what `bans` said after at most 15.2 s, which is a lease running out.

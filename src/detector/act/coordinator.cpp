@@ -243,8 +243,9 @@ std::map<Subject, const Plan::Item*> Coordinator::due_notices(Time now) {
   return due;
 }
 
+// A script goes on while its actor stalls, and only its own address waits for it, so this is slower than a takeover.
 bool Coordinator::runs_elsewhere(const Record& told, Time now) const {
-  return told.runner && told.runner != id_ && crew_.is_alive(*told.runner, now);
+  return told.runner && told.runner != id_ && crew_.is_alive(*told.runner, now - kGrace);
 }
 
 bool Coordinator::may_lift(const Record& told, Time now) const {

@@ -280,7 +280,10 @@ TEST(Coordinator, ScriptsForOneAddressRunInOrderAndOnlyAnUnbanIsRepeatedAfterACr
   world.run(5s);
   EXPECT_EQ(world.told[victim(1)], "b");
   world.kill(0);
-  world.run(1s);
+  world.run(Coordinator::kGrace + 1s);
+  EXPECT_EQ(world.told[victim(1)], "bu");
+  world.actors[1].paused = true;
+  world.run(2s);
   EXPECT_EQ(world.told[victim(1)], "bu");
   world.kill(1);
   world.scripts_end = true;
