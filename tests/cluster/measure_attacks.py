@@ -1,4 +1,4 @@
-"""Times victims, bans, the history and the reuse of keys on the real program: measure_attacks.py [PART...]"""
+"""Times victims, proofs, bans and the history on the real program: measure_attacks.py [PART...]"""
 
 import json
 import statistics
@@ -12,15 +12,16 @@ from pathlib import Path
 
 from harness import eventually, launch
 from packets import stream, udp, write_pcap
+from test_evidence import Exporter
 from test_rules import Speaker
 
 
 @contextmanager
-def cluster_of(packets, *options, **named):
+def cluster_of(packets, *options, pps=200, **named):
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
         speaker = Speaker(folder / "pipe")
-        rules = f'version = 1\n[detect]\npps = 200\nhold_ms = 500\n[actions.exabgp]\npipe = "{speaker.path}"\n'
+        rules = f'version = 1\n[detect]\npps = {pps}\nhold_ms = 500\n[actions.exabgp]\npipe = "{speaker.path}"\n'
         rules += "max_announcements = 1000\n"
         if packets:
             options += ("--pcap", write_pcap(folder / "in.pcap", packets))
@@ -63,6 +64,53 @@ def victims(replicas, floods, gap):
         report(f"victims of {len(delays)} of {floods} floods, {replicas} replicas", list(delays.values()))
 
 
+def announced(speaker, hosts, limit_s):
+    """When each of the hosts was first announced."""
+    times, deadline = {}, time.monotonic() + limit_s
+    while len(times) < len(hosts) and time.monotonic() < deadline:
+        for _, route in speaker.commands()[len(times) :]:
+            times.setdefault(route.removesuffix("/32"), time.monotonic())
+        time.sleep(0.001)
+    assert set(times) == set(hosts), set(times) ^ set(hosts)
+    return times
+
+
+def proofs(replicas, floods, gap, prefixes):
+    """From the first packet of ten times the limit to the route. Floods that share a prefix share its alert too."""
+    starts = {f"{block(n % prefixes)}.{7 + n // prefixes}": 2 + n * gap for n in range(floods)}
+    packets = [(0, udp("10.0.0.1", 123))]
+    for host, start in starts.items():
+        packets += stream(lambda i: udp(host, 123, source=i), 2000, start, start + (0.5 if gap else 1.5))
+    tracked = [f"{block(n)}.0/24" for n in range(prefixes)]
+    with cluster_of(packets, replicas=replicas, prefixes=tracked) as (cluster, speaker):
+        times = announced(speaker, starts, 20)
+        zero = int((cluster.dir / "pcap-start").read_text()) / 1e9
+        zero += time.monotonic() - time.clock_gettime(time.CLOCK_MONOTONIC_RAW)
+        delays = [times[host] - zero - start for host, start in starts.items()]
+        report(f"routes for {floods} floods on {prefixes} prefixes, {replicas} replicas", delays)
+
+
+def proofs_by_sflow():
+    """The same with 1 in 4,096 and a limit of 100,000 pps."""
+    with cluster_of([], pps=100_000, replicas=4, prefixes=[f"{block(n)}.0/24" for n in range(20)]) as (
+        cluster,
+        speaker,
+    ):
+        exporter, flows, delays = Exporter(cluster, 3), {}, []
+        for replica in cluster.replicas:
+            replica.restart()
+        with exporter.running(flows, 4096):
+            for n in range(20):
+                time.sleep(0.3)
+                start = time.monotonic()
+                flows[lambda i: udp(f"{block(n)}.7", 123, source=i)] = 1_000_000
+                while len(speaker.commands()) == n:
+                    time.sleep(0.001)
+                delays.append(time.monotonic() - start)
+                flows.clear()
+        report("routes for 20 floods by sFlow", delays)
+
+
 def bans():
     with cluster_of([], replicas=4, prefixes=["10.0.0.0/8"]) as (cluster, speaker):
         replica = cluster.replicas[3]
@@ -103,6 +151,10 @@ def history():
 
 PARTS = {
     "victims": lambda: [victims(*size) for size in ((8, 20, 0.15), (80, 20, 0.15), (8, 100, 0), (8, 1000, 0))],
+    "proofs": lambda: [
+        proofs(*size) for size in ((8, 20, 0.23, 20), (8, 20, 0.23, 1), (80, 20, 0.23, 20), (8, 100, 0, 100))
+    ],
+    "sflow": proofs_by_sflow,
     "bans": bans,
     "history": history,
 }

@@ -2,9 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
-#include <cmath>
 #include <map>
-#include <span>
 
 namespace tallycast::act {
 namespace {
@@ -14,19 +12,16 @@ using ingest::Prefix;
 using ingest::Sample;
 using Seconds = std::chrono::duration<double>;
 
-/// Samples are dated by tick, so a stretch of them covers about this much more than its ends show.
-constexpr double kTickSeconds = 0.01;
-/// The flood is the stretch of time that most exceeds this share of the limit.
 constexpr double kFloodLevel = 0.8;
 constexpr std::size_t kSamplesForVictim = 4;
-constexpr std::size_t kSamplesForSpread = 64;
 constexpr std::size_t kSamplesForField = 3;
-constexpr double kLeastVictimShare = 1.0 / 32;
-constexpr double kLeastShownVictimShare = 0.1;
-constexpr double kLeastKindShare = 0.02;
+constexpr double kLeastShownField = 0.02;
+/// A filter names a port only if that takes this much of the flood, so that a few filters can take all of it.
+constexpr double kLeastFilteredField = 0.2;
+/// What is left after a filter may be the victim's own clients, so it must be well proved to be over the limit.
+constexpr double kSurpriseOfRest = 12;
 constexpr double kNearlyAll = 0.9;
 constexpr std::size_t kMostShown = 16;
-constexpr std::size_t kMostMeasures = 64;
 
 struct Seen {
   Address destination;
@@ -40,42 +35,29 @@ struct Part {
   std::size_t samples = 0;
 };
 
-/// The loads in the unit that is further over its limit.
-std::vector<Seen> weigh(std::span<const Sample> samples, const detect::Rate& limit) {
-  const auto over = [](double amount, double allowed) { return allowed > 0 ? amount / allowed : 0; };
-  const auto in_packets = [&](const Sample& s) { return over(static_cast<double>(s.packets), limit.packets_per_s); };
-  const auto in_bits = [&](const Sample& s) {
-    return over(8 * static_cast<double>(s.packets) * s.ip_bytes, limit.bits_per_s);
-  };
-  double excess_of_bits = 0;
+Load load_of(std::span<const Sample> samples) {
+  Load load;
   for (const Sample& sample : samples) {
-    excess_of_bits += in_bits(sample) - in_packets(sample);
+    load += Load::of(sample);
   }
-  std::vector<Seen> seen;
-  for (const Sample& sample : samples) {
-    seen.push_back({sample.destination(), TrafficKind::of(sample.captured()),
-                    excess_of_bits > 0 ? in_bits(sample) : in_packets(sample)});
-  }
-  return seen;
+  return load;
 }
 
-/// Kadane's search for the best run.
-void cut_to_flood(std::vector<Sample>& samples, const detect::Rate& limit) {
-  const std::vector<Seen> seen = weigh(samples, limit);
-  std::pair<std::size_t, std::size_t> best;
-  double most = 0;
-  double excess = 0;
-  for (std::size_t first = 0, i = 0; i < samples.size(); ++i) {
-    excess -= i == 0 ? 0 : kFloodLevel * Seconds(samples[i].time - samples[i - 1].time).count();
-    first = excess < 0 ? i : first;
-    excess = std::max(excess, 0.0) + seen[i].load;
-    if (excess > most) {
-      most = excess;
-      best = {first, i + 1};
-    }
+/// The limit in the one unit in which the samples are further over it.
+detect::Rate tighter_unit(std::span<const Sample> samples, const detect::Rate& limit) {
+  const Load load = load_of(samples);
+  const detect::Rate bits{.bits_per_s = limit.bits_per_s};
+  const detect::Rate packets{.packets_per_s = limit.packets_per_s};
+  return load.seconds_at(bits) > load.seconds_at(packets) ? bits : packets;
+}
+
+std::vector<Seen> weigh(std::span<const Sample> samples, const detect::Rate& limit) {
+  const detect::Rate unit = tighter_unit(samples, limit);
+  std::vector<Seen> seen;
+  for (const Sample& sample : samples) {
+    seen.push_back({sample.destination(), TrafficKind::of(sample.captured()), Load::of(sample).seconds_at(unit)});
   }
-  samples.resize(best.second);
-  samples.erase(samples.begin(), samples.begin() + static_cast<std::ptrdiff_t>(best.first));
+  return seen;
 }
 
 /// Largest first.
@@ -91,18 +73,9 @@ std::vector<std::pair<Field, Part>> parts_by(std::span<const Seen> seen, Field S
   return parts;
 }
 
-double load_of(std::span<const Seen> seen) {
-  double load = 0;
-  for (const Seen& one : seen) {
-    load += one.load;
-  }
-  return load;
-}
-
-/// Empties a field wherever its value is rare among the packets of that protocol.
+/// Empties a field wherever its value has less than `least` of the load among the packets of that protocol.
 template <typename Field>
-void blur(std::vector<Seen>& seen, Field TrafficKind::* field) {
-  const double least = kLeastKindShare * load_of(seen);
+void blur(std::vector<Seen>& seen, Field TrafficKind::* field, double least) {
   std::map<std::pair<std::optional<std::uint8_t>, Field>, Part> parts;
   for (const Seen& one : seen) {
     parts[{one.kind.protocol, one.kind.*field}].load += one.load;
@@ -116,114 +89,109 @@ void blur(std::vector<Seen>& seen, Field TrafficKind::* field) {
   }
 }
 
-std::vector<KindShare> kinds_of(std::vector<Seen> seen) {
-  blur(seen, &TrafficKind::source_port);
-  blur(seen, &TrafficKind::tcp_flags);
-  const double total = load_of(seen);
+std::vector<KindShare> kinds_of(std::span<const Sample> samples, const detect::Rate& limit, double least_field) {
+  std::vector<Seen> seen = weigh(samples, limit);
+  const double total = load_of(samples).seconds_at(limit);
+  blur(seen, &TrafficKind::source_port, least_field * total);
+  blur(seen, &TrafficKind::tcp_flags, least_field * total);
   std::vector<KindShare> kinds;
   for (const auto& [kind, part] : parts_by(seen, &Seen::kind)) {
-    if (kinds.empty() || (part.load >= total * kLeastKindShare / 2 && kinds.size() < kMostShown)) {
+    if (kinds.empty() || (part.load >= total * least_field / 2 && kinds.size() < kMostShown)) {
       kinds.push_back({kind, part.load / total});
     }
   }
   return kinds;
 }
 
-std::vector<Seen> within(std::vector<Seen> seen, const Prefix& prefix) {
-  std::erase_if(seen, [&](const Seen& one) { return !prefix.contains(one.destination); });
-  return seen;
+}  // namespace
+
+// Kadane's search for the best run. A flood in either unit must be found, whatever came before it in the other.
+std::span<const Sample> flood_in(std::span<const Sample> samples, const detect::Rate& limit) {
+  std::span<const Sample> best;
+  double most = 0;
+  for (const detect::Rate& unit :
+       {detect::Rate{.bits_per_s = limit.bits_per_s}, {.packets_per_s = limit.packets_per_s}}) {
+    double excess = 0;
+    for (std::size_t first = 0, i = 0; i < samples.size(); ++i) {
+      excess -= i == 0 ? 0 : kFloodLevel * Seconds(samples[i].time - samples[i - 1].time).count();
+      first = excess < 0 ? i : first;
+      excess = std::max(excess, 0.0) + Load::of(samples[i]).seconds_at(unit);
+      if (excess > most) {
+        most = excess;
+        best = samples.subspan(first, i + 1 - first);
+      }
+    }
+  }
+  return best;
 }
 
-/// The narrowest prefix that takes nearly all of the traffic. It must hold the address in the middle of it.
-Prefix narrowest(std::vector<Seen> seen) {
-  const double total = load_of(seen);
+// The first sample may be dated long before the flood, if its exporter had been silent, so the usual wait stands in.
+Span span_of(std::span<const Sample> flood) {
+  std::vector<Duration> waits;
+  std::ranges::transform(flood, std::back_inserter(waits), [](const Sample& one) { return one.time - one.since; });
+  const auto usual = waits.begin() + std::ssize(waits) / 2;
+  std::ranges::nth_element(waits, usual);
+  return {flood.front().time - std::max(*usual, Duration(1)), flood.back().time, load_of(flood)};
+}
+
+Findings describe(std::span<const Sample> flood, const detect::Rate& limit) {
+  const Span span = span_of(flood);
+  const double total = span.load.seconds_at(limit);
+  Findings findings{.kinds = kinds_of(flood, limit, kLeastShownField)};
+  const auto hosts = parts_by(weigh(flood, limit), &Seen::destination);
+  for (const auto& [address, part] : hosts) {
+    const bool is_over = part.samples >= kSamplesForVictim && part.load > Seconds(span.end - span.begin).count();
+    if (findings.victims.size() < kMostShown && (is_over || part.load >= hosts[0].second.load / 2)) {
+      findings.victims.push_back({address, part.load / total});
+    }
+  }
+  return findings;
+}
+
+// It must hold the address in the middle of the traffic.
+Prefix narrowest(std::span<const Sample> flood, const detect::Rate& limit) {
+  const Span span = span_of(flood);
+  std::vector<Seen> seen = weigh(flood, limit);
+  const auto load_in = [&](const Prefix& prefix) {
+    double load = 0;
+    for (const Seen& one : seen) {
+      load += prefix.contains(one.destination) ? one.load : 0;
+    }
+    return load;
+  };
   std::ranges::sort(seen, {}, &Seen::destination);
+  const double total = load_in(Prefix(seen.front().destination, 0));
   auto middle = seen.begin();
-  double load = middle->load;
-  while (load < total / 2) {
+  for (double load = middle->load; load < total / 2;) {
     load += (++middle)->load;
   }
+  const double enough = std::clamp(Seconds(span.end - span.begin).count(), kNearlyAll * total, total);
   Prefix prefix(middle->destination, middle->destination.width());
-  while (prefix.length() > 0 && load_of(within(seen, prefix)) < kNearlyAll * total) {
+  while (prefix.length() > 0 && load_in(prefix) < enough) {
     prefix = Prefix(middle->destination, prefix.length() - 1);
   }
   return prefix;
 }
 
-/// The fewest addresses without which the rest is under the limit, or a prefix if the flood is spread over many.
-/// `allowance` is the load of traffic at the limit.
-std::vector<Prefix> choose(const std::vector<Seen>& seen, double allowance, const Findings& before) {
-  const double total = load_of(seen);
-  auto hosts = parts_by(seen, &Seen::destination);
-  // A first look is too short to judge the rest by, so it takes only the addresses that are about as hard hit.
-  const double least = std::max(total * kLeastVictimShare, before.measures.empty() ? hosts[0].second.load / 3 : 0);
-  std::erase_if(hosts,
-                [&](const auto& host) { return host.second.load < least || host.second.samples < kSamplesForVictim; });
-  std::ranges::stable_partition(hosts, [&](const auto& host) {
-    return std::ranges::any_of(before.measures,
-                               [&](const Measure& taken) { return taken.prefix.contains(host.first); });
-  });
-  std::vector<Prefix> chosen;
-  double rest = total;
-  for (const auto& [address, part] : hosts) {
-    if (chosen.empty() || rest > allowance) {
-      chosen.emplace_back(address, address.width());
-      rest -= part.load;
+std::vector<TrafficKind> extend(std::vector<TrafficKind> filters, std::span<const Sample> flood,
+                                const detect::Rate& limit) {
+  const Span span = span_of(flood);
+  std::vector<Sample> rest(flood.begin(), flood.end());
+  while (true) {
+    std::erase_if(rest, [&](const Sample& sample) {
+      return std::ranges::any_of(filters, [kind = TrafficKind::of(sample.captured())](const TrafficKind& filter) {
+        return filter.covers(kind);
+      });
+    });
+    if (!filters.empty() && load_of(rest).surprise(limit, span.end - span.begin) < kSurpriseOfRest) {
+      return filters;
     }
-  }
-  if (!chosen.empty() && rest <= std::max(allowance, total / 2)) {
-    return chosen;
-  }
-  return seen.size() >= kSamplesForSpread ? std::vector{narrowest(seen)} : std::vector<Prefix>();
-}
-
-void add_measure(std::vector<Measure>& measures, const Prefix& prefix, const std::vector<Seen>& seen) {
-  const KindShare largest = kinds_of(within(seen, prefix)).front();
-  const bool dominates = largest.share >= kNearlyAll && largest.kind.protocol;
-  const Measure measure{prefix, dominates ? std::optional(largest.kind) : std::nullopt};
-  const auto covers = [&](const Measure& taken) {
-    return taken.prefix.contains(prefix) && (!taken.kind || taken.kind == measure.kind);
-  };
-  if (measures.size() < kMostMeasures && std::ranges::none_of(measures, covers)) {
-    measures.push_back(measure);
-  }
-}
-
-/// Long enough that ticks do not matter, and four standard deviations of the sampling over the limit.
-bool beyond_doubt(double load, double allowance, std::size_t samples) {
-  return allowance >= 10 * kTickSeconds && (1 - allowance / load) * std::sqrt(static_cast<double>(samples)) >= 4;
-}
-
-}  // namespace
-
-std::optional<Findings> examine(std::vector<Sample>& samples, const detect::Rate& limit, Duration window,
-                                const Findings& before) {
-  std::ranges::sort(samples, {}, &Sample::time);
-  cut_to_flood(samples, limit);
-  const std::vector<Seen> seen = weigh(samples, limit);
-  const double total = load_of(seen);
-  // Less than this explains no alert.
-  if (total < kFloodLevel * std::min(kTickSeconds, Seconds(window).count())) {
-    return std::nullopt;
-  }
-  const double allowance = Seconds(samples.back().time - samples.front().time).count() + kTickSeconds;
-  if (!before.measures.empty() && !beyond_doubt(total, allowance, samples.size())) {
-    return std::nullopt;
-  }
-  Findings findings{.kinds = kinds_of(seen), .measures = before.measures};
-  const std::vector<Prefix> chosen = choose(seen, allowance, before);
-  for (const Prefix& prefix : chosen) {
-    add_measure(findings.measures, prefix, seen);
-  }
-  for (const auto& [address, part] : parts_by(seen, &Seen::destination)) {
-    const auto holds_it = [host = address](const Prefix& prefix) { return prefix.contains(host); };
-    if (findings.victims.size() < kMostShown &&
-        (findings.victims.empty() || part.load >= total * kLeastShownVictimShare ||
-         std::ranges::any_of(chosen, holds_it))) {
-      findings.victims.push_back({address, part.load / total});
+    const TrafficKind largest = kinds_of(rest, limit, kLeastFilteredField).front().kind;
+    if (!largest.protocol || filters.size() == kMostFilters) {
+      return {};
     }
+    filters.push_back(largest);
   }
-  return findings;
 }
 
 }  // namespace tallycast::act

@@ -1,15 +1,19 @@
-// Works out from sampled packets who is attacked, with what, and what would stop it. It has no I/O and no clock.
+// Describes a flood from sampled packets: who is attacked, how hard, and with what. It has no I/O and no clock.
 #pragma once
 
+#include <cstddef>
 #include <optional>
+#include <span>
 #include <vector>
 
+#include "detector/act/evidence.hpp"
 #include "detector/act/traffic_kind.hpp"
-#include "detector/detect/rules.hpp"
 #include "detector/ingest/prefix.hpp"
-#include "detector/ingest/sampler.hpp"
 
 namespace tallycast::act {
+
+/// A victim that would need more Flowspec rules than this is blackholed.
+inline constexpr std::size_t kMostFilters = 4;
 
 struct Victim {
   ingest::Address address;
@@ -22,26 +26,25 @@ struct KindShare {
   double share = 0;
 };
 
-/// Traffic to drop.
-struct Measure {
-  ingest::Prefix prefix;
-  /// Set if nearly all of it is of this kind.
-  std::optional<TrafficKind> kind;
-  friend bool operator==(const Measure&, const Measure&) = default;
-};
-
+/// For people to read. No ban rests on it.
 struct Findings {
   /// Both are largest first.
   std::vector<Victim> victims;
   std::vector<KindShare> kinds;
-  /// Empty while there are too few samples to act on. Later findings keep the earlier measures.
-  std::vector<Measure> measures;
 };
 
-/// `samples` are the tracked prefix's, from any ingresses. They are left in order of time, and cut to those of the
-/// flood. Empty if they show no flood. Once `before` has measures, only a flood that is beyond doubt counts, since what
-/// is left after a blackhole is the neighbours' traffic.
-std::optional<Findings> examine(std::vector<ingest::Sample>& samples, const detect::Rate& limit, Duration window,
-                                const Findings& before);
+/// `samples` are in order of time. Returns those of the stretch in which they most exceed 0.8 of the limit.
+std::span<const ingest::Sample> flood_in(std::span<const ingest::Sample> samples, const detect::Rate& limit);
+
+// The rest take what flood_in() returned, which must not be empty.
+
+/// The flood's traffic, and about when it passed.
+Span span_of(std::span<const ingest::Sample> flood);
+Findings describe(std::span<const ingest::Sample> flood, const detect::Rate& limit);
+/// The narrowest prefix that takes nearly all of the flood, and enough of it to be over the limit.
+ingest::Prefix narrowest(std::span<const ingest::Sample> flood, const detect::Rate& limit);
+/// `filters`, and further kinds to drop until what is left is under the limit. Empty if only a blackhole will do that.
+std::vector<TrafficKind> extend(std::vector<TrafficKind> filters, std::span<const ingest::Sample> flood,
+                                const detect::Rate& limit);
 
 }  // namespace tallycast::act

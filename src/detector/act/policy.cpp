@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <limits>
 #include <map>
+#include <ranges>
 #include <set>
 #include <string_view>
 
@@ -69,6 +70,21 @@ std::vector<Key> members(const ingest::PrefixTable& table, const Prefix& prefix,
   return keys;
 }
 
+/// Of the groups that have a say, the first with the longest prefix that holds `tracked`, or null.
+const Group* deciding_group(const std::vector<Group>& groups, const Prefix& tracked, bool (*has_say)(const Group&)) {
+  const Group* deciding = nullptr;
+  unsigned longest = 0;
+  for (const Group& group : std::views::filter(groups, has_say)) {
+    for (const Prefix& prefix : group.prefixes) {
+      if (prefix.contains(tracked) && (deciding == nullptr || prefix.length() > longest)) {
+        deciding = &group;
+        longest = prefix.length();
+      }
+    }
+  }
+  return deciding;
+}
+
 /// For each key, the position of the group whose limits it takes, kNoGroup or kAllowed.
 std::vector<std::uint32_t> deciding_groups(const Policy& policy, const ingest::PrefixTable& table) {
   // In canonical order a prefix comes before those inside it, so the longest match is written last.
@@ -96,17 +112,14 @@ std::vector<std::uint32_t> deciding_groups(const Policy& policy, const ingest::P
 
 }  // namespace
 
+detect::Rule Policy::rule_for(const Prefix& tracked) const {
+  const Group* group = deciding_group(groups, tracked, limits_each);
+  return group != nullptr ? rule_for_each(*this, *group) : defaults_of(*this).fallback;
+}
+
 bool Policy::bans_whole(const Prefix& tracked) const {
-  // Where two groups name the same prefix, the one that bans less wins.
-  std::pair<int, bool> deciding{-1, !ban_prefixes};
-  for (const Group& group : groups) {
-    for (const Prefix& prefix : group.prefixes) {
-      if (group.ban_prefixes && prefix.contains(tracked)) {
-        deciding = std::max(deciding, std::pair(static_cast<int>(prefix.length()), !*group.ban_prefixes));
-      }
-    }
-  }
-  return !deciding.second;
+  const Group* group = deciding_group(groups, tracked, [](const Group& one) { return one.ban_prefixes.has_value(); });
+  return group != nullptr ? *group->ban_prefixes : ban_prefixes;
 }
 
 void Policy::validate() const {

@@ -41,6 +41,8 @@ struct Policy {
   /// A flood that no single address accounts for may get a whole prefix banned.
   bool ban_prefixes = false;
 
+  /// The limits on this tracked prefix by itself. Both calls take time in proportion to the groups' prefixes.
+  [[nodiscard]] detect::Rule rule_for(const ingest::Prefix& tracked) const;
   /// What `ban_prefixes` says for this tracked prefix.
   [[nodiscard]] bool bans_whole(const ingest::Prefix& tracked) const;
 

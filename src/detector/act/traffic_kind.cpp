@@ -25,6 +25,11 @@ TrafficKind TrafficKind::of(ingest::Bytes ip) {
   return kind;
 }
 
+bool TrafficKind::covers(const TrafficKind& other) const {
+  return protocol == other.protocol && (!source_port || source_port == other.source_port) &&
+         (!tcp_flags || tcp_flags == other.tcp_flags) && (!fragment || other.fragment);
+}
+
 std::string protocol_name(std::uint8_t protocol) {
   switch (protocol) {
     case IPPROTO_ICMP:

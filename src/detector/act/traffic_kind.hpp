@@ -20,6 +20,8 @@ struct TrafficKind {
 
   /// `ip` is a packet from its IP header on.
   static TrafficKind of(ingest::Bytes ip);
+  /// Whether a filter of this kind drops the packets of that one.
+  [[nodiscard]] bool covers(const TrafficKind& other) const;
   friend auto operator<=>(const TrafficKind&, const TrafficKind&) = default;
 };
 

@@ -15,30 +15,23 @@ using std::chrono::seconds;
 
 /// Two more ticks of a flood tell its victim from a busy neighbour.
 constexpr Duration kFirstLook = milliseconds(20);
-constexpr Duration kSecondLook = milliseconds(250);
+/// Where bans are possible, looks stay this close, so that a second victim is banned as soon as the first.
+constexpr Duration kSteadyInterval = milliseconds(100);
 constexpr Duration kLongestInterval = seconds(1);
-/// An ingress keeps at least this much of its past.
-constexpr Duration kLookBack = seconds(1);
-/// Sparse sFlow samples take this long to add up.
-constexpr Duration kLongestLookBack = seconds(60);
-/// A first look does not wait for distant ingresses, and later ones do.
-constexpr Duration kFirstTimeout = milliseconds(80);
-constexpr Duration kLaterTimeout = milliseconds(500);
 /// Long enough for the last of the actors to act on a short alert.
 constexpr Duration kOpenAfterEnd = seconds(4);
-constexpr Duration kIdleStep = milliseconds(100);
 constexpr Duration kUndecidedTooLong = seconds(2);
 /// How far apart two replicas' alerts for one attack may start.
 constexpr Duration kFlagSpread = seconds(1);
+/// The samples that are kept for all attacks together, and the least and most for one.
+constexpr std::size_t kRoomForAll = 131'072;
+constexpr std::size_t kLeastRoom = 128;
+constexpr std::size_t kMostRoom = 2048;
 constexpr std::size_t kMostRefreshed = 1024;
 constexpr std::size_t kMostKnown = 65'536;
 constexpr std::size_t kPcapsKept = 256;
-
-double severity(const detect::Alert& alert) {
-  const auto over = [](double rate, double limit) { return limit > 0 ? rate / limit : 0; };
-  return std::max(over(alert.peak.bits_per_s, alert.limit.bits_per_s),
-                  over(alert.peak.packets_per_s, alert.limit.packets_per_s));
-}
+/// The most victims whose actions the history lists for one attack.
+constexpr std::size_t kMostNoted = 64;
 
 Duration hold_of(const act::Policy& policy, const std::string& rule) {
   const auto group = std::ranges::find(policy.groups, rule, &act::Group::name);
@@ -51,6 +44,7 @@ AttackTracker::AttackTracker(Host host, act::Actions& actions, const std::filesy
     : host_(std::move(host)),
       actions_(&actions),
       history_(data_dir.empty() ? data_dir : data_dir / "attacks"),
+      canvass_(host_.sources),
       thread_([this] { run(); }) {}
 
 AttackTracker::~AttackTracker() {
@@ -72,12 +66,16 @@ void AttackTracker::on_alert(const detect::Alert& alert) {
   wake_.notify_one();
 }
 
+std::shared_ptr<const act::Findings> AttackTracker::Case::findings() const {
+  return inquiry ? inquiry->findings() : std::make_shared<const act::Findings>();
+}
+
 void AttackTracker::run() {
   Time next_refresh;
   for (bool stopping = false; !stopping;) {
-    Time wake = Clock::now() + (cases_.empty() && verdicts_.empty() ? seconds(60) : kIdleStep);
-    for (const auto& [id, attack] : cases_) {
-      wake = attack.decided() ? wake : std::min(wake, attack.due);
+    Time wake = Clock::now() + (cases_.empty() && docket_.empty() ? seconds(60) : kSteadyInterval);
+    for (const Case& attack : std::views::values(cases_)) {
+      wake = attack.inquiry && !attack.closed ? std::min(wake, attack.due) : wake;
     }
     std::map<std::uint64_t, detect::Alert> mail;
     {
@@ -86,61 +84,132 @@ void AttackTracker::run() {
       mail.swap(mail_);
       stopping = stopping_;
     }
+    follow_configuration();
     for (const auto& [id, alert] : mail) {
       take(alert);
     }
-    // The detector reports only starts and ends, and the peak may come between them.
     if (!cases_.empty() && (Clock::now() >= next_refresh || stopping)) {
-      std::ranges::for_each(host_.active_alerts(kMostRefreshed), [this](const detect::Alert& alert) { take(alert); });
+      refresh();
       next_refresh = Clock::now() + kLongestInterval;
     }
     if (const std::vector<Case*> due = due_cases(Clock::now()); !due.empty() && !stopping) {
       study(due);
     }
-    state_verdicts();
+    if (std::optional<std::vector<act::Verdict>> verdicts = docket_.review(Clock::now())) {
+      actions_->want(std::move(*verdicts));
+    }
     note_actions();
-    for (auto& [id, attack] : cases_) {
-      record(attack);
+    tidy(Clock::now());
+  }
+}
+
+// The detector reports only starts and ends, and the peak may come between them.
+void AttackTracker::refresh() {
+  for (const detect::Alert& alert : host_.active_alerts(kMostRefreshed)) {
+    if (serials_.contains(alert.id)) {
+      take(alert);
     }
-    history_.flush();
-    std::erase_if(cases_, [now = Clock::now()](const auto& entry) {
-      return now - entry.second.alert.ended.value_or(now) > kOpenAfterEnd;
-    });
-    if (const std::scoped_lock lock(mutex_); cases_.empty()) {
-      problem_.clear();
+  }
+}
+
+act::Statutes AttackTracker::statutes() const {
+  const RulesFile& rules = configuration_->rules;
+  return {&rules.policy, &rules.actions, configuration_->table.get(), rules.window};
+}
+
+void AttackTracker::follow_configuration() {
+  if (auto latest = host_.configuration(); latest != configuration_) {
+    configuration_ = std::move(latest);
+    docket_.configure(statutes());
+    for (Case& attack : std::views::values(cases_)) {
+      apply_terms(attack);
     }
+  }
+}
+
+void AttackTracker::apply_terms(Case& attack) const {
+  const detect::Alert& alert = attack.alert;
+  // An alert may come before the change file that names its key.
+  const std::optional<ingest::Prefix> tracked = alert.key ? configuration_->table->prefix_of(*alert.key) : std::nullopt;
+  if (!tracked) {
+    return;
+  }
+  act::Terms terms = statutes().terms_for(*tracked);
+  terms.may_ban = terms.may_ban && !configuration_->table->retired(*alert.key);
+  if (attack.inquiry) {
+    attack.inquiry->set_terms(terms);
+  } else {
+    attack.inquiry.emplace(*tracked, terms, alert);
   }
 }
 
 void AttackTracker::take(const detect::Alert& alert) {
-  const auto [found, is_new] = cases_.try_emplace(alert.id);
-  Case& attack = found->second;
-  if (is_new) {
-    attack.serial = history_.next_serial();
-    attack.due = alert.key ? alert.started + kFirstLook : Time::max();
-  }
-  // An alert may come before the change file that names its key.
-  if (is_new || (alert.key && !attack.configuration->table->prefix_of(*alert.key))) {
-    attack.configuration = host_.configuration();
-  }
-  attack.alert = alert;
+  const auto serial = serials_.find(alert.id);
+  Case& attack = serial == serials_.end() ? open(alert) : cases_.at(serial->second);
+  attack.alert.peak = highest(attack.alert.peak, alert.peak);
+  attack.alert.ingresses = alert.ingresses;
+  attack.alert.ended = alert.ended;
   attack.changed = true;
-  publish(attack);
+  if (alert.ended && attack.inquiry) {
+    // An alert outlasts its flood by the hold time.
+    attack.inquiry->flagged(*alert.ended - hold_of(configuration_->rules.policy, alert.rule));
+    attack.due = std::min(attack.due, Clock::now());
+    attack.interval = std::min(attack.interval, kSteadyInterval / 2);
+  } else if (alert.ended) {
+    attack.closed = alert.ended;
+  }
+  if (alert.key) {
+    const std::scoped_lock lock(mutex_);
+    known_[{*alert.key, alert.id}] = {alert.started, alert.ended, attack.findings()};
+    known_order_.emplace(alert.id, *alert.key);
+    if (known_order_.size() > kMostKnown) {
+      const auto [id, key] = known_order_.extract(known_order_.begin()).value();
+      known_.erase({key, id});
+    }
+  } else {
+    docket_.enter_sum(alert, Clock::now());
+  }
+}
+
+// Sparse samples may end an alert in the middle of a flood. The tracker weighs all of them, and knows better.
+AttackTracker::Case& AttackTracker::open(const detect::Alert& alert) {
+  const auto next_key = alert.key ? known_.upper_bound({*alert.key, UINT64_MAX}) : known_.begin();
+  const bool has_past = next_key != known_.begin() && std::prev(next_key)->first.first == alert.key;
+  if (auto before = has_past ? serials_.find(std::prev(next_key)->first.second) : serials_.end();
+      before != serials_.end()) {
+    Case& attack = cases_.at(before->second);
+    if (!attack.closed && attack.inquiry && attack.alert.ended && attack.looked >= *attack.alert.ended) {
+      serials_.erase(before);
+      serials_[attack.latest_alert = alert.id] = attack.serial;
+      attack.inquiry->flagged(alert.started);
+      attack.due = Clock::now();
+      return attack;
+    }
+    attack.closed = attack.closed.value_or(Clock::now());
+    attack.changed = true;
+  }
+  const std::uint64_t serial = serials_[alert.id] = history_.next_serial();
+  Case& attack = cases_[serial] = {.alert = alert, .serial = serial, .latest_alert = alert.id};
+  attack.due = alert.started + kFirstLook;
+  apply_terms(attack);
+  return attack;
 }
 
 std::vector<AttackTracker::Case*> AttackTracker::due_cases(Time now) {
-  // However many attacks go on, looking at them again takes only a part of the time.
-  const bool may_look_again = now - last_second_look_ >= kSecondLook;
   std::vector<Case*> due;
-  for (auto& [id, attack] : cases_) {
-    if (attack.due <= now && (!attack.decided() || (may_look_again && attack.alert.active()))) {
+  bool any_is_due = false;
+  for (Case& attack : std::views::values(cases_)) {
+    // One that is nearly due comes along, so that attacks share their calls.
+    if (attack.inquiry && !attack.closed && attack.due <= now + attack.interval / 2) {
       due.push_back(&attack);
+      any_is_due = any_is_due || attack.due <= now;
     }
   }
-  const auto kept = due.begin() + std::min<std::ptrdiff_t>(std::ssize(due), kMostKeysInCall);
+  const auto kept = due.begin() + (any_is_due ? std::min<std::ptrdiff_t>(std::ssize(due), kMostKeysInCall) : 0);
   std::ranges::partial_sort(due, kept, {}, [](const Case* attack) {
-    return attack->interval == Duration::zero() ? std::tuple(false, Time{}, -severity(attack->alert))
-                                                : std::tuple(true, attack->due, 0.0);
+    return attack->interval == Duration::zero()
+               ? std::tuple(false, Time{}, -share_of(attack->alert.peak, attack->alert.limit))
+               : std::tuple(true, attack->due, 0.0);
   });
   due.erase(kept, due.end());
   return due;
@@ -148,117 +217,114 @@ std::vector<AttackTracker::Case*> AttackTracker::due_cases(Time now) {
 
 void AttackTracker::study(std::span<Case* const> cases) {
   const Time now = Clock::now();
-  std::vector<SampleQuery> queries;
-  for (const Case* attack : cases) {
-    const Time since =
-        attack->decided() ? now - 2 * kLookBack : std::max(attack->alert.started - kLookBack, now - kLongestLookBack);
-    queries.push_back({*attack->alert.key, since});
-    std::ranges::transform(attack->alert.ingresses, std::back_inserter(queries.back().largest),
-                           &detect::IngressShare::replica);
+  const auto file_of = [](Case& attack) {
+    return Canvass::File{attack.serial, &attack.alert, &*attack.inquiry, &attack.notes};
+  };
+  std::vector<Canvass::File> files;
+  for (Case* attack : cases) {
+    files.push_back(file_of(*attack));
   }
-  // All are asked, because a replica may have been given an input since this one read the cluster file.
-  const std::vector<NodeName> asked = host_.peers.heard(names_of(host_.peers.roster->get()->cluster, Role::kReplica));
-  const bool is_first_look = cases.front()->interval == Duration::zero();
-  FetchedSamples fetched = fetch_samples(host_.peers, asked, queries, is_first_look ? kFirstTimeout : kLaterTimeout);
-
-  const auto missing = std::ranges::find_if(
-      asked, [&](NodeName name) { return !fetched.answered.contains(name.id) && host_.may_have_input(name.id); });
-  std::string problem;
-  for (std::size_t i = 0; i < cases.size(); ++i) {
-    Case& attack = *cases[i];
-    last_second_look_ = attack.decided() ? Clock::now() : last_second_look_;
-    const detect::Alert& alert = attack.alert;
-    if (!lacks_most(alert, fetched)) {
-      conclude(attack, fetched.samples[i], has_shown_all(alert, fetched, missing == asked.end()));
-    }
-    attack.interval = std::clamp(2 * attack.interval, attack.decided() ? kSecondLook : kFirstLook, kLongestInterval);
-    attack.due = attack.decided() && attack.findings->victims.empty() ? Time::max() : Clock::now() + attack.interval;
-    if (!attack.decided() && now - alert.started > kUndecidedTooLong) {
-      problem = fmt::format("An attack's victim is not known yet, so nothing is done about it: {}.",
-                            missing == asked.end() ? "too few of its packets have been sampled"
-                                                   : missing->to_string() + " does not answer over HTTP");
-    }
+  canvass_.look(files, [&](std::uint64_t serial) {
+    const auto found = cases_.find(serial);
+    return found == cases_.end() || found->second.closed ? std::nullopt : std::optional(file_of(found->second));
+  });
+  const std::size_t room = std::clamp(kRoomForAll / cases_.size(), kLeastRoom, kMostRoom);
+  for (Case* attack : cases) {
+    conclude(*attack, {now, canvass_.heard_until(attack->notes), room});
   }
-  const std::scoped_lock lock(mutex_);
-  problem_ = is_first_look ? problem_ : problem;
 }
 
-bool AttackTracker::lacks_most(const detect::Alert& alert, const FetchedSamples& fetched) const {
-  double share = 0;
-  for (const detect::IngressShare& ingress : alert.ingresses) {
-    share += !fetched.answered.contains(ingress.replica) && host_.may_have_input(ingress.replica) ? ingress.share : 0;
+void AttackTracker::conclude(Case& attack, const act::Inquiry::Look& look) {
+  act::Inquiry& inquiry = *attack.inquiry;
+  const std::vector<act::Conviction> convictions = inquiry.judge(look);
+  bool has_news = false;
+  for (const act::Conviction& conviction : convictions) {
+    has_news = (attack.convicted.size() < kMostNoted && attack.convicted.insert(conviction.prefix).second) || has_news;
   }
-  return share >= 0.5;
+  const bool is_early = attack.interval < kSteadyInterval || inquiry.findings()->victims.empty();
+  if ((has_news || is_early || look.now - attack.examined >= kLongestInterval / 2) &&
+      (has_news || !canvass_.lacks_most(attack.notes, attack.alert))) {
+    keep_findings(attack, look.now);
+  }
+  inquiry.make_room(look);
+  for (const act::Conviction& conviction : convictions) {
+    docket_.enter(conviction, attack.alert, inquiry.findings(), Clock::now());
+  }
+  // However many attacks go on, looking at them again takes only a part of the time.
+  const auto calls = static_cast<int>(1 + cases_.size() / kMostKeysInCall);
+  const Duration steady =
+      inquiry.terms().may_ban ? std::min(kSteadyInterval * calls, kLongestInterval) : kLongestInterval;
+  attack.interval = inquiry.in_a_hurry() ? kFirstLook * calls : std::clamp(2 * attack.interval, kFirstLook, steady);
+  attack.looked = look.now;
+  attack.due = look.now + attack.interval;
+  if (attack.alert.ended && inquiry.is_calm()) {
+    attack.closed = look.now;
+    attack.changed = true;
+  }
 }
 
-bool AttackTracker::has_shown_all(const detect::Alert& alert, const FetchedSamples& fetched, bool all_answered) const {
-  if (alert.ingresses.empty()) {
-    return all_answered;
-  }
-  const std::uint16_t largest = alert.ingresses.front().replica;
-  const auto answer = fetched.answered.find(largest);
-  return answer == fetched.answered.end() ? !host_.may_have_input(largest) : answer->second && all_answered;
-}
-
-void AttackTracker::conclude(Case& attack, std::vector<ingest::Sample>& samples, bool has_no_packets) {
-  const Configuration& configuration = *attack.configuration;
-  const detect::Alert& alert = attack.alert;
-  const std::optional<ingest::Prefix> tracked = configuration.table->prefix_of(*alert.key);
-  if (!tracked) {
+void AttackTracker::keep_findings(Case& attack, Time now) {
+  attack.examined = now;
+  const std::span<const ingest::Sample> packets = attack.inquiry->examine(now);
+  if (packets.empty()) {
     return;
   }
-  // An ingress with an older change file may have had another prefix under this key.
-  std::erase_if(samples, [&](const ingest::Sample& sample) { return !tracked->contains(sample.destination()); });
-  std::optional<act::Findings> findings =
-      act::examine(samples, alert.limit, configuration.rules.window, *attack.findings);
-  // It takes two looks, because an ingress's last tick may have been on its way into its store.
-  if (std::exchange(attack.unexplained, !findings && has_no_packets) && attack.unexplained && !attack.decided()) {
-    findings = act::Findings{.measures = {{*tracked}}};
-    samples.clear();
-  }
-  if (!findings) {
-    return;
-  }
-  attack.findings = std::make_shared<const act::Findings>(std::move(*findings));
   attack.changed = true;
-  publish(attack);
-  if (!samples.empty()) {
-    std::string pcap = to_pcap(samples);
-    const std::scoped_lock lock(mutex_);
-    pcaps_[alert.id] = {*alert.key, std::move(pcap)};
-    if (pcaps_.size() > kPcapsKept) {
-      pcaps_.erase(std::prev(pcaps_.end()));
-    }
+  std::string pcap = to_pcap(packets);
+  const Key key = *attack.alert.key;
+  const std::scoped_lock lock(mutex_);
+  if (const auto known = known_.find({key, attack.latest_alert}); known != known_.end()) {
+    known->second.findings = attack.findings();
+  }
+  pcaps_[attack.serial] = {key, std::move(pcap)};
+  if (pcaps_.size() > kPcapsKept) {
+    pcaps_.erase(std::prev(pcaps_.end()));
   }
 }
 
-void AttackTracker::state_verdicts() {
-  const Time now = Clock::now();
-  const auto configuration = host_.configuration();
-  const act::ActionConfig& config = configuration->rules.actions;
-  for (const auto& [id, attack] : cases_) {
-    const detect::Alert& alert = attack.alert;
-    const act::Verdict verdict{
-        {}, {}, alert.rate, alert.ended.value_or(now + kIdleStep) + config.linger, alert, attack.findings};
-    if (!alert.key) {
-      verdicts_[{.group = alert.rule}] = verdict;
-    }
-    const auto group = config.exabgp.flowspec_by_group.find(alert.rule);
-    const bool filters = group == config.exabgp.flowspec_by_group.end() ? config.exabgp.flowspec : group->second;
-    for (const auto& [prefix, kind] : attack.findings->measures) {
-      if (configuration->table->prefix_of(*alert.key)->length() == 0) {
-        const std::scoped_lock lock(mutex_);
-        problem_ = "Nothing is banned for an alert on 0.0.0.0/0 or ::/0, since their addresses are not yours.";
-        break;
-      }
-      act::Verdict& stated = verdicts_[{prefix}] = verdict;
-      stated.prefix = prefix;
-      stated.filters = filters && kind ? std::vector{*kind} : std::vector<act::TrafficKind>();
+std::string AttackTracker::why_nothing_is_done(const Case& attack, Time now) const {
+  if (attack.inquiry && attack.inquiry->tracked().length() == 0 && !configuration_->rules.actions.watch_only()) {
+    return fmt::format("Nothing is banned for the alert on {}, since its addresses are not yours.",
+                       attack.inquiry->tracked().to_string());
+  }
+  if (!attack.inquiry || !attack.alert.active() || !attack.convicted.empty() ||
+      now - attack.alert.started < kUndecidedTooLong) {
+    return "";
+  }
+  const act::Terms& terms = attack.inquiry->terms();
+  const std::string prefix = attack.inquiry->tracked().to_string();
+  const std::optional<NodeName> missing = canvass_.missing(attack.notes, now - kUndecidedTooLong);
+  if (missing && (terms.may_ban || attack.inquiry->findings()->victims.empty())) {
+    return fmt::format("The victim of the attack on {} is not known, as {} does not answer over HTTP.", prefix,
+                       missing->to_string());
+  }
+  // The alert of a short burst has ended by then.
+  const Duration patience = terms.allowance.period + hold_of(configuration_->rules.policy, attack.alert.rule);
+  if (!terms.may_ban || now - attack.alert.started < kUndecidedTooLong + patience) {
+    return "";
+  }
+  return fmt::format("{} is flagged, but nothing is banned, as no address in it is proved to be over the limit.{}",
+                     prefix,
+                     attack.inquiry->wants_counts() ? "" : " To ban a flood that is spread over it, set ban_prefixes.");
+}
+
+void AttackTracker::tidy(Time now) {
+  std::string undecided;
+  for (auto next = cases_.begin(); next != cases_.end();) {
+    Case& attack = next->second;
+    record(attack);
+    undecided = undecided.empty() ? why_nothing_is_done(attack, now) : undecided;
+    if (now - attack.closed.value_or(now) > kOpenAfterEnd && attack.alert.ended) {
+      serials_.erase(attack.latest_alert);
+      next = cases_.erase(next);
+    } else {
+      ++next;
     }
   }
-  std::erase_if(verdicts_, [now](const auto& entry) { return entry.second.until < now; });
-  const auto all = std::views::values(verdicts_);
-  actions_->want({all.begin(), all.end()});
+  history_.flush();
+  std::vector problems{undecided, docket_.problem()};
+  const std::scoped_lock lock(mutex_);
+  problems_.swap(problems);
 }
 
 void AttackTracker::note_actions() {
@@ -266,21 +332,16 @@ void AttackTracker::note_actions() {
   if (!bans || bans->empty()) {
     return;
   }
-  for (auto& [id, attack] : cases_) {
+  for (auto& [serial, attack] : cases_) {
     const auto note = [&noted = attack](const Json& action) {
       if (std::ranges::count(noted.actions, action) == 0) {
         noted.actions.push_back(action);
         noted.changed = true;
       }
     };
-    std::vector<act::Measure> measures = attack.findings->measures;
-    if (const auto tracked =
-            attack.alert.key ? attack.configuration->table->prefix_of(*attack.alert.key) : std::nullopt) {
-      measures.push_back({*tracked});
-    }
-    for (const act::Measure& measure : measures) {
-      const auto ban = std::ranges::lower_bound(*bans, measure.prefix, {}, &act::Ban::prefix);
-      if (ban == bans->end() || ban->prefix != measure.prefix) {
+    for (const ingest::Prefix& convicted : attack.convicted) {
+      const auto ban = std::ranges::lower_bound(*bans, convicted, {}, &act::Ban::prefix);
+      if (ban == bans->end() || ban->prefix != convicted) {
         continue;
       }
       const std::string prefix = ban->prefix.to_string();
@@ -299,31 +360,22 @@ void AttackTracker::record(Case& attack) {
   if (!std::exchange(attack.changed, false)) {
     return;
   }
-  const detect::Alert& alert = attack.alert;
-  const Configuration& configuration = *attack.configuration;
   const Time now = Clock::now();
-  // An alert outlasts its flood by the hold time.
-  const Time calm = alert.ended ? *alert.ended - hold_of(configuration.rules.policy, alert.rule) : now;
-  Json json = act::alert_json(alert, *configuration.table, host_.peers.roster->get()->names);
-  json.update(act::findings_json(*attack.findings));
+  detect::Alert alert = attack.alert;
+  Time calm = now;
+  if (attack.closed && alert.ended) {
+    calm =
+        attack.inquiry ? attack.inquiry->last_over() : *alert.ended - hold_of(configuration_->rules.policy, alert.rule);
+    alert.ended = std::max(*alert.ended, calm);
+  } else {
+    alert.ended.reset();
+  }
+  Json json = act::alert_json(alert, *configuration_->table, host_.sources.peers.roster->get()->names);
+  json.update(act::findings_json(*attack.findings()));
   json.update({{"duration_ms", std::max(calm - alert.started, Duration::zero()) / milliseconds(1)},
                {"actions", attack.actions},
                {"updated", act::wall_time(now)}});
   history_.put(attack.serial, json);
-}
-
-void AttackTracker::publish(const Case& attack) {
-  const detect::Alert& alert = attack.alert;
-  if (!alert.key) {
-    return;
-  }
-  const std::scoped_lock lock(mutex_);
-  known_[{*alert.key, alert.id}] = {alert.started, alert.ended, attack.findings};
-  known_order_.emplace(alert.id, *alert.key);
-  if (known_order_.size() > kMostKnown) {
-    const auto [id, key] = known_order_.extract(known_order_.begin()).value();
-    known_.erase({key, id});
-  }
 }
 
 std::optional<act::Findings> AttackTracker::findings(Key key, Time time) const {
@@ -349,7 +401,8 @@ std::string AttackTracker::sample(Key key) const {
 
 std::vector<std::string> AttackTracker::problems() const {
   const std::scoped_lock lock(mutex_);
-  std::vector problems{problem_, history_.problem()};
+  std::vector problems = problems_;
+  problems.push_back(history_.problem());
   std::erase(problems, "");
   return problems;
 }

@@ -1,4 +1,4 @@
-// An actor's study of each alert: its victims, a sample of its packets, and its entry in the history.
+// An actor's study of each alert: whom to ban, a sample of its packets, and its entry in the history.
 #pragma once
 
 #include <condition_variable>
@@ -15,9 +15,10 @@
 #include <vector>
 
 #include "detector/act/actions.hpp"
+#include "detector/act/docket.hpp"
 #include "detector/service/attack_history.hpp"
+#include "detector/service/canvass.hpp"
 #include "detector/service/configuration.hpp"
-#include "detector/service/sample_exchange.hpp"
 
 namespace tallycast::service {
 
@@ -29,9 +30,7 @@ class AttackTracker {
     std::function<std::shared_ptr<const Configuration>()> configuration;
     /// The oldest so many.
     std::function<std::vector<detect::Alert>(std::size_t)> active_alerts;
-    /// False for a replica that is known to have no input.
-    std::function<bool(std::uint16_t)> may_have_input;
-    Peers peers;
+    Canvass::Sources sources;
   };
 
   /// `actions` must outlive it.
@@ -55,19 +54,25 @@ class AttackTracker {
  private:
   /// An attack that is under way, or ended so lately that more may be learnt of it.
   struct Case {
+    /// It starts with the attack's first alert, and ends with its last.
     detect::Alert alert;
     std::uint64_t serial = 0;
-    /// From when it started, since its key may stand for another prefix later.
-    std::shared_ptr<const Configuration> configuration;
-    std::shared_ptr<const act::Findings> findings = std::make_shared<const act::Findings>();
-    /// When to fetch samples next, and how long to wait after that.
+    std::uint64_t latest_alert = 0;
+    /// When both its alert and its traffic were found to be over.
+    std::optional<Time> closed;
+    /// Empty for a sum, and until the change file names the key.
+    std::optional<act::Inquiry> inquiry;
+    Canvass::Notes notes;
+    /// When it was last looked at, when it is next, and how long the wait was.
+    Time looked;
     Time due;
     Duration interval{};
-    bool unexplained = false;
+    Time examined;
+    std::set<ingest::Prefix> convicted;
     Json actions = Json::array();
     bool changed = true;
 
-    [[nodiscard]] bool decided() const { return !findings->measures.empty(); }
+    [[nodiscard]] std::shared_ptr<const act::Findings> findings() const;
   };
   struct Known {
     Time started;
@@ -76,27 +81,33 @@ class AttackTracker {
   };
 
   void run();
+  void refresh();
+  void follow_configuration();
+  [[nodiscard]] act::Statutes statutes() const;
+  void apply_terms(Case& attack) const;
   void take(const detect::Alert& alert);
-  /// Those that have waited longest for a first finding go first, and among them the largest.
+  /// The case of an alert that has just started: a new one, or that of a flood which has outlasted its last alert.
+  Case& open(const detect::Alert& alert);
+  /// Those that have never been looked at go first, and among them the largest.
   std::vector<Case*> due_cases(Time now);
   void study(std::span<Case* const> cases);
-  void conclude(Case& attack, std::vector<ingest::Sample>& samples, bool has_no_packets);
-  /// Whether most of the alert's traffic passed ingresses that did not answer. The rest would show only its neighbours.
-  [[nodiscard]] bool lacks_most(const detect::Alert& alert, const FetchedSamples& fetched) const;
-  /// Only then can samples that explain no alert prove that its counts came through the library or HTTP.
-  [[nodiscard]] bool has_shown_all(const detect::Alert& alert, const FetchedSamples& fetched, bool all_answered) const;
-  void state_verdicts();
+  void conclude(Case& attack, const act::Inquiry::Look& look);
+  void keep_findings(Case& attack, Time now);
+  [[nodiscard]] std::string why_nothing_is_done(const Case& attack, Time now) const;
   void note_actions();
   void record(Case& attack);
-  void publish(const Case& attack);
+  void tidy(Time now);
 
   Host host_;
   act::Actions* actions_;
   AttackHistory history_;
-  /// The thread's own, by alert id.
+  // The thread's own.
+  std::shared_ptr<const Configuration> configuration_;
+  Canvass canvass_;
+  act::Docket docket_;
+  /// By serial, and the serials by the ids of their latest alerts.
   std::map<std::uint64_t, Case> cases_;
-  std::map<act::Target, act::Verdict> verdicts_;
-  Time last_second_look_;
+  std::map<std::uint64_t, std::uint64_t> serials_;
 
   /// Guards the mail alone, so that the replica's thread never waits for a reader.
   std::mutex mail_mutex_;
@@ -108,9 +119,9 @@ class AttackTracker {
   /// By key and alert id. `known_order_` has the same, oldest first.
   std::map<std::pair<Key, std::uint64_t>, Known> known_;
   std::set<std::pair<std::uint64_t, Key>> known_order_;
-  /// Of the latest attacks, by alert id and newest first.
+  /// Of the latest attacks, by serial and newest first.
   std::map<std::uint64_t, std::pair<Key, std::string>, std::greater<>> pcaps_;
-  std::string problem_;
+  std::vector<std::string> problems_;
   std::thread thread_;
 };
 

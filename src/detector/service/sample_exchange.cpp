@@ -4,133 +4,304 @@
 #include <absl/strings/escaping.h>
 
 #include <algorithm>
+#include <atomic>
 #include <bit>
 #include <cstring>
+#include <map>
 #include <random>
+#include <ranges>
+#include <tuple>
 
 namespace tallycast::service {
 namespace {
 
+using ingest::Address;
 using ingest::Sample;
 using std::chrono::microseconds;
 
-/// For all keys of a call, and for one. A thousand give each share to within a few hundredths.
-constexpr std::size_t kSamplesInCall = 32'768;
-constexpr std::size_t kSamplesForKey = 1024;
-constexpr std::size_t kLargestIngresses = 5;
+constexpr unsigned kVersion = 2;
+constexpr std::size_t kMostOfKey = 1024;
+/// Each of the busiest addresses gets this many packets, so that the kind of a small flood shows beside a large one.
+constexpr std::size_t kSamplesForAddress = 8;
+constexpr std::size_t kCallsAtOnce = 64;
+constexpr Duration kCallTimeout = std::chrono::seconds(1);
+constexpr Duration kLongestAge = std::chrono::hours(1);
 constexpr std::size_t kPacketsInPcap = 500;
 
-/// A sample as it travels. Hosts' clocks differ, so its time is an age.
-struct Packed {
+/// Hosts' clocks differ, so times travel as ages, in microseconds.
+struct Ages {
+  std::uint32_t begin = 0;
+  std::uint32_t end = 0;
+
+  static Ages of(Time begin, Time end, Time now) {
+    const auto age = [now](Time time) {
+      return static_cast<std::uint32_t>(std::clamp(now - time, Duration::zero(), kLongestAge) / microseconds(1));
+    };
+    return {age(begin), age(end)};
+  }
+};
+
+struct PackedSample {
+  Ages ages;
   std::uint64_t packets = 0;
-  std::uint32_t age_us = 0;
   std::uint32_t ip_bytes = 0;
   std::uint8_t size = 0;
   decltype(Sample::bytes) bytes{};
+  std::uint32_t unused = 0;
 };
-static_assert(std::endian::native == std::endian::little && std::has_unique_object_representations_v<Packed>);
+
+struct PackedShare {
+  Ages ages;
+  /// The width of the address, or zero for the sum of those that are not listed.
+  std::uint64_t width = 0;
+  std::uint64_t high = 0;
+  std::uint64_t low = 0;
+  act::Load load;
+};
+static_assert(std::endian::native == std::endian::little && std::has_unique_object_representations_v<PackedSample> &&
+              sizeof(PackedShare) == 64);
 
 template <typename Plain>
 void append_bytes(std::string& out, const Plain& value) {
   out.append(reinterpret_cast<const char*>(&value), sizeof value);
 }
 
-/// Keeps at most `quota`, which then stand for the others too.
-std::string pack(const std::vector<Sample>& samples, std::size_t quota, Time now) {
-  std::vector<Sample> kept;
-  std::ranges::sample(samples, std::back_inserter(kept), static_cast<std::ptrdiff_t>(quota),
-                      std::minstd_rand(std::random_device()()));
+template <typename Plain>
+std::vector<Plain> unpack(const Json& text) {
   std::string bytes;
-  std::uint64_t owed = 0;
-  for (const Sample& sample : kept) {
-    owed += sample.packets * samples.size();
-    const auto age = std::chrono::duration_cast<microseconds>(std::max(now - sample.time, Duration::zero()));
-    append_bytes(bytes, Packed{owed / kept.size(), static_cast<std::uint32_t>(age.count()), sample.ip_bytes,
-                               sample.size, sample.bytes});
-    owed %= kept.size();
+  absl::Base64Unescape(text.get<std::string>(), &bytes);
+  std::vector<Plain> values(bytes.size() / sizeof(Plain));
+  for (std::size_t i = 0; i < values.size(); ++i) {
+    std::memcpy(&values[i], &bytes[i * sizeof(Plain)], sizeof(Plain));
+  }
+  return values;
+}
+
+struct Host {
+  Address address;
+  act::Load load;
+  std::vector<const Sample*> samples;
+};
+
+/// Busiest first, by their share of the packets or of the bits.
+std::vector<Host> hosts_in(const std::vector<Sample>& samples) {
+  std::map<Address, Host> by_address;
+  act::Load total;
+  for (const Sample& sample : samples) {
+    const Address address = sample.destination();
+    Host& host = by_address.try_emplace(address, Host{address}).first->second;
+    host.load += act::Load::of(sample);
+    host.samples.push_back(&sample);
+    total += act::Load::of(sample);
+  }
+  std::vector<Host> hosts;
+  std::ranges::move(std::views::values(by_address), std::back_inserter(hosts));
+  std::ranges::sort(hosts, std::greater(),
+                    [&](const Host& host) { return host.load.seconds_at({total.bits.sum, total.packets.sum}); });
+  return hosts;
+}
+
+/// Exact sums of the samples, so that the call adds no noise to the evidence. Samples that waited long are kept apart,
+/// or they would stretch the spans of the others.
+std::string pack_shares(std::span<const Host> hosts, std::size_t quota, Duration slice, Time now) {
+  std::map<std::tuple<std::optional<Address>, Duration::rep, int>, act::Span> spans;
+  for (const Host& host : hosts) {
+    const std::optional<Address> address = spans.size() < quota ? std::optional(host.address) : std::nullopt;
+    for (const Sample* sample : host.samples) {
+      const auto waited = static_cast<std::uint64_t>((sample->time - sample->since) / slice);
+      act::Span& span = spans
+                            .try_emplace({address, (now - sample->time) / slice, std::bit_width(waited)},
+                                         act::Span{sample->since, sample->time})
+                            .first->second;
+      span.begin = std::min(span.begin, sample->since);
+      span.end = std::max(span.end, sample->time);
+      span.load += act::Load::of(*sample);
+    }
+  }
+  std::string bytes;
+  for (const auto& [name, span] : spans) {
+    const std::optional<Address>& address = std::get<0>(name);
+    const Address bits = address.value_or(Address{});
+    append_bytes(bytes, PackedShare{Ages::of(span.begin, span.end, now), address ? bits.width() : 0, bits.high,
+                                    bits.low, span.load});
   }
   return absl::Base64Escape(bytes);
 }
 
-void unpack(const std::string& text, Time now, std::vector<Sample>& samples) {
+/// Appends at most `quota` of the samples, which then stand for the others too.
+void append_thinned(std::string& bytes, std::span<const Sample* const> samples, std::size_t quota, Time now) {
+  // Each is drawn from a stretch of its own, at random, so that no pattern in the traffic can hide a kind.
+  thread_local std::minstd_rand random(std::random_device{}());
+  const std::size_t kept = std::min(quota, samples.size());
+  for (std::size_t i = 0; i < kept; ++i) {
+    const std::size_t first = i * samples.size() / kept;
+    const std::size_t count = (i + 1) * samples.size() / kept - first;
+    const Sample& sample = *samples[first + random() % count];
+    append_bytes(bytes, PackedSample{Ages::of(sample.since, sample.time, now), sample.packets * count, sample.ip_bytes,
+                                     sample.size, sample.bytes});
+  }
+}
+
+std::string pack_samples(std::span<const Host> hosts, std::size_t of_all, std::size_t quota, Time now) {
+  const auto part_of_quota = [&](std::size_t samples) {
+    return 1 + quota * samples / std::max<std::size_t>(of_all, 1);
+  };
+  const std::size_t apart = std::min(hosts.size(), quota / kSamplesForAddress / 2);
   std::string bytes;
-  absl::Base64Unescape(text, &bytes);
-  for (std::size_t at = 0; at + sizeof(Packed) <= bytes.size(); at += sizeof(Packed)) {
-    Packed packed;
-    std::memcpy(&packed, &bytes[at], sizeof packed);
-    const Sample sample{
-        {}, now - microseconds(packed.age_us), packed.packets, 1, {}, packed.ip_bytes, packed.size, packed.bytes};
+  for (const Host& host : hosts.first(apart)) {
+    append_thinned(bytes, host.samples, std::max(kSamplesForAddress, part_of_quota(host.samples.size())), now);
+  }
+  std::vector<const Sample*> rest;
+  for (const Host& host : hosts.subspan(apart)) {
+    rest.insert(rest.end(), host.samples.begin(), host.samples.end());
+  }
+  std::ranges::sort(rest);
+  append_thinned(bytes, rest, part_of_quota(rest.size()), now);
+  return absl::Base64Escape(bytes);
+}
+
+// The answer was made between `sent` and `received`. A span must hold its traffic for certain.
+act::Testimony testimony_in(const Json& answer, Time sent, Time received) {
+  act::Testimony testimony{.stride = answer.at("stride"), .has_gap = answer.at("gap")};
+  for (const auto& [ages, width, high, low, load] : unpack<PackedShare>(answer.at("shares"))) {
+    const Address address{width == 32 ? ingest::Family::kIpv4 : ingest::Family::kIpv6, high, low};
+    testimony.shares.push_back(
+        {width == 0 ? std::nullopt : std::optional(address),
+         {sent - microseconds(std::max(ages.begin, ages.end)), received - microseconds(ages.end), load}});
+  }
+  const Time midway = sent + (received - sent) / 2;
+  for (const PackedSample& packed : unpack<PackedSample>(answer.at("samples"))) {
+    const Sample sample{.since = midway - microseconds(packed.ages.begin),
+                        .time = midway - microseconds(packed.ages.end),
+                        .packets = packed.packets,
+                        .ip_bytes = packed.ip_bytes,
+                        .size = packed.size,
+                        .bytes = packed.bytes};
     if (sample.size <= sample.bytes.size() &&
         parse_packet(ingest::Link::kRawIp, sample.captured(), sample.ip_bytes).kind == ingest::Packet::Kind::kIp) {
-      samples.push_back(sample);
+      testimony.samples.push_back(sample);
     }
   }
+  return testimony;
+}
+
+std::optional<SampleReply> ask(const Peers& peers, const SampleCall& call) {
+  const Time sent = Clock::now();
+  const Answer answer = peers.ask({Role::kReplica, call.ingress}, {.path = std::string(kSamplesPath),
+                                                                   .method = Method::kPost,
+                                                                   .body = encode_queries(call.queries, sent),
+                                                                   .timeout = kCallTimeout});
+  return answer.ok() ? decode_reply(call, answer.body, sent, Clock::now()) : std::nullopt;
 }
 
 }  // namespace
 
-FetchedSamples fetch_samples(const Peers& peers, std::span<const NodeName> ingresses,
-                             std::span<const SampleQuery> queries, Duration timeout) {
-  const Time now = Clock::now();
-  const std::size_t for_key = std::min(kSamplesInCall / queries.size(), kSamplesForKey);
-  const std::size_t askable = std::max<std::size_t>(ingresses.size(), 1);
-  Json body{{"quota", 1 + for_key / askable}, {"large_quota", for_key / std::min(askable, kLargestIngresses)}};
-  for (const SampleQuery& query : queries) {
-    body["keys"].push_back(
-        {{"key", raw(query.key)}, {"span_us", (now - query.since) / microseconds(1)}, {"largest", query.largest}});
+std::vector<SampleReply> SampleFetcher::fetch(std::vector<SampleCall> calls, Duration patience) {
+  struct Round {
+    std::vector<SampleCall> calls;
+    std::atomic<std::size_t> next = 0;
+    std::size_t done = 0;
+  };
+  const auto round = std::make_shared<Round>();
+  round->calls = std::move(calls);
+  for (const SampleCall& call : round->calls) {
+    busy_.insert(call.ingress);
   }
-  const std::vector<Answer> answers = peers.ask_all(
-      ingresses,
-      {.path = std::string(kSamplesPath), .method = Method::kPost, .body = to_text(body), .timeout = timeout});
-  FetchedSamples fetched;
-  fetched.samples.resize(queries.size());
-  for (std::size_t i = 0; i < answers.size(); ++i) {
-    const Json& answer = answers[i].body;
-    if (answers[i].ok() && answer.at("samples").size() == queries.size()) {
-      fetched.answered[ingresses[i].id] = answer.at("complete");
-      for (std::size_t query = 0; query < queries.size(); ++query) {
-        unpack(answer["samples"][query], answers[i].midway, fetched.samples[query]);
+  workers_.remove_if([](const auto& worker) { return worker.wait_for(Duration::zero()) == std::future_status::ready; });
+  for (std::size_t left = std::min(round->calls.size(), kCallsAtOnce); left > 0; --left) {
+    workers_.push_back(std::async(std::launch::async, [this, round] {
+      for (std::size_t i = round->next++; i < round->calls.size(); i = round->next++) {
+        std::optional<SampleReply> reply = ask(peers_, round->calls[i]);
+        const std::scoped_lock lock(mutex_);
+        arrived_.emplace_back(round->calls[i].ingress, std::move(reply));
+        ++round->done;
+        arrival_.notify_one();
       }
+    }));
+  }
+  std::unique_lock lock(mutex_);
+  arrival_.wait_for(lock, patience, [&] { return round->done == round->calls.size(); });
+  std::vector<SampleReply> replies;
+  for (auto& [ingress, reply] : std::exchange(arrived_, {})) {
+    busy_.erase(ingress);
+    if (reply) {
+      replies.push_back(std::move(*reply));
     }
   }
-  return fetched;
+  return replies;
 }
 
-Response serve_samples(const Request& request, std::uint16_t id, const ingest::Sampler* sampler) try {
-  struct Wanted {
-    Time since;
-    std::vector<Sample> samples;
-  };
-  const Time now = Clock::now();
-  const Json body = Json::parse(request.body);
-  const Json& queries = body.at("keys");
-  if (queries.size() > kMostKeysInCall) {
-    throw HttpError(http_status::kTooLarge, "too many keys");
+std::string encode_queries(std::span<const SampleQuery> queries, Time now) {
+  Json body{{"version", kVersion}, {"keys", Json::array()}};
+  for (const SampleQuery& query : queries) {
+    body["keys"].push_back({{"key", raw(query.key)},
+                            {"cursor", query.cursor ? Json(*query.cursor) : Json()},
+                            {"age_ns", (now - query.since).count()},
+                            {"slice_ns", query.slice.count()},
+                            {"samples", query.samples},
+                            {"shares", query.shares}});
   }
-  absl::flat_hash_map<Key, Wanted> wanted;
+  return to_text(body);
+}
+
+std::optional<SampleReply> decode_reply(const SampleCall& call, const Json& answer, Time sent, Time received) try {
+  SampleReply reply{call.ingress, answer.at("cursor"),
+                    answer.at("behind") == true ? std::nullopt : std::optional(sent)};
+  for (std::size_t i = 0; i < call.queries.size(); ++i) {
+    reply.testimonies.emplace_back(call.queries[i].ticket, testimony_in(answer.at("keys").at(i), sent, received));
+  }
+  return reply;
+} catch (const Json::exception&) {
+  return std::nullopt;
+}
+
+Json answer_queries(std::string_view body, const ingest::Sampler* sampler, Time now) try {
+  const Json call = Json::parse(body);
+  const Json& queries = call.at("keys");
+  if (call.value("version", 1U) != kVersion || queries.size() > kMostKeysInCall) {
+    throw HttpError(http_status::kMalformed, "the call is of another version, or has too many keys");
+  }
+  const auto duration_in = [](const Json& field) {
+    return std::clamp(Duration(field.get<std::int64_t>()), Duration(1), kLongestAge);
+  };
+  std::vector<std::pair<Time, std::vector<Sample>>> wanted;
+  absl::flat_hash_map<Key, std::vector<std::size_t>> places;
   Time earliest = now;
   for (const Json& query : queries) {
-    const Time since = now - microseconds(query.at("span_us").get<std::uint32_t>());
-    wanted[Key{query.at("key").get<std::uint32_t>()}].since = since;
-    earliest = std::min(earliest, since);
+    // A cursor from the future is from before this host was restarted.
+    const Time cursor =
+        query.at("cursor").is_null() ? Time::max() : Time(Duration(query["cursor"].get<std::int64_t>()));
+    places[Key{query.at("key").get<std::uint32_t>()}].push_back(wanted.size());
+    wanted.emplace_back(cursor <= now ? cursor : now - duration_in(query.at("age_ns")), std::vector<Sample>());
+    earliest = std::min(earliest, wanted.back().first);
   }
-  bool complete = true;
+  std::uint32_t stride = 1;
   const auto collect = [&](const Sample& sample) {
-    complete = complete && sample.stride == 1;
-    if (const auto found = wanted.find(sample.key); found != wanted.end() && sample.time > found->second.since) {
-      found->second.samples.push_back(sample);
+    stride = std::max(stride, sample.stride);
+    if (const auto found = places.find(sample.key); found != places.end()) {
+      for (const std::size_t place : found->second) {
+        if (sample.time > wanted[place].first) {
+          wanted[place].second.push_back(sample);
+        }
+      }
     }
   };
-  if (sampler != nullptr && sampler->visit(earliest, collect).after > earliest) {
-    complete = false;
+  const ingest::Sampler::Range kept =
+      sampler != nullptr ? sampler->visit(earliest, collect) : ingest::Sampler::Range{Time::min(), now};
+  // A tick may have ended since `now` was taken.
+  now = std::max(now, kept.until);
+  Json answer{{"cursor", kept.until.time_since_epoch().count()}, {"behind", kept.behind}, {"keys", Json::array()}};
+  for (std::size_t i = 0; i < wanted.size(); ++i) {
+    const auto& [after, samples] = wanted[i];
+    const auto quota = [&](const char* name) { return std::min(queries[i].at(name).get<std::size_t>(), kMostOfKey); };
+    const std::vector<Host> hosts = hosts_in(samples);
+    answer["keys"].push_back(
+        {{"stride", stride},
+         {"gap", kept.after > std::max(after, Time{})},
+         {"shares", pack_shares(hosts, quota("shares"), duration_in(queries[i].at("slice_ns")), now)},
+         {"samples", pack_samples(hosts, samples.size(), quota("samples"), now)}});
   }
-  Json answer{{"complete", complete}, {"samples", Json::array()}};
-  for (const Json& query : queries) {
-    const bool is_large = std::ranges::count(query.at("largest").get<std::vector<std::uint16_t>>(), id) != 0;
-    const std::size_t quota = std::min(body.at(is_large ? "large_quota" : "quota").get<std::size_t>(), kSamplesForKey);
-    answer["samples"].push_back(pack(wanted[Key{query.at("key").get<std::uint32_t>()}].samples, quota, now));
-  }
-  return Response::json(answer);
+  return answer;
 } catch (const Json::exception& error) {
   throw HttpError(http_status::kMalformed, error.what());
 }

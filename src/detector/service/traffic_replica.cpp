@@ -163,8 +163,10 @@ std::unique_ptr<AttackTracker> TrafficReplica::make_tracker(act::Actions& action
     const auto lists_it = [id](const InputSpec& input) { return std::ranges::count(input.replicas, id) != 0; };
     return id >= settings_->cluster.replicas.size() || std::ranges::any_of(settings_->inputs, lists_it);
   };
+  const auto read = [this](std::span<const Key> keys) { return traffic_.read(keys); };
   return std::make_unique<AttackTracker>(
-      AttackTracker::Host{[this] { return detection_.configuration(); }, active_alerts, may_have_input, peers()},
+      AttackTracker::Host{
+          [this] { return detection_.configuration(); }, active_alerts, {peers(), may_have_input, read}},
       actions, settings_->cluster.replicas[id_].data_dir);
 }
 
@@ -256,7 +258,8 @@ Routes TrafficReplica::routes() {
   routes["/v1/publish"] = {Method::kPost, [this](const Request& request) { return counts_.publish(request); }};
   routes["/v1/totals"].handle = [this](const Request& request) { return counts_.totals(request); };
   routes[std::string(kSamplesPath)] = {Method::kPost, [this](const Request& request) {
-                                         return serve_samples(request, id_, active_ ? inputs_.sampler() : nullptr);
+                                         const ingest::Sampler* sampler = active_ ? inputs_.sampler() : nullptr;
+                                         return Response::json(answer_queries(request.body, sampler, Clock::now()));
                                        }};
   add_actor_routes(routes, [this] {
     if (!active_ || !is_actor_) {

@@ -1,0 +1,162 @@
+#include "detector/act/docket.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <chrono>
+#include <ranges>
+
+namespace tallycast::act {
+namespace {
+
+using ingest::Prefix;
+
+/// Looks are at most a second apart. A conviction that nobody renews, as when its prefix is retired, must still end.
+constexpr Duration kLastsUnrenewed = std::chrono::seconds(3);
+constexpr Duration kRenewalsTold = std::chrono::milliseconds(500);
+constexpr std::size_t kMostEntries = 65'536;
+
+bool wants_filters(const ExabgpConfig& exabgp, const std::string& rule) {
+  const auto group = exabgp.flowspec_by_group.find(rule);
+  return !exabgp.pipe.empty() && (group == exabgp.flowspec_by_group.end() ? exabgp.flowspec : group->second);
+}
+
+/// Filters only grow while a ban lasts, and a blackhole stays one.
+std::vector<TrafficKind> joined(std::vector<TrafficKind> filters, const std::vector<TrafficKind>& more) {
+  if (filters.empty() || more.empty()) {
+    return {};
+  }
+  for (const TrafficKind& kind : more) {
+    if (std::ranges::none_of(filters, [&](const TrafficKind& filter) { return filter.covers(kind); })) {
+      filters.push_back(kind);
+    }
+  }
+  return filters.size() > kMostFilters ? std::vector<TrafficKind>() : filters;
+}
+
+}  // namespace
+
+Terms Statutes::terms_for(const Prefix& tracked) const {
+  const detect::Rule rule = policy->rule_for(tracked);
+  const Duration own_window = rule.window.value_or(window);
+  const auto only_alerts = [&](const Group& group) {
+    return group.alert_only &&
+           std::ranges::any_of(group.prefixes, [&](const Prefix& prefix) { return prefix.contains(tracked); });
+  };
+  // A rule lets any burst pass that its window averages away.
+  return {.allowance = {rule.limit, std::max(config->confirm, own_window)},
+          .window = own_window,
+          // An address that only the default route holds is a stranger's.
+          .may_ban = !config->watch_only() && tracked.length() > 0 && std::ranges::none_of(policy->groups, only_alerts),
+          .may_ban_prefix = policy->bans_whole(tracked),
+          .flowspec = wants_filters(config->exabgp, rule.name)};
+}
+
+void Docket::configure(const Statutes& statutes) {
+  statutes_ = statutes;
+  if (statutes.config->watch_only()) {
+    entries_.clear();
+  }
+  for (Entry& entry : std::views::values(entries_)) {
+    apply_statutes(entry);
+  }
+  has_news_ = true;
+}
+
+void Docket::apply_statutes(Entry& entry) const {
+  entry.refusal = refusal_of(entry.verdict);
+  if (!wants_filters(statutes_.config->exabgp, entry.verdict.alert.rule)) {
+    entry.verdict.filters.clear();
+  }
+}
+
+std::optional<std::string> Docket::refusal_of(const Verdict& verdict) const {
+  const auto& [policy, config, table, window] = statutes_;
+  if (!verdict.prefix) {
+    const auto group = std::ranges::find(policy->groups, verdict.alert.rule, &Group::name);
+    return group == policy->groups.end() || group->alert_only ? std::optional("") : std::nullopt;
+  }
+  const Prefix& prefix = *verdict.prefix;
+  if (std::optional<std::string> cause = why_never_banned(prefix, *policy, config->exabgp, *table)) {
+    return cause;
+  }
+  std::vector<Key> holders = table->keys_within(prefix);
+  holders.push_back(*table->longest_match(prefix.address()));
+  for (const Key key : holders) {
+    const Prefix holder = *table->prefix_of(key);
+    if (holder.length() == 0) {
+      return "only the default route holds it";
+    }
+    if (prefix.length() < prefix.address().width() && !table->retired(key) && !policy->bans_whole(holder)) {
+      return fmt::format("ban_prefixes is off for {}", holder.to_string());
+    }
+  }
+  return std::nullopt;
+}
+
+void Docket::enter(const Conviction& conviction, const detect::Alert& alert, std::shared_ptr<const Findings> findings,
+                   Time now) {
+  const Name name(conviction.prefix, "");
+  if (statutes_.config->watch_only() || (entries_.size() >= kMostEntries && !entries_.contains(name))) {
+    return;
+  }
+  const auto [found, is_new] = entries_.try_emplace(name);
+  Entry& entry = found->second;
+  Verdict& verdict = entry.verdict;
+  const std::vector<TrafficKind> before = verdict.filters;
+  has_news_ = has_news_ || is_new || verdict.alert.id != alert.id;
+  verdict = {.prefix = conviction.prefix,
+             .filters = is_new ? conviction.filters : joined(before, conviction.filters),
+             .rate = is_new ? conviction.rate : verdict.rate,
+             .alert = alert,
+             .findings = std::move(findings)};
+  entry.last_over = std::max(entry.last_over, conviction.last_over);
+  entry.lasts_until = conviction.lasting ? now + kLastsUnrenewed : now;
+  if (is_new) {
+    apply_statutes(entry);
+  }
+  has_news_ = has_news_ || verdict.filters != before;
+}
+
+void Docket::enter_sum(const detect::Alert& alert, Time now) {
+  if (statutes_.config->watch_only()) {
+    return;
+  }
+  Entry& entry = entries_[{std::nullopt, alert.rule}];
+  has_news_ = has_news_ || entry.verdict.alert.id != alert.id;
+  entry = {.verdict = {.rate = alert.rate, .alert = alert, .findings = std::make_shared<const Findings>()},
+           .last_over = alert.ended.value_or(now),
+           // An alert that is over by the time it is entered still gets its line.
+           .lasts_until = alert.active() ? Time::max() : now + kRenewalsTold};
+  apply_statutes(entry);
+}
+
+std::optional<std::vector<Verdict>> Docket::review(Time now) {
+  const Duration linger = statutes_.config->linger;
+  const auto is_served = [&](const auto& named) {
+    return now >= std::max(named.second.last_over + linger, named.second.lasts_until);
+  };
+  has_news_ = std::erase_if(entries_, is_served) != 0 || has_news_;
+  if (!std::exchange(has_news_, false) && (entries_.empty() || now - last_told_ < kRenewalsTold)) {
+    return std::nullopt;
+  }
+  last_told_ = now;
+  std::vector<Verdict> verdicts;
+  for (const Entry& entry : std::views::values(entries_)) {
+    if (!entry.refusal) {
+      verdicts.emplace_back(entry.verdict).until = std::max(entry.last_over + linger, now);
+    }
+  }
+  return verdicts;
+}
+
+std::string Docket::problem() const {
+  for (const auto& [name, entry] : entries_) {
+    if (name.first && entry.refusal && entry.lasts_until > last_told_) {
+      return fmt::format("{} is over its limit, but is not banned, as {}.", name.first->to_string(), *entry.refusal);
+    }
+  }
+  return "";
+}
+
+}  // namespace tallycast::act

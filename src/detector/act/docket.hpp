@@ -1,0 +1,64 @@
+// Turns convictions into the bans that one actor wants, and keeps each for its linger. It has no I/O and no clock.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "detector/act/inquiry.hpp"
+#include "detector/act/verdict.hpp"
+
+namespace tallycast::act {
+
+/// The rules and prefixes in force. They must outlive its use.
+struct Statutes {
+  const Policy* policy = nullptr;
+  const ActionConfig* config = nullptr;
+  const ingest::PrefixTable* table = nullptr;
+  /// For the rules that have no window of their own.
+  Duration window{};
+
+  [[nodiscard]] Terms terms_for(const ingest::Prefix& tracked) const;
+};
+
+class Docket {
+ public:
+  /// Call it first, and whenever the rules or the prefixes change. It drops the bans that they no longer allow.
+  void configure(const Statutes& statutes);
+
+  void enter(const Conviction& conviction, const detect::Alert& alert, std::shared_ptr<const Findings> findings,
+             Time now);
+  /// For an alert on a group's sum, at least once a second while it is active.
+  void enter_sum(const detect::Alert& alert, Time now);
+
+  /// Drops the bans that have served their linger. Returns all that are left if that is news, which a later `until` is
+  /// only now and then.
+  std::optional<std::vector<Verdict>> review(Time now);
+  [[nodiscard]] bool empty() const { return entries_.empty(); }
+  /// Names one flood that is proved and may not be banned, or is empty.
+  [[nodiscard]] std::string problem() const;
+
+ private:
+  struct Entry {
+    Verdict verdict;
+    Time last_over;
+    /// The flood counts as going on until then, so that no linger is too short for the next look to renew the ban.
+    Time lasts_until;
+    std::optional<std::string> refusal;
+  };
+  /// A prefix, or the name of a sum.
+  using Name = std::pair<std::optional<ingest::Prefix>, std::string>;
+
+  void apply_statutes(Entry& entry) const;
+  [[nodiscard]] std::optional<std::string> refusal_of(const Verdict& verdict) const;
+
+  Statutes statutes_;
+  std::map<Name, Entry> entries_;
+  bool has_news_ = false;
+  Time last_told_;
+};
+
+}  // namespace tallycast::act

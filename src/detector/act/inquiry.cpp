@@ -1,0 +1,254 @@
+#include "detector/act/inquiry.hpp"
+
+#include <algorithm>
+#include <chrono>
+#include <ranges>
+
+namespace tallycast::act {
+namespace {
+
+using ingest::Address;
+using ingest::Prefix;
+using ingest::Sample;
+using std::chrono::milliseconds;
+using Seconds = std::chrono::duration<double>;
+
+constexpr int kGrainsInPeriod = 50;
+constexpr std::size_t kSamplesPerAddress = 8;
+/// A flood must not be called over because its ingress is slow to answer.
+constexpr Duration kLateAnswer = std::chrono::seconds(1);
+/// Samples older than this no longer describe the flood, unless there are hardly any others.
+constexpr Duration kSamplesLast = std::chrono::seconds(2);
+constexpr std::size_t kFewSamples = 64;
+/// The share of the allowance from which a proof is near, and the surprise that tells that from one heavy sample.
+constexpr double kNearProof = 0.2;
+constexpr double kSurpriseOfHurry = 3;
+/// Findings follow every sample for this long. Then it takes a flood of some length, beyond doubt, to change them,
+/// because what is left after a blackhole is the neighbours' traffic.
+constexpr Duration kFindingsSettle = milliseconds(300);
+constexpr Duration kShortestLaterFlood = milliseconds(100);
+constexpr double kSurpriseOfLaterFlood = 8;
+/// Less than this much traffic at the limit, or a window's if that is shorter, explains no alert.
+constexpr Duration kLeastFlood = milliseconds(8);
+/// A sampler that skips packets might miss a few of its strides, but not this many.
+constexpr double kStridesNeverMissed = 64;
+
+bool is_one_address(const Prefix& prefix) { return prefix.length() == prefix.address().width(); }
+
+std::vector<Sample> filtered(const std::vector<Sample>& samples, const auto& keeps) {
+  std::vector<Sample> kept;
+  std::ranges::copy_if(samples, std::back_inserter(kept), [&](const Sample& one) { return keeps(one.destination()); });
+  return kept;
+}
+
+}  // namespace
+
+Inquiry::Inquiry(const Prefix& tracked, const Terms& terms, const detect::Alert& alert)
+    : tracked_(tracked), terms_(terms), started_(alert.started) {
+  const detect::Rate in_window = alert.rate * Seconds(terms.window).count();
+  flag_ = {started_ - terms.window, started_, Load::exactly(in_window.packets_per_s, in_window.bits_per_s)};
+  counted_ = flag_->load;
+  whole_.flood = {.last_over = started_};
+}
+
+bool Inquiry::wants_counts() const { return terms_.may_ban && (terms_.may_ban_prefix || is_one_address(tracked_)); }
+
+Duration Inquiry::grain() const { return terms_.allowance.period / kGrainsInPeriod; }
+
+void Inquiry::hear(Testimony testimony) {
+  for (const auto& [address, span] : testimony.shares) {
+    // An ingress with an older change file may have had another prefix under this key.
+    if (!address || tracked_.contains(*address)) {
+      sampled_ += span.load;
+      whole_.evidence.add(span, grain());
+      (address ? addresses_[*address] : spread_).evidence.add(span, grain());
+    }
+  }
+  std::ranges::copy_if(testimony.samples, std::back_inserter(samples_),
+                       [&](const Sample& sample) { return tracked_.contains(sample.destination()); });
+  stride_ = std::max(stride_, testimony.stride);
+  if (testimony.has_gap) {
+    counts_.evidence = {};
+    counted_ = {};
+    flag_.reset();
+  }
+}
+
+void Inquiry::flagged(Time time) {
+  if (time > whole_.flood->last_over) {
+    whole_.evidence.forget(time);
+    whole_.flood->last_over = time;
+  }
+  is_calm_ = false;
+}
+
+std::vector<Conviction> Inquiry::judge(const Look& look) {
+  const auto& [limit, period] = terms_.allowance;
+  std::ranges::stable_sort(samples_, {}, &Sample::time);
+  const Time known = std::max(look.heard_until, look.now - kLateAnswer);
+  std::vector<Conviction> convictions;
+  in_a_hurry_ = false;
+  for (auto& [address, suspect] : addresses_) {
+    if (terms_.may_ban) {
+      judge_address(address, suspect);
+      in_a_hurry_ = in_a_hurry_ || (!suspect.flood &&
+                                    suspect.evidence.excess(limit, look.now) > kNearProof * Seconds(period).count() &&
+                                    suspect.evidence.total().surprise(limit, grain()) > kSurpriseOfHurry);
+    }
+    report(suspect, known, convictions);
+  }
+  if (terms_.may_ban && terms_.may_ban_prefix) {
+    judge_spread(look.now);
+  }
+  if (wants_counts() && look.heard_until > started_) {
+    judge_counts(look.heard_until);
+  }
+  report(spread_, known, convictions);
+  report(counts_, known, convictions);
+  whole_.evidence.follow(terms_.allowance, whole_.flood);
+  is_calm_ = whole_.evidence.has_calmed(*whole_.flood, limit, known) &&
+             std::ranges::none_of(convictions, &Conviction::lasting);
+  return convictions;
+}
+
+void Inquiry::judge_address(const Address& address, Suspect& suspect) {
+  if (suspect.evidence.follow(terms_.allowance, suspect.flood)) {
+    const bool needs_packets = !suspect.conviction || !suspect.conviction->filters.empty();
+    const auto is_its = [&](const Address& other) { return other == address; };
+    convict(suspect, Prefix(address, address.width()),
+            needs_packets ? filtered(samples_, is_its) : std::vector<Sample>());
+  }
+}
+
+// Leaves out every address that seems to be over the limit by itself, or its neighbours would be banned with it.
+void Inquiry::judge_spread(Time now) {
+  const detect::Rate& limit = terms_.allowance.limit;
+  std::map<Address, Suspect*> apart;
+  Evidence together = spread_.evidence;
+  for (auto& [address, suspect] : addresses_) {
+    if (suspect.flood || suspect.evidence.excess(limit, now - grain()) > 0) {
+      apart[address] = &suspect;
+    } else {
+      together.add(suspect.evidence);
+    }
+  }
+  std::optional<Evidence::Flood> flood = spread_.flood;
+  if (!together.follow(terms_.allowance, flood)) {
+    return;
+  }
+  std::vector<Sample> packets = filtered(samples_, [&](const Address& address) { return !apart.contains(address); });
+  std::erase_if(packets, [&](const Sample& sample) { return sample.time < flood->lead.begin; });
+  const std::span<const Sample> stretch = flood_in(packets, limit);
+  if (stretch.size() < kFewSamples / 2) {
+    return;
+  }
+  Prefix prefix = narrowest(stretch, limit);
+  if (spread_.conviction && spread_.conviction->prefix.contains(prefix)) {
+    prefix = spread_.conviction->prefix;
+  }
+  if (is_one_address(prefix)) {
+    return;
+  }
+  spread_.flood = flood;
+  spread_.evidence.forget(flood->last_over);
+  for (auto& [address, suspect] : addresses_) {
+    suspect.evidence.forget(apart.contains(address) ? Time::min() : flood->last_over);
+  }
+  convict(spread_, prefix, packets);
+}
+
+void Inquiry::judge_counts(Time heard_until) {
+  for (; !gains_.empty() && gains_.front().end <= heard_until; gains_.erase(gains_.begin())) {
+    counts_.evidence.add(gains_.front(), grain());
+    counted_ += gains_.front().load;
+  }
+  const detect::Rate& limit = terms_.allowance.limit;
+  const double one_stride = Load::exactly(1, 8 * 1500).seconds_at(limit) * (stride_ - 1);
+  if (counted_.seconds_at(limit) <= 2 * sampled_.seconds_at(limit) + kStridesNeverMissed * one_stride) {
+    flag_.reset();
+    return;
+  }
+  // The totals may get the alert's traffic after they were first read, so the two are never added up.
+  if (flag_ && flag_->load.seconds_at(limit) > Seconds(terms_.allowance.period).count()) {
+    counts_.flood = {started_, *flag_};
+  } else if (!counts_.evidence.follow(terms_.allowance, counts_.flood)) {
+    return;
+  }
+  flag_.reset();
+  convict(counts_, tracked_, {});
+}
+
+void Inquiry::convict(Suspect& suspect, const Prefix& prefix, std::span<const Sample> packets) const {
+  const detect::Rate& limit = terms_.allowance.limit;
+  const std::span<const Sample> stretch = flood_in(packets, limit);
+  const bool is_new = !suspect.conviction || suspect.conviction->prefix != prefix;
+  if (is_new) {
+    // Packets date a flood to the tick, while the spans of its proof reach back into the traffic before it.
+    const Span span = stretch.size() >= kSamplesPerAddress ? span_of(stretch) : suspect.flood->lead;
+    suspect.conviction = {.prefix = prefix, .rate = span.load.rate_over(span.end - span.begin)};
+  }
+  Conviction& conviction = *suspect.conviction;
+  conviction.last_over = suspect.flood->last_over;
+  if (terms_.flowspec && !stretch.empty() && (is_new || !conviction.filters.empty())) {
+    conviction.filters = extend(std::move(conviction.filters), stretch, limit);
+  }
+}
+
+void Inquiry::report(Suspect& suspect, Time now, std::vector<Conviction>& convictions) const {
+  if (!suspect.conviction) {
+    return;
+  }
+  suspect.conviction->lasting = !suspect.evidence.has_calmed(*suspect.flood, terms_.allowance.limit, now);
+  // A flood that was over before the alert began belongs to an earlier one, whose ban an operator may have lifted.
+  if (suspect.conviction->last_over + terms_.window + kShortestLaterFlood >= started_) {
+    convictions.push_back(*suspect.conviction);
+  }
+  if (!suspect.conviction->lasting) {
+    suspect.conviction.reset();
+    suspect.flood.reset();
+  }
+}
+
+void Inquiry::make_room(const Look& look) {
+  std::vector<std::pair<double, Address>> unproved;
+  for (auto& [address, suspect] : addresses_) {
+    suspect.evidence.trim(terms_.allowance, look.now);
+    if (!suspect.flood) {
+      unproved.emplace_back(suspect.evidence.total().seconds_at(terms_.allowance.limit), address);
+    }
+  }
+  std::ranges::sort(unproved, std::greater());
+  for (const auto& [load, address] :
+       std::views::drop(unproved, static_cast<std::ptrdiff_t>(look.room / kSamplesPerAddress))) {
+    spread_.evidence.add(addresses_.extract(address).mapped().evidence);
+  }
+  for (Suspect* suspect : {&whole_, &spread_, &counts_}) {
+    suspect->evidence.trim(terms_.allowance, look.now);
+  }
+  std::erase_if(gains_, [&](const Span& gain) { return gain.end < look.now - kSamplesLast; });
+  const auto recent = std::ranges::lower_bound(samples_, look.now - kSamplesLast, {}, &Sample::time);
+  const std::size_t kept = std::min(std::max<std::size_t>(samples_.end() - recent, kFewSamples), look.room);
+  if (samples_.size() > kept) {
+    samples_.erase(samples_.begin(), samples_.end() - static_cast<std::ptrdiff_t>(kept));
+    has_all_samples_ = false;
+  }
+}
+
+std::span<const Sample> Inquiry::examine(Time now) {
+  const detect::Rate& limit = terms_.allowance.limit;
+  const std::span<const Sample> flood = flood_in(samples_, limit);
+  if (flood.empty()) {
+    return {};
+  }
+  const auto [begin, end, load] = span_of(flood);
+  const bool is_settled = first_found_ && (now - *first_found_ > kFindingsSettle || !has_all_samples_);
+  if (is_settled ? end - begin < kShortestLaterFlood || load.surprise(limit, end - begin) < kSurpriseOfLaterFlood
+                 : load.seconds_at(limit) < Seconds(std::min(kLeastFlood, terms_.window * 4 / 5)).count()) {
+    return {};
+  }
+  first_found_ = first_found_.value_or(now);
+  findings_ = std::make_shared<const Findings>(describe(flood, limit));
+  return flood;
+}
+
+}  // namespace tallycast::act

@@ -1,0 +1,138 @@
+// Decides from one attack's evidence whom to ban. It has no I/O and no clock.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "detector/act/evidence.hpp"
+#include "detector/act/findings.hpp"
+#include "detector/detect/alert.hpp"
+
+namespace tallycast::act {
+
+/// What one ingress has seen of a tracked prefix since it was last asked.
+struct Testimony {
+  struct Share {
+    /// Empty for the sum of the addresses that were too light to list.
+    std::optional<ingest::Address> address;
+    Span span;
+  };
+  /// Together they are all the traffic that it sampled, and none of it is in another testimony.
+  std::vector<Share> shares;
+  /// Some packets, which stand for that same traffic.
+  std::vector<ingest::Sample> samples;
+  /// The largest stride of its sampler meanwhile.
+  std::uint32_t stride = 1;
+  /// It was asked too late for some of its samples.
+  bool has_gap = false;
+};
+
+/// What the rules say about one tracked prefix.
+struct Terms {
+  Allowance allowance;
+  /// The rule's window.
+  Duration window{};
+  bool may_ban = false;
+  bool may_ban_prefix = false;
+  bool flowspec = false;
+};
+
+/// An address, or a prefix, whose own traffic has been proved to pass the allowance.
+struct Conviction {
+  ingest::Prefix prefix;
+  /// Empty for a blackhole.
+  std::vector<TrafficKind> filters;
+  detect::Rate rate;
+  Time last_over;
+  /// The flood may still go on.
+  bool lasting = true;
+};
+
+class Inquiry {
+ public:
+  /// `alert` is the first of the attack on `tracked`.
+  Inquiry(const ingest::Prefix& tracked, const Terms& terms, const detect::Alert& alert);
+
+  [[nodiscard]] const ingest::Prefix& tracked() const { return tracked_; }
+  [[nodiscard]] const Terms& terms() const { return terms_; }
+  void set_terms(const Terms& terms) { terms_ = terms; }
+  /// Whether counts that came with no packets could lead to a ban.
+  [[nodiscard]] bool wants_counts() const;
+
+  void hear(Testimony testimony);
+  /// What the prefix's totals gained. The spans may overlap, but not their traffic.
+  void count(const Span& gain) { gains_.push_back(gain); }
+  /// The detector saw the prefix over its limit at this time.
+  void flagged(Time time);
+
+  /// What a look at the ingresses came to.
+  struct Look {
+    Time now;
+    /// Every ingress that may have packets has given those from before this time.
+    Time heard_until;
+    /// The most samples to keep. The number of addresses to follow is in proportion.
+    std::size_t room = 0;
+  };
+  /// Returns the floods that go on, and once more each that has ended.
+  std::vector<Conviction> judge(const Look& look);
+  /// Renews the findings. Returns the packets that they rest on, or none if the findings stay as they were.
+  std::span<const ingest::Sample> examine(Time now);
+  /// Drops what is too old, or too much. Call it at the end of each look.
+  void make_room(const Look& look);
+
+  [[nodiscard]] const std::shared_ptr<const Findings>& findings() const { return findings_; }
+  /// An address is well on its way to a proof, so the next look should come soon.
+  [[nodiscard]] bool in_a_hurry() const { return in_a_hurry_; }
+  /// As of the last judge(): nothing is lasting, and the prefix as a whole is under its limit.
+  [[nodiscard]] bool is_calm() const { return is_calm_; }
+  [[nodiscard]] Time last_over() const { return whole_.flood->last_over; }
+
+ private:
+  struct Suspect {
+    Evidence evidence;
+    std::optional<Evidence::Flood> flood;
+    std::optional<Conviction> conviction;
+  };
+
+  void judge_address(const ingest::Address& address, Suspect& suspect);
+  void judge_spread(Time now);
+  void judge_counts(Time heard_until);
+  /// Starts or renews the suspect's conviction, whose flood has just moved on. `packets` are a sample of that flood.
+  void convict(Suspect& suspect, const ingest::Prefix& prefix, std::span<const ingest::Sample> packets) const;
+  void report(Suspect& suspect, Time now, std::vector<Conviction>& convictions) const;
+  [[nodiscard]] Duration grain() const;
+
+  ingest::Prefix tracked_;
+  Terms terms_;
+  Time started_;
+
+  Suspect whole_;
+  std::map<ingest::Address, Suspect> addresses_;
+  /// Its evidence is what no address of `addresses_` has, and its flood is the one that is spread over many.
+  Suspect spread_;
+  /// The traffic by the totals, which also have what was published with no packets.
+  Suspect counts_;
+  /// Gains whose packets may be yet to come.
+  std::vector<Span> gains_;
+  /// The window that raised the alert. It came before the totals were first read.
+  std::optional<Span> flag_;
+  /// These three tell whether packets account for the counts.
+  Load counted_;
+  Load sampled_;
+  std::uint32_t stride_ = 1;
+
+  /// The newest, in order of time after a judge().
+  std::vector<ingest::Sample> samples_;
+  bool has_all_samples_ = true;
+  std::shared_ptr<const Findings> findings_ = std::make_shared<const Findings>();
+  std::optional<Time> first_found_;
+  bool in_a_hurry_ = false;
+  bool is_calm_ = false;
+};
+
+}  // namespace tallycast::act

@@ -1,0 +1,140 @@
+#include "detector/service/canvass.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace tallycast::service {
+namespace {
+
+using std::chrono::milliseconds;
+
+/// How long a look waits for its answers.
+constexpr Duration kPatience = milliseconds(30);
+constexpr Duration kPatienceForKey = milliseconds(1);
+/// A first look reaches back at least this far before the alert.
+constexpr Duration kLookBack = std::chrono::seconds(1);
+/// The oldest slice that reaches out of a period is lost to its proof.
+constexpr int kSlicesInPeriod = 8;
+/// Counts are published at the end of their tick, and saved after that.
+constexpr Duration kUnpublished = milliseconds(20);
+/// For all keys of a look, and for one. A thousand give each share to within a few hundredths.
+constexpr std::size_t kSamplesInLook = 32'768;
+constexpr std::size_t kSamplesForKey = 1024;
+constexpr std::size_t kSharesInLook = 262'144;
+constexpr std::size_t kLeastShares = 16;
+/// The ingresses that an alert names send more of their samples.
+constexpr std::size_t kLargestIngresses = 5;
+
+}  // namespace
+
+void Canvass::look(std::span<const File> files, const Finder& find) {
+  read_totals(files);
+  // All are asked, because a replica may have been given an input since this one read the cluster file.
+  const Peers& peers = sources_.peers;
+  const std::vector<NodeName> asked = peers.heard(names_of(peers.roster->get()->cluster, Role::kReplica));
+  const std::size_t for_key = std::min(kSamplesInLook / files.size(), kSamplesForKey);
+  std::vector<SampleCall> calls;
+  expected_.clear();
+  for (const NodeName ingress : asked) {
+    if (sources_.may_have_input(ingress.id)) {
+      expected_.push_back(ingress.id);
+    }
+    if (fetcher_.is_busy(ingress.id)) {
+      continue;
+    }
+    SampleCall& call = calls.emplace_back(SampleCall{ingress.id});
+    for (const auto& [ticket, alert, inquiry, notes] : files) {
+      const Duration period = inquiry->terms().allowance.period;
+      const auto known = notes->ingresses_.find(ingress.id);
+      const bool is_large = std::ranges::count(alert->ingresses, ingress.id, &detect::IngressShare::replica) != 0;
+      call.queries.push_back(
+          {.ticket = ticket,
+           .key = *alert->key,
+           .cursor = known == notes->ingresses_.end() ? std::nullopt : std::optional(known->second.cursor),
+           .since = alert->started - std::max(period, kLookBack),
+           .slice = period / kSlicesInPeriod,
+           .samples = for_key / (is_large ? std::min(asked.size(), kLargestIngresses) : asked.size()),
+           .shares = std::max(kSharesInLook / files.size() / asked.size(), kLeastShares)});
+    }
+  }
+  for (SampleReply& reply : fetcher_.fetch(std::move(calls), kPatience + kPatienceForKey * std::ssize(files))) {
+    for (auto& [ticket, testimony] : reply.testimonies) {
+      if (const std::optional<File> file = find(ticket)) {
+        Notes::Ingress& known = file->notes->ingresses_[reply.ingress];
+        known = {reply.cursor, reply.heard_until.value_or(known.heard_until)};
+        file->inquiry->hear(std::move(testimony));
+      }
+    }
+  }
+}
+
+// Counts that a replica held back, or kept while it was silent, would look like a flood when they come.
+void Canvass::read_totals(std::span<const File> files) const {
+  std::vector<Key> keys;
+  std::vector<const File*> counted;
+  for (const File& file : files) {
+    if (file.inquiry->wants_counts()) {
+      keys.push_back(*file.alert->key);
+      counted.push_back(&file);
+    }
+  }
+  std::optional<Reading> reading;
+  try {
+    reading = keys.empty() ? std::nullopt : sources_.read(keys);
+  } catch (const Error&) {
+    return;  // This replica does not subscribe to them.
+  }
+  if (!reading || !reading->freshness().age) {
+    return;
+  }
+  const Freshness& freshness = reading->freshness();
+  const Time now = Clock::now();
+  const auto is_still_silent = [&](std::uint16_t id) {
+    return std::ranges::count(freshness.silent_publishers, id) != 0;
+  };
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    const Counts counts = reading->even_if_stale()[i];
+    std::optional<Notes::Total>& total = counted[i]->notes->total_;
+    if (total && (counts.packets < total->counts.packets || counts.bytes < total->counts.bytes)) {
+      continue;
+    }
+    if (total && std::ranges::all_of(total->silent, is_still_silent)) {
+      counted[i]->inquiry->count({total->complete_until, now,
+                                  act::Load::exactly(static_cast<double>(counts.packets - total->counts.packets),
+                                                     8 * static_cast<double>(counts.bytes - total->counts.bytes))});
+    }
+    total.reset();
+    if (freshness.holding_publishers.empty()) {
+      total = {counts, reading->at() - *freshness.age - kUnpublished, freshness.silent_publishers};
+    }
+  }
+}
+
+Time Canvass::heard_from(const Notes& notes, std::uint16_t ingress) {
+  const auto known = notes.ingresses_.find(ingress);
+  return known == notes.ingresses_.end() ? Time{} : known->second.heard_until;
+}
+
+Time Canvass::heard_until(const Notes& notes) const {
+  Time until = Clock::now();
+  for (const std::uint16_t ingress : expected_) {
+    until = std::min(until, heard_from(notes, ingress));
+  }
+  return until;
+}
+
+std::optional<NodeName> Canvass::missing(const Notes& notes, Time time) const {
+  const auto found = std::ranges::find_if(expected_, [&](std::uint16_t id) { return heard_from(notes, id) <= time; });
+  return found == expected_.end() ? std::nullopt : std::optional(NodeName{Role::kReplica, *found});
+}
+
+bool Canvass::lacks_most(const Notes& notes, const detect::Alert& alert) const {
+  double share = 0;
+  for (const detect::IngressShare& ingress : alert.ingresses) {
+    share +=
+        !notes.ingresses_.contains(ingress.replica) && sources_.may_have_input(ingress.replica) ? ingress.share : 0;
+  }
+  return share >= 0.5;
+}
+
+}  // namespace tallycast::service

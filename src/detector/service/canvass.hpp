@@ -1,0 +1,76 @@
+// Gathers the evidence on attacks: what the ingresses have sampled, and what the totals have gained.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "detector/act/inquiry.hpp"
+#include "detector/service/sample_exchange.hpp"
+#include "tallycast/replica.hpp"
+
+namespace tallycast::service {
+
+/// Hands each piece of traffic to its inquiry once. For one thread.
+class Canvass {
+ public:
+  struct Sources {
+    Peers peers;
+    /// False for a replica that is known to have no input.
+    std::function<bool(std::uint16_t)> may_have_input;
+    /// As Variable::read.
+    std::function<std::optional<Reading>(std::span<const Key>)> read;
+  };
+
+  /// How far the evidence on one attack has got.
+  class Notes {
+    friend class Canvass;
+    struct Ingress {
+      std::int64_t cursor = 0;
+      Time heard_until;
+    };
+    struct Total {
+      Counts counts;
+      /// What it lacks passed after this.
+      Time complete_until;
+      std::vector<std::uint16_t> silent;
+    };
+    std::map<std::uint16_t, Ingress> ingresses_;
+    std::optional<Total> total_;
+  };
+
+  struct File {
+    std::uint64_t ticket = 0;
+    const detect::Alert* alert = nullptr;
+    act::Inquiry* inquiry = nullptr;
+    Notes* notes = nullptr;
+  };
+  /// Finds the file of a late answer, if it is still open.
+  using Finder = std::function<std::optional<File>(std::uint64_t ticket)>;
+
+  explicit Canvass(const Sources& sources) : sources_(sources), fetcher_(sources.peers) {}
+
+  /// For at most kMostKeysInCall files. It waits a few milliseconds for answers, and takes later ones at a later look.
+  void look(std::span<const File> files, const Finder& find);
+
+  /// Up to when every ingress that may have packets has given them.
+  [[nodiscard]] Time heard_until(const Notes& notes) const;
+  /// One of those that has given nothing after `time`.
+  [[nodiscard]] std::optional<NodeName> missing(const Notes& notes, Time time) const;
+  /// Whether most of the alert's traffic passed ingresses that never answered. The rest would show its neighbours.
+  [[nodiscard]] bool lacks_most(const Notes& notes, const detect::Alert& alert) const;
+
+ private:
+  void read_totals(std::span<const File> files) const;
+  [[nodiscard]] static Time heard_from(const Notes& notes, std::uint16_t ingress);
+
+  Sources sources_;
+  SampleFetcher fetcher_;
+  /// Those of the last look that may have an input.
+  std::vector<std::uint16_t> expected_;
+};
+
+}  // namespace tallycast::service

@@ -1,0 +1,473 @@
+// Whom an actor bans, from the ingresses' samplers to its verdicts, in simulated time.
+#include "detector/act/inquiry.hpp"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <random>
+#include <ranges>
+
+#include "detector/act/docket.hpp"
+#include "detector/service/sample_exchange.hpp"
+
+namespace tallycast::act {
+namespace {
+
+using namespace std::chrono_literals;
+using ingest::Prefix;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::UnorderedElementsAre;
+
+constexpr Time kZero(std::chrono::hours(1));
+constexpr Duration kTick = 10ms;
+constexpr ingest::ParsedFields kHttps{6, 0x10, 443, 9};
+constexpr ingest::ParsedFields kNtp{17, 0, 123, 9};
+/// From random ports.
+constexpr ingest::ParsedFields kSyn{6, 0x02, 0, 80};
+
+/// Packets to the hosts of 192.0.2.0/24 from `first` to `last`.
+struct Flow {
+  unsigned first = 0;
+  unsigned last = 0;
+  double per_s = 0;
+  Duration begin{};
+  Duration end{};
+  ingest::ParsedFields kind = kNtp;
+  std::uint32_t bytes = 100;
+  double owed = 0;
+};
+
+/// Ingresses that share the flows evenly, and an actor that looks at them from its alert on.
+class Scene {
+ public:
+  struct Banned {
+    Duration at{};
+    std::optional<Duration> lifted;
+    Verdict verdict;
+    int times = 0;
+  };
+
+  explicit Scene(unsigned seed = 1) : random_(seed) { config.exabgp.pipe = "/pipe"; }
+
+  void run(Duration alert_at, Duration end) {
+    std::deque<ingest::Sampler> samplers(ingresses);
+    std::vector<std::optional<std::int64_t>> cursors(ingresses);
+    const Statutes statutes{&policy, &config, &table, window};
+    const detect::Alert alert{.id = 1, .key = Key{0}, .rule = "default", .started = kZero + alert_at};
+    Inquiry inquiry(*table.prefix_of(Key{0}), statutes.terms_for(*table.prefix_of(Key{0})), alert);
+    docket.configure(statutes);
+    Duration interval = 20ms;
+    for (Time now = kZero, due = alert.started + interval; now < kZero + end; now += kTick) {
+      for (ingest::Sampler& sampler : samplers) {
+        tick(sampler, now);
+      }
+      if (now < due) {
+        continue;
+      }
+      for (std::size_t i = 0; i < ingresses - blocked; ++i) {
+        const Duration period = inquiry.terms().allowance.period;
+        const service::SampleCall call{0, {{0, Key{0}, cursors[i], alert.started - period, period / 8, 256, 1024}}};
+        const service::Json answer =
+            service::answer_queries(service::encode_queries(call.queries, now), &samplers[i], now);
+        service::SampleReply reply = service::decode_reply(call, answer, now - round_trip, now).value();
+        cursors[i] = reply.cursor;
+        inquiry.hear(std::move(reply.testimonies.at(0).second));
+      }
+      look(inquiry, alert, now);
+      interval = inquiry.in_a_hurry() ? 20ms : std::min<Duration>(2 * interval, 100ms);
+      due = now + interval;
+    }
+    findings = *inquiry.findings();
+  }
+
+  [[nodiscard]] std::vector<std::string> names() const {
+    const auto keys = std::views::keys(banned);
+    return {keys.begin(), keys.end()};
+  }
+
+  std::vector<Flow> flows;
+  std::size_t ingresses = 4;
+  std::size_t blocked = 0;
+  std::uint32_t sampling = 1;
+  /// An exporter sends its samples this often.
+  Duration batch = kTick;
+  Duration round_trip = 2ms;
+  Duration window = 20ms;
+  Policy policy{.limit = {.bits_per_s = 60e6, .packets_per_s = 10'000}};
+  ActionConfig config;
+  ingest::PrefixTable table{ingest::PrefixList(std::vector{Prefix::parse("192.0.2.0/24")})};
+  Docket docket;
+
+  std::map<std::string, Banned> banned;
+  Findings findings;
+  std::optional<Duration> first_calm;
+
+ private:
+  void tick(ingest::Sampler& sampler, Time now) {
+    const bool sends = (now - kZero) % batch == Duration::zero();
+    sampler.backdate(now - batch);
+    for (Flow& flow : flows) {
+      const Duration overlap = std::min(flow.end, now - kZero) - std::max(flow.begin, now - kZero - batch);
+      if (!sends || overlap <= Duration::zero()) {
+        continue;
+      }
+      const double mean =
+          flow.per_s * std::chrono::duration<double>(overlap).count() / static_cast<double>(ingresses * sampling);
+      const auto count =
+          sampling > 1 ? std::poisson_distribution<int>(mean)(random_) : static_cast<int>(flow.owed += mean);
+      flow.owed -= sampling > 1 ? 0 : count;
+      for (int left = count; left > 0; --left) {
+        const auto host = static_cast<std::uint32_t>(flow.first + random_() % (flow.last - flow.first + 1));
+        ingest::Packet packet{.kind = ingest::Packet::Kind::kIp,
+                              .ip_bytes = flow.bytes,
+                              .destination = ingest::Address::ipv4(0xC000'0200 + host),
+                              .fields = flow.kind};
+        packet.fields.source_port = flow.kind.source_port != 0 ? flow.kind.source_port : random_() % 60'000 + 1024;
+        sampler.offer(packet, sampling);
+      }
+    }
+    sampler.end_tick(now, now);
+  }
+
+  void look(Inquiry& inquiry, const detect::Alert& alert, Time now) {
+    const Inquiry::Look look{now, blocked == 0 ? now : Time{}, 2048};
+    const std::vector<Conviction> convictions = inquiry.judge(look);
+    if (now - alert.started < 400ms) {
+      inquiry.examine(now);
+    }
+    inquiry.make_room(look);
+    first_calm = !first_calm && inquiry.is_calm() ? now - kZero : first_calm;
+    for (const Conviction& conviction : convictions) {
+      docket.enter(conviction, alert, inquiry.findings(), now);
+    }
+    if (const std::optional<std::vector<Verdict>> verdicts = docket.review(now)) {
+      for (auto& [name, ban] : banned) {
+        if (!ban.lifted && std::ranges::count(*verdicts, ban.verdict.prefix, &Verdict::prefix) == 0) {
+          ban.lifted = now - kZero;
+        }
+      }
+      for (const Verdict& verdict : *verdicts) {
+        Banned& ban = banned.try_emplace(verdict.prefix->to_string(), Banned{now - kZero, 0s}).first->second;
+        ban.times += std::exchange(ban.lifted, std::nullopt) ? 1 : 0;
+        ban.verdict = verdict;
+      }
+    }
+  }
+
+  std::mt19937 random_;
+};
+
+constexpr const char* kVictim = "192.0.2.7/32";
+constexpr detect::Rate kHighLimit{.packets_per_s = 100'000};
+
+TEST(Inquiry, ABusyNeighbourOfTheVictimIsNeitherBannedNorNamed) {
+  Scene scene;
+  scene.flows = {{9, 9, 3500, 0s, 5s, kHttps, 1400}, {7, 7, 30'000, 1s, 4s, kSyn, 40}};
+  scene.run(1010ms, 5s);
+  EXPECT_THAT(scene.names(), ElementsAre(kVictim));
+  ASSERT_EQ(scene.findings.victims.size(), 1U);
+  EXPECT_EQ(scene.findings.victims[0].address.to_string(), "192.0.2.7");
+  EXPECT_EQ(scene.findings.kinds.at(0).kind, (TrafficKind{.protocol = 6, .tcp_flags = 0x02}));
+}
+
+TEST(Inquiry, AnAddressJustUnderTheLimitIsNeverBannedAndOneJustOverItIs) {
+  for (const std::size_t ingresses : {1, 40}) {
+    Scene scene;
+    scene.ingresses = ingresses;
+    scene.policy.limit = {.packets_per_s = 2000};
+    scene.flows = {{9, 9, 1990, 0s, 5s}, {7, 7, 2300, 1s, 5s}};
+    scene.run(1s, 5s);
+    ASSERT_THAT(scene.names(), ElementsAre(kVictim));
+    EXPECT_GT(scene.banned[kVictim].at, 1860ms);
+    EXPECT_LT(scene.banned[kVictim].at, 2100ms);
+  }
+}
+
+TEST(Inquiry, ABurstWithinTheAllowanceIsNotBannedHoweverSharp) {
+  Scene scene;
+  // The second comes just too late to share a second with the first.
+  scene.flows = {{7, 7, 490'000, 500ms, 510ms, kHttps, 1500}, {7, 7, 490'000, 1520ms, 1530ms, kHttps, 1500}};
+  scene.ingresses = 10;
+  scene.run(510ms, 4s);
+  EXPECT_THAT(scene.names(), IsEmpty());
+}
+
+TEST(Inquiry, PulsesThatTogetherPassTheAllowanceAreBanned) {
+  Scene scene;
+  for (Duration begin = 0s; begin < 2s; begin += 300ms) {
+    scene.flows.push_back({7, 7, 100'000, begin, begin + 40ms});
+  }
+  scene.run(10ms, 2s);
+  EXPECT_THAT(scene.names(), ElementsAre(kVictim));
+}
+
+TEST(Inquiry, TenTimesTheLimitIsBannedInTimeWhetherItComesFirstOrSecond) {
+  Scene scene;
+  scene.flows = {{7, 7, 100'000, 0s, 1s}, {8, 8, 100'000, 1230ms, 2s}};
+  scene.run(10ms, 2s);
+  EXPECT_LE(scene.banned.at(kVictim).at, 140ms);
+  EXPECT_LE(scene.banned.at("192.0.2.8/32").at, 1230ms + 200ms);
+}
+
+TEST(Inquiry, SflowProvesTheVictimAmidASpreadOfTrafficAndNothingElse) {
+  std::vector<Duration> times;
+  for (unsigned seed = 0; seed < 40; ++seed) {
+    Scene scene(seed);
+    scene.sampling = 4096;
+    scene.policy = {.limit = kHighLimit, .ban_prefixes = seed % 2 == 0};
+    scene.flows = {{0, 255, 70'000, 0s, 4s}, {7, 7, 1'000'000, 1s, 3s}};
+    scene.run(1050ms, 4s);
+    ASSERT_THAT(scene.names(), ElementsAre(kVictim));
+    times.push_back(scene.banned[kVictim].at - 1s);
+  }
+  std::ranges::sort(times);
+  EXPECT_LE(times.back(), 280ms);
+  RecordProperty("median_ms", static_cast<int>(times[times.size() / 2] / 1ms));
+  RecordProperty("slowest_ms", static_cast<int>(times.back() / 1ms));
+}
+
+TEST(Inquiry, SamplingNoiseBansNoAddressAtTheLimit) {
+  for (const std::uint32_t sampling : {512, 4096, 65'536, 4'000'000}) {
+    Scene scene(sampling);
+    scene.ingresses = 1;
+    scene.sampling = sampling;
+    scene.policy.limit = kHighLimit;
+    scene.flows = {{9, 9, 100'000, 0s, 90s}};
+    scene.run(1s, 90s);
+    EXPECT_THAT(scene.names(), IsEmpty()) << sampling;
+  }
+}
+
+TEST(Inquiry, SamplesThatAnExporterHeldBackAreNoBurst) {
+  for (const Duration batch : {700ms, 1000ms, 5000ms}) {
+    Scene scene;
+    scene.sampling = 64;
+    scene.batch = batch;
+    scene.flows = {{9, 9, 9000, 0s, 16s}, {7, 7, 30'000, 0s, 16s}};
+    scene.run(0s, 16s);
+    EXPECT_THAT(scene.names(), ElementsAre(kVictim));
+  }
+}
+
+TEST(Inquiry, ASparselySampledFloodIsOneAttackAndOneBanEvenWithNoLinger) {
+  for (unsigned seed = 0; seed < 5; ++seed) {
+    Scene scene(seed);
+    scene.ingresses = 1;
+    scene.sampling = 4096;
+    scene.config.linger = 0s;
+    scene.flows = {{7, 7, 30'000, 0s, 60s}};
+    scene.run(5s, 70s);
+    EXPECT_EQ(scene.banned.at(kVictim).times, 1);
+    EXPECT_GT(scene.banned[kVictim].lifted, 60s);
+    EXPECT_THAT(scene.first_calm, testing::Optional(testing::AllOf(testing::Gt(60s), testing::Lt(64s))));
+  }
+}
+
+TEST(Inquiry, ABurstThatTheRulesWindowLetsPassIsNotBanned) {
+  Scene scene;
+  scene.window = 5s;
+  scene.flows = {{9, 9, 30'000, 0s, 1s}, {0, 255, 5000, 0s, 6s}};
+  scene.run(4s, 6s);
+  EXPECT_THAT(scene.names(), IsEmpty());
+}
+
+TEST(Inquiry, ALongConfirmationAddsUpMoreThanTheIngressesKeep) {
+  Scene scene;
+  scene.ingresses = 1;
+  scene.config.confirm = 5s;
+  scene.flows = {{7, 7, 24'000, 0s, 3s}};
+  scene.run(10ms, 3s);
+  EXPECT_THAT(scene.banned.at(kVictim).at, testing::AllOf(testing::Gt(2s), testing::Lt(2300ms)));
+}
+
+TEST(Inquiry, TheLingerCountsForEachAddressFromItsOwnLastMoment) {
+  Scene scene;
+  scene.config.linger = 2s;
+  scene.flows = {{7, 7, 100'000, 0s, 1s}, {7, 7, 8000, 0s, 5s}, {8, 8, 15'000, 0s, 5s}};
+  // A burst is no reason to go on.
+  scene.flows.push_back({7, 7, 100'000, 2500ms, 2510ms});
+  scene.run(10ms, 5s);
+  EXPECT_THAT(scene.banned.at(kVictim).lifted, testing::Optional(testing::AllOf(testing::Ge(3s), testing::Lt(3250ms))));
+  EXPECT_EQ(scene.banned.at("192.0.2.8/32").lifted, std::nullopt);
+}
+
+TEST(Inquiry, TheIngressesThatAnswerProveWhatTheyCanHoweverFarTheyAre) {
+  Scene scene;
+  scene.blocked = 3;
+  scene.round_trip = 300ms;
+  scene.flows = {{7, 7, 100'000, 0s, 2s}, {9, 9, 9000, 0s, 2s}};
+  scene.run(10ms, 2s);
+  EXPECT_THAT(scene.names(), ElementsAre(kVictim));
+}
+
+TEST(Inquiry, TheRateIsTheVictimsOwn) {
+  Scene scene;
+  scene.flows = {{7, 7, 2000, 0s, 2s}, {7, 7, 58'000, 1s, 2s}, {9, 9, 9000, 0s, 2s}};
+  scene.run(1010ms, 2s);
+  EXPECT_NEAR(scene.banned.at(kVictim).verdict.rate.packets_per_s, 60'000, 6000);
+}
+
+TEST(Inquiry, ASpreadFloodBansItsNarrowestPrefixOnlyWhereARuleAsksAndAllows) {
+  const auto names = [](const auto& set_up) {
+    Scene scene;
+    scene.flows = {{64, 127, 100'000, 0s, 1s}, {200, 200, 2000, 0s, 1s}};
+    set_up(scene);
+    scene.run(10ms, 1s);
+    return std::pair(scene.names(), scene.docket.problem());
+  };
+  const std::vector whole{Prefix::parse("192.0.2.0/24")};
+  EXPECT_THAT(names([](Scene&) {}).first, IsEmpty());
+  EXPECT_THAT(names([](Scene& it) { it.policy.ban_prefixes = true; }).first, ElementsAre("192.0.2.64/26"));
+  EXPECT_THAT(
+      names([&](Scene& it) { it.policy.groups = {{.name = "g", .prefixes = whole, .ban_prefixes = true}}; }).first,
+      ElementsAre("192.0.2.64/26"));
+  EXPECT_THAT(names([&](Scene& it) {
+                it.policy.ban_prefixes = true;
+                it.policy.groups = {{.name = "g", .prefixes = whole, .ban_prefixes = false}};
+              }).first,
+              IsEmpty());
+  EXPECT_THAT(names([](Scene& it) {
+                it.policy = {.limit = it.policy.limit, .allow = {Prefix::parse("192.0.2.99")}, .ban_prefixes = true};
+              }),
+              testing::Pair(IsEmpty(), HasSubstr("overlaps 192.0.2.99/32 on the allow list")));
+  EXPECT_THAT(names([](Scene& it) {
+                it.policy.ban_prefixes = true;
+                it.config.exabgp.shortest_v4 = 28;
+              }),
+              testing::Pair(IsEmpty(), HasSubstr("wider than /28")));
+}
+
+TEST(Inquiry, WhereAPrefixMayBeBannedItsVictimsAloneStillAre) {
+  Scene scene;
+  scene.policy.ban_prefixes = true;
+  scene.flows = {{0, 255, 9000, 0s, 3s}, {7, 7, 100'000, 1s, 2s}, {8, 8, 12'000, 500ms, 3s}};
+  scene.run(510ms, 3s);
+  EXPECT_THAT(scene.names(), ElementsAre(kVictim, "192.0.2.8/32"));
+}
+
+TEST(Inquiry, AVictimInsideASpreadFloodThatMayNotBeBannedIs) {
+  Scene scene;
+  scene.policy.ban_prefixes = true;
+  scene.config.exabgp.shortest_v4 = 28;
+  scene.flows = {{0, 255, 200'000, 0s, 2s}, {7, 7, 60'000, 1s, 2s}};
+  scene.run(10ms, 2s);
+  EXPECT_THAT(scene.names(), ElementsAre(kVictim));
+}
+
+TEST(Inquiry, NothingIsBannedForAlertOnlyOrUnderTheDefaultRoute) {
+  for (const bool is_default_route : {false, true}) {
+    Scene scene;
+    scene.policy.ban_prefixes = true;
+    if (is_default_route) {
+      scene.table = ingest::PrefixTable(ingest::PrefixList(std::vector{Prefix()}));
+    } else {
+      scene.policy.groups = {{.name = "g", .prefixes = {Prefix::parse("192.0.0.0/16")}, .alert_only = true}};
+    }
+    scene.flows = {{7, 7, 100'000, 0s, 500ms}, {0, 255, 100'000, 0s, 500ms}};
+    scene.run(10ms, 500ms);
+    EXPECT_THAT(scene.names(), IsEmpty());
+    EXPECT_THAT(scene.findings.victims, testing::Not(IsEmpty()));
+  }
+}
+
+std::vector<TrafficKind> filters_for(std::vector<Flow> flows) {
+  Scene scene;
+  scene.config.exabgp.flowspec = true;
+  scene.flows = std::move(flows);
+  scene.run(10ms, 2s);
+  return scene.banned.at(kVictim).verdict.filters;
+}
+
+TEST(Inquiry, FiltersTakeEachKindThatIsOverTheLimitAndSpareTheVictimsClients) {
+  const Flow clients{7, 7, 4000, 0s, 2s, kHttps, 1400};
+  const Flow ntp{7, 7, 100'000, 0s, 2s, kNtp, 468};
+  const TrafficKind ntp_kind{.protocol = 17, .source_port = 123};
+  const TrafficKind syn_kind{.protocol = 6, .tcp_flags = 0x02};
+  EXPECT_THAT(filters_for({clients, ntp}), ElementsAre(ntp_kind));
+  // By bits the SYNs are next to nothing.
+  EXPECT_THAT(filters_for({clients, ntp, {7, 7, 20'000, 0s, 2s, kSyn, 40}}), UnorderedElementsAre(ntp_kind, syn_kind));
+  EXPECT_THAT(filters_for({clients, ntp, {7, 7, 20'000, 1s, 2s, kSyn, 40}}), ElementsAre(ntp_kind, syn_kind));
+  EXPECT_THAT(filters_for({{7, 7, 50'000, 0s, 2s, {6, 0xC2, 0, 80}, 40}, {7, 7, 2000, 0s, 2s, kSyn, 40}}),
+              ElementsAre(TrafficKind{.protocol = 6, .tcp_flags = 0xC2}));
+}
+
+TEST(Inquiry, AFloodOfTooManyKindsOrOfNoKnownKindIsBlackholed) {
+  std::vector<Flow> flows;
+  for (const int protocol : {1, 2, 4, 47, 50}) {
+    flows.push_back({7, 7, 30'000, 0s, 2s, {static_cast<std::uint8_t>(protocol)}});
+  }
+  EXPECT_THAT(filters_for(flows), IsEmpty());
+  EXPECT_THAT(filters_for({{7, 7, 30'000, 0s, 2s, {}}}), IsEmpty());
+}
+
+TEST(Inquiry, CountsWithNoPacketsConvictOnlyOneAddressOrAPrefixThatMayBeBanned) {
+  const auto convicts = [](const char* tracked, bool ban_prefixes, double times, bool has_packets = false) {
+    Inquiry inquiry(Prefix::parse(tracked), {{kHighLimit, 1s}, 20ms, true, ban_prefixes},
+                    {.rate = kHighLimit * 20, .started = kZero});
+    bool convicted = false;
+    for (Time now = kZero + 100ms; now < kZero + 3s; now += 100ms) {
+      const Span gain{now - 130ms, now, Load::exactly(times * 10'000, 0)};
+      inquiry.count(gain);
+      if (has_packets) {
+        inquiry.hear({.shares = {{Prefix::parse(tracked).address(), gain}}});
+      }
+      for (const Conviction& conviction : inquiry.judge({now, now, 2048})) {
+        convicted = convicted || conviction.prefix == Prefix::parse(tracked);
+      }
+    }
+    return convicted;
+  };
+  EXPECT_TRUE(convicts("192.0.2.7", false, 1.3));
+  EXPECT_FALSE(convicts("192.0.2.7", false, 0.99));
+  EXPECT_FALSE(convicts("192.0.2.0/24", false, 100));
+  EXPECT_TRUE(convicts("192.0.2.0/24", true, 1.3));
+  EXPECT_FALSE(convicts("192.0.2.0/24", true, 100, true));
+}
+
+TEST(Docket, NewRulesLiftTheBansThatTheyForbid) {
+  const auto left_after = [](const auto& change) {
+    Scene scene;
+    scene.policy.ban_prefixes = true;
+    scene.flows = {{7, 7, 100'000, 0s, 500ms}, {64, 127, 100'000, 0s, 500ms}};
+    scene.run(10ms, 500ms);
+    change(scene);
+    scene.docket.configure({&scene.policy, &scene.config, &scene.table, scene.window});
+    std::vector<std::string> names;
+    const std::vector<Verdict> verdicts = scene.docket.review(kZero + 5s).value();
+    std::ranges::transform(verdicts, std::back_inserter(names),
+                           [](const Verdict& one) { return one.prefix->to_string(); });
+    return names;
+  };
+  EXPECT_THAT(left_after([](Scene&) {}), ElementsAre(kVictim, "192.0.2.64/26"));
+  EXPECT_THAT(left_after([](Scene& it) { it.policy.allow = {Prefix::parse(kVictim)}; }), ElementsAre("192.0.2.64/26"));
+  EXPECT_THAT(left_after([](Scene& it) { it.policy.ban_prefixes = false; }), ElementsAre(kVictim));
+  EXPECT_THAT(left_after([](Scene& it) { it.config.linger = 1s; }), IsEmpty());
+}
+
+TEST(Verdict, ABanMustLieWhollyInTrackedPrefixes) {
+  const auto why = [](const char* banned, std::initializer_list<const char*> texts) {
+    std::vector<Prefix> tracked;
+    std::ranges::transform(texts, std::back_inserter(tracked), Prefix::parse);
+    const ingest::PrefixTable table{ingest::PrefixList(tracked)};
+    return why_never_banned(Prefix::parse(banned), {}, {}, table).value_or("");
+  };
+  EXPECT_EQ(why("192.0.2.7", {"192.0.2.0/28"}), "");
+  EXPECT_EQ(why("192.0.2.0/24", {"192.0.2.0/25", "192.0.2.0/26", "192.0.2.128/26", "192.0.2.192/26"}), "");
+  EXPECT_THAT(why("192.0.2.0/24", {"192.0.2.0/28"}), HasSubstr("in no tracked prefix"));
+  EXPECT_THAT(why("192.0.2.0/24", {"192.0.2.0/25", "192.0.2.0/26", "192.0.2.64/26"}),
+              HasSubstr("in no tracked prefix"));
+  EXPECT_THAT(why("2001:db8::/48", {"2001:db8::/64"}), HasSubstr("in no tracked prefix"));
+}
+
+TEST(SampleExchange, AMalformedCallIsRefusedAndAMalformedAnswerIgnored) {
+  for (const char* body : {"", "[]", R"({"keys": []})", R"({"version": 2, "keys": [{"key": "x"}]})"}) {
+    EXPECT_THROW(service::answer_queries(body, nullptr, kZero), service::HttpError) << body;
+  }
+  EXPECT_FALSE(service::decode_reply({0, {{}}}, {{"cursor", 1}, {"behind", false}, {"keys", 3}}, kZero, kZero));
+}
+
+}  // namespace
+}  // namespace tallycast::act
