@@ -63,17 +63,6 @@ class Watched : public Script {
       throw Violation("P9", "{} does not report {}", name_of(replica), cause);
     }
   }
-
-  /// Lets floods of twice the limit come, which may be missed if that is reported.
-  void endure(Duration length) {
-    service.swamped = true;
-    for (const Time end = world.now() + length; world.now() < end; run_for(100ms)) {
-      flood(Key{next_key_++}, 2, 30ms, world.plan.topics.size());
-    }
-  }
-
- private:
-  std::uint32_t next_key_ = 2;
 };
 
 TEST_P(SignalRules, ASignalLeavesWhileNothingIsSaved) {
@@ -329,7 +318,7 @@ TEST_P(SignalRules, ReplicasThatAreStoppedAgainAndAgainSaySo) {
   sim.await_full_detection();
 }
 
-/// Replica 1 has an uplink of 5 Mbit/s with a queue of 150 ms and no classes, which a spray would fill.
+// Replica 1 has an uplink of 5 Mbit/s with a queue of 150 ms and no classes, which a spray would fill.
 TEST_P(SignalRules, ASprayOnANarrowUplinkDelaysNoFlagInSilence) {
   Plan plan = plan_for(3);
   plan.cluster.variables[0].keys = 200'000;
@@ -355,15 +344,39 @@ TEST_P(SignalRules, ASprayOnANarrowUplinkDelaysNoFlagInSilence) {
     sim.flood_through(kR1, Key{key}, 2, 30ms);
   }
   sim.run_for(2s);
-  EXPECT_GT(sim.service.figures.flags + sim.service.figures.misses, 100);
-  fmt::print("{} flags in time, and {} late or missed\n", sim.service.figures.flags, sim.service.figures.misses);
+  EXPECT_GT(sim.service.figures.flags, 100) << "the window soon empties the queue";
 }
 
-TEST_P(SignalRules, SignalsThatComeLateAreReported) {
-  Watched sim(busy(plan_for(3), 5));
-  sim.fabric.queueing = [](const Packet& packet) { return std::optional<Duration>(packet.from == kR1 ? 100ms : 0ms); };
-  sim.endure(500ms);
-  sim.require_cause(kR0, "late_signals");
+// A shorter delay may be mere distance, which P8 allows for.
+TEST_P(SignalRules, ADelayOfOver30MsIsReported) {
+  for (const auto& [up, down] : {std::pair(35ms, 0ms), {100ms, 0ms}, {0ms, 35ms}, {0ms, 100ms}}) {
+    Plan plan = plan_for(3);
+    plan.cluster.variables[0].keys = 1000;
+    Watched sim(std::move(plan));
+    sim.fabric.queueing = [up, down](const Packet& packet) {
+      return std::optional<Duration>((packet.from == kR1 ? up : 0ms) + (packet.to == kR0 ? down : 0ms));
+    };
+    sim.service.swamped = true;
+    for (std::uint32_t key = 1; key <= 10; ++key, sim.run_for(101ms)) {
+      sim.flood_through(kR1, Key{key}, 1.15, 30ms);
+    }
+    sim.run_for(2100ms);
+  }
+}
+
+TEST_P(SignalRules, AGapThatHidesAFloodIsReported) {
+  for (const Duration length : {50ms, 100ms, 250ms, 350ms}) {
+    for (const bool at_ingress : {true, false}) {
+      Watched sim(busy(plan_for(4), 5));
+      sim.service.trust_all(kNever);
+      sim.flood_through(kR1, kVictim, 2, 20ms);
+      const Fabric::RuleId gap =
+          sim.fabric.drop(at_ingress ? signals() & from({kR1}) : (signals() | reports()) & to({kR0}));
+      sim.run_for(length);
+      sim.fabric.lift(gap);
+      sim.require_cause(kR0, at_ingress || sim.world.plan.cluster.aggregators.empty() ? "late_signals" : "late_rates");
+    }
+  }
 }
 
 TEST_P(SignalRules, TheSumOfAGroupThatSpansShardsIsAddedUp) {

@@ -43,7 +43,7 @@ inline bool on_host(NodeId node) {
 }
 
 /// A cluster in which all that enters the host passes one queue with tail drop. The link usually has room for half as
-/// much again as the cluster sends it when nothing is wrong.
+/// much again as the cluster sends it when nothing is wrong. The fast lane has a class above that, and is left out.
 class Storm : public Script {
  public:
   static constexpr double kUsualCapacity = 1.5;
@@ -89,7 +89,7 @@ class Storm : public Script {
 
  private:
   std::optional<Duration> enter(const Packet& packet) {
-    if (on_host(packet.from) || !on_host(packet.to)) {
+    if (on_host(packet.from) || !on_host(packet.to) || is_fast(packet.frame().kind())) {
       return Duration{};
     }
     const auto bytes = static_cast<double>(packet.bytes.size() + kNetworkOverhead);

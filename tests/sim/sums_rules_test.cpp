@@ -61,11 +61,19 @@ TEST_P(SumsRules, ATotalThatWrapsIsRightOnEveryBranch) {
   wide.cluster.variables.push_back({.name = "wide", .keys = 16});
   wide.background = [](std::uint16_t replica, Time, const auto& add) {
     add(1, Entry{Key{replica}, {UINT64_MAX, 1}});
-    add(1, Entry{Key{2}, {(std::uint64_t{1} << 63U) + 1, 1}});
+    for (const Key key : {Key{2}, Key{3U + replica}}) {
+      add(1, Entry{key, {(std::uint64_t{1} << 63U) + 1, 1}});
+    }
   };
   SumsScript sim(std::move(wide));
   sim.fork();
   sim.run_for(6 * sums::kRollupInterval);
+  // The replicas must change branches, however the two senders' cuts are timed.
+  for (const NodeId unheard : {kA0, kA1, kA0, kA1}) {
+    const Fabric::RuleId rule = sim.fabric.drop(of_kind({Kind::kRollup}) & signed_by(unheard) & to({kR0, kR1}));
+    sim.run_for(2 * sums::kRollupInterval);
+    sim.fabric.lift(rule);
+  }
   sim.finish();
 }
 

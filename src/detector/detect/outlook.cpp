@@ -62,11 +62,12 @@ void add_health(NodeStatus& status, const RateCoverage& coverage, const RuleTabl
                               describe(health.late, name)),
                   excess(rules, 1 + (sure * (thinned - 1))));
   } else if (health.late.count > 0) {
-    status.weaken("late_signals",
-                  fmt::format("The signals of {} come late or with gaps, so floods that enter there are flagged late. "
-                              "Check their links, and the load of the switches and the meters.",
-                              describe(health.late, name)),
-                  Counts{});
+    status.weaken(
+        "late_signals",
+        fmt::format("The signals of {} come late or with gaps, so floods that enter there are flagged late, "
+                    "and short ones may be missed. Check their links, and the load of the switches and the meters.",
+                    describe(health.late, name)),
+        Counts{});
   }
   if (health.loss > kHarmlessLoss) {
     status.weaken("lost_signals",
@@ -94,8 +95,9 @@ void Outlook::note(const RateReport& report, const RuleTable& rules, Time now) {
   sources_.resize(std::max<std::size_t>(sources_.size(), report.source + 1));
   std::optional<Source>& source = sources_[report.source];
   const Source before = source.value_or(Source{});
+  const bool follows_gap = source && coverage.peaks_since - before.coverage.made > kLate;
   // The later parts of a long list are paced, so only the first shows how long the way is.
-  const bool is_late = !has_meter_ && coverage.first == Subject{} && now - coverage.made > kLate;
+  const bool is_late = !has_meter_ && coverage.first == Subject{} && (now - coverage.made > kLate || follows_gap);
   source = {now,
             rules.is_metered_by(report.limit, report.digest) ? now : before.agreed,
             is_late ? now : before.late,
@@ -142,11 +144,12 @@ void Outlook::add_weaknesses(NodeStatus& status, const RuleTable& rules, const N
                   "flagged late or not at all. Give all nodes the same rules file, and reload.",
                   gap(source->limit, source->digest, rules));
   }
-  if (source->late >= now - kPatience) {
-    status.weaken("late_rates",
-                  "The aggregators' rates come late, so floods are flagged late here. Check this replica's link and "
-                  "its host's load.",
-                  Counts{});
+  if (std::max(source->late, rise_missed_) >= now - kPatience) {
+    status.weaken(
+        "late_rates",
+        "The aggregators' rates come late or with gaps, so floods are flagged late here. Check this replica's link and "
+        "its host's load.",
+        Counts{});
   }
   add_health(status, source->coverage, rules, name);
   if (const double pressure = source->coverage.floor / kRateFloor; pressure > 1.01) {

@@ -21,6 +21,8 @@ class Outlook {
   Outlook(Time started, bool has_meter) : started_(started), has_meter_(has_meter) {}
 
   void note(const RateReport& report, const RuleTable& rules, Time now);
+  /// A list has started an alert, so every copy of the rise was lost.
+  void note_missed_rise(Time now) { rise_missed_ = now; }
   /// One good source is enough, so it describes the best. Without a namer, replicas go by their ids.
   void add_weaknesses(NodeStatus& status, const RuleTable& rules, const Namer& name, Time now) const;
   /// The most packets that one sample has stood for lately.
@@ -43,6 +45,7 @@ class Outlook {
 
   Time started_;
   bool has_meter_;
+  std::optional<Time> rise_missed_;
   std::vector<std::optional<Source>> sources_;
 };
 

@@ -88,6 +88,10 @@ Time FastLane::poll(Time now) {
 
 NodeStatus FastLane::status(Time now) const {
   NodeStatus status = context_->status(now);
+  // The exact lane says what the node is waiting for.
+  if (!open_.load(std::memory_order_relaxed) && !(meters_.empty() && listeners_.empty())) {
+    status.weaknesses.push_back({"not_ready"});
+  }
   if (!link_.hears_a_switch(now)) {
     status.weaken("no_switch",
                   "No switch answers, so floods are not flagged here, and what enters here may not be seen. Check the "

@@ -76,7 +76,7 @@ std::span<const Reception::Block> Reception::receive(const Signal& signal, const
   if (signal.tick.number == ingress.newest) {
     const double share = share_of({signal.cut_bits.value(), signal.cut_packets.value()}, limit);
     ingress.cut.note(signal.rank, std::max(signal.cut_share.value(), static_cast<float>(share)));
-    if (signal.totals != Counts{} && (is_newest || !blocks_.empty())) {
+    if ((signal.totals != Counts{} || skipped > kTicksRepeated) && (is_newest || !blocks_.empty())) {
       note_delay(ingress, signal.tick, skipped, arrival.now);
     }
   }
@@ -92,11 +92,11 @@ std::uint64_t Reception::advance(Ingress& ingress, const Signal& signal, const S
     const Duration step = std::max(placed - ingress.latest_end, Duration{}) / kSlewDivisor;
     ingress.offset += std::clamp(difference, -step, step);
   }
-  // What a silent ingress has skipped has been reported as silence.
-  const bool goes_on = signal.run == ingress.run && arrival.now - ingress.heard <= timers::kFastSilence;
-  const std::uint64_t skipped = goes_on ? signal.tick.number - ingress.newest - 1 : 0;
-  expected_ += static_cast<double>(skipped + 1);
-  lost_ += static_cast<double>(skipped);
+  const std::uint64_t skipped = signal.run == ingress.run ? signal.tick.number - ingress.newest - 1 : 0;
+  // A silence is a gap, and says nothing of how lossy the links are.
+  const auto lost = static_cast<double>(arrival.now - ingress.heard <= timers::kFastSilence ? skipped : 0);
+  expected_ += lost + 1;
+  lost_ += lost;
   ingress.run = signal.run;
   ingress.newest = signal.tick.number;
   ingress.heard = arrival.now;

@@ -1,7 +1,7 @@
 # Each mutant is the scripted tests linked with an edited copy of a source file, which takes the place of the library's
 # own. Its test passes only if a checker then reports the named promise as broken.
 
-add_library(mutant_scripts OBJECT EXCLUDE_FROM_ALL ../rules_test.cpp ../sums_rules_test.cpp)
+add_library(mutant_scripts OBJECT EXCLUDE_FROM_ALL ../rules_test.cpp ../sums_rules_test.cpp ../signals_test.cpp)
 tallycast_defaults(mutant_scripts)
 target_link_libraries(mutant_scripts PUBLIC tallycast_simulator GTest::gtest_main)
 # The same file is in the list of compile commands already.
@@ -129,3 +129,41 @@ mutant(lower_disk_proves WithAWitnessUnheardEitherOtherDiskMayHaveWhatIsSaved P4
        "std::max(stream.disks.of(by_age[1])" "std::min(stream.disks.of(by_age[1])")
 mutant(fresh_while_disks_stall AnswersAreStaleWhileStampedUpdatesWaitForTheDisks P4 aggregator/aggregator_machine.cpp
        "std::clamp(stamped, just_stale, proof_.proven())" "proof_.proven()")
+
+# Signals.
+mutant(signal_waits_for_saving ASignalLeavesWhileNothingIsSaved P8 shards/sharded_replica.cpp
+       "signaller_->end_tick(" "if (machines_[0].publisher().accepting(now)) signaller_->end_tick(")
+mutant(signal_needs_an_answer AFloodThroughADeafReplicaIsFlaggedAndItsAlertEnds P8 fast/link.cpp "{true, false}" "{true}")
+mutant(one_way NobodyHasToNoticeADeadSwitch P8 fast/link.cpp "std::span(switches).first(count)"
+       "std::span(switches).first(1)")
+mutant(no_heads_repeated TheLargestEntriesOfLostTicksComeWithTheNext P8 fast/signaller.cpp "+ kTicksRepeated <= ticks_"
+       "<= ticks_")
+mutant(refused_counts_signalled ARefusedPublishIsInNoSignal P8 shards/sharded_replica.cpp "    return std::nullopt;\n  }\n  signaller_"
+       "signaller_->add(variable, entries); return std::nullopt; } signaller_")
+
+# The meter.
+mutant(copies_count ASignalCountsOnceHoweverOftenItComes P8 rates/reception.cpp "if (is_new && " "if (")
+mutant(runs_overlap TheTicksOfTwoRunsOfAReplicaNeverOverlap P8 rates/reception.cpp
+       "(label.number), begin, end}" "(label.number), end_of(label, ingress.offset) - microseconds(label.span_us), end_of(label, ingress.offset)}")
+mutant(ticks_overlap TicksDoNotOverlapWhenAClockIsEstimatedAnew P8 rates/reception.cpp
+       "(label.number), begin, end}" "(label.number), end_of(label, ingress.offset) - microseconds(label.span_us), end_of(label, ingress.offset)}")
+mutant(no_anchors ARecordingRaisesNothingAtARestartedNode P8 fast/link.cpp "std::min(clock.local(anchor), now)" "now")
+mutant(blind_start_unreported ANodeThatStartsWithNoWitnessSaysThatItIsBlind P9 fast/lane.cpp
+       "status.weaknesses.push_back({\"not_ready\"});" "")
+mutant(old_rates_flag RatesThatWereHeldUpRaiseNoLateFlag P8 ../detector/detect/alert_book.cpp "is_over && is_news(peak, now)" "is_over")
+edit(old_rates_flag rates/reception.cpp "is_new && is_usable(span, tick.end, arrival.now)" "is_new")
+mutant(backlog_is_metered AMeterNeverWorksThroughABacklog P8 ../detector/detect/alert_book.cpp "is_over && is_news(peak, now)" "is_over")
+edit(backlog_is_metered rates/reception.cpp "is_new && is_usable(span, tick.end, arrival.now)" "is_new")
+mutant(gap_proves_calm AGapInItsSignalsDoesNotEndTheAlertOfAFloodThatGoesOn P8 rates/reception.cpp
+       "std::max(ingress.latest_end, now - timers::kTooOld), now}" "now}")
+mutant(loss_proves_nothing AlertsEndThoughSignalsAreLost P8 rates/reception.cpp "current_to == kNever ?" "current_to == kNever || lost_ > 0.5 ?")
+mutant(silence_holds_alerts ASilentIngressIsReportedAndKeepsNoAlertAlive P8 rates/reception.cpp
+       "> timers::kFastSilence) {" "> timers::kFastSilence) { current_to = std::min(current_to, ingress.latest_end);")
+mutant(silence_unreported ASilentIngressIsReportedAndKeepsNoAlertAlive P9 rates/reception.cpp "!cluster_->replicas[index].retired &&" "false &&")
+mutant(loss_unreported LossIsReported P9 rates/reception.cpp "lost_ += lost;" "")
+mutant(cuts_unreported CutsThatCouldHideAFloodAreReported P9 rates/reception.cpp "review.shortfall += cut;" "")
+mutant(lateness_unreported ADelayOfOver30MsIsReported P9 rates/reception.cpp "health.late.add(index);" "")
+mutant(long_ticks_unreported ReplicasThatAreStoppedAgainAndAgainSaySo P9 rates/reception.cpp "longest_tick_.get(now)" "{}")
+
+# Rates.
+mutant(rises_sent_once ARiseIsRepeatedForLongerThanABurstOfLoss P8 fast/rate_sender.cpp "      repeat(rises, now);" "")

@@ -90,7 +90,8 @@ Plan draw_overload_plan(std::uint64_t seed, std::size_t replicas) {
   plan.spool_bytes = 0;
   plan.inspections_per_read = 100;
   const double share = static_cast<double>(replicas) / static_cast<double>(replicas + (kSteadyShares * cluster.shards));
-  const double load = share * dice.pick({0.15, 0.3, 0.4});
+  // In a large cluster, the headers of updates and the receipts take the other half.
+  const double load = share * dice.pick({0.15, 0.3, 0.4}) * (replicas >= kLarge ? 0.5 : 1);
   plan.background = traffic(plan, replicas, load * entries_that_fit(plan), 750, Dice(~plan.seed));
   return plan;
 }

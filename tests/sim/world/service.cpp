@@ -123,14 +123,15 @@ void Service::inspect_holding(ReplicaProcess& reader) const {
 
 bool Service::admits_missing(const ReplicaProcess& replica, double strength) const {
   double sure = kWeakestFlood;
-  for (const Weakness& weakness : replica.status().weaknesses) {
-    // The rate that is stated is of the ingresses that are heard.
-    if (!weakness.unseen || weakness.cause == "silent_ingress") {
+  const std::vector<Weakness> weaknesses = replica.status().weaknesses;
+  for (const Weakness& weakness : weaknesses) {
+    // These two name the ingresses whose traffic the stated rate does not cover.
+    if (!weakness.unseen || weakness.cause == "silent_ingress" || weakness.cause == "late_signals") {
       return true;
     }
     sure += static_cast<double>(weakness.unseen->bytes) / bench::gbps_to_bytes_per_s(world_->plan.threshold_gbps);
   }
-  return sure > strength;
+  return !weaknesses.empty() && sure > strength;
 }
 
 void Service::inspect_misses() {
@@ -139,7 +140,9 @@ void Service::inspect_misses() {
   }
   next_look_ = world_->now() + kBetweenLooks;
   std::erase_if(misses_, [this](const Miss& miss) {
-    return !miss.replica->awake() || admits_missing(*miss.replica, miss.strength);
+    // The rate that is stated is for flags that come at all. For one that came late, the cause is enough.
+    return !miss.replica->running() ||
+           admits_missing(*miss.replica, miss.replica->has_flagged(miss.key) ? 0 : miss.strength);
   });
   if (!misses_.empty() && world_->now() - misses_.front().begin > kBlindnessBound) {
     const Miss& miss = misses_.front();
@@ -209,7 +212,7 @@ void Service::check_flags(const bench::Attack& attack, bool may_miss) {
     if (replica.has_flagged(attack.key)) {
       ++figures.flags;
     } else if (may_miss) {
-      misses_.push_back({&replica, begin, seen.strength});
+      misses_.push_back({&replica, attack.key, begin, seen.strength});
       ++figures.misses;
     } else {
       throw Violation("P8", "{} has not flagged the flood on key {} after 50 ms", name_of(node), raw(attack.key));

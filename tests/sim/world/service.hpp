@@ -51,6 +51,7 @@ class Service {
   /// A flood that a replica did not flag in time, and has not yet owned up to.
   struct Miss {
     const ReplicaProcess* replica = nullptr;
+    Key key{};
     Time begin;
     double strength = 0;
   };
@@ -66,8 +67,7 @@ class Service {
   void inspect_silence(NodeId reader, const Freshness& freshness) const;
   void inspect_holding(ReplicaProcess& reader) const;
   void inspect_witness(const Process& witness) const;
-  /// Whether the rate from which its status says that floods are sure to be flagged is above this multiple of the
-  /// limit.
+  /// Whether its status shows a weakness, and a sure rate above this multiple of the limit.
   [[nodiscard]] bool admits_missing(const ReplicaProcess& replica, double strength) const;
   void inspect_misses();
   void check_flags(const bench::Attack& attack, bool may_miss);
