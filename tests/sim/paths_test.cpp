@@ -71,5 +71,33 @@ TEST_P(OnePath, APublisherWhoseHostIsOftenBusyStillDrainsWhileItsTrafficGoesOn) 
   EXPECT_EQ(sim.abnormal(), "");
 }
 
+TEST_P(OnePath, AHoleThatIsNotRepairedDelaysNoFlag) {
+  Script sim(plan_for(3));
+  const Fabric::RuleId loss = sim.fabric.drop(updates_of(kR1) & to({kR0}));
+  sim.fabric.drop(of_kind({Kind::kRepair, Kind::kSnapshotPage}) & to({kR0}));
+  sim.publish(kR1);
+  sim.fabric.lift(loss);
+  sim.flood(Key{0}, 1.15, 30ms, 3);
+  sim.run_for(50ms);
+  EXPECT_TRUE(sim.hosts.replica(kR0).has_flagged(Key{0}));
+  sim.finish();
+}
+
+TEST_P(OnePath, AnAggregatorThatGetsEverythingTooLateForItsFlagsIsReported) {
+  for (const Duration delay : {60ms, 100ms, 140ms}) {
+    SumsScript sim(with_sums(plan_for(3), 1));
+    // A queue that builds up on the way to it. Nothing is lost.
+    const Time began = sim.world.now();
+    sim.fabric.queueing = [&](const Packet& packet) {
+      return packet.to == kA0 && is_fabric(packet.from) ? std::min(delay, sim.world.now() - began) : Duration{};
+    };
+    sim.run_for(delay + 2s);
+    for (int checks = 0; checks < 20; ++checks) {
+      ASSERT_FALSE(sim.hosts.process(kR0).status().weaknesses.empty()) << delay / 1ms << " ms late";
+      sim.run_for(100ms);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace tallycast::sim

@@ -58,7 +58,7 @@ void Follower::receive(NodeId from, const Frame& frame, Time now) {
       break;
     case Kind::kVectorRequest:
       context.with<VectorRequest>(frame, [&](const VectorRequest& request) {
-        vectors.serve(from, request, host_->describe_self(from, request));
+        vectors.serve(from, request, host_->describe_self(from, request), now);
       });
       break;
     case Kind::kVectorPage:

@@ -1,5 +1,7 @@
 #include "protocol/sync/vectors.hpp"
 
+#include "protocol/state/timers.hpp"
+
 namespace tallycast {
 namespace {
 
@@ -9,6 +11,7 @@ constexpr std::size_t kMostAssemblies = 16;
 constexpr unsigned kMostFruitless = 3;
 /// Room for the answers to a few hundred replicas that start together. The newest is kept whatever its size.
 constexpr std::size_t kMostRowsKept = 200'000;
+constexpr Duration kAnswerKept = (kMostFruitless + 1) * timers::kLongestTimeout;
 
 }  // namespace
 
@@ -32,7 +35,10 @@ void VectorExchange::request(NodeId to, Life announce) {
   context_->send(to, request);
 }
 
-void VectorExchange::serve(NodeId to, const VectorRequest& request, const WitnessState& witness) {
+void VectorExchange::serve(NodeId to, const VectorRequest& request, const WitnessState& witness, Time now) {
+  for (; !answers_.empty() && now - answers_.front().made > kAnswerKept; answers_.pop_front()) {
+    rows_kept_ -= answers_.front().vector.rows.size();
+  }
   if (const auto kept = std::ranges::find(answers_, request.answer, &Answer::id); kept != answers_.end()) {
     for (const std::uint16_t page : request.pages) {
       send_page(to, request.token, *kept, page);
@@ -42,7 +48,8 @@ void VectorExchange::serve(NodeId to, const VectorRequest& request, const Witnes
   Answer answer{context_->random() | 1U,
                 {.witness = witness,
                  .omits_retired = request.retired == streams_->retired_digest(),
-                 .question = request.question}};
+                 .question = request.question},
+                now};
   const auto add_row = [&](const Stream& stream) {
     if (!streams_->is_void(stream)) {
       answer.vector.rows.push_back({stream.at(stream.through), stream.on_disk});

@@ -26,7 +26,7 @@ class VectorExchange {
 
   /// While an earlier answer from that node lacks pages, this asks for those instead of a new one.
   void request(NodeId to, Life announce = {});
-  void serve(NodeId to, const VectorRequest& request, const WitnessState& witness);
+  void serve(NodeId to, const VectorRequest& request, const WitnessState& witness, Time now);
   /// Returns the vector that this page completes.
   std::optional<PeerVector> on_page(NodeId from, const VectorPage& page);
   [[nodiscard]] std::uint32_t last_question() const { return question_; }
@@ -42,6 +42,7 @@ class VectorExchange {
   struct Answer {
     std::uint64_t id = 0;
     PeerVector vector;
+    Time made;
     [[nodiscard]] std::uint16_t pages() const {
       return static_cast<std::uint16_t>((vector.rows.size() / VectorPage::kMaxRows) + 1);
     }

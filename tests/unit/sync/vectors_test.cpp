@@ -14,7 +14,7 @@ class Vectors : public testing::Test {
   std::optional<PeerVector> exchange(unsigned percent_lost) {
     asking.request(rig::replica(0));
     const Buffer request = asker.peer.take().at(0).bytes;
-    serving.serve(rig::replica(1), parse<VectorRequest>(Frame(request).body()).value(), {});
+    serving.serve(rig::replica(1), parse<VectorRequest>(Frame(request).body()).value(), {}, Time{});
     std::optional<PeerVector> vector;
     for (const rig::Datagram& page : server.peer.take()) {
       ++pages_sent;
