@@ -15,7 +15,7 @@
 
 namespace tallycast {
 
-/// One count or level. docs/metrics.md lists them.
+/// One count or level. docs/monitoring.md lists them.
 struct Metric {
   std::string_view name;
   std::string_view help;
