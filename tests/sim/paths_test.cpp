@@ -83,6 +83,26 @@ TEST_P(OnePath, AHoleThatIsNotRepairedDelaysNoFlag) {
   sim.finish();
 }
 
+TEST_P(OnePath, RollupPagesThatFillAReplicasReceiveBufferDelayNoFlag) {
+  Plan plan = with_sums(plan_for(2), 1);
+  plan.socket_room = 64;
+  SumsScript sim(std::move(plan));
+  std::optional<Packet> page;
+  sim.fabric.drop(of_kind({Kind::kRollup}) & to({kR0}) & [&page](const Packet& packet) {
+    page = packet;
+    return false;
+  });
+  ASSERT_TRUE(sim.run_until([&page] { return page.has_value(); }, 1s));
+  sim.flood(Key{0}, 1.15, 30ms, 2);
+  for (Duration passed{}; passed < 50ms; passed += 100us) {
+    for (std::size_t copy = 0; copy < sim.world.plan.socket_room; ++copy) {
+      sim.hosts.deliver(page.value());
+    }
+    sim.run_for(100us);
+  }
+  EXPECT_TRUE(sim.hosts.replica(kR0).has_flagged(Key{0}));
+}
+
 TEST_P(OnePath, AnAggregatorThatGetsEverythingTooLateForItsFlagsIsReported) {
   for (const Duration delay : {60ms, 100ms, 140ms}) {
     SumsScript sim(with_sums(plan_for(3), 1));
