@@ -178,6 +178,24 @@ TEST_P(SignalRules, TicksDoNotOverlapWhenAClockIsEstimatedAnew) {
   }
 }
 
+TEST_P(SignalRules, AClockThatWasMisjudgedDuringAFaultIsPutRightAtOnce) {
+  Watched sim(plan_for(2));
+  sim.service.trust_all(kNever);
+  sim.flood(Key{0}, 0.9, 1h, 2);
+  sim.fabric.queueing = [](const Packet& packet) { return std::optional<Duration>(packet.to == kR1 ? 80ms : 0ms); };
+  for (const NodeId node : {kS0, kS1}) {
+    sim.restart(node, Fate::kEmpty);
+  }
+  sim.run_for(400ms);
+  // The estimate's error goes from 40 ms to 19, and then to nothing.
+  sim.fabric.queueing = [](const Packet& packet) { return std::optional<Duration>(packet.to == kR1 ? 38ms : 0ms); };
+  sim.run_for(200ms);
+  sim.fabric.queueing = nullptr;
+  sim.run_for(200ms);
+  sim.service.trust_all(sim.world.now());
+  sim.expect_flags();
+}
+
 TEST_P(SignalRules, ARecordingRaisesNothingAtARestartedNode) {
   Watched sim(plan_for(2));
   std::vector<Packet> recording;

@@ -13,10 +13,11 @@ using namespace std::chrono_literals;
 using std::chrono::microseconds;
 
 /// An offset follows the anchors at one part in this many of the time that passes. In one step it would open a gap in
-/// the traffic. It ignores a difference as small as their noise, and takes one that no noise explains at once.
+/// the traffic. It ignores a difference as small as their noise, and takes a large one at once: two ingresses that are
+/// placed 10 ms apart no longer share a window of the shortest flood.
 constexpr int kSlewDivisor = 50;
 constexpr Duration kIgnoredDifference = 500us;
-constexpr Duration kMostSlewed = 20ms;
+constexpr Duration kMostSlewed = 5ms;
 /// At each review, so that the loss is that of about the last second.
 constexpr double kLossKept = 0.95;
 

@@ -147,6 +147,8 @@ mutant(runs_overlap TheTicksOfTwoRunsOfAReplicaNeverOverlap P8 rates/reception.c
        "(label.number), begin, end}" "(label.number), end_of(label, ingress.offset) - microseconds(label.span_us), end_of(label, ingress.offset)}")
 mutant(ticks_overlap TicksDoNotOverlapWhenAClockIsEstimatedAnew P8 rates/reception.cpp
        "(label.number), begin, end}" "(label.number), end_of(label, ingress.offset) - microseconds(label.span_us), end_of(label, ingress.offset)}")
+mutant(large_errors_slewed AClockThatWasMisjudgedDuringAFaultIsPutRightAtOnce P8 rates/reception.cpp "kMostSlewed = 5ms"
+       "kMostSlewed = 20ms")
 mutant(no_anchors ARecordingRaisesNothingAtARestartedNode P8 fast/link.cpp "std::min(clock.local(anchor), now)" "now")
 mutant(blind_start_unreported ANodeThatStartsWithNoWitnessSaysThatItIsBlind P9 fast/lane.cpp
        "status.weaknesses.push_back({\"not_ready\"});" "")
