@@ -71,6 +71,7 @@ std::vector<Sent> draw(const bench::Scenario& scenario, const Cluster& cluster, 
       }
       const Duration began = processor_time();
       recorder.now = kStart + end;
+      signallers[replica].begin_tick(recorder.now);
       signallers[replica].add(0, entries);
       signallers[replica].end_tick(recorder.now, recorder.now);
       busy += processor_time() - began;

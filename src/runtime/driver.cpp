@@ -166,7 +166,7 @@ void Driver::pass_on(NodeId from, Bytes datagram) {
   if (fast_) {
     fast_->take(from, datagram);
   } else {
-    ++context().metrics.dropped_foreign;
+    machine().receive(from, datagram, Clock::now());
   }
 }
 

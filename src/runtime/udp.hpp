@@ -46,8 +46,8 @@ class Socket {
   }
   /// Where a datagram or a train for that node must go.
   [[nodiscard]] const sockaddr_in& address_for(NodeId node, Bytes datagram) const {
-    return addresses_.at(
-        slot_of(node, Frame::is_for_fast_lane(datagram) ? shards_ : Frame::shard_of(datagram, shards_)));
+    const bool by_whole_name = role_of(node) == Role::kAggregator && Frame::is_for_fast_lane(datagram);
+    return addresses_.at(slot_of(node, by_whole_name ? shards_ : Frame::shard_of(datagram, shards_)));
   }
   /// The sender of a datagram, by the name that it has in the datagram's lane.
   [[nodiscard]] std::optional<NodeId> node_at(const sockaddr_in& address, Bytes datagram) const;

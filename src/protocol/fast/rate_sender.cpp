@@ -18,16 +18,17 @@ double size_of(const RatePeak& peak) { return share_of(peak.proven, peak.limit.r
 
 }  // namespace
 
-void RateSender::Queue::push(const RateReport& report, Time now) {
+void RateSender::Queue::push(const RateReport& report, std::optional<std::size_t> list_number, Time now) {
   for (Buffer& bytes : rates::encode(report, now)) {
-    parts.push_back({std::move(bytes), now});
+    parts.push_back({std::move(bytes), now, list_number});
   }
   parts.erase(parts.begin(), parts.end() - static_cast<std::ptrdiff_t>(std::min(parts.size(), kMostParts)));
 }
 
 void RateSender::send(const RateReport& report, Time now) {
   if (report.coverage || report.survey) {
-    lists_.push(report, now);
+    lists_made_ += report.coverage ? 1 : 0;
+    lists_.push(report, lists_made_, now);
   } else if (RateReport& waiting = rises_[report.variable].waiting; waiting.peaks.empty()) {
     waiting = report;
   } else {
@@ -41,7 +42,7 @@ void RateSender::queue_rises(Rises& rises, Time now) {
     return;
   }
   std::ranges::sort(peaks, std::greater<>(), size_of);
-  news_.push(rises.waiting, now);
+  news_.push(rises.waiting, {}, now);
   for (RatePeak& peak : peaks | std::views::take(kMostRepeated)) {
     // The next list brings them, and twice as many rises fit a frame without.
     peak.ingresses.resize(peaks.size() > 1 ? 0 : peak.ingresses.size());
@@ -99,7 +100,8 @@ Time RateSender::poll(Time now) {
 }
 
 void RateSender::transmit(std::span<const Part> parts, Kind kind, Time now) {
-  const Ways ways = link_->ways(now, turn_++);
+  const std::optional<std::size_t> list_number = parts.front().list_number;
+  Ways ways = link_->ways(now, list_number ? *list_number : turn_++);
   std::vector<Buffer> frames;
   for (const Part& part : parts) {
     Buffer& frame = frames.emplace_back();
@@ -107,6 +109,7 @@ void RateSender::transmit(std::span<const Part> parts, Kind kind, Time now) {
     Writer{frame}(RatesFrame{ways.anchors(part.made), part.bytes});
     context_->finish(frame, kind);
   }
+  ways.count = list_number ? 1 : ways.count;
   ways.send(context_->network, frames);
 }
 

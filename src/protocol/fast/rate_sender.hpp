@@ -26,6 +26,8 @@ class RateSender {
   struct Part {
     Buffer bytes;
     Time made;
+    /// A list goes through one switch, and they take turns. Anything else goes through two.
+    std::optional<std::size_t> list_number;
   };
   /// Parts that leave a few at a time, so that a storm stays within a socket's buffer.
   struct Queue {
@@ -34,7 +36,7 @@ class RateSender {
     std::deque<Part> parts;
     Time next = kLongAgo;
 
-    void push(const RateReport& report, Time now);
+    void push(const RateReport& report, std::optional<std::size_t> list_number, Time now);
   };
   /// What has risen through a limit in one variable.
   struct Rises {
@@ -57,7 +59,8 @@ class RateSender {
   Queue news_{.burst = 32, .pause = std::chrono::microseconds(500)};
   Queue lists_{.burst = 8, .pause = std::chrono::milliseconds(2)};
   Time repeat_due_ = kNever;
-  /// Sendings take the switches in turn, for the sake of a replica that hears only one of many.
+  std::size_t lists_made_ = 0;
+  /// Rises take the switches in turn too, for the sake of a replica that hears only one of many.
   std::size_t turn_ = 0;
 };
 

@@ -6,9 +6,8 @@
 #include <span>
 #include <vector>
 
-#include "protocol/fast/key_limits.hpp"
 #include "protocol/fast/link.hpp"
-#include "protocol/replica/gatherer.hpp"
+#include "protocol/fast/tick_counts.hpp"
 
 namespace tallycast {
 
@@ -30,7 +29,9 @@ class Signaller {
   void add(std::uint32_t variable, std::span<const Entry> entries);
   void set_limits(std::uint32_t variable, KeyLimits limits);
   void note_sampled(std::uint32_t variable, std::uint32_t packets);
-  /// Ends the tick. The traffic in it passed before `end`.
+  /// Most of a tick's counts are added between these two calls.
+  void begin_tick(Time now);
+  /// The traffic in it passed before `end`.
   void end_tick(Time end, Time now);
 
  private:
@@ -39,8 +40,7 @@ class Signaller {
     Buffer block;
   };
   struct Variable {
-    Gatherer gathered;
-    KeyLimits limits;
+    TickCounts counts;
     std::uint32_t sampling = 1;
     /// Of the last few ticks, oldest first.
     std::deque<Head> heads;
@@ -53,11 +53,12 @@ class Signaller {
 
   /// Appends the frames of one variable.
   void encode(Variable& variable, Signal signal, std::size_t most_frames);
-  /// Puts the entries that are worth sending first, largest first, and returns how many they are.
-  std::size_t rank(const Variable& variable, float share, std::size_t most);
-  /// Encodes as many of the first of these as fit, and returns how many.
-  std::size_t encode_largest(std::span<const Entry> entries, std::span<const Ranked> ranked, std::size_t room,
-                             Buffer& block);
+  /// Fills `ranked_` with the entries that are worth sending, and returns the weight of the largest of the others.
+  float choose(std::span<const Entry> entries, const KeyLimits& limits);
+  /// Encodes the largest of `ranked`, up to `most` and as many as fit, and takes them off its front. The largest of the
+  /// rest is then first.
+  void encode_largest(std::span<const Entry> entries, std::span<Ranked>& ranked, std::size_t most, std::size_t room,
+                      Buffer& block);
   void append(const Signal& signal);
 
   Context* context_;
@@ -66,11 +67,16 @@ class Signaller {
   std::vector<Variable> variables_;
   std::uint64_t ticks_ = 0;
   Time span_begin_;
+  /// The weight of this replica's even share of a limit in the present tick.
+  float share_ = 0;
+  /// No meter will take the present tick's entries, so the time is saved.
+  bool too_long_ = false;
   Time sent_ = kLongAgo;
 
   /// Scratch space.
   std::vector<Ranked> ranked_;
   std::vector<Entry> by_key_;
+  KeySorter sorter_;
   Buffer block_;
   std::vector<Buffer> frames_;
 };

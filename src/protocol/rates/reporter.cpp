@@ -12,6 +12,9 @@ using namespace std::chrono_literals;
 
 /// More loss than this is taken for a fault of some links, which must not keep every alert alive.
 constexpr double kMostLossAllowedFor = 0.3;
+/// Rare samples must not pass for none, so their rate stands for this many of the gaps between them.
+constexpr int kGapsOfSamples = 20;
+constexpr Duration kLongestGapOfSamples = 10s;
 /// Keeps long lists to about 6 Mbit/s.
 constexpr Duration kListTimeOfSubject = 50us;
 constexpr Duration kRarestList = 750ms;
@@ -24,6 +27,18 @@ void Reporter::set_table(const Table& table) {
   blank_.digest = table.digest();
   min_samples_ = table.min_samples();
   longest_window_ = std::ranges::max(table.windows());
+}
+
+void Reporter::note_samples(const Piece& piece, const Columns& entries) {
+  // No sample is larger than the entry that holds it.
+  const auto size =
+      static_cast<std::uint32_t>(std::min<std::uint64_t>(piece.sampling, entries.sum.packets / entries.size));
+  listing_.note({.sampling = size});
+  if (size >= sampling_ || piece.end > std::max(sampling_stands_, sampled_at_ + kLongestGapOfSamples)) {
+    const Duration gap = piece.end - std::exchange(sampled_at_, piece.end);
+    const bool goes_on = std::exchange(sampling_, size) == size && gap < kLongestGapOfSamples;
+    sampling_stands_ = std::max(sampling_stands_, piece.end + (goes_on ? kGapsOfSamples * gap : Duration{}));
+  }
 }
 
 bool Reporter::evaluate(Track& track, const Grid& grid, std::optional<std::uint16_t> ingress, Time now) {
@@ -69,7 +84,7 @@ void Reporter::begin_round(Reception::Review review, Time now) {
     listing_.restart(now + longest_window_);
   }
   review_ = std::move(review);
-  listing_.note({.shortfall = review_.shortfall});
+  listing_.note({.shortfall = review_.shortfall, .sampling = now < sampling_stands_ ? sampling_ : 1});
   unseen_ = review_.shortfall + static_cast<float>(std::min(review_.health.loss, kMostLossAllowedFor));
 }
 

@@ -24,9 +24,7 @@ class Reporter {
   void note(const Piece& piece, const Columns& entries) {
     newest_ = std::max(newest_, piece.end);
     if (piece.sampling > 1 && entries.size > 0) [[unlikely]] {
-      // No sample is larger than the entry that holds it.
-      const std::uint64_t mean_entry = entries.sum.packets / entries.size;
-      listing_.note({.sampling = static_cast<std::uint32_t>(std::min<std::uint64_t>(piece.sampling, mean_entry))});
+      note_samples(piece, entries);
     }
   }
 
@@ -47,6 +45,7 @@ class Reporter {
   void report_survey(RateSurvey survey, Time now);
 
  private:
+  void note_samples(const Piece& piece, const Columns& entries);
   void report_risen(Time now);
   [[nodiscard]] RateReport blank_report(Time now) const;
 
@@ -54,6 +53,10 @@ class Reporter {
   RateReport blank_;
   Duration freshness_bound_{};
   Time newest_ = kLongAgo;
+  /// The most packets that a sample has stood for lately, when such a one last came, and until when that is stated.
+  std::uint32_t sampling_ = 1;
+  Time sampled_at_ = kLongAgo;
+  Time sampling_stands_ = kLongAgo;
   unsigned min_samples_ = 1;
   Duration longest_window_{};
   std::vector<RatePeak> risen_;

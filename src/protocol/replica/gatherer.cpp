@@ -20,13 +20,19 @@ void Gatherer::clear() {
 }
 
 std::span<const Entry> Gatherer::take() {
-  const std::size_t size = entries_.size();
+  const std::span<const Entry> sorted = sorter_.sort(entries_);
+  clear();
+  return sorted;
+}
+
+std::span<const Entry> KeySorter::sort(std::span<const Entry> entries) {
+  const std::size_t size = entries.size();
   std::uint32_t any_key = 0;
   order_.resize(size);
   reordered_.resize(size);
   for (std::size_t position = 0; position < size; ++position) {
-    any_key |= raw(entries_[position].key);
-    order_[position] = (std::uint64_t{raw(entries_[position].key)} << 32U) | position;
+    any_key |= raw(entries[position].key);
+    order_[position] = (std::uint64_t{raw(entries[position].key)} << 32U) | position;
   }
   // A radix sort, a byte at a time: comparing random keys would mispredict half of its branches.
   for (unsigned shift = 32; shift < 32 + static_cast<unsigned>(std::bit_width(any_key)); shift += 8) {
@@ -42,8 +48,7 @@ std::span<const Entry> Gatherer::take() {
   }
   sorted_.resize(size);
   std::ranges::transform(order_, sorted_.begin(),
-                         [this](std::uint64_t item) { return entries_[static_cast<std::uint32_t>(item)]; });
-  clear();
+                         [entries](std::uint64_t item) { return entries[static_cast<std::uint32_t>(item)]; });
   return sorted_;
 }
 

@@ -9,6 +9,18 @@
 
 namespace tallycast {
 
+class KeySorter {
+ public:
+  /// The result is valid until the next call.
+  std::span<const Entry> sort(std::span<const Entry> entries);
+
+ private:
+  std::vector<Entry> sorted_;
+  /// Each is a key, and in the low half a position among the entries.
+  std::vector<std::uint64_t> order_;
+  std::vector<std::uint64_t> reordered_;
+};
+
 /// Every replica does this for every tick with cold caches, so it keeps to flat arrays and few branches.
 class Gatherer {
  public:
@@ -52,10 +64,7 @@ class Gatherer {
   std::vector<Entry> entries_;
   /// A hash table of positions in `entries_`, plus one.
   std::vector<std::uint32_t> places_;
-  std::vector<Entry> sorted_;
-  /// Each is a key, and in the low half a position in `entries_`.
-  std::vector<std::uint64_t> order_;
-  std::vector<std::uint64_t> reordered_;
+  KeySorter sorter_;
   std::size_t next_places_ = kFewestPlaces;
 };
 

@@ -67,6 +67,7 @@ ShardedReplica::ShardedReplica(std::span<Context* const> contexts, Signaller& si
 void ShardedReplica::tick(Time now) {
   const Time due = ticks_.begin(now);
   tell_publishers([&](Publisher& publisher) { publisher.begin_tick(due, now); });
+  signaller_->begin_tick(now);
   host_->on_tick(due, now);
   signaller_->end_tick(ticks_.end_of_span(now), now);
   tell_publishers([&](Publisher& publisher) { publisher.end_tick(ticks_.end_of_span(now), now); });

@@ -75,7 +75,7 @@ TEST(Detector, AnAlertEndsAtAnyDistanceFromWhichItCanStart) {
     Rig rig;
     rig.run({kFlood}, 1s, {.delay = delay});
     EXPECT_FALSE(rig.started.at(0).fresh);
-    rig.run({}, 190ms, {.delay = delay});
+    rig.run({}, (delay / 10ms * 10ms) + 190ms, {.delay = delay});
     EXPECT_THAT(rig.ended, IsEmpty());
     rig.run({}, 200ms, {.delay = delay});
     EXPECT_EQ(rig.ended.size(), 1U);

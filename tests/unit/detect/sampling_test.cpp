@@ -117,6 +117,15 @@ TEST(Samples, TheStatusSaysHowLongAProofTakesAndWhenThatIsTooLong) {
   }
 }
 
+TEST(Samples, RareOnesAreReportedInTheGapsBetweenThem) {
+  SampledRig rig({16'384, 1});
+  rig.carry(16'384 / kPps, 10s);
+  for (int look = 0; look < 200; ++look) {
+    rig.carry(16'384 / kPps, 300ms);
+    ASSERT_TRUE(rig.weaknesses().contains("sparse_samples")) << look;
+  }
+}
+
 TEST(Samples, AShortFloodAtTheStatedRateIsFlagged) {
   for (unsigned seed = 0; seed < 100; ++seed) {
     SampledRig rig({seed % 2 == 0 ? 100U : 1000U, 4}, seed);

@@ -72,7 +72,7 @@ TEST(Sums, FloodsThatGoOnAndBusyKeysCostFewFrames) {
   const auto frames_of = [&](Kind kind) {
     return std::ranges::count(rig.sent, kind, [](const Sent& sent) { return Frame(sent.frame).kind(); });
   };
-  EXPECT_LE(frames_of(Kind::kRates), 2 * (1 + 10 + 2)) << "the flood, the lists and the surveys, through two switches";
+  EXPECT_LE(frames_of(Kind::kRates), 2 + 10 + 2) << "the flood through two switches, the lists and the surveys";
   EXPECT_EQ(frames_of(Kind::kRatesAgain), 2 * 10);
 }
 

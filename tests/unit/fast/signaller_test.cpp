@@ -29,8 +29,8 @@ class Signals : public testing::Test {
   Signals() { signaller.set_limits(0, KeyLimits({kLimit}, kKeys)); }
 
   Heard tick(std::span<const Entry> entries = {}) {
+    signaller.begin_tick(now += 10ms);
     signaller.add(0, entries);
-    now += 10ms;
     signaller.end_tick(now, now);
     Heard heard;
     for (const rig::Datagram& datagram : sent = peer.take()) {
@@ -88,6 +88,25 @@ TEST_F(Signals, ASprayTakesOneFrameAndAFloodInItStillGoes) {
   EXPECT_EQ(heard.frames.size(), 1U);
   EXPECT_TRUE(heard.entries.contains(Key{7}));
   EXPECT_EQ(heard.frames[0].totals, (Counts{(44'000 * 1500) + 11'500, 44'010}));
+}
+
+TEST_F(Signals, NoKeyOfASprayLacksMoreThanTheCutAndNoneIsOverstated) {
+  for (const std::uint64_t size : {64U, 1500U}) {
+    rig::Random random(size);
+    std::vector<Entry> adds(300'000);
+    std::map<Key, Counts> added;
+    for (std::size_t index = 0; index < adds.size(); ++index) {
+      adds[index] = {static_cast<Key>(index % 1000 == 999 ? 7 : random.below(kKeys)), {size, 1}};
+      added[adds[index].key] += adds[index].counts;
+    }
+    Heard heard = tick(adds);
+    const double cut = heard.frames.back().cut_share.value() * kReplicas * 10'000;
+    EXPECT_EQ(heard.entries.at(Key{7}), added.at(Key{7}));
+    for (const auto& [key, counts] : added) {
+      ASSERT_LE(heard.entries[key].bytes, counts.bytes);
+      ASSERT_LE(static_cast<double>(counts.bytes - heard.entries[key].bytes), cut + 1);
+    }
+  }
 }
 
 TEST_F(Signals, AreBoundedWhenEveryEntryIsHeavyAndTheLargestGoFirst) {

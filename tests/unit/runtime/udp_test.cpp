@@ -16,6 +16,13 @@ using rig::replica;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
+/// Wherever a datagram starts in them, it is not steered to the fast lane's socket.
+Buffer noise(rig::Random& random, std::size_t size) {
+  Buffer bytes = random.bytes(size);
+  std::ranges::for_each(bytes, [](std::uint8_t& byte) { byte %= raw(Kind::kSignal); });
+  return bytes;
+}
+
 /// Waits for `count` datagrams from the switch.
 std::vector<Buffer> receive(const Socket& socket, std::size_t count) {
   Inbox inbox(socket);
@@ -36,9 +43,9 @@ void expect_datagrams_arrive_whole(const Socket& from, const Socket& to) {
   Outbox outbox(from);
   for (const std::size_t size : {std::size_t{1}, kFixedBytes, std::size_t{700}, kMaxDatagram}) {
     std::vector<Buffer> sent(size < 100 ? 70 : 46);
-    std::ranges::generate(sent, [&] { return random.bytes(size); });
-    sent.push_back(random.bytes(1 + random.below(size)));
-    sent.push_back(random.bytes(size));
+    std::ranges::generate(sent, [&] { return noise(random, size); });
+    sent.push_back(noise(random, 1 + random.below(size)));
+    sent.push_back(noise(random, size));
     for (const Buffer& datagram : sent) {
       outbox.add(replica(0), datagram);
     }
@@ -56,6 +63,21 @@ class Udp : public testing::Test {
 };
 
 TEST_F(Udp, DatagramsKeepTheirBoundariesAndOrder) { expect_datagrams_arrive_whole(sender, receiver); }
+
+TEST_F(Udp, TheFastLaneHasASocketOfItsOwnWhichRepeatsDoNotWake) {
+  Outbox outbox(sender, Queue::kFast);
+  Inbox inbox(receiver);
+  for (const auto& [kind, queue] : {std::pair(Kind::kSignal, Queue::kFast),
+                                    {Kind::kRates, Queue::kFast},
+                                    {Kind::kRatesAgain, Queue::kUrgent},
+                                    {Kind::kUpdate, Queue::kUrgent}}) {
+    Buffer frame(kMaxDatagram);
+    Frame::set_shape(frame.data(), kind, frame.size());
+    outbox.add(replica(0), frame);
+    ASSERT_EQ(outbox.flush(), 0U);
+    EXPECT_TRUE(rig::eventually([&inbox, expected = queue] { return inbox.receive(expected).size() == 1; }));
+  }
+}
 
 TEST_F(Udp, TrainsArriveWhereTheKernelRefusesToSegment) {
   // A socket with checksums off is refused segmentation, as a device without checksum offload is by older kernels.
@@ -156,7 +178,7 @@ TEST(Egress, LargeAndSmallTrainsReachManyPortsWholeAndInOrder) {
   Fanout fanout{std::make_shared<const std::vector<NodeId>>(all)};
   std::vector<Buffer> expected;
   for (const std::size_t bytes : {300, 64'500, 2'000, 20'001}) {
-    const Train& train = fanout.trains.emplace_back(random.bytes(bytes), kMaxDatagram);
+    const Train& train = fanout.trains.emplace_back(noise(random, bytes), kMaxDatagram);
     Delivery{.bytes = train.bytes, .segment = train.segment}.for_each(
         [&](Bytes datagram) { expected.emplace_back(datagram.begin(), datagram.end()); });
   }

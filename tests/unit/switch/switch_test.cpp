@@ -221,7 +221,7 @@ TEST_F(Switch, AMissIsMappedAndStampedInTheSameTurn) {
 }
 
 TEST_F(Switch, AStormOfMissesIsCutToTheWriteBudgetAndSparesMappedTopics) {
-  constexpr std::uint64_t kMapped = 97;
+  constexpr std::uint64_t kMapped = 98;
   for (std::uint32_t topic = kTopics; topic-- > 0;) {
     publish(topic);
   }
