@@ -13,7 +13,9 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [streams-and-topics](streams-and-topics.md) | A life has one stream for all topics, so that a whole vector fits in one receipt. |
 | [signatures](signatures.md) | Frames are signed with AES-GMAC under one shared key. |
 | [cluster-identity](cluster-identity.md) | The witnesses draw the cluster's identity, and keep it in their folders. |
-| [past-lives](past-lives.md) | Past lives are kept, but left out of vectors, images and logs wherever that is safe. |
+| [retiring-lives](retiring-lives.md) | A life that is saved to its end leaves all routine work, but is not forgotten. |
+| [past-lives](past-lives.md) | Past lives were left out of vectors, images and logs wherever that was safe. **Extended** by retiring-lives. |
+| [two-lost-disks](two-lost-disks.md) | The witnesses prove that saved updates are at none of them, and fetch those from a subscriber. |
 | [shards](shards.md) | Shards are a layer above the protocol: one machine for each, behind one socket. |
 | [changing-ingresses](changing-ingresses.md) | The list of replicas grows at its end while nodes run, and an id is never reused. |
 
@@ -35,7 +37,7 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [partitions-between-hosts](partitions-between-hosts.md) | A node that cannot hear the witnesses' switch asks them to use its own as well. |
 | [standby-leaf](standby-leaf.md) | A replica keeps a standby leaf, and neighbours suppress each other's requests. |
 | [starved-switch](starved-switch.md) | A switch that is short of processor time slows down, and does not drop what it has stamped. |
-| [heavy-first](heavy-first.md) | Under overload a publisher sends its heavy entries at once, and drains the rest. |
+| [heavy-first](heavy-first.md) | Under overload a publisher sent its heavy entries at once, and drained the rest. **Replaced** by the fast lane and the window. |
 | [storms](storms.md) | Five feedback loops in repair were broken. **Partly replaced** by standby-leaf, which removed its promises between neighbours. |
 | [stand-in](stand-in.md) | A replica passed the stream on for its host's dead leaf. **Replaced** by standby-leaf. |
 | [overload](overload.md) | A node that is behind holds its timers, and publishers lengthened their ticks. **Partly replaced** by heavy-first, which removed the longer ticks. |
@@ -65,8 +67,11 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [traffic-sources](traffic-sources.md) | Sources are read at each tick, so that a backlog is never dated as a flood. |
 | [longest-prefix-match](longest-prefix-match.md) | Addresses are matched against disjoint ranges, 32 at a time. |
 | [prefix-list-loading](prefix-list-loading.md) | The prefix list is stored packed, since text loads too slowly. |
-| [changing-prefixes](changing-prefixes.md) | A new prefix claims a spare key through the cluster, so that no key has two meanings. |
-| [acting-once](acting-once.md) | A few actors record their bans in a replicated variable, so that each is made once and always lifted. |
+| [changing-prefixes](changing-prefixes.md) | A new prefix claims a spare key through the cluster, so that no key has two meanings. Its reuse of keys was **replaced** by renumbering. |
+| [renumbering](renumbering.md) | A key never changes its prefix while the cluster runs, and a stopped cluster is renumbered to make room. |
+| [guessing-less](guessing-less.md) | An input that can be read in two ways is refused, and a mirror is known by what it has carried. |
+| [leases](leases.md) | Routes are a desired state that every actor announces, under a lease. |
+| [acting-once](acting-once.md) | A few actors recorded their bans in a replicated variable. **Replaced** by leases. |
 | [victims](victims.md) | Ingresses always keep a sample of packets, from which the actors name the victim. |
 
 ## The program
@@ -76,6 +81,7 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [http-server](http-server.md) | HTTP is served by libmicrohttpd, with a thread for each connection. |
 | [local-cluster](local-cluster.md) | `up` holds blocks of ports outside the ephemeral range, so that a killed node gets its own back. |
 | [packaging](packaging.md) | The library is static, CPack packs the tested build, and the deployment guide is run as a test. |
+| [ci-rounds](ci-rounds.md) | CI does all its computing first, and then lets the cluster tests of three builds share the machine. |
 
 ## Evidence
 
@@ -85,11 +91,22 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [simulated-capacity](simulated-capacity.md) | Simulated processors, links and disks have finite rates, so that overload can be found. |
 | [simulated-sums](simulated-sums.md) | Each answer from an aggregator is checked through the vector that it claims. |
 | [protocol-bugs](protocol-bugs.md) | Each bug of the protocol is listed, with what found it. |
+| [thirty-seeds](thirty-seeds.md) | Each seed that failed on 0.3.0 is traced to its cause, and kept as a script. |
 | [spin-model](spin-model.md) | The models are kept small enough to search on every change. |
 | [independent-check](independent-check.md) | The promises are checked from outside, on real processes, with totals that show what is in them. |
 | [independent-check-of-sums](independent-check-of-sums.md) | The same check for sums, shards and overload, with what it found, a soak, and a review of changed fault tests. |
 | [outside-assumptions](outside-assumptions.md) | Each belief about the kernel and the libraries was read against its manual. |
 | [benchmark-truth](benchmark-truth.md) | The benchmark works out the true totals without asking the system. |
 | [benchmark-harness](benchmark-harness.md) | Load is drawn ahead and added on the replica's own thread, to keep the harness out of its figures. |
+| [narrower-excuses](narrower-excuses.md) | Dead witnesses and slow totals excuse no flood in the benchmark, which shows how 0.3.0 fails. |
+| [throttle](throttle.md) | The benchmark can give one node a finite link, which favours none of its threads. |
 | [peers](peers.md) | The brokers share our generator, merge and detector, and were tuned before they were compared. |
-| [figures-0.2.0](figures-0.2.0.md) | The figures of the design in which every replica took every update are kept for comparison. |
+
+## Earlier figures
+
+| file | holds |
+| --- | --- |
+| [figures-0.2.0](figures-0.2.0.md) | The design in which every replica took every update. |
+| [figures-0.3.0](figures-0.3.0.md) | The design in which flags waited on the stream of updates, on one machine. |
+| [fleet-0.3.0](fleet-0.3.0.md) | The same release on up to 100 machines, with the runs that collapsed. |
+| [peers-0.3.0](peers-0.3.0.md) | The same release against Valkey and NATS, with how to run the comparison. |

@@ -3,8 +3,8 @@
 This was the manual's performance page at release 0.2.0, where every replica took every update. It stays here for comparison.
 
 The main figure is the **flag p99**: from a flood's first packet to the flag at the slowest replica. At twice the limit,
-15 ms of it are the window and the tick. [benchmark.md](../docs/benchmark.md) defines every figure. [peers.md](../docs/peers.md) compares
-with Valkey and NATS, and [fleet.md](../docs/fleet.md) has the runs across machines.
+15 ms of it are the window and the tick. [testing.md](../docs/testing.md#the-report) defines every figure. [peers-0.3.0.md](peers-0.3.0.md) compares
+with Valkey and NATS, and [fleet-0.3.0.md](fleet-0.3.0.md) has the runs across machines.
 
 ## Method
 
@@ -38,7 +38,7 @@ Misses are in bold. Where there are two sets of three runs, the second came 20 m
 | Switches' cores | 4, first | 3.7 to 4.0 | 2.4 to 2.7 | 3.2 to 3.9 |
 
 **`box-400` meets its targets only while the host is fast.** These runs took 24 to 27 of the 32 cores, mostly waiting for memory.
-When the same work takes 22, the flag p99 is about 20 ms and the apply p99 about 5, as in the [runs beside the brokers](../docs/peers.md).
+When the same work takes 22, the flag p99 is about 20 ms and the apply p99 about 5, as in the [runs beside the brokers](peers-0.3.0.md).
 Much past 27 the replicas are [overloaded](../docs/overload.md).
 
 `kestrel-sample`'s two worst fresh shares come from the first 0.3 s of traffic, when the load jumps from nothing to full. The third
@@ -81,9 +81,6 @@ Two more single runs of 4 s had exact totals and missed no flood:
 
 With more such ticks than the subscribers can merge, publishers [hold the light entries back](../docs/overload.md).
 
-Other timings: [the packet path and inputs](../docs/traffic.md), [HTTP calls](../docs/http.md#speed), [reloads](../docs/configuration.md#reloading) and
-[starting](../docs/deploy.md#time-to-start).
-
 ## Distance
 
 The same script, with 20 replicas. The witnesses are as far from the switches as the replicas are.
@@ -120,5 +117,5 @@ The baseline had not converged on `kestrel-sample` when its totals were compared
 | A subscriber's processor | 0.04 core, plus 0.007 for each million entries a second, and twice that on older processors. Keep its core under 60% busy. |
 | Its memory | 24 bytes for each key, 1.6 times `replica_retain_bytes`, and 30 MiB. |
 | Its bandwidth | 35 Mbit/s for each million entries a second in full ticks, and up to 80 in small ones. |
-| A switch or leaf | The stream times its ports. Past what one link carries, add [leaves](../docs/fleet.md). |
+| A switch or leaf | The stream times its ports. Past what one link carries, add [leaves](../docs/deploy.md#sizing). |
 | A witness | The stream, written and synced: 180 MB/s and 0.6 core at 40 million entries a second. |

@@ -4,7 +4,7 @@
 
 The simulator and the unit tests were written with the source open, and share its assumptions. This check was written by
 a model that read only the promises, the interfaces and `docs/`, and drives real processes.
-[checking.md](../docs/checking.md) describes it. All runs below were on a shared 32-core machine whose load average lay
+[testing.md](../docs/testing.md#the-history-checker) describes it. All runs below were on a shared 32-core machine whose load average lay
 between 20 and 107.
 
 ## Making a total say what is in it
@@ -96,7 +96,7 @@ Each run had all 17 kinds, with `replica_stutters` and `death_during_pause` twic
 four tries each. The soak was not repeated.
 
 Reading the checker against [promises.md](../docs/promises.md) found a check for each of P1 to P8, and some clauses with
-none. [checking.md](../docs/checking.md#what-it-cannot-see) now lists them. It also said that a false alert is never
+none. The manual then listed them. It also said that a false alert is never
 excused, although `--no-deadlines`, which `ctest` uses, reports one and passes.
 
 The sixteen-replica test in `tests/cluster/test_captures.py` was reviewed as of 5dfa65d. It still requires that all 16

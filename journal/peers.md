@@ -2,7 +2,7 @@
 
 The target is half the fan-out CPU of the best broker at 400 replicas, with a lower apply p99, and twice its largest
 load. A slow broker setup would meet it for us, so most of the work went into making the brokers fast.
-[docs/peers.md](../docs/peers.md) has the result. The figures here are single runs of 2 or 3 s on a 32-core virtual
+[peers-0.3.0.md](peers-0.3.0.md) has the result. The figures here are single runs of 2 or 3 s on a 32-core virtual
 machine on which other work kept about 5 to 15 threads running. They rank setups only where the gap is large. All but the last
 table date from before the totals merged lazily.
 

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Finds the greatest load that Tallycast, Valkey and NATS each hold, and writes the results. See docs/peers.md."""
+"""Finds the greatest load that Tallycast, Valkey and NATS each hold, and writes the results."""
 
 import argparse
 import copy
@@ -162,7 +162,7 @@ def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     add = parser.add_argument
     add("--build", type=Path, default=ROOT / "build/release", help="the folder with the programs")
-    add("--page", type=Path, default=ROOT / "docs/peers.md", help="its tables are rewritten, and files go beside it")
+    add("--page", type=Path, default=ROOT / "build/peers.md", help="its tables are rewritten, and files go beside it")
     add("--valkey", default="valkey-server", help="the server; redis-server works too")
     add("--nats", default="nats-server", help="the server")
     for system in ("tallycast", *BROKERS):

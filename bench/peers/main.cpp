@@ -1,4 +1,4 @@
-// tallycast-peers: runs a scenario's traffic, merge and detector over a Valkey or NATS cluster. See docs/peers.md.
+// tallycast-peers: runs a scenario's traffic, merge and detector over a Valkey or NATS cluster.
 #include <fmt/core.h>
 #include <sys/resource.h>
 

@@ -1,4 +1,4 @@
-"""Times each input at its usual size and at ten times that, and checks every count. For docs/traffic.md.
+"""Times each input at its usual size and at ten times that, and checks every count.
 
     tests/hosts/isolated.sh /usr/bin/python3 $PWD/tests/cluster/measure_inputs.py /var/tmp/lists [STEP...]
 

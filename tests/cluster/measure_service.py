@@ -1,4 +1,4 @@
-"""Times start-up and the HTTP calls, for docs/http.md. Needs wrk. Takes the numbers of prefixes and aggregators."""
+"""Times start-up and the HTTP calls. Needs wrk. Takes the numbers of prefixes and aggregators."""
 
 import contextlib
 import json

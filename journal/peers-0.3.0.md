@@ -1,4 +1,7 @@
-# Tallycast against Valkey and NATS
+# Release 0.3.0 against Valkey and NATS
+
+This was the manual's page on the comparison at release 0.3.0. Its README said that the brokers hold a fortieth of the load. That set aggregators against
+plain fan-out, and like for like Tallycast held less, so the claim was withdrawn.
 
 The usual way to share counters is a publish-and-subscribe broker. `bench/peers/` runs a scenario over a Valkey
 (or Redis) cluster and a NATS cluster that it starts on loopback, and over Tallycast, by turns. All get the same
@@ -11,7 +14,7 @@ connection and no proof of freshness. Tallycast runs with authentication and thr
 ## The greatest load that each holds
 
 A load is *held* if the flag p99 is under 50 ms, no flood is missed, and every total is exact within 2 s of the end.
-The figures are those of [`tallycast bench`](benchmark.md). "All cores" is the CPU of every process, kernel included,
+The figures are those of `tallycast bench`. "All cores" is the CPU of every process, kernel included,
 and the fan-out is the switches or the servers. In the plot, a hollow mark is the worse of two runs, and a run with
 anything wrong is drawn at the top.
 
@@ -28,7 +31,7 @@ The search ended early, so some loads were not tried.
 | Valkey | 24 | 41 | 0 | 29.0 | 12.8 | 0.040 | 48 |
 | NATS | 24 | 30 | 0 | 29.0 | 14.0 | 0.038 | 48 |
 
-![Flag p99 against prefixes a tick](peers/prefixes.svg)
+![Flag p99 against prefixes a tick](peers-0.3.0/prefixes.svg)
 
 | runs not held | prefixes a tick | flag p99, ms | floods missed | all cores | fan-out cores | cores a replica | totals whole in time |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -45,13 +48,13 @@ The search ended early, so some loads were not tried.
 
 <!-- to here -->
 
-Every run and its options are in [peers/results.jsonl](peers/results.jsonl).
+Every run and its options are in [peers-0.3.0/results.jsonl](peers-0.3.0/results.jsonl).
 
 ## What the aggregators account for
 
 The lead comes from the aggregators, which merge each entry three times instead of 400. A broker could be given such a tier
 too, and none was built for this comparison. Tallycast held 1,400 prefixes a tick in only one run of two, so that is its edge.
-Where every replica takes every update, it holds less than the brokers, and the subscribers fill the machine first. These figures are from [release 0.2.0](peers/release-0.2.0.jsonl),
+Where every replica takes every update, it holds less than the brokers, and the subscribers fill the machine first. These figures are from [release 0.2.0](peers-0.3.0/release-0.2.0.jsonl),
 in runs of 3 s on 32 cores.
 
 | | fan-out cores | all cores | flag p99, ms | floods missed |
@@ -80,9 +83,9 @@ bench/peers/compare.py --valkey ~/valkey/bin/valkey-server     # or --valkey red
 ```
 
 `compare.py` takes `kestrel.toml` without its fault, and searches a ladder of prefixes a tick for each system. Traffic and
-threshold grow with the load. A miss with a flag p99 under 150 ms gets a second run. It rewrites the results above.
+threshold grow with the load. A miss with a flag p99 under 150 ms gets a second run. It writes tables like those above to the file that `--page` names.
 `--resume` continues a search that `--minutes` ended, and `--help` lists the other options.
-`bench/peers/present.py docs/peers.md` redraws the results from the saved runs.
+`bench/peers/present.py journal/peers-0.3.0.md` redraws the results from the saved runs.
 
 One run over one broker prints JSON. It exits 0 if all was right, 1 if not, and 2 if it could not run.
 
@@ -112,7 +115,7 @@ It refuses a scenario with faults, sprays, an impaired network or partial subscr
 
 The number of servers follows the load: a quarter more than the fewest that keep up, and at most 45% of the
 cores. Subscribers read on a timer, through a 4 MiB socket buffer, and parse in place with no client library.
-[journal/peers.md](../journal/peers.md) has the setups that did worse.
+[peers.md](peers.md) has the setups that did worse.
 
 ## Limits of the comparison
 

@@ -1,4 +1,6 @@
-# Across machines
+# Release 0.3.0 across machines
+
+This was the manual's page on large clusters at release 0.3.0. [deploy.md](../docs/deploy.md#sizing) keeps its advice.
 
 `kestrel-fleet` passed on 65 machines in three runs of three: 400 replicas and 40 million entries a second, while a switch, a leaf and an
 aggregator failed. No flood was missed, and the flag p99 was 27 to 28 ms. Those runs used datagrams of up to 59,000 bytes.
@@ -31,31 +33,16 @@ The table is for ingresses of 3 Gbit/s that see 1,000 prefixes in a tick, out of
 - **Use leaves for the rollups.** One switch sends each shard's rollups to all its ports, at up to 75 Mbit/s for all shards together. So
   50 replicas with no leaves need 3.5 Gbit/s from it. Give each site or crowded host a leaf. Past about ten, add a first tier: a
   `[[leaf]]` with `leaf = N` takes its frames from leaf N.
-- **Give a host with many replicas a [second leaf](fabric.md#failover).** Without one, a host with 14 missed floods while its leaf was dead.
+- **Give a host with many replicas a second leaf.** Without one, a host with 14 missed floods while its leaf was dead.
 - A witness's disk needs little space, since a checkpoint replaces the log every 128 MiB. It must sustain the writes, and their syncs
   decide how soon an update is saved.
-
-## Across a continent
-
-```
- ingresses ◀── 2 leaves in each region ◀── core: switches, witnesses and aggregators
-     └───────────────── updates and reads ─────▶
-```
-
-Keep all switches, witnesses and aggregators in one central metropolitan area, with each shard's three witnesses and three aggregators in
-three buildings. The stream is then copied only there. A region sends 3.6 Mbit/s for each of its ingresses, and receives one copy of the
-rates, rollups and receipts for each leaf in use, which came to 160 Mbit/s at 400 ingresses. Give each region two leaves, and name one as each replica's `leaf`.
-
-Distance adds the round trip between the core and the ingresses to a flag. Far replicas keep exact totals, but their answers are marked
-stale unless `freshness_bound_ms` allows for the [distance](performance.md#distance). The loss of the whole core stops detection, and counts are
-held back until it returns. This layout has been run only with the delays of `regional` and `far-sites`, on one machine.
 
 ## Figures
 
 The hosts were virtual machines with 8 cores. Their network is tunnelled through their own cores, with round trips of about 2 ms. One
 sends about 2 Gbit/s or 130,000 datagrams a second. Speeds vary between machines and runs, and times between two are uncertain by 2 to 6 ms.
 No run had a false fresh answer or a false flag, and every run that came to rest had exact totals.
-[The journal](../journal/fleet-storms.md) has the runs of earlier builds.
+[The journal](fleet-storms.md) has the runs of earlier builds.
 
 ### Kestrel
 
