@@ -230,19 +230,25 @@ void AttackTracker::study(std::span<Case* const> cases) {
   });
   const std::size_t room = std::clamp(kRoomForAll / cases_.size(), kLeastRoom, kMostRoom);
   for (Case* attack : cases) {
-    conclude(*attack, {now, canvass_.heard_until(attack->notes), room});
+    conclude(*attack, {now, canvass_.laggard(attack->notes, attack->alert).heard_until, room});
   }
 }
 
 void AttackTracker::conclude(Case& attack, const act::Inquiry::Look& look) {
   act::Inquiry& inquiry = *attack.inquiry;
-  const std::vector<act::Conviction> convictions = inquiry.judge(look);
+  std::vector<act::Conviction> convictions = inquiry.judge(look);
+  // An ingress that has yet to reload counts an added prefix's traffic for the one around it, whose limit may be lower.
+  std::erase_if(convictions, [&](const act::Conviction& conviction) {
+    const ingest::Prefix& prefix = conviction.prefix;
+    return prefix.length() == prefix.address().width() &&
+           configuration_->table->longest_match(prefix.address()) != attack.alert.key;
+  });
   bool has_news = false;
   for (const act::Conviction& conviction : convictions) {
     has_news = (attack.convicted.size() < kMostNoted && attack.convicted.insert(conviction.prefix).second) || has_news;
   }
   const bool is_early = attack.interval < kSteadyInterval || inquiry.findings()->victims.empty();
-  if ((has_news || is_early || look.now - attack.examined >= kLongestInterval / 2) &&
+  if ((has_news || is_early || look.now - attack.examined >= kLongestInterval) &&
       (has_news || !canvass_.lacks_most(attack.notes, attack.alert))) {
     keep_findings(attack, look.now);
   }
@@ -293,10 +299,11 @@ std::string AttackTracker::why_nothing_is_done(const Case& attack, Time now) con
   }
   const act::Terms& terms = attack.inquiry->terms();
   const std::string prefix = attack.inquiry->tracked().to_string();
-  const std::optional<NodeName> missing = canvass_.missing(attack.notes, now - kUndecidedTooLong);
-  if (missing && (terms.may_ban || attack.inquiry->findings()->victims.empty())) {
+  const Canvass::Laggard laggard = canvass_.laggard(attack.notes, attack.alert);
+  if (attack.looked - laggard.heard_until > kUndecidedTooLong &&
+      (terms.may_ban || attack.inquiry->findings()->victims.empty())) {
     return fmt::format("The victim of the attack on {} is not known, as {} does not answer over HTTP.", prefix,
-                       missing->to_string());
+                       laggard.name.to_string());
   }
   // The alert of a short burst has ended by then.
   const Duration patience = terms.allowance.period + hold_of(configuration_->rules.policy, attack.alert.rule);

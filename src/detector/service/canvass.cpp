@@ -29,16 +29,18 @@ constexpr std::size_t kLargestIngresses = 5;
 
 void Canvass::look(std::span<const File> files, const Finder& find) {
   read_totals(files);
-  // All are asked, because a replica may have been given an input since this one read the cluster file.
+  // All are asked: a replica may have been given an input since this one read the cluster file, and one whose updates
+  // are not heard may have the flood. Those go last, since they are most likely dead.
   const Peers& peers = sources_.peers;
-  const std::vector<NodeName> asked = peers.heard(names_of(peers.roster->get()->cluster, Role::kReplica));
+  std::vector<NodeName> asked = names_of(peers.roster->get()->cluster, Role::kReplica);
+  heard_.clear();
+  for (const NodeName ingress : peers.heard(asked)) {
+    heard_.insert(ingress.id);
+  }
+  std::ranges::stable_partition(asked, [this](NodeName ingress) { return heard_.contains(ingress.id); });
   const std::size_t for_key = std::min(kSamplesInLook / files.size(), kSamplesForKey);
   std::vector<SampleCall> calls;
-  expected_.clear();
   for (const NodeName ingress : asked) {
-    if (sources_.may_have_input(ingress.id)) {
-      expected_.push_back(ingress.id);
-    }
     if (fetcher_.is_busy(ingress.id)) {
       continue;
     }
@@ -110,22 +112,18 @@ void Canvass::read_totals(std::span<const File> files) const {
   }
 }
 
-Time Canvass::heard_from(const Notes& notes, std::uint16_t ingress) {
-  const auto known = notes.ingresses_.find(ingress);
-  return known == notes.ingresses_.end() ? Time{} : known->second.heard_until;
-}
-
-Time Canvass::heard_until(const Notes& notes) const {
-  Time until = Clock::now();
-  for (const std::uint16_t ingress : expected_) {
-    until = std::min(until, heard_from(notes, ingress));
-  }
-  return until;
-}
-
-std::optional<NodeName> Canvass::missing(const Notes& notes, Time time) const {
-  const auto found = std::ranges::find_if(expected_, [&](std::uint16_t id) { return heard_from(notes, id) <= time; });
-  return found == expected_.end() ? std::nullopt : std::optional(NodeName{Role::kReplica, *found});
+Canvass::Laggard Canvass::laggard(const Notes& notes, const detect::Alert& alert) const {
+  Laggard furthest{.heard_until = Clock::now()};
+  const auto consider = [&](std::uint16_t id) {
+    const auto known = notes.ingresses_.find(id);
+    const Time until = known == notes.ingresses_.end() ? Time{} : known->second.heard_until;
+    if (until < furthest.heard_until && sources_.may_have_input(id)) {
+      furthest = {{Role::kReplica, id}, until};
+    }
+  };
+  std::ranges::for_each(alert.ingresses, consider, &detect::IngressShare::replica);
+  std::ranges::for_each(heard_, consider);
+  return furthest;
 }
 
 bool Canvass::lacks_most(const Notes& notes, const detect::Alert& alert) const {

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -56,21 +57,22 @@ class Canvass {
   /// For at most kMostKeysInCall files. It waits a few milliseconds for answers, and takes later ones at a later look.
   void look(std::span<const File> files, const Finder& find);
 
-  /// Up to when every ingress that may have packets has given them.
-  [[nodiscard]] Time heard_until(const Notes& notes) const;
-  /// One of those that has given nothing after `time`.
-  [[nodiscard]] std::optional<NodeName> missing(const Notes& notes, Time time) const;
+  struct Laggard {
+    NodeName name;
+    Time heard_until;
+  };
+  /// Of the ingresses that may have the attack's packets, the one that is furthest behind in giving them.
+  [[nodiscard]] Laggard laggard(const Notes& notes, const detect::Alert& alert) const;
   /// Whether most of the alert's traffic passed ingresses that never answered. The rest would show its neighbours.
   [[nodiscard]] bool lacks_most(const Notes& notes, const detect::Alert& alert) const;
 
  private:
   void read_totals(std::span<const File> files) const;
-  [[nodiscard]] static Time heard_from(const Notes& notes, std::uint16_t ingress);
 
   Sources sources_;
   SampleFetcher fetcher_;
-  /// Those of the last look that may have an input.
-  std::vector<std::uint16_t> expected_;
+  /// The replicas that were not silent at the last look.
+  std::set<std::uint16_t> heard_;
 };
 
 }  // namespace tallycast::service

@@ -122,11 +122,12 @@ void TrafficReplica::use(const ingest::PrefixTable& table) {
   if (before && before->changes() == table.changes() && before->withheld() == claims_.unconfirmed(table)) {
     return;
   }
+  auto usable = std::make_shared<const ingest::PrefixTable>(claims_.usable(table));
+  inputs_.use(*usable);
+  // Other threads use the inputs' sampler once the replica is active.
   if (!active_) {
     activate();
   }
-  auto usable = std::make_shared<const ingest::PrefixTable>(claims_.usable(table));
-  inputs_.use(*usable);
   const std::scoped_lock lock(mutex_);
   usable_ = std::move(usable);
   refusal_.clear();

@@ -303,6 +303,51 @@ TEST(Inquiry, TheIngressesThatAnswerProveWhatTheyCanHoweverFarTheyAre) {
   EXPECT_THAT(scene.names(), ElementsAre(kVictim));
 }
 
+/// The most packets that the host's own flows carry in any span of this length.
+double busiest(const std::vector<Flow>& flows, unsigned host, Duration length) {
+  double most = 0;
+  for (Duration begin = 0s; begin < 4s; begin += kTick) {
+    double packets = 0;
+    for (const Flow& flow : flows) {
+      const std::chrono::duration<double> overlap = std::min(flow.end, begin + length) - std::max(flow.begin, begin);
+      packets += flow.first == host ? flow.per_s * std::max(overlap.count(), 0.0) : 0;
+    }
+    most = std::max(most, packets);
+  }
+  return most;
+}
+
+TEST(Inquiry, RandomTrafficGetsOnlyTheGuiltyBanned) {
+  const auto first_seed = static_cast<unsigned>(GTEST_FLAG_GET(random_seed));
+  for (unsigned seed = first_seed * 20; seed < first_seed * 20 + 20; ++seed) {
+    std::mt19937 random(seed);
+    const auto one_of = [&](auto... choices) { return std::array{choices...}.at(random() % sizeof...(choices)); };
+    Scene scene(seed);
+    scene.policy.limit = {.packets_per_s = 4000};
+    scene.ingresses = one_of(1, 3, 12);
+    scene.sampling = one_of(1, 1, 8, 32);
+    scene.batch = scene.sampling == 1 ? kTick : one_of(10ms, 50ms, 500ms);
+    scene.round_trip = one_of(1ms, 80ms);
+    for (unsigned flow = 0; flow < 18; ++flow) {
+      const Duration begin = kTick * (random() % 300);
+      const std::chrono::milliseconds length = one_of(10ms, 100ms, 400ms, 1000ms);
+      const auto packets = static_cast<double>(random() % 4400);
+      scene.flows.push_back(
+          {flow % 6, flow % 6, packets * 1000 / static_cast<double>(length.count()), begin, begin + length});
+    }
+    scene.run(0s, 5s);
+    for (unsigned host = 0; host < 6; ++host) {
+      SCOPED_TRACE(fmt::format("seed {}, host {}", seed, host));
+      if (scene.banned.contains(fmt::format("192.0.2.{}/32", host))) {
+        EXPECT_GT(busiest(scene.flows, host, 1s), 3800);
+      } else if (scene.batch <= 50ms) {
+        // Looks, slices and the round trip blur the edges of a second, and a sharp burst is sampled too.
+        EXPECT_LT(busiest(scene.flows, host, 650ms), scene.sampling == 1 ? 5500 : 7000);
+      }
+    }
+  }
+}
+
 TEST(Inquiry, TheRateIsTheVictimsOwn) {
   Scene scene;
   scene.flows = {{7, 7, 2000, 0s, 2s}, {7, 7, 58'000, 1s, 2s}, {9, 9, 9000, 0s, 2s}};
