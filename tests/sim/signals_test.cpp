@@ -428,6 +428,26 @@ TEST_P(SignalRules, ASprayBlindsNoShard) {
   }
 }
 
+TEST_P(SignalRules, ThousandsOfLargerFloodsHideNoWeakOne) {
+  constexpr std::uint32_t kOthers = 3000;
+  Plan plan = plan_for(4);
+  plan.cluster.variables[0].keys = kFloodKeys + kOthers;
+  plan.popular.assign(kFloodKeys, false);
+  plan.popular.resize(kFloodKeys + kOthers, true);
+  plan.inspections_per_read = 1000;
+  Watched sim(std::move(plan));
+  sim.flood(Key{0}, 0.9, 1h, 4);
+  sim.world.spray = [](std::uint16_t, Time, const auto& add) {
+    for (std::uint32_t key = kFloodKeys; key < kFloodKeys + kOthers; ++key) {
+      add(0, Entry{Key{key}, {kTickAtLimit, 1000}});
+    }
+  };
+  for (const Key key : {Key{1}, Key{2}, Key{3}}) {
+    sim.expect_flags(key);
+  }
+  EXPECT_EQ(sim.hosts.replica(kR0).flags().alerts(), kOthers + 3);
+}
+
 /// These concern the way from the aggregators.
 class RateRules : public SignalRules {};
 

@@ -8,10 +8,22 @@ constexpr double kSendingSpeed = 3;
 constexpr double kForwardingSpeed = 4;
 constexpr double kFanOutSpeed = 40;
 
+/// About what an update's body has besides its entries.
+constexpr std::size_t kUpdateHeaderBytes = 40;
+
+std::size_t bytes_of_counts(Bytes datagram) {
+  const std::optional<Frame> frame = Frame::open(datagram);
+  const bool has_counts = frame && (carries_update(frame->kind()) || frame->kind() == Kind::kSnapshotPage ||
+                                    frame->kind() == Kind::kRollup);
+  return has_counts ? std::max(frame->body().size(), kUpdateHeaderBytes) - kUpdateHeaderBytes : 0;
+}
+
 }  // namespace
 
 Duration Speed::time_for(Bytes datagram) const {
-  return bench::from_seconds((static_cast<double>(datagram.size() + kNetworkOverhead) / bytes_per_s) +
+  const double extra =
+      weight_of_counts > 1 ? (weight_of_counts - 1) * static_cast<double>(bytes_of_counts(datagram)) : 0;
+  return bench::from_seconds(((static_cast<double>(datagram.size() + kNetworkOverhead) + extra) / bytes_per_s) +
                              (1 / datagrams_per_s));
 }
 

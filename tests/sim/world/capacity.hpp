@@ -14,8 +14,13 @@ namespace tallycast::sim {
 struct Speed {
   double bytes_per_s = 0;
   double datagrams_per_s = 0;
+  /// The bytes that hold counts take this many times as long.
+  double weight_of_counts = 1;
 
-  [[nodiscard]] Speed operator*(double times) const { return {bytes_per_s * times, datagrams_per_s * times}; }
+  [[nodiscard]] double bytes_of_counts_per_s() const { return bytes_per_s / weight_of_counts; }
+  [[nodiscard]] Speed operator*(double times) const {
+    return {bytes_per_s * times, datagrams_per_s * times, weight_of_counts};
+  }
   [[nodiscard]] Duration time_for(Bytes datagram) const;
 };
 

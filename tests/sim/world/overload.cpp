@@ -20,14 +20,14 @@ constexpr Speed kShareOfThread{.bytes_per_s = 800e3, .datagrams_per_s = 2700};
 /// shard.
 constexpr std::size_t kSteadyShares = 8;
 constexpr std::size_t kLarge = 100;
-/// A run's cost follows its entries. So a large cluster has few, on machines that are this much slower to merge and
-/// save them. Each shard needs as many frames, whose headers then take a fifth of the capacity.
-constexpr double kSlowerIfLarge = 12;
+/// A run's cost follows its entries. So a large cluster has few, and each takes this many times as long to merge and
+/// save.
+constexpr double kWeightIfLarge = 16;
 
 /// How many light entries in each publisher's tick would take all of the capacity.
 double entries_that_fit(const Plan& plan) {
-  return plan.capacity.value().node.bytes_per_s / static_cast<double>(plan.topics.size()) / kTicksPerSecond /
-         kEntryBytes;
+  return plan.capacity.value().node.bytes_of_counts_per_s() / static_cast<double>(plan.topics.size()) /
+         kTicksPerSecond / kEntryBytes;
 }
 
 /// `entries` in each tick of the first `ingresses`, of `bytes` to twice that.
@@ -41,18 +41,26 @@ Background traffic(const Plan& plan, std::size_t ingresses, double entries, std:
   };
 }
 
+/// What a subscriber gets through at most, with the headers that a large cluster's short updates add.
+double bytes_of_updates_per_s(const Capacity& capacity, const Cluster& cluster) {
+  constexpr double kHeaderBytesOfTick = 140;
+  const double headers =
+      kHeaderBytesOfTick * kTicksPerSecond * static_cast<double>(cluster.replicas.size() * cluster.shards);
+  return std::min(capacity.node.bytes_of_counts_per_s() + headers, capacity.node.bytes_per_s);
+}
+
 Capacity draw_capacity(const Cluster& cluster, Dice& dice) {
   const Speed real = kShareOfThread * static_cast<double>(cluster.replicas.size() + (kSteadyShares * cluster.shards));
   Capacity capacity{.node = real, .fast = real};
-  capacity.node.bytes_per_s /= cluster.replicas.size() >= kLarge ? kSlowerIfLarge / cluster.shards : 1;
+  capacity.node.weight_of_counts = cluster.replicas.size() >= kLarge ? kWeightIfLarge : 1;
   capacity.link = {real.bytes_per_s * dice.pick({2.0, 3.0, 3.0}), real.datagrams_per_s * dice.pick({0.75, 2.0})};
   // A switch sends each frame to about ten ports, and receipts and rates to every replica.
   capacity.switch_link = {real.bytes_per_s * 25, real.datagrams_per_s * cluster.shards * dice.pick({4.0, 8.0})};
-  capacity.disk_bytes_per_s = capacity.node.bytes_per_s * dice.pick({1.5, 4.0});
+  capacity.disk_bytes_per_s = bytes_of_updates_per_s(capacity, cluster) * dice.pick({1.5, 4.0});
   capacity.links_have_classes = dice.chance(0.6);
   capacity.link_queue = capacity.links_have_classes ? dice.pick<Duration>({10ms, 40ms}) : 5ms;
   const double buffered_s = dice.pick({0.02, 0.08});
-  capacity.socket_bytes = static_cast<std::size_t>(capacity.node.bytes_per_s * buffered_s);
+  capacity.socket_bytes = static_cast<std::size_t>(bytes_of_updates_per_s(capacity, cluster) * buffered_s);
   capacity.fast_socket_bytes = static_cast<std::size_t>(capacity.fast.bytes_per_s * buffered_s);
   return capacity;
 }
@@ -79,7 +87,7 @@ Plan draw_overload_plan(std::uint64_t seed, std::size_t replicas) {
   }
 
   plan.capacity = draw_capacity(cluster, dice);
-  const auto bytes_in = [rate = plan.capacity->node.bytes_per_s](Duration time) {
+  const auto bytes_in = [rate = bytes_of_updates_per_s(*plan.capacity, cluster)](Duration time) {
     return static_cast<std::size_t>(rate * bench::to_seconds(time));
   };
   // The defaults, as a share of what a real machine gets through.
@@ -90,7 +98,7 @@ Plan draw_overload_plan(std::uint64_t seed, std::size_t replicas) {
   plan.spool_bytes = 0;
   plan.inspections_per_read = 100;
   const double share = static_cast<double>(replicas) / static_cast<double>(replicas + (kSteadyShares * cluster.shards));
-  // In a large cluster, the headers of updates and the receipts take the other half.
+  // In a large cluster's short updates, an entry takes about twice the bytes.
   const double load = share * dice.pick({0.15, 0.3, 0.4}) * (replicas >= kLarge ? 0.5 : 1);
   plan.background = traffic(plan, replicas, load * entries_that_fit(plan), 750, Dice(~plan.seed));
   return plan;
@@ -251,7 +259,7 @@ void OverloadRun::slow_down() {
   world_->tell("every {} carries {} of the capacity for {:.1f} ms", std::array{"disk", "link", "node"}.at(which), share,
                to_ms(length));
   *std::array{&capacity.disk_bytes_per_s, &capacity.link.bytes_per_s, &capacity.node.bytes_per_s}[which] =
-      share * usual.node.bytes_per_s;
+      share * (which == 0 ? usual.node.bytes_of_counts_per_s() : usual.node.bytes_per_s);
   capacity.fast = usual.fast * (which == 2 ? share : 1);
   // A slow disk must blind nobody. Links and nodes that suddenly carry less than the ordinary load may.
   if (which == 0) {

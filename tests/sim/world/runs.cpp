@@ -301,8 +301,9 @@ Report run_seed(std::uint64_t seed, Choices choices, Telling telling) {
     simulation.world.tell(
         "{} replicas and {} keys; nodes, links and disks carry {}, {} and {} bytes a second; links queue {} ms, with{} "
         "classes",
-        plan.topics.size(), plan.cluster.variables[0].keys, capacity->node.bytes_per_s, capacity->link.bytes_per_s,
-        capacity->disk_bytes_per_s, capacity->link_queue / 1ms, capacity->links_have_classes ? "" : "out");
+        plan.topics.size(), plan.cluster.variables[0].keys, capacity->node.bytes_of_counts_per_s(),
+        capacity->link.bytes_per_s, capacity->disk_bytes_per_s, capacity->link_queue / 1ms,
+        capacity->links_have_classes ? "" : "out");
     OverloadRun run(simulation);
     return report_on(simulation, [&run] { run.run(); });
   }

@@ -101,7 +101,8 @@ void SumsThread::turn() {
   busy_until_ = world_->now();
   for (Feed& feed : std::exchange(feeds_, {})) {
     if (const std::optional<Capacity>& capacity = world_->plan.capacity) {
-      busy_until_ += bench::from_seconds(static_cast<double>(feed.updates.size()) / capacity->node.bytes_per_s);
+      busy_until_ +=
+          bench::from_seconds(static_cast<double>(feed.updates.size()) / capacity->node.bytes_of_counts_per_s());
     }
     machine_->take(std::move(feed));
   }
