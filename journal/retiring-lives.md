@@ -16,6 +16,9 @@ nodes that stayed. The machine was busy with other work, so compare along the ro
 | Witness, 0.3.0 | 5.9% | 9.1% | 12.3% |
 | Witness, lives retired | 6.5% | 5.8% | 7.1% |
 
+A second run, on a later commit, gave 8.1%, 9.9% and 5.3% for the aggregator, and 5.4%, 7.1% and 3.8% for the witness. So what is left of the
+differences is the machine's other load.
+
 ## Options
 
 **Forget a life altogether, below a floor for each publisher.** This looked more promising than before, because the digest of a vector is a
@@ -44,4 +47,9 @@ turn for good, so a turn now stops after four that are not finished.
 ## What still grows
 
 A life is 384 bytes at each witness and subscriber, and one row of each checkpoint, snapshot and whole rollup. A starting node fetches one
-whole vector from each witness. After 6,000 restarts ten replicas were ready in 0.18 s, against 0.15 s on 0.3.0.
+whole vector from each witness. After 6,000 restarts ten replicas were ready in 0.18 s, against 0.15 s on 0.3.0. In the second run it was 0.48 s.
+
+Resident memory grew by more than the records explain: 14 MiB at the witness and 27 at the aggregator, against 17 and 12 on 0.3.0. A witness kept up to 200,000 rows
+of old answers for good, in case a page was asked for again. They now go after 2 s, and in the second run it grew by 4 MiB. The aggregator grew by 14 MiB, nearly all in one
+heap. We did not trace that. The likely cause is that two nodes exchange whole vectors for the few milliseconds in which one has retired a life and
+the other has not, and that those ever larger buffers fragment the heap. A digest for each group of publishers would make such exchanges smaller.

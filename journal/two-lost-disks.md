@@ -33,4 +33,5 @@ Where no node has the totals, as with replicas that only publish, the same proof
 enough, because there is no snapshot left to spread.
 
 The simulator's checkers assume one lost disk, so the three tests run real nodes (`TwoFoldersLost`). On 0.3.0 they had not finished after 100 s.
-They now take 1 to 3 s.
+They now take 1 to 3 s. Six more trials used 12 replicas of the program, with and without aggregators, with empty folders and with old backups, and with replicas
+that restarted while the witness was down. Each time `status` was clean within 0.5 s, and the totals were exact.

@@ -115,14 +115,14 @@ bool IdentityCheck::may_have_lost_data() const {
 
 /// Of several identities that may be one cluster's, all witnesses take the one that ranks highest. One that a node may
 /// have been told is still on two disks, while one from a first start that was cut short may be on the third.
-bool IdentityCheck::outranks(const Identity& one, const Identity& other) const {
+bool IdentityCheck::outranks(const Identity& higher, const Identity& lower) const {
   const auto rank = [this](const Identity& claim) {
     const auto disks = std::ranges::count(given(answers_), claim.cluster, &Identity::on_disk) +
                        (own_.on_disk == claim.cluster ? 1 : 0);
     return std::tuple(claim.cluster != ClusterId{}, !claim.streams.empty(), claim.folder == FolderState::kWhole,
                       disks > 1, claim.confirmed, claim.cluster);
   };
-  return rank(one) > rank(other);
+  return rank(higher) > rank(lower);
 }
 
 void IdentityCheck::choose() {

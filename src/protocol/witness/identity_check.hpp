@@ -44,7 +44,7 @@ class IdentityCheck {
   [[nodiscard]] bool is_related(const Identity& other) const;
   [[nodiscard]] std::vector<std::size_t> strangers() const;
   [[nodiscard]] bool may_have_lost_data() const;
-  [[nodiscard]] bool outranks(const Identity& one, const Identity& other) const;
+  [[nodiscard]] bool outranks(const Identity& higher, const Identity& lower) const;
   void choose();
   void decide();
 
