@@ -8,11 +8,15 @@ set(run ${python} ${CMAKE_CURRENT_SOURCE_DIR}/run.py --tallycast $<TARGET_FILE:t
 add_test(
   NAME history.faults
   COMMAND ${run} --faults switch_down,every_switch_down,saved_then_disks_lost,replicas_restarted,partition,mixture)
-add_test(NAME history.links COMMAND ${run} --leaf-hosts --faults link_lost,narrow_link,leaf_stutters,dead_run_turns_up)
+add_test(NAME history.links COMMAND ${run} --leaf-hosts --faults
+                                    link_lost,narrow_link,leaf_stutters,leaf_away,dead_run_turns_up)
+add_test(NAME history.detection COMMAND ${run} --aggregators 1 --leaves 0 --faults
+                                        witnesses_dead,old_flood,sampled,attacks)
 add_test(
   NAME history.sums
   COMMAND ${run} --aggregators 2 --spray 100000 --faults
           aggregators_split,rollups_overtake_reads,every_aggregator_down,every_switch_down,spray_and_clean_stop)
 add_test(NAME history.shards COMMAND ${run} --aggregators 1 --shards 2 --leaves 0 --faults
                                      two_witnesses_down,saved_then_disks_lost,mixture)
-set_tests_properties(history.faults history.links history.sums history.shards PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 600)
+set_tests_properties(history.faults history.links history.detection history.sums history.shards
+                     PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 600)

@@ -5,12 +5,13 @@ import contextlib
 import json
 import random
 import re
+import subprocess
 import time
 from collections import Counter
 from datetime import datetime
 
 from cluster import Cluster, Node
-from record import FIRST_FLOOD_KEY, SHARED_KEY, TOPICS, WIDE_KEYS, Event, key_of, packet_bytes, prefix_of, twin_of
+from record import SHARED_KEY, TOPICS, WIDE_KEYS, Event, key_of, packet_bytes, prefix_of, twin_of
 
 NO_ANSWER = 0
 NOT_SENT = -1
@@ -23,6 +24,10 @@ STRICT_SHARE = 0.1
 def ledger_stride(replicas: int) -> int:
     """From one ledger of a replica to its next, which is then in the same topic."""
     return -(-2 * replicas // TOPICS) * TOPICS
+
+
+def monotonic_of(utc: str) -> float:
+    return datetime.fromisoformat(utc).timestamp() - time.time() + time.monotonic()
 
 
 class Connection:
@@ -82,7 +87,6 @@ class Clients:
         self.cluster = cluster
         self.recorder = cluster.recorder
         self.token = token
-        self.first_ledger = ledgers.start
         self.random = random.Random(seed)
         count = len(cluster.replicas)
         self.unused = [iter(ledgers[2 * i :: ledger_stride(count)]) for i in range(count)]
@@ -91,6 +95,7 @@ class Clients:
         self.gap_s = count / rate
         self.publishing = True
         self.in_flight = 0
+        self.seen_alerts: set[tuple[int, int, int]] = set()
         self.watched: list[Node] = []  # Replicas in trouble, which are read more often.
 
     async def call(self, node: Node, path: str) -> tuple[Event, Event]:
@@ -138,7 +143,7 @@ class Clients:
             if node in self.watched or time.monotonic() > due:
                 due = time.monotonic() + self.random.uniform(0, self.gap_s)
                 if node in self.watched and node.process and not serving:
-                    await self.read_alerts(node, range(FIRST_FLOOD_KEY, self.first_ledger))
+                    await self.read_alerts(node)
                 local = self.random.random() < LOCAL_SHARE
                 strict = self.random.random() < STRICT_SHARE
                 serving = bool(await self.read(connection, self.some_keys(), local, strict))
@@ -169,24 +174,36 @@ class Clients:
         metrics = (await self.call(node, "/metrics"))[1].get("text", "")
         facts.update(detection=status.get("detection"), problems=status.get("problems"), fresh=status.get("fresh"))
         facts["metric_causes"] = re.findall(r'(?m)^tallycast_detection_weakened{.*cause="(\w+)".*} 1$', metrics)
+        facts["metric_sure"] = re.findall(r"(?m)^tallycast_detection_sure_packets_per_second{.*} (.+)$", metrics)
+        facts["holding"] = re.findall(r"(?m)^tallycast_holding_publishers{.*} ([1-9].*)$", metrics)
         facts["active"] = (await self.call(node, "/v1/alerts?count=1"))[1].get("active")
         return facts
 
-    async def read_alerts(self, node: Node, skip: range) -> Event:
-        """Records the replica's alerts, except those for the keys in `skip`."""
+    async def run_status(self, node: Node) -> str:
+        """What `tallycast status` prints about a replica."""
+        command = [node.argv[0], "status", "--cluster", node.argv[node.argv.index("--cluster") + 1]]
+        command += ["--replica", str(node.id)]
+        return (await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)).stdout
+
+    async def read_alerts(self, node: Node, key: int | None = None) -> Event:
+        """Records the replica's alerts for `key`, and those that it has not listed before."""
         facts, answer = await self.call(node, "/v1/alerts")
-        offset = time.time() - time.monotonic()
-        facts["alerts"] = [
-            {
-                "key": key_of(alert["prefix"]),
-                "started": datetime.fromisoformat(alert["started"]).timestamp() - offset,
-                "peak_pps": alert["peak"]["packets_per_s"],
-            }
-            for alert in answer.get("alerts", [])
-            if key_of(alert["prefix"]) not in skip
-        ]
+        facts["alerts"] = []
+        for alert in answer.get("alerts", []):
+            identity = (node.id, facts["life"], alert["id"])
+            if key_of(alert["prefix"]) == key or identity not in self.seen_alerts:
+                self.seen_alerts.add(identity)
+                raised = {"key": key_of(alert["prefix"]), "started": monotonic_of(alert["started"])}
+                facts["alerts"].append({**raised, "peak_pps": alert["peak"]["packets_per_s"]})
         self.recorder.add("alerts", **facts)
         return facts
+
+    async def read_bans_forever(self, node: Node) -> None:
+        while True:
+            facts, answer = await self.call(node, "/v1/bans")
+            if facts["status"] == 200:
+                self.recorder.add("bans", **facts, prefixes=[ban["prefix"] for ban in answer["bans"]])
+            await asyncio.sleep(0.25)
 
     async def life_of(self, node: Node) -> object:
         """Waits until the node answers."""

@@ -9,13 +9,14 @@ import re
 import shutil
 import signal
 import subprocess
+import threading
 import time
 from argparse import Namespace
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from record import TOPICS, Recorder
+from record import ALLOWED_KEY, CONFIRM_S, HOLD_S, LINGER_S, TOPICS, Recorder, prefix_of
 
 CLONE_NEWNET = 0x40000000
 FIRST_SFLOW_PORT = 2000
@@ -53,11 +54,30 @@ class Node:
     def backup(self) -> Path:
         return self.data.with_suffix(".old")
 
-    def thread_files(self, name: str) -> Iterator[tuple[str, str]]:
-        if self.process:
-            for path in Path(f"/proc/{self.process.pid}/task").glob(f"*/{name}"):
-                with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-                    yield path.parent.name, path.read_text()
+
+def thread_files(pid: int, name: str) -> Iterator[tuple[str, str]]:
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                with open(f"/proc/{pid}/task/{thread}/{name}", "rb", buffering=0) as file:
+                    yield thread, file.read(1024).decode()
+
+
+def run_queue_seconds(pids: dict[str, int]) -> dict[tuple[str, str], float]:
+    """How long each thread has been runnable without a core, by the kernel's count."""
+    return {
+        (name, thread): int(text.split()[1]) / 1e9
+        for name, pid in pids.items()
+        for thread, text in thread_files(pid, "schedstat")
+    }
+
+
+def waits_since(before: dict[tuple[str, str], float], pids: dict[str, int]) -> dict[str, float]:
+    """For each node, the wait of the thread that waited longest."""
+    waits: dict[str, float] = {}
+    for (name, thread), seconds in run_queue_seconds(pids).items():
+        waits[name] = max(waits.get(name, 0), round(seconds - before.get((name, thread), 0), 4))
+    return waits
 
 
 @contextlib.contextmanager
@@ -79,12 +99,19 @@ def up(options: Namespace, *arguments: object) -> Iterator[list[Node]]:
         process.wait()
 
 
+def rules(limit_pps: int, lines: Path) -> str:
+    allowed = json.dumps([prefix_of(ALLOWED_KEY)])
+    detect = f"window_ms = 20\npps = {limit_pps}\nhold_ms = {HOLD_S * 1000}\nallow = {allowed}"
+    actions = f"json_lines = {json.dumps(str(lines))}\nconfirm_ms = {CONFIRM_S * 1000}\nlinger_ms = {LINGER_S * 1000}"
+    return f"version = 1\n[detect]\n{detect}\n[actions]\n{actions}\n"
+
+
 def create(options: Namespace, prefixes: list[str], limit_pps: int) -> list[Node]:
     """Lets `up` write a cluster, then tunes it, gives each replica an sFlow port, and empties the disks."""
     prefix_file, rules_file = options.dir / "prefixes.txt", options.dir / "rules.toml"
     prefix_file.write_text("\n".join(prefixes) + "\n")
-    rules_file.write_text(f"version = 1\n[detect]\nwindow_ms = 20\npps = {limit_pps}\nmin_samples = 1\n")
-    passed = ("replicas", "leaves", "aggregators", "shards", "loss")
+    rules_file.write_text(rules(limit_pps, options.dir / "actions.jsonl"))
+    passed = ("replicas", "leaves", "aggregators", "shards", "loss", *["takes"] * bool(options.takes))
     shape = [f"--topics={TOPICS}", "--spare-keys=0", f"--registers={options.registers * options.shards}"]
     shape += [f"--{name}={getattr(options, name)}" for name in passed]
     with up(options, *shape, "--prefixes", prefix_file, "--rules", rules_file) as nodes:
@@ -169,9 +196,31 @@ class Cluster:
                 node.process.send_signal(signal.SIGSTOP)
                 node.paused = True
         for node in nodes:
-            while any(stat.rsplit(") ")[-1][0] not in "TZ" for _, stat in node.thread_files("stat")):
+            while node.process and any(
+                stat.rsplit(") ")[-1][0] not in "TZ" for _, stat in thread_files(node.process.pid, "stat")
+            ):
                 await asyncio.sleep(0.002)
             self.note(node, "pause")
+
+    @contextlib.contextmanager
+    def rationed(self, nodes: list[Node], stopped_s: float, period_s: float) -> Iterator[None]:
+        """Stops the nodes at the start of each period of the monotonic clock, as a CPU quota would."""
+        processes, done = [node.process for node in nodes if node.process], threading.Event()
+
+        def ration() -> None:
+            while not done.wait(period_s - time.monotonic() % period_s):
+                for how, wait_s in ((signal.SIGSTOP, stopped_s), (signal.SIGCONT, 0)):
+                    for process in processes:
+                        os.kill(process.pid, how)
+                    time.sleep(wait_s)
+
+        thread = threading.Thread(target=ration)
+        thread.start()
+        try:
+            yield
+        finally:
+            done.set()
+            thread.join()
 
     def note_crashes(self) -> None:
         for node in self.nodes:
@@ -193,6 +242,23 @@ class Cluster:
     async def heal(self, chain: str = "") -> None:
         await self.firewall(f"flush chain ip faults {chain}" if chain else "flush table ip faults")
 
+    @contextlib.contextmanager
+    def queued(self, senders: list[Node], bytes_per_s: int, queue_s: float) -> Iterator[None]:
+        """Gives the datagrams of each sender a slow link with a queue, which ignores their class."""
+        lines = ["qdisc add dev lo root handle 1: htb direct_qlen 100000"]
+        for number, node in enumerate(senders, 2):
+            link, udp = f"1:{number:x}", f"match ip protocol 17 0xff match ip sport {node.port} 0xffff"
+            lines += [
+                f"class add dev lo parent 1: classid {link} htb rate {bytes_per_s}bps quantum 1500",
+                f"qdisc add dev lo parent {link} bfifo limit {round(bytes_per_s * queue_s)}",
+                f"filter add dev lo parent 1: protocol ip prio 1 u32 {udp} flowid {link}",
+            ]
+        subprocess.run(["tc", "-batch", "-"], input="\n".join(lines), text=True, check=True)
+        try:
+            yield
+        finally:
+            subprocess.run(["tc", "qdisc", "del", "dev", "lo", "root"], check=True)
+
     async def firewall(self, command: str) -> None:
         await asyncio.to_thread(subprocess.run, ["nft", command], check=True)
 
@@ -202,20 +268,8 @@ class Cluster:
         sockets = [line.split() for line in Path("/proc/net/udp").read_text().splitlines()[1:]]
         return sum(int(fields[-1]) for fields in sockets if int(fields[1].split(":")[1], 16) in ports)
 
-    def run_queue_seconds(self) -> dict[tuple[str, str], float]:
-        """How long each thread has been runnable without a core, by the kernel's count."""
-        return {
-            (node.name, thread): int(text.split()[1]) / 1e9
-            for node in self.nodes
-            for thread, text in node.thread_files("schedstat")
-        }
-
-    def waits_since(self, before: dict[tuple[str, str], float]) -> dict[str, float]:
-        """For each node, the wait of the thread that waited longest."""
-        waits: dict[str, float] = {}
-        for (name, thread), seconds in self.run_queue_seconds().items():
-            waits[name] = max(waits.get(name, 0), round(seconds - before.get((name, thread), 0), 4))
-        return waits
+    def pids(self) -> dict[str, int]:
+        return {node.name: node.process.pid for node in self.nodes if node.process}
 
     def sample(self) -> None:
         self.note_crashes()
@@ -230,7 +284,6 @@ def usage(pid: int, data: Path) -> dict[str, float]:
     return {
         "t": time.monotonic(),
         "cpu_s": (int(stat[11]) + int(stat[12])) / os.sysconf("SC_CLK_TCK"),
-        "wait_s": max(int(path.read_text().split()[1]) for path in Path(f"/proc/{pid}/task").glob("*/schedstat")) / 1e9,
         "memory": int(stat[21]) * os.sysconf("SC_PAGE_SIZE"),
         "descriptors": len(os.listdir(f"/proc/{pid}/fd")),
         "disk": sum(path.stat().st_size for path in data.iterdir()),

@@ -4,13 +4,14 @@ import math
 from collections.abc import Iterator
 from statistics import median
 
-from exactness import Facts, Finding, Span
-from record import FIRST_FLOOD_KEY, Event, History
+from exactness import Facts, Finding
+from record import FIRST_FLOOD_KEY, HOLD_S, Event, History
 
 DETECT_S = 0.05
-STARVED_S = 0.1  # Of waiting for a core, between two samples.
-RECOVERY_S = 3
+TOO_LATE_S = 1
+END_S = HOLD_S + 2
 SAY_SO_S = 2
+GROWTH_SHARE, GROWTH_BYTES = 0.05, 4 << 20  # Together, what the last third of a long overload may add.
 CLOCK_S = 0.002  # An alert's time is cut to a millisecond, and converted from the wall clock.
 
 
@@ -25,34 +26,22 @@ def path_wait(waits: dict[str, float], replica: int) -> float:
 
 
 def offered_as_planned(flood: Event) -> bool:
-    """Whether the sender kept its pace of a slot a millisecond over the first 30. A strong flood may slip a little."""
-    return bool(flood["slots"][29] - flood["slots"][0] < (0.030 if flood["share"] < 2 else 0.036))
+    """Whether the sender kept its pace of a slot a millisecond over the first 30. A long flood may slip a little."""
+    return bool(flood["slots"][29] - flood["slots"][0] < (0.030 if len(flood["slots"]) < 100 else 0.036))
 
 
 def flagged_at(answer: Event, key: int) -> float:
     return float(min((alert["started"] for alert in answer["alerts"] if alert["key"] == key), default=math.inf))
 
 
-def starved_spans(history: History) -> list[Span]:
-    """When some replica may have been publishing longer ticks because it had waited for a core."""
-    spans = []
-    latest: dict[tuple[str, int], Event] = {}
-    for sample in history("usage"):
-        before = latest.get((sample["node"], sample["life"]), sample)
-        latest[sample["node"], sample["life"]] = sample
-        if sample["node"].startswith("replica") and sample["wait_s"] - before["wait_s"] > STARVED_S:
-            spans.append((before["t"], sample["t"] + RECOVERY_S))
-    return spans
-
-
 def check_floods(history: History, _: Facts) -> Iterator[Finding]:
-    starved = starved_spans(history)
     for flood in filter(offered_as_planned, history("flood")):
         began, what = flood["slots"][0], f"{flood['share']} times the limit ({flood['during']})"
         ingress_waits = sorted(wait for node, wait in flood["waits"].items() if node.startswith("replica"))
         # A late tick spreads its counts over a longer span, which can thin a brief flood to under the limit.
-        late_ticks = ingress_waits[len(ingress_waits) * 9 // 10] > 0.005 or any(a < began < b for a, b in starved)
-        thinned = flood["share"] < 2 and late_ticks
+        thinned = flood["share"] < 2 and ingress_waits[len(ingress_waits) * 9 // 10] > 0.005
+        if flood["said"] and at_full_strength(flood["said"]):
+            yield Finding("P9 missed in silence", began, f"{what}: {flood['said']}", "late")
         for answer in flood["late"]:
             delay, wait = flagged_at(answer, flood["key"]) - began, path_wait(flood["waits"], answer["replica"])
             who = f"replica {answer['replica']}, {what}, {wait * 1000:.0f} ms without a core"
@@ -90,6 +79,24 @@ def check_false_alerts(history: History, _: Facts) -> Iterator[Finding]:
                 yield Finding("P8 false alert", alert["started"], evidence)
 
 
+def check_old_alerts(history: History, facts: Facts) -> Iterator[Finding]:
+    """So is an alert that comes a second after its traffic. A replica cannot have raised one while it was paused."""
+    ended = {sent["key"]: sent["slots"][-1] for sent in history("traffic")}
+    for answer in history("alerts"):
+        for alert in answer["alerts"]:
+            raised = facts.down_until(f"replica {answer['replica']}", alert["started"] - CLOCK_S)
+            if (delay := raised - ended.get(alert["key"], math.inf)) > TOO_LATE_S:
+                evidence = f"replica {answer['replica']} flagged key {alert['key']} {delay:.2f} s after its traffic"
+                yield Finding("P8 old traffic", raised, evidence)
+
+
+def check_endings(history: History, _: Facts) -> Iterator[Finding]:
+    for ending in history("ending"):
+        for answer in ending["answers"]:
+            if answer["active"] != 0:
+                yield Finding("P8 alert ends", ending["t"], f"{ending['during']}: {answer}", "late")
+
+
 def agreed(comparison: Event) -> bool:
     return bool(comparison["digests"][0] and len(set(comparison["digests"])) == 1 and not comparison["behind"])
 
@@ -111,15 +118,35 @@ def cluster_causes(causes: list[str]) -> list[str]:
     return [cause for cause in causes if not cause.startswith(("sflow_", "input_"))]
 
 
+def at_full_strength(answer: Event) -> bool:
+    return not answer["detection"] or answer["detection"]["state"] == "full"
+
+
+def weakened(answer: Event) -> bool:
+    return not at_full_strength(answer) and bool(cluster_causes(answer["detection"]["causes"]))
+
+
+def sure_pps(answer: Event) -> float:
+    return float(((answer["detection"] or {}).get("sure") or {}).get("packets_per_s") or math.inf)
+
+
+def states_sure_rate(answer: Event) -> bool:
+    """Only a blind replica may give none. Its metric is read a moment later, so the two need not be equal."""
+    blind = answer["detection"]["state"] == "blind"
+    return blind == (sure_pps(answer) == math.inf) and any(float(rate) > 0 for rate in answer["metric_sure"])
+
+
 def check_warnings(history: History, _: Facts) -> Iterator[Finding]:
     for warning in history("warning"):
+        if not any(line.startswith("!") for line in warning["printed"].splitlines()):
+            yield Finding("P9 says so", warning["t"], f"{warning['during']}: status: {warning['printed']}", "late")
         for answer in warning["answers"]:
-            detection = answer["detection"] or {"state": "full"}
-            said = detection["state"] != "full" and cluster_causes(detection["causes"]) and answer["problems"]
-            if not (said and cluster_causes(answer["metric_causes"])):
+            evidence = f"{warning['during']}: {answer}"
+            if not (weakened(answer) and answer["problems"] and cluster_causes(answer["metric_causes"])):
                 starved = warning["waits"].get(f"replica {answer['replica']}", 0) > SAY_SO_S / 2
-                evidence = f"{warning['during']}: {answer}"
                 yield Finding("P9 says so", warning["t"], evidence, "starved" if starved else "late")
+            elif not states_sure_rate(answer):
+                yield Finding("P9 sure rate", warning["t"], evidence, "late")
 
 
 def check_other_shards(history: History, _: Facts) -> Iterator[Finding]:
@@ -129,7 +156,8 @@ def check_other_shards(history: History, _: Facts) -> Iterator[Finding]:
 
 
 def recovered(answer: Event) -> bool:
-    return bool(answer["fresh"] and answer["active"] == 0 and not cluster_causes(answer["detection"]["causes"]))
+    calm = answer["fresh"] and answer["active"] == 0 and not answer["holding"]
+    return bool(calm and not cluster_causes(answer["detection"]["causes"]))
 
 
 def check_recovery(history: History, _: Facts) -> Iterator[Finding]:
@@ -137,3 +165,17 @@ def check_recovery(history: History, _: Facts) -> Iterator[Finding]:
         for answer in recovery["answers"]:
             if not recovered(answer):
                 yield Finding("P10 recovers", recovery["t"], f"{recovery['during']}: {answer}", "late")
+
+
+def check_memory(history: History, _: Facts) -> Iterator[Finding]:
+    """Buffers may fill in the first two thirds of a long overload. After that, no node may grow much."""
+    for overload in history("overload"):
+        full_by = overload["t0"] + (overload["t1"] - overload["t0"]) * 2 / 3
+        most: dict[str, int] = {}
+        for sample in history("usage"):
+            node, memory = sample["node"], sample["memory"]
+            if sample["t"] < full_by:
+                most[node] = max(most.get(node, 0), memory)
+            elif sample["t"] < overload["t1"] and memory > most[node] * (1 + GROWTH_SHARE) + GROWTH_BYTES:
+                evidence = f"{overload['during']}: {node} grew from {most[node] >> 20} to {memory >> 20} MiB"
+                yield Finding("P10 memory", sample["t"], evidence, "late")

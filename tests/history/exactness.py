@@ -6,7 +6,7 @@ that favours the product, so a slow client can hide a breach but never invent on
 
 import math
 from bisect import bisect_left, bisect_right
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from itertools import accumulate
@@ -274,7 +274,9 @@ def check_publishes(history: History, facts: Facts) -> Iterator[Finding]:
 
 
 def check_settled_totals(history: History, facts: Facts) -> Iterator[Finding]:
-    flooded = {flood["key"]: flood for flood in history("flood")}
+    flooded = Counter[int]()
+    for sent in history("traffic"):
+        flooded[sent["key"]] += sent["packets"]
     for settle in history("settle"):
         for key, _, packets in settle["totals"] or []:
             saved = facts.saved_before(key, settle["t"])
@@ -282,8 +284,8 @@ def check_settled_totals(history: History, facts: Facts) -> Iterator[Finding]:
                 yield Finding("P6 saved is kept", settle["t"], f"{settle['during']}: key {key}: {packets} of {saved}")
             elif key < CROWD_KEY and not facts.pools[key].can_settle_at(packets, settle["t"]):
                 yield Finding("P1 sum", settle["t"], f"key {key}: no choice of the unknown calls gives {packets}")
-            if key in flooded and packets > flooded[key]["packets"]:
-                yield Finding("P1 sum", settle["t"], f"key {key} has {packets} of {flooded[key]['packets']} packets")
+            if key in flooded and packets > flooded[key]:
+                yield Finding("P1 sum", settle["t"], f"key {key} has {packets} of {flooded[key]} packets")
 
 
 def check_sprays(history: History, _: Facts) -> Iterator[Finding]:

@@ -7,6 +7,7 @@ import time
 from collections.abc import Awaitable, Callable
 
 from cluster import ASKS_FOR_LIFE, Node, replace_folder
+from deadlines import SAY_SO_S
 from probes import Probes
 
 DISKS = ("kept", "old", "empty")
@@ -120,6 +121,13 @@ class Faults:
         await self.cluster.cut(nodes, others)
         await self.cluster.cut(others, nodes)
 
+    async def police(self, nodes: list[Node]) -> None:
+        """The link to each carries only a part of a spray."""
+        cluster = self.cluster
+        rate = round(self.probes.spray_rate / cluster.shards / 1000) + 60 * len(cluster.replicas)
+        for node in nodes:
+            await cluster.cut(cluster.nodes, [node], f"limit rate over {rate} kbytes/second")
+
     async def take_down(self, nodes: list[Node], disk: str = "kept", how: str = "") -> None:
         how = how or self.random.choice(WAYS_DOWN)
         if how == "killed":
@@ -132,6 +140,7 @@ class Faults:
         others = [node for node in self.cluster.replicas if node not in nodes]
         await self.probes.flood(f"{self.name}, as it is {how}", others, fault=self.take_down(nodes, disk, how))
         await self.probes.flood(f"{self.name}, once it is {how}", others)
+        await self.probes.expect_no_alerts(f"{self.name}, {how}", others)
         await self.hold(1)
 
     async def flood_after_outage(self, nodes: list[Node]) -> None:
@@ -191,7 +200,8 @@ class Faults:
         await self.take_down([first], self.random.choice(DISKS))
         await self.hold(0.5)
         await self.take_down([second])
-        await self.probes.expect_warning(self.name, self.cluster.replicas)
+        await asyncio.sleep(SAY_SO_S)
+        await self.probes.flood(self.name, self.cluster.replicas)
         await self.flood_other_shards(shard)
         if self.random.random() < 0.5:
             await self.kill(self.some_replicas(), self.random.choice(DISKS))
@@ -204,7 +214,11 @@ class Faults:
         if aggregators := self.shuffled(self.cluster.aggregators, shard):
             self.some_replicas()
             await self.take_down(aggregators, self.random.choice(DISKS))
-            await self.probes.expect_warning(self.name, self.cluster.replicas)
+            if self.cluster.shards == 1:
+                await self.probes.expect_warning(self.name, self.cluster.replicas)
+            else:
+                await asyncio.sleep(SAY_SO_S)
+                await self.probes.flood_at_sure_rate(self.name)
             await self.flood_other_shards(shard)
             await self.flood_after_outage(aggregators)
 
@@ -392,7 +406,11 @@ class Faults:
         async with self.probes.spray(self.name):
             await self.hold(0.5)
             await self.take_down(nodes)
-            await self.probes.expect_warning(self.name, cluster.replicas)
+            if nodes is cluster.switches:
+                await self.probes.expect_warning(self.name, cluster.replicas)
+            else:
+                await asyncio.sleep(SAY_SO_S)
+                await self.probes.flood(self.name, cluster.replicas, 1.15, 30)
             await self.flood_after_outage(nodes)
             await self.hold(1)
         await self.probes.await_recovery(self.name)
@@ -401,14 +419,13 @@ class Faults:
     async def spray_on_narrow_links(self) -> None:
         """Each witness can take in only a part of the spray, which overloads a cluster on any machine."""
         cluster = self.cluster
-        rate = round(self.probes.spray_rate / cluster.shards / 1000) + 60 * len(cluster.replicas)
         async with self.probes.spray(self.name):
-            for witness in cluster.witnesses:
-                await cluster.cut(cluster.nodes, [witness], f"limit rate over {rate} kbytes/second")
+            await self.police(cluster.witnesses)
             await asyncio.sleep(3)
             await self.probes.flood(self.name, cluster.replicas)
             await self.hold(1)
             await cluster.heal()
+        await self.probes.await_recovery(self.name)
         await self.settle(self.name)
 
     async def spray_and_clean_stop(self) -> None:

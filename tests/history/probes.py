@@ -3,18 +3,22 @@
 import asyncio
 import contextlib
 import hashlib
+import math
 import time
 from collections.abc import AsyncIterator, Awaitable
 from dataclasses import dataclass
+from typing import Any
 
 from clients import Clients
 from cluster import Node
-from deadlines import SAY_SO_S, agreed, recovered
+from deadlines import DETECT_S, END_S, SAY_SO_S, agreed, at_full_strength, flagged_at, recovered, sure_pps
 from record import CROWD_KEY, FIRST_FLOOD_KEY, Event, shard_of, twin_of
-from traffic import COUNTED_KEYS, Traffic, datagrams_per_slot, packets_per_datagram
+from traffic import COUNTED_KEYS, SLOT_S, Scheduling, Sender, Worker, limit_pps
 
 GIVE_UP_S = 20
 DRAIN_S = 60
+MOST_SHARE = 20  # Of the limit, that the sender can keep up.
+ASKED = 8  # Replicas that are asked about their detection.
 FLOOD_STEP = 5  # So that one flood after another lies in another shard.
 
 
@@ -27,14 +31,50 @@ class Spray:
     dropped: int = 0
 
 
+def some(nodes: list[Node]) -> list[Node]:
+    return nodes[:: -(-len(nodes) // ASKED)]
+
+
 class Probes:
     def __init__(self, clients: Clients, spray_rate: float) -> None:
         self.clients = clients
         self.cluster = clients.cluster
-        self.traffic, self.sprayer = (Traffic(len(self.cluster.replicas)) for _ in range(2))
+        self.traffic, self.sprayer = (Worker(Sender, len(self.cluster.replicas)) for _ in range(2))
+        self.scheduling = Worker(Scheduling)
         self.spray_rate = spray_rate
         self.next_flood_key = FIRST_FLOOD_KEY
         self.flooded: list[int] = []
+
+    async def send(
+        self,
+        ingresses: list[Node],
+        shares: dict[int, float],
+        slots: int,
+        sampling: int = 1,
+        avoid_shard: int | None = None,
+        period_s: float = 0,
+        key: int = 0,
+    ) -> asyncio.Task[Event]:
+        """Begins traffic to some hosts of `key` or of a new key: at once, or with the next period of the clock."""
+        while shard_of(self.next_flood_key, self.cluster.shards) == avoid_shard:
+            self.next_flood_key += 1
+        key = key or self.next_flood_key
+        self.next_flood_key += FLOOD_STEP
+        self.flooded.append(key)
+        await self.scheduling.ask("watch", self.cluster.pids())
+        if period_s:
+            await asyncio.sleep(period_s - time.monotonic() % period_s + 0.02)
+
+        async def send() -> Event:
+            sent, waits = await asyncio.gather(
+                self.traffic.ask("flood", key, shares, slots, [node.id for node in ingresses], sampling),
+                self.scheduling.ask("waits_at", time.monotonic() + slots * SLOT_S + DETECT_S),
+            )
+            event = {"key": key, "sampling": sampling, "waits": waits, **sent}
+            self.cluster.recorder.add("traffic", **event, hosts=list(shares.items()))
+            return event
+
+        return asyncio.create_task(send())
 
     async def flood(
         self,
@@ -44,49 +84,70 @@ class Probes:
         slots: int = 100,
         fault: Awaitable[object] | None = None,
         timed: bool = True,
-        avoid_shard: int | None = None,
+        ingresses: list[Node] | None = None,
+        **options: Any,
     ) -> None:
         """Floods a new key evenly through `replicas`, and asks each for its alerts. `fault` strikes as it begins.
 
-        One that is not `timed` must still be flagged, but may take longer than 50 ms.
+        One that is not `timed` must still be flagged, but may take longer than 50 ms. The options are those of `send`.
         """
-        while shard_of(self.next_flood_key, self.cluster.shards) == avoid_shard:
-            self.next_flood_key += 1
-        key = self.next_flood_key
-        self.next_flood_key += FLOOD_STEP
-        self.flooded.append(key)
-        earlier = range(FIRST_FLOOD_KEY, key)
-        ids = [node.id for node in replicas]
-        before = await asyncio.to_thread(self.cluster.run_queue_seconds)
-        sending = asyncio.create_task(self.traffic.ask("flood", key, share, slots, ids))
+        sending = await self.send(ingresses or replicas, {1: share}, slots, **options)
+        key = self.flooded[-1]
         await asyncio.gather(asyncio.sleep(0.05), fault or asyncio.sleep(0))
-        early = await asyncio.gather(*(self.clients.read_alerts(node, earlier) for node in replicas[:3]))
-        times = await sending
-        waits = await asyncio.to_thread(self.cluster.waits_since, before)
-        await asyncio.sleep(0.3)
-        late = await asyncio.gather(*(self.clients.read_alerts(node, earlier) for node in replicas))
-        packets = slots * datagrams_per_slot(len(self.cluster.replicas)) * packets_per_datagram(share)
+        early = await asyncio.gather(*(self.clients.read_alerts(node, key) for node in replicas[:3]))
+        sent = await sending
+        await asyncio.sleep(0.25 if timed else 1)
+        late = await asyncio.gather(*(self.clients.read_alerts(node, key) for node in replicas))
+        missed = [node for node, answer in zip(replicas, late) if flagged_at(answer, key) == math.inf]
+        said = await self.await_warning(missed[0], sent["slots"][0]) if missed else None
         self.cluster.recorder.add(
-            "flood",
-            key=key,
-            during=during,
-            share=share,
-            timed=timed,
-            slots=times,
-            packets=packets,
-            waits=waits,
-            early=early,
-            late=late,
+            "flood", **sent, during=during, share=share, timed=timed, early=early, late=late, said=said
         )
+
+    async def await_warning(self, node: Node, since: float) -> Event:
+        while at_full_strength(answer := await self.clients.read_detection(node)) and answer["t0"] < since + SAY_SO_S:
+            await asyncio.sleep(0.1)
+        return answer
+
+    async def waits_until(self, t: float) -> Any:
+        await self.scheduling.ask("watch", self.cluster.pids())
+        return await self.scheduling.ask("waits_at", t)
 
     async def expect_warning(self, during: str, nodes: list[Node]) -> None:
         """Call once detection is broken at these nodes. Asks some of them when they have had their time to say so."""
         began = time.monotonic()
-        before = await asyncio.to_thread(self.cluster.run_queue_seconds)
-        await asyncio.sleep(began + SAY_SO_S - time.monotonic())
-        answers = await asyncio.gather(*map(self.clients.read_detection, nodes[:: -(-len(nodes) // 8)]))
-        waits = await asyncio.to_thread(self.cluster.waits_since, before)
-        self.cluster.recorder.add("warning", during=during, t=began, answers=answers, waits=waits)
+        asking = asyncio.gather(*(self.detection_at(node, began + SAY_SO_S) for node in some(nodes)))
+        waits = await self.waits_until(began + SAY_SO_S)
+        printed = await self.clients.run_status(nodes[0])
+        self.cluster.recorder.add("warning", during=during, t=began, answers=await asking, waits=waits, printed=printed)
+
+    async def detection_at(self, node: Node, t: float) -> Event:
+        await asyncio.sleep(t - time.monotonic())
+        return await self.clients.read_detection(node)
+
+    async def flood_at_sure_rate(self, during: str, slots: int = 30, **options: Any) -> None:
+        """Call 2 s into a steady fault. Takes some replicas at their word, with the least flood that all call sure."""
+        nodes = some(self.cluster.replicas)
+        answers = await asyncio.gather(*map(self.clients.read_detection, nodes))
+        shares = [sure_pps(answer) / limit_pps(len(self.cluster.replicas)) for answer in answers]
+        self.cluster.recorder.add("claim", during=during, answers=answers)
+        if sure := {node: share for node, share in zip(nodes, shares) if share <= MOST_SHARE}:
+            options.update(timed=all(map(at_full_strength, answers)), ingresses=self.cluster.replicas)
+            await self.flood(f"{during}, at the sure rate", list(sure), round(max(sure.values()), 3), slots, **options)
+
+    async def expect_no_alerts(self, during: str, nodes: list[Node]) -> None:
+        """Call after a flood, while the fault lasts."""
+        began = time.monotonic()
+
+        async def ask(node: Node) -> Event:
+            while True:
+                facts, answer = await self.clients.call(node, "/v1/alerts?count=1")
+                if answer.get("active") == 0 or facts["t0"] > began + END_S:
+                    return {**facts, "active": answer.get("active")}
+                await asyncio.sleep(0.1)
+
+        answers = await asyncio.gather(*map(ask, some(nodes)))
+        self.cluster.recorder.add("ending", during=during, t=began, answers=answers)
 
     async def expect_fresh(self, during: str, key: int) -> None:
         """Reads a key from one replica after another, for up to 2 s, until an answer is fresh."""
@@ -150,13 +211,12 @@ class Probes:
         clients.publishing = False
         await self.traffic.ask("set_crowd", False)
         stopped = time.monotonic()
-        before = await asyncio.to_thread(self.cluster.run_queue_seconds)
         saved = clients.saved.copy()
         ledgers = [key for each in clients.used for key in each]
         twins = [twin_of(each[-1]) for each in clients.used if each]
         keys = [*range(CROWD_KEY + 1), *COUNTED_KEYS[::4], *self.flooded, *ledgers, *twins]
+        waiting = asyncio.create_task(self.waits_until(stopped + 1))
         await asyncio.sleep(stopped + 1 - time.monotonic())
-        waits = await asyncio.to_thread(self.cluster.waits_since, before)
         rounds = []
         while True:
             asked = time.monotonic()
@@ -169,9 +229,9 @@ class Probes:
             await asyncio.sleep(0.2)
         ids = [node.id for node in replicas]
         self.cluster.recorder.add(
-            "settle", during=during, t=stopped, replicas=ids, rounds=rounds, totals=answers[0], waits=waits
+            "settle", during=during, t=stopped, replicas=ids, rounds=rounds, totals=answers[0], waits=await waiting
         )
-        await asyncio.gather(*(clients.read_alerts(n, range(FIRST_FLOOD_KEY, self.next_flood_key)) for n in replicas))
+        await asyncio.gather(*map(clients.read_alerts, replicas))
 
     async def resume(self) -> None:
         self.clients.publishing = True

@@ -10,7 +10,7 @@ from typing import Any, TextIO
 Event = dict[str, Any]
 History = Callable[[str], Iterable[Event]]  # The events of one kind, in the order in which they ended.
 
-VERSION = 4
+VERSION = 5
 
 # Keys are numbered, and each stands for one /29. Floods and then ledgers follow these.
 TOPICS = 16
@@ -21,6 +21,12 @@ SPRAY_KEYS = range(2048, 34048)
 FIRST_FLOOD_KEY = SPRAY_KEYS.stop
 MOST_KEYS = 1 << 17
 PACKET_BYTES = 100  # Of every packet of the crowd, a spray or a flood.
+
+# The rules.
+HOLD_S = 0.5
+CONFIRM_S = 1
+LINGER_S = 1
+ALLOWED_KEY = CROWD_KEY + 1
 
 
 def packet_bytes(key: int) -> int:
@@ -49,6 +55,10 @@ def address_of(key: int) -> int:
 @cache
 def prefix_of(key: int) -> str:
     return f"{ipaddress.IPv4Address(address_of(key))}/29"
+
+
+def host_of(key: int, host: int) -> str:
+    return f"{ipaddress.IPv4Address(address_of(key) | host)}/32"
 
 
 @cache

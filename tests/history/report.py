@@ -3,6 +3,7 @@
 import math
 from collections import Counter, defaultdict
 
+import bans
 import deadlines
 import exactness
 from exactness import Facts, Finding
@@ -20,9 +21,13 @@ CHECKS = (
     deadlines.check_floods,
     deadlines.check_alert_times,
     deadlines.check_false_alerts,
+    deadlines.check_old_alerts,
+    deadlines.check_endings,
     deadlines.check_warnings,
     deadlines.check_other_shards,
     deadlines.check_recovery,
+    deadlines.check_memory,
+    bans.check_bans,
 )
 PERIODS = 6
 
@@ -58,6 +63,12 @@ def print_coverage(history: History) -> None:
     print_sprays(list(history("spray")))
     said = [answer["detection"] for warning in history("warning") for answer in warning["answers"]]
     print("warnings:", tally(Counter(cause for detection in said if detection for cause in detection["causes"])))
+    for claim in history("claim"):
+        rates = sorted(map(deadlines.sure_pps, claim["answers"]))
+        causes = {cause for answer in claim["answers"] for cause in answer["metric_causes"]}
+        print(f"sure from {rates[0]:.0f} to {rates[-1]:.0f} pps in {claim['during']}:", *sorted(causes))
+    banned = {prefix for prefix, *_ in bans.sightings(history)}
+    print(f"addresses banned: {len(banned)}, of {len(bans.victims(history))} that were over the limit")
     recoveries = [max(answer["t1"] for answer in each["answers"]) - each["t"] for each in history("recovery")]
     print(f"returns to normal, with all alerts ended: {len(recoveries)}, after {spread_ms(recoveries)} ms")
     for title, timed in (("floods", True), ("floods with no deadline", False)):

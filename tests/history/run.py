@@ -3,6 +3,7 @@
 
 import argparse
 import asyncio
+import json
 import shutil
 import signal
 import sys
@@ -10,8 +11,9 @@ import tempfile
 import time
 from pathlib import Path
 
-from clients import Clients, ledger_stride
+from clients import Clients, ledger_stride, monotonic_of
 from cluster import Cluster, create, enter_private_network, replace_folder
+from detection_faults import DetectionFaults
 from faults import Faults
 from probes import Probes
 from record import FIRST_FLOOD_KEY, MOST_KEYS, TOPICS, VERSION, Recorder, open_history, prefix_of
@@ -23,7 +25,7 @@ SKIPPED = 77
 
 def ledger_keys(options: argparse.Namespace) -> range:
     """They come last, and end where every topic has equally many keys."""
-    first = FIRST_FLOOD_KEY + TOPICS * (64 + int(options.seconds))
+    first = FIRST_FLOOD_KEY + TOPICS * (256 + int(options.seconds))
     return range(first, first + ledger_stride(options.replicas) * (32 + int(options.seconds / 4)))
 
 
@@ -40,13 +42,14 @@ def parse_options() -> argparse.Namespace:
     add("--leaves", type=int, default=2, help="as for `tallycast up`")
     add("--leaf-hosts", action="store_true", help="give each leaf and its replicas a loopback address of their own")
     add("--aggregators", type=int, default=0, help="for each shard; with any, the replicas take sums")
+    add("--takes", choices=("updates", "sums"), help="as for `tallycast up`")
     add("--shards", type=int, default=1, choices=(1, 2, 4, 8), help="as for `tallycast up`")
     add("--registers", type=int, default=6, help="for each shard; the default forces evictions")
     add("--loss", type=float, default=0, help="as for `tallycast up`")
     add("--tune", action="append", default=[], metavar="KEY=VALUE", help="a tuning key of the cluster file")
     add("--rate", type=float, default=400, help="the most publishes a second, over all replicas")
     add("--spray", type=float, default=1e6, help="the samples a second of a spray, over all replicas")
-    add("--faults", help="names from faults.py, with commas; each runs at least once")
+    add("--faults", help="names from faults.py and detection_faults.py, with commas; each runs at least once")
     add("--survivors-after", type=float, metavar="SECONDS", help="from then on, node 0 of each role is never killed")
     add("--no-deadlines", action="store_true", help="report missed time bounds without failing")
     options = parser.parse_args()
@@ -83,7 +86,7 @@ async def inject(options: argparse.Namespace, faults: Faults) -> None:
 async def exercise(options: argparse.Namespace, clients: Clients) -> None:
     cluster = clients.cluster
     probes = Probes(clients, options.spray)
-    faults = Faults(probes, options.seed)
+    faults = DetectionFaults(probes, options.seed)
     await faults.restore()
     for node in cluster.witnesses:
         await cluster.pause([node])
@@ -93,6 +96,7 @@ async def exercise(options: argparse.Namespace, clients: Clients) -> None:
         tasks = [group.create_task(sample_forever(cluster))]
         for node in cluster.replicas:
             tasks += [group.create_task(clients.publish_forever(node)), group.create_task(clients.read_forever(node))]
+        tasks += [group.create_task(clients.read_bans_forever(node)) for node in cluster.replicas[:4]]
         await probes.resume()
         await faults.run("calm")
         await inject(options, faults)
@@ -112,7 +116,8 @@ async def exercise(options: argparse.Namespace, clients: Clients) -> None:
 async def record(options: argparse.Namespace) -> None:
     ledgers = ledger_keys(options)
     recorder = Recorder(options.dir / "history")
-    shape = {"first_ledger": ledgers.start, "sums": options.aggregators > 0, "shards": options.shards}
+    sums = options.aggregators > 0 and options.takes != "updates"
+    shape = {"first_ledger": ledgers.start, "sums": sums, "shards": options.shards}
     recorder.add("setup", version=VERSION, t=time.monotonic(), command=sys.argv[1:], **shape)
     nodes = create(options, [prefix_of(key) for key in range(ledgers.stop)], limit_pps(options.replicas))
     cluster = Cluster(nodes, recorder)
@@ -125,6 +130,9 @@ async def record(options: argparse.Namespace) -> None:
     finally:
         await cluster.stop(nodes)
         cluster.note_sanitizer_reports()
+        lines = options.dir / "actions.jsonl"
+        for line in map(json.loads, lines.read_text().splitlines() if lines.exists() else []):
+            recorder.add("action", **line, t=monotonic_of(line["time"]))
         recorder.flush()
 
 

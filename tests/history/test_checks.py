@@ -5,12 +5,24 @@ from collections import defaultdict
 from collections.abc import Callable
 from typing import Any
 
-from record import CROWD_KEY, FIRST_FLOOD_KEY, SHARED_KEY, WIDE_KEYS, Event, packet_bytes, twin_of
+from record import (
+    ALLOWED_KEY,
+    CROWD_KEY,
+    FIRST_FLOOD_KEY,
+    SHARED_KEY,
+    WIDE_KEYS,
+    Event,
+    host_of,
+    packet_bytes,
+    prefix_of,
+    twin_of,
+)
 from report import find
 
 OLD, NEW = 40000, 40016  # The ledgers of replica 0's first and second life.
 TWIN = twin_of(OLD)
 WIDE = WIDE_KEYS[0]
+ATTACKED = FIRST_FLOOD_KEY + 5
 WIDE_CALLS = (2, 4, 8)  # The calls with these bytes add as many packets to the wide key.
 NODES = ("switch 0", *(f"witness {number}" for number in range(6)), "replica 0", "replica 1")
 
@@ -51,15 +63,27 @@ def poll(t: float, count: int, **more: Any) -> Event:
     return {"replica": 1, "t0": t, "count": count, "fresh": True, "silent": [], "holding": [], **more}
 
 
-def detection(*causes: str, **more: Any) -> Event:
-    said = {"detection": {"state": "blind" if causes else "full", "causes": causes}, "problems": causes}
-    return {"replica": 1, "fresh": not causes, "active": 0, "metric_causes": causes, **said, **more}
+def detection(*causes: str, state: str = "", **more: Any) -> Event:
+    said = {"detection": {"state": state or ("blind" if causes else "full"), "causes": causes}, "problems": causes}
+    metrics = {"metric_causes": causes, "metric_sure": ["+Inf"], "holding": []}
+    return {"replica": 1, "fresh": not causes, "active": 0, **metrics, **said, **more}
+
+
+def bans(t: float, host: int) -> Event:
+    return {"replica": 1, "t0": t, "t1": t + 0.001, "prefixes": [host_of(ATTACKED, host)]}
+
+
+def memory(*mib: int) -> Callable[[Events], None]:
+    return add("usage", *({"node": "witness 0", "t": 61 + 10 * i, "memory": m << 20} for i, m in enumerate(mib)))
 
 
 def right_history() -> Events:
     """Replica 0 has 1 and 2 bytes saved and 4 refused, dies while publishing 8, and later has 16 saved."""
     idle = dict.fromkeys(NODES, 0)
-    flood = {"key": FIRST_FLOOD_KEY, "during": "calm", "share": 2, "timed": True, "packets": 60, "waits": idle}
+    flood = {"key": FIRST_FLOOD_KEY, "during": "calm", "share": 2, "timed": True, "said": None, "waits": idle}
+    slots = [20 + slot / 1000 for slot in range(30)]
+    hosts = [[1, 2], [2, 0.9]]
+    warning = {"during": "an outage", "t": 26, "waits": idle, "printed": "! replica 1: No switch."}
     settle = {"during": "the end", "t": 30, "replicas": [0, 1], "waits": idle}
     spray = {"during": "a spray", "t": 24, "sent": [(22, 0), (22.4, 100), (24, 200)], "dropped": 0}
     return {
@@ -77,17 +101,18 @@ def right_history() -> Events:
             publish(NEW, 8, 16, 200),
         ],
         "read": [read(2.012, (1, 1)), read(6, (3, 2), silent=[0]), read(9, (3, 2), (16, 1))],
-        "flood": [
-            {
-                **flood,
-                "slots": [20 + slot / 1000 for slot in range(30)],
-                "early": [alerts(20.05, 20.02)],
-                "late": [alerts(21, 20.02)],
-            }
+        "traffic": [
+            {"key": FIRST_FLOOD_KEY, "hosts": [[1, 2]], "slots": slots, "packets": 60},
+            {"key": ATTACKED, "hosts": hosts, "slots": [40 + slot / 1000 for slot in range(2000)], "packets": 1},
         ],
+        "flood": [{**flood, "slots": slots, "early": [alerts(20.05, 20.02)], "late": [alerts(21, 20.02)]}],
+        "ending": [{"during": "a fault", "t": 21, "answers": [{"active": 0}]}],
+        "attack": [{"during": "an attack", "victim": host_of(ATTACKED, 1)}],
+        "bans": [bans(40.6, 1)],
+        "overload": [{"during": "a spray", "t0": 60, "t1": 90}],
         "alerts": [alerts(21, 20.02)],
         "spray": [{**spray, "polls": [poll(22, 0), poll(23.5, 50, holding=[0]), poll(25, 200)]}],
-        "warning": [{"during": "an outage", "t": 26, "answers": [detection("no_switch")], "waits": idle}],
+        "warning": [{**warning, "answers": [detection("no_switch")]}],
         "other_shard": [{"during": "an outage", "t": 28, "key": OLD, "fresh": True}],
         "recovery": [{"during": "the end", "t": 29, "answers": [detection()]}],
         "settle": [{**settle, "rounds": [comparison(31, "a", "a")], "totals": [[OLD, 3, 2], [NEW, 16, 1]]}],
@@ -115,16 +140,13 @@ def paused(t0: float, t1: float, *names: str) -> Callable[[Events], None]:
     return add("node", *(node(name, action, t) for name in names for action, t in (("pause", t0), ("resume", t1))))
 
 
-def waited(t: float) -> Callable[[Events], None]:
-    return add("usage", *({"node": "replica 0", "life": 2, "t": t + 2 * i, "wait_s": i} for i in (0, 1)))
-
-
 def polls(*later: Event) -> Callable[[Events], None]:
     return change("spray", polls=[poll(22, 0), *later])
 
 
 SUMS, SHARDS = change("setup", sums=True), change("setup", shards=2)
 BRIEF_MISS = change("flood", share=1.15, early=[], late=[alerts(21, None)])
+STARVED = change("flood", waits={"replica 0": 0.01})
 STALE = {"fresh": False, "age_ms": None}
 FALL = add("read", read(10, (3, 2), **STALE))
 LOCAL_FALL = add("read", read(10, (3, 2), local=True, **STALE))
@@ -194,8 +216,13 @@ CASES: dict[str, tuple[str, list[Callable[[Events], None]]]] = {
     "a topic has no stamp": ("breach P7 stamp", [change("publish", acks=[["epoch", 0, 99]])]),
     "a catch-all topic carries the call": ("", [change("publish", acks=[["epoch", 17, 99]])]),
     "a flood is missed": ("late P8 missed", [change("flood", early=[], late=[alerts(21, None)])]),
-    "a brief one, just after starving": ("starved P8 missed", [BRIEF_MISS, waited(17)]),
-    "a brief one, long after starving": ("late P8 missed", [BRIEF_MISS, waited(10)]),
+    "a brief one, with starved ingresses": ("starved P8 missed", [BRIEF_MISS, STARVED]),
+    "a brief one, with cores to spare": ("late P8 missed", [BRIEF_MISS]),
+    "it is missed in silence": ("late P9 missed in silence", [change("flood", said=detection())]),
+    "it is missed with a warning": ("", [change("flood", said=detection("cuts"))]),
+    "old traffic is flagged": ("breach P8 old traffic", [add("alerts", alerts(22, 21.1))]),
+    "it is dated inside a pause": ("breach P8 old traffic", [paused(19, 21.5, "replica 1")]),
+    "an alert outlasts a fault": ("late P8 alert ends", [change("ending", answers=[{"active": 1}])]),
     "a flood is flagged late": ("late P8 in 50 ms", [SLOW_FLAG]),
     "late, with no deadline": ("", [SLOW_FLAG, change("flood", timed=False)]),
     "missed, with no deadline": ("late P8 missed", [change("flood", timed=False, early=[], late=[alerts(21, None)])]),
@@ -207,6 +234,24 @@ CASES: dict[str, tuple[str, list[Callable[[Events], None]]]] = {
     "only an input is blamed": ("late P9 says so", [change("warning", answers=[detection("sflow_silent")])]),
     "no metric says so": ("late P9 says so", [change("warning", answers=[detection("no_rates", metric_causes=[])])]),
     "no problem is listed": ("late P9 says so", [change("warning", answers=[detection("no_rates", problems=[])])]),
+    "the command prints none": ("late P9 says so", [change("warning", printed="Nothing is wrong.")]),
+    "no sure rate": ("late P9 sure rate", [change("warning", answers=[detection("cuts", state="weakened")])]),
+    "no metric of it": ("late P9 sure rate", [change("warning", answers=[detection("no_rates", metric_sure=[])])]),
+    "counts stay held back": ("late P10 recovers", [change("recovery", answers=[detection(holding=["1"])])]),
+    "memory levels off": ("", [memory(50, 100, 101)]),
+    "memory keeps growing": ("late P10 memory", [memory(50, 100, 150)]),
+    "a neighbour is banned": ("breach P11 no proof", [add("bans", bans(41.5, 2))]),
+    "an allowed address is banned": (
+        "breach P11 no proof",
+        [change("traffic", key=ALLOWED_KEY), change("bans", prefixes=[host_of(ALLOWED_KEY, 1)])],
+    ),
+    "a ban comes before its proof": ("breach P11 no proof", [add("bans", bans(40.4, 1))]),
+    "a line bans the prefix": (
+        "breach P11 no proof",
+        [add("action", {"action": "ban", "actor": 0, "t": 41, "prefix": prefix_of(ATTACKED)})],
+    ),
+    "a ban outlasts its linger": ("late P11 ban ends", [add("bans", bans(47, 1))]),
+    "the victim is not banned": ("late P11 victim is banned", [change("bans", prefixes=[])]),
     "one shard makes another stale": ("late shards apart", [change("other_shard", fresh=False)]),
     "it stays weakened": ("late P10 recovers", [change("recovery", answers=[detection("cuts", fresh=True)])]),
     "it stays stale": ("late P10 recovers", [change("recovery", answers=[detection(fresh=False)])]),

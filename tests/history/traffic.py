@@ -3,18 +3,20 @@
 import asyncio
 import contextlib
 import itertools
+import math
 import multiprocessing
 import os
 import random
 import socket
 import struct
 import time
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from functools import cache
 from multiprocessing.connection import Connection
 from typing import Any
 
-from cluster import FIRST_SFLOW_PORT
-from record import CROWD_KEY, PACKET_BYTES, SPRAY_KEYS, address_of
+from cluster import FIRST_SFLOW_PORT, run_queue_seconds, waits_since
+from record import CROWD_KEY, PACKET_BYTES, SPRAY_KEYS, Event, address_of
 
 SLOT_S = 0.001
 PACKETS_AT_LIMIT = 20  # In each datagram of a flood.
@@ -27,29 +29,56 @@ COUNTED_KEYS = [batch[number % BATCH_KEYS] for number, batch in enumerate(BATCHE
 
 
 def datagrams_per_slot(replicas: int) -> int:
-    return 10 * -(-replicas // 100)
+    """Each ingress gets several in a tick. After a tick with none, it would take the next for held samples."""
+    return max(10, -(-replicas // 4))
 
 
 def limit_pps(replicas: int) -> int:
     return round(datagrams_per_slot(replicas) * PACKETS_AT_LIMIT / SLOT_S)
 
 
-def sample(key: int) -> bytes:
-    """A flow sample with a raw IPv4 header. Every packet is sampled, since estimates would have to be proved first."""
-    header = struct.pack("!BBHIBBHII", 0x45, 0, PACKET_BYTES, 0, 64, 17, 0, 0xC0000201, address_of(key) | 1)
+@cache
+def sample(address: int, sampling: int) -> bytes:
+    """A flow sample with a raw IPv4 header, which stands for `sampling` packets."""
+    header = struct.pack("!BBHIBBHII", 0x45, 0, PACKET_BYTES, 0, 64, 17, 0, 0xC0000201, address)
     record = struct.pack("!4I", 11, PACKET_BYTES, 0, len(header)) + header
-    body = struct.pack("!10I", 1, 1, 1, 0, 0, 1, 2, 1, 1, len(record)) + record
+    body = struct.pack("!10I", 1, 1, sampling, 0, 0, 1, 2, 1, 1, len(record)) + record
     return struct.pack("!2I", 1, len(body)) + body
 
 
-def datagram(keys: Sequence[int]) -> bytes:
-    """One packet for each key. With no sequence number and no uptime, no datagram is taken for a duplicate."""
-    return struct.pack("!7I", 5, 1, 0x7F000001, 0, 0, 0, len(keys)) + b"".join(map(sample, keys))
+def datagram(addresses: Sequence[int], sampling: int = 1) -> bytes:
+    """One sample for each address. With no sequence number and no uptime, no datagram is taken for a duplicate."""
+    samples = b"".join(sample(address, sampling) for address in addresses)
+    return struct.pack("!7I", 5, 1, 0x7F000001, 0, 0, 0, len(addresses)) + samples
 
 
-def packets_per_datagram(share: float) -> int:
-    """For this share of the limit."""
-    return round(share * PACKETS_AT_LIMIT)
+class Flow:
+    """Steady traffic to some hosts of one key, each with its share of the limit, through the ingresses in turn.
+
+    With `sampling` above 1 the samples come at random, as an exporter's do, and each has a datagram to itself.
+    """
+
+    def __init__(self, key: int, shares: dict[int, float], sampling: int, ingresses: Sequence[int], count: int) -> None:
+        hosts = [host for host, share in shares.items() for _ in range(math.ceil(share * PACKETS_AT_LIMIT - 1e-6))]
+        self.addresses = [address_of(key) | host for host in hosts]
+        parts = range(0, len(self.addresses), BATCH_KEYS)
+        self.payloads = [datagram(self.addresses[at : at + BATCH_KEYS]) for at in parts]
+        self.sampling = sampling
+        self.ingresses = itertools.cycle(ingresses)
+        self.count = count
+        self.packets = 0  # That the samples so far stand for.
+        self.random = random.Random(key)
+
+    def slot(self) -> Iterator[tuple[bytes, int]]:
+        """The datagrams of one slot, each with its ingress."""
+        if self.sampling == 1:
+            self.packets += self.count * len(self.addresses)
+            yield from ((p, to) for to in itertools.islice(self.ingresses, self.count) for p in self.payloads)
+            return
+        passed = 0.0
+        while (passed := passed + self.random.expovariate(1 / self.sampling)) < self.count * len(self.addresses):
+            self.packets += self.sampling
+            yield datagram([self.random.choice(self.addresses)], self.sampling), next(self.ingresses)
 
 
 class Sender:
@@ -57,29 +86,31 @@ class Sender:
 
     def __init__(self, replicas: int) -> None:
         self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+        self.replicas = range(replicas)
         self.count = datagrams_per_slot(replicas)
-        self.ingresses = itertools.cycle(range(replicas))
-        self.crowd = b""
-        self.batches = [datagram(batch) for batch in BATCHES]
+        self.ingresses = itertools.cycle(self.replicas)
+        self.crowd: Flow | None = None
+        self.batches = [datagram([address_of(key) | 1 for key in batch]) for batch in BATCHES]
         self.batches_per_slot = 0
         self.sprayed: list[tuple[float, int]] = []
         self.random = random.Random(0)
+        with contextlib.suppress(PermissionError):  # Or on a busy machine, few floods would be on pace.
+            os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
 
     def next_slot(self) -> None:
         time.sleep(SLOT_S - time.monotonic() % SLOT_S)
         if self.crowd:
-            self.send(self.crowd, self.ingresses)
+            self.send(self.crowd.slot())
         if self.batches_per_slot:
-            for payload, replica in zip(self.random.choices(self.batches, k=self.batches_per_slot), self.ingresses):
-                self.socket.sendto(payload, ("127.0.0.1", FIRST_SFLOW_PORT + replica))
+            self.send(zip(self.random.choices(self.batches, k=self.batches_per_slot), self.ingresses))
             self.sprayed.append((time.monotonic(), self.sprayed[-1][1] + self.batches_per_slot))
 
-    def send(self, payload: bytes, ingresses: "itertools.cycle[int]") -> None:
-        for replica in itertools.islice(ingresses, self.count):
+    def send(self, datagrams: Iterable[tuple[bytes, int]]) -> None:
+        for payload, replica in datagrams:
             self.socket.sendto(payload, ("127.0.0.1", FIRST_SFLOW_PORT + replica))
 
-    def set_crowd(self, on: bool) -> None:
-        self.crowd = datagram([CROWD_KEY] * packets_per_datagram(CROWD_SHARE)) if on else b""
+    def set_crowd(self, on: bool, sampling: int = 1) -> None:
+        self.crowd = Flow(CROWD_KEY, {1: CROWD_SHARE}, sampling, self.replicas, self.count) if on else None
 
     def begin_spray(self, samples_per_s: float) -> None:
         self.batches_per_slot = max(1, round(samples_per_s * SLOT_S / BATCH_KEYS))
@@ -90,35 +121,52 @@ class Sender:
         self.batches_per_slot = 0
         return self.sprayed[::20] + self.sprayed[-1:]
 
-    def flood(self, key: int, share: float, slots: int, replicas: list[int]) -> list[float]:
-        """Gives the time of each slot."""
-        payload, ingresses, times = datagram([key] * packets_per_datagram(share)), itertools.cycle(replicas), []
+    def flood(self, key: int, shares: dict[int, float], slots: int, replicas: list[int], sampling: int) -> Event:
+        """Gives the time of each slot, and the packets sent."""
+        flow, times = Flow(key, shares, sampling, replicas, self.count), []
         for _ in range(slots):
             self.next_slot()
             times.append(time.monotonic())
-            self.send(payload, ingresses)
-        return times
+            self.send(flow.slot())
+        return {"slots": times, "packets": flow.packets}
 
 
-def serve(pipe: Connection, replicas: int) -> None:
-    sender = Sender(replicas)
-    with contextlib.suppress(PermissionError):  # Or on a busy machine, few floods would be on pace.
-        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+class Scheduling:
+    """Reads how long the nodes wait for a core. That takes too long for a sender, whose gaps look like held samples."""
+
+    def __init__(self) -> None:
+        self.pids: dict[str, int] = {}
+        self.waited: dict[tuple[str, str], float] = {}
+
+    def watch(self, pids: dict[str, int]) -> None:
+        self.pids, self.waited = pids, run_queue_seconds(pids)
+
+    def waits_at(self, t: float) -> dict[str, float]:
+        time.sleep(max(0, t - time.monotonic()))
+        return waits_since(self.waited, self.pids)
+
+    def next_slot(self) -> None:
+        time.sleep(SLOT_S)
+
+
+def serve(pipe: Connection, kind: type, *settings: object) -> None:
+    worker = kind(*settings)
     with contextlib.suppress(EOFError, KeyboardInterrupt):
         while True:
-            sender.next_slot()
+            worker.next_slot()
             if pipe.poll():
                 method, arguments = pipe.recv()
-                pipe.send(getattr(sender, method)(*arguments))
+                pipe.send(getattr(worker, method)(*arguments))
 
 
-class Traffic:
-    def __init__(self, replicas: int) -> None:
+class Worker:
+    """A Sender or a Scheduling in a process of its own."""
+
+    def __init__(self, kind: type, *settings: object) -> None:
         context = multiprocessing.get_context("spawn")
         self.pipe, far_end = context.Pipe()
-        context.Process(target=serve, args=(far_end, replicas), daemon=True).start()
+        context.Process(target=serve, args=(far_end, kind, *settings), daemon=True).start()
 
     async def ask(self, method: str, *arguments: object) -> Any:
-        """Calls a method of the Sender."""
         self.pipe.send((method, arguments))
         return await asyncio.to_thread(self.pipe.recv)

@@ -1,0 +1,53 @@
+"""The checks of P11. They hold each ban, in the JSON lines and in `/v1/bans`, against what was sent to its address."""
+
+from bisect import bisect_right
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from exactness import Facts, Finding
+from record import ALLOWED_KEY, CONFIRM_S, LINGER_S, History, host_of
+
+SLOTS_PER_S = 1000
+SLACK_S = 2  # To fetch samples, for another actor to take over, and to tell the others.
+
+
+class Victim(NamedTuple):
+    since: float  # When its traffic first came to more than the limit allows in `confirm_ms`.
+    until: float  # Its last packet.
+
+
+def victims(history: History) -> dict[str, Victim]:
+    found = {}
+    for sent in history("traffic"):
+        slots = sent["slots"]
+        for host, share in sent["hosts"]:
+            recent = ((t, at + 1 - bisect_right(slots, t - CONFIRM_S)) for at, t in enumerate(slots))
+            since = next((t for t, count in recent if count * share > CONFIRM_S * SLOTS_PER_S), None)
+            if since and sent["key"] != ALLOWED_KEY:
+                found[host_of(sent["key"], host)] = Victim(since, slots[-1])
+    return found
+
+
+def sightings(history: History) -> Iterator[tuple[str, float, float, str]]:
+    """Each prefix that was seen to be banned, between which times, and where."""
+    for line in history("action"):
+        if line["action"] == "ban":
+            yield line["prefix"], line["t"], line["t"] + 0.002, f"the JSON lines of replica {line['actor']}"
+    for answer in history("bans"):
+        for prefix in answer["prefixes"]:
+            yield prefix, answer["t0"], answer["t1"], f"the list of replica {answer['replica']}"
+
+
+def check_bans(history: History, _: Facts) -> Iterator[Finding]:
+    proved = victims(history)
+    first_seen: dict[str, float] = {}
+    for prefix, t0, t1, where in sightings(history):
+        first_seen[prefix] = min(t1, first_seen.get(prefix, t1))
+        if prefix not in proved or t1 < proved[prefix].since:
+            yield Finding("P11 no proof", t0, f"{prefix} is banned in {where}")
+        elif (over := t0 - proved[prefix].until - CONFIRM_S - LINGER_S) > SLACK_S:
+            yield Finding("P11 ban ends", t0, f"{prefix} is in {where} {over:.1f} s after its linger", "late")
+    for attack in history("attack"):
+        prefix = attack["victim"]
+        if prefix in proved and not first_seen.get(prefix, float("inf")) < proved[prefix].since + SLACK_S:
+            yield Finding("P11 victim is banned", proved[prefix].since, f"{attack['during']}: {prefix}", "late")
