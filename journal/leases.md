@@ -78,7 +78,8 @@ On a machine with three times more work than cores, the test of a kill inside an
 - A new leader read the file of a stalled one, and took the lapsed wishes in it too. That gave a ban of 5 ms.
 
 Under the thread sanitizer on that machine, an actor that was waiting for its unban script fell silent for half a second, and the next
-ran the script again. A running script now gets 3 s more before its actor is given up.
+ran the script again. A running script now gets 3 s more before its actor is given up. And some of 1,200 orders got 503, because every actor stalled for over 250 ms and then refused orders as if
+it had been paused. Only a pause of a second does that now. After a shorter one an order waits, and one by hand no longer makes a new plan.
 
 With these fixed, 20,000 seeds pass, and the test suite runs 200. A second test puts two real ExaBGPs before a real GoBGP,
 and kills or reconfigures actors, bridges, speakers and the router, three faults at a time. In 15 seeds of 8 such rounds, the

@@ -211,6 +211,8 @@ def test_an_unban_that_waits_at_a_paused_actor_works_once(up, outputs):
     assert [last.call("/v1/unban", order)[0] for _ in range(2)] == [200, 200]
     assert last.call("/v1/unban", json.dumps({"prefix": HOST}))[0] == 404
     assert last.call("/v1/ban", json.dumps({"prefix": HOST}))[0] == 200
+    # A caller gives an actor 4 s before it asks the next.
+    time.sleep(4)
     first.send(signal.SIGCONT)
     assert waiting.getresponse().status == 503
     waiting.close()

@@ -28,7 +28,7 @@ constexpr Duration kLongestStep = std::chrono::milliseconds(100);
 constexpr Duration kShortStep = std::chrono::milliseconds(5);
 /// How long a stop waits for a ban script.
 constexpr Duration kScriptGrace = std::chrono::seconds(5);
-/// How long to wait for an order to be saved, and for the backup at a first start.
+/// How long to wait for the other actors or for an order to be saved, and for the backup at a first start.
 constexpr Duration kPatience = std::chrono::seconds(2);
 
 void block_sigpipe() {
@@ -115,7 +115,8 @@ class Actions::Actor {
   OrderResult order(const Order& order) {
     using enum OrderResult::Outcome;
     Lock lock(mutex_);
-    if (!can_answer()) {
+    const auto is_deaf = [this] { return crew().is_deaf(Clock::now()) || !crew().is_actor(); };
+    if (!changed_.wait_for(lock, kPatience, [&] { return is_deaf() || can_answer(); }) || is_deaf()) {
       return {kUnavailable, "it has yet to hear from the other actors"};
     }
     try {

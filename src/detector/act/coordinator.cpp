@@ -85,6 +85,14 @@ std::vector<std::string> Coordinator::step(Time now) {
   return lifted;
 }
 
+std::uint64_t Coordinator::first_wished(const Target& target) const {
+  std::uint64_t since = 0;
+  for (const Record& wish : board_.wishes_for(target)) {
+    since = wish.on && (since == 0 || wish.since < since) ? wish.since : since;
+  }
+  return since;
+}
+
 Record Coordinator::wish_for(const Verdict& verdict) const {
   Record wish{.subject = {RecordKind::kWish, target_of(verdict)},
               .on = true,
@@ -98,9 +106,9 @@ Record Coordinator::wish_for(const Verdict& verdict) const {
   for (const Record& other : board_.wishes_for(wish.subject.target)) {
     if (other.on) {
       wish.at = may_be_old ? std::min(wish.at, other.at) : wish.at;
-      wish.since = wish.since == 0 ? other.since : std::min(wish.since, other.since);
     }
   }
+  wish.since = first_wished(wish.subject.target);
   wish.subject.actor = id_;
   return wish;
 }
@@ -142,18 +150,24 @@ void Coordinator::ban(const Prefix& prefix, const std::string& request, Time now
   if (const std::optional<std::string> cause = rules_.veto(prefix)) {
     refuse(*cause);
   }
-  if (const Record* old = board_.find(order_for(prefix)); old != nullptr && old->text == request) {
+  const Record* old = board_.find(order_for(prefix));
+  if (old != nullptr && old->text == request) {
     return;
   }
   if (std::ranges::count_if(board_.of(RecordKind::kOrder), &Record::on) >= std::ptrdiff_t{kMostBansByHand}) {
     refuse(fmt::format("there are {} bans by hand already", kMostBansByHand));
   }
-  const auto banned = plan().bans.find({prefix});
-  const std::uint64_t since = banned == plan().bans.end() ? 0 : banned->second.since;
+  const std::uint64_t since = old != nullptr && old->on ? old->since : first_wished({prefix});
   write({.subject = order_for(prefix), .on = true, .since = since, .at = now, .text = request}, now);
 }
 
 void Coordinator::unban(const std::optional<Prefix>& prefix, const std::string& request, Time now) {
+  const auto lift = [&](const Prefix& it) { write({.subject = order_for(it), .at = now, .text = request}, now); };
+  // This needs no plan, which would be made anew for each of a thousand orders.
+  if (const Record* order = prefix ? board_.find(order_for(*prefix)) : nullptr; order != nullptr && order->on) {
+    lift(*prefix);
+    return;
+  }
   std::set<Prefix> banned;
   for (const auto& [target, item] : plan().bans) {
     if (target.prefix) {
@@ -173,9 +187,7 @@ void Coordinator::unban(const std::optional<Prefix>& prefix, const std::string& 
     throw Error(fmt::format("{} is not banned{}", prefix->to_string(),
                             near == banned.end() ? "" : ", but " + near->to_string() + " is"));
   }
-  for (const Prefix& lifted : prefix ? std::set{*prefix} : banned) {
-    write({.subject = order_for(lifted), .at = now, .text = request}, now);
-  }
+  std::ranges::for_each(prefix ? std::set{*prefix} : banned, lift);
 }
 
 bool Coordinator::has_work() const {

@@ -78,6 +78,8 @@ class Coordinator {
   std::uint64_t stamp(Time now);
   void write(Record record, Time now);
   void state_wishes(Time now);
+  /// The `since` of the oldest wish for the target, or zero.
+  [[nodiscard]] std::uint64_t first_wished(const Target& target) const;
   [[nodiscard]] Record wish_for(const Verdict& verdict) const;
   [[nodiscard]] bool is_accepted(std::uint64_t route, Time now) const;
   /// What the outputs should have been told, each with the plan's reason for it.

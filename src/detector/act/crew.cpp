@@ -10,6 +10,8 @@ namespace {
 constexpr std::size_t kMostRecordsInMessage = 200;
 /// However long the takeover time is, routes wait no longer for an actor that does not answer.
 constexpr Duration kLongestSettling = std::chrono::milliseconds(500);
+/// Well below the time after which a caller gives up, and asks another actor.
+constexpr Duration kLongPause = std::chrono::seconds(1);
 /// Two steady clocks drift apart by less than one part in this many.
 constexpr int kDriftDivisor = 1000;
 
@@ -32,9 +34,9 @@ void Crew::wake(Time now) {
 }
 
 void Crew::step(Time now) {
-  if (!is_stepping(now)) {
+  if (!is_stepping(now) || is_paused(now)) {
     wake(now);
-    deaf_until_ = last_step_ ? now + std::min(takeover_, kLongestSettling) / 2 : now;
+    deaf_until_ = is_paused(now) ? now + std::min(takeover_, kLongestSettling) / 2 : deaf_until_;
   }
   last_step_ = now;
   settled_ = is_actor() && (settled_ || may_settle(now));
@@ -99,7 +101,7 @@ Message Crew::message_for(std::uint16_t peer, Time now) const {
 bool Crew::hear(Message message, Time now) {
   if (const auto known = peers_.find(message.from); known == peers_.end() || known->second.life != message.life) {
     // A life's first message sets its clock, so it must not be one that has waited through a pause.
-    if (now < deaf_until_ || !is_stepping(now)) {
+    if (is_deaf(now)) {
       return false;
     }
     peers_[message.from] = {.life = message.life, .offset = now - message.sent};
@@ -131,6 +133,8 @@ bool Crew::hear(Message message, Time now) {
       std::exchange(peer.current, knows_me && peer.taken == message.up_to && !message.more && peer.heard >= woke_);
   return std::exchange(peer.standing, std::move(message.standing)) != peer.standing || was_current != peer.current;
 }
+
+bool Crew::is_paused(Time now) const { return last_step_ && now - *last_step_ > kLongPause; }
 
 bool Crew::is_actor() const { return std::ranges::count(actors_, id_) != 0; }
 

@@ -36,6 +36,8 @@ class Crew {
   /// False while steps are overdue. The actor must then fall silent, so that another takes over.
   [[nodiscard]] bool is_stepping(Time now) const { return last_step_ && now - *last_step_ <= takeover_ / 2; }
   [[nodiscard]] bool is_settled(Time now) const { return settled_ && is_stepping(now); }
+  /// True for a moment after a long pause. A call that waited through it may have been answered by another actor.
+  [[nodiscard]] bool is_deaf(Time now) const { return now < deaf_until_ || is_paused(now); }
   [[nodiscard]] bool is_alive(std::uint16_t actor, Time now) const;
   /// Whether that actor has this board up to the serial.
   [[nodiscard]] bool has(std::uint16_t actor, std::uint64_t serial) const;
@@ -61,6 +63,7 @@ class Crew {
     Standing standing;
   };
 
+  [[nodiscard]] bool is_paused(Time now) const;
   [[nodiscard]] bool may_settle(Time now) const;
   [[nodiscard]] bool should_lead(Time now) const;
 
@@ -73,7 +76,6 @@ class Crew {
   Standing own_;
   std::optional<Time> last_step_;
   Time woke_;
-  /// After a pause, calls that waited meanwhile are refused until this time, since another actor has had them too.
   Time deaf_until_;
   bool settled_ = false;
   bool resigned_ = false;
