@@ -82,12 +82,12 @@ ran the script again. A running script now gets 3 s more before its actor is giv
 it had been paused. Only a pause of a second does that now. After a shorter one an order waits, and one by hand no longer makes a new plan.
 
 With these fixed, 20,000 seeds pass, and the test suite runs 200. A second test puts two real ExaBGPs before a real GoBGP,
-and kills or reconfigures actors, bridges, speakers and the router, three faults at a time. In 15 seeds of 8 such rounds, the
-router held what `bans` said after at most 15.2 s, which is a lease running out.
+and kills or reconfigures actors, bridges, speakers and the router, three faults at a time. In 39 seeds of 8 such rounds, the
+router held what `bans` said after at most 15.4 s, which is a lease running out.
 
 ## What it cost
 
-I expected this to be smaller than what it replaces, and it is not: 3,845 lines against 2,932. The coordinator, with
+I expected this to be smaller than what it replaces, and it is not: about 3,850 lines against 2,932. The coordinator, with
 its ranks and unsure records, shrank from 685 lines to 430. But 0.3.0 had its replication and storage from the counters for
 nothing, and the board, its exchange and its file take 820. Asking ExaBGP what it accepted and keeping leases take about 450
 more. The lease alone, on the old records, would have been smaller, and would have left bans waiting for saving.
