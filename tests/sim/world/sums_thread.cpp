@@ -101,8 +101,10 @@ void SumsThread::turn() {
   busy_until_ = world_->now();
   for (Feed& feed : std::exchange(feeds_, {})) {
     if (const std::optional<Capacity>& capacity = world_->plan.capacity) {
-      busy_until_ +=
-          bench::from_seconds(static_cast<double>(feed.updates.size()) / capacity->node.bytes_of_counts_per_s());
+      for (Bytes rest = feed.updates; const std::optional<Frame> frame = Frame::open(rest);) {
+        busy_until_ += capacity->node.time_for(frame->bytes());
+        rest = rest.subspan(frame->bytes().size());
+      }
     }
     machine_->take(std::move(feed));
   }
