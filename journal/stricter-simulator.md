@@ -1,0 +1,72 @@
+# Letting the simulator see a collapse
+
+**The problem.** Release 0.3.0 passed its overload seeds, and collapsed on real machines. The history of the simulator showed why: each
+time that seeds had failed, the model or the bound had been changed.
+
+| what had been eased | now |
+| --- | --- |
+| Receipts, Hellos and queries counted for a tenth of their bytes, and rollups for a fiftieth. | Every datagram costs its bytes, and a fixed time besides. |
+| A switch's link carried any amount. | It is finite in bytes and in datagrams. |
+| At most 12 publishers, and one shard. | 3% of overloads have 100 to 300 publishers. A third of overloads, and 8% of other runs, have two or three shards. |
+| P10 allowed 10 s plus five times the excess load. | 10 s. |
+| An aggregator's sums were not audited under overload. | They are. One large read empties its buckets first, since searching them for each key took 86% of a run. |
+| Alerts had 2 s to end, and no limit while a replica was deaf. | 1 s, as when the check was written, whoever is deaf. |
+| The simulator added `silent_ingress` to a replica's status itself. | Only the library's word counts. |
+| Flags were owed only with two witnesses, and a missed flood mattered only after 2 s of misses in a row. | They are owed whatever the state of saving. Where signals are lost or late, each miss must be owned up to within 2 s. |
+
+Three checks are new. Nothing may be flagged a second after its traffic. No replica may report a weakness once the calm has lasted, since one
+that always did would pass P9. And in an outage, a stall, a throttle, loss or a stop of saving, no node may send over 1.25 times what the
+busiest of its role sent in health, apart from repairs that were answered. That is judged only in a run's first episode, because a later one may
+find a backlog that rightly drains.
+
+## What 0.3.0 does under them
+
+These are the protocol of 93ea209 and seeds from 1. The same 300 overload seeds all passed in its own simulator, where they draw other runs.
+
+| trial | seeds | failed | how |
+| --- | --- | --- | --- |
+| `faults` | 3,000 | 57 | 54 alerts never ended, 2 floods were missed, and 1 replica was not ready in time. |
+| `sums` | 2,000 | 34 | Alerts never ended. |
+| `overload` | 150 | 73 | 57 sent more in trouble, 10 missed a flood, and 6 missed one in silence. |
+| `overload-sums` | 150 | 70 | 40 sent more in trouble, 17 still held counts back after 10 s, 7 missed a flood, and 6 missed one in silence. |
+
+A run ends at its first failure, so the count of datagrams hides what would have come after it. Three more seeds are left out, which
+were stale before any trouble began. They were taken for faults of the model that is described next, and were not traced.
+
+## Wrong guesses
+
+**Large clusters.** A run's cost follows its entries, so large ones have few, on machines that are slow to merge them. We first slowed every
+byte. Headers and receipts then filled the subscribers, and 9 of 12 seeds with 200 replicas failed with no fault at all. Now only the bytes
+that hold counts are slowed, and the ordinary load allows for entries that take twice the room in short updates.
+
+**Which links.** The fast lane asks for the highest class, so three runs in five have links that honour it, with queues of 10 or 40 ms. The others
+have one queue of 5 ms. Flags are owed in time under a spray on both. A long queue with no classes is a scripted test.
+
+**What P9 must say.** We first demanded a sure rate above every flood that was not flagged in time. But that rate is for flags that come at all, so for
+a late one the cause is enough. We also demanded a report of delays from 24 ms. P8 counts those as distance, and they are reported from 30.
+
+## What it found in the two lanes
+
+| found by | what happened | cause |
+| --- | --- | --- |
+| 7 of 8,000 seeds, such as 102581 on 8892700 | A meter missed 1.15 times the limit, up to 400 ms after a fault had healed. | A clock that had been misjudged by 16 ms was slewed at one part in 50, so one ingress's part of the flood lay outside the others' window. An error over 5 ms is now taken at once. |
+| A script | A replica that started with no witness reported no weakness. | Only the program added `not_ready`. |
+| A script | A gap of 50 to 350 ms hid a flood, and nothing was reported. | A gap was ignored if the next signal was empty, or if it was as long as a silence. Nothing noticed a gap in the rates. |
+| A script, with an uplink of 5 Mbit/s | The window grew from 4 frames to 143 while the queue was full, and 6 to 12 of 120 flags were in time. | Every update timed out and was resent, and a resent one gave no sample of the delay. |
+| 3 of 80 overloads | At 15% loss a witness sent three times its acknowledgments. | Some node was always asking for a detour. |
+| 2 of 60 with sums | While nothing was saved, a replica sent three times its queries. | It took the aggregator's wait for a proof as loss. |
+| 1 of 80, and 1 of 12 large | A fresh answer did not name a publisher that held counts back. | In the second, the reader had just installed a snapshot. |
+
+The mutant that forgets a wrapped total survived the change of timing, because no replica happened to change branches. Its script now forces that.
+
+## A false flag that remains
+
+A tick's counts are spread evenly over its span. That is no lower bound when traffic moves from one ingress to another, since the first one's last
+tick then overlaps the second's traffic. With 100 seeds for each figure, these many were flagged:
+
+| traffic that moves | with no stall | while the first ingress stalls for 50 or 250 ms |
+| --- | --- | --- |
+| 0.9 times the limit | 3 | 100 |
+| 0.85 or 0.8 | 0 | 100 |
+
+The true lower bound for a long tick, beside other ingresses, is nothing. That would hide every flood at replicas that a CPU quota stops, so the rule stays.
