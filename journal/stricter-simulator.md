@@ -69,4 +69,5 @@ tick then overlaps the second's traffic. With 100 seeds for each figure, these m
 | 0.9 times the limit | 3 | 100 |
 | 0.85 or 0.8 | 0 | 100 |
 
-The true lower bound for a long tick, beside other ingresses, is nothing. That would hide every flood at replicas that a CPU quota stops, so the rule stays.
+A true lower bound would pour a long tick's counts into the emptiest parts of its span. We did not build that. For ticks of 10 to 40 ms it would hide weak floods
+with no report, and for longer ones alone it would leave the same false flag after a shorter stall. A signal would have to say when in its tick the counts came.
