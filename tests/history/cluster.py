@@ -111,7 +111,7 @@ def create(options: Namespace, prefixes: list[str], limit_pps: int) -> list[Node
     prefix_file, rules_file = options.dir / "prefixes.txt", options.dir / "rules.toml"
     prefix_file.write_text("\n".join(prefixes) + "\n")
     rules_file.write_text(rules(limit_pps, options.dir / "actions.jsonl"))
-    passed = ("replicas", "leaves", "aggregators", "shards", "loss", *["takes"] * bool(options.takes))
+    passed = ("replicas", "switches", "leaves", "aggregators", "shards", "loss", *["takes"] * bool(options.takes))
     shape = [f"--topics={TOPICS}", "--spare-keys=0", f"--registers={options.registers * options.shards}"]
     shape += [f"--{name}={getattr(options, name)}" for name in passed]
     with up(options, *shape, "--prefixes", prefix_file, "--rules", rules_file) as nodes:
@@ -262,9 +262,9 @@ class Cluster:
     async def firewall(self, command: str) -> None:
         await asyncio.to_thread(subprocess.run, ["nft", command], check=True)
 
-    def sflow_drops(self) -> int:
-        """The datagrams for which the running replicas' sFlow sockets had no room, by the kernel's count."""
-        ports = range(FIRST_SFLOW_PORT, FIRST_SFLOW_PORT + len(self.replicas))
+    def sflow_drops(self, replicas: list[Node]) -> int:
+        """The datagrams for which these replicas' sFlow sockets had no room, by the kernel's count."""
+        ports = {FIRST_SFLOW_PORT + node.id for node in replicas}
         sockets = [line.split() for line in Path("/proc/net/udp").read_text().splitlines()[1:]]
         return sum(int(fields[-1]) for fields in sockets if int(fields[1].split(":")[1], 16) in ports)
 

@@ -26,8 +26,9 @@ def path_wait(waits: dict[str, float], replica: int) -> float:
 
 
 def offered_as_planned(flood: Event) -> bool:
-    """Whether the sender kept its pace of a slot a millisecond over the first 30. A long flood may slip a little."""
-    return bool(flood["slots"][29] - flood["slots"][0] < (0.030 if len(flood["slots"]) < 100 else 0.036))
+    """Whether all of it reached the ingresses, with its first 30 slots on time. A long flood may slip a little."""
+    on_pace = flood["slots"][29] - flood["slots"][0] < (0.030 if len(flood["slots"]) < 100 else 0.036)
+    return bool(on_pace and not flood["dropped"])
 
 
 def flagged_at(answer: Event, key: int) -> float:

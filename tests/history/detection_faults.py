@@ -11,6 +11,8 @@ from faults import DISKS, Faults
 from record import ALLOWED_KEY, CONFIRM_S, LINGER_S, host_of
 
 STOPPED_S, PERIOD_S = 0.16, 0.26
+BRIEF_STOPS = ((0.04, 0.1), (0.08, 0.9))
+OUTAGE_S = 12
 OVERLOAD_S = 24
 VICTIM = 1
 
@@ -22,10 +24,16 @@ class DetectionFaults(Faults):
             self.witnesses_deaf,
             self.witnesses_stalled,
             self.aggregators_restarted_unsaved,
+            self.switches_restarted_unsaved,
+            self.one_of_each_left,
+            self.long_outages,
             self.replica_deaf,
+            self.deaf_through_restart,
             self.old_flood,
             self.replicas_rationed,
             self.path_rationed,
+            self.ingresses_rationed,
+            self.brief_stops,
             self.steady_loss,
             self.queued_uplinks,
             self.sampled,
@@ -66,6 +74,44 @@ class DetectionFaults(Faults):
             await self.probes.flood(self.name, cluster.replicas)
             await self.probes.expect_no_alerts(self.name, cluster.replicas)
 
+    async def switches_restarted_unsaved(self) -> None:
+        await self.kill(self.cluster.witnesses)
+        for nodes in filter(None, (self.cluster.switches, self.cluster.leaves)):
+            await self.kill(nodes)
+            await self.hold(1)
+            await self.flood_after_outage(nodes)
+
+    async def one_of_each_left(self) -> None:
+        """One switch, one leaf, one aggregator for each shard, and no witness."""
+        cluster = self.cluster
+        doomed = [*cluster.witnesses]
+        for nodes in (cluster.switches, cluster.leaves):
+            doomed += self.random.sample(nodes, len(nodes))[1:]
+        for shard in range(cluster.shards):
+            doomed += self.shuffled(cluster.aggregators, shard)[1:]
+        await self.flood_throughout(self.kill(doomed), cluster.replicas)
+
+    async def long_outages(self) -> None:
+        """Long enough for every subscription to lapse, and for every retry to back off."""
+        cluster = self.cluster
+        for nodes in filter(None, (cluster.switches, cluster.aggregators, self.some_replicas())):
+            await self.take_down(nodes, how="cut off" if nodes[0].role == "replica" else "")
+            await asyncio.sleep(OUTAGE_S + self.random.random())
+            await self.flood_after_outage(nodes)
+            await self.hold(1)
+
+    async def deaf_through_restart(self) -> None:
+        """The deaf ones never hear of the switches' new runs. The flood enters through them alone."""
+        cluster, deaf = self.cluster, self.some_replicas()
+        others = [node for node in cluster.replicas if node not in deaf]
+        await cluster.cut(cluster.nodes, deaf)
+        for switch in cluster.switches:
+            await self.kill([switch])
+            await cluster.start([switch])
+            await asyncio.sleep(1)
+            await self.probes.flood(f"{self.name}, of {switch.name}", others, ingresses=deaf)
+        await self.probes.expect_no_alerts(self.name, others)
+
     async def replica_deaf(self) -> None:
         """Some can send but not hear. Their traffic still counts towards a flood, and they say that they are blind."""
         cluster, deaf = self.cluster, self.some_replicas()
@@ -99,6 +145,26 @@ class DetectionFaults(Faults):
     async def path_rationed(self) -> None:
         for nodes in filter(None, (self.cluster.switches, self.cluster.aggregators)):
             await self.ration(nodes)
+
+    async def ingresses_rationed(self) -> None:
+        """Only those that carry the flood. The sFlow socket of a single one could not hold it through a stop."""
+        ingresses = self.cluster.replicas[::8]
+        with self.cluster.rationed(ingresses, STOPPED_S, PERIOD_S):
+            await asyncio.sleep(PERIOD_S - time.monotonic() % PERIOD_S)
+            await self.probes.expect_warning(self.name, self.cluster.replicas)
+            await self.probes.flood_at_sure_rate(self.name, 60, period_s=PERIOD_S, ingresses=ingresses)
+        await self.probes.await_recovery(self.name)
+
+    async def brief_stops(self) -> None:
+        """Stops that are shorter or rarer may be reported or not. Either way, what the replicas say must be true."""
+        cluster = self.cluster
+        for nodes in filter(None, (cluster.switches, cluster.leaves, cluster.aggregators, cluster.replicas)):
+            stopped_s, period_s = self.random.choice(BRIEF_STOPS)
+            during = f"{self.name}, {nodes[0].role}, {stopped_s} s in {period_s}"
+            with cluster.rationed(nodes, stopped_s, period_s):
+                await asyncio.sleep(SAY_SO_S + period_s)
+                await self.probes.flood_at_sure_rate(during, period_s=period_s)
+        await self.probes.await_recovery(self.name)
 
     async def steady_loss(self) -> None:
         cluster = self.cluster

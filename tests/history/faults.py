@@ -148,7 +148,7 @@ class Faults:
         await self.cluster.start(nodes)
         await self.clients.wait_until_ready(nodes)
         await asyncio.sleep(0.2)
-        await self.probes.flood(f"{self.name}, 200 ms after it", self.cluster.replicas)
+        await self.probes.flood(f"{self.name}, 200 ms after {nodes[0].name} is back", self.cluster.replicas)
 
     async def flood_other_shards(self, shard: int) -> None:
         if self.cluster.shards > 1:

@@ -62,15 +62,17 @@ class Probes:
         self.next_flood_key += FLOOD_STEP
         self.flooded.append(key)
         await self.scheduling.ask("watch", self.cluster.pids())
+        drops = self.cluster.sflow_drops(ingresses)
         if period_s:
-            await asyncio.sleep(period_s - time.monotonic() % period_s + 0.02)
+            await asyncio.sleep(period_s - time.monotonic() % period_s + 0.005)
 
         async def send() -> Event:
             sent, waits = await asyncio.gather(
                 self.traffic.ask("flood", key, shares, slots, [node.id for node in ingresses], sampling),
                 self.scheduling.ask("waits_at", time.monotonic() + slots * SLOT_S + DETECT_S),
             )
-            event = {"key": key, "sampling": sampling, "waits": waits, **sent}
+            dropped = max(0, self.cluster.sflow_drops(ingresses) - drops)
+            event = {"key": key, "sampling": sampling, "waits": waits, "dropped": dropped, **sent}
             self.cluster.recorder.add("traffic", **event, hosts=list(shares.items()))
             return event
 
@@ -132,7 +134,7 @@ class Probes:
         shares = [sure_pps(answer) / limit_pps(len(self.cluster.replicas)) for answer in answers]
         self.cluster.recorder.add("claim", during=during, answers=answers)
         if sure := {node: share for node, share in zip(nodes, shares) if share <= MOST_SHARE}:
-            options.update(timed=all(map(at_full_strength, answers)), ingresses=self.cluster.replicas)
+            options = {"timed": all(map(at_full_strength, answers)), "ingresses": self.cluster.replicas, **options}
             await self.flood(f"{during}, at the sure rate", list(sure), round(max(sure.values()), 3), slots, **options)
 
     async def expect_no_alerts(self, during: str, nodes: list[Node]) -> None:
@@ -178,7 +180,7 @@ class Probes:
     async def end_spray(self, spray: Spray) -> None:
         if spray.sent is None:
             spray.sent = await self.sprayer.ask("end_spray")
-            spray.dropped = self.cluster.sflow_drops() - spray.drops_before
+            spray.dropped = self.cluster.sflow_drops(self.cluster.replicas) - spray.drops_before
 
     @contextlib.asynccontextmanager
     async def spray(self, during: str) -> AsyncIterator[Spray]:
@@ -191,7 +193,7 @@ class Probes:
             while True:
                 await self.count_spray(polls)
 
-        spray = Spray(self.cluster.sflow_drops())
+        spray = Spray(self.cluster.sflow_drops(self.cluster.replicas))
         await self.sprayer.ask("begin_spray", self.spray_rate)
         counting = asyncio.create_task(count_forever())
         try:

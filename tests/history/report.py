@@ -89,7 +89,8 @@ def print_floods(title: str, floods: list[Event]) -> None:
     delays = [deadlines.flagged_at(a, f["key"]) - f["slots"][0] for f in offered for a in f["late"]]
     flags = [delay for delay in delays if delay < math.inf]
     print(
-        f"{title}: {len(offered)} of {len(floods)} sent on pace; {len(flags)} of {len(delays)} flags raised,", end=" "
+        f"{title}: {len(offered)} of {len(floods)} offered as planned; {len(flags)} of {len(delays)} flags raised,",
+        end=" ",
     )
     print(f"after {spread_ms(flags)} ms (median/p99/most)")
 

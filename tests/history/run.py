@@ -39,6 +39,7 @@ def parse_options() -> argparse.Namespace:
     add("--replicas", type=int, default=8, help="from 2 to 400")
     add("--seconds", type=float, default=60, help="how long new faults are begun")
     add("--counters-start", type=int, default=0, help="where sequence and update numbers start")
+    add("--switches", type=int, default=2, help="as for `tallycast up`")
     add("--leaves", type=int, default=2, help="as for `tallycast up`")
     add("--leaf-hosts", action="store_true", help="give each leaf and its replicas a loopback address of their own")
     add("--aggregators", type=int, default=0, help="for each shard; with any, the replicas take sums")

@@ -80,7 +80,15 @@ def memory(*mib: int) -> Callable[[Events], None]:
 def right_history() -> Events:
     """Replica 0 has 1 and 2 bytes saved and 4 refused, dies while publishing 8, and later has 16 saved."""
     idle = dict.fromkeys(NODES, 0)
-    flood = {"key": FIRST_FLOOD_KEY, "during": "calm", "share": 2, "timed": True, "said": None, "waits": idle}
+    flood = {
+        "key": FIRST_FLOOD_KEY,
+        "during": "calm",
+        "share": 2,
+        "timed": True,
+        "said": None,
+        "dropped": 0,
+        "waits": idle,
+    }
     slots = [20 + slot / 1000 for slot in range(30)]
     hosts = [[1, 2], [2, 0.9]]
     warning = {"during": "an outage", "t": 26, "waits": idle, "printed": "! replica 1: No switch."}
@@ -218,6 +226,7 @@ CASES: dict[str, tuple[str, list[Callable[[Events], None]]]] = {
     "a flood is missed": ("late P8 missed", [change("flood", early=[], late=[alerts(21, None)])]),
     "a brief one, with starved ingresses": ("starved P8 missed", [BRIEF_MISS, STARVED]),
     "a brief one, with cores to spare": ("late P8 missed", [BRIEF_MISS]),
+    "one that the kernel dropped": ("", [BRIEF_MISS, change("flood", dropped=1)]),
     "it is missed in silence": ("late P9 missed in silence", [change("flood", said=detection())]),
     "it is missed with a warning": ("", [change("flood", said=detection("cuts"))]),
     "old traffic is flagged": ("breach P8 old traffic", [add("alerts", alerts(22, 21.1))]),
