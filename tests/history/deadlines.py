@@ -8,6 +8,7 @@ from exactness import Facts, Finding
 from record import FIRST_FLOOD_KEY, HOLD_S, Event, History
 
 DETECT_S = 0.05
+TICK_S = 0.01
 TOO_LATE_S = 1
 END_S = HOLD_S + 2
 SAY_SO_S = 2
@@ -40,7 +41,7 @@ def check_floods(history: History, _: Facts) -> Iterator[Finding]:
         began, what = flood["slots"][0], f"{flood['share']} times the limit ({flood['during']})"
         ingress_waits = sorted(wait for node, wait in flood["waits"].items() if node.startswith("replica"))
         # A late tick spreads its counts over a longer span, which can thin a brief flood to under the limit.
-        thinned = flood["share"] < 2 and ingress_waits[len(ingress_waits) * 9 // 10] > 0.005
+        thinned = flood["share"] < 2 and ingress_waits[len(ingress_waits) * 9 // 10] > TICK_S
         if flood["said"] and at_full_strength(flood["said"]):
             yield Finding("P9 missed in silence", began, f"{what}: {flood['said']}", "late")
         for answer in flood["late"]:

@@ -11,7 +11,7 @@ from faults import DISKS, Faults
 from record import ALLOWED_KEY, CONFIRM_S, LINGER_S, host_of
 
 STOPPED_S, PERIOD_S = 0.16, 0.26
-BRIEF_STOPS = ((0.04, 0.1), (0.08, 0.9))
+BRIEF_STOPS = ((0.02, 0.05), (0.04, 0.1), (0.08, 0.9), (0.16, 1.5))
 OUTAGE_S = 12
 OVERLOAD_S = 24
 VICTIM = 1
@@ -158,11 +158,13 @@ class DetectionFaults(Faults):
     async def brief_stops(self) -> None:
         """Stops that are shorter or rarer may be reported or not. Either way, what the replicas say must be true."""
         cluster = self.cluster
-        for nodes in filter(None, (cluster.switches, cluster.leaves, cluster.aggregators, cluster.replicas)):
-            stopped_s, period_s = self.random.choice(BRIEF_STOPS)
+        path = filter(None, (cluster.switches, cluster.leaves, cluster.aggregators))
+        trials = [(nodes, self.random.choice(BRIEF_STOPS)) for nodes in path]
+        for nodes, (stopped_s, period_s) in trials + [(cluster.replicas, stops) for stops in BRIEF_STOPS]:
             during = f"{self.name}, {nodes[0].role}, {stopped_s} s in {period_s}"
             with cluster.rationed(nodes, stopped_s, period_s):
                 await asyncio.sleep(SAY_SO_S + period_s)
+                await asyncio.sleep((period_s * 0.85 - time.monotonic()) % period_s)  # The next stop is nearly due.
                 await self.probes.flood_at_sure_rate(during, period_s=period_s)
         await self.probes.await_recovery(self.name)
 

@@ -154,7 +154,7 @@ def polls(*later: Event) -> Callable[[Events], None]:
 
 SUMS, SHARDS = change("setup", sums=True), change("setup", shards=2)
 BRIEF_MISS = change("flood", share=1.15, early=[], late=[alerts(21, None)])
-STARVED = change("flood", waits={"replica 0": 0.01})
+STARVED = change("flood", waits={"replica 0": 0.02})
 STALE = {"fresh": False, "age_ms": None}
 FALL = add("read", read(10, (3, 2), **STALE))
 LOCAL_FALL = add("read", read(10, (3, 2), local=True, **STALE))
