@@ -157,7 +157,6 @@ bool ReplicaDriver::stop(Duration limit) {
   auto held = lock();
   if (!std::exchange(stopping_, true)) {
     collect();
-    machine_.tell_publishers(&Publisher::hurry);
     turned_.wait_for(held, std::min(limit, kLongestStop),
                      [&] { return !loop().started() || machine_.drained() || machine_.superseded(); });
   }
@@ -235,9 +234,6 @@ void ReplicaDriver::on_rates(const RateReport& report, Time now) {
 
 void ReplicaDriver::on_turn(Time now) {
   fast().lane().set_open(machine_.may_flag());
-  for (Context& context : contexts()) {
-    context.busy = busy_.share(now);
-  }
   std::ranges::for_each(waiters_, &Waiters::end_turn);
   if (machine_.superseded()) {
     abandon_calls();

@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "protocol/shards/sharded_replica.hpp"
-#include "runtime/busy_meter.hpp"
 #include "runtime/driver.hpp"
 #include "runtime/folder.hpp"
 #include "runtime/signal_path.hpp"
@@ -64,7 +63,6 @@ class ReplicaDriver final : public Driver, private Observer {
   std::vector<std::pair<std::uint32_t, std::unique_ptr<Adder>>> adders_;
   /// The replica's thread, while observers add the counts of a tick.
   std::atomic<std::thread::id> ticking_on_;
-  BusyMeter busy_;
   /// By shard.
   std::deque<Waiters> waiters_;
   /// Taken before the driver's lock. `stopping_` is written under both.

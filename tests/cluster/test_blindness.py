@@ -38,11 +38,8 @@ def firing(tmp_path, name, *scrapes):
     "options, role, count, cause",
     [
         ((), "switches", 2, "no_switch"),
-        ((), "witnesses", 2, "no_witnesses"),
         (("--aggregators", 3), "switches", 2, "no_switch"),
-        (("--aggregators", 3), "witnesses", 2, "no_witnesses"),
         (("--aggregators", 3), "aggregators", 3, "no_rates"),
-        (("--leaves", 2), "leaves", 2, "no_leaf"),
     ],
 )
 def test_an_outage_is_called_blindness_until_it_ends(up, tmp_path, options, role, count, cause):
@@ -59,6 +56,27 @@ def test_an_outage_is_called_blindness_until_it_ends(up, tmp_path, options, role
     for node in lost:
         node.send(signal.SIGCONT)
     eventually(lambda: detection(replica) == full)
+    eventually(lambda: "Nothing is wrong" in cluster.run("status").stdout)
+
+
+@pytest.mark.parametrize(
+    "options, role, problem",
+    [
+        ((), "witnesses", "Fewer than two witnesses"),
+        (("--aggregators", 3), "witnesses", "Fewer than two witnesses"),
+        (("--leaves", 2), "leaves", "No leaf answers"),
+    ],
+)
+def test_what_only_stops_saving_is_a_problem_and_blinds_nobody(up, options, role, problem):
+    cluster = up(*options, rules=rules())
+    replica = cluster.replicas[0]
+    eventually(lambda: detection(replica)["state"] == "full")
+    for node in getattr(cluster, role)[:2]:
+        node.pause()
+    eventually(lambda: problem in " ".join(replica.get("/v1/status")["problems"]))
+    eventually(lambda: detection(replica)["state"] == "full")
+    for node in getattr(cluster, role)[:2]:
+        node.send(signal.SIGCONT)
     eventually(lambda: "Nothing is wrong" in cluster.run("status").stdout)
 
 

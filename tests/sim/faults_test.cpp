@@ -323,14 +323,14 @@ TEST(Faults, OneRegisterServesManyTopicsFromAfar) {
 }
 
 TEST(Faults, ALoadBeyondTheControlPlaneSlowsDownAndStaysRight) {
-  Plan plan = with_keys(small_plan(4), 20'000, 20'000);
+  Plan plan = with_keys(small_plan(2), 20'000, 20'000);
   plan.cluster.switches.resize(1);
   // Publishers keep within the control plane's rate, so only a burst can exceed it.
-  plan.cluster.tuning.aligned_ticks = true;
   plan.cluster.tuning.tick = 40ms;
+  plan.cluster.tuning.registers = kMinRegisters;
   plan.cluster.tuning.replica_retain_bytes = plan.cluster.tuning.witness_retain_bytes = std::size_t{4} << 20U;
   Script sim(std::move(plan));
-  sim.world.plan.background = random_background(sim.world.plan, 600);
+  sim.world.plan.background = random_background(sim.world.plan, 1200);
   EXPECT_TRUE(sim.run_until([&] { return sim.metrics(kS0).dropped_control_plane > 100; }, 10s));
   sim.await_convergence(true);
 }

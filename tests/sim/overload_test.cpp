@@ -1,4 +1,6 @@
-// Heavy first in a whole cluster: what answers and status say while counts are held back, and what is flagged.
+// Overload in a whole cluster: what answers and status say while counts are held back, and what is flagged.
+#include <gmock/gmock.h>
+
 #include "sim/script.hpp"
 
 namespace tallycast::sim {
@@ -29,6 +31,8 @@ std::set<std::string_view> causes(const Script& sim, NodeId node) {
   return causes;
 }
 
+std::vector<std::string> problems(const Script& sim, NodeId node) { return sim.hosts.process(node).status().problems; }
+
 TEST(Overload, AnswersStayFreshAndNameWhoHoldsCountsBackWhileAWeakFloodIsFlagged) {
   Script sim(wide_plan(1));
   sim.publish(kR0);
@@ -47,7 +51,7 @@ TEST(Overload, AnswersStayFreshAndNameWhoHoldsCountsBackWhileAWeakFloodIsFlagged
 }
 
 // The simulator fails a run that flags the crowd, or that misses the flood.
-TEST(Overload, AfterAnOutageThePresentIsHeardFirstAndTheBacklogIsNoFlood) {
+TEST(Overload, AfterAnOutageFloodsAreFlaggedDuringTheDrainAndTheBacklogIsNoFlood) {
   Script sim(busy(wide_plan(1), 300));
   sim.flood(Key{0}, 0.9, 1h, 3);
   sim.hosts.kill(kS0);
@@ -55,6 +59,11 @@ TEST(Overload, AfterAnOutageThePresentIsHeardFirstAndTheBacklogIsNoFlood) {
   sim.run_for(3s);
   EXPECT_TRUE(causes(sim, kR0).contains("no_switch"));
   EXPECT_LT(sim.metrics(kR0).unsaved_bytes, 32'000);
+  // The backlog must pass a link of 200 updates a second, so that it lasts.
+  spray(sim, kR0);
+  sim.fabric.queueing = [&sim, free_at = Time{}, is_exact = from({kR0}) & counts()](const Packet& packet) mutable {
+    return is_exact(packet) ? (free_at = std::max(free_at, sim.world.now()) + 5ms) - sim.world.now() : Duration{};
+  };
   sim.hosts.start(kS0);
   sim.run_for(200ms);
   sim.service.trust_all(sim.world.now());
@@ -62,6 +71,7 @@ TEST(Overload, AfterAnOutageThePresentIsHeardFirstAndTheBacklogIsNoFlood) {
   sim.run_for(60ms);
   EXPECT_GT(sim.metrics(kR0).held_keys, 0);
   sim.service.trust_all(kNever);
+  sim.fabric.queueing = nullptr;
   sim.finish();
 }
 
@@ -70,16 +80,15 @@ TEST(Overload, StalledDisksBlindNobodyAndAreToldFromMissingWitnesses) {
   sim.stall(kW0, 3s);
   sim.stall(kW1, 3s);
   sim.run_for(1500ms);
-  EXPECT_TRUE(causes(sim, kR0).contains("witnesses_behind"));
+  EXPECT_THAT(problems(sim, kR0), testing::Contains(testing::StartsWith("The witnesses answer but are far behind")));
   sim.flood(Key{0}, 2, 30ms, 3);
-  const Counts before = sim.total(kR1, Key{0});
   sim.run_for(25ms);
-  EXPECT_NE(sim.total(kR1, Key{0}), before);
+  EXPECT_TRUE(sim.hosts.replica(kR1).has_flagged(Key{0}));
   sim.hosts.kill(kW0);
   sim.hosts.kill(kW1);
   sim.run_for(1s);
-  EXPECT_TRUE(causes(sim, kR0).contains("no_witnesses"));
-  EXPECT_FALSE(causes(sim, kR0).contains("no_switch"));
+  EXPECT_THAT(problems(sim, kR0), testing::Contains(testing::StartsWith("Fewer than two witnesses")));
+  EXPECT_TRUE(causes(sim, kR0).empty());
 }
 
 TEST(Overload, ManyTopicsShareFramesOfWhichAPartialSubscriberTakesOnlyItsOwnKeys) {

@@ -47,12 +47,13 @@ bool Pace::may_resend() const { return credit_ > -std::max(frames_, 1.0); }
 
 bool Pace::is_overdrawn(Time now) const { return credit_ <= -1 && now - queued_at_ < timers::kReceiptsOverdue; }
 
-void Pace::end_tick(bool wanted_more, Time now) {
+void Pace::end_tick(bool wanted_more, bool is_prompt, Time now) {
   peak_ = std::max(std::exchange(spent_, 0) / stretch_, peak_ * kPeakKept);
+  peak_ = wanted_more ? std::max(peak_, frames_ / kHeadroom) : peak_;
   const double calm = Seconds(now - queued_at_) / timers::kCalm;
   const double growth = (frames_ * std::min(kLeastGrowth * (1 + (calm * calm)), kMostGrowth)) + kStepFrames;
   // Below a frame a tick, there cannot be a receipt for each.
-  const bool is_answered = std::exchange(grown_for_, saved_at_) != saved_at_ || frames_ < 1;
+  const bool is_answered = (std::exchange(grown_for_, saved_at_) != saved_at_ && is_prompt) || frames_ < 1;
   const double grown = frames_ + (is_answered ? growth : 0);
   frames_ = wanted_more ? grown : std::min(grown, std::max((kHeadroom * peak_) + 1, idle_));
   context_->metrics.window_frames = static_cast<std::uint64_t>(std::ceil(frames_));
@@ -69,20 +70,24 @@ void Pace::on_lag(std::size_t witness, Duration lag, Time now) {
   on_queue(lags[1] == Duration::max() ? lags[0] : lags[1], now);
 }
 
-void Pace::on_stamped(Duration delay, Time now) {
-  // One long pause says nothing about the load, so it counts no more than a short one.
-  const Duration most = stamping_ + (4 * timers::kHarmlessQueue);
-  stamping_ += (std::clamp(delay, Duration{}, most) - stamping_) / kTicksAveraged;
+void Pace::on_stamped(Duration late, Duration on_the_way, Time now) {
+  // Holding back saves its own host little, so a wait for a core counts only once whole ticks are being missed. One
+  // long pause says nothing about the load, so it counts no more than a short one.
+  const Duration delay = std::clamp(late - context_->cluster.tuning.tick, Duration{}, 4 * timers::kHarmlessQueue) +
+                         std::clamp(on_the_way, Duration{}, timers::kReceiptsOverdue);
+  std::shift_right(delays_.begin(), delays_.end(), 1);
+  delays_.front() = delay;
+  stamping_ += (delay - stamping_) / kTicksAveraged;
   usual_stamping_.observe(stamping_, now);
   // A path with much jitter has a high mean at the best of times, and its means scatter as widely.
-  on_queue(std::min(stamping_, delay) - (2 * usual_stamping_.least()), now);
+  on_queue(std::min(stamping_, std::ranges::min(delays_)) - (2 * usual_stamping_.least()), now);
 }
 
 void Pace::on_queue(Duration queue, Time now) {
+  queued_at_ = queue > timers::kHarmlessQueue ? now : queued_at_;
   if (queue <= timers::kHarmlessQueue || now < settled_at_) {
     return;
   }
-  queued_at_ = now;
   // A longer route looks like a queue for some seconds. Only one that overflows is reason to leave ticks out.
   const bool overflows = now - lost_at_ < timers::kReceiptsOverdue || context_->backlogged;
   const double factor = std::clamp(1 - (Seconds(queue) / timers::kFeedback), kSharpestShrink, kGentlestShrink);

@@ -21,8 +21,8 @@ class Pace {
 
   /// Earns the frames of a tick that covers `span`.
   void begin_tick(Duration span);
-  /// Whether the tick had more to send than it had room for.
-  void end_tick(bool wanted_more, Time now);
+  /// Whether the tick had more to send than it had room for, and whether echoes keep up with the ticks.
+  void end_tick(bool wanted_more, bool is_prompt, Time now);
   [[nodiscard]] std::size_t room() const;
   /// A resend does not wait for a tick, and so may borrow from the next.
   [[nodiscard]] bool may_resend() const;
@@ -35,9 +35,9 @@ class Pace {
 
   /// What a witness's receipt says of the queue in front of it.
   void on_lag(std::size_t witness, Duration lag, Time now);
-  /// A tick's first frame was stamped this long after the tick was due. That covers a host that is short of processor
-  /// time, its link, and the switch's input.
-  void on_stamped(Duration delay, Time now);
+  /// A frame left `late` after its tick was due, and took `on_the_way` to be stamped. That covers a host that is short
+  /// of processor time, its link, and the switch's input.
+  void on_stamped(Duration late, Duration on_the_way, Time now);
   void on_saved(Time now) { saved_at_ = now; }
   void on_loss(Time now) { lost_at_ = now; }
   /// Call for every tick that finds the receipts overdue. It is a timeout if none comes at all.
@@ -68,7 +68,9 @@ class Pace {
   Time grown_for_ = kLongAgo;
 
   std::array<Report, kWitnesses> lags_;
-  /// A mean over the last few ticks, and its value in good times.
+  /// The last few. A queue delays them all, while a wait for a core seldom does.
+  std::array<Duration, 3> delays_{};
+  /// Their mean over the last few ticks, and its value in good times.
   Duration stamping_{};
   RecentLeast usual_stamping_;
   Time queued_at_ = kLongAgo;

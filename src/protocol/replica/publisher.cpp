@@ -181,16 +181,14 @@ void Publisher::publish(SendWindow& window, const PendingTick::Piece& piece, boo
   const Mark id = window.next_id();
   const std::uint64_t end_us = in_us(span_end_.time_since_epoch());
   const bool follows = id.number == context_->cluster.tuning.counters_start + 1 && predecessor_.life != Life{};
-  const UpdateHeader header{
-      .id = id,
-      .unsaved = static_cast<std::uint32_t>(window.updates().size() + 1),
-      .end_us = end_us,
-      .span_us = std::max<std::uint64_t>(1, end_us - in_us(piece.begin.time_since_epoch())),
-      .uplink_us = static_cast<std::uint16_t>(std::min<std::uint64_t>(in_us(link_->uplink()), UINT16_MAX)),
-      .flags = static_cast<std::uint8_t>((follows ? UpdateHeader::kHasPredecessor : 0) |
-                                         (holding ? UpdateHeader::kHolding : 0) |
-                                         (piece.drained ? UpdateHeader::kDrained : 0)),
-      .predecessor = predecessor_};
+  const UpdateHeader header{.id = id,
+                            .unsaved = static_cast<std::uint32_t>(window.updates().size() + 1),
+                            .end_us = end_us,
+                            .span_us = std::max<std::uint64_t>(1, end_us - in_us(piece.begin.time_since_epoch())),
+                            .flags = static_cast<std::uint8_t>((follows ? UpdateHeader::kHasPredecessor : 0) |
+                                                               (holding ? UpdateHeader::kHolding : 0) |
+                                                               (piece.drained ? UpdateHeader::kDrained : 0)),
+                            .predecessor = predecessor_};
   context_->metrics.entries_drained += header.drained() ? piece.entries.size() : 0;
   last_with_entries_ = piece.entries.empty() ? last_with_entries_ : id.number;
   Buffer frame;
@@ -239,24 +237,25 @@ void Publisher::refill_spool() {
   }
 }
 
-void Publisher::add_problems(NodeStatus& status, Time now) const {
-  const bool stalled = window_ && window_->state(now) == SendWindow::State::kStalled;
-  if (window_ && window_->unheard(now)) {
-    status.weaken("no_switch",
-                  "No switch echoes this replica's updates, so its traffic is not seen and its counts are held back. "
-                  "Check the switches and the way to them.");
-  } else if (stalled && link_->has_lost_leaf(now)) {
-    status.weaken("no_leaf",
-                  "No leaf answers, so no receipts or updates arrive here and counts are held back. Check the leaves.");
-  } else if (stalled && now - receipts_.of_two() > timers::kUnanswered) {
-    status.weaken("no_witnesses",
-                  "Fewer than two witnesses acknowledge updates, so nothing is saved and counts are held back. Check "
-                  "the witnesses.");
-  } else if (stalled) {
-    status.weaken("witnesses_behind",
-                  "The witnesses answer but are far behind in saving updates, so counts are held back. Their status "
-                  "says whether the disks or the load are the cause.",
-                  Counts{});
+void Publisher::add_problems(std::vector<std::string>& problems, Time now) const {
+  if (!window_ || (!window_->unheard(now) && window_->state(now) != SendWindow::State::kStalled)) {
+    return;
+  }
+  if (window_->unheard(now)) {
+    problems.emplace_back(
+        "No switch echoes this replica's updates, so its counts are held back. Check the switches and the way to "
+        "them.");
+  } else if (link_->has_lost_leaf(now)) {
+    problems.emplace_back(
+        "No leaf answers, so no receipts or updates arrive here and counts are held back. Check the leaves.");
+  } else if (now - receipts_.of_two() > timers::kUnanswered) {
+    problems.emplace_back(
+        "Fewer than two witnesses acknowledge updates, so nothing is saved and counts are held back. Check the "
+        "witnesses.");
+  } else {
+    problems.emplace_back(
+        "The witnesses answer but are far behind in saving updates, so counts are held back. Their status says whether "
+        "the disks or the load are the cause.");
   }
 }
 

@@ -22,7 +22,6 @@ class Publisher {
   void add(std::uint32_t variable, std::span<const Entry> entries) { pending_.add(variable, entries); }
   /// These go with the next tick, whatever the load. Call it only while accepting().
   void add_in_order(std::uint32_t variable, const Entry& entry) { pending_.add_in_order(variable, entry); }
-  void hurry() {}
 
   /// A tick's counts are added between these two calls. The traffic in them passed before `end`.
   void begin_tick(Time due, Time now);
@@ -56,7 +55,7 @@ class Publisher {
   /// A later life has published, so this one has stopped for good.
   [[nodiscard]] bool superseded() const { return superseded_; }
   /// Adds whatever keeps this replica's counts from being saved.
-  void add_problems(NodeStatus& status, Time now) const;
+  void add_problems(std::vector<std::string>& problems, Time now) const;
 
  private:
   [[nodiscard]] std::uint64_t saved_through() const {

@@ -256,7 +256,7 @@ NodeStatus ReplicaMachine::status(Time now) const {
   if (!status.ready) {
     status.problems.emplace_back("Still registering or catching up. Both need two witnesses that have recovered.");
   }
-  publisher_.add_problems(status, now);
+  publisher_.add_problems(status.problems, now);
   return status;
 }
 

@@ -62,6 +62,12 @@ std::size_t SendWindow::begin_tick(Duration span, Time now) {
   return std::min(pace_.room(), free / kMaxDatagram);
 }
 
+void SendWindow::end_tick(bool wanted_more, Time now) {
+  // If nothing of the last tick has been echoed, a queue may be building that no echo has yet told of.
+  const bool is_prompt = std::exchange(ticked_at_, now) - usual_saving() <= answered_until_ || sent_ == 0;
+  pace_.end_tick(wanted_more && is_paced_, is_prompt, now);
+}
+
 void SendWindow::push(Buffer frame, Time due) {
   pace_.spend();
   bytes_ += frame.size();
@@ -79,7 +85,7 @@ void SendWindow::on_returned(NodeId from, std::uint64_t number, const Frame& fra
   Outgoing& update = updates_[index];
   if (stamp.epoch == Epoch{}) {
     // The witness has it from this node, and no switch may have seen it.
-    if (update.fetched) {
+    if (update.is_fetched()) {
       resend(update, now);
     }
     return;
@@ -88,20 +94,27 @@ void SendWindow::on_returned(NodeId from, std::uint64_t number, const Frame& fra
   heard_at_ = now;
   probes_ = index == 0 ? 0 : probes_;
   if (frame.kind() != Kind::kRepair) {
-    const std::optional<Time> stamped = link_->earliest(stamp.epoch, stamp.time_us);
-    // Only the stamp tells which of several sendings this is the echo of.
-    const bool is_first = !update.resent && !update.fetched;
-    answered_until_ = std::max(answered_until_, is_first ? update.sent : stamped.value_or(kLongAgo));
-    recovery_due_ = is_first ? recovery_due_ : now;
-    if (is_first) {
-      link_->sample_round_trip(update.sent, now);
-    }
-    if (is_first && stamped && update.made > measured_tick_) {
-      measured_tick_ = update.made;
-      pace_.on_stamped(*stamped - update.made, now);
-    }
+    on_echo(update, now);
   }
   acknowledge(now);
+}
+
+void SendWindow::on_echo(const Outgoing& update, Time now) {
+  const std::optional<Time> stamped = link_->earliest(update.stamp.epoch, update.stamp.time_us);
+  echoed_at_ = now;
+  // A resend goes through another switch if there is one, so the epoch usually tells which sending this is the echo of.
+  const bool is_first = update.resends == 0 || link_->latest(update.through).epoch != update.stamp.epoch;
+  const Time sent = is_first ? update.first_sent : update.sent;
+  if (is_first && update.resends <= 1) {
+    link_->sample_round_trip(sent, now);
+  }
+  recovery_due_ = is_first ? recovery_due_ : now;
+  answered_until_ = std::max(answered_until_, is_first ? sent : std::min(sent, stamped.value_or(kLongAgo)));
+  // Frames that left together count once. When a queue drops most of them, resends are all that there is to measure.
+  if (stamped && sent > measured_from_ && (!is_first || update.resends <= 1)) {
+    measured_from_ = sent;
+    pace_.on_stamped(is_first ? sent - update.made : Duration{}, *stamped - sent, now);
+  }
 }
 
 void SendWindow::on_disk(std::size_t witness, std::uint64_t number, Time now) {
@@ -151,7 +164,7 @@ void SendWindow::send_new(Time now) {
     }
     sent_bytes_ += update.frame.size() + kEarlyOverhead;
     update.through = link_->current();
-    update.sent = now;
+    update.first_sent = update.sent = now;
     context_->network.send(update.through, update.frame);
     recovery_due_ = std::min(recovery_due_, now + patience());
   }
@@ -164,8 +177,7 @@ bool SendWindow::resend(Outgoing& update, Time now) {
   pace_.spend();
   update.through = link_->after(update.through, now);
   update.sent = now;
-  update.resent = true;
-  update.fetched = false;
+  ++update.resends;
   context_->network.send(update.through, update.frame);
   ++context_->metrics.updates_resent;
   recovery_due_ = std::min(recovery_due_, now + patience());
@@ -194,16 +206,15 @@ void SendWindow::recover_stamps(Time now) {
     if (update.is_stamped()) {
       continue;
     }
-    if (const Mark id = id_at(index); now < update.sent + patience()) {
+    if (const Mark id = id_at(index); now < update.tried() + patience()) {
       // Its echo may yet come.
-    } else if (!update.fetched && id.number <= disks_.of(witness) && fetch.runs.size() < RepairRequest::kMaxRuns) {
+    } else if (!update.is_fetched() && id.number <= disks_.of(witness) && fetch.runs.size() < RepairRequest::kMaxRuns) {
       fetch.runs.push_back({id, 1});
-      update.fetched = true;
-      update.sent = now;
+      update.fetched_at = now;
     } else if (update.sent <= answered_until_) {
       resent = resend(update, now) || resent;
     }
-    const Time due = update.sent + patience();
+    const Time due = update.tried() + patience();
     recovery_due_ = std::min(recovery_due_, due > now ? due : now + patience());
   }
   if (!fetch.runs.empty()) {
@@ -226,7 +237,8 @@ Time SendWindow::probe(Time now) {
   const bool for_echo = unstamped != sent_end && unstamped->sent > answered_until_;
   const Duration first_wait = for_echo ? patience() : timers::kSavedRepeat + patience() + usual_saving();
   const Duration wait = std::clamp(timers::kHeartbeat, first_wait, first_wait * std::max(probes_, 2U) / 2);
-  const Time due = std::max(for_echo ? unstamped->sent : updates_.front().sent, probed_at_) + wait;
+  const Time due =
+      std::max(for_echo ? std::max(unstamped->tried(), echoed_at_) : updates_.front().sent, probed_at_) + wait;
   if (now < due) {
     return due;
   }

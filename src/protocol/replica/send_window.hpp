@@ -18,16 +18,19 @@ class SendWindow {
     Buffer frame;
     /// When its tick was due.
     Time made;
-    /// When it was last sent, or its stamp asked for.
+    Time first_sent;
     Time sent;
+    /// When a witness was last asked for its stamp.
+    Time fetched_at = kLongAgo;
     Stamp stamp;
     /// The switch that it was last sent to.
     NodeId through{};
-    bool resent = false;
-    /// Since it was last sent, a witness has been asked for its stamp.
-    bool fetched = false;
+    unsigned resends = 0;
 
     [[nodiscard]] bool is_stamped() const { return stamp.epoch != Epoch{}; }
+    /// Its stamp has been asked for since it was last sent.
+    [[nodiscard]] bool is_fetched() const { return fetched_at > sent; }
+    [[nodiscard]] Time tried() const { return std::max(sent, fetched_at); }
   };
 
   /// From the best to the worst. It follows from the age of the oldest update that is not saved.
@@ -57,7 +60,7 @@ class SendWindow {
   std::size_t begin_tick(Duration span, Time now);
   /// The frame must carry next_id().
   void push(Buffer frame, Time due);
-  void end_tick(bool wanted_more, Time now) { pace_.end_tick(wanted_more && is_paced_, now); }
+  void end_tick(bool wanted_more, Time now);
 
   /// One of this life's frames came back from `from`: as its echo, or as a repair, which may have no stamp.
   void on_returned(NodeId from, std::uint64_t number, const Frame& frame, Time now);
@@ -72,6 +75,7 @@ class SendWindow {
   [[nodiscard]] Duration usual_saving() const { return std::min(saving_.least(), timers::kSlowestSaving); }
   /// The wait for an echo.
   [[nodiscard]] Duration patience() const { return std::max(link_->timeout(), timers::kLeastResendWait); }
+  void on_echo(const Outgoing& update, Time now);
   void acknowledge(Time now);
   void send_new(Time now);
   bool resend(Outgoing& update, Time now);
@@ -84,6 +88,7 @@ class SendWindow {
   Observer* observer_;
   Life life_;
   Pace pace_;
+  Time ticked_at_ = kLongAgo;
   /// Nothing but the pace limits the present tick.
   bool is_paced_ = false;
   /// The number before the first of `updates_`.
@@ -95,11 +100,13 @@ class SendWindow {
   std::size_t sent_bytes_ = 0;
   Tally<std::uint64_t> disks_;
   RecentLeast saving_;
-  /// The tick whose delay was last measured.
-  Time measured_tick_ = kLongAgo;
+  /// The last sending whose delay was measured.
+  Time measured_from_ = kLongAgo;
 
   /// The latest sending that has been echoed. Those before it are lost, and not merely late.
   Time answered_until_ = kLongAgo;
+  /// While echoes keep coming, those that have not may be in the same queue.
+  Time echoed_at_ = kLongAgo;
   Time recovery_due_ = kNever;
   /// The latest sign that updates get through.
   Time heard_at_ = kLongAgo;

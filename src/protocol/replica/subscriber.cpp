@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/replica/publisher.hpp"
-
 #include "protocol/state/silence.hpp"
 
 namespace tallycast {
@@ -12,7 +10,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kSilent = 3 * kHeartbeat;
 /// When receipts come but cannot be read for this long, whole vectors are compared instead.
 constexpr Duration kReceiptsUnreadable = 12ms;
 constexpr Duration kOrphanCheck = 50ms;
@@ -37,23 +34,6 @@ Subscriber::Subscriber(Context& context, const SwitchLink& link, Observer& obser
       admit_(std::move(admit)),
       follower_(context, *this, link, retain_bytes_of(context), std::move(topics)) {}
 
-/// A publisher's lives never overlap, so neither may their places, however late each was first heard.
-PublisherClock::Placement Subscriber::place(Stream& stream, Time publisher_end) const {
-  const Streams& streams = follower_.ledger.streams;
-  bool overtaken = false;
-  if (!stream.clock.has_placed() || !stream.newest) {
-    for (const Stream* const other : streams.lives_of(stream.publisher)) {
-      if (other->life < stream.life) {
-        stream.clock.follow(other->clock);
-      }
-      overtaken = overtaken || (other->life > stream.life && other->clock.has_placed());
-    }
-  }
-  PublisherClock::Placement placed = stream.clock.place(publisher_end);
-  placed.taken_until = overtaken ? std::max(placed.taken_until, placed.end) : placed.taken_until;
-  return placed;
-}
-
 void Subscriber::on_applied(Stream& stream, const Update& update, std::optional<std::uint32_t> entries, Time now) {
   const UpdateHeader& header = update.header;
   follower_.ledger.retained.release(stream,
@@ -66,7 +46,7 @@ void Subscriber::on_applied(Stream& stream, const Update& update, std::optional<
     return;
   }
   const Time publisher_end{std::chrono::microseconds(header.end_us)};
-  const PublisherClock::Placement placed = place(stream, publisher_end);
+  const PublisherClock::Placement placed = stream.clock.place(publisher_end);
   const Time begin = placed.end - std::chrono::microseconds(std::max<std::uint64_t>(header.span_us, 1));
   const std::uint32_t variable = context_->layout.variable_of(update.frame.topic());
   observer_->on_applied({.id = header.id,
@@ -192,11 +172,11 @@ Time Subscriber::compare_vectors(Time now) {
 }
 
 Freshness Subscriber::freshness(Time now) const {
-  Freshness freshness{.holding_publishers = follower_.ledger.cuts.holding(now)};
+  Freshness freshness{.holding_publishers = follower_.ledger.holding(now)};
   const std::vector<Time>& heard = follower_.ledger.heard();
   const std::vector<NodeSpec>& replicas = context_->cluster.replicas;
   for (std::size_t publisher = 0; publisher < replicas.size(); ++publisher) {
-    if (!replicas[publisher].retired && now - heard[publisher] > kSilent) {
+    if (!replicas[publisher].retired && now - heard[publisher] > timers::kSilent) {
       freshness.silent_publishers.push_back(static_cast<std::uint16_t>(publisher));
     }
   }

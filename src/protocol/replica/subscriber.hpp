@@ -36,7 +36,6 @@ class Subscriber final : private Follower::Host {
   WitnessState describe_self(NodeId to, const VectorRequest& request) override;
   [[nodiscard]] bool serves_snapshot(NodeId to) const override;
 
-  PublisherClock::Placement place(Stream& stream, Time publisher_end) const;
   void on_disk(std::size_t witness, const Mark& mark, Time now);
   Time compare_vectors(Time now);
 

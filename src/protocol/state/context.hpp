@@ -97,8 +97,6 @@ class Context {
   /// Set by the runtime while datagrams arrive faster than the node gets through them. An answer that seems overdue is
   /// then most likely in its own socket, and asking again would only add to the load.
   bool backlogged = false;
-  /// Set by the runtime: the share of a core that a replica has used in the last few hundredths of a second.
-  double busy = 0;
 
  private:
   struct Refusal {

@@ -4,30 +4,26 @@
 #include <utility>
 
 #include "protocol/state/early_room.hpp"
+#include "protocol/state/timers.hpp"
 
 namespace tallycast {
 namespace {
 
 constexpr unsigned kAttemptsBeforeBackoff = 8;
-/// A short ring costs only snapshots, but a short history would hide the start of a flood.
 
-/// When the update could have reached its switch, on its publisher's clock.
-Time at_switch(const Stream& stream, const UpdateHeader& header) {
-  return Time{std::chrono::microseconds(header.end_us + stream.clock.believed(header.uplink_us))};
-}
+Time end_of(const UpdateHeader& header) { return Time{std::chrono::microseconds(header.end_us)}; }
 
 }  // namespace
 
 Ledger::Ledger(Context& context, Listener& listener, std::size_t retain_bytes, std::vector<bool> topics)
     : streams(context.cluster.tuning.counters_start, context.cluster.replicas.size()),
       retained(retain_bytes, context.metrics),
-      cuts(context.layout.variables().size(), context.cluster.replicas.size()),
       context_(&context),
       listener_(&listener),
       topics_(std::move(topics)),
       most_held_bytes_(early_room(retain_bytes)),
-      heard_(kMaxReplicas, kLongAgo) {
-  // An entry takes about five bytes in the ring, so recall reaches back about a third as far as repair does.
+      heard_(kMaxReplicas, kLongAgo),
+      holding_until_(kMaxReplicas, kLongAgo) {
   for (const VariableSpec& variable : context.layout.variables()) {
     totals.emplace_back(variable.keys, context.random());
   }
@@ -65,8 +61,7 @@ void Ledger::accept(const Update& update, Time now, Duration late) {
     ++context_->metrics.dropped_duplicate;
     return;
   }
-  stream.clock.on_uplink(header.uplink_us, header.end_us);
-  stream.clock.observe(at_switch(stream, header) + late, now);
+  stream.clock.observe(end_of(header) + late, now);
   if (has_turn(stream, update, now)) {
     apply(stream, update, now);
     drain(stream, now);
@@ -97,6 +92,16 @@ void Ledger::hear(std::uint16_t publisher, Time when) {
   if (publisher < heard_.size()) {
     heard_[publisher] = std::max(heard_[publisher], when);
   }
+}
+
+std::vector<std::uint16_t> Ledger::holding(Time now) const {
+  std::vector<std::uint16_t> holders;
+  for (std::uint16_t publisher = 0; now < any_holding_until_ && publisher < kMaxReplicas; ++publisher) {
+    if (now < holding_until_[publisher]) {
+      holders.push_back(publisher);
+    }
+  }
+  return holders;
 }
 
 bool Ledger::has_turn(const Stream& stream, const Update& update, Time now) {
@@ -136,8 +141,11 @@ void Ledger::apply(Stream& stream, const Update& update, Time now) {
   stream.advanced_at = now;
   // An update that waits behind a hole is not in the totals, so it does not keep its publisher from being silent.
   if (!streams.is_overtaken(stream)) {
-    hear(stream.publisher, stream.clock.local(at_switch(stream, update.header)));
-    cuts.on_update(context_->layout.variable_of(update.frame.topic()), update.header, now);
+    hear(stream.publisher, stream.clock.local(end_of(update.header)));
+    if (update.header.holding() || now < any_holding_until_) {
+      holding_until_[stream.publisher] = update.header.holding() ? now + timers::kSilent : kLongAgo;
+      any_holding_until_ = std::max(any_holding_until_, holding_until_[stream.publisher]);
+    }
   }
   context_->metrics.updates_applied += entries ? 1 : 0;
   context_->metrics.entries_applied += entries.value_or(0);

@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "protocol/state/context.hpp"
-#include "protocol/state/cuts.hpp"
 #include "protocol/state/retained.hpp"
 #include "protocol/state/streams.hpp"
 #include "protocol/state/totals.hpp"
@@ -61,10 +60,11 @@ class Ledger {
   void hear(std::uint16_t publisher, Time when);
   /// When each publisher was last heard from.
   [[nodiscard]] const std::vector<Time>& heard() const { return heard_; }
+  /// The publishers whose last update said that they hold counts back, unless they have been silent since.
+  [[nodiscard]] std::vector<std::uint16_t> holding(Time now) const;
 
   Streams streams;
   Retained retained;
-  Cuts cuts;
   /// By variable.
   std::deque<Totals> totals;
   /// Streams that have had wanted > through. Whoever repairs them takes them off.
@@ -83,6 +83,9 @@ class Ledger {
   std::size_t held_bytes_ = 0;
   std::size_t most_held_bytes_;
   std::vector<Time> heard_;
+  /// By publisher, and the latest of them all, which spares the usual update a look at its own.
+  std::vector<Time> holding_until_;
+  Time any_holding_until_ = kLongAgo;
 };
 
 }  // namespace tallycast

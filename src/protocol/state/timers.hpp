@@ -41,8 +41,6 @@ inline constexpr Duration kLeastTimeoutMargin = 2ms;
 inline constexpr Duration kLongestTimeout = 500ms;
 /// Backing off stops here, so that a network which heals is used again well within the second that P3 allows.
 inline constexpr Duration kMostBackoff = 60ms;
-/// A node states its delay to a switch only after measuring it for this long, since the first samples are slow.
-inline constexpr Duration kUplinkSampled = 500ms;
 
 // Batches.
 
@@ -59,6 +57,8 @@ inline constexpr Duration kLightBatch = 3ms;
 
 /// An idle publisher sends an empty update this often. No window shrinks below that, and probes back off to it.
 inline constexpr Duration kHeartbeat = 100ms;
+/// A publisher that has not been heard for this long counts as silent, so two heartbeats may be lost.
+inline constexpr Duration kSilent = 3 * kHeartbeat;
 /// An echo is waited for at least this long. By then a receipt has usually shown whether only the echo was lost, and
 /// the next tick has not yet shown the hole to every subscriber.
 inline constexpr Duration kLeastResendWait = 8ms;

@@ -141,8 +141,12 @@ Time Reads::poll(Time now) {
       reads_.extract(found).mapped().done(std::move(answer));
       continue;
     }
-    if (now >= read.overdue) {
+    // While no aggregator has current totals, asking again would only add to the trouble.
+    if (!is_sound(read.asked, now) && !is_sound(after(read.asked, now), now)) {
+      read.overdue = read.deadline;
+    } else if (now >= read.overdue) {
       ++context_->metrics.reads_repeated;
+      read.timeout += read.timeout / 2;
       ask(found->first, read, after(read.asked, now), now);
     }
     next = std::min({next, read.overdue, read.deadline});

@@ -78,7 +78,8 @@ void RollupIntake::on_page(NodeId from, const Frame& frame, Time now) {
     if (assembly->arrived++ == 0 && only_whole && !assembly->sealed) {
       // A replica that joins late does better to wait for the next multicast than to fetch most of this one alone.
       assembly->worth_fetching =
-          !totals_->takes_all() || page.index <= page.head_pages + (page.pages / 4) + kLeastWindow;
+          !totals_->takes_all() ||
+          page.index <= page.head_pages + std::max<std::size_t>(page.pages / 4, kLeastWindow / 2);
     }
     if (is_fabric(from)) {
       multicast_at_ = now;

@@ -11,7 +11,6 @@ namespace {
 /// In timeouts. Each further retry waits twice as long.
 constexpr unsigned kFirstRetry = 4;
 constexpr unsigned kMostCounted = 8;
-constexpr int kDoubtsAtOnce = 3;
 
 }  // namespace
 
@@ -30,14 +29,17 @@ void Contact::set_thinning(unsigned times) {
 }
 
 void Contact::count_doubt(Time now) {
+  if (now - std::exchange(doubted_at_, now) > timers::kHelloInterval + (2 * timers::kHelloSlack)) {
+    doubts_since_ = now;
+  }
   hello_due_ = now;
-  may_doubt_at_ =
-      std::max(may_doubt_at_, now - ((kDoubtsAtOnce - 1) * timers::kHelloInterval)) + timers::kHelloInterval;
 }
 
 void Contact::ask_again(Time now) {
-  if (now >= may_doubt_at_ && hello_due_ > now) {
-    count_doubt(now);
+  if (doubted_at_ > hello_sent_) {
+    hello_due_ = std::min(hello_due_, doubted_at_);
+  } else if (const Time at = std::max(now, may_doubt_at()); at < hello_due_) {
+    count_doubt(at);
   }
 }
 
@@ -68,6 +70,16 @@ bool Contact::on_welcome(const Welcome& welcome, Time now) {
   return true;
 }
 
+Duration Contact::retry_after(Duration timeout, Time now) const {
+  // The second probe follows at once, so that one lost datagram moves nobody.
+  if (state_ == State::kSuspected) {
+    return timeout;
+  }
+  // Leaves are few, and all their subscribers act on what they say. So a leaf backs off only once it is sure.
+  const bool is_unsure = role_of(context_->self) == Role::kLeaf && now - answered_ < timers::kUnanswered;
+  return std::min(timeout * (kFirstRetry << (is_unsure ? 0 : unanswered_)), timers::kHelloInterval);
+}
+
 Time Contact::poll(Duration timeout, Time now) {
   // This node may have been paused, so the other side's time starts only when it is asked.
   if (is_overdue(now)) {
@@ -78,9 +90,7 @@ Time Contact::poll(Duration timeout, Time now) {
   if (now >= hello_due_) {
     state_ = state_ == State::kSuspected && unanswered_ >= 2 ? State::kLost : state_;
     send_hello(now);
-    // The second probe follows at once, so that one lost datagram moves nobody.
-    const Duration wait = state_ == State::kSuspected ? timeout : timeout * (kFirstRetry << unanswered_);
-    hello_due_ = now + (std::min(wait, state_ == State::kSuspected ? wait : timers::kHelloInterval) * thinning_);
+    hello_due_ = now + (retry_after(timeout, now) * thinning_);
     unanswered_ = std::min(unanswered_ + 1, kMostCounted);
   }
   if (state_ != State::kAnswering) {

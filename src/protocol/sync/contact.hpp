@@ -12,8 +12,8 @@ namespace tallycast {
 ///
 ///     answering ──overdue──▶ suspected ──two unanswered Hellos──▶ lost ──any answer──▶ answering
 ///
-/// Trouble adds only a few Hellos. Unanswered ones back off to the usual interval, and doubts, which bring the next
-/// one forward, count only once in that interval after the first few.
+/// Trouble adds only a few Hellos. A doubt brings the next one forward, and so does a missing answer, but the waits in
+/// a run of either double until they are the usual interval.
 class Contact {
  public:
   enum class State : std::uint8_t { kAnswering, kSuspected, kLost };
@@ -49,10 +49,6 @@ class Contact {
   [[nodiscard]] bool is_overdue(Time now) const { return state_ == State::kAnswering && now >= suspicion_due(); }
   /// It is not lost, and has answered lately.
   [[nodiscard]] bool is_up(Duration timeout, Time now) const;
-  /// Its frames are coming, whatever has become of its answers.
-  [[nodiscard]] bool is_streaming(Time now) const {
-    return state_ == State::kAnswering && deadline_ != kNever && now < deadline_;
-  }
   /// When the latest Hello was sent, and when the latest one was sent that has been answered.
   [[nodiscard]] Time asked() const { return hello_sent_; }
   [[nodiscard]] Time answered() const { return answered_; }
@@ -60,8 +56,13 @@ class Contact {
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
 
  private:
-  [[nodiscard]] Time suspicion_due() const { return std::max(deadline_, may_doubt_at_); }
+  [[nodiscard]] Time may_doubt_at() const {
+    return doubted_at_ + std::clamp(doubted_at_ - doubts_since_, timers::kSuspectedAfter, timers::kHelloInterval);
+  }
+  [[nodiscard]] Time suspicion_due() const { return std::max(deadline_, std::min(may_doubt_at(), hello_due_)); }
   void count_doubt(Time now);
+  /// How long the Hello that has just left is waited for.
+  [[nodiscard]] Duration retry_after(Duration timeout, Time now) const;
   void send_hello(Time now);
 
   Context* context_;
@@ -71,7 +72,9 @@ class Contact {
   State state_ = State::kAnswering;
   /// While it is answering: when to suspect it.
   Time deadline_ = kNever;
-  Time may_doubt_at_ = kLongAgo;
+  /// The last doubt, and the first of its run.
+  Time doubted_at_ = kLongAgo;
+  Time doubts_since_ = kLongAgo;
   /// When the present subscription was first sent. An answer to an earlier Hello does not confirm it.
   Time changed_at_ = kLongAgo;
   Time hello_sent_ = kLongAgo;

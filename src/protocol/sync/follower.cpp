@@ -19,7 +19,6 @@ Follower::Follower(Context& context, Host& host, const SwitchLink& link, std::si
       repair_server(context, &ledger),
       vectors(context, ledger.streams),
       snapshots(context, ledger),
-      lag(context),
       context_(&context),
       host_(&host),
       link_(&link),
@@ -28,9 +27,6 @@ Follower::Follower(Context& context, Host& host, const SwitchLink& link, std::si
 
 void Follower::receive(NodeId from, const Frame& frame, Time now) {
   Context& context = *context_;
-  if (is_fabric(from) && is_multicast(frame.kind())) {
-    lag.on_frame(link_->since(frame.stamp(), now), now);
-  }
   switch (frame.kind()) {
     case Kind::kUpdate:
     case Kind::kRepair:
@@ -38,9 +34,7 @@ void Follower::receive(NodeId from, const Frame& frame, Time now) {
       break;
     case Kind::kManifest:
       context.with<Manifest>(frame, [&](const Manifest& manifest) {
-        const Stamp stamp = frame.stamp();
-        const Time stamped = link_->earliest(stamp.epoch, stamp.time_us).value_or(kLongAgo);
-        ledger.hear(manifest.first.publisher, std::min(stamped + (2 * link_->uplink()), now));
+        ledger.hear(manifest.first.publisher, now - link_->since(frame.stamp(), now));
         ledger.accept(manifest, now);
       });
       break;
@@ -101,9 +95,6 @@ void Follower::on_update(NodeId from, const Frame& frame, Time now) {
 }
 
 Time Follower::poll(Time now, std::optional<NodeId> holder) {
-  if (role_of(context_->self) != Role::kWitness && !ledger.partial()) {
-    lag.report(ledger.is_clogged(), now);
-  }
   bool merging = false;
   for (Totals& totals : ledger.totals) {
     merging = totals.work() || merging;

@@ -3,7 +3,6 @@
 
 #include <vector>
 
-#include "protocol/state/lag.hpp"
 #include "protocol/state/ledger.hpp"
 #include "protocol/sync/repair.hpp"
 #include "protocol/sync/repair_server.hpp"
@@ -41,7 +40,6 @@ class Follower {
   RepairServer repair_server;
   VectorExchange vectors;
   SnapshotServer snapshots;
-  LagMeter lag;
 
  private:
   void on_update(NodeId from, const Frame& frame, Time now);

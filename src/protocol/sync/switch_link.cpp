@@ -201,7 +201,6 @@ void SwitchLink::on_switch_welcome(std::size_t index, const Welcome& welcome, Ti
     source.running_since = now;
     late_ &= ~bit_of(index);
   }
-  source.first_answered = std::min(source.first_answered, now);
   source.clock.sample(sent, welcome.time_us, now);
   source.round_trips.observe(now - sent, now);
   sample_round_trip(sent, now);
@@ -233,21 +232,6 @@ Duration SwitchLink::backoff(unsigned times) const {
   return std::clamp(timers::kMostBackoff, timeout(), timeout() * times);
 }
 
-Duration SwitchLink::uplink() const {
-  const auto is_trusted = [](const Switch& known) {
-    return known.contact.answered() - timers::kUplinkSampled > known.first_answered;
-  };
-  if (is_trusted(switches_[current_])) {
-    return switches_[current_].round_trips.least() / 2;
-  }
-  // Subscribers go on using the last delay that was stated, so once one has been, it must be kept up to date.
-  Duration least = Duration::max();
-  for (const Switch& known : switches_) {
-    least = std::min(least, known.round_trips.least());
-  }
-  return std::ranges::any_of(switches_, is_trusted) ? least / 2 : Duration{};
-}
-
 bool SwitchLink::answers(std::size_t index, Time now) const { return switches_[index].contact.is_up(timeout(), now); }
 
 bool SwitchLink::leaf_cannot_hear(std::size_t index) const { return leaf_ && (leaf_->unheard() & bit_of(index)) != 0; }
@@ -258,11 +242,7 @@ SwitchSet SwitchLink::unheard(Time now) const {
   if (leaf_) {
     return leaf_->is_up(timeout(), now) ? leaf_->unheard() : static_cast<SwitchSet>((1U << switches_.size()) - 1);
   }
-  SwitchSet lacked = silent(now);
-  for (std::size_t index = 0; index < switches_.size(); ++index) {
-    lacked &= switches_[index].contact.is_streaming(now) ? ~bit_of(index) : ~0;
-  }
-  return lacked;
+  return silent(now);
 }
 
 SwitchSet SwitchLink::silent(Time now) const {

@@ -63,9 +63,6 @@ class SwitchLink {
   [[nodiscard]] Duration timeout() const;
   /// `times` the timeout, but not so long that a healed network waits for it.
   [[nodiscard]] Duration backoff(unsigned times) const;
-  /// Half the least recent round trip, and zero until there have been enough to trust. Too much would make subscribers
-  /// place this node's traffic too early, and they correct only the opposite error quickly.
-  [[nodiscard]] Duration uplink() const;
 
   /// These three are those of SwitchClock. The last two give nothing and zero for an epoch that is not known.
   [[nodiscard]] Stamp latest(NodeId of_switch) const { return switches_[index_of(of_switch)].clock.latest(); }
@@ -82,7 +79,6 @@ class SwitchLink {
   struct Switch {
     Contact contact;
     RecentLeast round_trips;
-    Time first_answered = kNever;
     /// These three begin again when the switch restarts.
     SwitchClock clock;
     SequenceGaps sequences;

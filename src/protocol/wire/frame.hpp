@@ -112,8 +112,6 @@ enum class Kind : std::uint8_t {
   // Between an aggregator and a witness.
   kDiskQuery,
   kDiskReport,
-  // From a subscriber to a witness.
-  kLag,
   // Between witnesses.
   kIdentity,
   // The fast lane. A switch copies the first three without a stamp.

@@ -23,29 +23,16 @@ struct Mark : UpdateId {
 /// The latest life of each witness that the sender knows.
 using WitnessLives = std::array<Life, kWitnesses>;
 
-/// A Shortfall on the wire, rounded up.
-struct Cut {
-  static constexpr std::uint64_t kMost = (std::uint64_t{1} << 48U) - 1;
-  std::uint64_t bytes_per_s = 0;
-  std::uint64_t packets_per_s = 0;
-  /// Of a key's limit.
-  std::uint64_t billionths = 0;
-  static void fields(auto& io, auto& m) { io(U48(m.bytes_per_s), U48(m.packets_per_s), U48(m.billionths)); }
-
-  [[nodiscard]] Shortfall shortfall() const {
-    return {{8 * static_cast<double>(bytes_per_s), static_cast<double>(packets_per_s)},
-            static_cast<double>(billionths) / 1e9};
-  }
-};
-
 /// Starts an update's body. One block of entries fills the rest.
 struct UpdateHeader {
   static constexpr std::uint8_t kHasPredecessor = 1;
-  /// The publisher holds back counts of this variable.
-  static constexpr std::uint8_t kHolding = 2;
   /// The entries were held back, and passed at unknown times in the span.
   static constexpr std::uint8_t kDrained = 4;
-  static constexpr std::uint8_t kSampled = 8;
+  /// The publisher still holds counts back.
+  static constexpr std::uint8_t kHolding = 16;
+  /// Updates that release 0.3.0 stored may have these flags, each with a field that is no longer read.
+  static constexpr std::uint8_t kOldCut = 2;
+  static constexpr std::uint8_t kOldSampling = 8;
 
   Mark id;
   /// How many of this life's updates, this one included, its publisher had not yet seen saved.
@@ -53,31 +40,30 @@ struct UpdateHeader {
   /// The traffic's span, on the publisher's clock.
   std::uint64_t end_us = 0;
   std::uint64_t span_us = 0;
-  /// The publisher's estimate of its delay to the switch.
-  std::uint16_t uplink_us = 0;
+  /// Zero, except in updates that earlier releases stored.
+  std::uint16_t unused = 0;
   std::uint8_t flags = 0;
   /// Only in a life's first update: the end of the publisher's previous stream, which must be applied first.
   Mark predecessor;
-  /// The most that the publisher held back of any key in this tick.
-  Cut cut;
-  /// The most packets that one sample stands for.
-  std::uint32_t sampling = 1;
 
   [[nodiscard]] bool has_predecessor() const { return (flags & kHasPredecessor) != 0; }
   [[nodiscard]] bool holding() const { return (flags & kHolding) != 0; }
   [[nodiscard]] bool drained() const { return (flags & kDrained) != 0; }
 
-  static constexpr std::size_t kMaxBytes = 73;
+  /// Of one that this release writes.
+  static constexpr std::size_t kMaxBytes = 51;
   static void fields(auto& io, auto& m) {
-    io(m.id, m.unsaved, U48(m.end_us), U48(m.span_us), m.uplink_us, m.flags);
+    io(m.id, m.unsaved, U48(m.end_us), U48(m.span_us), m.unused, m.flags);
     if (m.has_predecessor()) {
       io(m.predecessor);
     }
-    if (m.holding()) {
-      io(m.cut);
+    std::array<std::uint8_t, 18> cut{};
+    std::uint32_t sampling = 0;
+    if ((m.flags & kOldCut) != 0) {
+      io(cut);
     }
-    if ((m.flags & kSampled) != 0) {
-      io(m.sampling);
+    if ((m.flags & kOldSampling) != 0) {
+      io(sampling);
     }
   }
 };
@@ -125,7 +111,7 @@ struct Saved {
   static constexpr std::size_t kMarksAt = 32;
   static constexpr std::size_t kMaxMarks = (kLeastMaxBody - kMarksAt) / Mark::kBytes;
   WitnessLives lives{};
-  /// How far the witness is behind the stream, or the faster half of the subscribers if they are further.
+  /// How long frames queue on their way from a switch to the witness.
   std::uint32_t lag_us = 0;
   std::vector<Mark> marks;
   static void fields(auto& io, auto& m) { io(m.lives, m.lag_us, m.marks); }
@@ -139,13 +125,6 @@ struct Saved {
     }
     return false;
   }
-};
-
-/// From a subscriber to the witnesses: how long updates wait before it gets to them.
-struct Lag {
-  static constexpr Kind kKind = Kind::kLag;
-  std::uint32_t lag_us = 0;
-  static void fields(auto& io, auto& m) { io(m.lag_us); }
 };
 
 /// The topics of consecutive updates, so that a partial subscriber can tell which it need not wait for.

@@ -43,17 +43,19 @@ void Receipts::on_detour(NodeId from, const Detour& detour, Time now) {
   }
 }
 
-void Receipts::for_each_switch(Topic topic, Time now, const auto& send) const {
+std::vector<NodeId> Receipts::detours(Topic topic, Time now) const {
   const auto is_asked = [&](NodeId through, std::optional<Topic> of) {
     const auto found = detour_until_.find({link_->current(), through, of});
     return found != detour_until_.end() && now < found->second;
   };
+  std::vector<NodeId> asked;
   for (std::size_t index = 0; index < queues_.size(); ++index) {
     if (const NodeId through = node_id(Role::kSwitch, index);
-        through == link_->current() || is_asked(through, topic) || is_asked(through, std::nullopt)) {
-      send(through);
+        is_asked(through, topic) || is_asked(through, std::nullopt)) {
+      asked.push_back(through);
     }
   }
+  return asked;
 }
 
 void Receipts::on_frame(NodeId from, const Frame& frame, Time now) {
@@ -68,66 +70,85 @@ void Receipts::on_frame(NodeId from, const Frame& frame, Time now) {
   }
 }
 
-/// A receipt may have been lost, and a publisher whose window is full sends nothing that would bring another.
-void Receipts::list_the_rest() {
-  for (std::uint16_t publisher = 0; publisher < context_->cluster.replicas.size(); ++publisher) {
-    if (!named_[publisher] && !streams_->lives_of(publisher).empty()) {
-      list(publisher);
-    }
-  }
-}
-
 Time Receipts::poll(bool with_progress, Time now) {
   if (unechoed_since_ != kNever && now - unechoed_since_ >= link_->timeout()) {
     link_->move(now);
     unechoed_since_ = kNever;
-    progress_due_ = now;
   }
-  const bool repeats = now >= repeat_due_;
-  if (repeats) {
-    list_the_rest();
-    repeat_due_ = now + timers::kSavedRepeat;
+  if (now >= repeat_due_) {
+    repeat_saved(now);
+  } else {
+    for (const std::uint16_t publisher : listed_) {
+      named_.set(publisher);
+    }
   }
-  send_saved(now);
-  if (repeats) {
-    named_.reset();
-  }
+  send_saved(listed_, false, now);
+  listed_.clear();
   if (with_progress && now >= progress_due_) {
-    Progress receipt{.lives = lives_->all()};
-    streams_->describe(receipt, low_bits_, max_body(context_->cluster.tuning));
-    for_each_switch(kProgressTopic, now, [&](NodeId through) {
-      receipt.epoch = link_->latest(through).epoch;
-      receipt.tau_us = link_->latest(through).time_us;
-      context_->send(through, receipt, kProgressTopic);
-    });
-    unechoed_since_ = std::min(unechoed_since_, now);
-    progress_due_ = now + timers::kProgressInterval;
+    send_progress(now);
   }
   return std::min(with_progress ? progress_due_ : repeat_due_,
                   unechoed_since_ == kNever ? kNever : unechoed_since_ + link_->timeout());
 }
 
-void Receipts::send_saved(Time now) {
-  std::ranges::sort(listed_, {}, [&](std::uint16_t publisher) { return std::pair(topic_of(publisher), publisher); });
-  listed_.erase(std::ranges::unique(listed_).begin(), listed_.end());
+/// Detours take every other turn, so that they add nothing. Most nodes hear all switches, and miss none.
+void Receipts::send_progress(Time now) {
+  std::vector<NodeId> switches = went_straight_ ? detours(kProgressTopic, now) : std::vector<NodeId>{};
+  went_straight_ = switches.empty();
+  if (went_straight_) {
+    switches.push_back(link_->current());
+    unechoed_since_ = std::min(unechoed_since_, now);
+  }
+  Progress receipt{.lives = lives_->all()};
+  streams_->describe(receipt, low_bits_, max_body(context_->cluster.tuning));
+  for (const NodeId through : switches) {
+    receipt.epoch = link_->latest(through).epoch;
+    receipt.tau_us = link_->latest(through).time_us;
+    context_->send(through, receipt, kProgressTopic);
+  }
+  progress_due_ = now + timers::kProgressInterval;
+}
+
+/// A receipt may have been lost, and a publisher whose window is full sends nothing that would bring another. Detours
+/// get only these repeats.
+void Receipts::repeat_saved(Time now) {
+  std::vector<std::uint16_t> all;
+  for (std::uint16_t publisher = 0; publisher < context_->cluster.replicas.size(); ++publisher) {
+    if (!streams_->lives_of(publisher).empty()) {
+      all.push_back(publisher);
+    }
+  }
+  std::ranges::copy_if(all, std::back_inserter(listed_), [this](std::uint16_t one) { return !named_[one]; });
+  std::erase_if(detour_until_, [now](const auto& detour) { return now >= detour.second; });
+  if (!detour_until_.empty()) {
+    send_saved(all, true, now);
+  }
+  named_.reset();
+  repeat_due_ = now + timers::kSavedRepeat;
+}
+
+void Receipts::send_saved(std::vector<std::uint16_t>& publishers, bool on_detours, Time now) {
+  std::ranges::sort(publishers, {}, [this](std::uint16_t one) { return std::pair(topic_of(one), one); });
+  publishers.erase(std::ranges::unique(publishers).begin(), publishers.end());
   Duration queued{};
   for (const StandingQueue& queue : queues_) {
     queued = std::max(queued, std::min(queue.delay(now), timers::kLongestTimeout));
   }
   Saved receipt{.lives = lives_->all(), .lag_us = static_cast<std::uint32_t>(queued / std::chrono::microseconds(1))};
-  for (std::size_t nth = 0; nth < listed_.size(); ++nth) {
-    const std::uint16_t publisher = listed_[nth];
+  for (std::size_t nth = 0; nth < publishers.size(); ++nth) {
+    const std::uint16_t publisher = publishers[nth];
     const Topic topic = topic_of(publisher);
-    named_.set(publisher);
     // Naming only the newest life is what stops the earlier ones from being acknowledged.
     const Stream& newest = *streams_->lives_of(publisher).back();
     receipt.marks.push_back(newest.at(newest.on_disk));
-    if (receipt.marks.size() == Saved::kMaxMarks || nth + 1 == listed_.size() || topic_of(listed_[nth + 1]) != topic) {
-      for_each_switch(topic, now, [&](NodeId through) { context_->send(through, receipt, topic); });
+    if (receipt.marks.size() == Saved::kMaxMarks || nth + 1 == publishers.size() ||
+        topic_of(publishers[nth + 1]) != topic) {
+      for (const NodeId through : on_detours ? detours(topic, now) : std::vector{link_->current()}) {
+        context_->send(through, receipt, topic);
+      }
       receipt.marks.clear();
     }
   }
-  listed_.clear();
 }
 
 }  // namespace tallycast

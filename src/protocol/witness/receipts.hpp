@@ -28,13 +28,16 @@ class Receipts {
   Time poll(bool with_progress, Time now);
 
  private:
-  /// Calls `send` with the current switch, and with each other that has been asked for lately for this topic.
-  void for_each_switch(Topic topic, Time now, const auto& send) const;
+  /// The other switches that have lately been asked for, for this topic.
+  [[nodiscard]] std::vector<NodeId> detours(Topic topic, Time now) const;
+  void send_progress(Time now);
   [[nodiscard]] Topic topic_of(std::uint16_t publisher) const {
     return in_blocks_ ? saved_topic_of(publisher) : kSavedTopic;
   }
-  void list_the_rest();
-  void send_saved(Time now);
+  void repeat_saved(Time now);
+  /// Sorts the publishers. With `on_detours` the receipts go only through those, and otherwise only through the current
+  /// switch.
+  void send_saved(std::vector<std::uint16_t>& publishers, bool on_detours, Time now);
 
   Context* context_;
   SwitchLink* link_;
@@ -51,6 +54,8 @@ class Receipts {
   Buffer low_bits_;
   /// By the switch to be avoided, the one to send through, and the topic. Without a topic it is for all receipts.
   std::map<std::tuple<NodeId, NodeId, std::optional<Topic>>, Time> detour_until_;
+  /// The last Progress went through the current switch.
+  bool went_straight_ = false;
   Time progress_due_ = kLongAgo;
   /// When the oldest receipt that has not been echoed was sent.
   Time unechoed_since_ = kNever;

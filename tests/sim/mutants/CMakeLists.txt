@@ -1,7 +1,7 @@
 # Each mutant is the scripted tests linked with an edited copy of a source file, which takes the place of the library's
 # own. Its test passes only if a checker then reports the named promise as broken.
 
-add_library(mutant_scripts OBJECT EXCLUDE_FROM_ALL ../rules_test.cpp ../sums_rules_test.cpp ../signals_test.cpp)
+add_library(mutant_scripts OBJECT EXCLUDE_FROM_ALL ../rules_test.cpp ../sums_rules_test.cpp ../window_rules_test.cpp ../signals_test.cpp)
 tallycast_defaults(mutant_scripts)
 target_link_libraries(mutant_scripts PUBLIC tallycast_simulator GTest::gtest_main)
 # The same file is in the list of compile commands already.
@@ -169,3 +169,26 @@ mutant(long_ticks_unreported ReplicasThatAreStoppedAgainAndAgainSaySo P9 rates/r
 
 # Rates.
 mutant(rises_sent_once ARiseIsRepeatedForLongerThanABurstOfLoss P8 fast/rate_sender.cpp "      repeat(rises, now);" "")
+
+# Trouble never adds traffic.
+mutant(hellos_never_back_off NoStallRaisesWhatANodeSends P10 sync/contact.cpp "is_unsure ? 0 : unanswered_" "0")
+mutant(probes_never_back_off AnUnansweredPublisherOnlyProbes P10 replica/send_window.cpp "std::max(probes_, 2U)" "2")
+mutant(all_take_saved OnlyPublishersGetSaved P10 sync/interest.cpp "role_of(context.self) != Role::kReplica" "false")
+mutant(saved_only_once AWindowThatLostItsReceiptsOpensWithoutAsking P10 witness/receipts.cpp "!named_[one]" "false")
+mutant(lost_echo_resends ALostEchoAloneCausesNoResend P10 replica/send_window.cpp "!update.is_fetched() &&" "false &&")
+mutant(stall_hurries_rollups RollupsHurryForEmptyTicksAndNotForAStall P10 aggregator/rollup_maker.cpp
+       "says_empty && situation.holding.empty()" "true")
+
+# The window.
+mutant(loss_shrinks LossAloneHoldsNothingBackAtALargeIngress P10 replica/send_window.cpp
+       "pace_.on_loss(now);" "pace_.on_stamped({}, timers::kFeedback, now);")
+mutant(lag_ignored AQueueShrinksTheWindowsUntilItStopsDropping P10 replica/pace.cpp
+       "now >= settled_at_ ? lag : Duration{}" "Duration{}")
+mutant(stamping_ignored AQueueShrinksTheWindowsUntilItStopsDropping P10 replica/pace.cpp
+       "std::min(stamping_, std::ranges::min(delays_))" "Duration{}")
+mutant(timeout_ignored ATimeoutShutsAndShrinksTheWindow P10 replica/send_window.cpp "pace_.on_overdue(now);" "")
+mutant(windows_unbounded NothingThatComesBehindAHoleIsThrownAway P10 replica/send_window.cpp
+       "kEarlyOverhead > share" "kEarlyOverhead > SIZE_MAX")
+mutant(slowest_witness_paces OneThatFallsBehindHoldsNobodyUpAndCatchesUpWhileTheLoadLasts P10 replica/pace.cpp
+       "lags[1] == Duration::max() ? lags[0] : lags[1]" "lag")
+mutant(room_unused NothingIsHeldBackSoonAfterAPause P10 replica/pace.cpp "(is_answered ? growth : 0)" "0")

@@ -24,8 +24,10 @@ TEST(HeldCounts, GivesBackExactlyWhatWasAddedWhateverItsSize) {
       const std::size_t most = random.below(50);
       std::vector<Entry> drained;
       held.take(most, true, drained);
+      // It gives fewer only if it has reached the last key.
       ASSERT_LE(drained.size(), most);
-      ASSERT_EQ(drained.empty(), std::min(most, expected.size()) == 0);
+      ASSERT_TRUE(drained.size() == std::min(most, expected.size()) ||
+                  (!drained.empty() && drained.back().key == expected.rbegin()->first));
       ASSERT_TRUE(std::ranges::is_sorted(drained, {}, &Entry::key));
       for (const Entry& entry : drained) {
         ASSERT_EQ(entry.counts, expected.at(entry.key)) << keys << " keys, tick " << tick;

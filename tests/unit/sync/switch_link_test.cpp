@@ -49,17 +49,6 @@ class Link : public testing::Test {
   Time now = rig::kStart;
 };
 
-TEST_F(Link, TakesBackALongDelayWhenItMovesToASwitchThatItHardlyKnows) {
-  for (int round = 0; round < 6; ++round) {
-    exchange({28ms, std::nullopt});
-  }
-  ASSERT_EQ(link.uplink(), 14ms);
-  exchange({28ms, 2ms});
-  link.move(now);
-  ASSERT_EQ(index_of(link.current()), 1);
-  EXPECT_EQ(link.uplink(), 1ms);
-}
-
 TEST_F(Link, AsksForGapsOnlyWhileMostAreNotFilledByLateFrames) {
   exchange({1ms, 1ms});
   std::uint64_t sequence = 1;
@@ -207,15 +196,6 @@ TEST(ManySwitches, TheWitnessesOfAllShardsUseDifferentOnes) {
     used.insert(SwitchLink(self.context, Interest::kAllTopics, {}).current());
   }
   EXPECT_EQ(used.size(), 9);
-}
-
-TEST(Placement, AnOvertakenUpdateDoesNotBringBackALongDelay) {
-  const Cluster cluster = rig::small_cluster();
-  rig::Holder holder(cluster);
-  rig::Peer publisher(cluster, rig::replica(1));
-  holder.accept(publisher.update({.id = {{1, Life{1}, 2}}, .end_us = 20'000, .uplink_us = 1000}, Topic{}, {}));
-  holder.accept(publisher.update({.id = {{1, Life{1}, 1}}, .end_us = 10'000, .uplink_us = 14'000}, Topic{}, {}));
-  EXPECT_EQ(holder.ledger.streams.open({1, Life{1}, 0}).clock.local(Time(21ms)), rig::kStart);
 }
 
 }  // namespace

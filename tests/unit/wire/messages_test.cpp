@@ -48,9 +48,9 @@ class Filler {
 
 template <typename Message>
 class EveryMessage : public testing::Test {};
-using Messages = testing::Types<UpdateHeader, Progress, Saved, Lag, Manifest, Hello, Welcome, RangeRequest,
-                                RepairRequest, Gone, Offer, VectorRequest, VectorPage, SnapshotRequest, SnapshotPage,
-                                SnapshotWait, Register, Registered, Detour, Answered>;
+using Messages = testing::Types<UpdateHeader, Progress, Saved, Manifest, Hello, Welcome, RangeRequest, RepairRequest,
+                                Gone, Offer, VectorRequest, VectorPage, SnapshotRequest, SnapshotPage, SnapshotWait,
+                                Register, Registered, Detour, Answered>;
 TYPED_TEST_SUITE(EveryMessage, Messages);
 
 TYPED_TEST(EveryMessage, RoundTripsAndRefusesAnyOtherLength) {
@@ -92,7 +92,10 @@ TEST(Messages, TheLongestListOfEachKindJustFitsADatagram) {
 TEST(Messages, TheOtherLargestBodiesFitADatagram) {
   EXPECT_EQ(kHeaderBytes + kMaxBody + kSignatureBytes + kNetworkOverhead, 1500U);
   EXPECT_EQ(serialize(Mark{}).size(), Mark::kBytes);
-  EXPECT_EQ(serialize(UpdateHeader{.flags = UINT8_MAX}).size(), UpdateHeader::kMaxBytes);
+  EXPECT_EQ(
+      serialize(UpdateHeader{.flags = UpdateHeader::kHasPredecessor | UpdateHeader::kDrained | UpdateHeader::kHolding})
+          .size(),
+      UpdateHeader::kMaxBytes);
   const Buffer page(SnapshotPage::kDataBytes);
   EXPECT_EQ(serialize(SnapshotPage{.data = page}).size(), kLeastMaxBody);
   Hello widest;

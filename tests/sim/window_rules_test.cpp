@@ -1,0 +1,274 @@
+// The rules of the window, and that trouble never adds traffic. The mutants folder takes each away in turn.
+#include <map>
+
+#include "sim/sums_script.hpp"
+
+namespace tallycast::sim {
+namespace {
+
+/// The parameter seeds the clocks and delays.
+class WindowRules : public testing::TestWithParam<std::uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(, WindowRules, testing::Values(1, 2));
+
+constexpr std::uint32_t kKeys = 100'000;
+
+/// A failure in the form that the mutants look for.
+void require(bool holds, std::string_view what) {
+  if (!holds) {
+    throw Violation("P10", "{}", what);
+  }
+}
+
+/// `entries` light ones in every tick of the first `ingresses`.
+Background steady(std::size_t entries, std::size_t ingresses = SIZE_MAX) {
+  return [=, dice = Dice(WindowRules::GetParam())](std::uint16_t replica, Time, const auto& add) mutable {
+    for (std::size_t left = replica < ingresses ? entries : 0; left > 0; --left) {
+      add(0, Entry{static_cast<Key>(kFloodKeys + dice.below(kKeys - kFloodKeys)), {64 + dice.below(1400), 1}});
+    }
+  };
+}
+
+/// Only the first replica subscribes.
+Plan plan_for(std::size_t replicas, Background background) {
+  Plan plan = small_plan(replicas);
+  plan.seed = WindowRules::GetParam();
+  plan.cluster.variables[0].keys = kKeys;
+  plan.cluster.tuning.replica_retain_bytes = plan.cluster.tuning.witness_retain_bytes = std::size_t{4} << 20U;
+  plan.cluster.tuning.witness_log_bytes = std::size_t{16} << 20U;
+  for (std::size_t replica = 1; replica < replicas; ++replica) {
+    plan.cluster.replicas[replica].serves_peers = false;
+    plan.topics[replica].emplace();
+  }
+  plan.inspections_per_read = 1000;
+  plan.background = std::move(background);
+  return plan;
+}
+
+/// How much a metric of all nodes together rises in that time.
+std::uint64_t rise(Script& sim, std::uint64_t Metrics::* metric, Duration length) {
+  const std::uint64_t before = sim.hosts.sum(metric);
+  sim.run_for(length);
+  return sim.hosts.sum(metric) - before;
+}
+
+using Sent = std::map<std::pair<Role, Kind>, std::size_t>;
+
+/// What each role sends in that time, by kind, of the datagrams that match.
+Sent count_sent(Script& sim, Duration length, const Match& match = [](const Packet&) { return true; }) {
+  Sent sent;
+  const Fabric::RuleId watch = sim.fabric.drop(match & [&sent](const Packet& packet) {
+    ++sent[{role_of(packet.from), packet.frame().kind()}];
+    return false;
+  });
+  sim.run_for(length);
+  sim.fabric.lift(watch);
+  return sent;
+}
+
+/// Requests for what is missing, and their answers.
+bool is_repair(Kind kind) {
+  return (kind >= Kind::kRangeRequest && kind <= Kind::kSnapshotWait) || kind == Kind::kRepair ||
+         kind == Kind::kAnswered || kind == Kind::kPageRequest;
+}
+
+/// Limits the datagrams that match to a rate, behind a queue of 5 ms that drops at its tail.
+class Throttle {
+ public:
+  Throttle(Script& sim, Match match, int per_second) {
+    sim.fabric.queueing = [this, &sim, match = std::move(match),
+                           each = Duration(1s) / per_second](const Packet& packet) {
+      const Time now = sim.world.now();
+      if (!match(packet)) {
+        return std::optional(Duration{});
+      }
+      if (free_at_ - now > 5ms) {
+        ++dropped;
+        return std::optional<Duration>();
+      }
+      ++passed;
+      free_at_ = std::max(free_at_, now) + each;
+      return std::optional(free_at_ - now);
+    };
+  }
+
+  std::size_t passed = 0;
+  std::size_t dropped = 0;
+
+ private:
+  Time free_at_ = kLongAgo;
+};
+
+TEST_P(WindowRules, NoStallRaisesWhatANodeSends) {
+  using Fault = std::function<void(Script&)>;
+  const auto kill = [](std::set<NodeId> nodes) -> Fault {
+    return [nodes = std::move(nodes)](Script& sim) {
+      for (const NodeId node : nodes) {
+        sim.hosts.kill(node);
+      }
+    };
+  };
+  const Fault stall_disks = [](Script& sim) {
+    sim.stall(kW0, 1h);
+    sim.stall(kW1, 1h);
+  };
+  const Fault deafen = [](Script& sim) { sim.fabric.drop(to({kW0, kW1, kW2}) & counts()); };
+  const std::array faults{kill({kW0, kW1}), kill({kS0, kS1}), kill({kL0}), kill({kA0, kA1}), stall_disks, deafen};
+  for (std::size_t nth = 0; nth < faults.size(); ++nth) {
+    Plan plan = with_sums(plan_for(4, steady(500)), 2);
+    plan.cluster.leaves.resize(1);
+    SumsScript sim(std::move(plan));
+    Sent usual = count_sent(sim, 1s);
+    faults.at(nth)(sim);
+    // Finding out what has happened takes a few Hellos and queries more.
+    for (const double times : {4.0, 1.15}) {
+      for (const auto& [of, sent] : count_sent(sim, 1s)) {
+        require(is_repair(of.second) || static_cast<double>(sent) <= (times * static_cast<double>(usual[of])) + 10,
+                fmt::format("after fault {}, role {} sent {} of kind {}, and usually sends {}", nth, name_of(of.first),
+                            sent, raw(of.second), usual[of]));
+      }
+    }
+  }
+}
+
+TEST_P(WindowRules, AnUnansweredPublisherOnlyProbes) {
+  Script sim(plan_for(2, steady(1000)));
+  sim.fabric.drop(from({kR1}) & counts());
+  sim.run_for(1s);
+  const std::uint64_t resent = rise(sim, &Metrics::updates_resent, 1s);
+  require(resent > 0 && resent <= 1s / timers::kHeartbeat + 1, "it resends faster than an idle one sends");
+  sim.finish();
+}
+
+TEST_P(WindowRules, OnlyPublishersGetSaved) {
+  SumsScript sim(with_sums(plan_for(2, steady(10)), 1));
+  const Match saved = of_kind({Kind::kSaved});
+  require(!count_sent(sim, 100ms, saved & to({kR0})).empty(), "a publisher gets no Saved");
+  require(count_sent(sim, 100ms, saved & to({kW0, kW1, kW2, kA0})).empty(), "others get Saved");
+}
+
+TEST_P(WindowRules, AWindowThatLostItsReceiptsOpensWithoutAsking) {
+  Script sim(plan_for(2, steady(1000)));
+  const Fabric::RuleId lost = sim.fabric.drop(of_kind({Kind::kSaved}) & to({kR1}));
+  sim.run_for(1500ms);
+  sim.fabric.drop(from({kR1}) & ~of_kind({Kind::kHello}));
+  const std::uint64_t before = sim.metrics(kR1).updates_saved;
+  sim.fabric.lift(lost);
+  sim.run_for(3 * timers::kSavedRepeat);
+  require(sim.metrics(kR1).updates_saved > before, "no receipt was repeated");
+  sim.finish();
+}
+
+TEST_P(WindowRules, ALostEchoAloneCausesNoResend) {
+  Script sim(plan_for(2, steady(1000)));
+  sim.fabric.drop(of_kind({Kind::kEcho}) & to({kR1}) & [&sim](const Packet&) { return sim.world.dice.chance(0.3); });
+  require(rise(sim, &Metrics::updates_resent, 500ms) == 0, "updates that the witnesses have were sent again");
+  EXPECT_GT(sim.metrics(kR1).stamps_fetched, 20);
+  EXPECT_GT(sim.hosts.replica(kR1).waiting_since(), sim.world.now() - 30ms);
+  sim.finish();
+}
+
+TEST_P(WindowRules, LossAloneHoldsNothingBackAtALargeIngress) {
+  Script sim(plan_for(2, steady(8000, 1)));
+  sim.run_for(300ms);
+  sim.fabric.weather = {.loss = 0.05, .loss_burst = 2};
+  require(rise(sim, &Metrics::ticks_held, 1s) <= 5, "loss has shrunk the window");
+  EXPECT_GT(sim.metrics(kR0).updates_resent, 50);
+  sim.finish();
+}
+
+TEST_P(WindowRules, AQueueShrinksTheWindowsUntilItStopsDropping) {
+  // Each publisher wants three frames a tick. The queue is past the switch or before it, and has room for about one.
+  const Match past = from({kS0, kS1}) & of_kind({Kind::kUpdate, Kind::kProgress, Kind::kSaved, Kind::kEcho});
+  for (const auto& [queued, rate] : {std::pair(past, 40'000), {to({kS0, kS1}) & counts(), 3000}}) {
+    Script sim(with_sums(plan_for(32, steady(900)), 1));
+    Throttle throttle(sim, queued, rate);
+    sim.run_for(500ms);
+    throttle.passed = throttle.dropped = 0;
+    const std::uint64_t saved = rise(sim, &Metrics::updates_saved, 1s);
+    require(throttle.dropped * 50 < throttle.passed,
+            fmt::format("{} of {} were dropped", throttle.dropped, throttle.passed));
+    EXPECT_GT(saved, 2000);
+    EXPECT_GT(sim.hosts.sum(&Metrics::held_keys), 0);
+    sim.fabric.queueing = nullptr;
+    require(sim.run_until([&] { return sim.abnormal().empty(); }, 2s), "the room that came free is not used");
+  }
+}
+
+TEST_P(WindowRules, ATimeoutShutsAndShrinksTheWindow) {
+  Script sim(plan_for(2, steady(8000, 1)));
+  sim.run_for(300ms);
+  const std::uint64_t frames = sim.metrics(kR0).window_frames;
+  sim.hosts.kill(kW0);
+  sim.hosts.kill(kW1);
+  sim.run_for(600ms);
+  require(sim.metrics(kR0).unsaved_bytes < 15 * frames * kMaxDatagram, "it goes on sending");
+  require(sim.metrics(kR0).window_frames < frames / 4, "it would return at its old pace");
+  EXPECT_EQ(sim.hosts.replica(kR0).ask().value().holding_publishers, std::vector<std::uint16_t>{0});
+  sim.finish();
+}
+
+TEST_P(WindowRules, NothingThatComesBehindAHoleIsThrownAway) {
+  Plan plan = plan_for(3, steady(4000));
+  plan.cluster.tuning.witness_retain_bytes = std::size_t{128} << 10U;
+  Script sim(std::move(plan));
+  sim.run_for(300ms);
+  std::map<std::uint16_t, std::uint64_t> holes;
+  sim.fabric.drop(to({kW0, kW1, kW2}) & [&holes](const Packet& packet) {
+    const std::optional<Update> update = Update::open(packet.frame());
+    return update && holes.try_emplace(update->header.id.publisher, update->header.id.number).first->second ==
+                         update->header.id.number;
+  });
+  require(rise(sim, &Metrics::dropped_early, 500ms) == 0, "a witness had no room for early updates");
+  EXPECT_GT(sim.metrics(kW0).held_bytes, std::size_t{200} << 10U);
+  sim.finish();
+}
+
+TEST_P(WindowRules, OneThatFallsBehindHoldsNobodyUpAndCatchesUpWhileTheLoadLasts) {
+  for (const NodeId slow : {kW0, kA0}) {
+    SumsScript sim(with_sums(plan_for(8, steady(900)), 2));
+    const Throttle throttle(sim, to({slow}), 2500);
+    require(rise(sim, &Metrics::ticks_held, 1s) == 0, "one slow node holds the publishers up");
+    EXPECT_GT(throttle.dropped, 500);
+    sim.fabric.queueing = nullptr;
+    sim.run_for(1s);
+    EXPECT_TRUE(sim.hosts.process(slow).audit()->has_all_saved(sim.world.now() - kPatience)) << name_of(slow);
+    sim.finish();
+  }
+}
+
+TEST_P(WindowRules, NothingIsHeldBackSoonAfterAPause) {
+  Script sim(plan_for(8, steady(900)));
+  // Half of this is in use.
+  const Throttle throttle(sim, to({kS0, kS1}) & counts(), 6000);
+  for (const bool paused : {true, false}) {
+    for (const NodeId node : {kS0, kS1, kW0, kW1, kW2}) {
+      sim.hosts.process(node).pause(paused);
+    }
+    sim.run_for(paused ? 500ms : 2s);
+  }
+  require(rise(sim, &Metrics::ticks_held, 500ms) == 0, "counts are still held back");
+}
+
+TEST_P(WindowRules, RollupsHurryForEmptyTicksAndNotForAStall) {
+  const auto time_to_next_rollup = [](bool stalls) {
+    SumsScript sim(with_sums(plan_for(4, steady(4000)), 1));
+    sim.run_for(1s);
+    const std::uint64_t before = sim.rollups_sent_by(kA0);
+    EXPECT_TRUE(sim.run_until([&] { return sim.rollups_sent_by(kA0) > before; }, 1s));
+    sim.run_for(20ms);
+    if (stalls) {
+      sim.fabric.drop(from({kR0, kR1, kR2, replica_id(3)}) & counts());
+    } else {
+      sim.world.publishing = false;
+    }
+    const Time stopped = sim.world.now();
+    EXPECT_TRUE(sim.run_until([&] { return sim.rollups_sent_by(kA0) > before + 1; }, 1s));
+    return sim.world.now() - stopped;
+  };
+  EXPECT_LT(time_to_next_rollup(false), sums::kRollupInterval * 2 / 3);
+  require(time_to_next_rollup(true) > sums::kRollupInterval * 3 / 4, "a stall brought the next rollup forward");
+}
+
+}  // namespace
+}  // namespace tallycast::sim
