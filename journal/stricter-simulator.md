@@ -59,7 +59,7 @@ a late one the cause is enough. We also demanded a report of delays from 24 ms. 
 
 The mutant that forgets a wrapped total survived the change of timing, because no replica happened to change branches. Its script now forces that.
 
-## A false flag that remains
+## Traffic that moves
 
 A tick's counts are spread evenly over its span. That is no lower bound when traffic moves from one ingress to another, since the first one's last
 tick then overlaps the second's traffic. With 100 seeds for each figure, these many were flagged:
@@ -69,5 +69,9 @@ tick then overlaps the second's traffic. With 100 seeds for each figure, these m
 | 0.9 times the limit | 3 | 100 |
 | 0.85 or 0.8 | 0 | 100 |
 
-A true lower bound would pour a long tick's counts into the emptiest parts of its span. We did not build that. For ticks of 10 to 40 ms it would hide weak floods
-with no report, and for longer ones alone it would leave the same false flag after a shorter stall. A signal would have to say when in its tick the counts came.
+Now a tick that is over 30 ms late, while at least as many ingresses are being heard as have stalled, counts for a key only if it passes the limit by itself. That ends
+the second column. The price is a higher sure rate under `long_ticks`. When most ingresses stall together their ticks are still spread, or a starved
+machine would miss every flood.
+
+The false flag remains for that case, for stalls under 30 ms, and in the first column. We considered pouring a long tick's counts into the emptiest parts of its span,
+which is the true lower bound. For ticks of 10 to 40 ms that would hide weak floods with no report. To have both, a signal would have to say when in its tick the counts came.

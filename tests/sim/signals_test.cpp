@@ -178,6 +178,36 @@ TEST_P(SignalRules, TicksDoNotOverlapWhenAClockIsEstimatedAnew) {
   }
 }
 
+TEST_P(SignalRules, TrafficThatLeavesAStalledIngressIsNotCountedTwice) {
+  for (const Duration half : {25ms, 125ms}) {
+    Watched sim(plan_for(3));
+    sim.flood_through(kR0, Key{0}, 0.9, 200ms);
+    sim.run_for(200ms - half);
+    sim.service.doubt(kR0);
+    sim.hosts.process(kR0).pause(true);
+    sim.run_for(half);
+    sim.flood_through(kR1, Key{0}, 0.9, 1h);
+    sim.run_for(half);
+    sim.hosts.process(kR0).pause(false);
+    sim.run_for(100ms);
+  }
+}
+
+TEST_P(SignalRules, AFloodAtAStalledIngressIsStillFlagged) {
+  for (const bool all_stall : {false, true}) {
+    Watched sim(busy(plan_for(8), 5));
+    sim.service.trust_all(kNever);
+    all_stall ? sim.flood(kVictim, 2, 100ms, 8) : sim.flood_through(kR0, kVictim, 2, 100ms);
+    for (const bool paused : {true, false}) {
+      for (const NodeId replica : all_stall ? sim.hosts.nodes(Role::kReplica) : std::vector{kR0}) {
+        sim.hosts.process(replica).pause(paused);
+      }
+      sim.run_for(110ms);
+    }
+    EXPECT_TRUE(sim.hosts.replica(kR1).has_flagged(kVictim)) << all_stall;
+  }
+}
+
 TEST_P(SignalRules, AClockThatWasMisjudgedDuringAFaultIsPutRightAtOnce) {
   Watched sim(plan_for(2));
   sim.service.trust_all(kNever);

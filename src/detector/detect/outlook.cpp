@@ -60,7 +60,7 @@ void add_health(NodeStatus& status, const RateCoverage& coverage, const RuleTabl
                   fmt::format("The ticks of {} are held up, so floods there are flagged late and short ones are "
                               "thinned. Check for a CPU quota or a lack of cores.",
                               describe(health.late, name)),
-                  excess(rules, 1 + (sure * (thinned - 1))));
+                  excess(rules, 1 + (sure * thinned)));
   } else if (health.late.count > 0) {
     status.weaken(
         "late_signals",

@@ -266,6 +266,11 @@ class RateMeter::State final : public SignalSink {
     if (lane.spread.empty()) [[unlikely]] {
       return;
     }
+    // Spread evenly, its counts could fall on traffic that replaced them. They prove a flood only by themselves.
+    if (piece.stalled_alone && piece.span > track.limit().window &&
+        !exceeds(rate_of(amount, piece.span), track.limit().rate)) [[unlikely]] {
+      return;
+    }
     if (piece.sampling > 1 || track.is_sampled()) [[unlikely]] {
       track.add_evidence(piece, lane.grid.believed_end(piece, now), amount);
     }

@@ -17,6 +17,8 @@ struct Piece {
   /// The most packets that one sample stands for.
   std::uint32_t sampling = 1;
   std::uint16_t publisher = 0;
+  /// The tick was held up while other ingresses ran on. Its traffic may have moved to them at any time in the span.
+  bool stalled_alone = false;
 };
 
 }  // namespace tallycast::rates

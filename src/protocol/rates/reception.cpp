@@ -140,8 +140,26 @@ void Reception::take(Tick& tick, std::uint64_t Tick::* seen, const TickLabel& la
   const bool is_new = (std::exchange(tick.*seen, tick.*seen | bit_of(label)) & bit_of(label)) == 0;
   const Duration span = microseconds(label.span_us);
   if (is_new && is_usable(span, tick.end, arrival.now) && tick.begin < tick.end) {
-    blocks_.push_back({{tick.begin, tick.end, span, label.sampling, arrival.publisher}, block});
+    const bool stalled = span - cluster_->tuning.tick > timers::kLateSignal;
+    if (stalled) {
+      ingresses_[arrival.publisher].stalled_at = arrival.now;
+    }
+    const bool alone = stalled && most_run_on(arrival.now);
+    blocks_.push_back({{tick.begin, tick.end, span, label.sampling, arrival.publisher, alone}, block});
   }
+}
+
+bool Reception::most_run_on(Time now) const {
+  std::size_t stalled = 0;
+  std::size_t running = 0;
+  for (const Ingress& ingress : ingresses_) {
+    if (now - ingress.stalled_at <= timers::kLatenessShown) {
+      ++stalled;
+    } else if (now - ingress.heard <= timers::kLateSignal) {
+      ++running;
+    }
+  }
+  return running >= stalled;
 }
 
 void Reception::note_delay(Ingress& ingress, const TickLabel& label, std::uint64_t skipped, Time now) {
@@ -165,7 +183,8 @@ Reception::Review Reception::review(Time now) {
   Review review;
   SignalHealth& health = review.health;
   Time current_to = kNever;
-  for (std::uint16_t index = 0; index < std::ssize(cluster_->replicas); ++index) {
+  const auto replicas = static_cast<std::uint16_t>(cluster_->replicas.size());
+  for (std::uint16_t index = 0; index < replicas; ++index) {
     Ingress& ingress = ingresses_[index];
     const float cut = std::max(std::exchange(ingress.worst_cut, 0), ingress.cut.share());
     if (now - ingress.heard <= timers::kFastSilence) {

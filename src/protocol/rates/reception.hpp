@@ -76,6 +76,8 @@ class Reception {
     /// When a tick with traffic last came late, and when one last came too late to count.
     Time late_at = kLongAgo;
     Time unseen_at = kLongAgo;
+    /// When a tick last came that was itself held up.
+    Time stalled_at = kLongAgo;
     std::size_t count = 0;
     /// In the order of their arrival.
     std::array<Tick, kTicksKept> ticks{};
@@ -94,6 +96,8 @@ class Reception {
   static Tick* find(Ingress& ingress, const TickLabel& label);
   static Tick& place(Ingress& ingress, const TickLabel& label);
   void take(Tick& tick, std::uint64_t Tick::* seen, const TickLabel& label, Bytes block, const SignalArrival& arrival);
+  /// Whether at least as many ingresses are being heard as have stalled lately.
+  [[nodiscard]] bool most_run_on(Time now) const;
   void note_delay(Ingress& ingress, const TickLabel& label, std::uint64_t skipped, Time now);
 
   const Cluster* cluster_;

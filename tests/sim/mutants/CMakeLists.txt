@@ -149,6 +149,7 @@ mutant(ticks_overlap TicksDoNotOverlapWhenAClockIsEstimatedAnew P8 rates/recepti
        "(label.number), begin, end}" "(label.number), end_of(label, ingress.offset) - microseconds(label.span_us), end_of(label, ingress.offset)}")
 mutant(large_errors_slewed AClockThatWasMisjudgedDuringAFaultIsPutRightAtOnce P8 rates/reception.cpp "kMostSlewed = 5ms"
        "kMostSlewed = 20ms")
+mutant(stalled_tick_spread TrafficThatLeavesAStalledIngressIsNotCountedTwice P8 rates/reception.cpp "running >= stalled" "false")
 mutant(no_anchors ARecordingRaisesNothingAtARestartedNode P8 fast/link.cpp "std::min(clock.local(anchor), now)" "now")
 mutant(blind_start_unreported ANodeThatStartsWithNoWitnessSaysThatItIsBlind P9 fast/lane.cpp
        "status.weaknesses.push_back({\"not_ready\"});" "")
