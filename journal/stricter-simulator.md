@@ -55,6 +55,7 @@ a late one the cause is enough. We also demanded a report of delays from 24 ms. 
 | A script, with an uplink of 5 Mbit/s | The window grew from 4 frames to 143 while the queue was full, and 6 to 12 of 120 flags were in time. | Every update timed out and was resent, and a resent one gave no sample of the delay. |
 | 3 of 80 overloads | At 15% loss a witness sent three times its acknowledgments. | Some node was always asking for a detour. |
 | 2 of 60 with sums | While nothing was saved, a replica sent three times its queries. | It took the aggregator's wait for a proof as loss. |
+| 1 of 60 with sums | A replica fetched one whole rollup twelve times, and never adopted it. | Its last request went out while it was backlogged, and so with a timeout of 500 ms. When the backlog ended it gave the rollup up after 150 ms, before it had asked again. |
 | 1 of 80, and 1 of 12 large | A fresh answer did not name a publisher that held counts back. | In the second, the reader had just installed a snapshot. |
 
 The mutant that forgets a wrapped total survived the change of timing, because no replica happened to change branches. Its script now forces that.

@@ -168,5 +168,19 @@ TEST(Sums, FloodsAreFlaggedWhileNoReadIsAnswered) {
   EXPECT_EQ(sim.service.figures.flags, 4);
 }
 
+TEST(Sums, AFetchThatBeganDuringABacklogGoesOnWhenThatEnds) {
+  SumsScript sim(with_sums(busy(small_plan(1), 5), 1));
+  int requests = 0;
+  sim.fabric.drop(to({kR0}) & of_kind({Kind::kRollup}));
+  sim.fabric.drop(of_kind({Kind::kPageRequest}) & [&requests](const Packet& /*packet*/) { return ++requests > 0; });
+  sim.hosts.process(kR0).set_backlogged(true);
+  ASSERT_TRUE(sim.run_until([&] { return requests > 0; }, 3s));
+  sim.hosts.process(kR0).set_backlogged(false);
+  const int before = requests;
+  sim.run_for(50ms);
+  EXPECT_GT(requests, before + 2);
+  sim.finish();
+}
+
 }  // namespace
 }  // namespace tallycast::sim

@@ -227,6 +227,9 @@ Time RollupIntake::poll(Duration timeout, Time now) {
     can_advance = can_advance || (is_repairing && assembly->head && !assembly->only_whole);
     // Several senders' rollups lead to much the same place, so only the oldest is fetched.
     if (is_repairing && (next == kNever || !assembly->head)) {
+      // The timeout is long while the node is backlogged. A wait that began then must not outlast its patience.
+      assembly->due =
+          std::min(assembly->due, now + std::max(timeout * (1 + (assembly->failures / 4)), sums::kBurstInterval));
       if (now >= assembly->due) {
         ask(*assembly, timeout, now);
       }
