@@ -70,9 +70,10 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [changing-prefixes](changing-prefixes.md) | A new prefix claims a spare key through the cluster, so that no key has two meanings. Its reuse of keys was **replaced** by renumbering. |
 | [renumbering](renumbering.md) | A key never changes its prefix while the cluster runs, and a stopped cluster is renumbered to make room. |
 | [guessing-less](guessing-less.md) | An input that can be read in two ways is refused, and a mirror is known by what it has carried. |
+| [whom-to-ban](whom-to-ban.md) | An address is banned on proof of its own rate, from the samples of all ingresses. |
 | [leases](leases.md) | Routes are a desired state that every actor announces, under a lease. |
 | [acting-once](acting-once.md) | A few actors recorded their bans in a replicated variable. **Replaced** by leases. |
-| [victims](victims.md) | Ingresses always keep a sample of packets, from which the actors name the victim. |
+| [victims](victims.md) | Ingresses always keep a sample of packets, from which the actors name the victim. Its bans by share were **replaced** by whom-to-ban. |
 
 ## The program
 
@@ -88,7 +89,8 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | file | decision |
 | --- | --- |
 | [simulator](simulator.md) | The simulator checks totals at every step, and mutants show that it can fail. |
-| [simulated-capacity](simulated-capacity.md) | Simulated processors, links and disks have finite rates, so that overload can be found. |
+| [simulated-capacity](simulated-capacity.md) | Simulated processors, links and disks have finite rates, so that overload can be found. **Partly replaced** by stricter-simulator. |
+| [stricter-simulator](stricter-simulator.md) | Every simulated datagram has a cost, and the bounds that had been eased are restored. |
 | [simulated-sums](simulated-sums.md) | Each answer from an aggregator is checked through the vector that it claims. |
 | [protocol-bugs](protocol-bugs.md) | Each bug of the protocol is listed, with what found it. |
 | [thirty-seeds](thirty-seeds.md) | Each seed that failed on 0.3.0 is traced to its cause, and kept as a script. |
