@@ -98,9 +98,22 @@ NodeStatus ReplicaProcess::status() const {
   return status;
 }
 
+void ReplicaProcess::note_unpublished(std::uint32_t variable, const Entry& entry) {
+  Shard& own = shards_[replica_->map().shard_of(variable, entry.key)];
+  own.last_complete = own.unpublished.empty() ? world_->now() : own.last_complete;
+  own.unpublished[{variable, entry.key}] += entry.counts;
+}
+
+Time ReplicaProcess::last_complete() const {
+  Time last = world_->now();
+  for (const Shard& own : shards_) {
+    last = own.unpublished.empty() ? last : std::min(last, own.last_complete);
+  }
+  return last;
+}
+
 void ReplicaProcess::add(std::uint32_t variable, const Entry& entry) {
-  last_complete_ = last_complete();
-  unpublished_[{variable, entry.key}] += entry.counts;
+  note_unpublished(variable, entry);
   replica_->add(variable, entry);
 }
 
@@ -108,8 +121,7 @@ bool ReplicaProcess::publish(const Entry& entry) {
   if (!replica_->publish(0, std::array{entry}, local_now())) {
     return false;
   }
-  last_complete_ = last_complete();
-  unpublished_[{0, entry.key}] += entry.counts;
+  note_unpublished(0, entry);
   return true;
 }
 
@@ -119,7 +131,8 @@ Counts ReplicaProcess::total(Key key) const {
 }
 
 bool ReplicaProcess::drained() const {
-  return unpublished_.empty() && std::ranges::all_of(shards_, [](const Shard& own) { return own.with_entries == 0; });
+  return std::ranges::all_of(shards_,
+                             [](const Shard& own) { return own.unpublished.empty() && own.with_entries == 0; });
 }
 
 Time ReplicaProcess::last_saved() const {
@@ -161,15 +174,16 @@ void ReplicaProcess::on_tick(Time /*due*/, Time /*now*/) {
 
 /// An update may have only a part of a key's counts, while the rest is held back.
 void ReplicaProcess::take_unpublished(const PublishedUpdate& update, const Entry& entry) {
-  const auto added = unpublished_.find(std::pair(update.variable, entry.key));
+  auto& unpublished = shards_[update.id.shard].unpublished;
+  const auto added = unpublished.find(std::pair(update.variable, entry.key));
   // Only the other variables' counts are large enough to wrap.
-  if (added == unpublished_.end() || (update.variable == 0 && (entry.counts.bytes > added->second.bytes ||
-                                                               entry.counts.packets > added->second.packets))) {
+  if (added == unpublished.end() || (update.variable == 0 && (entry.counts.bytes > added->second.bytes ||
+                                                              entry.counts.packets > added->second.packets))) {
     throw Violation("P6", "update {} has more than was added to key {}", name_of(update.id), raw(entry.key));
   }
   added->second += {-entry.counts.bytes, -entry.counts.packets};
   if (added->second == Counts{}) {
-    unpublished_.erase(added);
+    unpublished.erase(added);
   }
 }
 

@@ -37,8 +37,8 @@ class ReplicaProcess final : public Process, private Observer {
   [[nodiscard]] const Flags& flags() const { return flags_; }
   /// Whether all that was added is saved, by the checker's count.
   [[nodiscard]] bool drained() const;
-  /// When all that had been added was last published.
-  [[nodiscard]] Time last_complete() const { return unpublished_.empty() ? world_->now() : last_complete_; }
+  /// When all that had been added was last published, in the shard that has held counts back for longest.
+  [[nodiscard]] Time last_complete() const;
   /// In the shard that has waited longest.
   [[nodiscard]] Time last_saved() const;
   [[nodiscard]] Time last_published() const { return last_published_; }
@@ -60,6 +60,9 @@ class ReplicaProcess final : public Process, private Observer {
     /// The latest life that had published when this process started, and then its own.
     Life life{};
     Time last_saved = kLongAgo;
+    absl::flat_hash_map<std::pair<std::uint32_t, Key>, Counts> unpublished;
+    /// When that was last empty.
+    Time last_complete;
     std::deque<Unsaved> unsaved;
     std::size_t with_entries = 0;
   };
@@ -69,6 +72,7 @@ class ReplicaProcess final : public Process, private Observer {
   /// The shard's part of ask().
   Freshness ask(std::uint8_t in_shard);
   [[nodiscard]] Topic local_topic(std::uint8_t in_shard, Topic topic) const;
+  void note_unpublished(std::uint32_t variable, const Entry& entry);
   void take_unpublished(const PublishedUpdate& update, const Entry& entry);
   void on_tick(Time due, Time now) override;
   void on_published(const PublishedUpdate& update) override;
@@ -89,9 +93,7 @@ class ReplicaProcess final : public Process, private Observer {
   Flags flags_;
   std::optional<detect::Detector> detector_;
   Time ticked_;
-  Time last_complete_;
   Time last_published_ = kLongAgo;
-  absl::flat_hash_map<std::pair<std::uint32_t, Key>, Counts> unpublished_;
 };
 
 }  // namespace tallycast::sim
