@@ -42,7 +42,7 @@ that hold counts are slowed, and the ordinary load allows for entries that take 
 **Which links.** The fast lane asks for the highest class, so three runs in five have links that honour it, with queues of 10 or 40 ms. The others
 have one queue of 5 ms. Flags are owed in time under a spray on both. A long queue with no classes is a scripted test.
 
-**Holding back.** Two seeds of 180 said that a publisher which held counts back was not named. Its two shards had held back in turn, each for a few ticks, so the check is now for each shard.
+**Holding back.** One seed said that a publisher which held counts back was not named. Its two shards had held back in turn, each for a few ticks, so the check is now for each shard.
 
 **What P9 must say.** We first demanded a sure rate above every flood that was not flagged in time. But that rate is for flags that come at all, so for
 a late one the cause is enough. We also demanded a report of delays from 24 ms. P8 counts those as distance, and they are reported from 30.
@@ -58,7 +58,7 @@ a late one the cause is enough. We also demanded a report of delays from 24 ms. 
 | 3 of 80 overloads | At 15% loss a witness sent three times its acknowledgments. | Some node was always asking for a detour. |
 | 2 of 60 with sums | While nothing was saved, a replica sent three times its queries. | It took the aggregator's wait for a proof as loss. |
 | 1 of 60 with sums | A replica fetched one whole rollup twelve times, and never adopted it. | Its last request went out while it was backlogged, and so with a timeout of 500 ms. When the backlog ended it gave the rollup up after 150 ms, before it had asked again. |
-| 1 of 12 large | A fresh answer did not name a publisher that held counts back. | The reader had just installed a snapshot, which does not say who does. |
+| 1 of 12 large | A fresh answer did not name a publisher that held counts back. | Not traced. The reader had just installed a snapshot, and the cluster had two shards. |
 
 The mutant that forgets a wrapped total survived the change of timing, because no replica happened to change branches. Its script now forces that.
 
