@@ -26,6 +26,7 @@ class DetectionFaults(Faults):
             self.aggregators_restarted_unsaved,
             self.switches_restarted_unsaved,
             self.one_of_each_left,
+            self.every_leaf_down,
             self.long_outages,
             self.replica_deaf,
             self.deaf_through_restart,
@@ -90,6 +91,11 @@ class DetectionFaults(Faults):
         for shard in range(cluster.shards):
             doomed += self.shuffled(cluster.aggregators, shard)[1:]
         await self.flood_throughout(self.kill(doomed), cluster.replicas)
+
+    async def every_leaf_down(self) -> None:
+        """Detection needs only a switch."""
+        if self.cluster.leaves:
+            await self.flood_throughout(self.take_down(self.cluster.leaves), self.cluster.replicas)
 
     async def long_outages(self) -> None:
         """Long enough for every subscription to lapse, and for every retry to back off."""
