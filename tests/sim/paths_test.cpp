@@ -53,6 +53,25 @@ TEST_P(OnePath, AReplicaThatCannotReachTheWitnessesSwitchStaysFreshThoughItsLeaf
   EXPECT_TRUE(sim.fresh(kR0));
 }
 
+TEST_P(OnePath, WhatTheNeighboursHaveDroppedIsNotLeftToThemToFetch) {
+  Plan plan = plan_for(10);
+  plan.cluster.leaves.resize(1);
+  plan.cluster.tuning.replica_retain_bytes = 4096;
+  plan.cluster.tuning.repair_by_sequence = false;
+  Script sim(std::move(plan));
+  const Fabric::RuleId deaf = sim.fabric.drop(of_kind({Kind::kUpdate, Kind::kProgress}) & to({kR1}));
+  sim.run_for(40ms);
+  sim.fabric.lift(deaf);
+  // A loss that all share makes the first neighbour fetch for the others, who then wait for it to fetch more.
+  const Fabric::RuleId shared = sim.fabric.drop(updates_of(kR2) & of_kind({Kind::kUpdate}) & to({kL0}));
+  const Fabric::RuleId unasked = sim.fabric.drop(of_kind({Kind::kRepairRequest}) & from({kR1}));
+  sim.run_for(20ms);
+  sim.fabric.lift(shared);
+  sim.run_for(5ms);
+  sim.fabric.lift(unasked);
+  EXPECT_TRUE(sim.run_until([&] { return sim.fresh(kR1); }, 35ms));
+}
+
 TEST_P(OnePath, APublisherWhoseHostIsOftenBusyStillDrainsWhileItsTrafficGoesOn) {
   Plan plan = plan_for(2);
   plan.cluster.variables[0].keys = 20'000;

@@ -61,6 +61,8 @@ struct alignas(64) Stream {
     /// Requests since it last advanced, and answers that say that the body is gone.
     unsigned attempts = 0;
     unsigned gone = 0;
+    /// A neighbour has had it and dropped it, so none will fetch it for the others.
+    bool gone_nearby = false;
     /// A node that said it has what is wanted.
     std::optional<NodeId> source;
   } repair;

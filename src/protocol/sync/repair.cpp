@@ -105,6 +105,7 @@ void Repairer::on_gone(NodeId from, const Gone& gone, Time now) {
       Stream::Repair& repair = stream->repair;
       repair.gone += role_of(from) == Role::kWitness ? 1 : 0;
       repair.gone += repair.attempts > kAttemptsAtWitnesses ? 1 : 0;
+      repair.gone_nearby = repair.gone_nearby || peers_->is_neighbour(from);
       // A neighbour's snapshot does not cross the link, and after this long no flag is left to save by repair.
       repair.gone += peers_->is_neighbour(from) && now - repair.since > timers::kPathDead ? 1 : 0;
     }
@@ -170,7 +171,7 @@ Time Repairer::suppressed_until(const Stream& stream) const {
   const Duration answer = std::max(link_->timeout(), link_->last_round_trip());
   const Duration wait = (2 * timers::kReordering) + (answer * std::min(peers_->rank(), kMostRanks));
   // A neighbour that has been seen to fetch may be backing off on a full link, which is no reason to fetch as well.
-  const Duration backoff = peers_->rank() > 0 ? timers::kMostBackoff : Duration{};
+  const Duration backoff = peers_->rank() > 0 && !stream.repair.gone_nearby ? timers::kMostBackoff : Duration{};
   return std::max(stream.repair.since, shared_repair_at_ + backoff) + wait;
 }
 
