@@ -14,6 +14,12 @@ constexpr Duration kOutOfStep = 50ms;
 
 bool is_among(const auto& kinds, Kind kind) { return std::ranges::count(kinds, kind) > 0; }
 
+/// A rollup's page that passes no switch has been asked for.
+bool is_answer(const Packet& packet) {
+  const Kind kind = packet.frame().kind();
+  return is_among(kAnswers, kind) || (kind == Kind::kRollup && !is_fabric(packet.from) && !is_fabric(packet.to));
+}
+
 }  // namespace
 
 double Census::Sent::unpaced() const {
@@ -25,16 +31,16 @@ double Census::Sent::unpaced() const {
   return others + std::max(0.0, requests - answers_received);
 }
 
-void Census::on_sent(NodeId from, Kind kind) {
+void Census::on_sent(const Packet& packet) {
   // An answer is counted against the node that asked for it.
-  if (since_ != kNever && !is_fabric(from) && !is_among(kAnswers, kind) && kind != Kind::kReply) {
-    ++sent_[from].by_kind[kind];
+  if (since_ != kNever && !is_fabric(packet.from) && !is_answer(packet) && packet.frame().kind() != Kind::kReply) {
+    ++sent_[packet.from].by_kind[packet.frame().kind()];
   }
 }
 
-void Census::on_delivered(NodeId to, Kind kind) {
-  if (since_ != kNever && !is_fabric(to) && is_among(kAnswers, kind)) {
-    ++sent_[to].answers_received;
+void Census::on_delivered(const Packet& packet) {
+  if (since_ != kNever && !is_fabric(packet.to) && is_answer(packet)) {
+    ++sent_[packet.to].answers_received;
   }
 }
 

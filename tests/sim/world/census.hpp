@@ -11,8 +11,8 @@ namespace tallycast::sim {
 /// their own answers. Switches and leaves are not counted, since they only copy and answer what others send.
 class Census {
  public:
-  void on_sent(NodeId from, Kind kind);
-  void on_delivered(NodeId to, Kind kind);
+  void on_sent(const Packet& packet);
+  void on_delivered(const Packet& packet);
 
   /// Begins a new count.
   void begin(Time now);

@@ -109,7 +109,7 @@ void Hosts::kill_zombie(NodeId node) {
 
 void Hosts::deliver(const Packet& packet) {
   const Host& host = hosts_.at(raw(packet.to));
-  world_->census.on_delivered(packet.to, packet.frame().kind());
+  world_->census.on_delivered(packet);
   if (host.zombie != nullptr && host.zombie->awake() && world_->dice.chance(host.zombie_share)) {
     host.zombie->deliver(packet);
   } else if (host.process != nullptr) {

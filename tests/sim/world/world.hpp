@@ -52,10 +52,11 @@ struct World {
     if (datagram.size() > kMaxDatagram) {
       throw Violation("bounds", "{} sends a datagram of {} bytes", name_of(from), datagram.size());
     }
-    census.on_sent(from, Frame(datagram).kind());
     auto owner = std::make_shared<const Buffer>(datagram.begin(), datagram.end());
     const Bytes bytes = *owner;
-    fabric.send({from, addressee(to, datagram), bytes, std::move(owner)});
+    const Packet packet{from, addressee(to, datagram), bytes, std::move(owner)};
+    census.on_sent(packet);
+    fabric.send(packet);
   }
 
   /// Prints a line of the story, if it is being told.
