@@ -59,10 +59,19 @@ six samples behind.
 The same test on the whole prefix keeps an attack open when sparse samples let its alert lapse, so the history has one attack.
 In 0.3.0, four times the limit at 1 in 4,096, with a hold of 20 ms and no linger, was banned eight times in about 8 s.
 
+The rate for scripts comes from the packets' times. It read 7,168 for 12,000 in one run under a sanitizer, probably because an ingress was late,
+so it now leaves out whatever is newer than the slowest ingress's answer.
+
 ## Prefixes, and counts with no packets
 
 A prefix is proved like an address, from the traffic of those addresses that do not seem to be over the limit themselves. Without
 that exclusion the prefix, which has the neighbours' traffic too, is always proved a little before its victim.
+
+The first version of this had two faults. Under a sanitizer, a host at six times the limit inside a spread flood was not banned. With answers
+held for 700 ms in simulated time the same happened, and in another scene its /25 was banned: a victim whose evidence is late seems light, and
+each proof of the prefix then erased that evidence. Now nothing is erased, and the packets' own times must show no victim either. The test for that
+found the second fault. A flood that swept a prefix was never banned, because the kept packets covered only the addresses that were left out.
+A thin sample of older packets is now kept too.
 
 Counts from the library have no address. They are proved from the totals, for a tracked address or where `ban_prefixes` is set, and only
 when they are more than twice what the ingresses sampled. Feeding `/v1/publish` to the sampler would have been simpler, but leaves the

@@ -237,11 +237,12 @@ def test_sflow_bans_the_victim_and_not_the_prefix_that_is_busy_around_it(exporti
 
 
 def test_samples_that_an_exporter_sends_in_batches_are_no_flood(exporting, log):
-    cluster, exporter = exporting(log.rules("pps = 20000"))
+    cluster, prompt, batching = exporting(log.rules("pps = 20000"), at=(2, 3))
+    flows = {to(VICTIM): 100_000}
     # Each batch has 1.6 s of the limit for the neighbour.
-    flows = {to(NEIGHBOUR): 16_000, to(VICTIM): 100_000}
-    with exporter.running(flows, 256, every_s=2):
+    with prompt.running(flows, 256), batching.running({to(NEIGHBOUR): 16_000}, 64, every_s=2):
         eventually(log.named)
+        eventually(lambda: cluster.replicas[3].metric("traffic_matched_packets") > 80_000)
         flows[to(LAST)] = 100_000
         assert log.banned_before_last() == [VICTIM]
 
@@ -295,7 +296,8 @@ def test_a_script_is_told_the_victims_own_rate(up, tmp_path, log):
     script = tmp_path / "notify"
     script.write_text(f'#!/bin/sh\necho "$@" >> {tmp_path}/told\n')
     script.chmod(0o755)
-    packets = stream(to(VICTIM), 12_000, 1, 3) + stream(to(NEIGHBOUR), 1500, 0, 3)
+    # One source, so that the rate does not depend on whether the replicas start the capture together.
+    packets = stream(lambda i: udp(VICTIM, 123), 12_000, 1, 3) + stream(to(NEIGHBOUR), 1500, 0, 3)
     replay(up, tmp_path, packets, log.rules("pps = 2000", more=f'[actions.script]\npath = "{script}"\n'))
     address, _, rate, verb = eventually(
         lambda: (tmp_path / "told").exists() and (tmp_path / "told").read_text().split()

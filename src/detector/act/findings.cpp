@@ -15,11 +15,13 @@ using Seconds = std::chrono::duration<double>;
 constexpr double kFloodLevel = 0.8;
 constexpr std::size_t kSamplesForVictim = 4;
 constexpr std::size_t kSamplesForField = 3;
+constexpr std::size_t kSamplesForRate = 16;
 constexpr double kLeastShownField = 0.02;
 /// A filter names a port only if that takes this much of the flood, so that a few filters can take all of it.
 constexpr double kLeastFilteredField = 0.2;
 /// What is left after a filter may be the victim's own clients, so it must be well proved to be over the limit.
 constexpr double kSurpriseOfRest = 12;
+constexpr double kSurpriseOfVictim = 2;
 constexpr double kNearlyAll = 0.9;
 constexpr std::size_t kMostShown = 16;
 
@@ -134,6 +136,17 @@ Span span_of(std::span<const Sample> flood) {
   return {flood.front().time - std::max(*usual, Duration(1)), flood.back().time, load_of(flood)};
 }
 
+// The first tick only marks the start, because the flood began at some point inside it.
+std::optional<detect::Rate> rate_of(std::span<const Sample> flood, Time heard_until) {
+  const auto first = std::ranges::upper_bound(flood, flood.front().time, {}, &Sample::time);
+  const std::span<const Sample> timed(first,
+                                      std::ranges::upper_bound(first, flood.end(), heard_until, {}, &Sample::time));
+  if (timed.size() < kSamplesForRate) {
+    return std::nullopt;
+  }
+  return load_of(timed).rate_over(timed.back().time - flood.front().time);
+}
+
 Findings describe(std::span<const Sample> flood, const detect::Rate& limit) {
   const Span span = span_of(flood);
   const double total = span.load.seconds_at(limit);
@@ -146,6 +159,14 @@ Findings describe(std::span<const Sample> flood, const detect::Rate& limit) {
     }
   }
   return findings;
+}
+
+bool has_victim(std::span<const Sample> flood, const detect::Rate& limit, Time known) {
+  const Address busiest = parts_by(weigh(flood, limit), &Seen::destination).front().first;
+  std::vector<Sample> own;
+  std::ranges::copy_if(flood, std::back_inserter(own), [&](const Sample& one) { return one.destination() == busiest; });
+  const Span span = span_of(flood_in(own, limit));
+  return span.load.surprise(limit, std::max(flood.back().time, known) - span.begin) > kSurpriseOfVictim;
 }
 
 // It must hold the address in the middle of the traffic.

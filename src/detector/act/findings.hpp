@@ -40,7 +40,12 @@ std::span<const ingest::Sample> flood_in(std::span<const ingest::Sample> samples
 
 /// The flood's traffic, and about when it passed.
 Span span_of(std::span<const ingest::Sample> flood);
+/// Leaves out what came after `heard_until`, since some ingress's share of that is missing. Empty if too little is
+/// left.
+std::optional<detect::Rate> rate_of(std::span<const ingest::Sample> flood, Time heard_until);
 Findings describe(std::span<const ingest::Sample> flood, const detect::Rate& limit);
+/// Whether the busiest address, from the start of its own flood until `known`, is over the limit by itself.
+bool has_victim(std::span<const ingest::Sample> flood, const detect::Rate& limit, Time known);
 /// The narrowest prefix that takes nearly all of the flood, and enough of it to be over the limit.
 ingest::Prefix narrowest(std::span<const ingest::Sample> flood, const detect::Rate& limit);
 /// `filters`, and further kinds to drop until what is left is under the limit. Empty if only a blackhole will do that.

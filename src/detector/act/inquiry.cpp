@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <ranges>
+#include <set>
 
 namespace tallycast::act {
 namespace {
@@ -20,6 +21,7 @@ constexpr Duration kLateAnswer = std::chrono::seconds(1);
 /// Samples older than this no longer describe the flood, unless there are hardly any others.
 constexpr Duration kSamplesLast = std::chrono::seconds(2);
 constexpr std::size_t kFewSamples = 64;
+constexpr Duration kOlderGap = milliseconds(2);
 /// The share of the allowance from which a proof is near, and the surprise that tells that from one heavy sample.
 constexpr double kNearProof = 0.2;
 constexpr double kSurpriseOfHurry = 3;
@@ -85,6 +87,7 @@ void Inquiry::flagged(Time time) {
 std::vector<Conviction> Inquiry::judge(const Look& look) {
   const auto& [limit, period] = terms_.allowance;
   std::ranges::stable_sort(samples_, {}, &Sample::time);
+  heard_until_ = look.heard_until;
   const Time known = std::max(look.heard_until, look.now - kLateAnswer);
   std::vector<Conviction> convictions;
   in_a_hurry_ = false;
@@ -101,7 +104,7 @@ std::vector<Conviction> Inquiry::judge(const Look& look) {
     judge_spread(look.now);
   }
   if (wants_counts() && look.heard_until > started_) {
-    judge_counts(look.heard_until);
+    judge_counts();
   }
   report(spread_, known, convictions);
   report(counts_, known, convictions);
@@ -123,23 +126,27 @@ void Inquiry::judge_address(const Address& address, Suspect& suspect) {
 // Leaves out every address that seems to be over the limit by itself, or its neighbours would be banned with it.
 void Inquiry::judge_spread(Time now) {
   const detect::Rate& limit = terms_.allowance.limit;
-  std::map<Address, Suspect*> apart;
+  std::set<Address> apart;
   Evidence together = spread_.evidence;
-  for (auto& [address, suspect] : addresses_) {
+  for (const auto& [address, suspect] : addresses_) {
     if (suspect.flood || suspect.evidence.excess(limit, now - grain()) > 0) {
-      apart[address] = &suspect;
+      apart.insert(address);
     } else {
       together.add(suspect.evidence);
     }
   }
+  together.forget(spread_judged_until_);
   std::optional<Evidence::Flood> flood = spread_.flood;
   if (!together.follow(terms_.allowance, flood)) {
     return;
   }
-  std::vector<Sample> packets = filtered(samples_, [&](const Address& address) { return !apart.contains(address); });
-  std::erase_if(packets, [&](const Sample& sample) { return sample.time < flood->lead.begin; });
+  std::vector<Sample> packets(older_samples_.begin(), older_samples_.end());
+  packets.insert(packets.end(), samples_.begin(), samples_.end());
+  std::erase_if(packets, [&](const Sample& sample) { return apart.contains(sample.destination()); });
+  std::ranges::stable_sort(packets, {}, &Sample::time);
   const std::span<const Sample> stretch = flood_in(packets, limit);
-  if (stretch.size() < kFewSamples / 2) {
+  // A slow answer stretches the spans of a victim until it seems light, but not the times of its packets.
+  if (stretch.size() < kFewSamples / 2 || has_victim(stretch, limit, std::min(heard_until_, samples_.back().time))) {
     return;
   }
   Prefix prefix = narrowest(stretch, limit);
@@ -150,15 +157,12 @@ void Inquiry::judge_spread(Time now) {
     return;
   }
   spread_.flood = flood;
-  spread_.evidence.forget(flood->last_over);
-  for (auto& [address, suspect] : addresses_) {
-    suspect.evidence.forget(apart.contains(address) ? Time::min() : flood->last_over);
-  }
+  spread_judged_until_ = flood->last_over;
   convict(spread_, prefix, packets);
 }
 
-void Inquiry::judge_counts(Time heard_until) {
-  for (; !gains_.empty() && gains_.front().end <= heard_until; gains_.erase(gains_.begin())) {
+void Inquiry::judge_counts() {
+  for (; !gains_.empty() && gains_.front().end <= heard_until_; gains_.erase(gains_.begin())) {
     counts_.evidence.add(gains_.front(), grain());
     counted_ += gains_.front().load;
   }
@@ -184,8 +188,12 @@ void Inquiry::convict(Suspect& suspect, const Prefix& prefix, std::span<const Sa
   const bool is_new = !suspect.conviction || suspect.conviction->prefix != prefix;
   if (is_new) {
     // Packets date a flood to the tick, while the spans of its proof reach back into the traffic before it.
-    const Span span = stretch.size() >= kSamplesPerAddress ? span_of(stretch) : suspect.flood->lead;
-    suspect.conviction = {.prefix = prefix, .rate = span.load.rate_over(span.end - span.begin)};
+    const Span& lead = suspect.flood->lead;
+    detect::Rate rate = lead.load.rate_over(lead.end - lead.begin);
+    if (!stretch.empty()) {
+      rate = rate_of(stretch, heard_until_).value_or(rate_of(stretch, Time::max()).value_or(rate));
+    }
+    suspect.conviction = {.prefix = prefix, .rate = rate};
   }
   Conviction& conviction = *suspect.conviction;
   conviction.last_over = suspect.flood->last_over;
@@ -209,6 +217,15 @@ void Inquiry::report(Suspect& suspect, Time now, std::vector<Conviction>& convic
   }
 }
 
+void Inquiry::keep_some(std::span<const Sample> dropped) {
+  const Time last = older_samples_.empty() ? dropped.front().time : older_samples_.back().time;
+  const auto wanted = static_cast<std::size_t>(std::max<Duration::rep>((dropped.back().time - last) / kOlderGap, 1));
+  const std::size_t stride = std::max<std::size_t>(dropped.size() / wanted, 1);
+  for (std::size_t i = stride / 2; i < dropped.size(); i += stride) {
+    older_samples_.emplace_back(dropped[i]).packets *= stride;
+  }
+}
+
 void Inquiry::make_room(const Look& look) {
   std::vector<std::pair<double, Address>> unproved;
   for (auto& [address, suspect] : addresses_) {
@@ -228,6 +245,13 @@ void Inquiry::make_room(const Look& look) {
   std::erase_if(gains_, [&](const Span& gain) { return gain.end < look.now - kSamplesLast; });
   const auto recent = std::ranges::lower_bound(samples_, look.now - kSamplesLast, {}, &Sample::time);
   const std::size_t kept = std::min(std::max<std::size_t>(samples_.end() - recent, kFewSamples), look.room);
+  if (terms_.may_ban_prefix && samples_.size() > kept) {
+    keep_some(std::span(samples_).first(samples_.size() - kept));
+  }
+  while (!older_samples_.empty() &&
+         (older_samples_.size() > look.room / 2 || older_samples_.front().time < look.now - kSamplesLast)) {
+    older_samples_.pop_front();
+  }
   if (samples_.size() > kept) {
     samples_.erase(samples_.begin(), samples_.end() - static_cast<std::ptrdiff_t>(kept));
     has_all_samples_ = false;

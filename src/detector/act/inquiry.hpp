@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
@@ -101,20 +102,23 @@ class Inquiry {
 
   void judge_address(const ingest::Address& address, Suspect& suspect);
   void judge_spread(Time now);
-  void judge_counts(Time heard_until);
+  void judge_counts();
   /// Starts or renews the suspect's conviction, whose flood has just moved on. `packets` are a sample of that flood.
   void convict(Suspect& suspect, const ingest::Prefix& prefix, std::span<const ingest::Sample> packets) const;
   void report(Suspect& suspect, Time now, std::vector<Conviction>& convictions) const;
+  void keep_some(std::span<const ingest::Sample> dropped);
   [[nodiscard]] Duration grain() const;
 
   ingest::Prefix tracked_;
   Terms terms_;
   Time started_;
+  Time heard_until_;
 
   Suspect whole_;
   std::map<ingest::Address, Suspect> addresses_;
   /// Its evidence is what no address of `addresses_` has, and its flood is the one that is spread over many.
   Suspect spread_;
+  Time spread_judged_until_;
   /// The traffic by the totals, which also have what was published with no packets.
   Suspect counts_;
   /// Gains whose packets may be yet to come.
@@ -128,6 +132,8 @@ class Inquiry {
 
   /// The newest, in order of time after a judge().
   std::vector<ingest::Sample> samples_;
+  /// A few of those that had to make room. They show how far a flood that sweeps a prefix has gone.
+  std::deque<ingest::Sample> older_samples_;
   bool has_all_samples_ = true;
   std::shared_ptr<const Findings> findings_ = std::make_shared<const Findings>();
   std::optional<Time> first_found_;

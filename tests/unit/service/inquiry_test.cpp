@@ -76,7 +76,7 @@ class Scene {
         cursors[i] = reply.cursor;
         inquiry.hear(std::move(reply.testimonies.at(0).second));
       }
-      look(inquiry, alert, now);
+      look(inquiry, alert, now + lateness);
       interval = inquiry.in_a_hurry() ? 20ms : std::min<Duration>(2 * interval, 100ms);
       due = now + interval;
     }
@@ -95,6 +95,8 @@ class Scene {
   /// An exporter sends its samples this often.
   Duration batch = kTick;
   Duration round_trip = 2ms;
+  /// How long an answer waits for the actor.
+  Duration lateness{};
   Duration window = 20ms;
   Policy policy{.limit = {.bits_per_s = 60e6, .packets_per_s = 10'000}};
   ActionConfig config;
@@ -171,6 +173,20 @@ TEST(Inquiry, ABusyNeighbourOfTheVictimIsNeitherBannedNorNamed) {
   ASSERT_EQ(scene.findings.victims.size(), 1U);
   EXPECT_EQ(scene.findings.victims[0].address.to_string(), "192.0.2.7");
   EXPECT_EQ(scene.findings.kinds.at(0).kind, (TrafficKind{.protocol = 6, .tcp_flags = 0x02}));
+}
+
+TEST(Inquiry, AShortFloodIsNotBlamedOnABusyNeighbour) {
+  for (unsigned seed = 0; seed < 100; ++seed) {
+    Scene scene(seed);
+    scene.ingresses = 1;
+    scene.sampling = 50;
+    scene.policy.limit = kHighLimit;
+    scene.flows = {{9, 9, 50'000, 0s, 2s, kHttps}, {7, 7, 200'000, 700ms, 730ms}};
+    scene.run(720ms, 1200ms);
+    ASSERT_EQ(scene.findings.victims.at(0).address.to_string(), "192.0.2.7") << seed;
+    ASSERT_EQ(scene.findings.kinds.at(0).kind.source_port, 123) << seed;
+    ASSERT_THAT(scene.names(), IsEmpty());
+  }
 }
 
 TEST(Inquiry, AnAddressJustUnderTheLimitIsNeverBannedAndOneJustOverItIs) {
@@ -400,6 +416,36 @@ TEST(Inquiry, AVictimInsideASpreadFloodThatMayNotBeBannedIs) {
   scene.flows = {{0, 255, 200'000, 0s, 2s}, {7, 7, 60'000, 1s, 2s}};
   scene.run(10ms, 2s);
   EXPECT_THAT(scene.names(), ElementsAre(kVictim));
+}
+
+TEST(Inquiry, AFloodThatSweepsAPrefixOrIsSparselySampledIsASpreadOne) {
+  Scene sweep;
+  for (unsigned host = 0; host < 64; ++host) {
+    sweep.flows.push_back({host, host, 100'000, 30ms * host, 30ms * (host + 1)});
+  }
+  Scene sparse;
+  sparse.sampling = 4096;
+  sparse.policy.limit = kHighLimit;
+  sparse.flows = {{0, 15, 400'000, 0s, 2s}};
+  for (Scene* scene : {&sweep, &sparse}) {
+    scene->policy.ban_prefixes = true;
+    scene->run(10ms, 2s);
+    EXPECT_THAT(scene->names(), testing::Contains(scene == &sweep ? "192.0.2.0/26" : "192.0.2.0/28"));
+  }
+}
+
+TEST(Inquiry, ASlowAnswerDoesNotMakeAVictimPartOfASpreadFlood) {
+  for (const double spread_per_s : {7000, 40'000}) {
+    for (const bool is_far : {false, true}) {
+      Scene scene;
+      (is_far ? scene.round_trip : scene.lateness) = 700ms;
+      scene.policy.ban_prefixes = true;
+      scene.config.exabgp.shortest_v4 = spread_per_s > 10'000 ? 28 : 24;
+      scene.flows = {{0, 255, spread_per_s, 0s, 3s}, {7, 7, 40'000, 1500ms, 3s}};
+      scene.run(10ms, 3s);
+      EXPECT_THAT(scene.names(), ElementsAre(kVictim)) << spread_per_s << " " << is_far;
+    }
+  }
 }
 
 TEST(Inquiry, NothingIsBannedForAlertOnlyOrUnderTheDefaultRoute) {
