@@ -156,10 +156,11 @@ struct SignalHealth {
   double loss = 0;
   /// Nothing has come from these for 300 ms, or nothing in time, so their traffic is in no rate.
   SomeReplicas silent;
-  /// The traffic of these went unseen for over 30 ms longer than a tick, and `delay` is the longest such time.
+  /// The traffic of these went unseen for over 30 ms longer than a tick, or their ticks are often long. `delay` is the
+  /// longest such time.
   SomeReplicas late;
   Duration delay{};
-  /// Zero, unless a tick was itself that late. Its counts are spread over all of it, which thins a short flood.
+  /// Zero, unless some of their ticks were long. A tick's counts are spread over all of it, which thins a short flood.
   Duration longest_tick{};
 };
 

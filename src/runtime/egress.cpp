@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "runtime/scheduling.hpp"
-
 namespace tallycast {
 namespace {
 
@@ -44,7 +42,7 @@ std::vector<std::shared_ptr<const Fanout>> EgressQueue::take() {
   return std::exchange(waiting_, {});
 }
 
-Egress::Egress(const Socket& socket, unsigned threads, Queue lane)
+Egress::Egress(const Socket& socket, unsigned threads, Queue lane, Urgency urgency)
     : socket_(&socket),
       own_sender_(socket.open_sender(lane)),
       own_batch_(socket, own_sender_),
@@ -55,8 +53,10 @@ Egress::Egress(const Socket& socket, unsigned threads, Queue lane)
     queues.lanes.assign(lanes_, {EgressQueue(is_paced ? EgressLimits{} : EgressLimits{.delay = kLongestPause})});
   }
   for (unsigned index = 0; index < threads; ++index) {
-    threads_.emplace_back(
-        [this, sender = socket.open_sender(lane)](const std::stop_token& stop) { run(sender, stop); });
+    threads_.emplace_back([this, urgency, sender = socket.open_sender(lane)](const std::stop_token& stop) {
+      prefer_this_thread(urgency);
+      run(sender, stop);
+    });
   }
 }
 
@@ -106,7 +106,6 @@ Egress::Class* Egress::most_urgent() {
 }
 
 void Egress::run(const Descriptor& sender, const std::stop_token& stop) {
-  prefer_this_thread(Urgency::kSwitch);
   SendBatch batch(*socket_, sender);
   std::unique_lock lock(mutex_);
   while (has_work_.wait(lock, stop, [this] { return most_urgent() != nullptr; })) {

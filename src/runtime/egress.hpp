@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "protocol/state/metrics.hpp"
+#include "runtime/scheduling.hpp"
 #include "runtime/udp.hpp"
 
 namespace tallycast {
@@ -41,7 +42,7 @@ class EgressQueue {
 class Egress {
  public:
   /// With no threads, the caller's own does the sending.
-  Egress(const Socket& socket, unsigned threads, Queue lane = Queue::kUrgent);
+  Egress(const Socket& socket, unsigned threads, Queue lane = Queue::kUrgent, Urgency urgency = Urgency::kSwitch);
 
   /// Call start() after the last push of a turn. Only then are as many threads woken as the work needs.
   void push(Fanout fanout, Metrics& metrics);

@@ -26,14 +26,14 @@ Loop::Loop(Socket& socket, Queue queue, std::optional<unsigned> egress_threads, 
       work_(&work),
       wake_(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot make an eventfd")),
       inbox_(socket, is_fast() ? Touch::kLater : Touch::kNow),
-      outbox_(socket, queue) {
-  if (egress_threads) {
-    egress_.emplace(socket, *egress_threads, queue);
-  }
-}
+      outbox_(socket, queue),
+      egress_threads_(egress_threads) {}
 
 void Loop::start(Urgency urgency) {
   if (!thread_.joinable()) {
+    if (egress_threads_) {
+      egress_.emplace(*socket_, *egress_threads_, queue_, urgency);
+    }
     thread_ = std::jthread([this, urgency](const std::stop_token& stop) {
       prefer_this_thread(urgency);
       run(stop);

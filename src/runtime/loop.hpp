@@ -71,6 +71,7 @@ class Loop final : public Network {
   Descriptor wake_;
   Inbox inbox_;
   Outbox outbox_;
+  std::optional<unsigned> egress_threads_;
   std::optional<Egress> egress_;
   /// The last turn left datagrams in the socket.
   bool unfinished_ = false;

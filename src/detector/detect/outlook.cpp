@@ -55,12 +55,13 @@ void add_health(NodeStatus& status, const RateCoverage& coverage, const RuleTabl
                   Counts{});
   }
   if (health.longest_tick > Duration{}) {
-    const double thinned = std::chrono::duration<double>(health.longest_tick) / kShortestFlood;
+    // At worst the flood lies half in each of two ticks.
+    const double thinned = 2.0 * health.longest_tick / kShortestFlood;
     status.weaken("long_ticks",
                   fmt::format("The ticks of {} are held up, so floods there are flagged late and short ones are "
-                              "thinned. Check for a CPU quota or a lack of cores.",
+                              "thinned. Check for a CPU quota, a lack of cores, or a long tick_ms.",
                               describe(health.late, name)),
-                  excess(rules, 1 + (sure * thinned)));
+                  excess(rules, std::max(sure * thinned, 2.0)));
   } else if (health.late.count > 0) {
     status.weaken(
         "late_signals",

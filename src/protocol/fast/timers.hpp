@@ -34,5 +34,7 @@ inline constexpr Duration kTooOld = 650ms;
 inline constexpr Duration kTooLong = 300ms;
 /// Lists say for this long that signals were late, so that every replica hears of it.
 inline constexpr Duration kLatenessShown = 1s;
+/// Lateness that comes again within this time is taken to recur, and is reported throughout.
+inline constexpr Duration kRecurrence = 3s;
 
 }  // namespace tallycast::timers

@@ -20,6 +20,10 @@ constexpr Duration kIgnoredDifference = 500us;
 constexpr Duration kMostSlewed = 5ms;
 /// At each review, so that the loss is that of about the last second.
 constexpr double kLossKept = 0.95;
+/// A tick that is longer than this can spread the shortest flood that is promised a flag under its limit. Any host has
+/// one now and then, so they are reported once they fill this much of the last second.
+constexpr Duration kThinningTick = 17ms;
+constexpr Duration kOftenThinned = 200ms;
 
 Time end_of(const TickLabel& label, Duration offset) { return Time(microseconds(label.end_us) + offset); }
 
@@ -40,14 +44,6 @@ void Reception::Cut::note(std::uint8_t rank, float share) {
   of_last = rank >= std::bit_width(ranks) ? share : of_last;
   ranks |= std::uint64_t{1} << rank;
 }
-
-void Reception::Worst::note(Duration next, Time now) {
-  if (next >= get(now)) {
-    *this = {next, now};
-  }
-}
-
-Duration Reception::Worst::get(Time now) const { return now - at <= timers::kLatenessShown ? value : Duration{}; }
 
 std::span<const Reception::Block> Reception::receive(const Signal& signal, const SignalArrival& arrival,
                                                      const Rate& limit) {
@@ -169,11 +165,17 @@ void Reception::note_delay(Ingress& ingress, const TickLabel& label, std::uint64
   const Duration gap = skipped > kTicksRepeated ? usual * static_cast<std::int64_t>(skipped) : Duration{};
   const Time end = end_of(label, ingress.offset);
   if (!is_usable(span, end, now)) {
-    ingress.unseen_at = now;
-  } else if (const Duration delay = now - end + span - usual + gap; delay > timers::kLateSignal) {
-    ingress.late_at = now;
-    delay_.note(delay, now);
-    longest_tick_.note(span - usual > timers::kLateSignal ? span : Duration{}, now);
+    ingress.unseen.note(span, now);
+    return;
+  }
+  if (const Duration delay = now - end + span - usual + gap; delay > timers::kLateSignal) {
+    ingress.late.note(delay, now);
+  }
+  if (span > kThinningTick) {
+    ingress.thinned += span;
+    if (span - usual > timers::kLateSignal || ingress.thinned > kOftenThinned) {
+      ingress.stretched.note(span, now);
+    }
   }
 }
 
@@ -186,14 +188,19 @@ Reception::Review Reception::review(Time now) {
   const auto replicas = static_cast<std::uint16_t>(cluster_->replicas.size());
   for (std::uint16_t index = 0; index < replicas; ++index) {
     Ingress& ingress = ingresses_[index];
+    ingress.thinned = std::chrono::duration_cast<Duration>(ingress.thinned * kLossKept);
     const float cut = std::max(std::exchange(ingress.worst_cut, 0), ingress.cut.share());
     if (now - ingress.heard <= timers::kFastSilence) {
       review.shortfall += cut;
       // While its tick is overdue, nothing says that a flood through it has ended.
       current_to = std::min({current_to, std::max(ingress.latest_end, now - timers::kTooOld), now});
-      if (now - ingress.unseen_at <= timers::kLatenessShown) {
+      const Duration delay = ingress.late.worst(now);
+      const Duration tick = ingress.stretched.worst(now);
+      health.delay = std::max(health.delay, delay);
+      health.longest_tick = std::max(health.longest_tick, tick);
+      if (ingress.unseen.worst(now) > Duration{}) {
         health.silent.add(index);
-      } else if (now - ingress.late_at <= timers::kLatenessShown) {
+      } else if (delay + tick > Duration{}) {
         health.late.add(index);
       }
     } else if (!cluster_->replicas[index].retired && now - *began_ > timers::kFastSilence) {
@@ -202,8 +209,6 @@ Reception::Review Reception::review(Time now) {
   }
   review.current_to = current_to == kNever ? std::nullopt : std::optional(current_to);
   health.loss = expected_ >= 1 ? std::clamp(lost_ / expected_, 0.0, 1.0) : 0;
-  health.delay = delay_.get(now);
-  health.longest_tick = longest_tick_.get(now);
   expected_ *= kLossKept;
   lost_ = std::max(lost_ * kLossKept, 0.0);
   return review;

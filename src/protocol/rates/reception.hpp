@@ -9,7 +9,7 @@
 
 #include "protocol/fast/signal_sink.hpp"
 #include "protocol/rates/piece.hpp"
-#include "protocol/state/machine.hpp"
+#include "protocol/rates/trouble.hpp"
 
 namespace tallycast::rates {
 
@@ -73,22 +73,17 @@ class Reception {
     Cut cut;
     /// Of the earlier ticks since the last review.
     float worst_cut = 0;
-    /// When a tick with traffic last came late, and when one last came too late to count.
-    Time late_at = kLongAgo;
-    Time unseen_at = kLongAgo;
+    /// Its ticks with traffic that came late, that were long, and that came too late to count.
+    Trouble late;
+    Trouble stretched;
+    Trouble unseen;
+    /// The time in ticks that thin a flood, with the older ones counting for less.
+    Duration thinned{};
     /// When a tick last came that was itself held up.
     Time stalled_at = kLongAgo;
     std::size_t count = 0;
     /// In the order of their arrival.
     std::array<Tick, kTicksKept> ticks{};
-  };
-  /// The greatest of some durations, for as long as lateness is shown.
-  struct Worst {
-    Duration value{};
-    Time at = kLongAgo;
-
-    void note(Duration next, Time now);
-    [[nodiscard]] Duration get(Time now) const;
   };
 
   /// For a tick that is newer than all of its run's. Returns how many have been skipped.
@@ -108,8 +103,6 @@ class Reception {
   /// Ticks, with the older ones counting for less.
   double expected_ = 0;
   double lost_ = 0;
-  Worst delay_;
-  Worst longest_tick_;
 };
 
 }  // namespace tallycast::rates

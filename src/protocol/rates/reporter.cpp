@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 
 /// More loss than this is taken for a fault of some links, which must not keep every alert alive.
 constexpr double kMostLossAllowedFor = 0.3;
-/// Rare samples must not pass for none, so their rate stands for this many of the gaps between them.
+/// Rare samples must not pass for none, so their rate stands for this many of the gaps between them, up to a limit.
 constexpr int kGapsOfSamples = 20;
 constexpr Duration kLongestGapOfSamples = 10s;
 /// Keeps long lists to about 6 Mbit/s.
@@ -34,10 +34,11 @@ void Reporter::note_samples(const Piece& piece, const Columns& entries) {
   const auto size =
       static_cast<std::uint32_t>(std::min<std::uint64_t>(piece.sampling, entries.sum.packets / entries.size));
   listing_.note({.sampling = size});
-  if (size >= sampling_ || piece.end > std::max(sampling_stands_, sampled_at_ + kLongestGapOfSamples)) {
+  if (size >= sampling_ || piece.end > sampled_at_ + kLongestGapOfSamples) {
     const Duration gap = piece.end - std::exchange(sampled_at_, piece.end);
     const bool goes_on = std::exchange(sampling_, size) == size && gap < kLongestGapOfSamples;
-    sampling_stands_ = std::max(sampling_stands_, piece.end + (goes_on ? kGapsOfSamples * gap : Duration{}));
+    sampling_stands_ = std::max(
+        sampling_stands_, piece.end + (goes_on ? std::min(kGapsOfSamples * gap, kLongestGapOfSamples) : Duration{}));
   }
 }
 

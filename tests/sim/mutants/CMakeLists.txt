@@ -166,7 +166,7 @@ mutant(silence_unreported ASilentIngressIsReportedAndKeepsNoAlertAlive P9 rates/
 mutant(loss_unreported LossIsReported P9 rates/reception.cpp "lost_ += lost;" "")
 mutant(cuts_unreported CutsThatCouldHideAFloodAreReported P9 rates/reception.cpp "review.shortfall += cut;" "")
 mutant(lateness_unreported ADelayOfOver30MsIsReported P9 rates/reception.cpp "health.late.add(index);" "")
-mutant(long_ticks_unreported ReplicasThatAreStoppedAgainAndAgainSaySo P9 rates/reception.cpp "longest_tick_.get(now)" "{}")
+mutant(long_ticks_unreported ReplicasThatAreStoppedAgainAndAgainSaySo P9 rates/reception.cpp "ingress.stretched.worst(now)" "{}")
 
 # Rates.
 mutant(rises_sent_once ARiseIsRepeatedForLongerThanABurstOfLoss P8 fast/rate_sender.cpp "      repeat(rises, now);" "")

@@ -125,6 +125,28 @@ TEST(Detector, SignalsThatComeLateAreReported) {
   }
 }
 
+TEST(Detector, StopsThatRecurAreReportedThroughoutWithARateThatIsSure) {
+  for (const auto& [stop, period] : {std::pair(20ms, 50ms), {80ms, 900ms}, {160ms, 1500ms}}) {
+    Rig rig;
+    std::vector<Flow> flows{{Key{1}, 0.1 * kLimit, 0ms, kForever}};
+    const auto run_period = [&, stop = stop, period = period] {
+      const Time begin = kStart + rig.elapsed;
+      rig.apply({0, begin, begin + stop + 10ms, begin + stop + 10ms, entries_of(flows, begin, begin + stop + 10ms, 1)});
+      rig.elapsed += stop + 10ms;
+      rig.run(flows, period - stop - 10ms, {.ingresses = 1});
+    };
+    while (rig.elapsed < 3s) {
+      run_period();
+    }
+    for (std::uint32_t key = 2; key < 12; ++key) {
+      const double sure = rig.weaknesses().at("long_ticks") + (0.15 * kLimit);
+      flows.push_back({Key{key}, sure, rig.elapsed + (stop * (key - 2) / 10), 30ms});
+      run_period();
+      ASSERT_EQ(rig.started.size(), key - 1) << stop.count();
+    }
+  }
+}
+
 TEST(Detector, TheLargestFloodIsFlaggedAtOnceBesideMoreAlertsThanTracks) {
   Rig rig;
   std::vector<Flow> flows = flows_on(keys_from(100, 34'000), 2 * kLimit);
