@@ -106,6 +106,20 @@ TEST_P(SignalRules, AFloodThroughADeafReplicaIsFlaggedAndItsAlertEnds) {
   sim.require_cause(kR1, "no_switch");
 }
 
+TEST_P(SignalRules, AFloodIsFlaggedWhenBothLeavesDieAtOnce) {
+  Plan plan = busy(plan_for(3), 5);
+  plan.cluster.leaves.resize(2);
+  Watched sim(std::move(plan));
+  for (const NodeId leaf : sim.hosts.nodes(Role::kLeaf)) {
+    sim.hosts.kill(leaf);
+  }
+  sim.flood(kVictim, 2, 100ms, 3);
+  sim.run_for(50ms);
+  EXPECT_TRUE(sim.hosts.replica(kR0).has_flagged(kVictim));
+  sim.run_for(100ms);
+  sim.expect_flags(Key{2});
+}
+
 TEST_P(SignalRules, NobodyHasToNoticeADeadSwitch) {
   for (const NodeId dead : {kS0, kS1}) {
     Watched sim(plan_for(4));

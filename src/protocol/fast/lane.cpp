@@ -22,7 +22,7 @@ void FastLane::add_listener(RateCallback listener) {
 }
 
 void FastLane::subscribe() {
-  link_.want((meters_.empty() ? kNoFeed : kSignalFeed) | (listeners_.empty() ? kNoFeed : kRateFeed));
+  link_.want((meters_.empty() ? kNoFeed : kSignalFeed) | (listeners_.empty() ? kNoFeed : kRateFeed | kRepeatFeed));
 }
 
 void FastLane::receive(NodeId from, Bytes datagram, Time now) {
@@ -49,6 +49,9 @@ void FastLane::on_signal(const Frame& frame, Time now) {
   if (!reader.ok() || !reader.rest().empty() || index_of(frame.sender()) >= kMaxReplicas) {
     ++context_->metrics.dropped_malformed;
     return;
+  }
+  if (signal_.totals != Counts{}) {
+    link_.on_traffic(now);
   }
   const SignalArrival arrival{index_of(frame.sender()), link_.place(signal_.anchors, now), context_->backlogged, now};
   for (SignalSink* const meter : meters_) {

@@ -78,19 +78,25 @@ void FastLink::on_welcome(const Frame& frame, Time now) {
 }
 
 Time FastLink::poll(Time now) {
+  if (now >= starved_at_) {
+    starved_at_ = kNever;
+    due_ = now > std::exchange(direct_until_, now + timers::kFastSilence) ? now : due_;
+  }
   if (now < due_) {
-    return due_;
+    return std::min(due_, starved_at_);
   }
   const auto greet = [&](const std::vector<Source>& sources, std::uint8_t feeds) {
     for (const Source& source : sources) {
       context_->send(source.node, FastHello{run_, now.time_since_epoch().count(), feeds});
     }
   };
-  const bool has_leaves =
-      leaves_.size() == kWays && std::ranges::any_of(leaves_, [now](const Source& leaf) { return leaf.answers(now); });
-  greet(switches_, has_leaves ? std::uint8_t{kNoFeed} : feeds_);
+  const bool has_leaves = leaves_.size() == kWays && now > direct_until_ &&
+                          std::ranges::any_of(leaves_, [now](const Source& leaf) { return leaf.answers(now); });
+  // Rates are light without their repeats, so they always come straight from the switches too.
+  greet(switches_, has_leaves ? feeds_ & kRateFeed : feeds_);
   greet(leaves_, feeds_);
-  return due_ = now + timers::kFastBeat;
+  due_ = now + timers::kFastBeat;
+  return std::min(due_, starved_at_);
 }
 
 Ways FastLink::ways(Time now, std::size_t turn) const {

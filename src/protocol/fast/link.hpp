@@ -21,8 +21,8 @@ struct Ways {
   void send(Network& network, std::span<const Buffer> frames) const;
 };
 
-/// Nothing here fails over. A node greets every switch and its two leaves at one steady pace, and takes its feeds from
-/// two sources or more all the time.
+/// A node greets every switch and its two leaves at one steady pace, and takes its feeds from two sources or more all
+/// the time, so no single failure has to be noticed. The switches stand in if both leaves fail.
 class FastLink {
  public:
   /// The context must outlive it.
@@ -32,6 +32,8 @@ class FastLink {
   void want(std::uint8_t feeds);
   /// For an admitted frame.
   void on_welcome(const Frame& frame, Time now);
+  /// A signal with entries has come.
+  void on_traffic(Time now) { starved_at_ = leaves_.size() == kWays ? now + timers::kStarved : kNever; }
   Time poll(Time now);
 
   /// Two switches that answer, or failing that any. Each `turn` starts one switch further on.
@@ -58,6 +60,9 @@ class FastLink {
   /// The home leaf and one more, if the node has leaves.
   std::vector<Source> leaves_;
   Time due_ = kLongAgo;
+  /// When signals that were flowing through the leaves count as stopped, and until when the switches are then asked.
+  Time starved_at_ = kNever;
+  Time direct_until_ = kLongAgo;
 };
 
 }  // namespace tallycast

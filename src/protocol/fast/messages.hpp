@@ -11,7 +11,7 @@
 namespace tallycast {
 
 /// What a node asks a switch or a leaf for, a bit each.
-enum Feeds : std::uint8_t { kNoFeed = 0, kSignalFeed = 1, kRateFeed = 2 };
+enum Feeds : std::uint8_t { kNoFeed = 0, kSignalFeed = 1, kRateFeed = 2, kRepeatFeed = 4 };
 
 struct FastHello {
   static constexpr Kind kKind = Kind::kFastHello;

@@ -96,6 +96,9 @@ void FastRelay::on_hello(NodeId from, const FastHello& hello, Time now) {
   if ((hello.feeds & kRateFeed) != 0) {
     for_rates_.renew(from, now);
   }
+  if ((hello.feeds & kRepeatFeed) != 0) {
+    for_repeats_.renew(from, now);
+  }
   const auto time_us = static_cast<std::uint64_t>((now - origin_) / std::chrono::microseconds(1));
   context_->send(from, FastWelcome{hello.run, hello.sent_ns, epoch_, time_us});
 }
@@ -122,9 +125,10 @@ Time FastRelay::send(Batch& batch, Audience& audience, TrafficClass traffic_clas
 Time FastRelay::poll(Time now) {
   Time next = std::min({send(rates_, for_rates_, TrafficClass::kPrompt, now),
                         send(signals_, for_signals_, TrafficClass::kUpdates, now),
-                        send(repeats_, for_rates_, TrafficClass::kBulk, now)});
+                        send(repeats_, for_repeats_, TrafficClass::kBulk, now)});
   if (upstream_) {
-    upstream_->want((for_signals_.ports(now) ? kSignalFeed : kNoFeed) | (for_rates_.ports(now) ? kRateFeed : kNoFeed));
+    upstream_->want((for_signals_.ports(now) ? kSignalFeed : kNoFeed) |
+                    (for_rates_.ports(now) ? kRateFeed | kRepeatFeed : kNoFeed));
     next = std::min(next, upstream_->poll(now));
   }
   return next;

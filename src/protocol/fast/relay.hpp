@@ -57,6 +57,7 @@ class FastRelay final : public Machine {
   RecentTags passed_;
   Audience for_signals_;
   Audience for_rates_;
+  Audience for_repeats_;
   Batch signals_;
   Batch rates_;
   Batch repeats_;

@@ -16,6 +16,8 @@ inline constexpr Duration kFastBeat = 100ms;
 inline constexpr Duration kFastSilence = 3 * kFastBeat;
 /// A subscription outlasts any likely run of lost Hellos.
 inline constexpr Duration kFastLapse = 3s;
+/// When signals stop for this long behind two leaves, both may be dead, and there is just time to ask the switches.
+inline constexpr Duration kStarved = 20ms;
 /// A switch gathers frames for this long, so that an aggregator wakes once for ten signals.
 inline constexpr Duration kFastBatch = 250us;
 
