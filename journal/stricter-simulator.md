@@ -42,6 +42,9 @@ that hold counts are slowed, and the ordinary load allows for entries that take 
 **Which links.** The fast lane asks for the highest class, so three runs in five have links that honour it, with queues of 10 or 40 ms. The others
 have one queue of 5 ms. Flags are owed in time under a spray on both. A long queue with no classes is a scripted test.
 
+**The order within a turn.** In one seed of 120, a sprayed ingress lost all its signals for 70 ms on a link with no classes. Each turn served a burst of repairs, which filled
+the queue, and then signalled. The runtime sends the signal first, and now so does the simulator. That changes every overload seed, so it does not prove that such a link is safe.
+
 **Holding back.** One seed said that a publisher which held counts back was not named. Its two shards had held back in turn, each for a few ticks, so the check is now for each shard.
 
 **What P9 must say.** We first demanded a sure rate above every flood that was not flagged in time. But that rate is for flags that come at all, so for

@@ -116,12 +116,17 @@ bool Thread::receive_batch() {
 void Thread::turn() {
   turn_due_ = kNever;
   const bool had_input = !inbox_.empty();
+  gathers_ = world_->plan.capacity && role_of(node_) == Role::kReplica;
   if (!receive_batch()) {
     wake(world_->now());
     return;
   }
   const Time now = local_now();
   const Time polled = machine_->poll(latest_ = now);
+  gathers_ = false;
+  for (const auto& [to, datagram] : std::exchange(outbox_, {})) {
+    send(to, datagram);
+  }
   dozing_ = machine_->dozes();
   const Time due = inbox_.empty() ? polled : now;
   spins_ = due <= now && !had_input ? spins_ + 1 : 0;
@@ -135,6 +140,10 @@ void Thread::turn() {
 }
 
 void Thread::send(NodeId to, Bytes datagram) {
+  if (gathers_ && !Frame::is_for_fast_lane(datagram)) {
+    outbox_.emplace_back(to, Buffer(datagram.begin(), datagram.end()));
+    return;
+  }
   on_sent_(Frame(datagram));
   world_->send(node_, to, datagram);
   if (const std::optional<Capacity>& capacity = world_->plan.capacity) {
