@@ -60,7 +60,8 @@ Plan skewed_plan() {
   return plan;
 }
 
-/// A cluster in which all that enters a host passes one queue with tail drop.
+/// A cluster in which all that enters a host passes one queue with tail drop, apart from the fast lane, which has a
+/// class above it.
 class Backlog : public Script {
  public:
   static constexpr double kAmple = 20;
@@ -92,11 +93,10 @@ class Backlog : public Script {
  private:
   std::optional<Duration> enter(const Packet& packet) {
     const std::size_t host = host_of(packet.to);
-    if (host == 0 || host == host_of(packet.from)) {
+    if (host == 0 || host == host_of(packet.from) || is_fast(packet.frame().kind())) {
       return Duration{};
     }
-    // Receipts and requests are a far greater part of this small stream than of one that can fill a real link.
-    const double bytes = static_cast<double>(packet.bytes.size() + kNetworkOverhead) * (has_counts_(packet) ? 1 : 0.1);
+    const auto bytes = static_cast<double>(packet.bytes.size() + kNetworkOverhead);
     if (usual_bytes_per_s_ == 0) {
       offered_ += host == 1 ? bytes : 0;
       return Duration{};
@@ -110,7 +110,6 @@ class Backlog : public Script {
   }
 
   Duration queue_;
-  Match has_counts_ = counts();
   double offered_ = 0;
   double usual_bytes_per_s_ = 0;
   std::array<Time, kHosts> free_at_;
