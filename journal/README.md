@@ -19,6 +19,14 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [shards](shards.md) | Shards are a layer above the protocol: one machine for each, behind one socket. |
 | [changing-ingresses](changing-ingresses.md) | The list of replicas grows at its end while nodes run, and an id is never reused. |
 
+## The fast lane
+
+| file | decision |
+| --- | --- |
+| [fast-lane](fast-lane.md) | Flags come from a second small protocol, which shares no frame, socket or thread with saving. |
+| [signal-contents](signal-contents.md) | A signal holds a tick's largest entries, and states how much it leaves out. |
+| [signal-time](signal-time.md) | A replica signs its estimate of two switches' clocks, which dates a tick and exposes a recording. |
+
 ## Sums
 
 | file | decision |
