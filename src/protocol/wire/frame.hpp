@@ -77,6 +77,7 @@ inline constexpr Topic kProgressTopic{0xFFFF'FFFDU};
 inline constexpr Topic kSavedTopic{0xFFFF'FFFEU};
 inline constexpr Topic kManifestTopic{0xFFFF'FFFFU};
 
+// NOLINTNEXTLINE(readability-enum-initial-value,cert-int09-c): each run of kinds starts at a fixed number.
 enum class Kind : std::uint8_t {
   // Stamped and multicast by a switch.
   kUpdate = 1,
