@@ -152,6 +152,7 @@ TEST_P(WindowRules, AWindowThatLostItsReceiptsOpensWithoutAsking) {
   const Fabric::RuleId lost = sim.fabric.drop(of_kind({Kind::kSaved}) & to({kR1}));
   sim.run_for(1500ms);
   sim.fabric.drop(from({kR1}) & ~of_kind({Kind::kHello}));
+  sim.run_for(2 * timers::kDetourKept);
   const std::uint64_t before = sim.metrics(kR1).updates_saved;
   sim.fabric.lift(lost);
   sim.run_for(3 * timers::kSavedRepeat);
@@ -178,7 +179,7 @@ TEST_P(WindowRules, LossAloneHoldsNothingBackAtALargeIngress) {
 }
 
 TEST_P(WindowRules, AQueueShrinksTheWindowsUntilItStopsDropping) {
-  // Each publisher wants three frames a tick. The queue is past the switch or before it, and has room for about one.
+  // Each publisher wants two frames a tick. The queue is past the switch or before it, and has room for about one.
   const Match past = from({kS0, kS1}) & of_kind({Kind::kUpdate, Kind::kProgress, Kind::kSaved, Kind::kEcho});
   for (const auto& [queued, rate] : {std::pair(past, 40'000), {to({kS0, kS1}) & counts(), 3000}}) {
     Script sim(with_sums(plan_for(32, steady(900)), 1));
@@ -237,10 +238,20 @@ TEST_P(WindowRules, OneThatFallsBehindHoldsNobodyUpAndCatchesUpWhileTheLoadLasts
   }
 }
 
+TEST_P(WindowRules, WindowsShrinkWhenNoAggregatorKeepsUp) {
+  SumsScript sim(with_sums(plan_for(24, steady(1300)), 2));
+  Throttle throttle(sim, to({kA0, kA1}) & of_kind({Kind::kUpdate, Kind::kProgress}), 12'000);
+  sim.run_for(500ms);
+  throttle.passed = throttle.dropped = 0;
+  sim.run_for(1s);
+  require(throttle.dropped * 20 < throttle.passed, fmt::format("the aggregators lost {} updates", throttle.dropped));
+  EXPECT_TRUE(sim.fresh(kR0));
+}
+
 TEST_P(WindowRules, NothingIsHeldBackSoonAfterAPause) {
   Script sim(plan_for(8, steady(900)));
   // Half of this is in use.
-  const Throttle throttle(sim, to({kS0, kS1}) & counts(), 6000);
+  const Throttle throttle(sim, to({kS0, kS1}) & counts(), 3200);
   for (const bool paused : {true, false}) {
     for (const NodeId node : {kS0, kS1, kW0, kW1, kW2}) {
       sim.hosts.process(node).pause(paused);

@@ -160,19 +160,19 @@ void RollupMaker::watch_traffic(const Feed::Situation& situation, Time now) {
   }
 }
 
-Time RollupMaker::poll(const Standing& standing, const Feed::Situation& situation, Time now) {
+Time RollupMaker::poll(const Standing& standing, const Feed::Situation& situation, bool updates_wait, Time now) {
   // It was paused or cut off.
   if (const Time before = std::exchange(proven_, from_ns(standing.proven_ns)); proven_ - before > sums::kStalled) {
     rota_.step_back(now);
     lanes_[0].sender.abandon();
   }
   Time next = now + kAtLeisure;
-  if (segment_ < segments_->all().size()) {
-    sweep_segment();
-  } else if (lanes_[0].draft || lanes_[1].draft) {
-    sign(now);
-  } else {
+  const bool sweeps = segment_ < segments_->all().size();
+  if (!sweeps && !lanes_[0].draft && !lanes_[1].draft) {
     next = std::max(next, consider_cut(standing, now));
+  } else if (!updates_wait || now - worked_at_ >= sums::kBurstInterval) {
+    worked_at_ = now;
+    sweeps ? sweep_segment() : sign(now);
   }
   watch_traffic(situation, now);
   const Duration span = traffic_ == Traffic::kEnded ? sums::kRollupSending : sums::kLongestSending;

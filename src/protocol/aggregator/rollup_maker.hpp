@@ -23,8 +23,8 @@ class RollupMaker {
   /// Handles kPageRequest and kEcho.
   void receive(NodeId from, const Frame& frame, const Feed::Situation& situation, Time now);
   void on_reply(std::size_t aggregator, const Reply& reply, Time now);
-  /// `standing` is that of the totals as they are now.
-  Time poll(const Standing& standing, const Feed::Situation& situation, Time now);
+  /// `standing` is that of the totals as they are now. While updates wait, it makes its rollups more slowly.
+  Time poll(const Standing& standing, const Feed::Situation& situation, bool updates_wait, Time now);
 
   void describe(Reply& reply, Time now) const {
     reply.on_schedule = is_on_schedule(now);
@@ -65,6 +65,7 @@ class RollupMaker {
   Budget served_;
   /// The next segment of the last cut to sweep.
   std::size_t segment_;
+  Time worked_at_ = kLongAgo;
   /// As of the last poll.
   Time proven_ = kLongAgo;
   Time cut_at_ = kLongAgo;

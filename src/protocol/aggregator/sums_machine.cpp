@@ -141,7 +141,7 @@ Time SumsMachine::poll(Time now) {
     receive(datagrams_.front().first, datagrams_.front().second, now);
   }
   const Time queries = answer_queries(now);
-  const Time rollups = rollups_->poll(standing(now), situation_, now);
+  const Time rollups = rollups_->poll(standing(now), situation_, !feeds_.empty(), now);
   return std::min({queries, rollups, feeds_.empty() && datagrams_.empty() ? kNever : now + kAtLeisure});
 }
 

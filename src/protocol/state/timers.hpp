@@ -24,9 +24,11 @@ inline constexpr Duration kSubscriptionLapse = 1s;
 
 // Failover.
 
-/// A switch or leaf that should bring the witnesses' progress is suspected after this much silence, which is four
-/// receipts from each. That leaves half of the freshness bound for moving to another.
-inline constexpr Duration kSuspectedAfter = 10ms;
+/// A switch or leaf that should bring the witnesses' progress is suspected after this much silence, which is three
+/// receipts from each. That leaves most of the freshness bound for moving to another.
+inline constexpr Duration kSuspectedAfter = 7500us;
+/// Doubts about a switch or leaf that are further apart than this have different causes, so the second is not put off.
+inline constexpr Duration kDoubtsApart = kHelloInterval + (2 * kHelloSlack);
 /// Frames that take this much longer than usual have queued on a slow link, which a leaf should route around.
 inline constexpr Duration kLateFrames = 8ms;
 

@@ -29,7 +29,7 @@ void Contact::set_thinning(unsigned times) {
 }
 
 void Contact::count_doubt(Time now) {
-  if (now - std::exchange(doubted_at_, now) > timers::kHelloInterval + (2 * timers::kHelloSlack)) {
+  if (now - std::exchange(doubted_at_, now) >= timers::kDoubtsApart) {
     doubts_since_ = now;
   }
   hello_due_ = now;

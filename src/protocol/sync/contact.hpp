@@ -57,7 +57,8 @@ class Contact {
 
  private:
   [[nodiscard]] Time may_doubt_at() const {
-    return doubted_at_ + std::clamp(doubted_at_ - doubts_since_, timers::kSuspectedAfter, timers::kHelloInterval);
+    const Duration gap = std::clamp(doubted_at_ - doubts_since_, timers::kSuspectedAfter, timers::kHelloInterval);
+    return std::min(hello_sent_ + gap, doubted_at_ + timers::kDoubtsApart);
   }
   [[nodiscard]] Time suspicion_due() const { return std::max(deadline_, std::min(may_doubt_at(), hello_due_)); }
   void count_doubt(Time now);

@@ -9,10 +9,11 @@ using namespace std::chrono_literals;
 
 /// Updates on their way over one link.
 constexpr std::uint64_t kLeastWindow = 32;
-/// Saving waits for a witness, and publishers slow down meanwhile, which leaves room on its link.
-constexpr std::uint64_t kLeastAtWitness = 256;
 constexpr std::uint64_t kUsualWindow = 512;
 constexpr std::uint64_t kMostWindow = 1024;
+/// Publishers slow down for witnesses and aggregators, which leaves room on their links. So these shrink less far for a
+/// queue, and not at all for loss: at 15%, a smaller window repairs more slowly than the holes come.
+constexpr std::uint64_t kLeastAtService = 256;
 constexpr std::size_t kSamples = 8;
 constexpr std::size_t kMostExpired = 256;
 constexpr Duration kLeastMargin = 1ms;
@@ -87,7 +88,7 @@ RepairWindow::Request RepairWindow::close(const std::deque<Request>::iterator& f
   const bool queued =
       !context_->backlogged && sorted_[(sorted_.size() - 1) / 2] > (2 * quickest_.least()) + timers::kMostQueueing;
   if (queued || 4 * request.arrived < 3 * sent) {
-    shrink(request, now);
+    shrink(request, queued, now);
   } else if (size_ < kUsualWindow || 2 * awaited_ > size_) {
     size_ = std::min(size_ + ((request.arrived + 3) / 4), kMostWindow);
   }
@@ -107,9 +108,10 @@ void RepairWindow::sample(Duration round_trip, Time now) {
 }
 
 /// Once for all requests that were on their way together.
-void RepairWindow::shrink(const Request& request, Time now) {
+void RepairWindow::shrink(const Request& request, bool queued, Time now) {
   if (request.sent >= shrunk_at_) {
-    size_ = std::max(size_ / 2, role_of(context_->self) == Role::kWitness ? kLeastAtWitness : kLeastWindow);
+    const std::uint64_t at_service = queued ? kLeastAtService : size_;
+    size_ = std::max(size_ / 2, role_of(context_->self) == Role::kReplica ? kLeastWindow : at_service);
     shrunk_at_ = now;
   }
 }
@@ -124,7 +126,7 @@ std::vector<RepairWindow::Request> RepairWindow::expire(Time now) {
   std::erase_if(open_, overdue);
   for (const Request& request : ended) {
     strikes_ += request.sent >= shrunk_at_ ? 1 : 0;
-    shrink(request, now);
+    shrink(request, false, now);
     awaited_ -= request.updates;
     if (expired_.size() == kMostExpired) {
       expired_.pop_front();

@@ -45,7 +45,7 @@ class RepairWindow {
  private:
   Request close(const std::deque<Request>::iterator& found, std::uint64_t sent, Time now);
   void sample(Duration round_trip, Time now);
-  void shrink(const Request& request, Time now);
+  void shrink(const Request& request, bool queued, Time now);
 
   const Context* context_;
   const SwitchLink* link_;

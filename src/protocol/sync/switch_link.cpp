@@ -168,8 +168,11 @@ void SwitchLink::judge_delay(std::size_t index, std::uint64_t time_us, Time now)
 }
 
 void SwitchLink::doubt_switches(Time now) {
+  doubted_at_ = now;
   for (std::size_t index = 0; index < switches_.size(); ++index) {
-    if (!is_spare(index)) {
+    const Duration quiet = now - switches_[index].heard_at;
+    if (!is_spare(index) && quiet >= timers::kSuspectedAfter &&
+        (quiet < timers::kUnanswered || index == current_ || leaf_)) {
       switches_[index].contact.expect_by(now);
     }
   }
@@ -326,21 +329,29 @@ Time SwitchLink::poll_detour(Time now) {
   if (!leaf_) {
     detour.avoided = silent(now);
     for (std::size_t left = home_; left != current_; left = successors_[left]) {
-      detour.avoided |= bit_of(left);
+      detour.avoided |= now - switches_[left].heard_at >= timers::kSuspectedAfter ? bit_of(left) : 0;
     }
   } else if (role_of(context_->self) == Role::kReplica && base_.takes(kProgressTopic)) {
     detour.avoided = silent(now) & ~leaf_->unheard();
   }
-  if (detour.avoided == 0 || !answers(current_, now)) {
-    detour = {};
+  // Replicas are many, so one begins to ask only when it has missed something, or cannot read a switch's clock.
+  const bool is_needed = role_of(context_->self) != Role::kReplica || leaf_ ||
+                         (base_.takes(kProgressTopic) && silent(now) != 0) || detour_.avoided != 0 ||
+                         now - doubted_at_ < timers::kUnanswered;
+  if (detour.avoided == 0 || !is_needed || !answers(current_, now)) {
+    detour_ = {};
+    return kNever;
   }
-  if (std::exchange(detour_, detour) != detour || now >= detour_due_) {
-    for (std::size_t witness = 0; witness < kWitnesses && detour.avoided != 0; ++witness) {
-      context_->send(node_id(Role::kWitness, witness), detour);
-    }
-    detour_due_ = now + timers::kHelloInterval;
+  const Time due = detour_asked_at_ + (detour == detour_ ? timers::kHelloInterval : timers::kSavedRepeat);
+  if (now < due) {
+    return due;
   }
-  return detour_due_;
+  for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
+    context_->send(node_id(Role::kWitness, witness), detour);
+  }
+  detour_ = detour;
+  detour_asked_at_ = now;
+  return now + timers::kHelloInterval;
 }
 
 void SwitchLink::add_problems(std::vector<std::string>& problems, Time now) const {

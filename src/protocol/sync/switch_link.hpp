@@ -31,10 +31,13 @@ class SwitchLink {
 
   /// Shows it every admitted frame. Returns the stamps that the frame reveals as missed, if any.
   std::optional<RangeRequest> observe(NodeId from, const Frame& frame, Time now);
-  /// In place of observe(), for a frame that is ignored. It still shows that the leaf which brought it works.
+  /// In place of observe(), for a frame that is ignored. It still shows that whoever brought it works.
   void hear_ignored(NodeId from, Time now) {
     if (leaf_) {
       leaf_->hear(from, now);
+    }
+    if (role_of(from) == Role::kSwitch) {
+      switches_.at(index_of(from)).heard_at = now;
     }
   }
   /// In place of observe(), at a leaf, for a frame that is passed on unread.
@@ -53,8 +56,8 @@ class SwitchLink {
   [[nodiscard]] NodeId after(NodeId last, Time now) const;
   /// Leaves the current switch for another that answers, until the preferred one answers again.
   void move(Time now);
-  /// Something that should have come through a switch is overdue. Finds out at once whether each switch, and the leaf,
-  /// still answers.
+  /// Something that should have come through a switch is overdue. Finds out whether the leaf still answers, and each
+  /// switch whose frames have stopped.
   void doubt_switches(Time now);
 
   void sample_round_trip(Time sent, Time now) { round_trip_.sample(sent, now); }
@@ -79,6 +82,8 @@ class SwitchLink {
   struct Switch {
     Contact contact;
     RecentLeast round_trips;
+    /// When it last brought a frame.
+    Time heard_at = kLongAgo;
     /// These three begin again when the switch restarts.
     SwitchClock clock;
     SequenceGaps sequences;
@@ -117,10 +122,11 @@ class SwitchLink {
   /// The spare switches together get about as many Hellos as one that is in use, however many they are.
   unsigned spare_thinning_;
   Time moved_at_ = kLongAgo;
+  Time doubted_at_ = kLongAgo;
   SwitchSet late_ = 0;
   /// What the witnesses were last asked for.
   Detour detour_;
-  Time detour_due_ = kLongAgo;
+  Time detour_asked_at_ = kLongAgo;
   std::optional<LeafChoice> leaf_;
 };
 

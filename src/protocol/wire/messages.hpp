@@ -111,7 +111,7 @@ struct Saved {
   static constexpr std::size_t kMarksAt = 32;
   static constexpr std::size_t kMaxMarks = (kLeastMaxBody - kMarksAt) / Mark::kBytes;
   WitnessLives lives{};
-  /// How long frames queue on their way from a switch to the witness.
+  /// How long frames queue on their way from a switch to the witness, or to two aggregators.
   std::uint32_t lag_us = 0;
   std::vector<Mark> marks;
   static void fields(auto& io, auto& m) { io(m.lives, m.lag_us, m.marks); }

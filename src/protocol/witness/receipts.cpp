@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/wire/sums_messages.hpp"
+
 namespace tallycast {
 namespace {
 
@@ -24,7 +26,7 @@ Receipts::Receipts(Context& context, SwitchLink& link, const Streams& streams, c
       streams_(&streams),
       lives_(&lives),
       in_blocks_(context.cluster.tuning.registers >= kRegistersForBlocks && has_light_subscribers(context.cluster)),
-      queues_(context.cluster.switches.size()) {}
+      aggregators_(context.cluster.aggregators.size(), {kLongAgo, 0}) {}
 
 void Receipts::on_detour(NodeId from, const Detour& detour, Time now) {
   // On a lossy network some node is always asking, so each gets no more than it reads.
@@ -35,7 +37,9 @@ void Receipts::on_detour(NodeId from, const Detour& detour, Time now) {
   } else if (role_of(from) == Role::kReplica && replicas.at(index_of(from)).takes == Takes::kSums) {
     topic = topic_of(index_of(from));
   }
-  for (std::size_t index = 0; index < queues_.size() && detour.through_switch < queues_.size(); ++index) {
+  for (std::size_t index = 0;
+       index < context_->cluster.switches.size() && detour.through_switch < context_->cluster.switches.size();
+       ++index) {
     if (((detour.avoided >> index) & 1U) != 0) {
       detour_until_[{node_id(Role::kSwitch, index), node_id(Role::kSwitch, detour.through_switch), topic}] =
           now + timers::kDetourKept;
@@ -49,7 +53,7 @@ std::vector<NodeId> Receipts::detours(Topic topic, Time now) const {
     return found != detour_until_.end() && now < found->second;
   };
   std::vector<NodeId> asked;
-  for (std::size_t index = 0; index < queues_.size(); ++index) {
+  for (std::size_t index = 0; index < context_->cluster.switches.size(); ++index) {
     if (const NodeId through = node_id(Role::kSwitch, index);
         is_asked(through, topic) || is_asked(through, std::nullopt)) {
       asked.push_back(through);
@@ -59,15 +63,26 @@ std::vector<NodeId> Receipts::detours(Topic topic, Time now) const {
 }
 
 void Receipts::on_frame(NodeId from, const Frame& frame, Time now) {
-  if (role_of(from) != Role::kSwitch) {
-    return;
-  }
-  if (is_multicast(frame.kind())) {
-    queues_.at(index_of(from)).on_frame(frame.stamp(), now);
+  queue_.on_frame(from, frame, now);
+  if (frame.kind() == Kind::kDiskQuery && role_of(from) == Role::kAggregator) {
+    aggregators_.at(index_of(from)) = {now, parse<DiskQuery>(frame.body()).value_or(DiskQuery{}).lag_us};
   }
   if (frame.sender() == context_->self && from == link_->current()) {
     unechoed_since_ = kNever;
   }
+}
+
+/// The slowest aggregator holds nobody up.
+std::uint32_t Receipts::lag_us(Time now) const {
+  std::uint32_t slowest = 0;
+  std::uint32_t next = 0;
+  for (const auto& [at, lag] : aggregators_) {
+    if (now - at < timers::kReceiptsOverdue) {
+      next = std::max(next, std::min(lag, slowest));
+      slowest = std::max(slowest, lag);
+    }
+  }
+  return std::max(lag_in_us(queue_.delay(now)), next);
 }
 
 Time Receipts::poll(bool with_progress, Time now) {
@@ -130,11 +145,7 @@ void Receipts::repeat_saved(Time now) {
 void Receipts::send_saved(std::vector<std::uint16_t>& publishers, bool on_detours, Time now) {
   std::ranges::sort(publishers, {}, [this](std::uint16_t one) { return std::pair(topic_of(one), one); });
   publishers.erase(std::ranges::unique(publishers).begin(), publishers.end());
-  Duration queued{};
-  for (const StandingQueue& queue : queues_) {
-    queued = std::max(queued, std::min(queue.delay(now), timers::kLongestTimeout));
-  }
-  Saved receipt{.lives = lives_->all(), .lag_us = static_cast<std::uint32_t>(queued / std::chrono::microseconds(1))};
+  Saved receipt{.lives = lives_->all(), .lag_us = publishers.empty() ? 0 : lag_us(now)};
   for (std::size_t nth = 0; nth < publishers.size(); ++nth) {
     const std::uint16_t publisher = publishers[nth];
     const Topic topic = topic_of(publisher);

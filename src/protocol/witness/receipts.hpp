@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "protocol/state/streams.hpp"
+#include "protocol/sync/standing_queue.hpp"
 #include "protocol/sync/switch_link.hpp"
-#include "protocol/witness/standing_queue.hpp"
 
 namespace tallycast {
 
@@ -30,6 +30,7 @@ class Receipts {
  private:
   /// The other switches that have lately been asked for, for this topic.
   [[nodiscard]] std::vector<NodeId> detours(Topic topic, Time now) const;
+  [[nodiscard]] std::uint32_t lag_us(Time now) const;
   void send_progress(Time now);
   [[nodiscard]] Topic topic_of(std::uint16_t publisher) const {
     return in_blocks_ ? saved_topic_of(publisher) : kSavedTopic;
@@ -49,8 +50,9 @@ class Receipts {
   /// The publishers that a receipt has named since the others were last listed.
   std::bitset<kMaxReplicas> named_;
   Time repeat_due_ = kLongAgo;
-  /// By switch.
-  std::vector<StandingQueue> queues_;
+  StandingQueue queue_;
+  /// By aggregator: when it last said how far it lags, and how far.
+  std::vector<std::pair<Time, std::uint32_t>> aggregators_;
   Buffer low_bits_;
   /// By the switch to be avoided, the one to send through, and the topic. Without a topic it is for all receipts.
   std::map<std::tuple<NodeId, NodeId, std::optional<Topic>>, Time> detour_until_;
