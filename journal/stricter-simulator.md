@@ -66,7 +66,7 @@ a late one the cause is enough. We also demanded a report of delays from 24 ms. 
 The mutant that forgets a wrapped total survived the change of timing, because no replica happened to change branches. Its script now forces that.
 
 Seeds 400,001 to 409,000 took 51 ms each on 765f0e7, and one failed: under a throttle an aggregator sent 1.44 times its healthy datagrams, nearly half of them pages of rollups (400733).
-On ab45078 and shortly before, 8 of 320 overloads failed the same count. Besides rollups, the excess was Hellos, requests for detours, queries and acknowledgments under 15% loss.
+On ab45078 and shortly before, 7 of 320 overloads failed the same count. Besides rollups, the excess was Hellos, requests for detours, queries and acknowledgments under 15% loss.
 
 ## Traffic that moves
 
