@@ -15,7 +15,7 @@ open question was how much of the exact lane's machinery the signals should borr
 | Option | Verdict |
 | --- | --- |
 | Signals as one more topic of the switch's machine, under the existing subscriptions and leaf choice | The least new code. But a switch takes no new batch until its updates have left, the topic needs a register, and a switch has one machine for each shard, in which aggregators go by other numbers. Every one of those is a way for saving to delay a flag. |
-| **A second small protocol, with its own frames, Hellos, relay, socket and thread at every node** | Built. It let the exact lane be rewritten at the same time by someone who never had to think about flags. |
+| **A second small protocol, with its own frames, Hellos, relay, socket and thread at every node** | Built. The exact lane could then be rewritten with no regard to flags. |
 | The same, with the tick on the fast thread too | Ticks would survive a starved first thread. But `on_tick` is documented to run with the other observers, and a second wake-up for each tick is about 5% of a replica. Not built. The first thread's lateness is measured and reported instead. |
 
 What came out simpler than planned:
@@ -52,7 +52,7 @@ lists from 5.3 to 9.3 Mbit/s and bought nothing, because lists overlap.
 
 With nice values alone, Kestrel's median flag came 6 to 10 ms after the 15.4 ms that the data allows. A nice value gives a
 thread its share of a core, but a thread that wakes still waits for the running one's slice, and the slowest of 400
-always does. Runs of 5 s of `kestrel`, one each, while compilers loaded the machine (commit c375ecb has the switches):
+always does. Runs of 5 s of `kestrel`, one each, while compilers loaded the machine:
 
 | Fast threads | Flag p50 | Flag p99 |
 | --- | --- | --- |
@@ -61,8 +61,7 @@ always does. Runs of 5 s of `kestrel`, one each, while compilers loaded the mach
 | Real time, and slices of 0.4 ms for the replicas' first threads | 17.5 ms | 24.0 ms |
 
 On a slower machine whose host was itself overloaded, the same choices and short slices alone gave medians from 22 to
-53 ms in no order that we could trust. Real time is used wherever the lane is light, and the systemd units allow it.
-[many-meters.md](many-meters.md) has the exception.
+53 ms in no order that we could trust. The systemd units allow real time.
 
 ## What the outside check found
 

@@ -197,7 +197,7 @@ struct RateSurvey {
 
 /// Either the subjects that have just risen through their limits, or a part of the regular list, or a survey.
 struct RateReport {
-  /// The aggregator that sent it, or 0 from a meter on this node.
+  /// The aggregator that sent it, or with RateMeterOptions::shared the replica. Otherwise 0.
   std::uint16_t source = 0;
   /// The variable's position in Cluster::variables.
   std::uint32_t variable = 0;
@@ -236,6 +236,9 @@ struct RateMeterOptions {
   /// Call `on_report` on the meter's own thread instead, so that it never waits for the merging of updates. It may
   /// then call nothing of the node but Aggregator::send_rates, and only `exclusively` keeps it from running.
   bool prompt = false;
+  /// All replicas run a meter like this one, and its reports may be any of theirs. In a cluster of over 64 subscribers
+  /// and no aggregators, only a few of them then take the signals, which would otherwise cost twice what updates do.
+  bool shared = false;
 };
 
 struct RateMeterStats {

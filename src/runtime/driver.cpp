@@ -12,7 +12,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kDropShown = 5s;
-constexpr std::ptrdiff_t kManyMeters = 64;
 constexpr std::size_t kPortsPerThread = 16;
 /// A subscriber's socket should hold a few ticks from every publisher.
 constexpr std::size_t kBufferPerPublisher = 8192;
@@ -63,11 +62,6 @@ Urgency urgency_of(const Context& context) {
   return replicas[index_of(context.self)].serves_peers ? Urgency::kSubscriber : Urgency::kUsual;
 }
 
-/// Every replica then takes every signal. That can be as much work as the updates, and must not starve the ticks.
-bool has_many_meters(const Cluster& cluster) {
-  return cluster.aggregators.empty() && std::ranges::count_if(cluster.replicas, &NodeSpec::serves_peers) > kManyMeters;
-}
-
 }  // namespace
 
 Driver::Driver(const Cluster& cluster, Role role, std::uint16_t id)
@@ -94,7 +88,7 @@ void Driver::start() {
   const auto held = lock();
   const Urgency urgency = urgency_of(context());
   if (fast_) {
-    fast_->loop().start(has_many_meters(context().cluster) ? urgency : Urgency::kRealTime);
+    fast_->loop().start(Urgency::kRealTime);
   }
   loop_.start(urgency);
 }

@@ -32,9 +32,9 @@ FastThread::FastThread(const Cluster& cluster, NodeId self, Socket& socket, std:
 
 void FastThread::add_meter(RateMeter& meter) {
   const auto held = loop_.lock();
-  lane_->add_meter(meter);
   RateMeterOptions& options = meter.sink().options();
   options.on_report = noting_shortfall(options.prompt ? options.on_report : on_first_thread(options.on_report));
+  lane_->add_meter(meter);
   loop_.wake();
 }
 

@@ -1,5 +1,7 @@
 // For each rule of the fast lane that looks optional, the faults that need it. The mutants folder takes the rules away.
 // The simulator itself fails a run that misses a flood, flags an innocent key, or flags late.
+#include <map>
+
 #include "sim/sums_script.hpp"
 
 namespace tallycast::sim {
@@ -491,6 +493,41 @@ TEST_P(SignalRules, ThousandsOfLargerFloodsHideNoWeakOne) {
     sim.expect_flags(key);
   }
   EXPECT_EQ(sim.hosts.replica(kR0).flags().alerts(), kOthers + 3);
+}
+
+TEST(MeterPool, AFewReplicasMeterForManyAndAllMayDieAtOnce) {
+  constexpr std::size_t kReplicas = 66;
+  for (const std::size_t switches : {2U, 4U}) {
+    Plan plan = busy(small_plan(kReplicas), 1);
+    plan.cluster.switches.resize(switches);
+    Watched sim(std::move(plan));
+    const auto meters = [&sim] {
+      std::vector<NodeId> found = sim.hosts.nodes(Role::kReplica);
+      const auto seen = [&sim](NodeId node) { return sim.hosts.process(node).status().metric("sent_rates"); };
+      std::erase_if(found, [&sim](NodeId node) { return !sim.hosts.process(node).running(); });
+      std::map<NodeId, std::uint64_t> before;
+      std::ranges::for_each(found, [&](NodeId node) { before[node] = seen(node); });
+      sim.run_for(250ms);
+      std::erase_if(found, [&](NodeId node) { return seen(node) == before[node]; });
+      return found;
+    };
+    sim.run_for(300ms);
+    sim.expect_flags(Key{0});
+    const std::vector<NodeId> first = meters();
+    ASSERT_EQ(first.size(), 4U);
+    for (const NodeId meter : first) {
+      sim.service.doubt(meter);
+      sim.hosts.kill(meter);
+    }
+    sim.flood(kVictim, 2, 100ms, kReplicas);
+    sim.run_for(50ms);
+    for (const NodeId node : sim.hosts.nodes(Role::kReplica)) {
+      EXPECT_TRUE(std::ranges::count(first, node) > 0 || sim.hosts.replica(node).has_flagged(kVictim)) << name_of(node);
+    }
+    sim.run_for(400ms);
+    EXPECT_EQ(meters().size(), 4U);
+    sim.await_end_of_alerts();
+  }
 }
 
 /// These concern the way from the aggregators.

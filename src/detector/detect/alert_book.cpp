@@ -94,7 +94,6 @@ bool AlertBook::prove_calm(Book::value_type& entry, const RatePeak* listed, cons
   const Rule& rule = rules.rule(subject);
   const Rate& metered =
       listed == nullptr && rules.is_metered_by(report.limit, report.digest) ? rule.limit : active.metered;
-  active.calm.resize(std::max<std::size_t>(active.calm.size(), report.source + 1));
   Calm& calm = active.calm[report.source];
   // A list says nothing of rates under its floor, unless they may be over the meter's own limit.
   const bool lists_all =

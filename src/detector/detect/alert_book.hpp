@@ -46,7 +46,7 @@ class AlertBook {
     /// The limit of the meter that last listed it.
     Rate metered;
     /// By source. One source's word never fills a gap in another's, which may have seen what the first had not yet.
-    std::vector<Calm> calm;
+    std::map<std::uint16_t, Calm> calm;
   };
   using Book = std::map<Subject, Active>;
 

@@ -24,7 +24,7 @@ Detector::Detector(DetectorOptions options)
     : variable_(options.variable),
       table_(std::make_unique<RuleTable>(std::move(options.rules), options.window)),
       book_(options.max_alerts, std::move(options.on_alert)),
-      outlook_(options.started, options.meters) {
+      outlook_(options.started) {
   if (!options.meters) {
     return;
   }
@@ -42,7 +42,8 @@ Detector::Detector(DetectorOptions options)
                                   .max_tracks = options.max_tracks,
                                   .reserved_tracks = options.reserved_tracks,
                                   .on_report = on_report,
-                                  .prompt = true});
+                                  .prompt = true,
+                                  .shared = !options.on_report});
 }
 
 void Detector::attach(Replica& replica) {

@@ -96,9 +96,11 @@ void Outlook::note(const RateReport& report, const RuleTable& rules, Time now) {
   sources_.resize(std::max<std::size_t>(sources_.size(), report.source + 1));
   std::optional<Source>& source = sources_[report.source];
   const Source before = source.value_or(Source{});
-  const bool follows_gap = source && coverage.peaks_since - before.coverage.made > kLate;
+  // A list whose two beginnings coincide is of a meter that has started anew, and says nothing of the one before.
+  const bool follows_gap =
+      source && coverage.peaks_since > coverage.since && coverage.peaks_since - before.coverage.made > kLate;
   // The later parts of a long list are paced, so only the first shows how long the way is.
-  const bool is_late = !has_meter_ && coverage.first == Subject{} && (now - coverage.made > kLate || follows_gap);
+  const bool is_late = coverage.first == Subject{} && (now - coverage.made > kLate || follows_gap);
   source = {now,
             rules.is_metered_by(report.limit, report.digest) ? now : before.agreed,
             is_late ? now : before.late,
@@ -132,25 +134,24 @@ void Outlook::add_weaknesses(NodeStatus& status, const RuleTable& rules, const N
     }
     if (source != nullptr) {
       status.weaken("no_signals", "No ingress is heard, so no flood is flagged. Check the switches and the leaves.");
-    } else if (!has_meter_) {
+    } else {
       status.weaken("no_rates",
-                    "No aggregator's rates arrive here, so no flood is flagged. Check that a switch and an aggregator "
-                    "run.");
+                    "No rates arrive here, so no flood is flagged. Check that a switch runs, and an aggregator if the "
+                    "cluster has them.");
     }
     return;
   }
   if (!rules.is_metered_by(source->limit, source->digest) && source->agreed < now - kPatience) {
     status.weaken("other_rules",
-                  "The aggregators measure by other limits, windows or groups than this replica's, so floods may be "
+                  "The meters measure by other limits, windows or groups than this replica's, so floods may be "
                   "flagged late or not at all. Give all nodes the same rules file, and reload.",
                   gap(source->limit, source->digest, rules));
   }
   if (std::max(source->late, rise_missed_) >= now - kPatience) {
-    status.weaken(
-        "late_rates",
-        "The aggregators' rates come late or with gaps, so floods are flagged late here. Check this replica's link and "
-        "its host's load.",
-        Counts{});
+    status.weaken("late_rates",
+                  "Rates come late or with gaps, so floods are flagged late here. Check this replica's link and "
+                  "its host's load.",
+                  Counts{});
   }
   add_health(status, source->coverage, rules, name);
   if (const double pressure = source->coverage.floor / kRateFloor; pressure > 1.01) {

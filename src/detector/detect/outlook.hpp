@@ -17,8 +17,8 @@ class Outlook {
   /// Lists some replicas for a sentence.
   using Namer = std::function<std::string(const std::vector<std::uint16_t>&)>;
 
-  /// Reports are expected from `started` on. `has_meter` says that their only source is on this node.
-  Outlook(Time started, bool has_meter) : started_(started), has_meter_(has_meter) {}
+  /// Reports are expected from `started` on.
+  explicit Outlook(Time started) : started_(started) {}
 
   void note(const RateReport& report, const RuleTable& rules, Time now);
   /// A list has started an alert, so every copy of the rise was lost.
@@ -44,7 +44,6 @@ class Outlook {
   [[nodiscard]] const Source* best(const RuleTable& rules, Time now) const;
 
   Time started_;
-  bool has_meter_;
   std::optional<Time> rise_missed_;
   std::vector<std::optional<Source>> sources_;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/fast/view.hpp"
 #include "protocol/rates/frames.hpp"
 
 namespace tallycast {
@@ -13,16 +14,37 @@ FastLane::FastLane(Context& context, Time now)
 void FastLane::add_meter(RateMeter& meter) {
   meter.sink().join(context_->cluster);
   meters_.push_back(&meter.sink());
-  subscribe();
+  if (meter.sink().options().shared && pools_meters(context_->cluster)) {
+    share(meter.sink().options());
+  }
 }
 
-void FastLane::add_listener(RateCallback listener) {
-  listeners_.push_back(std::move(listener));
-  subscribe();
+/// A chosen meter's own replica gets its reports as the others do, through a switch.
+void FastLane::share(RateMeterOptions& options) {
+  ++shared_meters_;
+  options.list_every = std::max(options.list_every, RateMeterOptions{}.list_every);
+  listeners_.emplace_back([take = options.on_report, variable = options.variable](const RateReport& report, Time now) {
+    if (report.variable == variable) {
+      take(report, now);
+    }
+  });
+  options.on_report = [this, take = options.on_report](RateReport report, Time now) {
+    if (link_.is_far()) {
+      report.source = index_of(context_->self);
+      take(report, now);
+    } else if (link_.is_chosen(now)) {
+      sender_.send(report, now);
+    }
+  };
 }
+
+void FastLane::add_listener(RateCallback listener) { listeners_.push_back(std::move(listener)); }
 
 void FastLane::subscribe() {
-  link_.want((meters_.empty() ? kNoFeed : kSignalFeed) | (listeners_.empty() ? kNoFeed : kRateFeed | kRepeatFeed));
+  const bool pools = shared_meters_ > 0 && !link_.is_far();
+  link_.want((meters_.size() > (pools ? shared_meters_ : 0) ? kSignalFeed : kNoFeed) |
+             (pools && open_.load(std::memory_order_relaxed) ? kPoolFeed : kNoFeed) |
+             (listeners_.empty() ? kNoFeed : kRateFeed | kRepeatFeed));
 }
 
 void FastLane::receive(NodeId from, Bytes datagram, Time now) {
@@ -50,9 +72,7 @@ void FastLane::on_signal(const Frame& frame, Time now) {
     ++context_->metrics.dropped_malformed;
     return;
   }
-  if (signal_.totals != Counts{}) {
-    link_.on_traffic(now);
-  }
+  link_.on_signal(signal_, now);
   const SignalArrival arrival{index_of(frame.sender()), link_.place(signal_.anchors, now), context_->backlogged, now};
   for (SignalSink* const meter : meters_) {
     meter->receive(signal_, arrival);
@@ -80,8 +100,10 @@ void FastLane::on_rates(const Frame& frame, Time now) {
 }
 
 Time FastLane::poll(Time now) {
+  subscribe();
   Time next = link_.poll(now);
-  if (open_.load(std::memory_order_relaxed)) {
+  const bool stands_by = shared_meters_ == meters_.size() && !link_.is_far() && !link_.is_chosen(now);
+  if (open_.load(std::memory_order_relaxed) && !stands_by) {
     for (SignalSink* const meter : meters_) {
       next = std::min(next, meter->poll(now));
     }

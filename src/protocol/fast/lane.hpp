@@ -17,7 +17,7 @@ class FastLane final : public Machine {
   /// The context must be of the fast_view(), and must outlive it.
   FastLane(Context& context, Time now);
 
-  /// The meter must outlive the lane's last use.
+  /// The meter must outlive the lane's last use, and its options must not change from now on.
   void add_meter(RateMeter& meter);
   /// Reports have their times on this node's clock. Each rise comes many times.
   void add_listener(RateCallback listener);
@@ -37,12 +37,15 @@ class FastLane final : public Machine {
   void on_signal(const Frame& frame, Time now);
   void on_rates(const Frame& frame, Time now);
   void subscribe();
+  void share(RateMeterOptions& options);
 
   Context* context_;
   FastLink link_;
   RateSender sender_{*context_, link_};
   RecentTags seen_;
   std::vector<SignalSink*> meters_;
+  /// Of those, how many may stand by while other replicas meter.
+  std::size_t shared_meters_ = 0;
   std::vector<RateCallback> listeners_;
   std::atomic<bool> open_;
   /// Kept for the sake of its memory.

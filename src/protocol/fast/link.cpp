@@ -74,7 +74,19 @@ void FastLink::on_welcome(const Frame& frame, Time now) {
       std::swap(source->clock, source->earlier_clock);
     }
     source->clock.sample(asked, welcome, now);
+    if (welcome.epoch != Epoch{}) {
+      ++welcomes_;
+      nearest_ = std::min(nearest_, (now - asked) / 2);
+    }
   });
+}
+
+void FastLink::on_signal(const Signal& signal, Time now) {
+  due_ = (feeds_ & kPoolFeed) != 0 && !is_chosen(now) ? now : due_;
+  signalled_ = now;
+  if ((feeds_ & kSignalFeed) != 0 && leaves_.size() == kWays && signal.totals != Counts{}) {
+    starved_at_ = now + timers::kStarved;
+  }
 }
 
 Time FastLink::poll(Time now) {
@@ -93,9 +105,10 @@ Time FastLink::poll(Time now) {
   const bool has_leaves = leaves_.size() == kWays && now > direct_until_ &&
                           std::ranges::any_of(leaves_, [now](const Source& leaf) { return leaf.answers(now); });
   // Rates are light without their repeats, so they always come straight from the switches too.
-  greet(switches_, has_leaves ? feeds_ & kRateFeed : feeds_);
-  greet(leaves_, feeds_);
-  due_ = now + timers::kFastBeat;
+  const std::uint8_t direct = has_leaves ? feeds_ & (kRateFeed | kPoolFeed) : feeds_;
+  greet(switches_, direct | (is_chosen(now) ? kIsMetering : kNoFeed));
+  greet(leaves_, feeds_ & ~kPoolFeed);
+  due_ = now + (is_chosen(now) ? timers::kMeterBeat : timers::kFastBeat);
   return std::min(due_, starved_at_);
 }
 

@@ -32,8 +32,7 @@ class FastLink {
   void want(std::uint8_t feeds);
   /// For an admitted frame.
   void on_welcome(const Frame& frame, Time now);
-  /// A signal with entries has come.
-  void on_traffic(Time now) { starved_at_ = leaves_.size() == kWays ? now + timers::kStarved : kNever; }
+  void on_signal(const Signal& signal, Time now);
   Time poll(Time now);
 
   /// Two switches that answer, or failing that any. Each `turn` starts one switch further on.
@@ -41,8 +40,18 @@ class FastLink {
   /// The anchors' moment on this node's clock. Empty if it knows the clock of neither.
   [[nodiscard]] std::optional<Time> place(const Anchors& anchors, Time now) const;
   [[nodiscard]] bool hears_a_switch(Time now) const;
+  /// Whether the switches have chosen this replica to meter for the others.
+  [[nodiscard]] bool is_chosen(Time now) const {
+    return (feeds_ & kPoolFeed) != 0 && now - signalled_ <= timers::kFastSilence;
+  }
+  /// Even the quickest of several answers took long.
+  [[nodiscard]] bool is_far() const {
+    return welcomes_ > kWelcomesToJudge * switches_.size() && nearest_ > timers::kNear;
+  }
 
  private:
+  static constexpr std::size_t kWelcomesToJudge = 5;
+
   struct Source {
     NodeId node{};
     Time heard;
@@ -63,6 +72,10 @@ class FastLink {
   /// When signals that were flowing through the leaves count as stopped, and until when the switches are then asked.
   Time starved_at_ = kNever;
   Time direct_until_ = kLongAgo;
+  Time signalled_ = kLongAgo;
+  /// Of the switches: how many answers have come, and half the least round trip.
+  std::size_t welcomes_ = 0;
+  Duration nearest_ = Duration::max();
 };
 
 }  // namespace tallycast

@@ -11,7 +11,16 @@
 namespace tallycast {
 
 /// What a node asks a switch or a leaf for, a bit each.
-enum Feeds : std::uint8_t { kNoFeed = 0, kSignalFeed = 1, kRateFeed = 2, kRepeatFeed = 4 };
+enum Feeds : std::uint8_t {
+  kNoFeed = 0,
+  kSignalFeed = 1,
+  kRateFeed = 2,
+  kRepeatFeed = 4,
+  /// Signals, but only if the switch's MeterPool chooses this replica.
+  kPoolFeed = 8,
+  /// With that: it has been getting them, and greets at the quicker pace.
+  kIsMetering = 16,
+};
 
 struct FastHello {
   static constexpr Kind kKind = Kind::kFastHello;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/fast/view.hpp"
 #include "protocol/switch/relay.hpp"
 #include "protocol/sync/switch_link.hpp"
 
@@ -14,8 +15,9 @@ constexpr Duration kClockStart = std::chrono::hours(1);
 
 /// Where every replica meters, a batch is worth as much as one of updates.
 Duration rest_of(const Context& context) {
-  const bool has_many_meters = context.cluster.aggregators.empty() && role_of(context.self) == Role::kSwitch;
-  return has_many_meters ? batch_interval(context.cluster) : timers::kFastBatch;
+  const bool all_meter =
+      context.cluster.aggregators.empty() && !pools_meters(context.cluster) && role_of(context.self) == Role::kSwitch;
+  return all_meter ? batch_interval(context.cluster) : timers::kFastBatch;
 }
 
 }  // namespace
@@ -26,7 +28,7 @@ void FastRelay::Audience::renew(NodeId port, Time now) {
   }
 }
 
-const std::shared_ptr<const std::vector<NodeId>>& FastRelay::Audience::ports(Time now) {
+const FastRelay::Ports& FastRelay::Audience::ports(Time now) {
   if (now >= recount_due_) {
     recount_due_ = kNever;
     std::vector<NodeId> ports;
@@ -68,7 +70,8 @@ void FastRelay::receive(NodeId from, Bytes datagram, Time now) {
 /// The data plane has no key, so it checks only the source.
 void FastRelay::enqueue(NodeId from, const Frame& frame, Time now) {
   const Kind kind = frame.kind();
-  if (upstream_ ? !is_fabric(from) : frame.sender() != from || role_of(from) != maker_of_relayed(kind)) {
+  if (upstream_ ? !is_fabric(from)
+                : frame.sender() != from || !may_make_relayed(role_of(from), kind, context_->cluster)) {
     ++context_->metrics.dropped_foreign;
     return;
   }
@@ -77,6 +80,9 @@ void FastRelay::enqueue(NodeId from, const Frame& frame, Time now) {
       return;
     }
     passed_.add(frame);
+  }
+  if (role_of(from) == Role::kReplica) {
+    pool_.on_signal(from, now);
   }
   Batch& rates = kind == Kind::kRates ? rates_ : repeats_;
   Batch& batch = kind == Kind::kSignal ? signals_ : rates;
@@ -99,33 +105,36 @@ void FastRelay::on_hello(NodeId from, const FastHello& hello, Time now) {
   if ((hello.feeds & kRepeatFeed) != 0) {
     for_repeats_.renew(from, now);
   }
+  pool_.on_hello(from, hello.feeds, now);
   const auto time_us = static_cast<std::uint64_t>((now - origin_) / std::chrono::microseconds(1));
   context_->send(from, FastWelcome{hello.run, hello.sent_ns, epoch_, time_us});
 }
 
-Time FastRelay::send(Batch& batch, Audience& audience, TrafficClass traffic_class, Time now) {
+Time FastRelay::send(Batch& batch, std::initializer_list<Ports> audiences, TrafficClass traffic_class, Time now) {
   if (now < batch.due) {
     return batch.due;
   }
-  if (const auto& ports = audience.ports(now)) {
-    for (Bytes rest = batch.frames; const std::optional<Frame> frame = Frame::open(rest);) {
-      leaving_.push_back(frame->bytes());
-      rest = rest.subspan(frame->bytes().size());
-    }
-    std::ranges::stable_sort(leaving_, std::greater<>(), &Bytes::size);
-    Fanout fanout{ports, make_trains(leaving_, train_cost(true, ports->size())), traffic_class};
-    context_->metrics.trains_sent += fanout.trains.size() * ports->size();
-    context_->network.multicast(std::move(fanout));
-    leaving_.clear();
+  for (Bytes rest = batch.frames; const std::optional<Frame> frame = Frame::open(rest);) {
+    leaving_.push_back(frame->bytes());
+    rest = rest.subspan(frame->bytes().size());
   }
+  std::ranges::stable_sort(leaving_, std::greater<>(), &Bytes::size);
+  for (const Ports& ports : audiences) {
+    if (ports) {
+      Fanout fanout{ports, make_trains(leaving_, train_cost(true, ports->size())), traffic_class};
+      context_->metrics.trains_sent += fanout.trains.size() * ports->size();
+      context_->network.multicast(std::move(fanout));
+    }
+  }
+  leaving_.clear();
   batch.frames.clear();
   return batch.due = kNever;
 }
 
 Time FastRelay::poll(Time now) {
-  Time next = std::min({send(rates_, for_rates_, TrafficClass::kPrompt, now),
-                        send(signals_, for_signals_, TrafficClass::kUpdates, now),
-                        send(repeats_, for_repeats_, TrafficClass::kBulk, now)});
+  Time next = std::min({send(rates_, {for_rates_.ports(now)}, TrafficClass::kPrompt, now),
+                        send(signals_, {pool_.ports(now), for_signals_.ports(now)}, TrafficClass::kUpdates, now),
+                        send(repeats_, {for_repeats_.ports(now)}, TrafficClass::kBulk, now)});
   if (upstream_) {
     upstream_->want((for_signals_.ports(now) ? kSignalFeed : kNoFeed) |
                     (for_rates_.ports(now) ? kRateFeed | kRepeatFeed : kNoFeed));

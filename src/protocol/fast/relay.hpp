@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/fast/link.hpp"
+#include "protocol/fast/meter_pool.hpp"
 #include "protocol/fast/recent_tags.hpp"
 
 namespace tallycast {
@@ -24,17 +25,19 @@ class FastRelay final : public Machine {
   [[nodiscard]] NodeStatus status(Time now) const override { return context_->status(now); }
 
  private:
+  using Ports = std::shared_ptr<const std::vector<NodeId>>;
+
   /// The subscribers of one feed.
   class Audience {
    public:
     void renew(NodeId port, Time now);
     /// Null if there are none.
-    const std::shared_ptr<const std::vector<NodeId>>& ports(Time now);
+    const Ports& ports(Time now);
 
    private:
     /// By node id.
     std::vector<Time> renewed_{kNodeIds, kLongAgo};
-    std::shared_ptr<const std::vector<NodeId>> ports_;
+    Ports ports_;
     Time recount_due_ = kNever;
   };
   /// Frames of one kind that wait to leave, end to end.
@@ -45,7 +48,8 @@ class FastRelay final : public Machine {
 
   void enqueue(NodeId from, const Frame& frame, Time now);
   void on_hello(NodeId from, const FastHello& hello, Time now);
-  Time send(Batch& batch, Audience& audience, TrafficClass traffic_class, Time now);
+  /// Empties a batch that is due, to each set of ports that is not null.
+  Time send(Batch& batch, std::initializer_list<Ports> audiences, TrafficClass traffic_class, Time now);
 
   Context* context_;
   Epoch epoch_;
@@ -56,6 +60,7 @@ class FastRelay final : public Machine {
   std::optional<FastLink> upstream_;
   RecentTags passed_;
   Audience for_signals_;
+  MeterPool pool_;
   Audience for_rates_;
   Audience for_repeats_;
   Batch signals_;

@@ -16,6 +16,12 @@ inline constexpr Duration kFastBeat = 100ms;
 inline constexpr Duration kFastSilence = 3 * kFastBeat;
 /// A subscription outlasts any likely run of lost Hellos.
 inline constexpr Duration kFastLapse = 3s;
+/// A replica that meters for others greets this often, and is replaced after this long. If all such replicas die at
+/// once, that leaves just time for a flag.
+inline constexpr Duration kMeterBeat = 5ms;
+inline constexpr Duration kMeterSilence = 20ms;
+/// A replica that is farther than this from every switch meters for itself, since rates would cross its distance again.
+inline constexpr Duration kNear = 3ms;
 /// When signals stop for this long behind two leaves, both may be dead, and there is just time to ask the switches.
 inline constexpr Duration kStarved = 20ms;
 /// A switch gathers frames for this long, so that an aggregator wakes once for ten signals.

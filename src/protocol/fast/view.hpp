@@ -1,6 +1,8 @@
 // The cluster as the fast lane sees it.
 #pragma once
 
+#include <algorithm>
+
 #include "tallycast/cluster.hpp"
 
 namespace tallycast {
@@ -10,6 +12,13 @@ inline Cluster fast_view(Cluster whole) {
   whole.shards = 1;
   whole.witnesses.clear();
   return whole;
+}
+
+/// Whether a few replicas meter for all. See MeterPool.
+inline bool pools_meters(const Cluster& cluster) {
+  constexpr std::ptrdiff_t kMostOwnMeters = 64;
+  return cluster.aggregators.empty() &&
+         std::ranges::count_if(cluster.replicas, &NodeSpec::serves_peers) > kMostOwnMeters;
 }
 
 }  // namespace tallycast

@@ -128,7 +128,9 @@ constexpr bool carries_update(Kind kind) { return kind == Kind::kUpdate || kind 
 constexpr bool is_multicast(Kind kind) { return kind >= Kind::kUpdate && kind <= Kind::kRollup; }
 constexpr bool is_fast(Kind kind) { return kind >= Kind::kSignal; }
 constexpr bool is_relayed(Kind kind) { return kind >= Kind::kSignal && kind <= Kind::kRatesAgain; }
-constexpr Role maker_of_relayed(Kind kind) { return kind == Kind::kSignal ? Role::kReplica : Role::kAggregator; }
+inline bool may_make_relayed(Role role, Kind kind, const Cluster& cluster) {
+  return role == (kind == Kind::kSignal || cluster.aggregators.empty() ? Role::kReplica : Role::kAggregator);
+}
 
 /// Most of what a replica that takes sums receives. No flag and no read waits for these.
 inline constexpr std::array kKindsThatCanWait{Kind::kEcho, Kind::kSaved, Kind::kRollup, Kind::kRatesAgain};
