@@ -12,7 +12,7 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [echo-is-not-an-acknowledgment](echo-is-not-an-acknowledgment.md) | An update is acknowledged when two witnesses have it on disk, and not when it returns stamped. |
 | [streams-and-topics](streams-and-topics.md) | A life has one stream for all topics, so that a whole vector fits in one receipt. |
 | [signatures](signatures.md) | Frames are signed with AES-GMAC under one shared key. |
-| [cluster-identity](cluster-identity.md) | The witnesses draw the cluster's identity, and keep it in their folders. |
+| [cluster-identity](cluster-identity.md) | The witnesses draw the cluster's identity, and keep it in their folders. **Partly replaced** by the rules in thirty-seeds. |
 | [retiring-lives](retiring-lives.md) | A life that is saved to its end leaves all routine work, but is not forgotten. |
 | [past-lives](past-lives.md) | Past lives were left out of vectors, images and logs wherever that was safe. **Extended** by retiring-lives. |
 | [two-lost-disks](two-lost-disks.md) | The witnesses prove that saved updates are at none of them, and fetch those from a subscriber. |
@@ -45,7 +45,7 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [partitions-between-hosts](partitions-between-hosts.md) | A node that cannot hear the witnesses' switch asks them to use its own as well. |
 | [standby-leaf](standby-leaf.md) | A replica keeps a standby leaf, and neighbours suppress each other's requests. |
 | [starved-switch](starved-switch.md) | A switch that is short of processor time slows down, and does not drop what it has stamped. |
-| [heavy-first](heavy-first.md) | Under overload a publisher sent its heavy entries at once, and drained the rest. **Replaced** by the fast lane and the window. |
+| [heavy-first](heavy-first.md) | Under overload a publisher sent its heavy entries at once, and drained the rest. **Replaced** by fast-lane and one-window. |
 | [storms](storms.md) | Five feedback loops in repair were broken. **Partly replaced** by standby-leaf, which removed its promises between neighbours. |
 | [stand-in](stand-in.md) | A replica passed the stream on for its host's dead leaf. **Replaced** by standby-leaf. |
 | [overload](overload.md) | A node that is behind holds its timers, and publishers lengthened their ticks. **Partly replaced** by heavy-first, which removed the longer ticks. |
@@ -102,6 +102,7 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [simulated-sums](simulated-sums.md) | Each answer from an aggregator is checked through the vector that it claims. |
 | [protocol-bugs](protocol-bugs.md) | Each bug of the protocol is listed, with what found it. |
 | [thirty-seeds](thirty-seeds.md) | Each seed that failed on 0.3.0 is traced to its cause, and kept as a script. |
+| [fresh-seeds](fresh-seeds.md) | New seeds were run on the way to 0.4.0, and the failures that are still open are listed. |
 | [spin-model](spin-model.md) | The models are kept small enough to search on every change. |
 | [independent-check](independent-check.md) | The promises are checked from outside, on real processes, with totals that show what is in them. |
 | [independent-check-of-sums](independent-check-of-sums.md) | The same check for sums, shards and overload, with what it found, a soak, and a review of changed fault tests. |
