@@ -145,16 +145,23 @@ TEST_P(SumsRules, AnotherAggregatorAnswersOnlyOnceItCoversTheLast) {
 }
 
 TEST_P(SumsRules, ALaterProofAloneDoesNotCoverTheLastAnswer) {
-  SumsScript sim(plan(3, 2));
-  // The first aggregator's proof stands still, while its totals go on to have more than that proof demands.
-  sim.fabric.drop(to({kA0}) & (updates_of(kR2) | of_kind({Kind::kSnapshotPage})));
-  sim.run_for(30ms);
-  sim.fabric.drop(to({kA1}) & counts());
-  const Fabric::RuleId unseen = sim.fabric.drop(from({kA1}) & to({kR0}));
-  sim.run_for(200ms);
-  sim.fabric.lift(unseen);
-  sim.hosts.kill(kA0);
-  sim.run_for(200ms);
+  // A reader asks a stale aggregator only until it knows that it is one, so each length gives one chance.
+  for (const Duration unseen_for : {70ms, 110ms, 150ms, 200ms, 270ms}) {
+    for (const bool dies : {true, false}) {
+      SumsScript sim(plan(3, 2));
+      // The first aggregator's proof stands still, while its totals go on to have more than that proof demands.
+      sim.fabric.drop(to({kA0}) & (updates_of(kR2) | of_kind({Kind::kSnapshotPage})));
+      sim.run_for(dies ? 30ms : 10ms);
+      sim.fabric.drop(to({kA1}) & counts());
+      const Fabric::RuleId unseen = sim.fabric.drop(from({kA1}) & to({kR0}));
+      sim.run_for(unseen_for);
+      sim.fabric.lift(unseen);
+      if (dies) {
+        sim.hosts.kill(kA0);
+      }
+      sim.run_for(200ms);
+    }
+  }
 }
 
 TEST_P(SumsRules, OwnTotalsAnswerOnlyOnceTheyCoverTheLast) {
