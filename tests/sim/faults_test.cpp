@@ -68,7 +68,7 @@ TEST(Faults, ABackloggedReplicaResendsNothingUntilItsBacklogClears) {
     EXPECT_EQ(sim.metrics(kR0).switch_moves == 0, backlogged);
     sim.fabric.lift(loss);
     sim.hosts.process(kR0).set_backlogged(false);
-    sim.run_for(kHeartbeat + 50ms);
+    sim.run_for(timers::kHeartbeat + 50ms);
     EXPECT_TRUE(sim.saved(kR0));
     EXPECT_EQ(sim.total(kR1), kCounts);
     sim.finish();

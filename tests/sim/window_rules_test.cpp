@@ -99,27 +99,29 @@ class Throttle {
   Time free_at_ = kLongAgo;
 };
 
-TEST_P(WindowRules, NoStallRaisesWhatANodeSends) {
-  using Fault = std::function<void(Script&)>;
-  const auto kill = [](std::set<NodeId> nodes) -> Fault {
-    return [nodes = std::move(nodes)](Script& sim) {
-      for (const NodeId node : nodes) {
-        sim.hosts.kill(node);
-      }
-    };
-  };
-  const Fault stall_disks = [](Script& sim) {
+enum class Stall : std::uint8_t { kWitnesses, kSwitches, kLeaf, kAggregators, kDisks, kDeafWitnesses };
+
+void begin(Script& sim, Stall stall) {
+  if (stall == Stall::kDisks) {
     sim.stall(kW0, 1h);
     sim.stall(kW1, 1h);
-  };
-  const Fault deafen = [](Script& sim) { sim.fabric.drop(to({kW0, kW1, kW2}) & counts()); };
-  const std::array faults{kill({kW0, kW1}), kill({kS0, kS1}), kill({kL0}), kill({kA0, kA1}), stall_disks, deafen};
-  for (std::size_t nth = 0; nth < faults.size(); ++nth) {
+  } else if (stall == Stall::kDeafWitnesses) {
+    sim.fabric.drop(to({kW0, kW1, kW2}) & counts());
+  } else {
+    const std::vector<std::vector<NodeId>> dead{{kW0, kW1}, {kS0, kS1}, {kL0}, {kA0, kA1}};
+    for (const NodeId node : dead.at(raw(stall))) {
+      sim.hosts.kill(node);
+    }
+  }
+}
+
+TEST_P(WindowRules, NoStallRaisesWhatANodeSends) {
+  for (std::size_t nth = 0; nth <= raw(Stall::kDeafWitnesses); ++nth) {
     Plan plan = with_sums(plan_for(4, steady(500)), 2);
     plan.cluster.leaves.resize(1);
     SumsScript sim(std::move(plan));
     Sent usual = count_sent(sim, 1s);
-    faults.at(nth)(sim);
+    begin(sim, static_cast<Stall>(nth));
     // Finding out what has happened takes a few Hellos and queries more.
     for (const double times : {4.0, 1.15}) {
       for (const auto& [of, sent] : count_sent(sim, 1s)) {

@@ -75,7 +75,7 @@ void Pace::on_stamped(Duration late, Duration on_the_way, Time now) {
   // long pause says nothing about the load, so it counts no more than a short one.
   const Duration delay = std::clamp(late - context_->cluster.tuning.tick, Duration{}, 4 * timers::kHarmlessQueue) +
                          std::clamp(on_the_way, Duration{}, timers::kReceiptsOverdue);
-  std::shift_right(delays_.begin(), delays_.end(), 1);
+  std::ranges::rotate(delays_, delays_.end() - 1);
   delays_.front() = delay;
   stamping_ += (delay - stamping_) / kTicksAveraged;
   usual_stamping_.observe(stamping_, now);

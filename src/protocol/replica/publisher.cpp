@@ -147,8 +147,8 @@ void Publisher::end_tick(Time end, Time now) {
   }
   PendingTick::Pieces pieces = pending_.take(span_begin_, now);
   if (may_publish()) {
-    if (pieces.all.empty() && now - published_at_ >= kHeartbeat && window_->has_sent_all() && !window_->unheard(now) &&
-        window_->state(now) != SendWindow::State::kStalled) {
+    if (pieces.all.empty() && now - published_at_ >= timers::kHeartbeat && window_->has_sent_all() &&
+        !window_->unheard(now) && window_->state(now) != SendWindow::State::kStalled) {
       pieces.all.push_back(pending_.heartbeat(span_begin_));
     }
     if (!pieces.all.empty()) {

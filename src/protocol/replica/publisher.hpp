@@ -11,8 +11,6 @@
 
 namespace tallycast {
 
-using timers::kHeartbeat;
-
 class Publisher {
  public:
   Publisher(Context& context, SwitchLink& link, Observer& observer, std::span<std::uint8_t> spool, Time now);

@@ -7,8 +7,6 @@
 namespace tallycast {
 namespace {
 
-constexpr Duration kProgressOverdue = std::chrono::milliseconds(10);
-
 using Topics = std::optional<std::vector<Topic>>;
 
 bool takes_sums(const Context& context) {
@@ -168,7 +166,7 @@ Time ReplicaMachine::watch_receipts(Time now) {
   if (!subscriber_ || link_.uses_leaf() || context_->backlogged) {
     return kNever;
   }
-  const Time overdue = progress_heard_.of_two() + kProgressOverdue;
+  const Time overdue = progress_heard_.of_two() + timers::kProgressOverdue;
   if (now < overdue) {
     return overdue;
   }

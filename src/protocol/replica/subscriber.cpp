@@ -10,13 +10,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// When receipts come but cannot be read for this long, whole vectors are compared instead.
-constexpr Duration kReceiptsUnreadable = 12ms;
-constexpr Duration kOrphanCheck = 50ms;
 /// A witness that is behind on everything would otherwise be told so by every replica, in full.
 constexpr std::size_t kMostOrphansOffered = 16;
-/// A dead life's last updates stay pinned until a vector shows them saved.
-constexpr Duration kPinnedCheck = 1s;
 
 /// An aggregator's ring must outlast the time that saving takes, since it reads its saved updates from there.
 std::size_t retain_bytes_of(const Context& context) {
@@ -65,7 +60,7 @@ void Subscriber::on_applied(Stream& stream, const Update& update, std::optional<
 
 void Subscriber::on_progress(std::size_t witness, const Progress& receipt, Time now) {
   Ledger& ledger = follower_.ledger;
-  const bool check_orphans = now - orphans_checked_[witness] > kOrphanCheck;
+  const bool check_orphans = now - orphans_checked_[witness] > timers::kOrphanCheck;
   std::vector<Stream*> ahead;
   std::optional<Target> target = ledger.streams.read(receipt, check_orphans ? &ahead : nullptr);
   if (!target) {
@@ -143,11 +138,11 @@ Time Subscriber::poll(Time now) {
 
 Time Subscriber::compare_vectors(Time now) {
   // Receipts that do not come at all are more often late than lost, and vectors would add to whatever delays them.
-  const bool unreadable = unreadable_at_ > readable_.of_two() + kReceiptsUnreadable;
+  const bool unreadable = unreadable_at_ > readable_.of_two() + timers::kReceiptsUnreadable;
   const Time overdue = caught_up_ && !unreadable ? readable_.of_two() + timers::kPathDead : kLongAgo;
   if (now < overdue) {
     comparisons_ = 0;
-    if (follower_.ledger.retained.pinned_bytes() == 0 || now - compared_at_ < kPinnedCheck) {
+    if (follower_.ledger.retained.pinned_bytes() == 0 || now - compared_at_ < timers::kPinnedCheck) {
       return overdue;
     }
   }

@@ -92,6 +92,14 @@ inline constexpr Duration kQueuePeriod = 5ms;
 /// A witness sends its receipts through a second switch for this long after a node last asked, so two requests may be
 /// lost.
 inline constexpr Duration kDetourKept = kUnanswered + (kHelloInterval / 2);
+/// A subscriber doubts its switches when two witnesses' progress has not come for this long, which is four receipts.
+inline constexpr Duration kProgressOverdue = 10ms;
+/// When receipts come but cannot be read for this long, whole vectors are compared instead.
+inline constexpr Duration kReceiptsUnreadable = 12ms;
+/// A subscriber looks this often for updates that a witness lacks. Looking costs more than reading a receipt.
+inline constexpr Duration kOrphanCheck = 50ms;
+/// A dead life's last updates stay pinned until a vector shows them saved, so one is fetched this often meanwhile.
+inline constexpr Duration kPinnedCheck = 1s;
 /// A path that has brought no progress for this long is taken to be dead rather than late, and vectors are compared.
 inline constexpr Duration kPathDead = 100ms;
 

@@ -128,7 +128,8 @@ void Receipts::send_progress(Time now) {
 /// get only these repeats.
 void Receipts::repeat_saved(Time now) {
   std::vector<std::uint16_t> all;
-  for (std::uint16_t publisher = 0; publisher < context_->cluster.replicas.size(); ++publisher) {
+  const auto publishers = static_cast<std::uint16_t>(context_->cluster.replicas.size());
+  for (std::uint16_t publisher = 0; publisher < publishers; ++publisher) {
     if (!streams_->lives_of(publisher).empty()) {
       all.push_back(publisher);
     }

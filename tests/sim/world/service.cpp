@@ -75,7 +75,8 @@ void Service::inspect() {
 
 void Service::inspect_replica(ReplicaProcess& replica, Time since, bool owes_freshness) {
   const NodeId node = replica.node();
-  if (sound(node, since) && (replica.waiting_since() < since || replica.last_saved() < since - (2 * kHeartbeat))) {
+  if (sound(node, since) &&
+      (replica.waiting_since() < since || replica.last_saved() < since - (2 * timers::kHeartbeat))) {
     throw Violation("liveness", "{} gets no acknowledgment", name_of(node));
   }
   if (!replica.subscribes()) {
