@@ -78,7 +78,7 @@ Changes to `tests/unit`, `tests/cluster` and `tests/hosts` from 93ea209 to 74f9a
 | Over a thousand orders must all answer 200 (a732271). | Stricter. |
 | An order waits 4 s at a paused actor before it must be refused (7415a5c). | Slightly weaker, since orders now wait through a stall. |
 | Tests of key reuse became tests of renumbering (f0b0020). | As strict. |
-| The tests of the pacer and of heavy-first are gone (465f2ba). | Their mechanisms are gone, and the simulator and the signaller's tests have successors. The refusal of bad limits by `KeyLimits` has none. |
+| The tests of the pacer and of heavy-first are gone (465f2ba). | Their mechanisms are gone, and the simulator and the signaller's tests have successors. The refusal of bad limits by `KeyLimits` was restored in a47e6af. |
 | Held counts could be drained one at a time (465f2ba). | Weaker at first. Restored in 11d4fbd. |
 | Dead witnesses and leaves are a problem, and no longer a weakness of detection (11d4fbd). | Follows the new promise. |
 | A publisher's clock may leave gaps, and two tests of the uplink's delay are gone (11d4fbd). | With cause, since no flag uses that clock. |
