@@ -60,8 +60,8 @@ void Detector::on_rates(const RateReport& report, Time now) {
   }
   const std::uint64_t started = book_.started();
   book_.judge(report, *table_, now);
-  if (report.coverage && book_.started() > started && table_->is_metered_by(report.limit, report.digest)) {
-    outlook_.note_missed_rise(now);
+  if (book_.started() > started && table_->is_metered_by(report.limit, report.digest)) {
+    outlook_.note_new_alert(report, now);
   }
   if (report.coverage) {
     std::ranges::for_each(report.peaks, [this](const RatePeak& peak) { peaks_.record(peak); });

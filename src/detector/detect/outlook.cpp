@@ -109,6 +109,13 @@ void Outlook::note(const RateReport& report, const RuleTable& rules, Time now) {
             report.digest};
 }
 
+void Outlook::note_new_alert(const RateReport& report, Time now) {
+  if (report.coverage ||
+      std::ranges::all_of(report.peaks, [now](const RatePeak& peak) { return now - peak.at > kLate; })) {
+    rise_missed_ = now;
+  }
+}
+
 const Outlook::Source* Outlook::best(const RuleTable& rules, Time now) const {
   const auto rank = [&](const Source& source) {
     const RateCoverage& coverage = source.coverage;

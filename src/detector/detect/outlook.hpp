@@ -21,8 +21,8 @@ class Outlook {
   explicit Outlook(Time started) : started_(started) {}
 
   void note(const RateReport& report, const RuleTable& rules, Time now);
-  /// A list has started an alert, so every copy of the rise was lost.
-  void note_missed_rise(Time now) { rise_missed_ = now; }
+  /// The report has started an alert. If it is a list or a late repeat, the rise itself was missed.
+  void note_new_alert(const RateReport& report, Time now);
   /// One good source is enough, so it describes the best. Without a namer, replicas go by their ids.
   void add_weaknesses(NodeStatus& status, const RuleTable& rules, const Namer& name, Time now) const;
   /// The most packets that one sample has stood for lately.

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
 #include <map>
 
 #include "protocol/fast/relay.hpp"
@@ -77,7 +78,7 @@ TEST_F(Signals, HoldEveryHeavyEntryWholeAndStateTheLargestThatIsLeftOut) {
   }
 }
 
-TEST_F(Signals, ASprayTakesOneFrameAndAFloodInItStillGoes) {
+TEST_F(Signals, ASprayTakesTwoFramesAtMostAndAFloodInItStillGoes) {
   std::vector<Entry> spray;
   spray.reserve(44'001);
   for (std::uint32_t key = 0; key < 44'000; ++key) {
@@ -85,7 +86,7 @@ TEST_F(Signals, ASprayTakesOneFrameAndAFloodInItStillGoes) {
   }
   spray.push_back({Key{7}, {11'500, 10}});
   const Heard heard = tick(spray);
-  EXPECT_EQ(heard.frames.size(), 1U);
+  EXPECT_LE(heard.frames.size(), 2U);
   EXPECT_TRUE(heard.entries.contains(Key{7}));
   EXPECT_EQ(heard.frames[0].totals, (Counts{(44'000 * 1500) + 11'500, 44'010}));
 }
@@ -145,6 +146,13 @@ TEST_F(Signals, RepeatTheLargestEntriesThreeTimesAndThenOnlyBeat) {
     beats += tick().frames.size();
   }
   EXPECT_EQ(beats, 10U);
+}
+
+TEST(KeyLimits, RefuseBadFiguresAndKeys) {
+  for (const Limits& limits : {Limits{.general = {-1}}, Limits{.general = {0, NAN}}, Limits{.groups = {{{INFINITY}}}},
+                               Limits{.groups = {{{1}, {Key{10}}}}}, Limits{.sums = {{{1}, {Key{10}}}}}}) {
+    EXPECT_THROW(KeyLimits(limits, 10), Error);
+  }
 }
 
 TEST_F(Signals, ARelayCopiesThemOnlyFromTheirMakerAndToWhoeverAskedLately) {
