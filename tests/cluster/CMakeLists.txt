@@ -1,3 +1,9 @@
+# Tests of the real program, one ctest entry for each file.
+find_program(TALLYCAST_PYTEST NAMES pytest-3 pytest)
+if(NOT TALLYCAST_PYTEST)
+  set(TALLYCAST_PYTEST pytest-3)
+endif()
+
 function(cluster_test name file)
   add_test(NAME cluster.${name} COMMAND ${TALLYCAST_PYTEST} -q -rs -p no:cacheprovider ${file} ${ARGN})
   set_tests_properties(cluster.${name} PROPERTIES ENVIRONMENT TALLYCAST=$<TARGET_FILE:tallycast> TIMEOUT 900)
