@@ -74,7 +74,7 @@ void BoardFile::append(std::vector<Record> records) {
     make_folder(path_.parent_path());
     file_ = open_to_append(path_);
     // The last write may have been cut short.
-    line.insert(0, "\n");
+    line.insert(line.begin(), '\n');
   }
   if (const ssize_t written = ::write(file_.fd(), line.data(), line.size()); written != std::ssize(line)) {
     const int code = written < 0 ? errno : ENOSPC;
