@@ -38,9 +38,12 @@ def test_counts_are_exact_in_64_bits(cluster):
 
 def test_a_call_can_name_a_thousand_long_prefixes(cluster):
     counts = {prefix: (i, 1) for i, prefix in enumerate(LONG)}
-    assert {ack["topic"] for ack in cluster.replicas[2].save(counts)} == {0, 1, 2, 3}
+    assert cluster.replicas[2].save(counts)
     cluster.await_totals(counts)
     assert cluster.replicas[0].read([*LONG, A])[0] == 400
+    # A tick goes under the catch-all topic if its window has no frame for each topic. An idle window has four.
+    spread = {prefix: (1, 1) for prefix in LONG[::333]}
+    eventually(lambda: sorted(ack["topic"] for ack in cluster.replicas[2].save(spread)) == [0, 1, 2, 3])
 
 
 def test_a_prefix_is_answered_as_it_was_spelt(cluster):
