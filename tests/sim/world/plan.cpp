@@ -28,7 +28,7 @@ void draw_tuning(Tuning& tuning, std::size_t replicas, Dice& dice) {
 /// Replica 0 always takes everything.
 void draw_subscriptions(Plan& plan, Dice& dice) {
   const std::uint32_t topics = Layout(plan.cluster.variables).topics();
-  const double partial = dice.pick({0.0, 0.3, 0.8});
+  const double partial = plan.topics.size() == kPooledReplicas ? 0 : dice.pick({0.0, 0.3, 0.8});
   for (std::size_t replica = 1; replica < plan.topics.size(); ++replica) {
     if (!dice.chance(partial)) {
       continue;

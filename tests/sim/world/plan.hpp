@@ -17,6 +17,9 @@ using Background =
 /// A cluster this small may have rings and logs that hold only a few updates.
 inline constexpr std::size_t kFewReplicas = 16;
 
+/// With this many subscribers and no aggregators, a few of them meter for all.
+inline constexpr std::size_t kPooledReplicas = 66;
+
 struct Plan {
   std::uint64_t seed = 1;
   Cluster cluster;

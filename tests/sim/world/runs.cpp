@@ -139,7 +139,9 @@ class RandomRun {
     if (alternatives(role) < 2) {
       return;
     }
-    const NodeId node = node_id(role, role == Role::kReplica ? 1 : dice_->below(count));
+    // Any replica of a large cluster may be one that meters for the others.
+    const std::size_t replica = role == Role::kReplica && count > kFewReplicas ? 1 + dice_->below(count - 1) : 1;
+    const NodeId node = node_id(role, role == Role::kReplica ? replica : dice_->below(count));
     const std::size_t way = dice_->below(3);
     world_->tell("{} is {}", name_of(node), std::array{"lost", "deaf", "mute"}.at(way));
     if (role == Role::kReplica && way == 1) {
@@ -288,6 +290,9 @@ void Report::add(const std::vector<Metric>& metrics) {
 Report run_seed(std::uint64_t seed, Choices choices, Telling telling) {
   const Trial trial = choices.trial == Trial::kAny ? draw_trial(seed) : choices.trial;
   const bool overloads = trial == Trial::kOverload || trial == Trial::kOverloadWithSums;
+  if (trial == Trial::kFaults && choices.replicas == 0 && Dice(seed + 2).chance(0.003)) {
+    choices.replicas = kPooledReplicas;
+  }
   Plan drawn = (overloads ? draw_overload_plan : draw_plan)(seed, choices.replicas);
   const bool sums = trial == Trial::kSums || trial == Trial::kOverloadWithSums;
   Simulation simulation(sums ? draw_sums(std::move(drawn)) : std::move(drawn), telling);
