@@ -24,6 +24,7 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | file | decision |
 | --- | --- |
 | [fast-lane](fast-lane.md) | Flags come from a second small protocol, which shares no frame, socket or thread with saving. |
+| [many-meters](many-meters.md) | With no aggregators, the switches of a large cluster choose four replicas to meter for all. |
 | [signal-contents](signal-contents.md) | A signal holds a tick's largest entries, and states how much it leaves out. |
 | [signal-time](signal-time.md) | A replica signs its estimate of two switches' clocks, which dates a tick and exposes a recording. |
 
@@ -45,6 +46,8 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [partitions-between-hosts](partitions-between-hosts.md) | A node that cannot hear the witnesses' switch asks them to use its own as well. |
 | [standby-leaf](standby-leaf.md) | A replica keeps a standby leaf, and neighbours suppress each other's requests. |
 | [starved-switch](starved-switch.md) | A switch that is short of processor time slows down, and does not drop what it has stamped. |
+| [one-window](one-window.md) | Each publisher has one window of frames for each tick, which shrinks on a standing queue and never on loss alone. |
+| [backing-off](backing-off.md) | Hellos, probes, detours and repairs slow down in trouble, and do not add to it. |
 | [heavy-first](heavy-first.md) | Under overload a publisher sent its heavy entries at once, and drained the rest. **Replaced** by fast-lane and one-window. |
 | [storms](storms.md) | Five feedback loops in repair were broken. **Partly replaced** by standby-leaf, which removed its promises between neighbours. |
 | [stand-in](stand-in.md) | A replica passed the stream on for its host's dead leaf. **Replaced** by standby-leaf. |
@@ -106,6 +109,7 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [spin-model](spin-model.md) | The models are kept small enough to search on every change. |
 | [independent-check](independent-check.md) | The promises are checked from outside, on real processes, with totals that show what is in them. |
 | [independent-check-of-sums](independent-check-of-sums.md) | The same check for sums, shards and overload, with what it found, a soak, and a review of changed fault tests. |
+| [independent-check-of-detection](independent-check-of-detection.md) | The same check for the fast lane, the window and bans, which takes a replica at its word about the sure rate. |
 | [outside-assumptions](outside-assumptions.md) | Each belief about the kernel and the libraries was read against its manual. |
 | [benchmark-truth](benchmark-truth.md) | The benchmark works out the true totals without asking the system. |
 | [benchmark-harness](benchmark-harness.md) | Load is drawn ahead and added on the replica's own thread, to keep the harness out of its figures. |
@@ -113,10 +117,11 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [throttle](throttle.md) | The benchmark can give one node a finite link, which favours none of its threads. |
 | [peers](peers.md) | The brokers share our generator, merge and detector, and were tuned before they were compared. |
 
-## Earlier figures
+## Figures
 
 | file | holds |
 | --- | --- |
+| [figures-0.4.0](figures-0.4.0.md) | Every timed run of 0.4.0, the worse ones included. |
 | [figures-0.2.0](figures-0.2.0.md) | The design in which every replica took every update. |
 | [figures-0.3.0](figures-0.3.0.md) | The design in which flags waited on the stream of updates, on one machine. |
 | [fleet-0.3.0](fleet-0.3.0.md) | The same release on up to 100 machines, with the runs that collapsed. |
