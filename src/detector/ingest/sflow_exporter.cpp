@@ -12,6 +12,9 @@ namespace {
 constexpr Duration kReorderingLasts = std::chrono::milliseconds(500);
 /// Samples that are held for no longer than this are dated well enough by their arrival.
 constexpr Duration kHarmlessHold = std::chrono::milliseconds(20);
+/// A batch may take this part of the pause before it to arrive, up to a limit, since a flood's proof waits as long.
+constexpr int kPausePerBurst = 8;
+constexpr Duration kLongestBurst = std::chrono::milliseconds(250);
 constexpr Duration kLongestHold = std::chrono::minutes(1);
 /// A larger step in the sequence is a restart.
 constexpr std::uint32_t kLargestGap = 1U << 20U;
@@ -51,10 +54,10 @@ bool SflowExporter::admit(SflowDatagram& datagram, Bytes bytes, Time now, Tally&
 Time SflowExporter::held_since(Time now) {
   const Duration gap = samples_.beaten() ? std::min(samples_.quiet_for(now), kLongestHold) : kLongestHold;
   if (gap > kHarmlessHold) {
-    pause_began_ = now - gap;
-    pause_ended_ = now;
+    pause_began_ = now <= burst_ends_ ? pause_began_ : now - gap;
+    burst_ends_ = std::max(burst_ends_, now + std::clamp(gap / kPausePerBurst, kHarmlessHold, kLongestBurst));
   }
-  return now - pause_ended_ <= kHarmlessHold ? pause_began_ : now - gap;
+  return now <= burst_ends_ ? pause_began_ : now - gap;
 }
 
 void SflowExporter::note(Packet::Kind kind) {

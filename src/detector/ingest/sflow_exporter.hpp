@@ -51,9 +51,9 @@ class SflowExporter {
   std::uint32_t sampling_ = 1;
   Pulse sparsest_;
   Time last_pull_;
-  /// The latest pause between samples that was long enough to have held some back.
+  /// The latest pause between samples that was long enough to have held some back, and until when those may come.
   Time pause_began_;
-  Time pause_ended_;
+  Time burst_ends_;
   Pulse datagrams_;
   Pulse samples_;
   Lately skipped_;

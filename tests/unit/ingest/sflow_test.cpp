@@ -259,6 +259,24 @@ TEST_F(SflowExport, SamplesThatWereHeldBackAreOneObservation) {
   EXPECT_EQ(meter.tally().take_largest_sample(), 49U);
 }
 
+TEST_F(SflowExport, ABatchThatComesSlowlyIsAllDatedFromThePauseBeforeIt) {
+  const auto since_after = [this](Duration wait) {
+    after(wait, {sample});
+    return meter.tally().sampler().latest()->since;
+  };
+  since_after(10ms);
+  const Time pause_began = now;
+  for (const Duration wait : {2000ms, 10ms, 10ms, 10ms, 60ms, 100ms}) {
+    EXPECT_EQ(since_after(wait), pause_began);
+  }
+  // Samples that keep coming are no batch.
+  for (int tick = 0; tick < 6; ++tick) {
+    since_after(10ms);
+  }
+  const Time previous = now;
+  EXPECT_EQ(since_after(10ms), previous);
+}
+
 TEST_F(SflowSocket, RefusesABadOrBusyAddress) {
   for (const char* text : {"", "6343", "127.0.0.1", "127.0.0.1:70000", "127.0.0.1:0", "localhost:6343", "::1:6343"}) {
     EXPECT_THAT([&] { open_sflow({.listen = text}); }, refuses("expected a numeric address and a port")) << text;
