@@ -5,21 +5,25 @@ if(NOT TALLYCAST_PYTEST)
 endif()
 
 function(cluster_test name file)
-  add_test(NAME cluster.${name} COMMAND ${TALLYCAST_PYTEST} -q -rs -p no:cacheprovider ${file} ${ARGN})
+  add_test(NAME cluster.${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/own_network.sh
+                                        ${TALLYCAST_PYTEST} -q -rs -p no:cacheprovider ${file} ${ARGN})
   set_tests_properties(cluster.${name} PROPERTIES ENVIRONMENT TALLYCAST=$<TARGET_FILE:tallycast> TIMEOUT 900)
 endfunction()
 
-set(captures ${CMAKE_CURRENT_SOURCE_DIR}/test_captures.py)
-cluster_test(captures ${captures} -k "not flag_a_real_flood")
-cluster_test(captures_flagged ${captures} -k flag_a_real_flood)
+# The tests named here play a short flood in real time, and check its flag or its rate. A replica that other tests starve
+# rightly reports that it cannot do that, so these run alone.
+set(timed_captures flag_a_real_flood)
+set(timed_evidence "bursts_and_a_spread_flood or tips_a_long_window or the_victims_own_rate")
 
 file(GLOB files CONFIGURE_DEPENDS test_*.py)
-list(REMOVE_ITEM files ${captures})
 foreach(file ${files})
   cmake_path(GET file STEM name)
   string(REGEX REPLACE ^test_ "" name ${name})
-  cluster_test(${name} ${file})
+  if(DEFINED timed_${name})
+    cluster_test(${name} ${file} -k "not (${timed_${name}})")
+    cluster_test(${name}_timed ${file} -k "${timed_${name}}")
+  else()
+    cluster_test(${name} ${file})
+  endif()
 endforeach()
-
-# These play a short flood in real time. If other tests starve the replicas, it comes too late to raise an alert.
-set_tests_properties(cluster.captures_flagged cluster.demo PROPERTIES RUN_SERIAL ON LABELS alone)
+set_tests_properties(cluster.captures_timed cluster.evidence_timed cluster.demo PROPERTIES RUN_SERIAL ON LABELS alone)

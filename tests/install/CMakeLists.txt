@@ -14,10 +14,12 @@ add_subdirectory(${PROJECT_SOURCE_DIR}/examples examples)
 
 if(NOT TALLYCAST_INSTALL)
   add_test(NAME examples COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run_examples.sh ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+  # The two rate limiters run for four seconds, and must start together.
+  set_tests_properties(examples PROPERTIES RUN_SERIAL ON LABELS alone)
   return()
 endif()
 
 foreach(way demo find_package fetch_content)
   add_test(NAME install.${way} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/install_test.sh ${way} ${PROJECT_BINARY_DIR})
 endforeach()
-set_tests_properties(install.demo PROPERTIES RUN_SERIAL ON LABELS alone)
+set_tests_properties(install.demo install.find_package PROPERTIES RUN_SERIAL ON LABELS alone)

@@ -88,7 +88,7 @@ TEST_F(Library, ANodeWithAnotherKeyOrLayoutIsRefusedByName) {
     const NodeStatus status = nodes[0]->status();
     return status.metric("dropped_forged") > 0 && status.metric("dropped_other_layout") > 0;
   }));
-  EXPECT_NE(nodes[0]->status().problems.at(0).find("replica 1"), std::string::npos);
+  EXPECT_THAT(nodes[0]->status().problems, testing::Contains(testing::HasSubstr("Refusing replica 1, whose")));
   EXPECT_FALSE(forger.status().ready || stranger.status().ready);
 }
 
