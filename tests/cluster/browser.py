@@ -54,7 +54,9 @@ class Browser:
         return self.call("/execute/sync", {"script": f"return {expression}", "args": []})
 
     def console(self):
-        return [entry["message"] for entry in self.call("/se/log", {"type": "browser"})]
+        """Leaves out what the browser says of its own start page."""
+        messages = [entry["message"] for entry in self.call("/se/log", {"type": "browser"})]
+        return [message for message in messages if not message.startswith("chrome://")]
 
     def screenshot(self):
         return base64.b64decode(self.call("/screenshot", method="GET"))
