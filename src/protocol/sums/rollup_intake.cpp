@@ -206,8 +206,8 @@ Time RollupIntake::poll(Duration timeout, Time now) {
   }
   Time next = kNever;
   bool can_advance = false;
-  // With two senders, the rollup of the one that it follows may be yet to come.
-  const bool has_waited = now - adopted_at_ > sums::kRollupInterval + sums::kStalled;
+  // With two senders, the rollup of the one that it follows may be yet to come, but only if a switch brings any.
+  const bool has_waited = now - std::min(adopted_at_, multicast_at_) > sums::kRollupInterval + sums::kStalled;
   bool is_behind = adopted_at_ == kLongAgo;
   for (auto following = assemblies_.begin(); following != assemblies_.end();) {
     const auto assembly = following++;
