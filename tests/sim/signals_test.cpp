@@ -424,6 +424,9 @@ TEST_P(SignalRules, ADelayOfOver30MsIsReported) {
     for (std::uint32_t key = 1; key <= 10; ++key, sim.run_for(101ms)) {
       sim.flood_through(kR1, Key{key}, 1.15, 30ms);
     }
+    if (up > 0ms) {
+      sim.require_cause(kR0, "late_signals");
+    }
     sim.run_for(2100ms);
   }
 }
