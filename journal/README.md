@@ -94,6 +94,7 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [local-cluster](local-cluster.md) | `up` holds blocks of ports outside the ephemeral range, so that a killed node gets its own back. |
 | [packaging](packaging.md) | The library is static, CPack packs the tested build, and the deployment guide is run as a test. |
 | [ci-rounds](ci-rounds.md) | CI does all its computing first, and then lets the cluster tests of three builds share the machine. |
+| [tests-that-share-a-machine](tests-that-share-a-machine.md) | Each cluster test has its own network namespace, and those that time a short flood run alone. |
 
 ## Evidence
 
