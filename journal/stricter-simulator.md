@@ -75,7 +75,7 @@ Seeds 30,000,001 to 30,040,000 on 100951a had four failures, and 20404832 had fa
 | 30031637 | With the only switch dead, a replica that takes sums had not converged after 1 s. | It fetched a dead aggregator's old rollup, and then waited 550 ms for that sender's next. It no longer waits when no switch brings any. There is no scripted test for this. |
 | 30021131 | A flood was missed while one ingress took the whole spray. Open. | That ingress signalled only twice in 50 ms, and little but repairs came from it. Its repairs are not paced by its window, and on a machine slowed 28 times one burst seems to fill its thread. |
 | 30008359, 30031306 | Too many rollup pages under a throttle, and too many queries under loss. Open. | |
-| 20404832 | Under a throttle most of 200 replicas never flagged a flood, and one gave no sure rate above it. Open. | Most likely the switch's queue drops the last ports of each fan-out. `late_rates` would name that cause, but never states a higher rate. |
+| 20404832 | Under a throttle most of 200 replicas never flagged a flood, and one gave no sure rate above it. Open. | Most likely the switch's queue drops the last ports of each fan-out. `late_rates` named that cause, but never stated a higher rate. It now states none after a time that no list covers. The seed no longer replays, so that this cures it is not shown. |
 
 ## Traffic that moves
 

@@ -99,11 +99,14 @@ void Outlook::note(const RateReport& report, const RuleTable& rules, Time now) {
   // A list whose two beginnings coincide is of a meter that has started anew, and says nothing of the one before.
   const bool follows_gap =
       source && coverage.peaks_since > coverage.since && coverage.peaks_since - before.coverage.made > kLate;
+  // A flood stays on several lists, so it can pass unseen only if all of those are lost.
+  const bool follows_hole = follows_gap && coverage.since - before.coverage.made > kLate;
   // The later parts of a long list are paced, so only the first shows how long the way is.
   const bool is_late = coverage.first == Subject{} && (now - coverage.made > kLate || follows_gap);
   source = {now,
             rules.is_metered_by(report.limit, report.digest) ? now : before.agreed,
             is_late ? now : before.late,
+            follows_hole ? now : before.hole,
             coverage,
             report.limit,
             report.digest};
@@ -154,9 +157,13 @@ void Outlook::add_weaknesses(NodeStatus& status, const RuleTable& rules, const N
                   "flagged late or not at all. Give all nodes the same rules file, and reload.",
                   gap(source->limit, source->digest, rules));
   }
-  if (std::max(source->late, rise_missed_) >= now - kPatience) {
+  if (source->hole >= now - kPatience) {
     status.weaken("late_rates",
-                  "Rates come late or with gaps, so floods are flagged late here. Check this replica's link and "
+                  "Rates are being lost, so a flood of any size may be missed here. Check this replica's link and "
+                  "the load of the switches.");
+  } else if (std::max(source->late, rise_missed_) >= now - kPatience) {
+    status.weaken("late_rates",
+                  "Rates come late, so floods are flagged late here. Check this replica's link and "
                   "its host's load.",
                   Counts{});
   }

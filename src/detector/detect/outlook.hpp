@@ -32,9 +32,11 @@ class Outlook {
   /// The latest list of one meter.
   struct Source {
     Time heard;
-    /// When a list last came that was measured by this node's rules, and when one last came late.
+    /// When a list last came that was measured by this node's rules, when one last came late, and when one last
+    /// followed a time that no list covered.
     std::optional<Time> agreed;
     std::optional<Time> late;
+    std::optional<Time> hole;
     RateCoverage coverage;
     RateLimit limit;
     std::uint64_t digest = 0;

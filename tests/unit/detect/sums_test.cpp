@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <cmath>
+
 #include "protocol/rates/frames.hpp"
 #include "unit/detect/sums_rig.hpp"
 
@@ -164,6 +166,20 @@ TEST(Sums, AReportThatWasHeldUpOnItsWayStartsNothing) {
   rig.run({{kVictim, 2 * kLimit, 0ms, 40ms}}, 3s);
   EXPECT_THAT(rig.started, IsEmpty());
   EXPECT_THAT(rig.weaknesses(), ElementsAre(Pair("no_rates", INFINITY)));
+}
+
+TEST(Sums, NoRateIsSureAfterALossThatCouldHideAFlood) {
+  for (const Duration loss : {300ms, 1300ms}) {
+    SumsRig rig(1);
+    const std::vector<Flow> busy = flows_on(keys_from(100, 20), 0.8 * kLimit);
+    rig.run(busy, 2s);
+    rig.loses = [until = rig.now() + loss](const Sent& frame) { return frame.at < until; };
+    rig.run(busy, loss + 400ms);
+    ASSERT_THAT(rig.weaknesses(), ElementsAre(Pair("late_rates", testing::_)));
+    EXPECT_EQ(std::isinf(rig.weaknesses().begin()->second), loss > 1s);
+    rig.run(busy, 2s);
+    EXPECT_THAT(rig.weaknesses(), IsEmpty());
+  }
 }
 
 TEST(Sums, AReplicaJudgesByItsOwnLimit) {
