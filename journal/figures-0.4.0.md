@@ -49,4 +49,4 @@ saves about 60 million, so the loads are labelled by that, and one run at 600 mi
 | 0.4.0, cores | 10.2 | 15.5 | 20.9 | 26.4 | 31.0 |
 | 0.3.0, cores | 7.8 | 12.3 | 22.3 | 21.0 | |
 
-Release 0.3.0 does not collapse here, since ten seconds of steady overload with a high limit is the case that heavy-first was built for. The fast lane costs about a quarter more processor time at loads that both carry.
+Release 0.3.0 does not collapse here. Ten seconds of steady overload with a high limit is the case that heavy-first was built for. The fast lane costs about a quarter more processor time at loads that both carry.

@@ -56,7 +56,15 @@ Together they answered 533,220 reads, emptied 276 disks and put back 19 old ones
 replicas at low priority, added 103 faults and 119,793 saved calls. One of them missed 43 flags, each after over 300 ms without a core.
 
 On 74f9a15, three runs with eight replicas repeated the faults of findings 1, 2 and 4, and raised all 448 flags. The slowest with a deadline took 26 ms.
-No run with 100 replicas has those fixes. The short runs in `ctest` passed on 483b320 under both sanitizers, on two cores.
+The short runs in `ctest` passed on 483b320 under both sanitizers, on two cores.
+
+The check was repeated on db1b330, after the last change to the program, with the faults that its author had chosen and 100 replicas. All three runs passed, and finding 5 did not show.
+
+| shape | faults | saved | flags raised | p99, most in ms |
+| --- | --- | --- | --- | --- |
+| Sums | 12 | 28,127 | 2,289 of 2,289 | 26, 27 |
+| Updates | 13 | 19,862 | 2,080 of 2,080 | 27, 27 |
+| Sums, 2 shards | 11 | 13,182 | 2,890 of 2,890 | 26, 26 |
 
 ## The checker's own mistakes
 
