@@ -95,6 +95,15 @@ Changes to `tests/unit`, `tests/cluster` and `tests/hosts` from 93ea209 to 74f9a
 | A victim beside an exporter that sends in batches now has a prompt exporter, and the script's rate is of one source (158e160). | Weaker as tests of a cluster. Unit tests keep both cases. |
 | The benchmark's judge no longer excuses floods for dead witnesses (1dcb655). | Stricter. |
 
+Another model read the later changes, up to db1b330. It found ten as strict or stricter, and these four weaker.
+
+| change | then |
+| --- | --- |
+| The shortest gap that must be reported went from 50 to 60 ms (0abfe4e). | The failure had been a real fault, which 2021be4 fixed. The 50 ms case is restored, and passes. |
+| A spray could take two frames instead of one, with no test of when (2021be4). | The test now demands exactly one frame below an eighth of a share, and exactly two above. The second frame is a deliberate step beyond the design. |
+| A publish of a thousand prefixes could be acknowledged under any topics (36ba4db). | It must now be all four, or one catch-all. The check of a small publish still waits for an idle window. |
+| Five tests run alone (75fcb58). | Their assertions are the same, but they no longer meet the load of other tests. |
+
 ## What it cannot see
 
 - Waits for a core are summed along the path, and at this load often came to 40 ms. A flag that is a little late can pass as starved.

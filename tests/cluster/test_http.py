@@ -38,7 +38,8 @@ def test_counts_are_exact_in_64_bits(cluster):
 
 def test_a_call_can_name_a_thousand_long_prefixes(cluster):
     counts = {prefix: (i, 1) for i, prefix in enumerate(LONG)}
-    assert cluster.replicas[2].save(counts)
+    topics = {ack["topic"] for ack in cluster.replicas[2].save(counts)}
+    assert topics == {0, 1, 2, 3} or (len(topics) == 1 and min(topics) > 3)
     cluster.await_totals(counts)
     assert cluster.replicas[0].read([*LONG, A])[0] == 400
     # A tick goes under the catch-all topic if its window has no frame for each topic. An idle window has four.

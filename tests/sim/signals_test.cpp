@@ -432,8 +432,7 @@ TEST_P(SignalRules, ADelayOfOver30MsIsReported) {
 }
 
 TEST_P(SignalRules, AGapThatHidesAFloodIsReported) {
-  // The last repeat of a rise can bridge a gap of 50 ms.
-  for (const Duration length : {60ms, 100ms, 250ms, 350ms}) {
+  for (const Duration length : {50ms, 60ms, 100ms, 250ms, 350ms}) {
     for (const bool at_ingress : {true, false}) {
       Watched sim(busy(plan_for(4), 5));
       sim.service.trust_all(kNever);

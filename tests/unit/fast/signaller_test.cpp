@@ -78,17 +78,19 @@ TEST_F(Signals, HoldEveryHeavyEntryWholeAndStateTheLargestThatIsLeftOut) {
   }
 }
 
-TEST_F(Signals, ASprayTakesTwoFramesAtMostAndAFloodInItStillGoes) {
-  std::vector<Entry> spray;
-  spray.reserve(44'001);
-  for (std::uint32_t key = 0; key < 44'000; ++key) {
-    spray.push_back({Key{key * 20}, {1500, 1}});
+TEST_F(Signals, ASprayTakesASecondFrameOnlyAboveAnEighthOfAShareAndAFloodInItStillGoes) {
+  for (const std::uint64_t bytes : {1200U, 1500U}) {
+    std::vector<Entry> spray;
+    spray.reserve(44'001);
+    for (std::uint32_t key = 0; key < 44'000; ++key) {
+      spray.push_back({Key{key * 20}, {bytes, 1}});
+    }
+    spray.push_back({Key{7}, {11'500, 10}});
+    const Heard heard = tick(spray);
+    ASSERT_EQ(heard.frames.size(), bytes > 1250 ? 2U : 1U);
+    EXPECT_TRUE(heard.entries.contains(Key{7}));
+    EXPECT_EQ(heard.frames[0].totals, (Counts{(44'000 * bytes) + 11'500, 44'010}));
   }
-  spray.push_back({Key{7}, {11'500, 10}});
-  const Heard heard = tick(spray);
-  EXPECT_LE(heard.frames.size(), 2U);
-  EXPECT_TRUE(heard.entries.contains(Key{7}));
-  EXPECT_EQ(heard.frames[0].totals, (Counts{(44'000 * 1500) + 11'500, 44'010}));
 }
 
 TEST_F(Signals, NoKeyOfASprayLacksMoreThanTheCutAndNoneIsOverstated) {
