@@ -99,7 +99,7 @@ Another model read the later changes, up to db1b330. It found ten as strict or s
 
 | change | then |
 | --- | --- |
-| The shortest gap that must be reported went from 50 to 60 ms (0abfe4e). | The failure had been a real fault, which 2021be4 fixed. The 50 ms case is restored, and passes. |
+| The shortest gap that must be reported went from 50 to 60 ms (0abfe4e). | The failure was most likely the fault that 2021be4 fixed. The 50 ms case is restored, and passes. |
 | A spray could take two frames instead of one, with no test of when (2021be4). | The test now demands exactly one frame below an eighth of a share, and exactly two above. The second frame is a deliberate step beyond the design. |
 | A publish of a thousand prefixes could be acknowledged under any topics (36ba4db). | It must now be all four, or one catch-all. The check of a small publish still waits for an idle window. |
 | Five tests run alone (75fcb58). | Their assertions are the same, but they no longer meet the load of other tests. |

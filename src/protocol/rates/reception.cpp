@@ -89,7 +89,10 @@ std::uint64_t Reception::advance(Ingress& ingress, const Signal& signal, const S
     const Duration step = std::max(placed - ingress.latest_end, Duration{}) / kSlewDivisor;
     ingress.offset += std::clamp(difference, -step, step);
   }
-  const std::uint64_t skipped = signal.run == ingress.run ? signal.tick.number - ingress.newest - 1 : 0;
+  // The bound keeps the length of the gap from overflowing.
+  constexpr std::uint64_t kMostSkipped = 100'000;
+  const std::uint64_t skipped =
+      signal.run == ingress.run ? std::min(signal.tick.number - ingress.newest - 1, kMostSkipped) : 0;
   // A silence is a gap, and says nothing of how lossy the links are.
   const auto lost = static_cast<double>(arrival.now - ingress.heard <= timers::kFastSilence ? skipped : 0);
   expected_ += lost + 1;
