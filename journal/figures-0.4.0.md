@@ -18,7 +18,7 @@ Where the machine is too small, the fast lane takes its share first, and so fewe
 ## The final runs
 
 `kestrel` and the load curve ran at 9724140, on a quiet machine with EPYC cores of family 25. The scenarios without aggregators ran at 4ef0235, and those with faults at 100951a,
-on other machines of 32 cores. The only later change to the product is what `status` says after a loss of rates. `kestrel` was not timed alternately with 0.3.0 or with the baseline at
+on other machines of 32 cores. The only later changes to the product are what `status` says after a loss of rates, and a bound against an overflow. `kestrel` was not timed alternately with 0.3.0 or with the baseline at
 full length, and the baseline was not timed at all.
 
 The switches sent 3.8 to 4.0 million datagrams a second in `kestrel`, and took 5.5 cores. The aggregators took 3.9, the witnesses 1.9, and the replicas the other 15. The p99 of a tick's
@@ -36,6 +36,10 @@ The fresh share of `dense-100` is much worse than on 0.3.0. We did not trace it.
 
 **A starved host still blinds the detector.** One of three rounds of the fault scenarios ran on a host whose virtual cores waited 1,091 s in all. Three scenarios then missed 126 to 161
 floods. We did not check what `status` said in those runs.
+
+**`carpet` is worse than on 0.3.0,** which passed it with aggregators on a faster machine. `spray`, `carpet`, `outage` and `many-topics` ran at 936c9f0, and we saw the results too late to act on them.
+One more run of `carpet` with aggregators, at db1b330 on the machine that ran `kestrel` and beside a build, missed no flood and had a p99 of 54 ms. There an aggregator took 0.9 core, and
+the meter alone takes 0.56 in its microbenchmark. So we think that the meter's one thread falls behind on the slower machine, and then drops signals. It was not profiled there. Dividing the keys among several meter threads is the thing to try.
 
 ## The load curve
 
