@@ -38,8 +38,8 @@ The fresh share of `dense-100` is much worse than on 0.3.0. We did not trace it.
 floods. We did not check what `status` said in those runs.
 
 **`carpet` is worse than on 0.3.0,** which passed it with aggregators on a faster machine. `spray`, `carpet`, `outage` and `many-topics` ran at 936c9f0, and we saw the results too late to act on them.
-One more run of `carpet` with aggregators, at db1b330 on the machine that ran `kestrel` and beside a build, missed no flood and had a p99 of 54 ms. There an aggregator took 0.9 core, and
-the meter alone takes 0.56 in its microbenchmark. So we think that the meter's one thread falls behind on the slower machine, and then drops signals. It was not profiled there. Dividing the keys among several meter threads is the thing to try.
+One more run of `carpet` with aggregators, at db1b330 on the machine that ran `kestrel` and beside a build, missed no flood and had a p99 of 54 ms. A profile there showed the meter's thread 35% busy between
+carpets and 74% during one, with no single hot spot: 23% in taking entries, and 8% each in sampling, sifting and searching. So we think that this one thread falls behind on the slower machine, and then drops signals. It was not profiled there. Dividing the keys among several meter threads is the thing to try.
 
 ## The load curve
 
