@@ -77,6 +77,15 @@ Seeds 30,000,001 to 30,040,000 on 100951a had four failures, and 20404832 had fa
 | 30008359, 30031306 | Too many rollup pages under a throttle, and too many queries under loss. Open. | |
 | 20404832 | Under a throttle most of 200 replicas never flagged a flood, and one gave no sure rate above it. Open. | Most likely the switch's queue drops the last ports of each fan-out. `late_rates` named that cause, but never stated a higher rate. It now states none after a time that no list covers. The seed no longer replays, so that this cures it is not shown. |
 
+Seeds 40,000,001 to 40,100,000 on ec3b2a7 took 58 ms each, and 12 failed. None gave a wrong total, a false flag or a missed flood. All are open, and none has been traced.
+
+| seeds | what happened |
+| --- | --- |
+| 40012272, 40089591 | P10: with 300 replicas, after 3 s of heavy entries, a witness kept 41 MB that it could not drop, and a replica 18 MB. Both came during the calm that followed. |
+| 40018955, 40068155, 40069247 | A replica had no acknowledgment for 100 ms after it lost a leaf, or its link to one switch. |
+| 40005884, 40027747, 40055965, 40087529, 40091511 | Under a throttle an aggregator sent 1.4 to 2.1 times its healthy datagrams. Most of the excess was pages of rollups. |
+| 40005527, 40006121 | Under a throttle a replica sent 1.3 times its healthy datagrams. |
+
 ## Traffic that moves
 
 A tick's counts are spread evenly over its span. That is no lower bound when traffic moves from one ingress to another, since the first one's last
