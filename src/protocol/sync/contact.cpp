@@ -89,6 +89,7 @@ Time Contact::poll(Duration timeout, Time now) {
   }
   if (now >= hello_due_) {
     state_ = state_ == State::kSuspected && unanswered_ >= 2 ? State::kLost : state_;
+    repeated_ = unanswered_ > 0 ? now : repeated_;
     send_hello(now);
     hello_due_ = now + (retry_after(timeout, now) * thinning_);
     unanswered_ = std::min(unanswered_ + 1, kMostCounted);

@@ -54,6 +54,8 @@ class Contact {
   [[nodiscard]] Time answered() const { return answered_; }
   /// How long that answer took.
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
+  /// When a Hello was last repeated for lack of an answer.
+  [[nodiscard]] Time repeated() const { return repeated_; }
 
  private:
   [[nodiscard]] Time may_doubt_at() const {
@@ -81,6 +83,7 @@ class Contact {
   Time hello_sent_ = kLongAgo;
   Time hello_due_ = kLongAgo;
   Time answered_ = kLongAgo;
+  Time repeated_ = kLongAgo;
   Duration round_trip_{};
   /// Hellos since the last answer, or since it was suspected.
   unsigned unanswered_ = 0;

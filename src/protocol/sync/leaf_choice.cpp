@@ -126,7 +126,8 @@ void LeafChoice::on_welcome(NodeId from, const Welcome& welcome, const Outlook& 
   // A host that is short of processor time makes its leaf late too, so only leaves route around lateness.
   const SwitchSet theirs = welcome.unheard | (role_of(context_->self) == Role::kLeaf ? welcome.late : 0);
   const bool is_no_worse = is_subset(theirs & outlook.prompt, lacks()) && other->round_trip() <= outlook.timeout;
-  const bool is_better = is_no_worse && !is_subset(lacks() & outlook.confirmed, theirs) && !had_better_wait(from, now);
+  const bool is_better =
+      is_no_worse && !is_subset(lacks() & outlook.confirmed, theirs) && !had_better_wait(from, outlook, now);
   const bool is_nearer = from == home_ || (!is_near_ && share_host(context_->cluster, context_->self, from));
   if (is_nearer && is_no_worse) {
     Contact left = move(other, now);
@@ -149,11 +150,14 @@ void LeafChoice::on_welcome(NodeId from, const Welcome& welcome, const Outlook& 
   }
 }
 
-/// One lost link takes one switch from a leaf. If it has lost several at once, its host's link is more likely late, and
-/// a copy of the stream for each replica from another host would only lengthen the queue.
-bool LeafChoice::had_better_wait(NodeId other, Time now) const {
-  return role_of(context_->self) == Role::kReplica && whole_.takes_data() && std::popcount(unheard_) > 1 &&
-         now - lacks_since_ < timers::kHelloInterval && !share_host(context_->cluster, context_->self, other);
+/// One lost link takes one switch from a leaf. If it has lost several at once, or this node is losing answers too, the
+/// host's link is more likely full, and a copy of the stream for each replica from another host would only add to that.
+bool LeafChoice::had_better_wait(NodeId other, const Outlook& outlook, Time now) const {
+  const Duration lacked = now - lacks_since_;
+  const bool may_be_full = (std::popcount(unheard_) > 1 && lacked < timers::kHelloInterval) ||
+                           (outlook.is_lossy && lacked < timers::kUnanswered);
+  return role_of(context_->self) == Role::kReplica && whole_.takes_data() && may_be_full &&
+         !share_host(context_->cluster, context_->self, other);
 }
 
 Contact LeafChoice::move(std::optional<Contact>& to, Time now) {

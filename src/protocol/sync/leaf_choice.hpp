@@ -29,6 +29,8 @@ class LeafChoice {
     SwitchSet prompt = 0;
     /// Those that have answered since the leaf was found to lack them, so that another leaf may do better.
     SwitchSet confirmed = 0;
+    /// Some answers of those that are prompt have lately been lost.
+    bool is_lossy = false;
   };
 
   /// Only for a node that has usable leaves.
@@ -67,7 +69,7 @@ class LeafChoice {
   /// Keeps in touch with the home leaf while away, and with a standby other than `avoided` if there is one.
   void arrange(std::optional<NodeId> avoided);
   [[nodiscard]] std::optional<NodeId> choose_standby(std::optional<NodeId> avoided) const;
-  [[nodiscard]] bool had_better_wait(NodeId other, Time now) const;
+  [[nodiscard]] bool had_better_wait(NodeId other, const Outlook& outlook, Time now) const;
   /// Makes `to`, which is one of the two other contacts, the source. Returns the old source.
   Contact move(std::optional<Contact>& to, Time now);
   void fail_over(Time now);

@@ -264,6 +264,7 @@ LeafChoice::Outlook SwitchLink::outlook(Time now) const {
       continue;
     }
     outlook.prompt |= bit_of(index);
+    outlook.is_lossy = outlook.is_lossy || now - known.contact.repeated() < timers::kUnanswered;
     // The leaves find a restarted switch one after another.
     const bool is_known_to_all = now - known.running_since > timers::kHelloInterval + timeout();
     outlook.confirmed |= is_known_to_all && known.contact.answered() >= leaf_->lacks_since() ? bit_of(index) : 0;
