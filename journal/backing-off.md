@@ -38,3 +38,11 @@ window only for a queue, and an aggregator's pile of early updates counts as lag
 Lost queries and Hellos are still repeated, so 15% loss raises a replica's queries to about 2.7 times the usual. Seeds 20404825 and 20410253 failed on fe9f8ea with no
 acknowledgment 100 ms after a leaf went mute or deaf, and 20404026 and 20412697 sent more than in health. Seed 20220544 failed on ca87eec, where a rollup's pace saturated a slow
 replica. None of these has been fixed. The test of a snapshot that takes seconds failed for the replica on three drafts, passes now, and was not traced.
+
+## Leaving a host whose link is full
+
+The test of an overload that outlasts the rings failed in the build with sanitizers, and only there, because each compiler plays a seed differently. Behind a queue of 5 ms the host
+received 4,337 ms of the stream in extra traffic, against a bound of 3,750. The release build gave 3,113. We first blamed the least repair window, and halving it gave 4,208.
+
+A count by sender and kind showed copies of the stream from the other host's leaf. The overloaded link had cost the home leaf one switch, a replica heard that switch by luck, and so it blamed
+the leaf and moved. The existing wait covered only a leaf that lacks several switches. A replica now also waits while its own Hellos go unanswered, which brought the release build to 1,826.
