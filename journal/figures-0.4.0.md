@@ -18,7 +18,7 @@ Where the machine is too small, the fast lane takes its share first, and so fewe
 ## The final runs
 
 `kestrel` and the load curve ran at 9724140, on a quiet machine with EPYC cores of family 25. The scenarios without aggregators ran at 4ef0235, and those with faults at 100951a,
-on other machines of 32 cores. The only later changes to the product are what `status` says after a loss of rates, and a bound against an overflow. `kestrel` was not timed alternately with 0.3.0 or with the baseline at
+on other machines of 32 cores. The only later changes to the product are what `status` says after a loss of rates, a bound against an overflow, and a wait before a replica leaves its host's leaf. `kestrel` was not timed alternately with 0.3.0 or with the baseline at
 full length, and the baseline was not timed at all.
 
 The switches sent 3.8 to 4.0 million datagrams a second in `kestrel`, and took 5.5 cores. The aggregators took 3.9, the witnesses 1.9, and the replicas the other 15. The p99 of a tick's

@@ -58,13 +58,17 @@ replicas at low priority, added 103 faults and 119,793 saved calls. One of them 
 On 74f9a15, three runs with eight replicas repeated the faults of findings 1, 2 and 4, and raised all 448 flags. The slowest with a deadline took 26 ms.
 The short runs in `ctest` passed on 483b320 under both sanitizers, on two cores.
 
-The check was repeated on db1b330, after the last change to the program, with the faults that its author had chosen and 100 replicas. All three runs passed, and finding 5 did not show.
+The check was repeated on db1b330, with the faults that its author had chosen and 100 replicas. All three runs passed, and finding 5 did not show.
 
 | shape | faults | saved | flags raised | p99, most in ms |
 | --- | --- | --- | --- | --- |
 | Sums | 12 | 28,127 | 2,289 of 2,289 | 26, 27 |
 | Updates | 13 | 19,862 | 2,080 of 2,080 | 27, 27 |
 | Sums, 2 shards | 11 | 13,182 | 2,890 of 2,890 | 26, 26 |
+
+Two small fixes followed, so it ran once more on a8225be. For lack of time the three clusters ran together, beside a compiler. They saved 74,207 calls with no wrong total, alert or ban.
+The second and third passed. **The first failed:** one flood of 1.15 times the limit was missed at all replicas, and a sampled one at its stated sure rate was missed at eight, after waits
+for a core of 166 and 122 ms along the path. In both cases the state was `full` two seconds later, against P9. This is open, and was not traced or run again.
 
 ## The checker's own mistakes
 
