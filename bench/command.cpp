@@ -34,6 +34,7 @@ void declare_options(CLI::App& app, Options& options) {
   app.add_option("--shards", options.shards, "In place of the scenario's")
       ->check(CLI::Range(std::size_t{1}, kMaxShards));
   app.add_option("--rates-only", options.rates_only, "This many subscribers take rates, and keep no totals");
+  app.add_flag("--no-reads", options.no_reads, "Leave out the scheduled reads, to compare with a system that has none");
   app.add_option("--first-tier", options.first_tier, "The switches feed this many leaves, which feed the others")
       ->check(CLI::Range(kMaxLeaves));
   app.add_option("--set", options.settings, "NAME=VALUE, for a key of the cluster file's [tuning]")

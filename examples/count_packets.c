@@ -34,6 +34,7 @@ int main(int argc, char** argv) {
   }
   const uint64_t packets = strtoull(argv[2], NULL, 10);
   for (uint64_t i = 0; i < packets; ++i) {
+    tallycast_mark(adder, 0);
     tallycast_add(adder, key, 1500, 1);
   }
   tallycast_free_adder(requests, adder);

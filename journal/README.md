@@ -11,11 +11,13 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [no-agreement](no-agreement.md) | Nothing is agreed, because sums commute and each stream has one writer. |
 | [echo-is-not-an-acknowledgment](echo-is-not-an-acknowledgment.md) | An update is acknowledged when two witnesses have it on disk, and not when it returns stamped. |
 | [streams-and-topics](streams-and-topics.md) | A life has one stream for all topics, so that a whole vector fits in one receipt. |
+| [calls-in-order](calls-in-order.md) | Calls share an update only if they fit it whole, a long read lets ticks pass, and the spool is gone. |
 | [signatures](signatures.md) | Frames are signed with AES-GMAC under one shared key. |
 | [cluster-identity](cluster-identity.md) | The witnesses draw the cluster's identity, and keep it in their folders. **Partly replaced** by the rules in thirty-seeds. |
 | [retiring-lives](retiring-lives.md) | A life that is saved to its end leaves all routine work, but is not forgotten. |
 | [past-lives](past-lives.md) | Past lives were left out of vectors, images and logs wherever that was safe. **Extended** by retiring-lives. |
-| [two-lost-disks](two-lost-disks.md) | The witnesses prove that saved updates are at none of them, and fetch those from a subscriber. |
+| [two-lost-disks](two-lost-disks.md) | After two lost disks, witnesses wait until every replica has answered and they hold all that it published, or an operator accepts the loss. |
+| [witness-memory](witness-memory.md) | A witness that cannot trim takes only what lets it trim, names its own lag, and writes vanished files again. |
 | [shards](shards.md) | Shards are a layer above the protocol: one machine for each, behind one socket. |
 | [changing-ingresses](changing-ingresses.md) | The list of replicas grows at its end while nodes run, and an id is never reused. |
 
@@ -24,9 +26,14 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | file | decision |
 | --- | --- |
 | [fast-lane](fast-lane.md) | Flags come from a second small protocol, which shares no frame, socket or thread with saving. |
-| [many-meters](many-meters.md) | With no aggregators, the switches of a large cluster choose four replicas to meter for all. |
+| [many-meters](many-meters.md) | Four replicas metered for all. It was **removed**, because it could go blind in silence. |
 | [signal-contents](signal-contents.md) | A signal holds a tick's largest entries, and states how much it leaves out. |
-| [signal-time](signal-time.md) | A replica signs its estimate of two switches' clocks, which dates a tick and exposes a recording. |
+| [signal-time](signal-time.md) | Ticks were dated on two switches' clocks. **Replaced** by common-clock. |
+| [dated-tick](dated-tick.md) | The tick ends on the fast thread, is sorted once, and says in which 5 ms bins its counts passed. |
+| [common-clock](common-clock.md) | One switch keeps the time, nodes carry it to the others, and the hosts' clocks measure lopsided paths. |
+| [clocks-that-disagree](clocks-that-disagree.md) | Traffic that may be misdated counts for less, so clocks that disagree cost a flag and raise none. |
+| [few-copies](few-copies.md) | Only replicas that lose frames get every repeat of a rise, and trunks need both ends' consent. |
+| [cell-meter](cell-meter.md) | The meter sums whole bins in one cache line for each key, and misses its aim for speed. |
 
 ## Sums
 
@@ -34,9 +41,12 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | --- | --- |
 | [rollups](rollups.md) | A rollup carries the low bits of totals, so a takeover has nothing to undo. |
 | [fresh-reads](fresh-reads.md) | Aggregators answer from saved updates only, and prove it by asking the witnesses directly. |
+| [missing-publishers](missing-publishers.md) | An answer is stale when most publishers are silent or hold counts back, and only a dated update is a sign of life. |
 | [rates](rates.md) | A meter makes reports and the detector judges only those, whether they come from its own node or an aggregator. |
 | [dozing](dozing.md) | A replica leaves frames that can wait in a second socket until its next tick. |
+| [one-wake-up](one-wake-up.md) | The fast thread publishes a light tick itself, and a reader takes in its own reply. |
 | [light-stream](light-stream.md) | The switch sends in three classes, and acknowledgments are split by blocks of publishers. |
+| [one-receipt-a-tick](one-receipt-a-tick.md) | A receipt for a block waits up to 3 ms for publishers that are due, so a replica gets three a tick. |
 
 ## Failure and overload
 
@@ -44,10 +54,12 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | --- | --- |
 | [repair](repair.md) | A gap in the stamps gets one request, and what is still missing is asked for by identity. |
 | [partitions-between-hosts](partitions-between-hosts.md) | A node that cannot hear the witnesses' switch asks them to use its own as well. |
+| [far-and-narrow](far-and-narrow.md) | Snapshots and rollups are pulled at one measured pace, so that far nodes and narrow links catch up. |
 | [standby-leaf](standby-leaf.md) | A replica keeps a standby leaf, and neighbours suppress each other's requests. |
 | [starved-switch](starved-switch.md) | A switch that is short of processor time slows down, and does not drop what it has stamped. |
 | [one-window](one-window.md) | Each publisher has one window of frames for each tick, which shrinks on a standing queue and never on loss alone. |
 | [backing-off](backing-off.md) | Hellos, probes, detours and repairs slow down in trouble, and do not add to it. |
+| [late-acknowledgments](late-acknowledgments.md) | A publisher doubts its way sooner, repeats are bounded, and the window no longer misreads resends. |
 | [heavy-first](heavy-first.md) | Under overload a publisher sent its heavy entries at once, and drained the rest. **Replaced** by fast-lane and one-window. |
 | [storms](storms.md) | Five feedback loops in repair were broken. **Partly replaced** by standby-leaf, which removed its promises between neighbours. |
 | [stand-in](stand-in.md) | A replica passed the stream on for its host's dead leaf. **Replaced** by standby-leaf. |
@@ -63,6 +75,8 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [lazy-merge](lazy-merge.md) | Entries are queued, and added to the totals a million at a time. |
 | [coding](coding.md) | Keys are Elias-Fano coded, in groups by the size of their counts. |
 | [cold-caches](cold-caches.md) | A subscriber prefetches all that a batch of updates will touch, because it wakes with cold caches. |
+| [sparse-rollups](sparse-rollups.md) | A replica prefetches the keys of a sparse rollup, because applying it waited for memory. |
+| [aggregator-cost](aggregator-cost.md) | An aggregator fills its buckets by runs, and answers short reads without waking its second thread. |
 | [slowest-flags](slowest-flags.md) | The slowest flags came from the scheduler's groups, so a local cluster runs in one session with a higher weight. |
 | [unseen-loads](unseen-loads.md) | Loads that nothing was tuned for were tried, and three faults that they showed were fixed. |
 | [fleet](fleet.md) | Across machines, leaves have two tiers, and all switches are used at once. |
@@ -72,10 +86,14 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 
 | file | decision |
 | --- | --- |
-| [detector](detector.md) | A leaky bucket chooses the keys that get exact rates. **Partly replaced** by lazy-merge, which removed its filter of residuals. |
+| [detector](detector.md) | A leaky bucket chose the keys that got exact rates. **Replaced** by lazy-merge and cell-meter. |
+| [detector-view](detector-view.md) | `status` and `alerts` read the detector without stopping a lane. |
 | [sampling-noise](sampling-noise.md) | Each update states its sampling, and samples must prove a rate before it is flagged. |
 | [saying-when-blind](saying-when-blind.md) | Each weakness is reported by the part that knows it, with a bound on what a rate can lack. |
-| [traffic-sources](traffic-sources.md) | Sources are read at each tick, so that a backlog is never dated as a flood. |
+| [traffic-sources](traffic-sources.md) | Sources were read at each tick, so that a backlog was not dated as a flood. **Partly replaced** by dating-inputs. |
+| [dating-inputs](dating-inputs.md) | Inputs have their own thread, sFlow is dated by its exporter's uptime, and a replica counts before the witnesses answer. |
+| [moving-traffic](moving-traffic.md) | sFlow is dated by each exporter's own pace, so that traffic may move between routers. Some backlogs cannot be told from floods. |
+| [counting-once](counting-once.md) | A packet that sFlow or two interfaces deliver twice counts once or is refused, and unreadable floods are reported. |
 | [longest-prefix-match](longest-prefix-match.md) | Addresses are matched against disjoint ranges, 32 at a time. |
 | [prefix-list-loading](prefix-list-loading.md) | The prefix list is stored packed, since text loads too slowly. |
 | [changing-prefixes](changing-prefixes.md) | A new prefix claims a spare key through the cluster, so that no key has two meanings. Its reuse of keys was **replaced** by renumbering. |
@@ -83,6 +101,10 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [guessing-less](guessing-less.md) | An input that can be read in two ways is refused, and a mirror is known by what it has carried. |
 | [whom-to-ban](whom-to-ban.md) | An address is banned on proof of its own rate, from the samples of all ingresses. |
 | [leases](leases.md) | Routes are a desired state that every actor announces, under a lease. |
+| [true-to-the-routers](true-to-the-routers.md) | The bridge reads ExaBGP's table before it changes anything, and is judged by FRR and GoBGP. |
+| [keeping-the-list](keeping-the-list.md) | The bridge keeps ExaBGP's list of routes until the routers are sent an update that is not its own. |
+| [actors-that-disagree](actors-that-disagree.md) | Only bans that all actors' rules allow are in force, and the host that banned also unbans. |
+| [rules-for-parts](rules-for-parts.md) | Part of a tracked prefix can be allowed but not limited, and a backlog in the totals proves nothing. |
 | [acting-once](acting-once.md) | A few actors recorded their bans in a replicated variable. **Replaced** by leases. |
 | [victims](victims.md) | Ingresses always keep a sample of packets, from which the actors name the victim. Its bans by share were **replaced** by whom-to-ban. |
 
@@ -93,6 +115,7 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [http-server](http-server.md) | HTTP is served by libmicrohttpd, with a thread for each connection. |
 | [local-cluster](local-cluster.md) | `up` holds blocks of ports outside the ephemeral range, so that a killed node gets its own back. |
 | [packaging](packaging.md) | The library is static, CPack packs the tested build, and the deployment guide is run as a test. |
+| [shared-library](shared-library.md) | C gets stamps and names, and a shared library that leaves `-ltallycast` as it was. |
 | [ci-rounds](ci-rounds.md) | CI does all its computing first, and then lets the cluster tests of three builds share the machine. |
 | [tests-that-share-a-machine](tests-that-share-a-machine.md) | Each cluster test has its own network namespace, and those that time a short flood run alone. |
 
@@ -106,22 +129,27 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [simulated-sums](simulated-sums.md) | Each answer from an aggregator is checked through the vector that it claims. |
 | [protocol-bugs](protocol-bugs.md) | Each bug of the protocol is listed, with what found it. |
 | [thirty-seeds](thirty-seeds.md) | Each seed that failed on 0.3.0 is traced to its cause, and kept as a script. |
+| [seeds-0.5.0](seeds-0.5.0.md) | Every failing seed of 0.5.0 is listed with its cause, and so are those that are open. |
 | [fresh-seeds](fresh-seeds.md) | New seeds were run on the way to 0.4.0, and the failures that are still open are listed. |
 | [spin-model](spin-model.md) | The models are kept small enough to search on every change. |
 | [independent-check](independent-check.md) | The promises are checked from outside, on real processes, with totals that show what is in them. |
 | [independent-check-of-sums](independent-check-of-sums.md) | The same check for sums, shards and overload, with what it found, a soak, and a review of changed fault tests. |
 | [independent-check-of-detection](independent-check-of-detection.md) | The same check for the fast lane, the window and bans, which takes a replica at its word about the sure rate. |
+| [independent-check-of-dated-ticks](independent-check-of-dated-ticks.md) | The same check through HTTP and the library found four kinds of false flag, one silent miss and no wrong total. |
 | [outside-assumptions](outside-assumptions.md) | Each belief about the kernel and the libraries was read against its manual. |
 | [benchmark-truth](benchmark-truth.md) | The benchmark works out the true totals without asking the system. |
 | [benchmark-harness](benchmark-harness.md) | Load is drawn ahead and added on the replica's own thread, to keep the harness out of its figures. |
 | [narrower-excuses](narrower-excuses.md) | Dead witnesses and slow totals excuse no flood in the benchmark, which shows how 0.3.0 fails. |
+| [stricter-benchmark](stricter-benchmark.md) | Traffic is dated, clocks differ, and the judge refuses early flags, partial ticks and fresh answers that lack most publishers. |
 | [throttle](throttle.md) | The benchmark can give one node a finite link, which favours none of its threads. |
-| [peers](peers.md) | The brokers share our generator, merge and detector, and were tuned before they were compared. |
+| [peers](peers.md) | The brokers shared our generator, merge and detector, and were tuned before they were compared. **Replaced** by summing-tier. |
+| [summing-tier](summing-tier.md) | The brokers get three subscribers that sum, and face the benchmark's own judge. |
 
 ## Figures
 
 | file | holds |
 | --- | --- |
+| [figures-0.5.0](figures-0.5.0.md) | The timed runs of 0.5.0. |
 | [figures-0.4.0](figures-0.4.0.md) | Every timed run of 0.4.0, the worse ones included. |
 | [figures-0.2.0](figures-0.2.0.md) | The design in which every replica took every update. |
 | [figures-0.3.0](figures-0.3.0.md) | The design in which flags waited on the stream of updates, on one machine. |

@@ -28,3 +28,15 @@ The plain tests run in a copy of the tracked files. A switch that hid the data w
 
 The first build's `memcpy` warning came from link-time optimization. Appending with `insert` gave seven or more warnings in its place, and
 taking the offset before `resize` gave none.
+
+## One build's clusters at a time
+
+For 0.5.0 the three builds' cluster tests ran together once more, beside other work, at a load of 130 to 210. These failed:
+
+| test | what happened | change |
+| --- | --- | --- |
+| sFlow with an uptime in whole seconds, under a sanitizer | Its own sender was starved, which such an uptime cannot show, and the catching up raised an alert. | It runs alone. The gap is listed in the manual. |
+| Flowspec rules against real routers, under the thread sanitizer | The routes were not all there. In three more tries two failed, and in the third a replica did not answer over HTTP during the 6 s of flood. | It runs alone. |
+| A shard that is down | `status` had no problem yet when the first call was refused. | It waits for the problem. |
+
+The builds now take turns, which adds about 15 minutes. The same run found a data race between a reader and the first thread, five compiler warnings, and a trigger file linted as a script.

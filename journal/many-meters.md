@@ -1,5 +1,7 @@
 # Who meters in a large cluster with no aggregators
 
+The pool has been deleted. When its four replicas were deaf they went on greeting, kept their places, and 32 of 48 floods were missed in silence. Every subscriber of a cluster with no aggregators now meters for itself, which is right at any size, and past 64 the operator is told to add aggregators. Refusing to start such a cluster would have turned an upgrade into an outage.
+
 ## The problem
 
 The first fast lane gave every replica that takes updates its own meter. Each then received every signal twice, through two

@@ -1,5 +1,7 @@
 # Placing signals in time
 
+The anchors were replaced by [one common clock](common-clock.md).
+
 ## The problem
 
 A meter must put the ticks of all ingresses on one timeline, to about a millisecond. It must be useful one window after

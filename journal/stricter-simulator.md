@@ -77,7 +77,7 @@ Seeds 30,000,001 to 30,040,000 on 100951a had four failures, and 20404832 had fa
 | 30008359, 30031306 | Too many rollup pages under a throttle, and too many queries under loss. Open. | |
 | 20404832 | Under a throttle most of 200 replicas never flagged a flood, and one gave no sure rate above it. Open. | Most likely the switch's queue drops the last ports of each fan-out. `late_rates` named that cause, but never stated a higher rate. It now states none after a time that no list covers. The seed no longer replays, so that this cures it is not shown. |
 
-Seeds 40,000,001 to 40,100,000 on ec3b2a7 took 58 ms each, and 12 failed. None gave a wrong total, a false flag or a missed flood. All are open, and none has been traced.
+Seeds 40,000,001 to 40,100,000 on ec3b2a7 took 58 ms each, and 12 failed. None gave a wrong total, a false flag or a missed flood. They were traced later: see [late-acknowledgments](late-acknowledgments.md) for the second and last rows.
 
 | seeds | what happened |
 | --- | --- |

@@ -48,6 +48,7 @@ typedef Witness {
   mtype phase = ACTIVE;
   byte replied;          /* the peers that have answered this round */
   Ledger owed;           /* what their answers said, which must be on disk before the first receipt */
+  byte claimed;          /* what publishers can have told it was saved, before it chose its life */
   byte reported[LIVES];  /* for each life, bit D is set if a receipt could have given D as the disk vector */
   byte denied            /* saved updates that a later receipt did not show */
 #ifdef NO_WHOLE_VECTOR
@@ -76,6 +77,8 @@ byte a, b, d, i, n, u;     /* scratch, zero between steps */
 #else
 #define ROUND_DONE(w) ((witness[w].replied | BIT(w)) == 7)
 #endif
+
+#define HAS_MERGED(w) (witness[w].phase == ANNOUNCING && ROUND_DONE(w) && COVERS(MEMORY(w).have, witness[w].owed.have))
 
 #ifdef NO_DISK_VECTOR
 #define REPORTED_VECTOR(w) MEMORY(w).have
@@ -185,7 +188,7 @@ inline send_receipts() {
 
 /* ---- The properties, checked after every step for each pair of witnesses ---- */
 
-bool durable = true, fresh = true, mergeable = true, ordered = true;
+bool unalarmed = true, durable = true, fresh = true, mergeable = true, ordered = true;
 
 inline check() {
   for (a : 0 .. 2) {
@@ -198,7 +201,12 @@ inline check() {
     assert(fresh);
     /* P1 and P6. Sums cannot be merged, so one of the two must be able to take the other's snapshot. */
     mergeable = COVERS(DISK(a).have, DISK(b).folded) || COVERS(DISK(b).have, DISK(a).folded);
-    assert(mergeable)
+    assert(mergeable);
+#if !defined(NO_BOTH_PEERS) && !defined(NO_MERGING)
+    /* P10. With one disk lost, no witness finds a loss, which would make it wait for every replica. */
+    unalarmed = !HAS_MERGED(a) || COVERS(MEMORY(a).have, witness[a].claimed);
+    assert(unalarmed)
+#endif
   }
   /* P2. Every saved update of the old life comes before those of the new one. */
   ordered = !(old_life_saved && successor_skipped);
@@ -209,6 +217,7 @@ inline check() {
 inline forget() {
   for (a : 0 .. 2) {
     witness[a].owed.have = witness[a].owed.have & ~MEMORY(a).have;
+    witness[a].claimed = (witness[a].phase == ANNOUNCING -> witness[a].claimed & ~MEMORY(a).have : 0);
     for (b : 0 .. 2) {
       n = witness[a].owed.lives[b];
       witness[a].owed.lives[b] = (n > MEMORY(a).lives[b] -> n : 0)
@@ -239,13 +248,20 @@ inline receive(w, update) {
   MEMORY(w).have = MEMORY(w).have | BIT(update)
 }
 
-#define UNSYNCED(w) (MEMORY(w).have != DISK(w).have || MEMORY(w).folded != DISK(w).folded || \
+#define UNSYNCED(w) ((IS_ACTIVE(w) && (MEMORY(w).have != DISK(w).have || MEMORY(w).folded != DISK(w).folded)) || \
   MEMORY(w).lives[0] != DISK(w).lives[0] || MEMORY(w).lives[1] != DISK(w).lives[1] || \
   MEMORY(w).lives[2] != DISK(w).lives[2])
 
+/* A witness that is recovering logs only lives. Its updates reach the disk in the checkpoint that ends its recovery. */
+inline store(w) {
+  for (i : 0 .. 2) { DISK(w).lives[i] = MEMORY(w).lives[i] }
+  DISK(w).have = (IS_ACTIVE(w) -> MEMORY(w).have : DISK(w).have);
+  DISK(w).folded = (IS_ACTIVE(w) -> MEMORY(w).folded : DISK(w).folded)
+}
+
 inline sync(w) {
   printf("witness %d syncs\n", w);
-  copy(DISK(w), MEMORY(w))
+  store(w)
 }
 
 inline take_backup(w) {
@@ -283,6 +299,7 @@ inline learn(w, p) {
   :: ROUND_DONE(w) ->
      /* A real life also has random bits. Without them, two lives with one counter are the worse for safety. */
      MEMORY(w).lives[w]++;
+     witness[w].claimed = saved;
      witness[w].replied = 0;
      witness[w].phase = ANNOUNCING
   :: else
@@ -294,7 +311,7 @@ inline announce(w, p) {
   printf("witness %d announces life %d to witness %d\n", w, MEMORY(w).lives[w], p);
   MEMORY(p).lives[w] = MAX(MEMORY(p).lives[w], MEMORY(w).lives[w]);
 #ifndef NO_SYNC_BEFORE_REPLY
-  copy(DISK(p), MEMORY(p));
+  store(p);
 #endif
 #ifndef NO_MERGING
   witness[w].owed.have = witness[w].owed.have | MEMORY(p).have;
@@ -312,6 +329,12 @@ inline activate(w) {
   clear(witness[w].owed);
   witness[w].replied = 0;
   witness[w].phase = ACTIVE;
+#ifndef NO_ASKING_AGAIN
+  /* It may now be the only one with something that the third is about to lose, so what it said before is asked again. */
+  for (i : 0 .. 2) {
+    witness[i].replied = (witness[i].phase == ANNOUNCING -> witness[i].replied & ~BIT(w) : witness[i].replied)
+  }
+#endif
   damaged = (damaged == w -> NOBODY : damaged)
 }
 
@@ -354,14 +377,15 @@ inline take_snapshot(w, p) {
   MEMORY(w).folded = MEMORY(p).folded & ~n
 }
 
-/* The last resort after two disks are lost: a snapshot from a subscriber, which has dropped the body of a saved update.
- * The worst case is that it has nothing else. While only one disk is lost, the proof must never be complete. */
+/* After two disks are lost, a witness takes a snapshot from a subscriber, which has dropped the body of a saved update.
+ * The worst case is that it has nothing else. The proof is that the update was saved before the witness chose its life,
+ * and is missing when it has merged. While only one disk is lost, that must never happen. */
 #ifdef NO_LOSS_PROOF
-#define IS_LOST(update) (saved & BIT(update))
+#define IS_LOST(w, update) (saved & BIT(update))
 #else
-#define IS_LOST(update) (witness[0].denied & witness[1].denied & witness[2].denied & BIT(update))
+#define IS_LOST(w, update) (HAS_MERGED(w) && (witness[w].claimed & BIT(update)))
 #endif
-#define CAN_RESCUE(w, update) (IS_ACTIVE(w) && IS_LOST(update) && !(MEMORY(w).have & BIT(update)) && !MEMORY(w).folded)
+#define CAN_RESCUE(w, update) (IS_LOST(w, update) && !(MEMORY(w).have & BIT(update)) && !MEMORY(w).folded)
 
 inline rescue(w, update) {
   printf("witness %d takes a subscriber's snapshot with update %d\n", w, update);
@@ -405,7 +429,7 @@ inline rescue(w, update) {
 #define ACTIONS(w, p, q) \
   WITH_UPDATE(w, 0) WITH_UPDATE(w, 1) WITH_PEER(w, p) WITH_PEER(w, q) MISSES(w) \
   :: STEP(UNSYNCED(w), sync(w)) \
-  :: STEP(witness[w].phase == ANNOUNCING && ROUND_DONE(w) && COVERS(MEMORY(w).have, witness[w].owed.have), activate(w)) \
+  :: STEP(HAS_MERGED(w), activate(w)) \
   :: STEP(!CALM && faults < FAULTS && w < FAULTS && backup_of == NOBODY, take_backup(w)) \
   :: STEP(CAN_FAIL(w), restart(w); faults++) \
   :: STEP(CAN_LOSE_DISK(w), lose_disk(w); restart(w); faults++) \

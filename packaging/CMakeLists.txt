@@ -4,6 +4,8 @@ set(config_dir ${CMAKE_INSTALL_LIBDIR}/cmake/tallycast)
 write_basic_package_version_file(tallycastConfigVersion.cmake COMPATIBILITY SameMinorVersion)
 install(TARGETS tallycast_library EXPORT tallycastTargets ARCHIVE COMPONENT library
         INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
+install(TARGETS tallycast_shared EXPORT tallycastTargets LIBRARY COMPONENT library NAMELINK_SKIP
+        INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 if(TALLYCAST_WHOLE_PROGRAM)
   # GCC would compile the library's bytecode again at each link, and another release of it would refuse to link at all.
   set(archive "\$ENV{DESTDIR}$<$<NOT:$<PATH:IS_ABSOLUTE,${CMAKE_INSTALL_LIBDIR}>>:\${CMAKE_INSTALL_PREFIX}/>")
@@ -70,6 +72,8 @@ set(CPACK_DEBIAN_LIBRARY_PACKAGE_DEPENDS "pkgconf, libabsl-dev, libfmt-dev, libi
 if(TALLYCAST_IPSEC_MB)
   string(APPEND CPACK_DEBIAN_LIBRARY_PACKAGE_DEPENDS ", libipsec-mb-dev")
 endif()
-set(CPACK_DEBIAN_LIBRARY_DESCRIPTION "The library, its headers for C and C++20, and its files for CMake and pkg-config.")
+set(CPACK_DEBIAN_LIBRARY_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_LIBRARY_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/library/triggers)
+set(CPACK_DEBIAN_LIBRARY_DESCRIPTION "The libraries, their headers for C and C++20, and files for CMake and pkg-config.")
 
 include(CPack)

@@ -18,6 +18,16 @@ if(TALLYCAST_IPSEC_MB)
   target_link_libraries(tallycast_library PRIVATE IPSec_MB)
 endif()
 
+# The C functions alone, for Python and other languages that load a library. It has no plain .so name once installed, so
+# -ltallycast still finds the static one.
+add_library(tallycast_shared SHARED runtime/c_api.cpp)
+add_library(tallycast::shared ALIAS tallycast_shared)
+set_target_properties(tallycast_shared PROPERTIES OUTPUT_NAME tallycast EXPORT_NAME shared SOVERSION 0
+                                                  LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/runtime/c_api.map)
+tallycast_defaults(tallycast_shared)
+target_link_libraries(tallycast_shared PRIVATE tallycast_library fmt::fmt)
+target_link_options(tallycast_shared PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/runtime/c_api.map)
+
 if(TALLYCAST_PROGRAM)
   foreach(module process detector/ingest detector/detect detector/act detector/service cli)
     add_subdirectory(${module})

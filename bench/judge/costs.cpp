@@ -16,14 +16,14 @@ constexpr std::string_view kSent = "sent_";
 struct Sum {
   Usage usage;
   std::map<std::string, std::uint64_t> metrics;
-  /// The mean over the run. On an overloaded machine a life's last measurement can come long after the end.
+  /// The mean over the run. On an overloaded machine a life's first and last measurements can come late.
   double cores = 0;
 
   void add(const LifeEvidence& life, Duration length) {
-    const Duration late = std::max(std::max(life.born, Duration{}) + life.usage.elapsed - length, Duration{});
-    if (life.usage.elapsed > late) {
-      cores += to_seconds(life.usage.user + life.usage.system) / to_seconds(life.usage.elapsed) *
-               to_seconds(life.usage.elapsed - late) / to_seconds(length);
+    const Duration ran = std::min(life.usage.begin + life.usage.elapsed, length) - std::max(life.born, Duration{});
+    if (life.usage.elapsed > Duration{} && ran > Duration{}) {
+      cores += to_seconds(life.usage.user + life.usage.system) / to_seconds(life.usage.elapsed) * to_seconds(ran) /
+               to_seconds(length);
     }
     usage.elapsed += life.usage.elapsed;
     usage.user += life.usage.user;
@@ -112,6 +112,10 @@ void Judge::add_costs(Report& report) const {
     report.set("replica_cores", subscribers.cpu_seconds() / elapsed);
     report.set("replica_mib", static_cast<double>(subscribers.usage.peak_kib) / 1024);
     report.set("replica_mbit", subscribers.metric("bytes_received") * 8 / 1e6 / elapsed);
+    const double ticks = elapsed / to_seconds(kTick);
+    report.set("wakeups_per_tick", static_cast<double>(subscribers.usage.waits) / ticks);
+    report.set("datagrams_per_tick",
+               (subscribers.metric("datagrams_received") - subscribers.metric("received_rollups")) / ticks);
     if (cluster.subscribers < cluster.replicas) {
       report.details.push_back("every subscriber: " + subscribers.describe(seconds));
     }
@@ -122,6 +126,7 @@ void Judge::add_costs(Report& report) const {
   report.set("witness_mib", static_cast<double>(roles[Role::kWitness].usage.peak_kib) / 1024);
   report.set("aggregator_cores", roles[Role::kAggregator].cores);
   report.set("total_cores", all.cores);
+  report.set("machine_cores", brief_.machine_cores);
   const double lost = bytes_lost(cluster, roles, all);
   report.set("repair_ratio", lost > 0 ? all.metric("repair_bytes_received") / lost : 0);
   report.set("datagrams_lost", all.metric("impaired_datagrams"));

@@ -33,7 +33,8 @@ struct Interval {
   Duration end{};
 };
 
-/// One call of Observer::on_tick, and how far the generator stood after it. A life's first feed adds nothing.
+/// What a replica was given just before one of its ticks ended, and how far the generator stood after it. A life's
+/// first feed adds nothing.
 struct Feed {
   Duration due{};
   /// Floods have been added up to here.
@@ -42,17 +43,22 @@ struct Feed {
   std::uint32_t ticks = 0;
   /// A bit for each shard that got counts. In the others, nothing waited from `due`.
   std::uint16_t shards = 0;
+
+  /// When one of its ordinary ticks was scheduled to end. That is never after `now`.
+  [[nodiscard]] Duration end_of(std::uint32_t tick) const { return ((tick + 1) * kTick) + (due % kTick); }
+  [[nodiscard]] bool had_counts_for(std::size_t shard) const { return ((shards >> shard) & 1U) != 0; }
 };
 
 /// An update, at its publisher.
 struct Published {
   /// In this update and its stream's earlier ones.
   std::uint64_t entries_so_far = 0;
-  /// The last feed before it.
+  /// The feed that it completes, or else the last one before it.
   std::uint32_t feed = 0;
-  /// With it, the life had published all that it had been fed for this shard.
+  /// With it, the life had published all that it had been fed for this shard up to `feed`, and nothing else.
   bool complete = false;
   Duration saved = kNever;
+  Duration sent{};
 };
 
 /// An update, at a subscriber.
@@ -78,6 +84,8 @@ struct Read {
   std::uint16_t publisher = 0;
   bool named_silent = false;
   bool named_holding = false;
+  /// How many publishers it named as one or the other.
+  std::uint16_t named = 0;
 };
 
 struct Flag {
@@ -93,6 +101,8 @@ struct Usage {
   std::uint64_t waits = 0;
   std::uint64_t preemptions = 0;
   std::uint64_t peak_kib = 0;
+  /// When the measurement began.
+  Duration begin{};
 };
 
 /// The fixed part of one process's record.
@@ -117,7 +127,7 @@ struct Stream {
   std::vector<Published> updates;
   /// The entries of its updates since the last complete one that was saved. Kept only if a fault may cut it short.
   std::vector<Entry> last_entries;
-  /// The times during which it had been given more counts than it had published.
+  /// The times during which counts that it had been given waited for longer than a tick. See holds_of().
   std::vector<Interval> holds;
 
   /// How many entries its first `count` updates hold.
@@ -135,6 +145,8 @@ struct LifeEvidence : LifeSummary {
   /// Every update that was applied after a fresh answer that its age alone would have put it in.
   std::vector<Applied> latecomers;
   std::vector<Read> reads;
+  /// Those of the subscriber's own memory, which may be behind the others.
+  std::vector<Read> local_reads;
   std::vector<Flag> flags;
   /// Each time that it began to serve, after its start or a heal.
   std::vector<Duration> served;
@@ -201,6 +213,8 @@ struct Brief {
   Duration clock_error{};
   /// False if the run was stopped while counts were still on their way.
   bool came_to_rest = true;
+  /// How many cores of all hosts were busy during the traffic, with anything.
+  std::optional<double> machine_cores;
 };
 
 }  // namespace tallycast::bench

@@ -105,7 +105,8 @@ std::vector<std::string> missed_hot_keys(const Scenario& scenario, const Evidenc
   return lines;
 }
 
-/// One line for each key that was flagged with no cause: never flooded enough, not yet, or no longer.
+/// One line for each key that was flagged with no cause: never flooded enough, not yet, or no longer. Every flag
+/// is judged, since a right one excuses no other.
 std::vector<std::string> false_flags(const Brief& brief, const Evidence& evidence, const Truth& truth) {
   absl::flat_hash_map<Key, const Attack*> attacks;
   for (const Attack& attack : brief.attacks) {
@@ -118,9 +119,10 @@ std::vector<std::string> false_flags(const Brief& brief, const Evidence& evidenc
     for (const auto& [key, at] : life.flags) {
       const Attack* attack = attacks[key];
       const Duration allowed = afterglow(brief.scenario) + (flagged.insert(key).second ? kLatestFlag : kGrace);
-      const bool has_cause =
-          truth.warm.contains(key) || (attack != nullptr && !attack->must_not_be_flagged() &&
-                                       at + brief.clock_error >= attack->begin && at <= attack->end + allowed);
+      const Duration latest = at + brief.clock_error;
+      const bool has_cause = (truth.warm.contains(key) && latest >= Duration{}) ||
+                             (attack != nullptr && !attack->must_not_be_flagged() &&
+                              latest >= attack->earliest_flag(brief.scenario.detect) && at <= attack->end + allowed);
       if (!has_cause && reported.insert(key).second) {
         lines.push_back(fmt::format("key {} at {} at {:.4f} s", raw(key), name_of(life.node), to_seconds(at)));
         if (attack != nullptr) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <numeric>
+#include <ranges>
 
 namespace tallycast::bench {
 
@@ -29,7 +30,7 @@ ReadBounds::ReadBounds(const Brief& brief, const Evidence& evidence)
     : brief_(&brief), was_read_(brief.scenario.cluster.prefixes) {
   absl::flat_hash_map<Key, std::vector<const Read*>> by_key;
   for (const LifeEvidence& life : evidence.lives) {
-    for (const Read& read : life.reads) {
+    for (const Read& read : std::views::join(std::array{std::span(life.reads), std::span(life.local_reads)})) {
       if (read.key) {
         by_key[*read.key].push_back(&read);
       }

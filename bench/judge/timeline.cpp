@@ -16,14 +16,23 @@ bool overlaps(const std::map<NodeId, std::vector<Interval>>& intervals, NodeId n
   return found != intervals.end() && overlaps(found->second, begin, end);
 }
 
-/// The times at which at least `too_many` of the chosen nodes were within their intervals.
-std::vector<Interval> together(const std::map<NodeId, std::vector<Interval>>& intervals, const auto& is_chosen,
-                               std::size_t too_many) {
-  std::vector<std::pair<Duration, int>> changes;
+/// The intervals of the chosen nodes.
+std::vector<Interval> among(const std::map<NodeId, std::vector<Interval>>& intervals, const auto& is_chosen) {
+  std::vector<Interval> chosen;
   for (const auto& [node, own] : intervals) {
-    for (const Interval& interval : is_chosen(node) ? std::span(own) : std::span<const Interval>()) {
-      changes.insert(changes.end(), {{interval.begin, 1}, {interval.end, -1}});
+    if (is_chosen(node)) {
+      chosen.insert(chosen.end(), own.begin(), own.end());
     }
+  }
+  return chosen;
+}
+
+}  // namespace
+
+std::vector<Interval> together(std::span<const Interval> intervals, std::size_t too_many) {
+  std::vector<std::pair<Duration, int>> changes;
+  for (const Interval& interval : intervals) {
+    changes.insert(changes.end(), {{interval.begin, 1}, {interval.end, -1}});
   }
   std::ranges::sort(changes);
   std::vector<Interval> found;
@@ -36,8 +45,6 @@ std::vector<Interval> together(const std::map<NodeId, std::vector<Interval>>& in
   }
   return found;
 }
-
-}  // namespace
 
 Timeline::Timeline(const Brief& brief, const Evidence& evidence) : blind_(brief.scenario.cluster.shards) {
   add_spells(evidence);
@@ -92,18 +99,18 @@ void Timeline::add_outages(const ClusterShape& cluster, std::size_t shard, Role 
   const auto is_chosen = [&](NodeId node) {
     return node.role == role && (role == Role::kSwitch || shard_of(cluster, node) == shard);
   };
-  std::ranges::transform(together(faulted_, is_chosen, too_many), std::back_inserter(reliefs_), &Interval::end);
+  std::ranges::transform(together(among(faulted_, is_chosen), too_many), std::back_inserter(reliefs_), &Interval::end);
   std::erase(reliefs_, kNever);
   if (role != Role::kWitness) {
     // Every aggregator meters the keys of all shards.
     const auto has_role = [role](NodeId node) { return node.role == role; };
-    std::ranges::copy(together(stopped_, has_role, role == Role::kSwitch ? too_many : too_many * cluster.shards),
+    std::ranges::copy(together(among(stopped_, has_role), role == Role::kSwitch ? too_many : too_many * cluster.shards),
                       std::back_inserter(blind_[shard]));
   }
   // A witness cannot recover while another is gone, so one that is gone for good can make an outage last too.
   const bool some_for_good = std::ranges::any_of(
       std::views::keys(faulted_), [&](NodeId node) { return is_chosen(node) && faulted_for_good(node); });
-  const std::vector<Interval> outages = together(down_, is_chosen, too_many);
+  const std::vector<Interval> outages = together(among(down_, is_chosen), too_many);
   if (some_for_good && !outages.empty() && outages.back().end == kNever &&
       (role != Role::kAggregator || cluster.takes_sums())) {
     ends_in_outage_.set(shard);

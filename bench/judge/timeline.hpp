@@ -3,6 +3,7 @@
 
 #include <bitset>
 #include <map>
+#include <span>
 #include <vector>
 
 #include "bench/judge/evidence.hpp"
@@ -15,6 +16,9 @@ struct CatchUp {
   /// kNever if it had not served by the end.
   Duration took{};
 };
+
+/// The times at which at least `too_many` of the intervals ran at once.
+std::vector<Interval> together(std::span<const Interval> intervals, std::size_t too_many);
 
 /// A node *works* again as soon as it is resumed or healed. Only after a kill does that wait until it serves.
 class Timeline {

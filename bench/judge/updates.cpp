@@ -5,6 +5,7 @@
 #include <map>
 #include <ranges>
 
+#include "bench/judge/batches.hpp"
 #include "bench/judge/judge.hpp"
 
 namespace tallycast::bench {
@@ -49,31 +50,9 @@ std::vector<Duration> schedule_of(const LifeEvidence& life, std::size_t position
   const Feed& feed = life.feeds[position];
   std::vector<Duration> ticks;
   for (std::uint32_t tick = life.feeds[position - 1].ticks; tick < feed.ticks; ++tick) {
-    ticks.push_back(((tick + 1) * kTick) + (feed.due % kTick));
+    ticks.push_back(feed.end_of(tick));
   }
   return ticks.empty() ? std::vector{feed.due} : ticks;
-}
-
-/// The updates that were published after one feed and before the next.
-struct Batch {
-  /// The feeds after `before` up to `feed` had no update with entries until now.
-  std::uint32_t before = 0;
-  std::uint32_t feed = 0;
-  /// The last one's position.
-  std::size_t last = 0;
-};
-
-std::vector<Batch> batches_of(const Stream& stream) {
-  std::vector<Batch> batches;
-  for (std::size_t i = 0; i < stream.updates.size(); ++i) {
-    if (stream.entries_before(i + 1) > stream.entries_before(i)) {
-      if (const std::uint32_t feed = stream.updates[i].feed; batches.empty() || feed != batches.back().feed) {
-        batches.push_back({batches.empty() ? 0 : batches.back().feed, feed});
-      }
-      batches.back().last = i;
-    }
-  }
-  return batches;
 }
 
 /// Adds the time from each of a feed's ticks until `end`, which was taken at the node `at`.
@@ -89,7 +68,7 @@ void time_ticks(const Timeline& timeline, const LifeEvidence& life, std::uint32_
 /// The batch's feeds that had counts for its shard.
 auto feeds_in(const Batch& batch, const Coverage& coverage) {
   return std::views::iota(batch.before + 1, batch.feed + 1) | std::views::filter([&coverage](std::uint32_t feed) {
-           return ((coverage.life->feeds[feed].shards >> coverage.shard) & 1U) != 0;
+           return coverage.life->feeds[feed].had_counts_for(coverage.shard);
          });
 }
 
@@ -115,6 +94,17 @@ std::uint64_t timely_entries(const LifeEvidence& subscriber, const Coverages& co
   std::uint64_t entries = 0;
   for (const Coverage& coverage : std::views::join(coverages.all())) {
     entries += entries_within(positions, coverage);
+  }
+  return entries;
+}
+
+/// The entries whose publishers had their acknowledgments by `limit`.
+std::uint64_t saved_entries(const Coverages& coverages, Duration limit) {
+  std::uint64_t entries = 0;
+  for (const Coverage& coverage : std::views::join(coverages.all())) {
+    const std::vector<Published>& updates = coverage.stream->updates;
+    entries += coverage.stream->entries_before(std::ranges::upper_bound(updates, limit, {}, &Published::saved) -
+                                               updates.begin());
   }
   return entries;
 }
@@ -155,7 +145,8 @@ void Judge::time_arrivals(Report& report) const {
     for (const Applied& sample : life.samples) {
       const auto [from, position] = coverages_.find(sample.update);
       const std::vector<Batch>& own = batches[from];
-      if (const auto batch = std::ranges::lower_bound(own, position, {}, &Batch::last); batch != own.end()) {
+      if (const auto batch = std::ranges::lower_bound(own, position, {}, &Batch::last);
+          batch != own.end() && batch->last == position) {
         for (const std::uint32_t feed : feeds_in(*batch, *from)) {
           time_ticks(timeline_, *from->life, feed, sample.at, life.node, apply);
         }
@@ -184,6 +175,8 @@ void Judge::count_work(Report& report) const {
   if (const std::optional<double> least = percentile(entries, 0)) {
     report.set("entries_per_s", *least / seconds);
   }
+  report.set("saved_entries_per_s",
+             static_cast<double>(saved_entries(coverages_, scenario.length + kLatestWork)) / seconds);
   report.set("deliveries_per_s", static_cast<double>(deliveries) / seconds);
 }
 

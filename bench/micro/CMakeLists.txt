@@ -11,3 +11,11 @@ target_link_libraries(merge_benchmark PRIVATE tallycast_library tallycast_worklo
 add_executable(meter_benchmark meter.cpp)
 tallycast_defaults(meter_benchmark)
 target_link_libraries(meter_benchmark PRIVATE tallycast_detect tallycast_workload)
+
+add_executable(skeleton skeleton.cpp)
+tallycast_defaults(skeleton)
+target_link_libraries(skeleton PRIVATE tallycast_library fmt::fmt)
+
+add_executable(rollups_benchmark rollups.cpp)
+tallycast_defaults(rollups_benchmark)
+target_link_libraries(rollups_benchmark PRIVATE tallycast_library tallycast_workload)

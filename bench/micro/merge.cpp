@@ -7,8 +7,8 @@
 #include <map>
 
 #include "bench/workload/traffic.hpp"
-#include "protocol/replica/gatherer.hpp"
 #include "protocol/state/totals.hpp"
+#include "protocol/tick/gatherer.hpp"
 #include "protocol/wire/messages.hpp"
 
 namespace tallycast {

@@ -1,5 +1,6 @@
 // Signalling and metering a stretch of a scenario on one core, with no network:
 // meter_benchmark SCENARIO.toml FROM_TICK TO_TICK
+// Each line gives the meter's time for a record, with the alerts', beside that of a bare add.
 // A signal waits while the core is busy with earlier ones, so the flag times show when the core falls behind.
 #include <fmt/format.h>
 
@@ -12,6 +13,7 @@
 #include "detector/detect/detector.hpp"
 #include "protocol/fast/signal_sink.hpp"
 #include "protocol/fast/signaller.hpp"
+#include "protocol/state/pages.hpp"
 
 namespace tallycast {
 namespace {
@@ -21,7 +23,7 @@ using namespace std::chrono_literals;
 constexpr Time kStart{1h};
 constexpr std::chrono::duration<double, std::milli> kMillisecond(1);
 constexpr Duration kTurn = 250us;
-constexpr Duration kLine = 200ms;
+constexpr Duration kLine = 100ms;
 
 struct Sent {
   Time end;
@@ -54,9 +56,14 @@ std::vector<Sent> draw(const bench::Scenario& scenario, const Cluster& cluster, 
   };
   for (std::uint16_t replica = 0; replica < scenario.cluster.replicas; ++replica) {
     Context& context = contexts.emplace_back(cluster, node_id(Role::kReplica, replica), recorder, Seed{replica});
-    const Signaller::Host host{[] { return Ways{.count = 1}; }};
-    signallers.emplace_back(context, host, kStart + end_of(from, replica) - bench::kTick)
-        .set_limits(0, KeyLimits(limits, scenario.cluster.prefixes));
+    KeyLimits own(limits, scenario.cluster.prefixes);
+    signallers.emplace_back(context, kStart + end_of(from, replica) - bench::kTick).swap_limits(0, own);
+  }
+  std::vector<std::vector<bench::Attack>> entering(scenario.cluster.replicas);
+  for (std::uint16_t replica = 0; replica < scenario.cluster.replicas; ++replica) {
+    std::ranges::copy_if(attacks, std::back_inserter(entering[replica]), [&](const bench::Attack& attack) {
+      return attack.begin < bench::kTick * (to + 1) && attack.enters_by(replica);
+    });
   }
   Duration busy{};
   for (std::uint32_t tick = from; tick < to; ++tick) {
@@ -64,16 +71,15 @@ std::vector<Sent> draw(const bench::Scenario& scenario, const Cluster& cluster, 
       const Duration end = end_of(tick, replica);
       const std::span<const Entry> drawn = traffic.draw(replica, tick);
       std::vector<Entry> entries(drawn.begin(), drawn.end());
-      for (const bench::Attack& attack : attacks) {
-        if (attack.begin < end && attack.end > end - bench::kTick && attack.enters_by(replica)) {
+      for (const bench::Attack& attack : entering[replica]) {
+        if (attack.begin < end && attack.end > end - bench::kTick) {
           entries.push_back({attack.key, attack.between(end - bench::kTick, end)});
         }
       }
       const Duration began = processor_time();
       recorder.now = kStart + end;
-      signallers[replica].begin_tick(recorder.now);
-      signallers[replica].add(0, entries);
-      signallers[replica].end_tick(recorder.now, recorder.now);
+      signallers[replica].add(0, entries, {recorder.now - bench::kTick, recorder.now});
+      signallers[replica].end_tick({.count = 1, .common = {.basis = ClockBasis::kHosts}}, recorder.now);
       busy += processor_time() - began;
     }
   }
@@ -102,10 +108,32 @@ void print_flags(const std::vector<bench::Attack>& attacks, const std::map<Key, 
   }
 }
 
+/// The yardstick: one prefetched add for each record, into a cache line of its key's own.
+class BareAdd {
+ public:
+  explicit BareAdd(std::uint32_t keys) : lines_(keys, Touch::kNow) {}
+
+  void add(const Slice& slice) {
+    constexpr std::size_t kAhead = 32;
+    for (std::size_t index = 0; index < slice.size() + kAhead; ++index) {
+      if (index < slice.size()) {
+        __builtin_prefetch(&lines_[raw(slice[index].key())], 1);
+      }
+      if (index >= kAhead) {
+        lines_[raw(slice[index - kAhead].key())][0] += slice[index - kAhead].bytes();
+      }
+    }
+  }
+
+ private:
+  Pages<std::array<float, 16>> lines_;
+};
+
 void run(const bench::Scenario& scenario, std::uint32_t from, std::uint32_t to) {
   const std::vector<bench::Attack> attacks = plan_attacks(scenario, bench::Traffic(scenario));
-  const Cluster cluster{.replicas = std::vector<NodeSpec>(scenario.cluster.replicas),
-                        .variables = {{.keys = scenario.cluster.prefixes}}};
+  Cluster cluster{.replicas = std::vector<NodeSpec>(scenario.cluster.replicas),
+                  .variables = {{.keys = scenario.cluster.prefixes}}};
+  cluster.aggregators.resize(1);
   const Rate limit{.bits_per_s = scenario.detect.threshold_gbps * 1e9};
   const std::vector<Sent> blocks = draw(scenario, cluster, {limit}, attacks, from, to);
   std::map<Key, Time> flags;
@@ -123,28 +151,47 @@ void run(const bench::Scenario& scenario, std::uint32_t from, std::uint32_t to) 
   detect::Detector detector(options);
   SignalSink& meter = detector.meter()->sink();
   meter.join(cluster);
+  BareAdd bare(scenario.cluster.prefixes);
   Time line_began = now;
   Duration busy{};
-  for (auto block = blocks.begin(); block != blocks.end();) {
+  Duration bare_busy{};
+  std::uint64_t records = 0;
+  std::vector<std::pair<std::uint16_t, Signal>> turn;
+  for (auto block = blocks.begin(); block != blocks.end(); turn.clear()) {
     now = std::max(now, block->end + kTurn);
-    turn_began = processor_time();
     for (const Time last = std::min(now, block->end + (4 * kTurn)); block != blocks.end() && block->end <= last;
          ++block) {
+      // A lane checks the signature first, which brings the frame into the cache.
       const Frame frame(block->frame);
-      meter.receive(parse<Signal>(frame.body()).value(), {index_of(frame.sender()), block->end, false, now});
+      std::ranges::for_each(block->frame, [](const auto& byte) { __builtin_prefetch(&byte); });
+      turn.emplace_back(index_of(frame.sender()), parse<Signal>(frame.body()).value());
+    }
+    turn_began = processor_time();
+    for (const auto& [publisher, signal] : turn) {
+      meter.receive(signal, {.publisher = publisher, .now = now, .common = {.basis = ClockBasis::kHosts}});
     }
     meter.poll(now);
     const Duration taken = processor_time() - turn_began;
     now += taken;
     busy += taken;
+    for (const auto& [publisher, signal] : turn) {
+      for (const Slice& slice : signal.slices) {
+        bare.add(slice);
+        records += slice.size();
+      }
+    }
+    bare_busy += processor_time() - turn_began - taken;
     if (const Time reached = std::prev(block)->end; reached - line_began >= kLine) {
-      fmt::print("{:.2f} s: {:.2f} cores, {} tracks, cuts of {:.3f}, {:.1f} ms behind\n",
-                 (reached - kStart) / (1000 * kMillisecond),
-                 1.0 * std::exchange(busy, {}) / (reached - std::exchange(line_began, reached)),
-                 detector.stats().tracks, shortfall, (now - reached) / kMillisecond);
+      fmt::print(
+          "{:.2f} s: {:.2f} cores, {:.1f} ns a record against {:.1f}, {} tracks, cuts of {:.3f}, {:.1f} ms behind\n",
+          (reached - kStart) / (1000 * kMillisecond), 1.0 * busy / (reached - line_began),
+          1.0 * busy / Duration(records), 1.0 * bare_busy / Duration(records), detector.stats().tracks, shortfall,
+          (now - reached) / kMillisecond);
+      line_began = reached;
+      busy = bare_busy = {};
+      records = 0;
     }
   }
-  fmt::print("{} entries passed the sampler\n", detector.stats().entries_seen);
   print_flags(attacks, flags, blocks.front().end + kLine, blocks.back().end);
 }
 

@@ -73,7 +73,7 @@ void time_ticks(benchmark::State& state, Adder& adder, Work work) {
     work(first);
     first = (first + kFramesPerTick) % kFrames;
     state.PauseTiming();
-    adder.collect([](std::span<const Entry> entries) {
+    adder.collect([](std::span<const Entry> entries, std::optional<Period>) {
       for (const Entry& entry : entries) {
         benchmark::DoNotOptimize(entry);
       }

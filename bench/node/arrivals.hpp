@@ -17,6 +17,7 @@ class Arrivals final : public Observer {
   void on_snapshot(Time now) override;
   void on_rollup(const AppliedRollup& rollup, Time now) override;
   [[nodiscard]] bool works_with_sums() const override { return true; }
+  [[nodiscard]] bool is_prompt() const override { return true; }
 
  private:
   Record& record_;

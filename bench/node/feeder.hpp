@@ -1,56 +1,41 @@
-// The publishing half of a benchmark replica.
+// Gives a benchmark replica its traffic.
 #pragma once
 
-#include <cstdint>
-#include <optional>
 #include <vector>
 
+#include "bench/node/inlet.hpp"
 #include "bench/node/record.hpp"
 #include "bench/node/tape.hpp"
-#include "tallycast/replica.hpp"
 
 namespace tallycast::bench {
 
-/// Feeds a replica its tape, and records what it publishes and saves. It takes nobody's word for what is held back:
-/// the replica has published everything when the sum of its updates equals the sum of what it was fed.
-class Feeder final : public Observer {
+/// Just before each tick ends, adds what has passed since the last, each count with its time. That is on the replica's
+/// real-time thread, so it costs no wake-up, and must take no lock and allocate nothing.
+class Feeder {
  public:
-  Feeder(const Scenario& scenario, const Variable& variable, Record& record);
-
-  void on_tick(Time due, Time now) override;
-  void on_published(const PublishedUpdate& update) override;
-  void on_saved(const Ack& ack, Time now) override;
-  [[nodiscard]] bool works_with_sums() const override { return true; }
+  Feeder(const Scenario& scenario, Replica& replica, const Variable& variable, Record& record);
+  Feeder(const Feeder&) = delete;
+  Feeder& operator=(const Feeder&) = delete;
+  Feeder(Feeder&&) = delete;
+  Feeder& operator=(Feeder&&) = delete;
+  ~Feeder() = default;
 
  private:
-  struct Shard {
-    Counts added;
-    Counts published;
-    std::uint64_t entries = 0;
-    /// The entries that the journal no longer has.
-    std::uint64_t trimmed = 0;
-    bool holding = false;
-    /// How many updates there are up to the last one with entries, and how many are saved.
-    std::size_t must_be_saved = 0;
-    std::size_t saved = 0;
-
-    [[nodiscard]] bool complete() const { return added == published; }
-    [[nodiscard]] bool drained() const { return complete() && saved >= must_be_saved; }
-  };
-
+  void before_tick(Duration due, Duration now);
   void feed(Duration due, Duration now);
-  /// Hands over `entries_`, and notes their shards in `feed`.
-  void add_entries(Feed& feed);
+  void mark(Interval passed);
+  void add(Key key, Counts counts) {
+    inlet_.add(key, counts);
+    added_[shard_keys_.of(key)] += checksum_of(key, counts);
+  }
 
   const Scenario& scenario_;
   Record& record_;
   ShardKeys shard_keys_;
   Tape tape_;
-  Adder& adder_;
-  std::optional<MemoryFile> journal_;
-  std::vector<Shard> shards_;
-  std::vector<Entry> entries_;
-  Duration last_tick_{};
+  /// The checksum of each shard's counts, in this life.
+  std::vector<Counts> added_;
+  Inlet inlet_;
 };
 
 }  // namespace tallycast::bench

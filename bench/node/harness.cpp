@@ -1,34 +1,19 @@
 #include "bench/node/harness.hpp"
 
 namespace tallycast::bench {
-namespace {
-
-/// As a deployed node's are, apart from the scenario's window and threshold.
-detect::DetectorOptions detector_options(const Scenario& scenario) {
-  detect::DetectorOptions options{.window = scenario.detect.window, .survey = true, .reserved_tracks = kReservedTracks};
-  options.rules.fallback.limit.bits_per_s = scenario.detect.threshold_gbps * 1e9;
-  return options;
-}
-
-}  // namespace
 
 ReplicaHarness::ReplicaHarness(const Scenario& scenario, const Cluster& cluster, Record& record)
     : record_(record),
       replica_(cluster, record.orders.node.id, {topics_of(scenario, record.orders.node.id)}),
       variable_(replica_.variable(kVariable)),
-      feeder_(scenario, variable_, record),
-      arrivals_(scenario, record) {
-  detect::DetectorOptions options = detector_options(scenario);
-  variable_.set_limits(options.rules.limits());
-  replica_.observe(feeder_);
+      feeder_(scenario, replica_, variable_, record),
+      departures_(scenario, record),
+      arrivals_(scenario, record),
+      deployed_(scenario, cluster, replica_, record.orders.node) {
+  variable_.set_limits(deployed_.limits());
+  replica_.observe(departures_);
   if (subscription_of(scenario.cluster, record.orders.node.id) != Subscription::kNone) {
-    options.on_alert = [&record](const detect::Alert& alert) {
-      if (alert.active() && alert.key) {
-        record.flags.push({*alert.key, record.now()});
-      }
-    };
-    options.meters = cluster.aggregators.empty();
-    detector_.emplace(std::move(options)).attach(replica_);
+    deployed_.detect(replica_, [&record](Key key) { record.flags.push({key, record.now()}); });
     if (!scenario.cluster.takes_sums()) {
       variable_.watch().set_step(kNoEntries);
     }
@@ -37,6 +22,7 @@ ReplicaHarness::ReplicaHarness(const Scenario& scenario, const Cluster& cluster,
   }
   TestHooks::impair(replica_, impairment_of(scenario, record.orders.node));
   replica_.start();
+  deployed_.start_monitor();
 }
 
 ReplicaHarness::~ReplicaHarness() { replica_.stop(Duration{}); }
@@ -55,14 +41,15 @@ bool ReplicaHarness::serving(Duration healed) const {
 }
 
 AggregatorHarness::AggregatorHarness(const Scenario& scenario, const Cluster& cluster, Record& record)
-    : aggregator_(cluster, record.orders.node.id), arrivals_(scenario, record) {
-  detect::DetectorOptions options = detector_options(scenario);
-  options.on_report = [this](const RateReport& report, Time now) { aggregator_.send_rates(report, now); };
-  detector_.emplace(std::move(options)).attach(aggregator_);
+    : aggregator_(cluster, record.orders.node.id),
+      arrivals_(scenario, record),
+      deployed_(scenario, cluster, aggregator_, record.orders.node) {
+  deployed_.detect(aggregator_);
   aggregator_.watch(kVariable).set_step(kNoEntries);
   aggregator_.observe(arrivals_);
   TestHooks::impair(aggregator_, impairment_of(scenario, record.orders.node));
   aggregator_.start();
+  deployed_.start_monitor();
 }
 
 }  // namespace tallycast::bench

@@ -4,16 +4,15 @@
 #include <optional>
 
 #include "bench/node/arrivals.hpp"
+#include "bench/node/departures.hpp"
+#include "bench/node/deployed.hpp"
 #include "bench/node/feeder.hpp"
 #include "bench/node/reader.hpp"
 #include "bench/node/record.hpp"
-#include "detector/detect/detector.hpp"
 #include "tallycast/aggregator.hpp"
 #include "tallycast/replica.hpp"
 
 namespace tallycast::bench {
-
-inline constexpr std::string_view kVariable = "traffic";
 
 /// Starts a replica that is fed its tape and, if it subscribes, runs the detector. For the process's main thread.
 class ReplicaHarness {
@@ -36,8 +35,9 @@ class ReplicaHarness {
   Replica replica_;
   Variable variable_;
   Feeder feeder_;
+  Departures departures_;
   Arrivals arrivals_;
-  std::optional<detect::Detector> detector_;
+  Deployed deployed_;
   std::optional<Reader> reader_;
 };
 
@@ -56,7 +56,7 @@ class AggregatorHarness {
  private:
   Aggregator aggregator_;
   Arrivals arrivals_;
-  std::optional<detect::Detector> detector_;
+  Deployed deployed_;
 };
 
 }  // namespace tallycast::bench

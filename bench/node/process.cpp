@@ -22,6 +22,8 @@ using std::chrono::milliseconds;
 
 /// A killed process loses at most this much of its counters.
 constexpr Duration kMeterInterval = milliseconds(500);
+/// For a replica that no fault will kill. There are hundreds, so measuring them often would add to their cost.
+constexpr Duration kSlowMeterInterval = milliseconds(3000);
 constexpr Duration kVectorMargin = milliseconds(50);
 constexpr Duration kServingInterval = milliseconds(4);
 
@@ -41,7 +43,12 @@ Usage usage_so_far(Duration now) {
 class Meter {
  public:
   explicit Meter(Record& record)
-      : record_(&record), base_{.elapsed = record.now()}, begun_(base_.elapsed.count() > 0) {}
+      : record_(&record),
+        interval_(record.orders.node.role == Role::kReplica && record.orders.journal_path.items().empty()
+                      ? kSlowMeterInterval
+                      : kMeterInterval),
+        base_{.elapsed = record.now()},
+        begun_(base_.elapsed.count() > 0) {}
 
   [[nodiscard]] Duration due() const { return next_; }
 
@@ -63,13 +70,14 @@ class Meter {
                       usage.system - base_.system,
                       usage.waits - base_.waits,
                       usage.preemptions - base_.preemptions,
-                      usage.peak_kib};
+                      usage.peak_kib,
+                      base_.elapsed};
     for (std::size_t i = 0; i < metrics.size(); ++i) {
       record_->metrics.at(i) = metrics[i].value - base_metrics_.at(i);
     }
     note_problems(status, now);
     // A random gap keeps hundreds of processes from all waking in the same instant.
-    const Duration gap = std::chrono::duration_cast<Duration>(kMeterInterval * (1 + random_.share()) / 2);
+    const Duration gap = std::chrono::duration_cast<Duration>(interval_ * (1 + random_.share()) / 2);
     next_ = now >= record_->orders.length ? kNever : std::min(now + gap, record_->orders.length);
   }
 
@@ -93,6 +101,7 @@ class Meter {
 
  private:
   Record* record_;
+  Duration interval_;
   Usage base_;
   bool begun_;
   std::array<std::uint64_t, kMostMetrics> base_metrics_{};
@@ -115,11 +124,14 @@ class Attendant {
     } else {
       node_ = &other_.emplace(cluster, node.role, node.id);
       TestHooks::impair(*node_, impairment_of(scenario, node));
+      deployed_.emplace(scenario, cluster, *node_, node).start_monitor();
     }
     // All subscribers together read about 8,500 times a second at most, and out of step with the ticks.
     read_interval_ = std::max(microseconds(20'370), microseconds(117) * scenario.cluster.subscribers + microseconds(7));
     if (harness_ && harness_->reader() != nullptr) {
       next_vector_ = scenario.length;
+    }
+    if (harness_ && harness_->reader() != nullptr && scenario.cluster.reads) {
       const double phase = Random(scenario.seed, Purpose::kReads, item).share();
       next_read_ = std::chrono::duration_cast<Duration>(read_interval_ * phase);
       next_read_ += read_interval_ * (std::max(record.now(), Duration{}) / read_interval_);
@@ -142,7 +154,9 @@ class Attendant {
       meter_.measure(*node_, record_.now());
     }
     const Duration now = record_.now();
-    return std::min({next_read_, next_vector_, meter_.due(), now + (serving ? kMeterInterval : kServingInterval)}) -
+    // While there are reads to make, the meter shares their wake-ups.
+    return std::min({next_read_ != kNever ? next_read_ : meter_.due(), next_vector_,
+                     now + (serving ? kMeterInterval : kServingInterval)}) -
            now;
   }
 
@@ -201,6 +215,8 @@ class Attendant {
   std::optional<ReplicaHarness> harness_;
   std::optional<AggregatorHarness> aggregator_;
   std::optional<Node> other_;
+  /// Beside `other_`.
+  std::optional<Deployed> deployed_;
   /// Whichever of those three there is.
   Node* node_ = nullptr;
   std::pair<bool, bool> cut_;
@@ -240,6 +256,7 @@ void run_node(const std::filesystem::path& folder, const std::string& record_pat
   scenario.seed = record.orders.seed;
   scenario.length = record.orders.length;
   scenario.cluster = record.orders.cluster;
+  TestHooks::offset_host_clock(clock_offset_of(scenario, record.orders.node));
   Attendant attendant(scenario, load_cluster(folder / kClusterFile), record);
   while (true) {
     const timespec wait{0, std::max(attendant.attend(), Duration{}).count()};

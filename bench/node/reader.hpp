@@ -14,14 +14,17 @@ class Reader {
  public:
   Reader(const Scenario& scenario, const Variable& variable, Record& record);
 
-  /// Makes the read that is scheduled for `due`, or records that it is too late for that.
+  /// Makes the read that is scheduled for `due`, or records that it is too late for that. Once a second it
+  /// reads the subscriber's own memory too.
   void read(Duration due);
   /// Holds every total in the subscriber's own memory against the truth.
   void compare_totals();
 
  private:
   /// In turn a busy key, and one drawn anew from all that the subscriber takes. Empty if it takes none.
-  std::optional<Key> choose_key();
+  std::optional<Key> choose_key(std::size_t turn);
+  Read prepare(Duration due, std::size_t turn);
+  void note_answer(const std::optional<Reading>& reading, Read& read);
   [[nodiscard]] bool takes(Key key) const;
 
   const Scenario& scenario_;
@@ -30,7 +33,7 @@ class Reader {
   Subscription subscription_;
   Random random_;
   std::vector<Key> probes_;
-  std::size_t reads_ = 0;
+  Duration next_local_{};
 };
 
 }  // namespace tallycast::bench

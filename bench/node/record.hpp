@@ -1,6 +1,7 @@
 // The file that one node's process shares with the run, and with no other node. It outlasts a SIGKILL.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <csignal>
@@ -83,11 +84,23 @@ struct Orders {
 
 inline constexpr std::size_t kMostMetrics = 512;
 
+/// What an entry adds to the sums that tell whether the updates have caught up with the feeds. The packets are weighted
+/// by the key, or else a spray's later packets could stand in for earlier ones that are still held back.
+constexpr Counts checksum_of(Key key, Counts counts) {
+  return {counts.bytes, counts.packets * (raw(key) + std::uint64_t{1})};
+}
+
 struct StreamRecord {
   std::atomic<Life> life;
   std::atomic<std::uint64_t> first_number;
-  Log<Interval, 1U << 20U> holds;
+  /// For each feed, the checksum of the shard's counts in it and in all before it.
+  Log<Counts, 1U << 24U> fed;
   Log<Published, 1U << 24U> updates;
+  /// Everything up to this feed is saved.
+  std::atomic<std::uint32_t> saved_feed;
+
+  [[nodiscard]] Counts all_fed() { return fed.items().empty() ? Counts{} : fed.items().back(); }
+  [[nodiscard]] bool all_saved() { return fed.items().empty() || fed.items()[saved_feed] == all_fed(); }
 };
 
 /// Where a shard's entries stand in a replica's journal, which is a sparse file.
@@ -99,7 +112,8 @@ constexpr std::uint64_t journal_offset(std::size_t shard, std::uint64_t entries)
 struct Record {
   Orders orders;
 
-  std::atomic<bool> drained;
+  /// The generator has ended.
+  std::atomic<bool> fed_all;
   std::atomic<std::uint64_t> deliveries;
   std::atomic<Duration> last_change;
   std::atomic<Duration> last_publish;
@@ -119,6 +133,7 @@ struct Record {
   Log<UpdateId, 1U << 20U> timely_positions;
   Log<Flag, 1U << 22U> flags;
   Log<Read, 1U << 23U> reads;
+  Log<Read, 1U << 17U> local_reads;
   Log<Applied, 1U << 20U> samples;
   Log<Applied, 1U << 22U> latecomers;
   Log<Feed, 1U << 24U> feeds;
@@ -126,6 +141,11 @@ struct Record {
 
   [[nodiscard]] Duration since_start(Time time) const { return time - orders.start.load(std::memory_order_relaxed); }
   [[nodiscard]] Duration now() const { return since_start(Clock::now()); }
+
+  /// Whether the generator has ended, and all that it added is saved.
+  [[nodiscard]] bool drained() {
+    return fed_all && std::ranges::all_of(std::span(streams).first(orders.cluster.shards), &StreamRecord::all_saved);
+  }
 
   /// Only the first problem is kept.
   void complain(std::string_view text) {

@@ -3,29 +3,25 @@
 
 #include <algorithm>
 #include <bit>
+#include <tuple>
 
 namespace tallycast::bench {
 namespace {
 
-constexpr unsigned kByteBits = 24;
-constexpr unsigned kPacketBits = 14;
-constexpr std::uint64_t kMostBytes = (1U << kByteBits) - 1;
-constexpr std::uint64_t kMostPackets = (1U << kPacketBits) - 1;
-static_assert(std::bit_width(kMaxKeys - 1) + kByteBits + kPacketBits <= 64);
+/// Small ticks are read together, to save system calls.
+constexpr std::size_t kLeastWordsRead = 512;
+
+static_assert(std::bit_width(kMaxKeys - 1) + kTapeByteBits + kTapePacketBits <= 64);
 
 /// Counts too large for one word take several.
 void pack(Entry entry, std::vector<std::uint64_t>& words) {
   while (entry.counts != Counts{}) {
-    const Counts part{std::min(entry.counts.bytes, kMostBytes), std::min(entry.counts.packets, kMostPackets)};
-    words.push_back((((std::uint64_t{raw(entry.key)} << kByteBits) | part.bytes) << kPacketBits) | part.packets);
+    const Counts part{std::min(entry.counts.bytes, kTapeMostBytes), std::min(entry.counts.packets, kTapeMostPackets)};
+    words.push_back((((std::uint64_t{raw(entry.key)} << kTapeByteBits) | part.bytes) << kTapePacketBits) |
+                    part.packets);
     entry.counts.bytes -= part.bytes;
     entry.counts.packets -= part.packets;
   }
-}
-
-Entry unpack(std::uint64_t word) {
-  return {Key{static_cast<std::uint32_t>(word >> (kByteBits + kPacketBits))},
-          {(word >> kPacketBits) & kMostBytes, word & kMostPackets}};
 }
 
 }  // namespace
@@ -52,36 +48,44 @@ void record_tape(MemoryFile& file, Traffic& traffic, std::span<const Attack> att
 Tape::Tape(const std::string& path, std::uint32_t ticks) : file_(path, MemoryFile::Access::kRead), offsets_(ticks + 1) {
   file_.read(0, std::span(offsets_));
   const std::uint64_t index_bytes = std::span(offsets_).size_bytes();
-  attacks_.resize((offsets_.front() - index_bytes) / sizeof(Attack));
-  file_.read(index_bytes, std::span(attacks_));
+  std::vector<Attack> attacks((offsets_.front() - index_bytes) / sizeof(Attack));
+  file_.read(index_bytes, std::span(attacks));
+  const auto course = [](const Attack& it) { return std::tie(it.begin, it.end, it.bytes_per_s); };
+  for (const Attack& attack : attacks) {
+    if (waves_.empty() || course(waves_.back().attack) != course(attack)) {
+      waves_.push_back({attack});
+    }
+    waves_.back().keys.push_back(attack.key);
+  }
+  for (std::uint32_t tick = 0; tick < ticks; ++tick) {
+    largest_tick_ = std::max(largest_tick_, (offsets_[tick + 1] - offsets_[tick]) / kTapeEntryBytes);
+  }
+  words_.resize(std::max(largest_tick_, kLeastWordsRead));
 }
 
 std::size_t Tape::adder_queue() const {
-  constexpr std::size_t kRoomForFloods = 64;
-  constexpr std::size_t kAmple = 100'000;
-  std::uint64_t largest = 0;
-  for (std::size_t tick = 0; tick + 1 < offsets_.size(); ++tick) {
-    largest = std::max(largest, offsets_[tick + 1] - offsets_[tick]);
-  }
-  const std::size_t entries = largest / kTapeEntryBytes;
-  return std::bit_ceil(std::max(2 * entries, std::min(16 * entries, kAmple)) + kRoomForFloods);
-}
-
-void Tape::read_tick(std::uint32_t tick, std::vector<Entry>& entries) {
-  words_.resize((offsets_[tick + 1] - offsets_[tick]) / kTapeEntryBytes);
-  file_.read(offsets_[tick], std::span(words_));
-  std::ranges::transform(words_, std::back_inserter(entries), unpack);
-}
-
-void Tape::read_floods(Duration from, Duration to, std::vector<Entry>& entries) {
-  while (first_running_ < attacks_.size() && attacks_[first_running_].end <= from) {
-    ++first_running_;
-  }
-  for (std::size_t i = first_running_; i < attacks_.size() && attacks_[i].begin < to; ++i) {
-    if (const Counts counts = attacks_[i].between(from, to); counts != Counts{}) {
-      entries.push_back({attacks_[i].key, counts});
+  constexpr std::size_t kRoomForMarks = 256;
+  std::size_t most_floods = 0;
+  for (std::size_t first = 0; first < waves_.size(); ++first) {
+    // Of the waves that share a tick, one began first.
+    std::size_t adds = 0;
+    for (std::size_t i = first; i < waves_.size() && waves_[i].attack.begin < waves_[first].attack.end + kTick; ++i) {
+      adds += waves_[i].keys.size() * (1 + (kTick / waves_[i].step()));
     }
+    most_floods = std::max(most_floods, adds);
   }
+  return std::bit_ceil((2 * (largest_tick_ + most_floods)) + kRoomForMarks);
+}
+
+std::span<const std::uint64_t> Tape::read_words(std::uint32_t tick) {
+  const std::uint64_t from = offsets_[tick];
+  const std::uint64_t to = offsets_[tick + 1];
+  if (from < buffered_from_ || to > buffered_to_) {
+    buffered_from_ = from;
+    buffered_to_ = std::clamp(from + (kLeastWordsRead * kTapeEntryBytes), to, offsets_.back());
+    file_.read(from, std::span(words_).first((buffered_to_ - from) / kTapeEntryBytes));
+  }
+  return std::span(words_).subspan((from - buffered_from_) / kTapeEntryBytes, (to - from) / kTapeEntryBytes);
 }
 
 }  // namespace tallycast::bench

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Finds the greatest load that Tallycast, Valkey and NATS each hold, and writes the results."""
+"""Compares Tallycast with Valkey and NATS, each with three subscribers that sum, and writes the results."""
 
 import argparse
 import copy
@@ -11,54 +11,39 @@ import shutil
 import subprocess
 import sys
 import tempfile
-import time
 import tomllib
+from collections.abc import Iterator
 from pathlib import Path
 
 import present
-from present import BROKERS, LIMIT_MS, SYSTEMS, Json, held
+from present import BROKERS, CONDITIONS, LIMIT_MS, SYSTEMS, Json, held
 
 ROOT = Path(__file__).resolve().parents[2]
-FIGURES = (*present.COLUMNS, "wrong_totals", "drain_ms", "converge_ms")
-RUNGS = "8,16,24,32,48,64,80,100,128,180,250,350,500,700,1000,1400,2000,2800,4000"
-# Where each search starts. A wrong guess costs only time.
-GUESSES = {"tallycast": 1400, "tallycast-updates": 64, "valkey": 64, "nats": 64}
-# What one server delivers in a second if it does nothing else: empty messages, or entries in large ones.
-SERVER_CAPACITY = {"valkey": (1.9e6, 350e6), "nats": (1.3e6, 250e6)}
-# The search judges latency and not CPU, so a broker gets servers to spare.
-HEADROOM = 1.25
-# Of the cores. The subscribers need the rest.
-MOST_SERVER_SHARE = 0.45
+FIGURES = (*present.COLUMNS, "machine_cores", "wrong_totals", "switch_cores", "aggregator_cores", "witness_cores")
+RUNGS = "250,500,700,1000,1400,2000,2800,4000,5600"
+# The best setups found for 400 replicas on 32 cores. journal/summing-tier.md has the runs.
+SETUPS = {
+    "valkey": ("valkey", "--servers 4"),
+    "valkey-twice": ("valkey", "--servers 6 --ways 2"),
+    "nats": ("nats", "--servers 4"),
+    "jetstream": ("nats", "--servers 3 --threads 4 --streams 3"),
+    "jetstream-batched": ("nats", "--servers 3 --threads 4 --streams 12 --store-every 25"),
+}
+# Past this many entries a second, a summer needs two processes, and independent servers one more.
+MOST_FOR_ONE_PART = 80e6
 # A miss by less than this factor may be one hiccup of the machine, so that load gets a second run.
 NEAR_MISS = 3
-# What a run may take, beyond its measured seconds, before it counts as a miss.
-OVERTIME_S = 40
-
-
-def tuned_options(broker: str, replicas: int, prefixes: float) -> str:
-    """The best setups found on 32 cores. journal/peers.md has the others.
-
-    A busy server takes a whole core whatever its share, so a broker gets the fewest that keep up.
-    """
-    messages_each, entries_each = SERVER_CAPACITY[broker]
-    messages = replicas * replicas * 100
-    servers = math.ceil(HEADROOM * messages * (1 / messages_each + prefixes / entries_each))
-    servers = min(servers, max(int(len(os.sched_getaffinity(0)) * MOST_SERVER_SHARE), 1))
-    return f"--servers {servers} --rest-us {3400 if replicas >= 300 else 2500}"
-
-
-def other_cpu_seconds() -> float:
-    """What the machine has spent on anything but this script and its ended children."""
-    user, nice, system, _, _, irq, softirq, steal = map(int, Path("/proc/stat").read_text().split()[1:9])
-    return (user + nice + system + irq + softirq + steal) / os.sysconf("SC_CLK_TCK") - sum(os.times()[:4])
+# What a run may take, beyond its measured seconds, to draw its traffic and check its answers.
+OVERTIME_S = 600
 
 
 def read_scenario(file: Path) -> Json:
     scenario = tomllib.loads(file.read_text(encoding="utf-8-sig"))
     # Its targets are Tallycast's own. Here a run has problems only if something was wrong.
     scenario.pop("expect", None)
-    # Brokers are not run with faults.
+    # Each condition adds its own.
     scenario.pop("fault", None)
+    scenario.pop("spray", None)
     return scenario
 
 
@@ -69,6 +54,18 @@ def resized(base: Json, prefixes: int) -> Json:
     scenario["traffic"]["prefixes_per_tick"] = prefixes
     scenario["traffic"]["total_gbps"] *= factor
     scenario["detect"]["threshold_gbps"] *= factor
+    return scenario
+
+
+def under(condition: str, base: Json, seconds: float) -> Json:
+    """A third of the way in, a server or switch dies for a sixth of the run, or a spray lasts for a tenth."""
+    scenario = base | {"seconds": seconds}
+    cluster = base["cluster"]
+    if condition == "death":
+        scenario["fault"] = [{"at_s": seconds / 3, "do": "kill", "role": "switch", "for_s": seconds / 6}]
+    if condition == "spray":
+        size = {"ingresses": math.ceil(cluster["replicas"] / 10), "prefixes_per_tick": min(44_000, cluster["prefixes"])}
+        scenario["spray"] = [{"at_s": seconds / 3, "seconds": seconds / 10, **size}]
     return scenario
 
 
@@ -114,41 +111,60 @@ def next_rung(rungs: list[int], guess: int, runs: list[Json]) -> int | None:
     return untried[-stride] if holds == 0 else untried[len(untried) // 2]
 
 
-def measure(options: argparse.Namespace, system: str, scenario: Json) -> Json:
-    replicas, prefixes = (scenario["cluster"]["replicas"], scenario["traffic"]["prefixes_per_tick"])
-    if system in BROKERS:
-        command = [options.build / "tallycast-peers", system, "--program", getattr(options, system)]
-        setup = getattr(options, f"{system}_options") or tuned_options(system, replicas, prefixes)
-    else:
-        command = [options.build / "tallycast", "bench", "--json"]
-        setup = f"--aggregators {3 if system == 'tallycast' else 0} {options.tallycast_options}".strip()
+def command_for(options: argparse.Namespace, system: str, scenario: Json) -> tuple[list[object], str]:
+    """The program with its first arguments, and the options that say how the system is arranged."""
+    cluster = scenario["cluster"]
+    more = dict(options.more).get(system, "")
+    if system == "tallycast":
+        setup = f"--aggregators 3 --rates-only {cluster.get('subscribers', cluster['replicas'])} --no-reads"
+        return [options.build / "tallycast", "bench", "--json"], f"{setup} {more}".strip()
+    broker, setup = SETUPS[system]
+    if offered(scenario) > MOST_FOR_ONE_PART:
+        setup = setup.replace("--servers 4", "--servers 5") + " --parts 2"
+    return [options.build / "tallycast-peers", broker, "--program", getattr(options, broker)], more or setup
+
+
+def offered(scenario: Json) -> float:
+    return float(100 * scenario["cluster"]["replicas"] * scenario["traffic"]["prefixes_per_tick"])
+
+
+def measure(options: argparse.Namespace, system: str, condition: str, scenario: Json) -> Json:
+    command, setup = command_for(options, system, scenario)
     with tempfile.NamedTemporaryFile("w", suffix=".toml") as file:
         file.write(as_toml(scenario))
         file.flush()
-        command += [file.name, "--seconds", options.seconds, *shlex.split(setup)]
-        began, others = time.monotonic(), other_cpu_seconds()
-        report = report_of([str(word) for word in command], options.seconds)
-    run = {"system": system, "options": setup, "prefixes": prefixes}
-    run["other_cores"] = round((other_cpu_seconds() - others) / (time.monotonic() - began), 1)
+        command += [file.name, "--dir", options.dir, *shlex.split(setup)]
+        report = report_of([str(word) for word in command], scenario["seconds"])
+    # A system that saves is credited with what it saved, and any other with what its slowest summer merged.
+    if (carried := report.get("saved_entries_per_s", report.get("entries_per_s"))) is not None:
+        report["carried"] = carried / 1e6
+    run: Json = {"system": system, "condition": condition, "options": setup}
+    run |= {"prefixes": scenario["traffic"]["prefixes_per_tick"], "offered": offered(scenario) / 1e6}
     run |= {name: round(report[name], 4) for name in FIGURES if report.get(name) is not None}
     return run | {"problems": report["problems"]}
 
 
-def search(options: argparse.Namespace, scenario: Json, results: Json) -> bool:
-    """The systems take turns, so that a change in the machine's speed meets them all. Returns whether all ended."""
-    deadline = time.monotonic() + options.minutes * 60
-    waiting = sorted(options.systems, key=lambda system: len(present.runs_of(results, system)))
+def runs_to_make(options: argparse.Namespace, base: Json, results: Json) -> Iterator[tuple[str, str, Json]]:
+    """The systems take turns, so that a change in the machine's speed meets them all."""
+    for repeat in range(options.repeats):
+        for condition in (each for each in options.conditions if each != "greatest"):
+            for system in options.systems:
+                if len(present.runs_of(results, system, condition)) <= repeat:
+                    yield system, condition, under(condition, base, options.seconds)
+    waiting = list(options.systems) if "greatest" in options.conditions else []
     while waiting:
         system = waiting.pop(0)
-        prefixes = next_rung(options.prefixes, GUESSES[system], present.runs_of(results, system))
-        if prefixes is None:
-            continue
-        if time.monotonic() > deadline:
-            return False
-        results["runs"].append(measure(options, system, resized(scenario, prefixes)))
-        print(json.dumps(results["runs"][-1]), file=sys.stderr)
-        waiting.append(system)
-    return True
+        runs = present.runs_of(results, system, "greatest")
+        if prefixes := next_rung(options.prefixes, base["traffic"]["prefixes_per_tick"], runs):
+            yield system, "greatest", under("steady", resized(base, prefixes), options.search_seconds)
+            waiting.append(system)
+
+
+def system_options(text: str) -> tuple[str, str]:
+    system, _, more = text.partition("=")
+    if system not in SYSTEMS:
+        raise ValueError(text)
+    return system, more
 
 
 def ladder(text: str) -> list[int]:
@@ -165,13 +181,16 @@ def parse_options() -> argparse.Namespace:
     add("--page", type=Path, default=ROOT / "build/peers.md", help="its tables are rewritten, and files go beside it")
     add("--valkey", default="valkey-server", help="the server; redis-server works too")
     add("--nats", default="nats-server", help="the server")
-    for system in ("tallycast", *BROKERS):
-        add(f"--{system}-options", default="", help="for its runs, in place of the tuned ones; join it with =")
+    add("--dir", type=Path, default=tempfile.gettempdir(), help="where witnesses and JetStream keep their files")
     add("--scenario", type=Path, default=ROOT / "scenarios/kestrel.toml", help="its faults and limits are left out")
     add("--systems", nargs="+", choices=SYSTEMS, default=SYSTEMS, help="those to measure")
-    add("--prefixes", type=ladder, default=RUNGS, help="the loads to choose from, in prefixes a tick")
-    add("--seconds", type=float, default=4, help="measured in each run")
-    add("--minutes", type=float, default=5, help="no run starts after this long")
+    add("--conditions", nargs="+", choices=CONDITIONS, default=CONDITIONS, help="the last seeks the greatest load")
+    more = "SYSTEM=OPTIONS, added to Tallycast's or in place of a broker's"
+    add("--with", dest="more", type=system_options, action="append", default=[], help=more)
+    add("--seconds", type=float, default=30, help="measured in each run at the scenario's load")
+    add("--repeats", type=int, default=3, help="of each such run")
+    add("--prefixes", type=ladder, default=RUNGS, help="the loads that the search chooses from, in prefixes a tick")
+    add("--search-seconds", type=float, default=10, help="measured in each run of the search")
     add("--resume", action="store_true", help="go on from the runs that are saved beside the page")
     options = parser.parse_args()
     for program in (options.valkey, options.nats, options.build / "tallycast", options.build / "tallycast-peers"):
@@ -184,6 +203,7 @@ def main() -> None:
     options = parse_options()
     scenario = read_scenario(options.scenario)
     setting: Json = {"cores": len(os.sched_getaffinity(0)), "seconds": options.seconds}
+    setting["search_seconds"] = options.search_seconds
     setting["replicas"] = scenario["cluster"]["replicas"]
     for broker in BROKERS:
         setting[broker] = subprocess.check_output([getattr(options, broker), "--version"], text=True).strip()
@@ -193,7 +213,10 @@ def main() -> None:
         sys.exit(f"cannot resume: the saved runs were not made with {setting}")
     results["complete"] = False
     try:
-        results["complete"] = search(options, scenario, results)
+        for system, condition, each in runs_to_make(options, scenario, results):
+            results["runs"].append(measure(options, system, condition, each))
+            print(json.dumps(results["runs"][-1]), file=sys.stderr)
+        results["complete"] = True
     finally:
         if results["runs"]:
             print(present.save(results, options.page))

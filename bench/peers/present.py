@@ -14,60 +14,70 @@ from matplotlib.figure import Figure
 Json = dict[str, Any]
 
 BROKERS = ("valkey", "nats")
-NAMES = {"tallycast": "Tallycast", "tallycast-updates": "Tallycast, no aggregators", "valkey": "Valkey", "nats": "NATS"}
+NAMES = {
+    "tallycast": "Tallycast",
+    "valkey": "Valkey",
+    "valkey-twice": "Valkey, each tick twice",
+    "nats": "NATS",
+    "jetstream": "JetStream",
+    "jetstream-batched": "JetStream, 25 ticks a message",
+}
 SYSTEMS = tuple(NAMES)
-STYLES = dict(zip(SYSTEMS, [("#0b62a4", "o"), ("#6fa8d6", "D"), ("#d1640f", "s"), ("#3d8f47", "^")]))
-# A load is held if nothing is wrong, the flag p99 is under the first, and all totals are whole within the second.
+STYLES = dict(zip(SYSTEMS, zip(["#0b62a4", "#d1640f", "#e8a060", "#3d8f47", "#7a4fa3", "#b69ad1"], "osD^vP")))
+TITLES = {"steady": "steady", "death": "a server dies", "spray": "a spray"}
+CONDITIONS = (*TITLES, "greatest")
+# A load is held if nothing is wrong, the flag p99 is under the first, and this share of the entries is carried in time.
 LIMIT_MS = 50
-SETTLE_MS = 2000
+LEAST_CARRIED = 0.97
 CEILING_MS = 500
 COLUMNS = {
-    "flag_p99_ms": ("flag p99, ms", ".0f"),
+    "flag_p99_ms": ("flag p99, ms", ".1f"),
     "missed_floods": ("floods missed", ".0f"),
-    "total_cores": ("all cores", ".1f"),
-    "switch_cores": ("fan-out cores", ".1f"),
-    "replica_cores": ("cores a replica", ".3f"),
+    "false_flags": ("false flags", ".0f"),
+    "total_cores": ("cores", ".1f"),
+    "carried": ("million entries a second", ".1f"),
+    "ack_p99_ms": ("acknowledgment p99, ms", ".0f"),
 }
 BEGIN, END = "<!-- compare.py writes from here -->", "<!-- to here -->"
 
 
-def whole_in_time(run: Json) -> bool:
-    settled_ms = run.get("drain_ms", 0) + run.get("converge_ms", SETTLE_MS + 1)
-    return bool(run.get("wrong_totals") == 0 and settled_ms <= SETTLE_MS)
-
-
 def held(run: Json) -> bool:
-    return not run["problems"] and whole_in_time(run) and run.get("flag_p99_ms", LIMIT_MS) < LIMIT_MS
+    carried = run.get("carried", 0) >= LEAST_CARRIED * run["offered"]
+    return not run["problems"] and carried and run.get("flag_p99_ms", LIMIT_MS) < LIMIT_MS
 
 
-def runs_of(results: Json, system: str) -> list[Json]:
-    return [run for run in results["runs"] if run["system"] == system]
+def runs_of(results: Json, system: str, condition: str) -> list[Json]:
+    return [run for run in results["runs"] if (run["system"], run["condition"]) == (system, condition)]
 
 
 def table(rows: list[list[str]]) -> str:
     return "".join(f"| {' | '.join(row)} |\n" for row in [rows[0], ["---"] * len(rows[0]), *rows[1:]])
 
 
-def cells(run: Json) -> list[str]:
-    return [format(run[field], form) if field in run else "" for field, (_, form) in COLUMNS.items()]
+def cells(runs: list[Json]) -> list[str]:
+    """Each has the range over the runs."""
+    spans = []
+    for field, (_, form) in COLUMNS.items():
+        values = sorted(run[field] for run in runs if field in run)
+        spans.append(" to ".join(dict.fromkeys(format(value, form) for value in values[:1] + values[-1:])))
+    return spans
+
+
+def condition_table(results: Json, condition: str) -> str:
+    rows = [[TITLES[condition], *(title for title, _ in COLUMNS.values()), "runs with nothing wrong or lost"]]
+    for system, name in NAMES.items():
+        if runs := runs_of(results, system, condition):
+            rows.append([name, *cells(runs), f"{sum(not run['problems'] for run in runs)} of {len(runs)}"])
+    return table(rows) if len(rows) > 1 else ""
 
 
 def limits_table(results: Json) -> str:
-    rows = [["", "most prefixes a tick held", *(title for title, _ in COLUMNS.values()), "least not held"]]
+    rows = [["the greatest load held", *(title for title, _ in COLUMNS.values()), "least load not held"]]
     for system, name in NAMES.items():
-        if runs := runs_of(results, system):
-            best: Json = max(filter(held, runs), key=itemgetter("prefixes"), default={})
-            missed = min((run["prefixes"] for run in runs if run["prefixes"] > best.get("prefixes", 0)), default="none")
-            rows.append([name, f"{best.get('prefixes', 'none')}", *cells(best), f"{missed}"])
-    return table(rows)
-
-
-def misses_table(results: Json) -> str:
-    rows = [["runs not held", "prefixes a tick", *(title for title, _ in COLUMNS.values()), "totals whole in time"]]
-    for system, name in NAMES.items():
-        for run in sorted(runs_of(results, system), key=itemgetter("prefixes")):
-            if not held(run):
-                rows.append([name, f"{run['prefixes']}", *cells(run), "yes" if whole_in_time(run) else "no"])
+        if runs := runs_of(results, system, "greatest"):
+            best = sorted(filter(held, runs), key=itemgetter("offered"))[-1:]
+            above = [run["offered"] for run in runs if not best or run["offered"] > best[0]["offered"]]
+            rows.append([name, *cells(best), f"{min(above):g}" if above else "none"])
     return table(rows) if len(rows) > 1 else ""
 
 
@@ -77,15 +87,15 @@ def plot(results: Json, file: Path) -> None:
     for system, name in NAMES.items():
         color, marker = STYLES[system]
         points = sorted(
-            (run["prefixes"], CEILING_MS if run["problems"] else min(run.get("flag_p99_ms", CEILING_MS), CEILING_MS))
-            for run in runs_of(results, system)
+            (run["offered"], CEILING_MS if run["problems"] else min(run.get("flag_p99_ms", CEILING_MS), CEILING_MS))
+            for run in runs_of(results, system, "greatest")
         )
         if points:
             lowest = dict(reversed(points))
             axes.plot(list(lowest), list(lowest.values()), color=color, marker=marker, label=name)
             axes.scatter(*zip(*points), edgecolors=color, facecolors="none", marker=marker)
     axes.axhline(LIMIT_MS, color="gray", linestyle="--", linewidth=1)
-    axes.set(xlabel=f"prefixes a tick, at each of {results['replicas']} replicas", ylabel="flag p99, ms")
+    axes.set(xlabel=f"million entries a second, from {results['replicas']} replicas", ylabel="flag p99, ms")
     axes.set(xscale="log", yscale="log", ylim=(10, CEILING_MS * 1.25))
     axes.set_yticks([10, 20, 50, 100, 200, CEILING_MS], ["10", "20", "50", "100", "200", f"≥ {CEILING_MS}"])
     axes.grid(alpha=0.25)
@@ -98,16 +108,19 @@ def plot(results: Json, file: Path) -> None:
 def describe(results: Json, folder: Path) -> str:
     """Draws the plot into the folder, and returns the Markdown that shows everything."""
     valkey, nats = (re.sub(r" server v=|-server: v", " ", results[name].split(" sha=")[0]) for name in BROKERS)
-    others = max(0, *(run["other_cores"] for run in results["runs"]))
-    plot(results, folder / "prefixes.svg")
+    others = max(
+        (run["machine_cores"] - run["total_cores"] for run in results["runs"] if "total_cores" in run), default=0
+    )
     parts = [
         f"{results['replicas']} replicas on {results['cores']} cores, with {valkey} and {nats.upper()}. "
-        f"Each run measures {results['seconds']:g} s. Other work took {others:.1f} cores at most.\n",
-        "" if results["complete"] else "The search ended early, so some loads were not tried.\n",
-        limits_table(results),
-        f"![Flag p99 against prefixes a tick]({folder.name}/prefixes.svg)\n",
-        misses_table(results),
+        f"Each run measures {results['seconds']:g} s, or {results['search_seconds']:g} s in the search for the "
+        f"greatest load. The kernel and other work took {others:.1f} more cores at most.\n",
+        "" if results["complete"] else "The comparison ended early, so some runs were not made.\n",
+        *(condition_table(results, condition) for condition in TITLES),
     ]
+    if limits := limits_table(results):
+        plot(results, folder / "load.svg")
+        parts += [limits, f"![Flag p99 against load]({folder.name}/load.svg)\n"]
     return "\n".join(filter(None, parts))
 
 

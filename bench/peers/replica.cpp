@@ -1,10 +1,14 @@
-#include "replica.hpp"
+// A replica of a broker: it publishes its ticks and takes flags, and keeps no totals.
+#include <absl/container/flat_hash_set.h>
+#include <fmt/format.h>
 
 #include <algorithm>
-#include <optional>
 #include <thread>
 
-#include "bench/workload/roles.hpp"
+#include "bench/node/tape.hpp"
+#include "link.hpp"
+#include "nodes.hpp"
+#include "runtime/scheduling.hpp"
 #include "ticks.hpp"
 
 namespace tallycast::peers {
@@ -12,82 +16,229 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// How often a replica greets before the run, and looks for orders.
-constexpr Duration kIdleInterval = 50ms;
+constexpr Duration kGreetingInterval = 100ms;
 
-class Client {
+/// Takes flags on a thread of its own, as the brokers' client libraries do, so that none waits for a tick's coding.
+class Listener {
  public:
-  Client(const bench::Scenario& scenario, Board& board)
-      : board_(board), cutter_(scenario, board.replica), publisher_(board.broker, board.publish_port) {
-    if (bench::subscription_of(scenario.cluster, board.replica) == bench::Subscription::kNone) {
+  Listener(const bench::Scenario& scenario, Board& board) : board_(board) {
+    if (bench::subscription_of(scenario.cluster, board.index) == bench::Subscription::kNone) {
+      heard_all_ = true;
       return;
     }
-    merger_.emplace(scenario, board);
-    if (board.broker == Broker::kValkey) {
-      subscriber_.emplace(board.broker, board.subscribe_port);
+    for (unsigned way = 0; way < board.setup.ways; ++way) {
+      links_.emplace_back(board.setup.broker, board.ports_from(board.index + way, board.setup.ways == 1),
+                          std::string(kFlagsSubject));
     }
-    input().subscribe();
+    thread_ = std::jthread([this](const std::stop_token& stop) {
+      prefer_this_thread(Urgency::kRealTime);
+      while (!stop.stop_requested()) {
+        Link::wait(links_, 500ms);
+        std::ranges::for_each(links_, [this](Link& link) { link.read([this](Bytes message) { take(message); }); });
+      }
+    });
   }
 
-  void run() {
-    while (board_.start.load() == Time{}) {
-      publisher_.publish(serialize(TickHeader{.publisher = board_.replica}));
-      listen_until(Clock::now() + kIdleInterval, kIdleInterval);
-      board_.stage = !merger_ || merger_->heard_all() ? Stage::kReady : Stage::kStarting;
-    }
-    for (const Time start = board_.start; !cutter_.finished();) {
-      listen_until(start + cutter_.next_due(), board_.rest);
-      publisher_.publish(cutter_.cut(Clock::now() - start));
-    }
-    while (!board_.compare) {
-      listen_until(Clock::now() + kIdleInterval, board_.rest);
-      board_.stage = !merger_ || merger_->applied_all() ? Stage::kApplied : Stage::kReady;
-    }
-    board_.wrong_totals = merger_ ? merger_->count_wrong() : 0;
-    board_.stage = Stage::kCompared;
-  }
+  [[nodiscard]] bool heard_all() const { return heard_all_; }
 
  private:
-  /// NATS needs only one connection.
-  Connection& input() { return subscriber_ ? *subscriber_ : publisher_; }
-
-  /// A subscriber that rests polls on a timer, so a server never has to wake it, and a tick's wake-up is also a read.
-  void listen_until(Time deadline, Duration rest) {
-    for (Time now = Clock::now(); now < deadline; now = Clock::now()) {
-      input().receive();
-      while (const std::optional<Bytes> message = input().next()) {
-        merger_->apply(*message, now);
-      }
-      if (merger_ && merger_->end_turn(now)) {
-        continue;
-      }
-      if (rest == Duration{}) {
-        input().wait(deadline);
-      } else if (!input().behind()) {
-        std::this_thread::sleep_for(std::min(now + rest, deadline) - Clock::now());
+  void take(Bytes message) {
+    Reader read(message);
+    std::uint32_t sender = 0;
+    read(sender);
+    heard_.insert(sender);
+    heard_all_ = heard_.size() == std::size_t{kSummers} * board_.setup.parts;
+    while (!read.rest().empty()) {
+      Key key{};
+      read(key);
+      if (flagged_.insert(key).second) {
+        board_.flags.push({key, board_.now()});
       }
     }
   }
 
   Board& board_;
-  Cutter cutter_;
-  Connection publisher_;
-  std::optional<Connection> subscriber_;
-  std::optional<Merger> merger_;
+  std::deque<Link> links_;
+  absl::flat_hash_set<std::uint32_t> heard_;
+  absl::flat_hash_set<Key> flagged_;
+  std::atomic<bool> heard_all_ = false;
+  std::jthread thread_;
+};
+
+/// Has JetStream store a replica's ticks. What a server does not acknowledge is not sent again.
+class Store {
+ public:
+  explicit Store(Board& board)
+      : board_(board),
+        inbox_(fmt::format("a.{}", board.index)),
+        link_(Broker::kNats, board.ports_from(board.leader, true), inbox_) {}
+
+  [[nodiscard]] Link& link() { return link_; }
+
+  /// The stream takes the ticks' own subjects, unless it takes batches.
+  void publish(std::string_view subject, Bytes message, Duration due, std::size_t entries) {
+    open_ = {open_.entries > 0 ? open_.due : due, open_.entries + entries};
+    if (board_.setup.store_every == 1) {
+      store(subject, message);
+      return;
+    }
+    link_.queue(subject, message);
+    Writer{batch_}(message);
+  }
+
+  void store_batch() {
+    if (!batch_.empty()) {
+      store(fmt::format("b.{}", board_.index % board_.setup.streams), batch_);
+      batch_.clear();
+    }
+  }
+
+  /// Once a tick, so that an acknowledgment costs no wake-up. They come in order, which spares the servers a subject
+  /// for each.
+  void read_acks() {
+    const auto take = [this](Bytes ack) {
+      if (!waiting_.empty() && text_of(ack).find("error") == std::string_view::npos) {
+        --board_.unsaved;
+        board_.times.push(board_.now() - waiting_.front().due);
+        board_.timely_entries += board_.in_time() ? waiting_.front().entries : 0;
+      }
+      waiting_.erase(waiting_.begin(), waiting_.begin() + (waiting_.empty() ? 0 : 1));
+    };
+    while (!waiting_.empty() && link_.read(take)) {
+    }
+  }
+
+ private:
+  struct Stored {
+    Duration due{};
+    std::size_t entries = 0;
+  };
+
+  void store(std::string_view subject, Bytes message) {
+    if (std::exchange(losses_, link_.losses()) != link_.losses()) {
+      waiting_.clear();
+    }
+    ++board_.unsaved;
+    if (link_.queue(subject, message, inbox_)) {
+      waiting_.push_back(open_);
+    }
+    open_ = {};
+  }
+
+  Board& board_;
+  std::string inbox_;
+  Link link_;
+  std::uint64_t losses_ = 0;
+  Buffer batch_;
+  Stored open_;
+  std::deque<Stored> waiting_;
+};
+
+class Publisher {
+ public:
+  Publisher(const bench::Scenario& scenario, Board& board)
+      : scenario_(scenario), board_(board), setup_(board.setup), tape_(board.tape_path.str(), scenario.ticks()) {
+    if (setup_.clustered()) {
+      all_.push_back(&store_.emplace(board).link());
+    }
+    for (unsigned way = 0; !store_ && way < setup_.ways; ++way) {
+      all_.push_back(&links_.emplace_back(setup_.broker, board.ports_from(board.index + way, setup_.ways == 1)));
+    }
+    for (unsigned part = 0; part < setup_.parts; ++part) {
+      subjects_.push_back(fmt::format("t.{}.{}", part, board.index % std::max(setup_.streams, 1U)));
+    }
+  }
+
+  void run() {
+    const Listener listener(scenario_, board_);
+    prefer_this_thread(Urgency::kRealTime);
+    while (board_.start.load() == Time{}) {
+      const Buffer greeting = serialize(TickHeader{.publisher = board_.index});
+      for (Link* link : all_) {
+        std::ranges::for_each(subjects_, [&](const std::string& subject) { link->queue(subject, greeting); });
+      }
+      rest_until(Clock::now() + kGreetingInterval);
+      board_.stage = listener.heard_all() ? Stage::kReady : Stage::kStarting;
+    }
+    publish_ticks();
+    board_.stage = Stage::kSent;
+    while (!board_.compare) {
+      rest_until(Clock::now() + bench::kTick);
+    }
+  }
+
+ private:
+  /// At the same phases as Tallycast's own replicas.
+  [[nodiscard]] Duration end_of(std::uint32_t tick) const {
+    const auto share = static_cast<std::uint16_t>(scenario_.traffic.aligned_ticks ? 0 : board_.index * 40'503U);
+    return (bench::kTick * (tick + 1)) + (bench::kTick * share / 65'536);
+  }
+
+  // As in Tallycast's benchmark, a late tick takes all the traffic that has passed.
+  void publish_ticks() {
+    Duration before{};
+    for (std::uint32_t tick = 0; tick < scenario_.ticks();) {
+      const Duration due = end_of(tick);
+      rest_until(board_.start.load() + due);
+      const Duration now = board_.now();
+      tape_.play_floods({before, now}, [this](bench::Interval /*step*/, std::span<const Key> keys, Counts counts) {
+        std::ranges::for_each(keys, [&](Key key) { coder_.add(key, counts); });
+      });
+      for (; tick < scenario_.ticks() && end_of(tick) <= now; ++tick) {
+        std::ranges::for_each(tape_.read_tick(tick), [this](Entry entry) { coder_.add(entry.key, entry.counts); });
+      }
+      publish({board_.index, ++number_, std::exchange(before, now).count(), now.count(), due.count()});
+      if (store_ && ((number_ + board_.index) % setup_.store_every == 0 || tick == scenario_.ticks())) {
+        store_->store_batch();
+      }
+    }
+  }
+
+  void publish(const TickHeader& header) {
+    const double even_share = bench::gbps_to_bytes_per_s(scenario_.detect.threshold_gbps) / scenario_.cluster.replicas;
+    const double level = setup_.cut * even_share * bench::to_seconds(Duration(header.end_ns - header.begin_ns));
+    std::span<const Entry> rest = coder_.take();
+    for (unsigned part = 0; part < setup_.parts; ++part) {
+      const Key end = setup_.first_key(part + 1, scenario_.cluster.prefixes);
+      const std::span<const Entry> own(rest.begin(), std::ranges::lower_bound(rest, end, {}, &Entry::key));
+      rest = rest.subspan(own.size());
+      const Bytes message = coder_.encode(header, own, static_cast<std::uint64_t>(level));
+      std::ranges::for_each(links_, [&](Link& link) { link.queue(subjects_[part], message); });
+      if (store_) {
+        store_->publish(subjects_[part], message, Duration(header.due_ns), own.size());
+      }
+      ++board_.messages;
+    }
+  }
+
+  /// Sends what is queued, and wakes before the deadline only while a server that works takes no more.
+  void rest_until(Time deadline) {
+    std::ranges::for_each(all_, &Link::flush);
+    if (store_) {
+      store_->read_acks();
+    }
+    while (std::ranges::all_of(all_, &Link::blocked) && Clock::now() + 1ms < deadline) {
+      std::this_thread::sleep_for(1ms);
+      std::ranges::for_each(all_, &Link::flush);
+    }
+    std::this_thread::sleep_until(deadline);
+  }
+
+  const bench::Scenario& scenario_;
+  Board& board_;
+  Setup setup_;
+  bench::Tape tape_;
+  TickCoder coder_;
+  std::uint32_t number_ = 0;
+  std::vector<std::string> subjects_;
+  std::deque<Link> links_;
+  std::optional<Store> store_;
+  /// `links_`, or else the store's.
+  std::vector<Link*> all_;
 };
 
 }  // namespace
 
-void run_replica(const std::string& board_path) {
-  bench::MemoryFile file(board_path, bench::MemoryFile::Access::kReadWrite);
-  Board& board = Board::in(file);
-  try {
-    bench::Scenario scenario = bench::load_scenario(board.scenario_path.str());
-    scenario.length = board.length;
-    Client(scenario, board).run();
-  } catch (const std::exception& error) {
-    board.problem.append(error.what());
-  }
-}
+void run_replica(const bench::Scenario& scenario, Board& board) { Publisher(scenario, board).run(); }
 
 }  // namespace tallycast::peers

@@ -1,258 +1,284 @@
 #include "run.hpp"
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <ctime>
 #include <deque>
+#include <functional>
+#include <map>
+#include <ranges>
 
+#include "bench/judge/judge.hpp"
+#include "bench/node/tape.hpp"
 #include "bench/run/folders.hpp"
 #include "bench/run/interrupt.hpp"
-#include "bench/workload/floods.hpp"
+#include "bench/run/machine_load.hpp"
 #include "bench/workload/parallel.hpp"
-#include "bench/workload/roles.hpp"
-#include "board.hpp"
+#include "nodes.hpp"
 #include "process/session.hpp"
-#include "replica.hpp"
+#include "servers.hpp"
 
 namespace tallycast::peers {
 namespace {
 
 using namespace std::chrono_literals;
-using bench::Scenario;
 
-constexpr Duration kStartLimit = 120s;
-/// Long enough for every replica to see the start time, and for the last greetings to arrive.
-constexpr Duration kLeadTime = 300ms;
+constexpr Duration kStartLimit = 60s;
+/// Long enough for every node to see the start time.
+constexpr Duration kLeadTime = 500ms;
 /// A broker that is further behind than this at the end is judged on what it has delivered.
-constexpr Duration kDrainLimit = 2s;
-constexpr Duration kCompareLimit = 60s;
+constexpr Duration kDrainLimit = 3s;
+/// For the last flags to arrive.
+constexpr Duration kAfterglow = 250ms;
+constexpr Duration kCompareLimit = 30s;
 
-/// Kernel time included.
-Duration cpu_time(const process::Child& child) {
-  clockid_t clock{};
-  timespec used{};
-  if (::clock_getcpuclockid(child.pid(), &clock) == 0) {
-    ::clock_gettime(clock, &used);
-  }
-  return std::chrono::seconds(used.tv_sec) + Duration(used.tv_nsec);
-}
-
-/// Every key's total at the end, drawn again from the generator.
-std::vector<Counts> true_totals(const Scenario& scenario, const bench::Traffic& traffic,
-                                std::span<const bench::Attack> attacks) {
-  std::vector<Counts> totals(scenario.cluster.prefixes);
-  const auto add = [&totals](Key key, Counts counts) {
-    std::atomic_ref(totals[raw(key)].bytes) += counts.bytes;
-    std::atomic_ref(totals[raw(key)].packets) += counts.packets;
-  };
-  bench::in_parallel(bench::usable_cores(), scenario.cluster.replicas, [&](std::size_t task) {
-    bench::Traffic own = traffic;
-    const auto replica = static_cast<std::uint16_t>(task);
-    for (std::uint32_t tick = 0; tick < scenario.ticks(); ++tick) {
-      for (const Entry& entry : own.draw(replica, tick)) {
-        add(entry.key, entry.counts);
-      }
-    }
-    for (const bench::Attack& attack : attacks) {
-      add(attack.key, attack.enters_by(replica) ? attack.between(attack.begin, attack.end) : Counts{});
-    }
-  });
-  return totals;
-}
+/// Of the judge's figures, those that mean something for a broker.
+constexpr std::array kJudged{"wrong_totals", "totals_checked", "missed_floods", "false_flags",  "floods_judged",
+                             "flag_p50_ms",  "flag_p99_ms",    "flag_worst_ms", "hot_prefixes", "faults_injected"};
 
 struct Member {
   bench::MemoryFile file;
   Board& board = Board::in(file);
+  bench::MemoryFile tape;
   std::optional<process::Child> process;
-  bool subscribes = false;
 };
+
+/// The scenario's switches are the servers, and its limits are Tallycast's own.
+bench::Brief make_brief(const Options& options) {
+  bench::Scenario scenario = bench::load_scenario(options.scenario);
+  scenario.length = options.seconds ? bench::from_seconds(*options.seconds) : scenario.length;
+  scenario.expect.clear();
+  scenario.cluster.switches = static_cast<std::uint16_t>(options.setup.servers);
+  scenario.cluster.shards = 1;
+  const Impairment& network = scenario.network;
+  const bool impaired = network.loss + network.duplicate + network.reorder > 0 || network.delay + network.jitter > 0s;
+  const auto strikes_a_server = [](const bench::FaultSpec& fault) {
+    return fault.role == Role::kSwitch && (fault.harm == bench::Harm::kKill || fault.harm == bench::Harm::kPause);
+  };
+  if (impaired || scenario.cluster.partial_subscribers > 0 || !std::ranges::all_of(scenario.faults, strikes_a_server)) {
+    throw Error(options.scenario.string() +
+                ": brokers are not run with an impaired network, partial subscribers, or faults other than a kill or a "
+                "pause of a switch");
+  }
+  if (options.setup.parts > scenario.cluster.prefixes) {
+    throw Error("--parts can be no more than the scenario's prefixes");
+  }
+  return {scenario, bench::plan_attacks(scenario, bench::Traffic(scenario)), bench::plan_faults(scenario)};
+}
+
+std::uint64_t sum(std::deque<Member>& members, std::atomic<std::uint64_t> Board::* field) {
+  std::uint64_t total = 0;
+  std::ranges::for_each(members, [&](Member& member) { total += member.board.*field; });
+  return total;
+}
+
+Duration cpu_time(const std::deque<Member>& members) {
+  Duration used{};
+  for (const Member& member : members) {
+    used += member.process ? peers::cpu_time(*member.process) : Duration{};
+  }
+  return used;
+}
+
+void add_times(std::deque<Member>& members, std::string_view name, bench::Report& report) {
+  std::vector<double> times;
+  for (Member& member : members) {
+    std::ranges::transform(member.board.times.items(), std::back_inserter(times), bench::to_ms);
+  }
+  report.set(fmt::format("{}_p50_ms", name), bench::percentile(times, 0.5));
+  report.set(fmt::format("{}_p99_ms", name), bench::percentile(times, 0.99));
+}
 
 class Run {
  public:
-  Run(const std::filesystem::path& file, const Scenario& scenario, const Setup& setup)
-      : scenario_(scenario), servers_(setup, folder_.path()) {
-    for (std::uint16_t replica = 0; replica < scenario.cluster.replicas; ++replica) {
-      start_replica(replica, file, setup);
-    }
-  }
+  explicit Run(const Options& options)
+      : options_(options),
+        setup_(options.setup),
+        brief_(make_brief(options)),
+        length_(brief_.scenario.length),
+        folder_(options.dir, false),
+        servers_(setup_, options.program, folder_.path()),
+        summers_(std::size_t{kSummers} * setup_.parts),
+        replicas_(brief_.scenario.cluster.replicas) {}
 
   bench::Report measure() {
-    const bench::Traffic traffic(scenario_);
-    const std::vector<bench::Attack> attacks = bench::plan_attacks(scenario_, traffic);
-    std::vector<Counts> truth = true_totals(scenario_, traffic, attacks);
-    truth_.write(0, std::span(truth));
-    if (!reach(Stage::kReady, kStartLimit) || first_problem()) {
-      throw Error(first_problem().value_or("the replicas did not all hear each other"));
+    const bench::Traffic traffic(brief_.scenario);
+    bench::in_parallel(bench::usable_cores(), replicas_.size(), [&](std::size_t i) {
+      bench::check_interrupt();
+      bench::Traffic own = traffic;
+      record_tape(replicas_[i].tape, own, brief_.attacks, static_cast<std::uint16_t>(i), brief_.scenario.ticks());
+    });
+    for (std::size_t i = 0; i < summers_.size(); ++i) {
+      start(summers_[i], true, i / setup_.parts, i % setup_.parts);
     }
-    process::weigh_session(members_.size(), bench::usable_cores());
+    for (std::size_t i = 0; i < replicas_.size(); ++i) {
+      start(replicas_[i], false, i, 0);
+    }
+    if (!await(kStartLimit, [this] { return reached(Stage::kReady); }) || !problems().empty()) {
+      throw Error(problems().empty() ? "the nodes did not all hear each other" : problems().front());
+    }
+    process::weigh_session(replicas_.size(), bench::usable_cores());
     carry_load();
-    const Time ended = Clock::now();
-    if (reach(Stage::kApplied, kDrainLimit)) {
-      report_.set("converge_ms", bench::to_ms(Clock::now() - ended));
-    } else {
-      report_.problems.push_back(fmt::format("messages were still missing {} s after the end", kDrainLimit / 1s));
-    }
-    for (Member& member : members_) {
-      member.board.compare = true;
-    }
-    reach(Stage::kCompared, kCompareLimit);
-    judge_totals();
-    judge_floods(attacks);
-    add_apply_times();
+    drain();
+    judge();
     return report_;
   }
 
  private:
-  void start_replica(std::uint16_t replica, const std::filesystem::path& file, const Setup& setup) {
-    Member& member = members_.emplace_back();
-    member.subscribes = bench::subscription_of(scenario_.cluster, replica) != bench::Subscription::kNone;
+  void start(Member& member, bool is_summer, std::size_t index, std::size_t part) {
     Board& board = member.board;
-    board.broker = setup.broker;
-    board.replica = replica;
-    board.publish_port = servers_.publish_port(replica);
-    board.subscribe_port = servers_.subscribe_port(replica);
-    board.rest = std::chrono::microseconds(setup.rest_us);
-    board.length = scenario_.length;
-    board.scenario_path.append(file.string());
+    board.setup = setup_;
+    board.is_summer = is_summer;
+    board.index = static_cast<std::uint16_t>(index);
+    board.part = static_cast<std::uint16_t>(part);
+    for (std::size_t server = 0; server < setup_.servers; ++server) {
+      board.ports.at(server) = servers_.port(server);
+    }
+    board.leader = servers_.leader_for(board.index);
+    board.length = length_;
+    board.scenario_path.append(options_.scenario.string());
+    board.tape_path.append(member.tape.path());
     board.truth_path.append(truth_.path());
-    std::vector<std::string> command = servers_.replica_prefix();
-    command.insert(command.end(), {process::own_program(), std::string(kReplicaArgument), member.file.path()});
-    member.process.emplace(std::move(command));
+    member.process.emplace(
+        std::vector<std::string>{process::own_program(), std::string(kNodeArgument), member.file.path()});
+    members_.push_back(&member);
   }
 
-  /// Waits until every replica has reached the stage or has ended.
-  bool reach(Stage stage, Duration limit) {
-    const auto done = [stage](Member& member) { return member.board.stage >= stage || member.process->wait(); };
+  bool await(Duration limit, const std::function<bool()>& done) {
     for (const Time deadline = Clock::now() + limit; Clock::now() < deadline; bench::sleep_until(Clock::now() + 20ms)) {
       servers_.check();
-      if (std::ranges::all_of(members_, done)) {
+      if (done()) {
         return true;
       }
     }
     return false;
   }
 
-  std::optional<std::string> first_problem() {
-    for (Member& member : members_) {
-      if (const std::string problem = member.board.problem.str(); !problem.empty()) {
-        return fmt::format("replica {}: {}", member.board.replica, problem);
-      }
-    }
-    return std::nullopt;
+  /// Whether every node has reached the stage or has ended.
+  bool reached(Stage stage) {
+    return std::ranges::all_of(members_,
+                               [stage](Member* it) { return it->board.stage >= stage || it->process->wait(); });
   }
 
-  struct Meter {
-    Time at;
-    Duration servers{};
-    Duration subscribers{};
-    Duration publishers{};
-  };
-
-  Meter meter_at(Time time) {
-    bench::sleep_until(time);
-    Meter meter{Clock::now()};
-    for (const process::Child& server : servers_.processes()) {
-      meter.servers += cpu_time(server);
+  std::vector<std::string> problems() {
+    std::vector<std::string> found;
+    for (Member* member : members_) {
+      const std::optional<int> status = member->process->wait();
+      if (status && member->board.stage != Stage::kCompared) {
+        found.push_back(fmt::format("{} {} ended with status {}: {}", member->board.is_summer ? "summer" : "replica",
+                                    member->board.index, *status, member->board.problem.str()));
+      }
     }
-    for (const Member& member : members_) {
-      (member.subscribes ? meter.subscribers : meter.publishers) += cpu_time(*member.process);
-    }
-    return meter;
+    return found;
   }
 
   void carry_load() {
     const Time start = Clock::now() + kLeadTime;
-    for (Member& member : members_) {
-      member.board.start = start;
-    }
-    // The first tick is due one tick after the start.
-    const Meter first = meter_at(start + bench::kTick);
-    const Meter last = meter_at(first.at + scenario_.length);
-    const double seconds = bench::to_seconds(last.at - first.at);
-    report_.set("switch_cores", bench::to_seconds(last.servers - first.servers) / seconds);
-    const auto all = [](const Meter& meter) { return meter.servers + meter.subscribers + meter.publishers; };
-    report_.set("total_cores", bench::to_seconds(all(last) - all(first)) / seconds);
-    report_.set("replica_cores",
-                bench::to_seconds(last.subscribers - first.subscribers) / seconds / scenario_.cluster.subscribers);
-  }
-
-  void judge_totals() {
-    std::uint64_t wrong = 0;
-    for (const Member& member : members_) {
-      // A subscriber that was cut off has no totals to give.
-      const bool lost = member.subscribes && member.board.stage != Stage::kCompared;
-      wrong += lost ? scenario_.cluster.prefixes : member.board.wrong_totals.load();
-    }
-    report_.count("wrong_totals", wrong);
-    if (wrong > 0) {
-      report_.problems.push_back(first_problem().value_or("some totals are wrong"));
-    }
-  }
-
-  void judge_floods(std::span<const bench::Attack> attacks) {
-    struct Flagged {
-      std::size_t subscribers = 0;
-      Duration last{};
-    };
-    absl::flat_hash_map<Key, Flagged> by_key;
-    for (Member& member : members_) {
-      absl::flat_hash_set<Key> seen;
-      for (const bench::Flag& flag : member.board.flags.items()) {
-        if (Flagged& flagged = by_key[flag.key]; seen.insert(flag.key).second) {
-          flagged = {flagged.subscribers + 1, std::max(flagged.last, flag.at)};
+    std::ranges::for_each(members_, [start](Member* member) { member->board.start = start; });
+    std::multimap<Duration, std::function<void()>> events;
+    for (const bench::Fault& fault : brief_.faults) {
+      for (const bench::NodeId node : fault.nodes) {
+        events.emplace(fault.begin, [this, node, &fault] { servers_.strike(node.id, fault.harm); });
+        if (fault.end) {
+          events.emplace(*fault.end, [this, node, &fault] { servers_.lift(node.id, fault.harm); });
         }
       }
     }
-    std::vector<double> times;
-    std::size_t owed = 0;
-    for (const bench::Attack& attack : attacks) {
-      owed += attack.must_be_flagged() ? 1 : 0;
-      if (attack.must_be_flagged() && by_key[attack.key].subscribers == scenario_.cluster.subscribers) {
-        times.push_back(bench::to_ms(by_key[attack.key].last - attack.begin));
-      }
+    const auto used = [this] { return std::array{servers_.cpu_time(), cpu_time(summers_), cpu_time(replicas_)}; };
+    bench::sleep_until(start);
+    const Time began = Clock::now();
+    const bench::MachineLoad load;
+    const auto before = used();
+    for (const auto& [time, event] : events) {
+      bench::sleep_until(start + time);
+      event();
     }
-    report_.count("floods_judged", owed);
-    report_.count("missed_floods", owed - times.size());
-    report_.set("flag_p50_ms", bench::percentile(times, 0.5));
-    report_.set("flag_p99_ms", bench::percentile(times, 0.99));
-    if (times.size() < owed) {
-      report_.problems.emplace_back("some floods were missed");
+    bench::sleep_until(start + length_);
+    const double seconds = bench::to_seconds(Clock::now() - began);
+    report_.set("machine_cores", load.busy_cores());
+    std::array<double, 3> cores{};
+    std::ranges::transform(used(), before, cores.begin(),
+                           [seconds](Duration to, Duration from) { return bench::to_seconds(to - from) / seconds; });
+    const auto [servers, summers, replicas] = cores;
+    report_.set("switch_cores", servers);
+    report_.set("aggregator_cores", summers);
+    report_.set("replica_cores", replicas / static_cast<double>(replicas_.size()));
+    report_.set("total_cores", servers + summers + replicas);
+  }
+
+  void drain() {
+    const auto lost = [this] {
+      return (sum(replicas_, &Board::messages) * kSummers) - sum(summers_, &Board::messages);
+    };
+    await(kDrainLimit, [&] { return reached(Stage::kSent) && lost() == 0 && sum(replicas_, &Board::unsaved) == 0; });
+    bench::sleep_until(Clock::now() + kAfterglow);
+    report_.count("lost_messages", lost());
+    std::array<std::uint64_t, kSummers> merged{};
+    Duration last_change = length_;
+    for (const Member& summer : summers_) {
+      merged.at(summer.board.index) += summer.board.timely_entries;
+      last_change = std::max(last_change, summer.board.last_change.load());
+    }
+    const double seconds = bench::to_seconds(length_);
+    report_.set("entries_per_s", static_cast<double>(std::ranges::min(merged)) / seconds);
+    add_times(summers_, "apply", report_);
+    if (lost() == 0) {
+      report_.set("converge_ms", bench::to_ms(last_change - length_));
+    }
+    if (setup_.clustered()) {
+      report_.set("saved_entries_per_s", static_cast<double>(sum(replicas_, &Board::timely_entries)) / seconds);
+      report_.count("unsaved_messages", sum(replicas_, &Board::unsaved));
+      report_.hold_to({{"unsaved_messages", true, 0}});
+      add_times(replicas_, "ack", report_);
     }
   }
 
-  void add_apply_times() {
-    std::vector<double> times;
-    for (Member& member : members_) {
-      std::ranges::transform(member.board.apply_times.items(), std::back_inserter(times), bench::to_ms);
+  /// Every replica answers for all of its traffic, and no fault excuses a flood.
+  bench::Evidence collect() {
+    bench::Evidence evidence{.problems = problems()};
+    for (Member& member : replicas_) {
+      bench::LifeEvidence& life = evidence.lives.emplace_back();
+      life.node = {Role::kReplica, member.board.index};
+      life.drained = true;
+      life.feeds = {{}, {length_, length_, brief_.scenario.ticks()}};
+      life.streams.resize(1);
+      std::ranges::copy(member.board.flags.items(), std::back_inserter(life.flags));
     }
-    report_.set("apply_p50_ms", bench::percentile(times, 0.5));
-    report_.set("apply_p99_ms", bench::percentile(times, 0.99));
+    return evidence;
   }
 
-  const Scenario& scenario_;
-  bench::RunFolder folder_{std::filesystem::temp_directory_path(), false};
+  void judge() {
+    const bench::Evidence evidence = collect();
+    const bench::Judge judge(brief_, evidence);
+    truth_.write(0, std::span(judge.totals()));
+    std::ranges::for_each(members_, [](Member* member) { member->board.compare = true; });
+    await(kCompareLimit, [this] { return reached(Stage::kCompared); });
+    std::vector<bench::Comparison> comparisons;
+    std::ranges::transform(summers_, std::back_inserter(comparisons), [](Member& it) { return it.board.comparison; });
+    const bench::Report verdict = judge.report(comparisons);
+    std::ranges::for_each(kJudged, [&](const char* name) { report_.set(name, verdict.get(name)); });
+    std::ranges::copy(verdict.problems, std::back_inserter(report_.problems));
+  }
+
+  Options options_;
+  Setup setup_;
+  bench::Brief brief_;
+  Duration length_;
+  bench::RunFolder folder_;
   Servers servers_;
   bench::MemoryFile truth_;
-  std::deque<Member> members_;
+  std::deque<Member> summers_;
+  std::deque<Member> replicas_;
+  /// Those of both that have been started.
+  std::vector<Member*> members_;
   bench::Report report_;
 };
 
 }  // namespace
 
-bench::Report run_scenario(const std::filesystem::path& file, std::optional<double> seconds, const Setup& setup) {
-  Scenario scenario = bench::load_scenario(file);
-  scenario.length = seconds ? bench::from_seconds(*seconds) : scenario.length;
-  const Impairment& network = scenario.network;
-  const bool impaired = network.loss + network.duplicate + network.reorder > 0 || network.delay + network.jitter > 0s;
-  if (impaired || !scenario.faults.empty() || !scenario.sprays.empty() || scenario.cluster.partial_subscribers > 0) {
-    throw Error(file.string() +
-                ": brokers are not run with faults, sprays, an impaired network or partial subscribers");
-  }
+bench::Report run_scenario(const Options& options) {
   bench::catch_interrupts();
-  return Run(file, scenario, setup).measure();
+  return Run(options).measure();
 }
 
 }  // namespace tallycast::peers

@@ -3,65 +3,90 @@
 #include <fmt/format.h>
 #include <sched.h>
 
+#include <csignal>
+#include <ctime>
 #include <fstream>
-#include <span>
+#include <nlohmann/json.hpp>
 
+#include "bench/run/interrupt.hpp"
+#include "link.hpp"
 #include "runtime/cluster_file.hpp"
+#include "runtime/scheduling.hpp"
 
 namespace tallycast::peers {
 namespace {
 
-std::vector<int> allowed_cores() {
-  cpu_set_t allowed;
-  checked(::sched_getaffinity(0, sizeof allowed, &allowed), "cannot list the cores");
-  std::vector<int> cores;
-  for (int core = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &allowed)) {
-      cores.push_back(core);
-    }
-  }
-  return cores;
-}
+using namespace std::chrono_literals;
 
-std::vector<std::string> on_cores(std::span<const int> cores) {
-  return {"/usr/bin/env", "taskset", "--cpu-list", fmt::format("{}", fmt::join(cores, ","))};
-}
+constexpr Duration kElectionLimit = 60s;
 
 }  // namespace
 
-Servers::Servers(Setup setup, std::filesystem::path folder)
-    : setup_(std::move(setup)), folder_(std::move(folder)), cores_(allowed_cores()) {
-  const std::size_t count = setup_.servers + (has_primary() ? 1 : 0);
-  const std::size_t needed = (count * setup_.threads) + (setup_.pinning == Pinning::kExclusive ? 1 : 0);
-  if (setup_.pinning != Pinning::kNone && needed > cores_.size()) {
-    throw Error(fmt::format("this pinning needs {} cores, and there are {}", needed, cores_.size()));
+Duration cpu_time(const process::Child& child) {
+  clockid_t clock{};
+  timespec used{};
+  if (::clock_getcpuclockid(child.pid(), &clock) == 0) {
+    ::clock_gettime(clock, &used);
   }
-  for (std::size_t index = 0; index < count; ++index) {
-    ports_.push_back(free_ports_.take());
-    route_ports_.push_back(free_ports_.take());
+  return std::chrono::seconds(used.tv_sec) + Duration(used.tv_nsec);
+}
+
+Servers::Servers(const Setup& setup, std::string program, std::filesystem::path folder)
+    : setup_(setup), program_(std::move(program)), folder_(std::move(folder)), servers_(setup.servers) {
+  for (Server& server : servers_) {
+    server.port = ports_.take();
+    server.route_port = ports_.take();
+  }
+  for (std::size_t index = 0; index < servers_.size(); ++index) {
     start(index);
   }
+  for (unsigned stream = 0; stream < setup.streams; ++stream) {
+    leaders_.push_back(make_stream(stream));
+  }
 }
 
-std::uint16_t Servers::subscribe_port(std::uint16_t replica) const {
-  return ports_[(replica % setup_.servers) + (has_primary() ? 1 : 0)];
+unsigned Servers::leader_for(std::uint16_t replica) const {
+  return leaders_.empty() ? 0 : leaders_[replica % leaders_.size()];
 }
 
-std::uint16_t Servers::publish_port(std::uint16_t replica) const {
-  return has_primary() ? ports_.front() : subscribe_port(replica);
-}
-
-std::vector<std::string> Servers::replica_prefix() const {
-  const std::size_t taken = setup_.pinning == Pinning::kExclusive ? ports_.size() * setup_.threads : 0;
-  return on_cores(std::span(cores_).subspan(taken));
+Duration Servers::cpu_time() const {
+  Duration used{};
+  for (const Server& server : servers_) {
+    used += server.earlier_cpu + (server.process ? peers::cpu_time(*server.process) : Duration{});
+  }
+  return used;
 }
 
 void Servers::check() {
-  for (std::size_t index = 0; index < children_.size(); ++index) {
-    if (const std::optional<int> status = children_[index].wait()) {
-      throw Error(
-          fmt::format("{} ended with status {}: {}", setup_.program, *status, read_text_file(file(index, "log"))));
+  for (std::size_t index = 0; index < servers_.size(); ++index) {
+    std::optional<process::Child>& process = servers_[index].process;
+    if (const std::optional<int> status = process ? process->wait() : std::nullopt) {
+      throw Error(fmt::format("{} ended with status {}: {}", program_, *status, read_text_file(file(index, "log"))));
     }
+  }
+}
+
+void Servers::strike(std::size_t server, bench::Harm harm) {
+  Server& it = servers_.at(server);
+  ++(harm == bench::Harm::kKill ? it.kills : it.pauses);
+  if (it.process && it.kills > 0) {
+    it.earlier_cpu += peers::cpu_time(*it.process);
+    it.process.reset();
+  } else if (it.process) {
+    it.process->signal(SIGSTOP);
+  }
+}
+
+void Servers::lift(std::size_t server, bench::Harm harm) {
+  Server& it = servers_.at(server);
+  --(harm == bench::Harm::kKill ? it.kills : it.pauses);
+  if (it.kills + it.pauses > 0) {
+    return;
+  }
+  if (it.process) {
+    it.process->signal(SIGCONT);
+  } else {
+    start(server);
   }
 }
 
@@ -69,65 +94,90 @@ std::string Servers::valkey_config(std::size_t index) const {
   return fmt::format(R"(bind 127.0.0.1
 port {}
 dir {:?}
-dbfilename {}.rdb
 save ""
 appendonly no
 tcp-backlog 4096
 io-threads {}
 latency-tracking no
 slowlog-log-slower-than -1
-repl-diskless-sync-delay 0
-repl-disable-tcp-nodelay no
-client-output-buffer-limit pubsub 64mb 0 0
-client-output-buffer-limit replica 1gb 0 0
-{}
+client-output-buffer-limit pubsub 256mb 0 0
 )",
-                     ports_[index], folder_.string(), index, setup_.threads,
-                     index > 0 ? fmt::format("replicaof 127.0.0.1 {}", ports_.front()) : "");
+                     port(index), folder_.string(), setup_.threads);
 }
 
-// Each server dials those before it, which makes a full mesh.
+// A server's name is its index, by which a stream names its leader.
 std::string Servers::nats_config(std::size_t index) const {
-  std::string routes;
-  for (const std::uint16_t port : std::span(route_ports_).first(index)) {
-    routes += fmt::format("\"nats://127.0.0.1:{}\"\n", port);
-  }
-  return fmt::format(R"(listen: "127.0.0.1:{}"
+  std::string config = fmt::format(R"(server_name: "{}"
+listen: "127.0.0.1:{}"
 max_payload: 8MB
-max_pending: 64MB
+max_pending: 256MB
 write_deadline: "10s"
-cluster {{
+)",
+                                   index, port(index));
+  if (!setup_.clustered()) {
+    return config;
+  }
+  std::string routes;
+  for (const Server& server : servers_) {
+    routes += fmt::format("\"nats://127.0.0.1:{}\"\n", server.route_port);
+  }
+  return config + fmt::format(R"(cluster {{
 name: peers
 listen: "127.0.0.1:{}"
 no_advertise: true
 routes: [
 {}]
 }}
+jetstream {{
+store_dir: {:?}
+}}
 )",
-                     ports_[index], route_ports_[index], routes);
+                              servers_[index].route_port, routes, file(index, "store").string());
 }
 
 std::filesystem::path Servers::file(std::size_t index, std::string_view extension) const {
   return folder_ / fmt::format("server-{}.{}", index, extension);
 }
 
+// The servers have the priority of Tallycast's switches, where the run may give it.
 void Servers::start(std::size_t index) {
   const bool valkey = setup_.broker == Broker::kValkey;
   const std::filesystem::path config = file(index, "conf");
   std::ofstream(config) << (valkey ? valkey_config(index) : nats_config(index));
-
-  const std::span all(cores_);
-  std::vector<std::string> command =
-      on_cores(setup_.pinning == Pinning::kNone ? all : all.subspan(index * setup_.threads, setup_.threads));
-  command.insert(command.end(), {"nice", "-n", std::to_string(setup_.nice)});
+  std::vector<std::string> command{"/usr/bin/env", "nice", "-n", std::to_string(int{raw(Urgency::kSwitch)})};
   if (valkey) {
-    command.insert(command.end(), {setup_.program, config});
+    command.insert(command.end(), {program_, config});
   } else {
     // Collecting less often helps, but never collecting makes a server touch fresh memory all the time.
-    command.insert(command.end(), {"env", fmt::format("GOMAXPROCS={}", setup_.threads), "GOGC=400", setup_.program,
-                                   "--config", config});
+    command.insert(command.end(),
+                   {"env", fmt::format("GOMAXPROCS={}", setup_.threads), "GOGC=400", program_, "--config", config});
   }
-  children_.emplace_back(std::move(command), file(index, "log"));
+  const process::Child& child = servers_[index].process.emplace(std::move(command), file(index, "log"));
+  if (const sched_param lowest{1}; setup_.real_time) {
+    ::sched_setscheduler(child.pid(), SCHED_FIFO, &lowest);
+  }
+}
+
+// Until the servers have chosen a leader among them, a request gets an error or no answer.
+unsigned Servers::make_stream(unsigned stream) {
+  const nlohmann::json request{{"name", fmt::format("S{}", stream)},
+                               {"subjects", {fmt::format("{}.{}", setup_.store_every > 1 ? "b" : "t.*", stream)}},
+                               {"storage", "file"},
+                               {"num_replicas", kStreamCopies}};
+  const nlohmann::json::json_pointer leader("/cluster/leader");
+  Link link(Broker::kNats, {port(0)}, "reply");
+  nlohmann::json answer;
+  for (const Time deadline = Clock::now() + kElectionLimit; !answer.contains(leader);) {
+    check();
+    if (Clock::now() > deadline) {
+      throw Error(fmt::format("cannot make a stream: {} {}", answer.dump(), read_text_file(file(0, "log"))));
+    }
+    link.queue(fmt::format("$JS.API.STREAM.CREATE.S{}", stream), bytes_of(request.dump()), "reply");
+    link.flush();
+    bench::sleep_until(Clock::now() + 300ms);
+    link.read([&](Bytes bytes) { answer = nlohmann::json::parse(text_of(bytes)); });
+  }
+  return static_cast<unsigned>(std::stoul(answer.at(leader).get<std::string>()));
 }
 
 }  // namespace tallycast::peers

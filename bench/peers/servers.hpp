@@ -1,68 +1,64 @@
-// A broker's cluster on loopback.
+// A broker's servers on loopback.
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
-#include "connection.hpp"
+#include "bench/workload/scenario.hpp"
 #include "process/child.hpp"
 #include "process/ports.hpp"
+#include "setup.hpp"
 
 namespace tallycast::peers {
 
-enum class Pinning : std::uint8_t {
-  kNone,
-  /// Each server stays on its own cores, which replicas may use too.
-  kShared,
-  /// Each server has its cores to itself.
-  kExclusive,
-};
-
-struct Setup {
-  Broker broker = Broker::kValkey;
-  /// A path, or a name to find in PATH.
-  std::string program;
-  /// The servers that have subscribers. Several Valkey servers are replicas of one more, which takes the publishers.
-  unsigned servers = 1;
-  /// For each server: Valkey's io-threads, or NATS's GOMAXPROCS.
-  unsigned threads = 1;
-  Pinning pinning = Pinning::kNone;
-  /// As Tallycast's switches do. It needs the privilege.
-  int nice = -15;
-  /// A subscriber reads this often. With zero it reads as soon as there is input.
-  unsigned rest_us = 0;
-};
+/// Kernel time included. Zero once it has ended.
+Duration cpu_time(const process::Child& child);
 
 class Servers {
  public:
-  /// Their files and logs go in `folder`. Throws Error.
-  Servers(Setup setup, std::filesystem::path folder);
+  /// Starts them, and makes the streams. `program` is a path, or a name to find in PATH. Their files and logs go in
+  /// `folder`. Throws Error.
+  Servers(const Setup& setup, std::string program, std::filesystem::path folder);
 
-  [[nodiscard]] std::uint16_t subscribe_port(std::uint16_t replica) const;
-  [[nodiscard]] std::uint16_t publish_port(std::uint16_t replica) const;
-  /// What to put before a replica's command, to keep it on the cores that are left to it.
-  [[nodiscard]] std::vector<std::string> replica_prefix() const;
-
-  [[nodiscard]] const std::vector<process::Child>& processes() const { return children_; }
-  /// Throws Error, with its log, if a server has ended.
+  [[nodiscard]] std::uint16_t port(std::size_t server) const { return servers_.at(server).port; }
+  /// The server that leads the stream of a replica.
+  [[nodiscard]] unsigned leader_for(std::uint16_t replica) const;
+  /// Of all their lives.
+  [[nodiscard]] Duration cpu_time() const;
+  /// Throws Error, with its log, if a server has ended by itself.
   void check();
 
+  /// A kill or a pause. They may overlap.
+  void strike(std::size_t server, bench::Harm harm);
+  void lift(std::size_t server, bench::Harm harm);
+
  private:
-  [[nodiscard]] bool has_primary() const { return setup_.broker == Broker::kValkey && setup_.servers > 1; }
+  struct Server {
+    std::uint16_t port = 0;
+    std::uint16_t route_port = 0;
+    std::optional<process::Child> process;
+    Duration earlier_cpu{};
+    unsigned kills = 0;
+    unsigned pauses = 0;
+  };
+
   [[nodiscard]] std::string valkey_config(std::size_t index) const;
   [[nodiscard]] std::string nats_config(std::size_t index) const;
   [[nodiscard]] std::filesystem::path file(std::size_t index, std::string_view extension) const;
   void start(std::size_t index);
+  /// Returns its leader.
+  unsigned make_stream(unsigned stream);
 
   Setup setup_;
+  std::string program_;
   std::filesystem::path folder_;
-  std::vector<int> cores_;
-  process::Ports free_ports_;
-  std::vector<std::uint16_t> ports_;
-  std::vector<std::uint16_t> route_ports_;
-  std::vector<process::Child> children_;
+  process::Ports ports_;
+  std::deque<Server> servers_;
+  std::vector<unsigned> leaders_;
 };
 
 }  // namespace tallycast::peers

@@ -7,6 +7,7 @@
 
 #include "bench/node/tape.hpp"
 #include "bench/run/interrupt.hpp"
+#include "bench/run/machine_load.hpp"
 #include "bench/workload/parallel.hpp"
 
 namespace tallycast::bench {
@@ -91,7 +92,7 @@ Duration Fleet::lead_time() const {
          std::max(Duration{}, first != brief_.faults.end() ? kBackupLead - first->begin : Duration{});
 }
 
-void Fleet::run(Time start, std::vector<Time> publisher_starts) {
+double Fleet::run(Time start, std::vector<Time> publisher_starts) {
   stage_.start = start;
   stage_.publisher_starts = std::move(publisher_starts);
   std::ranges::for_each(std::views::values(members_), &Member::give_orders);
@@ -107,11 +108,14 @@ void Fleet::run(Time start, std::vector<Time> publisher_starts) {
       events.emplace(*fault.end, [this, &fault] { for_own(fault, [&](Member& member) { member.lift(fault); }); });
     }
   }
+  MachineLoad load;
+  events.emplace(Duration{}, [&load] { load = {}; });
   for (const auto& [time, event] : events) {
     sleep_until(start + time);
     event();
   }
   sleep_until(start + brief_.scenario.length);
+  return load.busy_cores();
 }
 
 void Fleet::back_up(std::size_t fault) {
@@ -143,7 +147,7 @@ Rest Fleet::rest() {
   Duration last_change = brief_.scenario.length;
   for (auto& [node, member] : members_) {
     if (member.live()) {
-      rest.drained &= member.serving() && (node.role != Role::kReplica || member.record().drained);
+      rest.drained &= member.serving() && (node.role != Role::kReplica || member.record().drained());
       last_change = std::max(last_change, member.record().last_change.load());
     }
   }

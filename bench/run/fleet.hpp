@@ -30,8 +30,8 @@ class Fleet {
   void start();
   /// How long before the start run() must be called.
   [[nodiscard]] Duration lead_time() const;
-  /// Makes the faults, and returns when the traffic ends.
-  void run(Time start, std::vector<Time> publisher_starts);
+  /// Makes the faults, and returns when the traffic ends, with how many of the machine's cores were busy meanwhile.
+  double run(Time start, std::vector<Time> publisher_starts);
   [[nodiscard]] Rest rest();
   /// Cuts every node off, so that totals stand still and an overloaded machine has time to compare them.
   void silence();

@@ -5,6 +5,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "bench/judge/batches.hpp"
 #include "bench/node/process.hpp"
 #include "bench/run/plan.hpp"
 
@@ -26,19 +27,22 @@ bool copy_record(Record& record, LifeEvidence& life) {
     list.assign(items.begin(), items.end());
     whole &= !log.overflowed();
   };
-  life.drained = record.drained;
+  life.drained = record.drained();
   for (std::size_t shard = 0; shard < life.streams.size(); ++shard) {
     StreamRecord& from = record.streams.at(shard);
     Stream& stream = life.streams[shard];
     copy(from.updates, stream.updates);
-    copy(from.holds, stream.holds);
     stream.life = from.life;
     stream.first_number = from.first_number;
   }
   copy(record.feeds, life.feeds);
+  for (std::size_t shard = 0; shard < life.streams.size(); ++shard) {
+    life.streams[shard].holds = holds_of(life, shard);
+  }
   copy(record.samples, life.samples);
   copy(record.latecomers, life.latecomers);
   copy(record.reads, life.reads);
+  copy(record.local_reads, life.local_reads);
   copy(record.flags, life.flags);
   copy(record.served, life.served);
   copy(record.positions, life.positions);

@@ -24,6 +24,7 @@ struct Options {
   /// "sums", "updates", or empty for sums wherever there are aggregators.
   std::string takes;
   std::uint16_t rates_only = 0;
+  bool no_reads = false;
   /// This many leaves take their frames from the switches, and the rest from these. Zero: all from the switches.
   std::uint16_t first_tier = 0;
   /// Each is `name=value`, for a key of the cluster file's [tuning].

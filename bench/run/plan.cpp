@@ -7,6 +7,8 @@
 
 #include "bench/judge/truth.hpp"
 #include "bench/node/harness.hpp"
+#include "protocol/fast/view.hpp"
+#include "protocol/wire/frame.hpp"
 #include "runtime/cluster_file.hpp"
 #include "runtime/sizing.hpp"
 
@@ -76,7 +78,12 @@ Brief make_brief(Scenario scenario, const Options& options) {
   if (options.takes == "sums" && !cluster.has_aggregators()) {
     throw Error("--takes sums needs aggregators; add --aggregators 3");
   }
+  if (!cluster.has_aggregators() && cluster.subscribers > kMostOwnMeters) {
+    cluster.aggregators = static_cast<std::uint16_t>(default_aggregators(cluster.replicas));
+    cluster.prefers_updates = cluster.meters_added = true;
+  }
   cluster.rates_only = options.rates_only;
+  cluster.reads = !options.no_reads;
   if (const int most = cluster.takes_sums() ? cluster.subscribers - cluster.partial_subscribers : 0;
       cluster.rates_only > most) {
     throw Error(fmt::format(
@@ -98,6 +105,7 @@ std::string describe_overrides(const Options& options) {
   text += options.switches ? fmt::format(" --switches {}", *options.switches) : "";
   text += options.shards ? fmt::format(" --shards {}", *options.shards) : "";
   text += options.rates_only > 0 ? fmt::format(" --rates-only {}", options.rates_only) : "";
+  text += options.no_reads ? " --no-reads" : "";
   text += options.first_tier > 0 ? fmt::format(" --first-tier {}", options.first_tier) : "";
   text += options.service_hosts > 0 ? fmt::format(" --service-hosts {}", options.service_hosts) : "";
   for (const std::string& setting : options.settings) {
@@ -142,6 +150,8 @@ Cluster write_cluster(const Scenario& scenario, const Options& options, const Ho
   cluster.variables = {{std::string(kVariable), scenario.cluster.prefixes, scenario.cluster.topics, "bench"}};
   cluster.shards = static_cast<std::uint8_t>(scenario.cluster.shards);
   cluster.tuning.aligned_ticks = scenario.traffic.aligned_ticks;
+  // Loopback would carry larger trunks than most networks do. `--set trunk_bytes` asks for them.
+  cluster.tuning.trunk_bytes = kMaxDatagram;
   cluster.tuning.registers = scenario.cluster.registers;
   const std::vector<std::size_t> with_leaves = leaf_hosts(scenario.cluster, options);
   std::map<std::size_t, std::size_t> placed;

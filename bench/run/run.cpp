@@ -4,6 +4,8 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <functional>
+#include <numeric>
 #include <set>
 
 #include "bench/judge/judge.hpp"
@@ -14,6 +16,7 @@
 #include "bench/run/plan.hpp"
 #include "bench/workload/parallel.hpp"
 #include "process/session.hpp"
+#include "protocol/wire/frame.hpp"
 #include "runtime/cluster_file.hpp"
 
 namespace tallycast::bench {
@@ -33,6 +36,7 @@ struct HostFacts {
   /// The nice values that the run was started with, and that its session was given.
   int own_nice = ::getpriority(PRIO_PROCESS, 0);
   long session_nice = 0;
+  double busy_cores = 0;
 
   /// How its nodes' priorities differ from those of deployed ones.
   [[nodiscard]] std::string priorities() const {
@@ -58,7 +62,8 @@ void raise_file_limit() {
   ::setrlimit(RLIMIT_NOFILE, &limit);
 }
 
-void run_traffic(const Brief& brief, const Options& options, Duration clock_offset, Hosts& hosts, Fleet& fleet) {
+/// Returns how many of this host's cores were busy.
+double run_traffic(const Brief& brief, const Options& options, Duration clock_offset, Hosts& hosts, Fleet& fleet) {
   hosts.wait_for_all();
   const Time start = hosts.share(Clock::now() + fleet.lead_time()) - clock_offset;
   const std::vector<Time> starts = hosts.exchange(start);
@@ -67,7 +72,7 @@ void run_traffic(const Brief& brief, const Options& options, Duration clock_offs
   for (std::uint16_t id = 0; id < brief.scenario.cluster.replicas; ++id) {
     publisher_starts.push_back(starts.at(host_of({Role::kReplica, id}, brief.scenario.cluster, options)));
   }
-  fleet.run(start, std::move(publisher_starts));
+  return fleet.run(start, std::move(publisher_starts));
 }
 
 /// Waits until the totals have stopped changing. After a fault that never ends, some counts may never be saved.
@@ -144,12 +149,16 @@ void add_labels(const Scenario& scenario, const Options& options, const Tuning& 
       {"folders", std::ranges::any_of(hosts, &HostFacts::folders_in_memory) ? "memory" : "disk"},
       {"priorities", fmt::to_string(fmt::join(priorities, "; "))},
       {"overrides", describe_overrides(options)}};
+  if (cluster.meters_added) {
+    report.labels.emplace_back("meters", "aggregators were added to meter, and the subscribers take every update");
+  }
   if (hosts.size() > 1) {
     report.labels.emplace_back("clock_offsets_ms", fmt::to_string(fmt::join(clocks, ", ")));
   }
-  if (*cluster.leaves > 0) {
-    report.labels.emplace_back("trunk",
-                               fmt::format("datagrams of up to {} bytes on the way to a leaf", tuning.trunk_bytes));
+  if (*cluster.leaves > 0 || tuning.trunk_bytes > kMaxDatagram) {
+    report.labels.emplace_back(
+        "trunk",
+        fmt::format("datagrams of up to {} bytes from a switch to any node but a replica", tuning.trunk_bytes));
   }
 }
 
@@ -177,12 +186,14 @@ Report run_scenario(const Options& options) {
   const long session_nice = process::weigh_session(nodes.size(), usable_cores());
   HostFacts own{usable_cores(), folder.in_memory(), hosts.measure_clock()};
   own.session_nice = session_nice;
-  run_traffic(brief, options, own.before.offset, hosts, fleet);
+  own.busy_cores = run_traffic(brief, options, own.before.offset, hosts, fleet);
   brief.came_to_rest = wait_for_rest(brief, hosts, fleet);
   own.after = hosts.measure_clock();
 
   const std::vector<HostFacts> facts = hosts.exchange(own);
   brief.clock_error = clock_error(facts);
+  brief.machine_cores =
+      std::transform_reduce(facts.begin(), facts.end(), 0.0, std::plus{}, std::mem_fn(&HostFacts::busy_cores));
   Report report = judge(brief, hosts, fleet);
   add_labels(brief.scenario, options, tuning, facts, report);
   return report;

@@ -8,6 +8,7 @@ namespace tallycast::bench {
 namespace {
 
 constexpr std::uint64_t kFloodPacketBytes = 500;
+constexpr double kNeverFlagged = 0.9;
 /// Keeps 4 x 0.225 on the right side of 0.9.
 constexpr double kRounding = 1e-9;
 /// A prefix is cold if no ranking gives it this much of the threshold.
@@ -42,11 +43,16 @@ Counts Attack::between(Duration from, Duration to) const {
   return {after - before, packets_in(after) - packets_in(before)};
 }
 
+Duration Attack::earliest_flag(const Detection& detect) const {
+  const double bytes = kNeverFlagged * gbps_to_bytes_per_s(detect.threshold_gbps) * to_seconds(detect.window);
+  return begin + from_seconds(std::min(bytes / (bytes_per_s * ingresses), kMaxSeconds));
+}
+
 bool Attack::must_be_flagged() const {
   return strength + kRounding >= (end - begin >= std::chrono::milliseconds(30) ? 1.15 : 2);
 }
 
-bool Attack::must_not_be_flagged() const { return strength - kRounding <= 0.9; }
+bool Attack::must_not_be_flagged() const { return strength - kRounding <= kNeverFlagged; }
 
 std::vector<Duration> repeats(Duration at, std::optional<Duration> every, Duration length, Duration run) {
   std::vector<Duration> starts;

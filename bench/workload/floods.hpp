@@ -26,6 +26,8 @@ struct Attack {
   [[nodiscard]] bool enters_by(std::uint16_t replica) const;
   /// What one ingress sees between two times. Neighbouring spans add up exactly.
   [[nodiscard]] Counts between(Duration from, Duration to) const;
+  /// When all its ingresses together have passed enough for a flag to be right: 0.9 of what one window may hold.
+  [[nodiscard]] Duration earliest_flag(const Detection& detect) const;
   [[nodiscard]] bool must_be_flagged() const;
   [[nodiscard]] bool must_not_be_flagged() const;
 };

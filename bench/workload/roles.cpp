@@ -102,6 +102,11 @@ Impairment impairment_of(const Scenario& scenario, NodeId node) {
   return impairment;
 }
 
+Duration clock_offset_of(const Scenario& scenario, NodeId node) {
+  Random random(scenario.seed, Purpose::kClocks, (std::uint64_t{raw(node.role)} << 16U) | node.id);
+  return std::chrono::duration_cast<Duration>(scenario.clock_offset * ((2 * random.share()) - 1));
+}
+
 Subscription subscription_of(const ClusterShape& cluster, std::uint16_t replica) {
   const std::uint32_t before = chosen_among(replica, cluster.subscribers, cluster.replicas);
   if (!is_chosen(replica, cluster.subscribers, cluster.replicas)) {

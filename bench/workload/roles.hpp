@@ -46,6 +46,9 @@ class ShardKeys {
 /// What the scenario's network does to the datagrams that a node receives.
 Impairment impairment_of(const Scenario& scenario, NodeId node);
 
+/// By how much a node's synchronised clock is ahead, in all its lives.
+Duration clock_offset_of(const Scenario& scenario, NodeId node);
+
 enum class Subscription : std::uint8_t { kNone, kRates, kHalf, kAll };
 
 /// Subscribers are spread evenly over the replicas, so that their own traffic is typical.

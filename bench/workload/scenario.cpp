@@ -223,6 +223,7 @@ Scenario load_scenario(const std::filesystem::path& file) {
   out.traffic = read_traffic(traffic);
   out.cluster = read_cluster(cluster, out.traffic);
   network.read("witnesses_beside_switches", out.witnesses_beside_switches);
+  out.clock_offset = span(network, "clock_offset_ms", 0, 10'000).value_or(out.clock_offset);
   out.network = read_network(network);
   out.detect = read_detection(detect);
   out.expect = read_expectations(expect);

@@ -40,8 +40,12 @@ struct ClusterShape {
   std::uint16_t shards = 1;
   /// This many of the subscribers take rates and no totals. Only an option sets it.
   std::uint16_t rates_only = 0;
-  /// The subscribers take their totals from updates even if there are aggregators. Only an option sets it.
+  /// The subscribers take their totals from updates even if there are aggregators. No key of the file sets it.
   bool prefers_updates = false;
+  /// No aggregators were asked for, but there are too many subscribers for each to meter.
+  bool meters_added = false;
+  /// The subscribers make their scheduled reads. Only an option clears it.
+  bool reads = true;
 
   /// If so, the subscribers take their rates from them. An absent `aggregators` counts as none.
   [[nodiscard]] bool has_aggregators() const { return aggregators.value_or(0) > 0; }
@@ -115,6 +119,8 @@ struct Scenario {
   TrafficShape traffic;
   Impairment network;
   bool witnesses_beside_switches = false;
+  /// The most by which a node's synchronised clock is off.
+  Duration clock_offset = std::chrono::microseconds(500);
   Detection detect;
   std::vector<FloodSpec> floods;
   std::vector<SpraySpec> sprays;

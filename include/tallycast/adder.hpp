@@ -2,10 +2,12 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -15,10 +17,18 @@ namespace tallycast {
 
 /// Takes counts from one thread, with no lock, allocation or system call, and never drops any.
 /// The replica collects them at each tick. Get one from Variable::make_adder.
+///
+/// A rate counts traffic when it passed. Say when that was with mark(), once for each batch of packets. The counts of
+/// an adder that has never been marked are taken to pass as they are added, and finding out when that is wakes the
+/// replica twice more in each tick.
 class Adder {
  public:
-  /// `when_full` is called on the adding thread. If that thread may collect, it does so and returns true.
-  Adder(std::uint32_t keys, std::size_t queue, std::function<bool()> when_full = {});
+  /// The period is empty for counts that were added before the first mark.
+  using Take = std::function<void(std::span<const Entry>, std::optional<Period>)>;
+
+  /// `when_full` is called on the adding thread. If that thread may collect, it does so. With
+  /// `expects_overflow`, the slower table has its memory from the start.
+  Adder(std::uint32_t keys, std::size_t queue, std::function<void()> when_full = {}, bool expects_overflow = false);
   Adder(const Adder&) = delete;
   Adder& operator=(const Adder&) = delete;
   Adder(Adder&&) = delete;
@@ -30,32 +40,64 @@ class Adder {
     if (raw(key) >= keys_) [[unlikely]] {
       return false;
     }
-    const std::size_t head = head_.load(std::memory_order_relaxed);
-    if (head - tail_.load(std::memory_order_acquire) > mask_) [[unlikely]] {
-      if (!make_room_or_add(key, counts)) {
-        return true;
-      }
+    if (!push({key, counts})) [[unlikely]] {
+      overflow(key, counts);
     }
-    queue_[head & mask_] = {key, counts};
-    head_.store(head + 1, std::memory_order_release);
     return true;
   }
+  /// The same for many, whose keys must be in range.
+  void add(std::span<const Entry> entries) noexcept;
 
-  /// For the replica's thread: hands over all that has been added.
-  void collect(const std::function<void(std::span<const Entry>)>& take);
+  /// The counts that are added from now on passed at this moment. It need not be later than the last. Counts that are
+  /// over 650 ms old enter the totals but no rate, and a time that has not come is taken for the present.
+  void mark(Time at) noexcept {
+    // Marking each packet must not fill the queue with marks.
+    if (!marked_ || marked_->from != marked_->to || std::chrono::abs(at - marked_->to) > kSameMoment) {
+      mark(at, at);
+    }
+  }
+  /// The same, for counts that passed evenly between two moments.
+  void mark(Time from, Time to) noexcept;
+
+  /// These are for the replica's thread. The first hands over all that has been added.
+  void collect(const Take& take);
+  /// The queue was full, so the counts that it is handing over have lost their own marks.
+  [[nodiscard]] bool is_collecting_overflow() const { return collects_overflow_; }
+  [[nodiscard]] bool has_collected_a_mark() const { return collected_mark_.has_value(); }
 
  private:
   class Overflow;
-  /// True if the queue has been emptied. Otherwise the counts have gone into the overflow table.
-  bool make_room_or_add(Key key, Counts counts) noexcept;
+  static constexpr Duration kSameMoment = std::chrono::microseconds(50);
+
+  bool push(const Entry& entry) noexcept {
+    const std::size_t head = head_.load(std::memory_order_relaxed);
+    if (head == end_) [[unlikely]] {
+      return push_slowly(entry);
+    }
+    queue_[head & mask_] = entry;
+    head_.store(head + 1, std::memory_order_release);
+    return true;
+  }
+  bool push_slowly(const Entry& entry) noexcept;
+  void overflow(Key key, Counts counts) noexcept;
 
   std::uint32_t keys_;
   std::size_t mask_;
+  /// A mark is an entry whose key no variable has.
   std::vector<Entry> queue_;
   std::unique_ptr<Overflow> overflow_;
-  std::function<bool()> when_full_;
-  std::atomic<std::size_t> head_{0};
+  std::function<void()> when_full_;
+
+  /// The adding thread's. The queue has room up to `end_`, and unless `mark_waits_`, has the latest mark.
+  alignas(64) std::atomic<std::size_t> head_{0};
+  std::size_t end_ = 0;
+  std::optional<Period> marked_;
+  bool mark_waits_ = false;
+
+  /// The collecting thread's.
   alignas(64) std::atomic<std::size_t> tail_{0};
+  std::optional<Period> collected_mark_;
+  bool collects_overflow_ = false;
 };
 
 }  // namespace tallycast

@@ -52,7 +52,7 @@ struct NodeSpec {
   std::string address;
   /// Where the program serves HTTP, in the same form. The library does not use it.
   std::string http;
-  /// A witness needs a folder. A replica with one keeps a spool there.
+  /// A witness needs a folder.
   std::filesystem::path data_dir;
   /// Replicas only. False: it does not take every topic, so peers never ask it for repairs or snapshots.
   bool serves_peers = true;
@@ -82,7 +82,7 @@ struct Tuning {
   Duration tick = std::chrono::milliseconds(10);
   /// An answer is fresh when its proven age is at most this.
   Duration freshness_bound = std::chrono::milliseconds(20);
-  /// Answers are stale while more than this share of the publishers is silent.
+  /// Answers are stale while more than this share of the publishers is silent or holds counts back.
   double max_silent_share = 0.5;
   /// Publishers spread their ticks over the interval, unless this is set.
   bool aligned_ticks = false;
@@ -94,8 +94,9 @@ struct Tuning {
   Duration switch_batch{};
   /// Sending threads in each switch or leaf. Zero: chosen from the size of the cluster.
   unsigned switch_threads = 0;
-  /// The largest datagram on the way to a leaf, witness or aggregator. Above 1,472, frames on that hop share datagrams.
-  std::size_t trunk_bytes = 1472;
+  /// Frames on the way to a leaf, witness or aggregator share datagrams of up to this size, where the routes of both
+  /// ends allow more than 1,472.
+  std::size_t trunk_bytes = 8972;
   /// Recent updates kept in memory for repairs. Half a second of the cluster's traffic suits a replica.
   std::size_t replica_retain_bytes = std::size_t{32} << 20U;
   std::size_t witness_retain_bytes = std::size_t{128} << 20U;

@@ -72,8 +72,9 @@ class Node {
 
   [[nodiscard]] NodeStatus status() const;
 
-  /// A witness waits when its folder is damaged and another's is damaged or empty, since saved updates may be gone.
-  /// This lets it go on without them. Returns false, and does nothing, at a node that is not waiting for that.
+  /// Witnesses wait when two of their folders are empty, damaged or old, since saved updates may be gone. This lets
+  /// them go on with what they can still fetch. Replicas and aggregators that were running must then be restarted.
+  /// Returns false, and does nothing, at a node that is not waiting for that.
   bool accept_loss();
 
   /// Tells the running node of replicas that were added or retired. Throws Error, and changes nothing, unless the list

@@ -64,9 +64,12 @@ struct PublishedUpdate {
   Time end;
   /// In key order. Every count that is added appears in exactly one update. A heartbeat has none.
   std::span<const Entry> entries;
-  /// Its counts were held back at some time since `begin`. Otherwise each entry is all that its key gathered in the
-  /// tick.
+  /// Its counts were held back at some time since `begin`.
   bool drained = false;
+  /// The calls of Variable::publish in this shard are numbered from 0. Its counts are from this half-open range of
+  /// them, which is empty for the counts of adders.
+  std::uint64_t first_call = 0;
+  std::uint64_t end_call = 0;
 };
 
 /// A rollup that a replica which takes sums has just adopted.
@@ -96,12 +99,13 @@ class Watch {
 };
 
 /// All calls come from the replica's one thread, which merges nothing meanwhile: keep them short. They may use Adder,
-/// Watch and the replica's const methods. They must not throw.
+/// Watch and the replica's const methods. They must not throw, or call the methods that they override.
 class Observer {
  public:
   /// A tick that was scheduled for `due` is being cut at `now`. Counts added during this call are part of it.
   /// Calls go on whatever the state of saving. Counts that cannot be published yet carry forward.
-  virtual void on_tick(Time /*due*/, Time /*now*/) {}
+  /// Overriding this makes each signal wait for the replica's first thread, which Replica::before_tick does not.
+  virtual void on_tick(Time /*due*/, Time /*now*/) { ignores_ticks_ = true; }
   virtual void on_published(const PublishedUpdate& /*update*/) {}
   /// Called once for each of this life's updates, in order.
   virtual void on_saved(const Ack& /*ack*/, Time /*now*/) {}
@@ -111,14 +115,26 @@ class Observer {
   virtual void on_snapshot(Time /*now*/) {}
   /// At a replica that takes sums, in place of on_applied and on_snapshot.
   virtual void on_rollup(const AppliedRollup& /*rollup*/, Time /*now*/) {}
-  /// At a replica that takes sums: part of an aggregator's report. Replica::listen gets it sooner.
-  virtual void on_rates(const RateReport& /*report*/, Time /*now*/) {}
+  /// At a replica that takes sums: part of an aggregator's report. It comes with the next tick, and Replica::listen
+  /// gets it at once.
+  virtual void on_rates(const RateReport& /*report*/, Time /*now*/) { ignores_rates_ = true; }
   /// Whether the observer does its job without on_applied. A replica that takes sums refuses one that does not.
   [[nodiscard]] virtual bool works_with_sums() const { return false; }
+  /// If this is true of all its observers, a replica that takes no updates publishes most ticks on its real-time
+  /// thread, which saves a wake-up in each. It then calls on_published, on_saved and on_turn there too, still one at a
+  /// time. It is off because those must then never wait, and call nothing of the replica: turn it on if they do not.
+  /// See journal/one-wake-up.md.
+  [[nodiscard]] virtual bool is_prompt() const { return false; }
   /// Ends each turn of the replica's loop: at least once a tick, and after every batch of updates.
   virtual void on_turn(Time /*now*/) {}
 
   virtual ~Observer() = default;
+
+ private:
+  friend class ReplicaDriver;
+  /// The first call shows that a method is not overridden, and the replica then saves itself the work for it.
+  bool ignores_ticks_ = false;
+  bool ignores_rates_ = false;
 };
 
 }  // namespace tallycast

@@ -21,11 +21,15 @@ namespace tallycast {
 
 inline constexpr Duration kMinWindow = std::chrono::milliseconds(1);
 inline constexpr Duration kMaxWindow = std::chrono::seconds(60);
+/// Traffic is dated this finely.
+inline constexpr Duration kRateBin = std::chrono::milliseconds(5);
 /// The most different windows in one query.
 inline constexpr std::size_t kMaxWindows = 16;
 inline constexpr unsigned kMaxMinSamples = 10;
 /// A report lists the keys that pass this share of their limit.
 inline constexpr double kRateFloor = 0.6;
+/// As a floor: anything may be missing from a list.
+inline constexpr double kNoFloor = 0x1p40;
 inline constexpr std::size_t kBusiestKeys = 100;
 inline constexpr std::size_t kReservedTracks = 4096;
 
@@ -49,7 +53,7 @@ constexpr Rate operator*(const Rate& rate, double factor) {
   return {rate.bits_per_s * factor, rate.packets_per_s * factor};
 }
 
-/// A limit on the traffic in any span as long as the window.
+/// A limit on the mean rate in a span as long as the window, which is rounded up to a multiple of kRateBin.
 struct RateLimit {
   Rate rate;
   Duration window = std::chrono::milliseconds(20);
@@ -156,12 +160,16 @@ struct SignalHealth {
   double loss = 0;
   /// Nothing has come from these for 300 ms, or nothing in time, so their traffic is in no rate.
   SomeReplicas silent;
-  /// The traffic of these went unseen for over 30 ms longer than a tick, or their ticks are often long. `delay` is the
-  /// longest such time.
+  /// The traffic of these went unseen for long enough to delay a flag, or with gaps. `delay` is the longest such time.
   SomeReplicas late;
   Duration delay{};
-  /// Zero, unless some of their ticks were long. A tick's counts are spread over all of it, which thins a short flood.
+  /// Zero, unless counts that had no date were spread over a long tick, which thins a short flood.
   Duration longest_tick{};
+  /// The longest time of which nothing has come from one of them.
+  Duration longest_gap{};
+  /// The clocks of these may be wrong by over 1 ms, and `clock_error` is the most.
+  SomeReplicas unsure;
+  Duration clock_error{};
 };
 
 /// Says that a list is complete. Only this proves a rate low: a subject that no report mentions may have any rate.
@@ -197,7 +205,7 @@ struct RateSurvey {
 
 /// Either the subjects that have just risen through their limits, or a part of the regular list, or a survey.
 struct RateReport {
-  /// The aggregator that sent it, or with RateMeterOptions::shared the replica. Otherwise 0.
+  /// The aggregator that sent it, or else 0.
   std::uint16_t source = 0;
   /// The variable's position in Cluster::variables.
   std::uint32_t variable = 0;
@@ -226,33 +234,33 @@ struct RateMeterOptions {
   /// With `survey`, list the 16 busiest keys by each counter however far under their limits they are. A meter with no
   /// general limit always does.
   bool list_busiest = false;
-  /// The most keys followed exactly at once, at about 2 KiB each. Past it the quietest give way, and the floor rises.
-  std::size_t max_tracks = 32'768;
+  /// The most subjects on a list, at about 200 bytes each. Past it the quietest give way, and the floor rises.
+  std::size_t max_tracks = 131'072;
   /// The memory for this many is taken at the start, so that thousands of floods at once do not wait for it.
   std::size_t reserved_tracks = kReservedTracks;
-  /// It must be short, and must not throw or call RateMeter::set_plan. It is called like an observer, on the node's
+  /// It must be short, and must not throw. It is called like an observer, on the node's
   /// first thread.
   RateCallback on_report;
   /// Call `on_report` on the meter's own thread instead, so that it never waits for the merging of updates. It may
   /// then call nothing of the node but Aggregator::send_rates, and only `exclusively` keeps it from running.
   bool prompt = false;
-  /// All replicas run a meter like this one, and its reports may be any of theirs. In a cluster of over 64 subscribers
-  /// and no aggregators, only a few of them then take the signals, which would otherwise cost twice what updates do.
+  /// It has no effect.
   bool shared = false;
 };
 
 struct RateMeterStats {
   std::uint64_t entries_seen = 0;
+  /// Subjects on the list.
   std::uint64_t tracks = 0;
-  /// Tracks given up, or not started, because of RateMeterOptions::max_tracks.
+  /// Tracks given up because of RateMeterOptions::max_tracks.
   std::uint64_t tracks_dropped = 0;
 };
 
 class SignalSink;
 
 /// Measures rates from the signals of all replicas, whatever the state of saving. Give it to `observe` at a replica, or
-/// at an aggregator, which can pass the reports on to the replicas. It then runs on a thread of its own, so call its
-/// methods inside `exclusively`.
+/// at an aggregator, which can pass the reports on to the replicas. It then runs on a thread of its own. Any thread may
+/// call its methods, and none holds it up.
 class RateMeter final {
  public:
   RateMeter(const RatePlan& plan, RateMeterOptions options);

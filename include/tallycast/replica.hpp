@@ -77,13 +77,15 @@ class Variable {
   /// light to hide such a rate. Without limits they have the largest. Give every replica the same, at any time and
   /// from any thread. Throws Error for a negative figure or a key out of range.
   void set_limits(const Limits& limits) const;
-  /// Says that counts added for this tick are estimates from samples, each standing for up to this many packets.
+  /// Says that the counts that are about to be added are estimates from samples, each standing for up to this many
+  /// packets. It takes no lock.
   void note_sampled(std::uint32_t packets) const;
   /// By the latest list of a meter, here or at an aggregator. Zero until there has been one.
   [[nodiscard]] Shortfall shortfall() const;
 
-  /// Puts the counts into the next tick. Refused at once while the replica is not registered or has a full window of
-  /// unsaved updates, in any of the keys' shards; then no shard gets any of them. Throws Error for a key out of range.
+  /// Puts the counts into the next tick, after those of earlier calls. Refused at once while the replica is not
+  /// registered or has a full window of unsaved updates, in any of the keys' shards; then no shard gets any of them.
+  /// Throws Error for a key out of range.
   [[nodiscard]] std::future<PublishResult> publish(std::span<const Entry> entries) const;
 
   /// The keys of each shard are read at one instant, and the answer has the age of the oldest of those shards. Empty
@@ -134,6 +136,9 @@ class Replica final : public Node {
   /// whether it takes sums or updates. Calls come from any of the replica's threads, one at a time. They must be short
   /// and must call nothing of the replica. Only exclusively() keeps them from running.
   void listen(RateCallback on_rates);
+  /// Call before start(). `hook` is then called just before each tick ends, on the thread that sends the signals, for
+  /// counts that must be fetched. It may use only adders and Variable::note_sampled, and must never wait.
+  void before_tick(std::function<void(Time due, Time now)> hook);
   void start();
   /// Publishes what has been added, waits up to `limit` for it to be saved, and ends the thread. True if all was saved.
   /// It is final. Do not call it from an observer or inside exclusively().
@@ -147,6 +152,7 @@ class Replica final : public Node {
   [[nodiscard]] std::vector<Position> positions() const;
 
   /// Runs `work` on the caller's thread while the replica's own stand still, so it may touch observers and meters.
+  /// No signal leaves meanwhile, so keep it short and rare.
   void exclusively(const std::function<void()>& work) const;
 
  private:

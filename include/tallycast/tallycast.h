@@ -43,6 +43,13 @@ typedef struct tallycast_entry {
   tallycast_counts counts;
 } tallycast_entry;
 
+/// Proof that an update is saved, with the stamp that a switch gave it. No two updates have the same stamp.
+typedef struct tallycast_ack {
+  uint64_t epoch;
+  uint64_t sequence;
+  uint32_t topic;
+} tallycast_ack;
+
 typedef struct tallycast_freshness {
   /// The totals hold every update that was saved longer ago than this. -1 when nothing can be proved.
   int64_t age_ns;
@@ -61,6 +68,9 @@ tallycast_result tallycast_topic_of(const char* cluster_file, const char* variab
 /// Joins the cluster as replica `id`, and starts the replica's thread. With NULL for `topics` it keeps the totals of
 /// every topic, and otherwise of the `topic_count` listed.
 tallycast_replica* tallycast_open(const char* cluster_file, uint16_t id, const uint32_t* topics, size_t topic_count);
+/// Reads the cluster file again, and takes in the replicas that were added or retired. Call it after each such change,
+/// since answers are fresh only while enough of the listed replicas publish. Other changes need a restart.
+tallycast_result tallycast_reload(tallycast_replica* replica);
 /// Whether the replica has caught up and may publish.
 bool tallycast_ready(const tallycast_replica* replica);
 /// Writes what is wrong, a line for each problem, as snprintf would. Returns the whole length, which is 0 for none.
@@ -81,11 +91,17 @@ tallycast_adder* tallycast_make_adder(tallycast_variable* variable);
 tallycast_result tallycast_free_adder(tallycast_variable* variable, tallycast_adder* adder);
 /// Takes no lock, allocates nothing and makes no system call. False, and nothing is added, if the key is out of range.
 bool tallycast_add(tallycast_adder* adder, uint32_t key, uint64_t bytes, uint64_t packets);
+/// Says that the counts that are added from now on passed this long before the call. Call it for each batch of packets,
+/// or the replica must wake twice more in each tick to date them, and takes a backlog for a flood.
+void tallycast_mark(tallycast_adder* adder, uint64_t nanoseconds_ago);
 
 /// Adds counts and waits up to `limit_ms` for them to be saved. Gives TALLYCAST_OK, TALLYCAST_REFUSED or
 /// TALLYCAST_UNKNOWN.
 tallycast_result tallycast_publish(tallycast_variable* variable, const tallycast_entry* entries, size_t count,
                                    uint32_t limit_ms);
+/// The acknowledgments of this thread's last tallycast_publish(), one for each update that carried some of its counts.
+/// Writes up to `size` of them, and returns how many there are, which is 0 unless it gave TALLYCAST_OK.
+size_t tallycast_last_acks(tallycast_ack* acks, size_t size);
 
 /// Reads `count` keys at one instant into `totals`. Gives TALLYCAST_OK only if they are fresh. `freshness` may be NULL.
 /// It takes the replica's lock, and with sums it waits for an aggregator, so keep it off the packet threads.
@@ -94,6 +110,10 @@ tallycast_result tallycast_read(const tallycast_variable* variable, const uint32
 /// The same from the replica's own memory, so it never waits for another node.
 tallycast_result tallycast_read_local(const tallycast_variable* variable, const uint32_t* keys, size_t count,
                                       tallycast_counts* totals, tallycast_freshness* freshness);
+/// The ids of the replicas that this thread's last read found silent, and of those that held counts back. Each writes
+/// up to `size` of them, and returns how many there are.
+size_t tallycast_last_silent(uint16_t* ids, size_t size);
+size_t tallycast_last_holding(uint16_t* ids, size_t size);
 
 #ifdef __cplusplus
 }

@@ -59,6 +59,13 @@ struct Entry {
   friend bool operator==(const Entry&, const Entry&) = default;
 };
 
+/// When some traffic passed.
+struct Period {
+  Time from;
+  Time to;
+  friend bool operator==(const Period&, const Period&) = default;
+};
+
 /// Names an update. Each life of a publisher numbers its updates 1, 2, 3, ... across all topics.
 struct UpdateId {
   std::uint16_t publisher = 0;

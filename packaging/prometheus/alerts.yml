@@ -59,6 +59,14 @@ groups:
         annotations:
           summary: No switch is running, so floods are not detected.
 
+      # Replicas that embed the library serve no metrics.
+      - alert: TallycastNoReplica
+        expr: (sum(tallycast_ready{role="replica"}) or vector(0)) < 1 unless max(tallycast_embedded_replicas) == 1
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: No replica is ready, so floods are not flagged.
+
       - alert: TallycastActionsFailing
         expr: >
           increase(tallycast_action_script_failures_total[5m]) + increase(tallycast_action_exabgp_failures_total[5m])

@@ -51,6 +51,28 @@ tests:
     alert_rule_test:
       - {eval_time: 4m, alertname: TallycastNotSaving}
 
+  - name: every replica dies while the other nodes run
+    interval: 1m
+    input_series:
+      - {series: 'tallycast_embedded_replicas{role="switch",id="0"}', values: 0x9}
+      - {series: 'tallycast_ready{role="replica",id="0"}', values: 1 stale}
+      - {series: 'tallycast_ready{role="replica",id="1"}', values: 1x3 stale}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: TallycastNoReplica}
+      - eval_time: 5m
+        alertname: TallycastNoReplica
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: No replica is ready, so floods are not flagged.
+
+  - name: a cluster whose replicas embed the library
+    interval: 1m
+    input_series:
+      - {series: 'tallycast_embedded_replicas{role="switch",id="0"}', values: 1x3}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: TallycastNoReplica}
+
   - name: no node answers
     alert_rule_test:
       - {eval_time: 1m, alertname: TallycastNotSaving, exp_alerts: [*not_saving]}

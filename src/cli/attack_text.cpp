@@ -1,5 +1,6 @@
 #include "cli/attack_text.hpp"
 
+#include <algorithm>
 #include <set>
 #include <vector>
 
@@ -18,6 +19,25 @@ std::string describe_kind(const Json& kind) {
   return text + (kind.at("tcp_flags").is_null() ? "" : " [" + kind.at("tcp_flags").get<std::string>() + "]");
 }
 
+std::string time_or(const Json& ban, const char* field, const char* otherwise) {
+  return ban.value(field, Json()).is_null() ? otherwise : ban.at(field).get<std::string>();
+}
+
+/// Such as "ban, blackhole 192.0.2.7/32", since the prefix may have other busy addresses.
+std::string describe_actions(const Json& attack) {
+  constexpr std::size_t kMostNamed = 3;
+  std::set<std::string> actions;
+  std::set<std::string> banned;
+  for (const Json& action : attack.at("actions")) {
+    actions.insert(action.at("action").get<std::string>());
+    banned.insert(action.value("prefix", ""));
+  }
+  const std::size_t named = std::min(banned.size(), kMostNamed);
+  return fmt::format("{}{}{}{}", fmt::join(actions, ", "), named == 0 ? "" : " ",
+                     fmt::join(banned.begin(), std::next(banned.begin(), static_cast<std::ptrdiff_t>(named)), ", "),
+                     named == banned.size() ? "" : fmt::format(" and {} more", banned.size() - named));
+}
+
 }  // namespace
 
 std::string describe_findings(const Json& alert) {
@@ -33,39 +53,37 @@ std::string describe_findings(const Json& alert) {
 std::string render_attacks(const Json& answer, const Cluster& /*cluster*/) {
   Rows rows{{"PREFIX", "STARTED", "LASTED", "PEAK", "ACTIONS", "VICTIM"}};
   for (const Json& attack : answer.at("attacks")) {
-    std::set<std::string> actions;
-    for (const Json& action : attack.at("actions")) {
-      actions.insert(action.at("action").get<std::string>());
-    }
     const std::string prefix = attack.at("prefix").is_null() ? "unknown" : attack.at("prefix").get<std::string>();
     rows.push_back(
         {attack.at("sum") == true ? "sum of " + attack.at("rule").get<std::string>() : prefix, attack.at("started"),
          attack.at("active") == true ? "ACTIVE"
                                      : fmt::format("{:.1f} s", attack.at("duration_ms").get<double>() / 1000),
-         describe_rate(attack.at("peak")), fmt::to_string(fmt::join(actions, ", ")), describe_findings(attack)});
+         describe_rate(attack.at("peak")), describe_actions(attack), describe_findings(attack)});
   }
   return rows.size() == 1 ? "No attacks.\n" : table("<<><<<", rows);
 }
 
 std::string render_bans(const Json& answer, const Cluster& /*cluster*/) {
-  Rows rows{{"PREFIX", "ORDERED BY", "ROUTES"}};
+  Rows rows{{"PREFIX", "ORDERED BY", "ROUTES", "STARTED", "ENDS"}};
   for (const Json& ban : answer.at("bans")) {
     std::vector<std::string> routes(ban.at("blackholed") == true ? 1 : 0, "blackhole");
     for (const Json& filter : ban.at("filters")) {
       routes.push_back("discard " + describe_kind(filter));
     }
     rows.push_back({ban.at("prefix"), ban.at("by_hand") == true ? "an operator" : "an alert",
-                    routes.empty() ? "none" : fmt::to_string(fmt::join(routes, ", "))});
+                    routes.empty() ? "none" : fmt::to_string(fmt::join(routes, ", ")),
+                    time_or(ban, "started", "unknown"), time_or(ban, "ends", "when unbanned")});
   }
-  return rows.size() == 1 ? "No bans.\n" : table("<<<", rows);
+  return rows.size() == 1 ? "No bans.\n" : table("<<<<<", rows);
 }
 
 std::string render_order(const Json& answer, const Cluster& /*cluster*/) {
   if (answer.contains("all")) {
     return "Every ban is lifted.\n";
   }
-  return fmt::format("{} is {}.\n", answer.at("prefix").get<std::string>(),
-                     answer.at("banned") == true ? "banned" : "no longer banned");
+  return fmt::format("{} is {}{}.\n", answer.at("prefix").get<std::string>(),
+                     answer.at("banned") == true ? "banned" : "no longer banned",
+                     answer.contains("warning") ? ", but " + answer.at("warning").get<std::string>() : "");
 }
 
 }  // namespace tallycast::cli

@@ -13,6 +13,7 @@
 #include "detector/service/node_report.hpp"
 #include "detector/service/rules_file.hpp"
 #include "detector/service/settings.hpp"
+#include "protocol/fast/view.hpp"
 
 namespace tallycast::cli {
 namespace {
@@ -86,6 +87,11 @@ int reload_nodes(const Settings& settings, const service::Loaded& loaded,
   return objections.empty() ? 0 : 1;
 }
 
+bool runs_here(const NodeSpec& node) {
+  std::error_code absent;
+  return node.address.starts_with("127.") || exists(node.data_dir, absent);
+}
+
 ingest::PrefixTable current_table(const Settings& settings) {
   return ingest::load_changes(settings.load_base_prefixes(), settings.changes_file);
 }
@@ -98,10 +104,21 @@ int check(const std::filesystem::path& cluster) {
     fmt::print("The configuration is valid, for replicas that embed the library.\n");
     return 0;
   }
+  if (const auto advice = advice_on_meters(settings.cluster)) {
+    fmt::print(stderr, "Warning: {}\n", *advice);
+  }
   const ingest::PrefixTable table = current_table(settings);
   const service::RulesFile rules = service::RulesFile::load(settings);
   const detect::Rules compiled = rules.compile(table);
   const Cluster& nodes = settings.cluster;
+  if (const std::string trouble = rules.actions.script_trouble(); !trouble.empty()) {
+    // The files may be checked on a host that is no actor's.
+    if (std::ranges::any_of(rules.actions.actors_in(nodes),
+                            [&](std::uint16_t id) { return runs_here(nodes.replicas[id]); })) {
+      throw Error(fmt::format("{}: {}", rules.file.string(), trouble));
+    }
+    fmt::print(stderr, "On this host {}. Run this check on each actor's host too.\n", trouble);
+  }
   const auto [bits, packets] = compiled.fallback.limit;
   const std::string limit = describe_rate({{"bits_per_s", bits}, {"packets_per_s", packets}});
   fmt::print("The configuration is valid.\n{}",
@@ -135,14 +152,15 @@ int accept_loss(const std::filesystem::path& cluster) {
     if (const service::Answer& answer = answers[witness.id]; !answer.ok()) {
       fmt::print(stderr, "{}: {}\n", witness.to_string(), answer.error());
     } else if (answer.body.at("accepted") == true) {
-      fmt::print("{} goes on without what its folder has lost.\n", witness.to_string());
+      fmt::print("{} goes on in two seconds, without whatever no running node can bring back.\n", witness.to_string());
       accepted = true;
     }
   }
   if (!accepted) {
     throw Error("no witness is waiting for a loss to be accepted, so nothing was changed");
   }
-  fmt::print("Now restart every replica and aggregator that has run since before the loss.\n");
+  fmt::print(
+      "Once the witnesses are ready, restart every replica and aggregator that has run since before the loss.\n");
   return std::ranges::all_of(answers, &service::Answer::ok) ? 0 : 1;
 }
 

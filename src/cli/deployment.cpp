@@ -9,6 +9,7 @@
 #include "detector/ingest/prefix_file.hpp"
 #include "detector/service/http_client.hpp"
 #include "detector/service/rules_file.hpp"
+#include "protocol/fast/view.hpp"
 #include "runtime/cluster_file.hpp"
 #include "runtime/cluster_file_section.hpp"
 
@@ -103,6 +104,9 @@ void write_deployment(const Cluster& cluster, const ingest::PrefixList& prefixes
                fmt::format("[service]\ntoken_file = {}\nprefix_file = {}\nchanges_file = {}\nrules_file = {}\n{}",
                            toml_string(kTokenFileName), toml_string(prefix_file_name(numbering)),
                            toml_string(changes_file_name(numbering)), toml_string(rules), inputs));
+  if (const std::optional<std::string> advice = advice_on_meters(cluster)) {
+    fmt::print(stderr, "Warning: {}\n", *advice);
+  }
 }
 
 }  // namespace tallycast::cli

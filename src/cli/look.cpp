@@ -108,6 +108,16 @@ std::string render_sampling(const Json& sampling) {
                            grouped(sampling.at("one_in")), grouped(sampling.at("proof_ms")));
 }
 
+std::string render_time_base(const Json& base) {
+  const auto by_trips = base.value("round_trips", 0U);
+  const auto by_hosts = base.value("host_clocks", 0U);
+  if (by_trips == 0) {
+    return by_hosts == 0 ? "" : "Traffic is dated by synchronised clocks.\n";
+  }
+  return fmt::format("Traffic is dated by round trips{}, which needs paths that are as long both ways, within 2 ms.\n",
+                     by_hosts == 0 ? "" : fmt::format(" at {} of {} nodes", by_trips, by_trips + by_hosts));
+}
+
 std::string render_cluster(const Json& answer, const Cluster& cluster) {
   Rows rows{{"NODE", "ADDRESS", "STATE", "DETECTION", "TOTALS"}};
   const std::vector<NodeName> names = service::names_of(cluster);
@@ -117,8 +127,8 @@ std::string render_cluster(const Json& answer, const Cluster& cluster) {
     rows.push_back({names[i].in_full(cluster), node.at("address"), node.at("state"),
                     detects ? node.at("detection").at("state") : "", detects ? describe_freshness(node, cluster) : ""});
   }
-  return fmt::format("{}\n{}{}", table("<<<<<", rows), render_sampling(answer.at("sampling")),
-                     render_problems(answer.at("problems")));
+  return fmt::format("{}\n{}{}{}", table("<<<<<", rows), render_time_base(answer.value("time_base", Json::object())),
+                     render_sampling(answer.at("sampling")), render_problems(answer.at("problems")));
 }
 
 std::string render_node(const Json& node, const Cluster& cluster) {

@@ -261,7 +261,7 @@ class CommandLine {
                                                [this] { return reshard(look_.cluster, reshard_); });
     resharding.add_option("--shards", reshard_.shards, "The new number")->required()->check(between(1, kMaxShards));
     add_folders_option(resharding, reshard_.folders);
-    add_cluster_command(app_, "accept-loss", "Go on without the saved updates that damaged witnesses have lost",
+    add_cluster_command(app_, "accept-loss", "Go on without the saved updates that two witnesses have lost",
                         [this] { return accept_loss(look_.cluster); });
   }
 

@@ -94,11 +94,7 @@ Freshness Aggregator::freshness() const {
 
 void Aggregator::send_rates(const RateReport& report, Time now) {
   FastThread& fast = self_->fast();
-  const auto held = fast.loop().lock();
-  fast.lane().send_rates(report, now);
-  if (!fast.loop().is_own_thread()) {
-    fast.loop().wake();
-  }
+  fast.run([&] { fast.lane().send_rates(report, now); });
 }
 
 void Aggregator::exclusively(const std::function<void()>& work) const { self_->exclusively(work); }

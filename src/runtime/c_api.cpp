@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <map>
 #include <mutex>
+#include <utility>
 
 #include "tallycast/replica.hpp"
 #include "tallycast/tallycast.h"
@@ -11,10 +12,13 @@
 // NOLINTBEGIN(readability-identifier-naming): the names are the C header's.
 struct tallycast_variable {
   tallycast::Variable variable;
+  tallycast::Duration freshness_bound;
 };
 
 struct tallycast_replica {
   tallycast::Replica replica;
+  std::filesystem::path cluster_file;
+  tallycast::Duration freshness_bound;
   std::mutex mutex;
   std::map<std::uint32_t, tallycast_variable> variables;
 };
@@ -23,9 +27,16 @@ struct tallycast_replica {
 namespace tallycast {
 namespace {
 
-std::string& last_error() {
-  thread_local std::string cause;
-  return cause;
+/// What a thread's last calls have left for it to ask for.
+struct Last {
+  std::string error;
+  std::vector<tallycast_ack> acks;
+  Freshness freshness;
+};
+
+Last& last() {
+  thread_local Last of_thread;
+  return of_thread;
 }
 
 template <typename Result>
@@ -33,7 +44,7 @@ Result guarded(Result failure, const auto& work) noexcept {
   try {
     return work();
   } catch (const std::exception& error) {
-    last_error() = error.what();
+    last().error = error.what();
     return failure;
   }
 }
@@ -58,25 +69,34 @@ std::vector<Id> ids_of(std::span<const std::uint32_t> numbers) {
   return ids;
 }
 
+template <typename Item>
+std::size_t hand_over(const std::vector<Item>& items, Item* out, std::size_t size) {
+  std::copy_n(items.begin(), out == nullptr ? 0 : std::min(size, items.size()), out);
+  return items.size();
+}
+
 tallycast_result read_with(decltype(&Variable::read) read, const tallycast_variable* variable,
                            const std::uint32_t* keys, std::size_t count, tallycast_counts* totals,
                            tallycast_freshness* freshness) {
+  Freshness& proved = last().freshness = {};
   return guarded(TALLYCAST_ERROR, [&] {
     const std::span out = given(totals, count, "totals");
-    const std::optional<Reading> reading =
+    std::optional<Reading> reading =
         (given(variable, "variable")->variable.*read)(ids_of<Key>(given(keys, count, "keys")));
     if (!reading) {
       return TALLYCAST_NOT_READY;
     }
     std::ranges::transform(reading->even_if_stale(), out.begin(),
                            [](Counts total) { return tallycast_counts{total.bytes, total.packets}; });
-    const Freshness& proved = reading->freshness();
+    proved = reading->freshness();
+    // Copying and freeing millions of totals takes milliseconds, and the age must hold when the call returns.
+    const Time at = std::exchange(reading, std::nullopt)->at();
+    const Duration age = proved.age ? *proved.age + (Clock::now() - at) : Duration(-1);
     if (freshness != nullptr) {
-      *freshness = {proved.age.value_or(Duration(-1)).count(),
-                    static_cast<std::uint32_t>(proved.silent_publishers.size()),
+      *freshness = {age.count(), static_cast<std::uint32_t>(proved.silent_publishers.size()),
                     static_cast<std::uint32_t>(proved.holding_publishers.size())};
     }
-    return proved.fresh ? TALLYCAST_OK : TALLYCAST_STALE;
+    return proved.fresh && age <= variable->freshness_bound ? TALLYCAST_OK : TALLYCAST_STALE;
   });
 }
 
@@ -86,7 +106,7 @@ tallycast_result read_with(decltype(&Variable::read) read, const tallycast_varia
 using tallycast::given;
 using tallycast::guarded;
 
-const char* tallycast_last_error() { return tallycast::last_error().c_str(); }
+const char* tallycast_last_error() { return tallycast::last().error.c_str(); }
 
 tallycast_result tallycast_topic_of(const char* cluster_file, const char* variable, uint32_t key, uint32_t* topic) {
   return guarded(TALLYCAST_ERROR, [&] {
@@ -102,10 +122,19 @@ tallycast_replica* tallycast_open(const char* cluster_file, uint16_t id, const u
     if (topics != nullptr) {
       options.topics = tallycast::ids_of<tallycast::Topic>({topics, topic_count});
     }
-    std::unique_ptr<tallycast_replica> opened(
-        new tallycast_replica{{tallycast::load_cluster(given(cluster_file, "cluster_file")), id, options}});
+    const tallycast::Cluster cluster = tallycast::load_cluster(given(cluster_file, "cluster_file"));
+    std::unique_ptr<tallycast_replica> opened(new tallycast_replica{
+        {cluster, id, options}, std::filesystem::absolute(cluster_file), cluster.tuning.freshness_bound});
     opened->replica.start();
     return opened.release();
+  });
+}
+
+tallycast_result tallycast_reload(tallycast_replica* replica) {
+  return guarded(TALLYCAST_ERROR, [&] {
+    const tallycast::Cluster cluster = tallycast::load_cluster(given(replica, "replica")->cluster_file);
+    replica->replica.set_replicas(cluster.replicas);
+    return TALLYCAST_OK;
   });
 }
 
@@ -134,7 +163,8 @@ tallycast_variable* tallycast_find_variable(tallycast_replica* replica, const ch
   return guarded<tallycast_variable*>(nullptr, [&] {
     const tallycast::Variable found = given(replica, "replica")->replica.variable(given(name, "name"));
     const std::scoped_lock lock(replica->mutex);
-    return &replica->variables.try_emplace(found.index(), tallycast_variable{found}).first->second;
+    return &replica->variables.try_emplace(found.index(), tallycast_variable{found, replica->freshness_bound})
+                .first->second;
   });
 }
 
@@ -163,25 +193,40 @@ tallycast_result tallycast_free_adder(tallycast_variable* variable, tallycast_ad
   });
 }
 
+void tallycast_mark(tallycast_adder* adder, uint64_t nanoseconds_ago) {
+  const tallycast::Duration ago(std::min<uint64_t>(nanoseconds_ago, INT64_MAX / 4));
+  reinterpret_cast<tallycast::Adder*>(adder)->mark(tallycast::Clock::now() - ago);
+}
+
 bool tallycast_add(tallycast_adder* adder, uint32_t key, uint64_t bytes, uint64_t packets) {
   return reinterpret_cast<tallycast::Adder*>(adder)->add(tallycast::Key{key}, {bytes, packets});
 }
 
 tallycast_result tallycast_publish(tallycast_variable* variable, const tallycast_entry* entries, size_t count,
                                    uint32_t limit_ms) {
+  tallycast::last().acks.clear();
   return guarded(TALLYCAST_ERROR, [&] {
     std::vector<tallycast::Entry> converted;
     for (const tallycast_entry& entry : given(entries, count, "entries")) {
       converted.push_back({tallycast::Key{entry.key}, {entry.counts.bytes, entry.counts.packets}});
     }
     auto result = given(variable, "variable")->variable.publish(converted);
-    const bool settled = result.wait_for(std::chrono::milliseconds(limit_ms)) == std::future_status::ready;
-    const tallycast::Outcome outcome = settled ? result.get().outcome : tallycast::Outcome::kUnknown;
-    if (outcome == tallycast::Outcome::kUnknown) {
+    if (result.wait_for(std::chrono::milliseconds(limit_ms)) != std::future_status::ready) {
       return TALLYCAST_UNKNOWN;
     }
-    return outcome == tallycast::Outcome::kSaved ? TALLYCAST_OK : TALLYCAST_REFUSED;
+    const auto [outcome, acks] = result.get();
+    if (outcome != tallycast::Outcome::kSaved) {
+      return outcome == tallycast::Outcome::kRefused ? TALLYCAST_REFUSED : TALLYCAST_UNKNOWN;
+    }
+    for (const tallycast::Ack& ack : acks) {
+      tallycast::last().acks.push_back({raw(ack.epoch), raw(ack.sequence), raw(ack.topic)});
+    }
+    return TALLYCAST_OK;
   });
+}
+
+size_t tallycast_last_acks(tallycast_ack* acks, size_t size) {
+  return tallycast::hand_over(tallycast::last().acks, acks, size);
 }
 
 tallycast_result tallycast_read(const tallycast_variable* variable, const uint32_t* keys, size_t count,
@@ -192,4 +237,12 @@ tallycast_result tallycast_read(const tallycast_variable* variable, const uint32
 tallycast_result tallycast_read_local(const tallycast_variable* variable, const uint32_t* keys, size_t count,
                                       tallycast_counts* totals, tallycast_freshness* freshness) {
   return tallycast::read_with(&tallycast::Variable::read_local, variable, keys, count, totals, freshness);
+}
+
+size_t tallycast_last_silent(uint16_t* ids, size_t size) {
+  return tallycast::hand_over(tallycast::last().freshness.silent_publishers, ids, size);
+}
+
+size_t tallycast_last_holding(uint16_t* ids, size_t size) {
+  return tallycast::hand_over(tallycast::last().freshness.holding_publishers, ids, size);
 }

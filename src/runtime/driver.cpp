@@ -88,7 +88,7 @@ void Driver::start() {
   const auto held = lock();
   const Urgency urgency = urgency_of(context());
   if (fast_) {
-    fast_->loop().start(Urgency::kRealTime);
+    fast_->start();
   }
   loop_.start(urgency);
 }
@@ -96,14 +96,17 @@ void Driver::start() {
 void Driver::halt() {
   loop_.halt();
   if (fast_) {
-    fast_->loop().halt();
+    fast_->halt();
   }
 }
 
 void Driver::exclusively(const std::function<void()>& work) {
   const auto held = lock();
-  const auto fast_held = fast_ ? fast_->loop().lock() : std::unique_lock<std::recursive_mutex>();
-  work();
+  if (fast_) {
+    fast_->exclusively(work);
+  } else {
+    work();
+  }
 }
 
 NodeStatus Driver::status() {

@@ -45,12 +45,12 @@ class Driver : protected Loop::Work {
   [[nodiscard]] const NodeSpec& spec() const;
   [[nodiscard]] const Socket& socket() const { return socket_; }
   [[nodiscard]] Loop& loop() { return loop_; }
+  void before_poll() override;
 
  private:
   Driver(const Cluster& cluster, Role role, std::uint16_t id, const Place& place);
 
   void pass_on(NodeId from, Bytes datagram) override;
-  void before_poll() override;
 
   Socket socket_;
   Loop loop_;

@@ -10,6 +10,10 @@ namespace {
 constexpr std::size_t kSendCostBytes = 16'384;
 /// Waking a thread costs about as much as a few sends, so one more is woken only for this much work.
 constexpr std::size_t kWorkPerThread = 32 * kSendCostBytes;
+/// In each turn, the caller sends this much itself.
+constexpr std::size_t kOwnWork = kWorkPerThread / 2;
+/// Nobody waits for the last class, so each thread takes this many times as much of it.
+constexpr std::size_t kBulkPatience = 4;
 
 std::size_t work_of(const Fanout& fanout) {
   std::size_t for_each_port = 0;
@@ -62,16 +66,29 @@ Egress::Egress(const Socket& socket, unsigned threads, Queue lane, Urgency urgen
 
 void Egress::push(Fanout fanout, Metrics& metrics) {
   const auto outgoing = std::make_shared<const Fanout>(std::move(fanout));
-  if (threads_.empty()) {
-    send({&outgoing, 1}, 0, own_batch_);
+  const std::size_t work = work_of(*outgoing);
+  if (threads_.empty() || (own_work_ + work <= kOwnWork && is_idle(outgoing->traffic_class))) {
+    wake_threads();
+    own_work_ += work;
+    send({&outgoing, 1}, std::nullopt, own_batch_);
   } else {
     enqueue(outgoing, metrics);
-    work_ += work_of(*outgoing);
+    work_ += outgoing->traffic_class == TrafficClass::kBulk ? work / kBulkPatience : work;
   }
   metrics.dropped_send += refused_.exchange(0, std::memory_order_relaxed);
 }
 
+bool Egress::is_idle(TrafficClass traffic_class) {
+  const std::scoped_lock lock(mutex_);
+  return classes_.at(raw(traffic_class)).lanes_taken == 0;
+}
+
 void Egress::start() {
+  own_work_ = 0;
+  wake_threads();
+}
+
+void Egress::wake_threads() {
   const std::size_t wanted = (std::exchange(work_, 0) + kWorkPerThread - 1) / kWorkPerThread;
   for (std::size_t woken = 0; woken < std::min(wanted, threads_.size()); ++woken) {
     has_work_.notify_one();
@@ -135,10 +152,11 @@ void Egress::keep_pace() {
   }
 }
 
-void Egress::send(std::span<const std::shared_ptr<const Fanout>> fanouts, std::size_t lane, SendBatch& batch) {
+void Egress::send(std::span<const std::shared_ptr<const Fanout>> fanouts, std::optional<std::size_t> lane,
+                  SendBatch& batch) {
   for (const std::shared_ptr<const Fanout>& fanout : fanouts) {
     for (const NodeId port : *fanout->ports) {
-      if (lane_of(port) != lane) {
+      if (lane && lane_of(port) != lane) {
         continue;
       }
       for (const Train& train : fanout->trains) {

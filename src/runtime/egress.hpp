@@ -7,6 +7,7 @@
 #include <deque>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <thread>
 
 #include "protocol/state/metrics.hpp"
@@ -41,7 +42,7 @@ class EgressQueue {
 
 class Egress {
  public:
-  /// With no threads, the caller's own does the sending.
+  /// With no threads, the caller's own does all the sending, and otherwise what is not worth a wake-up.
   Egress(const Socket& socket, unsigned threads, Queue lane = Queue::kUrgent, Urgency urgency = Urgency::kSwitch);
 
   /// Call start() after the last push of a turn. Only then are as many threads woken as the work needs.
@@ -73,17 +74,22 @@ class Egress {
 
   [[nodiscard]] std::size_t lane_of(NodeId port) const { return raw(port) % lanes_; }
   void enqueue(const std::shared_ptr<const Fanout>& fanout, Metrics& metrics);
+  /// No frame of the class is queued or being sent, so a later one cannot overtake any.
+  [[nodiscard]] bool is_idle(TrafficClass traffic_class);
+  void wake_threads();
   /// The first class with a lane that waits for a thread, if any.
   [[nodiscard]] Class* most_urgent();
   void run(const Descriptor& sender, const std::stop_token& stop);
-  void send(std::span<const std::shared_ptr<const Fanout>> fanouts, std::size_t lane, SendBatch& batch);
+  /// With no lane, to all ports.
+  void send(std::span<const std::shared_ptr<const Fanout>> fanouts, std::optional<std::size_t> lane, SendBatch& batch);
 
   const Socket* socket_;
   Descriptor own_sender_;
   SendBatch own_batch_;
   std::atomic<std::uint64_t> refused_{0};
-  /// Pushed since the last start, in bytes.
+  /// In bytes: queued since threads were last woken, and sent by the caller since the last start.
   std::size_t work_ = 0;
+  std::size_t own_work_ = 0;
   std::mutex mutex_;
   std::condition_variable_any has_work_;
   std::condition_variable idle_;

@@ -1,59 +1,77 @@
 // Drives a node's part of the fast lane.
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <thread>
 #include <vector>
 
-#include "protocol/fast/lane.hpp"
+#include "protocol/tick/ticker.hpp"
+#include "runtime/handoff.hpp"
 #include "runtime/loop.hpp"
 
 namespace tallycast {
 
-/// It has its own thread, socket and lock, and never waits for the first thread. Take the first thread's lock before
-/// this one's.
+/// It has its own thread and socket, and owns its machine. Other threads have it do their work, so it waits for none of
+/// them, unless an application stops it on purpose with exclusively().
 class FastThread final : private Loop::Work {
  public:
-  /// Work for the first thread.
-  using Task = std::function<void()>;
   struct FirstThread {
     std::function<void()> wake;
     /// Called on the first thread, with a datagram of the exact lane that came to this one.
     std::function<void(NodeId from, Bytes datagram)> receive;
   };
 
-  /// Takes the whole cluster. The socket must outlive it.
+  /// Takes the whole cluster. The socket must outlive it. A replica must call make_ticker before anything else.
   FastThread(const Cluster& cluster, NodeId self, Socket& socket, std::optional<unsigned> egress_threads,
              FirstThread first);
+  /// The host must last until halt().
+  Ticker& make_ticker(Ticker::Host& host);
 
-  [[nodiscard]] Loop& loop() { return loop_; }
-  /// Only at a replica or an aggregator. Use it under the loop's lock, except for set_open.
+  void start();
+  void halt();
+  /// Has the thread do `work` between two turns, and waits for that. It must be short. Where the thread is not running,
+  /// or is the caller, or is held by the caller, the caller does it.
+  void run(const std::function<void()>& work);
+  /// Does `work` on the caller's thread while this one stands still. Take the first thread's lock before.
+  void exclusively(const std::function<void()>& work);
+  /// For the thread itself: sends what the machine has sent so far.
+  void flush() { loop_.flush(); }
+
+  /// Only at a replica or an aggregator. Use it inside run(), except for set_open.
   [[nodiscard]] FastLane& lane() { return *lane_; }
-  /// The rest may be called from any thread, and take the locks that they need.
+  /// These may be called from any thread.
   void add_meter(RateMeter& meter);
   void add_listener(RateCallback listener);
-  /// Makes a callback that has the first thread call this one.
-  [[nodiscard]] RateCallback on_first_thread(RateCallback callback);
-  /// For the first thread: does the work that has been left for it.
-  void run_tasks();
-  /// Takes a datagram of the fast lane that came to the first thread.
-  void take(NodeId from, Bytes datagram);
-  /// As of the thread's last turn. It does not wait for a turn to end.
-  [[nodiscard]] Ways ways() const;
+  /// Makes a callback that has the first thread call this one: at once if `wakes`, or else in its next turn.
+  [[nodiscard]] RateCallback on_first_thread(RateCallback callback, bool wakes);
   /// As the last list said.
   [[nodiscard]] Shortfall shortfall(std::uint32_t variable) const;
-  void add_status(NodeStatus& status) const;
+  void add_status(NodeStatus& status);
+
+  /// For the first thread: does the work that has been left for it.
+  void run_tasks() { for_first_.run(); }
+  /// For the first thread, with a datagram of the fast lane that came to it.
+  void take(NodeId from, Bytes datagram);
+  /// Only inside exclusively().
   void set_replicas(const std::vector<NodeSpec>& replicas) { contexts_.front().set_replicas(replicas); }
 
  private:
+  struct SharedShortfall {
+    std::atomic<double> bits_per_s;
+    std::atomic<double> packets_per_s;
+    std::atomic<double> share;
+  };
+
   Machine& machine() override { return *machine_; }
   std::deque<Context>& contexts() override { return contexts_; }
+  bool dozes() override { return machine_->dozes(); }
   void pass_on(NodeId from, Bytes datagram) override;
   void before_poll() override;
 
-  void leave(Task task);
   [[nodiscard]] RateCallback noting_shortfall(RateCallback callback);
 
   FirstThread first_;
@@ -61,12 +79,18 @@ class FastThread final : private Loop::Work {
   std::unique_ptr<Machine> machine_;
   /// Null at a switch or leaf.
   FastLane* lane_ = nullptr;
+  Handoff for_first_;
+  Handoff from_first_;
+  /// When a report last found the first thread's queue full.
+  Time report_dropped_ = kLongAgo;
+  std::vector<SharedShortfall> shortfalls_;
 
-  /// Guards the three fields after it, and is never held for longer than it takes to copy them.
-  mutable std::mutex mailbox_;
-  std::vector<Task> tasks_;
-  Ways ways_;
-  std::vector<Shortfall> shortfalls_;
+  /// Held by the one caller of run() whose turn it is, and while the thread starts or ends.
+  std::mutex callers_;
+  std::atomic<const std::function<void()>*> order_{nullptr};
+  std::exception_ptr order_failure_;
+  /// The thread that is inside exclusively().
+  std::atomic<std::thread::id> holder_;
 
   Loop loop_;
 };

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <charconv>
@@ -16,6 +17,8 @@ namespace {
 constexpr std::string_view kSegmentPrefix = "log-";
 constexpr const char* kCheckpoint = "checkpoint";
 constexpr const char* kNewCheckpoint = "checkpoint.new";
+/// How soon a witness that has nothing to write finds that its files are gone.
+constexpr std::chrono::milliseconds kIdleCheck{100};
 
 std::string segment_name(std::uint64_t segment) { return fmt::format("{}{:010}", kSegmentPrefix, segment); }
 
@@ -30,8 +33,8 @@ void write_and_sync(const Descriptor& file, Bytes bytes) {
 
 }  // namespace
 
-FileDisk::Worker::Worker(std::function<void()> wake)
-    : wake_(std::move(wake)), thread_([this](const std::stop_token& stop) { run(stop); }) {}
+FileDisk::Worker::Worker(std::function<void()> wake, std::function<void()> idle)
+    : wake_(std::move(wake)), idle_(std::move(idle)), thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 void FileDisk::Worker::start(std::function<void()> job) {
   {
@@ -49,7 +52,13 @@ void FileDisk::Worker::run(const std::stop_token& stop) {
   sigaddset(&too_large, SIGXFSZ);
   pthread_sigmask(SIG_BLOCK, &too_large, nullptr);
   std::unique_lock lock(mutex_);
-  while (ready_.wait(lock, stop, [this] { return job_ != nullptr; })) {
+  while (job_ != nullptr || !stop.stop_requested()) {
+    if (!ready_.wait_for(lock, stop, kIdleCheck, [this] { return job_ != nullptr; })) {
+      lock.unlock();
+      idle_();
+      lock.lock();
+      continue;
+    }
     try {
       std::exchange(job_, nullptr)();
       busy_ = false;
@@ -62,13 +71,65 @@ void FileDisk::Worker::run(const std::stop_token& stop) {
 }
 
 FileDisk::FileDisk(const std::filesystem::path& path, const std::function<void()>& wake)
-    : folder_(path), log_writer_(wake), checkpoint_writer_(wake) {
-  folder_.sync_ancestors();
+    : path_(path),
+      folder_(std::in_place, path),
+      log_writer_(wake,
+                  [this, wake] {
+                    if (!lost_ && check()) {
+                      wake();
+                    }
+                  }),
+      checkpoint_writer_(wake, [] {}) {
+  folder_->sync_ancestors();
+}
+
+void FileDisk::remember(const std::filesystem::path& path, const Descriptor& file) {
+  struct stat found{};
+  checked(fstat(file.fd(), &found), "cannot stat");
+  const std::scoped_lock lock(files_mutex_);
+  files_[path] = {found.st_ino, found.st_size};
+}
+
+void FileDisk::forget(const std::filesystem::path& path) {
+  const std::scoped_lock lock(files_mutex_);
+  files_.erase(path);
+}
+
+bool FileDisk::check() {
+  const std::scoped_lock lock(files_mutex_);
+  for (const auto& [path, known] : files_) {
+    struct stat found{};
+    if (stat(path.c_str(), &found) != 0 ? errno == ENOENT || errno == ENOTDIR
+                                        : found.st_ino != known.first || found.st_size < known.second) {
+      lost_ = true;
+    }
+  }
+  return lost_;
+}
+
+void FileDisk::run_and_check(const std::function<void()>& job) {
+  try {
+    job();
+  } catch (const std::exception&) {
+    if (!check()) {
+      throw;
+    }
+  }
+  check();
+}
+
+void FileDisk::next_segment() {
+  const std::scoped_lock lock(files_mutex_);
+  ++segment_;
+  if (lost_.exchange(false)) {
+    files_.clear();
+    reopens_ = true;
+  }
 }
 
 std::vector<std::uint64_t> FileDisk::segments() const {
   std::vector<std::uint64_t> found;
-  for (const std::filesystem::directory_entry& entry : std::filesystem::directory_iterator(folder_.path())) {
+  for (const std::filesystem::directory_entry& entry : std::filesystem::directory_iterator(path_)) {
     const std::string name = entry.path().filename();
     const std::string_view digits = std::string_view(name).substr(std::min(name.size(), kSegmentPrefix.size()));
     std::uint64_t segment = 0;
@@ -82,13 +143,13 @@ std::vector<std::uint64_t> FileDisk::segments() const {
 }
 
 void FileDisk::read(const std::function<void(Bytes file)>& take) {
-  if (std::filesystem::exists(folder_.path() / kCheckpoint)) {
-    take(MappedFile(folder_, kCheckpoint).bytes());
+  if (std::filesystem::exists(path_ / kCheckpoint)) {
+    take(MappedFile(*folder_, kCheckpoint).bytes());
   } else {
     take({});
   }
   for (const std::uint64_t segment : segments()) {
-    take(MappedFile(folder_, segment_name(segment)).bytes());
+    take(MappedFile(*folder_, segment_name(segment)).bytes());
     segment_ = segment + 1;
   }
 }
@@ -96,29 +157,42 @@ void FileDisk::read(const std::function<void(Bytes file)>& take) {
 void FileDisk::append(Buffer& records) {
   records_.clear();
   records_.swap(records);
-  log_writer_.start([this, segment = segment_] { write_log(segment); });
+  log_writer_.start([this, segment = segment_] { run_and_check([&] { write_log(segment); }); });
 }
 
 void FileDisk::write_log(std::uint64_t segment) {
-  if (std::exchange(open_segment_, segment) != segment) {
-    log_ = folder_.open(segment_name(segment), O_WRONLY | O_CREAT | O_EXCL);
-    folder_.sync();
+  if (std::exchange(reopens_, false)) {
+    folder_.emplace(path_).sync_ancestors();
   }
-  write_and_sync(log_, records_);
+  if (std::exchange(open_segment_, segment) != segment) {
+    log_path_ = path_ / segment_name(segment);
+    log_ = folder_->open(segment_name(segment), O_WRONLY | O_CREAT | O_EXCL);
+    folder_->sync();
+  }
+  // The write could hide that the file was cut short.
+  if (!check()) {
+    write_and_sync(log_, records_);
+    remember(log_path_, log_);
+  }
 }
 
 void FileDisk::checkpoint(Buffer file) {
-  checkpoint_writer_.start(
-      [this, bytes = std::move(file), first_kept = segment_] { write_checkpoint(bytes, first_kept); });
+  checkpoint_writer_.start([this, bytes = std::move(file), first_kept = segment_] {
+    run_and_check([&] { write_checkpoint(bytes, first_kept); });
+  });
 }
 
-void FileDisk::write_checkpoint(Bytes file, std::uint64_t first_kept) const {
-  write_and_sync(folder_.open(kNewCheckpoint, O_WRONLY | O_CREAT | O_TRUNC), file);
-  std::filesystem::rename(folder_.path() / kNewCheckpoint, folder_.path() / kCheckpoint);
-  folder_.sync();
+void FileDisk::write_checkpoint(Bytes file, std::uint64_t first_kept) {
+  const Descriptor written = folder_->open(kNewCheckpoint, O_WRONLY | O_CREAT | O_TRUNC);
+  write_and_sync(written, file);
+  forget(path_ / kCheckpoint);
+  std::filesystem::rename(path_ / kNewCheckpoint, path_ / kCheckpoint);
+  remember(path_ / kCheckpoint, written);
+  folder_->sync();
   for (const std::uint64_t segment : segments()) {
     if (segment < first_kept) {
-      std::filesystem::remove(folder_.path() / segment_name(segment));
+      forget(path_ / segment_name(segment));
+      std::filesystem::remove(path_ / segment_name(segment));
     }
   }
 }

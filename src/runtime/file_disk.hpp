@@ -4,7 +4,9 @@
 #include <atomic>
 #include <condition_variable>
 #include <functional>
+#include <map>
 #include <mutex>
+#include <optional>
 #include <thread>
 
 #include "protocol/state/machine.hpp"
@@ -21,16 +23,18 @@ class FileDisk final : public Disk {
   void read(const std::function<void(Bytes file)>& take) override;
   void append(Buffer& records) override;
   [[nodiscard]] bool syncing() const override { return log_writer_.busy(); }
-  void next_segment() override { ++segment_; }
+  void next_segment() override;
   void checkpoint(Buffer file) override;
   [[nodiscard]] bool checkpointing() const override { return checkpoint_writer_.busy(); }
+  [[nodiscard]] bool has_lost_files() const override { return lost_; }
   [[nodiscard]] std::string failure() const override { return log_writer_.failure() + checkpoint_writer_.failure(); }
 
  private:
   /// Runs one job at a time. After a failed fsync nothing says what the file holds, so it then stays busy for good.
   class Worker {
    public:
-    explicit Worker(std::function<void()> wake);
+    /// `idle` is called now and then while there is no job.
+    Worker(std::function<void()> wake, std::function<void()> idle);
     void start(std::function<void()> job);
     [[nodiscard]] bool busy() const { return busy_; }
     [[nodiscard]] std::string failure() const { return failed_ ? failure_ : std::string(); }
@@ -39,6 +43,7 @@ class FileDisk final : public Disk {
     void run(const std::stop_token& stop);
 
     std::function<void()> wake_;
+    std::function<void()> idle_;
     std::mutex mutex_;
     std::condition_variable_any ready_;
     std::function<void()> job_;
@@ -50,13 +55,27 @@ class FileDisk final : public Disk {
 
   [[nodiscard]] std::vector<std::uint64_t> segments() const;
   void write_log(std::uint64_t segment);
-  void write_checkpoint(Bytes file, std::uint64_t first_kept) const;
+  void write_checkpoint(Bytes file, std::uint64_t first_kept);
+  /// A job that fails because the files are gone is no failure of the disk.
+  void run_and_check(const std::function<void()>& job);
+  /// Returns whether files are lost.
+  bool check();
+  void remember(const std::filesystem::path& path, const Descriptor& file);
+  void forget(const std::filesystem::path& path);
 
-  Folder folder_;
+  std::filesystem::path path_;
+  /// Opened anew after files were lost, since the folder itself may have gone.
+  std::optional<Folder> folder_;
+  bool reopens_ = false;
+  /// The inode and the least size of each file that saved updates rest on.
+  std::map<std::filesystem::path, std::pair<std::uint64_t, std::int64_t>> files_;
+  std::mutex files_mutex_;
+  std::atomic<bool> lost_{false};
   std::uint64_t segment_ = 1;
   // The log's thread has these while it is busy.
   Buffer records_;
   Descriptor log_;
+  std::filesystem::path log_path_;
   std::uint64_t open_segment_ = 0;
 
   Worker log_writer_;

@@ -41,25 +41,9 @@ void Folder::sync_ancestors() const {
 
 MappedFile::MappedFile(const Folder& folder, const std::string& name) {
   const Descriptor file = folder.open(name, O_RDONLY);
-  map(file, static_cast<std::size_t>(checked(lseek(file.fd(), 0, SEEK_END), "cannot read " + name)), PROT_READ,
-      MAP_PRIVATE | MAP_POPULATE);
-}
-
-MappedFile::MappedFile(const Folder& folder, const std::string& name, std::size_t size) {
-  const Descriptor file = folder.open(name, O_RDWR | O_CREAT);
-  const std::string failure = "cannot make room for " + (folder.path() / name).string();
-  do {
-    errno = posix_fallocate(file.fd(), 0, static_cast<off_t>(size));
-  } while (errno == EINTR);
-  checked(-errno, failure);
-  map(file, size, PROT_READ | PROT_WRITE, MAP_SHARED);
-  // Reading ahead would bring in large pages, and each write would then dirty far more than it touched.
-  madvise(bytes_.data(), size, MADV_RANDOM);
-}
-
-void MappedFile::map(const Descriptor& file, std::size_t size, int protection, int flags) {
-  if (size > 0) {
-    void* const start = mmap(nullptr, size, protection, flags, file.fd(), 0);
+  if (const auto size = static_cast<std::size_t>(checked(lseek(file.fd(), 0, SEEK_END), "cannot read " + name));
+      size > 0) {
+    void* const start = mmap(nullptr, size, PROT_READ, MAP_PRIVATE | MAP_POPULATE, file.fd(), 0);
     checked(start == MAP_FAILED ? -1 : 0, "cannot map a file of the data folder");
     bytes_ = {static_cast<std::uint8_t*>(start), size};
   }

@@ -34,8 +34,6 @@ class MappedFile {
  public:
   /// The whole of an existing file, to read.
   MappedFile(const Folder& folder, const std::string& name);
-  /// A file of this size, to read and write. Its blocks are reserved, so that a full disk cannot fault a write.
-  MappedFile(const Folder& folder, const std::string& name, std::size_t size);
   MappedFile(const MappedFile&) = delete;
   MappedFile& operator=(const MappedFile&) = delete;
   MappedFile(MappedFile&&) = delete;
@@ -45,8 +43,6 @@ class MappedFile {
   [[nodiscard]] std::span<std::uint8_t> bytes() const { return bytes_; }
 
  private:
-  void map(const Descriptor& file, std::size_t size, int protection, int flags);
-
   std::span<std::uint8_t> bytes_;
 };
 

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/fast/timers.hpp"
+
 namespace tallycast {
 namespace {
 
@@ -16,13 +18,24 @@ using namespace std::chrono_literals;
 constexpr Duration kMostReceiving = 6ms;
 constexpr Duration kMostReceivingFast = 1ms;
 constexpr Duration kStaleLook = 1ms;
+constexpr Duration kFreshLook = 100us;
+/// It adds to the age of a replica's own totals, and to the time that they take to converge.
+constexpr Duration kLongestNap = 40ms;
+constexpr Duration kShortestNap = 20ms;
+/// When a sender hurries.
+constexpr std::size_t kMostRollupBytesInMicrosecond = 100;
+
+timespec time_until(Time deadline) {
+  const Time now = Clock::now();
+  return {0, (std::clamp(deadline, now, now + 500ms) - now).count()};
+}
 
 }  // namespace
 
 Loop::Loop(Socket& socket, Queue queue, std::optional<unsigned> egress_threads, Work& work)
     : socket_(&socket),
       queue_(queue),
-      can_wait_fd_(is_fast() ? -1 : socket.fd(Queue::kCanWait)),
+      nap_(std::min<Duration>(kLongestNap, 1us * (socket.buffer_bytes(SO_RCVBUF) / kMostRollupBytesInMicrosecond))),
       work_(&work),
       wake_(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot make an eventfd")),
       inbox_(socket, is_fast() ? Touch::kLater : Touch::kNow),
@@ -31,11 +44,20 @@ Loop::Loop(Socket& socket, Queue queue, std::optional<unsigned> egress_threads, 
 
 void Loop::start(Urgency urgency) {
   if (!thread_.joinable()) {
+    // An unknown MTU is taken for the usual one.
+    if (const std::size_t mtu = socket_->route_mtu(); mtu != SIZE_MAX) {
+      for (Context& context : work_->contexts()) {
+        context.route_bytes = static_cast<std::uint16_t>(std::min<std::size_t>(mtu - kNetworkOverhead, UINT16_MAX));
+      }
+    }
     if (egress_threads_) {
       egress_.emplace(*socket_, *egress_threads_, queue_, urgency);
     }
     thread_ = std::jthread([this, urgency](const std::stop_token& stop) {
-      prefer_this_thread(urgency);
+      if (!prefer_this_thread(urgency)) {
+        const auto held = lock();
+        metrics().real_time_refused = 1;
+      }
       run(stop);
     });
   }
@@ -46,6 +68,7 @@ void Loop::halt() {
     thread_.request_stop();
     wake();
     thread_.join();
+    own_thread_ = std::thread::id{};
   }
 }
 
@@ -55,9 +78,15 @@ void Loop::run(const std::stop_token& stop) {
   own_thread_ = std::this_thread::get_id();
   Machine& machine = work_->machine();
   const Duration rest = machine.rest();
-  std::size_t refused = 0;
   while (!stop.stop_requested()) {
     auto held = lock();
+    if (work_->is_frozen()) {
+      work_->before_poll();
+      flush();
+      held.unlock();
+      wait_until(kNever, {});
+      continue;
+    }
     receive();
     work_->before_poll();
     const Time now = latest_ = Clock::now();
@@ -65,21 +94,21 @@ void Loop::run(const std::stop_token& stop) {
         socket_->impairer().release(now, [&](const Delivery& delivery) { deliver(delivery, now); }, is_fast() ? 1 : 0);
     const Time due = machine.poll(now);
     ++metrics().turns;
-    metrics().dropped_send += std::exchange(refused, 0);
-    const bool dozing = work_->dozes();
-    // Only this thread fills the fast lane's outbox, so it sends without the lock.
-    if (is_fast()) {
-      held.unlock();
-    }
+    // An Impairer would add the wait to a Welcome's round trip.
+    const bool dozing =
+        work_->dozes() && (!is_fast() || (due - now <= timers::kFastDoze && !socket_->impairer().impairs_receiving()));
     if (egress_) {
       egress_->start();
     }
-    refused = outbox_.flush();
-    held = {};
+    flush();
+    const Wakers watched = wakers(dozing);
+    const bool naps = !is_fast() && nap_ >= kShortestNap && socket_->fd(Queue::kRollups) >= 0;
+    const bool unfinished = unfinished_;
+    held.unlock();
     if (rest > Duration{}) {
       std::this_thread::sleep_for(now + rest - Clock::now());
       egress_.value().keep_pace();
-    } else if (unfinished_) {
+    } else if (unfinished) {
       // The kernel looks for an idle core when a thread wakes. One that never sleeps can stay on a busy core for
       // seconds.
       std::this_thread::sleep_for(1us);
@@ -87,27 +116,146 @@ void Loop::run(const std::stop_token& stop) {
       // A batch of merging would otherwise hold up every node that waits for this core.
       std::this_thread::yield();
     }
-    wait_until(std::min(due, delayed), dozing);
+    wait_until(std::min({due, delayed, naps ? now + nap_ : kNever}), watched);
   }
 }
 
-void Loop::wait_until(Time deadline, bool dozing) const {
-  const Time now = Clock::now();
-  const Duration wait = std::clamp(deadline, now, now + 500ms) - now;
-  const timespec timeout{0, wait.count()};
-  std::array<pollfd, 3> watched{
-      {{socket_->fd(queue_), POLLIN, 0}, {wake_.fd(), POLLIN, 0}, {dozing ? -1 : can_wait_fd_, POLLIN, 0}}};
-  ppoll(watched.data(), watched.size(), &timeout, nullptr);
-  if (eventfd_t count = 0; watched[1].revents != 0) {
-    eventfd_read(wake_.fd(), &count);
+Loop::Wakers Loop::wakers(bool dozing) const {
+  Wakers wakers;
+  wakers.set(raw(queue_)).set(raw(can_wait_queue()), !dozing);
+  if (!is_fast()) {
+    wakers.set(raw(Queue::kRollups), !dozing);
+    wakers.set(raw(Queue::kReplies),
+               !has_listener_ && (!dozing || awaited_replies_ > 0 || socket_->impairer().impairs_receiving()));
   }
+  return wakers;
+}
+
+void Loop::wait_until(Time deadline, Wakers wakers) {
+  std::array<pollfd, kQueues + 1> watched{{{wake_.fd(), POLLIN, 0}}};
+  std::size_t count = 1;
+  for (std::size_t queue = 0; queue < kQueues; ++queue) {
+    if (const int fd = socket_->fd(static_cast<Queue>(queue)); fd >= 0 && wakers.test(queue)) {
+      watched.at(count++) = {fd, POLLIN, 0};
+    }
+  }
+  const timespec timeout = time_until(deadline);
+  empty_ = ppoll(watched.data(), count, &timeout, nullptr) >= 0 ? wakers : Wakers{};
+  looked_ = Clock::now();
+  for (std::size_t queue = 0; queue < kQueues; ++queue) {
+    const auto* const found = std::ranges::find(watched, socket_->fd(static_cast<Queue>(queue)), &pollfd::fd);
+    empty_[queue] = empty_[queue] && found != watched.end() && found->revents == 0;
+  }
+  if (eventfd_t wakes = 0; watched[0].revents != 0) {
+    eventfd_read(wake_.fd(), &wakes);
+  }
+}
+
+void Loop::stand_in(const std::function<void(Time)>& work) {
+  const std::unique_lock held(mutex_, std::try_to_lock);
+  const bool has_rollups = socket_->fd(Queue::kRollups) >= 0;
+  if (!held || own_thread_ == std::thread::id{} || socket_->fd(Queue::kCanWait) < 0 || unfinished_ ||
+      (has_rollups && nap_ < kShortestNap) || socket_->impairer().impairs_receiving() || !work_->takes_stand_in()) {
+    return;
+  }
+  receive_as_guest(Queue::kCanWait);
+  if (unfinished_) {
+    return;
+  }
+  work(latest_ = Clock::now());
+  flush();
+  if (!work_->dozes()) {
+    wake();
+  }
+}
+
+void Loop::listen(std::unique_lock<std::recursive_mutex>& held, const std::function<bool()>& is_done, Time until) {
+  if (socket_->impairer().impairs_receiving() || std::exchange(has_listener_, true)) {
+    return;
+  }
+  while (!is_done() && Clock::now() < until) {
+    held.unlock();
+    pollfd watched{socket_->fd(Queue::kReplies), POLLIN, 0};
+    const timespec timeout = time_until(until);
+    ppoll(&watched, 1, &timeout, nullptr);
+    held.lock();
+    if (socket_->impairer().impairs_receiving()) {
+      break;
+    }
+    receive_as_guest(Queue::kReplies);
+    flush();
+  }
+  has_listener_ = false;
+  if (awaited_replies_ > 0) {
+    wake();
+  }
+}
+
+void Loop::await_reply(std::unique_lock<std::recursive_mutex>& held, const std::function<bool(Time)>& wait,
+                       Time overdue) {
+  ++awaited_replies_;
+  const bool is_watched = has_listener_ || socket_->impairer().impairs_receiving();
+  held.unlock();
+  // The thread is woken for the read's timer only if that is needed.
+  if (!is_watched || !wait(overdue)) {
+    wake();
+    wait(kNever);
+  }
+  --awaited_replies_;
+}
+
+void Loop::receive_as_guest(Queue queue) {
+  const std::span<const Delivery> deliveries = inbox_.receive(queue);
+  const Time now = Clock::now();
+  for (const Delivery& delivery : deliveries) {
+    const Time came = arrival_of(delivery, queue, now);
+    delivery.for_each([&](Bytes datagram) {
+      if (!delivery.from) {
+        ++metrics().dropped_foreign;
+      } else if (datagram.size() >= kHeaderBytes && queue_of(Frame(datagram).kind()) == queue) {
+        deliver({delivery.from, datagram, datagram.size()}, came);
+      } else {
+        strays_.emplace_back(*delivery.from, Buffer(datagram.begin(), datagram.end()));
+      }
+    });
+  }
+  unfinished_ = unfinished_ || (queue == Queue::kCanWait && deliveries.size() == Inbox::kBatch);
+  if (!strays_.empty()) {
+    wake();
+  }
+}
+
+Time Loop::arrival_of(const Delivery& delivery, Queue queue, Time now) {
+  if (is_fast()) {
+    // A flag is not dated back, but a round trip ends when its answer came.
+    const bool is_welcome = delivery.bytes.size() >= kHeaderBytes &&
+                            Frame(delivery.bytes).kind() == Kind::kFastWelcome &&
+                            delivery.bytes.size() == delivery.segment;
+    return is_welcome ? std::max(latest_, now - delivery.waited) : now;
+  }
+  // The wait is measured on the wall clock, which may step. No proof rests on when these kinds came.
+  const bool has_waited = queue == Queue::kCanWait || queue == Queue::kRollups;
+  if (queue == Queue::kReplies) {
+    // The latest time stays, since what can wait may have come before.
+    return now;
+  }
+  return latest_ = has_waited ? std::max(latest_, now - delivery.waited) : now;
 }
 
 void Loop::receive() {
   Time limit = kNever;
+  bool unfinished = false;
   // What has waited comes first, so that the machine's time never runs backwards.
-  const bool left_waiting = can_wait_fd_ >= 0 && receive(Queue::kCanWait, limit);
-  const bool unfinished = receive(queue_, limit) || left_waiting;
+  for (const Queue queue : {can_wait_queue(), Queue::kRollups, Queue::kReplies, queue_}) {
+    const bool is_own = is_fast() == (queue == Queue::kFast || queue == Queue::kFastCanWait);
+    const bool is_empty = empty_.test(raw(queue)) && Clock::now() - looked_ < kFreshLook;
+    if (is_own && !is_empty && socket_->fd(queue) >= 0 && (queue != Queue::kReplies || !has_listener_)) {
+      unfinished = receive(queue, limit) || unfinished;
+    }
+  }
+  for (const auto& [from, datagram] : std::exchange(strays_, {})) {
+    deliver({from, datagram, datagram.size()}, Clock::now());
+  }
   // Once can be a single large batch.
   const bool backlogged = std::exchange(unfinished_, unfinished) && unfinished;
   for (Context& context : work_->contexts()) {
@@ -129,8 +277,7 @@ bool Loop::receive(Queue queue, Time& limit) {
       } else if (impairer.impairs_receiving()) {
         impairer.take(delivery, now, is_fast() ? 1 : 0);
       } else {
-        // The wait is measured on the wall clock, which may step. No proof rests on when these kinds came.
-        deliver(delivery, latest_ = queue == Queue::kCanWait ? std::max(latest_, now - delivery.waited) : now);
+        deliver(delivery, arrival_of(delivery, queue, now));
       }
     }
     limit = std::min(limit, now + (is_fast() ? kMostReceivingFast : kMostReceiving));
@@ -147,9 +294,11 @@ void Loop::deliver(const Delivery& delivery, Time now) {
   Machine& target = work_->machine();
   Metrics& counts = metrics();
   const NodeId from = delivery.from.value_or(NodeId{});
+  work_->contexts().front().waited = delivery.waited;
   target.anticipate(delivery.bytes, delivery.segment);
   delivery.for_each([&](Bytes datagram) {
     ++counts.datagrams_received;
+    counts.received_rollups += datagram.size() >= kHeaderBytes && Frame(datagram).kind() == Kind::kRollup ? 1 : 0;
     counts.bytes_received += datagram.size() + kNetworkOverhead;
     if (Frame::is_for_fast_lane(datagram) == is_fast()) [[likely]] {
       target.receive(from, datagram, now);

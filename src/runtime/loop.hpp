@@ -2,7 +2,9 @@
 #pragma once
 
 #include <atomic>
+#include <bitset>
 #include <deque>
+#include <functional>
 #include <mutex>
 #include <optional>
 #include <thread>
@@ -26,6 +28,10 @@ class Loop final : public Network {
     virtual std::deque<Context>& contexts() = 0;
     /// As Machine::dozes.
     virtual bool dozes() { return false; }
+    /// Whether another thread may take the turn of a tick.
+    virtual bool takes_stand_in() { return false; }
+    /// While this holds, a turn is only before_poll, and input waits in the socket.
+    virtual bool is_frozen() { return false; }
     /// Takes a datagram of the other lane. A network card may join datagrams of both into one train.
     virtual void pass_on(NodeId from, Bytes datagram) = 0;
     /// Between a turn's input and its poll.
@@ -33,8 +39,8 @@ class Loop final : public Network {
     virtual ~Work() = default;
   };
 
-  /// It receives from `queue`, which is kUrgent or kFast, and with kUrgent from kCanWait too. Only a loop with
-  /// `egress_threads` can multicast. The socket and the work must outlive it.
+  /// It receives from `queue`, which is kUrgent or kFast, and from that lane's queue for what can wait. Only a loop
+  /// with `egress_threads` can multicast. The socket and the work must outlive it.
   Loop(Socket& socket, Queue queue, std::optional<unsigned> egress_threads, Work& work);
 
   void start(Urgency urgency);
@@ -45,34 +51,60 @@ class Loop final : public Network {
 
   /// Whoever holds it may use the machine. It is recursive so that observers can read.
   [[nodiscard]] std::unique_lock<std::recursive_mutex> lock() const { return std::unique_lock(mutex_); }
-  /// Sends what the machine has sent outside a turn. Only under the lock, and never in the fast lane.
+  /// Sends what the machine has sent so far. Only under the lock.
   void flush() { metrics().dropped_send += outbox_.flush(); }
   [[nodiscard]] bool is_own_thread() const { return own_thread_ == std::this_thread::get_id(); }
   [[nodiscard]] bool started() const { return thread_.joinable(); }
+
+  /// Waking the thread costs more than most of its turns, so these three let a thread that is awake stand in for it.
+  /// Has the caller take in what can wait, and then calls `work`, all without waiting for anything. It does not call it
+  /// if the loop is busy, or has more to do than that.
+  void stand_in(const std::function<void(Time now)>& work);
+  /// Waits for replies and takes them in, until `is_done` or `until`. It lets go of the lock meanwhile. Only one caller
+  /// at a time listens, and any other returns at once.
+  void listen(std::unique_lock<std::recursive_mutex>& held, const std::function<bool()>& is_done, Time until);
+  /// Waits without the lock for a reply that a listener or the thread will take in. `wait` gives up at its argument.
+  void await_reply(std::unique_lock<std::recursive_mutex>& held, const std::function<bool(Time until)>& wait,
+                   Time overdue);
 
   void send(NodeId to, Bytes datagram) override { outbox_.add(to, datagram); }
   void multicast(Fanout fanout) override { egress_.value().push(std::move(fanout), metrics()); }
 
  private:
   [[nodiscard]] bool is_fast() const { return queue_ == Queue::kFast; }
+  [[nodiscard]] Queue can_wait_queue() const { return is_fast() ? Queue::kFastCanWait : Queue::kCanWait; }
   [[nodiscard]] Metrics& metrics() const { return work_->contexts().front().metrics; }
   void run(const std::stop_token& stop);
-  void wait_until(Time deadline, bool dozing) const;
+  /// The queues that end a wait, besides its deadline and wake().
+  using Wakers = std::bitset<kQueues>;
+  [[nodiscard]] Wakers wakers(bool dozing) const;
+  void wait_until(Time deadline, Wakers wakers);
   void receive();
   /// Returns true if it had to leave some.
   bool receive(Queue queue, Time& limit);
+  /// For another thread: one batch. Kinds that do not belong in the queue are left for the loop's own.
+  void receive_as_guest(Queue queue);
+  /// When the machine is to take a delivery as having come.
+  Time arrival_of(const Delivery& delivery, Queue queue, Time now);
   void deliver(const Delivery& delivery, Time now);
 
   Socket* socket_;
   Queue queue_;
-  /// Negative if it has no such queue.
-  int can_wait_fd_;
+  /// How long rollups may lie in their socket.
+  Duration nap_;
   Work* work_;
   Descriptor wake_;
   Inbox inbox_;
   Outbox outbox_;
   std::optional<unsigned> egress_threads_;
   std::optional<Egress> egress_;
+  /// The queues in which the last wait found nothing, and when it ended.
+  Wakers empty_;
+  Time looked_;
+  /// What guests have left for the thread.
+  std::vector<std::pair<NodeId, Buffer>> strays_;
+  bool has_listener_ = false;
+  std::atomic<unsigned> awaited_replies_{0};
   /// The last turn left datagrams in the socket.
   bool unfinished_ = false;
   /// The latest time that the machine has been given.

@@ -38,20 +38,15 @@ Topic Variable::topic_of(Key key) const {
 // A subscription never changes, so this takes no lock.
 bool Variable::subscribed(Key key) const { return raw(key) < keys() && driver_->machine().subscribed(index_, key); }
 
-Adder& Variable::make_adder(std::size_t queue) const { return driver_->make_adder(index_, queue); }
+Adder& Variable::make_adder(std::size_t queue) const { return driver_->ticks().make_adder(index_, queue); }
 
-void Variable::free_adder(Adder& adder) const { driver_->free_adder(index_, adder); }
+void Variable::free_adder(Adder& adder) const { driver_->ticks().free_adder(index_, adder); }
 
 void Variable::set_limits(const Limits& limits) const {
-  KeyLimits prepared(limits, keys());
-  const auto held = driver_->lock();
-  driver_->signaller().set_limits(index_, std::move(prepared));
+  driver_->ticks().set_limits(index_, KeyLimits(limits, keys()));
 }
 
-void Variable::note_sampled(std::uint32_t packets) const {
-  const auto held = driver_->lock();
-  driver_->signaller().note_sampled(index_, packets);
-}
+void Variable::note_sampled(std::uint32_t packets) const { driver_->ticks().note_sampled(index_, packets); }
 
 Shortfall Variable::shortfall() const { return driver_->fast().shortfall(index_); }
 
@@ -82,13 +77,7 @@ std::optional<Reading> Variable::read(std::span<const Key> keys) const {
 
 std::optional<Reading> Variable::read_local(std::span<const Key> keys) const {
   require_subscribed(*this, keys);
-  const auto held = driver_->lock();
-  const Time now = Clock::now();
-  std::optional<ShardedReplica::OwnTotals> own = driver_->machine().read_own(index_, keys, now);
-  if (!own) {
-    return std::nullopt;
-  }
-  return Reading(std::move(own->freshness), std::move(own->totals), now);
+  return driver_->read_own(index_, keys);
 }
 
 Watch& Variable::watch() const {
@@ -114,6 +103,8 @@ void Replica::observe(Observer& observer) { self_->observe(observer); }
 void Replica::observe(RateMeter& meter) { self_->fast().add_meter(meter); }
 
 void Replica::listen(RateCallback on_rates) { self_->fast().add_listener(std::move(on_rates)); }
+
+void Replica::before_tick(std::function<void(Time due, Time now)> hook) { self_->ticks().add_hook(std::move(hook)); }
 
 void Replica::start() { self_->begin(); }
 

@@ -1,12 +1,12 @@
 #include "runtime/replica_driver.hpp"
 
 #include <absl/cleanup/cleanup.h>
-#include <fmt/format.h>
 
 namespace tallycast {
 namespace {
 
-constexpr std::size_t kSpoolBytes = std::size_t{4} << 20U;
+/// A longer read lets ticks pass between its parts.
+constexpr std::size_t kKeysReadAtOnce = 16'384;
 /// A longer wait would overflow the clock.
 constexpr Duration kLongestStop = std::chrono::years(100);
 
@@ -27,41 +27,8 @@ std::vector<Context*> pointers_to(std::deque<Context>& contexts) {
 ReplicaDriver::ReplicaDriver(const Cluster& cluster, std::uint16_t id, const ReplicaOptions& options)
     : Driver(cluster, Role::kReplica, id),
       waiters_(cluster.shards),
-      signals_(cluster, context().self, socket(), fast()),
-      machine_(pointers_to(contexts()), signals_.signaller, *this, options.topics, open_spool(), Clock::now()) {}
-
-std::span<std::uint8_t> ReplicaDriver::open_spool() {
-  if (spec().data_dir.empty()) {
-    return {};
-  }
-  // No promise rests on the spool, so a full or read-only disk must not keep the replica from running.
-  try {
-    make_folder(spec().data_dir);
-  } catch (const Error& error) {
-    spool_failure_ = error.what();
-    return {};
-  }
-  folder_.emplace(spec().data_dir);
-  try {
-    return spool_.emplace(*folder_, "spool", kSpoolBytes * contexts().size()).bytes();
-  } catch (const Error& error) {
-    spool_failure_ = error.what();
-    return {};
-  }
-}
-
-NodeStatus ReplicaDriver::status() {
-  const auto held = lock();
-  NodeStatus status = Driver::status();
-  add_up(status.metrics, signals_.context.metrics.list());
-  if (!spool_failure_.empty()) {
-    status.problems.push_back(
-        fmt::format("Running without a spool, so a crash would lose the updates that are not yet saved: {}. Free space "
-                    "or mend the folder, then restart.",
-                    spool_failure_));
-  }
-  return status;
-}
+      ticks_(cluster.variables, fast(), {[this] { wake(); }, [this](Time due) { return stand_in(due); }}),
+      machine_(pointers_to(contexts()), *this, options.topics, Clock::now()) {}
 
 void ReplicaDriver::observe(Observer& observer) {
   if (machine_.takes_sums() && !observer.works_with_sums()) {
@@ -70,53 +37,31 @@ void ReplicaDriver::observe(Observer& observer) {
   }
   const auto held = lock();
   observers_.push_back(&observer);
+  observes_rates_ = true;
+  // Only the first tick shows whether it has any use for them.
+  ticks_.wait_for_first_thread(true);
   if (machine_.takes_sums() && observers_.size() == 1) {
-    fast().add_listener(fast().on_first_thread([this](const RateReport& report, Time now) { on_rates(report, now); }));
+    const auto pass_on =
+        fast().on_first_thread([this](const RateReport& report, Time now) { on_rates(report, now); }, false);
+    fast().add_listener([this, pass_on](const RateReport& report, Time now) {
+      if (observes_rates_.load(std::memory_order_relaxed)) {
+        pass_on(report, now);
+      }
+    });
   }
-}
-
-void ReplicaDriver::set_replicas(const std::vector<NodeSpec>& replicas) {
-  const auto held = lock();
-  Driver::set_replicas(replicas);
-  signals_.context.set_replicas(replicas);
-}
-
-Adder& ReplicaDriver::make_adder(std::uint32_t variable, std::size_t queue) {
-  // A late tick brings more than the queue holds. The slower table would make the next tick later still.
-  const auto collect_if_ticking = [this] {
-    const bool ticking = ticking_on_.load(std::memory_order_relaxed) == std::this_thread::get_id();
-    if (ticking) {
-      collect();
-    }
-    return ticking;
-  };
-  auto adder = std::make_unique<Adder>(machine_.map().whole().variables()[variable].keys, queue, collect_if_ticking);
-  const auto held = lock();
-  return *adders_.emplace_back(variable, std::move(adder)).second;
-}
-
-void ReplicaDriver::free_adder(std::uint32_t variable, Adder& adder) {
-  // Declared first, so that its memory is given back after the lock.
-  std::unique_ptr<Adder> freed;
-  const auto held = lock();
-  const auto found = std::ranges::find(adders_, &adder, [](const auto& each) { return each.second.get(); });
-  if (found == adders_.end() || found->first != variable) {
-    throw Error("the adder is not one of this variable's");
-  }
-  collect();
-  freed = std::move(found->second);
-  adders_.erase(found);
 }
 
 std::future<PublishResult> ReplicaDriver::publish(std::uint32_t variable, std::span<const Entry> entries) {
   const auto held = lock();
-  const auto shares = stopping_ ? std::nullopt : machine_.publish(variable, entries, Clock::now());
+  const Time now = Clock::now();
+  const auto shares = stopping_ ? std::nullopt : machine_.publish(variable, entries, now);
   if (!shares || shares->empty()) {
     return settled(shares ? Outcome::kSaved : Outcome::kRefused);
   }
+  ticks_.signal(variable, entries, now);
   const auto call = std::make_shared<PublishCall>(shares->size());
   for (const ShardedReplica::Share& share : *shares) {
-    waiters_[share.shard].add(variable, share.entries, call);
+    waiters_[share.shard].add(variable, share.entries, share.call, call);
   }
   return call->result();
 }
@@ -125,18 +70,57 @@ std::optional<WholeAnswer> ReplicaDriver::read_sums(std::uint32_t variable, std:
   auto held = lock();
   const auto promise = std::make_shared<std::promise<std::optional<WholeAnswer>>>();
   std::future<std::optional<WholeAnswer>> future = promise->get_future();
+  const auto is_done = std::make_shared<bool>(false);
   const Time overdue = machine_.read_sums(
-      variable, keys, !stopping_ && !is_exclusive_ && !loop().is_own_thread(),
-      [promise](std::optional<WholeAnswer> answer) { promise->set_value(std::move(answer)); }, Clock::now());
+      variable, keys, may_wait(),
+      [promise, is_done](std::optional<WholeAnswer> answer) {
+        *is_done = true;
+        promise->set_value(std::move(answer));
+      },
+      Clock::now());
   if (overdue != kNever) {
     loop().flush();
-    held.unlock();
-    // The replica's thread is woken for the read's timer only if that is needed.
-    if (future.wait_for(overdue - Clock::now()) == std::future_status::timeout) {
-      wake();
+    const auto has_come = [&future](Time until) {
+      return future.wait_for(std::min<Duration>(until - Clock::now(), kLongestStop)) == std::future_status::ready;
+    };
+    loop().listen(held, [&] { return *is_done; }, overdue);
+    if (!*is_done) {
+      loop().await_reply(held, has_come, overdue);
     }
   }
   return future.get();
+}
+
+std::optional<Reading> ReplicaDriver::read_own(std::uint32_t variable, std::span<const Key> keys) {
+  std::vector<Counts> totals(keys.size());
+  std::unique_lock alone(reading_long_, std::defer_lock);
+  auto held = lock();
+  const bool is_long = keys.size() > kKeysReadAtOnce && may_wait();
+  if (is_long) {
+    held.unlock();
+    alone.lock();
+    held.lock();
+    turned_.wait(held, [this] { return has_thawed_ || stopping_; });
+    is_frozen_ = true;
+  }
+  const absl::Cleanup thaw = [&] {
+    if (is_long) {
+      is_frozen_ = has_thawed_ = false;
+      wake();
+    }
+  };
+  ShardSet shards;
+  for (std::size_t at = 0; at == 0 || at < keys.size(); at += kKeysReadAtOnce) {
+    const std::size_t count = std::min(kKeysReadAtOnce, keys.size() - at);
+    if (!machine_.read_own(variable, keys.subspan(at, count), std::span(totals).subspan(at, count), shards)) {
+      return std::nullopt;
+    }
+    if (is_long) {
+      turned_.wait(held, [this] { return !ticks_.is_due() || stopping_; });
+    }
+  }
+  const Time now = Clock::now();
+  return Reading(machine_.freshness(shards, now), std::move(totals), now);
 }
 
 void ReplicaDriver::exclusively(const std::function<void()>& work) {
@@ -156,6 +140,7 @@ bool ReplicaDriver::stop(Duration limit) {
   const std::scoped_lock alone(starting_or_stopping_);
   auto held = lock();
   if (!std::exchange(stopping_, true)) {
+    ticks_.end_tick(true);
     collect();
     turned_.wait_for(held, std::min(limit, kLongestStop),
                      [&] { return !loop().started() || machine_.drained() || machine_.superseded(); });
@@ -168,23 +153,48 @@ bool ReplicaDriver::stop(Duration limit) {
 }
 
 void ReplicaDriver::collect() {
-  for (const auto& [variable, adder] : adders_) {
-    adder->collect([this, index = variable](std::span<const Entry> entries) { machine_.add(index, entries); });
+  ticks_.take_counts(
+      [this](std::uint32_t variable, std::span<const Entry> entries) { machine_.add(variable, entries); });
+}
+
+bool ReplicaDriver::takes_stand_in() {
+  return dozes() && !is_frozen_ && machine_.holds_nothing() && !machine_.superseded() &&
+         std::ranges::all_of(observers_, &Observer::is_prompt);
+}
+
+bool ReplicaDriver::stand_in(Time due) {
+  bool published = false;
+  loop().stand_in([&](Time now) {
+    // A receipt may just have said that a later run has taken over.
+    if (!machine_.superseded()) {
+      machine_.expect_tick(due);
+      ticks_.with_ending_tick([&] { machine_.poll_ticks(true, now); });
+      published = true;
+    }
+  });
+  return published;
+}
+
+void ReplicaDriver::before_poll() {
+  if (const std::optional<TickSource::Due> tick = ticks_.take_due()) {
+    for (Observer* const observer : stopping_ ? std::span<Observer*>{} : observers_) {
+      observer->on_tick(tick->due, Clock::now());
+    }
+    if (tick->waits) {
+      ticks_.wait_for_first_thread(!std::ranges::all_of(observers_, &Observer::ignores_ticks_));
+      ticks_.end_tick();
+    }
+    machine_.expect_tick(tick->due);
+  }
+  if (is_frozen_) {
+    machine_.poll_ticks(false, Clock::now());
+    turned_.notify_all();
+  } else {
+    Driver::before_poll();
   }
 }
 
-void ReplicaDriver::on_tick(Time due, Time now) {
-  if (!stopping_) {
-    ticking_on_.store(std::this_thread::get_id(), std::memory_order_relaxed);
-    for (Observer* const observer : observers_) {
-      observer->on_tick(due, now);
-    }
-    ticking_on_.store({}, std::memory_order_relaxed);
-    collect();
-  }
-  machine_.gathered_after(Clock::now() - now);
-  std::ranges::for_each(waiters_, &Waiters::on_tick);
-}
+void ReplicaDriver::on_tick(Time /*due*/, Time /*now*/) { collect(); }
 
 void ReplicaDriver::on_published(const PublishedUpdate& update) {
   waiters_[update.id.shard].on_published(update);
@@ -230,6 +240,7 @@ void ReplicaDriver::on_rates(const RateReport& report, Time now) {
   for (Observer* const observer : observers_) {
     observer->on_rates(report, now);
   }
+  observes_rates_ = !std::ranges::all_of(observers_, &Observer::ignores_rates_);
 }
 
 void ReplicaDriver::on_turn(Time now) {
@@ -241,7 +252,7 @@ void ReplicaDriver::on_turn(Time now) {
   for (Observer* const observer : observers_) {
     observer->on_turn(now);
   }
-  if (stopping_) {
+  if (stopping_ || (!is_frozen_ && !std::exchange(has_thawed_, true))) {
     turned_.notify_all();
   }
 }

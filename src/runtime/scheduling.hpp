@@ -8,9 +8,11 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "tallycast/types.hpp"
+
 namespace tallycast {
 
-/// As a nice value, but for the last.
+/// As a nice value, but for the last two.
 enum class Urgency : std::int8_t {
   kUsual = 0,
   /// A replica that serves reads and peers, and so should not wait behind its host's other work.
@@ -21,16 +23,23 @@ enum class Urgency : std::int8_t {
   kSwitch = -19,
   /// The fast lane. A nice value gives a thread its share of a core, but lets it wait milliseconds for its turn.
   kRealTime = -20,
+  /// The same at a switch or a meter, which must not wait behind the ticks of the replicas on its host.
+  kRealTimeFirst = -21,
 };
 
-/// Without the privilege for real time it asks for kSwitch, and without the privilege for that it does nothing.
-inline void prefer_this_thread(Urgency urgency) {
-  const sched_param lowest{1};
-  if (urgency == Urgency::kUsual ||
-      (urgency == Urgency::kRealTime && sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &lowest) == 0)) {
-    return;
+/// Without the privilege for one it asks for the next, down to kSwitch, and without the privilege for that it does
+/// nothing. Returns false if real time was refused.
+inline bool prefer_this_thread(Urgency urgency) {
+  for (sched_param level{raw(Urgency::kSwitch) - raw(urgency)}; level.sched_priority > 0; --level.sched_priority) {
+    if (sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &level) == 0) {
+      return true;
+    }
+  }
+  if (urgency == Urgency::kUsual) {
+    return true;
   }
   setpriority(PRIO_PROCESS, static_cast<id_t>(gettid()), static_cast<int>(std::max(urgency, Urgency::kSwitch)));
+  return urgency > Urgency::kRealTime;
 }
 
 }  // namespace tallycast

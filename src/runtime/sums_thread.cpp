@@ -21,7 +21,7 @@ void SumsThread::halt() { thread_ = {}; }
 
 void SumsThread::add_metrics(std::vector<Metric>& metrics) const {
   std::unique_lock held(mutex_);
-  const Metrics copy = metrics_;
+  const Metrics copy = working_ ? metrics_ : context_.metrics;
   held.unlock();
   add_up(metrics, copy.list());
 }
@@ -29,6 +29,10 @@ void SumsThread::add_metrics(std::vector<Metric>& metrics) const {
 void SumsThread::take(Feed feed) {
   {
     const std::scoped_lock held(mutex_);
+    if (!working_ && feeds_.empty() && machine_.answer_at_once(feed, Clock::now())) {
+      context_.metrics.dropped_send += outbox_.flush();
+      return;
+    }
     backlog_ += feed.bytes();
     feeds_.push_back(std::move(feed));
   }
@@ -49,7 +53,7 @@ void SumsThread::run(const std::stop_token& stop) {
   std::vector<Feed> feeds;
   for (Time due = kLongAgo; !stop.stop_requested();) {
     std::unique_lock held(mutex_);
-    metrics_ = context_.metrics;
+    working_ = false;
     backlog_ = machine_.backlog();
     for (const Feed& feed : feeds_) {
       backlog_ += feed.bytes();
@@ -59,6 +63,8 @@ void SumsThread::run(const std::stop_token& stop) {
                     [this] { return !feeds_.empty(); });
     }
     feeds.swap(feeds_);
+    working_ = true;
+    metrics_ = context_.metrics;
     held.unlock();
     for (Feed& feed : feeds) {
       machine_.take(std::move(feed));

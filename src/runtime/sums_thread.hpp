@@ -11,7 +11,8 @@
 
 namespace tallycast {
 
-/// It sends on the aggregator's socket, and receives only what the first thread hands it.
+/// It sends on the aggregator's socket, and receives only what the first thread hands it. While it sleeps, the first
+/// thread answers short queries in its place.
 class SumsThread final : public FeedSink, private Network {
  public:
   /// `first` is the first thread's context. The socket must outlive it.
@@ -35,11 +36,13 @@ class SumsThread final : public FeedSink, private Network {
   Outbox outbox_;
   SumsMachine machine_;
 
-  /// Guards the fields after it, and is never held while the machine works.
+  /// Guards the fields after it, and those before it too unless `working_`.
   mutable std::mutex mutex_;
   std::condition_variable_any fed_;
   std::vector<Feed> feeds_;
   std::size_t backlog_ = 0;
+  bool working_ = false;
+  /// As they were when the thread began to work.
   Metrics metrics_;
   std::jthread thread_;
 };

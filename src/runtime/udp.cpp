@@ -2,7 +2,6 @@
 
 #include <arpa/inet.h>
 #include <fmt/format.h>
-#include <linux/filter.h>
 #include <netinet/udp.h>
 
 #include <algorithm>
@@ -68,7 +67,10 @@ std::size_t mtu_of_route(const sockaddr_in& to) {
 }  // namespace
 
 Socket::Socket(const Cluster& cluster, NodeId self, std::uint8_t shard)
-    : shards_(cluster.shards), addresses_(kNodeIds * (shards_ + 1)), impairer_(std::make_unique<Impairer>(self, this)) {
+    : self_(self),
+      shards_(cluster.shards),
+      addresses_(kNodeIds * (shards_ + 1)),
+      impairer_(std::make_unique<Impairer>(self, this)) {
   learn(cluster);
   own_ = address_of(self, shard);
   const std::vector<NodeSpec>& nodes = cluster.nodes(role_of(self));
@@ -77,8 +79,9 @@ Socket::Socket(const Cluster& cluster, NodeId self, std::uint8_t shard)
   checked(bind(fd(), reinterpret_cast<const sockaddr*>(&own_), sizeof(sockaddr_in)),
           fmt::format("{} {} cannot listen on {}", name_of(role_of(self)), id, nodes[id].address));
   if (role_of(self) != Role::kWitness) {
-    open_further_queues(nodes[id].takes == Takes::kSums || !nodes[id].serves_peers ? 2 : 1,
-                        role_of(self) == Role::kReplica);
+    const Queue last_with_updates = nodes[id].serves_peers ? Queue::kFastCanWait : Queue::kCanWait;
+    const Queue last_of_replica = nodes[id].takes == Takes::kSums ? Queue::kReplies : last_with_updates;
+    open_further_queues(role_of(self) == Role::kReplica ? last_of_replica : Queue::kFast);
   }
   // Nodes of one host are usually listed together.
   in_addr_t last = 0;
@@ -92,27 +95,29 @@ Socket::Socket(const Cluster& cluster, NodeId self, std::uint8_t shard)
 Socket::~Socket() = default;
 
 /// The first socket was bound without sharing its address, so a second run of the node still finds it taken.
-void Socket::open_further_queues(std::size_t count, bool is_replica) {
+void Socket::open_further_queues(Queue last) {
   set_option(queues_.front(), SOL_SOCKET, SO_REUSEPORT, 1);
-  while (queues_.size() <= count) {
+  while (queues_.size() <= raw(last)) {
     const Descriptor& further = queues_.emplace_back(open_for_sending());
     prepare_for_receiving(further);
-    set_option(further, SOL_SOCKET, SO_TIMESTAMPNS, further.fd() == fd(Queue::kCanWait) ? 1 : 0);
+    set_option(further, SOL_SOCKET, SO_TIMESTAMPNS, further.fd() == fd(Queue::kReplies) ? 0 : 1);
     set_option(further, SOL_SOCKET, SO_REUSEPORT, 1);
     checked(bind(further.fd(), reinterpret_cast<const sockaddr*>(&own_), sizeof(sockaddr_in)),
             "cannot open a second socket");
   }
-  // The kernel runs this on each datagram's payload, and takes the result for the number of a socket. A replica with no
-  // socket for what can wait takes it on the first, which is awake anyway.
-  std::vector<sock_filter> steps{{BPF_LD | BPF_B | BPF_ABS, 0, 0, kSignedFrom}};
-  for (std::size_t left = is_replica ? kKindsThatCanWait.size() : 0; left > 0; --left) {
-    steps.push_back(
-        {BPF_JMP | BPF_JEQ | BPF_K, static_cast<std::uint8_t>(left + 2), 0, raw(kKindsThatCanWait.at(left - 1))});
+  steer();
+}
+
+void Socket::steer() const {
+  std::vector<sockaddr_in> peers;
+  for (std::size_t slot = 0; slot < kNodeIds; ++slot) {
+    const auto node = static_cast<NodeId>(slot);
+    const sockaddr_in& address = addresses_[slot_of(node, shards_)];
+    if (address.sin_family != 0 && role_of(node) != Role::kWitness && (is_fabric(self_) || is_fabric(node))) {
+      peers.push_back(address);
+    }
   }
-  steps.push_back({BPF_JMP | BPF_JGE | BPF_K, 1, 0, raw(Kind::kSignal)});
-  steps.push_back({BPF_RET | BPF_K, 0, 0, raw(Queue::kUrgent)});
-  steps.push_back({BPF_RET | BPF_K, 0, 0, raw(Queue::kFast)});
-  steps.push_back({BPF_RET | BPF_K, 0, 0, raw(count > 1 ? Queue::kCanWait : Queue::kUrgent)});
+  std::vector<sock_filter> steps = steering_program(queues_.size(), peers);
   const sock_fprog program{static_cast<std::uint16_t>(steps.size()), steps.data()};
   checked(setsockopt(fd(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program), "cannot steer datagrams");
 }
@@ -142,6 +147,9 @@ void Socket::learn(const Cluster& cluster) {
     addresses_[slot] = address;
   }
   nodes_ = std::move(known);
+  if (queues_.size() > 1) {
+    steer();
+  }
 }
 
 void Socket::time_arrivals() const {

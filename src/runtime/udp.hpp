@@ -9,20 +9,18 @@
 #include <atomic>
 #include <deque>
 #include <memory>
+#include <numeric>
 #include <optional>
 #include <vector>
 
 #include "protocol/state/machine.hpp"
 #include "protocol/state/pages.hpp"
 #include "runtime/descriptor.hpp"
+#include "runtime/steering.hpp"
 
 namespace tallycast {
 
 class Impairer;
-
-/// A node has several sockets on its address, and the kernel steers each datagram to one by its kind. All but witnesses
-/// have one for the fast lane. A replica that takes few updates has one for the kinds that need not wake it.
-enum class Queue : std::uint8_t { kUrgent, kFast, kCanWait };
 
 /// The socket, and the address of every node.
 class Socket {
@@ -75,13 +73,15 @@ class Socket {
   static std::size_t slot_of(NodeId node, std::size_t shard) {
     return (is_sharded(role_of(node)) ? shard * kNodeIds : 0) + raw(node);
   }
-  void open_further_queues(std::size_t count, bool is_replica);
+  void open_further_queues(Queue last);
+  void steer() const;
 
   struct Names {
     NodeId in_shard{};
     NodeId in_fast_lane{};
   };
 
+  NodeId self_;
   std::size_t shards_;
   /// By shard, and after the last of those for the fast lane.
   std::vector<sockaddr_in> addresses_;
@@ -155,7 +155,7 @@ struct Delivery {
   std::optional<NodeId> from;
   Bytes bytes;
   std::size_t segment = 0;
-  /// How long it lay in the socket. Outside Queue::kCanWait, zero unless Socket::time_arrivals was called.
+  /// How long it lay in the socket. In Queue::kUrgent and kReplies, zero unless Socket::time_arrivals was called.
   Duration waited{};
 
   void for_each(const auto& take) const {
@@ -176,7 +176,7 @@ class Inbox {
   /// What is waiting, up to kBatch trains. Valid until the next call. Never blocks.
   std::span<const Delivery> receive(Queue queue = Queue::kUrgent);
   /// The kernel's count of receives dropped because the socket was full.
-  [[nodiscard]] std::uint32_t overflows() const { return overflows_[0] + overflows_[1] + overflows_[2]; }
+  [[nodiscard]] std::uint32_t overflows() const { return std::reduce(overflows_.begin(), overflows_.end()); }
 
  private:
   struct Parts {
@@ -193,7 +193,7 @@ class Inbox {
   std::array<Parts, kBatch> parts_{};
   std::array<Delivery, kBatch> deliveries_{};
   /// By queue.
-  std::array<std::uint32_t, 3> overflows_{};
+  std::array<std::uint32_t, kQueues> overflows_{};
 };
 
 }  // namespace tallycast

@@ -14,26 +14,25 @@ void PublishCall::end_part(Outcome outcome, std::span<const Ack> acks) {
   }
 }
 
-void Waiters::add(std::uint32_t variable, std::span<const Entry> entries, std::shared_ptr<PublishCall> call) {
+void Waiters::add(std::uint32_t variable, std::span<const Entry> entries, std::uint64_t number,
+                  std::shared_ptr<PublishCall> call) {
   Waiter& waiter = unpublished_.emplace_back();
   waiter.variable = variable;
+  waiter.number = number;
   std::ranges::transform(entries, std::back_inserter(waiter.keys), &Entry::key);
   std::ranges::sort(waiter.keys);
   waiter.call = std::move(call);
-}
-
-void Waiters::on_tick() {
-  for (Waiter& waiter : unpublished_) {
-    waiter.in_tick = true;
-  }
 }
 
 void Waiters::on_published(const PublishedUpdate& update) {
   if (std::exchange(life_, update.id.life) != update.id.life) {
     abandon(false);
   }
-  for (Waiter& waiter : unpublished_) {
-    if (waiter.in_tick && waiter.variable == update.variable && !update.entries.empty() && !update.drained) {
+  const auto from = [this](std::uint64_t number) {
+    return std::ranges::lower_bound(unpublished_, number, {}, &Waiter::number);
+  };
+  for (Waiter& waiter : std::span(from(update.first_call), from(update.end_call))) {
+    if (waiter.variable == update.variable) {
       const auto key = std::ranges::lower_bound(waiter.keys, update.entries.front().key);
       if (key != waiter.keys.end() && *key <= update.entries.back().key) {
         waiter.numbers.push_back(update.id.number);

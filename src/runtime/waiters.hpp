@@ -31,10 +31,9 @@ class PublishCall {
 /// For one shard.
 class Waiters {
  public:
-  /// The entries go into the next tick that is published.
-  void add(std::uint32_t variable, std::span<const Entry> entries, std::shared_ptr<PublishCall> call);
-  /// A tick is about to be cut. Whatever is added from now on, even while it is being published, is not in it.
-  void on_tick();
+  /// `number` is that of the call, as PublishedUpdate has it.
+  void add(std::uint32_t variable, std::span<const Entry> entries, std::uint64_t number,
+           std::shared_ptr<PublishCall> call);
   void on_published(const PublishedUpdate& update);
   /// Call once all of a tick's updates are published.
   void end_turn();
@@ -46,7 +45,7 @@ class Waiters {
  private:
   struct Waiter {
     std::uint32_t variable = 0;
-    bool in_tick = false;
+    std::uint64_t number = 0;
     /// Sorted.
     std::vector<Key> keys;
     /// The updates that it awaits, rising.
@@ -57,6 +56,7 @@ class Waiters {
 
   /// The life whose numbers they await.
   Life life_{};
+  /// By number.
   std::vector<Waiter> unpublished_;
   /// In the order of their ticks.
   std::deque<Waiter> published_;

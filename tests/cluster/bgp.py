@@ -1,4 +1,4 @@
-"""BGP for the tests, all on loopback: a real GoBGP router behind real ExaBGP, and a stand-in for both."""
+"""BGP for the tests, all on loopback: real GoBGP and FRR routers behind real ExaBGP, and a stand-in for it."""
 
 import getpass
 import json
@@ -71,6 +71,43 @@ class Router(Program):
     def has(self, *routes, families=UNICAST):
         assert set(self.routes(families)) == set(routes)
         return True
+
+
+class Frr(Program):
+    """FRR's BGP daemon by itself, so that it touches no kernel table."""
+
+    def __init__(self, folder, address="127.0.0.4"):
+        folder.mkdir()
+        self.address, self.port = address, free_port()
+        alone = ("--no_zebra", "--skip_runas", "--vty_port=0", "--vty_socket=.", "--pid_file=pid", "--log=stdout")
+        listen = (f"--listenon={address}", f"--bgp_port={self.port}")
+        super().__init__(folder, need("/usr/lib/frr/bgpd"), "-f", folder / "conf", *alone, *listen)
+        peer = "neighbor 127.0.0.1"
+        families = (f"address-family {it.replace('-', ' ')}\n{peer} activate\nexit\n" for it in UNICAST + FLOWSPEC)
+        head = f"router bgp 65001\nbgp router-id 198.51.100.1\n{peer} remote-as 65001\n{peer} passive\n"
+        (folder / "conf").write_text(head + "".join(families))
+
+    def show(self, what):
+        ask = ["vtysh", "--vty_socket", ".", "-d", "bgpd", "-c", f"show bgp {what}"]
+        answer = subprocess.run(ask, cwd=self.folder, capture_output=True, text=True)
+        assert answer.returncode == 0, answer.stderr
+        return answer.stdout
+
+    def routes(self):
+        tables = (json.loads(self.show(f"{it.replace('-', ' ')} json")) for it in UNICAST)
+        return {route: paths for table in tables for route, paths in table.get("routes", {}).items()}
+
+    def has(self, *routes):
+        assert set(self.routes()) == set(routes)
+        return True
+
+    def rules(self):
+        """The text of each Flowspec rule."""
+        text = "".join(self.show(f"{it.replace('-', ' ')} detail") for it in FLOWSPEC)
+        return [" ".join(rule.split()) for rule in text.split("BGP flowspec entry")[1:]]
+
+    def sessions_lost(self):
+        return json.loads(self.show("neighbors json"))["127.0.0.1"]["connectionsDropped"]
 
 
 class Exabgp(Program):

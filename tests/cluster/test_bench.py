@@ -99,6 +99,12 @@ def test_subscribers_take_updates_beside_aggregators(scenario):
     assert report["overrides"] == "--aggregators 2 --takes updates"
 
 
+def test_subscribers_that_only_take_rates_need_make_no_reads(scenario):
+    report = bench(scenario(), "--aggregators", "2", "--rates-only", "4", "--no-reads")
+    assert (report["reads_judged"], report["floods_judged"], report["own_age_p99_ms"]) == (0, 1, None)
+    assert report["saved_entries_per_s"] > 0 and report["machine_cores"] > 0
+
+
 def test_throttled_nodes_lose_datagrams_and_count_as_up(scenario):
     faults = [
         fault(1.0, "throttle", "all", for_s=0.5, datagrams_per_s=100),
@@ -116,8 +122,12 @@ def test_nodes_have_the_tuning_that_init_writes_and_the_report_names_their_prior
     run("init", "--dir", tmp_path / "deployed", "--prefixes", tmp_path / "prefixes.txt", "--hosts", hosts)
     files = [tmp_path / "deployed/cluster.toml", *(tmp_path / "runs").glob("*/cluster.toml")]
     deployed, measured = (tomllib.loads(file.read_text())["tuning"] for file in files)
-    assert measured == deployed
+    assert measured == deployed | {"trunk_bytes": 1472}
     assert report["priorities"].startswith(("the program's own", "none raised"))
+
+
+def test_the_report_names_larger_datagrams(scenario):
+    assert "up to 8972 bytes" in bench(scenario(), "--set", "trunk_bytes=8972")["trunk"]
 
 
 def test_the_load_curve_runs_each_load_and_draws_them(scenario, tmp_path):

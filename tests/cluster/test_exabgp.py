@@ -180,13 +180,13 @@ def test_flowspec_drops_only_the_kind_that_dominates(router, exabgp, up, tmp_pat
     group = '[[group]]\nname = "plain"\nprefixes = ["198.18.5.0/24"]\npps = 2000\nflowspec = false\n'
     cluster = up("--pcap", capture, prefixes=prefixes, rules=announcing(exabgp.pipe, f"flowspec = true\n{group}"))
     eventually(router.has, "198.18.5.1/32")
-    flags = "[tcp-flags: !F&=S&!R&!P&{0}A&!U&{1}E&{1}C]"
+    flags = "[tcp-flags: ={}&!{}]"
     filters = (
         "[destination: 198.18.1.1/32][protocol: ==udp][source-port: ==123]",
-        "[destination: 198.18.2.1/32][protocol: ==tcp]" + flags.format("!", "!"),
+        "[destination: 198.18.2.1/32][protocol: ==tcp]" + flags.format("S", "FRPAUEC"),
         "[destination: 198.18.3.1/32][protocol: ==udp][fragment: is-fragment first-fragment]",
-        "[destination: 198.18.4.1/32][protocol: ==tcp]" + flags.format("!", "="),
-        "[destination: 2001:db8:1::1/128/0][protocol: ==tcp][source-port: ==80]" + flags.format("=", "!"),
+        "[destination: 198.18.4.1/32][protocol: ==tcp]" + flags.format("SEC", "FRPAU"),
+        "[destination: 2001:db8:1::1/128/0][protocol: ==tcp][source-port: ==80]" + flags.format("SA", "FRPUEC"),
         "[destination: 2001:db8:2::1/128/0][protocol: ==udp][fragment: is-fragment first-fragment]",
     )
     eventually(lambda: router.has(*filters, families=FLOWSPEC))

@@ -59,6 +59,23 @@ def test_an_interface_says_how_it_fails_and_is_read_again_when_it_returns(own_ne
     eventually(lambda: send(udp("192.0.2.7", 1)) or "Nothing is wrong" in cluster.run("status").stdout)
 
 
+def test_a_bridge_and_its_port_are_never_both_counted(own_network, up):
+    for words in ("add near type veth peer name far", "add top type bridge", "set near up", "set far up", "set top up"):
+        link(words)
+    cluster = up(replicas=1)
+    cluster.add_input('interface = "near"\n[[input]]\ninterface = "top"')
+    replica = cluster.replicas[0]
+    link("set near master top")
+    await_cause(cluster, "input_twice", "top receives the packets of near")
+    link("set near nomaster")
+    with socket.socket(socket.AF_PACKET, socket.SOCK_RAW) as wire:
+        eventually(lambda: wire.sendto(ethernet(udp("192.0.2.7", 1)), ("far", 0)) and replica.totals([A])[A][1])
+    replica.stop()
+    link("set near master top")
+    replica.start()
+    eventually(lambda: "top receives the packets of near" in replica.log.read_text() and replica.gone())
+
+
 def test_an_exporter_that_repeats_skips_and_stops(up):
     cluster = up(replicas=1)
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as exporter:

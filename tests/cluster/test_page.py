@@ -1,5 +1,7 @@
 """The page, in a real browser."""
 
+import re
+
 import pytest
 from browser import Browser
 from harness import A, eventually, steady, write_capture
@@ -15,7 +17,7 @@ name = "{MARKUP}"
 prefixes = ["{A}"]
 sum_pps = 200
 """
-HIDDEN_BUTTONS = """[...document.querySelectorAll('#alerts button')]
+HIDDEN_BUTTONS = """[...document.querySelectorAll('#alerts button, #bans button')]
   .filter(b => b.getBoundingClientRect().right > b.closest('section').getBoundingClientRect().right)
   .map(b => b.textContent)"""
 
@@ -77,6 +79,17 @@ def test_the_page_names_the_victim_and_bans_and_unbans(browser, up, tmp_path):
     eventually(lambda: "is not a prefix" in browser.text("#outcome"))
     browser.submit("#ban-prefix", "198.51.100.9")
     eventually(lambda: "198.51.100.9/32 an operator" in browser.text("#bans"))
+    assert re.search(
+        r"an alert none( 20\S+ \S+){2}.*an operator none 20\S+ \S+ when unbanned", browser.text("#bans"), re.S
+    )
+    browser.submit("#ban-prefix", "198.51.100.0/24")
+    eventually(lambda: "every address in 198.51.100.0/24" in browser.text("#outcome"))
+    assert "/24" not in cluster.run("bans").stdout
+    browser.evaluate("document.querySelector('#outcome button').click()")
+    eventually(lambda: "198.51.100.0/24 an operator" in browser.text("#bans"))
+    # A browser's window cannot be made as narrow as a phone.
+    browser.evaluate("document.body.style.width = '390px'")
+    assert browser.evaluate(HIDDEN_BUTTONS) == []
     browser.evaluate("document.querySelector('#bans button').click()")
     eventually(lambda: "192.0.2.7" not in browser.text("#bans"))
     assert browser.evaluate("document.images.length") == 0

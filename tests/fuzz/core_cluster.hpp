@@ -17,6 +17,24 @@ inline void require(bool holds) {
   }
 }
 
+/// The input of core_frames is a row of these, each followed by a body.
+struct Step {
+  /// Turns to run first.
+  std::uint8_t turns = 0;
+  std::uint8_t from = 0;
+  std::uint8_t to = 0;
+  std::uint8_t signer = 0;
+  /// With kind zero the body is sent as it is.
+  Kind kind{};
+  Topic topic{};
+  Stamp stamp;
+  std::uint16_t size = 0;
+  static void fields(auto& io, auto& m) {
+    io(m.turns, m.from, m.to, m.signer, m.kind, m.topic, m.stamp.epoch, U48(m.stamp.sequence), U48(m.stamp.time_us),
+       m.size);
+  }
+};
+
 /// Starts with one log, and finishes every write at once.
 class InstantDisk final : public Disk {
  public:
@@ -29,6 +47,7 @@ class InstantDisk final : public Disk {
   void next_segment() override {}
   void checkpoint(Buffer /*file*/) override {}
   [[nodiscard]] bool checkpointing() const override { return false; }
+  [[nodiscard]] bool has_lost_files() const override { return false; }
   [[nodiscard]] std::string failure() const override { return {}; }
 
   Buffer file;
@@ -38,18 +57,14 @@ class InstantDisk final : public Disk {
 class Machines {
  public:
   struct Member {
-    Member(const Cluster& cluster, NodeId id) : peer(cluster, id), fast(cluster, id) {}
+    Member(const Cluster& cluster, NodeId id) : peer(cluster, id) {}
     Peer peer;
-    /// It has no way out, since the fast lane has a fuzzer of its own.
-    Peer fast;
-    Signaller signaller{fast.context, {[] { return Ways{}; }}, kStart};
     InstantDisk disk;
-    Buffer spool;
     std::unique_ptr<Machine> machine;
   };
 
   /// A switch, a leaf, three witnesses, and replicas that take all topics, one, and none.
-  /// Witness 0 starts with `file` on its disk, and replica 0 with it as its spool.
+  /// Witness 0 starts with `file` on its disk.
   explicit Machines(Bytes file = {}) {
     cluster.leaves.resize(1);
     cluster.tuning.registers = 6;
@@ -66,10 +81,9 @@ class Machines {
     const std::array<std::optional<std::vector<Topic>>, 3> topics{std::nullopt, {{Topic{1}}}, std::vector<Topic>{}};
     for (std::size_t index = 0; index < topics.size(); ++index) {
       Member& member = members.emplace_back(cluster, replica(index));
-      Writer(member.spool).append(index == 0 ? file : Bytes{});
-      auto machine = std::make_unique<ShardedReplica>(std::array{&member.peer.context}, member.signaller, observer,
-                                                      topics[index], member.spool, now);
+      auto machine = std::make_unique<ShardedReplica>(std::array{&member.peer.context}, observer, topics[index], now);
       machine->add(0, {static_cast<Key>(300 * index), {1500, 1}});
+      replicas.push_back(machine.get());
       member.machine = std::move(machine);
     }
   }
@@ -78,6 +92,9 @@ class Machines {
   void run(unsigned turns, const std::function<void(std::size_t from, std::size_t to, Bytes)>& watch = {}) {
     for (; turns > 0; --turns) {
       now += std::chrono::milliseconds(2);
+      if ((now - kStart) % cluster.tuning.tick == Duration{}) {
+        std::ranges::for_each(replicas, [this](ShardedReplica* replica) { replica->expect_tick(now); });
+      }
       for (std::size_t from = 0; from < members.size(); ++from) {
         members[from].machine->poll(now);
         for (const Datagram& datagram : members[from].peer.take()) {
@@ -98,6 +115,7 @@ class Machines {
 
   Observer observer;
   std::deque<Member> members;
+  std::vector<ShardedReplica*> replicas;
 };
 
 }  // namespace tallycast::rig

@@ -4,29 +4,12 @@
 namespace tallycast {
 namespace {
 
-struct Step {
-  /// Turns to run first.
-  std::uint8_t turns = 0;
-  std::uint8_t from = 0;
-  std::uint8_t to = 0;
-  std::uint8_t signer = 0;
-  /// With kind zero the body is sent as it is.
-  Kind kind{};
-  Topic topic{};
-  Stamp stamp;
-  std::uint16_t size = 0;
-  static void fields(auto& io, auto& m) {
-    io(m.turns, m.from, m.to, m.signer, m.kind, m.topic, m.stamp.epoch, U48(m.stamp.sequence), U48(m.stamp.time_us),
-       m.size);
-  }
-};
-
 void play(Bytes input) {
   rig::Machines machines;
   const auto member = [&](std::size_t index) -> auto& { return machines.members[index % machines.members.size()]; };
   Reader reader(input);
   for (unsigned turns_left = 40; !reader.rest().empty();) {
-    Step step;
+    rig::Step step;
     reader(step);
     const Bytes body = reader.take(std::min({std::size_t{step.size}, reader.rest().size(), kMaxBody}));
     const unsigned turns = std::min<unsigned>(step.turns, turns_left);

@@ -1,4 +1,4 @@
-// Any records, with right checksums or wrong, as a witness's file and as a replica's spool.
+// Any records, with right checksums or wrong, as a witness's file.
 #include "fuzz/core_cluster.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {

@@ -20,33 +20,42 @@ void play(Bytes input) {
   rig::Peer aggregator(cluster, node_id(Role::kAggregator, 0));
   rig::Peer fabric(cluster, rig::kSwitch);
   detect::DetectorOptions options{.rules = {.fallback = {.limit = {1e6}}}, .started = now, .survey = true};
-  options.rules.sums.push_back({{.name = "all", .limit = {1e6}}, {Key{1}, Key{2}}});
+  const detect::Rule all{.name = "all", .limit = {1e6}};
+  options.rules.sums.push_back({all, {Key{1}, Key{2}}});
   detect::Detector detector(options);
+  own.context.host_clock = [] { return HostClock{.synchronised = true}; };
   FastLane lane(own.context, now);
   lane.add_meter(*detector.meter());
   lane.add_listener([&](const RateReport& report, Time at) { detector.on_rates(report, at); });
   lane.set_open(true);
   lane.poll(now);
   const FastHello hello = parse<FastHello>(Frame(own.take().at(0).bytes).body()).value();
-  const FastWelcome welcome{hello.run, hello.sent_ns, kEpoch, kSwitchTime};
+  const FastWelcome welcome{hello.run, hello.asked, kEpoch, {.term = 1, .line = {Time(1us * kSwitchTime)}}};
   lane.receive(rig::kSwitch, fabric.context.send(own.context.self, welcome).bytes(), now);
 
-  const Anchors anchors{Anchor{kEpoch, kSwitchTime}};
+  const Moment made{0, kSwitchTime};
   for (Reader reader(input); !reader.rest().empty();) {
     std::uint8_t wait_ms = 0;
     std::uint8_t size = 0;
     reader(wait_ms, size);
-    Signal signal{.anchors = anchors};
+    Signal signal{.clock = {made}};
     if (wait_ms % 2 == 0) {
       reader(signal.run, signal.tick, signal.rank, signal.cut_share, signal.sums_digest, signal.totals.bytes);
     }
-    signal.block = reader.take(std::min<std::size_t>(size, reader.rest().size()));
-    signal.heads.resize(size % 2, {signal.tick, signal.block});
-    lane.receive(rig::kSwitch,
-                 wait_ms % 2 == 0 ? publisher.frame(signal)
-                                  : aggregator.sign(Kind::kRates, serialize(RatesFrame{anchors, signal.block})),
-                 now);
-    lane.receive(rig::kSwitch, publisher.sign(Kind::kSignal, signal.block), now);
+    const Bytes bytes = reader.take(std::min<std::size_t>(size, reader.rest().size()));
+    signal.slices = {{(kSwitchTime / 5000) - wait_ms, bytes}};
+    signal.heads.resize(size % 2, {signal.tick, signal.slices});
+    lane.receive(
+        rig::kSwitch,
+        wait_ms % 2 == 0 ? publisher.frame(signal) : aggregator.sign(Kind::kRates, serialize(RatesFrame{made, bytes})),
+        now);
+    lane.receive(rig::kSwitch, publisher.sign(Kind::kSignal, bytes), now);
+    FastWelcome odd = welcome;
+    Reader{bytes}(odd.time, odd.host.synchronised);
+    odd.host.offset = odd.time.vouched.time_since_epoch();
+    if (wait_ms % 8 == 7) {
+      lane.receive(rig::kSwitch, fabric.context.send(own.context.self, odd).bytes(), now);
+    }
     lane.poll(now += 1ms * wait_ms);
   }
   NodeStatus status = lane.status(now);

@@ -1,6 +1,7 @@
 set(python python3 -B)
 
 add_test(NAME history.checks COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/test_checks.py)
+add_test(NAME history.library_checks COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/test_library_checks.py)
 
 # Small enough for two cores and sanitizers, where time bounds mean nothing. The counters pass 2^32 at once.
 set(run ${python} ${CMAKE_CURRENT_SOURCE_DIR}/run.py --tallycast $<TARGET_FILE:tallycast> --no-deadlines
@@ -20,3 +21,16 @@ add_test(NAME history.shards COMMAND ${run} --aggregators 1 --shards 2 --leaves 
                                      two_witnesses_down,saved_then_disks_lost,mixture)
 set_tests_properties(history.faults history.links history.detection history.sums history.shards
                      PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 600)
+
+add_executable(history_client embedded/api.cpp embedded/main.cpp)
+tallycast_defaults(history_client)
+target_link_libraries(history_client PRIVATE tallycast::tallycast fmt::fmt)
+# Its threads wake every millisecond and read half a million keys, which is too much for two cores under a sanitizer.
+if(NOT TALLYCAST_SANITIZE)
+  add_test(
+    NAME history.library
+    COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/library.py --tallycast $<TARGET_FILE:tallycast> --client
+            $<TARGET_FILE:history_client> --no-deadlines --replicas 3 --seconds 0 --faults
+            replicas_restarted,two_disks_lost,spray_on_narrow_links)
+  set_tests_properties(history.library PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 600)
+endif()

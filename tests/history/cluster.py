@@ -84,7 +84,7 @@ def waits_since(before: dict[tuple[str, str], float], pids: dict[str, int]) -> d
 def up(options: Namespace, *arguments: object) -> Iterator[list[Node]]:
     """Runs `tallycast up` for the length of the block, and gives the nodes that it lists."""
     folder = options.dir / "cluster"
-    command = [options.tallycast, "up", "--dir", folder, *arguments]
+    command = [options.upgrade_from or options.tallycast, "up", "--dir", folder, *arguments]
     with (options.dir / "up.log").open("a") as log:
         process = subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, stderr=log, text=True)
     try:

@@ -42,12 +42,12 @@ def check_floods(history: History, _: Facts) -> Iterator[Finding]:
         ingress_waits = sorted(wait for node, wait in flood["waits"].items() if node.startswith("replica"))
         # A late tick spreads its counts over a longer span, which can thin a brief flood to under the limit.
         thinned = flood["share"] < 2 and ingress_waits[len(ingress_waits) * 9 // 10] > TICK_S
-        if flood["said"] and at_full_strength(flood["said"]):
+        if flood["said"] and calls_sure(flood["said"], flood["pps"]):
             yield Finding("P9 missed in silence", began, f"{what}: {flood['said']}", "late")
         for answer in flood["late"]:
             delay, wait = flagged_at(answer, flood["key"]) - began, path_wait(flood["waits"], answer["replica"])
             who = f"replica {answer['replica']}, {what}, {wait * 1000:.0f} ms without a core"
-            if delay == math.inf:
+            if delay == math.inf and flood["owed"]:
                 yield Finding("P8 missed", began, who, "starved" if thinned or wait > 0.3 else "late")
             elif delay > DETECT_S and flood["timed"]:
                 kind = "starved" if delay - wait <= DETECT_S else "late"
@@ -130,6 +130,13 @@ def weakened(answer: Event) -> bool:
 
 def sure_pps(answer: Event) -> float:
     return float(((answer["detection"] or {}).get("sure") or {}).get("packets_per_s") or math.inf)
+
+
+def calls_sure(answer: Event, pps: float) -> bool:
+    """A rate that is stated beside a silent ingress is of the other ingresses' traffic."""
+    if at_full_strength(answer):
+        return True
+    return sure_pps(answer) <= pps * 1.001 and "silent_ingress" not in answer["detection"]["causes"]
 
 
 def states_sure_rate(answer: Event) -> bool:

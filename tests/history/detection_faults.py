@@ -7,8 +7,9 @@ from collections.abc import Awaitable, Callable
 
 from cluster import Node
 from deadlines import SAY_SO_S, TOO_LATE_S
-from faults import DISKS, Faults
+from faults import Faults
 from record import ALLOWED_KEY, CONFIRM_S, LINGER_S, host_of
+from strikes import DISKS
 
 STOPPED_S, PERIOD_S = 0.16, 0.26
 BRIEF_STOPS = ((0.02, 0.05), (0.04, 0.1), (0.08, 0.9), (0.16, 1.5))
@@ -35,9 +36,12 @@ class DetectionFaults(Faults):
             self.path_rationed,
             self.ingresses_rationed,
             self.brief_stops,
+            self.single_stops,
             self.steady_loss,
             self.queued_uplinks,
             self.sampled,
+            self.wandering_crowd,
+            self.backlogs,
             self.attacks,
             self.attack_under_faults,
             self.long_overload,
@@ -174,6 +178,24 @@ class DetectionFaults(Faults):
                 await self.probes.flood_at_sure_rate(during, period_s=period_s)
         await self.probes.await_recovery(self.name)
 
+    async def single_stops(self) -> None:
+        """A flood passes as one hop stops for about as long as signals count. It is flagged, or no rate is sure."""
+        cluster, probes = self.cluster, self.probes
+        await probes.traffic.ask("set_crowd", False)
+        for nodes in filter(None, (cluster.replicas, cluster.switches, cluster.aggregators, cluster.nodes)):
+            for stopped_s in (0.45, 0.62, 0.8):
+                await cluster.pause(nodes)
+                during, ended = f"{self.name}, {len(nodes)} from {nodes[0].name}, {stopped_s} s", self.wake(
+                    nodes, stopped_s
+                )
+                await probes.flood(during, cluster.replicas, 1.15, 30, ended, timed=False, owed=False)
+                await probes.await_recovery(during)
+        await probes.resume()
+
+    async def wake(self, nodes: list[Node], after_s: float) -> None:
+        await asyncio.sleep(after_s)
+        await self.cluster.start(nodes)
+
     async def steady_loss(self) -> None:
         cluster = self.cluster
         for percent in (2, 15, 40):
@@ -212,6 +234,17 @@ class DetectionFaults(Faults):
         await self.attack({VICTIM: 10, 2: 0.9}, 500, sampling=1000)
         await probes.resume()
         await probes.await_recovery(self.name)
+
+    async def wandering_crowd(self) -> None:
+        for turn_slots in (3, 11, 37, 160):
+            await self.probes.traffic.ask("wander", 1000, turn_slots, range(0), 1)
+        await asyncio.gather(*map(self.clients.read_alerts, self.cluster.replicas))
+
+    async def backlogs(self) -> None:
+        """A queue forms between the exporters and their ingresses, and drains at two to ten times the usual rate."""
+        for turn_slots, held_slots, speed in ((9999, 25, 10), (9999, 300, 2), (1, 120, 4), (53, 500, 10), (1, 1200, 5)):
+            await self.probes.traffic.ask("wander", held_slots + 900, turn_slots, range(300, 300 + held_slots), speed)
+        await asyncio.gather(*map(self.clients.read_alerts, self.cluster.replicas))
 
     async def attack(
         self, shares: dict[int, float], slots: int, fault: Awaitable[object] | None = None, sampling: int = 1

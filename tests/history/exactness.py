@@ -86,25 +86,10 @@ class Pool:
         return bool(sums >> total & 1)
 
 
-class Facts:
-    """What was published, and when each node was certainly dead or paused."""
+class Downtimes:
+    """When each node was certainly dead or paused."""
 
     def __init__(self, history: History) -> None:
-        self.setup = next(iter(history("setup")))
-        self.ledgers: dict[int, Ledger] = {}
-        latest: dict[int, int] = {}
-        shared: dict[int, list[tuple[Event, int]]] = defaultdict(list)
-        for call in history("publish"):
-            if call["key"] not in self.ledgers:
-                self.ledgers[call["key"]] = Ledger(call["replica"], earlier=latest.get(call["replica"]))
-                self.ledgers[twin_of(call["key"])] = self.ledgers[call["key"]]
-                latest[call["replica"]] = call["key"]
-            if call["status"] in (200, *UNKNOWN):
-                self.ledgers[call["key"]].add(call)
-                for key, packets in call["shared"]:
-                    shared[key].append((call, packets))
-        settle_times = [settle["t"] for settle in history("settle")]
-        self.pools = [Pool(shared[key], settle_times) for key in range(CROWD_KEY)]
         self.started = {(e["node"], e["life"]): e["t"] for e in history("node") if e["action"] == "start"}
         self.down: dict[str, list[Span]] = {node: [] for node, _ in self.started}
         since: dict[str, float] = {}
@@ -126,6 +111,28 @@ class Facts:
         """For each node of the role, in the order of their ids."""
         count = sum(node.startswith(role) for node in self.down)
         return [self.down_until(f"{role} {number}", t0) > t1 for number in range(count)]
+
+
+class Facts(Downtimes):
+    """What was published."""
+
+    def __init__(self, history: History) -> None:
+        super().__init__(history)
+        self.setup = next(iter(history("setup")))
+        self.ledgers: dict[int, Ledger] = {}
+        latest: dict[int, int] = {}
+        shared: dict[int, list[tuple[Event, int]]] = defaultdict(list)
+        for call in history("publish"):
+            if call["key"] not in self.ledgers:
+                self.ledgers[call["key"]] = Ledger(call["replica"], earlier=latest.get(call["replica"]))
+                self.ledgers[twin_of(call["key"])] = self.ledgers[call["key"]]
+                latest[call["replica"]] = call["key"]
+            if call["status"] in (200, *UNKNOWN):
+                self.ledgers[call["key"]].add(call)
+                for key, packets in call["shared"]:
+                    shared[key].append((call, packets))
+        settle_times = [settle["t"] for settle in history("settle")]
+        self.pools = [Pool(shared[key], settle_times) for key in range(CROWD_KEY)]
 
     def saved_before(self, key: int, t: float) -> int:
         if key < CROWD_KEY:
@@ -183,8 +190,8 @@ def check_labels(facts: Facts, read: Event) -> Iterator[tuple[str, str]]:
         return
     if read["age_ms"] is None or not 0 <= read["age_ms"] <= FRESH_MS:
         yield "P4 label", f"fresh at age {read['age_ms']} ms"
-    if 2 * len(read["silent"]) > sum(node.startswith("replica") for node in facts.down):
-        yield "P4 label", "fresh with most publishers silent"
+    if 2 * len({*read["silent"], *read["holding"]}) > sum(node.startswith("replica") for node in facts.down):
+        yield "P4 label", f"fresh with {read['silent']} silent and {read['holding']} holding counts back"
 
 
 class Highest:
@@ -309,10 +316,14 @@ def check_sprays(history: History, _: Facts) -> Iterator[Finding]:
                 yield Finding("P4 holding", poll["t0"], evidence)
 
 
-def check_processes(history: History, facts: Facts) -> Iterator[Finding]:
+def check_crashes(history: History) -> Iterator[Finding]:
     for event in history("node"):
         stopped_badly = event["action"] == "stop" and event["code"] not in (0, 1, -event["signal"])
         if event["action"] in ("crash", "stuck") or stopped_badly:
             yield Finding("stays up", event["t"], str(event))
+
+
+def check_processes(history: History, facts: Facts) -> Iterator[Finding]:
+    yield from check_crashes(history)
     if not list(history("end")) or not any(ledger.saved_at for ledger in facts.ledgers.values()):
         yield Finding("makes progress", max(facts.started.values()), "the run did not finish, or saved nothing")

@@ -1,26 +1,21 @@
 """The faults. Each stays within what the promises cover, and is undone before the next one."""
 
 import asyncio
-import random
 import signal
 import time
 from collections.abc import Awaitable, Callable
 
-from cluster import ASKS_FOR_LIFE, Node, replace_folder
+from cluster import ASKS_FOR_LIFE, Node
 from deadlines import SAY_SO_S
 from probes import Probes
-
-DISKS = ("kept", "old", "empty")
-WAYS_DOWN = ("killed", "killed", "paused", "cut off")
+from strikes import DISKS, WAYS_DOWN, Strikes
 
 
-class Faults:
+class Faults(Strikes):
     def __init__(self, probes: Probes, seed: int) -> None:
+        super().__init__(probes.cluster, seed)
         self.probes = probes
         self.clients = probes.clients
-        self.cluster = probes.cluster
-        self.random = random.Random(seed)
-        self.survivors: list[Node] = []  # Paused instead of killed, so that a leak has time to show.
         self.name = ""
 
     def catalogue(self) -> dict[str, Callable[[], Awaitable[None]]]:
@@ -40,6 +35,8 @@ class Faults:
             self.rollups_overtake_reads,
             self.everything_killed,
             self.saved_then_disks_lost,
+            self.two_disks_lost,
+            self.folders_emptied,
             self.witness_disks_in_turn,
             self.replicas_restarted,
             self.replica_paused,
@@ -80,46 +77,11 @@ class Faults:
         await self.probes.settle(during, self.cluster.replicas)
         await self.probes.resume()
 
-    async def hold(self, most_s: float) -> None:
-        await asyncio.sleep(self.random.uniform(most_s / 5, most_s))
-
     def some_replicas(self) -> list[Node]:
         replicas = self.cluster.replicas
         chosen = self.random.sample(replicas, self.random.randint(1, max(1, len(replicas) // 4)))
         self.clients.watched = chosen[:3]
         return chosen
-
-    def some_shard(self) -> int:
-        return self.random.randrange(self.cluster.shards)
-
-    def shuffled(self, nodes: list[Node], shard: int | None = None) -> list[Node]:
-        """The witnesses or the aggregators of one shard."""
-        chosen = self.cluster.in_shard(nodes, self.some_shard() if shard is None else shard)
-        return self.random.sample(chosen, len(chosen))
-
-    def one_witness_of_each_shard(self) -> list[Node]:
-        return [self.shuffled(self.cluster.witnesses, shard)[0] for shard in range(self.cluster.shards)]
-
-    async def kill(self, nodes: list[Node], disk: str = "kept", how: signal.Signals = signal.SIGKILL) -> None:
-        doomed = [node for node in nodes if node not in self.survivors]
-        await asyncio.gather(self.cluster.stop(doomed, how), self.cluster.pause([n for n in nodes if n not in doomed]))
-        await self.change_disks(doomed, disk)
-
-    async def change_disks(self, nodes: list[Node], disk: str) -> None:
-        for node in nodes:
-            keep_copy = self.random.random() < 0.3
-            if node.process:
-                continue
-            if disk != "kept":
-                await asyncio.to_thread(replace_folder, node.data, node.backup if disk == "old" else None)
-                self.cluster.note(node, f"{disk} disk")
-            elif keep_copy:
-                await asyncio.to_thread(replace_folder, node.backup, node.data)
-
-    async def isolate(self, nodes: list[Node]) -> None:
-        others = [node for node in self.cluster.nodes if node not in nodes]
-        await self.cluster.cut(nodes, others)
-        await self.cluster.cut(others, nodes)
 
     async def police(self, nodes: list[Node]) -> None:
         """The link to each carries only a part of a spray."""
@@ -127,13 +89,6 @@ class Faults:
         rate = round(self.probes.spray_rate / cluster.shards / 1000) + 60 * len(cluster.replicas)
         for node in nodes:
             await cluster.cut(cluster.nodes, [node], f"limit rate over {rate} kbytes/second")
-
-    async def take_down(self, nodes: list[Node], disk: str = "kept", how: str = "") -> None:
-        how = how or self.random.choice(WAYS_DOWN)
-        if how == "killed":
-            await self.kill(nodes, disk)
-        else:
-            await (self.cluster.pause if how == "paused" else self.isolate)(nodes)
 
     async def flood_without(self, nodes: list[Node], disk: str = "kept") -> None:
         how = self.random.choice(WAYS_DOWN)

@@ -11,7 +11,18 @@ from typing import Any
 
 from clients import Clients
 from cluster import Node
-from deadlines import DETECT_S, END_S, SAY_SO_S, agreed, at_full_strength, flagged_at, recovered, sure_pps
+from deadlines import (
+    DETECT_S,
+    END_S,
+    SAY_SO_S,
+    TOO_LATE_S,
+    agreed,
+    at_full_strength,
+    calls_sure,
+    flagged_at,
+    recovered,
+    sure_pps,
+)
 from record import CROWD_KEY, FIRST_FLOOD_KEY, Event, shard_of, twin_of
 from traffic import COUNTED_KEYS, SLOT_S, Scheduling, Sender, Worker, limit_pps
 
@@ -87,27 +98,47 @@ class Probes:
         fault: Awaitable[object] | None = None,
         timed: bool = True,
         ingresses: list[Node] | None = None,
+        owed: bool = True,
         **options: Any,
     ) -> None:
         """Floods a new key evenly through `replicas`, and asks each for its alerts. `fault` strikes as it begins.
 
-        One that is not `timed` must still be flagged, but may take longer than 50 ms. The options are those of `send`.
+        One that is not `timed` must still be flagged, but may take longer than 50 ms. One that is not `owed` may be
+        missed if the replica says so. The options are those of `send`.
         """
         sending = await self.send(ingresses or replicas, {1: share}, slots, **options)
         key = self.flooded[-1]
         await asyncio.gather(asyncio.sleep(0.05), fault or asyncio.sleep(0))
         early = await asyncio.gather(*(self.clients.read_alerts(node, key) for node in replicas[:3]))
         sent = await sending
-        await asyncio.sleep(0.25 if timed else 1)
-        late = await asyncio.gather(*(self.clients.read_alerts(node, key) for node in replicas))
-        missed = [node for node, answer in zip(replicas, late) if flagged_at(answer, key) == math.inf]
-        said = await self.await_warning(missed[0], sent["slots"][0]) if missed else None
+        await asyncio.sleep(0.25)
+        late, missed = await self.ask_for_flags(replicas, key)
+        pps = share * limit_pps(len(self.cluster.replicas))
+        said = await self.await_warning(missed[0], sent["slots"][0], pps) if missed else None
+        if missed:  # It may only have been late.
+            await asyncio.sleep(sent["slots"][-1] + TOO_LATE_S - time.monotonic())
+            late, missed = await self.ask_for_flags(replicas, key)
+            said = said if said and any(node.id == said["replica"] for node in missed) else None
         self.cluster.recorder.add(
-            "flood", **sent, during=during, share=share, timed=timed, early=early, late=late, said=said
+            "flood",
+            **sent,
+            during=during,
+            share=share,
+            pps=pps,
+            timed=timed,
+            owed=owed,
+            early=early,
+            late=late,
+            said=said,
         )
 
-    async def await_warning(self, node: Node, since: float) -> Event:
-        while at_full_strength(answer := await self.clients.read_detection(node)) and answer["t0"] < since + SAY_SO_S:
+    async def ask_for_flags(self, replicas: list[Node], key: int) -> tuple[list[Event], list[Node]]:
+        """Gives their answers, and those that have not flagged the key."""
+        answers = await asyncio.gather(*(self.clients.read_alerts(node, key) for node in replicas))
+        return answers, [node for node, answer in zip(replicas, answers) if flagged_at(answer, key) == math.inf]
+
+    async def await_warning(self, node: Node, since: float, pps: float) -> Event:
+        while calls_sure(answer := await self.clients.read_detection(node), pps) and answer["t0"] < since + SAY_SO_S:
             await asyncio.sleep(0.1)
         return answer
 

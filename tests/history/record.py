@@ -10,13 +10,14 @@ from typing import Any, TextIO
 Event = dict[str, Any]
 History = Callable[[str], Iterable[Event]]  # The events of one kind, in the order in which they ended.
 
-VERSION = 5
+VERSION = 7
 
 # Keys are numbered, and each stands for one /29. Floods and then ledgers follow these.
 TOPICS = 16
 SHARED_KEY = 0
 WIDE_KEYS = range(1, 257)
 CROWD_KEY = WIDE_KEYS.stop
+WANDERING_KEY = CROWD_KEY + 2
 SPRAY_KEYS = range(2048, 34048)
 FIRST_FLOOD_KEY = SPRAY_KEYS.stop
 MOST_KEYS = 1 << 17

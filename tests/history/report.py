@@ -33,8 +33,10 @@ PERIODS = 6
 
 
 def find(history: History) -> list[Finding]:
+    """What an older release did before an upgrade is not judged, but all that it saved is owed."""
     facts = Facts(history)
-    return [finding for check in CHECKS for finding in check(history, facts)]
+    since = max((fault["t0"] for fault in history("fault") if fault["name"] == "upgrade"), default=-math.inf)
+    return [finding for check in CHECKS for finding in check(history, facts) if finding.t >= since]
 
 
 def spread_ms(seconds: list[float]) -> str:
@@ -122,14 +124,11 @@ def print_trends(history: History, began: float) -> None:
     print(f"cores used by the nodes: {sum(cpu.values()) / length:.1f}")
 
 
-def report(history: History, no_deadlines: bool) -> int:
+def print_findings(history: History, found: list[Finding], no_deadlines: bool) -> int:
     """Gives the exit status."""
-    began = next(iter(history("setup")))["t"]
-    print_coverage(history)
-    print_trends(history, began)
     faults = list(history("fault"))
     groups: dict[tuple[str, str], list[Finding]] = defaultdict(list)
-    for finding in find(history):
+    for finding in found:
         groups[finding.kind, finding.check].append(finding)
     for (kind, check), findings in sorted(groups.items()):
         print(f"{kind.upper()}: {check}, {len(findings)} times")
@@ -140,3 +139,11 @@ def report(history: History, no_deadlines: bool) -> int:
     failed = any(kind == "breach" or (kind == "late" and not no_deadlines) for kind, _ in groups)
     print("FAILED" if failed else "PASSED")
     return int(failed)
+
+
+def report(history: History, no_deadlines: bool) -> int:
+    """Gives the exit status."""
+    began = next(iter(history("setup")))["t"]
+    print_coverage(history)
+    print_trends(history, began)
+    return print_findings(history, find(history), no_deadlines)

@@ -33,6 +33,7 @@ def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     add = parser.add_argument
     add("--tallycast", type=Path, default=Path("build/release/tallycast"), help="the program")
+    add("--upgrade-from", type=Path, metavar="PROGRAM", help="an older release, which makes and first runs the cluster")
     add("--dir", type=Path, help="a new folder to keep the run in; otherwise a temporary one, kept after a breach")
     add("--check", type=Path, metavar="DIR", help="only check the run that was kept there")
     add("--seed", type=int, default=1, help="chooses the faults")
@@ -84,6 +85,21 @@ async def inject(options: argparse.Namespace, faults: Faults) -> None:
         required -= 1
 
 
+async def upgrade(options: argparse.Namespace, faults: Faults) -> None:
+    """The older release leaves several lives, checkpoints and old copies. Then all is stopped, and started anew."""
+    for name in ("replicas_restarted", "spray", "witness_disks_in_turn", "everything_killed"):
+        await faults.run(name)
+    cluster = faults.cluster
+    await faults.settle("before the upgrade")
+    for nodes in (cluster.replicas, cluster.nodes):
+        await cluster.stop(nodes, signal.SIGTERM)
+    for node in cluster.nodes:
+        node.argv[0] = options.tallycast
+    cluster.recorder.add("fault", name="upgrade", t0=time.monotonic(), t1=time.monotonic())
+    await faults.restore()
+    await faults.settle("after the upgrade")
+
+
 async def exercise(options: argparse.Namespace, clients: Clients) -> None:
     cluster = clients.cluster
     probes = Probes(clients, options.spray)
@@ -100,6 +116,8 @@ async def exercise(options: argparse.Namespace, clients: Clients) -> None:
         tasks += [group.create_task(clients.read_bans_forever(node)) for node in cluster.replicas[:4]]
         await probes.resume()
         await faults.run("calm")
+        if options.upgrade_from:
+            await upgrade(options, faults)
         await inject(options, faults)
         await faults.run("calm")
         await probes.await_recovery("the end")

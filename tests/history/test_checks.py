@@ -46,7 +46,8 @@ def wide(packets: int) -> list[list[int]]:
 def read(t: float, old: tuple[int, int], new: tuple[int, int] = (0, 0), **more: Any) -> Event:
     calls = old[1] + new[1]
     totals = [[SHARED_KEY, 100 * calls, calls], [OLD, *old], [NEW, *new]]
-    label = {"fresh": True, "age_ms": 5, "silent": [], "stale_shards": [], "require_fresh": False, "local": False}
+    label = {"fresh": True, "age_ms": 5, "require_fresh": False, "local": False}
+    label |= {"silent": [], "holding": [], "stale_shards": []}
     return {"replica": 1, "life": 1, "t0": t, "t1": t + 0.001, "status": 200, "totals": totals, **label, **more}
 
 
@@ -69,6 +70,10 @@ def detection(*causes: str, state: str = "", **more: Any) -> Event:
     return {"replica": 1, "fresh": not causes, "active": 0, **metrics, **said, **more}
 
 
+def sure_from(pps: int) -> Event:
+    return {"detection": {"state": "weakened", "causes": ["cuts"], "sure": {"packets_per_s": pps}}}
+
+
 def bans(t: float, host: int) -> Event:
     return {"replica": 1, "t0": t, "t1": t + 0.001, "prefixes": [host_of(ATTACKED, host)]}
 
@@ -84,7 +89,9 @@ def right_history() -> Events:
         "key": FIRST_FLOOD_KEY,
         "during": "calm",
         "share": 2,
+        "pps": 2000,
         "timed": True,
+        "owed": True,
         "said": None,
         "dropped": 0,
         "waits": idle,
@@ -202,6 +209,7 @@ CASES: dict[str, tuple[str, list[Callable[[Events], None]]]] = {
     "an old answer is called fresh": ("breach P4 label", [change("read", age_ms=21)]),
     "require=fresh is ignored": ("breach P4 label", [change("read", require_fresh=True, **STALE)]),
     "fresh with everyone silent": ("breach P4 label", [change("read", silent=[0, 1])]),
+    "fresh with most silent or holding": ("breach P4 label", [change("read", silent=[0], holding=[1])]),
     "a stale shard is named": ("", [SHARDS, change("read", stale_shards=[0], **STALE)]),
     "no stale shard is named": ("breach P4 label", [SHARDS, change("read", **STALE)]),
     "a shard that was not read is named": ("breach P4 label", [SHARDS, change("read", stale_shards=[1], **STALE)]),
@@ -228,6 +236,8 @@ CASES: dict[str, tuple[str, list[Callable[[Events], None]]]] = {
     "a brief one, with cores to spare": ("late P8 missed", [BRIEF_MISS]),
     "one that the kernel dropped": ("", [BRIEF_MISS, change("flood", dropped=1)]),
     "it is missed in silence": ("late P9 missed in silence", [change("flood", said=detection())]),
+    "it is missed above the sure rate": ("late P9 missed in silence", [change("flood", said=sure_from(1500))]),
+    "it is missed below it": ("", [change("flood", said=sure_from(2500))]),
     "it is missed with a warning": ("", [change("flood", said=detection("cuts"))]),
     "old traffic is flagged": ("breach P8 old traffic", [add("alerts", alerts(22, 21.1))]),
     "it is dated inside a pause": ("breach P8 old traffic", [paused(19, 21.5, "replica 1")]),

@@ -1,6 +1,7 @@
 """Crowds, floods and sprays, sent as sFlow from processes of their own, where clients cannot disturb their pace."""
 
 import asyncio
+import collections
 import contextlib
 import itertools
 import math
@@ -16,7 +17,7 @@ from multiprocessing.connection import Connection
 from typing import Any
 
 from cluster import FIRST_SFLOW_PORT, run_queue_seconds, waits_since
-from record import CROWD_KEY, PACKET_BYTES, SPRAY_KEYS, Event, address_of
+from record import CROWD_KEY, PACKET_BYTES, SPRAY_KEYS, WANDERING_KEY, Event, address_of
 
 SLOT_S = 0.001
 PACKETS_AT_LIMIT = 20  # In each datagram of a flood.
@@ -50,6 +51,21 @@ def datagram(addresses: Sequence[int], sampling: int = 1) -> bytes:
     """One sample for each address. With no sequence number and no uptime, no datagram is taken for a duplicate."""
     samples = b"".join(sample(address, sampling) for address in addresses)
     return struct.pack("!7I", 5, 1, 0x7F000001, 0, 0, 0, len(addresses)) + samples
+
+
+class Exporter:
+    """Unlike `datagram`, it numbers its datagrams and samples, and gives its uptime in milliseconds."""
+
+    def __init__(self, agent: int) -> None:
+        self.agent = agent
+        self.datagrams = self.samples = 0
+
+    def datagram(self, address: int, count: int) -> bytes:
+        plain, numbers = sample(address, 1), range(self.samples + 1, self.samples + count + 1)
+        self.datagrams, self.samples = self.datagrams + 1, numbers[-1]
+        samples = b"".join(plain[:8] + struct.pack("!4I", number, 1, 1, number) + plain[24:] for number in numbers)
+        uptime = (int(time.monotonic() * 1000) + self.agent * 7919) % 2**32
+        return struct.pack("!7I", 5, 1, self.agent, 0, self.datagrams, uptime, count) + samples
 
 
 class Flow:
@@ -94,6 +110,7 @@ class Sender:
         self.batches_per_slot = 0
         self.sprayed: list[tuple[float, int]] = []
         self.random = random.Random(0)
+        self.exporters = [Exporter(0x7F000100 + replica) for replica in self.replicas]
         with contextlib.suppress(PermissionError):  # Or on a busy machine, few floods would be on pace.
             os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
 
@@ -129,6 +146,17 @@ class Sender:
             times.append(time.monotonic())
             self.send(flow.slot())
         return {"slots": times, "packets": flow.packets}
+
+    def wander(self, slots: int, turn_slots: int, held: range, speed: int) -> None:
+        """A second crowd, which goes to one ingress after another. It waits during the `held` slots, and catches up."""
+        queue = collections.deque[tuple[bytes, int]]()
+        for slot in itertools.takewhile(lambda slot: slot < slots or queue, itertools.count()):
+            self.next_slot()
+            ingress = slot // turn_slots % len(self.replicas)
+            for _ in range(self.count * (slot < slots)):
+                samples = round(CROWD_SHARE * PACKETS_AT_LIMIT)
+                queue.append((self.exporters[ingress].datagram(address_of(WANDERING_KEY) | 1, samples), ingress))
+            self.send(queue.popleft() for _ in range(min(len(queue), self.count * speed * (slot not in held))))
 
 
 class Scheduling:

@@ -36,6 +36,14 @@ case $1 in
     read -ra flags < <(PKG_CONFIG_PATH=$(find "$work/prefix" -name pkgconfig) pkg-config --cflags --libs tallycast)
     cc -std=c11 -Wall -Wextra -Wpedantic -Werror examples/count_packets.c -o out/count_packets "${flags[@]}"
     "$here/run_examples.sh" out
+    # The same example from a CMake project in C alone, with each of the two libraries.
+    cmake -S "$here/c_alone" -B c_alone -G Ninja -DCMAKE_PREFIX_PATH="$work/prefix"
+    cmake --build c_alone
+    for kind in static shared; do
+      cp "c_alone/$kind" out/count_packets
+      "$here/run_examples.sh" out
+    done
+    python3 "$here/load_library.py" "$(find "$work/prefix" -name libtallycast.so.0)" examples/cluster.toml
     ;;
   fetch_content)
     cmake -S "$here/embedded" -B out -G Ninja

@@ -1,5 +1,6 @@
-// Catching up by a snapshot while the node is busy.
-#include "sim/script.hpp"
+// Catching up while the node is busy, far away or behind a narrow link.
+#include "sim/sums_script.hpp"
+#include "sim/world/distance.hpp"
 
 namespace tallycast::sim {
 namespace {
@@ -20,6 +21,68 @@ TEST(CatchingUp, ABackloggedReplicaFinishesASnapshotWhoseLastPageIsLost) {
   const std::uint64_t before = sim.metrics(kR1).snapshots_installed;
   sim.hosts.process(kR1).set_backlogged(true);
   EXPECT_TRUE(sim.run_until([&] { return sim.metrics(kR1).snapshots_installed > before; }, 5s));
+}
+
+/// Returns how many snapshots or whole rollups the node installed on the way.
+std::uint64_t recover_from(const Setback& setback) {
+  Simulation sim(plan_for(setback, 1));
+  DistanceRun(sim, setback).run();
+  return sim.hosts.process(setback.node).metrics().snapshots_installed;
+}
+
+TEST(CatchingUp, OneSnapshotIsEnoughAtAnyDistanceWhenTrafficHasStopped) {
+  for (const Duration round_trip : {200ms, 280ms, 400ms, 500ms}) {
+    EXPECT_EQ(recover_from({.round_trip = round_trip, .absence = 5s, .quiet = true, .keys = 2000}), 1)
+        << to_ms(round_trip);
+  }
+}
+
+struct Taker {
+  NodeId node;
+  Takes takes;
+};
+
+class FarAndNarrow : public testing::TestWithParam<std::tuple<Taker, int>> {};
+
+// The totals are several times what any node's ring or room for early updates holds.
+TEST_P(FarAndNarrow, ARestartedNodeCatchesUpAtOnceWhileTrafficGoesOn) {
+  const auto& [taker, round_trip_ms] = GetParam();
+  EXPECT_EQ(recover_from({.node = taker.node,
+                          .takes = taker.takes,
+                          .round_trip = round_trip_ms * 1ms,
+                          .link = 1.5,
+                          .restarts = true,
+                          .keys = 200'000}),
+            1);
+}
+
+INSTANTIATE_TEST_SUITE_P(CatchingUp, FarAndNarrow,
+                         testing::Combine(testing::Values(Taker{kR1, Takes::kUpdates}, Taker{kR1, Takes::kSums},
+                                                          Taker{kW2, Takes::kUpdates}, Taker{kA1, Takes::kSums}),
+                                          testing::Values(0, 500)));
+
+// Its new life is in no snapshot yet, and waits for the end of the last, which is.
+TEST(CatchingUp, AReplicaKeepsItsOwnNewUpdatesWhileASlowSnapshotComes) {
+  EXPECT_EQ(recover_from({.link = 1.5, .restarts = true, .keys = 500'000}), 1);
+}
+
+TEST(CatchingUp, AnAggregatorWhoseEchoesAreLostResendsFewPages) {
+  Plan plan = small_plan(3);
+  plan.cluster.variables[0].keys = 200'000;
+  plan.inspections_per_read = 100;
+  SumsScript sim(with_sums(busy(std::move(plan), 2000), 1));
+  std::size_t pages = 0;
+  sim.fabric.drop([&](const Packet& packet) {
+    pages += packet.from == kA0 && is_fabric(packet.to) && packet.frame().kind() == Kind::kRollup ? 1 : 0;
+    return false;
+  });
+  sim.run_for(8 * sums::kRollupInterval);
+  const std::size_t healthy = std::exchange(pages, 0);
+  sim.fabric.drop(to({kA0}) & of_kind({Kind::kEcho}) & [&](const Packet&) { return sim.world.dice.chance(0.6); });
+  sim.run_for(8 * sums::kRollupInterval);
+  EXPECT_LT(pages, healthy * 3 / 2);
+  EXPECT_TRUE(sim.hosts.process(kR0).audit()->has_all_saved(sim.world.now() - 2s));
+  sim.finish();
 }
 
 }  // namespace

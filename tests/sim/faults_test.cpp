@@ -552,15 +552,6 @@ TEST(Faults, AnOrphanThatOneSubscriberHasReachesEveryone) {
   EXPECT_EQ(sim.total(kR2), kCounts);
 }
 
-TEST(Faults, ASpoolBringsBackWhatNeverLeft) {
-  Script sim(small_plan(2));
-  sim.fabric.drop(counts());
-  sim.publish(kR0);
-  sim.crash(kR0, Fate::kKept);
-  sim.finish();
-  EXPECT_EQ(sim.total(kR1), kCounts);
-}
-
 TEST(Faults, EarlierLivesStayOutOfTheWitnessesRoutineMessages) {
   Script sim(busy(small_plan(2), 5));
   for (int restarts = 0; restarts < 100; ++restarts) {

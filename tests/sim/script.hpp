@@ -42,7 +42,7 @@ inline Match of_kind(std::set<Kind> kinds) {
 /// Every way in which the counts in an update can travel.
 inline Match counts() { return of_kind({Kind::kUpdate, Kind::kRepair, Kind::kSnapshotPage}); }
 inline Match signals() { return of_kind({Kind::kSignal}); }
-inline Match reports() { return of_kind({Kind::kRates, Kind::kRatesAgain}); }
+inline Match reports() { return of_kind({Kind::kRates, Kind::kRatesAgain, Kind::kRatesLater}); }
 /// Multicast or repaired. With a life, only that life's.
 inline Match updates_of(NodeId publisher, std::optional<Life> life = {}) {
   return [=](const Packet& packet) {

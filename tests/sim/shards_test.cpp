@@ -77,6 +77,10 @@ class ShardedWorld final : private Observer {
         count(replica);
         read(replica);
       }
+      if (now_ >= tick_due_) {
+        std::ranges::for_each(replicas_, [this](ShardedReplica* replica) { replica->expect_tick(now_); });
+        tick_due_ = now_ + cluster_.tuning.tick;
+      }
       for (Member& member : members_) {
         member.machine->poll(now_);
         if (member.sums != nullptr) {
@@ -93,8 +97,10 @@ class ShardedWorld final : private Observer {
     for (ShardedReplica* const replica : replicas_) {
       EXPECT_TRUE(replica->drained());
       for (std::uint32_t key = 0; key < kKeys; ++key) {
-        const auto own = replica->read_own(0, std::array{Key{key}}, now_);
-        ASSERT_EQ(own.value_or(ShardedReplica::OwnTotals{}).totals, (std::vector{Counts{taken_[key], taken_[key]}}));
+        Counts total;
+        ShardSet shards;
+        ASSERT_TRUE(replica->read_own(0, std::array{Key{key}}, {&total, 1}, shards));
+        ASSERT_EQ(total, (Counts{taken_[key], taken_[key]}));
       }
     }
   }
@@ -122,12 +128,7 @@ class ShardedWorld final : private Observer {
       Observer& host = *this;
       std::vector<Context*> contexts;
       std::ranges::transform(member.contexts, std::back_inserter(contexts), [](Context& one) { return &one; });
-      // Its signals have no switch to go through.
-      auto& signaller =
-          member.make<Signaller>(member.make<Context>(fast_view(cluster_), first.self, member.wire, Seed{}),
-                                 Signaller::Host{[] { return Ways{}; }}, now_);
-      member.machine = replicas_.emplace_back(
-          &member.make<ShardedReplica>(contexts, signaller, host, std::nullopt, std::span<std::uint8_t>{}, now_));
+      member.machine = replicas_.emplace_back(&member.make<ShardedReplica>(contexts, host, std::nullopt, now_));
     } else {
       auto& all = member.make<Multiplexer>();
       for (Context& context : member.contexts) {
@@ -177,8 +178,10 @@ class ShardedWorld final : private Observer {
     const std::array keys = draw_keys();
     Calls* const calls = &calls_for(replica, keys);
     if (!replica.takes_sums()) {
-      const auto own = replica.read_own(0, keys, now_).value_or(ShardedReplica::OwnTotals{});
-      judge(keys, own.totals, own.freshness, *calls);
+      std::vector<Counts> totals(keys.size());
+      ShardSet shards;
+      totals.resize(replica.read_own(0, keys, totals, shards) ? keys.size() : 0);
+      judge(keys, totals, replica.freshness(shards, now_), *calls);
       return;
     }
     const auto done = [this, keys, calls](const std::optional<WholeAnswer>& answer) {
@@ -214,6 +217,7 @@ class ShardedWorld final : private Observer {
   rig::Random random_;
   double loss_;
   Time now_ = rig::kStart;
+  Time tick_due_ = now_;
   std::deque<Member> members_;
   std::vector<ShardedReplica*> replicas_;
   /// By key: how many packets the replicas have taken, and when each was saved.

@@ -1,13 +1,10 @@
 // For each rule of the fast lane that looks optional, the faults that need it. The mutants folder takes the rules away.
 // The simulator itself fails a run that misses a flood, flags an innocent key, or flags late.
-#include <map>
-
-#include "sim/sums_script.hpp"
+#include "sim/watched.hpp"
 
 namespace tallycast::sim {
 namespace {
 
-constexpr Key kVictim{1};
 /// What the limit allows in one tick.
 constexpr std::uint64_t kTickAtLimit = 1'250'000;
 
@@ -22,50 +19,6 @@ Plan plan_for(std::size_t replicas, std::uint8_t shards = 1) {
   plan.cluster.aggregators.resize(plan.seed % 2 == 1 ? 2 * shards : 0);
   return plan;
 }
-
-/// A cluster that owes flags.
-class Watched : public Script {
- public:
-  explicit Watched(Plan plan) : Script(std::move(plan)) {
-    run_for(400ms);
-    service.trust_all(world.now());
-    service.overloaded = true;
-  }
-
-  [[nodiscard]] std::vector<NodeId> meters() const {
-    return hosts.nodes(world.plan.cluster.aggregators.empty() ? Role::kReplica : Role::kAggregator);
-  }
-
-  /// The weakest flood that is promised a flag, through every ingress.
-  void expect_flags(Key key = kVictim) {
-    const std::uint64_t before = service.figures.flags;
-    flood(key, 1.15, 30ms, world.plan.topics.size());
-    run_for(60ms);
-    EXPECT_GT(service.figures.flags, before);
-  }
-
-  void flood_through(NodeId replica, Key key, double strength, Duration length) {
-    flood(key, 0, 0ms, 1);
-    bench::Attack attack = world.attacks.back();
-    attack.end = attack.begin + length;
-    attack.strength = strength;
-    attack.bytes_per_s = bench::gbps_to_bytes_per_s(world.plan.threshold_gbps) * strength;
-    while (!attack.enters_by(index_of(replica))) {
-      ++attack.salt;
-    }
-    service.attack(attack);
-  }
-
-  /// P9: the cause must be shown within 2 s.
-  void require_cause(NodeId replica, std::string_view cause) {
-    const auto shown = [&] {
-      return std::ranges::count(hosts.process(replica).status().weaknesses, cause, &Weakness::cause) > 0;
-    };
-    if (!run_until(shown, 2s)) {
-      throw Violation("P9", "{} does not report {}", name_of(replica), cause);
-    }
-  }
-};
 
 TEST_P(SignalRules, ASignalLeavesWhileNothingIsSaved) {
   for (const bool disks_full : {false, true}) {
@@ -195,8 +148,9 @@ TEST_P(SignalRules, TicksDoNotOverlapWhenAClockIsEstimatedAnew) {
 }
 
 TEST_P(SignalRules, TrafficThatLeavesAStalledIngressIsNotCountedTwice) {
-  for (const Duration half : {25ms, 125ms}) {
+  for (const auto& [half, is_dated] : {std::pair(25ms, true), {125ms, true}, {25ms, false}, {125ms, false}}) {
     Watched sim(plan_for(3));
+    sim.hosts.replica(kR0).dates_floods = sim.hosts.replica(kR1).dates_floods = is_dated;
     sim.flood_through(kR0, Key{0}, 0.9, 200ms);
     sim.run_for(200ms - half);
     sim.service.doubt(kR0);
@@ -221,6 +175,25 @@ TEST_P(SignalRules, AFloodAtAStalledIngressIsStillFlagged) {
       sim.run_for(110ms);
     }
     EXPECT_TRUE(sim.hosts.replica(kR1).has_flagged(kVictim)) << all_stall;
+  }
+}
+
+TEST_P(SignalRules, NoRateIsCalledSureAfterAStopThatHidAFlood) {
+  for (const bool all_stop : {false, true}) {
+    Watched sim(plan_for(3));
+    sim.service.trust_all(kNever);
+    const std::vector<NodeId> stopped = all_stop ? sim.hosts.nodes() : std::vector{kR1};
+    std::ranges::for_each(stopped, [&](NodeId node) { sim.hosts.process(node).pause(true); });
+    sim.flood_through(kR1, kVictim, 20, 50ms);
+    sim.run_for(800ms);
+    std::ranges::for_each(stopped, [&](NodeId node) { sim.hosts.process(node).pause(false); });
+    const auto gives_no_rate = [&] {
+      return std::ranges::any_of(sim.hosts.process(kR0).status().weaknesses,
+                                 [](const Weakness& one) { return one.cause == "late_signals" && !one.unseen; });
+    };
+    if (!sim.run_until(gives_no_rate, 1s)) {
+      throw Violation("P9", "a rate is called sure, though a stop has hidden a flood");
+    }
   }
 }
 
@@ -378,7 +351,7 @@ TEST_P(SignalRules, ReplicasThatAreStoppedAgainAndAgainSaySo) {
       sim.run_for(paused ? 110ms : 50ms);
     }
   }
-  sim.require_cause(kR0, "long_ticks");
+  sim.require_cause(kR0, "late_signals");
   sim.await_full_detection();
 }
 
@@ -497,39 +470,17 @@ TEST_P(SignalRules, ThousandsOfLargerFloodsHideNoWeakOne) {
   EXPECT_EQ(sim.hosts.replica(kR0).flags().alerts(), kOthers + 3);
 }
 
-TEST(MeterPool, AFewReplicasMeterForManyAndAllMayDieAtOnce) {
+TEST(ManySubscribers, EachMetersForItselfAndAdvisesAggregators) {
   constexpr std::size_t kReplicas = 66;
-  for (const std::size_t switches : {2U, 4U}) {
-    Plan plan = busy(small_plan(kReplicas), 1);
-    plan.cluster.switches.resize(switches);
-    Watched sim(std::move(plan));
-    const auto meters = [&sim] {
-      std::vector<NodeId> found = sim.hosts.nodes(Role::kReplica);
-      const auto seen = [&sim](NodeId node) { return sim.hosts.process(node).status().metric("sent_rates"); };
-      std::erase_if(found, [&sim](NodeId node) { return !sim.hosts.process(node).running(); });
-      std::map<NodeId, std::uint64_t> before;
-      std::ranges::for_each(found, [&](NodeId node) { before[node] = seen(node); });
-      sim.run_for(250ms);
-      std::erase_if(found, [&](NodeId node) { return seen(node) == before[node]; });
-      return found;
-    };
-    sim.run_for(300ms);
-    sim.expect_flags(Key{0});
-    const std::vector<NodeId> first = meters();
-    ASSERT_EQ(first.size(), 4U);
-    for (const NodeId meter : first) {
-      sim.service.doubt(meter);
-      sim.hosts.kill(meter);
-    }
-    sim.flood(kVictim, 2, 100ms, kReplicas);
-    sim.run_for(50ms);
-    for (const NodeId node : sim.hosts.nodes(Role::kReplica)) {
-      EXPECT_TRUE(std::ranges::count(first, node) > 0 || sim.hosts.replica(node).has_flagged(kVictim)) << name_of(node);
-    }
-    sim.run_for(400ms);
-    EXPECT_EQ(meters().size(), 4U);
-    sim.await_end_of_alerts();
+  Watched sim(busy(small_plan(kReplicas), 1));
+  for (const NodeId deaf : {kR0, kR1, kR2, replica_id(3)}) {
+    sim.service.doubt_hearing(deaf);
+    sim.fabric.drop(to({deaf}));
   }
+  sim.expect_flags();
+  EXPECT_TRUE(std::ranges::any_of(sim.hosts.process(replica_id(4)).status().problems, [](const std::string& problem) {
+    return problem.find("[[aggregator]]") != std::string::npos;
+  }));
 }
 
 /// These concern the way from the aggregators.

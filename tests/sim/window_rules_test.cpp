@@ -247,7 +247,12 @@ TEST_P(WindowRules, WindowsShrinkWhenNoAggregatorKeepsUp) {
   throttle.passed = throttle.dropped = 0;
   sim.run_for(1s);
   require(throttle.dropped * 20 < throttle.passed, fmt::format("the aggregators lost {} updates", throttle.dropped));
-  EXPECT_TRUE(sim.fresh(kR0));
+  // The aggregators keep up with what is sent, and answers are stale only for what is not.
+  const Freshness freshness = sim.hosts.replica(kR0).ask().value();
+  EXPECT_LE(freshness.age.value(), sim.world.plan.cluster.tuning.freshness_bound);
+  EXPECT_TRUE(freshness.silent_publishers.empty());
+  EXPECT_GT(freshness.holding_publishers.size(), 12);
+  EXPECT_FALSE(freshness.fresh);
 }
 
 TEST_P(WindowRules, NothingIsHeldBackSoonAfterAPause) {

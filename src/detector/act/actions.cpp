@@ -14,6 +14,7 @@
 #include "detector/act/backup.hpp"
 #include "detector/act/board_file.hpp"
 #include "detector/act/condition.hpp"
+#include "detector/act/docket.hpp"
 #include "detector/act/notifier.hpp"
 
 namespace tallycast::act {
@@ -30,6 +31,7 @@ constexpr Duration kShortStep = std::chrono::milliseconds(5);
 constexpr Duration kScriptGrace = std::chrono::seconds(5);
 /// How long to wait for the other actors or for an order to be saved, and for the backup at a first start.
 constexpr Duration kPatience = std::chrono::seconds(2);
+constexpr Duration kRoutePatience = std::chrono::seconds(1);
 
 void block_sigpipe() {
   sigset_t signals;
@@ -46,7 +48,8 @@ std::uint64_t new_life() {
 Coordinator::Rules rules_of(const std::shared_ptr<const ActionSettings>& settings) {
   std::vector<std::string> names;
   std::ranges::transform(settings->cluster.replicas, std::back_inserter(names), &NodeSpec::name);
-  return {settings->config, settings->config.actors_in(settings->cluster),
+  return {settings->config,
+          settings->config.actors_in(settings->cluster),
           [settings](const ingest::Prefix& prefix) {
             return why_never_banned(prefix, settings->policy, settings->config.exabgp, *settings->table);
           },
@@ -54,7 +57,12 @@ Coordinator::Rules rules_of(const std::shared_ptr<const ActionSettings>& setting
             nlohmann::ordered_json json = alert_json(verdict.alert, *settings->table, names);
             json.update(findings_json(*verdict.findings));
             return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-          }};
+          },
+          [settings](const Record& wish) {
+            const Statutes statutes{&settings->policy, &settings->config, settings->table.get(), settings->window};
+            return statutes.upholds(*wish.subject.target.prefix, wish.passed, wish.rate());
+          },
+          settings->digest + settings->table->changes_digest()};
 }
 
 }  // namespace
@@ -125,9 +133,10 @@ class Actions::Actor {
     } catch (const Error& error) {
       return {order.ban ? kRefused : kNotBanned, error.what()};
     }
-    return save(lock)
-               ? OrderResult{}
-               : OrderResult{kNotYetSaved, "one actor has the order, but could not save it; see `tallycast status`"};
+    if (!save(lock)) {
+      return {kNotYetSaved, "one actor has the order, but could not save it; see `tallycast status`"};
+    }
+    return {kSaved, order.prefix ? shortfall(lock, order) : ""};
   }
 
   std::optional<std::string> exchange(Message message) {
@@ -157,7 +166,20 @@ class Actions::Actor {
 
   bool can_answer() {
     const Time now = Clock::now();
-    return crew().is_settled(now) && (is_restored() || !coordinator_.has_work() || now - born_ > kPatience);
+    return crew().is_actor() && coordinator_.may_act(now) &&
+           (is_restored() || !coordinator_.has_work() || now - born_ > kPatience);
+  }
+
+  std::string shortfall(Lock& lock, const Order& order) {
+    std::optional<std::string> cause;
+    changed_.wait_for(lock, kRoutePatience, [&] {
+      cause = coordinator_.shortfall(*order.prefix, order.ban, Clock::now());
+      return cause || std::ranges::none_of(crew().standings(Clock::now()), &Standing::speaks);
+    });
+    if (!cause) {
+      return route_trouble_.empty() ? "ExaBGP has yet to confirm its route" : "it has no route: " + route_trouble_;
+    }
+    return cause->empty() && order.ban ? script_trouble_ : *cause;
   }
 
   void ask_for_step() {
@@ -228,11 +250,18 @@ class Actions::Actor {
     }
     keep_routes(lock, settings->config.exabgp);
     write_board(lock);
+    lock.unlock();
+    std::string script_trouble = settings->config.script_trouble();
+    lock.lock();
+    script_trouble_ = std::move(script_trouble);
     notifier_.configure(settings->config);
     const bool has_more = do_deeds(lock);
     hurry_ = has_more || speaker_.is_expecting || !notifier_.scripts().running().empty();
     count_changes(coordinator_.plan());
     Condition condition = condition_of(coordinator_, settings_->config.exabgp, speaker_, disk_trouble_, Clock::now());
+    if (crew().is_actor() && !script_trouble_.empty()) {
+      condition.problems.push_back("Actions: " + script_trouble_ + ".");
+    }
     condition.backed_up = backed_up_ ? backed_up_->size() : 0;
     report_.set(std::move(condition));
   }
@@ -258,12 +287,13 @@ class Actions::Actor {
     if (!crew().is_actor()) {
       announcer_.forget();
       speaker_ = {};
-    } else if (crew().is_settled(Clock::now())) {
+    } else if (coordinator_.may_act(Clock::now())) {
       const Announcer::Wanted wanted{coordinator_.plan().routes, board().serial(), crew().shared_serial(Clock::now())};
       lock.unlock();
       speaker_ = announcer_.keep(wanted, config, Clock::now());
       lock.lock();
     }
+    route_trouble_ = speaker_.trouble;
     crew().set_speaker(speaker_.speaks, speaker_.accepted);
     changed_.notify_all();
   }
@@ -271,7 +301,7 @@ class Actions::Actor {
   void write_board(Lock& lock) {
     // One that is no longer an actor would otherwise offer an ever older board at each start.
     const bool is_handed_over =
-        !crew().is_actor() && !crew().actors().empty() &&
+        !crew().is_actor() && !crew().actors().empty() && !coordinator_.holds_bans() &&
         std::ranges::all_of(crew().actors(), [&](std::uint16_t it) { return !crew().has_news(it); });
     const bool replaces = file_.needs_replacing(board().size());
     if (is_handed_over) {
@@ -335,7 +365,8 @@ class Actions::Actor {
     const auto callee = [&]() -> std::optional<std::uint16_t> {
       const bool is_other = rank < crew().actors().size() && crew().actors()[rank] != id_;
       const bool is_wanted =
-          is_other && (crew().is_actor() ? coordinator_.has_work() : crew().has_news(crew().actors()[rank]));
+          is_other && (crew().is_actor() || coordinator_.holds_bans() ? coordinator_.has_work()
+                                                                      : crew().has_news(crew().actors()[rank]));
       return is_wanted && crew().is_stepping(Clock::now()) ? std::optional(crew().actors()[rank]) : std::nullopt;
     };
     for (bool answered = true, is_last = false; !is_last;) {
@@ -370,7 +401,7 @@ class Actions::Actor {
       backup.emplace(replica_->variable(claims_variable().name));
     }
     while (backup && !changed_.wait_for(lock, kLongestStep, [this] { return stopping_; })) {
-      if (!crew().is_settled(Clock::now()) || !coordinator_.has_work()) {
+      if (!crew().is_actor() || !crew().is_settled(Clock::now()) || !coordinator_.has_work()) {
         continue;
       }
       if (!is_restored() || has_old_notes) {
@@ -426,6 +457,8 @@ class Actions::Actor {
   /// The file has the board up to this serial.
   std::uint64_t written_ = 0;
   std::string disk_trouble_;
+  std::string route_trouble_;
+  std::string script_trouble_;
   /// The bans by hand that this leader has seen the backup hold.
   std::optional<std::vector<ingest::Prefix>> backed_up_;
   bool step_is_due_ = false;

@@ -24,6 +24,10 @@ struct ActionSettings {
   Policy policy;
   std::shared_ptr<const ingest::PrefixTable> table;
   Cluster cluster;
+  /// Of the rules file.
+  std::string digest;
+  /// For the rules that have no window of their own.
+  Duration window{};
 };
 
 /// An operator's order.
@@ -38,6 +42,7 @@ struct Order {
 struct OrderResult {
   enum class Outcome : std::uint8_t { kSaved, kRefused, kNotBanned, kUnavailable, kNotYetSaved };
   Outcome outcome = Outcome::kSaved;
+  /// With kSaved, why it has not had all of its effect, or empty.
   std::string cause;
 };
 
@@ -60,7 +65,8 @@ class Actions {
   void reconfigure(ActionSettings settings);
   /// The whole set that this actor's evidence calls for. Each verdict lapses soon after its time.
   void want(std::vector<Verdict> verdicts);
-  /// Waits up to 2 s, until the order is on this actor's disk and every other actor that is alive has it.
+  /// Waits up to 2 s, until the order is on this actor's disk and every other actor that is alive has it, and up to
+  /// 1 s for a ban's route.
   OrderResult order(const Order& order);
   /// Answers another actor's message. Empty if this replica is not an actor at work. Throws Error for a bad one.
   std::optional<std::string> exchange(const std::string& text);

@@ -49,7 +49,9 @@ Json ban_json(const Ban& ban) {
   return {{"prefix", ban.prefix.to_string()},
           {"by_hand", ban.by_hand},
           {"blackholed", ban.blackholed},
-          {"filters", std::move(filters)}};
+          {"filters", std::move(filters)},
+          {"started", ban.started ? Json(wall_time(*ban.started)) : Json()},
+          {"ends", ban.ends ? Json(wall_time(*ban.ends)) : Json()}};
 }
 
 Json alert_json(const detect::Alert& alert, const ingest::PrefixTable& table, std::span<const std::string> names) {

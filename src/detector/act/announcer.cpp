@@ -16,7 +16,7 @@ constexpr Duration kPatience = std::chrono::seconds(5);
 std::string trouble_with(const Route& route, std::string_view command, Receipt receipt) {
   const std::string prefix = route.prefix.to_string();
   if (receipt == Receipt::kRefused) {
-    return fmt::format("ExaBGP refuses the route for {}. Its log says why", prefix);
+    return fmt::format("ExaBGP refuses the route for {}", prefix);
   }
   if (receipt == Receipt::kNoSession) {
     return fmt::format("{} is not announced, as no BGP session has the family {}. Turn it on in ExaBGP and the router",
@@ -103,12 +103,14 @@ Announcer::State Announcer::keep_on_pipe(const Wanted& wanted, const ExabgpConfi
     throw Error(
         fmt::format("the reader of {} is stuck, or is not this release's `tallycast exabgp`", config.pipe.string()));
   }
+  const std::string note = note_on(pipe);
   if (speaker == Receipt::kNoSession) {
-    throw Error("its ExaBGP has no session, or does not answer");
+    throw Error(note.empty() ? "its ExaBGP has no session, or does not answer" : note);
   }
   if (speaker == Receipt::kRefused) {
     state.trouble = "ExaBGP refuses to withdraw a route. Its log says why, and restarting it clears its routes";
   }
+  state.trouble += state.trouble.empty() || note.empty() ? note : "; " + note;
   return state;
 }
 

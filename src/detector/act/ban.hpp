@@ -8,6 +8,7 @@
 
 #include "detector/act/traffic_kind.hpp"
 #include "detector/ingest/prefix.hpp"
+#include "tallycast/types.hpp"
 
 namespace tallycast::act {
 
@@ -31,6 +32,10 @@ struct Ban {
   bool by_hand = false;
   bool blackholed = false;
   std::vector<TrafficKind> filters;
+  /// Not known for a ban from the backup.
+  std::optional<Time> started;
+  /// Unless its flood is seen again. A ban by hand has none.
+  std::optional<Time> ends;
 };
 
 }  // namespace tallycast::act

@@ -1,6 +1,7 @@
 // The table that the actors share. Copies converge, because the record with the later stamp wins.
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <cstddef>
 #include <cstdint>
@@ -12,13 +13,14 @@
 #include <vector>
 
 #include "detector/act/ban.hpp"
+#include "detector/act/evidence.hpp"
 #include "tallycast/types.hpp"
 
 namespace tallycast::act {
 
 /// The numbers are stored and sent.
 enum class RecordKind : std::uint8_t {
-  /// An operator's ban. Off: an unban, which also voids the wishes whose alerts had started by then.
+  /// An operator's ban. Off: an unban, which also voids the wishes whose floods had begun by then.
   kOrder,
   /// A ban that one actor's evidence calls for.
   kWish,
@@ -45,28 +47,41 @@ struct Record {
   Subject subject;
   std::uint64_t stamp = 0;
   bool on = false;
-  /// The stamp at which the ban began. When routes are scarce, the oldest bans have them.
+  /// The stamp at which the ban began.
   std::uint64_t since = 0;
-  /// When the order was given, or the wish's alert started.
+  /// When the order was given, or the wish's flood began.
   Time at;
   /// When a wish lapses.
   Time until;
   /// A wish's Flowspec rules. Empty: a blackhole.
   std::vector<TrafficKind> filters;
   std::uint32_t packets_per_s = 0;
+  /// A wish's traffic, and what that was proved to pass. Actors whose rules allow more do not count it.
+  double bits_per_s = 0;
+  Allowance passed;
+  bool lingers = false;
   /// The id of an order's request, or a wish's alert as JSON.
   std::string text;
   /// The actor at which the script has started and not finished, and how often it has been started.
   std::optional<std::uint16_t> runner;
   unsigned runs = 0;
-  /// A version vector: for each actor, the stamp of its last run of the script that this record knows of.
+  /// A version vector: for each actor, the stamp of its last run of the script that this record knows of. It is
+  /// odd from when the actor starts a ban script until an unban script has ended there.
   std::map<std::uint16_t, std::uint64_t> history;
   /// Two actors told the script opposite things, and neither knew of the other. Stamps cannot say which came last.
   bool in_doubt = false;
 
   [[nodiscard]] bool has_lapsed(Time now) const { return subject.kind == RecordKind::kWish && until < now; }
+  [[nodiscard]] detect::Rate rate() const { return {bits_per_s, static_cast<double>(packets_per_s)}; }
+  /// What the script did on that actor's host may still be in force there.
+  [[nodiscard]] bool is_held_by(std::uint16_t actor) const {
+    return history.contains(actor) && history.at(actor) % 2 == 1;
+  }
   /// The output may hold a ban, or its script has yet to finish.
-  [[nodiscard]] bool is_open() const { return on || in_doubt || runner; }
+  [[nodiscard]] bool is_told() const { return on || in_doubt || runner; }
+  [[nodiscard]] bool is_open() const {
+    return is_told() || std::ranges::any_of(history, [this](const auto& run) { return is_held_by(run.first); });
+  }
 };
 
 class Board {

@@ -10,6 +10,8 @@ Condition condition_of(Coordinator& coordinator, const ExabgpConfig& exabgp, con
                        const std::string& disk_trouble, Time now) {
   // An actor that restarts is not named.
   constexpr Duration kPatience = std::chrono::seconds(2);
+  // That of ExaBGP, for a file that sets none.
+  constexpr Duration kDefaultHoldTime = std::chrono::seconds(180);
   const Crew& crew = coordinator.crew();
   Condition condition{.exabgp_wanted = !exabgp.pipe.empty()};
   if (!crew.is_actor() || !coordinator.has_work()) {
@@ -40,11 +42,25 @@ Condition condition_of(Coordinator& coordinator, const ExabgpConfig& exabgp, con
   if (!disk_trouble.empty()) {
     problems.push_back(fmt::format("Actions: this actor's bans will not outlast a restart: {}.", disk_trouble));
   }
+  for (const std::uint16_t actor : coordinator.dissenters(now)) {
+    problems.push_back(
+        fmt::format("Actions: replica {} has other rules or prefixes, so only bans that both allow are in force. "
+                    "Give every host the same files, and run tallycast reload.",
+                    actor));
+  }
   for (const std::uint16_t actor : crew.actors()) {
     if (!crew.is_alive(actor, now - kPatience)) {
       problems.push_back(fmt::format(
           "Replica {} does not answer over HTTP, so that actor may have other bans, and scripts may run twice.",
           actor));
+      auto [heard, routes] = crew.last_routes(actor);
+      std::ranges::for_each(plan.routes, [&, &left = routes](const auto& route) { left.erase(route.second); });
+      if (!routes.empty() && now - heard < kDefaultHoldTime) {
+        problems.push_back(fmt::format(
+            "Actions: if the host of replica {} is cut off, routers keep its routes for bans that have ended "
+            "until its BGP hold time is over.",
+            actor));
+      }
     }
   }
   return condition;

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <charconv>
@@ -91,6 +92,13 @@ void ActionConfig::validate(const Cluster& cluster) const {
   require(watch_only() || !actors_in(cluster).empty(), actors.empty()
                                                            ? "no replica subscribes to every topic, so none could act"
                                                            : "every one of the actors is retired");
+}
+
+std::string ActionConfig::script_trouble() const {
+  std::error_code absent;
+  const bool can_run =
+      script.path.empty() || (is_regular_file(script.path, absent) && ::access(script.path.c_str(), X_OK) == 0);
+  return can_run ? "" : fmt::format("the script {} is missing or not executable", script.path.string());
 }
 
 VariableSpec claims_variable() {

@@ -62,6 +62,8 @@ struct ActionConfig {
   [[nodiscard]] std::vector<std::uint16_t> actors_in(const Cluster& cluster) const;
   /// Looks at no file, so that any host can check a configuration. Throws Error, naming the setting and the cause.
   void validate(const Cluster& cluster) const;
+  /// Why the script could not run on this host, or empty.
+  [[nodiscard]] std::string script_trouble() const;
 };
 
 /// The variable that backs up the bans by hand. A cluster can act without it.

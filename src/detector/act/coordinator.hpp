@@ -16,7 +16,9 @@
 
 namespace tallycast::act {
 
-/// Every actor announces the plan's routes. The leader also tells the script and the JSON lines of each change in it.
+/// Every actor announces the plan's routes. The leader also tells the script and the JSON lines of each change in it,
+/// except that the actor which ran a ban script runs its unban. While actors' rules differ, the plan has only the bans
+/// that all of them uphold.
 class Coordinator {
  public:
   /// How long a wish outlasts its verdict's time, so that a restarted actor can prove the flood again.
@@ -29,9 +31,14 @@ class Coordinator {
   struct Rules {
     ActionConfig config;
     std::vector<std::uint16_t> actors;
-    Veto veto;
+    /// Why no output may cover a prefix, or empty.
+    std::function<std::optional<std::string>(const ingest::Prefix&)> veto;
     /// The JSON of a verdict's alert.
     std::function<std::string(const Verdict&)> describe;
+    /// Whether these rules uphold the proof of a wish.
+    Upholds is_proved = [](const Record&) { return true; };
+    /// Differs between actors whose rules or prefixes differ.
+    std::string digest;
   };
   /// A script to run or a line to write, and the record that says it was done.
   struct Deed {
@@ -53,15 +60,25 @@ class Coordinator {
   /// As Crew::step(). Returns a sentence for each ban by hand that it has lifted, because the rules now forbid it.
   std::vector<std::string> step(Time now);
 
-  /// An order takes effect once, however often its `request` comes. Both throw Error with the cause of a refusal.
+  /// Both throw Error with the cause of a refusal. A second attempt at an unban, with the same `request`, is none.
   void ban(const ingest::Prefix& prefix, const std::string& request, Time now);
   /// With no prefix, it lifts every ban.
   void unban(const std::optional<ingest::Prefix>& prefix, const std::string& request, Time now);
 
+  /// Why an order for the prefix has not had all of its effect, or empty. Absent if a route is only unconfirmed.
+  std::optional<std::string> shortfall(const ingest::Prefix& prefix, bool ban, Time now);
+
+  /// It has heard from the others, and knows what those with other rules uphold.
+  [[nodiscard]] bool may_act(Time now) const;
+  /// The actors that have had other rules for longer than a reload takes.
+  [[nodiscard]] std::vector<std::uint16_t> dissenters(Time now) const;
+  /// It has run a ban script whose unban is yet to come, so it must follow the board even if it is no actor.
+  [[nodiscard]] bool holds_bans() const;
+
   /// What to do in this step, while the scripts for `running` run here. Merge each record once its deed is done.
   std::vector<Deed> deeds(const std::set<ingest::Prefix>& running, Time now);
   /// For a script that this actor started, and that ran to its end or to its timeout.
-  void script_ended(const ingest::Prefix& prefix);
+  void script_ended(const ingest::Prefix& prefix, bool has_finished = true);
 
   /// False if the cluster only watches, and has lifted all that it did before.
   [[nodiscard]] bool has_work() const;
@@ -77,6 +94,8 @@ class Coordinator {
  private:
   std::uint64_t stamp(Time now);
   void write(Record record, Time now);
+  /// Learns which actors have other rules, and tells them what these uphold.
+  void follow_rules(Time now);
   void state_wishes(Time now);
   /// The `since` of the oldest wish for the target, or zero.
   [[nodiscard]] std::uint64_t first_wished(const Target& target) const;
@@ -87,6 +106,7 @@ class Coordinator {
   [[nodiscard]] std::vector<Deed> due_deeds(const std::map<Subject, const Plan::Item*>& due, Time now) const;
   /// For an open record of a ban or route that the plan lacks.
   [[nodiscard]] bool may_lift(const Record& told, Time now) const;
+  [[nodiscard]] bool is_mine_to_lift(const Record& told, Time now) const;
   [[nodiscard]] bool runs_elsewhere(const Record& told, Time now) const;
 
   std::uint16_t id_;
@@ -100,6 +120,8 @@ class Coordinator {
   std::size_t left_out_ = 0;
   /// The targets of this life's wishes. Those of an earlier life are left to lapse, since a blackhole hides its attack.
   std::set<Target> wished_;
+  Crew::Dissent dissent_;
+  Time agreed_;
   Plan plan_;
   std::optional<std::uint64_t> planned_at_;
 };

@@ -39,7 +39,7 @@ void Crew::step(Time now) {
     deaf_until_ = is_paused(now) ? now + std::min(takeover_, kLongestSettling) / 2 : deaf_until_;
   }
   last_step_ = now;
-  settled_ = is_actor() && (settled_ || may_settle(now));
+  settled_ = settled_ || may_settle(now);
   const bool willing = is_actor() && !resigned_;
   const bool leads = willing && settled_ && should_lead(now);
   if (willing != own_.willing || leads != own_.leads) {
@@ -85,6 +85,33 @@ void Crew::set_speaker(bool speaks, std::set<std::uint64_t> accepted) {
   }
 }
 
+void Crew::set_rules(const std::string& rules, const std::set<ingest::Prefix>* upheld) {
+  bool is_news = std::exchange(own_.rules, rules) != rules;
+  if (upheld != nullptr && upheld_ != *upheld) {
+    upheld_ = *upheld;
+    is_news = is_news || std::ranges::any_of(peers_, [&](const auto& it) { return it.second.standing.rules != rules; });
+  }
+  if (is_news) {
+    board_->touch();
+  }
+}
+
+Crew::Dissent Crew::dissent(Time now) const {
+  Dissent dissent;
+  for (const auto& [id, peer] : peers_) {
+    if (peer.standing.rules != own_.rules && now - peer.heard < takeover_ && std::ranges::count(actors_, id) != 0) {
+      dissent[id] = peer.standing.upheld;
+    }
+  }
+  return dissent;
+}
+
+std::pair<Time, std::set<std::uint64_t>> Crew::last_routes(std::uint16_t actor) const {
+  const auto peer = peers_.find(actor);
+  return peer == peers_.end() ? std::pair<Time, std::set<std::uint64_t>>()
+                              : std::pair(peer->second.heard, peer->second.standing.accepted);
+}
+
 Message Crew::message_for(std::uint16_t peer, Time now) const {
   Message message{.from = id_, .life = life_, .sent = now, .standing = own_};
   std::optional<std::uint64_t> skipped;
@@ -92,6 +119,7 @@ Message Crew::message_for(std::uint16_t peer, Time now) const {
     skipped = message.your_life = found->second.life;
     message.your_serial = found->second.taken;
     message.after = found->second.given;
+    message.standing.upheld = found->second.standing.rules == own_.rules ? std::nullopt : upheld_;
   }
   std::tie(message.records, message.up_to) = board_->changes(message.after, kMostRecordsInMessage, skipped);
   message.more = message.up_to < board_->serial();

@@ -24,6 +24,8 @@ class Crew {
   /// Starts anew, as after a gap.
   void wake(Time now);
   void set_speaker(bool speaks, std::set<std::uint64_t> accepted);
+  /// With no `upheld`, what it last said of them stands.
+  void set_rules(const std::string& rules, const std::set<ingest::Prefix>* upheld);
   void resign() { resigned_ = true; }
 
   [[nodiscard]] Message message_for(std::uint16_t peer, Time now) const;
@@ -47,6 +49,11 @@ class Crew {
   [[nodiscard]] bool has_news(std::uint16_t actor) const;
   /// Of this actor and those that are alive.
   [[nodiscard]] std::vector<const Standing*> standings(Time now) const;
+  /// The other actors that are alive and have other rules, each with the bans that those uphold if it has said.
+  using Dissent = std::map<std::uint16_t, std::optional<std::set<ingest::Prefix>>>;
+  [[nodiscard]] Dissent dissent(Time now) const;
+  /// When the actor was last heard, and the routes that it then had out.
+  [[nodiscard]] std::pair<Time, std::set<std::uint64_t>> last_routes(std::uint16_t actor) const;
 
  private:
   struct Peer {
@@ -74,6 +81,7 @@ class Crew {
   Duration takeover_{};
   std::map<std::uint16_t, Peer> peers_;
   Standing own_;
+  std::optional<std::set<ingest::Prefix>> upheld_;
   std::optional<Time> last_step_;
   Time woke_;
   Time deaf_until_;

@@ -14,6 +14,10 @@ using ingest::Prefix;
 /// Looks are at most a second apart. A conviction that nobody renews, as when its prefix is retired, must still end.
 constexpr Duration kLastsUnrenewed = std::chrono::seconds(3);
 constexpr Duration kRenewalsTold = std::chrono::milliseconds(500);
+/// A flood that has been away for this long is another when it returns.
+constexpr Duration kLull = std::chrono::seconds(2);
+/// A blackhole hides its flood, so bans that compete for routes would take turns at once if they lingered sooner.
+constexpr Duration kLingersAfter = std::chrono::seconds(5);
 constexpr std::size_t kMostEntries = 65'536;
 
 bool wants_filters(const ExabgpConfig& exabgp, const std::string& rule) {
@@ -39,17 +43,20 @@ std::vector<TrafficKind> joined(std::vector<TrafficKind> filters, const std::vec
 Terms Statutes::terms_for(const Prefix& tracked) const {
   const detect::Rule rule = policy->rule_for(tracked);
   const Duration own_window = rule.window.value_or(window);
-  const auto only_alerts = [&](const Group& group) {
-    return group.alert_only &&
-           std::ranges::any_of(group.prefixes, [&](const Prefix& prefix) { return prefix.contains(tracked); });
+  const auto may_ban_part = [&](const Group& group) {
+    return group.alert_only == false &&
+           std::ranges::any_of(group.prefixes, [&](const Prefix& prefix) { return tracked.contains(prefix); });
   };
+  const Group* sparing = policy->alert_only_for(tracked);
   // A rule lets any burst pass that its window averages away.
   return {.allowance = {rule.limit, std::max(config->confirm, own_window)},
           .window = own_window,
           // An address that only the default route holds is a stranger's.
-          .may_ban = !config->watch_only() && tracked.length() > 0 && std::ranges::none_of(policy->groups, only_alerts),
+          .may_ban = !config->watch_only() && tracked.length() > 0 &&
+                     (sparing == nullptr || std::ranges::any_of(policy->groups, may_ban_part)),
           .may_ban_prefix = policy->bans_whole(tracked),
-          .flowspec = wants_filters(config->exabgp, rule.name)};
+          .flowspec = wants_filters(config->exabgp, rule.name),
+          .hold = rule.hold};
 }
 
 void Docket::configure(const Statutes& statutes) {
@@ -64,19 +71,32 @@ void Docket::configure(const Statutes& statutes) {
 }
 
 void Docket::apply_statutes(Entry& entry) const {
-  entry.refusal = refusal_of(entry.verdict);
+  const Verdict& verdict = entry.verdict;
+  const std::vector<Group>& groups = statutes_.policy->groups;
+  if (verdict.prefix) {
+    entry.refusal = statutes_.refusal_of(*verdict.prefix);
+  } else {
+    const auto group = std::ranges::find(groups, verdict.alert.rule, &Group::name);
+    entry.refusal = group == groups.end() || group->alert_only == true ? std::optional("") : std::nullopt;
+  }
   if (!wants_filters(statutes_.config->exabgp, entry.verdict.alert.rule)) {
     entry.verdict.filters.clear();
   }
 }
 
-std::optional<std::string> Docket::refusal_of(const Verdict& verdict) const {
-  const auto& [policy, config, table, window] = statutes_;
-  if (!verdict.prefix) {
-    const auto group = std::ranges::find(policy->groups, verdict.alert.rule, &Group::name);
-    return group == policy->groups.end() || group->alert_only ? std::optional("") : std::nullopt;
+bool Statutes::upholds(const Prefix& prefix, const Allowance& passed, const detect::Rate& rate) const {
+  if (refusal_of(prefix)) {
+    return false;
   }
-  const Prefix& prefix = *verdict.prefix;
+  const std::optional<Key> own = table->find(prefix);
+  const Prefix tracked = own && !table->retired(*own) ? prefix : tracked_around(prefix, *table).value_or(prefix);
+  const Allowance allowance = terms_for(tracked).allowance;
+  // The rate is only an estimate. A ban of release 0.4.0 has no allowance.
+  return passed == Allowance{} || passed.covers(allowance) ||
+         (passed.period >= allowance.period && share_of(rate, allowance.limit) > 2);
+}
+
+std::optional<std::string> Statutes::refusal_of(const Prefix& prefix) const {
   if (std::optional<std::string> cause = why_never_banned(prefix, *policy, config->exabgp, *table)) {
     return cause;
   }
@@ -104,10 +124,14 @@ void Docket::enter(const Conviction& conviction, const detect::Alert& alert, std
   Entry& entry = found->second;
   Verdict& verdict = entry.verdict;
   const std::vector<TrafficKind> before = verdict.filters;
-  has_news_ = has_news_ || is_new || verdict.alert.id != alert.id;
+  const bool is_another = is_new || conviction.began > entry.last_over + kLull;
+  const bool is_proved_anew = is_another || verdict.passed != conviction.passed;
+  has_news_ = has_news_ || is_proved_anew || verdict.alert.id != alert.id;
   verdict = {.prefix = conviction.prefix,
              .filters = is_new ? conviction.filters : joined(before, conviction.filters),
-             .rate = is_new ? conviction.rate : verdict.rate,
+             .rate = is_proved_anew ? conviction.rate : verdict.rate,
+             .passed = conviction.passed,
+             .began = is_another ? conviction.began : verdict.began,
              .alert = alert,
              .findings = std::move(findings)};
   entry.last_over = std::max(entry.last_over, conviction.last_over);
@@ -145,6 +169,7 @@ std::optional<std::vector<Verdict>> Docket::review(Time now) {
   for (const Entry& entry : std::views::values(entries_)) {
     if (!entry.refusal) {
       verdicts.emplace_back(entry.verdict).until = std::max(entry.last_over + linger, now);
+      verdicts.back().lingers = now > std::max(entry.last_over + kLingersAfter, entry.lasts_until);
     }
   }
   return verdicts;

@@ -22,6 +22,10 @@ struct Statutes {
   Duration window{};
 
   [[nodiscard]] Terms terms_for(const ingest::Prefix& tracked) const;
+  /// Why no alert may ban the prefix, or empty.
+  [[nodiscard]] std::optional<std::string> refusal_of(const ingest::Prefix& prefix) const;
+  /// Whether a ban that was proved under any rules, at this rate, would have been under these.
+  [[nodiscard]] bool upholds(const ingest::Prefix& prefix, const Allowance& passed, const detect::Rate& rate) const;
 };
 
 class Docket {
@@ -53,7 +57,6 @@ class Docket {
   using Name = std::pair<std::optional<ingest::Prefix>, std::string>;
 
   void apply_statutes(Entry& entry) const;
-  [[nodiscard]] std::optional<std::string> refusal_of(const Verdict& verdict) const;
 
   Statutes statutes_;
   std::map<Name, Entry> entries_;

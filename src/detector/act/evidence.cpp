@@ -79,6 +79,12 @@ detect::Rate Load::rate_over(Duration span) const {
   return detect::Rate{bits.sum, packets.sum} * (1 / Seconds(span).count());
 }
 
+bool Allowance::covers(const Allowance& other) const {
+  const auto holds = [](double own, double others) { return own == 0 || (others > 0 && own >= others); };
+  return period >= other.period && holds(limit.bits_per_s, other.limit.bits_per_s) &&
+         holds(limit.packets_per_s, other.limit.packets_per_s);
+}
+
 void Evidence::add(const Span& span, Duration grain) {
   const auto floor = [grain](Time time) { return time - (time.time_since_epoch() % grain + grain) % grain; };
   spans_[{floor(span.begin), floor(span.end) + grain}] += span.load;

@@ -44,6 +44,10 @@ struct Span {
 struct Allowance {
   detect::Rate limit;
   Duration period{};
+
+  /// Whether traffic that passes this allowance also passes that one.
+  [[nodiscard]] bool covers(const Allowance& other) const;
+  friend bool operator==(const Allowance&, const Allowance&) = default;
 };
 
 /// The recent traffic of one address or prefix, from any ingresses and in any order. Whatever is missing only makes a

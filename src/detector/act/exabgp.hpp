@@ -25,6 +25,15 @@ std::uint64_t route_id(const Route& route);
 /// As ExaBGP names it, such as "ipv6 flow".
 std::string family_of(std::string_view command);
 
+/// What a command, or a line of ExaBGP's list of routes, is about.
+struct Listing {
+  /// ExaBGP holds one route for each key, so a second replaces the first.
+  std::string key;
+  /// What it does with the traffic.
+  std::string effect;
+};
+Listing listing_of(std::string_view text);
+
 enum class Receipt : std::uint8_t { kNone, kAccepted, kRefused, kNoSession };
 /// The receipt with this id is for the speaker as a whole. kRefused then means that it refuses a withdrawal.
 inline constexpr std::uint64_t kSpeakerId = 0;
@@ -33,5 +42,8 @@ inline constexpr std::uint64_t kSpeakerId = 0;
 /// permission, any number of actors can read it, and the kernel takes it away when the bridge dies.
 void give_receipt(const Descriptor& pipe, std::uint64_t id, Receipt receipt);
 Receipt receipt_for(const Descriptor& pipe, std::uint64_t id);
+/// A sentence from the bridge on what is wrong, or none. It travels in the same way.
+void give_note(const Descriptor& pipe, std::string_view text);
+std::string note_on(const Descriptor& pipe);
 
 }  // namespace tallycast::act

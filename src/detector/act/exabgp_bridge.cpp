@@ -19,8 +19,6 @@ namespace tallycast::act {
 namespace {
 
 constexpr int kPollMilliseconds = 50;
-/// The routes of an earlier bridge may have had most of their lease already.
-constexpr Duration kInheritedLease = 2 * kRenewal + std::chrono::seconds(1);
 
 /// False at the end of the input.
 bool read_lines(int file, std::string& text, const std::function<void(std::string_view)>& handle) {
@@ -102,8 +100,9 @@ void run_exabgp_bridge(const std::filesystem::path& pipe) {
   const Descriptor input = open_to_read(pipe);
   Speaker speaker;
   Bequest bequest(std::filesystem::canonical(pipe));
-  bequest.read([&](std::string_view line) { speaker.take(line, Clock::now(), kInheritedLease); });
+  bequest.read([&](std::string_view line) { speaker.inherit(line, Clock::now()); });
   std::map<std::uint64_t, Receipt> given;
+  std::string note;
   std::string commands;
   std::string answers;
   for (bool open = true; open && std::cout.flush();) {
@@ -116,6 +115,9 @@ void run_exabgp_bridge(const std::filesystem::path& pipe) {
     const std::string round = speaker.next_round(Clock::now());
     bequest.write(speaker.announcements());
     std::cout << round;
+    if (std::string latest = speaker.note(); latest != note) {
+      give_note(input, note = std::move(latest));
+    }
     update_receipts(input, given, speaker.receipts());
   }
   // ExaBGP has ended, and its routes with it.

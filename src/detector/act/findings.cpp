@@ -23,6 +23,7 @@ constexpr double kLeastFilteredField = 0.2;
 constexpr double kSurpriseOfRest = 12;
 constexpr double kSurpriseOfVictim = 2;
 constexpr double kNearlyAll = 0.9;
+constexpr double kWholeFlood = 0.99;
 constexpr std::size_t kMostShown = 16;
 
 struct Seen {
@@ -199,16 +200,21 @@ std::vector<TrafficKind> extend(std::vector<TrafficKind> filters, std::span<cons
   const Span span = span_of(flood);
   std::vector<Sample> rest(flood.begin(), flood.end());
   while (true) {
-    std::erase_if(rest, [&](const Sample& sample) {
-      return std::ranges::any_of(filters, [kind = TrafficKind::of(sample.captured())](const TrafficKind& filter) {
-        return filter.covers(kind);
-      });
-    });
+    for (const TrafficKind& filter : filters) {
+      std::erase_if(rest, [&](const Sample& sample) { return filter.covers(TrafficKind::of(sample.captured())); });
+    }
     if (!filters.empty() && load_of(rest).surprise(limit, span.end - span.begin) < kSurpriseOfRest) {
       return filters;
     }
     const TrafficKind largest = kinds_of(rest, limit, kLeastFilteredField).front().kind;
-    if (!largest.protocol || filters.size() == kMostFilters) {
+    Load own;
+    for (const Sample& sample : rest) {
+      own += largest.covers(TrafficKind::of(sample.captured())) ? Load::of(sample) : Load{};
+    }
+    // Where kinds pass the limit only together, the largest may well be the victim's own clients.
+    const bool is_attack = own.surprise(limit, span.end - span.begin) > kSurpriseOfVictim ||
+                           own.seconds_at(limit) > kWholeFlood * span.load.seconds_at(limit);
+    if (!is_attack || !largest.can_match(flood.front().destination().family) || filters.size() == kMostFilters) {
       return {};
     }
     filters.push_back(largest);

@@ -48,7 +48,8 @@ Findings describe(std::span<const ingest::Sample> flood, const detect::Rate& lim
 bool has_victim(std::span<const ingest::Sample> flood, const detect::Rate& limit, Time known);
 /// The narrowest prefix that takes nearly all of the flood, and enough of it to be over the limit.
 ingest::Prefix narrowest(std::span<const ingest::Sample> flood, const detect::Rate& limit);
-/// `filters`, and further kinds to drop until what is left is under the limit. Empty if only a blackhole will do that.
+/// `filters`, and further kinds to drop until what is left is under the limit. Each is over the limit by itself.
+/// Empty if only a blackhole will do.
 std::vector<TrafficKind> extend(std::vector<TrafficKind> filters, std::span<const ingest::Sample> flood,
                                 const detect::Rate& limit);
 

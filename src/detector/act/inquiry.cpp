@@ -4,6 +4,7 @@
 #include <chrono>
 #include <ranges>
 #include <set>
+#include <utility>
 
 namespace tallycast::act {
 namespace {
@@ -53,6 +54,15 @@ Inquiry::Inquiry(const Prefix& tracked, const Terms& terms, const detect::Alert&
   whole_.flood = {.last_over = started_};
 }
 
+void Inquiry::set_terms(const Terms& terms) {
+  if (!std::exchange(terms_, terms).allowance.covers(terms.allowance)) {
+    for (auto& [address, suspect] : addresses_) {
+      suspect = {std::move(suspect.evidence)};
+    }
+    spread_ = counts_ = {};
+  }
+}
+
 bool Inquiry::wants_counts() const { return terms_.may_ban && (terms_.may_ban_prefix || is_one_address(tracked_)); }
 
 Duration Inquiry::grain() const { return terms_.allowance.period / kGrainsInPeriod; }
@@ -73,6 +83,7 @@ void Inquiry::hear(Testimony testimony) {
     counts_.evidence = {};
     counted_ = {};
     flag_.reset();
+    has_gap_ = true;
   }
 }
 
@@ -88,6 +99,7 @@ std::vector<Conviction> Inquiry::judge(const Look& look) {
   const auto& [limit, period] = terms_.allowance;
   std::ranges::stable_sort(samples_, {}, &Sample::time);
   heard_until_ = look.heard_until;
+  gap_until_ = std::exchange(has_gap_, false) ? look.now : gap_until_;
   const Time known = std::max(look.heard_until, look.now - kLateAnswer);
   std::vector<Conviction> convictions;
   in_a_hurry_ = false;
@@ -116,6 +128,7 @@ std::vector<Conviction> Inquiry::judge(const Look& look) {
 
 void Inquiry::judge_address(const Address& address, Suspect& suspect) {
   if (suspect.evidence.follow(terms_.allowance, suspect.flood)) {
+    had_victim_ = true;
     const bool needs_packets = !suspect.conviction || !suspect.conviction->filters.empty();
     const auto is_its = [&](const Address& other) { return other == address; };
     convict(suspect, Prefix(address, address.width()),
@@ -163,8 +176,10 @@ void Inquiry::judge_spread(Time now) {
 
 void Inquiry::judge_counts() {
   for (; !gains_.empty() && gains_.front().end <= heard_until_; gains_.erase(gains_.begin())) {
-    counts_.evidence.add(gains_.front(), grain());
-    counted_ += gains_.front().load;
+    if (gains_.front().begin >= gap_until_) {
+      counts_.evidence.add(gains_.front(), grain());
+      counted_ += gains_.front().load;
+    }
   }
   const detect::Rate& limit = terms_.allowance.limit;
   const double one_stride = Load::exactly(1, 8 * 1500).seconds_at(limit) * (stride_ - 1);
@@ -193,7 +208,7 @@ void Inquiry::convict(Suspect& suspect, const Prefix& prefix, std::span<const Sa
     if (!stretch.empty()) {
       rate = rate_of(stretch, heard_until_).value_or(rate_of(stretch, Time::max()).value_or(rate));
     }
-    suspect.conviction = {.prefix = prefix, .rate = rate};
+    suspect.conviction = {.prefix = prefix, .rate = rate, .passed = terms_.allowance, .began = lead.begin};
   }
   Conviction& conviction = *suspect.conviction;
   conviction.last_over = suspect.flood->last_over;
@@ -260,16 +275,29 @@ void Inquiry::make_room(const Look& look) {
 
 std::span<const Sample> Inquiry::examine(Time now) {
   const detect::Rate& limit = terms_.allowance.limit;
-  const std::span<const Sample> flood = flood_in(samples_, limit);
+  // In a prefix that is busy by itself, only a victim's own packets show when its flood was.
+  const auto is_suspect = [this](const Address& address) {
+    const auto found = addresses_.find(address);
+    return found != addresses_.end() && found->second.conviction;
+  };
+  const bool by_victims = had_victim_ && !spread_.conviction;
+  const std::vector<Sample> own = by_victims ? filtered(samples_, is_suspect) : std::vector<Sample>();
+  std::span<const Sample> flood = flood_in(by_victims ? own : samples_, limit);
   if (flood.empty()) {
     return {};
   }
   const auto [begin, end, load] = span_of(flood);
-  const bool is_settled = first_found_ && (now - *first_found_ > kFindingsSettle || !has_all_samples_);
+  if (by_victims) {
+    flood = {std::ranges::lower_bound(samples_, flood.front().time, {}, &Sample::time),
+             std::ranges::upper_bound(samples_, flood.back().time, {}, &Sample::time)};
+  }
+  const bool is_settled =
+      first_found_ && found_victim_ == had_victim_ && (now - *first_found_ > kFindingsSettle || !has_all_samples_);
   if (is_settled ? end - begin < kShortestLaterFlood || load.surprise(limit, end - begin) < kSurpriseOfLaterFlood
                  : load.seconds_at(limit) < Seconds(std::min(kLeastFlood, terms_.window * 4 / 5)).count()) {
     return {};
   }
+  found_victim_ = had_victim_;
   first_found_ = first_found_.value_or(now);
   findings_ = std::make_shared<const Findings>(describe(flood, limit));
   return flood;

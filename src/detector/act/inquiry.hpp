@@ -29,7 +29,7 @@ struct Testimony {
   std::vector<ingest::Sample> samples;
   /// The largest stride of its sampler meanwhile.
   std::uint32_t stride = 1;
-  /// It was asked too late for some of its samples.
+  /// The shares lack traffic that the totals may have: it was asked too late, or the time or source is in doubt.
   bool has_gap = false;
 };
 
@@ -41,6 +41,7 @@ struct Terms {
   bool may_ban = false;
   bool may_ban_prefix = false;
   bool flowspec = false;
+  Duration hold{};
 };
 
 /// An address, or a prefix, whose own traffic has been proved to pass the allowance.
@@ -49,6 +50,9 @@ struct Conviction {
   /// Empty for a blackhole.
   std::vector<TrafficKind> filters;
   detect::Rate rate;
+  Allowance passed;
+  /// The start of the traffic that first proved it.
+  Time began;
   Time last_over;
   /// The flood may still go on.
   bool lasting = true;
@@ -61,7 +65,8 @@ class Inquiry {
 
   [[nodiscard]] const ingest::Prefix& tracked() const { return tracked_; }
   [[nodiscard]] const Terms& terms() const { return terms_; }
-  void set_terms(const Terms& terms) { terms_ = terms; }
+  /// Under a larger allowance, each flood must be proved anew.
+  void set_terms(const Terms& terms);
   /// Whether counts that came with no packets could lead to a ban.
   [[nodiscard]] bool wants_counts() const;
 
@@ -123,6 +128,9 @@ class Inquiry {
   Suspect counts_;
   /// Gains whose packets may be yet to come.
   std::vector<Span> gains_;
+  /// A testimony has had a gap since the last judge(), and gains that began before this time may hold its traffic.
+  bool has_gap_ = false;
+  Time gap_until_;
   /// The window that raised the alert. It came before the totals were first read.
   std::optional<Span> flag_;
   /// These three tell whether packets account for the counts.
@@ -137,6 +145,9 @@ class Inquiry {
   bool has_all_samples_ = true;
   std::shared_ptr<const Findings> findings_ = std::make_shared<const Findings>();
   std::optional<Time> first_found_;
+  /// An address has been convicted, and the findings have described such a flood.
+  bool had_victim_ = false;
+  bool found_victim_ = false;
   bool in_a_hurry_ = false;
   bool is_calm_ = false;
 };

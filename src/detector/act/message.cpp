@@ -11,6 +11,7 @@ namespace {
 using Json = nlohmann::json;
 using std::chrono::microseconds;
 
+/// The fields that release 0.4.0 lacks are optional.
 constexpr unsigned kVersion = 1;
 /// Over 70 years either way, and sums of such times do not overflow.
 constexpr std::int64_t kMostMicroseconds = INT64_MAX / 4000;
@@ -56,6 +57,9 @@ Json record_json(const Record& record) {
           {"until", time_json(record.until)},
           {"filters", std::move(filters)},
           {"pps", record.packets_per_s},
+          {"bps", record.bits_per_s},
+          {"passed", {record.passed.limit.bits_per_s, record.passed.limit.packets_per_s, record.passed.period.count()}},
+          {"lingers", record.lingers},
           {"text", record.text},
           {"runner", number_json(record.runner)},
           {"runs", record.runs},
@@ -71,11 +75,16 @@ Record record_in(const Json& json) {
                 .at = time_in(json.at("at")),
                 .until = time_in(json.at("until")),
                 .packets_per_s = json.at("pps"),
+                .bits_per_s = json.value("bps", 0.0),
+                .lingers = json.value("lingers", false),
                 .text = json.at("text"),
                 .runner = number_in<std::uint16_t>(json.at("runner")),
                 .runs = json.at("runs"),
                 .history = json.at("history"),
                 .in_doubt = json.at("in_doubt")};
+  if (const auto passed = json.find("passed"); passed != json.end()) {
+    record.passed = {{passed->at(0), passed->at(1)}, Duration(passed->at(2).get<std::int64_t>())};
+  }
   const RecordKind kind = record.subject.kind;
   if (kind > RecordKind::kRestored || (record.runner && kind != RecordKind::kScript)) {
     throw Error("a record is of no known kind");
@@ -97,20 +106,25 @@ Record record_in(const Json& json) {
 std::string encode(const Message& message) {
   Json records = Json::array();
   std::ranges::transform(message.records, std::back_inserter(records), record_json);
-  const Json json{{"version", kVersion},
-                  {"from", message.from},
-                  {"life", message.life},
-                  {"sent", time_json(message.sent)},
-                  {"willing", message.standing.willing},
-                  {"leads", message.standing.leads},
-                  {"speaks", message.standing.speaks},
-                  {"accepted", message.standing.accepted},
-                  {"your_life", message.your_life},
-                  {"your_serial", message.your_serial},
-                  {"after", message.after},
-                  {"up_to", message.up_to},
-                  {"more", message.more},
-                  {"records", std::move(records)}};
+  Json json{{"version", kVersion},
+            {"from", message.from},
+            {"life", message.life},
+            {"sent", time_json(message.sent)},
+            {"willing", message.standing.willing},
+            {"leads", message.standing.leads},
+            {"speaks", message.standing.speaks},
+            {"accepted", message.standing.accepted},
+            {"rules", message.standing.rules},
+            {"your_life", message.your_life},
+            {"your_serial", message.your_serial},
+            {"after", message.after},
+            {"up_to", message.up_to},
+            {"more", message.more},
+            {"records", std::move(records)}};
+  if (message.standing.upheld) {
+    std::ranges::transform(*message.standing.upheld, std::back_inserter(json["upheld"] = Json::array()),
+                           &ingest::Prefix::to_string);
+  }
   return json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
 }
 
@@ -123,13 +137,20 @@ Message decode(std::string_view text) try {
   Message message{.from = json.at("from"),
                   .life = json.at("life"),
                   .sent = time_in(json.at("sent")),
-                  .standing = {json.at("willing"), json.at("leads"), json.at("speaks"), json.at("accepted")},
+                  .standing = {json.at("willing"), json.at("leads"), json.at("speaks"), json.at("accepted"),
+                               json.value("rules", "")},
                   .your_life = json.at("your_life"),
                   .your_serial = json.at("your_serial"),
                   .after = json.at("after"),
                   .up_to = json.at("up_to"),
                   .more = json.at("more")};
   std::ranges::transform(json.at("records"), std::back_inserter(message.records), record_in);
+  if (const auto upheld = json.find("upheld"); upheld != json.end()) {
+    std::set<ingest::Prefix>& prefixes = message.standing.upheld.emplace();
+    for (const Json& prefix : *upheld) {
+      prefixes.insert(ingest::Prefix::parse(prefix.get<std::string>()));
+    }
+  }
   return message;
 } catch (const Json::exception& error) {
   throw Error(error.what());

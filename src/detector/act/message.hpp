@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
@@ -21,6 +22,10 @@ struct Standing {
   bool speaks = false;
   /// The route_id() of each route that its speaker has accepted.
   std::set<std::uint64_t> accepted;
+  /// Differs between actors whose rules or prefixes differ.
+  std::string rules;
+  /// The bans on its board that its rules uphold. Only an actor with other rules is told, and only once it has settled.
+  std::optional<std::set<ingest::Prefix>> upheld;
   friend bool operator==(const Standing&, const Standing&) = default;
 };
 

@@ -1,9 +1,11 @@
 #include "detector/act/plan.hpp"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "detector/act/exabgp.hpp"
+#include "protocol/state/invariant.hpp"
 
 namespace tallycast::act {
 namespace {
@@ -12,12 +14,12 @@ namespace {
 class Unbans {
  public:
   explicit Unbans(const Board& board) {
-    Time first_alert = Time::max();
+    Time first_flood = Time::max();
     for (const Record& wish : board.of(RecordKind::kWish)) {
-      first_alert = std::min(first_alert, wish.at);
+      first_flood = std::min(first_flood, wish.at);
     }
     for (const Record& order : board.of(RecordKind::kOrder)) {
-      if (!order.on && order.at >= first_alert) {
+      if (!order.on && order.at >= first_flood) {
         times_[*order.subject.target.prefix] = order.at;
         lengths_.insert(order.subject.target.prefix->length());
       }
@@ -48,20 +50,28 @@ void add(const Record& record, Plan::Item& item) {
   item.since = std::min(item.since, record.since);
   if (record.subject.kind == RecordKind::kOrder) {
     item.by_hand = true;
-  } else if (record.packets_per_s >= item.packets_per_s) {
+    return;
+  }
+  item.until = std::max(item.until, record.until);
+  item.lingers = item.lingers && record.lingers;
+  item.size = std::max(item.size, share_of(record.rate(), record.passed.limit));
+  if (record.packets_per_s >= item.packets_per_s) {
     item.packets_per_s = record.packets_per_s;
     item.wish = record.subject;
   }
 }
 
-std::vector<Route> routes_by_age(const std::map<Target, Plan::Item>& bans) {
-  std::vector<std::pair<std::uint64_t, Route>> aged;
+/// Bans by hand go first, then floods that were seen lately, then the rest. Among floods, the larger goes first.
+std::vector<Route> routes_in_line(const std::map<Target, Plan::Item>& bans) {
+  std::vector<std::pair<std::tuple<bool, bool, double, std::uint64_t>, Route>> aged;
   for (const auto& [target, item] : bans) {
+    const bool by_alert = !item.by_hand;
+    const std::tuple rank(by_alert, by_alert && item.lingers, by_alert ? -item.size : 0, item.since);
     if (target.prefix && item.blackhole) {
-      aged.emplace_back(item.since, Route{*target.prefix});
+      aged.emplace_back(rank, Route{*target.prefix});
     } else if (target.prefix) {
       for (const TrafficKind& filter : item.filters) {
-        aged.emplace_back(item.since, Route{*target.prefix, filter});
+        aged.emplace_back(rank, Route{*target.prefix, filter});
       }
     }
   }
@@ -73,22 +83,36 @@ std::vector<Route> routes_by_age(const std::map<Target, Plan::Item>& bans) {
 
 }  // namespace
 
-Plan Plan::of(const Board& board, const Veto& veto, std::optional<std::size_t> max_routes) {
+Plan Plan::of(const Board& board, const Upholds& upholds, const Crew::Dissent& dissent,
+              std::optional<std::size_t> max_routes) {
   Plan plan;
+  const auto consider = [&](const Record& record) {
+    if (const std::optional<ingest::Prefix>& prefix = record.subject.target.prefix) {
+      plan.called_for.insert(*prefix);
+      if (!upholds(record)) {
+        return;
+      }
+      plan.upheld.insert(*prefix);
+      if (std::ranges::any_of(dissent, [&](const auto& it) { return it.second && !it.second->contains(*prefix); })) {
+        return;
+      }
+    }
+    add(record, plan.bans[record.subject.target]);
+  };
   for (const Record& order : board.of(RecordKind::kOrder)) {
     if (order.on) {
-      add(order, plan.bans[order.subject.target]);
+      consider(order);
     }
   }
   const Unbans unbans(board);
   for (const Record& wish : board.of(RecordKind::kWish)) {
     const Target& target = wish.subject.target;
     if (wish.on && !(target.prefix && unbans.since(*target.prefix, wish.at))) {
-      add(wish, plan.bans[target]);
+      consider(wish);
     }
   }
-  std::erase_if(plan.bans, [&](const auto& ban) { return ban.first.prefix && veto(*ban.first.prefix); });
-  for (const Route& route : max_routes ? routes_by_age(plan.bans) : std::vector<Route>()) {
+  for (const Route& route : max_routes ? routes_in_line(plan.bans) : std::vector<Route>()) {
+    TALLYCAST_ASSERT(plan.upheld.contains(route.prefix));
     if (plan.routes.size() < *max_routes) {
       plan.routes.emplace(route, route_id(route));
     } else {

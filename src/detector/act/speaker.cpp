@@ -1,32 +1,60 @@
 #include "detector/act/speaker.hpp"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <utility>
 
+#include "protocol/state/invariant.hpp"
+
 namespace tallycast::act {
 namespace {
 
 /// Asking needs nothing in ExaBGP's configuration, and works for a bridge that starts after the session did.
 constexpr std::string_view kSessionsQuestion = "show neighbor extensive\n";
+constexpr std::string_view kRoutesQuestion = "show adj-rib out extensive\n";
 constexpr std::string_view kLastQuestion = "show neighbor summary\n";
 constexpr Duration kSessionsInterval = std::chrono::milliseconds(500);
+/// Commands rest on a list that is at most this old.
+constexpr Duration kListLasts = std::chrono::milliseconds(250);
+/// A list that takes longer is kept. In case a change did not show, it is made again after so many times as long.
+constexpr Duration kQuickList = std::chrono::milliseconds(30);
+constexpr int kRestPerList = 100;
+/// The routes of an earlier bridge may have had most of their lease already.
+constexpr Duration kInheritedLease = 2 * kRenewal + std::chrono::seconds(1);
 constexpr Duration kAnswerLimit = std::chrono::seconds(5);
+/// A listed route starts with its neighbour's name, from "neighbor ADDRESS" to "family-allowed FAMILIES".
+constexpr std::size_t kNameWords = 12;
 /// They fit into the pipe to ExaBGP, so the bridge never waits for it.
 constexpr std::size_t kMostInRound = 100;
 
 }  // namespace
 
-void Speaker::take(std::string_view command, Time now, Duration lease) {
+void Speaker::inherit(std::string_view command, Time now) {
+  take(command, now);
+  if (const auto found = leases_.find(route_id(command)); found != leases_.end()) {
+    Lease& lease = found->second;
+    lease.given = {lease.listing.effect};
+    lease.end = now + kInheritedLease;
+    lease.inherited = lease.was_accepted = true;
+    lease.due = false;
+  }
+}
+
+void Speaker::take(std::string_view command, Time now) {
   if (command.starts_with("announce route ") || command.starts_with("announce flow route ")) {
     Lease& held = leases_[route_id(command)];
-    if (held.withdrawn || held.command != command) {
-      held = {.command = std::string(command), .was_accepted = held.was_accepted};
+    if (held.withdrawn || held.inherited || held.command != command) {
+      held = {.command = std::string(command),
+              .listing = listing_of(command),
+              .given = held.given,
+              .was_accepted = held.was_accepted};
     }
-    held.due = held.due || held.answer == Receipt::kRefused;
-    held.end = now + lease;
+    held.due = held.due || (held.answer == Receipt::kRefused && !held.taken);
+    held.end = now + kLease;
   } else if (const auto held = leases_.find(route_id(command));
              held != leases_.end() && command.starts_with("withdraw ")) {
     held->second.end = now;
@@ -34,7 +62,10 @@ void Speaker::take(std::string_view command, Time now, Duration lease) {
 }
 
 std::string Speaker::next_round(Time now) {
-  if (round_ && now - round_->began < kAnswerLimit) {
+  if (round_ && std::exchange(round_->has_new_lines, false)) {
+    round_->heard = now;
+  }
+  if (round_ && now - round_->heard < kAnswerLimit) {
     return {};
   }
   if (round_) {
@@ -43,6 +74,7 @@ std::string Speaker::next_round(Time now) {
     }
     round_.reset();
     set_sessions({});
+    updates_.clear();
   }
   for (auto& [id, lease] : leases_) {
     if (lease.end <= now) {
@@ -52,9 +84,15 @@ std::string Speaker::next_round(Time now) {
       lease.due = true;
     }
   }
-  Round round{.began = now};
-  std::string text = probe(round);
-  text = text.empty() ? due_commands(round) : text;
+  if (std::exchange(has_new_list_, false)) {
+    listed_at_ = now;
+    compare_with_list();
+  }
+  if (const auto counts = std::exchange(new_updates_, std::nullopt)) {
+    compare_updates(*counts, now);
+  }
+  Round round{.heard = now};
+  std::string text = next_step(round, now);
   if (!asked_ || now - *asked_ >= kSessionsInterval) {
     asked_ = now;
     round.sessions.emplace();
@@ -67,16 +105,108 @@ std::string Speaker::next_round(Time now) {
   return text;
 }
 
+std::string Speaker::next_step(Round& round, Time now) {
+  const Duration age = listed_at_ ? now - *listed_at_ : Duration::max();
+  const Duration cost = listed_at_.value_or(list_asked_) - list_asked_;
+  const bool is_kept = cost > kQuickList && !list_is_stale_ && !updates_.empty();
+  const bool is_due = std::ranges::any_of(leases_, [](const auto& it) { return it.second.due; });
+  if (age <= kListLasts || (is_kept && now - updates_at_ <= kListLasts)) {
+    std::string text = probe(round);
+    text = text.empty() ? due_commands(round) : text;
+    if (!text.empty()) {
+      commands_ += round.routes.size();
+      return text;
+    }
+  }
+  if (is_due && is_kept) {
+    asked_.reset();
+  } else if ((is_due && age > kListLasts) ||
+             (age >= (is_kept ? kRestPerList * cost : kRenewal) && (list_is_stale_ || !leases_.empty()))) {
+    round.listed.emplace();
+    list_asked_ = now;
+    list_is_stale_ = false;
+    return std::string(kRoutesQuestion);
+  }
+  return {};
+}
+
+void Speaker::compare_updates(const std::map<std::string, std::uint64_t>& counts, Time now) {
+  auto before = std::exchange(updates_, {});
+  updates_at_ = now;
+  for (const auto& [neighbour, sent] : counts) {
+    const Updates& last = before[neighbour];
+    list_is_stale_ = list_is_stale_ || sent < last.sent || sent > last.own + commands_;
+    updates_[neighbour] = {sent, std::clamp(last.own + commands_, sent, sent + commands_)};
+  }
+  commands_ = 0;
+}
+
+bool Speaker::may_take_routes(const std::string& neighbour) const {
+  const auto takes = takes_routes_.find(neighbour);
+  return takes == takes_routes_.end() || takes->second;
+}
+
+std::span<const Speaker::Held> Speaker::listed(const Lease& lease) const {
+  const auto found = listed_.find(lease.listing.key);
+  return found == listed_.end() ? std::span<const Held>() : found->second;
+}
+
+bool Speaker::is_taken(const Lease& lease) const {
+  return std::ranges::any_of(listed(lease), [&](const Held& held) {
+    return !lease.given.contains(held.effect) && may_take_routes(held.neighbour);
+  });
+}
+
+// A reload can give a neighbour an empty table, with no sign of it in the sessions.
+void Speaker::compare_with_list() {
+  for (auto& [id, lease] : leases_) {
+    const auto lacks_it = [&](const auto& session) {
+      return session.second.contains(family_of(lease.command)) && may_take_routes(session.first) &&
+             std::ranges::count(listed(lease), session.first, &Held::neighbour) == 0;
+    };
+    const bool is_wanted = !lease.withdrawn && !lease.inherited;
+    lease.due =
+        lease.due || (is_wanted && (lease.taken || is_taken(lease) || std::ranges::any_of(sessions_, lacks_it)));
+  }
+}
+
+std::string Speaker::command_for(Lease& lease) {
+  lease.taken = is_taken(lease);
+  if (!lease.withdrawn && lease.taken) {
+    lease.answer = Receipt::kRefused;
+    return {};
+  }
+  if (!lease.withdrawn) {
+    TALLYCAST_ASSERT(!lease.inherited);
+    lease.given.insert(lease.listing.effect);
+    return lease.command + "\n";
+  }
+  if (!lease.taken) {
+    listed_.erase(lease.listing.key);
+    return lease.given.empty() ? "" : withdraw_command(lease.command) + "\n";
+  }
+  std::string text;
+  for (const Held& held : listed(lease)) {
+    text += lease.given.contains(held.effect) ? held.selector + " " + withdraw_command(lease.command) + "\n" : "";
+  }
+  return text;
+}
+
 std::string Speaker::due_commands(Round& round) {
   std::string announcements;
   std::string withdrawals;
   for (const bool suspects : {false, true}) {
-    for (auto& [id, lease] : leases_) {
-      if (lease.due && lease.suspect == suspects && round.routes.size() < (suspects ? 1 : kMostInRound)) {
-        lease.due = false;
+    for (auto next = leases_.begin(); next != leases_.end();) {
+      auto& [id, lease] = *next++;
+      if (!lease.due || lease.suspect != suspects || round.routes.size() >= (suspects ? 1 : kMostInRound)) {
+        continue;
+      }
+      lease.due = false;
+      if (const std::string command = command_for(lease); !command.empty()) {
         round.routes.push_back(id);
-        (lease.withdrawn ? withdrawals : announcements) +=
-            (lease.withdrawn ? withdraw_command(lease.command) : lease.command) + "\n";
+        (lease.withdrawn ? withdrawals : announcements) += command;
+      } else if (lease.withdrawn) {
+        leases_.erase(std::uint64_t{id});
       }
     }
   }
@@ -87,9 +217,10 @@ std::string Speaker::due_commands(Round& round) {
 std::string Speaker::probe(Round& round) const {
   const auto unknown =
       std::ranges::find_if(sessions_, [&](const auto& it) { return !takes_routes_.contains(it.first); });
-  const auto held = std::ranges::find_if(
-      leases_, [](const auto& it) { return it.second.answer == Receipt::kAccepted && !it.second.withdrawn; });
-  if (neighbours_ < 2 || unknown == sessions_.end() || held == leases_.end()) {
+  const auto held = std::ranges::find_if(leases_, [&](const auto& it) {
+    return it.second.answer == Receipt::kAccepted && !it.second.withdrawn && !is_taken(it.second);
+  });
+  if (sessions_.size() < 2 || unknown == sessions_.end() || held == leases_.end()) {
     return {};
   }
   round.probed = unknown->first;
@@ -102,17 +233,26 @@ void Speaker::hear(std::string_view line) {
     return;
   }
   Round& round = *round_;
+  round.has_new_lines = true;
   if (words[0] == "error") {
     round.has_error = true;
   } else if (words[0] == "Peer") {
     end_round();
+  } else if (words[0] == "neighbor" && round.listed && words.size() > kNameWords + 2) {
+    if (const std::string& kind = words[kNameWords + 1]; kind == "unicast" || kind == "flow") {
+      auto [key, effect] = listing_of(absl::StrJoin(std::span(words).subspan(kNameWords), " "));
+      (*round.listed)[key].push_back({words[1], absl::StrJoin(std::span(words).first(4), " "), std::move(effect)});
+    }
   } else if (!round.sessions || words.size() < 2) {
     return;
   } else if (words[0] == "Neighbor") {
     round.neighbour = words[1];
-    ++round.neighbours;
+    round.sessions->try_emplace(round.neighbour);
   } else if (words[0] == "state" && words[1] != "ESTABLISHED") {
     round.neighbour.clear();
+  } else if (std::uint64_t sent = 0;
+             !round.neighbour.empty() && words[0] == "update:" && absl::SimpleAtoi(words[1], &sent)) {
+    round.updates[round.neighbour] += sent;
   } else if (!round.neighbour.empty() && words[0].starts_with("ipv") && words.size() >= 4 && words[3] == "enabled") {
     // As in "ipv4 unicast: enabled enabled disabled", for this end, the other end and add-path.
     (*round.sessions)[round.neighbour].insert(words[0] + " " + words[1].substr(0, words[1].find(':')));
@@ -127,9 +267,13 @@ void Speaker::end_round() {
   if (!round.probed.empty()) {
     takes_routes_[round.probed] = !round.has_error;
   }
+  if (round.listed) {
+    listed_ = std::move(*round.listed);
+    has_new_list_ = true;
+  }
   if (round.sessions) {
-    neighbours_ = round.neighbours;
     set_sessions(std::move(*round.sessions));
+    new_updates_ = std::move(round.updates);
   }
 }
 
@@ -152,8 +296,9 @@ void Speaker::settle(std::uint64_t id, const Round& round) {
 void Speaker::set_sessions(Sessions sessions) {
   if (std::exchange(sessions_, std::move(sessions)) != sessions_) {
     takes_routes_.clear();
+    list_is_stale_ = true;
     for (auto& [id, lease] : leases_) {
-      lease.due = true;
+      lease.due = lease.withdrawn || !lease.inherited;
     }
   }
 }
@@ -161,15 +306,37 @@ void Speaker::set_sessions(Sessions sessions) {
 std::string Speaker::announcements() const {
   std::string text;
   for (const auto& [id, lease] : leases_) {
-    text += lease.command + "\n";
+    text += lease.given.empty() ? "" : lease.command + "\n";
   }
   return text;
+}
+
+std::string Speaker::note() const {
+  std::vector<std::string> notes;
+  std::set<std::string> wanted;
+  for (const auto& [id, lease] : leases_) {
+    if (!lease.withdrawn && lease.taken && notes.empty()) {
+      notes.push_back(fmt::format("ExaBGP has a route of yours for {}, which no ban replaces", lease.listing.key));
+    } else if (!lease.withdrawn) {
+      wanted.insert(family_of(lease.command));
+    }
+  }
+  for (const auto& [neighbour, families] : sessions_) {
+    const auto lacking =
+        std::ranges::find_if(wanted, [&, &has = families](const auto& it) { return !has.contains(it); });
+    if (may_take_routes(neighbour) && (families.empty() || lacking != wanted.end())) {
+      notes.push_back(fmt::format("the router {} gets no {}routes from this actor, as it has no BGP session{}",
+                                  neighbour, families.empty() ? "" : *lacking + " ",
+                                  families.empty() ? "" : " for them"));
+    }
+  }
+  return absl::StrJoin(notes, "; ");
 }
 
 std::map<std::uint64_t, Receipt> Speaker::receipts() const {
   std::set<std::string> families;
   for (const auto& [neighbour, common] : sessions_) {
-    if (const auto takes = takes_routes_.find(neighbour); takes == takes_routes_.end() || takes->second) {
+    if (may_take_routes(neighbour)) {
       families.insert(common.begin(), common.end());
     }
   }

@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -14,11 +15,15 @@
 namespace tallycast::act {
 
 /// Commands go in rounds, one round at a time. Each ends with a question whose answer marks the end, because ExaBGP's
-/// acknowledgments may be turned off, and do not say which command they are for.
+/// acknowledgments may be turned off, and do not say which command they are for. Commands rest on a list of
+/// ExaBGP's routes, so that none of the operator's is replaced or withdrawn, and one that has gone is announced again.
+/// A long list holds up all commands, so it is kept for as long as the routers are sent no updates but this process's.
 class Speaker {
  public:
   /// A line from the pipe. Anything but the announcement or withdrawal of a route is ignored.
-  void take(std::string_view command, Time now, Duration lease = kLease);
+  void take(std::string_view command, Time now);
+  /// A line of an earlier bridge's announcements(). Unless an actor renews the route, it is only withdrawn.
+  void inherit(std::string_view command, Time now);
   /// A line from ExaBGP.
   void hear(std::string_view line);
   /// The lines of the next round, if one is due.
@@ -28,11 +33,18 @@ class Speaker {
   [[nodiscard]] std::string announcements() const;
   /// By route_id(), and for kSpeakerId.
   [[nodiscard]] std::map<std::uint64_t, Receipt> receipts() const;
+  /// Names a route that is the operator's, and the routers that lack routes. Empty if there are none.
+  [[nodiscard]] std::string note() const;
 
  private:
   struct Lease {
     std::string command;
+    Listing listing;
+    /// The effects that ExaBGP has been given for it. A route with any other is the operator's.
+    std::set<std::string> given;
     Time end;
+    bool inherited = false;
+    bool taken = false;
     /// ExaBGP has yet to be told.
     bool due = true;
     bool withdrawn = false;
@@ -42,20 +54,44 @@ class Speaker {
     bool was_accepted = false;
     Receipt answer = Receipt::kNone;
   };
-  /// For each neighbour that has a session, the families that both ends have.
+  /// For each neighbour, the families that both ends have. One with no session has none.
   using Sessions = std::map<std::string, std::set<std::string>>;
+  struct Held {
+    /// The neighbour's address, and the words that select it in a command.
+    std::string neighbour;
+    std::string selector;
+    std::string effect;
+  };
+  /// By key.
+  using Routes = std::map<std::string, std::vector<Held>>;
   struct Round {
-    Time began;
+    /// When ExaBGP last answered, or else was asked.
+    Time heard;
+    bool has_new_lines = false;
     std::vector<std::uint64_t> routes;
     /// A neighbour that was given a route by name, to learn whether it takes this process's routes at all.
     std::string probed;
     bool has_error = false;
     /// If the round asks for them.
     std::optional<Sessions> sessions;
+    std::optional<Routes> listed;
+    std::map<std::string, std::uint64_t> updates;
     std::string neighbour;
-    std::size_t neighbours = 0;
   };
 
+  struct Updates {
+    std::uint64_t sent = 0;
+    /// The count may rise to this for commands that were given just before it was read.
+    std::uint64_t own = 0;
+  };
+
+  [[nodiscard]] bool may_take_routes(const std::string& neighbour) const;
+  [[nodiscard]] std::span<const Held> listed(const Lease& lease) const;
+  [[nodiscard]] bool is_taken(const Lease& lease) const;
+  void compare_with_list();
+  void compare_updates(const std::map<std::string, std::uint64_t>& counts, Time now);
+  std::string next_step(Round& round, Time now);
+  std::string command_for(Lease& lease);
   std::string due_commands(Round& round);
   std::string probe(Round& round) const;
   void end_round();
@@ -65,7 +101,18 @@ class Speaker {
   std::map<std::uint64_t, Lease> leases_;
   std::optional<Round> round_;
   Sessions sessions_;
-  std::size_t neighbours_ = 0;
+  Routes listed_;
+  /// When the list came.
+  std::optional<Time> listed_at_;
+  bool has_new_list_ = false;
+  Time list_asked_;
+  /// By neighbour with a session, and when they came.
+  std::map<std::string, Updates> updates_;
+  std::optional<std::map<std::string, std::uint64_t>> new_updates_;
+  Time updates_at_;
+  /// The commands since then.
+  std::uint64_t commands_ = 0;
+  bool list_is_stale_ = true;
   /// For those that have been probed.
   std::map<std::string, bool> takes_routes_;
   std::optional<Time> asked_;

@@ -2,6 +2,8 @@
 
 #include <netinet/in.h>
 
+#include <algorithm>
+#include <array>
 #include <string_view>
 
 #include "detector/ingest/packet.hpp"
@@ -28,6 +30,12 @@ TrafficKind TrafficKind::of(ingest::Bytes ip) {
 bool TrafficKind::covers(const TrafficKind& other) const {
   return protocol == other.protocol && (!source_port || source_port == other.source_port) &&
          (!tcp_flags || tcp_flags == other.tcp_flags) && (!fragment || other.fragment);
+}
+
+// By RFC 8956, a rule names the first header that is not one of IANA's extension headers, among which ESP is not.
+bool TrafficKind::can_match(ingest::Family family) const {
+  constexpr std::array<std::uint8_t, 10> kExtensions{0, 43, 44, 51, 60, 135, 139, 140, 253, 254};
+  return protocol && (family == ingest::Family::kIpv4 || std::ranges::count(kExtensions, *protocol) == 0);
 }
 
 std::string protocol_name(std::uint8_t protocol) {

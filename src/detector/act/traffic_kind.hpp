@@ -7,6 +7,7 @@
 #include <string>
 
 #include "detector/ingest/bytes.hpp"
+#include "detector/ingest/prefix.hpp"
 
 namespace tallycast::act {
 
@@ -22,6 +23,8 @@ struct TrafficKind {
   static TrafficKind of(ingest::Bytes ip);
   /// Whether a filter of this kind drops the packets of that one.
   [[nodiscard]] bool covers(const TrafficKind& other) const;
+  /// Whether a router's Flowspec rule of this kind would match its packets.
+  [[nodiscard]] bool can_match(ingest::Family family) const;
   friend auto operator<=>(const TrafficKind&, const TrafficKind&) = default;
 };
 

@@ -3,44 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <set>
-#include <span>
 
 namespace tallycast::act {
-namespace {
 
 using ingest::Prefix;
-
-std::optional<Prefix> overlap(const Prefix& prefix, std::span<const Prefix> others) {
-  const auto found = std::ranges::find_if(
-      others, [&](const Prefix& other) { return prefix.contains(other) || other.contains(prefix); });
-  return found == others.end() ? std::nullopt : std::optional(*found);
-}
-
-bool is_wholly_tracked(const Prefix& prefix, const ingest::PrefixTable& table) {
-  for (unsigned length = 0; length <= prefix.length(); ++length) {
-    if (const std::optional<Key> key = table.find(Prefix(prefix.address(), length)); key && !table.retired(*key)) {
-      return true;
-    }
-  }
-  // Narrower prefixes may fill it between them. Their sizes are added up in binary, with a digit for each length.
-  std::set<unsigned> digits;
-  std::optional<Prefix> last;
-  for (const Key key : table.keys_within(prefix)) {
-    const Prefix part = *table.prefix_of(key);
-    if (!table.retired(key) && !(last && last->contains(part))) {
-      last = part;
-      unsigned length = part.length();
-      while (digits.erase(length) != 0) {
-        --length;
-      }
-      digits.insert(length);
-    }
-  }
-  return digits.contains(prefix.length());
-}
-
-}  // namespace
 
 std::optional<std::string> why_never_banned(const Prefix& prefix, const Policy& policy, const ExabgpConfig& exabgp,
                                             const ingest::PrefixTable& table) {
@@ -51,14 +17,19 @@ std::optional<std::string> why_never_banned(const Prefix& prefix, const Policy& 
   if (prefix.length() < shortest) {
     return fmt::format("it is wider than /{}", shortest);
   }
-  if (!is_wholly_tracked(prefix, table)) {
+  if (!tracked_around(prefix, table) && !is_filled(prefix, table)) {
     return "it has addresses that are in no tracked prefix";
   }
-  if (const std::optional<Prefix> allowed = overlap(prefix, policy.allow)) {
+  const auto overlaps = [&](const Prefix& other) { return prefix.contains(other) || other.contains(prefix); };
+  if (const auto allowed = std::ranges::find_if(policy.allow, overlaps); allowed != policy.allow.end()) {
     return fmt::format("it overlaps {} on the allow list", allowed->to_string());
   }
+  const Group* deciding = policy.alert_only_for(prefix);
   for (const Group& group : policy.groups) {
-    if (const std::optional<Prefix> member = group.alert_only ? overlap(prefix, group.prefixes) : std::nullopt) {
+    const auto member = std::ranges::find_if(group.prefixes, [&](const Prefix& other) {
+      return group.alert_only == true && (&group == deciding ? overlaps(other) : prefix.contains(other));
+    });
+    if (member != group.prefixes.end()) {
       return fmt::format("it overlaps {} of the group '{}', which has alert_only", member->to_string(), group.name);
     }
   }

@@ -21,8 +21,14 @@ struct Verdict {
   std::vector<TrafficKind> filters;
   /// The prefix's own traffic when it was proved to be over the limit.
   detect::Rate rate;
+  /// What it was proved to pass.
+  Allowance passed;
   /// When the ban ends, unless the flood is seen again.
   Time until;
+  /// When its latest flood began. An unban since then holds for that flood.
+  Time began;
+  /// It has not been over the limit for some seconds.
+  bool lingers = false;
   /// The latest alert under which it was over the limit. That may have ended.
   detect::Alert alert;
   /// Of that alert, and never null.

@@ -11,7 +11,7 @@ constexpr std::size_t kEndedPart = 8;
 /// Two lists are placed on this node's clock separately, so one may seem to begin this long after the other ended.
 constexpr Duration kJoint = std::chrono::milliseconds(5);
 
-/// A meter follows what stays above a third of the limit, so it loses no flood while the cuts hide less than this.
+/// A meter looks at what passes a quarter of the limit, so it loses no flood while the cuts hide less than this.
 constexpr double kMostHidden = 0.6;
 
 /// Whether a rate that passes neither figure of `level` cannot pass `limit`.
@@ -60,10 +60,12 @@ void AlertBook::take_peak(const RatePeak& peak, const RateReport& report, const 
     if (peak.last_over && peak.limit.rate == rule.limit) {
       active.last_over = std::max(active.last_over, *peak.last_over);
     }
-    if (is_over) {
-      active.alert.peak = highest(active.alert.peak, peak.rate);
+    active.last_over = std::max(active.last_over, is_over ? peak.at : Time::min());
+    if (const Rate top = highest(active.alert.peak, peak.rate);
+        is_over && (top != active.alert.peak || !peak.ingresses.empty())) {
+      active.alert.peak = top;
       active.alert.ingresses = peak.ingresses.empty() ? active.alert.ingresses : peak.ingresses;
-      active.last_over = std::max(active.last_over, peak.at);
+      changes_.push_back(active.alert);
     }
   } else if (is_over && is_news(peak, now) && (bar_ == 1 || share_of(peak.rate, rule.limit) > bar_)) {
     if (active_.size() >= max_alerts_) {
@@ -85,6 +87,7 @@ void AlertBook::take_peak(const RatePeak& peak, const RateReport& report, const 
     if (on_alert_) {
       on_alert_(alert);
     }
+    changes_.push_back(alert);
   }
 }
 
@@ -119,15 +122,11 @@ bool AlertBook::prove_calm(Book::value_type& entry, const RatePeak* listed, cons
 }
 
 AlertBook::Book::iterator AlertBook::end(Book::iterator active, Time calm_to, Time now) {
-  if (ended_.size() == kEndedAlertsKept) {
-    ended_.pop_front();
-  }
-  ended_.push_back(std::move(active->second.alert));
-  ended_.back().ended = now;
+  changes_.emplace_back(std::move(active->second.alert)).ended = now;
   just_ended_[active->first] = calm_to;
   const auto next = active_.erase(active);
   if (on_alert_) {
-    on_alert_(ended_.back());
+    on_alert_(changes_.back());
   }
   return next;
 }
@@ -146,18 +145,15 @@ void AlertBook::end_smallest(Time now) {
   }
 }
 
-std::vector<Alert> AlertBook::active_alerts(std::size_t most) const {
-  std::vector<std::pair<std::uint64_t, const Alert*>> by_id;
-  by_id.reserve(active_.size());
-  for (const auto& [subject, active] : active_) {
-    by_id.emplace_back(active.alert.id, &active.alert);
+void AlertBook::follow(const RuleTable& rules) {
+  for (auto& [subject, active] : active_) {
+    const Rule& rule = rules.rule(subject);
+    if (rule.limit != Rate{} && (rule.limit != active.alert.limit || rule.name != active.alert.rule)) {
+      active.alert.rule = rule.name;
+      active.alert.limit = rule.limit;
+      changes_.push_back(active.alert);
+    }
   }
-  std::vector<Alert> alerts(std::min(most, by_id.size()));
-  std::ranges::partial_sort(by_id, by_id.begin() + std::ssize(alerts));
-  for (std::size_t i = 0; i < alerts.size(); ++i) {
-    alerts[i] = *by_id[i].second;
-  }
-  return alerts;
 }
 
 }  // namespace tallycast::detect

@@ -3,7 +3,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <deque>
 #include <functional>
 #include <map>
 #include <utility>
@@ -14,7 +13,6 @@
 
 namespace tallycast::detect {
 
-inline constexpr std::size_t kEndedAlertsKept = 1000;
 /// A peak from longer ago than this starts no alert. A meter takes no tick longer than 300 ms, so nothing is flagged a
 /// second after its traffic.
 inline constexpr Duration kOldPeak = std::chrono::milliseconds(650);
@@ -25,12 +23,12 @@ class AlertBook {
       : max_alerts_(max_alerts), on_alert_(std::move(on_alert)) {}
 
   void judge(const RateReport& report, const RuleTable& rules, Time now);
+  /// Active alerts go on under these rules.
+  void follow(const RuleTable& rules);
 
-  /// The oldest `most`, oldest first.
-  [[nodiscard]] std::vector<Alert> active_alerts(std::size_t most) const;
-  [[nodiscard]] const std::deque<Alert>& ended() const { return ended_; }
+  /// Each alert as it was when it started, changed or ended. The caller empties it.
+  [[nodiscard]] std::vector<Alert>& changes() { return changes_; }
   [[nodiscard]] std::uint64_t started() const { return started_; }
-  [[nodiscard]] std::uint64_t active() const { return active_.size(); }
   /// The share of its limit that a flood must pass to get an alert. Above 1 only while the book is nearly full.
   [[nodiscard]] double bar() const { return bar_; }
 
@@ -63,7 +61,7 @@ class AlertBook {
   Book active_;
   /// For each alert that has just ended, the time up to which it was proved calm.
   std::map<Subject, Time> just_ended_;
-  std::deque<Alert> ended_;
+  std::vector<Alert> changes_;
   std::uint64_t started_ = 0;
   double bar_ = 1;
 };

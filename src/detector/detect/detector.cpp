@@ -1,6 +1,7 @@
 #include "detector/detect/detector.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <span>
 #include <utility>
 
@@ -16,15 +17,18 @@ constexpr Duration kSureProof = std::chrono::milliseconds(7);
 /// As multiples of the limit.
 constexpr double kWeakestFlood = 1.15;
 constexpr double kLargestFlood = 1e12;
+/// Past this, a view that is held misses the reports, and says that rates are being lost.
+constexpr std::size_t kMostUnshown = 1024;
 constexpr Duration kSurveyKept = std::chrono::seconds(3);
 
 }  // namespace
 
 Detector::Detector(DetectorOptions options)
     : variable_(options.variable),
-      table_(std::make_unique<RuleTable>(std::move(options.rules), options.window)),
+      on_shown_(std::move(options.on_shown)),
+      table_(std::make_shared<const RuleTable>(std::move(options.rules), options.window)),
       book_(options.max_alerts, std::move(options.on_alert)),
-      outlook_(options.started) {
+      view_{table_, Outlook(options.started)} {
   if (!options.meters) {
     return;
   }
@@ -42,8 +46,7 @@ Detector::Detector(DetectorOptions options)
                                   .max_tracks = options.max_tracks,
                                   .reserved_tracks = options.reserved_tracks,
                                   .on_report = on_report,
-                                  .prompt = true,
-                                  .shared = !options.on_report});
+                                  .prompt = true});
 }
 
 void Detector::attach(Replica& replica) {
@@ -58,48 +61,98 @@ void Detector::on_rates(const RateReport& report, Time now) {
   if (report.variable != variable_) {
     return;
   }
+  if (std::shared_ptr<const RuleTable>* const next = next_table_.take()) {
+    table_.swap(*next);
+    book_.follow(*table_);
+  }
   const std::uint64_t started = book_.started();
   book_.judge(report, *table_, now);
-  if (book_.started() > started && table_->is_metered_by(report.limit, report.digest)) {
-    outlook_.note_new_alert(report, now);
+  const std::unique_lock held(mutex_, std::try_to_lock);
+  if (!held) {
+    if (unshown_.size() < kMostUnshown) {
+      unshown_.push_back({report, now, book_.started() > started});
+    }
+    return;
+  }
+  catch_up();
+  show(report, now, book_.started() > started);
+}
+
+void Detector::catch_up() {
+  const std::scoped_lock held(mutex_);
+  for (const Unshown& earlier : std::exchange(unshown_, {})) {
+    show(earlier.report, earlier.now, earlier.started_alert);
+  }
+  for (Alert& alert : book_.changes()) {
+    if (on_shown_) {
+      on_shown_(alert);
+    }
+    view_.alerts.note(std::move(alert));
+  }
+  book_.changes().clear();
+  view_.started = book_.started();
+  view_.bar = book_.bar();
+}
+
+void Detector::show(const RateReport& report, Time now, bool started_alert) {
+  if (started_alert && table_->is_metered_by(report.limit, report.digest)) {
+    view_.outlook.note_new_alert(report, now);
   }
   if (report.coverage) {
-    std::ranges::for_each(report.peaks, [this](const RatePeak& peak) { peaks_.record(peak); });
+    std::ranges::for_each(report.peaks, [this](const RatePeak& peak) { view_.peaks.record(peak); });
   }
-  outlook_.note(report, *table_, now);
+  view_.outlook.note(report, *table_, now);
   // An aggregator that hears no signals would show a network with no traffic.
   if (report.survey && (meter_ || (report.age && *report.age < kSurveyKept))) {
-    survey_ = *report.survey;
-    survey_expires_ = now + kSurveyKept;
+    view_.survey = *report.survey;
+    view_.survey_expires = now + kSurveyKept;
   }
 }
 
-void Detector::set_rules(Rules rules) {
-  set_table(std::make_unique<RuleTable>(std::move(rules), table_->window(Rule{})));
-}
-
-std::unique_ptr<RuleTable> Detector::set_table(std::unique_ptr<RuleTable> table) {
+void Detector::set_rules(Rules rules, std::optional<Duration> window) {
+  const auto table = std::make_shared<const RuleTable>(std::move(rules), window.value_or(this->rules()->window({})));
+  const std::scoped_lock held(mutex_);
+  next_table_.offer(view_.table = table);
   if (meter_) {
     meter_->set_plan(table->plan());
   }
-  peaks_.forget([&](Subject subject) { return !key_of(subject) && !table->plan().group_of(subject); });
-  return std::exchange(table_, std::move(table));
+  view_.peaks.forget([&](Subject subject) { return !key_of(subject) && !table->plan().group_of(subject); });
+}
+
+std::vector<Alert> Detector::active_alerts(std::size_t most) const {
+  const std::scoped_lock held(mutex_);
+  std::vector<Alert> alerts(std::min(most, view_.alerts.active.size()));
+  std::ranges::copy_n(std::views::values(view_.alerts.active).begin(), std::ssize(alerts), alerts.begin());
+  return alerts;
+}
+
+std::vector<Alert> Detector::ended_alerts() const {
+  return hold([this] { return std::vector(view_.alerts.ended.begin(), view_.alerts.ended.end()); });
 }
 
 std::vector<KeyRate> Detector::busiest(std::size_t count, Time now) const {
-  const std::span keys = std::span(survey_.busiest).first(std::min(count, survey_.busiest.size()));
-  return now < survey_expires_ ? std::vector(keys.begin(), keys.end()) : std::vector<KeyRate>{};
+  const std::scoped_lock held(mutex_);
+  const std::span keys = std::span(view_.survey.busiest).first(std::min(count, view_.survey.busiest.size()));
+  return now < view_.survey_expires ? std::vector(keys.begin(), keys.end()) : std::vector<KeyRate>{};
 }
 
-Rate Detector::network_rate(Time now) const { return now < survey_expires_ ? survey_.all_keys : Rate{}; }
+Rate Detector::network_rate(Time now) const {
+  return hold([&] { return now < view_.survey_expires ? view_.survey.all_keys : Rate{}; });
+}
+
+std::vector<RecordedPeak> Detector::peaks(Time now) const {
+  return hold([&] { return view_.peaks.peaks(now); });
+}
 
 DetectorStats Detector::stats() const {
-  return {meter_ ? meter_->stats() : RateMeterStats{}, book_.started(), book_.active()};
+  const std::scoped_lock held(mutex_);
+  return {meter_ ? meter_->stats() : RateMeterStats{}, view_.started, view_.alerts.active.size()};
 }
 
 Rate Detector::provable_limit(Time now) const {
-  const RateLimit limit = table_->general();
-  const std::uint32_t sampling = outlook_.sampling(now);
+  const std::scoped_lock held(mutex_);
+  const RateLimit limit = view_.table->general();
+  const std::uint32_t sampling = view_.outlook.sampling(now);
   double times = kWeakestFlood;
   while (sampling > 1 && limit.rate != Rate{} && times < kLargestFlood &&
          time_to_prove(limit, times, sampling).value_or(Duration::max()) > kSureProof) {
@@ -109,32 +162,33 @@ Rate Detector::provable_limit(Time now) const {
 }
 
 void Detector::add_status(NodeStatus& status, Time now, const Outlook::Namer& name) const {
+  const std::scoped_lock held(mutex_);
   const DetectorStats counts = stats();
-  const std::uint32_t sampling = outlook_.sampling(now);
-  const std::optional<Duration> proof = sampling > 1 ? time_to_prove(table_->general(), 2, sampling) : Duration{};
+  const std::uint32_t sampling = view_.outlook.sampling(now);
+  const std::optional<Duration> proof = sampling > 1 ? time_to_prove(view_.table->general(), 2, sampling) : Duration{};
   status.metrics.insert(
       status.metrics.end(),
       {{"alerts_started", "Alerts raised.", true, counts.alerts_started},
        {"alerts_active", "Alerts that have not ended.", false, counts.alerts_active},
        {"detector_entries", "Entries that the detector looked at.", true, counts.entries_seen},
-       {"detector_tracks", "Prefixes whose rate is followed exactly.", false, counts.tracks},
-       {"detector_tracks_dropped", "Prefixes not followed for lack of room.", true, counts.tracks_dropped},
+       {"detector_tracks", "Prefixes on the meter's list.", false, counts.tracks},
+       {"detector_tracks_dropped", "Prefixes taken off that list for lack of room.", true, counts.tracks_dropped},
        {"detector_sampling", "The most packets that one sample stood for lately.", false, sampling},
        {"detector_proof_ms", "How long samples take to prove a flood of twice the default limit.", false,
         static_cast<std::uint64_t>(std::chrono::ceil<std::chrono::milliseconds>(proof.value_or(Duration{})).count())}});
-  outlook_.add_weaknesses(status, *table_, name, now);
-  if (table_->general().rate != Rate{} && proof.value_or(Duration::max()) > kPromisedFlag) {
+  view_.outlook.add_weaknesses(status, *view_.table, name, now);
+  if (view_.table->general().rate != Rate{} && proof.value_or(Duration::max()) > kPromisedFlag) {
     status.weaken(
         "sparse_samples",
         "Samples are too rare to prove a flood of twice the limit within 50 ms, so smaller floods are flagged "
         "later, and short ones not at all. To flag them sooner, sample more often.",
         Counts{});
   }
-  if (book_.bar() > 1) {
+  if (view_.bar > 1) {
     status.weaken("too_many_alerts",
                   "There are as many alerts as can be kept, so only the larger floods get one. Raise the limits if "
                   "this is ordinary traffic.",
-                  excess(*table_, book_.bar()));
+                  excess(*view_.table, view_.bar));
   }
 }
 

@@ -6,15 +6,18 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <utility>
 #include <vector>
 
 #include "detector/detect/alert.hpp"
 #include "detector/detect/alert_book.hpp"
+#include "detector/detect/alert_view.hpp"
 #include "detector/detect/outlook.hpp"
 #include "detector/detect/peak_book.hpp"
 #include "detector/detect/rule_table.hpp"
+#include "protocol/state/handover.hpp"
 #include "tallycast/aggregator.hpp"
 #include "tallycast/rates.hpp"
 #include "tallycast/replica.hpp"
@@ -42,11 +45,13 @@ struct DetectorOptions {
   std::size_t max_tracks = RateMeterOptions{}.max_tracks;
   std::size_t reserved_tracks = 0;
   /// Called at the instant that an alert starts, and again when it ends, as Replica::listen describes.
-  /// It must be short, and must not throw, or call the node or Detector::set_rules.
+  /// It must be short, and must not throw, or call the node.
   std::function<void(const Alert&)> on_alert;
+  /// Called a little later with each alert that has started, changed or ended, and never during Detector::hold.
+  std::function<void(const Alert&)> on_shown;
   /// At an aggregator: gets each of the meter's reports, for Aggregator::send_rates.
   RateCallback on_report;
-  /// The most active alerts, at about 400 bytes each. Past it the smallest floods give way.
+  /// The most active alerts, at about 600 bytes each. Past it the smallest floods give way.
   std::size_t max_alerts = 262'144;
 };
 
@@ -56,7 +61,7 @@ struct DetectorStats : RateMeterStats {
 };
 
 /// Judges reports of rates by its own rules. They come from a meter of its own, or from the aggregators.
-/// It has no clock, thread or lock. At a running node, call its methods inside `exclusively`.
+/// One thread gives it reports, and never waits. Any thread may call the other methods, which use a view of its state.
 class Detector final {
  public:
   /// Throws Error for a bad window or rule.
@@ -70,31 +75,35 @@ class Detector final {
   /// Call one of these before the node starts. The detector must live until it has stopped.
   void attach(Replica& replica);
   void attach(Aggregator& aggregator) { aggregator.observe(meter_.value()); }
+  /// Keeps the view as it is, over several calls. It holds up no flag.
+  auto hold(const auto& work) const {
+    const std::scoped_lock held(mutex_);
+    return work();
+  }
   /// For those that drive it without a node. Null unless it meters.
   [[nodiscard]] RateMeter* meter() { return meter_ ? &*meter_ : nullptr; }
   void on_rates(const RateReport& report, Time now);
+  /// Makes the view agree with the calls of `on_alert` so far. No report may be given meanwhile.
+  void catch_up();
 
   /// Active alerts go on under the new limits, and end after their hold time if they are now under them.
-  /// Throws Error for a bad rule, and then changes nothing.
-  void set_rules(Rules rules);
-  /// The same with a table, which may have another window. Large rules take long to build and to free, so the caller
-  /// can do both while the node runs on. Returns the old table.
-  std::unique_ptr<RuleTable> set_table(std::unique_ptr<RuleTable> table);
-  [[nodiscard]] const RuleTable& rules() const { return *table_; }
+  /// The rules count from the next report. Throws Error for a bad rule, and then changes nothing.
+  void set_rules(Rules rules, std::optional<Duration> window = {});
+  [[nodiscard]] std::shared_ptr<const RuleTable> rules() const {
+    return hold([this] { return view_.table; });
+  }
 
   /// The oldest `most`, oldest first.
-  [[nodiscard]] std::vector<Alert> active_alerts(std::size_t most = SIZE_MAX) const {
-    return book_.active_alerts(most);
-  }
+  [[nodiscard]] std::vector<Alert> active_alerts(std::size_t most = SIZE_MAX) const;
   /// The last kEndedAlertsKept, in the order that they ended.
-  [[nodiscard]] std::vector<Alert> ended_alerts() const { return {book_.ended().begin(), book_.ended().end()}; }
+  [[nodiscard]] std::vector<Alert> ended_alerts() const;
 
   /// Estimates for the last whole second, by bits and highest first. Empty without a recent survey.
   [[nodiscard]] std::vector<KeyRate> busiest(std::size_t count, Time now) const;
   /// All keys together, over the last whole second. Zero without a recent survey.
   [[nodiscard]] Rate network_rate(Time now) const;
   /// Of the keys and sums that have been on a list.
-  [[nodiscard]] std::vector<RecordedPeak> peaks(Time now) const { return peaks_.peaks(now); }
+  [[nodiscard]] std::vector<RecordedPeak> peaks(Time now) const;
   [[nodiscard]] DetectorStats stats() const;
   /// The general limit, raised by as much as the present sampling needs to prove a short flood. Weaknesses add to it.
   [[nodiscard]] Rate provable_limit(Time now) const;
@@ -103,13 +112,35 @@ class Detector final {
   void add_status(NodeStatus& status, Time now, const Outlook::Namer& name = {}) const;
 
  private:
+  struct View {
+    std::shared_ptr<const RuleTable> table;
+    Outlook outlook;
+    AlertView alerts;
+    PeakBook peaks;
+    RateSurvey survey;
+    Time survey_expires = Time::min();
+    std::uint64_t started = 0;
+    double bar = 1;
+  };
+  /// A report that the view has yet to take.
+  struct Unshown {
+    RateReport report;
+    Time now;
+    bool started_alert = false;
+  };
+
+  void show(const RateReport& report, Time now, bool started_alert);
+
   std::uint32_t variable_;
-  std::unique_ptr<RuleTable> table_;
+  std::function<void(const Alert&)> on_shown_;
+  /// These three belong to the thread that gives reports.
+  std::shared_ptr<const RuleTable> table_;
   AlertBook book_;
-  Outlook outlook_;
-  PeakBook peaks_;
-  RateSurvey survey_;
-  Time survey_expires_ = Time::min();
+  std::vector<Unshown> unshown_;
+  Replacement<std::shared_ptr<const RuleTable>> next_table_;
+  /// That thread only tries this lock. While another has it, what the view lacks is kept for the next report.
+  mutable std::recursive_mutex mutex_;
+  View view_;
   std::optional<RateMeter> meter_;
 };
 

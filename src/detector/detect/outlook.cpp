@@ -18,11 +18,13 @@ constexpr Duration kLate = 30ms;
 /// The shortest flood that is promised a flag, and how far over the limit it is.
 constexpr Duration kShortestFlood = 30ms;
 constexpr double kWeakestFlood = 1.15;
+constexpr Duration kPromisedWindow = 20ms;
 /// These two share the margin between that flood and the limit.
 constexpr double kHarmlessShortfall = 0.1;
 constexpr double kHarmlessLoss = 0.03;
 /// One window may lose this many times the mean.
 constexpr double kLossOfWorstWindow = 2;
+constexpr double kBlindingLoss = 0.5;
 
 Counts per_second(const Rate& rate) {
   const auto whole = [](double value) { return static_cast<std::uint64_t>(std::ceil(std::clamp(value, 0.0, 1e18))); };
@@ -55,26 +57,42 @@ void add_health(NodeStatus& status, const RateCoverage& coverage, const RuleTabl
                   Counts{});
   }
   if (health.longest_tick > Duration{}) {
-    // At worst the flood lies half in each of two ticks.
-    const double thinned = 2.0 * health.longest_tick / kShortestFlood;
+    // At worst the flood lies half in each of two ticks, and as much as is not flagged by itself enters elsewhere.
+    const double thinned = 1 + (2.0 * health.longest_tick / kShortestFlood);
     status.weaken("long_ticks",
-                  fmt::format("The ticks of {} are held up, so floods there are flagged late and short ones are "
+                  fmt::format("The ticks of {} are held up, and their counts have no times, so short floods there are "
                               "thinned. Check for a CPU quota, a lack of cores, or a long tick_ms.",
                               describe(health.late, name)),
                   excess(rules, std::max(sure * thinned, 2.0)));
-  } else if (health.late.count > 0) {
-    status.weaken(
-        "late_signals",
-        fmt::format("The signals of {} come late or with gaps, so floods that enter there are flagged late, "
-                    "and short ones may be missed. Check their links, and the load of the switches and the meters.",
-                    describe(health.late, name)),
-        Counts{});
+  }
+  if (health.longest_gap > Duration{}) {
+    status.weaken("late_signals",
+                  fmt::format("The signals of {} have gaps, in which a short flood of any size may be missed. Check "
+                              "their links, and the load of the switches and the meters.",
+                              describe(health.late, name)));
+  } else if (health.late.count > 0 && health.longest_tick == Duration{}) {
+    status.weaken("late_signals",
+                  fmt::format("The signals of {} come late, so floods that enter there are flagged late. Check their "
+                              "links, their hosts' load, and that of the switches and the meters.",
+                              describe(health.late, name)),
+                  Counts{});
+  }
+  if (health.unsure.count > 0) {
+    // The flood is thinned, and smeared over this many windows, and one of them has its share.
+    const double windows = std::ceil(1.0 * (kShortestFlood + kRateBin + (2 * health.clock_error)) / kPromisedWindow);
+    status.weaken("clock_error",
+                  fmt::format("The clocks of {} may be wrong by over 1 ms, so floods that enter there in small parts "
+                              "may be missed. Check their links and their load, and synchronise them.",
+                              describe(health.unsure, name)),
+                  excess(rules, sure * windows * kPromisedWindow / kShortestFlood * health.clock_error / 1ms));
   }
   if (health.loss > kHarmlessLoss) {
     status.weaken("lost_signals",
-                  "Signals are being lost, so floods near the limit may not be flagged. Larger floods still are. "
-                  "Check the links, and the load of the switches and the meters.",
-                  excess(rules, 1 + (sure * kLossOfWorstWindow * health.loss / std::max(1 - health.loss, 0.01))));
+                  "Signals are being lost, so floods near the limit may not be flagged. Check the links, and the load "
+                  "of the switches and the meters.",
+                  health.loss < kBlindingLoss
+                      ? std::optional(excess(rules, 1 + (sure * kLossOfWorstWindow * health.loss / (1 - health.loss))))
+                      : std::nullopt);
   }
   if (coverage.shortfall > kHarmlessShortfall) {
     status.weaken("cuts",
@@ -123,7 +141,9 @@ const Outlook::Source* Outlook::best(const RuleTable& rules, Time now) const {
   const auto rank = [&](const Source& source) {
     const RateCoverage& coverage = source.coverage;
     return std::tuple(!coverage.current_to, !rules.is_metered_by(source.limit, source.digest),
-                      coverage.health.silent.count, coverage.health.late.count > 0 || source.late >= now - kPatience,
+                      coverage.health.silent.count,
+                      coverage.health.longest_gap > Duration{} || source.hole >= now - kPatience,
+                      coverage.health.late.count > 0 || source.late >= now - kPatience,
                       coverage.floor + coverage.shortfall + coverage.health.loss);
   };
   const Source* best = nullptr;
@@ -172,7 +192,7 @@ void Outlook::add_weaknesses(NodeStatus& status, const RuleTable& rules, const N
     status.weaken("too_many_floods",
                   "More prefixes are near or over their limits than can be followed at once, so the smaller floods "
                   "may be flagged late. Raise the limits if this is ordinary traffic.",
-                  excess(rules, pressure));
+                  source->coverage.floor < kNoFloor ? std::optional(excess(rules, pressure)) : std::nullopt);
   }
 }
 

@@ -16,7 +16,7 @@ using Bytes = std::span<const std::uint8_t>;
 
 template <typename Word>
 Word load(Bytes bytes, std::size_t offset) {
-  Word word = 0;
+  Word word{};
   std::memcpy(&word, bytes.subspan(offset, sizeof word).data(), sizeof word);
   return word;
 }

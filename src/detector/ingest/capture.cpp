@@ -45,7 +45,7 @@ Link link_of(pcap_t* handle, const std::string& name) {
   }
 }
 
-/// Files are opened with nanosecond precision, which libpcap puts in `tv_usec`. Clamping keeps a damaged stamp in
+/// Captures are opened with nanosecond precision, which libpcap puts in `tv_usec`. Clamping keeps a damaged stamp in
 /// range.
 Duration timestamp_of(const timeval& stamp) {
   return std::chrono::seconds(std::clamp<std::int64_t>(stamp.tv_sec, 0, std::int64_t{1} << 32U)) +
@@ -61,7 +61,7 @@ Capture Capture::of_file(const std::filesystem::path& file) {
   const auto refusal = [&](std::string_view cause) {
     return Error(fmt::format("cannot read the capture {}: {}", file.string(), cause));
   };
-  // Reading a pipe would block the replica's thread.
+  // Reading a pipe would block the other sources.
   if (std::error_code cause; !std::filesystem::is_regular_file(file, cause)) {
     throw refusal(cause ? cause.message() : "it is not a regular file");
   }
@@ -86,8 +86,9 @@ Capture Capture::of_interface(const std::string& name, Tunnel tunnel) {
   }
   pcap_set_snaplen(handle.get(), tunnel == Tunnel::kNone ? kSnapBytes : kTunnelSnapBytes);
   pcap_set_buffer_size(handle.get(), kRingBytes);
+  pcap_set_tstamp_precision(handle.get(), PCAP_TSTAMP_PRECISION_NANO);
   pcap_set_promisc(handle.get(), 1);
-  // Otherwise the kernel holds frames back until a block is full, and they land in a later tick.
+  // Otherwise the kernel holds frames back until a block is full, and a flood is flagged late.
   pcap_set_immediate_mode(handle.get(), 1);
   const int status = pcap_activate(handle.get());
   if (status == PCAP_ERROR_PERM_DENIED) {

@@ -14,7 +14,7 @@
 namespace tallycast::ingest {
 
 struct Frame {
-  /// For files: the recorded time, since 1970.
+  /// The recorded time, since 1970.
   Duration timestamp{};
   Packet packet;
 };

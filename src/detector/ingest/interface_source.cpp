@@ -7,6 +7,7 @@
 #include <sys/ioctl.h>
 
 #include <algorithm>
+#include <atomic>
 #include <utility>
 
 #include "detector/ingest/capture.hpp"
@@ -17,6 +18,7 @@ namespace {
 
 /// More than the kernel's ring holds, so no backlog outlasts a pull. It stops a flood from holding the thread.
 constexpr unsigned kMaxFramesPerPull = 200'000;
+constexpr Duration kDropsInterval = std::chrono::milliseconds(100);
 /// Network cards take frames that are a little over the MTU.
 constexpr int kMtuSlackBytes = 512;
 
@@ -26,42 +28,64 @@ class InterfaceSource final : public Source {
       : Source("the interface " + interface, tunnel),
         interface_(interface),
         capture_(Capture::of_interface(interface, tunnel)) {
-    stop_merging();
+    if (auto order = merging()) {
+      std::ignore = ask_kernel(SIOCETHTOOL, &*order);
+    }
+    tend();
   }
 
   [[nodiscard]] bool lost() const override { return !capture_.error().empty(); }
+  [[nodiscard]] int descriptor() const override { return lost() ? -1 : capture_.socket(); }
+  void tend() override { merges_ = merging().has_value(); }
 
  private:
-  /// Empty for a name such as "any".
-  [[nodiscard]] std::optional<ifreq> ask_kernel(unsigned long question, ethtool_value* data = nullptr) const {
+  /// The kernel's structures for features, with room for more than it has.
+  static constexpr std::uint32_t kBlocks = 8;
+  template <typename Block>
+  struct Features {
+    std::uint32_t command;
+    std::uint32_t size;
+    std::array<Block, kBlocks> blocks;
+  };
+  struct FeatureNames {
+    std::uint32_t command = ETHTOOL_GSTRINGS;
+    std::uint32_t set = ETH_SS_FEATURES;
+    std::uint32_t size = 0;
+    std::array<std::array<char, ETH_GSTRING_LEN>, std::size_t{32} * kBlocks> names{};
+  };
+
+  [[nodiscard]] std::optional<ifreq> ask_kernel(unsigned long question, void* data = nullptr) const {
     ifreq request{};
-    request.ifr_data = reinterpret_cast<char*>(data);
+    request.ifr_data = static_cast<char*>(data);
     interface_.copy(request.ifr_name, sizeof request.ifr_name - 1);
-    return ::ioctl(capture_.socket(), question, &request) == 0 ? std::optional(request) : std::nullopt;
+    return ::ioctl(capture_.socket(), question, &request) >= 0 ? std::optional(request) : std::nullopt;
   }
 
-  /// Zero if the interface has no such setting, or may not be changed.
-  std::uint32_t ethtool(std::uint32_t command, std::uint32_t data = 0) const {
-    ethtool_value value{command, data};
-    return ask_kernel(SIOCETHTOOL, &value) ? value.data : 0;
-  }
-
-  /// Receive offload joins the segments of a flow, and leaves no sign of it where they are small.
-  [[nodiscard]] bool merges() const {
-    const bool is_loopback = (ask_kernel(SIOCGIFFLAGS).value_or(ifreq{}).ifr_flags & IFF_LOOPBACK) != 0;
-    return !is_loopback && (ethtool(ETHTOOL_GGRO) != 0 || (ethtool(ETHTOOL_GFLAGS) & ETH_FLAG_LRO) != 0);
-  }
-
-  void stop_merging() const {
-    if (merges()) {
-      ethtool(ETHTOOL_SGRO, 0);
-      ethtool(ETHTOOL_SFLAGS, ethtool(ETHTOOL_GFLAGS) & ~std::uint32_t{ETH_FLAG_LRO});
+  /// Receive offload joins the segments of a flow, and leaves no sign of it where they are small. Returns the order
+  /// that turns it off, if it is on. The kernel fixes the names of its features, and not their numbers.
+  [[nodiscard]] std::optional<Features<ethtool_set_features_block>> merging() const {
+    Features<ethtool_get_features_block> features{ETHTOOL_GFEATURES, kBlocks};
+    FeatureNames names;
+    if ((ask_kernel(SIOCGIFFLAGS).value_or(ifreq{}).ifr_flags & IFF_LOOPBACK) != 0 ||
+        !ask_kernel(SIOCETHTOOL, &features) || features.size > kBlocks || !ask_kernel(SIOCETHTOOL, &names)) {
+      return std::nullopt;
     }
+    std::optional<Features<ethtool_set_features_block>> order;
+    for (std::uint32_t i = 0; i < names.size; ++i) {
+      const std::string_view name = names.names.at(i).data();
+      const std::uint32_t bit = features.blocks.at(i / 32).active & 1U << (i % 32);
+      if (bit != 0 && (name == "rx-gro" || name == "rx-lro" || name == "rx-gro-hw")) {
+        order = order.value_or(Features<ethtool_set_features_block>{ETHTOOL_SFEATURES, features.size});
+        order->blocks.at(i / 32).valid |= bit;
+      }
+    }
+    return order;
   }
 
   void read(Time now, Tally& tally) override {
     const bool is_backlog = !std::exchange(started_, true);
     std::uint32_t largest = 0;
+    Stamps stamps;
     for (unsigned taken = 0; taken < kMaxFramesPerPull; ++taken) {
       const std::optional<Frame> frame = capture_.next();
       if (!frame) {
@@ -70,11 +94,16 @@ class InterfaceSource final : public Source {
       if (is_backlog) {
         ++tally.counters().skipped;
       } else {
-        tally.count(unwrap(frame->packet, tally));
+        tally.date(Dating::at(stamps.time_of(frame->timestamp).value_or(Time{})));
+        tally.count(unwrapper().unwrap(frame->packet, tally));
         largest = std::max(largest, frame->packet.ip_bytes);
       }
     }
-    (is_backlog ? tally.counters().skipped : tally.counters().dropped) += capture_.new_drops();
+    // Asking reads a file of all interfaces, which is too dear for every pull.
+    if (is_backlog || now >= next_drops_) {
+      next_drops_ = now + kDropsInterval;
+      (is_backlog ? tally.counters().skipped : tally.counters().dropped) += capture_.new_drops();
+    }
     const std::optional<ifreq> mtu = largest > ETHERMTU ? ask_kernel(SIOCGIFMTU) : std::nullopt;
     if (mtu && std::cmp_greater(largest, mtu->ifr_mtu + kMtuSlackBytes)) {
       merged_.note(now);
@@ -83,12 +112,10 @@ class InterfaceSource final : public Source {
 
   void add_troubles(Time now, std::vector<Trouble>& troubles) const override {
     add_if_unreadable(troubles);
-    if (merged_.at(now) || merges()) {
-      troubles.push_back(
-          {"input_offload",
-           fmt::format(
-               "The interface {0} merges packets, so packet rates read too low. Run `ethtool -K {0} gro off lro off`.",
-               interface_)});
+    if (merged_.at(now) || merges_) {
+      troubles.push_back({"input_offload", fmt::format("The interface {0} merges packets, so packet rates read too "
+                                                       "low. Run `ethtool -K {0} gro off lro off rx-gro-hw off`.",
+                                                       interface_)});
     }
     const std::optional<ifreq> state = ask_kernel(SIOCGIFFLAGS);
     const int flags = state ? state->ifr_flags : IFF_UP | IFF_RUNNING;
@@ -113,6 +140,8 @@ class InterfaceSource final : public Source {
   std::string interface_;
   Capture capture_;
   bool started_ = false;
+  Time next_drops_;
+  std::atomic<bool> merges_ = false;
   Lately merged_;
 };
 

@@ -6,11 +6,14 @@
 
 #include <algorithm>
 #include <chrono>
+#include <fstream>
 #include <optional>
 #include <random>
 #include <thread>
 #include <utility>
 #include <vector>
+
+#include "runtime/cluster_file.hpp"
 
 namespace tallycast::ingest {
 namespace {
@@ -119,7 +122,42 @@ class Claim {
   bool rivals_since_last_look_ = false;
 };
 
+/// The format's version, the numbering, and then a line for each spare key in use.
+std::string note_of(const PrefixTable& table) {
+  std::string note = "1 " + table.schema() + "\n";
+  for (const KeyClaim& claim : table.claims()) {
+    note += claim.prefix.value_or(Prefix()).to_string() + "\n";
+  }
+  return note;
+}
+
+std::string read_note(const std::filesystem::path& file) {
+  std::ifstream in(file);
+  return {std::istreambuf_iterator<char>(in), {}};
+}
+
 }  // namespace
+
+PrefixTable KeyClaims::usable_at_start(const PrefixTable& table) const {
+  const std::string wanted = note_of(table);
+  const std::string noted = table.origins().empty() ? read_note(note_file_) : "";
+  const auto lines = std::count(wanted.begin(), std::ranges::mismatch(wanted, noted).in1, '\n');
+  std::set<Key> withheld = unconfirmed(table);
+  for (std::ptrdiff_t line = 1; line < lines; ++line) {
+    withheld.erase(table.claims()[line - 1].key);
+  }
+  return table.as_confirmed(std::move(withheld), {});
+}
+
+void KeyClaims::note_confirmed(const PrefixTable& table) const try {
+  if (!note_file_.empty() && !table.claims().empty() && unconfirmed(table).empty() &&
+      read_note(note_file_) != note_of(table)) {
+    std::filesystem::create_directories(note_file_.parent_path());
+    replace_file(note_file_, note_of(table));
+  }
+} catch (const std::exception&) {
+  return;  // With a full disk, the next start waits for the cluster's word and says so.
+}
 
 bool KeyClaims::confirm(const PrefixTable& table, Duration limit) {
   if (!table.origins().empty()) {

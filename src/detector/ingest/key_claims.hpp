@@ -1,6 +1,7 @@
 // Keeps two nodes whose change files have diverged from giving one key two meanings.
 #pragma once
 
+#include <filesystem>
 #include <map>
 #include <set>
 
@@ -12,9 +13,12 @@ namespace tallycast::ingest {
 /// What the cluster has confirmed to one replica about the keys of added prefixes. One thread at a time may use it.
 class KeyClaims {
  public:
-  /// `replica` must outlive it.
-  KeyClaims(const Replica& replica, const Cluster& cluster)
-      : replica_(&replica), places_(cluster), reused_(replica, places_) {}
+  /// `replica` must outlive it. `data_dir` is its folder, if it has one.
+  KeyClaims(const Replica& replica, const Cluster& cluster, const std::filesystem::path& data_dir = {})
+      : replica_(&replica),
+        places_(cluster),
+        reused_(replica, places_),
+        note_file_(data_dir.empty() ? "" : data_dir / "confirmed-prefixes") {}
   KeyClaims(const KeyClaims&) = delete;
   KeyClaims& operator=(const KeyClaims&) = delete;
   KeyClaims(KeyClaims&&) = delete;
@@ -30,6 +34,10 @@ class KeyClaims {
   [[nodiscard]] std::set<Key> unconfirmed(const PrefixTable& table) const;
   /// `table`, for counting and reading.
   [[nodiscard]] PrefixTable usable(const PrefixTable& table) const;
+  /// Keeps on disk that all keys of `table` are confirmed, if they are.
+  void note_confirmed(const PrefixTable& table) const;
+  /// `table`, for counting before the cluster can be asked. A claim is for good, so an earlier life's note will do.
+  [[nodiscard]] PrefixTable usable_at_start(const PrefixTable& table) const;
 
   /// Throws Error if some node has claimed a key to which `table` gives no prefix.
   void require_every_addition(const PrefixTable& table, Duration limit) const;
@@ -38,6 +46,7 @@ class KeyClaims {
   const Replica* replica_;
   ClaimPlaces places_;
   ReusedKeys reused_;
+  std::filesystem::path note_file_;
   std::map<Key, Prefix> confirmed_;
 };
 

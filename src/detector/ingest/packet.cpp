@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
 
 namespace tallycast::ingest {
@@ -14,15 +15,22 @@ constexpr Packet kMalformed{.kind = Packet::Kind::kMalformed};
 constexpr std::uint32_t kIpv4HeaderBytes = 20;
 constexpr std::uint32_t kIpv6HeaderBytes = 40;
 constexpr std::uint8_t kNoNextHeader = 59;
+/// The EtherTypes of a link's own chatter and of storage, which hide no IP. Any other might, so it is reported.
+constexpr std::array<std::uint16_t, 17> kTypesWithoutIp{0x0806, 0x0842, 0x22F4, 0x6002, 0x8035, 0x8808,
+                                                        0x8809, 0x8863, 0x8870, 0x888E, 0x88CC, 0x88F7,
+                                                        0x8902, 0x8906, 0x8914, 0x8915, 0x9000};
+/// A lower value is the length of an 802.3 frame.
+constexpr std::uint16_t kFirstEtherType = 0x0600;
 
 /// The part of a frame that is still to be read.
 struct Rest {
   Bytes captured;
   /// What the capture cut from the frame's end.
   std::uint32_t missing;
+  bool in_pseudowire = false;
 
   [[nodiscard]] bool has(std::size_t bytes) const { return captured.size() >= bytes; }
-  [[nodiscard]] Rest after(std::size_t bytes) const { return {captured.subspan(bytes), missing}; }
+  [[nodiscard]] Rest after(std::size_t bytes) const { return {captured.subspan(bytes), missing, in_pseudowire}; }
   [[nodiscard]] std::uint32_t wire_bytes() const { return static_cast<std::uint32_t>(captured.size()) + missing; }
   [[nodiscard]] unsigned ip_version() const { return captured[0] >> 4U; }
   /// The sender writes the stated length, so it cannot be believed beyond the frame.
@@ -62,14 +70,37 @@ Packet from_ip(Rest rest) {
   if (rest.ip_version() == 4) {
     return from_ipv4(rest);
   }
-  return rest.ip_version() == 6 ? from_ipv6(rest) : kNotIp;
+  return rest.ip_version() == 6 ? from_ipv6(rest) : kMalformed;
 }
 
+Packet from_typed_header(Rest rest, std::size_t header_bytes, std::size_t type_offset);
+
+/// Labels do not say whether IP follows or a pseudowire's Ethernet frame, whose address may begin like an IP header.
+// NOLINTNEXTLINE(misc-no-recursion): only one pseudowire is opened.
+Packet from_labelled(Rest rest) {
+  const Packet as_ip = from_ip(rest);
+  if (!rest.has(1) || rest.in_pseudowire ||
+      (as_ip.kind == Packet::Kind::kIp && as_ip.stated_bytes == rest.wire_bytes())) {
+    return as_ip;
+  }
+  rest.in_pseudowire = true;
+  const std::size_t control_word = rest.ip_version() == 0 ? 4 : 0;
+  for (const std::size_t skipped : {control_word, std::size_t{0}}) {
+    if (const Packet inner = from_typed_header(rest, skipped + 14, skipped + 12); inner.kind == Packet::Kind::kIp) {
+      return inner;
+    }
+  }
+  const bool is_chatter =
+      rest.ip_version() == 1 || (control_word != 0 && from_typed_header(rest, 18, 16).kind == Packet::Kind::kNotIp);
+  return is_chatter ? kNotIp : as_ip;
+}
+
+// NOLINTNEXTLINE(misc-no-recursion)
 Packet from_mpls(Rest rest) {
   for (; rest.has(4); rest = rest.after(4)) {
     const bool bottom_of_stack = (rest.captured[2] & 1U) != 0;
     if (bottom_of_stack) {
-      return from_ip(rest.after(4));
+      return from_labelled(rest.after(4));
     }
   }
   return kMalformed;
@@ -80,10 +111,14 @@ Packet from_pppoe(Rest rest) {
     return kMalformed;
   }
   const std::uint16_t protocol = u16_at(rest.captured, 6);
-  return protocol == 0x0021 || protocol == 0x0057 ? from_ip(rest.after(8)) : kNotIp;
+  if (protocol == 0x0021 || protocol == 0x0057) {
+    return from_ip(rest.after(8));
+  }
+  return protocol >= 0x8000 ? kNotIp : kMalformed;  // Those are PPP's control protocols.
 }
 
 /// For a link header of `header_bytes` that has an EtherType at `type_offset`.
+// NOLINTNEXTLINE(misc-no-recursion)
 Packet from_typed_header(Rest rest, std::size_t header_bytes, std::size_t type_offset) {
   while (rest.has(header_bytes)) {
     const std::uint16_t type = u16_at(rest.captured, type_offset);
@@ -101,12 +136,23 @@ Packet from_typed_header(Rest rest, std::size_t header_bytes, std::size_t type_o
       case 0x8100:  // A VLAN tag is one more such header.
       case 0x88A8:
       case 0x9100:
+      case 0x9200:
         header_bytes = 4;
-        type_offset = 2;
+        break;
+      case 0x8926:  // Cisco's VN-Tag.
+        header_bytes = 6;
+        break;
+      case 0x893F:  // The E-Tag of 802.1BR, and Cisco's metadata.
+      case 0x8909:
+        header_bytes = 8;
+        break;
+      case 0x88E7:  // The I-Tag of 802.1ah, with the customer's two addresses.
+        header_bytes = 18;
         break;
       default:
-        return kNotIp;
+        return type < kFirstEtherType || std::ranges::binary_search(kTypesWithoutIp, type) ? kNotIp : kMalformed;
     }
+    type_offset = header_bytes - 2;
   }
   return kMalformed;
 }
@@ -198,7 +244,8 @@ std::optional<Transport> transport_of(Bytes ip) {
       return std::nullopt;
     }
     transport.protocol = ip[at];
-    transport.fragment = transport.fragment || next == IPPROTO_FRAGMENT;
+    // An atomic fragment, with no offset and no more to come, is a whole packet.
+    transport.fragment = transport.fragment || (next == IPPROTO_FRAGMENT && (u16_at(ip, at + 2) & 0xFFF9U) != 0);
     if (next == IPPROTO_FRAGMENT && u16_at(ip, at + 2) >= 8) {
       return Transport{transport.protocol, true};
     }

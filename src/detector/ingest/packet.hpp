@@ -34,7 +34,7 @@ struct Packet {
   enum class Kind : std::uint8_t {
     kIp,
     kNotIp,
-    /// Cut off before the destination address, or with an impossible IP header.
+    /// Cut off before the destination address, with an impossible IP header, or in an unknown wrapping.
     kMalformed,
   };
   Kind kind = Kind::kMalformed;
@@ -52,8 +52,8 @@ struct Packet {
   void trust_stated_length() { ip_bytes = stated_bytes <= 9216 ? stated_bytes : ip_bytes; }
 };
 
-/// Looks through VLAN tags, MPLS labels and PPPoE, but not into tunnels. `wire_bytes` is the frame's length before
-/// the capture cut it, and stands in for a length field that segmentation offload left at zero.
+/// Looks through tags, MPLS labels, pseudowires and PPPoE, but not into IP tunnels. `wire_bytes` is the frame's length
+/// before the capture cut it, and stands in for a length field that segmentation offload left at zero.
 Packet parse_packet(Link link, Bytes frame, std::uint32_t wire_bytes);
 
 /// What follows the IP header and its extensions.

@@ -64,6 +64,10 @@ struct Other {
   bool beside_several = false;
 };
 
+bool may_start_network(const Prefix& host, unsigned host_bits) {
+  return Prefix(host.address(), host.length() - host_bits).address() == host.address();
+}
+
 /// Whether it could say that more than the one address is meant.
 bool may_widen(const Prefix& host, const Other& other) {
   const std::optional<unsigned> number = parse_number(other.word.substr(other.word.starts_with('/') ? 1 : 0));
@@ -73,8 +77,9 @@ bool may_widen(const Prefix& host, const Other& other) {
   if (other.word.starts_with('/') || (may_head_lengths(other.heading) && absl::ascii_isdigit(other.word[0]))) {
     return true;
   }
+  // Beside a gateway, a broadcast address or a mask, an even address is likely the start of a network.
   if (is_address(other.word)) {
-    return other.distance > 0 && (other.heading.empty() || other.distance == 1 || other.word.starts_with("255."));
+    return other.heading.empty() || other.distance == 1 || other.word.starts_with("255.") || may_start_network(host, 1);
   }
   if (number && *number < host.length()) {
     return other.distance == 1 || (other.distance > 0 && Prefix(host.address(), *number).address() == host.address());
@@ -198,6 +203,14 @@ void PrefixColumns::read_cell(const std::vector<std::string_view>& cells, std::s
                         chosen_.size() > 1};
       check(prefix, written, other, named_);
     }
+  }
+  const auto gives_its_length = [&](std::string_view cell) {
+    return parse_number(first_word(cell)) == prefix.length();
+  };
+  if (!has_length(written) && has_any(heading_of(column), {"net", "range"}) && may_start_network(prefix, 2) &&
+      std::ranges::none_of(cells, gives_its_length)) {
+    throw Error(fmt::format("{} under {} looks like a network without its length; write it as ADDRESS/LENGTH",
+                            quote(written), quote(heading_of(column))));
   }
 }
 

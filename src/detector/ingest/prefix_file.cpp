@@ -3,6 +3,8 @@
 #include <absl/strings/match.h>
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <array>
 #include <fstream>
 #include <string>
 #include <utility>
@@ -23,18 +25,22 @@ class ListReader {
     const std::string_view first = take_word(rest);
     // A spreadsheet saves an empty row as commas, and may begin a row with the semicolon after an empty cell.
     if (first.empty() || (is_comment(line) && !lacks_first_cell(line))) {
+      pass_over(line);
       return;
     }
     if (!columns_) {
       if (absl::EqualsIgnoreCase(std::string(first), "sep=") || is_heading(line)) {
         heading_ = line;
+        title_.clear();
         return;
       }
       if (heading_.empty() && first.find_first_of(".:") == std::string_view::npos && !has_address(line)) {
-        throw Error(
-            fmt::format("{} is not a prefix or a heading; if the line is a title, put # before it", quote(first)));
+        title_ = first;
+        return;
       }
+      refuse_title("above this line");
       columns_.emplace(heading_, line);
+      pass_over(std::string(possible_row_));
     }
     columns_->read(line, row_);
     for (const Prefix& prefix : row_) {
@@ -47,18 +53,49 @@ class ListReader {
 
   PrefixList finish(const std::filesystem::path& file) && {
     if (builder_.size() == 0) {
+      refuse_title("in " + file.string());
       throw Error(fmt::format("{} holds no prefix", file.string()));
     }
     return std::move(builder_).finish();
   }
 
  private:
+  /// With no headings under it, a word such as "default" may have been meant as a prefix.
+  void refuse_title(std::string_view where) const {
+    if (!title_.empty()) {
+      throw Error(
+          fmt::format("{} {} is not a prefix or a heading; if it is a title, put # before it", quote(title_), where));
+    }
+  }
+
+  /// A first cell such as "#4471" makes a row look like a comment.
+  void pass_over(std::string_view line) {
+    const std::string_view text = line.substr(std::min(line.find_first_not_of(" \t\"'"), line.size()));
+    if (std::ranges::any_of(std::array{"#N/A", "#REF!", "#VALUE!", "#NAME?"},
+                            [&](auto mark) { return text.starts_with(mark); })) {
+      throw Error(fmt::format("{} begins with a spreadsheet's error; repair or delete the row", quote(line)));
+    }
+    const std::size_t marks = text.find_first_not_of("#!;/");
+    if (heading_.empty() || marks == 0 || marks == std::string_view::npos || text[marks] == ' ' ||
+        std::ranges::none_of(cells_of(text.substr(marks), delimiter_of(heading_)), has_address)) {
+      return;
+    }
+    possible_row_ = line;
+    if (columns_ && !columns_->is_first_alone()) {
+      throw Error(fmt::format(
+          "{0} may be a row or a comment; for a row take the {1} away, and for a comment put a space after it",
+          quote(line), text.substr(0, marks)));
+    }
+  }
+
   [[nodiscard]] bool lacks_first_cell(std::string_view line) const {
     return line.starts_with(';') && delimiter_of(heading_) == ';' && has_address(line) &&
            !(columns_ && columns_->is_first_alone());
   }
 
+  std::string title_;
   std::string heading_;
+  std::string possible_row_;
   /// Chosen at the first row.
   std::optional<PrefixColumns> columns_;
   std::vector<Prefix> row_;

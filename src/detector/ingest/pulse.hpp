@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "detector/ingest/packet.hpp"
 #include "tallycast/types.hpp"
 
 namespace tallycast::ingest {
@@ -61,6 +62,12 @@ class Legibility {
     std::uint64_t ip = 0;
     std::uint64_t not_ip = 0;
     std::uint64_t malformed = 0;
+
+    void add(Packet::Kind kind) {
+      ip += kind == Packet::Kind::kIp ? 1 : 0;
+      not_ip += kind == Packet::Kind::kNotIp ? 1 : 0;
+      malformed += kind == Packet::Kind::kMalformed ? 1 : 0;
+    }
   };
 
   void note(const Frames& frames, Time now) {
@@ -75,13 +82,15 @@ class Legibility {
     doubt_ = frames.ip != 0 ? 0 : doubt_ + frames.not_ip + (frames.malformed * kEnoughToJudge);
     round_.ip += frames.ip;
     round_.malformed += frames.malformed;
-    if (round_.ip + round_.malformed >= kEnoughToJudge) {
-      often_malformed_ = round_.malformed * 3 > round_.ip;
+    const std::uint64_t all = round_.ip + round_.malformed;
+    if (all >= kEnoughToJudge && now >= round_ends_) {
+      often_malformed_ = round_.malformed * (round_.malformed >= kEnoughToJudge ? 100 : 4) > all;
       round_ = {};
+      round_ends_ = now + std::chrono::milliseconds(500);
     }
   }
 
-  /// Over a quarter is malformed, or no IP has come for too long while other things have.
+  /// Enough is malformed to hide a flood, or no IP has come for too long while other things have.
   [[nodiscard]] bool poor(Time now) const {
     return often_malformed_ || (doubt_ >= kEnoughToJudge && read_.overdue(now));
   }
@@ -91,6 +100,7 @@ class Legibility {
   /// Grows with what has come since the last IP packet.
   std::uint64_t doubt_ = 0;
   Frames round_;
+  Time round_ends_;
   bool often_malformed_ = false;
 };
 

@@ -10,7 +10,7 @@
 namespace tallycast::ingest {
 namespace {
 
-/// Skipping through a long file is spread over pulls, so that it does not stall the replica.
+/// Skipping through a long file is spread over pulls, so that it does not stall the other sources.
 constexpr unsigned kMaxSkipsPerPull = 65'536;
 
 /// Turns recorded timestamps into time since the first frame, which never runs backwards.
@@ -51,6 +51,7 @@ class ReplaySource final : public Source {
         capture_(Capture::of_file(options.file)) {}
 
   [[nodiscard]] bool finished() const override { return start_ && !next_; }
+  [[nodiscard]] Time due() const override { return finished() ? Time::max() : due_; }
 
  private:
   void read(Time now, Tally& tally) override {
@@ -62,6 +63,7 @@ class ReplaySource final : public Source {
     caught_up_ = caught_up_ || skip_before(now, tally);
     while (caught_up_ && next_ && due_ <= now) {
       if (is_ours(*next_)) {
+        tally.date(Dating::at(due_));
         tally.count(*next_);
       }
       read_next(tally);
@@ -96,7 +98,7 @@ class ReplaySource final : public Source {
       return;
     }
     ++frames_;
-    next_ = unwrap(frame->packet, tally);
+    next_ = unwrapper().unwrap(frame->packet, tally);
     due_ = *start_ + pace_.advance(frame->timestamp);
   }
 

@@ -11,7 +11,9 @@ namespace {
 
 constexpr double kSamplesPerSecond = 25'000;
 constexpr std::size_t kKept = 32'768;
-/// The stride doubles after each so many samples in one tick, so a sudden flood cannot flush out the rest.
+/// The stride is chosen this often. In between it doubles after each so many samples, so a sudden flood cannot flush
+/// out the rest.
+constexpr Duration kStrideLasts = std::chrono::milliseconds(10);
 constexpr std::size_t kSamplesPerStride = 512;
 constexpr std::size_t kMostStaged = 8192;
 
@@ -50,7 +52,7 @@ void write_bare_header(const Packet& packet, Sample& sample) {
 // NOLINTNEXTLINE(cert-msc32-c,cert-msc51-cpp): the seed is not fixed.
 Sampler::Sampler() : random_(std::random_device()()) { staged_.reserve(kMostStaged); }
 
-Sample* Sampler::take(const Packet& packet, std::uint32_t rate) {
+Sample* Sampler::take(const Packet& packet, std::uint32_t rate, Print print) {
   const std::uint64_t stride = stride_;
   offered_ += stride;
   stride_ *= ++taken_ % kSamplesPerStride == 0 ? 2 : 1;
@@ -61,7 +63,8 @@ Sample* Sampler::take(const Packet& packet, std::uint32_t rate) {
   Sample& sample = staged_.emplace_back(Sample{.since = backdated_,
                                                .packets = stride * rate,
                                                .stride = static_cast<std::uint32_t>(stride),
-                                               .ip_bytes = packet.ip_bytes});
+                                               .ip_bytes = packet.ip_bytes,
+                                               .print = print});
   sample.size = static_cast<std::uint8_t>(std::min(packet.captured.size(), sample.bytes.size()));
   std::copy_n(packet.captured.begin(), sample.size, sample.bytes.begin());
   if (sample.size == 0) {
@@ -76,17 +79,19 @@ void Sampler::draw_skip() {
 }
 
 void Sampler::end_tick(Time began, Time ended) {
-  const Time before = std::exchange(last_tick_, began);
-  const double wanted = std::max(std::chrono::duration<double>(began - before).count() * kSamplesPerSecond, 1.0);
-  stride_ = 1 + static_cast<std::uint64_t>(static_cast<double>(std::exchange(offered_, 0)) / wanted);
-  draw_skip();
+  if (began - stride_chosen_ >= kStrideLasts) {
+    const double wanted =
+        std::chrono::duration<double>(began - std::exchange(stride_chosen_, began)).count() * kSamplesPerSecond;
+    stride_ = 1 + static_cast<std::uint64_t>(static_cast<double>(std::exchange(offered_, 0)) / wanted);
+    taken_ = 0;
+    draw_skip();
+  }
   for (Sample& sample : staged_) {
     if (sample.time == Time{}) {
-      sample.since = std::min(sample.since, before == Time{} ? began : before);
+      sample.since = std::min(sample.since, began);
       sample.time = ended;
     }
   }
-  taken_ = 0;
   const std::unique_lock lock(mutex_, std::try_to_lock);
   behind_ = !lock;
   if (lock) {

@@ -16,8 +16,11 @@
 
 namespace tallycast::ingest {
 
+/// A hash that tells an sFlow sample from all others, at any replica. Zero if there is none.
+using Print = std::uint64_t;
+
 struct Sample {
-  /// The packet passed between these two times. They are a tick apart, unless it waited in a buffer or at an exporter.
+  /// The packet passed between these two times. If that is in doubt, the first is zero.
   Time since;
   Time time;
   /// How many packets it stands for.
@@ -28,6 +31,7 @@ struct Sample {
   std::uint32_t ip_bytes = 0;
   std::uint8_t size = 0;
   std::array<std::uint8_t, 79> bytes{};
+  Print print = 0;
 
   /// From the IP header on. It is never shorter than that header's fixed part.
   [[nodiscard]] Bytes captured() const { return Bytes(bytes).first(size); }
@@ -41,12 +45,14 @@ class Sampler {
   Sampler();
 
   /// The sample, if this packet is taken. It lasts until end_tick(), and the caller sets its key.
-  Sample* offer(const Packet& packet, std::uint32_t rate) { return --skip_ == 0 ? take(packet, rate) : nullptr; }
+  Sample* offer(const Packet& packet, std::uint32_t rate, Print print = 0) {
+    return --skip_ == 0 ? take(packet, rate, print) : nullptr;
+  }
   /// This tick's last sample, or null.
   [[nodiscard]] const Sample* latest() const { return staged_.empty() ? nullptr : &staged_.back(); }
   /// The packets that are offered from now on may have passed as early as `since`.
   void backdate(Time since) { backdated_ = since; }
-  /// The tick read its sources from `began` to `ended`.
+  /// A tick is one turn of reading the sources, here from `began` to `ended`.
   void end_tick(Time began, Time ended);
 
   /// The ticks whose samples are kept.
@@ -61,7 +67,7 @@ class Sampler {
   Range visit(Time after, const std::function<void(const Sample&)>& visitor) const;
 
  private:
-  Sample* take(const Packet& packet, std::uint32_t rate);
+  Sample* take(const Packet& packet, std::uint32_t rate, Print print);
   void draw_skip();
 
   /// One packet in `stride_` is taken, and the next is `skip_` packets away.
@@ -70,7 +76,7 @@ class Sampler {
   std::uint64_t offered_ = 0;
   std::size_t taken_ = 0;
   std::minstd_rand random_;
-  Time last_tick_;
+  Time stride_chosen_;
   Time backdated_ = Time::max();
   /// Its capacity is fixed, so that the packet path allocates nothing.
   std::vector<Sample> staged_;

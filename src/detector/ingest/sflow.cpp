@@ -39,8 +39,6 @@ class Reader {
     return ok_ ? u32_at(bytes, 0) : 0;
   }
 
-  void skip_words(std::size_t count) { take(count * 4); }
-
   /// Bytes with their length in front. Padding may be missing where nothing follows.
   Bytes opaque() {
     const Bytes bytes = take(word());
@@ -128,15 +126,20 @@ void read_records(Reader& reader, FlowSample& sample) {
   }
 }
 
-FlowSample read_flow_sample(Reader reader, bool expanded) {
-  FlowSample sample;
-  reader.skip_words(1);  // The sequence number.
-  sample.source = expanded ? std::uint64_t{reader.word()} << 32U : 0;
-  sample.source |= reader.word();
+FlowSample read_flow_sample(Bytes bytes, bool expanded) {
+  Reader reader(bytes);
+  const auto port = [&] {
+    const std::uint64_t kind = expanded ? reader.word() : 0;
+    return kind << 32U | reader.word();
+  };
+  FlowSample sample{.bytes = bytes};
+  sample.sequence = reader.word();
+  sample.source = port();
   sample.rate = reader.word();
-  reader.skip_words(1);  // The pool.
+  sample.pool = reader.word();
   sample.drops = reader.word();
-  reader.skip_words(expanded ? 4 : 2);  // The two interfaces.
+  sample.input = port();
+  sample.output = port();
   read_records(reader, sample);
   return reader.ok() && sample.rate != 0 ? sample : FlowSample{};
 }
@@ -159,7 +162,7 @@ std::optional<SflowDatagram> parse_sflow(Bytes bytes) {
     const std::uint32_t format = reader.word();
     const Bytes sample = reader.opaque();
     if (reader.ok() && (format == kFlowSample || format == kExpandedFlowSample)) {
-      datagram.samples.push_back(read_flow_sample(Reader(sample), format == kExpandedFlowSample));
+      datagram.samples.push_back(read_flow_sample(sample, format == kExpandedFlowSample));
     }
   }
   datagram.damaged = !reader.ok();

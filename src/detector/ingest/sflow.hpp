@@ -21,9 +21,17 @@ struct FlowSample {
   Packet packet;
   /// How many packets it stands for.
   std::uint32_t rate = 0;
-  /// The port or other data source, and how many samples that has dropped since it started.
+  /// The port or other data source. Since it started, it has taken `sequence` samples of `pool` packets, and dropped
+  /// `drops` more.
   std::uint64_t source = 0;
+  std::uint32_t sequence = 0;
+  std::uint32_t pool = 0;
   std::uint32_t drops = 0;
+  /// The ports by which the packet came and left, numbered as `source` is.
+  std::uint64_t input = 0;
+  std::uint64_t output = 0;
+  /// All of the sample.
+  Bytes bytes;
   /// The frame's length as the exporter gives it, and whether that is only the length of the sampled header.
   std::uint32_t frame_bytes = 0;
   bool frame_is_header = false;

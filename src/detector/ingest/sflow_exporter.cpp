@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <string_view>
 #include <utility>
 
@@ -10,79 +11,126 @@ namespace tallycast::ingest {
 namespace {
 
 constexpr Duration kReorderingLasts = std::chrono::milliseconds(500);
-/// Samples that are held for no longer than this are dated well enough by their arrival.
-constexpr Duration kHarmlessHold = std::chrono::milliseconds(20);
-/// A batch may take this part of the pause before it to arrive, up to a limit, since a flood's proof waits as long.
-constexpr int kPausePerBurst = 8;
-constexpr Duration kLongestBurst = std::chrono::milliseconds(250);
-constexpr Duration kLongestHold = std::chrono::minutes(1);
+/// Longer than two rounds of asking who holds which prints.
+constexpr Duration kYieldLasts = std::chrono::milliseconds(1500);
+constexpr Duration kStretchOfPrints = std::chrono::milliseconds(250);
+/// A round in which a pool is compared with its samples.
+constexpr Duration kShortestRound = std::chrono::milliseconds(500);
 /// A larger step in the sequence is a restart.
 constexpr std::uint32_t kLargestGap = 1U << 20U;
-constexpr std::size_t kMostSources = 4096;
+constexpr std::size_t kMostPorts = 4096;
 /// The usual size of a sampled header, with and without the frame's checksum.
 constexpr std::uint32_t kUsualHeaderBytes = 128;
 constexpr std::uint32_t kUsualHeaderFrameBytes = 132;
 
+/// The same in every process of one release.
+std::uint64_t hash_of(Bytes bytes) {
+  return std::hash<std::string_view>()({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+}
+
 }  // namespace
 
-bool SflowExporter::admit(SflowDatagram& datagram, Bytes bytes, Time now, Tally& tally) {
+void SflowExporter::count(SflowDatagram& datagram, Bytes bytes, Time arrival, Time now, Unwrapper& unwrapper,
+                          Tally& tally) {
   // An exporter that leaves both at zero does not number its datagrams, and may well send two alike.
-  if (datagram.sequence != 0 || datagram.uptime_ms != 0) {
-    const std::size_t hash = std::hash<std::string_view>()({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
-    if (std::exchange(seen_[datagram.sequence % seen_.size()], hash) == hash) {
-      ++tally.counters().duplicates;
-      return false;
-    }
+  const bool is_numbered = datagram.sequence != 0 || datagram.uptime_ms != 0;
+  std::uint64_t hash = is_numbered ? hash_of(bytes) : 0;
+  if (is_numbered && std::exchange(seen_[datagram.sequence % seen_.size()], hash) == hash) {
+    ++tally.counters().duplicates;
+    return;
   }
   follow_sequence(datagram, now);
   datagrams_.beat(now);
   samples_.begin(now);
-  tally.sampler().backdate(held_since(now));
-  kinds_pulled_.malformed += datagram.damaged ? 1 : 0;
+  Legibility::Frames kinds{.malformed = datagram.damaged ? 1U : 0U};
+  const ExporterClock::Verdict verdict =
+      datagram.samples.empty() ? ExporterClock::Verdict{}
+                               : clock_.date(is_numbered ? std::optional(datagram.uptime_ms) : std::nullopt, arrival,
+                                             datagram.samples.size());
+  if (verdict.late) {
+    late_.note(now);
+  }
+  bool repeats = false;
   for (FlowSample& sample : datagram.samples) {
-    if (sample.rate != 0) {
-      follow_drops(sample, now, tally);
-      follow_rate(sample.rate, now);
-      correct_length(sample);
-      pulled_ += sample.rate;
+    // An exporter may pack its samples in another way for each collector, so their own bytes go before the datagram's.
+    const bool is_unique = sample.rate != 0 && follow_sample(sample, now, tally);
+    Print print = 0;
+    if (is_numbered) {
+      print = is_unique ? hash_of(sample.bytes) ^ datagram.agent.address.hash() : ++hash;
+      keep_print(print, now);
+    }
+    sample.packet = unwrapper.unwrap(sample.packet, tally);
+    kinds.add(sample.packet.kind);
+    if (now < yields_until_ || (print != 0 && !tally.recent().insert(print)) ||
+        was_sampled_on_arrival(sample, now, tally)) {
+      repeats = true;
+      continue;
+    }
+    tally.date(dating_of(sample, verdict, tally));
+    tally.count(sample.packet, sample.rate, print);
+  }
+  tally.counters().duplicates += repeats ? 1 : 0;
+  legibility_.note(kinds, now);
+}
+
+Dating SflowExporter::dating_of(const FlowSample& sample, const ExporterClock::Verdict& verdict, Tally& tally) {
+  Dating dating = verdict.dating;
+  if (verdict.arrears) {
+    // Only traffic that was there before the exporter fell behind is known to be missing.
+    const std::uint64_t way = sample.packet.destination.hash() ^ reinterpret_cast<std::uintptr_t>(this);
+    if (*verdict.arrears <= Arrears::kEven || tally.recent().contains(way)) {
+      tally.recent().insert(way);
+      dating.since -= *verdict.arrears;
     }
   }
-  return true;
+  return verdict.share == 1 || std::bernoulli_distribution(verdict.share)(random_) ? dating : Dating{};
 }
 
-// Samples that come after a pause may have been held all through it, and their burst may reach into the next pulls.
-Time SflowExporter::held_since(Time now) {
-  const Duration gap = samples_.beaten() ? std::min(samples_.quiet_for(now), kLongestHold) : kLongestHold;
-  if (gap > kHarmlessHold) {
-    pause_began_ = now <= burst_ends_ ? pause_began_ : now - gap;
-    burst_ends_ = std::max(burst_ends_, now + std::clamp(gap / kPausePerBurst, kHarmlessHold, kLongestBurst));
+// A router that samples in both directions reports each packet at two ports. It may also have translated or unwrapped
+// the packet, so a departure is left out only if the same destination has been sampled at the port of its arrival.
+bool SflowExporter::was_sampled_on_arrival(const FlowSample& sample, Time now, Tally& tally) {
+  const bool departs = sample.source == sample.output && sample.input != sample.output;
+  samples_departures_ = samples_departures_ || departs;
+  const auto port = samples_departures_ && sample.input != 0 ? ports_.find(sample.input) : ports_.end();
+  if (port == ports_.end() || sample.packet.kind != Packet::Kind::kIp) {
+    return false;
   }
-  return now <= burst_ends_ ? pause_began_ : now - gap;
+  const std::uint64_t way = sample.packet.destination.hash() ^ reinterpret_cast<std::uintptr_t>(&port->second);
+  if (sample.source == sample.input) {
+    port->second.sampled_arrivals.note(now);
+    tally.recent().insert(way);
+  }
+  return departs && port->second.sampled_arrivals.at(now) && tally.recent().contains(way);
 }
 
-void SflowExporter::note(Packet::Kind kind) {
-  kinds_pulled_.ip += kind == Packet::Kind::kIp ? 1 : 0;
-  kinds_pulled_.not_ip += kind == Packet::Kind::kNotIp ? 1 : 0;
-  kinds_pulled_.malformed += kind == Packet::Kind::kMalformed ? 1 : 0;
+void SflowExporter::keep_print(Print print, Time now) {
+  if (now >= stretch_ends_) {
+    stretch_ends_ = now + kStretchOfPrints;
+    std::ranges::rotate(prints_, prints_.end() - 1);
+    prints_.front() = print;
+  }
+  prints_.front() = std::min(prints_.front(), print);
 }
 
-void SflowExporter::end_pull(Time now, Tally& tally) {
-  tally.sampler().backdate(Time::max());
-  legibility_.note(std::exchange(kinds_pulled_, {}), now);
-  const Duration harmless = std::max(kHarmlessHold, now - std::exchange(last_pull_, now));
+void SflowExporter::add_prints(Time now, std::vector<Print>& prints) const {
+  std::ranges::copy_if(prints_, std::back_inserter(prints),
+                       [&](Print print) { return print != 0 && !samples_.overdue(now); });
+}
+
+void SflowExporter::yield_to(const Holders& holders, Time now) {
+  for (const Print print : prints_) {
+    if (const auto found = holders.find(print); found != holders.end()) {
+      holder_ = found->second;
+      yields_until_ = now + kYieldLasts;
+    }
+  }
+}
+
+void SflowExporter::sweep(Time now, Tally& tally) {
   if (awaited_ != 0 && now - awaited_since_ >= kReorderingLasts) {
     tally.counters().missed += std::exchange(awaited_, 0);
     skipped_.note(now);
   }
-  if (pulled_ == 0) {
-    return;
-  }
-  // Samples that come after a gap may have been held all through it. The part of them that would then be dated too
-  // late is one observation, however many they are.
-  const Duration gap = samples_.quiet_for(now);
-  const double timely = samples_.beaten() ? std::min(1.0, harmless / std::chrono::duration<double>(gap)) : 0;
-  tally.note_sampled(static_cast<std::uint64_t>(static_cast<double>(std::exchange(pulled_, 0)) * (1 - timely)));
-  samples_.beat(now);
 }
 
 void SflowExporter::follow_sequence(const SflowDatagram& datagram, Time now) {
@@ -100,17 +148,46 @@ void SflowExporter::follow_sequence(const SflowDatagram& datagram, Time now) {
   uptime_ms_ = datagram.uptime_ms;
 }
 
-void SflowExporter::follow_drops(const FlowSample& sample, Time now, Tally& tally) {
-  if (drops_by_source_.size() == kMostSources) {
-    drops_by_source_.clear();
+bool SflowExporter::follow_sample(FlowSample& sample, Time now, Tally& tally) {
+  samples_.beat(now);
+  follow_rate(sample.rate, now);
+  correct_length(sample);
+  if (ports_.size() == kMostPorts) {
+    ports_.clear();
   }
-  // Drops from before a source's first sample here may be months old. A lower count is a restart, or out of order.
-  std::uint32_t& drops = drops_by_source_.try_emplace(sample.source, sample.drops).first->second;
-  if (sample.drops > drops) {
-    tally.counters().exporter_drops += sample.drops - drops;
+  // Drops from before a port's first sample here may be months old. A lower count is a restart, or out of order.
+  const auto [place, is_new] = ports_.try_emplace(sample.source, Port{.drops = sample.drops});
+  Port& port = place->second;
+  if (sample.drops > port.drops) {
+    tally.counters().exporter_drops += sample.drops - port.drops;
     dropped_.note(now);
   }
-  drops = sample.drops;
+  port.drops = sample.drops;
+  follow_pool(port, sample, now);
+  port.sequence = sample.sequence;
+  const bool rises = !is_new && sample.sequence > port.highest;
+  port.highest = std::max(port.highest, sample.sequence);
+  return rises;
+}
+
+// The pool counts the packets that the port could have sampled. Some exporters update it only now and then, so a round
+// ends at a change.
+void SflowExporter::follow_pool(Port& port, const FlowSample& sample, Time now) {
+  port.round_packets += sample.rate;
+  const auto grown = static_cast<std::int32_t>(sample.pool - port.round_pool);
+  const double expected = grown / static_cast<double>(sample.rate);
+  const bool starts = port.round_began == Time{} || grown < 0 || sample.sequence < port.sequence / 2;
+  const bool ends = std::exchange(port.pool, sample.pool) != sample.pool && expected >= 100 &&
+                    now - port.round_began >= kShortestRound;
+  if (!starts && ends &&
+      static_cast<double>(port.round_packets) / sample.rate < 0.9 * expected - 5 * std::sqrt(expected)) {
+    capped_.note(now);
+  }
+  if (starts || ends) {
+    port.round_pool = sample.pool;
+    port.round_began = now;
+    port.round_packets = 0;
+  }
 }
 
 void SflowExporter::follow_rate(std::uint32_t rate, Time now) {
@@ -129,9 +206,9 @@ void SflowExporter::correct_length(FlowSample& sample) {
   }
 }
 
-void SflowExporter::add_troubles(const Address& address, Time now, std::vector<Trouble>& troubles) const {
+void SflowExporter::add_troubles(const std::string& name, Time now, std::vector<Trouble>& troubles) const {
   const auto add = [&](std::string_view cause, std::string_view what) {
-    troubles.push_back({cause, fmt::format("The sFlow exporter {} {}", address.to_string(), what)});
+    troubles.push_back({cause, fmt::format("{} {}", name, what)});
   };
   // Counter samples may be half a minute apart, so any that came after the last flow sample count as a sign of life.
   const bool has_sent_counters = datagrams_.quiet_for(now) < samples_.quiet_for(now) || !samples_.beaten();
@@ -146,6 +223,18 @@ void SflowExporter::add_troubles(const Address& address, Time now, std::vector<T
   }
   if (dropped_.at(now)) {
     add("sflow_drops", "reports drops, so rates read too low. Make it sample less often.");
+  } else if (capped_.at(now) && !skipped_.at(now)) {
+    add("sflow_drops",
+        "sends fewer samples than its sample pool calls for, so rates read too low. Make it sample less often, or "
+        "raise its cap on samples.");
+  }
+  if (late_.at(now)) {
+    add("sflow_late",
+        "is heard late, by its own uptime, so floods are flagged late or not at all. Check the path from it.");
+  }
+  if (now < yields_until_) {
+    add("", fmt::format("sends the same samples to replica {}, which counts them. Send them to one replica only.",
+                        holder_));
   }
   if (skipped_.at(now)) {
     add("sflow_missed", "skips sequence numbers, so its datagrams are being lost on the way.");

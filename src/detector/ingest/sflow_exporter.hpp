@@ -1,4 +1,4 @@
-// What one sFlow exporter's datagrams show about it.
+// Counts one sFlow exporter's datagrams, and follows what they show about it.
 #pragma once
 
 #include <array>
@@ -6,8 +6,11 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <random>
+#include <string>
 #include <vector>
 
+#include "detector/ingest/exporter_clock.hpp"
 #include "detector/ingest/pulse.hpp"
 #include "detector/ingest/sflow.hpp"
 #include "detector/ingest/source.hpp"
@@ -16,23 +19,43 @@ namespace tallycast::ingest {
 
 class SflowExporter {
  public:
-  /// False for a datagram that has come before. Otherwise corrects its samples' lengths if the exporter needs that.
-  bool admit(SflowDatagram& datagram, Bytes bytes, Time now, Tally& tally);
-  /// Says what one of its samples turned out to be.
-  void note(Packet::Kind kind);
-  void end_pull(Time now, Tally& tally);
+  /// Counts the samples that have not come before, by this way or another. `now` is the time of the pull.
+  void count(SflowDatagram& datagram, Bytes bytes, Time arrival, Time now, Unwrapper& unwrapper, Tally& tally);
+  /// Gives up on the datagrams that are overdue.
+  void sweep(Time now, Tally& tally);
 
-  void add_troubles(const Address& address, Time now, std::vector<Trouble>& troubles) const;
+  void add_prints(Time now, std::vector<Print>& prints) const;
+  void yield_to(const Holders& holders, Time now);
+
+  /// `name` begins each sentence.
+  void add_troubles(const std::string& name, Time now, std::vector<Trouble>& troubles) const;
   [[nodiscard]] std::uint32_t sampling() const { return sampling_; }
   /// It has been silent for so long that it must have been retired.
   [[nodiscard]] bool forgotten(Time now) const { return datagrams_.quiet_for(now) > std::chrono::hours(24); }
 
  private:
+  /// What the samples of one data source have said.
+  struct Port {
+    std::uint32_t sequence = 0;
+    std::uint32_t highest = 0;
+    std::uint32_t drops = 0;
+    /// The pool when the present round began, and what the samples since stand for.
+    std::uint32_t round_pool = 0;
+    std::uint32_t pool = 0;
+    Time round_began;
+    std::uint64_t round_packets = 0;
+    Lately sampled_arrivals;
+  };
+
   void follow_sequence(const SflowDatagram& datagram, Time now);
-  void follow_drops(const FlowSample& sample, Time now, Tally& tally);
-  Time held_since(Time now);
+  /// True if the sample's number is higher than those before it, so that its bytes are like no other sample's.
+  bool follow_sample(FlowSample& sample, Time now, Tally& tally);
+  void follow_pool(Port& port, const FlowSample& sample, Time now);
   void follow_rate(std::uint32_t rate, Time now);
   void correct_length(FlowSample& sample);
+  Dating dating_of(const FlowSample& sample, const ExporterClock::Verdict& verdict, Tally& tally);
+  bool was_sampled_on_arrival(const FlowSample& sample, Time now, Tally& tally);
+  void keep_print(Print print, Time now);
 
   /// Hashes of the latest datagrams, placed by sequence number.
   std::array<std::size_t, 256> seen_{};
@@ -41,23 +64,28 @@ class SflowExporter {
   /// Skipped numbers that may yet come out of order, and since when.
   std::uint32_t awaited_ = 0;
   Time awaited_since_;
-  std::map<std::uint64_t, std::uint32_t> drops_by_source_;
+  std::map<std::uint64_t, Port> ports_;
   bool gives_true_lengths_ = false;
-  /// The packets that this pull's samples stand for.
-  std::uint64_t pulled_ = 0;
-  Legibility::Frames kinds_pulled_;
+  bool samples_departures_ = false;
+  ExporterClock clock_;
+  std::minstd_rand random_{std::random_device()()};
+  /// The lowest print of each of the latest stretches of time, newest first. Any replica that gets the same samples
+  /// has some of the same.
+  std::array<Print, 8> prints_{};
+  Time stretch_ends_;
+  /// The replica that counts these samples in place of this one.
+  std::uint16_t holder_ = 0;
+  Time yields_until_;
   Legibility legibility_;
   /// The largest rate in use, and the samples that have it.
   std::uint32_t sampling_ = 1;
   Pulse sparsest_;
-  Time last_pull_;
-  /// The latest pause between samples that was long enough to have held some back, and until when those may come.
-  Time pause_began_;
-  Time burst_ends_;
   Pulse datagrams_;
   Pulse samples_;
   Lately skipped_;
   Lately dropped_;
+  Lately capped_;
+  Lately late_;
 };
 
 }  // namespace tallycast::ingest

@@ -25,9 +25,10 @@ namespace {
 constexpr int kSocketBufferBytes = 4 << 20;
 /// More than the socket's buffer holds, so no backlog outlasts a pull. It stops a flood from holding the thread.
 constexpr unsigned kMaxDatagramsPerPull = 16'384;
-/// Past this many, an exporter's samples still count, but it is not followed.
+/// Past this many, an exporter's samples still count, but it shares its record with the others past it.
 constexpr std::size_t kMostExporters = 4096;
 constexpr std::size_t kMostTroubles = 10;
+constexpr Duration kSweepInterval = std::chrono::milliseconds(100);
 
 using AddressInfo = std::unique_ptr<addrinfo, decltype(&freeaddrinfo)>;
 
@@ -61,8 +62,10 @@ class SflowSource final : public Source {
       : Source("sFlow on " + options.listen, options.inside),
         socket_(::socket(local.ai_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)),
         allowed_(options.exporters) {
+    const int on = 1;
     if (socket_.fd() < 0 ||
         ::setsockopt(socket_.fd(), SOL_SOCKET, SO_RCVBUF, &kSocketBufferBytes, sizeof kSocketBufferBytes) != 0 ||
+        ::setsockopt(socket_.fd(), SOL_SOCKET, SO_TIMESTAMPNS, &on, sizeof on) != 0 ||
         ::bind(socket_.fd(), local.ai_addr, local.ai_addrlen) != 0) {
       throw Error(fmt::format("cannot listen for sFlow on {}: {}", options.listen, last_system_error()));
     }
@@ -78,38 +81,71 @@ class SflowSource final : public Source {
 
   [[nodiscard]] std::uint32_t sampling() const override {
     std::uint32_t most = 1;
-    for (const auto& [agent, exporter] : exporters_) {
+    for (const auto& [origin, exporter] : exporters_) {
       most = std::max(most, exporter.sampling());
     }
     return most;
   }
 
+  [[nodiscard]] int descriptor() const override { return socket_.fd(); }
+
+  void add_prints(Time now, std::vector<Print>& prints) const override {
+    for (const auto& [origin, exporter] : exporters_) {
+      exporter.add_prints(now, prints);
+    }
+  }
+
+  void yield_to(const Holders& holders, Time now) override {
+    for (auto& [origin, exporter] : exporters_) {
+      exporter.yield_to(holders, now);
+    }
+  }
+
  private:
+  /// Routers that were configured from one template may all write the same agent address.
+  struct Origin {
+    Address sender;
+    SflowAgent agent;
+    friend auto operator<=>(const Origin&, const Origin&) = default;
+  };
+
   void read(Time now, Tally& tally) override {
     const bool is_backlog = !std::exchange(started_, true);
     since_start_.begin(now);
+    Stamps stamps;
     for (unsigned taken = 0; taken < kMaxDatagramsPerPull; ++taken) {
       sockaddr_in6 sender{};
-      socklen_t sender_size = sizeof sender;
-      const ssize_t size = ::recvfrom(socket_.fd(), buffer_.data(), buffer_.size(), 0,
-                                      reinterpret_cast<sockaddr*>(&sender), &sender_size);
+      iovec part{buffer_.data(), buffer_.size()};
+      std::array<std::uint8_t, CMSG_SPACE(sizeof(timespec))> control{};
+      msghdr message{&sender, sizeof sender, &part, 1, control.data(), control.size(), 0};
+      const ssize_t size = ::recvmsg(socket_.fd(), &message, 0);
       if (size < 0) {
         break;
       }
       if (is_backlog) {
         ++tally.counters().skipped;
       } else {
-        take(Bytes(buffer_).first(static_cast<std::size_t>(size)), address_of(sender), now, tally);
+        const auto stamp = load<timespec>(control, CMSG_LEN(0));
+        const Duration stamped = std::chrono::seconds(stamp.tv_sec) + Duration(stamp.tv_nsec);
+        take(Bytes(buffer_).first(static_cast<std::size_t>(size)), address_of(sender),
+             stamps.time_of(stamped).value_or(now), now, tally);
       }
     }
     (is_backlog ? tally.counters().skipped : tally.counters().dropped) += new_drops();
-    std::erase_if(exporters_, [&](const auto& exporter) { return exporter.second.forgotten(now); });
-    for (auto& [agent, exporter] : exporters_) {
-      exporter.end_pull(now, tally);
+    if (now >= next_sweep_) {
+      next_sweep_ = now + kSweepInterval;
+      for (auto& [origin, exporter] : exporters_) {
+        exporter.sweep(now, tally);
+        if (exporter.forgotten(now) &&
+            std::ranges::count(allowed_, Prefix(origin.sender, origin.sender.width())) != 0) {
+          unheard_.insert(origin.sender);
+        }
+      }
+      std::erase_if(exporters_, [&](const auto& exporter) { return exporter.second.forgotten(now); });
     }
   }
 
-  void take(Bytes bytes, const Address& sender, Time now, Tally& tally) {
+  void take(Bytes bytes, const Address& sender, Time arrival, Time now, Tally& tally) {
     if (std::ranges::none_of(allowed_, [&](const Prefix& exporter) { return exporter.contains(sender); })) {
       ++tally.counters().refused;
       last_refused_ = sender;
@@ -118,49 +154,48 @@ class SflowSource final : public Source {
     std::optional<SflowDatagram> datagram = parse_sflow(bytes);
     tally.counters().malformed += !datagram || datagram->damaged ? 1 : 0;
     if (!datagram) {
-      last_unreadable_ = sender;
+      unreadable_count_ = unreadable_.at(now) ? unreadable_count_ + 1 : 1;
+      unreadable_sender_ = sender;
+      unreadable_.note(now);
       return;
+    }
+    if (sender == unreadable_sender_ && unreadable_count_ < kEnoughToJudge) {
+      unreadable_sender_.reset();
     }
     unheard_.erase(sender);
     if (datagram->agent.address == Address{}) {
       datagram->agent.address = sender;
     }
-    const bool followed = exporters_.size() < kMostExporters || exporters_.contains(datagram->agent);
-    SflowExporter* const exporter = followed ? &exporters_[datagram->agent] : nullptr;
-    if (followed && !exporter->admit(*datagram, bytes, now, tally)) {
-      return;
-    }
-    for (const FlowSample& sample : datagram->samples) {
-      tally.note_sampled(sample.rate);
-      const Packet packet = unwrap(sample.packet, tally);
-      tally.count(packet, sample.rate);
-      if (followed) {
-        exporter->note(packet.kind);
-      }
-    }
+    const Origin origin{sender, datagram->agent};
+    exporters_[exporters_.size() < kMostExporters || exporters_.contains(origin) ? origin : Origin{}].count(
+        *datagram, bytes, arrival, now, unwrapper(), tally);
   }
 
   void add_troubles(Time now, std::vector<Trouble>& troubles) const override {
     // Anyone can send to the port, so strangers are a problem only while an exporter is missing.
     const bool someone_is_missing = exporters_.empty() || !unheard_.empty();
-    if (someone_is_missing && last_refused_) {
+    if (unreadable_sender_ && (someone_is_missing || unreadable_.at(now))) {
+      troubles.push_back(
+          {"sflow_unreadable", fmt::format("What {} sends is not sFlow version 5. NetFlow and IPFIX are not supported.",
+                                           unreadable_sender_->to_string())});
+    } else if (someone_is_missing && last_refused_) {
       troubles.push_back(
           {"sflow_refused",
            fmt::format("sFlow from {} is refused. If that is your exporter, add it to the list of exporters.",
                        last_refused_->to_string())});
-    } else if (someone_is_missing && last_unreadable_) {
-      troubles.push_back(
-          {"sflow_unreadable", fmt::format("What {} sends is not sFlow version 5. NetFlow and IPFIX are not supported.",
-                                           last_unreadable_->to_string())});
     } else if (someone_is_missing && since_start_.overdue(now)) {
       troubles.push_back(
           {"sflow_silent",
            fmt::format("Nothing has come from {} for {}. Check the exporter's collector address, and the firewall.",
                        unheard_.empty() ? "any exporter" : unheard_.begin()->to_string(), name())});
     }
-    for (const auto& [agent, exporter] : exporters_) {
-      if (troubles.size() < kMostTroubles) {
-        exporter.add_troubles(agent.address, now, troubles);
+    for (const auto& [origin, exporter] : exporters_) {
+      const std::size_t before = troubles.size();
+      if (before < kMostTroubles) {
+        exporter.add_troubles("The sFlow exporter " + origin.agent.address.to_string(), now, troubles);
+      }
+      for (std::size_t i = before; i < troubles.size() && origin.sender != origin.agent.address; ++i) {
+        troubles[i].sentence += fmt::format(" It sends from {}.", origin.sender.to_string());
       }
     }
   }
@@ -176,13 +211,17 @@ class SflowSource final : public Source {
 
   Descriptor socket_;
   std::vector<Prefix> allowed_;
-  std::map<SflowAgent, SflowExporter> exporters_;
-  /// Those of `allowed_` that are single addresses, and have sent nothing yet.
+  std::map<Origin, SflowExporter> exporters_;
+  /// Those of `allowed_` that are single addresses, and have sent nothing yet, or for a day.
   std::set<Address> unheard_;
   Pulse since_start_;
   bool started_ = false;
   std::optional<Address> last_refused_;
-  std::optional<Address> last_unreadable_;
+  /// The last listed sender of something other than sFlow version 5, and how much of that has come lately.
+  std::optional<Address> unreadable_sender_;
+  std::uint64_t unreadable_count_ = 0;
+  Lately unreadable_;
+  Time next_sweep_;
   std::uint32_t drops_ = 0;
   std::array<std::uint8_t, 65'536> buffer_{};
 };

@@ -10,6 +10,20 @@ std::uint64_t ip_packets(const TrafficCounters& counters) { return counters.matc
 
 }  // namespace
 
+// A thread that was held up between reading the two clocks would date a whole pull wrongly.
+Stamps::Stamps() : now_(Clock::now()) {
+  for (Time before; now_ - before > std::chrono::microseconds(200); now_ = Clock::now()) {
+    before = now_;
+    epoch_ = before - std::chrono::system_clock::now().time_since_epoch();
+  }
+}
+
+std::optional<Time> Stamps::time_of(Duration stamp) {
+  const Time time = epoch_ + stamp;
+  now_ = time > now_ ? Clock::now() : now_;
+  return time > now_ ? std::nullopt : std::optional(time);
+}
+
 void Source::pull(Time now, Tally& tally) {
   const TrafficCounters before = tally.counters();
   read(now, tally);
@@ -37,8 +51,12 @@ void Source::pull(Time now, Tally& tally) {
   if (after.dropped != before.dropped) {
     dropped_.note(now);
   }
-  if (packets >= kEnoughToJudge && after.overstated - before.overstated > packets / 4) {
-    overstated_.note(now);
+  round_packets_ += packets;
+  round_overstated_ += after.overstated - before.overstated;
+  if (round_packets_ >= 4 * kEnoughToJudge || round_overstated_ >= kEnoughToJudge) {
+    if (std::exchange(round_overstated_, 0) > std::exchange(round_packets_, 0) / 4) {
+      overstated_.note(now);
+    }
   }
 }
 

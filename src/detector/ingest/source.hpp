@@ -3,8 +3,10 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -20,13 +22,28 @@ namespace tallycast::ingest {
 
 /// Why a source's traffic is not all counted.
 struct Trouble {
-  /// A constant, for a metric's label.
+  /// A constant, for a metric's label. Empty if nothing is lost.
   std::string_view cause;
   std::string sentence;
 };
 
-/// A source has no thread. It is pulled from Observer::on_tick, so its counts land in the tick whose span holds
-/// their time, even after a pause. What came before the first pull belongs to no tick, and is skipped.
+/// For some prints of this replica's samples, the id of another replica that counts them.
+using Holders = std::map<Print, std::uint16_t>;
+
+/// Turns the kernel's timestamps, which are of the wall clock, into Clock's time. Make one for each pull.
+class Stamps {
+ public:
+  Stamps();
+  /// Empty for a time that is yet to come, which shows that the wall clock has been set back.
+  std::optional<Time> time_of(Duration stamp);
+
+ private:
+  Time epoch_;
+  Time now_;
+};
+
+/// Dates what it counts by when that passed, so it may be pulled at any time. What came before the first pull is
+/// skipped. For one thread at a time.
 class Source {
  public:
   Source(const Source&) = delete;
@@ -39,6 +56,15 @@ class Source {
   void pull(Time now, Tally& tally);
   /// As of the last pull. Empty while all is well.
   [[nodiscard]] std::vector<Trouble> troubles() const;
+  /// A pull is worth making when this can be read, or at the time that is due.
+  [[nodiscard]] virtual int descriptor() const { return -1; }
+  [[nodiscard]] virtual Time due() const { return Time::max(); }
+  /// Checks settings that take long to ask for. Another thread may pull meanwhile.
+  virtual void tend() {}
+  /// Adds a few prints of each exporter's latest samples.
+  virtual void add_prints(Time /*now*/, std::vector<Print>& /*prints*/) const {}
+  /// For a while, leaves the exporters of these prints to their holders.
+  virtual void yield_to(const Holders& /*holders*/, Time /*now*/) {}
   /// True once a file has been read to its end.
   [[nodiscard]] virtual bool finished() const { return false; }
   /// True once an interface has been deleted. Only a new source can read one that takes its name.
@@ -53,7 +79,7 @@ class Source {
   virtual void read(Time now, Tally& tally) = 0;
   virtual void add_troubles(Time now, std::vector<Trouble>& troubles) const = 0;
 
-  Packet unwrap(const Packet& outer, const Tally& tally) { return unwrapper_.unwrap(outer, tally); }
+  Unwrapper& unwrapper() { return unwrapper_; }
   /// For a source of frames. One of samples judges each exporter by itself.
   void add_if_unreadable(std::vector<Trouble>& troubles) const;
   [[nodiscard]] const std::string& name() const { return name_; }
@@ -72,6 +98,9 @@ class Source {
   Tunnel tunnel_ = Tunnel::kNone;
   std::uint64_t tunnelled_in_a_row_ = 0;
   Lately dropped_;
+  /// Of the packets that have not been judged yet.
+  std::uint64_t round_packets_ = 0;
+  std::uint64_t round_overstated_ = 0;
   Lately overstated_;
 };
 
@@ -96,6 +125,9 @@ std::unique_ptr<Source> open_replay(const ReplayOptions& options);
 /// Captures what an interface receives, in promiscuous mode. Needs CAP_NET_RAW. With CAP_NET_ADMIN it also stops the
 /// interface from merging packets.
 std::unique_ptr<Source> open_interface(const std::string& name, Tunnel inside = Tunnel::kNone);
+
+/// Says which two of these interfaces see the same packets, as a bridge and its port do. Empty if none.
+std::string overlap_among(std::span<const std::string> interfaces);
 
 struct SflowOptions {
   /// A numeric address and UDP port, as "192.0.2.1:6343" or "[2001:db8::1]:6343".

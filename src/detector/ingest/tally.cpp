@@ -1,5 +1,6 @@
 #include "detector/ingest/tally.hpp"
 
+#include <algorithm>
 #include <utility>
 
 namespace tallycast::ingest {
@@ -16,18 +17,34 @@ std::vector<Metric> TrafficCounters::metrics() const {
       {"traffic_not_ip", "Frames and sFlow samples that carry no IP.", true, not_ip},
       {"traffic_malformed", "Frames, sFlow samples and sFlow datagrams that could not be read.", true, malformed},
       {"traffic_dropped", "Frames and sFlow datagrams that the kernel or the interface lost.", true, dropped},
-      {"traffic_skipped", "Frames and sFlow datagrams from before the replica could publish.", true, skipped},
+      {"traffic_skipped", "Frames and sFlow datagrams from before the replica started.", true, skipped},
       {"traffic_refused", "sFlow datagrams from an address that is not a listed exporter.", true, refused},
       {"traffic_overstated", "Packets whose IP header states more bytes than their frame had.", true, overstated},
-      {"sflow_duplicates", "sFlow datagrams that came a second time, and were ignored.", true, duplicates},
+      {"sflow_duplicates", "sFlow datagrams with samples that had been counted already.", true, duplicates},
       {"sflow_missed", "sFlow datagrams whose sequence numbers were skipped.", true, missed},
       {"sflow_exporter_drops", "Samples that sFlow exporters say they dropped.", true, exporter_drops},
   };
 }
 
-Tally::Tally(Matcher matcher, Adder& traffic) : matcher_(std::move(matcher)), traffic_(&traffic) {}
+bool RecentHashes::insert(std::uint64_t hash) {
+  if (newer_.size() == 100'000) {
+    newer_.swap(older_);
+    newer_.erase(newer_.begin(), newer_.end());  // Unlike clear(), it keeps the memory.
+  }
+  return newer_.insert(hash).second && !older_.contains(hash);
+}
 
-void Tally::count(const Packet& packet, std::uint32_t rate) {
+Tally::Tally(Matcher matcher, Adder& traffic, std::function<void(std::uint32_t)> note_sampled)
+    : matcher_(std::move(matcher)), traffic_(&traffic), note_sampled_(std::move(note_sampled)) {}
+
+void Tally::redate(const Dating& dating) {
+  flush();
+  dating_ = dating;
+  traffic_->mark(dating.from, dating.to);
+  sampler_.backdate(dating.since);
+}
+
+void Tally::count(const Packet& packet, std::uint32_t rate, Print print) {
   if (packet.kind != Packet::Kind::kIp) [[unlikely]] {
     ++(packet.kind == Packet::Kind::kNotIp ? counters_.not_ip : counters_.malformed);
     return;
@@ -35,7 +52,8 @@ void Tally::count(const Packet& packet, std::uint32_t rate) {
   Batch& batch = batches_[raw(packet.destination.family)];
   batch.addresses[batch.size] = packet.destination;
   batch.counts[batch.size] = {std::uint64_t{packet.ip_bytes} * rate, rate};
-  batch.samples[batch.size] = sampler_.offer(packet, rate);
+  batch.samples[batch.size] = sampler_.offer(packet, rate, print);
+  batch.largest_rate = std::max(batch.largest_rate, rate);
   counters_.overstated += packet.stated_bytes > packet.ip_bytes ? 1 : 0;
   if (++batch.size == Matcher::kBatch) {
     flush(batch);
@@ -50,6 +68,9 @@ void Tally::flush() {
 
 void Tally::flush(Batch& batch) {
   const std::size_t size = std::exchange(batch.size, 0);
+  if (const std::uint32_t rate = std::exchange(batch.largest_rate, 1); rate > 1 && note_sampled_) {
+    note_sampled_(rate);
+  }
   std::array<Key, Matcher::kBatch> keys;
   matcher_.match(std::span(batch.addresses).first(size), keys);
   for (std::size_t i = 0; i < size; ++i) {

@@ -1,11 +1,12 @@
 // The packet path: from a parsed packet to a key's counters.
 #pragma once
 
-#include <algorithm>
+#include <absl/container/flat_hash_set.h>
+
 #include <array>
 #include <cstddef>
 #include <cstdint>
-#include <utility>
+#include <functional>
 #include <vector>
 
 #include "detector/ingest/matcher.hpp"
@@ -35,7 +36,7 @@ struct TrafficCounters {
   std::uint64_t refused = 0;
   /// Their IP header states more bytes than the frame had.
   std::uint64_t overstated = 0;
-  /// sFlow datagrams that came again, and those that never came.
+  /// sFlow datagrams with samples that were counted already, and those that never came.
   std::uint64_t duplicates = 0;
   std::uint64_t missed = 0;
   /// Samples that an sFlow exporter says it could not take.
@@ -45,24 +46,57 @@ struct TrafficCounters {
   [[nodiscard]] std::vector<Metric> metrics() const;
 };
 
+/// When some packets passed. With all three times at zero that is in doubt: the packets are added to the totals, but to
+/// no rate, and prove nothing.
+struct Dating {
+  /// For rates, they passed evenly between these two.
+  Time from;
+  Time to;
+  /// A ban may rest on their having passed no earlier than this.
+  Time since;
+  friend bool operator==(const Dating&, const Dating&) = default;
+
+  /// For a packet whose time is known. Those that are close together share a mark in the adder.
+  static Dating at(Time time) {
+    const Time start = time - time.time_since_epoch() % std::chrono::microseconds(250);
+    return {start, start, start};
+  }
+};
+
+/// Remembers at least the last hundred thousand hashes.
+class RecentHashes {
+ public:
+  [[nodiscard]] bool contains(std::uint64_t hash) const { return newer_.contains(hash) || older_.contains(hash); }
+  /// False if it was there.
+  bool insert(std::uint64_t hash);
+
+ private:
+  absl::flat_hash_set<std::uint64_t> newer_;
+  absl::flat_hash_set<std::uint64_t> older_;
+};
+
 /// Credits packets to the longest prefix of their destination. For one thread at a time; any number of sources
 /// may share it. Counting takes no lock, allocates nothing and makes no system call.
 class Tally {
  public:
-  Tally(Matcher matcher, Adder& traffic);
+  /// `note_sampled` is told how many packets a sample stands for, before the adder gets it.
+  Tally(Matcher matcher, Adder& traffic, std::function<void(std::uint32_t)> note_sampled = {});
 
+  /// For the packets that are counted from now on.
+  void date(const Dating& dating) {
+    if (dating != dating_) {
+      redate(dating);
+    }
+  }
   /// Counts one packet that stands for `rate` of them. It reaches the adder by the next flush().
-  void count(const Packet& packet, std::uint32_t rate = 1);
+  void count(const Packet& packet, std::uint32_t rate = 1, Print print = 0);
   void flush();
   [[nodiscard]] bool tracks(const Address& address) const { return matcher_.match(address) != kNoKey; }
   /// Later packets use `matcher`. Returns the old one, so that the caller can free it off the packet thread.
   Matcher replace(Matcher matcher);
 
-  /// Says that one independent observation stood for this many packets.
-  void note_sampled(std::uint64_t packets) { largest_sample_ = std::max(largest_sample_, packets); }
-  /// The largest since the last call.
-  std::uint64_t take_largest_sample() { return std::exchange(largest_sample_, 0); }
-
+  /// What all sources have seen lately, so that none counts it again.
+  [[nodiscard]] RecentHashes& recent() { return recent_; }
   /// Other threads may use its const methods.
   [[nodiscard]] Sampler& sampler() { return sampler_; }
   [[nodiscard]] const Sampler& sampler() const { return sampler_; }
@@ -72,11 +106,13 @@ class Tally {
  private:
   struct Batch {
     std::size_t size = 0;
+    std::uint32_t largest_rate = 1;
     std::array<Address, Matcher::kBatch> addresses;
     std::array<Counts, Matcher::kBatch> counts;
     /// Null for a packet that is not a sample.
     std::array<Sample*, Matcher::kBatch> samples;
   };
+  void redate(const Dating& dating);
   void flush(Batch& batch);
 
   Matcher matcher_;
@@ -84,7 +120,9 @@ class Tally {
   /// One for each family.
   std::array<Batch, 2> batches_;
   TrafficCounters counters_;
-  std::uint64_t largest_sample_ = 0;
+  std::function<void(std::uint32_t)> note_sampled_;
+  Dating dating_{.since = Time::max()};
+  RecentHashes recent_;
   Sampler sampler_;
 };
 

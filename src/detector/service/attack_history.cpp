@@ -32,13 +32,20 @@ void absorb(Json& attack, const Json& other) {
 
 }  // namespace
 
-AttackHistory::AttackHistory(std::filesystem::path file) : file_(std::move(file)) { load(); }
+AttackHistory::AttackHistory(const std::filesystem::path& folder)
+    : file_(folder.empty() ? folder : folder / "attacks") {
+  load();
+}
 
 void AttackHistory::load() {
   std::ifstream in(file_);
   for (std::string text; std::getline(in, text);) {
     try {
       Json line = Json::parse(text);
+      if (line.at("version") != kVersion) {
+        throw Error(fmt::format("cannot read {}: it has version {}, and this release reads {}", file_.string(),
+                                line.at("version").dump(), kVersion));
+      }
       Json& attack = line.at("attack");
       if (attack.at("active") == true) {
         attack.update({{"active", false}, {"ended", attack.at("updated")}});

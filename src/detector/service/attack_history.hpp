@@ -19,8 +19,9 @@ inline constexpr std::size_t kAttacksKept = 10'000;
 /// Any thread may call newest() and problem(). The rest is for one.
 class AttackHistory {
  public:
-  /// With an empty path it keeps no file. Attacks that the file leaves active end when they were last written.
-  explicit AttackHistory(std::filesystem::path file);
+  /// With no folder it keeps no file. Attacks that the file leaves active end when they were last written.
+  /// Throws Error if the file is a later release's.
+  explicit AttackHistory(const std::filesystem::path& folder);
 
   /// A number for a new attack.
   std::uint64_t next_serial() { return ++last_serial_; }

@@ -1,5 +1,8 @@
 #include "detector/service/attack_tracker.hpp"
 
+#include <poll.h>
+#include <sys/eventfd.h>
+
 #include <algorithm>
 #include <ranges>
 #include <tuple>
@@ -43,27 +46,26 @@ Duration hold_of(const act::Policy& policy, const std::string& rule) {
 AttackTracker::AttackTracker(Host host, act::Actions& actions, const std::filesystem::path& data_dir)
     : host_(std::move(host)),
       actions_(&actions),
-      history_(data_dir.empty() ? data_dir : data_dir / "attacks"),
+      history_(data_dir),
       canvass_(host_.sources),
+      wake_(checked(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "cannot make an eventfd")),
       thread_([this] { run(); }) {}
 
 AttackTracker::~AttackTracker() {
-  {
-    const std::scoped_lock lock(mail_mutex_);
-    stopping_ = true;
-  }
-  wake_.notify_one();
+  stopping_ = true;
+  ::eventfd_write(wake_.fd(), 1);
   thread_.join();
+  const std::unique_ptr<Mail> unread(mail_.exchange(nullptr));
 }
 
 void AttackTracker::on_alert(const detect::Alert& alert) {
-  {
-    const std::scoped_lock lock(mail_mutex_);
-    if (mail_.size() < kMostKnown || !alert.active()) {
-      mail_.insert_or_assign(alert.id, alert);
-    }
+  std::unique_ptr<Mail> mail(mail_.exchange(nullptr));
+  mail = mail ? std::move(mail) : std::make_unique<Mail>();
+  if (mail->size() < kMostKnown || !alert.active()) {
+    mail->insert_or_assign(alert.id, alert);
   }
-  wake_.notify_one();
+  mail_ = mail.release();
+  ::eventfd_write(wake_.fd(), 1);
 }
 
 std::shared_ptr<const act::Findings> AttackTracker::Case::findings() const {
@@ -77,15 +79,15 @@ void AttackTracker::run() {
     for (const Case& attack : std::views::values(cases_)) {
       wake = attack.inquiry && !attack.closed ? std::min(wake, attack.due) : wake;
     }
-    std::map<std::uint64_t, detect::Alert> mail;
-    {
-      std::unique_lock lock(mail_mutex_);
-      wake_.wait_until(lock, wake, [this] { return stopping_ || !mail_.empty(); });
-      mail.swap(mail_);
-      stopping = stopping_;
-    }
+    pollfd woken{wake_.fd(), POLLIN};
+    ::poll(&woken, 1,
+           static_cast<int>(std::chrono::ceil<milliseconds>(std::max(wake - Clock::now(), Duration())).count()));
+    eventfd_t wakes = 0;
+    ::eventfd_read(wake_.fd(), &wakes);
+    stopping = stopping_;
+    const std::unique_ptr<Mail> mail(mail_.exchange(nullptr));
     follow_configuration();
-    for (const auto& [id, alert] : mail) {
+    for (const auto& [id, alert] : mail ? std::move(*mail) : Mail()) {
       take(alert);
     }
     if (!cases_.empty() && (Clock::now() >= next_refresh || stopping)) {
@@ -147,12 +149,14 @@ void AttackTracker::take(const detect::Alert& alert) {
   const auto serial = serials_.find(alert.id);
   Case& attack = serial == serials_.end() ? open(alert) : cases_.at(serial->second);
   attack.alert.peak = highest(attack.alert.peak, alert.peak);
+  attack.alert.rule = alert.rule;
+  attack.alert.limit = alert.limit;
   attack.alert.ingresses = alert.ingresses;
   attack.alert.ended = alert.ended;
   attack.changed = true;
   if (alert.ended && attack.inquiry) {
     // An alert outlasts its flood by the hold time.
-    attack.inquiry->flagged(*alert.ended - hold_of(configuration_->rules.policy, alert.rule));
+    attack.inquiry->flagged(*alert.ended - attack.inquiry->terms().hold);
     attack.due = std::min(attack.due, Clock::now());
     attack.interval = std::min(attack.interval, kSteadyInterval / 2);
   } else if (alert.ended) {
@@ -306,7 +310,7 @@ std::string AttackTracker::why_nothing_is_done(const Case& attack, Time now) con
                        laggard.name.to_string());
   }
   // The alert of a short burst has ended by then.
-  const Duration patience = terms.allowance.period + hold_of(configuration_->rules.policy, attack.alert.rule);
+  const Duration patience = terms.allowance.period + terms.hold;
   if (!terms.may_ban || now - attack.alert.started < kUndecidedTooLong + patience) {
     return "";
   }

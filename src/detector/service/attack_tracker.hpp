@@ -1,7 +1,7 @@
 // An actor's study of each alert: whom to ban, a sample of its packets, and its entry in the history.
 #pragma once
 
-#include <condition_variable>
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -19,6 +19,7 @@
 #include "detector/service/attack_history.hpp"
 #include "detector/service/canvass.hpp"
 #include "detector/service/configuration.hpp"
+#include "runtime/descriptor.hpp"
 
 namespace tallycast::service {
 
@@ -41,7 +42,7 @@ class AttackTracker {
   AttackTracker& operator=(AttackTracker&&) = delete;
   ~AttackTracker();
 
-  /// For DetectorOptions::on_alert. Only queues the alert.
+  /// For DetectorOptions::on_alert. Only queues the alert, and is for one thread at a time.
   void on_alert(const detect::Alert& alert);
 
   /// For the key's attack that was under way at about `time`. Empty if it knows of none.
@@ -109,11 +110,12 @@ class AttackTracker {
   std::map<std::uint64_t, Case> cases_;
   std::map<std::uint64_t, std::uint64_t> serials_;
 
-  /// Guards the mail alone, so that the replica's thread never waits for a reader.
-  std::mutex mail_mutex_;
-  std::condition_variable wake_;
-  std::map<std::uint64_t, detect::Alert> mail_;
-  bool stopping_ = false;
+  /// Whichever thread swaps the mail out owns it, so that the detector's real-time thread waits for no other. A queue
+  /// of fixed size would not do, since it could lose the end of an alert.
+  using Mail = std::map<std::uint64_t, detect::Alert>;
+  std::atomic<Mail*> mail_ = nullptr;
+  Descriptor wake_;
+  std::atomic<bool> stopping_ = false;
 
   mutable std::mutex mutex_;
   /// By key and alert id. `known_order_` has the same, oldest first.

@@ -64,6 +64,9 @@ Response carry_out(act::Actions& actions, const act::Order& order) {
   const auto [outcome, cause] = actions.order(order);
   Json answer = subject_of(order);
   answer["banned"] = order.ban;
+  if (!cause.empty()) {
+    answer["warning"] = cause;
+  }
   return outcome == act::OrderResult::Outcome::kSaved ? Response::json(answer)
                                                       : Response::error(kStatuses.at(raw(outcome)), cause);
 }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/state/timers.hpp"
+
 namespace tallycast::service {
 namespace {
 
@@ -15,8 +17,8 @@ constexpr Duration kPatienceForKey = milliseconds(1);
 constexpr Duration kLookBack = std::chrono::seconds(1);
 /// The oldest slice that reaches out of a period is lost to its proof.
 constexpr int kSlicesInPeriod = 8;
-/// Counts are published at the end of their tick, and saved after that.
-constexpr Duration kUnpublished = milliseconds(20);
+/// Counts are published at the end of their tick, and a publisher that is cut off is not called silent at once.
+constexpr Duration kUnpublished = milliseconds(20) + timers::kSilent;
 /// For all keys of a look, and for one. A thousand give each share to within a few hundredths.
 constexpr std::size_t kSamplesInLook = 32'768;
 constexpr std::size_t kSamplesForKey = 1024;
@@ -71,7 +73,7 @@ void Canvass::look(std::span<const File> files, const Finder& find) {
 }
 
 // Counts that a replica held back, or kept while it was silent, would look like a flood when they come.
-void Canvass::read_totals(std::span<const File> files) const {
+void Canvass::read_totals(std::span<const File> files) {
   std::vector<Key> keys;
   std::vector<const File*> counted;
   for (const File& file : files) {
@@ -94,21 +96,21 @@ void Canvass::read_totals(std::span<const File> files) const {
   const auto is_still_silent = [&](std::uint16_t id) {
     return std::ranges::count(freshness.silent_publishers, id) != 0;
   };
+  // A backlog may take several looks to arrive.
+  const bool has_returned = !std::ranges::all_of(std::exchange(silent_, freshness.silent_publishers), is_still_silent);
+  backlog_until_ = has_returned || !freshness.holding_publishers.empty() ? now + timers::kSilent : backlog_until_;
   for (std::size_t i = 0; i < keys.size(); ++i) {
     const Counts counts = reading->even_if_stale()[i];
     std::optional<Notes::Total>& total = counted[i]->notes->total_;
     if (total && (counts.packets < total->counts.packets || counts.bytes < total->counts.bytes)) {
       continue;
     }
-    if (total && std::ranges::all_of(total->silent, is_still_silent)) {
+    if (total && total->read >= backlog_until_) {
       counted[i]->inquiry->count({total->complete_until, now,
                                   act::Load::exactly(static_cast<double>(counts.packets - total->counts.packets),
                                                      8 * static_cast<double>(counts.bytes - total->counts.bytes))});
     }
-    total.reset();
-    if (freshness.holding_publishers.empty()) {
-      total = {counts, reading->at() - *freshness.age - kUnpublished, freshness.silent_publishers};
-    }
+    total = {counts, now, reading->at() - *freshness.age - kUnpublished};
   }
 }
 

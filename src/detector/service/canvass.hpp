@@ -35,9 +35,9 @@ class Canvass {
     };
     struct Total {
       Counts counts;
+      Time read;
       /// What it lacks passed after this.
       Time complete_until;
-      std::vector<std::uint16_t> silent;
     };
     std::map<std::uint16_t, Ingress> ingresses_;
     std::optional<Total> total_;
@@ -67,12 +67,15 @@ class Canvass {
   [[nodiscard]] bool lacks_most(const Notes& notes, const detect::Alert& alert) const;
 
  private:
-  void read_totals(std::span<const File> files) const;
+  void read_totals(std::span<const File> files);
 
   Sources sources_;
   SampleFetcher fetcher_;
   /// The replicas that were not silent at the last look.
   std::set<std::uint16_t> heard_;
+  /// Those that were silent when the totals were last read, and until when totals may lack old counts.
+  std::vector<std::uint16_t> silent_;
+  Time backlog_until_;
 };
 
 }  // namespace tallycast::service

@@ -31,7 +31,7 @@ Detection::Detection(Configuration first, const Roster& roster, Host host)
                                      .rules = std::exchange(first.compiled, {}),
                                      .survey = true,
                                      .reserved_tracks = kReservedTracks,
-                                     .on_alert = [this](const detect::Alert& alert) { floods_.note(alert); }})),
+                                     .on_shown = [this](const detect::Alert& alert) { floods_.note(alert); }})),
       configuration_(std::make_shared<const Configuration>(std::move(first))) {}
 
 std::shared_ptr<const Configuration> Detection::configuration() const {
@@ -47,9 +47,7 @@ std::shared_ptr<const ingest::PrefixTable> Detection::serving_table() const {
 }
 
 void Detection::apply(Configuration next) {
-  // The new table is built, and the old one freed, while the host runs on.
-  auto table = std::make_unique<detect::RuleTable>(std::exchange(next.compiled, {}), next.rules.window);
-  host_.exclusively([&] { table = detector_->set_table(std::move(table)); });
+  detector_->set_rules(std::exchange(next.compiled, {}), next.rules.window);
   auto applied = std::make_shared<const Configuration>(std::move(next));
   const std::scoped_lock lock(mutex_);
   configuration_.swap(applied);
@@ -63,12 +61,9 @@ void Detection::add_to(NodeReport& report) const {
     return list(nodes, known->cluster);
   };
   Rate limit;
-  host_.exclusively([&] {
+  detector_->hold([&] {
     limit = detector_->provable_limit(Clock::now());
     detector_->add_status(report.status, Clock::now(), name);
-    for (const detect::Alert& alert : detector_->active_alerts(kMostFloodSeries)) {
-      floods_.note(alert);
-    }
     report.floods = floods_.list(*current->table, Clock::now());
   });
   report.loaded = {current->table->changes().size(), current->table->changes_digest(), current->rules.digest};
@@ -89,7 +84,7 @@ Response Detection::alerts(const Request& request) const {
   std::vector<detect::Alert> shown;
   std::vector<detect::Alert> ended;
   std::uint64_t active = 0;
-  host_.exclusively([&] {
+  detector_->hold([&] {
     shown = detector_->active_alerts(count);
     ended = detector_->ended_alerts();
     active = detector_->stats().alerts_active;
@@ -112,16 +107,10 @@ Response Detection::alerts(const Request& request) const {
 Response Detection::top(const Request& request) const {
   const unsigned count = request.count(kDefaultTopCount, kMaxTopCount);
   const auto table = serving_table();
-  std::vector<detect::KeyRate> busiest;
-  detect::Rate network;
-  host_.exclusively([&] {
-    busiest = detector_->busiest(count, Clock::now());
-    network = detector_->network_rate(Clock::now());
-  });
   Json answer = to_json(host_.freshness());
-  answer["network"] = to_json(network);
+  answer["network"] = to_json(detector_->network_rate(Clock::now()));
   Json& prefixes = answer["prefixes"] = Json::array();
-  for (const auto& [key, rate] : busiest) {
+  for (const auto& [key, rate] : detector_->busiest(count, Clock::now())) {
     if (const std::optional<ingest::Prefix> prefix = table->prefix_of(key)) {
       prefixes.push_back({{"prefix", prefix->to_string()}});
       prefixes.back().update(to_json(rate));
@@ -134,22 +123,14 @@ Response Detection::peaks(const Request& request) const {
   request.allow_only({});
   const auto table = serving_table();
   const Time now = Clock::now();
-  std::vector<detect::RecordedPeak> recorded;
-  std::vector<std::string> rules;
-  host_.exclusively([&] {
-    recorded = detector_->peaks(now);
-    std::ranges::transform(recorded, std::back_inserter(rules), [this](const detect::RecordedPeak& peak) {
-      return detector_->rules().rule(peak.subject).name;
-    });
-  });
+  const auto rules = detector_->rules();
   Json answer{{"since", act::wall_time(std::max(started_, now - detect::kPeakKept))}, {"peaks", Json::array()}};
-  for (std::size_t index = 0; index < recorded.size(); ++index) {
-    const detect::RecordedPeak& peak = recorded[index];
+  for (const detect::RecordedPeak& peak : detector_->peaks(now)) {
     const std::optional<Key> key = key_of(peak.subject);
     const std::optional<ingest::Prefix> prefix = key ? table->prefix_of(*key) : std::nullopt;
     if (prefix || !key) {
       answer["peaks"].push_back({{"prefix", prefix ? Json(prefix->to_string()) : Json()},
-                                 {"rule", rules[index]},
+                                 {"rule", rules->rule(peak.subject).name},
                                  {"window_ms", std::chrono::duration<double, std::milli>(peak.window).count()},
                                  {"peak", to_json(peak.rate)},
                                  {"at", act::wall_time(peak.at)}});

@@ -22,7 +22,6 @@ class Detection {
  public:
   /// The node that it runs in.
   struct Host {
-    std::function<void(const std::function<void()>&)> exclusively;
     std::function<Freshness()> freshness;
     /// Whether clients may be answered.
     std::function<bool()> serving;
@@ -34,7 +33,6 @@ class Detection {
   /// `roster` must outlive it.
   Detection(Configuration first, const Roster& roster, Host host);
 
-  /// Use it inside `exclusively`.
   [[nodiscard]] detect::Detector& detector() const { return *detector_; }
   /// Its `compiled` is empty, since the detector has those.
   [[nodiscard]] std::shared_ptr<const Configuration> configuration() const;
@@ -57,7 +55,7 @@ class Detection {
   Host host_;
   Time started_ = Clock::now();
   AttacksApi attacks_;
-  /// For the detector's calls, or inside `exclusively`.
+  /// Use it inside Detector::hold.
   mutable FloodBoard floods_;
   std::unique_ptr<detect::Detector> detector_;
   mutable std::mutex mutex_;

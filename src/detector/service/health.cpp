@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include "detector/service/roster.hpp"
 
@@ -164,6 +165,7 @@ Json diagnose(const Cluster& cluster, std::span<const NodeName> nodes, std::span
   Findings findings(cluster);
   Json rows = Json::array();
   Json sampling;
+  std::array<std::size_t, 2> by_basis{};
   bool all_ready = true;
   for (std::size_t i = 0; i < nodes.size(); ++i) {
     if (nodes[i].role == Role::kReplica && nodes[i].in(cluster).http.empty() && answers[i].status == 0) {
@@ -178,12 +180,16 @@ Json diagnose(const Cluster& cluster, std::span<const NodeName> nodes, std::span
     }
     row.update(answers[i].body);
     note_sampling(row.value("metrics", Json::object()), sampling);
+    if (row.contains("detection") && state_of(answers[i]) == "ready") {
+      ++by_basis.at(row.value("/metrics/clock_by_hosts"_json_pointer, 0U) == 0 ? 0 : 1);
+    }
     row.erase("metrics");
     rows.push_back(std::move(row));
   }
   return {{"all_ready", all_ready},
           {"problems", findings.problems()},
           {"sampling", std::move(sampling)},
+          {"time_base", {{"round_trips", by_basis[0]}, {"host_clocks", by_basis[1]}}},
           {"nodes", std::move(rows)}};
 }
 

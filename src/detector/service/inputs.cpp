@@ -2,16 +2,28 @@
 
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
+#include <poll.h>
+#include <sys/eventfd.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "runtime/cluster_file.hpp"
+#include "runtime/scheduling.hpp"
 
 namespace tallycast::service {
 namespace {
 
-constexpr Duration kReopenInterval = std::chrono::seconds(1);
+/// While traffic flows, the thread wakes this often and no more.
+constexpr Duration kPullInterval = std::chrono::milliseconds(1);
+/// Under overload it still leaves the lock to others for this long.
+constexpr Duration kShortestRest = std::chrono::microseconds(50);
+/// With no traffic, sources are pulled so that they notice their silence.
+constexpr Duration kIdleInterval = std::chrono::milliseconds(100);
+constexpr Duration kTendingInterval = std::chrono::milliseconds(500);
 constexpr Duration kPromisedFlag = std::chrono::milliseconds(50);
+
+bool is_open(const std::unique_ptr<ingest::Source>& source) { return source != nullptr; }
 
 Time read_start_file(const std::filesystem::path& file) {
   std::int64_t nanoseconds = 0;
@@ -28,7 +40,9 @@ void write_start_file(const std::filesystem::path& file, Time start) {
 }
 
 Inputs::Inputs(const Settings& settings, std::uint16_t id, const Replica& replica)
-    : replica_(&replica), traffic_(replica.variable(kTrafficVariable)) {
+    : traffic_(replica.variable(kTrafficVariable)),
+      host_interfaces_(settings.interfaces_beside(id)),
+      waker_(checked(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "cannot make an eventfd")) {
   for (const InputSpec& input : settings.inputs) {
     const auto place = std::ranges::find(input.replicas, id);
     if (place == input.replicas.end()) {
@@ -49,83 +63,145 @@ Inputs::Inputs(const Settings& settings, std::uint16_t id, const Replica& replic
                            .inside = input.inside}});
     }
   }
+  if (const std::string overlap = interfaces_.empty() ? "" : ingest::overlap_among(host_interfaces_);
+      !overlap.empty()) {
+    throw Error(overlap);
+  }
   if (!sources_.empty() || !waiting_.empty()) {
     adder_ = &traffic_.make_adder();
   }
 }
 
 void Inputs::use(const ingest::PrefixTable& table) {
-  if (adder_ == nullptr) {
+  const std::tuple identity{table.keys(), table.changes_digest(), table.withheld()};
+  if (adder_ == nullptr || std::exchange(table_, identity) == identity) {
     return;
   }
-  // The new matcher is built, and the old one freed, while the replica runs on.
+  // The new matcher is built, and the old one freed, while the thread runs on.
   ingest::Matcher matcher(table);
-  replica_->exclusively([&] {
-    if (tally_) {
-      matcher = tally_->replace(matcher);
-    } else {
-      tally_.emplace(matcher, *adder_);
-    }
-  });
+  const std::scoped_lock lock(mutex_);
+  if (tally_) {
+    matcher = tally_->replace(matcher);
+    return;
+  }
+  tally_.emplace(matcher, *adder_, [this](std::uint32_t packets) { traffic_.note_sampled(packets); });
+  // This pull skips the backlog, so whatever comes after the call is counted.
+  pull();
+  thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }
 
-void Inputs::reopen_lost_interfaces() {
-  if (interfaces_.empty() || Clock::now() < next_reopening_) {
-    return;
-  }
-  next_reopening_ = Clock::now() + kReopenInterval;
-  for (const auto& [place, input] : interfaces_) {
-    std::unique_ptr<ingest::Source>& source = sources_[place];
-    bool lost = false;
-    replica_->exclusively([&] { lost = source->lost(); });
-    try {
-      if (lost) {
-        std::unique_ptr<ingest::Source> other = ingest::open_interface(input.interface, input.inside);
-        replica_->exclusively([&] { source.swap(other); });
+void Inputs::run(const std::stop_token& stop) {
+  prefer_this_thread(Urgency::kSubscriber);
+  std::vector<pollfd> waits;
+  for (bool is_last = false; !is_last;) {
+    is_last = stop.stop_requested();
+    const Time began = Clock::now();
+    Time due = began + kIdleInterval;
+    waits.assign({{waker_.fd(), POLLIN}});
+    {
+      const std::scoped_lock lock(mutex_);
+      pull();
+      for (const auto& source : sources_ | std::views::filter(is_open)) {
+        waits.push_back({source->descriptor(), POLLIN});
+        due = std::min(due, source->due());
       }
-    } catch (const Error&) {
-      continue;  // It is not back yet, and the lost source goes on saying so.
+    }
+    std::this_thread::sleep_for(std::max(began + kPullInterval - Clock::now(), kShortestRest));
+    const timespec patience{.tv_nsec = std::max(due - Clock::now(), Duration::zero()).count()};
+    if (eventfd_t wakes = 0;
+        !is_last && ::ppoll(waits.data(), waits.size(), &patience, nullptr) > 0 && waits[0].revents != 0) {
+      ::eventfd_read(waker_.fd(), &wakes);
+    }
+  }
+}
+
+void Inputs::pull() {
+  const Time now = Clock::now();
+  for (const auto& source : sources_ | std::views::filter(is_open)) {
+    source->pull(now, *tally_);
+  }
+  tally_->sampler().end_tick(now, Clock::now());
+}
+
+void Inputs::stop() {
+  if (thread_.request_stop()) {
+    ::eventfd_write(waker_.fd(), 1);
+    thread_.join();
+  }
+}
+
+void Inputs::replace(std::size_t place, std::unique_ptr<ingest::Source> source) {
+  const std::scoped_lock lock(mutex_);
+  sources_.resize(std::max(sources_.size(), place + 1));
+  sources_[place].swap(source);
+  ::eventfd_write(waker_.fd(), 1);
+}
+
+void Inputs::tend_interfaces() {
+  next_tending_ = Clock::now() + kTendingInterval;
+  const std::string overlap = ingest::overlap_among(host_interfaces_);
+  for (const auto& [place, input] : interfaces_) {
+    std::unique_lock lock(mutex_);
+    overlap_ = overlap;
+    const bool lost = !sources_[place] || sources_[place]->lost();
+    lock.unlock();
+    try {
+      if (lost || !overlap.empty()) {
+        replace(place, overlap.empty() ? ingest::open_interface(input.interface, input.inside) : nullptr);
+      } else {
+        sources_[place]->tend();
+      }
+    } catch (const Error& error) {
+      // It is not back yet. A lost source goes on saying so, but one that was closed cannot.
+      lock.lock();
+      overlap_ = sources_[place] ? "" : error.what();
     }
   }
 }
 
 void Inputs::poll() {
-  reopen_lost_interfaces();
+  if (!interfaces_.empty() && Clock::now() >= next_tending_) {
+    tend_interfaces();
+  }
   const auto due = std::ranges::find_if(waiting_, [](const auto& replay) { return exists(replay.start_file); });
   if (due != waiting_.end()) {
     due->options.start = read_start_file(due->start_file);
-    std::unique_ptr<ingest::Source> source = ingest::open_replay(due->options);
+    replace(sources_.size(), ingest::open_replay(due->options));
     waiting_.erase(due);
-    replica_->exclusively([&] { sources_.push_back(std::move(source)); });
   }
 }
 
-void Inputs::pull(Time now) {
-  if (tally_) {
-    for (const auto& source : sources_) {
-      source->pull(now, *tally_);
-    }
-    tally_->sampler().end_tick(now, Clock::now());
-    if (const std::uint64_t packets = tally_->take_largest_sample(); packets > 1) {
-      traffic_.note_sampled(static_cast<std::uint32_t>(std::min<std::uint64_t>(packets, UINT32_MAX)));
-    }
+std::vector<ingest::Print> Inputs::prints() const {
+  std::vector<ingest::Print> prints;
+  const std::scoped_lock lock(mutex_);
+  for (const auto& source : sources_ | std::views::filter(is_open)) {
+    source->add_prints(Clock::now(), prints);
+  }
+  return prints;
+}
+
+void Inputs::yield_to(const ingest::Holders& holders) {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& source : sources_ | std::views::filter(is_open)) {
+    source->yield_to(holders, Clock::now());
   }
 }
 
 void Inputs::report(NodeStatus& status, const RateLimit& limit) const {
-  ingest::TrafficCounters counters;
   std::uint64_t finished = 0;
   std::uint32_t sampling = 1;
-  replica_->exclusively([&] {
-    counters = tally_ ? tally_->counters() : counters;
-    for (const auto& source : sources_) {
-      finished += source->finished() ? 1 : 0;
-      sampling = std::max(sampling, source->sampling());
-      for (const auto& [cause, sentence] : source->troubles()) {
-        status.weaken(cause, sentence);
-      }
+  const std::scoped_lock lock(mutex_);
+  const ingest::TrafficCounters counters = tally_ ? tally_->counters() : ingest::TrafficCounters{};
+  for (const auto& source : sources_ | std::views::filter(is_open)) {
+    finished += source->finished() ? 1 : 0;
+    sampling = std::max(sampling, source->sampling());
+    for (const auto& [cause, sentence] : source->troubles()) {
+      cause.empty() ? status.problems.push_back(sentence) : status.weaken(cause, sentence);
     }
-  });
+  }
+  if (!overlap_.empty()) {
+    status.weaken("input_twice", fmt::format("No interface is read, because {}.", overlap_));
+  }
   if (sampling > 1 && limit.rate != Rate{} &&
       time_to_prove(limit, 2, sampling).value_or(Duration::max()) > kPromisedFlag) {
     status.weaken(

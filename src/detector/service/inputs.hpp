@@ -1,16 +1,21 @@
-// A replica's sources of traffic.
+// A replica's sources of traffic, and the thread that reads them.
 #pragma once
 
 #include <cstdint>
 #include <filesystem>
 #include <map>
 #include <memory>
-#include <optional>
+#include <mutex>
+#include <set>
+#include <string>
+#include <thread>
+#include <tuple>
 #include <vector>
 
 #include "detector/ingest/source.hpp"
 #include "detector/ingest/tally.hpp"
 #include "detector/service/settings.hpp"
+#include "runtime/descriptor.hpp"
 #include "tallycast/rates.hpp"
 #include "tallycast/replica.hpp"
 
@@ -19,18 +24,28 @@ namespace tallycast::service {
 /// Starts a capture at `start` on every replica that waits for `file`.
 void write_start_file(const std::filesystem::path& file, Time start);
 
-/// pull() belongs to the replica's thread, and report() to any. The rest are for one other thread at a time.
+/// One thread reads all sources, so that it can tell what two of them both deliver. poll() and stop() belong to the
+/// thread that made it, use() to one at a time, and the rest to any.
 class Inputs {
  public:
-  /// Opens this replica's sources. Throws Error for one that cannot be opened.
+  /// Opens this replica's sources. Throws Error for one that cannot be opened, or two that see the same packets.
   Inputs(const Settings& settings, std::uint16_t id, const Replica& replica);
+  Inputs(const Inputs&) = delete;
+  Inputs& operator=(const Inputs&) = delete;
+  Inputs(Inputs&&) = delete;
+  Inputs& operator=(Inputs&&) = delete;
+  ~Inputs() { stop(); }
 
-  /// Counts by `table` from now on. Nothing is counted before the first call.
+  /// Counts by `table` from now on. The first call starts the counting.
   void use(const ingest::PrefixTable& table);
   /// Opens the captures whose start file has appeared, and the interfaces that were deleted and are back.
   void poll();
-  void pull(Time now);
-  /// Null for a replica with no input. Only after use(), and then for any thread.
+  /// Counts what has arrived, and no more after that.
+  void stop();
+  /// As the same calls of Source, for all of them.
+  [[nodiscard]] std::vector<ingest::Print> prints() const;
+  void yield_to(const ingest::Holders& holders);
+  /// Null for a replica with no input. Only after use().
   [[nodiscard]] const ingest::Sampler* sampler() const { return tally_ ? &tally_->sampler() : nullptr; }
   /// Adds the counters and problems of the sources. `limit` is the default one, which their samples must be able to
   /// prove.
@@ -42,19 +57,31 @@ class Inputs {
     ingest::ReplayOptions options;
   };
 
-  void reopen_lost_interfaces();
+  void run(const std::stop_token& stop);
+  void pull();
+  void replace(std::size_t place, std::unique_ptr<ingest::Source> source);
+  void tend_interfaces();
 
-  const Replica* replica_;
   Variable traffic_;
-  /// Null for a replica with no input, which then needs no matcher either.
+  /// Null for a replica with no input, which then needs no matcher and no thread.
   Adder* adder_ = nullptr;
+  /// What tells the table in use from others.
+  std::tuple<std::uint32_t, std::string, std::set<Key>> table_;
   std::vector<WaitingReplay> waiting_;
   /// By place in `sources_`.
   std::map<std::size_t, InputSpec> interfaces_;
-  Time next_reopening_;
-  // These change only inside Replica::exclusively.
+  /// Those of all replicas on this host.
+  std::vector<std::string> host_interfaces_;
+  Time next_tending_;
+  Descriptor waker_;
+
+  /// Held for each pull, and to change what follows.
+  mutable std::mutex mutex_;
   std::vector<std::unique_ptr<ingest::Source>> sources_;
+  /// While two interfaces have come to overlap, the interfaces' sources are null, and this says why.
+  std::string overlap_;
   std::optional<ingest::Tally> tally_;
+  std::jthread thread_;
 };
 
 }  // namespace tallycast::service

@@ -12,6 +12,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kStuck = 2s;
+/// While nobody asks. A look wakes both lanes, and a weakness is shown for at least twice as long.
+constexpr Duration kIdlePace = 500ms;
 
 }  // namespace
 
@@ -26,8 +28,11 @@ Monitor::Monitor(NodeName name, std::function<NodeReport()> report) : name_(name
 
 std::shared_ptr<const NodeReport> Monitor::latest() const {
   std::unique_lock lock(mutex_);
-  // After a pause of the whole process, a new report is about to come.
-  return changed_.wait_for(lock, 2 * kReadyPace, [this] { return Clock::now() - taken_ < kStuck; }) ? latest_ : nullptr;
+  const Time asked = Clock::now();
+  is_wanted_ = is_wanted_ || asked - taken_ >= kReadyPace;
+  changed_.notify_all();
+  changed_.wait_for(lock, 2 * kReadyPace, [&] { return asked - taken_ < kReadyPace; });
+  return Clock::now() - taken_ < kStuck ? latest_ : nullptr;
 }
 
 bool Monitor::sample() {
@@ -45,15 +50,16 @@ bool Monitor::sample() {
   const std::scoped_lock lock(mutex_);
   latest_ = std::move(report);
   taken_ = Clock::now();
+  is_wanted_ = false;
   changed_.notify_all();
   return ready_;
 }
 
 void Monitor::run(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
-    const Duration pace = sample() ? kReadyPace : kStartingPace;
+    const Duration pace = sample() ? kIdlePace : kStartingPace;
     std::unique_lock lock(mutex_);
-    changed_.wait_for(lock, stop, pace, [] { return false; });
+    changed_.wait_for(lock, stop, pace, [this] { return is_wanted_; });
   }
 }
 

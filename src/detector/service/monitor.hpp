@@ -1,4 +1,4 @@
-// Takes a node's report at a steady pace, on a thread of its own.
+// Takes a node's report when it is wanted and now and then, on a thread of its own.
 #pragma once
 
 #include <condition_variable>
@@ -14,7 +14,7 @@
 
 namespace tallycast::service {
 
-/// How often a node is looked at.
+/// How often a node is looked at, at most.
 inline constexpr Duration kStartingPace = std::chrono::milliseconds(5);
 inline constexpr Duration kReadyPace = std::chrono::milliseconds(100);
 
@@ -29,6 +29,11 @@ class Monitor {
 
   /// Null if the node's thread has been stuck for seconds.
   [[nodiscard]] std::shared_ptr<const NodeReport> latest() const;
+  /// It asks for no new one, so it may be half a second old.
+  [[nodiscard]] std::shared_ptr<const NodeReport> last() const {
+    const std::scoped_lock lock(mutex_);
+    return latest_;
+  }
 
  private:
   /// Returns whether the node is ready.
@@ -43,6 +48,7 @@ class Monitor {
   mutable std::condition_variable_any changed_;
   std::shared_ptr<const NodeReport> latest_;
   Time taken_;
+  mutable bool is_wanted_ = false;
   std::jthread thread_;
 };
 

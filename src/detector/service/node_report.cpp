@@ -157,10 +157,10 @@ std::string to_prometheus(const NodeReport& report) {
   for (const Metric& metric : status.metrics) {
     if (metric.is_counter) {
       out.counter(metric.name, metric.help, metric.value);
-    } else if (metric.name.ends_with("_ms")) {
+    } else if (metric.name.ends_with("_ms") || metric.name.ends_with("_us")) {
       // Prometheus measures time in seconds.
       out.gauge(fmt::format("{}_seconds", metric.name.substr(0, metric.name.rfind('_'))), metric.help,
-                static_cast<double>(metric.value) / 1000);
+                static_cast<double>(metric.value) / (metric.name.ends_with("_ms") ? 1e3 : 1e6));
     } else {
       out.gauge(metric.name, metric.help, metric.value);
     }

@@ -68,6 +68,7 @@ class RunningNode {
   RunningNode(const Settings& settings, NodeName name, const NodeOptions& options)
       : name_(name),
         spec_(&name.in(settings.cluster)),
+        embeds_(!settings.detects()),
         roster_(settings.cluster),
         node_(make_service(settings, roster_, name, options.replica)),
         reloader_(settings, name, roster_, *node_),
@@ -84,9 +85,14 @@ class RunningNode {
     while (!name_.in(roster_.get()->cluster).retired) {
       node_->poll();
       back_off.poll();
-      const auto latest = monitor_->latest();
+      const auto latest = monitor_->last();
       if (latest && latest->status.failed) {
         return false;
+      }
+      if (latest && latest->status.metric("real_time_refused") > 0 && !std::exchange(has_told_of_priority_, true)) {
+        log(name_,
+            "real-time priority was refused, so flags can be late while the host is busy; allow it with LimitRTPRIO=2 "
+            "or CAP_SYS_NICE");
       }
       if (const std::optional<int> signal = signals.wait(latest && latest->status.ready ? kReadyPace : kStartingPace);
           signal == SIGHUP) {
@@ -108,6 +114,9 @@ class RunningNode {
     report.digests = known->digests;
     report.shard = name_.shard_in(known->cluster);
     report.status.metrics.push_back({"shards", "How many shards the cluster has.", false, known->cluster.shards});
+    report.status.metrics.push_back({"embedded_replicas",
+                                     "1 if the cluster's replicas are programs that embed the library.", false,
+                                     embeds_ ? 1U : 0U});
     std::ranges::copy(reloader_.problems(), std::back_inserter(report.status.problems));
     return report;
   }
@@ -153,10 +162,12 @@ class RunningNode {
 
   NodeName name_;
   const NodeSpec* spec_;
+  bool embeds_;
   Roster roster_;
   std::unique_ptr<NodeService> node_;
   Reloader reloader_;
   std::unique_ptr<Monitor> monitor_;
+  bool has_told_of_priority_ = false;
   /// Last, because its threads use the rest.
   HttpServer server_;
 };

@@ -19,10 +19,13 @@ using ingest::Address;
 using ingest::Sample;
 using std::chrono::microseconds;
 
-constexpr unsigned kVersion = 2;
+constexpr unsigned kVersion = 3;
 constexpr std::size_t kMostOfKey = 1024;
 /// Each of the busiest addresses gets this many packets, so that the kind of a small flood shows beside a large one.
 constexpr std::size_t kSamplesForAddress = 8;
+/// An answer has the lowest prints of its samples, and the actor remembers each for a while.
+constexpr std::size_t kPrintsOfKey = 16;
+constexpr Duration kPrintsLast = std::chrono::seconds(10);
 constexpr std::size_t kCallsAtOnce = 64;
 constexpr Duration kCallTimeout = std::chrono::seconds(1);
 constexpr Duration kLongestAge = std::chrono::hours(1);
@@ -77,6 +80,18 @@ std::vector<Plain> unpack(const Json& text) {
   return values;
 }
 
+bool is_dated(const Sample* sample) { return sample->since != Time{}; }
+
+std::set<ingest::Print> lowest_prints(const std::vector<Sample>& samples) {
+  std::set<ingest::Print> prints;
+  for (const Sample& sample : samples) {
+    if (sample.print != 0 && prints.insert(sample.print).second && prints.size() > kPrintsOfKey) {
+      prints.erase(std::prev(prints.end()));
+    }
+  }
+  return prints;
+}
+
 struct Host {
   Address address;
   act::Load load;
@@ -107,7 +122,7 @@ std::string pack_shares(std::span<const Host> hosts, std::size_t quota, Duration
   std::map<std::tuple<std::optional<Address>, Duration::rep, int>, act::Span> spans;
   for (const Host& host : hosts) {
     const std::optional<Address> address = spans.size() < quota ? std::optional(host.address) : std::nullopt;
-    for (const Sample* sample : host.samples) {
+    for (const Sample* sample : host.samples | std::views::filter(is_dated)) {
       const auto waited = static_cast<std::uint64_t>((sample->time - sample->since) / slice);
       act::Span& span = spans
                             .try_emplace({address, (now - sample->time) / slice, std::bit_width(waited)},
@@ -225,10 +240,32 @@ std::vector<SampleReply> SampleFetcher::fetch(std::vector<SampleCall> calls, Dur
   for (auto& [ingress, reply] : std::exchange(arrived_, {})) {
     busy_.erase(ingress);
     if (reply) {
+      leave_out_twins(*reply, Clock::now());
       replies.push_back(std::move(*reply));
     }
   }
   return replies;
+}
+
+void SampleFetcher::leave_out_twins(SampleReply& reply, Time now) {
+  if (now >= next_sweep_) {
+    next_sweep_ = now + kPrintsLast;
+    std::erase_if(givers_, [now](const auto& giver) { return now - giver.second.second > kPrintsLast; });
+  }
+  for (std::size_t i = 0; i < reply.prints.size(); ++i) {
+    const auto came_from_another = [&](ingest::Print print) {
+      const auto found = givers_.find(print);
+      return found != givers_.end() && found->second.first != reply.ingress;
+    };
+    if (act::Testimony& testimony = reply.testimonies[i].second;
+        std::ranges::any_of(reply.prints[i], came_from_another)) {
+      testimony = {.stride = testimony.stride, .has_gap = true};
+      continue;
+    }
+    for (const ingest::Print print : reply.prints[i]) {
+      givers_[print] = {reply.ingress, now};
+    }
+  }
 }
 
 std::string encode_queries(std::span<const SampleQuery> queries, Time now) {
@@ -249,6 +286,7 @@ std::optional<SampleReply> decode_reply(const SampleCall& call, const Json& answ
                     answer.at("behind") == true ? std::nullopt : std::optional(sent)};
   for (std::size_t i = 0; i < call.queries.size(); ++i) {
     reply.testimonies.emplace_back(call.queries[i].ticket, testimony_in(answer.at("keys").at(i), sent, received));
+    reply.prints.push_back(answer["keys"][i].at("prints"));
   }
   return reply;
 } catch (const Json::exception&) {
@@ -297,7 +335,8 @@ Json answer_queries(std::string_view body, const ingest::Sampler* sampler, Time 
     const std::vector<Host> hosts = hosts_in(samples);
     answer["keys"].push_back(
         {{"stride", stride},
-         {"gap", kept.after > std::max(after, Time{})},
+         {"gap", kept.after > std::max(after, Time{}) || std::ranges::count(samples, Time{}, &Sample::since) != 0},
+         {"prints", lowest_prints(samples)},
          {"shares", pack_shares(hosts, quota("shares"), duration_in(queries[i].at("slice_ns")), now)},
          {"samples", pack_samples(hosts, samples.size(), quota("samples"), now)}});
   }

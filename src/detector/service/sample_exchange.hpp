@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <future>
 #include <list>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <set>
@@ -49,6 +50,8 @@ struct SampleReply {
   std::optional<Time> heard_until;
   /// By ticket. Their times are on this node's clock, and their spans are widened by the length of the call.
   std::vector<std::pair<std::uint64_t, act::Testimony>> testimonies;
+  /// For each of those, some prints of the samples that it rests on.
+  std::vector<std::vector<ingest::Print>> prints;
 };
 
 /// Calls many ingresses at once, so that one that is slow or blocked holds up no other. For one thread.
@@ -61,9 +64,14 @@ class SampleFetcher {
   /// Starts the calls, and waits for them for at most `patience`. Returns the replies that have come since the last
   /// fetch(), to these calls or to earlier ones.
   std::vector<SampleReply> fetch(std::vector<SampleCall> calls, Duration patience);
+  /// Empties each testimony that rests on a sample which another ingress has given too. fetch() does this itself.
+  void leave_out_twins(SampleReply& reply, Time now);
 
  private:
   Peers peers_;
+  /// Which ingress gave each recent print, and when.
+  std::map<ingest::Print, std::pair<std::uint16_t, Time>> givers_;
+  Time next_sweep_;
   std::set<std::uint16_t> busy_;
   std::mutex mutex_;
   std::condition_variable arrival_;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 
 #include "detector/ingest/prefix_file.hpp"
 #include "detector/ingest/text.hpp"
@@ -76,9 +77,18 @@ InputSpec read_input(Section& section, const Cluster& cluster) {
     section.require("start_file", input.start_file);
   } else if (section.read("interface", input.interface); input.interface.empty()) {
     section.fail("interface", "must not be empty");
+  } else if (input.interface == "any") {
+    section.fail(
+        "interface",
+        R"(cannot be "any", which sees a packet again at each bridge, bond and VLAN; give each interface an [[input]])");
   }
   section.finish();
   return input;
+}
+
+/// All loopback addresses are one host.
+std::string host_of(const std::string& address) {
+  return address.starts_with("127.") ? "localhost" : HostPort::parse(address).host;
 }
 
 void check_addresses(Section& top, bool needs_http) {
@@ -126,11 +136,35 @@ Settings Settings::load(const std::filesystem::path& file) {
     service.require("rules_file", settings.rules_file);
   }
   service.finish();
+  std::set<std::pair<std::string, std::string>> read;
   for (Section& input : top.tables("input")) {
-    settings.inputs.push_back(read_input(input, settings.cluster));
+    const InputSpec& spec = settings.inputs.emplace_back(read_input(input, settings.cluster));
+    for (const std::uint32_t id : spec.replicas) {
+      const NodeSpec& replica = settings.cluster.replicas[id];
+      if (!spec.interface.empty() && !replica.retired &&
+          !read.emplace(host_of(replica.address), spec.interface).second) {
+        input.fail("interface", fmt::format("{} is read twice on {}, so each packet would be counted twice; give it to "
+                                            "one replica, in one [[input]]",
+                                            spec.interface, host_of(replica.address)));
+      }
+    }
   }
   settings.token = token_file.empty() ? token_from(settings.cluster.key) : load_token(token_file);
   return settings;
+}
+
+std::vector<std::string> Settings::interfaces_beside(std::uint16_t id) const {
+  const auto is_beside = [&](std::uint32_t other) {
+    return !cluster.replicas[other].retired &&
+           host_of(cluster.replicas[other].address) == host_of(cluster.replicas[id].address);
+  };
+  std::vector<std::string> names;
+  for (const InputSpec& input : inputs) {
+    if (!input.interface.empty() && std::ranges::any_of(input.replicas, is_beside)) {
+      names.push_back(input.interface);
+    }
+  }
+  return names;
 }
 
 void Settings::require_detector() const {

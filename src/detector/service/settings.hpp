@@ -48,6 +48,8 @@ struct Settings {
   }
   /// False for a cluster whose replicas are other programs, which embed the library. It has no prefixes or rules.
   [[nodiscard]] bool detects() const { return !prefix_file.empty(); }
+  /// The interfaces that are read on the host of this replica.
+  [[nodiscard]] std::vector<std::string> interfaces_beside(std::uint16_t id) const;
   /// Throws Error unless it detects.
   void require_detector() const;
   [[nodiscard]] const VariableSpec& traffic() const;

@@ -7,8 +7,7 @@ TrafficAggregator::TrafficAggregator(const Settings& settings, const Roster& ros
       roster_(&roster),
       aggregator_(settings.cluster, id),
       detection_(Configuration::load(settings), roster,
-                 {.exclusively = [this](const auto& work) { aggregator_.exclusively(work); },
-                  .freshness = [this] { return aggregator_.freshness(); },
+                 {.freshness = [this] { return aggregator_.freshness(); },
                   .serving = [this] { return aggregator_.caught_up(); },
                   .peers = {&roster, settings.token, [this] { return aggregator_.freshness().silent_publishers; }},
                   .make_detector = [this](detect::DetectorOptions some) { return make_detector(std::move(some)); }}) {

@@ -41,29 +41,27 @@ TrafficReplica::TrafficReplica(const Settings& settings, const Roster& roster, s
       traffic_(replica_.variable(kTrafficVariable)),
       inputs_(settings, id, replica_),
       detection_(Configuration::load(settings), roster,
-                 {.exclusively = [this](const auto& work) { replica_.exclusively(work); },
-                  .freshness = [this] { return freshness(); },
+                 {.freshness = [this] { return freshness(); },
                   .serving = [this] { return usable_table() && replica_.caught_up_in_any_shard(); },
                   .peers = peers(),
                   .make_detector = [this](detect::DetectorOptions some) { return make_detector(std::move(some)); }}),
       counts_(traffic_, settings.cluster, [this] { return table_for_clients(); }),
-      claims_(replica_, settings.cluster) {
-  replica_.observe(*this);
+      claims_(replica_, settings.cluster, settings.cluster.replicas[id].data_dir) {
   detection_.detector().attach(replica_);
   if (settings.cluster.replicas[id].takes == Takes::kUpdates) {
     traffic_.watch().set_step(kNoEntries);
   }
 }
 
-TrafficReplica::~TrafficReplica() { replica_.stop(Duration::zero()); }
+TrafficReplica::~TrafficReplica() {
+  inputs_.stop();
+  replica_.stop(Duration::zero());
+}
 
 std::unique_ptr<detect::Detector> TrafficReplica::make_detector(detect::DetectorOptions options) {
   traffic_.set_limits(options.rules.limits());
   options.variable = traffic_.index();
-  options.on_alert = [this, first = std::move(options.on_alert)](const detect::Alert& alert) {
-    first(alert);
-    on_alert(alert);
-  };
+  options.on_alert = [this](const detect::Alert& alert) { on_alert(alert); };
   options.meters = settings_->cluster.aggregators.empty();
   return std::make_unique<detect::Detector>(std::move(options));
 }
@@ -81,16 +79,20 @@ Freshness TrafficReplica::freshness() const {
 }
 
 void TrafficReplica::start() {
-  if (const auto table = detection_.configuration()->table; table->spare_keys() == 0) {
+  const auto table = detection_.configuration()->table;
+  // Others call this replica heard from its first signal, so it must count even while no witness answers.
+  const ingest::PrefixTable first = claims_.usable_at_start(*table);
+  starts_without_some_ = !first.withheld().empty();
+  inputs_.use(first);
+  if (table->spare_keys() == 0) {
     confirm_keys();
   }
   replica_.start();
 }
 
-void TrafficReplica::on_tick(Time /*due*/, Time now) { inputs_.pull(now); }
-
 void TrafficReplica::poll() {
   inputs_.poll();
+  twins_.poll(inputs_, id_, peers(), detection_.configuration()->rules.actions.actors_in(roster_->get()->cluster));
   if (!keys_confirmed_ && replica_.caught_up_in_any_shard()) {
     const std::scoped_lock lock(changing_);
     confirm_keys();
@@ -108,9 +110,7 @@ void TrafficReplica::confirm_keys() {
     keys_confirmed_ = all;
   } catch (const Error& error) {
     // A refusal does not end the replica, because it could then not say why, and each restart would take a new life.
-    if (usable_table()) {
-      inputs_.use(ingest::PrefixTable({}));
-    }
+    inputs_.use(ingest::PrefixTable({}));
     const std::scoped_lock lock(mutex_);
     usable_ = nullptr;
     refusal_ = error.what();
@@ -124,13 +124,15 @@ void TrafficReplica::use(const ingest::PrefixTable& table) {
   }
   auto usable = std::make_shared<const ingest::PrefixTable>(claims_.usable(table));
   inputs_.use(*usable);
-  // Other threads use the inputs' sampler once the replica is active.
   if (!active_) {
     activate();
   }
-  const std::scoped_lock lock(mutex_);
-  usable_ = std::move(usable);
-  refusal_.clear();
+  {
+    const std::scoped_lock lock(mutex_);
+    usable_ = std::move(usable);
+    refusal_.clear();
+  }
+  claims_.note_confirmed(table);
 }
 
 std::shared_ptr<const ingest::PrefixTable> TrafficReplica::usable_table() const {
@@ -151,15 +153,12 @@ Peers TrafficReplica::peers() const {
 }
 
 act::ActionSettings TrafficReplica::action_settings(const Configuration& configuration) const {
-  return {configuration.rules.actions, configuration.rules.policy, configuration.table, roster_->get()->cluster};
+  return {configuration.rules.actions, configuration.rules.policy, configuration.table,
+          roster_->get()->cluster,     configuration.rules.digest, configuration.rules.window};
 }
 
 std::unique_ptr<AttackTracker> TrafficReplica::make_tracker(act::Actions& actions) const {
-  const auto active_alerts = [this](std::size_t most) {
-    std::vector<detect::Alert> alerts;
-    replica_.exclusively([&] { alerts = detection_.detector().active_alerts(most); });
-    return alerts;
-  };
+  const auto active_alerts = [this](std::size_t most) { return detection_.detector().active_alerts(most); };
   const auto may_have_input = [this](std::uint16_t id) {
     const auto lists_it = [id](const InputSpec& input) { return std::ranges::count(input.replicas, id) != 0; };
     return id >= settings_->cluster.replicas.size() || std::ranges::any_of(settings_->inputs, lists_it);
@@ -172,6 +171,8 @@ std::unique_ptr<AttackTracker> TrafficReplica::make_tracker(act::Actions& action
 }
 
 void TrafficReplica::activate() {
+  // A history that cannot be read must refuse before the actor has shown itself to the others.
+  std::ignore = AttackHistory(settings_->cluster.replicas[id_].data_dir);
   actions_ = std::make_unique<act::Actions>(replica_, id_, action_settings(*detection_.configuration()),
                                             call_to_actors(peers()));
   follow_actors();
@@ -187,6 +188,7 @@ void TrafficReplica::follow_actors() {
   }
   replica_.exclusively([&] {
     if (!is_actor_.exchange(is_actor) && is_actor) {
+      detection_.detector().catch_up();
       std::ranges::for_each(detection_.detector().active_alerts(),
                             [this](const detect::Alert& alert) { on_alert(alert); });
     }
@@ -218,8 +220,7 @@ bool TrafficReplica::stop() {
   const Freshness now = freshness();
   const bool is_draining =
       std::ranges::count(now.holding_publishers, id_) > 0 && std::ranges::count(now.silent_publishers, id_) == 0;
-  // No further tick will ask the inputs for what they have received.
-  replica_.exclusively([this] { inputs_.pull(Clock::now()); });
+  inputs_.stop();
   return replica_.stop(is_draining ? kDrainLimit : kStopLimit);
 }
 
@@ -228,7 +229,7 @@ void TrafficReplica::report_keys(NodeStatus& status) const {
   status.ready = status.ready && usable_ && keys_confirmed_;
   if (!refusal_.empty()) {
     status.weaken("prefix_changes", fmt::format("Not counting or answering, because {}, then reload.", refusal_));
-  } else if (usable_ && !usable_->withheld().empty()) {
+  } else if (usable_ ? !usable_->withheld().empty() : starts_without_some_) {
     status.weaken("prefix_changes",
                   keys_confirmed_
                       ? "Not counting for prefixes on reused keys, since their shard has lost totals. Stop the cluster "
@@ -258,10 +259,13 @@ Routes TrafficReplica::routes() {
   detection_.add_to(routes);
   routes["/v1/publish"] = {Method::kPost, [this](const Request& request) { return counts_.publish(request); }};
   routes["/v1/totals"].handle = [this](const Request& request) { return counts_.totals(request); };
-  routes[std::string(kSamplesPath)] = {Method::kPost, [this](const Request& request) {
-                                         const ingest::Sampler* sampler = active_ ? inputs_.sampler() : nullptr;
-                                         return Response::json(answer_queries(request.body, sampler, Clock::now()));
-                                       }};
+  routes[std::string(kSamplesPath)] = {
+      Method::kPost, [this](const Request& request) {
+        return Response::json(answer_queries(request.body, inputs_.sampler(), Clock::now()));
+      }};
+  routes[std::string(kPrintsPath)] = {Method::kPost, [this](const Request& request) {
+                                        return Response::json(twins_.answer(request.body, Clock::now()));
+                                      }};
   add_actor_routes(routes, [this] {
     if (!active_ || !is_actor_) {
       throw HttpError(http_status::kUnavailable, "it is starting, or is not an actor");

@@ -12,10 +12,11 @@
 #include "detector/service/detection.hpp"
 #include "detector/service/inputs.hpp"
 #include "detector/service/node_service.hpp"
+#include "detector/service/twins.hpp"
 
 namespace tallycast::service {
 
-class TrafficReplica final : public NodeService, private Observer {
+class TrafficReplica final : public NodeService {
  public:
   /// `settings` and `roster` must outlive it.
   TrafficReplica(const Settings& settings, const Roster& roster, std::uint16_t id, const ReplicaOptions& options);
@@ -34,9 +35,6 @@ class TrafficReplica final : public NodeService, private Observer {
   bool stop() override;
 
  private:
-  void on_tick(Time due, Time now) override;
-  [[nodiscard]] bool works_with_sums() const override { return true; }
-
   std::unique_ptr<detect::Detector> make_detector(detect::DetectorOptions options);
   void on_alert(const detect::Alert& alert);
   /// Of an answer given now. With sums, this asks an aggregator.
@@ -63,11 +61,13 @@ class TrafficReplica final : public NodeService, private Observer {
   Replica replica_;
   Variable traffic_;
   Inputs inputs_;
+  Twins twins_;
   Detection detection_;
   CountsApi counts_;
   /// Guarded by `changing_`.
   ingest::KeyClaims claims_;
   std::atomic<bool> keys_confirmed_ = false;
+  bool starts_without_some_ = false;
   /// Set before `active_`.
   std::unique_ptr<act::Actions> actions_;
   /// Set before `is_actor_` first is, and then kept.

@@ -107,7 +107,7 @@ Time AggregatorMachine::poll(Time now) {
   // Updates that pile up behind holes are a queue too.
   const Duration repair_lag = subscriber_.follower().ledger.is_clogged() ? 2 * timers::kHarmlessQueue : Duration{};
   const std::uint32_t lag_us = lag_in_us(queue_.delay(now) + repair_lag + second_lag(now));
-  const Time asked = subscriber_.caught_up() ? proof_.poll(lag_us, now) : kNever;
+  const Time asked = subscriber_.caught_up() ? proof_.poll(lag_us, link_.timeout(), now) : kNever;
   if (proof_.has_news(now)) {
     fill_feed(now);
   }
@@ -126,7 +126,12 @@ NodeStatus AggregatorMachine::status(Time now) const {
   link_.add_problems(status.problems, now);
   if (!status.ready) {
     status.problems.emplace_back("Still catching up, which needs two witnesses that have recovered.");
-  } else if (now - proof_.proven() > sums::kRollupOverdue) {
+  } else if (subscriber_.follower().is_behind(now)) {
+    status.problems.emplace_back(
+        "This aggregator has fallen behind the stream and is catching up. If that lasts, give it more processor time "
+        "or "
+        "bandwidth.");
+  } else if (now - proof_.proven() > sums::kRollupOverdue + (3 * link_.timeout())) {
     status.problems.emplace_back(
         "Its totals cannot be proved current, so its answers are stale. It needs two witnesses, and must keep up.");
   }

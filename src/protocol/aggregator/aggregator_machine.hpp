@@ -12,7 +12,7 @@
 
 namespace tallycast {
 
-/// Queries, requests for pages and the echoes of rollups are passed on unread, so that they never delay updates.
+/// Queries, requests for pages and the echoes of rollups are passed on unread, at the end of a turn.
 class AggregatorMachine final : public Machine {
  public:
   /// All three must outlive it.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/state/invariant.hpp"
+#include "protocol/state/prefetch.hpp"
 #include "protocol/sums/segments.hpp"
 #include "protocol/wire/entries.hpp"
 
@@ -12,7 +13,6 @@ std::uint64_t Feeder::target(const Stream& stream) { return std::min(stream.thro
 
 void Feeder::fill(Feed& feed) {
   if (!add_updates(feed)) {
-    feed.updates.clear();
     feed.restart = restart();
   }
 }
@@ -26,15 +26,25 @@ bool Feeder::add_updates(Feed& feed) {
   });
   // Oldest first, so that no life is fed before the saved end of the one before it.
   std::ranges::sort(due, {}, [](const Stream* stream) { return std::pair(stream->publisher, stream->life); });
+  // Finding all first lets the feed be allocated once.
+  bodies_.clear();
+  std::size_t bytes = 0;
   for (Stream* const stream : due) {
     const Retained::Found bodies = ledger_->retained.find(*stream, stream->summed + 1, target(*stream));
     if (bodies.size() != target(*stream) - stream->summed) {
       return false;
     }
     for (const auto& [number, body] : bodies) {
-      Writer(feed.updates).append(body);
+      bodies_.push_back(body);
+      bytes += body.size();
     }
     stream->summed = target(*stream);
+  }
+  feed.updates.reserve(bytes);
+  for (std::size_t index = 0; index < bodies_.size(); ++index) {
+    // The ring is written past the cache.
+    prefetch_all(bodies_[std::min(index + 1, bodies_.size() - 1)]);
+    Writer(feed.updates).append(bodies_[index]);
   }
   return true;
 }

@@ -24,6 +24,7 @@ class Feeder {
 
   const Layout* layout_;
   Ledger* ledger_;
+  std::vector<Bytes> bodies_;
 };
 
 }  // namespace tallycast

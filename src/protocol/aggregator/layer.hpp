@@ -19,7 +19,7 @@ class Layer {
  public:
   explicit Layer(const Segments& segments);
 
-  void add(std::uint32_t variable, const Columns& entries);
+  void add(std::uint32_t variable, const Columns& entries, Instructions instructions = best_instructions());
   [[nodiscard]] Counts get(std::uint32_t variable, Key key) const;
   /// Takes a segment's counts out, and adds them to `totals` and `growth`, which stops at the greatest value.
   void move(std::size_t segment, std::span<Counts> totals, std::span<Counts> growth);
@@ -28,6 +28,8 @@ class Layer {
   void clear();
 
  private:
+  /// A block's keys mostly rise, so several in a row go to one bucket. `starts` ends with the number of entries.
+  void add_runs(std::size_t first_segment, const Columns& entries, std::span<const std::uint32_t> starts);
   void spill(std::uint32_t place, Counts added);
 
   const Segments* segments_;

@@ -29,9 +29,11 @@ RollupMaker::RollupMaker(Context& context, const Segments& segments, SavedTotals
       served_(kPagesServedPerSecond, kPagesServedAtOnce),
       segment_(segments.all().size()) {}
 
-void RollupMaker::want_whole(Time now) {
-  // A replica asks until the first page reaches it, and once more if its word crossed the last.
-  if (!lanes_[1].busy() && now - lanes_[1].sender.finished_at() > 3 * sums::kKeenPoll) {
+void RollupMaker::want_whole(Duration waited, Time now) {
+  // It asks until it hears of one, which takes a round trip. By its clock the last one may look a little older.
+  constexpr int kDriftDivisor = 500;
+  const bool has_one = whole_cut_at_ >= now - waited + (waited / kDriftDivisor);
+  if (!has_one && !lanes_[1].busy() && now - lanes_[1].sender.finished_at() > 3 * sums::kKeenPoll) {
     whole_wanted_ = whole_wanted_.value_or(now);
   }
 }
@@ -56,7 +58,7 @@ void RollupMaker::abandon_cut() {
     lanes_[0].draft.reset();
     lanes_[1].draft.reset();
   }
-  cut_at_ = kLongAgo;
+  cut_at_ = whole_cut_at_ = kLongAgo;
 }
 
 void RollupMaker::receive(NodeId from, const Frame& frame, const Feed::Situation& situation, Time now) {
@@ -117,6 +119,7 @@ Time RollupMaker::consider_cut(const Standing& standing, Time now) {
     totals_->vector().describe({}, head);
     lanes_[1].draft.emplace(std::move(head));
     whole_wanted_.reset();
+    whole_cut_at_ = now;
     ++context_->metrics.snapshots_served;
   }
   return now;

@@ -17,7 +17,8 @@ class RollupMaker {
   RollupMaker(Context& context, const Segments& segments, SavedTotals& totals, PagePool& pool, std::uint64_t run,
               Time now);
 
-  void want_whole(Time now);
+  /// A replica has needed a whole rollup for this long.
+  void want_whole(Duration waited, Time now);
   /// The totals have been replaced.
   void abandon_cut();
   /// Handles kPageRequest and kEcho.
@@ -85,6 +86,7 @@ class RollupMaker {
   std::uint64_t empty_ticks_ = 0;
   Traffic traffic_ = Traffic::kLull;
   std::optional<Time> whole_wanted_;
+  Time whole_cut_at_ = kLongAgo;
 };
 
 }  // namespace tallycast

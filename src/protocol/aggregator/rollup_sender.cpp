@@ -10,10 +10,15 @@ namespace {
 
 /// About a fifth of a millisecond.
 constexpr std::size_t kPagesSignedAtOnce = 256;
-constexpr std::size_t kMostKept = 3;
+/// A replica that is 500 ms away may ask several times, and one behind a narrow link may be seconds late.
+constexpr Duration kKept = 8 * sums::kRollupInterval;
+constexpr std::size_t kMostKept = 8;
 /// A page that this many have asked for was lost before it was copied, so one more multicast serves them all.
 constexpr std::uint8_t kAskersOfOneMulticast = 4;
 constexpr std::size_t kBurstsInFlight = 1;
+/// What each page that is sent earns for sending others again. An echo is lost when the switch's output is full, and
+/// every resend fills that further, so past this share the replicas fetch what they lack.
+constexpr double kResentShare = 0.125;
 
 }  // namespace
 
@@ -87,8 +92,11 @@ void RollupSender::send_burst(const Feed::Situation& situation, Duration span, T
   const Rollup& rollup = sending.rollup;
   const Duration timeout = situation.timeout + sums::kBurstInterval;
   // The shards' rollups share each replica's link, and so its pace.
-  const std::size_t in_burst = std::max<std::size_t>(Train::most_datagrams(kMaxDatagram) / context_->cluster.shards,
-                                                     1 + (rollup.pages() / (span / sums::kBurstInterval)));
+  std::size_t train = Train::most_datagrams(kMaxDatagram) / context_->cluster.shards;
+  if (now - lost_at_ < sums::kLull) {
+    train = std::min<std::size_t>(train, 1 + (rollup.pages() / (sums::kRollupInterval / sums::kBurstInterval)));
+  }
+  const std::size_t in_burst = std::max<std::size_t>(train, 1 + (rollup.pages() / (span / sums::kBurstInterval)));
   std::size_t room = in_burst;
   const auto send = [&](std::uint32_t page) {
     context_->network.send(through(situation), rollup.frame(page));
@@ -109,13 +117,20 @@ void RollupSender::send_burst(const Feed::Situation& situation, Duration span, T
     resend_oldest();
   }
   while (room > 0 && oldest() < sending.answered_until && now - oldest() >= 2 * timeout) {
-    resend_oldest();
+    // Nobody can use or fetch a rollup without its head.
+    if (resends_.spend(1, now) || sending.in_flight.front() < rollup.head_pages()) {
+      resend_oldest();
+    } else {
+      lost_at_ = now;
+      sending.in_flight.pop_front();
+    }
   }
   const std::uint32_t key_pages = rollup.pages() - rollup.head_pages();
   const std::size_t most_in_flight = (kBurstsInFlight + (timeout / sums::kBurstInterval)) * in_burst;
   while (room > 0 && sending.next < rollup.pages() && sending.in_flight.size() < most_in_flight &&
          (sending.next != key_pages || sending.in_flight.empty())) {
     send((sending.next++ + rollup.head_pages()) % rollup.pages());
+    resends_.earn(kResentShare);
   }
   sending.burst_due = std::max(sending.burst_due + sums::kBurstInterval, now + (sums::kBurstInterval / 2));
 }
@@ -124,8 +139,10 @@ void RollupSender::finish(bool multicast, Time now) {
   sent_ = sending_->description;
   sent_.multicast = multicast;
   finished_at_ = now;
-  kept_.push_back({std::move(sending_->rollup), multicast, std::vector<std::uint8_t>(sent_.pages), now});
+  kept_.push_back({std::move(sending_->rollup), multicast, std::vector<std::uint8_t>(sent_.pages),
+                   std::vector<Time>(sent_.pages, kLongAgo), now});
   sending_.reset();
+  std::erase_if(kept_, [now](const Kept& kept) { return now - kept.used > kKept; });
   if (kept_.size() > kMostKept) {
     kept_.erase(std::ranges::min_element(kept_, {}, &Kept::used));
   }
@@ -173,11 +190,11 @@ void RollupSender::serve(NodeId to, const PageRequest& request, const Feed::Situ
   kept->rollup.for_each(request, [&](std::uint32_t page) {
     std::uint8_t& asked = kept->asked[page];
     asked = std::min<std::uint8_t>(asked, kAskersOfOneMulticast) + 1;
-    if (asked == kAskersOfOneMulticast && kept->multicast && !situation.switches.empty()) {
-      kept->repeated_at = now;
+    if (asked == kAskersOfOneMulticast && kept->multicast && !situation.switches.empty() && resends_.spend(1, now)) {
+      kept->repeated[page] = now;
       return send(through(situation), kept->rollup.frame(page));
     }
-    const bool is_on_its_way = asked > kAskersOfOneMulticast && now - kept->repeated_at < situation.timeout;
+    const bool is_on_its_way = now - kept->repeated[page] < situation.timeout;
     return is_on_its_way || send(to, kept->rollup.frame(page));
   });
 }

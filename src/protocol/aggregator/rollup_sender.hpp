@@ -33,7 +33,7 @@ class RollupDraft {
   std::optional<Rollup> rollup_;
 };
 
-/// Sends one rollup at a time in even bursts, and each page again until a switch echoes it. The head goes last, so a
+/// Sends one rollup at a time in even bursts, and a few pages again if no switch echoes them. The head goes last, so a
 /// replica that has it knows that whatever it lacks is lost.
 class RollupSender {
  public:
@@ -80,16 +80,22 @@ class RollupSender {
     bool multicast = false;
     /// By page: how many replicas have asked for it.
     std::vector<std::uint8_t> asked;
+    /// By page: when it was multicast again, because many had lost it.
+    std::vector<Time> repeated;
     Time used;
-    /// When a page that many had lost was last multicast again.
-    Time repeated_at = kLongAgo;
   };
 
   [[nodiscard]] NodeId through(const Feed::Situation& situation) const;
   void send_burst(const Feed::Situation& situation, Duration span, Time now);
   void finish(bool multicast, Time now);
 
+  /// Most of what is on its way to a switch that dies.
+  static constexpr double kResentAtOnce = 64;
+
   Context* context_;
+  Budget resends_{kResentAtOnce / 2, kResentAtOnce};
+  /// When a page was last given up for lack of those. The rest then leave evenly, and not in full trains.
+  Time lost_at_ = kLongAgo;
   std::optional<Sending> sending_;
   /// Oldest first.
   std::deque<Kept> kept_;

@@ -8,6 +8,7 @@ namespace tallycast {
 namespace {
 
 constexpr std::size_t kMostClaims = 32;
+constexpr int kQueriesInRoundTrip = 4;
 
 std::uint64_t saved_through(const Stream& stream) { return std::min(stream.through, stream.released); }
 
@@ -63,6 +64,7 @@ void SavedProof::on_report(NodeId from, const Frame& frame, Time now) {
       ledger_->release(stream, stream.disks.of_two(), now);
     }
   }
+  round_trips_.observe(now - from_ns(report->ticket.sent_ns), now);
   Mirror& mirror = mirrors_.at(witness);
   mirror.life = report->lives.at(witness);
   mirror.version = std::max(mirror.version, report->version);
@@ -96,14 +98,16 @@ void SavedProof::advance(Time stamped, Time now) {
   stamped_.advance(streams);
 }
 
-Time SavedProof::poll(std::uint32_t lag_us, Time now) {
+Time SavedProof::poll(std::uint32_t lag_us, Duration timeout, Time now) {
   if (now >= ask_due_) {
     for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
       context_->send(node_id(Role::kWitness, witness),
                      DiskQuery{{run_, to_ns(now)}, mirrors_[witness].life, mirrors_[witness].version, lag_us});
     }
     // Reports grow while they go unread, and so would add to a backlog.
-    ask_due_ = now + (context_->backlogged ? sums::kKeenPoll : sums::kDiskPoll);
+    // Each also repeats the changes of a round trip, so a far aggregator would fill its own link.
+    const Duration spaced = std::min(round_trips_.least(), timeout) / kQueriesInRoundTrip;
+    ask_due_ = now + std::max(spaced, context_->backlogged ? sums::kKeenPoll : sums::kDiskPoll);
   }
   return ask_due_;
 }

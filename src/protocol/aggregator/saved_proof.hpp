@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/state/ledger.hpp"
+#include "protocol/state/recent_least.hpp"
 #include "protocol/state/witnesses.hpp"
 #include "protocol/sums/fragments.hpp"
 #include "protocol/sums/timing.hpp"
@@ -26,7 +27,7 @@ class SavedProof {
   void on_report(NodeId from, const Frame& frame, Time now);
   void forget(std::size_t witness);
   /// `lag_us` is for the witnesses to pass on.
-  Time poll(std::uint32_t lag_us, Time now);
+  Time poll(std::uint32_t lag_us, Duration timeout, Time now);
 
   /// Whether advance() is worth calling: a second witness has answered some question, or none has for a while.
   [[nodiscard]] bool has_news(Time now) const { return has_news_ || now - advanced_at_ > 2 * sums::kDiskPoll; }
@@ -72,6 +73,7 @@ class SavedProof {
   std::array<Mirror, kWitnesses> mirrors_;
   bool has_news_ = false;
   Time advanced_at_ = kLongAgo;
+  RecentLeast round_trips_;
   Time ask_due_ = kLongAgo;
   Claims on_two_disks_;
   Claims stamped_;

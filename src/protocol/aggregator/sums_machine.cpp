@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/state/invariant.hpp"
+#include "protocol/state/prefetch.hpp"
 #include "protocol/sums/timing.hpp"
 #include "tallycast/replica.hpp"
 
@@ -13,11 +14,15 @@ namespace {
 constexpr std::size_t kBytesAddedInTurn = std::size_t{512} << 10U;
 constexpr std::size_t kKeysReadInTurn = 16'384;
 constexpr std::size_t kDatagramsInTurn = 256;
+constexpr std::size_t kReadAhead = 2 * kMaxDatagram;
 /// Past these the oldest are dropped. Their askers have given up on them.
 constexpr std::size_t kMostDatagrams = 16'384;
 constexpr std::size_t kMostWaiting = 2048;
 /// What a query costs beside its keys, in keys.
 constexpr std::size_t kQueryCost = 64;
+/// The first thread is held up for this many searches and sends at most.
+constexpr std::size_t kQueriesAtOnce = 8;
+constexpr std::size_t kKeysAtOnce = 8;
 
 }  // namespace
 
@@ -54,6 +59,9 @@ void SumsMachine::add_updates(Time now) {
       }
       const std::optional<Update> update = Update::open(Bytes(feed.updates).subspan(added_bytes_));
       TALLYCAST_ASSERT(update.has_value());
+      // Another core wrote them, and decoding jumps about in each.
+      const Bytes ahead = Bytes(feed.updates).subspan(std::min(added_bytes_ + kReadAhead, feed.updates.size()));
+      prefetch_all(ahead.first(std::min(ahead.size(), update->frame.bytes().size())));
       totals_.add(*update);
       added_bytes_ += update->frame.bytes().size();
       done += update->frame.bytes().size();
@@ -121,14 +129,29 @@ Time SumsMachine::answer_queries(Time now) {
       next = std::min(next, done >= kKeysReadInTurn ? now + kAtLeisure : patience);
       return false;
     }
-    if (waiting.query.wants_whole) {
-      rollups_->want_whole(now);
+    if (waiting.query.stuck_us != 0) {
+      rollups_->want_whole(std::chrono::microseconds(waiting.query.stuck_us), now);
     }
     answer(waiting, now);
     done += kQueryCost + waiting.query.keys.size();
     return true;
   });
   return next;
+}
+
+bool SumsMachine::answer_at_once(Feed& feed, Time now) {
+  const auto is_query = [](const auto& datagram) { return Frame(datagram.second).kind() == Kind::kQuery; };
+  if (!rollups_ || !feeds_.empty() || !waiting_.empty() || feed.situation || feed.datagrams.size() > kQueriesAtOnce ||
+      !std::ranges::all_of(feed.datagrams, is_query)) {
+    return false;
+  }
+  for (const auto& [from, datagram] : std::exchange(feed.datagrams, {})) {
+    receive(from, datagram, now);
+  }
+  const auto is_short = [](const Waiting& waiting) {
+    return waiting.query.keys.size() <= kKeysAtOnce && waiting.query.stuck_us == 0;
+  };
+  return feed.empty() && std::ranges::all_of(waiting_, is_short) && answer_queries(now) == kNever;
 }
 
 Time SumsMachine::poll(Time now) {

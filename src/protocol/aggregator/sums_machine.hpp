@@ -22,6 +22,9 @@ class SumsMachine final : public FeedSink {
   [[nodiscard]] std::size_t backlog() const override { return backlog_; }
   /// Does a bounded amount of work. Call after take(), and by the time that it returns.
   Time poll(Time now);
+  /// Deals with a feed that has only a few short queries, which is less work than waking a thread. If it returns false,
+  /// what is left of the feed must be taken as usual.
+  bool answer_at_once(Feed& feed, Time now);
 
   [[nodiscard]] std::uint64_t run() const { return run_; }
   [[nodiscard]] const SavedTotals& totals() const { return totals_; }

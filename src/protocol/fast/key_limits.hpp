@@ -13,22 +13,7 @@ namespace tallycast {
 /// The keys from the variable's number of keys on are those of the sums.
 class KeyLimits {
  public:
-  /// No key has a limit. Entries then weigh next to nothing, in the order of their size.
-  KeyLimits() = default;
-  /// Throws Error for a figure that is negative or not finite, and for a key that is out of range.
-  KeyLimits(const Limits& limits, std::uint32_t keys);
-
-  /// For how many seconds the key's limit would have to last to bring these counts, by whichever counter gives more.
-  [[nodiscard]] float weight(const Entry& entry) const {
-    const Scale& scale = scales_[scale_of_.empty() ? 0 : scale_of_[raw(entry.key)]];
-    return std::max(static_cast<float>(entry.counts.bytes) * scale.per_byte,
-                    static_cast<float>(entry.counts.packets) * scale.per_packet);
-  }
-  /// The rate at which a key that no group names weighs one second in each second.
-  [[nodiscard]] Rate general() const { return {8.0 / scales_.front().per_byte, 1.0 / scales_.front().per_packet}; }
-  [[nodiscard]] const SumGroups& sums() const { return sums_; }
-
- private:
+  /// The weight of a byte and of a packet.
   struct Scale {
     /// A petabit a second, in packets of 500 bytes, stands for no limit.
     float per_byte = 8e-15F;
@@ -38,6 +23,23 @@ class KeyLimits {
     friend bool operator==(const Scale&, const Scale&) = default;
   };
 
+  /// No key has a limit. Entries then weigh next to nothing, in the order of their size.
+  KeyLimits() = default;
+  /// Throws Error for a figure that is negative or not finite, and for a key that is out of range.
+  KeyLimits(const Limits& limits, std::uint32_t keys);
+
+  [[nodiscard]] const Scale& scale_of(Key key) const { return scales_[scale_of_.empty() ? 0 : scale_of_[raw(key)]]; }
+  /// For how many seconds the key's limit would have to last to bring these counts, by whichever counter gives more.
+  [[nodiscard]] float weight(const Entry& entry) const {
+    const Scale& scale = scale_of(entry.key);
+    return std::max(static_cast<float>(entry.counts.bytes) * scale.per_byte,
+                    static_cast<float>(entry.counts.packets) * scale.per_packet);
+  }
+  /// The rate at which a key that no group names weighs one second in each second.
+  [[nodiscard]] Rate general() const { return {8.0 / scales_.front().per_byte, 1.0 / scales_.front().per_packet}; }
+  [[nodiscard]] const SumGroups& sums() const { return sums_; }
+
+ private:
   /// The index of a scale that is like `scale`, and within `limit` too.
   std::uint8_t lowered(Scale scale, const Rate& limit);
 

@@ -14,40 +14,15 @@ FastLane::FastLane(Context& context, Time now)
 void FastLane::add_meter(RateMeter& meter) {
   meter.sink().join(context_->cluster);
   meters_.push_back(&meter.sink());
-  if (meter.sink().options().shared && pools_meters(context_->cluster)) {
-    share(meter.sink().options());
-  }
-}
-
-/// A chosen meter's own replica gets its reports as the others do, through a switch.
-void FastLane::share(RateMeterOptions& options) {
-  ++shared_meters_;
-  options.list_every = std::max(options.list_every, RateMeterOptions{}.list_every);
-  listeners_.emplace_back([take = options.on_report, variable = options.variable](const RateReport& report, Time now) {
-    if (report.variable == variable) {
-      take(report, now);
-    }
-  });
-  options.on_report = [this, take = options.on_report](RateReport report, Time now) {
-    if (link_.is_far()) {
-      report.source = index_of(context_->self);
-      take(report, now);
-    } else if (link_.is_chosen(now)) {
-      sender_.send(report, now);
-    }
-  };
 }
 
 void FastLane::add_listener(RateCallback listener) { listeners_.push_back(std::move(listener)); }
 
-void FastLane::subscribe() {
-  const bool pools = shared_meters_ > 0 && !link_.is_far();
-  link_.want((meters_.size() > (pools ? shared_meters_ : 0) ? kSignalFeed : kNoFeed) |
-             (pools && open_.load(std::memory_order_relaxed) ? kPoolFeed : kNoFeed) |
-             (listeners_.empty() ? kNoFeed : kRateFeed | kRepeatFeed));
+void FastLane::receive(NodeId from, Bytes datagram, Time now) {
+  split_trunk(datagram, [&](Bytes frame) { receive_frame(from, frame, now); });
 }
 
-void FastLane::receive(NodeId from, Bytes datagram, Time now) {
+void FastLane::receive_frame(NodeId from, Bytes datagram, Time now) {
   if (const std::optional<Frame> copy = Frame::open(datagram);
       copy && is_relayed(copy->kind()) && (seen_.has(*copy) || !open_.load(std::memory_order_relaxed))) {
     return;
@@ -73,7 +48,11 @@ void FastLane::on_signal(const Frame& frame, Time now) {
     return;
   }
   link_.on_signal(signal_, now);
-  const SignalArrival arrival{index_of(frame.sender()), link_.place(signal_.anchors, now), context_->backlogged, now};
+  const SignalArrival arrival{index_of(frame.sender()), context_->backlogged, now, link_.common(now)};
+  // A signal of another era could be of any age.
+  if (!signal_.clock.end.local(arrival.common)) {
+    return;
+  }
   for (SignalSink* const meter : meters_) {
     meter->receive(signal_, arrival);
   }
@@ -81,16 +60,20 @@ void FastLane::on_signal(const Frame& frame, Time now) {
 
 void FastLane::on_rates(const Frame& frame, Time now) {
   context_->with<RatesFrame>(frame, [&](const RatesFrame& rates) {
-    // A report that cannot be placed could be of any age.
-    const std::optional<Time> made = link_.place(rates.anchors, now);
-    std::optional<RateReport> report = made ? rates::decode(rates.part, *made) : std::nullopt;
+    // A report that cannot be placed could be of any age, and one that has waited out a pause is no news.
+    const std::optional<Time> dated = rates.made.local(link_.common(now));
+    if (!dated || now - *dated > timers::kTooOld) {
+      return;
+    }
+    const Time made = std::min(*dated, now);
+    std::optional<RateReport> report = rates::decode(rates.part, made);
     if (!report) {
-      context_->metrics.dropped_malformed += made ? 1 : 0;
+      ++context_->metrics.dropped_malformed;
       return;
     }
     report->source = index_of(frame.sender());
     if (report->age) {
-      *report->age += now - *made;
+      *report->age += now - made;
     }
     report->fresh = report->age && *report->age <= context_->cluster.tuning.freshness_bound;
     for (const RateCallback& listener : listeners_) {
@@ -100,10 +83,9 @@ void FastLane::on_rates(const Frame& frame, Time now) {
 }
 
 Time FastLane::poll(Time now) {
-  subscribe();
+  link_.want((meters_.empty() ? kNoFeed : kSignalFeed) | (listeners_.empty() ? kNoFeed : kRateFeed | kRepeatFeed));
   Time next = link_.poll(now);
-  const bool stands_by = shared_meters_ == meters_.size() && !link_.is_far() && !link_.is_chosen(now);
-  if (open_.load(std::memory_order_relaxed) && !stands_by) {
+  if (open_.load(std::memory_order_relaxed)) {
     for (SignalSink* const meter : meters_) {
       next = std::min(next, meter->poll(now));
     }
@@ -121,6 +103,9 @@ NodeStatus FastLane::status(Time now) const {
     status.weaken("no_switch",
                   "No switch answers, so floods are not flagged here, and what enters here may not be seen. Check the "
                   "switches and the way to them.");
+  }
+  if (const std::optional<std::string> advice = meters_.empty() ? std::nullopt : advice_on_meters(context_->cluster)) {
+    status.problems.push_back(*advice);
   }
   return status;
 }

@@ -28,24 +28,24 @@ class FastLane final : public Machine {
   void send_rates(const RateReport& report, Time now) { sender_.send(report, now); }
   /// For the replica's Signaller.
   [[nodiscard]] Ways ways(Time now) const { return link_.ways(now); }
+  [[nodiscard]] CommonTime common(Time now) const { return link_.common(now); }
+  bool greet_early(Time now) { return link_.greet_early(now); }
 
   void receive(NodeId from, Bytes datagram, Time now) override;
   Time poll(Time now) override;
+  [[nodiscard]] bool dozes() const override { return link_.is_sound(); }
   [[nodiscard]] NodeStatus status(Time now) const override;
 
  private:
+  void receive_frame(NodeId from, Bytes datagram, Time now);
   void on_signal(const Frame& frame, Time now);
   void on_rates(const Frame& frame, Time now);
-  void subscribe();
-  void share(RateMeterOptions& options);
 
   Context* context_;
   FastLink link_;
   RateSender sender_{*context_, link_};
   RecentTags seen_;
   std::vector<SignalSink*> meters_;
-  /// Of those, how many may stand by while other replicas meter.
-  std::size_t shared_meters_ = 0;
   std::vector<RateCallback> listeners_;
   std::atomic<bool> open_;
   /// Kept for the sake of its memory.

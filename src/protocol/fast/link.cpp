@@ -9,6 +9,13 @@
 namespace tallycast {
 namespace {
 
+constexpr Duration kMissedBeat = timers::kFastBeat * 3 / 2;
+/// A node that has only just learned the time steps as it finds the quickest round trip, and steps towards the others.
+constexpr Duration kSettling = std::chrono::seconds(1);
+constexpr Duration kHarmlessStep = std::chrono::microseconds(400);
+/// A node with no keeper strays by about one part in this many.
+constexpr int kCoastingDivisor = 20'000;
+
 std::string_view host_of(const Cluster& cluster, NodeId leaf) {
   const std::string_view address = cluster.leaves[index_of(leaf)].address;
   return address.substr(0, address.rfind(':'));
@@ -27,15 +34,19 @@ std::vector<NodeId> two_leaves(const Cluster& cluster, NodeId self) {
   return leaves;
 }
 
-}  // namespace
-
-Anchors Ways::anchors(Time at) const {
-  Anchors anchors{};
-  for (std::size_t way = 0; way < count; ++way) {
-    anchors.at(way) = clocks.at(way).epoch() == Epoch{} ? Anchor{} : clocks.at(way).anchor(at);
-  }
-  return anchors;
+/// A switch that takes over calls exact whatever it was told. So while the time has no keeper, a node tells it only
+/// over a hop that errs by less than the nodes may have drifted apart anyway.
+bool may_tell(const Reckoning& time, const ClockLine& hop) {
+  return time.term == 0 || time.unkept_for() < timers::kLeastKeeperLapse ||
+         hop.error <= kHarmlessStep + (time.unkept_for() / kCoastingDivisor);
 }
+
+/// The node has stepped to a time that is sure. Its other switches may still be handing out the wrong one.
+bool puts_right(const ClockLine& held, const ClockLine& taken) {
+  return taken.error + taken.span <= kMostClockError && std::chrono::abs(taken.offset - held.offset) > kHarmlessStep;
+}
+
+}  // namespace
 
 void Ways::send(Network& network, std::span<const Buffer> frames) const {
   for (const NodeId through : std::span(switches).first(count)) {
@@ -45,9 +56,11 @@ void Ways::send(Network& network, std::span<const Buffer> frames) const {
   }
 }
 
-FastLink::FastLink(Context& context, Time now) : context_(&context), run_(context.random()) {
-  for (std::size_t index = 0; index < context.cluster.switches.size(); ++index) {
-    switches_.push_back({node_id(Role::kSwitch, index), now});
+FastLink::FastLink(Context& context, Time now)
+    : context_(&context), run_(context.random()), lossy_until_(now + timers::kLossAssumed) {
+  const std::size_t switches = context.cluster.switches.size();
+  for (std::size_t step = 0; step < switches; ++step) {
+    switches_.push_back({node_id(Role::kSwitch, (index_of(context.self) + step) % switches), now});
   }
   for (const NodeId leaf : two_leaves(context.cluster, context.self)) {
     leaves_.push_back({leaf, now});
@@ -64,29 +77,58 @@ void FastLink::on_welcome(const Frame& frame, Time now) {
   std::vector<Source>& sources = role_of(frame.sender()) == Role::kSwitch ? switches_ : leaves_;
   const auto source = std::ranges::find(sources, frame.sender(), &Source::node);
   context_->with<FastWelcome>(frame, [&](const FastWelcome& welcome) {
-    const Time asked{Duration(welcome.sent_ns)};
     // An answer that is this old may be a recording of the switch's earlier run.
-    if (source == sources.end() || welcome.run != run_ || asked > now || now - asked > timers::kFastLapse / 2) {
+    if (source == sources.end() || welcome.run != run_ || welcome.asked > now ||
+        welcome.asked < now - (timers::kFastLapse / 2) || !welcome.time.is_sane()) {
       return;
     }
-    source->heard = now;
-    if (welcome.epoch != source->clock.epoch()) {
-      std::swap(source->clock, source->earlier_clock);
+    const bool was_known = source->answers(now) && source->clock.epoch() == welcome.epoch;
+    if (was_known && welcome.asked - std::max(source->asked, paused_until_) > kMissedBeat) {
+      lossy_until_ = now + timers::kLossKept;
     }
-    source->clock.sample(asked, welcome, now);
-    if (welcome.epoch != Epoch{}) {
-      ++welcomes_;
-      nearest_ = std::min(nearest_, (now - asked) / 2);
+    source->heard = now;
+    source->asked = std::max(source->asked, welcome.asked);
+    if (welcome.epoch == Epoch{}) {
+      return;
+    }
+    const Reckoning held = clock_.reckoning(now);
+    const CommonTime before = common(now);
+    source->clock.sample(welcome, context_->host_clock(), now);
+    clock_.hear(raw(welcome.epoch), welcome.time.seen_through(source->clock.line(now)), now);
+    const Reckoning taken = clock_.reckoning(now);
+    note_step(before, std::max(held.line.span, taken.line.span), now);
+    if (!was_known || taken.rank() != held.rank() || puts_right(held.line, taken.line)) {
+      due_ = std::min(due_, now + timers::kNewsBeat);
     }
   });
 }
 
+void FastLink::note_step(const CommonTime& before, Duration span, Time now) {
+  const CommonTime after = common(now);
+  const Duration step = std::chrono::abs(after.offset - before.offset);
+  const Duration foretold = before.error + after.error + kMostClockError;
+  if (before.basis == ClockBasis::kNone || before.era != after.era) {
+    settled_at_ = now + kSettling;
+  } else if (now >= settled_at_ && step > foretold) {
+    step_ = step + (now < step_shared_at_ ? step_ : Duration{});
+    // A path that was misjudged is put right by an outage's end, and flags are owed two beats after that.
+    step_shared_at_ =
+        std::max(step_shared_at_, now + (step <= foretold + span ? timers::kFastBeat : timers::kFastSilence));
+  }
+}
+
 void FastLink::on_signal(const Signal& signal, Time now) {
-  due_ = (feeds_ & kPoolFeed) != 0 && !is_chosen(now) ? now : due_;
-  signalled_ = now;
   if ((feeds_ & kSignalFeed) != 0 && leaves_.size() == kWays && signal.totals != Counts{}) {
     starved_at_ = now + timers::kStarved;
   }
+}
+
+bool FastLink::greet_early(Time now) {
+  if (due_ >= now + timers::kFastDoze) {
+    return false;
+  }
+  poll(due_ = now);
+  return true;
 }
 
 Time FastLink::poll(Time now) {
@@ -97,49 +139,66 @@ Time FastLink::poll(Time now) {
   if (now < due_) {
     return std::min(due_, starved_at_);
   }
-  const auto greet = [&](const std::vector<Source>& sources, std::uint8_t feeds) {
+  paused_until_ = now - due_ > timers::kFastDoze && due_ != kLongAgo ? now : paused_until_;
+  const auto greet = [&](std::span<const Source> sources, std::uint8_t feeds) {
     for (const Source& source : sources) {
-      context_->send(source.node, FastHello{run_, now.time_since_epoch().count(), feeds});
+      FastHello hello{run_, now, feeds, context_->route_bytes};
+      if (source.answers(now) && source.clock.epoch() != Epoch{} &&
+          may_tell(clock_.reckoning(now), source.clock.line(now))) {
+        hello.epoch = source.clock.epoch();
+        hello.time = clock_.reckoning(now).seen_through(source.clock.line(now).reversed());
+      }
+      context_->send(source.node, hello);
     }
   };
   const bool has_leaves = leaves_.size() == kWays && now > direct_until_ &&
                           std::ranges::any_of(leaves_, [now](const Source& leaf) { return leaf.answers(now); });
-  // Rates are light without their repeats, so they always come straight from the switches too.
-  const std::uint8_t direct = has_leaves ? feeds_ & (kRateFeed | kPoolFeed) : feeds_;
-  greet(switches_, direct | (is_chosen(now) ? kIsMetering : kNoFeed));
-  greet(leaves_, feeds_ & ~kPoolFeed);
-  due_ = now + (is_chosen(now) ? timers::kMeterBeat : timers::kFastBeat);
+  const bool is_lossy = now < lossy_until_ || !hears_a_switch(now);
+  const std::uint8_t feeds = is_lossy || is_fabric(context_->self) ? feeds_ : feeds_ & ~kRepeatFeed;
+  // Rates are light without their repeats, so they come straight from the switches, and from the leaves only in need.
+  const std::uint8_t direct = has_leaves ? feeds & kRateFeed : feeds;
+  const std::span pair = std::span(switches_).first(std::min(switches_.size(), kWays));
+  const bool pair_answers =
+      std::ranges::all_of(pair, [now](const Source& own) { return now - own.heard <= kMissedBeat; });
+  is_sound_ = pair_answers && !is_lossy;
+  greet(pair_answers && (direct & kSignalFeed) == 0 ? pair : switches_, direct);
+  greet(leaves_, !is_sound_ || is_fabric(context_->self) ? feeds : feeds & kSignalFeed);
+  due_ = now + timers::kFastBeat;
+  context_->metrics.clock_error_us = static_cast<std::uint64_t>(common(now).error / std::chrono::microseconds(1));
+  context_->metrics.clock_by_hosts = common(now).basis == ClockBasis::kHosts ? 1 : 0;
   return std::min(due_, starved_at_);
 }
 
-Ways FastLink::ways(Time now, std::size_t turn) const {
-  Ways ways;
+Ways FastLink::ways(Time now) const {
+  Ways ways{.common = common(now)};
+  ways.common.error += now < step_shared_at_ ? step_ : Duration{};
   for (const bool answering : {true, false}) {
-    for (std::size_t step = 0; step < switches_.size() && ways.count < kWays; ++step) {
-      const Source& source = switches_[(index_of(context_->self) + turn + step) % switches_.size()];
-      if (source.answers(now) == answering) {
-        ways.switches.at(ways.count) = source.node;
-        ways.clocks.at(ways.count++) = source.clock;
+    for (const Source& source : switches_) {
+      if (source.answers(now) == answering && ways.count < kWays) {
+        ways.switches.at(ways.count++) = source.node;
       }
     }
   }
   return ways;
 }
 
-std::optional<Time> FastLink::place(const Anchors& anchors, Time now) const {
-  std::optional<Time> placed;
-  Duration least = Duration::max();
-  for (const Anchor& anchor : anchors) {
-    for (const Source& source : switches_) {
-      const ClockEstimate& clock = source.clock.epoch() == anchor.epoch ? source.clock : source.earlier_clock;
-      const Duration error = clock.error(now) + std::chrono::microseconds(anchor.error_us);
-      if (anchor.epoch != Epoch{} && clock.epoch() == anchor.epoch && error < least) {
-        least = error;
-        placed = std::min(clock.local(anchor), now);
-      }
+std::vector<NodeId> FastLink::alternate_switches(std::size_t side, Time now) const {
+  std::vector<NodeId> all;
+  for (const Source& source : switches_) {
+    if (source.answers(now) || !hears_a_switch(now)) {
+      all.push_back(source.node);
     }
   }
-  return placed;
+  std::ranges::sort(all);
+  std::vector<NodeId> chosen;
+  for (std::size_t index = side % 2; index < all.size(); index += 2) {
+    chosen.push_back(all[index]);
+  }
+  // Of an odd number, the last and the first are a pair too.
+  if (side % 2 == 1 && all.size() % 2 == 1) {
+    chosen.push_back(all.back());
+  }
+  return chosen;
 }
 
 bool FastLink::hears_a_switch(Time now) const {

@@ -1,28 +1,29 @@
 // A node's contact with the switches and leaves, for the fast lane.
 #pragma once
 
-#include <optional>
 #include <span>
 #include <vector>
 
-#include "protocol/fast/clock_estimate.hpp"
+#include "protocol/fast/peer_clock.hpp"
+#include "protocol/fast/signal.hpp"
+#include "protocol/fast/timers.hpp"
 #include "protocol/state/context.hpp"
 
 namespace tallycast {
 
-/// The switches that a node sends through. It is a plain value, which another thread may use.
+/// The switches that a replica sends its signals through, and its time.
 struct Ways {
   std::array<NodeId, kWays> switches{};
-  std::array<ClockEstimate, kWays> clocks{};
   std::size_t count = 0;
+  CommonTime common;
 
-  [[nodiscard]] Anchors anchors(Time at) const;
   /// Sends all the frames through each switch.
   void send(Network& network, std::span<const Buffer> frames) const;
 };
 
-/// A node greets every switch and its two leaves at one steady pace, and takes its feeds from two sources or more all
-/// the time, so no single failure has to be noticed. The switches stand in if both leaves fail.
+/// A node greets its two switches and its two leaves at one steady pace, and takes its feeds from two sources or more
+/// all the time, so no single failure has to be noticed. The other switches stand in for those that fail, and a node
+/// that takes signals straight from the switches greets them all.
 class FastLink {
  public:
   /// The context must outlive it.
@@ -33,38 +34,37 @@ class FastLink {
   /// For an admitted frame.
   void on_welcome(const Frame& frame, Time now);
   void on_signal(const Signal& signal, Time now);
+  /// For a node that is awake anyway: sends the Hellos if they are nearly due, and says whether it did.
+  bool greet_early(Time now);
   Time poll(Time now);
 
-  /// Two switches that answer, or failing that any. Each `turn` starts one switch further on.
-  [[nodiscard]] Ways ways(Time now, std::size_t turn = 0) const;
-  /// The anchors' moment on this node's clock. Empty if it knows the clock of neither.
-  [[nodiscard]] std::optional<Time> place(const Anchors& anchors, Time now) const;
+  /// Two switches that answer, or failing that any.
+  [[nodiscard]] Ways ways(Time now) const;
+  /// Every other switch of those that answer, or failing that of all. So each replica's pair has one for each `side`.
+  [[nodiscard]] std::vector<NodeId> alternate_switches(std::size_t side, Time now) const;
+  [[nodiscard]] CommonTime common(Time now) const { return clock_.common(now); }
   [[nodiscard]] bool hears_a_switch(Time now) const;
-  /// Whether the switches have chosen this replica to meter for the others.
-  [[nodiscard]] bool is_chosen(Time now) const {
-    return (feeds_ & kPoolFeed) != 0 && now - signalled_ <= timers::kFastSilence;
-  }
-  /// Even the quickest of several answers took long.
-  [[nodiscard]] bool is_far() const {
-    return welcomes_ > kWelcomesToJudge * switches_.size() && nearest_ > timers::kNear;
-  }
+  /// As of the last Hellos, both of its switches answer and nothing is lost. So it needs no spare copy of anything.
+  [[nodiscard]] bool is_sound() const { return is_sound_; }
 
  private:
-  static constexpr std::size_t kWelcomesToJudge = 5;
-
   struct Source {
     NodeId node{};
     Time heard;
-    ClockEstimate clock;
-    /// Of the switch's run before this one, which a deaf sender still names.
-    ClockEstimate earlier_clock;
+    /// When the last Hello that it answered left.
+    Time asked = kLongAgo;
+    PeerClock clock;
 
     [[nodiscard]] bool answers(Time now) const { return now - heard <= timers::kFastSilence; }
   };
 
+  /// The others may have the same step still to take, and their errors do not show it. So this node's signals do.
+  void note_step(const CommonTime& before, Duration span, Time now);
+
   Context* context_;
   std::uint64_t run_;
   std::uint8_t feeds_ = kNoFeed;
+  /// Its own pair comes first.
   std::vector<Source> switches_;
   /// The home leaf and one more, if the node has leaves.
   std::vector<Source> leaves_;
@@ -72,10 +72,15 @@ class FastLink {
   /// When signals that were flowing through the leaves count as stopped, and until when the switches are then asked.
   Time starved_at_ = kNever;
   Time direct_until_ = kLongAgo;
-  Time signalled_ = kLongAgo;
-  /// Of the switches: how many answers have come, and half the least round trip.
-  std::size_t welcomes_ = 0;
-  Duration nearest_ = Duration::max();
+  Time lossy_until_;
+  /// When its Hellos were last late, which is no loss.
+  Time paused_until_ = kLongAgo;
+  bool is_sound_ = false;
+  CommonClock clock_;
+  /// A step of the common time that no error foretold, and when every node will have taken it.
+  Duration step_{};
+  Time step_shared_at_ = kLongAgo;
+  Time settled_at_ = kNever;
 };
 
 }  // namespace tallycast

@@ -11,7 +11,7 @@ namespace {
 
 /// In each queue. It holds a part for every subject that a meter can track.
 constexpr std::size_t kMostParts = 4096;
-/// They fill one frame.
+/// They usually fill two frames.
 constexpr std::size_t kMostRepeated = 48;
 
 double size_of(const RatePeak& peak) { return share_of(peak.proven, peak.limit.rate); }
@@ -53,7 +53,6 @@ void RateSender::queue_rises(Rises& rises, Time now) {
 }
 
 void RateSender::repeat(Rises& rises, Time now) {
-  std::erase_if(rises.recent, [now](const auto& rise) { return rise.second < now; });
   if (rises.recent.empty()) {
     return;
   }
@@ -64,8 +63,18 @@ void RateSender::repeat(Rises& rises, Time now) {
   for (const auto& [peak, until] : rises.recent) {
     report.peaks.push_back(peak);
   }
-  const Part part{std::move(rates::encode(report, now).front()), now};
-  transmit({&part, 1}, Kind::kRatesAgain, now);
+  std::vector<Part> parts;
+  for (Buffer& bytes : rates::encode(report, now)) {
+    parts.push_back({std::move(bytes), now});
+  }
+  transmit(parts, Kind::kRatesAgain, 0, now);
+  transmit(parts, Kind::kRatesAgain, 1, now);
+  // The last repeat goes to all, for the sake of a replica that has lost nothing before.
+  const auto ends = [now](const auto& rise) { return rise.second < now + (timers::kRepeatInterval / 2); };
+  if (std::erase_if(rises.recent, ends) > 0) {
+    const std::size_t own = index_of(context_->self);
+    transmit(parts, own == 0 ? Kind::kRates : Kind::kRatesLater, own, now);
+  }
   repeat_due_ = now + timers::kRepeatInterval;
 }
 
@@ -75,7 +84,15 @@ Time RateSender::send_burst(Queue& queue, Time now) {
     for (; burst.size() < queue.burst && !queue.parts.empty(); queue.parts.pop_front()) {
       burst.push_back(std::move(queue.parts.front()));
     }
-    transmit(burst, Kind::kRates, now);
+    if (const std::optional<std::size_t> list_number = burst.front().list_number) {
+      transmit(burst, Kind::kRatesLater, *list_number, now);
+    } else {
+      // Any two of three aggregators wake a replica through both of its switches.
+      const std::size_t own = index_of(context_->self);
+      const bool wakes_twice = context_->cluster.aggregators.size() < 3 || own % 3 == 2;
+      transmit(burst, Kind::kRates, own, now);
+      transmit(burst, wakes_twice ? Kind::kRates : Kind::kRatesLater, own + 1, now);
+    }
     queue.next = now + queue.pause;
   }
   return queue.parts.empty() ? kNever : queue.next;
@@ -99,18 +116,19 @@ Time RateSender::poll(Time now) {
   return waits ? std::min(next, news_.next) : next;
 }
 
-void RateSender::transmit(std::span<const Part> parts, Kind kind, Time now) {
-  const std::optional<std::size_t> list_number = parts.front().list_number;
-  Ways ways = link_->ways(now, list_number ? *list_number : turn_++);
+void RateSender::transmit(std::span<const Part> parts, Kind kind, std::size_t side, Time now) {
   std::vector<Buffer> frames;
   for (const Part& part : parts) {
     Buffer& frame = frames.emplace_back();
     Context::begin(frame, {});
-    Writer{frame}(RatesFrame{ways.anchors(part.made), part.bytes});
+    Writer{frame}(RatesFrame{Moment::of(part.made, link_->common(now)), part.bytes});
     context_->finish(frame, kind);
   }
-  ways.count = list_number ? 1 : ways.count;
-  ways.send(context_->network, frames);
+  for (const NodeId through : link_->alternate_switches(side, now)) {
+    for (const Buffer& frame : frames) {
+      context_->network.send(through, frame);
+    }
+  }
 }
 
 }  // namespace tallycast

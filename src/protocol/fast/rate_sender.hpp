@@ -26,7 +26,7 @@ class RateSender {
   struct Part {
     Buffer bytes;
     Time made;
-    /// A list goes through one switch, and they take turns. Anything else goes through two.
+    /// Lists take the two sides in turn. Anything else goes through both.
     std::optional<std::size_t> list_number;
   };
   /// Parts that leave a few at a time, so that a storm stays within a socket's buffer.
@@ -49,7 +49,8 @@ class RateSender {
   void queue_rises(Rises& rises, Time now);
   void repeat(Rises& rises, Time now);
   Time send_burst(Queue& queue, Time now);
-  void transmit(std::span<const Part> parts, Kind kind, Time now);
+  /// See FastLink::alternate_switches.
+  void transmit(std::span<const Part> parts, Kind kind, std::size_t side, Time now);
 
   Context* context_;
   const FastLink* link_;
@@ -60,8 +61,6 @@ class RateSender {
   Queue lists_{.burst = 8, .pause = std::chrono::milliseconds(2)};
   Time repeat_due_ = kNever;
   std::size_t lists_made_ = 0;
-  /// Rises take the switches in turn too, for the sake of a replica that hears only one of many.
-  std::size_t turn_ = 0;
 };
 
 }  // namespace tallycast

@@ -3,27 +3,23 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/fast/view.hpp"
 #include "protocol/switch/relay.hpp"
 #include "protocol/sync/switch_link.hpp"
 
 namespace tallycast {
 namespace {
 
-/// The clock starts here, so that an anchor can name a moment from before the switch started.
-constexpr Duration kClockStart = std::chrono::hours(1);
-
 /// Where every replica meters, a batch is worth as much as one of updates.
 Duration rest_of(const Context& context) {
-  const bool all_meter =
-      context.cluster.aggregators.empty() && !pools_meters(context.cluster) && role_of(context.self) == Role::kSwitch;
+  const bool all_meter = context.cluster.aggregators.empty() && role_of(context.self) == Role::kSwitch;
   return all_meter ? batch_interval(context.cluster) : timers::kFastBatch;
 }
 
 }  // namespace
 
-void FastRelay::Audience::renew(NodeId port, Time now) {
-  if (now - std::exchange(renewed_.at(raw(port)), now) > timers::kFastLapse) {
+void FastRelay::Audience::renew(NodeId port, std::size_t trunk_bytes, Time now) {
+  const Port before = std::exchange(known_.at(raw(port)), {now, trunk_bytes});
+  if (now - before.renewed > timers::kFastLapse || before.trunk_bytes != trunk_bytes) {
     recount_due_ = now;
   }
 }
@@ -31,14 +27,17 @@ void FastRelay::Audience::renew(NodeId port, Time now) {
 const FastRelay::Ports& FastRelay::Audience::ports(Time now) {
   if (now >= recount_due_) {
     recount_due_ = kNever;
-    std::vector<NodeId> ports;
-    for (std::size_t node = 0; node < renewed_.size(); ++node) {
-      if (const Time lapses = renewed_[node] + timers::kFastLapse; now <= lapses) {
-        ports.push_back(static_cast<NodeId>(node));
+    std::map<std::size_t, std::vector<NodeId>> ports;
+    for (std::size_t node = 0; node < known_.size(); ++node) {
+      if (const Time lapses = known_[node].renewed + timers::kFastLapse; now <= lapses) {
+        ports[known_[node].trunk_bytes].push_back(static_cast<NodeId>(node));
         recount_due_ = std::min(recount_due_, lapses);
       }
     }
-    ports_ = ports.empty() ? nullptr : std::make_shared<const std::vector<NodeId>>(std::move(ports));
+    ports_.clear();
+    for (auto& [trunk_bytes, nodes] : ports) {
+      ports_[trunk_bytes] = std::make_shared<const std::vector<NodeId>>(std::move(nodes));
+    }
   }
   return ports_;
 }
@@ -46,7 +45,7 @@ const FastRelay::Ports& FastRelay::Audience::ports(Time now) {
 FastRelay::FastRelay(Context& context, Time now)
     : context_(&context),
       epoch_(role_of(context.self) == Role::kLeaf ? Epoch{} : Epoch{std::max<std::uint64_t>(context.random(), 1)}),
-      origin_(now - kClockStart),
+      clock_(context.random(), now),
       rest_(rest_of(context)) {
   if (role_of(context.self) == Role::kLeaf) {
     upstream_.emplace(context, now);
@@ -54,6 +53,10 @@ FastRelay::FastRelay(Context& context, Time now)
 }
 
 void FastRelay::receive(NodeId from, Bytes datagram, Time now) {
+  split_trunk(datagram, [&](Bytes frame) { receive_frame(from, frame, now); });
+}
+
+void FastRelay::receive_frame(NodeId from, Bytes datagram, Time now) {
   if (const std::optional<Frame> frame = Frame::open(datagram);
       frame && is_relayed(frame->kind()) && frame->layout() == context_->layout.tag()) {
     enqueue(from, *frame, now);
@@ -70,8 +73,7 @@ void FastRelay::receive(NodeId from, Bytes datagram, Time now) {
 /// The data plane has no key, so it checks only the source.
 void FastRelay::enqueue(NodeId from, const Frame& frame, Time now) {
   const Kind kind = frame.kind();
-  if (upstream_ ? !is_fabric(from)
-                : frame.sender() != from || !may_make_relayed(role_of(from), kind, context_->cluster)) {
+  if (upstream_ ? !is_fabric(from) : frame.sender() != from || !may_make_relayed(role_of(from), kind)) {
     ++context_->metrics.dropped_foreign;
     return;
   }
@@ -81,36 +83,45 @@ void FastRelay::enqueue(NodeId from, const Frame& frame, Time now) {
     }
     passed_.add(frame);
   }
-  if (role_of(from) == Role::kReplica) {
-    pool_.on_signal(from, now);
-  }
-  Batch& rates = kind == Kind::kRates ? rates_ : repeats_;
-  Batch& batch = kind == Kind::kSignal ? signals_ : rates;
+  Batch& batch = batch_of(kind);
   if (batch.frames.size() > kMostBatchBytes) {
     ++context_->metrics.dropped_egress;
     return;
   }
   Writer(batch.frames).append(frame.bytes());
-  // The repeats of all aggregators then cost one send for each port.
-  batch.due = std::min(batch.due, kind == Kind::kRatesAgain && !upstream_ ? now + timers::kRepeatInterval : now);
+  batch.due = std::min(batch.due, upstream_ ? now : now + batch.wait);
 }
 
 void FastRelay::on_hello(NodeId from, const FastHello& hello, Time now) {
-  if ((hello.feeds & kSignalFeed) != 0) {
-    for_signals_.renew(from, now);
+  for (const auto& [feed, audience] :
+       {std::pair(kSignalFeed, &for_signals_), {kRateFeed, &for_rates_}, {kRepeatFeed, &for_repeats_}}) {
+    if ((hello.feeds & feed) != 0) {
+      audience->renew(from, trunk_size(*context_, from, hello.route_bytes), now);
+    }
   }
-  if ((hello.feeds & kRateFeed) != 0) {
-    for_rates_.renew(from, now);
+  const Reckoning before = clock_.reckoning(now);
+  if (!upstream_ && hello.epoch == epoch_) {
+    clock_.hear(hello.run, hello.time, now);
+    clock_.keep_if_unkept(now);
   }
-  if ((hello.feeds & kRepeatFeed) != 0) {
-    for_repeats_.renew(from, now);
+  welcome(from, greetings_.at(raw(from)) = {hello.run, hello.asked, now, context_->waited}, now);
+  // Nodes of two eras cannot read each other's signals, so this news waits for nobody's next Hello.
+  const bool is_news = before.term > 0 && clock_.reckoning(now).era != before.era;
+  for (std::size_t node = 0; is_news && node < greetings_.size(); ++node) {
+    if (node != raw(from) && now - greetings_[node].read <= timers::kFastSilence) {
+      welcome(static_cast<NodeId>(node), greetings_[node], now);
+    }
   }
-  pool_.on_hello(from, hello.feeds, now);
-  const auto time_us = static_cast<std::uint64_t>((now - origin_) / std::chrono::microseconds(1));
-  context_->send(from, FastWelcome{hello.run, hello.sent_ns, epoch_, time_us});
 }
 
-Time FastRelay::send(Batch& batch, std::initializer_list<Ports> audiences, TrafficClass traffic_class, Time now) {
+void FastRelay::welcome(NodeId to, const Greeting& greeting, Time now) {
+  // The node's clock may run slower, and the round trip must not seem quicker to it than it was.
+  const auto since = std::chrono::duration_cast<Duration>((now - greeting.read) * (1 - kMostDrift));
+  context_->send(to, FastWelcome{greeting.run, greeting.asked, epoch_, clock_.reckoning(now), context_->host_clock(),
+                                 greeting.waited + since});
+}
+
+Time FastRelay::send(Batch& batch, const Ports& ports, TrafficClass traffic_class, Time now) {
   if (now < batch.due) {
     return batch.due;
   }
@@ -119,12 +130,10 @@ Time FastRelay::send(Batch& batch, std::initializer_list<Ports> audiences, Traff
     rest = rest.subspan(frame->bytes().size());
   }
   std::ranges::stable_sort(leaving_, std::greater<>(), &Bytes::size);
-  for (const Ports& ports : audiences) {
-    if (ports) {
-      Fanout fanout{ports, make_trains(leaving_, train_cost(true, ports->size())), traffic_class};
-      context_->metrics.trains_sent += fanout.trains.size() * ports->size();
-      context_->network.multicast(std::move(fanout));
-    }
+  for (const auto& [trunk_bytes, nodes] : ports) {
+    Fanout fanout{nodes, make_trunks(leaving_, train_cost(true, nodes->size()), trunk_bytes), traffic_class};
+    context_->metrics.trains_sent += fanout.trains.size() * nodes->size();
+    context_->network.multicast(std::move(fanout));
   }
   leaving_.clear();
   batch.frames.clear();
@@ -132,12 +141,14 @@ Time FastRelay::send(Batch& batch, std::initializer_list<Ports> audiences, Traff
 }
 
 Time FastRelay::poll(Time now) {
-  Time next = std::min({send(rates_, {for_rates_.ports(now)}, TrafficClass::kPrompt, now),
-                        send(signals_, {pool_.ports(now), for_signals_.ports(now)}, TrafficClass::kUpdates, now),
-                        send(repeats_, {for_repeats_.ports(now)}, TrafficClass::kBulk, now)});
+  Time next = std::min({send(batch_of(Kind::kRates), for_rates_.ports(now), TrafficClass::kPrompt, now),
+                        send(batch_of(Kind::kSignal), for_signals_.ports(now), TrafficClass::kUpdates, now),
+                        send(batch_of(Kind::kRatesLater), for_rates_.ports(now), TrafficClass::kBulk, now),
+                        send(batch_of(Kind::kRatesAgain), for_repeats_.ports(now), TrafficClass::kBulk, now)});
   if (upstream_) {
-    upstream_->want((for_signals_.ports(now) ? kSignalFeed : kNoFeed) |
-                    (for_rates_.ports(now) ? kRateFeed | kRepeatFeed : kNoFeed));
+    upstream_->want((for_signals_.ports(now).empty() ? kNoFeed : kSignalFeed) |
+                    (for_rates_.ports(now).empty() ? kNoFeed : kRateFeed) |
+                    (for_repeats_.ports(now).empty() ? kNoFeed : kRepeatFeed));
     next = std::min(next, upstream_->poll(now));
   }
   return next;

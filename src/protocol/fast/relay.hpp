@@ -2,12 +2,12 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
 
 #include "protocol/fast/link.hpp"
-#include "protocol/fast/meter_pool.hpp"
 #include "protocol/fast/recent_tags.hpp"
 
 namespace tallycast {
@@ -25,47 +25,64 @@ class FastRelay final : public Machine {
   [[nodiscard]] NodeStatus status(Time now) const override { return context_->status(now); }
 
  private:
-  using Ports = std::shared_ptr<const std::vector<NodeId>>;
+  /// By the size of their trunks.
+  using Ports = std::map<std::size_t, std::shared_ptr<const std::vector<NodeId>>, std::greater<>>;
 
   /// The subscribers of one feed.
   class Audience {
    public:
-    void renew(NodeId port, Time now);
-    /// Null if there are none.
+    void renew(NodeId port, std::size_t trunk_bytes, Time now);
     const Ports& ports(Time now);
 
    private:
+    struct Port {
+      Time renewed = kLongAgo;
+      std::size_t trunk_bytes = 0;
+    };
+
     /// By node id.
-    std::vector<Time> renewed_{kNodeIds, kLongAgo};
+    std::vector<Port> known_{kNodeIds};
     Ports ports_;
     Time recount_due_ = kNever;
   };
   /// Frames of one kind that wait to leave, end to end.
   struct Batch {
+    Duration wait{};
     Buffer frames;
     Time due = kNever;
   };
+  /// A node's latest Hello.
+  struct Greeting {
+    std::uint64_t run = 0;
+    Time asked;
+    Time read = kLongAgo;
+    /// In the socket, before it was read.
+    Duration waited{};
+  };
 
+  Batch& batch_of(Kind kind) { return batches_.at(raw(kind) - raw(Kind::kSignal)); }
+  void receive_frame(NodeId from, Bytes datagram, Time now);
   void enqueue(NodeId from, const Frame& frame, Time now);
   void on_hello(NodeId from, const FastHello& hello, Time now);
-  /// Empties a batch that is due, to each set of ports that is not null.
-  Time send(Batch& batch, std::initializer_list<Ports> audiences, TrafficClass traffic_class, Time now);
+  void welcome(NodeId to, const Greeting& greeting, Time now);
+  /// Empties a batch that is due.
+  Time send(Batch& batch, const Ports& ports, TrafficClass traffic_class, Time now);
 
   Context* context_;
   Epoch epoch_;
-  /// When its clock showed zero.
-  Time origin_;
+  CommonClock clock_;
+  /// By node id.
+  std::vector<Greeting> greetings_{kNodeIds};
   Duration rest_;
   /// At a leaf.
   std::optional<FastLink> upstream_;
   RecentTags passed_;
   Audience for_signals_;
-  MeterPool pool_;
   Audience for_rates_;
   Audience for_repeats_;
-  Batch signals_;
-  Batch rates_;
-  Batch repeats_;
+  /// By kind, since a whole train goes to the socket of its first frame. The copies of all aggregators that are not
+  /// the first cost one send for each port.
+  std::array<Batch, 4> batches_{{{}, {}, {timers::kRepeatInterval}, {timers::kRepeatInterval / 3}}};
   std::vector<Bytes> leaving_;
 };
 

@@ -1,9 +1,7 @@
 // What the fast lane knows of a RateMeter.
 #pragma once
 
-#include <optional>
-
-#include "protocol/fast/messages.hpp"
+#include "protocol/fast/signal.hpp"
 #include "tallycast/rates.hpp"
 
 namespace tallycast {
@@ -11,11 +9,10 @@ namespace tallycast {
 /// How a signal reached this node.
 struct SignalArrival {
   std::uint16_t publisher = 0;
-  /// The end of its tick by its anchors, on this node's clock. Empty if this node knows neither of their clocks.
-  std::optional<Time> anchored;
   /// Signals come faster than this node gets through them.
   bool backlogged = false;
   Time now;
+  CommonTime common;
 };
 
 class SignalSink {

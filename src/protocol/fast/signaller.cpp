@@ -1,18 +1,24 @@
 #include "protocol/fast/signaller.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
+#include "protocol/state/invariant.hpp"
 #include "protocol/wire/datagram_size.hpp"
 #include "tallycast/rates.hpp"
 
 namespace tallycast {
 namespace {
 
+using Amount = TickCounts::Amount;
+
 /// A flood that is spread evenly gives each ingress at least its even share of the limit. Entries above the first part
 /// of a share are worth any further frame, and those above the second part a second frame.
 constexpr float kHeavyPart = 0.5F;
-constexpr float kSecondFramePart = 0.125F;
+constexpr float kSecondFramePart = 0.1F;
 /// Entries above this part fill the frames that leave anyway. It is under the bound on the sum of the cuts, to make up
 /// for the large ingresses, whose frames are full before they get there.
 constexpr float kWantedPart = 0.85F * static_cast<float>(kMostShortfall);
@@ -20,135 +26,204 @@ constexpr float kWantedPart = 0.85F * static_cast<float>(kMostShortfall);
 constexpr std::size_t kSurveyEntries = 8192;
 constexpr std::size_t kFewestEntries = 16;
 /// All replicas together send at most about this many frames in a tick.
-constexpr std::size_t kClusterFrames = 6000;
-constexpr std::size_t kUsualEntryBytes = 5;
-/// A head has up to this many entries, each at least this part of the whole limit. Smaller ones are of floods that come
+constexpr std::size_t kClusterFrames = 20'000;
+/// The frames after these are not in order of size.
+constexpr std::size_t kOrderedFrames = 2;
+/// A head has up to this many records, each at least this part of the whole limit. Smaller ones are of floods that come
 /// through so many ingresses that a lost tick costs next to nothing.
-constexpr std::size_t kHeadEntries = 8;
-constexpr float kHeadPart = 0.01F;
-constexpr std::size_t kMostHeadBytes = 160;
-constexpr std::size_t kHeadOverhead = 25;
+constexpr std::size_t kHeadRecords = 8;
+constexpr float kHeadPart = 0.02F;
+/// A record has one set of shares for both counters. If theirs differ by more than this, each bin gets a record.
+constexpr float kMostShareError = 1.0F / 32;
 
 std::uint64_t in_us(Duration duration) { return static_cast<std::uint64_t>(duration / std::chrono::microseconds(1)); }
 
+float in_seconds(Duration duration) { return std::chrono::duration<float>(duration).count(); }
+
+std::uint32_t in_parts(float share) { return static_cast<std::uint32_t>((share * DatedCounts::kParts) + 0.499F); }
+
+std::size_t size_of(const TickHead& head) {
+  std::size_t size = TickHead::kFixedBytes;
+  for (const Slice& slice : head.slices) {
+    size += Slice::kFixedBytes + slice.records.size();
+  }
+  return size;
+}
+
+std::size_t room_for_slices(const Tuning& tuning) {
+  static const std::size_t fixed = serialize(Signal{}).size();
+  return max_body(tuning) - fixed;
+}
+
 }  // namespace
 
-Signaller::Signaller(Context& context, Host host, Time now)
-    : context_(&context),
-      host_(std::move(host)),
-      run_(static_cast<std::uint32_t>(context.random()) | 1U),
-      span_begin_(now) {
+Signaller::Signaller(Context& context, Time now)
+    : context_(&context), run_(static_cast<std::uint32_t>(context.random()) | 1U), span_begin_(now) {
   for (const VariableSpec& variable : context.cluster.variables) {
     variables_.push_back({TickCounts(variable.keys)});
   }
-  begin_tick(now + context.cluster.tuning.tick);
 }
 
-void Signaller::add(std::uint32_t variable, std::span<const Entry> entries) {
-  TickCounts& counts = variables_[variable].counts;
-  // One entry is enough to tell the meters that they have missed traffic.
-  counts.add(too_long_ ? entries.first(counts.empty() && !entries.empty() ? 1 : 0) : entries, share_);
-}
-
-void Signaller::set_limits(std::uint32_t variable, KeyLimits limits) {
+void Signaller::add(std::uint32_t variable, std::span<const Entry> entries, Period passed, Lanes lanes) {
   Variable& own = variables_[variable];
-  if (limits.sums().digest() != own.counts.limits().sums().digest()) {
-    own.heads.clear();
+  if (own.has_next_limits && own.counts.empty()) {
+    own.has_next_limits = false;
+    std::swap(own.limits, own.next_limits);
+    if (own.limits.sums().digest() != own.next_limits.sums().digest()) {
+      own.heads = {};
+    }
   }
-  own.counts.set_limits(std::move(limits));
+  own.counts.add(entries, passed, lanes, own.limits.sums());
+}
+
+void Signaller::swap_limits(std::uint32_t variable, KeyLimits& limits) {
+  std::swap(variables_[variable].next_limits, limits);
+  variables_[variable].has_next_limits = true;
 }
 
 void Signaller::note_sampled(std::uint32_t variable, std::uint32_t packets) {
   variables_[variable].sampling = std::max(variables_[variable].sampling, packets);
 }
 
-void Signaller::begin_tick(Time now) {
-  share_ =
-      std::chrono::duration<float>(now - span_begin_).count() / static_cast<float>(context_->cluster.replicas.size());
-  too_long_ = now - span_begin_ > timers::kTooLong;
+void Signaller::note_spread(std::uint32_t variable, Duration length) {
+  variables_[variable].spread = std::max(variables_[variable].spread, length);
 }
 
-void Signaller::end_tick(Time end, Time now) {
-  too_long_ = false;
-  const Time begin = std::exchange(span_begin_, now);
-  std::size_t busy = 0;
-  for (Variable& variable : variables_) {
-    while (!variable.heads.empty() && variable.heads.front().tick.number + kTicksRepeated <= ticks_) {
-      variable.heads.pop_front();
+bool Signaller::is_repeated(const Head& head, std::uint64_t tick) {
+  return !head.records.empty() && head.head.tick.number + kTicksRepeated >= tick;
+}
+
+bool Signaller::is_busy(const Variable& variable, std::uint64_t tick) {
+  return !variable.counts.empty() ||
+         std::ranges::any_of(variable.heads, [tick](const Head& head) { return is_repeated(head, tick); });
+}
+
+void Signaller::end_tick(const Ways& ways, Time now) {
+  const Duration length = context_->cluster.tuning.tick;
+  const std::uint64_t span_us = in_us(now - std::exchange(span_begin_, now));
+  const TickDater::Date date = dater_.date(ways.common, now);
+  // The bins of its heads mean nothing on another time base.
+  if (date.clock.end.era != signal_.clock.end.era || signal_.clock.basis == ClockBasis::kNone) {
+    std::ranges::for_each(variables_, [](Variable& variable) { variable.heads = {}; });
+  }
+  auto busy = static_cast<std::size_t>(
+      std::ranges::count_if(variables_, [this](const Variable& one) { return is_busy(one, ticks_ + 1); }));
+  frame_count_ = 0;
+  if (busy > 0 || now + (length / 2) >= sent_ + timers::kFastBeat) {
+    sent_ = now;
+    newest_bin_ = date.newest_bin;
+    share_ = in_seconds(length) / static_cast<float>(context_->cluster.replicas.size());
+    signal_.run = run_;
+    signal_.tick = {++ticks_, static_cast<std::uint32_t>(std::clamp<std::uint64_t>(span_us, 1, UINT32_MAX))};
+    signal_.clock = date.clock;
+    signal_.variables = static_cast<std::uint8_t>(std::min(busy, kMostSignalFrames));
+    if (busy == 0) {
+      signal_ = {.run = run_, .tick = signal_.tick, .clock = date.clock};
+      append();
     }
-    busy += variable.counts.empty() && variable.heads.empty() ? 0 : 1;
   }
-  if (busy == 0 && now + context_->cluster.tuning.tick / 2 < sent_ + timers::kFastBeat) {
-    return;
-  }
-  sent_ = now;
-  const Ways ways = host_.ways();
-  const std::uint64_t end_us = in_us(end.time_since_epoch());
-  const std::uint64_t span_us = std::clamp<std::uint64_t>(end_us - in_us(begin.time_since_epoch()), 1, UINT32_MAX);
-  Signal signal{
-      .run = run_, .tick = {++ticks_, end_us, static_cast<std::uint32_t>(span_us)}, .anchors = ways.anchors(end)};
-  frames_.clear();
-  if (busy == 0) {
-    append(signal);
-  }
+  crowded_at_ = busy > kMostSignalFrames ? now : crowded_at_;
   const std::size_t most_frames = std::min(kClusterFrames / context_->cluster.replicas.size(), kMostSignalFrames);
-  for (Variable& variable : variables_) {
-    if (!variable.counts.empty() || !variable.heads.empty()) {
-      // Each variable that is still to come is left a frame.
-      encode(variable, signal, std::max(most_frames, frames_.size() + busy) - frames_.size() - (busy - 1));
-      variable.counts.clear();
+  for (std::uint32_t index = 0; index < variables_.size(); ++index) {
+    Variable& variable = variables_[index];
+    if (busy > 0 && is_busy(variable, ticks_)) {
+      const std::span<const Entry> entries = variable.counts.finish(date.grid);
+      if (frame_count_ < kMostSignalFrames) {
+        signal_.variable = index;
+        // Each variable that is still to come is left a frame.
+        encode(variable, entries, std::max(most_frames, frame_count_ + busy) - frame_count_ - (busy - 1));
+      }
       --busy;
     }
+    variable.ended = variable.counts.take();
     variable.sampling = 1;
-    ++signal.variable;
+    variable.spread = {};
   }
-  ways.send(context_->network, std::span(frames_).first(std::min(frames_.size(), kMostSignalFrames)));
-  host_.flush();
+  // With no common time, no meter could place it.
+  ways.send(context_->network, std::span(frames_).first(ways.common.basis == ClockBasis::kNone ? 0 : frame_count_));
 }
 
-void Signaller::encode(Variable& variable, Signal signal, std::size_t most_frames) {
-  const KeyLimits& limits = variable.counts.limits();
-  const std::span<const Entry> entries = variable.counts.finish(share_);
-  const float seconds = static_cast<float>(signal.tick.span_us) * 1e-6F;
-  const std::size_t room = max_body(context_->cluster.tuning) - Signal::kFixedBytes;
-  const float unwanted = choose(entries, limits);
-  std::span<Ranked> ranked(ranked_);
-  signal.tick.sampling = variable.sampling;
-  signal.tick.frame = static_cast<std::uint8_t>(frames_.size());
-  signal.sums_digest = limits.sums().digest();
-  signal.totals = variable.counts.totals();
-
-  const auto is_large = [seconds](const Ranked& one) { return one.weight > kHeadPart * seconds; };
-  if (const auto large = static_cast<std::size_t>(std::ranges::count_if(ranked, is_large)); large > 0) {
-    variable.heads.push_back({signal.tick});
-    encode_largest(entries, ranked, std::min(large, kHeadEntries), kMostHeadBytes, variable.heads.back().block);
+void Signaller::encode(Variable& variable, std::span<const Entry> entries, std::size_t most_frames) {
+  const KeyLimits& limits = variable.limits;
+  const float seconds = in_seconds(context_->cluster.tuning.tick);
+  const float unwanted = choose(entries, limits, most_frames);
+  std::size_t slices = 1;
+  records_.clear();
+  for (const Ranked& one : ranked_) {
+    const std::span<const Amount> bins = variable.counts.split(one.position);
+    slices = std::max(slices, bins.size() / kBinsInSlice);
+    for (std::uint32_t slice = 0; slice < bins.size() / kBinsInSlice; ++slice) {
+      add_records(entries[one.position].key, slice, bins.subspan(slice * kBinsInSlice, kBinsInSlice), limits);
+    }
   }
+  std::span<Record> rest(records_);
+  signal_.rank = 0;
+  signal_.tick.sampling = variable.sampling;
+  signal_.tick.frame = static_cast<std::uint8_t>(frame_count_);
+  signal_.spread_us = static_cast<std::uint32_t>(std::min<std::uint64_t>(in_us(variable.spread), UINT32_MAX));
+  signal_.sums_digest = limits.sums().digest();
+  signal_.totals = {};
+  for (const Entry& entry : variable.counts.of_keys()) {
+    signal_.totals += entry.counts;
+  }
+
+  Head& own = variable.heads.at(ticks_ % variable.heads.size());
+  const auto is_large = [seconds](const Record& one) { return one.weight > kHeadPart * seconds; };
+  const std::size_t large = rest.size() - std::ranges::partition(rest, is_large).size();
+  own.head.tick = signal_.tick;
+  put_largest_first(rest.first(large), std::min(large, kHeadRecords));
+  lay_out(rest, std::min(large, kHeadRecords), own.records, own.head.slices);
   std::size_t taken = 0;
-  for (const Head& head : variable.heads) {
-    signal.heads.push_back({head.tick, head.block});
-    taken += kHeadOverhead + head.block.size();
+  std::size_t heads = 0;
+  for (std::size_t later = 1; later <= variable.heads.size(); ++later) {
+    if (const Head& head = variable.heads.at((ticks_ + later) % variable.heads.size()); is_repeated(head, ticks_)) {
+      signal_.heads.resize(std::max(signal_.heads.size(), heads + 1));
+      signal_.heads[heads++] = head.head;
+      taken += size_of(head.head);
+    }
   }
-  for (bool goes_on = true; goes_on; ++signal.rank, ++signal.tick.frame) {
-    encode_largest(entries, ranked, SIZE_MAX, room - std::exchange(taken, 0), block_);
-    const float next = ranked.empty() ? unwanted : ranked.front().weight;
-    const float cut = (next + variable.counts.lacking()) / seconds;
-    const Rate cut_rate = limits.general() * cut;
-    signal.cut_share = Single::of(cut);
-    signal.cut_bits = Single::of(cut_rate.bits_per_s);
-    signal.cut_packets = Single::of(cut_rate.packets_per_s);
-    signal.block = block_;
-    append(signal);
-    signal.heads.clear();
-    signal.totals = {};
-    goes_on = !ranked.empty() && next > (signal.rank == 0 ? kSecondFramePart : kHeavyPart) * share_ &&
-              signal.rank + 1U < most_frames;
+  signal_.heads.resize(heads);
+
+  std::size_t sure_to_go = 0;
+  float next = 0;
+  for (bool goes_on = true; goes_on; ++signal_.rank, ++signal_.tick.frame) {
+    const std::size_t room = room_for_slices(context_->cluster.tuning) - std::exchange(taken, 0);
+    // Each slice has a header, and at least one record.
+    const std::size_t count = std::max((room - std::min(room, slices * Slice::kFixedBytes)) / DatedCounts::kBytes,
+                                       room / (Slice::kFixedBytes + DatedCounts::kBytes));
+    if (signal_.rank == kOrderedFrames) {
+      const auto heavy =
+          std::ranges::count_if(rest, [this](const Record& one) { return one.weight > kHeavyPart * share_; });
+      sure_to_go = std::min(static_cast<std::size_t>(heavy), (most_frames - kOrderedFrames) * count);
+      put_largest_first(rest, sure_to_go);
+    }
+    // Records that all leave need no order, and until the last of them the cut stays as it was.
+    const bool is_ordered = sure_to_go <= count;
+    sure_to_go -= std::min(sure_to_go, count);
+    if (is_ordered) {
+      put_largest_first(rest, std::min(count, rest.size()));
+    }
+    lay_out(rest, std::min(count, rest.size()), laid_out_, signal_.slices);
+    next = is_ordered ? std::max(unwanted, rest.empty() ? 0 : rest.front().weight) : next;
+    const Rate cut_rate = limits.general() * (next / seconds);
+    signal_.cut_share = Single::of(next / seconds);
+    signal_.cut_bits = Single::of(cut_rate.bits_per_s);
+    signal_.cut_packets = Single::of(cut_rate.packets_per_s);
+    append();
+    goes_on = !rest.empty() && rest.front().weight > (signal_.rank == 0 ? kSecondFramePart : kHeavyPart) * share_ &&
+              signal_.rank + 1U < most_frames;
+    if (goes_on) {
+      signal_.heads.clear();
+      signal_.totals = {};
+    }
   }
 }
 
-float Signaller::choose(std::span<const Entry> entries, const KeyLimits& limits) {
+float Signaller::choose(std::span<const Entry> entries, const KeyLimits& limits, std::size_t most_frames) {
   ranked_.resize(entries.size());
   const float level = kWantedPart * share_;
   std::size_t wanted = 0;
+  std::size_t heavy = 0;
   std::size_t others = entries.size();
   float unwanted = 0;
   // With no branches: the wanted ones fill it from the front, and the others from the back.
@@ -158,45 +233,94 @@ float Signaller::choose(std::span<const Entry> entries, const KeyLimits& limits)
     ranked_[wanted] = ranked_[others - 1] = {weight, position};
     unwanted = std::max(unwanted, weight * static_cast<float>(1 - is_wanted));
     wanted += is_wanted;
+    heavy += weight > kHeavyPart * share_ ? 1 : 0;
     others -= 1 - is_wanted;
   }
+  const std::size_t in_frame = room_for_slices(context_->cluster.tuning) / DatedCounts::kBytes;
   const std::size_t fewest = std::max(kSurveyEntries / context_->cluster.replicas.size(), kFewestEntries);
-  if (wanted < std::min(fewest, entries.size())) {
-    const auto end = ranked_.begin() + static_cast<std::ptrdiff_t>(std::min(fewest, entries.size()));
-    std::ranges::nth_element(ranked_.begin() + static_cast<std::ptrdiff_t>(wanted), end, ranked_.end(),
+  const std::size_t most = kHeadRecords + std::min(heavy + (2 * in_frame), most_frames * in_frame);
+  const std::size_t count = std::min({std::max(wanted, fewest), most, entries.size()});
+  if (count != wanted) {
+    const auto at = [this](std::size_t position) { return ranked_.begin() + static_cast<std::ptrdiff_t>(position); };
+    std::ranges::nth_element(at(count < wanted ? 0 : wanted), at(count), count < wanted ? at(wanted) : ranked_.end(),
                              std::greater<>(), &Ranked::weight);
-    unwanted = end == ranked_.end() ? 0 : end->weight;
-    wanted = static_cast<std::size_t>(end - ranked_.begin());
+    unwanted = count == entries.size() ? 0 : ranked_[count].weight;
   }
-  ranked_.resize(wanted);
+  ranked_.resize(count);
   return unwanted;
 }
 
-void Signaller::encode_largest(std::span<const Entry> entries, std::span<Ranked>& ranked, std::size_t most,
-                               std::size_t room, Buffer& block) {
-  std::span<Ranked> candidates = ranked;
-  for (std::size_t count = std::min({ranked.size(), most, room / kUsualEntryBytes});;) {
-    std::ranges::nth_element(candidates, candidates.begin() + static_cast<std::ptrdiff_t>(count), std::greater<>(),
-                             &Ranked::weight);
-    candidates = candidates.first(count);
-    by_key_.resize(count);
-    std::ranges::transform(candidates, by_key_.begin(), [&](Ranked one) { return entries[one.position]; });
-    block.clear();
-    const std::size_t fitted = encode_block(sorter_.sort(by_key_), room, block);
-    if (fitted == count) {
-      ranked = ranked.subspan(count);
-      return;
+void Signaller::add_records(Key key, std::uint32_t slice, std::span<const Amount> bins, const KeyLimits& limits) {
+  const Amount first = bins[2];
+  const Amount first_two{first.bytes + bins[1].bytes, first.packets + bins[1].packets};
+  const Amount all{first_two.bytes + bins[0].bytes, first_two.packets + bins[0].packets};
+  const KeyLimits::Scale& scale = limits.scale_of(key);
+  const float of_bytes = all.bytes * scale.per_byte;
+  const float of_packets = all.packets * scale.per_packet;
+  const float weight = std::max(of_bytes, of_packets);
+  if (weight <= 0) {
+    return;
+  }
+  const auto is_uneven = [&all](const Amount& part) {
+    return std::abs((part.bytes * all.packets) - (part.packets * all.bytes)) >
+           kMostShareError * all.bytes * all.packets;
+  };
+  if (std::min(of_bytes, of_packets) > std::min(kWantedPart * share_, weight / 2) &&
+      (is_uneven(first) || is_uneven(first_two))) {
+    for (std::uint32_t back = 0; back < kBinsInSlice; ++back) {
+      if (const Amount& bin = bins[back]; bin.bytes + bin.packets > 0) {
+        const DatedCounts whole(key, bin.bytes, bin.packets, back == 2 ? DatedCounts::kParts : 0,
+                                back >= 1 ? DatedCounts::kParts : 0);
+        records_.push_back({weight, slice, whole.word()});
+      }
     }
-    count = std::max<std::size_t>(fitted - (fitted / 32), 1);
+    return;
+  }
+  const float Amount::* const counter = of_bytes >= of_packets ? &Amount::bytes : &Amount::packets;
+  const DatedCounts record(key, all.bytes, all.packets, in_parts(first.*counter / all.*counter),
+                           in_parts(first_two.*counter / all.*counter));
+  records_.push_back({weight, slice, record.word()});
+}
+
+void Signaller::put_largest_first(std::span<Record> records, std::size_t count) {
+  if (count > 0) {
+    std::ranges::nth_element(records, records.begin() + static_cast<std::ptrdiff_t>(count), std::greater<>(),
+                             &Record::weight);
   }
 }
 
-void Signaller::append(const Signal& signal) {
-  Buffer& frame = frames_.emplace_back();
-  frame.reserve(kMaxDatagram);
+void Signaller::lay_out(std::span<Record>& rest, std::size_t count, Buffer& records, std::vector<Slice>& slices) const {
+  const std::span<Record> taken = rest.first(count);
+  rest = rest.subspan(count);
+  if (!std::ranges::is_sorted(taken, {}, &Record::slice)) {
+    std::ranges::sort(taken, {}, &Record::slice);
+  }
+  records.resize(count * DatedCounts::kBytes);
+  slices.clear();
+  for (std::size_t begin = 0, end = 0; begin < count; begin = end) {
+    for (; end < count && taken[end].slice == taken[begin].slice; ++end) {
+      store<DatedCounts::kBytes>(&records[end * DatedCounts::kBytes], taken[end].word);
+    }
+    slices.push_back({newest_bin_ + 1 - ((taken[begin].slice + 1) * kBinsInSlice),
+                      Bytes(records).subspan(begin * DatedCounts::kBytes, (end - begin) * DatedCounts::kBytes)});
+  }
+}
+
+void Signaller::append() {
+  Buffer& frame = frames_.at(frame_count_++);
   Context::begin(frame, {});
-  Writer{frame}(signal);
+  Writer{frame}(signal_);
   context_->finish(frame, Signal::kKind);
+  TALLYCAST_ASSERT(frame.size() <= context_->cluster.tuning.datagram_bytes);
+}
+
+void Signaller::add_status(NodeStatus& status, Time now) const {
+  if (now - crowded_at_ <= timers::kRecurrence) {
+    status.weaken("many_variables",
+                  fmt::format("More than {} variables have counts in one tick, and the later ones are in no rate. List "
+                              "those that are metered first.",
+                              kMostSignalFrames));
+  }
 }
 
 }  // namespace tallycast

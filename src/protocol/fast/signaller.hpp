@@ -1,13 +1,14 @@
 // The half of a replica that tells the meters of its heavy entries.
 #pragma once
 
-#include <deque>
-#include <functional>
+#include <algorithm>
+#include <array>
 #include <span>
 #include <vector>
 
+#include "protocol/fast/key_limits.hpp"
 #include "protocol/fast/link.hpp"
-#include "protocol/fast/tick_counts.hpp"
+#include "protocol/tick/tick_dater.hpp"
 
 namespace tallycast {
 
@@ -15,70 +16,94 @@ namespace tallycast {
 /// enters a total: the same counts go to a Publisher too.
 class Signaller {
  public:
-  /// The FastLane may run on another thread, so it is reached through these.
-  struct Host {
-    std::function<Ways()> ways;
-    /// Called when a signal is whole, so that it need not wait for the rest of the turn.
-    std::function<void()> flush = [] {};
-  };
-
   /// The context must be of the fast_view(), and must outlive it.
-  Signaller(Context& context, Host host, Time now);
+  Signaller(Context& context, Time now);
 
-  /// Only for counts that the replica has accepted, and for each once.
-  void add(std::uint32_t variable, std::span<const Entry> entries);
-  void set_limits(std::uint32_t variable, KeyLimits limits);
+  /// Page faults make a tick late, and a late tick is larger and has more. So call this before the first, with as many
+  /// adds as a spray brings.
+  void make_room(std::uint32_t variable, std::size_t adds) {
+    variables_[variable].counts.make_room(adds);
+    ranked_.resize(std::max(ranked_.size(), adds));
+  }
+  /// Only for counts that the replica has accepted, and for each once. They must have passed by the tick's end.
+  void add(std::uint32_t variable, std::span<const Entry> entries, Period passed, Lanes lanes = Lanes::kBoth);
+  /// They hold from the next tick on. The limits before them come back, to be freed on another thread.
+  void swap_limits(std::uint32_t variable, KeyLimits& limits);
   void note_sampled(std::uint32_t variable, std::uint32_t packets);
-  /// Most of a tick's counts are added between these two calls.
-  void begin_tick(Time now);
-  /// The traffic in it passed before `end`.
-  void end_tick(Time end, Time now);
+  /// Some of the tick's counts were spread over this long, for want of a better date.
+  void note_spread(std::uint32_t variable, Duration length);
+  void end_tick(const Ways& ways, Time now);
+  /// What the tick that ended last has for the exact lane: one entry for each key, in key order.
+  [[nodiscard]] std::span<const Entry> ended(std::uint32_t variable) const { return variables_[variable].ended; }
+
+  void add_status(NodeStatus& status, Time now) const;
 
  private:
+  struct Record {
+    /// Of all that its key has in its slice.
+    float weight = 0;
+    /// Counts back from the tick's newest.
+    std::uint32_t slice = 0;
+    std::uint64_t word = 0;
+  };
   struct Head {
-    TickLabel tick;
-    Buffer block;
+    TickHead head;
+    /// What its slices point into.
+    Buffer records;
   };
   struct Variable {
     TickCounts counts;
+    KeyLimits limits;
+    /// Takes the place of `limits` between two ticks, if it is new.
+    KeyLimits next_limits;
+    bool has_next_limits = false;
     std::uint32_t sampling = 1;
-    /// Of the last few ticks, oldest first.
-    std::deque<Head> heads;
+    Duration spread{};
+    /// By the tick's number.
+    std::array<Head, kTicksRepeated + 1> heads;
+    std::span<const Entry> ended;
   };
-  /// An entry's weight, and its position among those gathered.
+  /// An entry's weight, and its position among the tick's.
   struct Ranked {
     float weight = 0;
     std::uint32_t position = 0;
   };
 
+  /// Whether a signal of the tick with this number must carry it.
+  static bool is_repeated(const Head& head, std::uint64_t tick);
+  static bool is_busy(const Variable& variable, std::uint64_t tick);
   /// Appends the frames of one variable.
-  void encode(Variable& variable, Signal signal, std::size_t most_frames);
+  void encode(Variable& variable, std::span<const Entry> entries, std::size_t most_frames);
   /// Fills `ranked_` with the entries that are worth sending, and returns the weight of the largest of the others.
-  float choose(std::span<const Entry> entries, const KeyLimits& limits);
-  /// Encodes the largest of `ranked`, up to `most` and as many as fit, and takes them off its front. The largest of the
-  /// rest is then first.
-  void encode_largest(std::span<const Entry> entries, std::span<Ranked>& ranked, std::size_t most, std::size_t room,
-                      Buffer& block);
-  void append(const Signal& signal);
+  float choose(std::span<const Entry> entries, const KeyLimits& limits, std::size_t most_frames);
+  /// Appends the records of one key in one slice, whose bins are given newest first.
+  void add_records(Key key, std::uint32_t slice, std::span<const TickCounts::Amount> bins, const KeyLimits& limits);
+  /// The largest of the others comes next.
+  static void put_largest_first(std::span<Record> records, std::size_t count);
+  /// Takes `count` off the front of `rest`, and lays them out as slices.
+  void lay_out(std::span<Record>& rest, std::size_t count, Buffer& records, std::vector<Slice>& slices) const;
+  void append();
 
   Context* context_;
-  Host host_;
   std::uint32_t run_;
   std::vector<Variable> variables_;
+  /// The weight of this replica's even share of a limit in one tick.
+  float share_ = 0;
+  TickDater dater_;
+  std::uint64_t newest_bin_ = 0;
   std::uint64_t ticks_ = 0;
   Time span_begin_;
-  /// The weight of this replica's even share of a limit in the present tick.
-  float share_ = 0;
-  /// No meter will take the present tick's entries, so the time is saved.
-  bool too_long_ = false;
   Time sent_ = kLongAgo;
+  /// When a variable was last left out for want of frames.
+  Time crowded_at_ = kLongAgo;
 
-  /// Scratch space.
+  /// Scratch space, kept for the sake of its memory.
+  Signal signal_;
   std::vector<Ranked> ranked_;
-  std::vector<Entry> by_key_;
-  KeySorter sorter_;
-  Buffer block_;
-  std::vector<Buffer> frames_;
+  std::vector<Record> records_;
+  Buffer laid_out_;
+  std::array<Buffer, kMostSignalFrames> frames_;
+  std::size_t frame_count_ = 0;
 };
 
 }  // namespace tallycast

@@ -16,12 +16,17 @@ inline constexpr Duration kFastBeat = 100ms;
 inline constexpr Duration kFastSilence = 3 * kFastBeat;
 /// A subscription outlasts any likely run of lost Hellos.
 inline constexpr Duration kFastLapse = 3s;
-/// A replica that meters for others greets this often, and is replaced after this long. If all such replicas die at
-/// once, that leaves just time for a flag.
-inline constexpr Duration kMeterBeat = 5ms;
-inline constexpr Duration kMeterSilence = 20ms;
-/// A replica that is farther than this from every switch meters for itself, since rates would cross its distance again.
-inline constexpr Duration kNear = 3ms;
+/// A node that learns of a new switch or keeper greets again this soon, so that the common time spreads within a beat.
+inline constexpr Duration kNewsBeat = 10ms;
+/// Another switch keeps the common time once nobody has heard from its keeper for the first of these. Where
+/// rates are so unsure that the nodes' errors would cost flags by then, it does so sooner, but not before the second.
+inline constexpr Duration kKeeperLapse = 1s;
+inline constexpr Duration kLeastKeeperLapse = 250ms;
+/// A node asks for frequent repeats of rises for this long after it has lost an answer, and for less after its start.
+inline constexpr Duration kLossKept = 10s;
+inline constexpr Duration kLossAssumed = 1s;
+/// A replica that is due to wake within this time leaves the kinds that can wait, and its Hellos, until then.
+inline constexpr Duration kFastDoze = 10ms;
 /// When signals stop for this long behind two leaves, both may be dead, and there is just time to ask the switches.
 inline constexpr Duration kStarved = 20ms;
 /// A switch gathers frames for this long, so that an aggregator wakes once for ten signals.

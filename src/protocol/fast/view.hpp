@@ -2,6 +2,8 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
+#include <string>
 
 #include "tallycast/cluster.hpp"
 
@@ -14,11 +16,20 @@ inline Cluster fast_view(Cluster whole) {
   return whole;
 }
 
-/// Whether a few replicas meter for all. See MeterPool.
-inline bool pools_meters(const Cluster& cluster) {
-  constexpr std::ptrdiff_t kMostOwnMeters = 64;
-  return cluster.aggregators.empty() &&
-         std::ranges::count_if(cluster.replicas, &NodeSpec::serves_peers) > kMostOwnMeters;
+/// Without aggregators every subscriber takes every signal, which past this many costs twice what their updates do.
+inline constexpr std::ptrdiff_t kMostOwnMeters = 64;
+
+/// What to tell the operator of such a cluster, or nothing.
+inline std::optional<std::string> advice_on_meters(const Cluster& cluster) {
+  const auto meters =
+      std::ranges::count_if(cluster.replicas, [](const NodeSpec& one) { return one.serves_peers && !one.retired; });
+  if (!cluster.aggregators.empty() || meters <= kMostOwnMeters) {
+    return std::nullopt;
+  }
+  return "The cluster has no aggregators, so each of its " + std::to_string(meters) +
+         " subscribers meters every signal, which can overload the switches. Past " + std::to_string(kMostOwnMeters) +
+         ", add three [[aggregator]] sections to the cluster file and restart every node. Replicas can still take "
+         "updates.";
 }
 
 }  // namespace tallycast

@@ -38,25 +38,35 @@ void weigh(double mean, double sum, double variance, double strength, double& be
 
 }  // namespace
 
-void Evidence::add(const Piece& piece, Time end, Amount amount) {
+void Evidence::add(DatedCounts record, std::uint64_t first_bin, std::uint32_t sampling) {
+  const Amount amount = Amount::of(record);
   Amount variance;
-  if (piece.sampling > 1) {
-    const auto sampling = static_cast<float>(piece.sampling);
+  if (sampling > 1) {
+    const auto packets = static_cast<float>(sampling);
     const float packet = std::max(kFullPacket, amount.bytes / std::max(amount.packets, 1.0F));
-    variance = {amount.bytes * std::min(amount.bytes, sampling * packet),
-                amount.packets * std::min(amount.packets, sampling)};
+    // A record that is smaller than one sample may be a part of one that was spread over several slices.
+    variance = {amount.bytes * packets * packet, amount.packets * packets};
   }
-  latest_end_ = std::max(latest_end_, end);
+  for (Time begin(kBin * static_cast<std::int64_t>(first_bin)); const float share : record.shares()) {
+    if (share > 0) {
+      add_to_bin(begin, amount, variance, share);
+    }
+    begin += kBin;
+  }
+}
+
+void Evidence::add_to_bin(Time begin, Amount amount, Amount variance, float share) {
+  latest_ = std::max(latest_, begin);
   for (std::size_t scale = 0; scale < kScales; ++scale) {
-    const std::int64_t number = number_of(end, scale);
+    const std::int64_t number = number_of(begin, scale);
     Bucket& bucket = scales_[scale][static_cast<std::uint64_t>(number) % kBuckets];
     if (number > bucket.number) {
       bucket = {.number = number};
     }
     if (number == bucket.number) {
-      bucket.begin = std::min(bucket.begin, end - piece.span);
-      bucket.sum.add(amount, 1);
-      bucket.variance.add(variance, 1);
+      bucket.begin = std::min(bucket.begin, begin);
+      bucket.sum.add(amount, share);
+      bucket.variance.add(variance, share);
     }
   }
 }
@@ -65,7 +75,7 @@ Estimate Evidence::estimate(float strength) const {
   Estimate best;
   for (std::size_t scale = 0; scale < kScales; ++scale) {
     Bucket span;
-    const std::int64_t newest = number_of(latest_end_, scale);
+    const std::int64_t newest = number_of(latest_, scale);
     for (std::int64_t number = newest; number > newest - std::int64_t{kBuckets}; --number) {
       const Bucket& bucket = scales_[scale][static_cast<std::uint64_t>(number) % kBuckets];
       if (bucket.number != number) {
@@ -74,7 +84,7 @@ Estimate Evidence::estimate(float strength) const {
       span.begin = std::min(span.begin, bucket.begin);
       span.sum.add(bucket.sum, 1);
       span.variance.add(bucket.variance, 1);
-      const Rate mean = rate_of(span.sum, std::max(latest_end_ - span.begin, window_));
+      const Rate mean = rate_of(span.sum, std::max(latest_ + kBin - span.begin, window_));
       weigh(mean.bits_per_s, span.sum.bytes, span.variance.bytes, strength, best.mean.bits_per_s,
             best.proven.bits_per_s);
       weigh(mean.packets_per_s, span.sum.packets, span.variance.packets, strength, best.mean.packets_per_s,
@@ -82,6 +92,25 @@ Estimate Evidence::estimate(float strength) const {
     }
   }
   return best;
+}
+
+void Proof::weigh(RatePeak& peak, Time now) {
+  const auto lower = [](const Rate& a, const Rate& b) {
+    return Rate{std::min(a.bits_per_s, b.bits_per_s), std::min(a.packets_per_s, b.packets_per_s)};
+  };
+  const Estimate strong = strong_.estimate(kStrongProof);
+  peak.proven = lower(peak.rate, strong.proven);
+  peak.rate = lower(peak.rate, strong.mean);
+  const bool is_proved = exceeds(peak.proven, peak.limit.rate);
+  if (is_proved) {
+    strong_.clear();
+  }
+  if (is_proved || (peak.last_over && exceeds(weak_.estimate(kWeakProof).proven, peak.limit.rate))) {
+    peak.last_over = now;
+    weak_.clear();
+  } else {
+    peak.last_over.reset();
+  }
 }
 
 }  // namespace tallycast::rates

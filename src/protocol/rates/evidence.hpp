@@ -4,7 +4,7 @@
 #include <array>
 #include <cstdint>
 
-#include "protocol/rates/timeline.hpp"
+#include "protocol/rates/amount.hpp"
 #include "protocol/state/machine.hpp"
 
 namespace tallycast::rates {
@@ -26,10 +26,10 @@ class Evidence {
  public:
   static constexpr int kWindowsKept = 4096;
 
-  explicit Evidence(Duration window) : window_(window) {}
+  explicit Evidence(Duration window) : window_(in_whole_bins(window)) {}
 
-  /// `end` is the piece's, or earlier if that lies in the future.
-  void add(const Piece& piece, Time end, Amount amount);
+  /// `sampling` is the most packets that one sample stands for.
+  void add(DatedCounts record, std::uint64_t first_bin, std::uint32_t sampling);
   /// For each counter, the span that proves the most.
   [[nodiscard]] Estimate estimate(float strength) const;
   void clear() { scales_ = {}; }
@@ -47,13 +47,33 @@ class Evidence {
     Amount variance;
   };
 
+  void add_to_bin(Time begin, Amount amount, Amount variance, float share);
   [[nodiscard]] std::int64_t number_of(Time time, std::size_t scale) const {
     return (time - kLongAgo) / (window_ / 2) >> (2 * scale);
   }
 
   Duration window_;
-  Time latest_end_ = kLongAgo;
+  /// When the latest bin began.
+  Time latest_ = kLongAgo;
   std::array<std::array<Bucket, kBuckets>, kScales> scales_{};
+};
+
+/// Judges a subject some of whose counts are estimates from samples.
+class Proof {
+ public:
+  explicit Proof(Duration window) : strong_(window), weak_(window) {}
+
+  void add(DatedCounts record, std::uint64_t first_bin, std::uint32_t sampling) {
+    strong_.add(record, first_bin, sampling);
+    weak_.add(record, first_bin, sampling);
+  }
+  /// Lowers the peak of a window to what the samples prove.
+  void weigh(RatePeak& peak, Time now);
+
+ private:
+  /// Each starts anew when it has proved the rate over the limit, so that an old flood proves nothing of the present.
+  Evidence strong_;
+  Evidence weak_;
 };
 
 }  // namespace tallycast::rates

@@ -143,7 +143,7 @@ void peak_fields(auto& io, auto& peak, const RateLimit& general) {
 
 void health_fields(auto& io, auto& health) {
   io.single(health.loss);
-  for (auto* const some : {&health.silent, &health.late}) {
+  for (auto* const some : {&health.silent, &health.late, &health.unsure}) {
     io.whole(some->count);
     for (auto& replica : io.list(some->named, SomeReplicas::kMostNamed)) {
       io.whole(replica);
@@ -151,6 +151,8 @@ void health_fields(auto& io, auto& health) {
   }
   io.span(health.delay);
   io.span(health.longest_tick);
+  io.span(health.longest_gap);
+  io.span(health.clock_error);
 }
 
 /// All but the peaks, which fill the rest of a part.

@@ -6,7 +6,7 @@
 namespace tallycast::rates {
 
 void Strain::include(const Strain& other) {
-  pressure = std::max(pressure, other.pressure);
+  floor = std::max(floor, other.floor);
   shortfall = std::max(shortfall, other.shortfall);
   sampling = std::max(sampling, other.sampling);
 }
@@ -19,28 +19,23 @@ Listing::Listing(std::size_t reserved) {
   absl::erase_if(listed_, [](const auto&) { return true; });
 }
 
-bool Listing::add(const RatePeak& peak) {
-  Listed& listed = listed_.try_emplace(peak.subject, Listed{.peak = peak}).first->second;
+void Listing::add(Listed& listed, const RatePeak& peak) const {
   const std::optional<Time> last_over = std::max(listed.peak.last_over, peak.last_over);
-  const double share = share_of(peak.proven, peak.limit.rate);
-  const bool is_highest = share > listed.share || peak.limit != listed.peak.limit;
-  if (peak.limit != listed.peak.limit) {
-    listed = {.peak = peak};
+  const auto share = static_cast<float>(share_of(peak.proven, peak.limit.rate));
+  if (peak.limit != listed.peak.limit || peak.subject != listed.peak.subject) {
+    listed.peak = peak;
+    listed.share = listed.level = 0;
   }
   if (share >= listed.share && peak.rate != Rate{}) {
     listed.share = share;
     listed.peak.at = peak.at;
   }
+  listed.level = std::max(listed.level, share);
   listed.peak.rate = highest(listed.peak.rate, peak.rate);
   listed.peak.proven = highest(listed.peak.proven, peak.proven);
   listed.peak.samples = std::max(listed.peak.samples, peak.samples);
   listed.peak.last_over = last_over;
   listed.last_list = lists_;
-  return is_highest;
-}
-
-void Listing::set_ingresses(Subject subject, std::vector<IngressShare> ingresses) {
-  listed_.at(subject).peak.ingresses = std::move(ingresses);
 }
 
 void Listing::close(Time made, RateReport& report) {
@@ -58,7 +53,7 @@ void Listing::close(Time made, RateReport& report) {
   }
   const Time latest_begin = spans_[lists_ % kListsKept].begin;
   Span& oldest = spans_[++lists_ % kListsKept];
-  report.coverage = {.floor = kRateFloor * worst.pressure,
+  report.coverage = {.floor = worst.floor,
                      .since = std::max(oldest.begin, complete_from_),
                      .made = made,
                      .peaks_since = std::max(latest_begin, complete_from_),

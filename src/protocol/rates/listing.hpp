@@ -15,8 +15,8 @@ namespace tallycast::rates {
 
 /// What weakened the meter over some time, at its worst.
 struct Strain {
-  /// By how much the sieve was coarser than usual, because there was no room for more tracks.
-  float pressure = 1;
+  /// It is higher than usual while there is no room.
+  float floor = kRateFloor;
   float shortfall = 0;
   std::uint32_t sampling = 1;
 
@@ -27,28 +27,34 @@ struct Strain {
 /// with no gap in it.
 class Listing {
  public:
+  struct Listed {
+    RatePeak peak;
+    std::uint64_t last_list = 0;
+    /// Its highest share of the limit since the last list, and since it was first listed.
+    float share = 0;
+    float level = 0;
+    /// It counts as over its limit until a round that began after this has ended.
+    Time over_until = kLongAgo;
+  };
+
   /// Touches the memory for this many subjects now.
   explicit Listing(std::size_t reserved);
 
-  /// True if this is the subject's highest peak since the last list.
-  bool add(const RatePeak& peak);
-  void set_ingresses(Subject subject, std::vector<IngressShare> ingresses);
+  [[nodiscard]] absl::flat_hash_map<Subject, Listed>& subjects() { return listed_; }
+  [[nodiscard]] const absl::flat_hash_map<Subject, Listed>& subjects() const { return listed_; }
+  Listed& at(Subject subject) { return listed_[subject]; }
+  void add(Listed& listed, const RatePeak& peak) const;
   void note(const Strain& strain) { spans_[lists_ % kListsKept].strain.include(strain); }
   /// Signals may have gone unseen, so no list is complete before this.
   void restart(Time complete_from) { complete_from_ = std::max(complete_from_, complete_from); }
 
-  [[nodiscard]] std::size_t size() const { return listed_.size(); }
-  /// Fills in the report's peaks and coverage, and starts the next list. All tracks were evaluated at `made` or later.
+  /// Fills in the report's peaks and coverage, and starts the next list. All warm cells were reviewed at `made` or
+  /// later.
   void close(Time made, RateReport& report);
 
  private:
   static constexpr std::size_t kListsKept = 5;
 
-  struct Listed {
-    RatePeak peak;
-    std::uint64_t last_list = 0;
-    double share = 0;
-  };
   /// The time between two lists.
   struct Span {
     Time begin = kLongAgo;

@@ -1,22 +1,19 @@
-// Follows the busy keys exactly, and lets the sieve choose which those are.
-#include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
+// Adds each signal's records to their cells, and has the warm ones judged.
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <atomic>
+#include <bitset>
 #include <optional>
 #include <ranges>
 #include <utility>
 
 #include "protocol/fast/signal_sink.hpp"
 #include "protocol/fast/timers.hpp"
-#include "protocol/rates/reception.hpp"
+#include "protocol/rates/judge.hpp"
 #include "protocol/rates/reporter.hpp"
-#include "protocol/rates/ring.hpp"
-#include "protocol/rates/sieve.hpp"
 #include "protocol/rates/survey.hpp"
-#include "protocol/rates/table.hpp"
-#include "protocol/rates/track_pool.hpp"
+#include "protocol/state/handover.hpp"
 #include "tallycast/rates.hpp"
 
 namespace tallycast {
@@ -25,51 +22,53 @@ namespace {
 
 /// Bounds the time that one turn spends on reviews.
 constexpr std::size_t kReviewsInTurn = 1024;
-/// When there is no room, at least one track in this many gives way, so that the search for the quietest is rare.
-constexpr std::size_t kEvictedPart = 8;
-/// The sieve lets through what is above a third of the limit. This keeps out what is no busier than the evicted.
-constexpr float kPressureOfLevel = 3;
-/// In each round. As it falls, the evicted get another turn, so each of them is reported sooner or later.
-constexpr float kPressureKept = 0.9F;
-/// Past this many tracks, one that is over its limit is measured in only one round of a few, and rests in the others.
-/// So floods that have been reported take little time from those that have not.
-constexpr std::size_t kCrowd = 256;
-constexpr std::uint32_t kRoundsOfCycle = 5;
-constexpr Duration kUsualTick = std::chrono::milliseconds(10);
-constexpr Duration kUsualReach = std::chrono::milliseconds(80);
-constexpr Duration kLongestRecallPause = std::chrono::milliseconds(20);
-/// The sieve takes them in batches, so that its cache misses overlap.
-constexpr std::size_t kSightingsAtOnce = 32;
-constexpr std::size_t kMostTracksFetched = 64;
-constexpr int kSlotsRecalled = 150;
+constexpr std::size_t kReviewsAhead = 8;
 constexpr std::size_t kBusiestListed = 16;
-constexpr Counts kEveryEntry{1, 1};
-/// The ring holds about 300 ms of signals of one full frame each.
-constexpr std::size_t kRingOfReplica = 8192;
-constexpr std::size_t kLeastRing = std::size_t{1} << 19U;
-constexpr std::size_t kMostRing = std::size_t{1} << 21U;
-
-/// An entry that passed the sampler by its size.
-struct Sighting {
-  Key key{};
-  Amount amount;
-  Time end;
-  Duration span{};
-};
+/// What signals of one frame fill in 300 ms. The index has as many keys.
+constexpr std::size_t kCellsOfIngress = 8192;
+constexpr std::size_t kMostReserved = std::size_t{1} << 21U;
+/// Cells are kept for this long past the lateness of signals, whatever the memory costs.
+constexpr Duration kNeeded = std::chrono::milliseconds(60);
+/// Lateness is remembered for this many times its length.
+constexpr int kLatenessKept = 1000;
+/// A common clock that steps back by more than this has started anew.
+constexpr Duration kNewClock = std::chrono::milliseconds(50);
+/// The cells of sums have keys past those of any variable. They move on with each change of the groups, so that no sum
+/// inherits another's counts.
+constexpr std::uint32_t kFirstSumKey = (1U << 26U) + kMostSums;
+constexpr std::uint32_t kSumKeyRanges = 512;
+constexpr int kWindowOverHarmlessError = 20;
 
 /// What the subjects with one length of window share.
 struct Lane {
-  explicit Lane(Duration window) : grid(window), sieve(window) {}
+  Lane(Duration window, Cells::Room room) : cells(window, room) {}
 
-  Grid grid;
-  Sieve sieve;
-  /// Of the piece in hand.
-  Spread spread;
-  /// Windows far behind the rest are past recall. A healed ingress's backlog would only make work.
-  bool is_recent = false;
-  Time period_end = kLongAgo;
-  /// In the present round.
-  bool ends_period = false;
+  Cells cells;
+  /// The bins that have had records since this round began, and in the round before.
+  std::pair<std::uint64_t, std::uint64_t> bins{UINT64_MAX, 0};
+  std::pair<std::uint64_t, std::uint64_t> bins_before = bins;
+  /// Of the slice in hand, where keys differ in their limits.
+  Buffer records;
+  std::vector<Scale> scales;
+};
+
+/// What a record counts for, unless it is over the limit by itself. One that may be misdated could fall on traffic that
+/// has moved to another ingress, so it is thinned until that adds no more to a window than a harmless error would.
+float weight_of(const Piece& piece, Duration window) {
+  if (piece.stalled_alone && window < timers::kTooLong) {
+    return 0;
+  }
+  const Duration harmless = std::max(kMostClockError, window / kWindowOverHarmlessError);
+  const std::chrono::duration<float> error = std::max(piece.misdated, harmless);
+  // Up to twice that, only a second clock that errs the other way does harm, and then that one is thinned too.
+  return error > 2 * harmless ? harmless / error : (window + (2 * harmless)) / (window + (2 * error));
+}
+
+/// A cell that awaits the next review.
+struct Warm {
+  Key key{};
+  bool is_busiest = false;
+  std::int64_t page = 0;
 };
 
 }  // namespace
@@ -79,453 +78,310 @@ using namespace rates;  // NOLINT(google-build-using-namespace): the public clas
 
 class RateMeter::State final : public SignalSink {
  public:
-  explicit State(RateMeterOptions options)
-      : variable_(options.variable),
-        lists_busiest_(options.list_busiest),
-        survey_(options.survey ? std::make_unique<Survey>() : nullptr),
-        pool_(std::min(options.reserved_tracks, options.max_tracks)),
-        max_tracks_(std::max<std::size_t>(options.max_tracks, 1)),
-        reporter_(std::move(options)) {}
+  explicit State(RateMeterOptions options) : options_(std::move(options)) {}
 
   void join(const Cluster& cluster) override {
-    if (variable_ >= cluster.variables.size() || ring_) {
-      throw Error(ring_ ? "a meter can run at only one node"
-                        : fmt::format("the cluster has no variable {}", variable_));
+    if (options_.variable >= cluster.variables.size() || reception_) {
+      throw Error(reception_ ? "a meter can run at only one node"
+                             : fmt::format("the cluster has no variable {}", options_.variable));
     }
-    keys_ = cluster.variables[variable_].keys;
-    ring_.emplace(keys_ + kMostSums, std::clamp(cluster.replicas.size() * kRingOfReplica, kLeastRing, kMostRing));
-    reception_.emplace(cluster, variable_);
+    keys_ = cluster.variables[options_.variable].keys;
+    const auto wanted = static_cast<std::uint32_t>(std::min(cluster.replicas.size() * kCellsOfIngress, kMostReserved));
+    room_.keys = std::min(keys_, std::max(wanted, room_.cheap));
+    // With no aggregators every replica has a meter, and those take their memory as they need it.
+    room_.reserved =
+        options_.reserved_tracks > 0 && !cluster.aggregators.empty() ? std::min(wanted / 32, keys_) * 32 : 0;
+    reception_.emplace(cluster, options_.variable);
+    if (options_.survey) {
+      survey_.emplace(keys_);
+    }
     reporter_.set_freshness_bound(cluster.tuning.freshness_bound);
-    set_marks();
+    take_table(kLongAgo);
   }
 
-  RateMeterOptions& options() override { return reporter_.options(); }
+  RateMeterOptions& options() override { return options_; }
 
   void receive(const Signal& signal, const SignalArrival& arrival) override {
-    const std::span<const Reception::Block> blocks = reception_->receive(signal, arrival, table_->general().limit.rate);
-    if (survey_ && !blocks.empty()) {
-      survey_->add_totals(signal.totals);
-    }
-    for (const Reception::Block& block : blocks) {
-      apply(block, signal.sums_digest == table_->members().digest(), arrival.now);
-    }
-    reporter_.flush(arrival.now);
-  }
-
-  void apply(const Reception::Block& block, bool has_sums, Time now) {
-    const Piece& piece = block.piece;
-    const std::span<const Entry> entries = ring_->push(piece, block.entries);
-    reporter_.note(piece, ring_->last());
-    if (survey_ && survey_->wants(entries.size())) {
-      add_to_survey(entries);
-    }
-    stats_.entries_seen += entries.size();
-    const bool adds_up = !has_sums && !sums_.empty();
-    if ((entries.empty() && !adds_up) || !spread(piece, now)) {
+    take_table(arrival.now);
+    if (arrival.common.basis == ClockBasis::kNone) {
       return;
     }
-    // A turn starts with cold caches. A few tracks take most entries, and fetching them together overlaps the misses.
-    const Lane& general = lanes_.front();
-    if (std::exchange(is_cold_, false) && tracks_.size() <= kMostTracksFetched) {
-      std::ranges::for_each(tracks_, [&](const auto& track) { track->prefetch(general.spread); });
+    const bool is_new_era = std::exchange(era_, arrival.common.era) != arrival.common.era;
+    if (std::exchange(offset_, arrival.common.offset) - arrival.common.offset > kNewClock || is_new_era) [[unlikely]] {
+      std::ranges::for_each(lanes_, [](auto& lane) { lane->cells.forget_before(kNever, kNever); });
+      reception_->forget_times();
     }
-    for (const Entry& entry : entries) {
-      if (raw(entry.key) >= keys_) [[unlikely]] {
-        const std::size_t sum = raw(entry.key) - keys_;
-        expect(has_sums && sum < sums_.size() ? sums_[sum] : nullptr, entry);
-      } else if (const auto found = by_key_.find(entry.key); found != by_key_.end()) {
-        expect(found->second, entry);
-      } else if (const Lane& lane = lanes_.size() == 1 ? general : lanes_[table_->profile(entry.key).window];
-                 lane.is_recent) {
-        lane.sieve.prefetch(entry.key);
-        sightings_.push_back({entry.key, Amount::of(entry.counts), piece.end, piece.span});
+    const std::span<const Piece> pieces = reception_->receive(signal, arrival, table_->general().limit.rate);
+    const bool has_sums = signal.sums_digest == table_->members().digest();
+    for (Piece piece : pieces) {
+      reporter_.note(piece);
+      entries_ += piece.slice.size();
+      if (survey_) {
+        survey_->add(piece.slice);
+      }
+      if (has_sums || table_->sums().empty()) {
+        piece.slice.records = judge_.resting().awake(piece.slice);
+      }
+      if (table_->is_plain() && !piece.stalled_alone && piece.misdated == Duration{}) {
+        add(*lanes_.front(), piece, {&table_->general().scale, 1}, arrival);
+      } else {
+        route(piece, has_sums, arrival);
       }
     }
-    if (adds_up) {
-      expect_members();
+    if (survey_ && !pieces.empty()) {
+      survey_->add_totals(signal.totals);
     }
-    add_expected(piece, now);
-    if (sightings_.size() >= kSightingsAtOnce) {
-      sift();
-    }
+    flush(arrival.now);
   }
 
   Time poll(Time now) override {
-    is_cold_ = true;
-    sift();
-    if (!promoted_.empty() && now >= next_recall_) {
-      start_tracks(now);
-    }
+    take_table(now);
     if (!in_round_ && now >= next_round_) {
       begin_round(now);
     }
-    for (std::size_t done = 0; unreviewed_ > 0 && done < kReviewsInTurn; ++done) {
-      review(--unreviewed_, now);
-    }
-    unmark();
-    reporter_.flush(now);
-    if (in_round_ && unreviewed_ == 0) {
+    review(kReviewsInTurn, now);
+    if (in_round_ && unreviewed_.empty()) {
       in_round_ = false;
+      judge_.end_round();
       reporter_.end_round(now);
     }
-    if (survey_ && survey_->turn(now)) {
-      set_step();
-      if (std::optional<RateSurvey> finished = survey_->take()) {
-        keep_busiest(finished->busiest);
-        reporter_.report_survey(*std::move(finished), now);
-      }
+    if (std::optional<RateSurvey> finished = survey_ ? survey_->turn(now) : std::nullopt) {
+      keep_busiest(finished->busiest);
+      reporter_.report_survey(*std::move(finished), now);
     }
-    return std::min(in_round_ ? now : next_round_, promoted_.empty() ? kNever : next_recall_);
+    stats.draft() = {entries_, judge_.listing().subjects().size(), judge_.dropped()};
+    stats.publish();
+    return in_round_ ? now : next_round_;
   }
 
-  /// A subject keeps its track for as long as its window stays.
-  void set_table(std::shared_ptr<const Table> table) {
-    if (const auto old = std::exchange(table_, std::move(table))) {
-      std::ranges::copy(old->pinned_keys(), std::back_inserter(unpinned_));
-    }
-    reporter_.set_table(*table_);
-    set_lanes();
-    sums_.assign(table_->sums().size(), nullptr);
-    for (std::size_t position = tracks_.size(); position-- > 0;) {
-      Track& track = *tracks_[position];
-      const Profile* const profile = table_->find(track.subject());
-      if (profile == nullptr || profile->limit.window != track.limit().window) {
-        drop(position);
-        continue;
-      }
-      track.set_profile(*profile);
-      if (!key_of(track.subject())) {
-        sums_[profile->group.value_or(0)] = &track;
-      }
-    }
-    for (const auto& [subject, profile] : table_->sums()) {
-      if (Track*& sum = sums_[profile.group.value_or(0)]; sum == nullptr) {
-        sum = tracks_.emplace_back(pool_.make(subject, profile)).get();
-      }
-    }
-    if (ring_) {
-      set_marks();
-    }
-  }
-
-  [[nodiscard]] RateMeterStats stats() const {
-    RateMeterStats stats = stats_;
-    stats.tracks = by_key_.size();
-    return stats;
-  }
+  Replacement<std::shared_ptr<const Table>> tables;
+  Latest<RateMeterStats> stats;
 
  private:
-  void set_lanes() {
-    std::vector<Lane> old = std::exchange(lanes_, {});
+  /// A key keeps its sums for as long as its window stays.
+  void take_table(Time now) {
+    std::shared_ptr<const Table>* const offered = tables.take();
+    if (offered == nullptr) [[likely]] {
+      return;
+    }
+    std::ranges::copy(std::exchange(warm_, {}), std::back_inserter(unreviewed_));
+    review(SIZE_MAX, now);
+    table_.swap(*offered);
+    if (*offered && (*offered)->members().digest() != table_->members().digest()) {
+      ++sum_changes_;
+    }
+    judge_.set_table(*table_, offered->get());
+    reporter_.set_table(*table_);
+    std::vector<std::unique_ptr<Lane>> old = std::exchange(lanes_, {});
     for (const Duration window : table_->windows()) {
-      const auto kept = std::ranges::find(old, window, [](const Lane& lane) { return lane.grid.window(); });
-      lanes_.push_back(kept != old.end() ? std::move(*kept) : Lane(window));
+      const auto kept = std::ranges::find_if(old, [&](auto& lane) { return lane && lane->cells.window() == window; });
+      lanes_.push_back(kept != old.end() ? std::move(*kept) : std::make_unique<Lane>(window, room_));
+      room_.reserved = 0;
     }
   }
 
-  /// False if no part of the piece may enter a window.
-  bool spread(const Piece& piece, Time now) {
-    const Duration behind = std::min(ring_->latest_end(), now) - piece.end;
-    bool counts = false;
-    for (Lane& lane : lanes_) {
-      lane.grid.spread(piece, now, lane.spread);
-      lane.is_recent = !lane.spread.empty() && behind < lane.grid.slot() * kSlotsRecalled;
-      counts = counts || !lane.spread.empty();
+  [[nodiscard]] std::uint32_t first_sum() const { return kFirstSumKey + (sum_changes_ % kSumKeyRanges * kMostSums); }
+
+  /// Of the key of a cell. The profile is null for a key that is nobody's.
+  [[nodiscard]] std::pair<Subject, const Profile*> identify(Key key) const {
+    if (raw(key) < keys_) {
+      return {subject_of(key), &table_->profile(key)};
     }
-    return counts;
+    const std::uint32_t sum = raw(key) - first_sum();
+    return sum < table_->sums().size() ? std::pair(table_->sums()[sum].subject, &table_->sums()[sum])
+                                       : std::pair(Subject{}, nullptr);
   }
 
-  /// A track is seldom in the cache, so all of a piece's are asked for before any is used.
-  void expect(Track* track, const Entry& entry) {
-    if (track != nullptr) {
-      track->prefetch(lanes_.front().spread);
-      expected_.emplace_back(track, Amount::of(entry.counts));
+  /// Gives each record to the lane of its window, with its own limit. An ingress with other groups has not added up
+  /// these sums, so they get what it says of their members.
+  void route(Piece piece, bool has_sums, const SignalArrival& arrival) {
+    const auto put = [&](DatedCounts record, std::uint32_t key, const Profile& profile) {
+      Lane& lane = *lanes_[profile.window];
+      const Duration window = lane.cells.window();
+      if (const float weight = weight_of(piece, window);
+          weight < 1 && profile.scale.share(Amount::of(record)) * std::ranges::max(record.shares()) * window <= kBin) {
+        if (weight == 0) {
+          return;
+        }
+        record = {record.key(), record.bytes() * weight, record.packets() * weight, record.first(), record.first_two()};
+      }
+      Writer(lane.records)(record.word() - raw(record.key()) + key);
+      lane.scales.push_back(profile.scale);
+    };
+    for (std::size_t index = 0; index < piece.slice.size(); ++index) {
+      table_->prefetch(piece.slice[index].key());
+    }
+    for (std::size_t index = 0; index < piece.slice.size(); ++index) {
+      const DatedCounts record = piece.slice[index];
+      if (raw(record.key()) < keys_) {
+        put(record, raw(record.key()), table_->profile(record.key()));
+        for (const std::uint32_t sum :
+             has_sums ? std::span<const std::uint32_t>{} : table_->members().of(record.key())) {
+          put(record, first_sum() + sum, table_->sums()[sum]);
+        }
+      } else if (const std::uint32_t sum = raw(record.key()) - keys_; has_sums && sum < table_->sums().size()) {
+        put(record, first_sum() + sum, table_->sums()[sum]);
+      }
+    }
+    for (const std::unique_ptr<Lane>& lane : lanes_) {
+      piece.slice.records = lane->records;
+      add(*lane, piece, lane->scales, arrival);
+      lane->records.clear();
+      lane->scales.clear();
     }
   }
 
-  void add_expected(const Piece& piece, Time now) {
-    for (const auto& [track, amount] : expected_) {
-      add(*track, piece, amount, now);
+  /// `scales` has one for each record, or one for all.
+  void add(Lane& lane, Piece piece, std::span<const Scale> scales, const SignalArrival& arrival) {
+    const Slice whole = piece.slice;
+    for (std::size_t first = 0; first < whole.size(); first += Cells::kBatch) {
+      const std::size_t count = std::min(whole.size() - first, Cells::kBatch);
+      piece.slice.records = whole.records.subspan(first * DatedCounts::kBytes, count * DatedCounts::kBytes);
+      lane.bins = {std::min(lane.bins.first, whole.first_bin), std::max(lane.bins.second, whole.first_bin)};
+      lane.cells.set_bars(judge_.warm(), judge_.limit());
+      const std::span<const Cells::Alarm> alarms =
+          lane.cells.add(piece.slice, scales.size() == 1 ? scales : scales.subspan(first, count), piece.sampling > 1);
+      add_evidence(piece, alarms);
+      look(lane.cells, piece.slice, alarms, arrival);
     }
-    expected_.clear();
   }
 
-  /// A replica with other groups has not added up these sums, so they get what its signal has of their members.
-  void expect_members() {
-    const Columns& entries = ring_->last();
-    for (std::size_t index = 0; index < entries.size; ++index) {
-      const Entry entry = entries[index];
-      for (const std::uint32_t sum : table_->members().of(entry.key)) {
-        expect(raw(entry.key) < keys_ ? sums_[sum] : nullptr, entry);
+  void add_evidence(const Piece& piece, std::span<const Cells::Alarm> alarms) {
+    for (const Cells::Alarm& alarm : alarms | std::views::filter([](auto& one) { return one.cell->is_sampled(); })) {
+      if (const auto [subject, profile] = identify(piece.slice[alarm.record].key()); profile != nullptr) {
+        judge_.expect_samples(subject, *profile);
+      }
+    }
+    for (std::size_t index = 0; judge_.takes_evidence() && index < piece.slice.size(); ++index) {
+      if (const auto [subject, profile] = identify(piece.slice[index].key()); profile != nullptr) {
+        judge_.add_evidence(subject, profile->scale, piece.slice[index], piece.slice.first_bin, piece.sampling);
       }
     }
   }
 
-  void add(Track& track, const Piece& piece, Amount amount, Time now) {
-    const Lane& lane = lanes_[track.window()];
-    if (lane.spread.empty()) [[unlikely]] {
-      return;
+  void look(const Cells& cells, const Slice& slice, std::span<const Cells::Alarm> alarms,
+            const SignalArrival& arrival) {
+    // A record that lies in two pages is one entry all the same.
+    std::bitset<Cells::kBatch> seen;
+    const std::int64_t first = alarms.empty() ? 0 : cells.first_window(slice.first_bin);
+    for (const Cells::Alarm& alarm : alarms) {
+      judge_.listing().subjects().prefetch(subject_of(slice[alarm.record].key()));
     }
-    // Spread evenly, its counts could fall on traffic that replaced them. They prove a flood only by themselves.
-    if (piece.stalled_alone && piece.span > track.limit().window &&
-        !exceeds(rate_of(amount, piece.span), track.limit().rate)) [[unlikely]] {
-      return;
-    }
-    if (piece.sampling > 1 || track.is_sampled()) [[unlikely]] {
-      track.add_evidence(piece, lane.grid.believed_end(piece, now), amount);
-    }
-    if (track.add(lane.spread, amount, piece.publisher) && reporter_.evaluate(track, lane.grid, piece.publisher, now))
-        [[unlikely]] {
-      set_resting(track, may_rest(track));
-    }
-  }
-
-  /// One round must be enough to fill its window, and samples are too rare to miss any.
-  [[nodiscard]] bool may_rest(const Track& track) const {
-    return by_key_.size() > kCrowd && track.limit().window <= Sieve::kRecalledWindow && !track.is_sampled();
-  }
-
-  void set_resting(Track& track, bool resting) {
-    if (const std::optional<Key> key = key_of(track.subject()); key && resting != track.is_resting()) {
-      track.set_resting(resting);
-      by_key_[*key] = resting ? nullptr : &track;
-      if (!resting) {
-        ring_->sampler().set_marked(*key, true);
-      } else if (!table_->profile(*key).pinned) {
-        ring_->sampler().set_marked(*key, false);
-      }
-    }
-  }
-
-  /// Notes the entries of keys that have no track, and which keys now deserve one.
-  void sift() {
-    for (const Sighting& seen : sightings_) {
-      const Profile& profile = table_->profile(seen.key);
-      // A sampled entry stands for a step of traffic.
-      const float share = std::max(profile.scale.share(seen.amount), profile.pinned ? 0 : profile.scale.share(unseen_));
-      if (share == 0) {
+    for (const auto& [cell, page, index] : alarms) {
+      const DatedCounts record = slice[index];
+      const auto [subject, profile] = identify(record.key());
+      if (profile == nullptr) {
+        cell->set_bar(Bar::kNone);
         continue;
       }
-      const Duration extra = std::max(seen.span - kUsualTick, Duration{});
-      if (const float level = lanes_[profile.window].sieve.note(seen.key, share / pressure_, seen.end, extra);
-          level > 0) {
-        float& noted = promoted_[seen.key];
-        noted = std::max(noted, level);
-        const Time from = seen.end - std::min(seen.span, kUsualTick) - profile.limit.window - kUsualTick;
-        recall_from_ = std::min(recall_from_, from);
+      if (cell->bar() == Bar::kWarm) {
+        warm_.push_back({record.key(), false, page});
       }
-    }
-    sightings_.clear();
-  }
-
-  /// Starts the tracks of the keys that the sieve let through, and fills in what they gathered before.
-  void start_tracks(Time now) {
-    const std::vector<Key> keys = admit();
-    const bool in_crowd = keys.size() > kCrowd / 4;
-    for (const Key key : keys) {
-      const Profile& profile = table_->profile(key);
-      lanes_[profile.window].sieve.forget(key);
-      ring_->sampler().set_marked(key, true);
-      by_key_.emplace(key, tracks_.emplace_back(pool_.make(subject_of(key), profile, in_crowd)).get());
-    }
-    // Waiting loses nothing, so a storm of new keys shares a few searches.
-    const Duration reach = now - std::min(recall_from_, now);
-    next_recall_ = now + std::min<Duration>(reach / (reach < kUsualReach ? 32 : 8), kLongestRecallPause);
-    const Piece* in_hand = nullptr;
-    ring_->recall(keys, recall_from_, [&](const Piece& piece, const Entry& entry) {
-      if (const Piece* const before = std::exchange(in_hand, &piece); before != &piece) {
-        add_expected(before != nullptr ? *before : piece, now);
-        spread(piece, now);
-      }
-      if (const auto found = by_key_.find(entry.key); found != by_key_.end()) {
-        expect(found->second, entry);
-      }
-    });
-    add_expected(in_hand != nullptr ? *in_hand : Piece{}, now);
-    recall_from_ = Time::max();
-  }
-
-  /// Makes room for the promoted keys, and returns those that fit, the busiest first. The others come again.
-  std::vector<Key> admit() {
-    std::vector<std::pair<float, Key>> ranked;
-    for (const auto& [key, level] : std::exchange(promoted_, {})) {
-      if (!by_key_.contains(key)) {
-        ranked.emplace_back(level, key);
-      }
-    }
-    std::ranges::sort(ranked, std::greater<>());
-    if (by_key_.size() + ranked.size() > max_tracks_) {
-      evict((by_key_.size() + kEvictedPart - 1) / kEvictedPart);
-    }
-    std::vector<Key> keys(std::min(ranked.size(), max_tracks_ - by_key_.size()));
-    std::ranges::transform(std::span(ranked).first(keys.size()), keys.begin(), &std::pair<float, Key>::second);
-    stats_.tracks_dropped += ranked.size() - keys.size();
-    return keys;
-  }
-
-  void evict(std::size_t count) {
-    std::vector<std::pair<float, std::size_t>> quietest;
-    for (std::size_t position = 0; position < tracks_.size(); ++position) {
-      if (key_of(tracks_[position]->subject())) {
-        quietest.emplace_back(tracks_[position]->level(), position);
-      }
-    }
-    if (count == 0) {
-      return;
-    }
-    std::ranges::nth_element(quietest, quietest.begin() + static_cast<std::ptrdiff_t>(count) - 1);
-    quietest.resize(count);
-    stats_.tracks_dropped += count;
-    pressure_ = std::max(pressure_, kPressureOfLevel * quietest.back().first);
-    reporter_.note_pressure(pressure_);
-    // From the back, because a drop moves only tracks that lie behind it.
-    std::ranges::sort(quietest, std::greater<>(), &std::pair<float, std::size_t>::second);
-    for (const auto& [level, position] : quietest) {
-      drop(position);
+      const float share = seen[index] ? 0 : profile->scale.share(Amount::of(record));
+      seen[index] = true;
+      cell->set_bar(
+          judge_.look(sight_of(subject, *profile, *cell, page, first), arrival.publisher, share, arrival.now));
     }
   }
 
-  void drop(std::size_t position) {
-    if (const std::optional<Key> key = key_of(tracks_[position]->subject())) {
-      by_key_.erase(*key);
-      unpinned_.push_back(*key);
+  [[nodiscard]] Judge::Sight sight_of(Subject subject, const Profile& profile, const Cell& cell, std::int64_t page,
+                                      std::int64_t first) const {
+    Cells::Peak fullest = lanes_[profile.window]->cells.fullest(cell, page, first, profile.scale);
+    fullest.end -= offset_;
+    return {subject, &profile, fullest, cell.is_sampled()};
+  }
+
+  void flush(Time now) {
+    if (!judge_.risen().empty()) [[unlikely]] {
+      reporter_.report_risen(judge_.risen(), now);
     }
-    // The tracks that await review stay at the front, so that none is reviewed twice in a round.
-    if (position < unreviewed_) {
-      std::swap(tracks_[position], tracks_[--unreviewed_]);
-      position = unreviewed_;
-    }
-    std::swap(tracks_[position], tracks_.back());
-    tracks_.pop_back();
   }
 
   void begin_round(Time now) {
     in_round_ = true;
-    ++rounds_;
     next_round_ = now + timers::kRound;
-    unreviewed_ = tracks_.size();
-    pressure_ = by_key_.size() < max_tracks_ / 2 ? 1 : std::max(pressure_ * kPressureKept, 1.0F);
-    reporter_.note_pressure(pressure_);
-    reporter_.begin_round(reception_->review(now), now);
-    for (Lane& lane : lanes_) {
-      lane.ends_period = now >= lane.period_end;
-      lane.period_end = lane.ends_period ? now + (lane.grid.slot() * Track::kPeriodSlots) : lane.period_end;
+    Reception::Review review = reception_->review(now);
+    lateness_ = std::max(lateness_ - (timers::kRound / kLatenessKept), review.health.delay);
+    // A meter that falls behind finds all signals late alike, and needs the rest most.
+    const bool prompt = review.skew <= timers::kLateSignal;
+    judge_.begin_round(reporter_.begin_round(std::move(review), now), prompt, now);
+    unreviewed_.swap(warm_);
+    for (const std::unique_ptr<Lane>& lane : lanes_) {
+      lane->bins_before = std::exchange(lane->bins, {UINT64_MAX, 0});
+      lane->cells.forget_before(now + offset_ - timers::kTooOld - timers::kRound, now + offset_ - kNeeded - lateness_);
+      if (lane->cells.take_overflow()) {
+        judge_.listing().note({.floor = kNoFloor});
+      }
+    }
+    std::ranges::for_each(busiest_, [this](Key key) { list_at_any_rate(key); });
+    for (std::uint32_t sum = 0; !busiest_.empty() && sum < table_->sums().size(); ++sum) {
+      list_at_any_rate(Key{first_sum() + sum});
     }
   }
 
-  void review(std::size_t position, Time now) {
-    Track& track = *tracks_[position];
-    const Lane& lane = lanes_[track.window()];
-    // Sums are few, and always followed.
-    const std::optional<Key> key = key_of(track.subject());
-    track.set_busiest(key ? busiest_.contains(*key) : !busiest_.empty());
-    const bool is_over = reporter_.evaluate(track, lane.grid, std::nullopt, now);
-    const bool has_turn = (rounds_ + raw(track.subject())) % kRoundsOfCycle == 0;
-    set_resting(track, (is_over || track.is_resting()) && !has_turn && may_rest(track));
-    if (lane.ends_period) {
-      track.end_period(lane.grid, lane.sieve.leak());
-      if (track.cold(lane.sieve.leak()) && key) {
-        drop(position);
+  void list_at_any_rate(Key key) {
+    const Lane& lane = *lanes_[identify(key).second->window];
+    if (const auto [first, last] = lane.bins_before; first <= last) {
+      for (std::int64_t page = lane.cells.first_window(first) / Cell::kWindows;
+           page <= lane.cells.last_window(last) / Cell::kWindows; ++page) {
+        unreviewed_.push_back({key, true, page});
       }
     }
   }
 
-  void unmark() {
-    for (const Key key : unpinned_) {
-      if (!by_key_.contains(key) && !table_->profile(key).pinned) {
-        ring_->sampler().set_marked(key, false);
+  /// Windows that no record has reached since the round before are old news.
+  void review(std::size_t most, Time now) {
+    for (; most > 0 && !unreviewed_.empty(); --most, unreviewed_.pop_back()) {
+      const auto [key, is_busiest, page] = unreviewed_.back();
+      const Key soon = unreviewed_[unreviewed_.size() - std::min(unreviewed_.size(), kReviewsAhead)].key;
+      judge_.listing().subjects().prefetch(subject_of(soon));
+      lanes_.front()->cells.prefetch(soon);
+      const auto [subject, profile] = identify(key);
+      const Lane& lane = *lanes_[profile->window];
+      if (Cell* const cell = lane.cells.find(key, page)) {
+        cell->set_bar(Bar::kWarm);
+        const std::int64_t first = lane.cells.first_window(std::min(lane.bins.first, lane.bins_before.first));
+        judge_.review(sight_of(subject, *profile, *cell, page, first), is_busiest, now);
       }
     }
-    unpinned_.clear();
-  }
-
-  void set_marks() {
-    for (std::uint32_t sum = 0; sum < sums_.size(); ++sum) {
-      ring_->sampler().set_marked(Key{keys_ + sum}, true);
-    }
-    for (const Key key : table_->pinned_keys()) {
-      ring_->sampler().set_marked(key, true);
-    }
-    set_step();
-  }
-
-  void set_step() {
-    Counts step = table_->step();
-    if (survey_) {
-      step = {std::min(step.bytes, survey_->step().bytes), std::min(step.packets, survey_->step().packets)};
-    }
-    if (step != step_) {
-      step_ = step;
-      unseen_ = Amount::of({step.bytes - 1, step.packets - 1});
-      ring_->sampler().set_step(step);
-    }
+    flush(now);
   }
 
   void keep_busiest(std::vector<KeyRate> busy) {
-    if (!lists_busiest_ && table_->general().limit.rate != Rate{}) {
+    if (!options_.list_busiest && table_->general().limit.rate != Rate{}) {
       busy.clear();
     }
     busiest_.clear();
     for (const auto figure : {&Rate::bits_per_s, &Rate::packets_per_s}) {
       std::ranges::stable_sort(busy, std::greater<>(), [figure](const KeyRate& key) { return key.rate.*figure; });
-      for (const KeyRate& key : busy | std::views::take(kBusiestListed)) {
-        busiest_.insert(key.key);
-        if (!by_key_.contains(key.key)) {
-          promoted_.try_emplace(key.key);
-        }
-      }
+      std::ranges::transform(busy | std::views::take(kBusiestListed), std::back_inserter(busiest_), &KeyRate::key);
     }
   }
 
-  void add_to_survey(std::span<const Entry> entries) {
-    for (const Entry& entry : entries | std::views::filter([this](const Entry& one) { return raw(one.key) < keys_; })) {
-      const auto tracked = by_key_.find(entry.key);
-      const bool marked =
-          !step_ || (tracked != by_key_.end() && tracked->second != nullptr) || table_->profile(entry.key).pinned;
-      survey_->add_entry(entry, marked ? kEveryEntry : *step_);
-    }
-  }
-
-  std::uint32_t variable_;
-  bool lists_busiest_;
-  /// Null for a track that rests, so that its entries cost one look.
-  absl::flat_hash_map<Key, Track*> by_key_;
+  RateMeterOptions options_;
   std::shared_ptr<const Table> table_;
+  std::uint32_t sum_changes_ = 0;
   /// In the order of Table::windows.
-  std::vector<Lane> lanes_;
-  std::unique_ptr<Survey> survey_;
-  absl::flat_hash_set<Key> busiest_;
-  /// These three are set when it joins a node.
+  std::vector<std::unique_ptr<Lane>> lanes_;
+  /// These four are set when it joins a node.
   std::uint32_t keys_ = 0;
+  Cells::Room room_;
   std::optional<Reception> reception_;
-  std::optional<Ring> ring_;
-  std::vector<Sighting> sightings_;
-  /// Keys that get a track at the end of this turn with their levels, and the time from which their traffic is wanted.
-  absl::flat_hash_map<Key, float> promoted_;
-  Time recall_from_ = Time::max();
-  Time next_recall_ = Time::min();
-  /// What an unmarked key gathers between two passed entries, on average.
-  Amount unseen_;
-  /// The sieve treats every limit as this many times higher.
-  float pressure_ = 1;
-  RateMeterStats stats_;
-  bool is_cold_ = true;
+  std::optional<Survey> survey_;
+  std::vector<Key> busiest_;
+  /// The common time less this node's, as of the last signal.
+  Duration offset_{};
+  std::uint32_t era_ = 0;
+  /// About the most by which signals have been late.
+  Duration lateness_{};
+  std::uint64_t entries_ = 0;
   bool in_round_ = false;
-  std::uint64_t rounds_ = 0;
   Time next_round_ = Time::min();
-  /// The first this many of `tracks_` await this round's review.
-  std::size_t unreviewed_ = 0;
-  std::vector<std::pair<Track*, Amount>> expected_;
-
-  std::optional<Counts> step_;
-  /// Keys that may be marked for no reason.
-  std::vector<Key> unpinned_;
-  TrackPool pool_;
-  std::vector<TrackPool::Handle> tracks_;
-  /// In the order of RateQuery::sums.
-  std::vector<Track*> sums_;
-  std::size_t max_tracks_;
-  Reporter reporter_;
+  /// Of this round and of the last.
+  std::vector<Warm> warm_;
+  std::vector<Warm> unreviewed_;
+  Judge judge_{options_};
+  Reporter reporter_{options_, judge_.listing()};
 };
 
 RateMeter::RateMeter(const RatePlan& plan, RateMeterOptions options)
@@ -542,7 +398,7 @@ RateMeter::RateMeter(Watch& watch, const std::function<Freshness()>& /*unused*/,
 RateMeter::~RateMeter() = default;
 
 SignalSink& RateMeter::sink() { return *state_; }
-void RateMeter::set_plan(const RatePlan& plan) { state_->set_table(plan.table_); }
-RateMeterStats RateMeter::stats() const { return state_->stats(); }
+void RateMeter::set_plan(const RatePlan& plan) { state_->tables.offer(plan.table_); }
+RateMeterStats RateMeter::stats() const { return state_->stats.read(std::identity{}); }
 
 }  // namespace tallycast

@@ -1,7 +1,6 @@
 #include "protocol/rates/reception.hpp"
 
 #include <algorithm>
-#include <bit>
 #include <utility>
 
 #include "protocol/fast/timers.hpp"
@@ -12,202 +11,259 @@ namespace {
 using namespace std::chrono_literals;
 using std::chrono::microseconds;
 
-/// An offset follows the anchors at one part in this many of the time that passes. In one step it would open a gap in
-/// the traffic. It ignores a difference as small as their noise, and takes a large one at once: two ingresses that are
-/// placed 10 ms apart no longer share a window of the shortest flood.
-constexpr int kSlewDivisor = 50;
-constexpr Duration kIgnoredDifference = 500us;
-constexpr Duration kMostSlewed = 5ms;
 /// At each review, so that the loss is that of about the last second.
 constexpr double kLossKept = 0.95;
-/// A tick that is longer than this can spread the shortest flood that is promised a flag under its limit. Any host has
-/// one now and then, so they are reported once they fill this much of the last second.
-constexpr Duration kThinningTick = 17ms;
-constexpr Duration kOftenThinned = 200ms;
+/// Two ticks of one ingress may overlap by this much. An overlap of 2.3 ms would flag 0.9 of the limit.
+constexpr Duration kMostOverlap = 1500us;
+/// No clock that is of any use is this far ahead, and such a slice would push the present out of the cells.
+constexpr Duration kMostAhead = 300ms;
+/// Counts that are spread over longer than this can thin the shortest flood that is promised a flag under its limit.
+constexpr Duration kThinningSpread = 17ms;
+/// Past this they could fall on traffic that has moved to another ingress meanwhile.
+constexpr Duration kStalledSpread = 40ms;
+/// That flood is over its limit only after 22 ms, so a tick that is longer than this can take its flag past 50 ms.
+constexpr Duration kLateTick = 25ms;
+/// A tick, or a pause of the meter, that is longer than this leaves traffic unseen.
+constexpr Duration kLongestSeen = timers::kTooOld - timers::kRound;
+/// It keeps the length of a gap from overflowing.
+constexpr std::uint64_t kMostSkipped = 100'000;
+constexpr std::uint64_t kLatestUs = std::uint64_t{1} << 52U;
 
-Time end_of(const TickLabel& label, Duration offset) { return Time(microseconds(label.end_us) + offset); }
+Time common_end(const Signal& signal) { return Time(microseconds(std::min(signal.clock.end.time_us, kLatestUs))); }
 
-std::uint64_t bit_of(const TickLabel& label) { return std::uint64_t{1} << (label.frame % kMostSignalFrames); }
+Time own_end(const Signal& signal, const SignalArrival& arrival) { return common_end(signal) - arrival.common.offset; }
 
-bool is_usable(Duration span, Time end, Time now) { return span <= timers::kTooLong && now - end <= timers::kTooOld; }
+/// How long ago the slice's last bin ended.
+Duration age_of(const Slice& slice, const SignalArrival& arrival) {
+  const auto end_bin = static_cast<std::int64_t>(std::min(slice.first_bin, kLatestUs / 5000) + kBinsInSlice);
+  return arrival.now + arrival.common.offset - Time(kBin * end_bin);
+}
 
-/// A meter that is short of time first drops the frames with the smaller entries, and then what has waited longest.
+bool is_usable(Duration age) { return age <= timers::kTooOld && age >= -kMostAhead; }
+
+/// A meter that is short of time drops what has waited longest. All frames of a signal have the same patience, since
+/// most floods of a carpet are in the later ones.
 bool gives_way(const Signal& signal, const SignalArrival& arrival) {
-  const Duration patience = signal.rank == 0 ? 2 * timers::kLateSignal : timers::kLateSignal / 3;
-  return arrival.backlogged && arrival.anchored && arrival.now - *arrival.anchored > patience;
+  return arrival.backlogged && arrival.now - own_end(signal, arrival) > 2 * timers::kLateSignal;
 }
 
 }  // namespace
 
 void Reception::Cut::note(std::uint8_t rank, float share) {
   of_first = rank == 0 || ranks == 0 ? share : of_first;
-  of_last = rank >= std::bit_width(ranks) ? share : of_last;
-  ranks |= std::uint64_t{1} << rank;
+  of_last = rank >= last ? share : of_last;
+  last = std::max(last, rank);
+  ++ranks;
 }
 
-std::span<const Reception::Block> Reception::receive(const Signal& signal, const SignalArrival& arrival,
-                                                     const Rate& limit) {
-  blocks_.clear();
+std::span<const Piece> Reception::receive(const Signal& signal, const SignalArrival& arrival, const Rate& limit) {
+  pieces_.clear();
   ingresses_.resize(std::max<std::size_t>(ingresses_.size(), arrival.publisher + 1));
   Ingress& ingress = ingresses_[arrival.publisher];
-  // Only its anchors tell a new run from a recording of an old one.
-  const bool is_known = signal.run == ingress.run || arrival.anchored >= arrival.now - timers::kTooOld;
-  if (!is_known || signal.rank >= kMostSignalFrames || gives_way(signal, arrival)) {
+  // Only its date tells a new run from a recording of an old one.
+  const Duration age = arrival.now - own_end(signal, arrival);
+  if (!is_usable(age) || signal.clock.basis == ClockBasis::kNone || signal.tick.frame >= kMostSignalFrames ||
+      gives_way(signal, arrival)) {
     return {};
   }
-  const bool is_newest = signal.run != ingress.run || signal.tick.number > ingress.newest;
-  const std::uint64_t skipped = is_newest ? advance(ingress, signal, arrival) : 0;
-  // The heads are placed first, because the tick that comes later is the one that is clipped.
-  for (const TickHead& head : signal.variable == variable_ ? std::span(signal.heads) : std::span<const TickHead>{}) {
-    Tick* const known = is_newest && head.tick.number == ingress.newest ? nullptr : find(ingress, head.tick);
-    take(known != nullptr ? *known : place(ingress, head.tick), &Tick::heads, head.tick, head.block, arrival);
-  }
-  Tick* const known = is_newest && signal.heads.empty() ? nullptr : find(ingress, signal.tick);
-  Tick& tick = known != nullptr ? *known : place(ingress, signal.tick);
-  lost_ -= !is_newest && tick.blocks == 0 && tick.begin < tick.end ? 1 : 0;
-  if (signal.variable != variable_) {
-    tick.blocks |= bit_of(signal.tick);
+  const std::uint64_t number = signal.tick.number;
+  if (((signal.run != ingress.run || number > ingress.newest) && !advance(ingress, signal, arrival)) ||
+      number < ingress.first) {
     return {};
   }
-  take(tick, &Tick::blocks, signal.tick, signal.block, arrival);
-  if (signal.tick.number == ingress.newest) {
+  const bool is_own = signal.variable == variable_;
+  Tick& tick = ingress.ticks[number % kTicksKept];
+  const bool is_new = !tick.frames[signal.tick.frame];
+  // Counts that have no date may be from the beginning of the time over which they are spread.
+  if (const Duration spread = microseconds(signal.spread_us); is_own && spread > timers::kTooLong) {
+    tick.frames[signal.tick.frame] = tick.heads[signal.tick.frame] = true;
+    ingress.unseen.note(spread, arrival.now);
+  }
+  for (const TickHead& head : is_own ? std::span(signal.heads) : std::span<const TickHead>{}) {
+    take(ingress, &Tick::heads, head.tick, head.slices, arrival);
+  }
+  take(ingress, &Tick::frames, signal.tick, is_own ? std::span(signal.slices) : std::span<const Slice>{}, arrival);
+  if (is_new && signal.rank == 0 && (is_own || ++tick.others >= signal.variables) &&
+      !std::exchange(tick.is_heard, true)) {
+    hear(ingress, number, arrival.now);
+  }
+  if (is_own && is_new && number == ingress.newest) {
     const double share = share_of({signal.cut_bits.value(), signal.cut_packets.value()}, limit);
     ingress.cut.note(signal.rank, std::max(signal.cut_share.value(), static_cast<float>(share)));
-    if ((signal.totals != Counts{} || skipped > kTicksRepeated) && (is_newest || !blocks_.empty())) {
-      note_delay(ingress, signal.tick, skipped, arrival.now);
-    }
   }
-  return blocks_;
+  ingress.delay = age;
+  if (is_own && is_new && (signal.totals != Counts{} || !pieces_.empty())) {
+    note_delay(ingress, signal, arrival);
+  }
+  const bool is_stalled = is_own && microseconds(signal.spread_us) > kStalledSpread;
+  ingress.stalled_at = is_stalled ? arrival.now : ingress.stalled_at;
+  const bool stalled_alone = is_stalled && most_run_on(arrival.now);
+  for (Piece& piece : pieces_) {
+    piece.stalled_alone = stalled_alone;
+    piece.end = arrival.now - std::max({age, age_of(piece.slice, arrival), Duration{}});
+  }
+  note_clock(ingress, signal, arrival);
+  return pieces_;
 }
 
-std::uint64_t Reception::advance(Ingress& ingress, const Signal& signal, const SignalArrival& arrival) {
-  const Time placed = end_of(signal.tick, ingress.offset);
-  const Duration difference = arrival.anchored.value_or(std::min(placed, arrival.now)) - placed;
-  if (signal.run != ingress.run || std::chrono::abs(difference) > kMostSlewed) {
-    ingress.offset += difference;
-  } else if (std::chrono::abs(difference) > kIgnoredDifference) {
-    const Duration step = std::max(placed - ingress.latest_end, Duration{}) / kSlewDivisor;
-    ingress.offset += std::clamp(difference, -step, step);
+void Reception::note_clock(Ingress& ingress, const Signal& signal, const SignalArrival& arrival) {
+  ingress.agreed = signal.clock.keeper == arrival.common.keeper ? arrival.now : std::min(ingress.agreed, arrival.now);
+  const auto parted = std::chrono::duration_cast<Duration>((arrival.now - ingress.agreed) * kMostDrift);
+  const Duration own = std::min(microseconds(signal.clock.error_us) + parted, timers::kTooOld);
+  // The heads that it repeats were dated by the clock as it was.
+  const Duration error = std::max(own, ingress.clock_error);
+  ingress.clock_error = signal.tick.number == ingress.newest ? own : ingress.clock_error;
+  worst_clock_error_ = std::max(worst_clock_error_, error);
+  if (error > kMostClockError && !pieces_.empty()) {
+    ingress.misdated.note(worst_clock_error_, arrival.now);
+    std::ranges::for_each(pieces_, [this](Piece& piece) { piece.misdated = worst_clock_error_; });
   }
-  // The bound keeps the length of the gap from overflowing.
-  constexpr std::uint64_t kMostSkipped = 100'000;
-  const std::uint64_t skipped =
-      signal.run == ingress.run ? std::min(signal.tick.number - ingress.newest - 1, kMostSkipped) : 0;
-  // A silence is a gap, and says nothing of how lossy the links are.
-  const auto lost = static_cast<double>(arrival.now - ingress.heard <= timers::kFastSilence ? skipped : 0);
+}
+
+/// No time of one ingress counts twice, whether its clock steps back or two runs of it go on side by side.
+bool Reception::advance(Ingress& ingress, const Signal& signal, const SignalArrival& arrival) {
+  const std::uint64_t number = signal.tick.number;
+  const Time begin = common_end(signal) - microseconds(signal.tick.span_us);
+  const bool overlaps = begin < ingress.counted_to - kMostOverlap;
+  // What passed at the beginning of a very long tick is too old to be in its signal.
+  if (overlaps || microseconds(signal.tick.span_us) > kLongestSeen) {
+    ingress.gap.note(std::max<Duration>(microseconds(signal.tick.span_us), kBin), arrival.now);
+  }
+  if (signal.run != ingress.run) {
+    if (overlaps) {
+      return false;
+    }
+    ingress.run = signal.run;
+    // The heads that it repeats may be of another run's time, or of another era.
+    ingress.first = number;
+    ingress.newest = ingress.newest_heard = number - 1;
+    ingress.ticks = {};
+  }
+  for (std::uint64_t passed = 0; passed < std::min<std::uint64_t>(number - ingress.newest, kTicksKept); ++passed) {
+    ingress.ticks[(number - passed) % kTicksKept] = {};
+  }
+  ingress.newest = number;
+  ingress.first = std::max(ingress.first, overlaps ? number + 1 : number - std::min(number, kTicksKept - 1));
+  ingress.counted_to = overlaps ? ingress.counted_to : std::max(ingress.counted_to, common_end(signal));
+  ingress.latest_end = own_end(signal, arrival);
+  ingress.worst_cut = std::max(ingress.worst_cut, std::exchange(ingress.cut, {}).share());
+  return !overlaps;
+}
+
+/// A tick whose first frame is lost is lost, since that has its largest records.
+void Reception::hear(Ingress& ingress, std::uint64_t number, Time now) {
+  if (number < ingress.newest_heard) {
+    lost_ -= 1;
+    return;
+  }
+  const std::uint64_t skipped = std::min(number - std::exchange(ingress.newest_heard, number) - 1, kMostSkipped);
+  // The heads that are repeated bridge a short gap.
+  if (skipped > kTicksRepeated) {
+    ingress.gap.note(cluster_->tuning.tick * static_cast<std::int64_t>(skipped - kTicksRepeated), now);
+  }
+  // A silence says nothing of how lossy the links are.
+  const auto lost = static_cast<double>(now - std::exchange(ingress.heard, now) <= timers::kFastSilence ? skipped : 0);
   expected_ += lost + 1;
   lost_ += lost;
-  ingress.run = signal.run;
-  ingress.newest = signal.tick.number;
-  ingress.heard = arrival.now;
-  ingress.worst_cut = std::max(ingress.worst_cut, std::exchange(ingress.cut, {}).share());
-  return skipped;
 }
 
-Reception::Tick* Reception::find(Ingress& ingress, const TickLabel& label) {
-  for (std::size_t back = 1; back <= std::min(ingress.count, kTicksKept); ++back) {
-    Tick& tick = ingress.ticks[(ingress.count - back) % kTicksKept];
-    if (tick.run == ingress.run && tick.number == static_cast<std::uint32_t>(label.number)) {
-      return &tick;
-    }
-  }
-  return nullptr;
-}
-
-/// No two ticks of one replica overlap, whatever their order or run. An overlap of 2.3 ms would flag 0.9 of the limit.
-Reception::Tick& Reception::place(Ingress& ingress, const TickLabel& label) {
-  Tick& slot = ingress.ticks[ingress.count++ % kTicksKept];
-  ingress.forgotten_end = ingress.count > kTicksKept ? std::max(ingress.forgotten_end, slot.end) : kLongAgo;
-  Time end = end_of(label, ingress.offset);
-  Time begin = std::max(end - microseconds(label.span_us), ingress.forgotten_end);
-  if (end > ingress.latest_end) {
-    begin = std::max(begin, std::exchange(ingress.latest_end, end));
-  } else {
-    for (const Tick& other : ingress.ticks) {
-      if (other.begin < other.end && other.begin <= begin) {
-        begin = std::max(begin, other.end);
-      } else if (other.begin < other.end) {
-        end = std::min(end, other.begin);
-      }
-    }
-  }
-  return slot = {ingress.run, static_cast<std::uint32_t>(label.number), begin, end};
-}
-
-void Reception::take(Tick& tick, std::uint64_t Tick::* seen, const TickLabel& label, Bytes block,
+void Reception::take(Ingress& ingress, Frames Tick::* seen, const TickLabel& label, std::span<const Slice> slices,
                      const SignalArrival& arrival) {
-  const bool is_new = (std::exchange(tick.*seen, tick.*seen | bit_of(label)) & bit_of(label)) == 0;
-  const Duration span = microseconds(label.span_us);
-  if (is_new && is_usable(span, tick.end, arrival.now) && tick.begin < tick.end) {
-    const bool stalled = span - cluster_->tuning.tick > timers::kLateSignal;
-    if (stalled) {
-      ingresses_[arrival.publisher].stalled_at = arrival.now;
+  if (label.number < ingress.first || label.number > ingress.newest || label.frame >= kMostSignalFrames) {
+    return;
+  }
+  Frames& frames = ingress.ticks[label.number % kTicksKept].*seen;
+  const bool is_new = !frames[label.frame];
+  frames[label.frame] = true;
+  for (const Slice& slice : is_new ? slices : std::span<const Slice>{}) {
+    const Duration age = age_of(slice, arrival);
+    if (is_usable(age)) {
+      pieces_.push_back({slice, {}, label.sampling});
+    } else if (slice.size() > 0) {
+      ingress.unseen.note(std::chrono::abs(age), arrival.now);
     }
-    const bool alone = stalled && most_run_on(arrival.now);
-    blocks_.push_back({{tick.begin, tick.end, span, label.sampling, arrival.publisher, alone}, block});
   }
 }
 
 bool Reception::most_run_on(Time now) const {
-  std::size_t stalled = 0;
-  std::size_t running = 0;
+  int lead = 0;
   for (const Ingress& ingress : ingresses_) {
     if (now - ingress.stalled_at <= timers::kLatenessShown) {
-      ++stalled;
+      --lead;
     } else if (now - ingress.heard <= timers::kLateSignal) {
-      ++running;
+      ++lead;
     }
   }
-  return running >= stalled;
+  return lead >= 0;
 }
 
-void Reception::note_delay(Ingress& ingress, const TickLabel& label, std::uint64_t skipped, Time now) {
-  const Duration usual = cluster_->tuning.tick;
-  const Duration span = microseconds(label.span_us);
-  // The heads that are repeated bridge a short gap.
-  const Duration gap = skipped > kTicksRepeated ? usual * static_cast<std::int64_t>(skipped) : Duration{};
-  const Time end = end_of(label, ingress.offset);
-  if (!is_usable(span, end, now)) {
-    ingress.unseen.note(span, now);
-    return;
+void Reception::note_delay(Ingress& ingress, const Signal& signal, const SignalArrival& arrival) const {
+  const Duration span = microseconds(signal.tick.span_us);
+  Duration delay = arrival.now - own_end(signal, arrival) + span - cluster_->tuning.tick;
+  for (const Piece& piece : pieces_) {
+    delay = std::max(delay, age_of(piece.slice, arrival));
   }
-  if (const Duration delay = now - end + span - usual + gap; delay > timers::kLateSignal) {
-    ingress.late.note(delay, now);
+  ingress.delay = delay;
+  if (delay > timers::kLateSignal || span > kLateTick) {
+    ingress.late.note(std::max(delay, kBin), arrival.now);
   }
-  if (span > kThinningTick) {
-    ingress.thinned += span;
-    if (span - usual > timers::kLateSignal || ingress.thinned > kOftenThinned) {
-      ingress.stretched.note(span, now);
-    }
+  if (const Duration spread = microseconds(signal.spread_us); spread > kThinningSpread) {
+    ingress.stretched.note(spread, arrival.now);
+  }
+}
+
+void Reception::forget_times() {
+  for (Ingress& ingress : ingresses_) {
+    ingress.run = 0;
+    ingress.counted_to = kLongAgo;
   }
 }
 
 Reception::Review Reception::review(Time now) {
   began_ = began_.value_or(now);
+  const Duration paused = now - std::exchange(reviewed_, now).value_or(now);
   ingresses_.resize(std::max(ingresses_.size(), cluster_->replicas.size()));
   Review review;
   SignalHealth& health = review.health;
   Time current_to = kNever;
+  worst_clock_error_ = {};
+  std::optional<std::pair<Duration, Duration>> delays;
   const auto replicas = static_cast<std::uint16_t>(cluster_->replicas.size());
   for (std::uint16_t index = 0; index < replicas; ++index) {
     Ingress& ingress = ingresses_[index];
-    ingress.thinned = std::chrono::duration_cast<Duration>(ingress.thinned * kLossKept);
+    if (paused > kLongestSeen) {
+      ingress.gap.note(paused, now);
+    }
     const float cut = std::max(std::exchange(ingress.worst_cut, 0), ingress.cut.share());
-    if (now - ingress.heard <= timers::kFastSilence) {
-      review.shortfall += cut;
-      // While its tick is overdue, nothing says that a flood through it has ended.
-      current_to = std::min({current_to, std::max(ingress.latest_end, now - timers::kTooOld), now});
-      const Duration delay = ingress.late.worst(now);
-      const Duration tick = ingress.stretched.worst(now);
-      health.delay = std::max(health.delay, delay);
-      health.longest_tick = std::max(health.longest_tick, tick);
-      if (ingress.unseen.worst(now) > Duration{}) {
+    if (now - ingress.heard > timers::kFastSilence) {
+      if (!cluster_->replicas[index].retired && now - *began_ > timers::kFastSilence) {
         health.silent.add(index);
-      } else if (delay + tick > Duration{}) {
-        health.late.add(index);
       }
-    } else if (!cluster_->replicas[index].retired && now - *began_ > timers::kFastSilence) {
+      continue;
+    }
+    review.shortfall += cut;
+    const auto [least, most] = delays.value_or(std::pair(ingress.delay, ingress.delay));
+    delays = {std::min(least, ingress.delay), std::max(most, ingress.delay)};
+    review.skew = delays->second - delays->first;
+    // While its tick is overdue, nothing says that a flood through it has ended.
+    current_to = std::min({current_to, std::max(ingress.latest_end, now - timers::kTooOld), now});
+    const Duration delay = ingress.late.worst(now);
+    const Duration spread = ingress.stretched.worst(now);
+    const Duration gap = ingress.gap.worst(now);
+    const bool is_unseen = ingress.unseen.worst(now) > Duration{};
+    if (is_unseen) {
       health.silent.add(index);
+    }
+    if (gap > Duration{} || (!is_unseen && delay + spread > Duration{})) {
+      health.late.add(index);
+      health.delay = std::max(health.delay, delay);
+      health.longest_tick = std::max(health.longest_tick, spread);
+      health.longest_gap = std::max(health.longest_gap, gap);
+    }
+    worst_clock_error_ = std::max(worst_clock_error_, ingress.clock_error);
+    if (const Duration error = std::max(ingress.clock_error, ingress.misdated.worst(now)); error > kMostClockError) {
+      health.unsure.add(index);
+      health.clock_error = std::max(health.clock_error, error);
     }
   }
   review.current_to = current_to == kNever ? std::nullopt : std::optional(current_to);

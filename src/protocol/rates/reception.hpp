@@ -1,25 +1,34 @@
-// Places each ingress's signals in time, counts each once, and measures how well they come.
+// Counts each of an ingress's signals once, and measures how well they come.
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <cstdint>
 #include <optional>
 #include <span>
 #include <vector>
 
+#include "protocol/fast/signal.hpp"
 #include "protocol/fast/signal_sink.hpp"
-#include "protocol/rates/piece.hpp"
 #include "protocol/rates/trouble.hpp"
 
 namespace tallycast::rates {
 
-/// A rate must count traffic when it passed, and not when its signal came. Otherwise a delay would look like a flood.
+/// A slice that may enter the rates.
+struct Piece {
+  Slice slice;
+  /// Of its tick, on this node's clock.
+  Time end;
+  /// The most packets that one sample stands for.
+  std::uint32_t sampling = 1;
+  /// It has no dates, and was held up while other ingresses ran on. It proves a flood only by itself.
+  bool stalled_alone = false;
+  /// If its dates may be over 1 ms wrong: the most by which those of any ingress may be.
+  Duration misdated{};
+};
+
 class Reception {
  public:
-  struct Block {
-    Piece piece;
-    Bytes entries;
-  };
   /// What a round of the meter can rely on.
   struct Review {
     /// Every ingress that is not silent has been heard up to here. Empty if none is heard.
@@ -27,79 +36,95 @@ class Reception {
     /// The sum of the cuts.
     float shortfall = 0;
     SignalHealth health;
+    /// By how much the traffic of one ingress was later to arrive than another's.
+    Duration skew{};
   };
 
   /// The cluster must outlive it.
   Reception(const Cluster& cluster, std::uint32_t variable) : cluster_(&cluster), variable_(variable) {}
 
-  /// The blocks of the variable in this signal that are new and not too old, valid until the next call.
+  /// The slices of the variable in this signal that are new and not too old, valid until the next call.
   /// `limit` is the meter's general one.
-  std::span<const Block> receive(const Signal& signal, const SignalArrival& arrival, const Rate& limit);
+  std::span<const Piece> receive(const Signal& signal, const SignalArrival& arrival, const Rate& limit);
   /// Covers the time since the last call.
   Review review(Time now);
+  /// The common clock has started anew.
+  void forget_times();
 
  private:
-  static constexpr std::size_t kTicksKept = 32;
+  static constexpr std::size_t kTicksKept = 64;
 
+  using Frames = std::bitset<kMostSignalFrames>;
+  /// A bit for each frame of a tick whose slices have come, and for each whose head has.
   struct Tick {
-    std::uint32_t run = 0;
-    std::uint32_t number = 0;
-    /// As in Piece.
-    Time begin;
-    Time end;
-    /// A bit for each frame whose block has come, and for each whose head has.
-    std::uint64_t blocks = 0;
-    std::uint64_t heads = 0;
+    Frames frames;
+    Frames heads;
+    /// How many other variables' first frames have come. It is heard with this variable's, or with those of all.
+    std::uint8_t others = 0;
+    bool is_heard = false;
   };
   /// The cut of one tick, as far as its frames have come.
   struct Cut {
-    std::uint64_t ranks = 0;
+    /// How many have come, and the highest rank.
+    unsigned ranks = 0;
+    std::uint8_t last = 0;
     float of_first = 0;
     float of_last = 0;
 
     void note(std::uint8_t rank, float share);
     /// With a frame missing, only the first one's word holds.
-    [[nodiscard]] float share() const { return (ranks & (ranks + 1)) == 0 ? of_last : of_first; }
+    [[nodiscard]] float share() const { return ranks > last ? of_last : of_first; }
   };
   struct Ingress {
     std::uint32_t run = 0;
+    /// Numbers of ticks: the newest, the newest that was heard, and the first that may count.
     std::uint64_t newest = 0;
-    /// This node's time less the publisher's.
-    Duration offset{};
+    std::uint64_t newest_heard = 0;
+    std::uint64_t first = 0;
     Time heard = kLongAgo;
-    /// The latest end of any tick, and of any that has left `ticks`.
+    /// The latest end of a tick that counted: on the common clock, and on this node's.
+    Time counted_to = kLongAgo;
     Time latest_end = kLongAgo;
-    Time forgotten_end = kLongAgo;
+    Duration clock_error{};
+    /// When it last followed the same keeper as this node, or else was first heard.
+    Time agreed = kNever;
+    /// Of its last traffic.
+    Duration delay{};
+    /// When counts last came that were spread over a stall.
+    Time stalled_at = kLongAgo;
     Cut cut;
     /// Of the earlier ticks since the last review.
     float worst_cut = 0;
-    /// Its ticks with traffic that came late, that were long, and that came too late to count.
+    /// Its traffic that came late, that was spread over a long time, that never came, that came too late to count, and
+    /// that may be misdated.
     Trouble late;
     Trouble stretched;
+    Trouble gap;
     Trouble unseen;
-    /// The time in ticks that thin a flood, with the older ones counting for less.
-    Duration thinned{};
-    /// When a tick last came that was itself held up.
-    Time stalled_at = kLongAgo;
-    std::size_t count = 0;
-    /// In the order of their arrival.
+    Trouble misdated;
+    /// By number, modulo their count.
     std::array<Tick, kTicksKept> ticks{};
   };
 
-  /// For a tick that is newer than all of its run's. Returns how many have been skipped.
-  std::uint64_t advance(Ingress& ingress, const Signal& signal, const SignalArrival& arrival);
-  static Tick* find(Ingress& ingress, const TickLabel& label);
-  static Tick& place(Ingress& ingress, const TickLabel& label);
-  void take(Tick& tick, std::uint64_t Tick::* seen, const TickLabel& label, Bytes block, const SignalArrival& arrival);
+  /// For a tick of another run, or a newer one of this. False if it must not count.
+  static bool advance(Ingress& ingress, const Signal& signal, const SignalArrival& arrival);
+  void hear(Ingress& ingress, std::uint64_t number, Time now);
+  void take(Ingress& ingress, Frames Tick::* seen, const TickLabel& label, std::span<const Slice> slices,
+            const SignalArrival& arrival);
   /// Whether at least as many ingresses are being heard as have stalled lately.
   [[nodiscard]] bool most_run_on(Time now) const;
-  void note_delay(Ingress& ingress, const TickLabel& label, std::uint64_t skipped, Time now);
+  /// Gives the pieces their Piece::misdated.
+  void note_clock(Ingress& ingress, const Signal& signal, const SignalArrival& arrival);
+  void note_delay(Ingress& ingress, const Signal& signal, const SignalArrival& arrival) const;
 
   const Cluster* cluster_;
   std::uint32_t variable_;
   std::vector<Ingress> ingresses_;
-  std::vector<Block> blocks_;
+  std::vector<Piece> pieces_;
   std::optional<Time> began_;
+  std::optional<Time> reviewed_;
+  /// Of any ingress, at the last review or since.
+  Duration worst_clock_error_{};
   /// Ticks, with the older ones counting for less.
   double expected_ = 0;
   double lost_ = 0;

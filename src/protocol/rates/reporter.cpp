@@ -22,46 +22,26 @@ constexpr Duration kRarestList = 750ms;
 }  // namespace
 
 void Reporter::set_table(const Table& table) {
-  blank_.variable = options_.variable;
+  blank_.variable = options_->variable;
   blank_.limit = table.general().limit;
   blank_.digest = table.digest();
-  min_samples_ = table.min_samples();
   longest_window_ = std::ranges::max(table.windows());
 }
 
-void Reporter::note_samples(const Piece& piece, const Columns& entries) {
-  // No sample is larger than the entry that holds it.
-  const auto size =
-      static_cast<std::uint32_t>(std::min<std::uint64_t>(piece.sampling, entries.sum.packets / entries.size));
-  listing_.note({.sampling = size});
+void Reporter::note_samples(const Piece& piece) {
+  // No sample is larger than the record that holds it, but for rounding.
+  float packets = 0;
+  for (std::size_t record = 0; record < piece.slice.size(); ++record) {
+    packets = std::max(packets, piece.slice[record].packets() * 1.01F);
+  }
+  const std::uint32_t size = std::min(piece.sampling, static_cast<std::uint32_t>(packets));
+  listing_->note({.sampling = size});
   if (size >= sampling_ || piece.end > sampled_at_ + kLongestGapOfSamples) {
     const Duration gap = piece.end - std::exchange(sampled_at_, piece.end);
     const bool goes_on = std::exchange(sampling_, size) == size && gap < kLongestGapOfSamples;
     sampling_stands_ = std::max(
         sampling_stands_, piece.end + (goes_on ? std::min(kGapsOfSamples * gap, kLongestGapOfSamples) : Duration{}));
   }
-}
-
-bool Reporter::evaluate(Track& track, const Grid& grid, std::optional<std::uint16_t> ingress, Time now) {
-  std::optional<RatePeak> peak = track.evaluate(grid, ingress, unseen_, now);
-  if (!peak) {
-    return false;
-  }
-  const bool is_highest = listing_.add(*peak);
-  if (!exceeds(peak->proven, peak->limit.rate) || peak->samples < min_samples_) {
-    return false;
-  }
-  // A flood that goes on is left to the lists.
-  const bool has_risen = !track.is_over();
-  track.set_over(now + timers::kRound);
-  if (has_risen || is_highest) {
-    peak->ingresses = track.top_ingresses();
-    listing_.set_ingresses(peak->subject, peak->ingresses);
-  }
-  if (has_risen) {
-    risen_.push_back(*std::move(peak));
-  }
-  return true;
 }
 
 RateReport Reporter::blank_report(Time now) const {
@@ -73,41 +53,44 @@ RateReport Reporter::blank_report(Time now) const {
   return report;
 }
 
-void Reporter::report_risen(Time now) {
+void Reporter::report_risen(std::vector<RatePeak>& risen, Time now) {
   RateReport report = blank_report(now);
-  report.peaks = std::exchange(risen_, {});
-  options_.on_report(report, now);
+  report.peaks.swap(risen);
+  options_->on_report(report, now);
+  report.peaks.swap(risen);
+  risen.clear();
 }
 
-void Reporter::begin_round(Reception::Review review, Time now) {
-  // While the meter stood still or heard nobody, traffic went unseen, so that time proves no calm.
+float Reporter::begin_round(Reception::Review review, Time now) {
+  // The meter has stood still, or heard nobody.
   if (now - std::exchange(round_began_, now) > timers::kFastSilence || !review_.current_to) {
-    listing_.restart(now + longest_window_);
+    restart(now);
   }
   review_ = std::move(review);
-  listing_.note({.shortfall = review_.shortfall, .sampling = now < sampling_stands_ ? sampling_ : 1});
-  unseen_ = review_.shortfall + static_cast<float>(std::min(review_.health.loss, kMostLossAllowedFor));
+  listing_->note({.shortfall = review_.shortfall, .sampling = now < sampling_stands_ ? sampling_ : 1});
+  return review_.shortfall + static_cast<float>(std::min(review_.health.loss, kMostLossAllowedFor));
 }
 
 void Reporter::end_round(Time now) {
-  const Duration for_size = std::min(kListTimeOfSubject * static_cast<std::int64_t>(listing_.size()), kRarestList);
-  if (round_began_ - last_list_ < std::max(options_.list_every, for_size)) {
+  const Duration for_size =
+      std::min(kListTimeOfSubject * static_cast<std::int64_t>(listing_->subjects().size()), kRarestList);
+  if (round_began_ - last_list_ < std::max(options_->list_every, for_size)) {
     return;
   }
   last_list_ = round_began_;
   RateReport report = blank_report(now);
-  listing_.close(round_began_, report);
+  listing_->close(round_began_, report);
   if (report.coverage) {
     report.coverage->current_to = review_.current_to;
     report.coverage->health = review_.health;
   }
-  options_.on_report(report, now);
+  options_->on_report(report, now);
 }
 
 void Reporter::report_survey(RateSurvey survey, Time now) {
   RateReport report = blank_report(now);
   report.survey = std::move(survey);
-  options_.on_report(report, now);
+  options_->on_report(report, now);
 }
 
 }  // namespace tallycast::rates

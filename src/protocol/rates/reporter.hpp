@@ -1,55 +1,46 @@
-// Turns what the meter's tracks show into reports.
+// Makes a meter's reports: rises at once, and lists at a steady pace.
 #pragma once
 
 #include <algorithm>
-#include <optional>
 #include <vector>
 
 #include "protocol/rates/listing.hpp"
 #include "protocol/rates/reception.hpp"
 #include "protocol/rates/table.hpp"
-#include "protocol/rates/track.hpp"
-#include "protocol/wire/entries.hpp"
 
 namespace tallycast::rates {
 
 class Reporter {
  public:
-  explicit Reporter(RateMeterOptions options) : options_(std::move(options)), listing_(options_.reserved_tracks) {}
+  /// Both must outlive it.
+  Reporter(const RateMeterOptions& options, Listing& listing) : options_(&options), listing_(&listing) {}
 
-  [[nodiscard]] RateMeterOptions& options() { return options_; }
   void set_table(const Table& table);
   void set_freshness_bound(Duration bound) { freshness_bound_ = bound; }
-  /// Notes how new a piece is, and how its entries were sampled.
-  void note(const Piece& piece, const Columns& entries) {
+  /// Notes how new a piece is, and how it was sampled.
+  void note(const Piece& piece) {
     newest_ = std::max(newest_, piece.end);
-    if (piece.sampling > 1 && entries.size > 0) [[unlikely]] {
-      note_samples(piece, entries);
+    if (piece.sampling > 1 && piece.slice.size() > 0) [[unlikely]] {
+      note_samples(piece);
     }
   }
 
-  /// `ingress` sent the last entry, if one caused this. True if the track is over its limit.
-  bool evaluate(Track& track, const Grid& grid, std::optional<std::uint16_t> ingress, Time now);
-  /// Reports what has risen through its limit since the last call.
-  void flush(Time now) {
-    if (!risen_.empty()) [[unlikely]] {
-      report_risen(now);
-    }
-  }
-
-  void note_pressure(float pressure) { listing_.note({.pressure = pressure}); }
-
-  void begin_round(Reception::Review review, Time now);
+  /// Empties `risen`, and keeps its memory.
+  void report_risen(std::vector<RatePeak>& risen, Time now);
+  /// Returns the share of a limit that a rate may lack.
+  float begin_round(Reception::Review review, Time now);
+  /// Traffic has gone unseen, so the time until now proves no calm.
+  void restart(Time now) { listing_->restart(now + longest_window_); }
   /// Reports the list, if it is due.
   void end_round(Time now);
   void report_survey(RateSurvey survey, Time now);
 
  private:
-  void note_samples(const Piece& piece, const Columns& entries);
-  void report_risen(Time now);
+  void note_samples(const Piece& piece);
   [[nodiscard]] RateReport blank_report(Time now) const;
 
-  RateMeterOptions options_;
+  const RateMeterOptions* options_;
+  Listing* listing_;
   RateReport blank_;
   Duration freshness_bound_{};
   Time newest_ = kLongAgo;
@@ -57,14 +48,10 @@ class Reporter {
   std::uint32_t sampling_ = 1;
   Time sampled_at_ = kLongAgo;
   Time sampling_stands_ = kLongAgo;
-  unsigned min_samples_ = 1;
   Duration longest_window_{};
-  std::vector<RatePeak> risen_;
-  Listing listing_;
-  /// These three are of the present round. A track may be over its limit if it is within `unseen_` of it.
+  /// These two are of the present round.
   Time round_began_ = kLongAgo;
   Reception::Review review_;
-  float unseen_ = 0;
   Time last_list_ = kLongAgo;
 };
 

@@ -1,63 +1,72 @@
 #include "protocol/rates/survey.hpp"
 
 #include <algorithm>
+#include <array>
+#include <cstring>
 
-#include "protocol/rates/table.hpp"
+#include "protocol/wire/instructions.hpp"
 
 namespace tallycast::rates {
 namespace {
 
 constexpr Duration kPeriod = std::chrono::seconds(1);
-constexpr std::size_t kSamplesWanted = 8192;
-constexpr std::size_t kMostEntries = 20'000;
+/// In a period, by each counter.
+constexpr float kSamplesWanted = 16'384;
+constexpr std::size_t kMostSamples = 65'536;
 constexpr std::size_t kMostKeys = 16'384;
+/// The golden ratio, whose multiples fill the range more evenly than chance would.
+constexpr std::uint32_t kPhaseStep = 0x9E37'79B9;
 
-Counts step_for(const Counts& total, Duration span) {
-  const double part = std::chrono::duration<double>(kPeriod) / span / kSamplesWanted;
-  return step_within(static_cast<double>(total.bytes) * part, static_cast<double>(total.packets) * part);
+constexpr std::size_t kRun = 16;
+
+/// Where the first run from `first` on begins that may have a record which passes either figure.
+TALLYCAST_CLONES std::size_t skip_small(const Slice& slice, std::size_t first, Amount least) {
+  for (; first + kRun <= slice.size(); first += kRun) {
+    std::array<std::uint64_t, kRun> words{};
+    std::memcpy(words.data(), &slice.records[first * DatedCounts::kBytes], sizeof(words));
+    int found = 0;
+    for (const std::uint64_t word : words) {
+      found |= static_cast<int>(DatedCounts(word).bytes() > least.bytes) |
+               static_cast<int>(DatedCounts(word).packets() > least.packets);
+    }
+    if (found != 0) {
+      break;
+    }
+  }
+  return first;
 }
 
 }  // namespace
 
-bool Survey::wants(std::size_t entries) {
-  offered_ += entries;
-  random_ = random_ * 6'364'136'223'846'793'005U + 1;
-  return ((random_ >> 32U) * one_in_) >> 32U == 0;
-}
-
-void Survey::add_entry(const Entry& entry, Counts step) {
-  if (amounts_.size() >= kMostKeys && !amounts_.contains(entry.key)) {
-    return;
-  }
-  // An entry of 1/n of a step stands for about n like it.
-  const Amount amount = Amount::of(entry.counts);
-  const Amount steps = Amount::of(step);
-  const float part = std::max(amount.bytes / steps.bytes, amount.packets / steps.packets);
-  const float weight = part >= 1 || part == 0 ? 1 : 1 / part + 0.5F;
-  amounts_[entry.key].add(amount, weight * static_cast<float>(one_in_));
-}
-
-bool Survey::turn(Time now) {
-  if (!began_) {
-    began_ = now;
-  }
-  const Duration span = now - *began_;
-  if (span >= kPeriod) {
-    step_ = step_for(total_, span);
-    publish(span);
-    began_ = now;
-    return true;
+void Survey::add(const Slice& slice) {
+  const float phase = static_cast<float>(phase_ += kPhaseStep) * 0x1p-32F;
+  const Amount least{step_.bytes * phase, step_.packets * phase};
+  for (std::size_t index = 0; (index = index % kRun == 0 ? skip_small(slice, index, least) : index) < slice.size();
+       ++index) {
+    const DatedCounts record = slice[index];
+    if ((record.bytes() > least.bytes || record.packets() > least.packets) && raw(record.key()) < keys_) {
+      ++taken_;
+      const float chance = std::max(record.bytes() / step_.bytes, record.packets() / step_.packets);
+      // When there is no room, a key that is busy enough to be shown still gets in.
+      if (amounts_.size() < kMostKeys || chance > 1 || amounts_.contains(record.key())) {
+        amounts_[record.key()].add(Amount::of(record), 1 / std::min(chance, 1.0F));
+      }
+    }
   }
   // Traffic has jumped, and the step is far too fine to wait for the period's end.
-  if (offered_ > 2 * kMostEntries * one_in_ && span > Duration::zero()) {
-    one_in_ *= 2;
-    step_ = step_for(total_, span);
-    return true;
+  if (taken_ > kMostSamples) {
+    step_ = {std::max(2 * step_.bytes, static_cast<float>(total_.bytes) / 256),
+             std::max(2 * step_.packets, static_cast<float>(total_.packets) / 256)};
+    taken_ = kMostSamples / 2;
   }
-  return false;
 }
 
-void Survey::publish(Duration span) {
+std::optional<RateSurvey> Survey::turn(Time now) {
+  began_ = began_.value_or(now);
+  const Duration span = now - *began_;
+  if (span < kPeriod) {
+    return std::nullopt;
+  }
   std::vector<KeyRate> busiest;
   for (const auto& [key, amount] : amounts_) {
     busiest.push_back({key, rate_of(amount, span)});
@@ -66,12 +75,13 @@ void Survey::publish(Duration span) {
   std::ranges::partial_sort(busiest, kept, [](const KeyRate& a, const KeyRate& b) {
     return a.rate.bits_per_s != b.rate.bits_per_s ? a.rate.bits_per_s > b.rate.bits_per_s : a.key < b.key;
   });
-  busiest.erase(kept, busiest.end());
-  finished_ = {rate_of(Amount::of(total_), span), std::move(busiest)};
+  const Amount total{static_cast<float>(total_.bytes), static_cast<float>(total_.packets)};
+  step_ = {std::max(total.bytes / kSamplesWanted, 1.0F), std::max(total.packets / kSamplesWanted, 1.0F)};
   amounts_.erase(amounts_.begin(), amounts_.end());
   total_ = {};
-  one_in_ = offered_ / kMostEntries + 1;
-  offered_ = 0;
+  taken_ = 0;
+  began_ = now;
+  return RateSurvey{rate_of(total, span), {busiest.begin(), kept}};
 }
 
 }  // namespace tallycast::rates

@@ -6,40 +6,31 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
-#include <utility>
 
-#include "protocol/rates/timeline.hpp"
-#include "tallycast/rates.hpp"
+#include "protocol/rates/amount.hpp"
 
 namespace tallycast::rates {
 
-/// Treats the entries that pass the sampler as a sample, and asks for a step that keeps the sample at a useful size.
+/// Samples records by their size, and keeps the sample at a useful size.
 class Survey {
  public:
-  void add_totals(Counts totals) { total_ += totals; }
-  /// True if a piece with this many entries is wanted. Under a heavy load most are not.
-  bool wants(std::size_t entries);
-  /// `step` is the sampler's for this key: {1, 1} if it is marked.
-  void add_entry(const Entry& entry, Counts step);
-  /// True if a period ended, so that step() may have changed.
-  bool turn(Time now);
+  /// Keys from `keys` on are left out.
+  explicit Survey(std::uint32_t keys) : keys_(keys) {}
 
-  [[nodiscard]] Counts step() const { return step_; }
-  /// The figures of the last period, once.
-  std::optional<RateSurvey> take() { return std::exchange(finished_, std::nullopt); }
+  void add_totals(Counts totals) { total_ += totals; }
+  void add(const Slice& slice);
+  /// The figures of a period, once it has ended.
+  std::optional<RateSurvey> turn(Time now);
 
  private:
-  void publish(Duration span);
-
+  std::uint32_t keys_;
   std::optional<Time> began_;
-  Counts step_{1, 1};
   Counts total_;
-  std::size_t offered_ = 0;
-  /// One piece in this many is looked at. Chosen at random, or the same publishers would always be left out.
-  std::size_t one_in_ = 1;
-  std::uint64_t random_ = 1;
+  /// A record of this size is always taken, and a smaller one in proportion.
+  Amount step_{1, 1};
+  std::size_t taken_ = 0;
+  std::uint32_t phase_ = 0;
   absl::flat_hash_map<Key, Amount> amounts_;
-  std::optional<RateSurvey> finished_;
 };
 
 }  // namespace tallycast::rates

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "protocol/fast/sum_groups.hpp"
-#include "protocol/rates/timeline.hpp"
+#include "protocol/rates/amount.hpp"
 #include "tallycast/rates.hpp"
 
 namespace tallycast::rates {
@@ -20,8 +20,8 @@ struct Profile {
   std::uint32_t window = 0;
   /// A position in RateQuery::each, or for a sum in RateQuery::sums.
   std::optional<std::uint32_t> group;
-  /// The key stays marked, so that none of its entries goes unseen.
-  bool pinned = false;
+  /// Only for a sum.
+  Subject subject{};
 };
 
 class Table {
@@ -33,35 +33,32 @@ class Table {
   [[nodiscard]] const Profile& profile(Key key) const {
     return profiles_[raw(key) < profile_of_.size() ? profile_of_[raw(key)] : 0];
   }
+  void prefetch(Key key) const {
+    __builtin_prefetch(profile_of_.data() + std::min<std::size_t>(raw(key), profile_of_.size()));
+  }
   /// Null for a sum that the query does not have.
   [[nodiscard]] const Profile* find(Subject subject) const;
-  [[nodiscard]] const std::map<Subject, Profile>& sums() const { return sums_; }
+  /// In the order of RateQuery::sums.
+  [[nodiscard]] const std::vector<Profile>& sums() const { return sums_; }
   [[nodiscard]] const SumGroups& members() const { return members_; }
-  /// The different windows, the general one first.
+  /// The different windows in whole bins, the general one first.
   [[nodiscard]] const std::vector<Duration>& windows() const { return windows_; }
-  [[nodiscard]] const std::vector<Key>& pinned_keys() const { return pinned_keys_; }
-  /// For the sampler: fine enough for the lowest limit on a key that is not pinned.
-  [[nodiscard]] Counts step() const { return step_; }
+  /// Whether every key has the general limit, and there are no sums.
+  [[nodiscard]] bool is_plain() const { return profile_of_.empty() && sums_.empty(); }
   [[nodiscard]] unsigned min_samples() const { return min_samples_; }
   [[nodiscard]] std::uint64_t digest() const { return digest_; }
 
  private:
   Profile make_profile(const RateLimit& limit, std::optional<std::uint32_t> group);
-  std::uint32_t& slot(Key key);
-  void add_each(const RateGroup& group, std::uint32_t position);
 
   std::vector<Profile> profiles_;
   std::vector<std::uint32_t> profile_of_;
-  std::map<Subject, Profile> sums_;
+  std::vector<Profile> sums_;
+  std::map<Subject, std::uint32_t> sum_of_;
   SumGroups members_;
   std::vector<Duration> windows_;
-  std::vector<Key> pinned_keys_;
-  Counts step_;
   unsigned min_samples_;
   std::uint64_t digest_;
 };
-
-/// The largest step that is no more than `bytes` and `packets`.
-Counts step_within(double bytes, double packets);
 
 }  // namespace tallycast::rates

@@ -48,6 +48,11 @@ bool Pace::may_resend() const { return credit_ > -std::max(frames_, 1.0); }
 bool Pace::is_overdrawn(Time now) const { return credit_ <= -1 && now - queued_at_ < timers::kReceiptsOverdue; }
 
 void Pace::end_tick(bool wanted_more, bool is_prompt, Time now) {
+  // Calls may exceed the pace while nothing queues, and their resends must not then wait for it.
+  if (spent_ > (frames_ * stretch_) + 1 && now - queued_at_ >= timers::kReceiptsOverdue) {
+    frames_ = std::max(frames_, idle_);
+    credit_ = std::max(credit_, 0.0);
+  }
   peak_ = std::max(std::exchange(spent_, 0) / stretch_, peak_ * kPeakKept);
   peak_ = wanted_more ? std::max(peak_, frames_ / kHeadroom) : peak_;
   const double calm = Seconds(now - queued_at_) / timers::kCalm;
@@ -90,6 +95,8 @@ void Pace::on_queue(Duration queue, Time now) {
   }
   // A longer route looks like a queue for some seconds. Only one that overflows is reason to leave ticks out.
   const bool overflows = now - lost_at_ < timers::kReceiptsOverdue || context_->backlogged;
+  // Room that a light publisher does not use would all go to resends, and multiply its load on the queue.
+  frames_ = overflows ? std::min(frames_, std::max(kHeadroom * peak_, 1.0)) : frames_;
   const double factor = std::clamp(1 - (Seconds(queue) / timers::kFeedback), kSharpestShrink, kGentlestShrink);
   shrink(factor, overflows || frames_ < 1 ? least_ : 1,
          now + timers::kFeedback + std::min(queue, timers::kReceiptsOverdue));

@@ -30,6 +30,8 @@ class Pace {
     --credit_;
     ++spent_;
   }
+  /// A resend is no use of the pace that it should keep room for.
+  void spend_again() { --credit_; }
   /// More has been sent than the pace allows, at a time when frames queue.
   [[nodiscard]] bool is_overdrawn(Time now) const;
 
@@ -59,7 +61,8 @@ class Pace {
   double idle_;
   /// What is left of this tick's frames, or owed.
   double credit_ = 0;
-  /// Frames since the last tick ended, how many ticks the present one spans, and the most that a recent one has used.
+  /// New frames since the last tick ended, how many ticks the present one spans, and the most that a recent one has
+  /// used.
   double spent_ = 0;
   double stretch_ = 1;
   double peak_ = 0;

@@ -38,7 +38,8 @@ PendingTick::PendingTick(Context& context) : context_(&context), topic_frames_(t
 }
 
 bool PendingTick::empty() const {
-  return std::ranges::all_of(variables_, [](const Variable& variable) { return variable.size() == 0; });
+  return calls_.empty() &&
+         std::ranges::all_of(variables_, [](const Variable& variable) { return variable.size() == 0; });
 }
 
 std::size_t PendingTick::held() const {
@@ -46,26 +47,23 @@ std::size_t PendingTick::held() const {
                          [](std::size_t sum, const Variable& variable) { return sum + variable.held.size(); });
 }
 
-bool PendingTick::has_in_order() const { return std::ranges::any_of(variables_, &Variable::has_in_order); }
-
 void PendingTick::add(std::uint32_t variable, std::span<const Entry> entries) {
   Variable& to = variables_[variable];
-  // Gathering and sorting what cannot fit would only take the processor from the tick.
   const std::size_t most = to.held.size() > 0 ? 0 : room_ * kMaxBlockEntries;
-  std::size_t next = 0;
-  for (; next < entries.size() && to.gathered.entries().size() < most; ++next) {
-    to.gathered.add(entries[next]);
-  }
-  to.held.add(entries.subspan(next));
+  const std::size_t count = std::min(entries.size(), most - std::min(most, to.gathered.adds().size()));
+  to.gathered.add(entries.first(count));
+  to.held.add(entries.subspan(count));
 }
 
-void PendingTick::add_in_order(std::uint32_t variable, const Entry& entry) {
-  variables_[variable].gathered.add(entry);
-  variables_[variable].has_in_order = true;
+std::uint64_t PendingTick::add_call(std::uint32_t variable, std::span<const Entry> entries) {
+  called_.insert(called_.end(), entries.begin(), entries.end());
+  calls_.push_back({variable, called_.size()});
+  return next_call_ + calls_.size() - 1;
 }
 
-PendingTick::Pieces PendingTick::take(Time begin, Time now) {
-  std::vector<std::uint32_t> order(variables_.size());
+PendingTick::Pieces& PendingTick::take(Time begin, Time now) {
+  std::vector<std::uint32_t>& order = order_;
+  order.resize(variables_.size());
   std::iota(order.begin(), order.end(), 0);
   std::erase_if(order, [this](std::uint32_t index) { return variables_[index].size() == 0; });
   // Max-min fairness: those that want least choose first, and leave what they do not need to the others. If there is
@@ -73,7 +71,10 @@ PendingTick::Pieces PendingTick::take(Time begin, Time now) {
   std::ranges::sort(order, {}, [this, take_turns = room_ < order.size()](std::uint32_t index) {
     return std::tuple(take_turns ? variables_[index].served_at : kLongAgo, variables_[index].size(), index);
   });
-  Pieces pieces;
+  Pieces& pieces = pieces_;
+  pieces.all.clear();
+  pieces.wanted_more = false;
+  blocks_.clear();
   std::size_t waiting = order.size();
   for (const std::uint32_t index : order) {
     Variable& variable = variables_[index];
@@ -90,34 +91,77 @@ PendingTick::Pieces PendingTick::take(Time begin, Time now) {
     pieces.wanted_more = pieces.wanted_more || variable.held.size() > 0;
   }
   room_ = kRoomBetweenTicks;
-  std::ranges::stable_sort(pieces.all, std::greater{}, [](const Piece& piece) { return piece.block.size(); });
+  // A switch sorts each batch with the largest first, and would otherwise reorder them.
+  std::ranges::sort(pieces.all, {}, [](const Piece& piece) { return std::pair(~piece.block_bytes, piece.block_at); });
+  take_calls(begin, pieces, now);
   return pieces;
+}
+
+/// Calls share updates only if they would all fit one, because sorting by key mixes them.
+void PendingTick::take_calls(Time begin, Pieces& pieces, Time now) {
+  taken_calls_.clear();
+  // The pieces point into it, so it must not move.
+  taken_calls_.reserve(called_.size());
+  std::vector<std::size_t> order(calls_.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [this](std::size_t call) { return calls_[call].variable; });
+  const auto entries_of = [this](std::size_t call) {
+    return std::span(called_).first(calls_[call].end).subspan(call == 0 ? 0 : calls_[call - 1].end);
+  };
+  for (std::span<const std::size_t> rest = order; !rest.empty();) {
+    const std::uint32_t variable = calls_[rest.front()].variable;
+    std::size_t count = 1;
+    for (std::size_t size = entries_of(rest.front()).size();
+         count < rest.size() && calls_[rest[count]].variable == variable &&
+         (size += entries_of(rest[count]).size()) <= kMaxBlockEntries;) {
+      ++count;
+    }
+    std::span<const Entry> summed;
+    for (;; count = (count + 1) / 2) {
+      std::ranges::for_each(rest.first(count), [&](std::size_t call) { call_gatherer_.add(entries_of(call)); });
+      summed = call_gatherer_.take();
+      if (Piece trial; count == 1 || encode(summed, trial) == summed.size()) {
+        break;
+      }
+    }
+    taken_calls_.insert(taken_calls_.end(), summed.begin(), summed.end());
+    const Piece model{.variable = variable,
+                      .topic = shared_topic(variable),
+                      .begin = begin,
+                      .first_call = next_call_ + rest.front(),
+                      .end_call = next_call_ + rest[count - 1] + 1};
+    cut_up(std::span(taken_calls_).last(summed.size()), model, SIZE_MAX, pieces, now);
+    rest = rest.subspan(count);
+  }
+  next_call_ += calls_.size();
+  calls_.clear();
+  called_.clear();
 }
 
 void PendingTick::take_gathered(const Piece& model, std::size_t end, Pieces& pieces, Time now) {
   Variable& variable = variables_[model.variable];
-  const bool goes_whole = std::exchange(variable.has_in_order, false);
-  if (variable.gathered.empty()) {
-    return;
-  }
-  if (!goes_whole && variable.held.size() > 0) {
-    variable.held.add(variable.gathered.entries());
+  if (variable.held.size() > 0) {
+    variable.held.add(variable.gathered.adds());
     variable.gathered.clear();
-    return;
+  } else if (!variable.gathered.empty()) {
+    variable.held.put_back(cut_up(variable.gathered.take(), model, end, pieces, now));
   }
-  std::span<const Entry> rest = variable.gathered.take();
-  const bool by_topic = affords_topics(model.variable, rest, end - pieces.all.size(), pieces, now);
-  while (!rest.empty() && (goes_whole || pieces.all.size() < end)) {
+}
+
+std::span<const Entry> PendingTick::cut_up(std::span<const Entry> entries, const Piece& model, std::size_t end,
+                                           Pieces& pieces, Time now) {
+  const bool by_topic = affords_topics(model.variable, entries, end - pieces.all.size(), pieces, now);
+  while (!entries.empty() && pieces.all.size() < end) {
     Piece& piece = pieces.all.emplace_back(model);
-    std::span<const Entry> candidates = rest;
+    std::span<const Entry> candidates = entries;
     if (by_topic) {
-      piece.topic = context_->layout.topic_of(model.variable, rest.front().key);
-      candidates = rest.first(first_topics(context_->layout, model.variable, rest));
+      piece.topic = context_->layout.topic_of(model.variable, entries.front().key);
+      candidates = entries.first(first_topics(context_->layout, model.variable, entries));
     }
-    piece.entries = rest.first(encode(candidates, piece));
-    rest = rest.subspan(piece.entries.size());
+    piece.entries = entries.first(encode(candidates, piece));
+    entries = entries.subspan(piece.entries.size());
   }
-  variable.held.put_back(rest);
+  return entries;
 }
 
 void PendingTick::take_held(const Piece& model, std::size_t end, std::vector<Piece>& pieces) {
@@ -142,8 +186,12 @@ void PendingTick::take_held(const Piece& model, std::size_t end, std::vector<Pie
   variable.held.put_back(std::span(drained).subspan(used));
 }
 
-std::size_t PendingTick::encode(std::span<const Entry> entries, Piece& piece) const {
-  return encode_block(entries, max_body(context_->cluster.tuning) - UpdateHeader::kMaxBytes, piece.block);
+std::size_t PendingTick::encode(std::span<const Entry> entries, Piece& piece) {
+  piece.block_at = blocks_.size();
+  const std::size_t count =
+      encode_block(entries, max_body(context_->cluster.tuning) - UpdateHeader::kMaxBytes, blocks_);
+  piece.block_bytes = blocks_.size() - piece.block_at;
+  return count;
 }
 
 PendingTick::Piece PendingTick::heartbeat(Time begin) const {

@@ -5,10 +5,10 @@
 #include <span>
 #include <vector>
 
-#include "protocol/replica/gatherer.hpp"
 #include "protocol/replica/held_counts.hpp"
 #include "protocol/state/budget.hpp"
 #include "protocol/state/context.hpp"
+#include "protocol/tick/gatherer.hpp"
 
 namespace tallycast {
 
@@ -22,13 +22,18 @@ class PendingTick {
     std::uint32_t variable = 0;
     Topic topic{};
     std::span<const Entry> entries;
-    Buffer block;
+    /// Where its block is: see block_of().
+    std::size_t block_at = 0;
+    std::size_t block_bytes = 0;
     Time begin;
     /// The entries were held back, at some time since `begin`.
     bool drained = false;
+    /// As in PublishedUpdate.
+    std::uint64_t first_call = 0;
+    std::uint64_t end_call = 0;
   };
   struct Pieces {
-    /// The largest come first: a switch sorts each batch that way, and would otherwise reorder them.
+    /// In the order in which they must be numbered.
     std::vector<Piece> all;
     /// With more room there would have been more.
     bool wanted_more = false;
@@ -39,26 +44,29 @@ class PendingTick {
   /// The tick whose counts are about to be added has room for this many frames.
   void prepare(std::size_t room) { room_ = room; }
   void add(std::uint32_t variable, std::span<const Entry> entries);
-  /// Adds an entry that is never held back, and so keeps its place in the publisher's order.
-  void add_in_order(std::uint32_t variable, const Entry& entry);
-  /// Ends the tick that spans from `begin` to `now`. The pieces stay valid until the next call. Only entries in order
+  /// Adds the entries of a call, which are never held back. No piece has a part of it unless the variable's earlier
+  /// calls are whole by then in that topic. Returns its number.
+  std::uint64_t add_call(std::uint32_t variable, std::span<const Entry> entries);
+  /// Ends the tick that spans from `begin` to `now`. The pieces stay valid until the next call. Only calls
   /// make them more than the room.
-  Pieces take(Time begin, Time now);
+  Pieces& take(Time begin, Time now);
+  [[nodiscard]] Bytes block_of(const Piece& piece) const {
+    return Bytes(blocks_).subspan(piece.block_at, piece.block_bytes);
+  }
 
   [[nodiscard]] bool empty() const;
   /// How many keys have counts that are held back.
   [[nodiscard]] std::size_t held() const;
-  [[nodiscard]] bool has_in_order() const;
+  [[nodiscard]] bool has_calls() const { return !calls_.empty(); }
   /// A topic for a heartbeat. While counts are held back, it is one that all who miss them get.
   [[nodiscard]] Piece heartbeat(Time begin) const;
 
  private:
   struct Variable {
     explicit Variable(std::uint32_t keys) : held(keys) {}
-    [[nodiscard]] std::size_t size() const { return gathered.entries().size() + held.size(); }
+    [[nodiscard]] std::size_t size() const { return gathered.adds().size() + held.size(); }
 
     Gatherer gathered;
-    bool has_in_order = false;
     HeldCounts held;
     Time held_since = kNever;
     /// What the last tick took out of `held`.
@@ -66,6 +74,16 @@ class PendingTick {
     Time served_at = kLongAgo;
   };
 
+  struct Call {
+    std::uint32_t variable = 0;
+    /// Where its entries end in `called_`.
+    std::size_t end = 0;
+  };
+
+  void take_calls(Time begin, Pieces& pieces, Time now);
+  /// Appends pieces that are like `model`, until there are `end` in all, and returns the entries that are left.
+  std::span<const Entry> cut_up(std::span<const Entry> entries, const Piece& model, std::size_t end, Pieces& pieces,
+                                Time now);
   /// The topic that all of a variable's subscribers get.
   [[nodiscard]] Topic shared_topic(std::uint32_t variable) const;
   /// Whether the entries may go under their own topics, which takes a frame for each.
@@ -75,10 +93,21 @@ class PendingTick {
   void take_gathered(const Piece& model, std::size_t end, Pieces& pieces, Time now);
   void take_held(const Piece& model, std::size_t end, std::vector<Piece>& pieces);
   /// Puts as many of the first entries into the piece as a frame holds, and returns how many.
-  std::size_t encode(std::span<const Entry> entries, Piece& piece) const;
+  std::size_t encode(std::span<const Entry> entries, Piece& piece);
 
   Context* context_;
   std::deque<Variable> variables_;
+  std::vector<Call> calls_;
+  std::vector<Entry> called_;
+  /// The number of the first of `calls_`.
+  std::uint64_t next_call_ = 0;
+  Gatherer call_gatherer_;
+  /// What the last tick's pieces of calls point into.
+  std::vector<Entry> taken_calls_;
+  /// These three are kept for the sake of their memory.
+  Pieces pieces_;
+  Buffer blocks_;
+  std::vector<std::uint32_t> order_;
   std::size_t room_ = 0;
   /// Frames that are spent on keeping topics apart.
   Budget topic_frames_;

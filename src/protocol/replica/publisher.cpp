@@ -8,7 +8,6 @@
 namespace tallycast {
 namespace {
 
-constexpr std::size_t kSpoolRewindBytes = std::size_t{256} << 10U;
 constexpr unsigned kLeftoverOffers = 40;
 
 std::uint64_t in_us(Duration duration) {
@@ -17,17 +16,13 @@ std::uint64_t in_us(Duration duration) {
 
 }  // namespace
 
-Publisher::Publisher(Context& context, SwitchLink& link, Observer& observer, std::span<std::uint8_t> spool, Time now)
+Publisher::Publisher(Context& context, SwitchLink& link, Observer& observer, Time now)
     : context_(&context),
       link_(&link),
       observer_(&observer),
       pending_(context),
-      spool_(spool, context.layout),
       registration_(std::in_place, context, link),
-      leftovers_(spool_.read()),
-      span_begin_(now) {
-  refill_spool();
-}
+      span_begin_(now) {}
 
 void Publisher::on_returned(NodeId from, const Frame& frame, Time now) {
   // Nearly all are others' updates, so the publisher is looked at before anything is parsed.
@@ -54,11 +49,6 @@ void Publisher::on_registered(std::size_t witness, const Registered& answer, Tim
     stop();
     return;
   }
-  // A spool may be another cluster's. One of disk version 1 names none, but ours holds the life that ended last.
-  std::erase_if(leftovers_, [&](const auto& leftover) {
-    const ClusterId cluster = Frame(leftover.second).cluster();
-    return cluster != context_->cluster_id && (cluster != ClusterId{} || leftover.first.life != end.life);
-  });
   retire(end.life == life() ? end.number : 0);
   registration_.reset();
   window_.emplace(*context_, *link_, *observer_, result->life);
@@ -135,17 +125,22 @@ Time Publisher::poll(Time now) {
       {leftovers, registration_ ? registration_->poll(now) : kNever, window_ ? window_->poll(now) : kNever});
 }
 
+void Publisher::send_new(Time now) {
+  if (window_) {
+    window_->send_new(now);
+  }
+}
+
 void Publisher::begin_tick(Time due, Time now) {
   tick_due_ = due;
   pending_.prepare(may_publish() ? window_->begin_tick(now - span_begin_, now) : 0);
 }
 
-void Publisher::end_tick(Time end, Time now) {
-  span_end_ = end;
-  if (!may_publish() && pending_.has_in_order()) {
+void Publisher::end_tick(Time now) {
+  if (!may_publish() && pending_.has_calls()) {
     return;
   }
-  PendingTick::Pieces pieces = pending_.take(span_begin_, now);
+  PendingTick::Pieces& pieces = pending_.take(span_begin_, now);
   if (may_publish()) {
     if (pieces.all.empty() && now - published_at_ >= timers::kHeartbeat && window_->has_sent_all() &&
         !window_->unheard(now) && window_->state(now) != SendWindow::State::kStalled) {
@@ -165,10 +160,6 @@ void Publisher::end_tick(Time end, Time now) {
 
 void Publisher::publish(const std::vector<PendingTick::Piece>& pieces, Time now) {
   TALLYCAST_ASSERT(window_);
-  if (spool_.used() >
-      (window_->updates().empty() && leftovers_.empty() ? 0 : kSpoolRewindBytes + (2 * window_->bytes()))) {
-    refill_spool();
-  }
   send_manifests(window_->next_id(), pieces);
   published_at_ = now;
   const bool holding = pending_.held() > 0;
@@ -179,7 +170,7 @@ void Publisher::publish(const std::vector<PendingTick::Piece>& pieces, Time now)
 
 void Publisher::publish(SendWindow& window, const PendingTick::Piece& piece, bool holding, Time now) {
   const Mark id = window.next_id();
-  const std::uint64_t end_us = in_us(span_end_.time_since_epoch());
+  const std::uint64_t end_us = in_us(now.time_since_epoch());
   const bool follows = id.number == context_->cluster.tuning.counters_start + 1 && predecessor_.life != Life{};
   const UpdateHeader header{.id = id,
                             .unsaved = static_cast<std::uint32_t>(window.updates().size() + 1),
@@ -191,15 +182,15 @@ void Publisher::publish(SendWindow& window, const PendingTick::Piece& piece, boo
                             .predecessor = predecessor_};
   context_->metrics.entries_drained += header.drained() ? piece.entries.size() : 0;
   last_with_entries_ = piece.entries.empty() ? last_with_entries_ : id.number;
-  Buffer frame;
-  frame.reserve(kHeaderBytes + UpdateHeader::kMaxBytes + piece.block.size() + kSignatureBytes);
+  Buffer frame = window.spare_frame();
+  frame.reserve(kHeaderBytes + UpdateHeader::kMaxBytes + piece.block_bytes + kSignatureBytes);
   Context::begin(frame, piece.topic);
   Writer writer(frame);
   writer(header);
-  writer.append(piece.block);
+  writer.append(pending_.block_of(piece));
   context_->finish(frame, Kind::kUpdate);
-  observer_->on_published({id, piece.variable, piece.topic, piece.begin, now, piece.entries, header.drained()});
-  spool_.append(frame);
+  observer_->on_published({id, piece.variable, piece.topic, piece.begin, now, piece.entries, header.drained(),
+                           piece.first_call, piece.end_call});
   window.push(std::move(frame), tick_due_);
 }
 
@@ -221,18 +212,6 @@ void Publisher::send_manifests(Mark first, const std::vector<PendingTick::Piece>
       context_->send(link_->current(), manifest, kManifestTopic);
       manifest.first.number += manifest.topics.size();
       manifest.topics.clear();
-    }
-  }
-}
-
-void Publisher::refill_spool() {
-  spool_.rewind();
-  for (const auto& [id, frame] : leftovers_) {
-    spool_.append(frame);
-  }
-  if (window_) {
-    for (const SendWindow::Outgoing& update : window_->updates()) {
-      spool_.append(update.frame);
     }
   }
 }

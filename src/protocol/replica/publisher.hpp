@@ -7,23 +7,25 @@
 #include "protocol/replica/pending_tick.hpp"
 #include "protocol/replica/registration.hpp"
 #include "protocol/replica/send_window.hpp"
-#include "protocol/replica/spool.hpp"
 
 namespace tallycast {
 
 class Publisher {
  public:
-  Publisher(Context& context, SwitchLink& link, Observer& observer, std::span<std::uint8_t> spool, Time now);
+  Publisher(Context& context, SwitchLink& link, Observer& observer, Time now);
 
   /// Under overload, these counts may be held back.
   void add(std::uint32_t variable, const Entry& entry) { add(variable, std::span(&entry, 1)); }
   void add(std::uint32_t variable, std::span<const Entry> entries) { pending_.add(variable, entries); }
   /// These go with the next tick, whatever the load. Call it only while accepting().
-  void add_in_order(std::uint32_t variable, const Entry& entry) { pending_.add_in_order(variable, entry); }
+  /// Returns the number of the call, as PublishedUpdate has it.
+  std::uint64_t add_call(std::uint32_t variable, std::span<const Entry> entries) {
+    return pending_.add_call(variable, entries);
+  }
 
-  /// A tick's counts are added between these two calls. The traffic in them passed before `end`.
+  /// A tick's counts are added between these two calls.
   void begin_tick(Time due, Time now);
-  void end_tick(Time end, Time now);
+  void end_tick(Time now);
 
   /// A frame that may be one of this life's own updates, or its fixed bytes, coming back.
   void on_returned(NodeId from, const Frame& frame, Time now);
@@ -32,19 +34,28 @@ class Publisher {
   void on_saved(std::size_t witness, const Saved& receipt, Time now);
   void forget(std::size_t witness);
   Time poll(Time now);
+  /// Sends what the last tick has left to send, and runs no timer.
+  void send_new(Time now);
 
   /// Whether its timers can all wait for the next tick: that is near, and nothing is left to send before it.
   [[nodiscard]] bool can_doze() const {
     return window_ && !registration_ && window_->has_sent_all() && context_->cluster.tuning.tick <= Tuning{}.tick;
   }
 
-  /// An unsaved update of this life, or one from the spool. Empty if there is none.
+  /// An unsaved update of this life, or of an earlier one of this run. Empty if there is none.
   [[nodiscard]] Bytes find(const UpdateId& id) const;
 
   /// Zero until it is registered.
   [[nodiscard]] Life life() const { return window_ ? window_->life() : Life{}; }
+  /// The last update that this life has made, and how far it is known to be saved. Only once it is registered.
+  [[nodiscard]] std::pair<Mark, std::uint64_t> extent() const {
+    Mark last = window_->next_id();
+    --last.number;
+    return {last, saved_through()};
+  }
   /// Whether the next tick will be published, and can be acknowledged.
   [[nodiscard]] bool accepting(Time now) const { return window_ && !registration_ && window_->accepting(now); }
+  [[nodiscard]] bool holds_nothing() const { return pending_.empty(); }
   /// Whether all that has been added is saved. Calls that an earlier life left open end when this one first publishes.
   [[nodiscard]] bool drained() const {
     return pending_.empty() && !lost_track_ &&
@@ -64,7 +75,6 @@ class Publisher {
   void publish(const std::vector<PendingTick::Piece>& pieces, Time now);
   void publish(SendWindow& window, const PendingTick::Piece& piece, bool holding, Time now);
   void send_manifests(Mark first, const std::vector<PendingTick::Piece>& pieces);
-  void refill_spool();
   void on_later_life(const Mark& mark);
   /// Ends the present life. Its updates are known to be on two disks up to number `safe_through`.
   void retire(std::uint64_t safe_through);
@@ -75,7 +85,6 @@ class Publisher {
   SwitchLink* link_;
   Observer* observer_;
   PendingTick pending_;
-  Spool spool_;
 
   /// Both are set while a life is being replaced, and neither once a later one has published.
   std::optional<Registration> registration_;
@@ -86,13 +95,12 @@ class Publisher {
   /// A later life cut off counts that were not yet saved, so their outcome is unknown.
   bool lost_track_ = false;
 
-  /// Updates of earlier lives that may not be saved.
+  /// Updates of this run's earlier lives that may not be saved.
   std::map<UpdateId, Buffer> leftovers_;
   unsigned leftover_offers_ = 0;
   Time leftovers_due_ = kLongAgo;
 
   Time span_begin_;
-  Time span_end_;
   Time tick_due_;
   /// When each witness last sent a receipt.
   Tally<Time> receipts_{kLongAgo};

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "protocol/sync/intake.hpp"
+#include "protocol/wire/identity.hpp"
 
 namespace tallycast {
 namespace {
@@ -55,12 +56,11 @@ std::vector<bool> flags_of(const Topics& topics, const Layout& layout) {
 
 }  // namespace
 
-ReplicaMachine::ReplicaMachine(Context& context, Observer& observer, const Topics& topics,
-                               std::span<std::uint8_t> spool, Time now)
+ReplicaMachine::ReplicaMachine(Context& context, Observer& observer, const Topics& topics, Time now)
     : context_(&context),
       observer_(&observer),
       link_(context, interest_in(context, topics), groups_of(updates_of(context, topics), context.layout)),
-      publisher_(context, link_, observer, spool, now) {
+      publisher_(context, link_, observer, now) {
   if (takes_sums(context)) {
     sums_.emplace(context, link_, observer, topics, flags_of(topics, context.layout), now);
   } else if (interest_in(context, topics) != Interest::kSavedOnly) {
@@ -141,6 +141,14 @@ void ReplicaMachine::receive(NodeId from, Bytes datagram, Time now) {
         }
       });
       break;
+    case Kind::kPublished:
+      context_->with<Published>(*frame, [&](const Published& question) {
+        if (role_of(from) == Role::kWitness && publisher_.life() != Life{}) {
+          const auto [made, saved] = publisher_.extent();
+          context_->send(from, Published{question.token, made, saved});
+        }
+      });
+      break;
     case Kind::kRepairRequest:
       repair_server().serve(from, *frame, [this](const UpdateId& id) { return publisher_.find(id); }, now);
       break;
@@ -194,14 +202,16 @@ Time ReplicaMachine::poll(Time now) {
     return kNever;
   }
   witness_lives_.tell_outranked(now);
+  // Its signals need the uplink. While that is full, it serves no more updates than it may publish.
+  const bool is_full = context_->metrics.held_keys > 0 && link_.last_round_trip() > timers::kFeedback;
+  repair_server().limit(is_full ? context_->metrics.window_frames : 0);
   if (subscriber_) {
     take_own(now);
   }
   const Time watch = watch_receipts(now);
   // The subscriber goes first, so that observers see a proof that counts this turn's updates.
-  const Time next =
-      std::min({subscriber_ ? subscriber_->poll(now) : kNever, sums_ ? sums_->poll(now) : kNever, link_.poll(now)});
-  const Time publisher = publisher_.poll(now);
+  const Time next = std::min({subscriber_ ? subscriber_->poll(now) : kNever, sums_ ? sums_->poll(now) : kNever});
+  const Time publisher = poll_publisher(now);
   observer_->on_turn(now);
   return std::min({next, watch, dozes() ? kNever : publisher});
 }
@@ -253,6 +263,10 @@ NodeStatus ReplicaMachine::status(Time now) const {
   }
   if (!status.ready) {
     status.problems.emplace_back("Still registering or catching up. Both need two witnesses that have recovered.");
+  } else if (subscriber_ && subscriber_->follower().is_behind(now)) {
+    status.problems.emplace_back(
+        "This replica has fallen behind the stream and is catching up, so its totals are old. If that lasts, give it "
+        "more processor time or bandwidth.");
   }
   publisher_.add_problems(status.problems, now);
   return status;

@@ -14,17 +14,22 @@ namespace tallycast {
 
 class ReplicaMachine final : public Machine {
  public:
-  /// `topics` is as in ReplicaOptions. `spool` may be empty. The context, observer and spool must outlive it.
-  ReplicaMachine(Context& context, Observer& observer, const std::optional<std::vector<Topic>>& topics,
-                 std::span<std::uint8_t> spool, Time now);
+  /// `topics` is as in ReplicaOptions. The context and the observer must outlive it.
+  ReplicaMachine(Context& context, Observer& observer, const std::optional<std::vector<Topic>>& topics, Time now);
 
   void anticipate(Bytes train, std::size_t segment) const override;
   void receive(NodeId from, Bytes datagram, Time now) override;
   Time poll(Time now) override;
-  /// Waking costs a replica that takes no updates more than all its work, so it looks at its echoes and receipts once a
-  /// tick.
+  /// The part of poll() that publishing needs.
+  Time poll_publisher(Time now) {
+    const Time link = link_.poll(now);
+    return std::min(link, publisher_.poll(now));
+  }
+  /// Waking costs a replica that takes no updates more than all its work, so it looks at its echoes, receipts and
+  /// timers once a tick.
   [[nodiscard]] bool dozes() const override {
-    return !subscriber_ && !(sums_ && sums_->is_fetching()) && publisher_.can_doze();
+    const bool has_settled = !sums_ || (sums_->caught_up() && !sums_->is_fetching());
+    return !subscriber_ && has_settled && publisher_.can_doze() && !link_.suspects();
   }
   [[nodiscard]] NodeStatus status(Time now) const override;
 

@@ -8,8 +8,9 @@
 namespace tallycast {
 namespace {
 
-/// Sent or not. The spool holds twice this.
+/// Sent or not.
 constexpr std::size_t kMostUnsavedBytes = std::size_t{2} << 20U;
+constexpr std::size_t kMostSpareFrames = 64;
 /// So few updates are no load, however long they wait.
 constexpr std::size_t kFewUpdates = 16;
 /// After this many probes for receipts, the switch is suspected of echoing without reaching the witnesses.
@@ -68,6 +69,15 @@ void SendWindow::end_tick(bool wanted_more, Time now) {
   pace_.end_tick(wanted_more && is_paced_, is_prompt, now);
 }
 
+Buffer SendWindow::spare_frame() {
+  Buffer frame;
+  if (!spare_frames_.empty()) {
+    frame = std::move(spare_frames_.back());
+    spare_frames_.pop_back();
+  }
+  return frame;
+}
+
 void SendWindow::push(Buffer frame, Time due) {
   pace_.spend();
   bytes_ += frame.size();
@@ -110,10 +120,16 @@ void SendWindow::on_echo(const Outgoing& update, Time now) {
   }
   recovery_due_ = is_first ? recovery_due_ : now;
   answered_until_ = std::max(answered_until_, is_first ? sent : std::min(sent, stamped.value_or(kLongAgo)));
+  // If two sendings went through that switch, a queue makes it likely that this is the echo of the earlier.
+  const bool is_resend = !is_first && update.resends == 1 && update.through != update.first_through;
+  const Time left = is_resend ? update.sent : update.first_sent;
+  // But one that was stamped just as the last sending left may well be its, and then says nothing.
+  const bool is_unclear = left != sent && stamped && std::chrono::abs(*stamped - sent) <= timers::kHarmlessQueue;
   // Frames that left together count once. When a queue drops most of them, resends are all that there is to measure.
-  if (stamped && sent > measured_from_ && (!is_first || update.resends <= 1)) {
-    measured_from_ = sent;
-    pace_.on_stamped(is_first ? sent - update.made : Duration{}, *stamped - sent, now);
+  if (stamped && left > measured_from_ && !is_unclear) {
+    measured_from_ = left;
+    const bool left_with_tick = !is_resend && update.made > blocked_at_;
+    pace_.on_stamped(left_with_tick ? left - update.made : Duration{}, *stamped - left, now);
   }
 }
 
@@ -136,6 +152,9 @@ void SendWindow::acknowledge(Time now) {
     saving_.observe(now - update.made, now);
     pace_.on_saved(now);
     ++context_->metrics.updates_saved;
+    if (spare_frames_.size() < kMostSpareFrames) {
+      spare_frames_.push_back(std::move(updates_.front().frame));
+    }
     updates_.pop_front();
     ++saved_;
     --sent_;
@@ -148,9 +167,22 @@ Time SendWindow::poll(Time now) {
   if (now >= recovery_due_) {
     recover_stamps(now);
   }
-  const Time probe_due = probe(now);
+  const Time next = std::min(watch_receipts(now), probe(now));
   send_new(now);
-  return std::min(probe_due, recovery_due_);
+  return std::min(next, recovery_due_);
+}
+
+/// Finding another way for receipts takes a few round trips and a repeat, so it begins before any probe is due.
+Time SendWindow::watch_receipts(Time now) {
+  if (sent_ == 0 || !updates_.front().is_stamped() || doubted_for_ > saved_) {
+    return kNever;
+  }
+  if (const Time due = updates_.front().sent + patience() + usual_saving(); now < due) {
+    return due;
+  }
+  doubted_for_ = saved_ + 1;
+  link_->doubt_switches(now);
+  return now;
 }
 
 void SendWindow::send_new(Time now) {
@@ -160,10 +192,11 @@ void SendWindow::send_new(Time now) {
   for (; sent_ < updates_.size(); ++sent_) {
     Outgoing& update = updates_[sent_];
     if (sent_ > 0 && sent_bytes_ + update.frame.size() + kEarlyOverhead > share) {
+      blocked_at_ = now;
       return;
     }
     sent_bytes_ += update.frame.size() + kEarlyOverhead;
-    update.through = link_->current();
+    update.first_through = update.through = link_->current();
     update.first_sent = update.sent = now;
     context_->network.send(update.through, update.frame);
     recovery_due_ = std::min(recovery_due_, now + patience());
@@ -174,7 +207,7 @@ bool SendWindow::resend(Outgoing& update, Time now) {
   if (!pace_.may_resend()) {
     return false;
   }
-  pace_.spend();
+  pace_.spend_again();
   update.through = link_->after(update.through, now);
   update.sent = now;
   ++update.resends;
@@ -242,7 +275,7 @@ Time SendWindow::probe(Time now) {
   if (now < due) {
     return due;
   }
-  if (!resend(for_echo ? *unstamped : updates_[sent_ - 1], now)) {
+  if (!resend(unstamped != sent_end ? *unstamped : updates_[sent_ - 1], now)) {
     return now + patience();
   }
   probed_at_ = now;

@@ -23,7 +23,8 @@ class SendWindow {
     /// When a witness was last asked for its stamp.
     Time fetched_at = kLongAgo;
     Stamp stamp;
-    /// The switch that it was last sent to.
+    /// The switches that it was first and last sent to.
+    NodeId first_through{};
     NodeId through{};
     unsigned resends = 0;
 
@@ -58,6 +59,8 @@ class SendWindow {
 
   /// Returns how many frames a tick that covers `span` has room for. Push them, and then end the tick.
   std::size_t begin_tick(Duration span, Time now);
+  /// The memory of an update that has been saved, if there is one.
+  Buffer spare_frame();
   /// The frame must carry next_id().
   void push(Buffer frame, Time due);
   void end_tick(bool wanted_more, Time now);
@@ -68,6 +71,8 @@ class SendWindow {
   void on_disk(std::size_t witness, std::uint64_t number, Time now);
   void forget(std::size_t witness) { disks_.forget(witness); }
   Time poll(Time now);
+  /// The part of poll() that is no timer.
+  void send_new(Time now);
 
  private:
   [[nodiscard]] Mark id_at(std::size_t index) const { return {{index_of(context_->self), life_, saved_ + 1 + index}}; }
@@ -77,9 +82,9 @@ class SendWindow {
   [[nodiscard]] Duration patience() const { return std::max(link_->timeout(), timers::kLeastResendWait); }
   void on_echo(const Outgoing& update, Time now);
   void acknowledge(Time now);
-  void send_new(Time now);
   bool resend(Outgoing& update, Time now);
   void recover_stamps(Time now);
+  Time watch_receipts(Time now);
   Time probe(Time now);
   void strike(Time now);
 
@@ -94,10 +99,13 @@ class SendWindow {
   /// The number before the first of `updates_`.
   std::uint64_t saved_;
   std::deque<Outgoing> updates_;
+  std::vector<Buffer> spare_frames_;
   std::size_t bytes_ = 0;
   /// How many have been sent, and what those would take at a node that held them all.
   std::size_t sent_ = 0;
   std::size_t sent_bytes_ = 0;
+  /// When an update last had to wait for that to fall. Such a wait is no sign of a busy host.
+  Time blocked_at_ = kLongAgo;
   Tally<std::uint64_t> disks_;
   RecentLeast saving_;
   /// The last sending whose delay was measured.
@@ -113,6 +121,8 @@ class SendWindow {
   /// The last probe, and how many there have been since the oldest update last gained anything.
   Time probed_at_ = kLongAgo;
   unsigned probes_ = 0;
+  /// The last update whose receipts were overdue.
+  std::uint64_t doubted_for_ = 0;
   /// Times that something was overdue since the current switch last echoed.
   unsigned strikes_ = 0;
 };

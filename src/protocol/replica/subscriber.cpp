@@ -19,6 +19,8 @@ std::size_t retain_bytes_of(const Context& context) {
   return role_of(context.self) == Role::kAggregator ? tuning.witness_retain_bytes : tuning.replica_retain_bytes;
 }
 
+Time end_of(const UpdateHeader& header) { return Time{std::chrono::microseconds(header.end_us)}; }
+
 }  // namespace
 
 Subscriber::Subscriber(Context& context, const SwitchLink& link, Observer& observer, std::vector<bool> topics,
@@ -37,10 +39,14 @@ void Subscriber::on_applied(Stream& stream, const Update& update, std::optional<
   if (Stream* const earlier = header.has_predecessor() ? follower_.ledger.streams.find(header.predecessor) : nullptr) {
     follower_.ledger.retained.release(*earlier, header.predecessor.number);
   }
+  const Time publisher_end = end_of(header);
+  // An update that waits behind a hole is not in the totals, so only now does it keep its publisher from being silent.
+  if (!follower_.ledger.streams.is_overtaken(stream)) {
+    follower_.ledger.hear(stream.publisher, std::min(stream.clock.local(publisher_end), date_of(update, now)));
+  }
   if (!caught_up_ || !entries) {
     return;
   }
-  const Time publisher_end{std::chrono::microseconds(header.end_us)};
   const PublisherClock::Placement placed = stream.clock.place(publisher_end);
   const Time begin = placed.end - std::chrono::microseconds(std::max<std::uint64_t>(header.span_us, 1));
   const std::uint32_t variable = context_->layout.variable_of(update.frame.topic());
@@ -56,6 +62,24 @@ void Subscriber::on_applied(Stream& stream, const Update& update, std::optional<
                          .entries = follower_.ledger.totals[variable].passed(),
                          .drained = header.drained()},
                         now);
+}
+
+/// The publisher's clock cannot date the first updates that a node gets of a stream, so the stamp must.
+Time Subscriber::date_of(const Update& update, Time now) {
+  const Stamp stamp = update.frame.stamp();
+  if (link_->knows(stamp.epoch)) {
+    return now - link_->since(stamp, now);
+  }
+  // It may be of any age. But if it calls an update saved that was lacking under a proof, it is later than
+  // that.
+  const UpdateHeader& header = update.header;
+  Undated& earlier = undated_[header.id.publisher];
+  const bool is_same_life = earlier.id.life == header.id.life;
+  if (is_same_life && header.id.number - earlier.id.number < header.unsaved) {
+    return kLongAgo;
+  }
+  const Time unsaved_at = std::exchange(earlier, {header.id, proof_.proven()}).unsaved_at;
+  return is_same_life ? unsaved_at : kLongAgo;
 }
 
 void Subscriber::on_progress(std::size_t witness, const Progress& receipt, Time now) {
@@ -114,7 +138,7 @@ void Subscriber::on_vector(NodeId from, const PeerVector& vector, Target target,
     on_disk(witness, {{row.applied.publisher, row.applied.life, row.on_disk}}, now);
   }
   std::optional<Goal>& goal = goals_[witness];
-  if (!caught_up_ && (!goal || (goal->is_old(now) && !goal->target.covered()))) {
+  if (!caught_up_ && (!goal || (goal->is_old(now, link_->timeout()) && !goal->target.covered()))) {
     goal = Goal{now, std::move(target)};
   }
 }
@@ -128,6 +152,7 @@ bool Subscriber::serves_snapshot(NodeId /*to*/) const {
 }
 
 Time Subscriber::poll(Time now) {
+  started_ = std::min(started_, now);
   proof_.advance();
   if (!caught_up_) {
     caught_up_ =
@@ -166,18 +191,39 @@ Time Subscriber::compare_vectors(Time now) {
   return due();
 }
 
+Time Subscriber::oldest_hole(Time now) const {
+  const Ledger& ledger = follower_.ledger;
+  Time oldest = kNever;
+  for (const Stream* const stream : ledger.lagging) {
+    // A hole that a dead publisher has left may never be filled. The answer names that publisher instead.
+    if (ledger.streams.is_overtaken(*stream) || now - ledger.heard(stream->publisher) > timers::kSilent) {
+      continue;
+    }
+    for (const auto& [number, body] : stream->early) {
+      if (const std::optional<Update> behind = Update::open(body)) {
+        oldest = std::min(oldest, stream->clock.local(end_of(behind->header)));
+        break;
+      }
+    }
+  }
+  return oldest;
+}
+
 Freshness Subscriber::freshness(Time now) const {
-  Freshness freshness{.holding_publishers = follower_.ledger.holding(now)};
-  const std::vector<Time>& heard = follower_.ledger.heard();
+  const Ledger& ledger = follower_.ledger;
+  Freshness freshness{.holding_publishers = ledger.holding(now)};
   const std::vector<NodeSpec>& replicas = context_->cluster.replicas;
-  for (std::size_t publisher = 0; publisher < replicas.size(); ++publisher) {
-    if (!replicas[publisher].retired && now - heard[publisher] > timers::kSilent) {
+  for (std::size_t publisher = 0; publisher < std::max(replicas.size(), ledger.heard_below()); ++publisher) {
+    // One that has run beside this node counts, even if this node's cluster file has yet to list it.
+    const Time heard = ledger.heard(publisher);
+    const bool is_expected = publisher < replicas.size() ? !replicas[publisher].retired : heard > started_;
+    if (is_expected && now - heard > timers::kSilent) {
       freshness.silent_publishers.push_back(static_cast<std::uint16_t>(publisher));
     }
   }
   if (caught_up_ && proof_.proven() != kLongAgo) {
     const Tuning& tuning = context_->cluster.tuning;
-    freshness.age = now - proof_.proven();
+    freshness.age = now - std::min(proof_.proven(), oldest_hole(now));
     freshness.fresh = *freshness.age <= tuning.freshness_bound && has_enough_publishers(context_->cluster, freshness);
   }
   return freshness;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -30,6 +31,12 @@ class Subscriber final : private Follower::Host {
   [[nodiscard]] const Follower& follower() const { return follower_; }
 
  private:
+  /// An update whose stamp could not be read, and a time at which it was not yet saved.
+  struct Undated {
+    UpdateId id;
+    Time unsaved_at = kLongAgo;
+  };
+
   void on_applied(Stream& stream, const Update& update, std::optional<std::uint32_t> entries, Time now) override;
   void on_vector(NodeId from, const PeerVector& vector, Target target, Time now) override;
   void on_snapshot(Time now) override;
@@ -38,6 +45,10 @@ class Subscriber final : private Follower::Host {
 
   void on_disk(std::size_t witness, const Mark& mark, Time now);
   Time compare_vectors(Time now);
+  /// When an update that has just been applied shows its publisher to have been alive. kLongAgo if it shows nothing.
+  Time date_of(const Update& update, Time now);
+  /// When the oldest update that waits behind a hole was due here. kNever if none waits.
+  [[nodiscard]] Time oldest_hole(Time now) const;
 
   Context* context_;
   const SwitchLink* link_;
@@ -45,7 +56,10 @@ class Subscriber final : private Follower::Host {
   Admit admit_;
   Follower follower_;
   Proof proof_;
+  /// By publisher.
+  std::map<std::uint16_t, Undated> undated_;
 
+  Time started_ = kNever;
   bool caught_up_ = false;
   /// For catching up: each witness's vector, fetched in this run.
   std::array<std::optional<Goal>, kWitnesses> goals_;

@@ -24,7 +24,7 @@ Topics topics_in(const ShardMap& map, std::uint8_t shard, const Topics& topics) 
   return own;
 }
 
-void scatter(std::span<const Counts> part, std::span<const std::size_t> places, std::vector<Counts>& totals) {
+void scatter(std::span<const Counts> part, std::span<const std::size_t> places, std::span<Counts> totals) {
   for (std::size_t index = 0; index < places.size(); ++index) {
     totals[places[index]] = part[index];
   }
@@ -40,20 +40,15 @@ Freshness WholeAnswer::freshness(const Cluster& cluster, Time now) const {
   return whole.value_or(Freshness{});
 }
 
-ShardedReplica::ShardedReplica(std::span<Context* const> contexts, Signaller& signaller, Observer& host,
-                               const Topics& topics, std::span<std::uint8_t> spool, Time now)
-    : signaller_(&signaller),
-      host_(&host),
+ShardedReplica::ShardedReplica(std::span<Context* const> contexts, Observer& host, const Topics& topics, Time now)
+    : host_(&host),
       cluster_(&contexts.front()->cluster),
       takes_sums_(contexts.front()->cluster.replicas.at(index_of(contexts.front()->self)).takes == Takes::kSums),
-      view_(contexts.front()->cluster, host),
-      ticks_(cluster_->tuning, index_of(contexts.front()->self), now) {
-  const std::size_t spool_bytes = spool.size() / contexts.size();
+      view_(contexts.front()->cluster, host) {
   for (Context* const context : contexts) {
     const std::uint8_t shard = context->shard();
     ReplicaMachine& machine =
-        machines_.emplace_back(*context, parts_.emplace_back(view_, shard), topics_in(map(), shard, topics),
-                               spool.subspan(shard * spool_bytes, spool_bytes), now);
+        machines_.emplace_back(*context, parts_.emplace_back(view_, shard), topics_in(map(), shard, topics), now);
     Multiplexer::add(machine);
     if (machine.subscriber() != nullptr) {
       view_.attach(shard, machine.subscriber()->follower().ledger);
@@ -65,22 +60,33 @@ ShardedReplica::ShardedReplica(std::span<Context* const> contexts, Signaller& si
 }
 
 void ShardedReplica::tick(Time now) {
-  const Time due = ticks_.begin(now);
-  tell_publishers([&](Publisher& publisher) { publisher.begin_tick(due, now); });
-  signaller_->begin_tick(now);
-  host_->on_tick(due, now);
-  signaller_->end_tick(ticks_.end_of_span(now), now);
-  tell_publishers([&](Publisher& publisher) { publisher.end_tick(ticks_.end_of_span(now), now); });
+  if (const Time due = std::exchange(tick_due_, kNever); due != kNever) {
+    tell_publishers([&](Publisher& publisher) { publisher.begin_tick(due, now); });
+    host_->on_tick(due, now);
+    tell_publishers([&](Publisher& publisher) { publisher.end_tick(now); });
+  }
+}
+
+void ShardedReplica::poll_ticks(bool runs_timers, Time now) {
+  if (!superseded()) {
+    tick(now);
+    for (ReplicaMachine& machine : machines_) {
+      if (runs_timers) {
+        machine.poll_publisher(now);
+      } else {
+        machine.publisher().send_new(now);
+      }
+    }
+  }
+  host_->on_turn(now);
 }
 
 Time ShardedReplica::poll(Time now) {
   // A run that has been taken over in one shard must not go on in the others, where it would report calls as refused.
   Time next = kNever;
   if (!superseded()) {
-    if (now >= ticks_.due()) {
-      tick(now);
-    }
-    next = std::min(Multiplexer::poll(now), ticks_.due());
+    tick(now);
+    next = Multiplexer::poll(now);
   }
   const auto is_registered = [](ReplicaMachine& machine) { return machine.publisher().life() != Life{}; };
   may_flag_ = !superseded() &&
@@ -90,7 +96,6 @@ Time ShardedReplica::poll(Time now) {
 }
 
 void ShardedReplica::add(std::uint32_t variable, std::span<const Entry> entries) {
-  signaller_->add(variable, entries);
   if (machines_.size() == 1) {
     machines_[0].publisher().add(variable, entries);
     return;
@@ -114,18 +119,23 @@ std::optional<std::vector<ShardedReplica::Share>> ShardedReplica::publish(std::u
   if (shares.empty() ? !accepts({}) : !std::ranges::all_of(shares, accepts)) {
     return std::nullopt;
   }
-  signaller_->add(variable, entries);
-  for (const Share& share : shares) {
-    for (const Entry& entry : share.entries) {
-      machines_[share.shard].publisher().add_in_order(
-          variable, {map().local_key(share.shard, variable, entry.key), entry.counts});
+  std::vector<Entry> local;
+  for (Share& share : shares) {
+    local = share.entries;
+    for (Entry& entry : local) {
+      entry.key = map().local_key(share.shard, variable, entry.key);
     }
+    share.call = machines_[share.shard].publisher().add_call(variable, local);
   }
   return shares;
 }
 
 bool ShardedReplica::drained() {
   return std::ranges::all_of(machines_, [](ReplicaMachine& machine) { return machine.publisher().drained(); });
+}
+
+bool ShardedReplica::holds_nothing() {
+  return std::ranges::all_of(machines_, [](ReplicaMachine& machine) { return machine.publisher().holds_nothing(); });
 }
 
 bool ShardedReplica::superseded() {
@@ -144,11 +154,13 @@ bool ShardedReplica::caught_up() const {
 
 bool ShardedReplica::caught_up_in_part() const { return std::ranges::any_of(machines_, &ReplicaMachine::caught_up); }
 
-Freshness ShardedReplica::freshness(Time now) const {
+Freshness ShardedReplica::freshness(const ShardSet& shards, Time now) const {
   std::optional<Freshness> whole;
   for (const std::uint8_t shard : followed_) {
-    add_freshness(whole, machines_[shard].caught_up() ? machines_[shard].freshness(now) : Freshness{}, shard,
-                  *cluster_);
+    if (shards.test(shard)) {
+      add_freshness(whole, machines_[shard].caught_up() ? machines_[shard].freshness(now) : Freshness{}, shard,
+                    *cluster_);
+    }
   }
   return whole.value_or(Freshness{});
 }
@@ -187,19 +199,17 @@ std::optional<std::vector<ShardedReplica::Query>> ShardedReplica::plan_read(std:
   return queries;
 }
 
-std::optional<ShardedReplica::OwnTotals> ShardedReplica::read_own(std::uint32_t variable, std::span<const Key> keys,
-                                                                  Time now) {
+bool ShardedReplica::read_own(std::uint32_t variable, std::span<const Key> keys, std::span<Counts> totals,
+                              ShardSet& shards) {
   const std::optional<std::vector<Query>> queries = plan_read(variable, keys);
   if (!queries) {
-    return std::nullopt;
+    return false;
   }
-  std::vector<Counts> totals(keys.size());
-  std::optional<Freshness> whole;
   for (const Query& query : *queries) {
     scatter(machines_[query.shard].read_own(variable, query.keys), query.places, totals);
-    add_freshness(whole, machines_[query.shard].freshness(now), query.shard, *cluster_);
+    shards.set(query.shard);
   }
-  return OwnTotals{whole.value_or(Freshness{}), std::move(totals)};
+  return true;
 }
 
 Time ShardedReplica::read_sums(std::uint32_t variable, std::span<const Key> keys, bool may_wait,

@@ -1,19 +1,20 @@
 // A replica of a whole cluster: one ReplicaMachine for each shard, shown to the application as one.
 #pragma once
 
+#include <bitset>
 #include <deque>
 #include <functional>
 #include <optional>
 #include <span>
 #include <vector>
 
-#include "protocol/fast/signaller.hpp"
 #include "protocol/replica/replica_machine.hpp"
-#include "protocol/replica/tick_clock.hpp"
 #include "protocol/shards/multiplexer.hpp"
 #include "protocol/shards/whole_view.hpp"
 
 namespace tallycast {
+
+using ShardSet = std::bitset<kMaxShards>;
 
 /// Totals of several shards, each read at one instant.
 struct WholeAnswer {
@@ -36,20 +37,22 @@ class ShardedReplica final : public Multiplexer {
   struct Share {
     std::uint8_t shard = 0;
     std::vector<Entry> entries;
-  };
-  struct OwnTotals {
-    Freshness freshness;
-    std::vector<Counts> totals;
+    /// As in PublishedUpdate.
+    std::uint64_t call = 0;
   };
 
-  /// Takes a context for each shard, which share `spool` equally. The signaller must outlive it, and gets every
-  /// count that the shards accept. Otherwise as ReplicaMachine.
-  ShardedReplica(std::span<Context* const> contexts, Signaller& signaller, Observer& host,
-                 const std::optional<std::vector<Topic>>& topics, std::span<std::uint8_t> spool, Time now);
+  /// Takes a context for each shard. Otherwise as ReplicaMachine.
+  ShardedReplica(std::span<Context* const> contexts, Observer& host, const std::optional<std::vector<Topic>>& topics,
+                 Time now);
 
+  /// A Ticker has ended a tick. The next poll calls Observer::on_tick for its counts, and publishes them.
+  void expect_tick(Time due) { tick_due_ = std::min(tick_due_, due); }
   Time poll(Time now) override;
-  /// Call at the end of Observer::on_tick. See TickClock.
-  void gathered_after(Duration delay) { ticks_.gathered_after(delay); }
+  /// Only publishes the tick that is expected, and changes no total. The publishers' timers may run only if their input
+  /// has been received.
+  void poll_ticks(bool runs_timers, Time now);
+  /// Whether the next tick has only its own counts to publish.
+  [[nodiscard]] bool holds_nothing();
 
   [[nodiscard]] const ShardMap& map() const { return view_.map(); }
   [[nodiscard]] ReplicaMachine& shard(std::uint8_t shard) { return machines_[shard]; }
@@ -81,12 +84,16 @@ class ShardedReplica final : public Multiplexer {
   [[nodiscard]] bool caught_up_in_part() const;
   /// For FastLane::set_open. Once it has caught up in any shard, only a later run can stop its flags.
   [[nodiscard]] bool may_flag() const { return may_flag_; }
-  [[nodiscard]] Freshness freshness(Time now) const;
+  [[nodiscard]] Freshness freshness(Time now) const { return freshness(ShardSet().set(), now); }
   [[nodiscard]] std::vector<UpdateId> positions() const;
 
   /// A read concerns the shards of its keys, or with no keys, those that have any of the variable. It gives nothing
   /// unless they have all caught up.
-  [[nodiscard]] std::optional<OwnTotals> read_own(std::uint32_t variable, std::span<const Key> keys, Time now);
+  /// This one fills `totals`, and adds those shards to `shards`.
+  [[nodiscard]] bool read_own(std::uint32_t variable, std::span<const Key> keys, std::span<Counts> totals,
+                              ShardSet& shards);
+  /// Of its own totals in those shards.
+  [[nodiscard]] Freshness freshness(const ShardSet& shards, Time now) const;
   /// As SumsTaker::read, or unless `may_wait`, as read_without_waiting. `done` may be called before this returns.
   Time read_sums(std::uint32_t variable, std::span<const Key> keys, bool may_wait,
                  std::function<void(std::optional<WholeAnswer>)> done, Time now);
@@ -109,7 +116,6 @@ class ShardedReplica final : public Multiplexer {
 
   void tick(Time now);
 
-  Signaller* signaller_;
   Observer* host_;
   /// As one shard sees it.
   const Cluster* cluster_;
@@ -119,7 +125,7 @@ class ShardedReplica final : public Multiplexer {
   std::deque<ReplicaMachine> machines_;
   /// The shards of which it keeps totals, or takes sums.
   std::vector<std::uint8_t> followed_;
-  TickClock ticks_;
+  Time tick_due_ = kNever;
   bool may_flag_ = false;
 };
 

@@ -78,7 +78,7 @@ void add_freshness(std::optional<Freshness>& whole, const Freshness& part, std::
     return;
   }
   whole->shard_ages.push_back({shard, part.age});
-  // A shard that is fresh alone can add one silent publisher too many.
+  // A shard that is fresh alone can add one missing publisher too many.
   if (!part.fresh || (was_fresh && !whole->fresh)) {
     whole->stale_shards.insert(std::ranges::lower_bound(whole->stale_shards, shard), shard);
   }

@@ -51,6 +51,19 @@ bool is_name(std::string_view text) {
   return text.size() <= kLongest && is_letter(text.front()) && std::ranges::all_of(text, fits);
 }
 
+void validate_reach(const std::set<std::string>& addresses) {
+  const auto is_loopback = [](const std::string& address) { return address.starts_with("127."); };
+  const auto near = std::ranges::find_if(addresses, is_loopback);
+  // What is no address at all gets an error of its own.
+  const auto is_remote = [&](const std::string& address) {
+    return !is_loopback(address) && address.find_first_not_of("0123456789.:") == std::string::npos;
+  };
+  if (const auto far = std::ranges::find_if(addresses, is_remote); near != addresses.end() && far != addresses.end()) {
+    throw Error(fmt::format("{} is a loopback address, which the node at {} cannot reach; give its host's own address",
+                            *near, *far));
+  }
+}
+
 void validate_roster(const Cluster& cluster) {
   std::set<std::string_view> names;
   for (const Role role : kAllRoles) {
@@ -167,6 +180,7 @@ void Cluster::validate() const {
       }
     }
   }
+  validate_reach(addresses);
   validate_roster(*this);
   validate_variables(variables);
   validate_tuning(tuning);

@@ -16,7 +16,7 @@ std::mt19937_64 make_generator(const Seed& seed) {
   return std::mt19937_64(sequence);
 }
 
-bool may_bring(NodeId from, const Frame& frame, const Cluster& cluster) {
+bool may_bring(NodeId from, const Frame& frame) {
   const Kind kind = frame.kind();
   const bool from_fabric = is_fabric(from);
   if (kind == Kind::kEcho) {
@@ -33,7 +33,7 @@ bool may_bring(NodeId from, const Frame& frame, const Cluster& cluster) {
     return from_fabric && role_of(frame.sender()) != Role::kAggregator;
   }
   if (is_relayed(kind)) {
-    return from_fabric && may_make_relayed(role_of(frame.sender()), kind, cluster);
+    return from_fabric && may_make_relayed(role_of(frame.sender()), kind);
   }
   if (kind == Kind::kRepair && role_of(from) == Role::kLeaf) {
     return role_of(frame.sender()) == Role::kReplica;
@@ -114,7 +114,7 @@ std::optional<Frame> Context::admit(NodeId from, Bytes datagram, Time now) {
   const std::optional<Frame> frame = Frame::open(datagram);
   if (!frame) {
     ++metrics.dropped_malformed;
-  } else if (!may_bring(from, *frame, cluster) || (frame->receiver() != kAnyNode && frame->receiver() != self)) {
+  } else if (!may_bring(from, *frame) || (frame->receiver() != kAnyNode && frame->receiver() != self)) {
     ++metrics.dropped_foreign;
   } else if (frame->layout() != layout.tag()) {
     ++metrics.dropped_other_layout;
@@ -184,7 +184,8 @@ NodeStatus Context::status(Time now) const {
   if (now - other_cluster_.at < kRefusalShown) {
     status.problems.push_back(fmt::format(
         "Refusing {}, which has the right key but belongs to another cluster. If the witnesses have started afresh or "
-        "lost data, restart every replica and aggregator that ran before.",
+        "lost data, restore their folders if you can. Otherwise restart every replica and aggregator that ran before, "
+        "which gives up the totals that they hold.",
         name_of_node(other_cluster_.node)));
   }
   if (now - forged_.at < kRefusalShown) {

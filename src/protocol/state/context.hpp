@@ -3,9 +3,11 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <random>
 
+#include "protocol/fast/clock_line.hpp"
 #include "protocol/state/counting_network.hpp"
 #include "protocol/state/layout.hpp"
 #include "protocol/state/machine.hpp"
@@ -97,6 +99,11 @@ class Context {
   /// Set by the runtime while datagrams arrive faster than the node gets through them. An answer that seems overdue is
   /// then most likely in its own socket, and asking again would only add to the load.
   bool backlogged = false;
+  /// Set by the runtime: the largest datagram that this host's routes carry whole.
+  std::uint16_t route_bytes = kMaxDatagram;
+  /// Set by the runtime for the fast lane: how long the datagram in hand lay in the socket, and the host's clock.
+  Duration waited{};
+  std::function<HostClock()> host_clock = [] { return HostClock{}; };
 
  private:
   struct Refusal {

@@ -68,6 +68,7 @@ class CountingNetwork final : public Network {
         return metrics_->sent_signals;
       case Kind::kRates:
       case Kind::kRatesAgain:
+      case Kind::kRatesLater:
         return metrics_->sent_rates;
       default:
         return metrics_->sent_other;

@@ -31,7 +31,7 @@ class KeySet {
     }
   }
 
-  void keep_only(Slice slice, Hits& hits) const {
+  void keep_only(KeyRun slice, Hits& hits) const {
     std::size_t kept = 0;
     for (const std::uint32_t index : hits.all()) {
       hits.room[kept] = index;
@@ -99,7 +99,7 @@ void EntryQueue::set_aside(const Columns& entries) {
   }
 }
 
-Slice EntryQueue::slice(std::uint64_t position, std::uint64_t count) const {
+KeyRun EntryQueue::slice(std::uint64_t position, std::uint64_t count) const {
   const std::size_t index = position % capacity_;
   return {&keys_[index], &counts_[index], std::min<std::size_t>({count, end_ - position, capacity_ - index})};
 }
@@ -133,7 +133,7 @@ void EntryQueue::recall(std::span<const Key> keys, std::size_t updates,
   std::ranges::for_each(keys, [&filter](Key key) { filter.add(key); });
   Found found;
   for (std::uint64_t position = std::max(start_of(update), begin()); position < end_;) {
-    const Slice part = slice(position, kPart);
+    const KeyRun part = slice(position, kPart);
     prefetch(position + kReadAhead, false);
     search(part, filter, Bar{}, found);
     wanted.keep_only(part, found.filtered);

@@ -34,7 +34,7 @@ class EntryQueue {
   void push(const Columns& entries);
 
   /// At most `count` entries from `position` on.
-  [[nodiscard]] Slice slice(std::uint64_t position, std::uint64_t count) const;
+  [[nodiscard]] KeyRun slice(std::uint64_t position, std::uint64_t count) const;
   /// Starts fetching the room for the next few updates, which push() fetched too long ago if the node has slept.
   void prefetch_room() const;
   /// Starts fetching one part into the cache.

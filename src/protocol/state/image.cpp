@@ -35,15 +35,16 @@ bool for_each_block(Ledger& ledger, Bytes blocks, const auto& take) {
 
 void adopt_row(Ledger& ledger, const StreamRow& row, Time now) {
   Stream& stream = ledger.streams.open(row.applied);
+  const std::uint64_t safe = std::min(row.applied.number, std::max(row.released, stream.released));
   for (const Bytes body : row.bodies) {
     const std::optional<Update> update = Update::open(body);
-    if (update && ledger.well_formed(*update) && update->header.id > stream.at(stream.through) &&
+    if (update && ledger.well_formed(*update) && update->header.id > stream.at(std::max(stream.through, safe)) &&
         update->header.id <= row.applied) {
       ledger.retained.pin(stream, update->header.id.number, update->frame.bytes());
     }
   }
-  if (row.released > stream.through) {
-    stream.dropped = row.released;
+  if (safe > stream.through) {
+    stream.dropped = safe;
   }
   if (row.applied.number > stream.through) {
     ledger.streams.advance(stream, row.applied.number);
@@ -82,6 +83,18 @@ bool ImageBuilder::step() {
   }
   variable_ += more ? 0 : 1;
   return variable_ == ledger_->totals.size();
+}
+
+std::optional<std::vector<Mark>> vector_of(Bytes start) {
+  Reader reader(start);
+  std::vector<StreamRow> rows;
+  reader(rows);
+  std::vector<Mark> marks;
+  marks.reserve(rows.size());
+  for (const StreamRow& row : rows) {
+    marks.push_back(row.applied);
+  }
+  return reader.ok() && std::ranges::all_of(marks, Streams::valid) ? std::optional(marks) : std::nullopt;
 }
 
 bool install_image(Ledger& ledger, Bytes image, Time now) {

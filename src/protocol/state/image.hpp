@@ -34,6 +34,9 @@ class ImageBuilder {
   std::vector<Entry> entries_;
 };
 
+/// The vector of an image that starts with these bytes, if they reach to its end.
+std::optional<std::vector<Mark>> vector_of(Bytes start);
+
 /// Makes the ledger the union of itself and the image. Changes nothing and returns false if the image is malformed, or
 /// lacks an update whose body the ledger has dropped: sums cannot be merged, so that update would be lost.
 /// Afterwards call Ledger::drain_all.

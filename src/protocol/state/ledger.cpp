@@ -21,8 +21,9 @@ Ledger::Ledger(Context& context, Listener& listener, std::size_t retain_bytes, s
       context_(&context),
       listener_(&listener),
       topics_(std::move(topics)),
-      most_held_bytes_(early_room(retain_bytes)),
-      heard_(kMaxReplicas, kLongAgo),
+      usual_room_(early_room(retain_bytes)),
+      most_held_bytes_(usual_room_),
+      heard_(context.cluster.replicas.size(), kLongAgo),
       holding_until_(kMaxReplicas, kLongAgo) {
   for (const VariableSpec& variable : context.layout.variables()) {
     totals.emplace_back(variable.keys, context.random());
@@ -89,7 +90,8 @@ void Ledger::accept(const Manifest& manifest, Time now) {
 }
 
 void Ledger::hear(std::uint16_t publisher, Time when) {
-  if (publisher < heard_.size()) {
+  if (publisher < kMaxReplicas) {
+    heard_.resize(std::max(heard_.size(), std::size_t{publisher} + 1), kLongAgo);
     heard_[publisher] = std::max(heard_[publisher], when);
   }
 }
@@ -139,13 +141,9 @@ void Ledger::apply(Stream& stream, const Update& update, Time now) {
   retained.keep(stream, update.header.id.number, update.frame);
   streams.advance(stream, update.header.id.number);
   stream.advanced_at = now;
-  // An update that waits behind a hole is not in the totals, so it does not keep its publisher from being silent.
-  if (!streams.is_overtaken(stream)) {
-    hear(stream.publisher, stream.clock.local(end_of(update.header)));
-    if (update.header.holding() || now < any_holding_until_) {
-      holding_until_[stream.publisher] = update.header.holding() ? now + timers::kSilent : kLongAgo;
-      any_holding_until_ = std::max(any_holding_until_, holding_until_[stream.publisher]);
-    }
+  if ((update.header.holding() || now < any_holding_until_) && !streams.is_overtaken(stream)) {
+    holding_until_[stream.publisher] = update.header.holding() ? now + timers::kSilent : kLongAgo;
+    any_holding_until_ = std::max(any_holding_until_, holding_until_[stream.publisher]);
   }
   context_->metrics.updates_applied += entries ? 1 : 0;
   context_->metrics.entries_applied += entries.value_or(0);
@@ -155,6 +153,10 @@ void Ledger::apply(Stream& stream, const Update& update, Time now) {
 void Ledger::hold(Stream& stream, std::uint64_t number, Bytes frame, Time now) {
   Metrics& metrics = context_->metrics;
   want(stream, number, std::nullopt, now);
+  while (keeps_newest && held_bytes_ + frame.size() > most_held_bytes_ && stream.has_early &&
+         stream.early.begin()->first < number) {
+    drop_early(stream, stream.early.begin()->first);
+  }
   if (held_bytes_ + frame.size() > most_held_bytes_) {
     ++metrics.dropped_early;
     return;
@@ -250,13 +252,20 @@ void Ledger::release(Stream& stream, std::uint64_t number, Time now) {
   }
 }
 
-void Ledger::give_up(Stream& stream) {
-  for (const auto& [number, body] : stream.early) {
-    context_->metrics.held_bytes = held_bytes_ -= body.size() + kEarlyOverhead;
+void Ledger::make_room(std::size_t bytes) {
+  most_held_bytes_ = std::max(bytes, is_clogged() ? most_held_bytes_ : usual_room_);
+}
+
+void Ledger::drop_early(Stream& stream, std::uint64_t number) {
+  for (; !stream.early.empty() && stream.early.begin()->first <= number; stream.early.erase(stream.early.begin())) {
+    context_->metrics.held_bytes = held_bytes_ -= stream.early.begin()->second.size() + kEarlyOverhead;
     ++context_->metrics.dropped_early;
   }
-  stream.early.clear();
-  stream.has_early = false;
+  stream.has_early = !stream.early.empty();
+}
+
+void Ledger::give_up(Stream& stream) {
+  drop_early(stream, UINT64_MAX);
   stream.wanted = stream.through;
 }
 

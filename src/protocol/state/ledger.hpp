@@ -37,6 +37,10 @@ class Ledger {
   void want(Stream& stream, std::uint64_t number, std::optional<NodeId> source, Time now);
   /// The stream is safe elsewhere up to `number`.
   void release(Stream& stream, std::uint64_t number, Time now);
+  /// Lets this much wait for its turn, if that is more than usual. The room shrinks again only when most is free.
+  void make_room(std::size_t bytes);
+  /// Forgets the early updates up to `number`.
+  void drop_early(Stream& stream, std::uint64_t number);
   /// Forgets what the stream was waiting for.
   void give_up(Stream& stream);
   /// Applies whatever was held and now has its turn.
@@ -52,14 +56,17 @@ class Ledger {
     return Streams::valid(update.header.id) && raw(update.frame.topic()) < context_->layout.all_topics();
   }
   /// Whether so much waits behind holes that repair is not keeping up.
-  [[nodiscard]] bool is_clogged() const { return held_bytes_ > most_held_bytes_ / 8; }
+  [[nodiscard]] bool is_clogged() const { return held_bytes_ > usual_room_ / 8; }
   [[nodiscard]] bool partial() const { return !topics_.empty(); }
   /// A variable's catch-all topic comes with any of its others.
   [[nodiscard]] bool subscribed(Topic topic) const { return topics_.empty() || topics_[raw(topic)]; }
   /// `when` is when its word should have arrived. What waited in a socket through a pause is no sign of life now.
   void hear(std::uint16_t publisher, Time when);
-  /// When each publisher was last heard from.
-  [[nodiscard]] const std::vector<Time>& heard() const { return heard_; }
+  /// When the publisher was last heard from. That is kLongAgo for all from heard_below() on.
+  [[nodiscard]] Time heard(std::size_t publisher) const {
+    return publisher < heard_.size() ? heard_[publisher] : kLongAgo;
+  }
+  [[nodiscard]] std::size_t heard_below() const { return heard_.size(); }
   /// The publishers whose last update said that they hold counts back, unless they have been silent since.
   [[nodiscard]] std::vector<std::uint16_t> holding(Time now) const;
 
@@ -69,6 +76,8 @@ class Ledger {
   std::deque<Totals> totals;
   /// Streams that have had wanted > through. Whoever repairs them takes them off.
   std::vector<Stream*> lagging;
+  /// When the room for early updates is full, the oldest go. They are the ones that a snapshot will bring.
+  bool keeps_newest = false;
 
  private:
   bool has_turn(const Stream& stream, const Update& update, Time now);
@@ -81,6 +90,7 @@ class Ledger {
   std::vector<bool> topics_;
   /// Of early updates.
   std::size_t held_bytes_ = 0;
+  std::size_t usual_room_;
   std::size_t most_held_bytes_;
   std::vector<Time> heard_;
   /// By publisher, and the latest of them all, which spares the usual update a look at its own.

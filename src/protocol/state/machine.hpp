@@ -70,6 +70,9 @@ class Disk {
   /// Replaces the checkpoint atomically, and then deletes the segments before the current one.
   virtual void checkpoint(Buffer file) = 0;
   [[nodiscard]] virtual bool checkpointing() const = 0;
+  /// A file has been deleted, replaced or cut short since it was written, so no write that has ended since counts. The
+  /// machine is polled when this is found. It holds until next_segment(), which then starts the folder afresh.
+  [[nodiscard]] virtual bool has_lost_files() const = 0;
   /// Empty, unless a write has failed. That write stays "syncing" or "checkpointing" for good.
   [[nodiscard]] virtual std::string failure() const = 0;
   virtual ~Disk() = default;

@@ -11,6 +11,7 @@ namespace tallycast {
 struct Metrics {
   std::uint64_t datagrams_received = 0;
   std::uint64_t bytes_received = 0;
+  std::uint64_t received_rollups = 0;
   std::uint64_t datagrams_sent = 0;
   std::uint64_t sent_signals = 0;
   std::uint64_t sent_rates = 0;
@@ -71,6 +72,7 @@ struct Metrics {
   std::uint64_t dropped_egress = 0;
   std::uint64_t dropped_send = 0;
   std::uint64_t dropped_receive = 0;
+  std::uint64_t dropped_reports = 0;
   std::uint64_t impaired_datagrams = 0;
   std::uint64_t impaired_bytes = 0;
   std::uint64_t impaired_update_bytes = 0;
@@ -80,6 +82,9 @@ struct Metrics {
   std::uint64_t held_keys = 0;
   std::uint64_t window_frames = 0;
   std::uint64_t subscribers = 0;
+  std::uint64_t clock_error_us = 0;
+  std::uint64_t clock_by_hosts = 0;
+  std::uint64_t real_time_refused = 0;
 
   [[nodiscard]] std::vector<Metric> list() const;
 };

@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 
 #include <cstddef>
+#include <cstdint>
 #include <cstring>
 #include <memory>
 #include <new>
@@ -11,9 +12,11 @@
 
 namespace tallycast {
 
-enum class Touch : bool {
+enum class Touch : std::uint8_t {
   /// Pages cost nothing until they are used.
   kLater,
+  /// The same, but past the first 2 MiB they come in huge pages.
+  kInBulk,
   /// Touching fresh memory is slow, so an array on the merge path does it before the node serves.
   kNow,
 };
@@ -38,6 +41,8 @@ class Pages {
         madvise(start, bytes, MADV_HUGEPAGE);
       }
       madvise(start, bytes, MADV_POPULATE_WRITE);
+    } else if (touch == Touch::kInBulk && bytes > kHugePage) {
+      madvise(static_cast<std::byte*>(start) + kHugePage, bytes - kHugePage, MADV_HUGEPAGE);
     }
   }
   Pages(const Pages&) = delete;

@@ -13,7 +13,7 @@ TALLYCAST_AVX512 std::size_t append(Hits& hits, std::size_t size, Sixteen indexe
   return size + static_cast<std::size_t>(std::popcount(chosen));
 }
 
-TALLYCAST_AVX512 void search_avx512(Slice slice, const KeyFilter& filter, Bar bar, Found& found) {
+TALLYCAST_AVX512 void search_avx512(KeyRun slice, const KeyFilter& filter, Bar bar, Found& found) {
   Sixteen indexes{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
   std::size_t filtered = 0;
   std::size_t above = 0;
@@ -64,7 +64,7 @@ void append(Hits& hits, std::size_t first, std::uint64_t chosen) {
   }
 }
 
-TALLYCAST_AVX2 void search_avx2(Slice slice, const KeyFilter& filter, Bar bar, Found& found) {
+TALLYCAST_AVX2 void search_avx2(KeyRun slice, const KeyFilter& filter, Bar bar, Found& found) {
   found.filtered.size = found.above.size = 0;
   for (std::size_t first = 0; first < slice.size; first += 64) {
     const std::size_t size = std::min<std::size_t>(slice.size - first, 64);
@@ -86,7 +86,7 @@ TALLYCAST_AVX2 void search_avx2(Slice slice, const KeyFilter& filter, Bar bar, F
 
 #endif
 
-void search_plain(Slice slice, const KeyFilter& filter, Bar bar, Found& found) {
+void search_plain(KeyRun slice, const KeyFilter& filter, Bar bar, Found& found) {
   std::size_t filtered = 0;
   std::size_t above = 0;
   for (std::uint32_t index = 0; index < slice.size; ++index) {
@@ -101,7 +101,7 @@ void search_plain(Slice slice, const KeyFilter& filter, Bar bar, Found& found) {
 
 }  // namespace
 
-void search(Slice slice, const KeyFilter& filter, Bar bar, Found& found, [[maybe_unused]] Instructions instructions) {
+void search(KeyRun slice, const KeyFilter& filter, Bar bar, Found& found, [[maybe_unused]] Instructions instructions) {
 #ifdef TALLYCAST_AVX512
   if (instructions == Instructions::kAvx512) {
     search_avx512(slice, filter, bar, found);

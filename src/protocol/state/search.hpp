@@ -14,7 +14,7 @@ namespace tallycast {
 inline constexpr std::uint32_t kGolden = 0x9E37'79B9U;
 
 /// Keys and their packed counts. Both may be read up to the next multiple of 16.
-struct Slice {
+struct KeyRun {
   const std::uint32_t* keys = nullptr;
   const std::uint32_t* counts = nullptr;
   std::size_t size = 0;
@@ -75,7 +75,7 @@ struct Found {
 };
 
 /// The slice has at most kMaxBlockEntries.
-void search(Slice slice, const KeyFilter& filter, Bar bar, Found& found,
+void search(KeyRun slice, const KeyFilter& filter, Bar bar, Found& found,
             Instructions instructions = best_instructions());
 
 }  // namespace tallycast

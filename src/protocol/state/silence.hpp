@@ -1,20 +1,25 @@
-// How many publishers may be silent under a fresh answer.
+// How many publishers' counts a fresh answer may lack.
 #pragma once
 
 #include <algorithm>
+#include <iterator>
+#include <vector>
 
 #include "tallycast/cluster.hpp"
 #include "tallycast/observer.hpp"
 
 namespace tallycast {
 
+/// A publisher that is silent and one that holds counts back are missing alike. One that is both counts once.
 inline bool has_enough_publishers(const Cluster& cluster, const Freshness& freshness) {
-  if (freshness.silent_publishers.empty()) {
+  std::vector<std::uint16_t> missing;
+  std::ranges::set_union(freshness.silent_publishers, freshness.holding_publishers, std::back_inserter(missing));
+  if (missing.empty()) {
     return true;
   }
-  const auto publishers = std::ranges::count(cluster.replicas, false, &NodeSpec::retired);
-  return static_cast<double>(freshness.silent_publishers.size()) <=
-         cluster.tuning.max_silent_share * static_cast<double>(publishers);
+  const auto unlisted = missing.end() - std::ranges::lower_bound(missing, cluster.replicas.size());
+  const auto publishers = std::ranges::count(cluster.replicas, false, &NodeSpec::retired) + unlisted;
+  return static_cast<double>(missing.size()) <= cluster.tuning.max_silent_share * static_cast<double>(publishers);
 }
 
 }  // namespace tallycast

@@ -45,6 +45,11 @@ struct alignas(64) Stream {
   /// Some body up to here has been dropped, and none after.
   std::uint64_t dropped = 0;
 
+  /// It has been known to exist up to there since then. Both move on once that has been applied.
+  std::uint64_t lacking = 0;
+  Time lacking_since = kNever;
+  /// A snapshot that is on its way has it up to here.
+  std::uint64_t promised = 0;
   /// Updates that came before their turn. An empty body stands for one whose topic is not subscribed to.
   std::map<std::uint64_t, Buffer> early;
   /// Bodies that left the ring before they were released.
@@ -102,7 +107,9 @@ struct Goal {
   Target target;
 
   /// A witness that restarts may lose part of the vector that it gave, so a goal is replaced after a while.
-  [[nodiscard]] bool is_old(Time now) const { return now - set_at > std::chrono::milliseconds(300); }
+  [[nodiscard]] bool is_old(Time now, Duration timeout = {}) const {
+    return now - set_at > std::chrono::milliseconds(300) + (4 * timeout);
+  }
 };
 
 class Streams {

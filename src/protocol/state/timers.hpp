@@ -39,8 +39,10 @@ inline constexpr Duration kAssumedRoundTrip = 10ms;
 inline constexpr Duration kMostFirstRoundTrip = 50ms;
 /// The timeout exceeds the round trip and a switch's batch by at least this, for the scheduler's delays.
 inline constexpr Duration kLeastTimeoutMargin = 2ms;
-/// The timeout never exceeds this. It is also the timeout of a node that is behind on its own socket.
+/// The timeout of a node that is behind on its own socket.
 inline constexpr Duration kLongestTimeout = 500ms;
+/// A node may be 500 ms away, and its link may queue for as long again. No timeout exceeds this.
+inline constexpr Duration kLongestRoundTrip = 1s;
 /// Backing off stops here, so that a network which heals is used again well within the second that P3 allows.
 inline constexpr Duration kMostBackoff = 60ms;
 
@@ -109,8 +111,12 @@ inline constexpr Duration kPathDead = 100ms;
 inline constexpr Duration kReordering = 1ms;
 /// An update that nobody has supplied for this long is given up, since its publisher died with the only copy.
 inline constexpr Duration kHopeless = 2s;
+/// A node that has lacked an update for this long, beyond two timeouts, says that it has fallen behind.
+inline constexpr Duration kBehind = 500ms;
 /// Repairs share their queue with live updates. The window shrinks when they queue for longer than this.
 inline constexpr Duration kMostQueueing = 5ms;
+/// Requests for pages are spread out in steps of this length, whose answers fit in any queue.
+inline constexpr Duration kPullStep = 1ms;
 /// After this long without a repair, what was learned about the path is forgotten.
 inline constexpr Duration kRepairPathRemembered = 1s;
 /// An update that still moves through the cluster by itself is past within this time and two timeouts. A stream that

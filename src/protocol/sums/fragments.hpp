@@ -11,16 +11,24 @@
 
 namespace tallycast {
 
+/// `bytes` is overwritten. A caller that keeps it need not allocate.
 template <typename Message>
-void send_in_fragments(Context& context, NodeId to, const Message& message) {
+void send_in_fragments(Context& context, NodeId to, const Message& message, Buffer& bytes) {
   using Part = Fragment<Message::kKind>;
   const std::size_t room = kLeastMaxBody - Part::kOverhead;
-  const Buffer bytes = serialize(message);
+  bytes.clear();
+  Writer{bytes}(message);
   Part part{.message = context.random(), .count = static_cast<std::uint16_t>((bytes.size() + room - 1) / room)};
   for (Bytes rest = bytes; !rest.empty(); rest = rest.subspan(part.data.size()), ++part.index) {
     part.data = rest.first(std::min(rest.size(), room));
     context.send(to, part);
   }
+}
+
+void send_in_fragments(Context& context, NodeId to, const auto& message) {
+  Buffer bytes;
+  bytes.reserve(kLeastMaxBody);
+  send_in_fragments(context, to, message, bytes);
 }
 
 template <typename Message>

@@ -10,6 +10,10 @@ namespace {
 
 /// A read gives up after this many timeouts, and the time that an aggregator may wait for a proof.
 constexpr int kTimeoutsInRead = 4;
+/// Each read earns this many repeats, which is more than a path that loses 15% each way needs.
+constexpr double kRepeatsForRead = 0.5;
+/// So many can be saved up, and one more for each read that waits, since all must move when their aggregator dies.
+constexpr double kRepeatsSaved = 16;
 
 }  // namespace
 
@@ -40,7 +44,8 @@ Reads::Reads(Context& context, std::uint64_t run, Own own, Time now)
       aggregators_(context.cluster.aggregators.size()),
       home_(index_of(context.self) % aggregators_.size()),
       preferred_(home_),
-      order_(now) {}
+      order_(now),
+      repeats_(kRepeatsSaved) {}
 
 bool Reads::is_sound(std::size_t aggregator, Time now) const {
   return now - aggregators_[aggregator].sound_at < 3 * sums::kIdlePoll;
@@ -58,15 +63,26 @@ std::size_t Reads::after(std::size_t aggregator, Time now) const {
 void Reads::ask(std::uint64_t id, Read& read, std::size_t aggregator, Time now) {
   const bool wants_proof = order_.needs_proof(aggregators_[aggregator].run);
   send_in_fragments(*context_, node_id(Role::kAggregator, aggregator),
-                    Query{{run_, to_ns(now), id}, wants_proof, false, read.variable, read.keys});
+                    Query{{run_, to_ns(now), id}, wants_proof, {}, read.variable, read.keys});
   read.asked = aggregator;
   read.overdue = now + read.timeout + (wants_proof ? 2 * sums::kDiskPoll : Duration{});
+}
+
+bool Reads::ask_again(std::uint64_t id, Read& read, std::size_t aggregator, Time now) {
+  if (repeats_ < 1) {
+    read.overdue = read.deadline;
+    return false;
+  }
+  --repeats_;
+  ask(id, read, aggregator, now);
+  return true;
 }
 
 Time Reads::start(std::uint32_t variable, std::span<const Key> keys, Done done, Duration timeout, Time now) {
   if (aggregators_[home_].sound_at > left_home_ + sums::kIdlePoll) {
     preferred_ = home_;
   }
+  repeats_ = std::min(repeats_ + kRepeatsForRead, kRepeatsSaved + static_cast<double>(reads_.size()));
   // A microsecond for each key is ample for the aggregator's work and for the datagrams.
   timeout += std::chrono::microseconds(keys.size());
   Read& read = reads_[++started_] = {.variable = variable,
@@ -113,10 +129,10 @@ void Reads::on_reply(std::size_t aggregator, const Reply& reply, Time now) {
                 .version = reply.version,
                 .obtained = now};
   const std::size_t next = after(aggregator, now);
-  if (!is_current && is_sound(next, now)) {
+  if (!is_current && is_sound(next, now) && repeats_ >= 1) {
     read.stale = std::move(answer);
     if (aggregator == read.asked) {
-      ask(found->first, read, next, now);
+      ask_again(found->first, read, next, now);
     }
   } else if (read.keys.empty() || order_.admit(answer)) {
     left_home_ = aggregator != preferred_ ? now : left_home_;
@@ -124,7 +140,8 @@ void Reads::on_reply(std::size_t aggregator, const Reply& reply, Time now) {
     reads_.extract(found).mapped().done(std::move(answer));
   } else if (aggregator == read.asked && is_current) {
     // Another read was answered meanwhile, or the aggregator has restarted.
-    ask(found->first, read,
+    ask_again(
+        found->first, read,
         aggregators_[preferred_].run != 0 && order_.follows(aggregators_[preferred_].run) ? preferred_ : aggregator,
         now);
   }
@@ -145,9 +162,8 @@ Time Reads::poll(Time now) {
     if (!is_sound(read.asked, now) && !is_sound(after(read.asked, now), now)) {
       read.overdue = read.deadline;
     } else if (now >= read.overdue) {
-      ++context_->metrics.reads_repeated;
       read.timeout += read.timeout / 2;
-      ask(found->first, read, after(read.asked, now), now);
+      context_->metrics.reads_repeated += ask_again(found->first, read, after(read.asked, now), now) ? 1 : 0;
     }
     next = std::min({next, read.overdue, read.deadline});
   }

@@ -102,6 +102,9 @@ class Reads {
   /// The next after it that is sound, or else just the next.
   [[nodiscard]] std::size_t after(std::size_t aggregator, Time now) const;
   void ask(std::uint64_t id, Read& read, std::size_t aggregator, Time now);
+  /// The same, unless too many reads have been repeated lately. The read then waits for the answers that it has asked
+  /// for.
+  bool ask_again(std::uint64_t id, Read& read, std::size_t aggregator, Time now);
 
   Context* context_;
   std::uint64_t run_;
@@ -112,6 +115,8 @@ class Reads {
   std::size_t preferred_;
   Time left_home_ = kLongAgo;
   AnswerOrder order_;
+  /// How many more queries may be repeated, so that no trouble multiplies them.
+  double repeats_;
   std::map<std::uint64_t, Read> reads_;
   std::uint64_t started_ = 0;
 };

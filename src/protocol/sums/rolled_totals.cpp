@@ -13,10 +13,10 @@ namespace {
 /// A replica that was paused does not make up for all of it in one turn.
 constexpr Duration kMostOverdue = std::chrono::milliseconds(30);
 
-/// One rollup is arriving, one is the latest and one is being folded. When nearly all keys are busy, each takes about
-/// three bytes in each. More keys than these are seldom all busy.
+/// One rollup is arriving, one is the latest and one is being folded. When nearly all keys are busy, each takes nearly
+/// four bytes in each. More keys than these are seldom all busy.
 std::size_t pool_bytes(const Segments& segments, const std::vector<bool>& taken) {
-  constexpr std::size_t kBytesForKey = 10;
+  constexpr std::size_t kBytesForKey = 12;
   constexpr std::size_t kMostBusyKeys = 4'000'000;
   const auto segments_taken = static_cast<std::size_t>(std::ranges::count(taken, true));
   return kBytesForKey * std::min({segments_taken * Segment::kMostKeys, std::size_t{segments.keys()}, kMostBusyKeys});

@@ -200,7 +200,28 @@ struct Cursor {
   return true;
 }
 
+/// Keys with gaps between them each miss the cache. Finding them all first lets the misses overlap.
+[[gnu::always_inline]] inline void prefetch_keys(const Cursor& page, std::size_t count, std::span<Counts> totals) {
+  const unsigned gap_bits = page.shape.gap_bits;
+  const std::uint64_t gap_mask = mask_of(gap_bits);
+  std::size_t key = page.key;
+  for (std::size_t index = 0, at = page.at; index < count && at <= page.end && key < totals.size(); ++index, ++key) {
+    key += bits_at(page.bits, at) & gap_mask;
+    __builtin_prefetch(&totals[std::min(key, totals.size() - 1)], 1, 2);
+    if (const unsigned bits = page.classes[(page.kinds[index / 2] >> (4 * (index % 2))) & 15U].bits;
+        bits <= kMostBitsAtOnce) [[likely]] {
+      at += bits;
+    } else {
+      Counts unused;
+      at = take_wide(page.bits, take_wide(page.bits, at + gap_bits, page.end, unused.bytes), page.end, unused.packets);
+    }
+  }
+}
+
 TALLYCAST_CLONES bool apply_plain(Cursor& page, std::size_t count, std::span<Counts> totals) {
+  if (page.shape.gap_bits > 0) {
+    prefetch_keys(page, count, totals);
+  }
   return apply_records(page, 0, count, totals);
 }
 

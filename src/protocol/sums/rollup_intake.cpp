@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "protocol/state/timers.hpp"
 #include "protocol/sums/timing.hpp"
 
 namespace tallycast {
@@ -10,11 +11,16 @@ namespace {
 
 using Fit = SavedVector::Fit;
 
-/// Enough to bridge a whole rollup that takes seconds.
-constexpr std::size_t kMostAssemblies = 12;
+constexpr std::size_t kUsualAssemblies = 12;
+/// Over a link that carries 1.5 times the stream, rollups of twice its size are sent while a whole one crosses.
+constexpr std::size_t kWholesHeld = 6;
 constexpr std::size_t kClosedKept = 64;
-constexpr std::uint32_t kLeastWindow = 64;
-constexpr std::uint32_t kMostWindow = 512;
+/// One train, and a little more.
+constexpr std::uint32_t kFewPages = 64;
+/// After this many pages from the sender, a peer is tried again.
+constexpr std::uint32_t kPagesFromSender = 512;
+/// It fetches pages this much faster than they are lost, at least, and no more slowly than the whole stream comes.
+constexpr double kCatchingUp = 1.4;
 constexpr double kPagesServedPerSecond = 50'000;
 
 /// A key takes at most 21 bytes, and a head has at most 65,535 pages.
@@ -27,7 +33,7 @@ RollupIntake::RollupIntake(Context& context, const Segments& segments, RolledTot
       segments_(&segments),
       totals_(&totals),
       on_adopted_(std::move(on_adopted)),
-      served_(kPagesServedPerSecond, 2 * kMostWindow) {
+      served_(kPagesServedPerSecond, 2 * kPagesFromSender) {
   const std::vector<NodeSpec>& replicas = context.cluster.replicas;
   for (std::size_t index = 0; index < replicas.size(); ++index) {
     if (replicas[index].takes == Takes::kSums && replicas[index].serves_peers && !replicas[index].retired &&
@@ -46,12 +52,19 @@ RollupIntake::Assembly* RollupIntake::open(NodeId sender, const SentRollup& shap
       shape.head_pages > shape.pages || shape.pages > most_pages(*segments_)) {
     return nullptr;
   }
-  if (assemblies_.size() == kMostAssemblies) {
+  std::size_t held = 0;
+  for (Assembly& earlier : assemblies_) {
+    held += earlier.rollup.pages();
+    if (earlier.sender == sender && !earlier.only_whole && !only_whole && earlier.arrived > 0) {
+      seal(earlier, now);
+    }
+  }
+  if (assemblies_.size() >= kUsualAssemblies && (whole() == nullptr || held > kWholesHeld * whole()->rollup.pages())) {
     const auto plain = std::ranges::find(assemblies_, false, &Assembly::only_whole);
     close(plain == assemblies_.end() ? assemblies_.begin() : plain);
   }
-  Assembly& assembly = assemblies_.emplace_back(Assembly{
-      Rollup(totals_->pool(), shape.id, shape.pages, shape.head_pages), sender, only_whole, /*progressed=*/now});
+  Assembly& assembly = assemblies_.emplace_back(
+      Assembly{Rollup(totals_->pool(), shape.id, shape.pages, shape.head_pages), sender, only_whole, now, now});
   assembly.missing.resize(shape.head_pages);
   std::iota(assembly.missing.begin(), assembly.missing.end(), 0U);
   return &assembly;
@@ -62,7 +75,15 @@ void RollupIntake::close(std::list<Assembly>::iterator assembly) {
   if (closed_.size() > kClosedKept) {
     closed_.pop_front();
   }
+  wants_whole_since_ = assembly->only_whole ? kNever : wants_whole_since_;
   assemblies_.erase(assembly);
+}
+
+void RollupIntake::seal(Assembly& assembly, Time at) {
+  if (assembly.sealed == kNever) {
+    assembly.sealed = assembly.progressed = at;
+    unsettled_ = true;
+  }
 }
 
 void RollupIntake::on_page(NodeId from, const Frame& frame, Time now) {
@@ -75,33 +96,32 @@ void RollupIntake::on_page(NodeId from, const Frame& frame, Time now) {
       return;
     }
     assembly->rollup.keep(page.index, frame.bytes());
-    if (assembly->arrived++ == 0 && only_whole && !assembly->sealed) {
+    if (assembly->arrived++ == 0 && only_whole && assembly->sealed == kNever) {
       // A replica that joins late does better to wait for the next multicast than to fetch most of this one alone.
       assembly->worth_fetching =
-          !totals_->takes_all() ||
-          page.index <= page.head_pages + std::max<std::size_t>(page.pages / 4, kLeastWindow / 2);
+          !totals_->takes_all() || page.index <= page.head_pages + std::max<std::size_t>(page.pages / 4, kFewPages / 2);
     }
     if (is_fabric(from)) {
       multicast_at_ = now;
-      const bool is_short = page.pages <= 2U * page.head_pages || !totals_->takes_all();
-      assembly->was_multicast = is_short || 2 * assembly->arrived > page.pages;
+      assembly->was_multicast = assembly->was_multicast || page.index < page.head_pages || !totals_->takes_all() ||
+                                2 * assembly->arrived > page.pages;
+    }
+    if (assembly->pull) {
+      assembly->pull->on_page(page.index, now);
+    }
+    if (page.index < page.head_pages) {
+      seal(*assembly, now);
     }
     assembly->progressed = now;
-    assembly->sealed = assembly->sealed || page.index < page.head_pages;
-    unsettled_ = unsettled_ || assembly->sealed;
-    if (assembly->asked > 0 && assembly->arrived - assembly->arrived_before >= assembly->asked) {
-      assembly->due = now;
-    }
+    unsettled_ = unsettled_ || assembly->sealed != kNever;
   });
 }
 
 void RollupIntake::on_announced(NodeId sender, const SentRollup& sent, bool only_whole, Time now) {
-  Assembly* const assembly = sent.id == 0 ? nullptr : open(sender, sent, only_whole, now);
-  if (assembly != nullptr && !std::exchange(assembly->sealed, true)) {
+  if (Assembly* const assembly = sent.id == 0 ? nullptr : open(sender, sent, only_whole, now)) {
+    assembly->was_multicast = assembly->was_multicast || (sent.multicast && assembly->arrived > 0);
     // The word may have overtaken the last pages.
-    assembly->due = now + sums::kBurstInterval;
-    assembly->progressed = now;
-    unsettled_ = true;
+    seal(*assembly, now + sums::kBurstInterval);
   }
 }
 
@@ -119,11 +139,15 @@ bool RollupIntake::read_head(Assembly& assembly) {
     }
   }
   // Replicas that fetch the same rollup start at different places, and so can serve each other.
-  if (assembly.missing.size() > kLeastWindow) {
+  if (assembly.missing.size() > kFewPages) {
     const auto start = static_cast<std::ptrdiff_t>(context_->random() % assembly.missing.size());
     std::ranges::rotate(assembly.missing, assembly.missing.begin() + start);
   }
   assembly.fit = totals_->vector().fit(*assembly.head);
+  assembly.pull.reset();
+  for (const StreamSpan& span : assembly.only_whole ? assembly.head->streams : std::vector<StreamSpan>{}) {
+    assembly.target.advance(span.to);
+  }
   return page == assembly.rollup.pages();
 }
 
@@ -132,7 +156,7 @@ void RollupIntake::settle(Time now) {
     const auto assembly = next++;
     std::erase_if(assembly->missing, [&](std::uint32_t page) { return assembly->rollup.has(page); });
     const bool is_useless = (!assembly->head && assembly->missing.empty() && !read_head(*assembly)) ||
-                            assembly->fit == Fit::kBeyond || (assembly->sealed && !assembly->worth_fetching);
+                            assembly->fit == Fit::kBeyond || (assembly->sealed != kNever && !assembly->worth_fetching);
     if (is_useless) {
       close(assembly);
     } else if (assembly->missing.empty() && assembly->fit == Fit::kWithin) {
@@ -148,100 +172,130 @@ void RollupIntake::settle(Time now) {
         other.fit = other.head ? totals_->vector().fit(*other.head) : other.fit;
         other.progressed = now;
       }
-      // What has only been heard of is most likely older. If it is not, its sender will name it again.
-      assemblies_.remove_if([](const Assembly& other) { return other.arrived == 0; });
+      // What another has only been heard to send is most likely older. If it is not, its sender will name it again.
+      assemblies_.remove_if([&](const Assembly& other) { return other.arrived == 0 && other.sender != sender; });
       next = assemblies_.begin();
     }
   }
 }
 
-void RollupIntake::ask(Assembly& assembly, Duration timeout, Time now) {
-  const std::uint32_t brought = assembly.arrived - std::exchange(assembly.arrived_before, assembly.arrived);
-  const bool went_well = assembly.asked > 0 && 2 * brought >= assembly.asked;
-  assembly.failures = assembly.asked == 0 || brought > 0 ? 0 : assembly.failures + 1;
-  assembly.window = std::clamp(went_well ? 2 * assembly.window : assembly.window / 2, kLeastWindow, kMostWindow);
-  const bool was_peer = role_of(assembly.source) == Role::kReplica;
-  if (peers_.empty() || (was_peer && !went_well)) {
-    assembly.source = assembly.sender;
-  } else if (!was_peer) {
-    assembly.source = peers_[context_->random() % peers_.size()];
+Time RollupIntake::fetch(Assembly& assembly, Duration timeout, Time now) {
+  if (now < assembly.sealed) {
+    return assembly.sealed;
   }
-  PageRequest request{.rollup = assembly.rollup.id()};
-  assembly.asked = 0;
-  for (const std::uint32_t page : assembly.missing) {
-    const bool follows = !request.runs.empty() && request.runs.back().first + request.runs.back().count == page;
-    if (assembly.asked == assembly.window || (!follows && request.runs.size() == PageRequest::kMaxRuns)) {
-      break;
-    }
-    if (!follows) {
-      request.runs.push_back({page, 0});
-    }
-    ++request.runs.back().count;
-    ++assembly.asked;
+  const bool begins = !assembly.pull;
+  PagePull& pull = begins ? assembly.pull.emplace(pace_) : *assembly.pull;
+  for (const std::uint32_t page : std::span(assembly.missing).first(begins ? assembly.missing.size() : 0)) {
+    pull.want(page);
   }
-  context_->send(assembly.source, request);
-  ++context_->metrics.repair_requests_sent;
-  assembly.due = now + (timeout * (1 + (assembly.failures / 4)));
+  if (begins && assembly.head && !assembly.only_whole) {
+    // These pages are part of its stream. A pull that brought them more slowly would fall behind for good.
+    const std::chrono::duration<double> span = std::max(assembly.sealed - assembly.opened, sums::kRollupInterval);
+    const auto missing = static_cast<double>(assembly.missing.size());
+    assembly.least_rate = std::max(kCatchingUp * missing, assembly.arrived + missing) / span.count();
+    // The small rollups that follow the end of traffic must not slow down the last large one.
+    pace_.set_least_rate(std::ranges::max_element(assemblies_, {}, &Assembly::least_rate)->least_rate);
+  }
+  const bool has_lost = pull.expire(timeout, now);
+  const bool is_peer = role_of(assembly.source) == Role::kReplica;
+  if (begins || (is_peer ? has_lost : assembly.asked_of_source >= kPagesFromSender || (has_lost && pull.is_silent()))) {
+    // A peer drops a rollup when the next replaces it, which is too soon for a far replica.
+    const bool tries_peer = !peers_.empty() && (begins || !is_peer) && timeout < sums::kLull;
+    assembly.source = tries_peer ? peers_[context_->random() % peers_.size()] : assembly.sender;
+    assembly.asked_of_source = 0;
+  }
+  const auto has = [&](std::uint32_t page) { return assembly.rollup.has(page); };
+  if (const PageRequest request{assembly.rollup.id(), pull.next(has, timeout, now)}; !request.runs.empty()) {
+    context_->send(assembly.source, request);
+    ++context_->metrics.repair_requests_sent;
+    for (const PageRun& run : request.runs) {
+      assembly.asked_of_source += run.count;
+    }
+  }
+  assembly.progressed = std::min(pull.unanswered_since(), now);
+  return pull.due(timeout, now);
 }
 
-void RollupIntake::seal_if_head_is_lost(Assembly& assembly, Duration timeout, Time now) {
-  if (!assembly.sealed && assembly.arrived + assembly.rollup.head_pages() + kLeastWindow >= assembly.rollup.pages() &&
-      now - assembly.progressed > sums::kLull + (2 * timeout)) {
-    assembly.sealed = true;
-    assembly.progressed = now;
-  }
+RollupIntake::Assembly* RollupIntake::whole() {
+  const auto found =
+      std::ranges::find_if(assemblies_, [](const Assembly& one) { return one.only_whole && one.worth_fetching; });
+  return found == assemblies_.end() ? nullptr : &*found;
 }
 
-bool RollupIntake::may_fetch(const Assembly& assembly, bool has_waited, Time now) const {
-  // After a fork, every replica on one branch would fetch the other's last rollup. The next multicast serves both.
-  if (assembly.head && assembly.sender != followed_ && !has_waited) {
-    return false;
+/// All replicas fetching a rollup at once is a heavy load. After a fork, the next multicast serves both branches.
+bool RollupIntake::is_fetched_at_once(const Assembly& assembly) const {
+  return assembly.was_multicast && (!assembly.head || assembly.sender == followed_);
+}
+
+Time RollupIntake::fetch_chain(const Assembly* whole, Duration timeout, Time now) {
+  // With two senders, the rollup of the one that it follows may be yet to come, but only if a switch brings any.
+  const bool has_waited = now - std::min(adopted_at_, multicast_at_) > sums::kRollupInterval + sums::kStalled;
+  const SavedVector* const target = whole != nullptr && whole->head ? &whole->target : nullptr;
+  const Assembly* first = nullptr;
+  bool is_behind = adopted_at_ == kLongAgo;
+  Time next = kNever;
+  for (Assembly& assembly : assemblies_) {
+    if (assembly.only_whole || assembly.sealed == kNever) {
+      continue;
+    }
+    is_behind = is_behind || (assembly.fit == Fit::kBehind && (has_waited || assembly.sender == followed_));
+    // A pull that rested would be taken for one that nobody answers, so it goes on or is ended.
+    if (!assembly.has_begun() && !has_waited && !is_fetched_at_once(assembly)) {
+      assembly.progressed = now;
+      assembly.pull.reset();
+      continue;
+    }
+    // Several senders' rollups lead to much the same place, so only those of the first are fetched.
+    const bool is_next = first != nullptr ? assembly.sender == first->sender : assembly.fit == Fit::kWithin;
+    if (!assembly.head || assembly.has_begun() || is_next ||
+        (target != nullptr && target->fit(*assembly.head) != Fit::kBeyond)) {
+      const bool is_promising = assembly.head || (assembly.arrived > 0 && !is_behind);
+      first = first == nullptr && is_next && is_promising ? &assembly : first;
+      next = std::min(next, fetch(assembly, timeout, now));
+    }
   }
-  return assembly.was_multicast || now - multicast_at_ > sums::kRollupInterval + sums::kStalled;
+  needs_whole_ = is_behind && first == nullptr;
+  return next;
+}
+
+void RollupIntake::give_up_stalled(Duration timeout, Time now) {
+  for (Assembly& assembly : assemblies_) {
+    // Its head is lost.
+    if (assembly.arrived + assembly.rollup.head_pages() + kFewPages >= assembly.rollup.pages() &&
+        now - assembly.progressed > sums::kLull + (2 * timeout)) {
+      seal(assembly, now);
+    }
+  }
+  // It is forgotten and not closed, so that its sender's next word starts another try.
+  assemblies_.remove_if([&](const Assembly& assembly) {
+    const bool is_asked = assembly.pull && assembly.pull->unanswered_since() != kNever;
+    const Duration invested = std::min((assembly.progressed - assembly.opened) / 4, sums::kRollupOverdue);
+    const Duration patience = is_asked || assembly.only_whole ? sums::kStalled + invested : 2 * sums::kRollupOverdue;
+    const bool has_stalled = now - assembly.progressed > patience + (4 * timeout);
+    wants_whole_since_ = has_stalled && assembly.only_whole ? kNever : wants_whole_since_;
+    return has_stalled;
+  });
 }
 
 Time RollupIntake::poll(Duration timeout, Time now) {
   if (std::exchange(unsettled_, false)) {
     settle(now);
   }
-  Time next = kNever;
-  bool can_advance = false;
-  // With two senders, the rollup of the one that it follows may be yet to come, but only if a switch brings any.
-  const bool has_waited = now - std::min(adopted_at_, multicast_at_) > sums::kRollupInterval + sums::kStalled;
-  bool is_behind = adopted_at_ == kLongAgo;
-  for (auto following = assemblies_.begin(); following != assemblies_.end();) {
-    const auto assembly = following++;
-    const bool is_wanted = assembly->only_whole || may_fetch(*assembly, has_waited, now);
-    if (!is_wanted && assembly->sealed) {
-      assembly->progressed = now;
-    }
-    seal_if_head_is_lost(*assembly, timeout, now);
-    const bool is_repairing = is_wanted && assembly->sealed && assembly->fit == Fit::kWithin;
-    const Duration patience = is_repairing || assembly->only_whole ? sums::kStalled : 2 * sums::kRollupOverdue;
-    // It is forgotten and not closed, so that its sender's next word starts another try.
-    if (now - assembly->progressed > patience + (4 * timeout)) {
-      assemblies_.erase(assembly);
-      continue;
-    }
-    is_behind = is_behind || (assembly->fit == Fit::kBehind && (has_waited || assembly->sender == followed_));
-    can_advance = can_advance || (is_repairing && assembly->head && !assembly->only_whole);
-    // Several senders' rollups lead to much the same place, so only the oldest is fetched.
-    if (is_repairing && (next == kNever || !assembly->head)) {
-      // The timeout is long while the node is backlogged. A wait that began then must not outlast its patience.
-      assembly->due =
-          std::min(assembly->due, now + std::max(timeout * (1 + (assembly->failures / 4)), sums::kBurstInterval));
-      if (now >= assembly->due) {
-        ask(*assembly, timeout, now);
-      }
-      next = std::min(next, assembly->due);
-    }
+  // The whole one gets the room that the others leave.
+  Assembly* const coming = whole();
+  Time next = fetch_chain(coming, timeout, now);
+  if (coming != nullptr && coming->sealed != kNever) {
+    next = std::min(next, fetch(*coming, timeout, now));
   }
-  needs_whole_ = is_behind && !can_advance;
+  give_up_stalled(timeout, now);
+  wants_whole_since_ = needs_whole_ && whole() == nullptr ? std::min(wants_whole_since_, now) : kNever;
   return next;
 }
 
-bool RollupIntake::is_getting_whole() const {
-  return std::ranges::any_of(assemblies_, [](const Assembly& one) { return one.only_whole && one.worth_fetching; });
+bool RollupIntake::is_behind(Duration timeout, Time now) const {
+  return needs_whole_ || std::ranges::any_of(assemblies_, [&](const Assembly& one) {
+           return one.pull && now - timers::kBehind - (2 * timeout) > one.sealed;
+         });
 }
 
 void RollupIntake::serve(NodeId to, const PageRequest& request, Time now) {

@@ -10,11 +10,14 @@
 #include "protocol/state/budget.hpp"
 #include "protocol/state/context.hpp"
 #include "protocol/sums/rolled_totals.hpp"
+#include "protocol/sync/page_pull.hpp"
 
 namespace tallycast {
 
 /// A rollup's head is sent last, so nothing is asked for while pages may still be on their way. What is missing then
-/// is asked of a random peer, and of the sender if that fails.
+/// is asked of a random peer, and of the sender if that fails. A replica that is behind completes each later rollup as
+/// it comes, and keeps it until it applies, because no sender keeps it for as long as a narrow link takes for a whole
+/// one.
 class RollupIntake {
  public:
   /// Gets the sender and the head of each rollup that is adopted.
@@ -31,34 +34,41 @@ class RollupIntake {
 
   /// No rollup that it knows of leads on from its vector.
   [[nodiscard]] bool needs_whole() const { return needs_whole_; }
-  /// A whole one is on its way, so asking would only start another.
-  [[nodiscard]] bool is_getting_whole() const;
+  /// Since when it has needed a whole one and had none on its way, or kNever.
+  [[nodiscard]] Time wants_whole_since() const { return wants_whole_since_; }
+  /// A rollup has been sent that it has not been able to adopt for longer than a repair should take.
+  [[nodiscard]] bool is_behind(Duration timeout, Time now) const;
 
  private:
   struct Assembly {
     Rollup rollup;
     NodeId sender{};
     bool only_whole = false;
-    /// When a page last came, or the repair began.
+    Time opened;
+    /// When a page last came, or it last had a reason to wait.
     Time progressed;
-    /// Its sender has finished.
-    bool sealed = false;
+    /// When its sender had finished.
+    Time sealed = kNever;
     /// It was here for the first page, or no page has come at all: waiting for another multicast would not help.
     bool worth_fetching = true;
     std::uint32_t arrived = 0;
-    /// A switch has brought most of it, as far as can be told.
+    /// All of it went through a switch, as far as can be told.
     bool was_multicast = false;
     std::optional<RollupHead> head;
     SavedVector::Fit fit = SavedVector::Fit::kWithin;
-    /// The pages that it needs and lacked when last asked for. Complete only once the head is here.
+    /// Of a whole one, with its head.
+    SavedVector target;
+    /// The pages that it needs and lacks. Complete only once the head is here.
     std::vector<std::uint32_t> missing;
 
+    /// Once it is being fetched.
+    std::optional<PagePull> pull;
+    /// In pages a second.
+    double least_rate = 0;
     NodeId source{};
-    Time due = kLongAgo;
-    std::uint32_t window = 0;
-    std::uint32_t asked = 0;
-    std::uint32_t arrived_before = 0;
-    unsigned failures = 0;
+    std::uint32_t asked_of_source = 0;
+
+    [[nodiscard]] bool has_begun() const { return head && pull; }
   };
 
   /// Null for a rollup that it is done with.
@@ -67,10 +77,14 @@ class RollupIntake {
   bool read_head(Assembly& assembly);
   void settle(Time now);
   void close(std::list<Assembly>::iterator assembly);
-  void ask(Assembly& assembly, Duration timeout, Time now);
-  static void seal_if_head_is_lost(Assembly& assembly, Duration timeout, Time now);
-  /// All replicas fetching a rollup at once is a heavy load, so they do it only when no switch brings them any.
-  [[nodiscard]] bool may_fetch(const Assembly& assembly, bool has_waited, Time now) const;
+  void seal(Assembly& assembly, Time at);
+  Time fetch(Assembly& assembly, Duration timeout, Time now);
+  /// The whole rollup that is on its way, or null.
+  [[nodiscard]] Assembly* whole();
+  [[nodiscard]] bool is_fetched_at_once(const Assembly& assembly) const;
+  /// Fetches what leads on from its own vector, or else from that of `whole`.
+  Time fetch_chain(const Assembly* whole, Duration timeout, Time now);
+  void give_up_stalled(Duration timeout, Time now);
 
   Context* context_;
   const Segments* segments_;
@@ -88,6 +102,8 @@ class RollupIntake {
   /// The sender of the last one adopted.
   NodeId followed_{};
   bool needs_whole_ = true;
+  Time wants_whole_since_ = kNever;
+  PullPace pace_;
   Budget served_;
 };
 

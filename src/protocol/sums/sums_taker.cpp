@@ -76,8 +76,8 @@ void SumsTaker::on_reply(NodeId from, const Reply& reply, Time now) {
     own_.standing = reply.standing;
     if (intake_) {
       intake_->on_announced(from, reply.rollup, false, now);
-      // One that was cut before this replica began to wait has not been multicast to it.
-      if (stuck_since_ && reply.whole.id != 0 && clock.earliest(reply.whole.cut_ns) >= *stuck_since_) {
+      // One that was cut before this replica began to wait may not lead to the rollups that it has.
+      if (clock.earliest(reply.whole.cut_ns) >= intake_->wants_whole_since()) {
         intake_->on_announced(from, reply.whole, true, now);
       }
       prove();
@@ -132,12 +132,13 @@ std::size_t SumsTaker::choose_whole_source(Time now) const {
       answering.push_back(index);
     }
   }
-  const auto turn = static_cast<std::size_t>((now - stuck_since_.value_or(now)) / sums::kRollupOverdue);
+  const auto turn =
+      static_cast<std::size_t>((now - stuck_since_.value_or(now)) / (sums::kRollupOverdue + link_->timeout()));
   return answering.empty() ? aggregators_.size() - 1 : answering[turn % answering.size()];
 }
 
 Time SumsTaker::poll_aggregators(Time now) {
-  const bool wants_whole = stuck_since_ && !intake_->is_getting_whole();
+  const bool wants_whole = intake_ && intake_->wants_whole_since() != kNever;
   const std::size_t whole_source = wants_whole ? choose_whole_source(now) : aggregators_.size();
   Time next = kNever;
   for (std::size_t index = 0; index < aggregators_.size(); ++index) {
@@ -145,8 +146,12 @@ Time SumsTaker::poll_aggregators(Time now) {
     const bool is_keen = !caught_up_ || index == whole_source;
     aggregator.poll_due = std::min(aggregator.poll_due, now + (is_keen ? 2 * sums::kKeenPoll : sums::kIdlePoll));
     if (now >= aggregator.poll_due) {
-      send_in_fragments(*context_, node_id(Role::kAggregator, index),
-                        Query{.ticket = {run_, to_ns(now)}, .wants_whole = index == whole_source});
+      Query query{.ticket = {run_, to_ns(now)}};
+      if (index == whole_source) {
+        const std::int64_t stuck_us = (now - intake_->wants_whole_since()) / std::chrono::microseconds(1);
+        query.stuck_us = static_cast<std::uint32_t>(std::clamp<std::int64_t>(stuck_us, 1, UINT32_MAX));
+      }
+      send_in_fragments(*context_, node_id(Role::kAggregator, index), query);
       aggregator.poll_due = now + sums::kIdlePoll;
     }
     next = std::min(next, is_keen ? aggregator.poll_due : kNever);
@@ -180,13 +185,20 @@ Time SumsTaker::poll(Time now) {
 
 void SumsTaker::add_problems(NodeStatus& status, Time now) const {
   for (std::size_t index = 0; index < aggregators_.size(); ++index) {
-    if (now - std::max(aggregators_[index].replied, started_) > 4 * sums::kIdlePoll) {
+    if (now - std::max(aggregators_[index].replied, started_) > (4 * sums::kIdlePoll) + link_->timeout()) {
       status.problems.push_back(
           fmt::format("Aggregator {} does not answer. Check that it runs, has caught up, and that UDP reaches {}.",
                       index, context_->cluster.aggregators[index].address));
     }
   }
-  if (totals_ && caught_up_ && now - own_.obtained > 3 * sums::kRollupOverdue) {
+  if (!totals_ || !caught_up_) {
+    return;
+  }
+  if (intake_->is_behind(link_->timeout(), now)) {
+    status.problems.emplace_back(
+        "This replica has fallen behind the rollups and is catching up, so its own totals are old. If that lasts, give "
+        "it more bandwidth.");
+  } else if (now - own_.obtained > 3 * sums::kRollupOverdue) {
     status.problems.emplace_back(
         "No rollup has come lately, so this replica's own totals are old. They need an aggregator and two witnesses.");
   }

@@ -11,19 +11,6 @@ namespace {
 
 constexpr std::size_t kMostPadding = 10'000;
 
-/// On the way to a leaf, frames may lie end to end in one large datagram.
-std::vector<Train> make_trunks(std::span<const Bytes> frames, std::size_t most_bytes) {
-  std::vector<Train> trunks;
-  for (const Bytes frame : frames) {
-    if (trunks.empty() || trunks.back().bytes.size() + frame.size() > most_bytes) {
-      trunks.emplace_back();
-    }
-    Writer(trunks.back().bytes).append(frame);
-    trunks.back().segment = trunks.back().bytes.size();
-  }
-  return trunks;
-}
-
 /// A way to send some frames: its cost in bytes, and how many of them its first train takes.
 struct Way {
   std::size_t cost = 0;
@@ -75,6 +62,33 @@ std::vector<Train> make_trains(std::span<const Bytes> frames, std::size_t train_
   return trains;
 }
 
+std::size_t trunk_size(const Context& context, NodeId port, std::uint16_t route_of_port) {
+  const Tuning& tuning = context.cluster.tuning;
+  const std::size_t size = std::min({tuning.trunk_bytes, std::size_t{context.route_bytes}, std::size_t{route_of_port}});
+  const bool is_worth = role_of(port) != Role::kReplica && size > kMaxDatagram && tuning.datagram_bytes == kMaxDatagram;
+  return is_worth ? size : 0;
+}
+
+std::vector<Train> make_trunks(std::span<const Bytes> frames, std::size_t train_cost, std::size_t trunk_bytes) {
+  if (trunk_bytes == 0) {
+    return make_trains(frames, train_cost);
+  }
+  std::vector<Train> trains;
+  std::size_t filled = trunk_bytes;
+  for (const Bytes frame : frames) {
+    if (filled + frame.size() > trunk_bytes) {
+      if (trains.empty() || trains.back().datagrams() == Train::most_datagrams(trunk_bytes)) {
+        trains.push_back({.segment = trunk_bytes});
+      }
+      trains.back().bytes.resize(trains.back().datagrams() * trunk_bytes);
+      filled = 0;
+    }
+    Writer(trains.back().bytes).append(frame);
+    filled += frame.size();
+  }
+  return trains;
+}
+
 Multicast::Multicast(Context& context) : context_(&context), ports_(kNodeIds) {}
 
 void Multicast::subscribe(NodeId port, const Hello& hello, Time now) {
@@ -82,8 +96,9 @@ void Multicast::subscribe(NodeId port, const Hello& hello, Time now) {
   if (!hello.subscription.valid()) {
     ++context_->metrics.dropped_malformed;
   } else if (hello.run != known.run || hello.sent_ns >= known.sent_ns) {
-    changed_ = changed_ || hello.subscription != known.subscription;
-    known = {hello.subscription, now, hello.run, hello.sent_ns};
+    const std::size_t trunk_bytes = trunk_size(*context_, port, hello.route_bytes);
+    changed_ = changed_ || hello.subscription != known.subscription || trunk_bytes != known.trunk_bytes;
+    known = {hello.subscription, now, hello.run, hello.sent_ns, trunk_bytes};
   }
 }
 
@@ -126,11 +141,10 @@ void Multicast::regroup() {
     wanted_.add(rest);
     ++context_->metrics.subscribers;
     const auto port = static_cast<NodeId>(node);
-    const bool takes_trunks = role_of(port) != Role::kReplica && context_->cluster.tuning.trunk_bytes > kMaxDatagram;
     const auto join = [&](TrafficClass traffic_class, const Subscription& part) {
       const bool gathers = role_of(port) == Role::kReplica && !part.takes_data() && part.takes(kSavedTopic);
       if (!part.empty()) {
-        ports[{traffic_class, gathers, takes_trunks, is_far(*context_, port), part}].push_back(port);
+        ports[{traffic_class, gathers, ports_[node].trunk_bytes, is_far(*context_, port), part}].push_back(port);
       }
     };
     join(TrafficClass::kBulk, rest.split_off(kFirstOwnTopic, kEndOfRollupTopics));
@@ -152,9 +166,7 @@ void Multicast::send_chosen(const Audience& audience, const Members& members) {
     return;
   }
   const std::size_t ports = members.ports->size();
-  Fanout fanout{members.ports,
-                audience.takes_trunks ? make_trunks(chosen_, context_->cluster.tuning.trunk_bytes)
-                                      : make_trains(chosen_, train_cost(audience.is_far, ports)),
+  Fanout fanout{members.ports, make_trunks(chosen_, train_cost(audience.is_far, ports), audience.trunk_bytes),
                 audience.traffic_class};
   chosen_.clear();
   context_->metrics.trains_sent += fanout.trains.size() * ports;

@@ -20,6 +20,12 @@ struct Departure {
 /// between trains are the cheapest, if a train costs as much as `train_cost` bytes of padding.
 std::vector<Train> make_trains(std::span<const Bytes> frames, std::size_t train_cost);
 
+/// The size of the datagrams that frames for a port may share, or zero. Both ends' routes must carry them, since a host
+/// drops what is larger than its own MTU and tells nobody.
+std::size_t trunk_size(const Context& context, NodeId port, std::uint16_t route_of_port);
+/// As make_trains, but frames lie end to end in datagrams of `trunk_bytes`, unless that is zero.
+std::vector<Train> make_trunks(std::span<const Bytes> frames, std::size_t train_cost, std::size_t trunk_bytes);
+
 /// With few ports behind links, sends are cheap and the subscribers' bandwidth counts for more.
 std::size_t train_cost(bool are_far, std::size_t ports);
 
@@ -48,6 +54,7 @@ class Multicast {
     Time renewed = kLongAgo;
     std::uint64_t run = 0;
     std::int64_t sent_ns = 0;
+    std::size_t trunk_bytes = 0;
   };
 
   /// Ports that get the same trains. A port is in one audience for its rollups and one for the rest, so that each kind
@@ -56,7 +63,7 @@ class Multicast {
     TrafficClass traffic_class{};
     /// Its frames wait for timers::kLightBatch.
     bool gathers = false;
-    bool takes_trunks = false;
+    std::size_t trunk_bytes = 0;
     bool is_far = false;
     Subscription subscription;
     friend auto operator<=>(const Audience&, const Audience&) = default;

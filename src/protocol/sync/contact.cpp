@@ -49,7 +49,7 @@ void Contact::leave(Time now) {
 }
 
 void Contact::send_hello(Time now) {
-  context_->send(with_, Hello{run_, now.time_since_epoch().count(), subscription_});
+  context_->send(with_, Hello{run_, now.time_since_epoch().count(), subscription_, context_->route_bytes});
   hello_sent_ = now;
   changed_at_ = std::min(changed_at_, now);
 }
@@ -62,7 +62,9 @@ bool Contact::on_welcome(const Welcome& welcome, Time now) {
   answered_ = sent;
   unanswered_ = 0;
   round_trip_ = now - sent;
-  hello_due_ = sent >= changed_at_ ? now + (timers::kHelloInterval * thinning_) : hello_due_;
+  // On a long path a later Hello is already under way. Counting from this answer would nearly halve their pace.
+  const Time paced_from = sent < hello_sent_ && round_trip_ > timers::kHelloInterval ? hello_sent_ : now;
+  hello_due_ = sent >= changed_at_ ? paced_from + (timers::kHelloInterval * thinning_) : hello_due_;
   answer_stands_ = timers::kUnanswered * thinning_;
   // A deadline that still lies ahead is one for its frames, and an answer does not show that those come.
   deadline_ = state_ == State::kAnswering && deadline_ > now ? deadline_ : kNever;

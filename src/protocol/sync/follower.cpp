@@ -8,6 +8,9 @@ namespace tallycast {
 namespace {
 
 constexpr std::size_t kLeastKeptForImage = std::size_t{8} << 20U;
+/// Over a link that carries 1.5 times the stream, twice an image's size is published while it crosses. The pull does
+/// not use all the room, and short updates take more memory than bytes.
+constexpr std::size_t kImagesHeld = 6;
 
 }  // namespace
 
@@ -34,7 +37,10 @@ void Follower::receive(NodeId from, const Frame& frame, Time now) {
       break;
     case Kind::kManifest:
       context.with<Manifest>(frame, [&](const Manifest& manifest) {
-        ledger.hear(manifest.first.publisher, now - link_->since(frame.stamp(), now));
+        // One whose stamp cannot be read may be of any age, even if it is news.
+        if (link_->knows(frame.stamp().epoch)) {
+          ledger.hear(manifest.first.publisher, now - link_->since(frame.stamp(), now));
+        }
         ledger.accept(manifest, now);
       });
       break;
@@ -63,13 +69,14 @@ void Follower::receive(NodeId from, const Frame& frame, Time now) {
       });
       break;
     case Kind::kSnapshotRequest:
-      if (host_->serves_snapshot(from)) {
-        context.with<SnapshotRequest>(frame,
-                                      [&](const SnapshotRequest& request) { snapshots.serve(from, request, now); });
-      } else {
-        // A neighbour does better to wait until this node has caught up than to fetch a second image.
-        context.send(from, SnapshotWait{!ledger.partial() && peers.rank() == 0 && peers.is_neighbour(from)});
-      }
+      context.with<SnapshotRequest>(frame, [&](const SnapshotRequest& request) {
+        if (request.image != 0 || host_->serves_snapshot(from)) {
+          snapshots.serve(from, request, now);
+        } else {
+          // A neighbour does better to wait until this node has caught up than to fetch a second image.
+          context.send(from, SnapshotWait{!ledger.partial() && peers.rank() == 0 && peers.is_neighbour(from)});
+        }
+      });
       break;
     case Kind::kSnapshotWait:
       context.with<SnapshotWait>(frame, [&](const SnapshotWait& wait) { snapshot_client_.on_wait(from, wait, now); });
@@ -100,13 +107,42 @@ Time Follower::poll(Time now, std::optional<NodeId> holder) {
     merging = totals.work() || merging;
   }
   ledger.retire_lives();
-  const Time repair = repairer.poll(now, snapshot_client_.receiving());
-  // An image is refused if it lacks something dropped here, and the ring may turn over while one is on its way.
+  follow_promise();
+  const Time repair = repairer.poll(now, snapshot_client_.image_bytes() > 0);
+  if (promised_image_ != 0 && repairer.is_starved(now)) {
+    snapshot_client_.yield(now);
+  }
   const bool wants_image = repairer.needs_snapshot() || holder;
+  const std::size_t room = kImagesHeld * snapshot_client_.image_bytes();
+  ledger.make_room(room);
+  ledger.keeps_newest = snapshot_client_.busy() && promised_image_ == 0;
+  // An image is refused if it lacks something dropped here, and the ring may turn over while one is on its way.
   const bool awaits_image = wants_image || snapshot_client_.busy();
-  ledger.retained.keep_all(awaits_image && ledger.retained.pinned_bytes() < most_kept_for_image_, ledger.streams);
+  ledger.retained.keep_all(awaits_image && ledger.retained.pinned_bytes() < std::max(most_kept_for_image_, room),
+                           ledger.streams);
   return std::min({merging ? now + kAtLeisure : kNever, repair, snapshot_client_.poll(wants_image, now, holder),
                    snapshots.poll(now)});
+}
+
+/// What the image will bring need be neither repaired nor held. What follows it must be both, or it would be gone by
+/// the time that the image is here.
+void Follower::follow_promise() {
+  const auto [image, vector] = snapshot_client_.promise();
+  if (std::exchange(promised_image_, image) == image) {
+    return;
+  }
+  for (Stream& stream : ledger.streams.all()) {
+    stream.promised = 0;
+  }
+  for (const Mark& mark : vector) {
+    Stream& stream = ledger.streams.open(mark);
+    stream.promised = mark.number;
+    ledger.drop_early(stream, mark.number);
+  }
+}
+
+bool Follower::is_behind(Time now) const {
+  return repairer.needs_snapshot() || snapshot_client_.busy() || repairer.is_behind(now);
 }
 
 void Follower::on_vector(NodeId from, const PeerVector& vector, Time now) {

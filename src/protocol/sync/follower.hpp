@@ -30,6 +30,9 @@ class Follower {
   /// With a `holder`, it takes a snapshot from that node.
   Time poll(Time now, std::optional<NodeId> holder = {});
 
+  /// It needs a snapshot, or has lacked something for longer than a repair should take.
+  [[nodiscard]] bool is_behind(Time now) const;
+
   /// Tells a node about those of the streams that have stood still here, since live traffic will not bring it them.
   /// If there are more than `most`, it picks some.
   void offer(NodeId to, std::vector<Stream*> streams, Time now, std::size_t most = SIZE_MAX);
@@ -42,6 +45,7 @@ class Follower {
   SnapshotServer snapshots;
 
  private:
+  void follow_promise();
   void on_update(NodeId from, const Frame& frame, Time now);
   void on_vector(NodeId from, const PeerVector& vector, Time now);
   void on_offer(NodeId from, const Offer& offer, Time now);
@@ -52,6 +56,8 @@ class Follower {
   const SwitchLink* link_;
   SnapshotClient snapshot_client_;
   std::size_t most_kept_for_image_;
+  /// The image whose vector is in Stream::promised.
+  std::uint64_t promised_image_ = 0;
 };
 
 }  // namespace tallycast

@@ -54,6 +54,7 @@ class LeafChoice {
   /// The source, unless it is another host's leaf.
   [[nodiscard]] std::optional<NodeId> shared() const { return is_near_ ? std::optional(source()) : std::nullopt; }
   [[nodiscard]] bool is_up(Duration timeout, Time now) const { return source_.is_up(timeout, now); }
+  [[nodiscard]] bool is_suspected() const { return source_.state() == Contact::State::kSuspected; }
   /// Whether there is another leaf to go to.
   [[nodiscard]] bool has_choice() const { return leaves_.size() > 1; }
   /// The switches that the source last said it cannot hear.

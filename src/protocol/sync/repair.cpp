@@ -21,6 +21,8 @@ constexpr double kGapRequestsPerSecond = 2000;
 constexpr unsigned kAttemptsWithoutPause = 4;
 /// Each neighbour ahead that is down costs a timeout, so those of higher ranks wait alike.
 constexpr std::size_t kMostRanks = 8;
+/// What a far node asks for at once.
+constexpr std::uint16_t kUpdatesInPiece = 4;
 
 }  // namespace
 
@@ -34,7 +36,8 @@ Repairer::Repairer(Context& context, Ledger& ledger, const SwitchLink& link, con
 
 void Repairer::on_gap(Topic topic, const RangeRequest& gap, Time now) {
   if (!context_->cluster.tuning.repair_by_sequence ||
-      gap.count > std::min<std::uint64_t>(kMostAskedAtOnce, window_.room()) || !gap_budget_.spend(1, now)) {
+      gap.count > std::min<std::uint64_t>(spread() > Duration{} ? kUpdatesInPiece : kMostAskedAtOnce, window_.room()) ||
+      !gap_budget_.spend(1, now)) {
     return;
   }
   // Gaps that are seen together go to one peer, which then wakes once.
@@ -106,8 +109,9 @@ void Repairer::on_gone(NodeId from, const Gone& gone, Time now) {
       repair.gone += role_of(from) == Role::kWitness ? 1 : 0;
       repair.gone += repair.attempts > kAttemptsAtWitnesses ? 1 : 0;
       repair.gone_nearby = repair.gone_nearby || peers_->is_neighbour(from);
-      // A neighbour's snapshot does not cross the link, and after this long no flag is left to save by repair.
-      repair.gone += peers_->is_neighbour(from) && now - repair.since > timers::kPathDead ? 1 : 0;
+      // A neighbour's snapshot does not cross the link, and after this long no flag is left to save by repair. But a
+      // far node may be too late for every ring but the witnesses', and so would take a snapshot for every loss.
+      repair.gone += peers_->is_neighbour(from) && now - repair.since > timers::kPathDead && distance() < 2 ? 1 : 0;
     }
   }
 }
@@ -125,12 +129,14 @@ bool Repairer::is_witness_in_need() const {
 
 bool Repairer::review(Time now) {
   std::uint64_t missing = 0;
+  std::size_t lagging = 0;
   bool gone = false;
   const bool many = is_witness_in_need();
   std::erase_if(ledger_->lagging, [&](Stream* stream) {
     Stream::Repair& repair = stream->repair;
     // Giving up starts its round of askings afresh, so among many it would never come to the one who has the update.
     const bool waits_its_turn = many && repair.attempts < kAttemptsAtWitnesses;
+    const auto holds_it_up = [stream](const Stream* other) { return other->life < stream->life && other->lagging; };
     if (stream->through != repair.seen_through) {
       const bool all_came = stream->through >= repair.asked_through;
       repair = {.since = now,
@@ -140,16 +146,23 @@ bool Repairer::review(Time now) {
                 .tag = all_came ? 0 : repair.tag,
                 .attempts = all_came ? 0 : repair.attempts,
                 .source = repair.source};
-    } else if (now - repair.since > timers::kHopeless + (8 * link_->timeout()) && !waits_its_turn && !image_coming_) {
+    } else if (now - repair.since > timers::kHopeless + (8 * link_->timeout()) && !waits_its_turn && !image_coming_ &&
+               std::ranges::none_of(ledger_->streams.lives_of(stream->publisher), holds_it_up)) {
       ledger_->give_up(*stream);
     }
     stream->lagging = stream->wanted > stream->through;
-    missing += stream->wanted - stream->through -
-               std::min<std::uint64_t>(stream->early.size(), stream->wanted - stream->through);
+    if (!stream->lagging || stream->through >= stream->lacking) {
+      stream->lacking = stream->wanted;
+      stream->lacking_since = now;
+    }
+    const std::uint64_t lacking = stream->wanted - std::clamp(stream->promised, stream->through, stream->wanted);
+    missing += lacking - std::min<std::uint64_t>(stream->early.size(), lacking);
+    lagging += lacking > 0 ? 1 : 0;
     gone = gone || (stream->lagging && repair.gone >= 2);
     return !stream->lagging;
   });
-  const bool too_much = missing > kMostRepaired || ledger_->lagging.size() > kMostLagging;
+  // Repair brings one window in a round trip, so a far node turns to a snapshot sooner.
+  const bool too_much = missing > kMostRepaired / distance() || lagging > kMostLagging;
   needs_snapshot_ = gone || too_much;
   return too_much;
 }
@@ -203,8 +216,11 @@ Duration Repairer::foreign_patience() const { return timers::kInFlight + (2 * li
 std::uint64_t Repairer::add_holes(const Stream& stream, std::uint64_t room, RepairRequest& request, Time now) const {
   const bool stuck = now - stream.repair.since > foreign_patience();
   std::uint64_t asked = 0;
-  std::uint64_t from =
-      image_coming_ && stream.has_early && stream.repair.gone > 0 ? stream.early.begin()->first : stream.through + 1;
+  std::uint64_t from = std::max(stream.through, stream.promised) + 1;
+  // Until the image's vector has come, the first hole is taken to be all that it covers.
+  if (image_coming_ && stream.promised == 0 && stream.has_early && stream.repair.gone > 0) {
+    from = stream.early.begin()->first;
+  }
   for (auto held = stream.early.lower_bound(from);
        from <= stream.wanted && asked < room && request.runs.size() < RepairRequest::kMaxRuns; ++held) {
     while (stuck && held != stream.early.end() && held->second.empty()) {
@@ -226,9 +242,14 @@ std::uint64_t Repairer::add_holes(const Stream& stream, std::uint64_t room, Repa
 /// After one peer come those who cannot all share the loss: a saved update is at one of any two witnesses, and an
 /// unsaved one is at its publisher.
 NodeId Repairer::whom_to_ask(const Stream& stream, NodeId peer) const {
+  // A hole behind a snapshot must be filled before the rings turn over, and the witnesses have the longest.
+  if (stream.promised > stream.through) {
+    return peers_->witness(stream.repair.attempts);
+  }
   // A witness that lacks much has most likely lost it together with all others, and nothing is saved until it has it.
   const unsigned attempts = stream.repair.attempts + (is_witness_in_need() ? 2 : 0);
   if (attempts % 4 == 0) {
+    peer = distance() < 2 ? peer : peers_->witness();
     return attempts % 8 == 0 ? stream.repair.source.value_or(peer) : peer;
   }
   if (attempts % 4 == 2 && stream.publisher < context_->cluster.replicas.size()) {
@@ -254,18 +275,59 @@ void Repairer::ask(Stream& stream, Round& round, Time now) {
   round.room -= asked;
 }
 
-void Repairer::send(const Round& round, Time now) {
-  for (const auto& [to, draft] : round.drafts) {
-    if (draft.updates == 0) {
-      continue;
+Duration Repairer::spread() const {
+  const Duration round_trip = std::min(link_->timeout(), link_->last_round_trip());
+  return round_trip > timers::kMostFirstRoundTrip && !context_->backlogged ? round_trip : Duration{};
+}
+
+std::uint64_t Repairer::distance() const {
+  const Duration round_trip = std::min(spread(), window_.quickest());
+  return static_cast<std::uint64_t>(std::max<std::int64_t>(round_trip / timers::kMostFirstRoundTrip, 1));
+}
+
+void Repairer::enqueue(Round& round) {
+  for (auto& [to, draft] : round.drafts) {
+    updates_in_pieces_ += draft.updates;
+    for (Stream* const stream : draft.streams) {
+      stream->repair.tag = 0;
     }
+    while (spread() > Duration{} && draft.updates > kUpdatesInPiece) {
+      Run& run = draft.request.runs.front();
+      const std::uint16_t count = std::min(run.count, kUpdatesInPiece);
+      pieces_.push_back({to, {.request = {{{run.first, count}}}, .updates = count}});
+      draft.updates -= count;
+      run.first.number += count;
+      run.count -= count;
+      if (run.count == 0) {
+        draft.request.runs.erase(draft.request.runs.begin());
+      }
+    }
+    if (draft.updates > 0) {
+      pieces_.push_back({to, std::move(draft)});
+    }
+  }
+}
+
+Time Repairer::send(Time now) {
+  piece_due_ = std::max(piece_due_, now - timers::kPullStep);
+  for (; !pieces_.empty() && piece_due_ <= now; pieces_.pop_front()) {
+    const auto& [to, draft] = pieces_.front();
     const std::uint64_t tag = context_->send(to, draft.request).tag();
     window_.add({.tag = tag, .to = to, .sent = now, .updates = draft.updates});
     ++context_->metrics.repair_requests_sent;
     for (Stream* const stream : draft.streams) {
       stream->repair.tag = tag;
     }
+    updates_in_pieces_ -= draft.updates;
+    piece_due_ += spread() * static_cast<std::int64_t>(draft.updates) / static_cast<std::int64_t>(window_.size());
   }
+  return pieces_.empty() ? kNever : piece_due_;
+}
+
+bool Repairer::is_behind(Time now) const {
+  return std::ranges::any_of(ledger_->lagging, [&](const Stream* stream) {
+    return stream->through < stream->lacking && now - stream->lacking_since > timers::kBehind + (2 * link_->timeout());
+  });
 }
 
 Time Repairer::poll(Time now, bool image_coming) {
@@ -274,10 +336,11 @@ Time Repairer::poll(Time now, bool image_coming) {
     settle(request, now);
   }
   // Saving waits for a witness, and what it lacks may be in no other witness's snapshot.
-  if (review(now) && role_of(context_->self) != Role::kWitness) {
-    return now + 10ms;
+  if (review(now) && !image_coming && role_of(context_->self) != Role::kWitness) {
+    return std::min(now + 10ms, send(now));
   }
-  Round round{.room = window_.room()};
+  Round round{.room = window_.room() - std::min(window_.room(), updates_in_pieces_)};
+  had_room_ = round.room > 0 ? now : had_room_;
   Time next = ask_neighbour(now);
   for (Stream* const stream : ledger_->lagging) {
     Stream::Repair& repair = stream->repair;
@@ -293,7 +356,8 @@ Time Repairer::poll(Time now, bool image_coming) {
   if (!round.drafts.empty()) {
     std::ranges::stable_partition(ledger_->lagging, [](const Stream* stream) { return stream->repair.due != kNever; });
   }
-  send(round, now);
+  enqueue(round);
+  next = std::min(next, send(now));
   return std::min(next, window_.due());
 }
 

@@ -1,6 +1,7 @@
 // Fetching missing updates from peers.
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "protocol/state/budget.hpp"
@@ -25,8 +26,14 @@ class Repairer {
   void on_repair(NodeId from, const Update& update, Time now);
   void on_answered(const Answered& answer, Time now);
   void on_gone(NodeId from, const Gone& gone, Time now);
-  /// While `image_coming`, each stream's first hole is left to the image, and all that follows it is kept whole.
+  /// It leaves alone what a snapshot has promised. While `image_coming` it gives nothing up, since even a life that the
+  /// image lacks may be waiting for it.
   Time poll(Time now, bool image_coming = false);
+
+  /// Holes have waited for room in the window for as long as an answer takes.
+  [[nodiscard]] bool is_starved(Time now) const { return now - had_room_ > link_->timeout(); }
+  /// Some update that is known to exist has been lacking for longer than a repair should take.
+  [[nodiscard]] bool is_behind(Time now) const;
 
   /// Repair would take too long, or the bodies are gone.
   [[nodiscard]] bool needs_snapshot() const { return needs_snapshot_; }
@@ -38,6 +45,11 @@ class Repairer {
     RepairRequest request;
     std::vector<Stream*> streams;
     std::uint64_t updates = 0;
+  };
+  /// A request that waits for its turn. The streams await its answer.
+  struct Piece {
+    NodeId to{};
+    Draft draft;
   };
   struct Round {
     std::map<NodeId, Draft> drafts;
@@ -58,7 +70,12 @@ class Repairer {
   /// Adds the stream's first holes to the request, up to `room` updates. Returns how many it added.
   std::uint64_t add_holes(const Stream& stream, std::uint64_t room, RepairRequest& request, Time now) const;
   void ask(Stream& stream, Round& round, Time now);
-  void send(const Round& round, Time now);
+  void enqueue(Round& round);
+  Time send(Time now);
+  /// Zero, or the time over which a far node spreads a window's requests, since its link's queue holds far less.
+  [[nodiscard]] Duration spread() const;
+  /// The quickest round trip, in steps of timers::kMostFirstRoundTrip. One for a node that is near.
+  [[nodiscard]] std::uint64_t distance() const;
   /// The request has ended, with or without an answer. Nothing more of it will come after `over`.
   void settle(const RepairWindow::Request& request, Time over);
   [[nodiscard]] Duration foreign_patience() const;
@@ -68,6 +85,9 @@ class Repairer {
   const SwitchLink* link_;
   const Peers* peers_;
   RepairWindow window_;
+  std::deque<Piece> pieces_;
+  std::uint64_t updates_in_pieces_ = 0;
+  Time piece_due_ = kLongAgo;
   Budget gap_budget_;
   Time gap_seen_ = kLongAgo;
   NodeId gap_peer_{};
@@ -80,6 +100,7 @@ class Repairer {
   Time shared_repair_at_ = kLongAgo;
   bool needs_snapshot_ = false;
   bool image_coming_ = false;
+  Time had_room_ = kLongAgo;
 };
 
 }  // namespace tallycast

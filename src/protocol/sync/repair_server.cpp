@@ -23,7 +23,9 @@ RepairServer::RepairServer(Context& context, const Ledger* ledger)
       bytes_(kServedPerSecond * kUsualRepairBytes, kServedPerSecond * kUsualRepairBytes / 100) {}
 
 bool RepairServer::send(NodeId to, Bytes frame, Time now) {
-  if (!bytes_.spend(static_cast<double>(std::max(frame.size(), kMaxDatagram / 2)), now)) {
+  const double least_cost = most_in_burst_ > 0 ? bytes_.burst() / static_cast<double>(most_in_burst_) : 0;
+  const double cost = std::max(least_cost, static_cast<double>(std::max(frame.size(), kMaxDatagram / 2)));
+  if (!bytes_.spend(cost, now)) {
     ++context_->metrics.dropped_rate_limited;
     return false;
   }

@@ -22,6 +22,8 @@ class RepairServer {
   /// A replica that takes no updates has no ledger, and serves only its own.
   explicit RepairServer(Context& context, const Ledger* ledger = nullptr);
 
+  /// Serves at most this many updates in 10 ms, or with zero as many as it can.
+  void limit(std::size_t updates) { most_in_burst_ = updates; }
   /// For a frame of kRangeRequest. Only with a ledger.
   void serve_range(NodeId to, const Frame& frame, Time now);
   /// For a frame of kRepairRequest.
@@ -41,6 +43,7 @@ class RepairServer {
   Context* context_;
   const Ledger* ledger_;
   Budget bytes_;
+  std::size_t most_in_burst_ = 0;
 };
 
 }  // namespace tallycast

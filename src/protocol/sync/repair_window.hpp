@@ -26,9 +26,11 @@ class RepairWindow {
 
   RepairWindow(const Context& context, const SwitchLink& link);
 
+  [[nodiscard]] std::uint64_t size() const { return size_; }
   /// How many more updates may be asked for.
   [[nodiscard]] std::uint64_t room() const { return size_ - std::min(size_, awaited_); }
   [[nodiscard]] Duration timeout() const;
+  [[nodiscard]] Duration quickest() const { return quickest_.least(); }
   /// How much later than the end of its answer an update may still come.
   [[nodiscard]] Duration disorder() const;
 

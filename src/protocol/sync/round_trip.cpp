@@ -1,6 +1,7 @@
 #include "protocol/sync/round_trip.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/state/timers.hpp"
 
@@ -18,8 +19,14 @@ void RoundTrip::sample(Time sent, Time now) {
     if (sent < slow_at_) {
       return;
     }
+    // Two in a row show a distance, which steps of an eighth would take many seconds to reach.
+    if (const Duration both = std::min(sample, std::exchange(slow_, sample)); both > timers::kMostFirstRoundTrip) {
+      mean_ = std::max(*mean_, std::min(both, timers::kLongestRoundTrip));
+    }
     slow_at_ = now;
     sample = std::min(sample, 2 * timeout());
+  } else {
+    slow_ = {};
   }
   deviation_ += (std::chrono::abs(sample - *mean_) - deviation_) / 8;
   *mean_ += (sample - *mean_) / 8;
@@ -34,7 +41,7 @@ void RoundTrip::sample(Time sent, Time now) {
 
 Duration RoundTrip::timeout() const {
   const Duration margin = std::max(4 * deviation_, batch_ + timers::kLeastTimeoutMargin);
-  return std::min(mean_.value_or(timers::kAssumedRoundTrip) + margin, timers::kLongestTimeout);
+  return std::min(mean_.value_or(timers::kAssumedRoundTrip) + margin, timers::kLongestRoundTrip);
 }
 
 }  // namespace tallycast

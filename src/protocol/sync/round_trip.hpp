@@ -24,6 +24,8 @@ class RoundTrip {
   Duration last_{};
   /// When the last sample came that was slower than the timeout.
   Time slow_at_ = kLongAgo;
+  /// That sample, unless one has been in time since.
+  Duration slow_{};
 };
 
 }  // namespace tallycast

@@ -1,6 +1,7 @@
 #include "protocol/sync/snapshots.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/sync/repair_server.hpp"
 
@@ -9,10 +10,12 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// A node that takes an older image would have too much to repair after it.
+/// An image may date from this long before a node began to ask. An older one would leave too much to repair.
 constexpr Duration kRecent = 200ms;
 /// A busy client may wait its longest timeout for a lost page, and would otherwise have to start again, for ever.
 constexpr Duration kKeptAfterUse = 3 * timers::kLongestTimeout;
+/// A far client asks for pages one round trip after it was told of the image.
+constexpr Duration kKeptWhenFull = timers::kLongestTimeout + 100ms;
 constexpr std::size_t kMostClients = 12;
 constexpr Duration kClientKept = 50ms;
 constexpr std::size_t kMostImages = 3;
@@ -20,8 +23,10 @@ constexpr Duration kBetweenImages = 20ms;
 constexpr Duration kBetweenSteps = 50us;
 /// A neighbour may never catch up.
 constexpr Duration kNeighbourPatience = 2s;
-constexpr std::uint32_t kFirstWindow = 64;
-constexpr std::uint32_t kMostWindow = 1024;
+constexpr double kPagesServedAtOnce = 2048;
+/// A server is left after this many timeouts of silence, before it has sent a page and after.
+constexpr int kTimeoutsForImage = 4;
+constexpr int kTimeoutsForPage = 12;
 
 std::uint32_t pages_in(std::size_t bytes) {
   return static_cast<std::uint32_t>((bytes + SnapshotPage::kDataBytes - 1) / SnapshotPage::kDataBytes);
@@ -45,7 +50,7 @@ std::span<Byte> page_of(std::span<Byte> image, std::uint32_t page) {
 }  // namespace
 
 SnapshotServer::SnapshotServer(Context& context, Ledger& ledger)
-    : context_(&context), ledger_(&ledger), pages_(kServedPerSecond, 2 * kMostWindow) {}
+    : context_(&context), ledger_(&ledger), pages_(kServedPerSecond, kPagesServedAtOnce) {}
 
 std::uint64_t SnapshotServer::build(Time now) {
   builder_.emplace(*ledger_);
@@ -66,8 +71,7 @@ bool SnapshotServer::has_room_for(NodeId client, Time now) {
 
 void SnapshotServer::serve(NodeId to, const SnapshotRequest& request, Time now) {
   const auto found = std::ranges::find_if(images_, [&](const Image& image) {
-    return request.image == 0 ? now < image.recent_until && now - image.captured <= request.most_age_us * 1us
-                              : image.id == request.image;
+    return request.image == 0 ? now - image.captured <= request.most_age_us * 1us : image.id == request.image;
   });
   if (request.image == 0 && !has_room_for(to, now)) {
     context_->send(to, SnapshotWait{false});
@@ -79,17 +83,22 @@ void SnapshotServer::serve(NodeId to, const SnapshotRequest& request, Time now) 
     return;
   }
   if (request.image == 0 && images_.size() >= kMostImages) {
-    std::erase_if(images_, [now](const Image& image) { return now - image.used > kRecent / 2; });
+    std::erase_if(images_, [now](const Image& image) { return now - image.used > kKeptWhenFull; });
   }
-  if (request.image == 0 && !building() && images_.size() < kMostImages) {
+  // Replicas on narrow links may hold all the others for minutes.
+  const std::size_t most = kMostImages + (role_of(to) == Role::kWitness ? kWitnesses - 1 : 0);
+  if (request.image == 0 && !building() && images_.size() < most) {
     build(now);
     ++context_->metrics.snapshots_served;
   }
-  context_->send(to, SnapshotWait{request.image == 0 && building()});
+  context_->send(to, SnapshotWait{request.image == 0 && building(), request.image});
 }
 
 void SnapshotServer::send_pages(NodeId to, Image& image, const std::vector<PageRun>& runs, Time now) {
   image.used = now;
+  if (runs.empty()) {
+    context_->send(to, SnapshotPage{.image = image.id, .image_bytes = image.bytes.size()});
+  }
   for (const PageRun& run : runs) {
     for (std::uint32_t page = run.first; page - run.first < run.count && page < pages_in(image.bytes.size()); ++page) {
       // Saving waits for a witness, so replicas must not use up its share.
@@ -105,9 +114,7 @@ void SnapshotServer::send_pages(NodeId to, Image& image, const std::vector<PageR
 Time SnapshotServer::poll(Time now) {
   std::erase_if(images_, [now](const Image& image) { return now - image.used > kKeptAfterUse; });
   if (builder_ && builder_->step()) {
-    // However long it took, those who waited for it must find it recent.
-    images_.push_back(
-        {next_.id, next_.captured, std::max(next_.captured + kRecent, now + (kRecent / 2)), now, builder_->take()});
+    images_.push_back({next_.id, next_.captured, now, builder_->take()});
     builder_.reset();
   }
   return builder_ ? now + kBetweenSteps : kNever;
@@ -124,68 +131,78 @@ Time SnapshotClient::poll(bool wanted, Time now, std::optional<NodeId> server) {
     attempts_ = 0;
     return kNever;
   }
-  // The timeout is long during a backlog, and shrinks when that ends.
-  const Time overdue = now + link_->timeout() + 4ms;
-  if (due_ = transfer_ ? std::min(due_, overdue) : due_; now < due_) {
-    return due_;
-  }
-  if (transfer_ && ++transfer_->silent_rounds > (transfer_->image == 0 ? 3U : 12U)) {
+  if (transfer_ && has_stalled(*transfer_, now)) {
     transfer_.reset();
+    due_ = now;
+  }
+  if (!transfer_ && wanted && now >= due_) {
+    pace_ = {};
+    ++attempts_;
+    transfer_.emplace(Transfer{server ? *server : choose_server(), now, PagePull(pace_)});
   }
   if (!transfer_) {
-    transfer_ = Transfer{.server = server ? *server : choose_server(), .began = now, .window = kFirstWindow};
+    return wanted ? due_ : kNever;
   }
-  ask(*transfer_, now);
-  return due_ = overdue;
+  return transfer_->image == 0 ? ask_for_image(*transfer_, now) : ask_for_pages(*transfer_, now);
 }
 
 /// One image should cross a host's link for all replicas on it. Otherwise a replica is second choice, because making an
 /// image delays its flags. A witness may fold in only what another witness has, or two could each hold sums that the
 /// other cannot take.
 NodeId SnapshotClient::choose_server() {
-  if (const std::optional<NodeId> neighbour = peers_->snapshot_neighbour(); attempts_++ == 0 && neighbour) {
+  if (const std::optional<NodeId> neighbour = peers_->snapshot_neighbour(); attempts_ == 1 && neighbour) {
     return *neighbour;
   }
   return role_of(context_->self) == Role::kWitness || attempts_ % 2 == 1 ? peers_->witness() : peers_->any();
 }
 
-void SnapshotClient::ask(Transfer& transfer, Time now) {
-  if (transfer.image != 0) {
-    const bool nearly_all = 8 * transfer.arrived >= 7 * transfer.asked;
-    transfer.window = std::clamp(transfer.arrived * (nearly_all ? 8 : 5) / 4, kFirstWindow / 2, kMostWindow);
+/// The servers may all be farther than the switch, so each attempt waits longer. So does a transfer with much to lose.
+bool SnapshotClient::has_stalled(const Transfer& transfer, Time now) const {
+  const Duration timeout = pace_.timeout(std::max(link_->timeout(), link_->last_round_trip()));
+  if (transfer.image == 0) {
+    const Duration extra = std::min(kBetweenImages * (attempts_ - 1), timers::kLongestTimeout);
+    return now - transfer.heard.value_or(transfer.began) > (kTimeoutsForImage * timeout) + extra;
   }
-  // If the last image was not enough, another from before it would not be either.
-  const auto since_last_us = std::min<std::int64_t>((now - finished_) / 1us, UINT32_MAX);
-  SnapshotRequest request{.image = transfer.image, .most_age_us = static_cast<std::uint32_t>(since_last_us)};
-  transfer.asked = transfer.arrived = 0;
-  const std::size_t pages = transfer.image == 0 ? transfer.window : transfer.have.size();
-  for (std::uint32_t page = 0; page < pages && transfer.asked < transfer.window; ++page) {
-    if (transfer.image != 0 && transfer.have[page]) {
-      continue;
-    }
-    if (request.runs.empty() || page != transfer.last_asked + 1) {
-      if (request.runs.size() == SnapshotRequest::kMaxRuns) {
-        break;
-      }
-      request.runs.push_back({page, 0});
-    }
-    ++request.runs.back().count;
-    ++transfer.asked;
-    transfer.last_asked = page;
+  const Time since = transfer.pull.unanswered_since();
+  return since != kNever &&
+         now - since > (kTimeoutsForPage * timeout) + std::min((since - transfer.began) / 4, kKeptAfterUse);
+}
+
+/// It does not wait for each answer, since all that is published from the image's capture on must be held.
+Time SnapshotClient::ask_for_image(const Transfer& transfer, Time now) {
+  if (now >= due_) {
+    // If the last image was not enough, another from before it would not be either.
+    const Duration most_age = now - std::max(transfer.began - kRecent, finished_);
+    const auto most_age_us = static_cast<std::uint32_t>(std::min<std::int64_t>(most_age / 1us, UINT32_MAX));
+    context_->send(transfer.server, SnapshotRequest{.most_age_us = most_age_us});
+    due_ = now + std::min(link_->timeout() + timers::kLeastTimeoutMargin, kBetweenImages);
   }
-  context_->send(transfer.server, request);
+  return due_;
+}
+
+Time SnapshotClient::ask_for_pages(Transfer& transfer, Time now) {
+  const Duration timeout = link_->timeout();
+  transfer.pull.expire(timeout, now);
+  const auto has = [&](std::uint32_t page) -> bool { return transfer.have[page]; };
+  if (const SnapshotRequest request{transfer.image, transfer.pull.next(has, timeout, now)}; !request.runs.empty()) {
+    context_->send(transfer.server, request);
+  }
+  return transfer.pull.due(timeout, now);
+}
+
+void SnapshotClient::hear(Transfer& transfer, Time now) {
+  if (!std::exchange(transfer.heard, now)) {
+    pace_.sample(std::min(now - transfer.began, timers::kLongestRoundTrip), now);
+  }
 }
 
 void SnapshotClient::on_wait(NodeId from, const SnapshotWait& wait, Time now) {
   if (!transfer_ || from != transfer_->server) {
     return;
   }
-  const bool is_witness = role_of(from) == Role::kWitness;
-  if (wait.coming && (is_witness || now - transfer_->began < kNeighbourPatience)) {
-    transfer_->silent_rounds = 0;
-    // A long timeout would outlast the time for which the image counts as recent.
-    due_ = std::min(due_, now + kBetweenImages);
-  } else {
+  if (wait.coming && (role_of(from) == Role::kWitness || now - transfer_->began < kNeighbourPatience)) {
+    hear(*transfer_, now);
+  } else if (transfer_->image == 0 || wait.image == transfer_->image) {
     transfer_.reset();
     due_ = std::min(due_, now + 2ms);
   }
@@ -196,10 +213,14 @@ std::optional<Buffer> SnapshotClient::on_page(NodeId from, const SnapshotPage& p
     return std::nullopt;
   }
   Transfer& transfer = *transfer_;
-  if (transfer.image == 0) {
+  if (transfer.image == 0 && page.image != last_image_ && page.image_bytes > 0) {
+    hear(transfer, now);
     transfer.image = page.image;
     transfer.bytes.resize(page.image_bytes);
-    transfer.have.resize(transfer.missing = pages_in(page.image_bytes));
+    transfer.have.resize(pages_in(page.image_bytes));
+    for (std::uint32_t index = 0; index < transfer.have.size(); ++index) {
+      transfer.pull.want(index);
+    }
   }
   if (page.image != transfer.image || page.page >= transfer.have.size() || transfer.have[page.page] ||
       page.data.size() != page_of(Bytes(transfer.bytes), page.page).size()) {
@@ -207,13 +228,19 @@ std::optional<Buffer> SnapshotClient::on_page(NodeId from, const SnapshotPage& p
   }
   std::ranges::copy(page.data, page_of(std::span(transfer.bytes), page.page).begin());
   transfer.have[page.page] = true;
-  transfer.silent_rounds = 0;
-  ++transfer.arrived;
-  if (--transfer.missing > 0) {
-    due_ = page.page == transfer.last_asked ? now : std::max(due_, now + 2ms);
+  transfer.pull.on_page(page.page, now);
+  while (transfer.in_order < transfer.have.size() && transfer.have[transfer.in_order]) {
+    ++transfer.in_order;
+  }
+  if (transfer.in_order < transfer.have.size()) {
+    if (!transfer.vector && 4 * transfer.in_order > 5 * transfer.searched) {
+      transfer.searched = transfer.in_order;
+      transfer.vector = vector_of(Bytes(transfer.bytes).first(transfer.in_order * SnapshotPage::kDataBytes));
+    }
     return std::nullopt;
   }
   finished_ = now;
+  last_image_ = transfer.image;
   due_ = now + kBetweenImages;
   Buffer image = std::move(transfer.bytes);
   transfer_.reset();

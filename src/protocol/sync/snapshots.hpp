@@ -8,6 +8,7 @@
 
 #include "protocol/state/budget.hpp"
 #include "protocol/state/image.hpp"
+#include "protocol/sync/page_pull.hpp"
 #include "protocol/sync/peers.hpp"
 #include "protocol/sync/switch_link.hpp"
 
@@ -33,7 +34,6 @@ class SnapshotServer {
   struct Image {
     std::uint64_t id = 0;
     Time captured;
-    Time recent_until;
     Time used;
     Buffer bytes;
   };
@@ -52,7 +52,7 @@ class SnapshotServer {
   Budget pages_;
 };
 
-/// Pulls an image in rounds, each as large as the last one's success allows.
+/// Finds a node that has a recent image, and pulls it.
 class SnapshotClient {
  public:
   SnapshotClient(Context& context, const SwitchLink& link, const Peers& peers);
@@ -60,8 +60,15 @@ class SnapshotClient {
   /// Works while `wanted`, and finishes a transfer that has begun. With a `server`, it asks no other.
   Time poll(bool wanted, Time now, std::optional<NodeId> server = {});
   [[nodiscard]] bool busy() const { return transfer_.has_value(); }
-  /// Pages have begun to arrive.
-  [[nodiscard]] bool receiving() const { return transfer_ && transfer_->image != 0; }
+  /// Of the image whose pages have begun to arrive, or zero.
+  [[nodiscard]] std::size_t image_bytes() const { return transfer_ ? transfer_->bytes.size() : 0; }
+  /// That image's id and vector, once its first pages have come. Otherwise zero and nothing.
+  [[nodiscard]] std::pair<std::uint64_t, std::span<const Mark>> promise() const {
+    return transfer_ && transfer_->vector ? std::pair(transfer_->image, std::span<const Mark>(*transfer_->vector))
+                                          : std::pair<std::uint64_t, std::span<const Mark>>{};
+  }
+  /// Repairs lack room on the link.
+  void yield(Time now) { pace_.back_off(now); }
   void on_wait(NodeId from, const SnapshotWait& wait, Time now);
   /// Returns the image that this page completes.
   std::optional<Buffer> on_page(NodeId from, const SnapshotPage& page, Time now);
@@ -72,27 +79,34 @@ class SnapshotClient {
   struct Transfer {
     NodeId server{};
     Time began;
+    PagePull pull;
+    /// When the server last answered.
+    std::optional<Time> heard;
     std::uint64_t image = 0;
     Buffer bytes;
     std::vector<bool> have;
-    std::size_t missing = 0;
-    std::uint32_t window = 0;
-    std::uint32_t asked = 0;
-    std::uint32_t arrived = 0;
-    std::uint32_t last_asked = 0;
-    unsigned silent_rounds = 0;
+    /// How many pages have come with no gap before them, and how many had when the vector was last looked for.
+    std::size_t in_order = 0;
+    std::size_t searched = 0;
+    std::optional<std::vector<Mark>> vector;
   };
 
   NodeId choose_server();
-  void ask(Transfer& transfer, Time now);
+  [[nodiscard]] bool has_stalled(const Transfer& transfer, Time now) const;
+  void hear(Transfer& transfer, Time now);
+  Time ask_for_image(const Transfer& transfer, Time now);
+  Time ask_for_pages(Transfer& transfer, Time now);
 
   Context* context_;
   const SwitchLink* link_;
   const Peers* peers_;
+  PullPace pace_;
   std::optional<Transfer> transfer_;
   unsigned attempts_ = 0;
+  /// When to ask for an image.
   Time due_ = kLongAgo;
-  /// When the last image came.
+  /// The last image, of which more word may be on its way, and when it came.
+  std::uint64_t last_image_ = 0;
   Time finished_ = kLongAgo;
 };
 

@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 constexpr std::int64_t kDriftDivisor = 1000;
 /// A clock that is being corrected runs fast by at most one part in this many.
 constexpr std::int64_t kSlewDivisor = 8;
+/// An answer that comes this soon has not been held up for long enough to hide a publisher's silence.
+constexpr Duration kPromptAnswer = 50ms;
 
 }  // namespace
 
@@ -24,12 +26,22 @@ std::optional<Time> SwitchClock::Sample::earliest(std::uint64_t later_us) const 
   return asked + elapsed - (elapsed / kDriftDivisor) - 1us;
 }
 
+Time SwitchClock::Sample::arrival(std::uint64_t other_us) const {
+  const Duration elapsed = std::chrono::microseconds(static_cast<std::int64_t>(other_us - time_us));
+  return came + elapsed + (std::chrono::abs(elapsed) / kDriftDivisor);
+}
+
 void SwitchClock::sample(Time asked, std::uint64_t time_us, Time now) {
+  is_checked_ = is_checked_ || now - asked < kPromptAnswer || asked >= promptest_.came;
   last_ = {asked, time_us, now};
   latest_.time_us = std::max(latest_.time_us, time_us);
   // One of the clocks has been slewed or stopped, so the earlier samples would understate every age from now on.
   if (earliest(time_us).value_or(kLongAgo) > now) {
-    best_ = previous_best_ = {};
+    best_ = previous_best_ = promptest_ = {};
+  }
+  // An answer that waited in the socket through a pause would make all that waited with it look new.
+  if (since(time_us, now) == Duration{} || asked > promptest_.arrival(time_us)) {
+    promptest_ = last_;
   }
   if (asked > best_.earliest(time_us).value_or(kLongAgo)) {
     previous_best_ = std::exchange(best_, last_);
@@ -51,11 +63,7 @@ std::optional<Time> SwitchClock::earliest(std::uint64_t time_us) const {
 }
 
 Duration SwitchClock::since(std::uint64_t time_us, Time now) const {
-  if (best_.came == kNever) {
-    return {};
-  }
-  const Duration elapsed = std::chrono::microseconds(static_cast<std::int64_t>(time_us - best_.time_us));
-  return std::max(now - (best_.came + elapsed + (std::chrono::abs(elapsed) / kDriftDivisor)), Duration{});
+  return promptest_.came == kNever ? Duration{} : std::max(now - promptest_.arrival(time_us), Duration{});
 }
 
 }  // namespace tallycast

@@ -27,6 +27,8 @@ class SwitchClock {
   /// A time on this node's clock that is surely no later than the moment when the switch's clock showed `time_us`.
   /// Empty for a time before the samples that are kept.
   [[nodiscard]] std::optional<Time> earliest(std::uint64_t time_us) const;
+  /// False while every answer may have been held up together with the frames, which since() would then take for new.
+  [[nodiscard]] bool is_checked() const { return is_checked_; }
   /// How long ago, at least, a frame with this time would have arrived straight from the switch.
   [[nodiscard]] Duration since(std::uint64_t time_us, Time now) const;
 
@@ -36,6 +38,8 @@ class SwitchClock {
     std::uint64_t time_us = UINT64_MAX;
     Time came = kNever;
     [[nodiscard]] std::optional<Time> earliest(std::uint64_t later_us) const;
+    /// The latest that a frame with that time would have come, had it been as quick as this answer.
+    [[nodiscard]] Time arrival(std::uint64_t other_us) const;
   };
 
   Stamp latest_;
@@ -43,6 +47,9 @@ class SwitchClock {
   Sample best_;
   Sample previous_best_;
   Sample last_;
+  /// The one that came back soonest.
+  Sample promptest_;
+  bool is_checked_ = false;
 };
 
 }  // namespace tallycast

@@ -167,12 +167,16 @@ void SwitchLink::judge_delay(std::size_t index, std::uint64_t time_us, Time now)
   }
 }
 
+Duration SwitchLink::longest_gap() const {
+  const bool is_light = role_of(context_->self) == Role::kReplica && !base_.takes(kProgressTopic);
+  return (is_light ? 2 : 1) * timers::kSuspectedAfter;
+}
+
 void SwitchLink::doubt_switches(Time now) {
   doubted_at_ = now;
   for (std::size_t index = 0; index < switches_.size(); ++index) {
     const Duration quiet = now - switches_[index].heard_at;
-    if (!is_spare(index) && quiet >= timers::kSuspectedAfter &&
-        (quiet < timers::kUnanswered || index == current_ || leaf_)) {
+    if (!is_spare(index) && quiet >= longest_gap() && (quiet < timers::kUnanswered || index == current_ || leaf_)) {
       switches_[index].contact.expect_by(now);
     }
   }
@@ -292,6 +296,12 @@ void SwitchLink::move(Time now) {
   moved_at_ = now;
 }
 
+bool SwitchLink::suspects() const {
+  return (leaf_ && leaf_->is_suspected()) || std::ranges::any_of(switches_, [](const Switch& known) {
+           return known.contact.state() == Contact::State::kSuspected;
+         });
+}
+
 Time SwitchLink::poll(Time now) {
   Time next = kNever;
   if (leaf_) {
@@ -330,7 +340,7 @@ Time SwitchLink::poll_detour(Time now) {
   if (!leaf_) {
     detour.avoided = silent(now);
     for (std::size_t left = home_; left != current_; left = successors_[left]) {
-      detour.avoided |= now - switches_[left].heard_at >= timers::kSuspectedAfter ? bit_of(left) : 0;
+      detour.avoided |= now - switches_[left].heard_at >= longest_gap() ? bit_of(left) : 0;
     }
   } else if (role_of(context_->self) == Role::kReplica && base_.takes(kProgressTopic)) {
     detour.avoided = silent(now) & ~leaf_->unheard();

@@ -43,6 +43,8 @@ class SwitchLink {
   /// In place of observe(), at a leaf, for a frame that is passed on unread.
   void hear_relayed(NodeId from, const Frame& frame, Time now);
   Time poll(Time now);
+  /// It is finding out whether its leaf or a switch is lost, so its timers cannot wait.
+  [[nodiscard]] bool suspects() const;
 
   [[nodiscard]] bool uses_leaf() const { return leaf_.has_value(); }
   [[nodiscard]] bool has_lost_leaf(Time now) const { return leaf_ && !leaf_->is_up(timeout(), now); }
@@ -67,6 +69,11 @@ class SwitchLink {
   /// `times` the timeout, but not so long that a healed network waits for it.
   [[nodiscard]] Duration backoff(unsigned times) const;
 
+  /// Whether since() can date the stamps of that run of a switch.
+  [[nodiscard]] bool knows(Epoch epoch) const {
+    const std::optional<std::size_t> index = find(epoch);
+    return index && switches_[*index].clock.is_checked();
+  }
   /// These three are those of SwitchClock. The last two give nothing and zero for an epoch that is not known.
   [[nodiscard]] Stamp latest(NodeId of_switch) const { return switches_[index_of(of_switch)].clock.latest(); }
   [[nodiscard]] std::optional<Time> earliest(Epoch epoch, std::uint64_t time_us) const;
@@ -99,6 +106,8 @@ class SwitchLink {
   /// At a leaf: notes whether a frame with this time has come late.
   void judge_delay(std::size_t index, std::uint64_t time_us, Time now);
   [[nodiscard]] bool answers(std::size_t index, Time now) const;
+  /// Between the frames of a switch that works. A replica that takes no progress gets them only once a tick.
+  [[nodiscard]] Duration longest_gap() const;
   /// Those that do not answer.
   [[nodiscard]] SwitchSet silent(Time now) const;
   [[nodiscard]] bool leaf_cannot_hear(std::size_t index) const;

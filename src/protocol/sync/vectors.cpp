@@ -11,7 +11,7 @@ constexpr std::size_t kMostAssemblies = 16;
 constexpr unsigned kMostFruitless = 3;
 /// Room for the answers to a few hundred replicas that start together. The newest is kept whatever its size.
 constexpr std::size_t kMostRowsKept = 200'000;
-constexpr Duration kAnswerKept = (kMostFruitless + 1) * timers::kLongestTimeout;
+constexpr Duration kAnswerKept = (kMostFruitless + 1) * timers::kLongestRoundTrip;
 
 }  // namespace
 
@@ -19,8 +19,7 @@ VectorExchange::VectorExchange(Context& context, const Streams& streams)
     : context_(&context), streams_(&streams), token_(context.make_token()) {}
 
 void VectorExchange::request(NodeId to, Life announce) {
-  VectorRequest request{
-      .token = token_, .announce = announce, .retired = streams_->retired_digest(), .question = ++question_};
+  VectorRequest request{.token = token_, .announce = announce, .retired = streams_->retired_digest()};
   if (const auto found = assemblies_.find(to); found != assemblies_.end()) {
     Assembly& assembly = found->second;
     if (++assembly.fruitless <= kMostFruitless) {
@@ -46,9 +45,7 @@ void VectorExchange::serve(NodeId to, const VectorRequest& request, const Witnes
     return;
   }
   Answer answer{context_->random() | 1U,
-                {.witness = witness,
-                 .omits_retired = request.retired == streams_->retired_digest(),
-                 .question = request.question},
+                {.witness = witness, .omits_retired = request.retired == streams_->retired_digest()},
                 now};
   const auto add_row = [&](const Stream& stream) {
     if (!streams_->is_void(stream)) {
@@ -78,8 +75,7 @@ void VectorExchange::send_page(NodeId to, std::uint64_t token, const Answer& ans
                                   answer.pages(),
                                   answer.vector.witness,
                                   {rows.begin(), rows.end()},
-                                  answer.vector.omits_retired,
-                                  answer.vector.question});
+                                  answer.vector.omits_retired});
   }
 }
 
@@ -108,7 +104,7 @@ std::optional<PeerVector> VectorExchange::on_page(NodeId from, const VectorPage&
   if (assembly.pages.size() < page.pages) {
     return std::nullopt;
   }
-  PeerVector vector{.witness = page.witness, .omits_retired = page.omits_retired, .question = page.question};
+  PeerVector vector{.witness = page.witness, .omits_retired = page.omits_retired};
   for (const auto& [index, rows] : assembly.pages) {
     std::ranges::copy_if(rows, std::back_inserter(vector.rows), Streams::valid, &VectorRow::applied);
   }

@@ -16,8 +16,6 @@ struct PeerVector {
   std::vector<VectorRow> rows;
   /// It also has this node's retired lives, exactly as far as this node does.
   bool omits_retired = false;
-  /// It was captured after this request was made.
-  std::uint32_t question = 0;
 };
 
 class VectorExchange {
@@ -29,7 +27,6 @@ class VectorExchange {
   void serve(NodeId to, const VectorRequest& request, const WitnessState& witness, Time now);
   /// Returns the vector that this page completes.
   std::optional<PeerVector> on_page(NodeId from, const VectorPage& page);
-  [[nodiscard]] std::uint32_t last_question() const { return question_; }
 
  private:
   struct Assembly {
@@ -55,7 +52,6 @@ class VectorExchange {
   const Streams* streams_;
   /// Marks this run's requests, so that an answer to an earlier run is ignored.
   std::uint64_t token_;
-  std::uint32_t question_ = 0;
   std::map<NodeId, Assembly> assemblies_;
   /// The latest that had several pages, of which one may be asked for again.
   std::deque<Answer> answers_;

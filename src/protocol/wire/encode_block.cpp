@@ -131,7 +131,7 @@ std::size_t encode_block(std::span<const Entry> entries, std::size_t room, Buffe
     entries = entries.first(std::max<std::size_t>(1, entries.size() * room / plan.bytes));
     plan = make_plan(entries);
   }
-  out.reserve(out.size() + plan.bytes + 32);
+  out.reserve(std::bit_ceil(out.size() + plan.bytes + 32));
   Writer{out}(plan.header);
   int lighter = -1;
   for (const Group& group : std::span(plan.groups).first(plan.group_count)) {

@@ -15,7 +15,7 @@
 namespace tallycast {
 
 /// The first byte of a frame: a marker in the high four bits and the wire version in the low four.
-inline constexpr std::uint8_t kWireVersion = 0xC3;
+inline constexpr std::uint8_t kWireVersion = 0xC4;
 inline constexpr std::size_t kMaxDatagram = 1472;
 /// An update from a file of disk version 1 has a longer header now, and may no longer fit. IP then fragments its
 /// repair.
@@ -115,11 +115,15 @@ enum class Kind : std::uint8_t {
   kDiskReport,
   // Between witnesses.
   kIdentity,
-  // The fast lane. A switch copies the first three without a stamp.
+  // Between a witness and a replica.
+  kPublished,
+  // The fast lane. A switch copies the first four without a stamp.
   kSignal = 64,
   kRates,
-  /// Rises that have been sent before. They wake nobody.
+  /// Frequent repeats of rises, for the replicas that lose frames.
   kRatesAgain,
+  /// Lists, and spare copies of rises. They wake nobody.
+  kRatesLater,
   kFastHello,
   kFastWelcome,
 };
@@ -127,13 +131,14 @@ enum class Kind : std::uint8_t {
 constexpr bool carries_update(Kind kind) { return kind == Kind::kUpdate || kind == Kind::kRepair; }
 constexpr bool is_multicast(Kind kind) { return kind >= Kind::kUpdate && kind <= Kind::kRollup; }
 constexpr bool is_fast(Kind kind) { return kind >= Kind::kSignal; }
-constexpr bool is_relayed(Kind kind) { return kind >= Kind::kSignal && kind <= Kind::kRatesAgain; }
-inline bool may_make_relayed(Role role, Kind kind, const Cluster& cluster) {
-  return role == (kind == Kind::kSignal || cluster.aggregators.empty() ? Role::kReplica : Role::kAggregator);
+constexpr bool is_relayed(Kind kind) { return kind >= Kind::kSignal && kind <= Kind::kRatesLater; }
+constexpr bool may_make_relayed(Role role, Kind kind) {
+  return role == (kind == Kind::kSignal ? Role::kReplica : Role::kAggregator);
 }
 
-/// Most of what a replica that takes sums receives. No flag and no read waits for these.
-inline constexpr std::array kKindsThatCanWait{Kind::kEcho, Kind::kSaved, Kind::kRollup, Kind::kRatesAgain};
+/// Most of what a replica receives, unless it takes updates. Where nothing is lost, no flag or read waits for these.
+inline constexpr std::array kKindsThatCanWait{Kind::kEcho,   Kind::kSaved,      Kind::kWelcome,
+                                              Kind::kRollup, Kind::kRatesLater, Kind::kFastWelcome};
 constexpr bool can_wait(Kind kind) { return std::ranges::count(kKindsThatCanWait, kind) > 0; }
 
 struct Stamp {

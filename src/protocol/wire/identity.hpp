@@ -1,4 +1,4 @@
-// What witnesses tell each other of their folders before they exchange any data.
+// What a starting witness asks, to learn whether its folder and the other two can be trusted.
 #pragma once
 
 #include <vector>
@@ -39,6 +39,16 @@ struct Identity {
   static void fields(auto& io, auto& m) {
     io(m.token, m.is_answer, m.cluster, m.on_disk, m.confirmed, m.folder, m.founded, m.streams, m.related);
   }
+};
+
+/// A witness asks a replica how far it has published, with only a token. A replica that has a life answers.
+struct Published {
+  static constexpr Kind kKind = Kind::kPublished;
+  std::uint64_t token = 0;
+  /// The last update of the life, and the number up to which the replica has seen the life saved.
+  Mark made;
+  std::uint64_t saved = 0;
+  static void fields(auto& io, auto& m) { io(m.token, m.made, U48(m.saved)); }
 };
 
 }  // namespace tallycast

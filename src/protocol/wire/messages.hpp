@@ -143,7 +143,9 @@ struct Hello {
   std::int64_t sent_ns = 0;
   /// It replaces the last one, so an empty one only asks the time.
   Subscription subscription;
-  static void fields(auto& io, auto& m) { io(m.run, m.sent_ns, m.subscription); }
+  /// As in Context.
+  std::uint16_t route_bytes = kMaxDatagram;
+  static void fields(auto& io, auto& m) { io(m.run, m.sent_ns, m.subscription, m.route_bytes); }
 };
 
 /// Answers a Hello.
@@ -210,7 +212,7 @@ using Offer = Marks<Kind::kOffer>;
 
 struct VectorRequest {
   static constexpr Kind kKind = Kind::kVectorRequest;
-  static constexpr std::size_t kMaxPages = (kLeastMaxBody - 40) / 2;
+  static constexpr std::size_t kMaxPages = (kLeastMaxBody - 36) / 2;
   std::uint64_t token = 0;
   /// From a witness: its life, which the receiver must put on disk. From a replica: the receiver's, if it is outranked.
   Life announce{};
@@ -219,9 +221,7 @@ struct VectorRequest {
   /// An earlier answer, and the pages of it that have not come. A receiver that no longer has it gives a new one.
   std::uint64_t answer = 0;
   std::vector<std::uint16_t> pages;
-  /// Counts the sender's requests.
-  std::uint32_t question = 0;
-  static void fields(auto& io, auto& m) { io(m.token, m.announce, m.retired, m.answer, m.pages, m.question); }
+  static void fields(auto& io, auto& m) { io(m.token, m.announce, m.retired, m.answer, m.pages); }
 };
 
 struct VectorRow {
@@ -236,12 +236,14 @@ struct WitnessState {
   bool active = false;
   WitnessLives lives{};
   WitnessLives lives_on_disk{};
-  static void fields(auto& io, auto& m) { io(m.active, m.lives, m.lives_on_disk); }
+  /// It has not recovered since its folder was emptied or damaged.
+  bool lost = false;
+  static void fields(auto& io, auto& m) { io(m.active, m.lives, m.lives_on_disk, m.lost); }
 };
 
 struct VectorPage {
   static constexpr Kind kKind = Kind::kVectorPage;
-  static constexpr std::size_t kMaxRows = (kLeastMaxBody - 78) / 22;
+  static constexpr std::size_t kMaxRows = (kLeastMaxBody - 75) / 22;
   std::uint64_t token = 0;
   /// Tells apart two answers to a request that the network doubled.
   std::uint64_t answer = 0;
@@ -251,14 +253,11 @@ struct VectorPage {
   std::vector<VectorRow> rows;
   /// The digests of the retired lives agree, so those have no rows.
   bool omits_retired = false;
-  /// Of the request at which the vector was captured.
-  std::uint32_t question = 0;
-  static void fields(auto& io, auto& m) {
-    io(m.token, m.answer, m.page, m.pages, m.witness, m.rows, m.omits_retired, m.question);
-  }
+  static void fields(auto& io, auto& m) { io(m.token, m.answer, m.page, m.pages, m.witness, m.rows, m.omits_retired); }
 };
 
 struct PageRun {
+  static constexpr std::size_t kMostInRequest = 64;
   std::uint32_t first = 0;
   std::uint16_t count = 0;
   static void fields(auto& io, auto& m) { io(m.first, m.count); }
@@ -266,7 +265,6 @@ struct PageRun {
 
 struct SnapshotRequest {
   static constexpr Kind kKind = Kind::kSnapshotRequest;
-  static constexpr std::size_t kMaxRuns = (kLeastMaxBody - 16) / 6;
   /// Zero asks for a recent one.
   std::uint64_t image = 0;
   std::vector<PageRun> runs;
@@ -289,7 +287,9 @@ struct SnapshotWait {
   static constexpr Kind kKind = Kind::kSnapshotWait;
   /// True: ask again soon. False: ask someone else.
   bool coming = false;
-  static void fields(auto& io, auto& m) { io(m.coming); }
+  /// Of the request.
+  std::uint64_t image = 0;
+  static void fields(auto& io, auto& m) { io(m.coming, m.image); }
 };
 
 /// Asks a witness to put a publisher's new life on disk. Life zero only asks for the newest.

@@ -1,4 +1,4 @@
-// Checksummed records, for a witness's files and a replica's spool. docs/wire.md has the layout.
+// Checksummed records, for a witness's files. docs/wire.md has the layout.
 #pragma once
 
 #include <cstdint>
@@ -10,7 +10,7 @@
 
 namespace tallycast {
 
-inline constexpr std::uint32_t kDiskVersion = 3;
+inline constexpr std::uint32_t kDiskVersion = 4;
 
 enum class RecordType : std::uint8_t {
   /// Starts every file.
@@ -30,7 +30,7 @@ enum class RecordType : std::uint8_t {
 struct Format {
   std::uint32_t version = 0;
   Digest layout{};
-  /// None in version 1, and in a spool, whose frames each name their own.
+  /// None in version 1.
   ClusterId cluster{};
   static void fields(auto& io, auto& m) {
     io(m.version, m.layout);

@@ -70,7 +70,6 @@ struct RollupHead {
 
 struct PageRequest {
   static constexpr Kind kKind = Kind::kPageRequest;
-  static constexpr std::size_t kMaxRuns = 64;
   std::uint64_t rollup = 0;
   std::vector<PageRun> runs;
 
@@ -108,12 +107,12 @@ struct Query {
   Ticket ticket;
   /// The reply should wait until it can be proved to hold all that was saved when the query came.
   bool wants_proof = false;
-  /// The asker cannot apply the rollups that it gets.
-  bool wants_whole = false;
+  /// If not zero, the asker has for this long been unable to apply the rollups that it gets.
+  std::uint32_t stuck_us = 0;
   std::uint32_t variable = 0;
   std::vector<Key> keys;
 
-  static void fields(auto& io, auto& m) { io(m.ticket, m.wants_proof, m.wants_whole, m.variable, m.keys); }
+  static void fields(auto& io, auto& m) { io(m.ticket, m.wants_proof, m.stuck_us, m.variable, m.keys); }
 };
 
 /// A rollup whose sending has ended.
@@ -125,7 +124,7 @@ struct SentRollup {
   /// Of its standing.
   std::int64_t cut_ns = 0;
   std::int64_t proven_ns = 0;
-  /// A switch echoed all of it.
+  /// A switch echoed it to the end.
   bool multicast = false;
 
   static void fields(auto& io, auto& m) { io(m.id, m.pages, m.head_pages, m.cut_ns, m.proven_ns, m.multicast); }

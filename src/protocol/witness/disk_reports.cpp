@@ -11,6 +11,7 @@ namespace {
 
 /// A longer report would seldom arrive whole on a lossy link.
 constexpr std::size_t kMostMarks = 1400;
+constexpr std::size_t kFewChanges = 64;
 
 }  // namespace
 
@@ -37,15 +38,21 @@ void DiskReports::compact() {
 
 void DiskReports::serve(NodeId to, const Frame& query, const WitnessLives& lives) {
   context_->with<DiskQuery>(query, [&](const DiskQuery& asked) {
-    DiskReport report{.ticket = asked.ticket, .lives = lives};
-    report.version = asked.life == lives.at(index_of(context_->self)) ? asked.version : 0;
-    auto change = std::ranges::upper_bound(changes_, report.version, {}, &Change::version);
-    for (; change != changes_.end() && report.marks.size() < kMostMarks; ++change) {
-      report.marks.push_back(change->mark);
-      report.version = change->version;
+    report_.ticket = asked.ticket;
+    report_.lives = lives;
+    report_.marks.clear();
+    report_.version = asked.life == lives.at(index_of(context_->self)) ? asked.version : 0;
+    // A far aggregator's version is a round trip old, and most changes since have been overtaken.
+    if (changes_.size() > (2 * compacted_size_) + kFewChanges && version_ - report_.version > kFewChanges) {
+      compact();
     }
-    report.complete = change == changes_.end();
-    send_in_fragments(*context_, to, report);
+    auto change = std::ranges::upper_bound(changes_, report_.version, {}, &Change::version);
+    for (; change != changes_.end() && report_.marks.size() < kMostMarks; ++change) {
+      report_.marks.push_back(change->mark);
+      report_.version = change->version;
+    }
+    report_.complete = change == changes_.end();
+    send_in_fragments(*context_, to, report_, bytes_);
   });
 }
 

@@ -33,6 +33,9 @@ class DiskReports {
   std::vector<Change> changes_;
   std::size_t compacted_size_ = 0;
   std::uint64_t version_ = 0;
+  // Kept for their memory.
+  DiskReport report_;
+  Buffer bytes_;
 };
 
 }  // namespace tallycast

@@ -17,6 +17,9 @@ auto given(const std::array<std::optional<Identity>, kWitnesses>& answers) {
          std::views::transform([](const auto& answer) -> const Identity& { return *answer; });
 }
 
+/// Every witness works it out alike, so it needs no agreement.
+ClusterId successor_of(ClusterId cluster) { return ClusterId{std::max((raw(cluster) * 0x9E37'79B1U) + 1, 1U)}; }
+
 }  // namespace
 
 IdentityCheck::IdentityCheck(Context& context, const Streams& streams, const WitnessSet& founded,
@@ -24,8 +27,7 @@ IdentityCheck::IdentityCheck(Context& context, const Streams& streams, const Wit
     : context_(&context),
       streams_(&streams),
       founded_(&founded),
-      // A damaged folder gets its identity back only from another. If none has it, the cluster gets a new one, so that
-      // nodes which hold the lost updates cannot mix with those that never will.
+      // A damaged folder gets its identity back only if no other folder has one.
       own_{.token = context.make_token(),
            .cluster = found.state == FolderState::kDamaged ? ClusterId{} : found.cluster,
            .on_disk = found.cluster,
@@ -44,6 +46,7 @@ bool IdentityCheck::may_hear_early(Bytes datagram) const {
 void IdentityCheck::on_recovered() {
   own_.folder = FolderState::kWhole;
   stored_ = own_.cluster;
+  lost_ = false;
 }
 
 Identity IdentityCheck::describe() const {
@@ -61,7 +64,11 @@ bool IdentityCheck::has_any(const std::vector<Mark>& streams) const {
   return std::ranges::any_of(streams, [this](const Mark& mark) { return streams_->find(mark) != nullptr; });
 }
 
-void IdentityCheck::on_claim(std::size_t witness, const Identity& claim) {
+bool IdentityCheck::on_claim(std::size_t witness, const Identity& claim) {
+  const bool renews = own_.cluster != ClusterId{} && claim.cluster == successor_of(own_.cluster);
+  if (renews) {
+    renew();
+  }
   if (!claim.is_answer) {
     Identity answer = describe();
     answer.token = claim.token;
@@ -74,6 +81,7 @@ void IdentityCheck::on_claim(std::size_t witness, const Identity& claim) {
   } else if (claim.token == own_.token && claim.confirmed && claim.cluster != own_.cluster) {
     rival_ = claim;
   }
+  return renews;
 }
 
 bool IdentityCheck::is_related(const Identity& other) const {
@@ -94,25 +102,6 @@ std::vector<std::size_t> IdentityCheck::strangers() const {
   return found;
 }
 
-/// A saved update is on two disks, so it may be gone when two are in doubt. Two that are both empty are not held up:
-/// that is a new cluster, or an operator who has replaced them.
-bool IdentityCheck::may_have_lost_data() const {
-  const auto has_lost = [this](std::size_t witness, FolderState folder) {
-    const auto says_founded = [witness](const Identity& other) { return other.founded.at(witness); };
-    return folder == FolderState::kDamaged ||
-           (folder == FolderState::kEmpty &&
-            (founded_->at(witness) || std::ranges::any_of(given(answers_), says_founded)));
-  };
-  for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
-    if (const std::optional<Identity>& other = answers_[witness];
-        other && has_lost(witness, other->folder) && has_lost(index_of(context_->self), own_.folder) &&
-        (other->folder == FolderState::kDamaged || own_.folder == FolderState::kDamaged)) {
-      return true;
-    }
-  }
-  return false;
-}
-
 /// Of several identities that may be one cluster's, all witnesses take the one that ranks highest. One that a node may
 /// have been told is still on two disks, while one from a first start that was cut short may be on the third.
 bool IdentityCheck::outranks(const Identity& higher, const Identity& lower) const {
@@ -129,6 +118,10 @@ void IdentityCheck::choose() {
   Identity best = describe();
   for (const Identity& other : given(answers_)) {
     best = outranks(other, best) ? other : best;
+  }
+  // Running nodes may have what three damaged folders have lost.
+  if (best.cluster == ClusterId{}) {
+    best.cluster = std::max(own_.on_disk, std::ranges::max(given(answers_), {}, &Identity::on_disk).on_disk);
   }
   while (best.cluster == ClusterId{}) {
     best.cluster = static_cast<ClusterId>(context_->random());
@@ -147,19 +140,28 @@ void IdentityCheck::decide() {
     choose();
     agreed = std::ranges::count(given(answers_), own_.cluster, &Identity::cluster) == kWitnesses - 1;
   }
-  if (agreed && !may_have_lost_data()) {
+  if (agreed) {
+    const std::size_t self = index_of(context_->self);
+    // No witness makes its first checkpoint until both others have written the identity.
+    const auto was_written = [&](const Identity& other) {
+      return other.founded.at(self) || (other.folder == FolderState::kWhole && own_.on_disk == ClusterId{});
+    };
+    lost_ = !renewed_ && own_.folder != FolderState::kWhole &&
+            (own_.folder == FolderState::kDamaged || std::ranges::any_of(given(answers_), was_written));
     own_.confirmed = true;
     context_->cluster_id = own_.cluster;
     answers_ = {};
   }
 }
 
-bool IdentityCheck::accept_loss() {
-  if (own_.folder != FolderState::kDamaged || !may_have_lost_data()) {
-    return false;
-  }
-  own_.folder = FolderState::kEmpty;
-  return true;
+void IdentityCheck::renew() {
+  own_.cluster = successor_of(own_.cluster);
+  own_.token = context_->make_token();
+  own_.confirmed = lost_ = false;
+  renewed_ = true;
+  stored_ = context_->cluster_id = {};
+  answers_ = {};
+  rival_.reset();
 }
 
 Time IdentityCheck::poll(Time now) {
@@ -195,12 +197,6 @@ void IdentityCheck::add_problems(std::vector<std::string>& problems) const {
         fmt::format("The data folder {} and that of witness {} belong to different clusters, so neither is used. "
                     "Start the witness that has the wrong one with its own folder, or with an empty one.",
                     folder, context_->id_of(node_id(Role::kWitness, others.front()))));
-  } else if (may_have_lost_data()) {
-    problems.push_back(fmt::format(
-        "The data folder {} is {}, and another witness's is {}, so saved updates may be lost and nothing is served. "
-        "Restore the folders from a backup, or go on without what is lost with `tallycast accept-loss`.",
-        folder, own_.folder == FolderState::kDamaged ? "damaged" : "empty",
-        own_.folder == FolderState::kDamaged ? "damaged or empty" : "damaged"));
   }
 }
 

@@ -1,5 +1,4 @@
-// The first step of a witness's start: making sure that its folder and the other two are one cluster's, and that
-// together they still hold everything that was saved.
+// The first step of a witness's start: making sure that its folder and the other two are one cluster's.
 #pragma once
 
 #include <array>
@@ -22,15 +21,21 @@ class IdentityCheck {
   /// From then on the context has the cluster's identity. Before, the witness must take, serve and write nothing.
   [[nodiscard]] bool passed() const { return own_.confirmed; }
   /// Whether the witness may act on a datagram yet.
-  [[nodiscard]] bool may_hear(Bytes datagram) const { return lasts() || may_hear_early(datagram); }
+  [[nodiscard]] bool may_hear(Bytes datagram, bool recovered) const {
+    return (recovered && lasts()) || may_hear_early(datagram);
+  }
+  /// The folder is damaged, or is empty and has not always been, and the witness has not recovered since.
+  [[nodiscard]] bool is_lost() const { return lost_; }
   /// Both other witnesses hold the data of another cluster.
   [[nodiscard]] bool is_foreign() const { return strangers().size() == kWitnesses - 1; }
 
-  void on_claim(std::size_t witness, const Identity& claim);
+  /// Returns whether the claim made it renew().
+  bool on_claim(std::size_t witness, const Identity& claim);
   /// The folder now has everything that the other two had.
   void on_recovered();
-  /// Returns whether the witness was waiting for it.
-  bool accept_loss();
+  /// Moves on to the cluster's next identity, which the other two take when they hear of it, and starts the check
+  /// again. Nodes that hold updates which have been given up then cannot mix with those that never will.
+  void renew();
   /// Only until the witness begins a checkpoint. Until then it may find that it has to start the check again.
   Time poll(Time now);
   void add_problems(std::vector<std::string>& problems) const;
@@ -43,7 +48,6 @@ class IdentityCheck {
   [[nodiscard]] bool has_any(const std::vector<Mark>& streams) const;
   [[nodiscard]] bool is_related(const Identity& other) const;
   [[nodiscard]] std::vector<std::size_t> strangers() const;
-  [[nodiscard]] bool may_have_lost_data() const;
   [[nodiscard]] bool outranks(const Identity& higher, const Identity& lower) const;
   void choose();
   void decide();
@@ -58,6 +62,8 @@ class IdentityCheck {
   std::array<std::optional<Identity>, kWitnesses> answers_;
   /// Since it passed: a witness that passed with another identity.
   std::optional<Identity> rival_;
+  bool lost_ = false;
+  bool renewed_ = false;
   Time ask_due_ = kLongAgo;
 };
 

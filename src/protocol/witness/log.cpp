@@ -28,9 +28,7 @@ Log::Log(Context& context, Disk& disk, Follower& follower, KnownLives& lives)
       most_backlog_(std::clamp(2 * context.cluster.tuning.witness_retain_bytes, kLeastBacklog, kMostBacklog)) {}
 
 FolderContents Log::replay(Time now) {
-  replaying_ = true;
   const FolderContents found = read_folder(*context_, *disk_, follower_->ledger, *lives_, now);
-  replaying_ = false;
   founded_ = found.founded;
   founded_.at(index_of(context_->self)) = found.state != FolderState::kEmpty;
   return found;
@@ -49,7 +47,7 @@ void Log::touch(Stream& stream) {
 }
 
 void Log::on_applied(Stream& stream, Bytes frame) {
-  if (!replaying_) {
+  if (meets_demand_) {
     append_record(pending_, RecordType::kUpdate, frame);
     touch(stream);
   }
@@ -79,8 +77,22 @@ bool Log::has_work() const {
 }
 
 Time Log::poll(bool may_checkpoint, std::vector<Stream*>& synced, Time now) {
-  if (sync_ && !disk_->syncing()) {
+  // A write reports lost files before it ends, so they are asked for last.
+  const bool syncing = disk_->syncing();
+  const bool checkpointing = disk_->checkpointing();
+  if (disk_->has_lost_files()) {
+    rewrites_ = true;
+    demand_checkpoint();
+    if (syncing || checkpointing) {
+      return kNever;
+    }
+    start_afresh();
+  }
+  if (sync_ && !syncing) {
     end_sync(synced);
+  }
+  if (stage_ == Stage::kWriting && !checkpointing) {
+    end_checkpoint();
   }
   if (may_checkpoint) {
     advance_checkpoint(now);
@@ -119,10 +131,9 @@ void Log::begin_sync(Time now) {
     log_trim();
     trim_logged_ = now;
   }
-  Sync& sync = sync_.emplace(Sync{now, lives_->all(), !awaits_checkpoint_});
-  if (sync.counts) {
+  if (sync_.emplace(Sync{now, lives_->all(), !awaits_checkpoint_}).counts) {
     for (Stream* const stream : unsynced_) {
-      sync.marks.emplace_back(stream, stream->through);
+      marks_.emplace_back(stream, stream->through);
       stream->unsynced = false;
     }
     unsynced_.clear();
@@ -167,45 +178,62 @@ void Log::write() {
     start_file(start);
     pending_.insert(pending_.begin(), start.begin(), start.end());
   }
-  append_record(pending_, RecordType::kSynced, serialize(Synced{segment_bytes_, founded_}));
+  record_.clear();
+  Writer{record_}(Synced{segment_bytes_, founded_});
+  append_record(pending_, RecordType::kSynced, record_);
   segment_bytes_ += pending_.size();
   disk_->append(pending_);
 }
 
 void Log::end_sync(std::vector<Stream*>& synced) {
   const Sync sync = std::exchange(sync_, std::nullopt).value_or(Sync{});
-  for (const auto& [stream, number] : sync.marks) {
+  for (const auto& [stream, number] : marks_) {
     stream->on_disk = number;
     stream->life_on_disk = true;
     synced.push_back(stream);
   }
+  marks_.clear();
   lives_on_disk_ = sync.lives;
   segment_on_disk_ = true;
   synced_until_ = sync.counts ? sync.began : synced_until_;
   ++context_->metrics.disk_syncs;
 }
 
-void Log::advance_checkpoint(Time now) {
-  SnapshotServer& images = follower_->snapshots;
-  if (stage_ == Stage::kWriting && !disk_->checkpointing()) {
-    stage_ = Stage::kIdle;
-    on_founded(index_of(context_->self));
-    ++context_->metrics.checkpoints;
-    if (meets_demand_ && std::exchange(awaits_checkpoint_, false)) {
-      for (Stream& stream : follower_->ledger.streams.all()) {
-        touch(stream);
-      }
+void Log::begin_segment() {
+  disk_->next_segment();
+  segment_bytes_ = 0;
+  segment_on_disk_ = false;
+  has_trim_ = false;
+}
+
+void Log::start_afresh() {
+  sync_.reset();
+  marks_.clear();
+  lives_on_disk_ = {};
+  stage_ = Stage::kIdle;
+  begin_segment();
+}
+
+void Log::end_checkpoint() {
+  stage_ = Stage::kIdle;
+  on_founded(index_of(context_->self));
+  ++context_->metrics.checkpoints;
+  if (meets_demand_ && std::exchange(awaits_checkpoint_, false)) {
+    rewrites_ = false;
+    for (Stream& stream : follower_->ledger.streams.all()) {
+      touch(stream);
     }
   }
+}
+
+void Log::advance_checkpoint(Time now) {
+  SnapshotServer& images = follower_->snapshots;
   // The witnesses' limits differ, so that they seldom do this at the same moment.
   const std::size_t limit =
       std::max(context_->cluster.tuning.witness_log_bytes, 2 * image_bytes_) * (7 + (2 * index_of(context_->self))) / 9;
   if (stage_ == Stage::kIdle && !sync_ &&
       (awaits_checkpoint_ || segment_bytes_ > limit * (now - trimmed_at_ > kTrimInterval ? kLongestLog : 1))) {
-    disk_->next_segment();
-    segment_bytes_ = 0;
-    segment_on_disk_ = false;
-    has_trim_ = false;
+    begin_segment();
     stage_ = Stage::kWaiting;
   }
   if (stage_ == Stage::kImaging && (!meets_demand_ || (!images.building() && images.image(image_) == nullptr))) {

@@ -32,6 +32,9 @@ class Log {
   /// It acknowledges nothing until what it took from a snapshot is in a checkpoint.
   [[nodiscard]] bool awaits_checkpoint() const { return awaits_checkpoint_; }
 
+  /// Files have gone from the folder, and the checkpoint that replaces them is not complete.
+  [[nodiscard]] bool rewrites() const { return rewrites_; }
+
   /// Adds to `synced` the streams whose place on disk has moved. Checkpoints are made only if `may_checkpoint`.
   Time poll(bool may_checkpoint, std::vector<Stream*>& synced, Time now);
 
@@ -51,7 +54,6 @@ class Log {
     Time began;
     WitnessLives lives{};
     bool counts = false;
-    std::vector<std::pair<Stream*, std::uint64_t>> marks;
   };
   enum class Stage : std::uint8_t { kIdle, kWaiting, kImaging, kWriting };
 
@@ -62,6 +64,9 @@ class Log {
   void log_trim();
   void write();
   void end_sync(std::vector<Stream*>& synced);
+  void begin_segment();
+  void start_afresh();
+  void end_checkpoint();
   void advance_checkpoint(Time now);
 
   Context* context_;
@@ -70,8 +75,9 @@ class Log {
   KnownLives* lives_;
   std::size_t most_backlog_;
 
-  bool replaying_ = false;
   Buffer pending_;
+  /// Kept for its memory.
+  Buffer record_;
   std::vector<Stream*> unsynced_;
   std::size_t lives_logged_ = 0;
   WitnessLives lives_on_disk_{};
@@ -81,6 +87,8 @@ class Log {
   bool has_trim_ = false;
   std::vector<const Stream*> trimmed_;
   std::optional<Sync> sync_;
+  /// How far the sync under way takes each stream.
+  std::vector<std::pair<Stream*, std::uint64_t>> marks_;
   Time sync_due_ = kLongAgo;
   Time synced_until_ = kLongAgo;
   Time seal_due_ = kNever;
@@ -90,9 +98,10 @@ class Log {
   WitnessSet founded_{};
 
   bool awaits_checkpoint_ = true;
+  bool rewrites_ = false;
   Stage stage_ = Stage::kIdle;
   std::uint64_t image_ = 0;
-  /// Whether the checkpoint under way was captured after the last demand.
+  /// Whether an image has been captured since the last demand. Until then, logging updates would only fill the disk.
   bool meets_demand_ = false;
   std::size_t image_bytes_ = 0;
 };

@@ -1,11 +1,22 @@
 #include "protocol/witness/lost_updates.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <ranges>
 
 #include "protocol/state/timers.hpp"
 
 namespace tallycast {
 namespace {
+
+using namespace std::chrono_literals;
+
+/// After a power cut no replica can answer, so without a known loss the wait for them is short. One answer is enough to
+/// show two old folders, since even an idle replica has its heartbeats saved.
+constexpr Duration kBriefWait = 40ms;
+/// Totals that do not fit with this witness's own will not fit the next time either.
+constexpr std::uint64_t kMostRefusals = 3;
 
 /// How far the publisher had seen the stream saved, by the last update that waits behind a hole.
 std::uint64_t saved_by_its_word(const Stream& stream) {
@@ -15,55 +26,138 @@ std::uint64_t saved_by_its_word(const Stream& stream) {
 
 }  // namespace
 
-/// The signs stop once every node that knew of the update has restarted, and then nothing waits for it any more.
-bool LostUpdates::is_open(Time now) const { return now - suspect_.signed_at < timers::kHopeless; }
+void LostUpdates::on_published(const Published& answer) {
+  // A life's first update names the end of the earlier ones, so a life that has none says nothing about them.
+  if (answer.token == token_ && Streams::valid(answer.made) && answer.made.number > ledger_->streams.start()) {
+    answers_.try_emplace(answer.made.publisher, &ledger_->streams.open(answer.made), answer.made.number, answer.saved);
+  }
+}
 
-bool LostUpdates::on_saved(const Stream& stream, std::uint64_t number, Time now) {
-  if (number <= stream.through) {
-    return false;
+void LostUpdates::suspect(const Sign& sign) {
+  if (sign.is_lacking() && !suspect_.is_lacking()) {
+    suspect_ = sign;
+    long_lacking_ = {};
   }
-  if (!is_open(now)) {
-    suspect_ = {.stream = &stream, .number = number, .question = vectors_->last_question()};
-  }
-  suspect_.signed_at = suspect_.stream == &stream ? now : suspect_.signed_at;
-  return suspect_.stream == &stream;
 }
 
 void LostUpdates::on_gone(NodeId from, const Gone& gone, Time now) {
   for (const Mark& mark : gone.marks) {
-    if (const Stream* const stream = streams_->find(mark); stream != nullptr && on_saved(*stream, mark.number, now)) {
-      suspect_.holder = from;
+    if (const Sign sign{ledger_->streams.find(mark), mark.number, now}; sign.is_lacking()) {
+      suspect(held_ = sign);
+      holder_ = from;
     }
   }
 }
 
 void LostUpdates::on_vector(std::size_t witness, const PeerVector& vector, Time now) {
-  const Stream* const followed = is_open(now) ? suspect_.stream : nullptr;
-  if (followed != nullptr) {
-    const auto has_it = [&](const VectorRow& row) {
-      return row.applied.number >= suspect_.number && streams_->find(row.applied) == followed;
-    };
-    if (std::ranges::any_of(vector.rows, has_it) ||
-        (vector.omits_retired && followed->retired && followed->through >= suspect_.number)) {
-      suspect_ = {};
-    } else if (static_cast<std::int32_t>(vector.question - suspect_.question) > 0) {
-      suspect_.lacking.at(witness) = true;
-    }
-  }
+  long_lacking_.at(witness) = now - suspect_.at > 2 * timers::kLongestTimeout;
   for (const VectorRow& row : vector.rows) {
-    const Stream* const stream = streams_->find(row.applied);
+    Stream* const stream = ledger_->streams.find(row.applied);
+    if (stream == suspect_.stream && row.applied.number >= suspect_.number && !is_known()) {
+      suspect_ = {};
+    }
     if (const std::uint64_t saved = stream != nullptr ? saved_by_its_word(*stream) : 0; saved > row.applied.number) {
-      on_saved(*stream, saved, now);
+      suspect({stream, saved, now});
     }
   }
 }
 
-bool LostUpdates::proven(Time now) const {
-  return is_open(now) && std::ranges::count(suspect_.lacking, true) == kWitnesses - 1;
+bool LostUpdates::is_refusing() const { return context_->metrics.snapshots_refused >= refused_before_ + kMostRefusals; }
+
+void LostUpdates::on_fetched(Time now) {
+  if (fetched_at_ && !is_refusing()) {
+    fetched_at_ = now;
+  }
 }
 
-std::optional<NodeId> LostUpdates::holder(bool is_behind, Time now) const {
-  return proven(now) && (is_behind || suspect_.stream->through < suspect_.number) ? suspect_.holder : std::nullopt;
+bool LostUpdates::is_suspected() const {
+  return suspect_.is_lacking() && std::ranges::count(long_lacking_, true) == kWitnesses - 1;
+}
+
+bool LostUpdates::is_missing() const {
+  // An update may have been on two disks, and so in an answer, before its publisher heard of that.
+  return suspect_.is_lacking() || std::ranges::any_of(answers_ | std::views::values, [this](const Answer& answer) {
+           return answer.stream->through < (is_known() ? answer.made : answer.saved);
+         });
+}
+
+std::vector<std::uint16_t> LostUpdates::unheard() const {
+  std::vector<std::uint16_t> found;
+  for (std::uint16_t replica = 0; const NodeSpec& spec : context_->cluster.replicas) {
+    if (!spec.retired && !answers_.contains(replica)) {
+      found.push_back(replica);
+    }
+    ++replica;
+  }
+  return found;
+}
+
+bool LostUpdates::waits() const { return is_known() && (is_missing() || !unheard().empty()); }
+
+void LostUpdates::ask(Time now) {
+  for (const std::uint16_t replica : unheard()) {
+    context_->send(node_id(Role::kReplica, replica), Published{.token = token_});
+  }
+  if (is_known()) {
+    // Repair gives a hole up after a while.
+    for (const auto& [replica, answer] : answers_) {
+      ledger_->want(*answer.stream, answer.made, std::nullopt, now);
+    }
+    if (suspect_.is_lacking()) {
+      ledger_->want(*suspect_.stream, suspect_.number, std::nullopt, now);
+    }
+  }
+  ask_due_ = now + (is_known() ? timers::kHeartbeat : kBriefWait / 2);
+}
+
+std::optional<Time> LostUpdates::hold_up(bool recovers_alone, Time now) {
+  if (is_known() && !fetched_at_) {
+    fetched_at_ = now;
+    refused_before_ = context_->metrics.snapshots_refused;
+  }
+  const bool asks_briefly = !recovers_alone && !ledger_->streams.all().empty() && !unheard().empty() &&
+                            now < first_asked_.value_or(now) + kBriefWait;
+  if (!asks_briefly && !waits()) {
+    return std::nullopt;
+  }
+  first_asked_ = first_asked_.value_or(now);
+  if (now >= ask_due_) {
+    ask(now);
+  }
+  return ask_due_;
+}
+
+std::optional<NodeId> LostUpdates::holder(Time now) const {
+  return waits() && held_.is_lacking() && now - held_.at < timers::kHopeless ? std::optional(holder_) : std::nullopt;
+}
+
+bool LostUpdates::accept() {
+  // The nodes that hold updates get a last chance.
+  if (!accepted_) {
+    fetched_at_.reset();
+  }
+  return accepted_ = waits();
+}
+
+bool LostUpdates::gives_up(Time now) const {
+  return accepted_ && waits() && now - fetched_at_.value_or(now) > timers::kHopeless;
+}
+
+std::string LostUpdates::advice(Time now) const {
+  std::string text = fmt::format(
+      "Two witnesses' folders are {}, so saved updates may be lost, and nothing is saved or proved current. Restart no "
+      "replica or aggregator, since it may hold the only copy. ",
+      folders_lost_ ? "empty or damaged" : "old");
+  if (const std::optional<NodeId> from = holder(now); from && !is_refusing() && fetched_at_ > now - timers::kHopeless) {
+    return text + fmt::format("The updates are being fetched from {}.", context_->name_of_node(*from));
+  }
+  if (const std::vector<std::uint16_t> silent = unheard(); !silent.empty()) {
+    text += fmt::format("Replica {}{} has not said what it had published. If it still runs, reconnect it. ", silent[0],
+                        silent.size() > 1 ? fmt::format(", like {} more,", silent.size() - 1) : "");
+  }
+  return text +
+         "If there are backups, restore the folders. Only when no node or backup can bring the updates back, give them "
+         "up with `tallycast accept-loss`.";
 }
 
 }  // namespace tallycast

@@ -1,49 +1,100 @@
-// Noticing that an update which was saved is on none of the three witnesses.
+// What a witness does about saved updates that may be on none of the three disks.
 #pragma once
 
+#include <map>
 #include <optional>
+#include <string>
+#include <vector>
 
+#include "protocol/state/ledger.hpp"
 #include "protocol/sync/vectors.hpp"
 #include "protocol/wire/identity.hpp"
 
 namespace tallycast {
 
-/// That takes the loss of two disks, and it stops all saving, since no witness can get past the hole. The proof is a
-/// sign that the update was saved, and vectors without it that both other witnesses gave after that sign. One update is
-/// followed at a time, because the snapshot that brings it brings the rest.
+/// After the loss of two disks, the only copy of a saved update may be in the totals of a running node. Totals cannot
+/// be merged, so that copy is of use only while nothing else has been saved. A witness that knows of such a loss
+/// therefore does not recover until every replica has said how far it has published, and the witness has all of that.
+/// Only an operator can end the wait in any other way.
+///
+/// Two empty or damaged folders show the loss by themselves. Two old ones do not, so witnesses that recover together
+/// always ask the replicas briefly, and one that has recovered watches for a saved update that no witness has.
 class LostUpdates {
  public:
   /// Both must outlive it.
-  LostUpdates(const Streams& streams, const VectorExchange& vectors) : streams_(&streams), vectors_(&vectors) {}
+  LostUpdates(Context& context, Ledger& ledger) : context_(&context), ledger_(&ledger), token_(context.make_token()) {}
 
+  /// These three are signs that an update was saved. Give none between choosing a life and recovering, or it would be
+  /// younger than the vectors that is_missing() judges by.
+  void on_published(const Published& answer);
   /// From a replica or aggregator, which drops a body only once it is saved.
   void on_gone(NodeId from, const Gone& gone, Time now);
-  /// Only from a witness whose word counts, while this one's does.
   void on_vector(std::size_t witness, const PeerVector& vector, Time now);
+  /// A repair was applied, or a page of a holder's snapshot came.
+  void on_fetched(Time now);
 
-  [[nodiscard]] bool proven(Time now) const;
-  /// The node whose snapshot has what is lost, if one is known. It is named only while this witness lacks the update,
-  /// or `is_behind` otherwise, because the other witnesses can take nothing from one that keeps replacing its totals.
-  [[nodiscard]] std::optional<NodeId> holder(bool is_behind, Time now) const;
+  /// Both other witnesses have long lacked a saved update that this one lacks. A new recovery will tell for sure.
+  [[nodiscard]] bool is_suspected() const;
+  /// Once the witness has merged what both others have, this proves a loss.
+  [[nodiscard]] bool is_missing() const;
+  void on_proved() { proved_ = true; }
+  /// Whether at least two of the three folders are empty or damaged now.
+  void set_folders_lost(bool lost) { folders_lost_ = lost; }
+
+  /// Only before the witness has chosen its life. Returns when to call it again, or nothing if the witness may go on.
+  std::optional<Time> hold_up(bool recovers_alone, Time now);
+  [[nodiscard]] bool is_proved() const { return proved_; }
+  [[nodiscard]] bool is_known() const { return proved_ || folders_lost_; }
+  /// A loss is known, and has not been made good.
+  [[nodiscard]] bool waits() const;
+  /// The node from which to take a snapshot meanwhile.
+  [[nodiscard]] std::optional<NodeId> holder(Time now) const;
+
+  /// Returns whether the witness was waiting for it.
+  bool accept();
+  /// The loss was accepted, and nothing more of it is coming back.
+  [[nodiscard]] bool gives_up(Time now) const;
+  /// What an operator should do while it waits().
+  [[nodiscard]] std::string advice(Time now) const;
 
  private:
-  struct Suspect {
-    const Stream* stream = nullptr;
+  /// An update that is known to have been saved.
+  struct Sign {
+    Stream* stream = nullptr;
     std::uint64_t number = 0;
-    /// The last question for a vector before the first sign, and when the last sign came.
-    std::uint32_t question = 0;
-    Time signed_at = kLongAgo;
-    WitnessSet lacking{};
-    std::optional<NodeId> holder;
+    Time at;
+    [[nodiscard]] bool is_lacking() const { return stream != nullptr && stream->through < number; }
+  };
+  struct Answer {
+    Stream* stream = nullptr;
+    std::uint64_t made = 0;
+    std::uint64_t saved = 0;
   };
 
-  [[nodiscard]] bool is_open(Time now) const;
-  /// Returns whether that stream is the one that is followed.
-  bool on_saved(const Stream& stream, std::uint64_t number, Time now);
+  void suspect(const Sign& sign);
+  [[nodiscard]] bool is_refusing() const;
+  [[nodiscard]] std::vector<std::uint16_t> unheard() const;
+  void ask(Time now);
 
-  const Streams* streams_;
-  const VectorExchange* vectors_;
-  Suspect suspect_;
+  Context* context_;
+  Ledger* ledger_;
+  std::uint64_t token_;
+  /// By replica: the first that it gave.
+  std::map<std::uint16_t, Answer> answers_;
+  std::optional<Time> first_asked_;
+  Time ask_due_ = kLongAgo;
+  /// One update is followed at a time, because the snapshot that brings it brings the rest.
+  Sign suspect_;
+  WitnessSet long_lacking_{};
+  /// The last update that a node said was only in its totals, and that node.
+  Sign held_;
+  NodeId holder_{};
+  bool proved_ = false;
+  bool folders_lost_ = false;
+  bool accepted_ = false;
+  /// When the wait began or last brought something, and how many snapshots had been refused when it began.
+  std::optional<Time> fetched_at_;
+  std::uint64_t refused_before_ = 0;
 };
 
 }  // namespace tallycast

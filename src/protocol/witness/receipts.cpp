@@ -9,6 +9,8 @@ namespace {
 
 /// With fewer registers, the topics of the blocks would keep evicting those of the data.
 constexpr std::uint32_t kRegistersForBlocks = 2 * kSavedBlocks;
+/// Outlasts the gap between two syncs. A longer wait saves nothing more where a block ticks together.
+constexpr Duration kLongestHold = std::chrono::milliseconds(3);
 
 /// Blocks make more frames, which only costs a replica that takes every update and so hears them all.
 bool has_light_subscribers(const Cluster& cluster) {
@@ -25,8 +27,47 @@ Receipts::Receipts(Context& context, SwitchLink& link, const Streams& streams, c
       link_(&link),
       streams_(&streams),
       lives_(&lives),
-      in_blocks_(context.cluster.tuning.registers >= kRegistersForBlocks && has_light_subscribers(context.cluster)),
-      aggregators_(context.cluster.aggregators.size(), {kLongAgo, 0}) {}
+      blocks_(context.cluster.tuning.registers >= kRegistersForBlocks && has_light_subscribers(context.cluster)
+                  ? kSavedBlocks
+                  : 1),
+      aggregators_(context.cluster.aggregators.size(), {kLongAgo, 0}) {
+  for (std::uint16_t publisher = 0; publisher < kMaxReplicas; ++publisher) {
+    Block& block = block_of(publisher);
+    block.topic = blocks_.size() > 1 ? saved_topic_of(publisher) : kSavedTopic;
+    block.members.push_back(publisher);
+  }
+}
+
+Receipts::Block& Receipts::block_of(std::uint16_t publisher) {
+  return blocks_[blocks_.size() > 1 ? raw(saved_topic_of(publisher)) - raw(saved_topic(0)) : 0];
+}
+
+void Receipts::list(std::uint16_t publisher, Time now) {
+  const Duration tick = context_->cluster.tuning.tick;
+  if (Rhythm& rhythm = rhythms_[publisher]; now - rhythm.at > tick / 2) {
+    rhythm = {now, now - rhythm.at < 3 * tick / 2};
+  }
+  listed_.set(publisher);
+  named_.set(publisher);
+  Block& block = block_of(publisher);
+  block.due = std::min(block.due, blocks_.size() > 1 ? now + std::min(kLongestHold, tick / 2) : now);
+}
+
+bool Receipts::expects_more(const Block& block, Time now) const {
+  const Duration tick = context_->cluster.tuning.tick;
+  return std::ranges::any_of(block.members, [&](std::uint16_t publisher) {
+    const auto [at, steady] = rhythms_[publisher];
+    return steady && now - at > tick / 2 && now - at < 3 * tick / 2;
+  });
+}
+
+/// Repairs come at any time, and would each bring a receipt just when the witness's link has least room for them.
+bool Receipts::is_under_repair(const Block& block, Time now) const {
+  return std::ranges::any_of(block.members, [&](std::uint16_t publisher) {
+    const auto& lives = streams_->lives_of(publisher);
+    return !lives.empty() && lives.back()->lagging && now - lives.back()->lacking_since > context_->cluster.tuning.tick;
+  });
+}
 
 void Receipts::on_detour(NodeId from, const Detour& detour, Time now) {
   // On a lossy network some node is always asking, so each gets no more than it reads.
@@ -35,7 +76,7 @@ void Receipts::on_detour(NodeId from, const Detour& detour, Time now) {
   if (role_of(from) == Role::kAggregator) {
     topic = kProgressTopic;
   } else if (role_of(from) == Role::kReplica && replicas.at(index_of(from)).takes == Takes::kSums) {
-    topic = topic_of(index_of(from));
+    topic = block_of(index_of(from)).topic;
   }
   for (std::size_t index = 0;
        index < context_->cluster.switches.size() && detour.through_switch < context_->cluster.switches.size();
@@ -47,12 +88,12 @@ void Receipts::on_detour(NodeId from, const Detour& detour, Time now) {
   }
 }
 
-std::vector<NodeId> Receipts::detours(Topic topic, Time now) const {
+Receipts::Switches Receipts::detours(Topic topic, Time now) const {
   const auto is_asked = [&](NodeId through, std::optional<Topic> of) {
     const auto found = detour_until_.find({link_->current(), through, of});
     return found != detour_until_.end() && now < found->second;
   };
-  std::vector<NodeId> asked;
+  Switches asked;
   for (std::size_t index = 0; index < context_->cluster.switches.size(); ++index) {
     if (const NodeId through = node_id(Role::kSwitch, index);
         is_asked(through, topic) || is_asked(through, std::nullopt)) {
@@ -92,23 +133,30 @@ Time Receipts::poll(bool with_progress, Time now) {
   }
   if (now >= repeat_due_) {
     repeat_saved(now);
-  } else {
-    for (const std::uint16_t publisher : listed_) {
-      named_.set(publisher);
-    }
   }
-  send_saved(listed_, false, now);
-  listed_.clear();
+  Time next = kNever;
+  for (Block& block : blocks_) {
+    const Time rested = block.sent + context_->cluster.tuning.tick;
+    if (block.due != kNever && now < rested && blocks_.size() > 1 && is_under_repair(block, now)) {
+      block.due = rested;
+    } else if (block.due != kNever && (now >= block.due || !expects_more(block, now))) {
+      block.sent = now;
+      send_saved(block, listed_, {link_->current()}, now);
+      std::ranges::for_each(block.members, [this](std::uint16_t publisher) { listed_.reset(publisher); });
+      block.due = kNever;
+    }
+    next = std::min(next, block.due);
+  }
   if (with_progress && now >= progress_due_) {
     send_progress(now);
   }
-  return std::min(with_progress ? progress_due_ : repeat_due_,
-                  unechoed_since_ == kNever ? kNever : unechoed_since_ + link_->timeout());
+  return std::min({next, with_progress ? progress_due_ : repeat_due_,
+                   unechoed_since_ == kNever ? kNever : unechoed_since_ + link_->timeout()});
 }
 
 /// Detours take every other turn, so that they add nothing. Most nodes hear all switches, and miss none.
 void Receipts::send_progress(Time now) {
-  std::vector<NodeId> switches = went_straight_ ? detours(kProgressTopic, now) : std::vector<NodeId>{};
+  Switches switches = went_straight_ ? detours(kProgressTopic, now) : Switches{};
   went_straight_ = switches.empty();
   if (went_straight_) {
     switches.push_back(link_->current());
@@ -127,38 +175,37 @@ void Receipts::send_progress(Time now) {
 /// A receipt may have been lost, and a publisher whose window is full sends nothing that would bring another. Detours
 /// get only these repeats.
 void Receipts::repeat_saved(Time now) {
-  std::vector<std::uint16_t> all;
+  Publishers all;
   const auto publishers = static_cast<std::uint16_t>(context_->cluster.replicas.size());
   for (std::uint16_t publisher = 0; publisher < publishers; ++publisher) {
-    if (!streams_->lives_of(publisher).empty()) {
-      all.push_back(publisher);
+    all[publisher] = !streams_->lives_of(publisher).empty();
+    if (all[publisher] && !named_[publisher]) {
+      listed_.set(publisher);
+      block_of(publisher).due = now;
     }
   }
-  std::ranges::copy_if(all, std::back_inserter(listed_), [this](std::uint16_t one) { return !named_[one]; });
   std::erase_if(detour_until_, [now](const auto& detour) { return now >= detour.second; });
   if (!detour_until_.empty()) {
-    send_saved(all, true, now);
+    std::ranges::for_each(blocks_, [&](const Block& block) { send_saved(block, all, detours(block.topic, now), now); });
   }
   named_.reset();
   repeat_due_ = now + timers::kSavedRepeat;
 }
 
-void Receipts::send_saved(std::vector<std::uint16_t>& publishers, bool on_detours, Time now) {
-  std::ranges::sort(publishers, {}, [this](std::uint16_t one) { return std::pair(topic_of(one), one); });
-  publishers.erase(std::ranges::unique(publishers).begin(), publishers.end());
-  Saved receipt{.lives = lives_->all(), .lag_us = publishers.empty() ? 0 : lag_us(now)};
-  for (std::size_t nth = 0; nth < publishers.size(); ++nth) {
-    const std::uint16_t publisher = publishers[nth];
-    const Topic topic = topic_of(publisher);
-    // Naming only the newest life is what stops the earlier ones from being acknowledged.
-    const Stream& newest = *streams_->lives_of(publisher).back();
-    receipt.marks.push_back(newest.at(newest.on_disk));
-    if (receipt.marks.size() == Saved::kMaxMarks || nth + 1 == publishers.size() ||
-        topic_of(publishers[nth + 1]) != topic) {
-      for (const NodeId through : on_detours ? detours(topic, now) : std::vector{link_->current()}) {
-        context_->send(through, receipt, topic);
+void Receipts::send_saved(const Block& block, const Publishers& publishers, const Switches& switches, Time now) {
+  receipt_.lives = lives_->all();
+  receipt_.lag_us = lag_us(now);
+  for (const std::uint16_t publisher : block.members) {
+    if (publishers[publisher]) {
+      // Naming only the newest life is what stops the earlier ones from being acknowledged.
+      const Stream& newest = *streams_->lives_of(publisher).back();
+      receipt_.marks.push_back(newest.at(newest.on_disk));
+    }
+    if (receipt_.marks.size() == Saved::kMaxMarks || (publisher == block.members.back() && !receipt_.marks.empty())) {
+      for (const NodeId through : switches) {
+        context_->send(through, receipt_, block.topic);
       }
-      receipt.marks.clear();
+      receipt_.marks.clear();
     }
   }
 }

@@ -1,6 +1,8 @@
 // What a witness tells all replicas, through a switch.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <bitset>
 #include <map>
 #include <optional>
@@ -14,13 +16,14 @@
 namespace tallycast {
 
 /// Receipts leave on the witness's own clock and never in answer, so publishers that are kept waiting cannot add to
-/// them.
+/// them. The publishers of a block tick together, but two syncs may share their updates. So a block's receipt waits a
+/// little for any publisher that is due, and most ticks need only one.
 class Receipts {
  public:
   Receipts(Context& context, SwitchLink& link, const Streams& streams, const KnownLives& lives);
 
   /// The next receipt will say how far the disk has this publisher's newest life.
-  void list(std::uint16_t publisher) { listed_.push_back(publisher); }
+  void list(std::uint16_t publisher, Time now);
   /// Shows it every admitted frame.
   void on_frame(NodeId from, const Frame& frame, Time now);
   void on_detour(NodeId from, const Detour& detour, Time now);
@@ -28,27 +31,44 @@ class Receipts {
   Time poll(bool with_progress, Time now);
 
  private:
+  using Publishers = std::bitset<kMaxReplicas>;
+  using Switches = absl::InlinedVector<NodeId, 4>;
+  /// The publishers whose acknowledgments share a topic.
+  struct Block {
+    Topic topic{};
+    std::vector<std::uint16_t> members;
+    /// When its next receipt leaves at the latest.
+    Time due = kNever;
+    Time sent = kLongAgo;
+  };
+  /// When a publisher's last tick reached the disk, and whether that followed the one before it at once.
+  struct Rhythm {
+    Time at = kLongAgo;
+    bool steady = false;
+  };
+
   /// The other switches that have lately been asked for, for this topic.
-  [[nodiscard]] std::vector<NodeId> detours(Topic topic, Time now) const;
+  [[nodiscard]] Switches detours(Topic topic, Time now) const;
   [[nodiscard]] std::uint32_t lag_us(Time now) const;
   void send_progress(Time now);
-  [[nodiscard]] Topic topic_of(std::uint16_t publisher) const {
-    return in_blocks_ ? saved_topic_of(publisher) : kSavedTopic;
-  }
+  [[nodiscard]] Block& block_of(std::uint16_t publisher);
+  [[nodiscard]] bool expects_more(const Block& block, Time now) const;
+  [[nodiscard]] bool is_under_repair(const Block& block, Time now) const;
   void repeat_saved(Time now);
-  /// Sorts the publishers. With `on_detours` the receipts go only through those, and otherwise only through the current
-  /// switch.
-  void send_saved(std::vector<std::uint16_t>& publishers, bool on_detours, Time now);
+  void send_saved(const Block& block, const Publishers& publishers, const Switches& switches, Time now);
 
   Context* context_;
   SwitchLink* link_;
   const Streams* streams_;
   const KnownLives* lives_;
-  /// Whether acknowledgments go to the topics of their blocks, or all to one.
-  bool in_blocks_;
-  std::vector<std::uint16_t> listed_;
-  /// The publishers that a receipt has named since the others were last listed.
-  std::bitset<kMaxReplicas> named_;
+  /// One for all, unless some replicas hear only their own.
+  std::vector<Block> blocks_;
+  std::vector<Rhythm> rhythms_{kMaxReplicas};
+  Publishers listed_;
+  /// The publishers that have been listed since the others last were.
+  Publishers named_;
+  /// Kept for its memory.
+  Saved receipt_;
   Time repeat_due_ = kLongAgo;
   StandingQueue queue_;
   /// By aggregator: when it last said how far it lags, and how far.

@@ -15,6 +15,8 @@ constexpr Duration kAskInterval = 20ms;
 /// Publishers stop when a second's updates are unsaved. Frozen totals must have turned stale before that.
 constexpr Duration kDiskStalled = 500ms;
 constexpr Duration kUnheard = 1s;
+/// A witness that has lacked for this long what another has on disk is no spare for it.
+constexpr Duration kLagging = 2s;
 /// Long enough for a subscriber to leave a dead leaf and ask for what it missed.
 constexpr Duration kLeastKept = 30ms;
 /// A running process asks for its new life at least twice in this time, and then publishes.
@@ -37,11 +39,10 @@ void WitnessMachine::receive(NodeId from, Bytes datagram, Time now) {
 
 void WitnessMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
   // A witness whose disk has failed must not answer, or the others would wait for it with nothing to report.
-  if (failed_ || log_.overwhelmed() || !identity_.may_hear(datagram)) {
+  if (failed_ || log_.overwhelmed() || !identity_.may_hear(datagram, phase_ == Phase::kActive)) {
     return;
   }
-  // Trimming needs another witness, so without one the bodies would pile up for as long as the other two go on saving.
-  const bool takes_updates = role_of(from) == Role::kWitness || !log_.untrimmed();
+  const bool takes_updates = !is_full(now) || is_needed(datagram);
   const std::optional<Frame> frame = take_in(*context_, link_, &follower_, from, datagram, now, takes_updates);
   if (!frame) {
     return;
@@ -51,12 +52,26 @@ void WitnessMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
     case Kind::kIdentity:
       if (role_of(from) == Role::kWitness) {
         others_.at(index_of(from)).greeted = now;
-        context_->with<Identity>(*frame, [&](const Identity& claim) { identity_.on_claim(index_of(from), claim); });
+        context_->with<Identity>(*frame, [&](const Identity& claim) {
+          if (identity_.on_claim(index_of(from), claim)) {
+            forget_loss();
+          }
+        });
       }
       break;
     case Kind::kGone:
-      if (role_of(from) != Role::kWitness) {
+      if (role_of(from) != Role::kWitness && heeds_signs()) {
         context_->with<Gone>(*frame, [&](const Gone& gone) { lost_.on_gone(from, gone, now); });
+      }
+      break;
+    case Kind::kPublished:
+      if (role_of(from) == Role::kReplica && phase_ == Phase::kLearning) {
+        context_->with<Published>(*frame, [&](const Published& answer) { lost_.on_published(answer); });
+      }
+      break;
+    case Kind::kSnapshotPage:
+      if (role_of(from) != Role::kWitness) {
+        lost_.on_fetched(now);
       }
       break;
     case Kind::kRegister:
@@ -78,9 +93,48 @@ void WitnessMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
   }
 }
 
+/// Only a witness that has recovered can drop bodies, and only by another's word. They would otherwise pile up for as
+/// long as the other two go on saving.
+bool WitnessMachine::is_full(Time now) const {
+  if (ledger().retained.pinned_bytes() == 0 || lost_.is_known()) {
+    return false;
+  }
+  const auto answers = [now](const Other& other) { return now - other.heard < kUnheard; };
+  return log_.untrimmed() || (phase_ < Phase::kStoring && !both(answers));
+}
+
+/// A full witness takes, and asks for, only the updates without which it cannot recover or cannot drop what it has.
+void WitnessMachine::narrow_intake(Time now) {
+  needed_.clear();
+  if (!is_full(now)) {
+    return;
+  }
+  for (const Other& other : others_) {
+    if (const std::optional<Goal>& goal = phase_ == Phase::kMerging ? other.merge : other.trim) {
+      for (const auto& [stream, number] : goal->target.needs()) {
+        needed_[stream] = std::max(needed_[stream], number);
+      }
+    }
+  }
+  for (Stream* const stream : follower_.ledger.lagging) {
+    if (needed_[stream] <= stream->through) {
+      follower_.ledger.give_up(*stream);
+    }
+  }
+}
+
+bool WitnessMachine::is_needed(Bytes datagram) const {
+  const std::optional<Update> update = Update::open(datagram);
+  const auto found = update ? needed_.find(ledger().streams.find(update->header.id)) : needed_.end();
+  return found != needed_.end() && update->header.id.number <= found->second;
+}
+
 void WitnessMachine::on_applied(Stream& stream, const Update& update, std::optional<std::uint32_t> /*entries*/,
-                                Time /*now*/) {
+                                Time now) {
   log_.on_applied(stream, update.frame.bytes());
+  if (phase_ == Phase::kLearning && update.frame.kind() == Kind::kRepair) {
+    lost_.on_fetched(now);
+  }
 }
 
 void WitnessMachine::on_snapshot(Time /*now*/) { log_.demand_checkpoint(); }
@@ -95,8 +149,7 @@ bool WitnessMachine::admit(std::size_t witness, const WitnessLives& named) {
     others_[restarted].merge.reset();
     // An earlier run's announcement has surfaced and outranks this one, whose receipts therefore no longer count.
     if (restarted == self_ && lives_.all()[self_] != life_ && phase_ != Phase::kLearning) {
-      phase_ = Phase::kLearning;
-      others_ = {};
+      recover_again();
     }
   });
 }
@@ -106,7 +159,7 @@ WitnessState WitnessMachine::describe_self(NodeId to, const VectorRequest& reque
   WitnessLives named{};
   named.at(of) = request.announce;
   admit(of, named);
-  return {phase_ == Phase::kActive, lives_.all(), log_.lives_on_disk()};
+  return {phase_ == Phase::kActive, lives_.all(), log_.lives_on_disk(), identity_.is_lost()};
 }
 
 void WitnessMachine::on_vector(NodeId from, const PeerVector& vector, Target target, Time now) {
@@ -115,8 +168,11 @@ void WitnessMachine::on_vector(NodeId from, const PeerVector& vector, Target tar
   }
   const bool counts = admit(index_of(from), vector.witness.lives) && vector.witness.active;
   Other& other = others_.at(index_of(from));
-  other.heard = now;
+  if (now - std::exchange(other.heard, now) > kUnheard || !counts || phase_ != Phase::kActive) {
+    other.level_at = now;
+  }
   other.answered = true;
+  other.lost = vector.witness.lost;
   if (counts) {
     log_.on_founded(index_of(from));
   }
@@ -124,12 +180,14 @@ void WitnessMachine::on_vector(NodeId from, const PeerVector& vector, Target tar
   if (std::exchange(other.active, vector.witness.active) != vector.witness.active) {
     other.merge.reset();
   }
-  const auto replaceable = [now](const std::optional<Goal>& goal) { return !goal || goal->is_old(now); };
-  if (phase_ == Phase::kMerging && vector.witness.lives_on_disk[self_] == life_ && replaceable(other.merge) &&
-      !(other.merge && other.merge->target.covered())) {
+  // A witness that restarts may lose part of the vector that it gave.
+  const bool is_stuck =
+      other.merge && !other.merge->target.covered() && now - other.merge->set_at > other.merge_patience;
+  if (phase_ == Phase::kMerging && vector.witness.lives_on_disk[self_] == life_ && (!other.merge || is_stuck)) {
     other.merge = Goal{now, std::move(target)};
+    other.merge_patience *= is_stuck ? 2 : 1;
   }
-  if (phase_ == Phase::kActive && counts) {
+  if (heeds_signs()) {
     lost_.on_vector(index_of(from), vector, now);
   }
   // A witness that lags would never reach a goal that kept moving, and so never trim.
@@ -182,23 +240,47 @@ void WitnessMachine::on_register(NodeId from, const Register& request, Time now)
   context_->send(from, answer);
 }
 
-void WitnessMachine::recover(Time now) {
-  const auto both = [this](const auto& holds) {
-    return std::ranges::all_of(others(), [&](std::size_t witness) { return holds(others_[witness]); });
-  };
-  if (phase_ == Phase::kLearning && both([](const Other& other) { return other.answered; })) {
-    WitnessLives named{};
-    life_ = named[self_] = life_after(lives_.all()[self_], context_->random());
-    admit(self_, named);
-    phase_ = Phase::kMerging;
-    ask_due_ = kLongAgo;
+void WitnessMachine::recover_again() {
+  phase_ = Phase::kLearning;
+  others_ = {};
+  log_.demand_checkpoint();
+}
+
+void WitnessMachine::forget_loss() {
+  lost_ = LostUpdates(*context_, follower_.ledger);
+  std::ranges::for_each(follower_.ledger.lagging, [this](Stream* stream) { follower_.ledger.give_up(*stream); });
+  recover_again();
+}
+
+Time WitnessMachine::learn(Time now) {
+  if (!both([](const Other& other) { return other.answered; })) {
+    return kNever;
   }
-  const auto merged = [](Other& other) { return other.merge && other.merge->target.covered(); };
+  if (const std::optional<Time> due = lost_.hold_up(both([](const Other& other) { return other.active; }), now)) {
+    return *due;
+  }
+  WitnessLives named{};
+  life_ = named[self_] = life_after(lives_.all()[self_], context_->random());
+  admit(self_, named);
+  phase_ = Phase::kMerging;
+  ask_due_ = kLongAgo;
+  return kNever;
+}
+
+void WitnessMachine::merge(Time now) {
+  const auto merged = [this](std::size_t one) { return others_[one].merge && others_[one].merge->target.covered(); };
   const auto still_stands = [&](const Other& one) {
-    return both([&one](const Other& other) { return one.heard >= other.merge->set_at; });
+    return both([&one](const Other& other) { return !other.merge || one.heard >= other.merge->set_at; });
   };
-  if (phase_ == Phase::kMerging && both(merged) && both(still_stands)) {
+  const bool has_merged = std::ranges::all_of(others(), merged) && both(still_stands);
+  if (has_merged && lost_.is_missing()) {
+    lost_.on_proved();
+  }
+  if (lost_.waits()) {
+    recover_again();
+  } else if (has_merged) {
     log_.demand_checkpoint();
+    lost_ = LostUpdates(*context_, follower_.ledger);
     phase_ = Phase::kStoring;
     merged_at_ = now;
   }
@@ -214,6 +296,7 @@ void WitnessMachine::trim(Time now) {
     const auto on_disk = [](const auto& need) { return need.first->on_disk >= need.second; };
     if (other.trim && std::ranges::all_of(other.trim->target.needs(), on_disk)) {
       log_.trim(other.trim->target, now);
+      other.level_at = std::max(other.level_at, other.trim->set_at);
       other.trim.reset();
     }
   }
@@ -234,29 +317,48 @@ Time WitnessMachine::poll(Time now) {
   if (failed_) {
     return kNever;
   }
+  if (lost_.gives_up(now)) {
+    identity_.renew();
+    forget_loss();
+  } else if (phase_ == Phase::kActive && lost_.is_suspected()) {
+    recover_again();
+  }
   const Time greeting = phase_ < Phase::kStoring ? identity_.poll(now) : kNever;
   if (!identity_.passed()) {
     return std::min(greeting, link_.poll(now));
   }
-  recover(now);
-  std::vector<Stream*> synced;
-  Time next = std::min(greeting, log_.poll(phase_ >= Phase::kStoring, synced, now));
-  disk_reports_.on_synced(synced);
+  const auto lost_folders = std::ranges::count(others_, true, &Other::lost) + (identity_.is_lost() ? 1 : 0);
+  lost_.set_folders_lost(phase_ < Phase::kStoring && lost_folders >= 2);
+  Time next = std::min(greeting, phase_ == Phase::kLearning ? learn(now) : kNever);
+  if (phase_ == Phase::kMerging) {
+    merge(now);
+  }
+  synced_.clear();
+  // A new log could make a damaged folder look whole at the next start, and hide the loss.
+  if (phase_ != Phase::kLearning || !identity_.is_lost()) {
+    next = std::min(next, log_.poll(phase_ >= Phase::kStoring, synced_, now));
+  }
+  if (phase_ == Phase::kActive && log_.rewrites()) {
+    phase_ = Phase::kStoring;
+    merged_at_ = now;
+  }
+  disk_reports_.on_synced(synced_);
   // The checkpoint is not enough: until the sync after it, Stream::on_disk may date from an outranked life.
   if (phase_ == Phase::kStoring && log_.synced_until() > merged_at_) {
     phase_ = Phase::kActive;
     identity_.on_recovered();
   }
   if (phase_ == Phase::kActive) {
-    for (const Stream* const stream : synced) {
-      receipts_.list(stream->publisher);
+    for (const Stream* const stream : synced_) {
+      receipts_.list(stream->publisher, now);
     }
     trim(now);
     next = std::min(next, receipts_.poll(now - log_.synced_until() < kDiskStalled && !log_.untrimmed(), now));
   }
-  // Only one witness fetches what all have lost. Two snapshots from outside might each lack something of the other.
-  const std::optional<NodeId> holder =
-      self_ == 0 ? lost_.holder(follower_.repairer.needs_snapshot(), now) : std::nullopt;
+  narrow_intake(now);
+  // While others may be saving, two snapshots from outside could each lack something of the other. A witness whose own
+  // folder is whole may have heard of the other two's at different times.
+  const std::optional<NodeId> holder = identity_.is_lost() || lost_.is_proved() ? lost_.holder(now) : std::nullopt;
   return std::min({next, log_.overwhelmed() ? kNever : follower_.poll(now, holder), link_.poll(now), ask_others(now)});
 }
 
@@ -268,28 +370,37 @@ NodeStatus WitnessMachine::status(Time now) const {
   status.ready = phase_ == Phase::kActive && !status.failed;
   const std::size_t known = status.problems.size();
   identity_.add_problems(status.problems);
+  if (lost_.waits()) {
+    status.problems.push_back(lost_.advice(now));
+  }
   status.needs_operator = status.problems.size() > known;
   if (!failure.empty()) {
     status.problems.push_back(fmt::format("The disk failed: {}. Free space or replace it, then restart.", failure));
   }
-  if (status.failed) {
-    return status;
+  if (!status.failed) {
+    add_problems(status, now);
   }
+  return status;
+}
+
+void WitnessMachine::add_problems(NodeStatus& status, Time now) const {
   link_.add_problems(status.problems, now);
   for (const std::size_t witness : others()) {
     if (now - std::max(others_[witness].heard, others_[witness].greeted) > kUnheard) {
       status.problems.push_back(fmt::format(
-          "Witness {} does not answer, and {}. Start it again, with an empty folder if its disk is lost.",
+          "Witness {} does not answer, and {}. If it runs, check the way to it. Otherwise start it again, with an "
+          "empty folder if its disk is lost.",
           context_->id_of(node_id(Role::kWitness, witness)),
           status.ready ? "no other witness can restart until it does" : "this one cannot recover without it"));
     }
   }
   const bool stalled = now - log_.synced_until() >= kDiskStalled;
-  if (lost_.proven(now)) {
+  const auto is_level = [now](const Other& other) {
+    return now - other.heard > kUnheard || now - other.level_at < kLagging;
+  };
+  if (log_.rewrites()) {
     status.problems.emplace_back(
-        "Two witnesses' folders were lost, with saved updates that the third lacks, so nothing more can be saved. They "
-        "are fetched from a replica or aggregator that has them. If this lasts a minute, none has: restart every "
-        "replica and aggregator, which gives those updates up.");
+        "Files have gone from this witness's folder. It acknowledges nothing until it has written them again.");
   } else if (status.ready && (ledger().is_clogged() || log_.untrimmed() ||
                               (stalled && (log_.awaits_checkpoint() || context_->backlogged)))) {
     status.problems.emplace_back(
@@ -297,8 +408,12 @@ NodeStatus WitnessMachine::status(Time now) const {
         "bandwidth.");
   } else if (status.ready && stalled) {
     status.problems.emplace_back("The disk is stalled, so this witness acknowledges nothing. Check the device.");
+  } else if (status.ready && (!both(is_level) || follower_.is_behind(now))) {
+    status.problems.push_back(
+        fmt::format("This witness lacks updates that it should have had long ago, so saving rests on the other two. "
+                    "Check that the way to it has room for the stream, and carries datagrams of {} bytes.",
+                    context_->cluster.tuning.datagram_bytes));
   }
-  return status;
 }
 
 }  // namespace tallycast

@@ -1,6 +1,9 @@
 // A witness's protocol: a subscriber of everything that also writes it to disk, and says how far it has got.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
 #include <array>
 #include <map>
 #include <optional>
@@ -25,14 +28,14 @@ class WitnessMachine final : public Machine, private Follower::Host {
   [[nodiscard]] NodeStatus status(Time now) const override;
 
   /// See Node::accept_loss().
-  bool accept_loss() { return identity_.accept_loss(); }
+  bool accept_loss() { return lost_.accept(); }
 
   [[nodiscard]] const Ledger& ledger() const { return follower_.ledger; }
 
  private:
   /// A witness cannot tell that its disk is old, so every start goes through all of these with both other witnesses.
   enum class Phase : std::uint8_t {
-    /// Asking them for its earlier lives.
+    /// Asking them for its earlier lives, and waiting if two disks are lost.
     kLearning,
     /// Getting its new life on to their disks, and then all that they have into its ledger.
     kMerging,
@@ -46,10 +49,15 @@ class WitnessMachine final : public Machine, private Follower::Host {
     Time greeted = kLongAgo;
     bool answered = false;
     bool active = false;
+    bool lost = false;
     /// Its vector, captured after it had this life on disk. It must be heard again after the other one is captured.
     std::optional<Goal> merge;
+    /// Each replacement of that gets twice the time, or a witness that lags would never reach one.
+    Duration merge_patience = std::chrono::milliseconds(300);
     /// Its disk vector. Bodies in it may be dropped once this witness's own disk covers all of it.
     std::optional<Goal> trim;
+    /// This witness's disk has all that its disk had then. A time when it could not be compared counts as level.
+    Time level_at = kLongAgo;
   };
 
   void on_applied(Stream& stream, const Update& update, std::optional<std::uint32_t> entries, Time now) override;
@@ -62,7 +70,18 @@ class WitnessMachine final : public Machine, private Follower::Host {
   bool admit(std::size_t witness, const WitnessLives& named);
   void on_register(NodeId from, const Register& request, Time now);
   [[nodiscard]] bool has_successor(const UpdateId& life, Time now) const;
-  void recover(Time now);
+  [[nodiscard]] bool both(const auto& holds) const {
+    return std::ranges::all_of(others(), [&](std::size_t witness) { return holds(others_[witness]); });
+  }
+  [[nodiscard]] bool heeds_signs() const { return phase_ == Phase::kLearning || phase_ == Phase::kActive; }
+  [[nodiscard]] bool is_full(Time now) const;
+  void narrow_intake(Time now);
+  [[nodiscard]] bool is_needed(Bytes datagram) const;
+  void recover_again();
+  void forget_loss();
+  Time learn(Time now);
+  void merge(Time now);
+  void add_problems(NodeStatus& status, Time now) const;
   void trim(Time now);
   Time ask_others(Time now);
   [[nodiscard]] std::array<std::size_t, 2> others() const {
@@ -77,14 +96,19 @@ class WitnessMachine final : public Machine, private Follower::Host {
   Log log_;
   Receipts receipts_;
   DiskReports disk_reports_{*context_};
-  IdentityCheck identity_;
-  LostUpdates lost_{follower_.ledger.streams, follower_.vectors};
+  LostUpdates lost_{*context_, follower_.ledger};
   Phase phase_ = Phase::kLearning;
+  /// Making it replays the log, which calls on_applied().
+  IdentityCheck identity_;
   bool failed_ = false;
   Life life_{};
   std::array<Other, kWitnesses> others_;
   /// By publisher: the latest life that was asked for, and when.
   std::map<std::uint16_t, std::pair<Life, Time>> registering_;
+  /// While it is full: how far each stream is still taken.
+  absl::flat_hash_map<const Stream*, std::uint64_t> needed_;
+  /// The streams whose place on disk has moved in this turn.
+  std::vector<Stream*> synced_;
   Time merged_at_ = kLongAgo;
   Time ask_due_ = kLongAgo;
 };

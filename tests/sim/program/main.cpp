@@ -60,7 +60,8 @@ int main(int argc, char** argv) try {
   const std::map<std::string, Trial> trials{{"faults", Trial::kFaults},
                                             {"sums", Trial::kSums},
                                             {"overload", Trial::kOverload},
-                                            {"overload-sums", Trial::kOverloadWithSums}};
+                                            {"overload-sums", Trial::kOverloadWithSums},
+                                            {"distance", Trial::kDistance}};
   const auto by_name = [&](const std::string& name) { options.choices.trial = trials.at(name); };
   auto* const trial =
       app.add_option_function<std::string>("--trial", by_name, "Instead of the kind that the seed picks")

@@ -1,6 +1,12 @@
 #include "sim/world/audit.hpp"
 
 namespace tallycast::sim {
+namespace {
+
+/// A publisher that has said nothing for this long must be named, however short a time the reader has run.
+constexpr Duration kSurelyNamed = 400ms;
+
+}  // namespace
 
 Audit::Audit(History& history, const Context& context, std::unique_ptr<Holdings> holdings)
     : history_(&history), context_(&context), holdings_(std::move(holdings)) {}
@@ -123,6 +129,29 @@ void Audit::require_age(const World& world, const LocalClock& clock, const Fresh
   if (freshness.fresh) {
     require_saved(world.now() - context_->cluster.tuning.freshness_bound, "P4");
     require_stamped(world.flawless ? world.now() - stamped_bound : kLongAgo, "P4");
+    require_publishers(freshness, world.now());
+  }
+}
+
+void Audit::require_publishers(const Freshness& freshness, Time now) const {
+  const Cluster& cluster = context_->cluster;
+  double publishers = 0;
+  double missing = 0;
+  const auto listed = static_cast<std::uint16_t>(cluster.replicas.size());
+  for (std::uint16_t publisher = 0; publisher < listed; ++publisher) {
+    if (cluster.replicas[publisher].retired) {
+      continue;
+    }
+    const bool silent = std::ranges::binary_search(freshness.silent_publishers, publisher);
+    if (!silent && history_->last_sign_of(publisher) < now - kSurelyNamed) {
+      throw Violation("P4", "{} gives a fresh answer that does not name replica {} as silent", name(), publisher);
+    }
+    ++publishers;
+    missing += silent || std::ranges::binary_search(freshness.holding_publishers, publisher) ? 1 : 0;
+  }
+  if (missing > cluster.tuning.max_silent_share * publishers) {
+    throw Violation("P4", "{} gives a fresh answer that lacks the counts of {} of {} publishers", name(), missing,
+                    publishers);
   }
 }
 

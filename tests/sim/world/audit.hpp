@@ -43,6 +43,8 @@ class Audit {
   [[nodiscard]] std::size_t applied(const UpdateId& life) const;
   [[nodiscard]] bool has(const History::Event& event) const;
   void require(const std::vector<History::Event>& events, std::size_t& next, Time before, std::string_view promise);
+  /// P4: a fresh answer names those who are silent, and lacks the counts of few.
+  void require_publishers(const Freshness& freshness, Time now) const;
   void check_order(const UpdateId& id);
   void compare(std::uint32_t variable, Key key) const;
   [[nodiscard]] bool every_key(const std::function<bool(std::uint32_t variable, Key key)>& holds) const;

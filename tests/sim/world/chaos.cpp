@@ -248,10 +248,6 @@ void Chaos::power_loss() {
   for (const NodeId node : hosts_->nodes()) {
     hosts_->kill(node);
     hosts_->kill_zombie(node);
-    // Spools are never synced.
-    if (role_of(node) == Role::kReplica) {
-      hosts_->harm_disk(node, dice_->pick({Fate::kOld, Fate::kEmpty, Fate::kCorrupt}));
-    }
     later(dice_->between(0ms, 20ms), [this, node] { hosts_->start(node); });
   }
 }

@@ -11,7 +11,7 @@ std::size_t Medium::log_bytes() const {
 }
 
 void Medium::corrupt(Dice& dice) {
-  std::vector<Buffer*> files{&checkpoint, &spool};
+  std::vector<Buffer*> files{&checkpoint};
   for (auto& [number, segment] : segments) {
     files.push_back(&segment);
   }
@@ -53,6 +53,10 @@ void SimulatedDisk::when_written(Duration takes, std::function<void()> finish) {
       failed_ = true;
     } else {
       finish();
+      // What is written to a deleted file is gone too.
+      if (lost_files_) {
+        *medium_ = {};
+      }
     }
     wake_();
   });
@@ -84,6 +88,7 @@ void SimulatedDisk::next_segment() {
     throw Violation("P6", "a witness starts a segment during a write");
   }
   ++segment_;
+  lost_files_ = false;
 }
 
 void SimulatedDisk::checkpoint(Buffer file) {
@@ -106,6 +111,12 @@ void SimulatedDisk::tear() {
     records_.resize(cut);
   }
   Writer(medium_->segments[segment_]).append(records_);
+}
+
+void SimulatedDisk::empty() {
+  *medium_ = {};
+  lost_files_ = true;
+  wake_();
 }
 
 void SimulatedDisk::crash() {

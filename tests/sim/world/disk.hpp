@@ -12,7 +12,6 @@ struct Medium {
   Buffer checkpoint;
   std::map<std::uint64_t, Buffer> segments;
   /// A replica's.
-  Buffer spool;
 
   [[nodiscard]] std::size_t log_bytes() const;
   /// Flips a bit of one file, cuts it short or deletes it.
@@ -31,9 +30,12 @@ class SimulatedDisk final : public Disk {
   void next_segment() override;
   void checkpoint(Buffer file) override;
   [[nodiscard]] bool checkpointing() const override { return checkpointing_; }
+  [[nodiscard]] bool has_lost_files() const override { return lost_files_; }
   [[nodiscard]] std::string failure() const override { return failed_ ? "no space left" : ""; }
 
   void crash();
+  /// Deletes the files under the running witness.
+  void empty();
 
   /// No write ends before this.
   Time stalled_until;
@@ -57,6 +59,7 @@ class SimulatedDisk final : public Disk {
   bool checkpointing_ = false;
   bool failed_ = false;
   bool crashed_ = false;
+  bool lost_files_ = false;
 };
 
 }  // namespace tallycast::sim

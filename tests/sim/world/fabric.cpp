@@ -1,5 +1,7 @@
 #include "sim/world/fabric.hpp"
 
+#include "protocol/wire/messages.hpp"
+
 namespace tallycast::sim {
 namespace {
 
@@ -35,6 +37,12 @@ void Fabric::lift_all() {
 
 void Fabric::send(const Packet& packet) {
   ++datagrams;
+  bytes_of_[packet.from].second += packet.bytes.size() + kNetworkOverhead;
+  bytes_of_[packet.to].first += packet.bytes.size() + kNetworkOverhead;
+  if (packet.frame().kind() == Kind::kSnapshotPage) {
+    const SnapshotPage page = parse<SnapshotPage>(packet.frame().body()).value_or(SnapshotPage{});
+    images_[packet.to] = {std::max<std::size_t>(images_[packet.to].first, page.image_bytes), scheduler_->now()};
+  }
   bytes_of_updates += is_being_published(packet) ? packet.bytes.size() : 0;
   const std::uint64_t ends = (std::uint64_t{raw(packet.from)} << 16U) | raw(packet.to);
   const auto now = static_cast<std::uint64_t>(scheduler_->now().time_since_epoch().count());
@@ -76,13 +84,37 @@ Duration Fabric::distance(NodeId node) const {
   return radius_ * (1 + static_cast<int>(bench::Random::hash(salt_, raw(node)) % 8)) / 8;
 }
 
+std::optional<Duration> Fabric::cross(NodeId end, const Packet& packet) {
+  const auto found = paths_.find(end);
+  if (found == paths_.end()) {
+    return Duration{};
+  }
+  const Path& path = found->second.path;
+  if (path.bytes_per_s == 0) {
+    return path.round_trip / 2;
+  }
+  const auto time_for = [&](std::size_t bytes) {
+    return bench::from_seconds(static_cast<double>(bytes) / path.bytes_per_s);
+  };
+  Time& empty_at = end == packet.to ? found->second.inward : found->second.outward;
+  const Time now = scheduler_->now();
+  const Time through = std::max(empty_at, now) + time_for(packet.bytes.size() + kNetworkOverhead);
+  if (through - now > time_for(path.queue_bytes)) {
+    return std::nullopt;
+  }
+  empty_at = through;
+  return (path.round_trip / 2) + (path.policed ? Duration{} : through - now);
+}
+
 void Fabric::carry(const Packet& packet) {
   const std::optional<Duration> queued = queueing ? queueing(packet) : Duration{};
-  if (!queued) {
+  const std::optional<Duration> left = queued ? cross(packet.from, packet) : std::nullopt;
+  const std::optional<Duration> came = left ? cross(packet.to, packet) : std::nullopt;
+  if (!queued || !left || !came) {
     lose(packet);
     return;
   }
-  Duration delay = *queued + distance(packet.from) + distance(packet.to) + weather.delay;
+  Duration delay = *queued + *left + *came + distance(packet.from) + distance(packet.to) + weather.delay;
   if (weather.jitter > 0ms) {
     delay += dice_->between(0ms, weather.jitter);
   }

@@ -24,6 +24,17 @@ struct Packet {
 
 using Match = std::function<bool(const Packet&)>;
 
+/// What lies between one node and all others, on top of the weather.
+struct Path {
+  Duration round_trip{};
+  /// Each way. Zero carries any amount.
+  double bytes_per_s = 0;
+  /// It drops what does not fit in a queue of this size.
+  std::size_t queue_bytes = 0;
+  /// It drops the same datagrams, and delays none.
+  bool policed = false;
+};
+
 class Fabric {
  public:
   using RuleId = std::uint32_t;
@@ -37,6 +48,14 @@ class Fabric {
   RuleId hold(Match match) { return add(std::move(match), true); }
   void lift(RuleId rule);
   void lift_all();
+  void set_path(NodeId node, const Path& path) { paths_[node].path = path; }
+  /// The size of the largest snapshot of which the node has been sent a page, unless it has been sent none for so long.
+  [[nodiscard]] std::size_t largest_image(NodeId node, Duration within) const {
+    const auto found = images_.find(node);
+    return found != images_.end() && scheduler_->now() - found->second.second < within ? found->second.first : 0;
+  }
+  /// All that has been sent to the node, and all by it, with IP and UDP headers.
+  [[nodiscard]] std::pair<std::uint64_t, std::uint64_t> bytes_of(NodeId node) { return bytes_of_[node]; }
 
   /// Applies to every link by itself. Its seed is not used.
   Impairment weather;
@@ -59,10 +78,19 @@ class Fabric {
     std::vector<Packet> held;
   };
 
+  struct Crossing {
+    Path path;
+    /// When each direction's queue will be empty.
+    Time inward;
+    Time outward;
+  };
+
   RuleId add(Match match, bool holds);
   void lose(const Packet& packet);
   bool is_lost(const Packet& packet);
   void carry(const Packet& packet);
+  /// How long the datagram takes over the path of one of its ends, or nothing if that drops it.
+  std::optional<Duration> cross(NodeId end, const Packet& packet);
   [[nodiscard]] Duration distance(NodeId node) const;
 
   Scheduler* scheduler_;
@@ -72,6 +100,9 @@ class Fabric {
   std::function<void(const Packet&)> deliver_;
   std::map<RuleId, Rule> rules_;
   RuleId next_rule_ = 0;
+  std::map<NodeId, Crossing> paths_;
+  std::map<NodeId, std::pair<std::size_t, Time>> images_;
+  absl::flat_hash_map<NodeId, std::pair<std::uint64_t, std::uint64_t>> bytes_of_;
   /// Whether each link lost its last datagram.
   absl::flat_hash_map<std::pair<NodeId, NodeId>, bool> in_burst_;
 };

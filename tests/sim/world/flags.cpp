@@ -14,7 +14,8 @@ detect::DetectorOptions Flags::options(Time started) {
   // A short hold lets alerts end within a run.
   detect::Rules rules{.fallback = {.limit = {.bits_per_s = plan.threshold_gbps * 1e9}, .hold = 50ms}};
   if (!plan.summed.empty()) {
-    rules.sums.push_back({{.name = "sum", .limit = rules.fallback.limit}, plan.summed});
+    const detect::Rule sum{.name = "sum", .limit = rules.fallback.limit};
+    rules.sums.push_back({sum, plan.summed});
   }
   return {.window = plan.window,
           .rules = std::move(rules),

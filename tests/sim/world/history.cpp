@@ -34,6 +34,7 @@ Life History::latest_life(std::uint16_t publisher) {
 void History::on_published(const UpdateId& id, Published update) {
   std::vector<Published>& updates = stream(id).updates;
   updates.push_back(std::move(update));
+  last_signs_[id.publisher] = scheduler_->now();
   if (count_of(id.number) != updates.size()) {
     throw Violation("P1", "update {} is not the next of its life", name_of(id));
   }
@@ -91,6 +92,7 @@ void History::on_stamped(const Frame& frame) {
     return;
   }
   const UpdateId id = id_in(issued.identity);
+  last_signs_[id.publisher] = scheduler_->now();
   if (!std::exchange(stream(id).updates.at(count_of(id.number) - 1).stamped, true)) {
     stamped.push_back({scheduler_->now(), id, frame.topic()});
   }

@@ -52,6 +52,8 @@ class History {
   [[nodiscard]] const std::map<Life, Stream>& lives_of(std::uint16_t publisher) { return streams_[publisher]; }
   /// The latest life that has published.
   [[nodiscard]] Life latest_life(std::uint16_t publisher);
+  /// When the publisher last made an update, or a switch last stamped one of its.
+  [[nodiscard]] Time last_sign_of(std::uint16_t publisher) const { return last_signs_[publisher]; }
   /// How many updates lie up to and including this number.
   [[nodiscard]] std::size_t count_of(std::uint64_t number) const { return number - start_; }
 
@@ -71,6 +73,7 @@ class History {
   const Scheduler* scheduler_;
   std::uint64_t start_;
   std::map<std::uint16_t, std::map<Life, Stream>> streams_;
+  std::vector<Time> last_signs_ = std::vector<Time>(kMaxReplicas, kLongAgo);
   absl::flat_hash_map<std::pair<Epoch, Topic>, Counter> counters_;
 };
 

@@ -95,7 +95,6 @@ Plan draw_overload_plan(std::uint64_t seed, std::size_t replicas) {
   cluster.tuning.witness_retain_bytes = bytes_in(400ms);
   cluster.tuning.witness_log_bytes = bytes_in(1s);
   plan.socket_room = SIZE_MAX;
-  plan.spool_bytes = 0;
   plan.inspections_per_read = 100;
   const double share = static_cast<double>(replicas) / static_cast<double>(replicas + (kSteadyShares * cluster.shards));
   // In a large cluster's short updates, an entry takes about twice the bytes.

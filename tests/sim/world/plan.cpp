@@ -154,11 +154,11 @@ Plan draw_plan(std::uint64_t seed, std::size_t replicas) {
   plan.radius = dice.pick<Duration>({20us, 100us, 100us, 800us});
   plan.longest_sync = dice.pick<Duration>({200us, 1ms, 3ms});
   plan.socket_room = std::max<std::size_t>(dice.pick({256, 4096}), 8 * replicas);
-  plan.spool_bytes = kKiB * dice.pick({0, 1, 32});
   plan.inspections_per_read = dice.pick({1, 1, 10, 100});
   const bool dense = replicas <= kFewReplicas && cluster.variables[0].topics <= 3 && dice.chance(0.1);
   plan.background = random_background(plan, dense ? 500 : dice.pick({1, 2, 5}));
   draw_crowd(cluster, dice);
+  plan.makes_calls = replicas <= kFewReplicas && dice.chance(cluster.variables.size() > 1 ? 0.5 : 0.05);
   return plan;
 }
 

@@ -26,6 +26,8 @@ struct Plan {
   /// For each replica, as in ReplicaOptions.
   std::vector<std::optional<std::vector<Topic>>> topics;
   Background background;
+  /// Replicas also call publish(), several times in some ticks.
+  bool makes_calls = false;
   /// The detector's, on the first variable.
   Duration window = 20ms;
   double threshold_gbps = 1;
@@ -40,7 +42,6 @@ struct Plan {
   std::size_t socket_room = 4096;
   /// Reading totals makes a node finish its lazy merging, so some runs seldom do.
   unsigned inspections_per_read = 1;
-  std::size_t spool_bytes = std::size_t{32} << 10U;
   /// Without one, code takes no time, and links and disks carry any amount.
   std::optional<Capacity> capacity;
 };

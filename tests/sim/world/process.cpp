@@ -147,7 +147,7 @@ void Process::check_all_totals() {
 std::string Process::describe_totals() const {
   std::string text;
   for (const std::unique_ptr<Audit>& kept : audits_) {
-    text += kept ? (text.empty() ? "" : ";") + kept->describe() : "";
+    text += kept ? fmt::format("{}{}", text.empty() ? "" : ";", kept->describe()) : "";
   }
   return text.empty() ? " no totals" : text;
 }

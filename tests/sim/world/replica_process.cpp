@@ -1,7 +1,5 @@
 #include "sim/world/replica_process.hpp"
 
-#include "protocol/fast/view.hpp"
-
 namespace tallycast::sim {
 namespace {
 
@@ -12,18 +10,19 @@ constexpr Duration kMostBetweenReads = 12ms;
 ReplicaProcess::ReplicaProcess(World& world, NodeId node, Medium files)
     : Process(world, node, std::move(files)),
       shards_(world.plan.cluster.shards),
-      lane_(&run_fast_lane()),
-      signal_context_(fast_view(world.plan.cluster), node, main_, world.dice.seed()),
-      signaller_(signal_context_, {[this] { return lane_->ways(local_now()); }}, local_now()),
+      ended_(world.plan.cluster.variables.size()),
       flags_(world, node),
       ticked_(world.now()) {
-  medium.spool.resize(world.plan.spool_bytes);
+  Ticker::Host& host = *this;
+  auto ticker = std::make_unique<Ticker>(fast_.contexts.front(), host, local_now());
+  ticker_ = ticker.get();
+  fast_.run(std::move(ticker));
   Observer& observer = *this;
   std::vector<Context*> contexts;
   std::ranges::transform(main_.contexts, std::back_inserter(contexts), [](Context& own) { return &own; });
-  auto machine = std::make_unique<ShardedReplica>(contexts, signaller_, observer, world.plan.topics[index_of(node)],
-                                                  medium.spool, local_now());
+  auto machine = std::make_unique<ShardedReplica>(contexts, observer, world.plan.topics[index_of(node)], local_now());
   replica_ = machine.get();
+  calls_.emplace(replica_->map().whole());
   for (const Context& own : main_.contexts) {
     follow(own.shard());
   }
@@ -37,7 +36,8 @@ ReplicaProcess::ReplicaProcess(World& world, NodeId node, Medium files)
 void ReplicaProcess::start_detector() {
   const Cluster& cluster = world_->plan.cluster;
   detect::DetectorOptions options = flags_.options(local_now());
-  signaller_.set_limits(0, KeyLimits(options.rules.limits(), cluster.variables[0].keys));
+  KeyLimits limits(options.rules.limits(), cluster.variables[0].keys);
+  ticker_->signaller().swap_limits(0, limits);
   options.meters = cluster.aggregators.empty();
   // A meter at every replica costs the square of their number.
   if (options.meters && !subscribes() && (world_->plan.capacity || cluster.replicas.size() > kFewReplicas)) {
@@ -50,9 +50,9 @@ void ReplicaProcess::start_detector() {
     check(alert);
   };
   if (RateMeter* const meter = detector_.emplace(std::move(options)).meter()) {
-    lane_->add_meter(*meter);
+    ticker_->lane().add_meter(*meter);
   } else {
-    lane_->add_listener(std::bind_front(&detect::Detector::on_rates, &*detector_));
+    ticker_->lane().add_listener(std::bind_front(&detect::Detector::on_rates, &*detector_));
   }
 }
 
@@ -72,6 +72,7 @@ void ReplicaProcess::follow(std::uint8_t in_shard) {
 
 void ReplicaProcess::kill() {
   replica_ = nullptr;
+  calls_.reset();
   Process::kill();
   detector_.reset();
   for (Shard& own : shards_) {
@@ -113,16 +114,42 @@ Time ReplicaProcess::last_complete() const {
 }
 
 void ReplicaProcess::add(std::uint32_t variable, const Entry& entry) {
-  note_unpublished(variable, entry);
-  replica_->add(variable, entry);
+  add(variable, entry, {world_->now(), world_->now()});
 }
 
-bool ReplicaProcess::publish(const Entry& entry) {
-  if (!replica_->publish(0, std::array{entry}, local_now())) {
+void ReplicaProcess::add(std::uint32_t variable, const Entry& entry, Period passed) {
+  note_unpublished(variable, entry);
+  has_unended_ = has_untaken_ = true;
+  ticker_->signaller().add(variable, {&entry, 1}, {clock_.local(passed.from), clock_.local(passed.to)});
+}
+
+bool ReplicaProcess::publish(std::uint32_t variable, std::span<const Entry> entries) {
+  if (!replica_->publish(variable, entries, local_now())) {
     return false;
   }
-  note_unpublished(0, entry);
+  ticker_->signaller().add(variable, entries, {local_now(), local_now()}, Lanes::kFastOnly);
+  for (const Entry& entry : entries) {
+    note_unpublished(variable, entry);
+  }
+  calls_.value().on_call(variable, entries);
+  ++calls_made;
   return true;
+}
+
+/// Only the other variables' counts are large enough for a call to need several updates.
+void ReplicaProcess::make_calls() {
+  Dice& dice = world_->dice;
+  const Cluster& cluster = world_->plan.cluster;
+  for (int calls = dice.chance(0.2) ? dice.pick({2, 3, 6}) : 0; calls > 0; --calls) {
+    const auto variable = static_cast<std::uint32_t>(dice.below(cluster.variables.size()));
+    const std::uint64_t shift = variable == 0 ? 58 : dice.pick({0, 44});
+    std::vector<Entry> entries(dice.pick({1, 1, 4, 150}));
+    for (Entry& entry : entries) {
+      entry = {draw_ordinary_key(dice, cluster.variables[variable].keys, kFloodKeys, cluster.shards),
+               {1 + (dice.bits() >> shift), 1 + (dice.bits() >> (shift + 4))}};
+    }
+    publish(variable, entries);
+  }
 }
 
 Counts ReplicaProcess::total(Key key) const {
@@ -153,23 +180,48 @@ Topic ReplicaProcess::local_topic(std::uint8_t in_shard, Topic topic) const {
                                          : map.local_topic(in_shard, topic).value();
 }
 
-void ReplicaProcess::on_tick(Time /*due*/, Time /*now*/) {
+void ReplicaProcess::on_due(Time due, Time now) {
   const Time before = std::exchange(ticked_, world_->now());
-  const std::uint16_t index = index_of(node());
-  if (!world_->publishing) {
-    return;
-  }
-  for (const Background* const traffic : {&world_->plan.background, &world_->spray}) {
-    if (*traffic) {
-      (*traffic)(index, ticked_, [this](std::uint32_t variable, const Entry& entry) { add(variable, entry); });
+  if (world_->publishing) {
+    for (const Background* const traffic : {&world_->plan.background, &world_->spray}) {
+      if (*traffic) {
+        (*traffic)(index_of(node()), ticked_,
+                   [&](std::uint32_t variable, const Entry& entry) { add(variable, entry, {before, ticked_}); });
+      }
+    }
+    add_floods(before);
+    if (world_->plan.makes_calls) {
+      make_calls();
     }
   }
+  ticker_->end_tick(now);
+  for (std::uint32_t variable = 0; variable < ended_.size(); ++variable) {
+    std::ranges::copy(ticker_->signaller().ended(variable), std::back_inserter(ended_[variable]));
+  }
+  has_unended_ = false;
+  replica_->expect_tick(due);
+  main_.wake(world_->now());
+}
+
+void ReplicaProcess::add_floods(Time from) {
   for (const bench::Attack& attack : world_->attacks) {
-    const Counts counts = attack.between(before.time_since_epoch(), ticked_.time_since_epoch());
-    if (counts.bytes > 0 && gets_floods && attack.enters_by(index)) {
-      add(0, {attack.key, counts});
+    const Counts counts = attack.between(from.time_since_epoch(), ticked_.time_since_epoch());
+    if (counts.bytes > 0 && gets_floods && attack.enters_by(index_of(node()))) {
+      const Period passed{std::max(from, Time(attack.begin)), std::min(ticked_, Time(attack.end))};
+      add(0, {attack.key, counts}, dates_floods ? passed : Period{from, ticked_});
+      if (!dates_floods) {
+        ticker_->signaller().note_spread(0, ticked_ - from);
+      }
     }
   }
+}
+
+void ReplicaProcess::on_tick(Time /*due*/, Time /*now*/) {
+  for (std::uint32_t variable = 0; variable < ended_.size(); ++variable) {
+    replica_->add(variable, ended_[variable]);
+    ended_[variable].clear();
+  }
+  has_untaken_ = has_unended_;
 }
 
 /// An update may have only a part of a key's counts, while the rest is held back.
@@ -199,6 +251,9 @@ void ReplicaProcess::on_published(const PublishedUpdate& update) {
     // The outcome of what an earlier life of this process left unsaved is unknown.
     own.unsaved.clear();
     own.with_entries = 0;
+  }
+  if (update.first_call != update.end_call) {
+    calls_.value().on_published(update);
   }
   History::Published local{update.variable, local_topic(in_shard, update.topic)};
   local.entries.reserve(update.entries.size());
@@ -248,8 +303,8 @@ void ReplicaProcess::on_rollup(const AppliedRollup& /*rollup*/, Time /*now*/) {
 
 void ReplicaProcess::on_turn(Time /*now*/) {
   has_caught_up_ = has_caught_up_ || replica_->caught_up_in_part();
-  lane_->set_open(replica_->may_flag());
-  if (replica_->drained() && !drained()) {
+  ticker_->lane().set_open(replica_->may_flag());
+  if (replica_->drained() && !has_untaken_ && !(drained() && calls_.value().all_published())) {
     throw Violation("P6", "{} says that all is saved, and it is not", name_of(node()));
   }
   ask();

@@ -4,13 +4,15 @@
 #include <deque>
 
 #include "protocol/shards/sharded_replica.hpp"
+#include "protocol/tick/ticker.hpp"
+#include "sim/world/calls.hpp"
 #include "sim/world/flags.hpp"
 #include "sim/world/process.hpp"
 #include "sim/world/sums_client.hpp"
 
 namespace tallycast::sim {
 
-class ReplicaProcess final : public Process, private Observer {
+class ReplicaProcess final : public Process, private Observer, private Ticker::Host {
  public:
   ReplicaProcess(World& world, NodeId node, Medium files);
 
@@ -20,8 +22,9 @@ class ReplicaProcess final : public Process, private Observer {
 
   /// Puts counts into the next tick.
   void add(std::uint32_t variable, const Entry& entry);
-  /// The same for the first variable, unless the replica refuses.
-  bool publish(const Entry& entry);
+  /// The same as one call, unless the replica refuses. The second is for the first variable.
+  bool publish(std::uint32_t variable, std::span<const Entry> entries);
+  bool publish(const Entry& entry) { return publish(0, {&entry, 1}); }
 
   /// What a client would be told now, after checking it against P4 and P5. Empty until the replica has caught up.
   /// With sums, that is what the last read through an aggregator said.
@@ -47,6 +50,9 @@ class ReplicaProcess final : public Process, private Observer {
 
   /// Floods enter by the process that has the node's address.
   bool gets_floods = true;
+  /// Without, they are added as by an Adder that is never marked, and spread over the time since the last tick.
+  bool dates_floods = true;
+  std::size_t calls_made = 0;
 
  private:
   struct Unsaved {
@@ -74,6 +80,10 @@ class ReplicaProcess final : public Process, private Observer {
   [[nodiscard]] Topic local_topic(std::uint8_t in_shard, Topic topic) const;
   void note_unpublished(std::uint32_t variable, const Entry& entry);
   void take_unpublished(const PublishedUpdate& update, const Entry& entry);
+  void add(std::uint32_t variable, const Entry& entry, Period passed);
+  void add_floods(Time from);
+  void make_calls();
+  void on_due(Time due, Time now) override;
   void on_tick(Time due, Time now) override;
   void on_published(const PublishedUpdate& update) override;
   void on_saved(const Ack& ack, Time now) override;
@@ -85,11 +95,14 @@ class ReplicaProcess final : public Process, private Observer {
 
   ShardedReplica* replica_ = nullptr;
   std::vector<Shard> shards_;
-  FastLane* lane_;
-  /// Signals leave from the first thread, which has the ticks.
-  Context signal_context_;
-  Signaller signaller_;
+  Ticker* ticker_ = nullptr;
+  /// By variable: the counts of the ticks that have ended and that the first thread has not yet taken.
+  std::vector<std::vector<Entry>> ended_;
+  /// Counts have been added whose tick has not ended, and that the first thread has not taken.
+  bool has_unended_ = false;
+  bool has_untaken_ = false;
   bool has_caught_up_ = false;
+  std::optional<Calls> calls_;
   Flags flags_;
   std::optional<detect::Detector> detector_;
   Time ticked_;

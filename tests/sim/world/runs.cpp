@@ -2,6 +2,7 @@
 
 #include "bench/workload/roles.hpp"
 #include "sim/world/chaos.hpp"
+#include "sim/world/distance.hpp"
 #include "sim/world/overload.hpp"
 
 namespace tallycast::sim {
@@ -185,12 +186,16 @@ class RandomRun {
   std::optional<Fabric::RuleId> cut_;
 };
 
-/// The shares follow their cost: a run with sums takes as long as three with faults alone, and an overload as fifty.
+/// The shares follow their cost: a run with sums takes as long as three with faults alone, and an overload or a
+/// distance as fifty.
 Trial draw_trial(std::uint64_t seed) {
   Dice dice(~seed);
   const bool sums = dice.chance(0.35);
   if (dice.chance(0.01)) {
     return sums ? Trial::kOverloadWithSums : Trial::kOverload;
+  }
+  if (dice.chance(0.005)) {
+    return Trial::kDistance;
   }
   return sums ? Trial::kSums : Trial::kFaults;
 }
@@ -289,6 +294,11 @@ void Report::add(const std::vector<Metric>& metrics) {
 
 Report run_seed(std::uint64_t seed, Choices choices, Telling telling) {
   const Trial trial = choices.trial == Trial::kAny ? draw_trial(seed) : choices.trial;
+  if (trial == Trial::kDistance) {
+    const Setback setback = draw_setback(seed);
+    Simulation simulation(plan_for(setback, seed), telling);
+    return report_on(simulation, [&] { DistanceRun(simulation, setback).run(); });
+  }
   const bool overloads = trial == Trial::kOverload || trial == Trial::kOverloadWithSums;
   if (trial == Trial::kFaults && choices.replicas == 0 && Dice(seed + 2).chance(0.003)) {
     choices.replicas = kPooledReplicas;

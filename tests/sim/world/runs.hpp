@@ -33,6 +33,8 @@ enum class Trial : std::uint8_t {
   /// More load than the machines can carry.
   kOverload,
   kOverloadWithSums,
+  /// One node is far away or behind a narrow link, and must catch up while traffic goes on.
+  kDistance,
 };
 
 /// What a seed is not left to pick.

@@ -13,6 +13,8 @@ constexpr Duration kBetweenLooks = 100ms;
 constexpr double kWeakestFlood = 1.15;
 /// A publisher that has said nothing, or held counts back, for this long must be named.
 constexpr Duration kSurelySilent = 500ms;
+/// A publisher that has been sound for this long has no excuse to hold counts back.
+constexpr Duration kWindowOpens = 1s;
 
 }  // namespace
 
@@ -35,6 +37,13 @@ std::size_t Service::count_sound(Role role, Time since) const {
     by_shard[hosts_->process(node).shard()] += sound(node, since) ? 1 : 0;
   }
   return std::ranges::min(by_shard);
+}
+
+std::size_t Service::count_complete() const {
+  const Time now = world_->now();
+  return std::ranges::count_if(replicas_, [&](NodeId node) {
+    return sound(node, now - kWindowOpens) || (sound(node, now) && hosts_->replica(node).last_complete() == now);
+  });
 }
 
 bool Service::core_sound(Time since) const {
@@ -60,7 +69,7 @@ void Service::inspect() {
     return;
   }
   const Time since = core_sound(now - kPatience) ? now - kPatience : kLongAgo;
-  const bool owes_freshness = 2 * count_sound(Role::kReplica, now) >= replicas_.size();
+  const bool owes_freshness = 2 * count_complete() >= replicas_.size();
   for (const NodeId node : replicas_) {
     if (sound(node, now)) {
       inspect_replica(hosts_->replica(node), since, owes_freshness);
@@ -126,8 +135,8 @@ bool Service::admits_missing(const ReplicaProcess& replica, double strength) con
   double sure = kWeakestFlood;
   const std::vector<Weakness> weaknesses = replica.status().weaknesses;
   for (const Weakness& weakness : weaknesses) {
-    // These two name the ingresses whose traffic the stated rate does not cover.
-    if (!weakness.unseen || weakness.cause == "silent_ingress" || weakness.cause == "late_signals") {
+    // The rate that is stated is of the ingresses that are heard.
+    if (!weakness.unseen || weakness.cause == "silent_ingress") {
       return true;
     }
     sure += static_cast<double>(weakness.unseen->bytes) / bench::gbps_to_bytes_per_s(world_->plan.threshold_gbps);

@@ -79,11 +79,15 @@ bool Simulation::two_lack(std::uint8_t shard, const std::function<bool(Process& 
 
 void Simulation::check_memory(const Process& process, const Metrics& metrics) const {
   constexpr std::size_t kMostUnsaved = std::size_t{4} << 20U;
+  constexpr std::size_t kImagesHeld = 6;
   constexpr std::size_t kKeptForImage = std::size_t{9} << 20U;
   const Tuning& tuning = world.plan.cluster.tuning;
   const std::size_t retained =
       role_of(process.node()) == Role::kReplica ? tuning.replica_retain_bytes : tuning.witness_retain_bytes;
-  if (metrics.held_bytes > (2 * retained) + (std::size_t{64} << 10U) || metrics.unsaved_bytes > kMostUnsaved) {
+  // While a snapshot crosses a narrow link, several times its size is published.
+  const std::size_t for_image = (kImagesHeld * world.fabric.largest_image(process.node(), kDrainBound)) + kMaxDatagram;
+  if (metrics.held_bytes > std::max((2 * retained) + (std::size_t{64} << 10U), for_image) ||
+      metrics.unsaved_bytes > kMostUnsaved) {
     throw Violation("bounds", "{} holds {} early and {} unsaved bytes", name_of(process.node()), metrics.held_bytes,
                     metrics.unsaved_bytes);
   }

@@ -27,6 +27,12 @@ SumsThread::SumsThread(World& world, const Process& process, const LocalClock& c
 }
 
 void SumsThread::take(Feed feed) {
+  if (const Time now = world_->now(); machine_ && feeds_.empty() && now >= std::max(busy_until_, stalled_until_)) {
+    busy_until_ = now;
+    if (machine_->answer_at_once(feed, clock_->local(now))) {
+      return;
+    }
+  }
   feeds_.push_back(std::move(feed));
   wake(world_->now());
 }
@@ -57,7 +63,7 @@ void SumsThread::kill() {
 
 void SumsThread::prepare_to_read_all() {
   // Searching the entries that wait for each key of a spray would take far longer than the run.
-  if (world_->plan.capacity) {
+  if (world_->plan.inspections_per_read >= 100) {
     std::vector<Key> keys(context_.layout.variables()[0].keys);
     std::ranges::generate(keys, [next = 0U]() mutable { return Key{next++}; });
     // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): a client's large read does the same.

@@ -1,5 +1,7 @@
 #include "sim/world/thread.hpp"
 
+#include "protocol/fast/timers.hpp"
+
 namespace tallycast::sim {
 namespace {
 
@@ -25,6 +27,11 @@ Thread::Thread(World& world, NodeId node, Lane lane, const LocalClock& clock, st
     : world_(&world), node_(node), lane_(lane), clock_(&clock), on_sent_(std::move(on_sent)) {}
 
 void Thread::run(std::unique_ptr<Machine> machine) {
+  for (Context& context : contexts) {
+    // Scripts aim their faults at single frames, so routes are narrow unless the plan sets a size for trunks.
+    context.route_bytes = context.cluster.tuning.trunk_bytes == Tuning{}.trunk_bytes ? kMaxDatagram : UINT16_MAX;
+    context.host_clock = [this] { return world_->host_clocks.read(node_, world_->now(), local_now()); };
+  }
   machine_ = std::move(machine);
   wake(world_->now());
 }
@@ -68,7 +75,8 @@ void Thread::deliver(const Packet& packet) {
     inbox_.emplace_back(packet, local_now());
     return;
   }
-  inbox_.emplace_back(packet, std::nullopt);
+  const bool is_greeting = packet.frame().kind() == Kind::kFastHello || packet.frame().kind() == Kind::kFastWelcome;
+  inbox_.emplace_back(packet, is_greeting ? std::optional(local_now()) : std::nullopt);
   wake(world_->now());
 }
 
@@ -97,8 +105,12 @@ bool Thread::receive_batch() {
     }
     inbox_bytes_ -= packet.bytes.size();
     work += capacity ? time_to_receive(speed(*capacity), node_, packet.bytes) : 0ms;
-    latest_ = std::max(latest_, came.value_or(now));
-    machine_->receive(lane_ == Lane::kFast ? packet.from : world_->name_in_shard(packet.from), packet.bytes, latest_);
+    // As in the runtime, only a Welcome of the fast lane is given the time at which it came.
+    const bool is_dated = lane_ == Lane::kExact || packet.frame().kind() == Kind::kFastWelcome;
+    latest_ = std::max(latest_, is_dated ? came.value_or(now) : now);
+    contexts.front().waited = now - came.value_or(now);
+    machine_->receive(lane_ == Lane::kFast ? packet.from : world_->name_in_shard(packet.from), packet.bytes,
+                      lane_ == Lane::kFast && is_dated ? came.value_or(now) : latest_);
   }
   if (!capacity) {
     return true;
@@ -116,18 +128,14 @@ bool Thread::receive_batch() {
 void Thread::turn() {
   turn_due_ = kNever;
   const bool had_input = !inbox_.empty();
-  gathers_ = world_->plan.capacity && role_of(node_) == Role::kReplica;
   if (!receive_batch()) {
     wake(world_->now());
     return;
   }
   const Time now = local_now();
   const Time polled = machine_->poll(latest_ = now);
-  gathers_ = false;
-  for (const auto& [to, datagram] : std::exchange(outbox_, {})) {
-    send(to, datagram);
-  }
-  dozing_ = machine_->dozes();
+  dozing_ = machine_->dozes() &&
+            (lane_ == Lane::kExact || (role_of(node_) == Role::kReplica && polled - now <= timers::kFastDoze));
   const Time due = inbox_.empty() ? polled : now;
   spins_ = due <= now && !had_input ? spins_ + 1 : 0;
   if (spins_ > kMostSpins) {
@@ -140,10 +148,6 @@ void Thread::turn() {
 }
 
 void Thread::send(NodeId to, Bytes datagram) {
-  if (gathers_ && !Frame::is_for_fast_lane(datagram)) {
-    outbox_.emplace_back(to, Buffer(datagram.begin(), datagram.end()));
-    return;
-  }
   on_sent_(Frame(datagram));
   world_->send(node_, to, datagram);
   if (const std::optional<Capacity>& capacity = world_->plan.capacity) {

@@ -62,10 +62,6 @@ class Thread final : public Network {
   std::unique_ptr<Machine> machine_;
   /// With the local time at which each came, if it came without waking the thread.
   std::deque<std::pair<Packet, std::optional<Time>>> inbox_;
-  /// As in the runtime, a replica's signal leaves before all else that its turn sends. That matters only on finite
-  /// links.
-  bool gathers_ = false;
-  std::vector<std::pair<NodeId, Buffer>> outbox_;
   bool dozing_ = false;
   /// The latest time that the machine has been given.
   Time latest_ = kLongAgo;

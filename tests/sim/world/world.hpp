@@ -7,6 +7,7 @@
 #include "sim/world/census.hpp"
 #include "sim/world/fabric.hpp"
 #include "sim/world/history.hpp"
+#include "sim/world/host_clocks.hpp"
 #include "sim/world/plan.hpp"
 
 namespace tallycast::sim {
@@ -72,6 +73,7 @@ struct World {
   Dice dice;
   Fabric fabric;
   Links links;
+  HostClocks host_clocks{plan.seed};
   Census census;
   /// By shard, each with its own numbers for keys and topics.
   std::vector<History> histories;

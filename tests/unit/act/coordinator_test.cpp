@@ -1,5 +1,6 @@
 #include "detector/act/coordinator.hpp"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -29,6 +30,7 @@ class World {
     /// When its detector flagged each flood that goes on.
     std::map<Prefix, Time> alerts;
     std::vector<Prefix> scripts;
+    Allowance allowance;
     bool paused = false;
     bool cut_off = false;
     /// What came while it was paused.
@@ -56,10 +58,14 @@ class World {
     configure(id);
   }
   void configure(std::uint16_t id) {
-    const auto veto = [this](const Prefix& prefix) {
+    const auto veto = [allowed = allowed](const Prefix& prefix) {
       return allowed.contains(prefix) ? std::optional<std::string>("it is allowed") : std::nullopt;
     };
-    at(id).configure({config, {0, 1, 2}, veto, [](const Verdict&) { return "{}"; }}, clock(id));
+    const Allowance allowance = actors[id].allowance = {{.packets_per_s = limit}, 1s};
+    at(id).configure({config, chosen, veto, [](const Verdict&) { return "{}"; },
+                      [allowance](const Record& wish) { return wish.passed.covers(allowance); },
+                      fmt::format("{} {}", limit, allowed.size())},
+                     clock(id));
   }
   void kill(std::uint16_t id) { actors[id].running.reset(); }
   void ban(std::uint16_t id, const Prefix& prefix) { at(id).ban(prefix, std::to_string(++lives_), clock(id)); }
@@ -91,11 +97,19 @@ class World {
 
   Duration skew;
   ActionConfig config;
+  /// Each actor takes these when it starts or is configured.
+  std::vector<std::uint16_t> chosen{0, 1, 2};
+  double limit = 1000;
   std::set<Prefix> allowed;
+  /// Other floods have 1,500 packets a second.
+  std::map<Prefix, double> rates;
   std::set<Prefix> floods;
   std::array<Actor, 3> actors;
   /// What the script was told of each prefix: "b" for a ban and "u" for an unban.
   std::map<Prefix, std::string> told;
+  /// The same for each host, and the routes that any has ever announced.
+  std::array<std::map<Prefix, std::string>, 3> told_at;
+  std::set<Prefix> ever_announced;
   bool scripts_end = true;
 
  private:
@@ -104,7 +118,17 @@ class World {
     std::erase_if(actor.alerts, [&](const auto& alert) { return !floods.contains(alert.first); });
     for (const Prefix& prefix : floods) {
       const Time started = actor.alerts.try_emplace(prefix, clock(id)).first->second;
-      actor.verdicts[prefix] = {.prefix = prefix, .until = clock(id) + kLinger, .alert = {.started = started}};
+      const detect::Rate rate{.packets_per_s = rates.contains(prefix) ? rates.at(prefix) : 1500};
+      if (exceeds(rate, actor.allowance.limit)) {
+        actor.verdicts[prefix] = {.prefix = prefix,
+                                  .rate = rate,
+                                  .passed = actor.allowance,
+                                  .until = clock(id) + kLinger,
+                                  .alert = {.started = started}};
+      }
+    }
+    for (auto& [prefix, verdict] : actor.verdicts) {
+      verdict.lingers = verdict.until < clock(id) + kLinger - 1s;
     }
     std::erase_if(actor.verdicts, [&](const auto& verdict) { return verdict.second.until < clock(id); });
     const auto verdicts = std::views::values(actor.verdicts);
@@ -123,8 +147,12 @@ class World {
     for (const Coordinator::Deed& deed : at(id).deeds({actor.scripts.begin(), actor.scripts.end()}, clock(id))) {
       const Prefix& prefix = *deed.record.subject.target.prefix;
       told[prefix] += deed.record.on ? "b" : "u";
+      told_at[id][prefix] += told[prefix].back();
       actor.scripts.push_back(prefix);
       at(id).board().merge(deed.record);
+    }
+    if (at(id).may_act(clock(id))) {
+      std::ranges::copy(routes(id), std::inserter(ever_announced, ever_announced.end()));
     }
     actor.disk = at(id).board().changes(0).first;
   }
@@ -161,7 +189,7 @@ TEST(Coordinator, EveryActorAnnouncesAndOneRunsTheScript) {
   EXPECT_EQ(world.told[victim(1)], "bu");
 }
 
-TEST(Coordinator, ARestartOrAPauseOfAnyLengthRepeatsNothing) {
+TEST(Coordinator, AfterARestartOrAPauseOfAnyLengthTheHostThatBannedUnbans) {
   for (const bool pause : {false, true}) {
     for (Duration away = kStep; away < 12s; away += 450ms) {
       World world;
@@ -175,9 +203,112 @@ TEST(Coordinator, ARestartOrAPauseOfAnyLengthRepeatsNothing) {
       EXPECT_TRUE(world.at(0).crew().leads());
       world.floods.clear();
       world.run(kLinger + Coordinator::kGrace + 1s);
-      EXPECT_EQ(world.told[victim(1)] + world.told[victim(2)], "bubu") << away.count();
+      SCOPED_TRACE(away.count());
+      EXPECT_EQ(world.told_at[0][victim(1)], "bu");
+      // Another host stands in only if this one is away when the ban ends.
+      EXPECT_THAT(world.told[victim(1)], testing::AnyOf("bu", away > kLinger ? "buu" : "bu"));
+      EXPECT_EQ(world.told[victim(2)], "bu");
+      EXPECT_THAT(world.told_at[0][victim(2)], testing::AnyOf("", "bu"));
     }
   }
+}
+
+TEST(Coordinator, AHostThatIsNoLongerAnActorUnbansWhenItsBanEnds) {
+  World world;
+  world.ban(0, victim(1));
+  world.run(1s);
+  world.chosen = {1, 2};
+  for (std::uint16_t id = 0; id < 3; ++id) {
+    world.configure(id);
+  }
+  world.run(10s);
+  EXPECT_EQ(world.told[victim(1)], "b");
+  world.unban(2, victim(1));
+  world.run(5s);
+  EXPECT_EQ(world.told[victim(1)], "bu");
+  EXPECT_EQ(world.told_at[0][victim(1)], "bu");
+}
+
+TEST(Coordinator, ActorsThatReturnWithOldRulesBanOnlyWhatTheOthersUphold) {
+  for (const std::set<std::uint16_t>& stale : {std::set<std::uint16_t>{0}, {2}, {0, 1}}) {
+    World world;
+    std::ranges::for_each(stale, [&](std::uint16_t id) { world.kill(id); });
+    world.limit = 2000;
+    world.allowed = {victim(2)};
+    const std::uint16_t fresh = stale.contains(2) ? 0 : 2;
+    for (std::uint16_t id = 0; id < 3; ++id) {
+      stale.contains(id) ? void() : world.configure(id);
+    }
+    world.rates = {{victim(2), 9000}, {victim(3), 9000}};
+    world.floods = {victim(1), victim(2), victim(3)};
+    world.run(1s);
+    world.limit = 1000;
+    world.allowed.clear();
+    std::ranges::for_each(stale, [&](std::uint16_t id) { world.start(id); });
+    world.run(5s);
+    EXPECT_THAT(world.at(fresh).dissenters(world.clock(fresh)), testing::ElementsAreArray(stale));
+    EXPECT_THAT(world.routes(*stale.begin()), ElementsAre(victim(3)));
+    // What they proved under the old rules counts no more once they are dead, or have the new ones.
+    world.kill(*stale.begin());
+    world.run(1s);
+    world.limit = 2000;
+    world.allowed = {victim(2)};
+    std::ranges::for_each(stale, [&](std::uint16_t id) { world.start(id); });
+    world.run(2s);
+    EXPECT_THAT(world.at(fresh).dissenters(world.clock(fresh)), IsEmpty());
+    EXPECT_THAT(world.ever_announced, ElementsAre(victim(3)));
+    EXPECT_THAT(world.told, ElementsAre(testing::Pair(victim(3), "b")));
+  }
+}
+
+TEST(Coordinator, AReloadThatReachesTheActorsOneByOneInterruptsNoBan) {
+  World world;
+  world.ban(0, victim(1));
+  world.floods = {victim(2)};
+  world.run(1s);
+  world.allowed = {victim(9)};
+  for (const std::uint16_t id : {1, 0, 2}) {
+    world.configure(id);
+    world.run(1s);
+  }
+  EXPECT_EQ(world.told[victim(1)] + world.told[victim(2)], "bb");
+}
+
+TEST(Coordinator, AtTheCapAFloodGoesBeforeLingeringBansAndSmallerFloods) {
+  World world;
+  world.config.exabgp.max_announcements = 2;
+  world.configure(0);
+  world.rates = {{victim(1), 90'000}, {victim(2), 80'000}, {victim(5), 20'000}};
+  world.floods = {victim(1), victim(2)};
+  world.run(1s);
+  world.floods.clear();
+  world.run(2s);
+  world.floods = {victim(3)};
+  world.run(2 * kStep);
+  EXPECT_THAT(world.routes(0), ElementsAre(victim(1), victim(3)));
+  world.floods = {victim(3), victim(4)};
+  world.run(2 * kStep);
+  world.floods.insert(victim(5));
+  world.run(2 * kStep);
+  EXPECT_THAT(world.routes(0), ElementsAre(victim(3), victim(5)));
+  world.ban(0, victim(6));
+  EXPECT_THAT(world.routes(0), ElementsAre(victim(5), victim(6)));
+}
+
+TEST(Coordinator, OneRequestTextMayServeAnyOrders) {
+  World world;
+  const auto ban = [&](unsigned number) { world.at(0).ban(victim(number), "ticket", world.clock(0)); };
+  const auto unban = [&](std::optional<Prefix> prefix) { world.at(0).unban(prefix, "ticket", world.clock(0)); };
+  world.floods = {victim(1), victim(2), victim(3)};
+  world.run(1s);
+  unban(victim(1));
+  unban(victim(2));
+  EXPECT_THAT(world.routes(0), ElementsAre(victim(3)));
+  EXPECT_THROW(unban(victim(4)), Error);
+  ban(1);
+  EXPECT_THAT(world.routes(0), ElementsAre(victim(1), victim(3)));
+  unban(std::nullopt);
+  EXPECT_THAT(world.routes(0), IsEmpty());
 }
 
 TEST(Coordinator, ABanLingersThroughARestartOfEveryActor) {
@@ -243,7 +374,9 @@ TEST(Coordinator, AnActorThatWakesOrReturnsWithAnOldDiskRevivesNoBan) {
   world.start(0);
   world.run(1s);
   EXPECT_THAT(world.routes(0), IsEmpty());
-  EXPECT_EQ(world.told[victim(1)] + world.told[victim(2)], "bubu");
+  EXPECT_EQ(world.told_at[0][victim(1)], "bu");
+  EXPECT_EQ(world.told_at[1][victim(1)], "u");
+  EXPECT_EQ(world.told[victim(1)] + world.told[victim(2)], "buubu");
 }
 
 TEST(Coordinator, ASecondAttemptAtAnOrderAnswersAsTheFirstAndDoesNothing) {
@@ -369,6 +502,10 @@ TEST(Coordinator, UnderRandomFaultsTheActorsAgreeAndEverythingIsLifted) {
     ASSERT_THAT(world.routes(0), ElementsAre(victim(9)));
     ASSERT_EQ(std::ranges::count_if(world.told, [](const auto& told) { return told.second.ends_with("b"); }), 1);
     ASSERT_EQ(world.told[victim(9)], "b");
+    for (const auto& host : world.told_at) {
+      ASSERT_TRUE(
+          std::ranges::none_of(host, [](const auto& it) { return it.first != victim(9) && it.second.ends_with("b"); }));
+    }
   }
 }
 

@@ -17,10 +17,12 @@ class Notifying : public testing::Test {
  protected:
   bool tell(RecordKind kind, const char* prefix, bool ban) {
     notifier.configure(config);
-    return notifier.perform(
-        {.record = {.subject = {kind, {ingest::Prefix::parse(prefix)}}, .on = ban, .packets_per_s = 2000},
-         .alert = ban ? R"json({"rule": "$(touch x) \"a\""})json" : ""},
-        {}, Clock::now());
+    Coordinator::Deed deed;
+    deed.record.subject = {kind, {ingest::Prefix::parse(prefix)}};
+    deed.record.on = ban;
+    deed.record.packets_per_s = 2000;
+    deed.alert = ban ? R"json({"rule": "$(touch x) \"a\""})json" : "";
+    return notifier.perform(deed, {}, Clock::now());
   }
   /// How many of them count as ended.
   std::size_t finish_scripts(Duration later = {}) {

@@ -4,6 +4,8 @@
 #include <gtest/gtest.h>
 
 #include "detector/act/config.hpp"
+#include "detector/act/docket.hpp"
+#include "detector/detect/rule_table.hpp"
 #include "unit/act/support.hpp"
 #include "unit/detect/rig.hpp"
 
@@ -33,6 +35,10 @@ class Policies : public testing::Test {
     std::vector<std::string> rules(rig.started.size());
     std::ranges::transform(rig.started, rules.begin(), &detect::Alert::rule);
     return rules;
+  }
+
+  std::string why_not(const char* banned) const {
+    return why_never_banned(ingest::Prefix::parse(banned), policy, {}, *table).value_or("");
   }
 
   void expect_refused(const char* cause) const {
@@ -74,6 +80,63 @@ TEST_F(Policies, ASumCountsEachMemberOnceAndNoAllowedOne) {
   policy.allow = prefixes({"10.0.1.7"});
   EXPECT_THAT(alerts_for({"10.0.0.0/22", "10.0.1.0/24", "10.0.1.7/32"}), ElementsAre());
   EXPECT_THAT(alerts_for({"10.0.0.0/22", "10.0.1.0/24", "10.9.0.0/24"}), ElementsAre("customer"));
+}
+
+TEST_F(Policies, ALimitThatWouldMissPartOfItsPrefixIsRefused) {
+  policy.groups = {group("half", {"10.0.1.0/25"}, 1e9)};
+  expect_refused("part of 10.0.1.0/25 counts for 10.0.1.0/24");
+  table = table_of({"10.0.1.0/24", "10.0.1.0/26", "10.0.1.64/26"});
+  EXPECT_NO_THROW(compile(policy, *table));
+  table = table_of({"0.0.0.0/0", "10.0.1.7/32"});
+  EXPECT_NO_THROW(compile(policy, *table));
+}
+
+TEST_F(Policies, PartOfATrackedPrefixCanBeAllowedOrOnlyFlagged) {
+  policy.limit.bits_per_s = 1e7;
+  policy.allow = prefixes({"10.0.1.0/25", "10.9.0.9"});
+  policy.groups = {{.name = "dns", .prefixes = prefixes({"10.9.0.53"}), .alert_only = true}};
+  EXPECT_THAT(alerts_for({"10.0.1.7/32", "10.9.0.0/24"}), ElementsAre("default"));
+  EXPECT_THAT(why_not("10.0.1.8"), HasSubstr("allow list"));
+  EXPECT_THAT(why_not("10.9.0.9"), HasSubstr("allow list"));
+  EXPECT_THAT(why_not("10.9.0.53"), HasSubstr("alert_only"));
+  EXPECT_EQ(why_not("10.9.0.10"), "");
+  policy.allow = prefixes({"10.8.0.9"});
+  expect_refused("holds no tracked prefix");
+}
+
+TEST_F(Policies, TheLongestMatchDecidesAlertOnly) {
+  policy.groups = {{.name = "all", .prefixes = prefixes({"0.0.0.0/0", "10.0.1.7"}), .alert_only = true},
+                   {.name = "ours", .prefixes = prefixes({"10.0.1.0/24", "10.9.0.128/25"}), .alert_only = false}};
+  const ActionConfig config{.json_lines = "/dev/null"};
+  for (int order = 0; order < 2; ++order) {
+    EXPECT_NO_THROW(compile(policy, *table));
+    EXPECT_EQ(why_not("10.0.1.8") + why_not("10.9.0.200"), "");
+    for (const char* spared : {"10.0.0.1", "10.0.1.7", "10.0.1.0/24", "10.9.0.1", "10.9.0.0/24"}) {
+      EXPECT_THAT(why_not(spared), HasSubstr("alert_only")) << spared;
+    }
+    for (const auto& [tracked, may_ban] :
+         {std::pair{"10.0.1.0/24", true}, {"10.9.0.0/24", true}, {"10.0.1.7", false}}) {
+      EXPECT_EQ((Statutes{&policy, &config, table.get()}.terms_for(ingest::Prefix::parse(tracked)).may_ban), may_ban);
+    }
+    std::swap(policy.groups[0], policy.groups[1]);
+  }
+}
+
+TEST_F(Policies, AGroupWithNoLimitGivesItsHoldAndLeavesTheLimitsAlone) {
+  policy.limit.bits_per_s = 1e7;
+  policy.groups = {group("large", {"10.0.0.0/22"}, 1e9),
+                   {.name = "slow", .prefixes = prefixes({"10.0.1.7", "10.9.0.0/24"}), .hold = 9s, .alert_only = true}};
+  const detect::RuleTable rules(compile(policy, *table), 20ms);
+  for (const auto& [tracked, bits, hold] : {std::tuple{"10.0.1.7", 1e9, 9s},
+                                            {"10.9.0.0/24", 1e7, 9s},
+                                            {"10.0.1.0/24", 1e9, 2s},
+                                            {"2001:db8::/48", 1e7, 2s}}) {
+    for (const detect::Rule& rule :
+         {rules.rule(subject_of(key_of(*table, tracked))), policy.rule_for(ingest::Prefix::parse(tracked))}) {
+      EXPECT_EQ(rule.limit.bits_per_s, bits) << tracked;
+      EXPECT_EQ(rule.hold, hold) << tracked;
+    }
+  }
 }
 
 TEST_F(Policies, MistakesAreRefusedByName) {

@@ -103,6 +103,48 @@ TEST_F(Speaking, AWithdrawalThatIsRefusedOrUnansweredIsReportedAndRepeated) {
   EXPECT_EQ(speaker.receipts()[kSpeakerId], Receipt::kAccepted);
 }
 
+TEST_F(Speaking, AnInheritedRouteIsOnlyWithdrawnUnlessAnActorRenewsIt) {
+  for (const char* prefix : {"10.0.0.1", "10.0.0.2"}) {
+    speaker.inherit(announce_command(blackhole(prefix), {}), now);
+  }
+  run(3s);
+  EXPECT_THAT(held, IsEmpty());
+  held = {"10.0.0.1/32"};
+  announce("10.0.0.2");
+  run(3s);
+  EXPECT_THAT(held, ElementsAre("10.0.0.2/32"));
+}
+
+TEST(Listing, ACommandAndItsLineInExabgpsListAgree) {
+  const auto expect = [](const char* prefix, std::optional<TrafficKind> filter, const char* line) {
+    const Listing sent = listing_of(announce_command({ingest::Prefix::parse(prefix), filter}, {}));
+    EXPECT_EQ(sent.key, listing_of(line).key);
+    EXPECT_EQ(sent.effect, listing_of(line).effect);
+  };
+  expect("2001:db8::7", {}, "ipv6 unicast 2001:db8::7/128 next-hop 100:0::1 origin igp community blackhole");
+  expect("10.0.0.2", TrafficKind{6, 80, 0x12},
+         "ipv4 flow flow destination-ipv4 10.0.0.2/32 protocol =tcp source-port =80 "
+         "tcp-flags [ =syn+ack&!fin+rst+push+urg+ece+cwr ] extended-community rate-limit:0");
+  expect("2001:db8::7", TrafficKind{.protocol = 17, .fragment = true},
+         "ipv6 flow flow destination-ipv6 2001:db8::7/128/0 next-header =udp fragment [ is-fragment first-fragment ] "
+         "extended-community rate-limit:0");
+  for (const char* odd : {"", "/", "a /", "flow /", "a 1.2.3.4/32 next-hop"}) {
+    EXPECT_NO_THROW(listing_of(odd));
+  }
+}
+
+TEST(Note, ItCrossesThePipeBesideTheReceipts) {
+  const Folder folder;
+  const Descriptor bridge(::open(folder.pipe("pipe").c_str(), O_RDWR | O_CLOEXEC));
+  const Descriptor actor(::open((folder / "pipe").c_str(), O_RDWR | O_CLOEXEC));
+  give_receipt(bridge, route_id(blackhole("10.0.0.1")), Receipt::kAccepted);
+  for (const char* text : {"the router 2001:db8::1 has no session", "12345", ""}) {
+    give_note(bridge, text);
+    EXPECT_EQ(note_on(actor), text);
+  }
+  EXPECT_EQ(receipt_for(actor, route_id(blackhole("10.0.0.1"))), Receipt::kAccepted);
+}
+
 TEST(Announcer, APipeThatIsUnreadStuckOrNoPipeIsReportedAndHoldsNothingUp) {
   const Folder folder;
   Report report;
@@ -139,7 +181,7 @@ TEST(Announcer, AWithdrawalWaitsUntilTheOtherActorsKnowItsCause) {
     return text;
   };
   EXPECT_EQ(sent({{{blackhole("10.0.0.1"), 1}}, 5, 0}),
-            "announce route 10.0.0.1/32 next-hop 192.0.2.1 community [ 65535:666 ]\n");
+            "announce route 10.0.0.1/32 next-hop 192.0.2.1 community [ 65535:666 ] origin igp\n");
   EXPECT_EQ(sent({{}, 6, 5}), "");
   EXPECT_EQ(sent({{}, 7, 6}), "withdraw route 10.0.0.1/32 next-hop 192.0.2.1\n");
 }

@@ -10,6 +10,9 @@
 #include "bench/workload/floods.hpp"
 #include "bench/workload/roles.hpp"
 
+#include "bench/run/plan.hpp"
+#include "unit/bench/small_scenario.hpp"
+
 namespace tallycast::bench {
 namespace {
 
@@ -169,6 +172,28 @@ TEST(Scenario, RefusesMistakesByLineAndCause) {
     EXPECT_THAT([&] { load(mistake.first); }, ThrowsMessage<Error>(HasSubstr(mistake.second)));
   }
   EXPECT_THAT([] { load("", ""); }, ThrowsMessage<Error>(HasSubstr("seconds is missing")));
+}
+
+TEST(Brief, AddsAggregatorsToMeterForMoreThan64SubscribersThatTakeUpdates) {
+  Scenario scenario = small_scenario();
+  scenario.cluster.aggregators = 0;
+  scenario.cluster.replicas = 65;
+  scenario.cluster.subscribers = 64;
+  EXPECT_FALSE(make_brief(scenario, {}).scenario.cluster.has_aggregators());
+  scenario.cluster.subscribers = 65;
+  const ClusterShape cluster = make_brief(scenario, {}).scenario.cluster;
+  EXPECT_TRUE(cluster.has_aggregators() && cluster.meters_added && !cluster.takes_sums());
+}
+
+TEST(ClockOffsets, FillTheirRangeAndStayTheSameForANode) {
+  const Scenario scenario = small_scenario();
+  std::vector<double> offsets_ms(400);
+  for (std::uint16_t id = 0; id < 400; ++id) {
+    offsets_ms[id] = to_ms(clock_offset_of(scenario, {Role::kReplica, id}));
+  }
+  EXPECT_NEAR(std::ranges::min(offsets_ms), -0.49, 0.01);
+  EXPECT_NEAR(std::ranges::max(offsets_ms), 0.49, 0.01);
+  EXPECT_EQ(to_ms(clock_offset_of(scenario, {Role::kReplica, 7})), offsets_ms[7]);
 }
 
 }  // namespace

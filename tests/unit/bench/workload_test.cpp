@@ -153,7 +153,7 @@ TEST(Roles, FaultsTakeNodesInTurnAndSpareThoseAlreadyDown) {
 TEST(Tape, GivesBackTheTicksAndFloodsExactly) {
   Scenario scenario = small_scenario();
   scenario.traffic.total_gbps = 10'000;
-  scenario.floods = {{.at = 3ms, .length = 21ms, .every = 11ms, .ingresses = 4}};
+  scenario.floods = {{.at = 3ms, .length = 21ms, .every = 11ms, .prefixes = 3, .ingresses = 4}};
   Traffic traffic(scenario);
   const std::vector<Attack> attacks = plan_attacks(scenario, traffic);
   MemoryFile file;
@@ -163,8 +163,14 @@ TEST(Tape, GivesBackTheTicksAndFloodsExactly) {
   std::vector<Entry> expected;
   std::vector<Entry> added;
   for (std::uint32_t tick = 0; tick < scenario.ticks(); ++tick) {
-    tape.read_tick(tick, added);
-    tape.read_floods(tick * kTick, (tick + 1) * kTick, added);
+    std::ranges::copy(tape.read_tick(tick), std::back_inserter(added));
+    const Interval passed{tick * kTick, (tick + 1) * kTick};
+    tape.play_floods(passed, [&](Interval step, std::span<const Key> keys, Counts counts) {
+      EXPECT_TRUE(passed.begin <= step.begin && step.end <= passed.end && step.end - step.begin <= 1ms);
+      const Attack& attack = *std::ranges::find(attacks, keys.front(), &Attack::key);
+      EXPECT_TRUE(attack.begin <= step.begin && step.end <= attack.end);
+      std::ranges::for_each(keys, [&](Key key) { added.push_back({key, counts}); });
+    });
     std::ranges::copy(traffic.draw(2, tick), std::back_inserter(expected));
   }
   for (const Attack& attack : attacks) {

@@ -1,40 +1,35 @@
 // Seeded comparisons with a reference that keeps every entry.
 #include <gtest/gtest.h>
 
-#include <map>
+#include <numeric>
 
 #include "unit/detect/rig.hpp"
 
 namespace tallycast::detect {
 namespace {
 
-/// The highest bit rate of one key over any window, from the ticks that arrived by `until`.
+/// A record's shares are rounded to a 63rd, and a window of one bin may have half of a record.
+constexpr double kRounding = 1.04;
+
+/// The highest bit rate of one key over any window of whole bins, from the ticks that arrived by `until`.
 double reference_peak(const std::vector<Tick>& ticks, Key key, Duration window, Time until = Time::max()) {
-  // The amount in a sliding window is piecewise linear. Its slope changes as either edge meets the end of a span.
-  std::map<Time, double> slope_changes;
+  std::vector<double> bins(200);
   for (const Tick& tick : ticks) {
-    for (const Entry& entry : tick.entries) {
-      if (entry.key == key && tick.arrival <= until) {
-        const double slope =
-            static_cast<double>(entry.counts.bytes) / static_cast<double>((tick.end - tick.begin).count());
-        slope_changes[tick.begin] += slope;
-        slope_changes[tick.end] -= slope;
-        slope_changes[tick.begin + window] -= slope;
-        slope_changes[tick.end + window] += slope;
+    for (std::size_t index = 0; index < tick.entries.size() && tick.arrival <= until; ++index) {
+      const auto [from, to] = tick.passed[index];
+      for (std::int64_t bin = (from - kStart) / kBin; tick.entries[index].key == key && kStart + bin * kBin < to;
+           ++bin) {
+        const Duration inside = std::min(to, kStart + ((bin + 1) * kBin)) - std::max(from, kStart + (bin * kBin));
+        bins.at(bin) += static_cast<double>(tick.entries[index].counts.bytes) * inside / (to - from);
       }
     }
   }
-  double bytes = 0;
-  double slope = 0;
+  const std::int64_t length = (window + kBin - Duration(1)) / kBin;
   double peak = 0;
-  Time last = kStart;
-  for (const auto& [time, change] : slope_changes) {
-    bytes += slope * static_cast<double>((time - last).count());
-    peak = std::max(peak, bytes);
-    slope += change;
-    last = time;
+  for (auto first = bins.begin(); first + length <= bins.end(); ++first) {
+    peak = std::max(peak, std::accumulate(first, first + length, 0.0));
   }
-  return peak * 8 / std::chrono::duration<double>(window).count();
+  return peak * 8 / std::chrono::duration<double>(length * kBin).count();
 }
 
 class Seeded : public testing::TestWithParam<unsigned> {
@@ -87,14 +82,14 @@ TEST(Detector, ThousandsOfShortFloodsAtOnceAreAllFlagged) {
   }
 }
 
-// The worst order for the sieve: the punctual part is too thin to get the key marked, so it is lost.
 TEST_P(Seeded, AShortFloodIsFlaggedWhenOnlyATrickleOfItComesOnTime) {
   for (const unsigned one_in : {4U, 5U, 8U, 12U, 20U, 40U}) {
     const double limit = between(1e9, 20e9);
     std::vector<Tick> ticks =
         ticks_of({.ingresses = 400}, {{kVictim, 1.15 * limit, time_between(10ms, 20ms), 30ms}}, 0ms, 60ms);
+    const auto lateness = one_of<Duration>({90ms, 300ms, 630ms});
     for (Tick& tick : ticks) {
-      tick.arrival += tick.ingress % one_in == 0 ? 0ms : 90ms;
+      tick.arrival += tick.ingress % one_in == 0 ? 0ms : lateness;
     }
     std::ranges::stable_sort(ticks, {}, &Tick::arrival);
     Rig rig({.rules = rules_with({limit})});
@@ -118,7 +113,7 @@ TEST_P(Seeded, ACrowdJustUnderTheLimitAndAShortBurstAreNeverFlagged) {
 
 TEST_P(Seeded, AlertsAgreeWithTheReference) {
   for (int round = 0; round < kRounds; ++round) {
-    const auto window = one_of<Duration>({5ms, 20ms, 20ms, 33ms, 100ms});
+    const auto window = one_of<Duration>({1ms, 5ms, 7ms, 20ms, 20ms, 30ms, 33ms, 100ms});
     std::vector<Flow> flows(12);
     for (std::size_t i = 0; i < flows.size(); ++i) {
       flows[i] = {Key(i % 4), between(0, 1.3) * kLimit, time_between(10ms, 150ms), time_between(1ms, 120ms)};
@@ -130,10 +125,10 @@ TEST_P(Seeded, AlertsAgreeWithTheReference) {
     }
     for (const Alert& alert : rig.started) {
       EXPECT_GT(alert.rate.bits_per_s, kLimit * 0.9999);
-      EXPECT_LE(alert.rate.bits_per_s, reference_peak(ticks, *alert.key, window, alert.started) * 1.0001);
+      EXPECT_LE(alert.rate.bits_per_s, reference_peak(ticks, *alert.key, window, alert.started) * kRounding);
     }
     for (const Key key : {Key{0}, Key{1}, Key{2}, Key{3}}) {
-      if (reference_peak(ticks, key, window) > 1.125 * kLimit) {
+      if (reference_peak(ticks, key, window) > (window <= 30ms ? kRounding : 1.125) * kLimit) {
         EXPECT_EQ(std::ranges::count(rig.started, key, &Alert::key), 1) << "round " << round;
       }
     }

@@ -12,7 +12,6 @@
 
 #include "detector/detect/detector.hpp"
 #include "protocol/fast/signal_sink.hpp"
-#include "protocol/wire/entries.hpp"
 
 namespace tallycast::detect {
 
@@ -33,6 +32,10 @@ struct Tick {
   std::vector<Entry> entries;
   Shortfall cut;
   std::uint32_t sampling = 1;
+  /// When each entry's traffic passed. If this is empty, they have no dates, and are spread over the tick.
+  std::vector<std::pair<Time, Time>> passed;
+  Duration clock_error{};
+  std::uint32_t sums_digest = 0;
 };
 
 /// Steady traffic in packets of 1,000 bytes, divided evenly among the ingresses. Times count from kStart.
@@ -58,7 +61,8 @@ struct Network {
   Shortfall cut;
 };
 
-inline std::vector<Entry> entries_of(const std::vector<Flow>& flows, Time begin, Time end, unsigned ingresses) {
+inline std::vector<Entry> entries_of(const std::vector<Flow>& flows, Time begin, Time end, unsigned ingresses,
+                                     std::vector<std::pair<Time, Time>>* passed = nullptr) {
   std::vector<Entry> entries;
   for (const Flow& flow : flows) {
     const auto bytes_by = [&](Time time) {
@@ -67,6 +71,9 @@ inline std::vector<Entry> entries_of(const std::vector<Flow>& flows, Time begin,
     };
     if (bytes_by(end) > bytes_by(begin)) {
       entries.push_back({flow.key, {bytes_by(end) - bytes_by(begin), bytes_by(end) / 1000 - bytes_by(begin) / 1000}});
+      if (passed != nullptr) {
+        passed->emplace_back(std::max(begin, kStart + flow.from), std::min(end, kStart + flow.from + flow.length));
+      }
     }
   }
   return entries;
@@ -85,8 +92,8 @@ inline std::vector<Tick> ticks_of(const Network& network, const std::vector<Flow
       const Time end = begin + 10ms;
       arrival =
           std::max(arrival, end + network.delay + std::chrono::duration_cast<Duration>(network.most_late * lateness));
-      ticks.push_back({static_cast<std::uint16_t>(ingress), begin, end, arrival,
-                       entries_of(flows, begin, end, network.ingresses), network.cut});
+      Tick& tick = ticks.emplace_back(Tick{static_cast<std::uint16_t>(ingress), begin, end, arrival, {}, network.cut});
+      tick.entries = entries_of(flows, begin, end, network.ingresses, &tick.passed);
     }
   }
   std::ranges::stable_sort(ticks, {}, &Tick::arrival);
@@ -123,28 +130,54 @@ inline std::map<std::string_view, double> weaknesses_of(const Detector& detector
   return found;
 }
 
+/// The tick's records in the order of their keys, each with the first bin of its slice.
+inline std::vector<std::pair<std::uint64_t, DatedCounts>> records_of(const Tick& tick) {
+  constexpr Duration kSlice = kBin * kBinsInSlice;
+  std::vector<std::pair<std::uint64_t, DatedCounts>> records;
+  for (std::size_t index = 0; index < tick.entries.size(); ++index) {
+    const auto& [key, counts] = tick.entries[index];
+    const auto [from, to] = tick.passed.empty() ? std::pair(tick.begin, tick.end) : tick.passed[index];
+    const auto by = [from, to](Time time) { return 1.0 * (std::clamp(time, from, to) - from) / (to - from); };
+    for (Time at(std::min(tick.begin, from).time_since_epoch() / kBin * kBin); at < to; at += kSlice) {
+      if (const double part = by(at + kSlice) - by(at); part > 0) {
+        const auto parts = [&](Time time) { return std::lround((by(time) - by(at)) / part * DatedCounts::kParts); };
+        records.emplace_back(at.time_since_epoch() / kBin,
+                             DatedCounts(key, static_cast<float>(part * static_cast<double>(counts.bytes)),
+                                         static_cast<float>(part * static_cast<double>(counts.packets)),
+                                         parts(at + kBin), parts(at + (2 * kBin))));
+      }
+    }
+  }
+  std::ranges::stable_sort(records, {}, [](const auto& record) { return record.second.key(); });
+  return records;
+}
+
 /// Gives `take` the frames of a signal that has all of the tick's entries.
 void signal_of(const Tick& tick, std::uint32_t run, std::uint64_t number, const auto& take) {
-  const auto end_us = static_cast<std::uint64_t>(tick.end.time_since_epoch() / 1us);
+  constexpr std::size_t kRecordsInFrame = 1000;
   const auto span_us = static_cast<std::uint32_t>(std::max<std::int64_t>((tick.end - tick.begin) / 1us, 1));
   Signal signal{.run = run,
-                .tick = {number, end_us, span_us, tick.sampling},
+                .tick = {.number = number, .span_us = span_us, .sampling = tick.sampling},
+                .clock = {{.time_us = static_cast<std::uint64_t>(tick.end.time_since_epoch() / 1us)},
+                          static_cast<std::uint32_t>(tick.clock_error / 1us),
+                          ClockBasis::kHosts},
+                .spread_us = tick.passed.empty() ? span_us : 0,
                 .cut_share = Single::of(tick.cut.share),
-                .cut_bits = Single::of(tick.cut.rate.bits_per_s)};
-  std::map<Key, Counts> by_key;
+                .cut_bits = Single::of(tick.cut.rate.bits_per_s),
+                .sums_digest = tick.sums_digest};
   for (const Entry& entry : tick.entries) {
-    by_key[entry.key] += entry.counts;
     signal.totals += entry.counts;
   }
-  std::vector<Entry> entries;
-  entries.reserve(by_key.size());
-  for (const auto& [key, counts] : by_key) {
-    entries.push_back({key, counts});
-  }
-  for (std::span<const Entry> rest = entries; signal.rank == 0 || !rest.empty(); signal.rank = ++signal.tick.frame) {
-    Buffer block;
-    rest = rest.subspan(encode_block(rest, kMaxBlockEntries * kMinBlockBytes, block));
-    signal.block = block;
+  const auto records = records_of(tick);
+  for (std::size_t next = 0; signal.rank == 0 || next < records.size(); signal.rank = ++signal.tick.frame) {
+    std::map<std::uint64_t, Buffer> slices;
+    for (const std::size_t end = std::min(next + kRecordsInFrame, records.size()); next < end; ++next) {
+      Writer{slices[records[next].first]}(records[next].second.word());
+    }
+    signal.slices.clear();
+    for (const auto& [first_bin, bytes] : slices) {
+      signal.slices.push_back({first_bin, bytes});
+    }
     take(signal);
     signal.totals = {};
   }
@@ -166,9 +199,13 @@ class Rig {
   /// A tick takes its ingress's next number, unless it is given one.
   void apply(const Tick& tick, std::optional<std::uint64_t> number = {}, std::uint32_t run = 1) {
     signal_of(tick, run, number.value_or(++numbers_[tick.ingress]), [&](const Signal& signal) {
-      meter.receive(signal, {tick.ingress, std::min(tick.end, tick.arrival), backlogged, tick.arrival});
+      if (!loses(signal)) {
+        meter.receive(signal,
+                      {.publisher = tick.ingress, .backlogged = backlogged, .now = tick.arrival, .common = common});
+      }
     });
-    meter.poll(tick.arrival);
+    while (meter.poll(tick.arrival) <= tick.arrival) {
+    }
   }
 
   /// Carries the flows for `length` more.
@@ -190,6 +227,8 @@ class Rig {
 
   Duration elapsed{};
   bool backlogged = false;
+  CommonTime common{.basis = ClockBasis::kHosts};
+  std::function<bool(const Signal&)> loses = [](const Signal&) { return false; };
   std::vector<Alert> started;
   std::vector<Alert> ended;
   Cluster cluster;

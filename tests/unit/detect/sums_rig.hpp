@@ -101,9 +101,10 @@ class SumsRig {
       const std::size_t index = index_of(datagram.to);
       if (Frame(datagram.bytes).kind() == Kind::kFastHello && switch_is_up.at(index)) {
         const FastHello hello = parse<FastHello>(Frame(datagram.bytes).body()).value();
-        const auto time_us = static_cast<std::uint64_t>((elapsed_ + (index * 90s)) / 1us);
+        const Time own = kStart + elapsed_ + (index * 90s);
+        const Reckoning time{.term = 1, .line = {own, now() - own}};
         const Frame welcome = switches_.at(index).context.send(
-            peer.context.self, FastWelcome{hello.run, hello.sent_ns, Epoch{1 + index}, time_us});
+            peer.context.self, FastWelcome{hello.run, hello.asked, Epoch{1 + index}, time});
         lane.receive(datagram.to, welcome.bytes(), own_now);
       }
     }

@@ -19,39 +19,61 @@ constexpr std::uint16_t kReplicas = 200;
 /// An even share of this limit is 10,000 bytes in a tick.
 constexpr Rate kLimit{.bits_per_s = 8 * 10'000 * 100.0 * kReplicas};
 
+/// Within a record's rounding.
+bool is_near(double sent, std::uint64_t counted) { return std::abs(sent / static_cast<double>(counted) - 1) < 0.0021; }
+
 class Signals : public testing::Test {
  protected:
   struct Heard {
     std::vector<Signal> frames;
-    /// Of this tick, from all its blocks.
-    std::map<Key, Counts> entries;
+    /// Of this tick, from all its slices: the bytes of each key, and of each key in each bin.
+    std::map<Key, double> bytes;
+    std::map<Key, std::map<Time, std::array<double, 2>>> bins;
   };
 
-  Signals() { signaller.set_limits(0, KeyLimits({kLimit}, kKeys)); }
+  Signals() { set_limits({kLimit}); }
 
+  void set_limits(const Limits& limits) {
+    KeyLimits prepared(limits, kKeys);
+    signaller.swap_limits(0, prepared);
+  }
   Heard tick(std::span<const Entry> entries = {}) {
-    signaller.begin_tick(now += 10ms);
-    signaller.add(0, entries);
-    signaller.end_tick(now, now);
+    signaller.add(0, entries, {now, now + 10ms});
+    signaller.end_tick({.count = 1, .common = common}, now += 10ms);
     Heard heard;
     for (const rig::Datagram& datagram : sent = peer.take()) {
       EXPECT_LE(datagram.bytes.size(), kMaxDatagram);
       const Signal& signal = heard.frames.emplace_back(parse<Signal>(Frame(datagram.bytes).body()).value());
-      const bool has_head = !signal.heads.empty() && signal.heads.back().tick.number == signal.tick.number;
-      for (const Bytes block : {signal.block, has_head ? signal.heads.back().block : Bytes{}}) {
-        const std::vector<Entry> decoded = rig::decode(block, {0, 2 * kKeys}, Instructions::kPlain).value();
-        for (const Entry& entry : decoded) {
-          EXPECT_TRUE(heard.entries.emplace(entry.key, entry.counts).second);
-        }
+      add_up(signal.slices, heard);
+      if (!signal.heads.empty() && signal.heads.back().tick.number == signal.tick.number) {
+        add_up(signal.heads.back().slices, heard);
       }
     }
     return heard;
   }
+  static void add_up(std::span<const Slice> slices, Heard& heard) {
+    for (const Slice& slice : slices) {
+      for (std::size_t index = 0; index < slice.size(); ++index) {
+        const DatedCounts record = slice[index];
+        heard.bytes[record.key()] += record.bytes();
+        for (std::size_t bin = 0; bin < kBinsInSlice; ++bin) {
+          if (const double share = record.shares().at(bin); share > 0) {
+            auto& counts = heard.bins[record.key()][Time(kBin * static_cast<std::int64_t>(slice.first_bin + bin))];
+            counts = {counts[0] + (record.bytes() * share), counts[1] + (record.packets() * share)};
+          }
+        }
+      }
+    }
+  }
+  void add_at(Time at, Counts counts) { signaller.add(0, std::array{Entry{Key{7}, counts}}, {at, at}); }
 
   Cluster cluster = rig::small_cluster(kKeys, 1, kReplicas);
   rig::Peer peer{cluster, rig::replica(0)};
-  Time now = rig::kStart;
-  Signaller signaller{peer.context, {[] { return Ways{.count = 1}; }}, now};
+  /// The bins begin at this, and the ticks 2 ms into one.
+  Time start = Time(100h);
+  Time now = start + 2ms;
+  CommonTime common{.basis = ClockBasis::kHosts};
+  Signaller signaller{peer.context, now};
   std::vector<rig::Datagram> sent;
 };
 
@@ -67,9 +89,9 @@ TEST_F(Signals, HoldEveryHeavyEntryWholeAndStateTheLargestThatIsLeftOut) {
     const Heard heard = tick(adds);
     std::uint64_t left_out = 0;
     for (const auto& [key, counts] : added) {
-      const auto found = heard.entries.find(key);
-      ASSERT_TRUE(found == heard.entries.end() || found->second == counts);
-      left_out = std::max(left_out, found == heard.entries.end() ? counts.bytes : 0);
+      const auto found = heard.bytes.find(key);
+      ASSERT_TRUE(found == heard.bytes.end() || is_near(found->second, counts.bytes));
+      left_out = std::max(left_out, found == heard.bytes.end() ? counts.bytes : 0);
     }
     ASSERT_LE(left_out, 5000U) << seed;
     if (!adds.empty()) {
@@ -78,8 +100,8 @@ TEST_F(Signals, HoldEveryHeavyEntryWholeAndStateTheLargestThatIsLeftOut) {
   }
 }
 
-TEST_F(Signals, ASprayTakesASecondFrameOnlyAboveAnEighthOfAShareAndAFloodInItStillGoes) {
-  for (const std::uint64_t bytes : {1200U, 1500U}) {
+TEST_F(Signals, ASprayTakesASecondFrameOnlyAboveATenthOfAShareAndAFloodInItStillGoes) {
+  for (const std::uint64_t bytes : {950U, 1500U}) {
     std::vector<Entry> spray;
     spray.reserve(44'001);
     for (std::uint32_t key = 0; key < 44'000; ++key) {
@@ -87,8 +109,8 @@ TEST_F(Signals, ASprayTakesASecondFrameOnlyAboveAnEighthOfAShareAndAFloodInItSti
     }
     spray.push_back({Key{7}, {11'500, 10}});
     const Heard heard = tick(spray);
-    ASSERT_EQ(heard.frames.size(), bytes > 1250 ? 2U : 1U);
-    EXPECT_TRUE(heard.entries.contains(Key{7}));
+    ASSERT_EQ(heard.frames.size(), bytes > 1000 ? 2U : 1U);
+    EXPECT_TRUE(heard.bytes.contains(Key{7}));
     EXPECT_EQ(heard.frames[0].totals, (Counts{(44'000 * bytes) + 11'500, 44'010}));
   }
 }
@@ -104,10 +126,10 @@ TEST_F(Signals, NoKeyOfASprayLacksMoreThanTheCutAndNoneIsOverstated) {
     }
     Heard heard = tick(adds);
     const double cut = heard.frames.back().cut_share.value() * kReplicas * 10'000;
-    EXPECT_EQ(heard.entries.at(Key{7}), added.at(Key{7}));
+    EXPECT_TRUE(is_near(heard.bytes.at(Key{7}), added.at(Key{7}).bytes));
     for (const auto& [key, counts] : added) {
-      ASSERT_LE(heard.entries[key].bytes, counts.bytes);
-      ASSERT_LE(static_cast<double>(counts.bytes - heard.entries[key].bytes), cut + 1);
+      ASSERT_TRUE(heard.bytes.contains(key) ? is_near(heard.bytes[key], counts.bytes)
+                                            : static_cast<double>(counts.bytes) <= cut + 1);
     }
   }
 }
@@ -119,8 +141,8 @@ TEST_F(Signals, AreBoundedWhenEveryEntryIsHeavyAndTheLargestGoFirst) {
     entries.push_back({Key{key}, {100'000 + key, 100}});
   }
   const Heard heard = tick(entries);
-  EXPECT_LE(heard.frames.size() * kReplicas, 6000U);
-  EXPECT_EQ(raw(heard.entries.begin()->first) + heard.entries.size(), 50'000U);
+  EXPECT_LE(heard.frames.size() * kReplicas, 20'000U);
+  EXPECT_EQ(raw(heard.bytes.begin()->first) + heard.bytes.size(), 50'000U);
   EXPECT_GT(heard.frames.back().cut_share.value() * kReplicas, 10);
 }
 
@@ -131,10 +153,11 @@ TEST_F(Signals, ASumIsOneMoreEntryHoweverLightItsMembersAre) {
     limits.sums[0].keys.push_back(Key{key});
     entries.push_back({Key{2 * key}, {64, 1}});
   }
-  signaller.set_limits(0, KeyLimits(limits, kKeys));
+  set_limits(limits);
   const Heard heard = tick(entries);
   EXPECT_EQ(heard.frames.size(), 1U);
-  EXPECT_EQ(heard.entries.at(Key{kKeys}), (Counts{std::uint64_t{2500} * 64, 2500}));
+  EXPECT_TRUE(is_near(heard.bytes.at(Key{kKeys}), 160'000));
+  EXPECT_EQ(signaller.ended(0).size(), 5000U);
   EXPECT_EQ(heard.frames[0].totals.packets, 5000U);
 }
 
@@ -148,6 +171,82 @@ TEST_F(Signals, RepeatTheLargestEntriesThreeTimesAndThenOnlyBeat) {
     beats += tick().frames.size();
   }
   EXPECT_EQ(beats, 10U);
+}
+
+TEST_F(Signals, RepeatNothingFromAnotherEra) {
+  tick(std::array{Entry{Key{1}, {1'000'000, 1000}}});
+  ++common.era;
+  EXPECT_TRUE(tick(std::array{Entry{Key{1}, {1, 1}}}).frames.at(0).heads.empty());
+}
+
+TEST_F(Signals, DateCountsByWhenTheyPassedAndLeaveOutWhatIsTooOld) {
+  add_at(start + 3ms, {21'000, 21});
+  add_at(start + 11ms, {42'000, 42});
+  add_at(start - 298ms, {50'000, 50});
+  add_at(start - 700ms, {70'000, 70});
+  const auto bins = tick().bins.at(Key{7});
+  ASSERT_EQ(bins.size(), 3U);
+  EXPECT_TRUE(is_near(bins.at(start)[0], 21'000));
+  EXPECT_TRUE(is_near(bins.at(start + 10ms)[0], 42'000));
+  EXPECT_TRUE(is_near(bins.at(start - 300ms)[0], 50'000));
+  EXPECT_TRUE(std::ranges::equal(signaller.ended(0), std::array{Entry{Key{7}, {183'000, 183}}}));
+}
+
+TEST_F(Signals, SpreadAPeriodOverItsBins) {
+  const auto bins = tick(std::array{Entry{Key{7}, {100'000, 100}}}).bins.at(Key{7});
+  EXPECT_NEAR(bins.at(start)[0], 30'000, 1000);
+  EXPECT_NEAR(bins.at(start + 5ms)[0], 50'000, 1600);
+  EXPECT_NEAR(bins.at(start + 10ms)[0], 20'000, 1000);
+}
+
+TEST_F(Signals, DateBytesAndPacketsApartWhereBothHaveLimits) {
+  set_limits({{kLimit.bits_per_s, 100 * 100.0 * kReplicas}});
+  add_at(start + 3ms, {6400, 100});
+  add_at(start + 11ms, {15'000, 10});
+  const auto bins = tick().bins.at(Key{7});
+  EXPECT_EQ(bins.at(start)[1], 100);
+  EXPECT_EQ(bins.at(start + 10ms)[1], 10);
+  EXPECT_TRUE(is_near(bins.at(start + 10ms)[0], 15'000));
+}
+
+TEST_F(Signals, NoBinReopensWhenTheCommonTimeStepsBack) {
+  for (const Duration step : {Duration(300us), Duration(2ms), Duration(7ms), Duration(40ms)}) {
+    std::map<Time, double> bins;
+    for (int ticks = 0; ticks < 30; ++ticks) {
+      common.offset -= ticks == 10 ? step : 0ms;
+      Heard heard = tick(std::array{Entry{Key{7}, {100'000, 100}}});
+      for (const auto& [bin, counts] : heard.bins[Key{7}]) {
+        bins[bin] += counts[0];
+      }
+    }
+    for (const auto& [bin, bytes] : bins) {
+      EXPECT_LE(bytes, 52'000 + (bins.contains(bin + kBin) ? 3000 : 0)) << step.count();
+    }
+    EXPECT_GT(bins.rbegin()->first, now + common.offset - 10ms);
+  }
+}
+
+TEST_F(Signals, CountsThatWerePublishedByACallAreSignalledAndNotPublishedAgain) {
+  signaller.add(0, std::array{Entry{Key{7}, {30'000, 3}}, Entry{Key{8}, {1, 1}}}, {now, now}, Lanes::kFastOnly);
+  EXPECT_TRUE(is_near(tick(std::array{Entry{Key{7}, {10'000, 1}}}).bytes.at(Key{7}), 40'000));
+  EXPECT_TRUE(std::ranges::equal(signaller.ended(0), std::array{Entry{Key{7}, {10'000, 1}}}));
+}
+
+TEST_F(Signals, MoreBusyVariablesThanFramesAreReportedAndStillSaved) {
+  for (std::size_t index = 0; index < kMostSignalFrames; ++index) {
+    cluster.variables.push_back({.name = std::to_string(index), .keys = 1});
+  }
+  rig::Peer crowded(cluster, rig::replica(0));
+  Signaller many(crowded.context, now);
+  for (std::uint32_t variable = 0; variable <= kMostSignalFrames; ++variable) {
+    many.add(variable, std::array{Entry{Key{0}, {1, 1}}}, {now, now});
+  }
+  many.end_tick({.count = 1, .common = common}, now + 10ms);
+  EXPECT_EQ(crowded.take().size(), kMostSignalFrames);
+  EXPECT_EQ(many.ended(kMostSignalFrames).size(), 1U);
+  NodeStatus status;
+  many.add_status(status, now + 10ms);
+  EXPECT_EQ(status.weaknesses.at(0).cause, "many_variables");
 }
 
 TEST(KeyLimits, RefuseBadFiguresAndKeys) {

@@ -142,9 +142,10 @@ std::filesystem::path Scratch::write_capture(const std::vector<RecordedFrame>& f
 
 Counts Meter::total(std::string_view prefix) {
   tally_.flush();
-  adder_.collect([this](std::span<const Entry> entries) {
+  adder_.collect([this](std::span<const Entry> entries, std::optional<Period> period) {
     for (const Entry& entry : entries) {
       totals_[entry.key] += entry.counts;
+      passed_.emplace_back(period.value_or(Period{}), entry.counts.packets);
     }
   });
   return totals_[table_.find(Prefix::parse(prefix)).value()];

@@ -91,6 +91,8 @@ class Meter {
   [[nodiscard]] const TrafficCounters& counters() const { return tally_.counters(); }
   /// Everything counted for the prefix so far.
   Counts total(std::string_view prefix);
+  /// When each entry that total() has collected passed, and its packets.
+  [[nodiscard]] const std::vector<std::pair<Period, std::uint64_t>>& passed() const { return passed_; }
   /// Pulls at the real time until the condition holds.
   bool pull_until(Source& source, const std::function<bool()>& condition);
 
@@ -99,6 +101,7 @@ class Meter {
   Adder adder_;
   Tally tally_;
   std::map<Key, Counts> totals_;
+  std::vector<std::pair<Period, std::uint64_t>> passed_;
 };
 
 }  // namespace tallycast::ingest

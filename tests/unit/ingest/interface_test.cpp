@@ -7,6 +7,8 @@
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
+#include <thread>
+
 #include "fixtures.hpp"
 #include "process/child.hpp"
 #include "runtime/descriptor.hpp"
@@ -77,7 +79,7 @@ TEST_F(Interface, CountsWhatTheRingDrops) {
   constexpr std::uint64_t kSent = 250'000;
   source->pull(Clock::now(), meter.tally());
   send("far", ipv4_frame("192.0.2.1", 20), kSent);
-  source->pull(Clock::now(), meter.tally());
+  source->pull(Clock::now() + std::chrono::milliseconds(100), meter.tally());
   EXPECT_GT(meter.counters().dropped, 0U);
   EXPECT_EQ(meter.counters().matched + meter.counters().dropped, kSent) << "one pull empties the ring";
   EXPECT_THAT(troubles_of(*source), testing::ElementsAre(testing::StartsWith("input_drops")));
@@ -126,6 +128,7 @@ TEST_F(Interface, TurnsReceiveOffloadOffAndSaysWhenItIsOn) {
   ifreq request{.ifr_ifrn = {"near"}};
   request.ifr_data = reinterpret_cast<char*>(&value);
   ASSERT_EQ(::ioctl(socket.fd(), SIOCETHTOOL, &request), 0);
+  source->tend();
   EXPECT_THAT(troubles_of(*source), testing::Contains(testing::StartsWith("input_offload")));
 
   source = open_interface("near");
@@ -142,6 +145,29 @@ TEST_F(Interface, SaysWhenNothingThatArrivesIsIp) {
     source->pull(start + std::chrono::milliseconds(50 * tick), meter.tally());
   }
   EXPECT_THAT(troubles_of(*source), testing::Contains(testing::StartsWith("input_unreadable")));
+}
+
+TEST_F(Interface, DatesABacklogByWhenItArrived) {
+  source->pull(Clock::now(), meter.tally());
+  const Time before = Clock::now();
+  send("far", ipv4_frame("192.0.2.1", 20), 1);
+  const Time after = Clock::now();
+  std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  source->pull(Clock::now(), meter.tally());
+  ASSERT_EQ(meter.total("192.0.2.0/24").packets, 1U);
+  EXPECT_GT(meter.passed().at(0).first.to, before - std::chrono::milliseconds(1));
+  EXPECT_LT(meter.passed().at(0).first.to, after + std::chrono::milliseconds(50));
+}
+
+TEST_F(Interface, OverlapsWithWhatIsStackedOnIt) {
+  using Names = std::vector<std::string>;
+  if (!ip({"add", "link", "near", "name", "middle", "type", "macvlan"}) || !ip({"add", "top", "type", "bridge"})) {
+    GTEST_SKIP() << "the kernel has no macvlan or no bridge";
+  }
+  EXPECT_EQ(overlap_among(Names{"near", "far", "top", "absent", "gone"}), "");
+  ASSERT_TRUE(ip({"set", "middle", "master", "top"}));
+  EXPECT_THAT(overlap_among(Names{"top", "near"}), testing::StartsWith("top receives the packets of near"));
+  EXPECT_EQ(overlap_among(Names{"top", "far"}), "");
 }
 
 TEST_F(Interface, SaysWhenItIsGone) {

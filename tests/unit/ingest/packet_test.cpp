@@ -46,6 +46,35 @@ TEST(Packet, TellsOtherProtocolsFromDamage) {
   EXPECT_EQ(parse(ethernet(0x0800, ip_header("2001:db8::1", 100))).kind, Packet::Kind::kMalformed);
 }
 
+TEST(Packet, FindsIpBehindOtherTagsAndInPseudowires) {
+  const Buffer frame = ipv4_frame("192.0.2.7", 100);
+  const Buffer typed(frame.begin() + 12, frame.end());
+  const Buffer label = words({0x00020140});
+  std::vector<Buffer> wrapped{ethernet(0x8926, join({Buffer(4), typed})), ethernet(0x893F, join({Buffer(6), typed})),
+                              ethernet(0x88E7, join({Buffer(4), frame})),
+                              ethernet(0x8847, join({label, Buffer(4), frame}))};
+  // With no control word, the frame's address may begin like anything.
+  for (const std::uint8_t first : Buffer{0x00, 0x02, 0x10, 0x45, 0x4C, 0x60, 0xFC}) {
+    wrapped.push_back(ethernet(0x8847, join({label, Buffer(12, first), typed})));
+  }
+  for (const Buffer& bytes : wrapped) {
+    EXPECT_EQ(parse(bytes).destination, address("192.0.2.7"));
+    EXPECT_EQ(parse(bytes).ip_bytes, 100U);
+  }
+}
+
+TEST(Packet, AWrappingThatMightHideIpIsNotTakenForChatter) {
+  EXPECT_EQ(parse(ethernet(0x88E5, Buffer(100))).kind, Packet::Kind::kMalformed);
+  EXPECT_EQ(parse(ethernet(0x8847, join({words({0x00020140}), Buffer(60, 0xAB)}))).kind, Packet::Kind::kMalformed);
+}
+
+TEST(Packet, AnAtomicFragmentIsAWholePacket) {
+  for (const std::uint16_t more : {0, 1}) {
+    const Buffer ip = carrying("2001:db8::1", 44, join({Buffer{17, 0}, halves({more}), Buffer(20)}));
+    EXPECT_EQ(transport_of(ip).value().fragment, more == 1);
+  }
+}
+
 TEST(Packet, AnOffloadedSegmentCountsItsLengthOnTheWire) {
   EXPECT_EQ(parse_packet(Link::kEthernet, ipv4_frame("192.0.2.7", 0), 70'014).ip_bytes, 70'000U);
   const Buffer ipv6 = ethernet(0x86DD, ip_header("2001:db8::1", 40));

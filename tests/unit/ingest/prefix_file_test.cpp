@@ -55,6 +55,7 @@ TEST(PrefixFile, ReadsListsAsPeopleKeepThem) {
 TEST(PrefixFile, ReadsASpreadsheetAsItIsMeant) {
   for (const std::string_view text : {
            "prefix,note\n10.0.0.0/8,\"moved from\n172.16.0.0/12 in May\"\n192.0.2.1,\n2001:db8::/32,19\" rack\n",
+           // NOLINTNEXTLINE(bugprone-suspicious-missing-comma)
            "10.0.0.0/8;rack #3;\"says \"\"old\"\"\r\n\r\n172.16.0.0/12\"\r\n192.0.2.1\r\n2001:db8::/32 "
            "\"a\r11.0.0.0/8\"",
            "# it's a \"list\n10.0.0.0/8 # the \"core\n; a \"note\n192.0.2.1\n2001:db8::/32\n",
@@ -70,6 +71,9 @@ TEST(PrefixFile, ReadsASpreadsheetAsItIsMeant) {
            "old net,prefix,prefix\n11.0.0.0/8,10.0.0.0/8,2001:db8::/32\n,192.0.2.1",
            "id,Network,Description,Prefix length\n1,10.0.0.0/8,a,8\n2,192.0.2.1,b,32\n3,2001:db8::/32,c,32",
            "Subnet,Next hop address\n10.0.0.0/8,1.1.1.1\n192.0.2.1/32,1.1.1.1\n2001:db8::/32,::1",
+           "Name,Prefix\n# old,11.0.0.0/8\na,10.0.0.0/8\n#----\nb,192.0.2.1\nc,2001:db8::/32",
+           "Prefix,Name\n#11.0.0.0/8,old\n10.0.0.0/8,a\n#12.0.0.0/8,old\n192.0.2.1,b\n2001:db8::/32,c",
+           "Our customers,,\nMay 2024\n\nname,prefix\na,10.0.0.0/8\nb,192.0.2.1\nc,2001:db8::/32",
            "asn prefix\n64500 10.0.0.0/8\n64501 192.0.2.1\n64502 2001:db8::/32",
        }) {
     EXPECT_EQ(list_of(text), list_of(kClean)) << text;
@@ -96,8 +100,9 @@ TEST(PrefixFile, RefusesABadLineWithItsPlaceAndCause) {
       {"2001:::1", "not a valid IPv6 address"},
       {"10.0.0.0/8\nprefix,owner", "list:2: \"prefix\" is not a prefix: expected something like"},
       {"prefix,owner", "list holds no prefix"},
-      {"default\n10.0.0.0/8", "list:1: \"default\" is not a prefix"},
-      {"Our customers\nname,prefix\na,10.0.0.0/8", "if the line is a title, put # before it"},
+      {"default\n10.0.0.0/8", "list:2: \"default\" above this line is not a prefix"},
+      {"Our customers\n10.0.0.0/8", "if it is a title, put # before it"},
+      {"any", "list is not a prefix or a heading"},
       {"ip route 10.0.0.0/8\n11.0.0.0/8", "must be the first word"},
       {"10.0.0.0/8,\"a\n11.0.0.0/8\n", "list:1: a quotation mark opens here"},
       {"10.0.0.0/8,\"a\n11.0.0.0/8,\"b\"\n", "list:1: a quotation mark opens here"},
@@ -135,6 +140,16 @@ TEST(PrefixFile, RefusesABadLineWithItsPlaceAndCause) {
       {"\xFF\xFE"
        "1\0"sv,
        "UTF-16"},
+      {"Network,Customer,Broadcast\n10.0.0.0,a,10.0.0.255", R"(list:2: "10.0.0.0" with "10.0.0.255" looks like)"},
+      {"Gateway,Customer,Prefix\n10.0.0.1,a,10.0.0.0", "length, mask or range"},
+      {"Prefix,Customer,Wildcard\n10.0.0.0,a,0.0.0.255", "length, mask or range"},
+      {"Prefix,Customer,Last\n2001:db8::,a,2001:db8::ffff", "length, mask or range"},
+      {"Subnet,Customer,Class\n10.0.0.0,a,C", "a network without its length"},
+      {"Ticket,Prefix\n7,10.0.0.0/8\n#4471,11.0.0.0/8", "list:3: \"#4471,11.0.0.0/8\" may be a row or a comment"},
+      {"Ticket;Prefix\n\"#4471\";11.0.0.0/8\n7;10.0.0.0/8", "may be a row or a comment"},
+      {"ticket prefix\n#4471 11.0.0.0/8\n7 10.0.0.0/8", "may be a row or a comment"},
+      {"Name,Prefix\na,10.0.0.0/8\n!important,11.0.0.0/8", "may be a row or a comment"},
+      {"Prefix,Name\n10.0.0.0/8,a\n#N/A,b", "a spreadsheet's error"},
       {"# nothing\n", "list holds no prefix"},
   };
   for (const auto& bad : cases) {

@@ -49,6 +49,14 @@ TEST_F(Replay, PlaysOnceAtTheRecordedPace) {
   EXPECT_EQ(meter.total("192.0.2.0/24"), (Counts{500, 5}));
 }
 
+TEST_F(Replay, ALatePullDatesEachFrameByItsSchedule) {
+  record({0ms, 4ms, 35ms});
+  pull_at({0ms, 500ms});
+  ASSERT_EQ(meter.total("192.0.2.0/24").packets, 3U);
+  EXPECT_EQ(meter.passed().at(1).first.to, kStart + 4ms);
+  EXPECT_EQ(meter.passed().at(2).first.to, kStart + 35ms);
+}
+
 TEST_F(Replay, AFrameOutOfOrderPlaysWithTheOneBefore) {
   record({0ms, 12ms, 9ms, 19ms, 21ms});
   EXPECT_THAT(pull_at({0ms, 10ms, 20ms, 30ms}), ElementsAre(1, 0, 3, 1));

@@ -44,7 +44,7 @@ Buffer flow_sample(std::uint32_t rate, std::initializer_list<Buffer> records, st
 }
 
 Buffer datagram(std::initializer_list<Buffer> samples, std::uint32_t sequence = 0) {
-  return join({words({5, 1, 0xC6336401, 0, sequence, sequence}), list(samples)});
+  return join({words({5, 1, 0xC6336401, 0, sequence, 0}), list(samples)});
 }
 
 class Sflow : public testing::Test {
@@ -96,9 +96,18 @@ TEST_F(Sflow, DamageCountsNoTraffic) {
 
 class SflowSocket : public Sflow {
  protected:
-  void send(const Buffer& bytes) const {
+  /// Sends from 127.0.0.`host`.
+  static Descriptor socket_at(std::uint32_t host) {
+    Descriptor socket(checked(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
+    const sockaddr_in from{.sin_family = AF_INET, .sin_addr = {htonl(0x7F000000 + host)}};
+    checked(::bind(socket.fd(), reinterpret_cast<const sockaddr*>(&from), sizeof from), "bind");
+    return socket;
+  }
+
+  void send(const Buffer& bytes, const Descriptor* from = nullptr) const {
     const sockaddr_in to{.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
-    ASSERT_GT(::sendto(sender.fd(), bytes.data(), bytes.size(), 0, reinterpret_cast<const sockaddr*>(&to), sizeof to),
+    ASSERT_GT(::sendto((from != nullptr ? *from : sender).fd(), bytes.data(), bytes.size(), 0,
+                       reinterpret_cast<const sockaddr*>(&to), sizeof to),
               0);
   }
 
@@ -178,8 +187,8 @@ TEST_F(SflowExport, BelievesAnIpLengthOnlyWhereTheExporterGivesNoOther) {
 }
 
 TEST_F(SflowExport, CountsADuplicateOnceAndTellsLossFromReorderingAndRestarts) {
-  after(10ms,
-        {numbered(1001), numbered(1001), numbered(1003), numbered(1002), numbered(1003), numbered(1), numbered(2)});
+  after(10ms, {numbered(1001), numbered(1001), numbered(1003), numbered(1002), numbered(1003)});
+  after(10ms, {numbered(1), numbered(2)});
   after(600ms, {numbered(3)});
   EXPECT_EQ(meter.total("192.0.2.0/24").packets, 60U);
   EXPECT_EQ(meter.counters().duplicates, 2U);
@@ -247,34 +256,97 @@ TEST_F(SflowSocket, ASampleWithNoHeaderCountsWhereATunnelIsExpected) {
   EXPECT_TRUE(meter.pull_until(*source, [&] { return meter.total("192.0.2.0/24") == Counts{1000, 10}; }));
 }
 
-TEST_F(SflowExport, SamplesThatWereHeldBackAreOneObservation) {
-  after(10ms, {sample});
-  meter.tally().take_largest_sample();
-  after(10ms, {sample, sample, sample, sample, sample});
-  EXPECT_EQ(meter.tally().take_largest_sample(), 10U);
-  for (int tick = 0; tick < 99; ++tick) {
-    after(10ms);
-  }
-  after(10ms, {sample, sample, sample, sample, sample});
-  EXPECT_EQ(meter.tally().take_largest_sample(), 49U);
+/// A sample that has its own number and pool, from port 1.
+Buffer counted_sample(std::uint32_t sequence, std::uint32_t pool) {
+  return tagged(1, join({words({sequence, 1, 10, pool, 0, 1, 2}), list({header_record(100)})}));
 }
 
-TEST_F(SflowExport, ABatchThatComesSlowlyIsAllDatedFromThePauseBeforeIt) {
-  const auto since_after = [this](Duration wait) {
-    after(wait, {sample});
-    return meter.tally().sampler().latest()->since;
+TEST_F(SflowExport, NamesAnExporterThatCapsItsSamplesWithoutCountingDrops) {
+  std::uint32_t pool = 0xFFFF'F000;
+  std::uint32_t number = 0;
+  // The pool wraps, and is brought up to date only at every hundredth sample.
+  for (; number < 1000; ++number) {
+    after(2ms, {datagram({counted_sample(number, pool += number % 100 == 0 ? 1000 : 0)}, number + 1)});
+  }
+  EXPECT_THAT(troubles_of(*source), testing::Not(testing::Contains(StartsWith("sflow_drops"))));
+  for (; number < 1600; ++number) {
+    after(2ms, {datagram({counted_sample(number, pool += 30)}, number + 1)});
+  }
+  EXPECT_THAT(troubles_of(*source), testing::Contains(testing::ContainsRegex("sflow_drops.*sample pool")));
+}
+
+TEST_F(SflowExport, NamesAFloodOfUnknownFramesBesideReadableOnes) {
+  const Buffer unknown = flow_sample(10, {tagged(1, join({words({1, 118, 4}), opaque(ethernet(0x88E5, Buffer(50)))}))});
+  for (int tick = 0; tick < 1000; ++tick) {
+    after(2ms, {tick % 10 == 0 ? datagram({unknown}) : sample});
+  }
+  EXPECT_THAT(troubles_of(*source), ElementsAre(StartsWith("sflow_unreadable")));
+}
+
+TEST_F(SflowExport, NamesOneRouterOfARangeThatSendsAnotherVersion) {
+  const Descriptor other = socket_at(2);
+  after(10ms, {sample});
+  send(words({4, 1, 0x7F000002, 1, 1, 0}), &other);
+  after(10ms, {sample});
+  EXPECT_THAT(troubles_of(*source), ElementsAre(StartsWith("sflow_unreadable: What 127.0.0.2 sends is not sFlow")));
+}
+
+TEST_F(SflowExport, TellsApartTwoRoutersThatWriteOneAgentAddress) {
+  const Descriptor other = socket_at(2);
+  for (std::uint32_t number = 1; number < 80; ++number) {
+    if (number < 40) {
+      send(numbered(500'000 + number), &other);
+    }
+    after(50ms, {numbered(number)});
+  }
+  EXPECT_EQ(meter.counters().missed, 0U);
+  EXPECT_THAT(troubles_of(*source), testing::Contains(testing::ContainsRegex("sflow_silent.*sends from 127.0.0.2")));
+}
+
+TEST_F(SflowExport, NeverForgetsAnExporterThatIsListedByItself) {
+  source.reset();
+  options.exporters = {Prefix::parse("127.0.0.1"), Prefix::parse("127.0.0.2")};
+  source = listen();
+  const Descriptor other = socket_at(2);
+  send(sample, &other);
+  after(10ms, {sample});
+  after(25h, {sample});
+  EXPECT_THAT(troubles_of(*source), ElementsAre(StartsWith("sflow_silent: Nothing has come from 127.0.0.2")));
+}
+
+TEST_F(SflowExport, CountsASampleOnceThoughItComesByTwoWaysInOtherDatagrams) {
+  const Descriptor relay = socket_at(2);
+  for (const Descriptor* way : {&std::as_const(sender), &relay}) {
+    send(datagram({counted_sample(1, 0)}, 1), way);
+  }
+  after(1ms, {datagram({counted_sample(2, 0), counted_sample(3, 0)}, 2)});
+  send(datagram({counted_sample(2, 0)}, 2), &relay);
+  send(datagram({counted_sample(3, 0)}, 3), &relay);
+  after(1ms);
+  EXPECT_EQ(meter.total("192.0.2.0/24").packets, 30U);
+}
+
+TEST_F(SflowExport, CountsAPacketOnceThatIsSampledInBothDirections) {
+  const auto at_port = [](std::uint32_t sampled, std::uint32_t input) {
+    return tagged(1, join({words({1, sampled, 10, 0, 0, input, 9}), list({header_record(100)})}));
   };
-  since_after(10ms);
-  const Time pause_began = now;
-  for (const Duration wait : {2000ms, 10ms, 10ms, 10ms, 60ms, 100ms}) {
-    EXPECT_EQ(since_after(wait), pause_began);
-  }
-  // Samples that keep coming are no batch.
-  for (int tick = 0; tick < 6; ++tick) {
-    since_after(10ms);
-  }
-  const Time previous = now;
-  EXPECT_EQ(since_after(10ms), previous);
+  after(1ms, {datagram({at_port(9, 1), at_port(1, 1)})});
+  const std::uint64_t before = meter.total("192.0.2.0/24").packets;
+  after(1ms, {datagram({at_port(1, 1), at_port(9, 1), at_port(1, 1), at_port(9, 1)})});
+  EXPECT_EQ(meter.total("192.0.2.0/24").packets - before, 20U);
+  after(1ms, {datagram({at_port(9, 2)})});
+  EXPECT_EQ(meter.total("192.0.2.0/24").packets - before, 30U) << "port 2 samples nothing on arrival";
+}
+
+TEST_F(SflowExport, LeavesAnExporterToItsHolderForAWhile) {
+  after(1ms, {numbered(1)});
+  std::vector<Print> prints;
+  source->add_prints(now, prints);
+  source->yield_to({{prints.at(0), 3}}, now);
+  after(1ms, {numbered(2)});
+  EXPECT_THAT(troubles_of(*source), ElementsAre(HasSubstr("the same samples to replica 3")));
+  after(2000ms, {numbered(3)});
+  EXPECT_EQ(meter.total("192.0.2.0/24").packets, 20U);
 }
 
 TEST_F(SflowSocket, RefusesABadOrBusyAddress) {

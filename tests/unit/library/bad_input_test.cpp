@@ -119,6 +119,7 @@ TEST_F(Library, AWitnessRecoversFromATornLogOrACorruptCheckpoint) {
   std::filesystem::remove_all(cluster.witnesses[1].data_dir);
   std::filesystem::remove_all(cluster.witnesses[2].data_dir);
   start_nodes();
+  ASSERT_TRUE(eventually([&] { return witness(1)->accept_loss(); }));
   EXPECT_EQ(total(*join(1), 3), (Counts{10 * saved, saved}));
 }
 

@@ -17,6 +17,16 @@ class CApi : public Unstarted {
   const std::uint32_t key = 7;
   const tallycast_entry entry{key, {100, 1}};
   tallycast_counts counts{};
+
+  /// Waits for a read that gives this result, and names just these replicas as silent.
+  bool comes_to(const tallycast_variable* variable, tallycast_result result, const std::vector<std::uint16_t>& silent) {
+    return eventually([&] {
+      const tallycast_result given = tallycast_read(variable, &key, 1, &counts, nullptr);
+      std::vector<std::uint16_t> named(tallycast_last_silent(nullptr, 0));
+      tallycast_last_silent(named.data(), named.size());
+      return given == result && named == silent;
+    });
+  }
 };
 
 TEST_F(CApi, CountsFromSeveralThreadsAndAPublishAddUp) {
@@ -56,6 +66,7 @@ TEST_F(CApi, AFreedAdderLosesNothingOfTheOneTopicThatIsTaken) {
   tallycast_adder* adder = nullptr;
   for (int round = 0; round < 20; ++round) {
     adder = tallycast_make_adder(traffic);
+    tallycast_mark(adder, UINT64_MAX);
     tallycast_add(adder, last, 100, 1);
     ASSERT_EQ(tallycast_free_adder(traffic, adder), TALLYCAST_OK);
   }
@@ -65,6 +76,65 @@ TEST_F(CApi, AFreedAdderLosesNothingOfTheOneTopicThatIsTaken) {
   }));
   EXPECT_EQ(tallycast_read(traffic, &key, 1, &counts, nullptr), TALLYCAST_ERROR);
   EXPECT_EQ(tallycast_close(replica, 30'000), TALLYCAST_OK);
+}
+
+TEST_F(CApi, APublishGivesItsStamps) {
+  start_nodes();
+  tallycast_replica* const replica = tallycast_open(file.c_str(), 0, nullptr, 0);
+  tallycast_variable* const traffic = tallycast_find_variable(replica, "traffic");
+  std::array<tallycast_ack, 2> acks{};
+  for (tallycast_ack& ack : acks) {
+    ASSERT_TRUE(eventually([&] { return tallycast_publish(traffic, &entry, 1, 30'000) == TALLYCAST_OK; }));
+    ASSERT_EQ(tallycast_last_acks(&ack, 1), 1);
+    EXPECT_THAT(ack.epoch, testing::AnyOf(nodes[0]->status().run, nodes[1]->status().run));
+    EXPECT_GT(ack.sequence, 0);
+  }
+  EXPECT_NE(std::tie(acks[0].epoch, acks[0].topic, acks[0].sequence),
+            std::tie(acks[1].epoch, acks[1].topic, acks[1].sequence));
+  EXPECT_EQ(tallycast_publish(traffic, nullptr, 1, 10), TALLYCAST_ERROR);
+  EXPECT_EQ(tallycast_last_acks(nullptr, 0), 0);
+  tallycast_close(replica, 0);
+}
+
+TEST_F(CApi, AReloadTakesInRetiredAndAddedReplicas) {
+  Cluster earlier = cluster;
+  earlier.replicas.resize(1);
+  save_cluster(earlier, file);
+  start_nodes();
+  tallycast_replica* const replica = tallycast_open(file.c_str(), 0, nullptr, 0);
+  const tallycast_variable* const traffic = tallycast_find_variable(replica, "traffic");
+  EXPECT_TRUE(comes_to(traffic, TALLYCAST_OK, {}));
+
+  save_cluster(cluster, file);
+  ASSERT_EQ(tallycast_reload(replica), TALLYCAST_OK);
+  EXPECT_TRUE(comes_to(traffic, TALLYCAST_STALE, {1, 2}));
+
+  cluster.replicas[1].retired = true;
+  save_cluster(cluster, file);
+  ASSERT_EQ(tallycast_reload(replica), TALLYCAST_OK);
+  EXPECT_TRUE(comes_to(traffic, TALLYCAST_OK, {2}));
+
+  save_cluster(earlier, file);
+  EXPECT_EQ(tallycast_reload(replica), TALLYCAST_ERROR);
+  EXPECT_THAT(tallycast_last_error(), HasSubstr("retirements"));
+  EXPECT_EQ(tallycast_reload(nullptr), TALLYCAST_ERROR);
+  tallycast_close(replica, 0);
+}
+
+TEST_F(CApi, ReplicasThatWereAddedAndDiedAreMissedBeforeAnyReload) {
+  Cluster earlier = cluster;
+  earlier.replicas.resize(1);
+  save_cluster(earlier, file);
+  start_nodes();
+  tallycast_replica* const replica = tallycast_open(file.c_str(), 0, nullptr, 0);
+  const tallycast_variable* const traffic = tallycast_find_variable(replica, "traffic");
+  ASSERT_TRUE(comes_to(traffic, TALLYCAST_OK, {}));
+  for (const std::uint16_t id : {1, 2}) {
+    const std::unique_ptr<Replica> added = join(id);
+    save(*added, key, {100, 1});
+  }
+  EXPECT_TRUE(comes_to(traffic, TALLYCAST_STALE, {1, 2}));
+  tallycast_close(replica, 0);
 }
 
 TEST_F(CApi, WithNoClusterItRefusesAndSaysWhy) {

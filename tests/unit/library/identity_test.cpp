@@ -1,70 +1,14 @@
 // Folders and frames of another cluster, and folders that have lost what was saved.
 #include "protocol/wire/records.hpp"
 #include "runtime/udp.hpp"
-#include "tallycast/aggregator.hpp"
-#include "unit/library/fixture.hpp"
+#include "unit/library/folders.hpp"
 
 namespace tallycast {
 namespace {
 
-namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 using testing::Contains;
 using testing::HasSubstr;
-
-class Folders : public Unstarted {
- protected:
-  [[nodiscard]] fs::path folder(std::size_t id) const { return cluster.witnesses[id].data_dir; }
-  /// Starts the nodes, saves one count, and stops when every witness has logged it and has written again since.
-  void run_and_save(std::uint32_t key, Counts counts) {
-    start_nodes();
-    const auto writer = join(0);
-    ASSERT_TRUE(eventually([&] { return all_witnesses(&NodeStatus::ready); }));
-    save(*writer, key, counts);
-    for (std::size_t id = 0; id < kWitnesses; ++id) {
-      const std::uint64_t syncs = witness(id)->status().metric("disk_syncs");
-      ASSERT_TRUE(eventually([&] { return witness(id)->status().metric("disk_syncs") > syncs + 2; }));
-    }
-    nodes.clear();
-  }
-  bool all_witnesses(const auto& holds) {
-    return std::ranges::all_of(std::array{0, 1, 2}, [&](int id) { return std::invoke(holds, witness(id)->status()); });
-  }
-  bool says(std::size_t id, const char* words) {
-    return eventually([&] { return testing::Value(witness(id)->status().problems, Contains(HasSubstr(words))); });
-  }
-  [[nodiscard]] std::vector<fs::path> files(std::size_t id, std::string_view prefix) const {
-    std::vector<fs::path> found;
-    for (const fs::directory_entry& file : fs::directory_iterator(folder(id))) {
-      if (file.path().filename().string().starts_with(prefix)) {
-        found.push_back(file);
-      }
-    }
-    std::ranges::sort(found);
-    return found;
-  }
-  void wipe_witnesses() {
-    for (std::size_t id = 0; id < kWitnesses; ++id) {
-      fs::remove_all(folder(id));
-    }
-  }
-  void replace_folder(std::size_t id, const fs::path& with) {
-    fs::remove_all(folder(id));
-    fs::copy(with, folder(id));
-  }
-  void expect_refusal_of_witness_0() {
-    const Buffer checkpoint = rig::read_file(folder(0) / "checkpoint");
-    const std::vector<fs::path> before = files(0, "");
-    start_nodes();
-    ASSERT_TRUE(eventually([&] { return witness(0)->status().failed; }));
-    EXPECT_THAT(witness(0)->status().problems, Contains(HasSubstr(folder(0).string() + " belongs to another cluster")));
-    EXPECT_EQ(files(0, ""), before);
-    EXPECT_EQ(rig::read_file(folder(0) / "checkpoint"), checkpoint);
-    witness(0).reset();
-    fs::remove_all(folder(0));
-    witness(0) = std::make_unique<Node>(cluster, Role::kWitness, 0);
-  }
-};
 
 TEST_F(Folders, OneOfAnotherClusterWithTheSameKeyIsRefusedAndLeftAlone) {
   run_and_save(1, {666, 1});
@@ -113,7 +57,7 @@ TEST_F(Folders, TheyOutlastAChangeOfKeyAndAnOldCopyIsStillTheClusters) {
   EXPECT_EQ(total(*join(1), 1), (Counts{20, 2}));
 }
 
-TEST_F(Folders, NeitherAReplayNorASpoolFromBeforeAWipeIsCounted) {
+TEST_F(Folders, AReplayFromBeforeAWipeIsNotCounted) {
   run_and_save(1, {666, 1});
   std::vector<Buffer> recorded;
   const Buffer log = rig::read_file(files(0, "log-").back());
@@ -123,12 +67,6 @@ TEST_F(Folders, NeitherAReplayNorASpoolFromBeforeAWipeIsCounted) {
     }
   }
   ASSERT_FALSE(recorded.empty());
-  Buffer spool;
-  append_record(spool, RecordType::kFormat, serialize(Format{kDiskVersion, Layout(cluster.variables).digest()}));
-  for (const Buffer& frame : recorded) {
-    append_record(spool, RecordType::kUpdate, frame);
-  }
-  rig::write_file(cluster.replicas[0].data_dir / "spool", spool);
   wipe_witnesses();
   start_nodes();
   const auto reader = join(1);
@@ -223,72 +161,6 @@ TEST_F(Folders, ADamagedOneBesideAnEmptyOneWaitsToo) {
   EXPECT_EQ(total(*join(1), 1), (Counts{10, 1}));
 }
 
-/// One witness is down until no node keeps the updates that it lacks. Then the folders of the other two are lost.
-class TwoFoldersLost : public Folders, public testing::WithParamInterface<std::size_t> {
- protected:
-  static constexpr std::uint32_t kSaved = 100;
-
-  TwoFoldersLost() { cluster.tuning.replica_retain_bytes = cluster.tuning.witness_retain_bytes = 4096; }
-
-  void lose_all_that_is_saved_by(const Replica& writer) {
-    ASSERT_TRUE(eventually([&] { return all_witnesses(&NodeStatus::ready); }));
-    witness(GetParam()).reset();
-    for (std::uint32_t key = 0; key < kSaved; ++key) {
-      save(writer, key, {10, 1});
-    }
-    for (std::size_t id = 0; id < kWitnesses; ++id) {
-      witness(id).reset();
-    }
-    for (std::size_t id = 0; id < kWitnesses; ++id) {
-      if (id != GetParam()) {
-        fs::remove_all(folder(id));
-      }
-      witness(id) = std::make_unique<Node>(cluster, Role::kWitness, id);
-    }
-  }
-  void expect_nothing_lost(const Replica& writer) {
-    save(writer, kSaved, {10, 1});
-    const auto reader = join(2);
-    for (std::uint32_t key = 0; key <= kSaved; ++key) {
-      ASSERT_EQ(total(*reader, key), (Counts{10, 1}));
-    }
-    EXPECT_TRUE(eventually([&] { return all_witnesses([](const NodeStatus& one) { return one.problems.empty(); }); }));
-  }
-};
-
-INSTANTIATE_TEST_SUITE_P(, TwoFoldersLost, testing::Values(0, 2));
-
-TEST_P(TwoFoldersLost, SavingResumesWithAllThatAReplicaHas) {
-  start_nodes();
-  const auto writer = join(0);
-  lose_all_that_is_saved_by(*writer);
-  expect_nothing_lost(*writer);
-}
-
-TEST_P(TwoFoldersLost, SavingResumesWithAllThatAnAggregatorHas) {
-  cluster.aggregators.resize(1);
-  std::ranges::for_each(cluster.replicas, [](NodeSpec& replica) { replica.takes = Takes::kSums; });
-  cluster = rig::on_loopback(cluster, ports, scratch.path);
-  start_nodes();
-  Aggregator aggregator(cluster, 0);
-  aggregator.start();
-  const auto writer = join(0);
-  lose_all_that_is_saved_by(*writer);
-  expect_nothing_lost(*writer);
-}
-
-TEST_P(TwoFoldersLost, WhereNoNodeHasTheUpdatesStatusNamesTheStepThatResumesSaving) {
-  start_nodes();
-  auto writer = join(0, {.topics = std::vector<Topic>{}});
-  lose_all_that_is_saved_by(*writer);
-  EXPECT_TRUE(says(1, "restart every replica"));
-  writer->stop(0s);
-  writer.reset();
-  save(*join(0), kSaved, {10, 1});
-  EXPECT_EQ(total(*join(1), kSaved), (Counts{10, 1}));
-  EXPECT_TRUE(eventually([&] { return all_witnesses([](const NodeStatus& one) { return one.problems.empty(); }); }));
-}
-
 TEST_F(Folders, AWriteThatACrashToreInAllThreeIsNoLoss) {
   run_and_save(1, {10, 1});
   for (std::size_t id = 0; id < kWitnesses; ++id) {
@@ -324,8 +196,8 @@ TEST_F(Folders, AnImageOfSeveralRecordsIsReadBackWhole) {
   nodes.clear();
   run_and_save(0, {0, 1});
   ASSERT_GT(fs::file_size(folder(0) / "checkpoint"), 2U << 20U);
-  fs::remove_all(folder(1));
-  fs::remove_all(folder(2));
+  replace_folder(1, folder(0));
+  replace_folder(2, folder(0));
   start_nodes();
   const auto reader = join(1);
   for (std::uint32_t key = 1; key < kManyKeys; key += 997) {

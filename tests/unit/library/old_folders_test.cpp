@@ -14,7 +14,7 @@ std::filesystem::path fixture(std::uint32_t version) {
 
 class OldFolders : public Unstarted {
  protected:
-  enum Part : std::uint8_t { kCheckpoint = 1, kLog, kSpool };
+  enum Part : std::uint8_t { kCheckpoint = 1, kLog };
 
   OldFolders() { cluster.variables = {{"traffic", 10'000, 4, "fixture"}}; }
 
@@ -46,14 +46,16 @@ TEST_F(OldFolders, EveryDiskVersionOpensWithItsTotals) {
     SCOPED_TRACE(version);
     nodes.clear();
     std::filesystem::remove_all(scratch.path);
-    // The other two witnesses start empty.
     std::filesystem::copy(fixture(version), scratch.path, std::filesystem::copy_options::recursive);
+    std::filesystem::copy(cluster.witnesses[0].data_dir, cluster.witnesses[1].data_dir);
     start_nodes();
     const auto reader = join(1);
     EXPECT_EQ(witness(0)->status().metric("damaged_files"), 0U);
     ASSERT_TRUE(holds(*reader, {kCheckpoint, kLog}));
+    // The publisher of those updates starts beside whatever its folder has, and adds nothing.
     const auto writer = join(0);
-    EXPECT_TRUE(eventually([&] { return holds(*reader, {kCheckpoint, kLog, kSpool}); }));
+    ASSERT_EQ(writer->variable("traffic").publish(std::array{Entry{Key{1}, {}}}).get().outcome, Outcome::kSaved);
+    EXPECT_TRUE(holds(*reader, {kCheckpoint, kLog}));
   }
 }
 
@@ -72,17 +74,10 @@ TEST_F(OldFolders, DISABLED_WriteThisVersion) {
     const std::uint64_t syncs = witness(0)->status().metric("disk_syncs");
     ASSERT_TRUE(eventually([&] { return witness(0)->status().metric("disk_syncs") > syncs + 4; }));
   }
-  TestHooks::cut(*writer, true, true);
-  std::future<PublishResult> spooled = writer->variable("traffic").publish(entries_in(kSpool));
-  writer->stop(500ms);
-  ASSERT_EQ(spooled.get().outcome, Outcome::kUnknown);
   writer.reset();
   nodes.clear();
-  // The rest of the spool is zeros, which a replica puts back.
-  std::filesystem::resize_file(cluster.replicas[0].data_dir / "spool", 8192);
-  for (const std::filesystem::path& folder : {cluster.witnesses[0].data_dir, cluster.replicas[0].data_dir}) {
-    std::filesystem::copy(folder, fixture(kDiskVersion) / folder.filename());
-  }
+  const std::filesystem::path& folder = cluster.witnesses[0].data_dir;
+  std::filesystem::copy(folder, fixture(kDiskVersion) / folder.filename());
 }
 
 }  // namespace

@@ -119,7 +119,8 @@ TEST_P(Shards, OneThatIsDownDelaysNoOtherAndAPublishThatNeedsItIsRefusedWhole) {
   constexpr std::array kElsewhere{kEdges[0], kEdges[1], kEdges[4], kEdges[5]};
   save_all(*writer, kElsewhere);
   EXPECT_TRUE(reads(*reader, kElsewhere, 2));
-  EXPECT_THAT(writer->status().problems, Contains(HasSubstr("Shard 1: ")));
+  // A window may refuse calls before its wait is long enough to be a problem.
+  EXPECT_TRUE(eventually([&] { return testing::Value(writer->status().problems, Contains(HasSubstr("Shard 1: "))); }));
   EXPECT_TRUE(eventually([&] {
     const std::optional<Reading> reading = reader->variable("traffic").read(kEdges);
     return reading && !reading->freshness().fresh && reading->freshness().age > 500ms &&
@@ -212,13 +213,12 @@ TEST_F(ShardedCluster, AnAggregatorShowsItsObserversTheWholeClustersKeys) {
   EXPECT_THAT(seen, ElementsAre(kEdges[4], kEdges[5]));
 }
 
-TEST_F(Library, AReplicaThatCannotHaveASpoolRunsWithoutAndSaysSo) {
-  std::filesystem::create_directories(cluster.replicas[0].data_dir / "spool");
+TEST_F(Library, AReplicaNeedsNoDisk) {
   rig::write_file(cluster.replicas[1].data_dir, {});
   for (const std::uint16_t id : {0, 1}) {
     const auto replica = join(id);
     save(*replica, 1, {1, 1});
-    EXPECT_THAT(replica->status().problems, Contains(HasSubstr("without a spool")));
+    EXPECT_FALSE(std::filesystem::is_directory(cluster.replicas[id].data_dir));
   }
 }
 

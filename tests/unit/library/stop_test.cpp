@@ -41,7 +41,7 @@ TEST_F(Unstarted, AReplicaThatNeverStartedStopsAtOnceAndSaysWhatIsUnsaved) {
   EXPECT_FALSE(replica.stop(24h));
 }
 
-TEST_F(Library, StopInAnOutageGivesUnknownAndTheNextRunDeliversTheSpoolOnce) {
+TEST_F(Library, StopInAnOutageGivesUnknownAndWhatNeverLeftIsInNoTotal) {
   auto writer = join(0);
   std::uint64_t unsaved = 0;
   std::future<PublishResult> pending;
@@ -59,7 +59,7 @@ TEST_F(Library, StopInAnOutageGivesUnknownAndTheNextRunDeliversTheSpoolOnce) {
     writer.reset();
     writer = join(0);
     save(*writer, 7, {1, 1});
-    EXPECT_TRUE(eventually([&] { return total(*reader, 7) == Counts{70 + run, 1 + run}; }));
+    EXPECT_TRUE(eventually([&] { return total(*reader, 7) == Counts{run, run}; }));
   }
 }
 

@@ -1,5 +1,5 @@
 // The gatherer against a plain map.
-#include "protocol/replica/gatherer.hpp"
+#include "protocol/tick/gatherer.hpp"
 
 #include <gtest/gtest.h>
 
@@ -33,17 +33,6 @@ TEST(Gatherer, MatchesAMapAsTicksGrowAndShrink) {
         entries, [&] { return Entry{static_cast<Key>(random.wide(key_bits)), {random.wide(), random.wide()}}; });
     expect_sums(gatherer, entries);
   }
-}
-
-TEST(Gatherer, KeepsApartKeysThatAllHashToTheLastPlace) {
-  std::vector<Entry> entries;
-  for (std::uint32_t key = 0; entries.size() < 200; ++key) {
-    if ((key * kGolden) >> 22U == 1023) {
-      entries.insert(entries.begin(), 2, {Key{key}, {key, 1}});
-    }
-  }
-  Gatherer gatherer;
-  expect_sums(gatherer, entries);
 }
 
 TEST(Gatherer, ATakenTickIsUntouchedByTheNextOnesEntries) {

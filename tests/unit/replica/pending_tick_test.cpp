@@ -66,12 +66,51 @@ TEST_F(Ticks, NeverExceedTheirRoomAndDrainEveryCountOnceInFullFrames) {
 TEST_F(Ticks, CountsInOrderGoAtOnceWithNoRoomAndBehindABacklog) {
   pending.prepare(0);
   add_all_keys(0);
-  pending.add_in_order(0, {Key{kKeys - 1}, {7, 7}});
+  pending.add_call(0, std::array{Entry{Key{kKeys - 1}, {7, 7}}});
   const std::vector<PendingTick::Piece> pieces = take();
   ASSERT_EQ(pieces.size(), 1U);
   EXPECT_FALSE(pieces.front().drained);
   EXPECT_EQ((published[{0, Key{kKeys - 1}}]), (Counts{7, 7}));
   EXPECT_EQ(pending.held(), kKeys);
+}
+
+TEST_F(Ticks, NoPieceHasPartOfACallBeforeTheEarlierOnesAreWholeInItsTopic) {
+  rig::Random random(3);
+  for (int tick = 0; tick < 200; ++tick) {
+    pending.prepare(random.below(4));
+    // Each call has keys of its own, and a later one lower keys.
+    std::map<Key, std::size_t> call_of;
+    std::map<std::pair<Topic, std::size_t>, std::size_t> left;
+    for (std::size_t call = 0, calls = 1 + random.below(20); call < calls; ++call) {
+      std::vector<Entry> entries;
+      for (std::uint32_t nth = 0, size = 1 + random.wide(9), step = 1 + random.below(1000 / size); nth < size; ++nth) {
+        entries.push_back({static_cast<Key>((nth * step * 20) + 19 - call), {random.wide(), 1}});
+        call_of[entries.back().key] = call;
+        ++left[{self.context.layout.topic_of(0, entries.back().key), call}];
+      }
+      pending.add_call(0, entries);
+    }
+    for (const PendingTick::Piece& piece : take()) {
+      for (const Entry& entry : piece.entries) {
+        const auto found = left.find({self.context.layout.topic_of(0, entry.key), call_of.at(entry.key)});
+        if (--found->second == 0) {
+          left.erase(found);
+        }
+      }
+      for (const Entry& entry : piece.entries) {
+        const Topic topic = self.context.layout.topic_of(0, entry.key);
+        ASSERT_EQ(left.lower_bound({topic, 0}), left.lower_bound({topic, call_of.at(entry.key)}));
+      }
+    }
+    ASSERT_TRUE(left.empty());
+  }
+}
+
+TEST_F(Ticks, SmallCallsShareAnUpdate) {
+  for (std::uint32_t call = 0; call < 100; ++call) {
+    pending.add_call(1, std::array{Entry{Key{100 - call}, {1500, 1}}});
+  }
+  EXPECT_EQ(take().size(), 1U);
 }
 
 TEST_F(Ticks, VariablesTakeTurnsAtASingleFrame) {

@@ -1,10 +1,9 @@
-// A witness's files, and the spool's.
+// A witness's files.
 #include "runtime/file_disk.hpp"
 
 #include <gmock/gmock.h>
 #include <sys/resource.h>
 
-#include "protocol/replica/spool.hpp"
 #include "unit/runtime/support.hpp"
 
 namespace tallycast {
@@ -124,35 +123,6 @@ TEST_F(Disks, AFolderInUseOrUnusableIsRefusedByName) {
   rig::write_file(scratch.path / "file", {});
   EXPECT_THAT([&] { Folder{scratch.path / "file"}; }, ThrowsMessage<Error>(HasSubstr("/file")));
   EXPECT_THAT([&] { Folder{scratch.path / "file" / "below"}; }, ThrowsMessage<Error>(HasSubstr("/file/below")));
-}
-
-TEST(SpoolFile, KeepsWhatFitsAcrossRunsAndGivesNothingToAnotherLayout) {
-  const rig::Scratch scratch;
-  const Folder folder(scratch.path);
-  rig::Peer author(rig::small_cluster(), rig::replica(0));
-  std::map<UpdateId, Buffer> kept;
-  {
-    const MappedFile file(folder, "spool", 4096);
-    Spool spool(file.bytes(), author.context.layout);
-    EXPECT_TRUE(spool.read().empty());
-    spool.rewind();
-    for (std::uint64_t number = 1; number <= 100; ++number) {
-      const Mark id{{0, Life{1}, number}};
-      const Buffer frame = author.update({id}, {}, {});
-      const std::size_t used = spool.used();
-      spool.append(frame);
-      if (spool.used() > used) {
-        kept[id] = frame;
-      }
-    }
-  }
-  const MappedFile file(folder, "spool", 4096);
-  EXPECT_TRUE(kept.size() > 30 && kept.size() < 100);
-  EXPECT_EQ(Spool(file.bytes(), author.context.layout).read(), kept);
-  Spool other(file.bytes(), Layout(rig::small_cluster(999).variables));
-  EXPECT_TRUE(other.read().empty());
-  other.rewind();
-  EXPECT_TRUE(other.read().empty());
 }
 
 }  // namespace

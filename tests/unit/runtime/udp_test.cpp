@@ -64,12 +64,14 @@ class Udp : public testing::Test {
 
 TEST_F(Udp, DatagramsKeepTheirBoundariesAndOrder) { expect_datagrams_arrive_whole(sender, receiver); }
 
-TEST_F(Udp, TheFastLaneHasASocketOfItsOwnWhichRepeatsDoNotWake) {
+TEST_F(Udp, TheFastLaneHasASocketOfItsOwn) {
   Outbox outbox(sender, Queue::kFast);
   Inbox inbox(receiver);
   for (const auto& [kind, queue] : {std::pair(Kind::kSignal, Queue::kFast),
                                     {Kind::kRates, Queue::kFast},
-                                    {Kind::kRatesAgain, Queue::kUrgent},
+                                    {Kind::kRatesAgain, Queue::kFast},
+                                    {Kind::kRatesLater, Queue::kFastCanWait},
+                                    {Kind::kFastWelcome, Queue::kFastCanWait},
                                     {Kind::kUpdate, Queue::kUrgent}}) {
     Buffer frame(kMaxDatagram);
     Frame::set_shape(frame.data(), kind, frame.size());
@@ -77,6 +79,53 @@ TEST_F(Udp, TheFastLaneHasASocketOfItsOwnWhichRepeatsDoNotWake) {
     ASSERT_EQ(outbox.flush(), 0U);
     EXPECT_TRUE(rig::eventually([&inbox, expected = queue] { return inbox.receive(expected).size() == 1; }));
   }
+}
+
+TEST_F(Udp, EachSocketOfAReplicaThatTakesSumsCountsItsOverflow) {
+  cluster.replicas[1].takes = Takes::kSums;
+  const Socket taker(cluster, replica(1));
+  Outbox outbox(sender);
+  Inbox inbox(taker);
+  for (const Kind kind : {Kind::kSaved, Kind::kRollup, Kind::kReply}) {
+    const int least = 1;
+    ASSERT_EQ(setsockopt(taker.fd(queue_of(kind)), SOL_SOCKET, SO_RCVBUF, &least, sizeof least), 0);
+    Buffer frame(kMaxDatagram);
+    Frame::set_shape(frame.data(), kind, frame.size());
+    const std::uint32_t before = inbox.overflows();
+    EXPECT_TRUE(rig::eventually([&] {
+      for (int sent = 0; sent < 10; ++sent) {
+        outbox.add(replica(1), frame);
+        outbox.flush();
+      }
+      return !inbox.receive(queue_of(kind)).empty() && inbox.overflows() > before;
+    }));
+  }
+}
+
+TEST_F(Udp, OnlyItsPeersReachTheFastLanesSocket) {
+  // The last replica of the largest cluster is a stranger until the switch learns of it.
+  while (cluster.replicas.size() < kMaxReplicas - 1) {
+    cluster.replicas.push_back({.address = "127.0.1.1:" + std::to_string(cluster.replicas.size())});
+  }
+  sender.learn(cluster);
+  cluster.replicas.push_back({.address = ports.take_address()});
+  const Socket newcomer(cluster, replica(kMaxReplicas - 1));
+  const auto expect = [](const Socket& from, NodeId node, const Socket& to, Queue queue) {
+    Outbox outbox(from, Queue::kFast);
+    Inbox inbox(to);
+    for (const Kind kind : {Kind::kSignal, Kind::kFastHello, Kind{255}}) {
+      Buffer frame(kMaxDatagram);
+      Frame::set_shape(frame.data(), kind, frame.size());
+      outbox.add(node, frame);
+      ASSERT_EQ(outbox.flush(), 0U);
+      EXPECT_TRUE(rig::eventually([&] { return inbox.receive(queue).size() == 1; }));
+    }
+  };
+  expect(newcomer, kSwitch, sender, Queue::kUrgent);
+  expect(newcomer, replica(0), receiver, Queue::kUrgent);
+  expect(receiver, kSwitch, sender, Queue::kFast);
+  sender.learn(cluster);
+  expect(newcomer, kSwitch, sender, Queue::kFast);
 }
 
 TEST_F(Udp, TrainsArriveWhereTheKernelRefusesToSegment) {

@@ -10,9 +10,8 @@ TEST(Waiters, AnAcknowledgmentOfALaterLifeSavesNothingOfAnEarlierOne) {
   Waiters waiters;
   const auto publish_in = [&](Life life) {
     const auto call = std::make_shared<PublishCall>(1);
-    waiters.add(0, entries, call);
-    waiters.on_tick();
-    waiters.on_published({.id = {0, life, 1}, .entries = entries});
+    waiters.add(0, entries, raw(life), call);
+    waiters.on_published({.id = {0, life, 1}, .entries = entries, .first_call = raw(life), .end_call = raw(life) + 1});
     waiters.end_turn();
     return call->result();
   };

@@ -98,6 +98,7 @@ class Scene {
   /// How long an answer waits for the actor.
   Duration lateness{};
   Duration window = 20ms;
+  Duration describes_until = 400ms;
   Policy policy{.limit = {.bits_per_s = 60e6, .packets_per_s = 10'000}};
   ActionConfig config;
   ingest::PrefixTable table{ingest::PrefixList(std::vector{Prefix::parse("192.0.2.0/24")})};
@@ -137,7 +138,7 @@ class Scene {
   void look(Inquiry& inquiry, const detect::Alert& alert, Time now) {
     const Inquiry::Look look{now, blocked == 0 ? now : Time{}, 2048};
     const std::vector<Conviction> convictions = inquiry.judge(look);
-    if (now - alert.started < 400ms) {
+    if (now - alert.started < describes_until) {
       inquiry.examine(now);
     }
     inquiry.make_room(look);
@@ -492,6 +493,33 @@ TEST(Inquiry, AFloodOfTooManyKindsOrOfNoKnownKindIsBlackholed) {
   }
   EXPECT_THAT(filters_for(flows), IsEmpty());
   EXPECT_THAT(filters_for({{7, 7, 30'000, 0s, 2s, {}}}), IsEmpty());
+}
+
+TEST(Inquiry, KindsThatPassTheLimitOnlyTogetherAreNotToldApart) {
+  for (const double clients : {9000, 9900}) {
+    EXPECT_THAT(filters_for({{7, 7, clients, 0s, 2s, kHttps}, {7, 7, 4000, 0s, 2s, kNtp}}), IsEmpty());
+  }
+  EXPECT_THAT(filters_for({{7, 7, 11'500, 0s, 2s, kNtp}}), ElementsAre(TrafficKind{17, 123}));
+}
+
+TEST(Inquiry, AVictimInABusyPrefixIsNamedAndALaterFloodIsANewOne) {
+  Scene scene;
+  scene.describes_until = 12s;
+  scene.flows = {{1, 3, 21'000, 0s, 12s, kHttps}, {7, 7, 30'000, 2s, 3s}, {7, 7, 30'000, 7s, 8s}};
+  scene.run(10ms, 12s);
+  ASSERT_THAT(scene.names(), ElementsAre(kVictim));
+  EXPECT_THAT(scene.banned[kVictim].verdict.began - kZero, testing::AllOf(testing::Gt(6s), testing::Lt(7500ms)));
+  ASSERT_EQ(scene.findings.victims.size(), 1U);
+  EXPECT_EQ(scene.findings.victims[0].address.to_string(), "192.0.2.7");
+}
+
+TEST(Inquiry, CountsProveNothingWhileTheirPacketsAreInDoubt) {
+  Inquiry inquiry(Prefix::parse(kVictim), {{kHighLimit, 1s}, 20ms, true}, {.started = kZero});
+  for (Time now = kZero + 100ms; now < kZero + 3s; now += 100ms) {
+    inquiry.count({now - 130ms, now, Load::exactly(400'000, 0)});
+    inquiry.hear({.has_gap = true});
+    ASSERT_THAT(inquiry.judge({now, now, 2048}), IsEmpty());
+  }
 }
 
 TEST(Inquiry, CountsWithNoPacketsConvictOnlyOneAddressOrAPrefixThatMayBeBanned) {

@@ -86,7 +86,7 @@ TEST(Messages, TheLongestListOfEachKindJustFitsADatagram) {
   expect_limit(&Gone::marks, Gone::kMaxMarks);
   expect_limit(&Offer::marks, Offer::kMaxMarks);
   expect_limit(&VectorPage::rows, VectorPage::kMaxRows);
-  expect_limit(&SnapshotRequest::runs, SnapshotRequest::kMaxRuns);
+  EXPECT_LE(serialize(SnapshotRequest{.runs = std::vector<PageRun>(PageRun::kMostInRequest)}).size(), kLeastMaxBody);
 }
 
 TEST(Messages, TheOtherLargestBodiesFitADatagram) {

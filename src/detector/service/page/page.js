@@ -102,6 +102,7 @@ function showTop(top) {
   else showState("stale", "warn", `STALE, ${age(top)}. Figures are a lower bound${silent}`);
 }
 
+const utc = (time) => time?.replace("T", " ").replace("Z", "");
 const percent = (share) => `${Math.round(100 * share)}%`;
 const largest = (parts, describe) => parts.slice(0, 3).map((part) => `${describe(part)}: ${percent(part.share)}`).join("\n");
 
@@ -120,7 +121,7 @@ async function attempt(work) {
 }
 
 function button(label, work) {
-  return Object.assign(element("button", "", label), { onclick: () => attempt(work) });
+  return Object.assign(element("button", "", label), { type: "button", onclick: () => attempt(work) });
 }
 
 async function downloadSample(prefix) {
@@ -131,14 +132,15 @@ async function downloadSample(prefix) {
 
 async function order(verb, prefix) {
   const answer = await call(`v1/${verb}`, 15 * POLL_MS, { prefix });
-  return `${answer.prefix} is ${answer.banned ? "banned" : "no longer banned"}.`;
+  return `${answer.prefix} is ${answer.banned ? "banned" : "no longer banned"}${answer.warning ? `, but ${answer.warning}` : ""}.`;
 }
 
 function showBans({ bans }) {
   const rows = bans.slice(0, BAN_ROWS).map((ban) => {
     const routes = [...(ban.blackholed ? ["blackhole"] : []), ...ban.filters.map((kind) => `discard ${describeKind(kind)}`)];
     const unban = button("Unban", () => order("unban", ban.prefix));
-    return row("", ban.prefix, ban.by_hand ? "an operator" : "an alert", routes.join(", ") || "none", unban);
+    const times = [utc(ban.started) ?? "unknown", utc(ban.ends) ?? "when unbanned"];
+    return row("", unban, ban.prefix, ban.by_hand ? "an operator" : "an alert", routes.join(", ") || "none", ...times);
   });
   if (bans.length > BAN_ROWS) rows.push(row("", `and ${bans.length - BAN_ROWS} more`));
   byId("bans").replaceChildren(...(rows.length ? rows : [row("", "None")]));
@@ -155,7 +157,7 @@ function showAlerts({ alerts, ...counts }) {
       (alert.active ? "active" : "ended") + (alert.fresh ? "" : ", raised on stale totals"),
       largest(alert.victims, (victim) => victim.address),
       largest(alert.kinds, describeKind),
-      alert.started.replace("T", " ").replace("Z", ""),
+      utc(alert.started),
       both(alert.peak),
       both(alert.limit),
       largest(alert.ingresses, (part) => nameOf(part.replica)),
@@ -229,7 +231,11 @@ byId("sign-in").addEventListener("submit", (event) => {
 
 byId("ban").addEventListener("submit", (event) => {
   event.preventDefault();
-  attempt(() => order("ban", byId("ban-prefix").value.trim()));
+  const prefix = byId("ban-prefix").value.trim();
+  const ban = () => order("ban", prefix);
+  const isOneAddress = !prefix.includes("/") || prefix.endsWith(prefix.includes(":") ? "/128" : "/32");
+  const question = `This cuts off every address in ${prefix}. `;
+  attempt(isOneAddress ? ban : () => element("span", "warn", question, button("Ban them all", ban)));
 });
 
 showView();

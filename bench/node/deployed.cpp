@@ -1,0 +1,66 @@
+#include "bench/node/deployed.hpp"
+
+#include <iostream>
+#include <memory>
+#include <utility>
+
+namespace tallycast::bench {
+
+Deployed::Deployed(const Scenario& scenario, const Cluster& cluster, Node& node, NodeId name)
+    : detect_(scenario.detect), node_(&node), name_{name.role, name.id}, roster_(cluster) {}
+
+service::Configuration Deployed::configuration() const {
+  service::Configuration configuration{.table = std::make_shared<const ingest::PrefixTable>(ingest::PrefixTable({}))};
+  configuration.rules.window = detect_.window;
+  configuration.compiled.fallback.limit.bits_per_s = detect_.threshold_gbps * 1e9;
+  return configuration;
+}
+
+Limits Deployed::limits() const { return configuration().compiled.limits(); }
+
+void Deployed::detect(Replica& replica, const std::function<void(Key)>& on_flag) {
+  const auto make_detector = [this, on_flag](detect::DetectorOptions options) {
+    options.on_alert = [on_flag](const detect::Alert& alert) {
+      if (alert.active() && alert.key) {
+        on_flag(*alert.key);
+      }
+    };
+    options.meters = roster_.get()->cluster.aggregators.empty();
+    return std::make_unique<detect::Detector>(std::move(options));
+  };
+  const auto freshness = [&replica, variable = replica.variable(kVariable)] {
+    const std::optional<Reading> reading = variable.read({});
+    return reading ? reading->freshness() : replica.freshness();
+  };
+  service::Detection::Host host;
+  host.freshness = freshness;
+  host.make_detector = make_detector;
+  detection_.emplace(configuration(), roster_, std::move(host));
+  detection_->detector().attach(replica);
+}
+
+void Deployed::detect(Aggregator& aggregator) {
+  const auto make_detector = [&aggregator](detect::DetectorOptions options) {
+    options.on_report = [&aggregator](const RateReport& report, Time now) { aggregator.send_rates(report, now); };
+    return std::make_unique<detect::Detector>(std::move(options));
+  };
+  service::Detection::Host host;
+  host.freshness = [&aggregator] { return aggregator.freshness(); };
+  host.make_detector = make_detector;
+  detection_.emplace(configuration(), roster_, std::move(host));
+  detection_->detector().attach(aggregator);
+}
+
+void Deployed::start_monitor() {
+  // The monitor would log what the record has anyway, and hide the output of a node that crashes.
+  std::cerr.rdbuf(nullptr);
+  monitor_.emplace(name_, [this] {
+    service::NodeReport report{.status = node_->status()};
+    if (detection_) {
+      detection_->add_to(report);
+    }
+    return report;
+  });
+}
+
+}  // namespace tallycast::bench

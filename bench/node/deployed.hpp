@@ -1,0 +1,42 @@
+// What a deployed node runs beside the library: its detector and its monitor, from the program's own parts.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "bench/workload/roles.hpp"
+#include "detector/service/detection.hpp"
+#include "detector/service/monitor.hpp"
+#include "tallycast/aggregator.hpp"
+#include "tallycast/replica.hpp"
+
+namespace tallycast::bench {
+
+inline constexpr std::string_view kVariable = "traffic";
+
+/// The scenario's window and threshold take the place of a rules file. It must live until its node has stopped.
+class Deployed {
+ public:
+  /// Only a monitor, unless detect() is called.
+  Deployed(const Scenario& scenario, const Cluster& cluster, Node& node, NodeId name);
+
+  /// The limits that every replica is given, whether or not it detects.
+  [[nodiscard]] Limits limits() const;
+  /// Call at most one of these, before the node starts. `on_flag` is called the moment that an alert on a key starts.
+  void detect(Replica& replica, const std::function<void(Key)>& on_flag);
+  void detect(Aggregator& aggregator);
+  /// Call it once the node has started.
+  void start_monitor();
+
+ private:
+  [[nodiscard]] service::Configuration configuration() const;
+
+  Detection detect_;
+  Node* node_;
+  service::NodeName name_;
+  service::Roster roster_;
+  std::optional<service::Detection> detection_;
+  std::optional<service::Monitor> monitor_;
+};
+
+}  // namespace tallycast::bench

@@ -1,0 +1,17 @@
+// The processes that use a broker. Each returns once the run has asked it to compare, and throws Error if it must give
+// up.
+#pragma once
+
+#include <string_view>
+
+#include "board.hpp"
+
+namespace tallycast::peers {
+
+/// The run starts its own program with this argument and the path of a Board.
+inline constexpr std::string_view kNodeArgument = "--internal-node";
+
+void run_replica(const bench::Scenario& scenario, Board& board);
+void run_summer(const bench::Scenario& scenario, Board& board);
+
+}  // namespace tallycast::peers

@@ -1,0 +1,57 @@
+# Actors with different rules, and scripts on different hosts
+
+## An actor returns with old rules
+
+Each actor made its plan from the shared board and its own rules. One that had missed a reload banned by the old limit, and the others
+followed its wishes. It also announced a route for an allowed address, which the others left out of `bans` and of `unban --all`.
+
+| option | why not |
+| --- | --- |
+| The newest rules win | Nothing dates a file reliably, and a copy made by hand is newer than the one that it outdates. |
+| The majority wins | Two actors can return with old rules. |
+| Actors object to bans that they hear of | The old actor has announced its route before the objection comes. |
+| A wish carries the digest of its rules | An actor that returns with the new rules would not count lingering bans, and would lift them. An old actor's wish would also count as soon as that actor reloaded. |
+
+Two things were built, and each covers what the other cannot.
+
+- A wish carries the allowance that it was proved to pass. An actor counts it only if that is no smaller than its own, or the rate was over
+  twice its limit. So an old actor's wish counts for nothing after that actor has died or reloaded. It also means that raising a limit lifts the bans which
+  only the old limit justified.
+- Actors exchange a digest of their rules and prefixes. While two differ, each sends the bans that it upholds, and the plan has those that all
+  do. The old actor therefore announces nothing first. Actors that agree send no such list.
+
+The price is that an actor with a higher old limit, or with no actions, holds bans back until it is reloaded. `status` names it.
+An old actor that can reach no other still acts alone.
+
+## The host that banned unbans
+
+A script such as `ip route add` acts on its own host, and one that calls a router's API acts on something shared. The record of a script
+knew only the second kind.
+
+| option | why not |
+| --- | --- |
+| Only the host that banned ever unbans | A dead host leaves a shared ban in force for good. |
+| One record for each host | It loses the order of runs between hosts, which a shared target needs after a partition. |
+
+The record's version vector already had each host's last run. Its lowest bit now says that the host's ban is still in force, so the file has no
+new field. That host runs the unban, even if it is no longer an actor. If it has been away for 3.5 s, the leader runs one, and the host runs its own when
+it returns. Two tests had demanded that no absence repeats a script. They now demand one ban and one unban on the host that banned, and at most
+one unban elsewhere.
+
+Exactly one run cannot be had while actors are cut off from each other, unless one side gives up banning. Each side still runs the script.
+
+## Orders
+
+A `request` was matched against every unban on the board, so one ticket number for two addresses did nothing the second time. Orders are
+now always carried out, since doing one twice changes nothing. The text only turns the 404 of a repeated unban into 200.
+
+## Who gets a route at the cap
+
+The oldest bans had the routes, so a flood waited for twenty lingering ones. Ranking by the last moment over the limit was rejected: a
+blackhole hides its flood, so two hidden floods would evict each other as fast as they can be proved. The order is bans by hand, floods
+seen in the last 5 s, and the rest, each by its size when it was proved. Hidden floods beyond the cap still take turns, but 5 s apart.
+
+## What could not be deleted
+
+The backup of bans in the cluster was meant to go. Releases 0.2.0 and 0.3.0 kept their bans only there, so its reader has to stay. Without the
+writer, the reader would revive lifted bans once every actor had lost its disk. This work made `src/detector` about 700 lines longer.

@@ -1,0 +1,98 @@
+#include "detector/ingest/exporter_pace.hpp"
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+namespace tallycast::ingest {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+
+/// A reach may grow by this much from one stamp to the next, and older paces fade by as much.
+constexpr double kSlack = 1.125;
+/// A batch may be interrupted once.
+constexpr int kStepsOfStream = 2;
+/// A pace is taken a little too fast, so that chance does not pile up samples that seem to be late.
+constexpr double kHaste = 1.03;
+/// A second with this many times the samples of another is more than chance.
+constexpr double kSteady = 1.25;
+
+}  // namespace
+
+Reach::Place Reach::place(Time sent, std::size_t samples, const Bounds& bounds) {
+  const auto count = static_cast<double>(samples);
+  if (sent > sent_) {
+    step(sent, count, bounds);
+  }
+  const Time from = sent_ - span_;
+  if (span_ <= kShortestPause && sent_ <= burst_ends_) {
+    const double dated = std::min(count, allowed_);
+    allowed_ -= dated;
+    lump_ += paced_steps_ < kStepsOfStream ? dated : count;
+    overflowed_ = overflowed_ || dated < count;
+    return {from, sent_, dated / count};
+  }
+  lump_ += count;
+  was_held_ = from > previous_ && span_ <= kShortestPause && lump_ > std::max(count, usual_ * kSlack);
+  return was_held_ ? Place{previous_, from} : Place{from, sent_};
+}
+
+void Reach::step(Time sent, double samples, const Bounds& bounds) {
+  span_ = std::exchange(was_held_, false) ? sent_ - previous_ : span_;
+  const Duration gap = std::min(sent - sent_, kLongestPause);
+  const bool in_burst = sent <= burst_ends_;
+  const bool was_rush = sent_ <= burst_ends_ && paced_steps_ == 0 && overflowed_;
+  // After a much shorter pause comes the rest of that rush, and not the next batch.
+  const bool was_batch = was_rush && !in_burst && gap > pause_ / 2;
+  const bool streams = sent_ > burst_ends_ || paced_steps_ >= kStepsOfStream;
+  previous_ = std::exchange(sent_, sent);
+  burst_ends_ = gap > kShortestPause ? std::max(burst_ends_, sent + bounds.burst) : burst_ends_;
+  paced_steps_ += in_burst && bounds.is_paced ? 1 : 0;
+  if (in_burst && span_ > kShortestPause && paced_steps_ < kStepsOfStream) {
+    span_ += gap;
+    return;
+  }
+  if (streams && span_ <= kShortestPause) {
+    streamed_ = streamed_ / kSlack + lump_;
+    streamed_s_ = streamed_s_ / kSlack + Seconds(span_).count();
+  }
+  usual_ = std::max(std::exchange(lump_, 0), 1.0);
+  const Seconds reach = std::max<Seconds>(span_ * kSlack * std::max(1.0, samples / usual_), bounds.grain);
+  const bool holds = was_rush ? was_batch : reach > kShortestPause;
+  span_ = holds ? gap : std::min({gap, kShortestPause, std::chrono::duration_cast<Duration>(reach)});
+  allowed_ = std::min(allowed_, usual_) + per_s_ * Seconds(span_).count();
+  if (gap > kShortestPause && !in_burst) {
+    pause_ = gap;
+    paced_steps_ = 0;
+    overflowed_ = false;
+    per_s_ = streamed_s_ == 0 ? 0 : kHaste * streamed_ / streamed_s_;
+    allowed_ = holds ? 0 : std::max(samples, usual_);
+  }
+}
+
+Duration Arrears::add(Time arrival, std::size_t samples) {
+  if (arrival >= second_ends_) {
+    if (is_even_) {
+      // Neither a short flood nor the second in which a queue begins may set the pace.
+      const auto [least, most] = std::minmax({seconds_[1], seconds_[2], seconds_[3]});
+      least_per_s_ = least;
+      most_per_s_ = std::min(most, kSteady * least);
+    }
+    seconds_ = {0, seconds_[0], seconds_[1], seconds_[2]};
+    second_ends_ = arrival + std::chrono::seconds(1);
+  }
+  seconds_.front() += static_cast<double>(samples);
+  if (least_per_s_ == 0 || arrival - last_even_ > kLongestPause) {
+    least_per_s_ = 0;
+    reached_ = arrival;
+  } else {
+    const Seconds worth(static_cast<double>(samples) / (is_even_ ? least_per_s_ / kHaste : most_per_s_));
+    reached_ = std::min(arrival, reached_ + std::chrono::duration_cast<Duration>(worth));
+  }
+  is_even_ = arrival - reached_ <= kEven;
+  last_even_ = is_even_ ? arrival : last_even_;
+  return arrival - reached_;
+}
+
+}  // namespace tallycast::ingest

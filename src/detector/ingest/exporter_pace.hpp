@@ -1,0 +1,80 @@
+// How long before its stamp a datagram's samples passed, as far as the exporter's pace so far shows it.
+#pragma once
+
+#include <array>
+#include <cstddef>
+
+#include "tallycast/types.hpp"
+
+namespace tallycast::ingest {
+
+/// A longer gap between two datagrams is a pause.
+inline constexpr Duration kShortestPause = std::chrono::milliseconds(20);
+inline constexpr Duration kLongestPause = std::chrono::seconds(60);
+
+/// During a gap the exporter either held its samples, or had none because the traffic went through another. Spreading
+/// them over the gap would then lay them on top of that other's. So they reach back only as far as earlier ones did.
+class Reach {
+ public:
+  struct Place {
+    Time from;
+    Time to;
+    /// The part of the samples that passed then. The rest may be a backlog.
+    double share = 1;
+  };
+
+  struct Bounds {
+    /// The step of the stamps, and how long a batch may take to leave after a pause.
+    Duration grain;
+    Duration burst;
+    /// This datagram did not rush after the last.
+    bool is_paced = false;
+  };
+
+  Place place(Time sent, std::size_t samples, const Bounds& bounds);
+
+ private:
+  void step(Time sent, double samples, const Bounds& bounds);
+
+  /// The two latest stamps, the samples that have each, and how far those of the latest reach back.
+  Time previous_;
+  Time sent_;
+  double usual_ = 0;
+  double lump_ = 0;
+  Duration span_ = kLongestPause;
+  bool was_held_ = false;
+  /// Fading sums over the time in which it sent without a pause.
+  double streamed_ = 0;
+  double streamed_s_ = 0;
+  /// The burst after the latest pause, and how many more of its samples the pace before the pause accounts for.
+  Duration pause_{};
+  Time burst_ends_;
+  int paced_steps_ = 0;
+  double per_s_ = 0;
+  double allowed_ = 0;
+  bool overflowed_ = false;
+};
+
+/// For a sender with no clock. What it sends below its steady pace may be waiting in a queue.
+class Arrears {
+ public:
+  /// Up to this much is chance.
+  static constexpr Duration kEven = std::chrono::milliseconds(250);
+
+  /// How long these samples have waited, if the traffic went on at that pace.
+  Duration add(Time arrival, std::size_t samples);
+
+ private:
+  /// The samples of the present second, and of the three before it.
+  std::array<double, 4> seconds_{};
+  Time second_ends_;
+  /// It falls behind by the first pace, and catches up by the second.
+  double least_per_s_ = 0;
+  double most_per_s_ = 0;
+  /// When the latest samples would have come at that pace.
+  Time reached_;
+  bool is_even_ = true;
+  Time last_even_;
+};
+
+}  // namespace tallycast::ingest

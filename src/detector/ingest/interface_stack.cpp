@@ -1,0 +1,85 @@
+// Which interfaces pass their frames on to which.
+#include <fmt/format.h>
+#include <linux/rtnetlink.h>
+#include <net/if.h>
+#include <sys/socket.h>
+
+#include <map>
+#include <set>
+
+#include "detector/ingest/source.hpp"
+#include "runtime/descriptor.hpp"
+
+namespace tallycast::ingest {
+namespace {
+
+/// From an interface to those that get what it receives: its bridge or bond, and its VLANs.
+using Uppers = std::multimap<std::uint32_t, std::uint32_t>;
+
+void add_link(Bytes message, Uppers& uppers) {
+  const auto index = static_cast<std::uint32_t>(load<ifinfomsg>(message, sizeof(nlmsghdr)).ifi_index);
+  std::map<unsigned, Bytes> attributes;
+  for (std::size_t at = NLMSG_LENGTH(sizeof(ifinfomsg)); at + sizeof(rtattr) <= message.size();) {
+    const auto [size, type] = load<rtattr>(message, at);
+    attributes[type] = message.subspan(at, size).subspan(sizeof(rtattr));
+    at += RTA_ALIGN(size);
+  }
+  if (attributes.contains(IFLA_MASTER)) {
+    uppers.emplace(index, load<std::uint32_t>(attributes[IFLA_MASTER], 0));
+  }
+  // A veth or a tunnel names a link too, but does not receive that link's packets. The kind comes first in the info.
+  const Bytes info = attributes[IFLA_LINKINFO];
+  const std::string_view kind =
+      info.size() > sizeof(rtattr) ? reinterpret_cast<const char*>(&info[sizeof(rtattr)]) : "";
+  if (attributes.contains(IFLA_LINK) && !attributes.contains(IFLA_LINK_NETNSID) &&
+      (kind.ends_with("vlan") || kind.ends_with("vtap"))) {
+    uppers.emplace(load<std::uint32_t>(attributes[IFLA_LINK], 0), index);
+  }
+}
+
+Uppers ask_for_uppers() {
+  const Descriptor socket(::socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE));
+  const std::pair request{nlmsghdr{NLMSG_LENGTH(sizeof(ifinfomsg)), RTM_GETLINK, NLM_F_REQUEST | NLM_F_DUMP},
+                          ifinfomsg{}};
+  Uppers uppers;
+  if (socket.fd() < 0) {
+    return uppers;
+  }
+  std::vector<std::uint8_t> buffer(65'536);
+  for (ssize_t size = ::send(socket.fd(), &request, sizeof request, 0); size > 0;) {
+    size = ::recv(socket.fd(), buffer.data(), buffer.size(), 0);
+    for (std::size_t at = 0; std::cmp_less(at, size);) {
+      const auto header = load<nlmsghdr>(buffer, at);
+      if (header.nlmsg_type != RTM_NEWLINK) {
+        return uppers;
+      }
+      add_link(Bytes(buffer).subspan(at, header.nlmsg_len), uppers);
+      at += NLMSG_ALIGN(header.nlmsg_len);
+    }
+  }
+  return uppers;
+}
+
+}  // namespace
+
+std::string overlap_among(std::span<const std::string> interfaces) {
+  const Uppers uppers = interfaces.size() > 1 ? ask_for_uppers() : Uppers();
+  for (const std::string& lower : interfaces) {
+    std::set<std::uint32_t> reached{if_nametoindex(lower.c_str())};
+    for (std::size_t before = 0; std::exchange(before, reached.size()) != reached.size();) {
+      for (const auto& [from, to] : uppers) {
+        reached.insert(reached.contains(from) ? to : *reached.begin());
+      }
+    }
+    reached.erase(0);
+    for (const std::string& upper : interfaces) {
+      if (&upper != &lower && reached.contains(if_nametoindex(upper.c_str()))) {
+        return fmt::format("{} receives the packets of {}, and both are inputs, so each would be counted twice", upper,
+                           lower);
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace tallycast::ingest

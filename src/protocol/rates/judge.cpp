@@ -1,0 +1,179 @@
+#include "protocol/rates/judge.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/fast/timers.hpp"
+
+namespace tallycast::rates {
+namespace {
+
+constexpr auto kUsualFloor = static_cast<float>(kRateFloor);
+/// Early enough to learn a flood's ingresses before its flag, and under the limit less the most that cuts may hide.
+constexpr float kWarm = 0.25F;
+/// In each round. As the floor falls, those that gave way get another turn, so each is reported sooner or later.
+constexpr float kFloorKept = 0.9F;
+/// Noting ingresses costs several times what a record does, so in a crowd the subjects take turns.
+constexpr std::size_t kMostWatched = 128;
+/// Past this many subjects, a key that is over its limit is measured in one round of a few, and counts as over in the
+/// others. So floods that have been reported take little time from those that have not.
+constexpr std::size_t kCrowd = 1024;
+constexpr std::size_t kRoundsOfCycle = 5;
+constexpr Duration kLongestRestingWindow = std::chrono::milliseconds(25);
+/// As shares of the limit: what a suspect must have for its shares to replace earlier ones, and to be kept.
+constexpr float kTelling = 0.5F;
+constexpr float kFaded = 1.0F / 64;
+/// A proof is this many times as large as a track.
+constexpr std::size_t kTracksOfProof = 4;
+
+}  // namespace
+
+Judge::Judge(const RateMeterOptions& options)
+    : max_tracks_(std::max(options.max_tracks, kTracksOfProof)),
+      listing_(std::min(options.reserved_tracks, options.max_tracks)) {}
+
+void Judge::set_table(const Table& table, const Table* old) {
+  table_ = &table;
+  const auto is_gone = [&](const auto& entry) {
+    const Profile* const profile = table.find(entry.first);
+    return profile == nullptr || profile->limit.window != old->find(entry.first)->limit.window;
+  };
+  absl::erase_if(sampled_, is_gone);
+  suspects_.clear();
+  resting_.wake_if([](Key) { return true; });
+  // Under the new limits, each flood rises anew.
+  for (auto& [subject, listed] : listing_.subjects()) {
+    listed.over_until = kLongAgo;
+  }
+}
+
+float Judge::warm() const { return floor_ > kUsualFloor ? floor_ : kWarm; }
+
+void Judge::make_room(auto& map, std::size_t most, Subject subject) {
+  if (map.size() >= most && !map.contains(subject)) [[unlikely]] {
+    floor_ = std::max({floor_, drop_quietest(map, dropped_), kUsualFloor / kFloorKept});
+    listing_.note({.floor = floor_});
+  }
+}
+
+void Judge::expect_samples(Subject subject, const Profile& profile) {
+  make_room(sampled_, max_tracks_ / kTracksOfProof, subject);
+  if (Sampled& sampled = sampled_[subject]; !sampled.proof) {
+    sampled = {kWarm, std::make_unique<Proof>(profile.limit.window)};
+  }
+}
+
+void Judge::add_evidence(Subject subject, Scale scale, DatedCounts record, std::uint64_t first_bin,
+                         std::uint32_t sampling) {
+  if (const auto found = sampled_.find(subject); found != sampled_.end()) {
+    auto& [level, proof] = found->second;
+    proof->add(record, first_bin, sampling);
+    level = std::min(level + (sampling > 1 ? scale.share(Amount::of(record)) : 0), Evidence::kWindowsKept / 3.0F);
+  }
+}
+
+bool Judge::is_over(Subject subject) const {
+  const auto found = listing_.subjects().find(subject);
+  return found != listing_.subjects().end() && found->second.over_until > reviewed_to_;
+}
+
+Bar Judge::look(const Sight& sight, std::uint16_t ingress, float share, Time now) {
+  const bool was_over = is_over(sight.subject);
+  const bool is_watched =
+      was_over ? has_turn(sight.subject, turns_)
+               : suspects_.size() < kMostWatched || table_->min_samples() > 1 || suspects_.contains(sight.subject);
+  if (is_watched) {
+    make_room(suspects_, max_tracks_, sight.subject);
+    suspects_[sight.subject].add(ingress, share, was_over || suspects_.size() <= kMostWatched);
+  }
+  if (!was_over && sight.fullest.share > limit() && weigh(sight, false, now)) {
+    return Bar::kNone;
+  }
+  const Bar unwatched = was_over ? Bar::kNone : Bar::kLimit;
+  return is_watched ? Bar::kAll : unwatched;
+}
+
+void Judge::review(const Sight& sight, bool is_busiest, Time now) {
+  const float share = sight.fullest.share;
+  if (is_busiest || share > floor_ || (floor_ == kUsualFloor && share + unseen_ > 1)) {
+    weigh(sight, is_busiest, now);
+  }
+}
+
+bool Judge::weigh(const Sight& sight, bool is_busiest, Time now) {
+  const RateLimit& limit = sight.profile->limit;
+  const Rate rate = rate_of(sight.fullest.amount, in_whole_bins(limit.window));
+  RatePeak peak{.subject = sight.subject,
+                .limit = limit,
+                .rate = rate,
+                .proven = rate,
+                .at = std::min(sight.fullest.end, now),
+                .last_over = sight.fullest.share + unseen_ > 1 ? std::optional(now) : std::nullopt};
+  if (sight.sampled) {
+    const auto found = sampled_.find(sight.subject);
+    found != sampled_.end() ? found->second.proof->weigh(peak, now) : Proof(limit.window).weigh(peak, now);
+    if (!is_busiest && !peak.last_over && !exceeds(peak.proven, limit.rate * kRateFloor)) {
+      return false;
+    }
+  }
+  const auto suspect = suspects_.find(sight.subject);
+  const bool is_suspect = suspect != suspects_.end();
+  make_room(listing_.subjects(), max_tracks_, sight.subject);
+  Listing::Listed& listed = listing_.at(sight.subject);
+  const bool was_over = listed.over_until > reviewed_to_;
+  peak.samples = std::max<std::uint8_t>(is_suspect ? suspect->second.comparable_entries() : 1,
+                                        was_over ? table_->min_samples() : 1);
+  listing_.add(listed, peak);
+  const bool is_over = exceeds(peak.proven, limit.rate) && peak.samples >= table_->min_samples();
+  if (is_over || (was_over && peak.last_over)) {
+    listed.over_until = now + limit.window;
+  }
+  if (is_over && is_suspect && (!was_over || suspect->second.level > kTelling)) {
+    listed.peak.ingresses = peak.ingresses = suspect->second.top_ingresses();
+  }
+  if (const std::optional<Key> key = key_of(sight.subject);
+      is_over && key && prompt_ && listing_.subjects().size() > kCrowd && !sight.sampled &&
+      limit.window <= kLongestRestingWindow && !has_turn(sight.subject, kRoundsOfCycle)) {
+    resting_.add(*key);
+  }
+  // A flood that goes on is left to the lists.
+  if (is_over && !was_over) {
+    risen_.push_back(std::move(peak));
+  }
+  return is_over;
+}
+
+void Judge::begin_round(float unseen, bool prompt, Time now) {
+  ++rounds_;
+  round_began_ = now;
+  unseen_ = unseen;
+  prompt_ = prompt;
+  turns_ = kRoundsOfCycle * ((listing_.subjects().size() / kMostWatched / kRoundsOfCycle) + 1);
+  resting_.wake_if([&](Key key) {
+    const auto found = listing_.subjects().find(subject_of(key));
+    if (found == listing_.subjects().end()) {
+      return true;
+    }
+    Listing::Listed& listed = found->second;
+    listing_.add(listed, {.subject = found->first, .limit = listed.peak.limit, .last_over = now});
+    listed.over_until = now + listed.peak.limit.window;
+    return !prompt || has_turn(found->first, kRoundsOfCycle);
+  });
+  const bool has_room = std::max(listing_.subjects().size(), suspects_.size()) < max_tracks_ / 2;
+  floor_ = has_room ? kUsualFloor : std::max(floor_ * kFloorKept, kUsualFloor);
+  listing_.note({.floor = floor_});
+}
+
+void Judge::end_round() {
+  reviewed_to_ = round_began_;
+  absl::erase_if(suspects_, [this](auto& entry) {
+    entry.second.fade(table_->find(entry.first)->limit.window, round_began_);
+    return entry.second.level < kFaded || is_over(entry.first);
+  });
+  absl::erase_if(sampled_, [this](auto& entry) {
+    const auto leak = static_cast<float>(1.0 * timers::kRound / table_->find(entry.first)->limit.window / 3);
+    return std::exchange(entry.second.level, std::max(entry.second.level - leak, 0.0F)) == 0;
+  });
+}
+
+}  // namespace tallycast::rates

@@ -1,0 +1,88 @@
+// Decides which subjects are over their limits, or near them.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <vector>
+
+#include "protocol/rates/cells.hpp"
+#include "protocol/rates/listing.hpp"
+#include "protocol/rates/resting.hpp"
+#include "protocol/rates/suspects.hpp"
+#include "protocol/rates/table.hpp"
+
+namespace tallycast::rates {
+
+/// A cell that turns warm is looked at again only if it passes the limit, and at the end of the round. So a flood costs
+/// a few looks in a round, however many records it has.
+class Judge {
+ public:
+  /// What a cell holds.
+  struct Sight {
+    Subject subject{};
+    const Profile* profile = nullptr;
+    /// Its end is on this node's clock.
+    Cells::Peak fullest;
+    bool sampled = false;
+  };
+
+  explicit Judge(const RateMeterOptions& options);
+
+  /// Forgets what it has of subjects whose window changes. The table must outlive its use.
+  void set_table(const Table& table, const Table* old);
+
+  /// From here on the subject's records are kept as evidence.
+  void expect_samples(Subject subject, const Profile& profile);
+  [[nodiscard]] bool takes_evidence() const { return !sampled_.empty(); }
+  void add_evidence(Subject subject, Scale scale, DatedCounts record, std::uint64_t first_bin, std::uint32_t sampling);
+  /// For a record that has passed its cell's bar, and is this share of the limit. Returns the cell's next bar.
+  Bar look(const Sight& sight, std::uint16_t ingress, float share, Time now);
+
+  /// A subject may be over its limit if it is within `unseen` of it.
+  /// Unless signals are `prompt`, one round may not fill a window.
+  void begin_round(float unseen, bool prompt, Time now);
+  /// For each cell that has been warm. One of the busiest subjects is listed at any rate.
+  void review(const Sight& sight, bool is_busiest, Time now);
+  void end_round();
+
+  /// The bars, as shares of the limit.
+  [[nodiscard]] float warm() const;
+  [[nodiscard]] float limit() const { return std::max(floor_, 1.0F); }
+  [[nodiscard]] Resting& resting() { return resting_; }
+  [[nodiscard]] Listing& listing() { return listing_; }
+  /// What has risen through its limit. The caller empties it.
+  [[nodiscard]] std::vector<RatePeak>& risen() { return risen_; }
+  [[nodiscard]] std::uint64_t dropped() const { return dropped_; }
+
+ private:
+  [[nodiscard]] bool is_over(Subject subject) const;
+  [[nodiscard]] bool has_turn(Subject subject, std::uint64_t turns) const {
+    return (rounds_ + raw(subject)) % turns == 0;
+  }
+  /// Lists the subject if it is busy enough. True if it is over its limit.
+  bool weigh(const Sight& sight, bool is_busiest, Time now);
+  /// The map is full if it has `most`.
+  void make_room(auto& map, std::size_t most, Subject subject);
+
+  std::size_t max_tracks_;
+  /// Nothing under this share of its limit is listed. It rises when there is no room.
+  float floor_ = kRateFloor;
+  float unseen_ = 0;
+  std::uint64_t rounds_ = 0;
+  /// A subject that is over its limit has its ingresses noted in one round of this many.
+  std::uint64_t turns_ = 1;
+  Time round_began_ = kLongAgo;
+  /// When the last round that has ended began.
+  Time reviewed_to_ = kLongAgo;
+  const Table* table_ = nullptr;
+  bool prompt_ = false;
+  Listing listing_;
+  Resting resting_;
+  absl::flat_hash_map<Subject, Suspect> suspects_;
+  absl::flat_hash_map<Subject, Sampled> sampled_;
+  std::vector<RatePeak> risen_;
+  std::uint64_t dropped_ = 0;
+};
+
+}  // namespace tallycast::rates

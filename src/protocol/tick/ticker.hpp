@@ -1,0 +1,51 @@
+// All that a replica's fast thread does.
+#pragma once
+
+#include "protocol/fast/lane.hpp"
+#include "protocol/fast/signaller.hpp"
+
+namespace tallycast {
+
+/// Both lanes start from the tick. It ends here, where nothing of the exact lane can hold it up, and its signal leaves
+/// first.
+class Ticker final : public Machine {
+ public:
+  class Host {
+   public:
+    /// It must add the tick's counts and call end_tick, now or soon. Until then it is not called again.
+    virtual void on_due(Time due, Time now) = 0;
+    /// Counts that come with no time must be collected at the end of each bin, which is what dates them.
+    [[nodiscard]] virtual bool has_undated() const { return false; }
+    virtual void collect_undated(Time /*now*/) {}
+    virtual ~Host() = default;
+  };
+
+  /// The context must be of the fast_view(). It and the host must outlive the ticker.
+  Ticker(Context& context, Host& host, Time now);
+
+  [[nodiscard]] FastLane& lane() { return lane_; }
+  /// Takes the tick's counts, and after end_tick gives those for the exact lane.
+  [[nodiscard]] Signaller& signaller() { return signaller_; }
+  /// Sends the signal.
+  void end_tick(Time now);
+
+  void receive(NodeId from, Bytes datagram, Time now) override { lane_.receive(from, datagram, now); }
+  Time poll(Time now) override;
+  [[nodiscard]] bool dozes() const override { return lane_.dozes(); }
+  [[nodiscard]] NodeStatus status(Time now) const override;
+
+ private:
+  /// Phases are on the common clock, so that the replicas that share receipts tick together.
+  [[nodiscard]] Time due_after(Time now) const;
+
+  Host* host_;
+  FastLane lane_;
+  Signaller signaller_;
+  Duration length_;
+  Duration phase_;
+  /// kNever from Host::on_due until end_tick.
+  Time due_;
+  Time bin_ends_ = kNever;
+};
+
+}  // namespace tallycast

@@ -1,0 +1,196 @@
+#include "runtime/tick_source.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace tallycast {
+namespace {
+
+/// Past these, counts wait in an adder's slower table.
+constexpr std::size_t kMostEnded = std::size_t{1} << 16U;
+constexpr std::size_t kMostPublished = std::size_t{1} << 13U;
+/// Coding this many takes about a quarter of a millisecond. A larger tick is left to the first thread.
+constexpr std::size_t kMostInRealTime = 16'384;
+constexpr std::uint32_t kMostKeysTouched = 1U << 22U;
+/// Ten million packets a second, at 80 bytes of memory each.
+constexpr std::size_t kAddsOfSpray = 100'000;
+constexpr std::size_t kTicksQueued = 8;
+
+Period until(Time now, Period period) { return {std::min({period.from, period.to, now}), std::min(period.to, now)}; }
+
+}  // namespace
+
+TickSource::Variable::Variable(std::uint32_t of_keys)
+    : keys(of_keys),
+      // It overflows when the host is overloaded, and page faults in real time would then take what is left of it.
+      ended(keys, std::min(kTicksQueued * keys, kMostEnded), {},
+            keys > kMostEnded / kTicksQueued && keys <= kMostKeysTouched),
+      published(keys, std::min(kTicksQueued * keys, kMostPublished)) {}
+
+TickSource::TickSource(std::span<const VariableSpec> variables, FastThread& fast, FirstThread first)
+    : fast_(&fast), ticker_(&fast.make_ticker(*this)), first_(std::move(first)) {
+  for (const VariableSpec& variable : variables) {
+    ticker_->signaller().make_room(static_cast<std::uint32_t>(variables_.size()),
+                                   std::min<std::size_t>(variable.keys, kAddsOfSpray));
+    variables_.emplace_back(variable.keys);
+  }
+}
+
+Adder& TickSource::make_adder(std::uint32_t variable, std::size_t queue) {
+  // A late tick brings more than the queue holds. The slower table would make the next tick later still.
+  const auto collect_if_hooked = [this] {
+    if (hooked_on_.load(std::memory_order_relaxed) == std::this_thread::get_id()) {
+      std::ranges::for_each(sources_, [this](Source& source) { collect(source); });
+    }
+  };
+  auto made = std::make_unique<Adder>(variables_[variable].keys, queue, collect_if_hooked);
+  Adder& adder = *made;
+  fast_->run([&] { sources_.push_back({variable, std::move(made), Clock::now()}); });
+  return adder;
+}
+
+void TickSource::free_adder(std::uint32_t variable, Adder& adder) {
+  // Its memory is given back on the caller's thread.
+  std::unique_ptr<Adder> freed;
+  fast_->run([&] {
+    const auto found = std::ranges::find(sources_, &adder, [](const Source& source) { return source.adder.get(); });
+    if (found == sources_.end() || found->variable != variable) {
+      throw Error("the adder is not one of this variable's");
+    }
+    collect(*found);
+    freed = std::move(found->adder);
+    sources_.erase(found);
+  });
+}
+
+void TickSource::add_hook(Hook hook) {
+  fast_->run([&] { hooks_.push_back(std::move(hook)); });
+}
+
+void TickSource::set_limits(std::uint32_t variable, KeyLimits limits) {
+  fast_->run([&] { ticker_->signaller().swap_limits(variable, limits); });
+}
+
+void TickSource::note_sampled(std::uint32_t variable, std::uint32_t packets) {
+  std::atomic<std::uint32_t>& sampling = variables_[variable].sampling;
+  for (std::uint32_t noted = sampling; noted < packets && !sampling.compare_exchange_weak(noted, packets);) {
+  }
+}
+
+void TickSource::signal(std::uint32_t variable, std::span<const Entry> entries, Time now) {
+  variables_[variable].published.mark(now);
+  variables_[variable].published.add(entries);
+}
+
+bool TickSource::has_undated() const {
+  return !waits_ && !stopped_ &&
+         !std::ranges::all_of(sources_, [](const Source& source) { return source.adder->has_collected_a_mark(); });
+}
+
+void TickSource::collect_undated(Time /*now*/) {
+  for (Source& source : sources_) {
+    if (!source.adder->has_collected_a_mark()) {
+      collect(source);
+    }
+  }
+}
+
+/// The clock is read after the adder's queue, so that a stall here cannot squeeze counts into too short a time.
+void TickSource::collect(Source& source) {
+  const Time began = Clock::now();
+  std::optional<Time> now;
+  source.adder->collect([&](std::span<const Entry> entries, std::optional<Period> passed) {
+    now = now ? now : Clock::now();
+    const Period period = until(*now, passed.value_or(Period{source.collected, *now}));
+    ticker_->signaller().add(source.variable, entries, period);
+    if (!passed || source.adder->is_collecting_overflow()) {
+      ticker_->signaller().note_spread(source.variable, period.to - period.from);
+    }
+  });
+  source.collected = now.value_or(began);
+}
+
+void TickSource::on_due(Time due, Time now) {
+  const bool waits = waits_ && !stopped_;
+  if (!stopped_) {
+    hooked_on_.store(std::this_thread::get_id(), std::memory_order_relaxed);
+    for (const Hook& hook : hooks_) {
+      hook(due, now);
+    }
+    hooked_on_.store({}, std::memory_order_relaxed);
+  }
+  if (waits) {
+    due_waits_ = true;
+  } else {
+    signal_tick();
+    std::size_t entries = 0;
+    for (std::uint32_t index = 0; index < variables_.size(); ++index) {
+      entries += ticker_->signaller().ended(index).size();
+    }
+    if (entries <= kMostInRealTime && !is_due() && first_.stand_in(due)) {
+      return;
+    }
+    hand_over();
+  }
+  Time none = kNever;
+  due_.compare_exchange_strong(none, due);
+  first_.wake();
+}
+
+void TickSource::end_tick(bool is_last) {
+  fast_->run([&] {
+    signal_tick();
+    hand_over();
+    stopped_ = stopped_ || is_last;
+  });
+}
+
+void TickSource::signal_tick() {
+  Signaller& signaller = ticker_->signaller();
+  for (Source& source : stopped_ ? std::span<Source>{} : sources_) {
+    collect(source);
+  }
+  for (std::uint32_t index = 0; index < variables_.size(); ++index) {
+    Variable& variable = variables_[index];
+    variable.published.collect([&](std::span<const Entry> entries, std::optional<Period> passed) {
+      signaller.add(index, entries, passed.value_or(Period{}), Lanes::kFastOnly);
+    });
+    const std::uint32_t sampling =
+        variable.sampling.load(std::memory_order_relaxed) > 0 ? variable.sampling.exchange(0) : 0;
+    signaller.note_sampled(index, std::max(sampling, std::exchange(variable.sampling_before, sampling)));
+  }
+  ticker_->end_tick(Clock::now());
+  fast_->flush();
+}
+
+void TickSource::hand_over() {
+  for (std::uint32_t index = 0; index < variables_.size(); ++index) {
+    variables_[index].ended.add(ticker_->signaller().ended(index));
+  }
+}
+
+std::optional<TickSource::Due> TickSource::take_due() {
+  if (!is_due()) {
+    return std::nullopt;
+  }
+  const Time due = due_.exchange(kNever);
+  return Due{due, due_waits_.exchange(false)};
+}
+
+void TickSource::with_ending_tick(const std::function<void()>& work) {
+  stands_in_ = true;
+  work();
+  stands_in_ = false;
+}
+
+void TickSource::take_counts(const std::function<void(std::uint32_t, std::span<const Entry>)>& take) {
+  for (std::uint32_t index = 0; index < variables_.size(); ++index) {
+    variables_[index].ended.collect(
+        [&](std::span<const Entry> entries, std::optional<Period>) { take(index, entries); });
+    if (stands_in_) {
+      take(index, ticker_->signaller().ended(index));
+    }
+  }
+}
+
+}  // namespace tallycast

@@ -1,0 +1,101 @@
+// Brings a replica's counts from the application's threads to its fast thread, and on to its first.
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <thread>
+#include <vector>
+
+#include "runtime/fast_thread.hpp"
+#include "tallycast/adder.hpp"
+
+namespace tallycast {
+
+/// Every step of the way is an Adder, so no thread waits for another, and nothing is lost if one stands still.
+class TickSource final : private Ticker::Host {
+ public:
+  using Hook = std::function<void(Time due, Time now)>;
+
+  struct FirstThread {
+    std::function<void()> wake;
+    /// Called on the fast thread once the signal has left. True if it has taken the tick up in the first thread's
+    /// place.
+    std::function<bool(Time due)> stand_in;
+  };
+
+  /// The fast thread must be halted before this is destroyed.
+  TickSource(std::span<const VariableSpec> variables, FastThread& fast, FirstThread first);
+
+  /// These may be called from any thread.
+  Adder& make_adder(std::uint32_t variable, std::size_t queue);
+  void free_adder(std::uint32_t variable, Adder& adder);
+  void add_hook(Hook hook);
+  void set_limits(std::uint32_t variable, KeyLimits limits);
+  void note_sampled(std::uint32_t variable, std::uint32_t packets);
+  /// From now on ticks end only when the first thread says so, or again by themselves.
+  void wait_for_first_thread(bool waits) { waits_ = waits; }
+  /// Ends the tick with all that the adders have. After the last, they are left alone.
+  void end_tick(bool is_last = false);
+
+  /// The rest are for the holder of the first thread's lock.
+  /// When the oldest tick that it has not yet taken up was due, and whether that tick waits for end_tick.
+  struct Due {
+    Time due;
+    bool waits = false;
+  };
+  [[nodiscard]] bool is_due() const { return due_.load(std::memory_order_relaxed) != kNever; }
+  std::optional<Due> take_due();
+  /// Gives `take` the counts of all ticks that have ended, each tick's in key order.
+  void take_counts(const std::function<void(std::uint32_t variable, std::span<const Entry>)>& take);
+  /// Inside FirstThread::stand_in: has take_counts give the ending tick too, during `work`.
+  void with_ending_tick(const std::function<void()>& work);
+  /// Puts counts that the exact lane has already into the next signal.
+  void signal(std::uint32_t variable, std::span<const Entry> entries, Time now);
+
+ private:
+  struct Source {
+    std::uint32_t variable = 0;
+    std::unique_ptr<Adder> adder;
+    Time collected;
+  };
+  struct Variable {
+    explicit Variable(std::uint32_t of_keys);
+
+    std::uint32_t keys;
+    Adder ended;
+    Adder published;
+    /// Of the present tick and the one before, since counts may be collected after their note.
+    std::atomic<std::uint32_t> sampling{0};
+    std::uint32_t sampling_before = 0;
+  };
+
+  void on_due(Time due, Time now) override;
+  [[nodiscard]] bool has_undated() const override;
+  void collect_undated(Time now) override;
+
+  void collect(Source& source);
+  void signal_tick();
+  void hand_over();
+
+  FastThread* fast_;
+  Ticker* ticker_;
+  FirstThread first_;
+  std::deque<Variable> variables_;
+  std::atomic<bool> waits_{false};
+  std::atomic<Time> due_{kNever};
+  std::atomic<bool> due_waits_{false};
+  /// The fast thread, while it calls the hooks.
+  std::atomic<std::thread::id> hooked_on_;
+
+  /// The fast thread's.
+  std::vector<Source> sources_;
+  std::vector<Hook> hooks_;
+  bool stopped_ = false;
+  /// Set and read under the first thread's lock, while the signaller still has the tick.
+  bool stands_in_ = false;
+};
+
+}  // namespace tallycast

@@ -1,0 +1,142 @@
+"""Orders and rules do what they say, or the command says why not."""
+
+import json
+import shutil
+import time
+
+import pytest
+from harness import eventually
+from packets import stream, udp, write_pcap
+from test_actors import HOST, bans, outputs  # noqa: F401
+from test_rules import rules
+
+NET = "192.0.2.0/24"
+
+
+def flow(address, per_second, start, end):
+    return stream(lambda i: udp(address, 123, source=i), per_second, start, end)
+
+
+def order(replica, verb, prefix, **more):
+    status, answer = replica.call(f"/v1/{verb}", json.dumps({"prefix": prefix, **more}))
+    assert status == 200, answer
+    return answer
+
+
+@pytest.fixture
+def out(outputs):  # noqa: F811
+    return outputs
+
+
+@pytest.mark.parametrize("stale", [0, 2])
+def test_an_actor_with_old_rules_bans_nothing_that_the_others_forbid(up, tmp_path, out, stale):
+    packets = flow("192.0.2.1", 3000, 0, 20) + flow("198.51.100.1", 12_000, 0, 20)
+    quiet = out.rules().replace("pps = 2000", "pps = 100000")
+    prefixes = [NET, "198.51.100.0/24", "198.51.100.1/32", HOST]
+    cluster = up("--pcap", write_pcap(tmp_path / "in.pcap", packets), prefixes=prefixes, rules=quiet)
+    old, new = cluster.replicas[stale], cluster.replicas[1]
+    old.stop()
+    (tmp_path / "old.toml").write_text(out.rules())
+    raised = out.rules().replace("pps = 2000", f'pps = 5000\nallow = ["198.51.100.1", "{HOST}"]')
+    (tmp_path / "rules.toml").write_text(raised)
+    cluster.run("reload", status=1)
+    own = shutil.copy(cluster.file, cluster.dir / "old.toml")
+    own.write_text(own.read_text().replace(str(tmp_path / "rules.toml"), str(tmp_path / "old.toml")))
+    old.argv = [own if it == str(cluster.file) else it for it in old.argv]
+    old.start()
+    eventually(lambda: f"replica {stale} has other rules" in cluster.run("status").stdout)
+    eventually(lambda: len(old.get("/v1/peer/attacks")["attacks"]) == 2)
+    assert "other rules" in order(old, "peer/ban", HOST)["warning"]
+    # Long enough for it to prove both floods by its own rules.
+    time.sleep(3)
+    order(new, "ban", "192.0.2.9")
+    eventually(lambda: out.told() and out.speaker.commands())
+    assert (out.told(), out.speaker.commands()) == (["192.0.2.9 ban"], [("announce", "192.0.2.9/32")])
+    assert set(bans(old)) == {"192.0.2.9/32"}
+
+
+@pytest.mark.parametrize("fault", ["restart", "away", "no actor"])
+def test_the_host_that_ran_the_ban_script_runs_the_unban(up, tmp_path, fault):
+    script, calls = tmp_path / "notify", tmp_path / "calls"
+    script.write_text(f"#!/bin/sh\necho $4 $(grep -o '\"actor\":.') >> {calls}\n")
+    script.chmod(0o755)
+    text = rules(f'[actions]\nactors = [0, 1, 2]\n[actions.script]\npath = "{script}"\n')
+    cluster = up(rules=text)
+    first, second, _ = cluster.replicas
+
+    def told(*expected):
+        eventually(lambda: calls.exists() and calls.read_text().replace('"actor":', "").splitlines() == list(expected))
+
+    first.stop()
+    cluster.run("ban", HOST)
+    told("ban 1")
+    if fault == "no actor":
+        (tmp_path / "rules.toml").write_text(text.replace("[0, 1, 2]", "[0, 2]"))
+    first.start()
+    eventually(first.ready)
+    cluster.run("reload")
+    eventually(first.metric, "actions_in_force")
+    if fault == "away":
+        second.stop()
+    cluster.run("unban", HOST)
+    if fault == "away":
+        told("ban 1", "unban 0")
+        second.start()
+    told("ban 1", *["unban 0"] * (fault == "away"), "unban 1")
+
+
+def test_an_order_says_what_it_has_not_achieved(up, tmp_path, out):
+    text = out.rules().replace("[actions.exabgp]", "[actions.exabgp]\nmax_announcements = 2")
+    cluster = up(rules=text)
+    eventually(cluster.replicas[0].metric, "actions_exabgp_up")
+    for prefix in (HOST, NET):
+        cluster.run("ban", prefix)
+    assert "no route until there is room, as max_announcements is 2" in cluster.run("ban", "192.0.2.8").stdout
+    assert f"no longer banned, but the ban of {NET} still covers it" in cluster.run("unban", HOST).stdout
+    eventually(lambda: cluster.run("ban", "192.0.2.8").stdout == "192.0.2.8/32 is banned.\n")
+
+    (tmp_path / "rules.toml").write_text(text.replace("notify", "notfy"))
+    assert "notfy is missing or not executable" in cluster.run("check", status=1).stderr
+    cluster.run("reload")
+    eventually(lambda: "notfy is missing" in cluster.run("status").stdout)
+    assert "notfy is missing" in cluster.run("ban", NET).stdout
+
+
+def test_one_request_text_may_serve_any_orders(up, out):
+    replica = up(rules=out.rules()).replicas[1]
+    for verb, expected in (("ban", {HOST}), ("unban", set()), ("ban", {HOST})):
+        order(replica, verb, HOST, request="ticket 7")
+        assert set(bans(replica)) == expected
+
+
+def test_a_victim_in_a_busy_prefix_is_named_and_banned_again_after_an_unban(up, tmp_path, out):
+    packets = sum((flow(f"192.0.2.{host}", 1200, 0, 18) for host in (1, 2, 3)), [])
+    packets += flow("192.0.2.7", 12_000, 2, 4) + flow("192.0.2.7", 12_000, 13, 16)
+    text = out.rules("").replace("hold_ms = 200", "hold_ms = 5000")
+    cluster = up("--pcap", write_pcap(tmp_path / "in.pcap", packets), rules=text)
+    eventually(out.told)
+    eventually(lambda: cluster.run("attacks").stdout.count("192.0.2.7") == 2)
+    cluster.run("unban", HOST)
+    eventually(lambda: out.told() == ["192.0.2.7 ban", "192.0.2.7 unban", "192.0.2.7 ban"])
+    assert len(cluster.replicas[0].alerts()) == 1
+
+
+def test_a_history_of_a_later_release_is_refused_and_kept(up):
+    first = up().replicas[0]
+    first.stop()
+    first.data_dir.mkdir(exist_ok=True)
+    (first.data_dir / "attacks").write_text('{"version":2,"serial":1,"attack":{"active":false}}\n')
+    first.start()
+    eventually(lambda: "has version 2" in (first.log.read_text() if first.gone() else str(first.get("/v1/status"))))
+    assert (first.data_dir / "attacks").read_text().startswith('{"version":2')
+
+
+def test_an_active_alert_shows_the_limit_of_a_reload(up, tmp_path):
+    text = rules().replace("hold_ms = 200", "hold_ms = 60000")
+    cluster = up("--pcap", write_pcap(tmp_path / "in.pcap", flow("192.0.2.7", 12_000, 0, 10)), rules=text)
+    replica = cluster.replicas[0]
+    eventually(replica.alerts)
+    (tmp_path / "rules.toml").write_text(text.replace("pps = 2000", "pps = 3000"))
+    cluster.run("reload")
+    for listing in (replica.alerts, lambda: replica.get("/v1/attacks")["attacks"]):
+        eventually(lambda: [it["limit"]["packets_per_s"] for it in listing()] == [3000])

@@ -1,0 +1,187 @@
+"""Routers whose sFlow comes late, comes twice, or goes to a replica that cannot save."""
+
+import socket
+import struct
+import threading
+import time
+from contextlib import contextmanager
+
+import pytest
+from harness import eventually, run
+from packets import ethernet, udp
+
+NET, HOST, LAST_NET, LAST = "198.18.7.0/24", "198.18.7.7", "198.18.9.0/24", "198.18.9.9"
+LIMIT, SAMPLING, EVERY_MS = 1_000_000, 256, 2
+
+
+class Router:
+    """Numbers its datagrams and samples, and stamps them with its uptime. With no grain it has no clock."""
+
+    def __init__(self, agent, collectors, grain_ms=1):
+        self.agent, self.collectors, self.grain_ms = agent, collectors, grain_ms
+        self.datagrams = self.samples = 0
+
+    def datagram(self, ms, host, count):
+        body = b""
+        for _ in range(count):
+            self.samples += 1
+            frame = ethernet(udp(host, 123))
+            record = struct.pack("!4I84s", 1, len(frame) + 4, 4, len(frame), frame)
+            head = struct.pack("!10I", self.samples, 1, SAMPLING, self.samples * SAMPLING, 0, 1, 2, 1, 1, len(record))
+            body += struct.pack("!2I", 1, len(head) + len(record)) + head + record
+        self.datagrams += 1
+        stamps = (self.datagrams, 86_400_000 + ms - ms % self.grain_ms) if self.grain_ms else (0, 0)
+        return struct.pack("!7I", 5, 1, self.agent, 0, *stamps, count) + body
+
+    def play(self, host, share, length_ms, path=lambda ms: ms, stop=None):
+        """Traffic at `share` of the limit. `path` gives the time of arrival for each time of sending."""
+        start, per_ms = time.monotonic(), share * LIMIT / SAMPLING / 1000
+        with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as out:
+            for ms in range(EVERY_MS, length_ms, EVERY_MS):
+                datagram = self.datagram(int(start * 1000) + ms, host, int(ms * per_ms) - int((ms - EVERY_MS) * per_ms))
+                time.sleep(max(0, start + path(ms) / 1000 - time.monotonic()))
+                for collector in self.collectors:
+                    out.sendto(datagram, collector)
+                if stop and stop.is_set():
+                    return
+
+    @contextmanager
+    def playing(self, host, share):
+        stop = threading.Event()
+        thread = threading.Thread(target=self.play, args=(host, share, 600_000), kwargs={"stop": stop})
+        thread.start()
+        try:
+            yield
+        finally:
+            stop.set()
+            thread.join()
+
+
+@pytest.fixture
+def collecting(up, tmp_path):
+    """Starts three replicas that take sFlow and ban, and gives their collectors' addresses."""
+    rules = f'version = 1\n[detect]\npps = {LIMIT}\n[actions]\njson_lines = "{tmp_path}/actions"\n'
+    cluster = up(replicas=3, prefixes=[NET, LAST_NET], rules=rules)
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as holder:
+        holder.bind(("127.0.0.1", 0))
+        collectors = [(f"127.0.0.{2 + id}", holder.getsockname()[1]) for id in range(3)]
+        for id, (host, port) in enumerate(collectors):
+            source = f'[[input]]\nreplicas = [{id}]\nsflow = "{host}:{port}"\n'
+            cluster.file.write_text(cluster.file.read_text() + source)
+        for replica in cluster.replicas:
+            replica.restart()
+        yield cluster, collectors
+
+
+def flagged(replica):
+    return {alert["prefix"] for alert in replica.alerts()}
+
+
+def banned_before_a_real_flood(cluster, router):
+    def bans():
+        return {ban["prefix"] for ban in cluster.replicas[0].get("/v1/bans")["bans"]}
+
+    with router.playing(LAST, 3):
+        eventually(lambda: f"{LAST}/32" in bans())
+    return bans() - {f"{LAST}/32"}
+
+
+def at_half_speed(ms):
+    return ms if ms < 2500 else 2 * ms - 2500 if ms < 4500 else max(ms, 6500 + (ms - 4500) / 30)
+
+
+def held_for_a_second(ms):
+    return ms if ms < 2500 else max(ms, 3500 + (ms - 2500) / 10)
+
+
+def held_from_the_start(ms):
+    return max(ms, 3000 + ms / 10)
+
+
+@pytest.mark.parametrize(
+    "share, path, grain_ms",
+    [(0.7, at_half_speed, 1), (0.3, held_for_a_second, 1), (0.7, held_from_the_start, 1), (0.3, at_half_speed, 1000)],
+)
+def test_a_backlog_is_counted_and_neither_flagged_nor_banned(collecting, share, path, grain_ms):
+    cluster, collectors = collecting
+    router = Router(1, collectors[2:], grain_ms)
+    router.play(HOST, share, 7500, path)
+    sent = router.samples * SAMPLING
+    assert banned_before_a_real_flood(cluster, router) == set()
+    assert flagged(cluster.replicas[0]) == {LAST_NET}
+    assert cluster.replicas[2].metric("traffic_dropped") > 0 or cluster.replicas[0].totals([NET])[NET][1] == sent
+
+
+@pytest.mark.parametrize("grain_ms", [None, 2**31], ids=["no uptime", "a stuck uptime"])
+def test_a_long_backlog_from_a_sender_with_no_clock_bans_nobody_and_its_flood_does(collecting, grain_ms):
+    cluster, collectors = collecting
+    router = Router(1, collectors[2:], grain_ms)
+    router.play(HOST, 0.7, 17_500, lambda ms: ms if ms < 6000 else max(ms, 14_000 + (ms - 6000) / 4))
+    assert banned_before_a_real_flood(cluster, router) == set()
+
+
+def test_a_router_that_sends_to_two_replicas_is_counted_by_one_and_then_by_the_other(collecting):
+    cluster, collectors = collecting
+    router, reader = Router(1, collectors[1:]), cluster.replicas[0]
+
+    def counts_once():
+        before = reader.totals([NET])[NET][1], router.samples
+        time.sleep(2)
+        return 0.8 < (reader.totals([NET])[NET][1] - before[0]) / (router.samples - before[1]) / SAMPLING < 1.2
+
+    with router.playing(HOST, 0.9):
+        eventually(
+            lambda: "sends the same samples to replica 1" in " ".join(cluster.replicas[2].get("/v1/status")["problems"])
+        )
+        eventually(counts_once)
+        cluster.replicas[1].stop()
+        eventually(counts_once)
+        cluster.replicas[1].start()
+        eventually(counts_once)
+    assert banned_before_a_real_flood(cluster, router) == set()
+
+
+def test_routers_with_one_agent_address_at_two_replicas_add_up(collecting):
+    cluster, collectors = collecting
+    first, second = Router(1, collectors[1:2]), Router(1, collectors[2:])
+    second.samples = 1_000_000
+    with first.playing(HOST, 0.8), second.playing(HOST, 0.8):
+        eventually(lambda: cluster.replicas[0].get("/v1/bans")["bans"])
+    assert cluster.replicas[2].metric("sflow_duplicates") == 0
+
+
+def test_a_replica_that_restarts_with_no_witness_still_counts_old_and_added_prefixes(collecting):
+    cluster, collectors = collecting
+    cluster.run("prefixes", "add", "198.18.8.0/24")
+    for witness in cluster.witnesses:
+        witness.stop()
+    cluster.replicas[2].stop()
+    cluster.replicas[2].start()
+    router = Router(1, collectors[2:])
+    for host, net in ((HOST, NET), ("198.18.8.1", "198.18.8.0/24")):
+        with router.playing(host, 3):
+            eventually(lambda: net in flagged(cluster.replicas[0]))
+
+
+@pytest.mark.parametrize(
+    "inputs, cause",
+    [
+        (['replicas = [0]\ninterface = "lo"'] * 2, "lo is read twice"),
+        (['interface = "lo"'], "lo is read twice"),
+        (['replicas = [0]\ninterface = "any"'], 'cannot be "any"'),
+    ],
+)
+def test_an_interface_that_would_be_counted_twice_is_refused(up, inputs, cause):
+    cluster = up(replicas=2)
+    text = cluster.file.read_text()
+    cluster.file.write_text(text + "".join(f"[[input]]\n{source}\n" for source in inputs))
+    refusal = cluster.run("check", status=1).stderr
+    cluster.file.write_text(text)
+    assert cause in refusal
+
+
+def test_hosts_that_mix_loopback_with_others_are_refused(tmp_path):
+    (tmp_path / "list").write_text(NET)
+    options = ("--dir", tmp_path / "site", "--prefixes", tmp_path / "list", "--hosts", "localhost,192.0.2.1,192.0.2.2")
+    assert "is a loopback address" in run("init", *options, status=1).stderr
+    assert not (tmp_path / "site" / "cluster.toml").exists()

@@ -1,0 +1,183 @@
+// What keeps an answer from being fresh, beside its age. The mutants folder takes each rule away in turn.
+#include "sim/sums_script.hpp"
+
+namespace tallycast::sim {
+namespace {
+
+/// An odd parameter makes the replicas take sums.
+class FreshnessRules : public testing::TestWithParam<std::uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(, FreshnessRules, testing::Values(1, 2, 3, 4));
+
+using Publishers = std::vector<std::uint16_t>;
+
+constexpr std::uint32_t kKeys = 400'000;
+
+Plan plan_for(std::size_t replicas) {
+  Plan plan = small_plan(replicas);
+  plan.seed = FreshnessRules::GetParam();
+  plan.cluster.variables[0].keys = kKeys;
+  plan.cluster.tuning.replica_retain_bytes = plan.cluster.tuning.witness_retain_bytes = std::size_t{4} << 20U;
+  plan.cluster.tuning.witness_log_bytes = std::size_t{16} << 20U;
+  plan.inspections_per_read = 1000;
+  return plan.seed % 2 == 1 ? with_sums(std::move(plan), 1) : plan;
+}
+
+Freshness answer_of(const Script& sim, NodeId replica) {
+  return sim.hosts.replica(replica).ask().value_or(Freshness{});
+}
+
+/// A failure in the form that the mutants look for.
+void require_stale_for(Script& sim, Duration length) {
+  if (sim.run_until([&] { return sim.fresh(kR0); }, length)) {
+    throw Violation("P4", "replica 0 gives a fresh answer");
+  }
+}
+
+/// Gives the replica far more than its window takes in half a second.
+void overfill(Script& sim, NodeId replica) {
+  for (std::uint32_t key = kFloodKeys; key < kKeys; ++key) {
+    sim.hosts.replica(replica).add(0, {Key{key}, {1000 + (key % 500), 1}});
+  }
+}
+
+TEST_P(FreshnessRules, ThoseWhoHoldCountsBackAreMissingLikeTheSilent) {
+  Script sim(plan_for(5));
+  sim.hosts.kill(replica_id(4));
+  sim.run_for(timers::kSilent);
+  overfill(sim, kR1);
+  sim.run_for(40ms);
+  EXPECT_TRUE(sim.fresh(kR0)) << "two of five are missing";
+  overfill(sim, kR2);
+  sim.run_for(40ms);
+  require_stale_for(sim, 50ms);
+  EXPECT_EQ(answer_of(sim, kR0).holding_publishers, (Publishers{1, 2}));
+  EXPECT_EQ(answer_of(sim, kR0).silent_publishers, Publishers{4});
+  EXPECT_TRUE(sim.run_until([&] { return sim.fresh(kR0); }, kDrainBound));
+}
+
+TEST_P(FreshnessRules, UpdatesFromBeforeARestartAreNoSignOfLife) {
+  Script sim(plan_for(5));
+  for (const NodeId replica : sim.hosts.nodes(Role::kReplica)) {
+    sim.publish(replica);
+  }
+  for (const NodeId node : sim.hosts.nodes()) {
+    sim.hosts.kill(node);
+  }
+  sim.run_for(1s);
+  for (const NodeId node : sim.hosts.nodes()) {
+    if (role_of(node) != Role::kReplica || node == kR0) {
+      sim.hosts.start(node);
+    }
+  }
+  require_stale_for(sim, 1s);
+  EXPECT_EQ(answer_of(sim, kR0).silent_publishers, (Publishers{1, 2, 3, 4}));
+  sim.finish();
+}
+
+TEST_P(FreshnessRules, APublisherThatLivedAndDiedDuringAPauseIsSilent) {
+  Script sim(plan_for(2));
+  const NodeId reader = sim.world.plan.cluster.aggregators.empty() ? kR0 : kA0;
+  sim.hosts.kill(kR1);
+  sim.hosts.process(reader).pause(true);
+  sim.hosts.start(kR1);
+  sim.run_for(100ms);
+  sim.publish(kR1);
+  sim.hosts.kill(kR1);
+  sim.run_for(500ms);
+  sim.hosts.process(reader).pause(false);
+  ASSERT_TRUE(sim.run_until([&] { return sim.fresh(kR0); }, 1s));
+  EXPECT_EQ(answer_of(sim, kR0).silent_publishers, Publishers{1});
+  sim.run_for(timers::kSilent);
+}
+
+TEST(SwitchClock, AnAnswerThatWaitedThroughAPauseDoesNotMakeOldFramesNew) {
+  SwitchClock clock(Epoch{1});
+  clock.sample(Time(1s), 5'000'100, Time(1s + 200us));
+  clock.sample(Time(1100ms), 5'100'050, Time(1700ms));
+  EXPECT_GT(clock.since(5'200'000, Time(1700ms)), 490ms);
+}
+
+TEST_P(FreshnessRules, FramesThatWereHeldUpAreNoSignOfLife) {
+  // Either the reader restarts, so that its first Welcome is held up with them, or their switch does.
+  for (const bool is_reader_new : {true, false}) {
+    Plan plan = plan_for(3);
+    // A partial subscriber also hears manifests.
+    plan.cluster.variables[0].topics = 2;
+    plan.cluster.replicas[0].serves_peers = false;
+    plan.topics[0] = {Topic{0}};
+    Script sim(std::move(plan));
+    const NodeId reader = sim.world.plan.cluster.aggregators.empty() ? kR0 : kA0;
+    const Fabric::RuleId held = sim.fabric.hold(from({kS0}) & to({reader}));
+    if (is_reader_new) {
+      sim.restart(reader, Fate::kKept);
+    }
+    sim.publish(kR1);
+    sim.hosts.kill(kR1);
+    const Time died = sim.world.now();
+    if (!is_reader_new) {
+      sim.restart(kS0, Fate::kKept);
+    }
+    sim.run_until([&] { return sim.world.now() > died + 500ms; }, 1s);
+    sim.fabric.lift(held);
+    sim.run_for(200ms);
+    EXPECT_EQ(answer_of(sim, kR0).silent_publishers, Publishers{1});
+  }
+}
+
+TEST_P(FreshnessRules, AManifestThatWasHeldUpIsNoSignOfLifeEvenIfItIsNews) {
+  Plan plan = small_plan(3);
+  plan.seed = GetParam();
+  plan.cluster.variables[0].topics = 2;
+  plan.cluster.replicas[0].serves_peers = false;
+  plan.topics[0] = {Topic{0}};
+  Script sim(std::move(plan));
+  const Fabric::RuleId held = sim.fabric.hold(to({kR0}) & of_kind({Kind::kManifest}));
+  const Fabric::RuleId lost = sim.fabric.drop(to({kR0}) & counts());
+  for (std::uint32_t key = kFloodKeys; key < kFloodKeys + 4; ++key) {
+    sim.publish(kR1, Key{key});
+  }
+  sim.hosts.kill(kR1);
+  sim.restart(kS0, Fate::kKept);
+  sim.restart(kS1, Fate::kKept);
+  sim.run_for(400ms);
+  sim.fabric.lift(held);
+  sim.run_for(5ms);
+  sim.fabric.lift(lost);
+  ASSERT_TRUE(sim.run_until([&] { return sim.fresh(kR0); }, 1s));
+  EXPECT_EQ(answer_of(sim, kR0).silent_publishers, Publishers{1});
+}
+
+TEST_P(FreshnessRules, PublishersAreHeardThroughRepairsAloneWhenTheirSwitchIsOutOfReach) {
+  Script sim(plan_for(5));
+  const NodeId reader = sim.world.plan.cluster.aggregators.empty() ? kR0 : kA0;
+  sim.fabric.drop(from({kS0, reader}) & to({kS0, reader}));
+  sim.restart(reader, Fate::kKept);
+  sim.run_for(1s);
+  for (int look = 0; look < 20; ++look) {
+    sim.run_for(37ms);
+    EXPECT_EQ(answer_of(sim, kR0).silent_publishers, Publishers{});
+  }
+  EXPECT_TRUE(sim.run_until([&] { return sim.fresh(kR0); }, 100ms));
+}
+
+TEST_P(FreshnessRules, AnOldHoleMakesAnswersStaleUntilItsPublisherIsNamed) {
+  Script sim(plan_for(3));
+  sim.publish(kR1);
+  const Fabric::RuleId all = sim.fabric.drop(updates_of(kR1));
+  sim.publish(kR1);
+  const std::uint64_t lost = sim.metrics(kR1).updates_published;
+  sim.fabric.lift(all);
+  sim.fabric.drop(updates_of(kR1) & [&](const Packet& packet) {
+    return sim.world.histories[0].count_of(Update::open(packet.frame()).value().header.id.number) <= lost;
+  });
+  sim.publish(kR1);
+  sim.run_for(sim.world.plan.cluster.aggregators.empty() ? 15ms : kStampedBoundWithSums + 15ms);
+  require_stale_for(sim, 100ms);
+  sim.hosts.kill(kR1);
+  ASSERT_TRUE(sim.run_until([&] { return sim.fresh(kR0); }, timers::kSilent));
+  EXPECT_EQ(answer_of(sim, kR0).silent_publishers, Publishers{1});
+}
+
+}  // namespace
+}  // namespace tallycast::sim

@@ -1,0 +1,47 @@
+// Rollups of hundreds of pages, on links that lose long runs of datagrams.
+#include "sim/sums_script.hpp"
+
+namespace tallycast::sim {
+namespace {
+
+Plan large_rollups(int seed) {
+  Plan plan = small_plan(8);
+  plan.seed = seed;
+  plan.cluster.variables[0].keys = 500'000;
+  plan.cluster.tuning.replica_retain_bytes = plan.cluster.tuning.witness_retain_bytes = std::size_t{64} << 20U;
+  plan.inspections_per_read = 1000;
+  return with_sums(busy(std::move(plan), 3000), 3);
+}
+
+/// Stops the traffic at a point of the rollups' cycle that the seed picks, and demands convergence within `limit` of
+/// the drain, without a whole rollup. The jitter is that of a busy machine, and looks like a queue.
+void expect_convergence(int seed, Duration jitter, Duration limit) {
+  SumsScript sim(large_rollups(seed));
+  const auto replicas = sim.hosts.nodes(Role::kReplica);
+  const std::uint64_t wholes = sim.hosts.sum(&Metrics::snapshots_installed);
+  sim.fabric.weather = {.loss = 0.15, .loss_burst = 8, .jitter = jitter};
+  sim.run_for(2s + (seed * 50ms));
+  sim.world.publishing = false;
+  const auto has_drained = [&](NodeId replica) { return sim.saved(replica); };
+  ASSERT_TRUE(sim.run_until([&] { return std::ranges::all_of(replicas, has_drained); }, 8s));
+  const Time drained = sim.world.now();
+  sim.run_for(limit);
+  for (const NodeId replica : replicas) {
+    EXPECT_TRUE(sim.hosts.process(replica).audit()->has_all_saved(drained)) << index_of(replica);
+  }
+  EXPECT_EQ(sim.hosts.sum(&Metrics::snapshots_installed), wholes);
+}
+
+class LossyRollups : public testing::TestWithParam<int> {};
+
+INSTANTIATE_TEST_SUITE_P(, LossyRollups, testing::Values(2, 3, 4));
+
+TEST_P(LossyRollups, OwnTotalsConvergeWithinASecond) { expect_convergence(GetParam(), 3ms, kRecoveryBound); }
+
+// Saving then lags so much that a second aggregator begins to send.
+TEST_P(LossyRollups, NoReplicaFallsBehindWhenDelaysVaryWidely) {
+  expect_convergence(GetParam(), 10ms, kRecoveryBound + sums::kRollupInterval);
+}
+
+}  // namespace
+}  // namespace tallycast::sim

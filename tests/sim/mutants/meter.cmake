@@ -1,0 +1,29 @@
+# The meter.
+mutant(copies_count ASignalCountsOnceHoweverOftenItComes P8 rates/reception.cpp "is_new = !frames[label.frame]" "is_new = true")
+mutant(runs_overlap TheTicksOfTwoRunsOfAReplicaNeverOverlap P8 rates/reception.cpp "kMostOverlap = 1500us" "kMostOverlap = 1s")
+mutant(dates_ignored TrafficUnderTheLimitIsNeverFlaggedAsItMoves P8 rates/cells.cpp "const float first = batch.firsts[record];"
+       "const float first = batch.first_twos[record];")
+mutant(one_page_only TheWeakestFloodIsFlaggedWheneverItBegins P8 rates/cells.cpp "first == last ?" "true ?")
+mutant(short_memory AFloodIsFlaggedThoughHalfOfItsSignalsComeHalfASecondLate P8 rates/meter.cpp "offset_ - timers::kTooOld -" "offset_ -")
+mutant(rise_waits TheWeakestFloodIsFlaggedWheneverItBegins P8 rates/judge.cpp "!was_over && sight.fullest.share > limit()" "false")
+mutant(gap_keeps_sure_rate NoRateIsCalledSureAfterAGapThatHidAFlood P9 ../detector/detect/outlook.cpp
+       "if (health.longest_gap > Duration{}) {" "if (false) {")
+mutant(short_stop_unreported AFloodIsFlaggedThoughItsIngressStopsFor25Ms P9 rates/reception.cpp "kLateTick = 25ms" "kLateTick = 1s")
+mutant(blind_start_unreported ANodeThatStartsWithNoWitnessSaysThatItIsBlind P9 fast/lane.cpp
+       "status.weaknesses.push_back({\"not_ready\"});" "")
+mutant(old_rates_flag RatesThatWereHeldUpRaiseNoLateFlag P8 ../detector/detect/alert_book.cpp "is_over && is_news(peak, now)" "is_over")
+edit(old_rates_flag fast/lane.cpp "now - *dated > timers::kTooOld" "false")
+mutant(backlog_is_metered AMeterNeverWorksThroughABacklog P8 ../detector/detect/alert_book.cpp "is_over && is_news(peak, now)" "is_over")
+edit(backlog_is_metered rates/reception.cpp "age <= timers::kTooOld &&" "")
+mutant(gap_proves_calm AGapInItsSignalsDoesNotEndTheAlertOfAFloodThatGoesOn P8 rates/reception.cpp
+       "std::max(ingress.latest_end, now - timers::kTooOld), now}" "now}")
+mutant(loss_proves_nothing AlertsEndThoughSignalsAreLost P8 rates/reception.cpp "current_to == kNever ?" "current_to == kNever || lost_ > 0.5 ?")
+mutant(silence_holds_alerts ASilentIngressIsReportedAndKeepsNoAlertAlive P8 rates/reception.cpp
+       "heard > timers::kFastSilence) {" "heard > timers::kFastSilence) { current_to = std::min(current_to, ingress.latest_end);")
+mutant(silence_unreported ASilentIngressIsReportedAndKeepsNoAlertAlive P9 rates/reception.cpp "!cluster_->replicas[index].retired &&" "false &&")
+mutant(loss_unreported LossIsReported P9 rates/reception.cpp "lost_ += lost;" "")
+mutant(cuts_unreported CutsThatCouldHideAFloodAreReported P9 rates/reception.cpp "review.shortfall += cut;" "")
+mutant(lateness_unreported ADelayOfOver30MsIsReported P9 rates/reception.cpp "health.late.add(index);" "")
+mutant(stops_unreported ReplicasThatAreStoppedAgainAndAgainSaySo P9 rates/reception.cpp "ingress.late.worst(now)" "{}")
+mutant(long_spreads_count TrafficThatLeavesAStalledIngressIsNotCountedTwice P8 rates/reception.cpp "kStalledSpread = 40ms" "kStalledSpread = 1s")
+mutant(long_stop_unreported NoRateIsCalledSureAfterAStopThatHidAFlood P9 rates/reception.cpp "timers::kTooOld - timers::kRound" "1h")

@@ -1,0 +1,16 @@
+# Rates.
+mutant(rises_sent_once ARiseIsRepeatedForLongerThanABurstOfLoss P8 fast/rate_sender.cpp "      repeat(rises, now);" "")
+
+# Trouble never adds traffic.
+mutant(hellos_never_back_off NoStallRaisesWhatANodeSends P10 sync/contact.cpp "is_unsure ? 0 : unanswered_" "0")
+mutant(probes_never_back_off AnUnansweredPublisherOnlyProbes P10 replica/send_window.cpp "std::max(probes_, 2U)" "2")
+mutant(all_take_saved OnlyPublishersGetSaved P10 sync/interest.cpp "role_of(context.self) != Role::kReplica" "false")
+mutant(saved_only_once AWindowThatLostItsReceiptsOpensWithoutAsking P10 witness/receipts.cpp "!named_[publisher]" "false")
+mutant(lost_echo_resends ALostEchoAloneCausesNoResend P10 replica/send_window.cpp "!update.is_fetched() &&" "false &&")
+mutant(stall_hurries_rollups RollupsHurryForEmptyTicksAndNotForAStall P10 aggregator/rollup_maker.cpp
+       "says_empty && situation.holding.empty()" "true")
+
+# Few copies of a rise are enough.
+mutant(loss_unnoticed AReplicaThatLosesAnAnswerGetsEveryRepeat P8 fast/link.cpp "now + timers::kLossKept" "now")
+mutant(no_last_repeat TheLastRepeatReachesAReplicaThatHasLostNothingBefore P8 fast/rate_sender.cpp "ends) > 0" "ends) > 99")
+mutant(only_its_pair AReplicaWhoseTwoSwitchesDieTurnsToTheOthers P8 fast/link.cpp "greet(pair_answers && " "greet(")

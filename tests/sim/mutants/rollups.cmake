@@ -1,0 +1,19 @@
+# Rollups.
+mutant(rollup_on_any_vector ARollupAppliesOnlyOnTopOfItsFirstVector P1 sums/saved_vector.cpp
+       "digest == head.digest && !behind" "digest == head.digest")
+mutant(rollup_behind_replica ALateRollupTakesNothingBack P2 sums/saved_vector.cpp "own.number > span.to.number" "false")
+edit(rollup_behind_replica sums/rolled_totals.cpp "vector_.advance(span.to);"
+     "SavedVector next; for (UpdateId at : vector_.positions()) { if (at.life != span.to.life) { next.advance(at); } } next.advance(span.to); vector_ = next;")
+mutant(rollup_ignores_other_streams ALaterCutThatLacksAnUpdateDoesNotCoverAnEarlierOne P1 sums/saved_vector.cpp
+       "digest == head.digest && !behind" "!behind")
+mutant(read_before_folding AReadOfOwnTotalsSeesWholeRollups P1 sums/rolled_totals.cpp
+       "fold(segments_->index_of(variable, keys[index]), end());" "")
+mutant(growth_wraps ATotalThatWrapsIsRightOnEveryBranch P1 aggregator/layer.cpp "wrapped_.insert(place);" "")
+mutant(unsaved_in_sums SumsHoldOnlyWhatTwoDisksHave P1 aggregator/feeder.cpp
+       "std::min(stream.through, stream.released)" "stream.through")
+mutant(unsaved_in_new_totals UnsavedUpdatesAreTakenOutOfNewTotals P1 aggregator/feeder.cpp
+       "{-counts.bytes, -counts.packets}" "{}")
+mutant(any_rollup_catches_up ARestartedReplicaWaitsForAllThatWasSaved P5 sums/sums_taker.cpp
+       "own_.proven >= started_" "own_.version > 0")
+mutant(takeover_by_silence ASenderThatLagsIsReplacedThoughItIsNotSilent P3 aggregator/rota.cpp
+       "&Other::proven).proven" "&Other::heard).heard")

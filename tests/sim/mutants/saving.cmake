@@ -1,0 +1,16 @@
+# Saving.
+mutant(echo_acknowledges OneDiskSavesNothing P6 replica/send_window.cpp "saved_ < disks_.of_two()" "true")
+mutant(one_receipt_acknowledges OneDiskSavesNothing P6 replica/send_window.cpp
+       "saved_ < disks_.of_two()" "saved_ < std::max({disks_.of(0), disks_.of(1), disks_.of(2)})")
+mutant(receipt_before_sync AnUpdateIsSavedOnlyOnceItIsSynced P5 witness/log.cpp "sync_ && !syncing"
+       "sync_ && !awaits_checkpoint_ && disk_->syncing()) { for (Stream* s : unsynced_) { if (std::exchange(s->on_disk, s->through) != s->through) { synced.push_back(s); } } } if (sync_ && !syncing")
+
+# A publisher's lives.
+mutant(registers_on_one_disk ANewLifeWaitsForTheSavedEndOfTheLast P2 replica/registration.cpp
+       "ends_[witness]) < 2" "ends_[witness]) < 1")
+mutant(no_wait_for_predecessor ANewLifeWaitsForTheSavedEndOfTheLast P2 state/ledger.cpp
+       "predecessor.through >= header.predecessor.number" "true")
+mutant(superseded_life_goes_on ASupersededLifeGetsNoAcknowledgmentAndStops P2 replica/publisher.cpp
+       "on_later_life(mark);" "")
+edit(superseded_life_goes_on witness/receipts.cpp "receipt_.marks.push_back(newest.at(newest.on_disk));"
+     "for (const Stream* life : streams_->lives_of(publisher)) { receipt_.marks.push_back(life->at(life->on_disk)); }")

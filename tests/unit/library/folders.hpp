@@ -1,0 +1,66 @@
+// The tools for tests that harm the witnesses' folders.
+#pragma once
+
+#include "unit/library/fixture.hpp"
+
+namespace tallycast {
+
+namespace fs = std::filesystem;
+
+class Folders : public Unstarted {
+ protected:
+  [[nodiscard]] fs::path folder(std::size_t id) const { return cluster.witnesses[id].data_dir; }
+  /// Starts the nodes, saves one count, and stops when every witness has logged it and has written again since.
+  void run_and_save(std::uint32_t key, Counts counts) {
+    start_nodes();
+    const auto writer = join(0);
+    ASSERT_TRUE(eventually([&] { return all_witnesses(&NodeStatus::ready); }));
+    save(*writer, key, counts);
+    for (std::size_t id = 0; id < kWitnesses; ++id) {
+      const std::uint64_t syncs = witness(id)->status().metric("disk_syncs");
+      ASSERT_TRUE(eventually([&] { return witness(id)->status().metric("disk_syncs") > syncs + 2; }));
+    }
+    nodes.clear();
+  }
+  bool all_witnesses(const auto& holds) {
+    return std::ranges::all_of(std::array{0, 1, 2}, [&](int id) { return std::invoke(holds, witness(id)->status()); });
+  }
+  bool says(std::size_t id, const char* words) {
+    return eventually(
+        [&] { return testing::Value(witness(id)->status().problems, testing::Contains(testing::HasSubstr(words))); });
+  }
+  [[nodiscard]] std::vector<fs::path> files(std::size_t id, std::string_view prefix) const {
+    std::vector<fs::path> found;
+    for (const fs::directory_entry& file : fs::directory_iterator(folder(id))) {
+      if (file.path().filename().string().starts_with(prefix)) {
+        found.push_back(file);
+      }
+    }
+    std::ranges::sort(found);
+    return found;
+  }
+  void wipe_witnesses() {
+    for (std::size_t id = 0; id < kWitnesses; ++id) {
+      fs::remove_all(folder(id));
+    }
+  }
+  void replace_folder(std::size_t id, const fs::path& with) {
+    fs::remove_all(folder(id));
+    fs::copy(with, folder(id));
+  }
+  void expect_refusal_of_witness_0() {
+    const Buffer checkpoint = rig::read_file(folder(0) / "checkpoint");
+    const std::vector<fs::path> before = files(0, "");
+    start_nodes();
+    ASSERT_TRUE(eventually([&] { return witness(0)->status().failed; }));
+    EXPECT_THAT(witness(0)->status().problems,
+                testing::Contains(testing::HasSubstr(folder(0).string() + " belongs to another cluster")));
+    EXPECT_EQ(files(0, ""), before);
+    EXPECT_EQ(rig::read_file(folder(0) / "checkpoint"), checkpoint);
+    witness(0).reset();
+    fs::remove_all(folder(0));
+    witness(0) = std::make_unique<Node>(cluster, Role::kWitness, 0);
+  }
+};
+
+}  // namespace tallycast

@@ -1,0 +1,212 @@
+// What a tick waits for, how its counts are dated, and the order of calls within it.
+#include <atomic>
+#include <numeric>
+#include <thread>
+
+#include "unit/library/fixture.hpp"
+
+namespace tallycast {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Key kVictim{7};
+constexpr Key kWitnessOfFlags{8};
+constexpr std::uint64_t kPacketsPerMs = 1000;
+
+/// Replica 1 meters, and the tests add at replica 0.
+class Dates : public Library {
+ protected:
+  void SetUp() override {
+    Library::SetUp();
+    watcher = std::make_unique<Replica>(cluster, 1);
+    watcher->observe(meter);
+    watcher->start();
+    ASSERT_TRUE(eventually([&] { return watcher->status().ready; }));
+  }
+  void TearDown() override { watcher->stop({}); }
+
+  /// Adds a flood until it is flagged. The meter has then seen all that was added before.
+  void await_meter(Adder& adder) {
+    seen_witness = false;
+    ASSERT_TRUE(eventually([&] {
+      adder.mark(Clock::now());
+      return adder.add(kWitnessOfFlags, {0, 1000 * kPacketsPerMs}) && seen_witness;
+    }));
+  }
+
+  std::atomic<bool> flagged = false;
+  std::atomic<bool> seen_witness = false;
+  RateMeter meter{RatePlan({.limit = {.rate = {.packets_per_s = 1000 * kPacketsPerMs}}}),
+                  {.on_report = [this](const RateReport& report, Time) {
+                    for (const RatePeak& peak : report.peaks) {
+                      if (exceeds(peak.proven, peak.limit.rate)) {
+                        (key_of(peak.subject) == kVictim ? flagged : seen_witness) = true;
+                      }
+                    }
+                  }}};
+  std::unique_ptr<Replica> watcher;
+};
+
+TEST_F(Dates, ABacklogIsJudgedByItsMarksAndAllOfItIsInTheTotals) {
+  const auto replica = join(0);
+  // The queue is too short for the backlog.
+  for (const std::size_t queue : {1024, 16}) {
+    Adder& adder = replica->variable("traffic").make_adder(queue);
+    Adder& other = replica->variable("traffic").make_adder();
+    await_meter(other);
+    std::this_thread::sleep_for(250ms);
+    const Time now = Clock::now();
+    for (Duration ago = 200ms; ago > 0ms; ago -= 1ms) {
+      adder.mark(now - ago);
+      adder.add(kVictim, {1, kPacketsPerMs * 8 / 10});
+    }
+    adder.mark(Time{});
+    other.mark(Time{});
+    other.add(kVictim, {1, 1000 * kPacketsPerMs});
+    await_meter(other);
+  }
+  EXPECT_FALSE(flagged);
+  EXPECT_TRUE(eventually([&] { return total(*watcher, raw(kVictim)).bytes == 402; }));
+}
+
+TEST_F(Dates, AnObserverThatAddsAtEachTickIsSpreadOverIt) {
+  struct Lumps final : Observer {
+    void on_tick(Time /*due*/, Time /*now*/) override {
+      // Every fourth tick is late, and so has more.
+      std::this_thread::sleep_for(++ticks % 4 == 0 ? 8ms : 0ms);
+      const Time now = Clock::now();
+      adder->add(kVictim, {0, static_cast<std::uint64_t>((now - std::exchange(last, now)) / 1us) * 6 / 10});
+    }
+    Adder* adder = nullptr;
+    Time last = Clock::now();
+    std::atomic<int> ticks = 0;
+  } lumps;
+  Replica replica(cluster, 0);
+  lumps.adder = &replica.variable("traffic").make_adder();
+  lumps.last = Clock::now();
+  replica.observe(lumps);
+  replica.start();
+  EXPECT_TRUE(eventually([&] { return lumps.ticks > 60; }));
+  await_meter(replica.variable("traffic").make_adder());
+  EXPECT_FALSE(flagged);
+  replica.stop({});
+}
+
+TEST_F(Dates, SignalsLeaveWhileTheFirstThreadIsStuckAndItsCountsAreKept) {
+  struct Stuck final : Observer {
+    void on_turn(Time /*now*/) override {
+      for (is_stuck = sticks.load(); sticks;) {
+        std::this_thread::sleep_for(1ms);
+      }
+    }
+    std::atomic<bool> sticks = false;
+    std::atomic<bool> is_stuck = false;
+  } stuck;
+  Replica replica(cluster, 0);
+  Adder& adder = replica.variable("traffic").make_adder();
+  std::atomic<std::uint64_t> ticks = 0;
+  replica.before_tick([&](Time, Time now) {
+    adder.mark(now);
+    for (std::uint32_t key = 0; stuck.is_stuck && key < kKeys; ++key) {
+      adder.add(Key{key}, {1, Key{key} == kVictim ? 1000 * kPacketsPerMs : 0});
+    }
+    ticks += stuck.is_stuck ? 1 : 0;
+  });
+  replica.observe(stuck);
+  replica.start();
+  EXPECT_TRUE(eventually([&] { return replica.status().ready; }));
+  save(replica, 0, {});
+  stuck.sticks = true;
+  // That is more than the queue between the threads holds.
+  EXPECT_TRUE(eventually([&] { return flagged && ticks > 30; }));
+  stuck.sticks = false;
+  EXPECT_TRUE(eventually([&] { return !stuck.is_stuck; }));
+  EXPECT_TRUE(replica.stop(60s));
+  EXPECT_TRUE(eventually([&] {
+    return total(*watcher, 1).bytes == total(*watcher, kKeys - 1).bytes && total(*watcher, 1).bytes + 1 >= ticks;
+  }));
+}
+
+TEST_F(Dates, ARefusedPublishIsInNoRateAndAnAcceptedOneIs) {
+  const auto replica = join(0);
+  Adder& adder = replica->variable("traffic").make_adder();
+  const Counts flood{0, 1000 * kPacketsPerMs};
+  EXPECT_TRUE(
+      eventually([&] { return publish(*replica, raw(kVictim), flood).get().outcome == Outcome::kSaved && flagged; }));
+  nodes.resize(cluster.switches.size());
+  const auto is_refused = [&](std::uint32_t key, Counts counts) {
+    return publish(*replica, key, counts).wait_for(0s) == std::future_status::ready;
+  };
+  ASSERT_TRUE(eventually([&] { return replica->status().problems.size() == 1 && is_refused(0, {}); }));
+  std::this_thread::sleep_for(1500ms);
+  flagged = false;
+  for (int call = 0; call < 10; ++call) {
+    ASSERT_TRUE(is_refused(raw(kVictim), flood));
+  }
+  await_meter(adder);
+  EXPECT_FALSE(flagged);
+  replica->stop({});
+}
+
+TEST_F(Library, ALaterPublishOfALowerKeyIsAppliedAfterALargeOne) {
+  struct Order final : Observer {
+    void on_applied(const AppliedUpdate& update, Time /*now*/) override {
+      for (const Entry& entry : update.entries) {
+        (entry.key == Key{0} ? small : large) += entry.counts.packets;
+      }
+      overtaken = overtaken || small * 2000 > large;
+    }
+    std::atomic<std::uint64_t> small = 0;
+    std::atomic<std::uint64_t> large = 0;
+    std::atomic<bool> overtaken = false;
+  } order;
+  Replica reader(cluster, 1);
+  reader.observe(order);
+  reader.start();
+  ASSERT_TRUE(eventually([&] { return reader.status().ready; }));
+  const auto writer = join(0);
+  std::vector<Entry> large;
+  for (std::uint32_t key = 1; key <= 2000; ++key) {
+    large.push_back({Key{key}, {std::uint64_t{key} * 1000, 1}});
+  }
+  EXPECT_TRUE(eventually([&] {
+    std::future<PublishResult> first = writer->variable("traffic").publish(large);
+    if (first.wait_for(0s) != std::future_status::ready) {
+      publish(*writer, 0, {1, 1}).wait();
+    }
+    return order.small >= 20;
+  }));
+  EXPECT_FALSE(order.overtaken);
+  reader.stop({});
+}
+
+TEST_F(Library, ALongReadIsOfOneInstantHasTheAgeOfItsReturnAndLetsTicksPass) {
+  struct Ticks final : Observer {
+    void on_published(const PublishedUpdate& /*update*/) override { ++published; }
+    std::atomic<std::uint64_t> published = 0;
+  } ticks;
+  Replica replica(cluster, 0);
+  const Variable traffic = replica.variable("traffic");
+  Adder& adder = traffic.make_adder();
+  replica.before_tick([&](Time, Time) { adder.add(Key{0}, {1, 1}); });
+  replica.observe(ticks);
+  replica.start();
+  ASSERT_TRUE(eventually([&] { return replica.status().ready; }));
+  // The reads grow until one takes many ticks.
+  std::vector<Key> keys(1U << 17U);
+  EXPECT_TRUE(eventually([&] {
+    const std::uint64_t published = ticks.published;
+    const Time began = Clock::now();
+    const Reading reading = traffic.read(keys).value();
+    EXPECT_EQ(reading.even_if_stale().back(), reading.even_if_stale().front());
+    const bool took_long = reading.at() - began > 150ms;
+    keys.resize(took_long ? keys.size() : std::min<std::size_t>(2 * keys.size(), 1U << 25U));
+    return took_long && !reading.freshness().fresh && reading.freshness().age > 60ms &&
+           ticks.published - published >= static_cast<std::uint64_t>((reading.at() - began) / 15ms);
+  }));
+  EXPECT_TRUE(replica.stop(60s));
+}
+
+}  // namespace
+}  // namespace tallycast

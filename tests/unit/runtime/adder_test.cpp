@@ -1,0 +1,84 @@
+// An adder's marks, and what becomes of them when its queue is full.
+#include "tallycast/adder.hpp"
+
+#include <gtest/gtest.h>
+
+#include <thread>
+
+namespace tallycast {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(Adder, HandsOverEachCountWithItsMark) {
+  Adder adder(10, 16);
+  adder.add(Key{0}, {1, 1});
+  adder.mark(Time(5s));
+  adder.mark(Time(1s), Time(2s));
+  adder.add(std::array{Entry{Key{1}, {1, 1}}, Entry{Key{2}, {1, 1}}});
+  adder.mark(Time(3s));
+  adder.add(Key{3}, {1, 1});
+  std::vector<std::optional<Period>> dates;
+  const auto note = [&](std::span<const Entry> entries, std::optional<Period> passed) {
+    dates.insert(dates.end(), entries.size(), passed);
+  };
+  adder.collect(note);
+  adder.add(Key{4}, {1, 1});
+  adder.collect(note);
+  const Period span{Time(1s), Time(2s)};
+  const Period moment{Time(3s), Time(3s)};
+  EXPECT_EQ(dates, (std::vector<std::optional<Period>>{std::nullopt, span, span, moment, moment}));
+}
+
+TEST(Adder, KeepsBytesAndPacketsTogetherWhateverTheirSizeWhileItOverflows) {
+  constexpr std::uint64_t kAdds = 200'000;
+  const auto packets_of = [](std::uint64_t nth) { return nth % 7 == 0 ? nth << 20U : nth % 300; };
+  Adder adder(3, 2);
+  std::jthread adding([&] {
+    for (std::uint64_t nth = 0; nth < kAdds; ++nth) {
+      adder.add(static_cast<Key>(nth % 3), {1000 * packets_of(nth), packets_of(nth)});
+    }
+  });
+  std::uint64_t left = 0;
+  for (std::uint64_t nth = 0; nth < kAdds; ++nth) {
+    left += packets_of(nth);
+  }
+  const auto take = [&](std::span<const Entry> entries, std::optional<Period>) {
+    for (const Entry& entry : entries) {
+      EXPECT_EQ(entry.counts.bytes, 1000 * entry.counts.packets);
+      left -= entry.counts.packets;
+    }
+  };
+  for (int collection = 0; collection < 100'000; ++collection) {
+    adder.collect(take);
+  }
+  adding.join();
+  adder.collect(take);
+  EXPECT_EQ(left, 0U);
+}
+
+// The key is the time, so each count shows whether its period has it.
+TEST(Adder, LosesNothingAndDatesNothingOutsideItsTimeWhileItOverflows) {
+  constexpr std::uint32_t kAdds = 100'000;
+  Adder adder(kAdds, 16);
+  std::jthread adding([&] {
+    for (std::uint32_t key = 0; key < kAdds; ++key) {
+      adder.mark(Time(key * 1ms));
+      adder.add(Key{key}, {1, 1});
+    }
+  });
+  for (std::uint64_t taken = 0; taken < kAdds && !HasFailure();) {
+    adder.collect([&](std::span<const Entry> entries, std::optional<Period> passed) {
+      for (const Entry& entry : entries) {
+        taken += entry.counts.packets;
+        const Time at(raw(entry.key) * 1ms);
+        // One add may straddle a collection.
+        EXPECT_TRUE(entry.counts.packets == 0 || (passed && passed->from <= at + 1ms && at <= passed->to))
+            << raw(entry.key);
+      }
+    });
+  }
+}
+
+}  // namespace
+}  // namespace tallycast

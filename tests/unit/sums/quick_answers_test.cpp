@@ -1,0 +1,92 @@
+// Which queries an aggregator answers without waking its second thread.
+#include <gtest/gtest.h>
+
+#include "protocol/aggregator/sums_machine.hpp"
+#include "protocol/sums/timing.hpp"
+#include "unit/state/rig.hpp"
+
+namespace tallycast {
+namespace {
+
+using rig::kStart;
+
+constexpr NodeId kAggregator = node_id(Role::kAggregator, 0);
+constexpr Entry kEntry{Key{7}, {1500, 1}};
+
+Cluster with_aggregator() {
+  Cluster cluster = rig::small_cluster();
+  cluster.aggregators.resize(1);
+  return cluster;
+}
+
+class QuickAnswers : public testing::Test {
+ protected:
+  /// Gives the machine one more update of kEntry, which it has yet to add.
+  void feed_update() {
+    const Mark id{{0, Life{1}, ++updates}};
+    machine.take({.updates = asker.update({.id = id}, Topic{}, std::span(&kEntry, 1)),
+                  .situation = Feed::Situation{.proven = kStart, .current = kStart}});
+  }
+
+  /// As the first thread does. Returns whether the second may sleep on.
+  bool ask(const Query& query) {
+    send_in_fragments(asker.context, kAggregator, query);
+    Feed feed;
+    for (rig::Datagram& datagram : asker.take()) {
+      feed.datagrams.emplace_back(rig::replica(0), std::move(datagram.bytes));
+    }
+    const bool is_done = machine.answer_at_once(feed, kStart);
+    machine.take(std::move(feed));
+    return is_done;
+  }
+
+  /// The bytes of the first key in each reply since the last call.
+  std::vector<std::uint64_t> answers() {
+    std::vector<std::uint64_t> bytes;
+    Reassembler<Reply> replies;
+    for (const rig::Datagram& datagram : aggregator.take()) {
+      if (const Frame frame(datagram.bytes); frame.kind() == Kind::kReply) {
+        if (const std::optional<Reply> reply = replies.add(frame)) {
+          bytes.push_back(reply->totals.at(0).bytes);
+        }
+      }
+    }
+    return bytes;
+  }
+
+  rig::Peer aggregator{with_aggregator(), kAggregator};
+  rig::Peer asker{with_aggregator(), rig::replica(0)};
+  SumsMachine machine{aggregator.context};
+  std::uint64_t updates = 0;
+};
+
+TEST_F(QuickAnswers, AShortQueryWakesNobodyUnlessUpdatesWait) {
+  EXPECT_FALSE(ask({.keys = {kEntry.key}}));
+  machine.poll(kStart);
+  feed_update();
+  machine.poll(kStart);
+  EXPECT_TRUE(answers().empty());
+
+  EXPECT_TRUE(ask({.keys = {kEntry.key}}));
+  EXPECT_EQ(answers(), std::vector<std::uint64_t>{1500});
+
+  feed_update();
+  EXPECT_FALSE(ask({.keys = {kEntry.key}}));
+  machine.poll(kStart);
+  EXPECT_EQ(answers(), std::vector<std::uint64_t>{3000});
+}
+
+TEST_F(QuickAnswers, AnyOtherQueryIsLeftToTheSecondThread) {
+  feed_update();
+  machine.poll(kStart);
+  for (const Query& query : {Query{.keys = std::vector(9, kEntry.key)}, Query{.stuck_us = 1, .keys = {kEntry.key}},
+                             Query{.wants_proof = true, .keys = {kEntry.key}}}) {
+    EXPECT_FALSE(ask(query));
+    EXPECT_TRUE(answers().empty());
+    machine.poll(kStart + sums::kProofPatience);
+    EXPECT_EQ(answers(), std::vector<std::uint64_t>{1500});
+  }
+}
+
+}  // namespace
+}  // namespace tallycast
