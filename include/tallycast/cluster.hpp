@@ -128,6 +128,12 @@ struct Cluster {
   std::uint8_t shards = 1;
   /// For the library's own use: this is one shard's view of the cluster, and lists no other's nodes.
   std::optional<std::uint8_t> only_shard;
+  /// Witnesses write it into their folders, and refuse a folder that has another, or has none while this is set. So it
+  /// never changes, and a cluster that began without one keeps none. See make_cluster_name().
+  std::string name;
+  /// The witnesses' folders have been written. If they are all empty, the witnesses then wait for them or for
+  /// Node::accept_loss(), and do not begin a new cluster.
+  bool founded = false;
 
   [[nodiscard]] const std::vector<NodeSpec>& nodes(Role role) const;
   /// For choosing a subscription. Throws Error for an unknown variable or a key out of range.
@@ -143,6 +149,8 @@ bool extends(const std::vector<NodeSpec>& next, const std::vector<NodeSpec>& rep
 
 /// A new random key.
 ClusterKey make_cluster_key();
+/// A new random name. Any other of the form of a replica's will do too.
+std::string make_cluster_name();
 
 /// Reads a cluster file and the key file that it names. Throws Error with the file, line and cause.
 Cluster load_cluster(const std::filesystem::path& file);

@@ -1,11 +1,13 @@
 #include "tallycast/cluster.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <openssl/rand.h>
 
 #include <algorithm>
 #include <cmath>
 #include <set>
+#include <span>
 
 #include "protocol/state/layout.hpp"
 #include "protocol/wire/frame.hpp"
@@ -44,11 +46,14 @@ void validate_variables(const std::vector<VariableSpec>& variables) {
   require_range("the keys of all variables together", keys, 1, kMaxKeys);
 }
 
-bool is_name(std::string_view text) {
+void validate_name(std::string_view text) {
   constexpr std::size_t kLongest = 63;
   const auto is_letter = [](char c) { return (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z'); };
   const auto fits = [&](char c) { return is_letter(c) || (c >= '0' && c <= '9') || c == '.' || c == '_' || c == '-'; };
-  return text.size() <= kLongest && is_letter(text.front()) && std::ranges::all_of(text, fits);
+  if (!text.empty() && (text.size() > kLongest || !is_letter(text.front()) || !std::ranges::all_of(text, fits))) {
+    throw Error(fmt::format(
+        "the name {:?} must start with a letter, and have up to 63 letters, digits, '.', '_' and '-'", text));
+  }
 }
 
 void validate_reach(const std::set<std::string>& addresses) {
@@ -72,12 +77,7 @@ void validate_roster(const Cluster& cluster) {
         throw Error(fmt::format("the {} at {} has a name or is retired, which is for replicas only", name_of(role),
                                 node.address));
       }
-      if (!node.name.empty() && !is_name(node.name)) {
-        throw Error(
-            fmt::format("the name {:?} must start with a letter, and have up to 63 letters, digits, '.', '_' "
-                        "and '-'",
-                        node.name));
-      }
+      validate_name(node.name);
       if (!node.name.empty() && !node.retired && !names.insert(node.name).second) {
         throw Error(fmt::format("two replicas have the name {}", node.name));
       }
@@ -180,6 +180,7 @@ void Cluster::validate() const {
       }
     }
   }
+  validate_name(name);
   validate_reach(addresses);
   validate_roster(*this);
   validate_variables(variables);
@@ -204,6 +205,11 @@ ClusterKey make_cluster_key() {
     throw Error("the system has no source of random bytes");
   }
   return key;
+}
+
+std::string make_cluster_name() {
+  const ClusterKey random = make_cluster_key();
+  return fmt::format("cluster-{:02x}", fmt::join(std::span(random).first(8), ""));
 }
 
 }  // namespace tallycast
