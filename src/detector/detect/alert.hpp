@@ -28,6 +28,9 @@ struct Alert {
   Time started;
   /// Empty while it is active.
   std::optional<Time> ended;
+  /// Once it has ended: when the rate was last seen over the limit. That is long before the end if nothing was heard
+  /// meanwhile.
+  std::optional<Time> last_over;
   /// When it was raised: how long ago the newest traffic that the meter had seen passed, and whether that is fresh.
   bool fresh = false;
   std::optional<Duration> age;

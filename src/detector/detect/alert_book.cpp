@@ -122,6 +122,7 @@ bool AlertBook::prove_calm(Book::value_type& entry, const RatePeak* listed, cons
 }
 
 AlertBook::Book::iterator AlertBook::end(Book::iterator active, Time calm_to, Time now) {
+  active->second.alert.last_over = active->second.last_over;
   changes_.emplace_back(std::move(active->second.alert)).ended = now;
   just_ended_[active->first] = calm_to;
   const auto next = active_.erase(active);
