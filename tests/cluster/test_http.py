@@ -72,6 +72,9 @@ MALFORMED = {
     "bad prefix": item(prefix="192.0.2.0/33"),
     "number prefix": item(prefix=7),
     "deep": "[" * 200_000 + "]" * 200_000,
+    "repeated list": item()[:-1] + ", " + item()[1:],
+    "repeated count": item().replace('"bytes": 1', '"bytes": 1, "bytes": 2'),
+    "text after a NUL": item() + "\0" + item(),
     "not UTF-8": b'{"counts": "\xff"}',
     "too many": json.dumps({"counts": [{"prefix": V6, "bytes": 1, "packets": 1}] * 10_001}),
 }

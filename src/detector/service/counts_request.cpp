@@ -1,17 +1,23 @@
 #include "detector/service/counts_request.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
+#include <semaphore>
 
+#include "detector/act/json_input.hpp"
 #include "detector/ingest/text.hpp"
 
 namespace tallycast::service {
 namespace {
 
-/// Not the ordered kind, which takes quadratic time over an object with very many fields.
 using Body = nlohmann::json;
+
+/// Twice what a publish can hold, so that one which is a little too long is told why.
+constexpr std::size_t kMostValues = 8 * kMaxCountsInPublish;
+/// A tree takes several times the memory of its text.
+constexpr std::ptrdiff_t kTreesAtOnce = 4;
 
 [[noreturn]] void malformed(const std::string& cause) { throw HttpError(http_status::kMalformed, cause); }
 
@@ -25,10 +31,9 @@ ingest::Prefix parse_prefix(std::string_view text) {
 
 Body parse_body(std::string_view text) {
   try {
-    return Body::parse(text);
-  } catch (const Body::exception& error) {
-    // The message quotes the text that was being read, which may be most of the body.
-    malformed(fmt::format("the body is not JSON: {:.200}", error.what()));
+    return act::parse_json<Body>(text, kMostValues);
+  } catch (const act::BadJson& error) {
+    malformed(fmt::format("the body is not JSON that this call takes: {}", error.what()));
   }
 }
 
@@ -70,6 +75,9 @@ bool is_set(const Request& request, std::string_view name, std::string_view only
 }  // namespace
 
 std::vector<PrefixCounts> parse_publish(std::string_view body) {
+  static std::counting_semaphore<kTreesAtOnce> places(kTreesAtOnce);
+  places.acquire();
+  const absl::Cleanup leave = [] { places.release(); };
   const Body top = parse_body(body);
   expect_fields(top, {"counts"}, "the body");
   const Body& items = top.at("counts");

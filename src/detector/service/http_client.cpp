@@ -6,6 +6,7 @@
 #include <atomic>
 #include <future>
 
+#include "detector/act/json_input.hpp"
 #include "runtime/host_port.hpp"
 
 namespace tallycast::service {
@@ -39,7 +40,7 @@ Answer Client::ask(NodeName node, const Call& call) const {
     return failure(0, fmt::format("{} {}", connected ? "no answer from" : "cannot connect to", address));
   }
   const Time midway = sent + (Clock::now() - sent) / 2;
-  Json body = Json::parse(result->body, nullptr, false);
+  Json body = act::parse_json_or_null<Json>(result->body);
   if (!body.is_object()) {
     return failure(http_status::kInternal, fmt::format("{} answered {} without JSON", address, result->status));
   }

@@ -1,5 +1,7 @@
 #include "detector/service/twins.hpp"
 
+#include "detector/act/json_input.hpp"
+
 namespace tallycast::service {
 namespace {
 
@@ -33,7 +35,7 @@ void Twins::poll(Inputs& inputs, std::uint16_t id, const Peers& peers, std::span
 }
 
 Json Twins::answer(std::string_view body, Time now) try {
-  const Json call = Json::parse(body);
+  const Json call = act::parse_json<Json>(body);
   if (call.at("version") != kVersion) {
     throw HttpError(http_status::kMalformed, "the call is of another version");
   }
