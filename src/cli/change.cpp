@@ -9,11 +9,13 @@
 #include "cli/text_output.hpp"
 #include "detector/ingest/change_file.hpp"
 #include "detector/ingest/prefix_file.hpp"
+#include "detector/service/configuration.hpp"
 #include "detector/service/http_client.hpp"
 #include "detector/service/node_report.hpp"
 #include "detector/service/rules_file.hpp"
 #include "detector/service/settings.hpp"
 #include "protocol/fast/view.hpp"
+#include "runtime/cluster_file_section.hpp"
 
 namespace tallycast::cli {
 namespace {
@@ -96,6 +98,15 @@ ingest::PrefixTable current_table(const Settings& settings) {
   return ingest::load_changes(settings.load_base_prefixes(), settings.changes_file);
 }
 
+/// A change that the rules do not fit would be refused by every node, which could then not start either.
+void require_rules_fit(const Settings& settings, const ingest::PrefixTable& now, const ingest::PrefixTable& next) try {
+  const service::RulesFile rules = service::RulesFile::load(settings);
+  naming_file(rules.file, [&] { act::require_rules_kept(rules.policy, now, next); });
+  std::ignore = rules.compile(next);
+} catch (const Error& error) {
+  throw Error(fmt::format("nothing was changed, because the rules would not fit: {}", error.what()));
+}
+
 }  // namespace
 
 int check(const std::filesystem::path& cluster) {
@@ -107,9 +118,9 @@ int check(const std::filesystem::path& cluster) {
   if (const auto advice = advice_on_meters(settings.cluster)) {
     fmt::print(stderr, "Warning: {}\n", *advice);
   }
-  const ingest::PrefixTable table = current_table(settings);
-  const service::RulesFile rules = service::RulesFile::load(settings);
-  const detect::Rules compiled = rules.compile(table);
+  const service::Configuration files = service::Configuration::load(settings);
+  const ingest::PrefixTable& table = *files.table;
+  const service::RulesFile& rules = files.rules;
   const Cluster& nodes = settings.cluster;
   if (const std::string trouble = rules.actions.script_trouble(); !trouble.empty()) {
     // The files may be checked on a host that is no actor's.
@@ -119,7 +130,10 @@ int check(const std::filesystem::path& cluster) {
     }
     fmt::print(stderr, "On this host {}. Run this check on each actor's host too.\n", trouble);
   }
-  const auto [bits, packets] = compiled.fallback.limit;
+  if (const std::optional<std::string> note = act::note_on_allow_list(rules.policy, table)) {
+    fmt::print(stderr, "Note: {}\n", *note);
+  }
+  const auto [bits, packets] = files.compiled.fallback.limit;
   const std::string limit = describe_rate({{"bits_per_s", bits}, {"packets_per_s", packets}});
   fmt::print("The configuration is valid.\n{}",
              cli::table("<<", {{"switches", grouped(nodes.switches.size())},
@@ -160,7 +174,8 @@ int accept_loss(const std::filesystem::path& cluster) {
     throw Error("no witness is waiting for a loss to be accepted, so nothing was changed");
   }
   fmt::print(
-      "Once the witnesses are ready, restart every replica and aggregator that has run since before the loss.\n");
+      "Restart nothing yet: a running replica or aggregator may hold the only copy of saved updates. Once saving has "
+      "resumed, `tallycast status` names any that must restart.\n");
   return std::ranges::all_of(answers, &service::Answer::ok) ? 0 : 1;
 }
 
@@ -188,7 +203,9 @@ int change_prefixes(const std::filesystem::path& cluster, ingest::PrefixChange::
   }
   const Settings settings = Settings::load(cluster);
   const ingest::PrefixTable before = current_table(settings);
-  const ingest::PrefixTable after = ingest::append_changes(before, settings.changes_file, changes);
+  const ingest::PrefixTable after =
+      ingest::append_changes(before, settings.changes_file, changes,
+                             [&](const auto& now, const auto& next) { require_rules_fit(settings, now, next); });
   if (Settings::load(cluster).traffic().schema != after.schema()) {
     throw Error("the prefixes were renumbered meanwhile; run this again");
   }

@@ -19,6 +19,11 @@ constexpr Duration kLull = std::chrono::seconds(2);
 /// A blackhole hides its flood, so bans that compete for routes would take turns at once if they lingered sooner.
 constexpr Duration kLingersAfter = std::chrono::seconds(5);
 constexpr std::size_t kMostEntries = 65'536;
+/// Of the floods that are over, this many keep their entries when room is made: more than an actor bans at once.
+constexpr std::ptrdiff_t kLingerersKept = 8192;
+/// A review copies every entry, so among many it is done less often.
+constexpr Duration kReviewForEntry = std::chrono::microseconds(10);
+constexpr std::ptrdiff_t kFewEntries = 1024;
 
 bool wants_filters(const ExabgpConfig& exabgp, const std::string& rule) {
   const auto group = exabgp.flowspec_by_group.find(rule);
@@ -43,17 +48,11 @@ std::vector<TrafficKind> joined(std::vector<TrafficKind> filters, const std::vec
 Terms Statutes::terms_for(const Prefix& tracked) const {
   const detect::Rule rule = policy->rule_for(tracked);
   const Duration own_window = rule.window.value_or(window);
-  const auto may_ban_part = [&](const Group& group) {
-    return group.alert_only == false &&
-           std::ranges::any_of(group.prefixes, [&](const Prefix& prefix) { return tracked.contains(prefix); });
-  };
-  const Group* sparing = policy->alert_only_for(tracked);
   // A rule lets any burst pass that its window averages away.
   return {.allowance = {rule.limit, std::max(config->confirm, own_window)},
           .window = own_window,
           // An address that only the default route holds is a stranger's.
-          .may_ban = !config->watch_only() && tracked.length() > 0 &&
-                     (sparing == nullptr || std::ranges::any_of(policy->groups, may_ban_part)),
+          .may_ban = !config->watch_only() && tracked.length() > 0 && !policy->only_flags(tracked),
           .may_ban_prefix = policy->bans_whole(tracked),
           .flowspec = wants_filters(config->exabgp, rule.name),
           .hold = rule.hold};
@@ -72,12 +71,11 @@ void Docket::configure(const Statutes& statutes) {
 
 void Docket::apply_statutes(Entry& entry) const {
   const Verdict& verdict = entry.verdict;
-  const std::vector<Group>& groups = statutes_.policy->groups;
   if (verdict.prefix) {
     entry.refusal = statutes_.refusal_of(*verdict.prefix);
   } else {
-    const auto group = std::ranges::find(groups, verdict.alert.rule, &Group::name);
-    entry.refusal = group == groups.end() || group->alert_only == true ? std::optional("") : std::nullopt;
+    const Group* group = statutes_.policy->groups.named(verdict.alert.rule);
+    entry.refusal = group == nullptr || group->alert_only == true ? std::optional("") : std::nullopt;
   }
   if (!wants_filters(statutes_.config->exabgp, entry.verdict.alert.rule)) {
     entry.verdict.filters.clear();
@@ -117,7 +115,11 @@ std::optional<std::string> Statutes::refusal_of(const Prefix& prefix) const {
 void Docket::enter(const Conviction& conviction, const detect::Alert& alert, std::shared_ptr<const Findings> findings,
                    Time now) {
   const Name name(conviction.prefix, "");
-  if (statutes_.config->watch_only() || (entries_.size() >= kMostEntries && !entries_.contains(name))) {
+  if (statutes_.config->watch_only()) {
+    return;
+  }
+  if (entries_.size() >= kMostEntries && !entries_.contains(name)) {
+    full_until_ = now + kLastsUnrenewed;
     return;
   }
   const auto [found, is_new] = entries_.try_emplace(name);
@@ -155,7 +157,30 @@ void Docket::enter_sum(const detect::Alert& alert, Time now) {
   apply_statutes(entry);
 }
 
+void Docket::make_room(Time now) {
+  std::vector<Time> ends;
+  for (const Entry& entry : std::views::values(entries_)) {
+    if (entry.lasts_until <= now) {
+      ends.push_back(entry.last_over);
+    }
+  }
+  if (std::ssize(ends) > kLingerersKept) {
+    std::ranges::nth_element(ends, ends.begin() + kLingerersKept);
+    std::erase_if(entries_, [&](const auto& named) {
+      return named.second.lasts_until <= now && named.second.last_over >= ends[kLingerersKept];
+    });
+    has_news_ = true;
+  }
+}
+
 std::optional<std::vector<Verdict>> Docket::review(Time now) {
+  if (std::ssize(entries_) > kFewEntries && now - last_reviewed_ < kReviewForEntry * std::ssize(entries_)) {
+    return std::nullopt;
+  }
+  last_reviewed_ = now;
+  if (entries_.size() >= kMostEntries) {
+    make_room(now);
+  }
   const Duration linger = statutes_.config->linger;
   const auto is_served = [&](const auto& named) {
     return now >= std::max(named.second.last_over + linger, named.second.lasts_until);
@@ -176,6 +201,9 @@ std::optional<std::vector<Verdict>> Docket::review(Time now) {
 }
 
 std::string Docket::problem() const {
+  if (full_until_ > last_reviewed_) {
+    return fmt::format("More than {} addresses are over their limits, and the rest are not banned.", kMostEntries);
+  }
   for (const auto& [name, entry] : entries_) {
     if (name.first && entry.refusal && entry.lasts_until > last_told_) {
       return fmt::format("{} is over its limit, but is not banned, as {}.", name.first->to_string(), *entry.refusal);

@@ -57,11 +57,16 @@ class Docket {
   using Name = std::pair<std::optional<ingest::Prefix>, std::string>;
 
   void apply_statutes(Entry& entry) const;
+  /// Drops the entries of floods that are over, except the oldest, whose bans may be in force.
+  void make_room(Time now);
 
   Statutes statutes_;
   std::map<Name, Entry> entries_;
   bool has_news_ = false;
   Time last_told_;
+  Time last_reviewed_;
+  /// A flood that goes on was turned away less than a look ago.
+  Time full_until_;
 };
 
 }  // namespace tallycast::act

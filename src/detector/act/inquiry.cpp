@@ -120,7 +120,8 @@ std::vector<Conviction> Inquiry::judge(const Look& look) {
   }
   report(spread_, known, convictions);
   report(counts_, known, convictions);
-  whole_.evidence.follow(terms_.allowance, whole_.flood);
+  const bool goes_on = whole_.evidence.follow(terms_.allowance, whole_.flood);
+  has_suspect_ = terms_.may_ban && (goes_on || (wants_counts() && counts_.evidence.excess(limit, known) > 0));
   is_calm_ = whole_.evidence.has_calmed(*whole_.flood, limit, known) &&
              std::ranges::none_of(convictions, &Conviction::lasting);
   return convictions;

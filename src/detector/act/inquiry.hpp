@@ -94,6 +94,8 @@ class Inquiry {
   [[nodiscard]] const std::shared_ptr<const Findings>& findings() const { return findings_; }
   /// An address is well on its way to a proof, so the next look should come soon.
   [[nodiscard]] bool in_a_hurry() const { return in_a_hurry_; }
+  /// As of the last judge(): traffic that could lead to a ban keeps up with the limit.
+  [[nodiscard]] bool has_suspect() const { return has_suspect_; }
   /// As of the last judge(): nothing is lasting, and the prefix as a whole is under its limit.
   [[nodiscard]] bool is_calm() const { return is_calm_; }
   [[nodiscard]] Time last_over() const { return whole_.flood->last_over; }
@@ -149,6 +151,7 @@ class Inquiry {
   bool had_victim_ = false;
   bool found_victim_ = false;
   bool in_a_hurry_ = false;
+  bool has_suspect_ = false;
   bool is_calm_ = false;
 };
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <limits>
 #include <map>
 #include <ranges>
@@ -10,21 +11,18 @@
 #include <span>
 #include <string_view>
 
+#include "detector/act/prefix_search.hpp"
+
 namespace tallycast::act {
 namespace {
 
 using ingest::Prefix;
+using enum Group::Setting;
 
 constexpr std::size_t kLongestName = 100;
 constexpr std::uint32_t kNoGroup = std::numeric_limits<std::uint32_t>::max();
 constexpr std::uint32_t kAllowed = kNoGroup - 1;
 using detect::kAllowName;
-
-bool limits_sum(const Group& group) { return group.sum_limit != detect::Rate{}; }
-bool limits_each(const Group& group) {
-  return group.bits_per_s || group.packets_per_s || (group.window && !limits_sum(group));
-}
-bool sets_hold(const Group& group) { return group.hold && (limits_each(group) || !limits_sum(group)); }
 
 detect::Rule rule_for_each(const Policy& policy, const Group& group) {
   return {
@@ -46,10 +44,15 @@ detect::Rules defaults_of(const Policy& policy) {
   return rules;
 }
 
-/// `limits` and `hold` are the groups that decide each for a prefix, or null.
-detect::Rule rule_of(const Policy& policy, const Group* limits, const Group* hold) {
-  detect::Rule rule = limits != nullptr ? rule_for_each(policy, *limits) : defaults_of(policy).fallback;
-  rule.hold = hold != nullptr && !limits_each(*hold) ? *hold->hold : rule.hold;
+/// From the groups that decide each of these for a prefix, or null.
+detect::Rule rule_of(const Policy& policy, const Group* limits, const Group* window, const Group* hold) {
+  const Group* const named = limits != nullptr ? limits : window;
+  detect::Rule rule = named != nullptr ? rule_for_each(policy, *named) : defaults_of(policy).fallback;
+  rule.window = window != nullptr ? window->window : std::nullopt;
+  // The hold of a group that sets limits is only for those.
+  if (hold != nullptr && !hold->sets(kLimits)) {
+    rule.hold = *hold->hold;
+  }
   return rule;
 }
 
@@ -61,7 +64,7 @@ void validate_group(const Policy& policy, const Group& group) {
   if (group.prefixes.empty()) {
     throw Error(fmt::format("group '{}' has no prefixes", group.name));
   }
-  if (!limits_each(group) && !limits_sum(group) && !group.ban_prefixes && !group.alert_only && !group.hold) {
+  if (!group.sets(kWindow) && !group.limits_sum() && !group.ban_prefixes && !group.alert_only && !group.hold) {
     throw Error(fmt::format("group '{}' sets no limit, on its prefixes or on their sum", group.name));
   }
   rule_for_each(policy, group).validate();
@@ -87,35 +90,22 @@ void require_whole(const ingest::PrefixTable& table, const Prefix& prefix, std::
   }
 }
 
-/// Of the groups that have a say, the first with the longest prefix that holds `tracked`, or null.
-const Group* deciding_group(const std::vector<Group>& groups, const Prefix& tracked, bool (*has_say)(const Group&)) {
-  const Group* deciding = nullptr;
-  unsigned longest = 0;
-  for (const Group& group : std::views::filter(groups, has_say)) {
-    for (const Prefix& prefix : group.prefixes) {
-      if (prefix.contains(tracked) && (deciding == nullptr || prefix.length() > longest)) {
-        deciding = &group;
-        longest = prefix.length();
-      }
-    }
-  }
-  return deciding;
+/// The wider prefix that some of this one's traffic counts for, unless the rule has that too. The default route is
+/// passed over, since nothing is banned for it.
+std::optional<Prefix> wider_outside(const std::set<Prefix>& rule, const Prefix& prefix,
+                                    const ingest::PrefixTable& table) {
+  const std::optional<Prefix> wider = tracked_around(prefix, table);
+  const bool is_lost =
+      wider && wider->length() > 0 && longest_around(rule, *wider) == nullptr && !is_filled(prefix, table);
+  return is_lost ? wider : std::nullopt;
 }
 
-/// For each key, the position of its deciding_group(), or kNoGroup.
+/// For each key, the position of the group that decides the setting, or kNoGroup.
 std::vector<std::uint32_t> deciding_groups(const Policy& policy, const ingest::PrefixTable& table,
-                                           bool (*has_say)(const Group&)) {
-  // In canonical order a prefix comes before those inside it, so the longest match is written last.
-  std::map<Prefix, std::uint32_t> ordered;
-  for (std::uint32_t position = 0; position < policy.groups.size(); ++position) {
-    if (has_say(policy.groups[position])) {
-      for (const Prefix& prefix : policy.groups[position].prefixes) {
-        ordered.emplace(prefix, position);
-      }
-    }
-  }
+                                           Group::Setting setting) {
   std::vector<std::uint32_t> deciding(table.keys(), kNoGroup);
-  for (const auto& [prefix, position] : ordered) {
+  // In canonical order a prefix comes before those inside it, so the longest match is written last.
+  for (const auto& [prefix, position] : policy.groups.index(setting)) {
     for (const Key key : members(table, prefix, policy.groups[position].name)) {
       deciding[raw(key)] = position;
     }
@@ -123,21 +113,27 @@ std::vector<std::uint32_t> deciding_groups(const Policy& policy, const ingest::P
   return deciding;
 }
 
-/// One for each pair of the groups that decide a key's limits and its hold.
-std::vector<detect::GroupRule> rules_for_each(const Policy& policy, std::span<const std::uint32_t> limits,
-                                              std::span<const std::uint32_t> holds) {
-  const auto group = [&](std::uint32_t position) { return position < kAllowed ? &policy.groups[position] : nullptr; };
-  std::map<std::pair<std::uint32_t, std::uint32_t>, std::vector<Key>> keys;
+/// One for each set of the groups that decide a key's limits, window and hold.
+std::vector<detect::GroupRule> rules_for_each(const Policy& policy, const ingest::PrefixTable& table,
+                                              std::span<const std::uint32_t> limits) {
+  using Deciders = std::array<std::uint32_t, 3>;
+  const std::vector<std::uint32_t> windows = deciding_groups(policy, table, kWindow);
+  const std::vector<std::uint32_t> holds = deciding_groups(policy, table, kHold);
+  std::map<Deciders, std::vector<Key>> keys;
   for (std::uint32_t key = 0; key < limits.size(); ++key) {
-    if (limits[key] != kNoGroup || holds[key] != kNoGroup) {
-      keys[{limits[key], limits[key] == kAllowed ? kNoGroup : holds[key]}].push_back(Key{key});
+    if (limits[key] == kAllowed) {
+      keys[{kAllowed, kAllowed, kAllowed}].push_back(Key{key});
+    } else if (windows[key] != kNoGroup || holds[key] != kNoGroup) {
+      keys[{windows[key], holds[key], limits[key]}].push_back(Key{key});
     }
   }
+  const auto group = [&](std::uint32_t position) { return position < kAllowed ? &policy.groups[position] : nullptr; };
   std::vector<detect::GroupRule> rules;
   rules.reserve(keys.size());
-  for (auto& [pair, members] : keys) {
+  for (auto& [deciders, members] : keys) {
+    const auto [window, hold, limit] = deciders;
     rules.push_back(
-        {pair.first == kAllowed ? detect::Rule{kAllowName} : rule_of(policy, group(pair.first), group(pair.second)),
+        {limit == kAllowed ? detect::Rule{kAllowName} : rule_of(policy, group(limit), group(window), group(hold)),
          std::move(members)});
   }
   return rules;
@@ -179,33 +175,33 @@ bool is_filled(const Prefix& prefix, const ingest::PrefixTable& table) {
 }
 
 detect::Rule Policy::rule_for(const Prefix& tracked) const {
-  return rule_of(*this, deciding_group(groups, tracked, limits_each), deciding_group(groups, tracked, sets_hold));
+  return rule_of(*this, groups.deciding(kLimits, tracked), groups.deciding(kWindow, tracked),
+                 groups.deciding(kHold, tracked));
 }
 
 bool Policy::bans_whole(const Prefix& tracked) const {
-  const Group* group = deciding_group(groups, tracked, [](const Group& one) { return one.ban_prefixes.has_value(); });
+  const Group* group = groups.deciding(kBanPrefixes, tracked);
   return group != nullptr ? *group->ban_prefixes : ban_prefixes;
 }
 
-const Group* Policy::alert_only_for(const Prefix& prefix) const {
-  const Group* group = deciding_group(groups, prefix, [](const Group& one) { return one.alert_only.has_value(); });
-  return group != nullptr && *group->alert_only ? group : nullptr;
+bool Policy::only_flags(const Prefix& prefix) const {
+  const Group* group = groups.deciding(kAlertOnly, prefix);
+  return group != nullptr && *group->alert_only && first_within(groups.index(kAlertOnlyOff), prefix) == nullptr;
 }
 
 void Policy::validate() const {
   defaults_of(*this).validate();
   std::set<std::string_view> names{"default", kAllowName};
-  std::map<Prefix, const Group*> owners;
   for (const Group& group : groups) {
     validate_group(*this, group);
     if (!names.insert(group.name).second) {
       throw Error(fmt::format("the name '{}' is taken: give the group another", group.name));
     }
-    if (!limits_each(group)) {
+    if (!group.sets(kWindow)) {
       continue;
     }
     for (const Prefix& prefix : group.prefixes) {
-      const Group* owner = owners.emplace(prefix, &group).first->second;
+      const Group* owner = groups.deciding(kWindow, prefix);
       if (owner != &group) {
         throw Error(
             fmt::format("groups '{}' and '{}' both set limits for {}", owner->name, group.name, prefix.to_string()));
@@ -217,35 +213,80 @@ void Policy::validate() const {
 detect::Rules compile(const Policy& policy, const ingest::PrefixTable& table) {
   policy.validate();
   detect::Rules rules = defaults_of(policy);
-  if (policy.groups.empty() && policy.allow.empty()) {
+  if (policy.groups.size() == 0 && policy.allow.empty()) {
     return rules;
   }
   // A ban is about one address, so a part of a tracked prefix can be spared.
   const auto spared = [&](const Prefix& prefix, std::string_view rule) {
     return tracked_around(prefix, table) ? table.keys_within(prefix) : members(table, prefix, rule);
   };
-  std::vector<std::uint32_t> deciding = deciding_groups(policy, table, limits_each);
+  std::vector<std::uint32_t> deciding = deciding_groups(policy, table, kLimits);
   for (const Prefix& prefix : policy.allow) {
     std::ranges::for_each(spared(prefix, kAllowName), [&](Key key) { deciding[raw(key)] = kAllowed; });
   }
-  rules.each = rules_for_each(policy, deciding, deciding_groups(policy, table, sets_hold));
+  rules.each = rules_for_each(policy, table, deciding);
   for (const Group& group : policy.groups) {
     for (const Prefix& prefix : group.prefixes) {
       group.ban_prefixes ? members(table, prefix, group.name) : spared(prefix, group.name);
-      if (limits_each(group)) {
+      if (group.sets(kWindow)) {
         require_whole(table, prefix, group.name);
       }
     }
-    if (limits_sum(group)) {
+    if (group.limits_sum()) {
       detect::GroupRule& sum = rules.sums.emplace_back();
       sum.rule = rule_for_sum(policy, group);
-      for (const Prefix& prefix : group.prefixes) {
+      const std::set<Prefix> all(group.prefixes.begin(), group.prefixes.end());
+      for (const Prefix& prefix : all) {
         std::ranges::copy_if(members(table, prefix, group.name), std::back_inserter(sum.keys),
                              [&](Key key) { return deciding[raw(key)] != kAllowed; });
+        if (const std::optional<Prefix> wider = wider_outside(all, prefix, table)) {
+          throw Error(fmt::format("rule '{}': part of {} counts for {}, and would be left out of the sum. Track {} too",
+                                  group.name, prefix.to_string(), wider->to_string(), prefix.to_string()));
+        }
       }
     }
   }
   return rules;
+}
+
+std::optional<std::string> note_on_allow_list(const Policy& policy, const ingest::PrefixTable& table) {
+  for (const Prefix& allowed : policy.allow) {
+    if (const std::optional<Prefix> wider = wider_outside(policy.allow, allowed, table)) {
+      return fmt::format(
+          "{0} on the allow list is never banned, but traffic to it counts for {1}, and can raise an alert there. "
+          "To stop that, track {0} too.",
+          allowed.to_string(), wider->to_string());
+    }
+  }
+  return std::nullopt;
+}
+
+void require_rules_kept(const Policy& policy, const ingest::PrefixTable& before, const ingest::PrefixTable& after) {
+  std::set<Prefix> retired;
+  for (const ingest::PrefixChange& change : std::span(after.changes()).subspan(before.changes().size())) {
+    if (change.kind == ingest::PrefixChange::Kind::kRetire) {
+      retired.insert(change.prefix);
+    }
+  }
+  const auto require_kept = [&](const std::set<Prefix>& rule, std::string_view name) {
+    for (const Prefix& prefix : rule) {
+      for (auto gone = retired.lower_bound(prefix); gone != retired.end() && prefix.contains(*gone); ++gone) {
+        if (const std::optional<Prefix> heir = wider_outside(rule, *gone, after)) {
+          throw Error(
+              fmt::format("rule '{}' would no longer apply to {}, whose traffic would count for {}. Take it "
+                          "out of the rule first",
+                          name, gone->to_string(), heir->to_string()));
+        }
+      }
+    }
+  };
+  require_kept(policy.allow, kAllowName);
+  for (const Group& group : policy.groups) {
+    // Only `alert_only` goes by the address, and not by the prefix that it counts for.
+    if (group.sets(kWindow) || group.limits_sum() || group.hold || group.ban_prefixes) {
+      require_kept({group.prefixes.begin(), group.prefixes.end()}, group.name);
+    }
+  }
 }
 
 }  // namespace tallycast::act

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
+#include "detector/act/prefix_search.hpp"
 
 namespace tallycast::act {
 
@@ -20,17 +20,17 @@ std::optional<std::string> why_never_banned(const Prefix& prefix, const Policy& 
   if (!tracked_around(prefix, table) && !is_filled(prefix, table)) {
     return "it has addresses that are in no tracked prefix";
   }
-  const auto overlaps = [&](const Prefix& other) { return prefix.contains(other) || other.contains(prefix); };
-  if (const auto allowed = std::ranges::find_if(policy.allow, overlaps); allowed != policy.allow.end()) {
-    return fmt::format("it overlaps {} on the allow list", allowed->to_string());
+  for (const Prefix* allowed : {longest_around(policy.allow, prefix), first_within(policy.allow, prefix)}) {
+    if (allowed != nullptr) {
+      return fmt::format("it overlaps {} on the allow list", allowed->to_string());
+    }
   }
-  const Group* deciding = policy.alert_only_for(prefix);
-  for (const Group& group : policy.groups) {
-    const auto member = std::ranges::find_if(group.prefixes, [&](const Prefix& other) {
-      return group.alert_only == true && (&group == deciding ? overlaps(other) : prefix.contains(other));
-    });
-    if (member != group.prefixes.end()) {
-      return fmt::format("it overlaps {} of the group '{}', which has alert_only", member->to_string(), group.name);
+  const Groups& groups = policy.groups;
+  for (const auto* member : {longest_around(groups.index(Group::Setting::kAlertOnly), prefix),
+                             first_within(groups.index(Group::Setting::kAlertOnlyOn), prefix)}) {
+    if (member != nullptr && *groups[member->second].alert_only) {
+      return fmt::format("it overlaps {} of the group '{}', which has alert_only", member->first.to_string(),
+                         groups[member->second].name);
     }
   }
   return std::nullopt;

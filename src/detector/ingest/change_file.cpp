@@ -165,13 +165,17 @@ PrefixTable load_changes(const PrefixTable& table, const std::filesystem::path& 
 }
 
 PrefixTable append_changes(const PrefixTable& table, const std::filesystem::path& file,
-                           std::span<const PrefixChange> changes) {
+                           std::span<const PrefixChange> changes,
+                           const std::function<void(const PrefixTable&, const PrefixTable&)>& check) {
   const Descriptor lock = lock_changes(file);
   const std::string failure = "cannot write " + file.string();
   const Descriptor folder(
       checked(::open(std::filesystem::absolute(file).parent_path().c_str(), O_RDONLY | O_CLOEXEC), failure));
   const PrefixTable current = load_changes(table, file);
   PrefixTable next = current.with_changes(extended_history(current, changes));
+  if (check) {
+    check(current, next);
+  }
   replace_file(file, file_text(next));
   checked(::fsync(folder.fd()), failure);
   return next;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <span>
 
 #include "detector/ingest/prefix_table.hpp"
@@ -18,7 +19,9 @@ PrefixTable load_changes(const PrefixTable& table, const std::filesystem::path& 
 
 /// Adds `changes` to the end of `file`, all or none, durably, and under a lock. Leaves out those that would do nothing
 /// (adding a tracked prefix, retiring a retired one). Returns the table that the file now describes.
+/// `check` sees the tables before and after, and may throw to leave the file as it is.
 PrefixTable append_changes(const PrefixTable& table, const std::filesystem::path& file,
-                           std::span<const PrefixChange> changes);
+                           std::span<const PrefixChange> changes,
+                           const std::function<void(const PrefixTable&, const PrefixTable&)>& check = {});
 
 }  // namespace tallycast::ingest

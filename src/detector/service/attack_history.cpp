@@ -1,17 +1,24 @@
 #include "detector/service/attack_history.hpp"
 
 #include <algorithm>
+#include <array>
 #include <fstream>
+#include <optional>
 #include <ranges>
 #include <utility>
 
 #include "detector/act/alert_json.hpp"
+#include "detector/act/json_input.hpp"
 #include "runtime/cluster_file.hpp"
 
 namespace tallycast::service {
 namespace {
 
 constexpr unsigned kVersion = 1;
+constexpr Duration kBetweenWrites = std::chrono::milliseconds(20);
+constexpr Duration kAfterFailure = std::chrono::seconds(1);
+/// Marks an attack whose end is only that of the actor's life.
+constexpr const char* kInterrupted = "interrupted";
 
 std::string line_for(std::uint64_t serial, std::string_view attack) {
   return with_field({{"version", kVersion}, {"serial", serial}}, "attack", attack);
@@ -30,71 +37,118 @@ void absorb(Json& attack, const Json& other) {
   }
 }
 
+bool has_every_field(const Json& attack) {
+  return std::ranges::all_of(
+             std::array{"prefix", "rule", "sum", "started", "ended", "duration_ms", "victims", "kinds", "actions"},
+             [&](const char* field) { return attack.contains(field); }) &&
+         attack.at("peak").contains("bits_per_s") && attack.at("peak").contains("packets_per_s");
+}
+
+/// Takes out of `reports` the attack that they tell of, if it was over before `next` began. Those that outlast it, by
+/// an actor that heard nothing for a while, are dropped. One that a restart cut short says nothing either way.
+std::optional<std::vector<Json>> take_if_over(std::vector<Json>& reports, const Json& next) {
+  const auto outlasts = [&](const Json& report) {
+    return report.at("active") == true || next.at("started") < report.at("ended");
+  };
+  const auto saw_end = [&](const Json& report) { return !outlasts(report) && !report.contains(kInterrupted); };
+  if (std::ranges::count_if(reports, saw_end) < std::ranges::count_if(reports, outlasts)) {
+    return std::nullopt;
+  }
+  std::erase_if(reports, outlasts);
+  return std::exchange(reports, {});
+}
+
+Json merged(std::vector<Json> reports) {
+  for (const Json& other : std::views::drop(reports, 1)) {
+    absorb(reports.front(), other);
+  }
+  reports.front().erase(kInterrupted);
+  return std::move(reports.front());
+}
+
 }  // namespace
 
 AttackHistory::AttackHistory(const std::filesystem::path& folder)
     : file_(folder.empty() ? folder : folder / "attacks") {
   load();
+  if (!file_.empty()) {
+    writer_ = std::jthread([this](const std::stop_token& stop) { keep_file(stop); });
+  }
 }
 
 void AttackHistory::load() {
   std::ifstream in(file_);
   for (std::string text; std::getline(in, text);) {
     try {
-      Json line = Json::parse(text);
+      Json line = act::parse_json<Json>(text);
       if (line.at("version") != kVersion) {
         throw Error(fmt::format("cannot read {}: it has version {}, and this release reads {}", file_.string(),
                                 line.at("version").dump(), kVersion));
       }
       Json& attack = line.at("attack");
       if (attack.at("active") == true) {
-        attack.update({{"active", false}, {"ended", attack.at("updated")}});
+        attack.update({{"active", false}, {"ended", attack.at("updated")}, {kInterrupted, true}});
       }
       last_serial_ = std::max(last_serial_, line.at("serial").get<std::uint64_t>());
-      put(line.at("serial"), attack);
+      if (has_every_field(attack)) {
+        keep(line.at("serial"), to_text(attack));
+      }
     } catch (const Json::exception&) {
       continue;  // A crash can leave half a line.
     }
   }
-  unwritten_.clear();
+}
+
+void AttackHistory::keep(std::uint64_t serial, std::string text) {
+  attacks_[serial] = std::move(text);
+  if (attacks_.size() > kAttacksKept) {
+    unwritten_.erase(attacks_.extract(attacks_.begin()).key());
+  }
 }
 
 void AttackHistory::put(std::uint64_t serial, const Json& attack) {
   std::string text = to_text(attack);
-  unwritten_ += line_for(serial, text);
-  ++lines_;
   const std::scoped_lock lock(mutex_);
-  attacks_[serial] = std::move(text);
-  if (attacks_.size() > kAttacksKept) {
-    attacks_.erase(attacks_.begin());
-  }
+  unwritten_.insert(serial);
+  keep(serial, std::move(text));
+  changed_.notify_one();
 }
 
-void AttackHistory::flush() {
-  const std::string text = std::exchange(unwritten_, {});
-  if (text.empty() || file_.empty()) {
-    return;
-  }
-  std::string problem;
-  try {
-    if (damaged_ || lines_ > 3 * kAttacksKept || !(std::ofstream(file_, std::ios::app) << text << std::flush)) {
-      rewrite();
+void AttackHistory::keep_file(const std::stop_token& stop) {
+  std::size_t lines = 0;
+  // The file may end in half a line, or lack some.
+  bool is_damaged = true;
+  std::unique_lock lock(mutex_);
+  while (changed_.wait(lock, stop, [this] { return !unwritten_.empty(); })) {
+    const bool rewrites = is_damaged || lines > 3 * kAttacksKept;
+    if (rewrites) {
+      std::ranges::copy(std::views::keys(attacks_), std::inserter(unwritten_, unwritten_.end()));
     }
-  } catch (const Error& error) {
-    problem = fmt::format("The history of attacks will not outlast a restart: {}.", error.what());
+    lines = (rewrites ? 0 : lines) + unwritten_.size();
+    std::string text;
+    for (const std::uint64_t serial : unwritten_) {
+      text += line_for(serial, attacks_.at(serial));
+    }
+    unwritten_.clear();
+    lock.unlock();
+    std::string problem;
+    try {
+      is_damaged = !rewrites && !(std::ofstream(file_, std::ios::app) << text << std::flush);
+      if (rewrites) {
+        replace_file(file_, text);
+      }
+    } catch (const Error& error) {
+      is_damaged = true;
+      problem = fmt::format("The history of attacks will not outlast a restart: {}.", error.what());
+    }
+    lock.lock();
+    problem_ = problem;
+    // Each failure costs a rewrite, and changes that come meanwhile share a write.
+    changed_.wait_for(lock, stop, problem.empty() ? kBetweenWrites : kAfterFailure, [] { return false; });
+    if (is_damaged && (!rewrites || !stop.stop_requested())) {
+      unwritten_.insert(attacks_.rbegin()->first);
+    }
   }
-  damaged_ = !problem.empty();
-  const std::scoped_lock lock(mutex_);
-  problem_ = problem;
-}
-
-void AttackHistory::rewrite() {
-  std::string text;
-  for (const auto& [serial, attack] : attacks_) {
-    text += line_for(serial, attack);
-  }
-  replace_file(file_, text);
-  lines_ = attacks_.size();
 }
 
 std::vector<std::string> AttackHistory::newest(std::size_t count) const {
@@ -113,20 +167,22 @@ std::string AttackHistory::problem() const {
 
 std::vector<Json> merge_attacks(std::vector<Json> attacks) {
   // Times in UTC sort as text.
-  std::ranges::stable_sort(attacks, {}, [](const Json& attack) -> const Json& { return attack.at("started"); });
-  std::vector<Json> merged;
-  std::map<Json, std::size_t> latest;
+  const auto started = [](const Json& attack) -> const Json& { return attack.at("started"); };
+  std::ranges::stable_sort(attacks, {}, started);
+  std::vector<Json> list;
+  std::map<Json, std::vector<Json>> latest;
   for (Json& attack : attacks) {
-    const auto [place, is_new] = latest.try_emplace(attack.at(attack.at("sum") == true ? "rule" : "prefix"));
-    if (!is_new && (merged[place->second]["active"] == true || attack["started"] < merged[place->second]["ended"])) {
-      absorb(merged[place->second], attack);
-    } else {
-      place->second = merged.size();
-      merged.push_back(std::move(attack));
+    std::vector<Json>& reports = latest[attack.at(attack.at("sum") == true ? "rule" : "prefix")];
+    if (std::optional<std::vector<Json>> over = reports.empty() ? std::nullopt : take_if_over(reports, attack)) {
+      list.push_back(merged(std::move(*over)));
     }
+    reports.push_back(std::move(attack));
   }
-  std::ranges::reverse(merged);
-  return merged;
+  for (std::vector<Json>& reports : std::views::values(latest)) {
+    list.push_back(merged(std::move(reports)));
+  }
+  std::ranges::stable_sort(list, std::greater(), started);
+  return list;
 }
 
 }  // namespace tallycast::service

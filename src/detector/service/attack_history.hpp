@@ -1,12 +1,16 @@
 // One actor's list of attacks, which outlasts its restarts.
 #pragma once
 
+#include <condition_variable>
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
 #include <map>
 #include <mutex>
+#include <set>
+#include <stop_token>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "detector/service/json.hpp"
@@ -16,6 +20,7 @@ namespace tallycast::service {
 inline constexpr std::size_t kAttacksKept = 10'000;
 
 /// The file has a line for each change of an attack, and is written anew when most of its lines are outdated.
+/// A thread of its own writes it, so that a slow disk delays no ban. The destructor waits for that thread to catch up.
 /// Any thread may call newest() and problem(). The rest is for one.
 class AttackHistory {
  public:
@@ -25,9 +30,10 @@ class AttackHistory {
 
   /// A number for a new attack.
   std::uint64_t next_serial() { return ++last_serial_; }
-  /// `attack` has the fields of an alert. It reaches the file at the next flush().
+  /// `attack` has the fields of an alert.
   void put(std::uint64_t serial, const Json& attack);
-  void flush();
+  /// False once later attacks have taken its place.
+  [[nodiscard]] bool would_keep(std::uint64_t serial) const { return last_serial_ - serial < kAttacksKept; }
 
   /// JSON texts, newest first.
   [[nodiscard]] std::vector<std::string> newest(std::size_t count) const;
@@ -36,21 +42,22 @@ class AttackHistory {
 
  private:
   void load();
-  void rewrite();
+  void keep(std::uint64_t serial, std::string text);
+  void keep_file(const std::stop_token& stop);
 
   std::filesystem::path file_;
   std::uint64_t last_serial_ = 0;
-  std::string unwritten_;
-  std::size_t lines_ = 0;
-  /// The file may end in half a line, or lack some.
-  bool damaged_ = true;
 
   mutable std::mutex mutex_;
+  std::condition_variable_any changed_;
   std::map<std::uint64_t, std::string> attacks_;
+  std::set<std::uint64_t> unwritten_;
   std::string problem_;
+  std::jthread writer_;
 };
 
-/// Makes one list, newest first, of several actors' lists. Attacks on one prefix whose times overlap are the same one.
+/// Makes one list, newest first, of several actors' lists. Attacks on one prefix whose times overlap are the same one,
+/// unless most actors saw the first of them end in between.
 std::vector<Json> merge_attacks(std::vector<Json> attacks);
 
 }  // namespace tallycast::service

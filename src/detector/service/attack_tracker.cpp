@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <ranges>
-#include <tuple>
 #include <utility>
 
 #include "detector/act/alert_json.hpp"
@@ -30,15 +29,22 @@ constexpr Duration kFlagSpread = seconds(1);
 constexpr std::size_t kRoomForAll = 131'072;
 constexpr std::size_t kLeastRoom = 128;
 constexpr std::size_t kMostRoom = 2048;
+/// A case whose alert has ended waits this long for a look, and among this many. Its packets are soon gone anyway.
+constexpr Duration kWaitAfterEnd = seconds(1);
+constexpr std::size_t kMostEnded = 16'384;
+constexpr Duration kTidyingForCase = std::chrono::microseconds(10);
+constexpr Duration kBacklogShown = seconds(10);
 constexpr std::size_t kMostRefreshed = 1024;
 constexpr std::size_t kMostKnown = 65'536;
 constexpr std::size_t kPcapsKept = 256;
 /// The most victims whose actions the history lists for one attack.
 constexpr std::size_t kMostNoted = 64;
 
-Duration hold_of(const act::Policy& policy, const std::string& rule) {
-  const auto group = std::ranges::find(policy.groups, rule, &act::Group::name);
-  return group == policy.groups.end() ? policy.hold : group->hold.value_or(policy.hold);
+/// How long an alert on the sum outlasts its flood.
+Duration lag_of_sum(const RulesFile& rules, const std::string& name) {
+  const act::Group* group = rules.policy.groups.named(name);
+  return group != nullptr ? group->hold.value_or(rules.policy.hold) + group->window.value_or(rules.window)
+                          : Duration::zero();
 }
 
 }  // namespace
@@ -61,7 +67,10 @@ AttackTracker::~AttackTracker() {
 void AttackTracker::on_alert(const detect::Alert& alert) {
   std::unique_ptr<Mail> mail(mail_.exchange(nullptr));
   mail = mail ? std::move(mail) : std::make_unique<Mail>();
-  if (mail->size() < kMostKnown || !alert.active()) {
+  // The detector bounds the active alerts. Only one that has come and gone unread may be dropped.
+  if (mail->size() >= kMostKnown && !alert.active() && mail->erase(alert.id) != 0) {
+    ++passed_over_;
+  } else {
     mail->insert_or_assign(alert.id, alert);
   }
   mail_ = mail.release();
@@ -74,11 +83,11 @@ std::shared_ptr<const act::Findings> AttackTracker::Case::findings() const {
 
 void AttackTracker::run() {
   Time next_refresh;
+  Time next_tidy;
   for (bool stopping = false; !stopping;) {
-    Time wake = Clock::now() + (cases_.empty() && docket_.empty() ? seconds(60) : kSteadyInterval);
-    for (const Case& attack : std::views::values(cases_)) {
-      wake = attack.inquiry && !attack.closed ? std::min(wake, attack.due) : wake;
-    }
+    const bool is_idle = cases_.empty() && docket_.empty() && unstudied_ == 0;
+    const Time wake =
+        std::min(Clock::now() + (is_idle ? seconds(60) : kSteadyInterval), agenda_.next_due().value_or(Time::max()));
     pollfd woken{wake_.fd(), POLLIN};
     ::poll(&woken, 1,
            static_cast<int>(std::chrono::ceil<milliseconds>(std::max(wake - Clock::now(), Duration())).count()));
@@ -94,21 +103,33 @@ void AttackTracker::run() {
       refresh();
       next_refresh = Clock::now() + kLongestInterval;
     }
-    if (const std::vector<Case*> due = due_cases(Clock::now()); !due.empty() && !stopping) {
+    if (const std::vector<std::uint64_t> due = agenda_.take(Clock::now(), kMostKeysInCall); !due.empty() && !stopping) {
       study(due);
     }
+    shed(Clock::now());
     if (std::optional<std::vector<act::Verdict>> verdicts = docket_.review(Clock::now())) {
       actions_->want(std::move(*verdicts));
     }
-    note_actions();
-    tidy(Clock::now());
+    const bool tidies = Clock::now() >= next_tidy || stopping;
+    if (tidies) {
+      note_actions();
+    }
+    for (const std::uint64_t serial : std::exchange(changed_, {})) {
+      record(cases_.at(serial));
+    }
+    if (tidies) {
+      tidy(Clock::now());
+      next_tidy = Clock::now() + kFirstLook + kTidyingForCase * std::ssize(cases_);
+    }
   }
 }
 
 // The detector reports only starts and ends, and the peak may come between them.
 void AttackTracker::refresh() {
   for (const detect::Alert& alert : host_.active_alerts(kMostRefreshed)) {
-    if (serials_.contains(alert.id)) {
+    // This list may be older than the mail, and must not take an end back.
+    if (const auto serial = serials_.find(alert.id);
+        serial != serials_.end() && cases_.at(serial->second).alert.active()) {
       take(alert);
     }
   }
@@ -129,7 +150,7 @@ void AttackTracker::follow_configuration() {
   }
 }
 
-void AttackTracker::apply_terms(Case& attack) const {
+void AttackTracker::apply_terms(Case& attack) {
   const detect::Alert& alert = attack.alert;
   // An alert may come before the change file that names its key.
   const std::optional<ingest::Prefix> tracked = alert.key ? configuration_->table->prefix_of(*alert.key) : std::nullopt;
@@ -142,7 +163,21 @@ void AttackTracker::apply_terms(Case& attack) const {
     attack.inquiry->set_terms(terms);
   } else {
     attack.inquiry.emplace(*tracked, terms, alert);
+    schedule(attack, alert.started + kFirstLook);
   }
+}
+
+void AttackTracker::schedule(Case& attack, Time due) {
+  if (!attack.closed) {
+    attack.slot = {attack.slot.standing, due, attack.interval / 2, share_of(attack.alert.peak, attack.alert.limit)};
+    agenda_.put(attack.serial, attack.slot);
+  }
+}
+
+void AttackTracker::close(Case& attack, Time now) {
+  attack.closed = attack.closed.value_or(now);
+  agenda_.remove(attack.serial);
+  changed_.insert(attack.serial);
 }
 
 void AttackTracker::take(const detect::Alert& alert) {
@@ -153,14 +188,15 @@ void AttackTracker::take(const detect::Alert& alert) {
   attack.alert.limit = alert.limit;
   attack.alert.ingresses = alert.ingresses;
   attack.alert.ended = alert.ended;
-  attack.changed = true;
+  attack.alert.last_over = alert.last_over;
+  changed_.insert(attack.serial);
   if (alert.ended && attack.inquiry) {
-    // An alert outlasts its flood by the hold time.
-    attack.inquiry->flagged(*alert.ended - attack.inquiry->terms().hold);
-    attack.due = std::min(attack.due, Clock::now());
+    attack.inquiry->flagged(alert.last_over.value_or(alert.started));
     attack.interval = std::min(attack.interval, kSteadyInterval / 2);
+    schedule(attack, std::min(attack.slot.due, Clock::now()));
+    ended_.emplace_back(Clock::now(), attack.serial);
   } else if (alert.ended) {
-    attack.closed = alert.ended;
+    close(attack, *alert.ended);
   }
   if (alert.key) {
     const std::scoped_lock lock(mutex_);
@@ -186,55 +222,50 @@ AttackTracker::Case& AttackTracker::open(const detect::Alert& alert) {
       serials_.erase(before);
       serials_[attack.latest_alert = alert.id] = attack.serial;
       attack.inquiry->flagged(alert.started);
-      attack.due = Clock::now();
+      schedule(attack, Clock::now());
       return attack;
     }
-    attack.closed = attack.closed.value_or(Clock::now());
-    attack.changed = true;
+    close(attack, Clock::now());
   }
   const std::uint64_t serial = serials_[alert.id] = history_.next_serial();
   Case& attack = cases_[serial] = {.alert = alert, .serial = serial, .latest_alert = alert.id};
-  attack.due = alert.started + kFirstLook;
   apply_terms(attack);
   return attack;
 }
 
-std::vector<AttackTracker::Case*> AttackTracker::due_cases(Time now) {
-  std::vector<Case*> due;
-  bool any_is_due = false;
-  for (Case& attack : std::views::values(cases_)) {
-    // One that is nearly due comes along, so that attacks share their calls.
-    if (attack.inquiry && !attack.closed && attack.due <= now + attack.interval / 2) {
-      due.push_back(&attack);
-      any_is_due = any_is_due || attack.due <= now;
+void AttackTracker::shed(Time now) {
+  for (; !ended_.empty() && (now - ended_.front().first > kWaitAfterEnd || ended_.size() > kMostEnded);
+       ended_.pop_front()) {
+    const auto found = cases_.find(ended_.front().second);
+    if (found == cases_.end()) {
+      continue;
+    }
+    Case& attack = found->second;
+    if (!attack.closed && attack.alert.ended && attack.looked < *attack.alert.ended &&
+        attack.slot.standing != Agenda::Standing::kProved) {
+      passed_over_ += attack.slot.standing == Agenda::Standing::kNew ? 1 : 0;
+      close(attack, now);
     }
   }
-  const auto kept = due.begin() + (any_is_due ? std::min<std::ptrdiff_t>(std::ssize(due), kMostKeysInCall) : 0);
-  std::ranges::partial_sort(due, kept, {}, [](const Case* attack) {
-    return attack->interval == Duration::zero()
-               ? std::tuple(false, Time{}, -share_of(attack->alert.peak, attack->alert.limit))
-               : std::tuple(true, attack->due, 0.0);
-  });
-  due.erase(kept, due.end());
-  return due;
 }
 
-void AttackTracker::study(std::span<Case* const> cases) {
+void AttackTracker::study(std::span<const std::uint64_t> serials) {
   const Time now = Clock::now();
   const auto file_of = [](Case& attack) {
     return Canvass::File{attack.serial, &attack.alert, &*attack.inquiry, &attack.notes};
   };
   std::vector<Canvass::File> files;
-  for (Case* attack : cases) {
-    files.push_back(file_of(*attack));
+  for (const std::uint64_t serial : serials) {
+    files.push_back(file_of(cases_.at(serial)));
   }
   canvass_.look(files, [&](std::uint64_t serial) {
     const auto found = cases_.find(serial);
     return found == cases_.end() || found->second.closed ? std::nullopt : std::optional(file_of(found->second));
   });
   const std::size_t room = std::clamp(kRoomForAll / cases_.size(), kLeastRoom, kMostRoom);
-  for (Case* attack : cases) {
-    conclude(*attack, {now, canvass_.laggard(attack->notes, attack->alert).heard_until, room});
+  for (const std::uint64_t serial : serials) {
+    Case& attack = cases_.at(serial);
+    conclude(attack, {now, canvass_.laggard(attack.notes, attack.alert).heard_until, room});
   }
 }
 
@@ -266,11 +297,16 @@ void AttackTracker::conclude(Case& attack, const act::Inquiry::Look& look) {
       inquiry.terms().may_ban ? std::min(kSteadyInterval * calls, kLongestInterval) : kLongestInterval;
   attack.interval = inquiry.in_a_hurry() ? kFirstLook * calls : std::clamp(2 * attack.interval, kFirstLook, steady);
   attack.looked = look.now;
-  attack.due = look.now + attack.interval;
-  if (attack.alert.ended && inquiry.is_calm()) {
-    attack.closed = look.now;
-    attack.changed = true;
+  using enum Agenda::Standing;
+  const bool is_proved = std::ranges::any_of(convictions, &act::Conviction::lasting);
+  attack.slot.standing = is_proved ? kProved : kUndecided;
+  if (inquiry.is_calm() || !(is_proved || inquiry.has_suspect())) {
+    attack.slot.standing = kCalm;
   }
+  if (attack.alert.ended && inquiry.is_calm()) {
+    close(attack, look.now);
+  }
+  schedule(attack, look.now + attack.interval);
 }
 
 void AttackTracker::keep_findings(Case& attack, Time now) {
@@ -279,7 +315,7 @@ void AttackTracker::keep_findings(Case& attack, Time now) {
   if (packets.empty()) {
     return;
   }
-  attack.changed = true;
+  changed_.insert(attack.serial);
   std::string pcap = to_pcap(packets);
   const Key key = *attack.alert.key;
   const std::scoped_lock lock(mutex_);
@@ -298,7 +334,7 @@ std::string AttackTracker::why_nothing_is_done(const Case& attack, Time now) con
                        attack.inquiry->tracked().to_string());
   }
   if (!attack.inquiry || !attack.alert.active() || !attack.convicted.empty() ||
-      now - attack.alert.started < kUndecidedTooLong) {
+      attack.looked - attack.alert.started < kUndecidedTooLong / 2 || now - attack.alert.started < kUndecidedTooLong) {
     return "";
   }
   const act::Terms& terms = attack.inquiry->terms();
@@ -323,31 +359,46 @@ void AttackTracker::tidy(Time now) {
   std::string undecided;
   for (auto next = cases_.begin(); next != cases_.end();) {
     Case& attack = next->second;
-    record(attack);
     undecided = undecided.empty() ? why_nothing_is_done(attack, now) : undecided;
-    if (now - attack.closed.value_or(now) > kOpenAfterEnd && attack.alert.ended) {
+    if (attack.closed && attack.alert.ended && (attack.convicted.empty() || now - *attack.closed > kOpenAfterEnd)) {
       serials_.erase(attack.latest_alert);
       next = cases_.erase(next);
     } else {
       ++next;
     }
   }
-  history_.flush();
-  std::vector problems{undecided, docket_.problem()};
+  std::vector problems{backlog_problem(now), undecided, docket_.problem()};
   const std::scoped_lock lock(mutex_);
   problems_.swap(problems);
 }
 
+std::string AttackTracker::backlog_problem(Time now) {
+  if (const std::uint64_t more = passed_over_.exchange(0); more != 0) {
+    unstudied_ += more;
+    last_unstudied_ = now;
+  }
+  unstudied_ = now - last_unstudied_ > kBacklogShown ? 0 : unstudied_;
+  if (unstudied_ == 0 && now - agenda_.next_due().value_or(now) < kUndecidedTooLong) {
+    return "";
+  }
+  return fmt::format(
+      "There are more attacks than this actor can study, so victims are found and banned late. {} ended before it "
+      "could look at them.",
+      unstudied_);
+}
+
 void AttackTracker::note_actions() {
-  const auto bans = actions_->bans();
+  const bool is_any_convicted =
+      std::ranges::any_of(cases_, [](const auto& it) { return !it.second.convicted.empty(); });
+  const auto bans = is_any_convicted ? actions_->bans() : nullptr;
   if (!bans || bans->empty()) {
     return;
   }
   for (auto& [serial, attack] : cases_) {
-    const auto note = [&noted = attack](const Json& action) {
+    const auto note = [this, &noted = attack](const Json& action) {
       if (std::ranges::count(noted.actions, action) == 0) {
         noted.actions.push_back(action);
-        noted.changed = true;
+        changed_.insert(noted.serial);
       }
     };
     for (const ingest::Prefix& convicted : attack.convicted) {
@@ -367,17 +418,19 @@ void AttackTracker::note_actions() {
   }
 }
 
-void AttackTracker::record(Case& attack) {
-  if (!std::exchange(attack.changed, false)) {
+void AttackTracker::record(const Case& attack) {
+  if (!history_.would_keep(attack.serial)) {
     return;
   }
   const Time now = Clock::now();
   detect::Alert alert = attack.alert;
   Time calm = now;
   if (attack.closed && alert.ended) {
-    calm =
-        attack.inquiry ? attack.inquiry->last_over() : *alert.ended - hold_of(configuration_->rules.policy, alert.rule);
-    alert.ended = std::max(*alert.ended, calm);
+    calm = attack.inquiry ? attack.inquiry->last_over() : alert.last_over.value_or(alert.started);
+    // An actor that heard nothing for a while learns of the end late.
+    const Time due = calm + (attack.inquiry ? attack.inquiry->terms().hold + attack.inquiry->terms().window
+                                            : lag_of_sum(configuration_->rules, alert.rule));
+    alert.ended = *alert.ended > due + kFlagSpread ? due : std::max(*alert.ended, calm);
   } else {
     alert.ended.reset();
   }

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -16,6 +17,7 @@
 
 #include "detector/act/actions.hpp"
 #include "detector/act/docket.hpp"
+#include "detector/service/agenda.hpp"
 #include "detector/service/attack_history.hpp"
 #include "detector/service/canvass.hpp"
 #include "detector/service/configuration.hpp"
@@ -64,14 +66,14 @@ class AttackTracker {
     /// Empty for a sum, and until the change file names the key.
     std::optional<act::Inquiry> inquiry;
     Canvass::Notes notes;
-    /// When it was last looked at, when it is next, and how long the wait was.
+    /// When it was last looked at, and how long the wait for the next look is.
     Time looked;
-    Time due;
     Duration interval{};
+    /// Its last place on the agenda.
+    Agenda::Slot slot;
     Time examined;
     std::set<ingest::Prefix> convicted;
     Json actions = Json::array();
-    bool changed = true;
 
     [[nodiscard]] std::shared_ptr<const act::Findings> findings() const;
   };
@@ -85,19 +87,23 @@ class AttackTracker {
   void refresh();
   void follow_configuration();
   [[nodiscard]] act::Statutes statutes() const;
-  void apply_terms(Case& attack) const;
+  void apply_terms(Case& attack);
+  void schedule(Case& attack, Time due);
+  void close(Case& attack, Time now);
   void take(const detect::Alert& alert);
   /// The case of an alert that has just started: a new one, or that of a flood which has outlasted its last alert.
   Case& open(const detect::Alert& alert);
-  /// Those that have never been looked at go first, and among them the largest.
-  std::vector<Case*> due_cases(Time now);
-  void study(std::span<Case* const> cases);
+  void study(std::span<const std::uint64_t> serials);
+  /// Closes the cases whose alerts have ended and that the looks do not get to, so that they cannot pile up.
+  void shed(Time now);
   void conclude(Case& attack, const act::Inquiry::Look& look);
   void keep_findings(Case& attack, Time now);
   [[nodiscard]] std::string why_nothing_is_done(const Case& attack, Time now) const;
   void note_actions();
-  void record(Case& attack);
+  void record(const Case& attack);
+  /// Walks all cases, so it is done less often the more there are.
   void tidy(Time now);
+  [[nodiscard]] std::string backlog_problem(Time now);
 
   Host host_;
   act::Actions* actions_;
@@ -109,11 +115,22 @@ class AttackTracker {
   /// By serial, and the serials by the ids of their latest alerts.
   std::map<std::uint64_t, Case> cases_;
   std::map<std::uint64_t, std::uint64_t> serials_;
+  /// The cases that are not closed and have an inquiry.
+  Agenda agenda_;
+  /// The cases whose alerts ended lately, oldest first.
+  std::deque<std::pair<Time, std::uint64_t>> ended_;
+  /// The cases that the history has yet to be told of.
+  std::set<std::uint64_t> changed_;
+  /// Of the latest backlog: how many attacks got no look at all, and when that number last grew.
+  std::uint64_t unstudied_ = 0;
+  Time last_unstudied_;
 
   /// Whichever thread swaps the mail out owns it, so that the detector's real-time thread waits for no other. A queue
   /// of fixed size would not do, since it could lose the end of an alert.
   using Mail = std::map<std::uint64_t, detect::Alert>;
   std::atomic<Mail*> mail_ = nullptr;
+  /// Attacks that got no look since the last tidy().
+  std::atomic<std::uint64_t> passed_over_ = 0;
   Descriptor wake_;
   std::atomic<bool> stopping_ = false;
 

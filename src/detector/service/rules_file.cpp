@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "detector/detect/detector.hpp"
+#include "detector/detect/rule_table.hpp"
 #include "detector/ingest/text.hpp"
 #include "detector/service/prefix_fields.hpp"
 #include "detector/service/replica_fields.hpp"
@@ -39,7 +40,8 @@ void read_detect(Section section, RulesFile& rules) {
   section.read("hold_ms", policy.hold);
   section.read("min_samples", policy.min_samples);
   section.read("ban_prefixes", policy.ban_prefixes);
-  policy.allow = read_prefixes(section, "allow");
+  const std::vector<ingest::Prefix> allowed = read_prefixes(section, "allow");
+  policy.allow.insert(allowed.begin(), allowed.end());
   section.finish();
 }
 
@@ -107,9 +109,11 @@ RulesFile RulesFile::load(const Settings& settings) {
   Section top = Section::parse(rules.file);
   top.require_version(kVersion);
   read_detect(top.table("detect"), rules);
+  std::vector<act::Group> groups;
   for (Section& group : top.tables("group")) {
-    rules.policy.groups.push_back(read_group(group, rules.actions.exabgp));
+    groups.push_back(read_group(group, rules.actions.exabgp));
   }
+  rules.policy.groups = act::Groups(std::move(groups));
   read_actions(top.table("actions"), settings.cluster, rules.actions);
   top.finish();
   naming_file(rules.file, [&] {
@@ -132,7 +136,12 @@ std::string RulesFile::text_for(double pps, double mbps, double window_ms) {
 }
 
 detect::Rules RulesFile::compile(const ingest::PrefixTable& table) const {
-  return naming_file(file, [&] { return act::compile(policy, table); });
+  return naming_file(file, [&] {
+    detect::Rules compiled = act::compile(policy, table);
+    // Some limits are on the file as a whole, and only the detector's table knows them.
+    std::ignore = detect::RuleTable(compiled, window);
+    return compiled;
+  });
 }
 
 }  // namespace tallycast::service

@@ -25,7 +25,7 @@ struct RulesFile {
   /// A file with default limits and nothing else. Zero means no limit.
   static std::string text_for(double pps, double mbps, double window_ms);
 
-  /// Throws Error, naming the file, for a rule that fits no tracked prefix.
+  /// Throws Error, naming the file, for a rule that fits no tracked prefix. No node can refuse what it returns.
   [[nodiscard]] detect::Rules compile(const ingest::PrefixTable& table) const;
 };
 

@@ -10,7 +10,10 @@
 #include <map>
 #include <random>
 #include <ranges>
+#include <system_error>
 #include <tuple>
+
+#include "detector/act/json_input.hpp"
 
 namespace tallycast::service {
 namespace {
@@ -223,16 +226,25 @@ std::vector<SampleReply> SampleFetcher::fetch(std::vector<SampleCall> calls, Dur
     busy_.insert(call.ingress);
   }
   workers_.remove_if([](const auto& worker) { return worker.wait_for(Duration::zero()) == std::future_status::ready; });
-  for (std::size_t left = std::min(round->calls.size(), kCallsAtOnce); left > 0; --left) {
-    workers_.push_back(std::async(std::launch::async, [this, round] {
-      for (std::size_t i = round->next++; i < round->calls.size(); i = round->next++) {
-        std::optional<SampleReply> reply = ask(peers_, round->calls[i]);
-        const std::scoped_lock lock(mutex_);
-        arrived_.emplace_back(round->calls[i].ingress, std::move(reply));
-        ++round->done;
-        arrival_.notify_one();
-      }
-    }));
+  const auto work = [this, round] {
+    for (std::size_t i = round->next++; i < round->calls.size(); i = round->next++) {
+      std::optional<SampleReply> reply = ask(peers_, round->calls[i]);
+      const std::scoped_lock lock(mutex_);
+      arrived_.emplace_back(round->calls[i].ingress, std::move(reply));
+      ++round->done;
+      arrival_.notify_one();
+    }
+  };
+  std::size_t started = 0;
+  try {
+    for (; started < std::min(round->calls.size(), kCallsAtOnce); ++started) {
+      workers_.push_back(std::async(std::launch::async, work));
+    }
+  } catch (const std::system_error&) {
+    // The host has no more threads, so the calls take longer.
+    if (started == 0) {
+      work();
+    }
   }
   std::unique_lock lock(mutex_);
   arrival_.wait_for(lock, patience, [&] { return round->done == round->calls.size(); });
@@ -294,7 +306,7 @@ std::optional<SampleReply> decode_reply(const SampleCall& call, const Json& answ
 }
 
 Json answer_queries(std::string_view body, const ingest::Sampler* sampler, Time now) try {
-  const Json call = Json::parse(body);
+  const Json call = act::parse_json<Json>(body);
   const Json& queries = call.at("keys");
   if (call.value("version", 1U) != kVersion || queries.size() > kMostKeysInCall) {
     throw HttpError(http_status::kMalformed, "the call is of another version, or has too many keys");

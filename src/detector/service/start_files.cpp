@@ -13,7 +13,7 @@ namespace tallycast::service {
 StartFiles::StartFiles(const Settings& settings, NodeName node) {
   Section top = Section::parse(settings.file);
   parts_ = top.canonical();
-  for (const char* const apart : {"application", "input", "key_file", "other_key_file", "replica"}) {
+  for (const char* const apart : {"application", "founded", "input", "key_file", "other_key_file", "replica"}) {
     parts_.erase(apart);
   }
   const std::vector<Section> inputs = top.tables("input");
@@ -28,7 +28,10 @@ StartFiles::StartFiles(const Settings& settings, NodeName node) {
   }
   const Cluster& cluster = settings.cluster;
   parts_["the cluster key"] = to_hex(cluster.key) + to_hex(cluster.other_key.value_or(ClusterKey{}));
-  parts_["the API token"] = settings.token;
+  // Otherwise the token follows the key.
+  if (top.table("service").has("token_file")) {
+    parts_["the API token"] = settings.token;
+  }
 }
 
 std::vector<std::string> StartFiles::differences(const StartFiles& other) const {

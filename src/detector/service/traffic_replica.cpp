@@ -79,6 +79,9 @@ Freshness TrafficReplica::freshness() const {
 }
 
 void TrafficReplica::start() {
+  // Whatever cannot be kept there says so, and the replica counts all the same.
+  std::error_code ignored;
+  create_directories(settings_->cluster.replicas[id_].data_dir, ignored);
   const auto table = detection_.configuration()->table;
   // Others call this replica heard from its first signal, so it must count even while no witness answers.
   const ingest::PrefixTable first = claims_.usable_at_start(*table);

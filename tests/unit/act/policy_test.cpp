@@ -3,8 +3,12 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <ctime>
+#include <random>
+
 #include "detector/act/config.hpp"
 #include "detector/act/docket.hpp"
+#include "detector/act/prefix_search.hpp"
 #include "detector/detect/rule_table.hpp"
 #include "unit/act/support.hpp"
 #include "unit/detect/rig.hpp"
@@ -41,6 +45,26 @@ class Policies : public testing::Test {
     return why_never_banned(ingest::Prefix::parse(banned), policy, {}, *table).value_or("");
   }
 
+  void allow(std::initializer_list<const char*> texts) {
+    const std::vector<ingest::Prefix> allowed = prefixes(texts);
+    policy.allow = {allowed.begin(), allowed.end()};
+  }
+
+  void change_first(void (*change)(Group&)) {
+    std::vector<Group> groups(policy.groups.begin(), policy.groups.end());
+    change(groups[0]);
+    policy.groups = Groups(groups);
+  }
+
+  /// Why the prefix may not be retired, or empty.
+  std::string why_kept(const char* retired) const try {
+    const std::array changes{ingest::PrefixChange{ingest::PrefixChange::Kind::kRetire, ingest::Prefix::parse(retired)}};
+    require_rules_kept(policy, *table, table->with_changes(changes));
+    return "";
+  } catch (const Error& error) {
+    return error.what();
+  }
+
   void expect_refused(const char* cause) const {
     EXPECT_THAT([&] { compile(policy, *table); }, ThrowsMessage<Error>(HasSubstr(cause)));
   }
@@ -55,7 +79,7 @@ TEST_F(Policies, TheLongestMatchDecidesInAnyOrder) {
   for (int order = 0; order < 2; ++order) {
     EXPECT_THAT(alerts_for({"10.0.1.7/32", "10.9.0.0/24"}), ElementsAre());
     EXPECT_THAT(alerts_for({"10.0.1.0/24"}), ElementsAre("low"));
-    std::swap(policy.groups[0], policy.groups[1]);
+    policy.groups = {policy.groups[1], policy.groups[0]};
   }
 }
 
@@ -63,21 +87,21 @@ TEST_F(Policies, AGroupInheritsTheLimitThatItLeavesOut) {
   policy.limit.packets_per_s = 1000;
   policy.groups = {group("v6", {"2001:db8::/32"}, 1e12)};
   EXPECT_THAT(alerts_for({"2001:db8::/48"}), ElementsAre("v6"));
-  policy.groups[0].packets_per_s = 0;
+  change_first([](Group& it) { it.packets_per_s = 0; });
   EXPECT_THAT(alerts_for({"2001:db8::/48"}), ElementsAre());
 }
 
 TEST_F(Policies, TheAllowListBeatsEveryRule) {
   policy.limit.bits_per_s = 1e7;
   policy.groups = {group("host", {"10.0.1.7"}, 1e6)};
-  policy.allow = prefixes({"10.0.0.0/16"});
+  allow({"10.0.0.0/16"});
   EXPECT_THAT(alerts_for({"10.0.1.7/32", "10.0.0.0/22", "10.9.0.0/24"}), ElementsAre("default"));
 }
 
 TEST_F(Policies, ASumCountsEachMemberOnceAndNoAllowedOne) {
   policy.groups = {group("customer", {"10.0.0.0/8", "10.0.0.0/22"}, {})};
-  policy.groups[0].sum_limit.bits_per_s = 2.5e8;
-  policy.allow = prefixes({"10.0.1.7"});
+  change_first([](Group& it) { it.sum_limit.bits_per_s = 2.5e8; });
+  allow({"10.0.1.7"});
   EXPECT_THAT(alerts_for({"10.0.0.0/22", "10.0.1.0/24", "10.0.1.7/32"}), ElementsAre());
   EXPECT_THAT(alerts_for({"10.0.0.0/22", "10.0.1.0/24", "10.9.0.0/24"}), ElementsAre("customer"));
 }
@@ -85,6 +109,9 @@ TEST_F(Policies, ASumCountsEachMemberOnceAndNoAllowedOne) {
 TEST_F(Policies, ALimitThatWouldMissPartOfItsPrefixIsRefused) {
   policy.groups = {group("half", {"10.0.1.0/25"}, 1e9)};
   expect_refused("part of 10.0.1.0/25 counts for 10.0.1.0/24");
+  policy.groups = {{.name = "sum", .prefixes = prefixes({"10.0.1.0/25"}), .sum_limit = {.bits_per_s = 1e9}}};
+  expect_refused("part of 10.0.1.0/25 counts for 10.0.1.0/24");
+  policy.groups = {policy.groups[0], group("half", {"10.0.1.0/25"}, 1e9)};
   table = table_of({"10.0.1.0/24", "10.0.1.0/26", "10.0.1.64/26"});
   EXPECT_NO_THROW(compile(policy, *table));
   table = table_of({"0.0.0.0/0", "10.0.1.7/32"});
@@ -93,14 +120,15 @@ TEST_F(Policies, ALimitThatWouldMissPartOfItsPrefixIsRefused) {
 
 TEST_F(Policies, PartOfATrackedPrefixCanBeAllowedOrOnlyFlagged) {
   policy.limit.bits_per_s = 1e7;
-  policy.allow = prefixes({"10.0.1.0/25", "10.9.0.9"});
+  allow({"10.0.1.0/25", "10.9.0.9"});
   policy.groups = {{.name = "dns", .prefixes = prefixes({"10.9.0.53"}), .alert_only = true}};
   EXPECT_THAT(alerts_for({"10.0.1.7/32", "10.9.0.0/24"}), ElementsAre("default"));
   EXPECT_THAT(why_not("10.0.1.8"), HasSubstr("allow list"));
   EXPECT_THAT(why_not("10.9.0.9"), HasSubstr("allow list"));
   EXPECT_THAT(why_not("10.9.0.53"), HasSubstr("alert_only"));
   EXPECT_EQ(why_not("10.9.0.10"), "");
-  policy.allow = prefixes({"10.8.0.9"});
+  EXPECT_THAT(note_on_allow_list(policy, *table), testing::Optional(HasSubstr("track 10.0.1.0/25 too")));
+  allow({"10.8.0.9"});
   expect_refused("holds no tracked prefix");
 }
 
@@ -118,7 +146,7 @@ TEST_F(Policies, TheLongestMatchDecidesAlertOnly) {
          {std::pair{"10.0.1.0/24", true}, {"10.9.0.0/24", true}, {"10.0.1.7", false}}) {
       EXPECT_EQ((Statutes{&policy, &config, table.get()}.terms_for(ingest::Prefix::parse(tracked)).may_ban), may_ban);
     }
-    std::swap(policy.groups[0], policy.groups[1]);
+    policy.groups = {policy.groups[1], policy.groups[0]};
   }
 }
 
@@ -137,6 +165,76 @@ TEST_F(Policies, AGroupWithNoLimitGivesItsHoldAndLeavesTheLimitsAlone) {
       EXPECT_EQ(rule.hold, hold) << tracked;
     }
   }
+}
+
+TEST_F(Policies, AGroupThatSetsOnlyAWindowLeavesTheLimitsAroundItAlone) {
+  policy.limit.bits_per_s = 1e7;
+  policy.groups = {{.name = "large", .prefixes = prefixes({"10.0.0.0/22"}), .bits_per_s = 1e9, .hold = 9s},
+                   {.name = "bursty", .prefixes = prefixes({"10.0.1.0/24", "10.9.0.0/24"}), .window = 500ms},
+                   group("host", {"10.0.1.7"}, 1e6)};
+  const detect::RuleTable rules(compile(policy, *table), 20ms);
+  for (const auto& [tracked, name, bits, window, hold] : {std::tuple{"10.0.0.0/22", "large", 1e9, 20ms, 9s},
+                                                          {"10.0.1.0/24", "large", 1e9, 500ms, 9s},
+                                                          {"10.0.1.7", "host", 1e6, 20ms, 2s},
+                                                          {"10.9.0.0/24", "bursty", 1e7, 500ms, 2s}}) {
+    for (const detect::Rule& rule :
+         {rules.rule(subject_of(key_of(*table, tracked))), policy.rule_for(ingest::Prefix::parse(tracked))}) {
+      EXPECT_EQ(std::tuple(rule.name, rule.limit.bits_per_s, rules.window(rule), rule.hold),
+                std::tuple(name, bits, window, hold));
+    }
+  }
+}
+
+TEST_F(Policies, APrefixIsNotRetiredFromUnderItsRule) {
+  allow({"10.0.1.7", "10.9.0.0/24"});
+  EXPECT_THAT(why_kept("10.0.1.7"), HasSubstr("rule 'allow' would no longer apply to 10.0.1.7/32"));
+  EXPECT_EQ(why_kept("10.9.0.0/24"), "");
+  allow({"10.0.1.7", "10.0.1.0/24"});
+  EXPECT_EQ(why_kept("10.0.1.7"), "");
+  allow({});
+  policy.groups = {{.name = "sum", .prefixes = prefixes({"10.0.1.0/24"}), .sum_limit = {.bits_per_s = 1e9}},
+                   {.name = "flagged", .prefixes = prefixes({"10.0.1.7"}), .alert_only = true}};
+  EXPECT_THAT(why_kept("10.0.1.0/24"), HasSubstr("would count for 10.0.0.0/22"));
+  EXPECT_EQ(why_kept("10.0.1.7"), "");
+}
+
+TEST(PrefixSearch, AgreesWithAScan) {
+  std::mt19937 random(1);
+  const auto draw = [&] {
+    const std::uint64_t bits = random() << 56U;
+    return ingest::Prefix(random() % 4 == 0 ? ingest::Address::ipv6(bits, 0) : ingest::Address::ipv4(bits >> 32U),
+                          random() % 9);
+  };
+  for (int round = 0; round < 5000; ++round) {
+    std::set<ingest::Prefix> list;
+    std::generate_n(std::inserter(list, list.end()), round % 30, draw);
+    const ingest::Prefix prefix = draw();
+    const ingest::Prefix* around = nullptr;
+    const ingest::Prefix* within = nullptr;
+    for (const ingest::Prefix& other : list) {
+      around = other.contains(prefix) ? &other : around;
+      within = within == nullptr && prefix.contains(other) ? &other : within;
+    }
+    ASSERT_EQ(longest_around(list, prefix), around);
+    ASSERT_EQ(first_within(list, prefix), within);
+  }
+}
+
+TEST_F(Policies, CheckingEveryBanAgainstLongListsTakesLessThanMakingThemSeveralTimes) {
+  const std::clock_t start = std::clock();
+  Group spared{.name = "spared", .alert_only = true};
+  for (std::uint32_t i = 0; i < 50'000; ++i) {
+    spared.prefixes.emplace_back(ingest::Address::ipv4(0x0900'0000 + i), 32);
+    policy.allow.emplace(ingest::Address::ipv4(0x0800'0000 + i), 32);
+  }
+  policy.groups = {spared};
+  const std::clock_t made = std::clock();
+  const ActionConfig config{.json_lines = "/dev/null"};
+  for (std::uint32_t i = 0; i < 4096; ++i) {
+    const ingest::Prefix victim(ingest::Address::ipv4(0x0A00'0000 + (i % 1024)), 32);
+    ASSERT_TRUE((Statutes{&policy, &config, table.get()}.upholds(victim, {}, {})));
+  }
+  EXPECT_LT(std::clock() - made, 5 * (made - start));
 }
 
 TEST_F(Policies, MistakesAreRefusedByName) {

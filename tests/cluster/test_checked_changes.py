@@ -1,0 +1,54 @@
+"""What no node could run by is refused before any file or node changes."""
+
+import json
+import shutil
+import signal
+import tomllib
+
+from harness import A, eventually
+
+HOST = "192.0.2.53/32"
+
+
+def test_rules_with_too_many_windows_fail_the_check_and_change_nothing(up, tmp_path):
+    actions = f'[actions]\njson_lines = "{tmp_path}/actions.jsonl"\n'
+    prefixes = [f"10.0.{i}.0/24" for i in range(16)]
+    cluster = up(replicas=1, prefixes=[A, *prefixes], rules=f"version = 1\n{actions}")
+    eventually(lambda: cluster.replicas[0].call("/v1/ban", json.dumps({"prefix": HOST}))[0] == 200)
+    groups = "".join(
+        f'[[group]]\nname = "g{i}"\nprefixes = ["{prefix}"]\npps = 1000\nwindow_ms = {100 + 10 * i}\n'
+        for i, prefix in enumerate(prefixes)
+    )
+    (tmp_path / "rules.toml").write_text(f'version = 1\n[detect]\nallow = ["{HOST}"]\n{groups}{actions}')
+    for command in ("check", "reload"):
+        assert "17 different windows" in cluster.run(command, status=1).stderr
+    assert eventually(lambda: cluster.replicas[0].get("/v1/bans")["bans"])[0]["prefix"] == HOST
+
+
+def test_a_change_of_prefixes_that_would_void_a_rule_is_not_recorded(up):
+    other, half = "192.0.2.80/32", "198.51.100.0/25"
+    group = f'[[group]]\nname = "resolvers"\nprefixes = ["{HOST}", "{half}"]\npps = 20000\n'
+    rules = f'version = 1\n[detect]\nallow = ["{other}"]\n{group}'
+    cluster = up(replicas=1, prefixes=["192.0.2.0/24", HOST, other, "198.51.100.1/32"], rules=rules)
+    for verb, prefix, rule in (
+        ("retire", HOST, "resolvers"),
+        ("retire", other, "allow"),
+        ("add", "198.51.100.0/24", "resolvers"),
+    ):
+        said = cluster.run("prefixes", verb, prefix, status=1).stderr
+        assert "nothing was changed" in said and f"rule '{rule}'" in said
+    assert not (cluster.dir / "prefix-changes.txt").exists()
+    cluster.run("prefixes", "retire", "198.51.100.1/32")
+
+
+def test_a_replica_makes_its_folder_and_keeps_its_history_there(up):
+    cluster = up(replicas=1, rules="version = 1\n[detect]\npps = 1000\n")
+    replica = cluster.replicas[0]
+    replica.stop()
+    shutil.rmtree(cluster.dir / tomllib.loads(cluster.file.read_text())["replica"][0]["data_dir"])
+    replica.start()
+    eventually(replica.ready)
+    eventually(lambda: replica.publish({A: (10**7, 10**5)}) and replica.get("/v1/attacks")["attacks"])
+    replica.stop(signal.SIGTERM)
+    replica.start()
+    assert eventually(lambda: replica.get("/v1/attacks")["attacks"])[0]["prefix"] == A

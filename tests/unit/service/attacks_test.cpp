@@ -1,0 +1,97 @@
+// The order in which attacks are studied, and how actors' histories are kept and merged.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "detector/service/agenda.hpp"
+#include "detector/service/attack_history.hpp"
+
+namespace tallycast::service {
+namespace {
+
+using namespace std::chrono_literals;
+using enum Agenda::Standing;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::IsSupersetOf;
+
+constexpr Time kZero(1h);
+
+TEST(Agenda, NoBacklogKeepsAnotherStandingWaiting) {
+  for (const Agenda::Standing swamped : {kNew, kProved, kUndecided, kCalm}) {
+    Agenda agenda;
+    for (std::uint64_t serial = 100; serial < 10'000; ++serial) {
+      agenda.put(serial, {swamped, kZero + 1ms, {}, 5});
+    }
+    for (const Agenda::Standing standing : {kNew, kProved, kUndecided, kCalm}) {
+      agenda.put(raw(standing), {standing, standing == swamped ? kZero : kZero + 1s, {}, 1});
+    }
+    agenda.put(4, {kNew, kZero + 1s, {}, 50});
+    agenda.put(5, {kNew, kZero + 2s, {}, 500});
+    const std::vector<std::uint64_t> taken = agenda.take(kZero + 1s, 8);
+    EXPECT_THAT(taken, testing::AllOf(IsSupersetOf({0, 1, 2, 3, 4}), testing::SizeIs(8)));
+    EXPECT_THAT(taken, testing::Not(testing::Contains(5)));
+  }
+}
+
+TEST(Agenda, OneThatIsNearlyDueOnlyComesAlong) {
+  Agenda agenda;
+  agenda.put(1, {kCalm, kZero, 50ms});
+  agenda.put(1, {kProved, kZero + 100ms, 50ms});
+  agenda.put(2, {kUndecided, kZero + 70ms});
+  EXPECT_THAT(agenda.take(kZero + 60ms, 8), IsEmpty());
+  EXPECT_THAT(agenda.take(kZero + 70ms, 8), ElementsAre(1, 2));
+  EXPECT_EQ(agenda.next_due(), std::nullopt);
+}
+
+/// An attack from one second to another, or with no end.
+Json report(int started, std::optional<int> ended) {
+  const auto time = [](int second) { return fmt::format("2027-01-01T00:00:{:02}.000Z", second); };
+  return {{"prefix", "192.0.2.0/24"},
+          {"rule", "default"},
+          {"sum", false},
+          {"active", !ended},
+          {"peak", {{"bits_per_s", 1}, {"packets_per_s", 1}}},
+          {"started", time(started)},
+          {"ended", ended ? Json(time(*ended)) : Json()},
+          {"updated", time(ended.value_or(started + 1))},
+          {"duration_ms", 1000 * (ended.value_or(started + 1) - started)},
+          {"victims", Json::array()},
+          {"kinds", Json::array()},
+          {"actions", Json::array()}};
+}
+
+std::vector<int> durations(std::vector<Json> reports) {
+  std::vector<int> seconds;
+  for (const Json& attack : merge_attacks(std::move(reports))) {
+    EXPECT_FALSE(attack.contains("interrupted"));
+    seconds.push_back(attack.at("duration_ms").get<int>() / 1000);
+  }
+  return seconds;
+}
+
+TEST(AttackHistory, AnActorThatHeardNothingDoesNotJoinSeparateAttacks) {
+  for (const Json& blind : {report(0, 30), report(0, std::nullopt)}) {
+    EXPECT_THAT(durations({blind, report(0, 1), report(9, 11), report(20, 23)}), ElementsAre(3, 2, 1));
+  }
+}
+
+TEST(AttackHistory, NorDoesOneThatLostTheFloodForAWhileSplitIt) {
+  EXPECT_THAT(durations({report(0, 30), report(0, 30), report(0, 5), report(20, 30)}), ElementsAre(30));
+}
+
+TEST(AttackHistory, ARestartLosesNoAttackAndSplitsNone) {
+  const std::filesystem::path folder = testing::TempDir() + fmt::format("attacks-{}", ::getpid());
+  create_directories(folder);
+  AttackHistory(folder).put(1, report(0, std::nullopt));
+  std::ofstream(folder / "attacks", std::ios::app) << R"({"version":1,"serial":2,"attack":{"active":false}})" << '\n';
+  const std::vector<std::string> kept = AttackHistory(folder).newest(10);
+  remove_all(folder);
+  ASSERT_EQ(kept.size(), 1U);
+  EXPECT_THAT(durations({Json::parse(kept[0]), report(5, 30), report(0, 30)}), ElementsAre(30));
+}
+
+}  // namespace
+}  // namespace tallycast::service
