@@ -24,7 +24,8 @@ class Workshop {
                     .switches = {{.address = ports_.take_address()}},
                     .replicas = {{.address = ports_.take_address()}},
                     .variables = of.variables,
-                    .shards = of.shards};
+                    .shards = of.shards,
+ .name = of.name};
     cluster.tuning.counters_start = of.tuning.counters_start;
     cluster.tuning.witness_retain_bytes = cluster.tuning.replica_retain_bytes;
     for (const NodeSpec& witness : of.witnesses) {

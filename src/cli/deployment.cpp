@@ -1,5 +1,7 @@
 #include "cli/deployment.hpp"
 
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -7,7 +9,6 @@
 #include "detector/act/config.hpp"
 #include "detector/ingest/claim_records.hpp"
 #include "detector/ingest/prefix_file.hpp"
-#include "detector/service/http_client.hpp"
 #include "detector/service/rules_file.hpp"
 #include "protocol/fast/view.hpp"
 #include "runtime/cluster_file.hpp"
@@ -43,12 +44,41 @@ void write_rules(const DeploymentOptions& options) {
   const double window_ms = std::chrono::duration<double, std::milli>(service::kDefaultWindow).count();
   const std::string text = service::RulesFile::text_for(
       options.threshold_pps.value_or(0), options.threshold_mbps.value_or(0), options.window_ms.value_or(window_ms));
-  if (exists(file) && read_text_file(file) != text) {
-    const std::string old = file.string() + ".old";
-    std::filesystem::rename(file, old);
-    fmt::print(stderr, "The options replace the earlier rules, which are now in {}\n", old);
+  const std::string old = file.string() + ".old";
+  const bool replaces = exists(file) && read_text_file(file) != text;
+  if (replaces) {
+    replace_file(old, read_text_file(file));
   }
   replace_file(file, text);
+  if (replaces) {
+    fmt::print(stderr, "The options replace the earlier rules, which are now in {}\n", old);
+  }
+}
+
+/// As the cluster file names them.
+struct ServiceFiles {
+  std::filesystem::path token;
+  std::filesystem::path prefixes;
+  std::filesystem::path changes;
+  std::filesystem::path rules;
+
+  [[nodiscard]] std::string section() const {
+    return fmt::format("[service]\ntoken_file = {}\nprefix_file = {}\nchanges_file = {}\nrules_file = {}\n",
+                       toml_string(token.string()), toml_string(prefixes.string()), toml_string(changes.string()),
+                       toml_string(rules.string()));
+  }
+};
+
+std::filesystem::path path_in(Section& section, std::string_view key) {
+  std::string text;
+  section.read(key, text);
+  return text;
+}
+
+void warn_of_meters(const Cluster& cluster) {
+  if (const std::optional<std::string> advice = advice_on_meters(cluster)) {
+    fmt::print(stderr, "Warning: {}\n", *advice);
+  }
 }
 
 }  // namespace
@@ -59,7 +89,7 @@ std::string changes_file_name(unsigned numbering) { return numbered("prefix-chan
 Cluster new_cluster(const ingest::PrefixList& prefixes, const DeploymentOptions& options) {
   const auto shards = static_cast<std::uint8_t>(options.shards.value_or(1));
   const ingest::PrefixTable table(prefixes, options.spare_keys.value_or(default_spare_keys(prefixes, shards)));
-  Cluster cluster{.key = make_cluster_key(), .shards = shards};
+  Cluster cluster{.key = make_cluster_key(), .shards = shards, .name = make_cluster_name()};
   if (table.keys() < shards) {
     throw Error(fmt::format("{} shards need at least as many prefixes and spare keys", shards));
   }
@@ -74,14 +104,10 @@ Cluster new_cluster(const ingest::PrefixList& prefixes, const DeploymentOptions&
   return cluster;
 }
 
-void require_stopped(const service::Settings& settings) {
-  const std::vector<service::NodeName> names = service::names_of(settings.cluster);
-  const auto answers = service::Client(settings.cluster, settings.token).ask_all(names, {.path = "/v1/status"});
-  if (const auto running = std::ranges::find_if(answers, &service::Answer::ok); running != answers.end()) {
-    const service::NodeName name = names[running - answers.begin()];
-    throw Error(fmt::format("{} of this cluster still runs, on {}; stop it first", name.to_string(),
-                            name.in(settings.cluster).http));
-  }
+std::filesystem::path as_named_in(const std::filesystem::path& dir, const std::filesystem::path& path) {
+  // Nothing is normalised, since ".." after a link leads elsewhere than it seems to.
+  const std::string start = (absolute(dir) / "").string();
+  return path.string().starts_with(start) ? std::filesystem::path(path.string().substr(start.size())) : path;
 }
 
 void write_deployment(const Cluster& cluster, const ingest::PrefixList& prefixes, const DeploymentOptions& options,
@@ -100,13 +126,60 @@ void write_deployment(const Cluster& cluster, const ingest::PrefixList& prefixes
   if (!exists(options.dir / kTokenFileName)) {
     replace_file(options.dir / kTokenFileName, to_hex(make_cluster_key()) + "\n", Readers::kOwnerOnly);
   }
-  save_cluster(cluster, options.dir / kClusterFileName,
-               fmt::format("[service]\ntoken_file = {}\nprefix_file = {}\nchanges_file = {}\nrules_file = {}\n{}",
-                           toml_string(kTokenFileName), toml_string(prefix_file_name(numbering)),
-                           toml_string(changes_file_name(numbering)), toml_string(rules), inputs));
-  if (const std::optional<std::string> advice = advice_on_meters(cluster)) {
-    fmt::print(stderr, "Warning: {}\n", *advice);
+  const ServiceFiles files{kTokenFileName, prefix_file_name(numbering), changes_file_name(numbering), rules};
+  save_cluster(cluster, options.dir / kClusterFileName, files.section().append(inputs));
+  warn_of_meters(cluster);
+}
+
+void rewrite_deployment(const service::Settings& old, const Cluster& cluster, const ingest::PrefixList& prefixes,
+                        const DeploymentOptions& options, std::string_view inputs) {
+  cluster.validate();
+  Section top = Section::parse(old.file);
+  Section service = top.table("service");
+  ServiceFiles files{path_in(service, "token_file"), path_in(service, "prefix_file"), path_in(service, "changes_file"),
+                     path_in(service, "rules_file")};
+  if (!options.prefixes.empty()) {
+    files.prefixes = prefix_file_name(ingest::numbering_of(old.traffic().schema));
   }
+  if (options.sets_rules() || !options.rules.empty()) {
+    files.rules = options.sets_rules() ? std::filesystem::path(kRulesFileName) : absolute(options.rules);
+  }
+  const std::string text = fmt::format(
+      "{}\n{}{}", cluster_text(cluster, {path_in(top, "key_file"), path_in(top, "other_key_file")}), files.section(), inputs);
+  replace_cluster_file(old.file, text, [&](const service::Settings& next) {
+    if (options.sets_rules()) {
+      write_rules(options);
+    }
+    service::RulesFile::load(next);
+    if (!options.prefixes.empty()) {
+      ingest::write_packed_prefixes(next.prefix_file, prefixes);
+    }
+  });
+  warn_of_meters(cluster);
+}
+
+void replace_cluster_file(const std::filesystem::path& file, std::string_view text,
+                          const std::function<void(const service::Settings&)>& accept) {
+  const std::filesystem::path draft = file.string() + ".draft";
+  const absl::Cleanup remove_draft = [&] {
+    std::error_code ignored;
+    std::filesystem::remove(draft, ignored);
+  };
+  replace_file(draft, text);
+  try {
+    const auto next = service::Settings::load(draft);
+    if (accept) {
+      accept(next);
+    }
+  } catch (const Error& error) {
+    throw Error(absl::StrReplaceAll(error.what(), {{draft.filename().string(), file.filename().string()}}));
+  }
+  copy_access(file, draft);
+  std::filesystem::rename(draft, file);
+}
+
+std::string founded_text(const std::filesystem::path& file) {
+  return (Section::parse(file).has("founded") ? "" : "founded = true\n") + read_text_file(file);
 }
 
 }  // namespace tallycast::cli

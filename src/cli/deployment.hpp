@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -42,7 +43,7 @@ struct DeploymentOptions {
   [[nodiscard]] bool sets_rules() const { return threshold_pps || threshold_mbps || window_ms; }
 };
 
-/// A new key and the program's variables, for counting `prefixes`. It has no nodes yet.
+/// A new name and key, and the program's variables, for counting `prefixes`. It has no nodes yet.
 Cluster new_cluster(const ingest::PrefixList& prefixes, const DeploymentOptions& options);
 
 /// What a new replica of this cluster takes.
@@ -50,12 +51,24 @@ inline Takes usual_intake(const Cluster& cluster) {
   return cluster.aggregators.empty() ? Takes::kUpdates : Takes::kSums;
 }
 
-/// Throws Error, naming a node, if any answers.
-void require_stopped(const service::Settings& settings);
+/// `path`, as a cluster file in `dir` should name it: relative if it lies inside, so that the folder can be moved.
+std::filesystem::path as_named_in(const std::filesystem::path& dir, const std::filesystem::path& path);
 
-/// Writes the cluster file, with `inputs` at its end. Of the files that it names, those that exist are kept, except
-/// that a threshold or window in `options` replaces the rules.
+/// Writes the files of a new cluster, with `inputs` at the end of the cluster file. A token or rules that are there
+/// already are kept, except that a threshold or window in `options` replaces the rules.
 void write_deployment(const Cluster& cluster, const ingest::PrefixList& prefixes, const DeploymentOptions& options,
                       std::string_view inputs = {});
+
+/// Replaces the cluster file of `old`, which goes on naming the same files unless `options` give others. Changes
+/// nothing if the nodes could not start from the result.
+void rewrite_deployment(const service::Settings& old, const Cluster& cluster, const ingest::PrefixList& prefixes,
+                        const DeploymentOptions& options, std::string_view inputs);
+
+/// Replaces the cluster file by `text` if that loads, and `accept` does not throw. The caller holds the folder's lock.
+void replace_cluster_file(const std::filesystem::path& file, std::string_view text,
+                          const std::function<void(const service::Settings&)>& accept = {});
+
+/// The text of a cluster file, with its comments, and `founded` set unless it has that key.
+std::string founded_text(const std::filesystem::path& file);
 
 }  // namespace tallycast::cli

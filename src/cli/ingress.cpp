@@ -1,6 +1,5 @@
 #include "cli/ingress.hpp"
 
-#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
@@ -38,15 +37,12 @@ class ClusterEdit {
     Cluster meant = settings_.cluster;
     meant.replicas = std::move(replicas);
     meant.validate();
-    const std::filesystem::path draft = settings_.file.string() + ".draft";
-    const absl::Cleanup remove_draft = [&] { std::filesystem::remove(draft); };
-    replace_file(draft, text);
-    if (Settings::load(draft).cluster.replicas != meant.replicas) {
-      throw Error(fmt::format("{} is laid out in a way that this command cannot change. Edit it by hand, and reload",
-                              settings_.file.string()));
-    }
-    std::filesystem::permissions(draft, std::filesystem::status(settings_.file).permissions());
-    std::filesystem::rename(draft, settings_.file);
+    replace_cluster_file(settings_.file, text, [&](const Settings& next) {
+      if (next.cluster.replicas != meant.replicas) {
+        throw Error(fmt::format("{} is laid out in a way that this command cannot change. Edit it by hand, and reload",
+                                settings_.file.string()));
+      }
+    });
     lock_.sync();
   }
 
@@ -91,23 +87,25 @@ NodeName add_ingress(const std::filesystem::path& file, const std::string& name,
   const Cluster& cluster = edit.settings().cluster;
   const NodeName added{Role::kReplica, static_cast<std::uint16_t>(cluster.replicas.size())};
   NodeSpec node{.address = address_for(cluster, host), .takes = usual_intake(cluster), .name = name};
-  node.http = node.address;
+  std::string text = fmt::format("{}\n[[replica]]\nname = {}\naddress = {}\n", edit.text(), toml_string(name),
+                                 toml_string(node.address));
+  // A program that embeds the library serves no HTTP.
+  if (edit.settings().detects()) {
+    node.http = node.address;
+    text += fmt::format("http = {}\n", toml_string(node.http));
+  }
   // Its folder goes beside the witnesses', and moves with the cluster's if theirs do.
-  const std::filesystem::path beside = cluster.witnesses.front().data_dir.parent_path();
-  const std::string folder = fmt::format("replica-{}", added.id);
-  node.data_dir = beside / folder;
-  const std::string text =
-      fmt::format("{}\n[[replica]]\nname = {}\naddress = {}\nhttp = {}\ndata_dir = {}\n{}", edit.text(),
-                  toml_string(name), toml_string(node.address), toml_string(node.http),
-                  toml_string(beside == edit.settings().file.parent_path() ? folder : node.data_dir.string()),
-                  node.takes == Takes::kSums ? "takes = \"sums\"\n" : "");
+  node.data_dir = (cluster.witnesses.front().data_dir / "").parent_path().parent_path() / fmt::format("replica-{}", added.id);
+  text += fmt::format("data_dir = {}\n{}",
+                      toml_string(as_named_in(edit.settings().file.parent_path(), node.data_dir).string()),
+                      node.takes == Takes::kSums ? "takes = \"sums\"\n" : "");
   std::vector<NodeSpec> replicas = cluster.replicas;
   replicas.push_back(node);
   edit.commit(text, replicas);
-  fmt::print(
-      "{} is replica {}, at {}. Start it there with:\n"
-      "  tallycast replica --cluster {} --id {}\n",
-      name, added.id, node.address, file.string(), added.id);
+  fmt::print("{} is replica {}, at {}. {}\n", name, added.id, node.address,
+             edit.settings().detects()
+                 ? fmt::format("Start it there with:\n  tallycast replica --cluster {} --id {}", file.string(), added.id)
+                 : "Start your program there with that id.");
   return added;
 }
 
@@ -115,18 +113,20 @@ NodeName retire_ingress(const std::filesystem::path& file, const std::string& re
   const ClusterEdit edit(file);
   const Cluster& cluster = edit.settings().cluster;
   const NodeName node = NodeName::find(cluster, Role::kReplica, replica);
-  const act::ActionConfig actions = service::RulesFile::load(edit.settings()).actions;
-  if (const auto actors = actions.actors_in(cluster);
-      !actions.watch_only() && std::ranges::count(actors, node.id) > 0) {
-    throw Error(fmt::format("{} is an actor. First name other `actors` in {}, and run tallycast reload",
-                            node.in_full(cluster), edit.settings().rules_file.string()));
+  if (edit.settings().detects()) {
+    const act::ActionConfig actions = service::RulesFile::load(edit.settings()).actions;
+    if (!actions.watch_only() && std::ranges::count(actions.actors_in(cluster), node.id) > 0) {
+      throw Error(fmt::format("{} is an actor. First name other `actors` in {}, and run tallycast reload",
+                              node.in_full(cluster), edit.settings().rules_file.string()));
+    }
   }
   if (!node.in(cluster).retired) {
     std::vector<NodeSpec> replicas = cluster.replicas;
     replicas[node.id].retired = true;
     edit.commit(with_line(edit.text(), node.id, "retired = true"), replicas);
   }
-  fmt::print("{} is retired. It stops when it reloads, and its counts stay in the totals.\n", node.in_full(cluster));
+  fmt::print("{} is retired. {}, and its counts stay in the totals.\n", node.in_full(cluster),
+             edit.settings().detects() ? "It stops when it reloads" : "Stop its program");
   return node;
 }
 

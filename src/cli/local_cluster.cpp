@@ -176,6 +176,7 @@ int up(const LocalPlan& plan) {
     LocalCluster cluster(plan);
     const service::Settings& settings = cluster.settings();
     cluster.wait_until_ready();
+    mark_founded(settings);
     std::cerr << fmt::format("Look with:  tallycast status --cluster {}\nOr open:    http://{}/  (token in {})\n",
                              settings.file.string(), settings.cluster.replicas.front().http,
                              (settings.file.parent_path() / kTokenFileName).string());
@@ -184,6 +185,8 @@ int up(const LocalPlan& plan) {
     for (;;) {
       cluster.pause(kPollInterval);
       for (const std::string& sentence : cluster.collect_ended()) {
+        // One failed write would otherwise silence the stream for good.
+        std::cerr.clear();
         std::cerr << sentence + "\n";
       }
     }

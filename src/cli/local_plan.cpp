@@ -10,6 +10,7 @@
 #include <sstream>
 #include <utility>
 
+#include "cli/stopped.hpp"
 #include "detector/ingest/prefix_file.hpp"
 #include "detector/ingest/source.hpp"
 #include "detector/service/node_name.hpp"
@@ -42,7 +43,7 @@ void advise_on_kernel_limits(const Cluster& cluster) {
 Cluster resumed_cluster(const service::Settings& old, const ingest::PrefixList& prefixes,
                         const DeploymentOptions& options) {
   DeploymentOptions asked = options;
-  const ingest::PrefixTable table = old.table_of(prefixes, options.prefixes);
+  const ingest::PrefixTable table = old.table_of(prefixes, options.prefixes.empty() ? old.prefix_file : options.prefixes);
   const std::uint32_t spare_keys = table.spare_keys();
   asked.spare_keys = spare_keys;
   asked.shards = old.cluster.shards;
@@ -79,16 +80,14 @@ bool choose_intakes(Cluster& cluster, const std::optional<std::string>& wish, st
   return changed;
 }
 
-void place_nodes(Cluster& cluster, process::Ports& ports) {
+void place_nodes(Cluster& cluster, const std::filesystem::path& dir, process::Ports& ports) {
   for (const service::NodeName name : service::names_of(cluster)) {
     NodeSpec& node = nodes_of(cluster, name.role)[name.id];
     if (node.address.empty() || !ports.claim(HostPort::parse(node.address).port)) {
       node.address = ports.take_address();
     }
     node.http = node.address;
-    // `reshard` gives the witnesses' folders other names.
-    const std::string kept = node.data_dir.filename();
-    node.data_dir = kept.empty() ? fmt::format("{}-{}", name_of(name.role), name.id) : kept;
+    node.data_dir = node.data_dir.empty() ? fmt::format("{}-{}", name_of(name.role), name.id) : as_named_in(dir, node.data_dir).string();
   }
 }
 
@@ -99,7 +98,12 @@ void refuse_running_nodes(const service::Settings& old) {
       throw Error(fmt::format("{} describes other machines; `up` needs a folder of its own", old.file.string()));
     }
   }
-  require_stopped(old);
+  refuse_answering_nodes(old);
+  for (const NodeSpec& witness : old.cluster.witnesses) {
+    if (exists(witness.data_dir)) {
+      const Folder unused(witness.data_dir);
+    }
+  }
 }
 
 /// The sections of an earlier cluster file that its user wrote.
@@ -138,7 +142,7 @@ std::string input_section(const std::filesystem::path& pcap) {
 }  // namespace
 
 service::Settings lay_out(const LocalPlan& plan, process::Ports& ports) {
-  DeploymentOptions options = plan.deployment;
+  const DeploymentOptions& options = plan.deployment;
   const std::filesystem::path file = options.dir / kClusterFileName;
   // Other commands replace the cluster file too.
   const Folder lock(options.dir);
@@ -146,15 +150,11 @@ service::Settings lay_out(const LocalPlan& plan, process::Ports& ports) {
   if (exists(file)) {
     old = service::Settings::load(file);
     refuse_running_nodes(*old);
-    options.prefixes = options.prefixes.empty() ? old->prefix_file : options.prefixes;
-    if (options.rules.empty() && !options.sets_rules() && old->rules_file != absolute(options.dir) / kRulesFileName) {
-      options.rules = old->rules_file;
-    }
   } else if (options.prefixes.empty() || !plan.replicas) {
     throw Error("a new cluster needs --replicas and --prefixes");
   }
   const std::string inputs = (old ? kept_sections(file) : "") + input_section(plan.pcap);
-  const ingest::PrefixList prefixes = ingest::read_prefix_file(options.prefixes);
+  const ingest::PrefixList prefixes = ingest::read_prefix_file(options.prefixes.empty() ? old->prefix_file : options.prefixes);
   Cluster cluster = old ? resumed_cluster(*old, prefixes, options) : new_cluster(prefixes, options);
   cluster.switches.resize(plan.switches.value_or(old ? cluster.switches.size() : kDefaultSwitches));
   cluster.leaves.resize(plan.leaves.value_or(cluster.leaves.size()));
@@ -166,14 +166,27 @@ service::Settings lay_out(const LocalPlan& plan, process::Ports& ports) {
   const bool changes_kind = (aggregators == 0) != cluster.aggregators.empty();
   cluster.aggregators.resize(aggregators * cluster.shards);
   const bool changes_intake = choose_intakes(cluster, plan.takes, changes_kind ? 0 : kept);
-  place_nodes(cluster, ports);
+  place_nodes(cluster, options.dir, ports);
   if (changes_kind || changes_intake || cluster.replicas.size() != kept) {
     size_retention(cluster);
   }
-  write_deployment(cluster, prefixes, options, inputs);
+  if (old) {
+    rewrite_deployment(*old, cluster, prefixes, options, inputs);
+  } else {
+    write_deployment(cluster, prefixes, options, inputs);
+  }
+  lock.sync();
   std::filesystem::remove(options.dir / kStartFileName);
   advise_on_kernel_limits(cluster);
   return service::Settings::load(file);
+}
+
+void mark_founded(const service::Settings& settings) {
+  if (!settings.cluster.founded) {
+    const Folder lock(settings.file.parent_path());
+    replace_cluster_file(settings.file, founded_text(settings.file));
+    lock.sync();
+  }
 }
 
 }  // namespace tallycast::cli

@@ -260,7 +260,7 @@ class CommandLine {
     CLI::App& resharding = add_cluster_command(app_, "reshard", "Change the number of shards of a stopped cluster",
                                                [this] { return reshard(look_.cluster, reshard_); });
     resharding.add_option("--shards", reshard_.shards, "The new number")->required()->check(between(1, kMaxShards));
-    add_folders_option(resharding, reshard_.folders);
+    add_rebuild_options(resharding, reshard_);
     add_cluster_command(app_, "accept-loss", "Go on without the saved updates that two witnesses have lost",
                         [this] { return accept_loss(look_.cluster); });
   }
@@ -268,6 +268,13 @@ class CommandLine {
   static void add_folders_option(CLI::App& command, std::filesystem::path& folders) {
     command.add_option("--folders", folders, "Holds copies of the witnesses' folders, and gets the new ones")
         ->type_name("DIR");
+  }
+
+  static void add_rebuild_options(CLI::App& command, RebuildOptions& options) {
+    add_folders_option(command, options.folders);
+    command.add_flag("--assume-stopped", options.assume_stopped, "Go on although a node's host does not answer");
+    command.add_flag("--not-started", options.not_started,
+                     "The cluster has not run since an earlier command made the gathered folders");
   }
 
   void add_prefix_changes() {

@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "cli/deployment.hpp"
+#include "cli/stopped.hpp"
 #include "detector/ingest/prefix_table.hpp"
 #include "runtime/cluster_file.hpp"
 #include "runtime/host_port.hpp"
@@ -22,11 +24,49 @@ fs::path home_of(const fs::path& cluster_file) {
   return absolute(cluster_file).parent_path();
 }
 
+/// Lists the files that a folder was built with. Each start of a witness adds a log to them.
+constexpr std::string_view kAsBuilt = "as-built";
+
+std::string files_in(const fs::path& folder) {
+  std::set<std::string> names;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
+    names.insert(entry.path().filename());
+  }
+  names.erase(std::string(kAsBuilt));
+  return fmt::format("{}\n", fmt::join(names, "\n"));
+}
+
+/// The new folders stay where the copies are gathered, under the names that the next copies will have.
+void refuse_leftover(const fs::path& folder, bool not_started) {
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
+    if (std::error_code unreadable; exists(entry.path() / "checkpoint", unreadable)) {
+      throw Error(fmt::format("{} is a witness's folder inside another, so the outer one is an old copy. Copy the "
+                              "witnesses' folders into an empty folder, and name that with --folders",
+                              entry.path().string()));
+    }
+  }
+  if (!not_started && exists(folder / kAsBuilt) && read_text_file(folder / kAsBuilt) == files_in(folder)) {
+    throw Error(fmt::format("no witness has run on {} since an earlier command made it. Copy the witnesses' own folders "
+                            "into an empty folder, and name that with --folders. If the cluster has not run since that "
+                            "command, add --not-started",
+                            folder.string()));
+  }
+}
+
+/// A file that is there already may be the only way back to an earlier cluster.
+fs::path place_to_keep(const std::string& name, std::string_view text) {
+  fs::path place = name;
+  for (unsigned number = 2; exists(place) && read_text_file(place) != text; ++number) {
+    place = fmt::format("{}-{}", name, number);
+  }
+  return place;
+}
+
 }  // namespace
 
-Rebuild::Rebuild(fs::path cluster_file, fs::path gathered)
+Rebuild::Rebuild(fs::path cluster_file, RebuildOptions options)
     : file_(std::move(cluster_file)),
-      gathered_(std::move(gathered)),
+      options_(std::move(options)),
       home_(home_of(file_)),
       old_(load_cluster(file_)),
       document_(file_, old_) {}
@@ -39,7 +79,7 @@ Rebuild::~Rebuild() {
 
 fs::path Rebuild::folder_of(const NodeSpec& witness) const {
   const fs::path folder = (witness.data_dir / "").parent_path();
-  return gathered_.empty() ? folder : gathered_ / folder.filename();
+  return options_.folders.empty() ? folder : options_.folders / folder.filename();
 }
 
 void Rebuild::lock_witnesses() {
@@ -51,6 +91,18 @@ void Rebuild::lock_witnesses() {
                       folder_of(witness).string()));
     }
     witnesses_.emplace_back(folder_of(witness));
+    if (!options_.folders.empty()) {
+      refuse_leftover(folder_of(witness), options_.not_started);
+    }
+  }
+}
+
+void Rebuild::require_stopped() const {
+  const auto settings = service::Settings::load(file_);
+  refuse_answering_nodes(settings);
+  // The locks on copies say nothing of the witnesses, and whatever those save from now on would be left behind.
+  if (!options_.folders.empty() && !options_.assume_stopped) {
+    require_closed_ports(settings);
   }
 }
 
@@ -77,10 +129,8 @@ std::uint64_t Rebuild::build(const MovePlan& plan) {
     }
   }
   lock_witnesses();
-  // The locks say nothing of other hosts, where whatever is counted from now on would be left behind.
-  if (document_.has_service()) {
-    require_stopped(service::Settings::load(file_));
-  }
+  require_stopped();
+  document_.set_founded();
   write_draft();
   scratch_ = witnesses_.front().path().string() + ".rebuilding";
   fs::remove_all(scratch_);
@@ -100,17 +150,28 @@ std::uint64_t Rebuild::build(const MovePlan& plan) {
 
 void Rebuild::commit(std::string_view summary, std::string_view kept_suffix, const fs::path& new_file) {
   for (const NodeSpec& witness : next_.witnesses) {
-    fs::rename(scratch_ / folder_of(witness).filename(), folder_of(witness));
-    Folder(folder_of(witness)).sync_ancestors();
+    const fs::path built = scratch_ / folder_of(witness).filename();
+    replace_file(built / kAsBuilt, files_in(built));
+    for (const fs::directory_entry& entry : fs::directory_iterator(built)) {
+      copy_access(witnesses_.front().path() / "checkpoint", entry.path());
+    }
+    copy_access(witnesses_.front().path(), built);
+    fs::rename(built, folder_of(witness));
+    const Folder placed(folder_of(witness));
+    placed.sync();
+    placed.sync_ancestors();
   }
-  const std::string kept = fmt::format("{}{}", file_.string(), kept_suffix);
-  replace_file(kept, read_text_file(file_));
-  fs::permissions(draft(), fs::status(file_).permissions());
+  // Put back after its folders have been deleted, the old file must not begin a new cluster.
+  const std::string old_text = founded_text(file_);
+  const std::string kept = place_to_keep(fmt::format("{}{}", file_.string(), kept_suffix), old_text);
+  replace_file(kept, old_text);
+  copy_access(file_, kept);
+  copy_access(file_, draft());
   home_.sync();
   fs::rename(draft(), file_);
   home_.sync();
   fmt::print("{} The old folders are untouched, and their cluster file is {}.\n", summary, kept);
-  if (!gathered_.empty()) {
+  if (!options_.folders.empty()) {
     fmt::print("Copy {}{} to every host, and each new folder to its witness, before you start any node:\n",
                file_.string(), new_file.empty() ? "" : " and " + new_file.string());
     for (const NodeSpec& witness : next_.witnesses) {

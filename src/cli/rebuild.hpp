@@ -11,13 +11,23 @@
 
 namespace tallycast::cli {
 
+struct RebuildOptions {
+  /// Holds copies of the witnesses' folders, and gets the new ones. Empty: they are where the cluster file says.
+  std::filesystem::path folders;
+  /// A node whose host does not answer is stopped.
+  bool assume_stopped = false;
+  /// The cluster has not run since an earlier command made the gathered folders.
+  bool not_started = false;
+};
+
 /// Nothing that the old cluster file names is changed, and the new file takes its place in one step. So if the command
 /// is killed, one cluster or the other is whole.
 class Rebuild {
  public:
-  /// Keeps other commands from the cluster file while it lives. `gathered` holds copies of the witnesses' folders, and
-  /// gets the new ones. If it is empty, they are where the cluster file says.
-  Rebuild(std::filesystem::path cluster_file, std::filesystem::path gathered);
+  /// Keeps other commands from the cluster file while it lives.
+  Rebuild(std::filesystem::path cluster_file, RebuildOptions options);
+  Rebuild(std::filesystem::path cluster_file, const std::filesystem::path& folders)
+      : Rebuild(std::move(cluster_file), RebuildOptions{folders}) {}
   Rebuild(const Rebuild&) = delete;
   Rebuild& operator=(const Rebuild&) = delete;
   Rebuild(Rebuild&&) = delete;
@@ -32,18 +42,18 @@ class Rebuild {
 
   /// Fills the new folders, and returns how many keys had a total.
   std::uint64_t build(const MovePlan& plan);
-  /// Replaces the cluster file, and keeps the old one under its name and `kept_suffix`. Prints `summary`, and what is
-  /// to be copied to other hosts, which includes `new_file` if there is one.
+  /// Replaces the cluster file, and keeps the old one under its name, `kept_suffix` and a number if that is taken. Prints `summary`, and what is to be copied to other hosts, which includes `new_file` if there is one.
   void commit(std::string_view summary, std::string_view kept_suffix, const std::filesystem::path& new_file = {});
 
  private:
   [[nodiscard]] std::filesystem::path folder_of(const NodeSpec& witness) const;
   [[nodiscard]] std::filesystem::path draft() const { return file_.string() + ".rebuilt"; }
   void lock_witnesses();
+  void require_stopped() const;
   void write_draft();
 
   std::filesystem::path file_;
-  std::filesystem::path gathered_;
+  RebuildOptions options_;
   Folder home_;
   Cluster old_;
   ClusterDocument document_;

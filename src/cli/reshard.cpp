@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "cli/rebuild.hpp"
 #include "detector/ingest/change_file.hpp"
 #include "detector/ingest/claim_records.hpp"
 #include "detector/service/settings.hpp"
@@ -24,21 +23,22 @@ bool moves_claims(const std::filesystem::path& cluster_file, const Cluster& clus
 }  // namespace
 
 int reshard(const std::filesystem::path& cluster_file, const ReshardOptions& options) {
-  Rebuild rebuild(cluster_file, options.folders);
+  Rebuild rebuild(cluster_file, options);
   const Cluster& old = rebuild.old();
   const auto shards = static_cast<std::uint8_t>(options.shards);
   if (old.shards == shards) {
     throw Error(fmt::format("the cluster already has that number of shards, {}", old.shards));
   }
+  const bool detects = service::Settings::load(cluster_file).detects();
   rebuild.document().set_shards(shards);
   for (VariableSpec variable : old.variables) {
     // Topics that were there only to give each shard one follow the number of shards.
-    if (variable.name == ingest::kTrafficVariable && variable.topics <= std::max(old.shards, shards)) {
+    if (detects && variable.name == ingest::kTrafficVariable && variable.topics <= std::max(old.shards, shards)) {
       variable.topics = shards;
       rebuild.document().set_variable(variable);
     }
   }
-  const bool with_claims = moves_claims(cluster_file, old);
+  const bool with_claims = detects && moves_claims(cluster_file, old);
   if (with_claims) {
     rebuild.document().set_variable(ingest::key_claims_variable(ingest::ClaimPlaces(old).spare_keys(), shards));
   }

@@ -4,12 +4,12 @@
 #include <cstdint>
 #include <filesystem>
 
+#include "cli/rebuild.hpp"
+
 namespace tallycast::cli {
 
-struct ReshardOptions {
+struct ReshardOptions : RebuildOptions {
   std::uint16_t shards = 0;
-  /// Holds copies of the witnesses' folders, and gets the new ones. Empty: they are where the cluster file says.
-  std::filesystem::path folders;
 };
 
 /// Writes new folders beside the old ones, which it leaves as they are, and only then replaces the cluster file.

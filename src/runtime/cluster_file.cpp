@@ -134,14 +134,16 @@ std::vector<NodeSpec>& nodes_of(Cluster& cluster, Role role) {
   return *lists.at(raw(role));
 }
 
-void save_cluster(const Cluster& cluster, const std::filesystem::path& file, std::string_view appendix) {
+std::string cluster_text(const Cluster& cluster, const KeyFiles& keys) {
   std::string text = "# A Tallycast cluster. A node's id is its place, from 0, among the nodes of its role.\n";
   const auto write = writer(text);
   write("version", kClusterFileVersion);
-  write("key_file", save_key(cluster.key, file, ".key"));
-  if (cluster.other_key) {
-    write("other_key_file", save_key(*cluster.other_key, file, ".other.key"));
+  write("name", cluster.name);
+  if (cluster.founded) {
+    write("founded", true);
   }
+  write("key_file", keys.key);
+  write("other_key_file", keys.other_key);
   if (cluster.shards > 1) {
     write("shards", cluster.shards);
   }
@@ -161,6 +163,13 @@ void save_cluster(const Cluster& cluster, const std::filesystem::path& file, std
       });
     }
   }
+  return text;
+}
+
+void save_cluster(const Cluster& cluster, const std::filesystem::path& file, std::string_view appendix) {
+  const std::string text =
+      cluster_text(cluster, {save_key(cluster.key, file, ".key"),
+                             cluster.other_key ? save_key(*cluster.other_key, file, ".other.key") : ""});
   replace_file(file, appendix.empty() ? text : fmt::format("{}\n{}", text, appendix));
 }
 
@@ -168,6 +177,8 @@ Cluster load_cluster(const std::filesystem::path& file) {
   Section top = Section::parse(file);
   top.require_version(kClusterFileVersion);
   Cluster cluster;
+  top.read("name", cluster.name);
+  top.read("founded", cluster.founded);
   std::uint16_t shards = 1;
   top.read("shards", shards);
   if (shards < 1 || shards > kMaxShards) {

@@ -12,6 +12,15 @@ namespace tallycast {
 
 inline constexpr unsigned kClusterFileVersion = 1;
 
+struct KeyFiles {
+  std::filesystem::path key;
+  /// Empty if there is none.
+  std::filesystem::path other_key;
+};
+
+/// The library's part of a cluster file.
+std::string cluster_text(const Cluster& cluster, const KeyFiles& keys);
+
 /// Writes `file`, and the key beside it with the extension ".key" and mode 0600. Relative folders in `cluster` are
 /// written as they are, and are read back as relative to the file. `appendix` is TOML for the program's own sections.
 void save_cluster(const Cluster& cluster, const std::filesystem::path& file, std::string_view appendix = {});
@@ -28,9 +37,14 @@ std::string read_text_file(const std::filesystem::path& file);
 /// The one word in a file that holds a secret, without the spaces and line ends around it.
 std::string read_secret_file(const std::filesystem::path& file);
 
+/// Gives `file` the mode of `model`, and its owner and group as far as this user may. Throws Error.
+void copy_access(const std::filesystem::path& model, const std::filesystem::path& file);
+
 enum class Readers : std::uint8_t { kEveryone, kOwnerOnly };
 
-/// Replaces `file` in one step, so that a reader or a crash finds the old contents or the new.
+/// Replaces `file` in one step, so that a reader or a crash finds the old contents or the new. It keeps its
+/// owner, group and mode. A new file that is no secret belongs to its folder's owner and group, and can be read by
+/// whoever can list the folder. So a command that root runs locks no node out.
 void replace_file(const std::filesystem::path& file, std::string_view contents, Readers readers = Readers::kEveryone);
 
 }  // namespace tallycast

@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -8,6 +9,7 @@
 #include <system_error>
 
 #include "runtime/cluster_file.hpp"
+#include "runtime/descriptor.hpp"
 
 namespace tallycast {
 namespace {
@@ -20,7 +22,34 @@ using File = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
   throw Error(fmt::format("cannot {} {}: {}", action, file.string(), std::generic_category().message(errno)));
 }
 
+/// Only root can give a file away, and not every file system has owners or modes.
+void set_access(int file, const struct stat& model, mode_t allowed) {
+  if (::fchown(file, model.st_uid, model.st_gid) != 0) {
+    std::ignore = ::fchown(file, static_cast<uid_t>(-1), model.st_gid);
+  }
+  ::fchmod(file, model.st_mode & allowed);
+}
+
+void inherit_access(int draft, const std::filesystem::path& file, Readers readers) {
+  struct stat model {};
+  if (::stat(file.c_str(), &model) == 0) {
+    set_access(draft, model, readers == Readers::kOwnerOnly ? 0640 : 0666);
+  } else if (readers == Readers::kEveryone && ::stat((file.parent_path() / ".").c_str(), &model) == 0 &&
+             (model.st_mode & S_ISVTX) == 0) {
+    set_access(draft, model, 0644);
+  }
+}
+
 }  // namespace
+
+void copy_access(const std::filesystem::path& model, const std::filesystem::path& file) {
+  const Descriptor opened(::open(file.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC));
+  struct stat status {};
+  if (opened.fd() < 0 || ::stat(model.c_str(), &status) != 0) {
+    fail("set the owner of", file);
+  }
+  set_access(opened.fd(), status, 0777);
+}
 
 std::string to_hex(const ClusterKey& key) { return fmt::format("{:02x}", fmt::join(key, "")); }
 
@@ -67,6 +96,7 @@ void replace_file(const std::filesystem::path& file, std::string_view contents, 
   if (!out) {
     fail("write", file);
   }
+  inherit_access(opened, file, readers);
   if (std::fwrite(contents.data(), 1, contents.size(), out.get()) != contents.size() || std::fflush(out.get()) != 0 ||
       ::fsync(::fileno(out.get())) != 0 || std::rename(draft.c_str(), file.c_str()) != 0) {
     const int cause = errno;

@@ -3,7 +3,9 @@
 import json
 import random
 import secrets
+import shutil
 import subprocess
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -38,3 +40,27 @@ def test_the_example_cluster_file_runs_as_it_is(tmp_path, takes):
         for process in running:
             process.terminate()
         assert [process.wait(PATIENCE_S) for process in running] == [0] * len(nodes)
+
+
+def test_the_commands_that_change_a_cluster_know_that_it_is_a_librarys(tmp_path):
+    file = tmp_path / "cluster.toml"
+    host = f"127.{random.randint(1, 250)}.{random.randint(0, 250)}.1"
+    text = (ROOT / "examples/cluster.toml").read_text().replace("127.0.0.1", host)
+    file.write_text(text + '\n[[variable]]\nname = "traffic"\nkeys = 10\n')
+    (tmp_path / "cluster.key").write_text(secrets.token_hex(32))
+    run("ingress", "add", "ams1", host, "--cluster", file, "--no-reload")
+    nodes = [("switch", 0), ("witness", 0), ("witness", 1), ("witness", 2)]
+    running = [subprocess.Popen([PROGRAM, role, "--cluster", file, "--id", str(id)]) for role, id in nodes]
+    try:
+        assert "embedded" in eventually(lambda: run("status", "--cluster", file)).stdout.split("ams1")[1]
+        run("ingress", "retire", "ams1", "--cluster", file)
+        for witness in tomllib.loads(file.read_text())["witness"]:
+            shutil.copytree(tmp_path / witness["data_dir"], tmp_path / "gathered" / Path(witness["data_dir"]).name)
+        reshard = ("reshard", "--shards", 2, "--cluster", file, "--folders", tmp_path / "gathered")
+        assert "still runs" in run(*reshard, status=1).stderr
+    finally:
+        for process in running:
+            process.terminate()
+            process.wait(PATIENCE_S)
+    run(*reshard)
+    assert tomllib.loads(file.read_text())["variable"][-1] == {"name": "traffic", "keys": 10}

@@ -10,7 +10,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from load import Api, Load, write_prefixes
+from load import PREFIXES, Api, Load, write_prefixes
 from network import make_hosts, shell, wait_for
 
 HERE = Path(__file__).resolve().parent
@@ -47,6 +47,22 @@ def is_running_node(comm):
     return comm.read_text() == "tallycast\n" and (comm.parent / "cmdline").read_text() != ""
 
 
+def await_file(operator, name):
+    wait_for(lambda: Path(name).exists() or operator.poll(), name, 600)
+    assert not operator.poll(), "a command of the guide failed"
+
+
+def check_restore(operator, load):
+    """It brings back what was saved before the backup, and nothing later."""
+    later = {"counts": [{"prefix": PREFIXES[0], "bytes": 1, "packets": 1}]}
+    before = wait_for(load.agreed_totals, "the replicas to agree")
+    for step in ("back_up", "restore"):
+        Path(step).touch()
+        await_file(operator, f"{step}.done")
+        assert wait_for(load.agreed_totals, "the replicas to agree") == before
+        wait_for(lambda: load.api.call(0, "/v1/publish", later)[0] == 200, "a save")
+
+
 def main(program):
     # An overlay cannot keep its changes on another overlay, which is what /tmp is in a container.
     shell("mkdir layers; mount -t tmpfs tmpfs layers")
@@ -57,15 +73,18 @@ def main(program):
 
     guide = (HERE / "../../docs/deploy.md").read_text()
     script = "".join(re.findall(r"^```sh\n(.*?)^```$", guide, re.MULTILINE | re.DOTALL))
+    script += "touch read; for step in back_up restore; do\n"
+    script += "until [ -e $step ]; do sleep 0.1; done; $step last; touch $step.done; done"
     environment = {**os.environ, "PATH": f"{HERE}/stand_ins:{os.environ['PATH']}", "LAYERS": f"{Path.cwd()}/layers"}
     operator = subprocess.Popen(["bash", "-euo", "pipefail", "-c", script], env=environment, stdin=subprocess.DEVNULL)
 
     wait_for(lambda: Path("layers/a.example.net/var/lib/tallycast").exists() or operator.poll(), "a start", 300)
     assert not operator.poll(), "a command of the guide failed"
     load = Load(Api("cluster"), 3)
-    assert operator.wait(timeout=600) == 0, "a command of the guide failed"
+    await_file(operator, "read")
     load.wait_for_saves([0, 1, 2])
     load.stop_and_check()
+    check_restore(operator, load)
 
     owners = owners_of_nodes()
     assert len(owners) == 11 and 0 not in owners, owners
