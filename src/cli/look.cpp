@@ -28,12 +28,38 @@ constexpr auto kAlertsLimit = std::chrono::seconds(3);
 /// A replica passes these calls on, and may have to try each actor in turn.
 constexpr auto kActorsLimit = std::chrono::seconds(20);
 
+/// What weakens one replica often weakens all of a large cluster.
+constexpr unsigned kMostDoubtfulAnswers = 8;
+
+enum class Doubt : std::uint8_t { kNone, kStale, kWeakened, kBlind, kUnavailable, kNotHere, kWrongToken, kSilent };
+
+Doubt doubt_of(const Call& call, const Answer& answer) {
+  namespace http = service::http_status;
+  switch (answer.status) {
+    case 0:
+      return Doubt::kSilent;
+    case http::kUnauthorized:
+      return Doubt::kWrongToken;
+    case http::kUnavailable:
+      return Doubt::kUnavailable;
+    case http::kNotFound:
+      // Another replica may subscribe to the prefix. An order has been judged by an actor.
+      return call.method == service::Method::kGet ? Doubt::kNotHere : Doubt::kNone;
+    default:
+      break;
+  }
+  if (const std::string state = answer.body.value("/detection/state"_json_pointer, "full"); state != "full") {
+    return state == "blind" ? Doubt::kBlind : Doubt::kWeakened;
+  }
+  return answer.body.value("fresh", true) ? Doubt::kNone : Doubt::kStale;
+}
+
 class Viewer {
  public:
   explicit Viewer(const LookOptions& options)
       : options_(options),
         settings_(service::Settings::load(options.cluster)),
-        client_(settings_.cluster, settings_.token) {}
+        client_(service::operator_client(settings_)) {}
 
   [[nodiscard]] const service::Client& client() const { return client_; }
 
@@ -55,7 +81,7 @@ class Viewer {
     throw Error("--node takes a role and an id, as witness@1");
   }
 
-  /// Passes over replicas that are down, starting or stale, unless one was named. Partial subscribers come last.
+  /// Unless a replica was named, the answer with the least doubt. Partial subscribers are asked last.
   [[nodiscard]] Answer ask(const Call& call) const {
     if (const std::optional<NodeName> node = chosen()) {
       return client_.ask(*node, call);
@@ -65,12 +91,16 @@ class Viewer {
     Answer best{
         0,
         {{"error", fmt::format("no replica answers; see `tallycast status --cluster {}`", options_.cluster.string())}}};
+    unsigned answers = 0;
     for (const NodeName replica : replicas) {
       Answer answer = client_.ask(replica, call);
-      if (answer.status != 0 && answer.status != service::http_status::kUnavailable) {
-        return answer;
+      answers += answer.ok() ? 1 : 0;
+      if (doubt_of(call, answer) < doubt_of(call, best)) {
+        best = std::move(answer);
       }
-      best = answer.status != 0 ? std::move(answer) : std::move(best);
+      if (doubt_of(call, best) == Doubt::kNone || answers == kMostDoubtfulAnswers) {
+        break;
+      }
     }
     return best;
   }
@@ -165,7 +195,13 @@ std::string render_alerts(const Json& answer, const Cluster& cluster) {
                     describe_rate(alert.at("peak")), describe_rate(alert.at("limit")), alert.at("rule"),
                     describe_ingress(alert.at("ingresses"), cluster), describe_findings(alert)});
   }
-  return rows.size() == 1 ? "No alerts.\n" : table("<<<<<<<<", rows);
+  const std::string list = rows.size() == 1 ? "No alerts.\n" : table("<<<<<<<<", rows);
+  const Json& detection = answer.at("detection");
+  return detection.at("state") == "full"
+             ? list
+             : fmt::format("{}! Detection is {} ({}), so floods may be missing here. See tallycast status.\n", list,
+                           detection.at("state").get<std::string>(),
+                           fmt::join(detection.at("causes").get<std::vector<std::string>>(), ", "));
 }
 
 std::string render_top(const Json& answer, const Cluster& cluster) {

@@ -47,7 +47,7 @@ void require_closed(NodeName node, const std::string& address, int type) {
 
 void refuse_answering_nodes(const service::Settings& settings) {
   const std::vector<NodeName> names = service::names_of(settings.cluster);
-  const auto answers = service::Client(settings.cluster, settings.token).ask_all(names, {.path = "/v1/status"});
+  const auto answers = service::operator_client(settings).ask_all(names, {.path = "/v1/status"});
   if (const auto running = std::ranges::find_if(answers, &service::Answer::ok); running != answers.end()) {
     const NodeName name = names[running - answers.begin()];
     throw Error(fmt::format("{} of this cluster still runs, on {}; stop it first", name.to_string(),

@@ -1,5 +1,7 @@
 """Runs the real program, and talks to it only through its public interfaces."""
 
+import hashlib
+import hmac
 import http.client
 import json
 import os
@@ -14,7 +16,7 @@ import time
 from email.utils import parsedate_to_datetime
 from ipaddress import IPv4Address, ip_network
 from pathlib import Path
-from urllib.parse import urlencode, urlsplit
+from urllib.parse import parse_qsl, urlencode, urlsplit
 
 import pytest
 
@@ -103,9 +105,20 @@ class Node:
     def connect(self):
         return http.client.HTTPConnection(urlsplit(self.url).netloc, timeout=PATIENCE_S)
 
+    def headers(self, path, body=None):
+        """The token, or for a call between nodes a signature with the cluster key."""
+        if not path.startswith("/v1/peer/"):
+            return {"Authorization": f"Bearer {self.token}"}
+        key = bytes.fromhex(Path(self.argv[self.argv.index("--cluster") + 1]).with_name("cluster.key").read_text())
+        url, method = urlsplit(path), "GET" if body is None else "POST"
+        start = f"0 {hashlib.sha256(body if isinstance(body, bytes) else (body or '').encode()).hexdigest()}"
+        parts = [url.path, *(part for pair in sorted(parse_qsl(url.query)) for part in pair)]
+        text = f"call {start} {self.role} {self.id} {method} " + " ".join(f"{len(part)}:{part}" for part in parts)
+        return {"Authorization": f"Tallycast {start} {hmac.new(key, text.encode(), 'sha256').hexdigest()}"}
+
     def call(self, path, body=None, headers=None, method=None):
         """Returns the status, and the body parsed if it is JSON."""
-        headers = {"Authorization": f"Bearer {self.token}"} if headers is None else headers
+        headers = self.headers(path, body) if headers is None else headers
         connection = self.connect()
         try:
             connection.request(method or ("GET" if body is None else "POST"), path, body, headers)

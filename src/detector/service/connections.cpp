@@ -1,22 +1,70 @@
 #include "detector/service/connections.hpp"
 
+#include <sys/resource.h>
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <filesystem>
+#include <fstream>
 #include <unordered_map>
 
 namespace tallycast::service {
 namespace {
 
-/// Kept for probes, scrapes and first calls, however many connections have the token.
-constexpr std::size_t kLeastAnonymous = 128;
+/// This part of the limit is kept for probes, scrapes and first calls, however many connections have the token.
+constexpr std::size_t kAnonymousPart = 8;
+constexpr std::uint64_t kLeastConnections = 16;
+/// For the node's disk, inputs and calls to other nodes.
+constexpr std::uint64_t kOwnFiles = 1024;
+/// Each connection has a thread, and the limits on threads are often shared by all nodes of a host.
+constexpr std::uint64_t kThreadsPerConnection = 6;
+
+std::uint64_t raise_file_limit() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = std::clamp<rlim_t>(kOwnFiles + (rlim_t{kSocketsPerConnection} * kMaxConnections), limit.rlim_cur, limit.rlim_max);
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur;
+}
+
+/// The lowest of the user's limit and those of the control groups around this process.
+std::uint64_t thread_limit() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NPROC, &limit);
+  std::uint64_t lowest = limit.rlim_cur;
+  std::ifstream groups("/proc/self/cgroup");
+  for (std::string line; std::getline(groups, line);) {
+    if (line.starts_with("0::")) {
+      std::filesystem::path folder = "/sys/fs/cgroup";
+      for (const std::filesystem::path& part : std::filesystem::path(line.substr(3))) {
+        folder /= part.relative_path();
+        if (std::uint64_t most = 0; std::ifstream(folder / "pids.max") >> most) {
+          lowest = std::min(lowest, most);
+        }
+      }
+    }
+  }
+  return lowest;
+}
 
 }  // namespace
+
+unsigned connections_within(std::uint64_t files, std::uint64_t threads) {
+  const std::uint64_t by_files = (files - std::min(files / 2, kOwnFiles)) / kSocketsPerConnection;
+  return static_cast<unsigned>(
+      std::clamp<std::uint64_t>(std::min(by_files, threads / kThreadsPerConnection), kLeastConnections, kMaxConnections));
+}
+
+unsigned connection_limit() {
+  static const unsigned limit = connections_within(raise_file_limit(), thread_limit());
+  return limit;
+}
 
 void Connections::opened(int socket, std::uint32_t peer) {
   const std::scoped_lock lock(mutex_);
   anonymous_.push_back({socket, peer});
-  while (anonymous_.size() > std::max(kLeastAnonymous, kMaxConnections - trusted_.size())) {
+  while (anonymous_.size() > std::max(limit_ / kAnonymousPart, limit_ - trusted_.size())) {
     evict();
   }
 }
@@ -45,7 +93,7 @@ bool Connections::trust(int socket) {
     return true;
   }
   const auto found = std::ranges::find(anonymous_, socket, &Connection::socket);
-  if (found == anonymous_.end() || trusted_.size() >= kMaxConnections) {
+  if (found == anonymous_.end() || trusted_.size() >= limit_) {
     return false;
   }
   trusted_.splice(trusted_.end(), anonymous_, found);

@@ -8,13 +8,23 @@
 
 namespace tallycast::service {
 
-/// The most connections that have shown the token.
 inline constexpr unsigned kMaxConnections = 1024;
+/// Sockets for each connection that is allowed, because those that are ended take a moment to close.
+inline constexpr unsigned kSocketsPerConnection = 3;
+
+/// How many connections leave the node most of its threads, and the files that it needs itself.
+unsigned connections_within(std::uint64_t files, std::uint64_t threads);
+
+/// The most connections that have shown the token, by the limits of this process. The first call raises its limit on
+/// files as far as it may.
+unsigned connection_limit();
 
 /// A connection is anonymous until it shows the token. Anonymous ones may use whatever room the others leave, and a
 /// little more. Past that, a new one ends the oldest of the address that has the most. Usable from any thread.
 class Connections {
  public:
+  explicit Connections(unsigned limit) : limit_(limit) {}
+
   void opened(int socket, std::uint32_t peer);
   /// Call it before the socket is closed.
   void closed(int socket);
@@ -30,6 +40,7 @@ class Connections {
 
   void evict();
 
+  std::size_t limit_;
   std::mutex mutex_;
   /// Oldest first.
   List anonymous_;

@@ -11,8 +11,6 @@ namespace tallycast::service {
 namespace {
 
 constexpr auto kSaveLimit = std::chrono::seconds(2);
-/// So that publishes that wait out an outage leave connections for other calls.
-constexpr unsigned kMaxWaitingPublishes = kMaxConnections / 2;
 
 Response acknowledge(const PublishResult& result) {
   if (result.outcome == Outcome::kRefused) {
@@ -91,9 +89,10 @@ Response CountsApi::publish(const Request& request) {
     }
   }
   const absl::Cleanup leave = [this] { --waiting_; };
-  if (++waiting_ > kMaxWaitingPublishes) {
+  // Publishes that wait out an outage must leave connections for other calls.
+  if (const unsigned most = connection_limit() / 2; ++waiting_ > most) {
     throw HttpError(http_status::kUnavailable,
-                    fmt::format("refused, and never applied: {} publishes are already waiting", kMaxWaitingPublishes));
+                    fmt::format("refused, and never applied: {} publishes are already waiting", most));
   }
   std::future<PublishResult> result = traffic_.publish(entries);
   if (result.wait_for(kSaveLimit) != std::future_status::ready) {

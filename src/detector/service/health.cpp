@@ -36,7 +36,7 @@ std::string_view consequence(Role role, std::size_t down, std::size_t all) {
 
 std::string_view state_of(const Answer& answer) {
   if (!answer.ok()) {
-    return answer.status == 0 ? "down" : "refusing";
+    return answer.status == 0 && !answer.is_stranger ? "down" : "refusing";
   }
   if (answer.body.value("failed", false)) {
     return "failed";
@@ -62,8 +62,10 @@ class Findings {
     const Json& status = answer.body;
     if (state == "down") {
       down_[{node.role, node.shard_in(*cluster_)}].push_back(node);
+    } else if (answer.is_stranger) {
+      note(node, "What answers at its address has another cluster key, or is another node. Give every host the same files.");
     } else if (state == "refusing") {
-      note(node, fmt::format("The call was refused ({}). Give every host the same API token.", answer.error()));
+      note(node, fmt::format("The call was refused ({}).{}", answer.error(), answer.status == http_status::kUnauthorized ? " Give every host the same API token." : ""));
     } else if (status.contains("problems") && !status["problems"].empty()) {
       for (const Json& problem : status["problems"]) {
         note(node, problem.get<std::string>());

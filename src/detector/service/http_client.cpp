@@ -7,6 +7,7 @@
 #include <future>
 
 #include "detector/act/json_input.hpp"
+#include "detector/service/call_signature.hpp"
 #include "runtime/host_port.hpp"
 
 namespace tallycast::service {
@@ -29,7 +30,11 @@ Answer Client::ask(NodeName node, const Call& call) const {
   client.set_read_timeout(call.timeout);
   client.set_write_timeout(call.timeout);
   client.set_tcp_nodelay(true);
-  client.set_bearer_token_auth(token_);
+  std::optional<CallSignature> signature;
+  if (token_.empty()) {
+    signature = CallSignature::make(cluster_->key, {node, call.method == Method::kPost ? "POST" : "GET", call.path, call.query}, call.body);
+  }
+  client.set_default_headers({{"Authorization", signature ? signature->text() : "Bearer " + token_}});
   const Time sent = Clock::now();
   const httplib::Result result =
       call.method == Method::kPost
@@ -39,29 +44,41 @@ Answer Client::ask(NodeName node, const Call& call) const {
     const bool connected = result.error() == httplib::Error::Read || result.error() == httplib::Error::Write;
     return failure(0, fmt::format("{} {}", connected ? "no answer from" : "cannot connect to", address));
   }
+  const auto status = static_cast<unsigned>(result->status);
+  if (signature && !same_secret(result->get_header_value(kAnswerSignatureHeader), signature->of_answer(status, result->body))) {
+    Answer answer = failure(0, fmt::format("what answers at {} has another cluster key, or is another node", address));
+    answer.is_stranger = true;
+    return answer;
+  }
   const Time midway = sent + (Clock::now() - sent) / 2;
   Json body = act::parse_json_or_null<Json>(result->body);
   if (!body.is_object()) {
     return failure(http_status::kInternal, fmt::format("{} answered {} without JSON", address, result->status));
   }
-  return {static_cast<unsigned>(result->status), std::move(body), midway};
+  return {status, std::move(body), midway};
 }
 
 std::vector<Answer> Client::ask_all(std::span<const NodeName> nodes, const Call& call) const {
   std::vector<Answer> answers(nodes.size());
   std::atomic<std::size_t> next = 0;
+  const auto work = [&] {
+    for (std::size_t i = next++; i < nodes.size(); i = next++) {
+      answers[i] = ask(nodes[i], call);
+    }
+  };
   std::vector<std::future<void>> workers(std::min(nodes.size(), kCallsAtOnce));
   for (std::future<void>& worker : workers) {
-    worker = std::async(std::launch::async, [&] {
-      for (std::size_t i = next++; i < nodes.size(); i = next++) {
-        answers[i] = ask(nodes[i], call);
-      }
-    });
+    // With no thread to be had, this one does the work when it waits.
+    worker = std::async(std::launch::async | std::launch::deferred, work);
   }
   for (std::future<void>& worker : workers) {
     worker.get();
   }
   return answers;
+}
+
+Client operator_client(const Settings& settings) {
+  return settings.detects() ? Client(settings.cluster, settings.token) : Client(settings.cluster);
 }
 
 }  // namespace tallycast::service

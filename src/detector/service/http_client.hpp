@@ -10,6 +10,7 @@
 #include "detector/service/http.hpp"
 #include "detector/service/json.hpp"
 #include "detector/service/node_name.hpp"
+#include "detector/service/settings.hpp"
 
 namespace tallycast::service {
 
@@ -28,6 +29,8 @@ struct Answer {
   Json body = Json::object();
   /// Half way through the call, which is about when the node made the answer.
   Time midway;
+  /// What answered does not have the cluster key, or is another node. The status is zero.
+  bool is_stranger = false;
 
   [[nodiscard]] bool ok() const { return status == http_status::kOk; }
   [[nodiscard]] std::string error() const { return body.value("error", ""); }
@@ -36,6 +39,9 @@ struct Answer {
 /// Usable from any thread. `cluster` must outlive it.
 class Client {
  public:
+  /// Signs its calls with the cluster key, and takes only answers that are signed.
+  explicit Client(const Cluster& cluster) : cluster_(&cluster) {}
+  /// For an operator's commands, which send the API token.
   Client(const Cluster& cluster, std::string token) : cluster_(&cluster), token_(std::move(token)) {}
 
   [[nodiscard]] const Cluster& cluster() const { return *cluster_; }
@@ -47,5 +53,8 @@ class Client {
   const Cluster* cluster_;
   std::string token_;
 };
+
+/// A command's client. A cluster of the library alone has no token of its own, so it is called as by a node.
+Client operator_client(const Settings& settings);
 
 }  // namespace tallycast::service

@@ -6,7 +6,6 @@
 #include <fmt/format.h>
 #include <microhttpd.h>
 #include <netinet/tcp.h>
-#include <openssl/crypto.h>
 #include <unistd.h>
 
 #include <condition_variable>
@@ -14,6 +13,7 @@
 
 #include <fcntl.h>
 #include "detector/ingest/text.hpp"
+#include "detector/service/call_signature.hpp"
 #include "runtime/host_port.hpp"
 #include "tallycast/types.hpp"
 
@@ -22,8 +22,6 @@ namespace {
 
 /// Holds a request line and its headers. A thousand escaped IPv6 prefixes take 70 KiB, and 56 KiB more once parsed.
 constexpr std::size_t kConnectionMemory = std::size_t{256} << 10U;
-/// Well above what Connections allows, because those that it ends take a moment to close.
-constexpr unsigned kMaxSockets = 3 * kMaxConnections;
 constexpr unsigned kIdleSeconds = 60;
 constexpr auto kDrainLimit = std::chrono::seconds(1);
 
@@ -32,6 +30,8 @@ struct Exchange {
   const Route* route = nullptr;
   std::optional<Response> refusal;
   Request request;
+  /// If another node made the call.
+  std::optional<CallSignature> signature;
 };
 
 /// Without SO_REUSEPORT, so that a second process on the port fails instead of taking half of the calls.
@@ -84,8 +84,14 @@ Response too_large() {
 }
 
 Response answer(const Exchange& call) {
+  if (call.refusal) {
+    return *call.refusal;
+  }
   try {
-    return call.refusal ? *call.refusal : call.route->handle(call.request);
+    if (call.signature && !call.signature->covers(call.request.body)) {
+      return Response::error(http_status::kUnauthorized, "the body is not the one that was signed");
+    }
+    return call.route->handle(call.request);
   } catch (const HttpError& error) {
     return Response::error(error.status(), error.what());
   } catch (const std::exception& error) {
@@ -93,7 +99,7 @@ Response answer(const Exchange& call) {
   }
 }
 
-MHD_Result send(MHD_Connection* connection, Response response) {
+MHD_Result send(MHD_Connection* connection, const Exchange& call, Response response) {
   const std::unique_ptr<MHD_Response, void (*)(MHD_Response*)> out(
       MHD_create_response_from_buffer(response.body.size(), response.body.data(), MHD_RESPMEM_MUST_COPY),
       &MHD_destroy_response);
@@ -107,6 +113,10 @@ MHD_Result send(MHD_Connection* connection, Response response) {
   if (response.status == http_status::kUnauthorized) {
     MHD_add_response_header(out.get(), "WWW-Authenticate", "Bearer");
   }
+  if (call.signature) {
+    MHD_add_response_header(out.get(), kAnswerSignatureHeader,
+                            call.signature->of_answer(response.status, response.body).c_str());
+  }
   return MHD_queue_response(connection, response.status, out.get());
 }
 
@@ -114,13 +124,15 @@ MHD_Result send(MHD_Connection* connection, Response response) {
 
 class HttpServer::Daemon {
  public:
-  Daemon(int socket, std::string token, Routes routes)
-      : token_(std::move(token)),
+  Daemon(int socket, const Settings& settings, NodeName self, Routes routes)
+      : token_(settings.token),
+        keys_{.key = settings.cluster.key, .other_key = settings.cluster.other_key},
+        self_(self),
         routes_(std::move(routes)),
         daemon_(MHD_start_daemon(MHD_USE_THREAD_PER_CONNECTION | MHD_USE_POLL_INTERNAL_THREAD | MHD_USE_ITC, 0, nullptr,
                                  nullptr, &on_data, this,                                //
                                  MHD_OPTION_LISTEN_SOCKET, socket,                       //
-                                 MHD_OPTION_CONNECTION_LIMIT, kMaxSockets,               //
+                                 MHD_OPTION_CONNECTION_LIMIT, kSocketsPerConnection * connection_limit(),               //
                                  MHD_OPTION_CONNECTION_TIMEOUT, kIdleSeconds,            //
                                  MHD_OPTION_CONNECTION_MEMORY_LIMIT, kConnectionMemory,  //
                                  MHD_OPTION_NOTIFY_CONNECTION, &on_connection, this,     //
@@ -142,16 +154,15 @@ class HttpServer::Daemon {
                             const char* /*version*/, const char* part, std::size_t* part_size, void** state) noexcept {
     auto* call = static_cast<Exchange*>(*state);
     if (call == nullptr) {
-      *state = static_cast<Daemon*>(self)->begin(connection, path, method).release();
+      *state = call = static_cast<Daemon*>(self)->begin(connection, path, method).release();
       // A small body is read even after a refusal, so that the connection stays usable. So is one a little over the
       // limit, because a client that is still sending would see a reset instead of the answer.
       const std::uint64_t length = declared_length(connection);
       const bool waits_for_leave = !header(connection, "Expect").empty();
-      return length > (waits_for_leave ? 1 : 64) * kMaxBodyBytes ? send(connection, too_large()) : MHD_YES;
+      return length > (waits_for_leave ? 1 : 64) * kMaxBodyBytes ? send(connection, *call, too_large()) : MHD_YES;
     }
     if (*part_size == 0) {
-      call->request.query = query_of(connection);
-      return send(connection, answer(*call));
+      return send(connection, *call, answer(*call));
     }
     if (!call->refusal && call->request.body.size() + *part_size > kMaxBodyBytes) {
       call->refusal = too_large();
@@ -184,11 +195,14 @@ class HttpServer::Daemon {
     auto call = std::make_unique<Exchange>();
     const auto route = routes_.find(path);
     const bool needs_token = path.starts_with("/v1/");
-    if (needs_token && !authorized(header(connection, "Authorization"))) {
+    const absl::string_view credentials = header(connection, "Authorization");
+    call->request.query = query_of(connection);
+    call->signature = CallSignature::verify(keys_, {self_, method, path, call->request.query}, std::string(credentials));
+    if (needs_token && !call->signature && !has_token(credentials)) {
       call->refusal = Response::error(http_status::kUnauthorized, "send the API token as Authorization: Bearer TOKEN");
     } else if (needs_token && !connections_.trust(socket_of(connection))) {
       call->refusal = Response::error(http_status::kUnavailable,
-                                      fmt::format("refused: {} connections are already open", kMaxConnections));
+                                      fmt::format("refused: {} connections are already open", connection_limit()));
     } else if (route == routes_.end()) {
       call->refusal = Response::error(http_status::kNotFound, fmt::format("no call {} here", ingest::quote(path)));
     } else if (const bool post = route->second.method == Method::kPost;
@@ -201,13 +215,12 @@ class HttpServer::Daemon {
     return call;
   }
 
-  [[nodiscard]] bool authorized(absl::string_view credentials) const {
+  [[nodiscard]] bool has_token(absl::string_view credentials) const {
     const absl::string_view scheme = "Bearer ";
     if (!absl::StartsWithIgnoreCase(credentials, scheme)) {
       return false;
     }
-    const absl::string_view given = absl::StripAsciiWhitespace(credentials.substr(scheme.size()));
-    return given.size() == token_.size() && CRYPTO_memcmp(given.data(), token_.data(), given.size()) == 0;
+    return same_secret(std::string(absl::StripAsciiWhitespace(credentials.substr(scheme.size()))), token_);
   }
 
   void count(int change) {
@@ -217,8 +230,10 @@ class HttpServer::Daemon {
   }
 
   std::string token_;
+  Cluster keys_;
+  NodeName self_;
   Routes routes_;
-  Connections connections_;
+  Connections connections_{connection_limit()};
   std::mutex mutex_;
   std::condition_variable idle_;
   int calls_ = 0;
@@ -228,10 +243,10 @@ class HttpServer::Daemon {
 
 HttpServer::HttpServer(std::string_view address) : socket_(listen_on(address)) {}
 
-void HttpServer::serve(std::string token, Routes routes) {
+void HttpServer::serve(const Settings& settings, NodeName self, Routes routes) {
   // The daemon closes its own copy of the socket.
   daemon_ = std::make_unique<Daemon>(checked(::fcntl(socket_.fd(), F_DUPFD_CLOEXEC, 0), "cannot start the HTTP server"),
-                                     std::move(token), std::move(routes));
+                                     settings, self, std::move(routes));
 }
 
 HttpServer::~HttpServer() {

@@ -8,6 +8,8 @@
 
 #include "detector/service/connections.hpp"
 #include "detector/service/http.hpp"
+#include "detector/service/node_name.hpp"
+#include "detector/service/settings.hpp"
 #include "runtime/descriptor.hpp"
 
 namespace tallycast::service {
@@ -25,8 +27,8 @@ class HttpServer {
   /// Lets calls in progress answer, then closes every connection.
   ~HttpServer();
 
-  /// Paths under /v1/ need the bearer `token`.
-  void serve(std::string token, Routes routes);
+  /// Paths under /v1/ need the bearer token, or a signature for the node `self`. Those under /v1/peer/ need the latter.
+  void serve(const Settings& settings, NodeName self, Routes routes);
 
  private:
   class Daemon;

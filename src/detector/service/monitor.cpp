@@ -1,9 +1,5 @@
 #include "detector/service/monitor.hpp"
 
-#include <fmt/chrono.h>
-#include <fmt/format.h>
-
-#include <iostream>
 #include <utility>
 
 namespace tallycast::service {
@@ -16,10 +12,6 @@ constexpr Duration kStuck = 2s;
 constexpr Duration kIdlePace = 500ms;
 
 }  // namespace
-
-void log(NodeName node, std::string_view text) {
-  std::cerr << fmt::format("{:%FT%TZ} {}: {}\n", fmt::gmtime(std::time(nullptr)), node.to_string(), text);
-}
 
 Monitor::Monitor(NodeName name, std::function<NodeReport()> report) : name_(name), report_(std::move(report)) {
   sample();

@@ -9,6 +9,7 @@
 #include <string>
 #include <thread>
 
+#include "detector/service/log.hpp"
 #include "detector/service/node_name.hpp"
 #include "detector/service/node_report.hpp"
 
@@ -17,9 +18,6 @@ namespace tallycast::service {
 /// How often a node is looked at, at most.
 inline constexpr Duration kStartingPace = std::chrono::milliseconds(5);
 inline constexpr Duration kReadyPace = std::chrono::milliseconds(100);
-
-/// Writes a line about the node to standard error.
-void log(NodeName node, std::string_view text);
 
 /// Logs when the node becomes ready, and each problem when it appears. Calls that need no token are answered from its
 /// latest report, so that however many there are, they never hold up the node's thread.

@@ -19,16 +19,6 @@ std::set<std::string_view> causes_of(const NodeStatus& status) {
   return causes;
 }
 
-Json detection_json(const NodeReport& report) {
-  const auto or_null = [](double value) { return value > 0 ? Json(value) : Json(); };
-  Json json = {{"state", "blind"}, {"causes", causes_of(report.status)}, {"sure", nullptr}};
-  if (const std::optional<Rate>& sure = report.sure) {
-    json["state"] = report.status.weaknesses.empty() ? "full" : "weakened";
-    json["sure"] = {{"bits_per_s", or_null(sure->bits_per_s)}, {"packets_per_s", or_null(sure->packets_per_s)}};
-  }
-  return json;
-}
-
 std::string label(std::string_view name, std::string_view value) {
   return fmt::format(",{}=\"{}\"", name,
                      absl::StrReplaceAll(std::string(value), {{"\\", "\\\\"}, {"\"", "\\\""}, {"\n", "\\n"}}));
@@ -113,6 +103,16 @@ Json to_json(const ClusterDigests& digests, const std::optional<Loaded>& loaded)
     json.update({{"prefix_changes", loaded->prefix_changes},
                  {"prefix_digest", loaded->prefix_digest},
                  {"rules", loaded->rules}});
+  }
+  return json;
+}
+
+Json detection_json(const NodeReport& report) {
+  const auto or_null = [](double value) { return value > 0 ? Json(value) : Json(); };
+  Json json = {{"state", "blind"}, {"causes", causes_of(report.status)}, {"sure", nullptr}};
+  if (const std::optional<Rate>& sure = report.sure) {
+    json["state"] = report.status.weaknesses.empty() ? "full" : "weakened";
+    json["sure"] = {{"bits_per_s", or_null(sure->bits_per_s)}, {"packets_per_s", or_null(sure->packets_per_s)}};
   }
   return json;
 }

@@ -52,6 +52,9 @@ Json to_json(const Freshness& freshness);
 /// The answer of /v1/reload.
 Json to_json(const ClusterDigests& digests, const std::optional<Loaded>& loaded);
 
+/// The fields "state", "causes" and "sure".
+Json detection_json(const NodeReport& report);
+
 /// The answer of /v1/status.
 Json to_json(const NodeReport& report);
 

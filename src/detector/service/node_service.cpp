@@ -1,14 +1,15 @@
 #include "detector/service/node_service.hpp"
 
 #include <fmt/format.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 
 #include "detector/service/back_off.hpp"
+#include "detector/service/health.hpp"
 #include "detector/service/http_server.hpp"
 #include "detector/service/monitor.hpp"
 #include "detector/service/reloader.hpp"
+#include "detector/service/shared_run.hpp"
 #include "detector/service/signals.hpp"
 #include "detector/service/traffic_aggregator.hpp"
 #include "detector/service/traffic_replica.hpp"
@@ -55,14 +56,6 @@ std::unique_ptr<NodeService> make_service(const Settings& settings, const Roster
   return std::make_unique<PlainNode>(settings.cluster, name);
 }
 
-/// Each connection takes a file, and the usual soft limit is no more than kMaxConnections.
-void raise_file_limit() {
-  rlimit limit{};
-  ::getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = std::clamp<rlim_t>(rlim_t{4} * kMaxConnections, limit.rlim_cur, limit.rlim_max);
-  ::setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 class RunningNode {
  public:
   RunningNode(const Settings& settings, NodeName name, const NodeOptions& options)
@@ -77,7 +70,7 @@ class RunningNode {
     TestHooks::impair(node_->node(), options.impairment);
     log(name, fmt::format("started on {}, with HTTP on {}", spec_->address, spec_->http));
     monitor_ = std::make_unique<Monitor>(name, [this] { return report(); });
-    server_.serve(settings.token, routes());
+    server_.serve(settings, name, routes());
   }
 
   /// True if a signal or its retirement asks the node to stop, false if it failed.
@@ -96,7 +89,7 @@ class RunningNode {
       }
       if (const std::optional<int> signal = signals.wait(latest && latest->status.ready ? kReadyPace : kStartingPace);
           signal == SIGHUP) {
-        log(name_, reload().status == http_status::kOk ? "reloaded" : "not reloaded in full");
+        log(name_, reloads_.get().status == http_status::kOk ? "reloaded" : "not reloaded in full");
       } else if (signal) {
         break;
       }
@@ -148,6 +141,12 @@ class RunningNode {
     return Response::json(to_json(now.digests, now.loaded));
   }
 
+  /// An empty list of alerts means nothing at a node that is blind.
+  [[nodiscard]] Response with_detection(Response alerts) const {
+    alerts.body.insert(1, fmt::format("\"detection\":{},", to_text(detection_json(*monitor_->last()))));
+    return alerts;
+  }
+
   Routes routes() {
     Routes routes = node_->routes();
     routes["/healthz"].handle = [this](const Request&) { return probe(false); };
@@ -156,7 +155,15 @@ class RunningNode {
       return Response{http_status::kOk, to_prometheus(*latest()), "text/plain; version=0.0.4; charset=utf-8"};
     };
     routes["/v1/status"].handle = [this](const Request&) { return Response::json(to_json(report())); };
-    routes["/v1/reload"] = {Method::kPost, [this](const Request&) { return reload(); }};
+    routes["/v1/reload"] = {Method::kPost, [this](const Request&) { return reloads_.get(); }};
+    if (name_.role == Role::kReplica) {
+      routes["/v1/cluster"].handle = [this](const Request&) { return surveys_.get(); };
+    }
+    if (const auto alerts = routes.find("/v1/alerts"); alerts != routes.end()) {
+      alerts->second.handle = [this, list = alerts->second.handle](const Request& request) {
+        return with_detection(list(request));
+      };
+    }
     return routes;
   }
 
@@ -167,6 +174,8 @@ class RunningNode {
   std::unique_ptr<NodeService> node_;
   Reloader reloader_;
   std::unique_ptr<Monitor> monitor_;
+  SharedRun<Response> reloads_{[this] { return reload(); }};
+  SharedRun<Response> surveys_{[this] { return Response::json(survey(Client(roster_.get()->cluster))); }};
   bool has_told_of_priority_ = false;
   /// Last, because its threads use the rest.
   HttpServer server_;
@@ -189,7 +198,9 @@ int run_node(const std::filesystem::path& cluster_file, NodeName name, const Nod
     log(name, "retired, so not starting");
     return 0;
   }
-  raise_file_limit();
+  if (connection_limit() < kMaxConnections) {
+    log(name, fmt::format("the limit on open files or on threads leaves room for only {} HTTP connections", connection_limit()));
+  }
   std::optional<RunningNode> node(std::in_place, settings, name, options);
   const bool asked = node->supervise(signals, back_off);
   const bool clean = asked && node->stop();

@@ -19,10 +19,10 @@ struct Peers {
   std::function<std::vector<std::uint16_t>()> silent_publishers;
 
   [[nodiscard]] Answer ask(NodeName node, const Call& call) const {
-    return Client(roster->get()->cluster, token).ask(node, call);
+    return Client(roster->get()->cluster).ask(node, call);
   }
   [[nodiscard]] std::vector<Answer> ask_all(std::span<const NodeName> nodes, const Call& call) const {
-    return Client(roster->get()->cluster, token).ask_all(nodes, call);
+    return Client(roster->get()->cluster).ask_all(nodes, call);
   }
 
   /// Leaves out the silent ones, which would cost a timeout. With no switch all are silent, and none is left out.

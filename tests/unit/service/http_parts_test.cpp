@@ -1,0 +1,66 @@
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <latch>
+#include <thread>
+
+#include "detector/service/call_signature.hpp"
+#include "detector/service/connections.hpp"
+#include "detector/service/shared_run.hpp"
+
+namespace tallycast::service {
+namespace {
+
+TEST(CallSignature, HoldsOnlyForItsOwnCall) {
+  const Cluster cluster{.key = make_cluster_key(), .other_key = make_cluster_key()};
+  const CallHead head{{Role::kReplica, 1}, "POST", "/v1/peer/ban", {{"b", "1"}, {"a", "2"}}};
+  for (const ClusterKey& key : {cluster.key, *cluster.other_key}) {
+    const auto sent = CallSignature::make(key, head, "body");
+    const auto taken = CallSignature::verify(cluster, head, sent.text());
+    ASSERT_TRUE(taken);
+    EXPECT_TRUE(taken->covers("body"));
+    EXPECT_FALSE(taken->covers("other"));
+    EXPECT_EQ(taken->of_answer(200, "yes"), sent.of_answer(200, "yes"));
+    EXPECT_NE(taken->of_answer(200, "no"), sent.of_answer(200, "yes"));
+    EXPECT_NE(taken->of_answer(503, "yes"), sent.of_answer(200, "yes"));
+    EXPECT_NE(CallSignature::make(key, head, "body").of_answer(200, "yes"), sent.of_answer(200, "yes"));
+    for (const CallHead& other : {CallHead{{Role::kReplica, 2}, head.method, head.path, head.query},
+                                  CallHead{head.to, "GET", head.path, head.query},
+                                  CallHead{head.to, head.method, "/v1/peer/unban", head.query},
+                                  CallHead{head.to, head.method, head.path, {{"b", "1"}}}}) {
+      EXPECT_FALSE(CallSignature::verify(cluster, other, sent.text()));
+    }
+  }
+  EXPECT_FALSE(CallSignature::verify(cluster, head, CallSignature::make(make_cluster_key(), head, "").text()));
+  EXPECT_FALSE(CallSignature::verify(cluster, head, ""));
+}
+
+TEST(SharedRun, NoResultIsOlderThanItsCallAndWaitersShareOne) {
+  constexpr int kCallers = 50;
+  std::atomic<int> runs = 0;
+  SharedRun<int> shared([&] {
+    const int run = ++runs;
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    return run;
+  });
+  std::latch start(kCallers);
+  std::vector<std::jthread> callers(kCallers);
+  for (std::jthread& caller : callers) {
+    caller = std::jthread([&] {
+      start.arrive_and_wait();
+      const int before = runs;
+      EXPECT_GT(shared.get(), before);
+    });
+  }
+  callers.clear();
+  EXPECT_LT(runs, kCallers / 2);
+}
+
+TEST(Connections, TheirLimitLeavesTheNodeItsOwnFilesAndThreads) {
+  EXPECT_EQ(connections_within(4096, UINT64_MAX), kMaxConnections);
+  EXPECT_LE(kSocketsPerConnection * connections_within(1024, UINT64_MAX), 512);
+  EXPECT_LE(kSocketsPerConnection * connections_within(UINT64_MAX, 1024), 512);
+}
+
+}  // namespace
+}  // namespace tallycast::service
