@@ -25,7 +25,7 @@ class Workshop {
                     .replicas = {{.address = ports_.take_address()}},
                     .variables = of.variables,
                     .shards = of.shards,
- .name = of.name};
+                    .name = of.name};
     cluster.tuning.counters_start = of.tuning.counters_start;
     cluster.tuning.witness_retain_bytes = cluster.tuning.replica_retain_bytes;
     for (const NodeSpec& witness : of.witnesses) {

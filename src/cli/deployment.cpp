@@ -144,8 +144,9 @@ void rewrite_deployment(const service::Settings& old, const Cluster& cluster, co
   if (options.sets_rules() || !options.rules.empty()) {
     files.rules = options.sets_rules() ? std::filesystem::path(kRulesFileName) : absolute(options.rules);
   }
-  const std::string text = fmt::format(
-      "{}\n{}{}", cluster_text(cluster, {path_in(top, "key_file"), path_in(top, "other_key_file")}), files.section(), inputs);
+  const std::string text =
+      fmt::format("{}\n{}{}", cluster_text(cluster, {path_in(top, "key_file"), path_in(top, "other_key_file")}),
+                  files.section(), inputs);
   replace_cluster_file(old.file, text, [&](const service::Settings& next) {
     if (options.sets_rules()) {
       write_rules(options);

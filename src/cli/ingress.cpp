@@ -95,7 +95,8 @@ NodeName add_ingress(const std::filesystem::path& file, const std::string& name,
     text += fmt::format("http = {}\n", toml_string(node.http));
   }
   // Its folder goes beside the witnesses', and moves with the cluster's if theirs do.
-  node.data_dir = (cluster.witnesses.front().data_dir / "").parent_path().parent_path() / fmt::format("replica-{}", added.id);
+  node.data_dir =
+      (cluster.witnesses.front().data_dir / "").parent_path().parent_path() / fmt::format("replica-{}", added.id);
   text += fmt::format("data_dir = {}\n{}",
                       toml_string(as_named_in(edit.settings().file.parent_path(), node.data_dir).string()),
                       node.takes == Takes::kSums ? "takes = \"sums\"\n" : "");
@@ -103,9 +104,9 @@ NodeName add_ingress(const std::filesystem::path& file, const std::string& name,
   replicas.push_back(node);
   edit.commit(text, replicas);
   fmt::print("{} is replica {}, at {}. {}\n", name, added.id, node.address,
-             edit.settings().detects()
-                 ? fmt::format("Start it there with:\n  tallycast replica --cluster {} --id {}", file.string(), added.id)
-                 : "Start your program there with that id.");
+             edit.settings().detects() ? fmt::format("Start it there with:\n  tallycast replica --cluster {} --id {}",
+                                                     file.string(), added.id)
+                                       : "Start your program there with that id.");
   return added;
 }
 

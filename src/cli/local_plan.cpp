@@ -43,7 +43,8 @@ void advise_on_kernel_limits(const Cluster& cluster) {
 Cluster resumed_cluster(const service::Settings& old, const ingest::PrefixList& prefixes,
                         const DeploymentOptions& options) {
   DeploymentOptions asked = options;
-  const ingest::PrefixTable table = old.table_of(prefixes, options.prefixes.empty() ? old.prefix_file : options.prefixes);
+  const ingest::PrefixTable table =
+      old.table_of(prefixes, options.prefixes.empty() ? old.prefix_file : options.prefixes);
   const std::uint32_t spare_keys = table.spare_keys();
   asked.spare_keys = spare_keys;
   asked.shards = old.cluster.shards;
@@ -87,7 +88,8 @@ void place_nodes(Cluster& cluster, const std::filesystem::path& dir, process::Po
       node.address = ports.take_address();
     }
     node.http = node.address;
-    node.data_dir = node.data_dir.empty() ? fmt::format("{}-{}", name_of(name.role), name.id) : as_named_in(dir, node.data_dir).string();
+    node.data_dir = node.data_dir.empty() ? fmt::format("{}-{}", name_of(name.role), name.id)
+                                          : as_named_in(dir, node.data_dir).string();
   }
 }
 
@@ -154,7 +156,8 @@ service::Settings lay_out(const LocalPlan& plan, process::Ports& ports) {
     throw Error("a new cluster needs --replicas and --prefixes");
   }
   const std::string inputs = (old ? kept_sections(file) : "") + input_section(plan.pcap);
-  const ingest::PrefixList prefixes = ingest::read_prefix_file(options.prefixes.empty() ? old->prefix_file : options.prefixes);
+  const ingest::PrefixList prefixes =
+      ingest::read_prefix_file(options.prefixes.empty() ? old->prefix_file : options.prefixes);
   Cluster cluster = old ? resumed_cluster(*old, prefixes, options) : new_cluster(prefixes, options);
   cluster.switches.resize(plan.switches.value_or(old ? cluster.switches.size() : kDefaultSwitches));
   cluster.leaves.resize(plan.leaves.value_or(cluster.leaves.size()));

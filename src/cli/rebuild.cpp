@@ -40,16 +40,18 @@ std::string files_in(const fs::path& folder) {
 void refuse_leftover(const fs::path& folder, bool not_started) {
   for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
     if (std::error_code unreadable; exists(entry.path() / "checkpoint", unreadable)) {
-      throw Error(fmt::format("{} is a witness's folder inside another, so the outer one is an old copy. Copy the "
-                              "witnesses' folders into an empty folder, and name that with --folders",
-                              entry.path().string()));
+      throw Error(
+          fmt::format("{} is a witness's folder inside another, so the outer one is an old copy. Copy the "
+                      "witnesses' folders into an empty folder, and name that with --folders",
+                      entry.path().string()));
     }
   }
   if (!not_started && exists(folder / kAsBuilt) && read_text_file(folder / kAsBuilt) == files_in(folder)) {
-    throw Error(fmt::format("no witness has run on {} since an earlier command made it. Copy the witnesses' own folders "
-                            "into an empty folder, and name that with --folders. If the cluster has not run since that "
-                            "command, add --not-started",
-                            folder.string()));
+    throw Error(
+        fmt::format("no witness has run on {} since an earlier command made it. Copy the witnesses' own folders "
+                    "into an empty folder, and name that with --folders. If the cluster has not run since that "
+                    "command, add --not-started",
+                    folder.string()));
   }
 }
 

@@ -39,7 +39,8 @@ void require_closed(NodeName node, const std::string& address, int type) {
         "{} may still run: {} port {} {}. Stop it first. If you are sure that every node is stopped, add "
         "--assume-stopped",
         node.to_string(), type == SOCK_STREAM ? "TCP" : "UDP", address,
-        error == 0 ? "is open" : fmt::format("is not known to be closed ({})", std::generic_category().message(error))));
+        error == 0 ? "is open"
+                   : fmt::format("is not known to be closed ({})", std::generic_category().message(error))));
   }
 }
 

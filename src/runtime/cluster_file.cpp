@@ -167,9 +167,9 @@ std::string cluster_text(const Cluster& cluster, const KeyFiles& keys) {
 }
 
 void save_cluster(const Cluster& cluster, const std::filesystem::path& file, std::string_view appendix) {
-  const std::string text =
-      cluster_text(cluster, {save_key(cluster.key, file, ".key"),
-                             cluster.other_key ? save_key(*cluster.other_key, file, ".other.key") : ""});
+  const std::string text = cluster_text(
+      cluster,
+      {save_key(cluster.key, file, ".key"), cluster.other_key ? save_key(*cluster.other_key, file, ".other.key") : ""});
   replace_file(file, appendix.empty() ? text : fmt::format("{}\n{}", text, appendix));
 }
 

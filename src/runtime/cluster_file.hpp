@@ -37,8 +37,8 @@ std::string read_text_file(const std::filesystem::path& file);
 /// The one word in a file that holds a secret, without the spaces and line ends around it.
 std::string read_secret_file(const std::filesystem::path& file);
 
-/// Gives `file` the mode of `model`, and its owner and group as far as this user may. Throws Error.
-void copy_access(const std::filesystem::path& model, const std::filesystem::path& file);
+/// Gives `to` the mode of `from`, and its owner and group as far as this user may. Throws Error.
+void copy_access(const std::filesystem::path& from, const std::filesystem::path& to);
 
 enum class Readers : std::uint8_t { kEveryone, kOwnerOnly };
 

@@ -31,7 +31,7 @@ void set_access(int file, const struct stat& model, mode_t allowed) {
 }
 
 void inherit_access(int draft, const std::filesystem::path& file, Readers readers) {
-  struct stat model {};
+  struct stat model{};
   if (::stat(file.c_str(), &model) == 0) {
     set_access(draft, model, readers == Readers::kOwnerOnly ? 0640 : 0666);
   } else if (readers == Readers::kEveryone && ::stat((file.parent_path() / ".").c_str(), &model) == 0 &&
@@ -42,11 +42,11 @@ void inherit_access(int draft, const std::filesystem::path& file, Readers reader
 
 }  // namespace
 
-void copy_access(const std::filesystem::path& model, const std::filesystem::path& file) {
-  const Descriptor opened(::open(file.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC));
-  struct stat status {};
-  if (opened.fd() < 0 || ::stat(model.c_str(), &status) != 0) {
-    fail("set the owner of", file);
+void copy_access(const std::filesystem::path& from, const std::filesystem::path& to) {
+  const Descriptor opened(::open(to.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC));
+  struct stat status{};
+  if (opened.fd() < 0 || ::stat(from.c_str(), &status) != 0) {
+    fail("set the owner of", to);
   }
   set_access(opened.fd(), status, 0777);
 }

@@ -46,7 +46,9 @@ def test_up_goes_on_using_folders_and_files_that_were_moved(stopped, resume, tmp
     before = tomllib.loads(stopped.file.read_text())
     resume(stopped.dir).await_totals(SAVED)
     after = tomllib.loads(stopped.file.read_text())
-    assert [after[key] for key in ("name", "key_file", "service")] == [before[key] for key in ("name", "key_file", "service")]
+    assert [after[key] for key in ("name", "key_file", "service")] == [
+        before[key] for key in ("name", "key_file", "service")
+    ]
     assert not (stopped.dir / "witness-0").exists() and not (stopped.dir / "cluster.key").exists()
 
 

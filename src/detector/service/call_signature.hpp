@@ -21,8 +21,8 @@ struct CallHead {
   Query query;
 };
 
-/// Its text is "Tallycast NONCE DIGEST MAC". The digest stands for the body, so that a stranger is known before its body
-/// is stored. The nonce ties the answer to this call.
+/// Its text is "Tallycast NONCE DIGEST MAC". The digest stands for the body, so that a stranger is known before its
+/// body is stored. The nonce ties the answer to this call.
 class CallSignature {
  public:
   static CallSignature make(const ClusterKey& key, const CallHead& head, std::string_view body);

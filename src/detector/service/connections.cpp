@@ -22,7 +22,8 @@ constexpr std::uint64_t kThreadsPerConnection = 6;
 std::uint64_t raise_file_limit() {
   rlimit limit{};
   ::getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = std::clamp<rlim_t>(kOwnFiles + (rlim_t{kSocketsPerConnection} * kMaxConnections), limit.rlim_cur, limit.rlim_max);
+  limit.rlim_cur =
+      std::clamp<rlim_t>(kOwnFiles + (rlim_t{kSocketsPerConnection} * kMaxConnections), limit.rlim_cur, limit.rlim_max);
   ::setrlimit(RLIMIT_NOFILE, &limit);
   ::getrlimit(RLIMIT_NOFILE, &limit);
   return limit.rlim_cur;
@@ -52,8 +53,8 @@ std::uint64_t thread_limit() {
 
 unsigned connections_within(std::uint64_t files, std::uint64_t threads) {
   const std::uint64_t by_files = (files - std::min(files / 2, kOwnFiles)) / kSocketsPerConnection;
-  return static_cast<unsigned>(
-      std::clamp<std::uint64_t>(std::min(by_files, threads / kThreadsPerConnection), kLeastConnections, kMaxConnections));
+  return static_cast<unsigned>(std::clamp<std::uint64_t>(std::min(by_files, threads / kThreadsPerConnection),
+                                                         kLeastConnections, kMaxConnections));
 }
 
 unsigned connection_limit() {

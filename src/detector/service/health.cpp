@@ -63,9 +63,12 @@ class Findings {
     if (state == "down") {
       down_[{node.role, node.shard_in(*cluster_)}].push_back(node);
     } else if (answer.is_stranger) {
-      note(node, "What answers at its address has another cluster key, or is another node. Give every host the same files.");
+      note(node,
+           "What answers at its address has another cluster key, or is another node. Give every host the same files.");
     } else if (state == "refusing") {
-      note(node, fmt::format("The call was refused ({}).{}", answer.error(), answer.status == http_status::kUnauthorized ? " Give every host the same API token." : ""));
+      note(node,
+           fmt::format("The call was refused ({}).{}", answer.error(),
+                       answer.status == http_status::kUnauthorized ? " Give every host the same API token." : ""));
     } else if (status.contains("problems") && !status["problems"].empty()) {
       for (const Json& problem : status["problems"]) {
         note(node, problem.get<std::string>());

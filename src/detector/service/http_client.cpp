@@ -32,7 +32,8 @@ Answer Client::ask(NodeName node, const Call& call) const {
   client.set_tcp_nodelay(true);
   std::optional<CallSignature> signature;
   if (token_.empty()) {
-    signature = CallSignature::make(cluster_->key, {node, call.method == Method::kPost ? "POST" : "GET", call.path, call.query}, call.body);
+    signature = CallSignature::make(
+        cluster_->key, {node, call.method == Method::kPost ? "POST" : "GET", call.path, call.query}, call.body);
   }
   client.set_default_headers({{"Authorization", signature ? signature->text() : "Bearer " + token_}});
   const Time sent = Clock::now();
@@ -45,7 +46,8 @@ Answer Client::ask(NodeName node, const Call& call) const {
     return failure(0, fmt::format("{} {}", connected ? "no answer from" : "cannot connect to", address));
   }
   const auto status = static_cast<unsigned>(result->status);
-  if (signature && !same_secret(result->get_header_value(kAnswerSignatureHeader), signature->of_answer(status, result->body))) {
+  if (signature &&
+      !same_secret(result->get_header_value(kAnswerSignatureHeader), signature->of_answer(status, result->body))) {
     Answer answer = failure(0, fmt::format("what answers at {} has another cluster key, or is another node", address));
     answer.is_stranger = true;
     return answer;

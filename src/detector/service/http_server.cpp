@@ -130,12 +130,12 @@ class HttpServer::Daemon {
         self_(self),
         routes_(std::move(routes)),
         daemon_(MHD_start_daemon(MHD_USE_THREAD_PER_CONNECTION | MHD_USE_POLL_INTERNAL_THREAD | MHD_USE_ITC, 0, nullptr,
-                                 nullptr, &on_data, this,                                //
-                                 MHD_OPTION_LISTEN_SOCKET, socket,                       //
-                                 MHD_OPTION_CONNECTION_LIMIT, kSocketsPerConnection * connection_limit(),               //
-                                 MHD_OPTION_CONNECTION_TIMEOUT, kIdleSeconds,            //
-                                 MHD_OPTION_CONNECTION_MEMORY_LIMIT, kConnectionMemory,  //
-                                 MHD_OPTION_NOTIFY_CONNECTION, &on_connection, this,     //
+                                 nullptr, &on_data, this,                                                  //
+                                 MHD_OPTION_LISTEN_SOCKET, socket,                                         //
+                                 MHD_OPTION_CONNECTION_LIMIT, kSocketsPerConnection * connection_limit(),  //
+                                 MHD_OPTION_CONNECTION_TIMEOUT, kIdleSeconds,                              //
+                                 MHD_OPTION_CONNECTION_MEMORY_LIMIT, kConnectionMemory,                    //
+                                 MHD_OPTION_NOTIFY_CONNECTION, &on_connection, this,                       //
                                  MHD_OPTION_NOTIFY_COMPLETED, &on_end, this, MHD_OPTION_END),
                 &MHD_stop_daemon) {
     if (!daemon_) {
@@ -197,7 +197,8 @@ class HttpServer::Daemon {
     const bool needs_token = path.starts_with("/v1/");
     const absl::string_view credentials = header(connection, "Authorization");
     call->request.query = query_of(connection);
-    call->signature = CallSignature::verify(keys_, {self_, method, path, call->request.query}, std::string(credentials));
+    call->signature =
+        CallSignature::verify(keys_, {self_, method, path, call->request.query}, std::string(credentials));
     if (needs_token && !call->signature && !has_token(credentials)) {
       call->refusal = Response::error(http_status::kUnauthorized, "send the API token as Authorization: Bearer TOKEN");
     } else if (needs_token && !connections_.trust(socket_of(connection))) {

@@ -56,7 +56,8 @@ class Writer {
     for (;;) {
       changed_.wait(lock, [this] { return !lines_.empty(); });
       const std::size_t lost = std::exchange(lost_, 0);
-      const std::string text = (lost == 0 ? "" : fmt::format("\n{} lines of this log are lost\n", lost)) + lines_.front();
+      const std::string text =
+          (lost == 0 ? "" : fmt::format("\n{} lines of this log are lost\n", lost)) + lines_.front();
       lock.unlock();
       const bool written = write_all(text);
       lock.lock();

@@ -199,7 +199,8 @@ int run_node(const std::filesystem::path& cluster_file, NodeName name, const Nod
     return 0;
   }
   if (connection_limit() < kMaxConnections) {
-    log(name, fmt::format("the limit on open files or on threads leaves room for only {} HTTP connections", connection_limit()));
+    log(name, fmt::format("the limit on open files or on threads leaves room for only {} HTTP connections",
+                          connection_limit()));
   }
   std::optional<RunningNode> node(std::in_place, settings, name, options);
   const bool asked = node->supervise(signals, back_off);

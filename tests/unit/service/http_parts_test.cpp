@@ -24,10 +24,10 @@ TEST(CallSignature, HoldsOnlyForItsOwnCall) {
     EXPECT_NE(taken->of_answer(200, "no"), sent.of_answer(200, "yes"));
     EXPECT_NE(taken->of_answer(503, "yes"), sent.of_answer(200, "yes"));
     EXPECT_NE(CallSignature::make(key, head, "body").of_answer(200, "yes"), sent.of_answer(200, "yes"));
-    for (const CallHead& other : {CallHead{{Role::kReplica, 2}, head.method, head.path, head.query},
-                                  CallHead{head.to, "GET", head.path, head.query},
-                                  CallHead{head.to, head.method, "/v1/peer/unban", head.query},
-                                  CallHead{head.to, head.method, head.path, {{"b", "1"}}}}) {
+    for (const CallHead& other :
+         {CallHead{{Role::kReplica, 2}, head.method, head.path, head.query},
+          CallHead{head.to, "GET", head.path, head.query}, CallHead{head.to, head.method, "/v1/peer/unban", head.query},
+          CallHead{head.to, head.method, head.path, {{"b", "1"}}}}) {
       EXPECT_FALSE(CallSignature::verify(cluster, other, sent.text()));
     }
   }
