@@ -50,7 +50,7 @@ service::Loaded loaded_from(const Settings& settings, const ingest::PrefixTable&
 int reload_nodes(const Settings& settings, const service::Loaded& loaded,
                  std::optional<service::NodeName> excused = {}) {
   const service::Json expected = to_json(service::ClusterDigests::of(settings.cluster), loaded);
-  const service::Client client(settings.cluster, settings.token);
+  const service::Client client = service::operator_client(settings);
   const service::Call call{.path = "/v1/reload", .method = service::Method::kPost, .timeout = kReloadLimit};
   std::vector<service::NodeName> nodes = service::names_of(settings.cluster);
   std::erase_if(nodes, [&](auto node) { return node == excused || node.in(settings.cluster).http.empty(); });
@@ -158,9 +158,8 @@ int reload(const std::filesystem::path& cluster, std::optional<service::NodeName
 int accept_loss(const std::filesystem::path& cluster) {
   const Settings settings = Settings::load(cluster);
   const std::vector<service::NodeName> witnesses = service::names_of(settings.cluster, Role::kWitness);
-  const std::vector<service::Answer> answers =
-      service::Client(settings.cluster, settings.token)
-          .ask_all(witnesses, {.path = "/v1/accept-loss", .method = service::Method::kPost});
+  const std::vector<service::Answer> answers = service::operator_client(settings).ask_all(
+      witnesses, {.path = "/v1/accept-loss", .method = service::Method::kPost});
   bool accepted = false;
   for (const service::NodeName witness : witnesses) {
     if (const service::Answer& answer = answers[witness.id]; !answer.ok()) {

@@ -73,7 +73,7 @@ Move move_by_prefix(PrefixTable from, const PrefixTable& to) {
 }  // namespace
 
 int renumber(const std::filesystem::path& cluster_file, const PrefixList& added, const RenumberOptions& options) {
-  Rebuild rebuild(cluster_file, options.folders);
+  Rebuild rebuild(cluster_file, options);
   const auto settings = service::Settings::load(cluster_file);
   const Descriptor lock = ingest::lock_changes(settings.changes_file);
   const PrefixTable old = load_changes(settings.load_base_prefixes(), settings.changes_file);

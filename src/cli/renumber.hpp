@@ -5,15 +5,14 @@
 #include <filesystem>
 #include <optional>
 
+#include "cli/rebuild.hpp"
 #include "detector/ingest/prefix_list.hpp"
 
 namespace tallycast::cli {
 
-struct RenumberOptions {
+struct RenumberOptions : RebuildOptions {
   /// Empty: as many as the cluster was made with.
   std::optional<std::uint32_t> spare_keys;
-  /// As in ReshardOptions.
-  std::filesystem::path folders;
   /// Goes on even if the cluster has recorded other prefixes for some keys than the change file gives them.
   bool trust_change_file = false;
 };

@@ -17,6 +17,8 @@ class RuleTable {
   RuleTable(Rules rules, Duration window);
 
   [[nodiscard]] const RatePlan& plan() const { return plan_; }
+  /// Without their keys.
+  [[nodiscard]] const Rules& rules() const { return rules_; }
   /// For a sum that is not in the rules, one with no limit.
   [[nodiscard]] const Rule& rule(Subject subject) const;
   [[nodiscard]] RateLimit general() const { return {rules_.fallback.limit, window(rules_.fallback)}; }

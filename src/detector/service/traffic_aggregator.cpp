@@ -9,7 +9,8 @@ TrafficAggregator::TrafficAggregator(const Settings& settings, const Roster& ros
       detection_(Configuration::load(settings), roster,
                  {.freshness = [this] { return aggregator_.freshness(); },
                   .serving = [this] { return aggregator_.caught_up(); },
-                  .peers = {&roster, settings.token, [this] { return aggregator_.freshness().silent_publishers; }},
+                  .peers = {.roster = &roster,
+                            .silent_publishers = [this] { return aggregator_.freshness().silent_publishers; }},
                   .make_detector = [this](detect::DetectorOptions some) { return make_detector(std::move(some)); }}) {
   aggregator_.watch(kTrafficVariable).set_step(kNoEntries);
   detection_.detector().attach(aggregator_);

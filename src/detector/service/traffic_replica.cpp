@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "detector/service/health.hpp"
 #include "detector/service/page.hpp"
 
 namespace tallycast::service {
@@ -152,7 +151,7 @@ std::shared_ptr<const ingest::PrefixTable> TrafficReplica::table_for_clients() c
 }
 
 Peers TrafficReplica::peers() const {
-  return {roster_, settings_->token, [this] { return replica_.freshness().silent_publishers; }};
+  return {.roster = roster_, .silent_publishers = [this] { return replica_.freshness().silent_publishers; }};
 }
 
 act::ActionSettings TrafficReplica::action_settings(const Configuration& configuration) const {
@@ -275,11 +274,6 @@ Routes TrafficReplica::routes() {
     }
     return Actor{actions_.get(), tracker_.get()};
   });
-  routes["/v1/cluster"].handle = [this](const Request&) {
-    const std::scoped_lock lock(surveying_);
-    const auto known = roster_->get();
-    return Response::json(survey(Client(known->cluster, settings_->token)));
-  };
   return routes;
 }
 

@@ -77,8 +77,6 @@ class TrafficReplica final : public NodeService {
 
   /// Held throughout a change of configuration.
   std::mutex changing_;
-  /// Held throughout a survey, which opens many connections.
-  std::mutex surveying_;
   mutable std::mutex mutex_;
   /// Guarded by `mutex_`, as is why the cluster refuses this replica's prefix changes.
   std::shared_ptr<const ingest::PrefixTable> usable_;

@@ -30,7 +30,9 @@ bool is_convicted(double share, Duration cut, Duration drain, Duration length) {
     return std::optional(Reading(freshness, {{0, static_cast<std::uint64_t>(packets)}}, now));
   };
   const Roster roster{Cluster{}};
-  Canvass canvass({{&roster, "", [] { return std::vector<std::uint16_t>(); }}, [](auto) { return false; }, read});
+  Canvass canvass({{.roster = &roster, .silent_publishers = [] { return std::vector<std::uint16_t>(); }},
+                   [](auto) { return false; },
+                   read});
   const detect::Alert alert{.key = Key{0}, .started = start};
   act::Inquiry inquiry(ingest::Prefix::parse("192.0.2.7"), {{{.packets_per_s = kLimit}, 1s}, 20ms, true}, alert);
   Canvass::Notes notes;
