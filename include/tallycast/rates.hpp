@@ -156,7 +156,7 @@ struct SomeReplicas {
 
 /// How well the replicas' signals have reached a meter in the last second.
 struct SignalHealth {
-  /// The share of all ticks that did not come.
+  /// The share of all ticks that did not come, or of one replica's if it loses far more than the rest.
   double loss = 0;
   /// Nothing has come from these for 300 ms, or nothing in time, so their traffic is in no rate.
   SomeReplicas silent;
@@ -170,11 +170,14 @@ struct SignalHealth {
   /// The clocks of these may be wrong by over 1 ms, and `clock_error` is the most.
   SomeReplicas unsure;
   Duration clock_error{};
+  /// Those that lose far more than the rest.
+  SomeReplicas lossy;
 };
 
 /// Says that a list is complete. Only this proves a rate low: a subject that no report mentions may have any rate.
 struct RateCoverage {
-  /// The list holds each subject from `first` to `last` that passed `floor` of its limit between `since` and `made`.
+  /// The list holds each subject from `first` to `last` that passed `floor` of its limit in a window that lies between
+  /// `since` and `made`, and keeps it for one window more.
   Subject first{};
   Subject last = kLastSubject;
   double floor = kRateFloor;
@@ -199,7 +202,7 @@ struct KeyRate {
 /// Figures of the last whole second, for people to look at.
 struct RateSurvey {
   Rate all_keys;
-  /// Estimates for up to kBusiestKeys, by bits and highest first.
+  /// Estimates for up to kBusiestKeys, by bits and highest first. Those with the most packets are among them.
   std::vector<KeyRate> busiest;
 };
 
@@ -238,8 +241,7 @@ struct RateMeterOptions {
   std::size_t max_tracks = 131'072;
   /// The memory for this many is taken at the start, so that thousands of floods at once do not wait for it.
   std::size_t reserved_tracks = kReservedTracks;
-  /// It must be short, and must not throw. It is called like an observer, on the node's
-  /// first thread.
+  /// It must be short, and must not throw. It is called like an observer, on the node's first thread. It may be empty.
   RateCallback on_report;
   /// Call `on_report` on the meter's own thread instead, so that it never waits for the merging of updates. It may
   /// then call nothing of the node but Aggregator::send_rates, and only `exclusively` keeps it from running.
@@ -270,6 +272,7 @@ class RateMeter final {
   RateMeter& operator=(const RateMeter&) = delete;
   RateMeter(RateMeter&&) = delete;
   RateMeter& operator=(RateMeter&&) = delete;
+  /// Waits for a call of `on_report` that is under way, and none comes later. So do not destroy it from there.
   ~RateMeter();
 
   void set_plan(const RatePlan& plan);
@@ -278,8 +281,11 @@ class RateMeter final {
   [[nodiscard]] SignalSink& sink();
 
  private:
+  friend class Driver;
   class State;
   std::unique_ptr<State> state_;
+  /// Destroying this takes the meter off its node, so it comes last.
+  std::shared_ptr<void> attachment_;
 };
 
 /// About how long a flood at `times` the limit must last before samples of 1 in `sampling` prove it over the limit, for
