@@ -17,10 +17,19 @@ namespace {
 constexpr std::string_view kSegmentPrefix = "log-";
 constexpr const char* kCheckpoint = "checkpoint";
 constexpr const char* kNewCheckpoint = "checkpoint.new";
+/// Holds the name of the last segment, whose deletion no other file would show.
+constexpr const char* kLastLog = "last-log";
 /// How soon a witness that has nothing to write finds that its files are gone.
 constexpr std::chrono::milliseconds kIdleCheck{100};
 
 std::string segment_name(std::uint64_t segment) { return fmt::format("{}{:010}", kSegmentPrefix, segment); }
+
+std::optional<std::uint64_t> segment_named(const std::string& name) {
+  const std::string_view digits = std::string_view(name).substr(std::min(name.size(), kSegmentPrefix.size()));
+  std::uint64_t segment = 0;
+  std::from_chars(digits.begin(), digits.end(), segment);
+  return name == segment_name(segment) ? std::optional(segment) : std::nullopt;
+}
 
 void write_and_sync(const Descriptor& file, Bytes bytes) {
   while (!bytes.empty()) {
@@ -130,28 +139,25 @@ void FileDisk::next_segment() {
 std::vector<std::uint64_t> FileDisk::segments() const {
   std::vector<std::uint64_t> found;
   for (const std::filesystem::directory_entry& entry : std::filesystem::directory_iterator(path_)) {
-    const std::string name = entry.path().filename();
-    const std::string_view digits = std::string_view(name).substr(std::min(name.size(), kSegmentPrefix.size()));
-    std::uint64_t segment = 0;
-    std::from_chars(digits.begin(), digits.end(), segment);
-    if (name == segment_name(segment)) {
-      found.push_back(segment);
+    if (const std::optional<std::uint64_t> segment = segment_named(entry.path().filename())) {
+      found.push_back(*segment);
     }
   }
   std::ranges::sort(found);
   return found;
 }
 
-void FileDisk::read(const std::function<void(Bytes file)>& take) {
-  if (std::filesystem::exists(path_ / kCheckpoint)) {
-    take(MappedFile(*folder_, kCheckpoint).bytes());
-  } else {
-    take({});
-  }
+bool FileDisk::read(const std::function<void(Bytes file)>& take) {
+  Buffer file;
+  bool whole = !exists(path_ / kCheckpoint) || folder_->read(kCheckpoint, file);
+  take(file);
   for (const std::uint64_t segment : segments()) {
-    take(MappedFile(*folder_, segment_name(segment)).bytes());
+    whole = folder_->read(segment_name(segment), file) && whole;
+    take(file);
     segment_ = segment + 1;
   }
+  const bool names_last = exists(path_ / kLastLog) && folder_->read(kLastLog, file);
+  return whole && !(names_last && segment_named({file.begin(), file.end()}) >= segment_);
 }
 
 void FileDisk::append(Buffer& records) {
@@ -165,9 +171,12 @@ void FileDisk::write_log(std::uint64_t segment) {
     folder_.emplace(path_).sync_ancestors();
   }
   if (std::exchange(open_segment_, segment) != segment) {
-    log_path_ = path_ / segment_name(segment);
-    log_ = folder_->open(segment_name(segment), O_WRONLY | O_CREAT | O_EXCL);
+    const std::string name = segment_name(segment);
+    log_path_ = path_ / name;
+    log_ = folder_->open(name, O_WRONLY | O_CREAT | O_EXCL);
+    const Descriptor last = folder_->open(kLastLog, O_WRONLY | O_CREAT);
     folder_->sync();
+    write_and_sync(last, Buffer(name.begin(), name.end()));
   }
   // The write could hide that the file was cut short.
   if (!check()) {

@@ -20,7 +20,7 @@ class FileDisk final : public Disk {
   /// `wake` is called, from another thread, whenever a write ends.
   FileDisk(const std::filesystem::path& path, const std::function<void()>& wake);
 
-  void read(const std::function<void(Bytes file)>& take) override;
+  bool read(const std::function<void(Bytes file)>& take) override;
   void append(Buffer& records) override;
   [[nodiscard]] bool syncing() const override { return log_writer_.busy(); }
   void next_segment() override;

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
-#include <sys/mman.h>
 
 #include <utility>
 
@@ -26,6 +25,20 @@ Descriptor Folder::open(const std::string& name, int flags) const {
                             "cannot open " + (path_ / name).string()));
 }
 
+bool Folder::read(const std::string& name, Buffer& bytes) const {
+  const Descriptor file = open(name, O_RDONLY);
+  bytes.resize(std::filesystem::file_size(path_ / name));
+  for (std::size_t done = 0; done < bytes.size();) {
+    const ssize_t got = TEMP_FAILURE_RETRY(::read(file.fd(), &bytes[done], bytes.size() - done));
+    if (got <= 0) {
+      bytes.resize(done);
+      return false;
+    }
+    done += static_cast<std::size_t>(got);
+  }
+  return TEMP_FAILURE_RETRY(fdatasync(file.fd())) == 0;
+}
+
 void Folder::sync() const { checked(TEMP_FAILURE_RETRY(fsync(descriptor_.fd())), "cannot sync " + path_.string()); }
 
 void Folder::sync_ancestors() const {
@@ -36,22 +49,6 @@ void Folder::sync_ancestors() const {
     if (folder.fd() >= 0 && TEMP_FAILURE_RETRY(fsync(folder.fd())) != 0 && errno != EINVAL && errno != EROFS) {
       checked(-1, "cannot sync " + above.string());
     }
-  }
-}
-
-MappedFile::MappedFile(const Folder& folder, const std::string& name) {
-  const Descriptor file = folder.open(name, O_RDONLY);
-  if (const auto size = static_cast<std::size_t>(checked(lseek(file.fd(), 0, SEEK_END), "cannot read " + name));
-      size > 0) {
-    void* const start = mmap(nullptr, size, PROT_READ, MAP_PRIVATE | MAP_POPULATE, file.fd(), 0);
-    checked(start == MAP_FAILED ? -1 : 0, "cannot map a file of the data folder");
-    bytes_ = {static_cast<std::uint8_t*>(start), size};
-  }
-}
-
-MappedFile::~MappedFile() {
-  if (!bytes_.empty()) {
-    munmap(bytes_.data(), bytes_.size());
   }
 }
 

@@ -1,8 +1,7 @@
-// A node's data folder, and files mapped from it.
+// A node's data folder.
 #pragma once
 
 #include <filesystem>
-#include <span>
 #include <string>
 
 #include "protocol/wire/bytes.hpp"
@@ -20,6 +19,8 @@ class Folder {
 
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   [[nodiscard]] Descriptor open(const std::string& name, int flags) const;
+  /// Reads a file, and makes durable what it has read. Returns false, with what came first, at a block that is bad.
+  bool read(const std::string& name, Buffer& bytes) const;
   /// Makes the creation and renaming of its files durable.
   void sync() const;
   /// Makes the folder's own existence durable: it and any above it may be new.
@@ -28,22 +29,6 @@ class Folder {
  private:
   std::filesystem::path path_;
   Descriptor descriptor_;
-};
-
-class MappedFile {
- public:
-  /// The whole of an existing file, to read.
-  MappedFile(const Folder& folder, const std::string& name);
-  MappedFile(const MappedFile&) = delete;
-  MappedFile& operator=(const MappedFile&) = delete;
-  MappedFile(MappedFile&&) = delete;
-  MappedFile& operator=(MappedFile&&) = delete;
-  ~MappedFile();
-
-  [[nodiscard]] std::span<std::uint8_t> bytes() const { return bytes_; }
-
- private:
-  std::span<std::uint8_t> bytes_;
 };
 
 }  // namespace tallycast

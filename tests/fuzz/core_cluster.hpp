@@ -38,9 +38,10 @@ struct Step {
 /// Starts with one log, and finishes every write at once.
 class InstantDisk final : public Disk {
  public:
-  void read(const std::function<void(Bytes file)>& take) override {
+  bool read(const std::function<void(Bytes file)>& take) override {
     take({});
     take(file);
+    return true;
   }
   void append(Buffer& records) override { records.clear(); }
   [[nodiscard]] bool syncing() const override { return false; }

@@ -61,7 +61,8 @@ class Network {
 class Disk {
  public:
   /// At start: passes the checkpoint, empty if there is none, and then each segment in order. Appends go to a new one.
-  virtual void read(const std::function<void(Bytes file)>& take) = 0;
+  /// Returns false if the device could not read all of a file, or if the last segment has been deleted.
+  virtual bool read(const std::function<void(Bytes file)>& take) = 0;
   /// Appends and syncs. Only while not syncing(). Leaves `records` empty.
   virtual void append(Buffer& records) = 0;
   [[nodiscard]] virtual bool syncing() const = 0;

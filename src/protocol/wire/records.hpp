@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "protocol/wire/bytes.hpp"
 #include "protocol/wire/identity.hpp"
@@ -32,10 +33,18 @@ struct Format {
   Digest layout{};
   /// None in version 1.
   ClusterId cluster{};
+  /// Cluster::name. None before version 4.
+  std::vector<char> name;
+  /// A folder's logs count up from 1, and a checkpoint has the number of the first that follows it. Zero before
+  /// version 4.
+  std::uint64_t log = 0;
   static void fields(auto& io, auto& m) {
     io(m.version, m.layout);
     if (m.version > 1) {
       io(m.cluster);
+    }
+    if (m.version > 3) {
+      io(m.name, m.log);
     }
   }
 };

@@ -45,14 +45,16 @@ class FolderReader {
     }
   }
 
-  [[nodiscard]] FolderContents result() const {
+  [[nodiscard]] FolderContents result(bool all_read) const {
     // With no record of who had a checkpoint, any data shows that witnesses have been saving.
     const bool has_data = !ledger_->streams.all().empty();
     const WitnessSet founded = founded_.value_or(WitnessSet{has_data, has_data, has_data});
-    if (lost_records_ || (expects_image_ && !has_image_) || (expects_log_ && !has_log_)) {
-      return {FolderState::kDamaged, cluster_, founded};
+    const bool lacks_file = !all_read || has_gap_ || (expects_log_ && !has_log_);
+    context_->metrics.damaged_files += lacks_file ? 1 : 0;
+    if (lacks_file || lost_records_ || (expects_image_ && !has_image_)) {
+      return {FolderState::kDamaged, cluster_, founded, last_log_ + 2};
     }
-    return {has_image_ ? FolderState::kWhole : FolderState::kEmpty, cluster_, founded};
+    return {has_image_ ? FolderState::kWhole : FolderState::kEmpty, cluster_, founded, last_log_ + 1};
   }
 
  private:
@@ -108,6 +110,7 @@ class FolderReader {
     if (format.layout != context_->layout.digest()) {
       throw Error("the data folder was written with other variables, topics, prefixes or shards than the cluster has");
     }
+    require_name({format.name.begin(), format.name.end()});
     // A log of another cluster than its checkpoint's has no part in that checkpoint's history.
     if (has_image_ && cluster_ != ClusterId{} && format.cluster != ClusterId{} && format.cluster != cluster_) {
       return false;
@@ -115,8 +118,24 @@ class FolderReader {
     version_ = format.version;
     cluster_ = format.cluster == ClusterId{} ? cluster_ : format.cluster;
     expects_log_ = expects_log_ || (is_checkpoint_ && version_ > 1);
-    has_log_ = has_log_ || !is_checkpoint_;
+    first_log_ = is_checkpoint_ ? format.log : first_log_;
+    has_log_ = has_log_ || (!is_checkpoint_ && format.log == first_log_);
+    has_gap_ = has_gap_ || (has_image_ && format.log > last_log_ + 1);
+    last_log_ = std::max(last_log_, format.log);
     return true;
+  }
+
+  void require_name(const std::string& found) const {
+    const Cluster& cluster = context_->cluster;
+    if (found != cluster.name) {
+      const auto told = [](const std::string& name) {
+        return name.empty() ? std::string("no name") : fmt::format("name = {:?}", name);
+      };
+      throw Error(fmt::format(
+          "the data folder {} belongs to another cluster: it was written with {}, and this cluster has {}. Start this "
+          "witness with its own folder, or with an empty one. If the folder is right, correct the cluster's name",
+          cluster.witnesses.at(index_of(context_->self)).data_dir.string(), told(found), told(cluster.name)));
+    }
   }
 
   void take_synced(const Synced& synced) {
@@ -157,7 +176,11 @@ class FolderReader {
   bool expects_image_ = false;
   bool has_image_ = false;
   bool expects_log_ = false;
+  /// The number of the log that follows the checkpoint, whether that is there, and the highest number so far.
+  std::uint64_t first_log_ = 0;
   bool has_log_ = false;
+  std::uint64_t last_log_ = 0;
+  bool has_gap_ = false;
   bool lost_records_ = false;
 };
 
@@ -165,8 +188,7 @@ class FolderReader {
 
 FolderContents read_folder(Context& context, Disk& disk, Ledger& ledger, KnownLives& lives, Time now) {
   FolderReader reader(context, ledger, lives, now);
-  disk.read([&reader](Bytes file) { reader.read(file); });
-  return reader.result();
+  return reader.result(disk.read([&reader](Bytes file) { reader.read(file); }));
 }
 
 }  // namespace tallycast

@@ -13,9 +13,11 @@ struct FolderContents {
   ClusterId cluster{};
   /// As in Synced.
   WitnessSet founded{};
+  /// The number for the next log. In a damaged folder it leaves a gap, so that the folder stays damaged.
+  std::uint64_t next_log = 1;
 };
 
-/// Loads every record that can be read. Throws Error for files of a later version or of another layout.
+/// Loads every record that can be read. Throws Error for files of a later version, layout or cluster name.
 FolderContents read_folder(Context& context, Disk& disk, Ledger& ledger, KnownLives& lives, Time now);
 
 }  // namespace tallycast

@@ -78,7 +78,9 @@ bool IdentityCheck::on_claim(std::size_t witness, const Identity& claim) {
   } else if (claim.token == own_.token && !passed()) {
     answers_.at(witness) = claim;
     decide();
-  } else if (claim.token == own_.token && claim.confirmed && claim.cluster != own_.cluster) {
+  } else if (claim.token == own_.token && claim.cluster != own_.cluster &&
+             (claim.confirmed || (lost_ && own_.on_disk == ClusterId{} && claim.folder == FolderState::kWhole))) {
+    // Witnesses that wait on empty folders give up the identity that they drew when one folder comes back.
     rival_ = claim;
   }
   return renews;
@@ -147,7 +149,7 @@ void IdentityCheck::decide() {
       return other.founded.at(self) || (other.folder == FolderState::kWhole && own_.on_disk == ClusterId{});
     };
     lost_ = !renewed_ && own_.folder != FolderState::kWhole &&
-            (own_.folder == FolderState::kDamaged || std::ranges::any_of(given(answers_), was_written));
+            (own_.folder == FolderState::kDamaged || context_->cluster.founded || std::ranges::any_of(given(answers_), was_written));
     own_.confirmed = true;
     context_->cluster_id = own_.cluster;
     answers_ = {};

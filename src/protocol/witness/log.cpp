@@ -29,14 +29,16 @@ Log::Log(Context& context, Disk& disk, Follower& follower, KnownLives& lives)
 
 FolderContents Log::replay(Time now) {
   const FolderContents found = read_folder(*context_, *disk_, follower_->ledger, *lives_, now);
+  segment_ = found.next_log;
   founded_ = found.founded;
   founded_.at(index_of(context_->self)) = found.state != FolderState::kEmpty;
   return found;
 }
 
 void Log::start_file(Buffer& file) const {
-  append_record(file, RecordType::kFormat,
-                serialize(Format{kDiskVersion, context_->layout.digest(), context_->cluster_id}));
+  const std::string& name = context_->cluster.name;
+  const Format format{kDiskVersion, context_->layout.digest(), context_->cluster_id, {name.begin(), name.end()}, segment_};
+  append_record(file, RecordType::kFormat, serialize(format));
   append_record(file, RecordType::kWitnessLives, serialize(lives_->all()));
 }
 
@@ -201,7 +203,7 @@ void Log::end_sync(std::vector<Stream*>& synced) {
 
 void Log::begin_segment() {
   disk_->next_segment();
-  segment_bytes_ = 0;
+  segment_ += std::exchange(segment_bytes_, 0) > 0 ? 1 : 0;
   segment_on_disk_ = false;
   has_trim_ = false;
 }

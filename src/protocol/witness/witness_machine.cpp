@@ -375,7 +375,7 @@ NodeStatus WitnessMachine::status(Time now) const {
   }
   status.needs_operator = status.problems.size() > known;
   if (!failure.empty()) {
-    status.problems.push_back(fmt::format("The disk failed: {}. Free space or replace it, then restart.", failure));
+    status.problems.push_back(fmt::format("The disk failed: {}. Free space or replace it, then restart. Delete no single file of the data folder.", failure));
   }
   if (!status.failed) {
     add_problems(status, now);

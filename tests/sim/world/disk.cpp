@@ -32,12 +32,13 @@ SimulatedDisk::SimulatedDisk(Medium& medium, Scheduler& scheduler, Dice& dice, c
                              std::function<void()> wake)
     : medium_(&medium), scheduler_(&scheduler), dice_(&dice), plan_(&plan), wake_(std::move(wake)) {}
 
-void SimulatedDisk::read(const std::function<void(Bytes file)>& take) {
+bool SimulatedDisk::read(const std::function<void(Bytes file)>& take) {
   take(medium_->checkpoint);
   for (const auto& [number, segment] : medium_->segments) {
     take(segment);
     segment_ = number + 1;
   }
+  return true;
 }
 
 void SimulatedDisk::when_written(Duration takes, std::function<void()> finish) {

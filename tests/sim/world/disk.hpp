@@ -11,7 +11,6 @@ namespace tallycast::sim {
 struct Medium {
   Buffer checkpoint;
   std::map<std::uint64_t, Buffer> segments;
-  /// A replica's.
 
   [[nodiscard]] std::size_t log_bytes() const;
   /// Flips a bit of one file, cuts it short or deletes it.
@@ -24,7 +23,7 @@ class SimulatedDisk final : public Disk {
   /// It must outlive the scheduler's run. `wake` is called when a write ends.
   SimulatedDisk(Medium& medium, Scheduler& scheduler, Dice& dice, const Plan& plan, std::function<void()> wake);
 
-  void read(const std::function<void(Bytes file)>& take) override;
+  bool read(const std::function<void(Bytes file)>& take) override;
   void append(Buffer& records) override;
   [[nodiscard]] bool syncing() const override { return syncing_; }
   void next_segment() override;

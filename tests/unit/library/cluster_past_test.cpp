@@ -1,0 +1,115 @@
+// What shows a witness the past of its cluster: the numbers of its logs, the cluster's name and the founded mark.
+#include "unit/library/folders.hpp"
+
+namespace tallycast {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr Counts kOne{10, 1};
+
+class ClusterPast : public Folders {
+ protected:
+  void start_witness(std::size_t id) {
+    witness(id).reset();
+    witness(id) = std::make_unique<Node>(cluster, Role::kWitness, id);
+  }
+  /// Witnesses 0 and 1 each begin a log, and can make no checkpoint without the third.
+  void add_log() {
+    const std::array<Node, 2> two{Node(cluster, Role::kWitness, 0), Node(cluster, Role::kWitness, 1)};
+    ASSERT_TRUE(eventually([&] {
+      return std::ranges::all_of(two, [](const Node& one) { return one.status().metric("disk_syncs") > 0; });
+    }));
+  }
+  void expect_wait() {
+    EXPECT_TRUE(says(0, "accept-loss"));
+    EXPECT_TRUE(all_witnesses([](const NodeStatus& one) { return !one.ready; }));
+  }
+};
+
+class OneLogOfThree : public ClusterPast, public testing::WithParamInterface<std::size_t> {};
+INSTANTIATE_TEST_SUITE_P(, OneLogOfThree, testing::Values(0, 1, 2));
+
+TEST_P(OneLogOfThree, DeletedAtTwoWitnessesIsALoss) {
+  run_and_save(1, kOne);
+  add_log();
+  add_log();
+  for (const std::size_t id : {0, 1}) {
+    const std::vector<fs::path> logs = files(id, "log-");
+    fs::remove(logs.at(logs.size() - 1 - GetParam()));
+  }
+  start_nodes();
+  expect_wait();
+  EXPECT_EQ(witness(0)->status().metric("damaged_files"), 1U);
+}
+
+TEST_F(ClusterPast, StartsThatWereCutShortLeaveAFolderWhole) {
+  run_and_save(1, kOne);
+  add_log();
+  add_log();
+  start_nodes();
+  EXPECT_EQ(total(*join(1), 1), kOne);
+  EXPECT_EQ(witness(0)->status().metric("damaged_files"), 0U);
+}
+
+/// A read of a file in /sys comes short of its stated size, as one does at a bad block.
+TEST_F(ClusterPast, AFileThatCannotBeReadToItsEndIsDamage) {
+  run_and_save(1, kOne);
+  fs::create_symlink("/sys/devices/system/cpu/online", folder(0) / "log-0000000000");
+  fs::remove_all(folder(1));
+  start_nodes();
+  expect_wait();
+  ASSERT_TRUE(witness(0)->accept_loss());
+  EXPECT_EQ(total(*join(1), 1), kOne);
+}
+
+TEST_F(ClusterPast, AFolderOfAnotherNameIsRefusedAndLeftAlone) {
+  for (const std::string written : {"", "trial"}) {
+    wipe_witnesses();
+    cluster.name = written;
+    run_and_save(1, kOne);
+    const std::vector<fs::path> before = files(0, "");
+    for (const std::string& other : {make_cluster_name(), std::string(written.empty() ? "trial" : "")}) {
+      cluster.name = other;
+      EXPECT_THAT([&] { Node(cluster, Role::kWitness, 0); },
+                  testing::ThrowsMessage<Error>(HasSubstr(folder(0).string() + " belongs to another cluster")));
+    }
+    EXPECT_EQ(files(0, ""), before);
+    cluster.name = written;
+    start_nodes();
+    EXPECT_EQ(total(*join(1), 1), kOne);
+    nodes.clear();
+  }
+}
+
+TEST_F(ClusterPast, EmptyFoldersOfAFoundedClusterWaitUntilAnyWitnessAcceptsTheLoss) {
+  cluster.founded = true;
+  for (std::size_t id = 0; id < kWitnesses; ++id) {
+    wipe_witnesses();
+    start_nodes();
+    expect_wait();
+    ASSERT_TRUE(eventually([&] { return witness(id)->accept_loss(); }));
+    save(*join(0), 1, kOne);
+    nodes.clear();
+  }
+}
+
+TEST_F(ClusterPast, AFoundedClusterGoesOnWhenItsFoldersComeBackOneByOne) {
+  run_and_save(1, kOne);
+  cluster.founded = true;
+  for (std::size_t id = 0; id < kWitnesses; ++id) {
+    fs::rename(folder(id), folder(id).string() + "-away");
+  }
+  start_nodes();
+  expect_wait();
+  for (const std::size_t id : {0, 1}) {
+    witness(id).reset();
+    replace_folder(id, folder(id).string() + "-away");
+    start_witness(id);
+    EXPECT_TRUE(id == 1 || says(0, "accept-loss"));
+  }
+  EXPECT_EQ(total(*join(1), 1), kOne);
+}
+
+}  // namespace
+}  // namespace tallycast
