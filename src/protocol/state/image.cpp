@@ -49,6 +49,7 @@ void adopt_row(Ledger& ledger, const StreamRow& row, Time now) {
   if (row.applied.number > stream.through) {
     ledger.streams.advance(stream, row.applied.number);
     stream.advanced_at = now;
+    ledger.forget_word(stream);
   }
   ledger.retained.release(stream, row.released);
 }
@@ -95,6 +96,20 @@ std::optional<std::vector<Mark>> vector_of(Bytes start) {
     marks.push_back(row.applied);
   }
   return reader.ok() && std::ranges::all_of(marks, Streams::valid) ? std::optional(marks) : std::nullopt;
+}
+
+std::optional<ImageLead> lead_of(Bytes image, const Streams& streams) {
+  Reader reader(image);
+  std::vector<StreamRow> rows;
+  reader(rows);
+  ImageLead lead;
+  for (const StreamRow& row : rows) {
+    const Stream* const stream = streams.find(row.applied);
+    const std::uint64_t through = stream != nullptr ? stream->through : streams.start();
+    lead.has_updates = lead.has_updates || row.applied.number > through;
+    lead.has_released = lead.has_released || row.released > through;
+  }
+  return reader.ok() ? std::optional(lead) : std::nullopt;
 }
 
 bool install_image(Ledger& ledger, Bytes image, Time now) {

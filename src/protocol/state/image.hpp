@@ -37,6 +37,15 @@ class ImageBuilder {
 /// The vector of an image that starts with these bytes, if they reach to its end.
 std::optional<std::vector<Mark>> vector_of(Bytes start);
 
+/// What an image has that a ledger lacks.
+struct ImageLead {
+  bool has_updates = false;
+  /// The bodies of some of them are not in the image.
+  bool has_released = false;
+};
+/// Nothing if the image is malformed.
+std::optional<ImageLead> lead_of(Bytes image, const Streams& streams);
+
 /// Makes the ledger the union of itself and the image. Changes nothing and returns false if the image is malformed, or
 /// lacks an update whose body the ledger has dropped: sums cannot be merged, so that update would be lost.
 /// Afterwards call Ledger::drain_all.

@@ -71,12 +71,15 @@ void Ledger::accept(const Update& update, Time now, Duration late) {
   }
 }
 
-void Ledger::accept(const Manifest& manifest, Time now) {
+void Ledger::accept(const Manifest& manifest, Time now, Time when) {
   if (!Streams::valid(manifest.first)) {
     ++context_->metrics.dropped_malformed;
     return;
   }
   Stream& stream = streams.open(manifest.first);
+  if (Word& word = announced_[stream.publisher]; when >= word.when && !streams.is_overtaken(stream)) {
+    word = {when, manifest.holding};
+  }
   std::uint64_t number = manifest.first.number;
   for (const Topic topic : manifest.topics) {
     // A life's first update is always fetched, because it names what must be applied before it.
@@ -93,6 +96,28 @@ void Ledger::hear(std::uint16_t publisher, Time when) {
   if (publisher < kMaxReplicas) {
     heard_.resize(std::max(heard_.size(), std::size_t{publisher} + 1), kLongAgo);
     heard_[publisher] = std::max(heard_[publisher], when);
+  }
+}
+
+void Ledger::forget_word(const Stream& stream) {
+  if (stream.publisher < heard_.size() && !streams.is_overtaken(stream)) {
+    heard_[stream.publisher] = kLongAgo;
+  }
+}
+
+void Ledger::set_holding(const Stream& stream, bool holding, Time now) {
+  if ((holding || now < any_holding_until_) && !streams.is_overtaken(stream)) {
+    holding_until_[stream.publisher] = holding ? now + timers::kSilent : kLongAgo;
+    any_holding_until_ = std::max(any_holding_until_, holding_until_[stream.publisher]);
+  }
+}
+
+void Ledger::pass_over(Stream& stream, Time now) {
+  streams.advance(stream, stream.through + 1);
+  if (!streams.is_overtaken(stream)) {
+    const Word& word = announced_[stream.publisher];
+    hear(stream.publisher, word.when);
+    set_holding(stream, word.holding, now);
   }
 }
 
@@ -141,10 +166,7 @@ void Ledger::apply(Stream& stream, const Update& update, Time now) {
   retained.keep(stream, update.header.id.number, update.frame);
   streams.advance(stream, update.header.id.number);
   stream.advanced_at = now;
-  if ((update.header.holding() || now < any_holding_until_) && !streams.is_overtaken(stream)) {
-    holding_until_[stream.publisher] = update.header.holding() ? now + timers::kSilent : kLongAgo;
-    any_holding_until_ = std::max(any_holding_until_, holding_until_[stream.publisher]);
-  }
+  set_holding(stream, update.header.holding(), now);
   context_->metrics.updates_applied += entries ? 1 : 0;
   context_->metrics.entries_applied += entries.value_or(0);
   listener_->on_applied(stream, update, entries, now);
@@ -186,7 +208,7 @@ bool Ledger::drain_one(Stream& stream, Time now) {
       }
       apply(stream, *update, now);
     } else if (number <= stream.released) {
-      streams.advance(stream, number);
+      pass_over(stream, now);
     } else {
       return false;
     }

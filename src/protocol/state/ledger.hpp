@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -32,7 +33,8 @@ class Ledger {
   void accept(const Update& update, Time now, Duration late = {});
   /// Notes which updates a partial subscriber need not wait for. It passes one only once that is saved. Otherwise it
   /// could apply the next, which a full subscriber never can if the publisher dies and the one between is lost.
-  void accept(const Manifest& manifest, Time now);
+  /// Only then does the manifest, which should have arrived at `when`, count as word from its publisher.
+  void accept(const Manifest& manifest, Time now, Time when = kLongAgo);
   /// The stream exists up to `number`, and `source` has it.
   void want(Stream& stream, std::uint64_t number, std::optional<NodeId> source, Time now);
   /// The stream is safe elsewhere up to `number`.
@@ -67,6 +69,8 @@ class Ledger {
     return publisher < heard_.size() ? heard_[publisher] : kLongAgo;
   }
   [[nodiscard]] std::size_t heard_below() const { return heard_.size(); }
+  /// A snapshot has brought updates whose flags are unknown, so the publisher counts as silent until its next.
+  void forget_word(const Stream& stream);
   /// The publishers whose last update said that they hold counts back, unless they have been silent since.
   [[nodiscard]] std::vector<std::uint16_t> holding(Time now) const;
 
@@ -80,6 +84,13 @@ class Ledger {
   bool keeps_newest = false;
 
  private:
+  struct Word {
+    Time when = kLongAgo;
+    bool holding = false;
+  };
+
+  void set_holding(const Stream& stream, bool holding, Time now);
+  void pass_over(Stream& stream, Time now);
   bool has_turn(const Stream& stream, const Update& update, Time now);
   void apply(Stream& stream, const Update& update, Time now);
   void hold(Stream& stream, std::uint64_t number, Bytes frame, Time now);
@@ -93,6 +104,8 @@ class Ledger {
   std::size_t usual_room_;
   std::size_t most_held_bytes_;
   std::vector<Time> heard_;
+  /// By publisher: its latest manifest.
+  std::map<std::uint16_t, Word> announced_;
   /// By publisher, and the latest of them all, which spares the usual update a look at its own.
   std::vector<Time> holding_until_;
   Time any_holding_until_ = kLongAgo;

@@ -38,10 +38,8 @@ void Follower::receive(NodeId from, const Frame& frame, Time now) {
     case Kind::kManifest:
       context.with<Manifest>(frame, [&](const Manifest& manifest) {
         // One whose stamp cannot be read may be of any age, even if it is news.
-        if (link_->knows(frame.stamp().epoch)) {
-          ledger.hear(manifest.first.publisher, now - link_->since(frame.stamp(), now));
-        }
-        ledger.accept(manifest, now);
+        const Stamp stamp = frame.stamp();
+        ledger.accept(manifest, now, link_->knows(stamp.epoch) ? now - link_->since(stamp, now) : kLongAgo);
       });
       break;
     case Kind::kRangeRequest:
@@ -105,6 +103,11 @@ Time Follower::poll(Time now, std::optional<NodeId> holder) {
   bool merging = false;
   for (Totals& totals : ledger.totals) {
     merging = totals.work() || merging;
+  }
+  // Replicas are added and retired while the node runs.
+  if (now >= peers_due_) {
+    peers = Peers(*context_);
+    peers_due_ = now + timers::kSilent;
   }
   ledger.retire_lives();
   follow_promise();
@@ -201,13 +204,24 @@ void Follower::on_snapshot_page(NodeId from, const SnapshotPage& page, Time now)
   if (!image) {
     return;
   }
+  diverged_.erase(from);
+  const std::optional<ImageLead> lead = lead_of(*image, ledger.streams);
+  // Installing it would cost a witness a checkpoint, during which it acknowledges nothing.
+  if (lead && !lead->has_updates) {
+    repairer.on_snapshot();
+    snapshot_client_.on_useless(now);
+    return;
+  }
   if (!install_image(ledger, *image, now)) {
     ++context_->metrics.snapshots_refused;
+    if (lead && lead->has_released) {
+      diverged_.insert(from);
+    }
     return;
   }
   ++context_->metrics.snapshots_installed;
   snapshots.abandon();
-  repairer.on_snapshot(now);
+  repairer.on_snapshot();
   snapshot_client_.on_installed();
   host_->on_snapshot(now);
   ledger.drain_all(now);

@@ -1,6 +1,7 @@
 // What replicas and witnesses have in common: a ledger, and every way of keeping it level with other nodes.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "protocol/state/ledger.hpp"
@@ -33,6 +34,9 @@ class Follower {
   /// It needs a snapshot, or has lacked something for longer than a repair should take.
   [[nodiscard]] bool is_behind(Time now) const;
 
+  /// That node's last snapshot showed that each of the two has let go of updates which the other lacks.
+  [[nodiscard]] bool has_diverged_from(NodeId node) const { return diverged_.contains(node); }
+
   /// Tells a node about those of the streams that have stood still here, since live traffic will not bring it them.
   /// If there are more than `most`, it picks some.
   void offer(NodeId to, std::vector<Stream*> streams, Time now, std::size_t most = SIZE_MAX);
@@ -58,6 +62,8 @@ class Follower {
   std::size_t most_kept_for_image_;
   /// The image whose vector is in Stream::promised.
   std::uint64_t promised_image_ = 0;
+  std::set<NodeId> diverged_;
+  Time peers_due_ = kLongAgo;
 };
 
 }  // namespace tallycast

@@ -66,7 +66,7 @@ void LeafChoice::arrange(std::optional<NodeId> avoided) {
 /// A second leaf on this host is best, since its copy of the stream crosses the host's link once for all who move.
 /// Next comes one of the same tier, as those above are the busiest, and then one that is fed by another way. Among
 /// other hosts, a random choice spreads a dead leaf's subscribers.
-std::optional<NodeId> LeafChoice::choose_standby(std::optional<NodeId> avoided) const {
+std::optional<NodeId> LeafChoice::choose_standby(std::optional<NodeId> avoided) {
   const Cluster& cluster = context_->cluster;
   const auto above = [&](NodeId leaf) { return cluster.leaves[index_of(leaf)].leaf; };
   std::vector<NodeId> others = leaves_;
@@ -77,8 +77,14 @@ std::optional<NodeId> LeafChoice::choose_standby(std::optional<NodeId> avoided) 
     }
   };
   const auto is_here = [&](NodeId leaf) { return share_host(cluster, context_->self, leaf); };
-  // A node that has left its host keeps asking there, so that it can return.
-  prefer([&](NodeId leaf) { return leaf != avoided || (!is_near_ && is_here(leaf)); });
+  if (std::ranges::all_of(others, [&](NodeId leaf) { return leaf == avoided || tried_.contains(leaf); })) {
+    tried_.clear();
+  }
+  if (avoided) {
+    tried_.insert(*avoided);
+  }
+  // A node that has left its host for a leaf that works keeps asking there, so that it can return.
+  prefer([&](NodeId leaf) { return !tried_.contains(leaf) || (!is_near_ && lacks() == 0 && is_here(leaf)); });
   prefer(is_here);
   prefer([&](NodeId leaf) { return above(leaf).has_value() == above(home_).has_value(); });
   prefer([&](NodeId leaf) { return above(leaf) != above(home_); });
@@ -198,6 +204,9 @@ Time LeafChoice::poll(const Outlook& outlook, Time now) {
   }
   if (standby_ && standby_->state() == Contact::State::kLost) {
     replace_standby(now);
+  }
+  if (standby_ && standby_->answered() > moved_at_ && lacks() == 0) {
+    tried_.clear();
   }
   if (now >= overlap_until_) {
     overlap_until_ = kNever;

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "protocol/sync/contact.hpp"
@@ -69,7 +70,7 @@ class LeafChoice {
   [[nodiscard]] Duration patience() const;
   /// Keeps in touch with the home leaf while away, and with a standby other than `avoided` if there is one.
   void arrange(std::optional<NodeId> avoided);
-  [[nodiscard]] std::optional<NodeId> choose_standby(std::optional<NodeId> avoided) const;
+  [[nodiscard]] std::optional<NodeId> choose_standby(std::optional<NodeId> avoided);
   [[nodiscard]] bool had_better_wait(NodeId other, const Outlook& outlook, Time now) const;
   /// Makes `to`, which is one of the two other contacts, the source. Returns the old source.
   Contact move(std::optional<Contact>& to, Time now);
@@ -88,6 +89,8 @@ class LeafChoice {
   std::optional<Contact> at_home_;
   /// Never the home leaf.
   std::optional<Contact> standby_;
+  /// The leaves that have been left since all was last well. Every other is tried before one of these.
+  std::set<NodeId> tried_;
   /// Until then the standby, which was the source, still sends everything, while the new source subscribes upstream.
   Time overlap_until_ = kNever;
   Time moved_at_ = kLongAgo;

@@ -116,10 +116,14 @@ void Repairer::on_gone(NodeId from, const Gone& gone, Time now) {
   }
 }
 
-void Repairer::on_snapshot(Time now) {
+void Repairer::on_snapshot() {
   needs_snapshot_ = false;
   for (Stream* const stream : ledger_->lagging) {
-    stream->repair = {.since = now, .seen_through = stream->through, .source = stream->repair.source};
+    Stream::Repair& repair = stream->repair;
+    repair.gone = 0;
+    if (stream->through != repair.seen_through) {
+      repair.asked_through = 0;
+    }
   }
 }
 

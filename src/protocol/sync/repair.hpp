@@ -37,7 +37,8 @@ class Repairer {
 
   /// Repair would take too long, or the bodies are gone.
   [[nodiscard]] bool needs_snapshot() const { return needs_snapshot_; }
-  void on_snapshot(Time now);
+  /// Only the streams that it has advanced get more time before they are given up.
+  void on_snapshot();
 
  private:
   /// What one turn asks of one node.

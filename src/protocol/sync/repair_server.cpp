@@ -73,12 +73,16 @@ bool RepairServer::serve(const Run& run, const Own& own, Reply& reply, Time now)
     const bool is_kept = next_kept != kept.end() && next_kept->first == id.number;
     Bytes frame = is_kept ? (next_kept++)->second : own(id);
     frame = frame.empty() ? held_early(stream, id.number) : frame;
-    if (!frame.empty()) {
+    // A body from before datagram_bytes was lowered may not pass, but a snapshot's pages do. From any other node than
+    // a witness, Gone would say that the update is saved.
+    const bool is_too_long =
+        is_kept && role_of(context_->self) == Role::kWitness && frame.size() > context_->cluster.tuning.datagram_bytes;
+    if (!frame.empty() && !is_too_long) {
       if (!send(reply.to, frame, now)) {
         return false;
       }
       ++reply.answered.sent;
-    } else if (stream != nullptr && id.number <= stream->dropped) {
+    } else if (is_too_long || (stream != nullptr && id.number <= stream->dropped)) {
       reply.gone.marks.push_back(id);
       break;
     }

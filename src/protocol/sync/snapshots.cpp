@@ -190,6 +190,8 @@ Time SnapshotClient::ask_for_pages(Transfer& transfer, Time now) {
   return transfer.pull.due(timeout, now);
 }
 
+void SnapshotClient::on_useless(Time now) { due_ = now + std::min(kBetweenImages * attempts_, kRecent); }
+
 void SnapshotClient::hear(Transfer& transfer, Time now) {
   if (!std::exchange(transfer.heard, now)) {
     pace_.sample(std::min(now - transfer.began, timers::kLongestRoundTrip), now);

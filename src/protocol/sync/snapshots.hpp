@@ -74,6 +74,8 @@ class SnapshotClient {
   std::optional<Buffer> on_page(NodeId from, const SnapshotPage& page, Time now);
   /// If another image is needed, the neighbour is asked first again.
   void on_installed() { attempts_ = 0; }
+  /// The image had nothing new, so the next is put off, for longer with each attempt.
+  void on_useless(Time now);
 
  private:
   struct Transfer {

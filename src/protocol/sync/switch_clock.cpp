@@ -10,8 +10,6 @@ using namespace std::chrono_literals;
 
 /// Two clocks may run apart by one part in this many.
 constexpr std::int64_t kDriftDivisor = 1000;
-/// A clock that is being corrected runs fast by at most one part in this many.
-constexpr std::int64_t kSlewDivisor = 8;
 /// An answer that comes this soon has not been held up for long enough to hide a publisher's silence.
 constexpr Duration kPromptAnswer = 50ms;
 
@@ -33,7 +31,7 @@ Time SwitchClock::Sample::arrival(std::uint64_t other_us) const {
 
 void SwitchClock::sample(Time asked, std::uint64_t time_us, Time now) {
   is_checked_ = is_checked_ || now - asked < kPromptAnswer || asked >= promptest_.came;
-  last_ = {asked, time_us, now};
+  const Sample last{asked, time_us, now};
   latest_.time_us = std::max(latest_.time_us, time_us);
   // One of the clocks has been slewed or stopped, so the earlier samples would understate every age from now on.
   if (earliest(time_us).value_or(kLongAgo) > now) {
@@ -41,21 +39,20 @@ void SwitchClock::sample(Time asked, std::uint64_t time_us, Time now) {
   }
   // An answer that waited in the socket through a pause would make all that waited with it look new.
   if (since(time_us, now) == Duration{} || asked > promptest_.arrival(time_us)) {
-    promptest_ = last_;
+    promptest_ = last;
   }
   if (asked > best_.earliest(time_us).value_or(kLongAgo)) {
-    previous_best_ = std::exchange(best_, last_);
+    previous_best_ = std::exchange(best_, last);
   }
 }
 
 void SwitchClock::see(std::uint64_t time_us, Time now) {
-  if (time_us <= latest_.time_us || time_us < last_.time_us) {
+  if (time_us <= latest_.time_us || now < promptest_.came) {
     return;
   }
-  const Duration passed = now - last_.asked;
-  if (std::chrono::microseconds(time_us - last_.time_us) <= passed + (passed / kSlewDivisor)) {
-    latest_.time_us = time_us;
-  }
+  const Duration passed = now - promptest_.came;
+  const auto sure_us = static_cast<std::uint64_t>((passed - (passed / kDriftDivisor)) / 1us);
+  latest_.time_us = std::max(latest_.time_us, std::min(time_us, promptest_.time_us + sure_us));
 }
 
 std::optional<Time> SwitchClock::earliest(std::uint64_t time_us) const {

@@ -18,7 +18,7 @@ class SwitchClock {
 
   /// The switch's clock showed `time_us` at some moment between `asked` and `now`.
   void sample(Time asked, std::uint64_t time_us, Time now);
-  /// A frame bears this time. A stamp is not signed, so one that the clock cannot have reached is ignored.
+  /// A frame bears this time. A stamp is not signed, so it counts only as far as the signed samples vouch for it.
   void see(std::uint64_t time_us, Time now);
 
   [[nodiscard]] Epoch epoch() const { return latest_.epoch; }
@@ -46,7 +46,6 @@ class SwitchClock {
   /// The sample that gives the tightest bound, and the one before it, for stamps that are older than the best.
   Sample best_;
   Sample previous_best_;
-  Sample last_;
   /// The one that came back soonest.
   Sample promptest_;
   bool is_checked_ = false;

@@ -92,11 +92,16 @@ std::optional<PeerVector> VectorExchange::on_page(NodeId from, const VectorPage&
   if (page.token != token_ || page.page >= page.pages) {
     return std::nullopt;
   }
-  if (assemblies_.size() > kMostAssemblies) {
-    assemblies_.clear();
+  if (assemblies_.size() > kMostAssemblies && !assemblies_.contains(from)) {
+    // Witnesses have the lowest ids.
+    assemblies_.erase(std::prev(assemblies_.end()));
   }
-  Assembly& assembly = assemblies_[from];
-  if (assembly.answer != page.answer) {
+  const auto [found, is_new] = assemblies_.try_emplace(from);
+  Assembly& assembly = found->second;
+  if (is_new || assembly.answer != page.answer) {
+    if (!is_new && page.pages > 1 && assembly.fruitless <= kMostFruitless) {
+      return std::nullopt;
+    }
     assembly = {.answer = page.answer, .count = page.pages};
   }
   assembly.fruitless = 0;
@@ -104,7 +109,7 @@ std::optional<PeerVector> VectorExchange::on_page(NodeId from, const VectorPage&
   if (assembly.pages.size() < page.pages) {
     return std::nullopt;
   }
-  PeerVector vector{.witness = page.witness, .omits_retired = page.omits_retired};
+  PeerVector vector{.witness = page.witness, .omits_retired = page.omits_retired, .pages = page.pages};
   for (const auto& [index, rows] : assembly.pages) {
     std::ranges::copy_if(rows, std::back_inserter(vector.rows), Streams::valid, &VectorRow::applied);
   }

@@ -16,6 +16,7 @@ struct PeerVector {
   std::vector<VectorRow> rows;
   /// It also has this node's retired lives, exactly as far as this node does.
   bool omits_retired = false;
+  std::uint16_t pages = 1;
 };
 
 class VectorExchange {
@@ -25,7 +26,9 @@ class VectorExchange {
   /// While an earlier answer from that node lacks pages, this asks for those instead of a new one.
   void request(NodeId to, Life announce = {});
   void serve(NodeId to, const VectorRequest& request, const WitnessState& witness, Time now);
-  /// Returns the vector that this page completes.
+  /// Whether part of an answer from that node has come.
+  [[nodiscard]] bool is_assembling(NodeId from) const { return assemblies_.contains(from); }
+  /// Returns the vector that this page completes. An answer in hand is finished before another is begun.
   std::optional<PeerVector> on_page(NodeId from, const VectorPage& page);
 
  private:

@@ -130,10 +130,12 @@ struct Saved {
 /// The topics of consecutive updates, so that a partial subscriber can tell which it need not wait for.
 struct Manifest {
   static constexpr Kind kKind = Kind::kManifest;
-  static constexpr std::size_t kMaxTopics = (kLeastMaxBody - 20) / 4;
+  static constexpr std::size_t kMaxTopics = (kLeastMaxBody - 21) / 4;
   Mark first;
   std::vector<Topic> topics;
-  static void fields(auto& io, auto& m) { io(m.first, m.topics); }
+  /// As in their headers.
+  bool holding = false;
+  static void fields(auto& io, auto& m) { io(m.first, m.topics, m.holding); }
 };
 
 /// Renews a subscription and asks the time.
@@ -205,7 +207,7 @@ struct Marks {
   static void fields(auto& io, auto& m) { io(m.marks); }
 };
 
-/// The sender applied these updates and no longer has their bodies.
+/// The sender applied these updates and no longer has their bodies. From a witness: or they do not fit a datagram.
 using Gone = Marks<Kind::kGone>;
 /// The sender has these streams up to here, and thinks that the receiver lacks some of it.
 using Offer = Marks<Kind::kOffer>;

@@ -50,7 +50,7 @@ class FolderReader {
     const bool has_data = !ledger_->streams.all().empty();
     const WitnessSet founded = founded_.value_or(WitnessSet{has_data, has_data, has_data});
     const bool lacks_file = !all_read || has_gap_ || (expects_log_ && !has_log_);
-    context_->metrics.damaged_files += lacks_file ? 1 : 0;
+    context_->metrics.damaged_files += lacks_file && context_->metrics.damaged_files == 0 ? 1 : 0;
     if (lacks_file || lost_records_ || (expects_image_ && !has_image_)) {
       return {FolderState::kDamaged, cluster_, founded, last_log_ + 2};
     }

@@ -149,7 +149,8 @@ void IdentityCheck::decide() {
       return other.founded.at(self) || (other.folder == FolderState::kWhole && own_.on_disk == ClusterId{});
     };
     lost_ = !renewed_ && own_.folder != FolderState::kWhole &&
-            (own_.folder == FolderState::kDamaged || context_->cluster.founded || std::ranges::any_of(given(answers_), was_written));
+            (own_.folder == FolderState::kDamaged || context_->cluster.founded ||
+             std::ranges::any_of(given(answers_), was_written));
     own_.confirmed = true;
     context_->cluster_id = own_.cluster;
     answers_ = {};

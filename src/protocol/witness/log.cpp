@@ -37,7 +37,8 @@ FolderContents Log::replay(Time now) {
 
 void Log::start_file(Buffer& file) const {
   const std::string& name = context_->cluster.name;
-  const Format format{kDiskVersion, context_->layout.digest(), context_->cluster_id, {name.begin(), name.end()}, segment_};
+  const Format format{
+      kDiskVersion, context_->layout.digest(), context_->cluster_id, {name.begin(), name.end()}, segment_};
   append_record(file, RecordType::kFormat, serialize(format));
   append_record(file, RecordType::kWitnessLives, serialize(lives_->all()));
 }

@@ -78,11 +78,17 @@ void Receipts::on_detour(NodeId from, const Detour& detour, Time now) {
   } else if (role_of(from) == Role::kReplica && replicas.at(index_of(from)).takes == Takes::kSums) {
     topic = block_of(index_of(from)).topic;
   }
-  for (std::size_t index = 0;
-       index < context_->cluster.switches.size() && detour.through_switch < context_->cluster.switches.size();
-       ++index) {
-    if (((detour.avoided >> index) & 1U) != 0) {
-      detour_until_[{node_id(Role::kSwitch, index), node_id(Role::kSwitch, detour.through_switch), topic}] =
+  const std::size_t switches = context_->cluster.switches.size();
+  const auto is_avoided = [&detour](std::size_t index) { return ((detour.avoided >> index) & 1U) != 0; };
+  // The switch that is asked for may be out of this witness's reach. Any other that the node does not avoid will do.
+  std::size_t through = detour.through_switch % switches;
+  for (std::size_t step = 1; step < switches && !link_->usable(through, now); ++step) {
+    const std::size_t other = (detour.through_switch + step) % switches;
+    through = !is_avoided(other) && link_->usable(other, now) ? other : through;
+  }
+  for (std::size_t index = 0; index < switches; ++index) {
+    if (is_avoided(index)) {
+      detour_until_[{node_id(Role::kSwitch, index), node_id(Role::kSwitch, through), topic}] =
           now + timers::kDetourKept;
     }
   }

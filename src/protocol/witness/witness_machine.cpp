@@ -12,6 +12,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kAskInterval = 20ms;
+/// An answer is given up after four requests that bring nothing of it, which must outlast any round trip.
+constexpr Duration kMostAskPatience = timers::kLongestRoundTrip / 4;
 /// Publishers stop when a second's updates are unsaved. Frozen totals must have turned stale before that.
 constexpr Duration kDiskStalled = 500ms;
 constexpr Duration kUnheard = 1s;
@@ -172,6 +174,9 @@ void WitnessMachine::on_vector(NodeId from, const PeerVector& vector, Target tar
     other.level_at = now;
   }
   other.answered = true;
+  other.is_long = vector.pages > 1;
+  // Whole vectors, which grow with every restart of a replica, take at most half of a narrow link's time.
+  other.patience = other.is_long && !vector.omits_retired ? std::min(2 * (now - other.asked), kMostAskPatience) : 0ms;
   other.lost = vector.witness.lost;
   if (counts) {
     log_.on_founded(index_of(from));
@@ -263,7 +268,9 @@ Time WitnessMachine::learn(Time now) {
   life_ = named[self_] = life_after(lives_.all()[self_], context_->random());
   admit(self_, named);
   phase_ = Phase::kMerging;
-  ask_due_ = kLongAgo;
+  for (Other& other : others_) {
+    other.asked = other.is_long ? other.asked : kLongAgo;
+  }
   return kNever;
 }
 
@@ -303,17 +310,32 @@ void WitnessMachine::trim(Time now) {
 }
 
 Time WitnessMachine::ask_others(Time now) {
-  if (now >= ask_due_) {
-    for (const std::size_t witness : others()) {
-      follower_.vectors.request(node_id(Role::kWitness, witness), phase_ == Phase::kLearning ? Life{} : life_);
+  const Duration interval = phase_ == Phase::kActive ? kAskInterval : kAskInterval / 2;
+  Time next = kNever;
+  for (const std::size_t witness : others()) {
+    Other& other = others_[witness];
+    const NodeId node = node_id(Role::kWitness, witness);
+    if (now >= other.asked + std::max(interval, other.patience)) {
+      follower_.vectors.request(node, phase_ == Phase::kLearning ? Life{} : life_);
+      other.asked = now;
+      if (other.is_long || follower_.vectors.is_assembling(node)) {
+        other.patience = std::min(2 * std::max({other.patience, interval, link_.timeout()}), kMostAskPatience);
+      }
     }
-    ask_due_ = now + (phase_ == Phase::kActive ? kAskInterval : kAskInterval / 2);
+    next = std::min(next, other.asked + std::max(interval, other.patience));
   }
-  return ask_due_;
+  return next;
+}
+
+bool WitnessMachine::has_diverged() const {
+  return phase_ < Phase::kStoring &&
+         std::ranges::all_of(
+             others(),
+             [this](std::size_t witness) { return follower_.has_diverged_from(node_id(Role::kWitness, witness)); });
 }
 
 Time WitnessMachine::poll(Time now) {
-  failed_ = !log_.failure().empty() || identity_.is_foreign();
+  failed_ = !log_.failure().empty() || identity_.is_foreign() || has_diverged();
   if (failed_) {
     return kNever;
   }
@@ -366,16 +388,23 @@ NodeStatus WitnessMachine::status(Time now) const {
   NodeStatus status = context_->status(now);
   status.run = raw(life_);
   const std::string failure = log_.failure();
-  status.failed = !failure.empty() || identity_.is_foreign();
+  status.failed = !failure.empty() || identity_.is_foreign() || has_diverged();
   status.ready = phase_ == Phase::kActive && !status.failed;
   const std::size_t known = status.problems.size();
   identity_.add_problems(status.problems);
-  if (lost_.waits()) {
+  if (has_diverged()) {
+    status.problems.push_back(fmt::format(
+        "The data folder {} is refused: it has updates that both other witnesses lack, and lacks some of theirs. It "
+        "may be a backup from before an earlier restore. Start this witness with an empty folder.",
+        context_->cluster.witnesses.at(self_).data_dir.string()));
+  } else if (lost_.waits()) {
     status.problems.push_back(lost_.advice(now));
   }
   status.needs_operator = status.problems.size() > known;
   if (!failure.empty()) {
-    status.problems.push_back(fmt::format("The disk failed: {}. Free space or replace it, then restart. Delete no single file of the data folder.", failure));
+    status.problems.push_back(fmt::format(
+        "The disk failed: {}. Free space or replace it, then restart. Delete no single file of the data folder.",
+        failure));
   }
   if (!status.failed) {
     add_problems(status, now);

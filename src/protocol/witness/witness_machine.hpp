@@ -58,6 +58,10 @@ class WitnessMachine final : public Machine, private Follower::Host {
     std::optional<Goal> trim;
     /// This witness's disk has all that its disk had then. A time when it could not be compared counts as level.
     Time level_at = kLongAgo;
+    /// When its vector was last asked for, and how soon it may be again. Only one of several pages is waited for.
+    Time asked = kLongAgo;
+    Duration patience{};
+    bool is_long = false;
   };
 
   void on_applied(Stream& stream, const Update& update, std::optional<std::uint32_t> entries, Time now) override;
@@ -73,6 +77,8 @@ class WitnessMachine final : public Machine, private Follower::Host {
   [[nodiscard]] bool both(const auto& holds) const {
     return std::ranges::all_of(others(), [&](std::size_t witness) { return holds(others_[witness]); });
   }
+  /// Its folder has a history that neither of the other two shares, and no snapshot can join them.
+  [[nodiscard]] bool has_diverged() const;
   [[nodiscard]] bool heeds_signs() const { return phase_ == Phase::kLearning || phase_ == Phase::kActive; }
   [[nodiscard]] bool is_full(Time now) const;
   void narrow_intake(Time now);
@@ -110,7 +116,6 @@ class WitnessMachine final : public Machine, private Follower::Host {
   /// The streams whose place on disk has moved in this turn.
   std::vector<Stream*> synced_;
   Time merged_at_ = kLongAgo;
-  Time ask_due_ = kLongAgo;
 };
 
 }  // namespace tallycast

@@ -111,5 +111,39 @@ TEST_F(ClusterPast, AFoundedClusterGoesOnWhenItsFoldersComeBackOneByOne) {
   EXPECT_EQ(total(*join(1), 1), kOne);
 }
 
+TEST_F(ClusterPast, ABackupFromBeforeAnEarlierRestoreIsRefusedAndTheOthersGoOn) {
+  cluster.tuning.witness_retain_bytes = 4096;
+  // So much is saved after the count that no witness keeps its update.
+  const auto a_day = [this](std::uint32_t key) {
+    start_nodes();
+    const auto writer = join(0);
+    ASSERT_TRUE(eventually([&] { return all_witnesses(&NodeStatus::ready); }));
+    save(*writer, key, kOne);
+    const std::vector<Entry> bulk = rig::Random(key).entries(1000, {100, kKeys});
+    ASSERT_TRUE(eventually([&] { return writer->variable("traffic").publish(bulk).get().outcome == Outcome::kSaved; }));
+    std::this_thread::sleep_for(std::chrono::milliseconds(500));
+    ASSERT_TRUE(eventually([&] { return all_witnesses([](const auto& one) { return !one.metric("pinned_bytes"); }); }));
+    nodes.clear();
+  };
+  run_and_save(1, kOne);
+  fs::copy(folder(0), scratch.path / "monday");
+  a_day(2);
+  fs::copy(folder(1), scratch.path / "tuesday");
+  for (std::size_t id = 0; id < kWitnesses; ++id) {
+    replace_folder(id, scratch.path / "monday");
+  }
+  a_day(3);
+  replace_folder(1, scratch.path / "tuesday");
+  start_nodes();
+  ASSERT_TRUE(says(1, "earlier restore"));
+  EXPECT_TRUE(witness(1)->status().failed);
+  witness(1).reset();
+  fs::remove_all(folder(1));
+  start_witness(1);
+  const auto reader = join(1);
+  EXPECT_EQ(total(*reader, 2), Counts{});
+  EXPECT_EQ(total(*reader, 3), kOne);
+}
+
 }  // namespace
 }  // namespace tallycast

@@ -56,6 +56,17 @@ TEST_F(Vectors, LostPagesAreAskedForAgainAndBelongToTheSameInstant) {
   EXPECT_LT(pages_sent, 240U);
 }
 
+TEST_F(Vectors, TheAnswerInHandIsFinishedThoughPagesOfAnotherCome) {
+  const auto page = [this](std::uint64_t answer, std::uint16_t index) {
+    asking.request(rig::replica(0));
+    const std::uint64_t token = parse<VectorRequest>(Frame(asker.peer.take().at(0).bytes).body()).value().token;
+    return asking.on_page(rig::replica(0), {.token = token, .answer = answer, .page = index, .pages = 2});
+  };
+  EXPECT_FALSE(page(1, 0));
+  EXPECT_FALSE(page(3, 0));
+  EXPECT_TRUE(page(1, 1));
+}
+
 TEST_F(Vectors, AnAnswerThatStaysIncompleteIsGivenUpForANewOne) {
   add_lives(10 * VectorPage::kMaxRows, 5);
   ASSERT_FALSE(exchange(50));
