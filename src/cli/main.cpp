@@ -265,13 +265,9 @@ class CommandLine {
                         [this] { return accept_loss(look_.cluster); });
   }
 
-  static void add_folders_option(CLI::App& command, std::filesystem::path& folders) {
-    command.add_option("--folders", folders, "Holds copies of the witnesses' folders, and gets the new ones")
-        ->type_name("DIR");
-  }
-
   static void add_rebuild_options(CLI::App& command, RebuildOptions& options) {
-    add_folders_option(command, options.folders);
+    command.add_option("--folders", options.folders, "Holds copies of the witnesses' folders, and gets the new ones")
+        ->type_name("DIR");
     command.add_flag("--assume-stopped", options.assume_stopped, "Go on although a node's host does not answer");
     command.add_flag("--not-started", options.not_started,
                      "The cluster has not run since an earlier command made the gathered folders");
@@ -296,7 +292,7 @@ class CommandLine {
              [this](const auto& named) { return renumber(look_.cluster, named, renumber_); });
     anew.add_option("--spare-keys", renumber_.spare_keys, "How many prefixes can be added afterwards [as at first]")
         ->check(between(0, kMaxKeys));
-    add_folders_option(anew, renumber_.folders);
+    add_rebuild_options(anew, renumber_);
     anew.add_flag("--trust-change-file", renumber_.trust_change_file,
                   "Go on even if the cluster has recorded other additions than the change file has");
   }

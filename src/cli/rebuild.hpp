@@ -26,8 +26,6 @@ class Rebuild {
  public:
   /// Keeps other commands from the cluster file while it lives.
   Rebuild(std::filesystem::path cluster_file, RebuildOptions options);
-  Rebuild(std::filesystem::path cluster_file, const std::filesystem::path& folders)
-      : Rebuild(std::move(cluster_file), RebuildOptions{folders}) {}
   Rebuild(const Rebuild&) = delete;
   Rebuild& operator=(const Rebuild&) = delete;
   Rebuild(Rebuild&&) = delete;

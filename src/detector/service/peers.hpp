@@ -4,7 +4,6 @@
 #include <algorithm>
 #include <functional>
 #include <span>
-#include <string>
 #include <vector>
 
 #include "detector/service/http_client.hpp"
@@ -15,7 +14,6 @@ namespace tallycast::service {
 /// Usable from any thread.
 struct Peers {
   const Roster* roster = nullptr;
-  std::string token;
   std::function<std::vector<std::uint16_t>()> silent_publishers;
 
   [[nodiscard]] Answer ask(NodeName node, const Call& call) const {
