@@ -136,6 +136,26 @@ def test_renumbering_refuses_a_change_file_or_rules_that_do_not_fit(up, resume):
     resume(cluster.dir).await_totals({A: (3, 1), NEW[0]: (5, 1)})
 
 
+@pytest.mark.parametrize("spare_keys", [1, 4096])
+def test_renumbering_refuses_a_change_file_that_lacks_the_return_of_a_prefix(up, resume, spare_keys):
+    cluster = up("--spare-keys", spare_keys, replicas=2)
+    changes = cluster.dir / "prefix-changes.txt"
+    cluster.replicas[0].save({B: (1, 1)})
+    cluster.run("prefixes", "retire", A, B)
+    earlier = changes.read_text()
+    cluster.run("prefixes", "add", A)
+    cluster.replicas[0].save({A: (3, 1)})
+    cluster.stop()
+    right = changes.read_text()
+    changes.write_text(earlier)
+    assert "was added again" in renumber(cluster.dir, status=1).stderr
+    changes.write_text(right)
+    if spare_keys == 1:
+        assert "has no record" in renumber(cluster.dir, status=1).stderr
+    renumber(cluster.dir, *(["--trust-change-file"] if spare_keys == 1 else []))
+    resume(cluster.dir).await_totals({A: (3, 1)})
+
+
 def test_as_many_changes_are_not_the_same_changes(up, tmp_path):
     cluster = up()
     odd = cluster.replicas[2]

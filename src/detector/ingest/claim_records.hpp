@@ -21,6 +21,11 @@ inline std::uint32_t claims_in(const Counts& record) { return static_cast<std::u
 inline bool all_claims_are_for(const Prefix& prefix, const Counts& record) {
   return record.bytes == prefix.hash() * claims_in(record);
 }
+/// The upper half of a record's second counter adds up the bids, which are a count of 12 bits under 20 bits of the
+/// hash.
+inline std::uint32_t bids_in(const Counts& entry) { return static_cast<std::uint32_t>(entry.packets >> 32U); }
+inline std::uint32_t bid_for(const Prefix& prefix) { return static_cast<std::uint32_t>(prefix.hash()) << 12U | 1U; }
+inline bool all_for(const Prefix& prefix, std::uint32_t bids) { return bids == bid_for(prefix) * (bids & 0xFFFU); }
 /// Throws the Error that says that a record has claims for another prefix than this.
 [[noreturn]] void refuse_claim(const Prefix& prefix);
 

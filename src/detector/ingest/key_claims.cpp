@@ -21,12 +21,6 @@ namespace {
 /// How long a rival's bid gets to become a claim, before it is taken to be a dead node's.
 constexpr Duration kBidLasts = std::chrono::milliseconds(700);
 
-/// The upper half of a record's second counter adds up the bids, which are a count of 12 bits under 20 bits of the
-/// hash.
-std::uint32_t bids_in(const Counts& entry) { return static_cast<std::uint32_t>(entry.packets >> 32U); }
-std::uint32_t bid_for(const Prefix& prefix) { return static_cast<std::uint32_t>(prefix.hash()) << 12U | 1U; }
-bool all_for(const Prefix& prefix, std::uint32_t bids) { return bids == bid_for(prefix) * (bids & 0xFFFU); }
-
 /// The claiming of some keys of one shard.
 class Claim {
  public:
@@ -163,9 +157,11 @@ bool KeyClaims::confirm(const PrefixTable& table, Duration limit) {
   if (!table.origins().empty()) {
     return reused_.check(table, limit);
   }
-  if (table.claims().empty()) {
-    return reused_.check_there_are_none(limit);
-  }
+  const bool is_claimed = table.claims().empty() ? reused_.check_there_are_none(limit) : claim(table, limit);
+  return is_claimed && returns_.record(table, limit);
+}
+
+bool KeyClaims::claim(const PrefixTable& table, Duration limit) {
   std::map<std::uint8_t, std::vector<Claim::Open>> by_shard;
   for (const Key key : unconfirmed(table)) {
     const std::uint32_t nth = raw(key) - table.base_keys();
@@ -198,13 +194,18 @@ std::set<Key> KeyClaims::unconfirmed(const PrefixTable& table) const {
 }
 
 PrefixTable KeyClaims::usable(const PrefixTable& table) const {
-  return table.as_confirmed(unconfirmed(table), reused_.emptied(table));
+  // A withheld key keeps its origin: its total may be an old one from a backup, and then belongs to the former prefix.
+  std::set<Key> withheld = unconfirmed(table);
+  std::vector<Key> emptied = reused_.emptied(table);
+  std::erase_if(emptied, [&](Key key) { return withheld.contains(key); });
+  return table.as_confirmed(std::move(withheld), emptied);
 }
 
 void KeyClaims::require_every_addition(const PrefixTable& table, Duration limit) const {
   if (table.spare_keys() == 0) {
     return;
   }
+  returns_.require_all(table, limit);
   const auto records = read_current(replica_->variable(kClaimsVariable), places_.first_records(table.spare_keys()),
                                     Clock::now() + limit);
   if (!records) {

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "detector/ingest/claim_records.hpp"
+#include "detector/ingest/returns.hpp"
 #include "detector/ingest/reused_keys.hpp"
 
 namespace tallycast::ingest {
@@ -18,15 +19,16 @@ class KeyClaims {
       : replica_(&replica),
         places_(cluster),
         reused_(replica, places_),
-        note_file_(data_dir.empty() ? "" : data_dir / "confirmed-prefixes") {}
+        note_file_(data_dir.empty() ? "" : data_dir / "confirmed-prefixes"),
+        returns_(replica, places_) {}
   KeyClaims(const KeyClaims&) = delete;
   KeyClaims& operator=(const KeyClaims&) = delete;
   KeyClaims(KeyClaims&&) = delete;
   KeyClaims& operator=(KeyClaims&&) = delete;
   ~KeyClaims() = default;
 
-  /// Claims the keys that are not confirmed yet, shard by shard. It blocks for a few acknowledgments, and about a
-  /// second more if another node wants the same key, so do not call it from an Observer.
+  /// Claims the keys that are not confirmed yet, shard by shard, and records the returns. It blocks for a few
+  /// acknowledgments, and about a second more if another node wants the same key, so do not call it from an Observer.
   ///
   /// True: no node has used or will use these keys for other prefixes. False: some shard did not answer within
   /// `limit`, so try again. Throws Error, naming the prefix, if another node has claimed a key for something else.
@@ -39,15 +41,19 @@ class KeyClaims {
   /// `table`, for counting before the cluster can be asked. A claim is for good, so an earlier life's note will do.
   [[nodiscard]] PrefixTable usable_at_start(const PrefixTable& table) const;
 
-  /// Throws Error if some node has claimed a key to which `table` gives no prefix.
+  /// Throws Error if some node has claimed a key to which `table` gives no prefix, or may have counted for a prefix
+  /// that was added again after `table` has it retired.
   void require_every_addition(const PrefixTable& table, Duration limit) const;
 
  private:
+  [[nodiscard]] bool claim(const PrefixTable& table, Duration limit);
+
   const Replica* replica_;
   ClaimPlaces places_;
   ReusedKeys reused_;
   std::filesystem::path note_file_;
   std::map<Key, Prefix> confirmed_;
+  Returns returns_;
 };
 
 }  // namespace tallycast::ingest

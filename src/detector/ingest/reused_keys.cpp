@@ -63,6 +63,7 @@ bool ReusedKeys::check_records(const PrefixTable& table, Duration limit) {
   }
   checked_ = table.claims();
   records_lost_ = lost;
+  is_wiped_ = lost && std::ranges::all_of(*records, [](const Counts& record) { return record == Counts{}; });
   emptied_.clear();
   return true;
 }
@@ -84,7 +85,7 @@ std::set<Key> ReusedKeys::unchecked(const PrefixTable& table) const {
 std::set<Key> ReusedKeys::unusable(const PrefixTable& table) const {
   std::set<Key> keys = unchecked(table);
   std::ranges::copy_if(emptied(table), std::inserter(keys, keys.end()),
-                       [this](Key key) { return !records_lost_ || places_->shard_of(key) != 0; });
+                       [this](Key key) { return !is_wiped_ || places_->shard_of(key) != 0; });
   return keys;
 }
 

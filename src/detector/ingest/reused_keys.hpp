@@ -19,8 +19,8 @@ class ReusedKeys {
   /// For a table with origins. Both return and throw as KeyClaims::confirm.
   [[nodiscard]] bool check(const PrefixTable& table, Duration limit);
 
-  /// Those that are not checked yet, and emptied ones while only their low totals show the loss. Counting for these
-  /// would hide it from the next node to start.
+  /// Those that are not checked yet, and emptied ones unless the records show that nothing is left. Counting for these
+  /// would hide the loss from the next node to start, or add to what a backup has of their former prefixes.
   [[nodiscard]] std::set<Key> unusable(const PrefixTable& table) const;
   /// The keys whose shards have lost what the former prefixes counted.
   [[nodiscard]] std::vector<Key> emptied(const PrefixTable& table) const;
@@ -33,6 +33,8 @@ class ReusedKeys {
   const ClaimPlaces* places_;
   std::vector<KeyClaim> checked_;
   bool records_lost_ = false;
+  /// All of them are, so shard 0 began again from nothing, and not from a backup.
+  bool is_wiped_ = false;
   /// For each shard that has been looked at.
   std::map<std::uint8_t, bool> emptied_;
 };

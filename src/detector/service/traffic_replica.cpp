@@ -204,7 +204,9 @@ void TrafficReplica::reload() {
   // A replica that is starting or was refused has used no change that the cluster lacks, so its file may be replaced.
   Configuration next =
       in_use ? Configuration::load(settings, *detection_.configuration()->table) : Configuration::load(settings);
-  if ((!in_use || next.table->claims() != in_use->claims()) && !claims_.confirm(*next.table, kClaimLimit)) {
+  const bool adds =
+      !in_use || next.table->claims() != in_use->claims() || count_returns(*next.table) != count_returns(*in_use);
+  if (adds && !claims_.confirm(*next.table, kClaimLimit)) {
     throw Error("the cluster did not confirm the added prefixes in time");
   }
   if (active_) {

@@ -113,6 +113,27 @@ TEST_F(Claiming, ANodeThatDiesAtAnyPointOfARaceLeavesTheKeyUsable) {
   }
 }
 
+TEST_F(Claiming, AReusedKeyWhoseTotalIsFromBeforeTheReuseIsWithheldAndHasNoOwnPart) {
+  const Prefix first = Prefix::parse("1.0.0.0/8");
+  const Entry old{Key{0}, {1000, 10}};
+  ASSERT_EQ(replicas[0]->variable("traffic").publish({&old, 1}).get().outcome, Outcome::kSaved);
+  ASSERT_TRUE(claim(0, {adding("1.0.0.0/8")}));
+  // The backup has the one claim of the first record, or is from before a second.
+  for (const std::uint64_t claims_then : {1, 2}) {
+    const PrefixChange reclaim{PrefixChange::Kind::kReclaim,
+                               Prefix::parse("10.0.0.0/8"),
+                               {1500, 11},
+                               {first.hash() * claims_then, claims_then}};
+    const PrefixTable table =
+        table_of("10.0.0.0/8", 1)
+            .with_changes(std::vector{adding("1.0.0.0/8"), retiring("10.0.0.0/8"), reclaim, adding("2.0.0.0/8")});
+    KeyClaims claims(*replicas[0], cluster);
+    ASSERT_TRUE(claims.confirm(table, kLimit));
+    EXPECT_TRUE(claims.usable(table).withheld().contains(old.key));
+    EXPECT_EQ(claims.usable(table).own_part(old.key, old.counts), Counts{});
+  }
+}
+
 TEST_F(Claiming, ClaimsOfRelease020StillHold) {
   const Entry twice{Key{0}, {Prefix::parse("1.0.0.0/8").hash() * 2, 2}};
   ASSERT_EQ(replicas[0]->variable("key-claims").publish({&twice, 1}).get().outcome, Outcome::kSaved);

@@ -1,0 +1,34 @@
+# 812. `renumber` with an old change file forgets a total
+
+Status: fixed
+
+## Found by
+
+The outside check of the operator's tools, run by a model.
+
+## How it showed
+
+A prefix was retired, added again and counted for. With the change file from in between, `renumber` forgot it and its total.
+
+## Cause
+
+Only changes that take a spare key left a record in the cluster.
+
+## Fix
+
+A replica marks each such return in `key-claims`, as a bid for no prefix, before its reload succeeds. Where a retired prefix has a total,
+`renumber` refuses if the cluster has more marks than the file has returns. With as many returns as spare keys it cannot tell, and refuses
+unless given `--trust-change-file`.
+
+## Test
+
+`test_renumbering_refuses_a_change_file_that_lacks_the_return_of_a_prefix`.
+
+## Cost
+
+Adding a retired prefix again needs a shard that is saving, as other additions do. No format changes.
+A cluster with no spare keys has no records, so there only `renumber` can add a retired prefix again.
+
+## Tried
+
+A count of changes in the cluster needs a new variable, which changes the layout of every stored folder, and counters cannot hold a maximum.
