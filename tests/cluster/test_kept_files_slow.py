@@ -7,7 +7,7 @@ import subprocess
 import tomllib
 
 import pytest
-from harness import PROGRAM, A, run
+from harness import PROGRAM, A, eventually, run
 
 SAVED = {A: (1500, 1)}
 
@@ -23,6 +23,15 @@ def stopped(up):
 def edit(file, old, new):
     assert old in file.read_text()
     file.write_text(file.read_text().replace(old, new))
+
+
+def assert_waits_for_its_folders(cluster):
+    with subprocess.Popen([PROGRAM, "up", "--dir", cluster.dir], stdout=subprocess.DEVNULL) as again:
+        try:
+            eventually(lambda: "accept-loss" in cluster.run("status", status=1).stdout)
+            cluster.run("get", A, status=1)
+        finally:
+            again.terminate()
 
 
 def test_up_goes_on_using_folders_and_files_that_were_moved(stopped, resume, tmp_path):
@@ -41,6 +50,12 @@ def test_up_goes_on_using_folders_and_files_that_were_moved(stopped, resume, tmp
         before[key] for key in ("name", "key_file", "service")
     ]
     assert not (stopped.dir / "witness-0").exists() and not (stopped.dir / "cluster.key").exists()
+
+
+def test_up_does_not_take_missing_folders_for_a_new_cluster(stopped):
+    for witness in stopped.witnesses:
+        shutil.rmtree(witness.data_dir)
+    assert_waits_for_its_folders(stopped)
 
 
 def test_a_refused_up_changes_nothing(stopped):
@@ -81,6 +96,16 @@ def test_a_second_rebuild_takes_no_leftover_and_keeps_the_way_back(stopped, resu
     assert "inside another" in stopped.run("reshard", "--shards", 2, *folders, "--not-started", status=1).stderr
     shutil.copy(f"{stopped.file}.before-reshard", stopped.file)
     resume(stopped.dir).await_totals(SAVED)
+
+
+def test_rebuilt_folders_must_be_there_and_can_be_gathered_once_they_have_run(stopped, resume, tmp_path):
+    edit(stopped.file, "founded = true\n", "")
+    stopped.run("reshard", "--shards", 2)
+    again = resume(stopped.dir)
+    again.stop()
+    stopped.run("reshard", "--shards", 1, *gather(again, tmp_path / "gathered"))
+    assert tomllib.loads((stopped.dir / "cluster.toml.before-reshard").read_text())["founded"]
+    assert_waits_for_its_folders(stopped)
 
 
 def test_gathered_folders_are_refused_until_every_port_is_closed(up, tmp_path):
