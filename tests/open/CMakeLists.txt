@@ -1,0 +1,21 @@
+# One test for each open bug. They are slow and expected to fail, so only `ctest -C open` runs them.
+if(TALLYCAST_SANITIZE)
+  return()
+endif()
+
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS cases/list.txt)
+file(STRINGS cases/list.txt cases)
+foreach(case ${cases})
+  string(REGEX MATCH "^[0-9]+" bug ${case})
+  add_test(NAME open.${bug} CONFIGURATIONS open
+           COMMAND pytest-3 -q -rxXs -p no:cacheprovider "${CMAKE_CURRENT_SOURCE_DIR}/test_open.py::test_bug[${bug}]")
+  set_tests_properties(open.${bug} PROPERTIES ENVIRONMENT TALLYCAST=$<TARGET_FILE:tallycast> LABELS open TIMEOUT 300
+                                              SKIP_REGULAR_EXPRESSION "1 skipped")
+endforeach()
+
+# The scripts compile these against the installed library. This target only tells the linter how.
+file(GLOB programs CONFIGURE_DEPENDS cases/*.cpp lib/*.cpp)
+if(programs)
+  add_library(open_bug_programs OBJECT EXCLUDE_FROM_ALL ${programs})
+  target_link_libraries(open_bug_programs PRIVATE tallycast::tallycast)
+endif()
