@@ -40,6 +40,7 @@ groups:
             {{ .Value | humanize }}pps is still sure to be flagged. {{ end }}`tallycast status` says what to do.
 
       # A shard whose witnesses are all down has no series, so the second part counts the shards that have some.
+      # A witness that is cut off, or whose disk hangs, stays ready. The last two parts look for the replicas' heartbeats.
       - alert: TallycastNotSaving
         expr: >
           sum by (shard) (tallycast_ready{role="witness"}) < 2
@@ -47,10 +48,13 @@ groups:
             < (max(tallycast_shards)
                or count(count by (shard) (last_over_time(tallycast_ready{role="witness"}[1h])))
                or vector(1))
+          or sum by (shard) (irate(tallycast_disk_syncs_total{role="witness"}[5m]) > bool 0) < 2
+            and on () max(tallycast_ready{role="replica"}) == 1
+          or max(irate(tallycast_updates_saved_total{role="replica"}[5m]) and tallycast_ready == 1) == 0
         for: 15s
         labels: {severity: page}
         annotations:
-          summary: A shard has fewer than two witnesses ready, so nothing in it is saved and its answers are stale.
+          summary: A shard has fewer than two witnesses at work, so nothing in it is saved and its answers are stale.
 
       - alert: TallycastNoSwitch
         expr: (sum(tallycast_ready{role="switch"}) or vector(0)) < 1
@@ -70,10 +74,17 @@ groups:
       - alert: TallycastActionsFailing
         expr: >
           increase(tallycast_action_script_failures_total[5m]) + increase(tallycast_action_exabgp_failures_total[5m])
-          + increase(tallycast_action_refusals_total[5m]) > 0
+          + increase(tallycast_action_refusals_total[5m]) + increase(tallycast_action_line_failures_total[5m]) > 0
         labels: {severity: page}
         annotations:
           summary: Replica {{ $labels.id }} could not act on an alert. `tallycast status` says why.
+
+      - alert: TallycastActionsOverdue
+        expr: tallycast_actions_overdue > 0
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: Replica {{ $labels.id }} is behind with its scripts, lines or routes. `tallycast status` says why.
 
       # It fires too when every actor is dead, since each replica says whether routes are wanted.
       - alert: TallycastNoBgp

@@ -18,7 +18,7 @@ tests:
           - &not_saving
             exp_labels: {severity: page}
             exp_annotations:
-              summary: A shard has fewer than two witnesses ready, so nothing in it is saved and its answers are stale.
+              summary: A shard has fewer than two witnesses at work, so nothing in it is saved and its answers are stale.
       - eval_time: 10m
         alertname: TallycastStale
         exp_alerts:
@@ -39,6 +39,53 @@ tests:
       - {eval_time: 1m, alertname: TallycastNotSaving}
       - {eval_time: 3m, alertname: TallycastNotSaving, exp_alerts: [*not_saving]}
       - {eval_time: 3h, alertname: TallycastNotSaving, exp_alerts: [*not_saving]}
+
+  - name: two witnesses run and are cut off
+    interval: 1m
+    input_series:
+      - {series: 'tallycast_ready{role="replica",id="0"}', values: 1x9}
+      - {series: 'tallycast_ready{role="witness",id="0"}', values: 1x9}
+      - {series: 'tallycast_ready{role="witness",id="1"}', values: 1x9}
+      - {series: 'tallycast_ready{role="witness",id="2"}', values: 1x9}
+      - {series: 'tallycast_disk_syncs_total{role="witness",id="0"}', values: 0+100x9}
+      - {series: 'tallycast_disk_syncs_total{role="witness",id="1"}', values: 0+100x4 400x5}
+      - {series: 'tallycast_disk_syncs_total{role="witness",id="2"}', values: 0x9}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: TallycastNotSaving}
+      - {eval_time: 7m, alertname: TallycastNotSaving, exp_alerts: [*not_saving]}
+
+  - name: no replica gets receipts
+    interval: 1m
+    input_series:
+      - {series: 'tallycast_ready{role="replica",id="0"}', values: 1x9}
+      - {series: 'tallycast_ready{role="witness",id="0"}', values: 1x9}
+      - {series: 'tallycast_ready{role="witness",id="1"}', values: 1x9}
+      - {series: 'tallycast_updates_saved_total{role="replica",id="0"}', values: 0+100x4 400x5}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: TallycastNotSaving}
+      - {eval_time: 7m, alertname: TallycastNotSaving, exp_alerts: [*not_saving]}
+
+  - name: the JSON lines cannot be written
+    interval: 1m
+    input_series:
+      - {series: 'tallycast_action_line_failures_total{id="0"}', values: 0+10x4}
+      - {series: 'tallycast_action_script_failures_total{id="0"}', values: 0x4}
+      - {series: 'tallycast_action_exabgp_failures_total{id="0"}', values: 0x4}
+      - {series: 'tallycast_action_refusals_total{id="0"}', values: 0x4}
+      - {series: 'tallycast_actions_overdue{id="0"}', values: 1x4}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: TallycastActionsFailing
+        exp_alerts:
+          - exp_labels: {severity: page, id: "0"}
+            exp_annotations:
+              summary: Replica 0 could not act on an alert. `tallycast status` says why.
+      - eval_time: 3m
+        alertname: TallycastActionsOverdue
+        exp_alerts:
+          - exp_labels: {severity: page, id: "0"}
+            exp_annotations:
+              summary: Replica 0 is behind with its scripts, lines or routes. `tallycast status` says why.
 
   - name: two shards become one
     interval: 1m

@@ -156,7 +156,7 @@ class Speaker:
         held = set()
         for line in map(bytes.decode, self.bridge.stdout):
             verb, _, route, *rest = line.split()
-            answer = {"extensive": self.SESSIONS, "summary": "Peer AS\n"}.get(route, "") + "done\n"
+            answer = {"extensive": self.SESSIONS, "summary": "Peer AS\n"}.get(line.split()[-1], "") + "done\n"
             route = " ".join(rest) if route == "route" else route
             if self.refused and self.refused in line:
                 answer = "error\n"

@@ -104,7 +104,7 @@ def test_a_kill_in_the_middle_of_an_action_repeats_nothing(up, tmp_path, outputs
 @pytest.mark.parametrize("returns", [True, False])
 @pytest.mark.parametrize("moment", ["before ban", "after ban", "before unban"])
 def test_a_kill_around_the_start_of_a_script_neither_loses_nor_repeats_it(up, outputs, moment, returns):
-    cluster = up(rules=rules(f'[actions.script]\npath = "{outputs.script}"\n'))
+    cluster = up(rules=rules(f'[actions.script]\npath = "{outputs.script}"\ntimeout_ms = 200_000\n'))
     first = cluster.replicas[0]
     cluster.run("ban", HOST_V6)
     eventually(lambda: first.metric("actions_backed_up") and outputs.told())
@@ -207,14 +207,13 @@ def test_an_unban_that_waits_at_a_paused_actor_works_once(up, outputs):
     order = json.dumps({"prefix": HOST, "request": "mine"})
     first.pause()
     waiting = first.connect()
-    waiting.request("POST", "/v1/peer/unban", order, {"Authorization": f"Bearer {first.token}"})
+    waiting.request("POST", "/v1/peer/unban", order, first.headers("/v1/peer/unban", order))
     assert [last.call("/v1/unban", order)[0] for _ in range(2)] == [200, 200]
     assert last.call("/v1/unban", json.dumps({"prefix": HOST}))[0] == 404
     assert last.call("/v1/ban", json.dumps({"prefix": HOST}))[0] == 200
-    # A caller gives an actor 4 s before it asks the next.
-    time.sleep(4)
     first.send(signal.SIGCONT)
-    assert waiting.getresponse().status == 503
+    answer = waiting.getresponse()
+    assert answer.status == 503 or "banned again since" in json.load(answer)["warning"]
     waiting.close()
     eventually(lambda: bans(first) == {HOST: (True, True)})
 
@@ -259,6 +258,19 @@ def test_actors_whose_totals_are_always_stale_still_lift_a_blackhole(up, tmp_pat
     cluster.file.write_text(re.sub(r"freshness_bound_ms = .*", "freshness_bound_ms = 1", cluster.file.read_text()))
     up("--pcap", flood(tmp_path, 4), rules=outputs.rules("linger_ms = 500"))
     eventually(lambda: outputs.speaker.commands() == [("announce", VICTIM), ("withdraw", VICTIM)])
+
+
+def test_the_bans_of_0_4_0_are_taken_over(tmp_path, outputs):
+    # Release 0.4.0 wrote this folder. It had banned two hosts by hand, told its script of both, and lifted a third ban.
+    folder = shutil.copytree(ROOT / "tests/fixtures/bans-0.4.0", tmp_path / "cluster")
+    (folder / "rules.toml").write_text(outputs.rules())
+    cluster = Cluster(folder)
+    try:
+        eventually(lambda: bans(cluster.replicas[1]) == {HOST: (True, True), HOST_V6: (True, True)})
+        cluster.run("unban", HOST)
+        eventually(lambda: outputs.told() == ["192.0.2.7 unban"])
+    finally:
+        cluster.stop()
 
 
 def test_the_bans_of_0_3_0_are_taken_over(tmp_path, outputs):

@@ -2,10 +2,11 @@
 
 import json
 import shutil
+import subprocess
 import time
 
 import pytest
-from harness import eventually
+from harness import PROGRAM, eventually
 from packets import stream, udp, write_pcap
 from test_actors import HOST, bans, outputs  # noqa: F401
 from test_rules import rules
@@ -104,9 +105,56 @@ def test_an_order_says_what_it_has_not_achieved(up, tmp_path, out):
 
 def test_one_request_text_may_serve_any_orders(up, out):
     replica = up(rules=out.rules()).replicas[1]
-    for verb, expected in (("ban", {HOST}), ("unban", set()), ("ban", {HOST})):
-        order(replica, verb, HOST, request="ticket 7")
+    for verb, prefix, expected in (("ban", HOST, {HOST}), ("unban", HOST, set()), ("ban", NET, {NET})):
+        order(replica, verb, prefix, request="ticket 7")
         assert set(bans(replica)) == expected
+    # This could be a late attempt at the first order, so it is refused, and not passed over in silence.
+    assert replica.call("/v1/ban", json.dumps({"prefix": HOST, "request": "ticket 7"}))[0] == 409
+    assert set(bans(replica)) == {NET}
+
+
+def test_a_retry_undoes_no_later_order(up, out):
+    replicas = up(rules=out.rules()).replicas
+    order(replicas[0], "ban", HOST, request="first")
+    order(replicas[1], "unban", HOST)
+    assert "lifted since" in order(replicas[2], "ban", HOST, request="first")["warning"]
+    assert bans(replicas[0]) == {}
+
+
+def test_confirmed_orders_outlast_an_old_folder_of_the_only_actor(up, tmp_path, out):
+    actor = up(rules=out.rules("actors = [0]")).replicas[0]
+    order(actor, "ban", HOST, request="first")
+    old = (actor.data_dir / "bans").read_text()
+    order(actor, "unban", HOST)
+    order(actor, "ban", NET)
+    actor.stop()
+    (actor.data_dir / "bans").write_text(old)
+    actor.start()
+    eventually(actor.ready)
+    eventually(lambda: set(bans(actor)) == {NET})
+
+
+def test_an_order_that_only_one_disk_could_have_is_not_confirmed(up, out):
+    cluster = up(rules=out.rules())
+    first = cluster.replicas[0]
+    for node in cluster.replicas[1:]:
+        node.stop()
+    eventually(lambda: order(first, "ban", HOST, request="through the backup"))
+    for node in cluster.witnesses:
+        node.stop()
+    assert first.call("/v1/unban", json.dumps({"all": True}))[0] in (503, 504)
+
+
+def test_a_second_bridge_and_a_log_that_cannot_be_made_are_named(up, tmp_path, out):
+    cluster = up(rules=out.rules("actors = [0]"))
+    actor = cluster.replicas[0]
+    eventually(actor.metric, "actions_exabgp_up")
+    with subprocess.Popen([PROGRAM, "exabgp", out.speaker.path], stdin=subprocess.PIPE, stdout=subprocess.DEVNULL):
+        eventually(lambda: "a second ExaBGP waits" in str(actor.get("/v1/status")["problems"]))
+        shutil.rmtree(out.log.parent)
+        eventually(lambda: f"cannot write to {out.log}" in str(actor.get("/v1/status")["problems"]))
+        order(actor, "ban", HOST)
+        eventually(lambda: out.told() and out.speaker.commands() == [("announce", HOST)])
 
 
 def test_a_victim_in_a_busy_prefix_is_named_and_banned_again_after_an_unban(up, tmp_path, out):

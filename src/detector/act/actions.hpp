@@ -35,7 +35,7 @@ struct Order {
   bool ban = false;
   /// Empty: lift every ban.
   std::optional<ingest::Prefix> prefix;
-  /// The same for each attempt at one order, so that a second attempt answers as the first would have.
+  /// The same for each attempt at one order, so that a second attempt changes nothing, and ends as the first did.
   std::string request;
 };
 
@@ -65,8 +65,8 @@ class Actions {
   void reconfigure(ActionSettings settings);
   /// The whole set that this actor's evidence calls for. Each verdict lapses soon after its time.
   void want(std::vector<Verdict> verdicts);
-  /// Waits up to 2 s, until the order is on this actor's disk and every other actor that is alive has it, and up to
-  /// 1 s for a ban's route.
+  /// Takes the order only if most actors, or else the backup, say what was ordered before. Then waits up to 2 s until
+  /// it would outlast any one disk and every actor that is alive has it, and up to 1 s for a ban's route.
   OrderResult order(const Order& order);
   /// Answers another actor's message. Empty if this replica is not an actor at work. Throws Error for a bad one.
   std::optional<std::string> exchange(const std::string& text);

@@ -103,7 +103,13 @@ Announcer::State Announcer::keep_on_pipe(const Wanted& wanted, const ExabgpConfi
     throw Error(
         fmt::format("the reader of {} is stuck, or is not this release's `tallycast exabgp`", config.pipe.string()));
   }
-  const std::string note = note_on(pipe);
+  std::string note = note_on(pipe);
+  if (receipt_for(pipe, kRivalId) != Receipt::kNone) {
+    note += fmt::format(
+        "{}a second ExaBGP waits for {}, and its routers get no routes. Put all routers into one "
+        "ExaBGP, or give each its own actor",
+        note.empty() ? "" : "; ", config.pipe.string());
+  }
   if (speaker == Receipt::kNoSession) {
     throw Error(note.empty() ? "its ExaBGP has no session, or does not answer" : note);
   }

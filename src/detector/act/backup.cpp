@@ -1,6 +1,7 @@
 #include "detector/act/backup.hpp"
 
 #include <algorithm>
+#include <array>
 #include <fstream>
 #include <limits>
 #include <map>
@@ -12,6 +13,10 @@ namespace tallycast::act {
 namespace {
 
 constexpr std::uint32_t kKeys = 2 * kMostBansByHand;
+constexpr std::size_t kSlots = kKeys / 2;
+/// Enough for an attempt that is still on its way. The rest of the room is for unbans.
+constexpr std::size_t kMostRequests = 512;
+constexpr int kLongestPauseMs = 200;
 
 // bytes:   an IPv4 address, a key or a group's hash (32), prefix length (8), version (24)
 // packets: packets a second (32), check (16), the bits below (16)
@@ -26,6 +31,10 @@ constexpr std::uint64_t kIsIpv6 = 0x100;
 constexpr std::uint64_t kIsOrder = 0x200;
 /// An order to leave a prefix alone, or a ban whose script had yet to start.
 constexpr std::uint64_t kIdle = 0x400;
+/// The record starts at an even key, and has its stamp's time in place of the packets a second and the version.
+/// With kIsRoute, which release 0.4.0 passes over, it is a sweep, or else a request whose digest fills the next key.
+constexpr std::uint64_t kStamped = 0x800;
+constexpr unsigned kVersionBits = 24;
 constexpr std::uint64_t kCheckMask = 0xFFFF'0000;
 constexpr std::uint64_t kVersion1CheckMask = 0xFFFF'FF00;
 constexpr std::uint64_t kVersionMask = 0xFF'FFFF;
@@ -59,6 +68,7 @@ struct Stored {
   Counts ipv6;
 
   [[nodiscard]] bool has(std::uint64_t bit) const { return (head.packets & bit) != 0; }
+  [[nodiscard]] bool is_stamped() const { return has(kVersion2) && has(kStamped); }
   /// Of two on one subject, the greater stands.
   [[nodiscard]] auto rank() const { return std::tuple(head.bytes & kVersionMask, !has(kInForce)); }
 
@@ -71,10 +81,14 @@ struct Stored {
       const std::optional<ingest::Prefix> prefix = table.prefix_of(Key{id});
       return prefix ? std::optional(Target{prefix}) : std::nullopt;
     }
-    const ingest::Address address =
-        has(kIsIpv6) ? ingest::Address::ipv6(ipv6.bytes, ipv6.packets) : ingest::Address::ipv4(id);
-    const unsigned length = static_cast<std::uint8_t>(head.bytes >> 24U);
-    return length > address.width() ? std::nullopt : std::optional(Target{ingest::Prefix(address, length)});
+    return prefix() ? std::optional(Target{prefix()}) : std::nullopt;
+  }
+
+  [[nodiscard]] std::optional<ingest::Prefix> prefix() const {
+    const ingest::Address address = has(kIsIpv6) ? ingest::Address::ipv6(ipv6.bytes, ipv6.packets)
+                                                 : ingest::Address::ipv4(static_cast<std::uint32_t>(head.bytes >> 32U));
+    const unsigned length = static_cast<std::uint8_t>(head.bytes >> kVersionBits);
+    return length > address.width() ? std::nullopt : std::optional(ingest::Prefix(address, length));
   }
 };
 
@@ -86,39 +100,126 @@ std::optional<Stored> first_in(std::span<const Counts> counters) {
   return stored.has(kPresent) && is_sound ? std::optional(stored) : std::nullopt;
 }
 
+std::array<Counts, 2> slot_for(const Record& record) {
+  const std::uint64_t time = (record.stamp + 1) >> kIdBits;
+  Counts head{time & kVersionMask, (time >> kVersionBits) << 32U | kPresent | kVersion2 | kStamped};
+  Counts rest;
+  if (record.subject.kind == RecordKind::kOrder) {
+    const ingest::Prefix& prefix = *record.subject.target.prefix;
+    const bool is_ipv6 = prefix.family() == ingest::Family::kIpv6;
+    rest = is_ipv6 ? Counts{prefix.address().high, prefix.address().low} : Counts{};
+    head.bytes |= std::uint64_t{prefix.address().ipv4_bits()} << 32U | prefix.length() << kVersionBits;
+    head.packets |= kIsOrder | (record.on ? kInForce : 0) | (is_ipv6 ? kIsIpv6 : 0);
+  } else if (record.subject.kind == RecordKind::kRequest) {
+    rest.bytes = record.subject.name;
+    head.packets |= kIsRoute | kIsIpv6 | (record.text.empty() ? kInForce : 0);
+  } else {
+    head.packets |= kIsRoute;
+  }
+  head.packets |= check_of(head, rest) & kCheckMask;
+  return {head, rest};
+}
+
+std::optional<Record> record_in(std::span<const Counts> slot) {
+  const std::optional<Stored> stored = first_in(slot);
+  if (!stored || !stored->is_stamped()) {
+    return std::nullopt;
+  }
+  const std::uint64_t time = (stored->head.packets >> 32U) << kVersionBits | (stored->head.bytes & kVersionMask);
+  // With no time of its own, an unban voids no wish.
+  Record record{.stamp = time == 0 ? 1 : (time << kIdBits) - 1, .at = kLongAgo};
+  record.since = record.stamp;
+  if (!stored->has(kIsRoute)) {
+    record.subject.target.prefix = stored->prefix();
+    record.on = stored->has(kInForce);
+  } else if (stored->has(kIsIpv6)) {
+    record.subject = {.kind = RecordKind::kRequest, .name = stored->ipv6.bytes};
+    record.text = stored->has(kInForce) ? "" : "the order was refused";
+  } else {
+    record.subject.kind = RecordKind::kSweep;
+  }
+  const bool is_sound = time < kLastStamp >> kIdBits && (stored->has(kIsRoute) || record.subject.target.prefix);
+  return is_sound ? std::optional(record) : std::nullopt;
+}
+
+/// Leaves the bans, the sweep, the newest requests and the newest unbans, in this order, as far as there is room.
+void choose(std::vector<Record>& orders) {
+  const auto rank = [](const Record& it) { return std::tuple(it.on, it.subject.kind, it.stamp); };
+  std::ranges::stable_sort(orders, std::greater(), rank);
+  std::size_t requests = 0;
+  std::erase_if(
+      orders, [&](const Record& it) { return it.subject.kind == RecordKind::kRequest && ++requests > kMostRequests; });
+  orders.resize(std::min(orders.size(), kSlots));
+}
+
 }  // namespace
 
-std::vector<Counts> encode_backup(std::span<const ingest::Prefix> bans) {
-  std::vector<Counts> counters;
-  for (const ingest::Prefix& prefix : bans) {
-    const ingest::Address& address = prefix.address();
-    const bool is_ipv6 = prefix.family() == ingest::Family::kIpv6;
-    const Counts ipv6 = is_ipv6 ? Counts{address.high, address.low} : Counts{};
-    Counts head{std::uint64_t{address.ipv4_bits()} << 32U | prefix.length() << 24U,
-                kPresent | kVersion2 | kInForce | kIsOrder | (is_ipv6 ? kIsIpv6 : 0)};
-    head.packets |= check_of(head, ipv6) & kCheckMask;
-    counters.push_back(head);
-    if (is_ipv6) {
-      counters.push_back(ipv6);
+std::uint64_t stamp_in_backup(std::uint64_t stamp) {
+  const std::uint64_t time = (stamp + 1) >> kIdBits;
+  return time == 0 ? std::min<std::uint64_t>(stamp, 1) : (time << kIdBits) - 1;
+}
+
+bool is_from_backup(const Record& record) { return record.stamp == stamp_in_backup(record.stamp); }
+
+std::vector<Counts> encode_backup(std::vector<Record> orders, std::span<const Counts> held, std::uint16_t writer) {
+  choose(orders);
+  std::map<Subject, std::size_t> places;
+  for (std::size_t key = 0; key + 1 < held.size(); key += 2) {
+    if (const std::optional<Record> record = record_in(held.subspan(key))) {
+      places.try_emplace(record->subject, key);
     }
   }
-  counters.resize(kKeys);
+  std::vector<Counts> counters(kKeys);
+  const auto put = [&](const Record& record, std::size_t key) {
+    std::ranges::copy(slot_for(record), std::span(counters).subspan(key).begin());
+  };
+  for (const Record& record : orders) {
+    if (const auto place = places.find(record.subject); place != places.end()) {
+      put(record, place->second);
+    }
+  }
+  std::size_t free = 2 * (mix(writer) % kSlots);
+  for (const Record& record : orders) {
+    if (!places.contains(record.subject)) {
+      for (; counters[free] != Counts{}; free = (free + 2) % kKeys) {
+      }
+      put(record, free);
+    }
+  }
   return counters;
+}
+
+std::optional<Key> key_named_by(const Counts& record) {
+  const std::optional<Stored> stored = (record.packets & kVersion2) == 0 ? first_in({&record, 1}) : std::nullopt;
+  return stored && !stored->has(kIsSum) ? std::optional(Key{static_cast<std::uint32_t>(record.bytes >> 32U)})
+                                        : std::nullopt;
+}
+
+Counts with_key(const Counts& record, Key key) {
+  Counts head{std::uint64_t{raw(key)} << 32U | (record.bytes & UINT32_MAX), record.packets & ~kVersion1CheckMask};
+  head.packets |= check_of(head, {}) & kVersion1CheckMask;
+  return head;
 }
 
 std::vector<Record> decode_backup(std::span<const Counts> counters, const Policy& policy,
                                   const ingest::PrefixTable& table, Time now) {
   std::map<std::pair<Target, bool>, Stored> standing;
+  std::vector<Record> records;
   for (std::size_t key = 0; key < counters.size(); ++key) {
+    if (std::optional<Record> record = key % 2 == 0 ? record_in(counters.subspan(key)) : std::nullopt) {
+      records.push_back(std::move(*record));
+      ++key;
+      continue;
+    }
     const std::optional<Stored> stored = first_in(counters.subspan(key));
     key += stored && stored->has(kIsIpv6) ? 1 : 0;
     // Routes follow from the bans.
-    if (const auto target = stored && !stored->has(kIsRoute) ? stored->target(policy, table) : std::nullopt) {
+    if (const auto target =
+            stored && !stored->has(kIsRoute) && !stored->is_stamped() ? stored->target(policy, table) : std::nullopt) {
       Stored& best = standing.try_emplace({*target, stored->has(kIsOrder)}, *stored).first->second;
       best = stored->rank() > best.rank() ? *stored : best;
     }
   }
-  std::vector<Record> records;
   for (const auto& [subject, stored] : standing) {
     const auto& [target, is_order] = subject;
     Record record{.subject = {is_order ? RecordKind::kOrder : RecordKind::kBanLine, target},
@@ -154,33 +255,40 @@ std::vector<Counts> read_old_notes(const std::filesystem::path& folder) {
   return counters;
 }
 
-Backup::Backup(Variable variable) : variable_(variable), keys_(kKeys) {
+Backup::Backup(Variable variable, std::uint16_t writer) : variable_(variable), writer_(writer), keys_(kKeys) {
   std::ranges::generate(keys_, [key = 0U]() mutable { return Key{key++}; });
 }
 
-bool Backup::keep(std::span<const ingest::Prefix> bans) {
-  if (outcome_.valid()) {
-    if (outcome_.wait_for(Duration::zero()) == std::future_status::ready) {
-      outcome_ = {};
-      last_outcome_ = Clock::now();
-    }
-    return false;
+std::optional<Backup::Copy> Backup::read() const {
+  const std::optional<Reading> reading = variable_.read(keys_);
+  if (!reading) {
+    return std::nullopt;
   }
-  const std::optional<Reading> reading = read();
-  // The reading must hold the last difference, or that would be published twice.
-  if (!reading || !reading->freshness().age || reading->at() - *reading->freshness().age <= last_outcome_) {
-    return false;
+  const std::optional<Duration> age = reading->freshness().age;
+  return Copy{{reading->even_if_stale().begin(), reading->even_if_stale().end()},
+              age ? reading->at() - *age : kLongAgo};
+}
+
+bool Backup::may_write(const Copy& held) {
+  if (outcome_.valid() && outcome_.wait_for(Duration::zero()) == std::future_status::ready) {
+    outcome_ = {};
+    last_outcome_ = Clock::now() + pause_;
   }
-  const std::vector<Counts> wanted = encode_backup(bans);
+  return !outcome_.valid() && held.time > last_outcome_;
+}
+
+bool Backup::keep(std::vector<Record> orders, const Copy& held, bool is_contested) {
+  const std::vector<Counts> wanted = encode_backup(std::move(orders), held.counters, writer_);
   std::vector<Entry> differences;
   for (const Key key : keys_) {
-    const Counts& held = reading->even_if_stale()[raw(key)];
-    if (const Counts& next = wanted[raw(key)]; next != held) {
-      differences.push_back({key, {next.bytes - held.bytes, next.packets - held.packets}});
+    const Counts& old = held.counters[raw(key)];
+    if (const Counts& next = wanted[raw(key)]; next != old) {
+      differences.push_back({key, {next.bytes - old.bytes, next.packets - old.packets}});
     }
   }
   if (!differences.empty()) {
     outcome_ = variable_.publish(differences);
+    pause_ = std::chrono::milliseconds(is_contested ? random_() % kLongestPauseMs : 0);
   }
   return differences.empty();
 }

@@ -1,13 +1,21 @@
 #include "detector/act/board.hpp"
 
 #include <algorithm>
+#include <array>
 
 namespace tallycast::act {
 namespace {
 
+constexpr std::array kOrderKinds{RecordKind::kSweep, RecordKind::kOrder, RecordKind::kRequest};
+
 Record joined(const Record& a, const Record& b) {
   Record record = a.stamp >= b.stamp ? a : b;
-  for (const auto& [actor, stamp] : (a.stamp >= b.stamp ? b : a).history) {
+  const Record& earlier = a.stamp >= b.stamp ? b : a;
+  if (earlier.runner && earlier.on != record.on && earlier.history.contains(*earlier.runner) &&
+      record.history[*earlier.runner] < earlier.history.at(*earlier.runner)) {
+    record.unseen_until = std::max(record.unseen_until, std::optional(earlier.until));
+  }
+  for (const auto& [actor, stamp] : earlier.history) {
     record.history[actor] = std::max(record.history[actor], stamp);
   }
   const bool a_knows_all = a.history == record.history;
@@ -28,6 +36,10 @@ void Board::merge(Record record, std::uint64_t source) {
   if (!record.is_open() && record.stamp < kept_from_[record.subject.kind] && !slots_.contains(record.subject)) {
     return;
   }
+  const RecordKind kind = record.subject.kind;
+  if (kind == RecordKind::kOrder && record.stamp < ordered_at(std::nullopt)) {
+    return;
+  }
   const auto [found, is_new] = slots_.try_emplace(record.subject);
   Slot& slot = found->second;
   if (!is_new) {
@@ -41,41 +53,85 @@ void Board::merge(Record record, std::uint64_t source) {
   by_serial_.erase(slot.serial);
   by_serial_.emplace(++serial_, record.subject);
   slot = {std::move(record), serial_, source};
+  orders_serial_ = std::ranges::count(kOrderKinds, kind) != 0 ? serial_ : orders_serial_;
+  revision_ += kind == RecordKind::kOrder || kind == RecordKind::kWish || kind == RecordKind::kSweep ? 1 : 0;
+  if (kind == RecordKind::kSweep) {
+    erase_if(RecordKind::kOrder, [&](const Record& order) { return order.stamp < slot.record.stamp; });
+  }
 }
 
-bool Board::prune(Time now) {
-  std::vector<const Record*> dropped;
-  for (const Record& wish : of(RecordKind::kWish)) {
-    if (wish.has_lapsed(now)) {
-      dropped.push_back(&wish);
-    }
-  }
-  const bool has_lapsed = !dropped.empty();
+void Board::prune(Time now) {
+  const std::size_t before = size();
+  erase_if(RecordKind::kWish, [&](const Record& wish) { return wish.has_lapsed(now); });
+  revision_ += before - size();
   for (const RecordKind kind :
-       {RecordKind::kOrder, RecordKind::kScript, RecordKind::kBanLine, RecordKind::kRouteLine}) {
-    std::vector<const Record*> off;
-    for (const Record& record : of(kind)) {
-      if (!record.is_open()) {
-        off.push_back(&record);
-      }
-    }
-    if (off.size() > kMostKeptOff) {
-      const auto kept = off.end() - kMostKeptOff;
-      std::ranges::nth_element(off, kept, {}, &Record::stamp);
-      kept_from_[kind] = (*kept)->stamp;
-      dropped.insert(dropped.end(), off.begin(), kept);
+       {RecordKind::kRequest, RecordKind::kScript, RecordKind::kBanLine, RecordKind::kRouteLine}) {
+    if (const std::optional<std::uint64_t> oldest = oldest_to_keep(kind)) {
+      kept_from_[kind] = *oldest;
+      erase_if(kind, [&](const Record& record) { return !record.is_open() && record.stamp < *oldest; });
     }
   }
-  for (const Record* record : dropped) {
-    erase(record->subject);
-  }
-  return has_lapsed;
 }
 
-void Board::erase(const Subject& subject) {
-  const auto found = slots_.find(subject);
-  by_serial_.erase(found->second.serial);
-  slots_.erase(found);
+void Board::sweep_old_unbans() {
+  const std::optional<std::uint64_t> oldest = oldest_to_keep(RecordKind::kOrder);
+  if (!oldest) {
+    return;
+  }
+  // The bans that stand go first, so that nobody hears of the sweep without them.
+  for (Record order : of(RecordKind::kOrder)) {
+    if (order.on && order.stamp < *oldest) {
+      order.stamp = *oldest + (1U << kIdBits);
+      merge(std::move(order));
+    }
+  }
+  const Record* last = find({RecordKind::kSweep});
+  Record sweep = last == nullptr ? Record{.subject = {RecordKind::kSweep}, .at = kLongAgo} : *last;
+  sweep.stamp = *oldest;
+  merge(std::move(sweep));
+}
+
+std::optional<std::uint64_t> Board::oldest_to_keep(RecordKind kind) const {
+  constexpr std::size_t kMostOff = kMostKeptOff + kMostKeptOff / 10;
+  if (size() <= kMostOff) {
+    return std::nullopt;
+  }
+  std::vector<std::uint64_t> stamps;
+  for (const Record& record : of(kind)) {
+    if (!record.is_open()) {
+      stamps.push_back(record.stamp);
+    }
+  }
+  if (stamps.size() <= kMostOff) {
+    return std::nullopt;
+  }
+  std::ranges::nth_element(stamps, stamps.end() - kMostKeptOff);
+  return *(stamps.end() - kMostKeptOff);
+}
+
+void Board::erase_if(RecordKind kind, const std::function<bool(const Record&)>& is_dropped) {
+  for (auto next = slots_.lower_bound({kind}); next != slots_.end() && next->first.kind == kind;) {
+    if (is_dropped(next->second.record)) {
+      by_serial_.erase(next->second.serial);
+      next = slots_.erase(next);
+    } else {
+      ++next;
+    }
+  }
+}
+
+std::uint64_t Board::ordered_at(const std::optional<ingest::Prefix>& prefix) const {
+  const Record* order = prefix ? find({RecordKind::kOrder, {prefix}}) : nullptr;
+  order = order == nullptr ? find({RecordKind::kSweep}) : order;
+  return order == nullptr ? 0 : order->stamp;
+}
+
+std::vector<Record> Board::orders() const {
+  std::vector<Record> records;
+  for (const RecordKind kind : kOrderKinds) {
+    std::ranges::copy(of(kind), std::back_inserter(records));
+  }
+  return records;
 }
 
 const Record* Board::find(const Subject& subject) const {

@@ -2,9 +2,11 @@
 #pragma once
 
 #include <algorithm>
+#include <chrono>
 #include <compare>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <ranges>
@@ -18,19 +20,29 @@
 
 namespace tallycast::act {
 
+/// A stamp is a time in these units, above twice the id of the actor that made it. The end of a script adds one.
+inline constexpr Duration kStampUnit = std::chrono::microseconds(100);
+inline constexpr unsigned kIdBits = 16;
+/// No clock reaches it, and later stamps still fit.
+inline constexpr std::uint64_t kLastStamp = std::uint64_t{1} << 63U;
+/// Before any flood, by any actor's clock.
+inline constexpr Time kLongAgo{-std::chrono::years(30)};
+
 /// The numbers are stored and sent.
 enum class RecordKind : std::uint8_t {
   /// An operator's ban. Off: an unban, which also voids the wishes whose floods had begun by then.
-  kOrder,
+  kOrder = 0,
   /// A ban that one actor's evidence calls for.
-  kWish,
+  kWish = 1,
   /// What the script was last told.
-  kScript,
+  kScript = 2,
   /// What the JSON lines last said of a ban, and of a route.
-  kBanLine,
-  kRouteLine,
-  /// The board has taken in what the cluster's backup held.
-  kRestored,
+  kBanLine = 3,
+  kRouteLine = 4,
+  /// An order has been carried out or, if there is a text, refused. A second attempt at it changes nothing.
+  kRequest = 6,
+  /// Every order with an earlier stamp is void, and so is every ban for a flood that was in force at `since` and `at`.
+  kSweep = 7,
 };
 
 struct Subject {
@@ -40,6 +52,8 @@ struct Subject {
   std::optional<TrafficKind> filter;
   /// For a wish: whose it is.
   std::uint16_t actor = 0;
+  /// The digest of a request, or of an output's path. The path itself is not shared, or a message could name a program.
+  std::uint64_t name = 0;
   friend auto operator<=>(const Subject&, const Subject&) = default;
 };
 
@@ -47,28 +61,37 @@ struct Record {
   Subject subject;
   std::uint64_t stamp = 0;
   bool on = false;
-  /// The stamp at which the ban began.
+  /// The stamp at which the ban began, or the first of these runs of a script.
   std::uint64_t since = 0;
   /// When the order was given, or the wish's flood began.
   Time at;
-  /// When a wish lapses.
+  /// When a wish lapses, a script that runs times out, or one that has failed is run again.
   Time until;
+  /// When a wish's flood was last seen. Release 0.4.0 did not say.
+  std::optional<Time> last_over;
   /// A wish's Flowspec rules. Empty: a blackhole.
   std::vector<TrafficKind> filters;
   std::uint32_t packets_per_s = 0;
   /// A wish's traffic, and what that was proved to pass. Actors whose rules allow more do not count it.
   double bits_per_s = 0;
   Allowance passed;
+  /// The traffic that was proved within one period of that, as a rate. Zero if it is not known.
+  detect::Rate proved;
   bool lingers = false;
-  /// The id of an order's request, or a wish's alert as JSON.
+  /// Why a request was refused, or a wish's alert as JSON.
   std::string text;
   /// The actor at which the script has started and not finished, and how often it has been started.
   std::optional<std::uint16_t> runner;
   unsigned runs = 0;
+  /// Its last run was not seen to exit with 0.
+  bool failed = false;
+  /// A run that nobody saw end may go on until then, and undo a later one. So the script is run again then.
+  std::optional<Time> unseen_until;
   /// A version vector: for each actor, the stamp of its last run of the script that this record knows of. It is
   /// odd from when the actor starts a ban script until an unban script has ended there.
   std::map<std::uint16_t, std::uint64_t> history;
   /// Two actors told the script opposite things, and neither knew of the other. Stamps cannot say which came last.
+  /// For a wish: its flood may be one that has been unbanned, which the other actors will soon say.
   bool in_doubt = false;
 
   [[nodiscard]] bool has_lapsed(Time now) const { return subject.kind == RecordKind::kWish && until < now; }
@@ -78,7 +101,7 @@ struct Record {
     return history.contains(actor) && history.at(actor) % 2 == 1;
   }
   /// The output may hold a ban, or its script has yet to finish.
-  [[nodiscard]] bool is_told() const { return on || in_doubt || runner; }
+  [[nodiscard]] bool is_told() const { return on || in_doubt || runner || failed || unseen_until; }
   [[nodiscard]] bool is_open() const {
     return is_told() || std::ranges::any_of(history, [this](const auto& run) { return is_held_by(run.first); });
   }
@@ -104,8 +127,10 @@ class Board {
   static constexpr std::size_t kMostKeptOff = 10'000;
 
   void merge(Record record, std::uint64_t source = 0);
-  /// Drops the wishes that have lapsed, and the oldest records that are off. True if it dropped a wish.
-  bool prune(Time now);
+  /// Drops the wishes that have lapsed, and the oldest records that are off, other than unbans.
+  void prune(Time now);
+  /// Replaces the oldest unbans by a sweep, which still overrules their bans. The board must not lack any older ban.
+  void sweep_old_unbans();
   /// Raises serial(), for news that is no record.
   void touch() { ++serial_; }
 
@@ -114,27 +139,37 @@ class Board {
   [[nodiscard]] auto of(RecordKind kind) const {
     return between(slots_.lower_bound({kind}), slots_.lower_bound({static_cast<RecordKind>(raw(kind) + 1)}));
   }
-  /// Every actor's wish for the target.
-  [[nodiscard]] auto wishes_for(const Target& target) const {
-    return between(slots_.lower_bound({RecordKind::kWish, target}),
-                   slots_.upper_bound({RecordKind::kWish, target, {}, UINT16_MAX}));
+  /// Every actor's wish for the target, or what every script was told of it.
+  [[nodiscard]] auto of(RecordKind kind, const Target& target) const {
+    return between(slots_.lower_bound({kind, target}), slots_.upper_bound({kind, target, {}, UINT16_MAX}));
   }
+  /// The stamp of the last order that covers the prefix, or of the last sweep for none. Zero if there is none.
+  [[nodiscard]] std::uint64_t ordered_at(const std::optional<ingest::Prefix>& prefix) const;
+  /// What operators have said: the orders, the requests and the sweep.
+  [[nodiscard]] std::vector<Record> orders() const;
   [[nodiscard]] std::size_t size() const { return slots_.size(); }
   [[nodiscard]] std::uint64_t latest_stamp() const { return latest_stamp_; }
   /// It rises with each change of this copy.
   [[nodiscard]] std::uint64_t serial() const { return serial_; }
+  /// The serial of the last change in orders(), and a count of the changes that a plan depends on.
+  [[nodiscard]] std::uint64_t orders_serial() const { return orders_serial_; }
+  [[nodiscard]] std::uint64_t revision() const { return revision_; }
   /// Up to `most` records that changed after `serial` and are not from the life `skipped`, and the serial reached.
   [[nodiscard]] std::pair<std::vector<Record>, std::uint64_t> changes(std::uint64_t serial, std::size_t most = SIZE_MAX,
                                                                       std::optional<std::uint64_t> skipped = {}) const;
 
  private:
-  void erase(const Subject& subject);
+  /// Empty unless there are well over kMostKeptOff. Otherwise the oldest stamp among the newest that many.
+  [[nodiscard]] std::optional<std::uint64_t> oldest_to_keep(RecordKind kind) const;
+  void erase_if(RecordKind kind, const std::function<bool(const Record&)>& is_dropped);
 
   Slots slots_;
   std::map<std::uint64_t, Subject> by_serial_;
   /// Records that are off and older than this stamp have been pruned.
   std::map<RecordKind, std::uint64_t> kept_from_;
   std::uint64_t serial_ = 0;
+  std::uint64_t orders_serial_ = 0;
+  std::uint64_t revision_ = 0;
   std::uint64_t latest_stamp_ = 0;
 };
 

@@ -15,48 +15,81 @@ namespace {
 
 constexpr std::size_t kLeastOutdated = 1000;
 
-Time wall_now() { return Time(std::chrono::system_clock::now().time_since_epoch()); }
+Duration wall_now() { return std::chrono::system_clock::now().time_since_epoch(); }
 
-/// A line is a message to the actor's next life. Only the wall clock spans a reboot.
-std::string line_for(std::vector<Record> records) {
-  Message message{.sent = wall_now(), .records = std::move(records)};
-  const Duration offset = message.sent - Clock::now();
-  for (Record& record : message.records) {
-    shift(record, offset);
+/// Empty if the kernel does not say.
+const std::string& this_boot() {
+  static const std::string kBoot = [] {
+    std::string id;
+    std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
+    return id;
+  }();
+  return kBoot;
+}
+
+/// A line is a message to the actor's next life.
+std::string line_for(std::vector<Record> records, const Outputs& outputs) {
+  Message message{.sent = Clock::now(), .wall = wall_now(), .records = std::move(records), .boot = this_boot()};
+  for (const Record& record : message.records) {
+    if (const auto output = outputs.find(record.subject.name); output != outputs.end()) {
+      message.outputs.insert(*output);
+    }
   }
   return encode(message);
 }
 
+/// Restates the line's times by this boot's clock. Only the wall clock spans a reboot, and that may have been set back
+/// by any amount, so it prolongs no ban. The floods that go on are proved again.
+void date(Message& line) {
+  const Time now = Clock::now();
+  if (line.boot == this_boot() && !this_boot().empty() && line.sent <= now) {
+    return;
+  }
+  const Duration age = wall_now() - (line.boot ? line.wall : line.sent.time_since_epoch());
+  if (line.boot || age < Duration::zero()) {
+    std::erase_if(line.records, [](const Record& it) { return it.subject.kind == RecordKind::kWish; });
+  }
+  const Time written = std::min(now - age, line.boot && !line.boot->empty() ? Time() : now);
+  for (Record& record : line.records) {
+    shift(record, written - line.sent);
+  }
+}
+
 }  // namespace
 
-std::vector<Record> BoardFile::read() {
-  std::vector<Record> records;
+BoardFile::Contents BoardFile::read() {
+  Contents contents;
   std::ifstream in(path_);
-  for (std::string line; std::getline(in, line);) {
+  for (std::string line; std::getline(in >> std::ws, line);) {
     try {
       Message message = decode(line);
-      // A wall clock that was set back must not prolong a ban.
-      const Duration offset = Clock::now() - std::max(wall_now(), message.sent);
-      for (Record& record : message.records) {
-        shift(record, offset);
-        records.push_back(std::move(record));
-      }
+      date(message);
+      std::ranges::move(message.records, std::back_inserter(contents.records));
+      contents.outputs.merge(message.outputs);
     } catch (const UnknownVersion& error) {
       throw Error(fmt::format("cannot read {}: {}", path_.string(), error.what()));
     } catch (const Error&) {
       continue;
     }
   }
-  records_ = records.size();
-  return records;
+  records_ = contents.records.size();
+  return contents;
+}
+
+void BoardFile::set_aside_for(const std::filesystem::path& other) {
+  std::error_code absent;
+  // That of a missing file is the earliest of all times.
+  if (last_write_time(other, absent) > last_write_time(path_, absent)) {
+    std::filesystem::rename(path_, path_.string() + ".old", absent);
+  }
 }
 
 bool BoardFile::needs_replacing(std::size_t records) const { return records_ > 4 * records + kLeastOutdated; }
 
-void BoardFile::replace(std::vector<Record> records) {
+void BoardFile::replace(std::vector<Record> records, const Outputs& outputs) {
   std::string text;
   for (Record& record : records) {
-    text += line_for({std::move(record)});
+    text += line_for({std::move(record)}, outputs);
   }
   replace_file(path_, text);
   records_ = records.size();
@@ -64,18 +97,20 @@ void BoardFile::replace(std::vector<Record> records) {
   file_ = open_to_append(path_);
 }
 
-void BoardFile::append(std::vector<Record> records) {
-  if (path_.empty() || records.empty()) {
+void BoardFile::append(std::vector<Record> records, const Outputs& outputs) {
+  if (path_.empty()) {
     return;
   }
-  records_ += records.size();
-  std::string line = line_for(std::move(records));
   if (file_.fd() < 0) {
     make_folder(path_.parent_path());
     file_ = open_to_append(path_);
-    // The last write may have been cut short.
-    line.insert(line.begin(), '\n');
   }
+  if (records.empty()) {
+    return;
+  }
+  records_ += records.size();
+  // The last write may have been cut short.
+  const std::string line = "\n" + line_for(std::move(records), outputs);
   if (const ssize_t written = ::write(file_.fd(), line.data(), line.size()); written != std::ssize(line)) {
     const int code = written < 0 ? errno : ENOSPC;
     file_ = {};
@@ -83,7 +118,19 @@ void BoardFile::append(std::vector<Record> records) {
   }
 }
 
-Write BoardFile::note(const Record& record) const { return {.fd = file_.fd(), .text = line_for({record})}; }
+Descriptor BoardFile::open_for_notes() const try {
+  if (path_.empty()) {
+    return {};
+  }
+  make_folder(path_.parent_path());
+  return open_to_append(path_);
+} catch (const Error&) {
+  return {};
+}
+
+std::string BoardFile::note(const Record& record, const std::filesystem::path& output) {
+  return "\n" + line_for({record}, output.empty() ? Outputs() : Outputs{{record.subject.name, output}});
+}
 
 void BoardFile::remove() {
   file_ = {};
@@ -92,10 +139,11 @@ void BoardFile::remove() {
 }
 
 bool BoardFile::sync() const {
-  return std::ranges::all_of(std::array{path_, path_.parent_path()}, [](const std::filesystem::path& path) {
-    const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-    return file.fd() >= 0 && ::fsync(file.fd()) == 0;
-  });
+  return path_.empty() ||
+         std::ranges::all_of(std::array{path_, path_.parent_path()}, [](const std::filesystem::path& path) {
+           const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+           return file.fd() >= 0 && ::fsync(file.fd()) == 0;
+         });
 }
 
 }  // namespace tallycast::act

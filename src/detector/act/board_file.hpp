@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "detector/act/board.hpp"
 #include "detector/act/file.hpp"
+#include "detector/act/message.hpp"
 
 namespace tallycast::act {
 
@@ -16,16 +16,25 @@ class BoardFile {
  public:
   explicit BoardFile(const std::filesystem::path& folder) : path_(folder.empty() ? folder : folder / "bans") {}
 
-  /// Empty if there is no file. It passes over damaged lines, such as the half line that a crash can leave.
-  std::vector<Record> read();
+  struct Contents {
+    std::vector<Record> records;
+    Outputs outputs;
+  };
+  /// Empty if there is no file. It passes over damaged lines, such as the half line that a crash can leave, and over
+  /// wishes whose age cannot be known.
+  Contents read();
+  /// Renames the file if that other one was written after it.
+  void set_aside_for(const std::filesystem::path& other);
   /// Whether most of the file is outdated, for a board of this many records.
   [[nodiscard]] bool needs_replacing(std::size_t records) const;
-  void replace(std::vector<Record> records);
-  void append(std::vector<Record> records);
-  /// The write that appends this record. Make it before the next replace().
-  [[nodiscard]] Write note(const Record& record) const;
+  void replace(std::vector<Record> records, const Outputs& outputs);
+  void append(std::vector<Record> records, const Outputs& outputs);
+  /// For a write that must be made together with another: the file, or none if it cannot be opened, and the line that
+  /// appends a record. Any thread may call them.
+  [[nodiscard]] Descriptor open_for_notes() const;
+  [[nodiscard]] static std::string note(const Record& record, const std::filesystem::path& output);
   void remove();
-  /// Makes what was written outlast a loss of power. False if it cannot. Any thread may call it.
+  /// Makes what was written outlast a loss of power. False if it cannot.
   [[nodiscard]] bool sync() const;
 
  private:

@@ -5,19 +5,62 @@
 #include <algorithm>
 
 namespace tallycast::act {
+namespace {
+
+std::string describe(const Coordinator::Arrears& arrears) {
+  const Target& target = arrears.oldest.target;
+  const std::string name = target.prefix ? target.prefix->to_string() : target.group;
+  const bool is_script = arrears.oldest.kind == RecordKind::kScript;
+  std::string text = fmt::format("Actions: the {} of {} has yet to be {}{}.", arrears.on ? "ban" : "unban", name,
+                                 is_script ? "finished by the script" : "logged",
+                                 arrears.count > 1 ? fmt::format(", and {} more are overdue", arrears.count - 1) : "");
+  if (arrears.has_failed) {
+    text += " It has failed or was cut short, and is tried again.";
+    text += arrears.on ? "" : fmt::format(" `tallycast unban {}` makes the next try the last.", name);
+  }
+  return text;
+}
+
+void add_troubles(Coordinator& coordinator, const Troubles& troubles, Time now, Condition& condition) {
+  std::vector<std::string>& problems = condition.problems;
+  if (!troubles.disk.empty()) {
+    problems.push_back(fmt::format("Actions: this actor's bans will not outlast a restart: {}.", troubles.disk));
+  }
+  for (const std::string& trouble : {troubles.script, troubles.lines}) {
+    if (!trouble.empty()) {
+      problems.push_back(fmt::format("Actions: {}.", trouble));
+    }
+  }
+  for (const std::string& stall : troubles.stalls) {
+    problems.push_back(fmt::format("Actions: {}.", stall));
+  }
+  const Coordinator::Arrears arrears = coordinator.arrears(now);
+  condition.overdue = arrears.count + troubles.stalls.size();
+  if (arrears.count != 0) {
+    problems.push_back(describe(arrears));
+  }
+  if (const std::vector<ingest::Prefix> suspended = coordinator.suspended(now); !suspended.empty()) {
+    problems.push_back(
+        fmt::format("Actions: this actor's rules forbid {} of the bans by hand, such as that of {}. They are out of "
+                    "force, and return if the rules allow them again, unless you unban them.",
+                    suspended.size(), suspended.front().to_string()));
+  }
+}
+
+}  // namespace
 
 Condition condition_of(Coordinator& coordinator, const ExabgpConfig& exabgp, const Announcer::State& speaker,
-                       const std::string& disk_trouble, Time now) {
+                       const Troubles& troubles, Time now) {
   // An actor that restarts is not named.
   constexpr Duration kPatience = std::chrono::seconds(2);
   // That of ExaBGP, for a file that sets none.
   constexpr Duration kDefaultHoldTime = std::chrono::seconds(180);
   const Crew& crew = coordinator.crew();
-  Condition condition{.exabgp_wanted = !exabgp.pipe.empty()};
+  Condition condition{.exabgp_wanted = !exabgp.pipe.empty(), .time = now};
   if (!crew.is_actor() || !coordinator.has_work()) {
     return condition;
   }
-  const Plan& plan = coordinator.plan();
+  const Plan& plan = coordinator.plan(now);
   condition.in_force = crew.leads() ? plan.bans.size() : 0;
   condition.routes_missing = coordinator.missing_routes(now);
   condition.exabgp_up = speaker.speaks;
@@ -39,9 +82,7 @@ Condition condition_of(Coordinator& coordinator, const ExabgpConfig& exabgp, con
     problems.push_back(fmt::format("Actions: {} victims wait to be banned, as an actor bans at most {} at once.",
                                    coordinator.left_out(), Coordinator::kMostWishes));
   }
-  if (!disk_trouble.empty()) {
-    problems.push_back(fmt::format("Actions: this actor's bans will not outlast a restart: {}.", disk_trouble));
-  }
+  add_troubles(coordinator, troubles, now, condition);
   for (const std::uint16_t actor : coordinator.dissenters(now)) {
     problems.push_back(
         fmt::format("Actions: replica {} has other rules or prefixes, so only bans that both allow are in force. "

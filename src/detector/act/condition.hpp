@@ -2,14 +2,24 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "detector/act/announcer.hpp"
 #include "detector/act/coordinator.hpp"
 
 namespace tallycast::act {
 
-/// `disk_trouble` says why the board cannot be written, if so.
+/// What the actor's threads have found.
+struct Troubles {
+  /// Why the board cannot be written, why the script could not run, and why no line could be written.
+  std::string disk;
+  std::string script;
+  std::string lines;
+  /// Each says what has not come about for some seconds.
+  std::vector<std::string> stalls;
+};
+
 Condition condition_of(Coordinator& coordinator, const ExabgpConfig& exabgp, const Announcer::State& speaker,
-                       const std::string& disk_trouble, Time now);
+                       const Troubles& troubles, Time now);
 
 }  // namespace tallycast::act

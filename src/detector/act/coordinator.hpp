@@ -1,6 +1,7 @@
 // Turns verdicts and orders into records, and the board into what this actor must do. It has no I/O and no clock.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -21,12 +22,9 @@ namespace tallycast::act {
 /// that all of them uphold.
 class Coordinator {
  public:
-  /// How long a wish outlasts its verdict's time, so that a restarted actor can prove the flood again.
-  static constexpr Duration kGrace = std::chrono::seconds(3);
-  /// With more, a step would take so long that the actor seemed dead. Older wishes stay, and larger floods go first.
+  /// With more, a step would take so long that the actor seemed dead. Floods that go on come before bans that
+  /// linger. Then older wishes stay, and larger floods go first.
   static constexpr std::size_t kMostWishes = 4096;
-  /// An unban script that is cut short is started up to this many times.
-  static constexpr unsigned kMostRuns = 3;
 
   struct Rules {
     ActionConfig config;
@@ -39,6 +37,8 @@ class Coordinator {
     Upholds is_proved = [](const Record&) { return true; };
     /// Differs between actors whose rules or prefixes differ.
     std::string digest;
+    /// Whether they let a wish have Flowspec rules.
+    Upholds may_filter = [](const Record&) { return true; };
   };
   /// A script to run or a line to write, and the record that says it was done.
   struct Deed {
@@ -46,13 +46,28 @@ class Coordinator {
     bool by_hand = false;
     /// As JSON, or empty.
     std::string alert;
+    /// The script or the file. Empty if this actor has never known it.
+    std::filesystem::path output;
+    Duration timeout{};
+    /// The rules no longer name the output.
+    bool is_former = false;
+  };
+  /// What the outputs have yet to confirm.
+  struct Arrears {
+    std::size_t count = 0;
+    /// The one that has waited longest, and whether it is a ban.
+    Subject oldest;
+    bool on = false;
+    bool has_failed = false;
   };
 
   /// `wall_clock` is the time since 1970 at `now`. Stamps follow it where they can.
   Coordinator(std::uint16_t id, std::uint64_t life, Time now, Duration wall_clock)
-      : id_(id), born_(now), wall_at_birth_(wall_clock), crew_(id, life, board_) {}
+      : id_(id), born_(now), crew_(id, life, board_, wall_clock - now.time_since_epoch()) {}
 
   void configure(Rules rules, Time now);
+  /// Takes in records from a file or the backup, and the outputs that an earlier life knew. Configure it first.
+  void restore(std::vector<Record> records, Outputs outputs, Time now);
   /// The whole set that this actor's evidence calls for.
   void want(std::vector<Verdict> verdicts);
   /// How many of them are beyond kMostWishes, and wait for room.
@@ -60,10 +75,15 @@ class Coordinator {
   /// As Crew::step(). Returns a sentence for each ban by hand that it has lifted, because the rules now forbid it.
   std::vector<std::string> step(Time now);
 
-  /// Both throw Error with the cause of a refusal. A second attempt at an unban, with the same `request`, is none.
-  void ban(const ingest::Prefix& prefix, const std::string& request, Time now);
+  /// Both throw Error with the cause of a refusal, and may return a warning. A second attempt, with the same `request`,
+  /// changes nothing and ends as the first did. The board must have every order that has been confirmed.
+  std::string ban(const ingest::Prefix& prefix, const std::string& request, Time now);
   /// With no prefix, it lifts every ban.
-  void unban(const std::optional<ingest::Prefix>& prefix, const std::string& request, Time now);
+  std::string unban(const std::optional<ingest::Prefix>& prefix, const std::string& request, Time now);
+  [[nodiscard]] bool is_carried_out(bool ban, const std::optional<ingest::Prefix>& prefix,
+                                    const std::string& request) const;
+  /// The bans by hand that these rules forbid, and that are not lifted until all actors have them.
+  std::vector<ingest::Prefix> suspended(Time now);
 
   /// Why an order for the prefix has not had all of its effect, or empty. Absent if a route is only unconfirmed.
   std::optional<std::string> shortfall(const ingest::Prefix& prefix, bool ban, Time now);
@@ -75,14 +95,19 @@ class Coordinator {
   /// It has run a ban script whose unban is yet to come, so it must follow the board even if it is no actor.
   [[nodiscard]] bool holds_bans() const;
 
-  /// What to do in this step, while the scripts for `running` run here. Merge each record once its deed is done.
-  std::vector<Deed> deeds(const std::set<ingest::Prefix>& running, Time now);
-  /// For a script that this actor started, and that ran to its end or to its timeout.
-  void script_ended(const ingest::Prefix& prefix, bool has_finished = true);
+  /// The scripts to start, while those of `running` run here, and the lines to write. Merge each record once its
+  /// script has started or its line is written.
+  std::vector<Deed> scripts(const std::set<Subject>& running, Time now);
+  std::vector<Deed> lines(Time now);
+  /// For a script that this actor started.
+  void script_ended(const Subject& subject, bool has_succeeded, Time now);
+  /// Counts those that have been owed at every call for some seconds.
+  Arrears arrears(Time now);
+  [[nodiscard]] const Outputs& outputs() const { return outputs_; }
 
-  /// False if the cluster only watches, and has lifted all that it did before.
+  /// False if the cluster only watches, has lifted all that it did before, and has never had an order.
   [[nodiscard]] bool has_work() const;
-  const Plan& plan();
+  const Plan& plan(Time now);
   /// The plan's routes that no speaker has accepted, and those that wait for room.
   std::size_t missing_routes(Time now);
   /// In order of prefix.
@@ -92,6 +117,8 @@ class Coordinator {
   Crew& crew() { return crew_; }
 
  private:
+  static constexpr std::array kNotices{RecordKind::kScript, RecordKind::kBanLine, RecordKind::kRouteLine};
+
   std::uint64_t stamp(Time now);
   void write(Record record, Time now);
   /// Learns which actors have other rules, and tells them what these uphold.
@@ -99,11 +126,31 @@ class Coordinator {
   void state_wishes(Time now);
   /// The `since` of the oldest wish for the target, or zero.
   [[nodiscard]] std::uint64_t first_wished(const Target& target) const;
-  [[nodiscard]] Record wish_for(const Verdict& verdict) const;
+  [[nodiscard]] Record wish_for(const Verdict& verdict, Time now) const;
+  [[nodiscard]] Time flood_began(const Target& target, Time seen_from) const;
+  [[nodiscard]] bool is_news(const Record& wish, const Record& old, Time now) const;
   [[nodiscard]] bool is_accepted(std::uint64_t route, Time now) const;
-  /// What the outputs should have been told, each with the plan's reason for it.
-  std::map<Subject, const Plan::Item*> due_notices(Time now);
-  [[nodiscard]] std::vector<Deed> due_deeds(const std::map<Subject, const Plan::Item*>& due, Time now) const;
+
+  // In orders.cpp.
+  /// Calls `carry_out` unless the request has been seen before, and notes how that ended.
+  std::string once(bool ban, const std::optional<ingest::Prefix>& prefix, const std::string& request, Time now,
+                   const std::function<std::string()>& carry_out);
+  std::string lift(const ingest::Prefix& prefix, Time now);
+  std::vector<std::string> lift_forbidden(Time now);
+
+  // In deeds.cpp. These rest on the latest plan.
+  /// The name of the output that the rules have for this kind of record, or zero.
+  [[nodiscard]] std::uint64_t output_for(RecordKind kind) const;
+  /// Whether the plan has the ban or route that an output has been told of, and the rules have that output.
+  [[nodiscard]] bool is_due(const Subject& told) const;
+  [[nodiscard]] std::vector<Subject> due(RecordKind kind, Time now) const;
+  std::vector<Deed> deeds(RecordKind kind, Time now);
+  [[nodiscard]] bool may_tell(const Subject& subject, Time now) const;
+  /// The stamp of an operator's unban of the record's prefix, or zero.
+  [[nodiscard]] std::uint64_t unbanned_at(const Record& told) const;
+  void note_cut_short(const std::set<Subject>& running);
+  /// Completes a deed that is about to be done.
+  void seal(Deed& deed, Time now);
   /// For an open record of a ban or route that the plan lacks.
   [[nodiscard]] bool may_lift(const Record& told, Time now) const;
   [[nodiscard]] bool is_mine_to_lift(const Record& told, Time now) const;
@@ -111,7 +158,7 @@ class Coordinator {
 
   std::uint16_t id_;
   Time born_;
-  Duration wall_at_birth_;
+  Time configured_;
   std::uint64_t last_stamp_ = 0;
   Rules rules_;
   Board board_;
@@ -124,6 +171,14 @@ class Coordinator {
   Time agreed_;
   Plan plan_;
   std::optional<std::uint64_t> planned_at_;
+  /// Bans from the backup that some rules of this life have allowed.
+  std::set<ingest::Prefix> once_upheld_;
+  Outputs outputs_;
+  std::uint64_t script_ = 0;
+  std::uint64_t json_lines_ = 0;
+  /// That of the last rules that had a script.
+  Duration script_timeout_ = ScriptConfig().timeout;
+  std::map<Subject, Time> owed_since_;
 };
 
 }  // namespace tallycast::act

@@ -19,6 +19,7 @@ constexpr int kDriftDivisor = 1000;
 
 void Crew::configure(std::vector<std::uint16_t> actors, Duration takeover, Time now) {
   takeover_ = takeover;
+  awake_since_ = is_actor() ? awake_since_ : now;
   if (std::exchange(actors_, std::move(actors)) != actors_) {
     wake(now);
   }
@@ -26,7 +27,7 @@ void Crew::configure(std::vector<std::uint16_t> actors, Duration takeover, Time 
 
 void Crew::wake(Time now) {
   woke_ = now;
-  settled_ = own_.leads = false;
+  settled_ = leads_ = own_.leads = false;
   for (auto& [id, peer] : peers_) {
     peer.current = false;
   }
@@ -38,10 +39,12 @@ void Crew::step(Time now) {
     wake(now);
     deaf_until_ = is_paused(now) ? now + std::min(takeover_, kLongestSettling) / 2 : deaf_until_;
   }
+  awake_since_ = !last_step_ || is_paused(now) ? now : awake_since_;
   last_step_ = now;
   settled_ = settled_ || may_settle(now);
-  const bool willing = is_actor() && !resigned_;
-  const bool leads = willing && settled_ && should_lead(now);
+  const bool willing = is_actor() && !resigned_ && hands_ != Hands::kStalled;
+  leads_ = willing && settled_ && should_lead(now);
+  const bool leads = leads_ || (own_.leads && hands_ == Hands::kBusy);
   if (willing != own_.willing || leads != own_.leads) {
     own_.willing = willing;
     own_.leads = leads;
@@ -70,11 +73,29 @@ bool Crew::should_lead(Time now) const {
       return false;
     }
     const Peer& peer = found->second;
-    if ((is_preferred && peer.standing.willing) || (!own_.leads && (peer.standing.leads || !peer.current))) {
+    // A leader whose rules leave this actor out will never give way to it.
+    if ((is_preferred && peer.standing.willing) || (peer.standing.leads && !peer.heeds_me) ||
+        (!own_.leads && (peer.standing.leads || !peer.current))) {
       return false;
     }
   }
   return true;
+}
+
+void Crew::begin_keeping() {
+  keeping_ = board_->serial();
+  for (auto& [id, peer] : peers_) {
+    peer.keeping = peer.taken;
+  }
+}
+
+void Crew::end_keeping() {
+  for (auto& [id, peer] : peers_) {
+    peer.kept_here = peer.keeping;
+  }
+  if (std::exchange(kept_, keeping_) < board_->orders_serial()) {
+    board_->touch();
+  }
 }
 
 void Crew::set_speaker(bool speaks, std::set<std::uint64_t> accepted) {
@@ -106,18 +127,33 @@ Crew::Dissent Crew::dissent(Time now) const {
   return dissent;
 }
 
+void Crew::note_planned(const std::map<Route, std::uint64_t>& routes) {
+  for (auto& [id, peer] : peers_) {
+    if (std::exchange(peer.planned_at, peer.heard) != peer.heard) {
+      const auto ids = std::views::values(routes);
+      peer.planned.assign(ids.begin(), ids.end());
+    }
+  }
+}
+
 std::pair<Time, std::set<std::uint64_t>> Crew::last_routes(std::uint16_t actor) const {
   const auto peer = peers_.find(actor);
-  return peer == peers_.end() ? std::pair<Time, std::set<std::uint64_t>>()
-                              : std::pair(peer->second.heard, peer->second.standing.accepted);
+  if (peer == peers_.end()) {
+    return {};
+  }
+  std::set<std::uint64_t> routes = peer->second.standing.accepted;
+  routes.insert(peer->second.planned.begin(), peer->second.planned.end());
+  return {peer->second.heard, routes};
 }
 
 Message Crew::message_for(std::uint16_t peer, Time now) const {
-  Message message{.from = id_, .life = life_, .sent = now, .standing = own_};
+  Message message{.from = id_, .life = life_, .sent = now, .wall = wall(now), .standing = own_};
+  message.heeds_you = std::ranges::count(actors_, peer) != 0;
   std::optional<std::uint64_t> skipped;
   if (const auto found = peers_.find(peer); found != peers_.end()) {
     skipped = message.your_life = found->second.life;
     message.your_serial = found->second.taken;
+    message.your_kept = kept_ >= board_->orders_serial() ? found->second.taken : found->second.kept_here;
     message.after = found->second.given;
     message.standing.upheld = found->second.standing.rules == own_.rules ? std::nullopt : upheld_;
   }
@@ -137,6 +173,7 @@ bool Crew::hear(Message message, Time now) {
   Peer& peer = peers_.at(message.from);
   const Duration since_last = std::max(message.sent + peer.offset - peer.heard, Duration::zero());
   peer.offset = std::min(peer.offset + since_last / kDriftDivisor, now - message.sent);
+  wall_offset_ = std::max(wall_offset_, message.wall - now.time_since_epoch());
   for (Record& record : message.records) {
     shift(record, peer.offset);
     // One that has lapsed would go round the actors for ever, since each would take it for new.
@@ -148,6 +185,7 @@ bool Crew::hear(Message message, Time now) {
   const bool knows_me = message.your_life == life_;
   if (knows_me) {
     peer.given = message.your_serial;
+    peer.kept_there = std::max(peer.kept_there, message.your_kept);
   }
   const bool is_latest = message.up_to >= peer.taken;
   if ((knows_me || message.your_life == 0) && message.after <= peer.taken) {
@@ -157,6 +195,7 @@ bool Crew::hear(Message message, Time now) {
   if (!is_latest) {
     return false;
   }
+  peer.heeds_me = message.heeds_you;
   const bool was_current =
       std::exchange(peer.current, knows_me && peer.taken == message.up_to && !message.more && peer.heard >= woke_);
   return std::exchange(peer.standing, std::move(message.standing)) != peer.standing || was_current != peer.current;
@@ -176,6 +215,35 @@ bool Crew::has(std::uint16_t actor, std::uint64_t serial) const {
   return actor == id_ || (peer != peers_.end() && peer->second.given >= serial);
 }
 
+bool Crew::is_in_step(std::uint16_t actor, std::uint64_t serial) const {
+  return actor == id_ || (has(actor, serial) && peers_.at(actor).current);
+}
+
+std::size_t Crew::in_step(std::uint64_t serial) const {
+  return std::ranges::count_if(actors_, [&](std::uint16_t actor) { return is_in_step(actor, serial); });
+}
+
+bool Crew::all_in_step(std::uint64_t serial, Time now) const {
+  return std::ranges::all_of(actors_, [&](std::uint16_t it) { return is_in_step(it, serial) || !is_alive(it, now); });
+}
+
+std::size_t Crew::keepers(std::uint64_t serial) const {
+  return std::ranges::count_if(actors_, [&](std::uint16_t actor) {
+    return actor == id_ ? kept_ >= serial : peers_.contains(actor) && peers_.at(actor).kept_there >= serial;
+  });
+}
+
+bool Crew::all_answer(Time now) const {
+  return std::ranges::all_of(actors_, [&](std::uint16_t actor) {
+    return actor == id_ || (peers_.contains(actor) && now - peers_.at(actor).heard < takeover_);
+  });
+}
+
+bool Crew::is_unanimous(Time now) const {
+  return all_answer(now) &&
+         std::ranges::all_of(standings(now), [this](const Standing* it) { return it->rules == own_.rules; });
+}
+
 std::uint64_t Crew::shared_serial(Time now) const {
   std::uint64_t serial = board_->serial();
   for (const std::uint16_t actor : actors_) {
@@ -186,9 +254,7 @@ std::uint64_t Crew::shared_serial(Time now) const {
   return serial;
 }
 
-bool Crew::has_news(std::uint16_t actor) const {
-  return actor != id_ && (!has(actor, board_->serial()) || !peers_.at(actor).current);
-}
+bool Crew::has_news(std::uint16_t actor) const { return !is_in_step(actor, board_->serial()); }
 
 std::vector<const Standing*> Crew::standings(Time now) const {
   std::vector standings{&own_};

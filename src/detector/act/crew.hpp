@@ -13,8 +13,9 @@ namespace tallycast::act {
 /// that says so also has the last of that leader's records, so a handover repeats nothing.
 class Crew {
  public:
-  /// `board` must outlive it.
-  Crew(std::uint16_t id, std::uint64_t life, Board& board) : id_(id), life_(life), board_(&board) {}
+  /// `board` must outlive it. `wall_offset` is the time since 1970, less this actor's clock.
+  Crew(std::uint16_t id, std::uint64_t life, Board& board, Duration wall_offset)
+      : id_(id), life_(life), board_(&board), wall_offset_(wall_offset) {}
 
   /// `actors` are in order of preference, and need not include this replica.
   void configure(std::vector<std::uint16_t> actors, Duration takeover, Time now);
@@ -27,6 +28,12 @@ class Crew {
   /// With no `upheld`, what it last said of them stands.
   void set_rules(const std::string& rules, const std::set<ingest::Prefix>* upheld);
   void resign() { resigned_ = true; }
+  /// Another actor takes over only once a deed in hand is on the board, or this one's deeds have stalled.
+  enum class Hands : std::uint8_t { kFree, kBusy, kStalled };
+  void set_hands(Hands hands) { hands_ = hands; }
+  /// Call the first when the board is taken to be written, and the second once its orders are on the disk.
+  void begin_keeping();
+  void end_keeping();
 
   [[nodiscard]] Message message_for(std::uint16_t peer, Time now) const;
   /// True if the sender stands otherwise than it did.
@@ -34,7 +41,7 @@ class Crew {
 
   [[nodiscard]] const std::vector<std::uint16_t>& actors() const { return actors_; }
   [[nodiscard]] bool is_actor() const;
-  [[nodiscard]] bool leads() const { return own_.leads; }
+  [[nodiscard]] bool leads() const { return leads_; }
   /// False while steps are overdue. The actor must then fall silent, so that another takes over.
   [[nodiscard]] bool is_stepping(Time now) const { return last_step_ && now - *last_step_ <= takeover_ / 2; }
   [[nodiscard]] bool is_settled(Time now) const { return settled_ && is_stepping(now); }
@@ -43,6 +50,20 @@ class Crew {
   [[nodiscard]] bool is_alive(std::uint16_t actor, Time now) const;
   /// Whether that actor has this board up to the serial.
   [[nodiscard]] bool has(std::uint16_t actor, std::uint64_t serial) const;
+  /// How many actors have it up to the serial and have told this one all that they knew then, and whether all have
+  /// that are alive.
+  [[nodiscard]] std::size_t in_step(std::uint64_t serial) const;
+  [[nodiscard]] bool all_in_step(std::uint64_t serial, Time now) const;
+  /// How many actors have its orders on their disks, up to the serial.
+  [[nodiscard]] std::size_t keepers(std::uint64_t serial) const;
+  [[nodiscard]] bool is_majority(std::size_t count) const { return 2 * count > actors_.size(); }
+  [[nodiscard]] bool all_answer(Time now) const;
+  /// Every actor answers, and nobody who does has other rules.
+  [[nodiscard]] bool is_unanimous(Time now) const;
+  /// The time since 1970 by the foremost clock that it has heard of, so that stamps keep their order in a partition.
+  [[nodiscard]] Duration wall(Time now) const { return now.time_since_epoch() + wall_offset_; }
+  /// When it became an actor, or last woke from a long pause.
+  [[nodiscard]] Time awake_since() const { return awake_since_; }
   /// How far every actor that is alive has this board.
   [[nodiscard]] std::uint64_t shared_serial(Time now) const;
   /// Whether a message would tell that actor anything, or its answer this one.
@@ -52,7 +73,9 @@ class Crew {
   /// The other actors that are alive and have other rules, each with the bans that those uphold if it has said.
   using Dissent = std::map<std::uint16_t, std::optional<std::set<ingest::Prefix>>>;
   [[nodiscard]] Dissent dissent(Time now) const;
-  /// When the actor was last heard, and the routes that it then had out.
+  /// An actor may announce these before it can say so. Call it in each step.
+  void note_planned(const std::map<Route, std::uint64_t>& routes);
+  /// When the actor was last heard, and the routes that it may then have had out.
   [[nodiscard]] std::pair<Time, std::set<std::uint64_t>> last_routes(std::uint16_t actor) const;
 
  private:
@@ -65,11 +88,20 @@ class Crew {
     /// How far each has the other's board.
     std::uint64_t taken = 0;
     std::uint64_t given = 0;
+    /// How far each has it on its disk, and how far the write in hand goes.
+    std::uint64_t kept_here = 0;
+    std::uint64_t kept_there = 0;
+    std::uint64_t keeping = 0;
     /// Since this actor woke, a message has shown that the peer knows of it, and left nothing more to fetch.
     bool current = false;
+    bool heeds_me = true;
     Standing standing;
+    /// The routes that were planned when it was last heard, and when that was.
+    std::vector<std::uint64_t> planned;
+    Time planned_at;
   };
 
+  [[nodiscard]] bool is_in_step(std::uint16_t actor, std::uint64_t serial) const;
   [[nodiscard]] bool is_paused(Time now) const;
   [[nodiscard]] bool may_settle(Time now) const;
   [[nodiscard]] bool should_lead(Time now) const;
@@ -77,6 +109,7 @@ class Crew {
   std::uint16_t id_;
   std::uint64_t life_;
   Board* board_;
+  Duration wall_offset_;
   std::vector<std::uint16_t> actors_;
   Duration takeover_{};
   std::map<std::uint16_t, Peer> peers_;
@@ -85,6 +118,13 @@ class Crew {
   std::optional<Time> last_step_;
   Time woke_;
   Time deaf_until_;
+  Time awake_since_;
+  /// As for a peer, but of this board.
+  std::uint64_t kept_ = 0;
+  std::uint64_t keeping_ = 0;
+  Hands hands_ = Hands::kFree;
+  /// The others are told that it leads until its hands are free too.
+  bool leads_ = false;
   bool settled_ = false;
   bool resigned_ = false;
 };

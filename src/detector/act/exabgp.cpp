@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <array>
 #include <map>
+#include <set>
 #include <span>
 
 #include "detector/ingest/text.hpp"
@@ -53,6 +54,20 @@ std::string plain_prefix(std::string_view text) {
   text.remove_suffix(std::ranges::count(text, '/') == 2 && text.ends_with("/0") ? 2 : 0);
   const std::optional<ingest::Prefix> prefix = ingest::Prefix::try_parse(text, cause);
   return prefix ? prefix->to_string() : std::string(text);
+}
+
+/// What tells a blackhole from an operator's route with the same next hop. ExaBGP lists the well-known communities by
+/// name, so those are left out.
+std::string marks_in(std::span<const std::string> words) {
+  static const std::set<std::string_view> kAttributes{
+      "igp", "med", "local-preference", "as-path", "large-community", "extended-community"};
+  std::set<std::string_view> marks;
+  for (const std::string& word : words) {
+    if (kAttributes.contains(word) || (std::ranges::count(word, ':') == 1 && !word.starts_with("65535:"))) {
+      marks.insert(word);
+    }
+  }
+  return fmt::to_string(fmt::join(marks, " "));
 }
 
 /// A command without its verb, up to the first of these words.
@@ -115,7 +130,7 @@ Listing listing_of(std::string_view text) {
   }
   if (!has("flow")) {
     const auto hop = std::ranges::find(word, words.end() - 1, "next-hop") + 1;
-    return {plain_prefix(*word), hop == words.end() ? "" : plain_prefix(*hop) + (has("igp") ? " igp" : "")};
+    return {plain_prefix(*word), hop == words.end() ? "" : plain_prefix(*hop) + " " + marks_in({hop + 1, words.end()})};
   }
   Listing listing{word[-1].substr(0, word[-1].find('-')) + " " + plain_prefix(*word),
                   has("discard") || has("rate-limit:0") ? "discard" : ""};
@@ -151,6 +166,11 @@ std::string note_on(const Descriptor& pipe) {
     text.append(reinterpret_cast<const char*>(&lock.l_len), kBytesInSlot);
   }
   return text.substr(0, text.find('\0'));
+}
+
+bool take_pipe(const Descriptor& pipe) {
+  struct flock lock = lock_on(kRivalId + 1, F_WRLCK, 0, 1);
+  return ::fcntl(pipe.fd(), F_OFD_SETLK, &lock) == 0;
 }
 
 void give_receipt(const Descriptor& pipe, std::uint64_t id, Receipt receipt) {

@@ -37,6 +37,11 @@ Listing listing_of(std::string_view text);
 enum class Receipt : std::uint8_t { kNone, kAccepted, kRefused, kNoSession };
 /// The receipt with this id is for the speaker as a whole. kRefused then means that it refuses a withdrawal.
 inline constexpr std::uint64_t kSpeakerId = 0;
+/// There is one with this id while a second bridge waits for the pipe.
+inline constexpr std::uint64_t kRivalId = 1;
+
+/// Each command reaches one reader, so only one bridge may read. False while another has the pipe.
+bool take_pipe(const Descriptor& pipe);
 
 /// A pipe has no way back, so a receipt is a lock that the bridge holds on one byte of it. That needs no other file or
 /// permission, any number of actors can read it, and the kernel takes it away when the bridge dies.

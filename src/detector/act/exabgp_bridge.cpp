@@ -57,6 +57,7 @@ class Bequest {
     } else if (const Descriptor file = open(O_CREAT);
                ::write(file.fd(), text.data(), text.size()) != std::ssize(text) ||
                ::ftruncate(file.fd(), std::ssize(text)) != 0) {
+      std::cerr.clear();
       std::cerr << "tallycast: cannot write /dev/shm" << name_ << ", so restart ExaBGP if this process dies\n";
     }
   }
@@ -82,6 +83,20 @@ Descriptor open_to_read(const std::filesystem::path& pipe) {
   return Descriptor(checked(::open(pipe.c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC), "cannot read " + pipe.string()));
 }
 
+/// False if ExaBGP ends first. To end this process instead would have ExaBGP start it again and again.
+bool wait_for_turn(const Descriptor& pipe) {
+  std::string ignored;
+  while (!take_pipe(pipe)) {
+    give_receipt(pipe, kRivalId, Receipt::kRefused);
+    pollfd input{STDIN_FILENO, POLLIN};
+    if (::poll(&input, 1, kPollMilliseconds) > 0 && !read_lines(STDIN_FILENO, ignored, [](std::string_view) {})) {
+      return false;
+    }
+  }
+  give_receipt(pipe, kRivalId, Receipt::kNone);
+  return true;
+}
+
 void update_receipts(const Descriptor& pipe, std::map<std::uint64_t, Receipt>& given,
                      std::map<std::uint64_t, Receipt> due) {
   for (const auto& [id, receipt] : due) {
@@ -98,6 +113,9 @@ void update_receipts(const Descriptor& pipe, std::map<std::uint64_t, Receipt>& g
 
 void run_exabgp_bridge(const std::filesystem::path& pipe) {
   const Descriptor input = open_to_read(pipe);
+  if (!wait_for_turn(input)) {
+    return;
+  }
   Speaker speaker;
   Bequest bequest(std::filesystem::canonical(pipe));
   bequest.read([&](std::string_view line) { speaker.inherit(line, Clock::now()); });
@@ -115,7 +133,7 @@ void run_exabgp_bridge(const std::filesystem::path& pipe) {
     const std::string round = speaker.next_round(Clock::now());
     bequest.write(speaker.announcements());
     std::cout << round;
-    if (std::string latest = speaker.note(); latest != note) {
+    if (std::string latest = speaker.note(Clock::now()); latest != note) {
       give_note(input, note = std::move(latest));
     }
     update_receipts(input, given, speaker.receipts());

@@ -68,6 +68,12 @@ Descriptor open_pipe(const std::filesystem::path& pipe) {
   return open_to_write(pipe, 0);
 }
 
+std::string trouble_appending(const std::filesystem::path& file) {
+  const bool can_append = file.empty() || ::access(file.c_str(), W_OK) == 0 ||
+                          (errno == ENOENT && ::access((file.parent_path() / ".").c_str(), W_OK) == 0);
+  return can_append ? "" : fmt::format("cannot write to {}: {}", file.string(), std::generic_category().message(errno));
+}
+
 void write_together(std::span<Write> writes) {
   // Shared memory, because the thread sanitizer turns vfork into fork.
   const std::size_t bytes = writes.size() * sizeof(int);

@@ -17,6 +17,8 @@ namespace tallycast::act {
 /// waits for a reader. Both throw Error with the cause.
 Descriptor open_to_append(const std::filesystem::path& file);
 Descriptor open_pipe(const std::filesystem::path& pipe);
+/// Why the file could not be opened to append, or empty. It makes no file.
+std::string trouble_appending(const std::filesystem::path& file);
 
 struct Write {
   /// Negative: there is nothing to write to, which is no failure.

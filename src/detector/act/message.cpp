@@ -4,6 +4,10 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <span>
+
+#include "detector/act/json_input.hpp"
+#include "detector/ingest/text.hpp"
 
 namespace tallycast::act {
 namespace {
@@ -11,8 +15,10 @@ namespace {
 using Json = nlohmann::json;
 using std::chrono::microseconds;
 
-/// The fields that release 0.4.0 lacks are optional.
-constexpr unsigned kVersion = 1;
+/// The fields that version 1 lacks are optional.
+constexpr unsigned kVersion = 2;
+/// Version 1 marked with it that the backup had been read.
+constexpr unsigned kRetiredKind = 5;
 /// Over 70 years either way, and sums of such times do not overflow.
 constexpr std::int64_t kMostMicroseconds = INT64_MAX / 4000;
 
@@ -20,6 +26,13 @@ std::int64_t time_json(Time time) { return std::chrono::floor<microseconds>(time
 
 Time time_in(const Json& json) {
   return Time(microseconds(std::clamp(json.get<std::int64_t>(), -kMostMicroseconds, kMostMicroseconds)));
+}
+
+Json time_json(std::optional<Time> time) { return time ? Json(time_json(*time)) : Json(); }
+
+std::optional<Time> time_in(const Json& object, const char* key) {
+  const auto time = object.find(key);
+  return time == object.end() || time->is_null() ? std::nullopt : std::optional(time_in(*time));
 }
 
 template <typename Number>
@@ -42,7 +55,7 @@ TrafficKind filter_in(const Json& json) {
 }
 
 Json record_json(const Record& record) {
-  const auto& [kind, target, filter, actor] = record.subject;
+  const auto& [kind, target, filter, actor, name] = record.subject;
   Json filters = Json::array();
   std::ranges::transform(record.filters, std::back_inserter(filters), filter_json);
   return {{"kind", raw(kind)},
@@ -50,48 +63,62 @@ Json record_json(const Record& record) {
           {"group", target.group},
           {"filter", filter ? filter_json(*filter) : Json()},
           {"actor", actor},
+          {"name", name},
           {"stamp", record.stamp},
           {"on", record.on},
           {"since", record.since},
           {"at", time_json(record.at)},
           {"until", time_json(record.until)},
+          {"last_over", time_json(record.last_over)},
           {"filters", std::move(filters)},
           {"pps", record.packets_per_s},
           {"bps", record.bits_per_s},
           {"passed", {record.passed.limit.bits_per_s, record.passed.limit.packets_per_s, record.passed.period.count()}},
+          {"proved", {record.proved.bits_per_s, record.proved.packets_per_s}},
           {"lingers", record.lingers},
           {"text", record.text},
           {"runner", number_json(record.runner)},
           {"runs", record.runs},
+          {"failed", record.failed},
+          {"unseen_until", time_json(record.unseen_until)},
           {"history", record.history},
           {"in_doubt", record.in_doubt}};
 }
 
 Record record_in(const Json& json) {
-  Record record{.subject = {.kind = json.at("kind"), .target = {.group = json.at("group")}, .actor = json.at("actor")},
+  Record record{.subject = {.kind = json.at("kind"),
+                            .target = {.group = json.at("group")},
+                            .actor = json.at("actor"),
+                            .name = json.value("name", std::uint64_t{0})},
                 .stamp = json.at("stamp"),
                 .on = json.at("on"),
                 .since = json.at("since"),
                 .at = time_in(json.at("at")),
                 .until = time_in(json.at("until")),
+                .last_over = time_in(json, "last_over"),
                 .packets_per_s = json.at("pps"),
                 .bits_per_s = json.value("bps", 0.0),
                 .lingers = json.value("lingers", false),
                 .text = json.at("text"),
                 .runner = number_in<std::uint16_t>(json.at("runner")),
                 .runs = json.at("runs"),
+                .failed = json.value("failed", false),
+                .unseen_until = time_in(json, "unseen_until"),
                 .history = json.at("history"),
                 .in_doubt = json.at("in_doubt")};
   if (const auto passed = json.find("passed"); passed != json.end()) {
     record.passed = {{passed->at(0), passed->at(1)}, Duration(passed->at(2).get<std::int64_t>())};
   }
+  if (const auto proved = json.find("proved"); proved != json.end()) {
+    record.proved = {proved->at(0), proved->at(1)};
+  }
   const RecordKind kind = record.subject.kind;
-  if (kind > RecordKind::kRestored || (record.runner && kind != RecordKind::kScript)) {
-    throw Error("a record is of no known kind");
+  if (kind > RecordKind::kSweep || record.stamp >= kLastStamp || (record.runner && kind != RecordKind::kScript)) {
+    throw Error("a record is of no known kind, or has an impossible stamp");
   }
   if (!json.at("prefix").is_null()) {
     record.subject.target.prefix = ingest::Prefix::parse(json.at("prefix").get<std::string>());
-  } else if (kind != RecordKind::kWish && kind != RecordKind::kBanLine && kind != RecordKind::kRestored) {
+  } else if (kind != RecordKind::kWish && kind != RecordKind::kBanLine && kind < RecordKind::kRequest) {
     throw Error("a record has no prefix");
   }
   if (!json.at("filter").is_null()) {
@@ -110,6 +137,7 @@ std::string encode(const Message& message) {
             {"from", message.from},
             {"life", message.life},
             {"sent", time_json(message.sent)},
+            {"wall", time_json(Time(message.wall))},
             {"willing", message.standing.willing},
             {"leads", message.standing.leads},
             {"speaks", message.standing.speaks},
@@ -117,10 +145,18 @@ std::string encode(const Message& message) {
             {"rules", message.standing.rules},
             {"your_life", message.your_life},
             {"your_serial", message.your_serial},
+            {"your_kept", message.your_kept},
+            {"heeds_you", message.heeds_you},
             {"after", message.after},
             {"up_to", message.up_to},
             {"more", message.more},
             {"records", std::move(records)}};
+  if (message.boot) {
+    json["boot"] = *message.boot;
+  }
+  for (const auto& [name, path] : message.outputs) {
+    json["outputs"].push_back({name, path.string()});
+  }
   if (message.standing.upheld) {
     std::ranges::transform(*message.standing.upheld, std::back_inserter(json["upheld"] = Json::array()),
                            &ingest::Prefix::to_string);
@@ -129,22 +165,35 @@ std::string encode(const Message& message) {
 }
 
 Message decode(std::string_view text) try {
-  const Json json = Json::parse(text);
-  if (json.at("version") != kVersion) {
+  const Json json = parse_json<Json>(text);
+  if (json.at("version") != kVersion && json.at("version") != 1) {
     throw UnknownVersion(
-        fmt::format("it has version {}, and this release reads {}", json.at("version").dump(), kVersion));
+        fmt::format("it has version {}, and this release reads up to {}", json.at("version").dump(), kVersion));
   }
   Message message{.from = json.at("from"),
                   .life = json.at("life"),
                   .sent = time_in(json.at("sent")),
+                  .wall = time_in(json, "wall").value_or(Time()).time_since_epoch(),
                   .standing = {json.at("willing"), json.at("leads"), json.at("speaks"), json.at("accepted"),
                                json.value("rules", "")},
                   .your_life = json.at("your_life"),
                   .your_serial = json.at("your_serial"),
+                  .your_kept = json.value("your_kept", std::uint64_t{0}),
+                  .heeds_you = json.value("heeds_you", true),
                   .after = json.at("after"),
                   .up_to = json.at("up_to"),
                   .more = json.at("more")};
-  std::ranges::transform(json.at("records"), std::back_inserter(message.records), record_in);
+  for (const Json& record : json.at("records")) {
+    if (record.at("kind") != kRetiredKind) {
+      message.records.push_back(record_in(record));
+    }
+  }
+  if (json.contains("boot")) {
+    message.boot = json.at("boot");
+  }
+  for (const Json& output : json.value("outputs", Json::array())) {
+    message.outputs[output.at(0)] = output.at(1).get<std::string>();
+  }
   if (const auto upheld = json.find("upheld"); upheld != json.end()) {
     std::set<ingest::Prefix>& prefixes = message.standing.upheld.emplace();
     for (const Json& prefix : *upheld) {
@@ -157,10 +206,18 @@ Message decode(std::string_view text) try {
 }
 
 void shift(Record& record, Duration offset) {
-  if (record.subject.kind == RecordKind::kOrder || record.subject.kind == RecordKind::kWish) {
-    record.at += offset;
-    record.until += offset;
+  record.at += offset;
+  record.until += offset;
+  for (std::optional<Time>* time : {&record.last_over, &record.unseen_until}) {
+    if (*time) {
+      **time += offset;
+    }
   }
+}
+
+std::uint64_t name_of(std::string_view text) {
+  constexpr std::size_t kDigits = 16;
+  return std::stoull(ingest::sha256_hex({std::as_bytes(std::span(text))}).substr(0, kDigits), nullptr, 16);
 }
 
 }  // namespace tallycast::act

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -29,6 +31,9 @@ struct Standing {
   friend bool operator==(const Standing&, const Standing&) = default;
 };
 
+/// The paths of scripts and files of JSON lines, by their names on the board.
+using Outputs = std::map<std::uint64_t, std::filesystem::path>;
+
 /// A call and its answer both have this form, so one open direction is enough.
 struct Message {
   std::uint16_t from = 0;
@@ -36,20 +41,30 @@ struct Message {
   std::uint64_t life = 0;
   /// By the sender's steady clock, as are the times in the records. No wall clock has to be right.
   Time sent;
+  /// The time since 1970 that the sender's stamps follow.
+  Duration wall{};
   Standing standing;
   /// The sender has the board of this life of the receiver, up to this serial.
   std::uint64_t your_life = 0;
   std::uint64_t your_serial = 0;
+  /// The orders among those changes are on its disk up to this serial.
+  std::uint64_t your_kept = 0;
+  /// The sender's rules name the receiver as an actor.
+  bool heeds_you = true;
   /// The records are the sender's changes between these serials. With `more`, its board has later ones.
   std::uint64_t after = 0;
   std::uint64_t up_to = 0;
   bool more = false;
   std::vector<Record> records;
+  /// Only in the file: the boot that `sent` counts from, and the outputs that the records name.
+  /// Release 0.4.0 named no boot, and wrote its times by the wall clock.
+  std::optional<std::string> boot;
+  Outputs outputs;
 };
 
 /// One line, with its end.
 std::string encode(const Message& message);
-/// Throws Error for a text that is malformed, and UnknownVersion for that of another release.
+/// Throws Error for a text that is malformed, and UnknownVersion for that of a later release.
 Message decode(std::string_view text);
 
 class UnknownVersion : public Error {
@@ -59,5 +74,7 @@ class UnknownVersion : public Error {
 
 /// Restates a record's times for a clock that is `offset` ahead.
 void shift(Record& record, Duration offset);
+/// A digest, for Subject::name.
+std::uint64_t name_of(std::string_view text);
 
 }  // namespace tallycast::act

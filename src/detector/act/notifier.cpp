@@ -2,9 +2,9 @@
 
 #include <array>
 #include <nlohmann/json.hpp>
-#include <tuple>
 
 #include "detector/act/alert_json.hpp"
+#include "detector/act/json_input.hpp"
 
 namespace tallycast::act {
 
@@ -13,32 +13,23 @@ Notifier::Notifier(std::uint16_t replica, Report& report)
       report_(&report),
       scripts_([&report](const std::string& cause) { report.count(Event::kScriptFailure, cause); }) {}
 
-void Notifier::configure(const ActionConfig& config) {
-  script_ = config.script.path.empty() ? script_ : config.script;
-  json_lines_ = config.json_lines.empty() ? json_lines_ : config.json_lines;
-}
-
 bool Notifier::perform(const Coordinator::Deed& deed, const Write& note, Time now) {
   const Record& record = deed.record;
   if (record.subject.kind != RecordKind::kScript) {
-    return json_lines_.empty() || append(line_for(deed), note);
+    return !deed.output.empty() && append(deed, note);
   }
   const ingest::Prefix& prefix = *record.subject.target.prefix;
-  if (script_.path.empty()) {
-    report_->count(Event::kScriptFailure, prefix.to_string() + " was banned by a script that the rules no longer name");
-    return true;
+  if (deed.output.empty()) {
+    report_->count(Event::kScriptFailure, prefix.to_string() + " was banned by a script that this actor has never had");
+    return false;
   }
-  const bool has_started = scripts_.start({script_, prefix, record.packets_per_s, record.on, line_for(deed)}, now);
-  // The note comes second, so that a kill in between repeats the script instead of losing it.
-  if (has_started) {
-    std::ignore = ::write(note.fd, note.text.data(), note.text.size());
-  }
-  return has_started;
+  return scripts_.start(
+      {{deed.output, deed.timeout}, record.subject, record.packets_per_s, record.on, line_for(deed), note}, now);
 }
 
 std::string Notifier::line_for(const Coordinator::Deed& deed) const {
   using Json = nlohmann::ordered_json;
-  const auto& [kind, target, filter, actor] = deed.record.subject;
+  const auto& [kind, target, filter, actor, name] = deed.record.subject;
   const bool is_route = kind == RecordKind::kRouteLine;
   const std::array verbs = is_route ? std::array{"withdraw", "announce"} : std::array{"unban", "ban"};
   Json json{{"version", 1},
@@ -51,19 +42,19 @@ std::string Notifier::line_for(const Coordinator::Deed& deed) const {
   }
   if (!is_route && deed.by_hand) {
     json["by_hand"] = true;
-  } else if (Json alert = Json::parse(deed.alert, nullptr, false); !is_route && alert.is_object()) {
+  } else if (Json alert = parse_json_or_null<Json>(deed.alert); !is_route && alert.is_object()) {
     json["alert"] = std::move(alert);
   }
   return json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
 }
 
-bool Notifier::append(const std::string& line, const Write& note) {
+bool Notifier::append(const Coordinator::Deed& deed, const Write& note) {
   try {
-    const Descriptor file = open_to_append(json_lines_);
-    std::array writes{Write{.fd = file.fd(), .text = line, .vital = true}, note};
+    const Descriptor file = open_to_append(deed.output);
+    std::array writes{Write{.fd = file.fd(), .text = line_for(deed), .vital = true}, note};
     write_together(writes);
     if (writes[0].error != 0) {
-      fail("cannot write to " + json_lines_.string(), writes[0].error);
+      fail("cannot write to " + deed.output.string(), writes[0].error);
     }
     return true;
   } catch (const Error& error) {

@@ -16,21 +16,18 @@ class Notifier {
  public:
   Notifier(std::uint16_t replica, Report& report);
 
-  /// A script or a file that is taken out of the rules is still told to lift the bans that it was told of.
-  void configure(const ActionConfig& config);
-  /// False if it must be tried again. Otherwise `note` has been written too, so that a kill repeats nothing.
+  /// False if the script has not started or the line is not written. Otherwise `note` has been written too, so that a
+  /// kill repeats nothing. One thread may start scripts while another writes lines.
   bool perform(const Coordinator::Deed& deed, const Write& note, Time now);
 
   Scripts& scripts() { return scripts_; }
 
  private:
   [[nodiscard]] std::string line_for(const Coordinator::Deed& deed) const;
-  bool append(const std::string& line, const Write& note);
+  bool append(const Coordinator::Deed& deed, const Write& note);
 
   std::uint16_t replica_;
   Report* report_;
-  ScriptConfig script_;
-  std::filesystem::path json_lines_;
   Scripts scripts_;
 };
 

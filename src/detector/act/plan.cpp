@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "detector/act/exabgp.hpp"
+#include "detector/act/findings.hpp"
 #include "protocol/state/invariant.hpp"
 
 namespace tallycast::act {
@@ -44,15 +45,41 @@ class Unbans {
   std::set<unsigned> lengths_;
 };
 
-void add(const Record& record, Plan::Item& item) {
-  item.blackhole = item.blackhole || record.filters.empty();
-  item.filters.insert(record.filters.begin(), record.filters.end());
+std::set<Subject> unbanned_in(const Board& board) {
+  std::set<Subject> wishes;
+  const Unbans unbans(board);
+  const Record* sweep = board.find({RecordKind::kSweep});
+  for (const Record& wish : board.of(RecordKind::kWish)) {
+    const std::optional<ingest::Prefix>& prefix = wish.subject.target.prefix;
+    const bool is_swept = sweep != nullptr && wish.since < sweep->since && wish.at < sweep->at;
+    if (wish.on && prefix && (is_swept || unbans.since(*prefix, wish.at))) {
+      wishes.insert(wishes.end(), wish.subject);
+    }
+  }
+  return wishes;
+}
+
+/// The filters of all wishes, without those that another covers. Each actor's own are few enough, and are enough.
+void add_filters(const std::vector<TrafficKind>& more, std::set<TrafficKind>& filters) {
+  std::set<TrafficKind> all = filters;
+  for (const TrafficKind& kind : more) {
+    if (std::ranges::none_of(all, [&](const TrafficKind& it) { return it.covers(kind); })) {
+      std::erase_if(all, [&](const TrafficKind& it) { return kind.covers(it); });
+      all.insert(kind);
+    }
+  }
+  filters = all.size() > kMostFilters ? filters : all;
+}
+
+void add(const Record& record, const Plan::Basis& basis, Plan::Item& item) {
+  item.blackhole = item.blackhole || record.filters.empty() || !basis.may_filter(record);
+  add_filters(record.filters, item.filters);
   item.since = std::min(item.since, record.since);
   if (record.subject.kind == RecordKind::kOrder) {
     item.by_hand = true;
     return;
   }
-  item.until = std::max(item.until, record.until);
+  item.until = std::max(item.until, basis.end_of(record));
   item.lingers = item.lingers && record.lingers;
   item.size = std::max(item.size, share_of(record.rate(), record.passed.limit));
   if (record.packets_per_s >= item.packets_per_s) {
@@ -83,13 +110,18 @@ std::vector<Route> routes_in_line(const std::map<Target, Plan::Item>& bans) {
 
 }  // namespace
 
-Plan Plan::of(const Board& board, const Upholds& upholds, const Crew::Dissent& dissent,
-              std::optional<std::size_t> max_routes) {
+bool Plan::may_be_unbanned(const Record& wish, const Board& board) const {
+  return std::ranges::any_of(board.of(RecordKind::kWish, wish.subject.target), [&](const Record& other) {
+    return other.subject != wish.subject && unbanned.contains(other.subject) && other.last_over > wish.at - kGrace;
+  });
+}
+
+Plan Plan::of(const Board& board, const Basis& basis, const Crew::Dissent& dissent, Time now) {
   Plan plan;
   const auto consider = [&](const Record& record) {
     if (const std::optional<ingest::Prefix>& prefix = record.subject.target.prefix) {
       plan.called_for.insert(*prefix);
-      if (!upholds(record)) {
+      if (!basis.upholds(record)) {
         return;
       }
       plan.upheld.insert(*prefix);
@@ -97,23 +129,24 @@ Plan Plan::of(const Board& board, const Upholds& upholds, const Crew::Dissent& d
         return;
       }
     }
-    add(record, plan.bans[record.subject.target]);
+    add(record, basis, plan.bans[record.subject.target]);
   };
   for (const Record& order : board.of(RecordKind::kOrder)) {
     if (order.on) {
       consider(order);
     }
   }
-  const Unbans unbans(board);
+  plan.unbanned = unbanned_in(board);
   for (const Record& wish : board.of(RecordKind::kWish)) {
-    const Target& target = wish.subject.target;
-    if (wish.on && !(target.prefix && unbans.since(*target.prefix, wish.at))) {
+    if (wish.on && basis.end_of(wish) >= now && !plan.unbanned.contains(wish.subject) &&
+        !(wish.in_doubt && plan.may_be_unbanned(wish, board))) {
+      plan.lasts_until = std::min(plan.lasts_until, basis.end_of(wish));
       consider(wish);
     }
   }
-  for (const Route& route : max_routes ? routes_in_line(plan.bans) : std::vector<Route>()) {
+  for (const Route& route : basis.max_routes ? routes_in_line(plan.bans) : std::vector<Route>()) {
     TALLYCAST_ASSERT(plan.upheld.contains(route.prefix));
-    if (plan.routes.size() < *max_routes) {
+    if (plan.routes.size() < *basis.max_routes) {
       plan.routes.emplace(route, route_id(route));
     } else {
       plan.waiting.push_back(route);

@@ -17,7 +17,20 @@ namespace tallycast::act {
 /// Whether this actor's rules uphold an order or a wish for a prefix.
 using Upholds = std::function<bool(const Record&)>;
 
+/// How long a wish outlasts its verdict's time, so that a restarted actor can prove the flood again. Within this time
+/// an actor also tells the others that a flood which has been unbanned goes on.
+inline constexpr Duration kGrace = std::chrono::seconds(3);
+
 struct Plan {
+  /// This actor's rules. They hold for the wishes of dead actors and earlier lives too.
+  struct Basis {
+    Upholds upholds;
+    /// Whether a wish may have Flowspec rules, and when it ends.
+    Upholds may_filter;
+    std::function<Time(const Record&)> end_of;
+    /// With none, the bans call for no routes.
+    std::optional<std::size_t> max_routes;
+  };
   struct Item {
     bool by_hand = false;
     bool blackhole = false;
@@ -42,10 +55,15 @@ struct Plan {
   std::map<Route, std::uint64_t> routes;
   /// The routes that wait for room, next in line first.
   std::vector<Route> waiting;
+  /// The wishes that an operator has voided.
+  std::set<Subject> unbanned;
+  /// When the first wish ends, and with it this plan.
+  Time lasts_until = Time::max();
 
-  /// With no `max_routes`, the bans call for no routes.
-  static Plan of(const Board& board, const Upholds& upholds, const Crew::Dissent& dissent,
-                 std::optional<std::size_t> max_routes);
+  /// Whether another actor lately saw a flood that has been unbanned, which this wish's may be.
+  [[nodiscard]] bool may_be_unbanned(const Record& wish, const Board& board) const;
+
+  static Plan of(const Board& board, const Basis& basis, const Crew::Dissent& dissent, Time now);
 };
 
 }  // namespace tallycast::act

@@ -9,6 +9,7 @@ namespace tallycast::act {
 namespace {
 
 constexpr Duration kProblemsLast = std::chrono::minutes(5);
+constexpr Duration kConditionLasts = std::chrono::seconds(5);
 
 struct Kind {
   std::string_view name;
@@ -42,6 +43,8 @@ void Report::set(Condition condition) {
   condition_ = std::move(condition);
 }
 
+bool Report::is_outdated() const { return condition_.time && Clock::now() - *condition_.time > kConditionLasts; }
+
 std::vector<Metric> Report::metrics() const {
   const std::scoped_lock lock(mutex_);
   const auto flag = [](bool is_set) { return is_set ? 1U : 0U; };
@@ -50,8 +53,11 @@ std::vector<Metric> Report::metrics() const {
       {"actions_backed_up", "Bans by hand in the cluster's backup, at the actor that leads.", false,
        condition_.backed_up},
       {"actions_routes_missing", "Routes that bans call for and no ExaBGP has.", false, condition_.routes_missing},
+      {"actions_overdue", "Scripts, JSON lines and steps that this actor has owed for over 5 s.", false,
+       condition_.overdue + flag(is_outdated())},
       {"actions_exabgp_wanted", "1 if the rules name an ExaBGP pipe.", false, flag(condition_.exabgp_wanted)},
-      {"actions_exabgp_up", "1 on an actor whose ExaBGP has a BGP session.", false, flag(condition_.exabgp_up)},
+      {"actions_exabgp_up", "1 on an actor whose ExaBGP has a BGP session.", false,
+       flag(condition_.exabgp_up && !is_outdated())},
       {"actions_exabgp_down", "1 while this actor's ExaBGP is not running or has no BGP session.", false,
        flag(condition_.exabgp_down)}};
   for (std::size_t i = 0; i < entries_.size(); ++i) {
@@ -63,6 +69,9 @@ std::vector<Metric> Report::metrics() const {
 std::vector<std::string> Report::problems() const {
   const std::scoped_lock lock(mutex_);
   std::vector<std::string> problems = condition_.problems;
+  if (is_outdated()) {
+    problems = {"Actions: this actor has stalled, and renews no routes. Check the disk of its pipe, and its cores."};
+  }
   for (std::size_t i = 0; i < entries_.size(); ++i) {
     if (!entries_[i].cause.empty() && Clock::now() - entries_[i].last < kProblemsLast) {
       problems.push_back(fmt::format("Actions: {}. {}", entries_[i].cause, kKinds.at(i).advice));

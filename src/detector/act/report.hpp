@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -28,11 +29,15 @@ struct Condition {
   std::size_t in_force = 0;
   std::size_t backed_up = 0;
   std::size_t routes_missing = 0;
+  /// Scripts and lines that are owed for some seconds, and threads that have stalled.
+  std::size_t overdue = 0;
   bool exabgp_wanted = false;
   /// Neither holds on a replica that is no actor.
   bool exabgp_up = false;
   bool exabgp_down = false;
   std::vector<std::string> problems;
+  /// When it was so. Empty where nobody acts, and so nobody keeps it up to date.
+  std::optional<Time> time;
 };
 
 /// Any thread may use it.
@@ -51,6 +56,8 @@ class Report {
     std::string cause;
     Time last;
   };
+
+  [[nodiscard]] bool is_outdated() const;
 
   mutable std::mutex mutex_;
   std::array<Entry, raw(Event::kExabgpFailure) + 1> entries_;

@@ -1,14 +1,15 @@
 #include "detector/act/scripts.hpp"
 
 #include <fmt/format.h>
-#include <spawn.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
 #include <csignal>
+#include <tuple>
 #include <utility>
 
 #include "detector/act/file.hpp"
@@ -19,14 +20,42 @@ namespace {
 
 std::vector<std::string> words_of(const ScriptRun& run) {
   // A wider prefix keeps its length: its first address alone would have the script ban the wrong thing.
-  const bool is_host = run.prefix.length() == run.prefix.address().width();
-  return {run.script.path, is_host ? run.prefix.address().to_string() : run.prefix.to_string(), "incoming",
+  const ingest::Prefix& prefix = *run.subject.target.prefix;
+  const bool is_host = prefix.length() == prefix.address().width();
+  return {run.script.path, is_host ? prefix.address().to_string() : prefix.to_string(), "incoming",
           std::to_string(run.packets_per_s), run.ban ? "ban" : "unban"};
 }
 
 std::string describe(const ScriptRun& run) { return fmt::to_string(fmt::join(words_of(run), " ")); }
 
+/// Makes system calls and nothing else, so the child of a vfork may run it.
+[[noreturn]] void become(char* const* argv, int input, const Write& note) {
+  constexpr int kCannotRun = 127;
+  ::setpgid(0, 0);
+  std::ignore = ::write(note.fd, note.text.data(), note.text.size());
+  ::dup2(input, STDIN_FILENO);
+  ::closefrom(STDERR_FILENO + 1);
+  for (int number = 1; number < NSIG; ++number) {
+    std::ignore = std::signal(number, SIG_DFL);
+  }
+  sigset_t none;
+  ::sigemptyset(&none);
+  ::pthread_sigmask(SIG_SETMASK, &none, nullptr);
+  ::execv(argv[0], argv);
+  ::_exit(kCannotRun);
+}
+
 /// Not fork: it would hold up the merge while it copies the page tables, and then with a fault on every page.
+// NOLINTBEGIN(*vfork,*Vfork,bugprone-unsafe-functions): posix_spawn cannot write.
+[[gnu::noinline]] pid_t start_child(char* const* argv, int input, const Write& note) {
+  const pid_t child = ::vfork();
+  if (child == 0) {
+    become(argv, input, note);
+  }
+  return child;
+}
+// NOLINTEND(*vfork,*Vfork,bugprone-unsafe-functions)
+
 /// The input is a file in memory, so there is no pipe to fill or break.
 pid_t spawn(const ScriptRun& run) {
   const Descriptor input(::memfd_create("alert", MFD_CLOEXEC));
@@ -37,23 +66,17 @@ pid_t spawn(const ScriptRun& run) {
   std::vector<char*> argv(words.size() + 1);
   std::ranges::transform(words, argv.begin(), [](std::string& word) { return word.data(); });
 
-  posix_spawn_file_actions_t files;
-  ::posix_spawn_file_actions_init(&files);
-  ::posix_spawn_file_actions_adddup2(&files, input.fd(), STDIN_FILENO);
-  ::posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
-  posix_spawnattr_t attributes;
-  ::posix_spawnattr_init(&attributes);
-  sigset_t signals;
-  ::sigemptyset(&signals);
-  ::posix_spawnattr_setsigmask(&attributes, &signals);
-  ::sigfillset(&signals);
-  ::posix_spawnattr_setsigdefault(&attributes, &signals);
-  ::posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
-  pid_t pid = 0;
-  const int code = ::posix_spawn(&pid, argv[0], &files, &attributes, argv.data(), environ);
-  ::posix_spawnattr_destroy(&attributes);
-  ::posix_spawn_file_actions_destroy(&files);
-  if (code != 0) {
+  checked(::access(argv[0], X_OK), "cannot run " + describe(run));
+
+  // No handler of this process may run in the child, which shares its memory.
+  sigset_t all;
+  sigset_t before;
+  ::sigfillset(&all);
+  ::pthread_sigmask(SIG_SETMASK, &all, &before);
+  const pid_t pid = start_child(argv.data(), input.fd(), run.note);
+  const int code = errno;
+  ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  if (pid < 0) {
     fail("cannot run " + describe(run), code);
   }
   return pid;
@@ -68,12 +91,12 @@ Scripts::~Scripts() {
   }
 }
 
-std::set<ingest::Prefix> Scripts::running() const {
-  std::set<ingest::Prefix> prefixes;
+std::set<Subject> Scripts::running() const {
+  std::set<Subject> subjects;
   for (const Running& running : running_) {
-    prefixes.insert(running.run.prefix);
+    subjects.insert(running.run.subject);
   }
-  return prefixes;
+  return subjects;
 }
 
 bool Scripts::start(ScriptRun run, Time now) {
@@ -99,8 +122,8 @@ void Scripts::report(const std::string& cause) const {
   on_failure_(sandboxed ? cause + ". The service's sandbox stops sudo, mail and ip; see Scripts in deploy.md" : cause);
 }
 
-std::vector<ingest::Prefix> Scripts::reap(Time now) {
-  std::vector<ingest::Prefix> ended;
+std::vector<std::pair<Subject, bool>> Scripts::reap(Time now) {
+  std::vector<std::pair<Subject, bool>> ended;
   std::erase_if(running_, [&](const Running& running) {
     const bool is_late = now >= running.deadline;
     int status = 0;
@@ -116,9 +139,7 @@ std::vector<ingest::Prefix> Scripts::reap(Time now) {
     } else if (WEXITSTATUS(status) != 0) {
       report(fmt::format("{} exited with status {}", describe(running.run), WEXITSTATUS(status)));
     }
-    if (running.run.ban || is_late || !WIFSIGNALED(status)) {
-      ended.push_back(running.run.prefix);
-    }
+    ended.emplace_back(running.run.subject, status == 0);
     return true;
   });
   return ended;

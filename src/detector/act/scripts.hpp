@@ -7,20 +7,24 @@
 #include <functional>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
+#include "detector/act/board.hpp"
 #include "detector/act/config.hpp"
-#include "detector/ingest/prefix.hpp"
+#include "detector/act/file.hpp"
 
 namespace tallycast::act {
 
 struct ScriptRun {
   ScriptConfig script;
-  ingest::Prefix prefix;
+  Subject subject;
   std::uint32_t packets_per_s = 0;
   bool ban = false;
   /// Its standard input. It need not read it.
   std::string input;
+  /// Written as it starts. If this process is killed meanwhile, both happen or neither.
+  Write note;
 };
 
 class Scripts {
@@ -36,13 +40,12 @@ class Scripts {
 
   /// False if it cannot start.
   bool start(ScriptRun run, Time now);
-  /// Kills the scripts that are overdue. Returns the prefixes of those that have ended, leaving out an unban that
-  /// something else killed.
-  std::vector<ingest::Prefix> reap(Time now);
+  /// Kills the scripts that are overdue. Returns those that have ended, each with whether it exited with 0.
+  std::vector<std::pair<Subject, bool>> reap(Time now);
   /// For a stop. Unbans keep their whole timeout.
   void hurry_bans(Time deadline);
 
-  [[nodiscard]] std::set<ingest::Prefix> running() const;
+  [[nodiscard]] std::set<Subject> running() const;
 
  private:
   struct Running {

@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "protocol/state/invariant.hpp"
@@ -16,7 +17,8 @@ namespace {
 /// Asking needs nothing in ExaBGP's configuration, and works for a bridge that starts after the session did.
 constexpr std::string_view kSessionsQuestion = "show neighbor extensive\n";
 constexpr std::string_view kRoutesQuestion = "show adj-rib out extensive\n";
-constexpr std::string_view kLastQuestion = "show neighbor summary\n";
+/// No neighbour has this name, so the answer is only a heading, however many there are.
+constexpr std::string_view kLastQuestion = "show neighbor none summary\n";
 constexpr Duration kSessionsInterval = std::chrono::milliseconds(500);
 /// Commands rest on a list that is at most this old.
 constexpr Duration kListLasts = std::chrono::milliseconds(250);
@@ -26,6 +28,8 @@ constexpr int kRestPerList = 100;
 /// The routes of an earlier bridge may have had most of their lease already.
 constexpr Duration kInheritedLease = 2 * kRenewal + std::chrono::seconds(1);
 constexpr Duration kAnswerLimit = std::chrono::seconds(5);
+/// An ExaBGP that has woken and then says nothing for this long has answered all that it will.
+constexpr Duration kDrained = std::chrono::seconds(1);
 /// A listed route starts with its neighbour's name, from "neighbor ADDRESS" to "family-allowed FAMILIES".
 constexpr std::size_t kNameWords = 12;
 /// They fit into the pipe to ExaBGP, so the bridge never waits for it.
@@ -55,10 +59,39 @@ void Speaker::take(std::string_view command, Time now) {
     }
     held.due = held.due || (held.answer == Receipt::kRefused && !held.taken);
     held.end = now + kLease;
+    held.ended.reset();
   } else if (const auto held = leases_.find(route_id(command));
              held != leases_.end() && command.starts_with("withdraw ")) {
     held->second.end = now;
+    held->second.ended = held->second.ended.value_or(now);
   }
+}
+
+void Speaker::give_up_round(Time now) {
+  for (const std::uint64_t id : round_->routes) {
+    leases_.at(id).due = true;
+  }
+  round_.reset();
+  backlog_ = {.ends = 1, .heard = now};
+  set_sessions({});
+  updates_.clear();
+  listed_at_.reset();
+  sessions_due_.reset();
+}
+
+std::optional<std::string> Speaker::drain(Time now) {
+  backlog_.heard = std::exchange(backlog_.has_new_lines, false) ? now : backlog_.heard;
+  const bool is_quiet = now - backlog_.heard >= kDrained;
+  if (backlog_.ends == 0 || (is_quiet && backlog_.has_answered)) {
+    backlog_ = {};
+    return std::nullopt;
+  }
+  if (!is_quiet) {
+    return "";
+  }
+  ++backlog_.ends;
+  backlog_.heard = now;
+  return std::string(kLastQuestion);
 }
 
 std::string Speaker::next_round(Time now) {
@@ -69,16 +102,15 @@ std::string Speaker::next_round(Time now) {
     return {};
   }
   if (round_) {
-    for (const std::uint64_t id : round_->routes) {
-      leases_.at(id).due = true;
-    }
-    round_.reset();
-    set_sessions({});
-    updates_.clear();
+    give_up_round(now);
+  }
+  if (std::optional<std::string> text = drain(now)) {
+    return *text;
   }
   for (auto& [id, lease] : leases_) {
     if (lease.end <= now) {
       // If the withdrawal is refused, it is tried again then.
+      lease.ended = lease.ended.value_or(now);
       lease.end = now + kRenewal;
       lease.answer = std::exchange(lease.withdrawn, true) ? lease.answer : Receipt::kNone;
       lease.due = true;
@@ -90,11 +122,13 @@ std::string Speaker::next_round(Time now) {
   }
   if (const auto counts = std::exchange(new_updates_, std::nullopt)) {
     compare_updates(*counts, now);
+    // With many neighbours the answer takes long, and commands wait behind it.
+    sessions_due_ = now + std::max(kSessionsInterval, now - sessions_asked_);
   }
   Round round{.heard = now};
   std::string text = next_step(round, now);
-  if (!asked_ || now - *asked_ >= kSessionsInterval) {
-    asked_ = now;
+  if (now >= sessions_due_) {
+    sessions_asked_ = now;
     round.sessions.emplace();
     text += kSessionsQuestion;
   }
@@ -111,15 +145,15 @@ std::string Speaker::next_step(Round& round, Time now) {
   const bool is_kept = cost > kQuickList && !list_is_stale_ && !updates_.empty();
   const bool is_due = std::ranges::any_of(leases_, [](const auto& it) { return it.second.due; });
   if (age <= kListLasts || (is_kept && now - updates_at_ <= kListLasts)) {
-    std::string text = probe(round);
-    text = text.empty() ? due_commands(round) : text;
+    std::string text = due_commands(round);
+    text = text.empty() ? probe(round) : text;
     if (!text.empty()) {
       commands_ += round.routes.size();
       return text;
     }
   }
   if (is_due && is_kept) {
-    asked_.reset();
+    sessions_due_.reset();
   } else if ((is_due && age > kListLasts) ||
              (age >= (is_kept ? kRestPerList * cost : kRenewal) && (list_is_stale_ || !leases_.empty()))) {
     round.listed.emplace();
@@ -157,6 +191,11 @@ bool Speaker::is_taken(const Lease& lease) const {
   });
 }
 
+// ExaBGP 4.2 never ends a route refresh of an empty table, and holds back every later route until the session ends.
+bool Speaker::is_held_back(const Lease& lease, const std::string& neighbour) {
+  return lease.misses.contains(neighbour) && lease.misses.at(neighbour) > 1;
+}
+
 // A reload can give a neighbour an empty table, with no sign of it in the sessions.
 void Speaker::compare_with_list() {
   for (auto& [id, lease] : leases_) {
@@ -165,6 +204,12 @@ void Speaker::compare_with_list() {
              std::ranges::count(listed(lease), session.first, &Held::neighbour) == 0;
     };
     const bool is_wanted = !lease.withdrawn && !lease.inherited;
+    auto misses = std::exchange(lease.misses, {});
+    for (const auto& session : sessions_) {
+      if (is_wanted && lease.answer == Receipt::kAccepted && refreshers_.contains(session.first) && lacks_it(session)) {
+        lease.misses[session.first] = misses[session.first] + (lease.due ? 0 : 1);
+      }
+    }
     lease.due =
         lease.due || (is_wanted && (lease.taken || is_taken(lease) || std::ranges::any_of(sessions_, lacks_it)));
   }
@@ -229,6 +274,11 @@ std::string Speaker::probe(Round& round) const {
 
 void Speaker::hear(std::string_view line) {
   const std::vector<std::string> words = absl::StrSplit(std::string(line), ' ', absl::SkipEmpty());
+  if (backlog_.ends != 0 && !words.empty()) {
+    backlog_.has_new_lines = true;
+    backlog_.has_answered = backlog_.has_answered || words[0] == "Peer";
+    backlog_.ends -= words[0] == "Peer" ? 1 : 0;
+  }
   if (!round_ || words.empty()) {
     return;
   }
@@ -250,6 +300,8 @@ void Speaker::hear(std::string_view line) {
     round.sessions->try_emplace(round.neighbour);
   } else if (words[0] == "state" && words[1] != "ESTABLISHED") {
     round.neighbour.clear();
+  } else if (words[0] == "route-refresh:" && words[1] == "enabled") {
+    round.refreshers.insert(round.neighbour);
   } else if (std::uint64_t sent = 0;
              !round.neighbour.empty() && words[0] == "update:" && absl::SimpleAtoi(words[1], &sent)) {
     round.updates[round.neighbour] += sent;
@@ -273,6 +325,7 @@ void Speaker::end_round() {
   }
   if (round.sessions) {
     set_sessions(std::move(*round.sessions));
+    refreshers_ = std::move(round.refreshers);
     new_updates_ = std::move(round.updates);
   }
 }
@@ -294,8 +347,11 @@ void Speaker::settle(std::uint64_t id, const Round& round) {
 
 // ExaBGP does not keep a route for a neighbour or a family that it did not have at the time.
 void Speaker::set_sessions(Sessions sessions) {
-  if (std::exchange(sessions_, std::move(sessions)) != sessions_) {
-    takes_routes_.clear();
+  if (const Sessions before = std::exchange(sessions_, std::move(sessions)); before != sessions_) {
+    std::erase_if(takes_routes_, [&](const auto& it) {
+      return !before.contains(it.first) || !sessions_.contains(it.first) ||
+             before.at(it.first) != sessions_.at(it.first);
+    });
     list_is_stale_ = true;
     for (auto& [id, lease] : leases_) {
       lease.due = lease.withdrawn || !lease.inherited;
@@ -311,7 +367,7 @@ std::string Speaker::announcements() const {
   return text;
 }
 
-std::string Speaker::note() const {
+std::string Speaker::note(Time now) const {
   std::vector<std::string> notes;
   std::set<std::string> wanted;
   for (const auto& [id, lease] : leases_) {
@@ -321,7 +377,18 @@ std::string Speaker::note() const {
       wanted.insert(family_of(lease.command));
     }
   }
+  const auto all = std::views::values(leases_);
+  const auto is_late = [&](const Lease& it) { return it.ended && now - *it.ended > kAnswerLimit && !it.given.empty(); };
+  if (const auto late = std::ranges::find_if(all, is_late); late != all.end()) {
+    notes.push_back(fmt::format("ExaBGP has yet to withdraw the route for {}", (*late).listing.key));
+  }
   for (const auto& [neighbour, families] : sessions_) {
+    if (std::ranges::any_of(all, [&, &name = neighbour](const Lease& it) { return is_held_back(it, name); })) {
+      notes.push_back(
+          fmt::format("ExaBGP holds routes back from the router {}, as it does after a route refresh. "
+                      "Take route-refresh out of its file, and restart it",
+                      neighbour));
+    }
     const auto lacking =
         std::ranges::find_if(wanted, [&, &has = families](const auto& it) { return !has.contains(it); });
     if (may_take_routes(neighbour) && (families.empty() || lacking != wanted.end())) {
@@ -346,7 +413,13 @@ std::map<std::uint64_t, Receipt> Speaker::receipts() const {
       continue;
     }
     if (!lease.withdrawn) {
-      receipts[id] = families.contains(family_of(lease.command)) ? lease.answer : Receipt::kNoSession;
+      const bool reaches_none =
+          !lease.misses.empty() && std::ranges::all_of(sessions_, [&, &it = lease](const auto& to) {
+            return is_held_back(it, to.first) || !to.second.contains(family_of(it.command)) ||
+                   !may_take_routes(to.first);
+          });
+      const Receipt answer = reaches_none ? Receipt::kRefused : lease.answer;
+      receipts[id] = families.contains(family_of(lease.command)) ? answer : Receipt::kNoSession;
     } else if (!families.empty()) {
       receipts[kSpeakerId] = Receipt::kRefused;
     }

@@ -33,8 +33,9 @@ class Speaker {
   [[nodiscard]] std::string announcements() const;
   /// By route_id(), and for kSpeakerId.
   [[nodiscard]] std::map<std::uint64_t, Receipt> receipts() const;
-  /// Names a route that is the operator's, and the routers that lack routes. Empty if there are none.
-  [[nodiscard]] std::string note() const;
+  /// Names a route that is the operator's, a withdrawal that is late, and the routers that lack routes. Empty if there
+  /// are none.
+  [[nodiscard]] std::string note(Time now) const;
 
  private:
   struct Lease {
@@ -43,6 +44,10 @@ class Speaker {
     /// The effects that ExaBGP has been given for it. A route with any other is the operator's.
     std::set<std::string> given;
     Time end;
+    /// Since when it is no longer wanted.
+    std::optional<Time> ended;
+    /// For each neighbour, how many lists in a row have lacked it although it was accepted.
+    std::map<std::string, unsigned> misses;
     bool inherited = false;
     bool taken = false;
     /// ExaBGP has yet to be told.
@@ -76,7 +81,16 @@ class Speaker {
     std::optional<Sessions> sessions;
     std::optional<Routes> listed;
     std::map<std::string, std::uint64_t> updates;
+    std::set<std::string> refreshers;
     std::string neighbour;
+  };
+  /// ExaBGP may yet answer the rounds that were given up, and those answers must not be taken for a later round's.
+  struct Backlog {
+    unsigned ends = 0;
+    bool has_answered = false;
+    bool has_new_lines = false;
+    /// When it last spoke, or else was asked.
+    Time heard;
   };
 
   struct Updates {
@@ -88,6 +102,11 @@ class Speaker {
   [[nodiscard]] bool may_take_routes(const std::string& neighbour) const;
   [[nodiscard]] std::span<const Held> listed(const Lease& lease) const;
   [[nodiscard]] bool is_taken(const Lease& lease) const;
+  /// It has said `done` for the route, and has not put it into that neighbour's table.
+  [[nodiscard]] static bool is_held_back(const Lease& lease, const std::string& neighbour);
+  void give_up_round(Time now);
+  /// What to send while the backlog lasts, or nothing once it is over.
+  std::optional<std::string> drain(Time now);
   void compare_with_list();
   void compare_updates(const std::map<std::string, std::uint64_t>& counts, Time now);
   std::string next_step(Round& round, Time now);
@@ -100,7 +119,10 @@ class Speaker {
 
   std::map<std::uint64_t, Lease> leases_;
   std::optional<Round> round_;
+  Backlog backlog_;
   Sessions sessions_;
+  /// The neighbours that may ask for a route refresh.
+  std::set<std::string> refreshers_;
   Routes listed_;
   /// When the list came.
   std::optional<Time> listed_at_;
@@ -115,7 +137,9 @@ class Speaker {
   bool list_is_stale_ = true;
   /// For those that have been probed.
   std::map<std::string, bool> takes_routes_;
-  std::optional<Time> asked_;
+  /// When the sessions were last asked for, and when to ask again.
+  Time sessions_asked_;
+  std::optional<Time> sessions_due_;
 };
 
 }  // namespace tallycast::act

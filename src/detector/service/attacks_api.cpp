@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "detector/act/alert_json.hpp"
+#include "detector/act/json_input.hpp"
 #include "detector/ingest/text.hpp"
 
 namespace tallycast::service {
@@ -22,6 +23,7 @@ constexpr Duration kOrderTimeout = std::chrono::seconds(4);
 constexpr Duration kSettlingLimit = std::chrono::seconds(3);
 constexpr Duration kRetryPause = std::chrono::milliseconds(50);
 constexpr std::size_t kLongestRequest = 100;
+constexpr std::size_t kMostValuesInOrder = 16;
 constexpr std::size_t kMostFindings = 4096;
 
 ingest::Prefix parse_prefix(std::string_view text) {
@@ -35,7 +37,7 @@ ingest::Prefix parse_prefix(std::string_view text) {
 /// From a body such as {"prefix": "192.0.2.7"} or, for an unban, {"all": true}. It may also have a "request".
 act::Order order_in(const Request& request, bool ban) {
   request.allow_only({});
-  Json body = Json::parse(request.body, nullptr, false);
+  Json body = act::parse_json_or_null<Json>(request.body, kMostValuesInOrder);
   act::Order order{.ban = ban, .request = new_request_id()};
   if (body.is_object() && body.contains("request") && body["request"].is_string()) {
     order.request = body["request"];
@@ -94,7 +96,7 @@ Response list_findings(const AttackTracker& tracker, const Request& request) try
   const Time now = Clock::now();
   Json list = Json::array();
   for (const auto& [key, age_us] :
-       Json::parse(request.body).get<std::vector<std::pair<std::uint32_t, std::uint64_t>>>()) {
+       act::parse_json<Json>(request.body).get<std::vector<std::pair<std::uint32_t, std::uint64_t>>>()) {
     const Time started = now - microseconds(std::min<std::uint64_t>(age_us, now.time_since_epoch() / microseconds(1)));
     const std::optional<act::Findings> findings = tracker.findings(Key{key}, started);
     list.push_back(findings ? act::findings_json(*findings) : Json::object());

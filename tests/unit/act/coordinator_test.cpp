@@ -1,178 +1,17 @@
 #include "detector/act/coordinator.hpp"
 
-#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <random>
 
-#include "unit/act/support.hpp"
+#include "unit/act/actors.hpp"
 
 namespace tallycast::act {
 namespace {
 
-using ingest::Prefix;
 using testing::ElementsAre;
 using testing::IsEmpty;
-
-constexpr Duration kStep = 50ms;
-constexpr Duration kLinger = 5s;
-
-Prefix victim(unsigned number) { return {ingest::Address::ipv4(0x0A00'0000 + number), 32}; }
-
-/// Three actors, each with a steady clock of its own, over a network that can lose and delay messages.
-class World {
- public:
-  struct Actor {
-    std::unique_ptr<Coordinator> running;
-    std::vector<Record> disk;
-    std::map<Prefix, Verdict> verdicts;
-    /// When its detector flagged each flood that goes on.
-    std::map<Prefix, Time> alerts;
-    std::vector<Prefix> scripts;
-    Allowance allowance;
-    bool paused = false;
-    bool cut_off = false;
-    /// What came while it was paused.
-    std::vector<Message> backlog;
-  };
-
-  explicit World(Duration wall_clock_skew = {}) : skew(wall_clock_skew) {
-    config.script.path = "/notify";
-    config.exabgp.pipe = "/pipe";
-    for (std::uint16_t id = 0; id < 3; ++id) {
-      start(id);
-    }
-    run(1s);
-  }
-
-  [[nodiscard]] Time clock(std::uint16_t id) const { return now_ + id * 1000s; }
-  Coordinator& at(std::uint16_t id) { return *actors[id].running; }
-
-  void start(std::uint16_t id) {
-    actors[id] = {std::make_unique<Coordinator>(id, ++lives_, clock(id), now_.time_since_epoch() + id * skew),
-                  actors[id].disk};
-    for (const Record& record : actors[id].disk) {
-      at(id).board().merge(record);
-    }
-    configure(id);
-  }
-  void configure(std::uint16_t id) {
-    const auto veto = [allowed = allowed](const Prefix& prefix) {
-      return allowed.contains(prefix) ? std::optional<std::string>("it is allowed") : std::nullopt;
-    };
-    const Allowance allowance = actors[id].allowance = {{.packets_per_s = limit}, 1s};
-    at(id).configure({config, chosen, veto, [](const Verdict&) { return "{}"; },
-                      [allowance](const Record& wish) { return wish.passed.covers(allowance); },
-                      fmt::format("{} {}", limit, allowed.size())},
-                     clock(id));
-  }
-  void kill(std::uint16_t id) { actors[id].running.reset(); }
-  void ban(std::uint16_t id, const Prefix& prefix) { at(id).ban(prefix, std::to_string(++lives_), clock(id)); }
-  void unban(std::uint16_t id, std::optional<Prefix> prefix) {
-    at(id).unban(prefix, std::to_string(++lives_), clock(id));
-  }
-
-  void run(Duration span) {
-    for (const Time end = now_ + span; now_ < end; now_ += kStep) {
-      for (std::uint16_t id = 0; id < 3; ++id) {
-        if (actors[id].running && !actors[id].paused) {
-          detect(id);
-          step(id);
-          for (std::uint16_t peer = 0; peer < 3; ++peer) {
-            call(id, peer);
-          }
-        }
-      }
-    }
-  }
-
-  std::vector<Prefix> routes(std::uint16_t id) {
-    std::vector<Prefix> prefixes;
-    for (const auto& [route, key] : at(id).plan().routes) {
-      prefixes.push_back(route.prefix);
-    }
-    return prefixes;
-  }
-
-  Duration skew;
-  ActionConfig config;
-  /// Each actor takes these when it starts or is configured.
-  std::vector<std::uint16_t> chosen{0, 1, 2};
-  double limit = 1000;
-  std::set<Prefix> allowed;
-  /// Other floods have 1,500 packets a second.
-  std::map<Prefix, double> rates;
-  std::set<Prefix> floods;
-  std::array<Actor, 3> actors;
-  /// What the script was told of each prefix: "b" for a ban and "u" for an unban.
-  std::map<Prefix, std::string> told;
-  /// The same for each host, and the routes that any has ever announced.
-  std::array<std::map<Prefix, std::string>, 3> told_at;
-  std::set<Prefix> ever_announced;
-  bool scripts_end = true;
-
- private:
-  void detect(std::uint16_t id) {
-    Actor& actor = actors[id];
-    std::erase_if(actor.alerts, [&](const auto& alert) { return !floods.contains(alert.first); });
-    for (const Prefix& prefix : floods) {
-      const Time started = actor.alerts.try_emplace(prefix, clock(id)).first->second;
-      const detect::Rate rate{.packets_per_s = rates.contains(prefix) ? rates.at(prefix) : 1500};
-      if (exceeds(rate, actor.allowance.limit)) {
-        actor.verdicts[prefix] = {.prefix = prefix,
-                                  .rate = rate,
-                                  .passed = actor.allowance,
-                                  .until = clock(id) + kLinger,
-                                  .alert = {.started = started}};
-      }
-    }
-    for (auto& [prefix, verdict] : actor.verdicts) {
-      verdict.lingers = verdict.until < clock(id) + kLinger - 1s;
-    }
-    std::erase_if(actor.verdicts, [&](const auto& verdict) { return verdict.second.until < clock(id); });
-    const auto verdicts = std::views::values(actor.verdicts);
-    at(id).want({verdicts.begin(), verdicts.end()});
-  }
-
-  void step(std::uint16_t id) {
-    Actor& actor = actors[id];
-    at(id).step(clock(id));
-    for (Message& message : std::exchange(actor.backlog, {})) {
-      at(id).crew().hear(std::move(message), clock(id));
-    }
-    for (; scripts_end && !actor.scripts.empty(); actor.scripts.pop_back()) {
-      at(id).script_ended(actor.scripts.back());
-    }
-    for (const Coordinator::Deed& deed : at(id).deeds({actor.scripts.begin(), actor.scripts.end()}, clock(id))) {
-      const Prefix& prefix = *deed.record.subject.target.prefix;
-      told[prefix] += deed.record.on ? "b" : "u";
-      told_at[id][prefix] += told[prefix].back();
-      actor.scripts.push_back(prefix);
-      at(id).board().merge(deed.record);
-    }
-    if (at(id).may_act(clock(id))) {
-      std::ranges::copy(routes(id), std::inserter(ever_announced, ever_announced.end()));
-    }
-    actor.disk = at(id).board().changes(0).first;
-  }
-
-  void call(std::uint16_t id, std::uint16_t peer) {
-    if (peer == id || !actors[peer].running || actors[id].cut_off || actors[peer].cut_off) {
-      return;
-    }
-    Message message = at(id).crew().message_for(peer, clock(id));
-    if (actors[peer].paused) {
-      actors[peer].backlog.push_back(std::move(message));
-    } else if (at(peer).crew().is_stepping(clock(peer))) {
-      at(peer).crew().hear(std::move(message), clock(peer));
-      at(id).crew().hear(at(peer).crew().message_for(id, clock(peer)), clock(id));
-    }
-  }
-
-  Time now_ = Time(10'000s);
-  std::uint64_t lives_ = 0;
-};
 
 TEST(Coordinator, EveryActorAnnouncesAndOneRunsTheScript) {
   World world;
@@ -202,7 +41,7 @@ TEST(Coordinator, AfterARestartOrAPauseOfAnyLengthTheHostThatBannedUnbans) {
       world.run(2s);
       EXPECT_TRUE(world.at(0).crew().leads());
       world.floods.clear();
-      world.run(kLinger + Coordinator::kGrace + 1s);
+      world.run(kLinger + kGrace + 1s);
       SCOPED_TRACE(away.count());
       EXPECT_EQ(world.told_at[0][victim(1)], "bu");
       // Another host stands in only if this one is away when the ban ends.
@@ -321,7 +160,7 @@ TEST(Coordinator, ABanLingersThroughARestartOfEveryActor) {
   }
   world.run(kLinger - 1s);
   EXPECT_THAT(world.routes(1), ElementsAre(victim(1)));
-  world.run(Coordinator::kGrace + 2s);
+  world.run(kGrace + 2s);
   EXPECT_EQ(world.told[victim(1)], "bu");
 }
 
@@ -413,7 +252,7 @@ TEST(Coordinator, ScriptsForOneAddressRunInOrderAndOnlyAnUnbanIsRepeatedAfterACr
   world.run(5s);
   EXPECT_EQ(world.told[victim(1)], "b");
   world.kill(0);
-  world.run(Coordinator::kGrace + 1s);
+  world.run(kGrace + 1s);
   EXPECT_EQ(world.told[victim(1)], "bu");
   world.actors[1].paused = true;
   world.run(2s);
@@ -476,7 +315,7 @@ void disturb(World& world, std::mt19937& random, bool may_cut) {
 // With cuts, or with all who know of a run away, scripts may repeat. What they were told last must still be right.
 TEST(Coordinator, UnderRandomFaultsTheActorsAgreeAndEverythingIsLifted) {
   const char* const seeds = std::getenv("TALLYCAST_ACTOR_SEEDS");  // NOLINT(concurrency-mt-unsafe)
-  for (unsigned seed = 0; seed < (seeds == nullptr ? 200 : std::stoul(seeds)); ++seed) {
+  for (unsigned seed = 0; seed < (seeds == nullptr ? 600 : std::stoul(seeds)); ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937 random(seed);
     World world(60s * (static_cast<int>(seed % 3) - 1));
@@ -488,7 +327,7 @@ TEST(Coordinator, UnderRandomFaultsTheActorsAgreeAndEverythingIsLifted) {
       world.actors[id].running ? void(world.actors[id].paused = world.actors[id].cut_off = false) : world.start(id);
     }
     world.floods.clear();
-    world.run(kLinger + Coordinator::kGrace + 1s);
+    world.run(kLinger + kGrace + 1s);
     ASSERT_TRUE(world.at(seed % 3).board().of(RecordKind::kWish).empty());
     const std::vector<Prefix> routes = world.routes(0);
     ASSERT_EQ(world.routes(1), routes);

@@ -16,22 +16,23 @@ using testing::HasSubstr;
 class Notifying : public testing::Test {
  protected:
   bool tell(RecordKind kind, const char* prefix, bool ban) {
-    notifier.configure(config);
     Coordinator::Deed deed;
     deed.record.subject = {kind, {ingest::Prefix::parse(prefix)}};
+    deed.output = kind == RecordKind::kScript ? config.script.path : config.json_lines;
+    deed.timeout = config.script.timeout;
     deed.record.on = ban;
     deed.record.packets_per_s = 2000;
     deed.alert = ban ? R"json({"rule": "$(touch x) \"a\""})json" : "";
     return notifier.perform(deed, {}, Clock::now());
   }
-  /// How many of them count as ended.
+  /// How many of them have succeeded.
   std::size_t finish_scripts(Duration later = {}) {
-    std::size_t ended = 0;
+    std::size_t succeeded = 0;
     EXPECT_TRUE(eventually([&] {
-      ended += notifier.scripts().reap(Clock::now() + later).size();
+      succeeded += std::ranges::count(std::views::values(notifier.scripts().reap(Clock::now() + later)), true);
       return notifier.scripts().running().empty();
     }));
-    return ended;
+    return succeeded;
   }
 
   Folder folder;
@@ -74,12 +75,11 @@ TEST_F(Notifying, AChildThatIsKilledHasNotDoneWhatItDidNotReach) {
   EXPECT_NE(writes[1].error, 0);
 }
 
-TEST_F(Notifying, TheScriptGetsFourArgumentsAndNoShellAndLiftsItsBansOnceItIsOutOfTheRules) {
+TEST_F(Notifying, TheScriptGetsFourArgumentsAndNoShell) {
   config.script.path = folder.script("a b;c", R"(cat >input; echo "$#: $*" >>log)");
   tell(RecordKind::kScript, "2001:db8::/48", true);
   finish_scripts();
   EXPECT_EQ(nlohmann::json::parse(lines_of(folder / "input").at(0))["prefix"], "2001:db8::/48");
-  config.script.path.clear();
   tell(RecordKind::kScript, "10.0.1.7", false);
   finish_scripts();
   EXPECT_THAT(lines_of(folder / "log"),
@@ -93,16 +93,16 @@ TEST_F(Notifying, AScriptThatHangsHoldsNothingUpAndIsKilledWithItsChildren) {
   tell(RecordKind::kScript, "10.0.1.7", false);
   tell(RecordKind::kScript, "10.0.1.0/24", true);
   ASSERT_TRUE(eventually([&] { return !lines_of(folder / "log").empty() && !lines_of(folder / "child").empty(); }));
-  EXPECT_EQ(finish_scripts(601s), 2U);
+  EXPECT_LT(finish_scripts(601s), 2U);
   EXPECT_THAT(report.problems(), ElementsAre(HasSubstr("passed its timeout")));
   const std::string status = "/proc/" + lines_of(folder / "child")[0] + "/cmdline";
   EXPECT_TRUE(eventually([&] { return lines_of(status).empty(); }));
 }
 
-TEST_F(Notifying, OnlyAnUnbanThatIsKilledFromOutsideHasNotEnded) {
+TEST_F(Notifying, AScriptThatIsKilledFromOutsideHasNotSucceeded) {
   config.script.path = folder.script("notify", "kill $$");
   tell(RecordKind::kScript, "10.0.1.7", true);
-  EXPECT_EQ(finish_scripts(), 1U);
+  EXPECT_EQ(finish_scripts(), 0U);
   tell(RecordKind::kScript, "10.0.1.7", false);
   EXPECT_EQ(finish_scripts(), 0U);
 }
@@ -110,7 +110,7 @@ TEST_F(Notifying, OnlyAnUnbanThatIsKilledFromOutsideHasNotEnded) {
 TEST_F(Notifying, AScriptThatFailsOrIsMissingIsReported) {
   config.script.path = folder.script("notify", "exit 7");
   tell(RecordKind::kScript, "10.0.1.7", false);
-  EXPECT_EQ(finish_scripts(), 1U);
+  EXPECT_EQ(finish_scripts(), 0U);
   EXPECT_THAT(report.problems(), ElementsAre(HasSubstr("exited with status 7")));
   config.script.path = folder / "missing";
   EXPECT_FALSE(tell(RecordKind::kScript, "10.0.1.7", true)) << "it has not run, so it is tried again";

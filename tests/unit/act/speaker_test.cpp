@@ -33,18 +33,29 @@ class Speaking : public testing::Test {
   void answer(const std::string& line) {
     const std::vector<std::string> words = absl::StrSplit(line, ' ');
     if (is_frozen) {
+      backlog.push_back(line);
       return;
     }
-    if (words[2] == "summary") {
+    if (words.back() == "summary") {
       speaker.hear("Peer            AS        up/down state       |     #sent     #recvd");
     } else if (words[2] == "extensive") {
-      for (const char* text :
-           {"Neighbor 192.0.2.9", "   state   ESTABLISHED", "   ipv4 unicast: enabled enabled disabled",
-            "   ipv6 unicast: enabled disabled disabled"}) {
-        speaker.hear(text);
+      for (unsigned router = 0; router < routers; ++router) {
+        speaker.hear("Neighbor 192.0.2." + std::to_string(9 + router));
+        for (const char* text : {"   state   ESTABLISHED", "   ipv4 unicast: enabled enabled disabled",
+                                 "   ipv6 unicast: enabled disabled disabled"}) {
+          speaker.hear(text);
+        }
+        speaker.hear(refreshes ? "   route-refresh: enabled enabled" : "");
       }
+    } else if (words[1] == "adj-rib") {
+      speaker.hear(listed.empty() ? ""
+                                  : "neighbor 192.0.2.9 local-ip a local-as 1 peer-as 1 router-id b "
+                                    "family-allowed in-open ipv4 unicast " +
+                                        listed);
     } else if (!refused.empty() && line.starts_with(refused)) {
       speaker.hear("error");
+    } else if (words[0] == "neighbor") {
+      return;
     } else if (words[0] == "announce") {
       held.insert(words[2]);
     } else {
@@ -56,7 +67,12 @@ class Speaking : public testing::Test {
   Time now = Time(1000s);
   std::set<std::string> held;
   std::string refused;
+  /// The one route in its list.
+  std::string listed;
+  unsigned routers = 1;
+  bool refreshes = false;
   bool is_frozen = false;
+  std::vector<std::string> backlog;
 };
 
 TEST_F(Speaking, ARouteThatNobodyRenewsIsWithdrawnAfterItsLease) {
@@ -115,6 +131,54 @@ TEST_F(Speaking, AnInheritedRouteIsOnlyWithdrawnUnlessAnActorRenewsIt) {
   EXPECT_THAT(held, ElementsAre("10.0.0.2/32"));
 }
 
+TEST_F(Speaking, LateAnswersAreNotTakenForAnEmptyList) {
+  listed = "10.0.0.1/32 next-hop 198.51.100.77";
+  run(1s);
+  is_frozen = true;
+  run(1s);
+  announce("10.0.0.1");
+  run(7s);
+  is_frozen = false;
+  // It wakes, and works through what it was sent.
+  for (const std::string& line : std::exchange(backlog, {})) {
+    answer(line);
+    is_frozen = true;
+    run(50ms);
+    is_frozen = false;
+  }
+  std::ranges::for_each(std::exchange(backlog, {}), [this](const std::string& line) { answer(line); });
+  run(2s);
+  EXPECT_THAT(held, IsEmpty());
+  EXPECT_THAT(speaker.note(now), HasSubstr("a route of yours"));
+}
+
+TEST_F(Speaking, AWithdrawalGoesBeforeProbesAndIsReportedIfItWaits) {
+  routers = 100;
+  for (const char* prefix : {"10.0.0.1", "10.0.0.2", "10.0.0.3"}) {
+    announce(prefix);
+  }
+  run(500ms);
+  speaker.take(withdraw_command(announce_command(blackhole("10.0.0.1"), {})), now);
+  run(500ms);
+  EXPECT_THAT(held, ElementsAre("10.0.0.2/32", "10.0.0.3/32"));
+  is_frozen = true;
+  speaker.take(withdraw_command(announce_command(blackhole("10.0.0.2"), {})), now);
+  run(6s);
+  EXPECT_THAT(speaker.note(now), HasSubstr("has yet to withdraw the route for 10.0.0.2/32"));
+}
+
+TEST_F(Speaking, ARouteThatARefreshHoldsBackIsNotAccepted) {
+  refreshes = true;
+  announce("10.0.0.1");
+  run(5s);
+  EXPECT_EQ(receipt("10.0.0.1"), Receipt::kRefused);
+  EXPECT_THAT(speaker.note(now), HasSubstr("route refresh"));
+  listed = "10.0.0.1/32 next-hop 192.0.2.1 origin igp";
+  run(3s);
+  EXPECT_EQ(receipt("10.0.0.1"), Receipt::kAccepted);
+  EXPECT_EQ(speaker.note(now), "");
+}
+
 TEST(Listing, ACommandAndItsLineInExabgpsListAgree) {
   const auto expect = [](const char* prefix, std::optional<TrafficKind> filter, const char* line) {
     const Listing sent = listing_of(announce_command({ingest::Prefix::parse(prefix), filter}, {}));
@@ -131,6 +195,17 @@ TEST(Listing, ACommandAndItsLineInExabgpsListAgree) {
   for (const char* odd : {"", "/", "a /", "flow /", "a 1.2.3.4/32 next-hop"}) {
     EXPECT_NO_THROW(listing_of(odd));
   }
+}
+
+TEST(Listing, AnOperatorsBlackholeWithOtherAttributesIsNoBan) {
+  const auto effect = [](const std::string& rest) {
+    return listing_of("ipv4 unicast 10.0.0.1/32 next-hop 192.0.2.1 origin igp " + rest).effect;
+  };
+  const std::string own =
+      listing_of(announce_command(blackhole("10.0.0.1"), {.communities = {"65535:65281", "9:1", "10:1"}})).effect;
+  EXPECT_EQ(effect("community [ 10:1 9:1 no-export ]"), own);
+  EXPECT_NE(effect("community [ 10:1 no-export ]"), own);
+  EXPECT_NE(effect("med 5 community [ 10:1 9:1 no-export ]"), own);
 }
 
 TEST(Note, ItCrossesThePipeBesideTheReceipts) {

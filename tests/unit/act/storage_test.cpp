@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "detector/act/backup.hpp"
 #include "detector/act/board_file.hpp"
 #include "detector/act/message.hpp"
@@ -22,6 +24,10 @@ std::vector<std::string> describe(const std::vector<Record>& records) {
   return texts;
 }
 
+Record order(const char* prefix, bool on, std::uint64_t time) {
+  return {.subject = {RecordKind::kOrder, {ingest::Prefix::parse(prefix)}}, .stamp = time << kIdBits, .on = on};
+}
+
 Record wish(const char* prefix) {
   return {.subject = {RecordKind::kWish, {ingest::Prefix::parse(prefix)}},
           .stamp = 7,
@@ -32,12 +38,12 @@ Record wish(const char* prefix) {
 
 TEST(BoardFile, KeepsRecordsAndTheirTimesAroundAHalfLine) {
   const Folder folder;
-  BoardFile(folder / "new").append({wish("10.0.0.1")});
+  BoardFile(folder / "new").append({wish("10.0.0.1")}, {});
   std::ofstream(folder / "new/bans", std::ios::app) << R"({"version":1,"rec)";
-  BoardFile(folder / "new").append({wish("2001:db8::/48")});
+  BoardFile(folder / "new").append({wish("2001:db8::/48")}, {});
   BoardFile file(folder / "new");
-  file.replace(file.read());
-  const std::vector<Record> records = file.read();
+  file.replace(file.read().records, {});
+  const std::vector<Record> records = file.read().records;
   ASSERT_THAT(describe(records), ElementsAre("1 on 10.0.0.1/32", "1 on 2001:db8::/48"));
   EXPECT_EQ(records[0].filters, wish("10.0.0.1").filters);
   EXPECT_LT(std::chrono::abs(records[0].until - (Clock::now() + 60s)), 30s);
@@ -45,19 +51,49 @@ TEST(BoardFile, KeepsRecordsAndTheirTimesAroundAHalfLine) {
 
 TEST(BoardFile, AWallClockThatWasSetBackProlongsNoBan) {
   const Folder folder;
-  const Time next_year(std::chrono::system_clock::now().time_since_epoch() + std::chrono::years(1));
-  Message line;
-  line.sent = next_year;
-  line.records.emplace_back(wish("10.0.0.1")).until = next_year + 60s;
-  std::ofstream(folder / "bans") << encode(line);
-  const Time until = BoardFile(folder / "").read().at(0).until;
-  EXPECT_LT(until, Clock::now() + 61s);
+  const Duration wall = std::chrono::system_clock::now().time_since_epoch();
+  BoardFile(folder / "").append({wish("10.0.0.1")}, {});
+  Message line = decode(lines_of(folder / "bans").back());
+  const auto read = [&] {
+    std::ofstream(folder / "bans") << encode(line);
+    return BoardFile(folder / "").read().records;
+  };
+  // It was written an hour ago, and the wall clock has been set back by that hour, or by more.
+  line.sent -= std::chrono::hours(1);
+  shift(line.records[0], -std::chrono::hours(1));
+  for (const Duration written : {wall, wall + std::chrono::years(1)}) {
+    line.wall = written;
+    EXPECT_TRUE(read().at(0).has_lapsed(Clock::now()));
+  }
+  line.boot = "an earlier one";
+  line.wall = wall;
+  line.records.push_back(order("10.0.0.2", true, 1));
+  EXPECT_THAT(describe(read()), ElementsAre("0 on 10.0.0.2/32"));
+  line.boot.reset();
+  line.sent = Time(wall + std::chrono::years(1));
+  EXPECT_THAT(describe(read()), ElementsAre("0 on 10.0.0.2/32"));
+}
+
+TEST(BoardFile, ItKeepsThePathsOfItsOutputsAndGivesWayToLaterNotes) {
+  const Folder folder;
+  BoardFile file(folder / "");
+  Record told = order("10.0.0.1", true, 1);
+  told.subject = {.kind = RecordKind::kScript, .target = told.subject.target, .name = 7};
+  file.append({told}, {{7, "/old"}, {8, "/new"}});
+  file.set_aside_for(old_notes_in(folder / ""));
+  EXPECT_EQ(file.read().outputs, (Outputs{{7, "/old"}}));
+  std::ofstream(old_notes_in(folder / "")) << "";
+  for (const int minutes : {-1, 1}) {
+    last_write_time(old_notes_in(folder / ""), last_write_time(folder / "bans") + std::chrono::minutes(minutes));
+    file.set_aside_for(old_notes_in(folder / ""));
+    EXPECT_EQ(file.read().records.empty(), minutes > 0);
+  }
 }
 
 TEST(BoardFile, OneOfALaterReleaseIsRefused) {
   const Folder folder;
-  std::ofstream(folder / "bans") << R"({"version":2})" << '\n';
-  EXPECT_THAT([&] { BoardFile(folder / "").read(); }, testing::ThrowsMessage<Error>(HasSubstr("has version 2")));
+  std::ofstream(folder / "bans") << R"({"version":3})" << '\n';
+  EXPECT_THAT([&] { BoardFile(folder / "").read(); }, testing::ThrowsMessage<Error>(HasSubstr("has version 3")));
 }
 
 TEST(Backup, ABanOfRelease020IsStillRead) {
@@ -66,40 +102,76 @@ TEST(Backup, ABanOfRelease020IsStillRead) {
   const std::vector<Record> records = decode_backup(stored, {}, *table_of({"10.0.0.0/24", "10.0.1.0/24"}), {});
   ASSERT_THAT(describe(records), ElementsAre("3 on 10.0.1.0/24", "2 on 10.0.1.0/24"));
   EXPECT_EQ(records[1].packets_per_s, 123'456U);
+  EXPECT_EQ(key_named_by(stored[1]), Key{1});
+  const std::array renumbered{with_key(stored[1], Key{2})};
+  EXPECT_EQ(describe(decode_backup(renumbered, {}, *table_of({"9.0.0.0/24", "10.0.0.0/24", "10.0.1.0/24"}), {})),
+            describe(records));
 }
 
-TEST(BoardFile, ItAndTheBoardForgetTheOldestUnbansForGood) {
+TEST(BoardFile, ItAndTheBoardForgetTheOldestUnbansAndStillOverruleTheirBans) {
   const auto unban = [](std::uint32_t number) {
     return Record{.subject = {RecordKind::kOrder, {ingest::Prefix(ingest::Address::ipv4(number), 32)}},
-                  .stamp = number};
+                  .stamp = std::uint64_t{number} << kIdBits};
   };
   Board board;
-  for (std::uint32_t number = 1; number <= Board::kMostKeptOff + 5; ++number) {
+  board.merge(order("10.0.0.1", true, 1));
+  for (std::uint32_t number = 1; number <= Board::kMostKeptOff + 2000; ++number) {
     board.merge(unban(number));
   }
-  board.prune({});
+  board.sweep_old_unbans();
   board.merge(unban(5));
-  EXPECT_EQ(board.size(), Board::kMostKeptOff);
-  EXPECT_EQ(board.changes(0, 1).first.at(0).stamp, 6U);
+  board.merge(order("0.0.0.6", true, 2));
+  EXPECT_EQ(board.size(), Board::kMostKeptOff + 2);
+  EXPECT_EQ(board.changes(0, 1).first.at(0).stamp, unban(2001).stamp);
+  // An actor with an old board loses the ban that was lifted, and keeps the other.
+  Board old;
+  old.merge(order("10.0.0.1", true, 1));
+  old.merge(order("0.0.0.6", true, 2));
+  std::ranges::for_each(board.changes(0).first, [&](const Record& record) { old.merge(record); });
+  std::vector<Record> bans = old.orders();
+  std::erase_if(bans, std::not_fn(&Record::on));
+  EXPECT_THAT(describe(bans), ElementsAre("0 on 10.0.0.1/32"));
 
   const Folder folder;
   BoardFile file(folder / "");
-  file.append(board.changes(0, 1100).first);
+  file.append(board.changes(0, 1100).first, {});
   ASSERT_TRUE(file.needs_replacing(1));
-  file.replace({unban(1)});
-  EXPECT_EQ(file.read().size(), 1U);
+  file.replace({unban(1)}, {});
+  EXPECT_EQ(file.read().records.size(), 1U);
 }
 
 TEST(Backup, ARecordThatASecondWriterSpoiltIsNotBelieved) {
   const auto table = table_of({"10.0.0.0/8"});
-  const std::vector<Counts> counters = encode_backup(prefixes({"2001:db8::7", "10.0.0.0/24"}));
+  const std::vector<Counts> counters =
+      encode_backup({order("2001:db8::7", true, 9), order("10.0.0.0/24", true, 8)}, {}, 0);
   EXPECT_THAT(describe(decode_backup(counters, {}, *table, {})),
-              ElementsAre("0 on 10.0.0.0/24", "0 on 2001:db8::7/128"));
+              ElementsAre("0 on 2001:db8::7/128", "0 on 10.0.0.0/24"));
   for (const std::size_t key : {0, 1}) {
     std::vector<Counts> spoilt = counters;
     spoilt[key] += counters[2];
     EXPECT_THAT(describe(decode_backup(spoilt, {}, *table, {})), ElementsAre("0 on 10.0.0.0/24"));
   }
+}
+
+TEST(Backup, ItOverrulesOlderOrdersOnlyAndMovesNoRecord) {
+  const auto table = table_of({"10.0.0.0/8"});
+  constexpr std::uint64_t kNow = 17'000'000'000'000;
+  const std::vector<Counts> held =
+      encode_backup({order("10.0.0.1", false, kNow), order("10.0.0.2", true, kNow), order("10.0.0.3", true, kNow),
+                     Record{.subject = {RecordKind::kSweep}, .stamp = (kNow - 5) << kIdBits},
+                     Record{.subject = {.kind = RecordKind::kRequest, .name = UINT64_MAX}, .stamp = kNow << kIdBits}},
+                    {}, 1);
+  Board board;
+  board.merge(order("10.0.0.1", true, kNow - 1));
+  board.merge(order("10.0.0.3", false, kNow + 1));
+  board.merge(order("10.0.0.4", true, kNow - 6));
+  std::ranges::for_each(decode_backup(held, {}, *table, {}), [&](const Record& record) { board.merge(record); });
+  const auto orders = board.of(RecordKind::kOrder);
+  EXPECT_THAT(describe({orders.begin(), orders.end()}),
+              ElementsAre("0 off 10.0.0.1/32", "0 on 10.0.0.2/32", "0 off 10.0.0.3/32"));
+  EXPECT_NE(board.find({.kind = RecordKind::kRequest, .name = UINT64_MAX}), nullptr);
+  const std::vector<Counts> next = encode_backup(board.orders(), held, 2);
+  EXPECT_EQ(std::inner_product(held.begin(), held.end(), next.begin(), 0, std::plus(), std::not_equal_to()), 1);
 }
 
 }  // namespace

@@ -1,0 +1,262 @@
+// The coordinator's dealings with scripts and JSON lines. A deed stays owed until its own output has confirmed it.
+#include <algorithm>
+#include <utility>
+
+#include "detector/act/coordinator.hpp"
+
+namespace tallycast::act {
+namespace {
+
+constexpr std::size_t kMostScripts = 8;
+/// Scripts that fail slowly must leave room for new bans.
+constexpr std::size_t kMostWithRetries = kMostScripts / 2;
+constexpr std::size_t kMostLines = 64;
+/// The wait after a failure doubles this many times, to about four minutes.
+constexpr Duration kFirstRetry = std::chrono::seconds(1);
+constexpr unsigned kMostDoublings = 8;
+constexpr Duration kOverdue = std::chrono::seconds(5);
+
+std::uint16_t last_runner(const Record& told) { return static_cast<std::uint16_t>(told.stamp) / 2; }
+
+bool is_done(const Record& told) { return !told.in_doubt && !told.runner && !told.failed; }
+
+}  // namespace
+
+std::uint64_t Coordinator::output_for(RecordKind kind) const {
+  if (kind == RecordKind::kScript) {
+    return script_;
+  }
+  return kind == RecordKind::kBanLine || kind == RecordKind::kRouteLine ? json_lines_ : 0;
+}
+
+bool Coordinator::is_due(const Subject& told) const {
+  return told.name != 0 && told.name == output_for(told.kind) &&
+         (told.kind == RecordKind::kRouteLine ? plan_.routes.contains({*told.target.prefix, told.filter})
+                                              : plan_.bans.contains(told.target));
+}
+
+std::vector<Subject> Coordinator::due(RecordKind kind, Time now) const {
+  std::vector<Subject> subjects;
+  const std::uint64_t name = output_for(kind);
+  if (name != 0 && kind == RecordKind::kRouteLine) {
+    for (const auto& [route, id] : plan_.routes) {
+      if (is_accepted(id, now)) {
+        subjects.push_back({kind, {route.prefix}, route.filter, 0, name});
+      }
+    }
+  } else if (name != 0) {
+    for (const auto& [target, item] : plan_.bans) {
+      if (target.prefix || kind == RecordKind::kBanLine) {
+        subjects.push_back({kind, target, {}, 0, name});
+      }
+    }
+  }
+  return subjects;
+}
+
+std::uint64_t Coordinator::unbanned_at(const Record& told) const {
+  const Record* order = board_.find({RecordKind::kOrder, told.subject.target});
+  return order == nullptr || order->on ? 0 : order->stamp;
+}
+
+// A script goes on while its actor stalls, and only its own address waits for it, so this is slower than a takeover.
+bool Coordinator::runs_elsewhere(const Record& told, Time now) const {
+  return told.runner && told.runner != id_ && crew_.is_alive(*told.runner, now - kGrace);
+}
+
+bool Coordinator::may_lift(const Record& told, Time now) const {
+  if (runs_elsewhere(told, now) || (!dissent_.empty() && !outputs_.contains(told.subject.name))) {
+    return false;
+  }
+  if (told.on) {
+    // Without the others, an actor that has just started may be about to prove the flood again.
+    return now >= born_ + kGrace || board_.ordered_at(told.subject.target.prefix) > told.stamp ||
+           !board_.of(RecordKind::kWish, told.subject.target).empty();
+  }
+  if (told.failed) {
+    return now >= told.until || unbanned_at(told) > told.stamp;
+  }
+  // A lost unban leaves a customer cut off, so one that may not have finished is run again at once.
+  return !is_done(told) || told.is_held_by(id_) || now >= told.unseen_until;
+}
+
+// A script may act on its own host, which only that host can undo, or on something that all share. So the leader
+// stands in for a host that is away, and that host runs its own unban when it returns.
+bool Coordinator::is_mine_to_lift(const Record& told, Time now) const {
+  const auto is_bound = [&](std::uint16_t actor) {
+    return told.is_held_by(actor) || (!told.on && told.unseen_until && last_runner(told) == actor);
+  };
+  const auto will_lift = [&](const auto& run) {
+    return is_bound(run.first) && crew_.is_alive(run.first, now - kGrace);
+  };
+  return is_bound(id_) || (told.runner == id_ && !told.on) ||
+         (crew_.leads() && told.is_told() && std::ranges::none_of(told.history, will_lift));
+}
+
+bool Coordinator::may_tell(const Subject& subject, Time now) const {
+  const Record* told = board_.find(subject);
+  bool is_undone = false;
+  // The script that this one replaces may act on the same thing, so its unban goes first, or is made up for.
+  if (subject.kind == RecordKind::kScript) {
+    for (const Record& former : board_.of(subject.kind, subject.target)) {
+      if (former.subject == subject) {
+        continue;
+      }
+      if (dissent_.empty() && (former.on || former.runner)) {
+        return false;
+      }
+      is_undone = is_undone || (told != nullptr && !former.on && is_done(former) && former.stamp > told->stamp);
+    }
+  }
+  if (told == nullptr || runs_elsewhere(*told, now)) {
+    return told == nullptr;
+  }
+  if (!told->on || told->in_doubt || is_undone) {
+    return true;
+  }
+  return told->runner || told->failed ? now >= told->until : told->unseen_until && now >= told->unseen_until;
+}
+
+std::vector<Coordinator::Deed> Coordinator::deeds(RecordKind kind, Time now) {
+  std::vector<Deed> deeds;
+  const auto add = [&](const Subject& subject, bool on, std::uint32_t packets_per_s) -> Deed& {
+    const auto output = outputs_.find(subject.name);
+    const Record* told = board_.find(subject);
+    const bool is_retry = told != nullptr && told->on == on && !is_done(*told);
+    return deeds.emplace_back(Deed{.record = {.subject = subject,
+                                              .on = on,
+                                              .since = is_retry ? told->since : 0,
+                                              .packets_per_s = packets_per_s,
+                                              .runs = is_retry ? told->runs : 0},
+                                   .output = output == outputs_.end() ? "" : output->second,
+                                   .is_former = subject.name == 0 || subject.name != output_for(kind)});
+  };
+  if (!may_act(now)) {
+    return deeds;
+  }
+  for (const Record& told : board_.of(kind)) {
+    if (is_mine_to_lift(told, now) && !is_due(told.subject) && may_lift(told, now)) {
+      add(told.subject, false, told.packets_per_s);
+    }
+  }
+  for (const Subject& subject : crew_.leads() ? due(kind, now) : std::vector<Subject>()) {
+    if (may_tell(subject, now)) {
+      const Plan::Item& item = plan_.bans.at(subject.target);
+      add(subject, true, item.packets_per_s).by_hand = item.by_hand;
+    }
+  }
+  return deeds;
+}
+
+void Coordinator::seal(Deed& deed, Time now) {
+  Record& record = deed.record;
+  record.stamp = stamp(now);
+  record.since = record.since == 0 ? record.stamp : record.since;
+  if (const auto wish = record.on ? plan_.bans.at(record.subject.target).wish : std::nullopt) {
+    deed.alert = board_.find(*wish)->text;
+  }
+  if (record.subject.kind != RecordKind::kScript) {
+    return;
+  }
+  if (const Record* told = board_.find(record.subject)) {
+    record.history = told->history;
+    const auto unseen =
+        std::max(told->unseen_until, told->runner && told->on != record.on ? std::optional(told->until) : std::nullopt);
+    record.unseen_until = unseen > now ? unseen : std::nullopt;
+  }
+  const bool holds = record.on || record.is_held_by(id_);
+  record.history[id_] = record.stamp + (holds ? 1 : 0);
+  record.runner = id_;
+  ++record.runs;
+  deed.timeout = script_timeout_;
+  record.until = now + script_timeout_;
+}
+
+std::vector<Coordinator::Deed> Coordinator::lines(Time now) {
+  plan(now);
+  std::vector<Deed> lines = deeds(RecordKind::kBanLine, now);
+  std::ranges::move(deeds(RecordKind::kRouteLine, now), std::back_inserter(lines));
+  lines.resize(std::min(lines.size(), kMostLines));
+  std::ranges::for_each(lines, [&](Deed& line) { seal(line, now); });
+  return lines;
+}
+
+// A run of an earlier life must not keep the leader waiting. It may have died with that life, or may still go on.
+void Coordinator::note_cut_short(const std::set<Subject>& running) {
+  for (const Record& told : board_.of(RecordKind::kScript)) {
+    if (told.runner == id_ && !running.contains(told.subject) && (told.on || is_due(told.subject))) {
+      Record ended = told;
+      ++ended.stamp;
+      ended.runner.reset();
+      ended.failed = true;
+      ended.unseen_until = std::max(told.unseen_until, std::optional(told.until));
+      board_.merge(std::move(ended));
+    }
+  }
+}
+
+std::vector<Coordinator::Deed> Coordinator::scripts(const std::set<Subject>& running, Time now) {
+  plan(now);
+  note_cut_short(running);
+  std::set<Target> busy;
+  std::ranges::transform(running, std::inserter(busy, busy.end()), &Subject::target);
+  std::vector<Deed> owed = running.size() < kMostScripts ? deeds(RecordKind::kScript, now) : std::vector<Deed>();
+  std::vector<Deed> scripts;
+  for (const bool retries : {false, true}) {
+    for (Deed& deed : owed) {
+      if ((deed.record.runs != 0) == retries && busy.size() < (retries ? kMostWithRetries : kMostScripts) &&
+          busy.insert(deed.record.subject.target).second) {
+        seal(scripts.emplace_back(deed), now);
+      }
+    }
+  }
+  return scripts;
+}
+
+void Coordinator::script_ended(const Subject& subject, bool has_succeeded, Time now) {
+  if (const Record* told = board_.find(subject); told != nullptr && told->runner == id_) {
+    const bool is_given_up = !told->on && unbanned_at(*told) > told->since && unbanned_at(*told) < told->stamp;
+    // It keeps the time of the start, so that it overrules no run that another actor has made meanwhile.
+    Record ended = *told;
+    ++ended.stamp;
+    ended.runner.reset();
+    ended.failed = !has_succeeded && !is_given_up;
+    ended.until = now + kFirstRetry * (1U << std::min(told->runs - 1, kMostDoublings));
+    ended.history[id_] += !ended.failed && !told->on && told->is_held_by(id_) ? 1 : 0;
+    board_.merge(std::move(ended));
+  }
+}
+
+Coordinator::Arrears Coordinator::arrears(Time now) {
+  const std::map<Subject, Time> before = std::exchange(owed_since_, {});
+  Arrears arrears;
+  Time oldest = now;
+  const auto owe = [&](const Subject& subject, const Record* told, bool on) {
+    const auto known = before.find(subject);
+    const Time since = owed_since_[subject] = known == before.end() ? now : known->second;
+    const std::size_t count = arrears.count += now - since > kOverdue ? 1 : 0;
+    if (since < oldest) {
+      oldest = since;
+      arrears = {count, subject, on, told != nullptr && told->on == on && (told->failed || told->runs > 1)};
+    }
+  };
+  if (!crew_.leads()) {
+    return arrears;
+  }
+  plan(now);
+  for (const RecordKind kind : kNotices) {
+    for (const Record& told : board_.of(kind)) {
+      if ((told.on || !is_done(told)) && !is_due(told.subject)) {
+        owe(told.subject, &told, false);
+      }
+    }
+    for (const Subject& subject : due(kind, now)) {
+      if (const Record* told = board_.find(subject); told == nullptr || !told->on || !is_done(*told)) {
+        owe(subject, told, true);
+      }
+    }
+  }
+  return arrears;
+}
+
+}  // namespace tallycast::act

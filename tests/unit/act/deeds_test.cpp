@@ -1,0 +1,183 @@
+// What the outputs are told follows the bans and the rules, and stays owed until it is done.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "unit/act/actors.hpp"
+
+namespace tallycast::act {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+/// What the leader reports once it has watched for long enough.
+Coordinator::Arrears arrears(World& world) {
+  world.at(0).arrears(world.clock(0));
+  world.run(6s);
+  return world.at(0).arrears(world.clock(0));
+}
+
+TEST(Deeds, AScriptThatFailsIsRunEverMoreRarelyUntilItSucceeds) {
+  for (const bool ban : {true, false}) {
+    World world;
+    world.scripts_fail = ban;
+    world.ban(0, victim(1));
+    world.run(2 * kStep);
+    world.scripts_fail = true;
+    ban ? void() : world.unban(1, victim(1));
+    world.run(60s);
+    world.start(0);
+    world.run(1s);
+    EXPECT_EQ(world.told[victim(1)], ban ? "bbbbbb" : "buuuuuu");
+    const Coordinator::Arrears owed = arrears(world);
+    EXPECT_TRUE(owed.count == 1 && owed.on == ban && owed.has_failed);
+    world.scripts_fail = false;
+    world.run(300s);
+    EXPECT_EQ(world.told[victim(1)], ban ? "bbbbbbbb" : "buuuuuuuu");
+    EXPECT_EQ(arrears(world).count, 0U);
+  }
+}
+
+TEST(Deeds, AnotherUnbanMakesTheNextTryTheLast) {
+  World world;
+  world.ban(0, victim(1));
+  world.run(1s);
+  world.scripts_fail = true;
+  world.unban(0, victim(1));
+  world.run(2s);
+  world.unban(2, victim(1));
+  world.run(60s);
+  EXPECT_EQ(world.told[victim(1)], "buuu");
+  EXPECT_EQ(arrears(world).count, 0U);
+  EXPECT_THROW(world.unban(2, victim(1)), Error);
+}
+
+TEST(Deeds, AScriptThatIsReplacedLiftsItsBansBeforeTheNewOneMakesThem) {
+  for (const bool restarts : {false, true}) {
+    World world;
+    world.ban(0, victim(1));
+    world.run(1s);
+    world.config.script.path = "/new";
+    for (const std::uint16_t id : {2, 0, 1}) {
+      restarts ? world.start(id) : world.configure(id);
+      world.run(2 * kStep);
+    }
+    world.run(5s);
+    world.unban(0, victim(1));
+    world.run(1s);
+    EXPECT_THAT(world.runs, ElementsAre("/notify b", "/notify u", "/new b", "/new u"));
+  }
+}
+
+TEST(Deeds, ABanWhoseEndNobodySawIsRunAgainAfterItsTimeout) {
+  for (const bool returns : {false, true}) {
+    World world;
+    world.scripts_end = false;
+    world.ban(0, victim(1));
+    world.run(1s);
+    returns ? world.start(0) : world.kill(0);
+    world.scripts_end = true;
+    world.run(8s);
+    EXPECT_EQ(world.told[victim(1)], "b");
+    world.run(60s);
+    EXPECT_EQ(world.told[victim(1)], "bb");
+  }
+}
+
+TEST(Deeds, AnUnbanThatSuchABanMayHaveOutlastedIsRunAgain) {
+  for (const bool returns : {false, true}) {
+    World world;
+    world.scripts_end = false;
+    world.ban(0, victim(1));
+    world.run(1s);
+    returns ? world.start(0) : world.kill(0);
+    world.scripts_end = true;
+    world.unban(1, victim(1));
+    world.run(8s);
+    EXPECT_EQ(world.told[victim(1)], "bu");
+    world.run(60s);
+    EXPECT_EQ(world.told[victim(1)], "buu");
+  }
+}
+
+TEST(Deeds, ScriptsThatWaitTheirTurnAreReported) {
+  World world;
+  world.scripts_end = false;
+  for (unsigned number = 0; number < 20; ++number) {
+    world.ban(0, victim(number));
+  }
+  EXPECT_EQ(arrears(world).count, 20U);
+  EXPECT_EQ(world.runs.size(), 8U);
+}
+
+TEST(Deeds, ALeaderThatTheOthersRulesLeaveOutStepsDown) {
+  World world;
+  world.chosen = {1, 2};
+  world.limit = 500;
+  world.configure(1);
+  world.configure(2);
+  world.run(1s);
+  EXPECT_FALSE(world.at(0).crew().leads());
+  EXPECT_TRUE(world.at(1).crew().leads());
+}
+
+TEST(Deeds, NewRulesHoldForTheWishesOfEarlierLives) {
+  World world;
+  world.config.linger = 600s;
+  world.config.exabgp.flowspec = true;
+  world.reload();
+  world.filters = {{17, 123}};
+  world.floods = {victim(1)};
+  world.run(1s);
+  world.floods.clear();
+  for (std::uint16_t id = 0; id < 3; ++id) {
+    world.start(id);
+  }
+  world.run(10s);
+  const auto route = [&] { return world.at(0).plan(world.clock(0)).routes.begin()->first; };
+  ASSERT_TRUE(route().filter);
+  world.config.exabgp.flowspec = false;
+  world.reload();
+  EXPECT_FALSE(route().filter);
+  world.config.linger = 1s;
+  world.reload();
+  world.run(kGrace + 2 * kStep);
+  EXPECT_THAT(world.routes(0), IsEmpty());
+}
+
+TEST(Deeds, ActorsThatChooseDifferentFiltersGiveAVictimNoMoreThanFour) {
+  World world;
+  world.config.exabgp.flowspec = true;
+  world.reload();
+  world.floods = {victim(1)};
+  const auto routes_with = [&](std::uint16_t seer, std::vector<TrafficKind> filters) {
+    world.filters = std::move(filters);
+    for (std::uint16_t id = 0; id < 3; ++id) {
+      world.actors[id].blind = id != seer;
+    }
+    world.run(2 * kStep);
+    return world.routes(0).size();
+  };
+  EXPECT_EQ(routes_with(0, {{17, 1}, {17, 2}, {17, 3}, {17, 4}}), 4U);
+  EXPECT_EQ(routes_with(1, {{17, 1}, {17, 2}, {17, 3}, {17, 5}}), 4U);
+  EXPECT_EQ(routes_with(2, {{17}}), 1U);
+}
+
+TEST(Deeds, AFloodTakesThePlaceOfABanThatLingers) {
+  World world;
+  world.config.script.path.clear();
+  world.config.linger = 600s;
+  world.kill(1);
+  world.kill(2);
+  world.configure(0);
+  for (unsigned number = 0; number < Coordinator::kMostWishes; ++number) {
+    world.floods.insert(victim(number));
+  }
+  world.run(10 * kStep);
+  world.floods = {victim(9999)};
+  world.run(1s + 4 * kStep);
+  EXPECT_EQ(world.at(0).bans(world.clock(0)).back().prefix, victim(9999));
+}
+
+}  // namespace
+}  // namespace tallycast::act
