@@ -43,12 +43,13 @@ def test_a_node_sends_no_token_and_believes_no_unsigned_answer(up):
     assert heard and cluster.token not in str(heard)
 
 
-def test_a_signature_opens_only_the_call_that_it_was_made_for(up):
+def test_a_call_between_nodes_needs_a_signature_that_was_made_for_it(up):
     first, second = up(replicas=2).replicas
     path, body = "/v1/peer/prints", json.dumps({"version": 1, "id": 0, "prints": []})
     signed = first.headers(path, body)
     assert first.call(path, body, signed)[0] != 401
     assert [first.call(path, body + " ", signed)[0], second.call(path, body, signed)[0]] == [401, 401]
+    assert first.call(path, body, first.headers("/v1/status"))[0] == 401
 
 
 def test_calls_that_wait_for_a_silent_node_do_not_queue(up):
@@ -74,7 +75,7 @@ def test_strangers_leave_a_node_its_files_and_threads(up):
     assert "HTTP connections" in witness.log.read_text()
 
 
-def test_a_stalled_log_stops_no_probe_and_a_failed_write_ends_no_log(up, tmp_path):
+def test_a_stalled_log_stops_no_probe_and_a_failed_write_ends_no_log(up):
     cluster = up(replicas=1)
     (replica,) = cluster.replicas
     replica.stop()
@@ -86,18 +87,16 @@ def test_a_stalled_log_stops_no_probe_and_a_failed_write_ends_no_log(up, tmp_pat
     replica.stop(signal.SIGTERM)
     os.close(reader), os.close(writer)
 
-    replica.log = tmp_path / "log"
-    replica.start()
-    eventually(lambda: "ready" in replica.log.read_text())
-    unlimited = resource.prlimit(replica.pid, resource.RLIMIT_FSIZE)
-    resource.prlimit(replica.pid, resource.RLIMIT_FSIZE, (replica.log.stat().st_size + 1, unlimited[1]))
-    size = replica.log.stat().st_size
-    replica.send(signal.SIGHUP)
-    eventually(lambda: replica.log.stat().st_size > size)
-    eventually(replica.get, "/healthz")
-    resource.prlimit(replica.pid, resource.RLIMIT_FSIZE, unlimited)
-    replica.stop(signal.SIGTERM)
-    assert replica.log.read_text().endswith("stopped\n")
+    switch = cluster.switches[0]
+    unlimited = resource.prlimit(switch.pid, resource.RLIMIT_FSIZE)
+    resource.prlimit(switch.pid, resource.RLIMIT_FSIZE, (switch.log.stat().st_size + 1, unlimited[1]))
+    size = switch.log.stat().st_size
+    switch.send(signal.SIGHUP)
+    eventually(lambda: switch.log.stat().st_size > size)
+    eventually(switch.get, "/healthz")
+    resource.prlimit(switch.pid, resource.RLIMIT_FSIZE, unlimited)
+    switch.stop(signal.SIGTERM)
+    assert switch.log.read_text().endswith("stopped\n")
 
 
 def test_get_finds_the_replica_that_has_the_prefix(up):

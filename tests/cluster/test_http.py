@@ -90,6 +90,15 @@ def test_a_malformed_publish_is_refused_whole(cluster, name):
 
 
 @pytest.mark.parametrize(
+    "call", ["ban", "unban", "peer/ban", "peer/board", "peer/findings", "peer/samples", "peer/prints"]
+)
+def test_no_call_takes_a_body_that_is_too_deep(cluster, call):
+    deep = "[" * 400_000 + "]" * 400_000
+    status, body = cluster.replicas[0].call(f"/v1/{call}", f'{{"version": {deep}, "prefix": "", "request": "x"}}')
+    assert status in (400, 503) and body["error"] and cluster.replicas[0].ready()
+
+
+@pytest.mark.parametrize(
     "query",
     ["", "prefix=", "prefix", "prefix=%ff", f"prefix={A}%00", f"prefix={A}&require=x", f"prefix={A}&requires=fresh"],
 )

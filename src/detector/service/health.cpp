@@ -6,7 +6,10 @@
 #include <algorithm>
 #include <array>
 #include <map>
+#include <set>
+
 #include "detector/service/roster.hpp"
+#include "protocol/state/silence.hpp"
 
 namespace tallycast::service {
 namespace {
@@ -156,6 +159,26 @@ class Findings {
   std::map<std::size_t, std::map<std::string, Group>> prefix_changes_;
 };
 
+bool is_embedded(const Cluster& cluster, NodeName node) {
+  return node.role == Role::kReplica && node.in(cluster).http.empty();
+}
+
+/// The embedded replicas that no witness hears, if they make the answers of others stale. These cannot be asked.
+std::vector<std::uint16_t> missed_replicas(const Cluster& cluster, std::span<const NodeName> nodes,
+                                           std::span<const Answer> answers) {
+  std::set<std::uint16_t> heard;
+  for (const Answer& answer : answers) {
+    heard.merge(answer.body.value("heard_replicas", std::set<std::uint16_t>()));
+  }
+  std::vector<std::uint16_t> silent;
+  for (const NodeName node : nodes) {
+    if (is_embedded(cluster, node) && !heard.contains(node.id)) {
+      silent.push_back(node.id);
+    }
+  }
+  return heard.empty() || describe_silence(cluster, silent).empty() ? std::vector<std::uint16_t>() : silent;
+}
+
 Json row_of(const Cluster& cluster, NodeName node, std::string_view state) {
   return {{"role", name_of(node.role)},
           {"id", node.id},
@@ -171,10 +194,11 @@ Json diagnose(const Cluster& cluster, std::span<const NodeName> nodes, std::span
   Json rows = Json::array();
   Json sampling;
   std::array<std::size_t, 2> by_basis{};
-  bool all_ready = true;
+  const std::vector<std::uint16_t> missed = missed_replicas(cluster, nodes, answers);
+  bool all_ready = missed.empty();
   for (std::size_t i = 0; i < nodes.size(); ++i) {
-    if (nodes[i].role == Role::kReplica && nodes[i].in(cluster).http.empty() && answers[i].status == 0) {
-      rows.push_back(row_of(cluster, nodes[i], "embedded"));
+    if (is_embedded(cluster, nodes[i]) && answers[i].status == 0) {
+      rows.push_back(row_of(cluster, nodes[i], std::ranges::count(missed, nodes[i].id) == 0 ? "embedded" : "silent"));
       continue;
     }
     findings.add(nodes[i], answers[i]);
@@ -189,10 +213,15 @@ Json diagnose(const Cluster& cluster, std::span<const NodeName> nodes, std::span
       ++by_basis.at(row.value("/metrics/clock_by_hosts"_json_pointer, 0U) == 0 ? 0 : 1);
     }
     row.erase("metrics");
+    row.erase("heard_replicas");
     rows.push_back(std::move(row));
   }
+  Problems problems = findings.problems();
+  if (!missed.empty()) {
+    problems.push_back(describe_silence(cluster, missed));
+  }
   return {{"all_ready", all_ready},
-          {"problems", findings.problems()},
+          {"problems", problems},
           {"sampling", std::move(sampling)},
           {"time_base", {{"round_trips", by_basis[0]}, {"host_clocks", by_basis[1]}}},
           {"nodes", std::move(rows)}};

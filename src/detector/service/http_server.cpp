@@ -201,6 +201,8 @@ class HttpServer::Daemon {
         CallSignature::verify(keys_, {self_, method, path, call->request.query}, std::string(credentials));
     if (needs_token && !call->signature && !has_token(credentials)) {
       call->refusal = Response::error(http_status::kUnauthorized, "send the API token as Authorization: Bearer TOKEN");
+    } else if (path.starts_with("/v1/peer/") && !call->signature) {
+      call->refusal = Response::error(http_status::kUnauthorized, "only the cluster's nodes can make this call");
     } else if (needs_token && !connections_.trust(socket_of(connection))) {
       call->refusal = Response::error(http_status::kUnavailable,
                                       fmt::format("refused: {} connections are already open", connection_limit()));

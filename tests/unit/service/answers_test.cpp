@@ -58,6 +58,20 @@ class DiagnosisTest : public testing::Test {
   std::vector<Answer> answers;
 };
 
+TEST_F(DiagnosisTest, EmbeddedReplicasAreNamedOnceTheirSilenceMakesAnswersStale) {
+  for (const NodeName replica : names_of(cluster, Role::kReplica)) {
+    answer(Role::kReplica, replica.id) = {};
+  }
+  EXPECT_THAT(problems(), ElementsAre());
+  answer(Role::kWitness, 0).body["heard_replicas"] = {0};
+  EXPECT_THAT(problems(), ElementsAre(HasSubstr("silent: 1, 2, 3,")));
+  EXPECT_EQ(diagnose(cluster, names, answers)["all_ready"], false);
+  for (std::size_t id = 1; id < cluster.replicas.size() / 2; ++id) {
+    answer(Role::kWitness, 1).body["heard_replicas"].push_back(id);
+  }
+  EXPECT_THAT(problems(), ElementsAre());
+}
+
 TEST_F(DiagnosisTest, TheAdviceDependsOnHowManyAreDown) {
   EXPECT_THAT(problems(), ElementsAre());
   answer(Role::kSwitch, 0) = answer(Role::kWitness, 1) = {};
