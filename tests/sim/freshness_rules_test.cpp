@@ -161,7 +161,7 @@ TEST_P(FreshnessRules, PublishersAreHeardThroughRepairsAloneWhenTheirSwitchIsOut
   EXPECT_TRUE(sim.run_until([&] { return sim.fresh(kR0); }, 100ms));
 }
 
-TEST_P(FreshnessRules, AnOldHoleMakesAnswersStaleUntilItsPublisherIsNamed) {
+TEST_P(FreshnessRules, AnOldHoleMakesAnswersStaleUntilItsPublisherIsGone) {
   Script sim(plan_for(3));
   sim.publish(kR1);
   const Fabric::RuleId all = sim.fabric.drop(updates_of(kR1));
@@ -173,7 +173,11 @@ TEST_P(FreshnessRules, AnOldHoleMakesAnswersStaleUntilItsPublisherIsNamed) {
   });
   sim.publish(kR1);
   sim.run_for(sim.world.plan.cluster.aggregators.empty() ? 15ms : kStampedBoundWithSums + 15ms);
-  require_stale_for(sim, 100ms);
+  // Being named as silent does not excuse a publisher whose updates still come.
+  for (int round = 0; round < 6; ++round) {
+    sim.hosts.replica(kR1).publish({kKey, kCounts});
+    require_stale_for(sim, 100ms);
+  }
   sim.hosts.kill(kR1);
   ASSERT_TRUE(sim.run_until([&] { return sim.fresh(kR0); }, timers::kSilent));
   EXPECT_EQ(answer_of(sim, kR0).silent_publishers, Publishers{1});

@@ -14,7 +14,6 @@ SavedTotals::SavedTotals(const Layout& layout, const Segments& segments)
 void SavedTotals::add(const Update& update) {
   const UpdateId& id = update.header.id;
   cut_.moved.try_emplace({id.publisher, id.life}, vector_.advance(id));
-  ++version_;
   empty_ticks_ += update.block.empty() && !update.header.holding() ? 1 : 0;
   const Topic topic = update.frame.topic();
   // A ledger takes a malformed block as empty too.
@@ -34,7 +33,6 @@ void SavedTotals::restart(const Feed::Restart& restart) {
     vector_.advance(position);
   }
   cut_ = base_ = {};
-  ++version_;
 }
 
 Counts SavedTotals::get(std::uint32_t variable, Key key) const {

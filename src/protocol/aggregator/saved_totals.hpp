@@ -26,7 +26,7 @@ class SavedTotals {
   /// Makes get() cheaper for these keys, if they are many.
   void prepare_read(std::uint32_t variable, std::span<const Key> keys);
   /// Rises whenever the totals change.
-  [[nodiscard]] std::uint64_t version() const { return version_; }
+  [[nodiscard]] std::uint64_t version() const { return vector_.height(); }
   /// How many have been added.
   [[nodiscard]] std::uint64_t entries() const { return added_; }
   /// How many heartbeats of publishers that hold nothing back.
@@ -60,7 +60,6 @@ class SavedTotals {
   SavedVector vector_;
   SavedVector::Earlier cut_;
   SavedVector::Earlier base_;
-  std::uint64_t version_ = 0;
   std::uint64_t added_ = 0;
   std::uint64_t empty_ticks_ = 0;
   Counts sum_;

@@ -1,6 +1,7 @@
 #include "protocol/aggregator/sums_machine.hpp"
 
 #include <algorithm>
+#include <map>
 
 #include "protocol/state/invariant.hpp"
 #include "protocol/state/prefetch.hpp"
@@ -84,14 +85,23 @@ void SumsMachine::receive(NodeId from, Bytes datagram, Time now) {
     return;
   }
   if (frame->kind() == Kind::kQuery) {
-    if (std::optional<Query> query = queries_.add(*frame)) {
-      waiting_.push_back({from, std::move(*query), now});
+    if (std::optional<Query> query = talk_.receive(from, *frame)) {
+      queue(from, std::move(*query), now);
     }
   } else if (frame->kind() != Kind::kReply) {
     rollups_->receive(from, *frame, situation_, now);
   } else if (const std::optional<Reply> reply = replies_.add(*frame); reply && role_of(from) == Role::kAggregator) {
     rollups_->on_reply(index_of(from), *reply, now);
   }
+}
+
+void SumsMachine::queue(NodeId from, Query query, Time now) {
+  // A long query that is repeated is answered once.
+  const auto is_repeated = [&](const Waiting& earlier) {
+    return earlier.query.ticket.run == query.ticket.run && earlier.query.ticket.read == query.ticket.read;
+  };
+  const auto earlier = query.keys.size() > kQueryCost ? std::ranges::find_if(waiting_, is_repeated) : waiting_.end();
+  (earlier != waiting_.end() ? *earlier : waiting_.emplace_back()) = {from, std::move(query), now};
 }
 
 Standing SumsMachine::standing(Time at) const {
@@ -113,14 +123,27 @@ void SumsMachine::answer(const Waiting& waiting, Time now) {
   for (const Key key : query.keys) {
     reply.totals.push_back({totals_.get(query.variable, key)});
   }
-  send_in_fragments(*context_, waiting.from, reply);
+  talk_.send(waiting.from, reply);
   context_->metrics.reads_served += query.ticket.read != 0 ? 1 : 0;
+}
+
+/// Each asker gets the same share of the work, so one with long queries does not hold up the others.
+void SumsMachine::take_turns() {
+  if (std::ranges::all_of(waiting_, [](const Waiting& one) { return one.query.keys.size() <= kQueryCost; })) {
+    return;
+  }
+  std::map<NodeId, std::size_t> costs;
+  for (Waiting& waiting : waiting_) {
+    waiting.turn = costs[waiting.from] += kQueryCost + waiting.query.keys.size();
+  }
+  std::ranges::stable_sort(waiting_, {}, &Waiting::turn);
 }
 
 Time SumsMachine::answer_queries(Time now) {
   for (; waiting_.size() > kMostWaiting; waiting_.pop_front()) {
     ++context_->metrics.dropped_rate_limited;
   }
+  take_turns();
   Time next = kNever;
   std::size_t done = 0;
   std::erase_if(waiting_, [&](const Waiting& waiting) {

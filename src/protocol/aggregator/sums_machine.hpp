@@ -34,12 +34,16 @@ class SumsMachine final : public FeedSink {
     NodeId from{};
     Query query;
     Time came;
+    /// The cost of its asker's queries that wait, up to this one.
+    std::size_t turn = 0;
   };
 
   void receive(NodeId from, Bytes datagram, Time now);
+  void queue(NodeId from, Query query, Time now);
   void add_updates(Time now);
   [[nodiscard]] Standing standing(Time at) const;
   void answer(const Waiting& waiting, Time now);
+  void take_turns();
   Time answer_queries(Time now);
 
   Context* context_;
@@ -56,7 +60,7 @@ class SumsMachine final : public FeedSink {
   std::size_t added_bytes_ = 0;
   std::deque<std::pair<NodeId, Buffer>> datagrams_;
   std::size_t backlog_ = 0;
-  Reassembler<Query> queries_;
+  Conversation<Reply, Query> talk_{*context_};
   Reassembler<Reply> replies_;
   std::deque<Waiting> waiting_;
 };

@@ -205,7 +205,7 @@ void Publisher::send_manifests(Mark first, const std::vector<PendingTick::Piece>
   if (layout.topics() == 1 || (layout.variables().size() == 1 && std::ranges::all_of(pieces, is_shared))) {
     return;
   }
-  Manifest manifest{.first = first};
+  Manifest manifest{.first = first, .holding = pending_.held() > 0};
   for (const PendingTick::Piece& piece : pieces) {
     manifest.topics.push_back(piece.topic);
     if (manifest.topics.size() == Manifest::kMaxTopics || &piece == &pieces.back()) {

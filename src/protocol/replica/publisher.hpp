@@ -47,15 +47,17 @@ class Publisher {
 
   /// Zero until it is registered.
   [[nodiscard]] Life life() const { return window_ ? window_->life() : Life{}; }
-  /// The last update that this life has made, and how far it is known to be saved. Only once it is registered.
+  /// The last update that this life has sent, and how far it is known to be saved. Only once it is registered.
   [[nodiscard]] std::pair<Mark, std::uint64_t> extent() const {
     Mark last = window_->next_id();
-    --last.number;
+    last.number -= 1 + window_->unsent();
     return {last, saved_through()};
   }
   /// Whether the next tick will be published, and can be acknowledged.
   [[nodiscard]] bool accepting(Time now) const { return window_ && !registration_ && window_->accepting(now); }
   [[nodiscard]] bool holds_nothing() const { return pending_.empty(); }
+  /// The keys that are held back and the updates that are unsaved, together.
+  [[nodiscard]] std::size_t backlog() const { return pending_.held() + (window_ ? window_->updates().size() : 0); }
   /// Whether all that has been added is saved. Calls that an earlier life left open end when this one first publishes.
   [[nodiscard]] bool drained() const {
     return pending_.empty() && !lost_track_ &&

@@ -49,6 +49,7 @@ class SendWindow {
   [[nodiscard]] Mark next_id() const { return id_at(updates_.size()); }
   [[nodiscard]] const std::deque<Outgoing>& updates() const { return updates_; }
   [[nodiscard]] bool has_sent_all() const { return sent_ == updates_.size(); }
+  [[nodiscard]] std::size_t unsent() const { return updates_.size() - sent_; }
   [[nodiscard]] Bytes find(const UpdateId& id) const;
   [[nodiscard]] std::size_t bytes() const { return bytes_; }
   [[nodiscard]] State state(Time now) const;

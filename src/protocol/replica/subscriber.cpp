@@ -1,6 +1,7 @@
 #include "protocol/replica/subscriber.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "protocol/state/silence.hpp"
@@ -20,6 +21,17 @@ std::size_t retain_bytes_of(const Context& context) {
 }
 
 Time end_of(const UpdateHeader& header) { return Time{std::chrono::microseconds(header.end_us)}; }
+
+/// When the first of these updates, which wait in the stream, was due here. kNever if they wait behind no hole.
+Time first_due(const Stream& stream, const auto& early) {
+  for (const auto& [number, body] : early) {
+    if (const std::optional<Update> update = Update::open(body)) {
+      return stream.clock.local(end_of(update->header));
+    }
+  }
+  // Those of other topics have no date, and wait to be saved even if nothing is missing.
+  return stream.has_early && stream.early.begin()->first > stream.through + 1 ? stream.lacking_since : kNever;
+}
 
 }  // namespace
 
@@ -154,6 +166,7 @@ bool Subscriber::serves_snapshot(NodeId /*to*/) const {
 Time Subscriber::poll(Time now) {
   started_ = std::min(started_, now);
   proof_.advance();
+  give_up_dead_ends();
   if (!caught_up_) {
     caught_up_ =
         std::ranges::count_if(goals_, [](std::optional<Goal>& goal) { return goal && goal->target.covered(); }) >= 2;
@@ -191,22 +204,25 @@ Time Subscriber::compare_vectors(Time now) {
   return due();
 }
 
-Time Subscriber::oldest_hole(Time now) const {
-  const Ledger& ledger = follower_.ledger;
+Time Subscriber::oldest_hole() const {
   Time oldest = kNever;
-  for (const Stream* const stream : ledger.lagging) {
-    // A hole that a dead publisher has left may never be filled. The answer names that publisher instead.
-    if (ledger.streams.is_overtaken(*stream) || now - ledger.heard(stream->publisher) > timers::kSilent) {
-      continue;
-    }
-    for (const auto& [number, body] : stream->early) {
-      if (const std::optional<Update> behind = Update::open(body)) {
-        oldest = std::min(oldest, stream->clock.local(end_of(behind->header)));
-        break;
-      }
-    }
+  for (const Stream* const stream : follower_.ledger.lagging) {
+    oldest = std::min(oldest, first_due(*stream, stream->early));
   }
   return oldest;
+}
+
+/// A publisher that dies may leave a hole that nobody can fill, and answers would be stale for as long as repair goes
+/// on.
+void Subscriber::give_up_dead_ends() {
+  Ledger& ledger = follower_.ledger;
+  for (Stream* const stream : ledger.lagging) {
+    const bool has_ended = ledger.streams.is_overtaken(*stream);
+    const Time lacked_at = proof_.proven() - (has_ended ? Duration{} : timers::kSilent);
+    if (stream->repair.since < lacked_at && first_due(*stream, stream->early | std::views::reverse) < lacked_at) {
+      ledger.give_up(*stream);
+    }
+  }
 }
 
 Freshness Subscriber::freshness(Time now) const {
@@ -223,7 +239,7 @@ Freshness Subscriber::freshness(Time now) const {
   }
   if (caught_up_ && proof_.proven() != kLongAgo) {
     const Tuning& tuning = context_->cluster.tuning;
-    freshness.age = now - std::min(proof_.proven(), oldest_hole(now));
+    freshness.age = now - std::min(proof_.proven(), oldest_hole());
     freshness.fresh = *freshness.age <= tuning.freshness_bound && has_enough_publishers(context_->cluster, freshness);
   }
   return freshness;

@@ -48,7 +48,9 @@ class Subscriber final : private Follower::Host {
   /// When an update that has just been applied shows its publisher to have been alive. kLongAgo if it shows nothing.
   Time date_of(const Update& update, Time now);
   /// When the oldest update that waits behind a hole was due here. kNever if none waits.
-  [[nodiscard]] Time oldest_hole(Time now) const;
+  [[nodiscard]] Time oldest_hole() const;
+  /// Forgets what waits behind a hole that two witnesses still have, once that life has ended or long sent nothing.
+  void give_up_dead_ends();
 
   Context* context_;
   const SwitchLink* link_;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/sums/fragments.hpp"
 #include "protocol/sums/timing.hpp"
 
 namespace tallycast {
@@ -20,15 +19,16 @@ constexpr double kRepeatsSaved = 16;
 void AnswerOrder::shown(const Answer& own) {
   uncovered_ = uncovered_ || own.obtained != shown_;
   shown_ = own.obtained;
+  shown_version_ = own.version;
 }
 
 bool AnswerOrder::admit(const Answer& answer) {
-  if (uncovered_ && answer.source != 0 && answer.proven < shown_) {
+  if (answer.version < shown_version_ || (uncovered_ && answer.source != 0 && answer.proven < shown_)) {
     return false;
   }
   bool covers = answer.proven >= started_;
   if (last_) {
-    covers = last_->source == answer.source ? answer.version >= last_->version : answer.proven >= last_->obtained;
+    covers = answer.version >= last_->version && (last_->source == answer.source || answer.proven >= last_->obtained);
   }
   if (covers) {
     last_ = {answer.source, answer.version, answer.obtained};
@@ -37,8 +37,9 @@ bool AnswerOrder::admit(const Answer& answer) {
   return covers;
 }
 
-Reads::Reads(Context& context, std::uint64_t run, Own own, Time now)
+Reads::Reads(Context& context, Conversation<Query, Reply>& talk, std::uint64_t run, Own own, Time now)
     : context_(&context),
+      talk_(&talk),
       run_(run),
       own_(std::move(own)),
       aggregators_(context.cluster.aggregators.size()),
@@ -62,8 +63,8 @@ std::size_t Reads::after(std::size_t aggregator, Time now) const {
 
 void Reads::ask(std::uint64_t id, Read& read, std::size_t aggregator, Time now) {
   const bool wants_proof = order_.needs_proof(aggregators_[aggregator].run);
-  send_in_fragments(*context_, node_id(Role::kAggregator, aggregator),
-                    Query{{run_, to_ns(now), id}, wants_proof, {}, read.variable, read.keys});
+  talk_->send(node_id(Role::kAggregator, aggregator),
+              Query{{run_, to_ns(now), id}, wants_proof, {}, read.variable, read.keys});
   read.asked = aggregator;
   read.overdue = now + read.timeout + (wants_proof ? 2 * sums::kDiskPoll : Duration{});
 }
@@ -112,7 +113,7 @@ std::optional<Answer> Reads::without_waiting(std::uint32_t variable, std::span<c
 
 void Reads::on_reply(std::size_t aggregator, const Reply& reply, Time now) {
   const Standing& standing = reply.standing;
-  const bool is_current = Duration(standing.at_ns - standing.current_ns) <= context_->cluster.tuning.freshness_bound;
+  const bool is_current = tallycast::is_current(context_->cluster, standing);
   aggregators_[aggregator] = {standing.run, is_current ? now : kLongAgo};
 
   const auto found = reads_.find(reply.ticket.read);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "protocol/state/context.hpp"
+#include "protocol/sums/fragments.hpp"
 #include "protocol/sums/standing.hpp"
 
 namespace tallycast {
@@ -20,7 +21,7 @@ struct Answer {
   /// second. Both are kLongAgo if nothing is proved.
   Time proven = kLongAgo;
   Time current = kLongAgo;
-  /// The aggregator's run and version, or zero and a count of rollups for the replica's own totals.
+  /// The aggregator's run, or zero for the replica's own totals, and the height of the vector.
   std::uint64_t source = 0;
   std::uint64_t version = 0;
   /// When the totals came here. Every update in them was on two disks before that.
@@ -28,7 +29,8 @@ struct Answer {
 };
 
 /// Keeps a replica's answers from ever going down. One source's totals only grow. Another's hold at least as much if
-/// they are proved to have everything that was on two disks when the last answer was obtained.
+/// they are proved to have everything that was on two disks when the last answer was obtained. That proof
+/// is void once the witnesses have been given old disks, so their vector must also be as high.
 class AnswerOrder {
  public:
   /// The first answer must have everything that was on two disks when the replica started.
@@ -56,6 +58,8 @@ class AnswerOrder {
   /// When the own totals that were last shown were obtained, and whether no answer has been given since.
   Time shown_ = kLongAgo;
   bool uncovered_ = false;
+  /// Of the aggregators' answers, none may be lower than this.
+  std::uint64_t shown_version_ = 0;
 };
 
 /// Asks one aggregator, and the next whenever an answer is overdue or stale.
@@ -67,7 +71,7 @@ class Reads {
   using Own = std::function<Answer(std::uint32_t variable, std::span<const Key> keys)>;
 
   /// `run` goes into each ticket.
-  Reads(Context& context, std::uint64_t run, Own own, Time now);
+  Reads(Context& context, Conversation<Query, Reply>& talk, std::uint64_t run, Own own, Time now);
 
   /// `timeout` is how long an answer may take. Returns when it is overdue.
   Time start(std::uint32_t variable, std::span<const Key> keys, Done done, Duration timeout, Time now);
@@ -107,6 +111,7 @@ class Reads {
   bool ask_again(std::uint64_t id, Read& read, std::size_t aggregator, Time now);
 
   Context* context_;
+  Conversation<Query, Reply>* talk_;
   std::uint64_t run_;
   Own own_;
   std::vector<Aggregator> aggregators_;

@@ -113,6 +113,7 @@ void RollupIntake::on_page(NodeId from, const Frame& frame, Time now) {
       seal(*assembly, now);
     }
     assembly->progressed = now;
+    page_at_ = only_whole ? page_at_ : now;
     unsettled_ = unsettled_ || assembly->sealed != kNever;
   });
 }
@@ -227,12 +228,11 @@ bool RollupIntake::is_fetched_at_once(const Assembly& assembly) const {
   return assembly.was_multicast && (!assembly.head || assembly.sender == followed_);
 }
 
-Time RollupIntake::fetch_chain(const Assembly* whole, Duration timeout, Time now) {
+Time RollupIntake::fetch_chain(const Assembly* whole, Duration timeout, bool is_behind, Time now) {
   // With two senders, the rollup of the one that it follows may be yet to come, but only if a switch brings any.
   const bool has_waited = now - std::min(adopted_at_, multicast_at_) > sums::kRollupInterval + sums::kStalled;
   const SavedVector* const target = whole != nullptr && whole->head ? &whole->target : nullptr;
   const Assembly* first = nullptr;
-  bool is_behind = adopted_at_ == kLongAgo;
   Time next = kNever;
   for (Assembly& assembly : assemblies_) {
     if (assembly.only_whole || assembly.sealed == kNever) {
@@ -277,13 +277,13 @@ void RollupIntake::give_up_stalled(Duration timeout, Time now) {
   });
 }
 
-Time RollupIntake::poll(Duration timeout, Time now) {
+Time RollupIntake::poll(Duration timeout, bool is_starved, Time now) {
   if (std::exchange(unsettled_, false)) {
     settle(now);
   }
   // The whole one gets the room that the others leave.
   Assembly* const coming = whole();
-  Time next = fetch_chain(coming, timeout, now);
+  Time next = fetch_chain(coming, timeout, is_starved || adopted_at_ == kLongAgo, now);
   if (coming != nullptr && coming->sealed != kNever) {
     next = std::min(next, fetch(*coming, timeout, now));
   }

@@ -1,6 +1,7 @@
 // Collecting the pages of rollups, repairing the gaps, and adopting those that are complete.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <list>
@@ -29,9 +30,12 @@ class RollupIntake {
   /// An aggregator says that it has finished sending this. `only_whole` if it is for replicas that catch up.
   void on_announced(NodeId sender, const SentRollup& sent, bool only_whole, Time now);
   void serve(NodeId to, const PageRequest& request, Time now);
-  /// `timeout` is how long an answer may take.
-  Time poll(Duration timeout, Time now);
+  /// `timeout` is how long an answer may take. `is_starved` says that a whole rollup is needed unless another is
+  /// coming.
+  Time poll(Duration timeout, bool is_starved, Time now);
 
+  /// When it last adopted a rollup, or got a page of an ordinary one.
+  [[nodiscard]] Time heard_at() const { return std::max(adopted_at_, page_at_); }
   /// No rollup that it knows of leads on from its vector.
   [[nodiscard]] bool needs_whole() const { return needs_whole_; }
   /// Since when it has needed a whole one and had none on its way, or kNever.
@@ -83,7 +87,7 @@ class RollupIntake {
   [[nodiscard]] Assembly* whole();
   [[nodiscard]] bool is_fetched_at_once(const Assembly& assembly) const;
   /// Fetches what leads on from its own vector, or else from that of `whole`.
-  Time fetch_chain(const Assembly* whole, Duration timeout, Time now);
+  Time fetch_chain(const Assembly* whole, Duration timeout, bool is_behind, Time now);
   void give_up_stalled(Duration timeout, Time now);
 
   Context* context_;
@@ -97,6 +101,7 @@ class RollupIntake {
   std::deque<std::uint64_t> closed_;
   bool unsettled_ = false;
   Time adopted_at_ = kLongAgo;
+  Time page_at_ = kLongAgo;
   /// When a switch last brought a page.
   Time multicast_at_ = kLongAgo;
   /// The sender of the last one adopted.

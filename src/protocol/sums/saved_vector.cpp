@@ -17,6 +17,7 @@ std::uint64_t SavedVector::advance(const UpdateId& to) {
     row.weight = Streams::weight_of(to);
   }
   digest_ += row.weight * (to.number - row.number);
+  height_ += to.number - row.number;
   return std::exchange(row.number, to.number);
 }
 

@@ -47,6 +47,8 @@ class SavedVector {
   [[nodiscard]] bool empty() const { return streams_.empty(); }
   /// The sum of weight * number over all streams, with the weights of a receipt's digest.
   [[nodiscard]] std::uint64_t digest() const { return digest_; }
+  /// The sum of its numbers. A vector that covers another is at least as high.
+  [[nodiscard]] std::uint64_t height() const { return height_; }
 
  private:
   struct Row {
@@ -56,6 +58,7 @@ class SavedVector {
 
   std::map<std::pair<std::uint16_t, Life>, Row> streams_;
   std::uint64_t digest_ = 0;
+  std::uint64_t height_ = 0;
 };
 
 }  // namespace tallycast

@@ -30,6 +30,11 @@ struct ClockReading {
   }
 };
 
+/// Whether an answer would have been fresh at the aggregator, as far as its age goes.
+inline bool is_current(const Cluster& cluster, const Standing& standing) {
+  return Duration(standing.at_ns - standing.current_ns) <= cluster.tuning.freshness_bound;
+}
+
 inline Buffer to_bits(const std::vector<std::uint16_t>& publishers) {
   Buffer bits(publishers.empty() ? 0 : (publishers.back() / 8U) + 1);
   for (const std::uint16_t publisher : publishers) {

@@ -11,6 +11,15 @@ namespace {
 
 using Topics = std::optional<std::vector<Topic>>;
 
+/// They span far longer than a rollup takes to come.
+constexpr std::size_t kMostMilestones = 256;
+
+Buffer united(Buffer bits, const Buffer& other) {
+  bits.resize(std::max(bits.size(), other.size()));
+  std::ranges::transform(other, bits, bits.begin(), std::bit_or<>());
+  return bits;
+}
+
 std::vector<bool> segments_of(const Topics& topics, const Layout& layout, const Segments& segments) {
   std::vector<bool> taken(segments.all().size(), !topics);
   for (const Topic topic : topics.value_or(std::vector<Topic>{})) {
@@ -35,9 +44,10 @@ SumsTaker::SumsTaker(Context& context, SwitchLink& link, Observer& observer, con
       run_(context.random()),
       topics_(std::move(flags)),
       segments_(context.layout),
+      talk_(context),
       reads_(
-          context, run_, [this](std::uint32_t variable, std::span<const Key> keys) { return read_own(variable, keys); },
-          now),
+          context, talk_, run_,
+          [this](std::uint32_t variable, std::span<const Key> keys) { return read_own(variable, keys); }, now),
       aggregators_(context.cluster.aggregators.size()) {
   if (!topics || !topics->empty()) {
     totals_.emplace(segments_, segments_of(topics, context.layout, segments_));
@@ -58,7 +68,7 @@ void SumsTaker::receive(NodeId from, const Frame& frame, Time now) {
     context_->metrics.repair_bytes_received += frame.bytes().size() + kNetworkOverhead;
     context_->with<PageRequest>(frame, [&](const PageRequest& request) { intake_->serve(from, request, now); });
   } else if (frame.kind() == Kind::kReply && is_aggregator(from)) {
-    if (const std::optional<Reply> reply = replies_.add(frame); reply && reply->ticket.run == run_) {
+    if (const std::optional<Reply> reply = talk_.receive(from, frame); reply && reply->ticket.run == run_) {
       on_reply(from, *reply, now);
     }
   }
@@ -69,11 +79,13 @@ void SumsTaker::on_reply(NodeId from, const Reply& reply, Time now) {
   if (const ClockReading clock = ClockReading::of(reply); clock.sent > aggregator.clock.sent) {
     aggregator.clock = clock;
     aggregator.replied = now;
+    aggregator.lag = Duration(reply.standing.at_ns - reply.standing.proven_ns);
+    aggregator.on_schedule = reply.on_schedule;
     // The reply to a read serves as that to a poll, but only a poll can ask for a whole rollup.
     if (!stuck_since_) {
       aggregator.poll_due = std::max(aggregator.poll_due, now + sums::kKeenPoll);
     }
-    own_.standing = reply.standing;
+    take_lists(aggregator, reply.standing, now);
     if (intake_) {
       intake_->on_announced(from, reply.rollup, false, now);
       // One that was cut before this replica began to wait may not lead to the rollups that it has.
@@ -89,25 +101,76 @@ void SumsTaker::on_reply(NodeId from, const Reply& reply, Time now) {
 }
 
 void SumsTaker::on_adopted(NodeId sender, const RollupHead& head, Time now) {
-  own_.standing = rollup_standing_ = head.standing;
+  rollup_standing_ = head.standing;
+  name_publishers();
   own_.obtained = now;
-  ++own_.version;
+  own_.version = totals_->vector().height();
   if (Aggregator& aggregator = aggregators_[index_of(sender)]; aggregator.clock.run != head.standing.run) {
     aggregator.poll_due = now;
   }
+  prove_by_own_updates();
   prove();
   observer_->on_rollup({.changed = std::exchange(sum_, head.sum) != head.sum}, now);
 }
 
+void SumsTaker::take_lists(const Aggregator& from, const Standing& standing, Time now) {
+  const bool is_sound = is_current(context_->cluster, standing);
+  current_reply_at_ = is_sound ? now : current_reply_at_;
+  if (is_sound || (now - current_reply_at_ > 2 * sums::kIdlePoll && is_in_step(from, now))) {
+    reply_standing_ = standing;
+    name_publishers();
+  }
+}
+
+/// Its own totals lack what was missing at their cut, and also what has gone missing since.
+void SumsTaker::name_publishers() {
+  own_.standing.silent = united(rollup_standing_.silent, reply_standing_.silent);
+  own_.standing.holding = united(rollup_standing_.holding, reply_standing_.holding);
+}
+
+void SumsTaker::prove(const ClockReading& clock) {
+  // The totals only grow, so an earlier rollup's proof still holds.
+  own_.proven = std::max(own_.proven, clock.earliest(rollup_standing_.proven_ns));
+  own_.current = std::max(own_.current, clock.earliest(rollup_standing_.current_ns));
+}
+
 void SumsTaker::prove() {
   for (const Aggregator& aggregator : aggregators_) {
-    // The totals only grow, so an earlier rollup's proof still holds.
-    if (own_.version > 0 && aggregator.clock.run == rollup_standing_.run) {
-      own_.proven = std::max(own_.proven, aggregator.clock.earliest(rollup_standing_.proven_ns));
-      own_.current = std::max(own_.current, aggregator.clock.earliest(rollup_standing_.current_ns));
+    if (rollup_standing_.run != 0 && aggregator.clock.run == rollup_standing_.run) {
+      prove(aggregator.clock);
     }
   }
   caught_up_ = caught_up_ || own_.proven >= started_;
+}
+
+void SumsTaker::prove_by_own_updates() {
+  const auto latest = std::ranges::find_if(milestones_.rbegin(), milestones_.rend(), [this](const Milestone& one) {
+    return totals_->vector().number_of(one.made) > one.made.number;
+  });
+  if (latest != milestones_.rend()) {
+    prove({rollup_standing_.run, latest->at, from_ns(rollup_standing_.at_ns)});
+  }
+}
+
+bool SumsTaker::answers(const Aggregator& aggregator, Time now) const {
+  return now - aggregator.replied < sums::kIdlePoll + sums::kStalled + link_->timeout();
+}
+
+bool SumsTaker::is_in_step(const Aggregator& aggregator, Time now) const {
+  return answers(aggregator, now) && std::ranges::none_of(aggregators_, [&](const Aggregator& other) {
+           return answers(other, now) && other.lag + sums::kStalled < aggregator.lag;
+         });
+}
+
+bool SumsTaker::is_starved(Time now) const {
+  // By then another aggregator would have taken over from a dead sender.
+  const Duration patience = sums::kRollupOverdue + sums::kStalled + link_->timeout();
+  const auto sends = [&](const Aggregator& one) { return one.on_schedule && answers(one, now); };
+  const auto has_more = [&](const Aggregator& one) {
+    return answers(one, now) && one.clock.sent - one.lag > own_.proven + sums::kRollupInterval;
+  };
+  return now - (caught_up_ ? intake_->heard_at() : started_) > patience && std::ranges::none_of(aggregators_, sends) &&
+         std::ranges::any_of(aggregators_, has_more);
 }
 
 Answer SumsTaker::read_own(std::uint32_t variable, std::span<const Key> keys) {
@@ -128,7 +191,7 @@ std::vector<UpdateId> SumsTaker::positions() const {
 std::size_t SumsTaker::choose_whole_source(Time now) const {
   std::vector<std::size_t> answering;
   for (std::size_t index = aggregators_.size(); index-- > 0;) {
-    if (now - aggregators_[index].replied < sums::kIdlePoll + sums::kStalled + link_->timeout()) {
+    if (is_in_step(aggregators_[index], now)) {
       answering.push_back(index);
     }
   }
@@ -151,7 +214,7 @@ Time SumsTaker::poll_aggregators(Time now) {
         const std::int64_t stuck_us = (now - intake_->wants_whole_since()) / std::chrono::microseconds(1);
         query.stuck_us = static_cast<std::uint32_t>(std::clamp<std::int64_t>(stuck_us, 1, UINT32_MAX));
       }
-      send_in_fragments(*context_, node_id(Role::kAggregator, index), query);
+      talk_.send(node_id(Role::kAggregator, index), query);
       aggregator.poll_due = now + sums::kIdlePoll;
     }
     next = std::min(next, is_keen ? aggregator.poll_due : kNever);
@@ -159,10 +222,16 @@ Time SumsTaker::poll_aggregators(Time now) {
   return next;
 }
 
-Time SumsTaker::poll(Time now) {
+Time SumsTaker::poll(const std::optional<Mark>& made, Time now) {
   Time next = kNever;
   if (intake_) {
-    next = intake_->poll(link_->timeout(), now);
+    if (made && (milestones_.empty() || now - milestones_.back().at >= sums::kLull)) {
+      milestones_.push_back({*made, now});
+      if (milestones_.size() > kMostMilestones) {
+        milestones_.pop_front();
+      }
+    }
+    next = intake_->poll(link_->timeout(), is_starved(now), now);
     is_fetching_ = next != kNever;
     totals_->work(now);
     stuck_since_ = intake_->needs_whole() ? std::optional(stuck_since_.value_or(now)) : std::nullopt;

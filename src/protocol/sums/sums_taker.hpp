@@ -1,6 +1,7 @@
 // The half of a replica that takes sums: its own totals from rollups, and fresh ones from the aggregators.
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <span>
 #include <vector>
@@ -22,7 +23,8 @@ class SumsTaker {
 
   /// Handles the kinds of frame that concern sums, and ignores the rest.
   void receive(NodeId from, const Frame& frame, Time now);
-  Time poll(Time now);
+  /// `made` is the last update that this replica has sent, if it is registered.
+  Time poll(const std::optional<Mark>& made, Time now);
 
   /// Its totals, or an aggregator's if it keeps none, have been proved to hold all that was saved before it started.
   [[nodiscard]] bool caught_up() const { return caught_up_; }
@@ -58,12 +60,31 @@ class SumsTaker {
     ClockReading clock;
     Time replied = kLongAgo;
     Time poll_due = kLongAgo;
+    /// By its last reply: how old its proof was, and whether it was sending the rollups on schedule.
+    Duration lag{};
+    bool on_schedule = false;
+  };
+  /// This replica had sent no update after `made` by `at`.
+  struct Milestone {
+    Mark made;
+    Time at;
   };
 
   void on_reply(NodeId from, const Reply& reply, Time now);
   void on_adopted(NodeId sender, const RollupHead& head, Time now);
   /// Places the last rollup's proof on this node's clock, if its sender's has been read.
   void prove();
+  void prove(const ClockReading& clock);
+  /// The last rollup was cut after this replica sent the updates in it, which is a reading of its sender's clock too.
+  void prove_by_own_updates();
+  /// Takes the lists of missing publishers from the reply, unless another aggregator knows better.
+  void take_lists(const Aggregator& from, const Standing& standing, Time now);
+  void name_publishers();
+  [[nodiscard]] bool answers(const Aggregator& aggregator, Time now) const;
+  /// It answers, and no other that does is far ahead of it.
+  [[nodiscard]] bool is_in_step(const Aggregator& aggregator, Time now) const;
+  /// An aggregator has newer totals to give, and no rollup is likely to bring them.
+  [[nodiscard]] bool is_starved(Time now) const;
   [[nodiscard]] std::size_t choose_whole_source(Time now) const;
   Time poll_aggregators(Time now);
 
@@ -78,14 +99,19 @@ class SumsTaker {
   /// Both are empty at a replica that takes only rates.
   std::optional<RolledTotals> totals_;
   std::optional<RollupIntake> intake_;
+  Conversation<Query, Reply> talk_;
   Reads reads_;
-  Reassembler<Reply> replies_;
   std::vector<Aggregator> aggregators_;
 
   /// All of an answer from its own totals but the totals themselves.
   Answer own_;
   /// The last rollup's.
   Standing rollup_standing_;
+  /// That of the last reply whose lists were taken, and when a reply was last current.
+  Standing reply_standing_;
+  Time current_reply_at_ = kLongAgo;
+  /// Oldest first.
+  std::deque<Milestone> milestones_;
   Counts sum_;
   bool caught_up_ = false;
   bool is_fetching_ = false;

@@ -135,7 +135,7 @@ struct Reply {
   Ticket ticket;
   /// Its `at_ns` is when the query came.
   Standing standing;
-  /// Rises whenever the totals change.
+  /// The height of its vector, so it rises whenever the totals change.
   std::uint64_t version = 0;
   SentRollup rollup;
   SentRollup whole;

@@ -5,12 +5,12 @@ mutant(no_digest AReceiptThatCannotBeRebuiltProvesNothing P4 state/streams.cpp "
 mutant(age_from_arrival AnAnswerIsAsOldAsItsQuery P4 sums/reads.cpp "clock.earliest(standing.current_ns)"
        "now - Duration(standing.at_ns - standing.current_ns)")
 mutant(any_first_answer ARestartedReplicasFirstAnswerIsNotFromAnAggregatorThatLags P5 sums/reads.cpp
-       "answer.proven < shown_) {\n    return false;\n  }\n  bool covers = answer.proven >= started_;"
-       "answer.proven < shown_ && last_) { return false; } bool covers = true;")
+       "bool AnswerOrder::admit(const Answer& answer) {"
+       "bool AnswerOrder::admit(const Answer& answer) { if (!last_) { last_ = {answer.source, answer.version, answer.obtained}; return true; }")
 mutant(earlier_version_answers AnAnswerThatIsOvertakenIsNotGiven P2 sums/reads.cpp
        "answer.version >= last_->version" "true")
 mutant(any_aggregator_answers AnotherAggregatorAnswersOnlyOnceItCoversTheLast P2 sums/reads.cpp
-       "answer.proven >= last_->obtained" "(answer.source != 0 || answer.proven >= last_->obtained)")
+       "if (covers) {" "if (covers || (answer.source != 0 && !follows(answer.source))) {")
 mutant(later_proof_answers ALaterProofAloneDoesNotCoverTheLastAnswer P2 sums/reads.cpp
        "answer.version, answer.obtained}" "answer.version, answer.proven}")
 mutant(own_totals_answer OwnTotalsAnswerOnlyOnceTheyCoverTheLast P2 sums/reads.cpp
@@ -30,8 +30,8 @@ mutant(old_multicasts_heard APublisherThatLivedAndDiedDuringAPauseIsSilent P4 re
        "now - link_->since(stamp, now)" "now")
 mutant(held_welcome_believed FramesThatWereHeldUpAreNoSignOfLife P4 sync/switch_clock.cpp "now - asked < kPromptAnswer"
        "true")
-mutant(holes_ignored AnOldHoleMakesAnswersStaleUntilItsPublisherIsNamed P4 replica/subscriber.cpp
-       "std::min(proof_.proven(), oldest_hole(now))" "proof_.proven()")
+mutant(holes_ignored AnOldHoleMakesAnswersStaleUntilItsPublisherIsGone P4 replica/subscriber.cpp
+       "std::min(proof_.proven(), oldest_hole())" "proof_.proven()")
 
 # Calls.
 mutant(calls_mixed RandomCallsKeepTheirOrderUnderLossAndAnOutage P2 replica/pending_tick.cpp

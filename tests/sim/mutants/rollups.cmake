@@ -14,6 +14,6 @@ mutant(unsaved_in_sums SumsHoldOnlyWhatTwoDisksHave P1 aggregator/feeder.cpp
 mutant(unsaved_in_new_totals UnsavedUpdatesAreTakenOutOfNewTotals P1 aggregator/feeder.cpp
        "{-counts.bytes, -counts.packets}" "{}")
 mutant(any_rollup_catches_up ARestartedReplicaWaitsForAllThatWasSaved P5 sums/sums_taker.cpp
-       "own_.proven >= started_" "own_.version > 0")
+       "own_.proven >= started_" "rollup_standing_.run != 0")
 mutant(takeover_by_silence ASenderThatLagsIsReplacedThoughItIsNotSilent P3 aggregator/rota.cpp
        "&Other::proven).proven" "&Other::heard).heard")

@@ -28,6 +28,7 @@ class SumsClient {
 
   /// Of the last answer that it waited for, unless that was long ago.
   [[nodiscard]] Freshness freshness() const;
+  [[nodiscard]] Freshness own_freshness() const { return taker_->freshness(local_now()); }
   /// The totals in the last answer.
   [[nodiscard]] const std::vector<Counts>& totals() const { return totals_; }
 

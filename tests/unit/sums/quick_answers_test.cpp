@@ -88,5 +88,54 @@ TEST_F(QuickAnswers, AnyOtherQueryIsLeftToTheSecondThread) {
   }
 }
 
+TEST_F(QuickAnswers, LongQueriesTakeTurnsWithAnotherAskersAndARepeatIsAnsweredOnce) {
+  feed_update();
+  machine.poll(kStart);
+  Feed feed;
+  const auto queue = [&](rig::Peer& peer, const Query& query) {
+    send_in_fragments(peer.context, kAggregator, query);
+    for (rig::Datagram& datagram : peer.take()) {
+      feed.datagrams.emplace_back(peer.context.self, std::move(datagram.bytes));
+    }
+  };
+  for (const std::uint64_t read : {1, 2, 2}) {
+    queue(asker, {.ticket = {.run = 1, .read = read}, .keys = std::vector(16'384, Key{0})});
+  }
+  rig::Peer other{with_aggregator(), rig::replica(1)};
+  queue(other, {.ticket = {.run = 2, .read = 1}, .keys = {kEntry.key}});
+  machine.take(std::move(feed));
+  for (int turn = 0; turn < 5; ++turn) {
+    machine.poll(kStart);
+  }
+  EXPECT_EQ(answers(), (std::vector<std::uint64_t>{1500, 0, 0}));
+}
+
+TEST_F(QuickAnswers, OnlyTheLostFragmentsOfAQueryAndItsReplyAreSentAgain) {
+  feed_update();
+  machine.poll(kStart);
+  Conversation<Query, Reply> talk(asker.context);
+  talk.send(kAggregator, {.keys = std::vector(16'384, kEntry.key)});
+  std::size_t sent = 0;
+  const auto is_lost = [&] { return ++sent % 17 == 0; };
+  std::optional<Reply> reply;
+  for (int turn = 0; turn < 6; ++turn) {
+    Feed feed;
+    for (rig::Datagram& datagram : asker.take()) {
+      if (!is_lost()) {
+        feed.datagrams.emplace_back(rig::replica(0), std::move(datagram.bytes));
+      }
+    }
+    machine.take(std::move(feed));
+    machine.poll(kStart);
+    for (const rig::Datagram& datagram : aggregator.take()) {
+      if (const Frame frame(datagram.bytes); frame.kind() == Kind::kReply && !is_lost() && !reply) {
+        reply = talk.receive(kAggregator, frame);
+      }
+    }
+  }
+  EXPECT_EQ(reply.value().totals.back().bytes, 1500);
+  EXPECT_LT(sent * kFragmentRoom, 16'384 * (sizeof(Key) + sizeof(Counts)) * 11 / 10);
+}
+
 }  // namespace
 }  // namespace tallycast

@@ -1,0 +1,57 @@
+// One aggregator is cut off from the core, or one replica from an aggregator.
+#include "sim/sums_script.hpp"
+
+namespace tallycast::sim {
+namespace {
+
+Match between(const std::set<NodeId>& some, const std::set<NodeId>& others) {
+  return (from(some) & to(others)) | (from(others) & to(some));
+}
+
+Plan three_aggregators() { return busy(with_sums(small_plan(3), 3), 5); }
+
+Freshness own_freshness(const Script& sim, NodeId replica) {
+  return sim.hosts.replica(replica).client()->own_freshness();
+}
+
+TEST(CutOffSums, AnAggregatorThatLagsKeepsNoReplicaFromStarting) {
+  SumsScript sim(three_aggregators());
+  sim.fabric.drop(between({kA2}, {kS0, kS1, kW0, kW1, kW2, kA0, kA1}));
+  sim.run_for(12 * sums::kRollupInterval);
+  sim.restart(kR1, Fate::kEmpty);
+  EXPECT_TRUE(sim.run_until([&] { return sim.ready(kR1); }, 500ms));
+  sim.finish();
+}
+
+TEST(CutOffSums, AnAggregatorThatLagsDoesNotSayWhoIsSilent) {
+  SumsScript sim(three_aggregators());
+  sim.fabric.drop(between({kA2}, {kS0, kS1, kW0, kW1, kW2, kR0, kR1, kR2}) & ~of_kind({Kind::kQuery, Kind::kReply}));
+  EXPECT_FALSE(sim.run_until([&] { return !own_freshness(sim, kR0).silent_publishers.empty(); }, 2s));
+  sim.hosts.kill(kR1);
+  EXPECT_TRUE(sim.run_until([&] { return own_freshness(sim, kR0).silent_publishers.size() == 1; }, 600ms));
+}
+
+TEST(CutOffSums, RollupsAreProvedWithoutAPathToTheirSender) {
+  SumsScript sim(three_aggregators());
+  sim.fabric.drop(between({kA0}, {kR1}));
+  sim.restart(kR1, Fate::kEmpty);
+  ASSERT_TRUE(sim.run_until([&] { return sim.ready(kR1); }, 1s));
+  sim.run_for(2s);
+  const std::uint64_t wholes = sim.metrics(kR1).snapshots_installed;
+  EXPECT_FALSE(sim.run_until([&] { return own_freshness(sim, kR1).age.value() > sums::kRollupOverdue; }, 3s));
+  EXPECT_EQ(sim.metrics(kR1).snapshots_installed, wholes);
+  sim.finish();
+}
+
+TEST(CutOffSums, OwnTotalsConvergeWithNoPathToTheSenderOrItsSwitch) {
+  SumsScript sim(three_aggregators());
+  sim.fabric.drop(between({kA0, kS1}, {kR1}));
+  for (std::uint64_t round = 1; round <= 5; ++round) {
+    sim.publish(kR0, Key{1});
+    EXPECT_TRUE(sim.run_until([&] { return sim.total(kR1, Key{1}).packets == round; }, 980ms)) << round;
+  }
+  sim.finish();
+}
+
+}  // namespace
+}  // namespace tallycast::sim
