@@ -1,9 +1,12 @@
 // How an application follows a replica's work.
 #pragma once
 
+#include <concepts>
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <type_traits>
+#include <typeinfo>
 #include <vector>
 
 #include "tallycast/limits.hpp"
@@ -99,13 +102,13 @@ class Watch {
 };
 
 /// All calls come from the replica's one thread, which merges nothing meanwhile: keep them short. They may use Adder,
-/// Watch and the replica's const methods. They must not throw, or call the methods that they override.
+/// Watch and the replica's const methods. They must not throw.
 class Observer {
  public:
   /// A tick that was scheduled for `due` is being cut at `now`. Counts added during this call are part of it.
   /// Calls go on whatever the state of saving. Counts that cannot be published yet carry forward.
   /// Overriding this makes each signal wait for the replica's first thread, which Replica::before_tick does not.
-  virtual void on_tick(Time /*due*/, Time /*now*/) { ignores_ticks_ = true; }
+  virtual void on_tick(Time /*due*/, Time /*now*/) {}
   virtual void on_published(const PublishedUpdate& /*update*/) {}
   /// Called once for each of this life's updates, in order.
   virtual void on_saved(const Ack& /*ack*/, Time /*now*/) {}
@@ -117,7 +120,7 @@ class Observer {
   virtual void on_rollup(const AppliedRollup& /*rollup*/, Time /*now*/) {}
   /// At a replica that takes sums: part of an aggregator's report. It comes with the next tick, and Replica::listen
   /// gets it at once.
-  virtual void on_rates(const RateReport& /*report*/, Time /*now*/) { ignores_rates_ = true; }
+  virtual void on_rates(const RateReport& /*report*/, Time /*now*/) {}
   /// Whether the observer does its job without on_applied. A replica that takes sums refuses one that does not.
   [[nodiscard]] virtual bool works_with_sums() const { return false; }
   /// If this is true of all its observers, a replica that takes no updates publishes most ticks on its real-time
@@ -129,12 +132,27 @@ class Observer {
   virtual void on_turn(Time /*now*/) {}
 
   virtual ~Observer() = default;
+};
 
- private:
-  friend class ReplicaDriver;
-  /// The first call shows that a method is not overridden, and the replica then saves itself the work for it.
-  bool ignores_ticks_ = false;
-  bool ignores_rates_ = false;
+/// The methods that an observer may override, of those that cost a replica work even if they do nothing.
+struct Overrides {
+  bool on_tick = true;
+  bool on_rates = true;
+
+  /// Only an observer's own type can rule a method out.
+  template <std::derived_from<Observer> Own>
+  static Overrides of([[maybe_unused]] const Own& observer) {
+    constexpr bool kInheritsTick =
+        requires { requires std::same_as<decltype(&Own::on_tick), decltype(&Observer::on_tick)>; };
+    constexpr bool kInheritsRates =
+        requires { requires std::same_as<decltype(&Own::on_rates), decltype(&Observer::on_rates)>; };
+#ifdef __cpp_rtti
+    const bool is_own_type = typeid(observer) == typeid(Own);
+#else
+    const bool is_own_type = std::is_final_v<Own>;
+#endif
+    return is_own_type ? Overrides{!kInheritsTick, !kInheritsRates} : Overrides{};
+  }
 };
 
 }  // namespace tallycast

@@ -122,15 +122,21 @@ class Replica final : public Node {
  public:
   /// Binds the socket and takes the memory. Nothing is sent before start().
   Replica(const Cluster& cluster, std::uint16_t id, const ReplicaOptions& options = {});
-  /// Calls stop() with a limit of 2 s.
+  /// Unless stop() has been called, calls it with a limit of 2 s, and says on standard error if that gives false.
   ~Replica() override;
 
   /// Throws Error for an unknown name.
   [[nodiscard]] Variable variable(std::string_view name) const;
 
-  /// Call before start(). The observer must live until stop() has returned.
-  void observe(Observer& observer);
-  /// The same for a meter. The replica then takes the signals of all replicas, and measures once it has caught up.
+  /// Call before start(). The observer must live until stop() has returned. Pass it as its own type, or it is taken to
+  /// override on_tick.
+  template <std::derived_from<Observer> Own>
+  void observe(Own& observer) {
+    add_observer(observer, Overrides::of(observer));
+  }
+  void observe(Observer& observer) { add_observer(observer, Overrides::of(observer)); }
+  /// Call before start(). The replica then takes the signals of all replicas, and measures once it has caught up.
+  /// Either may be destroyed first.
   void observe(RateMeter& meter);
   /// Gives `on_rates` each part of the aggregators' reports the moment it comes, once the replica has caught up,
   /// whether it takes sums or updates. Calls come from any of the replica's threads, one at a time. They must be short
@@ -140,7 +146,9 @@ class Replica final : public Node {
   /// counts that must be fetched. It may use only adders and Variable::note_sampled, and must never wait.
   void before_tick(std::function<void(Time due, Time now)> hook);
   void start();
-  /// Publishes what has been added, waits up to `limit` for it to be saved, and ends the thread. True if all was saved.
+  /// Publishes what has been added, waits for it to be saved, and ends the threads. It gives up when a wait of `limit`
+  /// has not made the backlog smaller. True if all was saved, including what adders took meanwhile, so end the packet
+  /// threads first. From the start of the call no signal leaves, and neither on_tick nor before_tick is called.
   /// It is final. Do not call it from an observer or inside exclusively().
   bool stop(Duration limit);
 
@@ -156,6 +164,8 @@ class Replica final : public Node {
   void exclusively(const std::function<void()>& work) const;
 
  private:
+  void add_observer(Observer& observer, Overrides overrides);
+
   ReplicaDriver* self_;
 };
 

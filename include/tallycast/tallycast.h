@@ -75,8 +75,9 @@ tallycast_result tallycast_reload(tallycast_replica* replica);
 bool tallycast_ready(const tallycast_replica* replica);
 /// Writes what is wrong, a line for each problem, as snprintf would. Returns the whole length, which is 0 for none.
 size_t tallycast_problems(const tallycast_replica* replica, char* text, size_t size);
-/// Publishes what has been added, waits up to `limit_ms` for it to be saved, and frees the replica. Gives TALLYCAST_OK
-/// or TALLYCAST_UNKNOWN. No other thread may be using the replica.
+/// Publishes what has been added, waits for it to be saved, and frees the replica. It gives up when a wait of
+/// `limit_ms` has not made the backlog smaller. Gives TALLYCAST_OK or TALLYCAST_UNKNOWN. No other thread may be using
+/// the replica.
 tallycast_result tallycast_close(tallycast_replica* replica, uint32_t limit_ms);
 
 tallycast_variable* tallycast_find_variable(tallycast_replica* replica, const char* name);

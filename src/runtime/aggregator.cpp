@@ -70,7 +70,7 @@ void Aggregator::observe(Observer& observer) {
   self_->observers.push_back(&observer);
 }
 
-void Aggregator::observe(RateMeter& meter) { self_->fast().add_meter(meter); }
+void Aggregator::observe(RateMeter& meter) { self_->add_meter(meter); }
 
 void Aggregator::start() {
   self_->sums.start();

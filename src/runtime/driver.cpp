@@ -109,6 +109,15 @@ void Driver::exclusively(const std::function<void()>& work) {
   }
 }
 
+void Driver::add_meter(RateMeter& meter) {
+  const std::function<void()> remove = fast().add_meter(meter);
+  meter.attachment_ = {nullptr, [remove, self = std::weak_ptr(self_)](void* /*nothing*/) {
+                         if (const std::shared_ptr<Driver*> driver = self.lock()) {
+                           (*driver)->exclusively(remove);
+                         }
+                       }};
+}
+
 NodeStatus Driver::status() {
   const std::size_t granted = socket_.buffer_bytes(SO_RCVBUF);
   const auto held = lock();

@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <functional>
+#include <memory>
 #include <optional>
 
 #include "protocol/shards/shard_map.hpp"
@@ -28,6 +29,8 @@ class Driver : protected Loop::Work {
   virtual void exclusively(const std::function<void()>& work);
   /// Not at a witness.
   [[nodiscard]] FastThread& fast() { return fast_.value(); }
+  /// The meter runs here until either is destroyed.
+  void add_meter(RateMeter& meter);
   [[nodiscard]] virtual NodeStatus status();
   void impair(const Impairment& impairment);
   void cut(bool deaf, bool mute) { socket_.impairer().cut(deaf, mute); }
@@ -56,6 +59,8 @@ class Driver : protected Loop::Work {
   Loop loop_;
   std::deque<Context> contexts_;
   std::optional<FastThread> fast_;
+  /// Tells meters whether the driver still exists.
+  std::shared_ptr<Driver*> self_ = std::make_shared<Driver*>(this);
 };
 
 }  // namespace tallycast

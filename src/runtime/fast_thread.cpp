@@ -97,10 +97,25 @@ void FastThread::before_poll() {
   }
 }
 
-void FastThread::add_meter(RateMeter& meter) {
-  RateMeterOptions& options = meter.sink().options();
-  options.on_report = noting_shortfall(options.prompt ? options.on_report : on_first_thread(options.on_report, true));
-  run([&] { lane_->add_meter(meter); });
+std::function<void()> FastThread::add_meter(RateMeter& meter) {
+  // Reports that are already queued for the first thread must not outlive the meter.
+  const auto on_report = std::make_shared<RateCallback>();
+  const RateCallback deliver = [on_report](const RateReport& report, Time now) {
+    if (*on_report) {
+      (*on_report)(report, now);
+    }
+  };
+  SignalSink& sink = meter.sink();
+  run([&] {
+    lane_->add_meter(meter);
+    RateMeterOptions& options = sink.options();
+    *on_report = std::move(options.on_report);
+    options.on_report = noting_shortfall(options.prompt ? deliver : on_first_thread(deliver, true));
+  });
+  return [this, on_report, &sink] {
+    *on_report = nullptr;
+    lane_->remove_meter(sink);
+  };
 }
 
 void FastThread::add_listener(RateCallback listener) {

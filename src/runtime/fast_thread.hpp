@@ -44,7 +44,8 @@ class FastThread final : private Loop::Work {
   /// Only at a replica or an aggregator. Use it inside run(), except for set_open.
   [[nodiscard]] FastLane& lane() { return *lane_; }
   /// These may be called from any thread.
-  void add_meter(RateMeter& meter);
+  /// The first returns what takes the meter off again, for a caller that holds both threads still.
+  [[nodiscard]] std::function<void()> add_meter(RateMeter& meter);
   void add_listener(RateCallback listener);
   /// Makes a callback that has the first thread call this one: at once if `wakes`, or else in its next turn.
   [[nodiscard]] RateCallback on_first_thread(RateCallback callback, bool wakes);

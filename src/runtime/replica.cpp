@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstdio>
 
 #include "runtime/replica_driver.hpp"
 
@@ -94,17 +95,32 @@ Watch& Variable::watch() const {
 Replica::Replica(const Cluster& cluster, std::uint16_t id, const ReplicaOptions& options)
     : Node(std::make_unique<ReplicaDriver>(cluster, id, options)), self_(&dynamic_cast<ReplicaDriver&>(driver())) {}
 
-Replica::~Replica() { stop(std::chrono::seconds(2)); }
+Replica::~Replica() {
+  // Whoever has called stop() knows the outcome.
+  if (!self_->is_stopping() && !stop(std::chrono::seconds(2))) {
+    std::fputs("tallycast: a replica was destroyed before all of its counts were saved\n", stderr);
+  }
+}
 
 Variable Replica::variable(std::string_view name) const { return {*self_, layout_of(*self_).variable_named(name)}; }
 
-void Replica::observe(Observer& observer) { self_->observe(observer); }
+void Replica::add_observer(Observer& observer, Overrides overrides) { self_->observe(observer, overrides); }
 
-void Replica::observe(RateMeter& meter) { self_->fast().add_meter(meter); }
+void Replica::observe(RateMeter& meter) { self_->add_meter(meter); }
 
-void Replica::listen(RateCallback on_rates) { self_->fast().add_listener(std::move(on_rates)); }
+void Replica::listen(RateCallback on_rates) {
+  if (!on_rates) {
+    throw Error("listen needs a function to call");
+  }
+  self_->fast().add_listener(std::move(on_rates));
+}
 
-void Replica::before_tick(std::function<void(Time due, Time now)> hook) { self_->ticks().add_hook(std::move(hook)); }
+void Replica::before_tick(std::function<void(Time due, Time now)> hook) {
+  if (!hook) {
+    throw Error("before_tick needs a function to call");
+  }
+  self_->ticks().add_hook(std::move(hook));
+}
 
 void Replica::start() { self_->begin(); }
 

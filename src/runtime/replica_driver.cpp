@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "protocol/state/silence.hpp"
+
 namespace tallycast {
 namespace {
 
@@ -30,24 +32,19 @@ ReplicaDriver::ReplicaDriver(const Cluster& cluster, std::uint16_t id, const Rep
       ticks_(cluster.variables, fast(), {[this] { wake(); }, [this](Time due) { return stand_in(due); }}),
       machine_(pointers_to(contexts()), *this, options.topics, Clock::now()) {}
 
-void ReplicaDriver::observe(Observer& observer) {
+void ReplicaDriver::observe(Observer& observer, Overrides overrides) {
   if (machine_.takes_sums() && !observer.works_with_sums()) {
     throw Error(
         R"(this replica takes sums, so on_applied would never be called; give it takes = "updates", or override Observer::works_with_sums)");
   }
   const auto held = lock();
   observers_.push_back(&observer);
-  observes_rates_ = true;
-  // Only the first tick shows whether it has any use for them.
-  ticks_.wait_for_first_thread(true);
-  if (machine_.takes_sums() && observers_.size() == 1) {
-    const auto pass_on =
-        fast().on_first_thread([this](const RateReport& report, Time now) { on_rates(report, now); }, false);
-    fast().add_listener([this, pass_on](const RateReport& report, Time now) {
-      if (observes_rates_.load(std::memory_order_relaxed)) {
-        pass_on(report, now);
-      }
-    });
+  if (overrides.on_tick) {
+    ticks_.wait_for_first_thread();
+  }
+  if (machine_.takes_sums() && overrides.on_rates && !std::exchange(observes_rates_, true)) {
+    fast().add_listener(
+        fast().on_first_thread([this](const RateReport& report, Time now) { on_rates(report, now); }, false));
   }
 }
 
@@ -55,6 +52,9 @@ std::future<PublishResult> ReplicaDriver::publish(std::uint32_t variable, std::s
   const auto held = lock();
   const Time now = Clock::now();
   const auto shares = stopping_ ? std::nullopt : machine_.publish(variable, entries, now);
+  if (!shares) {
+    ticks_.note_refused(variable, now);
+  }
   if (!shares || shares->empty()) {
     return settled(shares ? Outcome::kSaved : Outcome::kRefused);
   }
@@ -142,14 +142,45 @@ bool ReplicaDriver::stop(Duration limit) {
   if (!std::exchange(stopping_, true)) {
     ticks_.end_tick(true);
     collect();
-    turned_.wait_for(held, std::min(limit, kLongestStop),
-                     [&] { return !loop().started() || machine_.drained() || machine_.superseded(); });
+    const auto has_ended = [&] { return !loop().started() || machine_.drained() || machine_.superseded(); };
+    // A drain that advances is not given up.
+    std::size_t least = SIZE_MAX;
+    while (!has_ended() && machine_.backlog() < least) {
+      least = machine_.backlog();
+      turned_.wait_for(held, std::min(limit, kLongestStop), has_ended);
+    }
   }
   held.unlock();
   halt();
   held.lock();
   abandon_calls();
+  // Packet threads may have gone on to the end.
+  ticks_.end_tick(true);
+  collect();
   return machine_.drained() && !machine_.superseded();
+}
+
+bool ReplicaDriver::is_stopping() {
+  const auto held = lock();
+  return stopping_;
+}
+
+NodeStatus ReplicaDriver::status() {
+  NodeStatus status = Driver::status();
+  const auto held = lock();
+  if (stopping_) {
+    status.ready = false;
+    status.problems.emplace_back(
+        "This replica is stopping. It saves what it has counted, and what enters here is in no rate.");
+  }
+  // A replica that does not hear itself is the one that is cut off.
+  const std::vector<std::uint16_t> silent = machine_.freshness(Clock::now()).silent_publishers;
+  if (status.ready && std::ranges::count(silent, index_of(context().self)) == 0) {
+    if (std::string text = describe_silence(context().cluster, silent); !text.empty()) {
+      status.problems.push_back(std::move(text));
+    }
+  }
+  return status;
 }
 
 void ReplicaDriver::collect() {
@@ -181,7 +212,6 @@ void ReplicaDriver::before_poll() {
       observer->on_tick(tick->due, Clock::now());
     }
     if (tick->waits) {
-      ticks_.wait_for_first_thread(!std::ranges::all_of(observers_, &Observer::ignores_ticks_));
       ticks_.end_tick();
     }
     machine_.expect_tick(tick->due);
@@ -230,7 +260,6 @@ void ReplicaDriver::on_rollup(const AppliedRollup& rollup, Time now) {
 
 void ReplicaDriver::abandon_calls() {
   for (Waiters& waiters : waiters_) {
-    waiters.end_turn();
     waiters.abandon(true);
   }
   machine_.refuse_reads();
@@ -240,7 +269,6 @@ void ReplicaDriver::on_rates(const RateReport& report, Time now) {
   for (Observer* const observer : observers_) {
     observer->on_rates(report, now);
   }
-  observes_rates_ = !std::ranges::all_of(observers_, &Observer::ignores_rates_);
 }
 
 void ReplicaDriver::on_turn(Time now) {

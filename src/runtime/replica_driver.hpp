@@ -1,7 +1,6 @@
 // Joins a replica's machine to the application's threads.
 #pragma once
 
-#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <optional>
@@ -20,7 +19,7 @@ class ReplicaDriver final : public Driver, private Observer {
  public:
   ReplicaDriver(const Cluster& cluster, std::uint16_t id, const ReplicaOptions& options);
 
-  void observe(Observer& observer);
+  void observe(Observer& observer, Overrides overrides);
   [[nodiscard]] TickSource& ticks() { return ticks_; }
   std::future<PublishResult> publish(std::uint32_t variable, std::span<const Entry> entries);
   /// Only at a replica that takes sums. It waits for an aggregator, unless that would hold up the replica's thread.
@@ -30,6 +29,8 @@ class ReplicaDriver final : public Driver, private Observer {
   /// Starts the thread, unless the replica has been stopped.
   void begin();
   bool stop(Duration limit);
+  [[nodiscard]] bool is_stopping();
+  [[nodiscard]] NodeStatus status() override;
 
   /// Only under the lock.
   ShardedReplica& machine() override { return machine_; }
@@ -56,7 +57,7 @@ class ReplicaDriver final : public Driver, private Observer {
   void abandon_calls();
 
   std::vector<Observer*> observers_;
-  std::atomic<bool> observes_rates_{false};
+  bool observes_rates_ = false;
   /// By shard.
   std::deque<Waiters> waiters_;
   /// Taken before the driver's lock. `stopping_` is written under both.

@@ -15,6 +15,10 @@ constexpr std::uint32_t kMostKeysTouched = 1U << 22U;
 /// Ten million packets a second, at 80 bytes of memory each.
 constexpr std::size_t kAddsOfSpray = 100'000;
 constexpr std::size_t kTicksQueued = 8;
+/// After refusals, the calls of this long may bring what was refused. Floods must be seen again after 200 ms.
+constexpr Duration kRetries = std::chrono::milliseconds(100);
+/// A call that comes this long after the last refusal is no retry.
+constexpr Duration kLatestRetry = std::chrono::seconds(10);
 
 Period until(Time now, Period period) { return {std::min({period.from, period.to, now}), std::min(period.to, now)}; }
 
@@ -78,8 +82,22 @@ void TickSource::note_sampled(std::uint32_t variable, std::uint32_t packets) {
 }
 
 void TickSource::signal(std::uint32_t variable, std::span<const Entry> entries, Time now) {
-  variables_[variable].published.mark(now);
-  variables_[variable].published.add(entries);
+  Variable& to = variables_[variable];
+  if (to.refused) {
+    to.stretched = {to.refused->from, now - to.refused->to < kLatestRetry ? now + kRetries : kLongAgo};
+    to.refused.reset();
+  }
+  if (now < to.stretched.to) {
+    to.published.mark(to.stretched.from, now);
+  } else {
+    to.published.mark(now);
+  }
+  to.published.add(entries);
+}
+
+void TickSource::note_refused(std::uint32_t variable, Time now) {
+  std::optional<Period>& refused = variables_[variable].refused;
+  refused = Period{refused && now - refused->to < kLatestRetry ? refused->from : now, now};
 }
 
 bool TickSource::has_undated() const {
@@ -112,7 +130,14 @@ void TickSource::collect(Source& source) {
 
 void TickSource::on_due(Time due, Time now) {
   const bool waits = waits_ && !stopped_;
-  if (!stopped_) {
+  if (!stopped_ && !hooks_.empty()) {
+    // What a hook adds with no mark has gathered since its last call, and not in the last bin.
+    if (has_undated()) {
+      collect_undated(now);
+      std::ranges::for_each(sources_,
+                            [this](Source& source) { source.collected = std::min(source.collected, hooked_at_); });
+    }
+    hooked_at_ = now;
     hooked_on_.store(std::this_thread::get_id(), std::memory_order_relaxed);
     for (const Hook& hook : hooks_) {
       hook(due, now);
@@ -141,19 +166,25 @@ void TickSource::end_tick(bool is_last) {
   fast_->run([&] {
     signal_tick();
     hand_over();
-    stopped_ = stopped_ || is_last;
+    if (is_last) {
+      stopped_ = true;
+      ticker_->fall_silent();
+    }
   });
 }
 
 void TickSource::signal_tick() {
   Signaller& signaller = ticker_->signaller();
-  for (Source& source : stopped_ ? std::span<Source>{} : sources_) {
+  for (Source& source : sources_) {
     collect(source);
   }
   for (std::uint32_t index = 0; index < variables_.size(); ++index) {
     Variable& variable = variables_[index];
     variable.published.collect([&](std::span<const Entry> entries, std::optional<Period> passed) {
       signaller.add(index, entries, passed.value_or(Period{}), Lanes::kFastOnly);
+      if (passed && passed->to - passed->from > kRetries) {
+        signaller.note_spread(index, passed->to - passed->from);
+      }
     });
     const std::uint32_t sampling =
         variable.sampling.load(std::memory_order_relaxed) > 0 ? variable.sampling.exchange(0) : 0;

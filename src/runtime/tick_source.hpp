@@ -35,9 +35,9 @@ class TickSource final : private Ticker::Host {
   void add_hook(Hook hook);
   void set_limits(std::uint32_t variable, KeyLimits limits);
   void note_sampled(std::uint32_t variable, std::uint32_t packets);
-  /// From now on ticks end only when the first thread says so, or again by themselves.
-  void wait_for_first_thread(bool waits) { waits_ = waits; }
-  /// Ends the tick with all that the adders have. After the last, they are left alone.
+  /// From now on ticks end only when the first thread says so.
+  void wait_for_first_thread() { waits_ = true; }
+  /// Ends the tick with all that the adders have. The last is the last to have a signal, or to call the hooks.
   void end_tick(bool is_last = false);
 
   /// The rest are for the holder of the first thread's lock.
@@ -54,6 +54,9 @@ class TickSource final : private Ticker::Host {
   void with_ending_tick(const std::function<void()>& work);
   /// Puts counts that the exact lane has already into the next signal.
   void signal(std::uint32_t variable, std::span<const Entry> entries, Time now);
+  /// A publish was refused. Its retry cannot be told from new counts, so those of the next calls are dated evenly over
+  /// the time since.
+  void note_refused(std::uint32_t variable, Time now);
 
  private:
   struct Source {
@@ -67,6 +70,10 @@ class TickSource final : private Ticker::Host {
     std::uint32_t keys;
     Adder ended;
     Adder published;
+    /// The first and the last refusal since a call was accepted.
+    std::optional<Period> refused;
+    /// Calls before its end are dated from its start.
+    Period stretched{kLongAgo, kLongAgo};
     /// Of the present tick and the one before, since counts may be collected after their note.
     std::atomic<std::uint32_t> sampling{0};
     std::uint32_t sampling_before = 0;
@@ -93,6 +100,7 @@ class TickSource final : private Ticker::Host {
   /// The fast thread's.
   std::vector<Source> sources_;
   std::vector<Hook> hooks_;
+  Time hooked_at_ = Time::max();
   bool stopped_ = false;
   /// Set and read under the first thread's lock, while the signaller still has the tick.
   bool stands_in_ = false;

@@ -16,7 +16,7 @@ void PublishCall::end_part(Outcome outcome, std::span<const Ack> acks) {
 
 void Waiters::add(std::uint32_t variable, std::span<const Entry> entries, std::uint64_t number,
                   std::shared_ptr<PublishCall> call) {
-  Waiter& waiter = unpublished_.emplace_back();
+  Waiter& waiter = *unpublished_.emplace_back(std::make_shared<Waiter>());
   waiter.variable = variable;
   waiter.number = number;
   std::ranges::transform(entries, std::back_inserter(waiter.keys), &Entry::key);
@@ -31,46 +31,42 @@ void Waiters::on_published(const PublishedUpdate& update) {
   const auto from = [this](std::uint64_t number) {
     return std::ranges::lower_bound(unpublished_, number, {}, &Waiter::number);
   };
-  for (Waiter& waiter : std::span(from(update.first_call), from(update.end_call))) {
-    if (waiter.variable == update.variable) {
-      const auto key = std::ranges::lower_bound(waiter.keys, update.entries.front().key);
-      if (key != waiter.keys.end() && *key <= update.entries.back().key) {
-        waiter.numbers.push_back(update.id.number);
+  for (const std::shared_ptr<Waiter>& waiter : std::span(from(update.first_call), from(update.end_call))) {
+    if (waiter->variable == update.variable) {
+      const auto key = std::ranges::lower_bound(waiter->keys, update.entries.front().key);
+      if (key != waiter->keys.end() && *key <= update.entries.back().key) {
+        waiter->last_update = update.id.number;
+        awaited_.emplace_back(update.id.number, waiter);
       }
     }
   }
 }
 
 void Waiters::end_turn() {
-  const auto moved =
-      std::ranges::stable_partition(unpublished_, [](const Waiter& waiter) { return waiter.numbers.empty(); });
-  std::ranges::move(moved, std::back_inserter(published_));
-  unpublished_.erase(moved.begin(), moved.end());
+  std::erase_if(unpublished_, [](const std::shared_ptr<Waiter>& waiter) { return waiter->last_update.has_value(); });
 }
 
 void Waiters::on_saved(const Ack& ack) {
-  std::erase_if(published_, [&ack](Waiter& waiter) {
-    if (waiter.numbers[waiter.acks.size()] == ack.update.number) {
-      waiter.acks.push_back(ack);
+  for (; !awaited_.empty() && awaited_.front().first == ack.update.number; awaited_.pop_front()) {
+    Waiter& waiter = *awaited_.front().second;
+    waiter.acks.push_back(ack);
+    if (waiter.last_update == ack.update.number) {
+      waiter.call->end_part(Outcome::kSaved, waiter.acks);
     }
-    if (waiter.acks.size() < waiter.numbers.size()) {
-      return false;
-    }
-    waiter.call->end_part(Outcome::kSaved, waiter.acks);
-    return true;
-  });
+  }
 }
 
 void Waiters::abandon(bool all) {
-  for (Waiter& waiter : published_) {
-    waiter.call->end_part(Outcome::kUnknown);
-  }
-  published_.clear();
-  if (all) {
-    for (Waiter& waiter : unpublished_) {
-      waiter.call->end_part(Outcome::kRefused);
+  end_turn();
+  for (const auto& [number, waiter] : std::exchange(awaited_, {})) {
+    if (waiter->last_update == number) {
+      waiter->call->end_part(Outcome::kUnknown);
     }
-    unpublished_.clear();
+  }
+  if (all) {
+    for (const std::shared_ptr<Waiter>& waiter : std::exchange(unpublished_, {})) {
+      waiter->call->end_part(Outcome::kRefused);
+    }
   }
 }
 

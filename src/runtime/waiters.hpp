@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "tallycast/replica.hpp"
@@ -40,7 +41,7 @@ class Waiters {
   void on_saved(const Ack& ack);
   /// No acknowledgment will come for what has been published, or with `all`, for anything.
   void abandon(bool all);
-  [[nodiscard]] bool empty() const { return unpublished_.empty() && published_.empty(); }
+  [[nodiscard]] bool empty() const { return unpublished_.empty() && awaited_.empty(); }
 
  private:
   struct Waiter {
@@ -48,8 +49,8 @@ class Waiters {
     std::uint64_t number = 0;
     /// Sorted.
     std::vector<Key> keys;
-    /// The updates that it awaits, rising.
-    std::vector<std::uint64_t> numbers;
+    /// The number of the last update that has some of its counts.
+    std::optional<std::uint64_t> last_update;
     std::vector<Ack> acks;
     std::shared_ptr<PublishCall> call;
   };
@@ -57,9 +58,9 @@ class Waiters {
   /// The life whose numbers they await.
   Life life_{};
   /// By number.
-  std::vector<Waiter> unpublished_;
-  /// In the order of their ticks.
-  std::deque<Waiter> published_;
+  std::vector<std::shared_ptr<Waiter>> unpublished_;
+  /// Each update's number with each call that awaits it, rising. An acknowledgment touches only its own.
+  std::deque<std::pair<std::uint64_t, std::shared_ptr<Waiter>>> awaited_;
 };
 
 }  // namespace tallycast

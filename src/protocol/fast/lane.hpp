@@ -17,8 +17,9 @@ class FastLane final : public Machine {
   /// The context must be of the fast_view(), and must outlive it.
   FastLane(Context& context, Time now);
 
-  /// The meter must outlive the lane's last use, and its options must not change from now on.
+  /// The meter must last until it is removed, and its options must not change once the lane is polled.
   void add_meter(RateMeter& meter);
+  void remove_meter(SignalSink& meter) { std::erase(meters_, &meter); }
   /// Reports have their times on this node's clock. Each rise comes many times.
   void add_listener(RateCallback listener);
   /// A replica gives no flags until it has caught up, so its lane starts shut. Any thread may call this.

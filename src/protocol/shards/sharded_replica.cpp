@@ -134,6 +134,12 @@ bool ShardedReplica::drained() {
   return std::ranges::all_of(machines_, [](ReplicaMachine& machine) { return machine.publisher().drained(); });
 }
 
+std::size_t ShardedReplica::backlog() {
+  std::size_t backlog = 0;
+  tell_publishers([&](const Publisher& publisher) { backlog += publisher.backlog(); });
+  return backlog;
+}
+
 bool ShardedReplica::holds_nothing() {
   return std::ranges::all_of(machines_, [](ReplicaMachine& machine) { return machine.publisher().holds_nothing(); });
 }

@@ -70,6 +70,8 @@ class ShardedReplica final : public Multiplexer {
   std::optional<std::vector<Share>> publish(std::uint32_t variable, std::span<const Entry> entries, Time now);
   /// Whether all that has been added is saved.
   [[nodiscard]] bool drained();
+  /// As Publisher::backlog, in all shards.
+  [[nodiscard]] std::size_t backlog();
   /// A later run has taken over in some shard.
   [[nodiscard]] bool superseded();
 

@@ -27,7 +27,9 @@ Time Ticker::due_after(Time now) const {
 }
 
 void Ticker::end_tick(Time now) {
-  signaller_.end_tick(lane_.ways(now), now);
+  Ways ways = lane_.ways(now);
+  ways.count = is_silent_ ? 0 : ways.count;
+  signaller_.end_tick(ways, now);
   // A small step of the common time must not end the same tick again.
   due_ = due_after(now + (length_ / kLeastPartOfTick));
 }

@@ -28,6 +28,8 @@ class Ticker final : public Machine {
   [[nodiscard]] Signaller& signaller() { return signaller_; }
   /// Sends the signal.
   void end_tick(Time now);
+  /// From now on no signal leaves, so the meters take this replica for silent, and not for one that sees no traffic.
+  void fall_silent() { is_silent_ = true; }
 
   void receive(NodeId from, Bytes datagram, Time now) override { lane_.receive(from, datagram, now); }
   Time poll(Time now) override;
@@ -46,6 +48,7 @@ class Ticker final : public Machine {
   /// kNever from Host::on_due until end_tick.
   Time due_;
   Time bin_ends_ = kNever;
+  bool is_silent_ = false;
 };
 
 }  // namespace tallycast

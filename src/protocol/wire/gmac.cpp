@@ -3,6 +3,7 @@
 #ifdef TALLYCAST_IPSEC_MB
 #include <intel-ipsec-mb.h>
 #else
+#include <openssl/crypto.h>
 #include <openssl/evp.h>
 #include <openssl/modes.h>
 
@@ -18,8 +19,9 @@ namespace tallycast {
 namespace {
 
 /// The library's choice of code for this processor. Its direct calls keep no state here, so all threads share it.
+/// It is never freed, because a node may outlive any static object.
 const IMB_MGR& dispatch() {
-  static const std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)> manager = [] {
+  static const IMB_MGR* const manager = [] {
     std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)> made(alloc_mb_mgr(0), free_mb_mgr);
     IMB_ARCH arch = IMB_ARCH_NONE;
     if (made) {
@@ -28,7 +30,7 @@ const IMB_MGR& dispatch() {
     if (arch == IMB_ARCH_NONE || imb_get_errno(made.get()) != 0) {
       throw Error("this processor lacks the AES instructions; build with -DTALLYCAST_IPSEC_MB=OFF");
     }
-    return made;
+    return made.release();
   }();
   return *manager;
 }
@@ -55,6 +57,9 @@ void Gmac::compute(const std::uint8_t* nonce, Bytes data, Tag& tag) {
 #else
 
 namespace {
+
+/// OpenSSL would otherwise free its ciphers at exit, while a replica that is a global is still saving.
+[[maybe_unused]] const int kKeptAtExit = OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
 
 void encrypt_block(const unsigned char* in, unsigned char* out, const void* aes) {
   // A failure here would leave a tag unmasked, which gives the key away.

@@ -1,23 +1,19 @@
 #include "protocol/wire/sha256.hpp"
 
-#include <openssl/evp.h>
-
-#include <memory>
-
-#include "tallycast/types.hpp"
+// OpenSSL's newer calls use global state, which it frees at exit while a replica that is a global is still saving.
+#define OPENSSL_SUPPRESS_DEPRECATED
+#include <openssl/sha.h>
 
 namespace tallycast {
 
 Digest sha256(std::initializer_list<std::span<const std::byte>> parts) {
-  const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(), &EVP_MD_CTX_free);
-  bool worked = context && EVP_DigestInit_ex(context.get(), EVP_sha256(), nullptr) == 1;
+  SHA256_CTX context;
+  SHA256_Init(&context);
   for (const auto part : parts) {
-    worked = worked && EVP_DigestUpdate(context.get(), part.data(), part.size()) == 1;
+    SHA256_Update(&context, part.data(), part.size());
   }
   Digest digest{};
-  if (!worked || EVP_DigestFinal_ex(context.get(), digest.data(), nullptr) != 1) {
-    throw Error("OpenSSL could not compute a SHA-256 digest");
-  }
+  SHA256_Final(digest.data(), &context);
   return digest;
 }
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <ctime>
+
 namespace tallycast {
 namespace {
 
@@ -20,6 +22,29 @@ TEST(Waiters, AnAcknowledgmentOfALaterLifeSavesNothingOfAnEarlierOne) {
   waiters.on_saved({.update = {0, Life{2}, 1}});
   EXPECT_EQ(earlier.get().outcome, Outcome::kUnknown);
   EXPECT_EQ(later.get().outcome, Outcome::kSaved);
+}
+
+TEST(Waiters, AnAcknowledgmentTouchesOnlyItsOwnCalls) {
+  // Walking all calls for each acknowledgment would take 5,000 million steps.
+  constexpr std::uint64_t kCalls = 100'000;
+  const std::vector<Entry> entries{{Key{7}, {1500, 1}}};
+  Waiters waiters;
+  std::vector<std::future<PublishResult>> results;
+  for (std::uint64_t number = 0; number < kCalls; ++number) {
+    const auto call = std::make_shared<PublishCall>(1);
+    results.push_back(call->result());
+    waiters.add(0, entries, number, call);
+    waiters.on_published(
+        {.id = {0, Life{1}, number}, .entries = entries, .first_call = number, .end_call = number + 1});
+    waiters.end_turn();
+  }
+  const std::clock_t began = std::clock();
+  for (std::uint64_t number = 0; number < kCalls; ++number) {
+    waiters.on_saved({.update = {0, Life{1}, number}});
+    ASSERT_EQ(results[number].get().acks.at(0).update.number, number);
+    ASSERT_TRUE(number % 1000 != 0 || std::clock() - began < 10 * CLOCKS_PER_SEC);
+  }
+  EXPECT_TRUE(waiters.empty());
 }
 
 TEST(Waiters, ACallIsRefusedOnlyIfNoPartOfItWasSent) {

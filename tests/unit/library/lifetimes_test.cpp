@@ -1,0 +1,183 @@
+// What dies first, what is left empty, and what happens during a stop.
+#include <thread>
+
+#include "runtime/test_hooks.hpp"
+#include "unit/library/fixture.hpp"
+
+namespace tallycast {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+RatePlan plan() { return RatePlan({.limit = {.rate = {.packets_per_s = 50'000}, .window = 100ms}}); }
+
+TEST_F(Library, AMeterNeedsNoCallback) {
+  RateMeter meter(plan(), {});
+  Replica replica(cluster, 0);
+  Adder& adder = replica.variable("traffic").make_adder();
+  EXPECT_THROW(replica.listen({}), Error);
+  EXPECT_THROW(replica.before_tick({}), Error);
+  replica.observe(meter);
+  replica.start();
+  EXPECT_TRUE(eventually([&] { return adder.add(Key{1}, {0, 100'000}) && meter.stats().tracks > 0; }));
+  EXPECT_TRUE(replica.stop(60s));
+}
+
+TEST_F(Library, AMeterThatIsDestroyedLeavesItsReplica) {
+  const auto reports = std::make_shared<std::atomic<int>>(0);
+  Replica replica(cluster, 0);
+  {
+    RateMeter meter(plan(), {.list_every = 50ms, .on_report = [reports](const RateReport&, Time) { ++*reports; }});
+    replica.observe(meter);
+    EXPECT_THROW(Replica(cluster, 1).observe(meter), Error);
+    replica.start();
+    ASSERT_TRUE(eventually([&] { return *reports > 1; }));
+  }
+  EXPECT_EQ(reports.use_count(), 1);
+  save(replica, 1, {1, 1});
+  std::this_thread::sleep_for(100ms);
+  EXPECT_TRUE(replica.stop(60s));
+}
+
+TEST_F(Library, AnOverrideThatCallsItsBaseIsStillCalledForEachTickBeforeItIsCut) {
+  struct Polite : Observer {
+    void on_tick(Time due, Time now) override {
+      Observer::on_tick(due, now);
+      adder->add(Key{++ticks}, {1, 1});
+    }
+    void on_published(const PublishedUpdate& update) override {
+      if (!update.entries.empty() && !update.drained) {
+        late += update.entries.back().key != Key{ticks} ? 1 : 0;
+        ++published;
+      }
+    }
+    Adder* adder = nullptr;
+    std::uint32_t ticks = 0;
+    std::atomic<int> published = 0;
+    std::atomic<int> late = 0;
+  } observer;
+  Replica replica(cluster, 0);
+  observer.adder = &replica.variable("traffic").make_adder();
+  replica.observe(observer);
+  replica.start();
+  EXPECT_TRUE(eventually([&] { return observer.published >= 20; }));
+  EXPECT_EQ(observer.late, 0);
+  EXPECT_TRUE(replica.stop(60s));
+}
+
+TEST(Overrides, AreRuledOutOnlyByTheObserversOwnType) {
+  struct Plain : Observer {};
+  class Rated : public Plain {
+    void on_rates(const RateReport& report, Time now) override { Plain::on_rates(report, now); }
+  } rated;
+  EXPECT_FALSE(Overrides::of(Plain{}).on_rates);
+  EXPECT_FALSE(Overrides::of(rated).on_tick);
+  EXPECT_TRUE(Overrides::of(rated).on_rates);
+  EXPECT_TRUE(Overrides::of<Plain>(rated).on_rates);
+}
+
+TEST_F(Library, AStoppingReplicaIsSilentAndSavesWhatIsAddedMeanwhile) {
+  std::atomic<bool> is_silent = false;
+  RateMeter meter(plan(), {.on_report = [&](const RateReport& report, Time) {
+                    if (report.coverage) {
+                      is_silent = std::ranges::count(report.coverage->health.silent.named, 0) > 0;
+                    }
+                  }});
+  Replica reader(cluster, 1);
+  reader.observe(meter);
+  reader.start();
+  const auto writer = join(0);
+  Adder& adder = writer->variable("traffic").make_adder();
+  ASSERT_TRUE(eventually([&] { return adder.add(Key{2}, {1, 1}) && meter.stats().entries_seen > 0 && !is_silent; }));
+  for (const std::size_t id : {0, 1}) {
+    TestHooks::cut(*witness(id), true, true);
+  }
+  adder.add(Key{1}, {10, 1});
+  std::future<bool> stopped = std::async(std::launch::async, [&] { return writer->stop(60s); });
+  EXPECT_TRUE(eventually([&] { return !writer->status().ready && is_silent; }));
+  adder.add(Key{1}, {10, 1});
+  std::this_thread::sleep_for(100ms);
+  for (const std::size_t id : {0, 1}) {
+    TestHooks::cut(*witness(id), false, false);
+  }
+  EXPECT_TRUE(stopped.get());
+  EXPECT_TRUE(eventually([&] { return total(reader, 1) == Counts{20, 2}; }));
+  adder.add(Key{1}, {10, 1});
+  EXPECT_FALSE(writer->stop(0s));
+}
+
+TEST_F(Library, ARetryOfRefusedCountsIsNoFlood) {
+  std::atomic<bool> flagged = false;
+  std::atomic<int> lists = 0;
+  RateMeter meter(plan(), {.on_report = [&](const RateReport& report, Time) {
+                    lists += report.coverage ? 1 : 0;
+                    for (const RatePeak& peak : report.peaks) {
+                      flagged = flagged || exceeds(peak.proven, peak.limit.rate);
+                    }
+                  }});
+  Replica replica(cluster, 0);
+  replica.observe(meter);
+  replica.start();
+  save(replica, 2, {1, 1});
+  const auto cut_witnesses = [&](bool cut) {
+    for (const std::size_t id : {0, 1}) {
+      TestHooks::cut(*witness(id), cut, cut);
+    }
+  };
+  const auto is_refused = [&](std::uint64_t packets) {
+    std::future<PublishResult> result = publish(replica, 1, {0, packets});
+    return result.wait_for(0s) == std::future_status::ready && result.get().outcome == Outcome::kRefused;
+  };
+  cut_witnesses(true);
+  ASSERT_TRUE(eventually([&] { return is_refused(1); }));
+  std::this_thread::sleep_for(600ms);
+  cut_witnesses(false);
+  // That is a third of the limit since the first refusal, and twice what one window allows.
+  ASSERT_TRUE(eventually([&] { return !is_refused(10'000); }));
+  ASSERT_TRUE(eventually([&, before = lists.load()] { return lists > before + 1; }));
+  EXPECT_FALSE(flagged);
+  EXPECT_TRUE(eventually([&] { return !is_refused(10'000) && flagged; }));
+  EXPECT_TRUE(replica.stop(60s));
+}
+
+TEST_F(Unstarted, APublishFromOnPublishedIntoALaterShardGetsItsTrueOutcome) {
+  struct Republisher : Observer {
+    void on_published(const PublishedUpdate& update) override {
+      if (!update.entries.empty() && !second.valid()) {
+        second = publish(*replica, kKeys - 1, {1, 1});
+      }
+    }
+    Replica* replica = nullptr;
+    std::future<PublishResult> second;
+  } observer;
+  cluster.shards = 2;
+  cluster.witnesses.resize(2 * cluster.witnesses.size());
+  cluster = rig::on_loopback(cluster, ports, scratch.path);
+  start_nodes();
+  Replica writer(cluster, 0);
+  observer.replica = &writer;
+  writer.observe(observer);
+  writer.start();
+  ASSERT_TRUE(eventually([&] { return writer.status().ready; }));
+  save(writer, 0, {1, 1});
+  EXPECT_EQ(observer.second.wait_for(60s), std::future_status::ready);
+  ASSERT_TRUE(writer.stop(60s));
+  // A busy machine may have it refused at once.
+  EXPECT_EQ(total(*join(1), kKeys - 1).packets, observer.second.get().outcome == Outcome::kSaved ? 1 : 0);
+}
+
+TEST_F(Library, AReplicaSaysThatMostOthersAreSilent) {
+  const auto replica = join(0);
+  EXPECT_TRUE(
+      eventually([&] { return testing::Value(replica->status().problems, testing::Contains(HasSubstr("silent"))); }));
+}
+
+TEST_F(Unstarted, ADestructorThatLosesCountsSaysSo) {
+  testing::internal::CaptureStderr();
+  Replica(cluster, 0).variable("traffic").make_adder().add(Key{1}, {10, 1});
+  EXPECT_THAT(testing::internal::GetCapturedStderr(), HasSubstr("before all of its counts were saved"));
+}
+
+}  // namespace
+}  // namespace tallycast
