@@ -86,6 +86,8 @@ class Actions::Actor {
   /// True once the board's orders would outlast any one disk. Of the backup, it asks only for the one on this prefix.
   bool save(Lock& lock, const std::optional<ingest::Prefix>& prefix);
   std::string shortfall(Lock& lock, const Order& order);
+  /// The leader does, and any actor while none leads, as when their disks have stalled.
+  bool writes_backup();
   void keep_backup();
   void visit(Lock& lock, Backup& backup);
   void take_over_old_records(Lock& lock);

@@ -85,7 +85,8 @@ bool Actions::Actor::save(Lock& lock, const std::optional<ingest::Prefix>& prefi
   // An actor that does not answer may still read the backup, and take orders.
   const auto is_told = [&] { return crew().all_answer(Clock::now()) || !backup_works_; };
   const auto is_over = [&] {
-    const bool is_written = crew().keepers(serial) != 0 || !troubles_.disk.empty();
+    const bool is_written =
+        crew().keepers(serial) != 0 || !troubles_.disk.empty() || keeper_.is_away_for(kPatience, Clock::now());
     return all_have_it() && ((is_backed_up() && is_written) || (is_on_disks() && is_told()));
   };
   if (!is_over()) {
@@ -109,6 +110,10 @@ std::string Actions::Actor::shortfall(Lock& lock, const Order& order) {
   return cause->empty() && order.ban ? troubles_.script : *cause;
 }
 
+bool Actions::Actor::writes_backup() {
+  return crew().leads() || std::ranges::none_of(crew().standings(Clock::now()), &Standing::leads);
+}
+
 void Actions::Actor::keep_backup() {
   if (!has_backup_) {
     return;
@@ -118,15 +123,15 @@ void Actions::Actor::keep_backup() {
   const auto is_due = [this] {
     const Time now = Clock::now();
     const Duration rest = now - backup_tried_;
-    if (!crew().leads()) {
+    if (!writes_backup()) {
       backed_up_serial_.reset();
     }
-    const bool is_behind = crew().leads() && backed_up_serial_ != board().orders_serial();
+    const bool is_behind = writes_backup() && backed_up_serial_ != board().orders_serial();
     return crew().is_actor() && rest >= kShortStep &&
            (waiting_for_backup_ != 0 ||
             (!backed_up_ && rest >= (now - born_ < kPatience ? kShortStep : kLongestStep)) ||
             (is_behind && rest >= (backup_works_ ? kLongestStep : kContestedVisits)) ||
-            (crew().leads() && rest >= (crew().all_answer(now) ? kVisits : kContestedVisits))) &&
+            (writes_backup() && rest >= (crew().all_answer(now) ? kVisits : kContestedVisits))) &&
            coordinator_.has_work();
   };
   while (!stopping_) {
@@ -172,11 +177,11 @@ void Actions::Actor::visit(Lock& lock, Backup& backup) {
   }
   if (is_first) {
     take_over_old_records(lock);
-  } else if (backup.may_write(*copy) && crew().leads() && crew().is_settled(Clock::now())) {
+  } else if (backup.may_write(*copy) && writes_backup() && crew().is_settled(Clock::now())) {
     const std::uint64_t serial = board().orders_serial();
     std::vector<Record> orders = board().orders();
     const std::size_t bans = std::ranges::count_if(orders, &Record::on);
-    const bool is_contested = !crew().all_answer(Clock::now());
+    const bool is_contested = !crew().all_answer(Clock::now()) || !crew().leads();
     lock.unlock();
     const bool is_kept = backup.keep(std::move(orders), *copy, is_contested);
     lock.lock();

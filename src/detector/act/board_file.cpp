@@ -63,6 +63,7 @@ BoardFile::Contents BoardFile::read() {
   for (std::string line; std::getline(in >> std::ws, line);) {
     try {
       Message message = decode(line);
+      has_old_lines_ = has_old_lines_ || !message.boot;
       date(message);
       std::ranges::move(message.records, std::back_inserter(contents.records));
       contents.outputs.merge(message.outputs);
@@ -84,7 +85,9 @@ void BoardFile::set_aside_for(const std::filesystem::path& other) {
   }
 }
 
-bool BoardFile::needs_replacing(std::size_t records) const { return records_ > 4 * records + kLeastOutdated; }
+bool BoardFile::needs_replacing(std::size_t records) const {
+  return has_old_lines_ || records_ > 4 * records + kLeastOutdated;
+}
 
 void BoardFile::replace(std::vector<Record> records, const Outputs& outputs) {
   std::string text;
@@ -92,6 +95,7 @@ void BoardFile::replace(std::vector<Record> records, const Outputs& outputs) {
     text += line_for({std::move(record)}, outputs);
   }
   replace_file(path_, text);
+  has_old_lines_ = false;
   records_ = records.size();
   file_ = {};
   file_ = open_to_append(path_);

@@ -25,7 +25,8 @@ class BoardFile {
   Contents read();
   /// Renames the file if that other one was written after it.
   void set_aside_for(const std::filesystem::path& other);
-  /// Whether most of the file is outdated, for a board of this many records.
+  /// Whether most of the file is outdated, for a board of this many records, or it has lines of version 1, which would
+  /// be taken for those of whatever outputs the next start has.
   [[nodiscard]] bool needs_replacing(std::size_t records) const;
   void replace(std::vector<Record> records, const Outputs& outputs);
   void append(std::vector<Record> records, const Outputs& outputs);
@@ -41,6 +42,7 @@ class BoardFile {
   std::filesystem::path path_;
   Descriptor file_;
   std::size_t records_ = 0;
+  bool has_old_lines_ = false;
 };
 
 }  // namespace tallycast::act

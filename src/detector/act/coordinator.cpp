@@ -46,7 +46,10 @@ void Coordinator::restore(std::vector<Record> records, Outputs outputs, Time now
   for (Record& record : records) {
     // Releases up to 0.4.0 did not name the output.
     record.subject.name = record.subject.name == 0 ? output_for(record.subject.kind) : record.subject.name;
-    if (!record.has_lapsed(now)) {
+    // Release 0.3.0 did not say whether there was a script at all.
+    const bool had_no_script =
+        record.subject.kind == RecordKind::kScript && record.subject.name == 0 && record.stamp == 1;
+    if (!record.has_lapsed(now) && !had_no_script) {
       board_.merge(std::move(record));
     }
   }

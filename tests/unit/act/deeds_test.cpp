@@ -121,6 +121,15 @@ TEST(Deeds, ALeaderThatTheOthersRulesLeaveOutStepsDown) {
   EXPECT_TRUE(world.at(1).crew().leads());
 }
 
+TEST(Deeds, ABanOfRelease030OwesNothingToAScriptThatThereNeverWas) {
+  World world;
+  world.config.script.path.clear();
+  world.reload();
+  world.at(0).restore({{.subject = {RecordKind::kScript, {victim(1)}}, .stamp = 1, .on = true}}, {}, world.clock(0));
+  world.run(5s);
+  EXPECT_THAT(world.runs, IsEmpty());
+}
+
 TEST(Deeds, NewRulesHoldForTheWishesOfEarlierLives) {
   World world;
   world.config.linger = 600s;

@@ -90,6 +90,17 @@ TEST(BoardFile, ItKeepsThePathsOfItsOutputsAndGivesWayToLaterNotes) {
   }
 }
 
+TEST(BoardFile, OneOfVersion1IsRewritten) {
+  const Folder folder;
+  std::ofstream(folder / "bans") << encode({.records = {order("10.0.0.1", true, 1)}});
+  BoardFile file(folder / "");
+  const std::vector<Record> records = file.read().records;
+  ASSERT_TRUE(file.needs_replacing(1));
+  file.replace(records, {});
+  EXPECT_EQ(file.read().records.size(), 1U);
+  EXPECT_FALSE(file.needs_replacing(1));
+}
+
 TEST(BoardFile, OneOfALaterReleaseIsRefused) {
   const Folder folder;
   std::ofstream(folder / "bans") << R"({"version":3})" << '\n';

@@ -1,0 +1,30 @@
+"""An actor whose disk stalls keeps its routes out, takes orders, and says what is wrong."""
+
+import os
+
+from harness import eventually
+from test_actors import HOST, HOST_V6, outputs  # noqa: F401
+from test_orders import order
+
+
+def test_a_stalled_disk_holds_up_no_route(up, outputs):  # noqa: F811
+    cluster = up(rules=outputs.rules("actors = [0, 1]"))
+    first, second = cluster.replicas[:2]
+    order(first, "ban", HOST)
+    # A new leader reads the file of a dead actor on its host, and opening a pipe blocks as a stalled disk would.
+    second.stop()
+    first.stop()
+    file = first.data_dir / "bans"
+    file.unlink()
+    os.mkfifo(file)
+    second.start()
+    try:
+        eventually(lambda: "has stalled, so this actor runs no scripts" in str(second.get("/v1/status")["problems"]))
+        assert second.metric("actions_overdue")
+        eventually(lambda: order(second, "ban", HOST_V6, request="once"))
+        eventually(lambda: outputs.speaker.commands()[-1] == ("announce", HOST_V6))
+    finally:
+        writer = os.open(file, os.O_RDWR)
+        file.unlink()
+        os.close(writer)
+    eventually(lambda: "2001:db8::7 ban" in outputs.told())
