@@ -14,6 +14,8 @@ using ingest::Prefix;
 /// Looks are at most a second apart. A conviction that nobody renews, as when its prefix is retired, must still end.
 constexpr Duration kLastsUnrenewed = std::chrono::seconds(3);
 constexpr Duration kRenewalsTold = std::chrono::milliseconds(500);
+/// Each change of what is proved rewrites a wish.
+constexpr double kGrowthTold = 1.25;
 /// A flood that has been away for this long is another when it returns.
 constexpr Duration kLull = std::chrono::seconds(2);
 /// A blackhole hides its flood, so bans that compete for routes would take turns at once if they lingered sooner.
@@ -82,16 +84,20 @@ void Docket::apply_statutes(Entry& entry) const {
   }
 }
 
-bool Statutes::upholds(const Prefix& prefix, const Allowance& passed, const detect::Rate& rate) const {
+bool Statutes::upholds(const Prefix& prefix, const Allowance& passed, const detect::Rate& proved) const {
   if (refusal_of(prefix)) {
     return false;
   }
   const std::optional<Key> own = table->find(prefix);
   const Prefix tracked = own && !table->retired(*own) ? prefix : tracked_around(prefix, *table).value_or(prefix);
   const Allowance allowance = terms_for(tracked).allowance;
-  // The rate is only an estimate. A ban of release 0.4.0 has no allowance.
-  return passed == Allowance{} || passed.covers(allowance) ||
-         (passed.period >= allowance.period && share_of(rate, allowance.limit) > 2);
+  // A ban of release 0.4.0 has no allowance.
+  if (passed == Allowance{} || passed.covers(allowance)) {
+    return true;
+  }
+  // One of the periods of these rules that cover the proved one has at least its even share of the traffic.
+  const Duration periods = allowance.period * ((passed.period + allowance.period - Duration(1)) / allowance.period);
+  return exceeds(proved * (std::chrono::duration<double>(passed.period) / periods), allowance.limit);
 }
 
 std::optional<std::string> Statutes::refusal_of(const Prefix& prefix) const {
@@ -128,11 +134,13 @@ void Docket::enter(const Conviction& conviction, const detect::Alert& alert, std
   const std::vector<TrafficKind> before = verdict.filters;
   const bool is_another = is_new || conviction.began > entry.last_over + kLull;
   const bool is_proved_anew = is_another || verdict.passed != conviction.passed;
+  const bool has_grown = share_of(conviction.proved, verdict.proved) > kGrowthTold;
   has_news_ = has_news_ || is_proved_anew || verdict.alert.id != alert.id;
   verdict = {.prefix = conviction.prefix,
              .filters = is_new ? conviction.filters : joined(before, conviction.filters),
              .rate = is_proved_anew ? conviction.rate : verdict.rate,
              .passed = conviction.passed,
+             .proved = is_proved_anew || has_grown ? conviction.proved : verdict.proved,
              .began = is_another ? conviction.began : verdict.began,
              .alert = alert,
              .findings = std::move(findings)};

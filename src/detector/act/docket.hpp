@@ -24,8 +24,8 @@ struct Statutes {
   [[nodiscard]] Terms terms_for(const ingest::Prefix& tracked) const;
   /// Why no alert may ban the prefix, or empty.
   [[nodiscard]] std::optional<std::string> refusal_of(const ingest::Prefix& prefix) const;
-  /// Whether a ban that was proved under any rules, at this rate, would have been under these.
-  [[nodiscard]] bool upholds(const ingest::Prefix& prefix, const Allowance& passed, const detect::Rate& rate) const;
+  /// Whether a ban that was proved under any rules, would have been under these. The last two are as in Verdict.
+  [[nodiscard]] bool upholds(const ingest::Prefix& prefix, const Allowance& passed, const detect::Rate& proved) const;
 };
 
 class Docket {

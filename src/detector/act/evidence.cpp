@@ -18,6 +18,9 @@ using Seconds = std::chrono::duration<double>;
 /// real burst gets that far, so under one in a thousand will do, for a burst of the very size that is allowed.
 constexpr double kSurpriseOfRate = 18;
 constexpr double kSurpriseOfVolume = 5;
+constexpr double kSurpriseOfPart = 2;
+/// Fewer than a proof has, so that the unit which proved a flood is always found over its limit.
+constexpr double kDeviationsOfVolume = 2;
 /// A flood of twice the limit falls this many samples behind the limit about once in 14,000 lulls.
 constexpr double kSamplesForCalm = 6;
 /// Evidence comes in looks, so the newest traffic is always missing.
@@ -108,20 +111,46 @@ void Evidence::trim(const Allowance& allowance, Time now) {
 
 // A stretch that is longer than a period can be cut into periods. If it passes all their allowances, one passed its
 // own.
-std::optional<Time> Evidence::proof_since(const Allowance& allowance) const {
-  const auto& [limit, period] = allowance;
+void Evidence::walk_back(Duration period, const auto& stops) const {
   Load load;
   Time end = Time::min();
   for (const auto& [times, part] : std::views::reverse(spans_)) {
     load += part;
     end = std::max(end, times.second);
     const Duration length = end - times.first;
-    const Duration periods = period * ((length + period - Duration(1)) / period);
-    if (load.surprise(limit, periods) >= kSurpriseOfVolume && load.surprise(limit, length) >= kSurpriseOfRate) {
-      return times.first;
+    if (stops(times.first, length, period * ((length + period - Duration(1)) / period), load)) {
+      return;
     }
   }
-  return std::nullopt;
+}
+
+std::optional<Time> Evidence::proof_since(const Allowance& allowance) const {
+  std::optional<Time> since;
+  walk_back(allowance.period, [&](Time begin, Duration length, Duration periods, const Load& load) {
+    if (load.surprise(allowance.limit, periods) >= kSurpriseOfVolume && load.surprise(allowance.limit, length) >= kSurpriseOfRate) {
+      since = begin;
+    }
+    return since.has_value();
+  });
+  return since;
+}
+
+bool Evidence::seems_to_pass(const Allowance& allowance) const {
+  bool passes = false;
+  walk_back(allowance.period, [&](Time, Duration, Duration periods, const Load& load) {
+    return passes = load.surprise(allowance.limit, periods) >= kSurpriseOfPart;
+  });
+  return passes;
+}
+
+detect::Rate Evidence::most_within(Duration period) const {
+  const auto surely = [](const Load::Estimate& amount) { return amount.sum - kDeviationsOfVolume * std::sqrt(amount.variance); };
+  detect::Rate most;
+  walk_back(period, [&](Time, Duration, Duration periods, const Load& load) {
+    most = highest(most, Load::exactly(surely(load.packets), surely(load.bits)).rate_over(periods));
+    return false;
+  });
+  return most;
 }
 
 std::optional<Evidence::Flood> Evidence::crest(const detect::Rate& limit, Time from, Time after) const {

@@ -45,6 +45,8 @@ struct Allowance {
   detect::Rate limit;
   Duration period{};
 
+  /// How finely evidence for it is dated.
+  [[nodiscard]] Duration grain() const { return period / 50; }
   /// Whether traffic that passes this allowance also passes that one.
   [[nodiscard]] bool covers(const Allowance& other) const;
   friend bool operator==(const Allowance&, const Allowance&) = default;
@@ -74,6 +76,10 @@ class Evidence {
 
   /// Whether more than the allowance surely passed within one period. It rests on the newest spans.
   [[nodiscard]] std::optional<Time> proof_since(const Allowance& allowance) const;
+  /// The same by a weaker test, for a part of traffic that has been proved.
+  [[nodiscard]] bool seems_to_pass(const Allowance& allowance) const;
+  /// For each unit, the most that surely passed within one period, as a rate. It rests on the newest spans.
+  [[nodiscard]] detect::Rate most_within(Duration period) const;
   /// Moves the flood on while its traffic keeps up with the limit, or starts one on a proof. False if neither happened.
   bool follow(const Allowance& allowance, std::optional<Flood>& flood);
   /// Whether the traffic since the flood's last moment has fallen further behind the limit than chance explains.
@@ -84,6 +90,9 @@ class Evidence {
   [[nodiscard]] Load total() const;
 
  private:
+  /// Calls `stops(begin, length, periods, load)` for ever longer stretches that end with the newest span, until it is
+  /// true. `periods` is the length, rounded up to whole ones.
+  void walk_back(Duration period, const auto& stops) const;
   /// Where the traffic since `from` was furthest ahead of the limit, if it ever was.
   [[nodiscard]] std::optional<Flood> crest(const detect::Rate& limit, Time from, Time after) const;
 

@@ -19,8 +19,6 @@ constexpr std::size_t kSamplesForRate = 16;
 constexpr double kLeastShownField = 0.02;
 /// A filter names a port only if that takes this much of the flood, so that a few filters can take all of it.
 constexpr double kLeastFilteredField = 0.2;
-/// What is left after a filter may be the victim's own clients, so it must be well proved to be over the limit.
-constexpr double kSurpriseOfRest = 12;
 constexpr double kSurpriseOfVictim = 2;
 constexpr double kNearlyAll = 0.9;
 constexpr double kWholeFlood = 0.99;
@@ -195,16 +193,17 @@ Prefix narrowest(std::span<const Sample> flood, const detect::Rate& limit) {
   return prefix;
 }
 
-std::vector<TrafficKind> extend(std::vector<TrafficKind> filters, std::span<const Sample> flood,
-                                const detect::Rate& limit) {
+Proposal propose(std::vector<TrafficKind> filters, std::span<const Sample> flood, const detect::Rate& limit) {
+  Proposal proposal;
   const Span span = span_of(flood);
   std::vector<Sample> rest(flood.begin(), flood.end());
   while (true) {
     for (const TrafficKind& filter : filters) {
       std::erase_if(rest, [&](const Sample& sample) { return filter.covers(TrafficKind::of(sample.captured())); });
     }
-    if (!filters.empty() && load_of(rest).surprise(limit, span.end - span.begin) < kSurpriseOfRest) {
-      return filters;
+    if (!filters.empty() && load_of(rest).surprise(limit, span.end - span.begin) < kSurpriseOfVictim) {
+      proposal.suffices = true;
+      return proposal;
     }
     const TrafficKind largest = kinds_of(rest, limit, kLeastFilteredField).front().kind;
     Load own;
@@ -212,11 +211,13 @@ std::vector<TrafficKind> extend(std::vector<TrafficKind> filters, std::span<cons
       own += largest.covers(TrafficKind::of(sample.captured())) ? Load::of(sample) : Load{};
     }
     // Where kinds pass the limit only together, the largest may well be the victim's own clients.
-    const bool is_attack = own.surprise(limit, span.end - span.begin) > kSurpriseOfVictim ||
-                           own.seconds_at(limit) > kWholeFlood * span.load.seconds_at(limit);
+    const bool is_whole = own.seconds_at(limit) > kWholeFlood * span.load.seconds_at(limit);
+    const bool is_attack = is_whole || own.surprise(limit, span.end - span.begin) > kSurpriseOfVictim;
     if (!is_attack || !largest.can_match(flood.front().destination().family) || filters.size() == kMostFilters) {
-      return {};
+      return proposal;
     }
+    proposal.is_whole = proposal.is_whole || is_whole;
+    proposal.kinds.push_back(largest);
     filters.push_back(largest);
   }
 }

@@ -48,9 +48,16 @@ Findings describe(std::span<const ingest::Sample> flood, const detect::Rate& lim
 bool has_victim(std::span<const ingest::Sample> flood, const detect::Rate& limit, Time known);
 /// The narrowest prefix that takes nearly all of the flood, and enough of it to be over the limit.
 ingest::Prefix narrowest(std::span<const ingest::Sample> flood, const detect::Rate& limit);
-/// `filters`, and further kinds to drop until what is left is under the limit. Each is over the limit by itself.
-/// Empty if only a blackhole will do.
-std::vector<TrafficKind> extend(std::vector<TrafficKind> filters, std::span<const ingest::Sample> flood,
-                                const detect::Rate& limit);
+
+struct Proposal {
+  /// Largest first. Each is over the limit by itself, as far as the flood's own span shows.
+  std::vector<TrafficKind> kinds;
+  /// What they leave is under the limit.
+  bool suffices = false;
+  /// The flood has nothing but the first.
+  bool is_whole = false;
+};
+/// Further kinds to drop beside `filters`, up to kMostFilters in all.
+Proposal propose(std::vector<TrafficKind> filters, std::span<const ingest::Sample> flood, const detect::Rate& limit);
 
 }  // namespace tallycast::act

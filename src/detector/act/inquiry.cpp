@@ -15,7 +15,6 @@ using ingest::Sample;
 using std::chrono::milliseconds;
 using Seconds = std::chrono::duration<double>;
 
-constexpr int kGrainsInPeriod = 50;
 constexpr std::size_t kSamplesPerAddress = 8;
 /// A flood must not be called over because its ingress is slow to answer.
 constexpr Duration kLateAnswer = std::chrono::seconds(1);
@@ -65,7 +64,10 @@ void Inquiry::set_terms(const Terms& terms) {
 
 bool Inquiry::wants_counts() const { return terms_.may_ban && (terms_.may_ban_prefix || is_one_address(tracked_)); }
 
-Duration Inquiry::grain() const { return terms_.allowance.period / kGrainsInPeriod; }
+bool Inquiry::is_victim(const Address& address) const {
+  const auto found = addresses_.find(address);
+  return found != addresses_.end() && found->second.flood;
+}
 
 void Inquiry::hear(Testimony testimony) {
   for (const auto& [address, span] : testimony.shares) {
@@ -76,8 +78,14 @@ void Inquiry::hear(Testimony testimony) {
       (address ? addresses_[*address] : spread_).evidence.add(span, grain());
     }
   }
-  std::ranges::copy_if(testimony.samples, std::back_inserter(samples_),
-                       [&](const Sample& sample) { return tracked_.contains(sample.destination()); });
+  for (const Sample& sample : testimony.samples) {
+    if (const Address address = sample.destination(); tracked_.contains(address)) {
+      samples_.push_back(sample);
+      if (std::optional<FilterChoice>& choice = (is_victim(address) ? addresses_[address] : spread_).choice) {
+        choice->hear(sample);
+      }
+    }
+  }
   stride_ = std::max(stride_, testimony.stride);
   if (testimony.has_gap) {
     counts_.evidence = {};
@@ -98,6 +106,7 @@ void Inquiry::flagged(Time time) {
 std::vector<Conviction> Inquiry::judge(const Look& look) {
   const auto& [limit, period] = terms_.allowance;
   std::ranges::stable_sort(samples_, {}, &Sample::time);
+  looked_ = look.now;
   heard_until_ = look.heard_until;
   gap_until_ = std::exchange(has_gap_, false) ? look.now : gap_until_;
   const Time known = std::max(look.heard_until, look.now - kLateAnswer);
@@ -122,7 +131,7 @@ std::vector<Conviction> Inquiry::judge(const Look& look) {
   report(counts_, known, convictions);
   const bool goes_on = whole_.evidence.follow(terms_.allowance, whole_.flood);
   has_suspect_ = terms_.may_ban && (goes_on || (wants_counts() && counts_.evidence.excess(limit, known) > 0));
-  is_calm_ = whole_.evidence.has_calmed(*whole_.flood, limit, known) &&
+  is_calm_ = whole_.evidence.has_calmed(*whole_.flood, limit, known) && std::ranges::none_of(addresses_, [](const auto& it) { return it.second.flood.has_value(); }) &&
              std::ranges::none_of(convictions, &Conviction::lasting);
   return convictions;
 }
@@ -130,7 +139,7 @@ std::vector<Conviction> Inquiry::judge(const Look& look) {
 void Inquiry::judge_address(const Address& address, Suspect& suspect) {
   if (suspect.evidence.follow(terms_.allowance, suspect.flood)) {
     had_victim_ = true;
-    const bool needs_packets = !suspect.conviction || !suspect.conviction->filters.empty();
+    const bool needs_packets = !suspect.conviction || suspect.choice;
     const auto is_its = [&](const Address& other) { return other == address; };
     convict(suspect, Prefix(address, address.width()),
             needs_packets ? filtered(samples_, is_its) : std::vector<Sample>());
@@ -198,7 +207,7 @@ void Inquiry::judge_counts() {
   convict(counts_, tracked_, {});
 }
 
-void Inquiry::convict(Suspect& suspect, const Prefix& prefix, std::span<const Sample> packets) const {
+void Inquiry::convict(Suspect& suspect, const Prefix& prefix, std::span<const Sample> packets) {
   const detect::Rate& limit = terms_.allowance.limit;
   const std::span<const Sample> stretch = flood_in(packets, limit);
   const bool is_new = !suspect.conviction || suspect.conviction->prefix != prefix;
@@ -210,11 +219,25 @@ void Inquiry::convict(Suspect& suspect, const Prefix& prefix, std::span<const Sa
       rate = rate_of(stretch, heard_until_).value_or(rate_of(stretch, Time::max()).value_or(rate));
     }
     suspect.conviction = {.prefix = prefix, .rate = rate, .passed = terms_.allowance, .began = lead.begin};
+    suspect.proof = {};
+    suspect.choice.reset();
+    if (terms_.flowspec && !stretch.empty()) {
+      suspect.choice.emplace(terms_.allowance, packets, looked_);
+    }
   }
   Conviction& conviction = *suspect.conviction;
   conviction.last_over = suspect.flood->last_over;
-  if (terms_.flowspec && !stretch.empty() && (is_new || !conviction.filters.empty())) {
-    conviction.filters = extend(std::move(conviction.filters), stretch, limit);
+  const auto& [last_over, lead, lag] = *suspect.flood;
+  suspect.proof.add({is_new ? lead.begin : lead.begin - lag, last_over - Duration(1), lead.load}, grain());
+  suspect.proof.forget(last_over - 2 * terms_.allowance.period);
+  conviction.proved = highest(conviction.proved, suspect.proof.most_within(terms_.allowance.period));
+  if (terms_.flowspec && suspect.choice && !stretch.empty()) {
+    suspect.choice->review(packets, looked_);
+    conviction.filters = suspect.choice->filters();
+    in_a_hurry_ = in_a_hurry_ || suspect.choice->is_open();
+  }
+  if (!terms_.flowspec || (suspect.choice && !suspect.choice->is_open() && conviction.filters.empty())) {
+    suspect.choice.reset();
   }
 }
 
@@ -223,6 +246,12 @@ void Inquiry::report(Suspect& suspect, Time now, std::vector<Conviction>& convic
     return;
   }
   suspect.conviction->lasting = !suspect.evidence.has_calmed(*suspect.flood, terms_.allowance.limit, now);
+  if (suspect.choice && suspect.choice->is_open()) {
+    if (suspect.conviction->lasting) {
+      return;
+    }
+    suspect.conviction->filters.assign(1, suspect.choice->largest());
+  }
   // A flood that was over before the alert began belongs to an earlier one, whose ban an operator may have lifted.
   if (suspect.conviction->last_over + terms_.window + kShortestLaterFlood >= started_) {
     convictions.push_back(*suspect.conviction);
@@ -230,6 +259,7 @@ void Inquiry::report(Suspect& suspect, Time now, std::vector<Conviction>& convic
   if (!suspect.conviction->lasting) {
     suspect.conviction.reset();
     suspect.flood.reset();
+    suspect.choice.reset();
   }
 }
 

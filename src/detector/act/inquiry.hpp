@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "detector/act/evidence.hpp"
+#include "detector/act/filter_choice.hpp"
 #include "detector/act/findings.hpp"
 #include "detector/detect/alert.hpp"
 
@@ -51,6 +52,8 @@ struct Conviction {
   std::vector<TrafficKind> filters;
   detect::Rate rate;
   Allowance passed;
+  /// The most that surely passed within one of its periods.
+  detect::Rate proved;
   /// The start of the traffic that first proved it.
   Time began;
   Time last_over;
@@ -94,6 +97,8 @@ class Inquiry {
   [[nodiscard]] const std::shared_ptr<const Findings>& findings() const { return findings_; }
   /// An address is well on its way to a proof, so the next look should come soon.
   [[nodiscard]] bool in_a_hurry() const { return in_a_hurry_; }
+  /// Whether the address has a flood that is proved.
+  [[nodiscard]] bool is_victim(const ingest::Address& address) const;
   /// As of the last judge(): traffic that could lead to a ban keeps up with the limit.
   [[nodiscard]] bool has_suspect() const { return has_suspect_; }
   /// As of the last judge(): nothing is lasting, and the prefix as a whole is under its limit.
@@ -105,20 +110,24 @@ class Inquiry {
     Evidence evidence;
     std::optional<Evidence::Flood> flood;
     std::optional<Conviction> conviction;
+    /// Of the conviction: the traffic that has moved its flood on, and the choice of its filters if it may have any.
+    Evidence proof;
+    std::optional<FilterChoice> choice;
   };
 
   void judge_address(const ingest::Address& address, Suspect& suspect);
   void judge_spread(Time now);
   void judge_counts();
   /// Starts or renews the suspect's conviction, whose flood has just moved on. `packets` are a sample of that flood.
-  void convict(Suspect& suspect, const ingest::Prefix& prefix, std::span<const ingest::Sample> packets) const;
+  void convict(Suspect& suspect, const ingest::Prefix& prefix, std::span<const ingest::Sample> packets);
   void report(Suspect& suspect, Time now, std::vector<Conviction>& convictions) const;
   void keep_some(std::span<const ingest::Sample> dropped);
-  [[nodiscard]] Duration grain() const;
+  [[nodiscard]] Duration grain() const { return terms_.allowance.grain(); }
 
   ingest::Prefix tracked_;
   Terms terms_;
   Time started_;
+  Time looked_;
   Time heard_until_;
 
   Suspect whole_;

@@ -23,6 +23,8 @@ struct Verdict {
   detect::Rate rate;
   /// What it was proved to pass.
   Allowance passed;
+  /// The most that surely passed within one of its periods, by which other rules can judge it.
+  detect::Rate proved;
   /// When the ban ends, unless the flood is seen again.
   Time until;
   /// When its latest flood began. An unban since then holds for that flood.

@@ -333,6 +333,10 @@ std::string AttackTracker::why_nothing_is_done(const Case& attack, Time now) con
     return fmt::format("Nothing is banned for the alert on {}, since its addresses are not yours.",
                        attack.inquiry->tracked().to_string());
   }
+  if (attack.inquiry && !attack.closed && attack.notes.is_crowded()) {
+    return fmt::format("{} has more victims than an ingress can name, so lighter ones may not be banned.",
+                       attack.inquiry->tracked().to_string());
+  }
   if (!attack.inquiry || !attack.alert.active() || !attack.convicted.empty() ||
       attack.looked - attack.alert.started < kUndecidedTooLong / 2 || now - attack.alert.started < kUndecidedTooLong) {
     return "";

@@ -24,10 +24,30 @@ constexpr std::size_t kSamplesInLook = 32'768;
 constexpr std::size_t kSamplesForKey = 1024;
 constexpr std::size_t kSharesInLook = 262'144;
 constexpr std::size_t kLeastShares = 16;
+constexpr std::size_t kSharesForKey = 1024;
 /// The ingresses that an alert names send more of their samples.
 constexpr std::size_t kLargestIngresses = 5;
 
 }  // namespace
+
+void Canvass::Notes::take(const SampleReply& reply, const act::Testimony& testimony, const act::Inquiry& inquiry) {
+  const auto is_victims = [&](const act::Testimony::Share& share) { return share.address && inquiry.is_victim(*share.address); };
+  const std::size_t of_victims = std::ranges::count_if(testimony.shares, is_victims);
+  const std::size_t unlisted = std::ranges::count_if(testimony.shares, [](const auto& share) { return !share.address; });
+  Ingress& known = ingresses_[reply.ingress];
+  known = {reply.cursor, reply.heard_until.value_or(known.heard_until), of_victims,
+           unlisted > 0 && of_victims + unlisted == testimony.shares.size() && known.shares_of_victims >= of_victims};
+}
+
+std::size_t Canvass::Notes::more_shares(std::uint16_t ingress) const {
+  // The next answer may span more slices.
+  const auto known = ingresses_.find(ingress);
+  return known == ingresses_.end() ? 0 : 2 * known->second.shares_of_victims;
+}
+
+bool Canvass::Notes::is_crowded() const {
+  return std::ranges::any_of(ingresses_, [](const auto& it) { return it.second.is_crowded; });
+}
 
 void Canvass::look(std::span<const File> files, const Finder& find) {
   read_totals(files);
@@ -41,6 +61,7 @@ void Canvass::look(std::span<const File> files, const Finder& find) {
   }
   std::ranges::stable_partition(asked, [this](NodeName ingress) { return heard_.contains(ingress.id); });
   const std::size_t for_key = std::min(kSamplesInLook / files.size(), kSamplesForKey);
+  const std::size_t shares = std::clamp(kSharesInLook / files.size() / std::max<std::size_t>(asked.size(), 1), kLeastShares, kSharesForKey);
   std::vector<SampleCall> calls;
   for (const NodeName ingress : asked) {
     if (fetcher_.is_busy(ingress.id)) {
@@ -58,14 +79,13 @@ void Canvass::look(std::span<const File> files, const Finder& find) {
            .since = alert->started - std::max(period, kLookBack),
            .slice = period / kSlicesInPeriod,
            .samples = for_key / (is_large ? std::min(asked.size(), kLargestIngresses) : asked.size()),
-           .shares = std::max(kSharesInLook / files.size() / asked.size(), kLeastShares)});
+           .shares = shares + notes->more_shares(ingress.id)});
     }
   }
   for (SampleReply& reply : fetcher_.fetch(std::move(calls), kPatience + kPatienceForKey * std::ssize(files))) {
     for (auto& [ticket, testimony] : reply.testimonies) {
       if (const std::optional<File> file = find(ticket)) {
-        Notes::Ingress& known = file->notes->ingresses_[reply.ingress];
-        known = {reply.cursor, reply.heard_until.value_or(known.heard_until)};
+        file->notes->take(reply, testimony, *file->inquiry);
         file->inquiry->hear(std::move(testimony));
       }
     }

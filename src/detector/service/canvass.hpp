@@ -32,6 +32,10 @@ class Canvass {
     struct Ingress {
       std::int64_t cursor = 0;
       Time heard_until;
+      /// How many of the sums in its last answer were those of victims that are already proved.
+      std::size_t shares_of_victims = 0;
+      /// They took all of an answer that left addresses out, and asking for more did not help.
+      bool is_crowded = false;
     };
     struct Total {
       Counts counts;
@@ -41,6 +45,14 @@ class Canvass {
     };
     std::map<std::uint16_t, Ingress> ingresses_;
     std::optional<Total> total_;
+
+   public:
+    /// Proved victims leave some ingress too little room to name the next ones.
+    [[nodiscard]] bool is_crowded() const;
+    /// Notes an answer, before the inquiry hears it.
+    void take(const SampleReply& reply, const act::Testimony& testimony, const act::Inquiry& inquiry);
+    /// How many sums to ask the ingress for on top of its quota, so that proved victims do not use that up.
+    [[nodiscard]] std::size_t more_shares(std::uint16_t ingress) const;
   };
 
   struct File {

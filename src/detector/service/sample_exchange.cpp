@@ -23,7 +23,7 @@ using ingest::Sample;
 using std::chrono::microseconds;
 
 constexpr unsigned kVersion = 3;
-constexpr std::size_t kMostOfKey = 1024;
+constexpr std::size_t kMostSamplesOfKey = 1024;
 /// Each of the busiest addresses gets this many packets, so that the kind of a small flood shows beside a large one.
 constexpr std::size_t kSamplesForAddress = 8;
 /// An answer has the lowest prints of its samples, and the actor remembers each for a while.
@@ -343,14 +343,14 @@ Json answer_queries(std::string_view body, const ingest::Sampler* sampler, Time 
   Json answer{{"cursor", kept.until.time_since_epoch().count()}, {"behind", kept.behind}, {"keys", Json::array()}};
   for (std::size_t i = 0; i < wanted.size(); ++i) {
     const auto& [after, samples] = wanted[i];
-    const auto quota = [&](const char* name) { return std::min(queries[i].at(name).get<std::size_t>(), kMostOfKey); };
+    const auto quota = [&](const char* name, std::size_t most) { return std::min(queries[i].at(name).get<std::size_t>(), most); };
     const std::vector<Host> hosts = hosts_in(samples);
     answer["keys"].push_back(
         {{"stride", stride},
          {"gap", kept.after > std::max(after, Time{}) || std::ranges::count(samples, Time{}, &Sample::since) != 0},
          {"prints", lowest_prints(samples)},
-         {"shares", pack_shares(hosts, quota("shares"), duration_in(queries[i].at("slice_ns")), now)},
-         {"samples", pack_samples(hosts, samples.size(), quota("samples"), now)}});
+         {"shares", pack_shares(hosts, quota("shares", kMostSharesOfKey), duration_in(queries[i].at("slice_ns")), now)},
+         {"samples", pack_samples(hosts, samples.size(), quota("samples", kMostSamplesOfKey), now)}});
   }
   return answer;
 } catch (const Json::exception& error) {

@@ -22,6 +22,8 @@ namespace tallycast::service {
 inline constexpr std::string_view kSamplesPath = "/v1/peer/samples";
 /// Bounds the work of one call, at both ends.
 inline constexpr std::size_t kMostKeysInCall = 128;
+/// Enough for as many victims in one prefix as an actor bans.
+inline constexpr std::size_t kMostSharesOfKey = 8192;
 
 struct SampleQuery {
   /// The caller's name for it, which comes back with the answer.

@@ -9,7 +9,7 @@
 #include <ranges>
 
 #include "detector/act/docket.hpp"
-#include "detector/service/sample_exchange.hpp"
+#include "detector/service/canvass.hpp"
 
 namespace tallycast::act {
 namespace {
@@ -58,6 +58,7 @@ class Scene {
     const Statutes statutes{&policy, &config, &table, window};
     const detect::Alert alert{.id = 1, .key = Key{0}, .rule = "default", .started = kZero + alert_at};
     Inquiry inquiry(*table.prefix_of(Key{0}), statutes.terms_for(*table.prefix_of(Key{0})), alert);
+    service::Canvass::Notes notes;
     docket.configure(statutes);
     Duration interval = 20ms;
     for (Time now = kZero, due = alert.started + interval; now < kZero + end; now += kTick) {
@@ -69,11 +70,12 @@ class Scene {
       }
       for (std::size_t i = 0; i < ingresses - blocked; ++i) {
         const Duration period = inquiry.terms().allowance.period;
-        const service::SampleCall call{0, {{0, Key{0}, cursors[i], alert.started - period, period / 8, 256, 1024}}};
+        const service::SampleCall call{0, {{0, Key{0}, cursors[i], alert.started - period, period / 8, 256, shares + notes.more_shares(0)}}};
         const service::Json answer =
             service::answer_queries(service::encode_queries(call.queries, now), &samplers[i], now);
         service::SampleReply reply = service::decode_reply(call, answer, now - round_trip, now).value();
         cursors[i] = reply.cursor;
+        notes.take(reply, reply.testimonies.at(0).second, inquiry);
         inquiry.hear(std::move(reply.testimonies.at(0).second));
       }
       look(inquiry, alert, now + lateness);
@@ -91,6 +93,7 @@ class Scene {
   std::vector<Flow> flows;
   std::size_t ingresses = 4;
   std::size_t blocked = 0;
+  std::size_t shares = 1024;
   std::uint32_t sampling = 1;
   /// An exporter sends its samples this often.
   Duration batch = kTick;
@@ -486,6 +489,31 @@ TEST(Inquiry, FiltersTakeEachKindThatIsOverTheLimitAndSpareTheVictimsClients) {
               ElementsAre(TrafficKind{.protocol = 6, .tcp_flags = 0xC2}));
 }
 
+TEST(Inquiry, FiltersSpareClientsWhoseBurstsTheLimitAllowsWheneverTheFloodBegins) {
+  for (const double ntp_per_s : {20'000, 100'000}) {
+    for (Duration begin = 900ms; begin < 1300ms; begin += 100ms) {
+      Scene scene;
+      scene.config.exabgp.flowspec = true;
+      scene.flows = {{7, 7, ntp_per_s, begin, 4s}};
+      for (Duration burst = 0s; burst < 4s; burst += 1s) {
+        scene.flows.push_back({7, 7, 75'000, burst, burst + 80ms, kHttps});
+      }
+      scene.run(begin + 10ms, 4s);
+      EXPECT_THAT(scene.banned.at(kVictim).verdict.filters, ElementsAre(TrafficKind{17, 123})) << ntp_per_s;
+    }
+  }
+}
+
+TEST(Inquiry, LighterVictimsAreProvedThoughHeavyOnesFillAnIngressesQuota) {
+  Scene scene;
+  scene.ingresses = 1;
+  scene.shares = 16;
+  scene.policy.limit = {.packets_per_s = 50};
+  scene.flows = {{0, 39, 40 * 500, 0s, 5s}, {100, 109, 10 * 100, 0s, 5s}};
+  scene.run(10ms, 5s);
+  EXPECT_EQ(scene.names().size(), 50U);
+}
+
 TEST(Inquiry, AFloodOfTooManyKindsOrOfNoKnownKindIsBlackholed) {
   std::vector<Flow> flows;
   for (const int protocol : {1, 2, 4, 47, 50}) {
@@ -564,6 +592,23 @@ TEST(Docket, NewRulesLiftTheBansThatTheyForbid) {
   EXPECT_THAT(left_after([](Scene& it) { it.policy.allow = {Prefix::parse(kVictim)}; }), ElementsAre("192.0.2.64/26"));
   EXPECT_THAT(left_after([](Scene& it) { it.policy.ban_prefixes = false; }), ElementsAre(kVictim));
   EXPECT_THAT(left_after([](Scene& it) { it.config.linger = 1s; }), IsEmpty());
+}
+
+TEST(Docket, OtherRulesJudgeABanByTheTrafficThatWasProved) {
+  const auto upheld = [](double per_s, Duration length, detect::Rate limit, Duration confirm = 1s) {
+    Scene scene;
+    scene.flows = {{7, 7, per_s, 0s, length}};
+    scene.run(10ms, length + 200ms);
+    scene.policy.limit = limit;
+    scene.config.confirm = confirm;
+    const Verdict& verdict = scene.banned.at(kVictim).verdict;
+    return Statutes{&scene.policy, &scene.config, &scene.table}.upholds(*verdict.prefix, verdict.passed, verdict.proved);
+  };
+  EXPECT_FALSE(upheld(320'000, 250ms, kHighLimit));
+  EXPECT_TRUE(upheld(320'000, 1s, kHighLimit));
+  EXPECT_TRUE(upheld(16'000, 700ms, {.bits_per_s = 66e6, .packets_per_s = 10'000}));
+  EXPECT_TRUE(upheld(100'000, 1s, {.packets_per_s = 10'000}, 3s));
+  EXPECT_FALSE(upheld(16'000, 1s, {.packets_per_s = 10'000}, 3s));
 }
 
 TEST(Verdict, ABanMustLieWhollyInTrackedPrefixes) {
