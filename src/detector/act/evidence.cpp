@@ -127,7 +127,8 @@ void Evidence::walk_back(Duration period, const auto& stops) const {
 std::optional<Time> Evidence::proof_since(const Allowance& allowance) const {
   std::optional<Time> since;
   walk_back(allowance.period, [&](Time begin, Duration length, Duration periods, const Load& load) {
-    if (load.surprise(allowance.limit, periods) >= kSurpriseOfVolume && load.surprise(allowance.limit, length) >= kSurpriseOfRate) {
+    if (load.surprise(allowance.limit, periods) >= kSurpriseOfVolume &&
+        load.surprise(allowance.limit, length) >= kSurpriseOfRate) {
       since = begin;
     }
     return since.has_value();
@@ -144,7 +145,9 @@ bool Evidence::seems_to_pass(const Allowance& allowance) const {
 }
 
 detect::Rate Evidence::most_within(Duration period) const {
-  const auto surely = [](const Load::Estimate& amount) { return amount.sum - kDeviationsOfVolume * std::sqrt(amount.variance); };
+  const auto surely = [](const Load::Estimate& amount) {
+    return amount.sum - kDeviationsOfVolume * std::sqrt(amount.variance);
+  };
   detect::Rate most;
   walk_back(period, [&](Time, Duration, Duration periods, const Load& load) {
     most = highest(most, Load::exactly(surely(load.packets), surely(load.bits)).rate_over(periods));

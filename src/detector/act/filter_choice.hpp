@@ -33,7 +33,8 @@ class FilterChoice {
   void follow_rest(Time now);
   void drop(const TrafficKind& kind, std::span<const ingest::Sample> packets);
   /// Of the packets that neither a rule nor a narrower candidate has, those of this kind, or of any.
-  [[nodiscard]] Evidence evidence_in(std::span<const ingest::Sample> packets, const std::optional<TrafficKind>& kind) const;
+  [[nodiscard]] Evidence evidence_in(std::span<const ingest::Sample> packets,
+                                     const std::optional<TrafficKind>& kind) const;
   [[nodiscard]] bool counts_for(const std::optional<TrafficKind>& candidate, const TrafficKind& packet) const;
   void add(Evidence& evidence, const ingest::Sample& packet) const;
 

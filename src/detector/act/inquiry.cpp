@@ -69,7 +69,7 @@ bool Inquiry::is_victim(const Address& address) const {
   return found != addresses_.end() && found->second.flood;
 }
 
-void Inquiry::hear(Testimony testimony) {
+void Inquiry::hear(const Testimony& testimony) {
   for (const auto& [address, span] : testimony.shares) {
     // An ingress with an older change file may have had another prefix under this key.
     if (!address || tracked_.contains(*address)) {
@@ -131,7 +131,8 @@ std::vector<Conviction> Inquiry::judge(const Look& look) {
   report(counts_, known, convictions);
   const bool goes_on = whole_.evidence.follow(terms_.allowance, whole_.flood);
   has_suspect_ = terms_.may_ban && (goes_on || (wants_counts() && counts_.evidence.excess(limit, known) > 0));
-  is_calm_ = whole_.evidence.has_calmed(*whole_.flood, limit, known) && std::ranges::none_of(addresses_, [](const auto& it) { return it.second.flood.has_value(); }) &&
+  is_calm_ = whole_.evidence.has_calmed(*whole_.flood, limit, known) &&
+             std::ranges::none_of(addresses_, [](const auto& it) { return it.second.flood.has_value(); }) &&
              std::ranges::none_of(convictions, &Conviction::lasting);
   return convictions;
 }

@@ -73,7 +73,7 @@ class Inquiry {
   /// Whether counts that came with no packets could lead to a ban.
   [[nodiscard]] bool wants_counts() const;
 
-  void hear(Testimony testimony);
+  void hear(const Testimony& testimony);
   /// What the prefix's totals gained. The spans may overlap, but not their traffic.
   void count(const Span& gain) { gains_.push_back(gain); }
   /// The detector saw the prefix over its limit at this time.

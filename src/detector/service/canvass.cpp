@@ -31,9 +31,12 @@ constexpr std::size_t kLargestIngresses = 5;
 }  // namespace
 
 void Canvass::Notes::take(const SampleReply& reply, const act::Testimony& testimony, const act::Inquiry& inquiry) {
-  const auto is_victims = [&](const act::Testimony::Share& share) { return share.address && inquiry.is_victim(*share.address); };
+  const auto is_victims = [&](const act::Testimony::Share& share) {
+    return share.address && inquiry.is_victim(*share.address);
+  };
   const std::size_t of_victims = std::ranges::count_if(testimony.shares, is_victims);
-  const std::size_t unlisted = std::ranges::count_if(testimony.shares, [](const auto& share) { return !share.address; });
+  const std::size_t unlisted =
+      std::ranges::count_if(testimony.shares, [](const auto& share) { return !share.address; });
   Ingress& known = ingresses_[reply.ingress];
   known = {reply.cursor, reply.heard_until.value_or(known.heard_until), of_victims,
            unlisted > 0 && of_victims + unlisted == testimony.shares.size() && known.shares_of_victims >= of_victims};
@@ -61,7 +64,8 @@ void Canvass::look(std::span<const File> files, const Finder& find) {
   }
   std::ranges::stable_partition(asked, [this](NodeName ingress) { return heard_.contains(ingress.id); });
   const std::size_t for_key = std::min(kSamplesInLook / files.size(), kSamplesForKey);
-  const std::size_t shares = std::clamp(kSharesInLook / files.size() / std::max<std::size_t>(asked.size(), 1), kLeastShares, kSharesForKey);
+  const std::size_t shares =
+      std::clamp(kSharesInLook / files.size() / std::max<std::size_t>(asked.size(), 1), kLeastShares, kSharesForKey);
   std::vector<SampleCall> calls;
   for (const NodeName ingress : asked) {
     if (fetcher_.is_busy(ingress.id)) {
@@ -82,11 +86,11 @@ void Canvass::look(std::span<const File> files, const Finder& find) {
            .shares = shares + notes->more_shares(ingress.id)});
     }
   }
-  for (SampleReply& reply : fetcher_.fetch(std::move(calls), kPatience + kPatienceForKey * std::ssize(files))) {
-    for (auto& [ticket, testimony] : reply.testimonies) {
+  for (const SampleReply& reply : fetcher_.fetch(std::move(calls), kPatience + kPatienceForKey * std::ssize(files))) {
+    for (const auto& [ticket, testimony] : reply.testimonies) {
       if (const std::optional<File> file = find(ticket)) {
         file->notes->take(reply, testimony, *file->inquiry);
-        file->inquiry->hear(std::move(testimony));
+        file->inquiry->hear(testimony);
       }
     }
   }

@@ -343,7 +343,9 @@ Json answer_queries(std::string_view body, const ingest::Sampler* sampler, Time 
   Json answer{{"cursor", kept.until.time_since_epoch().count()}, {"behind", kept.behind}, {"keys", Json::array()}};
   for (std::size_t i = 0; i < wanted.size(); ++i) {
     const auto& [after, samples] = wanted[i];
-    const auto quota = [&](const char* name, std::size_t most) { return std::min(queries[i].at(name).get<std::size_t>(), most); };
+    const auto quota = [&](const char* name, std::size_t most) {
+      return std::min(queries[i].at(name).get<std::size_t>(), most);
+    };
     const std::vector<Host> hosts = hosts_in(samples);
     answer["keys"].push_back(
         {{"stride", stride},

@@ -70,13 +70,14 @@ class Scene {
       }
       for (std::size_t i = 0; i < ingresses - blocked; ++i) {
         const Duration period = inquiry.terms().allowance.period;
-        const service::SampleCall call{0, {{0, Key{0}, cursors[i], alert.started - period, period / 8, 256, shares + notes.more_shares(0)}}};
+        const service::SampleCall call{
+            0, {{0, Key{0}, cursors[i], alert.started - period, period / 8, 256, shares + notes.more_shares(0)}}};
         const service::Json answer =
             service::answer_queries(service::encode_queries(call.queries, now), &samplers[i], now);
-        service::SampleReply reply = service::decode_reply(call, answer, now - round_trip, now).value();
+        const service::SampleReply reply = service::decode_reply(call, answer, now - round_trip, now).value();
         cursors[i] = reply.cursor;
         notes.take(reply, reply.testimonies.at(0).second, inquiry);
-        inquiry.hear(std::move(reply.testimonies.at(0).second));
+        inquiry.hear(reply.testimonies.at(0).second);
       }
       look(inquiry, alert, now + lateness);
       interval = inquiry.in_a_hurry() ? 20ms : std::min<Duration>(2 * interval, 100ms);
@@ -602,7 +603,8 @@ TEST(Docket, OtherRulesJudgeABanByTheTrafficThatWasProved) {
     scene.policy.limit = limit;
     scene.config.confirm = confirm;
     const Verdict& verdict = scene.banned.at(kVictim).verdict;
-    return Statutes{&scene.policy, &scene.config, &scene.table}.upholds(*verdict.prefix, verdict.passed, verdict.proved);
+    return Statutes{&scene.policy, &scene.config, &scene.table}.upholds(*verdict.prefix, verdict.passed,
+                                                                        verdict.proved);
   };
   EXPECT_FALSE(upheld(320'000, 250ms, kHighLimit));
   EXPECT_TRUE(upheld(320'000, 1s, kHighLimit));
