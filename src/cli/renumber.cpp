@@ -6,6 +6,7 @@
 
 #include "cli/deployment.hpp"
 #include "cli/rebuild.hpp"
+#include "detector/act/backup.hpp"
 #include "detector/ingest/change_file.hpp"
 #include "detector/ingest/key_claims.hpp"
 #include "detector/ingest/prefix_file.hpp"
@@ -59,13 +60,27 @@ PrefixTable checked_against_cluster(const PrefixTable& table, const Replica& rep
   return claims.usable(table);
 }
 
+std::optional<Key> key_in(const PrefixTable& table, const std::optional<ingest::Prefix>& prefix) {
+  return prefix ? table.find(*prefix) : std::nullopt;
+}
+
 Move move_by_prefix(PrefixTable from, const PrefixTable& to) {
   return [from = std::move(from), &to](const VariableSpec& variable, Entry entry) -> std::optional<Entry> {
+    // A ban of release 0.2.0 names its prefix by the key.
+    if (const auto named =
+            variable.name == act::claims_variable().name ? act::key_named_by(entry.counts) : std::nullopt) {
+      const std::optional<Key> key = key_in(to, from.prefix_of(*named));
+      if (!key) {
+        throw Error(
+            "release 0.2.0 has left a ban of a retired prefix. Start the cluster once, with its actions, and then "
+            "renumber");
+      }
+      return Entry{entry.key, act::with_key(entry.counts, *key)};
+    }
     if (variable.name != ingest::kTrafficVariable) {
       return variable.name == ingest::kClaimsVariable ? std::nullopt : std::optional(entry);
     }
-    const std::optional<ingest::Prefix> prefix = from.prefix_of(entry.key);
-    const std::optional<Key> key = prefix ? to.find(*prefix) : std::nullopt;
+    const std::optional<Key> key = key_in(to, from.prefix_of(entry.key));
     return key ? std::optional(Entry{*key, from.own_part(entry.key, entry.counts)}) : std::nullopt;
   };
 }

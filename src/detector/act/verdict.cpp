@@ -17,8 +17,9 @@ std::optional<std::string> why_never_banned(const Prefix& prefix, const Policy& 
   if (prefix.length() < shortest) {
     return fmt::format("it is wider than /{}", shortest);
   }
-  if (!tracked_around(prefix, table) && !is_filled(prefix, table)) {
-    return "it has addresses that are in no tracked prefix";
+  if (const auto around = tracked_around(prefix, table);
+      (!around || around->length() == 0) && !is_filled(prefix, table)) {
+    return around ? "only the default route holds some of it" : "it has addresses that are in no tracked prefix";
   }
   for (const Prefix* allowed : {longest_around(policy.allow, prefix), first_within(policy.allow, prefix)}) {
     if (allowed != nullptr) {

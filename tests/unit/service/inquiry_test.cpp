@@ -625,6 +625,8 @@ TEST(Verdict, ABanMustLieWhollyInTrackedPrefixes) {
   EXPECT_THAT(why("192.0.2.0/24", {"192.0.2.0/28"}), HasSubstr("in no tracked prefix"));
   EXPECT_THAT(why("192.0.2.0/24", {"192.0.2.0/25", "192.0.2.0/26", "192.0.2.64/26"}),
               HasSubstr("in no tracked prefix"));
+  EXPECT_THAT(why("203.0.113.7", {"0.0.0.0/0", "10.0.0.0/24"}), HasSubstr("only the default route"));
+  EXPECT_EQ(why("10.0.0.7", {"0.0.0.0/0", "10.0.0.0/24"}), "");
   EXPECT_THAT(why("2001:db8::/48", {"2001:db8::/64"}), HasSubstr("in no tracked prefix"));
 }
 
