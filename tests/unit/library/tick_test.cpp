@@ -108,10 +108,13 @@ TEST_F(Dates, SignalsLeaveWhileTheFirstThreadIsStuckAndItsCountsAreKept) {
   std::atomic<std::uint64_t> ticks = 0;
   replica.before_tick([&](Time, Time now) {
     adder.mark(now);
-    for (std::uint32_t key = 0; stuck.is_stuck && key < kKeys; ++key) {
-      adder.add(Key{key}, {1, Key{key} == kVictim ? 1000 * kPacketsPerMs : 0});
+    // It is read once, so that a tick adds to every key or to none.
+    if (stuck.is_stuck) {
+      for (std::uint32_t key = 0; key < kKeys; ++key) {
+        adder.add(Key{key}, {1, Key{key} == kVictim ? 1000 * kPacketsPerMs : 0});
+      }
+      ++ticks;
     }
-    ticks += stuck.is_stuck ? 1 : 0;
   });
   replica.observe(stuck);
   replica.start();
@@ -123,9 +126,10 @@ TEST_F(Dates, SignalsLeaveWhileTheFirstThreadIsStuckAndItsCountsAreKept) {
   stuck.sticks = false;
   EXPECT_TRUE(eventually([&] { return !stuck.is_stuck; }));
   EXPECT_TRUE(replica.stop(60s));
-  EXPECT_TRUE(eventually([&] {
-    return total(*watcher, 1).bytes == total(*watcher, kKeys - 1).bytes && total(*watcher, 1).bytes + 1 >= ticks;
-  }));
+  for (std::uint32_t key = 0; key < kKeys; ++key) {
+    ASSERT_TRUE(eventually([&] { return total(*watcher, key).bytes == ticks; }))
+        << "key " << key << " has " << total(*watcher, key).bytes << " of " << ticks;
+  }
 }
 
 TEST_F(Dates, ARefusedPublishIsInNoRateAndAnAcceptedOneIs) {
