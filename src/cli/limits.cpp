@@ -84,10 +84,14 @@ Json advise_limits(service::Settings settings, const LimitsOptions& options, con
   std::map<Subject, Json> shown;
   for (const Json& peak : recorded.at("peaks")) {
     if (const std::optional<Subject> subject = subject_in(peak, *files.table)) {
-      const Json& rate = peak.at("peak");
+      const auto rate = [&](const char* name) {
+        return Rate{peak.at(name).at("bits_per_s"), peak.at(name).at("packets_per_s")};
+      };
       peaks.push_back({*subject,
                        std::chrono::round<Duration>(Milliseconds(peak.at("window_ms").get<double>())),
-                       {rate.at("bits_per_s"), rate.at("packets_per_s")}});
+                       rate("peak"),
+                       {},
+                       rate("proven")});
       shown[*subject] = peak;
     }
   }

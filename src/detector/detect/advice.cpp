@@ -23,7 +23,7 @@ Advice advise(const RuleTable& rules, std::span<const RecordedPeak> peaks, std::
     // Even alone in a longer window, a peak may be enough.
     const double diluted = std::min(1.0, std::chrono::duration<double>(peak.window) / window);
     if (exceeds(peak.rate, rule.limit)) {
-      advice.flagged.push_back({peak, &rule, exceeds(peak.rate * diluted, rule.limit)});
+      advice.flagged.push_back({peak, &rule, exceeds(peak.proven * diluted, rule.limit)});
     }
     const bool is_sum = !key_of(peak.subject);
     if (rule.name == kAllowName || std::ranges::count(attacked, peak.subject) > 0 ||

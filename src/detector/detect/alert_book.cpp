@@ -98,9 +98,9 @@ bool AlertBook::prove_calm(Book::value_type& entry, const RatePeak* listed, cons
   const Rate& metered =
       listed == nullptr && rules.is_metered_by(report.limit, report.digest) ? rule.limit : active.metered;
   Calm& calm = active.calm[report.source];
-  // A list says nothing of rates under its floor, unless they may be over the meter's own limit.
-  const bool lists_all =
-      metered == rule.limit && coverage.floor < 1.01 * kRateFloor && coverage.shortfall < kMostHidden;
+  // A list says nothing of rates under its floor, unless they may be over the meter's own limit. No alert can start
+  // there either, so one that a lower rule has raised ends there too.
+  const bool lists_all = coverage.floor < 1.01 * kRateFloor && coverage.shortfall < kMostHidden;
   if (coverage.made <= calm.to ||
       !(lists_all || is_within(metered * (coverage.floor + coverage.shortfall), rule.limit))) {
     return false;
@@ -117,7 +117,8 @@ bool AlertBook::prove_calm(Book::value_type& entry, const RatePeak* listed, cons
   }
   calm = {from, coverage.made};
   // Windows that overlap the last one over the limit may be over it too, and are not looked at unless traffic comes.
-  const Time needed = std::max(calm.from, active.last_over + rules.window(rule)) + rule.hold;
+  // Nor does a list speak for a window that began before it.
+  const Time needed = std::max(calm.from, active.last_over) + rules.window(rule) + rule.hold;
   return coverage.current_to >= needed;
 }
 

@@ -10,7 +10,6 @@ namespace {
 
 /// A list that stays on this node costs little, and frequent ones end alerts on time.
 constexpr Duration kLocalListEvery = std::chrono::milliseconds(50);
-constexpr Duration kPromisedFlag = std::chrono::milliseconds(50);
 /// The shortest flood that is promised a flag lasts 30 ms. Chance can double the time of a proof, and so can the ticks
 /// at its ends.
 constexpr Duration kSureProof = std::chrono::milliseconds(7);
@@ -136,6 +135,10 @@ std::vector<KeyRate> Detector::busiest(std::size_t count, Time now) const {
   return now < view_.survey_expires ? std::vector(keys.begin(), keys.end()) : std::vector<KeyRate>{};
 }
 
+bool Detector::has_survey(Time now) const {
+  return hold([&] { return now < view_.survey_expires; });
+}
+
 Rate Detector::network_rate(Time now) const {
   return hold([&] { return now < view_.survey_expires ? view_.survey.all_keys : Rate{}; });
 }
@@ -177,13 +180,7 @@ void Detector::add_status(NodeStatus& status, Time now, const Outlook::Namer& na
        {"detector_proof_ms", "How long samples take to prove a flood of twice the default limit.", false,
         static_cast<std::uint64_t>(std::chrono::ceil<std::chrono::milliseconds>(proof.value_or(Duration{})).count())}});
   view_.outlook.add_weaknesses(status, *view_.table, name, now);
-  if (view_.table->general().rate != Rate{} && proof.value_or(Duration::max()) > kPromisedFlag) {
-    status.weaken(
-        "sparse_samples",
-        "Samples are too rare to prove a flood of twice the limit within 50 ms, so smaller floods are flagged "
-        "later, and short ones not at all. To flag them sooner, sample more often.",
-        Counts{});
-  }
+  add_if_sparse(status, *view_.table, sampling);
   if (view_.bar > 1) {
     status.weaken("too_many_alerts",
                   "There are as many alerts as can be kept, so only the larger floods get one. Raise the limits if "

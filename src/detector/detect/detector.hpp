@@ -100,6 +100,7 @@ class Detector final {
 
   /// Estimates for the last whole second, by bits and highest first. Empty without a recent survey.
   [[nodiscard]] std::vector<KeyRate> busiest(std::size_t count, Time now) const;
+  [[nodiscard]] bool has_survey(Time now) const;
   /// All keys together, over the last whole second. Zero without a recent survey.
   [[nodiscard]] Rate network_rate(Time now) const;
   /// Of the keys and sums that have been on a list.

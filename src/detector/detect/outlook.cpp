@@ -11,8 +11,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Lists come at least every 800 ms, and a reload reaches the nodes one by one.
+constexpr Duration kRarestList = 850ms;
+/// It is longer than that, and a reload reaches the nodes one by one.
 constexpr Duration kPatience = 1500ms;
+constexpr Duration kPromisedFlag = 50ms;
 /// A flag takes 20 ms of its 50 when nothing is delayed.
 constexpr Duration kLate = 30ms;
 /// The shortest flood that is promised a flag, and how far over the limit it is.
@@ -59,11 +61,12 @@ void add_health(NodeStatus& status, const RateCoverage& coverage, const RuleTabl
   if (health.longest_tick > Duration{}) {
     // At worst the flood lies half in each of two ticks, and as much as is not flagged by itself enters elsewhere.
     const double thinned = 1 + (2.0 * health.longest_tick / kShortestFlood);
-    status.weaken("long_ticks",
-                  fmt::format("The ticks of {} are held up, and their counts have no times, so short floods there are "
-                              "thinned. Check for a CPU quota, a lack of cores, or a long tick_ms.",
-                              describe(health.late, name)),
-                  excess(rules, std::max(sure * thinned, 2.0)));
+    status.weaken(
+        "long_ticks",
+        fmt::format("The counts of {} have no exact times, so short floods there are thinned. Check for sFlow that "
+                    "comes in batches, a CPU quota, a lack of cores, or a long tick_ms.",
+                    describe(health.late, name)),
+        excess(rules, std::max(sure * thinned, 2.0)));
   }
   if (health.longest_gap > Duration{}) {
     status.weaken("late_signals",
@@ -87,12 +90,15 @@ void add_health(NodeStatus& status, const RateCoverage& coverage, const RuleTabl
                   excess(rules, sure * windows * kPromisedWindow / kShortestFlood * health.clock_error / 1ms));
   }
   if (health.loss > kHarmlessLoss) {
-    status.weaken("lost_signals",
-                  "Signals are being lost, so floods near the limit may not be flagged. Check the links, and the load "
-                  "of the switches and the meters.",
-                  health.loss < kBlindingLoss
-                      ? std::optional(excess(rules, 1 + (sure * kLossOfWorstWindow * health.loss / (1 - health.loss))))
-                      : std::nullopt);
+    status.weaken(
+        "lost_signals",
+        fmt::format(
+            "Signals are being lost{}, so floods near the limit may not be flagged. Check the links, and the load "
+            "of the switches and the meters.",
+            health.lossy.count > 0 ? ", above all those of " + describe(health.lossy, name) : ""),
+        health.loss < kBlindingLoss
+            ? std::optional(excess(rules, 1 + (sure * kLossOfWorstWindow * health.loss / (1 - health.loss))))
+            : std::nullopt);
   }
   if (coverage.shortfall > kHarmlessShortfall) {
     status.weaken("cuts",
@@ -106,6 +112,28 @@ void add_health(NodeStatus& status, const RateCoverage& coverage, const RuleTabl
 
 Counts excess(const RuleTable& rules, double times) { return per_second(rules.general().rate * (times - 1)); }
 
+void add_if_sparse(NodeStatus& status, const RuleTable& rules, std::uint32_t sampling) {
+  const auto is_sparse = [&](const Rule& rule) {
+    return sampling > 1 && rule.limit != Rate{} &&
+           time_to_prove({rule.limit, rules.window(rule)}, 2, sampling).value_or(Duration::max()) > kPromisedFlag;
+  };
+  const Rule* sparse = is_sparse(rules.rules().fallback) ? &rules.rules().fallback : nullptr;
+  for (const auto* const groups : {&rules.rules().each, &rules.rules().sums}) {
+    for (const GroupRule& group : *groups) {
+      sparse = sparse == nullptr && is_sparse(group.rule) ? &group.rule : sparse;
+    }
+  }
+  if (sparse != nullptr) {
+    status.weaken(
+        "sparse_samples",
+        fmt::format(
+            "Samples of 1 in {} are too rare to prove a flood of twice the limit of the rule '{}' within 50 ms, so "
+            "smaller floods are flagged later, and short ones not at all. To flag them sooner, sample more often.",
+            sampling, sparse->name),
+        Counts{});
+  }
+}
+
 void Outlook::note(const RateReport& report, const RuleTable& rules, Time now) {
   if (!report.coverage) {
     return;
@@ -117,17 +145,32 @@ void Outlook::note(const RateReport& report, const RuleTable& rules, Time now) {
   // A list whose two beginnings coincide is of a meter that has started anew, and says nothing of the one before.
   const bool follows_gap =
       source && coverage.peaks_since > coverage.since && coverage.peaks_since - before.coverage.made > kLate;
-  // A flood stays on several lists, so it can pass unseen only if all of those are lost.
-  const bool follows_hole = follows_gap && coverage.since - before.coverage.made > kLate;
   // The later parts of a long list are paced, so only the first shows how long the way is.
   const bool is_late = coverage.first == Subject{} && (now - coverage.made > kLate || follows_gap);
   source = {now,
             rules.is_metered_by(report.limit, report.digest) ? now : before.agreed,
             is_late ? now : before.late,
-            follows_hole ? now : before.hole,
             coverage,
             report.limit,
             report.digest};
+  extend_cover(coverage, now);
+}
+
+// A flood stays on several lists, so it can pass unseen only if all of those are lost, or no meter ran.
+void Outlook::extend_cover(const RateCoverage& coverage, Time now) {
+  const auto joins = [this](const RateCoverage& list) {
+    return list.current_to && (!covered_to_ || list.since - *covered_to_ <= kLate);
+  };
+  if (!joins(coverage)) {
+    const auto may_yet_cover = [&](const std::optional<Source>& other) {
+      return other && joins(other->coverage) && now - other->heard <= kRarestList;
+    };
+    if (!coverage.current_to || std::ranges::any_of(sources_, may_yet_cover)) {
+      return;
+    }
+    hole_ = now;
+  }
+  covered_to_ = std::max(covered_to_.value_or(coverage.made), coverage.made);
 }
 
 void Outlook::note_new_alert(const RateReport& report, Time now) {
@@ -141,8 +184,7 @@ const Outlook::Source* Outlook::best(const RuleTable& rules, Time now) const {
   const auto rank = [&](const Source& source) {
     const RateCoverage& coverage = source.coverage;
     return std::tuple(!coverage.current_to, !rules.is_metered_by(source.limit, source.digest),
-                      coverage.health.silent.count,
-                      coverage.health.longest_gap > Duration{} || source.hole >= now - kPatience,
+                      coverage.health.silent.count, coverage.health.longest_gap > Duration{},
                       coverage.health.late.count > 0 || source.late >= now - kPatience,
                       coverage.floor + coverage.shortfall + coverage.health.loss);
   };
@@ -177,9 +219,10 @@ void Outlook::add_weaknesses(NodeStatus& status, const RuleTable& rules, const N
                   "flagged late or not at all. Give all nodes the same rules file, and reload.",
                   gap(source->limit, source->digest, rules));
   }
-  if (source->hole >= now - kPatience) {
+  if (hole_ >= now - kPatience) {
     status.weaken("late_rates",
-                  "Rates are being lost, so a flood of any size may be missed here. Check this replica's link and "
+                  "Rates have been lost, so a flood of any size may be missed here. Check that the aggregators keep "
+                  "running, this replica's link, and "
                   "the load of the switches.");
   } else if (std::max(source->late, rise_missed_) >= now - kPatience) {
     status.weaken("late_rates",

@@ -32,23 +32,28 @@ class Outlook {
   /// The latest list of one meter.
   struct Source {
     Time heard;
-    /// When a list last came that was measured by this node's rules, when one last came late, and when one last
-    /// followed a time that no list covered.
+    /// When a list last came that was measured by this node's rules, and when one last came late.
     std::optional<Time> agreed;
     std::optional<Time> late;
-    std::optional<Time> hole;
     RateCoverage coverage;
     RateLimit limit;
     std::uint64_t digest = 0;
   };
 
+  void extend_cover(const RateCoverage& coverage, Time now);
   /// Null if no meter's lists arrive.
   [[nodiscard]] const Source* best(const RuleTable& rules, Time now) const;
 
   Time started_;
+  /// The lists of all meters and all their runs have left no time out up to here, since the last hole was found.
+  std::optional<Time> covered_to_;
+  std::optional<Time> hole_;
   std::optional<Time> rise_missed_;
   std::vector<std::optional<Source>> sources_;
 };
+
+/// Weakens the status if samples of 1 in `sampling` are too rare for any of the rules.
+void add_if_sparse(NodeStatus& status, const RuleTable& rules, std::uint32_t sampling);
 
 /// For Weakness::unseen: what a rate must add to the general limit to be `times` as much.
 Counts excess(const RuleTable& rules, double times);

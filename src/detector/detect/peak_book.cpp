@@ -12,7 +12,8 @@ constexpr Rate kUsualPacket{.bits_per_s = 4000, .packets_per_s = 1};
 }  // namespace
 
 void PeakBook::record(const RatePeak& peak) {
-  if (peak.proven == Rate{}) {
+  const Rate rate = highest(peak.rate, peak.proven);
+  if (rate == Rate{}) {
     return;
   }
   if (peaks_.size() >= kMostPeaks && !peaks_.contains(peak.subject)) {
@@ -22,7 +23,8 @@ void PeakBook::record(const RatePeak& peak) {
   if (known.window != peak.limit.window || peak.at - known.at > kPeakKept) {
     known = {peak.subject, peak.limit.window};
   }
-  if (const Rate higher = highest(known.rate, peak.proven); higher != known.rate) {
+  known.proven = highest(known.proven, peak.proven);
+  if (const Rate higher = highest(known.rate, rate); higher != known.rate) {
     known.rate = higher;
     known.at = peak.at;
   }

@@ -18,10 +18,12 @@ inline constexpr Duration kPeakKept = std::chrono::days(7);
 struct RecordedPeak {
   Subject subject{};
   Duration window{};
-  /// Proven, as for an alert. The two figures may be from different times.
+  /// The two figures may be from different times. Samples can overstate them.
   Rate rate;
   /// When either figure last rose.
   Time at;
+  /// As for an alert. It is less than `rate` only under sampling.
+  Rate proven = rate;
 };
 
 class PeakBook {

@@ -108,9 +108,13 @@ Response Detection::top(const Request& request) const {
   const unsigned count = request.count(kDefaultTopCount, kMaxTopCount);
   const auto table = serving_table();
   Json answer = to_json(host_.freshness());
-  answer["network"] = to_json(detector_->network_rate(Clock::now()));
+  const Time now = Clock::now();
+  if (!detector_->has_survey(now)) {
+    throw HttpError(http_status::kUnavailable, "there are no recent rates yet, or none arrive; see tallycast status");
+  }
+  answer["network"] = to_json(detector_->network_rate(now));
   Json& prefixes = answer["prefixes"] = Json::array();
-  for (const auto& [key, rate] : detector_->busiest(count, Clock::now())) {
+  for (const auto& [key, rate] : detector_->busiest(count, now)) {
     if (const std::optional<ingest::Prefix> prefix = table->prefix_of(key)) {
       prefixes.push_back({{"prefix", prefix->to_string()}});
       prefixes.back().update(to_json(rate));
@@ -133,6 +137,7 @@ Response Detection::peaks(const Request& request) const {
                                  {"rule", rules->rule(peak.subject).name},
                                  {"window_ms", std::chrono::duration<double, std::milli>(peak.window).count()},
                                  {"peak", to_json(peak.rate)},
+                                 {"proven", to_json(peak.proven)},
                                  {"at", act::wall_time(peak.at)}});
     }
   }

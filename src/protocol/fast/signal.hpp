@@ -110,12 +110,15 @@ struct TickLabel {
   std::uint32_t sampling = 1;
   /// Counts the tick's frames, over all variables.
   std::uint8_t frame = 0;
-  static void fields(auto& io, auto& m) { io(U48(m.number), m.span_us, m.sampling, m.frame); }
+  /// Zero, unless some samples came in a batch. They may then have passed at any time from this long before the
+  /// tick's end, whatever their bins say.
+  std::uint16_t batched_ms = 0;
+  static void fields(auto& io, auto& m) { io(U48(m.number), m.span_us, m.sampling, m.frame, m.batched_ms); }
 };
 
 /// The few largest records of a tick. They stand apart, so that they count once whichever copy comes.
 struct TickHead {
-  static constexpr std::size_t kFixedBytes = 19;
+  static constexpr std::size_t kFixedBytes = 21;
 
   TickLabel tick;
   std::vector<Slice> slices;

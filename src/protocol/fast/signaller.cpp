@@ -35,6 +35,10 @@ constexpr std::size_t kHeadRecords = 8;
 constexpr float kHeadPart = 0.02F;
 /// A record has one set of shares for both counters. If theirs differ by more than this, each bin gets a record.
 constexpr float kMostShareError = 1.0F / 32;
+/// Samples that are dated over a longer time than the first came in a batch. One that is longer than the second is
+/// pressed into that, or its beginning would be too old to count. The meter proves nothing by those dates.
+constexpr Duration kShortestBatch = std::chrono::milliseconds(20);
+constexpr Duration kLongestBatch = std::chrono::milliseconds(500);
 
 std::uint64_t in_us(Duration duration) { return static_cast<std::uint64_t>(duration / std::chrono::microseconds(1)); }
 
@@ -73,6 +77,13 @@ void Signaller::add(std::uint32_t variable, std::span<const Entry> entries, Peri
       own.heads = {};
     }
   }
+  if (passed.to - passed.from > kShortestBatch && !entries.empty()) {
+    own.batches_began = std::min(own.batches_began, passed.from);
+    if (own.takes_samples && passed.to - passed.from > kLongestBatch) {
+      passed.from = passed.to - kLongestBatch;
+      note_sampled(variable, 2);
+    }
+  }
   own.counts.add(entries, passed, lanes, own.limits.sums());
 }
 
@@ -83,6 +94,7 @@ void Signaller::swap_limits(std::uint32_t variable, KeyLimits& limits) {
 
 void Signaller::note_sampled(std::uint32_t variable, std::uint32_t packets) {
   variables_[variable].sampling = std::max(variables_[variable].sampling, packets);
+  variables_[variable].takes_samples = variables_[variable].takes_samples || packets > 1;
 }
 
 void Signaller::note_spread(std::uint32_t variable, Duration length) {
@@ -130,6 +142,9 @@ void Signaller::end_tick(const Ways& ways, Time now) {
       const std::span<const Entry> entries = variable.counts.finish(date.grid);
       if (frame_count_ < kMostSignalFrames) {
         signal_.variable = index;
+        const Duration batched = variable.sampling > 1 ? now - std::min(variable.batches_began, now) : Duration{};
+        signal_.tick.batched_ms = static_cast<std::uint16_t>(
+            std::min<std::int64_t>(std::chrono::ceil<std::chrono::milliseconds>(batched).count(), UINT16_MAX));
         // Each variable that is still to come is left a frame.
         encode(variable, entries, std::max(most_frames, frame_count_ + busy) - frame_count_ - (busy - 1));
       }
@@ -137,6 +152,7 @@ void Signaller::end_tick(const Ways& ways, Time now) {
     }
     variable.ended = variable.counts.take();
     variable.sampling = 1;
+    variable.batches_began = kNever;
     variable.spread = {};
   }
   // With no common time, no meter could place it.

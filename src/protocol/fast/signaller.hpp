@@ -58,6 +58,9 @@ class Signaller {
     KeyLimits next_limits;
     bool has_next_limits = false;
     std::uint32_t sampling = 1;
+    bool takes_samples = false;
+    /// When the earliest of this tick's batches began.
+    Time batches_began = kNever;
     Duration spread{};
     /// By the tick's number.
     std::array<Head, kTicksRepeated + 1> heads;

@@ -38,16 +38,21 @@ void weigh(double mean, double sum, double variance, double strength, double& be
 
 }  // namespace
 
-void Evidence::add(DatedCounts record, std::uint64_t first_bin, std::uint32_t sampling) {
+void Evidence::add(DatedCounts record, const Piece& piece) {
   const Amount amount = Amount::of(record);
   Amount variance;
-  if (sampling > 1) {
-    const auto packets = static_cast<float>(sampling);
+  if (piece.sampling > 1) {
+    const auto packets = static_cast<float>(piece.sampling);
     const float packet = std::max(kFullPacket, amount.bytes / std::max(amount.packets, 1.0F));
     // A record that is smaller than one sample may be a part of one that was spread over several slices.
     variance = {amount.bytes * packets * packet, amount.packets * packets};
   }
-  for (Time begin(kBin * static_cast<std::int64_t>(first_bin)); const float share : record.shares()) {
+  if (piece.batch) {
+    add_to_bin(piece.batch->from, amount, variance, 1);
+    latest_ = std::max(latest_, piece.batch->to - kBin);
+    return;
+  }
+  for (Time begin(kBin * static_cast<std::int64_t>(piece.slice.first_bin)); const float share : record.shares()) {
     if (share > 0) {
       add_to_bin(begin, amount, variance, share);
     }

@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "protocol/rates/amount.hpp"
+#include "protocol/rates/reception.hpp"
 #include "protocol/state/machine.hpp"
 
 namespace tallycast::rates {
@@ -28,8 +29,8 @@ class Evidence {
 
   explicit Evidence(Duration window) : window_(in_whole_bins(window)) {}
 
-  /// `sampling` is the most packets that one sample stands for.
-  void add(DatedCounts record, std::uint64_t first_bin, std::uint32_t sampling);
+  /// For one of the piece's records. That of a batch counts only in spans that hold all of the batch.
+  void add(DatedCounts record, const Piece& piece);
   /// For each counter, the span that proves the most.
   [[nodiscard]] Estimate estimate(float strength) const;
   void clear() { scales_ = {}; }
@@ -63,9 +64,9 @@ class Proof {
  public:
   explicit Proof(Duration window) : strong_(window), weak_(window) {}
 
-  void add(DatedCounts record, std::uint64_t first_bin, std::uint32_t sampling) {
-    strong_.add(record, first_bin, sampling);
-    weak_.add(record, first_bin, sampling);
+  void add(DatedCounts record, const Piece& piece) {
+    strong_.add(record, piece);
+    weak_.add(record, piece);
   }
   /// Lowers the peak of a window to what the samples prove.
   void weigh(RatePeak& peak, Time now);

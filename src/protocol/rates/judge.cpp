@@ -23,6 +23,10 @@ constexpr Duration kLongestRestingWindow = std::chrono::milliseconds(25);
 /// As shares of the limit: what a suspect must have for its shares to replace earlier ones, and to be kept.
 constexpr float kTelling = 0.5F;
 constexpr float kFaded = 1.0F / 64;
+/// Of shorter windows, some lose no signal within a hold time. A longer one may lose this much more than the mean.
+constexpr Duration kLongestWholeWindow = std::chrono::milliseconds(50);
+constexpr float kChanceInWindow = 0.05F;
+constexpr float kMostLoss = 0.9F;
 /// A proof is this many times as large as a track.
 constexpr std::size_t kTracksOfProof = 4;
 
@@ -36,7 +40,7 @@ void Judge::set_table(const Table& table, const Table* old) {
   table_ = &table;
   const auto is_gone = [&](const auto& entry) {
     const Profile* const profile = table.find(entry.first);
-    return profile == nullptr || profile->limit.window != old->find(entry.first)->limit.window;
+    return profile == nullptr || profile->limit != old->find(entry.first)->limit;
   };
   absl::erase_if(sampled_, is_gone);
   suspects_.clear();
@@ -63,12 +67,11 @@ void Judge::expect_samples(Subject subject, const Profile& profile) {
   }
 }
 
-void Judge::add_evidence(Subject subject, Scale scale, DatedCounts record, std::uint64_t first_bin,
-                         std::uint32_t sampling) {
+void Judge::add_evidence(Subject subject, Scale scale, DatedCounts record, const Piece& piece) {
   if (const auto found = sampled_.find(subject); found != sampled_.end()) {
     auto& [level, proof] = found->second;
-    proof->add(record, first_bin, sampling);
-    level = std::min(level + (sampling > 1 ? scale.share(Amount::of(record)) : 0), Evidence::kWindowsKept / 3.0F);
+    proof->add(record, piece);
+    level = std::min(level + (piece.sampling > 1 ? scale.share(Amount::of(record)) : 0), Evidence::kWindowsKept / 3.0F);
   }
 }
 
@@ -93,9 +96,22 @@ Bar Judge::look(const Sight& sight, std::uint16_t ingress, float share, Time now
   return is_watched ? Bar::kAll : unwatched;
 }
 
+bool Judge::may_be_over(const Sight& sight) const {
+  float hidden = 0;
+  if (!lossy_.empty() && sight.profile->limit.window > kLongestWholeWindow && is_over(sight.subject)) {
+    const std::vector<IngressShare>& carriers = listing_.subjects().at(sight.subject).carriers;
+    for (const auto& [replica, loss] : lossy_) {
+      const auto found = std::ranges::find(carriers, replica, &IngressShare::replica);
+      const double share = found != carriers.end() ? found->share : 0;
+      const float most = std::min(loss + kChanceInWindow, kMostLoss);
+      hidden += static_cast<float>(carriers.empty() ? 1 : share) * most / (1 - most);
+    }
+  }
+  return (sight.fullest.share * (1 + hidden)) + unseen_ > 1;
+}
+
 void Judge::review(const Sight& sight, bool is_busiest, Time now) {
-  const float share = sight.fullest.share;
-  if (is_busiest || share > floor_ || (floor_ == kUsualFloor && share + unseen_ > 1)) {
+  if (is_busiest || sight.fullest.share > floor_ || (floor_ == kUsualFloor && may_be_over(sight))) {
     weigh(sight, is_busiest, now);
   }
 }
@@ -108,10 +124,12 @@ bool Judge::weigh(const Sight& sight, bool is_busiest, Time now) {
                 .rate = rate,
                 .proven = rate,
                 .at = std::min(sight.fullest.end, now),
-                .last_over = sight.fullest.share + unseen_ > 1 ? std::optional(now) : std::nullopt};
+                .last_over = may_be_over(sight) ? std::optional(now) : std::nullopt};
   if (sight.sampled) {
     const auto found = sampled_.find(sight.subject);
     found != sampled_.end() ? found->second.proof->weigh(peak, now) : Proof(limit.window).weigh(peak, now);
+    // Far under its limit it has no evidence. Its fullest window overstates it, which is safe for choosing a limit.
+    peak.rate = found != sampled_.end() ? peak.rate : rate;
     if (!is_busiest && !peak.last_over && !exceeds(peak.proven, limit.rate * kRateFloor)) {
       return false;
     }
@@ -129,7 +147,7 @@ bool Judge::weigh(const Sight& sight, bool is_busiest, Time now) {
     listed.over_until = now + limit.window;
   }
   if (is_over && is_suspect && (!was_over || suspect->second.level > kTelling)) {
-    listed.peak.ingresses = peak.ingresses = suspect->second.top_ingresses();
+    listed.carriers = listed.peak.ingresses = peak.ingresses = suspect->second.top_ingresses();
   }
   if (const std::optional<Key> key = key_of(sight.subject);
       is_over && key && prompt_ && listing_.subjects().size() > kCrowd && !sight.sampled &&
@@ -143,10 +161,11 @@ bool Judge::weigh(const Sight& sight, bool is_busiest, Time now) {
   return is_over;
 }
 
-void Judge::begin_round(float unseen, bool prompt, Time now) {
+void Judge::begin_round(float unseen, std::vector<LossyIngress> lossy, bool prompt, Time now) {
   ++rounds_;
   round_began_ = now;
   unseen_ = unseen;
+  lossy_ = std::move(lossy);
   prompt_ = prompt;
   turns_ = kRoundsOfCycle * ((listing_.subjects().size() / kMostWatched / kRoundsOfCycle) + 1);
   resting_.wake_if([&](Key key) {

@@ -29,19 +29,19 @@ class Judge {
 
   explicit Judge(const RateMeterOptions& options);
 
-  /// Forgets what it has of subjects whose window changes. The table must outlive its use.
+  /// Forgets the evidence of subjects whose limit changes. The table must outlive its use.
   void set_table(const Table& table, const Table* old);
 
   /// From here on the subject's records are kept as evidence.
   void expect_samples(Subject subject, const Profile& profile);
   [[nodiscard]] bool takes_evidence() const { return !sampled_.empty(); }
-  void add_evidence(Subject subject, Scale scale, DatedCounts record, std::uint64_t first_bin, std::uint32_t sampling);
+  void add_evidence(Subject subject, Scale scale, DatedCounts record, const Piece& piece);
   /// For a record that has passed its cell's bar, and is this share of the limit. Returns the cell's next bar.
   Bar look(const Sight& sight, std::uint16_t ingress, float share, Time now);
 
-  /// A subject may be over its limit if it is within `unseen` of it.
+  /// A subject may be over its limit if it is within `unseen` of it, or within what the `lossy` carry of it.
   /// Unless signals are `prompt`, one round may not fill a window.
-  void begin_round(float unseen, bool prompt, Time now);
+  void begin_round(float unseen, std::vector<LossyIngress> lossy, bool prompt, Time now);
   /// For each cell that has been warm. One of the busiest subjects is listed at any rate.
   void review(const Sight& sight, bool is_busiest, Time now);
   void end_round();
@@ -60,6 +60,7 @@ class Judge {
   [[nodiscard]] bool has_turn(Subject subject, std::uint64_t turns) const {
     return (rounds_ + raw(subject)) % turns == 0;
   }
+  [[nodiscard]] bool may_be_over(const Sight& sight) const;
   /// Lists the subject if it is busy enough. True if it is over its limit.
   bool weigh(const Sight& sight, bool is_busiest, Time now);
   /// The map is full if it has `most`.
@@ -69,6 +70,7 @@ class Judge {
   /// Nothing under this share of its limit is listed. It rises when there is no room.
   float floor_ = kRateFloor;
   float unseen_ = 0;
+  std::vector<LossyIngress> lossy_;
   std::uint64_t rounds_ = 0;
   /// A subject that is over its limit has its ingresses noted in one round of this many.
   std::uint64_t turns_ = 1;

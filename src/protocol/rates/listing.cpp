@@ -36,10 +36,13 @@ void Listing::add(Listed& listed, const RatePeak& peak) const {
   listed.peak.samples = std::max(listed.peak.samples, peak.samples);
   listed.peak.last_over = last_over;
   listed.last_list = lists_;
+  listed.kept_until = std::max(listed.kept_until, peak.at + peak.limit.window);
 }
 
 void Listing::close(Time made, RateReport& report) {
-  absl::erase_if(listed_, [this](const auto& entry) { return lists_ - entry.second.last_list >= kListsKept; });
+  absl::erase_if(listed_, [this, made](const auto& entry) {
+    return lists_ - entry.second.last_list >= kListsKept && made > entry.second.kept_until;
+  });
   report.peaks.reserve(listed_.size());
   for (auto& [subject, listed] : listed_) {
     const RatePeak& peak = report.peaks.emplace_back(std::move(listed.peak));

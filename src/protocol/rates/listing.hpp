@@ -33,6 +33,10 @@ class Listing {
     /// Its highest share of the limit since the last list, and since it was first listed.
     float share = 0;
     float level = 0;
+    /// A window after it was last busy. Until then that traffic is in the latest window.
+    Time kept_until = kLongAgo;
+    /// The ingresses that it was last seen to come through.
+    std::vector<IngressShare> carriers;
     /// It counts as over its limit until a round that began after this has ended.
     Time over_until = kLongAgo;
   };

@@ -23,7 +23,6 @@ namespace {
 /// Bounds the time that one turn spends on reviews.
 constexpr std::size_t kReviewsInTurn = 1024;
 constexpr std::size_t kReviewsAhead = 8;
-constexpr std::size_t kBusiestListed = 16;
 /// What signals of one frame fill in 300 ms. The index has as many keys.
 constexpr std::size_t kCellsOfIngress = 8192;
 constexpr std::size_t kMostReserved = std::size_t{1} << 21U;
@@ -254,7 +253,7 @@ class RateMeter::State final : public SignalSink {
     }
     for (std::size_t index = 0; judge_.takes_evidence() && index < piece.slice.size(); ++index) {
       if (const auto [subject, profile] = identify(piece.slice[index].key()); profile != nullptr) {
-        judge_.add_evidence(subject, profile->scale, piece.slice[index], piece.slice.first_bin, piece.sampling);
+        judge_.add_evidence(subject, profile->scale, piece.slice[index], piece);
       }
     }
   }
@@ -304,7 +303,8 @@ class RateMeter::State final : public SignalSink {
     lateness_ = std::max(lateness_ - (timers::kRound / kLatenessKept), review.health.delay);
     // A meter that falls behind finds all signals late alike, and needs the rest most.
     const bool prompt = review.skew <= timers::kLateSignal;
-    judge_.begin_round(reporter_.begin_round(std::move(review), now), prompt, now);
+    std::vector<LossyIngress> lossy = std::exchange(review.lossy, {});
+    judge_.begin_round(reporter_.begin_round(std::move(review), now), std::move(lossy), prompt, now);
     unreviewed_.swap(warm_);
     for (const std::unique_ptr<Lane>& lane : lanes_) {
       lane->bins_before = std::exchange(lane->bins, {UINT64_MAX, 0});
@@ -314,6 +314,9 @@ class RateMeter::State final : public SignalSink {
       }
     }
     std::ranges::for_each(busiest_, [this](Key key) { list_at_any_rate(key); });
+    if (survey_ && lists_busiest()) {
+      std::ranges::for_each(survey_->take_bursts(busiest_), [this](Key key) { list_at_any_rate(key); });
+    }
     for (std::uint32_t sum = 0; !busiest_.empty() && sum < table_->sums().size(); ++sum) {
       list_at_any_rate(Key{first_sum() + sum});
     }
@@ -347,14 +350,16 @@ class RateMeter::State final : public SignalSink {
     flush(now);
   }
 
+  [[nodiscard]] bool lists_busiest() const { return options_.list_busiest || table_->general().limit.rate == Rate{}; }
+
   void keep_busiest(std::vector<KeyRate> busy) {
-    if (!options_.list_busiest && table_->general().limit.rate != Rate{}) {
+    if (!lists_busiest()) {
       busy.clear();
     }
     busiest_.clear();
     for (const auto figure : {&Rate::bits_per_s, &Rate::packets_per_s}) {
       std::ranges::stable_sort(busy, std::greater<>(), [figure](const KeyRate& key) { return key.rate.*figure; });
-      std::ranges::transform(busy | std::views::take(kBusiestListed), std::back_inserter(busiest_), &KeyRate::key);
+      std::ranges::transform(busy | std::views::take(kLeaders), std::back_inserter(busiest_), &KeyRate::key);
     }
   }
 

@@ -1,6 +1,7 @@
 #include "protocol/rates/reception.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "protocol/fast/timers.hpp"
@@ -13,6 +14,8 @@ using std::chrono::microseconds;
 
 /// At each review, so that the loss is that of about the last second.
 constexpr double kLossKept = 0.95;
+/// An ingress is lossy once it has lost this many standard deviations more than the others would have it lose.
+constexpr double kChanceOfLoss = 5;
 /// Two ticks of one ingress may overlap by this much. An overlap of 2.3 ms would flag 0.9 of the limit.
 constexpr Duration kMostOverlap = 1500us;
 /// No clock that is of any use is this far ahead, and such a slice would push the present out of the cells.
@@ -80,9 +83,10 @@ std::span<const Piece> Reception::receive(const Signal& signal, const SignalArri
     ingress.unseen.note(spread, arrival.now);
   }
   for (const TickHead& head : is_own ? std::span(signal.heads) : std::span<const TickHead>{}) {
-    take(ingress, &Tick::heads, head.tick, head.slices, arrival);
+    take(ingress, &Tick::heads, head.tick, head.slices, signal, arrival);
   }
-  take(ingress, &Tick::frames, signal.tick, is_own ? std::span(signal.slices) : std::span<const Slice>{}, arrival);
+  take(ingress, &Tick::frames, signal.tick, is_own ? std::span(signal.slices) : std::span<const Slice>{}, signal,
+       arrival);
   if (is_new && signal.rank == 0 && (is_own || ++tick.others >= signal.variables) &&
       !std::exchange(tick.is_heard, true)) {
     hear(ingress, number, arrival.now);
@@ -133,6 +137,10 @@ bool Reception::advance(Ingress& ingress, const Signal& signal, const SignalArri
     if (overlaps) {
       return false;
     }
+    // A longer absence has been reported as a silence.
+    if (const Duration away = begin - ingress.counted_to; away > kBin && away <= timers::kLatenessShown) {
+      ingress.gap.note(away, arrival.now);
+    }
     ingress.run = signal.run;
     // The heads that it repeats may be of another run's time, or of another era.
     ingress.first = number;
@@ -153,7 +161,7 @@ bool Reception::advance(Ingress& ingress, const Signal& signal, const SignalArri
 /// A tick whose first frame is lost is lost, since that has its largest records.
 void Reception::hear(Ingress& ingress, std::uint64_t number, Time now) {
   if (number < ingress.newest_heard) {
-    lost_ -= 1;
+    ingress.lost -= 1;
     return;
   }
   const std::uint64_t skipped = std::min(number - std::exchange(ingress.newest_heard, number) - 1, kMostSkipped);
@@ -163,22 +171,29 @@ void Reception::hear(Ingress& ingress, std::uint64_t number, Time now) {
   }
   // A silence says nothing of how lossy the links are.
   const auto lost = static_cast<double>(now - std::exchange(ingress.heard, now) <= timers::kFastSilence ? skipped : 0);
-  expected_ += lost + 1;
-  lost_ += lost;
+  ingress.expected += lost + 1;
+  ingress.lost += lost;
 }
 
 void Reception::take(Ingress& ingress, Frames Tick::* seen, const TickLabel& label, std::span<const Slice> slices,
-                     const SignalArrival& arrival) {
+                     const Signal& signal, const SignalArrival& arrival) {
   if (label.number < ingress.first || label.number > ingress.newest || label.frame >= kMostSignalFrames) {
     return;
   }
   Frames& frames = ingress.ticks[label.number % kTicksKept].*seen;
   const bool is_new = !frames[label.frame];
   frames[label.frame] = true;
+  std::optional<Period> batch;
+  if (label.batched_ms != 0 && is_new) {
+    const auto ticks_ago = static_cast<std::int64_t>(signal.tick.number - std::min(label.number, signal.tick.number));
+    const Duration reach = std::chrono::milliseconds(label.batched_ms);
+    batch = {common_end(signal) - reach - (cluster_->tuning.tick * ticks_ago), common_end(signal)};
+    ingress.stretched.note(reach, arrival.now);
+  }
   for (const Slice& slice : is_new ? slices : std::span<const Slice>{}) {
     const Duration age = age_of(slice, arrival);
     if (is_usable(age)) {
-      pieces_.push_back({slice, {}, label.sampling});
+      pieces_.push_back({.slice = slice, .sampling = label.sampling, .batch = batch});
     } else if (slice.size() > 0) {
       ingress.unseen.note(std::chrono::abs(age), arrival.now);
     }
@@ -267,10 +282,32 @@ Reception::Review Reception::review(Time now) {
     }
   }
   review.current_to = current_to == kNever ? std::nullopt : std::optional(current_to);
-  health.loss = expected_ >= 1 ? std::clamp(lost_ / expected_, 0.0, 1.0) : 0;
-  expected_ *= kLossKept;
-  lost_ = std::max(lost_ * kLossKept, 0.0);
+  review_loss(review);
   return review;
+}
+
+void Reception::review_loss(Review& review) {
+  double expected = 0;
+  double lost = 0;
+  for (const Ingress& ingress : ingresses_) {
+    expected += ingress.expected;
+    lost += ingress.lost;
+  }
+  const double mean = review.health.loss = expected >= 1 ? std::clamp(lost / expected, 0.0, 1.0) : 0;
+  review.mean_loss = static_cast<float>(mean);
+  for (std::uint16_t index = 0; Ingress & ingress : ingresses_) {
+    const double usual =
+        std::max(lost - ingress.lost, 0.0) * ingress.expected / std::max(expected - ingress.expected, 1.0);
+    if (ingress.lost > usual + (kChanceOfLoss * (std::sqrt(usual) + 1))) {
+      const double loss = ingress.lost / ingress.expected;
+      review.lossy.push_back({index, static_cast<float>(loss)});
+      review.health.lossy.add(index);
+      review.health.loss = std::max(review.health.loss, loss);
+    }
+    ingress.expected *= kLossKept;
+    ingress.lost = std::max(ingress.lost * kLossKept, 0.0);
+    ++index;
+  }
 }
 
 }  // namespace tallycast::rates

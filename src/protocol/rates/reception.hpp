@@ -25,6 +25,14 @@ struct Piece {
   bool stalled_alone = false;
   /// If its dates may be over 1 ms wrong: the most by which those of any ingress may be.
   Duration misdated{};
+  /// If it may be of a batch: on the common clock, the time within which its traffic passed for certain.
+  std::optional<Period> batch;
+};
+
+/// One that loses far more of its signals than the others do.
+struct LossyIngress {
+  std::uint16_t replica = 0;
+  float loss = 0;
 };
 
 class Reception {
@@ -36,6 +44,9 @@ class Reception {
     /// The sum of the cuts.
     float shortfall = 0;
     SignalHealth health;
+    /// The share of all ticks that were lost.
+    float mean_loss = 0;
+    std::vector<LossyIngress> lossy;
     /// By how much the traffic of one ingress was later to arrive than another's.
     Duration skew{};
   };
@@ -92,6 +103,9 @@ class Reception {
     Duration delay{};
     /// When counts last came that were spread over a stall.
     Time stalled_at = kLongAgo;
+    /// Ticks, with the older ones counting for less.
+    double expected = 0;
+    double lost = 0;
     Cut cut;
     /// Of the earlier ticks since the last review.
     float worst_cut = 0;
@@ -110,7 +124,8 @@ class Reception {
   static bool advance(Ingress& ingress, const Signal& signal, const SignalArrival& arrival);
   void hear(Ingress& ingress, std::uint64_t number, Time now);
   void take(Ingress& ingress, Frames Tick::* seen, const TickLabel& label, std::span<const Slice> slices,
-            const SignalArrival& arrival);
+            const Signal& signal, const SignalArrival& arrival);
+  void review_loss(Review& review);
   /// Whether at least as many ingresses are being heard as have stalled lately.
   [[nodiscard]] bool most_run_on(Time now) const;
   /// Gives the pieces their Piece::misdated.
@@ -125,9 +140,6 @@ class Reception {
   std::optional<Time> reviewed_;
   /// Of any ingress, at the last review or since.
   Duration worst_clock_error_{};
-  /// Ticks, with the older ones counting for less.
-  double expected_ = 0;
-  double lost_ = 0;
 };
 
 }  // namespace tallycast::rates

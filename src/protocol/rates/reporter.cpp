@@ -11,7 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 
 /// More loss than this is taken for a fault of some links, which must not keep every alert alive.
-constexpr double kMostLossAllowedFor = 0.3;
+constexpr float kMostLossAllowedFor = 0.3F;
 /// Rare samples must not pass for none, so their rate stands for this many of the gaps between them, up to a limit.
 constexpr int kGapsOfSamples = 20;
 constexpr Duration kLongestGapOfSamples = 10s;
@@ -25,16 +25,11 @@ void Reporter::set_table(const Table& table) {
   blank_.variable = options_->variable;
   blank_.limit = table.general().limit;
   blank_.digest = table.digest();
-  longest_window_ = std::ranges::max(table.windows());
 }
 
 void Reporter::note_samples(const Piece& piece) {
-  // No sample is larger than the record that holds it, but for rounding.
-  float packets = 0;
-  for (std::size_t record = 0; record < piece.slice.size(); ++record) {
-    packets = std::max(packets, piece.slice[record].packets() * 1.01F);
-  }
-  const std::uint32_t size = std::min(piece.sampling, static_cast<std::uint32_t>(packets));
+  // All of its records are judged as samples of this size, whatever they really are.
+  const std::uint32_t size = piece.sampling;
   listing_->note({.sampling = size});
   if (size >= sampling_ || piece.end > sampled_at_ + kLongestGapOfSamples) {
     const Duration gap = piece.end - std::exchange(sampled_at_, piece.end);
@@ -64,11 +59,11 @@ void Reporter::report_risen(std::vector<RatePeak>& risen, Time now) {
 float Reporter::begin_round(Reception::Review review, Time now) {
   // The meter has stood still, or heard nobody.
   if (now - std::exchange(round_began_, now) > timers::kFastSilence || !review_.current_to) {
-    restart(now);
+    listing_->restart(now);
   }
   review_ = std::move(review);
   listing_->note({.shortfall = review_.shortfall, .sampling = now < sampling_stands_ ? sampling_ : 1});
-  return review_.shortfall + static_cast<float>(std::min(review_.health.loss, kMostLossAllowedFor));
+  return review_.shortfall + std::min(review_.mean_loss, kMostLossAllowedFor);
 }
 
 void Reporter::end_round(Time now) {

@@ -29,8 +29,6 @@ class Reporter {
   void report_risen(std::vector<RatePeak>& risen, Time now);
   /// Returns the share of a limit that a rate may lack.
   float begin_round(Reception::Review review, Time now);
-  /// Traffic has gone unseen, so the time until now proves no calm.
-  void restart(Time now) { listing_->restart(now + longest_window_); }
   /// Reports the list, if it is due.
   void end_round(Time now);
   void report_survey(RateSurvey survey, Time now);
@@ -48,7 +46,6 @@ class Reporter {
   std::uint32_t sampling_ = 1;
   Time sampled_at_ = kLongAgo;
   Time sampling_stands_ = kLongAgo;
-  Duration longest_window_{};
   /// These two are of the present round.
   Time round_began_ = kLongAgo;
   Reception::Review review_;

@@ -17,6 +17,10 @@ constexpr std::size_t kMostKeys = 16'384;
 /// The golden ratio, whose multiples fill the range more evenly than chance would.
 constexpr std::uint32_t kPhaseStep = 0x9E37'79B9;
 
+/// Half of the usual window, since a burst may lie across two calls.
+constexpr double kMomentS = 0.01;
+constexpr std::size_t kMostBursts = 4;
+
 constexpr std::size_t kRun = 16;
 
 /// Where the first run from `first` on begins that may have a record which passes either figure.
@@ -51,6 +55,9 @@ void Survey::add(const Slice& slice) {
       if (amounts_.size() < kMostKeys || chance > 1 || amounts_.contains(record.key())) {
         amounts_[record.key()].add(Amount::of(record), 1 / std::min(chance, 1.0F));
       }
+      if (lately_.size() < kMostKeys) {
+        lately_[record.key()].add(Amount::of(record), 1 / std::min(chance, 1.0F));
+      }
     }
   }
   // Traffic has jumped, and the step is far too fine to wait for the period's end.
@@ -59,6 +66,23 @@ void Survey::add(const Slice& slice) {
              std::max(2 * step_.packets, static_cast<float>(total_.packets) / 256)};
     taken_ = kMostSamples / 2;
   }
+}
+
+std::vector<Key> Survey::take_bursts(std::span<const Key> known) {
+  std::vector<Key> bursts;
+  for (const auto counter : {&Amount::bytes, &Amount::packets}) {
+    std::vector<std::pair<float, Key>> rivals;
+    for (const auto& [key, amount] : lately_) {
+      if (amount.*counter > rival_.*counter && std::ranges::find(known, key) == known.end()) {
+        rivals.emplace_back(amount.*counter, key);
+      }
+    }
+    const auto last = rivals.begin() + static_cast<std::ptrdiff_t>(std::min(rivals.size(), kMostBursts));
+    std::ranges::partial_sort(rivals, last, std::greater<>());
+    std::transform(rivals.begin(), last, std::back_inserter(bursts), [](const auto& rival) { return rival.second; });
+  }
+  lately_.erase(lately_.begin(), lately_.end());
+  return bursts;
 }
 
 std::optional<RateSurvey> Survey::turn(Time now) {
@@ -72,9 +96,17 @@ std::optional<RateSurvey> Survey::turn(Time now) {
     busiest.push_back({key, rate_of(amount, span)});
   }
   const auto kept = busiest.begin() + static_cast<std::ptrdiff_t>(std::min(busiest.size(), kBusiestKeys));
-  std::ranges::partial_sort(busiest, kept, [](const KeyRate& a, const KeyRate& b) {
-    return a.rate.bits_per_s != b.rate.bits_per_s ? a.rate.bits_per_s > b.rate.bits_per_s : a.key < b.key;
-  });
+  const auto by = [](double Rate::* figure) {
+    return [figure](const KeyRate& a, const KeyRate& b) {
+      return a.rate.*figure != b.rate.*figure ? a.rate.*figure > b.rate.*figure : a.key < b.key;
+    };
+  };
+  const auto leaders = busiest.begin() + static_cast<std::ptrdiff_t>(std::min(busiest.size(), kLeaders));
+  std::ranges::partial_sort(busiest, leaders, by(&Rate::packets_per_s));
+  rival_.packets = busiest.empty() ? 0 : static_cast<float>(busiest.front().rate.packets_per_s * kMomentS);
+  std::partial_sort(leaders, kept, busiest.end(), by(&Rate::bits_per_s));
+  std::sort(busiest.begin(), kept, by(&Rate::bits_per_s));
+  rival_.bytes = busiest.empty() ? 0 : static_cast<float>(busiest.front().rate.bits_per_s / 8 * kMomentS);
   const Amount total{static_cast<float>(total_.bytes), static_cast<float>(total_.packets)};
   step_ = {std::max(total.bytes / kSamplesWanted, 1.0F), std::max(total.packets / kSamplesWanted, 1.0F)};
   amounts_.erase(amounts_.begin(), amounts_.end());

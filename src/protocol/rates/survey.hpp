@@ -6,10 +6,15 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <span>
+#include <vector>
 
 #include "protocol/rates/amount.hpp"
 
 namespace tallycast::rates {
+
+/// So many of the busiest keys by each counter are always among a survey's.
+inline constexpr std::size_t kLeaders = 16;
 
 /// Samples records by their size, and keeps the sample at a useful size.
 class Survey {
@@ -21,6 +26,8 @@ class Survey {
   void add(const Slice& slice);
   /// The figures of a period, once it has ended.
   std::optional<RateSurvey> turn(Time now);
+  /// The few keys, other than the `known`, that have had enough since the last call to rival the busiest for a moment.
+  std::vector<Key> take_bursts(std::span<const Key> known);
 
  private:
   std::uint32_t keys_;
@@ -31,6 +38,9 @@ class Survey {
   std::size_t taken_ = 0;
   std::uint32_t phase_ = 0;
   absl::flat_hash_map<Key, Amount> amounts_;
+  /// Since take_bursts, and what the busiest keys of the last period would have in a moment.
+  absl::flat_hash_map<Key, Amount> lately_;
+  Amount rival_;
 };
 
 }  // namespace tallycast::rates

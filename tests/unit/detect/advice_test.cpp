@@ -27,6 +27,42 @@ TEST(Peaks, AReplicaThatTakesSumsHasThemFarUnderTheLimit) {
   EXPECT_NEAR(rig.detector.peaks(rig.replica_now()).at(0).rate.bits_per_s, 4e8, 4e6);
 }
 
+TEST(Peaks, AShortBurstOfAQuietKeyIsRecorded) {
+  Rig rig({.survey = true});
+  std::vector<Flow> flows = flows_on(keys_from(100, 30), 1e8);
+  flows.push_back({kVictim, 1e9, 2300ms, 40ms});
+  rig.run(flows, 4s, {.ingresses = 4});
+  EXPECT_NEAR(rig.detector.peaks(kStart + rig.elapsed).at(0).rate.bits_per_s, 1e9, 1e7);
+}
+
+TEST(Peaks, TheKeyWithTheMostPacketsIsRecordedBesideManyWithMoreBits) {
+  Rig rig({.survey = true});
+  for (; rig.elapsed < 3s; rig.elapsed += 10ms) {
+    const Time begin = kStart + rig.elapsed;
+    Tick tick{0, begin, begin + 10ms, begin + 10ms, {{kVictim, {30'000, 500}}}};
+    for (const Key key : keys_from(100, 120)) {
+      tick.entries.push_back({key, {60'000, 40}});
+    }
+    rig.apply(tick);
+  }
+  const std::vector<KeyRate> busiest = rig.detector.busiest(kBusiestKeys, kStart + rig.elapsed);
+  EXPECT_EQ(std::ranges::count(busiest, kVictim, &KeyRate::key), 1);
+  const Advice advice = advise(*rig.detector.rules(), rig.detector.peaks(kStart + rig.elapsed), {});
+  EXPECT_GT(advice.suggestions.at(0).limit.packets_per_s, 50'000);
+}
+
+TEST(Peaks, RareSamplesSuggestNoLimitUnderTheirTraffic) {
+  Rig rig({.survey = true});
+  for (; rig.elapsed < 10s; rig.elapsed += 10ms) {
+    const Time begin = kStart + rig.elapsed;
+    Tick tick{0, begin, begin + 10ms, begin + 10ms, {}, {}, 4096};
+    tick.entries.resize(rig.elapsed % 200ms == 0ms ? 1 : 0, {kVictim, {409'600, 4096}});
+    rig.apply(tick);
+  }
+  const Advice advice = advise(*rig.detector.rules(), rig.detector.peaks(kStart + rig.elapsed), {});
+  EXPECT_GT(advice.suggestions.at(0).limit.packets_per_s, 4096 * 5);
+}
+
 TEST(Peaks, TheLowestGiveWay) {
   PeakBook book;
   book.record({.subject = Subject{0}, .proven = {1, 1e9}, .at = kStart});

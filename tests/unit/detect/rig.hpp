@@ -36,6 +36,7 @@ struct Tick {
   std::vector<std::pair<Time, Time>> passed;
   Duration clock_error{};
   std::uint32_t sums_digest = 0;
+  std::uint16_t batched_ms = 0;
 };
 
 /// Steady traffic in packets of 1,000 bytes, divided evenly among the ingresses. Times count from kStart.
@@ -156,15 +157,16 @@ inline std::vector<std::pair<std::uint64_t, DatedCounts>> records_of(const Tick&
 void signal_of(const Tick& tick, std::uint32_t run, std::uint64_t number, const auto& take) {
   constexpr std::size_t kRecordsInFrame = 1000;
   const auto span_us = static_cast<std::uint32_t>(std::max<std::int64_t>((tick.end - tick.begin) / 1us, 1));
-  Signal signal{.run = run,
-                .tick = {.number = number, .span_us = span_us, .sampling = tick.sampling},
-                .clock = {{.time_us = static_cast<std::uint64_t>(tick.end.time_since_epoch() / 1us)},
-                          static_cast<std::uint32_t>(tick.clock_error / 1us),
-                          ClockBasis::kHosts},
-                .spread_us = tick.passed.empty() ? span_us : 0,
-                .cut_share = Single::of(tick.cut.share),
-                .cut_bits = Single::of(tick.cut.rate.bits_per_s),
-                .sums_digest = tick.sums_digest};
+  Signal signal{
+      .run = run,
+      .tick = {.number = number, .span_us = span_us, .sampling = tick.sampling, .batched_ms = tick.batched_ms},
+      .clock = {{.time_us = static_cast<std::uint64_t>(tick.end.time_since_epoch() / 1us)},
+                static_cast<std::uint32_t>(tick.clock_error / 1us),
+                ClockBasis::kHosts},
+      .spread_us = tick.passed.empty() ? span_us : 0,
+      .cut_share = Single::of(tick.cut.share),
+      .cut_bits = Single::of(tick.cut.rate.bits_per_s),
+      .sums_digest = tick.sums_digest};
   for (const Entry& entry : tick.entries) {
     signal.totals += entry.counts;
   }

@@ -137,5 +137,81 @@ TEST(Samples, AShortFloodAtTheStatedRateIsFlagged) {
   }
 }
 
+/// Each router sends all that it has had once in a period, the routers in turn. `rate` gives what one carries at a
+/// time, as a share of the limit.
+void send_batches(Rig& rig, int routers, Duration period, Duration length,
+                  const std::function<double(int router, Duration time)>& rate) {
+  for (const Duration end = rig.elapsed + length; rig.elapsed < end; rig.elapsed += 10ms) {
+    const Time now = kStart + rig.elapsed + 10ms;
+    for (int router = 0; router < routers; ++router) {
+      Tick tick{static_cast<std::uint16_t>(router), now - 10ms, now, now};
+      double packets = 0;
+      for (Duration ago = 0ms; rig.elapsed % period == period * router / routers && ago < period; ago += 1ms) {
+        packets += rate(router, rig.elapsed - ago) * kPps / 1000;
+      }
+      if (packets > 0) {
+        tick.entries = {{kVictim, {0, static_cast<std::uint64_t>(packets)}}};
+        tick.passed = {{now - std::min<Duration>(period, 500ms), now}};
+        tick.sampling = 2;
+        tick.batched_ms = static_cast<std::uint16_t>(period / 1ms);
+      }
+      rig.apply(tick);
+    }
+  }
+}
+
+TEST(Batches, OfASecondFlagAFloodNearTheLimitAndNothingUnderIt) {
+  for (const int routers : {1, 20}) {
+    SampledRig rig({});
+    send_batches(rig, routers, 1s, 10s, [=](int, Duration) { return 0.9 / routers; });
+    EXPECT_THAT(rig.started, IsEmpty()) << routers;
+    send_batches(rig, routers, 1s, 6s, [=](int, Duration) { return 1.45 / routers; });
+    EXPECT_EQ(rig.started.size(), 1U) << routers;
+    send_batches(rig, routers, 1s, 10s, [=](int, Duration) { return 0.9 / routers; });
+    EXPECT_EQ(rig.ended.size(), rig.started.size()) << routers;
+  }
+}
+
+TEST(Batches, OfTrafficThatMovesBetweenRoutersFlagNothing) {
+  SampledRig rig({});
+  send_batches(rig, 2, 200ms, 10s, [](int router, Duration time) { return time / 700ms % 2 == router ? 0.9 : 0; });
+  EXPECT_THAT(rig.started, IsEmpty());
+}
+
+TEST(Batches, RaiseTheSureRateByAsMuchAsTheyThinAShortFlood) {
+  SampledRig rig({}, 0, {.bits_per_s = kLimit, .packets_per_s = kPps});
+  send_batches(rig, 1, 250ms, 2s, [](int, Duration) { return 0.1; });
+  EXPECT_THAT(rig.weaknesses(), testing::Contains(testing::Pair("long_ticks", testing::Gt(kLimit * 250 / 30))));
+}
+
+TEST(Samples, ThatAreTooRareForAGroupAloneAreReportedByItsName) {
+  SampledRig rig({.one_in = 100});
+  Rules rules = rules_with({});
+  rules.each = {group("small", {.packets_per_s = 2000}, {Key{3}})};
+  rig.detector.set_rules(rules);
+  rig.carry(0.1, 1s);
+  NodeStatus status{.ready = true};
+  rig.detector.add_status(status, kStart + rig.elapsed);
+  EXPECT_THAT(status.problems, testing::Contains(testing::ContainsRegex("too rare.*'small'")));
+}
+
+TEST(Samples, OfTrafficThatHasEndedProveNothingOfALowerLimit) {
+  SampledRig rig({.one_in = 1000});
+  rig.carry(0.9, 20s);
+  rig.carry(0.005, 10s);
+  rig.detector.set_rules(rules_with({.packets_per_s = kPps / 20}));
+  rig.carry(0.005, 10s);
+  EXPECT_THAT(rig.started, IsEmpty());
+}
+
+TEST(Samples, ThatShareATickWithExactCountsSetTheSureRateByTheirOwnSize) {
+  SampledRig rig({});
+  for (; rig.elapsed < 1s; rig.elapsed += 10ms) {
+    const Time begin = kStart + rig.elapsed;
+    rig.apply({0, begin, begin + 10ms, begin + 10ms, {{kVictim, {1000, 10}}}, {}, 16'384});
+  }
+  EXPECT_GT(rig.detector.provable_limit(kStart + rig.elapsed).packets_per_s, 16'384 * 10 / 0.03);
+}
+
 }  // namespace
 }  // namespace tallycast::detect

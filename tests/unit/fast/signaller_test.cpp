@@ -278,5 +278,19 @@ TEST_F(Signals, ARelayCopiesThemOnlyFromTheirMakerAndToWhoeverAskedLately) {
   EXPECT_TRUE(copies(rig::replica(0)).empty());
 }
 
+TEST_F(Signals, SayHowFarBackABatchOfSamplesReachesAndHoldAllOfALongOne) {
+  const auto batch = [this](Duration length) {
+    signaller.add(0, std::array{Entry{Key{7}, {1'000'000, 1000}}}, {now - length, now});
+    return tick();
+  };
+  now += 5s;
+  EXPECT_EQ(batch(200ms).frames.at(0).tick.batched_ms, 0) << "exact counts are dated by their marks";
+  signaller.note_sampled(0, 100);
+  EXPECT_EQ(batch(200ms).frames.at(0).tick.batched_ms, 210);
+  const Heard heard = batch(4s);
+  EXPECT_EQ(heard.frames.at(0).tick.batched_ms, 4010);
+  EXPECT_NEAR(heard.bytes.at(Key{7}), 1e6, 1e4);
+}
+
 }  // namespace
 }  // namespace tallycast
