@@ -111,6 +111,12 @@ def test_a_mirror_inside_erspan_is_named_and_then_counted(up, tmp_path):
     replica.restart()
     size, count = eventually(lambda: replica.totals([A])[A][1] > 100 and replica.totals([A])[A])
     assert size == 68 * count and "ERSPAN" not in cluster.run("status").stdout
+    eventually(lambda: "mirror_from and mirror_to" in cluster.run("status").stdout)
+    ends = '[[input]]\nmirror_from = ["0.0.0.0/0"]\nmirror_to = ["203.0.113.1"]'
+    cluster.file.write_text(cluster.file.read_text().replace("[[input]]", ends))
+    replica.restart()
+    eventually(lambda: replica.totals([A])[A][1] > count + 500)
+    assert "mirror_to" not in cluster.run("status").stdout
 
 
 def test_floods_that_look_like_the_tunnel_are_counted_as_usual(up, tmp_path):

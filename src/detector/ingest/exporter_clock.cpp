@@ -31,7 +31,8 @@ constexpr Duration kLongestBurst = milliseconds(250);
 }  // namespace
 
 ExporterClock::Verdict ExporterClock::date(std::optional<std::uint32_t> uptime_ms, Time arrival, std::size_t samples) {
-  const bool is_paced = arrival - std::exchange(arrived_, arrival) >= kRush;
+  const Duration silence = arrival - std::exchange(arrived_, arrival);
+  const bool is_paced = silence >= kRush;
   // Where the arrival has to do, it is taken in steps like those of the finest uptime.
   const Time heard = std::chrono::floor<milliseconds>(arrival);
   const auto with_no_clock = [&](Duration blur) {
@@ -51,7 +52,7 @@ ExporterClock::Verdict ExporterClock::date(std::optional<std::uint32_t> uptime_m
     share_ = 1;
   } else if (step > Duration::zero()) {
     uptime_ms_ = uptime_ms;
-    advance(step, arrival);
+    advance(step, arrival, silence);
   } else if (step < Duration::zero()) {
     // Either it was overtaken, or the clock was set back and this span has been counted once already.
     const Time sent = uptime_at_ + step;
@@ -73,7 +74,7 @@ ExporterClock::Verdict ExporterClock::date(std::optional<std::uint32_t> uptime_m
   return {placed.dating, !is_fine && arrival < in_doubt_until_ ? 0 : share_ * placed.share, late};
 }
 
-void ExporterClock::advance(Duration step, Time arrival) {
+void ExporterClock::advance(Duration step, Time arrival, Duration silence) {
   const Time expected = uptime_at_ + step + (arrival - std::exchange(advanced_, arrival)) / kDrift;
   const bool has_moved = arrival - last_on_time_ > kLongestDelay;
   const Time before = std::exchange(uptime_at_, has_moved ? arrival : std::min(expected, arrival));
@@ -82,7 +83,8 @@ void ExporterClock::advance(Duration step, Time arrival) {
   // A datagram that is quicker than all before it shows that those were a backlog, and were dated too late. The first
   // of a coarse clock's steps says nothing, since the first datagram may have come at any time within it.
   const bool is_fine = *grain_ <= kFineGrain;
-  const double share = (uptime_at_ - (is_fine ? sent_ : before)) / std::chrono::duration<double>(step);
+  const double share = (uptime_at_ - (is_fine ? sent_ : before - unheard_)) / std::chrono::duration<double>(step);
+  unheard_ = !has_moved && arrival - uptime_at_ < *grain_ ? std::min(silence, *grain_) : Duration{};
   share_ = share >= kWholeShare || (is_first && !is_fine) ? 1 : std::max(share, 0.0);
 }
 

@@ -28,7 +28,7 @@ class ExporterClock {
   Verdict date(std::optional<std::uint32_t> uptime_ms, Time arrival, std::size_t samples);
 
  private:
-  void advance(Duration step, Time arrival);
+  void advance(Duration step, Time arrival, Duration silence);
   [[nodiscard]] Verdict place(Time sent, Time earliest, Duration blur, std::size_t samples, bool is_paced);
 
   std::optional<std::uint32_t> uptime_ms_;
@@ -38,6 +38,8 @@ class ExporterClock {
   /// The smallest step of the uptime so far. Many exporters count whole seconds.
   std::optional<Duration> grain_;
   double share_ = 1;
+  /// The latest step may have come this long before its first datagram, as nothing was sent meanwhile.
+  Duration unheard_{};
   Time last_on_time_;
   Time in_doubt_until_;
   /// The last datagram was sent no earlier than the first, and is taken to have been sent at the second.

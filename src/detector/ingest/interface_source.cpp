@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <mutex>
 #include <utility>
 
 #include "detector/ingest/capture.hpp"
@@ -24,19 +25,28 @@ constexpr int kMtuSlackBytes = 512;
 
 class InterfaceSource final : public Source {
  public:
-  InterfaceSource(const std::string& interface, Tunnel tunnel)
-      : Source("the interface " + interface, tunnel),
+  InterfaceSource(const std::string& interface, const Mirror& inside)
+      : Source("the interface " + interface, inside),
         interface_(interface),
-        capture_(Capture::of_interface(interface, tunnel)) {
-    if (auto order = merging()) {
-      std::ignore = ask_kernel(SIOCETHTOOL, &*order);
+        index_(if_nametoindex(interface.c_str())),
+        capture_(Capture::of_interface(interface, inside.tunnel)) {
+    for (const std::string& device : devices()) {
+      if (auto order = merging(device)) {
+        std::ignore = ask_kernel(device, SIOCETHTOOL, &*order);
+      }
     }
     tend();
   }
 
-  [[nodiscard]] bool lost() const override { return !capture_.error().empty(); }
+  [[nodiscard]] bool lost() const override { return renamed_ || !capture_.error().empty(); }
   [[nodiscard]] int descriptor() const override { return lost() ? -1 : capture_.socket(); }
-  void tend() override { merges_ = merging().has_value(); }
+  void tend() override {
+    renamed_ = renamed_ || if_nametoindex(interface_.c_str()) != index_;
+    std::vector<std::string> merge = devices();
+    std::erase_if(merge, [this](const std::string& device) { return !merging(device); });
+    const std::scoped_lock lock(mutex_);
+    merging_.swap(merge);
+  }
 
  private:
   /// The kernel's structures for features, with room for more than it has.
@@ -54,20 +64,29 @@ class InterfaceSource final : public Source {
     std::array<std::array<char, ETH_GSTRING_LEN>, std::size_t{32} * kBlocks> names{};
   };
 
-  [[nodiscard]] std::optional<ifreq> ask_kernel(unsigned long question, void* data = nullptr) const {
+  /// Those at which its frames can be merged.
+  [[nodiscard]] std::vector<std::string> devices() const {
+    std::vector<std::string> names = interfaces_below(interface_);
+    names.push_back(interface_);
+    return names;
+  }
+
+  [[nodiscard]] std::optional<ifreq> ask_kernel(const std::string& device, unsigned long question,
+                                                void* data = nullptr) const {
     ifreq request{};
     request.ifr_data = static_cast<char*>(data);
-    interface_.copy(request.ifr_name, sizeof request.ifr_name - 1);
+    device.copy(request.ifr_name, sizeof request.ifr_name - 1);
     return ::ioctl(capture_.socket(), question, &request) >= 0 ? std::optional(request) : std::nullopt;
   }
 
   /// Receive offload joins the segments of a flow, and leaves no sign of it where they are small. Returns the order
   /// that turns it off, if it is on. The kernel fixes the names of its features, and not their numbers.
-  [[nodiscard]] std::optional<Features<ethtool_set_features_block>> merging() const {
+  [[nodiscard]] std::optional<Features<ethtool_set_features_block>> merging(const std::string& device) const {
     Features<ethtool_get_features_block> features{ETHTOOL_GFEATURES, kBlocks};
     FeatureNames names;
-    if ((ask_kernel(SIOCGIFFLAGS).value_or(ifreq{}).ifr_flags & IFF_LOOPBACK) != 0 ||
-        !ask_kernel(SIOCETHTOOL, &features) || features.size > kBlocks || !ask_kernel(SIOCETHTOOL, &names)) {
+    if ((ask_kernel(device, SIOCGIFFLAGS).value_or(ifreq{}).ifr_flags & IFF_LOOPBACK) != 0 ||
+        !ask_kernel(device, SIOCETHTOOL, &features) || features.size > kBlocks ||
+        !ask_kernel(device, SIOCETHTOOL, &names)) {
       return std::nullopt;
     }
     std::optional<Features<ethtool_set_features_block>> order;
@@ -86,7 +105,7 @@ class InterfaceSource final : public Source {
     const bool is_backlog = !std::exchange(started_, true);
     std::uint32_t largest = 0;
     Stamps stamps;
-    for (unsigned taken = 0; taken < kMaxFramesPerPull; ++taken) {
+    for (unsigned taken = 0; taken < kMaxFramesPerPull && !renamed_; ++taken) {
       const std::optional<Frame> frame = capture_.next();
       if (!frame) {
         break;
@@ -104,7 +123,7 @@ class InterfaceSource final : public Source {
       next_drops_ = now + kDropsInterval;
       (is_backlog ? tally.counters().skipped : tally.counters().dropped) += capture_.new_drops();
     }
-    const std::optional<ifreq> mtu = largest > ETHERMTU ? ask_kernel(SIOCGIFMTU) : std::nullopt;
+    const std::optional<ifreq> mtu = largest > ETHERMTU ? ask_kernel(interface_, SIOCGIFMTU) : std::nullopt;
     if (mtu && std::cmp_greater(largest, mtu->ifr_mtu + kMtuSlackBytes)) {
       merged_.note(now);
     }
@@ -112,17 +131,19 @@ class InterfaceSource final : public Source {
 
   void add_troubles(Time now, std::vector<Trouble>& troubles) const override {
     add_if_unreadable(troubles);
-    if (merged_.at(now) || merges_) {
+    const std::scoped_lock lock(mutex_);
+    if (merged_.at(now) || !merging_.empty()) {
       troubles.push_back({"input_offload", fmt::format("The interface {0} merges packets, so packet rates read too "
                                                        "low. Run `ethtool -K {0} gro off lro off rx-gro-hw off`.",
-                                                       interface_)});
+                                                       merging_.empty() ? interface_ : merging_.front())});
     }
-    const std::optional<ifreq> state = ask_kernel(SIOCGIFFLAGS);
+    const std::optional<ifreq> state = ask_kernel(interface_, SIOCGIFFLAGS);
     const int flags = state ? state->ifr_flags : IFF_UP | IFF_RUNNING;
     if (lost()) {
       troubles.push_back(
-          {"input_down", fmt::format("Capture on {} has stopped: {}. It resumes when the interface is back.",
-                                     interface_, capture_.error())});
+          {"input_down",
+           fmt::format("Capture on {} has stopped: {}. It resumes when the interface is back.", interface_,
+                       capture_.error().empty() ? "it was renamed or deleted" : capture_.error())});
     } else if ((flags & IFF_UP) == 0) {
       troubles.push_back(
           {"input_down", fmt::format("The interface {0} is down. Run `ip link set {0} up`.", interface_)});
@@ -138,16 +159,20 @@ class InterfaceSource final : public Source {
   }
 
   std::string interface_;
+  unsigned index_;
   Capture capture_;
   bool started_ = false;
   Time next_drops_;
-  std::atomic<bool> merges_ = false;
+  std::atomic<bool> renamed_ = false;
+  /// For the devices that tend() last found merging.
+  mutable std::mutex mutex_;
+  std::vector<std::string> merging_;
   Lately merged_;
 };
 
 }  // namespace
 
-std::unique_ptr<Source> open_interface(const std::string& name, Tunnel inside) {
+std::unique_ptr<Source> open_interface(const std::string& name, const Mirror& inside) {
   return std::make_unique<InterfaceSource>(name, inside);
 }
 

@@ -4,6 +4,7 @@
 #include <net/if.h>
 #include <sys/socket.h>
 
+#include <array>
 #include <map>
 #include <set>
 
@@ -60,18 +61,39 @@ Uppers ask_for_uppers() {
   return uppers;
 }
 
+/// The interface of this index, and all that get what it receives.
+std::set<std::uint32_t> reached_from(std::uint32_t index, const Uppers& uppers) {
+  std::set<std::uint32_t> reached{index};
+  for (std::size_t before = 0; std::exchange(before, reached.size()) != reached.size();) {
+    for (const auto& [from, to] : uppers) {
+      reached.insert(reached.contains(from) ? to : index);
+    }
+  }
+  reached.erase(0);
+  return reached;
+}
+
 }  // namespace
+
+std::vector<std::string> interfaces_below(const std::string& interface) {
+  Uppers reversed;
+  for (const auto& [lower, upper] : ask_for_uppers()) {
+    reversed.emplace(upper, lower);
+  }
+  std::vector<std::string> names;
+  for (const std::uint32_t index : reached_from(if_nametoindex(interface.c_str()), reversed)) {
+    if (std::array<char, IF_NAMESIZE> name{};
+        if_indextoname(index, name.data()) != nullptr && name.data() != interface) {
+      names.emplace_back(name.data());
+    }
+  }
+  return names;
+}
 
 std::string overlap_among(std::span<const std::string> interfaces) {
   const Uppers uppers = interfaces.size() > 1 ? ask_for_uppers() : Uppers();
   for (const std::string& lower : interfaces) {
-    std::set<std::uint32_t> reached{if_nametoindex(lower.c_str())};
-    for (std::size_t before = 0; std::exchange(before, reached.size()) != reached.size();) {
-      for (const auto& [from, to] : uppers) {
-        reached.insert(reached.contains(from) ? to : *reached.begin());
-      }
-    }
-    reached.erase(0);
+    const std::set<std::uint32_t> reached = reached_from(if_nametoindex(lower.c_str()), uppers);
     for (const std::string& upper : interfaces) {
       if (&upper != &lower && reached.contains(if_nametoindex(upper.c_str()))) {
         return fmt::format("{} receives the packets of {}, and both are inputs, so each would be counted twice", upper,

@@ -32,7 +32,7 @@ std::size_t space_at(std::string_view text) {
 }
 
 std::size_t separator_at(std::string_view text) {
-  return text.front() == ',' || text.front() == ';' || text.front() == '|' ? 1 : space_at(text);
+  return std::string_view(",;|\r\n").find(text.front()) != std::string_view::npos ? 1 : space_at(text);
 }
 
 void skip(std::string_view& text, std::size_t (*length_at)(std::string_view)) {

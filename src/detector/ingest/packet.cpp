@@ -75,15 +75,41 @@ Packet from_ip(Rest rest) {
 
 Packet from_typed_header(Rest rest, std::size_t header_bytes, std::size_t type_offset);
 
+/// Whether it is more than some other bytes that begin like an IP header. IPv6 has no checksum, so its length must fit
+/// the frame, and its destination must be one that is routed.
+bool is_sound(const Packet& packet) {
+  if (packet.kind != Packet::Kind::kIp) {
+    return false;
+  }
+  if (packet.destination.family == Family::kIpv6) {
+    const unsigned first = packet.captured[24];
+    return packet.stated_bytes == packet.ip_bytes && (first >> 5U == 1 || first >= 0xFC);
+  }
+  const std::size_t header_bytes = std::size_t{packet.captured[0] & 0xFU} * 4;
+  std::uint32_t sum = 0;
+  for (std::size_t at = 0; at < header_bytes && at + 2 <= packet.captured.size(); at += 2) {
+    sum += u16_at(packet.captured, at);
+  }
+  return sum % 0xFFFF == 0;
+}
+
 /// Labels do not say whether IP follows or a pseudowire's Ethernet frame, whose address may begin like an IP header.
+/// Such bytes count only if exactly one of the two readings is sound.
 // NOLINTNEXTLINE(misc-no-recursion): only one pseudowire is opened.
 Packet from_labelled(Rest rest) {
   const Packet as_ip = from_ip(rest);
-  if (!rest.has(1) || rest.in_pseudowire ||
-      (as_ip.kind == Packet::Kind::kIp && as_ip.stated_bytes == rest.wire_bytes())) {
-    return as_ip;
+  const bool is_ip = is_sound(as_ip);
+  if (!rest.has(1) || rest.in_pseudowire) {
+    return is_ip ? as_ip : kMalformed;
   }
   rest.in_pseudowire = true;
+  if (as_ip.kind == Packet::Kind::kIp) {
+    const Packet inner = from_typed_header(rest, 14, 12);
+    if (is_ip == is_sound(inner)) {
+      return kMalformed;
+    }
+    return is_ip ? as_ip : inner;
+  }
   const std::size_t control_word = rest.ip_version() == 0 ? 4 : 0;
   for (const std::size_t skipped : {control_word, std::size_t{0}}) {
     if (const Packet inner = from_typed_header(rest, skipped + 14, skipped + 12); inner.kind == Packet::Kind::kIp) {
@@ -92,7 +118,7 @@ Packet from_labelled(Rest rest) {
   }
   const bool is_chatter =
       rest.ip_version() == 1 || (control_word != 0 && from_typed_header(rest, 18, 16).kind == Packet::Kind::kNotIp);
-  return is_chatter ? kNotIp : as_ip;
+  return is_chatter ? kNotIp : kMalformed;
 }
 
 // NOLINTNEXTLINE(misc-no-recursion)
@@ -157,6 +183,17 @@ Packet from_typed_header(Rest rest, std::size_t header_bytes, std::size_t type_o
   return kMalformed;
 }
 
+/// For a frame with two tags, Linux gives the type of its load, but leaves the inner tag in front of that.
+Packet from_cooked(Rest rest, std::size_t header_bytes, std::size_t type_offset) {
+  const Packet packet = from_typed_header(rest, header_bytes, type_offset);
+  if (is_sound(packet) || !rest.has(header_bytes + 4) ||
+      u16_at(rest.captured, header_bytes + 2) != u16_at(rest.captured, type_offset)) {
+    return packet;
+  }
+  const Packet tagged = from_typed_header(rest.after(header_bytes), 4, 2);
+  return is_sound(tagged) ? tagged : packet;
+}
+
 /// Where a tunnel's load begins, counted from the end of the IP header.
 struct Wrapping {
   Tunnel tunnel = Tunnel::kNone;
@@ -215,9 +252,9 @@ Packet parse_packet(Link link, Bytes frame, std::uint32_t wire_bytes) {
     case Link::kEthernet:
       return from_typed_header(rest, 14, 12);
     case Link::kLinuxCooked:
-      return from_typed_header(rest, 16, 14);
+      return from_cooked(rest, 16, 14);
     case Link::kLinuxCooked2:
-      return from_typed_header(rest, 20, 0);
+      return from_cooked(rest, 20, 0);
     case Link::kBsdLoopback:
       return rest.has(4) ? from_ip(rest.after(4)) : kMalformed;
     case Link::kMpls:
@@ -276,7 +313,7 @@ std::optional<Packet> inside(Tunnel tunnel, const Packet& outer) {
   Packet packet = parse_packet(wrapping.link, outer.captured.subspan(headers, end - headers),
                                outer.ip_bytes - static_cast<std::uint32_t>(headers));
   if (wrapping.truncated || transport.fragment) {
-    packet.trust_stated_length();
+    packet.assume_stated_length();
   }
   return packet;
 }

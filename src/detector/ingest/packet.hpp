@@ -47,9 +47,19 @@ struct Packet {
   Bytes captured;
   /// Only where nothing was captured.
   ParsedFields fields;
+  /// The part of `ip_bytes` for which there is only the sender's word. No ban rests on it.
+  std::uint32_t claimed_bytes = 0;
+  /// It was inside a tunnel that anybody could have sent, so no ban rests on it at all.
+  bool is_hearsay = false;
 
-  /// For a frame that is known to have been cut on its way. Even then, no packet is larger than a jumbo frame.
+  /// For a length that a router vouches for. Even then, no packet is larger than a jumbo frame.
   void trust_stated_length() { ip_bytes = stated_bytes <= 9216 ? stated_bytes : ip_bytes; }
+  /// For a frame that is known to have been cut on its way, from a length that nobody has measured.
+  void assume_stated_length() {
+    const std::uint32_t measured = ip_bytes;
+    trust_stated_length();
+    claimed_bytes += ip_bytes - measured;
+  }
 };
 
 /// Looks through tags, MPLS labels, pseudowires and PPPoE, but not into IP tunnels. `wire_bytes` is the frame's length

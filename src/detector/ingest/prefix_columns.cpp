@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 #include <initializer_list>
 
 #include "detector/ingest/lines.hpp"
@@ -62,6 +63,8 @@ struct Other {
   std::ptrdiff_t distance = 0;
   /// Several columns are read, so each family may have its own.
   bool beside_several = false;
+  /// It is in the prefix's own cell of a spreadsheet.
+  bool shares_cell = false;
 };
 
 bool may_start_network(const Prefix& host, unsigned host_bits) {
@@ -84,7 +87,12 @@ bool may_widen(const Prefix& host, const Other& other) {
   if (number && *number < host.length()) {
     return other.distance == 1 || (other.distance > 0 && Prefix(host.address(), *number).address() == host.address());
   }
-  return other.distance == 1 && (other.word.starts_with('-') || other.word == "to" || other.word == "netmask");
+  // A count of addresses.
+  if (number && std::has_single_bit(*number) && other.distance == 1) {
+    return may_start_network(host, std::countr_zero(*number));
+  }
+  return other.distance == 1 &&
+         (other.word.starts_with('-') || other.word.starts_with("0x") || other.word == "to" || other.word == "netmask");
 }
 
 /// Other words are ignored, but not when the row would then silently mean something that its author did not.
@@ -92,12 +100,13 @@ void check(const Prefix& prefix, std::string_view written, const Other& other, b
   if (other.word.empty() || other.word.starts_with("//")) {
     return;
   }
-  if (is_address(other.word) && (has_length(other.word) || may_head_prefixes(other.heading))) {
+  if (is_address(other.word) &&
+      (has_length(other.word) || may_head_prefixes(other.heading) || (other.shares_cell && has_length(written)))) {
     const bool other_family = has_any(other.word, {":"}) != has_any(written, {":"}) && !other.beside_several;
     const bool competes =
         has_length(other.word) && (other.heading.empty() || has_any(other.heading, {"prefix", "cidr"}) ||
                                    (other_family && may_head_prefixes(other.heading)));
-    if (!named || competes) {
+    if (!named || competes || other.shares_cell) {
       throw Error(fmt::format(R"(there is a second prefix, {}; write one on each line, or head each column that is )"
                               R"(to be tracked "prefix", and no other with that word)",
                               quote(other.word)));
@@ -106,6 +115,24 @@ void check(const Prefix& prefix, std::string_view written, const Other& other, b
   if (!has_length(written) && may_widen(prefix, other)) {
     throw Error(fmt::format("{} with {} looks like a length, mask or range; write it as ADDRESS/LENGTH", quote(written),
                             quote(other.word)));
+  }
+}
+
+/// Quotation marks join lines into one row, whether they were meant to or not. A ditto mark or one in a comment was
+/// not.
+void refuse_joined_prefixes(std::string_view row) {
+  const std::size_t end = row.find_first_of("\r\n");
+  if (end == std::string_view::npos) {
+    return;
+  }
+  const std::string_view first = row.substr(0, row.find_last_not_of(" \t\r\n", end) + 1);
+  const std::string_view before = first.substr(0, first.find('"'));
+  const bool is_in_comment =
+      before.find_first_of(",;\t|", before.rfind('#')) == std::string_view::npos && has_any(before, {"#"});
+  for (const std::string_view word : cells_of(row.substr(end), ' ')) {
+    if (is_address(word) && (is_in_comment || before.size() + 1 == first.size())) {
+      throw Error(fmt::format("a quotation mark opens here, so {} on a later line would be ignored", quote(word)));
+    }
   }
 }
 
@@ -160,6 +187,7 @@ PrefixColumns::PrefixColumns(std::string_view heading, std::string_view first_ro
 
 void PrefixColumns::read(std::string_view row, std::vector<Prefix>& prefixes) const {
   prefixes.clear();
+  refuse_joined_prefixes(row);
   if (chosen_.empty()) {
     std::string_view rest = row;
     if (const std::string_view word = take_word(rest); rest.empty()) {
@@ -193,9 +221,11 @@ void PrefixColumns::read_cell(const std::vector<std::string_view>& cells, std::s
     return;
   }
   const Prefix prefix = prefixes.emplace_back(Prefix::parse(written));
+  const bool is_quoted = cells[column].find('"') < cells[column].find(written) && rest.find('"') != 0;
+  rest = is_quoted ? rest : rest.substr(0, rest.find_first_of("\r\n"));
   std::ptrdiff_t distance = 0;
   for (std::string_view word = take_word(rest); !word.empty() && !word.starts_with("//"); word = take_word(rest)) {
-    check(prefix, written, {word, "", ++distance}, named_);
+    check(prefix, written, {word, "", ++distance, false, is_quoted}, named_);
   }
   for (std::size_t i = 0; i < cells.size(); ++i) {
     if (i != column && !std::ranges::binary_search(chosen_, i)) {

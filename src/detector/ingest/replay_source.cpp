@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <utility>
 
 #include "detector/ingest/capture.hpp"
 #include "detector/ingest/source.hpp"
@@ -21,9 +22,14 @@ class Pace {
     if (step < -kMaxDisorder) {
       // A stepped clock or joined files. Waiting for the old time would play all that follows in one tick.
       before_step_ = latest_;
+      elapsed_before_step_ = elapsed_;
       latest_ = timestamp;
     } else if (step > kMaxDisorder && before_step_ && std::chrono::abs(timestamp - *before_step_) <= kMaxDisorder) {
-      // The step back was only a few stray stamps, so the way forward again is no silence.
+      // The step back was a few stray stamps, so the way forward again is no silence. If that keeps happening there are
+      // two clocks, and the first one's own advance sets the pace.
+      if (std::exchange(has_returned_, true)) {
+        elapsed_ = std::max(elapsed_, elapsed_before_step_ + (timestamp - *before_step_));
+      }
       before_step_.reset();
       latest_ = timestamp;
     } else if (step >= Duration::zero()) {
@@ -41,6 +47,8 @@ class Pace {
   std::optional<Duration> latest_;
   std::optional<Duration> before_step_;
   Duration elapsed_{};
+  Duration elapsed_before_step_{};
+  bool has_returned_ = false;
 };
 
 class ReplaySource final : public Source {

@@ -60,10 +60,10 @@ Sample* Sampler::take(const Packet& packet, std::uint32_t rate, Print print) {
   if (staged_.size() == kMostStaged) {
     return nullptr;
   }
-  Sample& sample = staged_.emplace_back(Sample{.since = backdated_,
+  Sample& sample = staged_.emplace_back(Sample{.since = packet.is_hearsay ? Time{} : backdated_,
                                                .packets = stride * rate,
                                                .stride = static_cast<std::uint32_t>(stride),
-                                               .ip_bytes = packet.ip_bytes,
+                                               .ip_bytes = packet.ip_bytes - packet.claimed_bytes,
                                                .print = print});
   sample.size = static_cast<std::uint8_t>(std::min(packet.captured.size(), sample.bytes.size()));
   std::copy_n(packet.captured.begin(), sample.size, sample.bytes.begin());

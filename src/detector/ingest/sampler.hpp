@@ -28,6 +28,7 @@ struct Sample {
   /// The sampler was taking one in so many of the packets and sFlow samples that it was offered.
   std::uint32_t stride = 1;
   Key key{};
+  /// As many as were measured.
   std::uint32_t ip_bytes = 0;
   std::uint8_t size = 0;
   std::array<std::uint8_t, 79> bytes{};

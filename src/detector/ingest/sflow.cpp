@@ -5,6 +5,8 @@
 namespace tallycast::ingest {
 namespace {
 
+/// No datagram of an ordinary size has more, whatever it announces.
+constexpr std::uint32_t kMostSamples = 100;
 constexpr std::uint32_t kVersion = 5;
 
 constexpr std::uint32_t kFlowSample = 1;
@@ -158,14 +160,15 @@ std::optional<SflowDatagram> parse_sflow(Bytes bytes) {
   if (family != 0) {
     datagram.agent.address = family == 1 ? ipv4_at(agent, 0) : ipv6_at(agent, 0);
   }
-  for (std::uint32_t left = reader.word(); left > 0 && reader.ok(); --left) {
+  std::uint32_t left = reader.word();
+  for (; left > 0 && reader.ok(); --left) {
     const std::uint32_t format = reader.word();
     const Bytes sample = reader.opaque();
     if (reader.ok() && (format == kFlowSample || format == kExpandedFlowSample)) {
       datagram.samples.push_back(read_flow_sample(sample, format == kExpandedFlowSample));
     }
   }
-  datagram.damaged = !reader.ok();
+  datagram.lacking = reader.ok() ? 0 : std::min(left + 1, kMostSamples);
   return datagram;
 }
 

@@ -43,8 +43,8 @@ struct SflowDatagram {
   std::uint32_t uptime_ms = 0;
   /// One for each flow sample, however many records describe it. They point into the bytes that were parsed.
   std::vector<FlowSample> samples;
-  /// It was cut short, and has only the samples before the damage.
-  bool damaged = false;
+  /// If it was cut short, it has only the samples before the damage, and lacks this many of those that it announced.
+  std::uint32_t lacking = 0;
 };
 
 /// Empty if the bytes do not begin as sFlow version 5.

@@ -14,14 +14,18 @@ constexpr Duration kReorderingLasts = std::chrono::milliseconds(500);
 /// Longer than two rounds of asking who holds which prints.
 constexpr Duration kYieldLasts = std::chrono::milliseconds(1500);
 constexpr Duration kStretchOfPrints = std::chrono::milliseconds(250);
+constexpr Duration kPrintsLast = std::chrono::minutes(1);
 /// A round in which a pool is compared with its samples.
 constexpr Duration kShortestRound = std::chrono::milliseconds(500);
+constexpr double kLeastDated = 0.5;
 /// A larger step in the sequence is a restart.
 constexpr std::uint32_t kLargestGap = 1U << 20U;
+/// So is a step back that is larger than the first of these with no change of the uptime, or longer than the second.
+constexpr std::uint32_t kLargestReordering = 256;
+constexpr std::uint32_t kLongestDetourMs = 5000;
 constexpr std::size_t kMostPorts = 4096;
-/// The usual size of a sampled header, with and without the frame's checksum.
+/// The usual size of a sampled header.
 constexpr std::uint32_t kUsualHeaderBytes = 128;
-constexpr std::uint32_t kUsualHeaderFrameBytes = 132;
 
 /// The same in every process of one release.
 std::uint64_t hash_of(Bytes bytes) {
@@ -30,19 +34,19 @@ std::uint64_t hash_of(Bytes bytes) {
 
 }  // namespace
 
-void SflowExporter::count(SflowDatagram& datagram, Bytes bytes, Time arrival, Time now, Unwrapper& unwrapper,
+void SflowExporter::count(SflowDatagram& datagram, Bytes bytes, Time arrival, Time now, const Unwrapper& unwrapper,
                           Tally& tally) {
   // An exporter that leaves both at zero does not number its datagrams, and may well send two alike.
   const bool is_numbered = datagram.sequence != 0 || datagram.uptime_ms != 0;
   std::uint64_t hash = is_numbered ? hash_of(bytes) : 0;
-  if (is_numbered && std::exchange(seen_[datagram.sequence % seen_.size()], hash) == hash) {
+  if (is_numbered && !tally.recent_datagrams().insert(hash ^ reinterpret_cast<std::uintptr_t>(this))) {
     ++tally.counters().duplicates;
     return;
   }
   follow_sequence(datagram, now);
   datagrams_.beat(now);
   samples_.begin(now);
-  Legibility::Frames kinds{.malformed = datagram.damaged ? 1U : 0U};
+  Legibility::Frames kinds{.malformed = datagram.lacking};
   const ExporterClock::Verdict verdict =
       datagram.samples.empty() ? ExporterClock::Verdict{}
                                : clock_.date(is_numbered ? std::optional(datagram.uptime_ms) : std::nullopt, arrival,
@@ -50,19 +54,21 @@ void SflowExporter::count(SflowDatagram& datagram, Bytes bytes, Time arrival, Ti
   if (verdict.late) {
     late_.note(now);
   }
+  follow_dating(verdict.share, datagram.samples.size(), now);
   bool repeats = false;
   for (FlowSample& sample : datagram.samples) {
     // An exporter may pack its samples in another way for each collector, so their own bytes go before the datagram's.
-    const bool is_unique = sample.rate != 0 && follow_sample(sample, now, tally);
+    Port& port = port_of(sample);
+    const bool is_unique = sample.rate != 0 && follow_sample(port, sample, now, tally);
     Print print = 0;
     if (is_numbered) {
       print = is_unique ? hash_of(sample.bytes) ^ datagram.agent.address.hash() : ++hash;
-      keep_print(print, now);
+      port.keep_print(print, now);
     }
     sample.packet = unwrapper.unwrap(sample.packet, tally);
     kinds.add(sample.packet.kind);
-    if (now < yields_until_ || (print != 0 && !tally.recent().insert(print)) ||
-        was_sampled_on_arrival(sample, now, tally)) {
+    if (now < port.yields_until || (print != 0 && !tally.recent().insert(print)) ||
+        was_sampled_on_arrival(sample, tally)) {
       repeats = true;
       continue;
     }
@@ -86,42 +92,45 @@ Dating SflowExporter::dating_of(const FlowSample& sample, const ExporterClock::V
   return verdict.share == 1 || std::bernoulli_distribution(verdict.share)(random_) ? dating : Dating{};
 }
 
-// A router that samples in both directions reports each packet at two ports. It may also have translated or unwrapped
-// the packet, so a departure is left out only if the same destination has been sampled at the port of its arrival.
-bool SflowExporter::was_sampled_on_arrival(const FlowSample& sample, Time now, Tally& tally) {
+bool SflowExporter::was_sampled_on_arrival(const FlowSample& sample, Tally& tally) {
   const bool departs = sample.source == sample.output && sample.input != sample.output;
   samples_departures_ = samples_departures_ || departs;
   const auto port = samples_departures_ && sample.input != 0 ? ports_.find(sample.input) : ports_.end();
   if (port == ports_.end() || sample.packet.kind != Packet::Kind::kIp) {
     return false;
   }
-  const std::uint64_t way = sample.packet.destination.hash() ^ reinterpret_cast<std::uintptr_t>(&port->second);
+  const BothWays::Way way{&port->second, tally.key_of(sample.packet.destination)};
   if (sample.source == sample.input) {
-    port->second.sampled_arrivals.note(now);
-    tally.recent().insert(way);
+    tally.both_ways().note_arrival(way, sample.rate);
   }
-  return departs && port->second.sampled_arrivals.at(now) && tally.recent().contains(way);
+  return departs && tally.both_ways().covers_departure(way, sample.rate);
 }
 
-void SflowExporter::keep_print(Print print, Time now) {
-  if (now >= stretch_ends_) {
-    stretch_ends_ = now + kStretchOfPrints;
-    std::ranges::rotate(prints_, prints_.end() - 1);
-    prints_.front() = print;
+void SflowExporter::Port::keep_print(Print print, Time now) {
+  if (now >= stretch_ends) {
+    stretch_ends = now + kStretchOfPrints;
+    std::ranges::rotate(prints, prints.end() - 1);
+    prints.front() = print;
   }
-  prints_.front() = std::min(prints_.front(), print);
+  prints.front() = std::min(prints.front(), print);
 }
 
 void SflowExporter::add_prints(Time now, std::vector<Print>& prints) const {
-  std::ranges::copy_if(prints_, std::back_inserter(prints),
-                       [&](Print print) { return print != 0 && !samples_.overdue(now); });
+  for (const auto& [source, port] : ports_) {
+    std::ranges::copy_if(port.prints, std::back_inserter(prints), [&](Print print) {
+      return print != 0 && !samples_.overdue(now) && now < port.stretch_ends + kPrintsLast;
+    });
+  }
 }
 
+// A router may send each port's samples to other collectors, so each port is left to its holder by itself.
 void SflowExporter::yield_to(const Holders& holders, Time now) {
-  for (const Print print : prints_) {
-    if (const auto found = holders.find(print); found != holders.end()) {
-      holder_ = found->second;
-      yields_until_ = now + kYieldLasts;
+  for (auto& [source, port] : ports_) {
+    for (const Print print : port.prints) {
+      if (const auto found = holders.find(print); found != holders.end()) {
+        holder_ = found->second;
+        yields_until_ = port.yields_until = now + kYieldLasts;
+      }
     }
   }
 }
@@ -136,9 +145,13 @@ void SflowExporter::sweep(Time now, Tally& tally) {
 void SflowExporter::follow_sequence(const SflowDatagram& datagram, Time now) {
   const std::uint32_t ahead = datagram.sequence - highest_sequence_.value_or(datagram.sequence);
   const std::uint32_t behind = -ahead;
-  if (behind != 0 && behind <= seen_.size() && uptime_ms_ - datagram.uptime_ms <= 1000) {
+  const std::uint32_t older_ms = uptime_ms_ - datagram.uptime_ms;
+  if (behind != 0 && behind <= (older_ms == 0 ? kLargestReordering : kLargestGap) && older_ms <= kLongestDetourMs) {
     awaited_ -= std::min(awaited_, 1U);
     return;
+  }
+  if (ahead > kLargestGap && datagram.uptime_ms < uptime_ms_) {
+    std::ranges::for_each(ports_, [](auto& port) { port.second.drops_stated = {}; });
   }
   if (ahead > 1 && ahead <= kLargestGap) {
     awaited_since_ = awaited_ == 0 ? now : awaited_since_;
@@ -148,26 +161,31 @@ void SflowExporter::follow_sequence(const SflowDatagram& datagram, Time now) {
   uptime_ms_ = datagram.uptime_ms;
 }
 
-bool SflowExporter::follow_sample(FlowSample& sample, Time now, Tally& tally) {
-  samples_.beat(now);
-  follow_rate(sample.rate, now);
-  correct_length(sample);
+SflowExporter::Port& SflowExporter::port_of(const FlowSample& sample) {
   if (ports_.size() == kMostPorts) {
     ports_.clear();
   }
-  // Drops from before a port's first sample here may be months old. A lower count is a restart, or out of order.
-  const auto [place, is_new] = ports_.try_emplace(sample.source, Port{.drops = sample.drops});
-  Port& port = place->second;
-  if (sample.drops > port.drops) {
+  // Drops from before a port's first sample here may be months old.
+  return ports_.try_emplace(sample.source, Port{.sequence = sample.sequence, .drops = sample.drops}).first->second;
+}
+
+bool SflowExporter::follow_sample(Port& port, FlowSample& sample, Time now, Tally& tally) {
+  samples_.beat(now);
+  follow_rate(sample.rate, now);
+  correct_length(sample);
+  // A second sampler with the same id has a count of its own, and numbers of its own.
+  const bool follows = sample.pool == 0 || sample.sequence - port.sequence - 1 < kLargestGap;
+  if (sample.drops > port.drops && follows) {
     tally.counters().exporter_drops += sample.drops - port.drops;
     dropped_.note(now);
   }
-  port.drops = sample.drops;
+  // A lower count is out of order, or that sampler's, unless it lasts.
+  if (sample.drops >= port.drops || !port.drops_stated.at(now)) {
+    port.drops = sample.drops;
+    port.drops_stated.note(now);
+  }
   follow_pool(port, sample, now);
-  port.sequence = sample.sequence;
-  const bool rises = !is_new && sample.sequence > port.highest;
-  port.highest = std::max(port.highest, sample.sequence);
-  return rises;
+  return std::exchange(port.sequence, sample.sequence) != sample.sequence;
 }
 
 // The pool counts the packets that the port could have sampled. Some exporters update it only now and then, so a round
@@ -190,6 +208,18 @@ void SflowExporter::follow_pool(Port& port, const FlowSample& sample, Time now) 
   }
 }
 
+// A backlog is left out of the rates on purpose. That must not go on in silence, as it does if the uptime runs fast.
+void SflowExporter::follow_dating(double share, std::size_t samples, Time now) {
+  if (now >= dating_round_ends_) {
+    const bool is_poor = std::exchange(dated_lead_, 0) < 0;
+    if (std::exchange(dated_poorly_, is_poor) && is_poor) {
+      undated_.note(now);
+    }
+    dating_round_ends_ = now + kShortestRound;
+  }
+  dated_lead_ += (share - kLeastDated) * static_cast<double>(samples);
+}
+
 void SflowExporter::follow_rate(std::uint32_t rate, Time now) {
   if (rate >= sampling_ || sparsest_.overdue(now)) {
     sampling_ = rate;
@@ -200,9 +230,9 @@ void SflowExporter::follow_rate(std::uint32_t rate, Time now) {
 // Some exporters give the length of the sampled header as that of every frame. Only the IP header is left to go by,
 // until the exporter shows that it knows better.
 void SflowExporter::correct_length(FlowSample& sample) {
-  gives_true_lengths_ = gives_true_lengths_ || (!sample.frame_is_header && sample.frame_bytes > kUsualHeaderFrameBytes);
+  gives_true_lengths_ = gives_true_lengths_ || (!sample.frame_is_header && !sample.packet.captured.empty());
   if (!gives_true_lengths_ && sample.frame_bytes >= kUsualHeaderBytes) {
-    sample.packet.trust_stated_length();
+    sample.packet.assume_stated_length();
   }
 }
 
@@ -231,6 +261,10 @@ void SflowExporter::add_troubles(const std::string& name, Time now, std::vector<
   if (late_.at(now)) {
     add("sflow_late",
         "is heard late, by its own uptime, so floods are flagged late or not at all. Check the path from it.");
+  } else if (undated_.at(now)) {
+    add("sflow_late",
+        "sends samples that cannot be dated by its uptime, so they raise no alert. Check its clock, and the path from "
+        "it.");
   }
   if (now < yields_until_) {
     add("", fmt::format("sends the same samples to replica {}, which counts them. Send them to one replica only.",

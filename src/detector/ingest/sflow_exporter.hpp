@@ -20,7 +20,7 @@ namespace tallycast::ingest {
 class SflowExporter {
  public:
   /// Counts the samples that have not come before, by this way or another. `now` is the time of the pull.
-  void count(SflowDatagram& datagram, Bytes bytes, Time arrival, Time now, Unwrapper& unwrapper, Tally& tally);
+  void count(SflowDatagram& datagram, Bytes bytes, Time arrival, Time now, const Unwrapper& unwrapper, Tally& tally);
   /// Gives up on the datagrams that are overdue.
   void sweep(Time now, Tally& tally);
 
@@ -30,6 +30,7 @@ class SflowExporter {
   /// `name` begins each sentence.
   void add_troubles(const std::string& name, Time now, std::vector<Trouble>& troubles) const;
   [[nodiscard]] std::uint32_t sampling() const { return sampling_; }
+  [[nodiscard]] bool has_sampled() const { return samples_.beaten(); }
   /// It has been silent for so long that it must have been retired.
   [[nodiscard]] bool forgotten(Time now) const { return datagrams_.quiet_for(now) > std::chrono::hours(24); }
 
@@ -37,28 +38,35 @@ class SflowExporter {
   /// What the samples of one data source have said.
   struct Port {
     std::uint32_t sequence = 0;
-    std::uint32_t highest = 0;
+    /// The highest count of drops, and when a sample last had it.
     std::uint32_t drops = 0;
+    Lately drops_stated;
     /// The pool when the present round began, and what the samples since stand for.
     std::uint32_t round_pool = 0;
     std::uint32_t pool = 0;
     Time round_began;
     std::uint64_t round_packets = 0;
-    Lately sampled_arrivals;
+    /// The lowest print of each of the latest stretches of time, newest first. Any replica that gets the same samples
+    /// has some of the same.
+    std::array<Print, 8> prints{};
+    Time stretch_ends;
+    /// Another replica counts its samples until then.
+    Time yields_until;
+
+    void keep_print(Print print, Time now);
   };
 
   void follow_sequence(const SflowDatagram& datagram, Time now);
-  /// True if the sample's number is higher than those before it, so that its bytes are like no other sample's.
-  bool follow_sample(FlowSample& sample, Time now, Tally& tally);
+  Port& port_of(const FlowSample& sample);
+  /// True if the port numbers its samples, so that this one's bytes are like no other's.
+  bool follow_sample(Port& port, FlowSample& sample, Time now, Tally& tally);
   void follow_pool(Port& port, const FlowSample& sample, Time now);
+  void follow_dating(double share, std::size_t samples, Time now);
   void follow_rate(std::uint32_t rate, Time now);
   void correct_length(FlowSample& sample);
   Dating dating_of(const FlowSample& sample, const ExporterClock::Verdict& verdict, Tally& tally);
-  bool was_sampled_on_arrival(const FlowSample& sample, Time now, Tally& tally);
-  void keep_print(Print print, Time now);
+  bool was_sampled_on_arrival(const FlowSample& sample, Tally& tally);
 
-  /// Hashes of the latest datagrams, placed by sequence number.
-  std::array<std::size_t, 256> seen_{};
   std::optional<std::uint32_t> highest_sequence_;
   std::uint32_t uptime_ms_ = 0;
   /// Skipped numbers that may yet come out of order, and since when.
@@ -69,11 +77,7 @@ class SflowExporter {
   bool samples_departures_ = false;
   ExporterClock clock_;
   std::minstd_rand random_{std::random_device()()};
-  /// The lowest print of each of the latest stretches of time, newest first. Any replica that gets the same samples
-  /// has some of the same.
-  std::array<Print, 8> prints_{};
-  Time stretch_ends_;
-  /// The replica that counts these samples in place of this one.
+  /// The last replica to which a port was left, and until when.
   std::uint16_t holder_ = 0;
   Time yields_until_;
   Legibility legibility_;
@@ -86,6 +90,11 @@ class SflowExporter {
   Lately dropped_;
   Lately capped_;
   Lately late_;
+  /// By how many samples more than half were dated in the present round, and whether the last round fell short.
+  double dated_lead_ = 0;
+  Time dating_round_ends_;
+  bool dated_poorly_ = false;
+  Lately undated_;
 };
 
 }  // namespace tallycast::ingest

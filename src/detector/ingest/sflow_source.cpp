@@ -152,7 +152,7 @@ class SflowSource final : public Source {
       return;
     }
     std::optional<SflowDatagram> datagram = parse_sflow(bytes);
-    tally.counters().malformed += !datagram || datagram->damaged ? 1 : 0;
+    tally.counters().malformed += !datagram || datagram->lacking != 0 ? 1 : 0;
     if (!datagram) {
       unreadable_count_ = unreadable_.at(now) ? unreadable_count_ + 1 : 1;
       unreadable_sender_ = sender;
@@ -163,7 +163,7 @@ class SflowSource final : public Source {
       unreadable_sender_.reset();
     }
     unheard_.erase(sender);
-    if (datagram->agent.address == Address{}) {
+    if (datagram->agent.address.high == 0 && datagram->agent.address.low == 0) {
       datagram->agent.address = sender;
     }
     const Origin origin{sender, datagram->agent};
@@ -191,13 +191,20 @@ class SflowSource final : public Source {
     }
     for (const auto& [origin, exporter] : exporters_) {
       const std::size_t before = troubles.size();
-      if (before < kMostTroubles) {
+      if (before < kMostTroubles && (exporter.has_sampled() || !has_sampling_part(origin))) {
         exporter.add_troubles("The sFlow exporter " + origin.agent.address.to_string(), now, troubles);
       }
       for (std::size_t i = before; i < troubles.size() && origin.sender != origin.agent.address; ++i) {
         troubles[i].sentence += fmt::format(" It sends from {}.", origin.sender.to_string());
       }
     }
+  }
+
+  /// An agent may divide its work among sub-agents, of which some send only counters.
+  [[nodiscard]] bool has_sampling_part(const Origin& origin) const {
+    return std::any_of(exporters_.lower_bound({origin.sender, {origin.agent.address, 0}}),
+                       exporters_.upper_bound({origin.sender, {origin.agent.address, UINT32_MAX}}),
+                       [](const auto& part) { return part.second.has_sampled(); });
   }
 
   std::uint32_t new_drops() {

@@ -45,8 +45,13 @@ void Source::pull(Time now, Tally& tally) {
     unmatched_in_a_row_ += packets;
   }
   if (const Sample* sample = tally.sampler().latest(); sample != nullptr && packets != 0) {
-    const Tunnel tunnel = tunnel_of(sample->captured());
-    tunnelled_in_a_row_ = std::exchange(tunnel_, tunnel) == tunnel ? tunnelled_in_a_row_ + packets : 0;
+    tunnels_.note(*sample, packets);
+  }
+  if (after.claimed != before.claimed) {
+    claimed_.note(now);
+  }
+  if (after.hearsay != before.hearsay) {
+    hearsay_.note(now);
   }
   if (after.dropped != before.dropped) {
     dropped_.note(now);
@@ -72,15 +77,17 @@ void Source::add_if_unreadable(std::vector<Trouble>& troubles) const {
 std::vector<Trouble> Source::troubles() const {
   std::vector<Trouble> troubles;
   add_troubles(now_, troubles);
-  const bool nothing_matches =
-      unmatched_in_a_row_ >= kEnoughToJudge && matches_.overdue(now_) && (!silent() || !matches_.beaten());
-  // Only mirrors use ERSPAN, and a mirror's own destination may well be in a tracked prefix.
-  const bool is_mirror = tunnel_ == Tunnel::kErspan && tunnelled_in_a_row_ >= kEnoughToJudge;
-  if (tunnel_ != Tunnel::kNone && tunnel_ != unwrapper_.tunnel() && (nothing_matches || is_mirror)) {
-    const std::string tunnel(kTunnelNames.at(raw(tunnel_)));
+  // Once tracked traffic has stopped, a port's own chatter must not pass for it.
+  const bool nothing_matches = matches_.overdue(now_) && (matches_.beaten() ? !silent() && !legibility_.poor(now_)
+                                                                            : unmatched_in_a_row_ >= kEnoughToJudge);
+  // A mirror's own destination may well be in a tracked prefix.
+  if (tunnels_.tunnel() != Tunnel::kNone && (nothing_matches || tunnels_.is_mirror())) {
+    const std::string tunnel(kTunnelNames.at(raw(tunnels_.tunnel())));
     troubles.push_back(
-        {"input_tunnelled", fmt::format("The traffic of {} arrives inside {}. Set inside = \"{}\" in its [[input]].",
-                                        name_, absl::AsciiStrToUpper(tunnel), tunnel)});
+        {"input_tunnelled",
+         fmt::format(R"(The traffic of {} arrives inside {}. Set inside = "{}" in its [[input]], with mirror_from and )"
+                     "mirror_to for the tunnel's ends. It goes to {}.",
+                     name_, absl::AsciiStrToUpper(tunnel), tunnel, tunnels_.destination().to_string())});
   } else if (nothing_matches) {
     troubles.push_back({"input_unmatched", fmt::format("None of the traffic of {} goes to a tracked prefix. Check the "
                                                        "prefix list, and the direction that is mirrored or sampled.",
@@ -95,6 +102,17 @@ std::vector<Trouble> Source::troubles() const {
     troubles.push_back(
         {"input_truncated", fmt::format("Many packets of {} are shorter than their IP headers state, and count only as "
                                         "long as they are. Turn truncation off if the mirror has it on.",
+                                        name_)});
+  }
+  if (hearsay_.at(now_)) {
+    troubles.push_back({"", fmt::format("The copies that {} takes out of its tunnel ban nobody, since anyone could "
+                                        "send them. Name the tunnel's ends in its [[input]], with mirror_from and "
+                                        "mirror_to.",
+                                        name_)});
+  }
+  if (claimed_.at(now_)) {
+    troubles.push_back({"", fmt::format("The frames of {} come without their true lengths, so a flood there is banned "
+                                        "by pps but not by mbps. Have the router send whole frames or their lengths.",
                                         name_)});
   }
   return troubles;

@@ -15,6 +15,7 @@
 #include "detector/ingest/prefix.hpp"
 #include "detector/ingest/pulse.hpp"
 #include "detector/ingest/tally.hpp"
+#include "detector/ingest/tunnel_watch.hpp"
 #include "detector/ingest/unwrapper.hpp"
 #include "tallycast/types.hpp"
 
@@ -67,19 +68,19 @@ class Source {
   virtual void yield_to(const Holders& /*holders*/, Time /*now*/) {}
   /// True once a file has been read to its end.
   [[nodiscard]] virtual bool finished() const { return false; }
-  /// True once an interface has been deleted. Only a new source can read one that takes its name.
+  /// True once an interface has been deleted or renamed. Only a new source can read one that takes its name.
   [[nodiscard]] virtual bool lost() const { return false; }
   /// The most packets that one sample stands for. It holds between samples, however rare they are.
   [[nodiscard]] virtual std::uint32_t sampling() const { return 1; }
 
  protected:
   /// `name` is as in "the interface mirror0".
-  Source(std::string name, Tunnel inside) : name_(std::move(name)), unwrapper_(inside) {}
+  Source(std::string name, Mirror inside) : name_(std::move(name)), unwrapper_(std::move(inside)) {}
 
   virtual void read(Time now, Tally& tally) = 0;
   virtual void add_troubles(Time now, std::vector<Trouble>& troubles) const = 0;
 
-  Unwrapper& unwrapper() { return unwrapper_; }
+  [[nodiscard]] const Unwrapper& unwrapper() const { return unwrapper_; }
   /// For a source of frames. One of samples judges each exporter by itself.
   void add_if_unreadable(std::vector<Trouble>& troubles) const;
   [[nodiscard]] const std::string& name() const { return name_; }
@@ -94,14 +95,14 @@ class Source {
   Pulse arrivals_;
   Pulse matches_;
   std::uint64_t unmatched_in_a_row_ = 0;
-  /// The tunnel of the last sample of each pull, and for how many samples that has been so.
-  Tunnel tunnel_ = Tunnel::kNone;
-  std::uint64_t tunnelled_in_a_row_ = 0;
+  TunnelWatch tunnels_;
   Lately dropped_;
   /// Of the packets that have not been judged yet.
   std::uint64_t round_packets_ = 0;
   std::uint64_t round_overstated_ = 0;
   Lately overstated_;
+  Lately claimed_;
+  Lately hearsay_;
 };
 
 struct ReplayOptions {
@@ -115,8 +116,7 @@ struct ReplayOptions {
   /// Keeps share number `share` of `shares`, by a hash of the source address. Frames without one go to share 0.
   std::uint32_t share = 0;
   std::uint32_t shares = 1;
-  /// Packets in this tunnel count as what they carry.
-  Tunnel inside = Tunnel::kNone;
+  Mirror inside;
 };
 
 /// Plays a capture file once, at its recorded pace.
@@ -124,17 +124,20 @@ std::unique_ptr<Source> open_replay(const ReplayOptions& options);
 
 /// Captures what an interface receives, in promiscuous mode. Needs CAP_NET_RAW. With CAP_NET_ADMIN it also stops the
 /// interface from merging packets.
-std::unique_ptr<Source> open_interface(const std::string& name, Tunnel inside = Tunnel::kNone);
+std::unique_ptr<Source> open_interface(const std::string& name, const Mirror& inside = {});
 
 /// Says which two of these interfaces see the same packets, as a bridge and its port do. Empty if none.
 std::string overlap_among(std::span<const std::string> interfaces);
+
+/// The names of the interfaces whose frames come to this one, as a bond's ports' do.
+std::vector<std::string> interfaces_below(const std::string& interface);
 
 struct SflowOptions {
   /// A numeric address and UDP port, as "192.0.2.1:6343" or "[2001:db8::1]:6343".
   std::string listen = "127.0.0.1:6343";
   /// Datagrams from other addresses are refused, since sFlow has no authentication. Empty: loopback only.
   std::vector<Prefix> exporters;
-  Tunnel inside = Tunnel::kNone;
+  Mirror inside;
 };
 
 /// Receives sFlow version 5, and scales each flow sample by its own rate.

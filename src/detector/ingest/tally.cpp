@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "detector/ingest/exporter_pace.hpp"
+
 namespace tallycast::ingest {
 
 std::vector<Metric> TrafficCounters::metrics() const {
@@ -53,8 +55,9 @@ void Tally::count(const Packet& packet, std::uint32_t rate, Print print) {
   batch.addresses[batch.size] = packet.destination;
   batch.counts[batch.size] = {std::uint64_t{packet.ip_bytes} * rate, rate};
   batch.samples[batch.size] = sampler_.offer(packet, rate, print);
-  batch.largest_rate = std::max(batch.largest_rate, rate);
   counters_.overstated += packet.stated_bytes > packet.ip_bytes ? 1 : 0;
+  counters_.claimed += packet.claimed_bytes != 0 ? 1 : 0;
+  counters_.hearsay += packet.is_hearsay ? 1 : 0;
   if (++batch.size == Matcher::kBatch) {
     flush(batch);
   }
@@ -68,14 +71,17 @@ void Tally::flush() {
 
 void Tally::flush(Batch& batch) {
   const std::size_t size = std::exchange(batch.size, 0);
-  if (const std::uint32_t rate = std::exchange(batch.largest_rate, 1); rate > 1 && note_sampled_) {
-    note_sampled_(rate);
-  }
   std::array<Key, Matcher::kBatch> keys;
   matcher_.match(std::span(batch.addresses).first(size), keys);
   for (std::size_t i = 0; i < size; ++i) {
     if (batch.samples[i] != nullptr) {
       batch.samples[i]->key = keys[i];
+    }
+    // The times of a batch are estimates, even if it holds every packet.
+    const std::uint64_t rate =
+        std::max<std::uint64_t>(batch.counts[i].packets, dating_.to - dating_.from > kShortestPause ? 2 : 1);
+    if (rate > 1 && keys[i] != kNoKey && note_sampled_) {
+      note_sampled_(static_cast<std::uint32_t>(rate));
     }
     // The adder refuses kNoKey.
     if (traffic_->add(keys[i], batch.counts[i])) {

@@ -9,6 +9,7 @@
 #include <functional>
 #include <vector>
 
+#include "detector/ingest/both_ways.hpp"
 #include "detector/ingest/matcher.hpp"
 #include "detector/ingest/packet.hpp"
 #include "detector/ingest/sampler.hpp"
@@ -36,6 +37,9 @@ struct TrafficCounters {
   std::uint64_t refused = 0;
   /// Their IP header states more bytes than the frame had.
   std::uint64_t overstated = 0;
+  /// As the fields of Packet: those with bytes that are only claimed, and those that are hearsay.
+  std::uint64_t claimed = 0;
+  std::uint64_t hearsay = 0;
   /// sFlow datagrams with samples that were counted already, and those that never came.
   std::uint64_t duplicates = 0;
   std::uint64_t missed = 0;
@@ -91,12 +95,16 @@ class Tally {
   /// Counts one packet that stands for `rate` of them. It reaches the adder by the next flush().
   void count(const Packet& packet, std::uint32_t rate = 1, Print print = 0);
   void flush();
-  [[nodiscard]] bool tracks(const Address& address) const { return matcher_.match(address) != kNoKey; }
+  [[nodiscard]] Key key_of(const Address& address) const { return matcher_.match(address); }
+  [[nodiscard]] bool tracks(const Address& address) const { return key_of(address) != kNoKey; }
   /// Later packets use `matcher`. Returns the old one, so that the caller can free it off the packet thread.
   Matcher replace(Matcher matcher);
 
   /// What all sources have seen lately, so that none counts it again.
   [[nodiscard]] RecentHashes& recent() { return recent_; }
+  /// Whole sFlow datagrams are fewer than their samples, and so are remembered for longer.
+  [[nodiscard]] RecentHashes& recent_datagrams() { return recent_datagrams_; }
+  [[nodiscard]] BothWays& both_ways() { return both_ways_; }
   /// Other threads may use its const methods.
   [[nodiscard]] Sampler& sampler() { return sampler_; }
   [[nodiscard]] const Sampler& sampler() const { return sampler_; }
@@ -106,7 +114,6 @@ class Tally {
  private:
   struct Batch {
     std::size_t size = 0;
-    std::uint32_t largest_rate = 1;
     std::array<Address, Matcher::kBatch> addresses;
     std::array<Counts, Matcher::kBatch> counts;
     /// Null for a packet that is not a sample.
@@ -123,6 +130,8 @@ class Tally {
   std::function<void(std::uint32_t)> note_sampled_;
   Dating dating_{.since = Time::max()};
   RecentHashes recent_;
+  RecentHashes recent_datagrams_;
+  BothWays both_ways_;
   Sampler sampler_;
 };
 

@@ -1,22 +1,30 @@
 #include "detector/ingest/unwrapper.hpp"
 
-#include <bit>
+#include <algorithm>
 
 namespace tallycast::ingest {
+namespace {
 
-Packet Unwrapper::look_inside(const Packet& outer, const Tally& tally) {
-  const std::optional<Packet> inner = inside(tunnel_, outer);
+bool is_among(const Address& address, const std::vector<Prefix>& prefixes) {
+  return std::ranges::any_of(prefixes, [&](const Prefix& prefix) { return prefix.contains(address); });
+}
+
+}  // namespace
+
+Packet Unwrapper::look_inside(const Packet& outer, const Tally& tally) const {
+  std::optional<Packet> inner = inside(mirror_.tunnel, outer);
   if (!inner) {
     return outer;
   }
-  const std::uint64_t ends = outer.source.hash() ^ std::rotl(outer.destination.hash(), 1);
-  std::uint64_t& known = mirrors_[ends % mirrors_.size()];
-  if (inner->kind == Packet::Kind::kIp && known != ends && tally.tracks(inner->destination)) {
-    known = ends;
+  if (!mirror_.to.empty()) {
+    return is_among(outer.destination, mirror_.to) && is_among(outer.source, mirror_.from) ? *inner : outer;
   }
   // A packet that shows nothing inside must not make a working input look unreadable.
-  const bool is_copy = known == ends || (inner->kind == Packet::Kind::kIp && !tally.tracks(outer.destination));
-  return is_copy ? *inner : outer;
+  if (inner->kind != Packet::Kind::kIp || tally.tracks(outer.destination)) {
+    return outer;
+  }
+  inner->is_hearsay = true;
+  return *inner;
 }
 
 }  // namespace tallycast::ingest

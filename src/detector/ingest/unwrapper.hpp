@@ -1,32 +1,37 @@
 // Decides whether a packet in a tunnel is a mirror's copy, or traffic to the address on its outside.
 #pragma once
 
-#include <array>
-#include <cstdint>
+#include <utility>
+#include <vector>
 
 #include "detector/ingest/packet.hpp"
 #include "detector/ingest/tally.hpp"
 
 namespace tallycast::ingest {
 
-/// Anyone can send what looks like the tunnel, or like a later fragment of it. So a packet to a tracked address counts
-/// for that address, unless its two ends have shown that they are a mirror's by carrying a packet to another.
+/// The tunnel in which an input's copies arrive.
+struct Mirror {
+  Tunnel tunnel = Tunnel::kNone;
+  /// The tunnel's two ends. Either both are given, or neither.
+  std::vector<Prefix> from;
+  std::vector<Prefix> to;
+};
+
+/// Anyone can send what looks like the tunnel, so only its named ends make a packet a copy for certain. Where none are
+/// named, a packet to a tracked address counts for that address, and what any other carries is hearsay.
 class Unwrapper {
  public:
-  explicit Unwrapper(Tunnel tunnel) : tunnel_(tunnel) {}
+  explicit Unwrapper(Mirror mirror) : mirror_(std::move(mirror)) {}
 
-  [[nodiscard]] Tunnel tunnel() const { return tunnel_; }
   /// The packet to count in place of `outer`.
-  Packet unwrap(const Packet& outer, const Tally& tally) {
-    return tunnel_ == Tunnel::kNone ? outer : look_inside(outer, tally);
+  [[nodiscard]] Packet unwrap(const Packet& outer, const Tally& tally) const {
+    return mirror_.tunnel == Tunnel::kNone ? outer : look_inside(outer, tally);
   }
 
  private:
-  Packet look_inside(const Packet& outer, const Tally& tally);
+  [[nodiscard]] Packet look_inside(const Packet& outer, const Tally& tally) const;
 
-  Tunnel tunnel_;
-  /// Hashes of the mirrors' two ends. One that loses its place gets it back with its next tracked packet.
-  std::array<std::uint64_t, 1024> mirrors_{};
+  Mirror mirror_;
 };
 
 }  // namespace tallycast::ingest

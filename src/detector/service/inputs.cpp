@@ -1,6 +1,5 @@
 #include "detector/service/inputs.hpp"
 
-#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/eventfd.h>
@@ -8,6 +7,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "detector/service/capture_start.hpp"
 #include "runtime/cluster_file.hpp"
 #include "runtime/scheduling.hpp"
 
@@ -25,14 +25,6 @@ constexpr Duration kPromisedFlag = std::chrono::milliseconds(50);
 
 bool is_open(const std::unique_ptr<ingest::Source>& source) { return source != nullptr; }
 
-Time read_start_file(const std::filesystem::path& file) {
-  std::int64_t nanoseconds = 0;
-  if (!absl::SimpleAtoi(read_text_file(file), &nanoseconds)) {
-    throw Error(fmt::format("{} must hold a time in nanoseconds since boot", file.string()));
-  }
-  return Time(Duration(nanoseconds));
-}
-
 }  // namespace
 
 void write_start_file(const std::filesystem::path& file, Time start) {
@@ -40,12 +32,12 @@ void write_start_file(const std::filesystem::path& file, Time start) {
 }
 
 Inputs::Inputs(const Settings& settings, std::uint16_t id, const Replica& replica)
-    : traffic_(replica.variable(kTrafficVariable)),
+    : id_(id),
+      traffic_(replica.variable(kTrafficVariable)),
       host_interfaces_(settings.interfaces_beside(id)),
       waker_(checked(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "cannot make an eventfd")) {
   for (const InputSpec& input : settings.inputs) {
-    const auto place = std::ranges::find(input.replicas, id);
-    if (place == input.replicas.end()) {
+    if (std::ranges::count(input.replicas, id) == 0) {
       continue;
     }
     if (input.sflow) {
@@ -55,12 +47,11 @@ Inputs::Inputs(const Settings& settings, std::uint16_t id, const Replica& replic
       sources_.push_back(ingest::open_interface(input.interface, input.inside));
     } else {
       // If the capture has already begun, an earlier life has counted that part.
-      waiting_.push_back({input.start_file,
-                          {.file = input.pcap,
-                           .skip_missed = std::filesystem::exists(input.start_file),
-                           .share = static_cast<std::uint32_t>(place - input.replicas.begin()),
-                           .shares = static_cast<std::uint32_t>(input.replicas.size()),
-                           .inside = input.inside}});
+      waiting_.push_back(
+          {input.start_file,
+           {.file = input.pcap, .skip_missed = std::filesystem::exists(input.start_file), .inside = input.inside}});
+      std::ranges::copy_if(input.replicas, std::back_inserter(waiting_.back().readers),
+                           [&](std::uint32_t reader) { return !settings.cluster.replicas[reader].retired; });
     }
   }
   if (const std::string overlap = interfaces_.empty() ? "" : ingest::overlap_among(host_interfaces_);
@@ -165,8 +156,13 @@ void Inputs::poll() {
   }
   const auto due = std::ranges::find_if(waiting_, [](const auto& replay) { return exists(replay.start_file); });
   if (due != waiting_.end()) {
-    due->options.start = read_start_file(due->start_file);
-    replace(sources_.size(), ingest::open_replay(due->options));
+    const auto [start, readers] = read_capture_start(due->start_file, due->readers);
+    if (const auto place = std::ranges::find(readers, id_); place != readers.end()) {
+      due->options.start = start;
+      due->options.share = static_cast<std::uint32_t>(place - readers.begin());
+      due->options.shares = static_cast<std::uint32_t>(readers.size());
+      replace(sources_.size(), ingest::open_replay(due->options));
+    }
     waiting_.erase(due);
   }
 }

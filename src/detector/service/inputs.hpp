@@ -55,6 +55,8 @@ class Inputs {
   struct WaitingReplay {
     std::filesystem::path start_file;
     ingest::ReplayOptions options;
+    /// The input's replicas that are not retired.
+    std::vector<std::uint32_t> readers;
   };
 
   void run(const std::stop_token& stop);
@@ -62,6 +64,7 @@ class Inputs {
   void replace(std::size_t place, std::unique_ptr<ingest::Source> source);
   void tend_interfaces();
 
+  std::uint16_t id_;
   Variable traffic_;
   /// Null for a replica with no input, which then needs no matcher and no thread.
   Adder* adder_ = nullptr;

@@ -52,18 +52,23 @@ std::vector<std::uint32_t> read_readers(Section& section, const Cluster& cluster
   return ids;
 }
 
-ingest::Tunnel read_tunnel(Section& section) {
+ingest::Mirror read_mirror(Section& section) {
   std::string name;
   section.read("inside", name);
   const auto* found = std::ranges::find(ingest::kTunnelNames, name);
   if (found == ingest::kTunnelNames.end()) {
     section.fail("inside", R"(must be "erspan", "gre" or "vxlan")");
   }
-  return static_cast<ingest::Tunnel>(found - ingest::kTunnelNames.begin());
+  ingest::Mirror mirror{static_cast<ingest::Tunnel>(found - ingest::kTunnelNames.begin()),
+                        read_prefixes(section, "mirror_from"), read_prefixes(section, "mirror_to")};
+  if (mirror.from.empty() != mirror.to.empty() || (name.empty() && !mirror.to.empty())) {
+    section.fail("mirror_from", "and mirror_to must be given together, and with inside");
+  }
+  return mirror;
 }
 
 InputSpec read_input(Section& section, const Cluster& cluster) {
-  InputSpec input{.replicas = read_readers(section, cluster), .inside = read_tunnel(section)};
+  InputSpec input{.replicas = read_readers(section, cluster), .inside = read_mirror(section)};
   if (std::ranges::count_if(std::array{"interface", "sflow", "pcap"}, [&](auto key) { return section.has(key); }) !=
       1) {
     section.fail("interface", "or sflow or pcap must be given, and only one of them");

@@ -25,7 +25,7 @@ struct InputSpec {
   std::filesystem::path pcap;
   /// The capture plays from the time in this file, once that appears. See write_start_file().
   std::filesystem::path start_file;
-  ingest::Tunnel inside = ingest::Tunnel::kNone;
+  ingest::Mirror inside;
 };
 
 struct Settings {

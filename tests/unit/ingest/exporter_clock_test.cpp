@@ -98,6 +98,18 @@ TEST(ExporterClock, NorAtAnyPhaseOfAWholeSecond) {
   }
 }
 
+TEST(ExporterClock, AFloodAtAQuietRouterThatCountsWholeSecondsIsAllDated) {
+  ExporterClock clock;
+  for (int sent = 920; sent < 5000; sent += 1000) {
+    clock.date(in_steps(1000)(sent), at(sent), 1);
+  }
+  double dated = 0;
+  for (int sent = 5020; sent < 5620; ++sent) {
+    dated += clock.date(in_steps(1000)(sent), at(sent), 8).share;
+  }
+  EXPECT_GT(dated, 0.97 * 600);
+}
+
 TEST(ExporterClock, NorDoesOneThatIsTheFirstThingHeard) {
   for (const int grain : {1, 10}) {
     for (const double speed : {1.5, 10.0, 1000.0}) {

@@ -51,7 +51,9 @@ Address address(std::string_view text) { return Prefix::parse(text).address(); }
 Buffer ip_header(std::string_view destination, std::uint16_t ip_bytes, std::uint32_t source) {
   const Address target = address(destination);
   if (target.family == Family::kIpv4) {
-    return join({halves({0x4500, ip_bytes, 0, 0, 0x4011, 0}), words({source}), bytes_of(target)});
+    const std::uint64_t sum = std::uint64_t{0x4500} + ip_bytes + 0x4011 + source + target.ipv4_bits();
+    const auto checksum = static_cast<std::uint16_t>(0xFFFF - (sum % 0xFFFF));
+    return join({halves({0x4500, ip_bytes, 0, 0, 0x4011, checksum}), words({source}), bytes_of(target)});
   }
   return join({halves({0x6000, 0, static_cast<std::uint16_t>(ip_bytes - 40), 0x1140}),
                words({0x20010DB8, 0, 0, source}), bytes_of(target)});

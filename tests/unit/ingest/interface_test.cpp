@@ -138,6 +138,44 @@ TEST_F(Interface, TurnsReceiveOffloadOffAndSaysWhenItIsOn) {
   EXPECT_THAT(troubles_of(*source), testing::Not(testing::Contains(testing::StartsWith("input_offload"))));
 }
 
+TEST_F(Interface, TurnsReceiveOffloadOffAtThePortsBelowIt) {
+  if (!ip({"add", "top", "type", "bridge"}) || !ip({"set", "near", "master", "top"}) || !ip({"set", "top", "up"})) {
+    GTEST_SKIP() << "the kernel has no bridge";
+  }
+  source = open_interface("top");
+  const Descriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  ethtool_value value{ETHTOOL_SGRO, 1};
+  ifreq request{.ifr_ifrn = {"near"}};
+  request.ifr_data = reinterpret_cast<char*>(&value);
+  ASSERT_EQ(::ioctl(socket.fd(), SIOCETHTOOL, &request), 0);
+  source->tend();
+  EXPECT_THAT(troubles_of(*source), testing::Contains(testing::StartsWith("input_offload: The interface near")));
+  EXPECT_THAT(troubles_of(*open_interface("top")),
+              testing::Not(testing::Contains(testing::StartsWith("input_offload"))));
+}
+
+TEST_F(Interface, APortsOwnChatterDoesNotPassForItsMirror) {
+  Time now = Clock::now();
+  for (int tick = 0; tick < 100; ++tick) {
+    send("far", ipv4_frame("192.0.2.1", 100), 1);
+    source->pull(now += std::chrono::milliseconds(1), meter.tally());
+  }
+  for (int second = 1; second < 60; ++second) {
+    send("far", ethernet(0x0026, Buffer(46)), second % 2);
+    send("far", ipv4_frame("203.0.113.1", 64), second % 10 == 0 ? 1 : 0);
+    source->pull(now += std::chrono::seconds(1), meter.tally());
+    EXPECT_EQ(troubles_of(*source).empty(), second < 2) << second;
+  }
+}
+
+TEST_F(Interface, IsLostWhenAnotherTakesItsName) {
+  ASSERT_TRUE(ip({"set", "near", "down"}) && ip({"set", "near", "name", "spare", "up"}));
+  ASSERT_TRUE(ip({"add", "near", "type", "veth", "peer", "name", "other"}));
+  source->tend();
+  EXPECT_TRUE(source->lost());
+  EXPECT_THAT(troubles_of(*source), testing::Contains(testing::StartsWith("input_down")));
+}
+
 TEST_F(Interface, SaysWhenNothingThatArrivesIsIp) {
   const Time start = Clock::now();
   for (int tick = 0; tick < 40; ++tick) {

@@ -63,6 +63,31 @@ TEST(Packet, FindsIpBehindOtherTagsAndInPseudowires) {
   }
 }
 
+TEST(Packet, APseudowireWhoseAddressBeginsLikeAnIpHeaderCountsForNoStranger) {
+  const Buffer label = words({0x00020140});
+  for (const Buffer& frame : {ipv4_frame("192.0.2.7", 100), ethernet(0x0806, Buffer(100))}) {
+    // The address even states the frame's length.
+    const Buffer load = join({halves({0x4500, 114}), Buffer(frame.begin() + 4, frame.end())});
+    const Packet packet = parse_packet(Link::kMpls, join({label, load}), 118);
+    EXPECT_EQ(packet.kind == Packet::Kind::kIp, frame[13] == 0);
+    EXPECT_EQ(packet.destination, frame[13] == 0 ? address("192.0.2.7") : Address{});
+  }
+}
+
+TEST(Packet, ALabelledPacketThatAlsoReadsAsAPseudowireCountsForNeither) {
+  const Buffer inner = ip_header("192.0.2.7", 48);
+  const Buffer packet =
+      join({ip_header("0.48.0.0", 60, 0x08004500), Buffer(inner.begin() + 6, inner.end()), Buffer(28)});
+  EXPECT_EQ(parse(join({words({0x00020140}), packet}), Link::kMpls).kind, Packet::Kind::kMalformed);
+}
+
+TEST(Packet, ACookedFrameThatKeepsItsInnerTagCountsForItsDestination) {
+  for (const std::uint16_t tag : {0x0064, 0x4500}) {
+    const Buffer cooked = join({Buffer(14), halves({0x0800, tag, 0x0800}), ip_header("192.0.2.7", 20)});
+    EXPECT_EQ(parse(cooked, Link::kLinuxCooked).destination, address("192.0.2.7"));
+  }
+}
+
 TEST(Packet, AWrappingThatMightHideIpIsNotTakenForChatter) {
   EXPECT_EQ(parse(ethernet(0x88E5, Buffer(100))).kind, Packet::Kind::kMalformed);
   EXPECT_EQ(parse(ethernet(0x8847, join({words({0x00020140}), Buffer(60, 0xAB)}))).kind, Packet::Kind::kMalformed);
@@ -141,10 +166,11 @@ TEST(Unwrapper, AFloodThatLooksLikeTheTunnelCountsForItsVictim) {
       {Tunnel::kGre, 47, join({halves({0, 0x6558}), elsewhere})},
       {Tunnel::kErspan, 47, join({erspan, Buffer(100)})},
       {Tunnel::kErspan, 47, join({erspan, elsewhere})},
+      {Tunnel::kErspan, 47, join({erspan, ipv4_frame("192.0.2.99", 100)})},
   };
   Meter meter(table_of("192.0.2.0/24\n2001:db8::/32"));
   for (const auto& [tunnel, protocol, load] : floods) {
-    Unwrapper unwrapper(tunnel);
+    const Unwrapper unwrapper({tunnel});
     for (const char* victim : {"192.0.2.7", "2001:db8::7"}) {
       for (const Buffer& sent : {carrying(victim, protocol, load), later_fragment(victim, protocol)}) {
         const Packet counted = unwrapper.unwrap(parse(sent, Link::kRawIp), meter.tally());
@@ -160,13 +186,30 @@ TEST(Unwrapper, NothingThatAMirrorCarriesCountsForItsTrackedCollector) {
     return carrying("198.51.100.9", 17, join({halves({5000, 4789, 0, 0, 0x0800, 0, 0, 0x100}), frame}));
   };
   Meter meter(table_of("192.0.2.0/24\n198.51.100.0/24"));
-  Unwrapper unwrapper(Tunnel::kVxlan);
+  const Unwrapper unwrapper({Tunnel::kVxlan, {Prefix::parse("198.51.100.1")}, {Prefix::parse("198.51.100.9")}});
   for (const Buffer& sent : {mirrored(ipv4_frame("192.0.2.7", 100)), mirrored(ipv4_frame("203.0.113.1", 100)),
                              mirrored(ethernet(0x0806, Buffer(28))), later_fragment("198.51.100.9", 17)}) {
     meter.tally().count(unwrapper.unwrap(parse(sent, Link::kRawIp), meter.tally()));
   }
   EXPECT_EQ(meter.total("192.0.2.0/24"), (Counts{100, 1}));
   EXPECT_EQ(meter.total("198.51.100.0/24"), Counts{});
+}
+
+TEST(Unwrapper, OnlyTheNamedEndsMakeACopyThatCanProveABan) {
+  const Buffer load = join({halves({0, 0x88BE}), ipv4_frame("192.0.2.7", 100)});
+  Meter meter(table_of("192.0.2.0/24"));
+  const auto counted = [&](const Mirror& mirror) {
+    const Buffer sent = carrying("203.0.113.1", 47, load);
+    meter.tally().count(Unwrapper(mirror).unwrap(parse(sent, Link::kRawIp), meter.tally()));
+    const Sample& sample = *meter.tally().sampler().latest();
+    return std::pair(sample.destination().to_string(), sample.since != Time{});
+  };
+  const std::vector from{Prefix::parse("198.51.100.1")};
+  const std::vector to{Prefix::parse("203.0.113.1")};
+  EXPECT_THAT(counted({Tunnel::kErspan, from, to}), testing::Pair("192.0.2.7", true));
+  EXPECT_THAT(counted({Tunnel::kErspan}), testing::Pair("192.0.2.7", false));
+  EXPECT_THAT(counted({Tunnel::kErspan, to, to}), testing::Pair("203.0.113.1", true));
+  EXPECT_THAT(counted({Tunnel::kErspan, from, from}), testing::Pair("203.0.113.1", true));
 }
 
 TEST(Sampler, KeepsAnUnbiasedSampleOfASuddenFloodInBoundedRoom) {

@@ -179,6 +179,20 @@ TEST(PrefixFile, ReadsGzipAndRefusesItCutShort) {
   EXPECT_THAT([&] { read_prefix_file(file); }, refuses("list.gz: unexpected end of file"));
 }
 
+TEST(PrefixFile, RefusesAListThatWouldLoseAPrefixInsideQuotationMarks) {
+  for (const char* text : {"Customer,Prefix\r\nAcme,\"192.0.2.0/24,\n198.51.100.0/24\"\r\n",
+                           "Customer,Prefix\nAcme,\"192.0.2.0/24, 198.51.100.0\"\n",
+                           "192.0.2.0/24\t# \"Acme, moved\n198.51.100.0/24\n203.0.113.0/24\t# rack of 19\"\n",
+                           "192.0.2.0/24  \"\n198.51.100.0/24  \"\n"}) {
+    EXPECT_THAT([&] { list_of(text); }, refuses("198.51.100.0")) << text;
+  }
+}
+
+TEST(PrefixFile, RefusesACountOrAHexadecimalMaskAfterAnAddress) {
+  EXPECT_THAT([] { list_of("192.0.2.0 256"); }, refuses("ADDRESS/LENGTH"));
+  EXPECT_THAT([] { list_of("192.0.2.0 0xffffff00"); }, refuses("ADDRESS/LENGTH"));
+}
+
 TEST(PrefixFile, RefusesWhatIsNotAList) {
   const Scratch scratch;
   EXPECT_THAT([&] { read_prefix_file(scratch.path("absent")); }, refuses("absent: No such file"));

@@ -75,7 +75,7 @@ class PublicData : public testing::Test {
       const Bytes frame(data, header->caplen);
       const Bytes datagram = frame.subspan(u16_at(frame, 12) == 0x86DD ? 62 : 42);
       const SflowDatagram parsed = parse_sflow(datagram).value();
-      EXPECT_FALSE(parsed.damaged);
+      EXPECT_EQ(parsed.lacking, 0U);
       for (FlowSample sample : parsed.samples) {
         sample.packet.captured = {};
         found.emplace_back(sample.packet, sample.rate);

@@ -123,10 +123,37 @@ TEST_F(Replay, NamesTheTunnelThatHidesItsTrafficAndCanCountInside) {
   pull_at({0ms, 10ms, 100ms});
   EXPECT_THAT(troubles_of(*source), ElementsAre(testing::ContainsRegex("input_tunnelled: .*ERSPAN.*inside = .erspan")));
   const Counts wrapped = meter.total("192.0.2.0/24");
-  options.inside = Tunnel::kErspan;
+  options.inside = {Tunnel::kErspan, {Prefix::parse("198.51.100.0/24")}, {Prefix::parse("192.0.2.9")}};
   pull_at({0ms, 10ms, 100ms});
   EXPECT_THAT(troubles_of(*source), ElementsAre());
   EXPECT_EQ(meter.total("192.0.2.0/24").bytes - wrapped.bytes, 6000U);
+}
+
+TEST_F(Replay, NamesAnyTunnelThatIsNearlyAllOfAnInputButNoFloodThatLooksLikeOne) {
+  const Buffer plain = frame;
+  frame = ethernet(0x0800, carrying("192.0.2.9", 17, join({halves({5000, 4789, 0, 0, 0x0800, 0, 0, 0x100}), plain})));
+  std::vector<Duration> times(2000);
+  std::ranges::generate(times, [time = Duration{}]() mutable { return std::exchange(time, time + 1ms); });
+  for (const std::size_t plain_every : {1900, 30}) {
+    std::vector<RecordedFrame> frames;
+    frames.reserve(times.size());
+    for (const Duration time : times) {
+      frames.push_back({kRecorded + time, frames.size() % plain_every == 0 ? plain : frame});
+    }
+    options.file = scratch.write_capture(frames);
+    pull_at(times);
+    EXPECT_EQ(testing::Value(troubles_of(*source), ElementsAre(testing::StartsWith("input_tunnelled"))),
+              plain_every == 1900);
+  }
+}
+
+TEST_F(Replay, TwoClocksThatAlternateKeepThePace) {
+  std::vector<Duration> times;
+  for (Duration time = 1s; time < 2s; time += 2ms) {
+    times.insert(times.end(), {time, time - 1s});
+  }
+  record(times);
+  EXPECT_THAT(pull_at({0ms, 500ms, 1s}), ElementsAre(4, 500, 496));
 }
 
 TEST_F(Replay, SaysWhenNothingMatchesOrFramesAreCutShort) {

@@ -50,11 +50,11 @@ Buffer datagram(std::initializer_list<Buffer> samples, std::uint32_t sequence = 
 class Sflow : public testing::Test {
  protected:
   bool parse(const Buffer& bytes) {
-    const SflowDatagram parsed = parse_sflow(bytes).value_or(SflowDatagram{.damaged = true});
+    const SflowDatagram parsed = parse_sflow(bytes).value_or(SflowDatagram{.lacking = 1});
     for (const FlowSample& sample : parsed.samples) {
       meter.tally().count(sample.packet, sample.rate);
     }
-    return !parsed.damaged;
+    return parsed.lacking == 0;
   }
 
   Meter meter{table_of("192.0.2.0/24\n2001:db8::/32")};
@@ -199,6 +199,81 @@ TEST_F(SflowExport, CountsADuplicateOnceAndTellsLossFromReorderingAndRestarts) {
   EXPECT_THAT(troubles_of(*source), ElementsAre(StartsWith("sflow_missed: The sFlow exporter 198.51.100.1 skips")));
 }
 
+TEST_F(SflowExport, ALengthAboveItsHeaderShowsThatLengthsAreTrue) {
+  const auto short_header = [](std::uint32_t frame_bytes, std::uint16_t stated) {
+    Buffer header = ethernet(0x0800, ip_header("192.0.2.1", stated));
+    header.resize(64);
+    return datagram({flow_sample(1, {tagged(1, join({words({1, frame_bytes, 4}), opaque(header)}))})});
+  };
+  after(10ms, {short_header(130, 9216)});
+  EXPECT_EQ(meter.total("192.0.2.0/24").bytes, 112U);
+}
+
+TEST_F(SflowExport, ALengthThatIsOnlyStatedProvesNoBanAndIsReported) {
+  after(10ms, {datagram({flow_sample(1, {cut_record(132, 9216)})})});
+  EXPECT_EQ(meter.total("192.0.2.0/24").bytes, 9216U);
+  EXPECT_EQ(meter.tally().sampler().latest()->ip_bytes, 114U);
+  EXPECT_THAT(troubles_of(*source), ElementsAre(HasSubstr("not by mbps")));
+}
+
+TEST_F(SflowExport, CountsADuplicateOnceAfterAThousandOthers) {
+  const auto dated = [](std::uint32_t number) {
+    return join({words({5, 1, 0xC6336401, 0, number, 50'000 + number}),
+                 list({tagged(1, join({words({number, 1, 10, 0, 0, 1, 2}), list({header_record(100)})}))})});
+  };
+  for (std::uint32_t number = 1; number <= 2000; ++number) {
+    after(1ms, {dated(number), dated(number > 1000 ? number - 1000 : number)});
+  }
+  after(600ms);
+  EXPECT_EQ(meter.total("192.0.2.0/24").packets, 20'000U);
+  EXPECT_EQ(meter.counters().missed, 0U);
+}
+
+TEST_F(SflowExport, NamesAnExporterWhoseDatagramsAreCutShort) {
+  const Buffer one = flow_sample(10, {header_record(100)});
+  Buffer cut = datagram({one, one, one, one, one, one, one});
+  cut.resize(cut.size() - (5 * one.size() / 2));
+  for (int tick = 0; tick < 40; ++tick) {
+    after(100ms, {cut});
+  }
+  EXPECT_THAT(troubles_of(*source), ElementsAre(StartsWith("sflow_unreadable")));
+}
+
+TEST_F(SflowExport, NamesAnExporterWhoseUptimeRunsTooFastToDateItsSamples) {
+  for (std::uint32_t number = 1; number < 100; ++number) {
+    after(
+        20ms,
+        {join({words({5, 1, 0xC6336401, 0, number, 60'000 * number}), list({flow_sample(10, {header_record(100)})})})});
+  }
+  EXPECT_THAT(troubles_of(*source), ElementsAre(StartsWith("sflow_late")));
+}
+
+TEST_F(SflowExport, TwoSamplersWithOneIdShowNoDrops) {
+  const auto dropping = [](std::uint32_t number, std::uint32_t drops) {
+    return tagged(1, join({words({number, 1, 10, 10 * number, drops, 1, 2}), list({header_record(100)})}));
+  };
+  for (std::uint32_t number = 1; number < 100; ++number) {
+    after(10ms, {datagram({dropping(number, 0), dropping(number, 5000)}, number)});
+  }
+  EXPECT_EQ(meter.counters().exporter_drops, 0U);
+  after(10ms, {datagram({dropping(100, 5003)}, 100)});
+  EXPECT_EQ(meter.counters().exporter_drops, 3U);
+}
+
+TEST_F(SflowExport, ASubAgentThatSendsOnlyCountersIsNoFault) {
+  const Buffer counters = join({words({5, 1, 0xC6336401, 1, 0, 0}), list({tagged(2, Buffer(20))})});
+  for (int tick = 0; tick < 40; ++tick) {
+    after(100ms, {sample, counters});
+  }
+  EXPECT_THAT(troubles_of(*source), ElementsAre());
+}
+
+TEST_F(SflowExport, NamesAnAgentWithNoIpv6AddressByItsSender) {
+  after(10ms, {join({words({5, 2, 0, 0, 0, 0, 0, 0, 0}), list({flow_sample(10, {header_record(100)})})})});
+  after(2s);
+  EXPECT_THAT(troubles_of(*source), ElementsAre(StartsWith("sflow_silent: The sFlow exporter 127.0.0.1 ")));
+}
+
 TEST_F(SflowExport, NamesEachWayInWhichAnExporterFails) {
   after(2000ms);
   EXPECT_THAT(troubles_of(*source), ElementsAre(StartsWith("sflow_silent: Nothing has come")));
@@ -250,7 +325,7 @@ TEST_F(SflowExport, KeepsTheSparsestRateBetweenSamplesUntilTheExporterLeavesIt) 
 }
 
 TEST_F(SflowSocket, ASampleWithNoHeaderCountsWhereATunnelIsExpected) {
-  options.inside = Tunnel::kVxlan;
+  options.inside.tunnel = Tunnel::kVxlan;
   const auto source = listen();
   send(datagram({flow_sample(10, {ipv4_record(100)})}));
   EXPECT_TRUE(meter.pull_until(*source, [&] { return meter.total("192.0.2.0/24") == Counts{1000, 10}; }));
@@ -336,6 +411,46 @@ TEST_F(SflowExport, CountsAPacketOnceThatIsSampledInBothDirections) {
   EXPECT_EQ(meter.total("192.0.2.0/24").packets - before, 20U);
   after(1ms, {datagram({at_port(9, 2)})});
   EXPECT_EQ(meter.total("192.0.2.0/24").packets - before, 30U) << "port 2 samples nothing on arrival";
+}
+
+/// From port 1 to port 9, sampled at one of them.
+Buffer passing(std::uint32_t sampled_at, std::uint32_t number, const std::string& destination) {
+  const Buffer header = tagged(1, join({words({1, 118, 4}), opaque(ethernet(0x86DD, ip_header(destination, 100)))}));
+  return tagged(1, join({words({number, sampled_at, 10, 0, 0, 1, 9}), list({header})}));
+}
+
+TEST_F(SflowExport, CountsBothDirectionsOnceThoughNoAddressIsSampledTwiceAndOneAloneOnceTheOtherStops) {
+  const auto host = [](std::uint32_t number) { return fmt::format("2001:db8::{:x}", number); };
+  for (std::uint32_t number = 1; number <= 1000; ++number) {
+    after(1ms, {datagram({passing(1, number, host(number)), passing(9, number, host(number + 1000))})});
+  }
+  EXPECT_NEAR(static_cast<double>(meter.total("2001:db8::/32").packets), 10'000, 20);
+  for (std::uint32_t number = 1001; number <= 2000; ++number) {
+    after(1ms, {datagram({passing(9, number, host(5))})});
+  }
+  EXPECT_NEAR(static_cast<double>(meter.total("2001:db8::/32").packets), 20'000, 300);
+}
+
+TEST_F(SflowExport, KnowsASampleThatComesByTwoWaysAfterTheRouterHasRestarted) {
+  const Descriptor relay = socket_at(2);
+  std::uint32_t datagrams = 0;
+  for (const std::uint32_t first : {900'000, 1}) {
+    const std::uint64_t before = meter.total("192.0.2.0/24").packets;
+    for (std::uint32_t number = first; number < first + 100; ++number) {
+      send(datagram({counted_sample(number, 0)}, 5000 + ++datagrams), &relay);
+      after(1ms, {datagram({counted_sample(number, 0)}, datagrams)});
+    }
+    EXPECT_LE(meter.total("192.0.2.0/24").packets - before, 1010U);
+  }
+}
+
+TEST_F(SflowExport, LeavesToAHolderOnlyThePortThatItHolds) {
+  after(1ms, {datagram({passing(1, 1, "2001:db8::1")}, 1)});
+  std::vector<Print> prints;
+  source->add_prints(now, prints);
+  source->yield_to({{prints.at(0), 3}}, now);
+  after(1ms, {datagram({passing(1, 2, "2001:db8::1"), passing(2, 1, "2001:db8::1")}, 2)});
+  EXPECT_EQ(meter.total("2001:db8::/32").packets, 20U);
 }
 
 TEST_F(SflowExport, LeavesAnExporterToItsHolderForAWhile) {

@@ -1,0 +1,54 @@
+// Counting traffic once that a router samples both as it arrives and as it leaves.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+#include <utility>
+
+#include "tallycast/types.hpp"
+
+namespace tallycast::ingest {
+
+/// The two directions are sampled independently, and the router may translate or unwrap what passes. So for each port
+/// of arrival and each prefix, departures count only as far as they clearly outnumber the arrivals.
+class BothWays {
+ public:
+  /// Any pointer that tells the port from all others, and the prefix's key.
+  using Way = std::pair<const void*, Key>;
+
+  void note_arrival(const Way& way, std::uint32_t rate) {
+    if (leads_.size() == kMostWays) {
+      leads_.clear();
+    }
+    Lead& lead = leads_[way];
+    lead = {std::min(lead.packets + rate, 2 * kChance * rate), rate};
+  }
+
+  /// True if the arrivals account for this departure.
+  bool covers_departure(const Way& way, std::uint32_t rate) {
+    const auto found = leads_.find(way);
+    if (found == leads_.end() || found->second.packets <= -kChance * std::max(rate, found->second.rate)) {
+      return false;
+    }
+    found->second.packets -= rate;
+    return true;
+  }
+
+ private:
+  /// Either direction may be ahead by this many samples. Equal streams then count under 2% too much.
+  static constexpr std::int64_t kChance = 20;
+  static constexpr std::size_t kMostWays = 400'000;
+
+  /// By how much the arrivals are ahead, and their sampling rate.
+  struct Lead {
+    std::int64_t packets = 0;
+    std::uint32_t rate = 0;
+  };
+
+  absl::flat_hash_map<Way, Lead> leads_;
+};
+
+}  // namespace tallycast::ingest
