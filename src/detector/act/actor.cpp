@@ -39,7 +39,7 @@ Coordinator::Rules rules_of(const std::shared_ptr<const ActionSettings>& setting
             return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
           },
           [settings, statutes](const Record& wish) {
-            return statutes.upholds(*wish.subject.target.prefix, wish.passed, wish.rate());
+            return statutes.upholds(*wish.subject.target.prefix, wish.passed, wish.proved);
           },
           settings->digest + settings->table->changes_digest(),
           [settings, statutes](const Record& wish) {

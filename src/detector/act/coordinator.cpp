@@ -154,6 +154,7 @@ Record Coordinator::wish_for(const Verdict& verdict, Time now) const {
                   static_cast<std::uint32_t>(std::llround(std::min<double>(verdict.rate.packets_per_s, UINT32_MAX))),
               .bits_per_s = verdict.rate.bits_per_s,
               .passed = verdict.passed,
+              .proved = verdict.proved,
               .lingers = verdict.lingers};
   wish.in_doubt = now < wish.at + kGrace && plan_.may_be_unbanned(wish, board_);
   return wish;
@@ -165,7 +166,7 @@ bool Coordinator::is_news(const Record& wish, const Record& old, Time now) const
   const Duration renewal =
       plan_.unbanned.contains(wish.subject) ? kUnbannedRenewal : std::max(kLeastRenewal, (old.until - now) / 8);
   return old.filters != wish.filters || wish.at > old.at || wish.at < old.at - kSameTime || old.passed != wish.passed ||
-         old.lingers != wish.lingers || old.in_doubt != wish.in_doubt ||
+         old.proved != wish.proved || old.lingers != wish.lingers || old.in_doubt != wish.in_doubt ||
          std::chrono::abs(wish.until - old.until) > renewal;
 }
 
