@@ -101,8 +101,8 @@ void Detector::show(const RateReport& report, Time now, bool started_alert) {
     std::ranges::for_each(report.peaks, [this](const RatePeak& peak) { view_.peaks.record(peak); });
   }
   view_.outlook.note(report, *table_, now);
-  // An aggregator that hears no signals would show a network with no traffic.
-  if (report.survey && (meter_ || (report.age && *report.age < kSurveyKept))) {
+  // A meter that hears no signals would show a network with no traffic.
+  if (report.survey && view_.outlook.hears_signals(report.source)) {
     view_.survey = *report.survey;
     view_.survey_expires = now + kSurveyKept;
   }

@@ -239,6 +239,10 @@ void Outlook::add_weaknesses(NodeStatus& status, const RuleTable& rules, const N
   }
 }
 
+bool Outlook::hears_signals(std::uint16_t source) const {
+  return source < sources_.size() && sources_[source].value_or(Source{}).coverage.current_to.has_value();
+}
+
 std::uint32_t Outlook::sampling(Time now) const {
   std::uint32_t most = 1;
   for (const std::optional<Source>& source : sources_) {

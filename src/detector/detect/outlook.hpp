@@ -25,6 +25,8 @@ class Outlook {
   void note_new_alert(const RateReport& report, Time now);
   /// One good source is enough, so it describes the best. Without a namer, replicas go by their ids.
   void add_weaknesses(NodeStatus& status, const RuleTable& rules, const Namer& name, Time now) const;
+  /// By the latest list of that meter.
+  [[nodiscard]] bool hears_signals(std::uint16_t source) const;
   /// The most packets that one sample has stood for lately.
   [[nodiscard]] std::uint32_t sampling(Time now) const;
 

@@ -221,7 +221,7 @@ void PrefixColumns::read_cell(const std::vector<std::string_view>& cells, std::s
     return;
   }
   const Prefix prefix = prefixes.emplace_back(Prefix::parse(written));
-  const bool is_quoted = cells[column].find('"') < cells[column].find(written) && rest.find('"') != 0;
+  const bool is_quoted = cells[column].find('"') < cells[column].find(written) && !rest.starts_with('"');
   rest = is_quoted ? rest : rest.substr(0, rest.find_first_of("\r\n"));
   std::ptrdiff_t distance = 0;
   for (std::string_view word = take_word(rest); !word.empty() && !word.starts_with("//"); word = take_word(rest)) {
