@@ -20,8 +20,7 @@ A withheld key keeps its origin, so nothing below it is moved, and a key that ha
 
 ## Test
 
-`Claiming.AReusedKeyWhoseTotalIsFromBeforeTheReuseIsWithheldAndHasNoOwnPart`. The original script needs a build of 0.3.0, and was not run
-again.
+`Claiming.AReusedKeyWhoseTotalIsFromBeforeTheReuseIsWithheldAndHasNoOwnPart`. The original case passes.
 
 ## Cost
 

@@ -50,6 +50,24 @@ class Browser:
         self.call(self.element(selector) + "/clear", {})
         self.call(self.element(selector) + "/value", {"text": text + "\n"})
 
+    def box(self, selector):
+        """In the window's coordinates, after scrolling to it."""
+        return self.evaluate(
+            f"(e => (e.scrollIntoView(), e.getBoundingClientRect()))(document.querySelector({json.dumps(selector)}))"
+        )
+
+    def mouse(self, *actions):
+        """Real events: "pointerDown", "pointerUp", or a selector to move to."""
+        steps = []
+        for action in actions:
+            if action.startswith("pointer"):
+                steps.append({"type": action, "button": 0})
+            else:
+                box = self.box(action)
+                x, y = (box["left"] + box["right"]) / 2, (box["top"] + box["bottom"]) / 2
+                steps.append({"type": "pointerMove", "x": int(x), "y": int(y), "duration": 0})
+        self.call("/actions", {"actions": [{"type": "pointer", "id": "mouse", "actions": steps}]})
+
     def evaluate(self, expression):
         return self.call("/execute/sync", {"script": f"return {expression}", "args": []})
 

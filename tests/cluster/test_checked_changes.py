@@ -52,3 +52,17 @@ def test_a_replica_makes_its_folder_and_keeps_its_history_there(up):
     replica.stop(signal.SIGTERM)
     replica.start()
     assert eventually(lambda: replica.get("/v1/attacks")["attacks"])[0]["prefix"] == A
+
+
+def test_a_replica_that_refuses_publishes_says_that_it_is_blind(up):
+    cluster = up(replicas=1, rules="version = 1\n[detect]\npps = 1000\n")
+    replica = cluster.replicas[0]
+    for witness in cluster.witnesses[:2]:
+        witness.stop()
+
+    def is_blind():
+        assert replica.publish({A: (1, 1)})[0] == 503
+        detection = replica.get("/v1/status")["detection"]
+        return detection["state"] == "blind" and "publishes_refused" in detection["causes"]
+
+    eventually(is_blind)

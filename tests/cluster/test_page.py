@@ -40,8 +40,10 @@ def test_the_page_shows_traffic_and_alerts_and_says_when_they_are_stale(browser,
         return browser.evaluate("getComputedStyle(document.querySelector('.figures')).opacity < 1")
 
     browser.open(replica.url)
-    browser.submit("#token", "wrong")
-    shows("#freshness", "the token was refused")
+    for wrong in ("wrong", f"\u201c{cluster.token}\u201d"):
+        browser.submit("#token", wrong)
+        eventually(lambda: browser.text("#sign-in"))
+        shows("#freshness", "the token was refused")
     browser.submit("#token", cluster.token)
     shows("#top", A)
     shows("#alerts", f"sum of {MARKUP}")
@@ -83,13 +85,14 @@ def test_the_page_names_the_victim_and_bans_and_unbans(browser, up, tmp_path):
         r"an alert none( 20\S+ \S+){2}.*an operator none 20\S+ \S+ when unbanned", browser.text("#bans"), re.S
     )
     browser.submit("#ban-prefix", "198.51.100.0/24")
-    eventually(lambda: "every address in 198.51.100.0/24" in browser.text("#outcome"))
+    eventually(lambda: "every address in 198.51.100.0/24" in browser.text("#confirm"))
     assert "/24" not in cluster.run("bans").stdout
-    browser.evaluate("document.querySelector('#outcome button').click()")
+    browser.evaluate("document.querySelector('#proceed').click()")
     eventually(lambda: "198.51.100.0/24 an operator" in browser.text("#bans"))
     # A browser's window cannot be made as narrow as a phone.
     browser.evaluate("document.body.style.width = '390px'")
     assert browser.evaluate(HIDDEN_BUTTONS) == []
     browser.evaluate("document.querySelector('#bans button').click()")
+    browser.evaluate("document.querySelector('#proceed').click()")
     eventually(lambda: "192.0.2.7" not in browser.text("#bans"))
     assert browser.evaluate("document.images.length") == 0

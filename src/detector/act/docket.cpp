@@ -132,7 +132,11 @@ void Docket::enter(const Conviction& conviction, const detect::Alert& alert, std
   Entry& entry = found->second;
   Verdict& verdict = entry.verdict;
   const std::vector<TrafficKind> before = verdict.filters;
-  const bool is_another = is_new || conviction.began > entry.last_over + kLull;
+  // A lull counts only while the ingresses were heard.
+  const auto [unseen_from, unseen_to] = conviction.unseen;
+  const Time lull_from =
+      unseen_from <= entry.last_over + kLull ? std::max(entry.last_over, unseen_to) : entry.last_over;
+  const bool is_another = is_new || conviction.began > lull_from + kLull;
   const bool is_proved_anew = is_another || verdict.passed != conviction.passed;
   const bool has_grown = share_of(conviction.proved, verdict.proved) > kGrowthTold;
   has_news_ = has_news_ || is_proved_anew || verdict.alert.id != alert.id;

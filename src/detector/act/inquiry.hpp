@@ -45,6 +45,11 @@ struct Terms {
   Duration hold{};
 };
 
+struct Spell {
+  Time from;
+  Time to;
+};
+
 /// An address, or a prefix, whose own traffic has been proved to pass the allowance.
 struct Conviction {
   ingest::Prefix prefix;
@@ -57,6 +62,8 @@ struct Conviction {
   /// The start of the traffic that first proved it.
   Time began;
   Time last_over;
+  /// The latest spell in which some ingress did not answer, and so a flood may have gone on unseen.
+  Spell unseen;
   /// The flood may still go on.
   bool lasting = true;
 };
@@ -128,6 +135,7 @@ class Inquiry {
   Terms terms_;
   Time started_;
   Time looked_;
+  Spell unseen_;
   Time heard_until_;
 
   Suspect whole_;

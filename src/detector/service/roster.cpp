@@ -8,14 +8,11 @@
 #include "runtime/cluster_file.hpp"
 
 namespace tallycast::service {
-namespace {
 
 std::string short_digest(std::string_view text) {
   constexpr std::size_t kDigits = 12;
   return ingest::sha256_hex({std::as_bytes(std::span(text))}).substr(0, kDigits);
 }
-
-}  // namespace
 
 ClusterDigests ClusterDigests::of(const Cluster& cluster) {
   std::string variables = fmt::format("{} shards\n", cluster.shards);
@@ -23,12 +20,20 @@ ClusterDigests ClusterDigests::of(const Cluster& cluster) {
     variables += fmt::format("{:?} {} {} {:?}\n", variable.name, variable.keys, variable.topics, variable.schema);
   }
   std::string nodes;
+  std::string addresses;
   for (const Role role : kAllRoles) {
     for (const NodeSpec& node : cluster.nodes(role)) {
       nodes += fmt::format("{} {} {}\n", name_of(role), node.name, node.retired);
+      addresses += fmt::format("{} {} {} {}\n", node.address, raw(node.takes), node.serves_peers,
+                               node.leaf ? *node.leaf + 1 : 0);
     }
   }
-  return {short_digest(variables), short_digest(nodes)};
+  const std::string keys = to_hex(cluster.key) + to_hex(cluster.other_key.value_or(ClusterKey{}));
+  return {short_digest(variables),
+          short_digest(nodes),
+          {{"addresses", short_digest(addresses)},
+           {"tuning", short_digest(cluster_text({.tuning = cluster.tuning}, {}))},
+           {"keys", short_digest(keys)}}};
 }
 
 std::shared_ptr<const Roster::State> Roster::get() const {

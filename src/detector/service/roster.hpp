@@ -1,9 +1,11 @@
 // The cluster as a running node knows it. Replicas are added, named and retired with no restart.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <mutex>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "tallycast/cluster.hpp"
@@ -15,9 +17,14 @@ struct ClusterDigests {
   std::string variables;
   /// Of how many nodes each role has, and of the replicas' names and retirements.
   std::string nodes;
+  /// Of what only a restart changes, by its name: "addresses", "tuning" and "keys".
+  std::map<std::string, std::string> settings;
 
   static ClusterDigests of(const Cluster& cluster);
 };
+
+/// Tells nothing about a text that cannot be guessed.
+std::string short_digest(std::string_view text);
 
 /// Usable from any thread.
 class Roster {

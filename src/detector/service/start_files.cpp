@@ -5,10 +5,35 @@
 #include <algorithm>
 #include <set>
 
+#include "detector/service/roster.hpp"
 #include "runtime/cluster_file.hpp"
 #include "runtime/cluster_file_section.hpp"
 
 namespace tallycast::service {
+namespace {
+
+std::vector<std::string> digests_of_inputs(Section& top, const Settings& settings) {
+  std::vector<std::string> texts(settings.cluster.replicas.size());
+  const std::vector<Section> inputs = top.tables("input");
+  for (std::size_t i = 0; i < std::min(inputs.size(), settings.inputs.size()); ++i) {
+    std::map<std::string, std::string> fields = inputs[i].canonical();
+    fields.erase("replicas");
+    for (const std::uint32_t id : settings.inputs[i].replicas) {
+      for (const auto& [key, value] : fields) {
+        texts[id] += fmt::format("{}={}\n", key, value);
+      }
+    }
+  }
+  std::ranges::transform(texts, texts.begin(), short_digest);
+  return texts;
+}
+
+}  // namespace
+
+std::vector<std::string> input_digests(const Settings& settings) {
+  Section top = Section::parse(settings.file);
+  return digests_of_inputs(top, settings);
+}
 
 StartFiles::StartFiles(const Settings& settings, NodeName node) {
   Section top = Section::parse(settings.file);
@@ -16,15 +41,8 @@ StartFiles::StartFiles(const Settings& settings, NodeName node) {
   for (const char* const apart : {"application", "founded", "input", "key_file", "other_key_file", "replica"}) {
     parts_.erase(apart);
   }
-  const std::vector<Section> inputs = top.tables("input");
-  for (std::size_t i = 0; node.role == Role::kReplica && i < std::min(inputs.size(), settings.inputs.size()); ++i) {
-    if (std::ranges::binary_search(settings.inputs[i].replicas, node.id)) {
-      std::map<std::string, std::string> fields = inputs[i].canonical();
-      fields.erase("replicas");
-      for (const auto& [key, value] : fields) {
-        parts_["input"] += fmt::format("{}={}\n", key, value);
-      }
-    }
+  if (node.role == Role::kReplica && node.id < settings.cluster.replicas.size()) {
+    parts_["input"] = digests_of_inputs(top, settings)[node.id];
   }
   const Cluster& cluster = settings.cluster;
   parts_["the cluster key"] = to_hex(cluster.key) + to_hex(cluster.other_key.value_or(ClusterKey{}));

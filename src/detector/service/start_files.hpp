@@ -23,4 +23,7 @@ class StartFiles {
   std::map<std::string, std::string> parts_;
 };
 
+/// For each replica, by id, a digest of the inputs that it reads.
+std::vector<std::string> input_digests(const Settings& settings);
+
 }  // namespace tallycast::service

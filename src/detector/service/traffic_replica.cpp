@@ -5,13 +5,13 @@
 #include <algorithm>
 
 #include "detector/service/page.hpp"
+#include "detector/service/start_files.hpp"
 
 namespace tallycast::service {
 namespace {
 
 constexpr auto kStopLimit = std::chrono::seconds(10);
-/// Counts that were held back drain at the pace of the witnesses.
-constexpr auto kDrainLimit = std::chrono::seconds(60);
+constexpr auto kRefusalShown = std::chrono::seconds(3);
 constexpr auto kClaimLimit = std::chrono::seconds(2);
 
 /// A partial subscriber still needs the small variables in which replicas record claims.
@@ -36,6 +36,7 @@ TrafficReplica::TrafficReplica(const Settings& settings, const Roster& roster, s
     : settings_(&settings),
       roster_(&roster),
       id_(id),
+      input_digest_(input_digests(settings).at(id)),
       replica_(settings.cluster, id, with_claim_topics(settings, id, options)),
       traffic_(replica_.variable(kTrafficVariable)),
       inputs_(settings, id, replica_),
@@ -221,11 +222,24 @@ void TrafficReplica::reload() {
 }
 
 bool TrafficReplica::stop() {
-  const Freshness now = freshness();
-  const bool is_draining =
-      std::ranges::count(now.holding_publishers, id_) > 0 && std::ranges::count(now.silent_publishers, id_) == 0;
   inputs_.stop();
-  return replica_.stop(is_draining ? kDrainLimit : kStopLimit);
+  return replica_.stop(kStopLimit);
+}
+
+Response TrafficReplica::publish(const Request& request) {
+  const auto note = [this](unsigned status) {
+    if (status == http_status::kUnavailable) {
+      refusing_until_ = Clock::now() + kRefusalShown;
+    }
+  };
+  try {
+    Response response = counts_.publish(request);
+    note(response.status);
+    return response;
+  } catch (const HttpError& error) {
+    note(error.status());
+    throw;
+  }
 }
 
 void TrafficReplica::report_keys(NodeStatus& status) const {
@@ -254,6 +268,9 @@ NodeReport TrafficReplica::report() const {
                       std::back_inserter(status.problems));
   }
   report_keys(status);
+  if (Clock::now() < refusing_until_.load()) {
+    status.weaken("publishes_refused", "Publishes are being refused, so a flood that only they report is not flagged.");
+  }
   detection_.add_to(report);
   return report;
 }
@@ -261,7 +278,7 @@ NodeReport TrafficReplica::report() const {
 Routes TrafficReplica::routes() {
   Routes routes = page_routes();
   detection_.add_to(routes);
-  routes["/v1/publish"] = {Method::kPost, [this](const Request& request) { return counts_.publish(request); }};
+  routes["/v1/publish"] = {Method::kPost, [this](const Request& request) { return publish(request); }};
   routes["/v1/totals"].handle = [this](const Request& request) { return counts_.totals(request); };
   routes[std::string(kSamplesPath)] = {
       Method::kPost, [this](const Request& request) {

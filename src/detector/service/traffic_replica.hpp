@@ -46,6 +46,7 @@ class TrafficReplica final : public NodeService {
   /// Null while the replica starts, or is refused.
   [[nodiscard]] std::shared_ptr<const ingest::PrefixTable> usable_table() const;
   [[nodiscard]] std::shared_ptr<const ingest::PrefixTable> table_for_clients() const;
+  Response publish(const Request& request);
   void report_keys(NodeStatus& status) const;
   /// Starts acting, which relies on what the keys mean.
   void activate();
@@ -58,6 +59,7 @@ class TrafficReplica final : public NodeService {
   const Settings* settings_;
   const Roster* roster_;
   std::uint16_t id_;
+  std::string input_digest_;
   Replica replica_;
   Variable traffic_;
   Inputs inputs_;
@@ -74,6 +76,7 @@ class TrafficReplica final : public NodeService {
   std::unique_ptr<AttackTracker> tracker_;
   std::atomic<bool> is_actor_ = false;
   std::atomic<bool> active_ = false;
+  std::atomic<Time> refusing_until_;
 
   /// Held throughout a change of configuration.
   std::mutex changing_;

@@ -595,6 +595,16 @@ TEST(Docket, NewRulesLiftTheBansThatTheyForbid) {
   EXPECT_THAT(left_after([](Scene& it) { it.config.linger = 1s; }), IsEmpty());
 }
 
+TEST(Docket, AFloodIsNotTakenForAnotherBecauseItsIngressWasNotHeard) {
+  for (const bool is_heard : {true, false}) {
+    Scene scene;
+    scene.blocked = is_heard ? 0 : 1;
+    scene.flows = {{7, 7, 40'000, 0s, 1s}, {7, 7, 40'000, 6s, 7s}};
+    scene.run(10ms, 7s);
+    EXPECT_EQ(scene.banned.at(kVictim).verdict.began > kZero + 2s, is_heard);
+  }
+}
+
 TEST(Docket, OtherRulesJudgeABanByTheTrafficThatWasProved) {
   const auto upheld = [](double per_s, Duration length, detect::Rate limit, Duration confirm = 1s) {
     Scene scene;

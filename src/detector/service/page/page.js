@@ -2,6 +2,8 @@ const POLL_MS = 1000;
 const SPAN_MS = 60_000;
 const OLDEST_PLOTTED_MS = 250;
 const ALERT_ROWS = 20;
+const MOST_ALERTS_RANKED = 1000;
+const LONGEST_PRESS_MS = 3000;
 const BAN_ROWS = 100;
 const COLOURS = ["#d55e00", "#0072b2", "#009e73", "#cc79a7", "#e69f00"];
 const PLOT = { left: 66, right: 630, top: 8, bottom: 245 };
@@ -10,6 +12,21 @@ const byId = (id) => document.getElementById(id);
 const samples = [];
 let colours = new Map();
 let names = new Map();
+let activeAlerts = 0;
+let pressedUntil = 0;
+// The latest answer about traffic, and why there is none about traffic or alerts.
+let freshness = null;
+const losses = new Map();
+
+// Its message is for the operator. `status` is absent if the replica did not answer.
+class CallError extends Error {
+  constructor(message, status) {
+    super(message);
+    this.status = status;
+  }
+}
+
+const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
 // Strings among the children become text nodes, so nothing from the cluster is ever read as markup.
 function element(tag, className, ...children) {
@@ -26,6 +43,22 @@ function shape(tag, attributes, text = "") {
 }
 
 const row = (className, ...cells) => element("tr", className, ...cells.map((cell) => element("td", "", cell)));
+
+const keyed = (key, node) => Object.assign(node, { key });
+
+// Keeps the rows and cells that have not changed, and with them the focus and any selection. Rows are matched by `key`.
+function fill(id, rows) {
+  const body = byId(id);
+  const keys = new Set(rows.map((fresh) => fresh.key));
+  [...body.children].filter((old) => old.key === undefined || !keys.has(old.key)).forEach((old) => old.remove());
+  const kept = new Map([...body.children].map((old) => [old.key, old]));
+  rows.forEach((fresh, place) => {
+    const shown = kept.get(fresh.key) ?? fresh;
+    shown.className = fresh.className;
+    [...fresh.cells].forEach((cell, i) => cell.isEqualNode(shown.cells[i]) || shown.cells[i].replaceWith(cell));
+    if (body.children[place] !== shown) body.insertBefore(shown, body.children[place] ?? null);
+  });
+}
 
 function scaled(value, unit) {
   const step = Math.max(0, Math.min(5, Math.floor(Math.log10(value) / 3)));
@@ -45,6 +78,17 @@ function age({ age_ms: ms }) {
 function showState(bodyClass, tone, text) {
   document.body.className = bodyClass;
   Object.assign(byId("freshness"), { className: tone, textContent: text });
+}
+
+function showFreshness() {
+  const stale = freshness && !freshness.fresh ? `STALE, ${age(freshness)}. ` : "";
+  const [loss] = losses.has(refuse) ? [losses.get(refuse)] : losses.values();
+  if (loss) return showState("lost", "bad", `${loss.status ? stale : ""}No current data: ${loss.message}`);
+  if (!freshness) return showState("lost", "", "");
+  const count = (replicas, state) => (replicas.length ? `. ${replicas.length} of the replicas ${state}` : "");
+  const silent = count(freshness.silent_publishers, "silent") + count(freshness.holding_publishers, "holding counts back");
+  if (stale) return showState("stale", "warn", `${stale}Figures are a lower bound${silent}`);
+  return showState("", silent ? "warn" : "good", `Fresh, ${age(freshness)}${silent}`);
 }
 
 // A prefix keeps its colour for as long as it is among those with the highest peaks.
@@ -93,13 +137,15 @@ function showTop(top) {
   const rows = top.prefixes.map((entry) => {
     const swatch = element("span", "swatch");
     swatch.style.background = colours.get(entry.prefix) ?? "";
-    return row("", element("span", "", swatch, entry.prefix), bits(entry), packets(entry));
+    return keyed(entry.prefix, row("", element("span", "", swatch, entry.prefix), bits(entry), packets(entry)));
   });
-  byId("top").replaceChildren(...(rows.length ? rows : [row("", top.fresh ? "No traffic" : "Unknown")]));
-  const count = (replicas, state) => (replicas.length ? `. ${replicas.length} of the replicas ${state}` : "");
-  const silent = count(top.silent_publishers, "silent") + count(top.holding_publishers, "holding counts back");
-  if (top.fresh) showState("", silent ? "warn" : "good", `Fresh, ${age(top)}${silent}`);
-  else showState("stale", "warn", `STALE, ${age(top)}. Figures are a lower bound${silent}`);
+  fill("top", rows.length ? rows : [row("", top.fresh ? "No traffic" : "Unknown")]);
+  freshness = top;
+}
+
+function loseTop() {
+  ["bits", "packets"].forEach((id) => (byId(id).textContent = "–"));
+  fill("top", [row("", "Unknown")]);
 }
 
 const utc = (time) => time?.replace("T", " ").replace("Z", "");
@@ -120,8 +166,21 @@ async function attempt(work) {
   }
 }
 
-function button(label, work) {
-  return Object.assign(element("button", "", label), { type: "button", onclick: () => attempt(work) });
+function button(label, onclick) {
+  return Object.assign(element("button", "", label), { type: "button", onclick });
+}
+
+// Rows move under the pointer as bans and alerts come and go. The dialog does not, and it names what will be done.
+function confirm(question, label, work) {
+  byId("question").textContent = question;
+  byId("proceed").textContent = label;
+  byId("proceed").onclick = (event) => {
+    // The second half of a double click may land here.
+    if (event.detail > 1) return;
+    byId("confirm").close();
+    attempt(work);
+  };
+  byId("confirm").showModal();
 }
 
 async function downloadSample(prefix) {
@@ -131,42 +190,59 @@ async function downloadSample(prefix) {
 }
 
 async function order(verb, prefix) {
-  const answer = await call(`v1/${verb}`, 15 * POLL_MS, { prefix });
-  return `${answer.prefix} is ${answer.banned ? "banned" : "no longer banned"}${answer.warning ? `, but ${answer.warning}` : ""}.`;
+  byId("outcome").replaceChildren(`Waiting for the ${verb} of ${prefix}…`);
+  try {
+    const answer = await call(`v1/${verb}`, 15 * POLL_MS, { prefix });
+    const done = answer.banned ? `${answer.prefix} was banned` : `The ban of ${answer.prefix} was lifted`;
+    return `${done} at ${new Date().toISOString().slice(11, 19)} UTC${answer.warning ? `, but ${answer.warning}` : ""}.`;
+  } catch (error) {
+    if (error.status < 500) throw error;
+    return element("span", "warn", `The outcome is unknown, and the ${verb} of ${prefix} may still take effect: ${error.message}.`);
+  }
 }
 
 function showBans({ bans }) {
   const rows = bans.slice(0, BAN_ROWS).map((ban) => {
     const routes = [...(ban.blackholed ? ["blackhole"] : []), ...ban.filters.map((kind) => `discard ${describeKind(kind)}`)];
-    const unban = button("Unban", () => order("unban", ban.prefix));
+    const unban = button("Unban", () => confirm(`Lift the ban of ${ban.prefix}?`, "Unban", () => order("unban", ban.prefix)));
     const times = [utc(ban.started) ?? "unknown", utc(ban.ends) ?? "when unbanned"];
-    return row("", unban, ban.prefix, ban.by_hand ? "an operator" : "an alert", routes.join(", ") || "none", ...times);
+    const cells = [unban, ban.prefix, ban.by_hand ? "an operator" : "an alert", routes.join(", ") || "none", ...times];
+    return keyed(ban.prefix, row("", ...cells));
   });
   if (bans.length > BAN_ROWS) rows.push(row("", `and ${bans.length - BAN_ROWS} more`));
-  byId("bans").replaceChildren(...(rows.length ? rows : [row("", "None")]));
+  fill("bans", rows.length ? rows : [row("", "None")]);
 }
 
-function showAlerts({ alerts, ...counts }) {
-  const active = alerts.filter((alert) => alert.active);
-  const ended = alerts.filter((alert) => !alert.active).reverse();
-  const pcap = (alert) => (alert.victims.length ? button("pcap", () => downloadSample(alert.prefix)) : "");
-  const rows = [...active, ...ended].map((alert) =>
-    row(
-      alert.active ? "bad" : "",
-      element("div", "", alert.prefix ?? `sum of ${alert.rule}`, pcap(alert)),
-      (alert.active ? "active" : "ended") + (alert.fresh ? "" : ", raised on stale totals"),
-      largest(alert.victims, (victim) => victim.address),
-      largest(alert.kinds, describeKind),
-      utc(alert.started),
-      both(alert.peak),
-      both(alert.limit),
-      largest(alert.ingresses, (part) => nameOf(part.replica)),
-    ),
+const timesLimit = ({ peak, limit }) => Math.max(...Object.keys(limit).map((unit) => (limit[unit] ? peak[unit] / limit[unit] : 0)));
+
+function alertRow(alert, isLatest) {
+  const pcap = isLatest && alert.victims.length ? button("pcap", () => attempt(() => downloadSample(alert.prefix))) : "";
+  return row(
+    alert.active ? "bad" : "",
+    element("div", "", alert.prefix ?? `sum of ${alert.rule}`, pcap),
+    (alert.active ? "active" : "ended") + (alert.fresh ? "" : ", raised on stale totals"),
+    largest(alert.victims, (victim) => victim.address),
+    largest(alert.kinds, describeKind),
+    utc(alert.started),
+    both(alert.peak),
+    both(alert.limit),
+    largest(alert.ingresses, (part) => nameOf(part.replica)),
   );
-  const unlisted = counts.active + counts.ended - rows.length;
-  if (unlisted > 0) rows.push(row("", `and ${unlisted} more`));
-  byId("alerts").replaceChildren(...(rows.length ? rows : [row("", "None")]));
-  byId("active").textContent = counts.active;
+}
+
+function showAlerts({ alerts, active, ended, detection, ...rest }) {
+  const largestFirst = alerts.filter((alert) => alert.active).sort((a, b) => timesLimit(b) - timesLimit(a));
+  const shown = largestFirst.slice(0, ALERT_ROWS).sort((a, b) => a.id - b.id);
+  shown.push(...alerts.filter((alert) => !alert.active).reverse().slice(0, ALERT_ROWS - shown.length));
+  // Only the packets of a prefix's latest attack can be fetched.
+  const isLatest = (alert) => alerts.every((other) => other.prefix !== alert.prefix || other.id <= alert.id);
+  const rows = shown.map((alert) => keyed(alert.id, alertRow(alert, isLatest(alert))));
+  if (active + ended > rows.length) rows.push(row("", `and ${active + ended - rows.length} more`));
+  const isBlind = detection.state === "blind";
+  fill("alerts", rows.length ? rows : [row("", isBlind ? "Unknown, as detection is blind" : "None")]);
+  byId("active").textContent = isBlind && active === 0 ? "–" : active;
+  activeAlerts = active;
+  if (losses.has(showTop)) freshness = rest;
 }
 
 function nodeCard(node) {
@@ -181,7 +257,7 @@ function showCluster({ nodes, problems }) {
   names = new Map(nodes.filter((node) => node.name).map((node) => [node.id, node.name]));
   byId("nodes").replaceChildren(...nodes.map(nodeCard));
   byId("problems").replaceChildren(...problems.map((problem) => element("li", "", problem)));
-  byId("ready").textContent = `${nodes.filter((node) => node.state === "ready").length} of ${nodes.length}`;
+  byId("ready").textContent = nodes.length ? `${nodes.filter((node) => node.state === "ready").length} of ${nodes.length}` : "–";
 }
 
 function showView() {
@@ -190,42 +266,68 @@ function showView() {
   document.querySelector("main").hidden = !signedIn;
 }
 
-async function call(path, timeoutMs, posted) {
-  const response = await fetch(path, {
-    ...(posted && { method: "POST", body: JSON.stringify(posted) }),
-    headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}` },
-    signal: AbortSignal.timeout(timeoutMs),
-  });
-  const body = await (response.headers.get("Content-Type").endsWith("pcap") ? response.blob() : response.json());
-  if (response.status === 401) {
+function refuse(token) {
+  const error = new CallError("the token was refused", 401);
+  // Another may have been entered since the call began.
+  if (token === sessionStorage.getItem("token")) {
     sessionStorage.removeItem("token");
+    losses.set(refuse, error);
     showView();
-    throw new Error("the token was refused");
   }
-  if (!response.ok) throw new Error(body.error);
+  return error;
+}
+
+async function call(path, timeoutMs, posted) {
+  const token = sessionStorage.getItem("token") ?? "";
+  // No token has other characters, and a browser would refuse to send some of them.
+  if (!/^[!-~]+$/.test(token)) throw refuse(token);
+  let response, body;
+  try {
+    response = await fetch(path, {
+      ...(posted && { method: "POST", body: JSON.stringify(posted) }),
+      headers: { Authorization: `Bearer ${token}` },
+      signal: AbortSignal.timeout(timeoutMs),
+    });
+    body = await (response.headers.get("Content-Type")?.endsWith("pcap") ? response.blob() : response.json());
+  } catch {
+    throw new CallError(response ? "this replica's answer cannot be read" : "this replica does not answer");
+  }
+  if (response.status === 401) throw refuse(token);
+  if (!response.ok) throw new CallError(body.error, response.status);
   return body;
 }
 
-function showLoss(error) {
-  const silence = ["TypeError", "TimeoutError", "AbortError"].includes(error.name);
-  showState("lost", "bad", `No current data: ${silence ? "this replica does not answer" : error.message}`);
-}
-
-async function follow(path, show, intervalMs, timeoutMs, fail = showLoss) {
+// With `isVital`, the badge tells of a failure for as long as it lasts.
+async function follow({ path, show, fail, isVital, intervalMs = POLL_MS, timeoutMs = 5 * POLL_MS }) {
   for (;;) {
-    const signedIn = sessionStorage.getItem("token") !== null;
+    if (sessionStorage.getItem("token") === null) {
+      await sleep(100);
+      continue;
+    }
+    const outcome = await call(path(), timeoutMs).catch((error) => error);
+    // A button that moves between a press and its release gets no click.
+    while (performance.now() < pressedUntil) await sleep(50);
     try {
-      if (signedIn) show(await call(path, timeoutMs));
+      if (outcome instanceof Error) throw outcome;
+      show(outcome);
+      losses.delete(show);
     } catch (error) {
+      if (isVital) losses.set(show, error);
       fail(error);
     }
-    await new Promise((resolve) => setTimeout(resolve, signedIn ? intervalMs : 100));
+    showFreshness();
+    await sleep(intervalMs);
   }
 }
+
+addEventListener("pointerdown", () => (pressedUntil = performance.now() + LONGEST_PRESS_MS));
+["pointerup", "pointercancel"].forEach((type) => addEventListener(type, () => (pressedUntil = performance.now() + 50)));
+byId("cancel").addEventListener("click", () => byId("confirm").close());
 
 byId("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   sessionStorage.setItem("token", byId("token").value.trim());
+  losses.clear();
   showView();
 });
 
@@ -234,12 +336,23 @@ byId("ban").addEventListener("submit", (event) => {
   const prefix = byId("ban-prefix").value.trim();
   const ban = () => order("ban", prefix);
   const isOneAddress = !prefix.includes("/") || prefix.endsWith(prefix.includes(":") ? "/128" : "/32");
-  const question = `This cuts off every address in ${prefix}. `;
-  attempt(isOneAddress ? ban : () => element("span", "warn", question, button("Ban them all", ban)));
+  if (isOneAddress) attempt(ban);
+  else confirm(`This cuts off every address in ${prefix}.`, "Ban them all", ban);
 });
 
 showView();
-follow("v1/bans", showBans, POLL_MS, 5 * POLL_MS, (error) => byId("bans").replaceChildren(row("warn", `Unknown: ${error.message}`)));
-follow("v1/top?count=10", showTop, POLL_MS, POLL_MS);
-follow(`v1/alerts?count=${ALERT_ROWS}`, showAlerts, POLL_MS, 5 * POLL_MS);
-follow("v1/cluster", showCluster, 2 * POLL_MS, 30 * POLL_MS);
+follow({ path: () => "v1/bans", show: showBans, fail: (error) => fill("bans", [row("warn", `Unknown: ${error.message}`)]) });
+follow({ path: () => "v1/top?count=10", show: showTop, fail: loseTop, isVital: true, timeoutMs: POLL_MS });
+follow({
+  path: () => `v1/alerts?count=${Math.min(activeAlerts + ALERT_ROWS, MOST_ALERTS_RANKED)}`,
+  show: showAlerts,
+  fail: () => (byId("active").textContent = "–"),
+  isVital: true,
+});
+follow({
+  path: () => "v1/cluster",
+  show: showCluster,
+  fail: (error) => showCluster({ nodes: [], problems: [`The state of the nodes is unknown: ${error.message}.`] }),
+  intervalMs: 2 * POLL_MS,
+  timeoutMs: 30 * POLL_MS,
+});
