@@ -168,7 +168,7 @@ void LocalCluster::write_node_list() const {
                      {"data_dir", spec.data_dir.string()},
                      {"log", log_of(name).string()}});
   }
-  replace_file(settings_.file.parent_path() / "nodes.json", service::to_text(nodes, 2) + "\n");
+  replace_file(settings_.file.parent_path() / kNodeListName, service::to_text(nodes, 2) + "\n");
 }
 
 int up(const LocalPlan& plan) {

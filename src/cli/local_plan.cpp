@@ -60,6 +60,8 @@ Cluster resumed_cluster(const service::Settings& old, const ingest::PrefixList& 
                     options.dir.string()));
   }
   Cluster cluster = old.cluster;
+  // Releases that gave a cluster no name did not mark it either.
+  cluster.founded = cluster.founded || (cluster.name.empty() && exists(options.dir / kNodeListName));
   cluster.tuning.registers = options.registers.value_or(cluster.tuning.registers);
   return cluster;
 }

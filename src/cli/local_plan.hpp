@@ -11,6 +11,8 @@
 
 namespace tallycast::cli {
 
+inline constexpr std::string_view kNodeListName = "nodes.json";
+
 /// What is left out comes from the cluster that is already in the folder, or else from the defaults.
 struct LocalPlan {
   DeploymentOptions deployment;

@@ -52,7 +52,11 @@ def test_up_goes_on_using_folders_and_files_that_were_moved(stopped, resume, tmp
     assert not (stopped.dir / "witness-0").exists() and not (stopped.dir / "cluster.key").exists()
 
 
-def test_up_does_not_take_missing_folders_for_a_new_cluster(stopped):
+@pytest.mark.parametrize("of_an_earlier_release", [False, True])
+def test_up_does_not_take_missing_folders_for_a_new_cluster(stopped, of_an_earlier_release):
+    if of_an_earlier_release:
+        edit(stopped.file, "founded = true\n", "")
+        edit(stopped.file, 'name = "cluster-', "# ")
     for witness in stopped.witnesses:
         shutil.rmtree(witness.data_dir)
     assert_waits_for_its_folders(stopped)

@@ -2,6 +2,7 @@
 
 import json
 import random
+import re
 import secrets
 import shutil
 import subprocess
@@ -46,14 +47,24 @@ def test_the_commands_that_change_a_cluster_know_that_it_is_a_librarys(tmp_path)
     file = tmp_path / "cluster.toml"
     host = f"127.{random.randint(1, 250)}.{random.randint(0, 250)}.1"
     text = (ROOT / "examples/cluster.toml").read_text().replace("127.0.0.1", host)
-    file.write_text(text + '\n[[variable]]\nname = "traffic"\nkeys = 10\n')
+    file.write_text('other_key_file = "other.key"\n' + text + '\n[[variable]]\nname = "traffic"\nkeys = 10\n')
     (tmp_path / "cluster.key").write_text(secrets.token_hex(32))
+    (tmp_path / "other.key").write_text(secrets.token_hex(32))
     run("ingress", "add", "ams1", host, "--cluster", file, "--no-reload")
     nodes = [("switch", 0), ("witness", 0), ("witness", 1), ("witness", 2)]
     running = [subprocess.Popen([PROGRAM, role, "--cluster", file, "--id", str(id)]) for role, id in nodes]
     try:
         assert "embedded" in eventually(lambda: run("status", "--cluster", file)).stdout.split("ams1")[1]
         run("ingress", "retire", "ams1", "--cluster", file)
+        # The second round of a change of key, before any node has restarted.
+        file.write_text(
+            re.sub(
+                r'"(cluster|other).key"',
+                lambda old: '"other.key"' if old[1] == "cluster" else '"cluster.key"',
+                file.read_text(),
+            )
+        )
+        assert "token" not in run("status", "--cluster", file).stdout
         for witness in tomllib.loads(file.read_text())["witness"]:
             shutil.copytree(tmp_path / witness["data_dir"], tmp_path / "gathered" / Path(witness["data_dir"]).name)
         reshard = ("reshard", "--shards", 2, "--cluster", file, "--folders", tmp_path / "gathered")
