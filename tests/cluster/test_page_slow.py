@@ -45,7 +45,7 @@ def test_unban_lifts_the_ban_that_it_names_and_a_lost_answer_is_called_unknown(b
 
 def test_the_largest_flood_has_a_row_and_only_the_latest_attack_a_sample(browser, up, tmp_path):
     prefixes = [f"10.0.{i}.0/24" for i in range(24)]
-    packets = steady("192.0.2.7", 4000, 0, 1) + steady("192.0.2.99", 4000, 4, 5)
+    packets = steady("192.0.2.7", 4000, 0, 3) + steady("192.0.2.99", 4000, 9, 12)
     rules = "version = 1\n[detect]\nwindow_ms = 200\npps = 1000\nhold_ms = 200\n"
     rules += '[[group]]\nname = "long"\nprefixes = ["10.0.0.0/16"]\nhold_ms = 600000\n'
     capture = write_capture(tmp_path / "in.pcap", packets)
