@@ -605,6 +605,26 @@ TEST(Docket, AFloodIsNotTakenForAnotherBecauseItsIngressWasNotHeard) {
   }
 }
 
+TEST(Docket, FloodsThatAreOverMakeRoomForTheNext) {
+  Scene scene;
+  scene.table = ingest::PrefixTable(ingest::PrefixList(std::vector{Prefix::parse("10.0.0.0/8")}));
+  scene.docket.configure({&scene.policy, &scene.config, &scene.table, scene.window});
+  const auto enter = [&](std::uint32_t host, Time now) {
+    const Prefix victim(ingest::Address::ipv4(0x0A00'0000 + host), 32);
+    scene.docket.enter({.prefix = victim, .last_over = now}, {}, nullptr, now);
+    return victim;
+  };
+  for (std::uint32_t host = 0; host < 70'000; ++host) {
+    enter(host, kZero + host * 1us);
+  }
+  EXPECT_TRUE(scene.docket.review(kZero + 1s));
+  EXPECT_THAT(scene.docket.problem(), HasSubstr("the rest are not banned"));
+  EXPECT_TRUE(scene.docket.review(kZero + 5s));
+  const Prefix next = enter(100'000, kZero + 6s);
+  EXPECT_EQ(scene.docket.review(kZero + 6s).value().back().prefix, next);
+  EXPECT_EQ(scene.docket.problem(), "");
+}
+
 TEST(Docket, OtherRulesJudgeABanByTheTrafficThatWasProved) {
   const auto upheld = [](double per_s, Duration length, detect::Rate limit, Duration confirm = 1s) {
     Scene scene;
