@@ -11,6 +11,7 @@
 #include "detector/service/attacks_api.hpp"
 #include "detector/service/health.hpp"
 #include "detector/service/settings.hpp"
+#include "detector/service/start_files.hpp"
 #include "runtime/cluster_file.hpp"
 
 namespace tallycast::cli {
@@ -63,6 +64,7 @@ class Viewer {
 
   [[nodiscard]] const service::Client& client() const { return client_; }
 
+  [[nodiscard]] const service::Settings& settings() const { return settings_; }
   [[nodiscard]] const Cluster& cluster() const { return settings_.cluster; }
 
   /// The node that the options name, if any.
@@ -223,7 +225,8 @@ int status(const LookOptions& options) {
     const Answer answer = viewer.ask({.path = "/v1/status"});
     return viewer.show(answer, render_node) == 0 && answer.body.at("ready") == true ? 0 : 1;
   }
-  const Answer answer{service::http_status::kOk, service::survey(viewer.client())};
+  const Answer answer{service::http_status::kOk,
+                      service::survey(viewer.client(), service::input_digests(viewer.settings()))};
   return viewer.show(answer, render_cluster) == 0 && answer.body.at("all_ready") == true ? 0 : 1;
 }
 

@@ -8,6 +8,7 @@
 #include <map>
 #include <set>
 
+#include "detector/service/node_report.hpp"
 #include "detector/service/roster.hpp"
 #include "protocol/state/silence.hpp"
 
@@ -58,7 +59,8 @@ void note_sampling(const Json& metrics, Json& slowest) {
 /// Sorts the nodes by what is wrong with them, so that one cause gives one line however many nodes share it.
 class Findings {
  public:
-  explicit Findings(const Cluster& cluster) : cluster_(&cluster), own_(ClusterDigests::of(cluster)) {}
+  Findings(const Cluster& cluster, std::span<const std::string> inputs)
+      : cluster_(&cluster), inputs_(inputs), own_(ClusterDigests::of(cluster)) {}
 
   void add(NodeName node, const Answer& answer) {
     const std::string_view state = state_of(answer);
@@ -85,6 +87,13 @@ class Findings {
       note_other_file(node, "variables, topics or prefixes", "restart it");
     } else if (status.value("nodes", own_.nodes) != own_.nodes) {
       note_other_file(node, "nodes", "run tallycast reload");
+    } else {
+      const Loaded loaded{.inputs = node.role == Role::kReplica && node.id < inputs_.size() ? inputs_[node.id] : ""};
+      if (const std::string others = other_settings(status, to_json(own_, loaded)); !others.empty()) {
+        note(node,
+             fmt::format("It runs with other {} than this cluster file has. Give it the same file, and restart it.",
+                         others));
+      }
     }
     if (state == "ready" && status.contains("prefix_changes")) {
       prefix_changes_[status["prefix_changes"].get<std::size_t>()][status.value("prefix_digest", "")].push_back(node);
@@ -150,6 +159,7 @@ class Findings {
   }
 
   const Cluster* cluster_;
+  std::span<const std::string> inputs_;
   ClusterDigests own_;
   bool files_differ_ = false;
   /// By role and shard.
@@ -189,8 +199,9 @@ Json row_of(const Cluster& cluster, NodeName node, std::string_view state) {
 
 }  // namespace
 
-Json diagnose(const Cluster& cluster, std::span<const NodeName> nodes, std::span<const Answer> answers) {
-  Findings findings(cluster);
+Json diagnose(const Cluster& cluster, std::span<const NodeName> nodes, std::span<const Answer> answers,
+              std::span<const std::string> inputs) {
+  Findings findings(cluster, inputs);
   Json rows = Json::array();
   Json sampling;
   std::array<std::size_t, 2> by_basis{};
@@ -227,9 +238,9 @@ Json diagnose(const Cluster& cluster, std::span<const NodeName> nodes, std::span
           {"nodes", std::move(rows)}};
 }
 
-Json survey(const Client& client) {
+Json survey(const Client& client, std::span<const std::string> inputs) {
   const Group nodes = names_of(client.cluster());
-  return diagnose(client.cluster(), nodes, client.ask_all(nodes, {.path = "/v1/status"}));
+  return diagnose(client.cluster(), nodes, client.ask_all(nodes, {.path = "/v1/status"}), inputs);
 }
 
 }  // namespace tallycast::service

@@ -7,10 +7,12 @@
 
 namespace tallycast::service {
 
-/// The answer of /v1/cluster, from each node's answer to /v1/status.
-Json diagnose(const Cluster& cluster, std::span<const NodeName> nodes, std::span<const Answer> answers);
+/// The answer of /v1/cluster, from each node's answer to /v1/status. `inputs` are from input_digests(), or none to
+/// compare none.
+Json diagnose(const Cluster& cluster, std::span<const NodeName> nodes, std::span<const Answer> answers,
+              std::span<const std::string> inputs = {});
 
 /// Asks every node, and diagnoses.
-Json survey(const Client& client);
+Json survey(const Client& client, std::span<const std::string> inputs = {});
 
 }  // namespace tallycast::service

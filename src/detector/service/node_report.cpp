@@ -98,13 +98,28 @@ Json to_json(const Freshness& freshness) {
 }
 
 Json to_json(const ClusterDigests& digests, const std::optional<Loaded>& loaded) {
-  Json json = {{"variables", digests.variables}, {"nodes", digests.nodes}};
+  Json json = {{"variables", digests.variables}, {"nodes", digests.nodes}, {"settings", digests.settings}};
+  if (loaded && !loaded->inputs.empty()) {
+    json["settings"]["inputs"] = loaded->inputs;
+  }
   if (loaded) {
     json.update({{"prefix_changes", loaded->prefix_changes},
                  {"prefix_digest", loaded->prefix_digest},
                  {"rules", loaded->rules}});
   }
   return json;
+}
+
+std::string other_settings(const Json& theirs, const Json& ours) {
+  // An earlier release names none.
+  const Json settings = theirs.value("settings", Json::object());
+  std::vector<std::string> names;
+  for (const auto& [name, digest] : ours.at("settings").items()) {
+    if (settings.value(name, digest) != digest) {
+      names.push_back(name);
+    }
+  }
+  return fmt::to_string(fmt::join(names, " and "));
 }
 
 Json detection_json(const NodeReport& report) {

@@ -20,6 +20,8 @@ struct Loaded {
   std::string prefix_digest;
   /// RulesFile::digest.
   std::string rules;
+  /// A replica's, from input_digests().
+  std::string inputs;
 };
 
 /// An alert that is active, or has ended lately.
@@ -51,6 +53,9 @@ Json to_json(const Freshness& freshness);
 
 /// The answer of /v1/reload.
 Json to_json(const ClusterDigests& digests, const std::optional<Loaded>& loaded);
+
+/// Names the settings that need a restart and differ between two answers of /v1/reload or /v1/status, or is empty.
+std::string other_settings(const Json& theirs, const Json& ours);
 
 /// The fields "state", "causes" and "sure".
 Json detection_json(const NodeReport& report);
