@@ -14,6 +14,7 @@
 #include "detector/service/node_report.hpp"
 #include "detector/service/rules_file.hpp"
 #include "detector/service/settings.hpp"
+#include "detector/service/start_files.hpp"
 #include "protocol/fast/view.hpp"
 #include "runtime/cluster_file_section.hpp"
 
@@ -38,18 +39,23 @@ std::string objection(const Settings& settings, const service::Json& expected, c
       files.insert(file);
     }
   }
-  return files.empty() ? ""
-                       : fmt::format("its files differ from these. Copy {} there, then run `tallycast reload`",
-                                     fmt::join(files, " and "));
+  if (!files.empty()) {
+    return fmt::format("its files differ from these. Copy {} there, then run `tallycast reload`",
+                       fmt::join(files, " and "));
+  }
+  const std::string others = service::other_settings(answer.body, expected);
+  return others.empty()
+             ? ""
+             : fmt::format("it has other {} than {}. Copy that there, then restart it", others, settings.file.string());
 }
 
 service::Loaded loaded_from(const Settings& settings, const ingest::PrefixTable& table) {
   return {table.changes().size(), table.changes_digest(), service::RulesFile::load(settings).digest};
 }
 
-int reload_nodes(const Settings& settings, const service::Loaded& loaded,
-                 std::optional<service::NodeName> excused = {}) {
-  const service::Json expected = to_json(service::ClusterDigests::of(settings.cluster), loaded);
+int reload_nodes(const Settings& settings, service::Loaded loaded, std::optional<service::NodeName> excused = {}) {
+  const service::ClusterDigests digests = service::ClusterDigests::of(settings.cluster);
+  const std::vector<std::string> inputs = service::input_digests(settings);
   const service::Client client = service::operator_client(settings);
   const service::Call call{.path = "/v1/reload", .method = service::Method::kPost, .timeout = kReloadLimit};
   std::vector<service::NodeName> nodes = service::names_of(settings.cluster);
@@ -67,7 +73,8 @@ int reload_nodes(const Settings& settings, const service::Loaded& loaded,
   std::map<Role, std::size_t> asked;
   std::map<Role, std::size_t> done;
   for (std::size_t i = 0; i < nodes.size(); ++i) {
-    const std::string text = objection(settings, expected, answers[i]);
+    loaded.inputs = nodes[i].role == Role::kReplica ? inputs[nodes[i].id] : "";
+    const std::string text = objection(settings, to_json(digests, loaded), answers[i]);
     // Other nodes read no rules, so one of them that is down misses nothing.
     const bool detects = nodes[i].role == Role::kReplica || nodes[i].role == Role::kAggregator;
     ++asked[nodes[i].role];

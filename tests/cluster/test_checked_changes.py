@@ -1,11 +1,13 @@
 """What no node could run by is refused before any file or node changes."""
 
 import json
+import re
 import shutil
 import signal
 import tomllib
 
-from harness import A, eventually
+import pytest
+from harness import A, eventually, run
 
 HOST = "192.0.2.53/32"
 
@@ -52,6 +54,27 @@ def test_a_replica_makes_its_folder_and_keeps_its_history_there(up):
     replica.stop(signal.SIGTERM)
     replica.start()
     assert eventually(lambda: replica.get("/v1/attacks")["attacks"])[0]["prefix"] == A
+
+
+@pytest.mark.parametrize("what", ["inputs", "keys", "tuning"])
+def test_a_host_that_was_left_on_an_old_cluster_file_is_named(up, what):
+    cluster = up(replicas=2)
+    newer, text = cluster.dir / "newer.toml", cluster.file.read_text()
+    (cluster.dir / "next.key").write_text("5a" * 32)
+    (cluster.dir / "next.key").chmod(0o600)
+    newer.write_text(
+        {
+            "inputs": f'{text}\n[[input]]\nreplicas = [1]\nsflow = "127.0.0.1:6343"\n',
+            "keys": f'other_key_file = "next.key"\n{text}',
+            "tuning": re.sub(r"(?m)^freshness_bound_ms.*\n", "", text).replace(
+                "[tuning]", "[tuning]\nfreshness_bound_ms = 9"
+            ),
+        }[what]
+    )
+    cluster.run("reload")
+    said = run("reload", "--cluster", newer, status=1).stderr
+    assert f"other {what}" in said and "replica 1" in said and ("replica 0" in said) == (what != "inputs")
+    assert f"other {what}" in run("status", "--cluster", newer).stdout
 
 
 def test_a_replica_that_refuses_publishes_says_that_it_is_blind(up):

@@ -272,6 +272,7 @@ NodeReport TrafficReplica::report() const {
     status.weaken("publishes_refused", "Publishes are being refused, so a flood that only they report is not flagged.");
   }
   detection_.add_to(report);
+  report.loaded->inputs = input_digest_;
   return report;
 }
 
