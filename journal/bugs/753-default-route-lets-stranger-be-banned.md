@@ -20,7 +20,7 @@ The check that every ban passes no longer counts the default route as tracking a
 
 ## Test
 
-`tests/unit/act/policy_test.cpp`. The finder's script now passes.
+`tests/unit/service/inquiry_test.cpp`. The finder's script now passes.
 
 ## Cost
 
