@@ -149,6 +149,7 @@ void Actions::Actor::keep_backup() {
 void Actions::Actor::visit(Lock& lock, Backup& backup) {
   const auto settings = settings_;
   const bool is_first = !backed_up_;
+  const Duration wall_offset = crew().wall({});
   lock.unlock();
   const std::optional<Backup::Copy> copy = backup.read();
   std::vector<Record> records;
@@ -159,7 +160,8 @@ void Actions::Actor::visit(Lock& lock, Backup& backup) {
     const bool is_renumbered = ingest::numbering_of(settings->table->schema()) != 0;
     std::ranges::copy_if(is_first ? read_old_notes(folder_) : std::vector<Counts>(), std::back_inserter(counters),
                          [&](const Counts& note) { return !is_renumbered || !key_named_by(note); });
-    records = decode_backup(counters, settings->policy, *settings->table, Clock::now());
+    const Time now = Clock::now();
+    records = decode_backup(counters, settings->policy, *settings->table, now, now.time_since_epoch() + wall_offset);
     std::ranges::for_each(records, [&](const Record& record) { held.merge(record); });
   }
   lock.lock();

@@ -6,6 +6,7 @@
 #include <limits>
 #include <map>
 #include <tuple>
+#include <utility>
 
 #include "detector/act/config.hpp"
 
@@ -34,6 +35,8 @@ constexpr std::uint64_t kIdle = 0x400;
 /// The record starts at an even key, and has its stamp's time in place of the packets a second and the version.
 /// With kIsRoute, which release 0.4.0 passes over, it is a sweep, or else a request whose digest fills the next key.
 constexpr std::uint64_t kStamped = 0x800;
+/// An unban or a sweep that holds against the floods that had begun at the time of its stamp.
+constexpr std::uint64_t kDated = 0x1000;
 constexpr unsigned kVersionBits = 24;
 constexpr std::uint64_t kCheckMask = 0xFFFF'0000;
 constexpr std::uint64_t kVersion1CheckMask = 0xFFFF'FF00;
@@ -104,6 +107,8 @@ std::array<Counts, 2> slot_for(const Record& record) {
   const std::uint64_t time = (record.stamp + 1) >> kIdBits;
   Counts head{time & kVersionMask, (time >> kVersionBits) << 32U | kPresent | kVersion2 | kStamped};
   Counts rest;
+  const bool is_dated = !record.on && record.at > kLongAgo + std::chrono::years(10);
+  head.packets |= is_dated && record.subject.kind != RecordKind::kRequest ? kDated : 0;
   if (record.subject.kind == RecordKind::kOrder) {
     const ingest::Prefix& prefix = *record.subject.target.prefix;
     const bool is_ipv6 = prefix.family() == ingest::Family::kIpv6;
@@ -120,13 +125,12 @@ std::array<Counts, 2> slot_for(const Record& record) {
   return {head, rest};
 }
 
-std::optional<Record> record_in(std::span<const Counts> slot) {
+std::optional<Record> record_in(std::span<const Counts> slot, Time now = {}, Duration wall = {}) {
   const std::optional<Stored> stored = first_in(slot);
   if (!stored || !stored->is_stamped()) {
     return std::nullopt;
   }
   const std::uint64_t time = (stored->head.packets >> 32U) << kVersionBits | (stored->head.bytes & kVersionMask);
-  // With no time of its own, an unban voids no wish.
   Record record{.stamp = time == 0 ? 1 : (time << kIdBits) - 1, .at = kLongAgo};
   record.since = record.stamp;
   if (!stored->has(kIsRoute)) {
@@ -139,6 +143,10 @@ std::optional<Record> record_in(std::span<const Counts> slot) {
     record.subject.kind = RecordKind::kSweep;
   }
   const bool is_sound = time < kLastStamp >> kIdBits && (stored->has(kIsRoute) || record.subject.target.prefix);
+  // One from the future would void the next floods too.
+  if (is_sound && stored->has(kDated) && std::cmp_less_equal(time, wall / kStampUnit)) {
+    record.at = now - wall + kStampUnit * static_cast<Duration::rep>(time);
+  }
   return is_sound ? std::optional(record) : std::nullopt;
 }
 
@@ -202,11 +210,11 @@ Counts with_key(const Counts& record, Key key) {
 }
 
 std::vector<Record> decode_backup(std::span<const Counts> counters, const Policy& policy,
-                                  const ingest::PrefixTable& table, Time now) {
+                                  const ingest::PrefixTable& table, Time now, Duration wall) {
   std::map<std::pair<Target, bool>, Stored> standing;
   std::vector<Record> records;
   for (std::size_t key = 0; key < counters.size(); ++key) {
-    if (std::optional<Record> record = key % 2 == 0 ? record_in(counters.subspan(key)) : std::nullopt) {
+    if (std::optional<Record> record = key % 2 == 0 ? record_in(counters.subspan(key), now, wall) : std::nullopt) {
       records.push_back(std::move(*record));
       ++key;
       continue;

@@ -24,9 +24,10 @@ bool is_from_backup(const Record& record);
 /// and new ones go to a place that depends on the writer, so that two writers spoil little.
 std::vector<Counts> encode_backup(std::vector<Record> orders, std::span<const Counts> held, std::uint16_t writer);
 /// The records that `counters` hold. Those of releases up to 0.4.0 get stamps that any later record overrules. The
-/// oldest name sums by a hash and prefixes by a key, for which it needs the policy and the table.
+/// oldest name sums by a hash and prefixes by a key, for which it needs the policy and the table. `wall` is the
+/// time since 1970 at `now`.
 std::vector<Record> decode_backup(std::span<const Counts> counters, const Policy& policy,
-                                  const ingest::PrefixTable& table, Time now);
+                                  const ingest::PrefixTable& table, Time now, Duration wall = {});
 /// Release 0.2.0 named a prefix by its key, so its records must follow when the keys are renumbered.
 std::optional<Key> key_named_by(const Counts& record);
 Counts with_key(const Counts& record, Key key);

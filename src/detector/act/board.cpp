@@ -85,10 +85,7 @@ void Board::sweep_old_unbans() {
       merge(std::move(order));
     }
   }
-  const Record* last = find({RecordKind::kSweep});
-  Record sweep = last == nullptr ? Record{.subject = {RecordKind::kSweep}, .at = kLongAgo} : *last;
-  sweep.stamp = *oldest;
-  merge(std::move(sweep));
+  merge({.subject = {RecordKind::kSweep}, .stamp = *oldest, .at = kLongAgo});
 }
 
 std::optional<std::uint64_t> Board::oldest_to_keep(RecordKind kind) const {

@@ -56,6 +56,9 @@ struct ActionConfig {
   Duration confirm = std::chrono::seconds(1);
   /// How long a ban outlasts its flood. A blackhole hides the attack, so this sets how often it is let in again.
   Duration linger = std::chrono::seconds(60);
+  /// The paths as the rules file has them, which is the same on hosts that keep it in different folders.
+  std::string script_text;
+  std::string json_lines_text;
 
   [[nodiscard]] bool watch_only() const { return json_lines.empty() && script.path.empty() && exabgp.pipe.empty(); }
   /// `actors`, or its default, without the replicas that are retired.

@@ -30,11 +30,12 @@ void Coordinator::configure(Rules rules, Time now) {
   }
   rules_ = std::move(rules);
   crew_.configure(rules_.actors, rules_.config.takeover, now);
-  const auto learn = [this](const std::filesystem::path& path) -> std::uint64_t {
-    return path.empty() ? 0 : outputs_.try_emplace(name_of(path.native()), path).first->first;
+  const auto learn = [this](const std::filesystem::path& path, const std::string& text) -> std::uint64_t {
+    return path.empty() ? 0
+                        : outputs_.insert_or_assign(name_of(text.empty() ? path.native() : text), path).first->first;
   };
-  script_ = learn(rules_.config.script.path);
-  json_lines_ = learn(rules_.config.json_lines);
+  script_ = learn(rules_.config.script.path, rules_.config.script_text);
+  json_lines_ = learn(rules_.config.json_lines, rules_.config.json_lines_text);
   script_timeout_ = script_ == 0 ? script_timeout_ : rules_.config.script.timeout;
   configured_ = now;
   planned_at_.reset();
@@ -88,6 +89,9 @@ std::vector<std::string> Coordinator::step(Time now) {
   }
   if (crew_.is_settled(now) && crew_.is_actor()) {
     state_wishes(now);
+  }
+  if (crew_.leads()) {
+    end_old_wishes(now);
   }
   follow_rules(now);
   crew_.note_planned(plan_.routes);
@@ -165,9 +169,24 @@ bool Coordinator::is_news(const Record& wish, const Record& old, Time now) const
   constexpr Duration kSameTime = std::chrono::milliseconds(10);
   const Duration renewal =
       plan_.unbanned.contains(wish.subject) ? kUnbannedRenewal : std::max(kLeastRenewal, (old.until - now) / 8);
-  return old.filters != wish.filters || wish.at > old.at || wish.at < old.at - kSameTime || old.passed != wish.passed ||
-         old.proved != wish.proved || old.lingers != wish.lingers || old.in_doubt != wish.in_doubt ||
-         std::chrono::abs(wish.until - old.until) > renewal;
+  return !old.on || old.filters != wish.filters || wish.at > old.at || wish.at < old.at - kSameTime ||
+         old.passed != wish.passed || old.proved != wish.proved || old.lingers != wish.lingers ||
+         old.in_doubt != wish.in_doubt || std::chrono::abs(wish.until - old.until) > renewal;
+}
+
+// After a reload, the actors that are alive first get to renew their wishes.
+Time Coordinator::end_of(const Record& wish) const {
+  return wish.last_over ? std::min(wish.until, std::max(*wish.last_over + rules_.config.linger, configured_) + kGrace)
+                        : wish.until;
+}
+
+// Otherwise the next reload or restart would bring them back.
+void Coordinator::end_old_wishes(Time now) {
+  for (const Record& wish : board_.of(RecordKind::kWish)) {
+    if (wish.on && end_of(wish) < now) {
+      board_.merge({.subject = wish.subject, .stamp = wish.stamp + 1, .at = wish.at, .until = wish.until});
+    }
+  }
 }
 
 void Coordinator::state_wishes(Time now) {
@@ -209,13 +228,7 @@ const Plan& Coordinator::plan(Time now) {
       return !rules_.veto(*record.subject.target.prefix) &&
              (record.subject.kind == RecordKind::kOrder || rules_.is_proved(record));
     };
-    // After a reload, the actors that are alive first get to renew their wishes.
-    const auto end_of = [this](const Record& wish) {
-      return wish.last_over
-                 ? std::min(wish.until, std::max(*wish.last_over + rules_.config.linger, configured_) + kGrace)
-                 : wish.until;
-    };
-    const Plan::Basis basis{upholds, rules_.may_filter, end_of,
+    const Plan::Basis basis{upholds, rules_.may_filter, [this](const Record& wish) { return end_of(wish); },
                             exabgp.pipe.empty() ? std::nullopt : std::optional<std::size_t>(exabgp.max_announcements)};
     plan_ = rules_.config.watch_only() ? Plan{} : Plan::of(board_, basis, dissent_, now);
   }

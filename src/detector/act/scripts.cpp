@@ -1,6 +1,8 @@
 #include "detector/act/scripts.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <spawn.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
@@ -9,7 +11,6 @@
 #include <algorithm>
 #include <cerrno>
 #include <csignal>
-#include <tuple>
 #include <utility>
 
 #include "detector/act/file.hpp"
@@ -28,55 +29,42 @@ std::vector<std::string> words_of(const ScriptRun& run) {
 
 std::string describe(const ScriptRun& run) { return fmt::to_string(fmt::join(words_of(run), " ")); }
 
-/// Makes system calls and nothing else, so the child of a vfork may run it.
-[[noreturn]] void become(char* const* argv, int input, const Write& note) {
-  constexpr int kCannotRun = 127;
-  ::setpgid(0, 0);
-  std::ignore = ::write(note.fd, note.text.data(), note.text.size());
-  ::dup2(input, STDIN_FILENO);
-  ::closefrom(STDERR_FILENO + 1);
-  for (int number = 1; number < NSIG; ++number) {
-    std::ignore = std::signal(number, SIG_DFL);
-  }
-  sigset_t none;
-  ::sigemptyset(&none);
-  ::pthread_sigmask(SIG_SETMASK, &none, nullptr);
-  ::execv(argv[0], argv);
-  ::_exit(kCannotRun);
-}
+/// The script's own process writes the note, and then becomes the script. No argument is read as a command.
+constexpr const char* kNoteAndRun = R"(printf %s "$1" >&3; shift; exec "$@" 3>&-)";
+constexpr int kNoteFile = 3;
 
 /// Not fork: it would hold up the merge while it copies the page tables, and then with a fault on every page.
-// NOLINTBEGIN(*vfork,*Vfork,bugprone-unsafe-functions): posix_spawn cannot write.
-[[gnu::noinline]] pid_t start_child(char* const* argv, int input, const Write& note) {
-  const pid_t child = ::vfork();
-  if (child == 0) {
-    become(argv, input, note);
-  }
-  return child;
-}
-// NOLINTEND(*vfork,*Vfork,bugprone-unsafe-functions)
-
 /// The input is a file in memory, so there is no pipe to fill or break.
 pid_t spawn(const ScriptRun& run) {
   const Descriptor input(::memfd_create("alert", MFD_CLOEXEC));
   if (input.fd() < 0 || ::pwrite(input.fd(), run.input.data(), run.input.size(), 0) < 0) {
     fail("cannot prepare a script's input", errno);
   }
+  checked(::access(run.script.path.c_str(), X_OK), "cannot run " + describe(run));
   std::vector<std::string> words = words_of(run);
+  words.insert(words.begin(), {"/bin/sh", "-c", kNoteAndRun, "tallycast", run.note.text});
   std::vector<char*> argv(words.size() + 1);
   std::ranges::transform(words, argv.begin(), [](std::string& word) { return word.data(); });
 
-  checked(::access(argv[0], X_OK), "cannot run " + describe(run));
-
-  // No handler of this process may run in the child, which shares its memory.
-  sigset_t all;
-  sigset_t before;
-  ::sigfillset(&all);
-  ::pthread_sigmask(SIG_SETMASK, &all, &before);
-  const pid_t pid = start_child(argv.data(), input.fd(), run.note);
-  const int code = errno;
-  ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
-  if (pid < 0) {
+  posix_spawn_file_actions_t files;
+  ::posix_spawn_file_actions_init(&files);
+  ::posix_spawn_file_actions_adddup2(&files, input.fd(), STDIN_FILENO);
+  run.note.fd < 0 ? ::posix_spawn_file_actions_addopen(&files, kNoteFile, "/dev/null", O_WRONLY, 0)
+                  : ::posix_spawn_file_actions_adddup2(&files, run.note.fd, kNoteFile);
+  ::posix_spawn_file_actions_addclosefrom_np(&files, kNoteFile + 1);
+  posix_spawnattr_t attributes;
+  ::posix_spawnattr_init(&attributes);
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  ::posix_spawnattr_setsigmask(&attributes, &signals);
+  ::sigfillset(&signals);
+  ::posix_spawnattr_setsigdefault(&attributes, &signals);
+  ::posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
+  pid_t pid = 0;
+  const int code = ::posix_spawn(&pid, argv[0], &files, &attributes, argv.data(), environ);
+  ::posix_spawnattr_destroy(&attributes);
+  ::posix_spawn_file_actions_destroy(&files);
+  if (code != 0) {
     fail("cannot run " + describe(run), code);
   }
   return pid;

@@ -130,6 +130,22 @@ TEST(Deeds, ABanOfRelease030OwesNothingToAScriptThatThereNeverWas) {
   EXPECT_THAT(world.runs, IsEmpty());
 }
 
+TEST(Deeds, AScriptIsTheSameOnHostsThatKeepTheRulesInDifferentFolders) {
+  World world;
+  world.config.script_text = "notify";
+  for (std::uint16_t id = 0; id < 3; ++id) {
+    world.config.script.path = fmt::format("/{}/notify", id);
+    world.configure(id);
+  }
+  world.ban(0, victim(1));
+  world.run(1s);
+  world.kill(0);
+  world.run(10s);
+  world.unban(1, victim(1));
+  world.run(1s);
+  EXPECT_THAT(world.runs, ElementsAre("/0/notify b", "/1/notify u"));
+}
+
 TEST(Deeds, NewRulesHoldForTheWishesOfEarlierLives) {
   World world;
   world.config.linger = 600s;
@@ -152,6 +168,11 @@ TEST(Deeds, NewRulesHoldForTheWishesOfEarlierLives) {
   world.reload();
   world.run(kGrace + 2 * kStep);
   EXPECT_THAT(world.routes(0), IsEmpty());
+  world.reload();
+  world.run(1s);
+  world.start(0);
+  world.run(5s);
+  EXPECT_EQ(world.told[victim(1)], "bu");
 }
 
 TEST(Deeds, ActorsThatChooseDifferentFiltersGiveAVictimNoMoreThanFour) {

@@ -87,6 +87,16 @@ TEST_F(Notifying, TheScriptGetsFourArgumentsAndNoShell) {
   EXPECT_THAT(report.problems(), ElementsAre());
 }
 
+TEST_F(Notifying, TheNoteIsWrittenBeforeTheScriptRunsAndItsFileIsNotInherited) {
+  const Descriptor notes = open_to_append(folder / "notes");
+  const Subject subject{RecordKind::kScript, {ingest::Prefix::parse("10.0.1.7")}};
+  const std::filesystem::path script = folder.script("notify", "cp notes seen; [ ! -e /proc/$$/fd/3 ]");
+  const std::string note = R"(%s \n $(exit) "')";
+  notifier.scripts().start({.script = {script, 600s}, .subject = subject, .note = {notes.fd(), note}}, Clock::now());
+  EXPECT_EQ(finish_scripts(), 1U);
+  EXPECT_THAT(lines_of(folder / "seen"), ElementsAre(note));
+}
+
 TEST_F(Notifying, AScriptThatHangsHoldsNothingUpAndIsKilledWithItsChildren) {
   config.script = {folder.script("notify", "[ $1 = 10.0.1.7 ] && { sleep 600 & echo $! >child; wait; }; echo $1 >log"),
                    600s};

@@ -166,6 +166,24 @@ TEST(Orders, AReplicaThatBecomesTheActorUndoesNoUnban) {
   EXPECT_EQ(world.told[victim(1)], "bu");
 }
 
+TEST(Orders, AnUnbanOfAFloodPassesThroughTheBackup) {
+  for (const std::optional<Prefix>& prefix : {std::optional(victim(1)), std::optional<Prefix>()}) {
+    World world(60s);
+    world.floods = {victim(1)};
+    world.run(5s);
+    world.actors[0].cut_off = true;
+    world.unban(1, prefix);
+    world.run(1s);
+    world.floods.insert(victim(2));
+    world.run(1s);
+    const Time now = world.clock(0);
+    const std::vector<Counts> backup = encode_backup(world.at(1).board().orders(), {}, 1);
+    world.at(0).restore(decode_backup(backup, {}, *table_of({"10.0.0.0/8"}), now, world.at(0).crew().wall(now)), {},
+                        now);
+    EXPECT_THAT(world.routes(0), ElementsAre(victim(2)));
+  }
+}
+
 /// Gives orders as an actor does, with a backup that is always at hand, and knows what the confirmed ones call for.
 class Operator {
  public:

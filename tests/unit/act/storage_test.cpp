@@ -176,7 +176,8 @@ TEST(Backup, ItOverrulesOlderOrdersOnlyAndMovesNoRecord) {
   board.merge(order("10.0.0.1", true, kNow - 1));
   board.merge(order("10.0.0.3", false, kNow + 1));
   board.merge(order("10.0.0.4", true, kNow - 6));
-  std::ranges::for_each(decode_backup(held, {}, *table, {}), [&](const Record& record) { board.merge(record); });
+  std::ranges::for_each(decode_backup(held, {}, *table, {}, kNow * kStampUnit),
+                        [&](const Record& record) { board.merge(record); });
   const auto orders = board.of(RecordKind::kOrder);
   EXPECT_THAT(describe({orders.begin(), orders.end()}),
               ElementsAre("0 off 10.0.0.1/32", "0 on 10.0.0.2/32", "0 off 10.0.0.3/32"));
