@@ -81,6 +81,7 @@ void read_exabgp(Section section, act::ExabgpConfig& exabgp) {
 
 void read_actions(Section section, const Cluster& cluster, act::ActionConfig& actions) {
   section.read("json_lines", actions.json_lines);
+  section.read("json_lines", actions.json_lines_text);
   section.read("takeover_ms", actions.takeover);
   section.read("confirm_ms", actions.confirm);
   section.read("linger_ms", actions.linger);
@@ -94,6 +95,7 @@ void read_actions(Section section, const Cluster& cluster, act::ActionConfig& ac
   }
   Section script = section.table("script");
   script.read("path", actions.script.path);
+  script.read("path", actions.script_text);
   script.read("timeout_ms", actions.script.timeout);
   script.finish();
   read_exabgp(section.table("exabgp"), actions.exabgp);
