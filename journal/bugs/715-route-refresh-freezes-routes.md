@@ -21,6 +21,7 @@ router and the cure. That keeps P11. The route still does not arrive.
 
 ## Test
 
+`tests/cluster/test_route_refresh_slow.py`, with FRR, demands the report and marks the missing route as an expected failure.
 `ARouteThatARefreshHoldsBackIsNotAccepted` in `tests/unit/act/speaker_test.cpp`. The finder's script now passes.
 
 ## Cost
