@@ -238,6 +238,25 @@ TEST_P(ClockRules, TheTimeIsPutRightSoonAfterJitterThatHasLastedSinceTheStart) {
   }
 }
 
+// All have taken one queue for their paths, and it empties.
+TEST_P(ClockRules, WhenOneNodeFindsItsPathTheOthersSoonDo) {
+  synchronise(false);
+  delay = [](NodeId, NodeId to) { return is_fabric(to) ? 40ms : 0ms; };
+  start();
+  run_for(2s);
+  delay = [](NodeId, NodeId) { return 0ms; };
+  Duration apart{};
+  for (int step = 0; step < 300; ++step, run_for(1ms)) {
+    const auto is_off = [this](const auto& run) {
+      return !is_fabric(run.first) && std::chrono::abs(lead(run.first) - lead(kFar)) > 1ms;
+    };
+    apart += std::ranges::any_of(runs, is_off) ? 1ms : 0ms;
+  }
+  if (apart > 35ms) {
+    throw Violation("P8", "the clocks disagree for {} ms", to_ms(apart));
+  }
+}
+
 TEST_P(ClockRules, AnEraEndsBeforeItsTimeOutgrowsAFrame) {
   start();
   const std::uint32_t era = common(kFar).era;

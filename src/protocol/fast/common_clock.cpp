@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "protocol/fast/signal.hpp"
 #include "protocol/fast/timers.hpp"
 
 namespace tallycast {
@@ -20,9 +21,10 @@ auto badness(const ClockLine& line) {
   return line.error <= kSmallError ? std::pair(false, line.error + line.span) : std::pair(true, line.error);
 }
 
-/// A line that came through a queue only bounds the time, so the time moves no farther than it must.
+/// A line that came through a queue only bounds the time, so the time moves no farther than it must. That adds to
+/// the error, so a line whose error is harmless is taken as it is.
 ClockLine nearest(ClockLine line, Duration offset) {
-  if (line.error > kSmallError) {
+  if (line.error > kMostClockError) {
     const Duration moved = std::clamp(offset - line.offset, -line.error, line.error);
     line.offset += moved;
     line.error += std::chrono::abs(moved);

@@ -97,8 +97,15 @@ void FastLink::on_welcome(const Frame& frame, Time now) {
     clock_.hear(raw(welcome.epoch), welcome.time.seen_through(source->clock.line(now)), now);
     const Reckoning taken = clock_.reckoning(now);
     note_step(before, std::max(held.line.span, taken.line.span), now);
-    if (!was_known || taken.rank() != held.rank() || puts_right(held.line, taken.line)) {
-      due_ = std::min(due_, now + timers::kNewsBeat);
+    if (!was_known || taken.rank() != held.rank() || has_stepped_ || puts_right(held.line, taken.line)) {
+      extra_at_ = std::min(extra_at_, now + timers::kNewsBeat);
+    }
+    // On a path with jitter, more round trips find a quick one before the error begins to cost flags.
+    if (taken.line.error > kMostClockError / 2 && taken.line.error <= kMostClockError) {
+      extra_at_ = std::min(extra_at_, now + (timers::kFastBeat / 4));
+    }
+    if (welcome.greet_again && extra_at_ == kNever) {
+      extra_at_ = now + (timers::kNewsBeat * static_cast<std::int64_t>(context_->random() % 16) / 16);
     }
   });
 }
@@ -110,6 +117,7 @@ void FastLink::note_step(const CommonTime& before, Duration span, Time now) {
   if (before.basis == ClockBasis::kNone || before.era != after.era) {
     settled_at_ = now + kSettling;
   } else if (now >= settled_at_ && step > foretold) {
+    has_stepped_ = true;
     step_ = step + (now < step_shared_at_ ? step_ : Duration{});
     // A path that was misjudged is put right by an outage's end, and flags are owed two beats after that.
     step_shared_at_ =
@@ -136,13 +144,14 @@ Time FastLink::poll(Time now) {
     starved_at_ = kNever;
     due_ = now > std::exchange(direct_until_, now + timers::kFastSilence) ? now : due_;
   }
-  if (now < due_) {
-    return std::min(due_, starved_at_);
+  if (now < std::min(due_, extra_at_)) {
+    return std::min({due_, extra_at_, starved_at_});
   }
   paused_until_ = now - due_ > timers::kFastDoze && due_ != kLongAgo ? now : paused_until_;
   const auto greet = [&](std::span<const Source> sources, std::uint8_t feeds) {
     for (const Source& source : sources) {
       FastHello hello{run_, now, feeds, context_->route_bytes};
+      hello.stepped = has_stepped_;
       if (source.answers(now) && source.clock.epoch() != Epoch{} &&
           may_tell(clock_.reckoning(now), source.clock.line(now))) {
         hello.epoch = source.clock.epoch();
@@ -163,7 +172,9 @@ Time FastLink::poll(Time now) {
   is_sound_ = pair_answers && !is_lossy;
   greet(pair_answers && (direct & kSignalFeed) == 0 ? pair : switches_, direct);
   greet(leaves_, !is_sound_ || is_fabric(context_->self) ? feeds : feeds & kSignalFeed);
-  due_ = now + timers::kFastBeat;
+  due_ = now < due_ ? due_ : now + timers::kFastBeat;
+  extra_at_ = kNever;
+  has_stepped_ = false;
   context_->metrics.clock_error_us = static_cast<std::uint64_t>(common(now).error / std::chrono::microseconds(1));
   context_->metrics.clock_by_hosts = common(now).basis == ClockBasis::kHosts ? 1 : 0;
   return std::min(due_, starved_at_);

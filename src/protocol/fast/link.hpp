@@ -69,6 +69,8 @@ class FastLink {
   /// The home leaf and one more, if the node has leaves.
   std::vector<Source> leaves_;
   Time due_ = kLongAgo;
+  /// Of Hellos that news calls for. They leave the beat alone, so the nodes' beats stay spread out.
+  Time extra_at_ = kNever;
   /// When signals that were flowing through the leaves count as stopped, and until when the switches are then asked.
   Time starved_at_ = kNever;
   Time direct_until_ = kLongAgo;
@@ -80,6 +82,7 @@ class FastLink {
   /// A step of the common time that no error foretold, and when every node will have taken it.
   Duration step_{};
   Time step_shared_at_ = kLongAgo;
+  bool has_stepped_ = false;
   Time settled_at_ = kNever;
 };
 

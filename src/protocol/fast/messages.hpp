@@ -30,9 +30,11 @@ struct FastHello {
   /// The common time against the clock of this run of the switch. The epoch is zero if it has not answered lately.
   Epoch epoch{};
   Reckoning time;
+  /// Since its last Hello the node's time has made a step that no error foretold, so the others' may be wrong too.
+  bool stepped = false;
   static void fields(auto& io, auto& m) {
     wide_fields(io, m.run, m.asked);
-    io(m.feeds, m.route_bytes, m.epoch, m.time);
+    io(m.feeds, m.route_bytes, m.epoch, m.time, m.stepped);
   }
 };
 
@@ -47,10 +49,13 @@ struct FastWelcome {
   HostClock host;
   /// How long the Hello lay in the switch's socket, which is no part of the path.
   Duration held{};
+  /// Another node has stepped, so this one should measure its path again without waiting for its beat.
+  bool greet_again = false;
   static void fields(auto& io, auto& m) {
     wide_fields(io, m.run, m.asked);
     io(m.epoch, m.time, m.host.synchronised);
     wide_fields(io, m.host.offset, m.host.error, m.held);
+    io(m.greet_again);
   }
 };
 

@@ -15,6 +15,12 @@ Duration rest_of(const Context& context) {
   return all_meter ? batch_interval(context.cluster) : timers::kFastBatch;
 }
 
+/// It has a new keeper, or has become sure.
+bool is_other_time(const Reckoning& before, const Reckoning& after) {
+  const auto is_sure = [](const Reckoning& time) { return time.line.error + time.line.span <= kMostClockError; };
+  return before.term > 0 && (after.rank() != before.rank() || (is_sure(after) && before.line.error > kMostClockError));
+}
+
 }  // namespace
 
 void FastRelay::Audience::renew(NodeId port, std::size_t trunk_bytes, Time now) {
@@ -105,20 +111,22 @@ void FastRelay::on_hello(NodeId from, const FastHello& hello, Time now) {
     clock_.keep_if_unkept(now);
   }
   welcome(from, greetings_.at(raw(from)) = {hello.run, hello.asked, now, context_->waited}, now);
-  // Nodes of two eras cannot read each other's signals, so this news waits for nobody's next Hello.
-  const bool is_news = before.term > 0 && clock_.reckoning(now).era != before.era;
+  // Clocks that disagree cost flags, so this news waits for nobody's next Hello.
+  const bool remeasure = hello.stepped && !upstream_ && now - remeasured_at_ > timers::kFastBeat;
+  remeasured_at_ = remeasure ? now : remeasured_at_;
+  const bool is_news = remeasure || is_other_time(before, clock_.reckoning(now));
   for (std::size_t node = 0; is_news && node < greetings_.size(); ++node) {
     if (node != raw(from) && now - greetings_[node].read <= timers::kFastSilence) {
-      welcome(static_cast<NodeId>(node), greetings_[node], now);
+      welcome(static_cast<NodeId>(node), greetings_[node], now, remeasure);
     }
   }
 }
 
-void FastRelay::welcome(NodeId to, const Greeting& greeting, Time now) {
+void FastRelay::welcome(NodeId to, const Greeting& greeting, Time now, bool greet_again) {
   // The node's clock may run slower, and the round trip must not seem quicker to it than it was.
   const auto since = std::chrono::duration_cast<Duration>((now - greeting.read) * (1 - kMostDrift));
   context_->send(to, FastWelcome{greeting.run, greeting.asked, epoch_, clock_.reckoning(now), context_->host_clock(),
-                                 greeting.waited + since});
+                                 greeting.waited + since, greet_again});
 }
 
 Time FastRelay::send(Batch& batch, const Ports& ports, TrafficClass traffic_class, Time now) {

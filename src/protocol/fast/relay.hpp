@@ -64,7 +64,7 @@ class FastRelay final : public Machine {
   void receive_frame(NodeId from, Bytes datagram, Time now);
   void enqueue(NodeId from, const Frame& frame, Time now);
   void on_hello(NodeId from, const FastHello& hello, Time now);
-  void welcome(NodeId to, const Greeting& greeting, Time now);
+  void welcome(NodeId to, const Greeting& greeting, Time now, bool greet_again = false);
   /// Empties a batch that is due.
   Time send(Batch& batch, const Ports& ports, TrafficClass traffic_class, Time now);
 
@@ -73,6 +73,8 @@ class FastRelay final : public Machine {
   CommonClock clock_;
   /// By node id.
   std::vector<Greeting> greetings_{kNodeIds};
+  /// When it last asked all nodes to greet again.
+  Time remeasured_at_ = kLongAgo;
   Duration rest_;
   /// At a leaf.
   std::optional<FastLink> upstream_;

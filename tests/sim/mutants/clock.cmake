@@ -21,3 +21,4 @@ mutant(steps_unsaid AStepThatNoErrorForetoldRaisesNoFlag P8 fast/link.cpp "step 
 mutant(starved_keeper_believed ASwitchThatReturnsShortOfCpuRaisesNoFlag P8 fast/peer_clock.cpp "? welcome.held : 0s" "? 0s : 0s")
 edit(starved_keeper_believed fast/link.cpp "time.term == 0 ||" "true ||")
 edit(starved_keeper_believed rates/meter.cpp "std::max(piece.misdated, harmless)" "harmless")
+mutant(paths_found_by_beats WhenOneNodeFindsItsPathTheOthersSoonDo P8 fast/relay.cpp "hello.stepped &&" "false &&")

@@ -1,3 +1,4 @@
 mutant(eras_spread_by_beats OfTwoErasOneIsEverybodysSoonAfterAnOutage P8 fast/relay.cpp "is_news && node" "false && node")
 mutant(steps_spread_by_beats TheTimeIsPutRightSoonAfterJitterThatHasLastedSinceTheStart P8 fast/link.cpp
-       "puts_right(held.line, taken.line)" "false")
+       "has_stepped_ || puts_right(held.line, taken.line)" "false")
+edit(steps_spread_by_beats fast/relay.cpp "is_news && node" "false && node")
