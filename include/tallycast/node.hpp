@@ -46,6 +46,8 @@ struct NodeStatus {
   std::vector<std::string> problems;
   std::vector<Metric> metrics;
   std::vector<Weakness> weaknesses;
+  /// At a witness that is ready: the replicas that it has heard from lately.
+  std::vector<std::uint16_t> heard_replicas;
 
   /// Adds a problem that is also a weakness.
   void weaken(std::string_view cause, std::string_view problem, std::optional<Counts> unseen = {}) {

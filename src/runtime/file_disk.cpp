@@ -31,6 +31,20 @@ std::optional<std::uint64_t> segment_named(const std::string& name) {
   return name == segment_name(segment) ? std::optional(segment) : std::nullopt;
 }
 
+/// Changes when the file is replaced or written. Empty if there is none.
+std::string stamp_of(const std::filesystem::path& file) {
+  struct stat found{};
+  return stat(file.c_str(), &found) != 0
+             ? ""
+             : fmt::format("{} {} {} {}", found.st_dev, found.st_ino, found.st_mtim.tv_sec, found.st_mtim.tv_nsec);
+}
+
+bool is_of_removal(const std::exception& error) {
+  const auto* const system = dynamic_cast<const std::system_error*>(&error);
+  return system != nullptr ? system->code() == std::errc::no_such_file_or_directory
+                           : dynamic_cast<const Vanished*>(&error) != nullptr;
+}
+
 void write_and_sync(const Descriptor& file, Bytes bytes) {
   while (!bytes.empty()) {
     // On a network or FUSE file system, one of the host program's signals can interrupt these.
@@ -84,7 +98,7 @@ FileDisk::FileDisk(const std::filesystem::path& path, const std::function<void()
       folder_(std::in_place, path),
       log_writer_(wake,
                   [this, wake] {
-                    if (!lost_ && check()) {
+                    if ((!replaced_ && is_replaced()) || (!lost_ && check())) {
                       wake();
                     }
                   }),
@@ -116,11 +130,43 @@ bool FileDisk::check() {
   return lost_;
 }
 
+bool FileDisk::is_replaced() {
+  const std::scoped_lock lock(files_mutex_);
+  if (const std::string stamp = found_ ? stamp_of(path_ / kCheckpoint) : ""; !stamp.empty() && stamp != found_) {
+    replaced_ = true;
+  }
+  return replaced_;
+}
+
+void FileDisk::require_own() {
+  if (is_replaced()) {
+    throw Error("the folder has been replaced");
+  }
+}
+
+std::string FileDisk::failure() const {
+  if (replaced_) {
+    return fmt::format(
+        "The data folder {} has been mounted or restored since this witness read it. Start the witness again.",
+        path_.string());
+  }
+  const std::string cause = log_writer_.failure() + checkpoint_writer_.failure();
+  return cause.empty() ? ""
+                       : fmt::format(
+                             "The disk failed: {}. Free space or replace it, then restart. Delete no single file of "
+                             "the data folder.",
+                             cause);
+}
+
 void FileDisk::run_and_check(const std::function<void()>& job) {
   try {
+    require_own();
     job();
-  } catch (const std::exception&) {
-    if (!check()) {
+  } catch (const std::exception& error) {
+    // Whoever removes the folder may get to a file before it is remembered, or to the folder when it has none.
+    if (is_of_removal(error)) {
+      lost_ = true;
+    } else if (!check()) {
       throw;
     }
   }
@@ -148,6 +194,10 @@ std::vector<std::uint64_t> FileDisk::segments() const {
 }
 
 bool FileDisk::read(const std::function<void(Bytes file)>& take) {
+  {
+    const std::scoped_lock lock(files_mutex_);
+    found_ = stamp_of(path_ / kCheckpoint);
+  }
   Buffer file;
   bool whole = !exists(path_ / kCheckpoint) || folder_->read(kCheckpoint, file);
   take(file);
@@ -194,6 +244,11 @@ void FileDisk::checkpoint(Buffer file) {
 void FileDisk::write_checkpoint(Bytes file, std::uint64_t first_kept) {
   const Descriptor written = folder_->open(kNewCheckpoint, O_WRONLY | O_CREAT | O_TRUNC);
   write_and_sync(written, file);
+  require_own();
+  {
+    const std::scoped_lock lock(files_mutex_);
+    found_.reset();
+  }
   forget(path_ / kCheckpoint);
   std::filesystem::rename(path_ / kNewCheckpoint, path_ / kCheckpoint);
   remember(path_ / kCheckpoint, written);

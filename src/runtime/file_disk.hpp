@@ -27,7 +27,7 @@ class FileDisk final : public Disk {
   void checkpoint(Buffer file) override;
   [[nodiscard]] bool checkpointing() const override { return checkpoint_writer_.busy(); }
   [[nodiscard]] bool has_lost_files() const override { return lost_; }
-  [[nodiscard]] std::string failure() const override { return log_writer_.failure() + checkpoint_writer_.failure(); }
+  [[nodiscard]] std::string failure() const override;
 
  private:
   /// Runs one job at a time. After a failed fsync nothing says what the file holds, so it then stays busy for good.
@@ -60,6 +60,9 @@ class FileDisk final : public Disk {
   void run_and_check(const std::function<void()>& job);
   /// Returns whether files are lost.
   bool check();
+  /// Returns whether someone else has put a checkpoint here before this run has written one.
+  bool is_replaced();
+  void require_own();
   void remember(const std::filesystem::path& path, const Descriptor& file);
   void forget(const std::filesystem::path& path);
 
@@ -69,7 +72,10 @@ class FileDisk final : public Disk {
   bool reopens_ = false;
   /// The inode and the least size of each file that saved updates rest on.
   std::map<std::filesystem::path, std::pair<std::uint64_t, std::int64_t>> files_;
+  /// The checkpoint that was read, as stamp_of() has it. Empty once this run writes its own.
+  std::optional<std::string> found_;
   std::mutex files_mutex_;
+  std::atomic<bool> replaced_{false};
   std::atomic<bool> lost_{false};
   std::uint64_t segment_ = 1;
   // The log's thread has these while it is busy.

@@ -7,6 +7,17 @@
 
 namespace tallycast {
 
+namespace {
+
+Descriptor opened(int fd, const std::string& what) {
+  if (fd < 0 && errno == ENOENT) {
+    throw Vanished(what + ": it has been removed");
+  }
+  return Descriptor(checked(fd, what));
+}
+
+}  // namespace
+
 void make_folder(const std::filesystem::path& path) {
   if (std::error_code cause; !std::filesystem::create_directories(path, cause) && cause) {
     throw Error("cannot make the data folder " + path.string() + ": " + cause.message());
@@ -15,14 +26,14 @@ void make_folder(const std::filesystem::path& path) {
 
 Folder::Folder(std::filesystem::path path) : path_(std::move(path)) {
   make_folder(path_);
-  descriptor_ = Descriptor(checked(::open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC),
-                                   "cannot open the data folder " + path_.string()));
+  descriptor_ = opened(::open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC),
+                       "cannot open the data folder " + path_.string());
   checked(flock(descriptor_.fd(), LOCK_EX | LOCK_NB), "another process is using " + path_.string());
 }
 
 Descriptor Folder::open(const std::string& name, int flags) const {
-  return Descriptor(checked(openat(descriptor_.fd(), name.c_str(), flags | O_CLOEXEC, 0600),
-                            "cannot open " + (path_ / name).string()));
+  return opened(openat(descriptor_.fd(), name.c_str(), flags | O_CLOEXEC, 0600),
+                "cannot open " + (path_ / name).string());
 }
 
 bool Folder::read(const std::string& name, Buffer& bytes) const {

@@ -9,6 +9,11 @@
 
 namespace tallycast {
 
+/// The folder has been removed under the process.
+struct Vanished : Error {
+  using Error::Error;
+};
+
 /// Does nothing if it exists. Throws Error.
 void make_folder(const std::filesystem::path& path);
 

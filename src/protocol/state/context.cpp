@@ -184,7 +184,8 @@ NodeStatus Context::status(Time now) const {
   if (now - other_cluster_.at < kRefusalShown) {
     status.problems.push_back(fmt::format(
         "Refusing {}, which has the right key but belongs to another cluster. If the witnesses have started afresh or "
-        "lost data, restore their folders if you can. Otherwise restart every replica and aggregator that ran before, "
+        "lost data, restore their folders if you can. Otherwise restart every replica and aggregator, even those "
+        "started since, "
         "which gives up the totals that they hold.",
         name_of_node(other_cluster_.node)));
   }

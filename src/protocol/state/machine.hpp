@@ -74,7 +74,8 @@ class Disk {
   /// A file has been deleted, replaced or cut short since it was written, so no write that has ended since counts. The
   /// machine is polled when this is found. It holds until next_segment(), which then starts the folder afresh.
   [[nodiscard]] virtual bool has_lost_files() const = 0;
-  /// Empty, unless a write has failed. That write stays "syncing" or "checkpointing" for good.
+  /// Empty, or what an operator is told once the disk is of no more use. A write that failed stays "syncing" or
+  /// "checkpointing" for good.
   [[nodiscard]] virtual std::string failure() const = 0;
   virtual ~Disk() = default;
 };

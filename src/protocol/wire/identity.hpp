@@ -36,8 +36,10 @@ struct Identity {
   std::vector<Mark> streams;
   /// In an answer: the sender has one of the request's streams.
   bool related = false;
+  /// The sender has a checkpoint of `cluster`.
+  bool settled = false;
   static void fields(auto& io, auto& m) {
-    io(m.token, m.is_answer, m.cluster, m.on_disk, m.confirmed, m.folder, m.founded, m.streams, m.related);
+    io(m.token, m.is_answer, m.cluster, m.on_disk, m.confirmed, m.folder, m.founded, m.streams, m.related, m.settled);
   }
 };
 

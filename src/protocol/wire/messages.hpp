@@ -130,12 +130,13 @@ struct Saved {
 /// The topics of consecutive updates, so that a partial subscriber can tell which it need not wait for.
 struct Manifest {
   static constexpr Kind kKind = Kind::kManifest;
-  static constexpr std::size_t kMaxTopics = (kLeastMaxBody - 21) / 4;
+  static constexpr std::size_t kMaxTopics = (kLeastMaxBody - 27) / 4;
   Mark first;
   std::vector<Topic> topics;
   /// As in their headers.
   bool holding = false;
-  static void fields(auto& io, auto& m) { io(m.first, m.topics, m.holding); }
+  std::uint64_t end_us = 0;
+  static void fields(auto& io, auto& m) { io(m.first, m.topics, m.holding, U48(m.end_us)); }
 };
 
 /// Renews a subscription and asks the time.
@@ -240,12 +241,14 @@ struct WitnessState {
   WitnessLives lives_on_disk{};
   /// It has not recovered since its folder was emptied or damaged.
   bool lost = false;
-  static void fields(auto& io, auto& m) { io(m.active, m.lives, m.lives_on_disk, m.lost); }
+  /// Updates that were lost with two disks are coming back to it just now.
+  bool refilling = false;
+  static void fields(auto& io, auto& m) { io(m.active, m.lives, m.lives_on_disk, m.lost, m.refilling); }
 };
 
 struct VectorPage {
   static constexpr Kind kKind = Kind::kVectorPage;
-  static constexpr std::size_t kMaxRows = (kLeastMaxBody - 75) / 22;
+  static constexpr std::size_t kMaxRows = (kLeastMaxBody - 76) / 22;
   std::uint64_t token = 0;
   /// Tells apart two answers to a request that the network doubled.
   std::uint64_t answer = 0;

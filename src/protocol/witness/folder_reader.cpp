@@ -52,9 +52,9 @@ class FolderReader {
     const bool lacks_file = !all_read || has_gap_ || (expects_log_ && !has_log_);
     context_->metrics.damaged_files += lacks_file && context_->metrics.damaged_files == 0 ? 1 : 0;
     if (lacks_file || lost_records_ || (expects_image_ && !has_image_)) {
-      return {FolderState::kDamaged, cluster_, founded, last_log_ + 2};
+      return {FolderState::kDamaged, cluster_, founded, last_log_ + 2, later_cluster_};
     }
-    return {has_image_ ? FolderState::kWhole : FolderState::kEmpty, cluster_, founded, last_log_ + 1};
+    return {has_image_ ? FolderState::kWhole : FolderState::kEmpty, cluster_, founded, last_log_ + 1, later_cluster_};
   }
 
  private:
@@ -113,6 +113,7 @@ class FolderReader {
     require_name({format.name.begin(), format.name.end()});
     // A log of another cluster than its checkpoint's has no part in that checkpoint's history.
     if (has_image_ && cluster_ != ClusterId{} && format.cluster != ClusterId{} && format.cluster != cluster_) {
+      later_cluster_ = format.cluster;
       return false;
     }
     version_ = format.version;
@@ -172,6 +173,7 @@ class FolderReader {
   bool trims_hold_ = true;
   Buffer image_;
   ClusterId cluster_{};
+  ClusterId later_cluster_{};
   std::optional<WitnessSet> founded_;
   bool expects_image_ = false;
   bool has_image_ = false;

@@ -15,6 +15,8 @@ struct FolderContents {
   WitnessSet founded{};
   /// The number for the next log. In a damaged folder it leaves a gap, so that the folder stays damaged.
   std::uint64_t next_log = 1;
+  /// An identity that a log has and the checkpoint has not, as when a crash cut the acceptance of a loss short.
+  ClusterId later_cluster{};
 };
 
 /// Loads every record that can be read. Throws Error for files of a later version, layout or cluster name.

@@ -32,7 +32,8 @@ IdentityCheck::IdentityCheck(Context& context, const Streams& streams, const Wit
            .cluster = found.state == FolderState::kDamaged ? ClusterId{} : found.cluster,
            .on_disk = found.cluster,
            .folder = found.state},
-      stored_(found.state == FolderState::kWhole ? found.cluster : ClusterId{}) {}
+      stored_(found.state == FolderState::kWhole ? found.cluster : ClusterId{}),
+      later_(found.later_cluster) {}
 
 bool IdentityCheck::may_hear_early(Bytes datagram) const {
   const std::optional<Frame> frame = Frame::open(datagram);
@@ -52,6 +53,7 @@ void IdentityCheck::on_recovered() {
 Identity IdentityCheck::describe() const {
   Identity claim = own_;
   claim.founded = *founded_;
+  claim.settled = stored_ != ClusterId{} && own_.cluster == stored_;
   const auto has_updates = [this](const Stream& stream) { return stream.through > streams_->start(); };
   for (const Stream& stream :
        streams_->all() | std::views::filter(has_updates) | std::views::take(Identity::kMaxStreams)) {
@@ -65,7 +67,8 @@ bool IdentityCheck::has_any(const std::vector<Mark>& streams) const {
 }
 
 bool IdentityCheck::on_claim(std::size_t witness, const Identity& claim) {
-  const bool renews = own_.cluster != ClusterId{} && claim.cluster == successor_of(own_.cluster);
+  const bool renews =
+      own_.cluster != ClusterId{} && claim.cluster == successor_of(own_.cluster) && !has_parted_from(claim);
   if (renews) {
     renew();
   }
@@ -86,10 +89,16 @@ bool IdentityCheck::on_claim(std::size_t witness, const Identity& claim) {
   return renews;
 }
 
+bool IdentityCheck::has_parted_from(const Identity& other) const {
+  const std::array known{own_.on_disk, own_.cluster, later_};
+  return other.settled && own_.on_disk != ClusterId{} && std::ranges::count(known, other.cluster) == 0 &&
+         !other.streams.empty() && !describe().streams.empty();
+}
+
 bool IdentityCheck::is_related(const Identity& other) const {
   const bool same_identity =
       own_.on_disk != ClusterId{} && (own_.on_disk == other.on_disk || own_.on_disk == other.cluster);
-  return same_identity || other.related || has_any(other.streams);
+  return !has_parted_from(other) && (same_identity || other.related || has_any(other.streams));
 }
 
 /// A folder with no updates can bring nothing wrong into the totals, so it is nobody's stranger.
@@ -191,10 +200,11 @@ Time IdentityCheck::poll(Time now) {
 void IdentityCheck::add_problems(std::vector<std::string>& problems) const {
   const std::string folder = context_->cluster.witnesses.at(index_of(context_->self)).data_dir;
   if (is_foreign()) {
-    problems.push_back(fmt::format(
-        "The data folder {} belongs to another cluster than those of the other two witnesses, and is refused. "
-        "Start this witness with its own folder, or with an empty one.",
-        folder));
+    problems.push_back(
+        fmt::format("The data folder {} belongs to another cluster than those of the other two witnesses, or is from "
+                    "before an accepted loss, and is refused. "
+                    "Start this witness with its own folder, or with an empty one.",
+                    folder));
   } else if (const std::vector<std::size_t> others = strangers(); !others.empty()) {
     problems.push_back(
         fmt::format("The data folder {} and that of witness {} belong to different clusters, so neither is used. "

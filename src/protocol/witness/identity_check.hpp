@@ -46,6 +46,8 @@ class IdentityCheck {
   [[nodiscard]] bool may_hear_early(Bytes datagram) const;
   [[nodiscard]] Identity describe() const;
   [[nodiscard]] bool has_any(const std::vector<Mark>& streams) const;
+  /// The two have updates under different identities, and this folder had no part in the change from one to the other.
+  [[nodiscard]] bool has_parted_from(const Identity& other) const;
   [[nodiscard]] bool is_related(const Identity& other) const;
   [[nodiscard]] std::vector<std::size_t> strangers() const;
   [[nodiscard]] bool outranks(const Identity& higher, const Identity& lower) const;
@@ -58,6 +60,8 @@ class IdentityCheck {
   Identity own_;
   /// The identity in the folder, once it is whole.
   ClusterId stored_;
+  /// As in FolderContents.
+  ClusterId later_;
   /// The latest of each other witness, until the check has passed.
   std::array<std::optional<Identity>, kWitnesses> answers_;
   /// Since it passed: a witness that passed with another identity.

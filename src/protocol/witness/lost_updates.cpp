@@ -50,6 +50,10 @@ void LostUpdates::on_gone(NodeId from, const Gone& gone, Time now) {
 }
 
 void LostUpdates::on_vector(std::size_t witness, const PeerVector& vector, Time now) {
+  // The first witness to give up renews the identity, which would end the others' transfers.
+  if (vector.witness.refilling && fetched_at_) {
+    fetched_at_ = now;
+  }
   long_lacking_.at(witness) = now - suspect_.at > 2 * timers::kLongestTimeout;
   for (const VectorRow& row : vector.rows) {
     Stream* const stream = ledger_->streams.find(row.applied);
@@ -62,11 +66,13 @@ void LostUpdates::on_vector(std::size_t witness, const PeerVector& vector, Time 
   }
 }
 
-bool LostUpdates::is_refusing() const { return context_->metrics.snapshots_refused >= refused_before_ + kMostRefusals; }
+bool LostUpdates::is_refusing() const { return refusals_ >= kMostRefusals; }
+
+bool LostUpdates::is_refilling(Time now) const { return now - refilled_at_ < timers::kHopeless / 2; }
 
 void LostUpdates::on_fetched(Time now) {
   if (fetched_at_ && !is_refusing()) {
-    fetched_at_ = now;
+    fetched_at_ = refilled_at_ = now;
   }
 }
 
@@ -113,7 +119,7 @@ void LostUpdates::ask(Time now) {
 std::optional<Time> LostUpdates::hold_up(bool recovers_alone, Time now) {
   if (is_known() && !fetched_at_) {
     fetched_at_ = now;
-    refused_before_ = context_->metrics.snapshots_refused;
+    refusals_ = 0;
   }
   const bool asks_briefly = !recovers_alone && !ledger_->streams.all().empty() && !unheard().empty() &&
                             now < first_asked_.value_or(now) + kBriefWait;
@@ -156,7 +162,8 @@ std::string LostUpdates::advice(Time now) const {
                         silent.size() > 1 ? fmt::format(", like {} more,", silent.size() - 1) : "");
   }
   return text +
-         "If there are backups, restore the folders. Only when no node or backup can bring the updates back, give them "
+         "If the folders are elsewhere or have backups, mount or restore them, and restart the witnesses. Only when no "
+         "node or backup can bring the updates back, give them "
          "up with `tallycast accept-loss`.";
 }
 

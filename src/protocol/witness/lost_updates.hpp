@@ -32,6 +32,9 @@ class LostUpdates {
   void on_vector(std::size_t witness, const PeerVector& vector, Time now);
   /// A repair was applied, or a page of a holder's snapshot came.
   void on_fetched(Time now);
+  /// A holder's snapshot did not fit with this witness's own totals.
+  void on_refused() { ++refusals_; }
+  [[nodiscard]] bool is_refilling(Time now) const;
 
   /// Both other witnesses have long lacked a saved update that this one lacks. A new recovery will tell for sure.
   [[nodiscard]] bool is_suspected() const;
@@ -92,9 +95,10 @@ class LostUpdates {
   bool proved_ = false;
   bool folders_lost_ = false;
   bool accepted_ = false;
-  /// When the wait began or last brought something, and how many snapshots had been refused when it began.
+  /// When the wait began or last brought something to any witness, and when it last did to this one.
   std::optional<Time> fetched_at_;
-  std::uint64_t refused_before_ = 0;
+  Time refilled_at_ = kLongAgo;
+  std::uint64_t refusals_ = 0;
 };
 
 }  // namespace tallycast

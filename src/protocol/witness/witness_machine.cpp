@@ -45,6 +45,7 @@ void WitnessMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
     return;
   }
   const bool takes_updates = !is_full(now) || is_needed(datagram);
+  const std::uint64_t refused = context_->metrics.snapshots_refused;
   const std::optional<Frame> frame = take_in(*context_, link_, &follower_, from, datagram, now, takes_updates);
   if (!frame) {
     return;
@@ -73,7 +74,7 @@ void WitnessMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
       break;
     case Kind::kSnapshotPage:
       if (role_of(from) != Role::kWitness) {
-        lost_.on_fetched(now);
+        context_->metrics.snapshots_refused > refused ? lost_.on_refused() : lost_.on_fetched(now);
       }
       break;
     case Kind::kRegister:
@@ -134,6 +135,9 @@ bool WitnessMachine::is_needed(Bytes datagram) const {
 void WitnessMachine::on_applied(Stream& stream, const Update& update, std::optional<std::uint32_t> /*entries*/,
                                 Time now) {
   log_.on_applied(stream, update.frame.bytes());
+  if (phase_ >= Phase::kStoring) {
+    follower_.ledger.hear(stream.publisher, now);
+  }
   if (phase_ == Phase::kLearning && update.frame.kind() == Kind::kRepair) {
     lost_.on_fetched(now);
   }
@@ -161,7 +165,7 @@ WitnessState WitnessMachine::describe_self(NodeId to, const VectorRequest& reque
   WitnessLives named{};
   named.at(of) = request.announce;
   admit(of, named);
-  return {phase_ == Phase::kActive, lives_.all(), log_.lives_on_disk(), identity_.is_lost()};
+  return {phase_ == Phase::kActive, lives_.all(), log_.lives_on_disk(), identity_.is_lost(), is_refilling_};
 }
 
 void WitnessMachine::on_vector(NodeId from, const PeerVector& vector, Target target, Time now) {
@@ -350,6 +354,7 @@ Time WitnessMachine::poll(Time now) {
     return std::min(greeting, link_.poll(now));
   }
   const auto lost_folders = std::ranges::count(others_, true, &Other::lost) + (identity_.is_lost() ? 1 : 0);
+  is_refilling_ = lost_.is_refilling(now);
   lost_.set_folders_lost(phase_ < Phase::kStoring && lost_folders >= 2);
   Time next = std::min(greeting, phase_ == Phase::kLearning ? learn(now) : kNever);
   if (phase_ == Phase::kMerging) {
@@ -390,6 +395,11 @@ NodeStatus WitnessMachine::status(Time now) const {
   const std::string failure = log_.failure();
   status.failed = !failure.empty() || identity_.is_foreign() || has_diverged();
   status.ready = phase_ == Phase::kActive && !status.failed;
+  for (std::size_t replica = 0; status.ready && replica < ledger().heard_below(); ++replica) {
+    if (now - ledger().heard(replica) <= timers::kSilent) {
+      status.heard_replicas.push_back(static_cast<std::uint16_t>(replica));
+    }
+  }
   const std::size_t known = status.problems.size();
   identity_.add_problems(status.problems);
   if (has_diverged()) {
@@ -402,9 +412,7 @@ NodeStatus WitnessMachine::status(Time now) const {
   }
   status.needs_operator = status.problems.size() > known;
   if (!failure.empty()) {
-    status.problems.push_back(fmt::format(
-        "The disk failed: {}. Free space or replace it, then restart. Delete no single file of the data folder.",
-        failure));
+    status.problems.push_back(failure);
   }
   if (!status.failed) {
     add_problems(status, now);
@@ -413,6 +421,12 @@ NodeStatus WitnessMachine::status(Time now) const {
 }
 
 void WitnessMachine::add_problems(NodeStatus& status, Time now) const {
+  constexpr std::string_view kStalled = "The disk is stalled, so this witness acknowledges nothing. Check the device.";
+  // It has stopped listening, so the silence of others means nothing.
+  if (log_.overwhelmed()) {
+    status.problems.emplace_back(kStalled);
+    return;
+  }
   link_.add_problems(status.problems, now);
   for (const std::size_t witness : others()) {
     if (now - std::max(others_[witness].heard, others_[witness].greeted) > kUnheard) {
@@ -436,7 +450,7 @@ void WitnessMachine::add_problems(NodeStatus& status, Time now) const {
         "This witness has fallen behind the stream and is catching up. If that lasts, give it more processor time or "
         "bandwidth.");
   } else if (status.ready && stalled) {
-    status.problems.emplace_back("The disk is stalled, so this witness acknowledges nothing. Check the device.");
+    status.problems.emplace_back(kStalled);
   } else if (status.ready && (!both(is_level) || follower_.is_behind(now))) {
     status.problems.push_back(
         fmt::format("This witness lacks updates that it should have had long ago, so saving rests on the other two. "

@@ -107,6 +107,7 @@ class WitnessMachine final : public Machine, private Follower::Host {
   /// Making it replays the log, which calls on_applied().
   IdentityCheck identity_;
   bool failed_ = false;
+  bool is_refilling_ = false;
   Life life_{};
   std::array<Other, kWitnesses> others_;
   /// By publisher: the latest life that was asked for, and when.

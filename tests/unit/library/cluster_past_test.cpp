@@ -145,5 +145,54 @@ TEST_F(ClusterPast, ABackupFromBeforeAnEarlierRestoreIsRefusedAndTheOthersGoOn) 
   EXPECT_EQ(total(*reader, 3), kOne);
 }
 
+TEST_F(ClusterPast, AFolderFromBeforeAnAcceptedLossIsRefused) {
+  run_and_save(1, kOne);
+  fs::copy(folder(0), scratch.path / "before");
+  fs::remove_all(folder(1));
+  fs::remove_all(folder(2));
+  start_nodes();
+  ASSERT_TRUE(eventually([&] { return witness(1)->accept_loss(); }));
+  ASSERT_TRUE(eventually([&] { return all_witnesses(&NodeStatus::ready); }));
+  nodes.clear();
+  replace_folder(0, scratch.path / "before");
+  expect_refusal_of_witness_0();
+  EXPECT_EQ(total(*join(1), 1), kOne);
+}
+
+TEST_F(ClusterPast, AWitnessThatCrashedWhileALossWasAcceptedGoesOn) {
+  run_and_save(1, kOne);
+  fs::copy(folder(0), scratch.path / "before");
+  fs::remove_all(folder(1));
+  fs::remove_all(folder(2));
+  start_nodes();
+  ASSERT_TRUE(eventually([&] { return witness(1)->accept_loss(); }));
+  ASSERT_TRUE(eventually([&] { return all_witnesses(&NodeStatus::ready); }));
+  nodes.clear();
+  // It has a log of the new identity, and not yet the checkpoint.
+  fs::copy(scratch.path / "before", folder(0), fs::copy_options::overwrite_existing | fs::copy_options::recursive);
+  start_nodes();
+  EXPECT_TRUE(eventually([&] { return all_witnesses(&NodeStatus::ready); }));
+}
+
+TEST_F(ClusterPast, TwoLostFoldersDoNotWaitForUpdatesThatWereNeverSent) {
+  cluster.tuning.witness_retain_bytes = 4096;
+  start_nodes();
+  const std::array replicas{join(0), join(1), join(2)};
+  ASSERT_TRUE(eventually([&] { return all_witnesses(&NodeStatus::ready); }));
+  save(*replicas[0], 1, kOne);
+  witness(0).reset();
+  witness(1).reset();
+  replicas[0]
+      ->variable("traffic")
+      .publish(rig::Random(1).entries(kKeys, {100, kKeys}))
+      .wait_for(std::chrono::milliseconds(1500));
+  for (const std::size_t id : {0, 1}) {
+    fs::remove_all(folder(id));
+    start_witness(id);
+  }
+  ASSERT_TRUE(eventually([&] { return all_witnesses(&NodeStatus::ready); }));
+  save(*replicas[1], 1, kOne);
+}
+
 }  // namespace
 }  // namespace tallycast

@@ -118,6 +118,25 @@ TEST_F(Disks, ACheckpointThatDoesNotFitLeavesTheOldOneAndTheLog) {
   EXPECT_EQ(reopen(), (Files{{9}, {1}}));
 }
 
+TEST_F(Disks, AFolderThatIsRemovedBeforeItHasAFileIsLostAndNoFailure) {
+  std::filesystem::remove(folder);
+  append({1});
+  EXPECT_EQ(disk->failure(), "");
+  ASSERT_TRUE(disk->has_lost_files());
+  disk->next_segment();
+  append({2});
+  ASSERT_TRUE(rig::eventually([&] { return !disk->syncing(); }));
+  EXPECT_EQ(reopen(), (Files{{}, {2}}));
+}
+
+TEST_F(Disks, ACheckpointThatAppearsBeforeTheFirstIsWrittenEndsTheRunAndIsKept) {
+  rig::write_file(folder / "checkpoint", Buffer{7});
+  ASSERT_TRUE(rig::eventually([&] { return wakes > 0; }));
+  EXPECT_THAT(disk->failure(), HasSubstr("mounted or restored"));
+  checkpoint({9});
+  EXPECT_EQ(reopen(), (Files{{7}}));
+}
+
 TEST_F(Disks, AFolderInUseOrUnusableIsRefusedByName) {
   EXPECT_THAT([&] { Folder{folder}; }, ThrowsMessage<Error>(HasSubstr("another process is using")));
   rig::write_file(scratch.path / "file", {});
