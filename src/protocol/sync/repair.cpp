@@ -221,9 +221,13 @@ std::uint64_t Repairer::add_holes(const Stream& stream, std::uint64_t room, Repa
   const bool stuck = now - stream.repair.since > foreign_patience();
   std::uint64_t asked = 0;
   std::uint64_t from = std::max(stream.through, stream.promised) + 1;
-  // Until the image's vector has come, the first hole is taken to be all that it covers.
+  // Until the image's vector has come, the first hole is taken to be all that it covers, but for its
+  // last few, which may have been made after it and lost.
   if (image_coming_ && stream.promised == 0 && stream.has_early && stream.repair.gone > 0) {
-    from = stream.early.begin()->first;
+    const std::uint64_t first = stream.early.begin()->first;
+    const auto held = first_held_.find(&stream);
+    const bool has_moved = held == first_held_.end() || first > held->second;
+    from = has_moved ? first : std::max(from, held->second - std::min<std::uint64_t>(held->second, kUpdatesInPiece));
   }
   for (auto held = stream.early.lower_bound(from);
        from <= stream.wanted && asked < room && request.runs.size() < RepairRequest::kMaxRuns; ++held) {
@@ -334,8 +338,21 @@ bool Repairer::is_behind(Time now) const {
   });
 }
 
+void Repairer::note_image(bool coming) {
+  image_coming_ = coming;
+  if (!coming) {
+    first_held_.clear();
+    return;
+  }
+  for (const Stream* const stream : ledger_->lagging) {
+    if (stream->has_early && stream->promised == 0) {
+      first_held_.try_emplace(stream, stream->early.begin()->first);
+    }
+  }
+}
+
 Time Repairer::poll(Time now, bool image_coming) {
-  image_coming_ = image_coming;
+  note_image(image_coming);
   for (const RepairWindow::Request& request : window_.expire(now)) {
     settle(request, now);
   }

@@ -61,6 +61,7 @@ class Repairer {
 
   /// Takes finished and hopeless streams off the list. Returns whether the rest are too much to repair.
   bool review(Time now);
+  void note_image(bool coming);
   [[nodiscard]] bool is_witness_in_need() const;
   [[nodiscard]] Time due(const Stream& stream) const;
   [[nodiscard]] bool is_among_neighbours() const { return peers_->has_neighbours() && link_->shared_leaf(); }
@@ -101,6 +102,8 @@ class Repairer {
   Time shared_repair_at_ = kLongAgo;
   bool needs_snapshot_ = false;
   bool image_coming_ = false;
+  /// The first early update of each stream when the image began to come.
+  std::map<const Stream*, std::uint64_t> first_held_;
   Time had_room_ = kLongAgo;
 };
 
