@@ -227,7 +227,7 @@ TEST_P(ClockRules, TheTimeIsPutRightSoonAfterJitterThatHasLastedSinceTheStart) {
     start(3);
     run_for(1s);
     delay = [](NodeId, NodeId) { return 0ms; };
-    run_for(150ms);
+    run_for(110ms);
     const auto is_off = [this](const auto& run) {
       return !is_fabric(run.first) && std::chrono::abs(lead(run.first) - lead(kFar)) > 1ms;
     };
