@@ -7,7 +7,7 @@
 namespace tallycast::act {
 namespace {
 
-std::string describe(const Coordinator::Arrears& arrears) {
+std::string describe(const Coordinator::Arrears& arrears, const Plan& plan) {
   const Target& target = arrears.oldest.target;
   const std::string name = target.prefix ? target.prefix->to_string() : target.group;
   const bool is_script = arrears.oldest.kind == RecordKind::kScript;
@@ -16,7 +16,8 @@ std::string describe(const Coordinator::Arrears& arrears) {
                                  arrears.count > 1 ? fmt::format(", and {} more are overdue", arrears.count - 1) : "");
   if (arrears.has_failed) {
     text += " It has failed or was cut short, and is tried again.";
-    text += arrears.on ? "" : fmt::format(" `tallycast unban {}` makes the next try the last.", name);
+    // The script may be a former one, and an unban would then lift the ban that the present one has made.
+    text += plan.bans.contains(target) ? "" : fmt::format(" `tallycast unban {}` makes the next try the last.", name);
   }
   return text;
 }
@@ -37,7 +38,7 @@ void add_troubles(Coordinator& coordinator, const Troubles& troubles, Time now, 
   const Coordinator::Arrears arrears = coordinator.arrears(now);
   condition.overdue = arrears.count + troubles.stalls.size();
   if (arrears.count != 0) {
-    problems.push_back(describe(arrears));
+    problems.push_back(describe(arrears, coordinator.plan(now)));
   }
   if (const std::vector<ingest::Prefix> suspended = coordinator.suspended(now); !suspended.empty()) {
     problems.push_back(
