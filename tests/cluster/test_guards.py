@@ -115,3 +115,11 @@ def test_alerts_says_when_no_replica_can_see_a_flood(up):
         switch.pause()
     eventually(lambda: "Detection is blind" in cluster.run("alerts").stdout)
     assert cluster.replicas[0].get("/v1/alerts")["detection"]["sure"] is None
+
+
+def test_a_replica_and_the_witnesses_know_whose_silence_makes_answers_stale(up):
+    cluster = up()
+    for replica in cluster.replicas[1:]:
+        replica.stop()
+    eventually(lambda: "replicas are silent: 1, 2." in str(cluster.replicas[0].get("/v1/status")["problems"]))
+    eventually(lambda: cluster.witnesses[0].get("/v1/status")["heard_replicas"] == [0])

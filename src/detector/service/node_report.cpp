@@ -145,6 +145,9 @@ Json to_json(const NodeReport& report) {
   if (report.shard) {
     json["shard"] = *report.shard;
   }
+  if (status.role == Role::kWitness) {
+    json["heard_replicas"] = status.heard_replicas;
+  }
   if (report.freshness) {
     json.update(to_json(*report.freshness));
     json["detection"] = detection_json(report);
