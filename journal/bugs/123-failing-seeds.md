@@ -18,7 +18,7 @@ Each node learned of a new keeper, or that its path had become quicker, only at 
 
 A switch answers every recent Hello again when its time has a new keeper or becomes sure. A node that makes an unforetold step greets again, and has the switch ask all others to. These Hellos leave the beat alone, so the beats stay spread out. A node whose error is between half of the harmless one and all of it greets more often.
 
-The bounds on traffic under loss and throttles are not traced, and some late flags remain.
+The bounds on traffic under loss and throttles are not traced, and some late flags remain. Of 8,000 fresh seeds, two fail, both by a late flag.
 
 ## Test
 

@@ -16,7 +16,7 @@ The advice ignored the refill, which the snapshot loop of bug 204 made slow.
 
 ## Fix
 
-Since the [wait after two lost disks](../two-lost-disks.md) was rewritten, witnesses give a loss up only after two seconds in which nothing has come back. The command says to restart once they are ready, and until then `status` says to restart nothing.
+Since the [wait after two lost disks](../two-lost-disks.md) was rewritten, witnesses give a loss up only after two seconds in which nothing has come back. The command says to restart nothing yet, and so does `status`. The finder's script waits for a demand for `accept-loss` that no longer comes. Without that wait, it finds all 325 packets.
 
 ## Test
 
