@@ -19,6 +19,10 @@ Records are sums, so they do not show which claim came first.
 
 None. The way out is `renumber --trust-change-file`.
 
+## Test
+
+`Claiming.TheLateClaimOfANodeThatDiedLeavesTheKeyUsable` shows it, and is skipped while it does.
+
 ## Tried
 
 A replica's note that it once confirmed the key would tell the winner. But after a loss of the witnesses' data the same note could overrule

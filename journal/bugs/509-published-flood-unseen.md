@@ -21,7 +21,7 @@ own states do not show it. A program that embeds the library sees only its refus
 
 ## Test
 
-`test_a_replica_that_refuses_publishes_says_that_it_is_blind`.
+`test_a_replica_that_refuses_publishes_says_that_it_is_blind`. `test_known_gaps_slow.py` shows what remains.
 
 ## Cost
 

@@ -141,6 +141,33 @@ TEST_F(Claiming, ClaimsOfRelease020StillHold) {
   EXPECT_TRUE(claim(1, {adding("1.0.0.0/8")}));
 }
 
+// These two are expected to fail, and are skipped while they do.
+TEST_F(Claiming, TheLateClaimOfANodeThatDiedLeavesTheKeyUsable) {
+  ASSERT_TRUE(claim(0, {adding("1.0.0.0/8")}));
+  const Entry late{Key{0}, {Prefix::parse("2.0.0.0/8").hash(), 1}};
+  ASSERT_EQ(replicas[1]->variable("key-claims").publish({&late, 1}).get().outcome, Outcome::kSaved);
+  try {
+    EXPECT_TRUE(claim(0, {adding("1.0.0.0/8")}));
+  } catch (const Error& error) {
+    GTEST_SKIP() << "open bug, see journal/bugs/148-spoilt-claim.md: " << error.what();
+  }
+}
+
+TEST_F(Claiming, ABackupFromBeforeAnyClaimGivesAReusedKeyNoTotal) {
+  const Entry old{Key{0}, {1000, 10}};
+  ASSERT_EQ(replicas[0]->variable("traffic").publish({&old, 1}).get().outcome, Outcome::kSaved);
+  const PrefixChange reclaim{
+      PrefixChange::Kind::kReclaim, Prefix::parse("10.0.0.0/8"), {1500, 11}, {Prefix::parse("1.0.0.0/8").hash(), 1}};
+  const PrefixTable table =
+      table_of("10.0.0.0/8", 1)
+          .with_changes(std::vector{adding("1.0.0.0/8"), retiring("10.0.0.0/8"), reclaim, adding("2.0.0.0/8")});
+  KeyClaims claims(*replicas[0], cluster);
+  ASSERT_TRUE(claims.confirm(table, kLimit));
+  if (claims.usable(table).own_part(old.key, old.counts) != Counts{}) {
+    GTEST_SKIP() << "open bug, see journal/bugs/153-reused-keys-after-partial-loss.md";
+  }
+}
+
 TEST_F(Claiming, ACutOffNodeGetsNoNewKey) {
   TestHooks::cut(*replicas[0], true, true);
   EXPECT_FALSE(claim(0, {adding("1.0.0.0/8")}, std::chrono::milliseconds(200)));
