@@ -21,7 +21,7 @@ None. The way out is `renumber --trust-change-file`.
 
 ## Test
 
-`Claiming.TheLateClaimOfANodeThatDiedLeavesTheKeyUsable` shows it, and is skipped while it does.
+`Claiming.TheLateClaimOfANodeThatDiedLeavesTheKeyUsable` shows it, and is expected to fail.
 
 ## Tried
 

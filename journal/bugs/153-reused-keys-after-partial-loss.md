@@ -23,7 +23,7 @@ counted since, which 0.4.0 left no mark of. And counts that 0.3.0 gave to the wr
 ## Test
 
 `Claiming.AReusedKeyWhoseTotalIsFromBeforeTheReuseIsWithheldAndHasNoOwnPart`.
-`Claiming.ABackupFromBeforeAnyClaimGivesAReusedKeyNoTotal` shows what remains, and is skipped while it does.
+`Claiming.ABackupFromBeforeAnyClaimGivesAReusedKeyNoTotal` shows what remains, and is expected to fail.
 
 ## Cost
 

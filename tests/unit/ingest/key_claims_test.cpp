@@ -1,6 +1,7 @@
 #include "detector/ingest/key_claims.hpp"
 
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include <future>
 #include <thread>
@@ -141,16 +142,12 @@ TEST_F(Claiming, ClaimsOfRelease020StillHold) {
   EXPECT_TRUE(claim(1, {adding("1.0.0.0/8")}));
 }
 
-// These two are expected to fail, and are skipped while they do.
+// These two show open bugs (see journal/bugs), and are expected to fail.
 TEST_F(Claiming, TheLateClaimOfANodeThatDiedLeavesTheKeyUsable) {
   ASSERT_TRUE(claim(0, {adding("1.0.0.0/8")}));
   const Entry late{Key{0}, {Prefix::parse("2.0.0.0/8").hash(), 1}};
   ASSERT_EQ(replicas[1]->variable("key-claims").publish({&late, 1}).get().outcome, Outcome::kSaved);
-  try {
-    EXPECT_TRUE(claim(0, {adding("1.0.0.0/8")}));
-  } catch (const Error& error) {
-    GTEST_SKIP() << "open bug, see journal/bugs/148-spoilt-claim.md: " << error.what();
-  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(claim(0, {adding("1.0.0.0/8")})), "uses the key");
 }
 
 TEST_F(Claiming, ABackupFromBeforeAnyClaimGivesAReusedKeyNoTotal) {
@@ -163,9 +160,7 @@ TEST_F(Claiming, ABackupFromBeforeAnyClaimGivesAReusedKeyNoTotal) {
           .with_changes(std::vector{adding("1.0.0.0/8"), retiring("10.0.0.0/8"), reclaim, adding("2.0.0.0/8")});
   KeyClaims claims(*replicas[0], cluster);
   ASSERT_TRUE(claims.confirm(table, kLimit));
-  if (claims.usable(table).own_part(old.key, old.counts) != Counts{}) {
-    GTEST_SKIP() << "open bug, see journal/bugs/153-reused-keys-after-partial-loss.md";
-  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(claims.usable(table).own_part(old.key, old.counts), Counts{}), "1000 bytes");
 }
 
 TEST_F(Claiming, ACutOffNodeGetsNoNewKey) {
