@@ -116,7 +116,8 @@ def create(options: Namespace, prefixes: list[str], limit_pps: int) -> list[Node
     shape += [f"--{name}={getattr(options, name)}" for name in passed]
     with up(options, *shape, "--prefixes", prefix_file, "--rules", rules_file) as nodes:
         path = options.dir / "cluster/cluster.toml"
-    text = path.read_text()
+    # It begins anew on empty disks, for which a founded cluster would wait.
+    text = path.read_text().replace("founded = true\n", "")
     for setting in [f"counters_start={options.counters_start}", *options.tune]:
         text, found = re.subn(rf"(?m)^{re.escape(setting.split('=')[0])} = .*$", setting, text)
         if not found:
