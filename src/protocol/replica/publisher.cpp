@@ -160,7 +160,7 @@ void Publisher::end_tick(Time now) {
 
 void Publisher::publish(const std::vector<PendingTick::Piece>& pieces, Time now) {
   TALLYCAST_ASSERT(window_);
-  send_manifests(window_->next_id(), pieces);
+  send_manifests(window_->next_id(), pieces, now);
   published_at_ = now;
   const bool holding = pending_.held() > 0;
   for (const PendingTick::Piece& piece : pieces) {
@@ -194,7 +194,7 @@ void Publisher::publish(SendWindow& window, const PendingTick::Piece& piece, boo
   window.push(std::move(frame), tick_due_);
 }
 
-void Publisher::send_manifests(Mark first, const std::vector<PendingTick::Piece>& pieces) {
+void Publisher::send_manifests(Mark first, const std::vector<PendingTick::Piece>& pieces, Time now) {
   // Only a replica that takes some of the updates needs them.
   if (!context_->has_takers_of_updates()) {
     return;
@@ -205,7 +205,7 @@ void Publisher::send_manifests(Mark first, const std::vector<PendingTick::Piece>
   if (layout.topics() == 1 || (layout.variables().size() == 1 && std::ranges::all_of(pieces, is_shared))) {
     return;
   }
-  Manifest manifest{.first = first, .holding = pending_.held() > 0};
+  Manifest manifest{.first = first, .holding = pending_.held() > 0, .end_us = in_us(now.time_since_epoch())};
   for (const PendingTick::Piece& piece : pieces) {
     manifest.topics.push_back(piece.topic);
     if (manifest.topics.size() == Manifest::kMaxTopics || &piece == &pieces.back()) {

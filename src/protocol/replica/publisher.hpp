@@ -76,7 +76,7 @@ class Publisher {
   [[nodiscard]] bool may_publish() const { return window_ && !(registration_ && registration_->has_chosen()); }
   void publish(const std::vector<PendingTick::Piece>& pieces, Time now);
   void publish(SendWindow& window, const PendingTick::Piece& piece, bool holding, Time now);
-  void send_manifests(Mark first, const std::vector<PendingTick::Piece>& pieces);
+  void send_manifests(Mark first, const std::vector<PendingTick::Piece>& pieces, Time now);
   void on_later_life(const Mark& mark);
   /// Ends the present life. Its updates are known to be on two disks up to number `safe_through`.
   void retire(std::uint64_t safe_through);
