@@ -77,6 +77,10 @@ void Ledger::accept(const Manifest& manifest, Time now, Time when) {
     return;
   }
   Stream& stream = streams.open(manifest.first);
+  // One that has waited on its way to the switch has a new stamp, so its publisher's clock must date it too.
+  const Time end{std::chrono::microseconds(manifest.end_us)};
+  stream.clock.observe(end, now);
+  when = std::min(when, stream.clock.local(end));
   if (Word& word = announced_[stream.publisher]; when >= word.when && !streams.is_overtaken(stream)) {
     word = {when, manifest.holding};
   }

@@ -20,8 +20,9 @@ class Word : public testing::Test {
     partial.ledger.hear(1, kStart);
   }
   /// Of one update in a topic that is not subscribed to.
-  void announce(std::uint64_t number, bool holding, Time now) {
-    partial.ledger.accept(Manifest{update_number(number), {Topic{1}}, holding}, now, now);
+  void announce(std::uint64_t number, bool holding, Time now, Duration waited = {}) {
+    const auto end_us = static_cast<std::uint64_t>((now - waited - kStart) / 1us);
+    partial.ledger.accept(Manifest{update_number(number), {Topic{1}}, holding, end_us}, now, now);
   }
   void save(std::uint64_t number, Time now) {
     partial.ledger.release(partial.ledger.streams.open(update_number(1)), number, now);
@@ -37,6 +38,12 @@ TEST_F(Word, AManifestCountsOnlyOnceItsStreamAdvances) {
   EXPECT_EQ(partial.ledger.heard(1), kStart);
   announce(2, false, kStart + 900ms);
   EXPECT_EQ(partial.ledger.heard(1), kStart + 1s);
+}
+
+TEST_F(Word, AManifestThatWaitedForItsStampIsAsOldAsItsTick) {
+  announce(2, false, kStart + 2100ms, 2s);
+  save(2, kStart + 2100ms);
+  EXPECT_EQ(partial.ledger.heard(1), kStart + 100ms);
 }
 
 TEST_F(Word, AnUpdateThatIsPassedOverSaysWhetherCountsAreHeldBack) {
