@@ -29,7 +29,11 @@ const std::string& this_boot() {
 
 /// A line is a message to the actor's next life.
 std::string line_for(std::vector<Record> records, const Outputs& outputs) {
-  Message message{.sent = Clock::now(), .wall = wall_now(), .records = std::move(records), .boot = this_boot()};
+  Message message;
+  message.sent = Clock::now();
+  message.wall = wall_now();
+  message.records = std::move(records);
+  message.boot = this_boot();
   for (const Record& record : message.records) {
     if (const auto output = outputs.find(record.subject.name); output != outputs.end()) {
       message.outputs.insert(*output);
@@ -114,7 +118,7 @@ void BoardFile::append(std::vector<Record> records, const Outputs& outputs) {
   }
   records_ += records.size();
   // The last write may have been cut short.
-  const std::string line = "\n" + line_for(std::move(records), outputs);
+  const std::string line = fmt::format("\n{}", line_for(std::move(records), outputs));
   if (const ssize_t written = ::write(file_.fd(), line.data(), line.size()); written != std::ssize(line)) {
     const int code = written < 0 ? errno : ENOSPC;
     file_ = {};
@@ -133,7 +137,7 @@ Descriptor BoardFile::open_for_notes() const try {
 }
 
 std::string BoardFile::note(const Record& record, const std::filesystem::path& output) {
-  return "\n" + line_for({record}, output.empty() ? Outputs() : Outputs{{record.subject.name, output}});
+  return fmt::format("\n{}", line_for({record}, output.empty() ? Outputs() : Outputs{{record.subject.name, output}}));
 }
 
 void BoardFile::remove() {

@@ -92,7 +92,9 @@ TEST(BoardFile, ItKeepsThePathsOfItsOutputsAndGivesWayToLaterNotes) {
 
 TEST(BoardFile, OneOfVersion1IsRewritten) {
   const Folder folder;
-  std::ofstream(folder / "bans") << encode({.records = {order("10.0.0.1", true, 1)}});
+  Message line;
+  line.records.push_back(order("10.0.0.1", true, 1));
+  std::ofstream(folder / "bans") << encode(line);
   BoardFile file(folder / "");
   const std::vector<Record> records = file.read().records;
   ASSERT_TRUE(file.needs_replacing(1));
