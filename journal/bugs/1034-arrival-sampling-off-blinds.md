@@ -16,7 +16,7 @@ A port counted as sampled on arrival for 30 s after its last such sample.
 
 ## Fix
 
-The balance of [1033](1033-both-directions-count-twice.md) runs out after at most 60 samples.
+The balance of [1033](1033-both-directions-count-twice.md) runs out within 2.5 s, and at once where both directions were level.
 
 ## Test
 

@@ -20,7 +20,7 @@ The reach of a batch (see [1031](1031-slow-exporters-hide-flood.md)) is reported
 
 ## Test
 
-`Batches.RaiseTheSureRateByAsMuchAsTheyThinAShortFlood`. The script that first showed it is no longer judged. It floods at the stated rate, which is now more than its sender can send.
+`Batches.RaiseTheSureRateByAsMuchAsTheyThinAShortFlood`. It also floods at that rate. The script that first showed it begins its floods while the sure rate is still that of an exporter's first datagram, which it cannot send. The outside check of the fixes gave it 34 s to settle, and it then passed.
 
 ## Cost
 

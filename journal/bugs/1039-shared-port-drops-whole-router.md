@@ -1,6 +1,6 @@
-# 1039. A replica that shared one port's samples dropped all of that router's
+# 1039. A replica that shares one port's samples with another drops all of that router's
 
-Status: fixed
+Status: open
 
 ## Found by
 
@@ -12,16 +12,16 @@ A flood through another port was not counted, with `full`.
 
 ## Cause
 
-A replica stood back from a whole exporter.
+A replica stands back from a whole exporter once any of its samples is held.
 
 ## Fix
 
-Prints are kept, and samples left to a holder, for each port.
+None yet. Send all of a router's ports to the same replicas.
 
 ## Test
 
-`SflowExport.LeavesToAHolderOnlyThePortThatItHolds`. The script that first showed it passes.
+Its script in tests/open.
 
-## Cost
+## Tried
 
-A call to an actor carries eight prints for each port, not each exporter.
+I kept prints, and stood back, for each port. That cured it, but caused [1091 and 1096](1091-ports-count-twice.md), which need only a router with two collectors. So I took it out. Left to try: stand back from the whole exporter, and take back those ports that a slow, bounded round of prints shows nobody to hold.

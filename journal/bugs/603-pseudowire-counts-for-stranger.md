@@ -16,11 +16,11 @@ Only the first nibble after the labels was looked at. 0.5.0 tried Ethernet first
 
 ## Fix
 
-A reading must be sound: a right checksum for IPv4, and for IPv6 a length that fits and a routed destination. A frame counts only if exactly one reading is. Otherwise it is malformed, which is reported.
+A reading must be sound: a right checksum for IPv4, and for IPv6 a routed destination. A frame with no sound reading is malformed, which is reported. [1092](1092-cut-ipv6-under-labels.md) and [1095](1095-labelled-flood-hides-itself.md) settled which goes first.
 
 ## Test
 
-`Packet.APseudowireWhoseAddressBeginsLikeAnIpHeaderCountsForNoStranger` and `Packet.ALabelledPacketThatAlsoReadsAsAPseudowireCountsForNeither`. The script that first showed it passes.
+`Packet.APseudowireWhoseAddressBeginsLikeAnIpHeaderCountsForNoStranger`. The script that first showed it passes.
 
 ## Cost
 

@@ -15,6 +15,8 @@ constexpr Packet kMalformed{.kind = Packet::Kind::kMalformed};
 constexpr std::uint32_t kIpv4HeaderBytes = 20;
 constexpr std::uint32_t kIpv6HeaderBytes = 40;
 constexpr std::uint8_t kNoNextHeader = 59;
+/// How the addresses of NAT64 begin.
+constexpr std::uint64_t kTranslated = 0x0064'FF9B;
 /// The EtherTypes of a link's own chatter and of storage, which hide no IP. Any other might, so it is reported.
 constexpr std::array<std::uint16_t, 17> kTypesWithoutIp{0x0806, 0x0842, 0x22F4, 0x6002, 0x8035, 0x8808,
                                                         0x8809, 0x8863, 0x8870, 0x888E, 0x88CC, 0x88F7,
@@ -75,15 +77,15 @@ Packet from_ip(Rest rest) {
 
 Packet from_typed_header(Rest rest, std::size_t header_bytes, std::size_t type_offset);
 
-/// Whether it is more than some other bytes that begin like an IP header. IPv6 has no checksum, so its length must fit
-/// the frame, and its destination must be one that is routed.
+/// Whether it is more than some other bytes that begin like an IP header. IPv6 has no checksum, so its destination
+/// must be one that is routed.
 bool is_sound(const Packet& packet) {
   if (packet.kind != Packet::Kind::kIp) {
     return false;
   }
   if (packet.destination.family == Family::kIpv6) {
     const unsigned first = packet.captured[24];
-    return packet.stated_bytes == packet.ip_bytes && (first >> 5U == 1 || first >= 0xFC);
+    return first >> 5U == 1 || first >= 0xFC || packet.destination.high >> 32U == kTranslated;
   }
   const std::size_t header_bytes = std::size_t{packet.captured[0] & 0xFU} * 4;
   std::uint32_t sum = 0;
@@ -94,7 +96,7 @@ bool is_sound(const Packet& packet) {
 }
 
 /// Labels do not say whether IP follows or a pseudowire's Ethernet frame, whose address may begin like an IP header.
-/// Such bytes count only if exactly one of the two readings is sound.
+/// The sender of an IP packet can make it read as both, so a checksum or a length that fits decides for IP.
 // NOLINTNEXTLINE(misc-no-recursion): only one pseudowire is opened.
 Packet from_labelled(Rest rest) {
   const Packet as_ip = from_ip(rest);
@@ -105,10 +107,11 @@ Packet from_labelled(Rest rest) {
   rest.in_pseudowire = true;
   if (as_ip.kind == Packet::Kind::kIp) {
     const Packet inner = from_typed_header(rest, 14, 12);
-    if (is_ip == is_sound(inner)) {
-      return kMalformed;
+    const bool is_certain = is_ip && (rest.ip_version() == 4 || as_ip.stated_bytes == as_ip.ip_bytes);
+    if (!is_certain && is_sound(inner)) {
+      return inner;
     }
-    return is_ip ? as_ip : inner;
+    return is_ip ? as_ip : kMalformed;
   }
   const std::size_t control_word = rest.ip_version() == 0 ? 4 : 0;
   for (const std::size_t skipped : {control_word, std::size_t{0}}) {

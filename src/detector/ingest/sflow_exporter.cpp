@@ -14,7 +14,6 @@ constexpr Duration kReorderingLasts = std::chrono::milliseconds(500);
 /// Longer than two rounds of asking who holds which prints.
 constexpr Duration kYieldLasts = std::chrono::milliseconds(1500);
 constexpr Duration kStretchOfPrints = std::chrono::milliseconds(250);
-constexpr Duration kPrintsLast = std::chrono::minutes(1);
 /// A round in which a pool is compared with its samples.
 constexpr Duration kShortestRound = std::chrono::milliseconds(500);
 constexpr double kLeastDated = 0.5;
@@ -58,17 +57,16 @@ void SflowExporter::count(SflowDatagram& datagram, Bytes bytes, Time arrival, Ti
   bool repeats = false;
   for (FlowSample& sample : datagram.samples) {
     // An exporter may pack its samples in another way for each collector, so their own bytes go before the datagram's.
-    Port& port = port_of(sample);
-    const bool is_unique = sample.rate != 0 && follow_sample(port, sample, now, tally);
+    const bool is_unique = sample.rate != 0 && follow_sample(port_of(sample), sample, now, tally);
     Print print = 0;
     if (is_numbered) {
       print = is_unique ? hash_of(sample.bytes) ^ datagram.agent.address.hash() : ++hash;
-      port.keep_print(print, now);
+      keep_print(print, now);
     }
     sample.packet = unwrapper.unwrap(sample.packet, tally);
     kinds.add(sample.packet.kind);
-    if (now < port.yields_until || (print != 0 && !tally.recent().insert(print)) ||
-        was_sampled_on_arrival(sample, tally)) {
+    if (now < yields_until_ || (print != 0 && !tally.recent().insert(print)) ||
+        was_sampled_on_arrival(sample, now, tally)) {
       repeats = true;
       continue;
     }
@@ -92,7 +90,7 @@ Dating SflowExporter::dating_of(const FlowSample& sample, const ExporterClock::V
   return verdict.share == 1 || std::bernoulli_distribution(verdict.share)(random_) ? dating : Dating{};
 }
 
-bool SflowExporter::was_sampled_on_arrival(const FlowSample& sample, Tally& tally) {
+bool SflowExporter::was_sampled_on_arrival(const FlowSample& sample, Time now, Tally& tally) {
   const bool departs = sample.source == sample.output && sample.input != sample.output;
   samples_departures_ = samples_departures_ || departs;
   const auto port = samples_departures_ && sample.input != 0 ? ports_.find(sample.input) : ports_.end();
@@ -101,36 +99,30 @@ bool SflowExporter::was_sampled_on_arrival(const FlowSample& sample, Tally& tall
   }
   const BothWays::Way way{&port->second, tally.key_of(sample.packet.destination)};
   if (sample.source == sample.input) {
-    tally.both_ways().note_arrival(way, sample.rate);
+    tally.both_ways().note_arrival(way, sample.rate, now);
   }
-  return departs && tally.both_ways().covers_departure(way, sample.rate);
+  return departs && tally.both_ways().covers_departure(way, sample.rate, now);
 }
 
-void SflowExporter::Port::keep_print(Print print, Time now) {
-  if (now >= stretch_ends) {
-    stretch_ends = now + kStretchOfPrints;
-    std::ranges::rotate(prints, prints.end() - 1);
-    prints.front() = print;
+void SflowExporter::keep_print(Print print, Time now) {
+  if (now >= stretch_ends_) {
+    stretch_ends_ = now + kStretchOfPrints;
+    std::ranges::rotate(prints_, prints_.end() - 1);
+    prints_.front() = print;
   }
-  prints.front() = std::min(prints.front(), print);
+  prints_.front() = std::min(prints_.front(), print);
 }
 
 void SflowExporter::add_prints(Time now, std::vector<Print>& prints) const {
-  for (const auto& [source, port] : ports_) {
-    std::ranges::copy_if(port.prints, std::back_inserter(prints), [&](Print print) {
-      return print != 0 && !samples_.overdue(now) && now < port.stretch_ends + kPrintsLast;
-    });
-  }
+  std::ranges::copy_if(prints_, std::back_inserter(prints),
+                       [&](Print print) { return print != 0 && !samples_.overdue(now); });
 }
 
-// A router may send each port's samples to other collectors, so each port is left to its holder by itself.
 void SflowExporter::yield_to(const Holders& holders, Time now) {
-  for (auto& [source, port] : ports_) {
-    for (const Print print : port.prints) {
-      if (const auto found = holders.find(print); found != holders.end()) {
-        holder_ = found->second;
-        yields_until_ = port.yields_until = now + kYieldLasts;
-      }
+  for (const Print print : prints_) {
+    if (const auto found = holders.find(print); found != holders.end()) {
+      holder_ = found->second;
+      yields_until_ = now + kYieldLasts;
     }
   }
 }

@@ -46,14 +46,6 @@ class SflowExporter {
     std::uint32_t pool = 0;
     Time round_began;
     std::uint64_t round_packets = 0;
-    /// The lowest print of each of the latest stretches of time, newest first. Any replica that gets the same samples
-    /// has some of the same.
-    std::array<Print, 8> prints{};
-    Time stretch_ends;
-    /// Another replica counts its samples until then.
-    Time yields_until;
-
-    void keep_print(Print print, Time now);
   };
 
   void follow_sequence(const SflowDatagram& datagram, Time now);
@@ -65,7 +57,8 @@ class SflowExporter {
   void follow_rate(std::uint32_t rate, Time now);
   void correct_length(FlowSample& sample);
   Dating dating_of(const FlowSample& sample, const ExporterClock::Verdict& verdict, Tally& tally);
-  bool was_sampled_on_arrival(const FlowSample& sample, Tally& tally);
+  bool was_sampled_on_arrival(const FlowSample& sample, Time now, Tally& tally);
+  void keep_print(Print print, Time now);
 
   std::optional<std::uint32_t> highest_sequence_;
   std::uint32_t uptime_ms_ = 0;
@@ -77,7 +70,11 @@ class SflowExporter {
   bool samples_departures_ = false;
   ExporterClock clock_;
   std::minstd_rand random_{std::random_device()()};
-  /// The last replica to which a port was left, and until when.
+  /// The lowest print of each of the latest stretches of time, newest first. Any replica that gets the same samples
+  /// has some of the same.
+  std::array<Print, 8> prints_{};
+  Time stretch_ends_;
+  /// The replica that counts these samples in place of this one.
   std::uint16_t holder_ = 0;
   Time yields_until_;
   Legibility legibility_;

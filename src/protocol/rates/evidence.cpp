@@ -47,7 +47,7 @@ void Evidence::add(DatedCounts record, const Piece& piece) {
     // A record that is smaller than one sample may be a part of one that was spread over several slices.
     variance = {amount.bytes * packets * packet, amount.packets * packets};
   }
-  if (piece.batch) {
+  if (piece.batch && piece.batched_keys->contains(record.key())) {
     add_to_bin(piece.batch->from, amount, variance, 1);
     latest_ = std::max(latest_, piece.batch->to - kBin);
     return;

@@ -22,6 +22,8 @@ constexpr Duration kMostOverlap = 1500us;
 constexpr Duration kMostAhead = 300ms;
 /// Counts that are spread over longer than this can thin the shortest flood that is promised a flag under its limit.
 constexpr Duration kThinningSpread = 17ms;
+/// No slice of traffic that was sent at once begins this long before its tick.
+constexpr Duration kPromptReach = 20ms;
 /// Past this they could fall on traffic that has moved to another ingress meanwhile.
 constexpr Duration kStalledSpread = 40ms;
 /// That flood is over its limit only after 22 ms, so a tick that is longer than this can take its flag past 50 ms.
@@ -61,6 +63,7 @@ void Reception::Cut::note(std::uint8_t rank, float share) {
 
 std::span<const Piece> Reception::receive(const Signal& signal, const SignalArrival& arrival, const Rate& limit) {
   pieces_.clear();
+  batched_keys_.clear();
   ingresses_.resize(std::max<std::size_t>(ingresses_.size(), arrival.publisher + 1));
   Ingress& ingress = ingresses_[arrival.publisher];
   // Only its date tells a new run from a recording of an old one.
@@ -189,11 +192,18 @@ void Reception::take(Ingress& ingress, Frames Tick::* seen, const TickLabel& lab
     const Duration reach = std::chrono::milliseconds(label.batched_ms);
     batch = {common_end(signal) - reach - (cluster_->tuning.tick * ticks_ago), common_end(signal)};
     ingress.stretched.note(reach, arrival.now);
+    const Time prompt_from = common_end(signal) - kPromptReach - (cluster_->tuning.tick * (ticks_ago + 1));
+    for (const Slice& slice : slices) {
+      const bool reaches_back = std::cmp_less(slice.first_bin, prompt_from.time_since_epoch() / kBin);
+      for (std::size_t index = 0; reaches_back && index < slice.size(); ++index) {
+        batched_keys_.insert(slice[index].key());
+      }
+    }
   }
   for (const Slice& slice : is_new ? slices : std::span<const Slice>{}) {
     const Duration age = age_of(slice, arrival);
     if (is_usable(age)) {
-      pieces_.push_back({.slice = slice, .sampling = label.sampling, .batch = batch});
+      pieces_.push_back({.slice = slice, .sampling = label.sampling, .batch = batch, .batched_keys = &batched_keys_});
     } else if (slice.size() > 0) {
       ingress.unseen.note(std::chrono::abs(age), arrival.now);
     }

@@ -1,6 +1,8 @@
 // Counts each of an ingress's signals once, and measures how well they come.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <array>
 #include <bitset>
 #include <cstdint>
@@ -25,8 +27,10 @@ struct Piece {
   bool stalled_alone = false;
   /// If its dates may be over 1 ms wrong: the most by which those of any ingress may be.
   Duration misdated{};
-  /// If it may be of a batch: on the common clock, the time within which its traffic passed for certain.
+  /// If its tick has a batch: on the common clock, the time within which its traffic passed for certain. That concerns
+  /// only the keys whose records reach back, and the others keep their dates.
   std::optional<Period> batch;
+  const absl::flat_hash_set<Key>* batched_keys = nullptr;
 };
 
 /// One that loses far more of its signals than the others do.
@@ -136,6 +140,7 @@ class Reception {
   std::uint32_t variable_;
   std::vector<Ingress> ingresses_;
   std::vector<Piece> pieces_;
+  absl::flat_hash_set<Key> batched_keys_;
   std::optional<Time> began_;
   std::optional<Time> reviewed_;
   /// Of any ingress, at the last review or since.

@@ -182,6 +182,24 @@ TEST(Batches, RaiseTheSureRateByAsMuchAsTheyThinAShortFlood) {
   SampledRig rig({}, 0, {.bits_per_s = kLimit, .packets_per_s = kPps});
   send_batches(rig, 1, 250ms, 2s, [](int, Duration) { return 0.1; });
   EXPECT_THAT(rig.weaknesses(), testing::Contains(testing::Pair("long_ticks", testing::Gt(kLimit * 250 / 30))));
+  const double times = rig.weaknesses().at("long_ticks") / kLimit;
+  send_batches(rig, 1, 250ms, 500ms, [=](int, Duration time) { return time >= 2100ms && time < 2130ms ? times : 0; });
+  EXPECT_EQ(rig.started.size(), 1U);
+}
+
+TEST(Batches, OfOtherKeysDoNotDelayAPromptFlood) {
+  SampledRig rig({});
+  for (; rig.elapsed < 2060ms; rig.elapsed += 10ms) {
+    const Time end = kStart + rig.elapsed + 10ms;
+    Tick tick{0, end - 10ms, end, end, {{Key{1}, {0, 100}}}, {}, 100, {{end - 500ms, end}}};
+    tick.batched_ms = 1000;
+    if (rig.elapsed >= 2s) {
+      tick.entries.push_back({kVictim, {0, static_cast<std::uint64_t>(5 * kPps / 100)}});
+      tick.passed.emplace_back(end - 10ms, end);
+    }
+    rig.apply(tick);
+  }
+  EXPECT_EQ(rig.started.size(), 1U);
 }
 
 TEST(Samples, ThatAreTooRareForAGroupAloneAreReportedByItsName) {

@@ -74,11 +74,18 @@ TEST(Packet, APseudowireWhoseAddressBeginsLikeAnIpHeaderCountsForNoStranger) {
   }
 }
 
-TEST(Packet, ALabelledPacketThatAlsoReadsAsAPseudowireCountsForNeither) {
+TEST(Packet, ALabelledPacketThatAlsoReadsAsAPseudowireCountsForItsDestination) {
   const Buffer inner = ip_header("192.0.2.7", 48);
   const Buffer packet =
       join({ip_header("0.48.0.0", 60, 0x08004500), Buffer(inner.begin() + 6, inner.end()), Buffer(28)});
-  EXPECT_EQ(parse(join({words({0x00020140}), packet}), Link::kMpls).kind, Packet::Kind::kMalformed);
+  EXPECT_EQ(parse(join({words({0x00020140}), packet}), Link::kMpls).destination, address("0.48.0.0"));
+}
+
+TEST(Packet, LabelledIpv6CountsInAFrameThatWasCut) {
+  for (const char* destination : {"2001:db8::7", "64:ff9b::c000:207"}) {
+    const Buffer cut = join({words({0x00020140}), ip_header(destination, 1500), Buffer(60)});
+    EXPECT_EQ(parse(cut, Link::kMpls).destination, address(destination));
+  }
 }
 
 TEST(Packet, ACookedFrameThatKeepsItsInnerTagCountsForItsDestination) {
@@ -186,12 +193,17 @@ TEST(Unwrapper, NothingThatAMirrorCarriesCountsForItsTrackedCollector) {
     return carrying("198.51.100.9", 17, join({halves({5000, 4789, 0, 0, 0x0800, 0, 0, 0x100}), frame}));
   };
   Meter meter(table_of("192.0.2.0/24\n198.51.100.0/24"));
-  const Unwrapper unwrapper({Tunnel::kVxlan, {Prefix::parse("198.51.100.1")}, {Prefix::parse("198.51.100.9")}});
+  const Unwrapper unwrapper({Tunnel::kVxlan, {Prefix::parse("198.51.100.0/24")}, {Prefix::parse("198.51.100.9")}});
   for (const Buffer& sent : {mirrored(ipv4_frame("192.0.2.7", 100)), mirrored(ipv4_frame("203.0.113.1", 100)),
                              mirrored(ethernet(0x0806, Buffer(28))), later_fragment("198.51.100.9", 17)}) {
     meter.tally().count(unwrapper.unwrap(parse(sent, Link::kRawIp), meter.tally()));
   }
   EXPECT_EQ(meter.total("192.0.2.0/24"), (Counts{100, 1}));
+  for (std::uint8_t router = 1; router <= 60; ++router) {
+    Buffer sent = mirrored(ipv4_frame("203.0.113.1", 100));
+    sent[15] = router;
+    meter.tally().count(unwrapper.unwrap(parse(sent, Link::kRawIp), meter.tally()));
+  }
   EXPECT_EQ(meter.total("198.51.100.0/24"), Counts{});
 }
 

@@ -444,13 +444,27 @@ TEST_F(SflowExport, KnowsASampleThatComesByTwoWaysAfterTheRouterHasRestarted) {
   }
 }
 
-TEST_F(SflowExport, LeavesToAHolderOnlyThePortThatItHolds) {
-  after(1ms, {datagram({passing(1, 1, "2001:db8::1")}, 1)});
+TEST_F(SflowExport, LeavesToItsHolderAPortThatWasQuietAndHasFewPrintsForManyPorts) {
+  for (std::uint32_t port_number = 1; port_number <= 48; ++port_number) {
+    after(1ms, {datagram({passing(port_number + 10, 1, "2001:db8::1")}, port_number)});
+  }
   std::vector<Print> prints;
   source->add_prints(now, prints);
+  EXPECT_LE(prints.size(), 8U);
   source->yield_to({{prints.at(0), 3}}, now);
-  after(1ms, {datagram({passing(1, 2, "2001:db8::1"), passing(2, 1, "2001:db8::1")}, 2)});
-  EXPECT_EQ(meter.total("2001:db8::/32").packets, 20U);
+  after(1ms, {datagram({passing(99, 1, "2001:db8::1")}, 49)});
+  EXPECT_EQ(meter.total("2001:db8::/32").packets, 480U);
+}
+
+TEST_F(SflowExport, CountsBothDirectionsOnceThoughTheyComeInLongRuns) {
+  std::uint32_t number = 0;
+  after(1ms, {datagram({passing(9, ++number, "2001:db8::1")})});
+  for (int batch = 0; batch < 8; ++batch) {
+    for (int index = 0; index < 600; ++index) {
+      after(index == 0 ? 1s : 0s, {datagram({passing(index < 300 ? 1 : 9, ++number, "2001:db8::1")})});
+    }
+  }
+  EXPECT_EQ(meter.total("2001:db8::/32").packets, 10 + (8 * 3000U));
 }
 
 TEST_F(SflowExport, LeavesAnExporterToItsHolderForAWhile) {
