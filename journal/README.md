@@ -3,6 +3,8 @@
 Each file records one decision: the problem, the options and their numbers, the wrong guesses, and the choice. A file describes the
 code of its day, so its figures and names may be out of date. The [manual](../README.md#documentation) describes today's.
 
+[bugs/](bugs/README.md) has a file for each bug that an outside check or a test has found.
+
 ## The protocol
 
 | file | decision |

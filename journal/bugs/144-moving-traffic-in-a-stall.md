@@ -1,0 +1,23 @@
+# 144. Traffic under the limit was flagged as it moved during a stall
+
+Status: partly fixed
+
+## Found by
+
+A reading of the project's records, by a model.
+
+## How it showed
+
+0.8 of the limit was flagged in 100 of 100 seeds on 0.4.0.
+
+## Cause
+
+Counts were dated by their tick.
+
+## Fix
+
+Marked counts are [dated by when they passed](92-moving-traffic-flagged.md). Counts that a program does not mark can still be flagged so on a starved host.
+
+## Test
+
+None yet.
