@@ -21,7 +21,7 @@ mutant(loss_proves_nothing AlertsEndThoughSignalsAreLost P8 rates/reception.cpp 
 mutant(silence_holds_alerts ASilentIngressIsReportedAndKeepsNoAlertAlive P8 rates/reception.cpp
        "heard > timers::kFastSilence) {" "heard > timers::kFastSilence) { current_to = std::min(current_to, ingress.latest_end);")
 mutant(silence_unreported ASilentIngressIsReportedAndKeepsNoAlertAlive P9 rates/reception.cpp "!cluster_->replicas[index].retired &&" "false &&")
-mutant(loss_unreported LossIsReported P9 rates/reception.cpp "lost_ += lost;" "")
+mutant(loss_unreported LossIsReported P9 rates/reception.cpp "ingress.lost += lost;" "")
 mutant(cuts_unreported CutsThatCouldHideAFloodAreReported P9 rates/reception.cpp "review.shortfall += cut;" "")
 mutant(lateness_unreported ADelayOfOver30MsIsReported P9 rates/reception.cpp "health.late.add(index);" "")
 mutant(stops_unreported ReplicasThatAreStoppedAgainAndAgainSaySo P9 rates/reception.cpp "ingress.late.worst(now)" "{}")
