@@ -1,6 +1,6 @@
 # 812. `renumber` with an old change file forgets a total
 
-Status: fixed
+Status: partly fixed
 
 ## Found by
 
@@ -27,7 +27,8 @@ unless given `--trust-change-file`.
 ## Cost
 
 Adding a retired prefix again needs a shard that is saving, as other additions do. No format changes.
-A cluster with no spare keys has no records, so there only `renumber` can add a retired prefix again.
+A cluster that was made with no spare keys has no records, so the bug remains there, as `test_known_gaps_slow.py` shows.
+Refusing to add a retired prefix again in such a cluster was tried, and undone, since it broke plain use.
 
 ## Tried
 

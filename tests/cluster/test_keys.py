@@ -156,6 +156,15 @@ def test_renumbering_refuses_a_change_file_that_lacks_the_return_of_a_prefix(up,
     resume(cluster.dir).await_totals({A: (3, 1)})
 
 
+def test_a_retired_prefix_returns_without_a_spare_key(up):
+    cluster = up("--spare-keys", 0, replicas=1)
+    cluster.replicas[0].save({A: (3, 1)})
+    for verb in ("retire", "add"):
+        cluster.run("prefixes", verb, A)
+    cluster.replicas[0].save({A: (3, 1)})
+    cluster.await_totals({A: (6, 2)})
+
+
 def test_as_many_changes_are_not_the_same_changes(up, tmp_path):
     cluster = up()
     odd = cluster.replicas[2]

@@ -117,9 +117,8 @@ std::vector<PrefixChange> extended_history(const PrefixTable& table, std::span<c
     const auto [state, is_new] = latest.try_emplace(change.prefix, change.kind);
     if (is_new || std::exchange(state->second, change.kind) != change.kind) {
       history.push_back(change);
-      // A cluster with no spare keys has nowhere to record a return either.
-      keys_needed += change.kind == PrefixChange::Kind::kAdd && (is_new || table.spare_keys() == 0) ? 1 : 0;
     }
+    keys_needed += is_new && change.kind == PrefixChange::Kind::kAdd ? 1 : 0;
   }
   if (keys_needed > table.room()) {
     throw Error(
