@@ -168,6 +168,11 @@ class Site:
     def detection(self, replica: int = 0) -> dict:
         return self.get("status", replica)["detection"]
 
+    def total(self, prefix: str, replica: int = 0) -> tuple[int, int]:
+        """Bytes and packets."""
+        total = self.get("totals?" + urllib.parse.urlencode({"prefix": prefix}), replica)["totals"][0]
+        return total["bytes"], total["packets"]
+
     def run(self, *words: str) -> subprocess.CompletedProcess:
         """Its stdout has the errors too."""
         return subprocess.run(
@@ -217,6 +222,10 @@ class Exporter:
         return struct.pack(">7I", 5, 1, 0x0AFF0000 + self.agent, 0, self.number, uptime, len(samples)) + b"".join(
             samples
         )
+
+    def send(self, samples: list[bytes]) -> None:
+        for at in range(0, len(samples), 7):
+            self.socket.sendto(self.datagram(samples[at : at + 7]), self.to)
 
 
 class Stream:
