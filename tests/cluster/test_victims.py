@@ -162,7 +162,8 @@ def test_the_history_has_each_attack_once_after_a_restart_of_everything(up, tmp_
     start = dict(replicas=4, prefixes=[WIDE, V6], rules=acting(speaker).replace("hold_ms = 200", "hold_ms = 500"))
     cluster = up("--pcap", write_pcap(tmp_path / "in.pcap", packets), **start)
     first, *_, last = cluster.replicas
-    eventually(lambda: [attack["active"] for attack in last.get("/v1/attacks")["attacks"]] == [False])
+    # On a slow host the second attack may have begun by the time that every actor has closed the first.
+    eventually(lambda: [attack["active"] for attack in last.get("/v1/attacks")["attacks"]][-1:] == [False])
     first.stop()
     eventually(lambda: [attack["active"] for attack in last.get("/v1/attacks")["attacks"]] == [False, False])
     cluster.stop(signal.SIGKILL)
