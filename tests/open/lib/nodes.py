@@ -91,9 +91,6 @@ class Cluster:
     def port(self, n):
         return int(self.conf[n[0]][n[1]]["address"].split(":")[1])
 
-    def folder(self, n):
-        return self.file.parent / self.conf[n[0]][n[1]]["data_dir"]
-
     def start(self, *nodes, file=None, before=(), after=()):
         for n in nodes:
             self.runs.setdefault(n, []).append(now())
