@@ -74,5 +74,20 @@ TEST_P(MeterRules, AFloodIsFlaggedThoughItsIngressStopsFor25Ms) {
   }
 }
 
+// Whether such a stop makes a flag late depends on the phases of the ticks, so it must be reported in any case.
+TEST_P(MeterRules, AStopOf25MsDuringAFloodIsReported) {
+  Watched sim(plan_for(4));
+  sim.service.swamped = true;
+  sim.flood_through(kR1, Key{0}, 1.15, 30ms);
+  sim.run_for(5ms);
+  sim.hosts.process(kR1).pause(true);
+  sim.run_for(25ms);
+  sim.hosts.process(kR1).pause(false);
+  sim.run_for(500ms);
+  if (std::ranges::count(sim.hosts.replica(kR0).status().weaknesses, "late_signals", &Weakness::cause) == 0) {
+    throw Violation("P9", "a stop of 25 ms is not reported");
+  }
+}
+
 }  // namespace
 }  // namespace tallycast::sim

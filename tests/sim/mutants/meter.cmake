@@ -8,7 +8,7 @@ mutant(short_memory AFloodIsFlaggedThoughHalfOfItsSignalsComeHalfASecondLate P8 
 mutant(rise_waits TheWeakestFloodIsFlaggedWheneverItBegins P8 rates/judge.cpp "!was_over && sight.fullest.share > limit()" "false")
 mutant(gap_keeps_sure_rate NoRateIsCalledSureAfterAGapThatHidAFlood P9 ../detector/detect/outlook.cpp
        "if (health.longest_gap > Duration{}) {" "if (false) {")
-mutant(short_stop_unreported AFloodIsFlaggedThoughItsIngressStopsFor25Ms P9 rates/reception.cpp "kLateTick = 25ms" "kLateTick = 1s")
+mutant(short_stop_unreported AStopOf25MsDuringAFloodIsReported P9 rates/reception.cpp "kLateTick = 25ms" "kLateTick = 1s")
 mutant(blind_start_unreported ANodeThatStartsWithNoWitnessSaysThatItIsBlind P9 fast/lane.cpp
        "status.weaknesses.push_back({\"not_ready\"});" "")
 mutant(old_rates_flag RatesThatWereHeldUpRaiseNoLateFlag P8 ../detector/detect/alert_book.cpp "is_over && is_news(peak, now)" "is_over")
