@@ -16,7 +16,7 @@ Its first datagram came 0.9 s earlier in its second than any before, which read 
 
 ## Fix
 
-The silence before the last step explains that much. An exporter most of whose samples stay undated for a second is reported as `sflow_late`.
+The silence before the last step explains that much. An exporter whose uptime leaves most of its samples undated for a second is reported as `sflow_late`.
 
 ## Test
 
@@ -25,3 +25,7 @@ The silence before the last step explains that much. An exporter most of whose s
 ## Cost
 
 None was measured or is expected.
+
+## Tried
+
+At first any undated sample counted toward that report. A sender with no clock that was often held up then read as `blind`, which failed a test on a busy machine.

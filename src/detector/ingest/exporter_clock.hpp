@@ -26,6 +26,8 @@ class ExporterClock {
   /// For each datagram that has flow samples, in the order of arrival. A sender that gives neither an uptime nor a
   /// sequence number has only its arrival to go by.
   Verdict date(std::optional<std::uint32_t> uptime_ms, Time arrival, std::size_t samples);
+  /// The part of the samples that its uptime lets it date at present.
+  [[nodiscard]] double share() const { return grain_ ? share_ : 1; }
 
  private:
   void advance(Duration step, Time arrival, Duration silence);

@@ -53,7 +53,7 @@ void SflowExporter::count(SflowDatagram& datagram, Bytes bytes, Time arrival, Ti
   if (verdict.late) {
     late_.note(now);
   }
-  follow_dating(verdict.share, datagram.samples.size(), now);
+  follow_dating(clock_.share(), datagram.samples.size(), now);
   bool repeats = false;
   for (FlowSample& sample : datagram.samples) {
     // An exporter may pack its samples in another way for each collector, so their own bytes go before the datagram's.
