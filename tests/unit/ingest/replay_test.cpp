@@ -135,13 +135,19 @@ TEST_F(Replay, NamesAnyTunnelThatIsNearlyAllOfAnInputButNoFloodThatLooksLikeOne)
   std::vector<Duration> times(2000);
   std::ranges::generate(times, [time = Duration{}]() mutable { return std::exchange(time, time + 1ms); });
   for (const std::size_t plain_every : {1900, 30}) {
+    Meter fresh(table_of("192.0.2.0/24"));
     std::vector<RecordedFrame> frames;
     frames.reserve(times.size());
     for (const Duration time : times) {
       frames.push_back({kRecorded + time, frames.size() % plain_every == 0 ? plain : frame});
     }
     options.file = scratch.write_capture(frames);
-    pull_at(times);
+    source = open_replay(options);
+    for (const Duration time : times) {
+      source->pull(kStart + time, fresh.tally());
+      // As the inputs' thread does. Otherwise the sampler takes ever fewer packets, at random.
+      fresh.tally().sampler().end_tick(kStart + time, kStart + time);
+    }
     EXPECT_EQ(testing::Value(troubles_of(*source), ElementsAre(testing::StartsWith("input_tunnelled"))),
               plain_every == 1900);
   }
