@@ -22,9 +22,14 @@ constexpr std::uint32_t kPagesFromSender = 512;
 /// It fetches pages this much faster than they are lost, at least, and no more slowly than the whole stream comes.
 constexpr double kCatchingUp = 1.4;
 constexpr double kPagesServedPerSecond = 50'000;
+/// How long the sender that it follows may take to bring its next rollup.
+constexpr Duration kNextRollup = sums::kRollupInterval + sums::kStalled;
 
 /// A key takes at most 21 bytes, and a head has at most 65,535 pages.
 std::size_t most_pages(const Segments& segments) { return (segments.keys() / 16) + segments.all().size() + UINT16_MAX; }
+
+/// Where a whole rollup on its way will lead, if that is known.
+const SavedVector* target_of(const auto* whole) { return whole != nullptr && whole->head ? &whole->target : nullptr; }
 
 }  // namespace
 
@@ -224,14 +229,20 @@ RollupIntake::Assembly* RollupIntake::whole() {
 }
 
 /// All replicas fetching a rollup at once is a heavy load. After a fork, the next multicast serves both branches.
-bool RollupIntake::is_fetched_at_once(const Assembly& assembly) const {
-  return assembly.was_multicast && (!assembly.head || assembly.sender == followed_);
+bool RollupIntake::is_fetched_at_once(const Assembly& assembly, Time now) const {
+  // The last rollup of a sender that has been replaced must not start the wait for its successor's anew.
+  return assembly.was_multicast &&
+         (!assembly.head || assembly.sender == followed_ || now - assembly.sealed > kNextRollup);
+}
+
+bool RollupIntake::is_advancing(const Assembly& assembly, Duration timeout, Time now) {
+  return now - assembly.progressed <= sums::kLull + (2 * timeout);
 }
 
 Time RollupIntake::fetch_chain(const Assembly* whole, Duration timeout, bool is_behind, Time now) {
   // With two senders, the rollup of the one that it follows may be yet to come, but only if a switch brings any.
-  const bool has_waited = now - std::min(adopted_at_, multicast_at_) > sums::kRollupInterval + sums::kStalled;
-  const SavedVector* const target = whole != nullptr && whole->head ? &whole->target : nullptr;
+  const bool has_waited = now - std::min(adopted_at_, multicast_at_) > kNextRollup;
+  const SavedVector* const target = target_of(whole);
   const Assembly* first = nullptr;
   Time next = kNever;
   for (Assembly& assembly : assemblies_) {
@@ -240,17 +251,18 @@ Time RollupIntake::fetch_chain(const Assembly* whole, Duration timeout, bool is_
     }
     is_behind = is_behind || (assembly.fit == Fit::kBehind && (has_waited || assembly.sender == followed_));
     // A pull that rested would be taken for one that nobody answers, so it goes on or is ended.
-    if (!assembly.has_begun() && !has_waited && !is_fetched_at_once(assembly)) {
+    if (!assembly.has_begun() && !has_waited && !is_fetched_at_once(assembly, now)) {
       assembly.progressed = now;
       assembly.pull.reset();
       continue;
     }
-    // Several senders' rollups lead to much the same place, so only those of the first are fetched.
-    const bool is_next = first != nullptr ? assembly.sender == first->sender : assembly.fit == Fit::kWithin;
+    // Several senders' rollups lead to much the same place, so only those of the first are fetched while it answers.
+    const bool is_led = first != nullptr && is_advancing(*first, timeout, now);
+    const bool is_next = is_led ? assembly.sender == first->sender : assembly.fit == Fit::kWithin;
     if (!assembly.head || assembly.has_begun() || is_next ||
         (target != nullptr && target->fit(*assembly.head) != Fit::kBeyond)) {
       const bool is_promising = assembly.head || (assembly.arrived > 0 && !is_behind);
-      first = first == nullptr && is_next && is_promising ? &assembly : first;
+      first = !is_led && is_next && is_promising ? &assembly : first;
       next = std::min(next, fetch(assembly, timeout, now));
     }
   }
@@ -262,7 +274,12 @@ void RollupIntake::give_up_stalled(Duration timeout, Time now) {
   for (Assembly& assembly : assemblies_) {
     // Its head is lost.
     if (assembly.arrived + assembly.rollup.head_pages() + kFewPages >= assembly.rollup.pages() &&
-        now - assembly.progressed > sums::kLull + (2 * timeout)) {
+        !is_advancing(assembly, timeout, now)) {
+      seal(assembly, now);
+    }
+    // A longer run is lost with it. The sender's word of it is slow to come, and may be lost too.
+    if (assembly.was_multicast && !assembly.only_whole && 2 * assembly.arrived > assembly.rollup.pages() &&
+        now - assembly.progressed > sums::kStalled + (2 * timeout)) {
       seal(assembly, now);
     }
   }

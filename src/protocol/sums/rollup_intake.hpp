@@ -85,7 +85,8 @@ class RollupIntake {
   Time fetch(Assembly& assembly, Duration timeout, Time now);
   /// The whole rollup that is on its way, or null.
   [[nodiscard]] Assembly* whole();
-  [[nodiscard]] bool is_fetched_at_once(const Assembly& assembly) const;
+  [[nodiscard]] bool is_fetched_at_once(const Assembly& assembly, Time now) const;
+  [[nodiscard]] static bool is_advancing(const Assembly& assembly, Duration timeout, Time now);
   /// Fetches what leads on from its own vector, or else from that of `whole`.
   Time fetch_chain(const Assembly* whole, Duration timeout, bool is_behind, Time now);
   void give_up_stalled(Duration timeout, Time now);

@@ -1,0 +1,48 @@
+#include "protocol/sums/rollup_intake.hpp"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "protocol/aggregator/rollup_sender.hpp"
+#include "protocol/sums/timing.hpp"
+#include "unit/state/rig.hpp"
+
+namespace tallycast {
+namespace {
+
+using namespace std::chrono_literals;
+using rig::kStart;
+
+TEST(RollupIntake, ASenderThatDoesNotAnswerHoldsUpNoOthersRollup) {
+  Cluster cluster = rig::small_cluster();
+  cluster.aggregators.resize(2);
+  rig::Peer replica(cluster, rig::replica(0));
+  const Segments segments(replica.context.layout);
+  RolledTotals totals(segments, std::vector(segments.all().size(), true));
+  RollupIntake intake(replica.context, segments, totals, {});
+  for (const std::size_t index : {0, 1}) {
+    rig::Peer sender(cluster, node_id(Role::kAggregator, index));
+    // Each gets another id.
+    for (std::size_t draws = 0; draws < index; ++draws) {
+      sender.context.random();
+    }
+    RollupDraft draft({.whole = true});
+    for (const Segment& segment : segments.all()) {
+      draft.add(segment.lane, {Buffer(8)});
+    }
+    const Rollup rollup = draft.sign(sender.context, totals.pool(), false).value();
+    intake.on_page(sender.context.self, Frame(rollup.frame(0)), kStart);
+  }
+  std::set<NodeId> asked;
+  for (Time now = kStart; now < kStart + sums::kStalled; now += 1ms) {
+    intake.poll(5ms, false, now);
+    for (const rig::Datagram& datagram : replica.take()) {
+      asked.insert(datagram.to);
+    }
+  }
+  EXPECT_TRUE(asked.contains(node_id(Role::kAggregator, 1)));
+}
+
+}  // namespace
+}  // namespace tallycast
