@@ -15,10 +15,6 @@ constexpr std::uint32_t kMostKeysTouched = 1U << 22U;
 /// Ten million packets a second, at 80 bytes of memory each.
 constexpr std::size_t kAddsOfSpray = 100'000;
 constexpr std::size_t kTicksQueued = 8;
-/// After refusals, the calls of this long may bring what was refused. Floods must be seen again after 200 ms.
-constexpr Duration kRetries = std::chrono::milliseconds(100);
-/// A call that comes this long after the last refusal is no retry.
-constexpr Duration kLatestRetry = std::chrono::seconds(10);
 
 Period until(Time now, Period period) { return {std::min({period.from, period.to, now}), std::min(period.to, now)}; }
 
@@ -83,22 +79,15 @@ void TickSource::note_sampled(std::uint32_t variable, std::uint32_t packets) {
 
 void TickSource::signal(std::uint32_t variable, std::span<const Entry> entries, Time now) {
   Variable& to = variables_[variable];
-  if (to.refused) {
-    to.stretched = {to.refused->from, now - to.refused->to < kLatestRetry ? now + kRetries : kLongAgo};
-    to.refused.reset();
-  }
-  if (now < to.stretched.to) {
-    to.published.mark(to.stretched.from, now);
+  if (const Time from = to.dating.accept(now); from < now) {
+    to.published.mark(from, now);
   } else {
     to.published.mark(now);
   }
   to.published.add(entries);
 }
 
-void TickSource::note_refused(std::uint32_t variable, Time now) {
-  std::optional<Period>& refused = variables_[variable].refused;
-  refused = Period{refused && now - refused->to < kLatestRetry ? refused->from : now, now};
-}
+void TickSource::note_refused(std::uint32_t variable, Time now) { variables_[variable].dating.note_refused(now); }
 
 bool TickSource::has_undated() const {
   return !waits_ && !stopped_ &&
@@ -182,7 +171,7 @@ void TickSource::signal_tick() {
     Variable& variable = variables_[index];
     variable.published.collect([&](std::span<const Entry> entries, std::optional<Period> passed) {
       signaller.add(index, entries, passed.value_or(Period{}), Lanes::kFastOnly);
-      if (passed && passed->to - passed->from > kRetries) {
+      if (passed && passed->to - passed->from > CallDating::kRetries) {
         signaller.note_spread(index, passed->to - passed->from);
       }
     });

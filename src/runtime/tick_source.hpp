@@ -9,6 +9,7 @@
 #include <thread>
 #include <vector>
 
+#include "runtime/call_dating.hpp"
 #include "runtime/fast_thread.hpp"
 #include "tallycast/adder.hpp"
 
@@ -54,8 +55,7 @@ class TickSource final : private Ticker::Host {
   void with_ending_tick(const std::function<void()>& work);
   /// Puts counts that the exact lane has already into the next signal.
   void signal(std::uint32_t variable, std::span<const Entry> entries, Time now);
-  /// A publish was refused. Its retry cannot be told from new counts, so those of the next calls are dated evenly over
-  /// the time since.
+  /// A publish was refused, so the next may be its retry.
   void note_refused(std::uint32_t variable, Time now);
 
  private:
@@ -70,10 +70,7 @@ class TickSource final : private Ticker::Host {
     std::uint32_t keys;
     Adder ended;
     Adder published;
-    /// The first and the last refusal since a call was accepted.
-    std::optional<Period> refused;
-    /// Calls before its end are dated from its start.
-    Period stretched{kLongAgo, kLongAgo};
+    CallDating dating;
     /// Of the present tick and the one before, since counts may be collected after their note.
     std::atomic<std::uint32_t> sampling{0};
     std::uint32_t sampling_before = 0;

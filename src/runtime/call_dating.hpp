@@ -1,0 +1,45 @@
+// Says when the counts of a call to publish are taken to have passed.
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+#include <optional>
+
+#include "protocol/state/machine.hpp"
+#include "tallycast/types.hpp"
+
+namespace tallycast {
+
+/// A retry cannot be told from new counts, so the first calls after refusals are dated evenly over the time since.
+class CallDating {
+ public:
+  /// The longest that retries may take. Floods must be seen again 200 ms after an outage.
+  static constexpr Duration kRetries = std::chrono::milliseconds(100);
+
+  void note_refused(Time now) {
+    refused_ = Period{refused_ && now - refused_->to < kLatestRetry ? refused_->from : now, now};
+  }
+
+  /// For a call that is accepted now, the time from which its counts have gathered.
+  Time accept(Time now) {
+    if (refused_ && now - refused_->to < kLatestRetry) {
+      stretched_ = {refused_->from, now + std::min(kRetries, (refused_->to - refused_->from) / kRefusedPerRetry)};
+    }
+    refused_.reset();
+    return now <= stretched_.to ? stretched_.from : now;
+  }
+
+ private:
+  /// A call that comes this long after the last refusal is no retry.
+  static constexpr Duration kLatestRetry = std::chrono::seconds(10);
+  /// New counts that are taken for retries pile up on the time of the refusals. This keeps them to a sixteenth of their
+  /// rate, so that traffic at 0.9 times a limit stays below it.
+  static constexpr int kRefusedPerRetry = 16;
+
+  /// The first and the last refusal since a call was accepted.
+  std::optional<Period> refused_;
+  /// Calls up to its end are dated from its start.
+  Period stretched_{kLongAgo, kLongAgo};
+};
+
+}  // namespace tallycast
