@@ -167,6 +167,60 @@ TEST_F(Unstarted, APublishFromOnPublishedIntoALaterShardGetsItsTrueOutcome) {
   EXPECT_EQ(total(*join(1), kKeys - 1).packets, observer.second.get().outcome == Outcome::kSaved ? 1 : 0);
 }
 
+TEST_F(Library, WhatAHookFetchesIsSpreadOverItsTick) {
+  constexpr double kLimit = 1e7;
+  std::atomic<int> lists = 0;
+  std::atomic<int> over = 0;
+  RateMeter meter(RatePlan({.limit = {.rate = {.packets_per_s = kLimit}, .window = 5ms}}),
+                  {.list_every = 50ms, .on_report = [&](const RateReport& report, Time) {
+                     if (report.coverage && !report.peaks.empty()) {
+                       over += exceeds(report.peaks[0].proven, report.limit.rate) ? 1 : 0;
+                       ++lists;
+                     }
+                   }});
+  Replica replica(cluster, 0);
+  Adder& adder = replica.variable("traffic").make_adder();
+  replica.before_tick([&adder, last = Clock::now()](Time, Time now) mutable {
+    const std::chrono::duration<double> passed = now - std::exchange(last, now);
+    adder.add(Key{1}, {0, static_cast<std::uint64_t>(0.7 * kLimit * passed.count())});
+  });
+  replica.observe(meter);
+  replica.start();
+  ASSERT_TRUE(eventually([&] { return lists >= 20; }));
+  // All in one bin, it would be over in each. The clock may still step at first.
+  EXPECT_LT(over, lists / 2);
+  EXPECT_TRUE(replica.stop(60s));
+}
+
+TEST_F(Unstarted, AStopOutlastsItsLimitWhileTheBacklogShrinks) {
+  constexpr Duration kLimit = 4s;
+  cluster.shards = 2;
+  cluster.witnesses.resize(2 * cluster.witnesses.size());
+  cluster = rig::on_loopback(cluster, ports, scratch.path);
+  start_nodes();
+  const auto replica = join(0);
+  const auto cut_shard = [&](std::size_t shard, bool cut) {
+    for (const std::size_t id : {0, 1, 2}) {
+      TestHooks::cut(*witness((3 * shard) + id), cut, cut);
+    }
+  };
+  cut_shard(0, true);
+  cut_shard(1, true);
+  Adder& adder = replica->variable("traffic").make_adder();
+  ASSERT_TRUE(eventually([&] {
+    for (std::uint32_t key = 0; key < 1000; ++key) {
+      adder.add(Key{key}, {1, 1});
+    }
+    return adder.add(Key{kKeys - 1}, {1, 1}) && replica->status().metric("held_keys") > 1000;
+  }));
+  std::future<bool> stopped = std::async(std::launch::async, [&] { return replica->stop(kLimit); });
+  ASSERT_TRUE(eventually([&] { return !replica->status().ready; }));
+  cut_shard(0, false);
+  EXPECT_EQ(stopped.wait_for(kLimit + 100ms), std::future_status::timeout);
+  cut_shard(1, false);
+  EXPECT_TRUE(stopped.get());
+}
+
 TEST_F(Library, AReplicaSaysThatMostOthersAreSilent) {
   const auto replica = join(0);
   EXPECT_TRUE(
