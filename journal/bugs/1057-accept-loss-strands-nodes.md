@@ -1,6 +1,6 @@
 # 1057. After `accept-loss`, its advice leaves out the replicas that started during the wait
 
-Status: fixed
+Status: partly fixed
 
 ## Found by
 

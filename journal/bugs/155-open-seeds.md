@@ -25,3 +25,7 @@ The simulator's seeds check P4. The old seeds were not replayed.
 ## Cost
 
 A flag in each manifest.
+
+## Since then
+
+In two of four records of the outside check of saving, fresh answers did not name publishers whose counts were 0.5 to 2.7 s late. The machine was overloaded, and nobody has traced it.

@@ -155,3 +155,15 @@ def test_detection_is_never_called_full_on_samples_that_cannot_show_a_flood(up, 
             return all(now["state"] == state and cause in now["causes"] for now in seen)
 
         eventually(said_for_a_second)
+
+
+def test_captures_for_different_replicas_may_share_a_start_file(up, tmp_path):
+    capture = write_pcap(tmp_path / "in.pcap", stream(lambda _: udp("192.0.2.7", 1), 1000, 0, 0.2))
+    cluster = up(replicas=2)
+    source = f'pcap = "{capture}"\nstart_file = "{tmp_path}/start"'
+    cluster.add_input(f"{source}\n[[input]]\nreplicas = [1]\n{source}")
+    cluster.replicas[1].restart()
+    eventually(cluster.replicas[1].fresh)
+    (tmp_path / "start.new").write_text("0")
+    (tmp_path / "start.new").rename(tmp_path / "start")
+    cluster.await_totals({A: (400 * 68, 400)})

@@ -19,7 +19,8 @@ constexpr unsigned kNoteVersion = 1;
 
 }  // namespace
 
-CaptureStart read_capture_start(const std::filesystem::path& file, std::vector<std::uint32_t> readers) {
+CaptureStart read_capture_start(const std::filesystem::path& file, std::vector<std::uint32_t> readers,
+                                std::size_t nth) {
   const Descriptor lock(checked(::open(file.c_str(), O_RDONLY | O_CLOEXEC), "cannot read " + file.string()));
   checked(::flock(lock.fd(), LOCK_EX), "cannot lock " + file.string());
   std::int64_t start = 0;
@@ -28,7 +29,7 @@ CaptureStart read_capture_start(const std::filesystem::path& file, std::vector<s
   }
   std::string boot = "unknown";
   std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
-  const std::string name = file.string() + ".begun";
+  const std::string name = fmt::format("{}.begun{}", file.string(), nth == 0 ? "" : fmt::format("-{}", nth));
   std::ifstream note(name);
   if (unsigned version = 0; note >> version && version != kNoteVersion) {
     throw Error(

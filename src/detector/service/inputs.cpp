@@ -50,6 +50,8 @@ Inputs::Inputs(const Settings& settings, std::uint16_t id, const Replica& replic
       waiting_.push_back(
           {input.start_file,
            {.file = input.pcap, .skip_missed = std::filesystem::exists(input.start_file), .inside = input.inside}});
+      waiting_.back().nth = static_cast<std::size_t>(
+          std::ranges::count(settings.inputs.data(), &input, input.start_file, &InputSpec::start_file));
       std::ranges::copy_if(input.replicas, std::back_inserter(waiting_.back().readers),
                            [&](std::uint32_t reader) { return !settings.cluster.replicas[reader].retired; });
     }
@@ -156,7 +158,7 @@ void Inputs::poll() {
   }
   const auto due = std::ranges::find_if(waiting_, [](const auto& replay) { return exists(replay.start_file); });
   if (due != waiting_.end()) {
-    const auto [start, readers] = read_capture_start(due->start_file, due->readers);
+    const auto [start, readers] = read_capture_start(due->start_file, due->readers, due->nth);
     if (const auto place = std::ranges::find(readers, id_); place != readers.end()) {
       due->options.start = start;
       due->options.share = static_cast<std::uint32_t>(place - readers.begin());

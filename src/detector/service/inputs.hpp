@@ -57,6 +57,8 @@ class Inputs {
     ingest::ReplayOptions options;
     /// The input's replicas that are not retired.
     std::vector<std::uint32_t> readers;
+    /// Among the inputs with that start file.
+    std::size_t nth = 0;
   };
 
   void run(const std::stop_token& stop);

@@ -1,0 +1,253 @@
+# Bugs
+
+Each file says how a bug was found, its cause, and what was done about it. `./dev open-bugs` runs the scripts of open bugs.
+
+| number | bug | status |
+| --- | --- | --- |
+| 69 | [Answers pass as fresh while most replicas hold counts back](69-fresh-while-held-back.md) | fixed |
+| 70 | [Totals go back after two witnesses lose their folders](70-totals-go-back.md) | fixed |
+| 71 | [Totals split for good when the only holder of lost updates is cut off](71-totals-split-after-loss.md) | fixed |
+| 72 | [A full or frozen disk stops a replica](72-spool-stops-replica.md) | fixed |
+| 73 | [Twelve seeds of 100,000 fail, and witnesses keep too much memory](73-twelve-seeds.md) | partly fixed |
+| 74 | [A backlog of sFlow flags and bans a host under its limit](74-late-sflow-bans.md) | partly fixed |
+| 75 | [An actor that returns with old rules bans by them](75-actor-with-old-rules.md) | fixed |
+| 76 | [One packet is counted by two inputs](76-counted-twice.md) | fixed |
+| 77 | [A rule covers only a part of a tracked prefix](77-rule-covers-part-of-prefix.md) | partly fixed |
+| 78 | [The backlog of a publisher that was briefly cut off bans a host](78-publishers-backlog-bans.md) | fixed |
+| 79 | [A Flowspec rule for TCP flags resets FRR's session](79-flowspec-resets-frr.md) | fixed |
+| 80 | [An unban withdraws the operator's own route](80-unban-takes-own-route.md) | fixed |
+| 81 | [Routes differ from `bans` after ExaBGP reloads or restarts](81-routes-after-reload.md) | fixed |
+| 82 | [A lifted route stays, and a router with no session goes unnamed](82-stranded-route.md) | fixed |
+| 83 | [The script bans on one host and unbans on another](83-unban-on-other-host.md) | fixed |
+| 84 | [Flowspec rules miss the attack](84-rules-that-miss.md) | fixed |
+| 85 | [An output that cannot work is not named before an attack](85-outputs-that-cannot-work.md) | fixed |
+| 86 | [A router that caps its samples hides a flood](86-capped-sampler.md) | fixed |
+| 87 | [A flood in unread frames is missed in silence](87-unread-frames.md) | fixed |
+| 88 | [Two routers pass for one, and loopback is mixed with other hosts](88-shared-agent-address.md) | fixed |
+| 89 | [Prefix lists from spreadsheets are misread](89-misread-sheets.md) | fixed |
+| 90 | [No rule pages when every replica is dead, and hardware offload stays on](90-no-page-for-dead-replicas.md) | fixed |
+| 91 | [A CMake project in C alone cannot link](91-c-project-cannot-link.md) | fixed |
+| 92 | [Traffic under the limit is flagged as it moves between ingresses](92-moving-traffic-flagged.md) | fixed |
+| 93 | [A short stop of an ingress hides a flood in silence](93-short-stop-hides-flood.md) | fixed |
+| 94 | [Four deaf replicas blind all the others](94-deaf-meters.md) | fixed |
+| 95 | [A replica that restarts with no witness counts nothing, and passes for heard](95-unready-ingress.md) | fixed |
+| 96 | [Junk for the fast lane starves the host](96-junk-starves-host.md) | fixed |
+| 97 | [Lost frames, variables and reports go unreported](97-unreported-losses.md) | fixed |
+| 98 | [Nothing says that real time was refused](98-real-time-refused.md) | fixed |
+| 99 | [An unbanned host in a busy prefix is never banned again](99-unban-makes-immune.md) | fixed |
+| 100 | [`attacks` shows a ban beside innocent neighbours](100-history-names-neighbours.md) | fixed |
+| 101 | [One address of a tracked prefix cannot be allowed](101-allow-one-address.md) | fixed |
+| 103 | [The page blackholes a prefix without asking](103-page-bans-unasked.md) | fixed |
+| 104 | [A later publish is applied before an earlier one](104-calls-out-of-order.md) | fixed |
+| 105 | [After a restart, dead publishers pass for live](105-dead-publishers-unnamed.md) | fixed |
+| 106 | [A long read stops the ticks and passes as fresh](106-long-read-passes-as-fresh.md) | fixed |
+| 107 | [A replica in C cannot learn of added or retired ingresses](107-no-reload-from-c.md) | fixed |
+| 108 | [A far replica never installs a snapshot](108-far-replica-never-recovers.md) | fixed |
+| 109 | [A restarted replica with many prefixes takes snapshot after snapshot](109-slow-snapshot.md) | partly fixed |
+| 110 | [A witness that cannot recover grows without bound](110-witness-grows.md) | fixed |
+| 111 | [A witness keeps nothing, and nothing is said](111-witness-keeps-nothing.md) | fixed |
+| 112 | [A second order with the same `request` text does nothing](112-request-text-reused.md) | fixed |
+| 113 | [A group's hold is ignored, an alert shows an old limit, and a later history is read](113-group-hold-ignored.md) | fixed |
+| 114 | [The weakest promised floods are missed at full load](114-weakest-floods-missed.md) | fixed |
+| 115 | [A group's sum is dropped beside the most keys, and too few rises are repeated](115-sum-key-out-of-range.md) | fixed |
+| 116 | [A variable that is added to a cluster with totals stops every witness](116-added-variable-stops-witnesses.md) | open |
+| 117 | [Every answer was stale, and `status` said that nothing was wrong](117-stale-and-nothing-wrong.md) | fixed |
+| 118 | [`ingress add` and `retire` failed where the replicas embed the library](118-ingress-in-library-cluster.md) | fixed |
+| 121 | [`status` and the probes blamed the wrong cause](121-status-blames-wrong-cause.md) | fixed |
+| 122 | [Counts added while the first thread was stuck seemed never to arrive](122-test-tore-its-own-tick.md) | fixed |
+| 123 | [Some simulated runs miss a flag or pass a bound on traffic](123-failing-seeds.md) | partly fixed |
+| 124 | [Floods were missed on starved hosts while the state was `full` (also 135)](124-floods-missed-while-full.md) | open |
+| 131 | [Old folders at two or three witnesses lose saved data in silence](131-old-folders.md) | partly fixed |
+| 132 | [With one witness dead, restarting another stops all saving](132-restart-with-one-dead.md) | no fix possible |
+| 133 | [Large carpets and sprays miss floods (also 134 and 143)](133-carpets-and-sprays-miss-floods.md) | partly fixed |
+| 136 | [Unsigned stamps let someone on the path pass a late answer as fresh](136-unsigned-stamps.md) | partly fixed |
+| 137 | [The threat model understated what the API token can do](137-threat-model-and-token.md) | fixed |
+| 139 | [An unban script that fails is never run again](139-failed-unban-not-retried.md) | fixed |
+| 140 | [A large cluster whose switches dropped datagrams collapsed for good](140-collapse-under-dropping-switches.md) | open |
+| 141 | [Totals do not converge while every witness is dead](141-no-convergence-without-witnesses.md) | open |
+| 142 | [Totals take over a second to converge after heavy loss](142-slow-convergence-after-loss.md) | partly fixed |
+| 144 | [Traffic under the limit was flagged as it moved during a stall](144-moving-traffic-in-a-stall.md) | partly fixed |
+| 147 | [A stop can drop counts, and the destructor says nothing](147-stop-drops-counts.md) | fixed |
+| 148 | [Two diverged change files can spoil a key's claim](148-spoilt-claim.md) | open |
+| 149 | [A forked or restored process repeats its nonces](149-fork-repeats-nonces.md) | open |
+| 150 | [Memory grows with restarts](150-memory-grows-with-restarts.md) | open |
+| 151 | [A witness that needs a snapshot under load may never catch up](151-witness-snapshot-under-load.md) | partly fixed |
+| 152 | [Two actors ran the same unban](152-two-actors-run-one-unban.md) | partly fixed |
+| 153 | [Keys that 0.3.0 reused can show wrong totals after a loss](153-reused-keys-after-partial-loss.md) | partly fixed |
+| 154 | [An added ingress is never asked for repairs, and a retired one still is](154-peers-listed-once.md) | fixed |
+| 155 | [Open seeds of the simulator on 0.4.0](155-open-seeds.md) | partly fixed |
+| 161 | [Some checks are eased or excused (161 to 170, 172 and 173)](161-eased-checks.md) | partly fixed |
+| 171 | [The test of an order at a paused actor waited before it checked](171-eased-check-of-paused-actor.md) | fixed |
+| 201 | [One unreadable block hangs a witness at every start](201-bad-block.md) | fixed |
+| 202 | [A new cluster takes over the totals of another cluster's folder](202-foreign-folder.md) | fixed |
+| 203 | [Answers are fresh behind a known hole](203-fresh-behind-hole.md) | fixed |
+| 204 | [Witnesses swap snapshots for ever over a hole that nobody can fill](204-snapshot-loop.md) | fixed |
+| 205 | [`status` asks for `accept-loss`, which is refused](205-accept-loss-refused.md) | fixed |
+| 206 | [After many restarts of replicas, a starting witness chokes its own link](206-vectors-choke.md) | fixed |
+| 251 | [A folder with one log missing passes for whole](251-deleted-log.md) | fixed |
+| 252 | [After the witnesses were rolled back, a running replica's answers went back](252-answers-go-back-after-rollback.md) | fixed |
+| 253 | [Doing what `accept-loss` says destroys the only copy of saved updates](253-accept-loss-advice.md) | fixed |
+| 254 | [`reshard` changed the topics of a library's variable named `traffic`](254-reshard-library-topics.md) | fixed |
+| 255 | [Commands that root ran left files that no node could read](255-root-locks-nodes-out.md) | fixed |
+| 256 | [After a full disk, `up` ran with no limit](256-up-drops-limits.md) | fixed |
+| 257 | [A refused `up` spoiled the cluster file](257-refused-up-spoils-file.md) | fixed |
+| 258 | [A capture plays again after a reboot](258-capture-after-reboot.md) | fixed |
+| 259 | [Large reads of sums fail at 1% loss](259-large-reads-under-loss.md) | fixed |
+| 260 | [One replica's large reads make another's stale](260-busy-reader-starves-others.md) | fixed |
+| 261 | [A far replica with 2% loss never becomes ready](261-far-lossy-start.md) | fixed |
+| 301 | [A cut-off aggregator keeps replicas from starting](301-cut-off-aggregator-blocks-start.md) | fixed |
+| 302 | [A replica cut off from one core host gets no rollups](302-one-cut-freezes-own-totals.md) | fixed |
+| 303 | [A replica on a narrow link fetches whole rollups for ever](303-narrow-link-loops.md) | fixed |
+| 304 | [A cut-off aggregator has live publishers named as silent](304-stale-aggregator-names-all-silent.md) | fixed |
+| 305 | [A replica with no path to the rollups' sender is never ready](305-unheard-sender-blocks-start.md) | fixed |
+| 306 | [Answers stay fresh while an old hole is known](306-fresh-with-old-hole.md) | fixed |
+| 307 | [A replica stays on a deaf leaf, and never tries the first tier](307-deaf-leaf.md) | fixed |
+| 308 | [An aggregator asks for a detour through a switch that the witnesses cannot reach](308-dead-end-detour.md) | fixed |
+| 401 | [A partial subscriber names nobody while it waits behind a hole](401-manifests-behind-hole.md) | fixed |
+| 402 | [A restart of the aggregators hid any flood, with `full`](402-restart-of-aggregators-hides-flood.md) | fixed |
+| 403 | [With two witnesses down, takers of updates and of sums hold different totals](403-split-totals.md) | open |
+| 404 | [The only actor loses confirmed bans on an old folder](404-only-actor-on-old-folder.md) | fixed |
+| 501 | [A publish that was applied ends as refused](501-applied-publish-called-refused.md) | fixed |
+| 502 | [A replica that is a global crashes at exit](502-global-replica-crashes.md) | fixed |
+| 503 | [Waiting publishes freeze a replica after an outage](503-waiting-publishes-stall-ticks.md) | fixed |
+| 504 | [`alerts` said "No alerts." from a replica that was cut off](504-alerts-from-blind-replica.md) | fixed |
+| 505 | [`top` gave zero traffic as fresh](505-top-gives-zero-as-fresh.md) | fixed |
+| 506 | [`get` stopped at the first replica that lacked the prefix](506-get-stops-early.md) | fixed |
+| 507 | [A publish with a repeated field or a NUL was acknowledged and half dropped](507-repeated-field.md) | fixed |
+| 508 | [A meter with default options aborts the program](508-meter-without-callback.md) | fixed |
+| 509 | [A flood that comes by `publish` is unseen while saving is down](509-published-flood-unseen.md) | partly fixed |
+| 510 | [Retrying refused publishes raises a false alert](510-retry-flagged-as-flood.md) | partly fixed |
+| 511 | [The manual's meter example crashes on return](511-meter-dies-before-replica.md) | fixed |
+| 512 | [A meter's complete list lacked a key that was over its limit](512-list-omits-key-over-limit.md) | fixed |
+| 513 | [A stopping replica passes for a working ingress](513-stopping-replica-passes-for-heard.md) | fixed |
+| 514 | [`limits` did not see the prefix with the most packets](514-limits-miss-busiest-by-packets.md) | fixed |
+| 515 | [Two shared meters on one variable get each other's reports](515-shared-meters-swap-reports.md) | fixed |
+| 516 | [What is added during a stop is dropped](516-adds-during-stop.md) | fixed |
+| 601 | [`limits` overlooked bursts, and its suggestion banned ordinary traffic](601-limits-overlook-bursts.md) | fixed |
+| 602 | [Under sFlow, `limits` suggested less than the steady rate](602-limits-under-sflow.md) | fixed |
+| 603 | [A pseudowire's frames counted for a stranger](603-pseudowire-counts-for-stranger.md) | fixed |
+| 604 | [On `any`, frames with two tags counted for their source or for nobody](604-two-tags-on-any.md) | fixed |
+| 605 | [Retiring a prefix voids its group](605-retiring-voids-group.md) | fixed |
+| 606 | [A late duplicate of an sFlow datagram counted twice](606-late-duplicate-counts-twice.md) | fixed |
+| 607 | [Exporters that send their batches together raise a false alert](607-aligned-batches.md) | fixed |
+| 608 | [With many mirrors, copies counted for the collector](608-many-mirrors-count-for-collector.md) | fixed |
+| 609 | [Lowering a limit flagged traffic that had ended](609-lower-limit-flags-old-traffic.md) | fixed |
+| 610 | [A capture with two clocks played at once](610-two-clocks-play-at-once.md) | fixed |
+| 611 | [A dead mirror passed for live while its port chattered](611-dead-mirror-passes-for-live.md) | fixed |
+| 612 | [Under sFlow a group's limit was unprovable, with `full`](612-group-unprovable-with-full.md) | fixed |
+| 613 | [sFlow beside capture hid floods far above the sure rate](613-sflow-beside-capture.md) | fixed |
+| 614 | [A nested group that sets only a window removes the outer limit](614-nested-window-group.md) | fixed |
+| 615 | [Offload below a bridge hid a flood](615-offload-below-a-bridge.md) | fixed |
+| 616 | [Short sFlow headers hide bytes, and nothing is said](616-short-headers-unreported.md) | fixed |
+| 617 | [`min_samples` hides every flood from an exporter that batches](617-min-samples-hides-flood.md) | fixed |
+| 618 | [A VXLAN mirror to a tracked address was not reported](618-vxlan-mirror-unreported.md) | fixed |
+| 619 | [Prefix lists lost prefixes without a word](619-prefix-lists-lose-prefixes.md) | fixed |
+| 620 | [One group's long window kept every other alert alive](620-long-window-holds-other-alerts.md) | fixed |
+| 621 | [An alert never ended at a replica whose rules differed](621-alert-never-ends-under-other-rules.md) | fixed |
+| 622 | [`check` passes rules with which no replica can start](622-check-passes-bad-rules.md) | fixed |
+| 623 | [A sub-agent that sent only counters made detection `blind`](623-counter-sub-agent-reads-as-blind.md) | fixed |
+| 701 | [A replica that wakes from a pause carries out an old order](701-paused-replica-replays-order.md) | fixed |
+| 702 | [A documented retry undoes a later order](702-retry-undoes-later-order.md) | fixed |
+| 703 | [Replacing the script strands the old script's bans](703-new-script-strands-bans.md) | fixed |
+| 704 | [An actor that returns from a cut or a pause undoes an unban](704-returning-actor-undoes-unban.md) | fixed |
+| 705 | [An actor's old `bans` file overwrites the backup](705-old-file-overwrites-backup.md) | fixed |
+| 706 | [Rules that lift a wide ban also free the victims inside it](706-lifted-wide-ban-frees-victims.md) | fixed |
+| 707 | [One actor's outage merges separate attacks](707-outage-merges-attacks.md) | fixed |
+| 708 | [A long `alert_only` list locks up the actors](708-long-opt-out-list.md) | fixed |
+| 709 | [Flowspec discards the victim's own clients](709-flowspec-drops-clients.md) | fixed |
+| 710 | [A slow ban script finishes after its own unban](710-ban-script-outlives-unban.md) | fixed |
+| 711 | [An actor with old rules erases a confirmed ban](711-old-rules-erase-ban.md) | fixed |
+| 712 | [Nothing pages while cut-off witnesses save nothing](712-no-page-when-nothing-is-saved.md) | fixed |
+| 713 | [With many routers an unban waits for minutes](713-many-routers-delay-unban.md) | fixed |
+| 714 | [A stalled log volume takes every route away](714-stalled-log-drops-routes.md) | fixed |
+| 715 | [After a route refresh no ban reaches the router](715-route-refresh-freezes-routes.md) | partly fixed |
+| 716 | [Scripts that wait their turn are not reported](716-script-backlog-unreported.md) | fixed |
+| 717 | [A victim gets more than four Flowspec rules](717-more-than-four-rules.md) | fixed |
+| 751 | [An order is confirmed from one disk, and lost with it](751-order-on-one-disk.md) | fixed |
+| 752 | [In a partition `unban --all` is confirmed and a ban stays](752-unban-all-in-partition.md) | fixed |
+| 753 | [With the default route tracked, a stranger's address can be banned by hand](753-default-route-lets-stranger-be-banned.md) | fixed |
+| 754 | [With `inside`, a sender picked who was counted and banned (also 138)](754-tunnel-packet-picks-its-victim.md) | fixed |
+| 755 | [Short sFlow frames that claimed 9,216 bytes got a host banned (also 146)](755-short-frames-claim-jumbo.md) | fixed |
+| 756 | [One lossy ingress ended a live alert, and the sure rate was false (also 145)](756-lossy-ingress-ends-live-alert.md) | fixed |
+| 757 | [The API token could write the actors' table, and was sent to every ingress](757-token-writes-actors-table.md) | fixed |
+| 758 | [Several ExaBGPs on one pipe each lack routes](758-exabgps-split-one-pipe.md) | fixed |
+| 759 | [A ban script that is cut short is never run again](759-ban-script-cut-short.md) | fixed |
+| 760 | [After an actor's restart a reload no longer changes the bans in force](760-reload-ignores-old-wishes.md) | fixed |
+| 761 | [Victims past an ingress's quota are never banned](761-victims-past-quota.md) | fixed |
+| 762 | [A renamed interface stayed captured](762-renamed-interface-stays-captured.md) | fixed |
+| 763 | [sFlow datagrams that were cut short lost samples, with `full`](763-cut-datagrams-lose-samples.md) | fixed |
+| 764 | [Two samplers with one source id showed drops that never happened](764-shared-source-id-false-drops.md) | fixed |
+| 765 | [Routers that wrote the agent address `::` were taken for one](765-agent-address-unspecified.md) | fixed |
+| 801 | [Lowering `datagram_bytes` leaves the cluster down](801-lower-datagram-size.md) | fixed |
+| 802 | [Adding aggregators blinded a cluster of over 64 replicas](802-adding-aggregators-blinds.md) | fixed |
+| 803 | [`up` discarded an edited `data_dir`, and served fresh zeros](803-up-forgets-folders.md) | fixed |
+| 804 | [A resharded or renumbered cluster started on missing folders](804-rebuilt-cluster-on-missing-folders.md) | fixed |
+| 805 | [`reshard` and `renumber` took their own old output for the live folders](805-rebuild-takes-own-output.md) | fixed |
+| 806 | [`reshard` accepted a running cluster](806-reshard-while-running.md) | fixed |
+| 807 | [A backup from before an earlier restore hangs a witness, and then the others](807-diverged-backup.md) | fixed |
+| 808 | [`reload` and `status` pass a host with an old cluster file](808-host-on-old-cluster-file.md) | fixed |
+| 809 | [A capture is miscounted after an ingress is added or retired](809-capture-after-ingress-change.md) | fixed |
+| 810 | [A second upgrade brings back a lifted ban](810-second-upgrade-revives-ban.md) | fixed |
+| 811 | [Renumbering during an upgrade from 0.2.0 unbans the wrong address](811-renumber-unbans-wrong-address.md) | fixed |
+| 812 | [`renumber` with an old change file forgets a total](812-renumber-forgets-readded-prefix.md) | partly fixed |
+| 813 | [Retiring an allowed host makes its traffic raise alerts](813-retiring-allowed-host.md) | fixed |
+| 814 | [After a restore, replicas exit as if they had been replaced](814-restore-stops-replicas.md) | fixed |
+| 815 | [Renumbering gives a new prefix a retired one's total](815-restore-gives-reused-key-old-total.md) | fixed |
+| 901 | [One deeply nested JSON body crashed a node](901-nested-json.md) | fixed |
+| 902 | [Abandoned `/v1/cluster` calls piled up until publishes were refused](902-cluster-calls-pile-up.md) | fixed |
+| 903 | [An actor whose clock is behind revives old bans](903-clock-behind-revives-bans.md) | fixed |
+| 904 | [Strangers' idle connections ended a witness under a low limit on files](904-idle-connections-end-witness.md) | fixed |
+| 905 | [Strangers' idle connections used up an actor's threads](905-idle-connections-end-actor.md) | fixed |
+| 906 | [A moving carpet swamps the actors](906-moving-carpet-swamps-actors.md) | fixed |
+| 907 | [A long group or allow list stalls the actors](907-long-exempt-list.md) | fixed |
+| 908 | [After one failed write, a node never logged again](908-log-dies.md) | fixed |
+| 909 | [A refused reload applies half of the rules](909-refused-reload-half-applied.md) | fixed |
+| 910 | [Refused bodies took gigabytes](910-bodies-take-memory.md) | fixed |
+| 951 | [Unban lifts the wrong ban](951-unban-lifts-wrong-ban.md) | fixed |
+| 952 | [Clicks on Unban are lost](952-unban-clicks-lost.md) | fixed |
+| 953 | [A wrong token can lock the tab](953-wrong-token-locks-tab.md) | fixed |
+| 954 | [The page shows zero traffic as fresh](954-page-shows-zero-as-fresh.md) | fixed |
+| 955 | [An older alert's button gives a later attack's packets](955-pcap-of-later-attack.md) | fixed |
+| 956 | [A ban that is shown as failed takes effect later](956-failed-ban-takes-effect.md) | fixed |
+| 957 | [Smaller faults of the page](957-smaller-page-faults.md) | partly fixed |
+| 1001 | [Of several captures with one start file, only one played](1001-shared-start-file.md) | fixed |
+| 1011 | [After two lost folders, witnesses wait for an update that is never sent](1011-unsent-update.md) | fixed |
+| 1012 | [Removing a running witness's folder makes it exit](1012-removed-folder.md) | fixed |
+| 1014 | [`accept-loss` cuts off a snapshot that is arriving](1014-accept-loss-aborts-fetch.md) | fixed |
+| 1015 | [After a switch's pause, a partial subscriber takes dead publishers for live](1015-manifests-at-paused-switch.md) | fixed |
+| 1031 | [Routers that sent their samples once a second hid a steady flood](1031-slow-exporters-hide-flood.md) | fixed |
+| 1032 | [After a router rebooted, its sFlow at two replicas counted twice](1032-rebooted-router-counts-twice.md) | fixed |
+| 1033 | [Sampling in both directions counted twice for a prefix with many hosts](1033-both-directions-count-twice.md) | fixed |
+| 1034 | [When sampling on arrival was turned off, departures were thrown away](1034-arrival-sampling-off-blinds.md) | fixed |
+| 1035 | [Nothing makes a replica's folder](1035-replica-folder-never-made.md) | fixed |
+| 1036 | [With routers that batch, floods above the sure rate were missed](1036-batches-make-sure-rate-false.md) | fixed |
+| 1037 | [An uptime in whole seconds thinned a flood to a tenth](1037-whole-seconds-thin-flood.md) | fixed |
+| 1038 | [0.9 of the limit was flagged as it moved between routers that batch](1038-moving-between-batching-routers.md) | fixed |
+| 1039 | [A replica that shares one port's samples with another drops all of that router's](1039-shared-port-drops-whole-router.md) | open |
+| 1040 | [An ingress that restarted within 300 ms hid a flood, with `full`](1040-quick-ingress-restart-hides-flood.md) | fixed |
+| 1041 | [Counts fetched in `before_tick` land in one bin](1041-hook-counts-in-one-bin.md) | fixed |
+| 1042 | [With sFlow at two replicas, each start of the lower one raises a false alert](1042-twin-restart-false-alert.md) | open |
+| 1051 | [After ExaBGP stalls, a ban replaces the operator's own route](1051-stalled-exabgp-loses-own-route.md) | fixed |
+| 1052 | [A reload that adds an actor undoes an unban](1052-new-actor-undoes-unban.md) | fixed |
+| 1053 | [A steep burst passes for a flood under a raised limit](1053-old-limit-bans-burst.md) | fixed |
+| 1054 | [An unban withdraws the operator's own blackhole](1054-unban-withdraws-own-blackhole.md) | fixed |
+| 1055 | [With no outputs, `unban --all` lifts nothing](1055-unban-all-while-watching.md) | fixed |
+| 1056 | [A former leader with old rules logs unbans for ever](1056-two-leaders-log-for-ever.md) | fixed |
+| 1057 | [After `accept-loss`, its advice leaves out the replicas that started during the wait](1057-accept-loss-strands-nodes.md) | partly fixed |
+| 1058 | [Raising `mbps` lifts a ban that `pps` justified](1058-raising-other-limit-lifts-ban.md) | fixed |
+| 1059 | [One witness's folder from before `accept-loss` makes every replica exit](1059-folder-before-accepted-loss.md) | fixed |
+| 1071 | [One refused publish makes steady traffic a flood](1071-refusal-makes-false-flood.md) | fixed |
+| 1072 | [Witnesses that wait for their folders miss their return, and then overwrite them](1072-returned-folders.md) | fixed |
+| 1081 | [An unban of a flood's victim is confirmed through a backup that cannot hold it](1081-backup-holds-no-unban-of-flood.md) | fixed |
+| 1082 | [Every reload bans again an address whose ban has ended](1082-reload-revives-ended-ban.md) | fixed |
+| 1083 | [A relative script path leaves the actors at odds](1083-relative-script-path.md) | fixed |
+| 1084 | [Going back to 0.4.0 by the changelog left the actors' replicas unready](1084-no-way-back-to-0-4-0.md) | fixed |
+| 1091 | [With two collectors, quiet ports and routers of many ports counted twice (also 1096)](1091-ports-count-twice.md) | fixed |
+| 1092 | [Labelled IPv6 in cut frames was not counted](1092-cut-ipv6-under-labels.md) | fixed |
+| 1093 | [Both directions counted twice when a router sent them port by port](1093-both-directions-in-runs.md) | fixed |
+| 1094 | [Other routers' pauses hid a prompt router's short floods](1094-quiet-routers-hide-short-floods.md) | fixed |
+| 1095 | [A labelled flood could choose not to be counted](1095-labelled-flood-hides-itself.md) | fixed |
+| 1201 | [A stale list of alerts can keep an attack active for good](1201-stale-alert-reopens-attack.md) | fixed |
+| 1301 | [One lost update just after a snapshot's capture costs a second snapshot](1301-hole-behind-image.md) | fixed |
+| 1401 | [With sums, `read_local` can be behind an earlier `read`](1401-local-read-behind-read.md) | open |
+| 1402 | [Own totals converge late under loss when a second aggregator sends](1402-slow-convergence-after-takeover.md) | fixed |
