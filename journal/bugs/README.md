@@ -242,6 +242,8 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 1082 | [Every reload bans again an address whose ban has ended](1082-reload-revives-ended-ban.md) | fixed |
 | 1083 | [A relative script path leaves the actors at odds](1083-relative-script-path.md) | fixed |
 | 1084 | [Going back to 0.4.0 by the changelog left the actors' replicas unready](1084-no-way-back-to-0-4-0.md) | fixed |
+| 1085 | [An actor that missed a reload briefly lifts the bans made while it was away](1085-returning-actor-lifts-newer-bans.md) | open |
+| 1086 | [After a script was renamed, the advice of `status` lifted a ban that should stand](1086-advice-lifts-live-ban.md) | fixed |
 | 1091 | [With two collectors, quiet ports and routers of many ports counted twice (also 1096)](1091-ports-count-twice.md) | fixed |
 | 1092 | [Labelled IPv6 in cut frames was not counted](1092-cut-ipv6-under-labels.md) | fixed |
 | 1093 | [Both directions counted twice when a router sent them port by port](1093-both-directions-in-runs.md) | fixed |

@@ -91,6 +91,9 @@ class Cluster:
     def port(self, n):
         return int(self.conf[n[0]][n[1]]["address"].split(":")[1])
 
+    def folder(self, n):
+        return self.file.parent / self.conf[n[0]][n[1]]["data_dir"]
+
     def start(self, *nodes, file=None, before=(), after=()):
         for n in nodes:
             self.runs.setdefault(n, []).append(now())
@@ -173,6 +176,10 @@ class Cluster:
 
     def log(self, n, lines=4):
         return "\n".join((self.root / f"{n[0]}-{n[1]}.log").read_text().splitlines()[-lines:])
+
+    def heal(self):
+        if Cluster.filters:
+            sh("tc filter del dev lo ingress")
 
 
 def until(test, seconds):

@@ -103,7 +103,9 @@ TEST_F(Notifying, AScriptThatHangsHoldsNothingUpAndIsKilledWithItsChildren) {
   tell(RecordKind::kScript, "10.0.1.7", false);
   tell(RecordKind::kScript, "10.0.1.0/24", true);
   ASSERT_TRUE(eventually([&] { return !lines_of(folder / "log").empty() && !lines_of(folder / "child").empty(); }));
-  EXPECT_LT(finish_scripts(601s), 2U);
+  EXPECT_TRUE(eventually(
+      [&] { return std::ranges::count(std::views::values(notifier.scripts().reap(Clock::now())), true) == 1; }));
+  EXPECT_EQ(finish_scripts(601s), 0U);
   EXPECT_THAT(report.problems(), ElementsAre(HasSubstr("passed its timeout")));
   const std::string status = "/proc/" + lines_of(folder / "child")[0] + "/cmdline";
   EXPECT_TRUE(eventually([&] { return lines_of(status).empty(); }));
