@@ -112,6 +112,10 @@ TEST_P(Shards, OneThatIsDownDelaysNoOtherAndAPublishThatNeedsItIsRefusedWhole) {
   const Variable traffic = writer->variable("traffic");
   ASSERT_TRUE(eventually(
       [&] { return traffic.publish(std::array{Entry{Key{5000}, {1, 1}}}).wait_for(0s) == std::future_status::ready; }));
+  // A refusal may come from the pace, and pass. This one lasts.
+  ASSERT_TRUE(eventually([&] {
+    return testing::Value(writer->status().problems, Contains(HasSubstr("Shard 1: Fewer than two witnesses")));
+  }));
   std::future<PublishResult> spanning = traffic.publish(entries_at(kEdges));
   ASSERT_EQ(spanning.wait_for(0s), std::future_status::ready);
   EXPECT_EQ(spanning.get().outcome, Outcome::kRefused);
@@ -119,8 +123,6 @@ TEST_P(Shards, OneThatIsDownDelaysNoOtherAndAPublishThatNeedsItIsRefusedWhole) {
   constexpr std::array kElsewhere{kEdges[0], kEdges[1], kEdges[4], kEdges[5]};
   save_all(*writer, kElsewhere);
   EXPECT_TRUE(reads(*reader, kElsewhere, 2));
-  // A window may refuse calls before its wait is long enough to be a problem.
-  EXPECT_TRUE(eventually([&] { return testing::Value(writer->status().problems, Contains(HasSubstr("Shard 1: "))); }));
   EXPECT_TRUE(eventually([&] {
     const std::optional<Reading> reading = reader->variable("traffic").read(kEdges);
     return reading && !reading->freshness().fresh && reading->freshness().age > 500ms &&
