@@ -1,12 +1,12 @@
 #include "detector/service/http_client.hpp"
 
 #include <fmt/format.h>
-#include <httplib.h>
 
 #include <atomic>
 #include <future>
 
 #include "detector/act/json_input.hpp"
+#include "detector/service/bounded_client.hpp"
 #include "detector/service/call_signature.hpp"
 #include "runtime/host_port.hpp"
 
@@ -14,6 +14,9 @@ namespace tallycast::service {
 namespace {
 
 constexpr std::size_t kCallsAtOnce = 64;
+/// The longest that a node asks for is an actor's whole history. An operator may ask for every alert.
+constexpr std::size_t kLongestForNode = std::size_t{128} << 20U;
+constexpr std::size_t kLongestForOperator = std::size_t{1} << 30U;
 
 Answer failure(unsigned status, std::string_view cause) { return {status, {{"error", cause}}}; }
 
@@ -24,23 +27,29 @@ Answer Client::ask(NodeName node, const Call& call) const {
   if (address.empty()) {
     return failure(0, "it has no http address in the cluster file");
   }
-  const HostPort server = HostPort::parse(address);
-  httplib::Client client(server.host, server.port);
-  client.set_connection_timeout(call.timeout);
-  client.set_read_timeout(call.timeout);
-  client.set_write_timeout(call.timeout);
-  client.set_tcp_nodelay(true);
   std::optional<CallSignature> signature;
   if (token_.empty()) {
     signature = CallSignature::make(
         cluster_->key, {node, call.method == Method::kPost ? "POST" : "GET", call.path, call.query}, call.body);
   }
-  client.set_default_headers({{"Authorization", signature ? signature->text() : "Bearer " + token_}});
+  httplib::Request request;
+  request.set_header("Authorization", signature ? signature->text() : "Bearer " + token_);
+  if (call.method == Method::kPost) {
+    request.method = "POST";
+    request.path = call.path;
+    request.body = call.body;
+    request.set_header("Content-Type", "application/json");
+  } else {
+    request.method = "GET";
+    request.path = call.query.empty() ? call.path
+                                      : httplib::append_query_params(call.path, {call.query.begin(), call.query.end()});
+  }
+  BoundedClient client(HostPort::parse(address), call.timeout, token_.empty() ? kLongestForNode : kLongestForOperator);
   const Time sent = Clock::now();
-  const httplib::Result result =
-      call.method == Method::kPost
-          ? client.Post(call.path, call.body, "application/json")
-          : client.Get(call.path, httplib::Params(call.query.begin(), call.query.end()), httplib::Headers());
+  const httplib::Result result = client.call(std::move(request));
+  if (client.was_too_long()) {
+    return failure(0, fmt::format("the answer from {} is too long", address));
+  }
   if (!result) {
     const bool connected = result.error() == httplib::Error::Read || result.error() == httplib::Error::Write;
     return failure(0, fmt::format("{} {}", connected ? "no answer from" : "cannot connect to", address));

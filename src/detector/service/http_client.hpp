@@ -19,6 +19,7 @@ struct Call {
   Query query;
   Method method = Method::kGet;
   std::string body;
+  /// The longest silence. The whole call may take twice as long, and more only while its bytes keep coming.
   Duration timeout = std::chrono::seconds(1);
 };
 
