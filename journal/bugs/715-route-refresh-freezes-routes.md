@@ -1,6 +1,6 @@
 # 715. After a route refresh no ban reaches the router
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -12,22 +12,23 @@ With `route-refresh` on, FRR asked for a refresh while no ban was out. Later ban
 
 ## Cause
 
-ExaBGP 4.2.21 never ends a refresh of an empty table. It holds back later routes, and answers `done` for each.
+ExaBGP 4.2.21 never ends a refresh of an empty table. It holds back later routes, the operator's too, and answers `done` for each.
 
 ## Fix
 
-A route that two lists in a row lack, at a neighbour with that capability, is not accepted. `bans` stops saying `blackhole`, and `status` names the
-router and the cure. That keeps P11. The route still does not arrive.
+A route that two lists in a row lack, at a neighbour with that capability, is not accepted. If that neighbour has asked for a refresh in its present
+session, the bridge has ExaBGP reset the session. Otherwise `status` names the router.
 
 ## Test
 
-`tests/cluster/test_route_refresh_slow.py`, with FRR, demands the report and marks the missing route as an expected failure.
-`ARouteThatARefreshHoldsBackIsNotAccepted` in `tests/unit/act/speaker_test.cpp`. The finder's script now passes.
+`tests/cluster/test_route_refresh_slow.py`, with FRR. `ARouteThatARefreshHoldsBackIsNotAccepted` and
+`ASessionIsResetOnlyIfARefreshHasHeldSomethingBack` in `tests/unit/act/speaker_test.cpp`.
 
 ## Cost
 
-None.
+The ban is some seconds late, and the router lacks the session's routes until ExaBGP has connected again. ExaBGP also drops the session by itself when
+FRR refreshes a table that is not empty.
 
 ## Tried
 
-By ExaBGP's source, only the end of the session clears the state. The bridge does not end an operator's session.
+`flush adj-rib out` does nothing for an empty table, and with any other it ended the session too.

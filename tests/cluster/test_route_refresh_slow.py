@@ -1,15 +1,14 @@
-"""ExaBGP 4.2 holds routes back after a router has asked it to refresh an empty table."""
+"""ExaBGP 4.2 holds every change back after a router has asked it to refresh an empty table."""
 
 import json
 import subprocess
 
-import pytest
 from harness import eventually
-from test_exabgp import HOST, WIDE, announcing, problems, started  # noqa: F401
+from test_exabgp import HOST, OTHER, WIDE, announcing, problems, started  # noqa: F401
 from test_routers import site  # noqa: F401
 
 
-def test_a_ban_after_a_route_refresh_arrives_or_is_reported(site, up):  # noqa: F811
+def test_a_ban_and_an_unban_arrive_after_a_route_refresh(site, up):  # noqa: F811
     site.add("capability { route-refresh enable; }")
     site.start()
     cluster = up(prefixes=[WIDE], rules=announcing(site.exabgp.pipe))
@@ -17,14 +16,17 @@ def test_a_ban_after_a_route_refresh_arrives_or_is_reported(site, up):  # noqa: 
     def session():
         return json.loads(site.frr.show("neighbors json"))["127.0.0.1"]
 
-    def ask_for_refresh():
-        command = "clear bgp ipv4 unicast 127.0.0.1 soft in"
+    def ask_for_refresh(family):
+        before = session()["messageStats"]["routeRefreshSent"]
+        command = f"clear bgp {family} unicast 127.0.0.1 soft in"
         subprocess.run(["vtysh", "--vty_socket", ".", "-d", "bgpd", "-c", command], cwd=site.frr.folder)
-        return session()["messageStats"]["routeRefreshSent"]
+        return session()["messageStats"]["routeRefreshSent"] > before
 
-    eventually(lambda: session()["bgpState"] == "Established" and ask_for_refresh())
-    cluster.run("ban", HOST)
-    report = f"holds routes back from the router {site.frr.address}"
-    eventually(lambda: HOST in site.frr.routes() or report in problems(cluster.replicas[0]))
-    if HOST not in site.frr.routes():
-        pytest.xfail("the route does not arrive until ExaBGP is restarted")
+    for empty_table, verb, routes in (("ipv4", "ban", [HOST]), ("ipv6", "unban", [])):
+        eventually(lambda: session()["bgpState"] == "Established" and ask_for_refresh(empty_table))
+        cluster.run(verb, HOST)
+        eventually(site.has, *routes)
+    # A session that is down has no routes either, and the next might bring the lifted one back.
+    cluster.run("ban", OTHER)
+    eventually(site.has, OTHER)
+    eventually(lambda: not problems(cluster.replicas[0]))

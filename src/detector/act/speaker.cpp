@@ -34,6 +34,8 @@ constexpr Duration kDrained = std::chrono::seconds(1);
 constexpr std::size_t kNameWords = 12;
 /// They fit into the pipe to ExaBGP, so the bridge never waits for it.
 constexpr std::size_t kMostInRound = 100;
+/// A subcode of BGP's Cease.
+constexpr unsigned kAdministrativeReset = 4;
 
 }  // namespace
 
@@ -112,13 +114,17 @@ std::string Speaker::next_round(Time now) {
       // If the withdrawal is refused, it is tried again then.
       lease.ended = lease.ended.value_or(now);
       lease.end = now + kRenewal;
-      lease.answer = std::exchange(lease.withdrawn, true) ? lease.answer : Receipt::kNone;
+      if (!std::exchange(lease.withdrawn, true)) {
+        lease.answer = Receipt::kNone;
+        lease.misses.clear();
+      }
       lease.due = true;
     }
   }
   if (std::exchange(has_new_list_, false)) {
     listed_at_ = now;
     compare_with_list();
+    check_withdrawals();
   }
   if (const auto counts = std::exchange(new_updates_, std::nullopt)) {
     compare_updates(*counts, now);
@@ -126,7 +132,8 @@ std::string Speaker::next_round(Time now) {
     sessions_due_ = now + std::max(kSessionsInterval, now - sessions_asked_);
   }
   Round round{.heard = now};
-  std::string text = next_step(round, now);
+  std::string text = resets();
+  text = text.empty() ? next_step(round, now) : text;
   if (now >= sessions_due_) {
     sessions_asked_ = now;
     round.sessions.emplace();
@@ -169,7 +176,9 @@ void Speaker::compare_updates(const std::map<std::string, std::uint64_t>& counts
   updates_at_ = now;
   for (const auto& [neighbour, sent] : counts) {
     const Updates& last = before[neighbour];
-    list_is_stale_ = list_is_stale_ || sent < last.sent || sent > last.own + commands_;
+    const bool may_be_frozen =
+        commands_ != 0 && sent == last.sent && refreshers_.contains(neighbour) && refreshers_.at(neighbour);
+    list_is_stale_ = list_is_stale_ || sent < last.sent || sent > last.own + commands_ || may_be_frozen;
     updates_[neighbour] = {sent, std::clamp(last.own + commands_, sent, sent + commands_)};
   }
   commands_ = 0;
@@ -191,7 +200,7 @@ bool Speaker::is_taken(const Lease& lease) const {
   });
 }
 
-// ExaBGP 4.2 never ends a route refresh of an empty table, and holds back every later route until the session ends.
+// ExaBGP 4.2 never ends a route refresh of an empty table, and holds back every later change until the session ends.
 bool Speaker::is_held_back(const Lease& lease, const std::string& neighbour) {
   return lease.misses.contains(neighbour) && lease.misses.at(neighbour) > 1;
 }
@@ -199,11 +208,14 @@ bool Speaker::is_held_back(const Lease& lease, const std::string& neighbour) {
 // A reload can give a neighbour an empty table, with no sign of it in the sessions.
 void Speaker::compare_with_list() {
   for (auto& [id, lease] : leases_) {
+    if (lease.withdrawn) {
+      continue;
+    }
     const auto lacks_it = [&](const auto& session) {
       return session.second.contains(family_of(lease.command)) && may_take_routes(session.first) &&
              std::ranges::count(listed(lease), session.first, &Held::neighbour) == 0;
     };
-    const bool is_wanted = !lease.withdrawn && !lease.inherited;
+    const bool is_wanted = !lease.inherited;
     auto misses = std::exchange(lease.misses, {});
     for (const auto& session : sessions_) {
       if (is_wanted && lease.answer == Receipt::kAccepted && refreshers_.contains(session.first) && lacks_it(session)) {
@@ -213,6 +225,41 @@ void Speaker::compare_with_list() {
     lease.due =
         lease.due || (is_wanted && (lease.taken || is_taken(lease) || std::ranges::any_of(sessions_, lacks_it)));
   }
+}
+
+void Speaker::check_withdrawals() {
+  for (auto next = leases_.begin(); next != leases_.end();) {
+    Lease& lease = next->second;
+    const bool is_checked = std::exchange(lease.seems_gone, false) && !lease.due;
+    if (is_checked) {
+      auto misses = std::exchange(lease.misses, {});
+      for (const Held& held : listed(lease)) {
+        if (refreshers_.contains(held.neighbour) && may_take_routes(held.neighbour) &&
+            lease.given.contains(held.effect)) {
+          lease.misses[held.neighbour] = misses[held.neighbour] + 1;
+          lease.due = true;
+        }
+      }
+    }
+    next = is_checked && !lease.due ? leases_.erase(next) : std::next(next);
+  }
+}
+
+// No command but this ends the refresh. ExaBGP connects again at once, as it does by itself after any other refresh.
+std::string Speaker::resets() {
+  std::string text;
+  for (auto& [neighbour, has_asked] : refreshers_) {
+    const auto all = std::views::values(leases_);
+    if (has_asked &&
+        std::ranges::any_of(all, [&name = neighbour](const Lease& it) { return is_held_back(it, name); })) {
+      has_asked = false;
+      text += fmt::format("neighbor {} teardown {}\n", neighbour, kAdministrativeReset);
+      for (Lease& lease : all) {
+        lease.misses.erase(neighbour);
+      }
+    }
+  }
+  return text;
 }
 
 std::string Speaker::command_for(Lease& lease) {
@@ -246,7 +293,9 @@ std::string Speaker::due_commands(Round& round) {
       if (!lease.due || lease.suspect != suspects || round.routes.size() >= (suspects ? 1 : kMostInRound)) {
         continue;
       }
-      lease.due = false;
+      lease.due = lease.seems_gone = false;
+      // If ExaBGP refuses a withdrawal that is repeated, that is tried again too.
+      lease.end = lease.withdrawn ? round.heard + kRenewal : lease.end;
       if (const std::string command = command_for(lease); !command.empty()) {
         round.routes.push_back(id);
         (lease.withdrawn ? withdrawals : announcements) += command;
@@ -301,7 +350,9 @@ void Speaker::hear(std::string_view line) {
   } else if (words[0] == "state" && words[1] != "ESTABLISHED") {
     round.neighbour.clear();
   } else if (words[0] == "route-refresh:" && words[1] == "enabled") {
-    round.refreshers.insert(round.neighbour);
+    round.refreshers.try_emplace(round.neighbour);
+  } else if (words[0] == "refresh:" && !round.neighbour.empty() && round.refreshers.contains(round.neighbour)) {
+    round.refreshers[round.neighbour] = words.back() != "0";
   } else if (std::uint64_t sent = 0;
              !round.neighbour.empty() && words[0] == "update:" && absl::SimpleAtoi(words[1], &sent)) {
     round.updates[round.neighbour] += sent;
@@ -336,6 +387,10 @@ void Speaker::settle(std::uint64_t id, const Round& round) {
     lease.was_accepted = true;
   } else if (round.has_error && round.routes.size() > 1) {
     lease.suspect = lease.due = true;
+  } else if (lease.withdrawn && !round.has_error && !refreshers_.empty()) {
+    lease.seems_gone = true;
+    lease.end = Time::max();
+    lease.answer = Receipt::kNone;
   } else if (lease.withdrawn && (!round.has_error || !lease.was_accepted)) {
     leases_.erase(id);
   } else {
@@ -378,7 +433,9 @@ std::string Speaker::note(Time now) const {
     }
   }
   const auto all = std::views::values(leases_);
-  const auto is_late = [&](const Lease& it) { return it.ended && now - *it.ended > kAnswerLimit && !it.given.empty(); };
+  const auto is_late = [&](const Lease& it) {
+    return it.ended && now - *it.ended > kAnswerLimit && !it.given.empty() && (!it.seems_gone || !it.misses.empty());
+  };
   if (const auto late = std::ranges::find_if(all, is_late); late != all.end()) {
     notes.push_back(fmt::format("ExaBGP has yet to withdraw the route for {}", (*late).listing.key));
   }

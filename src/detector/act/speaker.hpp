@@ -46,13 +46,16 @@ class Speaker {
     Time end;
     /// Since when it is no longer wanted.
     std::optional<Time> ended;
-    /// For each neighbour, how many lists in a row have lacked it although it was accepted.
+    /// For each neighbour, how many lists in a row have lacked it although it was accepted, or had it after its
+    /// withdrawal.
     std::map<std::string, unsigned> misses;
     bool inherited = false;
     bool taken = false;
     /// ExaBGP has yet to be told.
     bool due = true;
     bool withdrawn = false;
+    /// ExaBGP has taken its withdrawal, and the next list will show whether that was held back.
+    bool seems_gone = false;
     /// It was in a round that had an error, so it now goes in rounds of its own.
     bool suspect = false;
     /// ExaBGP may hold it.
@@ -81,7 +84,7 @@ class Speaker {
     std::optional<Sessions> sessions;
     std::optional<Routes> listed;
     std::map<std::string, std::uint64_t> updates;
-    std::set<std::string> refreshers;
+    std::map<std::string, bool> refreshers;
     std::string neighbour;
   };
   /// ExaBGP may yet answer the rounds that were given up, and those answers must not be taken for a later round's.
@@ -102,12 +105,15 @@ class Speaker {
   [[nodiscard]] bool may_take_routes(const std::string& neighbour) const;
   [[nodiscard]] std::span<const Held> listed(const Lease& lease) const;
   [[nodiscard]] bool is_taken(const Lease& lease) const;
-  /// It has said `done` for the route, and has not put it into that neighbour's table.
+  /// It has said `done` for the route, and has not changed that neighbour's table.
   [[nodiscard]] static bool is_held_back(const Lease& lease, const std::string& neighbour);
   void give_up_round(Time now);
   /// What to send while the backlog lasts, or nothing once it is over.
   std::optional<std::string> drain(Time now);
   void compare_with_list();
+  void check_withdrawals();
+  /// Ends the sessions that a route refresh has frozen.
+  std::string resets();
   void compare_updates(const std::map<std::string, std::uint64_t>& counts, Time now);
   std::string next_step(Round& round, Time now);
   std::string command_for(Lease& lease);
@@ -121,8 +127,8 @@ class Speaker {
   std::optional<Round> round_;
   Backlog backlog_;
   Sessions sessions_;
-  /// The neighbours that may ask for a route refresh.
-  std::set<std::string> refreshers_;
+  /// The neighbours that may ask for a route refresh, and whether each has in its present session.
+  std::map<std::string, bool> refreshers_;
   Routes listed_;
   /// When the list came.
   std::optional<Time> listed_at_;

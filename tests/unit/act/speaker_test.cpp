@@ -46,6 +46,7 @@ class Speaking : public testing::Test {
           speaker.hear(text);
         }
         speaker.hear(refreshes ? "   route-refresh: enabled enabled" : "");
+        speaker.hear(has_refreshed ? "   refresh: 0 1" : "   refresh: 0 0");
       }
     } else if (words[1] == "adj-rib") {
       speaker.hear(listed.empty() ? ""
@@ -54,6 +55,9 @@ class Speaking : public testing::Test {
                                         listed);
     } else if (!refused.empty() && line.starts_with(refused)) {
       speaker.hear("error");
+    } else if (words[2] == "teardown") {
+      ++resets;
+      has_refreshed = false;
     } else if (words[0] == "neighbor") {
       return;
     } else if (words[0] == "announce") {
@@ -71,6 +75,8 @@ class Speaking : public testing::Test {
   std::string listed;
   unsigned routers = 1;
   bool refreshes = false;
+  bool has_refreshed = false;
+  unsigned resets = 0;
   bool is_frozen = false;
   std::vector<std::string> backlog;
 };
@@ -177,6 +183,29 @@ TEST_F(Speaking, ARouteThatARefreshHoldsBackIsNotAccepted) {
   run(3s);
   EXPECT_EQ(receipt("10.0.0.1"), Receipt::kAccepted);
   EXPECT_EQ(speaker.note(now), "");
+}
+
+TEST_F(Speaking, ASessionIsResetOnlyIfARefreshHasHeldSomethingBack) {
+  const std::string route = "10.0.0.1/32 next-hop 192.0.2.1 origin igp";
+  refreshes = has_refreshed = true;
+  run(5s);
+  EXPECT_EQ(resets, 0U);
+  announce("10.0.0.1");
+  run(10s);
+  EXPECT_EQ(resets, 1U);
+  listed = route;
+  run(3s);
+  has_refreshed = true;
+  announce("10.0.0.1");
+  run(10s);
+  EXPECT_EQ(resets, 1U);
+  // The lease ends, and the route stays in the list.
+  run(20s);
+  EXPECT_EQ(resets, 2U);
+  EXPECT_THAT(speaker.note(now), HasSubstr("yet to withdraw"));
+  listed.clear();
+  run(3s);
+  EXPECT_EQ(speaker.announcements() + speaker.note(now), "");
 }
 
 TEST(Listing, ACommandAndItsLineInExabgpsListAgree) {
