@@ -17,6 +17,8 @@ constexpr std::uint32_t kKeys = 2 * kMostBansByHand;
 constexpr std::size_t kSlots = kKeys / 2;
 /// Enough for an attempt that is still on its way. The rest of the room is for unbans.
 constexpr std::size_t kMostRequests = 512;
+/// These may be waiting to be confirmed. Each has freed the room of its ban, so they go before all else but the bans.
+constexpr std::size_t kNewUnbans = 256;
 constexpr int kLongestPauseMs = 200;
 
 // bytes:   an IPv4 address, a key or a group's hash (32), prefix length (8), version (24)
@@ -150,13 +152,18 @@ std::optional<Record> record_in(std::span<const Counts> slot, Time now = {}, Dur
   return is_sound ? std::optional(record) : std::nullopt;
 }
 
-/// Leaves the bans, the sweep, the newest requests and the newest unbans, in this order, as far as there is room.
+/// Leaves the bans, the new unbans, the sweep, the newest requests and older unbans, in this order, as far as there is
+/// room.
 void choose(std::vector<Record>& orders) {
   const auto rank = [](const Record& it) { return std::tuple(it.on, it.subject.kind, it.stamp); };
   std::ranges::stable_sort(orders, std::greater(), rank);
   std::size_t requests = 0;
   std::erase_if(
       orders, [&](const Record& it) { return it.subject.kind == RecordKind::kRequest && ++requests > kMostRequests; });
+  const auto rest = std::ranges::find(orders, false, &Record::on);
+  const auto unbans =
+      std::find_if(rest, orders.end(), [](const Record& it) { return it.subject.kind == RecordKind::kOrder; });
+  std::rotate(rest, unbans, std::ranges::next(unbans, kNewUnbans, orders.end()));
   orders.resize(std::min(orders.size(), kSlots));
 }
 

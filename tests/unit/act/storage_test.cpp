@@ -5,6 +5,7 @@
 
 #include "detector/act/backup.hpp"
 #include "detector/act/board_file.hpp"
+#include "detector/act/config.hpp"
 #include "detector/act/message.hpp"
 #include "unit/act/support.hpp"
 
@@ -163,6 +164,22 @@ TEST(Backup, ARecordThatASecondWriterSpoiltIsNotBelieved) {
     std::vector<Counts> spoilt = counters;
     spoilt[key] += counters[2];
     EXPECT_THAT(describe(decode_backup(spoilt, {}, *table, {})), ElementsAre("0 on 10.0.0.0/24"));
+  }
+}
+
+TEST(Backup, ItHasRoomForAnUnbanBesideAnyNumberOfBans) {
+  for (const std::uint32_t bans : {7700U, std::uint32_t{kMostBansByHand} - 1}) {
+    std::vector<Record> orders{{.subject = {RecordKind::kSweep}, .stamp = 1U << kIdBits}};
+    for (std::uint32_t number = 0; number < bans + 1000; ++number) {
+      const std::uint64_t stamp = (std::uint64_t{number} + 2) << kIdBits;
+      const ingest::Prefix prefix(ingest::Address::ipv4(number), 32);
+      orders.push_back({.subject = {RecordKind::kOrder, {prefix}}, .stamp = stamp, .on = number < bans});
+      orders.push_back({.subject = {.kind = RecordKind::kRequest, .name = number}, .stamp = stamp});
+    }
+    orders.push_back(order("10.0.0.1", false, 100'000));
+    const std::vector<Record> held = decode_backup(encode_backup(orders, {}, 0), {}, *table_of({"10.0.0.0/8"}), {});
+    EXPECT_EQ(std::ranges::count_if(held, &Record::on), bans);
+    EXPECT_EQ(std::ranges::count(held, orders.back().subject, &Record::subject), 1);
   }
 }
 
