@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -73,6 +74,8 @@ class Actions {
 
   /// The whole cluster's, in order of prefix. Null on a replica that is no actor, or has yet to hear from the others.
   [[nodiscard]] std::shared_ptr<const std::vector<Ban>> bans() const;
+  /// Those whose floods an operator has unbanned. want() must go on naming them, even where the rules ban nothing.
+  [[nodiscard]] std::set<ingest::Prefix> unbanned() const;
   /// Names start with "action".
   [[nodiscard]] std::vector<Metric> metrics() const;
   /// What is wrong, or has failed in the last five minutes, and what to do about it.

@@ -142,6 +142,11 @@ std::shared_ptr<const std::vector<Ban>> Actions::Actor::bans() {
                                         : nullptr;
 }
 
+std::set<ingest::Prefix> Actions::Actor::unbanned() {
+  const Lock lock(mutex_);
+  return coordinator_.unbanned(Clock::now());
+}
+
 Duration Actions::Actor::pace() const { return std::min(settings_->config.takeover / kStepsInTakeover, kLongestStep); }
 
 bool Actions::Actor::may_act() {

@@ -99,14 +99,13 @@ std::vector<std::string> Coordinator::step(Time now) {
 }
 
 void Coordinator::follow_rules(Time now) {
-  crew_.set_rules(rules_.digest, nullptr);
-  if (Crew::Dissent dissent = crew_.dissent(now); dissent != dissent_) {
+  crew_.set_rules(rules_.digest, plan(now).upheld, now);
+  if (Crew::Dissent dissent = crew_.dissent(); dissent != dissent_) {
     dissent_ = std::move(dissent);
     planned_at_.reset();
   }
   agreed_ = dissent_.empty() ? now : agreed_;
-  const std::set<Prefix>& upheld = plan(now).upheld;
-  crew_.set_rules(rules_.digest, crew_.is_settled(now) ? &upheld : nullptr);
+  plan(now);
 }
 
 bool Coordinator::may_act(Time now) const {
@@ -190,12 +189,12 @@ void Coordinator::end_old_wishes(Time now) {
 }
 
 void Coordinator::state_wishes(Time now) {
-  plan(now);
+  const std::set<Prefix> followed = unbanned(now);
   std::set<Target> before = std::exchange(wished_, {});
   std::size_t written = 0;
   for (const Verdict& verdict : verdicts_) {
     Record wish = wish_for(verdict, now);
-    if (wish.until <= now || rules_.config.watch_only()) {
+    if (wish.until <= now || (rules_.config.watch_only() && !(verdict.prefix && followed.contains(*verdict.prefix)))) {
       continue;
     }
     const Record* old = before.erase(wish.subject.target) == 0 ? nullptr : board_.find(wish.subject);
@@ -230,9 +229,17 @@ const Plan& Coordinator::plan(Time now) {
     };
     const Plan::Basis basis{upholds, rules_.may_filter, [this](const Record& wish) { return end_of(wish); },
                             exabgp.pipe.empty() ? std::nullopt : std::optional<std::size_t>(exabgp.max_announcements)};
-    plan_ = rules_.config.watch_only() ? Plan{} : Plan::of(board_, basis, dissent_, now);
+    plan_ = rules_.config.watch_only() ? Plan::for_watching(board_) : Plan::of(board_, basis, dissent_, now);
   }
   return plan_;
+}
+
+std::set<Prefix> Coordinator::unbanned(Time now) {
+  std::set<Prefix> prefixes;
+  for (const Subject& wish : plan(now).unbanned) {
+    prefixes.insert(prefixes.end(), *wish.target.prefix);
+  }
+  return prefixes;
 }
 
 bool Coordinator::is_accepted(std::uint64_t route, Time now) const {

@@ -110,6 +110,9 @@ class Coordinator {
   const Plan& plan(Time now);
   /// The plan's routes that no speaker has accepted, and those that wait for room.
   std::size_t missing_routes(Time now);
+  /// Those whose floods an operator has unbanned. Their wishes are kept up under any rules, so that later ones do not
+  /// take the same flood for the next.
+  std::set<ingest::Prefix> unbanned(Time now);
   /// In order of prefix.
   std::vector<Ban> bans(Time now);
 

@@ -106,22 +106,34 @@ void Crew::set_speaker(bool speaks, std::set<std::uint64_t> accepted) {
   }
 }
 
-void Crew::set_rules(const std::string& rules, const std::set<ingest::Prefix>* upheld) {
+void Crew::set_rules(const std::string& rules, const std::set<ingest::Prefix>& upheld, Time now) {
   bool is_news = std::exchange(own_.rules, rules) != rules;
-  if (upheld != nullptr && upheld_ != *upheld) {
-    upheld_ = *upheld;
-    is_news = is_news || std::ranges::any_of(peers_, [&](const auto& it) { return it.second.standing.rules != rules; });
+  const bool has_changed = upheld_ != upheld;
+  if (has_changed) {
+    upheld_ = upheld;
+  }
+  upheld_revision_ = board_->revision();
+  for (auto& [id, peer] : peers_) {
+    peer.judged_here = peer.taken;
+    const bool differs = peer.standing.rules != rules;
+    is_news = is_news || (differs && has_changed);
+    if (!differs || now - peer.heard >= takeover_ || std::ranges::count(actors_, id) == 0) {
+      peer.dissents_from.reset();
+    } else if (!peer.dissents_from) {
+      peer.dissents_from = board_->serial();
+      is_news = true;
+    }
   }
   if (is_news) {
     board_->touch();
   }
 }
 
-Crew::Dissent Crew::dissent(Time now) const {
+Crew::Dissent Crew::dissent() const {
   Dissent dissent;
   for (const auto& [id, peer] : peers_) {
-    if (peer.standing.rules != own_.rules && now - peer.heard < takeover_ && std::ranges::count(actors_, id) != 0) {
-      dissent[id] = peer.standing.upheld;
+    if (peer.dissents_from) {
+      dissent[id] = peer.judged_there >= *peer.dissents_from ? peer.standing.upheld : std::nullopt;
     }
   }
   return dissent;
@@ -154,8 +166,9 @@ Message Crew::message_for(std::uint16_t peer, Time now) const {
     skipped = message.your_life = found->second.life;
     message.your_serial = found->second.taken;
     message.your_kept = kept_ >= board_->orders_serial() ? found->second.taken : found->second.kept_here;
+    message.your_judged = upheld_revision_ == board_->revision() ? found->second.taken : found->second.judged_here;
     message.after = found->second.given;
-    message.standing.upheld = found->second.standing.rules == own_.rules ? std::nullopt : upheld_;
+    message.standing.upheld = found->second.standing.rules == own_.rules ? std::nullopt : std::optional(upheld_);
   }
   std::tie(message.records, message.up_to) = board_->changes(message.after, kMostRecordsInMessage, skipped);
   message.more = message.up_to < board_->serial();
@@ -196,9 +209,12 @@ bool Crew::hear(Message message, Time now) {
     return false;
   }
   peer.heeds_me = message.heeds_you;
+  const bool was_behind = peer.judged_there < peer.dissents_from;
+  peer.judged_there = knows_me ? message.your_judged : 0;
   const bool was_current =
       std::exchange(peer.current, knows_me && peer.taken == message.up_to && !message.more && peer.heard >= woke_);
-  return std::exchange(peer.standing, std::move(message.standing)) != peer.standing || was_current != peer.current;
+  return std::exchange(peer.standing, std::move(message.standing)) != peer.standing || was_current != peer.current ||
+         (was_behind && peer.judged_there >= peer.dissents_from);
 }
 
 bool Crew::is_paused(Time now) const { return last_step_ && now - *last_step_ > kLongPause; }

@@ -25,8 +25,8 @@ class Crew {
   /// Starts anew, as after a gap.
   void wake(Time now);
   void set_speaker(bool speaks, std::set<std::uint64_t> accepted);
-  /// With no `upheld`, what it last said of them stands.
-  void set_rules(const std::string& rules, const std::set<ingest::Prefix>* upheld);
+  /// Call it in each step, before dissent(), with the bans of the present board that the rules uphold.
+  void set_rules(const std::string& rules, const std::set<ingest::Prefix>& upheld, Time now);
   void resign() { resigned_ = true; }
   /// Another actor takes over only once a deed in hand is on the board, or this one's deeds have stalled.
   enum class Hands : std::uint8_t { kFree, kBusy, kStalled };
@@ -70,9 +70,10 @@ class Crew {
   [[nodiscard]] bool has_news(std::uint16_t actor) const;
   /// Of this actor and those that are alive.
   [[nodiscard]] std::vector<const Standing*> standings(Time now) const;
-  /// The other actors that are alive and have other rules, each with the bans that those uphold if it has said.
+  /// The other actors that are alive and have other rules, each with the bans that those uphold. That is left out
+  /// until it has judged all that this board had when it began to dissent, since it upholds no ban that it lacks.
   using Dissent = std::map<std::uint16_t, std::optional<std::set<ingest::Prefix>>>;
-  [[nodiscard]] Dissent dissent(Time now) const;
+  [[nodiscard]] Dissent dissent() const;
   /// An actor may announce these before it can say so. Call it in each step.
   void note_planned(const std::map<Route, std::uint64_t>& routes);
   /// When the actor was last heard, and the routes that it may then have had out.
@@ -92,6 +93,11 @@ class Crew {
     std::uint64_t kept_here = 0;
     std::uint64_t kept_there = 0;
     std::uint64_t keeping = 0;
+    /// How far each had the other's board when it judged which bans it upholds.
+    std::uint64_t judged_here = 0;
+    std::uint64_t judged_there = 0;
+    /// This board's serial when the peer began to dissent. Empty while it does not.
+    std::optional<std::uint64_t> dissents_from;
     /// Since this actor woke, a message has shown that the peer knows of it, and left nothing more to fetch.
     bool current = false;
     bool heeds_me = true;
@@ -114,7 +120,8 @@ class Crew {
   Duration takeover_{};
   std::map<std::uint16_t, Peer> peers_;
   Standing own_;
-  std::optional<std::set<ingest::Prefix>> upheld_;
+  std::set<ingest::Prefix> upheld_;
+  std::uint64_t upheld_revision_ = 0;
   std::optional<Time> last_step_;
   Time woke_;
   Time deaf_until_;

@@ -6,6 +6,8 @@
 #include <chrono>
 #include <ranges>
 
+#include "detector/act/prefix_search.hpp"
+
 namespace tallycast::act {
 namespace {
 
@@ -62,13 +64,29 @@ Terms Statutes::terms_for(const Prefix& tracked) const {
 
 void Docket::configure(const Statutes& statutes) {
   statutes_ = statutes;
-  if (statutes.config->watch_only()) {
-    entries_.clear();
-  }
   for (Entry& entry : std::views::values(entries_)) {
     apply_statutes(entry);
   }
+  drop_if_watching();
   has_news_ = true;
+}
+
+bool Docket::follow(std::set<Prefix> unbanned) {
+  if (unbanned == unbanned_) {
+    return false;
+  }
+  unbanned_ = std::move(unbanned);
+  drop_if_watching();
+  has_news_ = true;
+  return true;
+}
+
+bool Docket::follows_any_in(const Prefix& tracked) const { return first_within(unbanned_, tracked) != nullptr; }
+
+void Docket::drop_if_watching() {
+  if (!entries_.empty() && statutes_.config->watch_only()) {
+    std::erase_if(entries_, [this](const auto& named) { return !follows(named.first); });
+  }
 }
 
 void Docket::apply_statutes(Entry& entry) const {
@@ -121,7 +139,7 @@ std::optional<std::string> Statutes::refusal_of(const Prefix& prefix) const {
 void Docket::enter(const Conviction& conviction, const detect::Alert& alert, std::shared_ptr<const Findings> findings,
                    Time now) {
   const Name name(conviction.prefix, "");
-  if (statutes_.config->watch_only()) {
+  if (statutes_.config->watch_only() && !follows(name)) {
     return;
   }
   if (entries_.size() >= kMostEntries && !entries_.contains(name)) {
@@ -203,8 +221,8 @@ std::optional<std::vector<Verdict>> Docket::review(Time now) {
   }
   last_told_ = now;
   std::vector<Verdict> verdicts;
-  for (const Entry& entry : std::views::values(entries_)) {
-    if (!entry.refusal) {
+  for (const auto& [name, entry] : entries_) {
+    if (!entry.refusal || follows(name)) {
       verdicts.emplace_back(entry.verdict).until = std::max(entry.last_over + linger, now);
       verdicts.back().lingers = now > std::max(entry.last_over + kLingersAfter, entry.lasts_until);
     }
@@ -217,7 +235,7 @@ std::string Docket::problem() const {
     return fmt::format("More than {} addresses are over their limits, and the rest are not banned.", kMostEntries);
   }
   for (const auto& [name, entry] : entries_) {
-    if (name.first && entry.refusal && entry.lasts_until > last_told_) {
+    if (name.first && entry.refusal && !follows(name) && entry.lasts_until > last_told_) {
       return fmt::format("{} is over its limit, but is not banned, as {}.", name.first->to_string(), *entry.refusal);
     }
   }

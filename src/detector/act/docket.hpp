@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -33,6 +34,11 @@ class Docket {
   /// Call it first, and whenever the rules or the prefixes change. It drops the bans that they no longer allow.
   void configure(const Statutes& statutes);
 
+  /// The prefixes whose floods an operator has unbanned. Their verdicts go on under rules that would ban nothing, or
+  /// the same flood would pass for the next under later ones. True if they have changed.
+  bool follow(std::set<ingest::Prefix> unbanned);
+  [[nodiscard]] bool follows_any_in(const ingest::Prefix& tracked) const;
+
   void enter(const Conviction& conviction, const detect::Alert& alert, std::shared_ptr<const Findings> findings,
              Time now);
   /// For an alert on a group's sum, at least once a second while it is active.
@@ -56,12 +62,15 @@ class Docket {
   /// A prefix, or the name of a sum.
   using Name = std::pair<std::optional<ingest::Prefix>, std::string>;
 
+  [[nodiscard]] bool follows(const Name& name) const { return name.first && unbanned_.contains(*name.first); }
   void apply_statutes(Entry& entry) const;
+  void drop_if_watching();
   /// Drops the entries of floods that are over, except the oldest, whose bans may be in force.
   void make_room(Time now);
 
   Statutes statutes_;
   std::map<Name, Entry> entries_;
+  std::set<ingest::Prefix> unbanned_;
   bool has_news_ = false;
   Time last_told_;
   Time last_reviewed_;

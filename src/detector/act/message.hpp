@@ -26,7 +26,7 @@ struct Standing {
   std::set<std::uint64_t> accepted;
   /// Differs between actors whose rules or prefixes differ.
   std::string rules;
-  /// The bans on its board that its rules uphold. Only an actor with other rules is told, and only once it has settled.
+  /// The bans on its board that its rules uphold. Only an actor with other rules is told.
   std::optional<std::set<ingest::Prefix>> upheld;
   friend bool operator==(const Standing&, const Standing&) = default;
 };
@@ -49,6 +49,8 @@ struct Message {
   std::uint64_t your_serial = 0;
   /// The orders among those changes are on its disk up to this serial.
   std::uint64_t your_kept = 0;
+  /// It had them up to this serial when it last worked out which bans it upholds.
+  std::uint64_t your_judged = 0;
   /// The sender's rules name the receiver as an actor.
   bool heeds_you = true;
   /// The records are the sender's changes between these serials. With `more`, its board has later ones.

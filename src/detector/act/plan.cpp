@@ -116,6 +116,8 @@ bool Plan::may_be_unbanned(const Record& wish, const Board& board) const {
   });
 }
 
+Plan Plan::for_watching(const Board& board) { return {.unbanned = unbanned_in(board)}; }
+
 Plan Plan::of(const Board& board, const Basis& basis, const Crew::Dissent& dissent, Time now) {
   Plan plan;
   const auto consider = [&](const Record& record) {

@@ -63,6 +63,8 @@ struct Plan {
   /// Whether another actor lately saw a flood that has been unbanned, which this wish's may be.
   [[nodiscard]] bool may_be_unbanned(const Record& wish, const Board& board) const;
 
+  /// That of rules that name no outputs. It only knows what is unbanned.
+  static Plan for_watching(const Board& board);
   static Plan of(const Board& board, const Basis& basis, const Crew::Dissent& dissent, Time now);
 };
 

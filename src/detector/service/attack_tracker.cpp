@@ -95,7 +95,7 @@ void AttackTracker::run() {
     ::eventfd_read(wake_.fd(), &wakes);
     stopping = stopping_;
     const std::unique_ptr<Mail> mail(mail_.exchange(nullptr));
-    follow_configuration();
+    follow_configuration(Clock::now() >= next_tidy);
     for (const auto& [id, alert] : mail ? std::move(*mail) : Mail()) {
       take(alert);
     }
@@ -140,10 +140,16 @@ act::Statutes AttackTracker::statutes() const {
   return {&rules.policy, &rules.actions, configuration_->table.get(), rules.window};
 }
 
-void AttackTracker::follow_configuration() {
-  if (auto latest = host_.configuration(); latest != configuration_) {
+void AttackTracker::follow_configuration(bool reads_unbans) {
+  auto latest = host_.configuration();
+  const bool is_new = latest != configuration_;
+  // New rules must drop no flood that has only just been unbanned.
+  const bool has_news = (is_new || reads_unbans) && docket_.follow(actions_->unbanned());
+  if (is_new) {
     configuration_ = std::move(latest);
     docket_.configure(statutes());
+  }
+  if (is_new || has_news) {
     for (Case& attack : std::views::values(cases_)) {
       apply_terms(attack);
     }
@@ -158,7 +164,8 @@ void AttackTracker::apply_terms(Case& attack) {
     return;
   }
   act::Terms terms = statutes().terms_for(*tracked);
-  terms.may_ban = terms.may_ban && !configuration_->table->retired(*alert.key);
+  terms.may_ban = (terms.may_ban || (tracked->length() > 0 && docket_.follows_any_in(*tracked))) &&
+                  !configuration_->table->retired(*alert.key);
   if (attack.inquiry) {
     attack.inquiry->set_terms(terms);
   } else {
@@ -351,7 +358,8 @@ std::string AttackTracker::why_nothing_is_done(const Case& attack, Time now) con
   }
   // The alert of a short burst has ended by then.
   const Duration patience = terms.allowance.period + terms.hold;
-  if (!terms.may_ban || now - attack.alert.started < kUndecidedTooLong + patience) {
+  if (!terms.may_ban || !statutes().terms_for(attack.inquiry->tracked()).may_ban ||
+      now - attack.alert.started < kUndecidedTooLong + patience) {
     return "";
   }
   return fmt::format("{} is flagged, but nothing is banned, as no address in it is proved to be over the limit.{}",

@@ -85,7 +85,7 @@ class AttackTracker {
 
   void run();
   void refresh();
-  void follow_configuration();
+  void follow_configuration(bool reads_unbans);
   [[nodiscard]] act::Statutes statutes() const;
   void apply_terms(Case& attack);
   void schedule(Case& attack, Time due);

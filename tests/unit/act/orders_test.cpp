@@ -120,6 +120,31 @@ TEST(Orders, RulesThatNotEveryActorHasOnlySuspendABan) {
   EXPECT_THAT(world.routes(1), ElementsAre(victim(1)));
 }
 
+TEST(Orders, AnActorThatReturnsWithOtherRulesLiftsOnlyTheBansThatThoseForbid) {
+  for (const bool is_paused : {false, true}) {
+    World world;
+    world.allowed = {victim(0)};
+    world.reload();
+    world.run(1s);
+    bool& is_away = is_paused ? world.actors[2].paused : world.actors[2].cut_off;
+    is_away = true;
+    world.allowed.clear();
+    world.configure(0);
+    world.configure(1);
+    world.run(2s);
+    // They take several messages.
+    for (unsigned number = 0; number < 300; ++number) {
+      world.ban(0, victim(number));
+    }
+    world.run(3s);
+    is_away = false;
+    world.run(3s);
+    for (unsigned number = 0; number < 300; ++number) {
+      ASSERT_EQ(world.told[victim(number)], number == 0 ? "bu" : "b") << number;
+    }
+  }
+}
+
 TEST(Orders, RulesThatLiftAWideBanFreeNoVictimInsideIt) {
   World world;
   const Prefix wide(victim(0).address(), 24);
@@ -147,6 +172,28 @@ TEST(Orders, BansByHandAreNamedAndCanBeLiftedWhileTheClusterOnlyWatches) {
   world.reload();
   world.run(1s);
   EXPECT_THAT(world.routes(0), IsEmpty());
+}
+
+TEST(Orders, WatchingForAWhileUndoesNoUnbanAndSparesNoLaterFlood) {
+  World world;
+  world.floods = {victim(1), victim(2), victim(3)};
+  world.run(2s);
+  world.unban(0, victim(1));
+  world.unban(0, victim(2));
+  world.run(1s);
+  const ActionConfig acting = std::exchange(world.config, {.linger = kLinger});
+  world.reload();
+  world.floods.erase(victim(2));
+  for (std::uint16_t id = 0; id < 3; ++id) {
+    world.run(3 * kLinger);
+    world.start(id);
+  }
+  world.floods.insert(victim(2));
+  world.run(3 * kLinger);
+  world.config = acting;
+  world.reload();
+  world.run(2s);
+  EXPECT_THAT(world.routes(0), ElementsAre(victim(2), victim(3)));
 }
 
 TEST(Orders, AReplicaThatBecomesTheActorUndoesNoUnban) {

@@ -1,0 +1,33 @@
+"""An unban holds for its flood, whatever the rules are in between."""
+
+import time
+
+import pytest
+from harness import eventually
+from packets import write_pcap
+from test_actors import HOST, bans, outputs  # noqa: F401
+from test_orders import NET, flow
+from test_rules import rules
+
+OTHER = "192.0.2.8/32"
+
+
+@pytest.mark.parametrize("pause", ["no outputs", "alert_only"])
+def test_rules_that_ban_nothing_for_a_while_undo_no_unban(up, tmp_path, outputs, pause):  # noqa: F811
+    packets = flow("192.0.2.7", 3000, 0, 60) + flow("192.0.2.8", 3000, 0, 60)
+    acting = outputs.rules("").replace("hold_ms = 200", "hold_ms = 5000")
+    watching = rules().replace("hold_ms = 200", "hold_ms = 5000")
+    if pause == "alert_only":
+        watching = acting + f'[[group]]\nname = "watched"\nprefixes = ["{NET}"]\nalert_only = true\n'
+    cluster = up("--pcap", write_pcap(tmp_path / "in.pcap", packets), rules=acting)
+    replica = cluster.replicas[0]
+    eventually(lambda: len(outputs.told()) == 2)
+    cluster.run("unban", HOST)
+    # The first spell is long enough for an actor that stops judging to take the flood for over.
+    for text, banned in ((watching, set()), (acting, {OTHER})):
+        (tmp_path / "rules.toml").write_text(text)
+        cluster.run("reload")
+        eventually(lambda: set(bans(replica)) >= banned)
+        time.sleep(14 if text == watching else 2)
+        assert set(bans(replica)) == banned
+    assert [line for line in outputs.told() if line.startswith("192.0.2.7")] == ["192.0.2.7 ban", "192.0.2.7 unban"]
