@@ -150,6 +150,9 @@ void Actions::Actor::visit(Lock& lock, Backup& backup) {
   const auto settings = settings_;
   const bool is_first = !backed_up_;
   const Duration wall_offset = crew().wall({});
+  // This actor's notes follow the banks of the backup.
+  std::vector<std::uint16_t> owners = crew().actors();
+  owners.resize(kMaxActors + 1, id_);
   lock.unlock();
   const std::optional<Backup::Copy> copy = backup.read();
   std::vector<Record> records;
@@ -161,7 +164,8 @@ void Actions::Actor::visit(Lock& lock, Backup& backup) {
     std::ranges::copy_if(is_first ? read_old_notes(folder_) : std::vector<Counts>(), std::back_inserter(counters),
                          [&](const Counts& note) { return !is_renumbered || !key_named_by(note); });
     const Time now = Clock::now();
-    records = decode_backup(counters, settings->policy, *settings->table, now, now.time_since_epoch() + wall_offset);
+    records =
+        decode_backup(counters, settings->policy, *settings->table, now, now.time_since_epoch() + wall_offset, owners);
     std::ranges::for_each(records, [&](const Record& record) { held.merge(record); });
   }
   lock.lock();

@@ -71,6 +71,7 @@ std::optional<Target> sum_with_hash(std::uint32_t id, const Policy& policy) {
 struct Stored {
   Counts head;
   Counts ipv6;
+  std::size_t bank = 0;
 
   [[nodiscard]] bool has(std::uint64_t bit) const { return (head.packets & bit) != 0; }
   [[nodiscard]] bool is_stamped() const { return has(kVersion2) && has(kStamped); }
@@ -217,7 +218,8 @@ Counts with_key(const Counts& record, Key key) {
 }
 
 std::vector<Record> decode_backup(std::span<const Counts> counters, const Policy& policy,
-                                  const ingest::PrefixTable& table, Time now, Duration wall) {
+                                  const ingest::PrefixTable& table, Time now, Duration wall,
+                                  std::span<const std::uint16_t> owners) {
   std::map<std::pair<Target, bool>, Stored> standing;
   std::vector<Record> records;
   for (std::size_t key = 0; key < counters.size(); ++key) {
@@ -226,11 +228,13 @@ std::vector<Record> decode_backup(std::span<const Counts> counters, const Policy
       ++key;
       continue;
     }
-    const std::optional<Stored> stored = first_in(counters.subspan(key));
+    std::optional<Stored> stored = first_in(counters.subspan(key));
+    const std::size_t bank = key / (kKeys / kMaxActors);
     key += stored && stored->has(kIsIpv6) ? 1 : 0;
     // Routes follow from the bans.
     if (const auto target =
             stored && !stored->has(kIsRoute) && !stored->is_stamped() ? stored->target(policy, table) : std::nullopt) {
+      stored->bank = bank;
       Stored& best = standing.try_emplace({*target, stored->has(kIsOrder)}, *stored).first->second;
       best = stored->rank() > best.rank() ? *stored : best;
     }
@@ -248,6 +252,9 @@ std::vector<Record> decode_backup(std::span<const Counts> counters, const Policy
     }
     if (stored.has(kInForce) && !is_order && target.prefix && !stored.has(kIdle)) {
       record.subject.kind = RecordKind::kScript;
+      if (stored.bank < owners.size()) {
+        record.history[owners[stored.bank]] = record.stamp;
+      }
       records.push_back(record);
     }
   }

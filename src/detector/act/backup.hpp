@@ -25,9 +25,10 @@ bool is_from_backup(const Record& record);
 std::vector<Counts> encode_backup(std::vector<Record> orders, std::span<const Counts> held, std::uint16_t writer);
 /// The records that `counters` hold. Those of releases up to 0.4.0 get stamps that any later record overrules. The
 /// oldest name sums by a hash and prefixes by a key, for which it needs the policy and the table. `wall` is the
-/// time since 1970 at `now`.
+/// time since 1970 at `now`. Up to 0.3.0 each actor had a bank of keys, and `owners` names those of the first banks.
 std::vector<Record> decode_backup(std::span<const Counts> counters, const Policy& policy,
-                                  const ingest::PrefixTable& table, Time now, Duration wall = {});
+                                  const ingest::PrefixTable& table, Time now, Duration wall = {},
+                                  std::span<const std::uint16_t> owners = {});
 /// Release 0.2.0 named a prefix by its key, so its records must follow when the keys are renumbered.
 std::optional<Key> key_named_by(const Counts& record);
 Counts with_key(const Counts& record, Key key);

@@ -44,14 +44,26 @@ void Coordinator::configure(Rules rules, Time now) {
 
 void Coordinator::restore(std::vector<Record> records, Outputs outputs, Time now) {
   outputs_.merge(outputs);
+  std::set<Subject> unnamed;
   for (Record& record : records) {
     // Releases up to 0.4.0 did not name the output.
-    record.subject.name = record.subject.name == 0 ? output_for(record.subject.kind) : record.subject.name;
+    if (record.subject.name == 0) {
+      record.subject.name = output_for(record.subject.kind);
+      unnamed.insert(record.subject);
+    }
     // Release 0.3.0 did not say whether there was a script at all.
     const bool had_no_script =
         record.subject.kind == RecordKind::kScript && record.subject.name == 0 && record.stamp == 1;
     if (!record.has_lapsed(now) && !had_no_script) {
       board_.merge(std::move(record));
+    }
+  }
+  // Nor did 0.4.0 mark the host that holds a ban, which is that of the last run.
+  for (const Subject& subject : unnamed) {
+    if (const Record* told = board_.find(subject); told != nullptr && told->on && !told->history.empty()) {
+      Record held = *told;
+      std::ranges::max_element(held.history, {}, [](const auto& run) { return run.second; })->second |= 1U;
+      board_.merge(std::move(held));
     }
   }
 }

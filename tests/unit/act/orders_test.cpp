@@ -145,6 +145,32 @@ TEST(Orders, AnActorThatReturnsWithOtherRulesLiftsOnlyTheBansThatThoseForbid) {
   }
 }
 
+TEST(Orders, TheHostThatBannedUnderRelease040Unbans) {
+  World world;
+  const auto run = [](unsigned number, std::uint64_t time, std::uint16_t actor, bool on, Record before = {}) {
+    before.subject = {RecordKind::kScript, {victim(number)}};
+    before.stamp = (before.history[actor] = time << kIdBits | 2 * std::uint64_t{actor}) + 1;
+    before.on = on;
+    return before;
+  };
+  const Record lifted = run(2, 5, 2, true);
+  for (std::uint16_t id = 0; id < 3; ++id) {
+    world.kill(id);
+    world.actors[id].disk = {{.subject = {RecordKind::kOrder, {victim(1)}}, .stamp = 1U << kIdBits, .on = true},
+                             run(1, 4, 1, true),
+                             lifted,
+                             run(2, 6, 0, false, lifted)};
+  }
+  for (std::uint16_t id = 0; id < 3; ++id) {
+    world.start(id);
+  }
+  world.run(5s);
+  world.unban(0, victim(1));
+  world.run(5s);
+  EXPECT_THAT(world.runs, ElementsAre("/notify u"));
+  EXPECT_EQ(world.told_at[1][victim(1)], "u");
+}
+
 TEST(Orders, RulesThatLiftAWideBanFreeNoVictimInsideIt) {
   World world;
   const Prefix wide(victim(0).address(), 24);

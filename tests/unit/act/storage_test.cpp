@@ -116,6 +116,11 @@ TEST(Backup, ABanOfRelease020IsStillRead) {
   const std::vector<Record> records = decode_backup(stored, {}, *table_of({"10.0.0.0/24", "10.0.1.0/24"}), {});
   ASSERT_THAT(describe(records), ElementsAre("3 on 10.0.1.0/24", "2 on 10.0.1.0/24"));
   EXPECT_EQ(records[1].packets_per_s, 123'456U);
+  std::vector<Counts> banks(4096);
+  banks.push_back(stored[1]);
+  const std::array<std::uint16_t, 2> owners{7, 5};
+  const Record told = decode_backup(banks, {}, *table_of({"10.0.0.0/24", "10.0.1.0/24"}), {}, {}, owners).at(1);
+  EXPECT_TRUE(told.is_held_by(5) && !told.is_held_by(7));
   EXPECT_EQ(key_named_by(stored[1]), Key{1});
   const std::array renumbered{with_key(stored[1], Key{2})};
   EXPECT_EQ(describe(decode_backup(renumbered, {}, *table_of({"9.0.0.0/24", "10.0.0.0/24", "10.0.1.0/24"}), {})),
