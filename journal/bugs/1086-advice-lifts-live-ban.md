@@ -20,4 +20,4 @@ It is given only for an address that is not banned.
 
 ## Test
 
-The finder's script passes. The project has no test of it yet.
+`GivingUpOnAnUnbanIsAdvisedOnlyWhereThatLiftsNoBan` in `tests/unit/act/deeds_test.cpp`. The finder's script passes.

@@ -1,6 +1,6 @@
 # 152. Two actors ran the same unban
 
-Status: partly fixed
+Status: no fix possible
 
 ## Found by
 
@@ -22,7 +22,8 @@ manual asks for scripts that are safe to repeat.
 
 ## Test
 
-`AfterARestartOrAPauseOfAnyLengthTheHostThatBannedUnbans` in `tests/unit/act/coordinator_test.cpp`. The stall itself was not reproduced.
+`AfterARestartOrAPauseOfAnyLengthTheHostThatBannedUnbans` in `tests/unit/act/coordinator_test.cpp`.
+`test_a_script_runs_once_though_its_actor_pauses` in `tests/cluster/test_stalled_actor_slow.py` shows what is left, and is expected to fail.
 
 ## Cost
 

@@ -1,7 +1,9 @@
 """An actor whose disk stalls keeps its routes out, takes orders, and says what is wrong."""
 
 import os
+import time
 
+import pytest
 from harness import eventually
 from test_actors import HOST, HOST_V6, outputs  # noqa: F401
 from test_orders import order
@@ -28,3 +30,19 @@ def test_a_stalled_disk_holds_up_no_route(up, outputs):  # noqa: F811
         file.unlink()
         os.close(writer)
     eventually(lambda: "2001:db8::7 ban" in outputs.told())
+
+
+@pytest.mark.xfail(reason="no fix is possible: see journal/bugs/152-*", strict=False, raises=AssertionError)
+def test_a_script_runs_once_though_its_actor_pauses(up, outputs):  # noqa: F811
+    first = up(rules=outputs.rules()).replicas[0]
+    order(first, "ban", HOST)
+    eventually(outputs.told)
+    outputs.hold.touch()
+    order(first, "unban", HOST)
+    eventually(outputs.pid.exists)
+    first.pause()
+    time.sleep(5)
+    outputs.hold.unlink()
+    time.sleep(1)
+    first.stop()
+    assert outputs.told() == ["192.0.2.7 ban", "192.0.2.7 unban"]

@@ -1,10 +1,10 @@
-"""An unban holds for its flood, whatever the rules are in between."""
+"""An unban holds for its flood, whatever the rules are in between, and a flood that outlasts its ban is reported."""
 
 import time
 
 import pytest
 from harness import eventually
-from packets import write_pcap
+from packets import stream, udp, write_pcap
 from test_actors import HOST, bans, outputs  # noqa: F401
 from test_orders import NET, flow
 from test_rules import rules
@@ -31,3 +31,11 @@ def test_rules_that_ban_nothing_for_a_while_undo_no_unban(up, tmp_path, outputs,
         time.sleep(14 if text == watching else 2)
         assert set(bans(replica)) == banned
     assert [line for line in outputs.told() if line.startswith("192.0.2.7")] == ["192.0.2.7 ban", "192.0.2.7 unban"]
+
+
+def test_a_flood_that_spreads_after_its_first_ban_is_reported(up, tmp_path, outputs):  # noqa: F811
+    packets = flow("192.0.2.7", 12_000, 0, 3) + stream(lambda i: udp(f"192.0.2.{i % 256}", 123, source=i), 4000, 1, 40)
+    text = outputs.rules().replace("hold_ms = 200", "hold_ms = 2000")
+    replica = up("--pcap", write_pcap(tmp_path / "in.pcap", packets), rules=text).replicas[0]
+    eventually(lambda: outputs.told() == ["192.0.2.7 ban", "192.0.2.7 unban"])
+    eventually(lambda: f"{NET} is flagged, but nothing is banned" in str(replica.get("/v1/status")["problems"]))

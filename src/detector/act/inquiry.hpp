@@ -30,7 +30,7 @@ struct Testimony {
   std::vector<ingest::Sample> samples;
   /// The largest stride of its sampler meanwhile.
   std::uint32_t stride = 1;
-  /// The shares lack traffic that the totals may have: it was asked too late, or the time or source is in doubt.
+  /// The shares lack traffic that the totals may have: it was asked too late, or the time, source or size is in doubt.
   bool has_gap = false;
 };
 

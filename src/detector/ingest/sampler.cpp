@@ -64,6 +64,7 @@ Sample* Sampler::take(const Packet& packet, std::uint32_t rate, Print print) {
                                                .packets = stride * rate,
                                                .stride = static_cast<std::uint32_t>(stride),
                                                .ip_bytes = packet.ip_bytes - packet.claimed_bytes,
+                                               .has_claimed_bytes = packet.claimed_bytes != 0,
                                                .print = print});
   sample.size = static_cast<std::uint8_t>(std::min(packet.captured.size(), sample.bytes.size()));
   std::copy_n(packet.captured.begin(), sample.size, sample.bytes.begin());

@@ -32,6 +32,8 @@ struct Sample {
   std::uint32_t ip_bytes = 0;
   std::uint8_t size = 0;
   std::array<std::uint8_t, 79> bytes{};
+  /// The totals have more of it than `ip_bytes`, on its sender's word.
+  bool has_claimed_bytes = false;
   Print print = 0;
 
   /// From the IP header on. It is never shorter than that header's fixed part.

@@ -1,5 +1,7 @@
 #include "detector/service/attack_history.hpp"
 
+#include <absl/time/time.h>
+
 #include <algorithm>
 #include <array>
 #include <fstream>
@@ -24,12 +26,29 @@ std::string line_for(std::uint64_t serial, std::string_view attack) {
   return with_field({{"version", kVersion}, {"serial", serial}}, "attack", attack);
 }
 
+const Json& subject_of(const Json& attack) { return attack.at(attack.at("sum") == true ? "rule" : "prefix"); }
+
+/// Zero if either cannot be read.
+std::int64_t milliseconds_between(const Json& earlier, const Json& later) {
+  const auto read = [](const Json& text, absl::Time& time) {
+    return text.is_string() && absl::ParseTime(absl::RFC3339_full, text.get<std::string>(), &time, nullptr);
+  };
+  absl::Time from;
+  absl::Time to;
+  return read(earlier, from) && read(later, to) ? absl::ToInt64Milliseconds(to - from) : 0;
+}
+
 /// Adds what another actor knows of the same attack, which began there no earlier.
 void absorb(Json& attack, const Json& other) {
   for (const char* unit : {"bits_per_s", "packets_per_s"}) {
     attack["peak"][unit] = std::max(attack["peak"][unit], other["peak"][unit]);
   }
-  attack["duration_ms"] = std::max(attack["duration_ms"], other["duration_ms"]);
+  // A smaller difference is that between the actors' clocks, and not that of an actor which came late.
+  constexpr std::int64_t kSameStartMs = 1000;
+  const std::int64_t late = milliseconds_between(attack["started"], other["started"]);
+  const bool came_late = late > kSameStartMs && other["duration_ms"].is_number_integer();
+  attack["duration_ms"] = std::max(
+      attack["duration_ms"], came_late ? Json(late + other["duration_ms"].get<std::int64_t>()) : other["duration_ms"]);
   attack["active"] = attack["active"] == true || other["active"] == true;
   attack["ended"] = attack["active"] == true ? Json() : std::max(attack["ended"], other["ended"]);
   for (const char* list : {"victims", "kinds", "actions"}) {
@@ -68,6 +87,9 @@ Json merged(std::vector<Json> reports) {
 
 }  // namespace
 
+AttackHistory::Entry::Entry(const Json& attack)
+    : text(to_text(attack)), subject(to_text(subject_of(attack))), is_interrupted(attack.contains(kInterrupted)) {}
+
 AttackHistory::AttackHistory(const std::filesystem::path& folder)
     : file_(folder.empty() ? folder : folder / "attacks") {
   load();
@@ -91,7 +113,7 @@ void AttackHistory::load() {
       }
       last_serial_ = std::max(last_serial_, line.at("serial").get<std::uint64_t>());
       if (has_every_field(attack)) {
-        keep(line.at("serial"), to_text(attack));
+        keep(line.at("serial"), Entry(attack));
       }
     } catch (const Json::exception&) {
       continue;  // A crash can leave half a line.
@@ -99,18 +121,18 @@ void AttackHistory::load() {
   }
 }
 
-void AttackHistory::keep(std::uint64_t serial, std::string text) {
-  attacks_[serial] = std::move(text);
+void AttackHistory::keep(std::uint64_t serial, Entry entry) {
+  attacks_.insert_or_assign(serial, std::move(entry));
   if (attacks_.size() > kAttacksKept) {
     unwritten_.erase(attacks_.extract(attacks_.begin()).key());
   }
 }
 
 void AttackHistory::put(std::uint64_t serial, const Json& attack) {
-  std::string text = to_text(attack);
+  Entry entry(attack);
   const std::scoped_lock lock(mutex_);
   unwritten_.insert(serial);
-  keep(serial, std::move(text));
+  keep(serial, std::move(entry));
   changed_.notify_one();
 }
 
@@ -127,7 +149,7 @@ void AttackHistory::keep_file(const std::stop_token& stop) {
     lines = (rewrites ? 0 : lines) + unwritten_.size();
     std::string text;
     for (const std::uint64_t serial : unwritten_) {
-      text += line_for(serial, attacks_.at(serial));
+      text += line_for(serial, attacks_.at(serial).text);
     }
     unwritten_.clear();
     lock.unlock();
@@ -154,8 +176,15 @@ void AttackHistory::keep_file(const std::stop_token& stop) {
 std::vector<std::string> AttackHistory::newest(std::size_t count) const {
   const std::scoped_lock lock(mutex_);
   std::vector<std::string> texts;
-  for (auto attack = attacks_.rbegin(); attack != attacks_.rend() && texts.size() < count; ++attack) {
-    texts.push_back(attack->second);
+  std::set<std::string_view> subjects;
+  for (const Entry& entry : attacks_ | std::views::reverse | std::views::values) {
+    if (entry.is_interrupted && subjects.contains(entry.subject)) {
+      texts.push_back(entry.text);
+    } else if (count != 0) {
+      --count;
+      subjects.insert(entry.subject);
+      texts.push_back(entry.text);
+    }
   }
   return texts;
 }
@@ -172,7 +201,7 @@ std::vector<Json> merge_attacks(std::vector<Json> attacks) {
   std::vector<Json> list;
   std::map<Json, std::vector<Json>> latest;
   for (Json& attack : attacks) {
-    std::vector<Json>& reports = latest[attack.at(attack.at("sum") == true ? "rule" : "prefix")];
+    std::vector<Json>& reports = latest[subject_of(attack)];
     if (std::optional<std::vector<Json>> over = reports.empty() ? std::nullopt : take_if_over(reports, attack)) {
       list.push_back(merged(std::move(*over)));
     }

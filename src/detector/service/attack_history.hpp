@@ -35,14 +35,23 @@ class AttackHistory {
   /// False once later attacks have taken its place.
   [[nodiscard]] bool would_keep(std::uint64_t serial) const { return last_serial_ - serial < kAttacksKept; }
 
-  /// JSON texts, newest first.
+  /// JSON texts, newest first. Beyond the count come the earlier parts of those attacks, which restarts cut short.
   [[nodiscard]] std::vector<std::string> newest(std::size_t count) const;
   /// Why the file is not up to date, or empty.
   [[nodiscard]] std::string problem() const;
 
  private:
+  struct Entry {
+    explicit Entry(const Json& attack);
+
+    std::string text;
+    /// Its prefix, or the name of its sum.
+    std::string subject;
+    bool is_interrupted = false;
+  };
+
   void load();
-  void keep(std::uint64_t serial, std::string text);
+  void keep(std::uint64_t serial, Entry entry);
   void keep_file(const std::stop_token& stop);
 
   std::filesystem::path file_;
@@ -50,7 +59,7 @@ class AttackHistory {
 
   mutable std::mutex mutex_;
   std::condition_variable_any changed_;
-  std::map<std::uint64_t, std::string> attacks_;
+  std::map<std::uint64_t, Entry> attacks_;
   std::set<std::uint64_t> unwritten_;
   std::string problem_;
   std::jthread writer_;

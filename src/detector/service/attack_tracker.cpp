@@ -288,6 +288,8 @@ void AttackTracker::conclude(Case& attack, const act::Inquiry::Look& look) {
   bool has_news = false;
   for (const act::Conviction& conviction : convictions) {
     has_news = (attack.convicted.size() < kMostNoted && attack.convicted.insert(conviction.prefix).second) || has_news;
+    attack.last_proved =
+        std::max(attack.last_proved, std::optional(conviction.lasting ? look.now : conviction.last_over));
   }
   const bool is_early = attack.interval < kSteadyInterval || inquiry.findings()->victims.empty();
   if ((has_news || is_early || look.now - attack.examined >= kLongestInterval) &&
@@ -344,8 +346,10 @@ std::string AttackTracker::why_nothing_is_done(const Case& attack, Time now) con
     return fmt::format("{} has more victims than an ingress can name, so lighter ones may not be banned.",
                        attack.inquiry->tracked().to_string());
   }
-  if (!attack.inquiry || !attack.alert.active() || !attack.convicted.empty() ||
-      attack.looked - attack.alert.started < kUndecidedTooLong / 2 || now - attack.alert.started < kUndecidedTooLong) {
+  const Time unbanned_since =
+      attack.last_proved ? *attack.last_proved + configuration_->rules.actions.linger : attack.alert.started;
+  if (!attack.inquiry || !attack.alert.active() || attack.looked - unbanned_since < kUndecidedTooLong / 2 ||
+      now - unbanned_since < kUndecidedTooLong) {
     return "";
   }
   const act::Terms& terms = attack.inquiry->terms();
@@ -359,7 +363,7 @@ std::string AttackTracker::why_nothing_is_done(const Case& attack, Time now) con
   // The alert of a short burst has ended by then.
   const Duration patience = terms.allowance.period + terms.hold;
   if (!terms.may_ban || !statutes().terms_for(attack.inquiry->tracked()).may_ban ||
-      now - attack.alert.started < kUndecidedTooLong + patience) {
+      now - unbanned_since < kUndecidedTooLong + patience) {
     return "";
   }
   return fmt::format("{} is flagged, but nothing is banned, as no address in it is proved to be over the limit.{}",

@@ -73,6 +73,8 @@ class AttackTracker {
     Agenda::Slot slot;
     Time examined;
     std::set<ingest::Prefix> convicted;
+    /// When one of those was last taken to be over its limit.
+    std::optional<Time> last_proved;
     Json actions = Json::array();
 
     [[nodiscard]] std::shared_ptr<const act::Findings> findings() const;

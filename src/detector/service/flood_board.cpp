@@ -9,6 +9,14 @@ namespace tallycast::service {
 void FloodBoard::note(const detect::Alert& alert) {
   const Flood flood{alert.peak, share_of(alert.peak, alert.limit), alert.ended};
   const std::pair subject(alert.key, alert.rule);
+  // A reload may have moved the prefix's alert to another rule.
+  for (auto next = floods_.lower_bound({alert.key, ""});
+       alert.key && next != floods_.end() && next->first.first == alert.key; ++next) {
+    if (Flood& former = next->second; next->first != subject && !former.ended) {
+      former.ended = alert.ended.value_or(Clock::now());
+      least_ = std::min(least_, former.rank());
+    }
+  }
   if (floods_.size() >= kMostFloodSeries && !floods_.contains(subject)) {
     if (flood.rank() <= least_) {
       return;

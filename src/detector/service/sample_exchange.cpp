@@ -85,6 +85,9 @@ std::vector<Plain> unpack(const Json& text) {
 
 bool is_dated(const Sample* sample) { return sample->since != Time{}; }
 
+/// The totals have traffic of it that the shares lack, and that must not pass for counts with no packets.
+bool is_left_out(const Sample& sample) { return !is_dated(&sample) || sample.has_claimed_bytes; }
+
 std::set<ingest::Print> lowest_prints(const std::vector<Sample>& samples) {
   std::set<ingest::Print> prints;
   for (const Sample& sample : samples) {
@@ -349,7 +352,7 @@ Json answer_queries(std::string_view body, const ingest::Sampler* sampler, Time 
     const std::vector<Host> hosts = hosts_in(samples);
     answer["keys"].push_back(
         {{"stride", stride},
-         {"gap", kept.after > std::max(after, Time{}) || std::ranges::count(samples, Time{}, &Sample::since) != 0},
+         {"gap", kept.after > std::max(after, Time{}) || std::ranges::any_of(samples, is_left_out)},
          {"prints", lowest_prints(samples)},
          {"shares", pack_shares(hosts, quota("shares", kMostSharesOfKey), duration_in(queries[i].at("slice_ns")), now)},
          {"samples", pack_samples(hosts, samples.size(), quota("samples", kMostSamplesOfKey), now)}});

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "detector/act/condition.hpp"
 #include "unit/act/actors.hpp"
 
 namespace tallycast::act {
@@ -119,6 +120,29 @@ TEST(Deeds, ALeaderThatTheOthersRulesLeaveOutStepsDown) {
   world.run(1s);
   EXPECT_FALSE(world.at(0).crew().leads());
   EXPECT_TRUE(world.at(1).crew().leads());
+}
+
+TEST(Deeds, GivingUpOnAnUnbanIsAdvisedOnlyWhereThatLiftsNoBan) {
+  for (const bool is_banned : {false, true}) {
+    World world;
+    world.ban(0, victim(1));
+    world.run(5s);
+    world.scripts_fail = true;
+    if (is_banned) {
+      world.config.script.path = "/renamed";
+      world.reload();
+    } else {
+      world.unban(0, victim(1));
+    }
+    std::string problems;
+    for (int second = 0; second < 8; ++second) {
+      world.run(1s);
+      problems = testing::PrintToString(condition_of(world.at(0), {}, {}, {}, world.clock(0)).problems);
+    }
+    EXPECT_THAT(problems, testing::HasSubstr("the unban of 10.0.0.1/32 has yet to be finished by the script"));
+    EXPECT_THAT(problems, testing::HasSubstr("is tried again"));
+    EXPECT_EQ(problems.find("tallycast unban") == std::string::npos, is_banned);
+  }
 }
 
 TEST(Deeds, ABanOfRelease030OwesNothingToAScriptThatThereNeverWas) {

@@ -7,6 +7,7 @@
 
 #include "detector/service/agenda.hpp"
 #include "detector/service/attack_history.hpp"
+#include "detector/service/flood_board.hpp"
 
 namespace tallycast::service {
 namespace {
@@ -91,6 +92,30 @@ TEST(AttackHistory, ARestartLosesNoAttackAndSplitsNone) {
   remove_all(folder);
   ASSERT_EQ(kept.size(), 1U);
   EXPECT_THAT(durations({Json::parse(kept[0]), report(5, 30), report(0, 30)}), ElementsAre(30));
+}
+
+TEST(AttackHistory, AnAttackThatNoActorSawWholeHasItsWholeLength) {
+  const std::filesystem::path folder = testing::TempDir() + fmt::format("parts-{}", ::getpid());
+  create_directories(folder);
+  AttackHistory(folder).put(1, report(0, std::nullopt));
+  AttackHistory(folder).put(2, report(3, 30));
+  std::vector reports{report(0, 10)};
+  for (const std::string& text : AttackHistory(folder).newest(1)) {
+    reports.push_back(Json::parse(text));
+  }
+  remove_all(folder);
+  EXPECT_EQ(reports.size(), 3U);
+  EXPECT_THAT(durations(reports), ElementsAre(30));
+}
+
+TEST(FloodBoard, AnAlertThatMovesToAnotherRuleEndsUnderBoth) {
+  const ingest::PrefixTable table(ingest::PrefixList(std::vector{ingest::Prefix::parse("192.0.2.0/24")}));
+  FloodBoard board;
+  board.note({.key = Key{0}, .rule = "default"});
+  board.note({.key = Key{0}, .rule = "customer", .ended = kZero});
+  EXPECT_THAT(board.list(table, kZero),
+              testing::AllOf(testing::SizeIs(2), testing::Each(testing::Field(&FloodSeries::active, false))));
+  EXPECT_THAT(board.list(table, kZero + 1h), IsEmpty());
 }
 
 }  // namespace

@@ -17,14 +17,14 @@ using testing::HasSubstr;
 
 /// Asks a server that sends `head`, and then `part` so many times, each after a pause.
 Answer ask(const std::string& head, const std::string& part, int times, Duration pause, const std::string& token = "") {
-  const Descriptor listener(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const Descriptor listener(checked(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket"));
   sockaddr_in address = HostPort{"127.0.0.1"}.socket_address();
   socklen_t size = sizeof address;
   checked(::bind(listener.fd(), reinterpret_cast<sockaddr*>(&address), size), "bind");
   checked(::listen(listener.fd(), 1), "listen");
   ::getsockname(listener.fd(), reinterpret_cast<sockaddr*>(&address), &size);
   const std::jthread server([&] {
-    const Descriptor socket(::accept(listener.fd(), nullptr, nullptr));
+    const Descriptor socket(checked(::accept(listener.fd(), nullptr, nullptr), "accept"));
     const auto send = [&](const std::string& text) {
       return ::send(socket.fd(), text.data(), text.size(), MSG_NOSIGNAL) == std::ssize(text);
     };

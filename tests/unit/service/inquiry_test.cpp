@@ -575,6 +575,24 @@ TEST(Inquiry, CountsWithNoPacketsConvictOnlyOneAddressOrAPrefixThatMayBeBanned) 
   EXPECT_FALSE(convicts("192.0.2.0/24", true, 100, true));
 }
 
+TEST(Testimony, BytesThatAreOnlyClaimedDoNotPassForCountsWithNoPackets) {
+  for (const std::uint32_t claimed : {0U, 9000U}) {
+    ingest::Sampler sampler;
+    sampler.offer({.kind = ingest::Packet::Kind::kIp,
+                   .ip_bytes = 100 + claimed,
+                   .destination = ingest::Address::ipv4(0xC000'0207),
+                   .claimed_bytes = claimed},
+                  1);
+    sampler.end_tick(kZero, kZero);
+    const Time now = kZero + kTick;
+    const service::SampleCall call{0, {{0, Key{0}, std::nullopt, kZero - 1s, 100ms, 256, 256}}};
+    const service::Json answer = service::answer_queries(service::encode_queries(call.queries, now), &sampler, now);
+    const Testimony testimony = service::decode_reply(call, answer, now, now).value().testimonies.at(0).second;
+    EXPECT_EQ(testimony.shares.at(0).span.load.bits.sum, 800);
+    EXPECT_EQ(testimony.has_gap, claimed != 0);
+  }
+}
+
 TEST(Docket, NewRulesLiftTheBansThatTheyForbid) {
   const auto left_after = [](const auto& change) {
     Scene scene;

@@ -1,0 +1,29 @@
+# 1144. Lengths that only the sender states ban a tracked host or prefix
+
+Status: fixed
+
+## Found by
+
+The outside check of clients and connectors, run by a model.
+
+## How it showed
+
+Small frames whose IP header stated 9,216 bytes came through a mirror that gives no lengths. Their host was banned if it was tracked as a /32, and its
+whole /24 under `ban_prefixes`.
+
+## Cause
+
+The fix of [755](755-short-frames-claim-jumbo.md) took those bytes out of the samples, and the totals kept them. The difference passed for counts that
+were published with no packets.
+
+## Fix
+
+An ingress says that its samples lack some of the totals' traffic, as it does when their time or source is in doubt. The totals then prove nothing.
+
+## Test
+
+`BytesThatAreOnlyClaimedDoNotPassForCountsWithNoPackets` in `tests/unit/service/inquiry_test.cpp`. The finder's script passes.
+
+## Cost
+
+While such packets come to a prefix, counts that are published for it with no packets raise an alert and no ban, as `status` says.
