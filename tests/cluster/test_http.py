@@ -107,6 +107,14 @@ def test_a_malformed_read_is_refused(cluster, query):
     assert status == 400 and body["error"]
 
 
+@pytest.mark.parametrize("call, body", [("status", None), ("cluster", None), ("reload", "")])
+def test_an_unknown_parameter_is_refused(cluster, call, body):
+    status, answer = cluster.replicas[0].call(
+        f"/v1/{call}?require=fresh", body, method="GET" if body is None else "POST"
+    )
+    assert status == 400 and "unknown parameter" in answer["error"]
+
+
 def test_an_untracked_prefix_is_not_found(cluster):
     replica = cluster.replicas[0]
     status, body = replica.read([A, "192.0.2.7"])

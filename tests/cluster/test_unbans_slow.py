@@ -39,3 +39,13 @@ def test_a_flood_that_spreads_after_its_first_ban_is_reported(up, tmp_path, outp
     replica = up("--pcap", write_pcap(tmp_path / "in.pcap", packets), rules=text).replicas[0]
     eventually(lambda: outputs.told() == ["192.0.2.7 ban", "192.0.2.7 unban"])
     eventually(lambda: f"{NET} is flagged, but nothing is banned" in str(replica.get("/v1/status")["problems"]))
+
+
+def test_an_attack_ends_when_its_prefix_is_allowed(up, tmp_path, outputs):  # noqa: F811
+    cluster = up("--pcap", write_pcap(tmp_path / "in.pcap", flow("192.0.2.7", 3000, 0, 90)), rules=outputs.rules())
+    replica = cluster.replicas[0]
+    eventually(outputs.told)
+    (tmp_path / "rules.toml").write_text(outputs.rules().replace("pps = 2000", f'pps = 2000\nallow = ["{NET}"]'))
+    cluster.run("reload")
+    eventually(lambda: not any(attack["active"] for attack in replica.get("/v1/attacks")["attacks"]))
+    eventually(lambda: "is over its limit" not in str(replica.get("/v1/status")["problems"]))

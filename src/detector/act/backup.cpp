@@ -36,8 +36,9 @@ constexpr std::uint64_t kIsOrder = 0x200;
 constexpr std::uint64_t kIdle = 0x400;
 /// The record starts at an even key, and has its stamp's time in place of the packets a second and the version.
 /// With kIsRoute, which release 0.4.0 passes over, it is a sweep, or else a request whose digest fills the next key.
-constexpr std::uint64_t kStamped = 0x800;
-/// An unban or a sweep that holds against the floods that had begun at the time of its stamp.
+/// Release 0.3.0 described a Flowspec rule with the four bits below this one.
+constexpr std::uint64_t kStamped = 0x8000;
+/// With kStamped, an unban or a sweep that holds against the floods that had begun at the time of its stamp.
 constexpr std::uint64_t kDated = 0x1000;
 constexpr unsigned kVersionBits = 24;
 constexpr std::uint64_t kCheckMask = 0xFFFF'0000;

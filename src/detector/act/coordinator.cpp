@@ -171,6 +171,10 @@ Record Coordinator::wish_for(const Verdict& verdict, Time now) const {
               .passed = verdict.passed,
               .proved = verdict.proved,
               .lingers = verdict.lingers};
+  // A rule of an earlier life hides the traffic that it drops.
+  if (const Record* old = board_.find(wish.subject); old != nullptr && old->on) {
+    wish.filters = joined_filters(old->filters, wish.filters);
+  }
   wish.in_doubt = now < wish.at + kGrace && plan_.may_be_unbanned(wish, board_);
   return wish;
 }

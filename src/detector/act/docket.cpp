@@ -34,19 +34,6 @@ bool wants_filters(const ExabgpConfig& exabgp, const std::string& rule) {
   return !exabgp.pipe.empty() && (group == exabgp.flowspec_by_group.end() ? exabgp.flowspec : group->second);
 }
 
-/// Filters only grow while a ban lasts, and a blackhole stays one.
-std::vector<TrafficKind> joined(std::vector<TrafficKind> filters, const std::vector<TrafficKind>& more) {
-  if (filters.empty() || more.empty()) {
-    return {};
-  }
-  for (const TrafficKind& kind : more) {
-    if (std::ranges::none_of(filters, [&](const TrafficKind& filter) { return filter.covers(kind); })) {
-      filters.push_back(kind);
-    }
-  }
-  return filters.size() > kMostFilters ? std::vector<TrafficKind>() : filters;
-}
-
 }  // namespace
 
 Terms Statutes::terms_for(const Prefix& tracked) const {
@@ -159,7 +146,7 @@ void Docket::enter(const Conviction& conviction, const detect::Alert& alert, std
   const bool has_grown = share_of(conviction.proved, verdict.proved) > kGrowthTold;
   has_news_ = has_news_ || is_proved_anew || verdict.alert.id != alert.id;
   verdict = {.prefix = conviction.prefix,
-             .filters = is_new ? conviction.filters : joined(before, conviction.filters),
+             .filters = is_new ? conviction.filters : joined_filters(before, conviction.filters),
              .rate = is_proved_anew ? conviction.rate : verdict.rate,
              .passed = conviction.passed,
              .proved = is_proved_anew || has_grown ? conviction.proved : verdict.proved,

@@ -222,4 +222,16 @@ Proposal propose(std::vector<TrafficKind> filters, std::span<const Sample> flood
   }
 }
 
+std::vector<TrafficKind> joined_filters(std::vector<TrafficKind> filters, const std::vector<TrafficKind>& more) {
+  if (filters.empty() || more.empty()) {
+    return {};
+  }
+  for (const TrafficKind& kind : more) {
+    if (std::ranges::none_of(filters, [&](const TrafficKind& filter) { return filter.covers(kind); })) {
+      filters.push_back(kind);
+    }
+  }
+  return filters.size() > kMostFilters ? std::vector<TrafficKind>() : filters;
+}
+
 }  // namespace tallycast::act

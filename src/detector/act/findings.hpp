@@ -60,4 +60,7 @@ struct Proposal {
 /// Further kinds to drop beside `filters`, up to kMostFilters in all.
 Proposal propose(std::vector<TrafficKind> filters, std::span<const ingest::Sample> flood, const detect::Rate& limit);
 
+/// Filters only grow while a ban lasts, and a blackhole, which has none, stays one.
+std::vector<TrafficKind> joined_filters(std::vector<TrafficKind> filters, const std::vector<TrafficKind>& more);
+
 }  // namespace tallycast::act

@@ -342,9 +342,13 @@ void Speaker::hear(std::string_view line) {
       auto [key, effect] = listing_of(absl::StrJoin(std::span(words).subspan(kNameWords), " "));
       (*round.listed)[key].push_back({words[1], absl::StrJoin(std::span(words).first(4), " "), std::move(effect)});
     }
-  } else if (!round.sessions || words.size() < 2) {
-    return;
-  } else if (words[0] == "Neighbor") {
+  } else if (round.sessions && words.size() >= 2) {
+    hear_of_session(words, round);
+  }
+}
+
+void Speaker::hear_of_session(const std::vector<std::string>& words, Round& round) {
+  if (words[0] == "Neighbor") {
     round.neighbour = words[1];
     round.sessions->try_emplace(round.neighbour);
   } else if (words[0] == "state" && words[1] != "ESTABLISHED") {

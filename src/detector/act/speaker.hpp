@@ -119,6 +119,7 @@ class Speaker {
   std::string command_for(Lease& lease);
   std::string due_commands(Round& round);
   std::string probe(Round& round) const;
+  static void hear_of_session(const std::vector<std::string>& words, Round& round);
   void end_round();
   void settle(std::uint64_t id, const Round& round);
   void set_sessions(Sessions sessions);

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "detector/act/alert_json.hpp"
+#include "detector/act/prefix_search.hpp"
 
 namespace tallycast::service {
 namespace {
@@ -312,7 +313,9 @@ void AttackTracker::conclude(Case& attack, const act::Inquiry::Look& look) {
   if (inquiry.is_calm() || !(is_proved || inquiry.has_suspect())) {
     attack.slot.standing = kCalm;
   }
-  if (attack.alert.ended && inquiry.is_calm()) {
+  // A reload may have put the prefix on the allow list, and its traffic then has no limit to fall under.
+  const bool is_allowed = act::longest_around(configuration_->rules.policy.allow, inquiry.tracked()) != nullptr;
+  if (attack.alert.ended && (inquiry.is_calm() || is_allowed)) {
     close(attack, look.now);
   }
   schedule(attack, look.now + attack.interval);

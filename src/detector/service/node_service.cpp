@@ -154,10 +154,19 @@ class RunningNode {
     routes["/metrics"].handle = [this](const Request&) {
       return Response{http_status::kOk, to_prometheus(*latest()), "text/plain; version=0.0.4; charset=utf-8"};
     };
-    routes["/v1/status"].handle = [this](const Request&) { return Response::json(to_json(report())); };
-    routes["/v1/reload"] = {Method::kPost, [this](const Request&) { return reloads_.get(); }};
+    routes["/v1/status"].handle = [this](const Request& request) {
+      request.allow_only({});
+      return Response::json(to_json(report()));
+    };
+    routes["/v1/reload"] = {Method::kPost, [this](const Request& request) {
+                              request.allow_only({});
+                              return reloads_.get();
+                            }};
     if (name_.role == Role::kReplica) {
-      routes["/v1/cluster"].handle = [this](const Request&) { return surveys_.get(); };
+      routes["/v1/cluster"].handle = [this](const Request& request) {
+        request.allow_only({});
+        return surveys_.get();
+      };
     }
     if (const auto alerts = routes.find("/v1/alerts"); alerts != routes.end()) {
       alerts->second.handle = [this, list = alerts->second.handle](const Request& request) {

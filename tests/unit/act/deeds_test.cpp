@@ -217,6 +217,21 @@ TEST(Deeds, ActorsThatChooseDifferentFiltersGiveAVictimNoMoreThanFour) {
   EXPECT_EQ(routes_with(2, {{17}}), 1U);
 }
 
+TEST(Deeds, ARestartedActorAddsToItsEarlierFilters) {
+  World world;
+  world.config.exabgp.flowspec = true;
+  world.reload();
+  world.kill(1);
+  world.kill(2);
+  world.floods = {victim(1)};
+  world.filters = {{17, 123}};
+  world.run(2s);
+  world.filters = {{17, 53}};
+  world.start(0);
+  world.run(2s);
+  EXPECT_EQ(world.routes(0).size(), 2U);
+}
+
 TEST(Deeds, AFloodTakesThePlaceOfABanThatLingers) {
   World world;
   world.config.script.path.clear();

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <numeric>
@@ -127,6 +128,15 @@ TEST(Backup, ABanOfRelease020IsStillRead) {
             describe(records));
 }
 
+TEST(Backup, AFlowspecRuleOfRelease030IsNoSweep) {
+  // The route that drops UDP from port 123 to 10.0.2.2, and an operator's ban of 10.0.1.1.
+  const std::array stored{Counts{0xa00020220000001, 0x7b110077f318d4}, Counts{0xa00010120000001, 0xda2802c4}};
+  const std::vector<Record> records = decode_backup(stored, {}, *table_of({"10.0.0.0/8"}), {});
+  ASSERT_EQ(records.size(), 1U);
+  ASSERT_EQ(records[0].subject.kind, RecordKind::kOrder);
+  EXPECT_THAT(describe(records), ElementsAre("0 on 10.0.1.1/32"));
+}
+
 TEST(BoardFile, ItAndTheBoardForgetTheOldestUnbansAndStillOverruleTheirBans) {
   const auto unban = [](std::uint32_t number) {
     return Record{.subject = {RecordKind::kOrder, {ingest::Prefix(ingest::Address::ipv4(number), 32)}},
@@ -186,6 +196,22 @@ TEST(Backup, ItHasRoomForAnUnbanBesideAnyNumberOfBans) {
     EXPECT_EQ(std::ranges::count_if(held, &Record::on), bans);
     EXPECT_EQ(std::ranges::count(held, orders.back().subject, &Record::subject), 1);
   }
+}
+
+// A known issue: journal/bugs/1506-full-backup-forgets-unbans.md.
+TEST(KnownIssues, AFullBackupOverrulesEveryLiftedBanOfAnOldFolder) {
+  std::vector<Record> orders{order("10.0.0.1", false, 2)};
+  for (std::uint32_t number = 0; number < kMostBansByHand; ++number) {
+    orders.push_back({.subject = {RecordKind::kOrder, {ingest::Prefix(ingest::Address::ipv4(number), 32)}},
+                      .stamp = (std::uint64_t{number} + 3) << kIdBits});
+  }
+  Board old;
+  old.merge(order("10.0.0.1", true, 1));
+  for (const Record& record : decode_backup(encode_backup(orders, {}, 0), {}, *table_of({"10.0.0.0/8"}), {})) {
+    old.merge(record);
+  }
+  const auto lifted_bans_in_force = std::ranges::count_if(old.of(RecordKind::kOrder), &Record::on);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lifted_bans_in_force, 0), "lifted_bans_in_force");
 }
 
 TEST(Backup, ItOverrulesOlderOrdersOnlyAndMovesNoRecord) {
