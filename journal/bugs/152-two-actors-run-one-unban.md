@@ -1,6 +1,6 @@
-# 152. Two actors ran the same unban
+# 152. A script or a JSON line is repeated when an actor stalls or dies
 
-Status: no fix possible
+Status: partly fixed
 
 ## Found by
 
@@ -8,23 +8,30 @@ A reading of the project's records.
 
 ## How it showed
 
-Each logged it, 175 ms apart, while the cluster stalled.
+Two actors logged one unban, 175 ms apart, while the cluster stalled. A script is also run again if its actor pauses for 3.5 s during an unban, or is
+killed during a ban. Tests on a starved machine have logged a line twice, probably for the same cause.
 
 ## Cause
 
-A leader that stalls between deciding on a deed and telling the others looks dead, and the next one does the deed too.
+A leader that stalls between deciding on a deed and telling the others looks dead, and the next one does the deed too. Nobody learns how a script
+ended if its actor has died.
 
 ## Fix
 
 The host that ran a ban runs its unban, and another stands in only after 3 s more. A leader that hands over keeps the lead until its deed in hand is
-on the board. What is left cannot be removed: an actor that is silent may or may not have acted, and a lost unban is worse than a second one. The
-manual asks for scripts that are safe to repeat.
+on the board. For a silent host no fix is possible: it may or may not have acted, and a lost ban or unban is worse than a second one. The manual asks
+for scripts that are safe to repeat.
 
 ## Test
 
-`AfterARestartOrAPauseOfAnyLengthTheHostThatBannedUnbans` in `tests/unit/act/coordinator_test.cpp`.
-`test_a_script_runs_once_though_its_actor_pauses` in `tests/cluster/test_stalled_actor_slow.py` shows what is left, and is expected to fail.
+`AfterARestartOrAPauseOfAnyLengthTheHostThatBannedUnbans` in `tests/unit/act/coordinator_test.cpp`. The last two tests in
+`tests/cluster/test_stalled_actor_slow.py` show what is left, and are expected to fail.
 
 ## Cost
 
 None.
+
+## Tried
+
+A wrapper around each script could note its exit for the actor's next life. That would help only where the script outlives the actor, which the
+shipped unit prevents, and it was not built.

@@ -281,7 +281,9 @@ def test_the_bans_of_0_3_0_are_taken_over(tmp_path, outputs):
     cluster = Cluster(folder)
     try:
         eventually(lambda: bans(cluster.replicas[1]) == {HOST: (True, True), HOST_V6: (True, True)})
-        eventually(lambda: sorted(outputs.told()) == ["192.0.2.1 unban", "198.51.100.1 unban"])
+        # It kept no record of which script it had told, so this one hears of the bans that stand too.
+        told = ["192.0.2.1 unban", "192.0.2.7 ban", "198.51.100.1 unban", "2001:db8::7 ban"]
+        eventually(lambda: sorted(outputs.told()) == told)
         assert "192.0.2.0/24" in cluster.run("attacks").stdout
     finally:
         cluster.stop()

@@ -7,6 +7,7 @@ import pytest
 from harness import eventually
 from test_actors import HOST, HOST_V6, outputs  # noqa: F401
 from test_orders import order
+from test_rules import rules
 
 
 def test_a_stalled_disk_holds_up_no_route(up, outputs):  # noqa: F811
@@ -32,7 +33,10 @@ def test_a_stalled_disk_holds_up_no_route(up, outputs):  # noqa: F811
     eventually(lambda: "2001:db8::7 ban" in outputs.told())
 
 
-@pytest.mark.xfail(reason="no fix is possible: see journal/bugs/152-*", strict=False, raises=AssertionError)
+runs_twice = pytest.mark.xfail(reason="open: see journal/bugs/152-*", strict=False, raises=AssertionError)
+
+
+@runs_twice
 def test_a_script_runs_once_though_its_actor_pauses(up, outputs):  # noqa: F811
     first = up(rules=outputs.rules()).replicas[0]
     order(first, "ban", HOST)
@@ -46,3 +50,16 @@ def test_a_script_runs_once_though_its_actor_pauses(up, outputs):  # noqa: F811
     time.sleep(1)
     first.stop()
     assert outputs.told() == ["192.0.2.7 ban", "192.0.2.7 unban"]
+
+
+@runs_twice
+def test_a_script_that_outlives_its_actor_runs_once(up, tmp_path):
+    script, calls = tmp_path / "notify", tmp_path / "calls"
+    script.write_text(f"#!/bin/sh\necho $4 >> {calls}\nsleep 1\n")
+    script.chmod(0o755)
+    first = up(rules=rules(f'[actions.script]\npath = "{script}"\ntimeout_ms = 2000\n')).replicas[0]
+    order(first, "ban", HOST)
+    eventually(calls.exists)
+    first.restart()
+    time.sleep(5)
+    assert calls.read_text().split() == ["ban"]

@@ -253,6 +253,8 @@ std::vector<Record> decode_backup(std::span<const Counts> counters, const Policy
     }
     if (stored.has(kInForce) && !is_order && target.prefix && !stored.has(kIdle)) {
       record.subject.kind = RecordKind::kScript;
+      // Those releases did not say whether there was a script, or which.
+      record.in_doubt = true;
       if (stored.bank < owners.size()) {
         record.history[owners[stored.bank]] = record.stamp;
       }

@@ -21,8 +21,10 @@ Monitor::Monitor(NodeName name, std::function<NodeReport()> report) : name_(name
 std::shared_ptr<const NodeReport> Monitor::latest() const {
   std::unique_lock lock(mutex_);
   const Time asked = Clock::now();
-  is_wanted_ = is_wanted_ || asked - taken_ >= kReadyPace;
-  changed_.notify_all();
+  // If each caller woke all the others, a thousand of them would keep the monitor's own thread from the lock.
+  if (asked - taken_ >= kReadyPace && !std::exchange(is_wanted_, true)) {
+    changed_.notify_all();
+  }
   changed_.wait_for(lock, 2 * kReadyPace, [&] { return asked - taken_ < kReadyPace; });
   return Clock::now() - taken_ < kStuck ? latest_ : nullptr;
 }
