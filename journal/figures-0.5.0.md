@@ -219,3 +219,16 @@ does not call `fsync`. A server's death, a spray and the greatest load were not 
 | Aggregators or summers | 3.5 | 2.5 | 2.5 |
 
 Tallycast had the lowest flag p99. It took twice the cores of Valkey and 1.4 times those of JetStream, and saved half as many entries a second as JetStream. So it misses the targets for cost.
+
+## What the first fixes cost
+
+The release as it stood before the fixes (5a088bb) and after most of them (13238bc) took turns on 32 virtual EPYC cores that ran nothing else, with `tallycast bench scenarios/kestrel.toml --json`.
+The host was busy during the very first run. No run had a wrong total or a false fresh answer, or missed one of its 762 floods. Hardly an answer was fresh on either side.
+
+| `kestrel` | 5a088bb | 13238bc |
+| --- | --- | --- |
+| Flag p99 in ms | 25.5, 19.1, 19.2 | 19.6, 19.2, 19.4 |
+| Worst flag in ms | 32.9, 19.5, 20.3 | 21.5, 20.0, 19.8 |
+| Million entries saved a second | 4.3, 11.5, 11.4 | 7.0, 9.6, 9.1 |
+
+So those fixes cost up to a fifth of the entries that a full machine saves, and nothing that shows in the flags. The manual's table of faults and overload was measured at 96315e8, on the same kind of machine.
