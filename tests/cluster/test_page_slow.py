@@ -44,7 +44,7 @@ def test_unban_lifts_the_ban_that_it_names_and_a_lost_answer_is_called_unknown(b
 
 
 def test_the_largest_flood_has_a_row_and_only_the_latest_attack_a_sample(browser, up, tmp_path):
-    prefixes = [f"10.0.{i}.0/24" for i in range(24)]
+    prefixes = [f"10.0.{i // 16}.{i % 16 * 16}/28" for i in range(1100)]
     packets = steady("192.0.2.7", 4000, 0, 3) + steady("192.0.2.99", 4000, 9, 12)
     rules = "version = 1\n[detect]\nwindow_ms = 200\npps = 1000\nhold_ms = 200\n"
     rules += '[[group]]\nname = "long"\nprefixes = ["10.0.0.0/16"]\nhold_ms = 600000\n'
@@ -57,3 +57,6 @@ def test_the_largest_flood_has_a_row_and_only_the_latest_attack_a_sample(browser
     flood = {prefix: (100_000, 1000) for prefix in prefixes[:-1]}
     eventually(lambda: replica.publish(flood) and replica.get("/v1/alerts")["active"] >= len(flood))
     eventually(lambda: replica.publish({prefixes[-1]: (10**10, 10**8)}) and prefixes[-1] in browser.text("#alerts"))
+    (tmp_path / "rules.toml").write_text(rules.replace("600000", "200"))
+    cluster.run("reload")
+    eventually(lambda: replica.get("/v1/alerts?count=1")["ended"] > len(prefixes))

@@ -1,11 +1,13 @@
 """An unban holds for its flood, whatever the rules are in between, and a flood that outlasts its ban is reported."""
 
+import signal
 import time
 
 import pytest
 from harness import eventually
 from packets import stream, udp, write_pcap
 from test_actors import HOST, bans, outputs  # noqa: F401
+from test_evidence import Exporter
 from test_orders import NET, flow
 from test_rules import rules
 
@@ -49,3 +51,21 @@ def test_an_attack_ends_when_its_prefix_is_allowed(up, tmp_path, outputs):  # no
     cluster.run("reload")
     eventually(lambda: not any(attack["active"] for attack in replica.get("/v1/attacks")["attacks"]))
     eventually(lambda: "is over its limit" not in str(replica.get("/v1/status")["problems"]))
+
+
+def test_a_pause_of_the_floods_ingress_undoes_no_unban(up, outputs):  # noqa: F811
+    cluster = up(rules=outputs.rules("actors = [0]"))
+    actor, ingress = cluster.replicas[0], cluster.replicas[2]
+    exporter = Exporter(cluster, 2)
+    ingress.restart()
+    eventually(ingress.ready)
+    with exporter.running({lambda i: udp("192.0.2.7", 123, source=i): 20_000}, 10):
+        eventually(outputs.told)
+        cluster.run("unban", HOST)
+        ingress.pause()
+        eventually(lambda: not actor.get("/v1/alerts")["active"])
+        time.sleep(4)
+        ingress.send(signal.SIGCONT)
+        eventually(lambda: actor.get("/v1/alerts")["active"])
+        time.sleep(3)
+        assert outputs.told() == ["192.0.2.7 ban", "192.0.2.7 unban"]

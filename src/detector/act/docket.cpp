@@ -18,8 +18,6 @@ constexpr Duration kLastsUnrenewed = std::chrono::seconds(3);
 constexpr Duration kRenewalsTold = std::chrono::milliseconds(500);
 /// Each change of what is proved rewrites a wish.
 constexpr double kGrowthTold = 1.25;
-/// A flood that has been away for this long is another when it returns.
-constexpr Duration kLull = std::chrono::seconds(2);
 /// A blackhole hides its flood, so bans that compete for routes would take turns at once if they lingered sooner.
 constexpr Duration kLingersAfter = std::chrono::seconds(5);
 constexpr std::size_t kMostEntries = 65'536;

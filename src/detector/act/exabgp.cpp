@@ -101,8 +101,9 @@ std::string announce_command(const Route& route, const ExabgpConfig& config) {
                      fragment ? " fragment [ is-fragment first-fragment ];" : "");
 }
 
+// ExaBGP queues changes by their attributes. With others, a withdrawal could be sent after a later announcement.
 std::string withdraw_command(std::string_view announcement) {
-  return fmt::format("withdraw {}", route_in(announcement, " community "));
+  return fmt::format("withdraw {}", announcement.substr(announcement.find(' ') + 1));
 }
 
 std::uint64_t route_id(std::string_view command) {

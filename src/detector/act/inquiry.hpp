@@ -45,6 +45,9 @@ struct Terms {
   Duration hold{};
 };
 
+/// A flood that has been away for this long is another when it returns.
+inline constexpr Duration kLull = std::chrono::seconds(2);
+
 struct Spell {
   Time from;
   Time to;
@@ -110,6 +113,8 @@ class Inquiry {
   [[nodiscard]] bool has_suspect() const { return has_suspect_; }
   /// As of the last judge(): nothing is lasting, and the prefix as a whole is under its limit.
   [[nodiscard]] bool is_calm() const { return is_calm_; }
+  /// As in a conviction.
+  [[nodiscard]] const Spell& unseen() const { return unseen_; }
   [[nodiscard]] Time last_over() const { return whole_.flood->last_over; }
 
  private:

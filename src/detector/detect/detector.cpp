@@ -125,6 +125,20 @@ std::vector<Alert> Detector::active_alerts(std::size_t most) const {
   return alerts;
 }
 
+std::vector<Alert> Detector::largest_alerts(std::size_t most) const {
+  const std::scoped_lock held(mutex_);
+  std::vector<std::pair<double, std::uint64_t>> ranked;
+  for (const auto& [id, alert] : view_.alerts.active) {
+    ranked.emplace_back(-share_of(alert.peak, alert.limit), id);
+  }
+  std::vector<Alert> alerts(std::min(most, ranked.size()));
+  std::ranges::nth_element(ranked, ranked.begin() + std::ssize(alerts));
+  ranked.resize(alerts.size());
+  std::ranges::transform(ranked, alerts.begin(), [this](const auto& it) { return view_.alerts.active.at(it.second); });
+  std::ranges::sort(alerts, {}, &Alert::id);
+  return alerts;
+}
+
 std::vector<Alert> Detector::ended_alerts() const {
   return hold([this] { return std::vector(view_.alerts.ended.begin(), view_.alerts.ended.end()); });
 }

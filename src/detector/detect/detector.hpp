@@ -95,6 +95,8 @@ class Detector final {
 
   /// The oldest `most`, oldest first.
   [[nodiscard]] std::vector<Alert> active_alerts(std::size_t most = SIZE_MAX) const;
+  /// The active ones whose peaks are furthest over their limits, oldest first.
+  [[nodiscard]] std::vector<Alert> largest_alerts(std::size_t most) const;
   /// The last kEndedAlertsKept, in the order that they ended.
   [[nodiscard]] std::vector<Alert> ended_alerts() const;
 

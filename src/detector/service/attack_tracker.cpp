@@ -315,7 +315,10 @@ void AttackTracker::conclude(Case& attack, const act::Inquiry::Look& look) {
   }
   // A reload may have put the prefix on the allow list, and its traffic then has no limit to fall under.
   const bool is_allowed = act::longest_around(configuration_->rules.policy.allow, inquiry.tracked()) != nullptr;
-  if (attack.alert.ended && (inquiry.is_calm() || is_allowed)) {
+  // An alert also ends when its ingress falls silent. In a new case, a flood that was unbanned would pass for the next.
+  const bool may_go_on = (look.heard_until < attack.alert.ended || look.now < inquiry.unseen().to + act::kLull) &&
+                         docket_.follows_any_in(inquiry.tracked());
+  if (attack.alert.ended && ((inquiry.is_calm() && !may_go_on) || is_allowed)) {
     close(attack, look.now);
   }
   schedule(attack, look.now + attack.interval);

@@ -79,15 +79,17 @@ void Detection::add_to(Routes& routes) const {
 }
 
 Response Detection::alerts(const Request& request) const {
-  const std::size_t count = request.count(kAllAlerts, kAllAlerts);
+  Request rest = request;
+  const bool by_size = std::erase(rest.query, Query::value_type("keep", "largest")) != 0;
+  const std::size_t count = rest.count(kAllAlerts, kAllAlerts);
   const auto table = serving_table();
   std::vector<detect::Alert> shown;
   std::vector<detect::Alert> ended;
-  std::uint64_t active = 0;
+  detect::DetectorStats stats;
   detector_->hold([&] {
-    shown = detector_->active_alerts(count);
+    shown = by_size ? detector_->largest_alerts(count) : detector_->active_alerts(count);
     ended = detector_->ended_alerts();
-    active = detector_->stats().alerts_active;
+    stats = detector_->stats();
   });
   std::ranges::move(std::span(ended).last(std::min(ended.size(), count - shown.size())), std::back_inserter(shown));
   std::vector<std::string> texts;
@@ -100,7 +102,7 @@ Response Detection::alerts(const Request& request) const {
     texts.push_back(to_text(alert));
   }
   Json head = to_json(host_.freshness());
-  head.update({{"active", active}, {"ended", ended.size()}});
+  head.update({{"active", stats.alerts_active}, {"ended", stats.alerts_started - stats.alerts_active}});
   return {http_status::kOk, with_field(head, "alerts", fmt::format("[{}]", fmt::join(texts, ",")))};
 }
 

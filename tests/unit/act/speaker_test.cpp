@@ -287,7 +287,7 @@ TEST(Announcer, AWithdrawalWaitsUntilTheOtherActorsKnowItsCause) {
   EXPECT_EQ(sent({{{blackhole("10.0.0.1"), 1}}, 5, 0}),
             "announce route 10.0.0.1/32 next-hop 192.0.2.1 community [ 65535:666 ] origin igp\n");
   EXPECT_EQ(sent({{}, 6, 5}), "");
-  EXPECT_EQ(sent({{}, 7, 6}), "withdraw route 10.0.0.1/32 next-hop 192.0.2.1\n");
+  EXPECT_EQ(sent({{}, 7, 6}), "withdraw route 10.0.0.1/32 next-hop 192.0.2.1 community [ 65535:666 ] origin igp\n");
 }
 
 }  // namespace

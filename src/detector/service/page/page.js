@@ -2,7 +2,6 @@ const POLL_MS = 1000;
 const SPAN_MS = 60_000;
 const OLDEST_PLOTTED_MS = 250;
 const ALERT_ROWS = 20;
-const MOST_ALERTS_RANKED = 1000;
 const LONGEST_PRESS_MS = 3000;
 const BAN_ROWS = 100;
 const COLOURS = ["#d55e00", "#0072b2", "#009e73", "#cc79a7", "#e69f00"];
@@ -12,7 +11,6 @@ const byId = (id) => document.getElementById(id);
 const samples = [];
 let colours = new Map();
 let names = new Map();
-let activeAlerts = 0;
 let pressedUntil = 0;
 // The latest answer about traffic, and why there is none about traffic or alerts.
 let freshness = null;
@@ -213,8 +211,6 @@ function showBans({ bans }) {
   fill("bans", rows.length ? rows : [row("", "None")]);
 }
 
-const timesLimit = ({ peak, limit }) => Math.max(...Object.keys(limit).map((unit) => (limit[unit] ? peak[unit] / limit[unit] : 0)));
-
 function alertRow(alert, isLatest) {
   const pcap = isLatest && alert.victims.length ? button("pcap", () => attempt(() => downloadSample(alert.prefix))) : "";
   return row(
@@ -231,9 +227,7 @@ function alertRow(alert, isLatest) {
 }
 
 function showAlerts({ alerts, active, ended, detection, ...rest }) {
-  const largestFirst = alerts.filter((alert) => alert.active).sort((a, b) => timesLimit(b) - timesLimit(a));
-  const shown = largestFirst.slice(0, ALERT_ROWS).sort((a, b) => a.id - b.id);
-  shown.push(...alerts.filter((alert) => !alert.active).reverse().slice(0, ALERT_ROWS - shown.length));
+  const shown = [...alerts.filter((alert) => alert.active), ...alerts.filter((alert) => !alert.active).reverse()];
   // Only the packets of a prefix's latest attack can be fetched.
   const isLatest = (alert) => alerts.every((other) => other.prefix !== alert.prefix || other.id <= alert.id);
   const rows = shown.map((alert) => keyed(alert.id, alertRow(alert, isLatest(alert))));
@@ -241,7 +235,6 @@ function showAlerts({ alerts, active, ended, detection, ...rest }) {
   const isBlind = detection.state === "blind";
   fill("alerts", rows.length ? rows : [row("", isBlind ? "Unknown, as detection is blind" : "None")]);
   byId("active").textContent = isBlind && active === 0 ? "–" : active;
-  activeAlerts = active;
   if (losses.has(showTop)) freshness = rest;
 }
 
@@ -344,7 +337,7 @@ showView();
 follow({ path: () => "v1/bans", show: showBans, fail: (error) => fill("bans", [row("warn", `Unknown: ${error.message}`)]) });
 follow({ path: () => "v1/top?count=10", show: showTop, fail: loseTop, isVital: true, timeoutMs: POLL_MS });
 follow({
-  path: () => `v1/alerts?count=${Math.min(activeAlerts + ALERT_ROWS, MOST_ALERTS_RANKED)}`,
+  path: () => `v1/alerts?count=${ALERT_ROWS}&keep=largest`,
   show: showAlerts,
   fail: () => (byId("active").textContent = "–"),
   isVital: true,
