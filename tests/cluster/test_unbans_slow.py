@@ -57,8 +57,8 @@ def test_a_pause_of_the_floods_ingress_undoes_no_unban(up, outputs):  # noqa: F8
     cluster = up(rules=outputs.rules("actors = [0]"))
     actor, ingress = cluster.replicas[0], cluster.replicas[2]
     exporter = Exporter(cluster, 2)
-    ingress.restart()
-    eventually(ingress.ready)
+    for replica in cluster.replicas:
+        replica.restart()
     with exporter.running({lambda i: udp("192.0.2.7", 123, source=i): 20_000}, 10):
         eventually(outputs.told)
         cluster.run("unban", HOST)

@@ -128,6 +128,7 @@ std::vector<Alert> Detector::active_alerts(std::size_t most) const {
 std::vector<Alert> Detector::largest_alerts(std::size_t most) const {
   const std::scoped_lock held(mutex_);
   std::vector<std::pair<double, std::uint64_t>> ranked;
+  ranked.reserve(view_.alerts.active.size());
   for (const auto& [id, alert] : view_.alerts.active) {
     ranked.emplace_back(-share_of(alert.peak, alert.limit), id);
   }
