@@ -16,7 +16,8 @@ constexpr Key kMark{UINT32_MAX};
 }  // namespace
 
 /// Where counts wait while the queue is full. They lose their own marks, and are dated evenly over all of those.
-/// A key has four bytes for small counts, so that a spray touches few pages, and a wide cell for the rest.
+/// A key has four bytes for small counts, so that a spray touches few pages. Once it has outgrown those, all its adds
+/// go to a wide cell, so that none is collected before an earlier one.
 class Adder::Overflow {
  public:
   Overflow(std::uint32_t keys, Touch touch)
@@ -66,12 +67,38 @@ class Adder::Overflow {
   static constexpr std::size_t kLookAhead = 16;
   static constexpr std::size_t kTakenAtOnce = 4096;
 
-  /// It only ever grows, and its version keeps the collector from taking its bytes without its packets.
+  /// Its sum only ever grows. Each is written beside the last, so the collector finds a whole one even if the adder
+  /// stands still halfway.
   struct Wide {
-    /// Odd while the adder is writing.
-    std::atomic<std::uint64_t> version;
-    std::atomic<std::uint64_t> bytes;
-    std::atomic<std::uint64_t> packets;
+    struct Sum {
+      std::atomic<std::uint64_t> bytes;
+      std::atomic<std::uint64_t> packets;
+    };
+
+    void add(Counts counts) {
+      const std::uint64_t last = adds.load(std::memory_order_relaxed);
+      counts += after(last);
+      Sum& next = sums.at((last + 1) % 2);
+      next.bytes.store(counts.bytes, std::memory_order_release);
+      next.packets.store(counts.packets, std::memory_order_release);
+      adds.store(last + 1, std::memory_order_release);
+    }
+    Counts take() {
+      while (true) {
+        const std::uint64_t last = adds.load(std::memory_order_acquire);
+        if (const Counts sum = after(last); adds.load(std::memory_order_acquire) == last) {
+          const Counts before = std::exchange(taken, sum);
+          return {sum.bytes - before.bytes, sum.packets - before.packets};
+        }
+      }
+    }
+    [[nodiscard]] Counts after(std::uint64_t nth) const {
+      const Sum& sum = sums.at(nth % 2);
+      return {sum.bytes.load(std::memory_order_acquire), sum.packets.load(std::memory_order_acquire)};
+    }
+
+    std::atomic<std::uint64_t> adds;
+    std::array<Sum, 2> sums;
     /// The collector's own.
     Counts taken;
   };
@@ -79,40 +106,27 @@ class Adder::Overflow {
   void add(const Entry& entry) {
     const std::uint32_t key = raw(entry.key);
     const std::uint32_t packed = small::pack(entry.counts.bytes, entry.counts.packets);
-    // Only the collector changes it meanwhile, and only to zero.
-    const std::uint32_t before = small_[key].load(std::memory_order_relaxed) & ~small::kTooLarge;
-    if (((packed | (before + packed)) & small::kCarries) == 0) {
+    // Only the collector changes it meanwhile, and only to take the counts out.
+    const std::uint32_t before = small_[key].load(std::memory_order_relaxed);
+    if (((before | packed | (before + packed)) & small::kCarries) == 0) {
       small_[key].fetch_add(packed, std::memory_order_relaxed);
     } else {
-      const auto raise = [](std::atomic<std::uint64_t>& value, std::uint64_t by) {
-        value.store(value.load(std::memory_order_relaxed) + by, std::memory_order_release);
-      };
-      Wide& wide = wide_[key];
-      raise(wide.version, 1);
-      raise(wide.bytes, entry.counts.bytes);
-      raise(wide.packets, entry.counts.packets);
-      raise(wide.version, 1);
+      wide_[key].add(entry.counts);
       small_[key].fetch_or(small::kTooLarge, std::memory_order_release);
     }
     dirty_[key / 64].fetch_or(std::uint64_t{1} << (key % 64), std::memory_order_release);
   }
 
-  /// A wide cell that is being written is left for the next tick: its writer is about to mark it again.
   void collect(Key key) {
-    const std::uint32_t packed = small_[raw(key)].exchange(0, std::memory_order_acquire);
+    const std::uint32_t packed = small_[raw(key)].fetch_and(small::kTooLarge, std::memory_order_acquire);
     Counts counts = small::unpack(packed & ~small::kTooLarge);
-    if (Wide& wide = wide_[raw(key)]; packed >= small::kTooLarge) {
-      const std::uint64_t version = wide.version.load(std::memory_order_acquire);
-      const Counts sum{wide.bytes.load(std::memory_order_acquire), wide.packets.load(std::memory_order_acquire)};
-      if (version % 2 == 0 && wide.version.load(std::memory_order_acquire) == version) {
-        counts += {sum.bytes - wide.taken.bytes, sum.packets - wide.taken.packets};
-        wide.taken = sum;
-      }
+    if (packed >= small::kTooLarge) {
+      counts += wide_[raw(key)].take();
     }
     taken_.push_back({key, counts});
   }
 
-  /// Packed counts, with small::kTooLarge if the wide cell has more.
+  /// Packed counts, with small::kTooLarge once the wide cell is in use.
   Pages<std::atomic<std::uint32_t>> small_;
   Pages<Wide> wide_;
   Pages<std::atomic<std::uint64_t>> dirty_;
@@ -180,23 +194,30 @@ void Adder::add(std::span<const Entry> entries) noexcept {
 }
 
 void Adder::collect(const Take& take) {
-  const std::size_t head = head_.load(std::memory_order_acquire);
-  for (std::size_t at = tail_.load(std::memory_order_relaxed); at != head;) {
-    const std::span<const Entry> rest =
-        std::span(queue_).subspan(at & mask_, std::min(head - at, queue_.size() - (at & mask_)));
-    const auto mark = std::ranges::find(rest, kMark, &Entry::key);
-    if (mark == rest.begin()) {
-      collected_mark_ = {std::bit_cast<Time>(mark->counts.bytes), std::bit_cast<Time>(mark->counts.packets)};
-      ++at;
-    } else {
-      take({rest.begin(), mark}, collected_mark_);
-      at += static_cast<std::size_t>(mark - rest.begin());
+  const auto collect_queue = [&] {
+    const std::size_t head = head_.load(std::memory_order_acquire);
+    for (std::size_t at = tail_.load(std::memory_order_relaxed); at != head;) {
+      const std::span<const Entry> rest =
+          std::span(queue_).subspan(at & mask_, std::min(head - at, queue_.size() - (at & mask_)));
+      const auto mark = std::ranges::find(rest, kMark, &Entry::key);
+      if (mark == rest.begin()) {
+        collected_mark_ = {std::bit_cast<Time>(mark->counts.bytes), std::bit_cast<Time>(mark->counts.packets)};
+        ++at;
+      } else {
+        take({rest.begin(), mark}, collected_mark_);
+        at += static_cast<std::size_t>(mark - rest.begin());
+      }
     }
+    tail_.store(head, std::memory_order_release);
+  };
+  collect_queue();
+  if (!overflow_->empty()) {
+    collects_overflow_ = true;
+    overflow_->collect(take);
+    collects_overflow_ = false;
+    // The table may have had adds that are later than some which were queued meanwhile.
+    collect_queue();
   }
-  tail_.store(head, std::memory_order_release);
-  collects_overflow_ = true;
-  overflow_->collect(take);
-  collects_overflow_ = false;
 }
 
 }  // namespace tallycast

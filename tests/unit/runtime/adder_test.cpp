@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <thread>
 
 namespace tallycast {
@@ -55,6 +56,40 @@ TEST(Adder, KeepsBytesAndPacketsTogetherWhateverTheirSizeWhileItOverflows) {
   adding.join();
   adder.collect(take);
   EXPECT_EQ(left, 0U);
+}
+
+TEST(Adder, WhatIsQueuedDuringACollectionIsNotOvertakenByWhatOverflows) {
+  Adder adder(1, 2);
+  adder.add(Key{0}, {1, 1});
+  Counts taken;
+  adder.collect([&](std::span<const Entry> entries, std::optional<Period>) {
+    if (taken == Counts{}) {
+      adder.add(Key{0}, {2, 1});
+      adder.add(Key{0}, {4, 1});
+    }
+    std::ranges::for_each(entries, [&](const Entry& entry) { taken += entry.counts; });
+  });
+  EXPECT_EQ(taken, (Counts{7, 3}));
+}
+
+TEST(Adder, EachCollectionEndsWithAKeysFirstAddsWhateverTheirSize) {
+  constexpr std::uint64_t kAdds = 200'000;
+  std::vector<std::uint64_t> sums{0};
+  for (std::uint64_t nth = 1; nth <= kAdds; ++nth) {
+    sums.push_back(sums.back() + (nth % 3 == 0 ? nth << 20U : nth % 1000));
+  }
+  Adder adder(1, 2);
+  const std::jthread adding([&] {
+    for (std::uint64_t nth = 1; nth <= kAdds; ++nth) {
+      adder.add(Key{0}, {sums[nth] - sums[nth - 1], 1});
+    }
+  });
+  for (Counts taken; taken.packets < kAdds;) {
+    adder.collect([&](std::span<const Entry> entries, std::optional<Period>) {
+      std::ranges::for_each(entries, [&](const Entry& entry) { taken += entry.counts; });
+    });
+    ASSERT_EQ(taken.bytes, sums.at(taken.packets)) << taken.packets;
+  }
 }
 
 // The key is the time, so each count shows whether its period has it.
