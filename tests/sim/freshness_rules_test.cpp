@@ -34,12 +34,14 @@ void require_stale_for(Script& sim, Duration length) {
   }
 }
 
-/// Gives the replica far more than its window takes in half a second.
-void overfill(Script& sim, NodeId replica) {
-  for (std::uint32_t key = kFloodKeys; key < kKeys; ++key) {
+void add_keys(Script& sim, NodeId replica, std::uint32_t keys) {
+  for (std::uint32_t key = kFloodKeys; key < kFloodKeys + keys; ++key) {
     sim.hosts.replica(replica).add(0, {Key{key}, {1000 + (key % 500), 1}});
   }
 }
+
+/// Gives the replica far more than its window takes in half a second.
+void overfill(Script& sim, NodeId replica) { add_keys(sim, replica, kKeys - kFloodKeys); }
 
 TEST_P(FreshnessRules, ThoseWhoHoldCountsBackAreMissingLikeTheSilent) {
   Script sim(plan_for(5));
@@ -54,6 +56,54 @@ TEST_P(FreshnessRules, ThoseWhoHoldCountsBackAreMissingLikeTheSilent) {
   EXPECT_EQ(answer_of(sim, kR0).holding_publishers, (Publishers{1, 2}));
   EXPECT_EQ(answer_of(sim, kR0).silent_publishers, Publishers{4});
   EXPECT_TRUE(sim.run_until([&] { return sim.fresh(kR0); }, kDrainBound));
+}
+
+/// Demands that answers are fresh for a while, and that each names replica 1.
+void require_named_for(Script& sim, Duration length) {
+  bool was_fresh = false;
+  const auto lacks_name = [&] {
+    const Freshness said = answer_of(sim, kR0);
+    was_fresh = was_fresh || said.fresh;
+    return said.fresh && said.holding_publishers.empty() && said.silent_publishers.empty();
+  };
+  if (sim.run_until(lacks_name, length)) {
+    throw Violation("P4", "replica 0 lacks old counts of replica 1, and does not name it");
+  }
+  EXPECT_TRUE(was_fresh);
+}
+
+TEST_P(FreshnessRules, WithSumsAPublisherIsNamedUntilItsLateCountsAreSaved) {
+  for (const bool was_silent : {true, false}) {
+    Script sim(with_sums(plan_for(3), 1));
+    sim.hosts.process(kR1).pause(was_silent);
+    sim.run_for(500ms);
+    add_keys(sim, kR1, was_silent ? 1 : 5000);
+    sim.stall(kW1, 90ms);
+    sim.stall(kW2, 90ms);
+    sim.hosts.process(kR1).pause(false);
+    sim.run_for(30ms);
+    require_named_for(sim, 55ms);
+    EXPECT_EQ(sim.metrics(kR1).held_keys, 0);
+    EXPECT_TRUE(sim.run_until([&] { return sim.saved(kR1); }, 30ms));
+    sim.run_for(30ms);
+    EXPECT_EQ(answer_of(sim, kR0).holding_publishers, Publishers{});
+    EXPECT_EQ(answer_of(sim, kR0).silent_publishers, Publishers{});
+  }
+}
+
+TEST_P(FreshnessRules, APublisherIsNamedUntilAllOfALateTickHasCome) {
+  Script sim(plan_for(3));
+  add_keys(sim, kR1, 2000);
+  sim.hosts.process(kR1).pause(true);
+  sim.run_for(500ms);
+  const std::uint64_t first = sim.metrics(kR1).updates_published + 1;
+  sim.fabric.drop(updates_of(kR1) & [&](const Packet& packet) {
+    return sim.world.histories[0].count_of(Update::open(packet.frame()).value().header.id.number) > first;
+  });
+  sim.hosts.process(kR1).pause(false);
+  require_named_for(sim, 80ms);
+  EXPECT_GT(sim.metrics(kR1).updates_published, first);
+  sim.finish();
 }
 
 TEST_P(FreshnessRules, UpdatesFromBeforeARestartAreNoSignOfLife) {

@@ -69,6 +69,11 @@ void AggregatorMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
 void AggregatorMachine::fill_feed(Time now) {
   const Freshness freshness = subscriber_.freshness(now);
   proof_.advance(freshness.age ? now - *freshness.age : kLongAgo, now);
+  // An answer that lacks what was stamped longer ago than this is stale.
+  const Time summed =
+      std::max(proof_.proven_stamped(), now - sums::kSavingAllowed - context_->cluster.tuning.freshness_bound);
+  Buffer silent = to_bits(silent_.update(freshness.silent_publishers, summed, now));
+  Buffer holding = to_bits(holding_.update(freshness.holding_publishers, summed, now));
   if (proof_.proven() == kLongAgo || sink_->backlog() > kMostBacklog) {
     return;
   }
@@ -81,8 +86,8 @@ void AggregatorMachine::fill_feed(Time now) {
   const Time stamped = proof_.proven_stamped() + sums::kSavingAllowed;
   const Time just_stale = proof_.proven() - context_->cluster.tuning.freshness_bound;
   situation.current = std::clamp(stamped, just_stale, proof_.proven());
-  situation.silent = to_bits(freshness.silent_publishers);
-  situation.holding = to_bits(freshness.holding_publishers);
+  situation.silent = std::move(silent);
+  situation.holding = std::move(holding);
   for (std::size_t index = 0; index < context_->cluster.switches.size(); ++index) {
     if (link_.usable(index, now)) {
       situation.switches.push_back(node_id(Role::kSwitch, index));

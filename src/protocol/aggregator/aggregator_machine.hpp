@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "protocol/aggregator/feeder.hpp"
+#include "protocol/aggregator/lasting_names.hpp"
 #include "protocol/aggregator/saved_proof.hpp"
 #include "protocol/replica/subscriber.hpp"
 #include "protocol/sync/heard_lives.hpp"
@@ -40,6 +41,8 @@ class AggregatorMachine final : public Machine {
   Subscriber subscriber_;
   SavedProof proof_;
   Feeder feeder_;
+  LastingNames silent_;
+  LastingNames holding_;
   /// What this turn has for the second thread.
   Feed feed_;
   bool has_fed_ = false;

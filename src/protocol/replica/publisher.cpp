@@ -162,9 +162,11 @@ void Publisher::publish(const std::vector<PendingTick::Piece>& pieces, Time now)
   TALLYCAST_ASSERT(window_);
   send_manifests(window_->next_id(), pieces, now);
   published_at_ = now;
-  const bool holding = pending_.held() > 0;
+  // Whoever has only the first updates of such a tick still lacks old counts.
+  const bool is_late = std::ranges::any_of(
+      pieces, [now](const PendingTick::Piece& piece) { return piece.drained || now - piece.begin > timers::kSilent; });
   for (const PendingTick::Piece& piece : pieces) {
-    publish(*window_, piece, holding, now);
+    publish(*window_, piece, pending_.held() > 0 || (is_late && &piece != &pieces.back()), now);
   }
 }
 
