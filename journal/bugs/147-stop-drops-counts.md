@@ -20,7 +20,7 @@ A stop gives up only when a wait of its limit has not made the backlog smaller. 
 
 ## Test
 
-`ADestructorThatLosesCountsSaysSo` and `AStopOutlastsItsLimitWhileTheBacklogShrinks` in `tests/unit/library/lifetimes_test.cpp`.
+`ADestructorThatLosesCountsSaysSo` and `Stop.OutlastsItsLimitWhileTheBacklogShrinks` in `tests/unit/library/lifetimes_test.cpp`.
 
 ## Cost
 

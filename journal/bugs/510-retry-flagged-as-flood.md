@@ -18,10 +18,17 @@ A retry was dated when it was accepted, and a caller cannot say when its counts 
 
 The first calls after refusals are dated evenly over the time since the first refusal (see 1071 for how many). By the code, a backlog is still dated when it comes if it is retried slowly, at another replica, in many calls after only a brief run of refusals, or after another call for the variable was accepted. A span in `publish` would cure those.
 
+After 100 ms of quiet, only a call with one of the refused keys begins a retry, so refusals no longer hide the start of a later flood to other keys.
+
 ## Test
 
-`ARetryOfRefusedCountsIsNoFlood` in `tests/unit/library/lifetimes_test.cpp`.
+`ARetryOfRefusedCountsIsNoFlood` in `tests/unit/library/lifetimes_test.cpp`, and `tests/unit/runtime/call_dating_test.cpp`, whose two `KnownIssues` are expected to fail.
 
 ## Cost
 
-A flood that begins just after refusals may be seen up to 100 ms later.
+A flood of publishes that begins just after refusals, or within 10 s to a key that was refused, may be seen up to 100 ms later.
+
+## Tried
+
+Keeping the refused amount of each key, and dating calls back until that is used up, was weighed. A caller that drops what is refused would leave an amount that hides its next flood, and
+one that retries ten times would leave ten times too much. The same calls at the same times can be a backlog or a flood, so no rule at the replica is right for both.

@@ -53,7 +53,7 @@ std::future<PublishResult> ReplicaDriver::publish(std::uint32_t variable, std::s
   const Time now = Clock::now();
   const auto shares = stopping_ ? std::nullopt : machine_.publish(variable, entries, now);
   if (!shares) {
-    ticks_.note_refused(variable, now);
+    ticks_.note_refused(variable, entries, now);
   }
   if (!shares || shares->empty()) {
     return settled(shares ? Outcome::kSaved : Outcome::kRefused);
@@ -140,12 +140,15 @@ bool ReplicaDriver::stop(Duration limit) {
   const std::scoped_lock alone(starting_or_stopping_);
   auto held = lock();
   if (!std::exchange(stopping_, true)) {
+    // A long read may be waiting for a turn, and there may be no more.
+    turned_.notify_all();
     ticks_.end_tick(true);
     collect();
     const auto has_ended = [&] { return !loop().started() || machine_.drained() || machine_.superseded(); };
+    most_backlog_ = machine_.backlog();
+    turned_.wait_for(held, std::min(limit, kLongestStop), has_ended);
     // A drain that advances is not given up.
-    std::size_t least = SIZE_MAX;
-    while (!has_ended() && machine_.backlog() < least) {
+    for (std::size_t least = most_backlog_; !has_ended() && machine_.backlog() < least;) {
       least = machine_.backlog();
       turned_.wait_for(held, std::min(limit, kLongestStop), has_ended);
     }
@@ -279,6 +282,9 @@ void ReplicaDriver::on_turn(Time now) {
   }
   for (Observer* const observer : observers_) {
     observer->on_turn(now);
+  }
+  if (stopping_) {
+    most_backlog_ = std::max(most_backlog_, machine_.backlog());
   }
   if (stopping_ || (!is_frozen_ && !std::exchange(has_thawed_, true))) {
     turned_.notify_all();

@@ -63,6 +63,8 @@ class ReplicaDriver final : public Driver, private Observer {
   /// Taken before the driver's lock. `stopping_` is written under both.
   std::mutex starting_or_stopping_;
   bool stopping_ = false;
+  /// The largest since the stop began. The last counts join it only when they are published.
+  std::size_t most_backlog_ = 0;
   /// The holder of the lock is inside exclusively().
   bool is_exclusive_ = false;
   std::condition_variable_any turned_;

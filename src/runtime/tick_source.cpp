@@ -79,7 +79,7 @@ void TickSource::note_sampled(std::uint32_t variable, std::uint32_t packets) {
 
 void TickSource::signal(std::uint32_t variable, std::span<const Entry> entries, Time now) {
   Variable& to = variables_[variable];
-  if (const Time from = to.dating.accept(now); from < now) {
+  if (const Time from = to.dating.accept(entries, now); from < now) {
     to.published.mark(from, now);
   } else {
     to.published.mark(now);
@@ -87,7 +87,9 @@ void TickSource::signal(std::uint32_t variable, std::span<const Entry> entries, 
   to.published.add(entries);
 }
 
-void TickSource::note_refused(std::uint32_t variable, Time now) { variables_[variable].dating.note_refused(now); }
+void TickSource::note_refused(std::uint32_t variable, std::span<const Entry> entries, Time now) {
+  variables_[variable].dating.note_refused(entries, now);
+}
 
 bool TickSource::has_undated() const {
   return !waits_ && !stopped_ &&

@@ -56,7 +56,7 @@ class TickSource final : private Ticker::Host {
   /// Puts counts that the exact lane has already into the next signal.
   void signal(std::uint32_t variable, std::span<const Entry> entries, Time now);
   /// A publish was refused, so the next may be its retry.
-  void note_refused(std::uint32_t variable, Time now);
+  void note_refused(std::uint32_t variable, std::span<const Entry> entries, Time now);
 
  private:
   struct Source {

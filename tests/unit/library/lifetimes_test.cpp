@@ -192,7 +192,12 @@ TEST_F(Library, WhatAHookFetchesIsSpreadOverItsTick) {
   EXPECT_TRUE(replica.stop(60s));
 }
 
-TEST_F(Unstarted, AStopOutlastsItsLimitWhileTheBacklogShrinks) {
+/// The parameter says whether the counts are held back by the time of the stop, or have only just been added.
+class Stop : public Unstarted, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(, Stop, testing::Bool());
+
+TEST_P(Stop, OutlastsItsLimitWhileTheBacklogShrinks) {
   constexpr Duration kLimit = 4s;
   cluster.shards = 2;
   cluster.witnesses.resize(2 * cluster.witnesses.size());
@@ -207,18 +212,43 @@ TEST_F(Unstarted, AStopOutlastsItsLimitWhileTheBacklogShrinks) {
   cut_shard(0, true);
   cut_shard(1, true);
   Adder& adder = replica->variable("traffic").make_adder();
-  ASSERT_TRUE(eventually([&] {
+  ASSERT_TRUE(!GetParam() || eventually([&] {
     for (std::uint32_t key = 0; key < 1000; ++key) {
       adder.add(Key{key}, {1, 1});
     }
     return adder.add(Key{kKeys - 1}, {1, 1}) && replica->status().metric("held_keys") > 1000;
   }));
-  std::future<bool> stopped = std::async(std::launch::async, [&] { return replica->stop(kLimit); });
-  ASSERT_TRUE(eventually([&] { return !replica->status().ready; }));
+  std::future<bool> stopped = std::async(std::launch::async, [&] {
+    for (std::uint32_t key = 0; !GetParam() && key < 4000; ++key) {
+      adder.add(Key{key}, {UINT64_MAX - key, UINT64_MAX - key});
+    }
+    adder.add(Key{kKeys - 1}, {1, 1});
+    return replica->stop(kLimit);
+  });
+  ASSERT_TRUE(eventually([&] {
+    const NodeStatus status = replica->status();
+    return !status.ready && (GetParam() || status.metric("unsaved_bytes") > 4000);
+  }));
   cut_shard(0, false);
   EXPECT_EQ(stopped.wait_for(kLimit + 100ms), std::future_status::timeout);
   cut_shard(1, false);
   EXPECT_TRUE(stopped.get());
+}
+
+TEST_F(Library, ALongReadReturnsWhenItsReplicaStops) {
+  const std::vector keys(2 * kMaxReadKeys, Key{1});
+  for (int round = 0; round < 100; ++round) {
+    const auto replica = join(0);
+    std::atomic<int> reads = 0;
+    const std::jthread reader([&](const std::stop_token& stop) {
+      for (; !stop.stop_requested(); ++reads) {
+        (void)replica->variable("traffic").read_local(keys);
+      }
+    });
+    ASSERT_TRUE(eventually([&] { return reads > 1; }));
+    EXPECT_TRUE(replica->stop(60s));
+    EXPECT_TRUE(eventually([&, before = reads.load()] { return reads > before; }));
+  }
 }
 
 TEST_F(Library, AReplicaSaysThatMostOthersAreSilent) {
