@@ -44,8 +44,3 @@ The test of slow aggregators now demands an age within the bound, and a stale an
 
 It also ordered updates and not calls, and so missed that a tick's sorting mixed two calls of `publish`. About one run in six now makes several calls in a tick. The checker tells by
 the counts alone which calls an update has a part of.
-
-## Left as it is
-
-With sums, `read_local` may be behind an earlier `read`. It is marked stale with its true age, and never goes below an earlier `read_local`. Refusing it instead would leave a program that mixes the
-two calls with almost no local reads, and raising it key by key would give totals that belong to no vector.

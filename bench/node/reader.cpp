@@ -80,7 +80,13 @@ void Reader::read(Duration due) {
   if (read.key && next_local_ <= due) {
     next_local_ += kLocalInterval * (1 + ((due - next_local_) / kLocalInterval));
     Read local = prepare(due, record_.local_reads.items().size() + record_.orders.node.id);
-    note_answer(variable_.read_local(keys_of(local)), local);
+    std::optional<Reading> reading = variable_.read_local(keys_of(local));
+    // A busy key that was read lately is refused. The totals' age can be had all the same.
+    if (!reading) {
+      local.key.reset();
+      reading = variable_.read_local({});
+    }
+    note_answer(reading, local);
     record_.local_reads.push(local);
   }
 }

@@ -84,7 +84,8 @@ class Variable {
   [[nodiscard]] Shortfall shortfall() const;
 
   /// Puts the counts into the next tick, after those of earlier calls. Refused at once while the replica is not
-  /// registered or has a full window of unsaved updates, in any of the keys' shards; then no shard gets any of them.
+  /// registered, has a full window of unsaved updates, has one that no switch answers or that has been unsaved for 1 s,
+  /// or must slow down for a queue. That counts in any of the keys' shards, and then no shard gets any of them.
   /// Throws Error for a key out of range.
   [[nodiscard]] std::future<PublishResult> publish(std::span<const Entry> entries) const;
 
@@ -97,7 +98,8 @@ class Variable {
   /// Inside an observer or Replica::exclusively it never waits.
   [[nodiscard]] std::optional<Reading> read(std::span<const Key> keys) const;
   /// Like read(), but always from the replica's own memory, so it never waits for another node. With sums these totals
-  /// are up to about 0.7 s old, or 2 s under the heaviest load, and may be behind an earlier answer of read().
+  /// are up to about 0.7 s old, or 2 s under the heaviest load. It gives nothing while they are behind what read() has
+  /// given for any of these keys.
   [[nodiscard]] std::optional<Reading> read_local(std::span<const Key> keys) const;
 
   [[nodiscard]] Watch& watch() const;

@@ -82,8 +82,8 @@ tallycast_result tallycast_close(tallycast_replica* replica, uint32_t limit_ms);
 
 tallycast_variable* tallycast_find_variable(tallycast_replica* replica, const char* name);
 uint32_t tallycast_keys(const tallycast_variable* variable);
-/// Says which network-wide rate of a key the program watches for, so that overload never holds back the counts that
-/// would show it. Zero means no limit.
+/// Says which network-wide rate of a key the program watches for, so that this replica's signals leave out only the
+/// entries that are too light to hide it. Zero means no limit.
 tallycast_result tallycast_set_limit(tallycast_variable* variable, double bits_per_s, double packets_per_s);
 
 /// A new adder for one packet thread. It takes 6 MiB.
@@ -104,11 +104,13 @@ tallycast_result tallycast_publish(tallycast_variable* variable, const tallycast
 /// Writes up to `size` of them, and returns how many there are, which is 0 unless it gave TALLYCAST_OK.
 size_t tallycast_last_acks(tallycast_ack* acks, size_t size);
 
-/// Reads `count` keys at one instant into `totals`. Gives TALLYCAST_OK only if they are fresh. `freshness` may be NULL.
-/// It takes the replica's lock, and with sums it waits for an aggregator, so keep it off the packet threads.
+/// Reads `count` keys into `totals`, those of each shard at one instant. Gives TALLYCAST_OK only if they are fresh.
+/// `freshness` may be NULL. It takes the replica's lock, and with sums it waits for an aggregator, so keep it off the
+/// packet threads.
 tallycast_result tallycast_read(const tallycast_variable* variable, const uint32_t* keys, size_t count,
                                 tallycast_counts* totals, tallycast_freshness* freshness);
-/// The same from the replica's own memory, so it never waits for another node.
+/// The same from the replica's own memory, so it never waits for another node. With sums it gives
+/// TALLYCAST_NOT_READY while that is behind what tallycast_read has given for any of the keys.
 tallycast_result tallycast_read_local(const tallycast_variable* variable, const uint32_t* keys, size_t count,
                                       tallycast_counts* totals, tallycast_freshness* freshness);
 /// The ids of the replicas that this thread's last read found silent, and of those that held counts back. Each writes

@@ -34,6 +34,17 @@ def test_a_read_is_fresh_and_every_total_reaches_the_replicas_own_memory(up):
     eventually(lambda: "Nothing is wrong" in cluster.run("status").stdout)
 
 
+def test_a_local_read_is_never_behind_an_earlier_read(up):
+    cluster = up(*SUMS, replicas=1)
+    replica = cluster.replicas[0]
+    for saved in (1, 2, 3):
+        replica.save({A: (5, 1)})
+        cluster.await_totals({A: (5 * saved, saved)})
+        status, body = replica.read([A], source="local")
+        assert body["totals"][0]["packets"] == saved if status == 200 else "behind an earlier answer" in body["error"]
+    await_local(replica, {A: (15, 3)})
+
+
 def test_any_one_aggregator_is_enough_and_with_none_the_totals_are_the_replicas_own(up):
     cluster = up(*SUMS, rules=rules())
     replica = cluster.replicas[1]

@@ -213,24 +213,21 @@ class Highest:
 
 
 def check_reads(history: History, facts: Facts) -> Iterator[Finding]:
-    """With sums, an answer from own memory need only cover the earlier ones of its kind. Any other must cover all."""
-    highest: dict[tuple[int, int], tuple[Highest, Highest]] = defaultdict(lambda: (Highest(), Highest()))
+    highest: dict[tuple[int, int], Highest] = defaultdict(Highest)
     for read in history("read"):
         who = f"replica {read['replica']}, life {read['life']}{', own memory' * read['local']}"
         if read["status"] not in (0, 200, 503):
             yield Finding("HTTP status", read["t0"], f"{who} answered a read with {read['status']}")
         if read["status"] != 200:
             continue
-        of_all, of_local = highest[read["replica"], read["life"]]
-        before = of_local if read["local"] and facts.setup["sums"] else of_all
+        before = highest[read["replica"], read["life"]]
         for check, evidence in (*check_totals(facts, read), *check_labels(facts, read), *before.falls(read)):
             yield Finding(check, read["t0"], f"{who}: {evidence}")
-        of_all.note(read)
         before.note(read)
 
 
 def check_early_flags(history: History, facts: Facts) -> Iterator[Finding]:
-    """A replica that refuses to read its own memory has not caught up, so it cannot have listed its alerts before.
+    """A replica that refuses to read its own memory as not caught up cannot have listed its alerts before.
 
     With several shards it may, since it serves those in which it has caught up.
     """
@@ -242,7 +239,7 @@ def check_early_flags(history: History, facts: Facts) -> Iterator[Finding]:
             listed.setdefault((answer["replica"], answer["life"]), answer["t1"])
     for read in history("read"):
         run = (read["replica"], read["life"])
-        own = read["local"] or not facts.setup["sums"]
+        own = (read["local"] or not facts.setup["sums"]) and "behind an earlier answer" not in (read.get("error") or "")
         if read["status"] == 503 and own and not read["require_fresh"] and listed.get(run, math.inf) < read["t0"]:
             yield Finding("P5 flags", read["t0"], f"replica {run[0]}, life {run[1]} listed alerts before catching up")
 

@@ -131,16 +131,15 @@ def check_label(calls: Calls, read: Event) -> Iterator[tuple[str, str]]:
 
 def check_reads(calls: Calls, runs: Runs) -> Iterator[Finding]:
     for run, events in runs.items():
-        of_all, of_local = defaultdict[Source, Steps](Steps), defaultdict[Source, Steps](Steps)
+        highest = defaultdict[Source, Steps](Steps)
         for read in sorted((event for event in events if event["kind"] == "read"), key=lambda read: read["t1"]):
             held: dict[Source, int] = {}
             found = [*check_totals(calls, read, held), *check_age(calls, run, read, held), *check_label(calls, read)]
-            for source, most in (of_local if read["local"] and calls.setup["sums"] else of_all).items():
+            for source, most in highest.items():
                 if held.get(source, 0) < most.before(read["t0"]):
                     found.append(("P2 never falls", f"{source} fell from {most.before(read['t0'])}"))
             for source, count in held.items():
-                for highest in (of_all, of_local) if read["local"] else (of_all,):
-                    highest[source].add(read["t1"], count)
+                highest[source].add(read["t1"], count)
             for check, evidence in found:
                 who = f"run {run} of replica {calls.replica[run]}{', own memory' * read['local']}"
                 kind = "late" if check == "P4 age at return" else "breach"

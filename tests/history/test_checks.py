@@ -185,7 +185,7 @@ CASES: dict[str, tuple[str, list[Callable[[Events], None]]]] = {
     "a flood loses bytes": ("breach P1 sum", [change("read", totals=[[FIRST_FLOOD_KEY, 150, 2]])]),
     "a total falls": ("breach P2 never falls", [FALL]),
     "it falls at an aggregator": ("breach P2 never falls", [SUMS, FALL]),
-    "own memory lags an aggregator": ("", [SUMS, LOCAL_FALL]),
+    "own memory lags an aggregator": ("breach P2 never falls", [SUMS, LOCAL_FALL]),
     "own memory falls, with updates": ("breach P2 never falls", [LOCAL_FALL]),
     "own memory falls, with sums": ("breach P2 never falls", [SUMS, change("read", local=True), LOCAL_FALL]),
     "an aggregator lags own memory": ("breach P2 never falls", [SUMS, change("read", local=True), FALL]),

@@ -53,5 +53,41 @@ TEST(CutOffSums, OwnTotalsConvergeWithNoPathToTheSenderOrItsSwitch) {
   sim.finish();
 }
 
+TEST(CutOffSums, ReadsLeaveADeadAggregatorEvenIfTheOtherIsStale) {
+  for (const auto& [dead, other] : {std::pair(kA0, kA1), std::pair(kA1, kA0)}) {
+    SumsScript sim(with_sums(small_plan(1), 2));
+    sim.hosts.kill(kS0);
+    sim.hosts.kill(kS1);
+    sim.run_for(1s);
+    sim.hosts.kill(dead);
+    sim.run_for(1s);
+    const Metrics& served = sim.hosts.aggregator(other).second.metrics();
+    const std::uint64_t before = served.reads_served;
+    EXPECT_TRUE(sim.run_until([&] { return served.reads_served > before; }, 200ms));
+  }
+}
+
+TEST(CutOffSums, WhileNothingIsSavedReadsGoStraightToTheSourceOfTheLastAnswer) {
+  // The last answer is the replica's own, or from either aggregator.
+  for (const std::set<NodeId>& unheard : {std::set{kA0, kA1}, std::set{kA0}, std::set{kA1}}) {
+    Plan plan = with_sums(small_plan(1), 2);
+    // After a local read, an aggregator's answer needs a new proof.
+    plan.inspections_per_read = 1'000'000;
+    SumsScript sim(std::move(plan));
+    const Fabric::RuleId deaf = sim.fabric.drop(from(unheard) & to({kR0}) & of_kind({Kind::kReply}));
+    sim.run_for(2s);
+    // The aggregators' proofs stand still.
+    sim.fabric.drop(of_kind({Kind::kDiskReport}));
+    sim.run_for(1s);
+    sim.fabric.lift(deaf);
+    sim.run_for(1s);
+    const SumsClient& client = *sim.hosts.replica(kR0).client();
+    const std::uint64_t refused = sim.metrics(kR0).reads_refused;
+    EXPECT_FALSE(sim.run_until([&] { return client.last_wait() >= sums::kProofPatience; }, 500ms)) << unheard.size();
+    EXPECT_LT(sim.metrics(kR0).reads_refused - refused, 10) << "only reads that may not wait are refused";
+    sim.finish();
+  }
+}
+
 }  // namespace
 }  // namespace tallycast::sim

@@ -110,10 +110,15 @@ Response CountsApi::totals(const Request& request) const {
     keys.push_back(key_of(*table, prefix));
   }
   const std::optional<Reading> reading = asked.local ? traffic_.read_local(keys) : traffic_.read(keys);
+  if (!reading && asked.local && traffic_.read_local({})) {
+    throw HttpError(http_status::kUnavailable,
+                    "the replica's own totals of these prefixes are behind an earlier answer; ask again later, "
+                    "or without source=local");
+  }
   if (!reading) {
     throw HttpError(http_status::kUnavailable,
                     "the replica is catching up, or no aggregator answers and its own totals may lack counts that "
-                    "it has already given; source=local gives those regardless");
+                    "it has already given");
   }
   std::vector<Counts> own(keys.size());
   std::ranges::transform(keys, reading->even_if_stale(), own.begin(),

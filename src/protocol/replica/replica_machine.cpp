@@ -62,7 +62,7 @@ ReplicaMachine::ReplicaMachine(Context& context, Observer& observer, const Topic
       link_(context, interest_in(context, topics), groups_of(updates_of(context, topics), context.layout)),
       publisher_(context, link_, observer, now) {
   if (takes_sums(context)) {
-    sums_.emplace(context, link_, observer, topics, flags_of(topics, context.layout), now);
+    sums_.emplace(context, link_, observer, topics, flags_of(topics, context.layout));
   } else if (interest_in(context, topics) != Interest::kSavedOnly) {
     subscriber_.emplace(context, link_, observer, flags_of(topics, context.layout),
                         [this](std::size_t witness, const WitnessLives& named) { return admit(witness, named); });
@@ -221,7 +221,7 @@ bool ReplicaMachine::subscribed(Topic topic) const {
   return subscriber_ ? subscriber_->follower().ledger.subscribed(topic) : sums_ && sums_->subscribed(topic);
 }
 
-std::vector<Counts> ReplicaMachine::read_own(std::uint32_t variable, std::span<const Key> keys) {
+std::optional<std::vector<Counts>> ReplicaMachine::read_own(std::uint32_t variable, std::span<const Key> keys) {
   if (sums_) {
     return sums_->show_own(variable, keys);
   }

@@ -45,8 +45,9 @@ class ReplicaMachine final : public Machine {
   }
   /// This never changes.
   [[nodiscard]] bool subscribed(Topic topic) const;
-  /// These three concern the totals in its own memory. Read them only once it has caught up.
-  [[nodiscard]] std::vector<Counts> read_own(std::uint32_t variable, std::span<const Key> keys);
+  /// These three concern the totals in its own memory. Read them only once it has caught up. The first gives nothing
+  /// where SumsTaker::show_own does.
+  [[nodiscard]] std::optional<std::vector<Counts>> read_own(std::uint32_t variable, std::span<const Key> keys);
   [[nodiscard]] Freshness freshness(Time now) const;
   [[nodiscard]] std::vector<UpdateId> positions() const;
 

@@ -212,7 +212,11 @@ bool ShardedReplica::read_own(std::uint32_t variable, std::span<const Key> keys,
     return false;
   }
   for (const Query& query : *queries) {
-    scatter(machines_[query.shard].read_own(variable, query.keys), query.places, totals);
+    const std::optional<std::vector<Counts>> part = machines_[query.shard].read_own(variable, query.keys);
+    if (!part) {
+      return false;
+    }
+    scatter(*part, query.places, totals);
     shards.set(query.shard);
   }
   return true;

@@ -13,6 +13,8 @@ constexpr int kTimeoutsInRead = 4;
 constexpr double kRepeatsForRead = 0.5;
 /// So many can be saved up, and one more for each read that waits, since all must move when their aggregator dies.
 constexpr double kRepeatsSaved = 16;
+/// An aggregator's reply speaks for it for this long.
+constexpr Duration kReplyCounts = 3 * sums::kIdlePoll;
 
 }  // namespace
 
@@ -22,14 +24,18 @@ void AnswerOrder::shown(const Answer& own) {
   shown_version_ = own.version;
 }
 
-bool AnswerOrder::admit(const Answer& answer) {
+bool AnswerOrder::allows(const Answer& answer) const {
   if (answer.version < shown_version_ || (uncovered_ && answer.source != 0 && answer.proven < shown_)) {
     return false;
   }
-  bool covers = answer.proven >= started_;
-  if (last_) {
-    covers = answer.version >= last_->version && (last_->source == answer.source || answer.proven >= last_->obtained);
+  if (!last_) {
+    return answer.proven >= started_;
   }
+  return answer.version >= last_->version && (last_->source == answer.source || answer.proven >= last_->obtained);
+}
+
+bool AnswerOrder::admit(const Answer& answer) {
+  const bool covers = allows(answer);
   if (covers) {
     last_ = {answer.source, answer.version, answer.obtained};
     uncovered_ = false;
@@ -37,7 +43,7 @@ bool AnswerOrder::admit(const Answer& answer) {
   return covers;
 }
 
-Reads::Reads(Context& context, Conversation<Query, Reply>& talk, std::uint64_t run, Own own, Time now)
+Reads::Reads(Context& context, Conversation<Query, Reply>& talk, std::uint64_t run, Own own)
     : context_(&context),
       talk_(&talk),
       run_(run),
@@ -45,11 +51,10 @@ Reads::Reads(Context& context, Conversation<Query, Reply>& talk, std::uint64_t r
       aggregators_(context.cluster.aggregators.size()),
       home_(index_of(context.self) % aggregators_.size()),
       preferred_(home_),
-      order_(now),
       repeats_(kRepeatsSaved) {}
 
 bool Reads::is_sound(std::size_t aggregator, Time now) const {
-  return now - aggregators_[aggregator].sound_at < 3 * sums::kIdlePoll;
+  return now - aggregators_[aggregator].sound_at < kReplyCounts;
 }
 
 std::size_t Reads::after(std::size_t aggregator, Time now) const {
@@ -59,6 +64,19 @@ std::size_t Reads::after(std::size_t aggregator, Time now) const {
     }
   }
   return (aggregator + 1) % aggregators_.size();
+}
+
+bool Reads::prefer_one_in_order(Time now) {
+  const auto worth = [&](const Aggregator& one) {
+    const bool answers = now - one.replied_at < kReplyCounts;
+    const Answer latest{.proven = one.proven, .source = one.run, .version = one.version};
+    return std::pair(answers && order_.allows(latest), answers);
+  };
+  if (const auto best = std::ranges::max_element(aggregators_, {}, worth);
+      worth(*best) > worth(aggregators_[preferred_])) {
+    preferred_ = static_cast<std::size_t>(best - aggregators_.begin());
+  }
+  return worth(aggregators_[preferred_]).first;
 }
 
 void Reads::ask(std::uint64_t id, Read& read, std::size_t aggregator, Time now) {
@@ -82,6 +100,17 @@ bool Reads::ask_again(std::uint64_t id, Read& read, std::size_t aggregator, Time
 Time Reads::start(std::uint32_t variable, std::span<const Key> keys, Done done, Duration timeout, Time now) {
   if (aggregators_[home_].sound_at > left_home_ + sums::kIdlePoll) {
     preferred_ = home_;
+  }
+  if (!is_sound(preferred_, now) && !is_sound(after(preferred_, now), now) && !prefer_one_in_order(now) &&
+      !keys.empty()) {
+    if (Answer own = own_(variable, keys); order_.admit(own)) {
+      // Its reply shows when the aggregator is of use again.
+      if (now - probed_at_ >= sums::kKeenPoll) {
+        talk_->send(node_id(Role::kAggregator, preferred_), Query{.ticket = {run_, to_ns(probed_at_ = now)}});
+      }
+      done(std::move(own));
+      return kNever;
+    }
   }
   repeats_ = std::min(repeats_ + kRepeatsForRead, kRepeatsSaved + static_cast<double>(reads_.size()));
   // A microsecond for each key is ample for the aggregator's work and for the datagrams.
@@ -114,17 +143,18 @@ std::optional<Answer> Reads::without_waiting(std::uint32_t variable, std::span<c
 void Reads::on_reply(std::size_t aggregator, const Reply& reply, Time now) {
   const Standing& standing = reply.standing;
   const bool is_current = tallycast::is_current(context_->cluster, standing);
-  aggregators_[aggregator] = {standing.run, is_current ? now : kLongAgo};
+  const ClockReading clock = ClockReading::of(reply);
+  const Time proven = clock.earliest(standing.proven_ns);
+  aggregators_[aggregator] = {standing.run, is_current ? now : kLongAgo, now, proven, reply.version};
 
   const auto found = reads_.find(reply.ticket.read);
   if (found == reads_.end() || reply.totals.size() != found->second.keys.size()) {
     return;
   }
   Read& read = found->second;
-  const ClockReading clock = ClockReading::of(reply);
   Answer answer{.totals = {reply.totals.begin(), reply.totals.end()},
                 .standing = standing,
-                .proven = clock.earliest(standing.proven_ns),
+                .proven = proven,
                 .current = clock.earliest(standing.current_ns),
                 .source = standing.run,
                 .version = reply.version,

@@ -43,6 +43,7 @@ class AnswerOrder {
   /// The replica's own totals were shown outside this order. The next answer must hold them too.
   void shown(const Answer& own);
 
+  [[nodiscard]] bool allows(const Answer& answer) const;
   /// If the answer may be given, it becomes the last.
   bool admit(const Answer& answer);
 
@@ -71,9 +72,11 @@ class Reads {
   using Own = std::function<Answer(std::uint32_t variable, std::span<const Key> keys)>;
 
   /// `run` goes into each ticket.
-  Reads(Context& context, Conversation<Query, Reply>& talk, std::uint64_t run, Own own, Time now);
+  Reads(Context& context, Conversation<Query, Reply>& talk, std::uint64_t run, Own own);
 
-  /// `timeout` is how long an answer may take. Returns when it is overdue.
+  /// Call before the first read. No answer will lack what was saved before `now`.
+  void begin(Time now) { order_ = AnswerOrder(now); }
+  /// `timeout` is how long an answer may take. Returns when it is overdue, or kNever if it has called `done`.
   Time start(std::uint32_t variable, std::span<const Key> keys, Done done, Duration timeout, Time now);
   /// Gives the replica's own totals, unless they might lack what an earlier answer had.
   std::optional<Answer> without_waiting(std::uint32_t variable, std::span<const Key> keys);
@@ -100,11 +103,18 @@ class Reads {
     std::uint64_t run = 0;
     /// When it last replied with totals that were current there.
     Time sound_at = kLongAgo;
+    /// These three are of its last reply.
+    Time replied_at = kLongAgo;
+    Time proven = kLongAgo;
+    std::uint64_t version = 0;
   };
 
   [[nodiscard]] bool is_sound(std::size_t aggregator, Time now) const;
   /// The next after it that is sound, or else just the next.
   [[nodiscard]] std::size_t after(std::size_t aggregator, Time now) const;
+  /// For when none is sound, and so no read is repeated. Turns to an aggregator that replies, and if it can, to one
+  /// whose last reply could have been given. Returns whether it has one of those.
+  bool prefer_one_in_order(Time now);
   void ask(std::uint64_t id, Read& read, std::size_t aggregator, Time now);
   /// The same, unless too many reads have been repeated lately. The read then waits for the answers that it has asked
   /// for.
@@ -119,6 +129,7 @@ class Reads {
   std::size_t home_;
   std::size_t preferred_;
   Time left_home_ = kLongAgo;
+  Time probed_at_ = kLongAgo;
   AnswerOrder order_;
   /// How many more queries may be repeated, so that no trouble multiplies them.
   double repeats_;

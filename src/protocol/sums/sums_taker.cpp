@@ -36,18 +36,16 @@ std::vector<bool> segments_of(const Topics& topics, const Layout& layout, const 
 }  // namespace
 
 SumsTaker::SumsTaker(Context& context, SwitchLink& link, Observer& observer, const Topics& topics,
-                     std::vector<bool> flags, Time now)
+                     std::vector<bool> flags)
     : context_(&context),
       link_(&link),
       observer_(&observer),
-      started_(now),
       run_(context.random()),
       topics_(std::move(flags)),
       segments_(context.layout),
       talk_(context),
-      reads_(
-          context, talk_, run_,
-          [this](std::uint32_t variable, std::span<const Key> keys) { return read_own(variable, keys); }, now),
+      reads_(context, talk_, run_,
+             [this](std::uint32_t variable, std::span<const Key> keys) { return read_own(variable, keys); }),
       aggregators_(context.cluster.aggregators.size()) {
   if (!topics || !topics->empty()) {
     totals_.emplace(segments_, segments_of(topics, context.layout, segments_));
@@ -110,6 +108,7 @@ void SumsTaker::on_adopted(NodeId sender, const RollupHead& head, Time now) {
   }
   prove_by_own_updates();
   prove();
+  given_.forget_covered(own_);
   observer_->on_rollup({.changed = std::exchange(sum_, head.sum) != head.sum}, now);
 }
 
@@ -182,6 +181,29 @@ Answer SumsTaker::read_own(std::uint32_t variable, std::span<const Key> keys) {
   return answer;
 }
 
+std::optional<std::vector<Counts>> SumsTaker::show_own(std::uint32_t variable, std::span<const Key> keys) {
+  Answer own = read_own(variable, keys);
+  if (given_.is_ahead_of(variable, keys, own)) {
+    ++context_->metrics.reads_refused;
+    return std::nullopt;
+  }
+  if (!keys.empty()) {
+    reads_.shown(own_);
+  }
+  return std::move(own.totals);
+}
+
+Time SumsTaker::read(std::uint32_t variable, std::span<const Key> keys, Reads::Done done, Time now) {
+  auto give = [this, variable, asked = std::vector(keys.begin(), keys.end()),
+               done = std::move(done)](std::optional<Answer> answer) {
+    if (answer && answer->source != 0) {
+      given_.note(variable, asked, *answer);
+    }
+    done(std::move(answer));
+  };
+  return reads_.start(variable, keys, std::move(give), link_->timeout(), now);
+}
+
 std::vector<UpdateId> SumsTaker::positions() const {
   return totals_ ? totals_->vector().positions() : std::vector<UpdateId>{};
 }
@@ -223,6 +245,10 @@ Time SumsTaker::poll_aggregators(Time now) {
 }
 
 Time SumsTaker::poll(const std::optional<Mark>& made, Time now) {
+  if (started_ == kNever) {
+    started_ = now;
+    reads_.begin(now);
+  }
   Time next = kNever;
   if (intake_) {
     if (made && (milestones_.empty() || now - milestones_.back().at >= sums::kLull)) {

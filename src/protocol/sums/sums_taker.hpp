@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/sums/fragments.hpp"
+#include "protocol/sums/given_totals.hpp"
 #include "protocol/sums/reads.hpp"
 #include "protocol/sums/rollup_intake.hpp"
 #include "protocol/sync/switch_link.hpp"
@@ -19,7 +20,7 @@ class SumsTaker {
   /// `topics` is as in ReplicaOptions, and `flags` has one for each topic or is empty for all.
   /// The context, link and observer must outlive it.
   SumsTaker(Context& context, SwitchLink& link, Observer& observer, const std::optional<std::vector<Topic>>& topics,
-            std::vector<bool> flags, Time now);
+            std::vector<bool> flags);
 
   /// Handles the kinds of frame that concern sums, and ignores the rest.
   void receive(NodeId from, const Frame& frame, Time now);
@@ -40,18 +41,14 @@ class SumsTaker {
 
   /// These four are for keys that it subscribes to, once it has caught up.
   [[nodiscard]] Answer read_own(std::uint32_t variable, std::span<const Key> keys);
-  /// Its own totals, for a user. No later read gives less.
-  [[nodiscard]] std::vector<Counts> show_own(std::uint32_t variable, std::span<const Key> keys) {
-    reads_.shown(own_);
-    return read_own(variable, keys).totals;
-  }
+  /// Its own totals, for a user. No later read gives less. Empty while an earlier one may have given more for these
+  /// keys.
+  [[nodiscard]] std::optional<std::vector<Counts>> show_own(std::uint32_t variable, std::span<const Key> keys);
   [[nodiscard]] std::optional<Answer> read_without_waiting(std::uint32_t variable, std::span<const Key> keys) {
     return reads_.without_waiting(variable, keys);
   }
-  /// Sends a query. `done` is called from receive() or poll(). Returns when to poll, at the latest.
-  Time read(std::uint32_t variable, std::span<const Key> keys, Reads::Done done, Time now) {
-    return reads_.start(variable, keys, std::move(done), link_->timeout(), now);
-  }
+  /// Sends a query. `done` is called at once, or from receive() or poll(). Returns when to poll, at the latest.
+  Time read(std::uint32_t variable, std::span<const Key> keys, Reads::Done done, Time now);
   /// For a replica that will not be polled again.
   void refuse_reads() { reads_.refuse_all(); }
 
@@ -91,7 +88,8 @@ class SumsTaker {
   Context* context_;
   SwitchLink* link_;
   Observer* observer_;
-  Time started_;
+  /// When it was first polled, which may be long after it was made.
+  Time started_ = kNever;
   std::uint64_t run_;
   /// A flag for each topic, or empty for all.
   std::vector<bool> topics_;
@@ -101,6 +99,7 @@ class SumsTaker {
   std::optional<RollupIntake> intake_;
   Conversation<Query, Reply> talk_;
   Reads reads_;
+  GivenTotals given_{segments_};
   std::vector<Aggregator> aggregators_;
 
   /// All of an answer from its own totals but the totals themselves.

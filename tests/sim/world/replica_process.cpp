@@ -154,7 +154,10 @@ void ReplicaProcess::make_calls() {
 
 Counts ReplicaProcess::total(Key key) const {
   const std::uint8_t in_shard = replica_->map().shard_of(0, key);
-  return replica_->shard(in_shard).read_own(0, std::array{replica_->map().local_key(in_shard, 0, key)}).at(0);
+  ReplicaMachine& machine = replica_->shard(in_shard);
+  const std::array keys{replica_->map().local_key(in_shard, 0, key)};
+  const std::optional<std::vector<Counts>> shown = machine.read_own(0, keys);
+  return shown ? shown->at(0) : machine.sums()->read_own(0, keys).totals.at(0);
 }
 
 bool ReplicaProcess::drained() const {

@@ -34,7 +34,7 @@ class ReplicaProcess final : public Process, private Observer, private Ticker::H
   /// These two hold only while it is running.
   [[nodiscard]] bool subscribes() const { return replica_->takes_sums() || replica_->watch(0) != nullptr; }
   [[nodiscard]] bool detects() const { return detector_.has_value(); }
-  /// From its own memory, as a client reads it. Only where it keeps totals.
+  /// From its own memory, even if a client would be refused it. Only where it keeps totals.
   [[nodiscard]] Counts total(Key key) const;
   [[nodiscard]] bool has_flagged(Key key) const { return flags_.has_flagged(key); }
   [[nodiscard]] const Flags& flags() const { return flags_; }

@@ -45,9 +45,10 @@ void SumsClient::on_rollup() {
 }
 
 void SumsClient::read(std::uint32_t variable, const std::vector<Key>& keys) {
-  const auto done = [this, variable, keys](const std::optional<Answer>& answer) {
+  const auto done = [this, variable, keys, asked = world_->now()](const std::optional<Answer>& answer) {
     freshness_ = check(variable, keys, answer);
     answered_ = world_->now();
+    last_wait_ = keys.empty() ? last_wait_ : answered_ - asked;
   };
   taker_->read(variable, keys, done, local_now());
 }

@@ -29,6 +29,8 @@ class SumsClient {
   /// Of the last answer that it waited for, unless that was long ago.
   [[nodiscard]] Freshness freshness() const;
   [[nodiscard]] Freshness own_freshness() const { return taker_->freshness(local_now()); }
+  /// How long the last read of some keys took.
+  [[nodiscard]] Duration last_wait() const { return last_wait_; }
   /// The totals in the last answer.
   [[nodiscard]] const std::vector<Counts>& totals() const { return totals_; }
 
@@ -50,6 +52,7 @@ class SumsClient {
   std::vector<Counts> totals_;
   Freshness freshness_;
   Time answered_ = kLongAgo;
+  Duration last_wait_{};
 };
 
 }  // namespace tallycast::sim

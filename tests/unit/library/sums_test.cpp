@@ -1,4 +1,7 @@
 // Replicas that take sums, as an application uses them.
+#include <thread>
+
+#include "runtime/test_hooks.hpp"
 #include "tallycast/aggregator.hpp"
 #include "unit/library/fixture.hpp"
 
@@ -35,8 +38,10 @@ class Sums : public Unstarted {
     const std::optional<Reading> reading = replica.variable("traffic").read(std::array{Key{key}});
     return reading && reading->if_fresh() != nullptr ? std::optional(reading->if_fresh()->at(0)) : std::nullopt;
   }
-  static Counts own(const Replica& replica, std::uint32_t key) {
-    return replica.variable("traffic").read_local(std::array{Key{key}}).value().even_if_stale()[0];
+  /// Nothing if the read is refused.
+  static std::optional<Counts> own(const Replica& replica, std::uint32_t key) {
+    const std::optional<Reading> reading = replica.variable("traffic").read_local(std::array{Key{key}});
+    return reading ? std::optional(reading->even_if_stale()[0]) : std::nullopt;
   }
 
   static constexpr std::uint32_t kManyKeys = 100'000;
@@ -56,6 +61,33 @@ TEST_F(Sums, ATotalIsReadFreshAndThenReachesEveryReplicasOwnMemory) {
   EXPECT_EQ(own(*join(2), kManyKeys - 1), (Counts{3, 9}));
 }
 
+TEST_F(Sums, AProofFromBeforeItsStartDoesNotCatchAReplicaUp) {
+  Replica late(cluster, 2);
+  const auto writer = join(0);
+  const auto other = join(1);
+  // The aggregators' proofs then stand still, at a time after the replica was made.
+  for (const auto& aggregator : aggregators) {
+    TestHooks::cut(*aggregator, true, true);
+  }
+  std::this_thread::sleep_for(100ms);
+  save(*writer, 7, {100, 1});
+  const auto cut_witnesses = [&](bool cut) {
+    for (const std::size_t id : {0, 1, 2}) {
+      TestHooks::cut(*witness(id), cut, cut);
+    }
+  };
+  late.start();
+  ASSERT_TRUE(eventually([&] { return late.status().run != 0; }));
+  cut_witnesses(true);
+  for (const auto& aggregator : aggregators) {
+    TestHooks::cut(*aggregator, false, false);
+  }
+  std::this_thread::sleep_for(1s);
+  EXPECT_EQ(own(late, 7).value_or(Counts{100, 1}), (Counts{100, 1}));
+  cut_witnesses(false);
+  EXPECT_TRUE(eventually([&] { return own(late, 7) == Counts{100, 1}; }));
+}
+
 TEST_F(Sums, ManyKeysAreReadAtOnceUpToTheLimit) {
   const auto replica = join(0);
   const auto other = join(1);
@@ -68,7 +100,23 @@ TEST_F(Sums, ManyKeysAreReadAtOnceUpToTheLimit) {
   }));
   keys.push_back(Key{0});
   EXPECT_THAT([&] { (void)other->variable("traffic").read(keys); }, ThrowsMessage<Error>(HasSubstr("at most 16384")));
-  EXPECT_TRUE(other->variable("traffic").read_local(keys).has_value());
+  EXPECT_TRUE(eventually([&] { return other->variable("traffic").read_local(keys).has_value(); }));
+}
+
+TEST_F(Sums, ALocalReadIsRefusedOnlyWhileItIsBehindAnEarlierReadOfItsKeys) {
+  const auto replica = join(0);
+  const auto other = join(1);
+  for (std::uint64_t round = 1; round <= 2; ++round) {
+    const Counts total{100 * round, round};
+    save(*replica, 7, {100, 1});
+    ASSERT_TRUE(eventually([&] { return fresh(*replica, 7) == total && fresh(*replica, 8) == Counts{}; }));
+    EXPECT_EQ(own(*replica, 7).value_or(total), total);
+    EXPECT_EQ(own(*replica, 8), Counts{});
+    EXPECT_EQ(own(*replica, 9), Counts{});
+    EXPECT_TRUE(eventually([&] { return own(*replica, 7) == total; }));
+  }
+  save(*replica, 7, {100, 1});
+  EXPECT_TRUE(eventually([&] { return own(*replica, 7) == Counts{300, 3}; }));
 }
 
 TEST_F(Sums, EitherAggregatorIsEnoughAndNoAnswerGoesDown) {
@@ -80,7 +128,7 @@ TEST_F(Sums, EitherAggregatorIsEnoughAndNoAnswerGoesDown) {
     ASSERT_TRUE(eventually([&] {
       const std::optional<Reading> reading = reader->variable("traffic").read(std::array{Key{7}});
       EXPECT_GE(reading ? reading->even_if_stale()[0].packets : round, round - 1);
-      return reading && reading->even_if_stale()[0].packets == round && own(*reader, 7).packets == round;
+      return reading && reading->even_if_stale()[0].packets == round && own(*reader, 7) == Counts{100 * round, round};
     }));
     start_aggregator(round % 2);
   }

@@ -99,6 +99,7 @@ TEST(AnswerOrder, AnotherSourceMustBeProvedAfterTheLastAnswerCame) {
   EXPECT_TRUE(order.admit({.proven = start, .source = 1, .version = 9, .obtained = start + 5ms}));
   EXPECT_FALSE(order.admit({.proven = start + 9ms, .source = 1, .version = 8, .obtained = start + 9ms}));
   EXPECT_FALSE(order.admit({.proven = start + 4ms, .source = 2, .version = 99, .obtained = start + 9ms}));
+  EXPECT_FALSE(order.admit({.proven = start + 5ms, .source = 2, .version = 8, .obtained = start + 9ms}));
   EXPECT_TRUE(order.admit({.proven = start + 5ms, .source = 2, .version = 9, .obtained = start + 9ms}));
   EXPECT_FALSE(order.admit({.proven = start + 8ms, .source = 1, .version = 10, .obtained = start + 12ms}));
 }
