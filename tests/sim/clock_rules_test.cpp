@@ -1,4 +1,5 @@
 // The common clock by itself, with real links and relays and nothing else, so that a test can last for hours.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "protocol/fast/relay.hpp"
@@ -220,21 +221,24 @@ TEST_P(ClockRules, OfTwoErasOneIsEverybodysSoonAfterAnOutage) {
 TEST_P(ClockRules, TheTimeIsPutRightSoonAfterJitterThatHasLastedSinceTheStart) {
   constexpr int kRounds = 60;
   synchronise(false);
-  int late = 0;
-  for (int round = 0; round < kRounds; ++round) {
-    runs.clear();
-    delay = [this](NodeId, NodeId) { return dice.between(0ms, 25ms); };
-    start(3);
-    run_for(1s);
-    delay = [](NodeId, NodeId) { return 0ms; };
-    run_for(110ms);
-    const auto is_off = [this](const auto& run) {
-      return !is_fabric(run.first) && std::chrono::abs(lead(run.first) - lead(kFar)) > 1ms;
-    };
-    late += std::ranges::any_of(runs, is_off) ? 1 : 0;
-  }
-  if (late > kRounds / 5) {
-    throw Violation("P8", "the clocks still disagree in {} rounds of {}", late, kRounds);
+  // A node that is under a second old takes its steps for settling, and asks no other to measure again.
+  for (const Duration age : {100ms, 1000ms}) {
+    int late = 0;
+    for (int round = 0; round < kRounds; ++round) {
+      runs.clear();
+      delay = [this](NodeId, NodeId) { return dice.between(0ms, 25ms); };
+      start(3);
+      run_for(age);
+      delay = [](NodeId, NodeId) { return 0ms; };
+      run_for(110ms);
+      const auto is_off = [this](const auto& run) {
+        return !is_fabric(run.first) && std::chrono::abs(lead(run.first) - lead(kFar)) > 1ms;
+      };
+      late += std::ranges::any_of(runs, is_off) ? 1 : 0;
+    }
+    if (late > kRounds / 5) {
+      throw Violation("P8", "the clocks still disagree in {} rounds of {}", late, kRounds);
+    }
   }
 }
 
@@ -255,6 +259,74 @@ TEST_P(ClockRules, WhenOneNodeFindsItsPathTheOthersSoonDo) {
   if (apart > 35ms) {
     throw Violation("P8", "the clocks disagree for {} ms", to_ms(apart));
   }
+}
+
+// The switches return behind a queue, so no node tells them the time until that has gone.
+TEST_P(ClockRules, ASwitchThatWasNotToldTheTimeIsToldAsSoonAsItsPathIsClear) {
+  synchronise(false);
+  start();
+  for (int round = 0; round < 8; ++round) {
+    delay = [](NodeId, NodeId) { return std::nullopt; };
+    run_for(500ms);
+    delay = [](NodeId, NodeId) { return 3ms; };
+    restart(kFirstSwitch);
+    restart(kSecondSwitch);
+    run_for(dice.between(1s, 1100ms));
+    const std::uint16_t before = common(kFar).keeper;
+    delay = [](NodeId, NodeId) { return 0ms; };
+    run_for(120ms);
+    for (std::size_t index = 0; index < kReplicas; ++index) {
+      if (common(node_id(Role::kReplica, index)).keeper == before) {
+        throw Violation("P8", "replica {} still follows a dead keeper", index);
+      }
+    }
+  }
+}
+
+// Queues have left every node unsure, and the keeper restarts as they empty. No switch takes over for 250 ms, so this
+// is expected to fail: journal/bugs/123-failing-seeds.md.
+TEST_P(ClockRules, AnUnsureTimeHasANewKeeper200MsAfterTheOldOneRestarts) {
+  synchronise(false);
+  start();
+  // Only this one can give the switches a keeper, and it is gone when they restart again.
+  constexpr NodeId kClear = node_id(Role::kReplica, 1);
+  const auto restart_switches_behind = [this](Duration queue) {
+    delay = [queue](NodeId from, NodeId to) { return from == kClear || to == kClear ? 0ms : queue; };
+    restart(kFirstSwitch);
+    restart(kSecondSwitch);
+  };
+  int unsure = 0;
+  for (int round = 0; round < 20; ++round) {
+    restart_switches_behind(10ms);
+    run_for(dice.between(2s, 2100ms));
+    runs.erase(kClear);
+    restart_switches_behind(0ms);
+    run_for(200ms);
+    unsure += common(kFar).error > 2ms ? 1 : 0;
+    restart(kClear);
+    run_for(dice.between(1s, 1100ms));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unsure, 0), "unsure");
+}
+
+// During an outage, a new keeper takes its time from a node that has misjudged its path. The others then state their
+// step as an error for 300 ms, so this is expected to fail: journal/bugs/123-failing-seeds.md.
+TEST_P(ClockRules, NoErrorIsStated200MsAfterAStepToANewKeeper) {
+  synchronise(false);
+  start();
+  run_for(1s);
+  constexpr NodeId kMisled = node_id(Role::kReplica, 1);
+  delay = [](NodeId from, NodeId /*to*/) { return from == kMisled ? 16ms : 0ms; };
+  restart(kMisled);
+  run_for(300ms);
+  delay = [](NodeId from, NodeId to) { return from == kMisled || to == kMisled ? std::optional(0ms) : std::nullopt; };
+  restart(kFirstSwitch);
+  restart(kSecondSwitch);
+  run_for(1500ms);
+  delay = [](NodeId, NodeId) { return 0ms; };
+  run_for(200ms);
+  const Duration stated = runs.at(kFar)->link.value().ways(runs.at(kFar)->now()).common.error;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(stated, 1ms), "stated");
 }
 
 TEST_P(ClockRules, AnEraEndsBeforeItsTimeOutgrowsAFrame) {

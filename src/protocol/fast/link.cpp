@@ -93,11 +93,13 @@ void FastLink::on_welcome(const Frame& frame, Time now) {
     }
     const Reckoning held = clock_.reckoning(now);
     const CommonTime before = common(now);
+    const bool was_withheld = !may_tell(held, source->clock.line(now));
     source->clock.sample(welcome, context_->host_clock(), now);
     clock_.hear(raw(welcome.epoch), welcome.time.seen_through(source->clock.line(now)), now);
     const Reckoning taken = clock_.reckoning(now);
     note_step(before, std::max(held.line.span, taken.line.span), now);
-    if (!was_known || taken.rank() != held.rank() || has_stepped_ || puts_right(held.line, taken.line)) {
+    const bool has_news = !was_known || (was_withheld && may_tell(taken, source->clock.line(now)));
+    if (has_news || taken.rank() != held.rank() || has_stepped_ || puts_right(held.line, taken.line)) {
       extra_at_ = std::min(extra_at_, now + timers::kNewsBeat);
     }
     // On a path with jitter, more round trips find a quick one before the error begins to cost flags.

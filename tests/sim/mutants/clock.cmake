@@ -22,3 +22,4 @@ mutant(starved_keeper_believed ASwitchThatReturnsShortOfCpuRaisesNoFlag P8 fast/
 edit(starved_keeper_believed fast/link.cpp "time.term == 0 ||" "true ||")
 edit(starved_keeper_believed rates/meter.cpp "std::max(piece.misdated, harmless)" "harmless")
 mutant(paths_found_by_beats WhenOneNodeFindsItsPathTheOthersSoonDo P8 fast/relay.cpp "hello.stepped &&" "false &&")
+mutant(withheld_for_a_beat ASwitchThatWasNotToldTheTimeIsToldAsSoonAsItsPathIsClear P8 fast/link.cpp "was_withheld &&" "false &&")

@@ -2,3 +2,5 @@ mutant(eras_spread_by_beats OfTwoErasOneIsEverybodysSoonAfterAnOutage P8 fast/re
 mutant(steps_spread_by_beats TheTimeIsPutRightSoonAfterJitterThatHasLastedSinceTheStart P8 fast/link.cpp
        "has_stepped_ || puts_right(held.line, taken.line)" "false")
 edit(steps_spread_by_beats fast/relay.cpp "is_news && node" "false && node")
+mutant(young_steps_spread_by_beats TheTimeIsPutRightSoonAfterJitterThatHasLastedSinceTheStart P8 fast/link.cpp
+       "puts_right(held.line, taken.line)" "false")

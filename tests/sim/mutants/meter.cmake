@@ -17,7 +17,7 @@ mutant(backlog_is_metered AMeterNeverWorksThroughABacklog P8 ../detector/detect/
 edit(backlog_is_metered rates/reception.cpp "age <= timers::kTooOld &&" "")
 mutant(gap_proves_calm AGapInItsSignalsDoesNotEndTheAlertOfAFloodThatGoesOn P8 rates/reception.cpp
        "std::max(ingress.latest_end, now - timers::kTooOld), now}" "now}")
-mutant(loss_proves_nothing AlertsEndThoughSignalsAreLost P8 rates/reception.cpp "current_to == kNever ?" "current_to == kNever || std::ranges::any_of(ingresses_, [](auto& one) { return one.lost > 0.05; }) ?")
+mutant(loss_proves_nothing AlertsEndThoughSignalsAreLost P8 rates/reception.cpp "current_to == kNever ?" "current_to == kNever || [&] { double lost = 0; for (auto& one : ingresses_) { lost += one.lost; } return lost > 0.5; }() ?")
 mutant(silence_holds_alerts ASilentIngressIsReportedAndKeepsNoAlertAlive P8 rates/reception.cpp
        "heard > timers::kFastSilence) {" "heard > timers::kFastSilence) { current_to = std::min(current_to, ingress.latest_end);")
 mutant(silence_unreported ASilentIngressIsReportedAndKeepsNoAlertAlive P9 rates/reception.cpp "!cluster_->replicas[index].retired &&" "false &&")
