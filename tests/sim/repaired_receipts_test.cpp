@@ -40,5 +40,18 @@ TEST(Receipts, AWitnessThatLivesOnRepairsSendsNoMoreOfThem) {
   EXPECT_LT(count() / healthy, 1.25);
 }
 
+/// Repeating every block's receipts for it makes a quarter more, and under loss some publisher is always asking.
+TEST(Receipts, APublisherThatAsksForADetourGetsOnlyItsOwn) {
+  Script sim(publishers());
+  std::set<Topic> detoured;
+  sim.fabric.drop(from({kW0}) & to({kS1}) & of_kind({Kind::kSaved}) & [&](const Packet& packet) {
+    detoured.insert(packet.frame().topic());
+    return false;
+  });
+  sim.fabric.drop(from({kS0}) & to({kR0}));
+  sim.run_for(400ms);
+  EXPECT_EQ(detoured, std::set{saved_topic_of(0)});
+}
+
 }  // namespace
 }  // namespace tallycast::sim

@@ -357,8 +357,10 @@ Time SwitchLink::poll_detour(Time now) {
   if (now < due) {
     return due;
   }
+  const bool reads_own_block = role_of(context_->self) == Role::kReplica && !base_.takes(kProgressTopic);
+  const Topic topic = reads_own_block ? saved_topic_of(index_of(context_->self)) : Topic{};
   for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
-    context_->send(node_id(Role::kWitness, witness), detour);
+    context_->send(node_id(Role::kWitness, witness), detour, topic);
   }
   detour_ = detour;
   detour_asked_at_ = now;

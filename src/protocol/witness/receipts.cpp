@@ -71,11 +71,10 @@ bool Receipts::is_under_repair(const Block& block, Time now) const {
 
 void Receipts::on_detour(NodeId from, const Detour& detour, Time now) {
   // On a lossy network some node is always asking, so each gets no more than it reads.
-  const std::vector<NodeSpec>& replicas = context_->cluster.replicas;
   std::optional<Topic> topic;
   if (role_of(from) == Role::kAggregator) {
     topic = kProgressTopic;
-  } else if (role_of(from) == Role::kReplica && replicas.at(index_of(from)).takes == Takes::kSums) {
+  } else if (role_of(from) == Role::kReplica && reads_own_block_.test(index_of(from))) {
     topic = block_of(index_of(from)).topic;
   }
   const std::size_t switches = context_->cluster.switches.size();
@@ -113,6 +112,9 @@ void Receipts::on_frame(NodeId from, const Frame& frame, Time now) {
   queue_.on_frame(from, frame, now);
   if (frame.kind() == Kind::kDiskQuery && role_of(from) == Role::kAggregator) {
     aggregators_.at(index_of(from)) = {now, parse<DiskQuery>(frame.body()).value_or(DiskQuery{}).lag_us};
+  }
+  if (frame.kind() == Kind::kDetour && role_of(from) == Role::kReplica) {
+    reads_own_block_.set(index_of(from), frame.topic() == saved_topic_of(index_of(from)));
   }
   if (frame.sender() == context_->self && from == link_->current()) {
     unechoed_since_ = kNever;

@@ -67,6 +67,8 @@ class Receipts {
   Publishers listed_;
   /// The publishers that have been listed since the others last were.
   Publishers named_;
+  /// By the topic of their last Detour, these need no other block's receipts.
+  Publishers reads_own_block_;
   /// Kept for its memory.
   Saved receipt_;
   Time repeat_due_ = kLongAgo;
