@@ -18,11 +18,36 @@ Each node learned of a new keeper, or that its path had become quicker, only at 
 
 A switch answers every recent Hello again when its time has a new keeper or becomes sure. A node that makes an unforetold step greets again, and has the switch ask all others to. These Hellos leave the beat alone, so the beats stay spread out. A node whose error is between half of the harmless one and all of it greets more often.
 
-The bounds on traffic under loss and throttles are not traced, and some late flags remain. Of 8,000 fresh seeds, two fail, both by a late flag.
+After that, two of 8,000 fresh seeds failed, and on 96315e8 none of 12,000. So the rest were found by runs that flood only just after the faults, of which 4 in 6,000 failed,
+and by about 250 overloads, of which 6 failed.
+
+| failure | cause | now |
+| --- | --- | --- |
+| A flag is late when switches have returned behind a queue. | Nodes withhold the time over such a path. One that found it clear waited another beat to tell it. | Fixed. It greets again within 10 ms. |
+| A witness sends up to 1.4 times its usual datagrams under loss. | A replica that only publishes asked for a detour, and got the receipts of all 32 blocks. | Fixed. Its Detour names its own block. |
+| An aggregator sends 1.3 times as many under a throttle. | The checker took one small rollup for the usual size. With no throttle at all, it counted 1.15. | The checker measures health over two rollups. |
+| A flag is late 120 to 200 ms after jitter or a queue. | A node states its step as an error for a beat. | Open, but within P8, which gives 200 ms. The seeds ask sooner. |
+| A flag is late up to 400 ms after an outage. | A new keeper took its time from a node that had misjudged its path. The others state that step for 300 ms. | Open. |
+| A flag is late about 250 ms after the keeper restarts. | Queues had left all nodes unsure, and no switch takes over sooner. | Open. |
+| A replica that takes sums sends 1.3 times as many at 15% loss. | Over a quarter of its reads must be repeated. | Open. Fewer repeats would refuse more reads. |
+| A replica that takes sums is stale for 100 ms, soon after an overload. | Not traced. It is seed 71000027 of `overload-sums`, before these fixes. | Open, and it has no script. |
+
+One more kind, a late flag under a spray, is [bug 164](164-queues-with-no-classes.md).
+
+## Tried
+
+- Taking over after 250 ms whenever the error is above 1 ms changed nothing, since a restarted switch does so already. A shorter wait is within the age that a live keeper's word usually has.
+- Answering all Hellos again when a switch first learns the time was not needed, once nodes tell it at once.
+- Stating a step for less long was weighed on paper. A node that missed the news would then misdate traffic unsaid, which trades a late flag for a false one.
 
 ## Test
 
 `WhenOneNodeFindsItsPathTheOthersSoonDo` in `tests/sim/clock_rules_test.cpp`, with a mutant. Over 399 seeds, `AFarPathWithJitterAndLossIsNoWeakness` failed 48 times before the more frequent Hellos, and twice after.
+
+`ASwitchThatWasNotToldTheTimeIsToldAsSoonAsItsPathIsClear` has a mutant too, and `Receipts.APublisherThatAsksForADetourGetsOnlyItsOwn` shows the detours. These are expected to fail:
+
+- `AnUnsureTimeHasANewKeeper200MsAfterTheOldOneRestarts` and `NoErrorIsStated200MsAfterAStepToANewKeeper`, in `tests/sim/clock_rules_test.cpp`
+- `AFloodIsFlagged120MsAfterAQueueThatLastedSinceTheStart` and `AReplicaThatMostlyReadsSendsNoMoreAtFifteenPercentLoss`, in `tests/sim/known_findings_test.cpp`
 
 ## Cost
 

@@ -261,10 +261,13 @@ TEST(Leaves, OneReplicaThatHasLostItsLeafCostsTheLinkOneCopy) {
   expect_one_copy(sim, 200ms);
 }
 
+// Without its leaf, the link would have to carry a stream for each replica. So meanwhile they owe only flags.
 TEST(Leaves, AHostWithOneLeafAndANarrowLinkRecoversWhenTheLeafIsBack) {
   Storm sim(50ms);
-  sim.hosts.kill(kLeaf);
-  sim.run_for(200ms);
+  sim.service.trust_all(sim.world.now());
+  sim.service.overloaded = true;
+  EXPECT_EQ(flags_despite(sim, 10ms, [&] { kill(sim, kLeaf); }), kSubscribers);
+  sim.run_for(150ms);
   sim.hosts.start(kLeaf);
   sim.expect_calm();
   sim.finish();

@@ -66,8 +66,8 @@ TEST(Runs, TheSmokeScenarioKeepsEveryPromise) {
   EXPECT_EQ(report.counts["fresh_reads"], report.counts["reads"]);
 }
 
-TEST(Runs, ThePartitionsScenarioKeepsEveryPromiseOnFewerNodes) {
-  bench::Scenario smaller = scenario("partitions");
+bench::Scenario on_fewer_nodes(const std::string& name) {
+  bench::Scenario smaller = scenario(name);
   smaller.cluster.replicas = smaller.cluster.subscribers = 12;
   smaller.cluster.partial_subscribers = 2;
   smaller.cluster.prefixes = 20'000;
@@ -79,9 +79,23 @@ TEST(Runs, ThePartitionsScenarioKeepsEveryPromiseOnFewerNodes) {
   for (bench::FaultSpec& fault : smaller.faults) {
     fault.count = std::min<std::uint16_t>(fault.count, 3);
   }
-  Report report = run_scenario(smaller);
+  return smaller;
+}
+
+TEST(Runs, ThePartitionsScenarioKeepsEveryPromiseOnFewerNodes) {
+  Report report = run_scenario(on_fewer_nodes("partitions"));
   EXPECT_EQ(report.violation, "");
   EXPECT_GT(report.counts["flags"], 0);
+}
+
+TEST(Runs, FarScenariosFlagInTimeOnFewerNodes) {
+  for (const char* const name : {"regional", "far-sites"}) {
+    bench::Scenario shorter = on_fewer_nodes(name);
+    shorter.length = 3s;
+    Report report = run_scenario(shorter);
+    EXPECT_EQ(report.violation, "") << name;
+    EXPECT_GT(report.counts["flags"], 0) << name;
+  }
 }
 
 }  // namespace

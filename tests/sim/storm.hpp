@@ -43,12 +43,14 @@ inline bool on_host(NodeId node) {
 }
 
 /// A cluster in which all that enters the host passes one queue with tail drop. The link usually has room for half as
-/// much again as the cluster sends it when nothing is wrong. The fast lane has a class above that, and is left out.
+/// much again as the cluster sends it when nothing is wrong. The fast lane has a class above that and is left out, if
+/// the link has classes.
 class Storm : public Script {
  public:
   static constexpr double kUsualCapacity = 1.5;
 
-  explicit Storm(Duration queue, Plan plan = crowded_plan()) : Script(std::move(plan)), queue_(queue) {
+  explicit Storm(Duration queue, Plan plan = crowded_plan(), bool has_classes = true)
+      : Script(std::move(plan)), queue_(queue), has_classes_(has_classes) {
     run_for(400ms);
     fabric.queueing = [this](const Packet& packet) { return enter(packet); };
     run_for(200ms);
@@ -89,7 +91,7 @@ class Storm : public Script {
 
  private:
   std::optional<Duration> enter(const Packet& packet) {
-    if (on_host(packet.from) || !on_host(packet.to) || is_fast(packet.frame().kind())) {
+    if (on_host(packet.from) || !on_host(packet.to) || (has_classes_ && is_fast(packet.frame().kind()))) {
       return Duration{};
     }
     const auto bytes = static_cast<double>(packet.bytes.size() + kNetworkOverhead);
@@ -110,6 +112,7 @@ class Storm : public Script {
   }
 
   Duration queue_;
+  bool has_classes_;
   double offered_ = 0;
   double usual_bytes_per_s_ = 0;
   Time free_at_;

@@ -42,6 +42,21 @@ TEST_P(NarrowLink, CarriesWhatAllNeighboursLostAboutOnce) {
 
 INSTANTIATE_TEST_SUITE_P(Storms, NarrowLink, testing::Values(5, 50, 200), testing::PrintToStringParamName());
 
+TEST(Storms, ALongQueueWithNoClassesHidesNoFloodInSilence) {
+  Storm sim(200ms, busy(crowded_plan(), 20), false);
+  sim.capacity = 0.6;
+  sim.service.trust_all(sim.world.now());
+  sim.service.overloaded = sim.service.swamped = true;
+  for (std::uint32_t key = 1; key <= 8; ++key) {
+    sim.flood(Key{key}, key % 2 == 0 ? 2 : 1.15, 30ms, 20);
+    sim.run_for(60ms);
+  }
+  sim.capacity = Storm::kUsualCapacity;
+  EXPECT_GT(sim.service.figures.misses, 0);
+  EXPECT_TRUE(sim.run_until([&] { return sim.all_fresh(); }, kRecoveryBound));
+  sim.await_full_detection();
+}
+
 TEST(Storms, FramesThatAreOnlyLateAreNotFetched) {
   Storm sim(500ms);
   for (const Duration length : {15ms, 30ms, 80ms}) {

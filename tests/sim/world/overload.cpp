@@ -58,7 +58,8 @@ Capacity draw_capacity(const Cluster& cluster, Dice& dice) {
   capacity.switch_link = {real.bytes_per_s * 25, real.datagrams_per_s * cluster.shards * dice.pick({4.0, 8.0})};
   capacity.disk_bytes_per_s = bytes_of_updates_per_s(capacity, cluster) * dice.pick({1.5, 4.0});
   capacity.links_have_classes = dice.chance(0.6);
-  capacity.link_queue = capacity.links_have_classes ? dice.pick<Duration>({10ms, 40ms}) : 5ms;
+  capacity.link_queue =
+      capacity.links_have_classes ? dice.pick<Duration>({10ms, 40ms}) : dice.pick<Duration>({5ms, 5ms, 5ms, 40ms});
   const double buffered_s = dice.pick({0.02, 0.08});
   capacity.socket_bytes = static_cast<std::size_t>(bytes_of_updates_per_s(capacity, cluster) * buffered_s);
   capacity.fast_socket_bytes = static_cast<std::size_t>(capacity.fast.bytes_per_s * buffered_s);
@@ -112,20 +113,24 @@ void OverloadRun::run() {
   simulation_->run_for(kSettling);
   simulation_->service.trust_all(world_->now());
   world_->census.begin(world_->now());
-  // As long as the period of rollups.
-  endure(400ms);
+  // A rollup leaves every 400 ms. Of many keys, one that repeats the last is followed by a smaller one on a new base.
+  endure(world_->plan.cluster.aggregators.empty() ? 400ms : 800ms);
   world_->census.take_as_healthy(world_->now());
   // A missed flood ends a run, so those without floods are the ones that tell a slow recovery from none.
   floods_ = dice_->chance(0.8);
   simulation_->service.overloaded = true;
+  // Signals then wait behind a spray or a drain. That is a known breach of P8:
+  // journal/bugs/164-queues-with-no-classes.md.
+  const Capacity& capacity = world_->plan.capacity.value();
+  simulation_->service.swamped = !capacity.links_have_classes && capacity.link_queue > kPromisedDistance;
   for (int episodes = dice_->pick({1, 1, 1, 2, 3}); episodes > 0; --episodes) {
     const auto episode =
         dice_->pick({&OverloadRun::spray, &OverloadRun::spray, &OverloadRun::spray, &OverloadRun::swamp,
                      &OverloadRun::outage, &OverloadRun::outage, &OverloadRun::stall, &OverloadRun::stop_saving,
                      &OverloadRun::stop_saving, &OverloadRun::slow_down, &OverloadRun::choke, &OverloadRun::lose});
     (this->*episode)();
-    first_episode_ = false;
     endure(dice_->between(0ms, 200ms));
+    found_backlog_ = !simulation_->abnormal().empty();
   }
   calm_down();
   floods_ = true;
@@ -148,19 +153,19 @@ void OverloadRun::endure(Duration length) {
 }
 
 void OverloadRun::endure_swamped(Duration length, const std::function<void()>& end) {
-  simulation_->service.swamped = true;
+  const bool was_swamped = std::exchange(simulation_->service.swamped, true);
   endure(length);
   end();
   world_->tell("that ends");
   endure(kAfterOutage);
-  simulation_->service.swamped = false;
+  simulation_->service.swamped = was_swamped;
 }
 
 void OverloadRun::begin_count() { world_->census.begin(world_->now()); }
 
 void OverloadRun::end_count(std::string_view trouble) const {
   // A later episode may find a backlog, whose drain rightly adds to the traffic.
-  if (first_episode_) {
+  if (!found_backlog_) {
     world_->census.require_no_more(trouble, world_->now());
   }
 }
@@ -301,10 +306,12 @@ void OverloadRun::lose() {
   const Duration length = dice_->between(300ms, 3s);
   world_->tell("the network loses {} for {:.1f} ms", loss, to_ms(length));
   begin_count();
+  simulation_->service.merely_lossy = !simulation_->service.swamped;
   endure_swamped(length, [this] {
     end_count("loss");
     world_->fabric.weather = {};
   });
+  simulation_->service.merely_lossy = false;
 }
 
 void OverloadRun::calm_down() {
@@ -325,7 +332,7 @@ void OverloadRun::calm_down() {
   }
   world_->tell("the cluster returned to normal after {:.1f} ms", to_ms(normal_since - began));
   simulation_->service.figures.draining_ms += (normal_since - began) / 1ms;
-  simulation_->service.overloaded = false;
+  simulation_->service.overloaded = simulation_->service.swamped = false;
   simulation_->service.trust_all(world_->now());
 }
 

@@ -40,7 +40,7 @@ class OverloadRun {
   World* world_;
   Dice* dice_;
   bool floods_ = true;
-  bool first_episode_ = true;
+  bool found_backlog_ = false;
   std::uint32_t next_flood_ = 1;
 };
 

@@ -72,8 +72,6 @@ Plan small_plan(std::size_t replicas) {
   plan.cluster.replicas.resize(replicas);
   plan.cluster.variables = {{.name = "traffic", .keys = 64}};
   plan.cluster.tuning.registers = 64;
-  // Scripts aim their faults at the switch that carries everything.
-  plan.cluster.tuning.spread_over_switches = false;
   plan.cluster.tuning.replica_retain_bytes = plan.cluster.tuning.witness_retain_bytes = 256 * kKiB;
   plan.cluster.tuning.witness_log_bytes = 256 * kKiB;
   plan.topics.resize(replicas);

@@ -254,19 +254,19 @@ std::function<void()> strike(Simulation& simulation, const bench::Fault& fault, 
   return [&fabric, rule] { fabric.lift(rule); };
 }
 
-void schedule_faults(Simulation& simulation, const std::vector<bench::Fault>& faults, bool near) {
+void schedule_faults(Simulation& simulation, const std::vector<bench::Fault>& faults) {
   Scheduler& scheduler = simulation.world.scheduler;
   const auto harms = std::make_shared<std::map<NodeId, int>>();
   for (const bench::Fault& fault : faults) {
     for (const bench::NodeId struck : fault.nodes) {
       const NodeId node = node_id(struck.role, struck.id);
       scheduler.after(fault.begin - 1s, [&simulation, node] { simulation.hosts.back_up(node); });
-      scheduler.after(fault.begin, [&simulation, &scheduler, &fault, harms, node, near] {
+      scheduler.after(fault.begin, [&simulation, &scheduler, &fault, harms, node] {
         ++(*harms)[node];
         simulation.service.doubt(node);
         scheduler.after(fault.end.value_or(24h) - fault.begin, [=, &simulation, end = strike(simulation, fault, node)] {
           end();
-          if (--(*harms)[node] == 0 && near) {
+          if (--(*harms)[node] == 0) {
             simulation.service.trust(node, simulation.world.now() + kRecoveryBound);
           }
         });
@@ -331,18 +331,23 @@ Report run_scenario(const bench::Scenario& scenario, Telling telling) {
   const std::vector<bench::Fault> faults = bench::plan_faults(scenario);
   Simulation simulation(plan_of(scenario, traffic), telling);
   return report_on(simulation, [&] {
-    // Farther sites owe exact totals, and neither fresh answers nor flags within 50 ms.
-    const bool near = scenario.network.delay + scenario.network.jitter <= 3ms;
+    // Farther sites owe exact totals and flags, but no fresh answers.
+    const Duration hop = scenario.network.delay + scenario.network.jitter;
+    const bool near = hop <= 3ms;
+    const Cluster& cluster = simulation.world.plan.cluster;
+    const int hops = (cluster.aggregators.empty() ? 2 : 4) + (cluster.leaves.empty() ? 0 : 1);
+    simulation.service.overloaded = !near;
+    simulation.service.extra_delay = std::max<Duration>((hops * hop) - (2 * kPromisedDistance), 0ms);
     simulation.world.fabric.weather = scenario.network;
     simulation.await_recovery(near);
     simulation.run_for(kSettling);
-    simulation.service.trust_all(near ? simulation.world.now() : kNever);
+    simulation.service.trust_all(simulation.world.now());
     for (bench::Attack attack : bench::plan_attacks(scenario, traffic)) {
       attack.begin += simulation.world.now().time_since_epoch();
       attack.end += simulation.world.now().time_since_epoch();
       simulation.service.attack(attack);
     }
-    schedule_faults(simulation, faults, near);
+    schedule_faults(simulation, faults);
     simulation.run_for(scenario.length);
     simulation.await_convergence(std::ranges::all_of(faults, [](const bench::Fault& fault) { return !!fault.end; }));
   });

@@ -1,6 +1,6 @@
 #include "sim/world/service.hpp"
 
-#include <cmath>
+#include <sstream>
 
 namespace tallycast::sim {
 namespace {
@@ -15,6 +15,28 @@ constexpr double kWeakestFlood = 1.15;
 constexpr Duration kSurelySilent = 500ms;
 /// A publisher that has been sound for this long has no excuse to hold counts back.
 constexpr Duration kWindowOpens = 1s;
+/// A flood of twice the limit through this many ingresses is flagged at 15% loss.
+constexpr std::size_t kManyIngresses = 4;
+
+/// How many of the ingresses are left when those that the status calls silent are taken away. It names the lowest ids.
+std::size_t count_heard(const std::vector<std::uint16_t>& ingresses, const NodeStatus& status) {
+  const auto said = std::ranges::find_if(status.problems, [](const std::string& problem) {
+    return problem.find("enters there is not seen") != std::string::npos;
+  });
+  if (said == status.problems.end()) {
+    return ingresses.size();
+  }
+  constexpr std::string_view kBeforeNames = "replica ";
+  std::istringstream names(said->substr(said->find(kBeforeNames) + kBeforeNames.size()));
+  std::vector<std::uint16_t> named;
+  for (std::uint16_t id = 0; names >> id; names.ignore()) {
+    named.push_back(id);
+  }
+  const bool names_all = said->find("among them") == std::string::npos;
+  return std::ranges::count_if(ingresses, [&](std::uint16_t ingress) {
+    return std::ranges::count(named, ingress) == 0 && (names_all || ingress < named.back());
+  });
+}
 
 }  // namespace
 
@@ -64,8 +86,8 @@ void Service::inspect() {
   if (!core_sound(now)) {
     return;
   }
+  inspect_holding(hosts_->replica(replicas_[next_reader_++ % replicas_.size()]));
   if (overloaded) {
-    inspect_holding(hosts_->replica(replicas_.front()));
     return;
   }
   const Time since = core_sound(now - kPatience) ? now - kPatience : kLongAgo;
@@ -121,7 +143,10 @@ void Service::inspect_silence(NodeId reader, const Freshness& freshness) const {
 
 void Service::inspect_holding(ReplicaProcess& reader) const {
   const Time since = world_->now() - kSurelySilent;
-  const Freshness freshness = sound(reader.node(), since) ? reader.ask().value_or(Freshness{}) : Freshness{};
+  if (!sound(reader.node(), since) || !reader.subscribes()) {
+    return;
+  }
+  const Freshness freshness = reader.ask().value_or(Freshness{});
   for (const NodeId publisher : replicas_) {
     const auto in = [&](const auto& named) { return std::ranges::binary_search(named, index_of(publisher)); };
     if (freshness.fresh && sound(publisher, since) && hosts_->replica(publisher).last_complete() < since &&
@@ -131,17 +156,25 @@ void Service::inspect_holding(ReplicaProcess& reader) const {
   }
 }
 
-bool Service::admits_missing(const ReplicaProcess& replica, double strength) const {
+bool Service::admits(const Miss& miss) const {
+  const bool came = miss.replica->has_flagged(miss.key);
+  if (!came && !miss.may_never_come) {
+    return false;
+  }
+  const NodeStatus status = miss.replica->status();
+  // The rate that is stated is of the ingresses that are heard.
+  const double heard = miss.share * static_cast<double>(count_heard(miss.ingresses, status));
+  bool is_weakened = false;
   double sure = kWeakestFlood;
-  const std::vector<Weakness> weaknesses = replica.status().weaknesses;
-  for (const Weakness& weakness : weaknesses) {
-    // The rate that is stated is of the ingresses that are heard.
-    if (!weakness.unseen || weakness.cause == "silent_ingress") {
+  for (const Weakness& weakness : status.weaknesses) {
+    if (!weakness.unseen) {
       return true;
     }
+    is_weakened = is_weakened || weakness.cause != "silent_ingress" || heard < miss.strength();
     sure += static_cast<double>(weakness.unseen->bytes) / bench::gbps_to_bytes_per_s(world_->plan.threshold_gbps);
   }
-  return !weaknesses.empty() && sure > strength;
+  // It is for flags that come at all. For one that came late, the cause is enough.
+  return is_weakened && (came || sure > heard);
 }
 
 void Service::inspect_misses() {
@@ -149,16 +182,16 @@ void Service::inspect_misses() {
     return;
   }
   next_look_ = world_->now() + kBetweenLooks;
-  std::erase_if(misses_, [this](const Miss& miss) {
-    // The rate that is stated is for flags that come at all. For one that came late, the cause is enough.
-    return !miss.replica->running() ||
-           admits_missing(*miss.replica, miss.replica->has_flagged(miss.key) ? 0 : miss.strength);
-  });
+  std::erase_if(misses_, [this](const Miss& miss) { return !miss.replica->running() || admits(miss); });
   if (!misses_.empty() && world_->now() - misses_.front().begin > kBlindnessBound) {
     const Miss& miss = misses_.front();
+    if (!miss.may_never_come && !miss.replica->has_flagged(miss.key)) {
+      throw Violation("P8", "{} never flagged key {}, which entered by {} ingresses under loss",
+                      name_of(miss.replica->node()), raw(miss.key), miss.ingresses.size());
+    }
     throw Violation("P9",
                     "{} did not flag {:.2f} times the limit in time at {:.3f} ms, and has not said that it might not",
-                    name_of(miss.replica->node()), miss.strength, to_ms(miss.begin.time_since_epoch()));
+                    name_of(miss.replica->node()), miss.strength(), to_ms(miss.begin.time_since_epoch()));
   }
 }
 
@@ -172,8 +205,9 @@ std::string Service::weakened() const {
 }
 
 void Service::require_weakened(NodeId replica, Time blind_since) const {
+  const auto is_unbounded = [](const Weakness& weakness) { return !weakness.unseen; };
   if (world_->now() - blind_since > kBlindnessBound && hosts_->replica(replica).detects() &&
-      !admits_missing(hosts_->replica(replica), INFINITY)) {
+      std::ranges::none_of(hosts_->replica(replica).status().weaknesses, is_unbounded)) {
     throw Violation("P9", "{} has been blind since {:.3f} ms, and does not say so", name_of(replica),
                     to_ms(blind_since.time_since_epoch()));
   }
@@ -201,16 +235,23 @@ void Service::inspect_witness(const Process& witness) const {
 
 void Service::attack(const bench::Attack& attack) {
   world_->attacks.push_back(attack);
-  world_->scheduler.at(Time(attack.begin + kFlagBound),
-                       [this, attack, may_miss = swamped] { check_flags(attack, may_miss || swamped); });
+  world_->scheduler.at(Time(attack.begin + kFlagBound + extra_delay),
+                       [this, attack, may_miss = swamped, lossy = merely_lossy] {
+                         check_flags(attack, may_miss || swamped, lossy && merely_lossy);
+                       });
 }
 
-void Service::check_flags(const bench::Attack& attack, bool may_miss) {
+void Service::check_flags(const bench::Attack& attack, bool may_miss, bool by_loss_alone) {
   const Time begin(attack.begin);
-  const auto ingresses = std::ranges::count_if(
-      replicas_, [&](NodeId node) { return attack.enters_by(index_of(node)) && heard_from_[raw(node)] <= begin; });
+  std::vector<std::uint16_t> ingresses;
+  for (const NodeId node : replicas_) {
+    if (attack.enters_by(index_of(node)) && heard_from_[raw(node)] <= begin) {
+      ingresses.push_back(index_of(node));
+    }
+  }
   bench::Attack seen = attack;
-  seen.strength *= static_cast<double>(ingresses) / attack.ingresses;
+  seen.strength *= static_cast<double>(ingresses.size()) / attack.ingresses;
+  const bool must_come = by_loss_alone && seen.strength >= 2 && ingresses.size() >= kManyIngresses;
   if (!can_detect(begin) || !seen.must_be_flagged() || !world_->publishing) {
     return;
   }
@@ -222,7 +263,7 @@ void Service::check_flags(const bench::Attack& attack, bool may_miss) {
     if (replica.has_flagged(attack.key)) {
       ++figures.flags;
     } else if (may_miss) {
-      misses_.push_back({&replica, attack.key, begin, seen.strength});
+      misses_.push_back({&replica, attack.key, begin, ingresses, attack.strength / attack.ingresses, !must_come});
       ++figures.misses;
     } else {
       throw Violation("P8", "{} has not flagged the flood on key {} after 50 ms", name_of(node), raw(attack.key));

@@ -7,6 +7,8 @@ namespace tallycast::sim {
 
 /// The longest that a sound replica may go without a fresh answer, or wait for an acknowledgment.
 inline constexpr Duration kPatience = 100ms;
+/// P8 allows its 50 ms to replicas that are this far from a switch, each way.
+inline constexpr Duration kPromisedDistance = 10ms;
 
 /// Whoever injects the faults says which nodes are sound. The system has no say.
 class Service {
@@ -46,6 +48,10 @@ class Service {
   bool overloaded = false;
   /// Even signals are lost or late. A replica may miss a flood meanwhile, if within 2 s its status shows that it might.
   bool swamped = false;
+  /// Loss is all that swamps it. Twice the limit through many ingresses may then be flagged late, but not missed.
+  bool merely_lossy = false;
+  /// What P8 adds to its 50 ms for paths that are longer than it provides for.
+  Duration extra_delay{};
 
  private:
   /// A flood that a replica did not flag in time, and has not yet owned up to.
@@ -53,7 +59,12 @@ class Service {
     const ReplicaProcess* replica = nullptr;
     Key key{};
     Time begin;
-    double strength = 0;
+    /// The ingresses by which it entered and that could be heard, and what each carried as a multiple of the limit.
+    std::vector<std::uint16_t> ingresses;
+    double share = 0;
+    bool may_never_come = true;
+
+    [[nodiscard]] double strength() const { return share * static_cast<double>(ingresses.size()); }
   };
 
   [[nodiscard]] bool sound(NodeId node, Time since) const { return sound_from_[raw(node)] <= since; }
@@ -69,10 +80,10 @@ class Service {
   void inspect_silence(NodeId reader, const Freshness& freshness) const;
   void inspect_holding(ReplicaProcess& reader) const;
   void inspect_witness(const Process& witness) const;
-  /// Whether its status shows a weakness, and a sure rate above this multiple of the limit.
-  [[nodiscard]] bool admits_missing(const ReplicaProcess& replica, double strength) const;
+  /// Whether the replica's status accounts for the miss.
+  [[nodiscard]] bool admits(const Miss& miss) const;
   void inspect_misses();
-  void check_flags(const bench::Attack& attack, bool may_miss);
+  void check_flags(const bench::Attack& attack, bool may_miss, bool by_loss_alone);
 
   World* world_;
   Hosts* hosts_;
@@ -84,6 +95,7 @@ class Service {
   /// Oldest first.
   std::vector<Miss> misses_;
   Time next_look_;
+  std::size_t next_reader_ = 0;
 };
 
 }  // namespace tallycast::sim

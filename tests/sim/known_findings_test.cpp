@@ -1,0 +1,81 @@
+// What the seeds are known to find, now and then. Those checks are expected to fail.
+#include <gtest/gtest-spi.h>
+
+#include "sim/watched.hpp"
+
+namespace tallycast::sim {
+namespace {
+
+/// A queue has passed for part of a path, and its replica finds that out up to a beat after the queue has gone. It
+/// then states its step as an error for another beat.
+std::uint64_t misses_after_a_queue(Duration wait) {
+  std::uint64_t misses = 0;
+  for (Duration phase = 0ms; phase < 100ms; phase += 4ms) {
+    Simulation sim(small_plan(2));
+    for (const NodeId node : sim.hosts.nodes()) {
+      sim.world.host_clocks.of(node) = {};
+    }
+    sim.world.fabric.queueing = [](const Packet& packet) { return packet.from == kR1 ? 20ms : 0ms; };
+    sim.run_for(1200ms + phase);
+    sim.world.fabric.queueing = nullptr;
+    sim.run_for(wait);
+    sim.service.trust_all(sim.world.now());
+    sim.service.overloaded = sim.service.swamped = true;
+    sim.flood(kVictim, 1.15, 30ms, 2);
+    sim.run_for(60ms);
+    misses += sim.service.figures.misses;
+  }
+  return misses;
+}
+
+TEST(Clocks, AFloodIsFlagged200MsAfterAQueueThatLastedSinceTheStart) { EXPECT_EQ(misses_after_a_queue(200ms), 0); }
+
+// The seeds ask for this, which is sooner than P8 does: journal/bugs/123-failing-seeds.md.
+TEST(KnownIssues, AFloodIsFlagged120MsAfterAQueueThatLastedSinceTheStart) {
+  const std::uint64_t misses = misses_after_a_queue(kSettling);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(misses, 0), "misses");
+}
+
+// journal/bugs/164-queues-with-no-classes.md.
+TEST(KnownIssues, ASprayThatFillsALongQueueWithNoClassesDelaysNoFlag) {
+  Plan plan = small_plan(3);
+  plan.cluster.variables[0].keys = 200'000;
+  plan.inspections_per_read = 1000;
+  Watched sim(std::move(plan));
+  sim.fabric.set_path(kR1, {.bytes_per_s = 600e3, .queue_bytes = 90'000});
+  sim.world.spray = [dice = Dice(1)](std::uint16_t replica, Time, const auto& add) mutable {
+    for (int left = replica == 1 ? 5000 : 0; left > 0; --left) {
+      add(0, Entry{static_cast<Key>(1000 + dice.below(199'000)), {64, 1}});
+    }
+  };
+  sim.service.swamped = true;
+  for (std::uint32_t key = 1; key <= 10; ++key, sim.run_for(10ms)) {
+    sim.flood_through(kR1, Key{key}, 2, 30ms);
+  }
+  sim.run_for(2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sim.service.figures.misses, 0), "misses");
+}
+
+// journal/bugs/123-failing-seeds.md. Over a quarter of its reads lose the query or the answer, and are repeated.
+TEST(KnownIssues, AReplicaThatMostlyReadsSendsNoMoreAtFifteenPercentLoss) {
+  SumsScript sim(with_sums(small_plan(2), 2));
+  double sent = 0;
+  sim.fabric.drop(from({kR0}) & [&sent](const Packet& /*packet*/) {
+    ++sent;
+    return false;
+  });
+  const auto count = [&] {
+    sent = 0;
+    for (int reads = 0; reads < 2000; ++reads, sim.run_for(1ms)) {
+      sim.hosts.replica(kR0).client()->read(0, {kKey});
+    }
+    return sent;
+  };
+  const double healthy = count();
+  sim.fabric.weather = {.loss = 0.15};
+  const double ratio = count() / healthy;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(ratio, 1.25), "ratio");
+}
+
+}  // namespace
+}  // namespace tallycast::sim
