@@ -8,7 +8,7 @@ A reading of the project's records, by a model.
 
 ## How it showed
 
-The simulator excuses misses under any reported weakness, and judges no flags beyond 3 ms of delay. `ctest` runs the history checker with `--no-deadlines`, and several tests run alone.
+The simulator excused misses under any reported weakness, and judged no flags beyond 3 ms of delay. `ctest` ran the history checker only with `--no-deadlines`, so no missed flood could fail it.
 
 ## Cause
 
@@ -16,8 +16,34 @@ Each was eased after a failing run.
 
 ## Fix
 
-[171](171-eased-check-of-paused-actor.md) and the coordinator's 600 random runs of 173 are restored. The rest have not been gone through.
+| | what is judged now | what is still excused, and why |
+| --- | --- | --- |
+| 161 | `silent_ingress` excuses only the part of a flood that enters by an ingress that the status names. | Nothing. |
+| 162 | Nor does it excuse a late flag that entered elsewhere. At 24 ms from a switch, a flag may be late only by the extra delay. | Any other cause excuses a late flag, since the sure rate is for flags that come at all. A delay under 30 ms need not be reported, since P8 allows for it as distance. |
+| 163 | Under loss, twice the limit through four ingresses or more must be flagged, whatever the status says. | A smaller flood may be missed under loss, if the status gives a sure rate above it. So may any while links, nodes or switches carry less than the ordinary load. The promises state both edges. |
+| 164 | A quarter of the seeds' links with no classes queue for 40 ms, and one storm sends the fast lane through its full link. | Those runs owe P9 and not P8, which is [an open bug](164-queues-with-no-classes.md). The other storms and the backlog tests measure the exact lane, and keep their classes. |
+| 165 | Every subscriber in turn must name the publishers that hold counts back, in an overload and outside one. | Acknowledgments may wait in an overload, as P6 allows, and must be prompt again 10 s after it. A publisher need be named only after 500 ms, since it takes 300 ms to count as silent. |
+| 166 | Traffic is judged in every episode that begins with no backlog. | A backlog's drain rightly adds traffic. A page that was asked for is an answered repair, which the bound leaves out. |
+| 167 | Scripts use the default of `spread_over_switches`. | `NoStallRaisesWhatANodeSends` keeps it off. With it on, the replicas once sent 148 Hellos against a bound of 146 while every witness was deaf. That is not traced. |
+| 168 | Scenarios at any delay owe flags, and scripts demand them within 50 ms at 10 ms from a switch. | Answers beyond 3 ms owe no freshness, and seeds keep their radius, because they demand fresh answers. |
+| 169 | `history.deadlines` runs alone in the release build, and judges times. A starved host passes only if the replica that was late, or missed the flood, reported a weakness. Every such replica is asked. | The runs that share the machine or have a sanitizer judge no times. `long_overload` and `brief_stops` are too long for `ctest`. |
+| 170 | No change. | P8 needs hosts that keep up, so a test of a time must run alone. The rate of 15,804 packets a second for 12,000 is still not traced. |
+| 172 | A host whose only leaf dies behind a narrow link must still flag a flood in time. | It cannot be fresh until the leaf is back, because the link has no room for a stream to each replica. |
+| 173 | The coordinator has its 600 random runs. | Rates that are over 650 ms old prove nothing, so an alert cannot end on them, and P10 reaches only to 500 ms. Only unit tests have a victim behind an exporter that sends in batches. |
+
+[171](171-eased-check-of-paused-actor.md) has its own file.
+
+Two parts of the history checker were wrong about starved hosts, and would have failed a right run. It took the median ingress's wait, though a flood of 1.15 times the
+limit needs nearly all ingresses. It also failed a recovery when a replica that still lacked a core truly reported late signals. Both now count as starved.
+
+At exactly 10 ms, P8 has no slack. At the worst phase a flood passes the limit only in the tick that ends 29.8 ms after its start, and the two ways take 20 ms.
+With 0.2 ms more on each way, one run in 200 flagged after 50.3 ms. Without it, none of 1,000 was late.
 
 ## Test
 
-None yet.
+`tests/sim/far_flags_test.cpp`, `Runs.FarScenariosFlagInTimeOnFewerNodes`, `Storms.ALongQueueWithNoClassesHidesNoFloodInSilence`, the seeds, and `history.deadlines`.
+`tests/history/test_checks.py` has a doctored history for each new rule.
+
+## Cost
+
+`history.deadlines` takes about 45 s with the machine to itself.

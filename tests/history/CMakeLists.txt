@@ -3,9 +3,18 @@ set(python python3 -B)
 add_test(NAME history.checks COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/test_checks.py)
 add_test(NAME history.library_checks COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/test_library_checks.py)
 
-# Small enough for two cores and sanitizers, where time bounds mean nothing. The counters pass 2^32 at once.
-set(run ${python} ${CMAKE_CURRENT_SOURCE_DIR}/run.py --tallycast $<TARGET_FILE:tallycast> --no-deadlines
-        --replicas 3 --rate 100 --seconds 0 --counters-start 4294967280)
+# Small enough for two cores. The counters pass 2^32 at once.
+set(timed_run ${python} ${CMAKE_CURRENT_SOURCE_DIR}/run.py --tallycast $<TARGET_FILE:tallycast>
+              --replicas 3 --rate 100 --seconds 0 --counters-start 4294967280)
+if(NOT TALLYCAST_SANITIZE)
+  add_test(NAME history.deadlines
+           COMMAND ${timed_run} --aggregators 1 --leaves 0 --faults
+                   witnesses_dead,one_of_each_left,replica_deaf,every_switch_down,replicas_rationed,path_rationed)
+  set_tests_properties(history.deadlines PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 600 RUN_SERIAL ON LABELS alone)
+endif()
+
+# These share the machine, or run under a sanitizer, where time bounds mean nothing.
+set(run ${timed_run} --no-deadlines)
 add_test(
   NAME history.faults
   COMMAND ${run} --faults switch_down,every_switch_down,saved_then_disks_lost,replicas_restarted,partition,mixture)

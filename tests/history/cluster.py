@@ -19,6 +19,7 @@ from pathlib import Path
 from record import ALLOWED_KEY, CONFIRM_S, HOLD_S, LINGER_S, TOPICS, Recorder, prefix_of
 
 CLONE_NEWNET = 0x40000000
+FOUNDED = "founded = true\n"
 FIRST_SFLOW_PORT = 2000
 # A Register whose life is not zero. The offsets are those of docs/wire.md, in bits from the UDP header.
 ASKS_FOR_LIFE = "@th,232,8 20 @th,440,64 != 0"
@@ -106,6 +107,12 @@ def rules(limit_pps: int, lines: Path) -> str:
     return f"version = 1\n[detect]\n{detect}\n[actions]\n{actions}\n"
 
 
+def mark_founded(options: Namespace) -> None:
+    """Call once the cluster has run, as `up` does. Nodes that start later then have what a user's would."""
+    path = options.dir / "cluster/cluster.toml"
+    path.write_text(FOUNDED + path.read_text())
+
+
 def create(options: Namespace, prefixes: list[str], limit_pps: int) -> list[Node]:
     """Lets `up` write a cluster, then tunes it, gives each replica an sFlow port, and empties the disks."""
     prefix_file, rules_file = options.dir / "prefixes.txt", options.dir / "rules.toml"
@@ -117,7 +124,7 @@ def create(options: Namespace, prefixes: list[str], limit_pps: int) -> list[Node
     with up(options, *shape, "--prefixes", prefix_file, "--rules", rules_file) as nodes:
         path = options.dir / "cluster/cluster.toml"
     # It begins anew on empty disks, for which a founded cluster would wait.
-    text = path.read_text().replace("founded = true\n", "")
+    text = path.read_text().replace(FOUNDED, "")
     for setting in [f"counters_start={options.counters_start}", *options.tune]:
         text, found = re.subn(rf"(?m)^{re.escape(setting.split('=')[0])} = .*$", setting, text)
         if not found:

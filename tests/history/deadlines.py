@@ -1,8 +1,11 @@
-"""The checks with a time bound. A miss is called starved only if the wait for a core is enough to explain it."""
+"""The checks with a time bound.
+
+A miss is called starved only if the wait for a core is enough to explain it. For a flag, or for the return to normal,
+the replica must also have reported a weakness.
+"""
 
 import math
 from collections.abc import Iterator
-from statistics import median
 
 from exactness import Facts, Finding
 from record import FIRST_FLOOD_KEY, HOLD_S, Event, History
@@ -13,17 +16,20 @@ TOO_LATE_S = 1
 END_S = HOLD_S + 2
 SAY_SO_S = 2
 GROWTH_SHARE, GROWTH_BYTES = 0.05, 4 << 20  # Together, what the last third of a long overload may add.
+# A host that makes a path wait for this share of the time rightly goes on reporting these.
+STARVED_SHARE, CAUSES_OF_WAITS = 0.02, {"late_signals", "late_rates", "long_ticks", "clock_error"}
 CLOCK_S = 0.002  # An alert's time is cut to a millisecond, and converted from the wall clock.
 
 
-def path_wait(waits: dict[str, float], replica: int) -> float:
-    """The wait for a core along an update's path: a typical ingress, the worst node of each hop, and the replica."""
+def path_wait(waits: dict[str, float], replica: int, needed: float = 0.5) -> float:
+    """The wait for a core along a path: the needed share of ingresses, each hop's worst node, and the replica."""
 
     def of(role: str) -> list[float]:
         return [wait for node, wait in waits.items() if node.startswith(role)] or [0]
 
     hops = sum(max(of(role)) for role in ("switch", "leaf", "aggregator"))
-    return median(of("replica")) + hops + waits.get(f"replica {replica}", 0)
+    ingresses = sorted(of("replica"))
+    return ingresses[math.ceil(min(needed, 1) * len(ingresses)) - 1] + hops + waits.get(f"replica {replica}", 0)
 
 
 def offered_as_planned(flood: Event) -> bool:
@@ -42,15 +48,23 @@ def check_floods(history: History, _: Facts) -> Iterator[Finding]:
         ingress_waits = sorted(wait for node, wait in flood["waits"].items() if node.startswith("replica"))
         # A late tick spreads its counts over a longer span, which can thin a brief flood to under the limit.
         thinned = flood["share"] < 2 and ingress_waits[len(ingress_waits) * 9 // 10] > TICK_S
-        if flood["said"] and calls_sure(flood["said"], flood["pps"]):
-            yield Finding("P9 missed in silence", began, f"{what}: {flood['said']}", "late")
+        said = {answer["replica"]: answer for answer in flood["said"]}
         for answer in flood["late"]:
-            delay, wait = flagged_at(answer, flood["key"]) - began, path_wait(flood["waits"], answer["replica"])
+            delay, own = flagged_at(answer, flood["key"]) - began, said.get(answer["replica"])
+            wait = path_wait(flood["waits"], answer["replica"], 1 / flood["share"])
             who = f"replica {answer['replica']}, {what}, {wait * 1000:.0f} ms without a core"
-            if delay == math.inf and flood["owed"]:
-                yield Finding("P8 missed", began, who, "starved" if thinned or wait > 0.3 else "late")
+            if delay == math.inf:
+                is_reported = own is not None and not calls_sure(own, flood["pps"])
+                if not is_reported:
+                    yield Finding("P9 missed in silence", began, f"{what}: {own}", "late")
+                if flood["owed"]:
+                    yield Finding(
+                        "P8 missed", began, who, "starved" if is_reported and (thinned or wait > 0.3) else "late"
+                    )
             elif delay > DETECT_S and flood["timed"]:
-                kind = "starved" if delay - wait <= DETECT_S else "late"
+                is_reported = own is not None and not at_full_strength(own)
+                who += "" if is_reported else ", and no weakness reported"
+                kind = "starved" if is_reported and delay - wait <= DETECT_S else "late"
                 yield Finding("P8 in 50 ms", began, f"{delay * 1000:.0f} ms at {who}", kind)
 
 
@@ -173,7 +187,11 @@ def check_recovery(history: History, _: Facts) -> Iterator[Finding]:
     for recovery in history("recovery"):
         for answer in recovery["answers"]:
             if not recovered(answer):
-                yield Finding("P10 recovers", recovery["t"], f"{recovery['during']}: {answer}", "late")
+                causes = set(cluster_causes(answer["detection"]["causes"]))
+                only_late = causes and causes <= CAUSES_OF_WAITS and answer["active"] == 0 and not answer["holding"]
+                waited = path_wait(recovery["waits"], answer["replica"], 1) / (answer["t1"] - recovery["t"])
+                kind = "starved" if only_late and waited > STARVED_SHARE else "late"
+                yield Finding("P10 recovers", recovery["t"], f"{recovery['during']}: {waited=:.3f}, {answer}", kind)
 
 
 def check_memory(history: History, _: Facts) -> Iterator[Finding]:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import hashlib
+import itertools
 import math
 import time
 from collections.abc import AsyncIterator, Awaitable
@@ -111,14 +112,17 @@ class Probes:
         await asyncio.gather(asyncio.sleep(0.05), fault or asyncio.sleep(0))
         early = await asyncio.gather(*(self.clients.read_alerts(node, key) for node in replicas[:3]))
         sent = await sending
+        began, pps = sent["slots"][0], share * limit_pps(len(self.cluster.replicas))
         await asyncio.sleep(0.25)
-        late, missed = await self.ask_for_flags(replicas, key)
-        pps = share * limit_pps(len(self.cluster.replicas))
-        said = await self.await_warning(missed[0], sent["slots"][0], pps) if missed else None
-        if missed:  # It may only have been late.
+        late = await self.ask_for_flags(replicas, key)
+        delays = {node: flagged_at(answer, key) - began for node, answer in zip(replicas, late)}
+        slow = [node for node in replicas if delays[node] == math.inf or (timed and delays[node] > DETECT_S)]
+        said = await asyncio.gather(
+            *(self.await_warning(node, began, pps if delays[node] == math.inf else 0) for node in slow)
+        )
+        if math.inf in delays.values():  # It may only have been late.
             await asyncio.sleep(sent["slots"][-1] + TOO_LATE_S - time.monotonic())
-            late, missed = await self.ask_for_flags(replicas, key)
-            said = said if said and any(node.id == said["replica"] for node in missed) else None
+            late = await self.ask_for_flags(replicas, key)
         self.cluster.recorder.add(
             "flood",
             **sent,
@@ -132,15 +136,16 @@ class Probes:
             said=said,
         )
 
-    async def ask_for_flags(self, replicas: list[Node], key: int) -> tuple[list[Event], list[Node]]:
-        """Gives their answers, and those that have not flagged the key."""
-        answers = await asyncio.gather(*(self.clients.read_alerts(node, key) for node in replicas))
-        return answers, [node for node, answer in zip(replicas, answers) if flagged_at(answer, key) == math.inf]
+    async def ask_for_flags(self, replicas: list[Node], key: int) -> list[Event]:
+        return await asyncio.gather(*(self.clients.read_alerts(node, key) for node in replicas))
 
     async def await_warning(self, node: Node, since: float, pps: float) -> Event:
-        while calls_sure(answer := await self.clients.read_detection(node), pps) and answer["t0"] < since + SAY_SO_S:
+        """Gives the first answer that does not call this rate sure, or else the last that names a weakness, if any."""
+        answers = [await self.clients.read_detection(node)]
+        while calls_sure(answers[-1], pps) and answers[-1]["t0"] < since + SAY_SO_S:
             await asyncio.sleep(0.1)
-        return answer
+            answers.append(await self.clients.read_detection(node))
+        return next(itertools.filterfalse(at_full_strength, reversed(answers)), answers[-1])
 
     async def waits_until(self, t: float) -> Any:
         await self.scheduling.ask("watch", self.cluster.pids())
@@ -199,8 +204,10 @@ class Probes:
                 await asyncio.sleep(0.2)
             return answer
 
+        await self.scheduling.ask("watch", self.cluster.pids())
         answers = await asyncio.gather(*map(ask, self.cluster.replicas))
-        self.cluster.recorder.add("recovery", during=during, t=began, answers=answers)
+        waits = await self.scheduling.ask("waits_at", time.monotonic())
+        self.cluster.recorder.add("recovery", during=during, t=began, answers=answers, waits=waits)
 
     async def count_spray(self, polls: list[Event]) -> None:
         replica = self.clients.random.choice(self.cluster.replicas)

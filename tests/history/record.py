@@ -10,7 +10,7 @@ from typing import Any, TextIO
 Event = dict[str, Any]
 History = Callable[[str], Iterable[Event]]  # The events of one kind, in the order in which they ended.
 
-VERSION = 7
+VERSION = 8
 
 # Keys are numbered, and each stands for one /29. Floods and then ledgers follow these.
 TOPICS = 16

@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 from clients import Clients, ledger_stride, monotonic_of
-from cluster import Cluster, create, enter_private_network, replace_folder
+from cluster import Cluster, create, enter_private_network, mark_founded, replace_folder
 from detection_faults import DetectionFaults
 from faults import Faults
 from probes import Probes
@@ -118,6 +118,7 @@ async def exercise(options: argparse.Namespace, clients: Clients) -> None:
         await faults.run("calm")
         if options.upgrade_from:
             await upgrade(options, faults)
+        mark_founded(options)
         await inject(options, faults)
         await faults.run("calm")
         await probes.await_recovery("the end")

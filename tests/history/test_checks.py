@@ -67,11 +67,16 @@ def poll(t: float, count: int, **more: Any) -> Event:
 def detection(*causes: str, state: str = "", **more: Any) -> Event:
     said = {"detection": {"state": state or ("blind" if causes else "full"), "causes": causes}, "problems": causes}
     metrics = {"metric_causes": causes, "metric_sure": ["+Inf"], "holding": []}
-    return {"replica": 1, "fresh": not causes, "active": 0, **metrics, **said, **more}
+    return {"replica": 1, "t1": 30, "fresh": not causes, "active": 0, **metrics, **said, **more}
 
 
 def sure_from(pps: int) -> Event:
-    return {"detection": {"state": "weakened", "causes": ["cuts"], "sure": {"packets_per_s": pps}}}
+    return {"replica": 1, "detection": {"state": "weakened", "causes": ["cuts"], "sure": {"packets_per_s": pps}}}
+
+
+def excusable(*said: Event) -> Callable[[Events], None]:
+    """A flood that is missed, and that may be if the replica says so."""
+    return change("flood", owed=False, early=[], late=[alerts(21, None)], said=said)
 
 
 def bans(t: float, host: int) -> Event:
@@ -92,7 +97,7 @@ def right_history() -> Events:
         "pps": 2000,
         "timed": True,
         "owed": True,
-        "said": None,
+        "said": [],
         "dropped": 0,
         "waits": idle,
     }
@@ -129,7 +134,7 @@ def right_history() -> Events:
         "spray": [{**spray, "polls": [poll(22, 0), poll(23.5, 50, holding=[0]), poll(25, 200)]}],
         "warning": [{**warning, "answers": [detection("no_switch")]}],
         "other_shard": [{"during": "an outage", "t": 28, "key": OLD, "fresh": True}],
-        "recovery": [{"during": "the end", "t": 29, "answers": [detection()]}],
+        "recovery": [{"during": "the end", "t": 29, "waits": idle, "answers": [detection()]}],
         "settle": [{**settle, "rounds": [comparison(31, "a", "a")], "totals": [[OLD, 3, 2], [NEW, 16, 1]]}],
         "end": [{}],
     }
@@ -160,12 +165,14 @@ def polls(*later: Event) -> Callable[[Events], None]:
 
 
 SUMS, SHARDS = change("setup", sums=True), change("setup", shards=2)
-BRIEF_MISS = change("flood", share=1.15, early=[], late=[alerts(21, None)])
+MISS = change("flood", early=[], late=[alerts(21, None)], said=[detection("late_signals")])
+BRIEF = change("flood", share=1.15)
+STILL_LATE = change("recovery", answers=[detection("late_signals", t1=49)])
 STARVED = change("flood", waits={"replica 0": 0.02})
 STALE = {"fresh": False, "age_ms": None}
 FALL = add("read", read(10, (3, 2), **STALE))
 LOCAL_FALL = add("read", read(10, (3, 2), local=True, **STALE))
-SLOW_FLAG = change("flood", early=[alerts(20.05, None)], late=[alerts(21, 20.07)])
+SLOW_FLAG = change("flood", early=[alerts(20.05, None)], late=[alerts(21, 20.07)], said=[detection("late_signals")])
 
 # What was done to the history: what must be found, and nothing else; then the edits.
 CASES: dict[str, tuple[str, list[Callable[[Events], None]]]] = {
@@ -231,21 +238,31 @@ CASES: dict[str, tuple[str, list[Callable[[Events], None]]]] = {
     "a stamp is issued twice": ("breach P7 stamp", [change("publish", acks=[["epoch", 0, 1], ["epoch", 1, 99]])]),
     "a topic has no stamp": ("breach P7 stamp", [change("publish", acks=[["epoch", 0, 99]])]),
     "a catch-all topic carries the call": ("", [change("publish", acks=[["epoch", 17, 99]])]),
-    "a flood is missed": ("late P8 missed", [change("flood", early=[], late=[alerts(21, None)])]),
-    "a brief one, with starved ingresses": ("starved P8 missed", [BRIEF_MISS, STARVED]),
-    "a brief one, with cores to spare": ("late P8 missed", [BRIEF_MISS]),
-    "one that the kernel dropped": ("", [BRIEF_MISS, change("flood", dropped=1)]),
-    "it is missed in silence": ("late P9 missed in silence", [change("flood", said=detection())]),
-    "it is missed above the sure rate": ("late P9 missed in silence", [change("flood", said=sure_from(1500))]),
-    "it is missed below it": ("", [change("flood", said=sure_from(2500))]),
-    "it is missed with a warning": ("", [change("flood", said=detection("cuts"))]),
+    "a flood is missed": ("late P8 missed", [MISS]),
+    "a brief one, with starved ingresses": ("starved P8 missed", [MISS, BRIEF, STARVED]),
+    "a brief one, with cores to spare": ("late P8 missed", [MISS, BRIEF]),
+    "one that the kernel dropped": ("", [MISS, BRIEF, change("flood", dropped=1)]),
+    "it is missed in silence": ("late P9 missed in silence", [excusable(detection())]),
+    "it is missed above the sure rate": ("late P9 missed in silence", [excusable(sure_from(1500))]),
+    "it is missed below it": ("", [excusable(sure_from(2500))]),
+    "it is missed with a warning": ("", [excusable(detection("cuts"))]),
+    "only another replica warns": ("late P9 missed in silence", [excusable(detection("cuts", replica=0))]),
     "old traffic is flagged": ("breach P8 old traffic", [add("alerts", alerts(22, 21.1))]),
     "it is dated inside a pause": ("breach P8 old traffic", [paused(19, 21.5, "replica 1")]),
     "an alert outlasts a fault": ("late P8 alert ends", [change("ending", answers=[{"active": 1}])]),
     "a flood is flagged late": ("late P8 in 50 ms", [SLOW_FLAG]),
     "late, with no deadline": ("", [SLOW_FLAG, change("flood", timed=False)]),
-    "missed, with no deadline": ("late P8 missed", [change("flood", timed=False, early=[], late=[alerts(21, None)])]),
+    "missed, with no deadline": ("late P8 missed", [MISS, change("flood", timed=False)]),
     "late, for want of a core": ("starved P8 in 50 ms", [SLOW_FLAG, change("flood", waits={"replica 1": 0.03})]),
+    "the same, in silence": (
+        "late P8 in 50 ms",
+        [SLOW_FLAG, change("flood", waits={"replica 1": 0.03}, said=[detection()])],
+    ),
+    "signals stay late on a starved host": (
+        "starved P10 recovers",
+        [STILL_LATE, change("recovery", waits={"replica 1": 1})],
+    ),
+    "they stay late with cores to spare": ("late P10 recovers", [STILL_LATE]),
     "later than its wait explains": ("late P8 in 50 ms", [SLOW_FLAG, change("flood", waits={"replica 1": 0.005})]),
     "an alert is backdated": ("late P8 true time", [change("flood", early=[alerts(20.05, None)])]),
     "a crowd is flagged": ("breach P8 false alert", [add("alerts", alerts(22, 21.5, CROWD_KEY))]),
