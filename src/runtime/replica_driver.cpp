@@ -53,17 +53,33 @@ std::future<PublishResult> ReplicaDriver::publish(std::uint32_t variable, std::s
   const Time now = Clock::now();
   const auto shares = stopping_ ? std::nullopt : machine_.publish(variable, entries, now);
   if (!shares) {
-    ticks_.note_refused(variable, entries, now);
+    note_refused(variable, entries, now);
   }
   if (!shares || shares->empty()) {
     return settled(shares ? Outcome::kSaved : Outcome::kRefused);
   }
-  ticks_.signal(variable, entries, now);
+  Time from = now;
+  for (const ShardedReplica::Share& share : *shares) {
+    if (const auto dating = datings_.find({variable, share.shard}); dating != datings_.end()) {
+      from = std::min(from, dating->second.accept(entries, now));
+    }
+  }
+  ticks_.signal(variable, entries, {from, now});
   const auto call = std::make_shared<PublishCall>(shares->size());
   for (const ShardedReplica::Share& share : *shares) {
     waiters_[share.shard].add(variable, share.entries, share.call, call);
   }
   return call->result();
+}
+
+void ReplicaDriver::note_refused(std::uint32_t variable, std::span<const Entry> entries, Time now) {
+  ShardSet shards;
+  std::ranges::for_each(entries, [&](const Entry& entry) { shards.set(machine_.map().shard_of(variable, entry.key)); });
+  for (std::uint8_t shard = 0; shard < machine_.map().shards(); ++shard) {
+    if ((entries.empty() || shards.test(shard)) && !machine_.shard(shard).publisher().accepting(now)) {
+      datings_[{variable, shard}].note_refused(entries, now);
+    }
+  }
 }
 
 std::optional<WholeAnswer> ReplicaDriver::read_sums(std::uint32_t variable, std::span<const Key> keys) {

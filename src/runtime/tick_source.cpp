@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "runtime/call_dating.hpp"
+
 namespace tallycast {
 namespace {
 
@@ -77,18 +79,14 @@ void TickSource::note_sampled(std::uint32_t variable, std::uint32_t packets) {
   }
 }
 
-void TickSource::signal(std::uint32_t variable, std::span<const Entry> entries, Time now) {
-  Variable& to = variables_[variable];
-  if (const Time from = to.dating.accept(entries, now); from < now) {
-    to.published.mark(from, now);
+void TickSource::signal(std::uint32_t variable, std::span<const Entry> entries, Period passed) {
+  Adder& published = variables_[variable].published;
+  if (passed.from < passed.to) {
+    published.mark(passed.from, passed.to);
   } else {
-    to.published.mark(now);
+    published.mark(passed.to);
   }
-  to.published.add(entries);
-}
-
-void TickSource::note_refused(std::uint32_t variable, std::span<const Entry> entries, Time now) {
-  variables_[variable].dating.note_refused(entries, now);
+  published.add(entries);
 }
 
 bool TickSource::has_undated() const {

@@ -9,7 +9,6 @@
 #include <thread>
 #include <vector>
 
-#include "runtime/call_dating.hpp"
 #include "runtime/fast_thread.hpp"
 #include "tallycast/adder.hpp"
 
@@ -54,9 +53,7 @@ class TickSource final : private Ticker::Host {
   /// Inside FirstThread::stand_in: has take_counts give the ending tick too, during `work`.
   void with_ending_tick(const std::function<void()>& work);
   /// Puts counts that the exact lane has already into the next signal.
-  void signal(std::uint32_t variable, std::span<const Entry> entries, Time now);
-  /// A publish was refused, so the next may be its retry.
-  void note_refused(std::uint32_t variable, std::span<const Entry> entries, Time now);
+  void signal(std::uint32_t variable, std::span<const Entry> entries, Period passed);
 
  private:
   struct Source {
@@ -70,7 +67,6 @@ class TickSource final : private Ticker::Host {
     std::uint32_t keys;
     Adder ended;
     Adder published;
-    CallDating dating;
     /// Of the present tick and the one before, since counts may be collected after their note.
     std::atomic<std::uint32_t> sampling{0};
     std::uint32_t sampling_before = 0;

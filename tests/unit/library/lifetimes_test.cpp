@@ -141,6 +141,63 @@ TEST_F(Library, ARetryOfRefusedCountsIsNoFlood) {
   EXPECT_TRUE(replica.stop(60s));
 }
 
+/// Two shards, and a replica whose meter watches key 1, which is in the first.
+class Refusals : public Unstarted {
+ protected:
+  static constexpr Counts kFlood{0, 10'000};
+
+  void SetUp() override {
+    cluster.shards = 2;
+    cluster.witnesses.resize(2 * cluster.witnesses.size());
+    cluster = rig::on_loopback(cluster, ports, scratch.path);
+    start_nodes();
+    replica = std::make_unique<Replica>(cluster, 0);
+    replica->observe(meter);
+    replica->start();
+    save(*replica, 2, {1, 1});
+    save(*replica, kKeys - 1, {1, 1});
+  }
+  void cut_second_shard(bool cut) {
+    for (const std::size_t id : {3, 4}) {
+      TestHooks::cut(*witness(id), cut, cut);
+    }
+  }
+  [[nodiscard]] bool is_refused(std::uint32_t key, Counts counts) const {
+    std::future<PublishResult> result = publish(*replica, key, counts);
+    return result.wait_for(0s) == std::future_status::ready && result.get().outcome == Outcome::kRefused;
+  }
+  /// Has calls to the second shard refused, over long enough to thin kFlood below the limit.
+  void refuse_for_a_while() {
+    cut_second_shard(true);
+    ASSERT_TRUE(eventually([&] { return is_refused(kKeys - 1, {1, 1}); }));
+    std::this_thread::sleep_for(400ms);
+    ASSERT_TRUE(eventually([&] { return is_refused(kKeys - 1, {1, 1}); }));
+  }
+  [[nodiscard]] bool is_flagged_soon() const {
+    for (const Time end = Clock::now() + 1s; !flagged && Clock::now() < end;) {
+      std::this_thread::sleep_for(1ms);
+    }
+    return flagged;
+  }
+
+  std::atomic<bool> flagged = false;
+  RateMeter meter{plan(), {.on_report = [this](const RateReport& report, Time) {
+                    for (const RatePeak& peak : report.peaks) {
+                      flagged = flagged || exceeds(peak.proven, peak.limit.rate);
+                    }
+                  }}};
+  std::unique_ptr<Replica> replica;
+};
+
+// A busy machine may miss a flood, so each of these repeats its whole story.
+TEST_F(Refusals, ThoseOfOneShardHideNoFloodInAnother) {
+  EXPECT_TRUE(eventually([&] {
+    refuse_for_a_while();
+    return !is_refused(1, kFlood) && is_flagged_soon();
+  }));
+  cut_second_shard(false);
+}
+
 TEST_F(Unstarted, APublishFromOnPublishedIntoALaterShardGetsItsTrueOutcome) {
   struct Republisher : Observer {
     void on_published(const PublishedUpdate& update) override {
