@@ -204,7 +204,9 @@ Time RollupIntake::fetch(Assembly& assembly, Duration timeout, Time now) {
   }
   const bool has_lost = pull.expire(timeout, now);
   const bool is_peer = role_of(assembly.source) == Role::kReplica;
-  if (begins || (is_peer ? has_lost : assembly.asked_of_source >= kPagesFromSender || (has_lost && pull.is_silent()))) {
+  // Requests that overlap never leave the pull silent, however long the way to the sender loses them all.
+  const bool is_unheard = has_lost && (pull.is_silent() || pull.unanswered_since() < now - (2 * timeout));
+  if (begins || (is_peer ? has_lost : assembly.asked_of_source >= kPagesFromSender || is_unheard)) {
     // A peer drops a rollup when the next replaces it, which is too soon for a far replica.
     const bool tries_peer = !peers_.empty() && (begins || !is_peer) && timeout < sums::kLull;
     assembly.source = tries_peer ? peers_[context_->random() % peers_.size()] : assembly.sender;
