@@ -1,6 +1,6 @@
 # 136. Unsigned stamps let someone on the path pass a late answer as fresh
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -18,7 +18,7 @@ The bound on a stamp was the most that the clock could show. The proof needs the
 
 A witness takes a stamp's time only up to that of a signed Welcome, plus the time since that came, less the drift. So no forged stamp makes an answer fresh.
 
-The rest has no fix in this design. A switch's pipeline has no key, so the epoch and sequence in an acknowledgment can be altered on the path, though what is saved cannot. Whoever is on the path can also cause staleness, by dropping datagrams.
+The rest breaks no promise, since the [threat model](../../docs/deploy.md#threat-model) has always allowed it, and it has no fix in this design. A switch's pipeline has no key, so the epoch and sequence in an acknowledgment can be altered on the path, though what is saved cannot. Whoever is on the path can also cause staleness, by dropping datagrams.
 
 ## Test
 

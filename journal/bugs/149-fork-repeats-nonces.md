@@ -1,27 +1,29 @@
 # 149. A forked or restored process repeats its nonces
 
-Status: open
+Status: fixed
 
 ## Found by
 
-A reading of the project's records.
+A reading of the project's records, by a model.
 
 ## How it showed
 
-It was read from the code, and has not been run.
+It was read from the code. A test then showed a parent and its child signing with one nonce.
 
 ## Cause
 
-A copy of a process signs with the same key and counter as the original, and nothing detects the copy.
+A copy of a process signs with the same key and counter as the original.
 
 ## Fix
 
-None. The header forbids forking with a running node, and two copies of one life would break P1 under any signature. Detecting a fork and refusing to sign is left to try; that would not cover a restored virtual machine.
+The child of a `fork()` draws 64 random bits, which it adds to every nonce. A node is still of no use there, since its threads are gone.
+
+A memory snapshot that is restored twice gives two copies of one life, which would break P1 under any signature. The promises [assume](../../docs/promises.md#assumptions) that this is not done.
 
 ## Test
 
-None.
+`TheChildOfAForkSignsWithOtherNonces` in `tests/unit/wire/signer_test.cpp`.
 
 ## Cost
 
-None.
+One addition for each frame that is signed.
