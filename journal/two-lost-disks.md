@@ -63,7 +63,7 @@ The answer is the last update made, and not the last seen saved, because an aggr
 A replica that has restarted cannot answer, so then only `accept-loss` ends the wait. It first gives the holders two seconds without progress. Then the cluster takes its
 next identity, which each witness works out from the old one. A holder that turns up later is refused by name, and its answers stay stale.
 
-Old folders look whole. Witnesses that recover together therefore ask for 40 ms in any case, since a power cut looks the same and must not wait for replicas. An answer that is still missing
+Old folders look whole. Witnesses that recover together therefore ask for 600 ms in any case, and no longer, since a power cut looks the same and must not wait for dead replicas. An answer that is still missing
 after both other witnesses are merged proves the loss. A recovered witness that sees a saved update missing at all three for a second recovers again, which is always safe, and so reaches the same proof.
 
 The price is that one folder beside two empty ones no longer starts by itself in a stopped cluster. It cannot be told from a cluster whose holder is cut off. Three tests relied on it.
@@ -78,5 +78,5 @@ The price is that one folder beside two empty ones no longer starts by itself in
 
 ## What is left
 
-Two old folders, with every replica that has published since then silent for those 40 ms, cannot be told from a power cut. The witnesses then go on, and stop when a holder returns. Three empty folders
+Two old folders, with every replica that has published since then silent for that time, cannot be told from a power cut. The witnesses then go on, and stop when a holder returns. Three empty folders
 are a new cluster. The wait and the new identity are tested on real nodes (`lost_folders_test.cpp`), and are in no model or random seed.

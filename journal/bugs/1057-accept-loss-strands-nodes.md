@@ -1,6 +1,6 @@
-# 1057. After `accept-loss`, its advice leaves out the replicas that started during the wait
+# 1057. After `accept-loss`, the replicas that started during the wait stay unready
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -12,20 +12,16 @@ The operator restarted the replicas that had run since before the loss, as told.
 
 ## Cause
 
-A node keeps the first identity that it is told, which during the wait is the old one.
+A node kept the first identity that it was told. The one witness that had run throughout told it the old one.
 
 ## Fix
 
-The command no longer says whom to restart, and points to `status`. That names each node which is refused, and says that those started since must restart too.
+A node takes an identity only when two witnesses name the same. Only witnesses that have recovered tell it, so during the wait a starting node learns none, and takes in nothing. It needed two to become ready in any case.
 
 ## Test
 
-`WhereNoNodeHasTheUpdatesOnlyAnOperatorResumesSaving` in `tests/unit/library/lost_folders_test.cpp` checks that such a node is told.
+`AReplicaThatStartsWhileALossWaitsToBeAcceptedBecomesReady` in `tests/unit/library/lost_folders_test.cpp`, and `ANodeLearnsItsClusterOnlyFromTwoWitnessesThatAnswerThisRunAlike` in `tests/unit/wire/signer_test.cpp`. The finder's script passes.
 
 ## Cost
 
-Those nodes still need a restart.
-
-## Tried
-
-A node that was never ready could take the next identity by itself. It may have fetched some of the lost updates by then, so it would have to empty every part of itself first.
+The first answer to a starting node is dropped, so with one witness down it needs one more round of requests.

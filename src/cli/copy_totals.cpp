@@ -35,9 +35,10 @@ class Workshop {
     for (std::size_t id = 0; id < cluster.witnesses.size(); ++id) {
       nodes_.push_back(std::make_unique<Node>(cluster, Role::kWitness, id));
     }
-    await([this] { return std::ranges::all_of(nodes_, [](const auto& node) { return node->status().ready; }); });
+    // The witnesses would wait a second for a replica that says nothing.
     replica_ = std::make_unique<Replica>(cluster, 0);
     replica_->start();
+    await([this] { return std::ranges::all_of(nodes_, [](const auto& node) { return node->status().ready; }); });
     await([this] { return replica_->status().ready; });
   }
 

@@ -76,6 +76,7 @@ void LocalCluster::pause(Duration span) const {
 void LocalCluster::wait_until_ready() {
   const Time deadline = Clock::now() + kReadyLimit;
   Time explain_at = Clock::now() + kUnexplainedWait;
+  std::vector<std::string> explained;
   for (const auto& name : service::names_of(settings_.cluster)) {
     while (children_.contains(name) && !client_.ask(name, {.path = "/readyz"}).ok()) {
       if (const std::vector<std::string> ended = collect_ended(); !ended.empty()) {
@@ -84,8 +85,10 @@ void LocalCluster::wait_until_ready() {
       // A witness may be waiting for the operator.
       if (name.role == Role::kWitness && Clock::now() > explain_at) {
         const std::vector<std::string> problems = service::survey(client_)["problems"];
-        std::cerr << fmt::format("Still starting.\n{}\n", fmt::join(problems, "\n"));
-        explain_at = Time::max();
+        if (std::exchange(explained, problems) != problems) {
+          std::cerr << fmt::format("Still starting.\n{}\n", fmt::join(problems, "\n"));
+        }
+        explain_at = Clock::now() + kUnexplainedWait;
       }
       if (Clock::now() > deadline) {
         const std::vector<std::string> problems = service::survey(client_)["problems"];

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <utility>
 
 namespace tallycast {
@@ -145,7 +146,7 @@ bool Context::is_of_this_cluster(const Frame& frame, Time now) {
   if (frame.cluster() == cluster_id || is_fabric(self) || is_fabric(frame.sender()) || kind == Kind::kIdentity) {
     return true;
   }
-  // These two questions change nothing, and the answer to either tells a starting node its cluster.
+  // These two questions change nothing, and the answers to either tell a starting node its cluster.
   if (frame.cluster() == ClusterId{} && role_of(self) == Role::kWitness &&
       (kind == Kind::kRegister || kind == Kind::kVectorRequest)) {
     return true;
@@ -153,6 +154,11 @@ bool Context::is_of_this_cluster(const Frame& frame, Time now) {
   if (cluster_id == ClusterId{} && role_of(frame.sender()) == Role::kWitness &&
       (kind == Kind::kRegistered || kind == Kind::kVectorPage) && frame.body().size() >= sizeof run_ &&
       load<8>(frame.body().data()) >> kTokenCountBits == run_) {
+    // One that runs alone may be about to give its identity up, along with what the other two have lost.
+    told_.at(index_of(frame.sender())) = frame.cluster();
+    if (std::ranges::count(told_, frame.cluster()) < 2) {
+      return false;
+    }
     cluster_id = frame.cluster();
     return true;
   }
@@ -184,9 +190,8 @@ NodeStatus Context::status(Time now) const {
   if (now - other_cluster_.at < kRefusalShown) {
     status.problems.push_back(fmt::format(
         "Refusing {}, which has the right key but belongs to another cluster. If the witnesses have started afresh or "
-        "lost data, restore their folders if you can. Otherwise restart every replica and aggregator, even those "
-        "started since, "
-        "which gives up the totals that they hold.",
+        "lost data, restore their folders if you can. Otherwise restart every replica and aggregator that says "
+        "this, which gives up the totals that they hold.",
         name_of_node(other_cluster_.node)));
   }
   if (now - forged_.at < kRefusalShown) {

@@ -93,8 +93,8 @@ class Context {
   const NodeId self;
   Metrics metrics;
   CountingNetwork network;
-  /// None at first, and always at a switch or leaf. A witness takes it from its folder, and any other node from the
-  /// first witness that answers its Register or VectorRequest. Until then it admits nothing of the cluster's data.
+  /// None at first, and always at a switch or leaf. A witness takes it from its folder, and any other node from two
+  /// witnesses that answer its Register or VectorRequest alike. Until then it admits nothing of the cluster's data.
   ClusterId cluster_id{};
   /// Set by the runtime while datagrams arrive faster than the node gets through them. An answer that seems overdue is
   /// then most likely in its own socket, and asking again would only add to the load.
@@ -122,6 +122,8 @@ class Context {
   Signer signer_;
   std::optional<Signer> other_signer_;
   Buffer scratch_;
+  /// By witness: the identity in its last answer, while this node has none.
+  std::array<ClusterId, kWitnesses> told_{};
   Refusal other_layout_;
   Refusal forged_;
   Refusal other_cluster_;

@@ -40,7 +40,7 @@ bool IdentityCheck::may_hear_early(Bytes datagram) const {
   if (!frame || frame->kind() == Kind::kIdentity || is_fabric(frame->sender())) {
     return true;
   }
-  // A starting node keeps the first identity that it is told for as long as it runs.
+  // A starting node keeps the identity that two witnesses tell it for as long as it runs.
   return passed() && frame->cluster() != ClusterId{};
 }
 

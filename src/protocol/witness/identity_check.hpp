@@ -26,6 +26,10 @@ class IdentityCheck {
   }
   /// The folder is damaged, or is empty and has not always been, and the witness has not recovered since.
   [[nodiscard]] bool is_lost() const { return lost_; }
+  /// The folder has, or has had, a checkpoint.
+  [[nodiscard]] bool has_run() const { return own_.folder != FolderState::kEmpty; }
+  /// This run has accepted a loss, and has not recovered since.
+  [[nodiscard]] bool is_renewing() const { return renewed_ && !lasts(); }
   /// Both other witnesses hold the data of another cluster.
   [[nodiscard]] bool is_foreign() const { return strangers().size() == kWitnesses - 1; }
 

@@ -12,9 +12,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// After a power cut no replica can answer, so without a known loss the wait for them is short. One answer is enough to
-/// show two old folders, since even an idle replica has its heartbeats saved.
-constexpr Duration kBriefWait = 40ms;
+/// A dead replica never answers, so without a known loss the wait lasts only until one with the longest round trip
+/// could have answered one of five questions. One answer can show two old folders, since even heartbeats are saved.
+constexpr Duration kBriefWait = 500ms + timers::kHeartbeat;
+constexpr Duration kAskInterval = 20ms;
 /// Totals that do not fit with this witness's own will not fit the next time either.
 constexpr std::uint64_t kMostRefusals = 3;
 
@@ -30,6 +31,8 @@ void LostUpdates::on_published(const Published& answer) {
   // A life's first update names the end of the earlier ones, so a life that has none says nothing about them.
   if (answer.token == token_ && Streams::valid(answer.made) && answer.made.number > ledger_->streams.start()) {
     answers_.try_emplace(answer.made.publisher, &ledger_->streams.open(answer.made), answer.made.number, answer.saved);
+  } else if (answer.token == token_) {
+    on_starting(answer.made.publisher);
   }
 }
 
@@ -113,16 +116,16 @@ void LostUpdates::ask(Time now) {
       ledger_->want(*suspect_.stream, suspect_.number, std::nullopt, now);
     }
   }
-  ask_due_ = now + (is_known() ? timers::kHeartbeat : kBriefWait / 2);
+  ask_due_ = now + (is_known() ? timers::kHeartbeat : kAskInterval);
 }
 
-std::optional<Time> LostUpdates::hold_up(bool recovers_alone, Time now) {
+std::optional<Time> LostUpdates::hold_up(bool may_be_old, Time now) {
   if (is_known() && !fetched_at_) {
     fetched_at_ = now;
     refusals_ = 0;
   }
-  const bool asks_briefly = !recovers_alone && !ledger_->streams.all().empty() && !unheard().empty() &&
-                            now < first_asked_.value_or(now) + kBriefWait;
+  const bool asks_briefly =
+      may_be_old && now < first_asked_.value_or(now) + kBriefWait && !std::ranges::includes(starting_, unheard());
   if (!asks_briefly && !waits()) {
     return std::nullopt;
   }

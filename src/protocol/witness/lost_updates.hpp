@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -44,8 +45,10 @@ class LostUpdates {
   /// Whether at least two of the three folders are empty or damaged now.
   void set_folders_lost(bool lost) { folders_lost_ = lost; }
 
+  /// That replica is beginning a new life, which cannot show that folders are old.
+  void on_starting(std::uint16_t replica) { starting_.insert(replica); }
   /// Only before the witness has chosen its life. Returns when to call it again, or nothing if the witness may go on.
-  std::optional<Time> hold_up(bool recovers_alone, Time now);
+  std::optional<Time> hold_up(bool may_be_old, Time now);
   [[nodiscard]] bool is_proved() const { return proved_; }
   [[nodiscard]] bool is_known() const { return proved_ || folders_lost_; }
   /// A loss is known, and has not been made good.
@@ -84,6 +87,7 @@ class LostUpdates {
   std::uint64_t token_;
   /// By replica: the first that it gave.
   std::map<std::uint16_t, Answer> answers_;
+  std::set<std::uint16_t> starting_;
   std::optional<Time> first_asked_;
   Time ask_due_ = kLongAgo;
   /// One update is followed at a time, because the snapshot that brings it brings the rest.

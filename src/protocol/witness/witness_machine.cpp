@@ -41,7 +41,11 @@ void WitnessMachine::receive(NodeId from, Bytes datagram, Time now) {
 
 void WitnessMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
   // A witness whose disk has failed must not answer, or the others would wait for it with nothing to report.
-  if (failed_ || log_.overwhelmed() || !identity_.may_hear(datagram, phase_ == Phase::kActive)) {
+  if (failed_ || log_.overwhelmed()) {
+    return;
+  }
+  if (!identity_.may_hear(datagram, phase_ == Phase::kActive)) {
+    note_starting(from, datagram, now);
     return;
   }
   const bool takes_updates = !is_full(now) || is_needed(datagram);
@@ -93,6 +97,14 @@ void WitnessMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
       break;
     default:
       break;
+  }
+}
+
+void WitnessMachine::note_starting(NodeId from, Bytes datagram, Time now) {
+  const std::optional<Frame> frame = Frame::open(datagram);
+  if (phase_ == Phase::kLearning && frame && frame->kind() == Kind::kRegister && frame->cluster() == ClusterId{} &&
+      role_of(from) == Role::kReplica && context_->admit(from, datagram, now)) {
+    lost_.on_starting(index_of(from));
   }
 }
 
@@ -221,6 +233,9 @@ bool WitnessMachine::has_successor(const UpdateId& life, Time now) const {
 }
 
 void WitnessMachine::on_register(NodeId from, const Register& request, Time now) {
+  if (phase_ == Phase::kLearning && role_of(from) == Role::kReplica) {
+    lost_.on_starting(index_of(from));
+  }
   if (phase_ != Phase::kActive || role_of(from) != Role::kReplica) {
     return;
   }
@@ -265,7 +280,9 @@ Time WitnessMachine::learn(Time now) {
   if (!both([](const Other& other) { return other.answered; })) {
     return kNever;
   }
-  if (const std::optional<Time> due = lost_.hold_up(both([](const Other& other) { return other.active; }), now)) {
+  const bool has_past = (identity_.has_run() || !ledger().streams.all().empty()) && !identity_.is_renewing();
+  const bool recovers_alone = both([](const Other& other) { return other.active; });
+  if (const std::optional<Time> due = lost_.hold_up(has_past && !recovers_alone, now)) {
     return *due;
   }
   WitnessLives named{};

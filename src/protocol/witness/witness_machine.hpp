@@ -71,6 +71,7 @@ class WitnessMachine final : public Machine, private Follower::Host {
   [[nodiscard]] bool serves_snapshot(NodeId to) const override;
 
   void receive_frame(NodeId from, Bytes datagram, Time now);
+  void note_starting(NodeId from, Bytes datagram, Time now);
   bool admit(std::size_t witness, const WitnessLives& named);
   void on_register(NodeId from, const Register& request, Time now);
   [[nodiscard]] bool has_successor(const UpdateId& life, Time now) const;

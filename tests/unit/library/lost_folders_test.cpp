@@ -1,4 +1,6 @@
 // Two folders that are lost together, and folders that are emptied under running witnesses.
+#include <gtest/gtest-spi.h>
+
 #include "runtime/test_hooks.hpp"
 #include "tallycast/aggregator.hpp"
 #include "unit/library/folders.hpp"
@@ -137,6 +139,42 @@ TEST_P(TwoFoldersLost, ALossThatNoReplicaReportedAtFirstIsStillMadeGood) {
   expect_nothing_lost();
 }
 
+class TwoFoldersOld : public TwoFoldersLost {
+ protected:
+  /// Nothing may be saved or proved before the witnesses have found the loss out.
+  bool is_found_out_in_time() {
+    start_witnesses();
+    std::array<NodeStatus, kWitnesses> seen;
+    const auto has_found_out = [](const NodeStatus& one) {
+      return one.needs_operator || one.metric("snapshots_installed") > 0;
+    };
+    eventually([&] {
+      std::ranges::generate(seen, [this, id = std::size_t{0}]() mutable { return witness(id++)->status(); });
+      return std::ranges::any_of(seen, has_found_out) || std::ranges::any_of(seen, &NodeStatus::ready);
+    });
+    return std::ranges::any_of(seen, has_found_out);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, TwoFoldersOld, testing::Values(Loss{"OldCopies", 1, true}));
+
+TEST_P(TwoFoldersOld, FarReplicasAreHeardBeforeSavingResumes) {
+  start();
+  save_and_lose_folders();
+  std::ranges::for_each(replicas, [](const auto& replica) { TestHooks::impair(*replica, {.delay = 150ms}); });
+  EXPECT_TRUE(is_found_out_in_time());
+}
+
+// It shows an open bug (see journal/bugs/131-old-folders.md), and is expected to fail.
+TEST_P(TwoFoldersOld, TheLossIsFoundOutThoughEveryReplicaIsDead) {
+  start();
+  save_and_lose_folders();
+  for (std::unique_ptr<Replica>& replica : replicas) {
+    replica->stop(0s);
+    replica.reset();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_found_out_in_time()), "is_found_out_in_time");
+}
+
 /// Old copies look whole, so they are found out only through a replica that answers in time.
 class TwoFoldersEmptied : public TwoFoldersLost {};
 INSTANTIATE_TEST_SUITE_P(, TwoFoldersEmptied,
@@ -188,6 +226,28 @@ TEST_P(TwoFoldersEmptied, AcceptingTheLossKeepsWhatARunningNodeStillHas) {
   accept_loss();
   restart(0);
   EXPECT_EQ(packets(*replicas[0]), kSaved);
+}
+
+TEST_F(Folders, AReplicaThatStartsWhileALossWaitsToBeAcceptedBecomesReady) {
+  start_nodes();
+  ASSERT_TRUE(eventually([&] { return all_witnesses(&NodeStatus::ready); }));
+  save(*join(0), 0, kOne);
+  for (const std::size_t id : {0, 1}) {
+    witness(id).reset();
+  }
+  Replica early(cluster, 0);
+  early.start();
+  for (const std::size_t id : {0, 1}) {
+    fs::remove_all(folder(id));
+    witness(id) = std::make_unique<Node>(cluster, Role::kWitness, id);
+  }
+  ASSERT_TRUE(says(0, "accept-loss"));
+  Replica late(cluster, 1);
+  late.start();
+  ASSERT_TRUE(eventually([&] { return witness(0)->accept_loss(); }));
+  ASSERT_TRUE(eventually([&] { return early.status().ready && late.status().ready; }));
+  save(early, 1, kOne);
+  EXPECT_TRUE(eventually([&] { return total(late, 1) == kOne; }));
 }
 
 struct Harm {

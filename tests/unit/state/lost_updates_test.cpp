@@ -1,4 +1,4 @@
-// When a witness gives up an accepted loss.
+// How long a witness waits for what may be lost.
 #include "protocol/witness/lost_updates.hpp"
 
 #include <gtest/gtest.h>
@@ -31,6 +31,27 @@ TEST(AcceptedLoss, IsGivenUpOnlyOnceNothingComesBackToAnyWitness) {
   }
   EXPECT_TRUE(waits[0].gives_up(kStart + 10s));
   EXPECT_TRUE(waits[1].gives_up(kStart + 10s));
+}
+
+TEST(OldFolders, TheFarthestReplicaHasTimeToShowThem) {
+  rig::Holder witness(rig::small_cluster());
+  LostUpdates wait(witness.peer.context, witness.ledger);
+  for (Time now = kStart; now <= kStart + 590ms; now += 10ms) {
+    ASSERT_TRUE(wait.hold_up(true, now));
+  }
+  EXPECT_FALSE(wait.hold_up(true, kStart + 600ms));
+}
+
+TEST(OldFolders, ReplicasThatHaveRestartedAreWaitedForOnlyIfALossIsKnown) {
+  rig::Holder witness(rig::small_cluster());
+  LostUpdates wait(witness.peer.context, witness.ledger);
+  for (std::size_t replica = 0; replica < witness.peer.context.cluster.replicas.size(); ++replica) {
+    EXPECT_TRUE(wait.hold_up(true, kStart));
+    wait.on_starting(static_cast<std::uint16_t>(replica));
+  }
+  EXPECT_FALSE(wait.hold_up(true, kStart));
+  wait.set_folders_lost(true);
+  EXPECT_TRUE(wait.hold_up(true, kStart + 1h));
 }
 
 }  // namespace

@@ -4,6 +4,8 @@
 #include <gtest/gtest.h>
 #include <openssl/evp.h>
 #include <openssl/hmac.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include <set>
 
@@ -72,6 +74,26 @@ TEST(Signer, NeverRepeatsANonceWithinOrBetweenRuns) {
   }
 }
 
+TEST(Signer, TheChildOfAForkSignsWithOtherNonces) {
+  Signer signer(make_cluster_key(), {}, {});
+  Buffer frame(kHeaderBytes + kSignatureBytes);
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe(ends.data()), 0);
+  const pid_t child = fork();
+  ASSERT_GE(child, 0);
+  signer.sign(frame);
+  if (child == 0) {
+    _exit(write(ends[1], frame.data(), frame.size()) < 0 ? 1 : 0);
+  }
+  close(ends[1]);
+  Buffer of_child(frame.size());
+  EXPECT_EQ(read(ends[0], of_child.data(), of_child.size()), std::ssize(frame));
+  close(ends[0]);
+  waitpid(child, nullptr, 0);
+  EXPECT_TRUE(signer.verify(of_child));
+  EXPECT_NE(nonce_of(of_child), nonce_of(frame));
+}
+
 TEST(Admission, AnyFlippedBitOutsideTheStampIsRefusedAndCounted) {
   const Cluster cluster = rig::small_cluster();
   rig::Peer receiver(cluster, rig::witness(0));
@@ -100,9 +122,10 @@ TEST(Admission, AMessageForOneNodeIsRefusedByAnyOther) {
   EXPECT_FALSE(rig::Peer(cluster, node_id(Role::kLeaf, 1)).context.admit(replica(0), hello, kStart));
 }
 
-TEST(Admission, ANodeLearnsItsClusterOnlyFromAnAnswerToThisRun) {
+TEST(Admission, ANodeLearnsItsClusterOnlyFromTwoWitnessesThatAnswerThisRunAlike) {
   const Cluster cluster = rig::small_cluster();
   rig::Peer witness(cluster, rig::witness(0));
+  rig::Peer second(cluster, rig::witness(1));
   rig::Peer publisher(cluster, replica(1));
   witness.context.cluster_id = publisher.context.cluster_id = ClusterId{7};
   rig::Peer starting(cluster, replica(0));
@@ -110,7 +133,13 @@ TEST(Admission, ANodeLearnsItsClusterOnlyFromAnAnswerToThisRun) {
     return starting.context.admit(from, frame, kStart).has_value();
   };
   EXPECT_FALSE(takes(rig::kSwitch, publisher.update({}, {}, {})));
-  EXPECT_FALSE(takes(rig::witness(0), witness.frame(Registered{.token = publisher.context.make_token()})));
+  second.context.cluster_id = ClusterId{6};
+  EXPECT_FALSE(takes(rig::witness(1), second.frame(Registered{.token = starting.context.make_token()})));
+  EXPECT_FALSE(takes(rig::witness(1), second.frame(Registered{.token = starting.context.make_token()})));
+  EXPECT_FALSE(takes(rig::witness(0), witness.frame(Registered{.token = starting.context.make_token()})));
+  second.context.cluster_id = ClusterId{7};
+  EXPECT_FALSE(takes(rig::witness(1), second.frame(Registered{.token = publisher.context.make_token()})));
+  EXPECT_TRUE(takes(rig::witness(1), second.frame(Registered{.token = starting.context.make_token()})));
   EXPECT_TRUE(takes(rig::witness(0), witness.frame(Registered{.token = starting.context.make_token()})));
   EXPECT_TRUE(takes(rig::kSwitch, publisher.update({}, {}, {})));
 
