@@ -56,4 +56,13 @@ std::optional<std::vector<Counts>> read_current(const Variable& variable, std::s
   return totals;
 }
 
+bool save_by(const Variable& variable, std::span<const Entry> entries, Time deadline) {
+  if (entries.empty()) {
+    return true;
+  }
+  std::future<PublishResult> result = variable.publish(entries);
+  return result.wait_for(deadline - Clock::now()) == std::future_status::ready &&
+         result.get().outcome == Outcome::kSaved;
+}
+
 }  // namespace tallycast::ingest

@@ -26,6 +26,11 @@ inline bool all_claims_are_for(const Prefix& prefix, const Counts& record) {
 inline std::uint32_t bids_in(const Counts& entry) { return static_cast<std::uint32_t>(entry.packets >> 32U); }
 inline std::uint32_t bid_for(const Prefix& prefix) { return static_cast<std::uint32_t>(prefix.hash()) << 12U | 1U; }
 inline bool all_for(const Prefix& prefix, std::uint32_t bids) { return bids == bid_for(prefix) * (bids & 0xFFFU); }
+/// Until a record has a claim, the upper half of its first counter adds up pledges, which are made like bids.
+inline std::uint32_t pledges_in(const Counts& record) { return static_cast<std::uint32_t>(record.bytes >> 32U); }
+inline Counts pledge_for(const Prefix& prefix) { return {std::uint64_t{bid_for(prefix)} << 32U, 0}; }
+/// A bid for no prefix: it adds to the hash in the bids, and not to their count.
+inline constexpr Counts kMark{0, std::uint64_t{1} << 44U};
 /// Throws the Error that says that a record has claims for another prefix than this.
 [[noreturn]] void refuse_claim(const Prefix& prefix);
 
@@ -57,5 +62,7 @@ class ClaimPlaces {
 /// Totals that hold everything saved before this call, or nothing by the deadline. They need not be fresh, so far sites
 /// get them too.
 std::optional<std::vector<Counts>> read_current(const Variable& variable, std::span<const Key> keys, Time deadline);
+/// Whether the entries were saved by the deadline.
+bool save_by(const Variable& variable, std::span<const Entry> entries, Time deadline);
 
 }  // namespace tallycast::ingest

@@ -1,7 +1,9 @@
 // A node uses a spare key only if all claims of it agree, in totals that are proven to be newer than its own claim. A
-// claim adds (the prefix's hash, 1) to the key's record, so all agree exactly when the first counter is the hash times
-// their number. That alone is safe, but a node that lost a race and died would leave the key spoilt for all. So a node
-// first adds a bid, and claims only if no rival bid came meanwhile. Bids are never taken back and bind nobody.
+// claim adds (the prefix's hash, 1) to the key's record, so all agree when the first counter is the hash times their
+// number. That alone is safe, but two prefixes' claims would leave the key spoilt for all. So a node first pledges, and
+// claims only if all pledges then agree, which they can for one prefix alone. Two prefixes' pledges block the key until
+// one side takes its own back, so before that a node bids, and pledges only if no rival bid came meanwhile. Bids are
+// never taken back and bind nobody.
 #include "detector/ingest/key_claims.hpp"
 
 #include <algorithm>
@@ -18,8 +20,14 @@
 namespace tallycast::ingest {
 namespace {
 
-/// How long a rival's bid gets to become a claim, before it is taken to be a dead node's.
+/// How long a rival's bid gets to become a pledge, before it is taken to be a dead node's.
 constexpr Duration kBidLasts = std::chrono::milliseconds(700);
+
+/// Pledges of dead nodes may lie in the upper half of the first counter, so claims are judged by the lower.
+bool may_be_for(const Prefix& prefix, const Counts& record) {
+  return static_cast<std::uint32_t>(record.bytes - (prefix.hash() * claims_in(record))) == 0 &&
+         (claims_in(record) != 0 || all_for(prefix, pledges_in(record)));
+}
 
 /// The claiming of some keys of one shard.
 class Claim {
@@ -55,13 +63,18 @@ class Claim {
   bool claim() {
     const std::vector<Open> claimed = open_;
     try {
-      return add([](const Prefix& prefix) { return Counts{prefix.hash(), 1}; }) && look() && open_.empty();
+      if (!add(pledge_for) || !look()) {
+        return false;
+      }
     } catch (const Error&) {
-      // A rival was held up for longer than its bid lasted. Counters wrap, so this node can take its claim back.
+      // A rival was held up for longer than its bid lasted. Counters wrap, so this node can take its pledge back.
       open_ = claimed;
-      add([](const Prefix& prefix) { return Counts{-prefix.hash(), UINT64_MAX}; });
+      add([](const Prefix& prefix) { return Counts{-pledge_for(prefix).bytes, 0}; });
       throw;
     }
+    open_ = claimed;
+    return add([](const Prefix& prefix) { return Counts{prefix.hash() - pledge_for(prefix).bytes, 1}; }) && look() &&
+           open_.empty();
   }
 
   /// The random part keeps two rivals from bidding at the same moment again.
@@ -77,12 +90,7 @@ class Claim {
     for (const Open& open : open_) {
       entries.push_back({open.record, counts_for(open.prefix)});
     }
-    if (entries.empty()) {
-      return true;
-    }
-    std::future<PublishResult> result = variable_.publish(entries);
-    return result.wait_for(deadline_ - Clock::now()) == std::future_status::ready &&
-           result.get().outcome == Outcome::kSaved;
+    return save_by(variable_, entries, deadline_);
   }
 
   /// Leaves open the keys that nobody has claimed. False if the cluster does not answer in time.
@@ -98,7 +106,7 @@ class Claim {
     for (std::size_t i = 0; i < open_.size(); ++i) {
       const auto& [record, prefix, bids] = open_[i];
       const Counts& total = (*totals)[i];
-      if (!all_claims_are_for(prefix, total)) {
+      if (!may_be_for(prefix, total)) {
         refuse_claim(prefix);
       }
       if (claims_in(total) == 0) {
@@ -205,18 +213,34 @@ void KeyClaims::require_every_addition(const PrefixTable& table, Duration limit)
   if (table.spare_keys() == 0) {
     return;
   }
+  reused_.require_known_past();
   returns_.require_all(table, limit);
-  const auto records = read_current(replica_->variable(kClaimsVariable), places_.first_records(table.spare_keys()),
-                                    Clock::now() + limit);
-  if (!records) {
-    throw Error("the records of added prefixes could not be read");
-  }
-  for (std::size_t nth = 0; nth < records->size(); ++nth) {
+  const std::vector<Counts> records = read_records(table.spare_keys(), limit);
+  for (std::size_t nth = 0; nth < records.size(); ++nth) {
     const KeyClaim claim = nth < table.claims().size() ? table.claims()[nth] : KeyClaim{};
-    if (!claim.prefix && claims_in((*records)[nth]) > claims_in(claim.origin)) {
+    if (!claim.prefix && claims_in(records[nth]) > claims_in(claim.origin)) {
       throw Error("the cluster has counted for prefixes that the file of prefix changes here lacks; copy the latest");
     }
   }
+}
+
+std::set<Key> KeyClaims::claimed_by_others(const PrefixTable& table, Duration limit) const {
+  std::set<Key> keys;
+  if (table.origins().empty() && !table.claims().empty()) {
+    const std::vector<Counts> records = read_records(table.claims().size(), limit);
+    for (std::size_t nth = 0; nth < records.size(); ++nth) {
+      if (const KeyClaim& claim = table.claims()[nth];
+          claims_in(records[nth]) != 0 && !may_be_for(claim.prefix.value(), records[nth])) {
+        keys.insert(claim.key);
+      }
+    }
+  }
+  return keys;
+}
+
+std::vector<Counts> KeyClaims::read_records(std::size_t count, Duration limit) const {
+  auto records = read_current(replica_->variable(kClaimsVariable), places_.first_records(count), Clock::now() + limit);
+  return records ? std::move(*records) : throw Error("the records of added prefixes could not be read");
 }
 
 }  // namespace tallycast::ingest

@@ -44,9 +44,13 @@ class KeyClaims {
   /// Throws Error if some node has claimed a key to which `table` gives no prefix, or may have counted for a prefix
   /// that was added again after `table` has it retired.
   void require_every_addition(const PrefixTable& table, Duration limit) const;
+  /// The keys whose claims are not all for the prefix that `table` gives them. None if it has origins. Throws Error if
+  /// the cluster does not answer.
+  [[nodiscard]] std::set<Key> claimed_by_others(const PrefixTable& table, Duration limit) const;
 
  private:
   [[nodiscard]] bool claim(const PrefixTable& table, Duration limit);
+  [[nodiscard]] std::vector<Counts> read_records(std::size_t count, Duration limit) const;
 
   const Replica* replica_;
   ClaimPlaces places_;

@@ -4,15 +4,8 @@
 
 #include <algorithm>
 #include <array>
-#include <future>
 
 namespace tallycast::ingest {
-namespace {
-
-/// It adds to the hash in the bids, and not to their count.
-constexpr Counts kMark{0, std::uint64_t{1} << 44U};
-
-}  // namespace
 
 std::size_t count_returns(const PrefixTable& table) {
   // Each retirement is undone by a return or a reclaim, or still holds.
@@ -53,12 +46,8 @@ bool Returns::record(const PrefixTable& table, Duration limit) {
       marks.push_back({keys[i], kMark});
     }
   }
-  if (!marks.empty()) {
-    std::future<PublishResult> result = variable.publish(marks);
-    if (result.wait_for(deadline - Clock::now()) != std::future_status::ready ||
-        result.get().outcome != Outcome::kSaved) {
-      return false;
-    }
+  if (!save_by(variable, marks, deadline)) {
+    return false;
   }
   recorded_ += keys.size();
   return true;

@@ -61,11 +61,57 @@ bool ReusedKeys::check_records(const PrefixTable& table, Duration limit) {
       refuse_claim(*prefix);
     }
   }
+  const auto is_blank = [](const Counts& record) { return record.bytes == 0 && record.packets % kMark.packets == 0; };
+  const std::optional<Past> past =
+      lost && std::ranges::all_of(*records, is_blank) ? judge_past(table, Clock::now() + limit) : Past::kRecorded;
+  if (!past) {
+    return false;
+  }
   checked_ = table.claims();
   records_lost_ = lost;
-  is_wiped_ = lost && std::ranges::all_of(*records, [](const Counts& record) { return record == Counts{}; });
+  past_ = *past;
   emptied_.clear();
   return true;
+}
+
+std::optional<ReusedKeys::Past> ReusedKeys::judge_past(const PrefixTable& table, Time deadline) const {
+  const Variable traffic = replica_->variable(kTrafficVariable);
+  const Variable records = replica_->variable(kClaimsVariable);
+  std::vector<Key> keys;
+  for (const auto& [key, origin] : table.origins()) {
+    if (places_->shard_of(key) == 0 && table.prefix_of(key)) {
+      keys.push_back(key);
+    }
+  }
+  const bool sees_all = std::erase_if(keys, [&](Key key) { return !traffic.subscribed(key); }) == 0;
+  // The mark is read last, since another node may make it and then count.
+  const Entry mark{places_->record(0), kMark};
+  const auto totals = read_current(traffic, keys, deadline);
+  const auto marked = read_current(records, {&mark.key, 1}, deadline);
+  if (!totals || !marked) {
+    return std::nullopt;
+  }
+  if (marked->front() != Counts{}) {
+    return Past::kWiped;
+  }
+  // Release 0.4.0 counted with no mark. That shows where a total is more than any such backup could hold.
+  const auto fits_backup = [&](const Counts& total, Key key) {
+    return covers(raw(key) < table.base_keys() ? table.origins().at(key) : Counts{}, total);
+  };
+  const bool has_nothing = sees_all && std::ranges::count(*totals, Counts{}) == std::ssize(keys);
+  if (!has_nothing && std::ranges::equal(*totals, keys, fits_backup)) {
+    return Past::kUnknown;
+  }
+  return save_by(records, {&mark, 1}, deadline) ? std::optional(Past::kWiped) : std::nullopt;
+}
+
+void ReusedKeys::require_known_past() const {
+  if (past_ == Past::kUnknown) {
+    throw Error(
+        "the totals of keys that release 0.3.0 reused would be forgotten. That is right if the folders are a backup "
+        "from before the first added prefix, but they may also have begun afresh under release 0.4.0, which should "
+        "then renumber them");
+  }
 }
 
 std::set<Key> ReusedKeys::unchecked(const PrefixTable& table) const {
@@ -85,7 +131,7 @@ std::set<Key> ReusedKeys::unchecked(const PrefixTable& table) const {
 std::set<Key> ReusedKeys::unusable(const PrefixTable& table) const {
   std::set<Key> keys = unchecked(table);
   std::ranges::copy_if(emptied(table), std::inserter(keys, keys.end()),
-                       [this](Key key) { return !is_wiped_ || places_->shard_of(key) != 0; });
+                       [this](Key key) { return past_ != Past::kWiped || places_->shard_of(key) != 0; });
   return keys;
 }
 

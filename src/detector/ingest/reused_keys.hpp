@@ -9,7 +9,7 @@
 namespace tallycast::ingest {
 
 /// Finds out whether a table has all the reuse that the cluster has seen, and whether the totals still hold the counts
-/// of the keys' former prefixes. It only reads.
+/// of the keys' former prefixes. It publishes only the mark that shard 0 has begun again from nothing.
 class ReusedKeys {
  public:
   ReusedKeys(const Replica& replica, const ClaimPlaces& places) : replica_(&replica), places_(&places) {}
@@ -24,17 +24,30 @@ class ReusedKeys {
   [[nodiscard]] std::set<Key> unusable(const PrefixTable& table) const;
   /// The keys whose shards have lost what the former prefixes counted.
   [[nodiscard]] std::vector<Key> emptied(const PrefixTable& table) const;
+  /// Throws Error if the totals may be those of either the former prefixes or the present ones.
+  void require_known_past() const;
 
  private:
+  /// What shard 0 has been through.
+  enum class Past : std::uint8_t {
+    /// Some records are left, or all.
+    kRecorded,
+    /// It began again from nothing.
+    kWiped,
+    /// That, or it is a backup from before the first claim.
+    kUnknown,
+  };
+
   [[nodiscard]] std::set<Key> unchecked(const PrefixTable& table) const;
   bool check_records(const PrefixTable& table, Duration limit);
+  /// For records that hold no claim. Nothing if the cluster does not answer in time.
+  [[nodiscard]] std::optional<Past> judge_past(const PrefixTable& table, Time deadline) const;
 
   const Replica* replica_;
   const ClaimPlaces* places_;
   std::vector<KeyClaim> checked_;
   bool records_lost_ = false;
-  /// All of them are, so shard 0 began again from nothing, and not from a backup.
-  bool is_wiped_ = false;
+  Past past_ = Past::kRecorded;
   /// For each shard that has been looked at.
   std::map<std::uint8_t, bool> emptied_;
 };

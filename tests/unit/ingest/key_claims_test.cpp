@@ -45,6 +45,14 @@ class Claiming : public testing::Test {
     return KeyClaims(*replicas.at(id), cluster).confirm(base.with_changes(history), limit);
   }
 
+  /// Key 0 had counted (1500, 11) when it passed to another prefix.
+  static PrefixTable with_reused_key() {
+    const PrefixChange reclaim{
+        PrefixChange::Kind::kReclaim, Prefix::parse("10.0.0.0/8"), {1500, 11}, {Prefix::parse("1.0.0.0/8").hash(), 1}};
+    return table_of("10.0.0.0/8", 1)
+        .with_changes(std::vector{adding("1.0.0.0/8"), retiring("10.0.0.0/8"), reclaim, adding("2.0.0.0/8")});
+  }
+
   Scratch scratch;
   process::Ports ports;
   PrefixTable base = table_of("10.0.0.0/8", 32);
@@ -142,25 +150,80 @@ TEST_F(Claiming, ClaimsOfRelease020StillHold) {
   EXPECT_TRUE(claim(1, {adding("1.0.0.0/8")}));
 }
 
-// These two show open bugs (see journal/bugs), and are expected to fail.
-TEST_F(Claiming, TheLateClaimOfANodeThatDiedLeavesTheKeyUsable) {
-  ASSERT_TRUE(claim(0, {adding("1.0.0.0/8")}));
-  const Entry late{Key{0}, {Prefix::parse("2.0.0.0/8").hash(), 1}};
-  ASSERT_EQ(replicas[1]->variable("key-claims").publish({&late, 1}).get().outcome, Outcome::kSaved);
+/// Mutes its replica once that has bid, so that what it publishes next is late.
+struct MuteAfterBid : Observer {
+  void on_applied(const AppliedUpdate& update, Time /*now*/) override {
+    if (update.variable == 1 && update.size > 0 && !std::exchange(has_bid, true)) {
+      TestHooks::cut(*replica, false, true);
+    }
+  }
+
+  Replica* replica = nullptr;
+  bool has_bid = false;
+};
+
+TEST_F(Claiming, TheLateClaimOfANodeThatGaveUpLeavesTheKeyUsable) {
+  replicas[1].reset();
+  MuteAfterBid mute;
+  Replica& late = *(replicas[1] = std::make_unique<Replica>(cluster, 1));
+  mute.replica = &late;
+  late.observe(mute);
+  late.start();
+  ASSERT_TRUE(eventually([&] { return late.status().ready; }));
+  EXPECT_FALSE(claim(1, {adding("2.0.0.0/8")}, std::chrono::milliseconds(300)));
+  EXPECT_TRUE(claim(0, {adding("1.0.0.0/8")}));
+  TestHooks::cut(late, false, false);
+  late.stop(kLimit);
+  start(1);
+  EXPECT_TRUE(claim(0, {adding("1.0.0.0/8")}));
+  EXPECT_THAT([&] { return claim(1, {adding("2.0.0.0/8")}); }, refuses("uses the key of 2.0.0.0/8"));
+}
+
+TEST_F(Claiming, ThePledgeOfANodeThatDiedKeepsTheKeyForItsPrefix) {
+  const Entry pledge{Key{0}, pledge_for(Prefix::parse("2.0.0.0/8"))};
+  ASSERT_EQ(replicas[1]->variable("key-claims").publish({&pledge, 1}).get().outcome, Outcome::kSaved);
+  EXPECT_THAT([&] { return claim(0, {adding("1.0.0.0/8")}); }, refuses("uses the key of 1.0.0.0/8"));
+  EXPECT_TRUE(claim(0, {adding("2.0.0.0/8")}));
+}
+
+// It shows an open bug (see journal/bugs/148-spoilt-claim.md), and is expected to fail.
+TEST_F(Claiming, ThePledgesOfTwoRivalsThatBothDiedLeaveTheKeyUsable) {
+  for (const char* const prefix : {"1.0.0.0/8", "2.0.0.0/8"}) {
+    const Entry pledge{Key{0}, pledge_for(Prefix::parse(prefix))};
+    ASSERT_EQ(replicas[1]->variable("key-claims").publish({&pledge, 1}).get().outcome, Outcome::kSaved);
+  }
   EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(claim(0, {adding("1.0.0.0/8")})), "uses the key");
 }
 
 TEST_F(Claiming, ABackupFromBeforeAnyClaimGivesAReusedKeyNoTotal) {
   const Entry old{Key{0}, {1000, 10}};
   ASSERT_EQ(replicas[0]->variable("traffic").publish({&old, 1}).get().outcome, Outcome::kSaved);
-  const PrefixChange reclaim{
-      PrefixChange::Kind::kReclaim, Prefix::parse("10.0.0.0/8"), {1500, 11}, {Prefix::parse("1.0.0.0/8").hash(), 1}};
-  const PrefixTable table =
-      table_of("10.0.0.0/8", 1)
-          .with_changes(std::vector{adding("1.0.0.0/8"), retiring("10.0.0.0/8"), reclaim, adding("2.0.0.0/8")});
+  const PrefixTable table = with_reused_key();
   KeyClaims claims(*replicas[0], cluster);
   ASSERT_TRUE(claims.confirm(table, kLimit));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(claims.usable(table).own_part(old.key, old.counts), Counts{}), "1000 bytes");
+  EXPECT_EQ(claims.usable(table).own_part(old.key, old.counts), Counts{});
+  EXPECT_TRUE(claims.usable(table).withheld().contains(old.key));
+  EXPECT_THAT([&] { claims.require_every_addition(table, kLimit); }, refuses("before the first added prefix"));
+}
+
+TEST_F(Claiming, AReusedKeyKeepsWhatItHasCountedSinceAWipe) {
+  const PrefixTable table = with_reused_key();
+  const Entry small{Key{0}, {1000, 10}};
+  for (const std::uint16_t id : {0, 1}) {
+    KeyClaims claims(*replicas.at(id), cluster);
+    ASSERT_TRUE(claims.confirm(table, kLimit));
+    EXPECT_THAT(claims.usable(table).withheld(), testing::IsEmpty());
+    EXPECT_EQ(claims.usable(table).own_part(small.key, small.counts), small.counts);
+    ASSERT_EQ(replicas.at(id)->variable("traffic").publish({&small, 1}).get().outcome, Outcome::kSaved);
+  }
+}
+
+TEST_F(Claiming, AReusedKeyKeepsATotalOfRelease040ThatNoBackupCouldHold) {
+  const Entry large{Key{0}, {1000, 12}};
+  ASSERT_EQ(replicas[0]->variable("traffic").publish({&large, 1}).get().outcome, Outcome::kSaved);
+  KeyClaims claims(*replicas[0], cluster);
+  ASSERT_TRUE(claims.confirm(with_reused_key(), kLimit));
+  EXPECT_EQ(claims.usable(with_reused_key()).own_part(large.key, large.counts), large.counts);
 }
 
 TEST_F(Claiming, ACutOffNodeGetsNoNewKey) {
