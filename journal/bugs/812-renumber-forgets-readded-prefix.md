@@ -1,6 +1,6 @@
 # 812. `renumber` with an old change file forgets a total
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -20,16 +20,18 @@ A replica marks each such return in `key-claims`, as a bid for no prefix, before
 `renumber` refuses if the cluster has more marks than the file has returns. With as many returns as spare keys it cannot tell, and refuses
 unless given `--trust-change-file`.
 
+A cluster with no spare keys has no records. There `renumber` keeps the retired prefixes, still retired and with their totals, and says so. Adding one again resumes its total.
+
 ## Test
 
-`test_renumbering_refuses_a_change_file_that_lacks_the_return_of_a_prefix`.
+`test_renumbering_refuses_a_change_file_that_lacks_the_return_of_a_prefix` and `test_renumbering_with_no_spare_keys_keeps_the_total_of_a_prefix_whose_return_the_file_lacks` in `tests/cluster/test_keys.py`.
 
 ## Cost
 
 Adding a retired prefix again needs a shard that is saving, as other additions do. No format changes.
-A cluster that was made with no spare keys has no records, so the bug remains there, as `test_known_gaps_slow.py` shows.
-Refusing to add a retired prefix again in such a cluster was tried, and undone, since it broke plain use.
+With no spare keys, retired prefixes keep their keys through a renumbering, unless it is given `--trust-change-file`.
 
 ## Tried
 
 A count of changes in the cluster needs a new variable, which changes the layout of every stored folder, and counters cannot hold a maximum.
+Refusing to add a retired prefix again in a cluster with no spare keys broke plain use.

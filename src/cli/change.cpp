@@ -6,10 +6,13 @@
 #include <map>
 #include <set>
 
+#include "cli/clashes.hpp"
+#include "cli/own_folders.hpp"
 #include "cli/text_output.hpp"
 #include "detector/ingest/change_file.hpp"
 #include "detector/ingest/prefix_file.hpp"
 #include "detector/service/configuration.hpp"
+#include "detector/service/health.hpp"
 #include "detector/service/http_client.hpp"
 #include "detector/service/node_report.hpp"
 #include "detector/service/rules_file.hpp"
@@ -61,6 +64,7 @@ int reload_nodes(const Settings& settings, service::Loaded loaded, std::optional
   std::vector<service::NodeName> nodes = service::names_of(settings.cluster);
   std::erase_if(nodes, [&](auto node) { return node == excused || node.in(settings.cluster).http.empty(); });
   const std::vector<service::Answer> answers = client.ask_all(nodes, call);
+  std::map<std::string, std::vector<service::NodeName>> objections;
   // A retired replica that still runs stops when it reloads.
   std::vector<service::NodeName> retired;
   for (std::size_t id = 0; id < settings.cluster.replicas.size(); ++id) {
@@ -68,8 +72,12 @@ int reload_nodes(const Settings& settings, service::Loaded loaded, std::optional
       retired.push_back({Role::kReplica, static_cast<std::uint16_t>(id)});
     }
   }
-  std::ignore = client.ask_all(retired, {.path = call.path, .method = call.method});
-  std::map<std::string, std::vector<service::NodeName>> objections;
+  const std::vector<service::Answer> farewells = client.ask_all(retired, {.path = call.path, .method = call.method});
+  for (std::size_t i = 0; i < retired.size(); ++i) {
+    if (farewells[i].body.value("nodes", digests.nodes) != digests.nodes) {
+      objections[std::string(service::kRetiredButRuns)].push_back(retired[i]);
+    }
+  }
   std::map<Role, std::size_t> asked;
   std::map<Role, std::size_t> done;
   for (std::size_t i = 0; i < nodes.size(); ++i) {
@@ -114,10 +122,31 @@ void require_rules_fit(const Settings& settings, const ingest::PrefixTable& now,
   throw Error(fmt::format("nothing was changed, because the rules would not fit: {}", error.what()));
 }
 
+/// A change to an old copy of the file would take a key that is in use, and copying it out would then destroy the only
+/// files that the cluster accepts.
+void require_latest(const Settings& settings, const ingest::PrefixTable& table) {
+  const std::string variables = service::ClusterDigests::of(settings.cluster).variables;
+  const std::vector<service::NodeName> replicas = service::names_of(settings.cluster, Role::kReplica);
+  const auto answers = service::operator_client(settings).ask_all(replicas, {.path = "/v1/status"});
+  const std::string digest = table.changes_digest();
+  for (std::size_t i = 0; i < replicas.size(); ++i) {
+    const service::Json& status = answers[i].body;
+    if (status.value("ready", false) && status.value("variables", "") == variables &&
+        status.value("prefix_changes", std::size_t{0}) >= table.changes().size() &&
+        status.value("prefix_digest", digest) != digest) {
+      throw Error(fmt::format(
+          "nothing was changed, because {} has loaded prefix changes that {} lacks. Copy that file from its host",
+          replicas[i].in_full(settings.cluster), settings.changes_file.string()));
+    }
+  }
+}
+
 }  // namespace
 
 int check(const std::filesystem::path& cluster) {
   const Settings settings = Settings::load(cluster);
+  refuse_clashes(settings);
+  require_own_folders(settings.cluster);
   if (!settings.detects()) {
     fmt::print("The configuration is valid, for replicas that embed the library.\n");
     return 0;
@@ -158,6 +187,8 @@ int check(const std::filesystem::path& cluster) {
 
 int reload(const std::filesystem::path& cluster, std::optional<service::NodeName> excused) {
   const Settings settings = Settings::load(cluster);
+  // The nodes would only ask for a restart.
+  require_own_folders(settings.cluster);
   return reload_nodes(settings, settings.detects() ? loaded_from(settings, current_table(settings)) : service::Loaded{},
                       excused);
 }
@@ -210,8 +241,10 @@ int change_prefixes(const std::filesystem::path& cluster, ingest::PrefixChange::
   const Settings settings = Settings::load(cluster);
   const ingest::PrefixTable before = current_table(settings);
   const ingest::PrefixTable after =
-      ingest::append_changes(before, settings.changes_file, changes,
-                             [&](const auto& now, const auto& next) { require_rules_fit(settings, now, next); });
+      ingest::append_changes(before, settings.changes_file, changes, [&](const auto& now, const auto& next) {
+        require_rules_fit(settings, now, next);
+        require_latest(settings, now);
+      });
   if (Settings::load(cluster).traffic().schema != after.schema()) {
     throw Error("the prefixes were renumbered meanwhile; run this again");
   }

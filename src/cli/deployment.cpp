@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "detector/act/config.hpp"
+#include "detector/ingest/change_file.hpp"
 #include "detector/ingest/claim_records.hpp"
 #include "detector/ingest/prefix_file.hpp"
 #include "detector/service/rules_file.hpp"
@@ -36,14 +37,31 @@ std::uint32_t topics_with_spares(std::uint32_t asked, const ingest::PrefixTable&
   return asked == 1 ? 1 : static_cast<std::uint32_t>(topics * table.keys() / table.base_keys());
 }
 
+std::string rules_text(const DeploymentOptions& options) {
+  const double window_ms = std::chrono::duration<double, std::milli>(service::kDefaultWindow).count();
+  return service::RulesFile::text_for(options.threshold_pps.value_or(0), options.threshold_mbps.value_or(0),
+                                      options.window_ms.value_or(window_ms));
+}
+
+/// Judges the rules that `settings` names, or else those that the options would write in their place.
+void require_rules(service::Settings settings, const ingest::PrefixTable& table, const DeploymentOptions& options) {
+  const std::filesystem::path draft = options.dir / "rules-of-options.toml";
+  const absl::Cleanup remove_draft = [&] {
+    std::error_code ignored;
+    std::filesystem::remove(draft, ignored);
+  };
+  if (options.sets_rules() && options.rules.empty()) {
+    replace_file(settings.rules_file = draft, rules_text(options));
+  }
+  std::ignore = service::RulesFile::load(settings).compile(table);
+}
+
 void write_rules(const DeploymentOptions& options) {
   const std::filesystem::path file = options.dir / kRulesFileName;
   if (exists(file) && !options.sets_rules()) {
     return;
   }
-  const double window_ms = std::chrono::duration<double, std::milli>(service::kDefaultWindow).count();
-  const std::string text = service::RulesFile::text_for(
-      options.threshold_pps.value_or(0), options.threshold_mbps.value_or(0), options.window_ms.value_or(window_ms));
+  const std::string text = rules_text(options);
   const std::string old = file.string() + ".old";
   const bool replaces = exists(file) && read_text_file(file) != text;
   if (replaces) {
@@ -110,15 +128,23 @@ std::filesystem::path as_named_in(const std::filesystem::path& dir, const std::f
   return path.string().starts_with(start) ? std::filesystem::path(path.string().substr(start.size())) : path;
 }
 
+void require_new_rules(const Cluster& cluster, const ingest::PrefixList& prefixes, const DeploymentOptions& options) {
+  if (options.sets_rules() || !options.rules.empty()) {
+    const auto spare_keys = static_cast<std::uint32_t>(cluster.variables.front().keys - prefixes.size());
+    require_rules({.cluster = cluster, .rules_file = options.rules}, ingest::PrefixTable(prefixes, spare_keys),
+                  options);
+  }
+}
+
 void write_deployment(const Cluster& cluster, const ingest::PrefixList& prefixes, const DeploymentOptions& options,
                       std::string_view inputs) {
   cluster.validate();
   std::filesystem::create_directories(options.dir);
+  require_new_rules(cluster, prefixes, options);
   std::string rules(kRulesFileName);
   if (options.rules.empty()) {
     write_rules(options);
   } else {
-    service::RulesFile::load({.cluster = cluster, .rules_file = options.rules});
     rules = absolute(options.rules);
   }
   const unsigned numbering = ingest::numbering_of(cluster.variables.front().schema);
@@ -148,10 +174,10 @@ void rewrite_deployment(const service::Settings& old, const Cluster& cluster, co
       fmt::format("{}\n{}{}", cluster_text(cluster, {path_in(top, "key_file"), path_in(top, "other_key_file")}),
                   files.section(), inputs);
   replace_cluster_file(old.file, text, [&](const service::Settings& next) {
+    require_rules(next, load_changes(next.table_of(prefixes, next.prefix_file), next.changes_file), options);
     if (options.sets_rules()) {
       write_rules(options);
     }
-    service::RulesFile::load(next);
     if (!options.prefixes.empty()) {
       ingest::write_packed_prefixes(next.prefix_file, prefixes);
     }

@@ -71,4 +71,7 @@ void replace_cluster_file(const std::filesystem::path& file, std::string_view te
 /// The text of a cluster file, with its comments, and `founded` set unless it has that key.
 std::string founded_text(const std::filesystem::path& file);
 
+/// Throws Error if the options give a new cluster rules that its nodes would refuse.
+void require_new_rules(const Cluster& cluster, const ingest::PrefixList& prefixes, const DeploymentOptions& options);
+
 }  // namespace tallycast::cli

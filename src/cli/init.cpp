@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "detector/ingest/change_file.hpp"
 #include "detector/ingest/prefix_file.hpp"
 #include "detector/ingest/text.hpp"
 #include "detector/service/http_client.hpp"
@@ -127,7 +128,7 @@ int init(const InitOptions& options) {
   // The folder is copied to other hosts, so it must hold the rules too.
   DeploymentOptions deployment = options.deployment;
   if (!deployment.rules.empty()) {
-    service::RulesFile::load({.cluster = cluster, .rules_file = deployment.rules});
+    require_new_rules(cluster, prefixes, deployment);
     std::filesystem::create_directories(dir);
     if (std::error_code absent; !equivalent(deployment.rules, dir / kRulesFileName, absent)) {
       std::filesystem::copy_file(deployment.rules, dir / kRulesFileName);
@@ -135,6 +136,9 @@ int init(const InitOptions& options) {
     deployment.rules.clear();
   }
   write_deployment(cluster, prefixes, deployment);
+  // A backup that lacked the file would leave a later one in force on the hosts.
+  const auto settings = service::Settings::load(dir / kClusterFileName);
+  ingest::append_changes(settings.load_base_prefixes(), settings.changes_file, {});
   print_next_steps(cluster, dir);
   return 0;
 }

@@ -294,7 +294,7 @@ class CommandLine {
         ->check(between(0, kMaxKeys));
     add_rebuild_options(anew, renumber_);
     anew.add_flag("--trust-change-file", renumber_.trust_change_file,
-                  "Go on even if the cluster has recorded other additions than the change file has");
+                  "Take the change file as right, whatever the cluster has recorded");
   }
 
   void add_ingress_changes() {

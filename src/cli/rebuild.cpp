@@ -133,6 +133,8 @@ std::uint64_t Rebuild::build(const MovePlan& plan) {
   lock_witnesses();
   require_stopped();
   document_.set_founded();
+  // Another host may still have folders of these names, from a command that was undone.
+  document_.set_name(make_cluster_name());
   write_draft();
   scratch_ = witnesses_.front().path().string() + ".rebuilding";
   fs::remove_all(scratch_);
@@ -150,7 +152,7 @@ std::uint64_t Rebuild::build(const MovePlan& plan) {
   return copy_totals(from, to, plan);
 }
 
-void Rebuild::commit(std::string_view summary, std::string_view kept_suffix, const fs::path& new_file) {
+void Rebuild::commit(std::string_view summary, std::string_view kept_suffix, const std::string& new_files) {
   for (const NodeSpec& witness : next_.witnesses) {
     const fs::path built = scratch_ / folder_of(witness).filename();
     replace_file(built / kAsBuilt, files_in(built));
@@ -175,7 +177,7 @@ void Rebuild::commit(std::string_view summary, std::string_view kept_suffix, con
   fmt::print("{} The old folders are untouched, and their cluster file is {}.\n", summary, kept);
   if (!options_.folders.empty()) {
     fmt::print("Copy {}{} to every host, and each new folder to its witness, before you start any node:\n",
-               file_.string(), new_file.empty() ? "" : " and " + new_file.string());
+               file_.string(), new_files.empty() ? "" : " and " + new_files);
     for (const NodeSpec& witness : next_.witnesses) {
       fmt::print("  {} to {}:{}\n", folder_of(witness).string(), HostPort::parse(witness.address).host,
                  witness.data_dir.string());

@@ -41,8 +41,8 @@ class Rebuild {
   /// Fills the new folders, and returns how many keys had a total.
   std::uint64_t build(const MovePlan& plan);
   /// Replaces the cluster file, and keeps the old one under its name, `kept_suffix` and a number if that is taken.
-  /// Prints `summary`, and what is to be copied to other hosts, which includes `new_file` if there is one.
-  void commit(std::string_view summary, std::string_view kept_suffix, const std::filesystem::path& new_file = {});
+  /// Prints `summary`, and what is to be copied to other hosts, which includes `new_files` if there are any.
+  void commit(std::string_view summary, std::string_view kept_suffix, const std::string& new_files = {});
 
  private:
   [[nodiscard]] std::filesystem::path folder_of(const NodeSpec& witness) const;

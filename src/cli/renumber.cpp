@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "cli/deployment.hpp"
 #include "cli/rebuild.hpp"
@@ -18,7 +19,28 @@ namespace {
 using ingest::PrefixList;
 using ingest::PrefixTable;
 
-PrefixList new_list(const PrefixTable& table, const PrefixList& added) {
+/// Retires again what the new list is to keep for its total alone. A cluster with no spare keys has no record of
+/// returns, so any of its retired prefixes may be tracked by a later change file than this.
+std::vector<ingest::PrefixChange> kept_retired(const PrefixTable& table, const PrefixList& added,
+                                               const RenumberOptions& options) {
+  std::set<ingest::Prefix> retired;
+  for (const ingest::PrefixChange& change : table.changes()) {
+    if (table.spare_keys() == 0 && !options.trust_change_file && table.retired(table.find(change.prefix).value())) {
+      retired.insert(change.prefix);
+    }
+  }
+  for (std::size_t index = 0; index < added.size(); ++index) {
+    retired.erase(added[index]);
+  }
+  std::vector<ingest::PrefixChange> changes;
+  changes.reserve(retired.size());
+  for (const ingest::Prefix& prefix : retired) {
+    changes.push_back({ingest::PrefixChange::Kind::kRetire, prefix});
+  }
+  return changes;
+}
+
+PrefixList new_list(const PrefixTable& table, const PrefixList& added, std::span<const ingest::PrefixChange> kept) {
   PrefixList::Builder list;
   for (std::uint32_t key = 0; key < table.keys(); ++key) {
     if (const std::optional<ingest::Prefix> prefix = table.prefix_of(Key{key}); prefix && !table.retired(Key{key})) {
@@ -30,6 +52,9 @@ PrefixList new_list(const PrefixTable& table, const PrefixList& added) {
   }
   if (list.size() == 0) {
     throw Error("every prefix is retired, and a cluster needs one; name some to add");
+  }
+  for (const ingest::PrefixChange& change : kept) {
+    list.add(change.prefix);
   }
   return std::move(list).finish();
 }
@@ -64,8 +89,19 @@ std::optional<Key> key_in(const PrefixTable& table, const std::optional<ingest::
   return prefix ? table.find(*prefix) : std::nullopt;
 }
 
-Move move_by_prefix(PrefixTable from, const PrefixTable& to) {
-  return [from = std::move(from), &to](const VariableSpec& variable, Entry entry) -> std::optional<Entry> {
+/// Even a trusted file gives no prefix the total of a key that was claimed for another.
+std::set<Key> claimed_by_others(const PrefixTable& table, const Replica& replica, const Cluster& cluster) {
+  std::set<Key> keys = ingest::KeyClaims(replica, cluster).claimed_by_others(table, kCopyPatience);
+  for (const Key key : keys) {
+    fmt::print(stderr, "Warning: {} starts from zero, since its key has counted for another prefix.\n",
+               table.prefix_of(key).value().to_string());
+  }
+  return keys;
+}
+
+Move move_by_prefix(PrefixTable from, std::set<Key> left, const PrefixTable& to) {
+  return [from = std::move(from), left = std::move(left), &to](const VariableSpec& variable,
+                                                               Entry entry) -> std::optional<Entry> {
     // A ban of release 0.2.0 names its prefix by the key.
     if (const auto named =
             variable.name == act::claims_variable().name ? act::key_named_by(entry.counts) : std::nullopt) {
@@ -81,7 +117,8 @@ Move move_by_prefix(PrefixTable from, const PrefixTable& to) {
       return variable.name == ingest::kClaimsVariable ? std::nullopt : std::optional(entry);
     }
     const std::optional<Key> key = key_in(to, from.prefix_of(entry.key));
-    return key ? std::optional(Entry{*key, from.own_part(entry.key, entry.counts)}) : std::nullopt;
+    return key && !left.contains(entry.key) ? std::optional(Entry{*key, from.own_part(entry.key, entry.counts)})
+                                            : std::nullopt;
   };
 }
 
@@ -92,12 +129,13 @@ int renumber(const std::filesystem::path& cluster_file, const PrefixList& added,
   const auto settings = service::Settings::load(cluster_file);
   const Descriptor lock = ingest::lock_changes(settings.changes_file);
   const PrefixTable old = load_changes(settings.load_base_prefixes(), settings.changes_file);
-  const PrefixList list = new_list(old, added);
+  const std::vector<ingest::PrefixChange> kept = kept_retired(old, added, options);
+  const PrefixList list = new_list(old, added, kept);
   const std::filesystem::path home = settings.file.parent_path();
   const unsigned numbering = next_numbering(old, home);
   const PrefixTable next(list, options.spare_keys.value_or(old.spare_keys()), numbering);
   // A rule may name only prefixes that are about to be forgotten.
-  std::ignore = service::RulesFile::load(settings).compile(next);
+  std::ignore = service::RulesFile::load(settings).compile(next.with_changes(kept));
 
   ClusterDocument& document = rebuild.document();
   document.set_variable(
@@ -106,12 +144,22 @@ int renumber(const std::filesystem::path& cluster_file, const PrefixList& added,
   document.set_service_file("prefix_file", prefix_file_name(numbering));
   document.set_service_file("changes_file", changes_file_name(numbering));
   rebuild.build([&](const Replica& replica) {
-    return move_by_prefix(checked_against_cluster(old, replica, rebuild.old(), options), next);
+    PrefixTable checked = checked_against_cluster(old, replica, rebuild.old(), options);
+    return move_by_prefix(std::move(checked), claimed_by_others(old, replica, rebuild.old()), next);
   });
   const std::filesystem::path prefix_file = home / prefix_file_name(numbering);
   ingest::write_packed_prefixes(prefix_file, list);
-  rebuild.commit(fmt::format("Renumbered {} prefixes, with room for {} more.", list.size(), next.room()),
-                 ".before-renumber", prefix_file);
+  std::string summary =
+      fmt::format("Renumbered {} prefixes, with room for {} more.", list.size() - kept.size(), next.room());
+  if (!kept.empty()) {
+    summary += fmt::format(
+        " {} stay retired, with their totals, since the cluster has no record of whether they were added again.",
+        kept.size());
+  }
+  // Even an empty one, since a backup that lacked it would leave a later one in force on the hosts.
+  const std::filesystem::path changes_file = home / changes_file_name(numbering);
+  append_changes(next, changes_file, kept);
+  rebuild.commit(summary, ".before-renumber", fmt::format("{} and {}", prefix_file.string(), changes_file.string()));
   return 0;
 }
 

@@ -89,3 +89,37 @@ def test_a_replica_that_refuses_publishes_says_that_it_is_blind(up):
         return detection["state"] == "blind" and "publishes_refused" in detection["causes"]
 
     eventually(is_blind)
+
+
+@pytest.mark.parametrize(
+    "old, new, cause",
+    [
+        ("[service]", '[[input]]\nsflow = "0.0.0.0:6343"\n[service]', "replica 1 both have UDP port 6343"),
+        ("[service]", '[[input]]\nreplicas = [0]\nsflow = "[::]:7400"\n[service]', "both have UDP port 7400"),
+        ("[service]", '[[input]]\nreplicas = [0]\nsflow = "[zz::1]:6343"\n[service]', "no numeric address"),
+        ('http = "127.0.0.1:7401"', 'http = "127.0.0.1:7400"', "both have TCP port 7400"),
+        ("witness-1", "witness-0", "witness 0 and witness 1 both have the folder"),
+    ],
+)
+def test_a_port_or_folder_that_two_nodes_of_a_host_have_fails_the_check(tmp_path, old, new, cause):
+    file = tmp_path / "site/cluster.toml"
+    (tmp_path / "list").write_text(A)
+    hosts = ("--hosts", "127.0.0.1,127.0.0.1,127.0.0.1", "--data-dir", tmp_path / "data")
+    run("init", "--dir", file.parent, "--prefixes", tmp_path / "list", *hosts)
+    run("check", "--cluster", file)
+    file.write_text(file.read_text().replace(old, new))
+    assert cause in run("check", "--cluster", file, status=1).stderr
+
+
+def test_up_and_init_change_nothing_for_rules_that_do_not_fit(up, tmp_path):
+    cluster = up(replicas=1)
+    cluster.stop()
+    bad = tmp_path / "bad.toml"
+    bad.write_text('version = 1\n[[group]]\nname = "g"\nprefixes = ["203.0.113.0/24"]\npps = 5\n')
+    before = {file: file.read_bytes() for file in cluster.dir.glob("*.toml*")}
+    for options in (("--rules", bad), ("--threshold-pps", 0.0001)):
+        run("up", "--dir", cluster.dir, *options, status=1)
+        assert {file: file.read_bytes() for file in cluster.dir.glob("*.toml*")} == before
+        prefixes = ("--prefixes", cluster.dir / "prefixes.packed")
+        run("init", "--dir", tmp_path / "site", *prefixes, "--hosts", "127.0.0.1", *options, status=1)
+        assert list(tmp_path.glob("site/*")) == []

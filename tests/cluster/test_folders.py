@@ -58,6 +58,25 @@ def test_a_witness_exits_on_the_folder_of_another_cluster(up, tmp_path):
     cluster.await_totals({A: (0, 0), B: (20, 2)})
 
 
+def test_a_variable_that_is_added_is_refused_before_any_witness_restarts_and_nothing_is_lost(up):
+    cluster = up("--shards", 2, replicas=1)
+    cluster.replicas[0].save({A: (10, 1), V6: (20, 2)})
+    before = cluster.file.read_text()
+    cluster.run("check")
+    cluster.file.write_text(before + '[[variable]]\nname = "more"\nkeys = 1\n')
+    for command in ("check", "reload"):
+        assert "was written with other variables" in cluster.run(command, status=1).stderr
+    for witness in cluster.witnesses:
+        witness.stop()
+    for witness in cluster.witnesses:
+        assert "Put the earlier ones back" in run(*witness.argv[1:], status=1).stderr
+    cluster.file.write_text(before)
+    for witness in cluster.witnesses:
+        witness.start()
+    cluster.replicas[0].restart()
+    cluster.await_totals({A: (10, 1), V6: (20, 2)})
+
+
 def stop_and_damage_checkpoints(cluster):
     """A witness puts all its totals in a checkpoint when it starts."""
     for witness in cluster.witnesses:

@@ -105,6 +105,21 @@ def test_status_names_the_nodes_that_have_not_heard_of_a_new_ingress(up):
     eventually(new.ready)
 
 
+def test_a_retired_replica_that_has_not_been_told_is_named(up):
+    cluster = up()
+    odd, other = cluster.replicas[2], cluster.dir / "other.toml"
+    other.write_text(cluster.file.read_text())
+    odd.stop()
+    odd.argv[odd.argv.index(str(cluster.file))] = str(other)
+    odd.start()
+    eventually(odd.ready)
+    assert "replica 2: It is retired, but" in cluster.run("ingress", "retire", 2, status=1).stderr
+    eventually(lambda: "replica 2: It is retired, but" in cluster.run("status").stdout)
+    other.write_text(cluster.file.read_text())
+    cluster.run("reload")
+    assert odd.process.wait() == 0
+
+
 def test_status_names_a_node_with_other_variables(up):
     cluster = up()
     odd, other = cluster.replicas[2], cluster.dir / "other.toml"

@@ -126,7 +126,10 @@ def test_renumbering_refuses_a_change_file_or_rules_that_do_not_fit(up, resume):
     assert "file of prefix changes here lacks" in renumber(cluster.dir, status=1).stderr
     cluster.run("prefixes", "add", NEW[1], status=1)
     assert "for a different prefix" in renumber(cluster.dir, status=1).stderr
-    renumber(cluster.dir, "--trust-change-file")
+    assert f"{NEW[1]} starts from zero" in renumber(cluster.dir, "--trust-change-file").stderr
+    trusted = resume(cluster.dir)
+    trusted.await_totals({NEW[1]: (0, 0)})
+    trusted.stop()
     cluster.file.write_text(before)
     changes.write_text(right)
     (cluster.dir / "rules.toml").write_text(f'version = 1\n[[group]]\nname = "g"\nprefixes = ["{A}"]\npps = 1\n')
@@ -156,6 +159,25 @@ def test_renumbering_refuses_a_change_file_that_lacks_the_return_of_a_prefix(up,
     resume(cluster.dir).await_totals({A: (3, 1)})
 
 
+def test_renumbering_with_no_spare_keys_keeps_the_total_of_a_prefix_whose_return_the_file_lacks(up, resume):
+    cluster = up("--spare-keys", 0, replicas=1)
+    changes = cluster.dir / "prefix-changes.txt"
+    cluster.run("prefixes", "retire", A)
+    earlier = changes.read_text()
+    cluster.run("prefixes", "add", A)
+    cluster.replicas[0].save({A: (3, 1)})
+    cluster.stop()
+    changes.write_text(earlier)
+    assert "1 stay retired" in renumber(cluster.dir).stdout
+    cluster = resume(cluster.dir)
+    assert cluster.replicas[0].publish({A: (1, 1)})[0] == 404
+    cluster.run("prefixes", "add", A)
+    cluster.await_totals({A: (3, 1)})
+    cluster.run("prefixes", "retire", A)
+    cluster.stop()
+    assert "stay retired" not in renumber(cluster.dir, "--trust-change-file").stdout
+
+
 def test_a_retired_prefix_returns_without_a_spare_key(up):
     cluster = up("--spare-keys", 0, replicas=1)
     cluster.replicas[0].save({A: (3, 1)})
@@ -165,13 +187,29 @@ def test_a_retired_prefix_returns_without_a_spare_key(up):
     cluster.await_totals({A: (6, 2)})
 
 
+def test_an_old_copy_of_the_change_file_takes_no_change(up, tmp_path):
+    cluster = up(replicas=1)
+    old = shutil.copytree(cluster.dir, tmp_path / "old", ignore=shutil.ignore_patterns("witness-*", "replica-*"))
+    cluster.run("prefixes", "add", NEW[0])
+    refusal = run("prefixes", "add", NEW[1], "--cluster", old / "cluster.toml", status=1).stderr
+    assert "replica 0 has loaded prefix changes that" in refusal and not (old / "prefix-changes.txt").exists()
+
+
+def test_a_new_numbering_has_a_change_file_for_a_backup_to_hold(up, tmp_path):
+    cluster = up(replicas=1)
+    cluster.stop()
+    renumber(cluster.dir)
+    run("init", "--dir", tmp_path / "site", "--prefixes", cluster.dir / "prefixes.packed", "--hosts", "127.0.0.1")
+    assert (cluster.dir / "prefix-changes-1.txt").exists() and (tmp_path / "site/prefix-changes.txt").exists()
+
+
 def test_as_many_changes_are_not_the_same_changes(up, tmp_path):
     cluster = up()
     odd = cluster.replicas[2]
     odd.stop()
     own = shutil.copytree(cluster.dir, tmp_path / "own")
-    cluster.run("prefixes", "retire", A, status=1)
     run("prefixes", "retire", B, "--cluster", own / "cluster.toml", status=1)
+    cluster.run("prefixes", "retire", A, status=1)
     odd.argv[odd.argv.index(str(cluster.file))] = str(own / "cluster.toml")
     odd.start()
     eventually(odd.ready)

@@ -26,15 +26,3 @@ def test_other_replicas_know_that_one_refuses_publishes(up):
         cluster.replicas[0].publish({A: (1, 1)})
         time.sleep(0.1)
     assert cluster.replicas[1].get("/v1/status")["detection"]["state"] != "full"
-
-
-def test_renumbering_refuses_an_old_change_file_with_no_spare_keys_too(up):
-    cluster = up("--spare-keys", 0, replicas=1)
-    changes = cluster.dir / "prefix-changes.txt"
-    cluster.run("prefixes", "retire", A)
-    earlier = changes.read_text()
-    cluster.run("prefixes", "add", A)
-    cluster.replicas[0].save({A: (3, 1)})
-    cluster.stop()
-    changes.write_text(earlier)
-    cluster.run("prefixes", "renumber", status=1)

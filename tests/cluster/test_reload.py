@@ -96,8 +96,8 @@ def test_a_replica_whose_change_file_diverged_says_so_and_recovers_with_a_reload
     odd = cluster.replicas[2]
     odd.stop()
     own = shutil.copytree(cluster.dir, tmp_path / "own")
-    cluster.run("prefixes", "add", B, status=1)
     run("prefixes", "add", "203.0.113.0/24", "--cluster", own / "cluster.toml", status=1)
+    cluster.run("prefixes", "add", B, status=1)
     odd.argv[odd.argv.index(str(cluster.file))] = str(own / "cluster.toml")
     odd.start()
     eventually(lambda: "files of prefix changes differ" in cluster.run("status", status=1).stdout)

@@ -68,6 +68,19 @@ def test_folders_that_were_gathered_from_other_hosts(up, tmp_path, command):
         again.stop()
 
 
+@pytest.mark.parametrize("command", REBUILDS)
+def test_a_witness_refuses_the_folder_of_a_command_that_was_undone(up, tmp_path, command):
+    cluster = up(replicas=1)
+    cluster.stop()
+    other_host = shutil.copytree(cluster.dir, tmp_path / "other")
+    run(*command, "--cluster", other_host / "cluster.toml")
+    cluster.run(*command)
+    shutil.copy(cluster.file, other_host)
+    witness = ("witness", "--id", 0, "--cluster", other_host / "cluster.toml")
+    assert "to an earlier `reshard`" in run("check", *witness[3:], status=1).stderr
+    assert "to an earlier `reshard`" in run(*witness, status=1).stderr
+
+
 def test_damaged_folders_are_refused_and_nothing_is_changed(up):
     cluster = up(replicas=1)
     cluster.replicas[0].save({A: (1, 1)})

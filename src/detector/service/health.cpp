@@ -173,13 +173,33 @@ bool is_embedded(const Cluster& cluster, NodeName node) {
   return node.role == Role::kReplica && node.in(cluster).http.empty();
 }
 
-/// The embedded replicas that no witness hears, if they make the answers of others stale. These cannot be asked.
-std::vector<std::uint16_t> missed_replicas(const Cluster& cluster, std::span<const NodeName> nodes,
-                                           std::span<const Answer> answers) {
+std::set<std::uint16_t> heard_replicas(std::span<const Answer> answers) {
   std::set<std::uint16_t> heard;
   for (const Answer& answer : answers) {
     heard.merge(answer.body.value("heard_replicas", std::set<std::uint16_t>()));
   }
+  return heard;
+}
+
+/// Only those that a witness hears are asked, since the others' hosts may be gone. One that has been told is stopping.
+Group retired_but_running(const Client& client, std::span<const Answer> answers) {
+  const Cluster& cluster = client.cluster();
+  Group running;
+  for (const std::uint16_t id : heard_replicas(answers)) {
+    if (id < cluster.replicas.size() && cluster.replicas[id].retired && !cluster.replicas[id].http.empty()) {
+      const std::string nodes = ClusterDigests::of(cluster).nodes;
+      if (client.ask({Role::kReplica, id}, {.path = "/v1/status"}).body.value("nodes", nodes) != nodes) {
+        running.push_back({Role::kReplica, id});
+      }
+    }
+  }
+  return running;
+}
+
+/// The embedded replicas that no witness hears, if they make the answers of others stale. These cannot be asked.
+std::vector<std::uint16_t> missed_replicas(const Cluster& cluster, std::span<const NodeName> nodes,
+                                           std::span<const Answer> answers) {
+  const std::set<std::uint16_t> heard = heard_replicas(answers);
   std::vector<std::uint16_t> silent;
   for (const NodeName node : nodes) {
     if (is_embedded(cluster, node) && !heard.contains(node.id)) {
@@ -240,7 +260,12 @@ Json diagnose(const Cluster& cluster, std::span<const NodeName> nodes, std::span
 
 Json survey(const Client& client, std::span<const std::string> inputs) {
   const Group nodes = names_of(client.cluster());
-  return diagnose(client.cluster(), nodes, client.ask_all(nodes, {.path = "/v1/status"}), inputs);
+  const std::vector<Answer> answers = client.ask_all(nodes, {.path = "/v1/status"});
+  Json health = diagnose(client.cluster(), nodes, answers, inputs);
+  if (const Group running = retired_but_running(client, answers); !running.empty()) {
+    health["problems"].push_back(fmt::format("{}: {}", list(running, client.cluster()), kRetiredButRuns));
+  }
+  return health;
 }
 
 }  // namespace tallycast::service

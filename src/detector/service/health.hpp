@@ -2,10 +2,15 @@
 #pragma once
 
 #include <span>
+#include <string_view>
 
 #include "detector/service/http_client.hpp"
 
 namespace tallycast::service {
+
+inline constexpr std::string_view kRetiredButRuns =
+    "It is retired, but has not been told, and still counts. Copy the cluster file there and run tallycast reload, or "
+    "stop it.";
 
 /// The answer of /v1/cluster, from each node's answer to /v1/status. `inputs` are from input_digests(), or none to
 /// compare none.

@@ -6,7 +6,6 @@
 
 #include "protocol/state/image.hpp"
 #include "protocol/state/old_formats.hpp"
-#include "protocol/wire/records.hpp"
 
 namespace tallycast {
 namespace {
@@ -103,14 +102,7 @@ class FolderReader {
   }
 
   bool take_format(const Format& format) {
-    if (format.version == 0 || format.version > kDiskVersion) {
-      throw Error(
-          fmt::format("the data folder is not of a disk version from 1 to {}, which this release reads", kDiskVersion));
-    }
-    if (format.layout != context_->layout.digest()) {
-      throw Error("the data folder was written with other variables, topics, prefixes or shards than the cluster has");
-    }
-    require_name({format.name.begin(), format.name.end()});
+    require_fit(format, context_->cluster, index_of(context_->self));
     // A log of another cluster than its checkpoint's has no part in that checkpoint's history.
     if (has_image_ && cluster_ != ClusterId{} && format.cluster != ClusterId{} && format.cluster != cluster_) {
       later_cluster_ = format.cluster;
@@ -124,19 +116,6 @@ class FolderReader {
     has_gap_ = has_gap_ || (has_image_ && format.log > last_log_ + 1);
     last_log_ = std::max(last_log_, format.log);
     return true;
-  }
-
-  void require_name(const std::string& found) const {
-    const Cluster& cluster = context_->cluster;
-    if (found != cluster.name) {
-      const auto told = [](const std::string& name) {
-        return name.empty() ? std::string("no name") : fmt::format("name = {:?}", name);
-      };
-      throw Error(fmt::format(
-          "the data folder {} belongs to another cluster: it was written with {}, and this cluster has {}. Start this "
-          "witness with its own folder, or with an empty one. If the folder is right, correct the cluster's name",
-          cluster.witnesses.at(index_of(context_->self)).data_dir.string(), told(found), told(cluster.name)));
-    }
   }
 
   void take_synced(const Synced& synced) {
@@ -187,6 +166,31 @@ class FolderReader {
 };
 
 }  // namespace
+
+void require_fit(const Format& format, const Cluster& cluster, std::size_t witness) {
+  const std::string folder = cluster.witnesses.at(witness).data_dir;
+  if (format.version == 0 || format.version > kDiskVersion) {
+    throw Error(fmt::format("the data folder {} is not of a disk version from 1 to {}, which this release reads",
+                            folder, kDiskVersion));
+  }
+  if (format.layout != Layout(cluster.variables, cluster.only_shard.value_or(0), cluster.shards).digest()) {
+    throw Error(fmt::format(
+        "the data folder {} was written with other variables, topics, prefixes or shards than the cluster has. Once a "
+        "cluster has run, only `reshard` and `prefixes renumber` can change those. Put the earlier ones back, and the "
+        "folder opens with all its totals",
+        folder));
+  }
+  if (const std::string found(format.name.begin(), format.name.end()); found != cluster.name) {
+    const auto told = [](const std::string& name) {
+      return name.empty() ? std::string("no name") : fmt::format("name = {:?}", name);
+    };
+    throw Error(fmt::format(
+        "the data folder {} belongs to another cluster, or to an earlier `reshard` or `renumber`: it was written with "
+        "{}, and this cluster has {}. Put this witness's own folder in its place, or an empty one. If the name was "
+        "edited by hand, put it back",
+        folder, told(found), told(cluster.name)));
+  }
+}
 
 FolderContents read_folder(Context& context, Disk& disk, Ledger& ledger, KnownLives& lives, Time now) {
   FolderReader reader(context, ledger, lives, now);

@@ -3,7 +3,7 @@
 
 #include "protocol/state/ledger.hpp"
 #include "protocol/state/witnesses.hpp"
-#include "protocol/wire/identity.hpp"
+#include "protocol/wire/records.hpp"
 
 namespace tallycast {
 
@@ -19,7 +19,10 @@ struct FolderContents {
   ClusterId later_cluster{};
 };
 
-/// Loads every record that can be read. Throws Error for files of a later version, layout or cluster name.
+/// Throws Error for a file of a later version, or of another layout or cluster name. Takes the view of one shard.
+void require_fit(const Format& format, const Cluster& cluster, std::size_t witness);
+
+/// Loads every record that can be read. Throws as require_fit().
 FolderContents read_folder(Context& context, Disk& disk, Ledger& ledger, KnownLives& lives, Time now);
 
 }  // namespace tallycast

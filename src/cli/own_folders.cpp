@@ -1,0 +1,55 @@
+#include "cli/own_folders.hpp"
+
+#include <fmt/format.h>
+
+#include <fstream>
+#include <map>
+#include <set>
+
+#include "protocol/shards/shard_map.hpp"
+#include "protocol/witness/folder_reader.hpp"
+
+namespace tallycast::cli {
+namespace {
+
+/// Nothing for a folder that is new, elsewhere or damaged, since a witness starts on all of those.
+std::optional<Format> format_of(const std::filesystem::path& folder) {
+  std::array<char, 4096> start{};
+  std::ifstream file(folder / "checkpoint", std::ios::binary);
+  if (!file && errno == EACCES) {
+    fmt::print(stderr, "Warning: this user may not read {}, so the variables are not compared with it.\n",
+               folder.string());
+  }
+  const Buffer bytes(start.begin(), start.begin() + file.read(start.data(), start.size()).gcount());
+  Bytes rest = bytes;
+  const std::optional<Record> first = take_record(rest);
+  return first && first->type == RecordType::kFormat ? std::optional(parse<Format>(first->payload).value_or(Format{}))
+                                                     : std::nullopt;
+}
+
+}  // namespace
+
+void require_own_folders(const Cluster& cluster) {
+  // Witnesses of several shards, on several hosts, may have one path.
+  std::set<std::filesystem::path> fitting;
+  std::map<std::filesystem::path, std::string> refusals;
+  for (std::size_t id = 0; id < cluster.witnesses.size(); ++id) {
+    const std::filesystem::path& folder = cluster.witnesses[id].data_dir;
+    const Place place = place_of(cluster, Role::kWitness, id);
+    try {
+      if (const std::optional<Format> format = format_of(folder)) {
+        require_fit(*format, view_of_shard(cluster, place.shards.front()), index_of(place.node));
+        fitting.insert(folder);
+      }
+    } catch (const Error& error) {
+      refusals.try_emplace(folder, fmt::format("witness {} would not start: {}", id, error.what()));
+    }
+  }
+  for (const auto& [folder, refusal] : refusals) {
+    if (!fitting.contains(folder)) {
+      throw Error(refusal);
+    }
+  }
+}
+
+}  // namespace tallycast::cli
