@@ -36,18 +36,20 @@ WitnessMachine::WitnessMachine(Context& context, Disk& disk, Time now)
       identity_(context, follower_.ledger.streams, log_.founded(), log_.replay(now)) {}
 
 void WitnessMachine::receive(NodeId from, Bytes datagram, Time now) {
-  split_trunk(datagram, [&](Bytes frame) { receive_frame(from, frame, now); });
+  split_trunk(datagram, [&](Bytes frame) {
+    // A witness whose disk has failed must not answer, or the others would wait for it with nothing to report.
+    if (failed_ || log_.overwhelmed()) {
+      return;
+    }
+    if (identity_.may_hear(frame, phase_ == Phase::kActive)) {
+      receive_frame(from, frame, now);
+    } else {
+      note_starting(from, frame, now);
+    }
+  });
 }
 
 void WitnessMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
-  // A witness whose disk has failed must not answer, or the others would wait for it with nothing to report.
-  if (failed_ || log_.overwhelmed()) {
-    return;
-  }
-  if (!identity_.may_hear(datagram, phase_ == Phase::kActive)) {
-    note_starting(from, datagram, now);
-    return;
-  }
   const bool takes_updates = !is_full(now) || is_needed(datagram);
   const std::uint64_t refused = context_->metrics.snapshots_refused;
   const std::optional<Frame> frame = take_in(*context_, link_, &follower_, from, datagram, now, takes_updates);
