@@ -17,7 +17,7 @@ each of its lives.
 
 ## Fix
 
-A report that begins over a second later adds that delay to its length. An actor also gives the earlier parts of the attacks that it lists.
+If a restart cut the first report short, a later one adds its delay to its length. An actor also gives the earlier parts of the attacks that it lists.
 
 ## Test
 
@@ -25,4 +25,4 @@ A report that begins over a second later adds that delay to its length. An actor
 
 ## Cost
 
-Where the actors' wall clocks differ by over a second, the length is too long by that much, as the span from `started` to `ended` already was.
+The length of such an attack rests on the actors' wall clocks, as the span from `started` to `ended` does.

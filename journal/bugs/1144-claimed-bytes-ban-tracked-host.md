@@ -18,12 +18,13 @@ were published with no packets.
 
 ## Fix
 
-An ingress says that its samples lack some of the totals' traffic, as it does when their time or source is in doubt. The totals then prove nothing.
+An ingress says when its samples of a prefix have claimed bytes. Of that prefix's totals, only the packets then prove anything.
 
 ## Test
 
-`BytesThatAreOnlyClaimedDoNotPassForCountsWithNoPackets` in `tests/unit/service/inquiry_test.cpp`. The finder's script passes.
+`BytesThatAreOnlyClaimedDoNotPassForCountsWithNoPackets` and `BesideClaimedBytesCountsProveOnlyTheirPackets` in `tests/unit/service/inquiry_test.cpp`.
+The finder's script passes.
 
 ## Cost
 
-While such packets come to a prefix, counts that are published for it with no packets raise an alert and no ban, as `status` says.
+While such packets come to a prefix, counts that are published for it are banned by `pps` and not by `mbps`.

@@ -69,3 +69,30 @@ def test_a_pause_of_the_floods_ingress_undoes_no_unban(up, outputs):  # noqa: F8
         eventually(lambda: actor.get("/v1/alerts")["active"])
         time.sleep(3)
         assert outputs.told() == ["192.0.2.7 ban", "192.0.2.7 unban"]
+
+
+def test_an_unban_convicts_no_neighbour_under_alert_only(up, tmp_path, outputs):  # noqa: F811
+    cluster = up(rules=outputs.rules(""))
+    actor, exporter = cluster.replicas[0], Exporter(cluster, 2)
+    for replica in cluster.replicas:
+        replica.restart()
+
+    def flood(address):
+        return exporter.running({lambda i: udp(address, 123, source=i): 20_000}, 10)
+
+    def reload(more):
+        (tmp_path / "rules.toml").write_text(outputs.rules("") + more)
+        cluster.run("reload")
+
+    with flood("192.0.2.7"):
+        eventually(outputs.told)
+    eventually(lambda: not any(attack["active"] for attack in actor.get("/v1/attacks")["attacks"]))
+    cluster.run("unban", HOST)
+    reload(f'[[group]]\nname = "watched"\nprefixes = ["{NET}"]\nalert_only = true\n')
+    with flood("192.0.2.8"):
+        eventually(lambda: actor.get("/v1/alerts")["active"])
+        time.sleep(2)
+    eventually(lambda: not any(attack["active"] for attack in actor.get("/v1/attacks")["attacks"]))
+    reload("")
+    time.sleep(1)
+    assert bans(actor) == {}

@@ -172,7 +172,8 @@ Record Coordinator::wish_for(const Verdict& verdict, Time now) const {
               .proved = verdict.proved,
               .lingers = verdict.lingers};
   // A rule of an earlier life hides the traffic that it drops.
-  if (const Record* old = board_.find(wish.subject); old != nullptr && old->on) {
+  if (const Record* old = board_.find(wish.subject);
+      old != nullptr && old->on && !plan_.unbanned.contains(wish.subject)) {
     wish.filters = joined_filters(old->filters, wish.filters);
   }
   wish.in_doubt = now < wish.at + kGrace && plan_.may_be_unbanned(wish, board_);

@@ -140,11 +140,13 @@ void Docket::enter(const Conviction& conviction, const detect::Alert& alert, std
   const Time lull_from =
       unseen_from <= entry.last_over + kLull ? std::max(entry.last_over, unseen_to) : entry.last_over;
   const bool is_another = is_new || conviction.began > lull_from + kLull;
+  // What an operator has unbanned does not come back with the next flood.
+  const bool has_own_filters = is_new || (is_another && follows(name));
   const bool is_proved_anew = is_another || verdict.passed != conviction.passed;
   const bool has_grown = share_of(conviction.proved, verdict.proved) > kGrowthTold;
   has_news_ = has_news_ || is_proved_anew || verdict.alert.id != alert.id;
   verdict = {.prefix = conviction.prefix,
-             .filters = is_new ? conviction.filters : joined_filters(before, conviction.filters),
+             .filters = has_own_filters ? conviction.filters : joined_filters(before, conviction.filters),
              .rate = is_proved_anew ? conviction.rate : verdict.rate,
              .passed = conviction.passed,
              .proved = is_proved_anew || has_grown ? conviction.proved : verdict.proved,

@@ -37,6 +37,7 @@ class Docket {
   /// The prefixes whose floods an operator has unbanned. Their verdicts go on under rules that would ban nothing, or
   /// the same flood would pass for the next under later ones. True if they have changed.
   bool follow(std::set<ingest::Prefix> unbanned);
+  [[nodiscard]] bool follows(const ingest::Prefix& prefix) const { return unbanned_.contains(prefix); }
   [[nodiscard]] bool follows_any_in(const ingest::Prefix& tracked) const;
 
   void enter(const Conviction& conviction, const detect::Alert& alert, std::shared_ptr<const Findings> findings,
@@ -62,7 +63,7 @@ class Docket {
   /// A prefix, or the name of a sum.
   using Name = std::pair<std::optional<ingest::Prefix>, std::string>;
 
-  [[nodiscard]] bool follows(const Name& name) const { return name.first && unbanned_.contains(*name.first); }
+  [[nodiscard]] bool follows(const Name& name) const { return name.first && follows(*name.first); }
   void apply_statutes(Entry& entry) const;
   void drop_if_watching();
   /// Drops the entries of floods that are over, except the oldest, whose bans may be in force.

@@ -54,7 +54,8 @@ Inquiry::Inquiry(const Prefix& tracked, const Terms& terms, const detect::Alert&
 }
 
 void Inquiry::set_terms(const Terms& terms) {
-  if (!std::exchange(terms_, terms).allowance.covers(terms.allowance)) {
+  const Terms before = std::exchange(terms_, terms);
+  if (!before.allowance.covers(terms.allowance) || (terms.flowspec && !before.flowspec)) {
     for (auto& [address, suspect] : addresses_) {
       suspect = {std::move(suspect.evidence)};
     }
@@ -87,6 +88,13 @@ void Inquiry::hear(const Testimony& testimony) {
     }
   }
   stride_ = std::max(stride_, testimony.stride);
+  if (testimony.has_claims) {
+    has_claims_ = true;
+    counted_.bits = {};
+    if (flag_) {
+      flag_->load.bits = {};
+    }
+  }
   if (testimony.has_gap) {
     counts_.evidence = {};
     counted_ = {};
@@ -112,6 +120,7 @@ std::vector<Conviction> Inquiry::judge(const Look& look) {
   looked_ = look.now;
   heard_until_ = look.heard_until;
   gap_until_ = std::exchange(has_gap_, false) ? look.now : gap_until_;
+  claims_until_ = std::exchange(has_claims_, false) ? look.now : claims_until_;
   const Time known = std::max(look.heard_until, look.now - kLateAnswer);
   std::vector<Conviction> convictions;
   in_a_hurry_ = false;
@@ -190,6 +199,9 @@ void Inquiry::judge_spread(Time now) {
 
 void Inquiry::judge_counts() {
   for (; !gains_.empty() && gains_.front().end <= heard_until_; gains_.erase(gains_.begin())) {
+    if (gains_.front().begin < claims_until_) {
+      gains_.front().load.bits = {};
+    }
     if (gains_.front().begin >= gap_until_) {
       counts_.evidence.add(gains_.front(), grain());
       counted_ += gains_.front().load;

@@ -30,8 +30,10 @@ struct Testimony {
   std::vector<ingest::Sample> samples;
   /// The largest stride of its sampler meanwhile.
   std::uint32_t stride = 1;
-  /// The shares lack traffic that the totals may have: it was asked too late, or the time, source or size is in doubt.
+  /// The shares lack traffic that the totals may have: it was asked too late, or the time or source is in doubt.
   bool has_gap = false;
+  /// The totals have bytes that only their senders state.
+  bool has_claims = false;
 };
 
 /// What the rules say about one tracked prefix.
@@ -78,7 +80,7 @@ class Inquiry {
 
   [[nodiscard]] const ingest::Prefix& tracked() const { return tracked_; }
   [[nodiscard]] const Terms& terms() const { return terms_; }
-  /// Under a larger allowance, each flood must be proved anew.
+  /// Under a larger allowance, or once it may have filters, each flood must be proved anew.
   void set_terms(const Terms& terms);
   /// Whether counts that came with no packets could lead to a ban.
   [[nodiscard]] bool wants_counts() const;
@@ -155,6 +157,9 @@ class Inquiry {
   /// A testimony has had a gap since the last judge(), and gains that began before this time may hold its traffic.
   bool has_gap_ = false;
   Time gap_until_;
+  /// The same for claimed bytes. Of such gains, only the packets count.
+  bool has_claims_ = false;
+  Time claims_until_;
   /// The window that raised the alert. It came before the totals were first read.
   std::optional<Span> flag_;
   /// These three tell whether packets account for the counts.

@@ -43,10 +43,9 @@ void absorb(Json& attack, const Json& other) {
   for (const char* unit : {"bits_per_s", "packets_per_s"}) {
     attack["peak"][unit] = std::max(attack["peak"][unit], other["peak"][unit]);
   }
-  // A smaller difference is that between the actors' clocks, and not that of an actor which came late.
-  constexpr std::int64_t kSameStartMs = 1000;
+  // The actors' clocks may differ, so they count only where the first report cannot have the whole length.
   const std::int64_t late = milliseconds_between(attack["started"], other["started"]);
-  const bool came_late = late > kSameStartMs && other["duration_ms"].is_number_integer();
+  const bool came_late = attack.contains(kInterrupted) && other["duration_ms"].is_number_integer();
   attack["duration_ms"] = std::max(
       attack["duration_ms"], came_late ? Json(late + other["duration_ms"].get<std::int64_t>()) : other["duration_ms"]);
   attack["active"] = attack["active"] == true || other["active"] == true;

@@ -286,6 +286,9 @@ void AttackTracker::conclude(Case& attack, const act::Inquiry::Look& look) {
     return prefix.length() == prefix.address().width() &&
            configuration_->table->longest_match(prefix.address()) != attack.alert.key;
   });
+  if (docket_.follows_any_in(inquiry.tracked()) && !statutes().terms_for(inquiry.tracked()).may_ban) {
+    std::erase_if(convictions, [this](const act::Conviction& it) { return !docket_.follows(it.prefix); });
+  }
   bool has_news = false;
   for (const act::Conviction& conviction : convictions) {
     has_news = (attack.convicted.size() < kMostNoted && attack.convicted.insert(conviction.prefix).second) || has_news;

@@ -85,9 +85,6 @@ std::vector<Plain> unpack(const Json& text) {
 
 bool is_dated(const Sample* sample) { return sample->since != Time{}; }
 
-/// The totals have traffic of it that the shares lack, and that must not pass for counts with no packets.
-bool is_left_out(const Sample& sample) { return !is_dated(&sample) || sample.has_claimed_bytes; }
-
 std::set<ingest::Print> lowest_prints(const std::vector<Sample>& samples) {
   std::set<ingest::Print> prints;
   for (const Sample& sample : samples) {
@@ -183,7 +180,8 @@ std::string pack_samples(std::span<const Host> hosts, std::size_t of_all, std::s
 
 // The answer was made between `sent` and `received`. A span must hold its traffic for certain.
 act::Testimony testimony_in(const Json& answer, Time sent, Time received) {
-  act::Testimony testimony{.stride = answer.at("stride"), .has_gap = answer.at("gap")};
+  act::Testimony testimony{
+      .stride = answer.at("stride"), .has_gap = answer.at("gap"), .has_claims = answer.value("claims", false)};
   for (const auto& [ages, width, high, low, load] : unpack<PackedShare>(answer.at("shares"))) {
     const Address address{width == 32 ? ingest::Family::kIpv4 : ingest::Family::kIpv6, high, low};
     testimony.shares.push_back(
@@ -352,7 +350,8 @@ Json answer_queries(std::string_view body, const ingest::Sampler* sampler, Time 
     const std::vector<Host> hosts = hosts_in(samples);
     answer["keys"].push_back(
         {{"stride", stride},
-         {"gap", kept.after > std::max(after, Time{}) || std::ranges::any_of(samples, is_left_out)},
+         {"gap", kept.after > std::max(after, Time{}) || std::ranges::count(samples, Time{}, &Sample::since) != 0},
+         {"claims", std::ranges::any_of(samples, &Sample::has_claimed_bytes)},
          {"prints", lowest_prints(samples)},
          {"shares", pack_shares(hosts, quota("shares", kMostSharesOfKey), duration_in(queries[i].at("slice_ns")), now)},
          {"samples", pack_samples(hosts, samples.size(), quota("samples", kMostSamplesOfKey), now)}});

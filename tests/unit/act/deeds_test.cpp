@@ -230,6 +230,12 @@ TEST(Deeds, ARestartedActorAddsToItsEarlierFilters) {
   world.start(0);
   world.run(2s);
   EXPECT_EQ(world.routes(0).size(), 2U);
+  world.unban(0, victim(1));
+  world.floods.clear();
+  world.run(3s);
+  world.floods = {victim(1)};
+  world.run(1s);
+  EXPECT_EQ(world.routes(0).size(), 1U);
 }
 
 TEST(Deeds, AFloodTakesThePlaceOfABanThatLingers) {

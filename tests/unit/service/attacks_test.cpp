@@ -99,13 +99,17 @@ TEST(AttackHistory, AnAttackThatNoActorSawWholeHasItsWholeLength) {
   create_directories(folder);
   AttackHistory(folder).put(1, report(0, std::nullopt));
   AttackHistory(folder).put(2, report(3, 30));
-  std::vector reports{report(0, 10)};
+  std::vector reports{report(1, 10)};
   for (const std::string& text : AttackHistory(folder).newest(1)) {
     reports.push_back(Json::parse(text));
   }
   remove_all(folder);
   EXPECT_EQ(reports.size(), 3U);
   EXPECT_THAT(durations(reports), ElementsAre(30));
+}
+
+TEST(AttackHistory, AClockThatIsAheadLengthensNoAttack) {
+  EXPECT_THAT(durations({report(0, 8), report(5, 13)}), ElementsAre(8));
 }
 
 TEST(FloodBoard, AnAlertThatMovesToAnotherRuleEndsUnderBoth) {

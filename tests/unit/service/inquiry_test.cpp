@@ -551,6 +551,23 @@ TEST(Inquiry, CountsProveNothingWhileTheirPacketsAreInDoubt) {
   }
 }
 
+TEST(Inquiry, BesideClaimedBytesCountsProveOnlyTheirPackets) {
+  const auto convicts = [](detect::Rate rate, bool has_claims) {
+    const detect::Rate limit{.bits_per_s = 1e6, .packets_per_s = 1000};
+    Inquiry inquiry(Prefix::parse(kVictim), {{limit, 1s}, 20ms, true}, {.rate = rate, .started = kZero});
+    bool convicted = false;
+    for (Time now = kZero + 100ms; now < kZero + 3s; now += 100ms) {
+      inquiry.count({now - 130ms, now, Load::exactly(rate.packets_per_s / 10, rate.bits_per_s / 10)});
+      inquiry.hear({.has_claims = has_claims});
+      convicted = !inquiry.judge({now, now, 2048}).empty() || convicted;
+    }
+    return convicted;
+  };
+  EXPECT_TRUE(convicts({.bits_per_s = 1e9}, false));
+  EXPECT_FALSE(convicts({.bits_per_s = 1e9}, true));
+  EXPECT_TRUE(convicts({.packets_per_s = 5000}, true));
+}
+
 TEST(Inquiry, CountsWithNoPacketsConvictOnlyOneAddressOrAPrefixThatMayBeBanned) {
   const auto convicts = [](const char* tracked, bool ban_prefixes, double times, bool has_packets = false) {
     Inquiry inquiry(Prefix::parse(tracked), {{kHighLimit, 1s}, 20ms, true, ban_prefixes},
@@ -589,7 +606,8 @@ TEST(Testimony, BytesThatAreOnlyClaimedDoNotPassForCountsWithNoPackets) {
     const service::Json answer = service::answer_queries(service::encode_queries(call.queries, now), &sampler, now);
     const Testimony testimony = service::decode_reply(call, answer, now, now).value().testimonies.at(0).second;
     EXPECT_EQ(testimony.shares.at(0).span.load.bits.sum, 800);
-    EXPECT_EQ(testimony.has_gap, claimed != 0);
+    EXPECT_EQ(testimony.has_claims, claimed != 0);
+    EXPECT_FALSE(testimony.has_gap);
   }
 }
 
@@ -620,6 +638,22 @@ TEST(Docket, AFloodIsNotTakenForAnotherBecauseItsIngressWasNotHeard) {
     scene.flows = {{7, 7, 40'000, 0s, 1s}, {7, 7, 40'000, 6s, 7s}};
     scene.run(10ms, 7s);
     EXPECT_EQ(scene.banned.at(kVictim).verdict.began > kZero + 2s, is_heard);
+  }
+}
+
+TEST(Docket, TheFloodAfterAnUnbannedOneHasOnlyItsOwnFilters) {
+  for (const std::vector<TrafficKind>& first : {std::vector<TrafficKind>{{17, 53}}, std::vector<TrafficKind>()}) {
+    Scene scene;
+    scene.config.exabgp.flowspec = true;
+    scene.docket.configure({&scene.policy, &scene.config, &scene.table, scene.window});
+    const Prefix victim = Prefix::parse(kVictim);
+    const auto enter = [&](const std::vector<TrafficKind>& filters, Time now) {
+      scene.docket.enter({.prefix = victim, .filters = filters, .began = now, .last_over = now}, {}, nullptr, now);
+    };
+    enter(first, kZero);
+    scene.docket.follow({victim});
+    enter({{17, 123}}, kZero + 10s);
+    EXPECT_THAT(scene.docket.review(kZero + 10s).value().at(0).filters, ElementsAre(TrafficKind{17, 123}));
   }
 }
 
