@@ -141,7 +141,7 @@ void Docket::enter(const Conviction& conviction, const detect::Alert& alert, std
       unseen_from <= entry.last_over + kLull ? std::max(entry.last_over, unseen_to) : entry.last_over;
   const bool is_another = is_new || conviction.began > lull_from + kLull;
   // What an operator has unbanned does not come back with the next flood.
-  const bool has_own_filters = is_new || (is_another && follows(name));
+  const bool has_own_filters = is_new || ((is_another || verdict.alert.id != alert.id) && follows(name));
   const bool is_proved_anew = is_another || verdict.passed != conviction.passed;
   const bool has_grown = share_of(conviction.proved, verdict.proved) > kGrowthTold;
   has_news_ = has_news_ || is_proved_anew || verdict.alert.id != alert.id;

@@ -99,12 +99,13 @@ TEST(AttackHistory, AnAttackThatNoActorSawWholeHasItsWholeLength) {
   create_directories(folder);
   AttackHistory(folder).put(1, report(0, std::nullopt));
   AttackHistory(folder).put(2, report(3, 30));
-  std::vector reports{report(1, 10)};
+  std::vector<Json> reports;
   for (const std::string& text : AttackHistory(folder).newest(1)) {
     reports.push_back(Json::parse(text));
   }
   remove_all(folder);
-  EXPECT_EQ(reports.size(), 3U);
+  EXPECT_EQ(reports.size(), 2U);
+  reports.push_back(report(0, 10));
   EXPECT_THAT(durations(reports), ElementsAre(30));
 }
 

@@ -648,7 +648,11 @@ TEST(Docket, TheFloodAfterAnUnbannedOneHasOnlyItsOwnFilters) {
     scene.docket.configure({&scene.policy, &scene.config, &scene.table, scene.window});
     const Prefix victim = Prefix::parse(kVictim);
     const auto enter = [&](const std::vector<TrafficKind>& filters, Time now) {
-      scene.docket.enter({.prefix = victim, .filters = filters, .began = now, .last_over = now}, {}, nullptr, now);
+      // An ingress that is late for an attack's first look has been unseen for as long as the inquiry knows.
+      const bool is_late = !first.empty() && now > kZero;
+      const Conviction conviction{
+          .prefix = victim, .filters = filters, .began = now, .last_over = now, .unseen = {{}, is_late ? now : Time()}};
+      scene.docket.enter(conviction, {.id = is_late ? 2U : 1U}, nullptr, now);
     };
     enter(first, kZero);
     scene.docket.follow({victim});
