@@ -1,4 +1,6 @@
 // Rollups of hundreds of pages, on links that lose long runs of datagrams.
+#include <gtest/gtest-spi.h>
+
 #include "sim/sums_script.hpp"
 
 namespace tallycast::sim {
@@ -41,6 +43,21 @@ TEST_P(LossyRollups, OwnTotalsConvergeWithinASecond) { expect_convergence(GetPar
 // Saving then lags so much that a second aggregator begins to send.
 TEST_P(LossyRollups, NoReplicaFallsBehindWhenDelaysVaryWidely) {
   expect_convergence(GetParam(), 10ms, kRecoveryBound + sums::kRollupInterval);
+}
+
+// A known breach of P3, which is expected to fail: journal/bugs/142-slow-convergence-after-loss.md.
+TEST(KnownIssues, OwnTotalsConvergeWithinASecondAtThirtyPercentLoss) {
+  SumsScript sim(large_rollups(102));
+  const auto replicas = sim.hosts.nodes(Role::kReplica);
+  sim.fabric.weather = {.loss = 0.3, .loss_burst = 8, .jitter = 10ms};
+  sim.run_for(2s);
+  sim.world.publishing = false;
+  const auto has_drained = [&](NodeId replica) { return sim.saved(replica); };
+  ASSERT_TRUE(sim.run_until([&] { return std::ranges::all_of(replicas, has_drained); }, 30s));
+  const Time drained = sim.world.now();
+  sim.run_for(kRecoveryBound);
+  const auto has_all = [&](NodeId replica) { return sim.hosts.process(replica).audit()->has_all_saved(drained); };
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(std::ranges::all_of(replicas, has_all)), "has_all");
 }
 
 }  // namespace
