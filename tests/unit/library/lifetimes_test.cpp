@@ -198,6 +198,17 @@ TEST_F(Refusals, ThoseOfOneShardHideNoFloodInAnother) {
   cut_second_shard(false);
 }
 
+TEST_F(Refusals, ARetryHidesNoFloodThatAnAdderCountsBesideIt) {
+  Adder& adder = replica->variable("traffic").make_adder();
+  EXPECT_TRUE(eventually([&] {
+    refuse_for_a_while();
+    cut_second_shard(false);
+    EXPECT_TRUE(eventually([&] { return !is_refused(kKeys - 1, {1, 1}); }));
+    adder.mark(Clock::now());
+    return adder.add(Key{1}, kFlood) && is_flagged_soon();
+  }));
+}
+
 TEST_F(Unstarted, APublishFromOnPublishedIntoALaterShardGetsItsTrueOutcome) {
   struct Republisher : Observer {
     void on_published(const PublishedUpdate& update) override {
@@ -269,12 +280,14 @@ TEST_P(Stop, OutlastsItsLimitWhileTheBacklogShrinks) {
   cut_shard(0, true);
   cut_shard(1, true);
   Adder& adder = replica->variable("traffic").make_adder();
-  ASSERT_TRUE(!GetParam() || eventually([&] {
-    for (std::uint32_t key = 0; key < 1000; ++key) {
-      adder.add(Key{key}, {1, 1});
-    }
-    return adder.add(Key{kKeys - 1}, {1, 1}) && replica->status().metric("held_keys") > 1000;
-  }));
+  if (GetParam()) {
+    ASSERT_TRUE(eventually([&] {
+      for (std::uint32_t key = 0; key < 1000; ++key) {
+        adder.add(Key{key}, {1, 1});
+      }
+      return adder.add(Key{kKeys - 1}, {1, 1}) && replica->status().metric("held_keys") > 1000;
+    }));
+  }
   std::future<bool> stopped = std::async(std::launch::async, [&] {
     for (std::uint32_t key = 0; !GetParam() && key < 4000; ++key) {
       adder.add(Key{key}, {UINT64_MAX - key, UINT64_MAX - key});
