@@ -16,7 +16,7 @@ A lone actor's second copy is the backup, which has 8,192 places. The bans and 5
 
 ## Fix
 
-The newest 256 unbans come right after the bans. Each has freed the place of its ban.
+The newest 256 unbans come before the requests. Each has freed the place of its ban.
 
 ## Test
 

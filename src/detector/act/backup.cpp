@@ -17,7 +17,7 @@ constexpr std::uint32_t kKeys = 2 * kMostBansByHand;
 constexpr std::size_t kSlots = kKeys / 2;
 /// Enough for an attempt that is still on its way. The rest of the room is for unbans.
 constexpr std::size_t kMostRequests = 512;
-/// These may be waiting to be confirmed. Each has freed the room of its ban, so they go before all else but the bans.
+/// These may be waiting to be confirmed. Each has freed the room of its ban, so they go before the requests.
 constexpr std::size_t kNewUnbans = 256;
 constexpr int kLongestPauseMs = 200;
 
@@ -154,8 +154,8 @@ std::optional<Record> record_in(std::span<const Counts> slot, Time now = {}, Dur
   return is_sound ? std::optional(record) : std::nullopt;
 }
 
-/// Leaves the bans, the new unbans, the sweep, the newest requests and older unbans, in this order, as far as there is
-/// room.
+/// Leaves the bans, the last unban, the sweep, the other new unbans, the newest requests and older unbans, in this
+/// order, as far as there is room.
 void choose(std::vector<Record>& orders) {
   const auto rank = [](const Record& it) { return std::tuple(it.on, it.subject.kind, it.stamp); };
   std::ranges::stable_sort(orders, std::greater(), rank);
@@ -165,7 +165,10 @@ void choose(std::vector<Record>& orders) {
   const auto rest = std::ranges::find(orders, false, &Record::on);
   const auto unbans =
       std::find_if(rest, orders.end(), [](const Record& it) { return it.subject.kind == RecordKind::kOrder; });
-  std::rotate(rest, unbans, std::ranges::next(unbans, kNewUnbans, orders.end()));
+  const auto others = std::rotate(rest, unbans, std::ranges::next(unbans, kNewUnbans, orders.end()));
+  if (others != rest && others != orders.end() && others->subject.kind == RecordKind::kSweep) {
+    std::rotate(rest + 1, others, others + 1);
+  }
   orders.resize(std::min(orders.size(), kSlots));
 }
 

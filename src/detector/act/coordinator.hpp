@@ -184,6 +184,8 @@ class Coordinator {
   std::uint64_t json_lines_ = 0;
   /// That of the last rules that had a script.
   Duration script_timeout_ = ScriptConfig().timeout;
+  /// The scripts whose latest run here is an unban.
+  std::set<Subject> lifting_;
   std::map<Subject, Time> owed_since_;
 };
 

@@ -164,6 +164,10 @@ void Coordinator::seal(Deed& deed, Time now) {
         std::max(told->unseen_until, told->runner && told->on != record.on ? std::optional(told->until) : std::nullopt);
     record.unseen_until = unseen > now ? unseen : std::nullopt;
   }
+  lifting_.erase(record.subject);
+  if (!record.on) {
+    lifting_.insert(record.subject);
+  }
   const bool holds = record.on || record.is_held_by(id_);
   record.history[id_] = record.stamp + (holds ? 1 : 0);
   record.runner = id_;
@@ -214,6 +218,7 @@ std::vector<Coordinator::Deed> Coordinator::scripts(const std::set<Subject>& run
 }
 
 void Coordinator::script_ended(const Subject& subject, bool has_succeeded, Time now) {
+  const bool has_lifted = lifting_.erase(subject) != 0 && has_succeeded;
   if (const Record* told = board_.find(subject); told != nullptr && told->runner == id_) {
     const bool is_given_up = !told->on && unbanned_at(*told) > told->since && unbanned_at(*told) < told->stamp;
     // It keeps the time of the start, so that it overrules no run that another actor has made meanwhile.
@@ -224,6 +229,11 @@ void Coordinator::script_ended(const Subject& subject, bool has_succeeded, Time 
     ended.until = now + kFirstRetry * (1U << std::min(told->runs - 1, kMostDoublings));
     ended.history[id_] += !ended.failed && !told->on && told->is_held_by(id_) ? 1 : 0;
     board_.merge(std::move(ended));
+  } else if (told != nullptr && has_lifted && !told->on && told->is_held_by(id_)) {
+    // Another host began its own unban at the same time, and the record names only one runner.
+    Record lifted = *told;
+    ++lifted.history[id_];
+    board_.merge(std::move(lifted));
   }
 }
 

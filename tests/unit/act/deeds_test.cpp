@@ -217,6 +217,31 @@ TEST(Deeds, ActorsThatChooseDifferentFiltersGiveAVictimNoMoreThanFour) {
   EXPECT_EQ(routes_with(2, {{17}}), 1U);
 }
 
+TEST(Deeds, TwoHostsThatUnbanAtOnceEachDoSoOnce) {
+  World world;
+  world.actors[1].cut_off = true;
+  world.floods = {victim(1)};
+  world.run(4s);
+  world.actors[1].cut_off = false;
+  world.run(1s);
+  world.scripts_end = false;
+  // Both hear of the order before either hears of the other's script.
+  world.unban(0, victim(1));
+  for (const Record& order : world.at(0).board().orders()) {
+    Record copy = order;
+    shift(copy, world.clock(1) - world.clock(0));
+    world.at(1).board().merge(copy);
+  }
+  world.actors[1].cut_off = true;
+  world.run(kStep);
+  world.actors[1].cut_off = false;
+  world.run(1s);
+  world.scripts_end = true;
+  world.run(5s);
+  EXPECT_EQ(world.told_at[0][victim(1)], "bu");
+  EXPECT_EQ(world.told_at[1][victim(1)], "bu");
+}
+
 TEST(Deeds, ARestartedActorAddsToItsEarlierFilters) {
   World world;
   world.config.exabgp.flowspec = true;

@@ -183,7 +183,7 @@ TEST(Backup, ARecordThatASecondWriterSpoiltIsNotBelieved) {
 }
 
 TEST(Backup, ItHasRoomForAnUnbanBesideAnyNumberOfBans) {
-  for (const std::uint32_t bans : {7700U, std::uint32_t{kMostBansByHand} - 1}) {
+  for (const std::uint32_t bans : {7700U, 8100U, std::uint32_t{kMostBansByHand} - 1}) {
     std::vector<Record> orders{{.subject = {RecordKind::kSweep}, .stamp = 1U << kIdBits}};
     for (std::uint32_t number = 0; number < bans + 1000; ++number) {
       const std::uint64_t stamp = (std::uint64_t{number} + 2) << kIdBits;
@@ -195,6 +195,7 @@ TEST(Backup, ItHasRoomForAnUnbanBesideAnyNumberOfBans) {
     const std::vector<Record> held = decode_backup(encode_backup(orders, {}, 0), {}, *table_of({"10.0.0.0/8"}), {});
     EXPECT_EQ(std::ranges::count_if(held, &Record::on), bans);
     EXPECT_EQ(std::ranges::count(held, orders.back().subject, &Record::subject), 1);
+    EXPECT_EQ(std::ranges::count(held, orders.front().subject, &Record::subject), bans + 1 < kMostBansByHand ? 1 : 0);
   }
 }
 
