@@ -1,6 +1,6 @@
-# 1039. A replica that shares one port's samples with another drops all of that router's
+# 1039. A replica that shared one port's samples with another dropped all of that router's
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -12,16 +12,21 @@ A flood through another port was not counted, with `full`.
 
 ## Cause
 
-A replica stands back from a whole exporter once any of its samples is held.
+A replica stood back from a whole exporter once any of its samples was held.
 
 ## Fix
 
-None yet. Send all of a router's ports to the same replicas.
+It still does at first. Both replicas then show the actor a print for each port that has sent lately, and one that says the list is whole. Samples of a port that the holder's list lacks are reported as
+`sflow_shared`, and after three datagrams the replica counts that port itself. A list that is too long for a call is not shown, and that is reported too.
 
 ## Test
 
-Its script in tests/open.
+`SharedExporter.APortThatTheHolderLacksIsReportedAndThenCounted` and the two tests after it. The script that first showed it counted 3,000,200 of 3,000,000 packets, and the flood was flagged.
+
+## Cost
+
+The first 2 s or so of such a port are still not counted. Calls to the actor are longer by about 14 bytes for each busy port of a shared exporter.
 
 ## Tried
 
-I kept prints, and stood back, for each port. That cured it, but caused [1091 and 1096](1091-ports-count-twice.md), which need only a router with two collectors. So I took it out. Left to try: stand back from the whole exporter, and take back those ports that a slow, bounded round of prints shows nobody to hold.
+I first kept prints, and stood back, for each port. That caused [1091 and 1096](1091-ports-count-twice.md), since a new port had no holder yet.

@@ -1,27 +1,35 @@
-# 1042. With sFlow at two replicas, each start of the lower one raises a false alert
+# 1042. With sFlow at two replicas, a restart or pause of one raised a false alert (also 1146)
 
-Status: open
+Status: partly fixed
 
 ## Found by
 
-The outside check of clients and inputs in 0.5.0, run by a model.
+The outside checks of clients and inputs in 0.5.0, and of connectors, each run by a model.
 
 ## How it showed
 
-At 0.7 of the limit, 6 of 6 restarts alerted. Nobody was banned.
+At 0.7 of the limit, 6 of 6 restarts alerted. After a pause of 15 s, the totals also had 13 to 14 s of the traffic twice. Nobody was banned.
 
 ## Cause
 
-The starting replica dates its samples at once, and the other stands back only after both have called an actor.
+The returning replica counted at once, its socket's backlog included, and the other stood back only after both had called an actor.
 
 ## Fix
 
-None yet. Send each router's samples to one replica, as `status` advises.
+A replica's turn at a shared exporter lasts only while an actor keeps answering, and its folder notes which exporters are shared. After a start or a pause, their samples enter no rate until the actor says
+that the other has stood back, or for 3 s. `sflow_shared` reports that. The backlog of a pause is left to a twin that was running when the pause began.
+
+Both replicas still count in two cases. One lasts about a second, when a router first sends to both or a replica starts on an empty folder. The other lasts while a replica gets samples and is cut off from the other's actor.
 
 ## Test
 
-Its script in tests/open.
+`SharedExporter.*` in `twins_test.cpp`, and `test_twins_slow.py`. Each has a test of what is left, which is expected to fail. The first script raised no alert in 3 restarts, and the second counted 0.4 s twice.
+
+## Cost
+
+A replica with a shared exporter is `blind` for about a second after a start or pause, or once for 3 s if its twin is gone. If both are paused together, neither counts its backlog, where both did.
 
 ## Tried
 
-Only on paper. Leaving a new exporter undated until an actor has answered would hide every flood for a second after each start, in all clusters.
+What is left was tried only on paper. Doubting every unknown exporter would hide the first second of its floods in every cluster with two collectors. A replica that is cut off cannot tell that from the death of its twin and
+the actors, when it must count.

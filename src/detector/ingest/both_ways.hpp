@@ -2,13 +2,14 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <array>
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
-#include <utility>
+#include <tuple>
 
 #include "tallycast/types.hpp"
 
@@ -18,8 +19,16 @@ namespace tallycast::ingest {
 /// of arrival and each prefix, departures count only as far as they clearly outnumber the arrivals.
 class BothWays {
  public:
-  /// Any pointer that tells the port from all others, and the prefix's key.
-  using Way = std::pair<const void*, Key>;
+  /// The router, the port of arrival, and the prefix's key.
+  using Way = std::tuple<std::uint64_t, std::uint64_t, Key>;
+
+  /// Whether the router has sampled any departure, with this sample. Until then its arrivals need no noting.
+  bool samples_departures(std::uint64_t router, bool departs) {
+    if (departs) {
+      routers_.insert(router);
+    }
+    return routers_.contains(router);
+  }
 
   void note_arrival(const Way& way, std::uint32_t rate, Time now) {
     if (leads_.size() == kMostWays) {
@@ -71,6 +80,7 @@ class BothWays {
     }
   };
 
+  absl::flat_hash_set<std::uint64_t> routers_;
   absl::flat_hash_map<Way, Lead> leads_;
 };
 

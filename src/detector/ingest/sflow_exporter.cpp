@@ -11,9 +11,6 @@ namespace tallycast::ingest {
 namespace {
 
 constexpr Duration kReorderingLasts = std::chrono::milliseconds(500);
-/// Longer than two rounds of asking who holds which prints.
-constexpr Duration kYieldLasts = std::chrono::milliseconds(1500);
-constexpr Duration kStretchOfPrints = std::chrono::milliseconds(250);
 /// A round in which a pool is compared with its samples.
 constexpr Duration kShortestRound = std::chrono::milliseconds(500);
 constexpr double kLeastDated = 0.5;
@@ -61,16 +58,16 @@ void SflowExporter::count(SflowDatagram& datagram, Bytes bytes, Time arrival, Ti
     Print print = 0;
     if (is_numbered) {
       print = is_unique ? hash_of(sample.bytes) ^ datagram.agent.address.hash() : ++hash;
-      keep_print(print, now);
     }
+    const Sharing::Turn turn = sharing_.take(sample.source, print, arrival, now);
     sample.packet = unwrapper.unwrap(sample.packet, tally);
     kinds.add(sample.packet.kind);
-    if (now < yields_until_ || (print != 0 && !tally.recent().insert(print)) ||
+    if (turn == Sharing::Turn::kOthers || (print != 0 && !tally.recent().insert(print)) ||
         was_sampled_on_arrival(sample, now, tally)) {
       repeats = true;
       continue;
     }
-    tally.date(dating_of(sample, verdict, tally));
+    tally.date(turn == Sharing::Turn::kOwn ? dating_of(sample, verdict, tally) : Dating{});
     tally.count(sample.packet, sample.rate, print);
   }
   tally.counters().duplicates += repeats ? 1 : 0;
@@ -90,40 +87,44 @@ Dating SflowExporter::dating_of(const FlowSample& sample, const ExporterClock::V
   return verdict.share == 1 || std::bernoulli_distribution(verdict.share)(random_) ? dating : Dating{};
 }
 
+// The samples of a bundle's member name the bundle in place of their source. It is the one port that all of them name.
+bool SflowExporter::is_departure(Port& port, const FlowSample& sample) {
+  if (sample.source == sample.input || sample.source == sample.output) {
+    return sample.source != sample.input;
+  }
+  std::array<std::uint64_t, 2>& bundles =
+      port.bundles ? *port.bundles : port.bundles.emplace(std::array{sample.input, sample.output});
+  for (std::uint64_t& bundle : bundles) {
+    bundle = bundle == sample.input || bundle == sample.output ? bundle : 0;
+  }
+  return sample.output != 0 && std::ranges::count(bundles, sample.output) != 0 &&
+         std::ranges::count(bundles, sample.input) == 0;
+}
+
 bool SflowExporter::was_sampled_on_arrival(const FlowSample& sample, Time now, Tally& tally) {
-  const bool departs = sample.source == sample.output && sample.input != sample.output;
-  samples_departures_ = samples_departures_ || departs;
-  const auto port = samples_departures_ && sample.input != 0 ? ports_.find(sample.input) : ports_.end();
-  if (port == ports_.end() || sample.packet.kind != Packet::Kind::kIp) {
+  if (sample.input == 0 || sample.packet.kind != Packet::Kind::kIp) {
     return false;
   }
-  const BothWays::Way way{&port->second, tally.key_of(sample.packet.destination)};
-  if (sample.source == sample.input) {
+  const bool departs = is_departure(port_of(sample), sample);
+  if (!tally.both_ways().samples_departures(router_, departs)) {
+    return false;
+  }
+  const BothWays::Way way{router_, sample.input, tally.key_of(sample.packet.destination)};
+  if (!departs) {
     tally.both_ways().note_arrival(way, sample.rate, now);
   }
   return departs && tally.both_ways().covers_departure(way, sample.rate, now);
 }
 
-void SflowExporter::keep_print(Print print, Time now) {
-  if (now >= stretch_ends_) {
-    stretch_ends_ = now + kStretchOfPrints;
-    std::ranges::rotate(prints_, prints_.end() - 1);
-    prints_.front() = print;
-  }
-  prints_.front() = std::min(prints_.front(), print);
-}
-
 void SflowExporter::add_prints(Time now, std::vector<Print>& prints) const {
-  std::ranges::copy_if(prints_, std::back_inserter(prints),
-                       [&](Print print) { return print != 0 && !samples_.overdue(now); });
+  if (!samples_.overdue(now)) {
+    sharing_.add_prints(now, prints);
+  }
 }
 
-void SflowExporter::yield_to(const Holders& holders, Time now) {
-  for (const Print print : prints_) {
-    if (const auto found = holders.find(print); found != holders.end()) {
-      holder_ = found->second;
-      yields_until_ = now + kYieldLasts;
-    }
+void SflowExporter::yield_to(const Standing& standing, Time asked) {
+  if (!samples_.overdue(asked)) {
+    sharing_.hear(standing, asked);
   }
 }
 
@@ -258,10 +259,7 @@ void SflowExporter::add_troubles(const std::string& name, Time now, std::vector<
         "sends samples that cannot be dated by its uptime, so they raise no alert. Check its clock, and the path from "
         "it.");
   }
-  if (now < yields_until_) {
-    add("", fmt::format("sends the same samples to replica {}, which counts them. Send them to one replica only.",
-                        holder_));
-  }
+  sharing_.add_troubles(name, now, troubles);
   if (skipped_.at(now)) {
     add("sflow_missed", "skips sequence numbers, so its datagrams are being lost on the way.");
   }

@@ -8,24 +8,30 @@
 #include <optional>
 #include <random>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "detector/ingest/exporter_clock.hpp"
 #include "detector/ingest/pulse.hpp"
 #include "detector/ingest/sflow.hpp"
+#include "detector/ingest/sharing.hpp"
 #include "detector/ingest/source.hpp"
 
 namespace tallycast::ingest {
 
 class SflowExporter {
  public:
+  /// All sub-agents of one router have the same `router`.
+  SflowExporter(std::uint64_t router, Sharing sharing) : router_(router), sharing_(std::move(sharing)) {}
+
   /// Counts the samples that have not come before, by this way or another. `now` is the time of the pull.
   void count(SflowDatagram& datagram, Bytes bytes, Time arrival, Time now, const Unwrapper& unwrapper, Tally& tally);
   /// Gives up on the datagrams that are overdue.
   void sweep(Time now, Tally& tally);
 
   void add_prints(Time now, std::vector<Print>& prints) const;
-  void yield_to(const Holders& holders, Time now);
+  void yield_to(const Standing& standing, Time asked);
+  [[nodiscard]] bool is_shared() const { return sharing_.is_shared(); }
 
   /// `name` begins each sentence.
   void add_troubles(const std::string& name, Time now, std::vector<Trouble>& troubles) const;
@@ -46,6 +52,8 @@ class SflowExporter {
     std::uint32_t pool = 0;
     Time round_began;
     std::uint64_t round_packets = 0;
+    /// The bundles of which it may be a member. Zero is none.
+    std::optional<std::array<std::uint64_t, 2>> bundles;
   };
 
   void follow_sequence(const SflowDatagram& datagram, Time now);
@@ -57,9 +65,10 @@ class SflowExporter {
   void follow_rate(std::uint32_t rate, Time now);
   void correct_length(FlowSample& sample);
   Dating dating_of(const FlowSample& sample, const ExporterClock::Verdict& verdict, Tally& tally);
+  static bool is_departure(Port& port, const FlowSample& sample);
   bool was_sampled_on_arrival(const FlowSample& sample, Time now, Tally& tally);
-  void keep_print(Print print, Time now);
 
+  std::uint64_t router_;
   std::optional<std::uint32_t> highest_sequence_;
   std::uint32_t uptime_ms_ = 0;
   /// Skipped numbers that may yet come out of order, and since when.
@@ -67,16 +76,9 @@ class SflowExporter {
   Time awaited_since_;
   std::map<std::uint64_t, Port> ports_;
   bool gives_true_lengths_ = false;
-  bool samples_departures_ = false;
   ExporterClock clock_;
   std::minstd_rand random_{std::random_device()()};
-  /// The lowest print of each of the latest stretches of time, newest first. Any replica that gets the same samples
-  /// has some of the same.
-  std::array<Print, 8> prints_{};
-  Time stretch_ends_;
-  /// The replica that counts these samples in place of this one.
-  std::uint16_t holder_ = 0;
-  Time yields_until_;
+  Sharing sharing_;
   Legibility legibility_;
   /// The largest rate in use, and the samples that have it.
   std::uint32_t sampling_ = 1;

@@ -61,7 +61,8 @@ class SflowSource final : public Source {
   SflowSource(const SflowOptions& options, const addrinfo& local)
       : Source("sFlow on " + options.listen, options.inside),
         socket_(::socket(local.ai_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)),
-        allowed_(options.exporters) {
+        allowed_(options.exporters),
+        shared_before_(options.shared) {
     const int on = 1;
     if (socket_.fd() < 0 ||
         ::setsockopt(socket_.fd(), SOL_SOCKET, SO_RCVBUF, &kSocketBufferBytes, sizeof kSocketBufferBytes) != 0 ||
@@ -95,10 +96,21 @@ class SflowSource final : public Source {
     }
   }
 
-  void yield_to(const Holders& holders, Time now) override {
+  void yield_to(const Standing& standing, Time asked) override {
     for (auto& [origin, exporter] : exporters_) {
-      exporter.yield_to(holders, now);
+      exporter.yield_to(standing, asked);
     }
+  }
+
+  void add_shared(std::set<Print>& names) const override {
+    std::set<Print> unheard = shared_before_;
+    for (const auto& [origin, exporter] : exporters_) {
+      unheard.erase(origin.name());
+      if (exporter.is_shared()) {
+        names.insert(origin.name());
+      }
+    }
+    names.merge(unheard);
   }
 
  private:
@@ -106,6 +118,8 @@ class SflowSource final : public Source {
   struct Origin {
     Address sender;
     SflowAgent agent;
+    /// An exporter may use another sender or sub-agent for each replica.
+    [[nodiscard]] Print name() const { return agent.address.hash(); }
     friend auto operator<=>(const Origin&, const Origin&) = default;
   };
 
@@ -166,9 +180,16 @@ class SflowSource final : public Source {
     if (datagram->agent.address.high == 0 && datagram->agent.address.low == 0) {
       datagram->agent.address = sender;
     }
-    const Origin origin{sender, datagram->agent};
-    exporters_[exporters_.size() < kMostExporters || exporters_.contains(origin) ? origin : Origin{}].count(
-        *datagram, bytes, arrival, now, unwrapper(), tally);
+    exporter_of({sender, datagram->agent}).count(*datagram, bytes, arrival, now, unwrapper(), tally);
+  }
+
+  SflowExporter& exporter_of(Origin origin) {
+    if (const auto found = exporters_.find(origin); found != exporters_.end()) {
+      return found->second;
+    }
+    origin = exporters_.size() < kMostExporters ? origin : Origin{};
+    const Sharing sharing(origin.name(), shared_before_.contains(origin.name()));
+    return exporters_.try_emplace(origin, origin.name() + (2 * origin.sender.hash()), sharing).first->second;
   }
 
   void add_troubles(Time now, std::vector<Trouble>& troubles) const override {
@@ -218,6 +239,7 @@ class SflowSource final : public Source {
 
   Descriptor socket_;
   std::vector<Prefix> allowed_;
+  std::set<Print> shared_before_;
   std::map<Origin, SflowExporter> exporters_;
   /// Those of `allowed_` that are single addresses, and have sent nothing yet, or for a day.
   std::set<Address> unheard_;

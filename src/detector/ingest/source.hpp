@@ -1,11 +1,13 @@
 // Where traffic comes from. Each open_ function throws Error with the cause.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <filesystem>
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -30,6 +32,16 @@ struct Trouble {
 
 /// For some prints of this replica's samples, the id of another replica that counts them.
 using Holders = std::map<Print, std::uint16_t>;
+
+/// A holder that has not shown a print for this long has missed two calls, and is taken for dead.
+inline constexpr Duration kHoldLasts = std::chrono::milliseconds(1300);
+
+/// What an actor says of the prints that a replica has shown it.
+struct Standing {
+  Holders held;
+  /// Another replica has been told to leave these to this one.
+  std::set<Print> followed;
+};
 
 /// Turns the kernel's timestamps, which are of the wall clock, into Clock's time. Make one for each pull.
 class Stamps {
@@ -65,7 +77,9 @@ class Source {
   /// Adds a few prints of each exporter's latest samples.
   virtual void add_prints(Time /*now*/, std::vector<Print>& /*prints*/) const {}
   /// For a while, leaves the exporters of these prints to their holders.
-  virtual void yield_to(const Holders& /*holders*/, Time /*now*/) {}
+  virtual void yield_to(const Standing& /*standing*/, Time /*asked*/) {}
+  /// Adds the names of the exporters that also send to another replica, for SflowOptions::shared.
+  virtual void add_shared(std::set<Print>& /*names*/) const {}
   /// True once a file has been read to its end.
   [[nodiscard]] virtual bool finished() const { return false; }
   /// True once an interface has been deleted or renamed. Only a new source can read one that takes its name.
@@ -138,6 +152,8 @@ struct SflowOptions {
   /// Datagrams from other addresses are refused, since sFlow has no authentication. Empty: loopback only.
   std::vector<Prefix> exporters;
   Mirror inside;
+  /// As the replica's last run had them. Another replica may have taken these over since.
+  std::set<Print> shared;
 };
 
 /// Receives sFlow version 5, and scales each flow sample by its own rate.

@@ -1,10 +1,13 @@
 #include "detector/service/inputs.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <poll.h>
 #include <sys/eventfd.h>
 
 #include <algorithm>
+#include <fstream>
+#include <iterator>
 #include <ranges>
 
 #include "detector/service/capture_start.hpp"
@@ -25,6 +28,15 @@ constexpr Duration kPromisedFlag = std::chrono::milliseconds(50);
 
 bool is_open(const std::unique_ptr<ingest::Source>& source) { return source != nullptr; }
 
+std::filesystem::path shared_file_in(const std::filesystem::path& data_dir) {
+  return data_dir.empty() ? data_dir : data_dir / "shared-exporters";
+}
+
+std::set<ingest::Print> read_shared(const std::filesystem::path& file) {
+  std::ifstream in(file);
+  return {std::istream_iterator<ingest::Print>(in), std::istream_iterator<ingest::Print>()};
+}
+
 }  // namespace
 
 void write_start_file(const std::filesystem::path& file, Time start) {
@@ -35,13 +47,17 @@ Inputs::Inputs(const Settings& settings, std::uint16_t id, const Replica& replic
     : id_(id),
       traffic_(replica.variable(kTrafficVariable)),
       host_interfaces_(settings.interfaces_beside(id)),
+      shared_file_(shared_file_in(settings.cluster.replicas[id].data_dir)),
+      shared_(read_shared(shared_file_)),
       waker_(checked(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "cannot make an eventfd")) {
   for (const InputSpec& input : settings.inputs) {
     if (std::ranges::count(input.replicas, id) == 0) {
       continue;
     }
     if (input.sflow) {
-      sources_.push_back(ingest::open_sflow(*input.sflow));
+      ingest::SflowOptions options = *input.sflow;
+      options.shared = shared_;
+      sources_.push_back(ingest::open_sflow(options));
     } else if (input.pcap.empty()) {
       interfaces_.emplace(sources_.size(), input);
       sources_.push_back(ingest::open_interface(input.interface, input.inside));
@@ -178,10 +194,21 @@ std::vector<ingest::Print> Inputs::prints() const {
   return prints;
 }
 
-void Inputs::yield_to(const ingest::Holders& holders) {
-  const std::scoped_lock lock(mutex_);
+void Inputs::yield_to(const ingest::Standing& standing, Time asked) {
+  std::set<ingest::Print> shared;
+  std::unique_lock lock(mutex_);
   for (const auto& source : sources_ | std::views::filter(is_open)) {
-    source->yield_to(holders, Clock::now());
+    source->yield_to(standing, asked);
+    source->add_shared(shared);
+  }
+  lock.unlock();
+  try {
+    if (shared != shared_ && !shared_file_.empty()) {
+      replace_file(shared_file_, fmt::format("{}\n", fmt::join(shared, "\n")));
+      shared_ = std::move(shared);
+    }
+  } catch (const Error&) {
+    return;  // The next answer brings another try.
   }
 }
 

@@ -24,8 +24,8 @@ namespace tallycast::service {
 /// Starts a capture at `start` on every replica that waits for `file`.
 void write_start_file(const std::filesystem::path& file, Time start);
 
-/// One thread reads all sources, so that it can tell what two of them both deliver. poll() and stop() belong to the
-/// thread that made it, use() to one at a time, and the rest to any.
+/// One thread reads all sources, so that it can tell what two of them both deliver. poll(), yield_to() and stop()
+/// belong to the thread that made it, use() to one at a time, and the rest to any.
 class Inputs {
  public:
   /// Opens this replica's sources. Throws Error for one that cannot be opened, or two that see the same packets.
@@ -44,7 +44,8 @@ class Inputs {
   void stop();
   /// As the same calls of Source, for all of them.
   [[nodiscard]] std::vector<ingest::Print> prints() const;
-  void yield_to(const ingest::Holders& holders);
+  /// It also notes in the replica's folder which exporters are shared.
+  void yield_to(const ingest::Standing& standing, Time asked);
   /// Null for a replica with no input. Only after use().
   [[nodiscard]] const ingest::Sampler* sampler() const { return tally_ ? &tally_->sampler() : nullptr; }
   /// Adds the counters and problems of the sources. `limit` is the default one, which their samples must be able to
@@ -78,6 +79,9 @@ class Inputs {
   /// Those of all replicas on this host.
   std::vector<std::string> host_interfaces_;
   Time next_tending_;
+  std::filesystem::path shared_file_;
+  /// What that file holds.
+  std::set<ingest::Print> shared_;
   Descriptor waker_;
 
   /// Held for each pull, and to change what follows.

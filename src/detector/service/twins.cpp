@@ -5,20 +5,21 @@
 namespace tallycast::service {
 namespace {
 
+using ingest::kHoldLasts;
+
 constexpr unsigned kVersion = 1;
 constexpr Duration kInterval = std::chrono::milliseconds(500);
 constexpr Duration kTimeout = std::chrono::milliseconds(700);
-/// A holder that misses two calls is taken for dead, and the next replica counts its exporters.
-constexpr Duration kHoldLasts = std::chrono::milliseconds(1300);
 
 }  // namespace
 
 void Twins::poll(Inputs& inputs, std::uint16_t id, const Peers& peers, std::span<const std::uint16_t> actors) {
-  const std::vector<ingest::Print> prints = Clock::now() < next_call_ ? std::vector<ingest::Print>() : inputs.prints();
+  const Time asked = Clock::now();
+  const std::vector<ingest::Print> prints = asked < next_call_ ? std::vector<ingest::Print>() : inputs.prints();
   if (prints.empty()) {
     return;
   }
-  next_call_ = Clock::now() + kInterval;
+  next_call_ = asked + kInterval;
   std::vector<NodeName> names;
   std::ranges::transform(actors, std::back_inserter(names),
                          [](std::uint16_t actor) { return NodeName{Role::kReplica, actor}; });
@@ -28,7 +29,9 @@ void Twins::poll(Inputs& inputs, std::uint16_t id, const Peers& peers, std::span
                   .timeout = kTimeout};
   for (const NodeName actor : peers.heard(names)) {
     if (const Answer answer = peers.ask(actor, call); answer.ok()) {
-      inputs.yield_to(answer.body.value("held", ingest::Holders()));
+      inputs.yield_to(
+          {answer.body.value("held", ingest::Holders()), answer.body.value("followed", std::set<ingest::Print>())},
+          asked);
       return;
     }
   }
@@ -45,15 +48,20 @@ Json Twins::answer(std::string_view body, Time now) try {
     next_sweep_ = now + kHoldLasts;
     absl::erase_if(holders_, [now](const auto& entry) { return entry.second.until < now; });
   }
-  ingest::Holders held;
+  ingest::Standing standing;
   for (const ingest::Print print : call.at("prints")) {
     if (Holder& holder = holders_[print]; holder.id < id && holder.until >= now) {
-      held[print] = holder.id;
+      standing.held[print] = holder.id;
+      holder.followed_until = now + kHoldLasts;
     } else {
-      holder = {id, now + kHoldLasts};
+      // While its hold had lapsed, another may have taken over.
+      holder = {id, now + kHoldLasts, holder.id == id && holder.until >= now ? holder.followed_until : Time{}};
+      if (now < holder.followed_until) {
+        standing.followed.insert(print);
+      }
     }
   }
-  return {{"held", held}};
+  return {{"held", standing.held}, {"followed", standing.followed}};
 } catch (const Json::exception& error) {
   throw HttpError(http_status::kMalformed, error.what());
 }

@@ -444,6 +444,44 @@ TEST_F(SflowExport, KnowsASampleThatComesByTwoWaysAfterTheRouterHasRestarted) {
   }
 }
 
+/// The traffic of two ports of arrival leaves by port 9, and is sampled both ways.
+class SflowBothWays : public SflowExport {
+ protected:
+  struct Shape {
+    /// The sources of arrivals are this much above their `input`.
+    std::uint32_t member = 0;
+    std::uint32_t departure_source = 9;
+    std::uint32_t departure_sub_agent = 0;
+  };
+  double counted_share(const Shape& shape) {
+    const Buffer header = header_record(100);
+    for (std::uint32_t number = 1; number <= 1000; ++number) {
+      const auto one = [&](std::uint32_t sub_agent, std::uint32_t sampler, std::uint32_t input) {
+        return join({words({5, 1, 0xC6336401, sub_agent, 0, 0}),
+                     list({tagged(1, join({words({number, sampler, 10, 0, 0, input, 9}), list({header})}))})});
+      };
+      const std::uint32_t input = 1 + (number % 2);
+      after(1ms, {one(0, input + shape.member, input), one(shape.departure_sub_agent, shape.departure_source, input)});
+    }
+    return static_cast<double>(meter.total("192.0.2.0/24").packets) / 10'000;
+  }
+};
+
+TEST_F(SflowBothWays, CountOnceAcrossSubAgents) { EXPECT_NEAR(counted_share({.departure_sub_agent = 1}), 1, 0.02); }
+TEST_F(SflowBothWays, CountOnceFromABundle) { EXPECT_NEAR(counted_share({.member = 500}), 1, 0.02); }
+TEST_F(SflowBothWays, CountOnceFromBundleToBundle) {
+  EXPECT_NEAR(counted_share({.member = 500, .departure_source = 609}), 1, 0.02);
+}
+
+TEST_F(SflowExport, CountsAllOfASamplerForAWholeRouterWithOneUplink) {
+  for (std::uint32_t number = 1; number <= 1000; ++number) {
+    after(
+        1ms,
+        {datagram({tagged(1, join({words({number, 0, 10, 0, 0, 1 + (number % 3), 9}), list({header_record(100)})}))})});
+  }
+  EXPECT_EQ(meter.total("192.0.2.0/24").packets, 10'000U);
+}
+
 TEST_F(SflowExport, LeavesToItsHolderAPortThatWasQuietAndHasFewPrintsForManyPorts) {
   for (std::uint32_t port_number = 1; port_number <= 48; ++port_number) {
     after(1ms, {datagram({passing(port_number + 10, 1, "2001:db8::1")}, port_number)});
@@ -451,7 +489,7 @@ TEST_F(SflowExport, LeavesToItsHolderAPortThatWasQuietAndHasFewPrintsForManyPort
   std::vector<Print> prints;
   source->add_prints(now, prints);
   EXPECT_LE(prints.size(), 8U);
-  source->yield_to({{prints.at(0), 3}}, now);
+  source->yield_to({.held = {{prints.at(0), 3}}}, now);
   after(1ms, {datagram({passing(99, 1, "2001:db8::1")}, 49)});
   EXPECT_EQ(meter.total("2001:db8::/32").packets, 480U);
 }
@@ -471,7 +509,7 @@ TEST_F(SflowExport, LeavesAnExporterToItsHolderForAWhile) {
   after(1ms, {numbered(1)});
   std::vector<Print> prints;
   source->add_prints(now, prints);
-  source->yield_to({{prints.at(0), 3}}, now);
+  source->yield_to({.held = {{prints.at(0), 3}}}, now);
   after(1ms, {numbered(2)});
   EXPECT_THAT(troubles_of(*source), ElementsAre(HasSubstr("the same samples to replica 3")));
   after(2000ms, {numbered(3)});

@@ -1,8 +1,10 @@
 // Samples that reach two ingresses, or whose time is in doubt.
 #include "detector/service/twins.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "detector/ingest/sharing.hpp"
 #include "detector/service/sample_exchange.hpp"
 
 namespace tallycast::service {
@@ -58,6 +60,156 @@ TEST(Twins, TheLowestReplicaHoldsAPrintUntilItFallsSilent) {
   EXPECT_TRUE(show(1, kNow).empty());
   EXPECT_EQ(show(2, kNow + 1s), (ingest::Holders{{UINT64_MAX, 1}}));
   EXPECT_TRUE(show(2, kNow + 2s).empty());
+}
+
+/// One router, two replicas and an actor, in simulated time.
+class SharedExporter : public testing::Test {
+ protected:
+  static constexpr ingest::Print kName = 77;
+  struct Collector {
+    ingest::Sharing sharing{kName, false};
+    bool runs = true;
+    Time next_call;
+  };
+  struct Outcome {
+    /// Samples that entered the rates twice, and that entered none while no replica said so.
+    int twice = 0;
+    int lost_in_silence = 0;
+    int lost = 0;
+    bool reported = false;
+  };
+
+  /// Both replicas get a sample of port `shared` every 10 ms, and only the second one of port `other`, unless that is
+  /// 0.
+  Outcome run(Duration length, std::uint64_t shared = 1, std::uint64_t other = 0) {
+    Outcome outcome;
+    for (const Time end = now + length; now < end; now += 10ms) {
+      std::vector<int> counted{dates(0, shared) + dates(1, shared)};
+      if (other != 0) {
+        counted.push_back(dates(1, other));
+      }
+      std::vector<ingest::Trouble> troubles;
+      for (std::uint16_t id = 0; id < 2; ++id) {
+        if (collectors.at(id).runs) {
+          call(id);
+          collectors.at(id).sharing.add_troubles("It", now, troubles);
+        }
+      }
+      const bool says = std::ranges::count(troubles, "sflow_shared", &ingest::Trouble::cause) > 0;
+      for (const int times : counted) {
+        outcome.twice += times == 2 ? 1 : 0;
+        outcome.lost += times == 0 ? 1 : 0;
+        outcome.lost_in_silence += times == 0 && !says ? 1 : 0;
+      }
+      outcome.reported = outcome.reported || says;
+    }
+    return outcome;
+  }
+  void restart(std::uint16_t id) { collectors.at(id) = {{kName, collectors.at(id).sharing.is_shared()}}; }
+
+  Time now = kNow;
+  std::array<Collector, 2> collectors;
+
+ private:
+  int dates(std::uint16_t id, std::uint64_t port) {
+    const ingest::Print print =
+        (static_cast<std::uint64_t>(now.time_since_epoch() / 1ms) + (port << 32U)) * 0xD6E8FEB86659FD93;
+    Collector& collector = collectors.at(id);
+    return collector.runs && collector.sharing.take(port, print, now, now) == ingest::Sharing::Turn::kOwn ? 1 : 0;
+  }
+  void call(std::uint16_t id) {
+    if (Collector& collector = collectors.at(id); now >= collector.next_call) {
+      collector.next_call = now + 550ms;
+      std::vector<ingest::Print> prints;
+      collector.sharing.add_prints(now, prints);
+      const Json answer = actor_.answer(to_text({{"version", 1}, {"id", id}, {"prints", prints}}), now);
+      collector.sharing.hear(
+          {answer.at("held").get<ingest::Holders>(), answer.at("followed").get<std::set<ingest::Print>>()}, now);
+    }
+  }
+
+  Twins actor_;
+};
+
+TEST_F(SharedExporter, NoSampleEntersTheRatesTwiceAfterEitherReplicaWasPausedOrRestarted) {
+  run(3s);
+  for (Duration away = 100ms; away < 5s; away += 130ms) {
+    for (const std::uint16_t kind : {0, 1, 2, 3}) {
+      SCOPED_TRACE(testing::Message() << away / 1ms << " ms, kind " << kind);
+      collectors.at(kind % 2).runs = false;
+      EXPECT_EQ(run(away).twice, 0);
+      collectors.at(kind % 2).runs = true;
+      if (kind >= 2) {
+        restart(kind % 2);
+      }
+      const Outcome back = run(1700ms);
+      EXPECT_EQ(back.twice, 0);
+      EXPECT_LE(back.lost_in_silence, 1);
+      const Outcome settled = run(5s);
+      EXPECT_EQ(settled.twice + settled.lost, 0);
+    }
+  }
+}
+
+TEST_F(SharedExporter, TheBacklogOfAPauseIsLeftToTheReplicaThatRanOn) {
+  for (const std::uint16_t id : {0, 1}) {
+    run(5s);
+    const Time paused = now;
+    collectors.at(id).runs = false;
+    const int lacking = run(15s).lost;
+    collectors.at(id).runs = true;
+    int counted = 0;
+    for (Time arrival = paused; arrival < now; arrival += 10ms) {
+      counted += collectors.at(id).sharing.take(1, 5, arrival, now) == ingest::Sharing::Turn::kOthers ? 0 : 1;
+    }
+    EXPECT_NEAR(counted, lacking, 200) << "the totals may be off by two seconds of samples";
+  }
+}
+
+// It is expected to fail: journal/bugs/1042-twin-restart-false-alert.md.
+TEST_F(SharedExporter, KnownIssueAHolderThatIsCutOffFromTheActorsCountsNothingTwice) {
+  run(3s);
+  collectors[0].next_call = kNever;
+  const Outcome cut = run(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cut.twice, 0), "cut.twice");
+}
+
+TEST_F(SharedExporter, AReplicaWhoseTwinIsGoneWaitsOnceAndSaysSo) {
+  run(3s);
+  collectors[1].runs = false;
+  EXPECT_EQ(run(5s).lost, 0);
+  restart(0);
+  const Outcome first = run(5s);
+  EXPECT_EQ(first.lost, 300);
+  EXPECT_EQ(first.lost_in_silence, 0);
+  restart(0);
+  EXPECT_EQ(run(5s).lost, 0);
+}
+
+TEST_F(SharedExporter, APortThatTheHolderLacksIsReportedAndThenCounted) {
+  run(3s);
+  EXPECT_TRUE(run(2s, 1, 2).reported);
+  const Outcome later = run(10s, 1, 2);
+  EXPECT_EQ(later.twice + later.lost, 0);
+  run(1min);
+  EXPECT_EQ(run(1s, 1, 2).lost, 0) << "it stays this replica's while it is quiet";
+  run(2s, 2);
+  EXPECT_EQ(run(1s, 2).twice, 0) << "until the holder gets it too";
+}
+
+TEST_F(SharedExporter, OneShortFloodAtSuchAPortIsReported) {
+  run(3s);
+  run(10ms, 1, 2);
+  EXPECT_TRUE(run(2s).reported);
+}
+
+TEST_F(SharedExporter, APortThatBeginsAtBothCountsOnceFromItsFirstSample) {
+  run(3s);
+  for (std::uint64_t port = 2; port < 50; ++port) {
+    const Outcome outcome = run(port * 70ms, port);
+    EXPECT_EQ(outcome.twice + outcome.lost, 0) << port;
+    EXPECT_FALSE(outcome.reported) << port;
+  }
 }
 
 }  // namespace

@@ -1,0 +1,140 @@
+#include "detector/ingest/sharing.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+namespace tallycast::ingest {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Longer than two rounds of asking who holds which prints.
+constexpr Duration kYieldLasts = 1500ms;
+constexpr Duration kStretchOfPrints = 250ms;
+/// A holder's twin begins to count about this long after the holder's own turn has run out.
+constexpr Duration kTakeover = 1s;
+/// Two replicas find each other within half of this.
+constexpr Duration kLongestDoubt = 3s;
+constexpr Duration kTwinRemembered = 1min;
+/// A port is shown for this long after a sample, and a loss for as long.
+constexpr Duration kShown = 3s;
+/// A holder may lose a datagram or two of a port that it has.
+constexpr unsigned kLeftOfOwnPort = 3;
+constexpr std::size_t kMostPorts = 4096;
+/// With ports, the prints of all exporters stay under this many, and so within the limit on a call's body.
+constexpr std::size_t kMostPrints = 16'384;
+
+}  // namespace
+
+Sharing::Turn Sharing::take(std::uint64_t source, Print print, Time arrival, Time now) {
+  if (ports_.size() == kMostPorts && !ports_.contains(source)) {
+    ports_.clear();
+  }
+  Port& port = ports_[source];
+  const bool is_new_pull = std::exchange(port.sampled, now) != now;
+  // Its prints would crowd out those that the holder has.
+  if (port.is_own) {
+    return Turn::kOwn;
+  }
+  if (print != 0) {
+    keep_print(print, now);
+  }
+  if (now < yields_until_) {
+    port.left += is_new_pull ? 1 : 0;
+    port.left_since = port.left_since.value_or(now);
+    return Turn::kOthers;
+  }
+  if (is_shared_ && now >= settled_until_) {
+    const Time since = doubted_since_.value_or(now);
+    is_shared_ = now - since < kLongestDoubt;
+    doubted_since_ = is_shared_ ? std::optional(since) : std::nullopt;
+  }
+  if (!doubted_since_) {
+    return Turn::kOwn;
+  }
+  return came_while_away(arrival, now) ? Turn::kOthers : Turn::kInDoubt;
+}
+
+// What waited in the socket during a pause has been counted by a twin, if one ran when the pause began.
+bool Sharing::came_while_away(Time arrival, Time now) const {
+  const Time twin_counts_from = settled_until_ + (yields_until_ == settled_until_ ? Duration{} : kTakeover);
+  return settled_until_ != kLongAgo && settled_until_ - twin_seen_ < 2 * kYieldLasts && arrival > twin_counts_from &&
+         now - arrival > kStretchOfPrints;
+}
+
+void Sharing::keep_print(Print print, Time now) {
+  if (now >= stretch_ends_) {
+    stretch_ends_ = now + kStretchOfPrints;
+    std::ranges::rotate(prints_, prints_.end() - 1);
+    prints_.front() = print;
+  }
+  prints_.front() = std::min(prints_.front(), print);
+}
+
+// It has 40 bits, which keeps a call short.
+Print Sharing::print_of(std::uint64_t source) const { return ((name_ ^ source) * 0x9E3779B97F4A7C15) >> 24U; }
+
+void Sharing::add_prints(Time now, std::vector<Print>& prints) const {
+  std::ranges::copy_if(prints_, std::back_inserter(prints), [](Print print) { return print != 0; });
+  if (is_shared_ && prints.size() + ports_.size() < kMostPrints) {
+    // The name says that the list of ports is whole.
+    prints.push_back(name_);
+    for (const auto& [source, port] : ports_) {
+      if (now - port.sampled < kShown) {
+        prints.push_back(print_of(source));
+      }
+    }
+  }
+}
+
+void Sharing::hear(const Standing& standing, Time asked) {
+  for (const Print print : prints_) {
+    const auto found = standing.held.find(print);
+    if (found != standing.held.end()) {
+      holder_ = found->second;
+      yields_until_ = asked + kYieldLasts;
+    }
+    twin_seen_ = found != standing.held.end() || standing.followed.contains(print) ? asked : twin_seen_;
+  }
+  if (twin_seen_ == asked || asked < settled_until_) {
+    settled_until_ = asked + kYieldLasts;
+    is_shared_ = asked - twin_seen_ < kTwinRemembered;
+    doubted_since_.reset();
+  }
+  judge_ports(standing.held, asked);
+}
+
+void Sharing::judge_ports(const Holders& held, Time asked) {
+  for (auto& [source, port] : ports_) {
+    const bool is_listed = held.contains(name_) && asked - port.sampled < kShown;
+    if (held.contains(print_of(source)) || (asked >= yields_until_ && !port.is_own)) {
+      port = {.sampled = port.sampled};
+    } else if (port.left_since && asked - *port.left_since > (is_listed ? kHoldLasts : kShown)) {
+      lost_at_ = asked;
+      port.left_since.reset();
+      port.is_own = is_listed && port.left >= kLeftOfOwnPort;
+    }
+  }
+}
+
+void Sharing::add_troubles(const std::string& name, Time now, std::vector<Trouble>& troubles) const {
+  if (doubted_since_ && now - *doubted_since_ < kLongestDoubt) {
+    troubles.push_back({"sflow_shared", name +
+                                            " has been sending to two replicas. Until it is settled which one counts "
+                                            "its samples, they raise no alert here. Send them to one replica only."});
+  } else if (now - lost_at_ < kShown) {
+    troubles.push_back({"sflow_shared", fmt::format("{} has samples that were left to replica {}, which may not have "
+                                                    "got them. Send all of its ports to one replica only.",
+                                                    name, holder_)});
+  }
+  if (now < yields_until_) {
+    troubles.push_back(
+        {"", fmt::format("{} sends the same samples to replica {}, which counts them. Send them to one replica only.",
+                         name, holder_)});
+  }
+}
+
+}  // namespace tallycast::ingest
