@@ -24,4 +24,4 @@ Only the keys whose records reach back are dated so.
 
 ## Cost
 
-An exporter's first datagram is still taken to reach back a minute, so the sure rate is very high for about 10 s after it.
+An exporter's first datagram is still taken to reach back a minute, so the sure rate is very high for [a second](1601-first-batch-raises-sure-rate.md) after it.

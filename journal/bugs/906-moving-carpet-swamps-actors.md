@@ -25,8 +25,8 @@ there are, a full docket drops floods that are over, and the history has a threa
 ## Test
 
 `test_carpet_slow.py`, and `Agenda.*` in `attacks_test.cpp`. In the original case the actor levelled off at 392 MiB, against 1,151 and
-growing. The original script for the later flood demands a ban within 5 s, and gets it after 7 s with or without the carpet, since its 15
-samples a second are now flagged later.
+growing. The original script for the later flood demands a ban within 5 s, and gets it after 7 s with or without the carpet. That script is wrong:
+its exporter's uptime counts datagrams, and so runs at 0.15 of the true pace. With a true uptime, the ban comes within 4 s after the carpet, and 3 s without.
 
 ## Cost
 

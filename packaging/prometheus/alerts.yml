@@ -39,6 +39,17 @@ groups:
             {{- range query "max(tallycast_detection_sure_packets_per_second < +Inf)" }}A flood of
             {{ .Value | humanize }}pps is still sure to be flagged. {{ end }}`tallycast status` says what to do.
 
+      # Most causes hold for only a second, between two scrapes. Their series stay for five minutes.
+      - alert: TallycastLapse
+        expr: >
+          count by (cause, state) (
+            tallycast_detection_lapse_age_seconds unless on (role, id, cause) tallycast_detection_weakened)
+        labels: {severity: ticket}
+        annotations:
+          summary: >-
+            Because of {{ $labels.cause }}, detection was {{ $labels.state }} at {{ $value }} of the nodes within the
+            last five minutes, so a flood may have been missed.
+
       # A shard whose witnesses are all down has no series, so the second part counts the shards that have some.
       # A witness that is cut off, or whose disk hangs, stays ready. The last two parts look for the replicas' heartbeats.
       - alert: TallycastNotSaving

@@ -57,6 +57,10 @@ def test_an_outage_is_called_blindness_until_it_ends(up, tmp_path, options, role
         node.send(signal.SIGCONT)
     eventually(lambda: detection(replica) == full)
     eventually(lambda: "Nothing is wrong" in cluster.run("status").stdout)
+    # A scrape that comes only now still learns of it.
+    assert (cause, "blind") in {(lapse["cause"], lapse["state"]) for lapse in replica.get("/v1/status")["lapses"]}
+    later = eventually(lambda: "detection_weakened" not in (text := replica.get("/metrics")) and text)
+    assert f"{cause}, detection was blind" in firing(tmp_path, "TallycastLapse", later)
 
 
 @pytest.mark.parametrize(

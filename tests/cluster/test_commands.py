@@ -118,5 +118,5 @@ def test_metrics_pass_promtool_and_hold_all_that_the_example_rules_use(up):
     subprocess.run([promtool, "test", "rules", rules / "alerts_test.yml"], check=True)
     used = set(re.findall(r"tallycast_\w+(?![\w.])", (rules / "alerts.yml").read_text()))
     # These have a series only for a flood or a weakness.
-    used -= {"tallycast_alert", "tallycast_detection_weakened"}
+    used -= {"tallycast_alert", "tallycast_detection_weakened", "tallycast_detection_lapse_age_seconds"}
     assert used and used <= set(re.findall(r"^tallycast_\w+", "".join(pages), re.MULTILINE))

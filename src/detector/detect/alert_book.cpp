@@ -21,12 +21,13 @@ double size_of(const Alert& alert) { return share_of(alert.peak, alert.limit); }
 
 }  // namespace
 
-void AlertBook::judge(const RateReport& report, const RuleTable& rules, Time now) {
+Judgment AlertBook::judge(const RateReport& report, const RuleTable& rules, Time now) {
+  Judgment judgment;
   for (const RatePeak& peak : report.peaks) {
-    take_peak(peak, report, rules, now);
+    take_peak(peak, report, rules, now, judgment);
   }
   if (!report.coverage) {
-    return;
+    return judgment;
   }
   const RateCoverage& coverage = *report.coverage;
   auto listed = report.peaks.begin();
@@ -41,6 +42,7 @@ void AlertBook::judge(const RateReport& report, const RuleTable& rules, Time now
     std::erase_if(just_ended_, [now](const auto& ended) { return now - ended.second > kOldPeak; });
   }
   bar_ = active_.size() <= max_alerts_ / 2 ? 1 : bar_;
+  return judgment;
 }
 
 // An aggregator that was paused reports floods that the others have reported, and that may have ended since.
@@ -49,7 +51,8 @@ bool AlertBook::is_news(const RatePeak& peak, Time now) const {
   return now - peak.at <= kOldPeak && (ended == just_ended_.end() || peak.at > ended->second);
 }
 
-void AlertBook::take_peak(const RatePeak& peak, const RateReport& report, const RuleTable& rules, Time now) {
+void AlertBook::take_peak(const RatePeak& peak, const RateReport& report, const RuleTable& rules, Time now,
+                          Judgment& judgment) {
   const Rule& rule = rules.rule(peak.subject);
   // A rate over a shorter window may be a burst that this rule's window would average away.
   const bool is_over = exceeds(peak.proven, rule.limit) && peak.limit.window >= rules.window(rule) &&
@@ -88,6 +91,10 @@ void AlertBook::take_peak(const RatePeak& peak, const RateReport& report, const 
       on_alert_(alert);
     }
     changes_.push_back(alert);
+    judgment.started_alert = true;
+  } else if (bar_ == 1 && !just_ended_.contains(peak.subject)) {
+    judgment.too_old = judgment.too_old || is_over;
+    judgment.unflagged = std::max(judgment.unflagged, peak.last_over);
   }
 }
 

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -17,12 +18,21 @@ namespace tallycast::detect {
 /// second after its traffic.
 inline constexpr Duration kOldPeak = std::chrono::milliseconds(650);
 
+/// What became of the floods in one report.
+struct Judgment {
+  bool started_alert = false;
+  /// One was proved, and came too late for an alert.
+  bool too_old = false;
+  /// The last time at which a subject that has no alert may have been over its limit.
+  std::optional<Time> unflagged;
+};
+
 class AlertBook {
  public:
   AlertBook(std::size_t max_alerts, std::function<void(const Alert&)> on_alert)
       : max_alerts_(max_alerts), on_alert_(std::move(on_alert)) {}
 
-  void judge(const RateReport& report, const RuleTable& rules, Time now);
+  Judgment judge(const RateReport& report, const RuleTable& rules, Time now);
   /// Active alerts go on under these rules.
   void follow(const RuleTable& rules);
 
@@ -48,7 +58,7 @@ class AlertBook {
   };
   using Book = std::map<Subject, Active>;
 
-  void take_peak(const RatePeak& peak, const RateReport& report, const RuleTable& rules, Time now);
+  void take_peak(const RatePeak& peak, const RateReport& report, const RuleTable& rules, Time now, Judgment& judgment);
   [[nodiscard]] bool is_news(const RatePeak& peak, Time now) const;
   /// `listed` is null if the list lacks the subject. True if the alert's hold time is now proved calm.
   static bool prove_calm(Book::value_type& entry, const RatePeak* listed, const RateReport& report,

@@ -64,23 +64,22 @@ void Detector::on_rates(const RateReport& report, Time now) {
     table_.swap(*next);
     book_.follow(*table_);
   }
-  const std::uint64_t started = book_.started();
-  book_.judge(report, *table_, now);
+  const Judgment judgment = book_.judge(report, *table_, now);
   const std::unique_lock held(mutex_, std::try_to_lock);
   if (!held) {
     if (unshown_.size() < kMostUnshown) {
-      unshown_.push_back({report, now, book_.started() > started});
+      unshown_.push_back({report, now, judgment});
     }
     return;
   }
   catch_up();
-  show(report, now, book_.started() > started);
+  show(report, now, judgment);
 }
 
 void Detector::catch_up() {
   const std::scoped_lock held(mutex_);
   for (const Unshown& earlier : std::exchange(unshown_, {})) {
-    show(earlier.report, earlier.now, earlier.started_alert);
+    show(earlier.report, earlier.now, earlier.judgment);
   }
   for (Alert& alert : book_.changes()) {
     if (on_shown_) {
@@ -93,14 +92,20 @@ void Detector::catch_up() {
   view_.bar = book_.bar();
 }
 
-void Detector::show(const RateReport& report, Time now, bool started_alert) {
-  if (started_alert && table_->is_metered_by(report.limit, report.digest)) {
+void Detector::show(const RateReport& report, Time now, const Judgment& judgment) {
+  if (judgment.started_alert && table_->is_metered_by(report.limit, report.digest)) {
     view_.outlook.note_new_alert(report, now);
   }
   if (report.coverage) {
     std::ranges::for_each(report.peaks, [this](const RatePeak& peak) { view_.peaks.record(peak); });
   }
-  view_.outlook.note(report, *table_, now);
+  view_.outlook.note(report, judgment, *table_, now);
+  // On a starved host, no other thread may get to look before a weakness has passed.
+  if (report.coverage && report.coverage->first == Subject{}) {
+    NodeStatus status{.ready = true};
+    view_.outlook.add_weaknesses(status, *table_, {}, now);
+    view_.lapses.note(status, now);
+  }
   // A meter that hears no signals would show a network with no traffic.
   if (report.survey && view_.outlook.hears_signals(report.source)) {
     view_.survey = *report.survey;
@@ -202,6 +207,12 @@ void Detector::add_status(NodeStatus& status, Time now, const Outlook::Namer& na
                   "this is ordinary traffic.",
                   excess(*view_.table, view_.bar));
   }
+}
+
+std::vector<Lapse> Detector::lapses(const NodeStatus& status, Time now) {
+  const std::scoped_lock held(mutex_);
+  view_.lapses.note(status, now);
+  return view_.lapses.list(now);
 }
 
 }  // namespace tallycast::detect

@@ -14,6 +14,7 @@
 #include "detector/detect/alert.hpp"
 #include "detector/detect/alert_book.hpp"
 #include "detector/detect/alert_view.hpp"
+#include "detector/detect/lapses.hpp"
 #include "detector/detect/outlook.hpp"
 #include "detector/detect/peak_book.hpp"
 #include "detector/detect/rule_table.hpp"
@@ -113,11 +114,14 @@ class Detector final {
   /// Adds the detector's metrics, and whatever keeps it from flagging every flood in time.
   /// `name` gives what to call a replica.
   void add_status(NodeStatus& status, Time now, const Outlook::Namer& name = {}) const;
+  /// The weaknesses of the last few minutes: its own, those in `status`, and those in the status of any earlier call.
+  std::vector<Lapse> lapses(const NodeStatus& status, Time now);
 
  private:
   struct View {
     std::shared_ptr<const RuleTable> table;
     Outlook outlook;
+    Lapses lapses;
     AlertView alerts;
     PeakBook peaks;
     RateSurvey survey;
@@ -129,10 +133,10 @@ class Detector final {
   struct Unshown {
     RateReport report;
     Time now;
-    bool started_alert = false;
+    Judgment judgment;
   };
 
-  void show(const RateReport& report, Time now, bool started_alert);
+  void show(const RateReport& report, Time now, const Judgment& judgment);
 
   std::uint32_t variable_;
   std::function<void(const Alert&)> on_shown_;

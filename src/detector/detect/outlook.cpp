@@ -134,7 +134,8 @@ void add_if_sparse(NodeStatus& status, const RuleTable& rules, std::uint32_t sam
   }
 }
 
-void Outlook::note(const RateReport& report, const RuleTable& rules, Time now) {
+void Outlook::note(const RateReport& report, const Judgment& judgment, const RuleTable& rules, Time now) {
+  hole_ = judgment.too_old ? now : hole_;
   if (!report.coverage) {
     return;
   }
@@ -147,16 +148,21 @@ void Outlook::note(const RateReport& report, const RuleTable& rules, Time now) {
       source && coverage.peaks_since > coverage.since && coverage.peaks_since - before.coverage.made > kLate;
   // The later parts of a long list are paced, so only the first shows how long the way is.
   const bool is_late = coverage.first == Subject{} && (now - coverage.made > kLate || follows_gap);
+  std::optional<Time> gap_from = follows_gap ? std::optional(before.coverage.made) : std::nullopt;
+  gap_from = coverage.first == Subject{} ? gap_from : std::max(gap_from, before.gap_from);
+  // The rate that would prove a flood is only on the list of its own time.
+  hole_ = gap_from && judgment.unflagged > gap_from ? now : hole_;
   source = {now,
             rules.is_metered_by(report.limit, report.digest) ? now : before.agreed,
             is_late ? now : before.late,
+            gap_from,
             coverage,
             report.limit,
             report.digest};
   extend_cover(coverage, now);
 }
 
-// A flood stays on several lists, so it can pass unseen only if all of those are lost, or no meter ran.
+// A flood stays on several lists, so it can pass without a trace only if all of those are lost, or no meter ran.
 void Outlook::extend_cover(const RateCoverage& coverage, Time now) {
   const auto joins = [this](const RateCoverage& list) {
     return list.current_to && (!covered_to_ || list.since - *covered_to_ <= kLate);

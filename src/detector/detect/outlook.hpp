@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "detector/detect/alert_book.hpp"
 #include "detector/detect/rule_table.hpp"
 #include "tallycast/node.hpp"
 
@@ -20,7 +21,7 @@ class Outlook {
   /// Reports are expected from `started` on.
   explicit Outlook(Time started) : started_(started) {}
 
-  void note(const RateReport& report, const RuleTable& rules, Time now);
+  void note(const RateReport& report, const Judgment& judgment, const RuleTable& rules, Time now);
   /// The report has started an alert. If it is a list or a late repeat, the rise itself was missed.
   void note_new_alert(const RateReport& report, Time now);
   /// One good source is enough, so it describes the best. Without a namer, replicas go by their ids.
@@ -37,6 +38,8 @@ class Outlook {
     /// When a list last came that was measured by this node's rules, and when one last came late.
     std::optional<Time> agreed;
     std::optional<Time> late;
+    /// If lists were lost just before this one, when the last one that came was made.
+    std::optional<Time> gap_from;
     RateCoverage coverage;
     RateLimit limit;
     std::uint64_t digest = 0;

@@ -64,6 +64,7 @@ void Detection::add_to(NodeReport& report) const {
   detector_->hold([&] {
     limit = detector_->provable_limit(Clock::now());
     detector_->add_status(report.status, Clock::now(), name);
+    report.lapses = detector_->lapses(report.status, Clock::now());
     report.floods = floods_.list(*current->table, Clock::now());
   });
   report.loaded = {current->table->changes().size(), current->table->changes_digest(), current->rules.digest};

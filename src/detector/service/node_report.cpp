@@ -19,6 +19,8 @@ std::set<std::string_view> causes_of(const NodeStatus& status) {
   return causes;
 }
 
+std::string_view state_of(const detect::Lapse& lapse) { return lapse.blind ? "blind" : "weakened"; }
+
 std::string label(std::string_view name, std::string_view value) {
   return fmt::format(",{}=\"{}\"", name,
                      absl::StrReplaceAll(std::string(value), {{"\\", "\\\\"}, {"\"", "\\\""}, {"\n", "\\n"}}));
@@ -70,6 +72,11 @@ void add_detection(Exposition& out, const NodeReport& report) {
   out.gauge("detection_blind", "1 if no flood is sure to be flagged.", report.sure ? 0 : 1);
   out.gauge("detection_sure_bytes_per_second", kSureHelp, sure.bits_per_s > 0 ? sure.bits_per_s / 8 : kInfinity);
   out.gauge("detection_sure_packets_per_second", kSureHelp, sure.packets_per_s > 0 ? sure.packets_per_s : kInfinity);
+  for (const detect::Lapse& lapse : report.lapses) {
+    out.gauge("detection_lapse_age_seconds", "How long ago a cause last held, for five minutes after.",
+              std::chrono::duration<double>(lapse.age).count(),
+              label("cause", lapse.cause) + label("state", state_of(lapse)));
+  }
   const auto for_floods = [&](std::string_view name, std::string_view help, auto value_of) {
     for (const FloodSeries& flood : report.floods) {
       out.gauge(name, help, value_of(flood),
@@ -151,6 +158,10 @@ Json to_json(const NodeReport& report) {
   if (report.freshness) {
     json.update(to_json(*report.freshness));
     json["detection"] = detection_json(report);
+    Json& lapses = json["lapses"] = Json::array();
+    for (const detect::Lapse& lapse : report.lapses) {
+      lapses.push_back({{"cause", lapse.cause}, {"state", state_of(lapse)}, {"age_ms", milliseconds_json(lapse.age)}});
+    }
   }
   json.update(to_json(report.digests, report.loaded));
   Json& metrics = json["metrics"] = Json::object();

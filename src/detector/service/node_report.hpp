@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "detector/detect/lapses.hpp"
 #include "detector/ingest/prefix.hpp"
 #include "detector/service/json.hpp"
 #include "detector/service/roster.hpp"
@@ -46,6 +47,7 @@ struct NodeReport {
   /// The rate from which a flood is sure to be flagged, with zero for no limit. Empty if the node is blind.
   std::optional<Rate> sure;
   std::vector<FloodSeries> floods;
+  std::vector<detect::Lapse> lapses;
 };
 
 /// The fields "fresh", "age_ms", "silent_publishers" and "holding_publishers", and "stale_shards" if there are any.

@@ -138,13 +138,16 @@ struct SignalClock {
 /// One frame of what a replica says of a tick.
 struct Signal {
   static constexpr Kind kKind = Kind::kSignal;
+  /// In this tick or one of the kTicksRepeated before it, some of this variable's counts were left out of every rate.
+  static constexpr std::uint32_t kOmits = 1U << 31U;
 
   std::uint32_t run = 0;
   TickLabel tick;
   SignalClock clock;
   /// How many variables the tick has frames of.
   std::uint8_t variables = 1;
-  /// The longest time over which this variable's counts were spread because nothing said when they passed.
+  /// The longest time over which this variable's counts were spread because nothing said when they passed. The
+  /// top bit is kOmits.
   std::uint32_t spread_us = 0;
   std::uint32_t variable = 0;
   /// Counts the frames of this variable in this tick. Those with larger entries come first.
@@ -161,6 +164,9 @@ struct Signal {
   /// In the frame of rank 0: this tick's, and those of the ticks before it.
   std::vector<TickHead> heads;
   std::vector<Slice> slices;
+
+  [[nodiscard]] Duration spread() const { return std::chrono::microseconds(spread_us & ~kOmits); }
+  [[nodiscard]] bool omits() const { return (spread_us & kOmits) != 0; }
 
   static void fields(auto& io, auto& m) {
     io(m.run, m.tick, m.clock, m.variables, m.spread_us, m.variable, m.rank, m.cut_share, m.cut_bits, m.cut_packets,

@@ -39,6 +39,8 @@ constexpr float kMostShareError = 1.0F / 32;
 /// pressed into that, or its beginning would be too old to count. The meter proves nothing by those dates.
 constexpr Duration kShortestBatch = std::chrono::milliseconds(20);
 constexpr Duration kLongestBatch = std::chrono::milliseconds(500);
+/// A tick has no bin for counts that are older.
+constexpr Duration kBinsReach = kBin * std::int64_t{TickCounts::kMostBins};
 
 std::uint64_t in_us(Duration duration) { return static_cast<std::uint64_t>(duration / std::chrono::microseconds(1)); }
 
@@ -84,6 +86,10 @@ void Signaller::add(std::uint32_t variable, std::span<const Entry> entries, Peri
       note_sampled(variable, 2);
     }
   }
+  // Counts with no time are meant for the totals alone. Those that are even over a long time show in its newer part.
+  if (!entries.empty() && passed.to != Time{}) {
+    own.oldest = std::min(own.oldest, passed.to - passed.from > kLongestBatch ? passed.to : passed.from);
+  }
   own.counts.add(entries, passed, lanes, own.limits.sums());
 }
 
@@ -101,12 +107,14 @@ void Signaller::note_spread(std::uint32_t variable, Duration length) {
   variables_[variable].spread = std::max(variables_[variable].spread, length);
 }
 
+void Signaller::note_omitted(std::uint32_t variable) { variables_[variable].omits_until = ticks_ + 1 + kTicksRepeated; }
+
 bool Signaller::is_repeated(const Head& head, std::uint64_t tick) {
   return !head.records.empty() && head.head.tick.number + kTicksRepeated >= tick;
 }
 
 bool Signaller::is_busy(const Variable& variable, std::uint64_t tick) {
-  return !variable.counts.empty() ||
+  return !variable.counts.empty() || tick <= variable.omits_until ||
          std::ranges::any_of(variable.heads, [tick](const Head& head) { return is_repeated(head, tick); });
 }
 
@@ -117,6 +125,11 @@ void Signaller::end_tick(const Ways& ways, Time now) {
   // The bins of its heads mean nothing on another time base.
   if (date.clock.end.era != signal_.clock.end.era || signal_.clock.basis == ClockBasis::kNone) {
     std::ranges::for_each(variables_, [](Variable& variable) { variable.heads = {}; });
+  }
+  for (std::uint32_t index = 0; index < variables_.size(); ++index) {
+    if (std::exchange(variables_[index].oldest, kNever) < date.grid.newest_ends - kBinsReach) {
+      note_omitted(index);
+    }
   }
   auto busy = static_cast<std::size_t>(
       std::ranges::count_if(variables_, [this](const Variable& one) { return is_busy(one, ticks_ + 1); }));
@@ -176,7 +189,8 @@ void Signaller::encode(Variable& variable, std::span<const Entry> entries, std::
   signal_.rank = 0;
   signal_.tick.sampling = variable.sampling;
   signal_.tick.frame = static_cast<std::uint8_t>(frame_count_);
-  signal_.spread_us = static_cast<std::uint32_t>(std::min<std::uint64_t>(in_us(variable.spread), UINT32_MAX));
+  signal_.spread_us = static_cast<std::uint32_t>(std::min<std::uint64_t>(in_us(variable.spread), Signal::kOmits - 1));
+  signal_.spread_us |= ticks_ <= variable.omits_until ? Signal::kOmits : 0;
   signal_.sums_digest = limits.sums().digest();
   signal_.totals = {};
   for (const Entry& entry : variable.counts.of_keys()) {

@@ -32,6 +32,8 @@ class Signaller {
   void note_sampled(std::uint32_t variable, std::uint32_t packets);
   /// Some of the tick's counts were spread over this long, for want of a better date.
   void note_spread(std::uint32_t variable, Duration length);
+  /// Some traffic of this tick will be in no rate, so the meters must not call this ingress heard.
+  void note_omitted(std::uint32_t variable);
   void end_tick(const Ways& ways, Time now);
   /// What the tick that ended last has for the exact lane: one entry for each key, in key order.
   [[nodiscard]] std::span<const Entry> ended(std::uint32_t variable) const { return variables_[variable].ended; }
@@ -61,6 +63,10 @@ class Signaller {
     bool takes_samples = false;
     /// When the earliest of this tick's batches began.
     Time batches_began = kNever;
+    /// When the oldest of this tick's counts passed.
+    Time oldest = kNever;
+    /// Signals say up to the tick with this number that it has omitted counts.
+    std::uint64_t omits_until = 0;
     Duration spread{};
     /// By the tick's number.
     std::array<Head, kTicksRepeated + 1> heads;

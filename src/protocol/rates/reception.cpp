@@ -30,6 +30,8 @@ constexpr Duration kStalledSpread = 40ms;
 constexpr Duration kLateTick = 25ms;
 /// A tick, or a pause of the meter, that is longer than this leaves traffic unseen.
 constexpr Duration kLongestSeen = timers::kTooOld - timers::kRound;
+/// An exporter's first batch is taken to reach back this far, for want of a pause to go by.
+constexpr Duration kUnknownReach = 60s;
 /// It keeps the length of a gap from overflowing.
 constexpr std::uint64_t kMostSkipped = 100'000;
 constexpr std::uint64_t kLatestUs = std::uint64_t{1} << 52U;
@@ -81,9 +83,12 @@ std::span<const Piece> Reception::receive(const Signal& signal, const SignalArri
   Tick& tick = ingress.ticks[number % kTicksKept];
   const bool is_new = !tick.frames[signal.tick.frame];
   // Counts that have no date may be from the beginning of the time over which they are spread.
-  if (const Duration spread = microseconds(signal.spread_us); is_own && spread > timers::kTooLong) {
+  if (const Duration spread = signal.spread(); is_own && spread > timers::kTooLong) {
     tick.frames[signal.tick.frame] = tick.heads[signal.tick.frame] = true;
     ingress.unseen.note(spread, arrival.now);
+  }
+  if (is_own && signal.omits()) {
+    ingress.unseen.note(timers::kTooOld, arrival.now);
   }
   for (const TickHead& head : is_own ? std::span(signal.heads) : std::span<const TickHead>{}) {
     take(ingress, &Tick::heads, head.tick, head.slices, signal, arrival);
@@ -102,7 +107,7 @@ std::span<const Piece> Reception::receive(const Signal& signal, const SignalArri
   if (is_own && is_new && (signal.totals != Counts{} || !pieces_.empty())) {
     note_delay(ingress, signal, arrival);
   }
-  const bool is_stalled = is_own && microseconds(signal.spread_us) > kStalledSpread;
+  const bool is_stalled = is_own && signal.spread() > kStalledSpread;
   ingress.stalled_at = is_stalled ? arrival.now : ingress.stalled_at;
   const bool stalled_alone = is_stalled && most_run_on(arrival.now);
   for (Piece& piece : pieces_) {
@@ -191,7 +196,7 @@ void Reception::take(Ingress& ingress, Frames Tick::* seen, const TickLabel& lab
     const auto ticks_ago = static_cast<std::int64_t>(signal.tick.number - std::min(label.number, signal.tick.number));
     const Duration reach = std::chrono::milliseconds(label.batched_ms);
     batch = {common_end(signal) - reach - (cluster_->tuning.tick * ticks_ago), common_end(signal)};
-    ingress.stretched.note(reach, arrival.now);
+    (reach < kUnknownReach ? ingress.stretched : ingress.first_batch).note(reach, arrival.now);
     const Time prompt_from = common_end(signal) - kPromptReach - (cluster_->tuning.tick * (ticks_ago + 1));
     for (const Slice& slice : slices) {
       const bool reaches_back = std::cmp_less(slice.first_bin, prompt_from.time_since_epoch() / kBin);
@@ -232,7 +237,7 @@ void Reception::note_delay(Ingress& ingress, const Signal& signal, const SignalA
   if (delay > timers::kLateSignal || span > kLateTick) {
     ingress.late.note(std::max(delay, kBin), arrival.now);
   }
-  if (const Duration spread = microseconds(signal.spread_us); spread > kThinningSpread) {
+  if (const Duration spread = signal.spread(); spread > kThinningSpread) {
     ingress.stretched.note(spread, arrival.now);
   }
 }
@@ -273,7 +278,7 @@ Reception::Review Reception::review(Time now) {
     // While its tick is overdue, nothing says that a flood through it has ended.
     current_to = std::min({current_to, std::max(ingress.latest_end, now - timers::kTooOld), now});
     const Duration delay = ingress.late.worst(now);
-    const Duration spread = ingress.stretched.worst(now);
+    const Duration spread = std::max(ingress.stretched.worst(now), ingress.first_batch.worst(now));
     const Duration gap = ingress.gap.worst(now);
     const bool is_unseen = ingress.unseen.worst(now) > Duration{};
     if (is_unseen) {

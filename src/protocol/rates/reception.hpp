@@ -120,6 +120,8 @@ class Reception {
     Trouble gap;
     Trouble unseen;
     Trouble misdated;
+    /// Apart from `stretched`, which would keep its size for as long as any batches follow.
+    Trouble first_batch;
     /// By number, modulo their count.
     std::array<Tick, kTicksKept> ticks{};
   };

@@ -1,5 +1,6 @@
 // What the lists prove, and what is reported, when meters or ingresses miss some of the time.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "unit/detect/sums_rig.hpp"
@@ -56,6 +57,64 @@ TEST(Coverage, AnIngressThatRestartsAtOnceIsReportedAsAGap) {
     }
   }
   EXPECT_THAT(rig.weaknesses(), Contains(Pair("late_signals", INFINITY)));
+}
+
+TEST(Coverage, AnIngressThatOmitsCountsIsNotCalledHeard) {
+  Rig rig;
+  rig.run({}, 1s);
+  rig.apply({.begin = kStart + 1s, .end = kStart + 1010ms, .arrival = kStart + 1010ms, .omits = true});
+  rig.elapsed += 10ms;
+  rig.run({}, 200ms);
+  EXPECT_THAT(rig.weaknesses(), Contains(testing::Key("silent_ingress")));
+}
+
+TEST(Coverage, AFloodWhoseRiseAndListsAreLostIsReportedAsBlindness) {
+  for (const double times : {0.8, 5.0}) {
+    SumsRig rig(1);
+    rig.run({}, 2s);
+    rig.loses = [](const SumsRig::Sent&) { return true; };
+    rig.run({{kVictim, times * kLimit, 0ms, 30ms}}, 350ms);
+    rig.loses = [](const SumsRig::Sent&) { return false; };
+    rig.run({}, 500ms);
+    ASSERT_THAT(rig.started, IsEmpty());
+    EXPECT_EQ(rig.weaknesses().at("late_rates") == INFINITY, times > 1);
+  }
+}
+
+TEST(Coverage, AFloodThatIsProvedTooLateForAnAlertIsReportedAsBlindness) {
+  SumsRig rig(1);
+  rig.delay = 400ms;
+  const Network far{.ingresses = 20, .delay = 400ms};
+  rig.run({}, 3s, far);
+  EXPECT_LT(rig.weaknesses().at("late_rates"), INFINITY);
+  rig.run({{kVictim, 5 * kLimit, 0ms, 30ms}}, 1s, far);
+  ASSERT_THAT(rig.started, IsEmpty());
+  EXPECT_EQ(rig.weaknesses().at("late_rates"), INFINITY);
+}
+
+TEST(Coverage, AWeaknessThatNobodyLookedAtIsRememberedForFiveMinutes) {
+  Rig rig;
+  const auto lapses = [&](Duration later) { return rig.detector.lapses({}, kStart + rig.elapsed + later); };
+  rig.run({}, 1s);
+  EXPECT_THAT(lapses(0s), IsEmpty());
+  rig.elapsed += 800ms;
+  rig.run({}, 5s);
+  ASSERT_THAT(rig.weaknesses(), IsEmpty());
+  EXPECT_THAT(lapses(290s), Contains(testing::FieldsAre("late_signals", true, testing::Gt(290s))));
+  EXPECT_THAT(lapses(300s), IsEmpty());
+}
+
+// It is expected to fail: journal/bugs/144-moving-traffic-in-a-stall.md.
+TEST(KnownIssues, UnmarkedTrafficThatLeavesAnIngressDuringAShortStallIsNotFlagged) {
+  Rig rig;
+  const std::vector<Flow> before{{kVictim, 0.9 * kLimit, 0ms, 18ms}};
+  const std::vector<Flow> after{{kVictim, 0.9 * kLimit, 18ms, kForever}};
+  for (Tick tick : ticks_of({.ingresses = 1}, after, 0ms, 40ms)) {
+    tick.ingress = 1;
+    rig.apply(tick);
+  }
+  rig.apply({0, kStart, kStart + 36ms, kStart + 40ms, entries_of(before, kStart, kStart + 36ms, 1)});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(rig.started, IsEmpty()), "rig.started");
 }
 
 TEST(Coverage, OneGroupsLongWindowHoldsNoOtherAlertAfterAPause) {

@@ -37,6 +37,7 @@ struct Tick {
   Duration clock_error{};
   std::uint32_t sums_digest = 0;
   std::uint16_t batched_ms = 0;
+  bool omits = false;
 };
 
 /// Steady traffic in packets of 1,000 bytes, divided evenly among the ingresses. Times count from kStart.
@@ -163,7 +164,7 @@ void signal_of(const Tick& tick, std::uint32_t run, std::uint64_t number, const 
       .clock = {{.time_us = static_cast<std::uint64_t>(tick.end.time_since_epoch() / 1us)},
                 static_cast<std::uint32_t>(tick.clock_error / 1us),
                 ClockBasis::kHosts},
-      .spread_us = tick.passed.empty() ? span_us : 0,
+      .spread_us = (tick.passed.empty() ? span_us : 0) | (tick.omits ? Signal::kOmits : 0),
       .cut_share = Single::of(tick.cut.share),
       .cut_bits = Single::of(tick.cut.rate.bits_per_s),
       .sums_digest = tick.sums_digest};

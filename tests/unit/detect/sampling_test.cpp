@@ -187,6 +187,17 @@ TEST(Batches, RaiseTheSureRateByAsMuchAsTheyThinAShortFlood) {
   EXPECT_EQ(rig.started.size(), 1U);
 }
 
+TEST(Batches, TheFirstOfAnExporterRaisesTheSureRateForOnlyASecond) {
+  SampledRig rig({}, 0, {.bits_per_s = kLimit, .packets_per_s = kPps});
+  Tick first{0, kStart - 10ms, kStart, kStart, {{kVictim, {0, 100}}}, {}, 100, {{kStart - 500ms, kStart}}};
+  first.batched_ms = 60'010;
+  rig.apply(first);
+  send_batches(rig, 1, 250ms, 500ms, [](int, Duration) { return 0.1; });
+  EXPECT_GT(rig.weaknesses().at("long_ticks"), kLimit * 60'000 / 30);
+  send_batches(rig, 1, 250ms, 1s, [](int, Duration) { return 0.1; });
+  EXPECT_LT(rig.weaknesses().at("long_ticks"), kLimit * 1000 / 30);
+}
+
 TEST(Batches, OfOtherKeysDoNotDelayAPromptFlood) {
   SampledRig rig({});
   for (; rig.elapsed < 2060ms; rig.elapsed += 10ms) {

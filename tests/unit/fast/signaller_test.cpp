@@ -278,6 +278,18 @@ TEST_F(Signals, ARelayCopiesThemOnlyFromTheirMakerAndToWhoeverAskedLately) {
   EXPECT_TRUE(copies(rig::replica(0)).empty());
 }
 
+TEST_F(Signals, SayForAsLongAsHeadsAreRepeatedThatCountsWereTooOldToSend) {
+  add_at(now - 600ms, {1000, 1});
+  add_at(Time{}, {1000, 1});
+  EXPECT_FALSE(tick().frames.at(0).omits());
+  add_at(now - 700ms, {1000, 1});
+  for (std::size_t later = 0; later <= kTicksRepeated; ++later) {
+    EXPECT_TRUE(tick().frames.at(0).omits());
+  }
+  add_at(now, {1000, 1});
+  EXPECT_FALSE(tick().frames.at(0).omits());
+}
+
 TEST_F(Signals, SayHowFarBackABatchOfSamplesReachesAndHoldAllOfALongOne) {
   const auto batch = [this](Duration length) {
     signaller.add(0, std::array{Entry{Key{7}, {1'000'000, 1000}}}, {now - length, now});
