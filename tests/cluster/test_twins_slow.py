@@ -39,12 +39,12 @@ def note(cluster, id):
     return cluster.replicas[id].data_dir / "shared-exporters"
 
 
-def test_a_restart_of_the_replica_that_counts_it_raises_no_alert(collecting):
+def test_a_restart_of_the_replica_that_counts_it_raises_no_alert(collecting):  # noqa: F811
     holder = collecting[0].replicas[1]
     assert alerts_after_absence(*collecting, holder.stop, lambda: (holder.start(), eventually(holder.ready))) == set()
 
 
-def test_nor_does_a_pause(collecting):
+def test_nor_does_a_pause(collecting):  # noqa: F811
     holder = collecting[0].replicas[1]
     assert alerts_after_absence(*collecting, holder.pause, lambda: holder.send(signal.SIGCONT)) == set()
 
@@ -52,7 +52,7 @@ def test_nor_does_a_pause(collecting):
 @pytest.mark.xfail(
     reason="open: see journal/bugs/1042-twin-restart-false-alert.md", strict=False, raises=AssertionError
 )
-def test_nor_does_a_start_on_an_empty_folder(collecting):
+def test_nor_does_a_start_on_an_empty_folder(collecting):  # noqa: F811
     holder = collecting[0].replicas[1]
 
     def come_back():

@@ -82,13 +82,8 @@ std::span<const Piece> Reception::receive(const Signal& signal, const SignalArri
   const bool is_own = signal.variable == variable_;
   Tick& tick = ingress.ticks[number % kTicksKept];
   const bool is_new = !tick.frames[signal.tick.frame];
-  // Counts that have no date may be from the beginning of the time over which they are spread.
-  if (const Duration spread = signal.spread(); is_own && spread > timers::kTooLong) {
-    tick.frames[signal.tick.frame] = tick.heads[signal.tick.frame] = true;
-    ingress.unseen.note(spread, arrival.now);
-  }
-  if (is_own && signal.omits()) {
-    ingress.unseen.note(timers::kTooOld, arrival.now);
+  if (is_own) {
+    note_unseen(ingress, tick, signal, arrival.now);
   }
   for (const TickHead& head : is_own ? std::span(signal.heads) : std::span<const TickHead>{}) {
     take(ingress, &Tick::heads, head.tick, head.slices, signal, arrival);
@@ -116,6 +111,17 @@ std::span<const Piece> Reception::receive(const Signal& signal, const SignalArri
   }
   note_clock(ingress, signal, arrival);
   return pieces_;
+}
+
+void Reception::note_unseen(Ingress& ingress, Tick& tick, const Signal& signal, Time now) {
+  // Counts that have no date may be from the beginning of the time over which they are spread.
+  if (signal.spread() > timers::kTooLong) {
+    tick.frames[signal.tick.frame] = tick.heads[signal.tick.frame] = true;
+    ingress.unseen.note(signal.spread(), now);
+  }
+  if (signal.omits()) {
+    ingress.unseen.note(timers::kTooOld, now);
+  }
 }
 
 void Reception::note_clock(Ingress& ingress, const Signal& signal, const SignalArrival& arrival) {

@@ -128,6 +128,7 @@ class Reception {
 
   /// For a tick of another run, or a newer one of this. False if it must not count.
   static bool advance(Ingress& ingress, const Signal& signal, const SignalArrival& arrival);
+  static void note_unseen(Ingress& ingress, Tick& tick, const Signal& signal, Time now);
   void hear(Ingress& ingress, std::uint64_t number, Time now);
   void take(Ingress& ingress, Frames Tick::* seen, const TickLabel& label, std::span<const Slice> slices,
             const Signal& signal, const SignalArrival& arrival);
