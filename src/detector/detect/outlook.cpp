@@ -14,6 +14,8 @@ using namespace std::chrono_literals;
 constexpr Duration kRarestList = 850ms;
 /// It is longer than that, and a reload reaches the nodes one by one.
 constexpr Duration kPatience = 1500ms;
+/// From the beginning of a fault that a meter can overlook at its start, to the last list that reports it.
+constexpr Duration kFaultShown = 2s;
 constexpr Duration kPromisedFlag = 50ms;
 /// A flag takes 20 ms of its 50 when nothing is delayed.
 constexpr Duration kLate = 30ms;
@@ -153,6 +155,7 @@ void Outlook::note(const RateReport& report, const Judgment& judgment, const Rul
   // The rate that would prove a flood is only on the list of its own time.
   hole_ = gap_from && judgment.unflagged > gap_from ? now : hole_;
   source = {now,
+            !source || coverage.since - before.coverage.made > kLate ? coverage.since : before.began,
             rules.is_metered_by(report.limit, report.digest) ? now : before.agreed,
             is_late ? now : before.late,
             gap_from,
@@ -187,9 +190,16 @@ void Outlook::note_new_alert(const RateReport& report, Time now) {
 }
 
 const Outlook::Source* Outlook::best(const RuleTable& rules, Time now) const {
+  Time latest = Time::min();
+  for (const std::optional<Source>& source : sources_) {
+    latest = source ? std::max(latest, source->heard) : latest;
+  }
+  // A meter that has fallen silent, or has only just begun, knows nothing of a fault that the others report.
   const auto rank = [&](const Source& source) {
     const RateCoverage& coverage = source.coverage;
+    const Duration two_lists = std::min((2 * (coverage.made - coverage.peaks_since)) + kLate, kRarestList);
     return std::tuple(!coverage.current_to, !rules.is_metered_by(source.limit, source.digest),
+                      latest - source.heard > two_lists, std::max(source.began, now - kFaultShown),
                       coverage.health.silent.count, coverage.health.longest_gap > Duration{},
                       coverage.health.late.count > 0 || source.late >= now - kPatience,
                       coverage.floor + coverage.shortfall + coverage.health.loss);

@@ -24,7 +24,8 @@ class Outlook {
   void note(const RateReport& report, const Judgment& judgment, const RuleTable& rules, Time now);
   /// The report has started an alert. If it is a list or a late repeat, the rise itself was missed.
   void note_new_alert(const RateReport& report, Time now);
-  /// One good source is enough, so it describes the best. Without a namer, replicas go by their ids.
+  /// One good source is enough, so it describes the best of those that have run throughout.
+  /// Without a namer, replicas go by their ids.
   void add_weaknesses(NodeStatus& status, const RuleTable& rules, const Namer& name, Time now) const;
   /// By the latest list of that meter.
   [[nodiscard]] bool hears_signals(std::uint16_t source) const;
@@ -35,6 +36,8 @@ class Outlook {
   /// The latest list of one meter.
   struct Source {
     Time heard;
+    /// Its lists have left no time out since then.
+    Time began;
     /// When a list last came that was measured by this node's rules, and when one last came late.
     std::optional<Time> agreed;
     std::optional<Time> late;

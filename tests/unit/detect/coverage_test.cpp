@@ -15,16 +15,17 @@ using testing::Pair;
 class Lists : public testing::Test {
  protected:
   /// A list that a meter makes at `made`, which has run since `started`.
-  void list(std::uint16_t source, Duration started, Duration made) {
+  void list(std::uint16_t source, Duration started, Duration made, const SignalHealth& health = {}) {
     const auto back = [&](Duration span) { return kStart + std::max(started, made - span); };
-    detector.on_rates(
-        {.source = source,
-         .limit = detector.rules()->general(),
-         .digest = detector.rules()->plan().digest(),
-         .coverage =
-             RateCoverage{
-                 .since = back(1s), .made = kStart + made, .peaks_since = back(200ms), .current_to = kStart + made}},
-        kStart + made);
+    detector.on_rates({.source = source,
+                       .limit = detector.rules()->general(),
+                       .digest = detector.rules()->plan().digest(),
+                       .coverage = RateCoverage{.since = back(1s),
+                                                .made = kStart + made,
+                                                .peaks_since = back(200ms),
+                                                .current_to = kStart + made,
+                                                .health = health}},
+                      kStart + made);
   }
   /// Meter 0 is away from 2 s to 2.2 s, and meter 1 runs until `other_stops`. True if that is reported within 2 s.
   bool reports_blindness(Duration other_stops) {
@@ -47,6 +48,22 @@ class Lists : public testing::Test {
 TEST_F(Lists, ARestartOfTheOnlyMeterIsReported) { EXPECT_TRUE(reports_blindness(0ms)); }
 TEST_F(Lists, ARestartOfOneMeterIsReportedIfTheOtherDiesWithIt) { EXPECT_TRUE(reports_blindness(2s)); }
 TEST_F(Lists, ARestartOfOneMeterIsNoBlindnessWhileAnotherRuns) { EXPECT_FALSE(reports_blindness(kForever)); }
+
+TEST_F(Lists, OnlyAMeterThatRanThroughAGapCanOverruleItsReport) {
+  // Meter 0 reports a gap from 4.4 s to 5.2 s of each round. Meter 1 runs on, or is away from 4 s for some time.
+  for (Duration round = 0s; const Duration away : {0ms, 200ms, 3000ms}) {
+    bool is_blind = false;
+    for (Duration at = 200ms; at <= 10s; at += 200ms) {
+      list(0, 0s, round + at, {.longest_gap = at >= 4400ms && at <= 5200ms ? 250ms : 0ms});
+      if (at < 4s || at > 4s + away || away == 0s) {
+        list(1, at > 4s && away > 0s ? round + 4s + away : 0s, round + at);
+      }
+      is_blind = is_blind || weaknesses_of(detector, kStart + round + at)["late_signals"] == INFINITY;
+    }
+    EXPECT_EQ(is_blind, away > 0s) << away / 1ms;
+    round += 10s;
+  }
+}
 
 TEST(Coverage, AnIngressThatRestartsAtOnceIsReportedAsAGap) {
   Rig rig;
