@@ -91,6 +91,11 @@ void Sharing::add_prints(Time now, std::vector<Print>& prints) const {
 }
 
 void Sharing::hear(const Standing& standing, Time asked) {
+  if (standing.silent) {
+    carry_on(*standing.silent, asked);
+    return;
+  }
+  holder_ = asked < yields_until_ ? holder_ : std::nullopt;
   for (const Print print : prints_) {
     const auto found = standing.held.find(print);
     if (found != standing.held.end()) {
@@ -105,6 +110,17 @@ void Sharing::hear(const Standing& standing, Time asked) {
     doubted_since_.reset();
   }
   judge_ports(standing.held, asked);
+}
+
+// With no actor, the holder is taken to go on counting for as long as it runs.
+void Sharing::carry_on(const std::vector<std::uint16_t>& silent, Time asked) {
+  if (holder_ && std::ranges::count(silent, *holder_) == 0) {
+    twin_seen_ = asked;
+    settled_until_ = yields_until_ = asked + kYieldLasts;
+    is_shared_ = true;
+    doubted_since_.reset();
+  }
+  judge_ports({}, asked);
 }
 
 void Sharing::judge_ports(const Holders& held, Time asked) {
@@ -126,14 +142,16 @@ void Sharing::add_troubles(const std::string& name, Time now, std::vector<Troubl
                                             " has been sending to two replicas. Until it is settled which one counts "
                                             "its samples, they raise no alert here. Send them to one replica only."});
   } else if (now - lost_at_ < kShown) {
-    troubles.push_back({"sflow_shared", fmt::format("{} has samples that were left to replica {}, which may not have "
-                                                    "got them. Send all of its ports to one replica only.",
-                                                    name, holder_)});
+    troubles.push_back(
+        {"sflow_shared",
+         fmt::format("{} has samples that were left to another replica, which may not have "
+                     "got them. Check that an actor runs, and send all of its ports to one replica only.",
+                     name)});
   }
   if (now < yields_until_) {
     troubles.push_back(
         {"", fmt::format("{} sends the same samples to replica {}, which counts them. Send them to one replica only.",
-                         name, holder_)});
+                         name, holder_.value_or(0))});
   }
 }
 

@@ -50,6 +50,7 @@ class Sharing {
   [[nodiscard]] bool came_while_away(Time arrival, Time now) const;
   void keep_print(Print print, Time now);
   [[nodiscard]] Print print_of(std::uint64_t source) const;
+  void carry_on(const std::vector<std::uint16_t>& silent, Time asked);
   void judge_ports(const Holders& held, Time asked);
 
   Print name_;
@@ -59,8 +60,8 @@ class Sharing {
   std::array<Print, 8> prints_{};
   Time stretch_ends_;
   absl::flat_hash_map<std::uint64_t, Port> ports_;
-  /// The replica that counts these samples in place of this one.
-  std::uint16_t holder_ = 0;
+  /// The replica that counts these samples in place of this one, by the last word of an actor.
+  std::optional<std::uint16_t> holder_;
   Time yields_until_ = kLongAgo;
   Time twin_seen_ = kLongAgo;
   /// Until then no other replica takes the exporter over. After that one may have, until an actor says otherwise.

@@ -41,6 +41,8 @@ struct Standing {
   Holders held;
   /// Another replica has been told to leave these to this one.
   std::set<Print> followed;
+  /// Set if no actor has answered: the replicas that have fallen silent.
+  std::optional<std::vector<std::uint16_t>> silent;
 };
 
 /// Turns the kernel's timestamps, which are of the wall clock, into Clock's time. Make one for each pull.

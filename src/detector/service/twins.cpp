@@ -35,6 +35,10 @@ void Twins::poll(Inputs& inputs, std::uint16_t id, const Peers& peers, std::span
       return;
     }
   }
+  // With no switch all are silent, this replica too, and that says nothing.
+  std::vector<std::uint16_t> silent = peers.silent_publishers();
+  silent.resize(std::ranges::count(silent, id) == 0 ? silent.size() : 0);
+  inputs.yield_to({.silent = std::move(silent)}, asked);
 }
 
 Json Twins::answer(std::string_view body, Time now) try {

@@ -108,6 +108,7 @@ class SharedExporter : public testing::Test {
   void restart(std::uint16_t id) { collectors.at(id) = {{kName, collectors.at(id).sharing.is_shared()}}; }
 
   Time now = kNow;
+  bool actor_runs = true;
   std::array<Collector, 2> collectors;
 
  private:
@@ -120,6 +121,10 @@ class SharedExporter : public testing::Test {
   void call(std::uint16_t id) {
     if (Collector& collector = collectors.at(id); now >= collector.next_call) {
       collector.next_call = now + 550ms;
+      if (!actor_runs) {
+        collector.sharing.hear({.silent = std::vector<std::uint16_t>(collectors[0].runs ? 0 : 1, 0)}, now);
+        return;
+      }
       std::vector<ingest::Print> prints;
       collector.sharing.add_prints(now, prints);
       const Json answer = actor_.answer(to_text({{"version", 1}, {"id", id}, {"prints", prints}}), now);
@@ -163,6 +168,20 @@ TEST_F(SharedExporter, TheBacklogOfAPauseIsLeftToTheReplicaThatRanOn) {
       counted += collectors.at(id).sharing.take(1, 5, arrival, now) == ingest::Sharing::Turn::kOthers ? 0 : 1;
     }
     EXPECT_NEAR(counted, lacking, 200) << "the totals may be off by two seconds of samples";
+  }
+}
+
+TEST_F(SharedExporter, WithNoActorTheHolderAloneCountsWhileItRuns) {
+  run(3s);
+  actor_runs = false;
+  for (const bool holder_runs : {true, false, true}) {
+    restart(0);
+    collectors[0].runs = holder_runs;
+    const Outcome change = run(6s);
+    EXPECT_LE(change.twice, holder_runs ? 55 : 0);
+    const Outcome settled = run(20s);
+    EXPECT_EQ(settled.twice + settled.lost, 0);
+    EXPECT_EQ(settled.reported, holder_runs) << "nobody can tell that the holder still gets the samples";
   }
 }
 
