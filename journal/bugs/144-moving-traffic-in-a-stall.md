@@ -20,4 +20,9 @@ Marked counts are [dated by when they passed](92-moving-traffic-flagged.md). Cou
 
 ## Test
 
-None yet.
+`KnownIssues.UnmarkedTrafficThatLeavesAnIngressDuringAShortStallIsNotFlagged` in `coverage_test.cpp` is expected to fail.
+
+## Tried
+
+Only on paper. The signals of traffic that left an ingress during its stall equal those of traffic that stayed, beside a flood at another. Thinning such counts enough would hide a flood of twice the limit through ingresses that all stall,
+which is flagged today. Counting them only in spans that hold the whole stall, as sFlow's batches are, might cure stalls of over 17 ms, and is left to try.

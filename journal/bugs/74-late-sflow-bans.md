@@ -25,6 +25,12 @@ Samples are dated by their exporter's uptime, and the meter judges by those date
 
 The finder's scripts were run on 0.5.0 before its later fixes, on a loaded machine. The script for the ban passed. The script for the alerts was not judged in two runs, because its exporter's uptime is only a count of datagrams. With the true time of sending as the uptime, it showed: 8 of 8 prefixes at 0.3 of the limit were flagged.
 
+What is left has its script in tests/open.
+
+## Tried
+
+Only on paper. Such a batch is the same datagrams as a lull and then a flood, which must be flagged. Taking it for a backlog up to the router's earlier pace, and reporting that, is left to try. It would delay a flood that comes in pulses.
+
 ## Cost
 
 Inputs have a thread of their own. An exporter with a coarse uptime, or none, proves less.
