@@ -16,13 +16,17 @@ A [retry](510-retry-flagged-as-flood.md) is dated over the time since the first 
 
 ## Fix
 
-The signal gives 40 ms, which a meter reports as a weakness and still counts. The sure rate that is given meanwhile holds for adders' counts, but not for a flood of publishes that is taken for a retry.
-A signal that says that counts are missing, with no spread, would mend that.
+The signal now has no such spread, and says only that some of its traffic is in no rate. A meter counts the rest, and names the ingress as unheard, so no sure rate is given.
+A flood of publishes that is taken for a retry is still seen up to 100 ms late.
 
 ## Test
 
-`Refusals.ARetryHidesNoFloodThatAnAdderCountsBesideIt` in `tests/unit/library/lifetimes_test.cpp`. What remains is the second of the `KnownIssues` in `tests/unit/runtime/call_dating_test.cpp`.
+`Refusals.ARetryHidesNoFloodThatAnAdderCountsBesideIt` and `Refusals.ARetryThatCouldHideAFloodOfPublishesIsReported` in `tests/unit/library/lifetimes_test.cpp`. What remains is the second of the `KnownIssues` in `tests/unit/runtime/call_dating_test.cpp`.
 
 ## Cost
 
-For up to 100 ms after retries begin, the sure rate is too low for floods of publishes, where none was given before.
+None.
+
+## Tried
+
+Giving the spread as 40 ms kept the other counts, but made the sure rate false for floods of publishes.

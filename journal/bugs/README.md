@@ -50,33 +50,34 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 113 | [A group's hold is ignored, an alert shows an old limit, and a later history is read](113-group-hold-ignored.md) | fixed |
 | 114 | [The weakest promised floods are missed at full load](114-weakest-floods-missed.md) | fixed |
 | 115 | [A group's sum is dropped beside the most keys, and too few rises are repeated](115-sum-key-out-of-range.md) | fixed |
-| 116 | [A variable that is added to a cluster with totals stops every witness](116-added-variable-stops-witnesses.md) | open |
+| 116 | [A variable that is added to a cluster with totals stops every witness](116-added-variable-stops-witnesses.md) | fixed |
 | 117 | [Every answer was stale, and `status` said that nothing was wrong](117-stale-and-nothing-wrong.md) | fixed |
 | 118 | [`ingress add` and `retire` failed where the replicas embed the library](118-ingress-in-library-cluster.md) | fixed |
 | 121 | [`status` and the probes blamed the wrong cause](121-status-blames-wrong-cause.md) | fixed |
 | 122 | [Counts added while the first thread was stuck seemed never to arrive](122-test-tore-its-own-tick.md) | fixed |
 | 123 | [Some simulated runs miss a flag or pass a bound on traffic](123-failing-seeds.md) | partly fixed |
-| 124 | [Floods were missed on starved hosts while the state was `full` (also 135)](124-floods-missed-while-full.md) | open |
+| 124 | [Floods were missed on starved hosts while the state was `full` (also 135)](124-floods-missed-while-full.md) | fixed |
 | 131 | [Old folders at two or three witnesses lose saved data in silence](131-old-folders.md) | partly fixed |
 | 132 | [With one witness dead, restarting another stops all saving](132-restart-with-one-dead.md) | no fix possible |
 | 133 | [Large carpets and sprays miss floods (also 134 and 143)](133-carpets-and-sprays-miss-floods.md) | partly fixed |
-| 136 | [Unsigned stamps let someone on the path pass a late answer as fresh](136-unsigned-stamps.md) | partly fixed |
+| 136 | [Unsigned stamps let someone on the path pass a late answer as fresh](136-unsigned-stamps.md) | fixed |
 | 137 | [The threat model understated what the API token can do](137-threat-model-and-token.md) | fixed |
 | 139 | [An unban script that fails is never run again](139-failed-unban-not-retried.md) | fixed |
-| 140 | [A large cluster whose switches dropped datagrams collapsed for good](140-collapse-under-dropping-switches.md) | open |
+| 140 | [A large cluster whose switches dropped datagrams collapsed for good](140-collapse-under-dropping-switches.md) | no longer shows |
 | 141 | [Totals do not converge while every witness is dead](141-no-convergence-without-witnesses.md) | open |
 | 142 | [Totals take over a second to converge after heavy loss](142-slow-convergence-after-loss.md) | partly fixed |
 | 144 | [Traffic under the limit was flagged as it moved during a stall](144-moving-traffic-in-a-stall.md) | partly fixed |
 | 147 | [A stop can drop counts, and the destructor says nothing](147-stop-drops-counts.md) | fixed |
-| 148 | [Two diverged change files can spoil a key's claim](148-spoilt-claim.md) | open |
-| 149 | [A forked or restored process repeats its nonces](149-fork-repeats-nonces.md) | open |
+| 148 | [Two diverged change files can spoil a key's claim](148-spoilt-claim.md) | partly fixed |
+| 149 | [A forked or restored process repeats its nonces](149-fork-repeats-nonces.md) | fixed |
 | 150 | [Memory grows with restarts](150-memory-grows-with-restarts.md) | open |
 | 151 | [A witness that needs a snapshot under load may never catch up](151-witness-snapshot-under-load.md) | partly fixed |
-| 152 | [Two actors ran the same unban](152-two-actors-run-one-unban.md) | partly fixed |
-| 153 | [Keys that 0.3.0 reused can show wrong totals after a loss](153-reused-keys-after-partial-loss.md) | partly fixed |
+| 152 | [A script or a JSON line is repeated when an actor stalls or dies](152-two-actors-run-one-unban.md) | partly fixed |
+| 153 | [Keys that 0.3.0 reused can show wrong totals after a loss](153-reused-keys-after-partial-loss.md) | fixed |
 | 154 | [An added ingress is never asked for repairs, and a retired one still is](154-peers-listed-once.md) | fixed |
-| 155 | [Open seeds of the simulator on 0.4.0](155-open-seeds.md) | partly fixed |
+| 155 | [A fresh answer does not name a publisher whose counts are late](155-open-seeds.md) | fixed |
 | 161 | [Some checks are eased or excused (161 to 170, 172 and 173)](161-eased-checks.md) | partly fixed |
+| 164 | [A spray delays flags on a link with a long queue and no classes](164-queues-with-no-classes.md) | open |
 | 171 | [The test of an order at a paused actor waited before it checked](171-eased-check-of-paused-actor.md) | fixed |
 | 201 | [One unreadable block hangs a witness at every start](201-bad-block.md) | fixed |
 | 202 | [A new cluster takes over the totals of another cluster's folder](202-foreign-folder.md) | fixed |
@@ -160,7 +161,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 712 | [Nothing pages while cut-off witnesses save nothing](712-no-page-when-nothing-is-saved.md) | fixed |
 | 713 | [With many routers an unban waits for minutes](713-many-routers-delay-unban.md) | fixed |
 | 714 | [A stalled log volume takes every route away](714-stalled-log-drops-routes.md) | fixed |
-| 715 | [After a route refresh no ban reaches the router](715-route-refresh-freezes-routes.md) | partly fixed |
+| 715 | [After a route refresh no ban reaches the router](715-route-refresh-freezes-routes.md) | fixed |
 | 716 | [Scripts that wait their turn are not reported](716-script-backlog-unreported.md) | fixed |
 | 717 | [A victim gets more than four Flowspec rules](717-more-than-four-rules.md) | fixed |
 | 751 | [An order is confirmed from one disk, and lost with it](751-order-on-one-disk.md) | fixed |
@@ -189,7 +190,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 809 | [A capture is miscounted after an ingress is added or retired](809-capture-after-ingress-change.md) | fixed |
 | 810 | [A second upgrade brings back a lifted ban](810-second-upgrade-revives-ban.md) | fixed |
 | 811 | [Renumbering during an upgrade from 0.2.0 unbans the wrong address](811-renumber-unbans-wrong-address.md) | fixed |
-| 812 | [`renumber` with an old change file forgets a total](812-renumber-forgets-readded-prefix.md) | partly fixed |
+| 812 | [`renumber` with an old change file forgets a total](812-renumber-forgets-readded-prefix.md) | fixed |
 | 813 | [Retiring an allowed host makes its traffic raise alerts](813-retiring-allowed-host.md) | fixed |
 | 814 | [After a restore, replicas exit as if they had been replaced](814-restore-stops-replicas.md) | fixed |
 | 815 | [Renumbering gives a new prefix a retired one's total](815-restore-gives-reused-key-old-total.md) | fixed |
@@ -209,7 +210,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 954 | [The page shows zero traffic as fresh](954-page-shows-zero-as-fresh.md) | fixed |
 | 955 | [An older alert's button gives a later attack's packets](955-pcap-of-later-attack.md) | fixed |
 | 956 | [A ban that is shown as failed takes effect later](956-failed-ban-takes-effect.md) | fixed |
-| 957 | [Smaller faults of the page](957-smaller-page-faults.md) | partly fixed |
+| 957 | [Smaller faults of the page](957-smaller-page-faults.md) | fixed |
 | 1001 | [Of several captures with one start file, only one played](1001-shared-start-file.md) | fixed |
 | 1011 | [After two lost folders, witnesses wait for an update that is never sent](1011-unsent-update.md) | fixed |
 | 1012 | [Removing a running witness's folder makes it exit](1012-removed-folder.md) | fixed |
@@ -223,17 +224,17 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 1036 | [With routers that batch, floods above the sure rate were missed](1036-batches-make-sure-rate-false.md) | fixed |
 | 1037 | [An uptime in whole seconds thinned a flood to a tenth](1037-whole-seconds-thin-flood.md) | fixed |
 | 1038 | [0.9 of the limit was flagged as it moved between routers that batch](1038-moving-between-batching-routers.md) | fixed |
-| 1039 | [A replica that shares one port's samples with another drops all of that router's](1039-shared-port-drops-whole-router.md) | open |
+| 1039 | [A replica that shared one port's samples with another dropped all of that router's](1039-shared-port-drops-whole-router.md) | fixed |
 | 1040 | [An ingress that restarted within 300 ms hid a flood, with `full`](1040-quick-ingress-restart-hides-flood.md) | fixed |
 | 1041 | [Counts fetched in `before_tick` land in one bin](1041-hook-counts-in-one-bin.md) | fixed |
-| 1042 | [With sFlow at two replicas, each start of the lower one raises a false alert](1042-twin-restart-false-alert.md) | open |
+| 1042 | [With sFlow at two replicas, a restart or pause of one raised a false alert (also 1146 and 1150)](1042-twin-restart-false-alert.md) | partly fixed |
 | 1051 | [After ExaBGP stalls, a ban replaces the operator's own route](1051-stalled-exabgp-loses-own-route.md) | fixed |
 | 1052 | [A reload that adds an actor undoes an unban](1052-new-actor-undoes-unban.md) | fixed |
 | 1053 | [A steep burst passes for a flood under a raised limit](1053-old-limit-bans-burst.md) | fixed |
 | 1054 | [An unban withdraws the operator's own blackhole](1054-unban-withdraws-own-blackhole.md) | fixed |
 | 1055 | [With no outputs, `unban --all` lifts nothing](1055-unban-all-while-watching.md) | fixed |
 | 1056 | [A former leader with old rules logs unbans for ever](1056-two-leaders-log-for-ever.md) | fixed |
-| 1057 | [After `accept-loss`, its advice leaves out the replicas that started during the wait](1057-accept-loss-strands-nodes.md) | partly fixed |
+| 1057 | [After `accept-loss`, the replicas that started during the wait stay unready](1057-accept-loss-strands-nodes.md) | fixed |
 | 1058 | [Raising `mbps` lifts a ban that `pps` justified](1058-raising-other-limit-lifts-ban.md) | fixed |
 | 1059 | [One witness's folder from before `accept-loss` makes every replica exit](1059-folder-before-accepted-loss.md) | fixed |
 | 1071 | [One refused publish makes steady traffic a flood](1071-refusal-makes-false-flood.md) | fixed |
@@ -242,14 +243,54 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 1082 | [Every reload bans again an address whose ban has ended](1082-reload-revives-ended-ban.md) | fixed |
 | 1083 | [A relative script path leaves the actors at odds](1083-relative-script-path.md) | fixed |
 | 1084 | [Going back to 0.4.0 by the changelog left the actors' replicas unready](1084-no-way-back-to-0-4-0.md) | fixed |
-| 1085 | [An actor that missed a reload briefly lifts the bans made while it was away](1085-returning-actor-lifts-newer-bans.md) | open |
+| 1085 | [An actor that missed a reload briefly lifts the bans made while it was away](1085-returning-actor-lifts-newer-bans.md) | fixed |
 | 1086 | [After a script was renamed, the advice of `status` lifted a ban that should stand](1086-advice-lifts-live-ban.md) | fixed |
 | 1091 | [With two collectors, quiet ports and routers of many ports counted twice (also 1096)](1091-ports-count-twice.md) | fixed |
 | 1092 | [Labelled IPv6 in cut frames was not counted](1092-cut-ipv6-under-labels.md) | fixed |
 | 1093 | [Both directions counted twice when a router sent them port by port](1093-both-directions-in-runs.md) | fixed |
 | 1094 | [Other routers' pauses hid a prompt router's short floods](1094-quiet-routers-hide-short-floods.md) | fixed |
 | 1095 | [A labelled flood could choose not to be counted](1095-labelled-flood-hides-itself.md) | fixed |
+| 1101 | [A long local read never returns when the replica is stopped](1101-long-read-hangs-at-stop.md) | fixed |
+| 1102 | [A dead or restarted aggregator hid the blindness that the live ones reported](1102-dead-aggregator-hides-blindness.md) | fixed |
+| 1103 | [After refused publishes, the next accepted ones blind the whole ingress](1103-retry-blinds-ingress.md) | partly fixed |
+| 1104 | [A dead shard's refusals hide floods that are published in a sound one](1104-dead-shard-hides-floods.md) | fixed |
+| 1121 | [A second `reshard` after an undo starts on the first attempt's folders](1121-redo-adopts-abandoned-folders.md) | fixed |
+| 1122 | [After an upgrade the unban script runs on the wrong host](1122-upgrade-unbans-on-wrong-host.md) | fixed |
+| 1123 | [A restore leaves a newer change file on the hosts, and the next addition stops every replica](1123-restore-leaves-newer-change-file.md) | fixed |
+| 1124 | [A retired replica whose host missed the file goes on counting, and `reload` and `status` pass](1124-retired-replica-runs-on-unseen.md) | fixed |
+| 1125 | [`up` with rules that do not fit rewrites the cluster's files](1125-refused-up-keeps-bad-rules.md) | fixed |
+| 1126 | [A script that is first named during an upgrade from 0.3.0 is never told of the bans in force](1126-script-added-in-upgrade-never-told.md) | fixed |
+| 1127 | [`check` passes cluster files with which a node cannot start](1127-check-passes-port-clash.md) | fixed |
+| 1128 | [An upgrade from 0.3.0 with a Flowspec rule out erases every ban by hand](1128-flowspec-record-wipes-bans-by-hand.md) | fixed |
+| 1141 | [After a reload during a flood, `tallycast_alert` stays 1](1141-alert-series-stuck-after-reload.md) | fixed |
+| 1142 | [A router that sampled both ways counted twice across sub-agents or a bundle](1142-both-ways-across-sub-agents.md) | fixed |
+| 1143 | [After a rolling restart of the actors, the history shortens an attack](1143-history-shortens-attack.md) | fixed |
+| 1144 | [Lengths that only the sender states ban a tracked host or prefix](1144-claimed-bytes-ban-tracked-host.md) | fixed |
+| 1145 | [Once an attack has had a ban, `status` never says that it goes on unbanned](1145-unbanned-flood-unreported-after-first-ban.md) | fixed |
+| 1147 | [An attack stays active after its prefix is put on the allow list](1147-allowed-prefix-attack-never-ends.md) | fixed |
+| 1148 | [A short outage of the flood's ingress undoes an unban](1148-ingress-outage-undoes-unban.md) | fixed |
+| 1149 | [With ExaBGP's `rate-limit`, a ban soon after its unban never reaches the router](1149-reban-lost-under-rate-limit.md) | fixed |
+| 1161 | [The flood after an unbanned one gets a blackhole](1161-blackhole-after-watching.md) | fixed |
+| 1162 | [After one unban, a neighbour's flood under `alert_only` is banned later](1162-alert-only-neighbour-banned-later.md) | fixed |
+| 1163 | [An actor's wall clock lengthens every attack in the history](1163-skewed-clock-lengthens-attack.md) | fixed |
+| 1164 | [An unbanned Flowspec rule returns with the next flood of another kind](1164-unbanned-filter-returns.md) | fixed |
+| 1165 | [A trickle through a mirror that cuts frames stops every ban for published counts](1165-cut-mirror-blocks-ban-of-counts.md) | fixed |
+| 1166 | [When two hosts hold one ban, one runs its unban script twice](1166-unban-runs-twice-with-two-holders.md) | fixed |
 | 1201 | [A stale list of alerts can keep an attack active for good](1201-stale-alert-reopens-attack.md) | fixed |
 | 1301 | [One lost update just after a snapshot's capture costs a second snapshot](1301-hole-behind-image.md) | fixed |
-| 1401 | [With sums, `read_local` can be behind an earlier `read`](1401-local-read-behind-read.md) | open |
+| 1401 | [With sums, `read_local` can be behind an earlier `read`](1401-local-read-behind-read.md) | fixed |
 | 1402 | [Own totals converge late under loss when a second aggregator sends](1402-slow-convergence-after-takeover.md) | fixed |
+| 1451 | [An adder's later add is published before its earlier ones](1451-adds-overtake.md) | fixed |
+| 1452 | [`stop` gives up on a drain that advances](1452-stop-gives-up-on-last-counts.md) | fixed |
+| 1453 | [With sums, a replica catches up only to when it was made](1453-caught-up-from-construction.md) | fixed |
+| 1454 | [While no aggregator is current, reads stay with one that cannot answer](1454-reads-stay-with-dead-aggregator.md) | fixed |
+| 1461 | [A replica asks only the sender for a rollup's last pages, and then needs a whole rollup](1461-rollup-asked-of-one-source.md) | fixed |
+| 1501 | [Rules that ban nothing for a while undo an unban](1501-watching-undoes-unban.md) | fixed |
+| 1502 | [With 7,700 bans by hand, a lone actor confirms no unban](1502-full-backup-confirms-no-unban.md) | fixed |
+| 1503 | [After a route refresh a lifted ban stays on the router, in silence](1503-refresh-strands-lifted-route.md) | fixed |
+| 1504 | [An HTTP answer can take any time and any memory](1504-endless-http-answer.md) | fixed |
+| 1505 | [A restarted actor drops a victim's earlier Flowspec rules](1505-restart-drops-filters.md) | fixed |
+| 1506 | [A very old folder of the only actor can bring a lifted ban back](1506-full-backup-forgets-unbans.md) | open |
+| 1507 | [Three calls accept unknown parameters](1507-unknown-parameters-accepted.md) | fixed |
+| 1508 | [A thousand probes at once can make a node seem stuck](1508-probes-starve-monitor.md) | fixed |
+| 1601 | [An exporter's first batch kept the sure rate huge for ten seconds](1601-first-batch-raises-sure-rate.md) | fixed |

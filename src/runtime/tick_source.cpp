@@ -17,8 +17,6 @@ constexpr std::uint32_t kMostKeysTouched = 1U << 22U;
 /// Ten million packets a second, at 80 bytes of memory each.
 constexpr std::size_t kAddsOfSpray = 100'000;
 constexpr std::size_t kTicksQueued = 8;
-/// The meters report this spread as a weakness. With a longer one they would discard all of the tick's counts.
-constexpr Duration kSpreadOfRetries = std::chrono::milliseconds(40);
 
 Period until(Time now, Period period) { return {std::min({period.from, period.to, now}), std::min(period.to, now)}; }
 
@@ -174,7 +172,7 @@ void TickSource::signal_tick() {
     variable.published.collect([&](std::span<const Entry> entries, std::optional<Period> passed) {
       signaller.add(index, entries, passed.value_or(Period{}), Lanes::kFastOnly);
       if (passed && passed->to - passed->from > CallDating::kRetries) {
-        signaller.note_spread(index, kSpreadOfRetries);
+        signaller.note_omitted(index);
       }
     });
     const std::uint32_t sampling =

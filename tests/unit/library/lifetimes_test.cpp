@@ -181,7 +181,11 @@ class Refusals : public Unstarted {
   }
 
   std::atomic<bool> flagged = false;
+  std::atomic<bool> is_unheard = false;
   RateMeter meter{plan(), {.on_report = [this](const RateReport& report, Time) {
+                    if (report.coverage) {
+                      is_unheard = std::ranges::count(report.coverage->health.silent.named, 0) > 0;
+                    }
                     for (const RatePeak& peak : report.peaks) {
                       flagged = flagged || exceeds(peak.proven, peak.limit.rate);
                     }
@@ -207,6 +211,14 @@ TEST_F(Refusals, ARetryHidesNoFloodThatAnAdderCountsBesideIt) {
     adder.mark(Clock::now());
     return adder.add(Key{1}, kFlood) && is_flagged_soon();
   }));
+}
+
+TEST_F(Refusals, ARetryThatCouldHideAFloodOfPublishesIsReported) {
+  refuse_for_a_while();
+  EXPECT_TRUE(eventually([&] { return is_refused(kKeys - 1, {1, 1}) && !is_unheard; }));
+  cut_second_shard(false);
+  EXPECT_TRUE(eventually([&] { return !is_refused(kKeys - 1, {1, 1}); }));
+  EXPECT_TRUE(eventually([&] { return is_unheard.load(); }));
 }
 
 TEST_F(Unstarted, APublishFromOnPublishedIntoALaterShardGetsItsTrueOutcome) {
