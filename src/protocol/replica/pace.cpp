@@ -108,6 +108,9 @@ void Pace::on_overdue(Time now) {
   }
 }
 
+/// From a tenth of a frame, growth alone would take half of the second that recovery has.
+void Pace::on_lacking_stamps(Time now) { frames_ = frames_ < 1 && now - queued_at_ >= timers::kCalm ? idle_ : frames_; }
+
 void Pace::shrink(double factor, double least, Time until) {
   frames_ = std::max(frames_ * factor, least);
   settled_at_ = until;

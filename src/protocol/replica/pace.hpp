@@ -44,6 +44,8 @@ class Pace {
   void on_loss(Time now) { lost_at_ = now; }
   /// Call for every tick that finds the receipts overdue. It is a timeout if none comes at all.
   void on_overdue(Time now);
+  /// The witnesses have fetched many updates that no switch has stamped, and each must be sent again.
+  void on_lacking_stamps(Time now);
 
  private:
   struct Report {

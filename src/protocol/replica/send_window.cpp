@@ -57,6 +57,9 @@ std::size_t SendWindow::begin_tick(Duration span, Time now) {
   if (!is_open) {
     pace_.on_overdue(now);
   }
+  if (state(now) == State::kStalled && disks_.of_two() >= saved_ + kFewUpdates) {
+    pace_.on_lacking_stamps(now);
+  }
   pace_.begin_tick(span);
   const std::size_t free = is_open && has_sent_all() ? kMostUnsavedBytes - std::min(bytes_, kMostUnsavedBytes) : 0;
   is_paced_ = pace_.room() < free / kMaxDatagram;
