@@ -1,4 +1,4 @@
-// What the seeds are known to find, now and then. Those checks are expected to fail.
+// What the seeds have found now and then. The checks of known issues are expected to fail.
 #include <gtest/gtest-spi.h>
 
 #include "sim/watched.hpp"
@@ -56,8 +56,8 @@ TEST(KnownIssues, ASprayThatFillsALongQueueWithNoClassesDelaysNoFlag) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sim.service.figures.misses, 0), "misses");
 }
 
-// journal/bugs/123-failing-seeds.md. Over a quarter of its reads lose the query or the answer, and are repeated.
-TEST(KnownIssues, AReplicaThatMostlyReadsSendsNoMoreAtFifteenPercentLoss) {
+// Over a quarter of its reads lose the query or the answer. Repeating them all makes 1.48 times as many datagrams.
+TEST(Reads, AReplicaThatMostlyReadsSendsNoMoreAtFifteenPercentLoss) {
   SumsScript sim(with_sums(small_plan(2), 2));
   double sent = 0;
   sim.fabric.drop(from({kR0}) & [&sent](const Packet& /*packet*/) {
@@ -73,8 +73,7 @@ TEST(KnownIssues, AReplicaThatMostlyReadsSendsNoMoreAtFifteenPercentLoss) {
   };
   const double healthy = count();
   sim.fabric.weather = {.loss = 0.15};
-  const double ratio = count() / healthy;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(ratio, 1.25), "ratio");
+  EXPECT_LE(count() / healthy, 1.25);
 }
 
 }  // namespace

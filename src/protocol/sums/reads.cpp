@@ -9,12 +9,16 @@ namespace {
 
 /// A read gives up after this many timeouts, and the time that an aggregator may wait for a proof.
 constexpr int kTimeoutsInRead = 4;
-/// Each read earns this many repeats, which is more than a path that loses 15% each way needs.
-constexpr double kRepeatsForRead = 0.5;
+/// Each read, and each poll that is answered, earns this many repeats. So no loss raises the queries by a quarter.
+constexpr double kRepeatsForQuery = 0.2;
 /// So many can be saved up, and one more for each read that waits, since all must move when their aggregator dies.
 constexpr double kRepeatsSaved = 16;
 /// An aggregator's reply speaks for it for this long.
 constexpr Duration kReplyCounts = 3 * sums::kIdlePoll;
+
+double with_one_more_query(double repeats, std::size_t waiting) {
+  return std::min(repeats + kRepeatsForQuery, kRepeatsSaved + static_cast<double>(waiting));
+}
 
 }  // namespace
 
@@ -112,7 +116,7 @@ Time Reads::start(std::uint32_t variable, std::span<const Key> keys, Done done, 
       return kNever;
     }
   }
-  repeats_ = std::min(repeats_ + kRepeatsForRead, kRepeatsSaved + static_cast<double>(reads_.size()));
+  repeats_ = with_one_more_query(repeats_, reads_.size());
   // A microsecond for each key is ample for the aggregator's work and for the datagrams.
   timeout += std::chrono::microseconds(keys.size());
   Read& read = reads_[++started_] = {.variable = variable,
@@ -146,6 +150,9 @@ void Reads::on_reply(std::size_t aggregator, const Reply& reply, Time now) {
   const ClockReading clock = ClockReading::of(reply);
   const Time proven = clock.earliest(standing.proven_ns);
   aggregators_[aggregator] = {standing.run, is_current ? now : kLongAgo, now, proven, reply.version};
+  if (reply.ticket.read == 0) {
+    repeats_ = with_one_more_query(repeats_, reads_.size());
+  }
 
   const auto found = reads_.find(reply.ticket.read);
   if (found == reads_.end() || reply.totals.size() != found->second.keys.size()) {
