@@ -8,7 +8,7 @@ A reading of the project's records, by a model.
 
 ## How it showed
 
-It was read from the code. A test then showed a parent and its child signing with one nonce.
+It was read from the code.
 
 ## Cause
 
@@ -22,7 +22,7 @@ A memory snapshot that is restored twice gives two copies of one life, which wou
 
 ## Test
 
-`TheChildOfAForkSignsWithOtherNonces` in `tests/unit/wire/signer_test.cpp`.
+`TheChildOfAForkSignsWithOtherNonces` in `tests/unit/wire/signer_test.cpp`. It has not been run on the old code.
 
 ## Cost
 
