@@ -29,7 +29,8 @@ and by about 250 overloads, of which 6 failed.
 | A flag is late 120 to 200 ms after jitter or a queue. | A node states its step as an error for a beat. | Open, but within P8, which gives 200 ms. The seeds ask sooner. |
 | A flag is late up to 400 ms after an outage. | A new keeper took its time from a node that had misjudged its path. The others state that step for 300 ms. | Open. |
 | A flag is late about 250 ms after the keeper restarts. | Queues had left all nodes unsure, and no switch takes over sooner. | Open. |
-| A replica that takes sums sends 1.3 times as many at 15% loss. | Over a quarter of its reads must be repeated. | Open. Fewer repeats would refuse more reads. |
+| A replica that takes sums sends 1.3 times as many at 15% loss. | Over a quarter of its reads must be repeated. | Fixed. At most a fifth are repeated, so under heavy loss more reads wait for their deadline. |
+| An aggregator sends 1.4 to 1.7 times as many under a throttle. | Not traced. Seeds 74000015 and 74000051 showed it, of 96 overloads. | Open, and it has no script. |
 | A replica that takes sums is stale for 100 ms, soon after an overload. | Not traced. It is seed 71000027 of `overload-sums`, before these fixes. | Open, and it has no script. |
 
 One more kind, a late flag under a spray, is [bug 164](164-queues-with-no-classes.md).
@@ -44,10 +45,10 @@ One more kind, a late flag under a spray, is [bug 164](164-queues-with-no-classe
 
 `WhenOneNodeFindsItsPathTheOthersSoonDo` in `tests/sim/clock_rules_test.cpp`, with a mutant. Over 399 seeds, `AFarPathWithJitterAndLossIsNoWeakness` failed 48 times before the more frequent Hellos, and twice after.
 
-`ASwitchThatWasNotToldTheTimeIsToldAsSoonAsItsPathIsClear` has a mutant too, and `Receipts.APublisherThatAsksForADetourGetsOnlyItsOwn` shows the detours. These are expected to fail:
+`ASwitchThatWasNotToldTheTimeIsToldAsSoonAsItsPathIsClear` has a mutant too, and `Receipts.APublisherThatAsksForADetourGetsOnlyItsOwn` shows the detours. `Reads.AReplicaThatMostlyReadsSendsNoMoreAtFifteenPercentLoss` shows the repeats. These are expected to fail:
 
 - `AnUnsureTimeHasANewKeeper200MsAfterTheOldOneRestarts` and `NoErrorIsStated200MsAfterAStepToANewKeeper`, in `tests/sim/clock_rules_test.cpp`
-- `AFloodIsFlagged120MsAfterAQueueThatLastedSinceTheStart` and `AReplicaThatMostlyReadsSendsNoMoreAtFifteenPercentLoss`, in `tests/sim/known_findings_test.cpp`
+- `AFloodIsFlagged120MsAfterAQueueThatLastedSinceTheStart`, in `tests/sim/known_findings_test.cpp`
 
 ## Cost
 

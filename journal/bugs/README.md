@@ -285,6 +285,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 1453 | [With sums, a replica catches up only to when it was made](1453-caught-up-from-construction.md) | fixed |
 | 1454 | [While no aggregator is current, reads stay with one that cannot answer](1454-reads-stay-with-dead-aggregator.md) | fixed |
 | 1461 | [A replica asks only the sender for a rollup's last pages, and then needs a whole rollup](1461-rollup-asked-of-one-source.md) | fixed |
+| 1462 | [After an overload, a publisher takes over half a second to get its fetched updates stamped](1462-slow-restamping.md) | fixed |
 | 1501 | [Rules that ban nothing for a while undo an unban](1501-watching-undoes-unban.md) | fixed |
 | 1502 | [With 7,700 bans by hand, a lone actor confirms no unban](1502-full-backup-confirms-no-unban.md) | fixed |
 | 1503 | [After a route refresh a lifted ban stays on the router, in silence](1503-refresh-strands-lifted-route.md) | fixed |
