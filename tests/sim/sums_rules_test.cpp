@@ -164,6 +164,20 @@ TEST_P(SumsRules, ALaterProofAloneDoesNotCoverTheLastAnswer) {
   }
 }
 
+TEST_P(SumsRules, ALaterProofAndAHigherVectorDoNotCoverTheLastAnswer) {
+  SumsScript sim(plan(3, 2));
+  // Each aggregator lacks another publisher's updates, and the second lacks fewer.
+  sim.fabric.drop(to({kA0}) & (updates_of(kR2) | of_kind({Kind::kSnapshotPage})));
+  const Fabric::RuleId unseen = sim.fabric.drop(from({kA1}) & to({kR0}));
+  sim.run_for(50ms);
+  sim.fabric.drop(to({kA1}) & (updates_of(kR1) | of_kind({Kind::kSnapshotPage})));
+  sim.run_for(100ms);
+  sim.fabric.lift(unseen);
+  sim.hosts.kill(kA0);
+  sim.run_for(1500ms);
+  EXPECT_GT(sim.metrics(kR0).reads_refused, 0);
+}
+
 TEST_P(SumsRules, OwnTotalsAnswerOnlyOnceTheyCoverTheLast) {
   SumsScript sim(plan(2, 1));
   sim.hosts.kill(kA0);

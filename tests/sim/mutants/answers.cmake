@@ -11,7 +11,7 @@ mutant(earlier_version_answers AnAnswerThatIsOvertakenIsNotGiven P2 sums/reads.c
        "answer.version >= last_->version" "true")
 mutant(any_aggregator_answers AnotherAggregatorAnswersOnlyOnceItCoversTheLast P2 sums/reads.cpp
        "if (covers) {" "if (covers || (answer.source != 0 && !follows(answer.source))) {")
-mutant(later_proof_answers ALaterProofAloneDoesNotCoverTheLastAnswer P2 sums/reads.cpp
+mutant(later_proof_answers ALaterProofAndAHigherVectorDoNotCoverTheLastAnswer P2 sums/reads.cpp
        "answer.version, answer.obtained}" "answer.version, answer.proven}")
 mutant(own_totals_answer OwnTotalsAnswerOnlyOnceTheyCoverTheLast P2 sums/reads.cpp
        "if (keys.empty() || order_.admit(answer))" "if (true)")
