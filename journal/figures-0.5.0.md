@@ -232,3 +232,5 @@ The host was busy during the very first run. No run had a wrong total or a false
 | Million entries saved a second | 4.3, 11.5, 11.4 | 7.0, 9.6, 9.1 |
 
 So those fixes cost up to a fifth of the entries that a full machine saves, and nothing that shows in the flags. The manual's table of faults and overload was measured at 96315e8, on the same kind of machine.
+
+The manual's table of `kestrel` is of 7b27b37 against f3bbbbb, on a machine of `cpu family` 25. Its virtual cores waited 12 and 14 s for the host in the first round, and under 3 s in the others.
