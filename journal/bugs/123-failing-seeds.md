@@ -25,13 +25,15 @@ and by about 250 overloads, of which 6 failed.
 | --- | --- | --- |
 | A flag is late when switches have returned behind a queue. | Nodes withhold the time over such a path. One that found it clear waited another beat to tell it. | Fixed. It greets again within 10 ms. |
 | A witness sends up to 1.4 times its usual datagrams under loss. | A replica that only publishes asked for a detour, and got the receipts of all 32 blocks. | Fixed. Its Detour names its own block. |
-| An aggregator sends 1.3 times as many under a throttle. | The checker took one small rollup for the usual size. With no throttle at all, it counted 1.15. | The checker measures health over two rollups. |
+| An aggregator sends 1.3 times as many under a throttle. | The checker took one small rollup for the usual size. With no throttle at all, it counted 1.15. | The checker measures health over two rollups, which nobody else has reviewed. That explains only a part, as a later row shows. |
 | A flag is late 120 to 200 ms after jitter or a queue. | A node states its step as an error for a beat. | Open, but within P8, which gives 200 ms. The seeds ask sooner. |
 | A flag is late up to 400 ms after an outage. | A new keeper took its time from a node that had misjudged its path. The others state that step for 300 ms. | Open. |
 | A flag is late about 250 ms after the keeper restarts. | Queues had left all nodes unsure, and no switch takes over sooner. | Open. |
 | A replica that takes sums sends 1.3 times as many at 15% loss. | Over a quarter of its reads must be repeated. | Fixed. At most a fifth are repeated, so under heavy loss more reads wait for their deadline. |
 | An aggregator sends 1.4 to 1.7 times as many under a throttle. | Not traced. Seeds 74000015 and 74000051 showed it, of 96 overloads. | Open, and it has no script. |
 | A replica that takes sums is stale for 100 ms, soon after an overload. | Not traced. It is seed 71000027 of `overload-sums`, before these fixes. | Open, and it has no script. |
+
+With the [stricter checker](161-eased-checks.md), 4 of 8,000 fresh seeds failed, just before the fix to repeated reads. Three of them are untraced and have no script: in 73005039 a replica 500 ms away does not recover, and 73005546 and 73007370 flag late.
 
 One more kind, a late flag under a spray, is [bug 164](164-queues-with-no-classes.md).
 
