@@ -75,7 +75,7 @@ struct PublishedUpdate {
   std::uint64_t end_call = 0;
 };
 
-/// A rollup that a replica which takes sums has just adopted.
+/// A rollup that a replica which takes sums has just adopted, or updates that it has fetched while saving has stopped.
 struct AppliedRollup {
   /// Whether the sum of all keys has changed, those that the replica does not take included.
   bool changed = false;

@@ -1,6 +1,6 @@
 # 141. Totals do not converge while every witness is dead
 
-Status: open
+Status: partly fixed
 
 ## Found by
 
@@ -8,20 +8,24 @@ A reading of the project's records.
 
 ## How it showed
 
-The simulator excuses replicas that take sums, partial subscribers, and two replicas that have each dropped a body which the other lacks.
+The simulator excused (a) replicas that take sums, and aggregators, (b) partial subscribers, and (c) two replicas that have each dropped a body which the other lacks.
 
 ## Cause
 
-See [bug 403](403-split-totals.md), which is the same with two witnesses down. In that bug's script a partial subscriber does converge.
+For (a), see [bug 403](403-split-totals.md). Aggregators also never compared vectors with each other. In (b) and (c), the only copies of a saved update are at the dead witnesses.
 
 ## Fix
 
-None yet. The last of the three has no fix in bounded memory.
+The tail of bug 403 fixes (a). Without receipts, a node now asks a replica in every round, where it mostly asked dead witnesses, and an aggregator also asks another aggregator.
+
+No fix is possible for (c) in bounded memory, because two sums cannot be merged. Nor is one for what is left of (b). A partial subscriber passes over a saved update of another topic without its body, and applies the next.
+A full subscriber that lacks the first cannot apply the second without a hole in the stream, and the partial one may not take it back. Otherwise partial subscribers converge, as in the script of bug 403.
 
 ## Test
 
-`tests/sim/split_totals_test.cpp`, which is expected to fail.
+`tests/sim/split_totals_test.cpp`. The simulator's checker excuses aggregators and replicas that take sums only where the aggregators' rings are under 64 KiB, as it does other replicas.
+Without that limit one run in 8,000 failed: an aggregator needed a snapshot, which it asks only of witnesses and replicas that take updates. The replicas were level.
 
 ## Cost
 
-None.
+See bug 403. Without receipts, an aggregator fetches one more vector in each round.

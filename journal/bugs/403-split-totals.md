@@ -1,6 +1,6 @@
 # 403. With two witnesses down, takers of updates and of sums hold different totals
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,14 +16,23 @@ A replica that takes updates applies one when it is stamped, as P4 demands, and 
 
 ## Fix
 
-None yet. For the two to agree, sums would have to hold unsaved updates. If their publisher and the aggregators then died, no node could ever match those sums, against P1. A safe way would send the unsaved updates themselves to each replica beside its rollups, and have it keep and serve them as other replicas do. That is a second stream and a new kind of answer.
+When no aggregator's sums have moved for 200 ms, a replica that takes sums fetches the updates beyond its last rollup from the aggregators, and holds them as a *tail* beside its rolled totals.
+It keeps, offers and serves them until a rollup has them, so P1 holds if all other holders die. Once a tail has been shown, no aggregator's answer is given until the tail is known to be saved, which keeps P2.
+The tail has a fixed room, of twice what all publishers may have sent and unsaved.
 
-Two replicas that have each dropped a body which the other lacks cannot agree without a witness either, because two sums cannot be merged. That part has no fix in bounded memory.
+No message is new. An aggregator's vector now gives how far its sums have each stream, in the field where a witness gives its disk's. An aggregator of 0.5.0 leaves that empty, and the next rollup then tells.
 
 ## Test
 
-`tests/sim/split_totals_test.cpp`, which is expected to fail.
+- `tests/sim/split_totals_test.cpp`, and `SumsRules.NoAggregatorAnswersUntilTheTailThatWasShownIsSaved` with its mutant.
+- `test_own_totals_take_in_unsaved_updates_while_two_witnesses_are_down` in `tests/cluster/test_sums.py`.
+- The finder's script passed in three runs of three, and shows the bug on 0.5.0.
 
 ## Cost
 
-None.
+Nothing is sent while saving works. In an outage each replica fetches every unsaved update once, and one vector every 60 ms. An aggregator serves 250,000 updates a second, so hundreds of
+replicas under heavy load can need more than P3's second; that was not measured. After an outage, a replica that has shown its tail answers stale until its next vector says that the tail is saved.
+
+## Tried
+
+Folding unsaved updates into the sums was not tried. If their publisher and the aggregators then died, no node could ever match those sums, against P1.

@@ -45,6 +45,23 @@ def test_a_local_read_is_never_behind_an_earlier_read(up):
     await_local(replica, {A: (15, 3)})
 
 
+def test_own_totals_take_in_unsaved_updates_while_two_witnesses_are_down(up):
+    cluster = up(*SUMS)
+    cluster.replicas[0].save({A: (5, 1)})
+    cluster.await_totals({A: (5, 1)})
+    for witness in cluster.witnesses[1:]:
+        witness.stop()
+    assert cluster.replicas[0].publish({A: (5, 1)})[0] == 504
+    for replica in cluster.replicas:
+        await_local(replica, {A: (10, 2)})
+        assert replica.totals([A]) == {A: (10, 2)} and not replica.fresh()
+    for witness in cluster.witnesses[1:]:
+        witness.start()
+    for replica in cluster.replicas:
+        eventually(lambda: replica.read([A], require="fresh")[0] == 200)
+        assert replica.totals([A]) == {A: (10, 2)}
+
+
 def test_any_one_aggregator_is_enough_and_with_none_the_totals_are_the_replicas_own(up):
     cluster = up(*SUMS, rules=rules())
     replica = cluster.replicas[1]

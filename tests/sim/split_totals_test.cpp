@@ -1,21 +1,123 @@
-// A known breach of P3, which is expected to fail: journal/bugs/403-split-totals.md.
-#include <gtest/gtest-spi.h>
-
+// Replicas that take sums agree with those that take updates while nothing can be saved.
 #include "sim/sums_script.hpp"
 
 namespace tallycast::sim {
 namespace {
 
-TEST(KnownIssues, TakersOfUpdatesAndOfSumsAgreeWhileTwoWitnessesAreDown) {
-  Plan plan = with_sums(small_plan(2), 1);
+constexpr Counts kTwice{2 * kCounts.bytes, 2 * kCounts.packets};
+
+/// Replica 1 takes updates, and the other two take sums.
+Plan mixed(std::size_t aggregators) {
+  Plan plan = with_sums(small_plan(3), aggregators);
   plan.cluster.replicas[1].takes = Takes::kUpdates;
-  SumsScript sim(std::move(plan));
-  sim.hosts.kill(kW1);
-  sim.hosts.kill(kW2);
+  return plan;
+}
+
+void kill_all(Script& sim, std::initializer_list<NodeId> nodes) {
+  for (const NodeId node : nodes) {
+    sim.hosts.kill(node);
+  }
+}
+
+/// What a client gets, which is nothing if it is refused.
+std::optional<Counts> read_local(Script& sim, NodeId replica) {
+  const auto totals = sim.hosts.replica(replica).client()->read_local(0, {kKey});
+  return totals ? std::optional(totals->at(0)) : std::nullopt;
+}
+
+std::optional<Counts> read(Script& sim, NodeId replica) {
+  const auto total = std::make_shared<std::optional<Counts>>();
+  sim.hosts.replica(replica).client()->read(0, {kKey}, [total](const Answer& answer) { *total = answer.totals.at(0); });
+  sim.run_for(100ms);
+  return *total;
+}
+
+TEST(SplitTotals, TakersOfUpdatesAndOfSumsAgreeWhileTwoWitnessesAreDown) {
+  SumsScript sim(mixed(1));
+  kill_all(sim, {kW1, kW2});
   sim.publish(kR0);
-  sim.run_for(1s);
-  ASSERT_EQ(sim.total(kR1), kCounts);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sim.total(kR0), kCounts), "kR0");
+  sim.run_for(kRecoveryBound - 20ms);
+  for (const NodeId replica : {kR0, kR1, kR2}) {
+    EXPECT_EQ(sim.total(replica), kCounts);
+  }
+  sim.finish();
+  EXPECT_EQ(sim.total(kR0), kCounts);
+}
+
+TEST(SplitTotals, TheyAgreeWhileTwoDisksAreStalled) {
+  SumsScript sim(mixed(2));
+  sim.stall(kW1, 3s);
+  sim.stall(kW2, 3s);
+  sim.publish(kR0);
+  sim.run_for(kRecoveryBound - 20ms);
+  EXPECT_EQ(sim.total(kR1), kCounts);
+  EXPECT_EQ(sim.total(kR2), kCounts);
+  sim.finish();
+}
+
+class BusySplitTotals : public testing::TestWithParam<int> {};
+
+INSTANTIATE_TEST_SUITE_P(, BusySplitTotals, testing::Range(1, 9));
+
+TEST_P(BusySplitTotals, TheyAgreeUnderLossWithTwoOrThreeWitnessesDown) {
+  Plan plan = mixed(3);
+  plan.seed = GetParam();
+  plan.cluster.tuning.replica_retain_bytes = plan.cluster.tuning.witness_retain_bytes = std::size_t{4} << 20U;
+  SumsScript sim(busy(std::move(plan), 300));
+  sim.fabric.weather = {.loss = 0.05, .loss_burst = 3, .jitter = 1ms};
+  sim.run_for(GetParam() * 50ms);
+  kill_all(sim, {kW1, kW2, GetParam() % 2 == 0 ? kW0 : kW1});
+  sim.run_for(GetParam() * 20ms);
+  sim.await_convergence(false, true);
+  sim.finish();
+}
+
+TEST(SplitTotals, AnUpdateThatOnlyATakerOfSumsStillHasReachesAll) {
+  SumsScript sim(mixed(1));
+  kill_all(sim, {kW1, kW2});
+  sim.fabric.drop(updates_of(kR0) & to({kW0, kR1}));
+  sim.publish(kR0);
+  sim.run_for(kRecoveryBound);
+  ASSERT_EQ(sim.total(kR2), kCounts);
+  ASSERT_EQ(sim.total(kR1), Counts{});
+  sim.crash(kR0, Fate::kEmpty);
+  sim.hosts.kill(kA0);
+  sim.finish();
+  for (const NodeId replica : {kR0, kR1, kR2}) {
+    EXPECT_EQ(sim.total(replica), kCounts);
+  }
+}
+
+TEST(SplitTotals, NoReadGoesBackToAnAggregatorThatLacksWhatALocalReadShowed) {
+  SumsScript sim(mixed(2));
+  kill_all(sim, {kW1, kW2});
+  sim.publish(kR0);
+  sim.run_for(kRecoveryBound);
+  ASSERT_EQ(read_local(sim, kR2), kCounts);
+  EXPECT_EQ(read(sim, kR2), kCounts);
+  sim.finish();
+}
+
+// Replica 1 reads from the second aggregator, and has its rollups from the first.
+TEST(SplitTotals, LocalAndOrdinaryReadsAreBothAnsweredInAnOutageOfSaving) {
+  SumsScript sim(with_sums(small_plan(2), 2));
+  sim.publish(kR0);
+  kill_all(sim, {kW1, kW2});
+  sim.publish(kR0);
+  sim.run_for(kRecoveryBound);
+  for (int round = 0; round < 3; ++round) {
+    EXPECT_TRUE(read(sim, kR1).has_value());
+    EXPECT_EQ(read_local(sim, kR1), kTwice);
+    EXPECT_EQ(read(sim, kR1), kTwice);
+  }
+  sim.finish();
+}
+
+TEST(SplitTotals, NothingIsFetchedWhileSavingWorks) {
+  SumsScript sim(with_sums(small_plan(2), 2));
+  sim.hosts.kill(kW2);
+  sim.run_for(2s);
+  EXPECT_EQ(sim.metrics(kR0).vectors_fetched, 0U);
 }
 
 }  // namespace

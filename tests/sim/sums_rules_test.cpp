@@ -186,6 +186,25 @@ TEST_P(SumsRules, OwnTotalsAnswerOnlyOnceTheyCoverTheLast) {
   sim.finish();
 }
 
+TEST_P(SumsRules, NoAggregatorAnswersUntilTheTailThatWasShownIsSaved) {
+  SumsScript sim(plan(2, 1));
+  sim.hosts.kill(kW1);
+  sim.hosts.kill(kW2);
+  sim.fabric.drop((updates_of(kR0) & to({kW0})) | of_kind({Kind::kOffer}));
+  sim.publish(kR0, Key{1});
+  sim.run_for(kRecoveryBound);
+  ASSERT_EQ(sim.total(kR1, Key{1}), kCounts);
+  sim.crash(kR0, Fate::kEmpty);
+  sim.hosts.kill(kA0);
+  for (const NodeId node : {kW1, kW2, kA0}) {
+    sim.hosts.start(node);
+  }
+  sim.run_for(3s);
+  ASSERT_TRUE(sim.ready(kA0));
+  sim.finish();
+  EXPECT_EQ(sim.total(kR0, Key{1}), kCounts);
+}
+
 TEST_P(SumsRules, WithAWitnessUnheardEitherOtherDiskMayHaveWhatIsSaved) {
   SumsScript sim(plan(2, 1));
   sim.fabric.drop(from({kW0}) & to({kA0}));

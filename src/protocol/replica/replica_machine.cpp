@@ -122,6 +122,9 @@ void ReplicaMachine::receive(NodeId from, Bytes datagram, Time now) {
     case Kind::kRepair:
     case Kind::kEcho:
       publisher_.on_returned(from, *frame, now);
+      if (sums_ && frame->kind() == Kind::kRepair) {
+        sums_->receive(from, *frame, now);
+      }
       break;
     case Kind::kProgress:
       progress_heard_.state(witness, now);
@@ -150,7 +153,7 @@ void ReplicaMachine::receive(NodeId from, Bytes datagram, Time now) {
       });
       break;
     case Kind::kRepairRequest:
-      repair_server().serve(from, *frame, [this](const UpdateId& id) { return publisher_.find(id); }, now);
+      repair_server().serve(from, *frame, std::bind_front(&ReplicaMachine::find_unsaved, this), now);
       break;
     default:
       if (sums_) {
@@ -158,6 +161,11 @@ void ReplicaMachine::receive(NodeId from, Bytes datagram, Time now) {
       }
       break;
   }
+}
+
+Bytes ReplicaMachine::find_unsaved(const UpdateId& id) const {
+  const Bytes own = publisher_.find(id);
+  return own.empty() && sums_ ? sums_->find(id) : own;
 }
 
 void ReplicaMachine::on_saved(std::size_t witness, const Saved& receipt, Time now) {

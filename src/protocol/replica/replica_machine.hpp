@@ -54,6 +54,7 @@ class ReplicaMachine final : public Machine {
  private:
   [[nodiscard]] bool ignores(Bytes datagram) const;
   RepairServer& repair_server();
+  [[nodiscard]] Bytes find_unsaved(const UpdateId& id) const;
   bool admit(std::size_t witness, const WitnessLives& named);
   Time watch_receipts(Time now);
   void take_own(Time now);

@@ -196,7 +196,13 @@ Time Subscriber::compare_vectors(Time now) {
     follower_.vectors.request(follower_.peers.witness());
     // The witnesses may all be out of reach.
     if (comparisons_ >= 2) {
-      follower_.vectors.request(follower_.peers.any());
+      follower_.vectors.request(follower_.peers.replica());
+    }
+    // Where all replicas take sums, only another aggregator may have what this one lacks.
+    if (const std::size_t aggregators = context_->cluster.aggregators.size();
+        comparisons_ >= 2 && role_of(context_->self) == Role::kAggregator && aggregators > 1) {
+      const std::size_t other = index_of(context_->self) + 1 + (comparisons_ % (aggregators - 1));
+      follower_.vectors.request(node_id(Role::kAggregator, other % aggregators));
     }
   }
   compared_at_ = now;

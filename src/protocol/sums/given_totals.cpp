@@ -5,17 +5,19 @@ namespace tallycast {
 void GivenTotals::note(std::uint32_t variable, std::span<const Key> keys, const Answer& answer) {
   for (std::size_t index = 0; index < keys.size(); ++index) {
     Table& table = tables_[segments_->index_of(variable, keys[index])];
-    table.latest = {answer.version, answer.obtained};
+    table.latest = {answer.source, answer.version, answer.obtained};
     table.keys[keys[index]] = {answer.totals[index], table.latest};
   }
 }
 
-bool GivenTotals::is_ahead_of(std::uint32_t variable, std::span<const Key> keys, const Answer& own) const {
+bool GivenTotals::is_ahead_of(std::uint32_t variable, std::span<const Key> keys, const Answer& own,
+                              std::span<const Counts> rolled) const {
   for (std::size_t index = 0; index < keys.size(); ++index) {
     const auto& table = tables_[segments_->index_of(variable, keys[index])].keys;
     // Totals wrap, so a larger one is not known to be later.
-    if (const auto found = table.find(keys[index]);
-        found != table.end() && found->second.total != own.totals[index] && !found->second.origin.is_covered_by(own)) {
+    if (const auto found = table.find(keys[index]); found != table.end() && found->second.total != own.totals[index] &&
+                                                    found->second.total != rolled[index] &&
+                                                    !own.covers(found->second.origin)) {
       return true;
     }
   }
@@ -24,7 +26,7 @@ bool GivenTotals::is_ahead_of(std::uint32_t variable, std::span<const Key> keys,
 
 void GivenTotals::forget_covered(const Answer& own) {
   for (Table& table : tables_) {
-    if (!table.keys.empty() && table.latest.is_covered_by(own)) {
+    if (!table.keys.empty() && own.covers(table.latest)) {
       table = Table();
     }
   }

@@ -21,21 +21,13 @@ class GivenTotals {
   /// Call in the order in which the answers are given.
   void note(std::uint32_t variable, std::span<const Key> keys, const Answer& answer);
   /// Whether `own`, which has the totals of these keys, may be behind an answer for any of them.
-  [[nodiscard]] bool is_ahead_of(std::uint32_t variable, std::span<const Key> keys, const Answer& own) const;
+  /// `rolled` are those totals without the tail.
+  [[nodiscard]] bool is_ahead_of(std::uint32_t variable, std::span<const Key> keys, const Answer& own,
+                                 std::span<const Counts> rolled) const;
   /// Frees the tables of whose answers the replica's own totals now hold all.
   void forget_covered(const Answer& own);
 
  private:
-  /// Of one answer, as Answer has them.
-  struct Origin {
-    std::uint64_t version = 0;
-    Time obtained = kLongAgo;
-
-    /// By the test of AnswerOrder.
-    [[nodiscard]] bool is_covered_by(const Answer& own) const {
-      return own.version >= version && own.proven >= obtained;
-    }
-  };
   struct Given {
     Counts total;
     Origin origin;

@@ -28,6 +28,13 @@ void AnswerOrder::shown(const Answer& own) {
   shown_version_ = own.version;
 }
 
+void AnswerOrder::on_saved(Time at) {
+  shown_ = shown_ == kNever ? at : shown_;
+  if (last_ && last_->obtained == kNever) {
+    last_->obtained = at;
+  }
+}
+
 bool AnswerOrder::allows(const Answer& answer) const {
   if (answer.version < shown_version_ || (uncovered_ && answer.source != 0 && answer.proven < shown_)) {
     return false;
@@ -35,7 +42,7 @@ bool AnswerOrder::allows(const Answer& answer) const {
   if (!last_) {
     return answer.proven >= started_;
   }
-  return answer.version >= last_->version && (last_->source == answer.source || answer.proven >= last_->obtained);
+  return answer.covers(*last_);
 }
 
 bool AnswerOrder::admit(const Answer& answer) {

@@ -1,6 +1,8 @@
 // Reading totals from the aggregators.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -13,6 +15,13 @@
 
 namespace tallycast {
 
+/// Which totals an answer had, as Answer has these three.
+struct Origin {
+  std::uint64_t source = 0;
+  std::uint64_t version = 0;
+  Time obtained = kLongAgo;
+};
+
 /// Totals of one vector, and the proof of how current they are.
 struct Answer {
   std::vector<Counts> totals;
@@ -24,13 +33,24 @@ struct Answer {
   /// The aggregator's run, or zero for the replica's own totals, and the height of the vector.
   std::uint64_t source = 0;
   std::uint64_t version = 0;
-  /// When the totals came here. Every update in them was on two disks before that.
+  /// When the totals came here. Every update in them was on two disks before that. kNever while some may be unsaved.
   Time obtained;
+  /// Of the replica's own totals, by aggregator: a run, and a version up to which they hold its totals.
+  std::array<std::pair<std::uint64_t, std::uint64_t>, kMaxAggregators> level{};
+
+  [[nodiscard]] bool covers(const Origin& earlier) const {
+    const auto is_level = [&](const auto& with) {
+      return with.first == earlier.source && with.second >= earlier.version;
+    };
+    return version >= earlier.version &&
+           (source == earlier.source || proven >= earlier.obtained || std::ranges::any_of(level, is_level));
+  }
 };
 
 /// Keeps a replica's answers from ever going down. One source's totals only grow. Another's hold at least as much if
 /// they are proved to have everything that was on two disks when the last answer was obtained. That proof
-/// is void once the witnesses have been given old disks, so their vector must also be as high.
+/// is void once the witnesses have been given old disks, so their vector must also be as high. While nothing is
+/// saved there are no new proofs, and the replica's own totals follow an aggregator's once they are level with them.
 class AnswerOrder {
  public:
   /// The first answer must have everything that was on two disks when the replica started.
@@ -42,20 +62,16 @@ class AnswerOrder {
 
   /// The replica's own totals were shown outside this order. The next answer must hold them too.
   void shown(const Answer& own);
+  /// Whatever was unsaved in the own totals that have been given was saved before `at`.
+  void on_saved(Time at);
 
   [[nodiscard]] bool allows(const Answer& answer) const;
   /// If the answer may be given, it becomes the last.
   bool admit(const Answer& answer);
 
  private:
-  struct Given {
-    std::uint64_t source = 0;
-    std::uint64_t version = 0;
-    Time obtained;
-  };
-
   Time started_;
-  std::optional<Given> last_;
+  std::optional<Origin> last_;
   /// When the own totals that were last shown were obtained, and whether no answer has been given since.
   Time shown_ = kLongAgo;
   bool uncovered_ = false;
@@ -81,6 +97,7 @@ class Reads {
   /// Gives the replica's own totals, unless they might lack what an earlier answer had.
   std::optional<Answer> without_waiting(std::uint32_t variable, std::span<const Key> keys);
   void shown(const Answer& own) { order_.shown(own); }
+  void on_saved(Time at) { order_.on_saved(at); }
   /// For every reply of this run, also one that belongs to no read.
   void on_reply(std::size_t aggregator, const Reply& reply, Time now);
   Time poll(Time now);

@@ -13,6 +13,8 @@ using Topics = std::optional<std::vector<Topic>>;
 
 /// They span far longer than a rollup takes to come.
 constexpr std::size_t kMostMilestones = 256;
+/// Fetching so many saved updates is quicker than waiting for the rollup that has them.
+constexpr std::uint64_t kFewUpdates = 256;
 
 Buffer united(Buffer bits, const Buffer& other) {
   bits.resize(std::max(bits.size(), other.size()));
@@ -50,6 +52,10 @@ SumsTaker::SumsTaker(Context& context, SwitchLink& link, Observer& observer, con
   if (!topics || !topics->empty()) {
     totals_.emplace(segments_, segments_of(topics, context.layout, segments_));
     intake_.emplace(context, segments_, *totals_, std::bind_front(&SumsTaker::on_adopted, this));
+    tail_.emplace(context, segments_, totals_->vector());
+    tail_intake_.emplace(context, *tail_, [this](std::size_t index, std::uint64_t height) {
+      on_level(index, aggregators_[index].clock.run, height);
+    });
   }
 }
 
@@ -69,6 +75,8 @@ void SumsTaker::receive(NodeId from, const Frame& frame, Time now) {
     if (const std::optional<Reply> reply = talk_.receive(from, frame); reply && reply->ticket.run == run_) {
       on_reply(from, *reply, now);
     }
+  } else if (tail_intake_ && is_aggregator(from)) {
+    tail_intake_->receive(from, frame, now);
   }
 }
 
@@ -79,6 +87,9 @@ void SumsTaker::on_reply(NodeId from, const Reply& reply, Time now) {
     aggregator.replied = now;
     aggregator.lag = Duration(reply.standing.at_ns - reply.standing.proven_ns);
     aggregator.on_schedule = reply.on_schedule;
+    if (std::exchange(aggregator.version, reply.version) != reply.version) {
+      aggregator.version_since = now;
+    }
     // The reply to a read serves as that to a poll, but only a poll can ask for a whole rollup.
     if (!stuck_since_) {
       aggregator.poll_due = std::max(aggregator.poll_due, now + sums::kKeenPoll);
@@ -101,8 +112,10 @@ void SumsTaker::on_reply(NodeId from, const Reply& reply, Time now) {
 void SumsTaker::on_adopted(NodeId sender, const RollupHead& head, Time now) {
   rollup_standing_ = head.standing;
   name_publishers();
-  own_.obtained = now;
-  own_.version = totals_->vector().height();
+  adopted_at_ = now;
+  tail_->drop_rolled(now);
+  on_tail_changed();
+  on_level(index_of(sender), head.standing.run, totals_->vector().height());
   if (Aggregator& aggregator = aggregators_[index_of(sender)]; aggregator.clock.run != head.standing.run) {
     aggregator.poll_due = now;
   }
@@ -110,6 +123,17 @@ void SumsTaker::on_adopted(NodeId sender, const RollupHead& head, Time now) {
   prove();
   given_.forget_covered(own_);
   observer_->on_rollup({.changed = std::exchange(sum_, head.sum) != head.sum}, now);
+}
+
+void SumsTaker::on_tail_changed() {
+  own_.obtained = std::max(adopted_at_, tail_->saved_at());
+  own_.version = tail_->height();
+  reads_.on_saved(tail_->saved_at());
+}
+
+void SumsTaker::on_level(std::size_t aggregator, std::uint64_t run, std::uint64_t height) {
+  auto& level = own_.level.at(aggregator);
+  level = {run, level.first == run ? std::max(level.second, height) : height};
 }
 
 void SumsTaker::take_lists(const Aggregator& from, const Standing& standing, Time now) {
@@ -172,18 +196,31 @@ bool SumsTaker::is_starved(Time now) const {
          std::ranges::any_of(aggregators_, has_more);
 }
 
-Answer SumsTaker::read_own(std::uint32_t variable, std::span<const Key> keys) {
-  Answer answer = own_;
-  answer.totals.resize(keys.size());
+std::vector<Counts> SumsTaker::read_rolled(std::uint32_t variable, std::span<const Key> keys) {
+  std::vector<Counts> rolled(keys.size());
   if (totals_) {
-    totals_->read(variable, keys, answer.totals);
+    totals_->read(variable, keys, rolled);
+  }
+  return rolled;
+}
+
+Answer SumsTaker::with_tail(std::uint32_t variable, std::span<const Key> keys, std::vector<Counts> rolled) const {
+  Answer answer = own_;
+  answer.totals = std::move(rolled);
+  if (tail_) {
+    tail_->add_to(variable, keys, answer.totals);
   }
   return answer;
 }
 
+Answer SumsTaker::read_own(std::uint32_t variable, std::span<const Key> keys) {
+  return with_tail(variable, keys, read_rolled(variable, keys));
+}
+
 std::optional<std::vector<Counts>> SumsTaker::show_own(std::uint32_t variable, std::span<const Key> keys) {
-  Answer own = read_own(variable, keys);
-  if (given_.is_ahead_of(variable, keys, own)) {
+  const std::vector<Counts> rolled = read_rolled(variable, keys);
+  Answer own = with_tail(variable, keys, rolled);
+  if (given_.is_ahead_of(variable, keys, own, rolled)) {
     ++context_->metrics.reads_refused;
     return std::nullopt;
   }
@@ -204,7 +241,9 @@ Time SumsTaker::read(std::uint32_t variable, std::span<const Key> keys, Reads::D
   return reads_.start(variable, keys, std::move(give), link_->timeout(), now);
 }
 
-std::vector<UpdateId> SumsTaker::positions() const {
+std::vector<UpdateId> SumsTaker::positions() const { return tail_ ? tail_->positions() : std::vector<UpdateId>{}; }
+
+std::vector<UpdateId> SumsTaker::rolled_positions() const {
   return totals_ ? totals_->vector().positions() : std::vector<UpdateId>{};
 }
 
@@ -244,6 +283,36 @@ Time SumsTaker::poll_aggregators(Time now) {
   return next;
 }
 
+bool SumsTaker::has_saving_stopped(Time now) const {
+  bool is_near = false;
+  for (const Aggregator& one : aggregators_) {
+    if (answers(one, now)) {
+      const Duration still = one.clock.sent - one.version_since;
+      if (still < sums::kSavingStopped) {
+        return false;
+      }
+      is_near = is_near || one.version <= totals_->vector().height() + kFewUpdates || still > sums::kRollupOverdue;
+    }
+  }
+  return is_near;
+}
+
+Time SumsTaker::poll_tail(Time now) {
+  const bool has_stopped = caught_up_ && has_saving_stopped(now);
+  std::vector<NodeId> answering;
+  for (std::size_t index = 0; (has_stopped || tail_->saved_at() == kNever) && index < aggregators_.size(); ++index) {
+    if (answers(aggregators_[index], now)) {
+      answering.push_back(node_id(Role::kAggregator, index));
+    }
+  }
+  const std::optional<bool> changed = tail_->advance(now);
+  on_tail_changed();
+  if (changed) {
+    observer_->on_rollup({.changed = *changed}, now);
+  }
+  return tail_intake_->poll(has_stopped, answering, link_->timeout(), now);
+}
+
 Time SumsTaker::poll(const std::optional<Mark>& made, Time now) {
   if (started_ == kNever) {
     started_ = now;
@@ -258,7 +327,9 @@ Time SumsTaker::poll(const std::optional<Mark>& made, Time now) {
       }
     }
     next = intake_->poll(link_->timeout(), is_starved(now), now);
-    is_fetching_ = next != kNever;
+    const Time tail = poll_tail(now);
+    is_fetching_ = next != kNever || tail_intake_->is_fetching();
+    next = std::min(next, tail);
     totals_->work(now);
     stuck_since_ = intake_->needs_whole() ? std::optional(stuck_since_.value_or(now)) : std::nullopt;
   }
@@ -293,7 +364,7 @@ void SumsTaker::add_problems(NodeStatus& status, Time now) const {
     status.problems.emplace_back(
         "This replica has fallen behind the rollups and is catching up, so its own totals are old. If that lasts, give "
         "it more bandwidth.");
-  } else if (now - own_.obtained > 3 * sums::kRollupOverdue) {
+  } else if (now - adopted_at_ > 3 * sums::kRollupOverdue) {
     status.problems.emplace_back(
         "No rollup has come lately, so this replica's own totals are old. They need an aggregator and two witnesses.");
   }

@@ -10,6 +10,7 @@
 #include "protocol/sums/given_totals.hpp"
 #include "protocol/sums/reads.hpp"
 #include "protocol/sums/rollup_intake.hpp"
+#include "protocol/sums/tail_intake.hpp"
 #include "protocol/sync/switch_link.hpp"
 #include "tallycast/observer.hpp"
 
@@ -29,7 +30,7 @@ class SumsTaker {
 
   /// Its totals, or an aggregator's if it keeps none, have been proved to hold all that was saved before it started.
   [[nodiscard]] bool caught_up() const { return caught_up_; }
-  /// It awaits pages that it has asked for.
+  /// It awaits pages or updates that it has asked for.
   [[nodiscard]] bool is_fetching() const { return is_fetching_; }
   [[nodiscard]] bool subscribed(Topic topic) const { return topics_.empty() || topics_[raw(topic)]; }
   /// These two describe its own totals.
@@ -37,6 +38,10 @@ class SumsTaker {
     return freshness_of(context_->cluster, own_.standing, own_.current, now);
   }
   [[nodiscard]] std::vector<UpdateId> positions() const;
+  /// The part of them that rollups have brought.
+  [[nodiscard]] std::vector<UpdateId> rolled_positions() const;
+  /// An update that it holds beyond those, or nothing.
+  [[nodiscard]] Bytes find(const UpdateId& id) const { return tail_ ? tail_->find(id) : Bytes{}; }
   void add_problems(NodeStatus& status, Time now) const;
 
   /// These four are for keys that it subscribes to, once it has caught up.
@@ -60,6 +65,9 @@ class SumsTaker {
     /// By its last reply: how old its proof was, and whether it was sending the rollups on schedule.
     Duration lag{};
     bool on_schedule = false;
+    /// The version of its totals, and when a reply first had that.
+    std::uint64_t version = 0;
+    Time version_since = kLongAgo;
   };
   /// This replica had sent no update after `made` by `at`.
   struct Milestone {
@@ -84,6 +92,13 @@ class SumsTaker {
   [[nodiscard]] bool is_starved(Time now) const;
   [[nodiscard]] std::size_t choose_whole_source(Time now) const;
   Time poll_aggregators(Time now);
+  /// No aggregator's sums move, and no rollup is likely to bring much more of them.
+  [[nodiscard]] bool has_saving_stopped(Time now) const;
+  Time poll_tail(Time now);
+  void on_tail_changed();
+  void on_level(std::size_t aggregator, std::uint64_t run, std::uint64_t height);
+  [[nodiscard]] std::vector<Counts> read_rolled(std::uint32_t variable, std::span<const Key> keys);
+  [[nodiscard]] Answer with_tail(std::uint32_t variable, std::span<const Key> keys, std::vector<Counts> rolled) const;
 
   Context* context_;
   SwitchLink* link_;
@@ -94,9 +109,11 @@ class SumsTaker {
   /// A flag for each topic, or empty for all.
   std::vector<bool> topics_;
   Segments segments_;
-  /// Both are empty at a replica that takes only rates.
+  /// These four are empty at a replica that takes only rates.
   std::optional<RolledTotals> totals_;
   std::optional<RollupIntake> intake_;
+  std::optional<Tail> tail_;
+  std::optional<TailIntake> tail_intake_;
   Conversation<Query, Reply> talk_;
   Reads reads_;
   GivenTotals given_{segments_};
@@ -111,6 +128,7 @@ class SumsTaker {
   Time current_reply_at_ = kLongAgo;
   /// Oldest first.
   std::deque<Milestone> milestones_;
+  Time adopted_at_;
   Counts sum_;
   bool caught_up_ = false;
   bool is_fetching_ = false;

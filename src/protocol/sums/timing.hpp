@@ -29,6 +29,8 @@ inline constexpr Duration kKeenPoll = std::chrono::milliseconds(20);
 inline constexpr Duration kIdlePoll = std::chrono::milliseconds(250);
 /// A sending or a repair that has made no progress for this long is given up. The next rollup makes up for it.
 inline constexpr Duration kStalled = std::chrono::milliseconds(150);
+/// Even an idle cluster saves heartbeats, so sums that have not moved for this long show that saving has stopped.
+inline constexpr Duration kSavingStopped = std::chrono::milliseconds(200);
 /// A replica spreads the folding of a rollup over this long, since all on one machine start it in the same instant.
 inline constexpr Duration kFolding = 3 * kRollupInterval;
 /// An aggregator asks the witnesses about their disks this often. It is the least age that an answer can be sure of.

@@ -20,6 +20,11 @@ class Peers {
   /// Any witness, or any other replica that takes every update.
   [[nodiscard]] NodeId any() const { return all_[context_->random() % all_.size()]; }
   [[nodiscard]] NodeId witness() const { return all_[context_->random() % witnesses_]; }
+  /// One of those replicas, or a witness if there is none.
+  [[nodiscard]] NodeId replica() const {
+    const std::size_t first = all_.size() > witnesses_ ? witnesses_ : 0;
+    return all_[first + (context_->random() % (all_.size() - first))];
+  }
   /// Each in turn as `nth` rises, from a start that differs between nodes.
   [[nodiscard]] NodeId witness(unsigned nth) const { return all_[(raw(context_->self) + nth) % witnesses_]; }
 

@@ -49,7 +49,7 @@ void VectorExchange::serve(NodeId to, const VectorRequest& request, const Witnes
                 now};
   const auto add_row = [&](const Stream& stream) {
     if (!streams_->is_void(stream)) {
-      answer.vector.rows.push_back({stream.at(stream.through), stream.on_disk});
+      answer.vector.rows.push_back({stream.at(stream.through), std::max(stream.on_disk, stream.summed)});
     }
   };
   if (answer.vector.omits_retired) {

@@ -8,13 +8,15 @@ mutant(any_first_answer ARestartedReplicasFirstAnswerIsNotFromAnAggregatorThatLa
        "bool AnswerOrder::admit(const Answer& answer) {"
        "bool AnswerOrder::admit(const Answer& answer) { if (!last_) { last_ = {answer.source, answer.version, answer.obtained}; return true; }")
 mutant(earlier_version_answers AnAnswerThatIsOvertakenIsNotGiven P2 sums/reads.cpp
-       "answer.version >= last_->version" "true")
+       "answer.covers(*last_)" "answer.covers({last_->source, 0, last_->obtained})")
 mutant(any_aggregator_answers AnotherAggregatorAnswersOnlyOnceItCoversTheLast P2 sums/reads.cpp
        "if (covers) {" "if (covers || (answer.source != 0 && !follows(answer.source))) {")
 mutant(later_proof_answers ALaterProofAndAHigherVectorDoNotCoverTheLastAnswer P2 sums/reads.cpp
        "answer.version, answer.obtained}" "answer.version, answer.proven}")
 mutant(own_totals_answer OwnTotalsAnswerOnlyOnceTheyCoverTheLast P2 sums/reads.cpp
        "if (keys.empty() || order_.admit(answer))" "if (true)")
+mutant(tail_passes_for_saved NoAggregatorAnswersUntilTheTailThatWasShownIsSaved P2 sums/tail.cpp "saved_at_ = kNever;"
+       "")
 mutant(lower_disk_proves WithAWitnessUnheardEitherOtherDiskMayHaveWhatIsSaved P4 aggregator/saved_proof.cpp
        "std::max(stream.disks.of(by_age[1])" "std::min(stream.disks.of(by_age[1])")
 mutant(fresh_while_disks_stall AnswersAreStaleWhileStampedUpdatesWaitForTheDisks P4 aggregator/aggregator_machine.cpp

@@ -213,13 +213,14 @@ std::string Simulation::disagreement(std::uint8_t shard) {
   const bool witness_left = std::ranges::any_of(hosts.nodes(Role::kWitness), [&](NodeId node) {
     return hosts.process(node).awake() && hosts.process(node).shard() == shard;
   });
+  // They may also be the only ones left with the body of an update that is in an aggregator's sums.
+  const bool aggregators_forget = world.plan.cluster.tuning.witness_retain_bytes < std::size_t{64} << 10U;
   for (const NodeId node : hosts.nodes()) {
     Process& process = hosts.process(node);
     const bool is_replica = role_of(node) == Role::kReplica;
     const bool partial = is_replica && world.plan.topics[index_of(node)];
-    // Sums hold only what witnesses say that they have.
-    const bool needs_witness =
-        partial || role_of(node) == Role::kAggregator || (is_replica && hosts.replica(node).client() != nullptr);
+    const bool has_sums = role_of(node) == Role::kAggregator || (is_replica && hosts.replica(node).client() != nullptr);
+    const bool needs_witness = has_sums ? aggregators_forget : partial;
     if (!process.awake() || process.audit(shard) == nullptr || (needs_witness && !witness_left)) {
       continue;
     }

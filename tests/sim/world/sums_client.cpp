@@ -36,6 +36,8 @@ void SumsClient::on_rollup() {
   SavedVector now;
   for (const UpdateId& position : taker_->positions()) {
     now.advance(position);
+  }
+  for (const UpdateId& position : taker_->rolled_positions()) {
     world_->on_summed(context_->shard(), position);
   }
   if (!covers(now, own_)) {
@@ -44,11 +46,15 @@ void SumsClient::on_rollup() {
   own_ = std::move(now);
 }
 
-void SumsClient::read(std::uint32_t variable, const std::vector<Key>& keys) {
-  const auto done = [this, variable, keys, asked = world_->now()](const std::optional<Answer>& answer) {
+void SumsClient::read(std::uint32_t variable, const std::vector<Key>& keys,
+                      const std::function<void(const Answer&)>& given) {
+  const auto done = [this, variable, keys, given, asked = world_->now()](const std::optional<Answer>& answer) {
     freshness_ = check(variable, keys, answer);
     answered_ = world_->now();
     last_wait_ = keys.empty() ? last_wait_ : answered_ - asked;
+    if (answer && given) {
+      given(*answer);
+    }
   };
   taker_->read(variable, keys, done, local_now());
 }

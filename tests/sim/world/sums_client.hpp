@@ -20,8 +20,11 @@ class SumsClient {
   [[nodiscard]] std::unique_ptr<Audit> audit_own() const;
   void on_rollup();
 
-  /// Starts a read of these keys. Only once the replica has caught up.
-  void read(std::uint32_t variable, const std::vector<Key>& keys);
+  /// Starts a read of these keys. Only once the replica has caught up. `given` is not called if it is refused.
+  void read(std::uint32_t variable, const std::vector<Key>& keys, const std::function<void(const Answer&)>& given = {});
+  [[nodiscard]] std::optional<std::vector<Counts>> read_local(std::uint32_t variable, const std::vector<Key>& keys) {
+    return taker_->show_own(variable, keys);
+  }
   void read_without_waiting(std::uint32_t variable, const std::vector<Key>& keys);
   /// One or the other, of keys drawn from those that the replica takes.
   void read_at_random();
