@@ -80,6 +80,9 @@ class Variable {
   /// Says that the counts that are about to be added are estimates from samples, each standing for up to this many
   /// packets. It takes no lock.
   void note_sampled(std::uint32_t packets) const;
+  /// Says that some of the present traffic will be in no rate, so that no meter calls this replica heard. A refused
+  /// publish does so by itself. It takes no lock.
+  void note_omitted() const;
   /// By the latest list of a meter, here or at an aggregator. Zero until there has been one.
   [[nodiscard]] Shortfall shortfall() const;
 
@@ -88,6 +91,9 @@ class Variable {
   /// or must slow down for a queue. That counts in any of the keys' shards, and then no shard gets any of them.
   /// Throws Error for a key out of range.
   [[nodiscard]] std::future<PublishResult> publish(std::span<const Entry> entries) const;
+  /// The same for counts that passed evenly between two times, so that a retry or a backlog is never taken for a flood,
+  /// nor a flood for either. Times that are yet to come count as now.
+  [[nodiscard]] std::future<PublishResult> publish(std::span<const Entry> entries, Time from, Time to) const;
 
   /// The keys of each shard are read at one instant, and the answer has the age of the oldest of those shards. Empty
   /// until the replica has caught up in all of them.

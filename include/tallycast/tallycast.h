@@ -100,6 +100,10 @@ void tallycast_mark(tallycast_adder* adder, uint64_t nanoseconds_ago);
 /// TALLYCAST_UNKNOWN.
 tallycast_result tallycast_publish(tallycast_variable* variable, const tallycast_entry* entries, size_t count,
                                    uint32_t limit_ms);
+/// The same for counts that passed evenly in `span_ns`, which ended `age_ns` before the call. A retry or a backlog is
+/// then never taken for a flood.
+tallycast_result tallycast_publish_dated(tallycast_variable* variable, const tallycast_entry* entries, size_t count,
+                                         uint64_t age_ns, uint64_t span_ns, uint32_t limit_ms);
 /// The acknowledgments of this thread's last tallycast_publish(), one for each update that carried some of its counts.
 /// Writes up to `size` of them, and returns how many there are, which is 0 unless it gave TALLYCAST_OK.
 size_t tallycast_last_acks(tallycast_ack* acks, size_t size);

@@ -17,11 +17,11 @@ A [retry](510-retry-flagged-as-flood.md) is dated over the time since the first 
 ## Fix
 
 The signal now has no such spread, and says only that some of its traffic is in no rate. A meter counts the rest, and names the ingress as unheard, so no sure rate is given.
-A flood of publishes that is taken for a retry is still seen up to 100 ms late.
+A flood of publishes that is taken for a retry is still seen up to 100 ms late, and that is reported. A call that gives its times is never taken for one. For other calls [no fix is possible](510-retry-flagged-as-flood.md).
 
 ## Test
 
-`Refusals.ARetryHidesNoFloodThatAnAdderCountsBesideIt` and `Refusals.ARetryThatCouldHideAFloodOfPublishesIsReported` in `tests/unit/library/lifetimes_test.cpp`. What remains is the second of the `KnownIssues` in `tests/unit/runtime/call_dating_test.cpp`.
+`Refusals.ARetryHidesNoFloodThatAnAdderCountsBesideIt` and `Refusals.ARetryThatCouldHideAFloodOfPublishesIsReported` in `tests/unit/library/lifetimes_test.cpp`. `Refusals.ADatedFloodIsNotTakenForARetry` is there too. What remains is the second of the `KnownIssues` in `tests/unit/runtime/call_dating_test.cpp`.
 
 ## Cost
 

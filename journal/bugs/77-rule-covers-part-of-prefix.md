@@ -1,6 +1,6 @@
 # 77. A rule covers only a part of a tracked prefix
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -17,14 +17,13 @@ Rules apply to tracked prefixes, and a packet counts only for its longest one.
 
 ## Fix
 
-A limit or a sum that would miss a part of its prefix is refused with the cause, and an allowed part is never banned. Traffic to that part
-still counts toward the alerts of the prefix around it, since nothing counts it apart. `check` says so, and to track the part. Refusing the
-entry would forbid allowing one address of a /24.
+A limit or a sum that would miss a part of its prefix is refused with the cause, and an allowed part is never banned. An ingress adds the traffic to such a part
+with no time, through an adder of its own, so it is in the totals of the prefix around it and in no rate. The note of `check` is gone.
 
 ## Test
 
-`Policies.ALimitThatWouldMissPartOfItsPrefixIsRefused`. `test_known_gaps_slow.py` shows what remains.
+`Policies.ALimitThatWouldMissPartOfItsPrefixIsRefused`. `Matcher.SparesWhatIsAllowedInsideAPrefixThatIsNot`, and two tests in `test_what_enters_rates.py`.
 
 ## Cost
 
-None.
+A replica with inputs and an allow list has a second adder, and builds its matcher again when the list changes. `top` leaves that traffic out too.

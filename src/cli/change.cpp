@@ -166,9 +166,6 @@ int check(const std::filesystem::path& cluster) {
     }
     fmt::print(stderr, "On this host {}. Run this check on each actor's host too.\n", trouble);
   }
-  if (const std::optional<std::string> note = act::note_on_allow_list(rules.policy, table)) {
-    fmt::print(stderr, "Note: {}\n", *note);
-  }
   const auto [bits, packets] = files.compiled.fallback.limit;
   const std::string limit = describe_rate({{"bits_per_s", bits}, {"packets_per_s", packets}});
   fmt::print("The configuration is valid.\n{}",

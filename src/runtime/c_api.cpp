@@ -100,6 +100,33 @@ tallycast_result read_with(decltype(&Variable::read) read, const tallycast_varia
   });
 }
 
+/// Two of the longest can be taken off the clock.
+Duration from_ns(uint64_t nanoseconds) { return Duration(std::min<uint64_t>(nanoseconds, INT64_MAX / 4)); }
+
+tallycast_result publish(tallycast_variable* variable, const tallycast_entry* entries, size_t count,
+                         std::optional<std::pair<Time, Time>> passed, uint32_t limit_ms) {
+  last().acks.clear();
+  return guarded(TALLYCAST_ERROR, [&] {
+    std::vector<Entry> converted;
+    for (const tallycast_entry& entry : given(entries, count, "entries")) {
+      converted.push_back({Key{entry.key}, {entry.counts.bytes, entry.counts.packets}});
+    }
+    const Variable& target = given(variable, "variable")->variable;
+    auto result = passed ? target.publish(converted, passed->first, passed->second) : target.publish(converted);
+    if (result.wait_for(std::chrono::milliseconds(limit_ms)) != std::future_status::ready) {
+      return TALLYCAST_UNKNOWN;
+    }
+    const auto [outcome, acks] = result.get();
+    if (outcome != Outcome::kSaved) {
+      return outcome == Outcome::kRefused ? TALLYCAST_REFUSED : TALLYCAST_UNKNOWN;
+    }
+    for (const Ack& ack : acks) {
+      last().acks.push_back({raw(ack.epoch), raw(ack.sequence), raw(ack.topic)});
+    }
+    return TALLYCAST_OK;
+  });
+}
+
 }  // namespace
 }  // namespace tallycast
 
@@ -194,8 +221,7 @@ tallycast_result tallycast_free_adder(tallycast_variable* variable, tallycast_ad
 }
 
 void tallycast_mark(tallycast_adder* adder, uint64_t nanoseconds_ago) {
-  const tallycast::Duration ago(std::min<uint64_t>(nanoseconds_ago, INT64_MAX / 4));
-  reinterpret_cast<tallycast::Adder*>(adder)->mark(tallycast::Clock::now() - ago);
+  reinterpret_cast<tallycast::Adder*>(adder)->mark(tallycast::Clock::now() - tallycast::from_ns(nanoseconds_ago));
 }
 
 bool tallycast_add(tallycast_adder* adder, uint32_t key, uint64_t bytes, uint64_t packets) {
@@ -204,25 +230,13 @@ bool tallycast_add(tallycast_adder* adder, uint32_t key, uint64_t bytes, uint64_
 
 tallycast_result tallycast_publish(tallycast_variable* variable, const tallycast_entry* entries, size_t count,
                                    uint32_t limit_ms) {
-  tallycast::last().acks.clear();
-  return guarded(TALLYCAST_ERROR, [&] {
-    std::vector<tallycast::Entry> converted;
-    for (const tallycast_entry& entry : given(entries, count, "entries")) {
-      converted.push_back({tallycast::Key{entry.key}, {entry.counts.bytes, entry.counts.packets}});
-    }
-    auto result = given(variable, "variable")->variable.publish(converted);
-    if (result.wait_for(std::chrono::milliseconds(limit_ms)) != std::future_status::ready) {
-      return TALLYCAST_UNKNOWN;
-    }
-    const auto [outcome, acks] = result.get();
-    if (outcome != tallycast::Outcome::kSaved) {
-      return outcome == tallycast::Outcome::kRefused ? TALLYCAST_REFUSED : TALLYCAST_UNKNOWN;
-    }
-    for (const tallycast::Ack& ack : acks) {
-      tallycast::last().acks.push_back({raw(ack.epoch), raw(ack.sequence), raw(ack.topic)});
-    }
-    return TALLYCAST_OK;
-  });
+  return tallycast::publish(variable, entries, count, std::nullopt, limit_ms);
+}
+
+tallycast_result tallycast_publish_dated(tallycast_variable* variable, const tallycast_entry* entries, size_t count,
+                                         uint64_t age_ns, uint64_t span_ns, uint32_t limit_ms) {
+  const tallycast::Time to = tallycast::Clock::now() - tallycast::from_ns(age_ns);
+  return tallycast::publish(variable, entries, count, std::pair(to - tallycast::from_ns(span_ns), to), limit_ms);
 }
 
 size_t tallycast_last_acks(tallycast_ack* acks, size_t size) {

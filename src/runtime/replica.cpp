@@ -18,6 +18,13 @@ void require_in_range(const Variable& variable, Key key) {
   }
 }
 
+std::span<const Entry> in_range(const Variable& variable, std::span<const Entry> entries) {
+  for (const Entry& entry : entries) {
+    require_in_range(variable, entry.key);
+  }
+  return entries;
+}
+
 void require_subscribed(const Variable& variable, std::span<const Key> keys) {
   for (const Key key : keys) {
     require_in_range(variable, key);
@@ -49,13 +56,16 @@ void Variable::set_limits(const Limits& limits) const {
 
 void Variable::note_sampled(std::uint32_t packets) const { driver_->ticks().note_sampled(index_, packets); }
 
+void Variable::note_omitted() const { driver_->ticks().note_omitted(index_); }
+
 Shortfall Variable::shortfall() const { return driver_->fast().shortfall(index_); }
 
 std::future<PublishResult> Variable::publish(std::span<const Entry> entries) const {
-  for (const Entry& entry : entries) {
-    require_in_range(*this, entry.key);
-  }
-  return driver_->publish(index_, entries);
+  return driver_->publish(index_, in_range(*this, entries), std::nullopt);
+}
+
+std::future<PublishResult> Variable::publish(std::span<const Entry> entries, Time from, Time to) const {
+  return driver_->publish(index_, in_range(*this, entries), Period{from, to});
 }
 
 std::optional<Reading> Variable::read(std::span<const Key> keys) const {

@@ -48,11 +48,15 @@ void ReplicaDriver::observe(Observer& observer, Overrides overrides) {
   }
 }
 
-std::future<PublishResult> ReplicaDriver::publish(std::uint32_t variable, std::span<const Entry> entries) {
+std::future<PublishResult> ReplicaDriver::publish(std::uint32_t variable, std::span<const Entry> entries,
+                                                  std::optional<Period> passed) {
   const auto held = lock();
   const Time now = Clock::now();
   const auto shares = stopping_ ? std::nullopt : machine_.publish(variable, entries, now);
   if (!shares) {
+    ticks_.note_omitted(variable);
+  }
+  if (!shares && !passed) {
     note_refused(variable, entries, now);
   }
   if (!shares || shares->empty()) {
@@ -60,11 +64,11 @@ std::future<PublishResult> ReplicaDriver::publish(std::uint32_t variable, std::s
   }
   Time from = now;
   for (const ShardedReplica::Share& share : *shares) {
-    if (const auto dating = datings_.find({variable, share.shard}); dating != datings_.end()) {
+    if (const auto dating = datings_.find({variable, share.shard}); !passed && dating != datings_.end()) {
       from = std::min(from, dating->second.accept(entries, now));
     }
   }
-  ticks_.signal(variable, entries, {from, now});
+  ticks_.signal(variable, entries, passed.value_or(Period{from, now}), now);
   const auto call = std::make_shared<PublishCall>(shares->size());
   for (const ShardedReplica::Share& share : *shares) {
     waiters_[share.shard].add(variable, share.entries, share.call, call);

@@ -23,7 +23,8 @@ class ReplicaDriver final : public Driver, private Observer {
 
   void observe(Observer& observer, Overrides overrides);
   [[nodiscard]] TickSource& ticks() { return ticks_; }
-  std::future<PublishResult> publish(std::uint32_t variable, std::span<const Entry> entries);
+  std::future<PublishResult> publish(std::uint32_t variable, std::span<const Entry> entries,
+                                     std::optional<Period> passed);
   /// Only at a replica that takes sums. It waits for an aggregator, unless that would hold up the replica's thread.
   std::optional<WholeAnswer> read_sums(std::uint32_t variable, std::span<const Key> keys);
   std::optional<Reading> read_own(std::uint32_t variable, std::span<const Key> keys);

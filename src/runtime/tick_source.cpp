@@ -79,7 +79,8 @@ void TickSource::note_sampled(std::uint32_t variable, std::uint32_t packets) {
   }
 }
 
-void TickSource::signal(std::uint32_t variable, std::span<const Entry> entries, Period passed) {
+void TickSource::signal(std::uint32_t variable, std::span<const Entry> entries, Period passed, Time now) {
+  passed = until(now, passed);
   Adder& published = variables_[variable].published;
   if (passed.from < passed.to) {
     published.mark(passed.from, passed.to);
@@ -175,6 +176,9 @@ void TickSource::signal_tick() {
         signaller.note_omitted(index);
       }
     });
+    if (variable.omits.load(std::memory_order_relaxed) && variable.omits.exchange(false)) {
+      signaller.note_omitted(index);
+    }
     const std::uint32_t sampling =
         variable.sampling.load(std::memory_order_relaxed) > 0 ? variable.sampling.exchange(0) : 0;
     signaller.note_sampled(index, std::max(sampling, std::exchange(variable.sampling_before, sampling)));

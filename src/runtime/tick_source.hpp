@@ -35,6 +35,7 @@ class TickSource final : private Ticker::Host {
   void add_hook(Hook hook);
   void set_limits(std::uint32_t variable, KeyLimits limits);
   void note_sampled(std::uint32_t variable, std::uint32_t packets);
+  void note_omitted(std::uint32_t variable) { variables_[variable].omits = true; }
   /// From now on ticks end only when the first thread says so.
   void wait_for_first_thread() { waits_ = true; }
   /// Ends the tick with all that the adders have. The last is the last to have a signal, or to call the hooks.
@@ -53,7 +54,7 @@ class TickSource final : private Ticker::Host {
   /// Inside FirstThread::stand_in: has take_counts give the ending tick too, during `work`.
   void with_ending_tick(const std::function<void()>& work);
   /// Puts counts that the exact lane has already into the next signal.
-  void signal(std::uint32_t variable, std::span<const Entry> entries, Period passed);
+  void signal(std::uint32_t variable, std::span<const Entry> entries, Period passed, Time now);
 
  private:
   struct Source {
@@ -70,6 +71,7 @@ class TickSource final : private Ticker::Host {
     /// Of the present tick and the one before, since counts may be collected after their note.
     std::atomic<std::uint32_t> sampling{0};
     std::uint32_t sampling_before = 0;
+    std::atomic<bool> omits{false};
   };
 
   void on_due(Time due, Time now) override;

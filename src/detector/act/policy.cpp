@@ -249,18 +249,6 @@ detect::Rules compile(const Policy& policy, const ingest::PrefixTable& table) {
   return rules;
 }
 
-std::optional<std::string> note_on_allow_list(const Policy& policy, const ingest::PrefixTable& table) {
-  for (const Prefix& allowed : policy.allow) {
-    if (const std::optional<Prefix> wider = wider_outside(policy.allow, allowed, table)) {
-      return fmt::format(
-          "{0} on the allow list is never banned, but traffic to it counts for {1}, and can raise an alert there. "
-          "To stop that, track {0} too.",
-          allowed.to_string(), wider->to_string());
-    }
-  }
-  return std::nullopt;
-}
-
 void require_rules_kept(const Policy& policy, const ingest::PrefixTable& before, const ingest::PrefixTable& after) {
   std::set<Prefix> retired;
   for (const ingest::PrefixChange& change : std::span(after.changes()).subspan(before.changes().size())) {

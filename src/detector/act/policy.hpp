@@ -42,8 +42,6 @@ bool is_filled(const ingest::Prefix& prefix, const ingest::PrefixTable& table);
 /// Validates the policy and states it in keys. Do it again when the table changes, and not on the replica's thread.
 /// Throws Error also for a prefix in the policy whose rule could not apply to all of its traffic.
 detect::Rules compile(const Policy& policy, const ingest::PrefixTable& table);
-/// Names the first entry that is only a part of a tracked prefix.
-std::optional<std::string> note_on_allow_list(const Policy& policy, const ingest::PrefixTable& table);
 /// Throws Error, naming the rule, if going from one table to the other retires a prefix whose traffic would then count
 /// for a wider one, to which that rule does not apply.
 void require_rules_kept(const Policy& policy, const ingest::PrefixTable& before, const ingest::PrefixTable& after);

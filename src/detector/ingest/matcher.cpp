@@ -20,11 +20,17 @@ class Ranges {
   /// Takes prefixes in canonical order.
   void add(const Prefix& prefix, Key key) {
     const Bits first = bits_of(prefix.address());
-    while (!open_.empty() && open_.back().last < first) {
-      close();
-    }
-    open_.push_back({prefix.length() == kWidth ? first : first | (kHighest >> prefix.length()), key});
+    close_before(first);
+    open_.push_back({prefix.length() == kWidth ? first : first | (kHighest >> prefix.length()), key, prefix.length()});
     begin_range(first, key);
+  }
+
+  /// Takes its place in that order, after a tracked prefix that equals it.
+  void spare(const Prefix& prefix) {
+    close_before(bits_of(prefix.address()));
+    if (!open_.empty() && open_.back().length < prefix.length()) {
+      add(prefix, Key{raw(open_.back().key) | Matcher::kSpared});
+    }
   }
 
   void finish() {
@@ -70,6 +76,7 @@ class Ranges {
   struct Open {
     Bits last;
     Key key;
+    unsigned length;
   };
   /// The answer lies from `at` to `last`, both included.
   struct Search {
@@ -92,6 +99,12 @@ class Ranges {
     } else {
       starts_.push_back(start);
       keys_.push_back(key);
+    }
+  }
+
+  void close_before(Bits first) {
+    while (!open_.empty() && open_.back().last < first) {
+      close();
     }
   }
 
@@ -133,13 +146,26 @@ struct Matcher::Tables {
   Ranges<Uint128> ipv6;
 };
 
-Matcher::Matcher(const PrefixTable& table) {
-  const auto add_family = [&table](auto& ranges, const Address& zero) {
+Matcher::Matcher(const PrefixTable& table, const std::set<Prefix>& allowed) {
+  const auto add_family = [&](auto& ranges, const Address& zero) {
+    auto next = allowed.lower_bound(Prefix(zero, 0));
+    const Prefix* outer = nullptr;
+    const auto spare_while = [&](const auto& is_due) {
+      for (; next != allowed.end() && next->family() == zero.family && is_due(*next); ++next) {
+        if (outer == nullptr || !outer->contains(*next)) {
+          outer = &*next;
+          ranges.spare(*outer);
+        }
+      }
+    };
     for (const Key key : table.keys_within(Prefix(zero, 0))) {
       if (!table.retired(key)) {
-        ranges.add(*table.prefix_of(key), table.withheld().contains(key) ? kNoKey : key);
+        const Prefix tracked = *table.prefix_of(key);
+        spare_while([&tracked](const Prefix& prefix) { return prefix < tracked; });
+        ranges.add(tracked, table.withheld().contains(key) ? kNoKey : key);
       }
     }
+    spare_while([](const Prefix&) { return true; });
     ranges.finish();
   };
   const auto tables = std::make_shared<Tables>();
@@ -162,7 +188,7 @@ void Matcher::match(std::span<const Address> addresses, std::span<Key> keys) con
 Key Matcher::match(const Address& address) const {
   Key key = kNoKey;
   match({&address, 1}, {&key, 1});
-  return key;
+  return plain(key);
 }
 
 std::size_t Matcher::memory_bytes() const { return tables_->ipv4.memory_bytes() + tables_->ipv6.memory_bytes(); }

@@ -39,6 +39,14 @@ bool RecentHashes::insert(std::uint64_t hash) {
 Tally::Tally(Matcher matcher, Adder& traffic, std::function<void(std::uint32_t)> note_sampled)
     : matcher_(std::move(matcher)), traffic_(&traffic), note_sampled_(std::move(note_sampled)) {}
 
+void Tally::spare_in(Adder& adder) {
+  spared_ = &adder;
+  // Counts with no time are in the totals, and in no rate. Until an add has carried the mark, the replica wakes to date
+  // them.
+  adder.mark(Time{}, Time{});
+  adder.add(Key{}, {});
+}
+
 void Tally::redate(const Dating& dating) {
   flush();
   dating_ = dating;
@@ -74,17 +82,19 @@ void Tally::flush(Batch& batch) {
   std::array<Key, Matcher::kBatch> keys;
   matcher_.match(std::span(batch.addresses).first(size), keys);
   for (std::size_t i = 0; i < size; ++i) {
+    const bool is_spared = keys[i] != Matcher::plain(keys[i]);
+    keys[i] = Matcher::plain(keys[i]);
     if (batch.samples[i] != nullptr) {
       batch.samples[i]->key = keys[i];
     }
     // The times of a batch are estimates, even if it holds every packet.
     const std::uint64_t rate =
         std::max<std::uint64_t>(batch.counts[i].packets, dating_.to - dating_.from > kShortestPause ? 2 : 1);
-    if (rate > 1 && keys[i] != kNoKey && note_sampled_) {
+    if (rate > 1 && keys[i] != kNoKey && !is_spared && note_sampled_) {
       note_sampled_(static_cast<std::uint32_t>(rate));
     }
     // The adder refuses kNoKey.
-    if (traffic_->add(keys[i], batch.counts[i])) {
+    if ((is_spared ? spared_ : traffic_)->add(keys[i], batch.counts[i])) {
       ++counters_.matched;
       counters_.matched_sum += batch.counts[i];
     } else {

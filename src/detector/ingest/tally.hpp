@@ -86,6 +86,9 @@ class Tally {
   /// `note_sampled` is told how many packets a sample stands for, before the adder gets it.
   Tally(Matcher matcher, Adder& traffic, std::function<void(std::uint32_t)> note_sampled = {});
 
+  /// Gives it a second adder, for the addresses that a matcher spares. It must have one before it counts by such a
+  /// matcher.
+  void spare_in(Adder& adder);
   /// For the packets that are counted from now on.
   void date(const Dating& dating) {
     if (dating != dating_) {
@@ -124,6 +127,7 @@ class Tally {
 
   Matcher matcher_;
   Adder* traffic_;
+  Adder* spared_ = nullptr;
   /// One for each family.
   std::array<Batch, 2> batches_;
   TrafficCounters counters_;

@@ -78,7 +78,7 @@ Key CountsApi::key_of(const ingest::PrefixTable& table, const ingest::Prefix& pr
 }
 
 Response CountsApi::publish(const Request& request) {
-  request.allow_only({});
+  const auto passed = parse_passed(request, Clock::now());
   const std::vector<PrefixCounts> counts = parse_publish(request.body);
   const auto table = tables_();
   std::vector<Entry> entries;
@@ -94,7 +94,8 @@ Response CountsApi::publish(const Request& request) {
     throw HttpError(http_status::kUnavailable,
                     fmt::format("refused, and never applied: {} publishes are already waiting", most));
   }
-  std::future<PublishResult> result = traffic_.publish(entries);
+  std::future<PublishResult> result =
+      passed ? traffic_.publish(entries, passed->first, passed->second) : traffic_.publish(entries);
   if (result.wait_for(kSaveLimit) != std::future_status::ready) {
     throw HttpError(http_status::kTimedOut, "not saved within 2 s; it may still be, so a retry could count it twice");
   }

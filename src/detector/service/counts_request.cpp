@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <charconv>
 #include <semaphore>
 
 #include "detector/act/json_input.hpp"
@@ -72,6 +73,19 @@ bool is_set(const Request& request, std::string_view name, std::string_view only
   return !values.empty();
 }
 
+Duration milliseconds_of(const Request& request, std::string_view name) {
+  const std::vector<std::string_view> values = request.values(name);
+  std::uint32_t ms = 0;
+  for (const std::string_view text : values) {
+    const char* const end = std::to_address(text.end());
+    if (const auto read = std::from_chars(std::to_address(text.begin()), end, ms);
+        read.ec != std::errc() || read.ptr != end || values.size() > 1) {
+      malformed(fmt::format("{} must be one whole number from 0 to 2^32 - 1", name));
+    }
+  }
+  return std::chrono::milliseconds(ms);
+}
+
 }  // namespace
 
 std::vector<PrefixCounts> parse_publish(std::string_view body) {
@@ -90,6 +104,15 @@ std::vector<PrefixCounts> parse_publish(std::string_view body) {
     counts.push_back(parse_item(item, fmt::format("counts[{}]", counts.size())));
   }
   return counts;
+}
+
+std::optional<std::pair<Time, Time>> parse_passed(const Request& request, Time now) {
+  request.allow_only({"age_ms", "span_ms"});
+  if (request.query.empty()) {
+    return std::nullopt;
+  }
+  const Time to = now - milliseconds_of(request, "age_ms");
+  return std::pair(to - milliseconds_of(request, "span_ms"), to);
 }
 
 TotalsRequest parse_totals(const Request& request) {

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "detector/ingest/prefix.hpp"
@@ -21,6 +23,9 @@ struct PrefixCounts {
 
 /// The body of /v1/publish.
 std::vector<PrefixCounts> parse_publish(std::string_view body);
+
+/// The query of /v1/publish, which may say when the counts passed.
+std::optional<std::pair<Time, Time>> parse_passed(const Request& request, Time now);
 
 struct TotalsRequest {
   std::vector<ingest::Prefix> prefixes;

@@ -81,19 +81,28 @@ Inputs::Inputs(const Settings& settings, std::uint16_t id, const Replica& replic
   }
 }
 
-void Inputs::use(const ingest::PrefixTable& table) {
-  const std::tuple identity{table.keys(), table.changes_digest(), table.withheld()};
+void Inputs::use(const ingest::PrefixTable& table, const std::set<ingest::Prefix>& allowed) {
+  const std::tuple identity{table.keys(), table.changes_digest(), table.withheld(), allowed};
   if (adder_ == nullptr || std::exchange(table_, identity) == identity) {
     return;
   }
   // The new matcher is built, and the old one freed, while the thread runs on.
-  ingest::Matcher matcher(table);
+  ingest::Matcher matcher(table, allowed);
+  const bool starts_sparing = spared_ == nullptr && !allowed.empty();
+  spared_ = starts_sparing ? &traffic_.make_adder() : spared_;
   const std::scoped_lock lock(mutex_);
+  const bool is_first = !tally_;
   if (tally_) {
     matcher = tally_->replace(matcher);
+  } else {
+    tally_.emplace(matcher, *adder_, [this](std::uint32_t packets) { traffic_.note_sampled(packets); });
+  }
+  if (starts_sparing) {
+    tally_->spare_in(*spared_);
+  }
+  if (!is_first) {
     return;
   }
-  tally_.emplace(matcher, *adder_, [this](std::uint32_t packets) { traffic_.note_sampled(packets); });
   // This pull skips the backlog, so whatever comes after the call is counted.
   pull();
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });

@@ -36,8 +36,9 @@ class Inputs {
   Inputs& operator=(Inputs&&) = delete;
   ~Inputs() { stop(); }
 
-  /// Counts by `table` from now on. The first call starts the counting.
-  void use(const ingest::PrefixTable& table);
+  /// Counts by `table` from now on, and leaves the `allowed` parts of its prefixes out of their rates. The first call
+  /// starts the counting.
+  void use(const ingest::PrefixTable& table, const std::set<ingest::Prefix>& allowed);
   /// Opens the captures whose start file has appeared, and the interfaces that were deleted and are back.
   void poll();
   /// Counts what has arrived, and no more after that.
@@ -71,8 +72,10 @@ class Inputs {
   Variable traffic_;
   /// Null for a replica with no input, which then needs no matcher and no thread.
   Adder* adder_ = nullptr;
+  /// Null until something is allowed.
+  Adder* spared_ = nullptr;
   /// What tells the table in use from others.
-  std::tuple<std::uint32_t, std::string, std::set<Key>> table_;
+  std::tuple<std::uint32_t, std::string, std::set<Key>, std::set<ingest::Prefix>> table_;
   std::vector<WaitingReplay> waiting_;
   /// By place in `sources_`.
   std::map<std::size_t, InputSpec> interfaces_;

@@ -86,7 +86,7 @@ void TrafficReplica::start() {
   // Others call this replica heard from its first signal, so it must count even while no witness answers.
   const ingest::PrefixTable first = claims_.usable_at_start(*table);
   starts_without_some_ = !first.withheld().empty();
-  inputs_.use(first);
+  inputs_.use(first, detection_.configuration()->rules.policy.allow);
   if (table->spare_keys() == 0) {
     confirm_keys();
   }
@@ -113,7 +113,7 @@ void TrafficReplica::confirm_keys() {
     keys_confirmed_ = all;
   } catch (const Error& error) {
     // A refusal does not end the replica, because it could then not say why, and each restart would take a new life.
-    inputs_.use(ingest::PrefixTable({}));
+    inputs_.use(ingest::PrefixTable({}), {});
     const std::scoped_lock lock(mutex_);
     usable_ = nullptr;
     refusal_ = error.what();
@@ -122,11 +122,13 @@ void TrafficReplica::confirm_keys() {
 
 void TrafficReplica::use(const ingest::PrefixTable& table) {
   const auto before = usable_table();
+  const auto files = detection_.configuration();
   if (before && before->changes() == table.changes() && before->withheld() == claims_.unconfirmed(table)) {
+    inputs_.use(*before, files->rules.policy.allow);
     return;
   }
   auto usable = std::make_shared<const ingest::PrefixTable>(claims_.usable(table));
-  inputs_.use(*usable);
+  inputs_.use(*usable, files->rules.policy.allow);
   if (!active_) {
     activate();
   }
@@ -230,6 +232,7 @@ Response TrafficReplica::publish(const Request& request) {
   const auto note = [this](unsigned status) {
     if (status == http_status::kUnavailable) {
       refusing_until_ = Clock::now() + kRefusalShown;
+      traffic_.note_omitted();
     }
   };
   try {

@@ -127,7 +127,6 @@ TEST_F(Policies, PartOfATrackedPrefixCanBeAllowedOrOnlyFlagged) {
   EXPECT_THAT(why_not("10.9.0.9"), HasSubstr("allow list"));
   EXPECT_THAT(why_not("10.9.0.53"), HasSubstr("alert_only"));
   EXPECT_EQ(why_not("10.9.0.10"), "");
-  EXPECT_THAT(note_on_allow_list(policy, *table), testing::Optional(HasSubstr("track 10.0.1.0/25 too")));
   allow({"10.8.0.9"});
   expect_refused("holds no tracked prefix");
 }

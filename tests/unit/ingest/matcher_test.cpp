@@ -81,5 +81,31 @@ TEST(Matcher, AgreesWithAScanOfEveryPrefix) {
   }
 }
 
+TEST(Matcher, SparesWhatIsAllowedInsideAPrefixThatIsNot) {
+  for (unsigned seed = 0; seed < 100; ++seed) {
+    std::mt19937_64 random(seed);
+    const PrefixTable table = random_table(random);
+    const auto any_address = [&] { return edgy_address(random, random() % 2 == 0 ? Family::kIpv4 : Family::kIpv6); };
+    std::set<Prefix> allowed;
+    while (allowed.size() < 20) {
+      const Address start = any_address();
+      allowed.emplace(start, static_cast<unsigned>(random() % (start.width() + 1)));
+    }
+    const Matcher matcher(table, allowed);
+    for (int probe = 0; probe < 200; ++probe) {
+      const Address target = any_address();
+      const Key key = by_scanning(table, target);
+      const auto allows = [&](const auto& what) {
+        return std::ranges::any_of(allowed, [&](const Prefix& prefix) { return prefix.contains(what); });
+      };
+      const bool is_spared = key != kNoKey && allows(target) && !allows(*table.prefix_of(key));
+      Key found{};
+      matcher.match({&target, 1}, {&found, 1});
+      ASSERT_EQ(raw(found), raw(key) | (is_spared ? Matcher::kSpared : 0)) << seed << " " << target.to_string();
+      ASSERT_EQ(matcher.match(target), key);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace tallycast::ingest

@@ -91,6 +91,9 @@ TEST_F(CApi, APublishGivesItsStamps) {
   }
   EXPECT_NE(std::tie(acks[0].epoch, acks[0].topic, acks[0].sequence),
             std::tie(acks[1].epoch, acks[1].topic, acks[1].sequence));
+  EXPECT_TRUE(eventually(
+      [&] { return tallycast_publish_dated(traffic, &entry, 1, UINT64_MAX, UINT64_MAX, 30'000) == TALLYCAST_OK; }));
+  EXPECT_EQ(tallycast_last_acks(nullptr, 0), 1);
   EXPECT_EQ(tallycast_publish(traffic, nullptr, 1, 10), TALLYCAST_ERROR);
   EXPECT_EQ(tallycast_last_acks(nullptr, 0), 0);
   tallycast_close(replica, 0);

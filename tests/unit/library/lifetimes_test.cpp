@@ -215,10 +215,24 @@ TEST_F(Refusals, ARetryHidesNoFloodThatAnAdderCountsBesideIt) {
 
 TEST_F(Refusals, ARetryThatCouldHideAFloodOfPublishesIsReported) {
   refuse_for_a_while();
-  EXPECT_TRUE(eventually([&] { return is_refused(kKeys - 1, {1, 1}) && !is_unheard; }));
+  EXPECT_TRUE(eventually([&] { return is_refused(kKeys - 1, {1, 1}) && is_unheard; })) << "for the refusals";
+  EXPECT_TRUE(eventually([&] { return !is_unheard; }));
   cut_second_shard(false);
   EXPECT_TRUE(eventually([&] { return !is_refused(kKeys - 1, {1, 1}); }));
   EXPECT_TRUE(eventually([&] { return is_unheard.load(); }));
+}
+
+TEST_F(Refusals, ADatedFloodIsNotTakenForARetry) {
+  const std::array flood{Entry{Key{kKeys - 1}, kFlood}};
+  EXPECT_TRUE(eventually([&] {
+    refuse_for_a_while();
+    cut_second_shard(false);
+    // Its refusals would stretch an undated call, since none has been accepted since.
+    EXPECT_TRUE(eventually([&] {
+      return replica->variable("traffic").publish(flood, Clock::now(), Clock::now()).get().outcome == Outcome::kSaved;
+    }));
+    return is_flagged_soon();
+  }));
 }
 
 TEST_F(Unstarted, APublishFromOnPublishedIntoALaterShardGetsItsTrueOutcome) {

@@ -1,0 +1,52 @@
+"""Counts that belong in the totals but in no present rate, and traffic that is in neither."""
+
+import json
+import time
+
+import pytest
+from harness import A, B, eventually, steady, write_capture
+
+LIMIT = "version = 1\n[detect]\nwindow_ms = 200\npps = 1000\n"
+
+
+def test_traffic_to_an_allowed_part_of_a_prefix_raises_no_alert(up, tmp_path):
+    capture = write_capture(tmp_path / "in.pcap", steady("192.0.2.7", 4000, 0, 1))
+    cluster = up("--pcap", capture, replicas=1, rules=LIMIT + 'allow = ["192.0.2.7"]\n')
+    cluster.await_capture()
+    assert cluster.replicas[0].alerts() == []
+    eventually(lambda: cluster.replicas[0].totals([A])[A][1] == 4000)
+
+
+def test_a_flood_beside_an_allowed_part_is_flagged(up, tmp_path):
+    capture = write_capture(tmp_path / "in.pcap", steady("192.0.2.8", 4000, 0, 3))
+    cluster = up("--pcap", capture, replicas=1, rules=LIMIT + 'allow = ["192.0.2.7"]\n')
+    cluster.await_capture()
+    assert {alert["prefix"] for alert in cluster.replicas[0].alerts()} == {A}
+
+
+def test_other_replicas_know_that_one_refuses_publishes(up):
+    cluster = up(replicas=2, rules="version = 1\n[detect]\npps = 1000\n")
+    for witness in cluster.witnesses[:2]:
+        witness.stop()
+    eventually(lambda: cluster.replicas[0].publish({A: (1, 1)})[0] == 503)
+    for _ in range(20):
+        cluster.replicas[0].publish({A: (1, 1)})
+        time.sleep(0.1)
+    detection = cluster.replicas[1].get("/v1/status")["detection"]
+    assert detection["state"] != "full" and "silent_ingress" in detection["causes"]
+
+
+def publish(replica, prefix, packets, query):
+    counts = [{"prefix": prefix, "bytes": packets, "packets": packets}]
+    return replica.call(f"/v1/publish?{query}", json.dumps({"counts": counts}))[0]
+
+
+@pytest.mark.parametrize("query", ["span_ms=10000", "age_ms=3000&span_ms=10000", "age_ms=4294967295"])
+def test_a_dated_backlog_is_no_flood_at_a_replica_that_refused_nothing(up, query):
+    replica = up(replicas=1, rules=LIMIT).replicas[0]
+    eventually(lambda: publish(replica, A, 3000, query) == 200)
+    eventually(lambda: publish(replica, B, 3000, "age_ms=0") == 200 and replica.alerts())
+    assert {alert["prefix"] for alert in replica.alerts()} == {B}
+    eventually(lambda: replica.totals([A])[A][1] == 3000)
+    for bad in ["age_ms=-1", "age_ms=", "span_ms=1.5", "span_ms=1&span_ms=2", "span=1"]:
+        assert publish(replica, A, 1, bad) == 400, bad
