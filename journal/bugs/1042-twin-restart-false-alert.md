@@ -32,5 +32,10 @@ A replica with a shared exporter is `blind` for about a second after a start or 
 
 ## Tried
 
-What is left was tried only on paper. Doubting every unknown exporter would hide the first second of its floods in every cluster with two collectors. A replica that is cut off cannot tell that from the death of its twin and
-the actors, when it must count.
+Doubting every new exporter was built and run. The test of an empty folder passed, but a flood of 3 times the limit, 2 s after a lone router began, failed the set-up of the script for 74, which needs its flag, so it was undone. It also leaves the totals doubled.
+Not tried: doubting only where the cluster file gives sFlow to several replicas, which has that cost there, or sending prints in the signals, which changes the wire. That first second is not reported.
+
+No fix is possible for a holder that is cut off from its twin and the actors. It gets the same inputs as if they had died, when it must count. The twin gets the same inputs as if the holder had died, when the twin must count.
+So both count, and the holder now reports `sflow_shared` until an actor answers, where it fell silent after 3 s. See `SharedExporter.AHolderThatIsCutOffFromTheActorsSaysSoUntilOneAnswers`.
+
+At a load of about 68 on 32 cores, `test_nor_does_a_pause` raised its false alert in 1 of 4 runs of 0.5.0, and in 1 of 5 with that report. The cause was not found.

@@ -24,5 +24,8 @@ Marked counts are [dated by when they passed](92-moving-traffic-flagged.md). Cou
 
 ## Tried
 
-Only on paper. The signals of traffic that left an ingress during its stall equal those of traffic that stayed, beside a flood at another. Thinning such counts enough would hide a flood of twice the limit through ingresses that all stall,
-which is flagged today. Counting them only in spans that hold the whole stall, as sFlow's batches are, might cure stalls of over 17 ms, and is left to try.
+No whole fix is possible. The signals of traffic that left an ingress during its stall equal those of traffic that stayed, beside as much again at another. P8 forbids a flag for the first and demands one for the second.
+The stall is reported as `long_ticks`, which the test above now checks.
+
+Lowering `kStalledSpread` in `reception.cpp` from 40 ms to 17 ms was built and run. It cures the test above, and the other 247 tests of `detect_test` pass. But the counts of an ingress that is only 7 ms late
+would then enter no short window, unless they are over the limit by themselves. It was not run on the simulator's seeds or a busy cluster, so it is not in.

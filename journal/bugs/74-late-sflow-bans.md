@@ -29,7 +29,14 @@ What is left has its script in tests/open.
 
 ## Tried
 
-Only on paper. Such a batch is the same datagrams as a lull and then a flood, which must be flagged. Taking it for a backlog up to the router's earlier pace, and reporting that, is left to try. It would delay a flood that comes in pulses.
+Taking an eighth of the pause for the batch, and dating it only up to the earlier pace, was built and run. The script then flagged 0 of 8 prefixes. But of a flood that followed a lull, only 13% of the first 30 ms
+entered a rate, which breaks P8 the other way, so it was undone.
+
+No fix is possible. In one history a router holds 900 ms of samples at 0.3 of the limit, and sends them with the next 100 ms of samples in those 100 ms. In the other it has no traffic for 900 ms, and then a flood of 3 times the limit for 100 ms.
+A sample has no time of its own, so the datagrams, their uptimes, pools and arrivals are all the same. P8 forbids a flag in the first, and demands one within 50 ms in the second.
+
+The flag is raised, and the replica that gets the samples now reports `sflow_slow_batch`, as it did in a run of the script. `ExporterClock.WhatFollowsALullIsDatedInTimeForAFlagAndIsInDoubtIfItIsFaster` tests both.
+The finder's script for the alerts is still not judged, for the same reason as before.
 
 ## Cost
 

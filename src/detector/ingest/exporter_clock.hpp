@@ -28,6 +28,8 @@ class ExporterClock {
   Verdict date(std::optional<std::uint32_t> uptime_ms, Time arrival, std::size_t samples);
   /// The part of the samples that its uptime lets it date at present.
   [[nodiscard]] double share() const { return grain_ ? share_ : 1; }
+  /// The latest samples were dated as they came, though the exporter may have held them.
+  [[nodiscard]] bool may_be_catching_up() const { return reach_.may_be_catching_up(); }
 
  private:
   void advance(Duration step, Time arrival, Duration silence);

@@ -17,6 +17,8 @@ constexpr int kStepsOfStream = 2;
 constexpr double kHaste = 1.03;
 /// A second with this many times the samples of another is more than chance.
 constexpr double kSteady = 1.25;
+/// So many samples are neither missing from a stream by chance, nor added to it.
+constexpr double kTelling = 50;
 
 }  // namespace
 
@@ -25,6 +27,7 @@ Reach::Place Reach::place(Time sent, std::size_t samples, const Bounds& bounds) 
   if (sent > sent_) {
     step(sent, count, bounds);
   }
+  since_pause_ += count;
   const Time from = sent_ - span_;
   if (span_ <= kShortestPause && sent_ <= burst_ends_) {
     const double dated = std::min(count, allowed_);
@@ -36,6 +39,13 @@ Reach::Place Reach::place(Time sent, std::size_t samples, const Bounds& bounds) 
   lump_ += count;
   was_held_ = from > previous_ && span_ <= kShortestPause && lump_ > std::max(count, usual_ * kSlack);
   return was_held_ ? Place{previous_, from} : Place{from, sent_};
+}
+
+bool Reach::may_be_catching_up() const {
+  const Duration since = sent_ - resumed_;
+  return sent_ > burst_ends_ && span_ <= kShortestPause && since < pause_ &&
+         per_s_ * Seconds(pause_).count() >= kTelling &&
+         since_pause_ > kSteady * per_s_ * Seconds(since).count() + kTelling;
 }
 
 void Reach::step(Time sent, double samples, const Bounds& bounds) {
@@ -64,6 +74,8 @@ void Reach::step(Time sent, double samples, const Bounds& bounds) {
   allowed_ = std::min(allowed_, usual_) + per_s_ * Seconds(span_).count();
   if (gap > kShortestPause && !in_burst) {
     pause_ = gap;
+    resumed_ = sent;
+    since_pause_ = 0;
     paced_steps_ = 0;
     overflowed_ = false;
     per_s_ = streamed_s_ == 0 ? 0 : kHaste * streamed_ / streamed_s_;

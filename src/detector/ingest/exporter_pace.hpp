@@ -32,6 +32,8 @@ class Reach {
   };
 
   Place place(Time sent, std::size_t samples, const Bounds& bounds);
+  /// A steady stream has paused, and is now well ahead of its pace. That is a slow batch, or a lull and then a flood.
+  [[nodiscard]] bool may_be_catching_up() const;
 
  private:
   void step(Time sent, double samples, const Bounds& bounds);
@@ -48,6 +50,8 @@ class Reach {
   double streamed_s_ = 0;
   /// The burst after the latest pause, and how many more of its samples the pace before the pause accounts for.
   Duration pause_{};
+  Time resumed_;
+  double since_pause_ = 0;
   Time burst_ends_;
   int paced_steps_ = 0;
   double per_s_ = 0;

@@ -50,6 +50,9 @@ void SflowExporter::count(SflowDatagram& datagram, Bytes bytes, Time arrival, Ti
   if (verdict.late) {
     late_.note(now);
   }
+  if (!datagram.samples.empty() && clock_.may_be_catching_up()) {
+    caught_up_.note(now);
+  }
   follow_dating(clock_.share(), datagram.samples.size(), now);
   bool repeats = false;
   for (FlowSample& sample : datagram.samples) {
@@ -258,6 +261,11 @@ void SflowExporter::add_troubles(const std::string& name, Time now, std::vector<
     add("sflow_late",
         "sends samples that cannot be dated by its uptime, so they raise no alert. Check its clock, and the path from "
         "it.");
+  }
+  if (caught_up_.at(now)) {
+    add(kSlowBatch,
+        "has paused and then sent faster than before. If it had held those samples, an alert from them is false. Have "
+        "it send samples without delay.");
   }
   sharing_.add_troubles(name, now, troubles);
   if (skipped_.at(now)) {

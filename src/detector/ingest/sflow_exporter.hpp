@@ -89,6 +89,7 @@ class SflowExporter {
   Lately dropped_;
   Lately capped_;
   Lately late_;
+  Lately caught_up_;
   /// By how many samples more than half were dated in the present round, and whether the last round fell short.
   double dated_lead_ = 0;
   Time dating_round_ends_;

@@ -50,6 +50,7 @@ Sharing::Turn Sharing::take(std::uint64_t source, Print print, Time arrival, Tim
   if (is_shared_ && now >= settled_until_) {
     const Time since = doubted_since_.value_or(now);
     is_shared_ = now - since < kLongestDoubt;
+    is_unsettled_ = !is_shared_ && !holder_;
     doubted_since_ = is_shared_ ? std::optional(since) : std::nullopt;
   }
   if (!doubted_since_) {
@@ -95,6 +96,7 @@ void Sharing::hear(const Standing& standing, Time asked) {
     carry_on(*standing.silent, asked);
     return;
   }
+  is_unsettled_ = false;
   holder_ = asked < yields_until_ ? holder_ : std::nullopt;
   for (const Print print : prints_) {
     const auto found = standing.held.find(print);
@@ -141,6 +143,11 @@ void Sharing::add_troubles(const std::string& name, Time now, std::vector<Troubl
     troubles.push_back({"sflow_shared", name +
                                             " has been sending to two replicas. Until it is settled which one counts "
                                             "its samples, they raise no alert here. Send them to one replica only."});
+  } else if (is_unsettled_) {
+    troubles.push_back(
+        {"sflow_shared",
+         name + " has been sending to two replicas, and no actor has said which one counts its samples, so both may. "
+                "Check that an actor runs and can be reached, and send them to one replica only."});
   } else if (now - lost_at_ < kShown) {
     troubles.push_back(
         {"sflow_shared",

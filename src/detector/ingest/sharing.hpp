@@ -67,6 +67,8 @@ class Sharing {
   /// Until then no other replica takes the exporter over. After that one may have, until an actor says otherwise.
   Time settled_until_ = kLongAgo;
   std::optional<Time> doubted_since_;
+  /// The doubt has run out, and no actor has answered since.
+  bool is_unsettled_ = false;
   /// When samples were last found to have been left to a holder that lacked them.
   Time lost_at_ = kLongAgo;
 };

@@ -30,6 +30,9 @@ struct Trouble {
   std::string sentence;
 };
 
+/// The one cause that hides no flood. It may only show one that never was.
+inline constexpr std::string_view kSlowBatch = "sflow_slow_batch";
+
 /// For some prints of this replica's samples, the id of another replica that counts them.
 using Holders = std::map<Print, std::uint16_t>;
 

@@ -230,7 +230,8 @@ void Inputs::report(NodeStatus& status, const RateLimit& limit) const {
     finished += source->finished() ? 1 : 0;
     sampling = std::max(sampling, source->sampling());
     for (const auto& [cause, sentence] : source->troubles()) {
-      cause.empty() ? status.problems.push_back(sentence) : status.weaken(cause, sentence);
+      const auto unseen = cause == ingest::kSlowBatch ? std::optional(Counts{}) : std::nullopt;
+      cause.empty() ? status.problems.push_back(sentence) : status.weaken(cause, sentence, unseen);
     }
   }
   if (!overlap_.empty()) {

@@ -132,6 +132,9 @@ TEST(KnownIssues, UnmarkedTrafficThatLeavesAnIngressDuringAShortStallIsNotFlagge
   }
   rig.apply({0, kStart, kStart + 36ms, kStart + 40ms, entries_of(before, kStart, kStart + 36ms, 1)});
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(rig.started, IsEmpty()), "rig.started");
+  rig.elapsed = 40ms;
+  rig.run({}, 500ms, {.ingresses = 2});
+  EXPECT_TRUE(rig.weaknesses().contains("long_ticks")) << "the doubt is reported";
 }
 
 TEST(Coverage, OneGroupsLongWindowHoldsNoOtherAlertAfterAPause) {

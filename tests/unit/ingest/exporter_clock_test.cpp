@@ -195,6 +195,22 @@ TEST(ExporterClock, ARushThatStallsAgainWithinAWholeSecondIsStillABacklog) {
   }
 }
 
+TEST(ExporterClock, WhatFollowsALullIsDatedInTimeForAFlagAndIsInDoubtIfItIsFaster) {
+  for (const std::size_t samples : {2, 20}) {
+    ExporterClock clock;
+    for (int sent = 0; sent < 700; ++sent) {
+      clock.date(sent, at(sent), 2);
+      EXPECT_FALSE(clock.may_be_catching_up());
+    }
+    double dated = 0;
+    for (int sent = 1600; sent < 1630; ++sent) {
+      dated += clock.date(sent, at(sent), samples).share / 30;
+    }
+    EXPECT_GT(dated, 0.6) << samples;
+    EXPECT_EQ(clock.may_be_catching_up(), samples == 20);
+  }
+}
+
 /// The rate in each 20 ms, when steady traffic goes to one router after another for `turn` ms. They all report it.
 std::vector<double> wander(int routers, const std::function<int(int)>& turn, bool at_random, bool has_uptime) {
   std::minstd_rand random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)

@@ -193,6 +193,18 @@ TEST_F(SharedExporter, KnownIssueAHolderThatIsCutOffFromTheActorsCountsNothingTw
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cut.twice, 0), "cut.twice");
 }
 
+TEST_F(SharedExporter, AHolderThatIsCutOffFromTheActorsSaysSoUntilOneAnswers) {
+  run(3s);
+  collectors[0].next_call = kNever;
+  run(10s);
+  EXPECT_TRUE(run(10ms).reported);
+  collectors[0].next_call = now;
+  run(5s);
+  const Outcome healed = run(1s);
+  EXPECT_EQ(healed.twice + healed.lost, 0);
+  EXPECT_FALSE(healed.reported);
+}
+
 TEST_F(SharedExporter, AReplicaWhoseTwinIsGoneWaitsOnceAndSaysSo) {
   run(3s);
   collectors[1].runs = false;
