@@ -61,6 +61,21 @@ INSTANTIATE_TEST_SUITE_P(CatchingUp, FarAndNarrow,
                                                           Taker{kW2, Takes::kUpdates}, Taker{kA1, Takes::kSums}),
                                           testing::Values(0, 500)));
 
+// One loss stalls so far a publisher, and the link drops part of the burst in which its held counts then leave.
+TEST(CatchingUp, AFarPublisherBehindAPolicerDoesNotStallAgainAndAgain) {
+  const Setback setback{.takes = Takes::kSums,
+                        .round_trip = 500ms,
+                        .link = 1.5,
+                        .policed = true,
+                        .absence = 3500ms,
+                        .restarts = true,
+                        .keys = 100'000};
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    Simulation sim(plan_for(setback, seed));
+    EXPECT_NO_THROW(DistanceRun(sim, setback).run()) << seed;
+  }
+}
+
 // Its new life is in no snapshot yet, and waits for the end of the last, which is.
 TEST(CatchingUp, AReplicaKeepsItsOwnNewUpdatesWhileASlowSnapshotComes) {
   EXPECT_EQ(recover_from({.link = 1.5, .restarts = true, .keys = 500'000}), 1);

@@ -108,6 +108,9 @@ void Pace::on_overdue(Time now) {
   }
 }
 
+/// A policed link drops a burst and shows no queue. What the stall holds back would leave as the next such burst.
+void Pace::on_stalled_by_loss() { frames_ = std::min(frames_, 1.0); }
+
 /// From a tenth of a frame, growth alone would take half of the second that recovery has.
 void Pace::on_lacking_stamps(Time now) { frames_ = frames_ < 1 && now - queued_at_ >= timers::kCalm ? idle_ : frames_; }
 

@@ -12,8 +12,8 @@ namespace tallycast {
 /// How many frames a tick may send, new ones and resends together. That may be less than one.
 ///
 /// It shrinks while frames queue on their way to the switch or to two witnesses, and when receipts time out. Loss alone
-/// never shrinks it, since a lossy link is no fuller than a clean one. It grows only while receipts come, and the
-/// longer ago the last queue was, the faster.
+/// shrinks it only once that has stalled a far publisher, since a lossy link is no fuller than a clean one. It grows
+/// only while receipts come, and the longer ago the last queue was, the faster.
 class Pace {
  public:
   /// The context must outlive it.
@@ -44,6 +44,8 @@ class Pace {
   void on_loss(Time now) { lost_at_ = now; }
   /// Call for every tick that finds the receipts overdue. It is a timeout if none comes at all.
   void on_overdue(Time now);
+  /// Saving has stalled for a lost update, far from the switches, though later ones got through.
+  void on_stalled_by_loss();
   /// The witnesses have fetched many updates that no switch has stamped, and each must be sent again.
   void on_lacking_stamps(Time now);
 

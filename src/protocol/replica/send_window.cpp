@@ -52,6 +52,12 @@ bool SendWindow::accepting(Time now) const {
          (present == State::kOpen || (present == State::kShut && !unheard(now)));
 }
 
+/// Close by, a loss is mended before much is held back, so a stall has some other cause.
+bool SendWindow::is_stalled_by_loss(Time now) const {
+  return state(now) == State::kStalled && usual_saving() > timers::kReceiptsOverdue && updates_.front().resends > 0 &&
+         answered_until_ > updates_.front().first_sent;
+}
+
 std::size_t SendWindow::begin_tick(Duration span, Time now) {
   const bool is_open = state(now) == State::kOpen;
   if (!is_open) {
@@ -59,6 +65,9 @@ std::size_t SendWindow::begin_tick(Duration span, Time now) {
   }
   if (state(now) == State::kStalled && disks_.of_two() >= saved_ + kFewUpdates) {
     pace_.on_lacking_stamps(now);
+  }
+  if (is_stalled_by_loss(now)) {
+    pace_.on_stalled_by_loss();
   }
   pace_.begin_tick(span);
   const std::size_t free = is_open && has_sent_all() ? kMostUnsavedBytes - std::min(bytes_, kMostUnsavedBytes) : 0;

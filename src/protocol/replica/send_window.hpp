@@ -81,6 +81,7 @@ class SendWindow {
   [[nodiscard]] Duration usual_saving() const { return std::min(saving_.least(), timers::kSlowestSaving); }
   /// The wait for an echo.
   [[nodiscard]] Duration patience() const { return std::max(link_->timeout(), timers::kLeastResendWait); }
+  [[nodiscard]] bool is_stalled_by_loss(Time now) const;
   void on_echo(const Outgoing& update, Time now);
   void acknowledge(Time now);
   bool resend(Outgoing& update, Time now);
