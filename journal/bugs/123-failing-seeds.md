@@ -25,7 +25,7 @@ and by about 250 overloads, of which 6 failed.
 | --- | --- | --- |
 | A flag is late when switches have returned behind a queue. | Nodes withhold the time over such a path. One that found it clear waited another beat to tell it. | Fixed. It greets again within 10 ms. |
 | A witness sends up to 1.4 times its usual datagrams under loss. | A replica that only publishes asked for a detour, and got the receipts of all 32 blocks. | Fixed. Its Detour names its own block. |
-| An aggregator sends 1.3 times as many under a throttle. | The checker took one small rollup for the usual size. With no throttle at all, it counted 1.15. | The checker measures health over two rollups, which nobody else has reviewed. That explains only a part, as a later row shows. |
+| An aggregator sends 1.3 times as many under a throttle. | The checker took one small rollup for the usual size. With no throttle at all, it counted 1.15. | The checker measures health over two rollups, which is [reviewed](161-eased-checks.md#review). That explains only a part, as a later row shows. |
 | A flag is late 120 to 200 ms after jitter or a queue. | A node states its step as an error for a beat. | Open, but within P8, which gives 200 ms. The seeds ask sooner. |
 | A flag is late up to 400 ms after an outage. | A new keeper took its time from a node that had misjudged its path. The others state that step for 300 ms. | Open. |
 | A flag is late about 250 ms after the keeper restarts. | Queues had left all nodes unsure, and no switch takes over sooner. | Open. |
@@ -33,7 +33,12 @@ and by about 250 overloads, of which 6 failed.
 | An aggregator sends 1.4 to 1.7 times as many under a throttle. | Not traced. Seeds 74000015 and 74000051 showed it, of 96 overloads. | Open, and it has no script. |
 | A replica that takes sums is stale for 100 ms, soon after an overload. | Not traced. It is seed 71000027 of `overload-sums`, before these fixes. | Open, and it has no script. |
 
-With the [stricter checker](161-eased-checks.md), 4 of 8,000 fresh seeds failed, just before the fix to repeated reads. Three of them are untraced and have no script: in 73005039 a replica 500 ms away does not recover, and 73005546 and 73007370 flag late.
+With the [stricter checker](161-eased-checks.md), 4 of 8,000 fresh seeds failed, just before the fix to repeated reads. Two of them are untraced and have no script: 73005546 and 73007370 flag late. They pass on 596a304, which proves nothing.
+
+In 73005039 a replica 500 ms away, behind a policer, never recovered. At that distance one lost update stalls saving for over a second. The counts that were held back then left at four
+frames a tick or more, the policer dropped some without showing a queue, and the next stall began. Now a publisher whose saving always takes over 100 ms falls to one frame a tick
+when a loss stalls it. With that seed's setback and 18 other draws, 6 never recovered before, and none with a first form of the fix that lacked the test of distance. Two frames
+a tick also cured all 18, but the slowest took 8.6 s and not 6.5 s.
 
 One more kind, a late flag under a spray, is [bug 164](164-queues-with-no-classes.md).
 
@@ -47,7 +52,8 @@ One more kind, a late flag under a spray, is [bug 164](164-queues-with-no-classe
 
 `WhenOneNodeFindsItsPathTheOthersSoonDo` in `tests/sim/clock_rules_test.cpp`, with a mutant. Over 399 seeds, `AFarPathWithJitterAndLossIsNoWeakness` failed 48 times before the more frequent Hellos, and twice after.
 
-`ASwitchThatWasNotToldTheTimeIsToldAsSoonAsItsPathIsClear` has a mutant too, and `Receipts.APublisherThatAsksForADetourGetsOnlyItsOwn` shows the detours. `Reads.AReplicaThatMostlyReadsSendsNoMoreAtFifteenPercentLoss` shows the repeats. These are expected to fail:
+`ASwitchThatWasNotToldTheTimeIsToldAsSoonAsItsPathIsClear` has a mutant too, and `Receipts.APublisherThatAsksForADetourGetsOnlyItsOwn` shows the detours. `Reads.AReplicaThatMostlyReadsSendsNoMoreAtFifteenPercentLoss` shows the repeats.
+`CatchingUp.AFarPublisherBehindAPolicerDoesNotStallAgainAndAgain` fails in three of its four draws without its fix. These are expected to fail:
 
 - `AnUnsureTimeHasANewKeeper200MsAfterTheOldOneRestarts` and `NoErrorIsStated200MsAfterAStepToANewKeeper`, in `tests/sim/clock_rules_test.cpp`
 - `AFloodIsFlagged120MsAfterAQueueThatLastedSinceTheStart`, in `tests/sim/known_findings_test.cpp`
@@ -55,3 +61,4 @@ One more kind, a late flag under a spray, is [bug 164](164-queues-with-no-classe
 ## Cost
 
 A FastHello and a FastWelcome each have one more byte. A step costs each node one more round of Hellos, at most ten times a second.
+A far publisher that a loss has stalled sends its resends and held counts at one frame a tick until receipts come again.

@@ -39,6 +39,18 @@ limit needs nearly all ingresses. It also failed a recovery when a replica that 
 At exactly 10 ms, P8 has no slack. At the worst phase a flood passes the limit only in the tick that ends 29.8 ms after its start, and the two ways take 20 ms.
 With 0.2 ms more on each way, one run in 200 flagged after 50.3 ms. Without it, none of 1,000 was late.
 
+## Review
+
+A model that wrote none of these three changes read them. It ran no history for this.
+
+- **The wait of the needed share of ingresses is right.** An even flood of s times the limit passes it once 1/s of the ingresses have reported, so that quantile is the one that delays
+  the flag. At twice the limit it is the lower median. The excuse now also needs the replica's own report of a weakness, which is stricter than before.
+- **The excuse for a late recovery is wider than its reason.** `check_recovery` does not look at `fresh`. So a replica that is still stale passes as starved, if it also reports late
+  signals and its path waited for 2% of the time. Staleness should be excused only by a wait that is long enough to explain it. That is not changed yet.
+- **Health over two rollups is right, but the bound is still coarse for aggregators.** One rollup was no fair sample, since sizes alternate. But `endure` overshoots by up to 80 ms, so
+  the sample sometimes holds three rollups, and the bound is then looser. And a trouble of just over 400 ms can hold two rollups, where the 50 ms for timers that are out of step
+  allow for about one and a half. So the check can also fail a right run.
+
 ## Test
 
 `tests/sim/far_flags_test.cpp`, `Runs.FarScenariosFlagInTimeOnFewerNodes`, `Storms.ALongQueueWithNoClassesHidesNoFloodInSilence`, the seeds, and `history.deadlines`.
