@@ -1,6 +1,6 @@
-# 1506. A very old folder of the only actor can bring a lifted ban back
+# 1506. A very old folder of an actor can bring a lifted ban back
 
-Status: open
+Status: partly fixed
 
 ## Found by
 
@@ -8,8 +8,8 @@ A model, while it fixed [1502](1502-full-backup-confirms-no-unban.md).
 
 ## How it showed
 
-In a unit test alone. A table with one ban was merged with the backup of a later one, in which that ban and 8,192 other prefixes had been unbanned.
-The ban was in force.
+First in a unit test, and then on the real program. The only actor lifted a ban, banned and unbanned 7,800 other prefixes, and started on
+a folder from before all that. The ban was in force again.
 
 ## Cause
 
@@ -18,18 +18,24 @@ actor's folder has the unban.
 
 ## Fix
 
-None yet. An empty folder is safe, since the backup has every ban that stands.
+A lone actor confirms a ban only once the backup has it, and bans get their places first. So when it first reads a full backup, it lifts each
+ban of its folder that the backup lacks and that is older than every unban there. A write that was applied in part leaves older unbans, and so
+lifts nothing. If a record is spoilt, it may be a ban's: the folder is then believed unless it lacks the oldest unban too. Such a folder is a lost
+disk, and the result is that of an empty one.
+
+It remains among several actors, if one is away for all those unbans and every other that has the first of them loses its folder. They can confirm
+a ban on their disks alone, so its absence from the backup proves nothing. No fix for that was built.
 
 ## Test
 
-`KnownIssues.AFullBackupOverrulesEveryLiftedBanOfAnOldFolder` in `tests/unit/act/storage_test.cpp`, which is expected to fail.
+`tests/cluster/test_old_actor_folder_slow.py`, which fails on 0.5.0, and `Backup.AFullOneShowsWhichBansOfALoneActorWereLifted` in
+`tests/unit/act/storage_test.cpp`. `KnownIssues.AFullBackupOverrulesEveryLiftedBanOfAnOldFolder` there shows what remains, and is expected to fail.
 
 ## Cost
 
-None.
+One more pass over the backup at a lone actor's start. It was not measured.
 
 ## Tried
 
-Two fixes were thought through, and neither was built. One takes an old ban that the backup lacks for lifted, and the other replaces old unbans by a
-sweep as soon as the backup is full. A write to the backup can be applied in part or be spoilt by a second writer, and either fix would then lift a
-confirmed ban.
+Replacing old unbans by a sweep as soon as the backup is full was thought through, and not built. A write that was applied in part could hold the
+sweep without the bans that it must spare.

@@ -175,6 +175,9 @@ void Actions::Actor::visit(Lock& lock, Backup& backup) {
     return;
   }
   const std::uint64_t before = board().serial();
+  if (is_first && crew().actors().size() == 1) {
+    coordinator_.restore(forgotten_unbans(copy->counters, board()), {}, Clock::now());
+  }
   coordinator_.restore(std::move(records), {}, Clock::now());
   backed_up_ = std::move(held);
   backup_time_ = std::max(backup_time_, copy->time);

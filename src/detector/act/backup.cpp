@@ -5,6 +5,7 @@
 #include <fstream>
 #include <limits>
 #include <map>
+#include <set>
 #include <tuple>
 #include <utility>
 
@@ -72,7 +73,6 @@ std::optional<Target> sum_with_hash(std::uint32_t id, const Policy& policy) {
 struct Stored {
   Counts head;
   Counts ipv6;
-  std::size_t bank = 0;
 
   [[nodiscard]] bool has(std::uint64_t bit) const { return (head.packets & bit) != 0; }
   [[nodiscard]] bool is_stamped() const { return has(kVersion2) && has(kStamped); }
@@ -209,6 +209,40 @@ std::vector<Counts> encode_backup(std::vector<Record> orders, std::span<const Co
   return counters;
 }
 
+std::vector<Record> forgotten_unbans(std::span<const Counts> counters, const Board& board) {
+  std::set<Subject> held;
+  std::optional<Record> oldest_unban;
+  std::uint64_t newest = 0;
+  bool is_spoilt = false;
+  for (std::size_t key = 0; key + 1 < counters.size(); key += 2) {
+    if (counters[key] == Counts{}) {
+      return {};
+    }
+    const std::optional<Record> record = record_in(counters.subspan(key));
+    is_spoilt = is_spoilt || !record;
+    if (record && record->subject.kind == RecordKind::kOrder) {
+      held.insert(record->subject);
+      newest = std::max(newest, record->stamp);
+      if (!record->on && (!oldest_unban || record->stamp < oldest_unban->stamp)) {
+        oldest_unban = record;
+      }
+    }
+  }
+  // A spoilt record may be that of a ban, so a board that has kept up with the unbans is believed.
+  if (is_spoilt && (!oldest_unban || board.ordered_at(oldest_unban->subject.target.prefix) >= oldest_unban->stamp)) {
+    return {};
+  }
+  // Bans get their places first, so one that stood when a later order was written would be there.
+  const std::uint64_t complete_until = oldest_unban ? oldest_unban->stamp : newest;
+  std::vector<Record> unbans;
+  for (const Record& order : board.of(RecordKind::kOrder)) {
+    if (order.on && order.stamp < complete_until && !held.contains(order.subject)) {
+      unbans.push_back(lifting(order));
+    }
+  }
+  return unbans;
+}
+
 std::optional<Key> key_named_by(const Counts& record) {
   const std::optional<Stored> stored = (record.packets & kVersion2) == 0 ? first_in({&record, 1}) : std::nullopt;
   return stored && !stored->has(kIsSum) ? std::optional(Key{static_cast<std::uint32_t>(record.bytes >> 32U)})
@@ -225,6 +259,8 @@ std::vector<Record> decode_backup(std::span<const Counts> counters, const Policy
                                   const ingest::PrefixTable& table, Time now, Duration wall,
                                   std::span<const std::uint16_t> owners) {
   std::map<std::pair<Target, bool>, Stored> standing;
+  // Each host that ran the ban script must run the unban script.
+  std::map<Target, decltype(Record::history)> holders;
   std::vector<Record> records;
   for (std::size_t key = 0; key < counters.size(); ++key) {
     if (std::optional<Record> record = key % 2 == 0 ? record_in(counters.subspan(key), now, wall) : std::nullopt) {
@@ -238,7 +274,9 @@ std::vector<Record> decode_backup(std::span<const Counts> counters, const Policy
     // Routes follow from the bans.
     if (const auto target =
             stored && !stored->has(kIsRoute) && !stored->is_stamped() ? stored->target(policy, table) : std::nullopt) {
-      stored->bank = bank;
+      if (stored->has(kInForce) && !stored->has(kIsOrder) && !stored->has(kIdle) && bank < owners.size()) {
+        holders[*target][owners[bank]] = 1;
+      }
       Stored& best = standing.try_emplace({*target, stored->has(kIsOrder)}, *stored).first->second;
       best = stored->rank() > best.rank() ? *stored : best;
     }
@@ -258,9 +296,7 @@ std::vector<Record> decode_backup(std::span<const Counts> counters, const Policy
       record.subject.kind = RecordKind::kScript;
       // Those releases did not say whether there was a script, or which.
       record.in_doubt = true;
-      if (stored.bank < owners.size()) {
-        record.history[owners[stored.bank]] = record.stamp;
-      }
+      record.history = holders[target];
       records.push_back(record);
     }
   }

@@ -29,6 +29,9 @@ std::vector<Counts> encode_backup(std::vector<Record> orders, std::span<const Co
 std::vector<Record> decode_backup(std::span<const Counts> counters, const Policy& policy,
                                   const ingest::PrefixTable& table, Time now, Duration wall = {},
                                   std::span<const std::uint16_t> owners = {});
+/// Unbans for those of the board's bans that a full backup shows to have been lifted, though it has no more room to say
+/// so. Only for a lone actor, all of whose confirmed bans have been in the backup.
+std::vector<Record> forgotten_unbans(std::span<const Counts> counters, const Board& board);
 /// Release 0.2.0 named a prefix by its key, so its records must follow when the keys are renumbered.
 std::optional<Key> key_named_by(const Counts& record);
 Counts with_key(const Counts& record, Key key);

@@ -107,6 +107,11 @@ struct Record {
   }
 };
 
+/// Ends a ban by hand. It is no operator's unban, so it frees no victim of a flood, and any later order overrules it.
+inline Record lifting(const Record& ban) {
+  return {.subject = ban.subject, .stamp = ban.stamp + (1U << kIdBits), .at = kLongAgo};
+}
+
 class Board {
   struct Slot {
     Record record;

@@ -146,8 +146,7 @@ std::vector<std::string> Coordinator::lift_forbidden(Time now) {
       }
     } else if (!is_from_backup(order) || once_upheld_.contains(prefix)) {
       lifted.push_back(fmt::format("the ban of {} was lifted, as {}", prefix.to_string(), *rules_.veto(prefix)));
-      // It is no operator's unban, so it frees no victim of a flood, and any order that came later overrules it.
-      board_.merge({.subject = order.subject, .stamp = order.stamp + (1U << kIdBits), .at = kLongAgo});
+      board_.merge(lifting(order));
     }
   }
   return lifted;

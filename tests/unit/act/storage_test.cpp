@@ -122,6 +122,9 @@ TEST(Backup, ABanOfRelease020IsStillRead) {
   const std::array<std::uint16_t, 2> owners{7, 5};
   const Record told = decode_backup(banks, {}, *table_of({"10.0.0.0/24", "10.0.1.0/24"}), {}, {}, owners).at(1);
   EXPECT_TRUE(told.is_held_by(5) && !told.is_held_by(7));
+  banks[0] = stored[1];
+  const Record twice = decode_backup(banks, {}, *table_of({"10.0.0.0/24", "10.0.1.0/24"}), {}, {}, owners).at(1);
+  EXPECT_TRUE(twice.is_held_by(5) && twice.is_held_by(7));
   EXPECT_EQ(key_named_by(stored[1]), Key{1});
   const std::array renumbered{with_key(stored[1], Key{2})};
   EXPECT_EQ(describe(decode_backup(renumbered, {}, *table_of({"9.0.0.0/24", "10.0.0.0/24", "10.0.1.0/24"}), {})),
@@ -199,7 +202,29 @@ TEST(Backup, ItHasRoomForAnUnbanBesideAnyNumberOfBans) {
   }
 }
 
-// A known issue: journal/bugs/1506-full-backup-forgets-unbans.md.
+TEST(Backup, AFullOneShowsWhichBansOfALoneActorWereLifted) {
+  std::vector<Record> orders{order("10.0.0.1", false, 2), order("10.0.0.2", true, 1)};
+  Board old;
+  old.merge(order("10.0.0.1", true, 1));
+  old.merge(orders[1]);
+  // The backup may be older than the folder.
+  old.merge(order("10.0.0.3", true, 100'000));
+  EXPECT_THAT(describe(forgotten_unbans(encode_backup({order("10.0.0.4", false, 9)}, {}, 0), old)), ElementsAre());
+  for (std::uint32_t number = 0; number < kMostBansByHand; ++number) {
+    orders.push_back({.subject = {RecordKind::kOrder, {ingest::Prefix(ingest::Address::ipv4(number), 32)}},
+                      .stamp = (std::uint64_t{number} + 3) << kIdBits});
+  }
+  std::vector<Counts> counters = encode_backup(orders, {}, 0);
+  EXPECT_THAT(describe(forgotten_unbans(counters, old)), ElementsAre("0 off 10.0.0.1/32"));
+
+  // A second writer spoils the ban that stands, which the present folder must keep.
+  counters[0] += counters[2];
+  Board present;
+  std::ranges::for_each(orders, [&](const Record& record) { present.merge(record); });
+  EXPECT_THAT(describe(forgotten_unbans(counters, present)), ElementsAre());
+}
+
+// A known issue among several actors: journal/bugs/1506-full-backup-forgets-unbans.md.
 TEST(KnownIssues, AFullBackupOverrulesEveryLiftedBanOfAnOldFolder) {
   std::vector<Record> orders{order("10.0.0.1", false, 2)};
   for (std::uint32_t number = 0; number < kMostBansByHand; ++number) {
