@@ -32,13 +32,25 @@ constexpr auto kActorsLimit = std::chrono::seconds(20);
 /// What weakens one replica often weakens all of a large cluster.
 constexpr unsigned kMostDoubtfulAnswers = 8;
 
-enum class Doubt : std::uint8_t { kNone, kStale, kWeakened, kBlind, kUnavailable, kNotHere, kWrongToken, kSilent };
+enum class Doubt : std::uint8_t {
+  kNone,
+  kStale,
+  kWeakened,
+  kBlind,
+  kUnknown,
+  kUnavailable,
+  kNotHere,
+  kWrongToken,
+  kSilent
+};
 
 Doubt doubt_of(const Call& call, const Answer& answer) {
   namespace http = service::http_status;
   switch (answer.status) {
     case 0:
       return Doubt::kSilent;
+    case http::kTimedOut:
+      return answer.error().starts_with(service::kOutcomeUnknown) ? Doubt::kUnknown : Doubt::kNone;
     case http::kUnauthorized:
       return Doubt::kWrongToken;
     case http::kUnavailable:
@@ -86,7 +98,7 @@ class Viewer {
   /// Unless a replica was named, the answer with the least doubt. Partial subscribers are asked last.
   [[nodiscard]] Answer ask(const Call& call) const {
     if (const std::optional<NodeName> node = chosen()) {
-      return client_.ask(*node, call);
+      return ask_one(*node, call);
     }
     std::vector<NodeName> replicas = service::names_of(settings_.cluster, Role::kReplica);
     std::ranges::stable_partition(replicas, [&](NodeName name) { return name.in(settings_.cluster).serves_peers; });
@@ -95,7 +107,7 @@ class Viewer {
         {{"error", fmt::format("no replica answers; see `tallycast status --cluster {}`", options_.cluster.string())}}};
     unsigned answers = 0;
     for (const NodeName replica : replicas) {
-      Answer answer = client_.ask(replica, call);
+      Answer answer = ask_one(replica, call);
       answers += answer.ok() ? 1 : 0;
       if (doubt_of(call, answer) < doubt_of(call, best)) {
         best = std::move(answer);
@@ -120,6 +132,16 @@ class Viewer {
   }
 
  private:
+  /// An order that got no answer has not been refused.
+  [[nodiscard]] Answer ask_one(NodeName node, const Call& call) const {
+    Answer answer = client_.ask(node, call);
+    if (answer.is_lost && call.method == service::Method::kPost) {
+      return {service::http_status::kTimedOut,
+              {{"error", fmt::format("{}; {}", service::kOutcomeUnknown, answer.error())}}};
+    }
+    return answer;
+  }
+
   LookOptions options_;
   service::Settings settings_;
   service::Client client_;

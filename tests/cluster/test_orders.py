@@ -188,3 +188,17 @@ def test_an_active_alert_shows_the_limit_of_a_reload(up, tmp_path):
     cluster.run("reload")
     for listing in (replica.alerts, lambda: replica.get("/v1/attacks")["attacks"]):
         eventually(lambda: [it["limit"]["packets_per_s"] for it in listing()] == [3000])
+
+
+def test_an_order_that_a_silent_node_may_have_is_not_called_refused(up, out):
+    cluster = up(replicas=2, rules=out.rules("actors = [0]"))
+    actor, other = cluster.replicas
+    eventually(lambda: order(other, "ban", HOST))
+    actor.pause()
+    status, answer = other.call("/v1/unban", json.dumps({"prefix": HOST}))
+    assert status == 504 and "not known whether" in answer["error"]
+    other.stop()
+    assert "not known whether" in cluster.run("unban", HOST, status=1).stderr
+    actor.stop()
+    other.start()
+    assert eventually(lambda: other.call("/v1/unban", json.dumps({"prefix": HOST})))[0] == 503

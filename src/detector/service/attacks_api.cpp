@@ -133,6 +133,7 @@ std::vector<NodeName> AttacksApi::all_actors() const {
 
 Answer AttacksApi::ask_actors(const Call& call) const {
   std::string cause = "the cluster has none";
+  std::string lost;
   const Time deadline = Clock::now() + kSettlingLimit;
   for (bool may_settle = true; may_settle && Clock::now() < deadline; std::this_thread::sleep_for(kRetryPause)) {
     may_settle = false;
@@ -148,7 +149,11 @@ Answer AttacksApi::ask_actors(const Call& call) const {
       }
       may_settle = may_settle || answer.status != 0;
       cause = fmt::format("{}: {}", actor.to_string(), answer.error());
+      lost = answer.is_lost ? cause : lost;
     }
+  }
+  if (call.method == Method::kPost && !lost.empty()) {
+    throw HttpError(http_status::kTimedOut, fmt::format("{}; {}", kOutcomeUnknown, lost));
   }
   throw HttpError(http_status::kUnavailable, "no actor can answer; " + cause);
 }

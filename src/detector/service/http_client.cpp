@@ -52,7 +52,10 @@ Answer Client::ask(NodeName node, const Call& call) const {
   }
   if (!result) {
     const bool connected = result.error() == httplib::Error::Read || result.error() == httplib::Error::Write;
-    return failure(0, fmt::format("{} {}", connected ? "no answer from" : "cannot connect to", address));
+    Answer answer = failure(0, fmt::format("{} {}", connected ? "no answer from" : "cannot connect to", address));
+    answer.is_lost =
+        result.error() != httplib::Error::Connection && result.error() != httplib::Error::ConnectionTimeout;
+    return answer;
   }
   const auto status = static_cast<unsigned>(result->status);
   if (signature &&

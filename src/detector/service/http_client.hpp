@@ -23,6 +23,9 @@ struct Call {
   Duration timeout = std::chrono::seconds(1);
 };
 
+/// How the error begins when an order was sent to a node that did not answer.
+inline constexpr std::string_view kOutcomeUnknown = "it is not known whether the order takes effect";
+
 struct Answer {
   /// Zero if the node did not answer.
   unsigned status = 0;
@@ -32,6 +35,8 @@ struct Answer {
   Time midway;
   /// What answered does not have the cluster key, or is another node. The status is zero.
   bool is_stranger = false;
+  /// The node may have got the call, and no answer came back. The status is zero.
+  bool is_lost = false;
 
   [[nodiscard]] bool ok() const { return status == http_status::kOk; }
   [[nodiscard]] std::string error() const { return body.value("error", ""); }
