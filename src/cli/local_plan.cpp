@@ -86,10 +86,11 @@ bool choose_intakes(Cluster& cluster, const std::optional<std::string>& wish, st
 void place_nodes(Cluster& cluster, const std::filesystem::path& dir, process::Ports& ports) {
   for (const service::NodeName name : service::names_of(cluster)) {
     NodeSpec& node = nodes_of(cluster, name.role)[name.id];
+    const bool has_own_http = !node.http.empty() && node.http != node.address;
     if (node.address.empty() || !ports.claim(HostPort::parse(node.address).port)) {
       node.address = ports.take_address();
     }
-    node.http = node.address;
+    node.http = has_own_http ? node.http : node.address;
     node.data_dir = node.data_dir.empty() ? fmt::format("{}-{}", name_of(name.role), name.id)
                                           : as_named_in(dir, node.data_dir).string();
   }

@@ -76,6 +76,12 @@ std::vector<std::uint16_t> ActionConfig::actors_in(const Cluster& cluster) const
 
 void ActionConfig::validate(const Cluster& cluster) const {
   validate_exabgp(exabgp);
+  const VariableSpec backup = claims_variable();
+  for (const VariableSpec& variable : cluster.variables) {
+    require(variable.name != backup.name || variable.keys >= backup.keys,
+            fmt::format("the cluster file gives the variable '{}' {} keys, and the backup of bans needs {}",
+                        backup.name, variable.keys, backup.keys));
+  }
   require(script.path.empty() || script.path.is_absolute(),
           fmt::format("the script '{}' needs an absolute path", script.path.string()));
   require(script.timeout >= milliseconds(10) && script.timeout <= hours(1),

@@ -1,0 +1,21 @@
+"""What an operator edits in the cluster file is kept, or is refused with the cause."""
+
+import shutil
+
+
+def test_too_few_keys_for_the_backup_of_bans_fail_the_check(up):
+    cluster = up(replicas=1)
+    cluster.stop()
+    for witness in cluster.witnesses:
+        shutil.rmtree(witness.data_dir)
+    cluster.file.write_text(cluster.file.read_text().replace("keys = 16384", "keys = 100"))
+    assert "the backup of bans needs 16384" in cluster.run("check", status=1).stderr
+
+
+def test_up_keeps_an_http_address_that_was_edited(up, resume):
+    cluster = up(replicas=1)
+    cluster.stop()
+    old = cluster.replicas[0].url.removeprefix("http://")
+    new = old.replace("127.0.0.1", "127.0.0.2")
+    cluster.file.write_text(cluster.file.read_text().replace(f'http = "{old}"', f'http = "{new}"'))
+    assert resume(cluster.dir).replicas[0].url == f"http://{new}"
