@@ -95,6 +95,9 @@ class Findings {
                          others));
       }
     }
+    if (status.contains("version")) {
+      releases_[status.value("version", "")].push_back(node);
+    }
     if (state == "ready" && status.contains("prefix_changes")) {
       prefix_changes_[status["prefix_changes"].get<std::size_t>()][status.value("prefix_digest", "")].push_back(node);
     }
@@ -113,6 +116,14 @@ class Findings {
     for (const auto& [text, nodes] : notes_) {
       if (!is_explained(text)) {
         problems.push_back(fmt::format("{}: {}", list(nodes, cluster), text));
+      }
+    }
+    // Releases that work together are no problem.
+    if (!notes_.empty() && releases_.size() > 1) {
+      for (const auto& [release, nodes] : releases_) {
+        problems.push_back(fmt::format(
+            "{}: Release {} runs here, and another elsewhere. They may not understand each other: finish the upgrade.",
+            list(nodes, cluster), release));
       }
     }
     add_prefix_problems(problems);
@@ -165,6 +176,7 @@ class Findings {
   /// By role and shard.
   std::map<std::pair<Role, std::optional<std::size_t>>, Group> down_;
   std::map<std::string, Group> notes_;
+  std::map<std::string, Group> releases_;
   /// By their number and their digest.
   std::map<std::size_t, std::map<std::string, Group>> prefix_changes_;
 };

@@ -80,6 +80,14 @@ TEST_F(DiagnosisTest, TheAdviceDependsOnHowManyAreDown) {
   EXPECT_THAT(problems(), ElementsAre(HasSubstr("With none left"), HasSubstr("Nothing is saved")));
 }
 
+TEST_F(DiagnosisTest, DifferentReleasesAreNamedOnceANodeHasTrouble) {
+  answer(Role::kWitness, 1).body["version"] = "0.4.0";
+  EXPECT_THAT(problems(), ElementsAre());
+  answer(Role::kWitness, 1).body["ready"] = false;
+  EXPECT_THAT(problems(), ElementsAre(HasSubstr("Not caught up"), HasSubstr("witness 1: Release 0.4.0"),
+                                      HasSubstr("finish the upgrade")));
+}
+
 TEST_F(DiagnosisTest, OneCauseGivesOneLine) {
   for (std::uint16_t id = 0; id < 400; ++id) {
     answer(Role::kReplica, id).body["problems"] = {"No receipts."};
