@@ -49,6 +49,10 @@ Terms Statutes::terms_for(const Prefix& tracked) const {
 
 void Docket::configure(const Statutes& statutes) {
   statutes_ = statutes;
+  // A ban that the earlier rules lifted or forbade does not come back for a flood that is over.
+  std::erase_if(entries_, [this](const auto& named) {
+    return named.second.refusal && named.second.lasts_until < last_reviewed_ && !follows(named.first);
+  });
   for (Entry& entry : std::views::values(entries_)) {
     apply_statutes(entry);
   }

@@ -631,6 +631,22 @@ TEST(Docket, NewRulesLiftTheBansThatTheyForbid) {
   EXPECT_THAT(left_after([](Scene& it) { it.config.linger = 1s; }), IsEmpty());
 }
 
+TEST(Docket, APrefixThatIsNoLongerAllowedIsBannedOnlyWhileItsFloodGoesOn) {
+  for (const bool is_over : {true, false}) {
+    Scene scene;
+    scene.flows = {{7, 7, 100'000, 0s, 500ms}};
+    scene.run(10ms, 500ms);
+    const auto bans_with = [&](std::vector<Prefix> allow) {
+      scene.policy.allow = {allow.begin(), allow.end()};
+      scene.docket.configure({&scene.policy, &scene.config, &scene.table, scene.window});
+      return scene.docket.review(kZero + (is_over ? 5000ms : 500ms)).value().size();
+    };
+    EXPECT_EQ(bans_with({}), 1U);
+    EXPECT_EQ(bans_with({Prefix::parse(kVictim)}), 0U);
+    EXPECT_EQ(bans_with({}), is_over ? 0U : 1U);
+  }
+}
+
 TEST(Docket, AFloodIsNotTakenForAnotherBecauseItsIngressWasNotHeard) {
   for (const bool is_heard : {true, false}) {
     Scene scene;
