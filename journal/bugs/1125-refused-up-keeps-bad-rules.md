@@ -20,7 +20,7 @@ Both commands compile the new rules before they write anything.
 
 ## Test
 
-`test_up_and_init_change_nothing_for_rules_that_do_not_fit` in `tests/cluster/test_checked_changes.py`. The finder's script passes.
+`test_up_and_init_change_nothing_for_rules_that_do_not_fit` in `tests/cluster/test_checked_changes.py`. The finder's script was not rerun after the fix, and has not been kept.
 
 ## Cost
 

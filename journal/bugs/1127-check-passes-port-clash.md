@@ -20,7 +20,7 @@ Only the nodes' own UDP addresses and the interfaces were compared.
 
 ## Test
 
-`test_a_port_or_folder_that_two_nodes_of_a_host_have_fails_the_check` in `tests/cluster/test_checked_changes.py`. The finder's script passes.
+`test_a_port_or_folder_that_two_nodes_of_a_host_have_fails_the_check` in `tests/cluster/test_checked_changes.py`. The finder's script was not rerun after the fix, and has not been kept.
 
 ## Cost
 
