@@ -22,17 +22,33 @@ On 0.4.0, `carpet` missed most of its floods with half of the cores idle. These 
 A big carpet brings 500,000 records in each tick, and a meter has one thread. In a profile on a shared machine that thread was busy all of the time as a carpet began, over half of it in
 adding records to cells, while the switches' fast threads were busy for half to three quarters of theirs. In a run of 9 s, the aggregators' sockets dropped 70,000 datagrams.
 
-`spray` and `kestrel-margins` nearly fill the machine. In `spray` the ticks themselves are cut 190 ms late or more at the 99th percentile, and we have not traced why.
+The rest of this section was measured on a shared machine, with `big-carpet` shrunk to its 50 ingresses, one subscriber and one aggregator.
+
+- The flags are late because of how a carpet begins. In one profile the meter spent 30 ms on the records that take the keys to their limit, and then 30 ms on raising 10,000 flags. About 13 ms of
+  that was in the kernel, growing the heap and the list. The aggregator's own book of alerts is on the same thread.
+- The meter took its own pause for skew between the ingresses, since it dated each by when it read the signal. A skew over 30 ms wakes all resting keys, which is five times the carpet's records. One of two traced runs
+  showed a skew of 39.5 ms as the carpet began, and went on to lose 15% of its signals. The other reached 28 ms, and lost 2%.
+
+`spray` and `kestrel-margins` nearly fill the machine. With `spray` shrunk to four ingresses, one that is sprayed with 44,000 keys a tick kept its fast thread busy for about 0.35 of a core, and one with 5,000 for 0.06.
+That makes 14 and 24 cores in the full scenario, before the exact lane. With cores to spare, ticks were 0.3 ms late at the 99th percentile and no flood was missed. On one core they were 7 and 9 s late, and 89 and 58 floods were missed.
+So the late ticks look like a full machine. A late tick also brings the traffic of all that it skipped. We did not see what `status` says meanwhile, since the benchmark's nodes do not serve it.
 
 ## Fix
 
-The meter of 0.5.0 ended the misses of `carpet` and `box-400`. The rest is open. What is left to try is a meter whose keys are divided among several threads. Lists already go out in ranges of subjects, but sums,
+The meter of 0.5.0 ended the misses of `carpet` and `box-400`. Skew now leaves out the time that a signal lay in the meter's socket. Lateness still includes it.
+
+The rest is open. What is left to try is to take the aggregator's book of alerts off the meter's thread, to have the memory for a carpet's flags ready, and a meter whose keys are divided among several threads. Lists already go out in ranges of subjects, but sums,
 the survey and the health of the signals would have to be shared.
 
 ## Test
 
-`tests/open` runs the first carpet of `big-carpet`, and expects it to fail.
+`tests/open` runs the first carpet of `big-carpet`, and expects it to fail. `Reception.TheMetersOwnPauseIsLatenessButNoSkew` fails without the change to skew.
 
 ## Cost
 
 None.
+
+## Tried
+
+We let every key of a crowd rest from the moment that it rises, and made the turns for noting ingresses follow the size of the list within a round. As a carpet began, `meter_benchmark` took 3.5 to 4.2 times
+a bare add with both, and 3.5 to 4.7 without, in four runs each. The shrunk scenario flagged in 80 and 106 ms at the 99th percentile, against 88 and 98. That is within the noise, so neither was kept.

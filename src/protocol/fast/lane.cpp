@@ -48,7 +48,7 @@ void FastLane::on_signal(const Frame& frame, Time now) {
     return;
   }
   link_.on_signal(signal_, now);
-  const SignalArrival arrival{index_of(frame.sender()), context_->backlogged, now, link_.common(now)};
+  const SignalArrival arrival{index_of(frame.sender()), context_->backlogged, now, link_.common(now), context_->waited};
   // A signal of another era could be of any age.
   if (!signal_.clock.end.local(arrival.common)) {
     return;

@@ -13,6 +13,8 @@ struct SignalArrival {
   bool backlogged = false;
   Time now;
   CommonTime common;
+  /// How long it lay in this node's socket.
+  Duration waited{};
 };
 
 class SignalSink {

@@ -98,7 +98,7 @@ std::span<const Piece> Reception::receive(const Signal& signal, const SignalArri
     const double share = share_of({signal.cut_bits.value(), signal.cut_packets.value()}, limit);
     ingress.cut.note(signal.rank, std::max(signal.cut_share.value(), static_cast<float>(share)));
   }
-  ingress.delay = age;
+  ingress.delay = age - arrival.waited;
   if (is_own && is_new && (signal.totals != Counts{} || !pieces_.empty())) {
     note_delay(ingress, signal, arrival);
   }
@@ -239,7 +239,7 @@ void Reception::note_delay(Ingress& ingress, const Signal& signal, const SignalA
   for (const Piece& piece : pieces_) {
     delay = std::max(delay, age_of(piece.slice, arrival));
   }
-  ingress.delay = delay;
+  ingress.delay = delay - arrival.waited;
   if (delay > timers::kLateSignal || span > kLateTick) {
     ingress.late.note(std::max(delay, kBin), arrival.now);
   }

@@ -103,7 +103,7 @@ class Reception {
     Duration clock_error{};
     /// When it last followed the same keeper as this node, or else was first heard.
     Time agreed = kNever;
-    /// Of its last traffic.
+    /// Of its last traffic, up to this node's socket. A pause of the meter must not pass for skew, which ends resting.
     Duration delay{};
     /// When counts last came that were spread over a stall.
     Time stalled_at = kLongAgo;
