@@ -31,7 +31,10 @@ The rest of this section was measured on a shared machine, with `big-carpet` shr
 
 `spray` and `kestrel-margins` nearly fill the machine. With `spray` shrunk to four ingresses, one that is sprayed with 44,000 keys a tick kept its fast thread busy for about 0.35 of a core, and one with 5,000 for 0.06.
 That makes 14 and 24 cores in the full scenario, before the exact lane. With cores to spare, ticks were 0.3 ms late at the 99th percentile and no flood was missed. On one core they were 7 and 9 s late, and 89 and 58 floods were missed.
-So the late ticks look like a full machine. A late tick also brings the traffic of all that it skipped. We did not see what `status` says meanwhile, since the benchmark's nodes do not serve it.
+So the late ticks look like a full machine. A late tick also brings the traffic of all that it skipped.
+
+In a third run on one core, a patched build logged each report of the nodes' monitors. None stated a sure rate while floods were missed: each said that detection was blind, with `no_signals`, `silent_ingress` or `late_signals`.
+But the real-time threads starved the two monitors, which made no report for 4 and 7.6 s. So on a host that full, only a node's silence tells within 2 s.
 
 ## Fix
 
@@ -52,3 +55,6 @@ None.
 
 We let every key of a crowd rest from the moment that it rises, and made the turns for noting ingresses follow the size of the list within a round. As a carpet began, `meter_benchmark` took 3.5 to 4.2 times
 a bare add with both, and 3.5 to 4.7 without, in four runs each. The shrunk scenario flagged in 80 and 106 ms at the 99th percentile, against 88 and 98. That is within the noise, so neither was kept.
+
+A trial build kept no book of alerts at the aggregator, reserved 14,000 tracks and had its heap in huge pages. In the shrunk scenario its 99th percentile was 136, 96, 48 and 108 ms. With the change to skew alone it was
+73, 76, 98 and 93, and before that 65, 90, 98 and 102. Other work kept 30 of the 32 cores busy, so these runs show no gain for either.
