@@ -27,7 +27,7 @@ and by about 250 overloads, of which 6 failed.
 | A witness sends up to 1.4 times its usual datagrams under loss. | A replica that only publishes asked for a detour, and got the receipts of all 32 blocks. | Fixed. Its Detour names its own block. |
 | An aggregator sends 1.3 times as many under a throttle. | The checker took one small rollup for the usual size. With no throttle at all, it counted 1.15. | The checker measures health over two rollups, which is [reviewed](161-eased-checks.md#review). That explains only a part, as a later row shows. |
 | A flag is late 120 to 200 ms after jitter or a queue. | A node states its step as an error for a beat. | Open, but within P8, which gives 200 ms. The seeds ask sooner. |
-| A flag is late up to 400 ms after an outage. | A new keeper took its time from a node that had misjudged its path. The others state that step for 300 ms. | Open. |
+| A flag is late up to 400 ms after an outage. | A new keeper took its time from a node that had misjudged its path. The others stated that step for 300 ms. | Fixed. They state it for a beat. For 300 ms more, a meter thins only the ingresses that follow another keeper than its own. |
 | A flag is late about 250 ms after the keeper restarts. | Queues had left all nodes unsure, and no switch takes over sooner. | Open. |
 | A replica that takes sums sends 1.3 times as many at 15% loss. | Over a quarter of its reads must be repeated. | Fixed. At most a fifth are repeated, so under heavy loss more reads wait for their deadline. |
 | An aggregator sends 1.4 to 1.7 times as many under a throttle. | Not traced. Seeds 74000015 and 74000051 showed it, of 96 overloads. | Open, and it has no script. |
@@ -46,16 +46,18 @@ One more kind, a late flag under a spray, is [bug 164](164-queues-with-no-classe
 
 - Taking over after 250 ms whenever the error is above 1 ms changed nothing, since a restarted switch does so already. A shorter wait is within the age that a live keeper's word usually has.
 - Answering all Hellos again when a switch first learns the time was not needed, once nodes tell it at once.
-- Stating a step for less long was weighed on paper. A node that missed the news would then misdate traffic unsaid, which trades a late flag for a false one.
+- Stating a step for less long was weighed on paper. A node that missed the news would then misdate traffic unsaid, which trades a late flag for a false one. So it was done only for a step between keepers,
+  where the meter can tell who missed the news. It learns the size from its own step, or from any signal that states one.
 
 ## Test
 
 `WhenOneNodeFindsItsPathTheOthersSoonDo` in `tests/sim/clock_rules_test.cpp`, with a mutant. Over 399 seeds, `AFarPathWithJitterAndLossIsNoWeakness` failed 48 times before the more frequent Hellos, and twice after.
 
 `ASwitchThatWasNotToldTheTimeIsToldAsSoonAsItsPathIsClear` has a mutant too, and `Receipts.APublisherThatAsksForADetourGetsOnlyItsOwn` shows the detours. `Reads.AReplicaThatMostlyReadsSendsNoMoreAtFifteenPercentLoss` shows the repeats.
-`CatchingUp.AFarPublisherBehindAPolicerDoesNotStallAgainAndAgain` fails in three of its four draws without its fix. These are expected to fail:
+`CatchingUp.AFarPublisherBehindAPolicerDoesNotStallAgainAndAgain` fails in three of its four draws without its fix. `NoErrorIsStated200MsAfterAStepToANewKeeper` shows the step to a
+new keeper, and `AReplicaThatIsLateToFollowANewKeeperRaisesNoFlag` has a mutant for the meter's part. With that fix alone, seeds 82116069, 82213645, 82306008 and 82315144 pass on 596a304. These are expected to fail:
 
-- `AnUnsureTimeHasANewKeeper200MsAfterTheOldOneRestarts` and `NoErrorIsStated200MsAfterAStepToANewKeeper`, in `tests/sim/clock_rules_test.cpp`
+- `AnUnsureTimeHasANewKeeper200MsAfterTheOldOneRestarts`, in `tests/sim/clock_rules_test.cpp`
 - `AFloodIsFlagged120MsAfterAQueueThatLastedSinceTheStart`, in `tests/sim/known_findings_test.cpp`
 
 ## Cost

@@ -309,8 +309,7 @@ TEST_P(ClockRules, AnUnsureTimeHasANewKeeper200MsAfterTheOldOneRestarts) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unsure, 0), "unsure");
 }
 
-// During an outage, a new keeper takes its time from a node that has misjudged its path. The others then state their
-// step as an error for 300 ms, so this is expected to fail: journal/bugs/123-failing-seeds.md.
+// During an outage, a new keeper takes its time from a node that has misjudged its path.
 TEST_P(ClockRules, NoErrorIsStated200MsAfterAStepToANewKeeper) {
   synchronise(false);
   start();
@@ -326,7 +325,7 @@ TEST_P(ClockRules, NoErrorIsStated200MsAfterAStepToANewKeeper) {
   delay = [](NodeId, NodeId) { return 0ms; };
   run_for(200ms);
   const Duration stated = runs.at(kFar)->link.value().ways(runs.at(kFar)->now()).common.error;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(stated, 1ms), "stated");
+  EXPECT_LE(stated, 1ms);
 }
 
 TEST_P(ClockRules, AnEraEndsBeforeItsTimeOutgrowsAFrame) {

@@ -132,6 +132,32 @@ TEST_P(MisdatingRules, AStepThatNoErrorForetoldRaisesNoFlag) {
   sim.require_full_detection_again();
 }
 
+// The new keeper has its time from a replica that has misjudged its path. Replica 3 hears of it long after the others.
+TEST_P(MisdatingRules, AReplicaThatIsLateToFollowANewKeeperRaisesNoFlag) {
+  Moving sim;
+  for (int round = 0; round < 3; ++round) {
+    sim.fabric.queueing = [](const Packet& packet) { return std::optional(packet.from == kR1 ? 30ms : 0ms); };
+    sim.restart(kR1, Fate::kKept);
+    sim.run_for(300ms);
+    sim.hosts.kill(kS0);
+    sim.hosts.kill(kS1);
+    sim.fabric.queueing = nullptr;
+    sim.run_for(50ms);
+    const Fabric::RuleId cut = sim.fabric.drop(~(from({kR1}) | to({kR1})));
+    sim.hosts.start(kS0);
+    sim.hosts.start(kS1);
+    sim.run_for(1500ms);
+    const Fabric::RuleId deaf = sim.fabric.drop(to({replica_id(3)}));
+    sim.fabric.lift(cut);
+    sim.run_for(100ms);
+    sim.move_traffic(150ms);
+    sim.run_for(180ms);
+    sim.fabric.lift(deaf);
+    sim.run_for(2s);
+  }
+  sim.require_full_detection_again();
+}
+
 TEST_P(MisdatingRules, AFloodThroughAnUnsureReplicaIsFlaggedOrReported) {
   Moving sim;
   sim.fabric.drop(to({kR1}));

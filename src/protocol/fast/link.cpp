@@ -122,8 +122,9 @@ void FastLink::note_step(const CommonTime& before, Duration span, Time now) {
     has_stepped_ = true;
     step_ = step + (now < step_shared_at_ ? step_ : Duration{});
     // A path that was misjudged is put right by an outage's end, and flags are owed two beats after that.
-    step_shared_at_ =
-        std::max(step_shared_at_, now + (step <= foretold + span ? timers::kFastBeat : timers::kFastSilence));
+    // Meters see who still follows an old keeper, and so need only hear of a step to a new one.
+    const bool is_brief = step <= foretold + span || before.keeper != after.keeper;
+    step_shared_at_ = std::max(step_shared_at_, now + (is_brief ? timers::kFastBeat : timers::kFastSilence));
   }
 }
 

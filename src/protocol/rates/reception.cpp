@@ -124,10 +124,30 @@ void Reception::note_unseen(Ingress& ingress, Tick& tick, const Signal& signal, 
   }
 }
 
+Duration Reception::keepers_apart(Ingress& ingress, const Signal& signal, const SignalArrival& arrival) {
+  step_between_keepers_ = arrival.now < step_known_until_ ? step_between_keepers_ : Duration{};
+  const auto note = [&](Duration step) {
+    if (step > kMostClockError) {
+      step_between_keepers_ = std::max(step_between_keepers_, step);
+      step_known_until_ = arrival.now + timers::kFastSilence;
+    }
+  };
+  if (std::exchange(ingress.keeper, signal.clock.keeper).value_or(signal.clock.keeper) != signal.clock.keeper) {
+    note(microseconds(signal.clock.error_us));
+  }
+  const CommonTime before = std::exchange(own_time_, arrival.common);
+  if (before.basis != ClockBasis::kNone && before.era == own_time_.era && before.keeper != own_time_.keeper) {
+    note(std::chrono::abs(own_time_.offset - before.offset));
+  }
+  return signal.clock.keeper != own_time_.keeper ? step_between_keepers_ : Duration{};
+}
+
 void Reception::note_clock(Ingress& ingress, const Signal& signal, const SignalArrival& arrival) {
   ingress.agreed = signal.clock.keeper == arrival.common.keeper ? arrival.now : std::min(ingress.agreed, arrival.now);
   const auto parted = std::chrono::duration_cast<Duration>((arrival.now - ingress.agreed) * kMostDrift);
-  const Duration own = std::min(microseconds(signal.clock.error_us) + parted, timers::kTooOld);
+  const Duration apart = keepers_apart(ingress, signal, arrival);
+  const Duration own =
+      std::min(std::max<Duration>(microseconds(signal.clock.error_us), apart) + parted, timers::kTooOld);
   // The heads that it repeats were dated by the clock as it was.
   const Duration error = std::max(own, ingress.clock_error);
   ingress.clock_error = signal.tick.number == ingress.newest ? own : ingress.clock_error;

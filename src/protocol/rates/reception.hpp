@@ -103,6 +103,7 @@ class Reception {
     Duration clock_error{};
     /// When it last followed the same keeper as this node, or else was first heard.
     Time agreed = kNever;
+    std::optional<std::uint16_t> keeper;
     /// Of its last traffic, up to this node's socket. A pause of the meter must not pass for skew, which ends resting.
     Duration delay{};
     /// When counts last came that were spread over a stall.
@@ -135,6 +136,8 @@ class Reception {
   void review_loss(Review& review);
   /// Whether at least as many ingresses are being heard as have stalled lately.
   [[nodiscard]] bool most_run_on(Time now) const;
+  /// If the ingress follows another keeper than this node, the step that any node has lately made between two.
+  Duration keepers_apart(Ingress& ingress, const Signal& signal, const SignalArrival& arrival);
   /// Gives the pieces their Piece::misdated.
   void note_clock(Ingress& ingress, const Signal& signal, const SignalArrival& arrival);
   void note_delay(Ingress& ingress, const Signal& signal, const SignalArrival& arrival) const;
@@ -148,6 +151,10 @@ class Reception {
   std::optional<Time> reviewed_;
   /// Of any ingress, at the last review or since.
   Duration worst_clock_error_{};
+  /// This node's, at the last signal.
+  CommonTime own_time_;
+  Duration step_between_keepers_{};
+  Time step_known_until_ = kLongAgo;
 };
 
 }  // namespace tallycast::rates

@@ -18,6 +18,8 @@ mutant(keeper_takes_any_time ASwitchThatReturnsBehindAQueueLeavesNoDeafReplicaBe
 mutant(keepers_agree AReplicaThatFollowsAnotherKeeperRaisesNoFlagAndIsReported P8 rates/reception.cpp " + parted" " + (0 * parted)")
 mutant(errors_not_allowed_for AStepThatNoErrorForetoldRaisesNoFlag P8 rates/meter.cpp "std::max(piece.misdated, harmless)" "harmless")
 mutant(steps_unsaid AStepThatNoErrorForetoldRaisesNoFlag P8 fast/link.cpp "step > foretold" "false")
+mutant(old_keepers_trusted AReplicaThatIsLateToFollowANewKeeperRaisesNoFlag P8 rates/reception.cpp
+       "own_time_.keeper ? step_between_keepers_" "own_time_.keeper ? Duration{}")
 mutant(starved_keeper_believed ASwitchThatReturnsShortOfCpuRaisesNoFlag P8 fast/peer_clock.cpp "? welcome.held : 0s" "? 0s : 0s")
 edit(starved_keeper_believed fast/link.cpp "time.term == 0 ||" "true ||")
 edit(starved_keeper_believed rates/meter.cpp "std::max(piece.misdated, harmless)" "harmless")
