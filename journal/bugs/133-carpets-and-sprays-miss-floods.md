@@ -49,7 +49,14 @@ the survey and the health of the signals would have to be shared.
 
 ## Cost
 
-None.
+None was seen. These runs alternated ea096d1 with the same code and the change to skew, on 32 EPYC cores that ran nothing else. The host was busy during the first run with the change, and the second without it.
+
+| | floods missed | flag p99 in ms | worst flag in ms |
+| --- | --- | --- | --- |
+| `big-carpet`, before | 19, 31, 14 | 143, 136, 104 | 158, 160, 169 |
+| `big-carpet`, after | 18, 2, 11 | 173, 106, 117 | 252, 157, 163 |
+| `carpet`, before | 0, 0, 0 | 34, 37, 38 | 59, 109, 79 |
+| `carpet`, after | 1, 0, 0 | 50, 35, 33 | 215, 77, 76 |
 
 ## Tried
 
