@@ -40,6 +40,11 @@ class StandingQueue {
       if (stamp.epoch != epoch) {
         *this = {.epoch = stamp.epoch, .measured_at = now};
       }
+      // The clocks may have run apart in a silence, so what came before it would make every later frame seem queued.
+      if (now - std::exchange(heard_at, now) > timers::kSilent) {
+        least = Duration::max();
+        frames = 0;
+      }
       least = std::min(least, now.time_since_epoch() - std::chrono::microseconds(stamp.time_us));
       if (++frames >= kLeastFrames && now - measured_at >= timers::kQueuePeriod) {
         usual.raise((now - measured_at) / kDriftDivisor);
@@ -58,6 +63,7 @@ class StandingQueue {
     /// Of the delays in this period, each with the difference between the two clocks in it.
     Duration least = Duration::max();
     unsigned frames = 0;
+    Time heard_at = kLongAgo;
     Time measured_at = kLongAgo;
     RecentLeast usual;
     Duration delay{};
