@@ -42,6 +42,22 @@ a tick also cured all 18, but the slowest took 8.6 s and not 6.5 s.
 
 One more kind, a late flag under a spray, is [bug 164](164-queues-with-no-classes.md).
 
+Of 102,000 fresh seeds on 596a304, 19 failed. The last two below came from 3,000 more, and fail on 596a304 too. None of the open ones has a script of its own.
+
+| seeds | failure | what is known |
+| --- | --- | --- |
+| 82116069, 82213645, 82306008, 82315144 | A late flag. | Fixed. It was the step to a new keeper. |
+| 82507242 | Counts are not saved. | Fixed, as [bug 2201](2201-drift-passes-for-queue.md). |
+| 82006008 | A late flag, 212 ms after the faults. | A replica stepped by 37 ms under one keeper, and stated that for 300 ms. A meter cannot tell who has yet to take such a step. |
+| 82503486 | A late flag, 177 ms after both switches restarted. | The replicas stated errors of 22 ms, and no switch had taken over yet. |
+| 82212623, 82214024 | A late flag, 200 ms after the switches paused for most of a second. | In the second, the switches relayed all signals that had waited, and a replica was still reading them after 230 ms. The first looks alike. |
+| 82413408 | A partial reader stays stale while a publisher is deaf. | It waits for updates that no witness has. Most likely a manifest announced them while the publisher's window kept them unsent. |
+| 82511069 | No acknowledgment, 350 ms after the faults. | Two witnesses still ask for updates of lives whose zombies were killed. Not traced further. |
+| 82303040 | No acknowledgment for 100 ms after a leaf lost one switch. | Not traced. |
+| 82216157 | Stale, soon after an overload. | Not traced. |
+| 82404454, 84000353 | A late flag. | Not traced. |
+| 82013279, 82308510, 82316105, 82402462, 82410328, 84000315 | 1.3 to 1.6 times the usual datagrams. | Not traced. The first sends mostly rollups in a stop of about 250 ms, for which the [bound is coarse](161-eased-checks.md#review). |
+
 ## Tried
 
 - Taking over after 250 ms whenever the error is above 1 ms changed nothing, since a restarted switch does so already. A shorter wait is within the age that a live keeper's word usually has.
