@@ -16,7 +16,19 @@ A link that ignores the fast lane's mark has one queue for signals and updates. 
 
 ## Tried
 
-No fix was tried. Pacing updates below the link's rate needs that rate to be known before any queue has shown it. The seeds demand that `status` reports every such miss.
+A gentler start was built and run against the script. The window's idle size of four frames a tick, and its fastest growth of 25% a tick, were lowered.
+
+| idle frames | fastest growth | misses | of 27 tests of windows, overloads and recovery |
+| --- | --- | --- | --- |
+| 4 | 25%, 5% or 1% | 17 | |
+| 2 | 25% or 5% | 5 | |
+| 1 | 25% | 5 | All pass. |
+| 1 | 10% | 0 | All pass. |
+| 1 | 5% | 0 | One fails, since a large ingress holds counts back under loss. |
+| 1 | 1% | 0 | Five fail, three of them for a replica that is still stale after a second. |
+
+That only moves the edge. With one frame and 5%, the misses on links of 400, 500, 800 and 1,200 kB/s went from 28, 26, 7 and 2 to 9, 6, 0 and 0. One frame and 10% would help, but
+was not run against the seeds or a real cluster, and would hold back ordinary bursts. A cure needs the link's rate before any queue has shown it. The seeds demand that `status` reports every such miss.
 
 ## Test
 
