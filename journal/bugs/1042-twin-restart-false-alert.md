@@ -38,4 +38,4 @@ Not tried: doubting only where the cluster file gives sFlow to several replicas,
 No fix is possible for a holder that is cut off from its twin and the actors. It gets the same inputs as if they had died, when it must count. The twin gets the same inputs as if the holder had died, when the twin must count.
 So both count, and the holder now reports `sflow_shared` until an actor answers, where it fell silent after 3 s. See `SharedExporter.AHolderThatIsCutOffFromTheActorsSaysSoUntilOneAnswers`.
 
-At a load of about 68 on 32 cores, `test_nor_does_a_pause` raised its false alert in 1 of 4 runs of 0.5.0, and in 1 of 5 with that report. The cause was not found.
+At a load of about 68 on 32 cores, `test_nor_does_a_pause` raised its false alert in 1 of 4 runs of 0.5.0, and in 1 of 5 with that report. See [2301](2301-starved-twins-both-count.md).

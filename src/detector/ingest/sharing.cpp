@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 
 /// Longer than two rounds of asking who holds which prints.
 constexpr Duration kYieldLasts = 1500ms;
+static_assert(kYieldLasts <= kHoldLasts, "a holder must not count on after the actor has taken it for dead");
 constexpr Duration kStretchOfPrints = 250ms;
 /// A holder's twin begins to count about this long after the holder's own turn has run out.
 constexpr Duration kTakeover = 1s;

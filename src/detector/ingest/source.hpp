@@ -37,7 +37,7 @@ inline constexpr std::string_view kSlowBatch = "sflow_slow_batch";
 using Holders = std::map<Print, std::uint16_t>;
 
 /// A holder that has not shown a print for this long has missed two calls, and is taken for dead.
-inline constexpr Duration kHoldLasts = std::chrono::milliseconds(1300);
+inline constexpr Duration kHoldLasts = std::chrono::milliseconds(1500);
 
 /// What an actor says of the prints that a replica has shown it.
 struct Standing {

@@ -70,6 +70,7 @@ class SharedExporter : public testing::Test {
     ingest::Sharing sharing{kName, false};
     bool runs = true;
     Time next_call;
+    Duration between_calls = 550ms;
   };
   struct Outcome {
     /// Samples that entered the rates twice, and that entered none while no replica said so.
@@ -120,7 +121,7 @@ class SharedExporter : public testing::Test {
   }
   void call(std::uint16_t id) {
     if (Collector& collector = collectors.at(id); now >= collector.next_call) {
-      collector.next_call = now + 550ms;
+      collector.next_call = now + collector.between_calls;
       if (!actor_runs) {
         collector.sharing.hear({.silent = std::vector<std::uint16_t>(collectors[0].runs ? 0 : 1, 0)}, now);
         return;
@@ -154,6 +155,26 @@ TEST_F(SharedExporter, NoSampleEntersTheRatesTwiceAfterEitherReplicaWasPausedOrR
       EXPECT_EQ(settled.twice + settled.lost, 0);
     }
   }
+}
+
+TEST_F(SharedExporter, NorWhenBothAreStarvedAndCallLate) {
+  run(3s);
+  for (Duration holder = 550ms; holder < 1500ms; holder += 70ms) {
+    for (Duration twin = 550ms; twin < 1500ms; twin += 70ms) {
+      collectors[0].between_calls = holder;
+      collectors[1].between_calls = twin;
+      EXPECT_EQ(run(20s).twice, 0) << "calls every " << holder / 1ms << " and " << twin / 1ms << " ms";
+    }
+  }
+}
+
+// It is expected to fail: journal/bugs/2301-starved-twins-both-count.md.
+TEST_F(SharedExporter, KnownIssueOneAnswerWithNoMatchAndALateCallCountNothingTwice) {
+  run(3s);
+  collectors[1].sharing.hear({}, now);
+  collectors[1].next_call = now + 1490ms;
+  const Outcome late = run(2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late.twice, 0), "late.twice");
 }
 
 TEST_F(SharedExporter, TheBacklogOfAPauseIsLeftToTheReplicaThatRanOn) {
