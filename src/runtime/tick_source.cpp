@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/fast/timers.hpp"
 #include "runtime/call_dating.hpp"
 
 namespace tallycast {
@@ -81,6 +82,11 @@ void TickSource::note_sampled(std::uint32_t variable, std::uint32_t packets) {
 
 void TickSource::signal(std::uint32_t variable, std::span<const Entry> entries, Period passed, Time now) {
   passed = until(now, passed);
+  // These can be in no rate. In the adder's table they would take on the times of later calls.
+  if (passed.to < now - timers::kTooOld) {
+    note_omitted(variable);
+    return;
+  }
   Adder& published = variables_[variable].published;
   if (passed.from < passed.to) {
     published.mark(passed.from, passed.to);

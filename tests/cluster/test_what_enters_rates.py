@@ -1,7 +1,9 @@
 """Counts that belong in the totals but in no present rate, and traffic that is in neither."""
 
 import json
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import A, B, eventually, steady, write_capture
@@ -50,3 +52,26 @@ def test_a_dated_backlog_is_no_flood_at_a_replica_that_refused_nothing(up, query
     eventually(lambda: replica.totals([A])[A][1] == 3000)
     for bad in ["age_ms=-1", "age_ms=", "span_ms=1.5", "span_ms=1&span_ms=2", "span=1"]:
         assert publish(replica, A, 1, bad) == 400, bad
+
+
+def test_a_large_old_backlog_takes_no_date_from_the_calls_beside_it(up):
+    others = [f"10.{n >> 8}.{n & 255}.0/24" for n in range(9000)]
+    replica = up(replicas=1, prefixes=[A, B, *others], rules=LIMIT).replicas[0]
+    counts = [{"prefix": prefix, "bytes": 1, "packets": 1} for prefix in others]
+    backlog = json.dumps({"counts": [*counts, {"prefix": A, "bytes": 10**6, "packets": 10**6}]})
+    done = threading.Event()
+
+    def publish_now():
+        while not done.wait(0.005):
+            publish(replica, others[0], 1, "age_ms=0")
+
+    with ThreadPoolExecutor() as pool:
+        for _ in range(4):
+            pool.submit(publish_now)
+        try:
+            for _ in range(6):
+                eventually(lambda: replica.call("/v1/publish?age_ms=3000&span_ms=1000", backlog)[0] == 200)
+        finally:
+            done.set()
+    eventually(lambda: publish(replica, B, 3000, "age_ms=0") == 200 and replica.alerts())
+    assert {alert["prefix"] for alert in replica.alerts()} == {B}

@@ -81,7 +81,8 @@ void Signaller::add(std::uint32_t variable, std::span<const Entry> entries, Peri
   }
   if (passed.to - passed.from > kShortestBatch && !entries.empty()) {
     own.batches_began = std::min(own.batches_began, passed.from);
-    if (own.takes_samples && passed.to - passed.from > kLongestBatch) {
+    // What a call publishes is no batch of samples, and may be minutes long.
+    if (own.takes_samples && lanes != Lanes::kFastOnly && passed.to - passed.from > kLongestBatch) {
       passed.from = passed.to - kLongestBatch;
       note_sampled(variable, 2);
     }

@@ -304,5 +304,14 @@ TEST_F(Signals, SayHowFarBackABatchOfSamplesReachesAndHoldAllOfALongOne) {
   EXPECT_NEAR(heard.bytes.at(Key{7}), 1e6, 1e4);
 }
 
+TEST_F(Signals, PressNoPublishedBacklogTogetherBesideSamples) {
+  now += 400s;
+  signaller.note_sampled(0, 100);
+  signaller.add(0, std::array{Entry{Key{7}, {300'000'000, 300'000}}}, {now - 300s, now}, Lanes::kFastOnly);
+  const double bytes = tick().bytes.at(Key{7});
+  EXPECT_GT(bytes, 0);
+  EXPECT_LT(bytes, 1e6) << "which is one second of it";
+}
+
 }  // namespace
 }  // namespace tallycast
