@@ -23,13 +23,22 @@ The record of its 69,962 saved publishes had no wrong answer, alert or ban. Some
 
     tests/history/run.py --seed 7107 --replicas 8 --aggregators 2 --rate 100 --spray 100000 --seconds 1800 --survivors-after 120 --no-deadlines
 
+Two such soaks of 596a304 had 386 restarts and 807 pauses in the first, and about as many in the second. They passed with 99,921 and 100,836 saved publishes, and raised all 2,704 and 2,712 flags that were owed in time.
+The witness stayed at 66 to 69 MiB. The aggregator went from 99 to 103 and from 101 to 105 MiB, and the replica from 79 to 95 and from 75 to 96.
+
 ## Cause
 
-Each past life keeps 384 bytes, which is documented. The rest is untraced.
+A third soak, of 1,400 s, ran under jemalloc's heap profiler. Between its third and its 22nd minute:
+
+- The replica's live heap grew from 35.4 to 44.7 MiB. Of that, 5.7 MiB were the packet captures of past attacks, of which an actor keeps 256, and 1.9 MiB the hashes of recent samples, of which it keeps 200,000 in each of two sets. A further 0.3 MiB was a table of the detector, which was not looked into.
+- The aggregator's live heap fell from 18.2 to 11.0 MiB.
+- The witness's grew from 2.6 to 4.1 MiB, mostly in buffers for sending, and was level from the 13th minute.
+
+So most of the growth is bounded stores that were still filling. Each past life also keeps 384 bytes, which is documented.
 
 ## Fix
 
-None yet. The next step is the same soak with an aggregator and a replica under a heap profiler.
+None. No soak has yet been long enough to fill those stores, so none shows the replica's memory level off.
 
 ## Test
 

@@ -145,6 +145,19 @@ def test_an_order_that_only_one_disk_could_have_is_not_confirmed(up, out):
     assert first.call("/v1/unban", json.dumps({"all": True}))[0] in (503, 504)
 
 
+def test_an_order_is_not_confirmed_by_an_unsaved_write_to_the_backup(up, out):
+    cluster = up(replicas=1, rules=out.rules())
+    actor = cluster.replicas[0]
+    eventually(lambda: order(actor, "ban", HOST, request="saved"))
+    eventually(lambda: actor.metric("actions_backed_up") == 1)
+    for node in cluster.witnesses:
+        node.stop()
+    assert actor.call("/v1/unban", json.dumps({"prefix": HOST, "request": "lift"}))[0] in (503, 504)
+    for node in cluster.witnesses:
+        node.start()
+    eventually(lambda: order(actor, "unban", HOST, request="lift"))
+
+
 def test_a_second_bridge_and_a_log_that_cannot_be_made_are_named(up, tmp_path, out):
     cluster = up(rules=out.rules("actors = [0]"))
     actor = cluster.replicas[0]

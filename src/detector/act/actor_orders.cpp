@@ -179,7 +179,9 @@ void Actions::Actor::visit(Lock& lock, Backup& backup) {
     coordinator_.restore(forgotten_unbans(copy->counters, board()), {}, Clock::now());
   }
   coordinator_.restore(std::move(records), {}, Clock::now());
-  backed_up_ = std::move(held);
+  if (backup.is_saved(*copy)) {
+    backed_up_ = std::move(held);
+  }
   backup_time_ = std::max(backup_time_, copy->time);
   if (is_first || board().serial() != before) {
     ask_for_step();

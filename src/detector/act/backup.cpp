@@ -333,11 +333,22 @@ std::optional<Backup::Copy> Backup::read() const {
               age ? reading->at() - *age : kLongAgo};
 }
 
-bool Backup::may_write(const Copy& held) {
+void Backup::take_outcome() {
   if (outcome_.valid() && outcome_.wait_for(Duration::zero()) == std::future_status::ready) {
-    outcome_ = {};
     last_outcome_ = Clock::now() + pause_;
+    if (outcome_.get().outcome == Outcome::kUnknown) {
+      last_unknown_ = Clock::now();
+    }
   }
+}
+
+bool Backup::is_saved(const Copy& held) {
+  take_outcome();
+  return !outcome_.valid() && held.time >= last_unknown_;
+}
+
+bool Backup::may_write(const Copy& held) {
+  take_outcome();
   return !outcome_.valid() && held.time > last_outcome_;
 }
 

@@ -52,6 +52,9 @@ class Backup {
   };
   /// Empty until the replica has caught up.
   [[nodiscard]] std::optional<Copy> read() const;
+  /// A copy shows a write once it is stamped. So this is false while a write has no outcome, and after an unknown one
+  /// until the witnesses vouch for a copy again.
+  bool is_saved(const Copy& held);
   /// False while a write has no outcome, or the copy may lack it, so that its difference would be published twice.
   bool may_write(const Copy& held);
   /// True if the cluster holds the orders. If not, it publishes the difference, and does not wait for the outcome.
@@ -59,6 +62,8 @@ class Backup {
   bool keep(std::vector<Record> orders, const Copy& held, bool is_contested);
 
  private:
+  void take_outcome();
+
   Variable variable_;
   std::uint16_t writer_;
   std::vector<Key> keys_;
@@ -67,6 +72,7 @@ class Backup {
   /// How long to hold back after the outcome. Two writers that mended a record together would spoil it again.
   Duration pause_{};
   Time last_outcome_;
+  Time last_unknown_ = kLongAgo;
 };
 
 }  // namespace tallycast::act

@@ -1,0 +1,27 @@
+# 1252. An order was confirmed by an unsaved write to the backup
+
+Status: fixed
+
+## Found by
+
+The outside check of upgrades, run by a model.
+
+## How it showed
+
+A lone actor answered 200 to the first order after all witnesses had died. When it then lost its folder, the ban was gone, or the lifted one was back.
+
+## Cause
+
+The actor read its write back from its replica's totals, which have an update once it is stamped.
+
+## Fix
+
+A copy of the backup confirms nothing while the actor's own write has no outcome. By the code, a copy can still show the unsaved write of another actor, or of this one's previous run. That has not been tried.
+
+## Test
+
+`test_an_order_is_not_confirmed_by_an_unsaved_write_to_the_backup`, which gets 200 without the fix. The finder's script passes for a ban and for an unban.
+
+## Cost
+
+An order that rests on the backup waits for the witnesses' receipts. The time was not measured.
