@@ -1,4 +1,6 @@
 // What keeps an answer from being fresh, beside its age. The mutants folder takes each rule away in turn.
+#include <gtest/gtest-spi.h>
+
 #include "sim/sums_script.hpp"
 
 namespace tallycast::sim {
@@ -104,6 +106,73 @@ TEST_P(FreshnessRules, APublisherIsNamedUntilAllOfALateTickHasCome) {
   require_named_for(sim, 80ms);
   EXPECT_GT(sim.metrics(kR1).updates_published, first);
   sim.finish();
+}
+
+enum class Outage : std::uint8_t { kLosesAll, kLosesTheFirst, kQueuesAll };
+
+/// Replica 1 is cut off while the switches and the reader restart. Then its old updates arrive, but it gets no
+/// receipts, and so goes on holding counts back. Returns whether a fresh answer fails to name it.
+bool goes_unnamed_after(Outage outage, Plan plan) {
+  Script sim(std::move(plan));
+  const NodeId reader = sim.world.plan.cluster.aggregators.empty() ? kR0 : kA0;
+  const Match sent = from({kR1}) & counts();
+  const Fabric::RuleId cut = outage == Outage::kQueuesAll ? sim.fabric.hold(sent) : sim.fabric.drop(sent);
+  sim.publish(kR1);
+  if (outage == Outage::kLosesTheFirst) {
+    const std::uint64_t lost = sim.metrics(kR1).updates_published;
+    sim.fabric.drop(sent & [&sim, lost, end = sim.world.now() + 1250ms](const Packet& packet) {
+      return sim.world.now() < end &&
+             sim.world.histories[0].count_of(Update::open(packet.frame()).value().header.id.number) <= lost;
+    });
+    sim.fabric.lift(cut);
+  }
+  for (std::uint32_t key = kFloodKeys; key < kFloodKeys + 4; ++key) {
+    sim.publish(kR1, Key{key});
+  }
+  sim.fabric.drop(to({kR1}) & of_kind({Kind::kSaved}));
+  sim.run_for(1s);
+  sim.publish(kR1);
+  for (const NodeId node : {kS0, kS1, reader}) {
+    sim.restart(node, Fate::kKept);
+  }
+  sim.run_for(300ms);
+  if (outage != Outage::kLosesTheFirst) {
+    sim.fabric.lift(cut);
+  }
+  bool was_fresh = false;
+  const bool is_unnamed = sim.run_until(
+      [&] {
+        const Freshness said = answer_of(sim, kR0);
+        was_fresh = was_fresh || said.fresh;
+        return said.fresh && said.holding_publishers.empty() && said.silent_publishers.empty();
+      },
+      500ms);
+  EXPECT_TRUE(was_fresh);
+  EXPECT_GT(sim.metrics(kR1).held_keys, 0);
+  sim.finish();
+  return is_unnamed;
+}
+
+TEST_P(FreshnessRules, ARestartedReaderNamesAPublisherThatResendsOldUpdates) {
+  for (const Outage outage : {Outage::kLosesAll, Outage::kLosesTheFirst}) {
+    SCOPED_TRACE(static_cast<int>(outage));
+    Plan plan = small_plan(3);
+    plan.seed = GetParam();
+    if (plan.seed % 2 == 1) {
+      plan = with_sums(std::move(plan), 1);
+    }
+    EXPECT_FALSE(goes_unnamed_after(outage, plan));
+    plan.cluster.variables[0].topics = 2;
+    plan.cluster.replicas[0].serves_peers = false;
+    plan.topics[0] = {Topic{0}};
+    EXPECT_FALSE(goes_unnamed_after(outage, plan)) << "with some of the topics";
+  }
+}
+
+// journal/bugs/1171-resent-updates-pass-for-new.md.
+TEST(KnownIssues, ARestartedReaderNamesAPublisherWhoseUpdatesWaitedOnTheWayToTheSwitch) {
+  const bool is_unnamed = goes_unnamed_after(Outage::kQueuesAll, small_plan(3));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_unnamed), "is_unnamed");
 }
 
 TEST_P(FreshnessRules, UpdatesFromBeforeARestartAreNoSignOfLife) {

@@ -16,6 +16,21 @@ constexpr std::size_t kFewUpdates = 16;
 /// After this many probes for receipts, the switch is suspected of echoing without reaching the witnesses.
 constexpr unsigned kProbesBeforeMoving = 3;
 
+void mark_holding(Context& context, Buffer& frame) {
+  std::optional<Update> update = Update::open(frame);
+  if (!update || update->header.holding()) {
+    return;
+  }
+  update->header.flags |= UpdateHeader::kHolding;
+  Buffer marked;
+  Context::begin(marked, update->frame.topic());
+  Writer writer(marked);
+  writer(update->header);
+  writer.append(update->block);
+  context.finish(marked, Kind::kUpdate);
+  frame = std::move(marked);
+}
+
 }  // namespace
 
 SendWindow::SendWindow(Context& context, SwitchLink& link, Observer& observer, Life life)
@@ -210,9 +225,18 @@ void SendWindow::send_new(Time now) {
     sent_bytes_ += update.frame.size() + kEarlyOverhead;
     update.first_through = update.through = link_->current();
     update.first_sent = update.sent = now;
-    context_->network.send(update.through, update.frame);
-    recovery_due_ = std::min(recovery_due_, now + patience());
+    transmit(update, now);
   }
+}
+
+/// Each sending gets a new stamp, which is all that a node that has just started can date it by. So an old update must
+/// not go on saying that nothing is held back.
+void SendWindow::transmit(Outgoing& update, Time now) {
+  if (now - update.made > timers::kSilent) {
+    mark_holding(*context_, update.frame);
+  }
+  context_->network.send(update.through, update.frame);
+  recovery_due_ = std::min(recovery_due_, now + patience());
 }
 
 bool SendWindow::resend(Outgoing& update, Time now) {
@@ -223,9 +247,8 @@ bool SendWindow::resend(Outgoing& update, Time now) {
   update.through = link_->after(update.through, now);
   update.sent = now;
   ++update.resends;
-  context_->network.send(update.through, update.frame);
+  transmit(update, now);
   ++context_->metrics.updates_resent;
-  recovery_due_ = std::min(recovery_due_, now + patience());
   return true;
 }
 

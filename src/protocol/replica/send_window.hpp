@@ -84,6 +84,7 @@ class SendWindow {
   [[nodiscard]] bool is_stalled_by_loss(Time now) const;
   void on_echo(const Outgoing& update, Time now);
   void acknowledge(Time now);
+  void transmit(Outgoing& update, Time now);
   bool resend(Outgoing& update, Time now);
   void recover_stamps(Time now);
   Time watch_receipts(Time now);

@@ -111,6 +111,10 @@ void Ledger::forget_word(const Stream& stream) {
 
 void Ledger::set_holding(const Stream& stream, bool holding, Time now) {
   if ((holding || now < any_holding_until_) && !streams.is_overtaken(stream)) {
+    // The word that ends the holding must show a life of its own. It may be older than the one that began it.
+    if (!holding && now < holding_until_[stream.publisher]) {
+      forget_word(stream);
+    }
     holding_until_[stream.publisher] = holding ? now + timers::kSilent : kLongAgo;
     any_holding_until_ = std::max(any_holding_until_, holding_until_[stream.publisher]);
   }
@@ -120,8 +124,8 @@ void Ledger::pass_over(Stream& stream, Time now) {
   streams.advance(stream, stream.through + 1);
   if (!streams.is_overtaken(stream)) {
     const Word& word = announced_[stream.publisher];
-    hear(stream.publisher, word.when);
     set_holding(stream, word.holding, now);
+    hear(stream.publisher, word.when);
   }
 }
 
