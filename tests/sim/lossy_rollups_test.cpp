@@ -6,12 +6,17 @@
 namespace tallycast::sim {
 namespace {
 
-Plan large_rollups(int seed) {
-  Plan plan = small_plan(8);
-  plan.seed = seed;
+Plan many_keys(std::size_t replicas) {
+  Plan plan = small_plan(replicas);
   plan.cluster.variables[0].keys = 500'000;
   plan.cluster.tuning.replica_retain_bytes = plan.cluster.tuning.witness_retain_bytes = std::size_t{64} << 20U;
   plan.inspections_per_read = 1000;
+  return plan;
+}
+
+Plan large_rollups(int seed) {
+  Plan plan = many_keys(8);
+  plan.seed = seed;
   return with_sums(busy(std::move(plan), 3000), 3);
 }
 
@@ -43,6 +48,25 @@ TEST_P(LossyRollups, OwnTotalsConvergeWithinASecond) { expect_convergence(GetPar
 // Saving then lags so much that a second aggregator begins to send.
 TEST_P(LossyRollups, NoReplicaFallsBehindWhenDelaysVaryWidely) {
   expect_convergence(GetParam(), 10ms, kRecoveryBound + sums::kRollupInterval);
+}
+
+TEST(AbandonedRollups, CostNoWholeRollup) {
+  SumsScript sim(with_sums(busy(many_keys(2), 3000), 1));
+  const std::uint64_t wholes = sim.hosts.sum(&Metrics::snapshots_installed);
+  const std::uint64_t sent = sim.rollups_sent_by(kA0);
+  ASSERT_TRUE(sim.run_until([&] { return sim.rollups_sent_by(kA0) > sent; }, 1s));
+  // The aggregator is cut off from the witnesses until the next one begins to leave, and so gives that up.
+  const Fabric::RuleId cut = sim.fabric.drop(of_kind({Kind::kDiskReport}));
+  bool has_begun = false;
+  sim.fabric.queueing = [&](const Packet& packet) {
+    has_begun = has_begun || (packet.frame().kind() == Kind::kRollup && packet.from == kA0);
+    return Duration{};
+  };
+  ASSERT_TRUE(sim.run_until([&] { return has_begun; }, 1s));
+  sim.fabric.queueing = {};
+  sim.fabric.lift(cut);
+  sim.run_for(1500ms);
+  EXPECT_EQ(sim.hosts.sum(&Metrics::snapshots_installed), wholes);
 }
 
 // A known breach of P3, which is expected to fail: journal/bugs/142-slow-convergence-after-loss.md.

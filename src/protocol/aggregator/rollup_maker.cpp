@@ -49,9 +49,12 @@ bool RollupMaker::is_on_schedule(Time now) const {
 void RollupMaker::on_reply(std::size_t aggregator, const Reply& reply, Time now) {
   rota_.on_reply(aggregator, reply, is_on_schedule(now), now);
   if (!rota_.leading()) {
-    lanes_[0].sender.abandon();
+    abandon_sending();
   }
 }
+
+/// No replica will reach the cut of that rollup by it, so it must not become the base of the next.
+void RollupMaker::abandon_sending() { cut_was_sent_ = !lanes_[0].sender.abandon() && cut_was_sent_; }
 
 void RollupMaker::abandon_cut() {
   if (std::exchange(segment_, segments_->all().size()) < segments_->all().size()) {
@@ -167,7 +170,7 @@ Time RollupMaker::poll(const Standing& standing, const Feed::Situation& situatio
   // It was paused or cut off.
   if (const Time before = std::exchange(proven_, from_ns(standing.proven_ns)); proven_ - before > sums::kStalled) {
     rota_.step_back(now);
-    lanes_[0].sender.abandon();
+    abandon_sending();
   }
   Time next = now + kAtLeisure;
   const bool sweeps = segment_ < segments_->all().size();

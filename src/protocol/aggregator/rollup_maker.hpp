@@ -54,6 +54,7 @@ class RollupMaker {
   void watch_traffic(const Feed::Situation& situation, Time now);
   [[nodiscard]] bool has_outgrown_base() const;
   Time consider_cut(const Standing& standing, Time now);
+  void abandon_sending();
   void sweep_segment();
   void sign(Time now);
 

@@ -65,10 +65,12 @@ void RollupSender::start(Rollup rollup, const Standing& standing, Time now) {
 
 bool RollupSender::is_heard(Time now) const { return sending_ && now - sending_->progressed < sums::kStalled; }
 
-void RollupSender::abandon() {
-  if (sending_ && 2 * sending_->next < sending_->rollup.pages()) {
+bool RollupSender::abandon() {
+  const bool gives_up = sending_ && 2 * sending_->next < sending_->rollup.pages();
+  if (gives_up) {
     sending_.reset();
   }
+  return gives_up;
 }
 
 /// Updates prefer the first switch, so rollups prefer the last, and each further shard's the one before.

@@ -49,8 +49,8 @@ class RollupSender {
 
   /// Only while not busy().
   void start(Rollup rollup, const Standing& standing, Time now);
-  /// Gives up the present rollup, unless most of it has gone.
-  void abandon();
+  /// Gives up the present rollup, unless most of it has gone. Returns whether it did.
+  bool abandon();
   void on_echo(const Frame& echo, Time now);
   /// Each page is paid from `budget`. Does nothing for a rollup that is not one of its last few.
   void serve(NodeId to, const PageRequest& request, const Feed::Situation& situation, Budget& budget, Time now);
