@@ -185,10 +185,16 @@ void RollupIntake::settle(Time now) {
   }
 }
 
-Time RollupIntake::fetch(Assembly& assembly, Duration timeout, Time now) {
+Duration RollupIntake::timeout_of(const Assembly& assembly, Duration of_link) const {
+  const auto found = timeouts_.find(assembly.sender);
+  return found == timeouts_.end() ? of_link : std::max(of_link, found->second);
+}
+
+Time RollupIntake::fetch(Assembly& assembly, Duration of_link, Time now) {
   if (now < assembly.sealed) {
     return assembly.sealed;
   }
+  const Duration timeout = timeout_of(assembly, of_link);
   const bool begins = !assembly.pull;
   PagePull& pull = begins ? assembly.pull.emplace(pace_) : *assembly.pull;
   for (const std::uint32_t page : std::span(assembly.missing).first(begins ? assembly.missing.size() : 0)) {
@@ -259,7 +265,7 @@ Time RollupIntake::fetch_chain(const Assembly* whole, Duration timeout, bool is_
       continue;
     }
     // Several senders' rollups lead to much the same place, so only those of the first are fetched while it answers.
-    const bool is_led = first != nullptr && is_advancing(*first, timeout, now);
+    const bool is_led = first != nullptr && is_advancing(*first, timeout_of(*first, timeout), now);
     const bool is_next = is_led ? assembly.sender == first->sender : assembly.fit == Fit::kWithin;
     if (!assembly.head || assembly.has_begun() || is_next ||
         (target != nullptr && target->fit(*assembly.head) != Fit::kBeyond)) {
@@ -272,8 +278,9 @@ Time RollupIntake::fetch_chain(const Assembly* whole, Duration timeout, bool is_
   return next;
 }
 
-void RollupIntake::give_up_stalled(Duration timeout, Time now) {
+void RollupIntake::give_up_stalled(Duration of_link, Time now) {
   for (Assembly& assembly : assemblies_) {
+    const Duration timeout = timeout_of(assembly, of_link);
     // Its head is lost.
     if (assembly.arrived + assembly.rollup.head_pages() + kFewPages >= assembly.rollup.pages() &&
         !is_advancing(assembly, timeout, now)) {
@@ -290,7 +297,7 @@ void RollupIntake::give_up_stalled(Duration timeout, Time now) {
     const bool is_asked = assembly.pull && assembly.pull->unanswered_since() != kNever;
     const Duration invested = std::min((assembly.progressed - assembly.opened) / 4, sums::kRollupOverdue);
     const Duration patience = is_asked || assembly.only_whole ? sums::kStalled + invested : 2 * sums::kRollupOverdue;
-    const bool has_stalled = now - assembly.progressed > patience + (4 * timeout);
+    const bool has_stalled = now - assembly.progressed > patience + (4 * timeout_of(assembly, of_link));
     wants_whole_since_ = has_stalled && assembly.only_whole ? kNever : wants_whole_since_;
     return has_stalled;
   });
@@ -313,7 +320,7 @@ Time RollupIntake::poll(Duration timeout, bool is_starved, Time now) {
 
 bool RollupIntake::is_behind(Duration timeout, Time now) const {
   return needs_whole_ || std::ranges::any_of(assemblies_, [&](const Assembly& one) {
-           return one.pull && now - timers::kBehind - (2 * timeout) > one.sealed;
+           return one.pull && now - timers::kBehind - (2 * timeout_of(one, timeout)) > one.sealed;
          });
 }
 

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <list>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -30,8 +31,10 @@ class RollupIntake {
   /// An aggregator says that it has finished sending this. `only_whole` if it is for replicas that catch up.
   void on_announced(NodeId sender, const SentRollup& sent, bool only_whole, Time now);
   void serve(NodeId to, const PageRequest& request, Time now);
-  /// `timeout` is how long an answer may take. `is_starved` says that a whole rollup is needed unless another is
-  /// coming.
+  /// How long that sender's answers may take.
+  void set_timeout(NodeId sender, Duration timeout) { timeouts_[sender] = timeout; }
+  /// `timeout` is the link's, and the least that an answer is given. `is_starved` says that a whole rollup is needed
+  /// unless another is coming.
   Time poll(Duration timeout, bool is_starved, Time now);
 
   /// When it last adopted a rollup, or got a page of an ordinary one.
@@ -82,14 +85,15 @@ class RollupIntake {
   void settle(Time now);
   void close(std::list<Assembly>::iterator assembly);
   void seal(Assembly& assembly, Time at);
-  Time fetch(Assembly& assembly, Duration timeout, Time now);
+  [[nodiscard]] Duration timeout_of(const Assembly& assembly, Duration of_link) const;
+  Time fetch(Assembly& assembly, Duration of_link, Time now);
   /// The whole rollup that is on its way, or null.
   [[nodiscard]] Assembly* whole();
   [[nodiscard]] bool is_fetched_at_once(const Assembly& assembly, Time now) const;
   [[nodiscard]] static bool is_advancing(const Assembly& assembly, Duration timeout, Time now);
   /// Fetches what leads on from its own vector, or else from that of `whole`.
   Time fetch_chain(const Assembly* whole, Duration timeout, bool is_behind, Time now);
-  void give_up_stalled(Duration timeout, Time now);
+  void give_up_stalled(Duration of_link, Time now);
 
   Context* context_;
   const Segments* segments_;
@@ -97,6 +101,7 @@ class RollupIntake {
   OnAdopted on_adopted_;
   /// The other replicas that take all rollups.
   std::vector<NodeId> peers_;
+  std::map<NodeId, Duration> timeouts_;
   /// Oldest first.
   std::list<Assembly> assemblies_;
   std::deque<std::uint64_t> closed_;

@@ -85,6 +85,7 @@ void SumsTaker::on_reply(NodeId from, const Reply& reply, Time now) {
   if (const ClockReading clock = ClockReading::of(reply); clock.sent > aggregator.clock.sent) {
     aggregator.clock = clock;
     aggregator.replied = now;
+    aggregator.round_trip.sample(clock.sent, now);
     aggregator.lag = Duration(reply.standing.at_ns - reply.standing.proven_ns);
     aggregator.on_schedule = reply.on_schedule;
     if (std::exchange(aggregator.version, reply.version) != reply.version) {
@@ -96,6 +97,7 @@ void SumsTaker::on_reply(NodeId from, const Reply& reply, Time now) {
     }
     take_lists(aggregator, reply.standing, now);
     if (intake_) {
+      intake_->set_timeout(from, aggregator.round_trip.timeout());
       intake_->on_announced(from, reply.rollup, false, now);
       // One that was cut before this replica began to wait may not lead to the rollups that it has.
       if (clock.earliest(reply.whole.cut_ns) >= intake_->wants_whole_since()) {
@@ -175,8 +177,22 @@ void SumsTaker::prove_by_own_updates() {
   }
 }
 
+Duration SumsTaker::timeout(const Aggregator& aggregator) const {
+  return std::max(link_->timeout(), aggregator.round_trip.timeout());
+}
+
+Duration SumsTaker::least_timeout(Time now) const {
+  std::optional<Duration> least;
+  for (const Aggregator& one : aggregators_) {
+    if (answers(one, now)) {
+      least = std::min(timeout(one), least.value_or(Duration::max()));
+    }
+  }
+  return least.value_or(link_->timeout());
+}
+
 bool SumsTaker::answers(const Aggregator& aggregator, Time now) const {
-  return now - aggregator.replied < sums::kIdlePoll + sums::kStalled + link_->timeout();
+  return now - aggregator.replied < sums::kIdlePoll + sums::kStalled + timeout(aggregator);
 }
 
 bool SumsTaker::is_in_step(const Aggregator& aggregator, Time now) const {
@@ -187,7 +203,7 @@ bool SumsTaker::is_in_step(const Aggregator& aggregator, Time now) const {
 
 bool SumsTaker::is_starved(Time now) const {
   // By then another aggregator would have taken over from a dead sender.
-  const Duration patience = sums::kRollupOverdue + sums::kStalled + link_->timeout();
+  const Duration patience = sums::kRollupOverdue + sums::kStalled + least_timeout(now);
   const auto sends = [&](const Aggregator& one) { return one.on_schedule && answers(one, now); };
   const auto has_more = [&](const Aggregator& one) {
     return answers(one, now) && one.clock.sent - one.lag > own_.proven + sums::kRollupInterval;
@@ -238,7 +254,7 @@ Time SumsTaker::read(std::uint32_t variable, std::span<const Key> keys, Reads::D
     }
     done(std::move(answer));
   };
-  return reads_.start(variable, keys, std::move(give), link_->timeout(), now);
+  return reads_.start(variable, keys, std::move(give), least_timeout(now), now);
 }
 
 std::vector<UpdateId> SumsTaker::positions() const { return tail_ ? tail_->positions() : std::vector<UpdateId>{}; }
@@ -257,7 +273,7 @@ std::size_t SumsTaker::choose_whole_source(Time now) const {
     }
   }
   const auto turn =
-      static_cast<std::size_t>((now - stuck_since_.value_or(now)) / (sums::kRollupOverdue + link_->timeout()));
+      static_cast<std::size_t>((now - stuck_since_.value_or(now)) / (sums::kRollupOverdue + least_timeout(now)));
   return answering.empty() ? aggregators_.size() - 1 : answering[turn % answering.size()];
 }
 
@@ -310,7 +326,7 @@ Time SumsTaker::poll_tail(Time now) {
   if (changed) {
     observer_->on_rollup({.changed = *changed}, now);
   }
-  return tail_intake_->poll(has_stopped, answering, link_->timeout(), now);
+  return tail_intake_->poll(has_stopped, answering, least_timeout(now), now);
 }
 
 Time SumsTaker::poll(const std::optional<Mark>& made, Time now) {
@@ -351,7 +367,7 @@ Time SumsTaker::poll(const std::optional<Mark>& made, Time now) {
 
 void SumsTaker::add_problems(NodeStatus& status, Time now) const {
   for (std::size_t index = 0; index < aggregators_.size(); ++index) {
-    if (now - std::max(aggregators_[index].replied, started_) > (4 * sums::kIdlePoll) + link_->timeout()) {
+    if (now - std::max(aggregators_[index].replied, started_) > (4 * sums::kIdlePoll) + timeout(aggregators_[index])) {
       status.problems.push_back(
           fmt::format("Aggregator {} does not answer. Check that it runs, has caught up, and that UDP reaches {}.",
                       index, context_->cluster.aggregators[index].address));

@@ -11,6 +11,7 @@
 #include "protocol/sums/reads.hpp"
 #include "protocol/sums/rollup_intake.hpp"
 #include "protocol/sums/tail_intake.hpp"
+#include "protocol/sync/round_trip.hpp"
 #include "protocol/sync/switch_link.hpp"
 #include "tallycast/observer.hpp"
 
@@ -61,6 +62,7 @@ class SumsTaker {
   struct Aggregator {
     ClockReading clock;
     Time replied = kLongAgo;
+    RoundTrip round_trip{Duration{}};
     Time poll_due = kLongAgo;
     /// By its last reply: how old its proof was, and whether it was sending the rollups on schedule.
     Duration lag{};
@@ -85,6 +87,10 @@ class SumsTaker {
   /// Takes the lists of missing publishers from the reply, unless another aggregator knows better.
   void take_lists(const Aggregator& from, const Standing& standing, Time now);
   void name_publishers();
+  /// How long its answer may take. It may be much farther than the switch.
+  [[nodiscard]] Duration timeout(const Aggregator& aggregator) const;
+  /// That of the nearest aggregator that answers, or the link's if none does.
+  [[nodiscard]] Duration least_timeout(Time now) const;
   [[nodiscard]] bool answers(const Aggregator& aggregator, Time now) const;
   /// It answers, and no other that does is far ahead of it.
   [[nodiscard]] bool is_in_step(const Aggregator& aggregator, Time now) const;
