@@ -1,6 +1,6 @@
 # 2401. An order that a silent actor may have is answered 503
 
-Status: fixed
+Status: partly fixed
 
 ## Found by
 
@@ -17,6 +17,8 @@ A call that got no answer was treated like one that could not connect. The comma
 ## Fix
 
 Once any attempt may have arrived, the answer is 504 and says that the outcome is not known. The commands say so too, and still try the other replicas.
+
+What remains is [bug 1253](1253-proxy-turns-unknown-into-refused.md).
 
 ## Test
 

@@ -1,6 +1,6 @@
 # 2406. Removing an entry of `allow` bans a prefix whose flood is over
 
-Status: fixed
+Status: partly fixed
 
 ## Found by
 
@@ -17,6 +17,8 @@ A conviction that the rules forbade was kept, and was judged anew at each reload
 ## Fix
 
 A reload drops the forbidden convictions whose floods are over. A flood that goes on is still banned at once.
+
+What remains is [bug 1251](1251-allow-removed-after-restart.md).
 
 ## Test
 

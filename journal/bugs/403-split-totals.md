@@ -1,6 +1,6 @@
 # 403. With two witnesses down, takers of updates and of sums hold different totals
 
-Status: fixed
+Status: partly fixed
 
 ## Found by
 
@@ -22,11 +22,15 @@ The tail has a fixed room, of twice what all publishers may have sent and unsave
 
 No message is new. An aggregator's vector now gives how far its sums have each stream, in the field where a witness gives its disk's. An aggregator of 0.5.0 leaves that empty, and the next rollup then tells.
 
+What remains is [bug 1233](1233-no-tail-without-aggregator.md).
+
 ## Test
 
 - `tests/sim/split_totals_test.cpp`, and `SumsRules.NoAggregatorAnswersUntilTheTailThatWasShownIsSaved` with its mutant.
 - `test_own_totals_take_in_unsaved_updates_while_two_witnesses_are_down` in `tests/cluster/test_sums.py`.
 - The finder's script passed in three runs of three, and shows the bug on 0.5.0.
+
+The script that first showed it runs as `cluster.split_totals`, and must pass.
 
 ## Cost
 

@@ -64,7 +64,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 137 | [The threat model understated what the API token can do](137-threat-model-and-token.md) | fixed |
 | 139 | [An unban script that fails is never run again](139-failed-unban-not-retried.md) | fixed |
 | 140 | [A large cluster whose switches dropped datagrams collapsed for good](140-collapse-under-dropping-switches.md) | no longer shows |
-| 141 | [Totals do not converge while every witness is dead](141-no-convergence-without-witnesses.md) | open |
+| 141 | [Totals do not converge while every witness is dead](141-no-convergence-without-witnesses.md) | partly fixed |
 | 142 | [Totals take over a second to converge after heavy loss](142-slow-convergence-after-loss.md) | partly fixed |
 | 144 | [Traffic under the limit was flagged as it moved during a stall](144-moving-traffic-in-a-stall.md) | partly fixed |
 | 147 | [A stop can drop counts, and the destructor says nothing](147-stop-drops-counts.md) | fixed |
@@ -106,7 +106,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 308 | [An aggregator asks for a detour through a switch that the witnesses cannot reach](308-dead-end-detour.md) | fixed |
 | 401 | [A partial subscriber names nobody while it waits behind a hole](401-manifests-behind-hole.md) | fixed |
 | 402 | [A restart of the aggregators hid any flood, with `full`](402-restart-of-aggregators-hides-flood.md) | fixed |
-| 403 | [With two witnesses down, takers of updates and of sums hold different totals](403-split-totals.md) | open |
+| 403 | [With two witnesses down, takers of updates and of sums hold different totals](403-split-totals.md) | partly fixed |
 | 404 | [The only actor loses confirmed bans on an old folder](404-only-actor-on-old-folder.md) | fixed |
 | 501 | [A publish that was applied ends as refused](501-applied-publish-called-refused.md) | fixed |
 | 502 | [A replica that is a global crashes at exit](502-global-replica-crashes.md) | fixed |
@@ -116,7 +116,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 506 | [`get` stopped at the first replica that lacked the prefix](506-get-stops-early.md) | fixed |
 | 507 | [A publish with a repeated field or a NUL was acknowledged and half dropped](507-repeated-field.md) | fixed |
 | 508 | [A meter with default options aborts the program](508-meter-without-callback.md) | fixed |
-| 509 | [A flood that comes by `publish` is unseen while saving is down](509-published-flood-unseen.md) | partly fixed |
+| 509 | [A flood that comes by `publish` is unseen while saving is down](509-published-flood-unseen.md) | fixed |
 | 510 | [Retrying refused publishes raises a false alert](510-retry-flagged-as-flood.md) | partly fixed |
 | 511 | [The manual's meter example crashes on return](511-meter-dies-before-replica.md) | fixed |
 | 512 | [A meter's complete list lacked a key that was over its limit](512-list-omits-key-over-limit.md) | fixed |
@@ -185,7 +185,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 804 | [A resharded or renumbered cluster started on missing folders](804-rebuilt-cluster-on-missing-folders.md) | fixed |
 | 805 | [`reshard` and `renumber` took their own old output for the live folders](805-rebuild-takes-own-output.md) | fixed |
 | 806 | [`reshard` accepted a running cluster](806-reshard-while-running.md) | fixed |
-| 807 | [A backup from before an earlier restore hangs a witness, and then the others](807-diverged-backup.md) | fixed |
+| 807 | [A backup from before an earlier restore hangs a witness, and then the others](807-diverged-backup.md) | partly fixed |
 | 808 | [`reload` and `status` pass a host with an old cluster file](808-host-on-old-cluster-file.md) | fixed |
 | 809 | [A capture is miscounted after an ingress is added or retired](809-capture-after-ingress-change.md) | fixed |
 | 810 | [A second upgrade brings back a lifted ban](810-second-upgrade-revives-ban.md) | fixed |
@@ -276,7 +276,29 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 1164 | [An unbanned Flowspec rule returns with the next flood of another kind](1164-unbanned-filter-returns.md) | fixed |
 | 1165 | [A trickle through a mirror that cuts frames stops every ban for published counts](1165-cut-mirror-blocks-ban-of-counts.md) | fixed |
 | 1166 | [When two hosts hold one ban, one runs its unban script twice](1166-unban-runs-twice-with-two-holders.md) | fixed |
+| 1171 | [After an outage, a restarted subscriber names nobody while publishers hold counts back](1171-resent-updates-pass-for-new.md) | partly fixed |
+| 1172 | [A replica that takes sums, near its switch and far from the aggregator, adopted no rollup](1172-sums-near-switch-far-from-aggregator.md) | partly fixed |
+| 1173 | [With every switch down, a distant replica that takes sums needs over 1 s to converge](1173-far-sums-converge-late-with-no-switch.md) | open |
+| 1191 | [`reshard` and `renumber` fail across file systems](1191-reshard-across-file-systems.md) | open |
+| 1192 | [A witness accepts a folder from before a restore](1192-abandoned-history-merges.md) | open |
+| 1193 | [`status` says that updates are still saved while none is](1193-status-says-still-saved.md) | open |
 | 1201 | [A stale list of alerts can keep an attack active for good](1201-stale-alert-reopens-attack.md) | fixed |
+| 1211 | [A restarted actor that is also the ingress bans an unbanned flood again](1211-restarted-ingress-bans-again.md) | open |
+| 1212 | [With an ingress dead, the next flood passes for the unbanned one](1212-next-flood-passes-for-unbanned.md) | open |
+| 1213 | [Five seconds of lost sFlow undo an unban](1213-lost-samples-undo-unban.md) | open |
+| 1214 | [Allowing a prefix for a moment undoes an unban](1214-brief-allowing-undoes-unban.md) | open |
+| 1215 | [A steady flood drops out of the evidence if its batches take some milliseconds to send](1215-paced-batches-pass-for-lulls.md) | open |
+| 1216 | [Departures that give no input port count twice](1216-departures-with-no-input.md) | open |
+| 1217 | [A port that moves to another bundle counts twice](1217-port-changes-bundle.md) | open |
+| 1218 | [A small router that samples only arrivals loses half of a flood](1218-arrivals-pass-for-departures.md) | open |
+| 1219 | [The sure rate is false if a batch takes some milliseconds to send](1219-false-sure-rate-of-paced-batches.md) | open |
+| 1231 | [A long dated backlog raised an alert at a replica that takes sFlow](1231-long-backlog-pressed-together.md) | fixed |
+| 1232 | [A large dated publish took on the times of the calls beside it](1232-large-backlog-loses-its-date.md) | fixed |
+| 1233 | [Totals stay split if the aggregators restart while two witnesses are down](1233-no-tail-without-aggregator.md) | open |
+| 1234 | [An alert names an allowed address as its victim](1234-allowed-address-named-as-victim.md) | open |
+| 1251 | [Removing an `allow` entry bans a finished flood if an actor has restarted](1251-allow-removed-after-restart.md) | open |
+| 1252 | [An order was confirmed by an unsaved write to the backup](1252-order-confirmed-by-unsaved-backup.md) | fixed |
+| 1253 | [Behind a proxy between nodes, an order that took effect gets 503](1253-proxy-turns-unknown-into-refused.md) | open |
 | 1301 | [One lost update just after a snapshot's capture costs a second snapshot](1301-hole-behind-image.md) | fixed |
 | 1401 | [With sums, `read_local` can be behind an earlier `read`](1401-local-read-behind-read.md) | fixed |
 | 1402 | [Own totals converge late under loss when a second aggregator sends](1402-slow-convergence-after-takeover.md) | fixed |
@@ -291,7 +313,17 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 1503 | [After a route refresh a lifted ban stays on the router, in silence](1503-refresh-strands-lifted-route.md) | fixed |
 | 1504 | [An HTTP answer can take any time and any memory](1504-endless-http-answer.md) | fixed |
 | 1505 | [A restarted actor drops a victim's earlier Flowspec rules](1505-restart-drops-filters.md) | fixed |
-| 1506 | [A very old folder of the only actor can bring a lifted ban back](1506-full-backup-forgets-unbans.md) | open |
+| 1506 | [A very old folder of an actor can bring a lifted ban back](1506-full-backup-forgets-unbans.md) | partly fixed |
 | 1507 | [Three calls accept unknown parameters](1507-unknown-parameters-accepted.md) | fixed |
 | 1508 | [A thousand probes at once can make a node seem stuck](1508-probes-starve-monitor.md) | fixed |
 | 1601 | [An exporter's first batch kept the sure rate huge for ten seconds](1601-first-batch-raises-sure-rate.md) | fixed |
+| 2101 | [A local read in an outage of saving gets ordinary reads refused](2101-local-read-blocks-reads.md) | fixed |
+| 2201 | [Clocks that drift in an outage pass for a queue](2201-drift-passes-for-queue.md) | fixed |
+| 2301 | [With sFlow at two starved replicas, both counted for a moment and raised a false alert](2301-starved-twins-both-count.md) | partly fixed |
+| 2401 | [An order that a silent actor may have is answered 503](2401-unanswered-order-called-refused.md) | partly fixed |
+| 2402 | [`check` passes a variable `actions` that is too small for the backup](2402-backup-with-too-few-keys.md) | fixed |
+| 2403 | [Only one host undoes a ban that several ran under 0.3.0](2403-one-holder-of-an-old-ban.md) | fixed |
+| 2404 | [A resumed `up` drops an edited `http`](2404-up-drops-edited-http.md) | fixed |
+| 2405 | [`status` does not name the releases of a half-upgraded cluster](2405-status-omits-releases.md) | fixed |
+| 2406 | [Removing an entry of `allow` bans a prefix whose flood is over](2406-removed-allow-bans-again.md) | partly fixed |
+| 2407 | [A cluster from `init` counts from zero if all its witnesses' folders are missing](2407-init-does-not-mark-founded.md) | open |

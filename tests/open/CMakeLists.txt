@@ -13,6 +13,13 @@ foreach(case ${cases})
                                               SKIP_REGULAR_EXPRESSION "1 skipped")
 endforeach()
 
+# Without its argument, this script must pass.
+add_test(NAME cluster.split_totals
+         COMMAND bash -c "unshare -npf --mount-proc true || exit 77; exec python3 -B \"$0\""
+                 ${CMAKE_CURRENT_SOURCE_DIR}/cases/two_witnesses_down_split_totals.py)
+set_tests_properties(cluster.split_totals PROPERTIES SKIP_RETURN_CODE 77
+                     ENVIRONMENT "TALLYCAST=$<TARGET_FILE:tallycast>;PYTHONPATH=${CMAKE_CURRENT_SOURCE_DIR}/lib")
+
 # The scripts compile these against the installed library. This target only tells the linter how.
 file(GLOB programs CONFIGURE_DEPENDS cases/*.cpp lib/*.cpp)
 if(programs)
