@@ -20,4 +20,4 @@ None has been tried yet.
 
 ## Test
 
-`open.1219` in `tests/open`, which is expected to fail.
+`open.1219` in `tests/open`, which is expected to fail. It rests on chance, and did not show the bug in its first run.
