@@ -178,9 +178,12 @@ def check_other_shards(history: History, _: Facts) -> Iterator[Finding]:
             yield Finding("shards apart", read["t"], f"{read['during']}: key {read['key']} was never fresh", "late")
 
 
+def is_calm(answer: Event) -> bool:
+    return bool(answer["fresh"] and answer["active"] == 0 and not answer["holding"])
+
+
 def recovered(answer: Event) -> bool:
-    calm = answer["fresh"] and answer["active"] == 0 and not answer["holding"]
-    return bool(calm and not cluster_causes(answer["detection"]["causes"]))
+    return is_calm(answer) and not cluster_causes(answer["detection"]["causes"])
 
 
 def check_recovery(history: History, _: Facts) -> Iterator[Finding]:
@@ -188,7 +191,7 @@ def check_recovery(history: History, _: Facts) -> Iterator[Finding]:
         for answer in recovery["answers"]:
             if not recovered(answer):
                 causes = set(cluster_causes(answer["detection"]["causes"]))
-                only_late = causes and causes <= CAUSES_OF_WAITS and answer["active"] == 0 and not answer["holding"]
+                only_late = causes and causes <= CAUSES_OF_WAITS and is_calm(answer)
                 waited = path_wait(recovery["waits"], answer["replica"], 1) / (answer["t1"] - recovery["t"])
                 kind = "starved" if only_late and waited > STARVED_SHARE else "late"
                 yield Finding("P10 recovers", recovery["t"], f"{recovery['during']}: {waited=:.3f}, {answer}", kind)

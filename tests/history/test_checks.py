@@ -167,7 +167,7 @@ def polls(*later: Event) -> Callable[[Events], None]:
 SUMS, SHARDS = change("setup", sums=True), change("setup", shards=2)
 MISS = change("flood", early=[], late=[alerts(21, None)], said=[detection("late_signals")])
 BRIEF = change("flood", share=1.15)
-STILL_LATE = change("recovery", answers=[detection("late_signals", t1=49)])
+STILL_LATE = change("recovery", answers=[detection("late_signals", t1=49, fresh=True)])
 STARVED = change("flood", waits={"replica 0": 0.02})
 STALE = {"fresh": False, "age_ms": None}
 FALL = add("read", read(10, (3, 2), **STALE))
@@ -261,6 +261,10 @@ CASES: dict[str, tuple[str, list[Callable[[Events], None]]]] = {
     "signals stay late on a starved host": (
         "starved P10 recovers",
         [STILL_LATE, change("recovery", waits={"replica 1": 1})],
+    ),
+    "it stays stale on a starved host": (
+        "late P10 recovers",
+        [change("recovery", answers=[detection("late_signals", t1=49, fresh=False)], waits={"replica 1": 1})],
     ),
     "they stay late with cores to spare": ("late P10 recovers", [STILL_LATE]),
     "later than its wait explains": ("late P8 in 50 ms", [SLOW_FLAG, change("flood", waits={"replica 1": 0.005})]),
