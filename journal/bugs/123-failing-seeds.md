@@ -51,7 +51,7 @@ Of 102,000 fresh seeds on 596a304, 19 failed. The last two below came from 3,000
 | 82006008 | A late flag, 212 ms after the faults. | A replica stepped by 37 ms under one keeper, and stated that for 300 ms. A meter cannot tell who has yet to take such a step. |
 | 82503486 | A late flag, 177 ms after both switches restarted. | The replicas stated errors of 22 ms, and no switch had taken over yet. |
 | 82212623, 82214024 | A late flag, 200 ms after the switches paused for most of a second. | In the second, the switches relayed all signals that had waited, and a replica was still reading them after 230 ms. The first looks alike. |
-| 82413408 | A partial reader stays stale while a publisher is deaf. | It waits for updates that no witness has. Most likely a manifest announced them while the publisher's window kept them unsent. |
+| 82413408 | A partial reader stays stale while a publisher is deaf. | Fixed, as [bug 2202](2202-manifest-before-its-updates.md). |
 | 82511069 | No acknowledgment, 350 ms after the faults. | Two witnesses still ask for updates of lives whose zombies were killed. Not traced further. |
 | 82303040 | No acknowledgment for 100 ms after a leaf lost one switch. | Not traced. |
 | 82216157 | Stale, soon after an overload. | Not traced. |

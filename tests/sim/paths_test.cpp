@@ -138,5 +138,22 @@ TEST_P(OnePath, AnAggregatorThatGetsEverythingTooLateForItsFlagsIsReported) {
   }
 }
 
+// With no receipts, the publisher's window fills, and its last updates stay unsent.
+TEST(DeafPublisher, KeepsNoPartialSubscriberStale) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    Plan plan = forgetful(small_plan(4));
+    plan.seed = seed;
+    plan.cluster.variables[0].topics = 3;
+    plan.cluster.variables[0].keys = 20'000;
+    plan.cluster.replicas[0].serves_peers = false;
+    plan.topics[0] = {Topic{0}};
+    Script sim(busy(std::move(plan), 1000));
+    sim.fabric.drop(to({kR1}));
+    for (const Time end = sim.world.now() + 1s; sim.world.now() < end; sim.run_for(5ms)) {
+      ASSERT_TRUE(sim.run_until([&] { return sim.fresh(kR0); }, 100ms)) << seed;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace tallycast::sim

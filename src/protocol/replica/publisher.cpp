@@ -94,6 +94,7 @@ void Publisher::retire(std::uint64_t safe_through) {
     }
   }
   window_.reset();
+  manifests_.clear();
 }
 
 void Publisher::stop() {
@@ -121,12 +122,14 @@ Bytes Publisher::find(const UpdateId& id) const {
 Time Publisher::poll(Time now) {
   // Leftovers go first, so that they are usually applied before the new life's updates.
   const Time leftovers = offer_leftovers(now);
+  send_manifests();
   return std::min(
       {leftovers, registration_ ? registration_->poll(now) : kNever, window_ ? window_->poll(now) : kNever});
 }
 
 void Publisher::send_new(Time now) {
   if (window_) {
+    send_manifests();
     window_->send_new(now);
   }
 }
@@ -160,7 +163,7 @@ void Publisher::end_tick(Time now) {
 
 void Publisher::publish(const std::vector<PendingTick::Piece>& pieces, Time now) {
   TALLYCAST_ASSERT(window_);
-  send_manifests(window_->next_id(), pieces, now);
+  make_manifests(window_->next_id(), pieces, now);
   published_at_ = now;
   // Whoever has only the first updates of such a tick still lacks old counts.
   const bool is_late = std::ranges::any_of(
@@ -196,7 +199,7 @@ void Publisher::publish(SendWindow& window, const PendingTick::Piece& piece, boo
   window.push(std::move(frame), tick_due_);
 }
 
-void Publisher::send_manifests(Mark first, const std::vector<PendingTick::Piece>& pieces, Time now) {
+void Publisher::make_manifests(Mark first, const std::vector<PendingTick::Piece>& pieces, Time now) {
   // Only a replica that takes some of the updates needs them.
   if (!context_->has_takers_of_updates()) {
     return;
@@ -211,9 +214,28 @@ void Publisher::send_manifests(Mark first, const std::vector<PendingTick::Piece>
   for (const PendingTick::Piece& piece : pieces) {
     manifest.topics.push_back(piece.topic);
     if (manifest.topics.size() == Manifest::kMaxTopics || &piece == &pieces.back()) {
-      context_->send(link_->current(), manifest, kManifestTopic);
+      manifests_.push_back(manifest);
       manifest.first.number += manifest.topics.size();
       manifest.topics.clear();
+    }
+  }
+}
+
+/// A reader waits for each update that it has heard of, so none is announced while it waits for room.
+void Publisher::send_manifests() {
+  if (manifests_.empty()) {
+    return;
+  }
+  const std::uint64_t end = saved_through() + 1 + window_->sendable();
+  while (!manifests_.empty() && manifests_.front().first.number < end) {
+    Manifest& rest = manifests_.front();
+    Manifest part = rest;
+    part.topics.resize(std::min<std::uint64_t>(part.topics.size(), end - part.first.number));
+    context_->send(link_->current(), part, kManifestTopic);
+    rest.first.number += part.topics.size();
+    rest.topics.erase(rest.topics.begin(), rest.topics.begin() + std::ssize(part.topics));
+    if (rest.topics.empty()) {
+      manifests_.pop_front();
     }
   }
 }

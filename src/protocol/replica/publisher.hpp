@@ -76,7 +76,9 @@ class Publisher {
   [[nodiscard]] bool may_publish() const { return window_ && !(registration_ && registration_->has_chosen()); }
   void publish(const std::vector<PendingTick::Piece>& pieces, Time now);
   void publish(SendWindow& window, const PendingTick::Piece& piece, bool holding, Time now);
-  void send_manifests(Mark first, const std::vector<PendingTick::Piece>& pieces, Time now);
+  void make_manifests(Mark first, const std::vector<PendingTick::Piece>& pieces, Time now);
+  /// Call just before the window sends.
+  void send_manifests();
   void on_later_life(const Mark& mark);
   /// Ends the present life. Its updates are known to be on two disks up to number `safe_through`.
   void retire(std::uint64_t safe_through);
@@ -91,6 +93,8 @@ class Publisher {
   /// Both are set while a life is being replaced, and neither once a later one has published.
   std::optional<Registration> registration_;
   std::optional<SendWindow> window_;
+  /// Of the updates that the window has yet to send.
+  std::deque<Manifest> manifests_;
   Mark predecessor_;
   std::uint64_t last_with_entries_ = 0;
   bool superseded_ = false;

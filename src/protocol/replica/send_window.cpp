@@ -212,16 +212,25 @@ Time SendWindow::watch_receipts(Time now) {
   return now;
 }
 
-void SendWindow::send_new(Time now) {
+std::size_t SendWindow::sendable() const {
   // Whatever is lost, the witnesses and aggregators can keep all that comes behind it.
   const Cluster& cluster = context_->cluster;
   const std::size_t share = early_room(cluster.tuning.witness_retain_bytes) / cluster.replicas.size();
-  for (; sent_ < updates_.size(); ++sent_) {
-    Outgoing& update = updates_[sent_];
-    if (sent_ > 0 && sent_bytes_ + update.frame.size() + kEarlyOverhead > share) {
-      blocked_at_ = now;
-      return;
+  std::size_t end = sent_;
+  for (std::size_t bytes = sent_bytes_; end < updates_.size(); ++end) {
+    bytes += updates_[end].frame.size() + kEarlyOverhead;
+    if (end > 0 && bytes > share) {
+      break;
     }
+  }
+  return end;
+}
+
+void SendWindow::send_new(Time now) {
+  const std::size_t end = sendable();
+  blocked_at_ = end < updates_.size() ? now : blocked_at_;
+  for (; sent_ < end; ++sent_) {
+    Outgoing& update = updates_[sent_];
     sent_bytes_ += update.frame.size() + kEarlyOverhead;
     update.first_through = update.through = link_->current();
     update.first_sent = update.sent = now;

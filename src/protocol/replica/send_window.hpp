@@ -50,6 +50,8 @@ class SendWindow {
   [[nodiscard]] const std::deque<Outgoing>& updates() const { return updates_; }
   [[nodiscard]] bool has_sent_all() const { return sent_ == updates_.size(); }
   [[nodiscard]] std::size_t unsent() const { return updates_.size() - sent_; }
+  /// How many of updates() will have been sent after the next send_new().
+  [[nodiscard]] std::size_t sendable() const;
   [[nodiscard]] Bytes find(const UpdateId& id) const;
   [[nodiscard]] std::size_t bytes() const { return bytes_; }
   [[nodiscard]] State state(Time now) const;

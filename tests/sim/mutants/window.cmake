@@ -7,7 +7,7 @@ mutant(stamping_ignored AQueueShrinksTheWindowsUntilItStopsDropping P10 replica/
        "std::min(stamping_, std::ranges::min(delays_))" "Duration{}")
 mutant(timeout_ignored ATimeoutShutsAndShrinksTheWindow P10 replica/send_window.cpp "pace_.on_overdue(now);" "")
 mutant(windows_unbounded NothingThatComesBehindAHoleIsThrownAway P10 replica/send_window.cpp
-       "kEarlyOverhead > share" "kEarlyOverhead > SIZE_MAX")
+       "bytes > share" "bytes > SIZE_MAX")
 mutant(slowest_witness_paces OneThatFallsBehindHoldsNobodyUpAndCatchesUpWhileTheLoadLasts P10 replica/pace.cpp
        "lags[1] == Duration::max() ? lags[0] : lags[1]" "lag")
 mutant(room_unused NothingIsHeldBackSoonAfterAPause P10 replica/pace.cpp "(is_answered ? growth : 0)" "0")
