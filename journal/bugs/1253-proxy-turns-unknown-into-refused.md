@@ -1,6 +1,6 @@
 # 1253. Behind a proxy between nodes, an order that took effect gets 503
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -12,12 +12,16 @@ The actor was killed before it answered, and the proxy gave 502. The ban was in 
 
 ## Cause
 
-This was read in the code, and not traced. `Client::ask` does not count a call as lost if a stranger answered it.
+`Client::ask` did not count a call as lost if something other than the node answered it.
 
 ## Fix
 
-None has been tried yet.
+An answer that is unsigned, too long or no JSON leaves the outcome unknown, like no answer. The order gets 504, and the commands say the same.
 
 ## Test
 
-`open.1253` in `tests/open`, which is expected to fail.
+`test_an_order_that_a_proxy_answers_for_is_not_called_refused` in `tests/cluster/test_orders.py`, and `HttpClient.ACallThatAProxyAnswersMayHaveArrived`. Both fail without the fix.
+
+## Cost
+
+Behind a proxy, an order for an actor that is down gets 504 in place of 503.

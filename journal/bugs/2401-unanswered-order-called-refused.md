@@ -1,6 +1,6 @@
 # 2401. An order that a silent actor may have is answered 503
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -18,7 +18,7 @@ A call that got no answer was treated like one that could not connect. The comma
 
 Once any attempt may have arrived, the answer is 504 and says that the outcome is not known. The commands say so too, and still try the other replicas.
 
-What remains is [bug 1253](1253-proxy-turns-unknown-into-refused.md).
+[Bug 1253](1253-proxy-turns-unknown-into-refused.md) was the same behind a proxy.
 
 ## Test
 

@@ -1,8 +1,12 @@
 """Orders and rules do what they say, or the command says why not."""
 
+import http.client
+import http.server
 import json
 import shutil
+import signal
 import subprocess
+import threading
 import time
 
 import pytest
@@ -215,3 +219,41 @@ def test_an_order_that_a_silent_node_may_have_is_not_called_refused(up, out):
     actor.stop()
     other.start()
     assert eventually(lambda: other.call("/v1/unban", json.dumps({"prefix": HOST})))[0] == 503
+
+
+def proxy_to(address):
+    class Proxy(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            upstream = http.client.HTTPConnection(address, timeout=3)
+            try:
+                upstream.request(self.command, self.path, body, dict(self.headers))
+                answer = upstream.getresponse()
+                status, headers, body = answer.status, answer.getheaders(), answer.read()
+            except OSError:
+                status, headers, body = 502, [("Content-Length", "0")], b""
+            self.send_response_only(status)
+            for header in headers:
+                self.send_header(*header)
+            self.end_headers()
+            self.wfile.write(body)
+
+        do_GET = do_POST
+
+    server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Proxy)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    return f"127.0.0.1:{server.server_port}"
+
+
+def test_an_order_that_a_proxy_answers_for_is_not_called_refused(up, out):
+    cluster = up(replicas=2, rules=out.rules("actors = [0]"))
+    actor, other = cluster.replicas
+    address, own = actor.url.removeprefix("http://"), cluster.dir / "other.toml"
+    own.write_text(cluster.file.read_text().replace(f'http = "{address}"', f'http = "{proxy_to(address)}"'))
+    other.argv = [str(own) if word == str(cluster.file) else word for word in other.argv]
+    other.restart()
+    eventually(lambda: order(other, "ban", "192.0.2.1"))
+    actor.pause()
+    threading.Timer(0.5, actor.send, [signal.SIGKILL]).start()
+    status, answer = other.call("/v1/ban", json.dumps({"prefix": HOST}))
+    assert status == 504 and "not known whether" in answer["error"]

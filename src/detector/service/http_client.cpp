@@ -18,14 +18,19 @@ constexpr std::size_t kCallsAtOnce = 64;
 constexpr std::size_t kLongestForNode = std::size_t{128} << 20U;
 constexpr std::size_t kLongestForOperator = std::size_t{1} << 30U;
 
-Answer failure(unsigned status, std::string_view cause) { return {status, {{"error", cause}}}; }
+Answer failure(std::string_view cause) { return {0, {{"error", cause}}}; }
+
+/// Whatever answers in the node's place, such as a proxy, may have passed the call on.
+Answer lost(std::string_view cause, unsigned status = 0) {
+  return {.status = status, .body = {{"error", cause}}, .is_lost = true};
+}
 
 }  // namespace
 
 Answer Client::ask(NodeName node, const Call& call) const {
   const std::string& address = node.in(*cluster_).http;
   if (address.empty()) {
-    return failure(0, "it has no http address in the cluster file");
+    return failure("it has no http address in the cluster file");
   }
   std::optional<CallSignature> signature;
   if (token_.empty()) {
@@ -48,11 +53,11 @@ Answer Client::ask(NodeName node, const Call& call) const {
   const Time sent = Clock::now();
   const httplib::Result result = client.call(std::move(request));
   if (client.was_too_long()) {
-    return failure(0, fmt::format("the answer from {} is too long", address));
+    return lost(fmt::format("the answer from {} is too long", address));
   }
   if (!result) {
     const bool connected = result.error() == httplib::Error::Read || result.error() == httplib::Error::Write;
-    Answer answer = failure(0, fmt::format("{} {}", connected ? "no answer from" : "cannot connect to", address));
+    Answer answer = failure(fmt::format("{} {}", connected ? "no answer from" : "cannot connect to", address));
     answer.is_lost =
         result.error() != httplib::Error::Connection && result.error() != httplib::Error::ConnectionTimeout;
     return answer;
@@ -60,14 +65,14 @@ Answer Client::ask(NodeName node, const Call& call) const {
   const auto status = static_cast<unsigned>(result->status);
   if (signature &&
       !same_secret(result->get_header_value(kAnswerSignatureHeader), signature->of_answer(status, result->body))) {
-    Answer answer = failure(0, fmt::format("what answers at {} has another cluster key, or is another node", address));
+    Answer answer = lost(fmt::format("what answers at {} has another cluster key, or is another node", address));
     answer.is_stranger = true;
     return answer;
   }
   const Time midway = sent + (Clock::now() - sent) / 2;
   Json body = act::parse_json_or_null<Json>(result->body);
   if (!body.is_object()) {
-    return failure(http_status::kInternal, fmt::format("{} answered {} without JSON", address, result->status));
+    return lost(fmt::format("{} answered {} without JSON", address, result->status), http_status::kInternal);
   }
   return {status, std::move(body), midway};
 }

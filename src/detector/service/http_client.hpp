@@ -35,7 +35,7 @@ struct Answer {
   Time midway;
   /// What answered does not have the cluster key, or is another node. The status is zero.
   bool is_stranger = false;
-  /// The node may have got the call, and no answer came back. The status is zero.
+  /// The node may have got the call, and no answer of its own came back.
   bool is_lost = false;
 
   [[nodiscard]] bool ok() const { return status == http_status::kOk; }

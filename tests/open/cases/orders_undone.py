@@ -1,8 +1,5 @@
-"""Unbans that end too soon or too late, and orders with a wrong outcome."""
+"""Unbans that end too soon or too late."""
 
-import http.client
-import http.server
-import json
 import signal
 import threading
 import time
@@ -93,53 +90,4 @@ def allowed_after_a_restart(folder):
     return site.is_banned()
 
 
-def proxy_to(address):
-    class Proxy(http.server.BaseHTTPRequestHandler):
-        def do_POST(self):
-            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            upstream = http.client.HTTPConnection(address, timeout=3)
-            try:
-                upstream.request(self.command, self.path, body, dict(self.headers))
-                answer = upstream.getresponse()
-                status, headers, body = answer.status, answer.getheaders(), answer.read()
-            except OSError:
-                status, headers, body = 502, [("Content-Length", "0")], b""
-            self.send_response_only(status)
-            for header in headers:
-                self.send_header(*header)
-            self.end_headers()
-            self.wfile.write(body)
-
-        do_GET = do_POST
-
-    server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Proxy)
-    threading.Thread(target=server.serve_forever, daemon=True).start()
-    return f"127.0.0.1:{server.server_port}"
-
-
-def behind_a_proxy(folder):
-    """An order that takes effect gets 503, if a proxy between nodes answers for the actor."""
-    rules = f'version = 1\n[actions]\nactors = [0]\njson_lines = "{folder}/lines"\n'
-    cluster = harness.launch(folder, replicas=2, prefixes=[NET], rules=rules)
-    actor, other = cluster.replicas
-    address, own = actor.url.removeprefix("http://"), cluster.dir / "other.toml"
-    own.write_text(cluster.file.read_text().replace(f'http = "{address}"', f'http = "{proxy_to(address)}"'))
-    other.argv = [str(own) if word == str(cluster.file) else word for word in other.argv]
-    other.restart()
-    harness.eventually(lambda: other.call("/v1/ban", json.dumps({"prefix": "192.0.2.1"}))[0] == 200)
-    for switch in cluster.switches:
-        switch.pause()
-    killer = threading.Timer(1.2, actor.stop)
-    killer.start()
-    status, _ = other.call("/v1/ban", json.dumps({"prefix": VICTIM}))
-    killer.join()
-    for switch in cluster.switches:
-        switch.send(signal.SIGCONT)
-    actor.start()
-    time.sleep(3)
-    return status == 503 and VICTIM in str(harness.eventually(actor.get, "/v1/bans"))
-
-
-run_case(
-    ingress_restarts, ingress_dies, samples_lost, briefly_allowed, batched, allowed_after_a_restart, behind_a_proxy
-)
+run_case(ingress_restarts, ingress_dies, samples_lost, briefly_allowed, batched, allowed_after_a_restart)

@@ -52,6 +52,12 @@ TEST(HttpClient, ALongAnswerMayTakeItsTime) {
   EXPECT_TRUE(ask("HTTP/1.1 200 OK\r\n\r\n{}", std::string(20'000, ' '), 60, 20ms, "token").ok());
 }
 
+TEST(HttpClient, ACallThatAProxyAnswersMayHaveArrived) {
+  for (const char* token : {"", "token"}) {
+    EXPECT_TRUE(ask("HTTP/1.1 502 Bad Gateway\r\nContent-Length: 0\r\n\r\n", "", 0, 0s, token).is_lost);
+  }
+}
+
 TEST(HttpClient, AnAnswerHasALargestSize) {
   EXPECT_THAT(ask("HTTP/1.1 200 OK\r\n", "a: b\r\n", 20'000, 0s).error(), HasSubstr("too long"));
   EXPECT_THAT(ask("HTTP/1.1 200 OK\r\n\r\n", std::string(1U << 20U, ' '), 129, 0s).error(), HasSubstr("too long"));
