@@ -1,6 +1,6 @@
 # 1191. `reshard` and `renumber` fail across file systems
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -12,12 +12,16 @@ With one witness's folder on another file system, both ended with "Invalid cross
 
 ## Cause
 
-This was read in the code, and not traced. `Rebuild` makes every new folder beside that of witness 0, and then renames each to its place.
+`Rebuild` made every new folder beside that of witness 0, and then renamed each to its place.
 
 ## Fix
 
-None has been tried yet.
+Each new folder is built beside its own place, and each working copy beside its original.
 
 ## Test
 
-`open.1191` in `tests/open`, which is expected to fail.
+`test_a_witness_may_have_a_file_system_of_its_own` in `tests/cluster/test_reshard.py`.
+
+## Cost
+
+None.

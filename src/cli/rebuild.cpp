@@ -24,6 +24,9 @@ fs::path home_of(const fs::path& cluster_file) {
   return absolute(cluster_file).parent_path();
 }
 
+/// It lies beside the folder, since a renaming cannot leave its file system.
+fs::path scratch_of(const fs::path& folder) { return folder.string() + ".rebuilding"; }
+
 /// Lists the files that a folder was built with. Each start of a witness adds a log to them.
 constexpr std::string_view kAsBuilt = "as-built";
 
@@ -76,12 +79,21 @@ Rebuild::Rebuild(fs::path cluster_file, RebuildOptions options)
 Rebuild::~Rebuild() {
   std::error_code ignored;
   fs::remove(draft(), ignored);
-  fs::remove_all(scratch_, ignored);
+  for (const fs::path& folder : scratch_) {
+    fs::remove_all(folder, ignored);
+  }
 }
 
 fs::path Rebuild::folder_of(const NodeSpec& witness) const {
   const fs::path folder = (witness.data_dir / "").parent_path();
   return options_.folders.empty() ? folder : options_.folders / folder.filename();
+}
+
+fs::path Rebuild::make_scratch(const fs::path& beside) {
+  const fs::path& folder = scratch_.emplace_back(scratch_of(beside));
+  fs::remove_all(folder);
+  make_folder(folder);
+  return folder;
 }
 
 void Rebuild::lock_witnesses() {
@@ -136,25 +148,22 @@ std::uint64_t Rebuild::build(const MovePlan& plan) {
   // Another host may still have folders of these names, from a command that was undone.
   document_.set_name(make_cluster_name());
   write_draft();
-  scratch_ = witnesses_.front().path().string() + ".rebuilding";
-  fs::remove_all(scratch_);
-  make_folder(scratch_);
   // Opening a folder writes to it, so the work is done on copies.
   Cluster from = old_;
   for (std::size_t id = 0; id < from.witnesses.size(); ++id) {
-    from.witnesses[id].data_dir = scratch_ / fmt::format("old-{}", id);
+    from.witnesses[id].data_dir = make_scratch(witnesses_[id].path());
     fs::copy(witnesses_[id].path(), from.witnesses[id].data_dir, fs::copy_options::recursive);
   }
   Cluster to = next_;
   for (NodeSpec& witness : to.witnesses) {
-    witness.data_dir = scratch_ / folder_of(witness).filename();
+    witness.data_dir = make_scratch(folder_of(witness));
   }
   return copy_totals(from, to, plan);
 }
 
 void Rebuild::commit(std::string_view summary, std::string_view kept_suffix, const std::string& new_files) {
   for (const NodeSpec& witness : next_.witnesses) {
-    const fs::path built = scratch_ / folder_of(witness).filename();
+    const fs::path built = scratch_of(folder_of(witness));
     replace_file(built / kAsBuilt, files_in(built));
     for (const fs::directory_entry& entry : fs::directory_iterator(built)) {
       copy_access(witnesses_.front().path() / "checkpoint", entry.path());

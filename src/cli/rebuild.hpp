@@ -4,6 +4,7 @@
 #include <deque>
 #include <filesystem>
 #include <optional>
+#include <vector>
 
 #include "cli/cluster_document.hpp"
 #include "cli/copy_totals.hpp"
@@ -47,6 +48,7 @@ class Rebuild {
  private:
   [[nodiscard]] std::filesystem::path folder_of(const NodeSpec& witness) const;
   [[nodiscard]] std::filesystem::path draft() const { return file_.string() + ".rebuilt"; }
+  std::filesystem::path make_scratch(const std::filesystem::path& beside);
   void lock_witnesses();
   void require_stopped() const;
   void write_draft();
@@ -58,8 +60,8 @@ class Rebuild {
   ClusterDocument document_;
   Cluster next_;
   std::deque<Folder> witnesses_;
-  /// Set once the witnesses' locks make it this command's.
-  std::filesystem::path scratch_;
+  /// Made once the witnesses' locks make them this command's.
+  std::vector<std::filesystem::path> scratch_;
 };
 
 }  // namespace tallycast::cli

@@ -3,7 +3,9 @@
 import shutil
 import signal
 import subprocess
+import tempfile
 import time
+from pathlib import Path
 
 import pytest
 from harness import PATIENCE_S, PROGRAM, V6, A, B, Cluster, run
@@ -98,6 +100,20 @@ def stopped_with_totals(up):
     cluster.replicas[0].save({**TOTALS, ADDED: (5, 1)})
     cluster.stop()
     return cluster
+
+
+@pytest.mark.parametrize("command", REBUILDS)
+def test_a_witness_may_have_a_file_system_of_its_own(up, resume, command):
+    cluster = stopped_with_totals(up)
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as other:
+        moved = shutil.move(cluster.witnesses[1].data_dir, other)
+        cluster.file.write_text(cluster.file.read_text().replace('"witness-1"', f'"{moved}"'))
+        cluster.run(*command)
+        again = resume(cluster.dir)
+        again.await_totals({**TOTALS, ADDED: (5, 1)})
+        again.stop()
+        assert again.witnesses[1].data_dir.is_relative_to(other)
+        assert not [*cluster.dir.glob("*.rebuilding"), *Path(other).glob("*.rebuilding")]
 
 
 def at_work(cluster, command):
