@@ -1,6 +1,6 @@
 # 1193. `status` says that updates are still saved while none is
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -12,12 +12,16 @@ With one witness down and another starting, publishes got 503, and the first pro
 
 ## Cause
 
-This was read in the code, and not traced. `consequence` in `health.cpp` counts the witnesses that do not answer, and not those that are not ready.
+`consequence` in `health.cpp` counted the witnesses that do not answer, and not those that are not ready. It did not look at the switches either.
 
 ## Fix
 
-None has been tried yet.
+It counts the nodes that are starting or have failed too. It says that updates are saved only if two witnesses, a switch and, where there are leaves, a leaf are known to be ready.
 
 ## Test
 
-`open.1193` in `tests/open`, which is expected to fail.
+`UpdatesAreSaidToBeSavedOnlyIfTwoWitnessesAndASwitchAreReady` in `tests/unit/service/answers_test.cpp`.
+
+## Cost
+
+None.

@@ -18,24 +18,33 @@ namespace {
 using Problems = std::vector<std::string>;
 using Group = std::vector<NodeName>;
 
-std::string_view consequence(Role role, std::size_t down, std::size_t all) {
+/// `out` of `all` nodes are known not to be ready. `saves` says that the nodes which saving needs are known to be.
+std::string consequence(Role role, std::size_t out, std::size_t all, bool saves) {
   switch (role) {
     case Role::kSwitch:
     case Role::kLeaf:
-      return down < all ? "Traffic takes another path."
-                        : "With none left, nothing new is saved, answers are stale and counts carry forward.";
+      return out < all ? "Traffic takes another path."
+                       : "With none left, nothing new is saved, answers are stale and counts carry forward.";
     case Role::kWitness:
-      return down == 1 ? "Updates are still saved, but restart no other witness until it is back. If its host or disk "
-                         "is lost, an empty data folder will do."
-                       : "Nothing is saved and answers are stale until all three run.";
+      return out > 1 ? "Nothing is saved and answers are stale until all three run."
+                     : fmt::format(
+                           "{} no other witness until it is back. If its host or disk is lost, an empty data folder "
+                           "will do.",
+                           saves ? "Updates are still saved, but restart" : "Restart");
     case Role::kAggregator:
-      return down < all ? "The others send the rates and the rollups."
-                        : "With none left, replicas that take sums flag nothing and their answers are stale. Counts "
-                          "are still saved.";
+      return out < all
+                 ? "The others send the rates and the rollups."
+                 : fmt::format("With none left, replicas that take sums flag nothing and their answers are stale.{}",
+                               saves ? " Counts are still saved." : "");
     case Role::kReplica:
       break;
   }
   return "Traffic that arrives there is not counted meanwhile. The totals that were saved are safe.";
+}
+
+/// Zero if it is not known. The releases 0.5 do not state theirs.
+unsigned wire_of(const Json& status) {
+  return status.value("wire", status.value("version", "").starts_with("0.5.") ? 4U : 0U);
 }
 
 std::string_view state_of(const Answer& answer) {
@@ -65,8 +74,12 @@ class Findings {
   void add(NodeName node, const Answer& answer) {
     const std::string_view state = state_of(answer);
     const Json& status = answer.body;
+    const Place place{node.role, node.shard_in(*cluster_)};
+    if (state != "refusing") {
+      (state == "ready" ? ready_ : out_).insert(place);
+    }
     if (state == "down") {
-      down_[{node.role, node.shard_in(*cluster_)}].push_back(node);
+      down_[place].push_back(node);
     } else if (answer.is_stranger) {
       note(node,
            "What answers at its address has another cluster key, or is another node. Give every host the same files.");
@@ -97,6 +110,7 @@ class Findings {
     }
     if (status.contains("version")) {
       releases_[status.value("version", "")].push_back(node);
+      wires_.insert(wire_of(status));
     }
     if (state == "ready" && status.contains("prefix_changes")) {
       prefix_changes_[status["prefix_changes"].get<std::size_t>()][status.value("prefix_digest", "")].push_back(node);
@@ -110,7 +124,7 @@ class Findings {
       const auto [role, shard] = place;
       const std::size_t all = cluster.nodes(role).size() / (shard ? cluster.shards : 1);
       problems.push_back(fmt::format("{}: No answer. {}{} To start it: tallycast {} --cluster FILE --id {}",
-                                     list(nodes, cluster), consequence(role, nodes.size(), all),
+                                     list(nodes, cluster), consequence(role, out_.count(place), all, saves(shard)),
                                      shard ? " Other shards are not affected." : "", name_of(role), nodes.front().id));
     }
     for (const auto& [text, nodes] : notes_) {
@@ -119,7 +133,7 @@ class Findings {
       }
     }
     // Releases that work together are no problem.
-    if (!notes_.empty() && releases_.size() > 1) {
+    if (!notes_.empty() && releases_.size() > 1 && (wires_.size() > 1 || wires_.contains(0))) {
       for (const auto& [release, nodes] : releases_) {
         problems.push_back(fmt::format(
             "{}: Release {} runs here, and another elsewhere. They may not understand each other: finish the upgrade.",
@@ -131,6 +145,14 @@ class Findings {
   }
 
  private:
+  /// A role and a shard.
+  using Place = std::pair<Role, std::optional<std::size_t>>;
+
+  [[nodiscard]] bool saves(std::optional<std::size_t> shard) const {
+    return ready_.count({Role::kWitness, shard}) >= 2 && ready_.contains({Role::kSwitch, {}}) &&
+           (cluster_->leaves.empty() || ready_.contains({Role::kLeaf, {}}));
+  }
+
   void add_prefix_problems(Problems& problems) const {
     for (const auto& [count, by_digest] : prefix_changes_) {
       const std::size_t most = prefix_changes_.rbegin()->first;
@@ -173,10 +195,13 @@ class Findings {
   std::span<const std::string> inputs_;
   ClusterDigests own_;
   bool files_differ_ = false;
-  /// By role and shard.
-  std::map<std::pair<Role, std::optional<std::size_t>>, Group> down_;
+  std::map<Place, Group> down_;
+  /// Once for each node that is ready, and for each that is known not to be.
+  std::multiset<Place> ready_;
+  std::multiset<Place> out_;
   std::map<std::string, Group> notes_;
   std::map<std::string, Group> releases_;
+  std::set<unsigned> wires_;
   /// By their number and their digest.
   std::map<std::size_t, std::map<std::string, Group>> prefix_changes_;
 };

@@ -6,6 +6,8 @@
 #include <limits>
 #include <set>
 
+#include "protocol/wire/frame.hpp"
+
 namespace tallycast::service {
 namespace {
 
@@ -145,6 +147,7 @@ Json to_json(const NodeReport& report) {
                {"id", status.id},
                {"name", report.name.empty() ? Json() : Json(report.name)},
                {"version", TALLYCAST_VERSION},
+               {"wire", kWireVersion & 0xFU},
                {"ready", status.ready},
                {"failed", status.failed},
                {"run", fmt::format("{:016x}", status.run)},

@@ -80,7 +80,27 @@ TEST_F(DiagnosisTest, TheAdviceDependsOnHowManyAreDown) {
   EXPECT_THAT(problems(), ElementsAre(HasSubstr("With none left"), HasSubstr("Nothing is saved")));
 }
 
+TEST_F(DiagnosisTest, UpdatesAreSaidToBeSavedOnlyIfTwoWitnessesAndASwitchAreReady) {
+  answer(Role::kWitness, 0) = {};
+  answer(Role::kWitness, 1).body["ready"] = false;
+  EXPECT_THAT(problems(), ElementsAre(HasSubstr("Nothing is saved"), HasSubstr("Not caught up")));
+  answer(Role::kWitness, 1).body["ready"] = true;
+  answer(Role::kSwitch, 0) = answer(Role::kSwitch, 1) = {};
+  EXPECT_THAT(problems(), ElementsAre(HasSubstr("nothing new is saved"), HasSubstr("No answer. Restart no other")));
+}
+
+TEST_F(DiagnosisTest, ReleasesWithOneWireFormatAreNotBlamed) {
+  answer(Role::kWitness, 1).body.update({{"version", "9.9.9"}, {"ready", false}});
+  EXPECT_THAT(problems(), ElementsAre(HasSubstr("Not caught up")));
+  for (std::size_t i = 0; i < answers.size(); ++i) {
+    answers[i].body["version"] = i == 0 ? "0.5.0" : "0.5.1";
+    answers[i].body.erase("wire");
+  }
+  EXPECT_THAT(problems(), ElementsAre(HasSubstr("Not caught up")));
+}
+
 TEST_F(DiagnosisTest, DifferentReleasesAreNamedOnceANodeHasTrouble) {
+  answer(Role::kWitness, 1).body.erase("wire");
   answer(Role::kWitness, 1).body["version"] = "0.4.0";
   EXPECT_THAT(problems(), ElementsAre());
   answer(Role::kWitness, 1).body["ready"] = false;
