@@ -2,13 +2,18 @@
 
 import shutil
 
+from harness import A
 
-def test_too_few_keys_for_the_backup_of_bans_fail_the_check(up):
+
+def test_too_few_keys_for_the_backup_of_bans_fail_the_check_of_a_cluster_that_acts(up, resume):
     cluster = up(replicas=1)
     cluster.stop()
     for witness in cluster.witnesses:
         shutil.rmtree(witness.data_dir)
-    cluster.file.write_text(cluster.file.read_text().replace("keys = 16384", "keys = 100"))
+    text = cluster.file.read_text().replace("keys = 16384", "keys = 100").replace("founded = true", "founded = false")
+    cluster.file.write_text(text)
+    resume(cluster.dir).replicas[0].save({A: (1, 1)})
+    (cluster.dir / "rules.toml").write_text('version = 1\n[actions]\njson_lines = "actions.jsonl"\n')
     assert "the backup of bans needs 16384" in cluster.run("check", status=1).stderr
 
 

@@ -58,7 +58,7 @@ Actions::Actor::Actor(const Replica& replica, std::uint16_t id, ActionSettings s
       id_(id),
       call_(std::move(call)),
       folder_(settings.cluster.replicas.at(id).data_dir),
-      has_backup_(std::ranges::count(settings.cluster.variables, claims_variable().name, &VariableSpec::name) != 0),
+      has_backup_(has_room_for_backup(settings.cluster)),
       settings_(std::make_shared<const ActionSettings>(std::move(settings))),
       coordinator_(id, new_life(), born_, std::chrono::system_clock::now().time_since_epoch()),
       announcer_(report_),

@@ -71,5 +71,6 @@ struct ActionConfig {
 
 /// The variable that backs up the bans by hand. A cluster can act without it.
 VariableSpec claims_variable();
+bool has_room_for_backup(const Cluster& cluster);
 
 }  // namespace tallycast::act
