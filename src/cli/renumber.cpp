@@ -19,13 +19,16 @@ namespace {
 using ingest::PrefixList;
 using ingest::PrefixTable;
 
-/// Retires again what the new list is to keep for its total alone. A cluster with no spare keys has no record of
-/// returns, so any of its retired prefixes may be tracked by a later change file than this.
+/// Retires again what the new list is to keep for its total alone. A cluster records one return for each spare key.
+/// Beyond that, any of its retired prefixes may be tracked by a later change file than this.
 std::vector<ingest::PrefixChange> kept_retired(const PrefixTable& table, const PrefixList& added,
                                                const RenumberOptions& options) {
+  if (options.trust_change_file || !may_lack_returns(table)) {
+    return {};
+  }
   std::set<ingest::Prefix> retired;
   for (const ingest::PrefixChange& change : table.changes()) {
-    if (table.spare_keys() == 0 && !options.trust_change_file && table.retired(table.find(change.prefix).value())) {
+    if (table.retired(table.find(change.prefix).value())) {
       retired.insert(change.prefix);
     }
   }

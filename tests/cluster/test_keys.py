@@ -153,10 +153,10 @@ def test_renumbering_refuses_a_change_file_that_lacks_the_return_of_a_prefix(up,
     changes.write_text(earlier)
     assert "was added again" in renumber(cluster.dir, status=1).stderr
     changes.write_text(right)
-    if spare_keys == 1:
-        assert "has no record" in renumber(cluster.dir, status=1).stderr
-    renumber(cluster.dir, *(["--trust-change-file"] if spare_keys == 1 else []))
-    resume(cluster.dir).await_totals({A: (3, 1)})
+    assert ("1 stay retired" in renumber(cluster.dir).stdout) == (spare_keys == 1)
+    cluster = resume(cluster.dir)
+    cluster.run("prefixes", "add", B)
+    cluster.await_totals({A: (3, 1), B: (1, 1) if spare_keys == 1 else (0, 0)})
 
 
 def test_renumbering_with_no_spare_keys_keeps_the_total_of_a_prefix_whose_return_the_file_lacks(up, resume):

@@ -16,6 +16,10 @@ std::size_t count_returns(const PrefixTable& table) {
   return static_cast<std::size_t>(count(kRetire) - count(kReclaim)) - table.retired_keys();
 }
 
+bool may_lack_returns(const PrefixTable& table) {
+  return table.origins().empty() && count_returns(table) >= table.spare_keys();
+}
+
 Key Returns::record_of(std::size_t nth_return) const {
   return places_->record(static_cast<std::uint32_t>(places_->spare_keys() - 1 - nth_return));
 }
@@ -54,6 +58,9 @@ bool Returns::record(const PrefixTable& table, Duration limit) {
 }
 
 void Returns::require_all(const PrefixTable& table, Duration limit) const {
+  if (may_lack_returns(table)) {
+    return;
+  }
   const auto read = [&](std::string_view variable, std::span<const Key> keys) {
     std::optional<std::vector<Counts>> totals = read_current(replica_->variable(variable), keys, Clock::now() + limit);
     return totals ? std::move(*totals) : throw Error("the totals of retired prefixes could not be checked");
@@ -70,14 +77,14 @@ void Returns::require_all(const PrefixTable& table, Duration limit) const {
     return;
   }
   const std::string prefix = table.prefix_of(retired[counted - totals.begin()])->to_string();
-  const std::size_t next = count_returns(table);
-  if (next >= places_->spare_keys() || !table.origins().empty()) {
+  if (!table.origins().empty()) {
     throw Error(
         fmt::format("the totals of retired prefixes such as {} would be forgotten, and the cluster has no record "
                     "of whether they were added again",
                     prefix));
   }
-  if (is_marked(table, next, read(kClaimsVariable, std::array{record_of(next)}).front())) {
+  if (const std::size_t next = count_returns(table);
+      is_marked(table, next, read(kClaimsVariable, std::array{record_of(next)}).front())) {
     throw Error(
         fmt::format("a retired prefix, such as {}, was added again, and the file of prefix changes here lacks "
                     "that; copy the latest",
