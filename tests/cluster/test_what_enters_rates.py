@@ -26,6 +26,19 @@ def test_a_flood_beside_an_allowed_part_is_flagged(up, tmp_path):
     assert {alert["prefix"] for alert in cluster.replicas[0].alerts()} == {A}
 
 
+def test_a_busier_allowed_part_is_not_named_as_its_victim(up, tmp_path):
+    frames = steady("192.0.2.7", 8000, 0, 3) + steady("192.0.2.8", 4000, 0, 3)
+    capture = write_capture(tmp_path / "in.pcap", frames)
+    cluster = up("--pcap", capture, replicas=1, rules=LIMIT + 'allow = ["192.0.2.7"]\n')
+    cluster.await_capture()
+
+    def victims():
+        return {victim["address"] for alert in cluster.replicas[0].alerts() for victim in alert["victims"]}
+
+    eventually(victims)
+    assert victims() == {"192.0.2.8"}
+
+
 def test_other_replicas_know_that_one_refuses_publishes(up):
     cluster = up(replicas=2, rules="version = 1\n[detect]\npps = 1000\n")
     for witness in cluster.witnesses[:2]:

@@ -85,7 +85,7 @@ void Tally::flush(Batch& batch) {
     const bool is_spared = keys[i] != Matcher::plain(keys[i]);
     keys[i] = Matcher::plain(keys[i]);
     if (batch.samples[i] != nullptr) {
-      batch.samples[i]->key = keys[i];
+      batch.samples[i]->key = is_spared ? kNoKey : keys[i];
     }
     // The times of a batch are estimates, even if it holds every packet.
     const std::uint64_t rate =
