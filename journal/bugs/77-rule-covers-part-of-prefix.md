@@ -1,6 +1,6 @@
 # 77. A rule covers only a part of a tracked prefix
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -20,7 +20,7 @@ Rules apply to tracked prefixes, and a packet counts only for its longest one.
 A limit or a sum that would miss a part of its prefix is refused with the cause, and an allowed part is never banned. An ingress adds the traffic to such a part
 with no time, through an adder of its own, so it is in the totals of the prefix around it and in no rate. The note of `check` is gone.
 
-What remains is [bug 1234](1234-allowed-address-named-as-victim.md).
+Its samples were left out later, for [bug 1234](1234-allowed-address-named-as-victim.md).
 
 ## Test
 

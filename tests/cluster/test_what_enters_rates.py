@@ -39,6 +39,15 @@ def test_a_busier_allowed_part_is_not_named_as_its_victim(up, tmp_path):
     assert victims() == {"192.0.2.8"}
 
 
+def test_nor_does_it_convict_the_prefix_around_it(up, tmp_path):
+    frames = steady("192.0.2.7", 12_000, 0, 4) + steady("192.0.2.8", 4000, 0, 4)
+    rules = LIMIT + f'allow = ["192.0.2.7"]\nban_prefixes = true\n[actions]\njson_lines = "{tmp_path}/actions"\n'
+    cluster = up("--pcap", write_capture(tmp_path / "in.pcap", frames), replicas=1, rules=rules)
+    cluster.await_capture()
+    eventually(lambda: cluster.replicas[0].get("/v1/bans")["bans"])
+    assert "allow list" not in " ".join(cluster.replicas[0].get("/v1/status")["problems"])
+
+
 def test_other_replicas_know_that_one_refuses_publishes(up):
     cluster = up(replicas=2, rules="version = 1\n[detect]\npps = 1000\n")
     for witness in cluster.witnesses[:2]:

@@ -43,6 +43,7 @@ Terms Statutes::terms_for(const Prefix& tracked) const {
           // An address that only the default route holds is a stranger's.
           .may_ban = !config->watch_only() && tracked.length() > 0 && !policy->only_flags(tracked),
           .may_ban_prefix = policy->bans_whole(tracked),
+          .has_allowed_part = first_within(policy->allow, tracked) != nullptr,
           .flowspec = wants_filters(config->exabgp, rule.name),
           .hold = rule.hold};
 }

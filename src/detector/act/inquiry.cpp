@@ -202,7 +202,7 @@ void Inquiry::judge_counts() {
     if (gains_.front().begin < claims_until_) {
       gains_.front().load.bits = {};
     }
-    if (gains_.front().begin >= gap_until_) {
+    if (gains_.front().begin >= gap_until_ && !terms_.has_allowed_part) {
       counts_.evidence.add(gains_.front(), grain());
       counted_ += gains_.front().load;
     }

@@ -43,6 +43,8 @@ struct Terms {
   Duration window{};
   bool may_ban = false;
   bool may_ban_prefix = false;
+  /// The prefix's totals have traffic to allowed addresses, which is no evidence.
+  bool has_allowed_part = false;
   bool flowspec = false;
   Duration hold{};
 };

@@ -2,86 +2,89 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
-#include <algorithm>
 #include <array>
-#include <chrono>
-#include <cstddef>
 #include <cstdint>
-#include <tuple>
+#include <utility>
 
+#include "detector/ingest/pulse.hpp"
+#include "detector/ingest/sflow.hpp"
 #include "tallycast/types.hpp"
 
 namespace tallycast::ingest {
 
-/// The two directions are sampled independently, and the router may translate or unwrap what passes. So for each port
-/// of arrival and each prefix, departures count only as far as they clearly outnumber the arrivals.
-class BothWays {
+/// Several sides sample one stream of traffic. None sees a packet twice, and no packet is seen by more than two. So the
+/// stream had at least as much as any side saw, and half of what all saw. The balance counts just that much.
+class Balance {
  public:
-  /// The router, the port of arrival, and the prefix's key.
-  using Way = std::tuple<std::uint64_t, std::uint64_t, Key>;
-
-  /// Whether the router has sampled any departure, with this sample. Until then its arrivals need no noting.
-  bool samples_departures(std::uint64_t router, bool departs) {
-    if (departs) {
-      routers_.insert(router);
-    }
-    return routers_.contains(router);
-  }
-
-  void note_arrival(const Way& way, std::uint32_t rate, Time now) {
-    if (leads_.size() == kMostWays) {
-      leads_.clear();
-    }
-    Lead& lead = leads_[way];
-    lead.age(now);
-    lead.rate = rate;
-    lead.packets += rate;
-    lead.arrived[0] += rate;
-  }
-
-  /// True if the arrivals account for this departure.
-  bool covers_departure(const Way& way, std::uint32_t rate, Time now) {
-    const auto found = leads_.find(way);
-    if (found == leads_.end()) {
-      return false;
-    }
-    Lead& lead = found->second;
-    lead.age(now);
-    if (lead.packets <= -kChance * std::max(rate, lead.rate)) {
-      return false;
-    }
-    lead.packets -= rate;
-    return true;
-  }
+  /// True if this sample adds to the count of the stream `way`.
+  bool add(std::uint64_t way, std::uint64_t side, std::uint32_t rate, Time now);
+  /// Whether the side has lately had more samples than chance would leave over.
+  [[nodiscard]] bool is_busy(std::uint64_t way, std::uint64_t side, std::uint32_t rate) const;
+  [[nodiscard]] bool has_several_sides(std::uint64_t way) const;
 
  private:
-  /// Either direction may be ahead by this many samples. Equal streams then count under 2% too much.
-  static constexpr std::int64_t kChance = 20;
-  /// Arrivals may also be ahead by a whole batch, which sFlow holds for up to a second.
-  static constexpr Duration kRound = std::chrono::milliseconds(1250);
-  static constexpr std::size_t kMostWays = 400'000;
-
-  /// By how much the arrivals are ahead, and their sampling rate.
-  struct Lead {
-    std::int64_t packets = 0;
-    std::uint32_t rate = 0;
-    /// In the present round and the one before.
-    std::array<std::int64_t, 2> arrived{};
+  /// In packets since the stream began.
+  struct Stream {
+    std::int64_t counted = 0;
+    std::int64_t counted_before_round = 0;
+    /// No side is taken to be further behind than this.
+    std::int64_t floor = 0;
+    /// What all sides saw together.
+    std::int64_t seen = 0;
     Time round_ends;
-
-    void age(Time now) {
-      if (now >= round_ends) {
-        arrived = {0, now < round_ends + kRound ? arrived[0] : 0};
-        round_ends = now + kRound;
-        packets = std::min(packets, std::max(arrived[1], 2 * kChance * rate));
-      }
-    }
+    unsigned sides = 0;
   };
 
-  absl::flat_hash_set<std::uint64_t> routers_;
-  absl::flat_hash_map<Way, Lead> leads_;
+  absl::flat_hash_map<std::uint64_t, Stream> streams_;
+  absl::flat_hash_map<std::pair<std::uint64_t, std::uint64_t>, std::int64_t> seen_by_side_;
+};
+
+/// Whether a sample enters the totals and rates, and whether it is evidence for a ban.
+struct Worth {
+  bool counts = true;
+  bool proves = true;
+};
+
+/// The two directions are sampled independently, so only their sums can be compared. A sample's ports do not always
+/// show its direction. Totals and rates then take the likeliest reading, and a ban only what holds in every reading.
+class BothWays {
+ public:
+  struct Verdict {
+    Worth worth;
+    /// The counts of this traffic are well over what its samples prove.
+    bool may_count_twice = false;
+    /// The sample is left out of the counts, though the ports do not show that another source has seen its traffic.
+    bool may_count_half = false;
+  };
+
+  /// All sub-agents of one router have the same `router`. `key` is that of the sample's destination.
+  Verdict weigh(std::uint64_t router, const FlowSample& sample, Key key, Time now);
+
+ private:
+  /// What a router's samples have shown lately.
+  struct Router {
+    /// Anything but an arrival at the sample's own source; a departure from it; a sample with no port of arrival.
+    Lately others;
+    Lately departures;
+    Lately no_input;
+    /// Its last sample to a tracked prefix.
+    Time tracked;
+    /// Each of those signs makes new streams, which lack what came before. Until then only arrivals are evidence.
+    Time lacks_past_until;
+
+    void note(const FlowSample& sample, bool is_tracked, Time now);
+  };
+
+  bool seems_to_depart(std::uint64_t router, const FlowSample& sample, bool is_seen_twice);
+
+  absl::flat_hash_map<std::uint64_t, Router> routers_;
+  /// By router and source: the bundles of which the source may be a member. Zero is none.
+  absl::flat_hash_map<std::pair<std::uint64_t, std::uint64_t>, std::array<std::uint64_t, 2>> bundles_;
+  Balance counts_;
+  Balance proofs_;
+  /// By how many samples a stream's counts are ahead of its proof.
+  absl::flat_hash_map<std::uint64_t, double> excess_;
 };
 
 }  // namespace tallycast::ingest

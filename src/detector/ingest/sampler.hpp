@@ -23,7 +23,7 @@ struct Sample {
   /// The packet passed between these two times. If that is in doubt, the first is zero.
   Time since;
   Time time;
-  /// How many packets it stands for.
+  /// How many packets it stands for. With none it may repeat another sample, and is kept only for its print.
   std::uint64_t packets = 0;
   /// The sampler was taking one in so many of the packets and sFlow samples that it was offered.
   std::uint32_t stride = 1;

@@ -65,13 +65,14 @@ void SflowExporter::count(SflowDatagram& datagram, Bytes bytes, Time arrival, Ti
     const Sharing::Turn turn = sharing_.take(sample.source, print, arrival, now);
     sample.packet = unwrapper.unwrap(sample.packet, tally);
     kinds.add(sample.packet.kind);
-    if (turn == Sharing::Turn::kOthers || (print != 0 && !tally.recent().insert(print)) ||
-        was_sampled_on_arrival(sample, now, tally)) {
+    if (turn == Sharing::Turn::kOthers || (print != 0 && !tally.recent().insert(print))) {
       repeats = true;
       continue;
     }
+    const Worth worth = worth_of(sample, now, tally);
+    repeats = repeats || !worth.counts;
     tally.date(turn == Sharing::Turn::kOwn ? dating_of(sample, verdict, tally) : Dating{});
-    tally.count(sample.packet, sample.rate, print);
+    tally.count(sample.packet, sample.rate, print, worth);
   }
   tally.counters().duplicates += repeats ? 1 : 0;
   legibility_.note(kinds, now);
@@ -90,33 +91,19 @@ Dating SflowExporter::dating_of(const FlowSample& sample, const ExporterClock::V
   return verdict.share == 1 || std::bernoulli_distribution(verdict.share)(random_) ? dating : Dating{};
 }
 
-// The samples of a bundle's member name the bundle in place of their source. It is the one port that all of them name.
-bool SflowExporter::is_departure(Port& port, const FlowSample& sample) {
-  if (sample.source == sample.input || sample.source == sample.output) {
-    return sample.source != sample.input;
+Worth SflowExporter::worth_of(const FlowSample& sample, Time now, Tally& tally) {
+  if (sample.packet.kind != Packet::Kind::kIp) {
+    return {};
   }
-  std::array<std::uint64_t, 2>& bundles =
-      port.bundles ? *port.bundles : port.bundles.emplace(std::array{sample.input, sample.output});
-  for (std::uint64_t& bundle : bundles) {
-    bundle = bundle == sample.input || bundle == sample.output ? bundle : 0;
+  const BothWays::Verdict verdict =
+      tally.both_ways().weigh(router_, sample, tally.key_of(sample.packet.destination), now);
+  if (verdict.may_count_twice) {
+    counted_twice_.note(now);
   }
-  return sample.output != 0 && std::ranges::count(bundles, sample.output) != 0 &&
-         std::ranges::count(bundles, sample.input) == 0;
-}
-
-bool SflowExporter::was_sampled_on_arrival(const FlowSample& sample, Time now, Tally& tally) {
-  if (sample.input == 0 || sample.packet.kind != Packet::Kind::kIp) {
-    return false;
+  if (verdict.may_count_half) {
+    counted_half_.note(now);
   }
-  const bool departs = is_departure(port_of(sample), sample);
-  if (!tally.both_ways().samples_departures(router_, departs)) {
-    return false;
-  }
-  const BothWays::Way way{router_, sample.input, tally.key_of(sample.packet.destination)};
-  if (!departs) {
-    tally.both_ways().note_arrival(way, sample.rate, now);
-  }
-  return departs && tally.both_ways().covers_departure(way, sample.rate, now);
+  return verdict.worth;
 }
 
 void SflowExporter::add_prints(Time now, std::vector<Print>& prints) const {
@@ -266,6 +253,16 @@ void SflowExporter::add_troubles(const std::string& name, Time now, std::vector<
     add(kSlowBatch,
         "has paused and then sent faster than before. If it had held those samples, an alert from them is false. Have "
         "it send samples without delay.");
+  }
+  if (counted_half_.at(now)) {
+    add("sflow_both_ways",
+        "seems to sample some traffic both ways, but its ports do not show it. That traffic counts once, so rates read "
+        "too low if it is not the same. Have it sample only arrivals.");
+  } else if (counted_twice_.at(now)) {
+    add("",
+        "samples some traffic at several ports, and does not show in which direction. All of it counts, but a flood "
+        "there may need twice the limit for a ban. Have it sample only arrivals, and name the sampled port as the "
+        "input.");
   }
   sharing_.add_troubles(name, now, troubles);
   if (skipped_.at(now)) {

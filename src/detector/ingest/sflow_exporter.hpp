@@ -1,7 +1,6 @@
 // Counts one sFlow exporter's datagrams, and follows what they show about it.
 #pragma once
 
-#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <map>
@@ -52,8 +51,6 @@ class SflowExporter {
     std::uint32_t pool = 0;
     Time round_began;
     std::uint64_t round_packets = 0;
-    /// The bundles of which it may be a member. Zero is none.
-    std::optional<std::array<std::uint64_t, 2>> bundles;
   };
 
   void follow_sequence(const SflowDatagram& datagram, Time now);
@@ -65,8 +62,7 @@ class SflowExporter {
   void follow_rate(std::uint32_t rate, Time now);
   void correct_length(FlowSample& sample);
   Dating dating_of(const FlowSample& sample, const ExporterClock::Verdict& verdict, Tally& tally);
-  static bool is_departure(Port& port, const FlowSample& sample);
-  bool was_sampled_on_arrival(const FlowSample& sample, Time now, Tally& tally);
+  Worth worth_of(const FlowSample& sample, Time now, Tally& tally);
 
   std::uint64_t router_;
   std::optional<std::uint32_t> highest_sequence_;
@@ -90,6 +86,8 @@ class SflowExporter {
   Lately capped_;
   Lately late_;
   Lately caught_up_;
+  Lately counted_twice_;
+  Lately counted_half_;
   /// By how many samples more than half were dated in the present round, and whether the last round fell short.
   double dated_lead_ = 0;
   Time dating_round_ends_;

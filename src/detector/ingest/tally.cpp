@@ -54,16 +54,20 @@ void Tally::redate(const Dating& dating) {
   sampler_.backdate(dating.since);
 }
 
-void Tally::count(const Packet& packet, std::uint32_t rate, Print print) {
+void Tally::count(const Packet& packet, std::uint32_t rate, Print print, Worth worth) {
   if (packet.kind != Packet::Kind::kIp) [[unlikely]] {
     ++(packet.kind == Packet::Kind::kNotIp ? counters_.not_ip : counters_.malformed);
     return;
   }
   Batch& batch = batches_[raw(packet.destination.family)];
   batch.addresses[batch.size] = packet.destination;
-  batch.counts[batch.size] = {std::uint64_t{packet.ip_bytes} * rate, rate};
-  batch.samples[batch.size] = sampler_.offer(packet, rate, print);
-  counters_.overstated += packet.stated_bytes > packet.ip_bytes ? 1 : 0;
+  batch.counts[batch.size] = worth.counts ? Counts{std::uint64_t{packet.ip_bytes} * rate, rate} : Counts{};
+  Sample* const sample = batch.samples[batch.size] = sampler_.offer(packet, worth.proves ? rate : 0, print);
+  // The totals then have more than the evidence, which must not pass for counts that came with no packets.
+  if (sample != nullptr && worth.counts && !worth.proves) {
+    sample->since = {};
+  }
+  counters_.overstated += worth.counts && packet.stated_bytes > packet.ip_bytes ? 1 : 0;
   counters_.claimed += packet.claimed_bytes != 0 ? 1 : 0;
   counters_.hearsay += packet.is_hearsay ? 1 : 0;
   if (++batch.size == Matcher::kBatch) {
@@ -86,6 +90,9 @@ void Tally::flush(Batch& batch) {
     keys[i] = Matcher::plain(keys[i]);
     if (batch.samples[i] != nullptr) {
       batch.samples[i]->key = is_spared ? kNoKey : keys[i];
+    }
+    if (batch.counts[i].packets == 0) {
+      continue;
     }
     // The times of a batch are estimates, even if it holds every packet.
     const std::uint64_t rate =

@@ -96,7 +96,7 @@ class Tally {
     }
   }
   /// Counts one packet that stands for `rate` of them. It reaches the adder by the next flush().
-  void count(const Packet& packet, std::uint32_t rate = 1, Print print = 0);
+  void count(const Packet& packet, std::uint32_t rate = 1, Print print = 0, Worth worth = {});
   void flush();
   [[nodiscard]] Key key_of(const Address& address) const { return matcher_.match(address); }
   [[nodiscard]] bool tracks(const Address& address) const { return key_of(address) != kNoKey; }

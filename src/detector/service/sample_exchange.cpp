@@ -105,7 +105,7 @@ struct Host {
 std::vector<Host> hosts_in(const std::vector<Sample>& samples) {
   std::map<Address, Host> by_address;
   act::Load total;
-  for (const Sample& sample : samples) {
+  for (const Sample& sample : samples | std::views::filter(&Sample::packets)) {
     const Address address = sample.destination();
     Host& host = by_address.try_emplace(address, Host{address}).first->second;
     host.load += act::Load::of(sample);

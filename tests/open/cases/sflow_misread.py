@@ -1,42 +1,9 @@
-"""Samples that are counted twice or not at all, and false statements about them."""
+"""False statements about samples."""
 
 import threading
 import time
 
-from sflow_site import NET, QUIET_NET, VICTIM, Site, frame_to, run_case
-
-
-def counted_share(site, flows, seconds=5):
-    """Each flow is its packets a second, and the ways in which a packet is sampled."""
-    router, before, began = site.routers[3], site.replicas[0].totals([NET])[NET][1], time.monotonic()
-    for name, (pps, ways) in enumerate(flows):
-        router.flood(VICTIM, pps, ways=ways, name=name)
-    time.sleep(seconds)
-    for name in range(len(flows)):
-        del router.flows[name]
-    sent = (time.monotonic() - began) * sum(pps for pps, _ in flows)
-    time.sleep(0.5)
-    return (site.replicas[0].totals([NET])[NET][1] - before) / sent
-
-
-def unknown_input(folder):
-    """Departures that give no input port count beside their arrivals."""
-    return counted_share(Site(folder, rate=1), [(1400, [(1, 1, 2), (2, 0, 2)])]) > 1.3
-
-
-def port_changes_bundle(folder):
-    """A port's departures count beside their arrivals once it has moved to another bundle."""
-    site = Site(folder, rate=1)
-    shares = [
-        counted_share(site, [(700, [(up, up, bundle), (11, up, bundle)]) for up in (1, 2)], 8) for bundle in (100, 101)
-    ]
-    return shares[1] > 1.3 * shares[0]
-
-
-def arrivals_taken_for_departures(folder):
-    """A router with one way out, which samples only arrivals, loses half of a flood."""
-    flows = [(1600, [(11, 501, 2)]), (1600, [(12, 501, 2)]), (20, [(12, 502, 2)])]
-    return counted_share(Site(folder, rate=1), flows, 10) < 0.6
+from sflow_site import QUIET_NET, Site, frame_to, run_case
 
 
 def false_sure_rate(folder):
@@ -69,14 +36,4 @@ def false_sure_rate(folder):
     return any(some and all(rate and rate < 2_500_000 for rate in some) for some in rates)
 
 
-def allowed_victim(folder):
-    """An allowed address is named as the victim of a flood beside it."""
-    site = Site(folder, ingresses=(1,), replicas=2, rate=4, allow=[VICTIM])
-    site.routers[1].flood(VICTIM, 20_000, port=443)
-    time.sleep(1)
-    site.routers[1].flood("192.0.2.8", 5000)
-    time.sleep(3)
-    return any(victim["address"] == VICTIM for victim in site.replicas[0].alerts()[0]["victims"])
-
-
-run_case(unknown_input, port_changes_bundle, arrivals_taken_for_departures, false_sure_rate, allowed_victim)
+run_case(false_sure_rate)

@@ -473,6 +473,56 @@ TEST_F(SflowBothWays, CountOnceFromBundleToBundle) {
   EXPECT_NEAR(counted_share({.member = 500, .departure_source = 609}), 1, 0.02);
 }
 
+/// A router whose samples each give a source, an input and an output.
+class SflowPorts : public SflowExport {
+ protected:
+  using Ports = std::array<std::uint32_t, 3>;
+  /// Sends these samples a thousand times, and gives how many times a thousand were counted.
+  double counted(std::initializer_list<Ports> samples, std::optional<Ports> rare = {}) {
+    const std::uint64_t before = meter.total("192.0.2.0/24").packets;
+    const auto send_one = [&](const Ports& at) {
+      send(datagram({tagged(1, join({words({1, at[0], 10, 0, 0, at[1], at[2]}), list({header_record(100)})}))}));
+    };
+    for (int round = 0; round < 1000; ++round) {
+      std::ranges::for_each(samples, send_one);
+      if (rare && round % 100 == 0) {
+        send_one(*rare);
+      }
+      after(1ms);
+    }
+    return static_cast<double>(meter.total("192.0.2.0/24").packets - before) / 10'000;
+  }
+  /// In the same unit, the evidence that an actor would get.
+  double proved() {
+    Sampler& sampler = meter.tally().sampler();
+    sampler.end_tick(now, now);
+    double packets = 0;
+    sampler.visit({}, [&](const Sample& one) { packets += static_cast<double>(one.packets); });
+    return packets / 10'000;
+  }
+};
+
+TEST_F(SflowPorts, DeparturesThatGiveNoInputCountOnce) {
+  EXPECT_NEAR(counted({{1, 1, 2}, {2, 0, 2}}), 1, 0.02);
+  EXPECT_THAT(troubles_of(*source), ElementsAre(StartsWith("sflow_both_ways")));
+}
+
+TEST_F(SflowPorts, APortThatMovesToAnotherBundleCountsOnce) {
+  for (const std::uint32_t bundle : {100, 101}) {
+    EXPECT_NEAR(counted({{1, 1, bundle}, {11, 1, bundle}, {2, 2, bundle}, {11, 2, bundle}}), 2, 0.04);
+  }
+}
+
+TEST_F(SflowPorts, MembersThatSampleArrivalsAllCountThoughThereIsOneWayOut) {
+  EXPECT_NEAR(counted({{11, 501, 2}, {12, 501, 2}}, Ports{12, 502, 2}), 2.01, 0.01);
+  EXPECT_THAT(troubles_of(*source), ElementsAre(HasSubstr("twice the limit for a ban")));
+}
+
+TEST_F(SflowPorts, WhatMayHaveCountedTwiceIsEvidenceOnce) {
+  EXPECT_NEAR(counted({{11, 100, 200}, {21, 100, 200}}), 2, 0.01);
+  EXPECT_NEAR(proved(), 1, 0.3) << "the sampler thins them";
+}
+
 TEST_F(SflowExport, CountsAllOfASamplerForAWholeRouterWithOneUplink) {
   for (std::uint32_t number = 1; number <= 1000; ++number) {
     after(
