@@ -1,6 +1,6 @@
 # 403. With two witnesses down, takers of updates and of sums hold different totals
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -22,7 +22,7 @@ The tail has a fixed room, of twice what all publishers may have sent and unsave
 
 No message is new. An aggregator's vector now gives how far its sums have each stream, in the field where a witness gives its disk's. An aggregator of 0.5.0 leaves that empty, and the next rollup then tells.
 
-What remains is [bug 1233](1233-no-tail-without-aggregator.md).
+Where no aggregator answers, it asks other nodes: see [bug 1233](1233-no-tail-without-aggregator.md).
 
 ## Test
 

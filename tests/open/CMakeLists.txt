@@ -13,9 +13,9 @@ foreach(case ${cases})
                                               SKIP_REGULAR_EXPRESSION "1 skipped")
 endforeach()
 
-# Without its argument, this script must pass.
+# This script must pass, with and without its argument.
 add_test(NAME cluster.split_totals
-         COMMAND bash -c "unshare -npf --mount-proc true || exit 77; exec python3 -B \"$0\""
+         COMMAND bash -c "unshare -npf --mount-proc true || exit 77; python3 -B \"$0\" && python3 -B \"$0\" --restart"
                  ${CMAKE_CURRENT_SOURCE_DIR}/cases/two_witnesses_down_split_totals.py)
 set_tests_properties(cluster.split_totals PROPERTIES SKIP_RETURN_CODE 77
                      ENVIRONMENT "TALLYCAST=$<TARGET_FILE:tallycast>;PYTHONPATH=${CMAKE_CURRENT_SOURCE_DIR}/lib")

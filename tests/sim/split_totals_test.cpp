@@ -55,6 +55,48 @@ TEST(SplitTotals, TheyAgreeWhileTwoDisksAreStalled) {
   sim.finish();
 }
 
+// An aggregator cannot start without two witnesses.
+TEST(SplitTotals, TheyAgreeWhenTheAggregatorRestartsMeanwhile) {
+  for (const NodeId third : {kW0, kW1}) {
+    SumsScript sim(mixed(1));
+    sim.publish(kR0);
+    kill_all(sim, {kW1, kW2, third});
+    sim.restart(kA0, Fate::kKept);
+    sim.publish(kR0);
+    sim.run_for(kRecoveryBound - 20ms);
+    for (const NodeId replica : {kR0, kR1, kR2}) {
+      EXPECT_EQ(sim.total(replica), kTwice);
+    }
+    sim.finish();
+    EXPECT_EQ(sim.total(kR0), kTwice);
+  }
+}
+
+TEST(SplitTotals, TheLastWitnessLevelsTakersOfSumsThatHaveNoAggregator) {
+  SumsScript sim(with_sums(small_plan(2), 1));
+  sim.fabric.drop(of_kind({Kind::kRollup}) & to({kR1}));
+  sim.publish(kR0);
+  ASSERT_TRUE(sim.run_until([&] { return sim.total(kR0) == kCounts; }, kRecoveryBound));
+  ASSERT_EQ(sim.total(kR1), Counts{});
+  kill_all(sim, {kW1, kW2, kA0});
+  sim.run_for(kRecoveryBound);
+  EXPECT_EQ(sim.total(kR1), kCounts);
+  sim.finish();
+}
+
+// One disk does not save it, so the replica must go on offering it.
+TEST(SplitTotals, ATailFromOneWitnessDoesNotPassForSaved) {
+  SumsScript sim(with_sums(small_plan(2), 1));
+  kill_all(sim, {kW1, kW2, kA0});
+  sim.publish(kR0);
+  sim.run_for(kRecoveryBound);
+  ASSERT_EQ(read_local(sim, kR1), kCounts);
+  sim.crash(kR0, Fate::kEmpty);
+  sim.crash(kW0, Fate::kEmpty);
+  sim.finish();
+  EXPECT_EQ(sim.total(kR0), kCounts);
+}
+
 class BusySplitTotals : public testing::TestWithParam<int> {};
 
 INSTANTIATE_TEST_SUITE_P(, BusySplitTotals, testing::Range(1, 9));
@@ -116,6 +158,9 @@ TEST(SplitTotals, LocalAndOrdinaryReadsAreBothAnsweredInAnOutageOfSaving) {
 TEST(SplitTotals, NothingIsFetchedWhileSavingWorks) {
   SumsScript sim(with_sums(small_plan(2), 2));
   sim.hosts.kill(kW2);
+  sim.run_for(2s);
+  EXPECT_EQ(sim.metrics(kR0).vectors_fetched, 0U);
+  kill_all(sim, {kA0, kA1});
   sim.run_for(2s);
   EXPECT_EQ(sim.metrics(kR0).vectors_fetched, 0U);
 }

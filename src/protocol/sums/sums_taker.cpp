@@ -75,7 +75,7 @@ void SumsTaker::receive(NodeId from, const Frame& frame, Time now) {
     if (const std::optional<Reply> reply = talk_.receive(from, frame); reply && reply->ticket.run == run_) {
       on_reply(from, *reply, now);
     }
-  } else if (tail_intake_ && is_aggregator(from)) {
+  } else if (tail_intake_ && (is_aggregator(from) || role_of(from) == Role::kWitness || role_of(from) == Role::kReplica)) {
     tail_intake_->receive(from, frame, now);
   }
 }
@@ -300,6 +300,9 @@ Time SumsTaker::poll_aggregators(Time now) {
 }
 
 bool SumsTaker::has_saving_stopped(Time now) const {
+  if (std::ranges::none_of(aggregators_, [&](const Aggregator& one) { return answers(one, now); })) {
+    return now - saved_since_ > sums::kSavingStopped + link_->timeout();
+  }
   bool is_near = false;
   for (const Aggregator& one : aggregators_) {
     if (answers(one, now)) {
@@ -329,15 +332,18 @@ Time SumsTaker::poll_tail(Time now) {
   return tail_intake_->poll(has_stopped, answering, least_timeout(now), now);
 }
 
-Time SumsTaker::poll(const std::optional<Mark>& made, Time now) {
+Time SumsTaker::poll(const std::optional<Extent>& published, Time now) {
   if (started_ == kNever) {
-    started_ = now;
+    started_ = saved_since_ = now;
     reads_.begin(now);
   }
   Time next = kNever;
   if (intake_) {
-    if (made && (milestones_.empty() || now - milestones_.back().at >= sums::kLull)) {
-      milestones_.push_back({*made, now});
+    if (published && std::exchange(saved_, published->second) != published->second) {
+      saved_since_ = now;
+    }
+    if (published && (milestones_.empty() || now - milestones_.back().at >= sums::kLull)) {
+      milestones_.push_back({published->first, now});
       if (milestones_.size() > kMostMilestones) {
         milestones_.pop_front();
       }

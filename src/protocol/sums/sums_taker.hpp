@@ -4,6 +4,7 @@
 #include <deque>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "protocol/sums/fragments.hpp"
@@ -19,6 +20,9 @@ namespace tallycast {
 
 class SumsTaker {
  public:
+  /// The last update that a replica has sent, and how far its updates are known to be saved.
+  using Extent = std::pair<Mark, std::uint64_t>;
+
   /// `topics` is as in ReplicaOptions, and `flags` has one for each topic or is empty for all.
   /// The context, link and observer must outlive it.
   SumsTaker(Context& context, SwitchLink& link, Observer& observer, const std::optional<std::vector<Topic>>& topics,
@@ -26,8 +30,8 @@ class SumsTaker {
 
   /// Handles the kinds of frame that concern sums, and ignores the rest.
   void receive(NodeId from, const Frame& frame, Time now);
-  /// `made` is the last update that this replica has sent, if it is registered.
-  Time poll(const std::optional<Mark>& made, Time now);
+  /// `published` is empty until this replica is registered.
+  Time poll(const std::optional<Extent>& published, Time now);
 
   /// Its totals, or an aggregator's if it keeps none, have been proved to hold all that was saved before it started.
   [[nodiscard]] bool caught_up() const { return caught_up_; }
@@ -98,7 +102,8 @@ class SumsTaker {
   [[nodiscard]] bool is_starved(Time now) const;
   [[nodiscard]] std::size_t choose_whole_source(Time now) const;
   Time poll_aggregators(Time now);
-  /// No aggregator's sums move, and no rollup is likely to bring much more of them.
+  /// No aggregator's sums move, and no rollup is likely to bring much more of them. If none answers, this replica's
+  /// own updates must tell.
   [[nodiscard]] bool has_saving_stopped(Time now) const;
   Time poll_tail(Time now);
   void on_tail_changed();
@@ -134,6 +139,9 @@ class SumsTaker {
   Time current_reply_at_ = kLongAgo;
   /// Oldest first.
   std::deque<Milestone> milestones_;
+  /// How far this replica's own updates are saved, and since when.
+  std::uint64_t saved_ = 0;
+  Time saved_since_ = kLongAgo;
   Time adopted_at_;
   Counts sum_;
   bool caught_up_ = false;

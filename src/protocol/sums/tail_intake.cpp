@@ -37,6 +37,7 @@ void TailIntake::receive(NodeId from, const Frame& frame, Time now) {
 }
 
 void TailIntake::on_vector(NodeId from, const PeerVector& vector, Time now) {
+  const bool is_aggregator = role_of(from) == Role::kAggregator;
   std::vector<Mark> ahead;
   std::vector<Mark> summed;
   std::map<std::pair<std::uint16_t, Life>, std::uint64_t> theirs;
@@ -46,13 +47,14 @@ void TailIntake::on_vector(NodeId from, const PeerVector& vector, Time now) {
     if (applied.number > tail_->reached(applied)) {
       ahead.push_back(applied);
     }
-    if (saved > context_->cluster.tuning.counters_start) {
+    // A witness gives its own disk's here, which does not make an update saved.
+    if (is_aggregator && saved > context_->cluster.tuning.counters_start) {
       summed.push_back({{applied.publisher, applied.life, saved}});
       height += saved;
     }
   }
   tail_->note_saved(summed, now);
-  if (std::ranges::all_of(summed, [this](const Mark& mark) { return tail_->reached(mark) >= mark.number; })) {
+  if (is_aggregator && std::ranges::all_of(summed, [this](const Mark& mark) { return tail_->reached(mark) >= mark.number; })) {
     on_level_(index_of(from), height);
   }
   std::vector<Mark> lacking = tail_->unsaved();
@@ -135,7 +137,12 @@ Time TailIntake::poll(bool saving_stopped, const std::vector<NodeId>& answering,
     asked_at_ = now;
     if (answering.empty()) {
       // The aggregators may have died with the only other copies.
-      offer(Peers(*context_).any(), tail_->unsaved());
+      const Peers peers(*context_);
+      offer(peers.any(), tail_->unsaved());
+      if (saving_stopped) {
+        vectors_.request(peers.witness(turn_++));
+        vectors_.request(peers.replica());
+      }
     } else {
       vectors_.request(answering[turn_++ % answering.size()]);
     }

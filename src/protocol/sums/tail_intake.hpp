@@ -1,4 +1,4 @@
-// Keeping a replica's tail level with the aggregators' updates.
+// Keeping a replica's tail level with the updates that other nodes have.
 #pragma once
 
 #include <cstdint>
@@ -12,6 +12,7 @@
 namespace tallycast {
 
 /// It asks the aggregators for their vectors in turn, fetches what one has beyond the tail, and offers what it lacks.
+/// If none answers, it asks the witnesses and the replicas that take updates.
 /// It sends nothing unless saving has stopped, or the tail has something that is not known to be saved.
 class TailIntake {
  public:
@@ -21,7 +22,7 @@ class TailIntake {
   /// The context and the tail must outlive it.
   TailIntake(Context& context, Tail& tail, OnLevel on_level);
 
-  /// For a frame from an aggregator. It ignores the kinds that do not concern it.
+  /// It ignores the kinds that do not concern it.
   void receive(NodeId from, const Frame& frame, Time now);
   /// `answering` are the aggregators that answer, and `timeout` is how long that may take.
   Time poll(bool saving_stopped, const std::vector<NodeId>& answering, Duration timeout, Time now);
@@ -51,8 +52,8 @@ class TailIntake {
   VectorExchange vectors_;
   bool saving_stopped_ = false;
   Time asked_at_ = kLongAgo;
-  std::size_t turn_;
-  /// What this aggregator's vector had beyond the tail.
+  unsigned turn_;
+  /// What this node's vector had beyond the tail.
   NodeId source_{};
   std::vector<Mark> wanted_;
   std::optional<Request> request_;

@@ -1,5 +1,5 @@
 """While two witnesses of three are down, replicas that take all updates, some updates and sums must hold the same
-totals. With --restart the aggregator restarts meanwhile, and then they do not."""
+totals. With --restart the aggregator restarts meanwhile."""
 import sys
 import threading
 
