@@ -58,7 +58,10 @@ void RollupMaker::abandon_sending() { cut_was_sent_ = !lanes_[0].sender.abandon(
 
 void RollupMaker::abandon_cut() {
   if (std::exchange(segment_, segments_->all().size()) < segments_->all().size()) {
-    lanes_[0].draft.reset();
+    // A rollup that never leaves has not had its turn.
+    if (std::exchange(lanes_[0].draft, std::nullopt)) {
+      sent_cut_at_ = sent_proven_ = kLongAgo;
+    }
     lanes_[1].draft.reset();
   }
   cut_at_ = whole_cut_at_ = kLongAgo;

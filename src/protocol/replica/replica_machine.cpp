@@ -219,7 +219,8 @@ Time ReplicaMachine::poll(Time now) {
   const Time watch = watch_receipts(now);
   const auto extent = publisher_.life() != Life{} ? std::optional(publisher_.extent()) : std::nullopt;
   // The subscriber goes first, so that observers see a proof that counts this turn's updates.
-  const Time next = std::min({subscriber_ ? subscriber_->poll(now) : kNever, sums_ ? sums_->poll(extent, now) : kNever});
+  const Time next =
+      std::min({subscriber_ ? subscriber_->poll(now) : kNever, sums_ ? sums_->poll(extent, now) : kNever});
   const Time publisher = poll_publisher(now);
   observer_->on_turn(now);
   return std::min({next, watch, dozes() ? kNever : publisher});

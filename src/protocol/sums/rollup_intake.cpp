@@ -168,10 +168,13 @@ void RollupIntake::settle(Time now) {
     } else if (assembly->missing.empty() && assembly->fit == Fit::kWithin) {
       const RollupHead head = std::move(*assembly->head);
       const NodeId sender = assembly->sender;
+      // One from an aggregator that is stuck must not prolong the wait for another's.
+      if (head.whole || head.digest != totals_->vector().digest()) {
+        adopted_at_ = now;
+        followed_ = sender;
+      }
       totals_->adopt(std::move(assembly->rollup), head);
       close(assembly);
-      adopted_at_ = now;
-      followed_ = sender;
       ++(head.whole ? context_->metrics.snapshots_installed : context_->metrics.rollups_adopted);
       on_adopted_(sender, head, now);
       for (Assembly& other : assemblies_) {

@@ -75,7 +75,8 @@ void SumsTaker::receive(NodeId from, const Frame& frame, Time now) {
     if (const std::optional<Reply> reply = talk_.receive(from, frame); reply && reply->ticket.run == run_) {
       on_reply(from, *reply, now);
     }
-  } else if (tail_intake_ && (is_aggregator(from) || role_of(from) == Role::kWitness || role_of(from) == Role::kReplica)) {
+  } else if (tail_intake_ &&
+             (is_aggregator(from) || role_of(from) == Role::kWitness || role_of(from) == Role::kReplica)) {
     tail_intake_->receive(from, frame, now);
   }
 }

@@ -54,7 +54,8 @@ void TailIntake::on_vector(NodeId from, const PeerVector& vector, Time now) {
     }
   }
   tail_->note_saved(summed, now);
-  if (is_aggregator && std::ranges::all_of(summed, [this](const Mark& mark) { return tail_->reached(mark) >= mark.number; })) {
+  if (is_aggregator &&
+      std::ranges::all_of(summed, [this](const Mark& mark) { return tail_->reached(mark) >= mark.number; })) {
     on_level_(index_of(from), height);
   }
   std::vector<Mark> lacking = tail_->unsaved();

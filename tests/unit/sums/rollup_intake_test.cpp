@@ -44,5 +44,32 @@ TEST(RollupIntake, ASenderThatDoesNotAnswerHoldsUpNoOthersRollup) {
   EXPECT_TRUE(asked.contains(node_id(Role::kAggregator, 1)));
 }
 
+TEST(RollupIntake, ARollupThatAddsNothingDoesNotPutOffAWholeOne) {
+  Cluster cluster = rig::small_cluster();
+  cluster.aggregators.resize(2);
+  rig::Peer replica(cluster, rig::replica(0));
+  rig::Peer ahead(cluster, node_id(Role::kAggregator, 0));
+  rig::Peer stuck(cluster, node_id(Role::kAggregator, 1));
+  const Segments segments(replica.context.layout);
+  RolledTotals totals(segments, std::vector(segments.all().size(), true));
+  RollupIntake intake(replica.context, segments, totals, [](NodeId, const RollupHead&, Time) {});
+  // The rollups are of one stream.
+  const auto multicast = [&](rig::Peer& sender, std::uint64_t from, std::uint64_t to, Time now) {
+    SavedVector vector;
+    vector.advance({0, Life{1}, to});
+    RollupDraft draft({.whole = from == 0, .streams = {{{{0, Life{1}, to}}, from}}, .digest = vector.digest()});
+    for (const Segment& segment : segments.all()) {
+      draft.add(segment.lane, {});
+    }
+    intake.on_page(rig::kSwitch, Frame(draft.sign(sender.context, totals.pool(), false)->frame(0)), now);
+    intake.poll(5ms, false, now);
+  };
+  multicast(stuck, 0, 5, kStart);
+  multicast(stuck, 5, 5, kStart + sums::kRollupInterval);
+  ASSERT_EQ(replica.context.metrics.rollups_adopted, 1);
+  multicast(ahead, 7, 9, kStart + sums::kRollupOverdue);
+  EXPECT_TRUE(intake.needs_whole());
+}
+
 }  // namespace
 }  // namespace tallycast
