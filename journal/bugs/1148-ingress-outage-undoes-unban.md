@@ -16,8 +16,7 @@ The alert ended with the silence, and the attack was closed. The next alert bega
 
 ## Fix
 
-An attack with an unbanned flood stays open while one of its ingresses does not answer, and for 2 s more. The next alert then joins it. After
-`linger_ms` with no sign of the flood, the unban is spent, as before.
+The first fix kept the attack open, and caused [1212](1212-next-flood-passes-for-unbanned.md). The rule of [1211](1211-restarted-ingress-bans-again.md) has replaced it.
 
 ## Test
 
@@ -25,4 +24,4 @@ An attack with an unbanned flood stays open while one of its ingresses does not 
 
 ## Cost
 
-The history calls such an attack active for up to `linger_ms` while its ingress is dead.
+None.

@@ -1,6 +1,6 @@
 # 1212. With an ingress dead, the next flood passes for the unbanned one
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -12,12 +12,17 @@ An unbanned flood ended, and its ingress was killed. Another flood, 15 s later a
 
 ## Cause
 
-This was read in the code, and not traced. Since the fix of [1148](1148-ingress-outage-undoes-unban.md), a case stays open while an ingress is unheard. The next alert joins it, and keeps its void wish alive.
+Since the fix of [1148](1148-ingress-outage-undoes-unban.md), a case stayed open while an ingress was unheard. The next alert joined it, and kept its
+void wish alive.
 
 ## Fix
 
-None has been tried yet.
+It is the rule of [1211](1211-restarted-ingress-bans-again.md). An ingress that is still dead has brought no flood back. No case is kept open any more.
 
 ## Test
 
-`open.1212` in `tests/open`, which is expected to fail.
+`test_the_next_flood_is_banned_whether_the_ingress_of_the_last_dies_or_only_has_nothing_to_send` in `tests/cluster/test_hidden_floods_slow.py`.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 1213. Five seconds of lost sFlow undo an unban
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -12,12 +12,18 @@ The same flood was banned again when its samples returned, in 2 of 2 runs, thoug
 
 ## Cause
 
-This was read in the code, and not traced. `Canvass::laggard` calls an ingress heard whenever it answers, even while its input is silent. The gap is then taken for a lull.
+An ingress counted as heard whenever it answered, even while its input was lost, and one with no input did not count at all.
 
 ## Fix
 
-None has been tried yet.
+It is the rule of [1211](1211-restarted-ingress-bans-again.md). An ingress tells the actors of its latest outage: a silence after which sFlow's sequence
+numbers had skipped, or an interface that was down or had no carrier. A silence alone is a lull, since an exporter may have had nothing to send.
+So is that of a mirror whose link stays up.
 
 ## Test
 
-`open.1213` in `tests/open`, which is expected to fail.
+The tests for lost sFlow, a paused replica that takes counts, and a mirror that is down, in `tests/cluster/test_hidden_floods_slow.py`.
+
+## Cost
+
+The answer to `/v1/peer/samples` has an optional field, which earlier releases pass over.

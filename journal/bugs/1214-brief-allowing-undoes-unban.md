@@ -1,6 +1,6 @@
 # 1214. Allowing a prefix for a moment undoes an unban
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -12,12 +12,17 @@ After 6 s on the allow list, the same flood was banned again, in 2 of 2 runs.
 
 ## Cause
 
-This was read in the code, and not traced. `conclude` closes the case of an allowed prefix, so the next alert starts a new one.
+The case of an allowed prefix is closed, so the next alert started a new one. A higher limit for a while did the same.
 
 ## Fix
 
-None has been tried yet.
+It is the rule of [1211](1211-restarted-ingress-bans-again.md). Rules that do not uphold an unbanned flood's proof count as a blind spell, which the next
+reload ends.
 
 ## Test
 
-`open.1214` in `tests/open`, which is expected to fail.
+`test_an_unban_holds_through_rules_that_let_its_flood_pass` in `tests/cluster/test_hidden_floods_slow.py`.
+
+## Cost
+
+None.

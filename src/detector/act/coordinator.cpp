@@ -5,6 +5,8 @@
 #include <tuple>
 #include <utility>
 
+#include "detector/act/sight.hpp"
+
 namespace tallycast::act {
 namespace {
 
@@ -14,6 +16,8 @@ using ingest::Prefix;
 constexpr Duration kLeastRenewal = std::chrono::seconds(1);
 /// While a flood is unbanned, an actor that comes to it late must soon learn that it has not stopped.
 constexpr Duration kUnbannedRenewal = std::chrono::milliseconds(400);
+/// A guess at a flood's date spreads to all actors, so one that knows better gets this long to say so.
+constexpr Duration kTimeToObject = std::chrono::seconds(1);
 constexpr Duration kLongestReload = std::chrono::milliseconds(500);
 
 /// In one step, which must stay well within a takeover time.
@@ -142,26 +146,59 @@ std::uint64_t Coordinator::first_wished(const Target& target) const {
 }
 
 // An actor that comes late to a flood, or loses sight of it, must not take it for the next, which would undo an unban.
-Time Coordinator::flood_began(const Target& target, Time seen_from) const {
-  Time began = seen_from;
+// So a flood that vanished as sight was lost, and shows as sight returns, is taken to have gone on.
+std::optional<Time> Coordinator::flood_began(const Verdict& verdict, Time now) const {
+  Time began = verdict.began;
   const Record* latest = nullptr;
-  for (const Record& wish : board_.of(RecordKind::kWish, target)) {
+  for (const Record& wish : board_.of(RecordKind::kWish, target_of(verdict))) {
     if (wish.on) {
-      began = wish.last_over >= seen_from ? std::min(began, wish.at) : began;
+      began = wish.last_over >= verdict.began ? std::min(began, wish.at) : began;
       latest = latest == nullptr || wish.last_over > latest->last_over ? &wish : latest;
     }
   }
-  // Nobody may have watched while this actor was away. A flood that was last known to go on is taken to have done so.
-  const bool may_be_old = std::chrono::abs(seen_from - crew_.awake_since()) < kGrace;
-  return may_be_old && latest != nullptr && !latest->lingers ? std::min(began, latest->at) : began;
+  if (latest != nullptr && latest->last_over >= verdict.began) {
+    return began;
+  }
+  if (may_have_missed_unban(verdict, now)) {
+    return std::nullopt;
+  }
+  if (latest == nullptr) {
+    return began;
+  }
+  const auto is_near = [](Time a, Time b) { return std::chrono::abs(a - b) < kGrace; };
+  // Nobody may have watched while this actor was away.
+  if (!latest->lingers && is_near(verdict.began, crew_.awake_since())) {
+    return std::min(began, latest->at);
+  }
+  // Where this actor cannot know when sight was lost, the wish says whether its flood was seen to end.
+  const bool was_hidden =
+      (verdict.unseen_from && latest->last_over >= *verdict.unseen_from - kLull) ||
+      (!latest->lingers && (is_near(verdict.began, configured_) ||
+                            is_near(verdict.unseen_from.value_or(verdict.began), crew_.awake_since())));
+  if (!was_hidden || !plan_.unbanned.contains(latest->subject)) {
+    return began;
+  }
+  return now < verdict.began + kTimeToObject ? std::nullopt : std::optional(std::min(began, latest->at));
 }
 
-Record Coordinator::wish_for(const Verdict& verdict, Time now) const {
+// An actor that returns from a cut may see the flood before it hears the others. The backup has only their orders.
+bool Coordinator::may_have_missed_unban(const Verdict& verdict, Time now) const {
+  if (!verdict.unseen_from || crew_.hears_most(now)) {
+    return false;
+  }
+  const auto was_given_unseen = [&](const Record* order) {
+    return order != nullptr && !order->on && order->at >= *verdict.unseen_from && order->at < verdict.began;
+  };
+  return now < verdict.began + kGrace || was_given_unseen(board_.find({RecordKind::kOrder, target_of(verdict)})) ||
+         was_given_unseen(board_.find({RecordKind::kSweep}));
+}
+
+Record Coordinator::wish_for(const Verdict& verdict, Time began, Time now) const {
   const Target target = target_of(verdict);
   Record wish{.subject = {RecordKind::kWish, target, {}, id_},
               .on = true,
               .since = first_wished(target),
-              .at = flood_began(target, std::max(verdict.alert.started, verdict.began)),
+              .at = began,
               .until = verdict.until + kGrace,
               .last_over = std::min(verdict.until - rules_.config.linger, now),
               .filters = verdict.filters,
@@ -210,12 +247,13 @@ void Coordinator::state_wishes(Time now) {
   std::set<Target> before = std::exchange(wished_, {});
   std::size_t written = 0;
   for (const Verdict& verdict : verdicts_) {
-    Record wish = wish_for(verdict, now);
+    const std::optional<Time> began = flood_began(verdict, now);
+    Record wish = wish_for(verdict, began.value_or(verdict.began), now);
     if (wish.until <= now || (rules_.config.watch_only() && !(verdict.prefix && followed.contains(*verdict.prefix)))) {
       continue;
     }
     const Record* old = before.erase(wish.subject.target) == 0 ? nullptr : board_.find(wish.subject);
-    const bool writes = (old == nullptr || is_news(wish, *old, now)) && ++written <= kMostWishesWritten;
+    const bool writes = began && (old == nullptr || is_news(wish, *old, now)) && ++written <= kMostWishesWritten;
     if (writes || old != nullptr) {
       wished_.insert(wish.subject.target);
     }

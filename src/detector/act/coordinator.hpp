@@ -132,8 +132,10 @@ class Coordinator {
   void end_old_wishes(Time now);
   /// The `since` of the oldest wish for the target, or zero.
   [[nodiscard]] std::uint64_t first_wished(const Target& target) const;
-  [[nodiscard]] Record wish_for(const Verdict& verdict, Time now) const;
-  [[nodiscard]] Time flood_began(const Target& target, Time seen_from) const;
+  [[nodiscard]] Record wish_for(const Verdict& verdict, Time began, Time now) const;
+  /// Empty while the flood may be one that has been unbanned, and the other actors may yet tell.
+  [[nodiscard]] std::optional<Time> flood_began(const Verdict& verdict, Time now) const;
+  [[nodiscard]] bool may_have_missed_unban(const Verdict& verdict, Time now) const;
   [[nodiscard]] bool is_news(const Record& wish, const Record& old, Time now) const;
   [[nodiscard]] bool is_accepted(std::uint64_t route, Time now) const;
 

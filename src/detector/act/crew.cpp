@@ -249,10 +249,16 @@ std::size_t Crew::keepers(std::uint64_t serial) const {
   });
 }
 
+bool Crew::answers(std::uint16_t actor, Time now) const {
+  return actor == id_ || (peers_.contains(actor) && now - peers_.at(actor).heard < takeover_);
+}
+
 bool Crew::all_answer(Time now) const {
-  return std::ranges::all_of(actors_, [&](std::uint16_t actor) {
-    return actor == id_ || (peers_.contains(actor) && now - peers_.at(actor).heard < takeover_);
-  });
+  return std::ranges::all_of(actors_, [&](std::uint16_t actor) { return answers(actor, now); });
+}
+
+bool Crew::hears_most(Time now) const {
+  return is_majority(std::ranges::count_if(actors_, [&](std::uint16_t actor) { return answers(actor, now); }));
 }
 
 bool Crew::is_unanimous(Time now) const {

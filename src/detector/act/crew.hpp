@@ -58,6 +58,7 @@ class Crew {
   [[nodiscard]] std::size_t keepers(std::uint64_t serial) const;
   [[nodiscard]] bool is_majority(std::size_t count) const { return 2 * count > actors_.size(); }
   [[nodiscard]] bool all_answer(Time now) const;
+  [[nodiscard]] bool hears_most(Time now) const;
   /// Every actor answers, and nobody who does has other rules.
   [[nodiscard]] bool is_unanimous(Time now) const;
   /// The time since 1970 by the foremost clock that it has heard of, so that stamps keep their order in a partition.
@@ -108,6 +109,7 @@ class Crew {
   };
 
   [[nodiscard]] bool is_in_step(std::uint16_t actor, std::uint64_t serial) const;
+  [[nodiscard]] bool answers(std::uint16_t actor, Time now) const;
   [[nodiscard]] bool is_paused(Time now) const;
   [[nodiscard]] bool may_settle(Time now) const;
   [[nodiscard]] bool should_lead(Time now) const;

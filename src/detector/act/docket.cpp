@@ -54,8 +54,11 @@ void Docket::configure(const Statutes& statutes) {
   std::erase_if(entries_, [this](const auto& named) {
     return named.second.refusal && named.second.lasts_until < last_reviewed_ && !follows(named.first);
   });
-  for (Entry& entry : std::views::values(entries_)) {
+  for (auto& [name, entry] : entries_) {
     apply_statutes(entry);
+    if (follows(name)) {
+      follow_excuse(entry);
+    }
   }
   drop_if_watching();
   has_news_ = true;
@@ -90,6 +93,25 @@ void Docket::apply_statutes(Entry& entry) const {
   if (!wants_filters(statutes_.config->exabgp, entry.verdict.alert.rule)) {
     entry.verdict.filters.clear();
   }
+}
+
+void Docket::follow_excuse(Entry& entry) const {
+  const Verdict& verdict = entry.verdict;
+  if (statutes_.upholds(*verdict.prefix, verdict.passed, verdict.proved)) {
+    if (entry.excused) {
+      entry.excused->to = std::min(entry.excused->to, last_reviewed_);
+    }
+  } else if (entry.last_over + kLull > last_reviewed_ || (entry.excused && entry.excused->is_recent(last_reviewed_))) {
+    entry.excused = {last_reviewed_, Time::max()};
+  }
+}
+
+bool Docket::lingers(const Name& name, const Entry& entry, const Sight& sight, Time now) const {
+  if (!follows(name)) {
+    return now > std::max(entry.last_over + kLingersAfter, entry.lasts_until);
+  }
+  return now > std::max(entry.last_over + kLull, entry.lasts_until) && !sight.hides(entry.last_over, now) &&
+         !(entry.excused && entry.excused->is_recent(now));
 }
 
 bool Statutes::upholds(const Prefix& prefix, const Allowance& passed, const detect::Rate& proved) const {
@@ -140,11 +162,7 @@ void Docket::enter(const Conviction& conviction, const detect::Alert& alert, std
   Entry& entry = found->second;
   Verdict& verdict = entry.verdict;
   const std::vector<TrafficKind> before = verdict.filters;
-  // A lull counts only while the ingresses were heard.
-  const auto [unseen_from, unseen_to] = conviction.unseen;
-  const Time lull_from =
-      unseen_from <= entry.last_over + kLull ? std::max(entry.last_over, unseen_to) : entry.last_over;
-  const bool is_another = is_new || conviction.began > lull_from + kLull;
+  const bool is_another = is_new || conviction.began > entry.last_over + kLull;
   // What an operator has unbanned does not come back with the next flood.
   const bool has_own_filters = is_new || ((is_another || verdict.alert.id != alert.id) && follows(name));
   const bool is_proved_anew = is_another || verdict.passed != conviction.passed;
@@ -156,10 +174,15 @@ void Docket::enter(const Conviction& conviction, const detect::Alert& alert, std
              .passed = conviction.passed,
              .proved = is_proved_anew || has_grown ? conviction.proved : verdict.proved,
              .began = is_another ? conviction.began : verdict.began,
+             .unseen_from = is_another ? conviction.unseen_from : verdict.unseen_from,
              .alert = alert,
              .findings = std::move(findings)};
   entry.last_over = std::max(entry.last_over, conviction.last_over);
   entry.lasts_until = conviction.lasting ? now + kLastsUnrenewed : now;
+  // It showed under those rules too, and was seen to end.
+  if (entry.excused && !conviction.lasting && conviction.last_over > entry.excused->from + kLull) {
+    entry.excused.reset();
+  }
   if (is_new) {
     apply_statutes(entry);
   }
@@ -172,7 +195,10 @@ void Docket::enter_sum(const detect::Alert& alert, Time now) {
   }
   Entry& entry = entries_[{std::nullopt, alert.rule}];
   has_news_ = has_news_ || entry.verdict.alert.id != alert.id;
-  entry = {.verdict = {.rate = alert.rate, .alert = alert, .findings = std::make_shared<const Findings>()},
+  entry = {.verdict = {.rate = alert.rate,
+                       .began = alert.started,
+                       .alert = alert,
+                       .findings = std::make_shared<const Findings>()},
            .last_over = alert.ended.value_or(now),
            // An alert that is over by the time it is entered still gets its line.
            .lasts_until = alert.active() ? Time::max() : now + kRenewalsTold};
@@ -195,7 +221,7 @@ void Docket::make_room(Time now) {
   }
 }
 
-std::optional<std::vector<Verdict>> Docket::review(Time now) {
+std::optional<std::vector<Verdict>> Docket::review(Time now, const Sight& sight) {
   if (std::ssize(entries_) > kFewEntries && now - last_reviewed_ < kReviewForEntry * std::ssize(entries_)) {
     return std::nullopt;
   }
@@ -216,7 +242,7 @@ std::optional<std::vector<Verdict>> Docket::review(Time now) {
   for (const auto& [name, entry] : entries_) {
     if (!entry.refusal || follows(name)) {
       verdicts.emplace_back(entry.verdict).until = std::max(entry.last_over + linger, now);
-      verdicts.back().lingers = now > std::max(entry.last_over + kLingersAfter, entry.lasts_until);
+      verdicts.back().lingers = lingers(name, entry, sight, now);
     }
   }
   return verdicts;

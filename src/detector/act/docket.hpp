@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "detector/act/inquiry.hpp"
+#include "detector/act/sight.hpp"
 #include "detector/act/verdict.hpp"
 
 namespace tallycast::act {
@@ -47,7 +48,7 @@ class Docket {
 
   /// Drops the bans that have served their linger. Returns all that are left if that is news, which a later `until` is
   /// only now and then.
-  std::optional<std::vector<Verdict>> review(Time now);
+  std::optional<std::vector<Verdict>> review(Time now, const Sight& sight = {});
   [[nodiscard]] bool empty() const { return entries_.empty(); }
   /// Names one flood that is proved and may not be banned, or is empty.
   [[nodiscard]] std::string problem() const;
@@ -59,12 +60,16 @@ class Docket {
     /// The flood counts as going on until then, so that no linger is too short for the next look to renew the ban.
     Time lasts_until;
     std::optional<std::string> refusal;
+    /// The latest spell of rules under which an unbanned flood may not show, as when it is allowed.
+    std::optional<Spell> excused;
   };
   /// A prefix, or the name of a sum.
   using Name = std::pair<std::optional<ingest::Prefix>, std::string>;
 
   [[nodiscard]] bool follows(const Name& name) const { return name.first && follows(*name.first); }
   void apply_statutes(Entry& entry) const;
+  void follow_excuse(Entry& entry) const;
+  [[nodiscard]] bool lingers(const Name& name, const Entry& entry, const Sight& sight, Time now) const;
   void drop_if_watching();
   /// Drops the entries of floods that are over, except the oldest, whose bans may be in force.
   void make_room(Time now);

@@ -114,9 +114,6 @@ void Inquiry::flagged(Time time) {
 std::vector<Conviction> Inquiry::judge(const Look& look) {
   const auto& [limit, period] = terms_.allowance;
   std::ranges::stable_sort(samples_, {}, &Sample::time);
-  if (look.heard_until < look.now - kLateAnswer) {
-    unseen_ = {unseen_.to == looked_ ? unseen_.from : look.heard_until, look.now};
-  }
   looked_ = look.now;
   heard_until_ = look.heard_until;
   gap_until_ = std::exchange(has_gap_, false) ? look.now : gap_until_;
@@ -234,7 +231,9 @@ void Inquiry::convict(Suspect& suspect, const Prefix& prefix, std::span<const Sa
     if (!stretch.empty()) {
       rate = rate_of(stretch, heard_until_).value_or(rate_of(stretch, Time::max()).value_or(rate));
     }
-    suspect.conviction = {.prefix = prefix, .rate = rate, .passed = terms_.allowance, .began = lead.begin};
+    // The first sample may be dated long before the flood, if its exporter had been silent.
+    suspect.conviction = {
+        .prefix = prefix, .rate = rate, .passed = terms_.allowance, .began = std::max(lead.begin, started_)};
     suspect.proof = {};
     suspect.choice.reset();
     if (terms_.flowspec && !stretch.empty()) {
@@ -243,7 +242,6 @@ void Inquiry::convict(Suspect& suspect, const Prefix& prefix, std::span<const Sa
   }
   Conviction& conviction = *suspect.conviction;
   conviction.last_over = suspect.flood->last_over;
-  conviction.unseen = unseen_;
   const auto& [last_over, lead, lag] = *suspect.flood;
   suspect.proof.add({is_new ? lead.begin : lead.begin - lag, last_over - Duration(1), lead.load}, grain());
   suspect.proof.forget(last_over - 2 * terms_.allowance.period);

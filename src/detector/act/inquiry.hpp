@@ -49,14 +49,6 @@ struct Terms {
   Duration hold{};
 };
 
-/// A flood that has been away for this long is another when it returns.
-inline constexpr Duration kLull = std::chrono::seconds(2);
-
-struct Spell {
-  Time from;
-  Time to;
-};
-
 /// An address, or a prefix, whose own traffic has been proved to pass the allowance.
 struct Conviction {
   ingest::Prefix prefix;
@@ -66,11 +58,11 @@ struct Conviction {
   Allowance passed;
   /// The most that surely passed within one of its periods.
   detect::Rate proved;
-  /// The start of the traffic that first proved it.
+  /// The start of the traffic that first proved it, or of the alert if that is later.
   Time began;
   Time last_over;
-  /// The latest spell in which some ingress did not answer, and so a flood may have gone on unseen.
-  Spell unseen;
+  /// As Sight::unseen_from(), which the caller asks.
+  std::optional<Time> unseen_from;
   /// The flood may still go on.
   bool lasting = true;
 };
@@ -117,8 +109,6 @@ class Inquiry {
   [[nodiscard]] bool has_suspect() const { return has_suspect_; }
   /// As of the last judge(): nothing is lasting, and the prefix as a whole is under its limit.
   [[nodiscard]] bool is_calm() const { return is_calm_; }
-  /// As in a conviction.
-  [[nodiscard]] const Spell& unseen() const { return unseen_; }
   [[nodiscard]] Time last_over() const { return whole_.flood->last_over; }
 
  private:
@@ -144,7 +134,6 @@ class Inquiry {
   Terms terms_;
   Time started_;
   Time looked_;
-  Spell unseen_;
   Time heard_until_;
 
   Suspect whole_;

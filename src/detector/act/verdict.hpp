@@ -27,9 +27,11 @@ struct Verdict {
   detect::Rate proved;
   /// When the ban ends, unless the flood is seen again.
   Time until;
-  /// When its latest flood began. An unban since then holds for that flood.
+  /// When its latest flood first showed. An unban since then holds for that flood.
   Time began;
-  /// It has not been over the limit for some seconds.
+  /// Set if it showed just as its ingress came back into sight. It may then have gone on since this time.
+  std::optional<Time> unseen_from;
+  /// It has not been over the limit for some seconds. An unbanned flood does not linger while it is out of sight.
   bool lingers = false;
   /// The latest alert under which it was over the limit. That may have ended.
   detect::Alert alert;

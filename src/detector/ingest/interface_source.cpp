@@ -42,6 +42,10 @@ class InterfaceSource final : public Source {
   [[nodiscard]] int descriptor() const override { return lost() ? -1 : capture_.socket(); }
   void tend() override {
     renamed_ = renamed_ || if_nametoindex(interface_.c_str()) != index_;
+    if (const std::optional<ifreq> state = ask_kernel(interface_, SIOCGIFFLAGS);
+        state && (state->ifr_flags & IFF_RUNNING) == 0) {
+      had_no_carrier_ = true;
+    }
     std::vector<std::string> merge = devices();
     std::erase_if(merge, [this](const std::string& device) { return !merging(device); });
     const std::scoped_lock lock(mutex_);
@@ -110,6 +114,9 @@ class InterfaceSource final : public Source {
       if (!frame) {
         break;
       }
+      if (const Time last = std::exchange(last_frame_, now); taken == 0 && had_no_carrier_.exchange(false)) {
+        tally.sampler().note_outage(last, now);
+      }
       if (is_backlog) {
         ++tally.counters().skipped;
       } else {
@@ -163,6 +170,9 @@ class InterfaceSource final : public Source {
   Capture capture_;
   bool started_ = false;
   Time next_drops_;
+  Time last_frame_ = Clock::now();
+  /// Since that frame.
+  std::atomic<bool> had_no_carrier_ = false;
   std::atomic<bool> renamed_ = false;
   /// For the devices that tend() last found merging.
   mutable std::mutex mutex_;

@@ -16,6 +16,7 @@ constexpr std::size_t kKept = 32'768;
 constexpr Duration kStrideLasts = std::chrono::milliseconds(10);
 constexpr std::size_t kSamplesPerStride = 512;
 constexpr std::size_t kMostStaged = 8192;
+constexpr Duration kShortestOutage = std::chrono::seconds(1);
 
 /// An exporter that parses packets itself sends no header, so this one is made of the fields that it does send.
 void write_bare_header(const Packet& packet, Sample& sample) {
@@ -79,6 +80,12 @@ void Sampler::draw_skip() {
   skip_ = stride_ == 1 ? 1 : 1 + std::geometric_distribution<std::uint64_t>(1 / static_cast<double>(stride_))(random_);
 }
 
+void Sampler::note_outage(Time from, Time to) {
+  if (to - from >= kShortestOutage) {
+    outage_ = {outage_ && outage_->second >= from ? std::min(outage_->first, from) : from, to};
+  }
+}
+
 void Sampler::end_tick(Time began, Time ended) {
   if (began - stride_chosen_ >= kStrideLasts) {
     const double wanted =
@@ -99,6 +106,7 @@ void Sampler::end_tick(Time began, Time ended) {
     kept_.insert(kept_.end(), staged_.begin(), staged_.end());
     staged_.clear();
     range_.until = ended;
+    range_.outage = outage_;
     for (; kept_.size() > kKept; kept_.pop_front()) {
       range_.after = kept_.front().time;
     }
@@ -107,7 +115,7 @@ void Sampler::end_tick(Time began, Time ended) {
 
 Sampler::Range Sampler::visit(Time after, const std::function<void(const Sample&)>& visitor) const {
   const std::scoped_lock lock(mutex_);
-  const Range range{range_.after, range_.until, behind_};
+  const Range range{range_.after, range_.until, behind_, range_.outage};
   for (auto sample = kept_.rbegin(); sample != kept_.rend() && sample->time > after; ++sample) {
     visitor(*sample);
   }

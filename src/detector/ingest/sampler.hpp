@@ -8,7 +8,9 @@
 #include <deque>
 #include <functional>
 #include <mutex>
+#include <optional>
 #include <random>
+#include <utility>
 #include <vector>
 
 #include "detector/ingest/packet.hpp"
@@ -55,6 +57,8 @@ class Sampler {
   [[nodiscard]] const Sample* latest() const { return staged_.empty() ? nullptr : &staged_.back(); }
   /// The packets that are offered from now on may have passed as early as `since`.
   void backdate(Time since) { backdated_ = since; }
+  /// An input that has just come back lost its traffic between these times.
+  void note_outage(Time from, Time to);
   /// A tick is one turn of reading the sources, here from `began` to `ended`.
   void end_tick(Time began, Time ended);
 
@@ -65,6 +69,8 @@ class Sampler {
     Time until;
     /// A later tick has ended, but found a reader in its way.
     bool behind = false;
+    /// The latest, joined with those that it overlaps.
+    std::optional<std::pair<Time, Time>> outage;
   };
   /// Visits the samples of the ticks that ended after `after`, newest first. Any thread may call it.
   Range visit(Time after, const std::function<void(const Sample&)>& visitor) const;
@@ -81,6 +87,7 @@ class Sampler {
   std::minstd_rand random_;
   Time stride_chosen_;
   Time backdated_ = Time::max();
+  std::optional<std::pair<Time, Time>> outage_;
   /// Its capacity is fixed, so that the packet path allocates nothing.
   std::vector<Sample> staged_;
 

@@ -39,7 +39,7 @@ void SflowExporter::count(SflowDatagram& datagram, Bytes bytes, Time arrival, Ti
     ++tally.counters().duplicates;
     return;
   }
-  follow_sequence(datagram, now);
+  follow_sequence(datagram, now, tally);
   datagrams_.beat(now);
   samples_.begin(now);
   Legibility::Frames kinds{.malformed = datagram.lacking};
@@ -125,7 +125,7 @@ void SflowExporter::sweep(Time now, Tally& tally) {
   }
 }
 
-void SflowExporter::follow_sequence(const SflowDatagram& datagram, Time now) {
+void SflowExporter::follow_sequence(const SflowDatagram& datagram, Time now, Tally& tally) {
   const std::uint32_t ahead = datagram.sequence - highest_sequence_.value_or(datagram.sequence);
   const std::uint32_t behind = -ahead;
   const std::uint32_t older_ms = uptime_ms_ - datagram.uptime_ms;
@@ -135,6 +135,10 @@ void SflowExporter::follow_sequence(const SflowDatagram& datagram, Time now) {
   }
   if (ahead > kLargestGap && datagram.uptime_ms < uptime_ms_) {
     std::ranges::for_each(ports_, [](auto& port) { port.second.drops_stated = {}; });
+  }
+  // One datagram cannot have held seconds of a flood.
+  if (ahead > 2) {
+    tally.sampler().note_outage(now - datagrams_.quiet_for(now), now);
   }
   if (ahead > 1 && ahead <= kLargestGap) {
     awaited_since_ = awaited_ == 0 ? now : awaited_since_;

@@ -53,7 +53,7 @@ class SflowExporter {
     std::uint64_t round_packets = 0;
   };
 
-  void follow_sequence(const SflowDatagram& datagram, Time now);
+  void follow_sequence(const SflowDatagram& datagram, Time now, Tally& tally);
   Port& port_of(const FlowSample& sample);
   /// True if the port numbers its samples, so that this one's bytes are like no other's.
   bool follow_sample(Port& port, FlowSample& sample, Time now, Tally& tally);

@@ -21,6 +21,8 @@ constexpr Duration kFirstLook = milliseconds(20);
 /// Where bans are possible, looks stay this close, so that a second victim is banned as soon as the first.
 constexpr Duration kSteadyInterval = milliseconds(100);
 constexpr Duration kLongestInterval = seconds(1);
+/// Even with no attack, it must learn when an ingress falls silent and returns.
+constexpr Duration kIdleInterval = milliseconds(400);
 /// Long enough for the last of the actors to act on a short alert.
 constexpr Duration kOpenAfterEnd = seconds(4);
 constexpr Duration kUndecidedTooLong = seconds(2);
@@ -88,7 +90,7 @@ void AttackTracker::run() {
   for (bool stopping = false; !stopping;) {
     const bool is_idle = cases_.empty() && docket_.empty() && unstudied_ == 0;
     const Time wake =
-        std::min(Clock::now() + (is_idle ? seconds(60) : kSteadyInterval), agenda_.next_due().value_or(Time::max()));
+        std::min(Clock::now() + (is_idle ? kIdleInterval : kSteadyInterval), agenda_.next_due().value_or(Time::max()));
     pollfd woken{wake_.fd(), POLLIN};
     ::poll(&woken, 1,
            static_cast<int>(std::chrono::ceil<milliseconds>(std::max(wake - Clock::now(), Duration())).count()));
@@ -97,6 +99,7 @@ void AttackTracker::run() {
     stopping = stopping_;
     const std::unique_ptr<Mail> mail(mail_.exchange(nullptr));
     follow_configuration(Clock::now() >= next_tidy);
+    canvass_.sight().follow(host_.sources.peers.silent_publishers(), Clock::now());
     for (const auto& [id, alert] : mail ? std::move(*mail) : Mail()) {
       take(alert);
     }
@@ -108,7 +111,7 @@ void AttackTracker::run() {
       study(due);
     }
     shed(Clock::now());
-    if (std::optional<std::vector<act::Verdict>> verdicts = docket_.review(Clock::now())) {
+    if (std::optional<std::vector<act::Verdict>> verdicts = docket_.review(Clock::now(), canvass_.sight())) {
       actions_->want(std::move(*verdicts));
     }
     const bool tidies = Clock::now() >= next_tidy || stopping;
@@ -190,6 +193,11 @@ void AttackTracker::close(Case& attack, Time now) {
 
 void AttackTracker::take(const detect::Alert& alert) {
   const auto serial = serials_.find(alert.id);
+  if (serial == serials_.end()) {
+    for (const detect::IngressShare& ingress : alert.ingresses) {
+      canvass_.sight().hear(ingress.replica, Clock::now());
+    }
+  }
   Case& attack = serial == serials_.end() ? open(alert) : cases_.at(serial->second);
   attack.alert.peak = highest(attack.alert.peak, alert.peak);
   attack.alert.rule = alert.rule;
@@ -301,7 +309,8 @@ void AttackTracker::conclude(Case& attack, const act::Inquiry::Look& look) {
     keep_findings(attack, look.now);
   }
   inquiry.make_room(look);
-  for (const act::Conviction& conviction : convictions) {
+  for (act::Conviction& conviction : convictions) {
+    conviction.unseen_from = canvass_.unseen_from(attack.notes, attack.alert, conviction.began);
     docket_.enter(conviction, attack.alert, inquiry.findings(), Clock::now());
   }
   // However many attacks go on, looking at them again takes only a part of the time.
@@ -318,10 +327,7 @@ void AttackTracker::conclude(Case& attack, const act::Inquiry::Look& look) {
   }
   // A reload may have put the prefix on the allow list, and its traffic then has no limit to fall under.
   const bool is_allowed = act::longest_around(configuration_->rules.policy.allow, inquiry.tracked()) != nullptr;
-  // An alert also ends when its ingress falls silent. In a new case, a flood that was unbanned would pass for the next.
-  const bool may_go_on = (look.heard_until < attack.alert.ended || look.now < inquiry.unseen().to + act::kLull) &&
-                         docket_.follows_any_in(inquiry.tracked());
-  if (attack.alert.ended && ((inquiry.is_calm() && !may_go_on) || is_allowed)) {
+  if (attack.alert.ended && (inquiry.is_calm() || is_allowed)) {
     close(attack, look.now);
   }
   schedule(attack, look.now + attack.interval);

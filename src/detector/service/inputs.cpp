@@ -151,6 +151,9 @@ void Inputs::stop() {
 void Inputs::replace(std::size_t place, std::unique_ptr<ingest::Source> source) {
   const std::scoped_lock lock(mutex_);
   sources_.resize(std::max(sources_.size(), place + 1));
+  if (const auto lost = source ? lost_since_.extract(place) : decltype(lost_since_)::node_type(); lost && tally_) {
+    tally_->sampler().note_outage(lost.mapped(), Clock::now());
+  }
   sources_[place].swap(source);
   ::eventfd_write(waker_.fd(), 1);
 }
@@ -162,6 +165,9 @@ void Inputs::tend_interfaces() {
     std::unique_lock lock(mutex_);
     overlap_ = overlap;
     const bool lost = !sources_[place] || sources_[place]->lost();
+    if (lost) {
+      lost_since_.try_emplace(place, Clock::now() - kTendingInterval);
+    }
     lock.unlock();
     try {
       if (lost || !overlap.empty()) {

@@ -90,6 +90,8 @@ class Inputs {
   /// Held for each pull, and to change what follows.
   mutable std::mutex mutex_;
   std::vector<std::unique_ptr<ingest::Source>> sources_;
+  /// For the places whose interfaces cannot be read.
+  std::map<std::size_t, Time> lost_since_;
   /// While two interfaces have come to overlap, the interfaces' sources are null, and this says why.
   std::string overlap_;
   std::optional<ingest::Tally> tally_;

@@ -297,6 +297,10 @@ std::string encode_queries(std::span<const SampleQuery> queries, Time now) {
 std::optional<SampleReply> decode_reply(const SampleCall& call, const Json& answer, Time sent, Time received) try {
   SampleReply reply{call.ingress, answer.at("cursor"),
                     answer.at("behind") == true ? std::nullopt : std::optional(sent)};
+  if (const auto ages = answer.find("outage"); ages != answer.end()) {
+    reply.outage = {sent - microseconds(ages->at(0).get<std::uint32_t>()),
+                    received - microseconds(ages->at(1).get<std::uint32_t>())};
+  }
   for (std::size_t i = 0; i < call.queries.size(); ++i) {
     reply.testimonies.emplace_back(call.queries[i].ticket, testimony_in(answer.at("keys").at(i), sent, received));
     reply.prints.push_back(answer["keys"][i].at("prints"));
@@ -342,6 +346,10 @@ Json answer_queries(std::string_view body, const ingest::Sampler* sampler, Time 
   // A tick may have ended since `now` was taken.
   now = std::max(now, kept.until);
   Json answer{{"cursor", kept.until.time_since_epoch().count()}, {"behind", kept.behind}, {"keys", Json::array()}};
+  if (kept.outage) {
+    const Ages ages = Ages::of(kept.outage->first, kept.outage->second, now);
+    answer["outage"] = {ages.begin, ages.end};
+  }
   for (std::size_t i = 0; i < wanted.size(); ++i) {
     const auto& [after, samples] = wanted[i];
     const auto quota = [&](const char* name, std::size_t most) {

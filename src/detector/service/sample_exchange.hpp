@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "detector/act/inquiry.hpp"
+#include "detector/act/sight.hpp"
 #include "detector/ingest/sampler.hpp"
 #include "detector/service/peers.hpp"
 
@@ -54,6 +55,8 @@ struct SampleReply {
   std::vector<std::pair<std::uint64_t, act::Testimony>> testimonies;
   /// For each of those, some prints of the samples that it rests on.
   std::vector<std::vector<ingest::Print>> prints;
+  /// The latest spell in which some of its input was lost.
+  std::optional<act::Spell> outage;
 };
 
 /// Calls many ingresses at once, so that one that is slow or blocked holds up no other. For one thread.

@@ -82,7 +82,7 @@ class World {
     for (const Time end = now_ + span; now_ < end; now_ += kStep) {
       for (std::uint16_t id = 0; id < 3; ++id) {
         if (actors[id].running && !actors[id].paused) {
-          detect(id);
+          detector ? detector(id) : detect(id);
           step(id);
           for (std::uint16_t peer = 0; peer < 3; ++peer) {
             call(id, peer);
@@ -120,6 +120,8 @@ class World {
   bool scripts_end = true;
   bool scripts_fail = false;
   std::vector<TrafficKind> filters;
+  /// Gives an actor its verdicts, in place of `floods`.
+  std::function<void(std::uint16_t)> detector;
 
  private:
   void detect(std::uint16_t id) {
@@ -134,6 +136,7 @@ class World {
                                   .rate = rate,
                                   .passed = actor.allowance,
                                   .until = clock(id) + config.linger,
+                                  .began = started,
                                   .alert = {.started = started}};
       }
     }

@@ -647,13 +647,12 @@ TEST(Docket, APrefixThatIsNoLongerAllowedIsBannedOnlyWhileItsFloodGoesOn) {
   }
 }
 
-TEST(Docket, AFloodIsNotTakenForAnotherBecauseItsIngressWasNotHeard) {
-  for (const bool is_heard : {true, false}) {
+TEST(Docket, AFloodIsAnotherOnlyAfterALull) {
+  for (const Duration gap : {1s, 5s}) {
     Scene scene;
-    scene.blocked = is_heard ? 0 : 1;
-    scene.flows = {{7, 7, 40'000, 0s, 1s}, {7, 7, 40'000, 6s, 7s}};
-    scene.run(10ms, 7s);
-    EXPECT_EQ(scene.banned.at(kVictim).verdict.began > kZero + 2s, is_heard);
+    scene.flows = {{7, 7, 40'000, 0s, 1s}, {7, 7, 40'000, 1s + gap, 2s + gap}};
+    scene.run(10ms, 2s + gap);
+    EXPECT_EQ(scene.banned.at(kVictim).verdict.began > kZero + 1s, gap > kLull);
   }
 }
 
@@ -664,11 +663,11 @@ TEST(Docket, TheFloodAfterAnUnbannedOneHasOnlyItsOwnFilters) {
     scene.docket.configure({&scene.policy, &scene.config, &scene.table, scene.window});
     const Prefix victim = Prefix::parse(kVictim);
     const auto enter = [&](const std::vector<TrafficKind>& filters, Time now) {
-      // An ingress that is late for an attack's first look has been unseen for as long as the inquiry knows.
-      const bool is_late = !first.empty() && now > kZero;
+      // The next flood either follows a lull, or has an alert of its own.
+      const bool is_soon = !first.empty() && now > kZero;
       const Conviction conviction{
-          .prefix = victim, .filters = filters, .began = now, .last_over = now, .unseen = {{}, is_late ? now : Time()}};
-      scene.docket.enter(conviction, {.id = is_late ? 2U : 1U}, nullptr, now);
+          .prefix = victim, .filters = filters, .began = is_soon ? kZero : now, .last_over = now};
+      scene.docket.enter(conviction, {.id = is_soon ? 2U : 1U}, nullptr, now);
     };
     enter(first, kZero);
     scene.docket.follow({victim});

@@ -1,0 +1,134 @@
+"""A flood that a fault hides for a while is the same one afterwards, and the next flood is not."""
+
+import itertools
+import json
+import signal
+import socket
+import struct
+import threading
+import time
+from contextlib import contextmanager, suppress
+
+import pytest
+from harness import eventually, sflow_datagram
+from packets import ethernet, udp
+from test_actors import HOST, outputs  # noqa: F401
+from test_evidence import Exporter
+from test_inputs import link, own_network  # noqa: F401
+
+UNBANNED = ["192.0.2.7 ban", "192.0.2.7 unban"]
+HIDDEN_S = 7
+
+
+@pytest.fixture
+def out(outputs):  # noqa: F811
+    return outputs
+
+
+@pytest.fixture
+def site(up, out):
+    def start(*ingresses):
+        cluster = up(replicas=4, rules=out.rules(""))
+        exporters = [Exporter(cluster, replica) for replica in ingresses]
+        for replica in cluster.replicas:
+            replica.restart()
+        return cluster, *exporters
+
+    return start
+
+
+def flooding(exporter, port=123):
+    numbers = vars(exporter).setdefault("numbers", itertools.count(1))
+
+    def numbered(packets):
+        datagram = sflow_datagram([ethernet(packet) for packet in packets], 10)
+        return datagram[:16] + struct.pack("!II", next(numbers), int(time.monotonic() * 1000) % 2**32) + datagram[24:]
+
+    return exporter.running({lambda i: udp("192.0.2.7", port, source=i): 20_000}, 10, encode=numbered)
+
+
+@contextmanager
+def repeating(send):
+    stop = threading.Event()
+
+    def run():
+        while not stop.wait(0.01):
+            with suppress(OSError):
+                send()
+
+    thread = threading.Thread(target=run)
+    thread.start()
+    try:
+        yield
+    finally:
+        stop.set()
+        thread.join()
+
+
+def holds_through(cluster, out, hide, show):
+    eventually(out.told)
+    cluster.run("unban", HOST)
+    eventually(lambda: out.told() == UNBANNED)
+    hide()
+    time.sleep(HIDDEN_S)
+    show()
+    eventually(lambda: cluster.replicas[1].get("/v1/alerts")["active"])
+    time.sleep(4)
+    assert out.told() == UNBANNED
+
+
+def test_an_unban_holds_through_a_restart_of_an_actor_that_is_the_ingress(site, out):
+    cluster, exporter = site(0)
+    with flooding(exporter):
+        holds_through(cluster, out, cluster.replicas[0].stop, cluster.replicas[0].start)
+
+
+def test_an_unban_holds_through_lost_sflow(site, out):
+    cluster, exporter = site(3)
+    with flooding(exporter):
+        holds_through(cluster, out, lambda: setattr(exporter, "send", len), lambda: delattr(exporter, "send"))
+
+
+@pytest.mark.parametrize("change", ['pps = 2000\nallow = ["192.0.2.0/24"]', "pps = 900000"], ids=["allow", "limit"])
+def test_an_unban_holds_through_rules_that_let_its_flood_pass(site, out, tmp_path, change):
+    def reload(line):
+        (tmp_path / "rules.toml").write_text(out.rules("").replace("pps = 2000", line))
+        cluster.run("reload")
+
+    cluster, exporter = site(3)
+    with flooding(exporter):
+        holds_through(cluster, out, lambda: reload(change), lambda: reload("pps = 2000"))
+
+
+def test_an_unban_holds_through_a_pause_of_the_replica_that_takes_the_counts(up, out):
+    cluster = up(replicas=4, prefixes=[HOST], rules=out.rules(""))
+    ingress, body = cluster.replicas[3], json.dumps({"counts": [{"prefix": HOST, "bytes": 100_000, "packets": 1000}]})
+    with repeating(lambda: ingress.call("/v1/publish", body)):
+        holds_through(cluster, out, ingress.pause, lambda: ingress.send(signal.SIGCONT))
+
+
+@pytest.mark.parametrize("end", ["near", "far"])
+def test_an_unban_holds_while_the_mirror_is_down(own_network, up, out, end):  # noqa: F811
+    link("add near type veth peer name far")
+    for name in ("near", "far"):
+        link(f"set {name} addrgenmode none")
+        link(f"set {name} up")
+    cluster = up(rules=out.rules(""))
+    cluster.add_input('interface = "near"')
+    frame = ethernet(udp("192.0.2.7", 123))
+    with socket.socket(socket.AF_PACKET, socket.SOCK_RAW) as wire:
+        with repeating(lambda: [wire.sendto(frame, ("far", 0)) for _ in range(150)]):
+            holds_through(cluster, out, lambda: link(f"set {end} down"), lambda: link(f"set {end} up"))
+
+
+@pytest.mark.parametrize("dies", [True, False])
+def test_the_next_flood_is_banned_whether_the_ingress_of_the_last_dies_or_only_has_nothing_to_send(site, out, dies):
+    cluster, other, first = site(2, 3)
+    with flooding(first):
+        eventually(out.told)
+        cluster.run("unban", HOST)
+        if dies:
+            cluster.replicas[3].stop()
+    time.sleep(HIDDEN_S)
+    with flooding(other if dies else first, port=53):
+        eventually(lambda: out.told() == [*UNBANNED, "192.0.2.7 ban"])
