@@ -12,6 +12,7 @@
 #include "detector/ingest/change_file.hpp"
 #include "detector/ingest/prefix_file.hpp"
 #include "detector/service/configuration.hpp"
+#include "detector/service/first_start.hpp"
 #include "detector/service/health.hpp"
 #include "detector/service/http_client.hpp"
 #include "detector/service/node_report.hpp"
@@ -202,6 +203,7 @@ int accept_loss(const std::filesystem::path& cluster) {
     } else if (answer.body.at("accepted") == true) {
       fmt::print("{} goes on in two seconds, without whatever no running node can bring back.\n", witness.to_string());
       accepted = true;
+      service::FirstStart(settings).use_up(witness.id);
     }
   }
   if (!accepted) {

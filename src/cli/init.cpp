@@ -8,6 +8,7 @@
 #include "detector/ingest/change_file.hpp"
 #include "detector/ingest/prefix_file.hpp"
 #include "detector/ingest/text.hpp"
+#include "detector/service/first_start.hpp"
 #include "detector/service/http_client.hpp"
 #include "detector/service/rules_file.hpp"
 #include "runtime/cluster_file.hpp"
@@ -90,6 +91,7 @@ void print_next_steps(const Cluster& cluster, const std::filesystem::path& dir) 
       witness_hosts.emplace(name.id / kWitnesses, HostPort::parse(address).host);
     }
   }
+  fmt::print("Then run here, to begin the cluster: tallycast found --cluster {}\n", (dir / kClusterFileName).string());
   if (witness_hosts.size() < cluster.witnesses.size()) {
     fmt::print("Warning: witnesses share a host, so losing that host can lose saved totals.\n");
   }
@@ -105,6 +107,7 @@ int init(const InitOptions& options) {
   }
   const ingest::PrefixList prefixes = ingest::read_prefix_file(options.deployment.prefixes);
   Cluster cluster = new_cluster(prefixes, options.deployment);
+  cluster.founded = true;
   std::map<std::string, unsigned> ports_used;
   for (const Role role : kAllRoles) {
     std::vector<NodeSpec>& nodes = nodes_of(cluster, role);
@@ -139,6 +142,7 @@ int init(const InitOptions& options) {
   // A backup that lacked the file would leave a later one in force on the hosts.
   const auto settings = service::Settings::load(dir / kClusterFileName);
   ingest::append_changes(settings.load_base_prefixes(), settings.changes_file, {});
+  service::FirstStart(settings).issue_tickets();
   print_next_steps(cluster, dir);
   return 0;
 }

@@ -10,6 +10,7 @@
 #include "bench/command.hpp"
 #include "cli/change.hpp"
 #include "cli/demo.hpp"
+#include "cli/found.hpp"
 #include "cli/ingress.hpp"
 #include "cli/init.hpp"
 #include "cli/local_cluster.hpp"
@@ -170,6 +171,8 @@ class CommandLine {
     command.add_option("--port", init_.first_port, "The first port on each host, for UDP and TCP [7400]")
         ->check(between(1, 65'535));
     command.add_option("--data-dir", init_.data_dir, "Holds each node's folder [/var/lib/tallycast]")->type_name("DIR");
+    add_cluster_command(app_, "found", "Begin a cluster that init wrote, once its witnesses run",
+                        [this] { return found(look_.cluster); });
   }
 
   void add_node(Role role) {

@@ -1,16 +1,13 @@
-"""A cluster from `init` whose operator has not marked it as founded."""
+"""A cluster from `init` begins on empty folders once, and never again."""
 
 import shutil
-import time
+import socket
+import subprocess
 import tomllib
 from contextlib import contextmanager
 
 import pytest
 from harness import PROGRAM, A, Node, eventually, run
-
-
-class CountsFromZero(Exception):
-    pass
 
 
 @contextmanager
@@ -32,20 +29,68 @@ def running(site):
             node.process.wait()
 
 
-@pytest.mark.xfail(strict=True, raises=CountsFromZero, reason="journal/bugs/2407-init-does-not-mark-founded.md")
-def test_witnesses_that_all_lose_their_folders_do_not_count_from_zero(tmp_path):
-    site, data = tmp_path / "site", tmp_path / "data"
+def init(tmp_path, host, *options):
     (tmp_path / "list").write_text(f"{A}\n")
-    place = ("--hosts", "127.0.0.1", "--port", 7460, "--data-dir", data)
-    run("init", "--dir", site, "--prefixes", tmp_path / "list", *place)
+    place = ("--hosts", host, "--port", 7460, "--data-dir", tmp_path / "data")
+    run("init", "--dir", tmp_path / "site", "--prefixes", tmp_path / "list", *place, *options)
+    return tmp_path / "site"
+
+
+def found(site):
+    return run("found", "--cluster", site / "cluster.toml").stdout
+
+
+def assert_waits(site, replica):
+    def status():
+        command = [PROGRAM, "status", "--cluster", site / "cluster.toml"]
+        return subprocess.run(command, capture_output=True, text=True).stdout
+
+    eventually(lambda: replica.ready() or "tallycast found" in status())
+    assert replica.read([A])[0] == 503
+
+
+def assert_never_begins_again(site):
+    shutil.rmtree(site.parent / "data")
+    with running(site) as replica:
+        assert_waits(site, replica)
+        assert "nothing was changed" in found(site)
+        assert_waits(site, replica)
+
+
+@pytest.fixture
+def host():
+    """An address of this test's own network that is not on loopback."""
+    command = ["ip", "address", "add", "198.18.0.1/32", "dev", "lo"]
+    if len(socket.if_nameindex()) > 1 or subprocess.run(command).returncode != 0:
+        pytest.skip("needs a network namespace of its own")
+    yield "198.18.0.1"
+    subprocess.run(["ip", "address", "delete", *command[3:]], check=True)
+
+
+@pytest.mark.parametrize("shards", [1, 2])
+def test_witnesses_that_all_lose_their_folders_do_not_count_from_zero(tmp_path, shards):
+    site = init(tmp_path, "127.0.0.1", "--shards", shards)
     with running(site) as replica:
         eventually(replica.ready)
         replica.save({A: (700, 7)})
-    shutil.rmtree(data)
+    assert_never_begins_again(site)
+
+
+@pytest.mark.parametrize("shards", [1, 2])
+def test_witnesses_on_other_addresses_begin_only_when_told_and_only_once(tmp_path, host, shards):
+    site = init(tmp_path, host, "--shards", shards)
     with running(site) as replica:
-        deadline = time.monotonic() + 60
-        while time.monotonic() < deadline:
-            status, answer = eventually(replica.read, [A])
-            if status == 200 and answer["totals"][0]["packets"] == 0:
-                raise CountsFromZero
-            time.sleep(0.1)
+        assert_waits(site, replica)
+        assert "is founded" in found(site)
+        eventually(replica.ready)
+        replica.save({A: (700, 7)})
+    assert_never_begins_again(site)
+
+
+def test_a_file_that_an_earlier_init_left_unmarked_counts_as_founded(tmp_path, host):
+    site = init(tmp_path, host)
+    for ticket in site.glob("first-start-*"):
+        ticket.unlink()
+    (site / "cluster.toml").write_text((site / "cluster.toml").read_text().replace("founded = true\n", ""))
+    with running(site) as replica:
+        assert_waits(site, replica)

@@ -76,6 +76,7 @@ def go_through(partition, hosts, api, load):
 def main(program):
     hosts = make_hosts("abc")
     nodes = start_cluster(program, hosts)
+    subprocess.run([program, "found", "--cluster=cluster/cluster.toml"], check=True)
     api = Api("cluster")
     load = Load(api, len(hosts))
     load.wait_for_saves(EVERY)

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "detector/service/back_off.hpp"
+#include "detector/service/first_start.hpp"
 #include "detector/service/health.hpp"
 #include "detector/service/http_server.hpp"
 #include "detector/service/monitor.hpp"
@@ -20,7 +21,8 @@ namespace {
 /// A switch, leaf or witness, or an aggregator that flags nothing.
 class PlainNode final : public NodeService {
  public:
-  PlainNode(const Cluster& cluster, NodeName name) : cluster_(&cluster), name_(name) {}
+  PlainNode(const Settings& settings, NodeName name)
+      : cluster_(&settings.cluster), first_start_(settings), name_(name) {}
 
   void start() override {
     if (name_.role == Role::kAggregator) {
@@ -28,7 +30,14 @@ class PlainNode final : public NodeService {
       aggregator->start();
       node_ = std::move(aggregator);
     } else {
-      node_ = std::make_unique<Node>(*cluster_, name_.role, name_.id);
+      is_beginning_ = name_.role == Role::kWitness;
+      node_ = std::make_unique<Node>(is_beginning_ ? first_start_.begin(name_.id) : *cluster_, name_.role, name_.id);
+    }
+  }
+  void poll() override {
+    if (is_beginning_ && node_->status().ready) {
+      first_start_.end(name_.id);
+      is_beginning_ = false;
     }
   }
   Node& node() override { return *node_; }
@@ -40,6 +49,8 @@ class PlainNode final : public NodeService {
 
  private:
   const Cluster* cluster_;
+  FirstStart first_start_;
+  bool is_beginning_ = false;
   NodeName name_;
   std::unique_ptr<Node> node_;
 };
@@ -53,7 +64,7 @@ std::unique_ptr<NodeService> make_service(const Settings& settings, const Roster
   if (name.role == Role::kAggregator && settings.detects()) {
     return std::make_unique<TrafficAggregator>(settings, roster, name.id);
   }
-  return std::make_unique<PlainNode>(settings.cluster, name);
+  return std::make_unique<PlainNode>(settings, name);
 }
 
 class RunningNode {

@@ -154,9 +154,10 @@ bool LostUpdates::gives_up(Time now) const {
 
 std::string LostUpdates::advice(Time now) const {
   std::string text = fmt::format(
-      "Two witnesses' folders are {}, so saved updates may be lost, and nothing is saved or proved current. Restart no "
+      "{}Two witnesses' folders are {}, so saved updates may be lost, and nothing is saved or proved current. Restart "
+      "no "
       "replica or aggregator, since it may hold the only copy. ",
-      folders_lost_ ? "empty or damaged" : "old");
+      ledger_->streams.all().empty() ? kAdviceToFound : "", folders_lost_ ? "empty or damaged" : "old");
   if (const std::optional<NodeId> from = holder(now); from && !is_refusing() && fetched_at_ > now - timers::kHopeless) {
     return text + fmt::format("The updates are being fetched from {}.", context_->name_of_node(*from));
   }

@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "protocol/state/ledger.hpp"
@@ -12,6 +13,9 @@
 #include "protocol/wire/identity.hpp"
 
 namespace tallycast {
+
+/// Begins the advice of a witness that waits and knows of no update.
+inline constexpr std::string_view kAdviceToFound = "If this cluster has never run, begin it with `tallycast found`. ";
 
 /// After the loss of two disks, the only copy of a saved update may be in the totals of a running node. Totals cannot
 /// be merged, so that copy is of use only while nothing else has been saved. A witness that knows of such a loss
