@@ -7,6 +7,7 @@
 #include "protocol/witness/witness_machine.hpp"
 #include "runtime/driver.hpp"
 #include "runtime/file_disk.hpp"
+#include "runtime/restored_folder.hpp"
 
 namespace tallycast {
 namespace {
@@ -30,7 +31,7 @@ class WitnessDriver final : public Driver {
  public:
   WitnessDriver(const Cluster& cluster, std::uint16_t id)
       : Driver(cluster, Role::kWitness, id),
-        disk_(spec().data_dir, [this] { wake(); }),
+        disk_(settle_restore(spec().data_dir), [this] { wake(); }),
         machine_(context(), disk_, Clock::now()) {}
 
   bool accept_loss() {

@@ -190,8 +190,8 @@ NodeStatus Context::status(Time now) const {
   if (now - other_cluster_.at < kRefusalShown) {
     status.problems.push_back(fmt::format(
         "Refusing {}, which has the right key but belongs to another cluster. If the witnesses have started afresh or "
-        "lost data, restore their folders if you can. Otherwise restart every replica and aggregator that says "
-        "this, which gives up the totals that they hold.",
+        "lost data, restore their folders if you can. Otherwise, or after a restore, restart every replica and "
+        "aggregator that the witnesses refuse, which gives up the totals that they hold.",
         name_of_node(other_cluster_.node)));
   }
   if (now - forged_.at < kRefusalShown) {

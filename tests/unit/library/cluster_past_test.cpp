@@ -1,4 +1,7 @@
 // What shows a witness the past of its cluster: the numbers of its logs, the cluster's name and the founded mark.
+#include <fstream>
+
+#include "runtime/test_hooks.hpp"
 #include "unit/library/folders.hpp"
 
 namespace tallycast {
@@ -143,6 +146,35 @@ TEST_F(ClusterPast, ABackupFromBeforeAnEarlierRestoreIsRefusedAndTheOthersGoOn) 
   const auto reader = join(1);
   EXPECT_EQ(total(*reader, 2), Counts{});
   EXPECT_EQ(total(*reader, 3), kOne);
+}
+
+TEST_F(ClusterPast, AReplicaThatMissedARestoreIsRefusedAndBringsNothingBack) {
+  run_and_save(1, kOne);
+  fs::copy(folder(0), scratch.path / "backup");
+  start_nodes();
+  // The second round has a replica that knows the identity which the first gave to the same backup.
+  for (const char* const stamp : {"monday", "tuesday"}) {
+    const auto absent = join(2);
+    save(*absent, 2, kOne);
+    TestHooks::cut(*absent, true, true);
+    nodes.clear();
+    for (std::size_t id = 0; id < kWitnesses; ++id) {
+      replace_folder(id, scratch.path / "backup");
+      std::ofstream(folder(id) / "restored") << stamp;
+    }
+    start_nodes();
+    const auto writer = join(0);
+    TestHooks::cut(*absent, false, false);
+    ASSERT_TRUE(says(0, "Refusing replica 2"));
+    save(*writer, 3, kOne);
+    EXPECT_EQ(total(*writer, 1), kOne);
+    EXPECT_EQ(total(*writer, 2), Counts{});
+    EXPECT_EQ(witness(0)->status().metric("damaged_files"), 0U);
+    absent->stop({});
+  }
+  nodes.clear();
+  start_nodes();
+  EXPECT_EQ(total(*join(1), 3), kOne);
 }
 
 TEST_F(ClusterPast, AFolderFromBeforeAnAcceptedLossIsRefused) {
