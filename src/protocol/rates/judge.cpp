@@ -143,14 +143,15 @@ bool Judge::weigh(const Sight& sight, bool is_busiest, Time now) {
                                         was_over ? table_->min_samples() : 1);
   listing_.add(listed, peak);
   const bool is_over = exceeds(peak.proven, limit.rate) && peak.samples >= table_->min_samples();
-  if (is_over || (was_over && peak.last_over)) {
+  const bool counts_as_over = is_over || (was_over && peak.last_over);
+  if (counts_as_over) {
     listed.over_until = now + limit.window;
   }
   if (is_over && is_suspect && (!was_over || suspect->second.level > kTelling)) {
     listed.carriers = listed.peak.ingresses = peak.ingresses = suspect->second.top_ingresses();
   }
   if (const std::optional<Key> key = key_of(sight.subject);
-      is_over && key && prompt_ && listing_.subjects().size() > kCrowd && !sight.sampled &&
+      counts_as_over && key && prompt_ && listing_.subjects().size() > kCrowd && !sight.sampled &&
       limit.window <= kLongestRestingWindow && !has_turn(sight.subject, kRoundsOfCycle)) {
     resting_.add(*key);
   }

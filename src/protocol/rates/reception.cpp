@@ -88,6 +88,7 @@ std::span<const Piece> Reception::receive(const Signal& signal, const SignalArri
   for (const TickHead& head : is_own ? std::span(signal.heads) : std::span<const TickHead>{}) {
     take(ingress, &Tick::heads, head.tick, head.slices, signal, arrival);
   }
+  const std::size_t repeated = pieces_.size();
   take(ingress, &Tick::frames, signal.tick, is_own ? std::span(signal.slices) : std::span<const Slice>{}, signal,
        arrival);
   if (is_new && signal.rank == 0 && (is_own || ++tick.others >= signal.variables) &&
@@ -100,7 +101,7 @@ std::span<const Piece> Reception::receive(const Signal& signal, const SignalArri
   }
   ingress.delay = age - arrival.waited;
   if (is_own && is_new && (signal.totals != Counts{} || !pieces_.empty())) {
-    note_delay(ingress, signal, arrival);
+    note_delay(ingress, signal, arrival, repeated);
   }
   const bool is_stalled = is_own && signal.spread() > kStalledSpread;
   ingress.stalled_at = is_stalled ? arrival.now : ingress.stalled_at;
@@ -253,13 +254,15 @@ bool Reception::most_run_on(Time now) const {
   return lead >= 0;
 }
 
-void Reception::note_delay(Ingress& ingress, const Signal& signal, const SignalArrival& arrival) const {
+void Reception::note_delay(Ingress& ingress, const Signal& signal, const SignalArrival& arrival,
+                           std::size_t repeated) const {
   const Duration span = microseconds(signal.tick.span_us);
   Duration delay = arrival.now - own_end(signal, arrival) + span - cluster_->tuning.tick;
-  for (const Piece& piece : pieces_) {
-    delay = std::max(delay, age_of(piece.slice, arrival));
-  }
+  const auto include = [&](const Piece& piece) { delay = std::max(delay, age_of(piece.slice, arrival)); };
+  std::ranges::for_each(std::span(pieces_).subspan(repeated), include);
+  // The heads of lost ticks are late, but are no skew. A meter that drops frames would wake every key for them.
   ingress.delay = delay - arrival.waited;
+  std::ranges::for_each(std::span(pieces_).first(repeated), include);
   if (delay > timers::kLateSignal || span > kLateTick) {
     ingress.late.note(std::max(delay, kBin), arrival.now);
   }

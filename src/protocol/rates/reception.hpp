@@ -140,7 +140,8 @@ class Reception {
   Duration keepers_apart(Ingress& ingress, const Signal& signal, const SignalArrival& arrival);
   /// Gives the pieces their Piece::misdated.
   void note_clock(Ingress& ingress, const Signal& signal, const SignalArrival& arrival);
-  void note_delay(Ingress& ingress, const Signal& signal, const SignalArrival& arrival) const;
+  /// The first `repeated` pieces are heads of earlier ticks.
+  void note_delay(Ingress& ingress, const Signal& signal, const SignalArrival& arrival, std::size_t repeated) const;
 
   const Cluster* cluster_;
   std::uint32_t variable_;

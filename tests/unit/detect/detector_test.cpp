@@ -193,6 +193,22 @@ TEST(Detector, InACrowdAFloodThatIsMeasuredOnlyAtTimesKeepsItsAlertAndItsFigures
   }
 }
 
+// A meter that drops frames for lack of time must not get five times the work for it.
+TEST(Detector, InACrowdAFloodThatLostFramesTakeUnderItsLimitIsStillMeasuredOnlyAtTimes) {
+  Rig rig;
+  const std::vector<Key> keys = keys_from(100, 1200);
+  rig.run(flows_on(keys, 1.2 * kLimit), 500ms, {.ingresses = 4});
+  const Network thinned{.ingresses = 4, .cut = {.share = 0.2F}};
+  rig.run(flows_on(keys, 0.6 * kLimit), 500ms, thinned);
+  rig.run(flows_on(keys, 5 * kLimit), 30ms, thinned);
+  rig.run(flows_on(keys, 0.6 * kLimit), 300ms, thinned);
+  const std::vector<Alert> alerts = rig.detector.active_alerts();
+  ASSERT_EQ(alerts.size(), keys.size());
+  const auto measured = std::ranges::count_if(alerts, [](auto& alert) { return alert.peak.bits_per_s > 2 * kLimit; });
+  EXPECT_GT(measured, 0);
+  EXPECT_LE(measured, 2 * 1200 / 5);
+}
+
 TEST(Detector, TheSmallestAlertsGiveWayWhenNoMoreCanBeKept) {
   Rig rig({.rules = rules_with({kLimit}), .max_alerts = 64});
   std::vector<Flow> flows = flows_on(keys_from(100, 100), 2 * kLimit);
