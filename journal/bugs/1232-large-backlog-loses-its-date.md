@@ -17,7 +17,7 @@ Beyond 8,192 entries in a tick, counts wait in a table that dates them evenly ov
 ## Fix
 
 Counts that are too old for any rate no longer enter the table, and the replica signals that it has left some out.
-By the code, younger calls that overflow together are still dated over their joint span, as an adder's are. No run has shown a wrong alert from that, and none has looked for one.
+Younger calls were left, and became [1272](1272-dated-calls-lose-times.md).
 
 ## Test
 

@@ -17,6 +17,8 @@ class CallDating {
  public:
   /// The longest that retries may take. Floods must be seen again 200 ms after an outage.
   static constexpr Duration kRetries = std::chrono::milliseconds(100);
+  /// A call that comes this long after the last refusal is no retry. With none of the refused keys, kRetries is enough.
+  static constexpr Duration kLatestRetry = std::chrono::seconds(10);
 
   void note_refused(std::span<const Entry> entries, Time now) {
     if (!refused_ || now - refused_->to >= kLatestRetry) {
@@ -42,8 +44,6 @@ class CallDating {
   }
 
  private:
-  /// A call that comes this long after the last refusal is no retry. With none of the refused keys, kRetries is enough.
-  static constexpr Duration kLatestRetry = std::chrono::seconds(10);
   /// New counts that are taken for retries pile up on the time of the refusals. This keeps them to a sixteenth of their
   /// rate, so that traffic at 0.9 times a limit stays below it.
   static constexpr int kRefusedPerRetry = 16;

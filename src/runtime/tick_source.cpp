@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "protocol/fast/timers.hpp"
-#include "runtime/call_dating.hpp"
 
 namespace tallycast {
 namespace {
@@ -12,6 +11,9 @@ namespace {
 /// Past these, counts wait in an adder's slower table.
 constexpr std::size_t kMostEnded = std::size_t{1} << 16U;
 constexpr std::size_t kMostPublished = std::size_t{1} << 13U;
+/// Past these, calls with times wait for the fast thread no longer, and are in no rate.
+constexpr std::size_t kMostDatedCalls = std::size_t{1} << 13U;
+constexpr std::size_t kMostDatedEntries = std::size_t{1} << 20U;
 /// Coding this many takes about a quarter of a millisecond. A larger tick is left to the first thread.
 constexpr std::size_t kMostInRealTime = 16'384;
 constexpr std::uint32_t kMostKeysTouched = 1U << 22U;
@@ -31,7 +33,7 @@ TickSource::Variable::Variable(std::uint32_t of_keys)
       published(keys, std::min(kTicksQueued * keys, kMostPublished)) {}
 
 TickSource::TickSource(std::span<const VariableSpec> variables, FastThread& fast, FirstThread first)
-    : fast_(&fast), ticker_(&fast.make_ticker(*this)), first_(std::move(first)) {
+    : fast_(&fast), ticker_(&fast.make_ticker(*this)), first_(std::move(first)), dated_(kMostDatedCalls) {
   for (const VariableSpec& variable : variables) {
     ticker_->signaller().make_room(static_cast<std::uint32_t>(variables_.size()),
                                    std::min<std::size_t>(variable.keys, kAddsOfSpray));
@@ -82,18 +84,36 @@ void TickSource::note_sampled(std::uint32_t variable, std::uint32_t packets) {
 
 void TickSource::signal(std::uint32_t variable, std::span<const Entry> entries, Period passed, Time now) {
   passed = until(now, passed);
-  // These can be in no rate. In the adder's table they would take on the times of later calls.
-  if (passed.to < now - timers::kTooOld) {
+  if (passed.from == now) {
+    variables_[variable].published.mark(now);
+    variables_[variable].published.add(entries);
+  } else if (passed.to < now - timers::kTooOld || !leave_dated(variable, entries, passed)) {
     note_omitted(variable);
-    return;
   }
-  Adder& published = variables_[variable].published;
-  if (passed.from < passed.to) {
-    published.mark(passed.from, passed.to);
+}
+
+/// In an adder's slower table, the counts would take on the times of the calls beside them.
+bool TickSource::leave_dated(std::uint32_t variable, std::span<const Entry> entries, Period passed) {
+  if (dated_left_ - dated_taken_ > kMostDatedEntries ||
+      !dated_.leave([this, variable, passed, copy = std::vector(entries.begin(), entries.end())] {
+        ticker_->signaller().add(variable, copy, passed, Lanes::kFastOnly);
+        note_thinned(variable, passed);
+        dated_taken_ += copy.size();
+      })) {
+    return false;
+  }
+  dated_left_ += entries.size();
+  return true;
+}
+
+/// A short flood is thinned over the whole period. Past a point the meters would take that for a stall, whose counts
+/// they doubt, so they are told instead that floods here may go unseen.
+void TickSource::note_thinned(std::uint32_t variable, Period passed) {
+  if (const Duration length = passed.to - passed.from; length > timers::kStalledSpread) {
+    ticker_->signaller().note_omitted(variable);
   } else {
-    published.mark(passed.to);
+    ticker_->signaller().note_spread(variable, length);
   }
-  published.add(entries);
 }
 
 bool TickSource::has_undated() const {
@@ -119,6 +139,9 @@ void TickSource::collect(Source& source) {
     ticker_->signaller().add(source.variable, entries, period);
     if (!passed || source.adder->is_collecting_overflow()) {
       ticker_->signaller().note_spread(source.variable, period.to - period.from);
+    } else if (const Variable& own = variables_[source.variable]; own.sampling <= 1 && own.sampling_before <= 1) {
+      // A batch of samples has a label of its own.
+      note_thinned(source.variable, period);
     }
   });
   source.collected = now.value_or(began);
@@ -174,13 +197,12 @@ void TickSource::signal_tick() {
   for (Source& source : sources_) {
     collect(source);
   }
+  dated_.run();
   for (std::uint32_t index = 0; index < variables_.size(); ++index) {
     Variable& variable = variables_[index];
     variable.published.collect([&](std::span<const Entry> entries, std::optional<Period> passed) {
       signaller.add(index, entries, passed.value_or(Period{}), Lanes::kFastOnly);
-      if (passed && passed->to - passed->from > CallDating::kRetries) {
-        signaller.note_omitted(index);
-      }
+      note_thinned(index, passed.value_or(Period{}));
     });
     if (variable.omits.load(std::memory_order_relaxed) && variable.omits.exchange(false)) {
       signaller.note_omitted(index);

@@ -10,11 +10,13 @@
 #include <vector>
 
 #include "runtime/fast_thread.hpp"
+#include "runtime/handoff.hpp"
 #include "tallycast/adder.hpp"
 
 namespace tallycast {
 
-/// Every step of the way is an Adder, so no thread waits for another, and nothing is lost if one stands still.
+/// Every step of the way is an Adder or a Handoff, so no thread waits for another, and nothing is lost if one stands
+/// still.
 class TickSource final : private Ticker::Host {
  public:
   using Hook = std::function<void(Time due, Time now)>;
@@ -67,6 +69,7 @@ class TickSource final : private Ticker::Host {
 
     std::uint32_t keys;
     Adder ended;
+    /// The calls that give no times.
     Adder published;
     /// Of the present tick and the one before, since counts may be collected after their note.
     std::atomic<std::uint32_t> sampling{0};
@@ -78,6 +81,8 @@ class TickSource final : private Ticker::Host {
   [[nodiscard]] bool has_undated() const override;
   void collect_undated(Time now) override;
 
+  bool leave_dated(std::uint32_t variable, std::span<const Entry> entries, Period passed);
+  void note_thinned(std::uint32_t variable, Period passed);
   void collect(Source& source);
   void signal_tick();
   void hand_over();
@@ -86,6 +91,10 @@ class TickSource final : private Ticker::Host {
   Ticker* ticker_;
   FirstThread first_;
   std::deque<Variable> variables_;
+  /// The calls that give times, and how many of their entries have been left there and taken.
+  Handoff dated_;
+  std::size_t dated_left_ = 0;
+  std::atomic<std::size_t> dated_taken_{0};
   std::atomic<bool> waits_{false};
   std::atomic<Time> due_{kNever};
   std::atomic<bool> due_waits_{false};

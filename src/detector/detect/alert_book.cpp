@@ -14,6 +14,9 @@ constexpr Duration kJoint = std::chrono::milliseconds(5);
 /// A meter looks at what passes a quarter of the limit, so it loses no flood while the cuts hide less than this.
 constexpr double kMostHidden = 0.6;
 
+/// A change for each list would be too many in a crowd.
+constexpr double kStepOfVolume = 1.25;
+
 /// Whether a rate that passes neither figure of `level` cannot pass `limit`.
 bool is_within(const Rate& level, const Rate& limit) { return !lacks_figure(level, limit) && !exceeds(level, limit); }
 
@@ -51,6 +54,18 @@ bool AlertBook::is_news(const RatePeak& peak, Time now) const {
   return now - peak.at <= kOldPeak && (ended == just_ended_.end() || peak.at > ended->second);
 }
 
+// A list gives only its fullest window, which may lie anywhere in it. So the last one's may be two lists earlier.
+bool AlertBook::add_volume(Active& active, const RatePeak& peak, const RateReport& report) {
+  const Duration listed = report.coverage ? report.coverage->made - report.coverage->peaks_since : Duration{};
+  const std::chrono::duration<double> length =
+      std::clamp(peak.at - active.volume_to, Duration{}, peak.limit.window + (2 * std::max(listed, Duration{})));
+  active.volume_to = std::max(active.volume_to, peak.at);
+  active.volume_s += share_of(peak.rate, active.alert.limit) * length.count();
+  const bool is_step = active.volume_s > kStepOfVolume * active.alert.volume_s;
+  active.alert.volume_s = is_step ? active.volume_s : active.alert.volume_s;
+  return is_step;
+}
+
 void AlertBook::take_peak(const RatePeak& peak, const RateReport& report, const RuleTable& rules, Time now,
                           Judgment& judgment) {
   const Rule& rule = rules.rule(peak.subject);
@@ -65,7 +80,7 @@ void AlertBook::take_peak(const RatePeak& peak, const RateReport& report, const 
     }
     active.last_over = std::max(active.last_over, is_over ? peak.at : Time::min());
     if (const Rate top = highest(active.alert.peak, peak.rate);
-        is_over && (top != active.alert.peak || !peak.ingresses.empty())) {
+        is_over && (add_volume(active, peak, report) || top != active.alert.peak || !peak.ingresses.empty())) {
       active.alert.peak = top;
       active.alert.ingresses = peak.ingresses.empty() ? active.alert.ingresses : peak.ingresses;
       changes_.push_back(active.alert);
@@ -85,7 +100,9 @@ void AlertBook::take_peak(const RatePeak& peak, const RateReport& report, const 
                             .age = report.age,
                             .ingresses = peak.ingresses},
                   .last_over = peak.at,
-                  .metered = peak.limit.rate};
+                  .metered = peak.limit.rate,
+                  .volume_to = peak.at - peak.limit.window};
+    add_volume(active, peak, report);
     const Alert& alert = active_.emplace(peak.subject, std::move(active)).first->second.alert;
     if (on_alert_) {
       on_alert_(alert);

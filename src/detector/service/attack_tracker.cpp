@@ -200,6 +200,7 @@ void AttackTracker::take(const detect::Alert& alert) {
   }
   Case& attack = serial == serials_.end() ? open(alert) : cases_.at(serial->second);
   attack.alert.peak = highest(attack.alert.peak, alert.peak);
+  attack.alert.volume_s = std::max(attack.alert.volume_s, alert.volume_s);
   attack.alert.rule = alert.rule;
   attack.alert.limit = alert.limit;
   attack.alert.ingresses = alert.ingresses;

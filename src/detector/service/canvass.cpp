@@ -165,6 +165,11 @@ void Canvass::read_totals(std::span<const File> files) {
     if (total && (counts.packets < total->counts.packets || counts.bytes < total->counts.bytes)) {
       continue;
     }
+    // Only the meters know when counts passed. Until they have seen enough, a gain may be old counts, so it waits.
+    if (total && total->read >= backlog_until_ &&
+        std::chrono::duration<double>(counted[i]->alert->volume_s) < counted[i]->inquiry->terms().allowance.period) {
+      continue;
+    }
     if (total && total->read >= backlog_until_) {
       counted[i]->inquiry->count({total->complete_until, now,
                                   act::Load::exactly(static_cast<double>(counts.packets - total->counts.packets),

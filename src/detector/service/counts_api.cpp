@@ -6,11 +6,14 @@
 #include "detector/service/counts_request.hpp"
 #include "detector/service/http_server.hpp"
 #include "detector/service/node_report.hpp"
+#include "runtime/call_dating.hpp"
 
 namespace tallycast::service {
 namespace {
 
 constexpr auto kSaveLimit = std::chrono::seconds(2);
+/// The kernel counts a request's wait in its own ticks, of up to this length.
+constexpr Duration kKernelTick = std::chrono::milliseconds(10);
 
 Response acknowledge(const PublishResult& result) {
   if (result.outcome == Outcome::kRefused) {
@@ -78,7 +81,13 @@ Key CountsApi::key_of(const ingest::PrefixTable& table, const ingest::Prefix& pr
 }
 
 Response CountsApi::publish(const Request& request) {
-  const auto passed = parse_passed(request, Clock::now());
+  const Time now = Clock::now();
+  const Time came = request.waited > kKernelTick ? now - request.waited : now;
+  auto passed = parse_passed(request, came);
+  // Calls that have waited out a pause must not pile up. After a refusal, the replica dates them as retries.
+  if (!passed && came < now && now - refused_at_.load() >= CallDating::kLatestRetry) {
+    passed = {came, came};
+  }
   const std::vector<PrefixCounts> counts = parse_publish(request.body);
   const auto table = tables_();
   std::vector<Entry> entries;
@@ -99,7 +108,11 @@ Response CountsApi::publish(const Request& request) {
   if (result.wait_for(kSaveLimit) != std::future_status::ready) {
     throw HttpError(http_status::kTimedOut, "not saved within 2 s; it may still be, so a retry could count it twice");
   }
-  return acknowledge(result.get());
+  const PublishResult outcome = result.get();
+  if (outcome.outcome == Outcome::kRefused) {
+    refused_at_ = now;
+  }
+  return acknowledge(outcome);
 }
 
 Response CountsApi::totals(const Request& request) const {

@@ -13,6 +13,8 @@
 #include <utility>
 #include <vector>
 
+#include "tallycast/types.hpp"
+
 namespace tallycast::service {
 
 namespace http_status {
@@ -33,6 +35,8 @@ using Query = std::vector<std::pair<std::string, std::string>>;
 struct Request {
   Query query;
   std::string body;
+  /// How long it lay in this host's socket before it was read, to within a few milliseconds.
+  Duration waited{};
 
   /// Every value of a parameter, in order.
   [[nodiscard]] std::vector<std::string_view> values(std::string_view name) const;

@@ -58,6 +58,13 @@ int socket_of(MHD_Connection* connection) {
   return MHD_get_connection_info(connection, MHD_CONNECTION_INFO_CONNECTION_FD)->connect_fd;
 }
 
+Duration time_since_last_byte(MHD_Connection* connection) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(socket_of(connection), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return std::chrono::milliseconds(info.tcpi_last_data_recv);
+}
+
 std::uint32_t peer_of(MHD_Connection* connection) {
   const sockaddr* const peer = MHD_get_connection_info(connection, MHD_CONNECTION_INFO_CLIENT_ADDRESS)->client_addr;
   return reinterpret_cast<const sockaddr_in*>(peer)->sin_addr.s_addr;
@@ -162,6 +169,7 @@ class HttpServer::Daemon {
       return length > (waits_for_leave ? 1 : 64) * kMaxBodyBytes ? send(connection, *call, too_large()) : MHD_YES;
     }
     if (*part_size == 0) {
+      call->request.waited = time_since_last_byte(connection);
       return send(connection, *call, answer(*call));
     }
     if (!call->refusal && call->request.body.size() + *part_size > kMaxBodyBytes) {

@@ -45,6 +45,8 @@ inline constexpr Duration kLateSignal = 30ms;
 /// traffic.
 inline constexpr Duration kTooOld = 650ms;
 inline constexpr Duration kTooLong = 300ms;
+/// Counts that are spread over longer than this could fall on traffic that has moved to another ingress meanwhile.
+inline constexpr Duration kStalledSpread = 40ms;
 /// Lists say for this long that signals were late, so that every replica hears of it.
 inline constexpr Duration kLatenessShown = 1s;
 /// Lateness that comes again within this time is taken to recur, and is reported throughout.

@@ -24,8 +24,6 @@ constexpr Duration kMostAhead = 300ms;
 constexpr Duration kThinningSpread = 17ms;
 /// No slice of traffic that was sent at once begins this long before its tick.
 constexpr Duration kPromptReach = 20ms;
-/// Past this they could fall on traffic that has moved to another ingress meanwhile.
-constexpr Duration kStalledSpread = 40ms;
 /// That flood is over its limit only after 22 ms, so a tick that is longer than this can take its flag past 50 ms.
 constexpr Duration kLateTick = 25ms;
 /// A tick, or a pause of the meter, that is longer than this leaves traffic unseen.
@@ -103,7 +101,7 @@ std::span<const Piece> Reception::receive(const Signal& signal, const SignalArri
   if (is_own && is_new && (signal.totals != Counts{} || !pieces_.empty())) {
     note_delay(ingress, signal, arrival, repeated);
   }
-  const bool is_stalled = is_own && signal.spread() > kStalledSpread;
+  const bool is_stalled = is_own && signal.spread() > timers::kStalledSpread;
   ingress.stalled_at = is_stalled ? arrival.now : ingress.stalled_at;
   const bool stalled_alone = is_stalled && most_run_on(arrival.now);
   for (Piece& piece : pieces_) {

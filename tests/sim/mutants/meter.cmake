@@ -25,5 +25,5 @@ mutant(loss_unreported LossIsReported P9 rates/reception.cpp "ingress.lost += lo
 mutant(cuts_unreported CutsThatCouldHideAFloodAreReported P9 rates/reception.cpp "review.shortfall += cut;" "")
 mutant(lateness_unreported ADelayOfOver30MsIsReported P9 rates/reception.cpp "health.late.add(index);" "")
 mutant(stops_unreported ReplicasThatAreStoppedAgainAndAgainSaySo P9 rates/reception.cpp "ingress.late.worst(now)" "{}")
-mutant(long_spreads_count TrafficThatLeavesAStalledIngressIsNotCountedTwice P8 rates/reception.cpp "kStalledSpread = 40ms" "kStalledSpread = 1s")
+mutant(long_spreads_count TrafficThatLeavesAStalledIngressIsNotCountedTwice P8 rates/reception.cpp "> timers::kStalledSpread" "> 1s")
 mutant(long_stop_unreported NoRateIsCalledSureAfterAStopThatHidAFlood P9 rates/reception.cpp "timers::kTooOld - timers::kRound" "1h")

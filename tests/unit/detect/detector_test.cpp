@@ -209,6 +209,15 @@ TEST(Detector, InACrowdAFloodThatLostFramesTakeUnderItsLimitIsStillMeasuredOnlyA
   EXPECT_LE(measured, 2 * 1200 / 5);
 }
 
+TEST(Detector, AnAlertKnowsAboutHowMuchPassedOverTheLimit) {
+  for (const Duration length : {30ms, 500ms, 3000ms}) {
+    Rig rig({.rules = rules_with({kLimit}, 10s)});
+    rig.run({{kVictim, 4 * kLimit, 13ms, length}}, length + 500ms, {.ingresses = 4});
+    const double passed = 4.0 * length / 1s;
+    EXPECT_NEAR(rig.detector.active_alerts().at(0).volume_s, passed, 0.1 + (passed / 4));
+  }
+}
+
 TEST(Detector, TheSmallestAlertsGiveWayWhenNoMoreCanBeKept) {
   Rig rig({.rules = rules_with({kLimit}), .max_alerts = 64});
   std::vector<Flow> flows = flows_on(keys_from(100, 100), 2 * kLimit);

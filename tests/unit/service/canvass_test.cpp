@@ -13,7 +13,8 @@ using namespace std::chrono_literals;
 constexpr double kLimit = 100'000;
 
 /// A publisher adds `share` of the limit, and what it adds during the cut arrives over `drain` after it.
-bool is_convicted(double share, Duration cut, Duration drain, Duration length) {
+/// The meters have seen `volume_s` over the limit.
+bool is_convicted(double share, Duration cut, Duration drain, Duration length, double volume_s = 1000) {
   const Time start = Clock::now();
   const Time cut_at = start + 200ms;
   const auto read = [&](std::span<const Key>) {
@@ -33,7 +34,7 @@ bool is_convicted(double share, Duration cut, Duration drain, Duration length) {
   Canvass canvass({{.roster = &roster, .silent_publishers = [] { return std::vector<std::uint16_t>(); }},
                    [](auto) { return false; },
                    read});
-  const detect::Alert alert{.key = Key{0}, .started = start};
+  const detect::Alert alert{.key = Key{0}, .volume_s = volume_s, .started = start};
   act::Inquiry inquiry(ingest::Prefix::parse("192.0.2.7"), {{{.packets_per_s = kLimit}, 1s}, 20ms, true}, alert);
   Canvass::Notes notes;
   const std::array files{Canvass::File{1, &alert, &inquiry, &notes}};
@@ -51,6 +52,8 @@ TEST(Canvass, TheBacklogOfAPublisherThatWasNeverCalledSilentIsNoFlood) {
 }
 
 TEST(Canvass, NorIsOneThatTakesSeveralLooksToArrive) { EXPECT_FALSE(is_convicted(0.9, 1500ms, 200ms, 3s)); }
+
+TEST(Canvass, CountsThatTheMetersHaveNotSeenAreOldOnes) { EXPECT_FALSE(is_convicted(5, 0ms, 1ms, 1s, 0.9)); }
 
 TEST(Canvass, CountsOverTheLimitAreProvedAllTheSame) { EXPECT_TRUE(is_convicted(2, 280ms, 1ms, 60s)); }
 
