@@ -40,12 +40,16 @@ But the real-time threads starved the two monitors, which made no report for 4 a
 
 The meter of 0.5.0 ended the misses of `carpet` and `box-400`. Skew now leaves out the time that a signal lay in the meter's socket. Lateness still includes it.
 
-The rest is open. What is left to try is to take the aggregator's book of alerts off the meter's thread, to have the memory for a carpet's flags ready, and a meter whose keys are divided among several threads. Lists already go out in ranges of subjects, but sums,
+The floods that `big-carpet` missed were the lone ones beside a carpet. A trace of each round showed that a meter which drops frames made more work for itself in two ways. The repeated heads of its lost ticks counted as a skew of 34 ms,
+which woke every resting key. And a key whose rate the loss had thinned under its limit stayed awake. It then took under a tenth of the frames. Heads now count as lateness only, and a key rests for as long as it counts as over.
+
+The rest is open: the flags of a big carpet take about 100 ms, and its meter still drops about half of the frames, so a lone flood is missed now and then. What is left to try is to take the aggregator's book of alerts off the meter's thread, to have the memory for a carpet's flags ready, and a meter whose keys are divided among several threads. Lists already go out in ranges of subjects, but sums,
 the survey and the health of the signals would have to be shared.
 
 ## Test
 
-`tests/open` runs the first carpet of `big-carpet`, and expects it to fail. `Reception.TheMetersOwnPauseIsLatenessButNoSkew` fails without the change to skew.
+`tests/open` runs the first carpet of `big-carpet`, and expects it to fail. `Reception.TheMetersOwnPauseIsLatenessButNoSkew` fails without the change to skew. `Reception.TheHeadOfALostTickIsLatenessButNoSkew` and
+`Detector.InACrowdAFloodThatLostFramesTakeUnderItsLimitIsStillMeasuredOnlyAtTimes` fail without the changes to resting.
 
 ## Cost
 
@@ -58,7 +62,18 @@ None was seen. These runs alternated ea096d1 with the same code and the change t
 | `carpet`, before | 0, 0, 0 | 34, 37, 38 | 59, 109, 79 |
 | `carpet`, after | 1, 0, 0 | 50, 35, 33 | 215, 77, 76 |
 
+These runs alternated 0.5.1 with a traced build that had the changes to resting, on the same kind of machine.
+
+| `big-carpet` | floods missed | flag p99 in ms | worst flag in ms |
+| --- | --- | --- | --- |
+| before | 19, 11, 1 | 152, 107, 100 | 164, 135, 169 |
+| after | 0, 0, 1 | 110, 104, 97 | 126, 120, 99 |
+| after, and with later frames giving way | 0, 3, 0 | 107, 113, 97 | 109, 153, 97 |
+
 ## Tried
+
+For the last row, a meter that had been behind for 60 ms dropped all but a signal's first four frames once they had waited 10 ms. Its queue fell from 60 to 14 ms, but it then took only a sixth of the frames,
+since it read all of them. It missed no fewer floods, and could starve a second carpet, so it was not kept. The ordinary traffic of this scenario alone takes over half of the meter's thread, at about 55 ns a record.
 
 We let every key of a crowd rest from the moment that it rises, and made the turns for noting ingresses follow the size of the list within a round. As a carpet began, `meter_benchmark` took 3.5 to 4.2 times
 a bare add with both, and 3.5 to 4.7 without, in four runs each. The shrunk scenario flagged in 80 and 106 ms at the 99th percentile, against 88 and 98. That is within the noise, so neither was kept.
