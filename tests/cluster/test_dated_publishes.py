@@ -61,7 +61,7 @@ def test_a_backlog_during_the_alert_of_harmless_bursts_bans_nothing(up, tmp_path
     for _ in range(bursts - 1):
         publish(replica, {HOST: 0.03})
         time.sleep(0.1)
-    eventually(lambda: publish(replica, {HOST: 3}, 30_000, 60_000) == 200)
+    eventually(lambda: publish(replica, {HOST: 15}, 30_000, 60_000) == 200)
     time.sleep(1)
     # A real flood is still banned, and later than the backlog would have been.
     eventually(lambda: publish(replica, {OTHER_HOST: 0.9}) and banned(replica))
