@@ -130,7 +130,7 @@ std::optional<std::string> Actions::Actor::exchange(Message message) {
     return std::nullopt;
   }
   const std::uint16_t from = message.from;
-  hear(std::move(message));
+  hear(std::move(message), false);
   const Message answer = crew().message_for(from, Clock::now());
   lock.unlock();
   return encode(answer);
@@ -160,9 +160,9 @@ void Actions::Actor::ask_for_step() {
   changed_.notify_all();
 }
 
-void Actions::Actor::hear(Message message) {
+void Actions::Actor::hear(Message message, bool is_answer) {
   const std::uint64_t serial = board().serial();
-  const bool is_news = crew().hear(std::move(message), Clock::now());
+  const bool is_news = crew().hear(std::move(message), Clock::now(), is_answer);
   if (is_news || board().serial() != serial) {
     ask_for_step();
   }
@@ -277,9 +277,9 @@ void Actions::Actor::keep_calling(std::size_t rank) {
       lock.unlock();
       std::optional<Message> answer = ask(*peer, message);
       lock.lock();
-      answered = answer.has_value();
+      answered = answer && answer->your_life == message.life;
       if (answer) {
-        hear(std::move(*answer));
+        hear(std::move(*answer), true);
       }
     }
   }

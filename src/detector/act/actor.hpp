@@ -67,7 +67,7 @@ class Actions::Actor {
   void publish_condition();
   void keep_calling(std::size_t rank);
   [[nodiscard]] std::optional<Message> ask(std::uint16_t peer, const Message& message) const;
-  void hear(Message message);
+  void hear(Message message, bool is_answer);
 
   // In actor_outputs.cpp.
   static void block_sigpipe();

@@ -35,14 +35,14 @@ void Crew::wake(Time now) {
 }
 
 void Crew::step(Time now) {
-  if (!is_stepping(now) || is_paused(now)) {
+  if (!is_stepping(now) || is_paused(now) || is_replaced(now)) {
     wake(now);
     deaf_until_ = is_paused(now) ? now + std::min(takeover_, kLongestSettling) / 2 : deaf_until_;
   }
   awake_since_ = !last_step_ || is_paused(now) ? now : awake_since_;
   last_step_ = now;
   settled_ = settled_ || may_settle(now);
-  const bool willing = is_actor() && !resigned_ && hands_ != Hands::kStalled;
+  const bool willing = is_actor() && !resigned_ && hands_ != Hands::kStalled && !is_replaced(now);
   leads_ = willing && settled_ && should_lead(now);
   const bool leads = leads_ || (own_.leads && hands_ == Hands::kBusy);
   if (willing != own_.willing || leads != own_.leads) {
@@ -175,8 +175,11 @@ Message Crew::message_for(std::uint16_t peer, Time now) const {
   return message;
 }
 
-bool Crew::hear(Message message, Time now) {
+bool Crew::hear(Message message, Time now, bool is_answer) {
   if (const auto known = peers_.find(message.from); known == peers_.end() || known->second.life != message.life) {
+    if (!is_answer && known != peers_.end() && known->second.answered > now - std::max(takeover_, kLongPause)) {
+      return false;
+    }
     // A life's first message sets its clock, so it must not be one that has waited through a pause.
     if (is_deaf(now)) {
       return false;
@@ -196,6 +199,8 @@ bool Crew::hear(Message message, Time now) {
   }
   // What it left out for an earlier life of this actor, this life lacks.
   const bool knows_me = message.your_life == life_;
+  peer.answered = is_answer ? now : peer.answered;
+  peer.has_other_run = !knows_me && message.your_life != 0 && (is_answer || peer.has_other_run);
   if (knows_me) {
     peer.given = message.your_serial;
     peer.kept_there = std::max(peer.kept_there, message.your_kept);
@@ -215,6 +220,10 @@ bool Crew::hear(Message message, Time now) {
       std::exchange(peer.current, knows_me && peer.taken == message.up_to && !message.more && peer.heard >= woke_);
   return std::exchange(peer.standing, std::move(message.standing)) != peer.standing || was_current != peer.current ||
          (was_behind && peer.judged_there >= peer.dissents_from);
+}
+
+bool Crew::is_replaced(Time now) const {
+  return std::ranges::any_of(peers_, [&](const auto& it) { return it.second.has_other_run && answers(it.first, now); });
 }
 
 bool Crew::is_paused(Time now) const { return last_step_ && now - *last_step_ > kLongPause; }

@@ -36,8 +36,9 @@ class Crew {
   void end_keeping();
 
   [[nodiscard]] Message message_for(std::uint16_t peer, Time now) const;
-  /// True if the sender stands otherwise than it did.
-  bool hear(Message message, Time now);
+  /// True if the sender stands otherwise than it did. Of two runs of one actor, only the one that answers this one's
+  /// calls is heard, since the cluster file has its address.
+  bool hear(Message message, Time now, bool is_answer = false);
 
   [[nodiscard]] const std::vector<std::uint16_t>& actors() const { return actors_; }
   [[nodiscard]] bool is_actor() const;
@@ -87,6 +88,10 @@ class Crew {
     Duration offset{};
     /// When it sent its latest message, by this clock.
     Time heard;
+    /// When it last answered a call.
+    std::optional<Time> answered;
+    /// It did so as if to another run of this actor.
+    bool has_other_run = false;
     /// How far each has the other's board.
     std::uint64_t taken = 0;
     std::uint64_t given = 0;
@@ -110,6 +115,7 @@ class Crew {
 
   [[nodiscard]] bool is_in_step(std::uint16_t actor, std::uint64_t serial) const;
   [[nodiscard]] bool answers(std::uint16_t actor, Time now) const;
+  [[nodiscard]] bool is_replaced(Time now) const;
   [[nodiscard]] bool is_paused(Time now) const;
   [[nodiscard]] bool may_settle(Time now) const;
   [[nodiscard]] bool should_lead(Time now) const;

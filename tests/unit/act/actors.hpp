@@ -183,7 +183,7 @@ class World {
       actors[peer].backlog.push_back(std::move(message));
     } else if (at(peer).crew().is_stepping(clock(peer))) {
       at(peer).crew().hear(std::move(message), clock(peer));
-      at(id).crew().hear(at(peer).crew().message_for(id, clock(peer)), clock(id));
+      at(id).crew().hear(at(peer).crew().message_for(id, clock(peer)), clock(id), true);
     }
   }
 

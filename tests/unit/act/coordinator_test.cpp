@@ -100,6 +100,31 @@ TEST(Coordinator, ActorsThatReturnWithOldRulesBanOnlyWhatTheOthersUphold) {
   }
 }
 
+TEST(Coordinator, AReplacedActorThatReturnsIsNotHeardAndDoesNothing) {
+  for (const std::uint16_t id : {0, 2}) {
+    World world;
+    const std::unique_ptr<Coordinator> old = std::move(world.actors[id].running);
+    world.limit = 2000;
+    world.start(id);
+    world.reload();
+    world.run(1s);
+    world.ban(1, victim(1));
+    for (int step = 0; step < 100; ++step) {
+      world.run(kStep);
+      old->step(world.clock(id));
+      for (const int other : {1, 2 - id}) {
+        Crew& crew = world.at(other).crew();
+        crew.hear(old->crew().message_for(other, world.clock(id)), world.clock(other));
+        old->crew().hear(crew.message_for(id, world.clock(other)), world.clock(id), true);
+        world.at(other).step(world.clock(other));
+        ASSERT_TRUE(world.at(other).may_act(world.clock(other)));
+      }
+      ASSERT_FALSE(step > 0 && old->may_act(world.clock(id)));
+    }
+    EXPECT_EQ(world.told[victim(1)], "b");
+  }
+}
+
 TEST(Coordinator, AReloadThatReachesTheActorsOneByOneInterruptsNoBan) {
   World world;
   world.ban(0, victim(1));
