@@ -1,6 +1,6 @@
 # 1251. Removing an `allow` entry bans a finished flood if an actor has restarted
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -12,12 +12,17 @@ The ban returned 14 s after the last packet, for the rest of its linger. A dead 
 
 ## Cause
 
-This was read in the code, and not traced. The wish of a dead actor, or of an earlier run, is in no docket, so nobody withdraws it.
+The wish of a dead actor, or of an earlier run, is in no docket, so nobody withdraws it.
 
 ## Fix
 
-None has been tried yet.
+When the rules of all actors that answer uphold no ban of a prefix, an actor ends the wishes of its earlier runs for it, and the leader those of
+actors that do not answer. An actor that was only paused states its wish again only if it sees the flood after that.
 
 ## Test
 
-`open.1251` in `tests/open`, which is expected to fail.
+`Unbans.RemovingAnAllowEntryBansNoFinishedFloodForAnActorThatWasAway` in `tests/unit/act/unbans_test.cpp`.
+
+## Cost
+
+A leader that is cut off and has old rules can end another actor's ban during its linger. A flood that goes on is banned again.

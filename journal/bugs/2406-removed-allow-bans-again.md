@@ -1,6 +1,6 @@
 # 2406. Removing an entry of `allow` bans a prefix whose flood is over
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -18,7 +18,7 @@ A conviction that the rules forbade was kept, and was judged anew at each reload
 
 A reload drops the forbidden convictions whose floods are over. A flood that goes on is still banned at once.
 
-What remains is [bug 1251](1251-allow-removed-after-restart.md).
+[Bug 1251](1251-allow-removed-after-restart.md) was the same for the wishes of actors that were away.
 
 ## Test
 

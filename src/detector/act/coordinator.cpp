@@ -110,6 +110,7 @@ std::vector<std::string> Coordinator::step(Time now) {
     end_old_wishes(now);
   }
   follow_rules(now);
+  end_forbidden_wishes(now);
   crew_.note_planned(plan_.routes);
   return lift_forbidden(now);
 }
@@ -222,9 +223,12 @@ bool Coordinator::is_news(const Record& wish, const Record& old, Time now) const
   constexpr Duration kSameTime = std::chrono::milliseconds(10);
   const Duration renewal =
       plan_.unbanned.contains(wish.subject) ? kUnbannedRenewal : std::max(kLeastRenewal, (old.until - now) / 8);
-  return !old.on || old.filters != wish.filters || wish.at > old.at || wish.at < old.at - kSameTime ||
-         old.passed != wish.passed || old.proved != wish.proved || old.lingers != wish.lingers ||
-         old.in_doubt != wish.in_doubt || std::chrono::abs(wish.until - old.until) > renewal;
+  if (!old.on) {
+    return wish.last_over > old.last_over;
+  }
+  return old.filters != wish.filters || wish.at > old.at || wish.at < old.at - kSameTime || old.passed != wish.passed ||
+         old.proved != wish.proved || old.lingers != wish.lingers || old.in_doubt != wish.in_doubt ||
+         std::chrono::abs(wish.until - old.until) > renewal;
 }
 
 // After a reload, the actors that are alive first get to renew their wishes.
@@ -238,6 +242,26 @@ void Coordinator::end_old_wishes(Time now) {
   for (const Record& wish : board_.of(RecordKind::kWish)) {
     if (wish.on && end_of(wish) < now) {
       board_.merge({.subject = wish.subject, .stamp = wish.stamp + 1, .at = wish.at, .until = wish.until});
+    }
+  }
+}
+
+// An actor withdraws its own, but nobody would those of a dead actor or an earlier life. They would return with the
+// next reload. Their actor states them again only for a flood that it sees after this.
+void Coordinator::end_forbidden_wishes(Time now) {
+  if (!crew_.is_settled(now) || !dissent_.empty()) {
+    return;
+  }
+  std::vector<Prefix> forbidden;
+  std::ranges::set_difference(plan_.called_for, plan_.upheld, std::back_inserter(forbidden));
+  for (const Prefix& prefix : forbidden) {
+    for (const Record& wish : board_.of(RecordKind::kWish, {prefix})) {
+      const std::uint16_t actor = wish.subject.actor;
+      const bool is_left = actor == id_ ? !wished_.contains({prefix}) : crew_.leads() && !crew_.is_alive(actor, now);
+      if (wish.on && is_left && !plan_.unbanned.contains(wish.subject)) {
+        board_.merge(
+            {.subject = wish.subject, .stamp = wish.stamp + 1, .at = wish.at, .until = wish.until, .last_over = now});
+      }
     }
   }
 }

@@ -169,6 +169,29 @@ TEST(Unbans, UnderRandomFaultsOneHoldsForItsFloodAndNotForTheNext) {
   }
 }
 
+TEST(Unbans, RemovingAnAllowEntryBansNoFinishedFloodForAnActorThatWasAway) {
+  for (const std::string_view how : {"restarted", "dead", "paused"}) {
+    Site site;
+    site.flood = 3;
+    site.world.run(1s);
+    site.flood.reset();
+    site.world.run(6s);
+    site.world.actors[2].paused = how == "paused";
+    if (how == "dead") {
+      site.world.kill(2);
+    } else if (how == "restarted") {
+      site.restart(2);
+    }
+    site.suffer(Fault::kAllowed, 0, 4s);
+    site.world.actors[2].paused = false;
+    site.world.run(2s);
+    EXPECT_EQ(site.told(), "bu") << how;
+    site.flood = 3;
+    site.world.run(2 * kStep);
+    EXPECT_EQ(site.told(), "bub") << how;
+  }
+}
+
 TEST(Unbans, TheNextFloodIsBannedAtOnceThoughTheIngressOfTheLastIsDead) {
   Site site;
   site.flood_and_unban();
