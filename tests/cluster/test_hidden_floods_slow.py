@@ -132,3 +132,34 @@ def test_the_next_flood_is_banned_whether_the_ingress_of_the_last_dies_or_only_h
     time.sleep(HIDDEN_S)
     with flooding(other if dies else first, port=53):
         eventually(lambda: out.told() == [*UNBANNED, "192.0.2.7 ban"])
+
+
+def test_an_unban_holds_when_its_address_gets_a_prefix_of_its_own(site, out):
+    cluster, exporter = site(3)
+    with flooding(exporter):
+        eventually(out.told)
+        cluster.run("unban", HOST)
+        cluster.run("prefixes", "add", "192.0.2.0/28")
+        cluster.run("reload")
+        eventually(lambda: "192.0.2.0/28" in cluster.run("attacks").stdout)
+        time.sleep(3)
+        assert out.told() == UNBANNED
+
+
+def test_an_unban_holds_when_a_dead_actor_is_replaced_by_another_replica(site, out, tmp_path):
+    cluster, exporter = site(3)
+
+    def name(actor, status=0):
+        (tmp_path / "rules.toml").write_text(out.rules(f"actors = [{actor}]"))
+        cluster.run("reload", status=status)
+
+    name(0)
+    with flooding(exporter):
+        eventually(out.told)
+        cluster.run("unban", HOST)
+        time.sleep(HIDDEN_S)
+        cluster.replicas[0].stop()
+        name(3, status=1)
+        eventually(lambda: "192.0.2.7" in cluster.run("attacks").stdout)
+        time.sleep(3)
+        assert out.told() == UNBANNED

@@ -23,6 +23,8 @@ constexpr Duration kLongestReload = std::chrono::milliseconds(500);
 /// In one step, which must stay well within a takeover time.
 constexpr std::size_t kMostWishesWritten = 512;
 
+bool is_near(Time a, Time b) { return std::chrono::abs(a - b) < kGrace; }
+
 Target target_of(const Verdict& verdict) { return {verdict.prefix, verdict.prefix ? "" : verdict.alert.rule}; }
 
 }  // namespace
@@ -163,23 +165,27 @@ std::optional<Time> Coordinator::flood_began(const Verdict& verdict, Time now) c
   if (may_have_missed_unban(verdict, now)) {
     return std::nullopt;
   }
+  const auto guess = [&](Time at) {
+    return now < std::max(began, crew_.awake_since()) + kTimeToObject ? std::nullopt : std::optional(at);
+  };
   if (latest == nullptr) {
-    return began;
+    // A replica that has just become an actor has no samples from the start of an alert that it has long had.
+    const bool is_older = is_near(began, crew_.awake_since()) && verdict.alert.started < crew_.awake_since() - kLull;
+    return is_older && verdict.prefix ? guess(verdict.alert.started) : began;
   }
-  const auto is_near = [](Time a, Time b) { return std::chrono::abs(a - b) < kGrace; };
   // Nobody may have watched while this actor was away.
   if (!latest->lingers && is_near(verdict.began, crew_.awake_since())) {
     return std::min(began, latest->at);
   }
-  // Where this actor cannot know when sight was lost, the wish says whether its flood was seen to end.
-  const bool was_hidden =
-      (verdict.unseen_from && latest->last_over >= *verdict.unseen_from - kLull) ||
-      (!latest->lingers && (is_near(verdict.began, configured_) ||
-                            is_near(verdict.unseen_from.value_or(verdict.began), crew_.awake_since())));
-  if (!was_hidden || !plan_.unbanned.contains(latest->subject)) {
-    return began;
-  }
-  return now < verdict.began + kTimeToObject ? std::nullopt : std::optional(std::min(began, latest->at));
+  return was_hidden(verdict, *latest) && plan_.unbanned.contains(latest->subject) ? guess(std::min(began, latest->at))
+                                                                                  : began;
+}
+
+// Where this actor cannot know when sight was lost, the wish says whether its flood was seen to end.
+bool Coordinator::was_hidden(const Verdict& verdict, const Record& latest) const {
+  return (verdict.unseen_from && latest.last_over >= *verdict.unseen_from - kLull) ||
+         (!latest.lingers && (is_near(verdict.began, configured_) ||
+                              is_near(verdict.unseen_from.value_or(verdict.began), crew_.awake_since())));
 }
 
 // An actor that returns from a cut may see the flood before it hears the others. The backup has only their orders.

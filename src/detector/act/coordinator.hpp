@@ -136,6 +136,7 @@ class Coordinator {
   [[nodiscard]] Record wish_for(const Verdict& verdict, Time began, Time now) const;
   /// Empty while the flood may be one that has been unbanned, and the other actors may yet tell.
   [[nodiscard]] std::optional<Time> flood_began(const Verdict& verdict, Time now) const;
+  [[nodiscard]] bool was_hidden(const Verdict& verdict, const Record& latest) const;
   [[nodiscard]] bool may_have_missed_unban(const Verdict& verdict, Time now) const;
   [[nodiscard]] bool is_news(const Record& wish, const Record& old, Time now) const;
   [[nodiscard]] bool is_accepted(std::uint64_t route, Time now) const;
