@@ -38,6 +38,12 @@ std::string describe_actions(const Json& attack) {
                      named == banned.size() ? "" : fmt::format(" and {} more", banned.size() - named));
 }
 
+std::string doubt_in(const Json& answer) {
+  return answer.value("fresh", true)
+             ? ""
+             : "! This may be out of date: it is from an actor that is cut off from the rest of the cluster.\n";
+}
+
 }  // namespace
 
 std::string describe_findings(const Json& alert) {
@@ -60,7 +66,7 @@ std::string render_attacks(const Json& answer, const Cluster& /*cluster*/) {
                                      : fmt::format("{:.1f} s", attack.at("duration_ms").get<double>() / 1000),
          describe_rate(attack.at("peak")), describe_actions(attack), describe_findings(attack)});
   }
-  return rows.size() == 1 ? "No attacks.\n" : table("<<><<<", rows);
+  return (rows.size() == 1 ? "No attacks.\n" : table("<<><<<", rows)) + doubt_in(answer);
 }
 
 std::string render_bans(const Json& answer, const Cluster& /*cluster*/) {
@@ -74,7 +80,7 @@ std::string render_bans(const Json& answer, const Cluster& /*cluster*/) {
                     routes.empty() ? "none" : fmt::to_string(fmt::join(routes, ", ")),
                     time_or(ban, "started", "unknown"), time_or(ban, "ends", "when unbanned")});
   }
-  return rows.size() == 1 ? "No bans.\n" : table("<<<<<", rows);
+  return (rows.size() == 1 ? "No bans.\n" : table("<<<<<", rows)) + doubt_in(answer);
 }
 
 std::string render_order(const Json& answer, const Cluster& /*cluster*/) {

@@ -257,3 +257,17 @@ def test_an_order_that_a_proxy_answers_for_is_not_called_refused(up, out):
     threading.Timer(0.5, actor.send, [signal.SIGKILL]).start()
     status, answer = other.call("/v1/ban", json.dumps({"prefix": HOST}))
     assert status == 504 and "not known whether" in answer["error"]
+
+
+def test_an_actor_that_is_cut_off_says_that_its_lists_may_be_out_of_date(up, out):
+    cluster = up(rules=out.rules())
+    first, *others = cluster.replicas
+    eventually(lambda: order(first, "ban", HOST))
+    for node in others:
+        node.stop()
+    eventually(lambda: first.get("/v1/bans")["fresh"] and first.get("/v1/attacks")["fresh"])
+    for node in cluster.switches + cluster.witnesses:
+        node.stop()
+    for command in ("bans", "attacks"):
+        eventually(lambda: "may be out of date" in cluster.run(command).stdout)
+    assert not first.get("/v1/peaks")["fresh"]

@@ -22,6 +22,8 @@ void Actions::want(std::vector<Verdict> verdicts) { actor_->want(std::move(verdi
 OrderResult Actions::order(const Order& order) { return actor_->order(order); }
 std::optional<std::string> Actions::exchange(const std::string& text) { return actor_->exchange(decode(text)); }
 std::shared_ptr<const std::vector<Ban>> Actions::bans() const { return actor_->bans(); }
+bool Actions::is_in_touch() const { return actor_->is_in_touch(); }
+
 std::set<ingest::Prefix> Actions::unbanned() const { return actor_->unbanned(); }
 std::vector<Metric> Actions::metrics() const { return actor_->report().metrics(); }
 std::vector<std::string> Actions::problems() const { return actor_->report().problems(); }

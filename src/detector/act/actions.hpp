@@ -74,6 +74,8 @@ class Actions {
 
   /// The whole cluster's, in order of prefix. Null on a replica that is no actor, or has yet to hear from the others.
   [[nodiscard]] std::shared_ptr<const std::vector<Ban>> bans() const;
+  /// False while it hears neither most of the actors nor the backup, so that its bans may not be the cluster's.
+  [[nodiscard]] bool is_in_touch() const;
   /// Those whose floods an operator has unbanned. want() must go on naming them, even where the rules ban nothing.
   [[nodiscard]] std::set<ingest::Prefix> unbanned() const;
   /// Names start with "action".

@@ -32,6 +32,7 @@ class Actions::Actor {
   OrderResult order(const Order& order);
   std::optional<std::string> exchange(Message message);
   std::shared_ptr<const std::vector<Ban>> bans();
+  bool is_in_touch();
   std::set<ingest::Prefix> unbanned();
   [[nodiscard]] const Report& report() const { return report_; }
 

@@ -48,6 +48,17 @@ OrderResult Actions::Actor::order(const Order& order) {
   return result;
 }
 
+bool Actions::Actor::is_in_touch() {
+  const std::optional<Duration> age = replica_->freshness().age;
+  const Lock lock(mutex_);
+  const Time now = Clock::now();
+  if (!coordinator_.has_work()) {
+    // Actors that only watch neither call each other nor read the backup.
+    return crew().actors().size() == 1 || (age && *age < kOldestCopy);
+  }
+  return crew().hears_most(now) || now - backup_time_ < kContestedVisits + kOldestCopy;
+}
+
 bool Actions::Actor::catch_up(Lock& lock) {
   const Time arrival = Clock::now();
   board().touch();

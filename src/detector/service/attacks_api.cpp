@@ -89,7 +89,7 @@ Response list_bans(const act::Actions& actions) {
   }
   Json list = Json::array();
   std::ranges::transform(*bans, std::back_inserter(list), act::ban_json);
-  return Response::json({{"bans", std::move(list)}});
+  return Response::json({{"bans", std::move(list)}, {"fresh", actions.is_in_touch()}});
 }
 
 Response list_findings(const AttackTracker& tracker, const Request& request) try {
@@ -134,6 +134,7 @@ std::vector<NodeName> AttacksApi::all_actors() const {
 Answer AttacksApi::ask_actors(const Call& call) const {
   std::string cause = "the cluster has none";
   std::string lost;
+  std::optional<Answer> stale;
   const Time deadline = Clock::now() + kSettlingLimit;
   for (bool may_settle = true; may_settle && Clock::now() < deadline; std::this_thread::sleep_for(kRetryPause)) {
     may_settle = false;
@@ -144,12 +145,19 @@ Answer AttacksApi::ask_actors(const Call& call) const {
     });
     for (const NodeName actor : names) {
       Answer answer = peers_.ask(actor, call);
+      if (answer.ok() && !answer.body.value("fresh", true)) {
+        stale = std::move(answer);
+        continue;
+      }
       if (answer.status != 0 && answer.status != http_status::kUnavailable) {
         return answer;
       }
       may_settle = may_settle || answer.status != 0;
       cause = fmt::format("{}: {}", actor.to_string(), answer.error());
       lost = answer.is_lost ? cause : lost;
+    }
+    if (stale) {
+      return *stale;
     }
   }
   if (call.method == Method::kPost && !lost.empty()) {
@@ -186,10 +194,12 @@ Response AttacksApi::attacks(const Request& request) const {
   const unsigned count = request.count(kDefaultAttackCount, kAttacksKept);
   std::vector<Json> attacks;
   bool answered = false;
+  bool is_fresh = false;
   const Call call{.path = "/v1/peer/attacks", .query = {{"count", std::to_string(count)}}, .timeout = kListTimeout};
   for (Answer& answer : peers_.ask_all(actors(), call)) {
     if (answer.ok()) {
       answered = true;
+      is_fresh = is_fresh || answer.body.value("fresh", true);
       std::ranges::move(answer.body.at("attacks"), std::back_inserter(attacks));
     }
   }
@@ -198,7 +208,7 @@ Response AttacksApi::attacks(const Request& request) const {
   }
   attacks = merge_attacks(std::move(attacks));
   attacks.resize(std::min<std::size_t>(attacks.size(), count));
-  return Response::json({{"attacks", std::move(attacks)}});
+  return Response::json({{"attacks", std::move(attacks)}, {"fresh", is_fresh}});
 }
 
 Response AttacksApi::sample(const Request& request) const {
@@ -259,7 +269,8 @@ void add_actor_routes(Routes& routes, const std::function<Actor()>& actor) {
   add("attacks", Method::kGet, [](const Actor& at, const Request& request) {
     const std::vector<std::string> texts =
         at.tracker->history().newest(request.count(kDefaultAttackCount, kAttacksKept));
-    return Response{http_status::kOk, fmt::format("{{\"attacks\":[{}]}}\n", fmt::join(texts, ","))};
+    return Response{http_status::kOk, fmt::format("{{\"attacks\":[{}],\"fresh\":{}}}\n", fmt::join(texts, ","),
+                                                  at.actions->is_in_touch())};
   });
 }
 

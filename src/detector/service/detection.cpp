@@ -131,7 +131,9 @@ Response Detection::peaks(const Request& request) const {
   const auto table = serving_table();
   const Time now = Clock::now();
   const auto rules = detector_->rules();
-  Json answer{{"since", act::wall_time(std::max(started_, now - detect::kPeakKept))}, {"peaks", Json::array()}};
+  Json answer{{"since", act::wall_time(std::max(started_, now - detect::kPeakKept))},
+              {"peaks", Json::array()},
+              {"fresh", host_.freshness().fresh}};
   for (const detect::RecordedPeak& peak : detector_->peaks(now)) {
     const std::optional<Key> key = key_of(peak.subject);
     const std::optional<ingest::Prefix> prefix = key ? table->prefix_of(*key) : std::nullopt;
