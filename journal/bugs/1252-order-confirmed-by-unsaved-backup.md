@@ -16,7 +16,8 @@ The actor read its write back from its replica's totals, which have an update on
 
 ## Fix
 
-A copy of the backup confirms nothing while the actor's own write has no outcome. By the code, a copy can still show the unsaved write of another actor, or of this one's previous run. That has not been tried.
+A copy of the backup confirms nothing while the actor's own write has no outcome. By the code, a copy can still show the unsaved write of another actor, or of this one's previous run. The second was
+tried with one witness running, and did not show: the restarted actor took no orders. The first has not been tried.
 
 ## Test
 

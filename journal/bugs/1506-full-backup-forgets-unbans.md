@@ -24,7 +24,12 @@ lifts nothing. If a record is spoilt, it may be a ban's: the folder is then beli
 disk, and the result is that of an empty one.
 
 It remains among several actors, if one is away for all those unbans and every other that has the first of them loses its folder. They can confirm
-a ban on their disks alone, so its absence from the backup proves nothing. No fix for that was built.
+a ban on their disks alone, so its absence from the backup proves nothing.
+
+No whole fix is possible with a backup of bounded size. Two of three actors confirm a ban while the backup is out of reach, and one of them goes
+away at once. In one history the other lifts the ban. In a second it goes away too, and the ban stands. Then the remaining actors fill the backup
+with later unbans, and lose their folders. The returning actor finds the same folder and the same backup in both, and the right answers differ.
+A mark in the folder that a ban has been in the backup would narrow the fault to that history. It was not built.
 
 ## Test
 
