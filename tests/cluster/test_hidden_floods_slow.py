@@ -27,8 +27,8 @@ def out(outputs):  # noqa: F811
 
 @pytest.fixture
 def site(up, out):
-    def start(*ingresses):
-        cluster = up(replicas=4, rules=out.rules(""))
+    def start(*ingresses, actions=""):
+        cluster = up(replicas=4, rules=out.rules(actions))
         exporters = [Exporter(cluster, replica) for replica in ingresses]
         for replica in cluster.replicas:
             replica.restart()
@@ -135,10 +135,11 @@ def test_the_next_flood_is_banned_whether_the_ingress_of_the_last_dies_or_only_h
 
 
 def test_an_unban_holds_when_its_address_gets_a_prefix_of_its_own(site, out):
-    cluster, exporter = site(3)
+    cluster, exporter = site(3, actions="actors = [0]")
     with flooding(exporter):
         eventually(out.told)
         cluster.run("unban", HOST)
+        time.sleep(3)
         cluster.run("prefixes", "add", "192.0.2.0/28")
         cluster.run("reload")
         eventually(lambda: "192.0.2.0/28" in cluster.run("attacks").stdout)
@@ -147,19 +148,14 @@ def test_an_unban_holds_when_its_address_gets_a_prefix_of_its_own(site, out):
 
 
 def test_an_unban_holds_when_a_dead_actor_is_replaced_by_another_replica(site, out, tmp_path):
-    cluster, exporter = site(3)
-
-    def name(actor, status=0):
-        (tmp_path / "rules.toml").write_text(out.rules(f"actors = [{actor}]"))
-        cluster.run("reload", status=status)
-
-    name(0)
+    cluster, exporter = site(3, actions="actors = [0]")
     with flooding(exporter):
         eventually(out.told)
         cluster.run("unban", HOST)
         time.sleep(HIDDEN_S)
         cluster.replicas[0].stop()
-        name(3, status=1)
+        (tmp_path / "rules.toml").write_text(out.rules("actors = [3]"))
+        cluster.run("reload", status=1)
         eventually(lambda: "192.0.2.7" in cluster.run("attacks").stdout)
         time.sleep(3)
         assert out.told() == UNBANNED
