@@ -22,7 +22,13 @@ Witnesses that start together ask every replica for 600 ms, which outlasts a rou
 A replica that is starting has nothing to show, so they do not wait for it.
 
 The rest has no fix. Once every replica has restarted, all bytes in the cluster equal those of an earlier moment at which the answers were right. The same holds for a log that is cut exactly at the end of a write. A restore therefore loses what was saved after the backup, and the guide says so.
+That argument holds for three old folders, and for two beside one that stopped before the copies were made. If the third is later than both copies and has itself missed
+saved updates, its folder does show that two are old. But those are also the bytes of a restore by the guide of 0.5, whose three copies are made one after another, so waiting there would stop
+every such restore. It was not built. The check of [bug 1192](1192-abandoned-history-merges.md) does not help, since it needs updates on both sides of a fork, and the lost ones are on no disk.
+A deliberate restore is no longer part of this bug, since it [says so](1316-missed-restore-merges-histories.md) and gets a new identity.
+
 A replica that is cut off cannot be told from a dead one, so it shows the loss only when it returns. Waiting for it would let one dead ingress stop all saving after a power cut.
+If it takes updates it then brings them back, and a spare key that was given to another prefix meanwhile has the counts of both.
 
 ## Test
 

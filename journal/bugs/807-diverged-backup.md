@@ -1,6 +1,6 @@
 # 807. A backup from before an earlier restore hangs a witness, and then the others
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -18,7 +18,7 @@ The two histories have one identity, and each has dropped what the other lacks, 
 
 A starting witness exits and names its folder once it has refused a snapshot of each other witness, and each had also let go of updates that it lacks. The rule for dropping bodies makes that impossible within one history. The two that agree never meet the test, and go on once the third has an empty folder.
 
-While either side still has its bodies, the histories merge, which is [bug 1192](1192-abandoned-history-merges.md).
+While either side still had its bodies, the histories merged, which was [bug 1192](1192-abandoned-history-merges.md). Its check comes earlier. This one stays for a fork that the 64 streams of that check do not show.
 
 ## Test
 

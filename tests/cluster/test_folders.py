@@ -42,6 +42,30 @@ def test_a_cluster_of_0_3_0_can_be_rebuilt_before_its_first_start_and_takes_more
     cluster.await_totals({**OLD_TOTALS["0.3.0"], ADDED[2]: (1, 1)})
 
 
+def test_a_witness_exits_on_a_backup_that_a_restore_has_abandoned(up, resume, tmp_path):
+    def add_and_save(prefix, packets):
+        cluster = resume(tmp_path / "cluster")
+        cluster.run("prefixes", "add", prefix)
+        cluster.replicas[0].save({prefix: (packets, packets)})
+        return cluster
+
+    up().stop()
+    shutil.copytree(tmp_path / "cluster", tmp_path / "backup-1")
+    add_and_save(ADDED[0], 100).stop()
+    (tmp_path / "cluster").rename(tmp_path / "backup-2")
+    (tmp_path / "backup-1").rename(tmp_path / "cluster")
+    cluster = add_and_save(ADDED[1], 7)
+    witness = cluster.witnesses[1]
+    witness.stop()
+    shutil.rmtree(witness.data_dir)
+    shutil.copytree(tmp_path / "backup-2/witness-1", witness.data_dir)
+    witness.start()
+    eventually(lambda: witness.gone() or witness.ready())
+    assert witness.gone() and "before an earlier restore" in witness.log.read_text()
+    cluster.replicas[1].save({ADDED[1]: (1, 1)})
+    cluster.await_totals({ADDED[1]: (8, 8)})
+
+
 def test_a_witness_exits_on_the_folder_of_another_cluster(up, tmp_path):
     (tmp_path / "other").mkdir()
     other = launch(tmp_path / "other", replicas=1)

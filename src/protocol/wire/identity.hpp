@@ -32,9 +32,10 @@ struct Identity {
   FolderState folder{};
   /// The witnesses that the sender knows to have had a checkpoint. If one of them is empty now, it has lost its disk.
   WitnessSet founded{};
-  /// The first streams of which the sender has updates. A life has 40 random bits, so no other cluster has any.
+  /// The first and the latest streams of which the sender has updates, each as far as it has released the bodies. A
+  /// life has 40 random bits, so no other cluster has any.
   std::vector<Mark> streams;
-  /// In an answer: the sender has one of the request's streams.
+  /// In an answer: the sender has one of the request's streams, and lacks nothing up to any of its marks.
   bool related = false;
   /// The sender has a checkpoint of `cluster`.
   bool settled = false;

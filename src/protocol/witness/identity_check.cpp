@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 #include <tuple>
 #include <utility>
 
@@ -72,12 +73,35 @@ Identity IdentityCheck::describe() const {
   Identity claim = own_;
   claim.founded = *founded_;
   claim.settled = stored_ != ClusterId{} && own_.cluster == stored_;
-  const auto has_updates = [this](const Stream& stream) { return stream.through > streams_->start(); };
-  for (const Stream& stream :
-       streams_->all() | std::views::filter(has_updates) | std::views::take(Identity::kMaxStreams)) {
-    claim.streams.push_back(stream.at(0));
-  }
+  claim.streams = sample_streams();
   return claim;
+}
+
+/// Folders of one cluster share their first streams. Two histories differ in the lives that ran last.
+std::vector<Mark> IdentityCheck::sample_streams() const {
+  std::vector<Mark> marks;
+  const auto has_updates = [this](const Stream& stream) { return stream.through > streams_->start(); };
+  const auto mark_of = [](const Stream& stream) { return stream.at(std::min(stream.released, stream.through)); };
+  for (const Stream& stream :
+       streams_->all() | std::views::filter(has_updates) | std::views::take(Identity::kMaxStreams / 4)) {
+    marks.push_back(mark_of(stream));
+  }
+  std::set<std::uint16_t> publishers;
+  for (const Stream& stream : streams_->all() | std::views::reverse) {
+    if (const Mark mark = mark_of(stream); marks.size() < Identity::kMaxStreams && mark.number > streams_->start() &&
+                                           publishers.insert(stream.publisher).second &&
+                                           std::ranges::count(marks, mark) == 0) {
+      marks.push_back(mark);
+    }
+  }
+  return marks;
+}
+
+bool IdentityCheck::lacks_any(const std::vector<Mark>& marks) const {
+  return std::ranges::any_of(marks, [this](const Mark& mark) {
+    const Stream* const stream = streams_->find(mark);
+    return mark.number > (stream != nullptr ? stream->through : streams_->start());
+  });
 }
 
 bool IdentityCheck::has_any(const std::vector<Mark>& streams) const {
@@ -94,7 +118,7 @@ bool IdentityCheck::on_claim(std::size_t witness, const Identity& claim) {
     Identity answer = describe();
     answer.token = claim.token;
     answer.is_answer = true;
-    answer.related = has_any(claim.streams);
+    answer.related = has_any(claim.streams) && !lacks_any(claim.streams);
     context_->send(node_id(Role::kWitness, witness), answer);
   } else if (claim.token == own_.token && !passed()) {
     answers_.at(witness) = claim;
@@ -114,10 +138,18 @@ bool IdentityCheck::has_parted_from(const Identity& other) const {
          !other.streams.empty() && !describe().streams.empty();
 }
 
+bool IdentityCheck::has_forked_from(const Identity& answer) const {
+  const auto is_released = [this](const Mark& mark) { return mark.number > streams_->start(); };
+  // A witness that has lost its folder may have filled itself from a replica, to which the rule does not apply.
+  return !renewed_ && answer.settled && !answer.related && lacks_any(answer.streams) &&
+         std::ranges::any_of(sample_streams(), is_released);
+}
+
 bool IdentityCheck::is_related(const Identity& other) const {
   const bool same_identity =
       own_.on_disk != ClusterId{} && (own_.on_disk == other.on_disk || own_.on_disk == other.cluster);
-  return !has_parted_from(other) && (same_identity || other.related || has_any(other.streams));
+  return !has_parted_from(other) && !has_forked_from(other) &&
+         (same_identity || other.related || has_any(other.streams));
 }
 
 /// A folder with no updates can bring nothing wrong into the totals, so it is nobody's stranger.
@@ -162,7 +194,7 @@ void IdentityCheck::choose() {
 void IdentityCheck::decide() {
   // One other folder with data is a majority, so that a witness can serve repairs while the third is down.
   bool agreed = stored_ != ClusterId{} && std::ranges::any_of(given(answers_), [this](const Identity& other) {
-                  return other.cluster == stored_ && !other.streams.empty();
+                  return other.cluster == stored_ && other.settled && !other.streams.empty() && !has_forked_from(other);
                 });
   if (agreed) {
     own_.cluster = stored_;
@@ -225,12 +257,13 @@ void IdentityCheck::add_problems(std::vector<std::string>& problems) const {
   if (is_foreign()) {
     problems.push_back(
         fmt::format("The data folder {} belongs to another cluster than those of the other two witnesses, or is from "
-                    "before an accepted loss, and is refused. "
+                    "before an earlier restore or an accepted loss, and is refused. "
                     "Start this witness with its own folder, or with an empty one.",
                     folder));
   } else if (const std::vector<std::size_t> others = strangers(); !others.empty()) {
     problems.push_back(
-        fmt::format("The data folder {} and that of witness {} belong to different clusters, so neither is used. "
+        fmt::format("The data folder {} and that of witness {} belong to different clusters, or to the times before "
+                    "and after a restore, so neither is used. "
                     "Start the witness that has the wrong one with its own folder, or with an empty one.",
                     folder, context_->id_of(node_id(Role::kWitness, others.front()))));
   }

@@ -12,7 +12,7 @@ namespace tallycast {
 
 /// A cluster's identity lives in its witnesses' folders and nowhere else. Three folders that have none draw one, and a
 /// folder that has none takes that of the others. One that has updates must first show that it belongs with them, by
-/// the identity in its files or by a stream in common.
+/// the identity in its files or by a stream in common, and that a restore has not abandoned its history.
 class IdentityCheck {
  public:
   /// The streams and `founded` must outlive it, and are read each time that it speaks.
@@ -30,7 +30,7 @@ class IdentityCheck {
   [[nodiscard]] bool has_run() const { return own_.folder != FolderState::kEmpty; }
   /// This run has accepted a loss, and has not recovered since.
   [[nodiscard]] bool is_renewing() const { return renewed_ && !lasts(); }
-  /// Both other witnesses hold the data of another cluster.
+  /// Both other witnesses hold the data of another cluster, or of another history of this one.
   [[nodiscard]] bool is_foreign() const { return strangers().size() == kWitnesses - 1; }
 
   /// Returns whether the claim made it renew().
@@ -51,9 +51,13 @@ class IdentityCheck {
   [[nodiscard]] bool lasts() const { return passed() && own_.cluster == stored_; }
   [[nodiscard]] bool may_hear_early(Bytes datagram) const;
   [[nodiscard]] Identity describe() const;
+  [[nodiscard]] std::vector<Mark> sample_streams() const;
+  [[nodiscard]] bool lacks_any(const std::vector<Mark>& marks) const;
   [[nodiscard]] bool has_any(const std::vector<Mark>& streams) const;
   /// The two have updates under different identities, and this folder had no part in the change from one to the other.
   [[nodiscard]] bool has_parted_from(const Identity& other) const;
+  /// Each has released updates that the other lacks, which the rule for trimming makes impossible within one history.
+  [[nodiscard]] bool has_forked_from(const Identity& answer) const;
   [[nodiscard]] bool is_related(const Identity& other) const;
   [[nodiscard]] std::vector<std::size_t> strangers() const;
   [[nodiscard]] bool outranks(const Identity& higher, const Identity& lower) const;

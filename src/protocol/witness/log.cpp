@@ -74,7 +74,7 @@ bool Log::overwhelmed() const {
 }
 
 bool Log::has_work() const {
-  return !pending_.empty() || segment_bytes_ == 0 || cluster_logged_ != context_->cluster_id ||
+  return !pending_.empty() || trim_is_urgent_ || segment_bytes_ == 0 || cluster_logged_ != context_->cluster_id ||
          lives_logged_ < follower_->ledger.streams.all().size() || lives_on_disk_ != lives_->all() ||
          (!unsynced_.empty() && !awaits_checkpoint_);
 }
@@ -130,7 +130,8 @@ void Log::begin_sync(Time now) {
   if (lives_on_disk_ != lives_->all()) {
     append_record(pending_, RecordType::kWitnessLives, serialize(lives_->all()));
   }
-  if (trimmed_at_ >= trim_logged_ && trimmed_at_ != kLongAgo && now - trim_logged_ >= kTrimInterval) {
+  if (std::exchange(trim_is_urgent_, false) ||
+      (trimmed_at_ >= trim_logged_ && trimmed_at_ != kLongAgo && now - trim_logged_ >= kTrimInterval)) {
     log_trim();
     trim_logged_ = now;
   }
@@ -149,6 +150,7 @@ void Log::begin_sync(Time now) {
 void Log::trim(const Target& vector, Time now) {
   for (const auto& [stream, number] : vector.needs()) {
     if (number > stream->released) {
+      trim_is_urgent_ = trim_is_urgent_ || stream->released == follower_->ledger.streams.start();
       follower_->ledger.retained.release(*stream, number);
       trimmed_.push_back(stream);
     }

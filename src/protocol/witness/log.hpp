@@ -86,6 +86,8 @@ class Log {
   /// Whether this segment has a trim, and the streams that have been released further since the last.
   bool has_trim_ = false;
   std::vector<const Stream*> trimmed_;
+  /// A life has had its first trim, by which a later start can tell this history from another.
+  bool trim_is_urgent_ = false;
   std::optional<Sync> sync_;
   /// How far the sync under way takes each stream.
   std::vector<std::pair<Stream*, std::uint64_t>> marks_;

@@ -148,6 +148,66 @@ TEST_F(ClusterPast, ABackupFromBeforeAnEarlierRestoreIsRefusedAndTheOthersGoOn) 
   EXPECT_EQ(total(*reader, 3), kOne);
 }
 
+/// Key 1 is saved before a backup, key 2 in the history that its restore abandons, and key 3 after that. The witnesses
+/// still have every update's body.
+class AbandonedHistory : public ClusterPast {
+ protected:
+  void SetUp() override {
+    run_and_save(1, kOne);
+    fs::copy(folder(0), scratch.path / "restored");
+    run_and_save(2, kOne);
+    fs::copy(folder(0), scratch.path / "abandoned");
+    for (std::size_t id = 0; id < kWitnesses; ++id) {
+      replace_folder(id, scratch.path / "restored");
+    }
+    run_and_save(3, kOne);
+  }
+  void expect_only_the_restored_history() {
+    const auto reader = join(1);
+    EXPECT_EQ(total(*reader, 1), kOne);
+    EXPECT_EQ(total(*reader, 2), Counts{});
+    EXPECT_EQ(total(*reader, 3), kOne);
+  }
+};
+
+TEST_F(AbandonedHistory, IsRefusedWhenAllStartTogether) {
+  replace_folder(0, scratch.path / "abandoned");
+  expect_refusal_of_witness_0();
+  expect_only_the_restored_history();
+}
+
+TEST_F(AbandonedHistory, IsRefusedByARunningCluster) {
+  start_nodes();
+  const auto writer = join(0);
+  ASSERT_TRUE(eventually([&] { return all_witnesses(&NodeStatus::ready); }));
+  witness(0).reset();
+  replace_folder(0, scratch.path / "abandoned");
+  start_witness(0);
+  EXPECT_TRUE(says(0, "earlier restore"));
+  EXPECT_TRUE(witness(0)->status().failed);
+  save(*writer, 4, kOne);
+  expect_only_the_restored_history();
+}
+
+TEST_F(AbandonedHistory, WaitsBesideOneOtherAndAnEmptyFolder) {
+  replace_folder(0, scratch.path / "abandoned");
+  fs::remove_all(folder(2));
+  start_nodes();
+  EXPECT_TRUE(says(0, "neither is used"));
+  EXPECT_TRUE(says(1, "neither is used"));
+  witness(0).reset();
+  replace_folder(0, folder(1));
+  start_witness(0);
+  expect_only_the_restored_history();
+}
+
+TEST_F(AbandonedHistory, DoesNotIncludeTheBackupThatWasRestored) {
+  replace_folder(0, scratch.path / "restored");
+  start_nodes();
+  EXPECT_TRUE(eventually([&] { return all_witnesses(&NodeStatus::ready); }));
+  expect_only_the_restored_history();
+}
+
 TEST_F(ClusterPast, AReplicaThatMissedARestoreIsRefusedAndBringsNothingBack) {
   run_and_save(1, kOne);
   fs::copy(folder(0), scratch.path / "backup");
