@@ -23,9 +23,6 @@ constexpr int kDrift = 128;
 constexpr double kWholeShare = 0.97;
 /// The datagrams of a batch follow each other more closely.
 constexpr Duration kRush = std::chrono::microseconds(500);
-/// A batch may take this part of the pause before it to come, within limits, since a flood's proof waits as long.
-constexpr int kPausePerBurst = 8;
-constexpr Duration kShortestBurst = milliseconds(10);
 constexpr Duration kLongestBurst = milliseconds(250);
 
 }  // namespace
@@ -36,7 +33,7 @@ ExporterClock::Verdict ExporterClock::date(std::optional<std::uint32_t> uptime_m
   // Where the arrival has to do, it is taken in steps like those of the finest uptime.
   const Time heard = std::chrono::floor<milliseconds>(arrival);
   const auto with_no_clock = [&](Duration blur) {
-    Verdict verdict = place(heard, heard - blur, blur, samples, is_paced && blur == Duration::zero());
+    Verdict verdict = place(heard, heard - blur, blur, samples, is_paced);
     verdict.arrears = arrears_.add(arrival, samples);
     return verdict;
   };
@@ -70,7 +67,7 @@ ExporterClock::Verdict ExporterClock::date(std::optional<std::uint32_t> uptime_m
   // A queue that is draining delivers the present step's datagrams in a heap too, and those look punctual.
   in_doubt_until_ = late && !is_fine ? arrival + std::min<Duration>(*grain_, seconds(1)) : in_doubt_until_;
   const Verdict placed = is_fine ? place(uptime_at_, uptime_at_, {}, samples, is_paced)
-                                 : place(heard, uptime_at_, *grain_ + kFineGrain, samples, false);
+                                 : place(heard, uptime_at_, *grain_ + kFineGrain, samples, is_paced);
   return {placed.dating, !is_fine && arrival < in_doubt_until_ ? 0 : share_ * placed.share, late};
 }
 
@@ -85,7 +82,10 @@ void ExporterClock::advance(Duration step, Time arrival, Duration silence) {
   const bool is_fine = *grain_ <= kFineGrain;
   const double share = (uptime_at_ - (is_fine ? sent_ : before - unheard_)) / std::chrono::duration<double>(step);
   unheard_ = !has_moved && arrival - uptime_at_ < *grain_ ? std::min(silence, *grain_) : Duration{};
-  share_ = share >= kWholeShare || (is_first && !is_fine) ? 1 : std::max(share, 0.0);
+  // A batch is spread over its pause, so only the step across that can squeeze it.
+  if (!batches_.is_batch() || step > kShortestPause) {
+    share_ = share >= kWholeShare || (is_first && !is_fine) ? 1 : std::max(share, 0.0);
+  }
 }
 
 // `blur` is the longest hold on the way that the uptime would not show.
@@ -100,7 +100,12 @@ ExporterClock::Verdict ExporterClock::place(Time sent, Time earliest, Duration b
     sent_ = sent;
   }
   const Duration grain = blur == Duration::zero() ? grain_.value_or(blur) : Duration::zero();
-  const auto [from, to, share] = reach_.place(sent, samples, {grain, gap <= blur ? burst : kShortestBurst, is_paced});
+  const Reach::Place reached =
+      reach_.place(sent, samples, {grain, gap <= blur ? burst : kShortestBurst, is_paced && blur == Duration::zero()});
+  const std::optional<Time> held_since = batches_.add(sent, samples, is_paced);
+  // Each step of a coarser uptime looks like a batch.
+  const bool is_batch = held_since && blur == Duration::zero() && grain <= kShortestPause;
+  const auto [from, to, share] = is_batch ? Reach::Place{*held_since, sent} : reached;
   return {{std::min(from, sent), std::min(to, sent), std::min({since_, from, earliest})}, share};
 }
 

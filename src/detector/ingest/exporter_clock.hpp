@@ -29,7 +29,9 @@ class ExporterClock {
   /// The part of the samples that its uptime lets it date at present.
   [[nodiscard]] double share() const { return grain_ ? share_ : 1; }
   /// The latest samples were dated as they came, though the exporter may have held them.
-  [[nodiscard]] bool may_be_catching_up() const { return reach_.may_be_catching_up(); }
+  [[nodiscard]] bool may_be_catching_up() const {
+    return !batches_.is_batch() && (reach_.may_be_catching_up() || batches_.is_in_doubt());
+  }
 
  private:
   void advance(Duration step, Time arrival, Duration silence);
@@ -54,6 +56,7 @@ class ExporterClock {
   Time since_;
   Time burst_ends_;
   Reach reach_;
+  Batches batches_;
   Arrears arrears_;
 };
 

@@ -19,6 +19,9 @@ constexpr double kHaste = 1.03;
 constexpr double kSteady = 1.25;
 /// So many samples are neither missing from a stream by chance, nor added to it.
 constexpr double kTelling = 50;
+/// Most exporters hold samples for this long, and none should for longer.
+constexpr Duration kUsualHold = std::chrono::seconds(1);
+constexpr Duration kTimerJitter = std::chrono::milliseconds(25);
 
 }  // namespace
 
@@ -82,6 +85,43 @@ void Reach::step(Time sent, double samples, const Bounds& bounds) {
     allowed_ = holds ? 0 : std::max(samples, usual_);
   }
 }
+
+std::optional<Time> Batches::add(Time sent, std::size_t samples, bool is_paced) {
+  const bool has_paused = sent - sent_ > kShortestPause;
+  const Duration period = std::min(period_, kUsualHold);
+  const bool may_go_on = batches_ && sent < spell_.began + period / 2;
+  if (has_paused && may_go_on) {
+    // The batch was interrupted.
+    spell_.must_end = sent + period / kPausePerBurst;
+  } else if (has_paused && sent > spell_.must_end) {
+    begin_spell(sent);
+  } else if (sent > spell_.must_end && !may_go_on) {
+    batches_ = false;
+    short_spells_ = telling_spells_ = 0;
+  } else {
+    ++(is_paced ? spell_.paced : spell_.rushed);
+  }
+  spell_.samples += samples;
+  sent_ = std::max(sent_, sent);
+  return is_batch() ? std::optional(spell_.held_since) : std::nullopt;
+}
+
+// A rush shows a batch, and so does a timer of the usual length. Traffic that visits the router has its own pace.
+void Batches::begin_spell(Time sent) {
+  const auto is_near = [](Duration one, Duration other) { return std::chrono::abs(one - other) < kTimerJitter; };
+  const Duration earlier_period = std::exchange(period_, sent - spell_.began);
+  const bool is_regular = is_near(period_, earlier_period);
+  const bool had_several = spell_.paced + spell_.rushed != 0;
+  const bool was_short = batches_ ? had_several || is_regular : had_several && sent_ <= spell_.must_end;
+  short_spells_ = was_short ? short_spells_ + 1 : 0;
+  telling_spells_ = was_short && static_cast<double>(spell_.samples) >= kTelling ? telling_spells_ + 1 : 0;
+  batches_ =
+      short_spells_ >= 2 && (batches_ || spell_.rushed > spell_.paced || (is_regular && is_near(period_, kUsualHold)));
+  const Duration longest = std::max(std::min(period_, kUsualHold) / kPausePerBurst, kShortestBurst);
+  spell_ = {.held_since = std::max(sent_, sent - kLongestPause), .began = sent, .must_end = sent + longest};
+}
+
+bool Batches::is_in_doubt() const { return telling_spells_ >= 3; }
 
 Duration Arrears::add(Time arrival, std::size_t samples) {
   if (arrival >= second_ends_) {

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstddef>
+#include <optional>
 
 #include "tallycast/types.hpp"
 
@@ -11,6 +12,9 @@ namespace tallycast::ingest {
 /// A longer gap between two datagrams is a pause.
 inline constexpr Duration kShortestPause = std::chrono::milliseconds(20);
 inline constexpr Duration kLongestPause = std::chrono::seconds(60);
+/// A batch may take this part of the pause before it to come, within limits, since a flood's proof waits as long.
+inline constexpr int kPausePerBurst = 8;
+inline constexpr Duration kShortestBurst = std::chrono::milliseconds(10);
 
 /// During a gap the exporter either held its samples, or had none because the traffic went through another. Spreading
 /// them over the gap would then lay them on top of that other's. So they reach back only as far as earlier ones did.
@@ -57,6 +61,41 @@ class Reach {
   double per_s_ = 0;
   double allowed_ = 0;
   bool overflowed_ = false;
+};
+
+/// Knows an exporter that holds its samples by its habit: it sends them in a short spell after each pause. Such a spell
+/// is then one batch, however its datagrams are held up.
+class Batches {
+ public:
+  /// For each datagram. If it is part of a batch, gives the time since which that was held.
+  std::optional<Time> add(Time sent, std::size_t samples, bool is_paced);
+  /// Of the latest datagram.
+  [[nodiscard]] bool is_batch() const { return batches_ && sent_ <= spell_.must_end; }
+  /// Its spells are as short as batches, but may as well be traffic that comes and goes.
+  [[nodiscard]] bool is_in_doubt() const;
+
+ private:
+  struct Spell {
+    /// The last datagram before it, and its own first.
+    Time held_since;
+    Time began;
+    /// If it goes on past this time, it is a stream.
+    Time must_end;
+    std::size_t samples = 0;
+    unsigned paced = 0;
+    unsigned rushed = 0;
+  };
+
+  void begin_spell(Time sent);
+
+  Spell spell_;
+  Time sent_;
+  /// Its habit, which outlasts a batch that is too slow to be waited for.
+  bool batches_ = false;
+  /// How many spells in a row have been short, and how many of those had samples enough to tell.
+  unsigned short_spells_ = 0;
+  unsigned telling_spells_ = 0;
+  Duration period_{};
 };
 
 /// For a sender with no clock. What it sends below its steady pace may be waiting in a queue.

@@ -255,7 +255,8 @@ void SflowExporter::add_troubles(const std::string& name, Time now, std::vector<
   }
   if (caught_up_.at(now)) {
     add(kSlowBatch,
-        "has paused and then sent faster than before. If it had held those samples, an alert from them is false. Have "
+        "has paused and then sent faster than before, or sends in short spells. If it had held those samples, an alert "
+        "from them is false. Have "
         "it send samples without delay.");
   }
   if (counted_half_.at(now)) {

@@ -188,6 +188,67 @@ TEST(ExporterClock, ABatchThatLeavesInARushReadsAsItsTrueRate) {
   }
 }
 
+/// An exporter that sends what it has each second, with the uptime at which each datagram leaves.
+class SlowBatches : public testing::Test {
+ protected:
+  /// Gives the part of the batch that was dated over the whole pause. `wait` gives the ms before each datagram.
+  double send(int datagrams, const std::function<double(int)>& wait) {
+    const double due = 1000.0 * ++seconds_ + static_cast<double>(random() % 100) / 100;
+    double sent = due;
+    double spread = 0;
+    for (int index = 0; index < datagrams; ++index) {
+      sent += index == 0 ? 0 : wait(index);
+      const ExporterClock::Verdict verdict = clock.date(static_cast<std::uint32_t>(sent), at(sent), 8);
+      spread += verdict.dating.from < at(due - 600) ? verdict.share : 0;
+    }
+    return spread / datagrams;
+  }
+
+  ExporterClock clock;
+  std::minstd_rand random{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+
+ private:
+  int seconds_ = 0;
+};
+
+TEST_F(SlowBatches, AreSpreadOverTheirPauseHoweverTheyAreHeldUp) {
+  for (int second = 0; second < 3; ++second) {
+    send(4, [](int) { return 0.1; });
+  }
+  for (int second = 0; second < 200; ++second) {
+    const double pace = std::array{0.01, 0.1, 0.1, 1.0, 2.0}.at(random() % 5);
+    const double stall = std::array{0, 0, 1, 5, 30, 90}.at(random() % 6);
+    const auto wait = [&](int index) { return index % 15 == 0 ? pace + stall : pace; };
+    EXPECT_GT(send(30 + static_cast<int>(random() % 15), wait), 0.97) << second << ": " << pace << ", " << stall;
+    EXPECT_FALSE(clock.may_be_catching_up());
+  }
+}
+
+TEST_F(SlowBatches, ThatNeverRushAreKnownByComingEachSecond) {
+  for (int second = 0; second < 20; ++second) {
+    const double spread = send(40, [](int) { return 1.0; });
+    EXPECT_TRUE(second < 3 || spread > 0.97) << second;
+  }
+}
+
+TEST_F(SlowBatches, EndOnceTheExporterStreams) {
+  for (int second = 0; second < 5; ++second) {
+    send(40, [](int) { return 0.1; });
+  }
+  EXPECT_NEAR(send(625, [](int) { return 1.0; }), 0.2, 0.01);
+  EXPECT_EQ(send(40, [](int) { return 1.0; }), 0);
+}
+
+TEST(ExporterClock, ShortVisitsThatMayBeBatchesAreInDoubt) {
+  ExporterClock clock;
+  for (int sent = 0; sent < 3000; ++sent) {
+    if (sent % 400 < 30) {
+      clock.date(sent, at(sent), 8);
+    }
+  }
+  EXPECT_TRUE(clock.may_be_catching_up());
+}
+
 TEST(ExporterClock, ARushThatStallsAgainWithinAWholeSecondIsStillABacklog) {
   for (const int stall : {22, 30, 60}) {
     const Path path = [=](int sent) { return held(5100, sent < 5150 ? 5400 : 5401 + stall, 50)(sent); };
