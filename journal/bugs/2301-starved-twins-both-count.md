@@ -1,6 +1,6 @@
 # 2301. With sFlow at two starved replicas, both counted for a moment and raised a false alert
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -21,26 +21,29 @@ So an actor had told replica 2 that nobody held its prints, and its next answer 
 1. The actor took a holder for dead after 1.3 s, but the holder's own turn lasted 1.5 s. A holder that called at intervals between the two never doubted.
 2. None of the twin's prints is among those that the holder last showed. That is likelier when the holder calls late.
 
+Five more ways were found later, and each was shown in simulated time:
+
+3. The two called different actors, as they do when the first seems silent or is slow.
+4. The actor told the holder that it was followed as soon as it had answered the twin, though that answer might be lost.
+5. A pause in the middle of a pull made the whole backlog the replica's own.
+6. A twin that was too starved to call counted after 3 s, with no sign that its holder was gone.
+7. With 3 and 4 mended, a twin said that it stood back in the very call whose answer, from a second actor, let it take over.
+
 ## Fix
 
-The first way is closed: a hold lasts 1.5 s, and a `static_assert` keeps it no shorter than the turn. The second is open.
+A hold lasts as long as a turn. A twin takes over only when answers without its holder have come for 1.5 s, and never by time alone. Until then its samples enter the totals and no rate.
+Each call says which prints the replica leaves to another, unless it is missing that other. Only that makes a holder followed. A sample is judged by its arrival if that is later than its pull.
 
-**The false alert remains.** With the fix, the same load raised it in 1 of 33 runs, as before, with shares of 42 and 58 percent, 2.3 s after the pause. That build logged no turns.
-With 8 copies and no loops, 32 of 32 passed.
+Both still count in the cases of [1042](1042-twin-restart-false-alert.md).
 
 ## Test
 
-`SharedExporter.NorWhenBothAreStarvedAndCallLate` counted twice at 19 of its 196 pairs of intervals without the fix, and at none with it.
-`SharedExporter.KnownIssueOneAnswerWithNoMatchAndALateCallCountNothingTwice` shows the second way, and is expected to fail. The cluster test is unchanged.
+`SharedExporter.NorWhenBothAreStarvedAndCallLate`, and the six tests after it in `twins_test.cpp`. Each failed without its part of the fix. The cluster test is unchanged.
+With all but the seventh way mended, it raised its false alert in 1 of 122 runs at a load of 50 to 100. That run logged no calls, so the seventh way is only the likely cause.
+
+With six clusters on two cores that were already overloaded, 3 of 14 runs alerted and the rest timed out. Their logs led to the sixth way. That was not run again.
 
 ## Cost
 
-An actor takes a dead holder for alive for 0.2 s longer, and a port that the holder lacks is judged 0.2 s later.
-
-## Tried
-
-Nothing else was built, for lack of time. These are left to try:
-
-- Take over only after two answers in a row with no match. A twin whose second call is late would then be in doubt for 3 s after a real death.
-- From reading only: the actor tells the holder that it is followed as soon as it has answered the twin. If that answer is late or times out, both count until the next.
-- From reading only: `SflowSource::read` judges a whole pull by the time at which it began, so a pause within a pull would count the backlog as the replica's own. The logs had pulls that took datagrams 0.3 s younger than that time, but none that spanned the pause.
+A twin counts about 3.5 s after its holder has died, which is up to a second later. A holder that returns waits one more call of its twin, about 0.5 s. Both are reported as `sflow_shared`.
+The call has a new field, `left`. Earlier releases ignore it, and a call without it is read as before.

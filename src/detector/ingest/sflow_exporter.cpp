@@ -106,9 +106,9 @@ Worth SflowExporter::worth_of(const FlowSample& sample, Time now, Tally& tally) 
   return verdict.worth;
 }
 
-void SflowExporter::add_prints(Time now, std::vector<Print>& prints) const {
+void SflowExporter::add_prints(Time now, Shown& shown) const {
   if (!samples_.overdue(now)) {
-    sharing_.add_prints(now, prints);
+    sharing_.add_prints(now, shown);
   }
 }
 

@@ -28,7 +28,7 @@ class SflowExporter {
   /// Gives up on the datagrams that are overdue.
   void sweep(Time now, Tally& tally);
 
-  void add_prints(Time now, std::vector<Print>& prints) const;
+  void add_prints(Time now, Shown& shown) const;
   void yield_to(const Standing& standing, Time asked);
   [[nodiscard]] bool is_shared() const { return sharing_.is_shared(); }
 

@@ -90,9 +90,9 @@ class SflowSource final : public Source {
 
   [[nodiscard]] int descriptor() const override { return socket_.fd(); }
 
-  void add_prints(Time now, std::vector<Print>& prints) const override {
+  void add_prints(Time now, Shown& shown) const override {
     for (const auto& [origin, exporter] : exporters_) {
-      exporter.add_prints(now, prints);
+      exporter.add_prints(now, shown);
     }
   }
 

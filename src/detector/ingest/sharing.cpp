@@ -48,10 +48,13 @@ Sharing::Turn Sharing::take(std::uint64_t source, Print print, Time arrival, Tim
     port.left_since = port.left_since.value_or(now);
     return Turn::kOthers;
   }
-  if (is_shared_ && now >= settled_until_) {
-    const Time since = doubted_since_.value_or(now);
-    is_shared_ = now - since < kLongestDoubt;
-    is_unsettled_ = !is_shared_ && !holder_;
+  // The replica may have been paused in the middle of the pull, and a pause is no time in which to find a twin.
+  if (const Time latest = std::max(now, arrival); is_shared_ && latest >= settled_until_) {
+    // Nor does time alone show that a holder is gone.
+    const bool waits = holder_ || std::chrono::abs(now - arrival) > kTakeover;
+    const Time since = waits ? latest : doubted_since_.value_or(latest);
+    is_shared_ = latest - since < kLongestDoubt;
+    is_unsettled_ = !is_shared_;
     doubted_since_ = is_shared_ ? std::optional(since) : std::nullopt;
   }
   if (!doubted_since_) {
@@ -64,7 +67,7 @@ Sharing::Turn Sharing::take(std::uint64_t source, Print print, Time arrival, Tim
 bool Sharing::came_while_away(Time arrival, Time now) const {
   const Time twin_counts_from = settled_until_ + (yields_until_ == settled_until_ ? Duration{} : kTakeover);
   return settled_until_ != kLongAgo && settled_until_ - twin_seen_ < 2 * kYieldLasts && arrival > twin_counts_from &&
-         now - arrival > kStretchOfPrints;
+         std::chrono::abs(now - arrival) > kStretchOfPrints;
 }
 
 void Sharing::keep_print(Print print, Time now) {
@@ -79,8 +82,13 @@ void Sharing::keep_print(Print print, Time now) {
 // It has 40 bits, which keeps a call short.
 Print Sharing::print_of(std::uint64_t source) const { return ((name_ ^ source) * 0x9E3779B97F4A7C15) >> 24U; }
 
-void Sharing::add_prints(Time now, std::vector<Print>& prints) const {
+void Sharing::add_prints(Time now, Shown& shown) const {
+  std::vector<Print>& prints = shown.prints;
   std::ranges::copy_if(prints_, std::back_inserter(prints), [](Print print) { return print != 0; });
+  // One that misses its holder may be about to take over.
+  if (holder_ && !unheld_since_) {
+    shown.left.insert(prints_.begin(), prints_.end());
+  }
   if (is_shared_ && prints.size() + ports_.size() < kMostPrints) {
     // The name says that the list of ports is whole.
     prints.push_back(name_);
@@ -98,16 +106,21 @@ void Sharing::hear(const Standing& standing, Time asked) {
     return;
   }
   is_unsettled_ = false;
-  holder_ = asked < yields_until_ ? holder_ : std::nullopt;
   for (const Print print : prints_) {
     const auto found = standing.held.find(print);
     if (found != standing.held.end()) {
       holder_ = found->second;
       yields_until_ = asked + kYieldLasts;
+      unheld_since_.reset();
     }
     twin_seen_ = found != standing.held.end() || standing.followed.contains(print) ? asked : twin_seen_;
   }
-  if (twin_seen_ == asked || asked < settled_until_) {
+  bool is_settled = twin_seen_ == asked || asked < settled_until_;
+  if (holder_ && yields_until_ != asked + kYieldLasts) {
+    is_settled = miss_holder(asked);
+    holder_ = is_settled ? std::nullopt : holder_;
+  }
+  if (is_settled) {
     settled_until_ = asked + kYieldLasts;
     is_shared_ = asked - twin_seen_ < kTwinRemembered;
     doubted_since_.reset();
@@ -115,12 +128,22 @@ void Sharing::hear(const Standing& standing, Time asked) {
   judge_ports(standing.held, asked);
 }
 
+// The holder may be late, or calling another actor, so one answer without it says little.
+bool Sharing::miss_holder(Time asked) {
+  unheld_since_ = unheld_since_.value_or(asked);
+  return asked - *unheld_since_ >= kHoldLasts;
+}
+
 // With no actor, the holder is taken to go on counting for as long as it runs.
 void Sharing::carry_on(const std::vector<std::uint16_t>& silent, Time asked) {
   if (holder_ && std::ranges::count(silent, *holder_) == 0) {
     twin_seen_ = asked;
+    unheld_since_.reset();
     settled_until_ = yields_until_ = asked + kYieldLasts;
     is_shared_ = true;
+    doubted_since_.reset();
+  } else if (holder_ && miss_holder(asked)) {
+    is_shared_ = false;
     doubted_since_.reset();
   }
   judge_ports({}, asked);

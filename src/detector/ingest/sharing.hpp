@@ -15,6 +15,7 @@
 namespace tallycast::ingest {
 
 /// The replica with the lowest id holds the exporter. Another leaves it all ports but those that it turns out to lack.
+/// A replica begins to count only once its twin has said that it stands back, or has been missing for a whole turn.
 /// It has no I/O and no clock.
 class Sharing {
  public:
@@ -30,7 +31,7 @@ class Sharing {
 
   /// For each sample. Its print is zero if it has none. `now` is the time of the pull.
   Turn take(std::uint64_t source, Print print, Time arrival, Time now);
-  void add_prints(Time now, std::vector<Print>& prints) const;
+  void add_prints(Time now, Shown& shown) const;
   /// Takes an actor's answer to the prints of the time `asked`.
   void hear(const Standing& standing, Time asked);
 
@@ -50,6 +51,8 @@ class Sharing {
   [[nodiscard]] bool came_while_away(Time arrival, Time now) const;
   void keep_print(Print print, Time now);
   [[nodiscard]] Print print_of(std::uint64_t source) const;
+  /// True once the holder has been missing for a whole turn.
+  bool miss_holder(Time asked);
   void carry_on(const std::vector<std::uint16_t>& silent, Time asked);
   void judge_ports(const Holders& held, Time asked);
 
@@ -62,6 +65,8 @@ class Sharing {
   absl::flat_hash_map<std::uint64_t, Port> ports_;
   /// The replica that counts these samples in place of this one, by the last word of an actor.
   std::optional<std::uint16_t> holder_;
+  /// The first of the answers in a row that have not named it.
+  std::optional<Time> unheld_since_;
   Time yields_until_ = kLongAgo;
   Time twin_seen_ = kLongAgo;
   /// Until then no other replica takes the exporter over. After that one may have, until an actor says otherwise.

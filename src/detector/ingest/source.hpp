@@ -39,10 +39,17 @@ using Holders = std::map<Print, std::uint16_t>;
 /// A holder that has not shown a print for this long has missed two calls, and is taken for dead.
 inline constexpr Duration kHoldLasts = std::chrono::milliseconds(1500);
 
+/// What a replica shows an actor.
+struct Shown {
+  std::vector<Print> prints;
+  /// Those of them whose exporters it leaves to another replica.
+  std::set<Print> left;
+};
+
 /// What an actor says of the prints that a replica has shown it.
 struct Standing {
   Holders held;
-  /// Another replica has been told to leave these to this one.
+  /// Another replica has said that it leaves these to this one.
   std::set<Print> followed;
   /// Set if no actor has answered: the replicas that have fallen silent.
   std::optional<std::vector<std::uint16_t>> silent;
@@ -80,7 +87,7 @@ class Source {
   /// Checks settings that take long to ask for. Another thread may pull meanwhile.
   virtual void tend() {}
   /// Adds a few prints of each exporter's latest samples.
-  virtual void add_prints(Time /*now*/, std::vector<Print>& /*prints*/) const {}
+  virtual void add_prints(Time /*now*/, Shown& /*shown*/) const {}
   /// For a while, leaves the exporters of these prints to their holders.
   virtual void yield_to(const Standing& /*standing*/, Time /*asked*/) {}
   /// Adds the names of the exporters that also send to another replica, for SflowOptions::shared.

@@ -200,13 +200,13 @@ void Inputs::poll() {
   }
 }
 
-std::vector<ingest::Print> Inputs::prints() const {
-  std::vector<ingest::Print> prints;
+ingest::Shown Inputs::prints() const {
+  ingest::Shown shown;
   const std::scoped_lock lock(mutex_);
   for (const auto& source : sources_ | std::views::filter(is_open)) {
-    source->add_prints(Clock::now(), prints);
+    source->add_prints(Clock::now(), shown);
   }
-  return prints;
+  return shown;
 }
 
 void Inputs::yield_to(const ingest::Standing& standing, Time asked) {

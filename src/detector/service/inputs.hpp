@@ -44,7 +44,7 @@ class Inputs {
   /// Counts what has arrived, and no more after that.
   void stop();
   /// As the same calls of Source, for all of them.
-  [[nodiscard]] std::vector<ingest::Print> prints() const;
+  [[nodiscard]] ingest::Shown prints() const;
   /// It also notes in the replica's folder which exporters are shared.
   void yield_to(const ingest::Standing& standing, Time asked);
   /// Null for a replica with no input. Only after use().

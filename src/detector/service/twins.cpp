@@ -15,7 +15,7 @@ constexpr Duration kTimeout = std::chrono::milliseconds(700);
 
 void Twins::poll(Inputs& inputs, std::uint16_t id, const Peers& peers, std::span<const std::uint16_t> actors) {
   const Time asked = Clock::now();
-  const std::vector<ingest::Print> prints = asked < next_call_ ? std::vector<ingest::Print>() : inputs.prints();
+  const auto [prints, left] = asked < next_call_ ? ingest::Shown{} : inputs.prints();
   if (prints.empty()) {
     return;
   }
@@ -25,7 +25,7 @@ void Twins::poll(Inputs& inputs, std::uint16_t id, const Peers& peers, std::span
                          [](std::uint16_t actor) { return NodeName{Role::kReplica, actor}; });
   const Call call{.path = std::string(kPrintsPath),
                   .method = Method::kPost,
-                  .body = to_text({{"version", kVersion}, {"id", id}, {"prints", prints}}),
+                  .body = to_text({{"version", kVersion}, {"id", id}, {"prints", prints}, {"left", left}}),
                   .timeout = kTimeout};
   for (const NodeName actor : peers.heard(names)) {
     if (const Answer answer = peers.ask(actor, call); answer.ok()) {
@@ -47,6 +47,8 @@ Json Twins::answer(std::string_view body, Time now) try {
     throw HttpError(http_status::kMalformed, "the call is of another version");
   }
   const std::uint16_t id = call.at("id");
+  // Earlier releases do not say what they leave.
+  const auto left = call.at(call.contains("left") ? "left" : "prints").get<std::set<ingest::Print>>();
   const std::scoped_lock lock(mutex_);
   if (now >= next_sweep_) {
     next_sweep_ = now + kHoldLasts;
@@ -56,7 +58,7 @@ Json Twins::answer(std::string_view body, Time now) try {
   for (const ingest::Print print : call.at("prints")) {
     if (Holder& holder = holders_[print]; holder.id < id && holder.until >= now) {
       standing.held[print] = holder.id;
-      holder.followed_until = now + kHoldLasts;
+      holder.followed_until = left.contains(print) ? now + kHoldLasts : Time{};
     } else {
       // While its hold had lapsed, another may have taken over.
       holder = {id, now + kHoldLasts, holder.id == id && holder.until >= now ? holder.followed_until : Time{}};

@@ -13,8 +13,8 @@ namespace tallycast::service {
 inline constexpr std::string_view kPrintsPath = "/v1/peer/prints";
 
 /// Twice a second, each replica shows the prints of its latest samples to the first actor that answers, and learns
-/// which of them a replica with a lower id has shown, and which one with a higher id. No ban rests on this: see
-/// SampleFetcher.
+/// which of them a replica with a lower id has shown, and which one with a higher id leaves to it. No ban rests on
+/// this: see SampleFetcher.
 class Twins {
  public:
   /// An ingress's side, for one thread. It may wait for the call.

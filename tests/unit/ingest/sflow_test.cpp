@@ -536,10 +536,10 @@ TEST_F(SflowExport, LeavesToItsHolderAPortThatWasQuietAndHasFewPrintsForManyPort
   for (std::uint32_t port_number = 1; port_number <= 48; ++port_number) {
     after(1ms, {datagram({passing(port_number + 10, 1, "2001:db8::1")}, port_number)});
   }
-  std::vector<Print> prints;
-  source->add_prints(now, prints);
-  EXPECT_LE(prints.size(), 8U);
-  source->yield_to({.held = {{prints.at(0), 3}}}, now);
+  Shown shown;
+  source->add_prints(now, shown);
+  EXPECT_LE(shown.prints.size(), 8U);
+  source->yield_to({.held = {{shown.prints.at(0), 3}}}, now);
   after(1ms, {datagram({passing(99, 1, "2001:db8::1")}, 49)});
   EXPECT_EQ(meter.total("2001:db8::/32").packets, 480U);
 }
@@ -557,9 +557,9 @@ TEST_F(SflowExport, CountsBothDirectionsOnceThoughTheyComeInLongRuns) {
 
 TEST_F(SflowExport, LeavesAnExporterToItsHolderForAWhile) {
   after(1ms, {numbered(1)});
-  std::vector<Print> prints;
-  source->add_prints(now, prints);
-  source->yield_to({.held = {{prints.at(0), 3}}}, now);
+  Shown shown;
+  source->add_prints(now, shown);
+  source->yield_to({.held = {{shown.prints.at(0), 3}}}, now);
   after(1ms, {numbered(2)});
   EXPECT_THAT(troubles_of(*source), ElementsAre(HasSubstr("the same samples to replica 3")));
   after(2000ms, {numbered(3)});

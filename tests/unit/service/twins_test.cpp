@@ -71,6 +71,11 @@ class SharedExporter : public testing::Test {
     bool runs = true;
     Time next_call;
     Duration between_calls = 550ms;
+    /// So many of its next calls go to the second actor, and so many get no answer in time.
+    int astray = 0;
+    int unanswered = 0;
+    /// So many reach the first actor, but are answered only by the second.
+    int times_out = 0;
   };
   struct Outcome {
     /// Samples that entered the rates twice, and that entered none while no replica said so.
@@ -126,15 +131,21 @@ class SharedExporter : public testing::Test {
         collector.sharing.hear({.silent = std::vector<std::uint16_t>(collectors[0].runs ? 0 : 1, 0)}, now);
         return;
       }
-      std::vector<ingest::Print> prints;
-      collector.sharing.add_prints(now, prints);
-      const Json answer = actor_.answer(to_text({{"version", 1}, {"id", id}, {"prints", prints}}), now);
+      ingest::Shown shown;
+      collector.sharing.add_prints(now, shown);
+      const std::string body = to_text({{"version", 1}, {"id", id}, {"prints", shown.prints}, {"left", shown.left}});
+      Json answer = actors_.at(collector.astray-- > 0 ? 1 : 0).answer(body, now);
+      answer = collector.times_out-- > 0 ? actors_[1].answer(body, now) : answer;
+      if (collector.unanswered-- > 0) {
+        collector.sharing.hear({.silent = std::vector<std::uint16_t>()}, now);
+        return;
+      }
       collector.sharing.hear(
           {answer.at("held").get<ingest::Holders>(), answer.at("followed").get<std::set<ingest::Print>>()}, now);
     }
   }
 
-  Twins actor_;
+  std::array<Twins, 2> actors_;
 };
 
 TEST_F(SharedExporter, NoSampleEntersTheRatesTwiceAfterEitherReplicaWasPausedOrRestarted) {
@@ -168,13 +179,69 @@ TEST_F(SharedExporter, NorWhenBothAreStarvedAndCallLate) {
   }
 }
 
-// It is expected to fail: journal/bugs/2301-starved-twins-both-count.md.
-TEST_F(SharedExporter, KnownIssueOneAnswerWithNoMatchAndALateCallCountNothingTwice) {
+TEST_F(SharedExporter, OneAnswerWithNoMatchAndALateCallCountNothingTwice) {
   run(3s);
   collectors[1].sharing.hear({}, now);
   collectors[1].next_call = now + 1490ms;
-  const Outcome late = run(2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late.twice, 0), "late.twice");
+  EXPECT_EQ(run(2s).twice, 0);
+}
+
+TEST_F(SharedExporter, NorDoThreeCallsToAnotherActor) {
+  run(3s);
+  for (const std::uint16_t id : {0, 1}) {
+    collectors.at(id).astray = 3;
+    EXPECT_EQ(run(6s).twice, 0) << id;
+  }
+}
+
+TEST_F(SharedExporter, NorDoesAHolderThatReturnsWhileItsTwinGetsNoAnswer) {
+  run(3s);
+  collectors[0].runs = false;
+  run(6s);
+  collectors[0].runs = true;
+  collectors[1].unanswered = 3;
+  EXPECT_EQ(run(6s).twice, 0);
+}
+
+TEST_F(SharedExporter, NorOneThatReturnsAsItsTwinTakesOverByAnotherActorsAnswer) {
+  for (Duration away = 1500ms; away < 4s; away += 70ms) {
+    run(6s);
+    collectors[0].runs = false;
+    run(away);
+    collectors[0].runs = true;
+    collectors[0].next_call = now;
+    collectors[1].times_out = 2;
+    EXPECT_EQ(run(4s).twice, 0) << away / 1ms;
+  }
+}
+
+TEST_F(SharedExporter, NorATwinThatIsTooStarvedToCall) {
+  run(3s);
+  collectors[1].next_call = now + 10s;
+  EXPECT_EQ(run(15s).twice, 0);
+}
+
+TEST_F(SharedExporter, NorAPauseInTheMiddleOfAPull) {
+  run(3s);
+  const Time pull = now;
+  collectors[0].runs = false;
+  run(6s);
+  int counted = 0;
+  for (Time arrival = pull + 2s; arrival < now; arrival += 10ms) {
+    counted += collectors[0].sharing.take(1, 5, arrival, pull) == ingest::Sharing::Turn::kOwn ? 1 : 0;
+  }
+  EXPECT_EQ(counted, 0);
+  collectors[0].runs = true;
+  EXPECT_EQ(run(3s).twice, 0);
+}
+
+TEST_F(SharedExporter, TheTwinOfADeadHolderCountsWithinFourSeconds) {
+  run(3s);
+  collectors[0].runs = false;
+  run(4s);
+  const Outcome later = run(5s);
+  EXPECT_EQ(later.lost, 0);
+  EXPECT_FALSE(later.reported);
 }
 
 TEST_F(SharedExporter, TheBacklogOfAPauseIsLeftToTheReplicaThatRanOn) {
