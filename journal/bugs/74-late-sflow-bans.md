@@ -18,6 +18,9 @@ Samples were dated by the tick that read them.
 
 Samples are dated by their exporter's uptime, and the meter judges by those dates. That cures a delay on the path. An exporter that itself holds samples, and stamps them as it sends them over 100 ms, still raises an alert, because only the first 10 ms of datagrams are spread over its pause. See [dating-inputs](../dating-inputs.md).
 
+Since the fix of [1215](1215-paced-batches-pass-for-lulls.md), an exporter that always batches no longer does, if its batches rush or come each second. What is left is one that streams and then holds a batch,
+and one that paces every batch at another period. The second is the same as traffic that visits that router, and is reported as `sflow_slow_batch` too.
+
 ## Test
 
 - `test_a_backlog_is_counted_and_neither_flagged_nor_banned` in `tests/cluster/test_sflow.py`
