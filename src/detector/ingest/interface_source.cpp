@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "detector/ingest/capture.hpp"
+#include "detector/ingest/links.hpp"
 #include "detector/ingest/source.hpp"
 
 namespace tallycast::ingest {
@@ -20,16 +21,20 @@ namespace {
 /// More than the kernel's ring holds, so no backlog outlasts a pull. It stops a flood from holding the thread.
 constexpr unsigned kMaxFramesPerPull = 200'000;
 constexpr Duration kDropsInterval = std::chrono::milliseconds(100);
+/// Long enough for the node's monitor to record it.
+constexpr Duration kLapseShown = std::chrono::seconds(3);
 /// Network cards take frames that are a little over the MTU.
 constexpr int kMtuSlackBytes = 512;
 
 class InterfaceSource final : public Source {
  public:
-  InterfaceSource(const std::string& interface, const Mirror& inside)
+  InterfaceSource(const std::string& interface, const Mirror& inside, bool was_lost)
       : Source("the interface " + interface, inside),
         interface_(interface),
         index_(if_nametoindex(interface.c_str())),
-        capture_(Capture::of_interface(interface, inside.tunnel)) {
+        capture_(Capture::of_interface(interface, inside.tunnel)),
+        watch_(index_),
+        lapse_shown_until_(was_lost ? Clock::now() + kLapseShown : Time{}) {
     for (const std::string& device : devices()) {
       if (auto order = merging(device)) {
         std::ignore = ask_kernel(device, SIOCETHTOOL, &*order);
@@ -48,8 +53,10 @@ class InterfaceSource final : public Source {
     }
     std::vector<std::string> merge = devices();
     std::erase_if(merge, [this](const std::string& device) { return !merging(device); });
+    const bool has_lapsed = watch_.has_lapsed();
     const std::scoped_lock lock(mutex_);
     merging_.swap(merge);
+    lapse_shown_until_ = has_lapsed ? Clock::now() + kLapseShown : lapse_shown_until_;
   }
 
  private:
@@ -158,6 +165,10 @@ class InterfaceSource final : public Source {
       troubles.push_back(
           {"input_no_carrier",
            fmt::format("The interface {} has no carrier. Check its cable and the port at the other end.", interface_)});
+    } else if (now < lapse_shown_until_) {
+      troubles.push_back({"input_down", fmt::format("The interface {} has just been down or without a carrier, so a "
+                                                    "flood may have been missed.",
+                                                    interface_)});
     } else if (silent()) {
       troubles.push_back(
           {"input_silent",
@@ -168,22 +179,24 @@ class InterfaceSource final : public Source {
   std::string interface_;
   unsigned index_;
   Capture capture_;
+  LinkWatch watch_;
   bool started_ = false;
   Time next_drops_;
   Time last_frame_ = Clock::now();
   /// Since that frame.
   std::atomic<bool> had_no_carrier_ = false;
   std::atomic<bool> renamed_ = false;
-  /// For the devices that tend() last found merging.
+  /// For what tend() has found.
   mutable std::mutex mutex_;
   std::vector<std::string> merging_;
+  Time lapse_shown_until_;
   Lately merged_;
 };
 
 }  // namespace
 
-std::unique_ptr<Source> open_interface(const std::string& name, const Mirror& inside) {
-  return std::make_unique<InterfaceSource>(name, inside);
+std::unique_ptr<Source> open_interface(const std::string& name, const Mirror& inside, bool was_lost) {
+  return std::make_unique<InterfaceSource>(name, inside, was_lost);
 }
 
 }  // namespace tallycast::ingest

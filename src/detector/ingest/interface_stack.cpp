@@ -2,14 +2,13 @@
 #include <fmt/format.h>
 #include <linux/rtnetlink.h>
 #include <net/if.h>
-#include <sys/socket.h>
 
 #include <array>
 #include <map>
 #include <set>
 
+#include "detector/ingest/links.hpp"
 #include "detector/ingest/source.hpp"
-#include "runtime/descriptor.hpp"
 
 namespace tallycast::ingest {
 namespace {
@@ -17,14 +16,8 @@ namespace {
 /// From an interface to those that get what it receives: its bridge or bond, and its VLANs.
 using Uppers = std::multimap<std::uint32_t, std::uint32_t>;
 
-void add_link(Bytes message, Uppers& uppers) {
-  const auto index = static_cast<std::uint32_t>(load<ifinfomsg>(message, sizeof(nlmsghdr)).ifi_index);
-  std::map<unsigned, Bytes> attributes;
-  for (std::size_t at = NLMSG_LENGTH(sizeof(ifinfomsg)); at + sizeof(rtattr) <= message.size();) {
-    const auto [size, type] = load<rtattr>(message, at);
-    attributes[type] = message.subspan(at, size).subspan(sizeof(rtattr));
-    at += RTA_ALIGN(size);
-  }
+void add_link(LinkState link, Uppers& uppers) {
+  auto& [index, flags, attributes] = link;
   if (attributes.contains(IFLA_MASTER)) {
     uppers.emplace(index, load<std::uint32_t>(attributes[IFLA_MASTER], 0));
   }
@@ -39,25 +32,8 @@ void add_link(Bytes message, Uppers& uppers) {
 }
 
 Uppers ask_for_uppers() {
-  const Descriptor socket(::socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE));
-  const std::pair request{nlmsghdr{NLMSG_LENGTH(sizeof(ifinfomsg)), RTM_GETLINK, NLM_F_REQUEST | NLM_F_DUMP},
-                          ifinfomsg{}};
   Uppers uppers;
-  if (socket.fd() < 0) {
-    return uppers;
-  }
-  std::vector<std::uint8_t> buffer(65'536);
-  for (ssize_t size = ::send(socket.fd(), &request, sizeof request, 0); size > 0;) {
-    size = ::recv(socket.fd(), buffer.data(), buffer.size(), 0);
-    for (std::size_t at = 0; std::cmp_less(at, size);) {
-      const auto header = load<nlmsghdr>(buffer, at);
-      if (header.nlmsg_type != RTM_NEWLINK) {
-        return uppers;
-      }
-      add_link(Bytes(buffer).subspan(at, header.nlmsg_len), uppers);
-      at += NLMSG_ALIGN(header.nlmsg_len);
-    }
-  }
+  visit_links([&](const LinkState& link) { add_link(link, uppers); });
   return uppers;
 }
 

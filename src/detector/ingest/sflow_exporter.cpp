@@ -30,7 +30,7 @@ std::uint64_t hash_of(Bytes bytes) {
 
 }  // namespace
 
-void SflowExporter::count(SflowDatagram& datagram, Bytes bytes, Time arrival, Time now, const Unwrapper& unwrapper,
+void SflowExporter::count(SflowDatagram& datagram, Bytes bytes, Time arrival, Time now, Unwrapper& unwrapper,
                           Tally& tally) {
   // An exporter that leaves both at zero does not number its datagrams, and may well send two alike.
   const bool is_numbered = datagram.sequence != 0 || datagram.uptime_ms != 0;

@@ -24,7 +24,7 @@ class SflowExporter {
   SflowExporter(std::uint64_t router, Sharing sharing) : router_(router), sharing_(std::move(sharing)) {}
 
   /// Counts the samples that have not come before, by this way or another. `now` is the time of the pull.
-  void count(SflowDatagram& datagram, Bytes bytes, Time arrival, Time now, const Unwrapper& unwrapper, Tally& tally);
+  void count(SflowDatagram& datagram, Bytes bytes, Time arrival, Time now, Unwrapper& unwrapper, Tally& tally);
   /// Gives up on the datagrams that are overdue.
   void sweep(Time now, Tally& tally);
 

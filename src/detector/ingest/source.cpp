@@ -26,6 +26,7 @@ std::optional<Time> Stamps::time_of(Duration stamp) {
 
 void Source::pull(Time now, Tally& tally) {
   const TrafficCounters before = tally.counters();
+  unwrapper_.begin_pull(now);
   read(now, tally);
   tally.flush();
   const TrafficCounters& after = tally.counters();
@@ -92,6 +93,10 @@ std::vector<Trouble> Source::troubles() const {
     troubles.push_back({"input_unmatched", fmt::format("None of the traffic of {} goes to a tracked prefix. Check the "
                                                        "prefix list, and the direction that is mirrored or sampled.",
                                                        name_)});
+  } else if (const auto router = unwrapper_.silent_end(); router && !silent() && !finished()) {
+    troubles.push_back({"input_silent", fmt::format("No copies from {} come through the tunnel of {}. Check the "
+                                                    "mirror, and mirror_from and mirror_to.",
+                                                    *router, name_)});
   }
   if (dropped_.at(now_)) {
     troubles.push_back(

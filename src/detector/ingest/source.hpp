@@ -106,7 +106,7 @@ class Source {
   virtual void read(Time now, Tally& tally) = 0;
   virtual void add_troubles(Time now, std::vector<Trouble>& troubles) const = 0;
 
-  [[nodiscard]] const Unwrapper& unwrapper() const { return unwrapper_; }
+  [[nodiscard]] Unwrapper& unwrapper() { return unwrapper_; }
   /// For a source of frames. One of samples judges each exporter by itself.
   void add_if_unreadable(std::vector<Trouble>& troubles) const;
   [[nodiscard]] const std::string& name() const { return name_; }
@@ -149,8 +149,8 @@ struct ReplayOptions {
 std::unique_ptr<Source> open_replay(const ReplayOptions& options);
 
 /// Captures what an interface receives, in promiscuous mode. Needs CAP_NET_RAW. With CAP_NET_ADMIN it also stops the
-/// interface from merging packets.
-std::unique_ptr<Source> open_interface(const std::string& name, const Mirror& inside = {});
+/// interface from merging packets. `was_lost` says that it takes the place of a source that had stopped.
+std::unique_ptr<Source> open_interface(const std::string& name, const Mirror& inside = {}, bool was_lost = false);
 
 /// Says which two of these interfaces see the same packets, as a bridge and its port do. Empty if none.
 std::string overlap_among(std::span<const std::string> interfaces);

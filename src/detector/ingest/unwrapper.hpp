@@ -1,10 +1,14 @@
 // Decides whether a packet in a tunnel is a mirror's copy, or traffic to the address on its outside.
 #pragma once
 
+#include <map>
+#include <optional>
+#include <string>
 #include <utility>
 #include <vector>
 
 #include "detector/ingest/packet.hpp"
+#include "detector/ingest/pulse.hpp"
 #include "detector/ingest/tally.hpp"
 
 namespace tallycast::ingest {
@@ -24,14 +28,22 @@ class Unwrapper {
   explicit Unwrapper(Mirror mirror) : mirror_(std::move(mirror)) {}
 
   /// The packet to count in place of `outer`.
-  [[nodiscard]] Packet unwrap(const Packet& outer, const Tally& tally) const {
+  [[nodiscard]] Packet unwrap(const Packet& outer, const Tally& tally) {
     return mirror_.tunnel == Tunnel::kNone ? outer : look_inside(outer, tally);
   }
+  /// The packets that are unwrapped from now on belong to the pull of this time.
+  void begin_pull(Time now);
+  /// A router whose copies have stopped coming, or one that is listed by itself and has sent none, or "any router".
+  [[nodiscard]] std::optional<std::string> silent_end() const;
 
  private:
-  [[nodiscard]] Packet look_inside(const Packet& outer, const Tally& tally) const;
+  [[nodiscard]] Packet look_inside(const Packet& outer, const Tally& tally);
 
   Mirror mirror_;
+  Time now_;
+  Pulse pulls_;
+  /// The copies from each router. Where the ends are not named, all are under one address.
+  std::map<Address, Pulse> copies_;
 };
 
 }  // namespace tallycast::ingest

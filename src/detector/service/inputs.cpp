@@ -171,7 +171,7 @@ void Inputs::tend_interfaces() {
     lock.unlock();
     try {
       if (lost || !overlap.empty()) {
-        replace(place, overlap.empty() ? ingest::open_interface(input.interface, input.inside) : nullptr);
+        replace(place, overlap.empty() ? ingest::open_interface(input.interface, input.inside, lost) : nullptr);
       } else {
         sources_[place]->tend();
       }

@@ -98,6 +98,42 @@ TEST_F(Interface, ResumesAfterTheLinkWasDown) {
   EXPECT_TRUE(eventually([&] { return source->troubles().empty(); }));
 }
 
+TEST_F(Interface, SaysThatItWasDownOrHadNoCarrierBetweenTwoLooks) {
+  for (const char* end : {"near", "far"}) {
+    source = open_interface("near");
+    source->pull(Clock::now(), meter.tally());
+    ASSERT_TRUE(eventually([&] { return source->troubles().empty(); }));
+    ASSERT_TRUE(ip({"set", end, "down"}) && ip({"set", end, "up"}));
+    source->tend();
+    EXPECT_TRUE(eventually([&] {
+      return testing::Value(troubles_of(*source), testing::Contains(testing::HasSubstr("has just been down")));
+    })) << end;
+    send("far", ipv4_frame("192.0.2.1", 20), 1);
+    source->pull(Clock::now() + std::chrono::seconds(4), meter.tally());
+    EXPECT_THAT(troubles_of(*source), testing::ElementsAre());
+  }
+}
+
+TEST_F(Interface, NamesARouterWhoseCopiesStopThoughOtherTrackedTrafficComes) {
+  source = open_interface("near", {Tunnel::kErspan, {Prefix::parse("198.51.100.1")}, {Prefix::parse("192.0.2.9")}});
+  const Buffer inner = ipv4_frame("192.0.2.1", 100);
+  const Buffer copy = carrying("192.0.2.9", 47, join({halves({0x1000, 0x88BE, 0, 1, 0x1000, 0, 0, 0}), inner}));
+  Time now = Clock::now();
+  const auto run = [&](int copies) {
+    for (int tick = 0; tick < 20; ++tick) {
+      send("far", ethernet(0x0800, copy), copies);
+      send("far", ipv4_frame("192.0.2.9", 100), 1);
+      source->pull(now += std::chrono::milliseconds(100), meter.tally());
+    }
+    return testing::Value(troubles_of(*source), testing::Contains(testing::HasSubstr("No copies from 198.51.100.1")));
+  };
+  ASSERT_TRUE(eventually([&] { return source->troubles().empty(); }));
+  EXPECT_TRUE(run(0)) << "none has ever come";
+  EXPECT_FALSE(run(1));
+  EXPECT_TRUE(run(0));
+  EXPECT_FALSE(run(1));
+}
+
 TEST_F(Interface, TellsASilentLinkFromOneWithNoCarrier) {
   const Time start = Clock::now();
   source->pull(start, meter.tally());

@@ -177,7 +177,7 @@ TEST(Unwrapper, AFloodThatLooksLikeTheTunnelCountsForItsVictim) {
   };
   Meter meter(table_of("192.0.2.0/24\n2001:db8::/32"));
   for (const auto& [tunnel, protocol, load] : floods) {
-    const Unwrapper unwrapper({tunnel});
+    Unwrapper unwrapper({tunnel});
     for (const char* victim : {"192.0.2.7", "2001:db8::7"}) {
       for (const Buffer& sent : {carrying(victim, protocol, load), later_fragment(victim, protocol)}) {
         const Packet counted = unwrapper.unwrap(parse(sent, Link::kRawIp), meter.tally());
@@ -193,7 +193,7 @@ TEST(Unwrapper, NothingThatAMirrorCarriesCountsForItsTrackedCollector) {
     return carrying("198.51.100.9", 17, join({halves({5000, 4789, 0, 0, 0x0800, 0, 0, 0x100}), frame}));
   };
   Meter meter(table_of("192.0.2.0/24\n198.51.100.0/24"));
-  const Unwrapper unwrapper({Tunnel::kVxlan, {Prefix::parse("198.51.100.0/24")}, {Prefix::parse("198.51.100.9")}});
+  Unwrapper unwrapper({Tunnel::kVxlan, {Prefix::parse("198.51.100.0/24")}, {Prefix::parse("198.51.100.9")}});
   for (const Buffer& sent : {mirrored(ipv4_frame("192.0.2.7", 100)), mirrored(ipv4_frame("203.0.113.1", 100)),
                              mirrored(ethernet(0x0806, Buffer(28))), later_fragment("198.51.100.9", 17)}) {
     meter.tally().count(unwrapper.unwrap(parse(sent, Link::kRawIp), meter.tally()));
