@@ -37,8 +37,12 @@ class Dates : public Library {
 
   std::atomic<bool> flagged = false;
   std::atomic<bool> seen_witness = false;
+  std::atomic<Duration> longest_tick{};
   RateMeter meter{RatePlan({.limit = {.rate = {.packets_per_s = 1000 * kPacketsPerMs}}}),
                   {.on_report = [this](const RateReport& report, Time) {
+                    if (report.coverage) {
+                      longest_tick = report.coverage->health.longest_tick;
+                    }
                     for (const RatePeak& peak : report.peaks) {
                       if (exceeds(peak.proven, peak.limit.rate)) {
                         (key_of(peak.subject) == kVictim ? flagged : seen_witness) = true;
@@ -68,6 +72,17 @@ TEST_F(Dates, ABacklogIsJudgedByItsMarksAndAllOfItIsInTheTotals) {
   }
   EXPECT_FALSE(flagged);
   EXPECT_TRUE(eventually([&] { return total(*watcher, raw(kVictim)).bytes == 402; }));
+}
+
+TEST_F(Dates, AMarkThatThinsShortFloodsIsReported) {
+  const auto replica = join(0);
+  Adder& adder = replica->variable("traffic").make_adder();
+  await_meter(adder);
+  EXPECT_TRUE(eventually([&] {
+    const Time now = Clock::now();
+    adder.mark(now - 35ms, now);
+    return adder.add(kVictim, {1, 1}) && longest_tick.load() >= 30ms;
+  }));
 }
 
 TEST_F(Dates, AnObserverThatAddsAtEachTickIsSpreadOverIt) {
