@@ -1,5 +1,4 @@
 // The common clock by itself, with real links and relays and nothing else, so that a test can last for hours.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "protocol/fast/relay.hpp"
@@ -283,8 +282,7 @@ TEST_P(ClockRules, ASwitchThatWasNotToldTheTimeIsToldAsSoonAsItsPathIsClear) {
   }
 }
 
-// Queues have left every node unsure, and the keeper restarts as they empty. No switch takes over for 250 ms, so this
-// is expected to fail: journal/bugs/123-failing-seeds.md.
+// Queues have left every node unsure, and the keeper restarts as they empty.
 TEST_P(ClockRules, AnUnsureTimeHasANewKeeper200MsAfterTheOldOneRestarts) {
   synchronise(false);
   start();
@@ -306,7 +304,7 @@ TEST_P(ClockRules, AnUnsureTimeHasANewKeeper200MsAfterTheOldOneRestarts) {
     restart(kClear);
     run_for(dice.between(1s, 1100ms));
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unsure, 0), "unsure");
+  EXPECT_EQ(unsure, 0);
 }
 
 // During an outage, a new keeper takes its time from a node that has misjudged its path.
@@ -326,6 +324,37 @@ TEST_P(ClockRules, NoErrorIsStated200MsAfterAStepToANewKeeper) {
   run_for(200ms);
   const Duration stated = runs.at(kFar)->link.value().ways(runs.at(kFar)->now()).common.error;
   EXPECT_LE(stated, 1ms);
+}
+
+// The queue moves from one direction to the other, so the time steps by more than either path's span.
+TEST_P(ClockRules, NoErrorIsStated200MsAfterAStepFromOneLopsidedPathToAnother) {
+  synchronise(false);
+  delay = [](NodeId from, NodeId) { return from == kFar ? 20ms : 0ms; };
+  start();
+  run_for(1500ms);
+  const Duration before = lead(kFar);
+  delay = [](NodeId, NodeId to) { return to == kFar ? 16ms : 0ms; };
+  run_for(200ms);
+  EXPECT_GT(std::chrono::abs(lead(kFar) - before), 15ms);
+  EXPECT_LE(runs.at(kFar)->link.value().ways(runs.at(kFar)->now()).common.error, 1ms);
+}
+
+TEST_P(ClockRules, ALostBeatIsNoticedAmongTheHellosOfAFarNode) {
+  synchronise(false);
+  bool is_deaf = false;
+  delay = [&is_deaf](NodeId from, NodeId to) {
+    return to == kFar && is_deaf ? std::nullopt : std::optional(from == kFar || to == kFar ? 5ms : 0ms);
+  };
+  start();
+  run_for(2s);
+  EXPECT_TRUE(runs.at(kFar)->link.value().is_sound());
+  for (int round = 0; round < 20; ++round, run_for(30ms)) {
+    is_deaf = true;
+    run_for(60ms);
+    is_deaf = false;
+  }
+  run_for(300ms);
+  EXPECT_FALSE(runs.at(kFar)->link.value().is_sound());
 }
 
 TEST_P(ClockRules, AnEraEndsBeforeItsTimeOutgrowsAFrame) {

@@ -1,13 +1,14 @@
 // What the seeds have found now and then. The checks of known issues are expected to fail.
 #include <gtest/gtest-spi.h>
 
+#include "protocol/fast/timers.hpp"
 #include "sim/watched.hpp"
 
 namespace tallycast::sim {
 namespace {
 
-/// A queue has passed for part of a path, and its replica finds that out up to a beat after the queue has gone. It
-/// then states its step as an error for another beat.
+/// A queue has passed for part of a path, and its replica finds that out only after the queue has gone. It then
+/// states its step as an error for a while.
 std::uint64_t misses_after_a_queue(Duration wait) {
   std::uint64_t misses = 0;
   for (Duration phase = 0ms; phase < 100ms; phase += 4ms) {
@@ -30,10 +31,41 @@ std::uint64_t misses_after_a_queue(Duration wait) {
 
 TEST(Clocks, AFloodIsFlagged200MsAfterAQueueThatLastedSinceTheStart) { EXPECT_EQ(misses_after_a_queue(200ms), 0); }
 
-// The seeds ask for this, which is sooner than P8 does: journal/bugs/123-failing-seeds.md.
-TEST(KnownIssues, AFloodIsFlagged120MsAfterAQueueThatLastedSinceTheStart) {
-  const std::uint64_t misses = misses_after_a_queue(kSettling);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(misses, 0), "misses");
+// The seeds ask for this, which is sooner than P8 does.
+TEST(Clocks, AFloodIsFlagged120MsAfterAQueueThatLastedSinceTheStart) { EXPECT_EQ(misses_after_a_queue(kSettling), 0); }
+
+TEST(PausedSwitches, PassOnNoSignalThatHasWaitedLong) {
+  Watched sim(small_plan(3));
+  sim.service.trust_all(kNever);
+  sim.flood(kVictim, 0.5, 2s, 3);
+  const auto pause = [&sim](bool paused) {
+    sim.hosts.process(kS0).pause(paused);
+    sim.hosts.process(kS1).pause(paused);
+  };
+  pause(true);
+  sim.run_for(1s);
+  int relayed = 0;
+  sim.fabric.drop(from({kS0}) & to({kR0}) & signals() & [&relayed](const Packet& packet) {
+    split_trunk(packet.bytes, [&relayed](Bytes /*frame*/) { ++relayed; });
+    return false;
+  });
+  pause(false);
+  sim.run_for(5ms);
+  EXPECT_NEAR(relayed, 3 * (timers::kFastSilence / Tuning{}.tick), 6);
+}
+
+// Nothing of its life has been saved yet, so saving looks as slow as at a distance.
+TEST(Stalls, ANearPublisherSendsItsBacklogAgainAtItsUsualPace) {
+  Script sim(small_plan(1));
+  const Fabric::RuleId cut = sim.fabric.drop(to({kS0, kS1}) & of_kind({Kind::kUpdate}));
+  sim.restart(kR0, Fate::kKept);
+  for (int tick = 0; tick < 150; ++tick, sim.run_for(10ms)) {
+    sim.hosts.replica(kR0).publish({kKey, kCounts});
+  }
+  sim.fabric.lift(cut);
+  sim.fabric.weather = {.delay = 1ms};
+  // At one frame a tick it takes 760 ms.
+  EXPECT_TRUE(sim.run_until([&] { return sim.saved(kR0); }, 400ms));
 }
 
 // journal/bugs/164-queues-with-no-classes.md.

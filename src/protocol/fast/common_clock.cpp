@@ -34,8 +34,11 @@ ClockLine nearest(ClockLine line, Duration offset) {
 
 }  // namespace
 
+bool is_sure(const ClockLine& line) { return line.error + line.span <= kMostClockError; }
+
 CommonClock::CommonClock(std::uint64_t random, Time now)
     : own_name_(static_cast<std::uint32_t>(random) | 1U),
+      started_(now),
       held_{.era = static_cast<std::uint32_t>(random >> 32U), .line = {now, Time(kEraStart) - now}} {}
 
 void CommonClock::hear(std::uint64_t from, const Reckoning& heard, Time now) {
@@ -55,12 +58,14 @@ void CommonClock::hear(std::uint64_t from, const Reckoning& heard, Time now) {
   held_.vouched = vouched;
 }
 
-void CommonClock::keep_if_unkept(Time now) {
+void CommonClock::keep_if_unkept(std::uint32_t ended, Time now) {
   const Reckoning last = reckoning(now);
   const bool is_spent = now + last.line.offset > Time(kLongestEra);
   const Duration unkept = last.unkept_for();
   const Duration lapse = unkept * last.line.doubt > kSmallError / 2 ? timers::kLeastKeeperLapse : timers::kKeeperLapse;
-  if (last.term == 0 || is_spent || unkept > lapse) {
+  // Within a beat it has heard every node, so no better line will come.
+  const bool is_stranded = last.keeper == ended && !is_sure(last.line) && now - started_ >= timers::kFastBeat;
+  if (last.term == 0 || is_spent || unkept > lapse || is_stranded) {
     const ClockLine line{.at = now,
                          .offset = is_spent ? Time(kEraStart) - now : last.line.offset,
                          .rate = std::clamp(last.line.rate, -kMostDrift, kMostDrift)};

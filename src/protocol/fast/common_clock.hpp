@@ -24,6 +24,9 @@ struct CommonTime {
   std::uint16_t keeper = 0;
 };
 
+/// However lopsided its paths are, it errs too little to cost a flag.
+bool is_sure(const ClockLine& line);
+
 /// The common time against one node's clock. It is the clock of one switch, the keeper, which took it over without a
 /// step from the keeper before.
 struct Reckoning {
@@ -62,7 +65,8 @@ class CommonClock {
   /// it.
   void hear(std::uint64_t from, const Reckoning& heard, Time now);
   /// For a switch that has just heard a node: it becomes the keeper if neither knows of one that runs.
-  void keep_if_unkept(Time now);
+  /// `ended` is the name of a keeper whose switch that node has seen restart, or zero.
+  void keep_if_unkept(std::uint32_t ended, Time now);
 
   [[nodiscard]] Reckoning reckoning(Time now) const;
   [[nodiscard]] CommonTime common(Time now) const;
@@ -70,6 +74,7 @@ class CommonClock {
  private:
   /// Zero except at a switch.
   std::uint32_t own_name_ = 0;
+  Time started_;
   Reckoning held_;
   /// Empty while it holds nothing that it has heard.
   std::optional<std::uint64_t> source_;

@@ -43,7 +43,7 @@ bool may_tell(const Reckoning& time, const ClockLine& hop) {
 
 /// The node has stepped to a time that is sure. Its other switches may still be handing out the wrong one.
 bool puts_right(const ClockLine& held, const ClockLine& taken) {
-  return taken.error + taken.span <= kMostClockError && std::chrono::abs(taken.offset - held.offset) > kHarmlessStep;
+  return is_sure(taken) && std::chrono::abs(taken.offset - held.offset) > kHarmlessStep;
 }
 
 }  // namespace
@@ -83,33 +83,53 @@ void FastLink::on_welcome(const Frame& frame, Time now) {
       return;
     }
     const bool was_known = source->answers(now) && source->clock.epoch() == welcome.epoch;
-    if (was_known && welcome.asked - std::max(source->asked, paused_until_) > kMissedBeat) {
-      lossy_until_ = now + timers::kLossKept;
-    }
+    note_loss(*source, welcome, was_known, now);
     source->heard = now;
-    source->asked = std::max(source->asked, welcome.asked);
     if (welcome.epoch == Epoch{}) {
       return;
     }
+    note_keeper(*source, welcome, now);
     const Reckoning held = clock_.reckoning(now);
     const CommonTime before = common(now);
     const bool was_withheld = !may_tell(held, source->clock.line(now));
     source->clock.sample(welcome, context_->host_clock(), now);
     clock_.hear(raw(welcome.epoch), welcome.time.seen_through(source->clock.line(now)), now);
     const Reckoning taken = clock_.reckoning(now);
-    note_step(before, std::max(held.line.span, taken.line.span), now);
+    note_step(before, held.line.span + taken.line.span, now);
     const bool has_news = !was_known || (was_withheld && may_tell(taken, source->clock.line(now)));
     if (has_news || taken.rank() != held.rank() || has_stepped_ || puts_right(held.line, taken.line)) {
       extra_at_ = std::min(extra_at_, now + timers::kNewsBeat);
     }
     // On a path with jitter, more round trips find a quick one before the error begins to cost flags.
     if (taken.line.error > kMostClockError / 2 && taken.line.error <= kMostClockError) {
-      extra_at_ = std::min(extra_at_, now + (timers::kFastBeat / 4));
+      extra_at_ = std::min(extra_at_, now + timers::kDoubtfulBeat);
     }
-    if (welcome.greet_again && extra_at_ == kNever) {
+    if (welcome.greet_again && extra_at_ > now + timers::kNewsBeat) {
       extra_at_ = now + (timers::kNewsBeat * static_cast<std::int64_t>(context_->random() % 16) / 16);
     }
   });
+}
+
+/// Answers to the Hellos in between would hide a beat that is lost.
+void FastLink::note_loss(Source& source, const FastWelcome& welcome, bool was_known, Time now) {
+  if (was_known && !std::ranges::binary_search(beats_, welcome.asked)) {
+    return;
+  }
+  if (was_known && welcome.asked - std::max(source.asked, paused_until_) > kMissedBeat) {
+    lossy_until_ = now + timers::kLossKept;
+  }
+  source.asked = std::max(source.asked, welcome.asked);
+}
+
+void FastLink::note_keeper(Source& source, const FastWelcome& welcome, Time now) {
+  if (welcome.epoch != source.clock.epoch() && source.keeper == clock_.reckoning(now).keeper) {
+    ended_keeper_ = source.keeper;
+  }
+  source.keeper = welcome.time.term > 0 && welcome.time.unkept_for() == Duration{} ? welcome.time.keeper : 0;
+}
+
+bool FastLink::is_stranded(const Reckoning& time) const {
+  return time.term > 0 && time.keeper == ended_keeper_ && !is_sure(time.line);
 }
 
 void FastLink::note_step(const CommonTime& before, Duration span, Time now) {
@@ -121,10 +141,12 @@ void FastLink::note_step(const CommonTime& before, Duration span, Time now) {
   } else if (now >= settled_at_ && step > foretold) {
     has_stepped_ = true;
     step_ = step + (now < step_shared_at_ ? step_ : Duration{});
-    // A path that was misjudged is put right by an outage's end, and flags are owed two beats after that.
+    // The lines before and after may each be off by their span. Whoever has misjudged a path greets often.
     // Meters see who still follows an old keeper, and so need only hear of a step to a new one.
-    const bool is_brief = step <= foretold + span || before.keeper != after.keeper;
-    step_shared_at_ = std::max(step_shared_at_, now + (is_brief ? timers::kFastBeat : timers::kFastSilence));
+    const Duration stated_for = before.keeper != after.keeper ? timers::kFastBeat
+                                : step <= foretold + span     ? 3 * timers::kDoubtfulBeat
+                                                              : timers::kFastSilence;
+    step_shared_at_ = std::max(step_shared_at_, now + stated_for);
   }
 }
 
@@ -142,6 +164,19 @@ bool FastLink::greet_early(Time now) {
   return true;
 }
 
+FastHello FastLink::hello_to(const Source& source, std::uint8_t feeds, Time now) const {
+  FastHello hello{run_, now, feeds, context_->route_bytes};
+  hello.stepped = has_stepped_;
+  const Reckoning time = clock_.reckoning(now);
+  const ClockLine hop = source.clock.line(now);
+  if (source.answers(now) && source.clock.epoch() != Epoch{} && may_tell(time, hop)) {
+    hello.epoch = source.clock.epoch();
+    hello.time = time.seen_through(hop.reversed());
+    hello.feeds |= is_stranded(time) && hop.error <= kHarmlessStep ? kNewKeeper : kNoFeed;
+  }
+  return hello;
+}
+
 Time FastLink::poll(Time now) {
   if (now >= starved_at_) {
     starved_at_ = kNever;
@@ -153,14 +188,7 @@ Time FastLink::poll(Time now) {
   paused_until_ = now - due_ > timers::kFastDoze && due_ != kLongAgo ? now : paused_until_;
   const auto greet = [&](std::span<const Source> sources, std::uint8_t feeds) {
     for (const Source& source : sources) {
-      FastHello hello{run_, now, feeds, context_->route_bytes};
-      hello.stepped = has_stepped_;
-      if (source.answers(now) && source.clock.epoch() != Epoch{} &&
-          may_tell(clock_.reckoning(now), source.clock.line(now))) {
-        hello.epoch = source.clock.epoch();
-        hello.time = clock_.reckoning(now).seen_through(source.clock.line(now).reversed());
-      }
-      context_->send(source.node, hello);
+      context_->send(source.node, hello_to(source, feeds, now));
     }
   };
   const bool has_leaves = leaves_.size() == kWays && now > direct_until_ &&
@@ -174,13 +202,19 @@ Time FastLink::poll(Time now) {
       std::ranges::all_of(pair, [now](const Source& own) { return now - own.heard <= kMissedBeat; });
   is_sound_ = pair_answers && !is_lossy;
   greet(pair_answers && (direct & kSignalFeed) == 0 ? pair : switches_, direct);
-  greet(leaves_, !is_sound_ || is_fabric(context_->self) ? feeds : feeds & kSignalFeed);
-  due_ = now < due_ ? due_ : now + timers::kFastBeat;
-  extra_at_ = kNever;
+  if (now >= due_) {
+    greet(leaves_, !is_sound_ || is_fabric(context_->self) ? feeds : feeds & kSignalFeed);
+    due_ = now + timers::kFastBeat;
+    beats_.erase(beats_.begin(), std::ranges::lower_bound(beats_, now - timers::kFastLapse));
+    beats_.push_back(now);
+  }
+  const Reckoning time = clock_.reckoning(now);
+  const bool is_doubtful = hears_a_switch(now) && (time.line.span > kMostClockError || is_stranded(time));
+  extra_at_ = is_doubtful ? now + timers::kDoubtfulBeat : kNever;
   has_stepped_ = false;
   context_->metrics.clock_error_us = static_cast<std::uint64_t>(common(now).error / std::chrono::microseconds(1));
   context_->metrics.clock_by_hosts = common(now).basis == ClockBasis::kHosts ? 1 : 0;
-  return std::min(due_, starved_at_);
+  return std::min({due_, extra_at_, starved_at_});
 }
 
 Ways FastLink::ways(Time now) const {

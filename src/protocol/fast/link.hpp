@@ -1,6 +1,7 @@
 // A node's contact with the switches and leaves, for the fast lane.
 #pragma once
 
+#include <deque>
 #include <span>
 #include <vector>
 
@@ -51,13 +52,20 @@ class FastLink {
   struct Source {
     NodeId node{};
     Time heard;
-    /// When the last Hello that it answered left.
+    /// When the last Hello of the beat that it answered left.
     Time asked = kLongAgo;
     PeerClock clock;
+    /// Its run's name, if that last said that it keeps the time.
+    std::uint32_t keeper = 0;
 
     [[nodiscard]] bool answers(Time now) const { return now - heard <= timers::kFastSilence; }
   };
 
+  void note_loss(Source& source, const FastWelcome& welcome, bool was_known, Time now);
+  void note_keeper(Source& source, const FastWelcome& welcome, Time now);
+  /// The keeper's switch has restarted, and left this node with a time that may cost flags.
+  [[nodiscard]] bool is_stranded(const Reckoning& time) const;
+  [[nodiscard]] FastHello hello_to(const Source& source, std::uint8_t feeds, Time now) const;
   /// The others may have the same step still to take, and their errors do not show it. So this node's signals do.
   void note_step(const CommonTime& before, Duration span, Time now);
 
@@ -69,6 +77,8 @@ class FastLink {
   /// The home leaf and one more, if the node has leaves.
   std::vector<Source> leaves_;
   Time due_ = kLongAgo;
+  /// When the Hellos of the last beats left.
+  std::deque<Time> beats_;
   /// Of Hellos that news calls for. They leave the beat alone, so the nodes' beats stay spread out.
   Time extra_at_ = kNever;
   /// When signals that were flowing through the leaves count as stopped, and until when the switches are then asked.
@@ -79,6 +89,8 @@ class FastLink {
   Time paused_until_ = kLongAgo;
   bool is_sound_ = false;
   CommonClock clock_;
+  /// The last keeper whose switch was seen to restart.
+  std::uint32_t ended_keeper_ = 0;
   /// A step of the common time that no error foretold, and when every node will have taken it.
   Duration step_{};
   Time step_shared_at_ = kLongAgo;

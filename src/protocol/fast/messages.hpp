@@ -18,6 +18,8 @@ enum Feeds : std::uint8_t {
   kSignalFeed = 1,
   kRateFeed = 2,
   kRepeatFeed = 4,
+  /// A new keeper of the time. The one that the Hello names has restarted, and has left the node unsure.
+  kNewKeeper = 8,
 };
 
 struct FastHello {

@@ -17,8 +17,7 @@ Duration rest_of(const Context& context) {
 
 /// It has a new keeper, or has become sure.
 bool is_other_time(const Reckoning& before, const Reckoning& after) {
-  const auto is_sure = [](const Reckoning& time) { return time.line.error + time.line.span <= kMostClockError; };
-  return before.term > 0 && (after.rank() != before.rank() || (is_sure(after) && before.line.error > kMostClockError));
+  return before.term > 0 && (after.rank() != before.rank() || (is_sure(after.line) && before.line.error > kMostClockError));
 }
 
 }  // namespace
@@ -90,7 +89,9 @@ void FastRelay::enqueue(NodeId from, const Frame& frame, Time now) {
     passed_.add(frame);
   }
   Batch& batch = batch_of(kind);
-  if (batch.frames.size() > kMostBatchBytes) {
+  // After a long pause, the meters would still be reading old signals when flags are owed again.
+  const bool is_old = kind == Kind::kSignal && context_->waited > timers::kFastSilence;
+  if (is_old || batch.frames.size() > kMostBatchBytes) {
     ++context_->metrics.dropped_egress;
     return;
   }
@@ -108,7 +109,7 @@ void FastRelay::on_hello(NodeId from, const FastHello& hello, Time now) {
   const Reckoning before = clock_.reckoning(now);
   if (!upstream_ && hello.epoch == epoch_) {
     clock_.hear(hello.run, hello.time, now);
-    clock_.keep_if_unkept(now);
+    clock_.keep_if_unkept((hello.feeds & kNewKeeper) != 0 ? hello.time.keeper : 0, now);
   }
   welcome(from, greetings_.at(raw(from)) = {hello.run, hello.asked, now, context_->waited}, now);
   // Clocks that disagree cost flags, so this news waits for nobody's next Hello.

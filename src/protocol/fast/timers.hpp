@@ -14,6 +14,9 @@ using namespace std::chrono_literals;
 inline constexpr Duration kFastBeat = 100ms;
 /// A switch, leaf or ingress that has missed three beats is silent.
 inline constexpr Duration kFastSilence = 3 * kFastBeat;
+/// A long path may be a queue that has never emptied. So a node whose time rests on one greets this often, as does one
+/// whose time is unsure and has lost its keeper.
+inline constexpr Duration kDoubtfulBeat = kFastBeat / 4;
 /// A subscription outlasts any likely run of lost Hellos.
 inline constexpr Duration kFastLapse = 3s;
 /// A node that learns of a new switch or keeper greets again this soon, so that the common time spreads within a beat.

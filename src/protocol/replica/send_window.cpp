@@ -69,7 +69,8 @@ bool SendWindow::accepting(Time now) const {
 
 /// Close by, a loss is mended before much is held back, so a stall has some other cause.
 bool SendWindow::is_stalled_by_loss(Time now) const {
-  return state(now) == State::kStalled && usual_saving() > timers::kReceiptsOverdue && updates_.front().resends > 0 &&
+  const bool is_far = std::min({usual_saving(), link_->timeout(), link_->last_round_trip()}) > timers::kReceiptsOverdue;
+  return state(now) == State::kStalled && is_far && updates_.front().resends > 0 &&
          answered_until_ > updates_.front().first_sent;
 }
 

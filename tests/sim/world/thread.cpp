@@ -76,7 +76,8 @@ void Thread::deliver(const Packet& packet) {
     return;
   }
   const bool is_greeting = packet.frame().kind() == Kind::kFastHello || packet.frame().kind() == Kind::kFastWelcome;
-  inbox_.emplace_back(packet, is_greeting ? std::optional(local_now()) : std::nullopt);
+  const bool is_relayed_signal = packet.frame().kind() == Kind::kSignal && is_fabric(node_);
+  inbox_.emplace_back(packet, is_greeting || is_relayed_signal ? std::optional(local_now()) : std::nullopt);
   wake(world_->now());
 }
 
