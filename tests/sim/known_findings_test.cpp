@@ -68,6 +68,24 @@ TEST(Stalls, ANearPublisherSendsItsBacklogAgainAtItsUsualPace) {
   EXPECT_TRUE(sim.run_until([&] { return sim.saved(kR0); }, 400ms));
 }
 
+// Gaps in the receipts have made the leaf doubt a sound switch again and again.
+TEST(Doubts, ThoseThatWereIdleDelayNoAcknowledgmentWhenALeafLosesASwitch) {
+  for (Duration phase = 0ms; phase < 100ms; phase += 10ms) {
+    Plan plan = with_sums(small_plan(1), 1);
+    plan.cluster.leaves.resize(2);
+    plan.background = [](std::uint16_t, Time, const auto& add) { add(0, Entry{kKey, kCounts}); };
+    SumsScript sim(std::move(plan));
+    for (int gap = 0; gap < 8; ++gap, sim.run_for(15ms)) {
+      const Fabric::RuleId held = sim.fabric.drop(to({kL0}) & of_kind({Kind::kSaved}));
+      sim.run_for(gap == 0 ? 45ms + phase : 45ms);
+      sim.fabric.lift(held);
+    }
+    sim.service.trust_all(sim.world.now());
+    sim.fabric.drop(from({kS0}) & to({kL0}));
+    sim.run_for(300ms);
+  }
+}
+
 // journal/bugs/164-queues-with-no-classes.md.
 TEST(KnownIssues, ASprayThatFillsALongQueueWithNoClassesDelaysNoFlag) {
   Plan plan = small_plan(3);

@@ -40,6 +40,28 @@ TEST(Receipts, AWitnessThatLivesOnRepairsSendsNoMoreOfThem) {
   EXPECT_LT(count() / healthy, 1.25);
 }
 
+/// A further receipt for each block at each repeat makes 1.4 times as many.
+TEST(Receipts, ADetourForAllBlocksAddsNone) {
+  Plan plan = publishers();
+  plan.topics[0].reset();
+  Script sim(std::move(plan));
+  std::map<NodeId, double> receipts;
+  sim.fabric.drop(from({kW0}) & of_kind({Kind::kSaved}) & [&](const Packet& packet) {
+    ++receipts[packet.to];
+    return false;
+  });
+  const auto count = [&] {
+    receipts.clear();
+    sim.run_for(kTicks * Tuning{}.tick);
+    return receipts[kS0] + receipts[kS1];
+  };
+  const double healthy = count();
+  sim.fabric.drop(from({kS0}) & to({kR0}));
+  sim.run_for(100ms);
+  EXPECT_LT(count() / healthy, 1.1);
+  EXPECT_GT(receipts[kS1] / healthy, 0.3);
+}
+
 /// Repeating every block's receipts for it makes a quarter more, and under loss some publisher is always asking.
 TEST(Receipts, APublisherThatAsksForADetourGetsOnlyItsOwn) {
   Script sim(publishers());

@@ -104,7 +104,7 @@ void FastLink::on_welcome(const Frame& frame, Time now) {
     if (taken.line.error > kMostClockError / 2 && taken.line.error <= kMostClockError) {
       extra_at_ = std::min(extra_at_, now + timers::kDoubtfulBeat);
     }
-    if (welcome.greet_again && extra_at_ > now + timers::kNewsBeat) {
+    if (welcome.greet_again && extra_at_ - timers::kNewsBeat > now) {
       extra_at_ = now + (timers::kNewsBeat * static_cast<std::int64_t>(context_->random() % 16) / 16);
     }
   });

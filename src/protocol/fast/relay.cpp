@@ -17,7 +17,8 @@ Duration rest_of(const Context& context) {
 
 /// It has a new keeper, or has become sure.
 bool is_other_time(const Reckoning& before, const Reckoning& after) {
-  return before.term > 0 && (after.rank() != before.rank() || (is_sure(after.line) && before.line.error > kMostClockError));
+  return before.term > 0 &&
+         (after.rank() != before.rank() || (is_sure(after.line) && before.line.error > kMostClockError));
 }
 
 }  // namespace

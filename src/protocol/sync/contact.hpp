@@ -58,10 +58,7 @@ class Contact {
   [[nodiscard]] Time repeated() const { return repeated_; }
 
  private:
-  [[nodiscard]] Time may_doubt_at() const {
-    const Duration gap = std::clamp(doubted_at_ - doubts_since_, timers::kSuspectedAfter, timers::kHelloInterval);
-    return std::min(hello_sent_ + gap, doubted_at_ + timers::kDoubtsApart);
-  }
+  [[nodiscard]] Time may_doubt_at() const;
   [[nodiscard]] Time suspicion_due() const { return std::max(deadline_, std::min(may_doubt_at(), hello_due_)); }
   void count_doubt(Time now);
   /// How long the Hello that has just left is waited for.

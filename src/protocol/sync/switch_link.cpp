@@ -167,10 +167,9 @@ void SwitchLink::judge_delay(std::size_t index, std::uint64_t time_us, Time now)
   }
 }
 
-Duration SwitchLink::longest_gap() const {
-  const bool is_light = role_of(context_->self) == Role::kReplica && !base_.takes(kProgressTopic);
-  return (is_light ? 2 : 1) * timers::kSuspectedAfter;
-}
+bool SwitchLink::is_light() const { return role_of(context_->self) == Role::kReplica && !base_.takes(kProgressTopic); }
+
+Duration SwitchLink::longest_gap() const { return (is_light() ? 2 : 1) * timers::kSuspectedAfter; }
 
 void SwitchLink::doubt_switches(Time now) {
   doubted_at_ = now;
@@ -339,8 +338,10 @@ Time SwitchLink::poll_detour(Time now) {
   Detour detour{.through_switch = static_cast<std::uint16_t>(current_)};
   if (!leaf_) {
     detour.avoided = silent(now);
+    // A light replica gets one datagram a tick, and a loss or two is no sign that it is deaf to a switch.
+    const Duration gap = (is_light() ? 3 : 1) * longest_gap();
     for (std::size_t left = home_; left != current_; left = successors_[left]) {
-      detour.avoided |= now - switches_[left].heard_at >= longest_gap() ? bit_of(left) : 0;
+      detour.avoided |= now - switches_[left].heard_at >= gap ? bit_of(left) : 0;
     }
   } else if (role_of(context_->self) == Role::kReplica && base_.takes(kProgressTopic)) {
     detour.avoided = silent(now) & ~leaf_->unheard();
@@ -357,8 +358,7 @@ Time SwitchLink::poll_detour(Time now) {
   if (now < due) {
     return due;
   }
-  const bool reads_own_block = role_of(context_->self) == Role::kReplica && !base_.takes(kProgressTopic);
-  const Topic topic = reads_own_block ? saved_topic_of(index_of(context_->self)) : Topic{};
+  const Topic topic = is_light() ? saved_topic_of(index_of(context_->self)) : Topic{};
   for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
     context_->send(node_id(Role::kWitness, witness), detour, topic);
   }

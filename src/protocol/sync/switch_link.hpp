@@ -108,6 +108,8 @@ class SwitchLink {
   [[nodiscard]] bool answers(std::size_t index, Time now) const;
   /// Between the frames of a switch that works. A replica that takes no progress gets them only once a tick.
   [[nodiscard]] Duration longest_gap() const;
+  /// A replica that gets no receipts but those of its own block.
+  [[nodiscard]] bool is_light() const;
   /// Those that do not answer.
   [[nodiscard]] SwitchSet silent(Time now) const;
   [[nodiscard]] bool leaf_cannot_hear(std::size_t index) const;

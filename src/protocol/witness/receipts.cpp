@@ -1,6 +1,7 @@
 #include "protocol/witness/receipts.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/wire/sums_messages.hpp"
 
@@ -148,10 +149,7 @@ Time Receipts::poll(bool with_progress, Time now) {
     if (block.due != kNever && now < rested && blocks_.size() > 1 && is_under_repair(block, now)) {
       block.due = rested;
     } else if (block.due != kNever && (now >= block.due || !expects_more(block, now))) {
-      block.sent = now;
-      send_saved(block, listed_, {link_->current()}, now);
-      std::ranges::for_each(block.members, [this](std::uint16_t publisher) { listed_.reset(publisher); });
-      block.due = kNever;
+      send_next(block, now);
     }
     next = std::min(next, block.due);
   }
@@ -181,23 +179,45 @@ void Receipts::send_progress(Time now) {
 }
 
 /// A receipt may have been lost, and a publisher whose window is full sends nothing that would bring another. Detours
-/// get only these repeats.
+/// get one receipt for each of these repeats.
 void Receipts::repeat_saved(Time now) {
-  Publishers all;
   const auto publishers = static_cast<std::uint16_t>(context_->cluster.replicas.size());
   for (std::uint16_t publisher = 0; publisher < publishers; ++publisher) {
-    all[publisher] = !streams_->lives_of(publisher).empty();
-    if (all[publisher] && !named_[publisher]) {
+    known_[publisher] = !streams_->lives_of(publisher).empty();
+    if (known_[publisher] && !named_[publisher]) {
       listed_.set(publisher);
       block_of(publisher).due = now;
     }
   }
   std::erase_if(detour_until_, [now](const auto& detour) { return now >= detour.second; });
-  if (!detour_until_.empty()) {
-    std::ranges::for_each(blocks_, [&](const Block& block) { send_saved(block, all, detours(block.topic, now), now); });
+  for (Block& block : blocks_) {
+    // With many blocks, one more receipt for each would be two fifths more. So a busy block lends its next one.
+    const bool is_busy = blocks_.size() > 1 && now - block.sent < 3 * context_->cluster.tuning.tick / 2;
+    if (is_busy && !block.owes_detour) {
+      block.owes_detour = !detours(block.topic, now).empty();
+    } else if (!detour_until_.empty()) {
+      send_detoured(block, now);
+    }
   }
   named_.reset();
   repeat_due_ = now + timers::kSavedRepeat;
+}
+
+/// Most nodes hear all switches, and so miss no receipt that takes a detour. The others get its marks with the next.
+void Receipts::send_next(Block& block, Time now) {
+  block.sent = now;
+  block.due = kNever;
+  if (std::exchange(block.owes_detour, false) && !detours(block.topic, now).empty()) {
+    send_detoured(block, now);
+    return;
+  }
+  send_saved(block, listed_, {link_->current()}, now);
+  std::ranges::for_each(block.members, [this](std::uint16_t publisher) { listed_.reset(publisher); });
+}
+
+void Receipts::send_detoured(Block& block, Time now) {
+  block.owes_detour = false;
+  send_saved(block, known_ | listed_, detours(block.topic, now), now);
 }
 
 void Receipts::send_saved(const Block& block, const Publishers& publishers, const Switches& switches, Time now) {

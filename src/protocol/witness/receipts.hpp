@@ -40,6 +40,8 @@ class Receipts {
     /// When its next receipt leaves at the latest.
     Time due = kNever;
     Time sent = kLongAgo;
+    /// Its next receipt takes the detours.
+    bool owes_detour = false;
   };
   /// When a publisher's last tick reached the disk, and whether that followed the one before it at once.
   struct Rhythm {
@@ -55,6 +57,8 @@ class Receipts {
   [[nodiscard]] bool expects_more(const Block& block, Time now) const;
   [[nodiscard]] bool is_under_repair(const Block& block, Time now) const;
   void repeat_saved(Time now);
+  void send_next(Block& block, Time now);
+  void send_detoured(Block& block, Time now);
   void send_saved(const Block& block, const Publishers& publishers, const Switches& switches, Time now);
 
   Context* context_;
@@ -67,6 +71,8 @@ class Receipts {
   Publishers listed_;
   /// The publishers that have been listed since the others last were.
   Publishers named_;
+  /// Those that had a life at the last repeat.
+  Publishers known_;
   /// By the topic of their last Detour, these need no other block's receipts.
   Publishers reads_own_block_;
   /// Kept for its memory.
