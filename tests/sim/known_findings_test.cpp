@@ -70,20 +70,25 @@ TEST(Stalls, ANearPublisherSendsItsBacklogAgainAtItsUsualPace) {
 
 // Gaps in the receipts have made the leaf doubt a sound switch again and again.
 TEST(Doubts, ThoseThatWereIdleDelayNoAcknowledgmentWhenALeafLosesASwitch) {
-  for (Duration phase = 0ms; phase < 100ms; phase += 10ms) {
-    Plan plan = with_sums(small_plan(1), 1);
-    plan.cluster.leaves.resize(2);
-    plan.background = [](std::uint16_t, Time, const auto& add) { add(0, Entry{kKey, kCounts}); };
-    SumsScript sim(std::move(plan));
-    for (int gap = 0; gap < 8; ++gap, sim.run_for(15ms)) {
-      const Fabric::RuleId held = sim.fabric.drop(to({kL0}) & of_kind({Kind::kSaved}));
-      sim.run_for(gap == 0 ? 45ms + phase : 45ms);
-      sim.fabric.lift(held);
-    }
-    sim.service.trust_all(sim.world.now());
-    sim.fabric.drop(from({kS0}) & to({kL0}));
-    sim.run_for(300ms);
+  Plan plan = with_sums(small_plan(1), 1);
+  plan.cluster.leaves.resize(2);
+  plan.background = [](std::uint16_t, Time, const auto& add) { add(0, Entry{kKey, kCounts}); };
+  SumsScript sim(std::move(plan));
+  bool has_asked = false;
+  sim.fabric.drop(from({kL0}) & to({kS0}) & of_kind({Kind::kHello}) & [&has_asked](const Packet& /*packet*/) {
+    has_asked = true;
+    return false;
+  });
+  for (int doubt = 0; doubt < 8; ++doubt, sim.run_for(11ms)) {
+    const Fabric::RuleId gap = sim.fabric.drop(to({kL0}) & of_kind({Kind::kSaved}));
+    has_asked = false;
+    ASSERT_TRUE(sim.run_until([&] { return has_asked; }, 200ms));
+    sim.fabric.lift(gap);
   }
+  sim.fabric.drop(from({kS0}) & to({kL0}));
+  sim.run_for(10ms);
+  const std::uint64_t saved = sim.metrics(kR0).updates_saved;
+  EXPECT_TRUE(sim.run_until([&] { return sim.metrics(kR0).updates_saved > saved; }, 70ms));
 }
 
 // journal/bugs/164-queues-with-no-classes.md.

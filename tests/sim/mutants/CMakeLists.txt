@@ -17,6 +17,13 @@ function(edit name file old new)
   string(MAKE_C_IDENTIFIER ${name}_${file} stem)
   set(stem ${CMAKE_CURRENT_BINARY_DIR}/${stem})
   set(source ${PROJECT_SOURCE_DIR}/src/protocol/${file})
+  # A second edit of a file is made to the first one's copy, and takes its place.
+  get_target_property(sources mutant_${name} SOURCES)
+  if(${stem}.cpp IN_LIST sources)
+    set(source ${stem}.cpp)
+    set_source_files_properties(${source} PROPERTIES HEADER_FILE_ONLY ON)
+    set(stem ${stem}_again)
+  endif()
   file(CONFIGURE OUTPUT ${stem}.cmake @ONLY CONTENT [==[
 set(source [[@source@]])
 set(copy [[@stem@.cpp]])
