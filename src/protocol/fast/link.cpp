@@ -143,10 +143,8 @@ void FastLink::note_step(const CommonTime& before, Duration span, Time now) {
     step_ = step + (now < step_shared_at_ ? step_ : Duration{});
     // The lines before and after may each be off by their span. Whoever has misjudged a path greets often.
     // Meters see who still follows an old keeper, and so need only hear of a step to a new one.
-    const Duration stated_for = before.keeper != after.keeper ? timers::kFastBeat
-                                : step <= foretold + span     ? 3 * timers::kDoubtfulBeat
-                                                              : timers::kFastSilence;
-    step_shared_at_ = std::max(step_shared_at_, now + stated_for);
+    const Duration stated_for = step <= foretold + span ? 3 * timers::kDoubtfulBeat : timers::kFastSilence;
+    step_shared_at_ = std::max(step_shared_at_, now + (before.keeper != after.keeper ? timers::kFastBeat : stated_for));
   }
 }
 

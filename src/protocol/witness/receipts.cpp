@@ -86,10 +86,17 @@ void Receipts::on_detour(NodeId from, const Detour& detour, Time now) {
     const std::size_t other = (detour.through_switch + step) % switches;
     through = !is_avoided(other) && link_->usable(other, now) ? other : through;
   }
+  const std::size_t known = detour_until_.size();
   for (std::size_t index = 0; index < switches; ++index) {
     if (is_avoided(index)) {
       detour_until_[{node_id(Role::kSwitch, index), node_id(Role::kSwitch, through), topic}] =
           now + timers::kDetourKept;
+    }
+  }
+  // Whoever asks for a new one is waiting.
+  for (Block& block : blocks_) {
+    if (blocks_.size() > 1 && detour_until_.size() > known && topic.value_or(block.topic) == block.topic) {
+      block.owes_detour = true;
     }
   }
 }
