@@ -135,7 +135,7 @@ void LeafChoice::on_welcome(NodeId from, const Welcome& welcome, const Outlook& 
   const bool is_better =
       is_no_worse && !is_subset(lacks() & outlook.confirmed, theirs) && !had_better_wait(from, outlook, now);
   const bool is_nearer = from == home_ || (!is_near_ && share_host(context_->cluster, context_->self, from));
-  if (is_nearer && is_no_worse) {
+  if (is_nearer && is_no_worse && now >= stays_until_) {
     Contact left = move(other, now);
     if (standby_) {
       standby_->leave(now);
@@ -149,6 +149,7 @@ void LeafChoice::on_welcome(NodeId from, const Welcome& welcome, const Outlook& 
       other->ask_again(now);
     }
   } else if (is_better) {
+    stays_until_ = late_ != 0 ? now + timers::kSavedRepeat : stays_until_;
     fail_over(now);
     learn(welcome.unheard, 0, now);
   } else if ((lacks() & outlook.confirmed) != 0 && now - lacks_since_ > timers::kHelloInterval) {

@@ -94,6 +94,8 @@ class LeafChoice {
   /// Until then the standby, which was the source, still sends everything, while the new source subscribes upstream.
   Time overlap_until_ = kNever;
   Time moved_at_ = kLongAgo;
+  /// The leaf that it has left for lateness may not yet know that it is late.
+  Time stays_until_ = kLongAgo;
   SwitchSet unheard_ = 0;
   SwitchSet late_ = 0;
   Time lacks_since_ = kLongAgo;
