@@ -168,9 +168,9 @@ void RollupIntake::settle(Time now) {
     } else if (assembly->missing.empty() && assembly->fit == Fit::kWithin) {
       const RollupHead head = std::move(*assembly->head);
       const NodeId sender = assembly->sender;
-      // One from an aggregator that is stuck must not prolong the wait for another's.
+      // Neither one from an aggregator that is stuck nor one that had to be fetched prolongs the wait for another's.
       if (head.whole || head.digest != totals_->vector().digest()) {
-        adopted_at_ = now;
+        adopted_at_ = head.whole || assembly->was_multicast ? now : adopted_at_;
         followed_ = sender;
       }
       totals_->adopt(std::move(assembly->rollup), head);

@@ -44,7 +44,8 @@ TEST(RollupIntake, ASenderThatDoesNotAnswerHoldsUpNoOthersRollup) {
   EXPECT_TRUE(asked.contains(node_id(Role::kAggregator, 1)));
 }
 
-TEST(RollupIntake, ARollupThatAddsNothingDoesNotPutOffAWholeOne) {
+/// Whether a replica wants a whole rollup when the next is overdue, if one came meanwhile that led from 5 to `reached`.
+bool needs_whole_after(NodeId through, std::uint64_t reached) {
   Cluster cluster = rig::small_cluster();
   cluster.aggregators.resize(2);
   rig::Peer replica(cluster, rig::replica(0));
@@ -54,21 +55,28 @@ TEST(RollupIntake, ARollupThatAddsNothingDoesNotPutOffAWholeOne) {
   RolledTotals totals(segments, std::vector(segments.all().size(), true));
   RollupIntake intake(replica.context, segments, totals, [](NodeId, const RollupHead&, Time) {});
   // The rollups are of one stream.
-  const auto multicast = [&](rig::Peer& sender, std::uint64_t from, std::uint64_t to, Time now) {
+  const auto bring = [&](NodeId by, rig::Peer& sender, std::uint64_t from, std::uint64_t to, Time now) {
     SavedVector vector;
     vector.advance({0, Life{1}, to});
     RollupDraft draft({.whole = from == 0, .streams = {{{{0, Life{1}, to}}, from}}, .digest = vector.digest()});
     for (const Segment& segment : segments.all()) {
       draft.add(segment.lane, {});
     }
-    intake.on_page(rig::kSwitch, Frame(draft.sign(sender.context, totals.pool(), false)->frame(0)), now);
+    intake.on_page(by, Frame(draft.sign(sender.context, totals.pool(), false)->frame(0)), now);
     intake.poll(5ms, false, now);
   };
-  multicast(stuck, 0, 5, kStart);
-  multicast(stuck, 5, 5, kStart + sums::kRollupInterval);
-  ASSERT_EQ(replica.context.metrics.rollups_adopted, 1);
-  multicast(ahead, 7, 9, kStart + sums::kRollupOverdue);
-  EXPECT_TRUE(intake.needs_whole());
+  bring(rig::kSwitch, stuck, 0, 5, kStart);
+  bring(through, stuck, 5, reached, kStart + sums::kRollupInterval);
+  EXPECT_EQ(replica.context.metrics.rollups_adopted, 1);
+  bring(rig::kSwitch, ahead, 7, 9, kStart + sums::kRollupOverdue);
+  return intake.needs_whole();
+}
+
+TEST(RollupIntake, ARollupThatAddsNothingDoesNotPutOffAWholeOne) { EXPECT_TRUE(needs_whole_after(rig::kSwitch, 5)); }
+
+TEST(RollupIntake, NorDoesOneThatNoSwitchBrought) {
+  EXPECT_FALSE(needs_whole_after(rig::kSwitch, 6));
+  EXPECT_TRUE(needs_whole_after(node_id(Role::kAggregator, 1), 6));
 }
 
 }  // namespace
