@@ -31,6 +31,11 @@ std::size_t most_pages(const Segments& segments) { return (segments.keys() / 16)
 /// Where a whole rollup on its way will lead, if that is known.
 const SavedVector* target_of(const auto* whole) { return whole != nullptr && whole->head ? &whole->target : nullptr; }
 
+/// A rollup that had to be fetched may be old, and shows no sender whose next is worth waiting for.
+Time time_of_progress(const RollupHead& head, bool was_multicast, Time now) {
+  return head.whole || was_multicast ? now : kLongAgo;
+}
+
 }  // namespace
 
 RollupIntake::RollupIntake(Context& context, const Segments& segments, RolledTotals& totals, OnAdopted on_adopted)
@@ -168,9 +173,9 @@ void RollupIntake::settle(Time now) {
     } else if (assembly->missing.empty() && assembly->fit == Fit::kWithin) {
       const RollupHead head = std::move(*assembly->head);
       const NodeId sender = assembly->sender;
-      // Neither one from an aggregator that is stuck nor one that had to be fetched prolongs the wait for another's.
+      // One from an aggregator that is stuck must not prolong the wait for another's.
       if (head.whole || head.digest != totals_->vector().digest()) {
-        adopted_at_ = head.whole || assembly->was_multicast ? now : adopted_at_;
+        adopted_at_ = std::max(adopted_at_, time_of_progress(head, assembly->was_multicast, now));
         followed_ = sender;
       }
       totals_->adopt(std::move(assembly->rollup), head);

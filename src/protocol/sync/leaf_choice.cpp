@@ -149,7 +149,6 @@ void LeafChoice::on_welcome(NodeId from, const Welcome& welcome, const Outlook& 
       other->ask_again(now);
     }
   } else if (is_better) {
-    stays_until_ = late_ != 0 ? now + timers::kSavedRepeat : stays_until_;
     fail_over(now);
     learn(welcome.unheard, 0, now);
   } else if ((lacks() & outlook.confirmed) != 0 && now - lacks_since_ > timers::kHelloInterval) {
@@ -181,6 +180,7 @@ Contact LeafChoice::move(std::optional<Contact>& to, Time now) {
 
 void LeafChoice::fail_over(Time now) {
   ++context_->metrics.leaf_moves;
+  stays_until_ = late_ != 0 ? now + timers::kSavedRepeat : stays_until_;
   Contact left = move(standby_ ? standby_ : at_home_, now);
   left.leave(now);
   arrange(left.node());
