@@ -174,6 +174,17 @@ TEST(ExporterClock, WithNoClockAQueueOfAnyLengthProvesNoMoreThanItsPace) {
   }
 }
 
+TEST(ExporterClock, NorDoesOneAfterAStallThatMadeThePaceUneven) {
+  for (const int stall : {300, 600, 900}) {
+    for (int begin = 100; begin + stall < 6000; begin += 370) {
+      const Path path = [=](int sent) {
+        return (sent < 6000 ? held(begin, begin + stall, 50) : held(6000, 14'000, 4))(sent);
+      };
+      EXPECT_LT(run(path, [](int) { return std::nullopt; }).provable, 1.11) << stall << " ms from " << begin;
+    }
+  }
+}
+
 TEST(ExporterClock, ABatchThatLeavesInARushReadsAsItsTrueRate) {
   for (const int period : {4, 25, 100, 500}) {
     for (const int first : {0, 5000}) {
