@@ -4,7 +4,6 @@ import shutil
 import signal
 import time
 
-import pytest
 from harness import eventually
 from test_sflow import HOST, LAST, LAST_NET, Router, collecting, flagged  # noqa: F401
 
@@ -49,9 +48,6 @@ def test_nor_does_a_pause(collecting):  # noqa: F811
     assert alerts_after_absence(*collecting, holder.pause, lambda: holder.send(signal.SIGCONT)) == set()
 
 
-@pytest.mark.xfail(
-    reason="open: see journal/bugs/1042-twin-restart-false-alert.md", strict=False, raises=AssertionError
-)
 def test_nor_does_a_start_on_an_empty_folder(collecting):  # noqa: F811
     holder = collecting[0].replicas[1]
 

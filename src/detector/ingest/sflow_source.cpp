@@ -28,6 +28,8 @@ constexpr unsigned kMaxDatagramsPerPull = 16'384;
 /// Past this many, an exporter's samples still count, but it shares its record with the others past it.
 constexpr std::size_t kMostExporters = 4096;
 constexpr std::size_t kMostTroubles = 10;
+/// An exporter that was sending before the start has been heard by then.
+constexpr Duration kFirstBatches = std::chrono::milliseconds(1250);
 constexpr Duration kSweepInterval = std::chrono::milliseconds(100);
 
 using AddressInfo = std::unique_ptr<addrinfo, decltype(&freeaddrinfo)>;
@@ -62,7 +64,8 @@ class SflowSource final : public Source {
       : Source("sFlow on " + options.listen, options.inside),
         socket_(::socket(local.ai_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)),
         allowed_(options.exporters),
-        shared_before_(options.shared) {
+        shared_before_(options.shared),
+        may_all_be_shared_(options.may_all_be_shared) {
     const int on = 1;
     if (socket_.fd() < 0 ||
         ::setsockopt(socket_.fd(), SOL_SOCKET, SO_RCVBUF, &kSocketBufferBytes, sizeof kSocketBufferBytes) != 0 ||
@@ -180,6 +183,11 @@ class SflowSource final : public Source {
     if (datagram->agent.address.high == 0 && datagram->agent.address.low == 0) {
       datagram->agent.address = sender;
     }
+    // A twin can be found only by the prints of a sender that numbers its datagrams.
+    if (may_all_be_shared_ && since_start_.quiet_for(now) < kFirstBatches && datagram->sequence != 0 &&
+        shared_before_.size() < kMostExporters) {
+      shared_before_.insert(Origin{sender, datagram->agent}.name());
+    }
     exporter_of({sender, datagram->agent}).count(*datagram, bytes, arrival, now, unwrapper(), tally);
   }
 
@@ -240,6 +248,7 @@ class SflowSource final : public Source {
   Descriptor socket_;
   std::vector<Prefix> allowed_;
   std::set<Print> shared_before_;
+  bool may_all_be_shared_;
   std::map<Origin, SflowExporter> exporters_;
   /// Those of `allowed_` that are single addresses, and have sent nothing yet, or for a day.
   std::set<Address> unheard_;

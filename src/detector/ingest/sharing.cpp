@@ -165,12 +165,12 @@ void Sharing::judge_ports(const Holders& held, Time asked) {
 void Sharing::add_troubles(const std::string& name, Time now, std::vector<Trouble>& troubles) const {
   if (doubted_since_ && now - *doubted_since_ < kLongestDoubt) {
     troubles.push_back({"sflow_shared", name +
-                                            " has been sending to two replicas. Until it is settled which one counts "
+                                            " may be sending to two replicas. Until it is settled which one counts "
                                             "its samples, they raise no alert here. Send them to one replica only."});
   } else if (is_unsettled_) {
     troubles.push_back(
         {"sflow_shared",
-         name + " has been sending to two replicas, and no actor has said which one counts its samples, so both may. "
+         name + " may be sending to two replicas, and no actor has said which one counts its samples, so both may. "
                 "Check that an actor runs and can be reached, and send them to one replica only."});
   } else if (now - lost_at_ < kShown) {
     troubles.push_back(

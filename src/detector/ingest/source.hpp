@@ -166,6 +166,8 @@ struct SflowOptions {
   Mirror inside;
   /// As the replica's last run had them. Another replica may have taken these over since.
   std::set<Print> shared;
+  /// The replica has no record of a last run, so that may be true of any exporter that is already sending.
+  bool may_all_be_shared = false;
 };
 
 /// Receives sFlow version 5, and scales each flow sample by its own rate.

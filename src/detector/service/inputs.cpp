@@ -28,6 +28,12 @@ constexpr Duration kPromisedFlag = std::chrono::milliseconds(50);
 
 bool is_open(const std::unique_ptr<ingest::Source>& source) { return source != nullptr; }
 
+bool others_take_sflow(const Settings& settings, std::uint16_t id) {
+  return std::ranges::any_of(settings.inputs, [id](const InputSpec& input) {
+    return input.sflow && std::ranges::any_of(input.replicas, [id](std::uint32_t other) { return other != id; });
+  });
+}
+
 std::filesystem::path shared_file_in(const std::filesystem::path& data_dir) {
   return data_dir.empty() ? data_dir : data_dir / "shared-exporters";
 }
@@ -43,7 +49,7 @@ void write_start_file(const std::filesystem::path& file, Time start) {
   replace_file(file, fmt::format("{}\n", start.time_since_epoch().count()));
 }
 
-Inputs::Inputs(const Settings& settings, std::uint16_t id, const Replica& replica)
+Inputs::Inputs(const Settings& settings, std::uint16_t id, const Replica& replica, bool has_no_past)
     : id_(id),
       traffic_(replica.variable(kTrafficVariable)),
       host_interfaces_(settings.interfaces_beside(id)),
@@ -57,6 +63,7 @@ Inputs::Inputs(const Settings& settings, std::uint16_t id, const Replica& replic
     if (input.sflow) {
       ingest::SflowOptions options = *input.sflow;
       options.shared = shared_;
+      options.may_all_be_shared = has_no_past && others_take_sflow(settings, id);
       sources_.push_back(ingest::open_sflow(options));
     } else if (input.pcap.empty()) {
       interfaces_.emplace(sources_.size(), input);

@@ -29,7 +29,8 @@ void write_start_file(const std::filesystem::path& file, Time start);
 class Inputs {
  public:
   /// Opens this replica's sources. Throws Error for one that cannot be opened, or two that see the same packets.
-  Inputs(const Settings& settings, std::uint16_t id, const Replica& replica);
+  /// `has_no_past` says that the replica's folder was empty.
+  Inputs(const Settings& settings, std::uint16_t id, const Replica& replica, bool has_no_past);
   Inputs(const Inputs&) = delete;
   Inputs& operator=(const Inputs&) = delete;
   Inputs(Inputs&&) = delete;

@@ -29,6 +29,11 @@ ReplicaOptions with_claim_topics(const Settings& settings, std::uint16_t id, Rep
   return options;
 }
 
+bool is_empty_or_absent(const std::filesystem::path& folder) {
+  std::error_code absent;
+  return std::filesystem::is_empty(folder, absent) || absent;
+}
+
 }  // namespace
 
 TrafficReplica::TrafficReplica(const Settings& settings, const Roster& roster, std::uint16_t id,
@@ -37,9 +42,10 @@ TrafficReplica::TrafficReplica(const Settings& settings, const Roster& roster, s
       roster_(&roster),
       id_(id),
       input_digest_(input_digests(settings).at(id)),
+      has_no_past_(is_empty_or_absent(settings.cluster.replicas.at(id).data_dir)),
       replica_(settings.cluster, id, with_claim_topics(settings, id, options)),
       traffic_(replica_.variable(kTrafficVariable)),
-      inputs_(settings, id, replica_),
+      inputs_(settings, id, replica_, has_no_past_),
       detection_(Configuration::load(settings), roster,
                  {.freshness = [this] { return freshness(); },
                   .serving = [this] { return usable_table() && replica_.caught_up_in_any_shard(); },

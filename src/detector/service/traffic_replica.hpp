@@ -60,6 +60,8 @@ class TrafficReplica final : public NodeService {
   const Roster* roster_;
   std::uint16_t id_;
   std::string input_digest_;
+  /// Found before the replica opens its folder.
+  bool has_no_past_;
   Replica replica_;
   Variable traffic_;
   Inputs inputs_;
