@@ -1,6 +1,6 @@
 # 2311. After one stall of a sender with no clock, its next backlog got a host under its limit banned
 
-Status: fixed
+Status: partly fixed
 
 ## Found by
 
@@ -13,16 +13,24 @@ A model, while it ran the tests on busy cores.
 ## Cause
 
 `Arrears` took the pace from the least of three seconds. A stall of 600 ms made one of them short, so a later backlog seemed to be paid off long before it was.
-That was shown in simulated time. The failed runs were not traced.
+That was shown in simulated time. Four later failures were traced, and had another cause: the starved sender fell behind in its first 4 s, before any pace is known.
 
 ## Fix
 
 The pace stays within a quarter of the middle one of the three.
 
+**The cluster test still fails on overloaded cores:** 3 of 9 runs at a load near 130, 4 of 18 with six copies on four busy cores, and none of 10 in which the sender kept its pace.
+
 ## Test
 
 `ExporterClock.NorDoesOneAfterAStallThatMadeThePaceUneven`, which proved up to four times the traffic without the fix. The cluster test is unchanged.
+`ExporterClock.KnownIssueNorDoesOneInTheFirstSecondsOfASenderWithNoClock` is expected to fail.
 
 ## Cost
 
 Where traffic has really fallen after an uneven second, a ban of an address that was seen before waits a little longer.
+
+## Tried
+
+No fix is possible for a sender that is behind from its start. One failed run sent 294, 457 and 750 datagrams in its first seconds, where 714 is the limit, and with no clock that is the same as traffic that rises past it.
+Two of the four had three even seconds first. Taking the pace from those at once is left to try. It would also let a flood of a few seconds set the pace, and delay the next ban of that address.

@@ -1,6 +1,8 @@
 // Steady traffic through paths that delay it, in simulated time. Rates are in units of the true one.
 #include "detector/ingest/exporter_clock.hpp"
 
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "fixtures.hpp"
@@ -183,6 +185,12 @@ TEST(ExporterClock, NorDoesOneAfterAStallThatMadeThePaceUneven) {
       EXPECT_LT(run(path, [](int) { return std::nullopt; }).provable, 1.11) << stall << " ms from " << begin;
     }
   }
+}
+
+// It is expected to fail: journal/bugs/2311-stall-spoils-pace.md.
+TEST(ExporterClock, KnownIssueNorDoesOneInTheFirstSecondsOfASenderWithNoClock) {
+  const double provable = run(held(1000, 2000, 2), [](int) { return std::nullopt; }).provable;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(provable, 1.11), "provable");
 }
 
 TEST(ExporterClock, ABatchThatLeavesInARushReadsAsItsTrueRate) {
