@@ -26,12 +26,12 @@ and by about 250 overloads, of which 6 failed.
 | A flag is late when switches have returned behind a queue. | Nodes withhold the time over such a path. One that found it clear waited another beat to tell it. | Fixed. It greets again within 10 ms. |
 | A witness sends up to 1.4 times its usual datagrams under loss. | A replica that only publishes asked for a detour, and got the receipts of all 32 blocks. | Fixed. Its Detour names its own block. |
 | An aggregator sends 1.3 times as many under a throttle. | The checker took one small rollup for the usual size. With no throttle at all, it counted 1.15. | The checker measures health over two rollups, which is [reviewed](161-eased-checks.md#review). That explains only a part, as a later row shows. |
-| A flag is late 120 to 200 ms after jitter or a queue. | A node states its step as an error for a beat. | Open, but within P8, which gives 200 ms. The seeds ask sooner. |
+| A flag is late 120 to 200 ms after jitter or a queue. | A node states its step as an error for a beat. | Fixed, as [bug 2212](2212-step-stated-too-long.md). |
 | A flag is late up to 400 ms after an outage. | A new keeper took its time from a node that had misjudged its path. The others stated that step for 300 ms. | Fixed. They state it for a beat. For 300 ms more, a meter thins only the ingresses that follow another keeper than its own. |
-| A flag is late about 250 ms after the keeper restarts. | Queues had left all nodes unsure, and no switch takes over sooner. | Open. |
+| A flag is late about 250 ms after the keeper restarts. | Queues had left all nodes unsure, and no switch took over sooner. | Fixed, as [bug 2211](2211-unsure-time-with-no-keeper.md). |
 | A replica that takes sums sends 1.3 times as many at 15% loss. | Over a quarter of its reads must be repeated. | Fixed. At most a fifth are repeated, so under heavy loss more reads wait for their deadline. |
 | An aggregator sends 1.4 to 1.7 times as many under a throttle. | Not traced. Seeds 74000015 and 74000051 showed it, of 96 overloads. | Open, and it has no script. |
-| A replica that takes sums is stale for 100 ms, soon after an overload. | Not traced. It is seed 71000027 of `overload-sums`, before these fixes. | Open, and it has no script. |
+| A replica that takes sums is stale for 100 ms, soon after an overload. | In seed 91017968, a large rollup came as fast as the replica could read, and its replies waited behind the pages. | Open. It has a script. |
 
 With the [stricter checker](161-eased-checks.md), 4 of 8,000 fresh seeds failed, just before the fix to repeated reads. Two of them are untraced and have no script: 73005546 and 73007370 flag late. They pass on 596a304, which proves nothing.
 
@@ -42,21 +42,29 @@ a tick also cured all 18, but the slowest took 8.6 s and not 6.5 s.
 
 One more kind, a late flag under a spray, is [bug 164](164-queues-with-no-classes.md).
 
-Of 102,000 fresh seeds on 596a304, 19 failed. The last two below came from 3,000 more, and fail on 596a304 too. None of the open ones has a script of its own.
+Of 102,000 fresh seeds on 596a304, 19 failed, and of 51,000 on c191e2c, 10. Of 20,000 on d6213e9, 9 failed. After bugs 2211 to 2218 were fixed, 2 of 51,000 failed on ad87725.
+A change to the protocol draws the seeds anew, so a seed that passes later proves nothing, and each fix has a script.
 
 | seeds | failure | what is known |
 | --- | --- | --- |
 | 82116069, 82213645, 82306008, 82315144 | A late flag. | Fixed. It was the step to a new keeper. |
 | 82507242 | Counts are not saved. | Fixed, as [bug 2201](2201-drift-passes-for-queue.md). |
-| 82006008 | A late flag, 212 ms after the faults. | A replica stepped by 37 ms under one keeper, and stated that for 300 ms. A meter cannot tell who has yet to take such a step. |
-| 82503486 | A late flag, 177 ms after both switches restarted. | The replicas stated errors of 22 ms, and no switch had taken over yet. |
-| 82212623, 82214024 | A late flag, 200 ms after the switches paused for most of a second. | In the second, the switches relayed all signals that had waited, and a replica was still reading them after 230 ms. The first looks alike. |
 | 82413408 | A partial reader stays stale while a publisher is deaf. | Fixed, as [bug 2202](2202-manifest-before-its-updates.md). |
+| 82404454, 82503486, 85106363, 91017752 | A late flag after the keeper restarted. | Fixed, as [bug 2211](2211-unsure-time-with-no-keeper.md). |
+| 91003951, and probably 82006008 and 84000353 | A late flag after jitter. | Fixed, as [bug 2212](2212-step-stated-too-long.md). |
+| 82214024, and probably 82212623 | A late flag after the switches paused. | Fixed, as [bug 2213](2213-paused-switch-relays-old-signals.md). |
+| 85103652, 91010512, 91010671 | Calls are not saved within a second. | Fixed, as [bug 2214](2214-near-publisher-taken-for-far.md). |
+| Probably 82402462, 82410328, 85002869, 85116599 and 85211137 | A witness sends 1.3 to 1.6 times its usual datagrams. | The excess is receipts, and [bug 2215](2215-detours-add-receipts.md) was of that size. |
+| 82303040 | No acknowledgment after a leaf lost one switch. | Fixed, as [bug 2216](2216-leaf-puts-off-a-doubt.md). |
+| 91017968, and probably 82216157 | A replica that takes sums is stale for 100 ms. | Open, as in the table above. |
+| 82316105, 84000315, 86111133 | A replica sends 1.3 to 1.5 times its usual datagrams under a throttle. | Open. The excess is resent updates and unanswered requests for repairs. At 15% loss, about one spell in a hundred passes the bound too. |
+| 82013279, 82308510 | An aggregator sends 1.3 to 1.5 times as many. | Open. The first sends mostly rollups in a stop of about 250 ms, for which the [bound is coarse](161-eased-checks.md#review). |
+| 86132673 | A far replica is still behind the rollups after 28 s. | Open, and not traced. |
+| 91016688 | A late flag, as three switches took over at once. | A Hello from before the faults ended was answered again, and misled one replica by 15 ms. Bug 2211 moves that takeover earlier, but the cause stays. |
+| 91008260 | No witness is ready. | One that was killed during the cluster's first start passed for one with a lost folder, beside one that had lost it. Founding has changed since, and this was not shown to be fixed. |
+| 91015450, 91016294 | A replica takes no rollup for a second. | Not traced. |
 | 82511069 | No acknowledgment, 350 ms after the faults. | Two witnesses still ask for updates of lives whose zombies were killed. Not traced further. |
-| 82303040 | No acknowledgment for 100 ms after a leaf lost one switch. | Not traced. |
-| 82216157 | Stale, soon after an overload. | Not traced. |
-| 82404454, 84000353 | A late flag. | Not traced. |
-| 82013279, 82308510, 82316105, 82402462, 82410328, 84000315 | 1.3 to 1.6 times the usual datagrams. | Not traced. The first sends mostly rollups in a stop of about 250 ms, for which the [bound is coarse](161-eased-checks.md#review). |
+| 85101740, 85206535, 85215277, 85216328 | Bounds, staleness and a late flag, on c191e2c. | Not traced. They pass on ad51e81. |
 
 ## Tried
 
@@ -71,10 +79,10 @@ Of 102,000 fresh seeds on 596a304, 19 failed. The last two below came from 3,000
 
 `ASwitchThatWasNotToldTheTimeIsToldAsSoonAsItsPathIsClear` has a mutant too, and `Receipts.APublisherThatAsksForADetourGetsOnlyItsOwn` shows the detours. `Reads.AReplicaThatMostlyReadsSendsNoMoreAtFifteenPercentLoss` shows the repeats.
 `CatchingUp.AFarPublisherBehindAPolicerDoesNotStallAgainAndAgain` fails in three of its four draws without its fix. `NoErrorIsStated200MsAfterAStepToANewKeeper` shows the step to a
-new keeper, and `AReplicaThatIsLateToFollowANewKeeperRaisesNoFlag` has a mutant for the meter's part. With that fix alone, seeds 82116069, 82213645, 82306008 and 82315144 pass on 596a304. These are expected to fail:
+new keeper, and `AReplicaThatIsLateToFollowANewKeeperRaisesNoFlag` has a mutant for the meter's part. With that fix alone, seeds 82116069, 82213645, 82306008 and 82315144 pass on 596a304.
 
-- `AnUnsureTimeHasANewKeeper200MsAfterTheOldOneRestarts`, in `tests/sim/clock_rules_test.cpp`
-- `AFloodIsFlagged120MsAfterAQueueThatLastedSinceTheStart`, in `tests/sim/known_findings_test.cpp`
+`tests/sim/open_seeds_test.cpp` has what is expected to fail: `ALargeRollupKeepsNoReplicaOnANarrowLinkStale`, and a list of seeds, of which one that passes by chance is skipped.
+Seed 86111133 is skipped already, so no test shows the bounds on traffic. The other open rows have no test either.
 
 ## Cost
 

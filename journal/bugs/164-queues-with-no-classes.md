@@ -30,6 +30,9 @@ A gentler start was built and run against the script. The window's idle size of 
 That only moves the edge. With one frame and 5%, the misses on links of 400, 500, 800 and 1,200 kB/s went from 28, 26, 7 and 2 to 9, 6, 0 and 0. One frame and 10% would help, but
 was not run against the seeds or a real cluster, and would hold back ordinary bursts. A cure needs the link's rate before any queue has shown it. The seeds demand that `status` reports every such miss.
 
+Later, one frame and 10% again cured the script. But a backlog of calls then missed its 400 ms after an outage, in `Stalls.ANearPublisherSendsItsBacklogAgainAtItsUsualPace`.
+Three narrower forms kept four frames and 25% for a second after a timeout, after that or a loss, and after those or a queue. Each passed that test, and each still missed floods.
+
 ## Test
 
 `KnownIssues.ASprayThatFillsALongQueueWithNoClassesDelaysNoFlag` in `tests/sim/known_findings_test.cpp` is expected to fail.
