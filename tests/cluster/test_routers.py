@@ -110,6 +110,22 @@ def test_a_route_of_the_operators_outlasts_a_ban_and_an_unban(site, up):
     assert site.gobgp.has(*own, OTHER)
 
 
+def test_a_route_that_the_operator_adds_during_a_ban_takes_its_place(site, up):
+    static = f"static {{\nroute {NET} next-hop 192.0.2.9;\n"
+    site.add(static + "}")
+    site.start()
+    cluster = up(prefixes=[WIDE], rules=announcing(site.exabgp.pipe))
+    eventually(site.has, NET)
+    cluster.run("ban", HOST)
+    eventually(site.has, NET, HOST)
+    site.add(static + f"route {HOST} next-hop 192.0.2.9;\n}}")
+    site.reload()
+    eventually(lambda: listed(cluster.replicas[0]) == {HOST: False})
+    cluster.run("unban", HOST)
+    eventually(lambda: site.next_hops(HOST) == ["192.0.2.9"] * 2)
+    assert site.frr.sessions_lost() == 0
+
+
 def test_a_rule_of_the_operators_outlasts_a_ban_and_an_unban(site, up, tmp_path):
     match = f"match {{\ndestination {HOST};\nprotocol udp;\nsource-port =123;\n}}"
     site.add(f"flow {{\nroute mine {{\n{match}\nthen {{\ndiscard;\n}}\n}}\n}}")

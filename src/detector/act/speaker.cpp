@@ -34,8 +34,20 @@ constexpr Duration kDrained = std::chrono::seconds(1);
 constexpr std::size_t kNameWords = 12;
 /// They fit into the pipe to ExaBGP, so the bridge never waits for it.
 constexpr std::size_t kMostInRound = 100;
+constexpr std::size_t kMostRoundBytes = 32'768;
 /// A subcode of BGP's Cease.
 constexpr unsigned kAdministrativeReset = 4;
+
+/// ExaBGP queues changes by their attributes, and an announcement cancels none that has others. A withdrawal takes the
+/// place of the one with its own attributes, and of the change before it, so only the last of these stays queued.
+std::string withdrawals_of(const std::set<std::string>& replaced, const std::string& command,
+                           const std::string& selector) {
+  std::string text;
+  for (const std::string& earlier : replaced) {
+    text += selector + withdraw_command(earlier) + "\n";
+  }
+  return text + selector + withdraw_command(command) + "\n";
+}
 
 }  // namespace
 
@@ -43,7 +55,7 @@ void Speaker::inherit(std::string_view command, Time now) {
   take(command, now);
   if (const auto found = leases_.find(route_id(command)); found != leases_.end()) {
     Lease& lease = found->second;
-    lease.given = {lease.listing.effect};
+    lease.given.insert(lease.listing.effect);
     lease.end = now + kInheritedLease;
     lease.inherited = lease.was_accepted = true;
     lease.due = false;
@@ -54,9 +66,15 @@ void Speaker::take(std::string_view command, Time now) {
   if (command.starts_with("announce route ") || command.starts_with("announce flow route ")) {
     Lease& held = leases_[route_id(command)];
     if (held.withdrawn || held.inherited || held.command != command) {
+      const bool is_unusable = held.suspect && held.answer == Receipt::kRefused && !held.withdrawn;
+      if (!is_unusable && held.given.contains(held.listing.effect)) {
+        held.replaced.insert(held.command);
+      }
+      held.replaced.erase(std::string(command));
       held = {.command = std::string(command),
               .listing = listing_of(command),
               .given = held.given,
+              .replaced = held.replaced,
               .was_accepted = held.was_accepted};
     }
     held.due = held.due || (held.answer == Receipt::kRefused && !held.taken);
@@ -132,7 +150,7 @@ std::string Speaker::next_round(Time now) {
     sessions_due_ = now + std::max(kSessionsInterval, now - sessions_asked_);
   }
   Round round{.heard = now};
-  std::string text = resets();
+  std::string text = resets() + flushes();
   text = text.empty() ? next_step(round, now) : text;
   if (now >= sessions_due_) {
     sessions_asked_ = now;
@@ -262,7 +280,42 @@ std::string Speaker::resets() {
   return text;
 }
 
+bool Speaker::has_session(const std::string& neighbour) const {
+  return sessions_.contains(neighbour) && !sessions_.at(neighbour).empty();
+}
+
+// ExaBGP takes a flush for a route refresh where that is enabled, and drops the session with the operator's routes.
+std::string Speaker::flushes() {
+  std::string text;
+  std::erase_if(unsettled_, [&](const auto& it) {
+    const bool can_go = has_session(it.first) && !refreshers_.contains(it.first) && text.size() < kMostRoundBytes;
+    text += can_go ? it.second + " flush adj-rib out\n" : "";
+    return can_go;
+  });
+  return text;
+}
+
+// Two routes for one prefix leave ExaBGP's queue in either order, and its list shows only the later. They meet there at
+// a reload, which queues every route again, and while a neighbour has no session.
+void Speaker::find_unsettled(Lease& lease) {
+  const auto displaced = std::exchange(lease.displaced, {});
+  for (const Held& held : listed(lease)) {
+    if (lease.given.empty() || !may_take_routes(held.neighbour)) {
+      continue;
+    }
+    const bool is_own = lease.given.contains(held.effect);
+    if (!is_own) {
+      lease.displaced.insert(held.neighbour);
+    }
+    if (is_own ? !lease.replaced.empty() && !has_session(held.neighbour)
+               : lease.withdrawn || !displaced.contains(held.neighbour)) {
+      unsettled_[held.neighbour] = held.selector;
+    }
+  }
+}
+
 std::string Speaker::command_for(Lease& lease) {
+  find_unsettled(lease);
   lease.taken = is_taken(lease);
   if (!lease.withdrawn && lease.taken) {
     lease.answer = Receipt::kRefused;
@@ -275,11 +328,11 @@ std::string Speaker::command_for(Lease& lease) {
   }
   if (!lease.taken) {
     listed_.erase(lease.listing.key);
-    return lease.given.empty() ? "" : withdraw_command(lease.command) + "\n";
+    return lease.given.empty() ? "" : withdrawals_of(lease.replaced, lease.command, "");
   }
   std::string text;
   for (const Held& held : listed(lease)) {
-    text += lease.given.contains(held.effect) ? held.selector + " " + withdraw_command(lease.command) + "\n" : "";
+    text += lease.given.contains(held.effect) ? withdrawals_of(lease.replaced, lease.command, held.selector + " ") : "";
   }
   return text;
 }
@@ -290,7 +343,8 @@ std::string Speaker::due_commands(Round& round) {
   for (const bool suspects : {false, true}) {
     for (auto next = leases_.begin(); next != leases_.end();) {
       auto& [id, lease] = *next++;
-      if (!lease.due || lease.suspect != suspects || round.routes.size() >= (suspects ? 1 : kMostInRound)) {
+      if (!lease.due || lease.suspect != suspects || round.routes.size() >= (suspects ? 1 : kMostInRound) ||
+          withdrawals.size() >= kMostRoundBytes) {
         continue;
       }
       lease.due = lease.seems_gone = false;
@@ -411,6 +465,10 @@ void Speaker::set_sessions(Sessions sessions) {
       return !before.contains(it.first) || !sessions_.contains(it.first) ||
              before.at(it.first) != sessions_.at(it.first);
     });
+    std::erase_if(unsettled_, [&](const auto& it) {
+      return before.contains(it.first) && !before.at(it.first).empty() && sessions_.contains(it.first) &&
+             !has_session(it.first) && refreshers_.contains(it.first);
+    });
     list_is_stale_ = true;
     for (auto& [id, lease] : leases_) {
       lease.due = lease.withdrawn || !lease.inherited;
@@ -421,6 +479,9 @@ void Speaker::set_sessions(Sessions sessions) {
 std::string Speaker::announcements() const {
   std::string text;
   for (const auto& [id, lease] : leases_) {
+    for (const std::string& earlier : lease.replaced) {
+      text += earlier + "\n";
+    }
     text += lease.given.empty() ? "" : lease.command + "\n";
   }
   return text;
@@ -448,6 +509,11 @@ std::string Speaker::note(Time now) const {
       notes.push_back(
           fmt::format("ExaBGP holds routes back from the router {}, as it does after a route refresh. "
                       "Take route-refresh out of its file, and restart it",
+                      neighbour));
+    } else if (unsettled_.contains(neighbour) && refreshers_.contains(neighbour) && has_session(neighbour)) {
+      notes.push_back(
+          fmt::format("the router {} may hold a ban's old route in place of the one that ExaBGP lists. "
+                      "Take route-refresh out of ExaBGP's file, and restart it",
                       neighbour));
     }
     const auto lacking =

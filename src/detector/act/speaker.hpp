@@ -43,6 +43,10 @@ class Speaker {
     Listing listing;
     /// The effects that ExaBGP has been given for it. A route with any other is the operator's.
     std::set<std::string> given;
+    /// The commands that this one has replaced. ExaBGP may still have each in its queue.
+    std::set<std::string> replaced;
+    /// The neighbours for which a route of the operator's has taken its place.
+    std::set<std::string> displaced;
     Time end;
     /// Since when it is no longer wanted.
     std::optional<Time> ended;
@@ -114,6 +118,10 @@ class Speaker {
   void check_withdrawals();
   /// Ends the sessions that a route refresh has frozen.
   std::string resets();
+  /// Has ExaBGP send its table again to those of `unsettled_` that have a session.
+  std::string flushes();
+  void find_unsettled(Lease& lease);
+  [[nodiscard]] bool has_session(const std::string& neighbour) const;
   void compare_updates(const std::map<std::string, std::uint64_t>& counts, Time now);
   std::string next_step(Round& round, Time now);
   std::string command_for(Lease& lease);
@@ -130,6 +138,8 @@ class Speaker {
   Sessions sessions_;
   /// The neighbours that may ask for a route refresh, and whether each has in its present session.
   std::map<std::string, bool> refreshers_;
+  /// The neighbours that may be sent an older route after the one that is listed, with their selectors.
+  std::map<std::string, std::string> unsettled_;
   Routes listed_;
   /// When the list came.
   std::optional<Time> listed_at_;

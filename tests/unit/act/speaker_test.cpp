@@ -36,13 +36,17 @@ class Speaking : public testing::Test {
       backlog.push_back(line);
       return;
     }
+    if (words[0] != "show") {
+      commands.push_back(line);
+    }
     if (words.back() == "summary") {
       speaker.hear("Peer            AS        up/down state       |     #sent     #recvd");
     } else if (words[2] == "extensive") {
       for (unsigned router = 0; router < routers; ++router) {
         speaker.hear("Neighbor 192.0.2." + std::to_string(9 + router));
-        for (const char* text : {"   state   ESTABLISHED", "   ipv4 unicast: enabled enabled disabled",
-                                 "   ipv6 unicast: enabled disabled disabled"}) {
+        for (const char* text :
+             {is_up ? "   state   ESTABLISHED" : "   state   CONNECT", "   ipv4 unicast: enabled enabled disabled",
+              "   ipv6 unicast: enabled disabled disabled"}) {
           speaker.hear(text);
         }
         speaker.hear(refreshes ? "   route-refresh: enabled enabled" : "");
@@ -73,7 +77,9 @@ class Speaking : public testing::Test {
   std::string refused;
   /// The one route in its list.
   std::string listed;
+  std::vector<std::string> commands;
   unsigned routers = 1;
+  bool is_up = true;
   bool refreshes = false;
   bool has_refreshed = false;
   unsigned resets = 0;
@@ -206,6 +212,58 @@ TEST_F(Speaking, ASessionIsResetOnlyIfARefreshHasHeldSomethingBack) {
   listed.clear();
   run(3s);
   EXPECT_EQ(speaker.announcements() + speaker.note(now), "");
+}
+
+TEST_F(Speaking, ARouterIsSentTheOperatorsRouteAgainOnceThatHasDisplacedABan) {
+  const std::string flush = "neighbor 192.0.2.9 local-ip a flush adj-rib out";
+  announce("10.0.0.1");
+  run(1s);
+  listed = "10.0.0.1/32 next-hop 198.51.100.77";
+  commands.clear();
+  run(8s);
+  EXPECT_THAT(commands, ElementsAre(flush));
+  // The lease ends while the router is away.
+  is_up = false;
+  run(20s);
+  EXPECT_THAT(commands, ElementsAre(flush));
+  is_up = true;
+  run(5s);
+  EXPECT_THAT(commands, ElementsAre(flush, flush));
+}
+
+TEST_F(Speaking, AFlushThatWouldEndTheSessionIsLeftOutAndReported) {
+  refreshes = true;
+  announce("10.0.0.1");
+  run(500ms);
+  listed = "10.0.0.1/32 next-hop 198.51.100.77";
+  commands.clear();
+  run(30s);
+  EXPECT_THAT(commands, IsEmpty());
+  EXPECT_THAT(speaker.note(now), HasSubstr("may hold a ban's old route"));
+  is_up = false;
+  run(1s);
+  is_up = true;
+  run(1s);
+  EXPECT_EQ(speaker.note(now), "");
+}
+
+TEST_F(Speaking, ARouteIsWithdrawnUnderAllAttributesThatItHadEvenByALaterBridge) {
+  std::vector<std::string> withdrawals;
+  for (const ExabgpConfig& config : {ExabgpConfig{.communities = {"1:1"}}, {.next_hop_v4 = "192.0.2.2"}, {}}) {
+    const std::string command = announce_command(blackhole("10.0.0.1"), config);
+    withdrawals.push_back(withdraw_command(command));
+    speaker.take(command, now);
+    run(1s);
+  }
+  const std::vector<std::string> left = absl::StrSplit(speaker.announcements(), '\n', absl::SkipEmpty());
+  speaker.take(withdrawals.back(), now);
+  commands.clear();
+  run(1s);
+  EXPECT_EQ(std::exchange(commands, {}), withdrawals);
+  speaker = {};
+  std::ranges::for_each(left, [this](const std::string& line) { speaker.inherit(line, now); });
+  run(kLease);
+  EXPECT_EQ(commands, withdrawals);
 }
 
 TEST(Listing, ACommandAndItsLineInExabgpsListAgree) {
