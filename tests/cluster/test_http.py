@@ -11,6 +11,7 @@ from urllib.parse import urlsplit
 
 import pytest
 from harness import A, B, PREFIXES, V6, eventually, launch
+from test_rules import rules
 
 LONG = [f"2001:1db8:aaaa:bbbb:cccc:dddd:eeee:{0x1000 + i:x}/128" for i in range(1000)]
 
@@ -171,6 +172,25 @@ def test_connections_with_no_token_lock_nobody_out(cluster, opening):
         assert [replica.call(path, headers={})[0] for path in ("/healthz", "/metrics")] == [200, 200]
         assert replica.save({V6: (0, 0)})
         assert status_over_the_kept_connection() and kept.sock is first
+
+
+def test_clients_that_take_every_connection_lock_no_node_out_and_refused_publishes_show(up):
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    cluster = up(rules=rules('[actions]\nactors = [0]\njson_lines = "lines"\n'))
+    full = cluster.replicas[0]
+    eventually(lambda: full.call("/v1/peer/bans")[0] == 200)
+
+    def ask(connection, method, path, body=None):
+        connection.request(method, path, body, {"Authorization": f"Bearer {cluster.token}"})
+        answer = connection.getresponse()
+        return answer.status, json.load(answer)
+
+    with contextlib.ExitStack() as stack:
+        pool = [stack.enter_context(contextlib.closing(full.connect())) for _ in range(1025)]
+        assert [ask(one, "GET", "/v1/none")[0] for one in pool][-1] == 503
+        assert full.call("/v1/peer/bans")[0] == 200
+        assert ask(pool[-1], "POST", "/v1/publish", '{"counts": []}')[0] == 503
+        eventually(lambda: "publishes_refused" in ask(pool[0], "GET", "/v1/status")[1]["detection"]["causes"])
 
 
 def test_the_port_cannot_be_shared(cluster):

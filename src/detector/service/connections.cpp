@@ -13,6 +13,8 @@ namespace {
 
 /// This part of the limit is kept for probes, scrapes and first calls, however many connections have the token.
 constexpr std::size_t kAnonymousPart = 8;
+/// So is this part for the calls of other nodes.
+constexpr std::size_t kNodesPart = 2;
 constexpr std::uint64_t kLeastConnections = 16;
 /// For the node's disk, inputs and calls to other nodes.
 constexpr std::uint64_t kOwnFiles = 1024;
@@ -83,21 +85,24 @@ void Connections::evict() {
 
 void Connections::closed(int socket) {
   const std::scoped_lock lock(mutex_);
-  for (List* const list : {&anonymous_, &trusted_}) {
+  for (List* const list : {&anonymous_, &trusted_, &nodes_}) {
     list->remove_if([&](const Connection& connection) { return connection.socket == socket; });
   }
 }
 
-bool Connections::trust(int socket) {
+bool Connections::trust(int socket, bool is_node) {
   const std::scoped_lock lock(mutex_);
-  if (std::ranges::find(trusted_, socket, &Connection::socket) != trusted_.end()) {
-    return true;
+  for (const List* const list : {&trusted_, &nodes_}) {
+    if (std::ranges::find(*list, socket, &Connection::socket) != list->end()) {
+      return true;
+    }
   }
   const auto found = std::ranges::find(anonymous_, socket, &Connection::socket);
-  if (found == anonymous_.end() || trusted_.size() >= limit_) {
+  List& places = is_node && nodes_.size() < limit_ / kNodesPart ? nodes_ : trusted_;
+  if (found == anonymous_.end() || places.size() >= limit_) {
     return false;
   }
-  trusted_.splice(trusted_.end(), anonymous_, found);
+  places.splice(places.end(), anonymous_, found);
   return true;
 }
 

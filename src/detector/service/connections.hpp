@@ -28,8 +28,9 @@ class Connections {
   void opened(int socket, std::uint32_t peer);
   /// Call it before the socket is closed.
   void closed(int socket);
-  /// The connection has shown the token. False if there is no room, and it stays anonymous.
-  [[nodiscard]] bool trust(int socket);
+  /// The connection has shown the token, or a node's signature. Nodes have places of their own, and may use the
+  /// clients' too. False if there is no room, and it stays anonymous.
+  [[nodiscard]] bool trust(int socket, bool is_node);
 
  private:
   struct Connection {
@@ -45,6 +46,7 @@ class Connections {
   /// Oldest first.
   List anonymous_;
   List trusted_;
+  List nodes_;
 };
 
 }  // namespace tallycast::service

@@ -71,6 +71,8 @@ struct Route {
   Method method = Method::kGet;
   /// Called from many threads at once. It may block, which delays only its own connection.
   std::function<Response(const Request&)> handle;
+  /// If set, it is called instead when there is no room for the caller's connection.
+  std::function<void()> on_turned_away{};
 };
 
 /// By path.

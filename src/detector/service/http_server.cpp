@@ -211,9 +211,12 @@ class HttpServer::Daemon {
       call->refusal = Response::error(http_status::kUnauthorized, "send the API token as Authorization: Bearer TOKEN");
     } else if (path.starts_with("/v1/peer/") && !call->signature) {
       call->refusal = Response::error(http_status::kUnauthorized, "only the cluster's nodes can make this call");
-    } else if (needs_token && !connections_.trust(socket_of(connection))) {
+    } else if (needs_token && !connections_.trust(socket_of(connection), call->signature.has_value())) {
       call->refusal = Response::error(http_status::kUnavailable,
                                       fmt::format("refused: {} connections are already open", connection_limit()));
+      if (route != routes_.end() && route->second.on_turned_away) {
+        route->second.on_turned_away();
+      }
     } else if (route == routes_.end()) {
       call->refusal = Response::error(http_status::kNotFound, fmt::format("no call {} here", ingest::quote(path)));
     } else if (const bool post = route->second.method == Method::kPost;

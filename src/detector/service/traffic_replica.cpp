@@ -234,11 +234,15 @@ bool TrafficReplica::stop() {
   return replica_.stop(kStopLimit);
 }
 
+void TrafficReplica::note_refusal() {
+  refusing_until_ = Clock::now() + kRefusalShown;
+  traffic_.note_omitted();
+}
+
 Response TrafficReplica::publish(const Request& request) {
   const auto note = [this](unsigned status) {
     if (status == http_status::kUnavailable) {
-      refusing_until_ = Clock::now() + kRefusalShown;
-      traffic_.note_omitted();
+      note_refusal();
     }
   };
   try {
@@ -288,7 +292,8 @@ NodeReport TrafficReplica::report() const {
 Routes TrafficReplica::routes() {
   Routes routes = page_routes();
   detection_.add_to(routes);
-  routes["/v1/publish"] = {Method::kPost, [this](const Request& request) { return publish(request); }};
+  routes["/v1/publish"] = {Method::kPost, [this](const Request& request) { return publish(request); },
+                           [this] { note_refusal(); }};
   routes["/v1/totals"].handle = [this](const Request& request) { return counts_.totals(request); };
   routes[std::string(kSamplesPath)] = {
       Method::kPost, [this](const Request& request) {

@@ -47,6 +47,7 @@ class TrafficReplica final : public NodeService {
   [[nodiscard]] std::shared_ptr<const ingest::PrefixTable> usable_table() const;
   [[nodiscard]] std::shared_ptr<const ingest::PrefixTable> table_for_clients() const;
   Response publish(const Request& request);
+  void note_refusal();
   void report_keys(NodeStatus& status) const;
   /// Starts acting, which relies on what the keys mean.
   void activate();
