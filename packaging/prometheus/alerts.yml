@@ -52,6 +52,7 @@ groups:
 
       # A shard whose witnesses are all down has no series, so the second part counts the shards that have some.
       # A witness that is cut off, or whose disk hangs, stays ready. The last two parts look for the replicas' heartbeats.
+      # Replicas that embed the library serve no metrics, so there it also fires when none of them runs.
       - alert: TallycastNotSaving
         expr: >
           sum by (shard) (tallycast_ready{role="witness"}) < 2
@@ -60,7 +61,7 @@ groups:
                or count(count by (shard) (last_over_time(tallycast_ready{role="witness"}[1h])))
                or vector(1))
           or sum by (shard) (irate(tallycast_disk_syncs_total{role="witness"}[5m]) > bool 0) < 2
-            and on () max(tallycast_ready{role="replica"}) == 1
+            and on () (max(tallycast_ready{role="replica"}) == 1 or max(tallycast_embedded_replicas) == 1)
           or max(irate(tallycast_updates_saved_total{role="replica"}[5m]) and tallycast_ready == 1) == 0
         for: 15s
         labels: {severity: page}

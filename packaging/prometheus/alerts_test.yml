@@ -54,6 +54,20 @@ tests:
       - {eval_time: 4m, alertname: TallycastNotSaving}
       - {eval_time: 7m, alertname: TallycastNotSaving, exp_alerts: [*not_saving]}
 
+  - name: two witnesses are cut off from replicas that embed the library
+    interval: 1m
+    input_series:
+      - {series: 'tallycast_embedded_replicas{role="switch",id="0"}', values: 1x9}
+      - {series: 'tallycast_ready{role="witness",id="0"}', values: 1x9}
+      - {series: 'tallycast_ready{role="witness",id="1"}', values: 1x9}
+      - {series: 'tallycast_ready{role="witness",id="2"}', values: 1x9}
+      - {series: 'tallycast_disk_syncs_total{role="witness",id="0"}', values: 0+100x9}
+      - {series: 'tallycast_disk_syncs_total{role="witness",id="1"}', values: 0+100x4 400x5}
+      - {series: 'tallycast_disk_syncs_total{role="witness",id="2"}', values: 0x9}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: TallycastNotSaving}
+      - {eval_time: 7m, alertname: TallycastNotSaving, exp_alerts: [*not_saving]}
+
   - name: no replica gets receipts
     interval: 1m
     input_series:
