@@ -15,6 +15,8 @@ constexpr Packet kMalformed{.kind = Packet::Kind::kMalformed};
 constexpr std::uint32_t kIpv4HeaderBytes = 20;
 constexpr std::uint32_t kIpv6HeaderBytes = 40;
 constexpr std::uint8_t kNoNextHeader = 59;
+/// What may follow a packet in its frame: padding, the checksum and a tap's timestamp.
+constexpr std::uint32_t kLongestTrailer = 24;
 /// How the addresses of NAT64 begin.
 constexpr std::uint64_t kTranslated = 0x0064'FF9B;
 /// The EtherTypes of a link's own chatter and of storage, which hide no IP. Any other might, so it is reported.
@@ -107,7 +109,8 @@ Packet from_labelled(Rest rest) {
   rest.in_pseudowire = true;
   if (as_ip.kind == Packet::Kind::kIp) {
     const Packet inner = from_typed_header(rest, 14, 12);
-    const bool is_certain = is_ip && (rest.ip_version() == 4 || as_ip.stated_bytes == as_ip.ip_bytes);
+    const bool fits = as_ip.stated_bytes == as_ip.ip_bytes && rest.wire_bytes() - as_ip.ip_bytes <= kLongestTrailer;
+    const bool is_certain = is_ip && (rest.ip_version() == 4 || fits);
     if (!is_certain && is_sound(inner)) {
       return inner;
     }

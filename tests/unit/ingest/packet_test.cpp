@@ -81,6 +81,18 @@ TEST(Packet, ALabelledPacketThatAlsoReadsAsAPseudowireCountsForItsDestination) {
   EXPECT_EQ(parse(join({words({0x00020140}), packet}), Link::kMpls).destination, address("0.48.0.0"));
 }
 
+TEST(Packet, AnIpv6LengthDecidesAgainstAPseudowireOnlyIfItFillsTheFrame) {
+  // As IPv6, the addresses state 104 bytes, and the inner source begins a routed destination.
+  Buffer load = join({halves({0x6487, 0x8812, 64}), Buffer(6, 2), halves({0x86DD}), ip_header("2001:db8::7", 440)});
+  load[24] = 0x20;
+  const auto destination = [&](std::uint32_t bytes) {
+    return parse_packet(Link::kMpls, join({words({0x00020140}), load}), 4 + bytes).destination;
+  };
+  EXPECT_EQ(destination(454), address("2001:db8::7"));
+  EXPECT_NE(destination(104), address("2001:db8::7"));
+  EXPECT_EQ(destination(108), destination(104));
+}
+
 TEST(Packet, LabelledIpv6CountsInAFrameThatWasCut) {
   for (const char* destination : {"2001:db8::7", "64:ff9b::c000:207"}) {
     const Buffer cut = join({words({0x00020140}), ip_header(destination, 1500), Buffer(60)});
