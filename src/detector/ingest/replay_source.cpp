@@ -21,19 +21,21 @@ class Pace {
     const Duration step = timestamp - latest_.value_or(timestamp);
     if (step < -kMaxDisorder) {
       // A stepped clock or joined files. Waiting for the old time would play all that follows in one tick.
-      before_step_ = latest_;
+      const bool follows_stray = before_step_ && elapsed_ == elapsed_before_step_;
+      before_step_ = follows_stray ? before_step_ : latest_;
       elapsed_before_step_ = elapsed_;
       latest_ = timestamp;
-    } else if (step > kMaxDisorder && before_step_ && std::chrono::abs(timestamp - *before_step_) <= kMaxDisorder) {
+    } else if (step > kMaxDisorder && before_step_ &&
+               std::chrono::abs(timestamp - *before_step_) <= std::max<Duration>(kMaxDisorder, step / kNearPart)) {
       // The step back was a few stray stamps, so the way forward again is no silence. If that keeps happening there are
       // two clocks, and the first one's own advance sets the pace.
-      if (std::exchange(has_returned_, true)) {
-        elapsed_ = std::max(elapsed_, elapsed_before_step_ + (timestamp - *before_step_));
+      if (const Duration gap = timestamp - *before_step_; std::exchange(has_returned_, true) || gap > kMaxDisorder) {
+        elapsed_ = std::max(elapsed_, after(elapsed_before_step_, gap));
       }
       before_step_.reset();
       latest_ = timestamp;
     } else if (step >= Duration::zero()) {
-      elapsed_ = std::min(elapsed_ + step, kForever);
+      elapsed_ = after(elapsed_, step);
       latest_ = timestamp;
     }
     return elapsed_;
@@ -43,6 +45,14 @@ class Pace {
   /// Captures from several queues are out of order by less than this. Such a frame plays with the one before it.
   static constexpr Duration kMaxDisorder = std::chrono::milliseconds(10);
   static constexpr Duration kForever = std::chrono::years(100);
+  /// A step forward that ends within this part of its length from where the clock was is a return.
+  static constexpr int kNearPart = 10;
+  /// A longer one is a clock that was set, or a damaged stamp.
+  static constexpr Duration kLongestSilence = std::chrono::days(1);
+
+  static Duration after(Duration elapsed, Duration silence) {
+    return silence > kLongestSilence ? elapsed : std::min(elapsed + silence, kForever);
+  }
 
   std::optional<Duration> latest_;
   std::optional<Duration> before_step_;

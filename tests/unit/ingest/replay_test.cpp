@@ -72,6 +72,21 @@ TEST_F(Replay, AStrayStampMakesNoSilence) {
   EXPECT_THAT(pull_at({0ms, 10ms, 20ms}), ElementsAre(1, 3, 1));
 }
 
+TEST_F(Replay, StrayStampsInASilenceLeaveItAsItWas) {
+  record({0ms, -kRecorded, 20ms, -1h, 40ms, -1h, -kRecorded, 60ms});
+  EXPECT_THAT(pull_at({0ms, 19ms, 20ms, 39ms, 40ms, 59ms, 60ms}), ElementsAre(2, 0, 2, 0, 3, 0, 1));
+}
+
+TEST_F(Replay, AClockThatLeapsByYearsMakesNoSilence) {
+  record({-kRecorded, 0ms, 20ms, std::chrono::years(3), 40ms, 60ms});
+  EXPECT_THAT(pull_at({0ms, 20ms, 40ms}), ElementsAre(2, 3, 1));
+}
+
+TEST_F(Replay, ASilenceAfterAStepBackIsKept) {
+  record({0ms, -1s, 2s});
+  EXPECT_THAT(pull_at({0ms, 2999ms, 3s}), ElementsAre(2, 0, 1));
+}
+
 TEST_F(Replay, ARestartedReplicaSkipsWhatItMissed) {
   record({0ms, 10ms, 20ms, 30ms});
   EXPECT_THAT(pull_at({25ms, 35ms}), ElementsAre(0, 1));
