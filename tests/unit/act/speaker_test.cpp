@@ -30,6 +30,18 @@ class Speaking : public testing::Test {
       }
     }
   }
+  void tell_sessions() {
+    for (unsigned router = 0; router < routers; ++router) {
+      speaker.hear("Neighbor 192.0.2." + std::to_string(9 + router));
+      for (const char* text :
+           {is_up ? "   state   ESTABLISHED" : "   state   CONNECT", "   ipv4 unicast: enabled enabled disabled",
+            "   ipv6 unicast: enabled disabled disabled"}) {
+        speaker.hear(text);
+      }
+      speaker.hear(refreshes ? "   route-refresh: enabled enabled" : "");
+      speaker.hear(has_refreshed ? "   refresh: 0 1" : "   refresh: 0 0");
+    }
+  }
   void answer(const std::string& line) {
     const std::vector<std::string> words = absl::StrSplit(line, ' ');
     if (is_frozen) {
@@ -42,16 +54,7 @@ class Speaking : public testing::Test {
     if (words.back() == "summary") {
       speaker.hear("Peer            AS        up/down state       |     #sent     #recvd");
     } else if (words[2] == "extensive") {
-      for (unsigned router = 0; router < routers; ++router) {
-        speaker.hear("Neighbor 192.0.2." + std::to_string(9 + router));
-        for (const char* text :
-             {is_up ? "   state   ESTABLISHED" : "   state   CONNECT", "   ipv4 unicast: enabled enabled disabled",
-              "   ipv6 unicast: enabled disabled disabled"}) {
-          speaker.hear(text);
-        }
-        speaker.hear(refreshes ? "   route-refresh: enabled enabled" : "");
-        speaker.hear(has_refreshed ? "   refresh: 0 1" : "   refresh: 0 0");
-      }
+      tell_sessions();
     } else if (words[1] == "adj-rib") {
       speaker.hear(listed.empty() ? ""
                                   : "neighbor 192.0.2.9 local-ip a local-as 1 peer-as 1 router-id b "
