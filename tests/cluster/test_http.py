@@ -6,6 +6,7 @@ import re
 import resource
 import signal
 import socket
+import time
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
@@ -191,6 +192,22 @@ def test_clients_that_take_every_connection_lock_no_node_out_and_refused_publish
         assert full.call("/v1/peer/bans")[0] == 200
         assert ask(pool[-1], "POST", "/v1/publish", '{"counts": []}')[0] == 503
         eventually(lambda: "publishes_refused" in ask(pool[0], "GET", "/v1/status")[1]["detection"]["causes"])
+
+
+@pytest.mark.xfail(reason="top takes all of a dated publish for the last second's traffic")
+def test_top_takes_only_the_last_second_of_a_dated_publish(up):
+    replica = up().replicas[0]
+    minute = json.dumps({"counts": [{"prefix": A, "packets": 600, "bytes": 60_000}]})
+
+    def rate_after_a_publish():
+        replica.call("/v1/publish?span_ms=60000", minute)
+        rates = []
+        for _ in range(25):
+            time.sleep(0.1)
+            rates.append(replica.call("/v1/top")[1].get("network", {}).get("packets_per_s", 0))
+        return max(rates)
+
+    assert eventually(rate_after_a_publish) < 30
 
 
 def test_the_port_cannot_be_shared(cluster):
