@@ -13,24 +13,25 @@ A model, while it ran the tests on busy cores.
 ## Cause
 
 `Arrears` took the pace from the least of three seconds. A stall of 600 ms made one of them short, so a later backlog seemed to be paid off long before it was.
-That was shown in simulated time. Four later failures were traced, and had another cause: the starved sender fell behind in its first 4 s, before any pace is known.
+That was shown in simulated time. Four later failures were traced, and had another cause: the starved sender fell behind in its first 4 s, before any pace was known.
 
 ## Fix
 
-The pace stays within a quarter of the middle one of the three.
+The pace stays within a quarter of the middle one of the three. Before three are known, two seconds that agree set it.
 
-**The cluster test still fails on overloaded cores:** 3 of 9 runs at a load near 130, 4 of 18 with six copies on four busy cores, and none of 10 in which the sender kept its pace.
+**The cluster test still fails on overloaded cores.** With the first change, it did in 3 of 9 runs at a load near 130, in 4 of 18 with six copies on four busy cores, and in none of 10 in which the sender kept its pace.
+With both changes, six copies failed 6 of 18 runs at a load near 200. In five of those the sender was behind from its first second. The sixth had two even seconds and then three uneven ones, and its host was banned during the backlog.
 
 ## Test
 
-`ExporterClock.NorDoesOneAfterAStallThatMadeThePaceUneven`, which proved up to four times the traffic without the fix. The cluster test is unchanged.
+`ExporterClock.NorDoesOneAfterAStallThatMadeThePaceUneven`, which proved up to four times the traffic without the fix, and `NorOneThatFollowsTwoEvenSeconds`, which failed without the second change. The cluster test is unchanged.
 `ExporterClock.KnownIssueNorDoesOneInTheFirstSecondsOfASenderWithNoClock` is expected to fail.
 
 ## Cost
 
-Where traffic has really fallen after an uneven second, a ban of an address that was seen before waits a little longer.
+Where traffic has really fallen after an uneven second, a ban of an address that was seen before waits a little longer. A flood of 2 s can now set the pace, where that took 3 to 4 s, and so delay the next ban of that address.
 
 ## Tried
 
 No fix is possible for a sender that is behind from its start. One failed run sent 294, 457 and 750 datagrams in its first seconds, where 714 is the limit, and with no clock that is the same as traffic that rises past it.
-Two of the four had three even seconds first. Taking the pace from those at once is left to try. It would also let a flood of a few seconds set the pace, and delay the next ban of that address.
+The sixth run above was not traced further, and may have a fix.

@@ -125,12 +125,19 @@ bool Batches::is_in_doubt() const { return telling_spells_ >= 3; }
 
 Duration Arrears::add(Time arrival, std::size_t samples) {
   if (arrival >= second_ends_) {
-    if (is_even_) {
+    if (is_even_ && seconds_[3] == 0) {
+      // Until three whole seconds are known, two that agree have to do.
+      const auto [least, most] = std::minmax(seconds_[0], seconds_[1]);
+      if (most <= kSlack * least) {
+        least_per_s_ = least;
+        most_per_s_ = most;
+      }
+    } else if (is_even_) {
       // Neither a short flood nor a second with a stall in it may set the pace.
       std::array past{seconds_[1], seconds_[2], seconds_[3]};
       std::ranges::sort(past);
       const auto [least, middle, most] = past;
-      least_per_s_ = least == 0 ? 0 : std::max(least, middle / kSteady);
+      least_per_s_ = std::max(least, middle / kSteady);
       most_per_s_ = std::min(most, kSteady * middle);
     }
     seconds_ = {0, seconds_[0], seconds_[1], seconds_[2]};

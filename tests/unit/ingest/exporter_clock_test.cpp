@@ -187,6 +187,12 @@ TEST(ExporterClock, NorDoesOneAfterAStallThatMadeThePaceUneven) {
   }
 }
 
+TEST(ExporterClock, NorOneThatFollowsTwoEvenSeconds) {
+  for (int begin = 2100; begin < 4500; begin += 300) {
+    EXPECT_LT(run(held(begin, begin + 1500, 3), [](int) { return std::nullopt; }).provable, 1.11) << begin;
+  }
+}
+
 // It is expected to fail: journal/bugs/2311-stall-spoils-pace.md.
 TEST(ExporterClock, KnownIssueNorDoesOneInTheFirstSecondsOfASenderWithNoClock) {
   const double provable = run(held(1000, 2000, 2), [](int) { return std::nullopt; }).provable;
