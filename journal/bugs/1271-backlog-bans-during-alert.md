@@ -16,9 +16,9 @@ Counts with no packets are proved by what the exact totals gain between two look
 
 ## Fix
 
-An alert now adds up about the most that the meters saw pass while the rate was over the limit. Gains wait until that is as much as a ban needs.
+An alert now has about the most that can have passed: its peak, over the time from its first window over the limit to its last. Gains wait for up to 2 s until that is as much as a ban needs.
 
-The meters give only the fullest window of each list, so this is an upper bound. Many harmless bursts under one alert add up to it, and so does one of about twenty times the limit. A backlog then still bans. A whole fix needs the meters to report dated sums, or updates to carry the age of their counts.
+The meters give only the fullest window of each list, so this is an upper bound. Two harmless bursts under one alert reach it if they are half a second apart, and so does one of about seven times the limit. A backlog then still bans. A whole fix needs the meters to report dated sums, or updates to carry the age of their counts.
 
 ## Test
 
@@ -26,7 +26,7 @@ The meters give only the fullest window of each list, so this is an upper bound.
 
 ## Cost
 
-By the code, a ban on counts with no packets may wait for up to two lists more, which is 0.4 s with aggregators. That was not measured.
+A ban on counts with no packets may wait for the next list of rates. The first form of this fix cost far more, which was [1333](1333-lumps-of-counts-banned-late.md).
 
 ## Tried
 

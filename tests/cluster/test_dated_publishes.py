@@ -68,6 +68,24 @@ def test_a_backlog_during_the_alert_of_harmless_bursts_bans_nothing(up, tmp_path
     assert banned(replica) == {OTHER_HOST}
 
 
+@pytest.mark.skipif(is_sanitized(), reason="the actor must look at the totals while a short flood lasts")
+@pytest.mark.parametrize(("span_ms", "times", "reports"), [(100, 10, 3), (1000, 3, 3)])
+def test_a_flood_that_is_reported_in_lumps_is_banned(up, tmp_path, span_ms, times, reports):
+    hosts = [f"192.0.2.{n}/32" for n in range(12)]
+    more = f'[actions]\njson_lines = "{tmp_path}/actions.jsonl"\n'
+    replica = up("--aggregators", 2, replicas=1, prefixes=[*hosts, B], rules=rules(more)).replicas[0]
+    await_flag(replica, B)
+    # A starved node may miss one, so there are several.
+    for host in hosts:
+        for _ in range(reports):
+            publish(replica, {host: times * span_ms / 1000}, span_ms)
+            time.sleep(span_ms / 1000)
+        time.sleep(0.7)
+        if banned(replica):
+            return
+    pytest.fail("no flood was banned")
+
+
 @pytest.mark.skipif(is_sanitized(), reason="the retry would be too old by the time that it has been read")
 def test_a_large_retry_keeps_its_times_beside_other_calls(up):
     others = [f"10.{n >> 8}.{n & 255}.0/24" for n in range(9000)]

@@ -24,7 +24,8 @@ struct Alert {
   Rate rate;
   /// The highest rate so far.
   Rate peak;
-  /// About the most that has passed while the rate was over the limit, in seconds of traffic at the limit.
+  /// About the most that can have passed from its first window over the limit to its last, in seconds of traffic at the
+  /// limit.
   double volume_s = 0;
   /// The `now` of the call that raised it.
   Time started;

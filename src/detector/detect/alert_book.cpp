@@ -54,15 +54,12 @@ bool AlertBook::is_news(const RatePeak& peak, Time now) const {
   return now - peak.at <= kOldPeak && (ended == just_ended_.end() || peak.at > ended->second);
 }
 
-// A list gives only its fullest window, which may lie anywhere in it. So the last one's may be two lists earlier.
-bool AlertBook::add_volume(Active& active, const RatePeak& peak, const RateReport& report) {
-  const Duration listed = report.coverage ? report.coverage->made - report.coverage->peaks_since : Duration{};
-  const std::chrono::duration<double> length =
-      std::clamp(peak.at - active.volume_to, Duration{}, peak.limit.window + (2 * std::max(listed, Duration{})));
-  active.volume_to = std::max(active.volume_to, peak.at);
-  active.volume_s += share_of(peak.rate, active.alert.limit) * length.count();
-  const bool is_step = active.volume_s > kStepOfVolume * active.alert.volume_s;
-  active.alert.volume_s = is_step ? active.volume_s : active.alert.volume_s;
+// Reports give only their fullest windows. The highest rate may have held throughout, as when counts come in lumps.
+bool AlertBook::raise_volume(Active& active, const RatePeak& peak) {
+  const std::chrono::duration<double> length = std::max(peak.at, peak.last_over.value_or(peak.at)) - active.over_from;
+  const double volume_s = share_of(highest(active.alert.peak, peak.rate), active.alert.limit) * length.count();
+  const bool is_step = volume_s > active.alert.volume_s;
+  active.alert.volume_s = is_step ? kStepOfVolume * volume_s : active.alert.volume_s;
   return is_step;
 }
 
@@ -80,7 +77,7 @@ void AlertBook::take_peak(const RatePeak& peak, const RateReport& report, const 
     }
     active.last_over = std::max(active.last_over, is_over ? peak.at : Time::min());
     if (const Rate top = highest(active.alert.peak, peak.rate);
-        is_over && (add_volume(active, peak, report) || top != active.alert.peak || !peak.ingresses.empty())) {
+        is_over && (raise_volume(active, peak) || top != active.alert.peak || !peak.ingresses.empty())) {
       active.alert.peak = top;
       active.alert.ingresses = peak.ingresses.empty() ? active.alert.ingresses : peak.ingresses;
       changes_.push_back(active.alert);
@@ -101,8 +98,8 @@ void AlertBook::take_peak(const RatePeak& peak, const RateReport& report, const 
                             .ingresses = peak.ingresses},
                   .last_over = peak.at,
                   .metered = peak.limit.rate,
-                  .volume_to = peak.at - peak.limit.window};
-    add_volume(active, peak, report);
+                  .over_from = peak.last_over.value_or(peak.at) - peak.limit.window};
+    raise_volume(active, peak);
     const Alert& alert = active_.emplace(peak.subject, std::move(active)).first->second.alert;
     if (on_alert_) {
       on_alert_(alert);

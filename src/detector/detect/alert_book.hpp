@@ -53,17 +53,16 @@ class AlertBook {
     Time last_over;
     /// The limit of the meter that last listed it.
     Rate metered;
-    /// Its volume, of which the alert is told in steps, and the end of the last window that is in it.
-    double volume_s = 0;
-    Time volume_to;
+    /// When its first window began.
+    Time over_from;
     /// By source. One source's word never fills a gap in another's, which may have seen what the first had not yet.
     std::map<std::uint16_t, Calm> calm;
   };
   using Book = std::map<Subject, Active>;
 
   void take_peak(const RatePeak& peak, const RateReport& report, const RuleTable& rules, Time now, Judgment& judgment);
-  /// True if the alert has been told.
-  static bool add_volume(Active& active, const RatePeak& peak, const RateReport& report);
+  /// True if the alert has changed.
+  static bool raise_volume(Active& active, const RatePeak& peak);
   [[nodiscard]] bool is_news(const RatePeak& peak, Time now) const;
   /// `listed` is null if the list lacks the subject. True if the alert's hold time is now proved calm.
   static bool prove_calm(Book::value_type& entry, const RatePeak* listed, const RateReport& report,

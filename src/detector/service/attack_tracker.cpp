@@ -273,7 +273,11 @@ void AttackTracker::study(std::span<const std::uint64_t> serials) {
   };
   std::vector<Canvass::File> files;
   for (const std::uint64_t serial : serials) {
-    files.push_back(file_of(cases_.at(serial)));
+    Case& attack = cases_.at(serial);
+    if (attack.inquiry->wants_counts()) {
+      attack.alert.volume_s = std::max(attack.alert.volume_s, host_.volume_of(attack.latest_alert));
+    }
+    files.push_back(file_of(attack));
   }
   canvass_.look(files, [&](std::uint64_t serial) {
     const auto found = cases_.find(serial);

@@ -34,6 +34,8 @@ class AttackTracker {
     /// The oldest so many.
     std::function<std::vector<detect::Alert>(std::size_t)> active_alerts;
     Canvass::Sources sources;
+    /// As Detector::volume_of.
+    std::function<double(std::uint64_t)> volume_of;
   };
 
   /// `actions` must outlive it.

@@ -21,6 +21,8 @@ constexpr Duration kLookBack = std::chrono::seconds(1);
 constexpr int kSlicesInPeriod = 8;
 /// Counts are published at the end of their tick, and a publisher that is cut off is not called silent at once.
 constexpr Duration kUnpublished = milliseconds(20) + timers::kSilent;
+/// Longer than the time between two lists of rates.
+constexpr Duration kWaitForMeters = std::chrono::seconds(2);
 /// For all keys of a look, and for one. A thousand give each share to within a few hundredths.
 constexpr std::size_t kSamplesInLook = 32'768;
 constexpr std::size_t kSamplesForKey = 1024;
@@ -165,15 +167,17 @@ void Canvass::read_totals(std::span<const File> files) {
     if (total && (counts.packets < total->counts.packets || counts.bytes < total->counts.bytes)) {
       continue;
     }
-    // Only the meters know when counts passed. Until they have seen enough, a gain may be old counts, so it waits.
-    if (total && total->read >= backlog_until_ &&
-        std::chrono::duration<double>(counted[i]->alert->volume_s) < counted[i]->inquiry->terms().allowance.period) {
-      continue;
-    }
+    std::vector<act::Span>& gains = counted[i]->notes->gains_;
     if (total && total->read >= backlog_until_) {
-      counted[i]->inquiry->count({total->complete_until, now,
-                                  act::Load::exactly(static_cast<double>(counts.packets - total->counts.packets),
-                                                     8 * static_cast<double>(counts.bytes - total->counts.bytes))});
+      gains.push_back({total->complete_until, now,
+                       act::Load::exactly(static_cast<double>(counts.packets - total->counts.packets),
+                                          8 * static_cast<double>(counts.bytes - total->counts.bytes))});
+    }
+    std::erase_if(gains, [now](const act::Span& gain) { return gain.end < now - kWaitForMeters; });
+    // Only the meters know when counts passed. Until they have seen enough, a gain may be old counts.
+    act::Inquiry& inquiry = *counted[i]->inquiry;
+    if (std::chrono::duration<double>(counted[i]->alert->volume_s) >= inquiry.terms().allowance.period) {
+      std::ranges::for_each(std::exchange(gains, {}), [&](const act::Span& gain) { inquiry.count(gain); });
     }
     total = {counts, now, reading->at() - *freshness.age - kUnpublished};
   }

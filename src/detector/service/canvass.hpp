@@ -47,6 +47,8 @@ class Canvass {
     };
     std::map<std::uint16_t, Ingress> ingresses_;
     std::optional<Total> total_;
+    /// What the totals have gained that the meters have yet to bear out.
+    std::vector<act::Span> gains_;
     Time looked_;
 
    public:

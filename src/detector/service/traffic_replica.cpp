@@ -176,8 +176,10 @@ std::unique_ptr<AttackTracker> TrafficReplica::make_tracker(act::Actions& action
   };
   const auto read = [this](std::span<const Key> keys) { return traffic_.read(keys); };
   return std::make_unique<AttackTracker>(
-      AttackTracker::Host{
-          [this] { return detection_.configuration(); }, active_alerts, {peers(), may_have_input, read}},
+      AttackTracker::Host{[this] { return detection_.configuration(); },
+                          active_alerts,
+                          {peers(), may_have_input, read},
+                          [this](std::uint64_t id) { return detection_.detector().volume_of(id); }},
       actions, settings_->cluster.replicas[id_].data_dir);
 }
 

@@ -214,8 +214,17 @@ TEST(Detector, AnAlertKnowsAboutHowMuchPassedOverTheLimit) {
     Rig rig({.rules = rules_with({kLimit}, 10s)});
     rig.run({{kVictim, 4 * kLimit, 13ms, length}}, length + 500ms, {.ingresses = 4});
     const double passed = 4.0 * length / 1s;
-    EXPECT_NEAR(rig.detector.active_alerts().at(0).volume_s, passed, 0.1 + (passed / 4));
+    EXPECT_GE(rig.detector.active_alerts().at(0).volume_s, passed);
+    EXPECT_LT(rig.detector.active_alerts().at(0).volume_s, 0.7 + (1.25 * passed));
   }
+}
+
+TEST(Detector, ThatHoldsForCountsThatComeOnceASecond) {
+  Rig rig({.rules = rules_with({kLimit}, 10s)});
+  for (int report = 0; report < 2; ++report) {
+    rig.run({{kVictim, 2 * kLimit, rig.elapsed, 30ms}}, 1s, {.ingresses = 1});
+  }
+  EXPECT_GE(rig.detector.active_alerts().at(0).volume_s, 2);
 }
 
 TEST(Detector, TheSmallestAlertsGiveWayWhenNoMoreCanBeKept) {
