@@ -1,6 +1,6 @@
 # 1314. Three empty folders refuse the nodes that hold everything
 
-Status: fixed
+Status: open
 
 ## Found by
 
@@ -12,16 +12,20 @@ All three witnesses of a founded cluster started with empty folders while every 
 
 ## Cause
 
-Three folders with no identity drew a new one, also where the file says `founded`.
+Three folders with no identity draw a new one, also where the file says `founded`.
 
 ## Fix
 
-Witnesses that wait on three such folders take the identity of the first signed frame from a replica or aggregator. They then refill as after the loss of two disks. If nodes of two identities run, the witnesses go on waiting.
+None. A safe one would refill only on the word of an operator, from nodes that agree on one identity, and would end in an identity that the old disks do not have.
 
 ## Test
 
-`ThreeFoldersLost` in `tests/unit/library/lost_folders_test.cpp`.
+`tests/open/cases/three_folders_lost.py`, which is expected to fail.
 
 ## Cost
 
 None.
+
+## Tried
+
+45d379c let the witnesses take the identity of the first replica or aggregator that they heard. That caused bugs 1351, 1352 and 1356, which are worse, and was undone. The safe fix was not tried, for lack of time.

@@ -3,6 +3,7 @@
 import shutil
 import socket
 import subprocess
+import time
 import tomllib
 from contextlib import contextmanager
 
@@ -11,8 +12,8 @@ from harness import PROGRAM, A, Node, eventually, run
 
 
 @contextmanager
-def running(site):
-    """Yields the only replica."""
+def running_nodes(site):
+    """Yields the nodes, of which the only replica is the last."""
     file, token = site / "cluster.toml", (site / "api-token").read_text().strip()
     nodes = []
     try:
@@ -22,11 +23,21 @@ def running(site):
                 entry = dict(role=role, id=number, pid=0, http=f"http://{spec['http']}", argv=argv)
                 nodes.append(Node({**entry, "data_dir": "", "log": site / "log"}, token))
                 nodes[-1].start()
-        yield nodes[-1]
+        yield nodes
     finally:
         for node in nodes:
-            node.process.kill()
-            node.process.wait()
+            kill(node)
+
+
+@contextmanager
+def running(site):
+    with running_nodes(site) as nodes:
+        yield nodes[-1]
+
+
+def kill(node):
+    node.process.kill()
+    node.process.wait()
 
 
 def init(tmp_path, host, *options):
@@ -85,6 +96,31 @@ def test_witnesses_on_other_addresses_begin_only_when_told_and_only_once(tmp_pat
         eventually(replica.ready)
         replica.save({A: (700, 7)})
     assert_never_begins_again(site)
+
+
+def test_witnesses_that_start_without_their_disks_wait_for_them_though_a_replica_runs(tmp_path):
+    site, data, disks = init(tmp_path, "127.0.0.1"), tmp_path / "data", tmp_path / "disks"
+    with running_nodes(site) as (*_, first, second, third, replica):
+        witnesses = (first, second, third)
+        eventually(lambda: all(node.ready() for node in (*witnesses, replica)))
+        replica.save({A: (700, 7)})
+        eventually(lambda: not list(data.glob("*/first-start")))
+        disks.mkdir()
+        for witness in witnesses:
+            kill(witness)
+        for folder in list(data.glob("witness-*")):
+            folder.rename(disks / folder.name)
+        for witness in witnesses:
+            witness.start()
+        time.sleep(3)
+        assert not any(witness.ready() for witness in witnesses)
+        assert not list(data.glob("witness-*/checkpoint"))
+    for folder in list(disks.iterdir()):
+        shutil.rmtree(data / folder.name)
+        folder.rename(data / folder.name)
+    with running(site) as replica:
+        eventually(replica.ready)
+        assert replica.totals([A]) == {A: (700, 7)}
 
 
 def test_a_file_that_an_earlier_init_left_unmarked_counts_as_founded(tmp_path, host):

@@ -45,24 +45,6 @@ bool IdentityCheck::may_hear_early(Bytes datagram) const {
   return passed() && frame->cluster() != ClusterId{};
 }
 
-void IdentityCheck::overhear(NodeId from, Bytes datagram, Time now) {
-  const std::optional<Frame> frame = all_blank_ && lost_ && !overheard_ ? Frame::open(datagram) : std::nullopt;
-  if (!frame || frame->cluster() == ClusterId{} || frame->sender() != from ||
-      (role_of(from) != Role::kReplica && role_of(from) != Role::kAggregator)) {
-    return;
-  }
-  const ClusterId drawn = std::exchange(context_->cluster_id, frame->cluster());
-  overheard_ = context_->admit(from, datagram, now).has_value();
-  if (overheard_) {
-    own_.cluster = frame->cluster();
-    own_.confirmed = true;
-    answers_ = {};
-    rival_.reset();
-  } else {
-    context_->cluster_id = drawn;
-  }
-}
-
 void IdentityCheck::on_recovered() {
   own_.folder = FolderState::kWhole;
   stored_ = own_.cluster;
@@ -124,8 +106,7 @@ bool IdentityCheck::on_claim(std::size_t witness, const Identity& claim) {
     answers_.at(witness) = claim;
     decide();
   } else if (claim.token == own_.token && claim.cluster != own_.cluster &&
-             ((claim.confirmed && !overheard_) ||
-              (lost_ && own_.on_disk == ClusterId{} && claim.folder == FolderState::kWhole))) {
+             (claim.confirmed || (lost_ && own_.on_disk == ClusterId{} && claim.folder == FolderState::kWhole))) {
     // Witnesses that wait on empty folders give up the identity that they drew when one folder comes back.
     rival_ = claim;
   }
@@ -211,10 +192,6 @@ void IdentityCheck::decide() {
     lost_ = !renewed_ && own_.folder != FolderState::kWhole &&
             (own_.folder == FolderState::kDamaged || context_->cluster.founded ||
              std::ranges::any_of(given(answers_), was_written));
-    const auto is_blank = [](const Identity& one) {
-      return one.on_disk == ClusterId{} && one.folder != FolderState::kWhole;
-    };
-    all_blank_ = is_blank(own_) && std::ranges::all_of(given(answers_), is_blank);
     own_.confirmed = true;
     context_->cluster_id = own_.cluster;
     answers_ = {};
@@ -224,7 +201,7 @@ void IdentityCheck::decide() {
 void IdentityCheck::renew() {
   own_.cluster = successor_of(own_.cluster);
   own_.token = context_->make_token();
-  own_.confirmed = lost_ = overheard_ = false;
+  own_.confirmed = lost_ = false;
   renewed_ = true;
   stored_ = context_->cluster_id = {};
   answers_ = {};

@@ -35,8 +35,6 @@ class IdentityCheck {
 
   /// Returns whether the claim made it renew().
   bool on_claim(std::size_t witness, const Identity& claim);
-  /// Three folders that have lost the identity along with all else take it from a node that still runs.
-  void overhear(NodeId from, Bytes datagram, Time now);
   /// The folder now has everything that the other two had.
   void on_recovered();
   /// Moves on to the cluster's next identity, which the other two take when they hear of it, and starts the check
@@ -78,9 +76,6 @@ class IdentityCheck {
   std::optional<Identity> rival_;
   bool lost_ = false;
   bool renewed_ = false;
-  /// No folder had an identity, though the cluster is founded, and whether a running node has named one since.
-  bool all_blank_ = false;
-  bool overheard_ = false;
   Time ask_due_ = kLongAgo;
 };
 

@@ -41,9 +41,6 @@ void WitnessMachine::receive(NodeId from, Bytes datagram, Time now) {
     if (failed_ || log_.overwhelmed()) {
       return;
     }
-    if (phase_ == Phase::kLearning) {
-      identity_.overhear(from, frame, now);
-    }
     if (identity_.may_hear(frame, phase_ == Phase::kActive)) {
       receive_frame(from, frame, now);
     } else {

@@ -104,27 +104,6 @@ TEST_P(TwoFoldersLost, SavingResumesWithAllThatAReplicaHas) {
   expect_nothing_lost();
 }
 
-class ThreeFoldersLost : public TwoFoldersLost {
- protected:
-  void lose_all_and_expect_nothing_lost() {
-    start();
-    save_and_lose_folders();
-    wipe_witnesses();
-    cluster.founded = true;
-    start_witnesses();
-    ASSERT_TRUE(eventually([&] { return all_witnesses(&NodeStatus::ready); }));
-    expect_nothing_lost();
-  }
-};
-INSTANTIATE_TEST_SUITE_P(, ThreeFoldersLost, testing::Values(Loss{"Empty", 0, false}));
-
-TEST_P(ThreeFoldersLost, SavingResumesWithAllThatAReplicaHas) { lose_all_and_expect_nothing_lost(); }
-
-TEST_P(ThreeFoldersLost, SavingResumesWithAllThatAnAggregatorHas) {
-  take_sums();
-  lose_all_and_expect_nothing_lost();
-}
-
 TEST_P(TwoFoldersLost, SavingResumesWithAllThatAnAggregatorHas) {
   take_sums();
   start();
