@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <thread>
+#include <tuple>
 
 #include "detector/service/first_start.hpp"
 #include "detector/service/http_client.hpp"
@@ -29,10 +30,11 @@ bool waits_with_no_data(const Answer& answer) {
 /// Returns whether the witnesses of one shard have begun, now or earlier.
 bool try_to_begin(const service::Client& client, std::span<const NodeName> witnesses) {
   const std::vector<Answer> answers = client.ask_all(witnesses, {.path = "/v1/status"});
-  return std::ranges::any_of(answers, is_ready) ||
-         (std::ranges::all_of(answers, waits_with_no_data) &&
-          client.ask(witnesses.front(), {.path = "/v1/accept-loss", .method = service::Method::kPost})
-              .body.value("accepted", false));
+  // A witness forgets this when it restarts, so it is told again until they have begun.
+  if (std::ranges::all_of(answers, waits_with_no_data)) {
+    std::ignore = client.ask(witnesses.front(), {.path = "/v1/accept-loss", .method = service::Method::kPost});
+  }
+  return std::ranges::any_of(answers, is_ready);
 }
 
 }  // namespace
@@ -61,7 +63,7 @@ int found(const std::filesystem::path& cluster) {
     }
     std::ranges::for_each(shard, [&](NodeName witness) { first_start.use_up(witness.id); });
   }
-  fmt::print("The cluster is founded, and saves within a few seconds.\n");
+  fmt::print("The cluster is founded.\n");
   return 0;
 }
 

@@ -98,6 +98,15 @@ def test_witnesses_on_other_addresses_begin_only_when_told_and_only_once(tmp_pat
     assert_never_begins_again(site)
 
 
+def test_a_cluster_begins_though_a_witness_restarts_as_soon_as_it_is_founded(tmp_path, host):
+    site = init(tmp_path, host)
+    with running_nodes(site) as (*_, first, _, _, replica):
+        assert "is founded" in found(site)
+        kill(first)
+        first.start()
+        eventually(lambda: first.ready() and replica.ready())
+
+
 def test_witnesses_that_start_without_their_disks_wait_for_them_though_a_replica_runs(tmp_path):
     site, data, disks = init(tmp_path, "127.0.0.1"), tmp_path / "data", tmp_path / "disks"
     with running_nodes(site) as (*_, first, second, third, replica):
