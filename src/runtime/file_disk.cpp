@@ -31,12 +31,15 @@ std::optional<std::uint64_t> segment_named(const std::string& name) {
   return name == segment_name(segment) ? std::optional(segment) : std::nullopt;
 }
 
-/// Changes when the file is replaced or written. Empty if there is none.
+/// Changes when the file is replaced.
+std::string identity_of(const struct stat& file) { return fmt::format("{} {} ", file.st_dev, file.st_ino); }
+
+/// The file's identity, and then what changes when it is written. Empty if there is no file.
 std::string stamp_of(const std::filesystem::path& file) {
   struct stat found{};
   return stat(file.c_str(), &found) != 0
              ? ""
-             : fmt::format("{} {} {} {}", found.st_dev, found.st_ino, found.st_mtim.tv_sec, found.st_mtim.tv_nsec);
+             : fmt::format("{}{} {};", identity_of(found), found.st_mtim.tv_sec, found.st_mtim.tv_nsec);
 }
 
 bool is_of_removal(const std::exception& error) {
@@ -132,7 +135,9 @@ bool FileDisk::check() {
 
 bool FileDisk::is_replaced() {
   const std::scoped_lock lock(files_mutex_);
-  if (const std::string stamp = found_ ? stamp_of(path_ / kCheckpoint) : ""; !stamp.empty() && stamp != found_) {
+  const std::string stamp = found_ ? stamp_of(path_ / kCheckpoint) : "";
+  const auto fits = [&stamp](const std::string& known) { return !known.empty() && stamp.starts_with(known); };
+  if (!stamp.empty() && !fits(found_.value_or("")) && !fits(written_)) {
     replaced_ = true;
   }
   return replaced_;
@@ -245,12 +250,18 @@ void FileDisk::write_checkpoint(Bytes file, std::uint64_t first_kept) {
   const Descriptor written = folder_->open(kNewCheckpoint, O_WRONLY | O_CREAT | O_TRUNC);
   write_and_sync(written, file);
   require_own();
+  struct stat own{};
+  checked(fstat(written.fd(), &own), "cannot stat");
   {
     const std::scoped_lock lock(files_mutex_);
-    found_.reset();
+    written_ = identity_of(own);
   }
   forget(path_ / kCheckpoint);
   std::filesystem::rename(path_ / kNewCheckpoint, path_ / kCheckpoint);
+  {
+    const std::scoped_lock lock(files_mutex_);
+    found_ = written_;
+  }
   remember(path_ / kCheckpoint, written);
   folder_->sync();
   for (const std::uint64_t segment : segments()) {

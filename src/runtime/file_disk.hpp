@@ -60,7 +60,7 @@ class FileDisk final : public Disk {
   void run_and_check(const std::function<void()>& job);
   /// Returns whether files are lost.
   bool check();
-  /// Returns whether someone else has put a checkpoint here before this run has written one.
+  /// Returns whether someone else has put a checkpoint here.
   bool is_replaced();
   void require_own();
   void remember(const std::filesystem::path& path, const Descriptor& file);
@@ -72,8 +72,10 @@ class FileDisk final : public Disk {
   bool reopens_ = false;
   /// The inode and the least size of each file that saved updates rest on.
   std::map<std::filesystem::path, std::pair<std::uint64_t, std::int64_t>> files_;
-  /// The checkpoint that was read, as stamp_of() has it. Empty once this run writes its own.
+  /// The checkpoint that was read, as stamp_of() has it. Once this run has put its own in place, the identity of that.
   std::optional<std::string> found_;
+  /// The identity of the checkpoint that was written last, which may be about to take the place of the other.
+  std::string written_;
   std::mutex files_mutex_;
   std::atomic<bool> replaced_{false};
   std::atomic<bool> lost_{false};

@@ -137,6 +137,19 @@ TEST_F(Disks, ACheckpointThatAppearsBeforeTheFirstIsWrittenEndsTheRunAndIsKept) 
   EXPECT_EQ(reopen(), (Files{{7}}));
 }
 
+TEST_F(Disks, AFolderThatTakesThePlaceOfOneWithACheckpointEndsTheRunAndIsKept) {
+  checkpoint({8});
+  checkpoint({9});
+  ASSERT_EQ(disk->failure(), "");
+  std::filesystem::rename(folder, scratch.path / "hidden");
+  std::filesystem::create_directory(folder);
+  rig::write_file(folder / "checkpoint", Buffer{7});
+  disk->next_segment();
+  append({1});
+  ASSERT_THAT(disk->failure(), HasSubstr("mounted or restored"));
+  EXPECT_EQ(reopen(), (Files{{7}}));
+}
+
 TEST_F(Disks, AFolderInUseOrUnusableIsRefusedByName) {
   EXPECT_THAT([&] { Folder{folder}; }, ThrowsMessage<Error>(HasSubstr("another process is using")));
   rig::write_file(scratch.path / "file", {});
