@@ -1,4 +1,6 @@
 // Restarts that once left a cluster stuck, and what past lives may and may not cost.
+#include <gtest/gtest-spi.h>
+
 #include "protocol/wire/records.hpp"
 #include "sim/sums_script.hpp"
 
@@ -50,6 +52,34 @@ TEST_P(Recovery, ADamagedFolderThatHoldsOnlyALifeWhichNoOtherHasIsMended) {
   sim.hosts.kill(kR1);
   sim.finish();
   EXPECT_EQ(sim.total(kR1), kCounts);
+}
+
+/// No witness has a checkpoint yet, and damage leaves witness 1 with no record of that.
+bool begins_after_damage_in_the_first_start(bool has_life) {
+  Simulation sim(plan_for(2));
+  stall_disks(sim, {kW0, kW2});
+  sim.run_for(50ms);
+  sim.hosts.process(kW1).disk()->crash();
+  Medium& folder = sim.hosts.process(kW1).medium;
+  Bytes written = folder.segments.begin()->second;
+  Buffer log;
+  append_record(log, RecordType::kFormat, take_record(written).value().payload);
+  if (has_life) {
+    append_record(log, RecordType::kPublisherLife, serialize(Mark{{1, life_after(Life{}, 1), 0}}));
+  }
+  folder = {.checkpoint = {1}, .segments = {{0, log}}};
+  lose_witnesses(sim);
+  start_witnesses(sim);
+  return sim.run_until([&] { return sim.hosts.process(kW0).status().ready; }, 1s);
+}
+
+TEST_P(Recovery, AFolderThatIsDamagedInTheFirstStartIsMended) {
+  EXPECT_TRUE(begins_after_damage_in_the_first_start(false));
+}
+
+// It is expected to fail: journal/bugs/2604-damage-in-the-first-start.md.
+TEST_P(Recovery, AFolderThatIsDamagedInTheFirstStartIsMendedThoughItHoldsALife) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(begins_after_damage_in_the_first_start(true)), "begins_after_damage");
 }
 
 TEST_P(Recovery, NoNodeIsToldAnIdentityThatARestartCouldReplace) {

@@ -1,0 +1,31 @@
+# 2604. A disk that is damaged during the first start leaves all witnesses waiting
+
+Status: open
+
+## Found by
+
+The simulator: seeds 7100165, 7400939 and 91008260, on various commits.
+
+## How it showed
+
+One witness's folder was damaged before the others had their first checkpoints. No witness became ready, since they waited for `accept-loss`. Nothing had been saved, and no answer is wrong.
+
+## Cause
+
+A damaged folder may have no record left of which witnesses had a checkpoint. `FolderReader::result` then guesses that all had, if it holds any stream, even one with no update. A witness that has yet to write its first checkpoint then counts as a second lost folder.
+
+## Fix
+
+None. The same guess makes the witnesses wait when one folder is damaged and two are really lost, so a narrower one could turn that wait into a silent loss.
+
+## Test
+
+`AFolderThatIsDamagedInTheFirstStartIsMendedThoughItHoldsALife` in `tests/sim/recovery_test.cpp`, which is expected to fail. The test before it differs only in the stream, and passes.
+
+## Cost
+
+None.
+
+## Tried
+
+No change was built.
