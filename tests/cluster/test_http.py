@@ -194,7 +194,6 @@ def test_clients_that_take_every_connection_lock_no_node_out_and_refused_publish
         eventually(lambda: "publishes_refused" in ask(pool[0], "GET", "/v1/status")[1]["detection"]["causes"])
 
 
-@pytest.mark.xfail(reason="top takes all of a dated publish for the last second's traffic")
 def test_top_takes_only_the_last_second_of_a_dated_publish(up):
     replica = up().replicas[0]
     minute = json.dumps({"counts": [{"prefix": A, "packets": 600, "bytes": 60_000}]})

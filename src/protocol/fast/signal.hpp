@@ -159,7 +159,7 @@ struct Signal {
   Single cut_packets;
   /// Of the groups whose sums are among the records.
   std::uint32_t sums_digest = 0;
-  /// All of the tick's entries added up, in the frame of rank 0.
+  /// All that the tick has of the last second, added up, in the frame of rank 0.
   Counts totals;
   /// In the frame of rank 0: this tick's, and those of the ticks before it.
   std::vector<TickHead> heads;

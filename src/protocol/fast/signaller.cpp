@@ -41,6 +41,8 @@ constexpr Duration kShortestBatch = std::chrono::milliseconds(20);
 constexpr Duration kLongestBatch = std::chrono::milliseconds(500);
 /// A tick has no bin for counts that are older.
 constexpr Duration kBinsReach = kBin * std::int64_t{TickCounts::kMostBins};
+/// The survey takes a tick's totals for traffic of its present second.
+constexpr Duration kTotalsReach = std::chrono::seconds(1);
 
 std::uint64_t in_us(Duration duration) { return static_cast<std::uint64_t>(duration / std::chrono::microseconds(1)); }
 
@@ -193,10 +195,7 @@ void Signaller::encode(Variable& variable, std::span<const Entry> entries, std::
   signal_.spread_us = static_cast<std::uint32_t>(std::min<std::uint64_t>(in_us(variable.spread), Signal::kOmits - 1));
   signal_.spread_us |= ticks_ <= variable.omits_until ? Signal::kOmits : 0;
   signal_.sums_digest = limits.sums().digest();
-  signal_.totals = {};
-  for (const Entry& entry : variable.counts.of_keys()) {
-    signal_.totals += entry.counts;
-  }
+  signal_.totals = variable.counts.total_since(sent_ - kTotalsReach);
 
   Head& own = variable.heads.at(ticks_ % variable.heads.size());
   const auto is_large = [seconds](const Record& one) { return one.weight > kHeadPart * seconds; };

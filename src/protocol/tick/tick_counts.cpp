@@ -72,6 +72,25 @@ std::span<const Entry> TickCounts::of_keys() const {
   return {summed_.begin(), std::ranges::lower_bound(summed_, Key{keys_}, {}, &Entry::key)};
 }
 
+Counts TickCounts::total_since(Time since) const {
+  Counts total;
+  if (std::ranges::all_of(runs_, [since](const Run& run) { return run.passed.from >= since; })) {
+    std::ranges::for_each(of_keys(), [&total](const Entry& entry) { total += entry.counts; });
+    return total;
+  }
+  for (std::size_t position = 0; position < run_of_.size(); ++position) {
+    const auto& [key, counts] = gathered_.adds()[position];
+    const Period& passed = runs_[run_of_[position]].passed;
+    if (raw(key) < keys_ && passed.from >= since) {
+      total += counts;
+    } else if (raw(key) < keys_ && passed.to > since) {
+      const long double share = std::chrono::duration<long double>(passed.to - since) / (passed.to - passed.from);
+      total += {static_cast<std::uint64_t>(share * counts.bytes), static_cast<std::uint64_t>(share * counts.packets)};
+    }
+  }
+  return total == Counts{} ? Counts{.packets = 1} : total;
+}
+
 std::span<const Entry> TickCounts::take() {
   std::span<const Entry> taken = of_keys();
   if (std::ranges::count(runs_, Lanes::kFastOnly, &Run::lanes) > 0) {

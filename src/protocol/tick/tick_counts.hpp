@@ -51,6 +51,8 @@ class TickCounts {
   std::span<const Amount> split(std::size_t nth);
   /// Those of the variable's own keys.
   [[nodiscard]] std::span<const Entry> of_keys() const;
+  /// Their sum, less what is dated before `since`. It keeps one packet of that, to show that the tick was not empty.
+  [[nodiscard]] Counts total_since(Time since) const;
   /// Starts the next tick. Returns what the last had for the exact lane, in key order, until the next finish().
   std::span<const Entry> take();
 

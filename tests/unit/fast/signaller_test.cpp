@@ -161,6 +161,16 @@ TEST_F(Signals, ASumIsOneMoreEntryHoweverLightItsMembersAre) {
   EXPECT_EQ(heard.frames[0].totals.packets, 5000U);
 }
 
+TEST_F(Signals, TotalsHoldOnlyTheLastSecondOfWhatIsDated) {
+  const Time end = now + 10ms;
+  signaller.add(0, std::array{Entry{Key{1}, {4'000'000, 40'000}}}, {end - 4s, end}, Lanes::kFastOnly);
+  add_at(now - 5s, {900'000, 9000});
+  add_at(now, {700, 7});
+  EXPECT_EQ(tick().frames.at(0).totals, (Counts{1'000'700, 10'007}));
+  add_at(now - 5s, {900'000, 9000});
+  EXPECT_EQ(tick().frames.at(0).totals, (Counts{.packets = 1}));
+}
+
 TEST_F(Signals, RepeatTheLargestEntriesThreeTimesAndThenOnlyBeat) {
   tick(std::array{Entry{Key{1}, {1'000'000, 1000}}});
   for (std::size_t repeat = 0; repeat < kTicksRepeated; ++repeat) {
