@@ -69,6 +69,8 @@ A change to the protocol draws the seeds anew, so a seed that passes later prove
 ## Tried
 
 - Taking over after 250 ms whenever the error is above 1 ms changed nothing, since a restarted switch does so already. A shorter wait is within the age that a live keeper's word usually has.
+- Doubling an update's wait from its second resend on, up to 60 ms, cut the updates under a throttle from 2.02 to 1.05 times the healthy number. But one test of `LossyRollups` then failed.
+- Spreading a rollup of several trains evenly cured the script of the stale replica. It was not run against the other tests.
 - Answering all Hellos again when a switch first learns the time was not needed, once nodes tell it at once.
 - Stating a step for less long was weighed on paper. A node that missed the news would then misdate traffic unsaid, which trades a late flag for a false one. So it was done only for a step between keepers,
   where the meter can tell who missed the news. It learns the size from its own step, or from any signal that states one.
@@ -82,7 +84,7 @@ A change to the protocol draws the seeds anew, so a seed that passes later prove
 new keeper, and `AReplicaThatIsLateToFollowANewKeeperRaisesNoFlag` has a mutant for the meter's part. With that fix alone, seeds 82116069, 82213645, 82306008 and 82315144 pass on 596a304.
 
 `tests/sim/open_seeds_test.cpp` has what is expected to fail: `ALargeRollupKeepsNoReplicaOnANarrowLinkStale`, and a list of seeds, of which one that passes by chance is skipped.
-Seed 86111133 is skipped already, so no test shows the bounds on traffic. The other open rows have no test either.
+`KnownIssues.ResendsDoNotMultiplyTheUpdatesAtThrottledSwitches` shows a replica's excess under a throttle. The other open rows have no test.
 
 ## Cost
 

@@ -1,4 +1,6 @@
 // How soon a publisher finds out that its receipts have lost their way, and how much a reader adds to any trouble.
+#include <gtest/gtest-spi.h>
+
 #include "sim/sums_script.hpp"
 
 namespace tallycast::sim {
@@ -40,6 +42,35 @@ Duration longest_wait(const Plan& plan, const Match& lost) {
 
 TEST_P(BackingOff, APublisherThatLosesItsLinkToTheWitnessesSwitchSoonHasReceiptsAgain) {
   EXPECT_LT(to_ms(longest_wait(with_light_publisher(0), from({kR1, kS0}) & to({kR1, kS0}))), 75);
+}
+
+/// How many updates a publisher sends while the switches carry a tenth of their load, against as long a healthy time.
+double updates_under_a_throttle(std::uint64_t seed) {
+  Plan plan = small_plan(4);
+  plan.seed = seed;
+  plan.background = [](std::uint16_t, Time, const auto& add) { add(0, Entry{kKey, kCounts}); };
+  Script sim(std::move(plan));
+  double sent = 0;
+  sim.fabric.drop(from({kR0, kR1, kR2}) & of_kind({Kind::kUpdate}) & [&sent](const Packet& /*packet*/) {
+    ++sent;
+    return false;
+  });
+  sim.run_for(700ms);
+  const double healthy = std::exchange(sent, 0);
+  sim.world.throttle(kS0, 1760);
+  sim.world.throttle(kS1, 1760);
+  sim.run_for(700ms);
+  return sent / healthy;
+}
+
+// journal/bugs/123-failing-seeds.md.
+TEST(KnownIssues, ResendsDoNotMultiplyTheUpdatesAtThrottledSwitches) {
+  constexpr std::uint64_t kRuns = 8;
+  double mean = 0;
+  for (std::uint64_t seed = 1; seed <= kRuns; ++seed) {
+    mean += updates_under_a_throttle(seed) / kRuns;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(mean, 1.25), "mean");
 }
 
 TEST_P(BackingOff, APublisherThatLosesItsLeafSoonHasReceiptsAgain) {
