@@ -39,9 +39,20 @@ Map& with_room(Map& map) {
 
 }  // namespace
 
-bool Balance::add(std::uint64_t way, std::uint64_t side, std::uint32_t rate, Time now) {
-  if (with_room(seen_by_side_).empty()) {
+// A stream that is forgotten may count a batch twice, so the short ones of a spray go first.
+void Balance::make_room(Time now) {
+  absl::erase_if(streams_,
+                 [now](const auto& it) { return it.second.floor == 0 || it.second.round_ends + kRound < now; });
+  absl::erase_if(seen_by_side_, [this](const auto& it) { return !streams_.contains(it.first.first); });
+  if (seen_by_side_.size() > kMostRecords / 2) {
+    seen_by_side_.clear();
     streams_.clear();
+  }
+}
+
+bool Balance::add(std::uint64_t way, std::uint64_t side, std::uint32_t rate, Time now) {
+  if (seen_by_side_.size() >= kMostRecords) {
+    make_room(now);
   }
   Stream& stream = streams_[way];
   if (now >= stream.round_ends) {
@@ -66,6 +77,8 @@ bool Balance::is_busy(std::uint64_t way, std::uint64_t side, std::uint32_t rate)
 
 bool Balance::has_several_sides(std::uint64_t way) const { return streams_.at(way).sides > 1; }
 
+bool Balance::is_long(std::uint64_t way, std::uint32_t rate) const { return streams_.at(way).counted > kChance * rate; }
+
 BothWays::Verdict BothWays::weigh(std::uint64_t router, const FlowSample& sample, Key key, Time now) {
   Router& shown = with_room(routers_)[router];
   shown.note(sample, key != kNoKey, now);
@@ -79,8 +92,12 @@ BothWays::Verdict BothWays::weigh(std::uint64_t router, const FlowSample& sample
   // A departure may name its port of arrival in another way than that port's own sample does.
   const std::uint64_t proof_way = way_if(has_inputs && !shown.departures.at(now));
   const bool adds_proof = proofs_.add(proof_way, side, sample.rate, now);
+  // A ban is of one address, whose neighbours must neither hide its traffic nor let it count twice.
+  const std::uint64_t own_way = absl::HashOf(proof_way, sample.packet.destination.hash());
+  const bool adds_own_proof = key != kNoKey && own_proofs_.add(own_way, side, sample.rate, now) &&
+                              (adds_proof || own_proofs_.is_long(own_way, sample.rate));
   const bool lacks_past = now < shown.lacks_past_until;
-  const bool proves = lacks_past ? side == kArrivals : adds_proof;
+  const bool proves = lacks_past ? side == kArrivals : adds_own_proof;
 
   const std::uint64_t way = way_if(has_inputs);
   std::uint64_t likely_side = side;

@@ -22,6 +22,8 @@ class Balance {
   /// Whether the side has lately had more samples than chance would leave over.
   [[nodiscard]] bool is_busy(std::uint64_t way, std::uint64_t side, std::uint32_t rate) const;
   [[nodiscard]] bool has_several_sides(std::uint64_t way) const;
+  /// Until then the sides differ so much by chance that the most of them is well over the stream's traffic.
+  [[nodiscard]] bool is_long(std::uint64_t way, std::uint32_t rate) const;
 
  private:
   /// In packets since the stream began.
@@ -35,6 +37,8 @@ class Balance {
     Time round_ends;
     unsigned sides = 0;
   };
+
+  void make_room(Time now);
 
   absl::flat_hash_map<std::uint64_t, Stream> streams_;
   absl::flat_hash_map<std::pair<std::uint64_t, std::uint64_t>, std::int64_t> seen_by_side_;
@@ -82,7 +86,9 @@ class BothWays {
   /// By router and source: the bundles of which the source may be a member. Zero is none.
   absl::flat_hash_map<std::pair<std::uint64_t, std::uint64_t>, std::array<std::uint64_t, 2>> bundles_;
   Balance counts_;
+  /// For each tracked prefix, and for each address in one.
   Balance proofs_;
+  Balance own_proofs_;
   /// By how many samples a stream's counts are ahead of its proof.
   absl::flat_hash_map<std::uint64_t, double> excess_;
 };

@@ -51,6 +51,17 @@ class Sampling : public testing::Test {
     outcome.proved /= truth;
     return outcome;
   }
+  /// How many of these samples, all to one address of the prefix, are evidence. The clock then goes on by `pause`.
+  int prove(const char* address, const Tap& tap, int samples, Duration pause) {
+    FlowSample sample{.rate = tap.rate, .source = tap.source, .input = tap.input, .output = tap.output};
+    sample.packet.destination = Prefix::parse(address).address();
+    int proved = 0;
+    for (; samples > 0; --samples) {
+      proved += both_ways_.weigh(1, sample, Key{7}, now_).worth.proves ? 1 : 0;
+    }
+    now_ += pause;
+    return proved;
+  }
   void forget() { both_ways_ = {}; }
 
   std::minstd_rand random_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
@@ -68,6 +79,27 @@ class Sampling : public testing::Test {
   BothWays both_ways_;
   Time now_{1000s};
 };
+
+TEST_F(Sampling, AnAddressProvesItsTrafficOnceWhateverTheOrderOfItsNeighboursBatches) {
+  std::array<int, 2> proved{};
+  for (int second = 0; second < 20; ++second) {
+    proved[0] += prove("192.0.2.1", {1, 1, 8}, 100, 250ms);
+    proved[1] += prove("192.0.2.2", {9, 2, 9}, 100, 250ms);
+    proved[0] += prove("192.0.2.1", {8, 1, 8}, 100, 250ms);
+    proved[1] += prove("192.0.2.2", {2, 2, 9}, 100, 250ms);
+  }
+  EXPECT_NEAR(proved[0], 2000, 200);
+  EXPECT_NEAR(proved[1], 2000, 200);
+}
+
+TEST_F(Sampling, ALargerFloodAtAnotherMemberOfABundleHidesNoAddress) {
+  int proved = 0;
+  for (int turn = 0; turn < 1000; ++turn) {
+    prove("192.0.2.1", {11, 10, 8}, 8, 0ms);
+    proved += prove("192.0.2.2", {12, 10, 8}, 5, 10ms);
+  }
+  EXPECT_GT(proved, 4500);
+}
 
 TEST_F(Sampling, PortsThatShowTheirDirectionCountAndProveOnceWithNoDoubt) {
   for (const std::vector<Flow>& flows :
