@@ -81,6 +81,7 @@ class Sampling : public testing::Test {
 };
 
 TEST_F(Sampling, AnAddressProvesItsTrafficOnceWhateverTheOrderOfItsNeighboursBatches) {
+  prove("192.0.2.3", {8, 1, 8}, 1, 2s);
   std::array<int, 2> proved{};
   for (int second = 0; second < 20; ++second) {
     proved[0] += prove("192.0.2.1", {1, 1, 8}, 100, 250ms);
