@@ -12,7 +12,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 74 | [A backlog of sFlow flags and bans a host under its limit](74-late-sflow-bans.md) | partly fixed |
 | 75 | [An actor that returns with old rules bans by them](75-actor-with-old-rules.md) | fixed |
 | 76 | [One packet is counted by two inputs](76-counted-twice.md) | fixed |
-| 77 | [A rule covers only a part of a tracked prefix](77-rule-covers-part-of-prefix.md) | partly fixed |
+| 77 | [A rule covers only a part of a tracked prefix](77-rule-covers-part-of-prefix.md) | fixed |
 | 78 | [The backlog of a publisher that was briefly cut off bans a host](78-publishers-backlog-bans.md) | fixed |
 | 79 | [A Flowspec rule for TCP flags resets FRR's session](79-flowspec-resets-frr.md) | fixed |
 | 80 | [An unban withdraws the operator's own route](80-unban-takes-own-route.md) | fixed |
@@ -106,7 +106,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 308 | [An aggregator asks for a detour through a switch that the witnesses cannot reach](308-dead-end-detour.md) | fixed |
 | 401 | [A partial subscriber names nobody while it waits behind a hole](401-manifests-behind-hole.md) | fixed |
 | 402 | [A restart of the aggregators hid any flood, with `full`](402-restart-of-aggregators-hides-flood.md) | fixed |
-| 403 | [With two witnesses down, takers of updates and of sums hold different totals](403-split-totals.md) | partly fixed |
+| 403 | [With two witnesses down, takers of updates and of sums hold different totals](403-split-totals.md) | fixed |
 | 404 | [The only actor loses confirmed bans on an old folder](404-only-actor-on-old-folder.md) | fixed |
 | 501 | [A publish that was applied ends as refused](501-applied-publish-called-refused.md) | fixed |
 | 502 | [A replica that is a global crashes at exit](502-global-replica-crashes.md) | fixed |
@@ -185,7 +185,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 804 | [A resharded or renumbered cluster started on missing folders](804-rebuilt-cluster-on-missing-folders.md) | fixed |
 | 805 | [`reshard` and `renumber` took their own old output for the live folders](805-rebuild-takes-own-output.md) | fixed |
 | 806 | [`reshard` accepted a running cluster](806-reshard-while-running.md) | fixed |
-| 807 | [A backup from before an earlier restore hangs a witness, and then the others](807-diverged-backup.md) | partly fixed |
+| 807 | [A backup from before an earlier restore hangs a witness, and then the others](807-diverged-backup.md) | fixed |
 | 808 | [`reload` and `status` pass a host with an old cluster file](808-host-on-old-cluster-file.md) | fixed |
 | 809 | [A capture is miscounted after an ingress is added or retired](809-capture-after-ingress-change.md) | fixed |
 | 810 | [A second upgrade brings back a lifted ban](810-second-upgrade-revives-ban.md) | fixed |
@@ -279,27 +279,62 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 1171 | [After an outage, a restarted subscriber names nobody while publishers hold counts back](1171-resent-updates-pass-for-new.md) | partly fixed |
 | 1172 | [A replica that takes sums, near its switch and far from the aggregator, adopted no rollup](1172-sums-near-switch-far-from-aggregator.md) | partly fixed |
 | 1173 | [With every switch down, a distant replica that takes sums needs over 1 s to converge](1173-far-sums-converge-late-with-no-switch.md) | open |
-| 1191 | [`reshard` and `renumber` fail across file systems](1191-reshard-across-file-systems.md) | open |
-| 1192 | [A witness accepts a folder from before a restore](1192-abandoned-history-merges.md) | open |
-| 1193 | [`status` says that updates are still saved while none is](1193-status-says-still-saved.md) | open |
+| 1191 | [`reshard` and `renumber` fail across file systems](1191-reshard-across-file-systems.md) | fixed |
+| 1192 | [A witness accepts a folder from before a restore](1192-abandoned-history-merges.md) | fixed |
+| 1193 | [`status` says that updates are still saved while none is](1193-status-says-still-saved.md) | fixed |
 | 1201 | [A stale list of alerts can keep an attack active for good](1201-stale-alert-reopens-attack.md) | fixed |
-| 1211 | [A restarted actor that is also the ingress bans an unbanned flood again](1211-restarted-ingress-bans-again.md) | open |
-| 1212 | [With an ingress dead, the next flood passes for the unbanned one](1212-next-flood-passes-for-unbanned.md) | open |
-| 1213 | [Five seconds of lost sFlow undo an unban](1213-lost-samples-undo-unban.md) | open |
-| 1214 | [Allowing a prefix for a moment undoes an unban](1214-brief-allowing-undoes-unban.md) | open |
-| 1215 | [A steady flood drops out of the evidence if its batches take some milliseconds to send](1215-paced-batches-pass-for-lulls.md) | open |
-| 1216 | [Departures that give no input port count twice](1216-departures-with-no-input.md) | open |
-| 1217 | [A port that moves to another bundle counts twice](1217-port-changes-bundle.md) | open |
-| 1218 | [A small router that samples only arrivals loses half of a flood](1218-arrivals-pass-for-departures.md) | open |
-| 1219 | [The sure rate is false if a batch takes some milliseconds to send](1219-false-sure-rate-of-paced-batches.md) | open |
+| 1211 | [A restarted actor that is also the ingress bans an unbanned flood again](1211-restarted-ingress-bans-again.md) | fixed |
+| 1212 | [With an ingress dead, the next flood passes for the unbanned one](1212-next-flood-passes-for-unbanned.md) | fixed |
+| 1213 | [Five seconds of lost sFlow undo an unban](1213-lost-samples-undo-unban.md) | fixed |
+| 1214 | [Allowing a prefix for a moment undoes an unban](1214-brief-allowing-undoes-unban.md) | fixed |
+| 1215 | [A steady flood drops out of the evidence if its batches take some milliseconds to send](1215-paced-batches-pass-for-lulls.md) | fixed |
+| 1216 | [Departures that give no input port count twice](1216-departures-with-no-input.md) | fixed |
+| 1217 | [A port that moves to another bundle counts twice](1217-port-changes-bundle.md) | fixed |
+| 1218 | [A small router that samples only arrivals loses half of a flood](1218-arrivals-pass-for-departures.md) | fixed |
+| 1219 | [The sure rate is false if a batch takes some milliseconds to send](1219-false-sure-rate-of-paced-batches.md) | fixed |
 | 1231 | [A long dated backlog raised an alert at a replica that takes sFlow](1231-long-backlog-pressed-together.md) | fixed |
 | 1232 | [A large dated publish took on the times of the calls beside it](1232-large-backlog-loses-its-date.md) | fixed |
-| 1233 | [Totals stay split if the aggregators restart while two witnesses are down](1233-no-tail-without-aggregator.md) | open |
-| 1234 | [An alert names an allowed address as its victim](1234-allowed-address-named-as-victim.md) | open |
-| 1251 | [Removing an `allow` entry bans a finished flood if an actor has restarted](1251-allow-removed-after-restart.md) | open |
+| 1233 | [Totals stay split if the aggregators restart while two witnesses are down](1233-no-tail-without-aggregator.md) | fixed |
+| 1234 | [An alert names an allowed address as its victim](1234-allowed-address-named-as-victim.md) | fixed |
+| 1251 | [Removing an `allow` entry bans a finished flood if an actor has restarted](1251-allow-removed-after-restart.md) | fixed |
 | 1252 | [An order was confirmed by an unsaved write to the backup](1252-order-confirmed-by-unsaved-backup.md) | fixed |
-| 1253 | [Behind a proxy between nodes, an order that took effect gets 503](1253-proxy-turns-unknown-into-refused.md) | open |
+| 1253 | [Behind a proxy between nodes, an order that took effect gets 503](1253-proxy-turns-unknown-into-refused.md) | fixed |
+| 1271 | [A backlog with true times got a host banned during the alert of a harmless burst](1271-backlog-bans-during-alert.md) | partly fixed |
+| 1272 | [Past 8,192 entries in a tick, calls lost their times](1272-dated-calls-lose-times.md) | fixed |
+| 1273 | [Publishes that waited piled up, though each gave its age](1273-age-counts-from-handling.md) | partly fixed |
+| 1274 | [Spans of 20 to 100 ms hid short floods under a false sure rate](1274-spans-thin-floods-unreported.md) | fixed |
+| 1276 | [Retries with true times got innocent hosts banned after an outage](1276-dated-retries-ban-innocents.md) | fixed |
+| 1291 | [A dead mirror in a tunnel passed for live if the collector's own address was tracked](1291-dead-tunnel-passes-for-live.md) | fixed |
+| 1292 | [An interface that was down for under 500 ms lost a flood in silence](1292-short-flap-leaves-no-lapse.md) | fixed |
+| 1293 | [Clients' connections locked the actors out of an ingress](1293-clients-lock-actors-out.md) | fixed |
+| 1294 | [No rule paged in a library's cluster while nothing was saved](1294-no-page-in-library-cluster.md) | fixed |
+| 1295 | [`top` took all of a dated publish for the last second's traffic](1295-top-takes-whole-span.md) | fixed |
+| 1296 | [A pseudowire's frames to some MAC addresses were read as IPv6](1296-pseudowire-read-as-ipv6.md) | fixed |
+| 1297 | [One zero timestamp stopped a capture for 57 years](1297-zero-timestamp-stalls-capture.md) | fixed |
+| 1298 | [An adder's marks of 200 ms hid floods under a false sure rate](1298-long-marks-hide-floods.md) | fixed |
+| 1299 | [A blackhole stayed on the routers after its unban, in place of the operator's route](1299-blackhole-in-place-of-operators-route.md) | fixed |
+| 1300 | [A router that was cut off got a lifted ban when it returned](1300-returning-router-gets-lifted-ban.md) | fixed |
 | 1301 | [One lost update just after a snapshot's capture costs a second snapshot](1301-hole-behind-image.md) | fixed |
+| 1311 | [`bans` and `attacks` give a cut-off replica's old view as the cluster's](1311-cut-off-actor-lists-old-bans.md) | fixed |
+| 1312 | [A replaced actor whose link returns makes the leader lift and renew a ban for good](1312-replaced-actor-returns.md) | fixed |
+| 1313 | [An actor that returns from a cut bans a flood that was unbanned meanwhile](1313-actor-back-from-cut-undoes-unban.md) | fixed |
+| 1314 | [Three empty folders refuse the nodes that hold everything](1314-three-empty-folders-refuse-the-holders.md) | open |
+| 1315 | [An ingress that missed a restore stops all saving](1315-missed-restore-stops-saving.md) | fixed |
+| 1316 | [An ingress that missed a restore brings the abandoned history back](1316-missed-restore-merges-histories.md) | fixed |
+| 1317 | [Adding or retiring a prefix bans an unbanned flood again](1317-new-prefix-undoes-unban.md) | fixed |
+| 1318 | [A newly named actor bans a flood that had been unbanned](1318-new-actor-undoes-unban.md) | fixed |
+| 1319 | [If every actor loses its folder, a flood's ban script is never undone](1319-lost-folders-strand-script-ban.md) | open |
+| 1331 | [An address's proof depended on its neighbours in the prefix (also 1332)](1331-neighbours-skew-proof.md) | fixed |
+| 1333 | [Floods of counts were banned late or never (also 1334)](1333-lumps-of-counts-banned-late.md) | fixed |
+| 1351 | [Three witnesses save onto their bare mount points](1351-refill-onto-bare-mount-points.md) | fixed |
+| 1352 | [After disks were mounted late, the cluster does not start after the next power cut](1352-late-mount-is-overwritten.md) | fixed |
+| 1353 | [If witness 0 restarts just after `found`, the cluster never begins](1353-restart-just-after-found.md) | fixed |
+| 1354 | [An ingress that a restore has refused still raises alerts](1354-refused-ingress-still-signals.md) | open |
+| 1355 | [With no aggregator, a replica that has fetched the tail still refuses the prefixes that were being read](1355-read-prefix-refused-with-no-aggregator.md) | open |
+| 1356 | [Three empty folders take the identity of a replica that a restore had refused](1356-empty-folders-take-an-abandoned-identity.md) | fixed |
+| 1357 | [A restore by the new guide on release 0.5.1 stops the next rolling upgrade](1357-restored-file-left-unread.md) | open |
+| 1372 | [A flood that pulses once a second passes for an exporter's batches](1372-pulses-pass-for-batches.md) | open |
+| 1373 | [An ingress reads as blind if `mirror_from` names a router that mirrors elsewhere](1373-mirror-named-elsewhere.md) | open |
 | 1401 | [With sums, `read_local` can be behind an earlier `read`](1401-local-read-behind-read.md) | fixed |
 | 1402 | [Own totals converge late under loss when a second aggregator sends](1402-slow-convergence-after-takeover.md) | fixed |
 | 1451 | [An adder's later add is published before its earlier ones](1451-adds-overtake.md) | fixed |
@@ -318,12 +353,28 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 1508 | [A thousand probes at once can make a node seem stuck](1508-probes-starve-monitor.md) | fixed |
 | 1601 | [An exporter's first batch kept the sure rate huge for ten seconds](1601-first-batch-raises-sure-rate.md) | fixed |
 | 2101 | [A local read in an outage of saving gets ordinary reads refused](2101-local-read-blocks-reads.md) | fixed |
+| 2111 | [An aggregator that takes a snapshot during a cut skips that rollup](2111-voided-cut-skips-rollup.md) | fixed |
+| 2112 | [Rollups that add nothing keep a replica from asking for a whole one](2112-empty-rollup-delays-whole.md) | fixed |
 | 2201 | [Clocks that drift in an outage pass for a queue](2201-drift-passes-for-queue.md) | fixed |
-| 2301 | [With sFlow at two starved replicas, both counted for a moment and raised a false alert](2301-starved-twins-both-count.md) | partly fixed |
-| 2401 | [An order that a silent actor may have is answered 503](2401-unanswered-order-called-refused.md) | partly fixed |
+| 2202 | [A manifest announces updates that are not sent](2202-manifest-before-its-updates.md) | fixed |
+| 2211 | [An unsure time waits 250 ms for a new keeper](2211-unsure-time-with-no-keeper.md) | fixed |
+| 2212 | [A step of the common time is stated for too long](2212-step-stated-too-long.md) | fixed |
+| 2213 | [A switch that was paused relays all its old signals](2213-paused-switch-relays-old-signals.md) | fixed |
+| 2214 | [A near publisher sends its backlog at the pace of a far one](2214-near-publisher-taken-for-far.md) | fixed |
+| 2215 | [Detours add two fifths to a witness's receipts](2215-detours-add-receipts.md) | fixed |
+| 2216 | [A leaf takes 100 ms to doubt a switch that it has lost](2216-leaf-puts-off-a-doubt.md) | fixed |
+| 2217 | [A leaf returns at once to the late leaf that it has left](2217-leaf-returns-to-a-late-leaf.md) | fixed |
+| 2218 | [An old rollup that is fetched restarts a replica's wait](2218-fetched-rollup-restarts-the-wait.md) | fixed |
+| 2301 | [With sFlow at two starved replicas, both counted for a moment and raised a false alert](2301-starved-twins-both-count.md) | fixed |
+| 2311 | [After one stall of a sender with no clock, its next backlog got a host under its limit banned](2311-stall-spoils-pace.md) | partly fixed |
+| 2401 | [An order that a silent actor may have is answered 503](2401-unanswered-order-called-refused.md) | fixed |
 | 2402 | [`check` passes a variable `actions` that is too small for the backup](2402-backup-with-too-few-keys.md) | fixed |
 | 2403 | [Only one host undoes a ban that several ran under 0.3.0](2403-one-holder-of-an-old-ban.md) | fixed |
 | 2404 | [A resumed `up` drops an edited `http`](2404-up-drops-edited-http.md) | fixed |
 | 2405 | [`status` does not name the releases of a half-upgraded cluster](2405-status-omits-releases.md) | fixed |
-| 2406 | [Removing an entry of `allow` bans a prefix whose flood is over](2406-removed-allow-bans-again.md) | partly fixed |
-| 2407 | [A cluster from `init` counts from zero if all its witnesses' folders are missing](2407-init-does-not-mark-founded.md) | open |
+| 2406 | [Removing an entry of `allow` bans a prefix whose flood is over](2406-removed-allow-bans-again.md) | fixed |
+| 2407 | [A cluster from `init` counts from zero if all its witnesses' folders are missing](2407-init-does-not-mark-founded.md) | fixed |
+| 2601 | [`status` blames releases that work together](2601-releases-blamed-in-vain.md) | fixed |
+| 2602 | [A cluster that takes no actions cannot start with a small variable `actions`](2602-small-actions-variable-blocks-upgrade.md) | fixed |
+| 2603 | [`renumber` refuses the right change file after many returns](2603-renumber-refuses-the-right-file.md) | fixed |
+| 2604 | [A disk that is damaged during the first start leaves all witnesses waiting](2604-damage-in-the-first-start.md) | open |

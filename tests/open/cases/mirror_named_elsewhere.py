@@ -1,7 +1,10 @@
-"""Two routers each mirror to their own ingress, and one [[input]] names both tunnels' ends. Both ingresses read as blind
-for good while they count everything. --control: the routers are named by one prefix, 192.0.2.0/30."""
-import socket, struct, sys, threading
-from nodes import Cluster, P, isolated, now, sh, sleep
+"""Two routers each mirror to their own ingress, and one [[input]] names both tunnels' ends. Both ingresses read as
+blind for good while they count everything. --control: the routers are named by one prefix, 192.0.2.0/30."""
+import socket
+import struct
+import sys
+import threading
+from nodes import Cluster, P, isolated, sh, sleep
 from packets import frame
 
 FROM = '["192.0.2.0/30"]' if "--control" in sys.argv else '["192.0.2.1", "192.0.2.2"]'
@@ -14,7 +17,8 @@ def main(root):
         sh(f"ip link add in{r} type veth peer name out{r} && ip link set in{r} up && ip link set out{r} up")
         with c.file.open("a") as f:  # On real hosts both interfaces have one name, and one stanza serves all.
             f.write(
-                f'\n[[input]]\nreplicas = [{r}]\ninterface = "in{r}"\ninside = "erspan"\nmirror_from = {FROM}\nmirror_to = ["198.51.100.0/24"]\n'
+                f'\n[[input]]\nreplicas = [{r}]\ninterface = "in{r}"\ninside = "erspan"\n'
+                f'mirror_from = {FROM}\nmirror_to = ["198.51.100.0/24"]\n'
             )
         load = struct.pack("!HHI", 0x1000, 0x88BE, 1) + b"\x10" + bytes(7) + frame(f"10.0.{r}.7", 100)
         ip = struct.pack(

@@ -1,6 +1,10 @@
 """A pulsed flood (5 times the limit for 100 ms of each second) through an otherwise quiet router, which sends each
-sample at once: from the third pulse on none is flagged. Each pulse has another victim. --control: a pulse each 1.3 s."""
-import os, socket, struct, sys
+sample at once: from the third pulse on none is flagged. Each pulse has another victim. --control: a pulse each 1.3
+s."""
+import os
+import socket
+import struct
+import sys
 from nodes import Cluster, P, isolated, now, sleep
 from packets import frame, sflow
 
