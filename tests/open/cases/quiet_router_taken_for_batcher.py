@@ -49,7 +49,8 @@ def main(root):
         sleep(0.15)
         flagged = P(key) in {a["prefix"] for a in c.call(("replica", 1), "/v1/alerts")[1]["alerts"]}
         print(
-            f"4000 packets in {took * 1000:.0f} ms, flagged: {flagged}, total {c.read(1, [P(key)])[1]}, before it: {before}"
+            f"4000 packets in {took * 1000:.0f} ms, flagged: {flagged}, "
+            f"total {c.read(1, [P(key)])[1]}, before it: {before}"
         )
         if before["sure"] and before["sure"]["packets_per_s"] < 4000 / took / 2:
             judged += 1
