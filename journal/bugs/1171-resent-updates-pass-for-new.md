@@ -1,6 +1,6 @@
 # 1171. After an outage, a restarted subscriber names nobody while publishers hold counts back
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -21,21 +21,18 @@ sample of the publisher's clock, so it takes their delay for the clocks' offset.
 A publisher sets the holding flag in any update that it sends over 300 ms after its tick, and signs it anew. The wire's layout is the same.
 An update or manifest that ends a holding also replaces the time when its publisher was last heard. So an old copy without the flag, from a witness, leaves it named as silent.
 
-## What stays open
-
-An update may wait for long after it was sent and before it is stamped, as in a queue on the way to the switch. Its publisher cannot mark it. A subscriber that started
-meanwhile, and has no dated sample of that publisher's clock, may leave it unnamed for up to 300 ms. This has been seen only in the simulator.
+An update may also wait after it was sent, in a queue on the way to the switch, where its publisher cannot mark it. So a subscriber does not count a publisher's life as heard until an update
+calls one saved whose stamp the subscriber has read. That update was made after the queue had ended. A manifest says nothing of saving, and counts from 50 ms after the first.
+The clock would still be misjudged if that update too, and all after it so far, waited in a second long queue.
 
 ## Test
 
-`FreshnessRules.ARestartedReaderNamesAPublisherThatResendsOldUpdates` in `tests/sim/freshness_rules_test.cpp` covers updates, sums and a partial subscriber. Three of its four
-seeds failed without the fix, and one with only the publisher's half. `KnownIssues.ARestartedReaderNamesAPublisherWhoseUpdatesWaitedOnTheWayToTheSwitch` is expected to fail.
+`ARestartedReaderNamesAPublisherThatResendsOldUpdates` and `ARestartedReaderNamesAPublisherWhoseUpdatesWaitedOnTheWayToTheSwitch` in `tests/sim/freshness_rules_test.cpp` cover updates, sums and partial subscribers.
+Three of the first's four seeds failed without the first part of the fix, and all twelve cases of the second without the last.
 
 ## Cost
 
 An old update is copied and signed once more. Its publisher is named as holding until its next update, even if it was idle. Two copies of an update may differ in this flag.
 
-## Tried
 
-Nothing was built for what stays open, for lack of time. A subscriber could distrust a publisher's clock until an update calls one saved that the subscriber has dated.
-That would keep answers stale for about one more heartbeat after each start.
+After a subscriber or a publisher starts, the publisher is named as silent for one more update, which is 100 ms if it is idle.

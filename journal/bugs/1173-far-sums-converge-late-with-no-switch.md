@@ -1,6 +1,6 @@
 # 1173. With every switch down, a distant replica that takes sums needs over 1 s to converge
 
-Status: open
+Status: partly fixed
 
 ## Found by
 
@@ -18,12 +18,13 @@ a poll announces the rollup, 550 ms since the last multicast before it is fetche
 
 ## Fix
 
-None. The fix of 1172 shortens none of these waits.
+A replica polls every 40 ms while a rollup is overdue, fetches at once one that its sender could not multicast, and asks for the pages together with the head.
+In the simulator the worst of eight seeds went from 1,075 ms to 859 ms. That is little slack, the waits for the cut and for the switch remain, and the finder's script has not been run again.
 
 ## Test
 
-None yet. A simulator script with one publisher of up to 300 entries a tick and no loss converged within 1 s, so it did not show the bug.
+`FarConvergence.TakesUnderASecondWithEverySwitchDown` in `tests/sim/far_sums_test.cpp`. One of its eight seeds took over a second without the fix. No test shows a failure that is left.
 
-## Tried
+## Cost
 
-No fix was tried, for lack of time.
+More polls for up to a second after a rollup has failed to come.

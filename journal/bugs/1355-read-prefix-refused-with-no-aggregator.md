@@ -16,11 +16,12 @@ A prefix was read at a replica that takes sums, and published to once more. The 
 
 ## Fix
 
-None.
+None. A reply names only the height of its vector. One witness may lack a saved update, so neither its vector nor a larger total proves that the replica has all that the earlier answer had (P2).
+With today's messages the refusal is the only safe answer. A fix needs replies that name their vectors, which changes the wire.
 
 ## Test
 
-`tests/open/cases/read_prefix_refused.py`, which is expected to fail.
+`tests/open/cases/read_prefix_refused.py` and `KnownIssues.AKeyThatWasReadIsAnsweredWithNoAggregatorAndOneWitness`, which are expected to fail.
 
 ## Cost
 

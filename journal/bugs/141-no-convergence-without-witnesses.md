@@ -26,6 +26,8 @@ A full subscriber that lacks the first cannot apply the second without a hole in
 `tests/sim/split_totals_test.cpp`. The simulator's checker excuses aggregators and replicas that take sums only where the aggregators' rings are under 64 KiB, as it does other replicas.
 Without that limit one run in 8,000 failed: an aggregator needed a snapshot, which it asks only of witnesses and replicas that take updates. The replicas were level.
 
+For (b) and (c), two `KnownIssues` tests in that file are expected to fail. [Bug 1275](1275-partial-replica-asks-no-aggregator.md) was a part of (b) that could be fixed.
+
 ## Cost
 
 See bug 403. Without receipts, an aggregator fetches one more vector in each round.

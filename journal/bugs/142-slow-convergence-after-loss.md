@@ -22,6 +22,9 @@ At 30% loss, 8 seeds took 2.5 to 4.5 s on 0.5.0 with the fix of bug 403. The sce
 
 An abandoned cut is now no base. The time to converge was not measured with that change alone.
 
+A near replica now fetches only the rollup that leads furthest, forgets older ones whose head never came, and has the spare requests of [bug 2113](2113-far-replica-stays-behind.md).
+At 30% loss, six seeds then took 1.0 to 1.7 s, but one of them 3.6 s with a whole rollup. Before, they took 1.1 to 5.1 s.
+
 ## Test
 
 `tests/sim/lossy_rollups_test.cpp`. Its case at 30% loss is expected to fail. `AbandonedRollups` there covers the abandoned cut.
@@ -32,10 +35,8 @@ None.
 
 ## Tried
 
-A near replica was made to fetch only the rollup that leads furthest, to ask two nodes for the last pages once some are lost, and not to wait for a multicast that its sender has moved past.
-At 30% loss, 16 seeds then took 1.2 to 2.7 s, which still breaks P3. At 15%, 12 seeds took 0.39 to 0.89 s, and at 45% none of 4 converged in 10 s.
-It has not landed, because with it the simulator's seed 1629 fails by a late flag. That looks like [bug 123](123-failing-seeds.md), but was not traced.
-
-On top of that, asking faster, by the inverse square of the share of pages that arrive, gave 0.5 to 1.3 s in 12 seeds, of which 8 were within the second. It was left out, since it still misses the bound, and a replica
-cannot tell random loss from a full link, where it would ask for up to nine times its stream. In those runs the aggregators alone took up to 0.3 s to have all updates, and a rollup's cut and sending come on top.
+Pulling twice as fast gave 0.8 to 1.6 s in six seeds. It was left out, since it still misses the bound, and a replica cannot tell random loss from a full link.
+An earlier try, by the inverse square of the share of pages that arrive, gave 0.5 to 1.3 s in 12 seeds. At 45% loss, none of 4 seeds converged in 10 s.
 Finishing every pull that has begun was worse than leaving it for a later rollup: 3 of 12 seeds took over 7 s.
+
+The pull of a whole rollup has no least rate of its own. At 30% loss, one trace showed it shrink to a few pages in a timeout, and be given up again and again. That is not cured.

@@ -1,4 +1,6 @@
 // Catching up while the node is busy, far away or behind a narrow link.
+#include <gtest/gtest-spi.h>
+
 #include "sim/sums_script.hpp"
 #include "sim/world/distance.hpp"
 
@@ -76,9 +78,30 @@ TEST(CatchingUp, AFarPublisherBehindAPolicerDoesNotStallAgainAndAgain) {
   }
 }
 
+// The link drops most of every rollup, and some of the pages that are then fetched.
+TEST(CatchingUp, AFarReplicaBehindAPolicerKeepsUpWithLargeRollups) {
+  const Setback setback{.takes = Takes::kSums,
+                        .round_trip = 347ms,
+                        .link = 1.5,
+                        .policed = true,
+                        .absence = 1700ms,
+                        .keys = 100'000,
+                        .entries = 1000};
+  Simulation sim(plan_for(setback, 101));
+  EXPECT_NO_THROW(DistanceRun(sim, setback).run());
+}
+
 // Its new life is in no snapshot yet, and waits for the end of the last, which is.
 TEST(CatchingUp, AReplicaKeepsItsOwnNewUpdatesWhileASlowSnapshotComes) {
   EXPECT_EQ(recover_from({.link = 1.5, .restarts = true, .keys = 500'000}), 1);
+}
+
+// What it applies behind the first snapshot is more than it may keep untrimmed.
+TEST(CatchingUp, AFarWitnessWhoseFirstSnapshotLeavesAHoleCatchesUpByTheNext) {
+  const Setback setback{
+      .node = kW2, .round_trip = 500ms, .link = 1.5, .restarts = true, .keys = 600'000, .entries = 1000};
+  Simulation sim(plan_for(setback, 101));
+  EXPECT_NO_THROW(DistanceRun(sim, setback).run());
 }
 
 TEST(CatchingUp, AnAggregatorWhoseEchoesAreLostResendsFewPages) {
@@ -98,6 +121,45 @@ TEST(CatchingUp, AnAggregatorWhoseEchoesAreLostResendsFewPages) {
   EXPECT_LT(pages, healthy * 3 / 2);
   EXPECT_TRUE(sim.hosts.process(kR0).audit()->has_all_saved(sim.world.now() - 2s));
   sim.finish();
+}
+
+// It is slow, so tests/open runs it: journal/bugs/151-witness-snapshot-under-load.md.
+TEST(KnownIssues, DISABLED_AFarWitnessCatchesUpThoughRingsHoldASecond) {
+  const Setback setback{
+      .node = kW2, .round_trip = 500ms, .link = 1.5, .restarts = true, .keys = 500'000, .entries = 1000};
+  Plan plan = plan_for(setback, 101);
+  plan.cluster.tuning.witness_retain_bytes /= 2;
+  Simulation sim(std::move(plan));
+  EXPECT_NO_THROW(DistanceRun(sim, setback).run());
+}
+
+// A known breach of P3, which is expected to fail: journal/bugs/1278-repair-from-a-far-site.md.
+TEST(KnownIssues, AReplicaBesideItsSwitchRepairsFromAFarSiteWithinASecond) {
+  Plan plan = small_plan(3);
+  plan.seed = 101;
+  plan.cluster.variables[0].keys = 100'000;
+  plan.cluster.tuning.replica_retain_bytes = plan.cluster.tuning.witness_retain_bytes = std::size_t{64} << 20U;
+  plan.inspections_per_read = 1000;
+  plan.background = [all = random_background(plan, 8000)](std::uint16_t replica, Time now, const auto& add) {
+    if (replica != index_of(kR0)) {
+      all(replica, now, add);
+    }
+  };
+  Script sim(std::move(plan));
+  const Match across = [site = std::set{kR0, kS0, kW0}](const Packet& packet) {
+    return site.contains(packet.from) != site.contains(packet.to);
+  };
+  sim.fabric.queueing = [across](const Packet& packet) { return across(packet) ? Duration{250ms} : Duration{}; };
+  sim.run_for(4s);
+  const Fabric::RuleId cut = sim.fabric.drop(across);
+  sim.run_for(2s);
+  sim.fabric.lift(cut);
+  sim.run_for(500ms);
+  sim.world.publishing = false;
+  ASSERT_TRUE(sim.run_until([&] { return sim.saved(kR1) && sim.saved(kR2); }, 30s));
+  const Time drained = sim.world.now();
+  sim.run_for(kRecoveryBound);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(sim.hosts.process(kR0).audit()->has_all_saved(drained)), "has_all_saved");
 }
 
 }  // namespace

@@ -4,12 +4,12 @@
 namespace tallycast::sim {
 namespace {
 
-Plan many_pages() {
-  Plan plan = small_plan(2);
+Plan many_pages(std::size_t replicas = 2, std::size_t entries = 300) {
+  Plan plan = small_plan(replicas);
   plan.cluster.variables[0].keys = 100'000;
   plan.cluster.tuning.replica_retain_bytes = plan.cluster.tuning.witness_retain_bytes = std::size_t{64} << 20U;
   plan.inspections_per_read = 1000;
-  return with_sums(busy(std::move(plan), 300), 1);
+  return with_sums(busy(std::move(plan), entries), 1);
 }
 
 /// Puts these nodes at a site of their own, this far from the rest each way.
@@ -45,6 +45,71 @@ TEST(FarSums, AReadBesideTheSwitchWaitsForTheAggregator) {
     sim.run_for(200ms);
   }
   EXPECT_EQ(from_aggregator, 10);
+}
+
+/// The traffic stops at a point of the rollups' cycle that the seed picks.
+class FarConvergence : public testing::TestWithParam<int> {
+ protected:
+  static Plan plan() {
+    Plan plan = many_pages(4, 1000);
+    plan.seed = GetParam();
+    return plan;
+  }
+
+  /// Returns once all counts are saved.
+  void stop_traffic() {
+    sim_.run_for(5s + (GetParam() % 8 * 50ms));
+    sim_.world.publishing = false;
+    stopped_ = sim_.world.now();
+    const auto has_drained = [this](NodeId replica) { return sim_.saved(replica); };
+    ASSERT_TRUE(sim_.run_until([&] { return std::ranges::all_of(sim_.hosts.nodes(Role::kReplica), has_drained); }, 1s));
+  }
+
+  void expect_all_saved_after(Duration length) {
+    const Time drained = sim_.world.now();
+    sim_.run_for(length);
+    for (const NodeId replica : sim_.hosts.nodes(Role::kReplica)) {
+      EXPECT_TRUE(sim_.hosts.process(replica).audit()->has_all_saved(drained)) << index_of(replica);
+    }
+  }
+
+  SumsScript sim_{plan()};
+  Time stopped_;
+};
+
+INSTANTIATE_TEST_SUITE_P(, FarConvergence, testing::Range(101, 109));
+
+TEST_P(FarConvergence, TakesUnderASecondWithTheSwitchesFarFromTheAggregator) {
+  move_away(sim_, {kR0, kS0, kS1}, 150ms);
+  stop_traffic();
+  expect_all_saved_after(stopped_ + kRecoveryBound - sim_.world.now());
+}
+
+TEST_P(FarConvergence, TakesUnderASecondWithEverySwitchDown) {
+  move_away(sim_, {kR0, kR1}, 70ms);
+  sim_.fabric.weather = {.loss = 0.01};
+  stop_traffic();
+  sim_.hosts.kill(kS0);
+  sim_.hosts.kill(kS1);
+  expect_all_saved_after(kRecoveryBound);
+}
+
+TEST(FarSums, TheTailComesWithinASecondWhileTwoWitnessesAreDown) {
+  for (const int seed : {101, 102, 103, 104, 105, 106}) {
+    Plan plan = many_pages(4, 1000);
+    plan.seed = seed;
+    plan.cluster.replicas[1].takes = Takes::kUpdates;
+    SumsScript sim(std::move(plan));
+    move_away(sim, {kR0, kR1}, 70ms);
+    sim.fabric.weather = {.loss = 0.01};
+    sim.run_for(3s + (seed % 8 * 50ms));
+    sim.hosts.kill(kW1);
+    sim.hosts.kill(kW2);
+    sim.run_for(200ms);
+    sim.world.publishing = false;
+    sim.run_for(kRecoveryBound);
+    EXPECT_TRUE(sim.hosts.process(kR0).audit()->agrees_with(*sim.hosts.process(kR1).audit())) << seed;
+  }
 }
 
 }  // namespace

@@ -116,7 +116,8 @@ bool goes_unnamed_after(Outage outage, Plan plan) {
   Script sim(std::move(plan));
   const NodeId reader = sim.world.plan.cluster.aggregators.empty() ? kR0 : kA0;
   const Match sent = from({kR1}) & counts();
-  const Fabric::RuleId cut = outage == Outage::kQueuesAll ? sim.fabric.hold(sent) : sim.fabric.drop(sent);
+  const Match queued = from({kR1}) & of_kind({Kind::kUpdate, Kind::kManifest, Kind::kRepair, Kind::kSnapshotPage});
+  const Fabric::RuleId cut = outage == Outage::kQueuesAll ? sim.fabric.hold(queued) : sim.fabric.drop(sent);
   sim.publish(kR1);
   if (outage == Outage::kLosesTheFirst) {
     const std::uint64_t lost = sim.metrics(kR1).updates_published;
@@ -169,10 +170,19 @@ TEST_P(FreshnessRules, ARestartedReaderNamesAPublisherThatResendsOldUpdates) {
   }
 }
 
-// journal/bugs/1171-resent-updates-pass-for-new.md.
-TEST(KnownIssues, ARestartedReaderNamesAPublisherWhoseUpdatesWaitedOnTheWayToTheSwitch) {
-  const bool is_unnamed = goes_unnamed_after(Outage::kQueuesAll, small_plan(3));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_unnamed), "is_unnamed");
+TEST_P(FreshnessRules, ARestartedReaderNamesAPublisherWhoseUpdatesWaitedOnTheWayToTheSwitch) {
+  Plan plan = small_plan(3);
+  plan.seed = GetParam();
+  if (plan.seed % 2 == 1) {
+    plan = with_sums(std::move(plan), 1);
+  }
+  EXPECT_FALSE(goes_unnamed_after(Outage::kQueuesAll, plan));
+  plan.cluster.variables[0].topics = 2;
+  plan.cluster.replicas[0].serves_peers = false;
+  for (const Topic topic : {Topic{0}, Topic{1}}) {
+    plan.topics[0] = {topic};
+    EXPECT_FALSE(goes_unnamed_after(Outage::kQueuesAll, plan)) << "with topic " << raw(topic);
+  }
 }
 
 TEST_P(FreshnessRules, UpdatesFromBeforeARestartAreNoSignOfLife) {

@@ -69,19 +69,25 @@ TEST(AbandonedRollups, CostNoWholeRollup) {
   EXPECT_EQ(sim.hosts.sum(&Metrics::snapshots_installed), wholes);
 }
 
-// A known breach of P3, which is expected to fail: journal/bugs/142-slow-convergence-after-loss.md.
-TEST(KnownIssues, OwnTotalsConvergeWithinASecondAtThirtyPercentLoss) {
-  SumsScript sim(large_rollups(102));
+bool converges_at_thirty_percent_loss(int seed) {
+  SumsScript sim(large_rollups(seed));
   const auto replicas = sim.hosts.nodes(Role::kReplica);
   sim.fabric.weather = {.loss = 0.3, .loss_burst = 8, .jitter = 10ms};
   sim.run_for(2s);
   sim.world.publishing = false;
   const auto has_drained = [&](NodeId replica) { return sim.saved(replica); };
-  ASSERT_TRUE(sim.run_until([&] { return std::ranges::all_of(replicas, has_drained); }, 30s));
+  EXPECT_TRUE(sim.run_until([&] { return std::ranges::all_of(replicas, has_drained); }, 30s));
   const Time drained = sim.world.now();
   sim.run_for(kRecoveryBound);
   const auto has_all = [&](NodeId replica) { return sim.hosts.process(replica).audit()->has_all_saved(drained); };
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(std::ranges::all_of(replicas, has_all)), "has_all");
+  return std::ranges::all_of(replicas, has_all);
+}
+
+// A known breach of P3, which is expected to fail: journal/bugs/142-slow-convergence-after-loss.md.
+TEST(KnownIssues, OwnTotalsConvergeWithinASecondAtThirtyPercentLoss) {
+  const bool all_converge =
+      std::ranges::all_of(std::array{101, 102, 103, 104, 105, 106}, converges_at_thirty_percent_loss);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(all_converge), "all_converge");
 }
 
 }  // namespace

@@ -1,4 +1,6 @@
 // Replicas that take sums agree with those that take updates while nothing can be saved.
+#include <gtest/gtest-spi.h>
+
 #include "sim/sums_script.hpp"
 
 namespace tallycast::sim {
@@ -95,6 +97,74 @@ TEST(SplitTotals, ATailFromOneWitnessDoesNotPassForSaved) {
   sim.crash(kW0, Fate::kEmpty);
   sim.finish();
   EXPECT_EQ(sim.total(kR0), kCounts);
+}
+
+/// Replica 1 takes the updates of the first of two topics, and no node asks it for any.
+Plan with_partial(Plan plan) {
+  plan.cluster.variables[0].topics = 2;
+  plan.cluster.replicas[1].serves_peers = false;
+  plan.topics[1] = {Topic{0}};
+  return plan;
+}
+
+TEST(SplitTotals, ATakerOfSomeTopicsFetchesFromAnAggregatorWhileAllWitnessesAreDown) {
+  SumsScript sim(with_partial(mixed(1)));
+  const Fabric::RuleId deaf = sim.fabric.drop(to({kR1}));
+  sim.publish(kR0);
+  sim.run_for(100ms);
+  kill_all(sim, {kW0, kW1, kW2});
+  sim.fabric.lift(deaf);
+  sim.run_for(kRecoveryBound);
+  EXPECT_EQ(sim.total(kR1), kCounts);
+  sim.finish();
+}
+
+// These two are breaches of P3 that are expected to fail: journal/bugs/141-no-convergence-without-witnesses.md.
+TEST(KnownIssues, ReplicasAgreeWhenOnlyDeadWitnessesHaveAnUpdateThatAPartialOnePassedOver) {
+  Plan plan = with_partial(small_plan(3));
+  const Key of_other_topic{plan.cluster.variables[0].keys - 1};
+  Script sim(std::move(plan));
+  const Fabric::RuleId deaf = sim.fabric.drop(to({kR0}));
+  sim.publish(kR2, of_other_topic);
+  sim.publish(kR2);
+  kill_all(sim, {kW0, kW1, kW2, kR2});
+  sim.fabric.lift(deaf);
+  sim.run_for(kRecoveryBound);
+  ASSERT_EQ(sim.total(kR1), kCounts);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sim.total(kR0), kCounts), "kR0");
+  sim.finish();
+}
+
+TEST(KnownIssues, ReplicasAgreeWithoutWitnessesWhenEachHasDroppedAnUpdateThatTheOtherLacks) {
+  Script sim(forgetful(small_plan(2)));
+  const Fabric::RuleId first = sim.fabric.drop(updates_of(kR0) & to({kR1}));
+  const Fabric::RuleId second = sim.fabric.drop(updates_of(kR1) & to({kR0}));
+  const Fabric::RuleId images = sim.fabric.drop(of_kind({Kind::kSnapshotPage}));
+  sim.publish(kR0);
+  for (int round = 0; round < 50; ++round) {
+    sim.publish(kR0);
+    sim.publish(kR1);
+  }
+  kill_all(sim, {kW0, kW1, kW2});
+  for (const Fabric::RuleId rule : {first, second, images}) {
+    sim.fabric.lift(rule);
+  }
+  sim.run_for(kRecoveryBound);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sim.total(kR0), sim.total(kR1)), "kR0");
+  sim.finish();
+}
+
+// It is refused, which is expected to fail: journal/bugs/1355-read-prefix-refused-with-no-aggregator.md.
+TEST(KnownIssues, AKeyThatWasReadIsAnsweredWithNoAggregatorAndOneWitness) {
+  SumsScript sim(mixed(1));
+  sim.fabric.drop(of_kind({Kind::kRollup}));
+  sim.publish(kR0);
+  ASSERT_EQ(read(sim, kR2), kCounts);
+  kill_all(sim, {kW1, kW2, kA0});
+  sim.publish(kR0);
+  sim.run_for(kRecoveryBound);
+  ASSERT_EQ(sim.total(kR2), kTwice);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_local(sim, kR2), kTwice), "read_local");
 }
 
 class BusySplitTotals : public testing::TestWithParam<int> {};

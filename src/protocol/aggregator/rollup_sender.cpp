@@ -129,8 +129,10 @@ void RollupSender::send_burst(const Feed::Situation& situation, Duration span, T
   }
   const std::uint32_t key_pages = rollup.pages() - rollup.head_pages();
   const std::size_t most_in_flight = (kBurstsInFlight + (timeout / sums::kBurstInterval)) * in_burst;
+  // From a far switch, the echoes would take too much of the second in which totals must converge.
+  const bool head_waits = situation.timeout <= sums::kStalled;
   while (room > 0 && sending.next < rollup.pages() && sending.in_flight.size() < most_in_flight &&
-         (sending.next != key_pages || sending.in_flight.empty())) {
+         (sending.next != key_pages || sending.in_flight.empty() || !head_waits)) {
     send((sending.next++ + rollup.head_pages()) % rollup.pages());
     resends_.earn(kResentShare);
   }

@@ -54,7 +54,7 @@ void Subscriber::on_applied(Stream& stream, const Update& update, std::optional<
   const Time publisher_end = end_of(header);
   // An update that waits behind a hole is not in the totals, so only now does it keep its publisher from being silent.
   if (!follower_.ledger.streams.is_overtaken(stream)) {
-    follower_.ledger.hear(stream.publisher, std::min(stream.clock.local(publisher_end), date_of(update, now)));
+    follower_.ledger.hear(stream.publisher, std::min(stream.clock.local(publisher_end), date_of(stream, update, now)));
   }
   if (!caught_up_ || !entries) {
     return;
@@ -77,14 +77,21 @@ void Subscriber::on_applied(Stream& stream, const Update& update, std::optional<
 }
 
 /// The publisher's clock cannot date the first updates that a node gets of a stream, so the stamp must.
-Time Subscriber::date_of(const Update& update, Time now) {
+Time Subscriber::date_of(Stream& stream, const Update& update, Time now) {
   const Stamp stamp = update.frame.stamp();
+  const UpdateHeader& header = update.header;
   if (link_->knows(stamp.epoch)) {
-    return now - link_->since(stamp, now);
+    stream.clock_is_settled =
+        stream.clock_is_settled || stream.first_samples.are_over(header.id.number, header.unsaved);
+    const Time stamped = now - link_->since(stamp, now);
+    if (stream.clock_is_settled) {
+      return stamped;
+    }
+    follower_.ledger.glimpse(stream.publisher, stamped);
+    return kLongAgo;
   }
   // It may be of any age. But if it calls an update saved that was lacking under a proof, it is later than
   // that.
-  const UpdateHeader& header = update.header;
   Undated& earlier = undated_[header.id.publisher];
   const bool is_same_life = earlier.id.life == header.id.life;
   if (is_same_life && header.id.number - earlier.id.number < header.unsaved) {
@@ -198,10 +205,11 @@ Time Subscriber::compare_vectors(Time now) {
     if (comparisons_ >= 2) {
       follower_.vectors.request(follower_.peers.replica());
     }
-    // Where all replicas take sums, only another aggregator may have what this one lacks.
-    if (const std::size_t aggregators = context_->cluster.aggregators.size();
-        comparisons_ >= 2 && role_of(context_->self) == Role::kAggregator && aggregators > 1) {
-      const std::size_t other = index_of(context_->self) + 1 + (comparisons_ % (aggregators - 1));
+    // Where the other replicas take sums, only an aggregator may have what this one lacks.
+    const std::size_t aggregators = context_->cluster.aggregators.size();
+    if (const std::size_t others = aggregators - (role_of(context_->self) == Role::kAggregator ? 1 : 0);
+        comparisons_ >= 2 && others > 0) {
+      const std::size_t other = index_of(context_->self) + 1 + (comparisons_ % others);
       follower_.vectors.request(node_id(Role::kAggregator, other % aggregators));
     }
   }
@@ -238,7 +246,8 @@ Freshness Subscriber::freshness(Time now) const {
   for (std::size_t publisher = 0; publisher < std::max(replicas.size(), ledger.heard_below()); ++publisher) {
     // One that has run beside this node counts, even if this node's cluster file has yet to list it.
     const Time heard = ledger.heard(publisher);
-    const bool is_expected = publisher < replicas.size() ? !replicas[publisher].retired : heard > started_;
+    const bool is_expected =
+        publisher < replicas.size() ? !replicas[publisher].retired : ledger.seen(publisher) > started_;
     if (is_expected && now - heard > timers::kSilent) {
       freshness.silent_publishers.push_back(static_cast<std::uint16_t>(publisher));
     }

@@ -46,7 +46,7 @@ class Subscriber final : private Follower::Host {
   void on_disk(std::size_t witness, const Mark& mark, Time now);
   Time compare_vectors(Time now);
   /// When an update that has just been applied shows its publisher to have been alive. kLongAgo if it shows nothing.
-  Time date_of(const Update& update, Time now);
+  Time date_of(Stream& stream, const Update& update, Time now);
   /// When the oldest update that waits behind a hole was due here. kNever if none waits.
   [[nodiscard]] Time oldest_hole() const;
   /// Forgets what waits behind a hole that two witnesses still have, once that life has ended or long sent nothing.

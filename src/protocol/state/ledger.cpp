@@ -80,7 +80,11 @@ void Ledger::accept(const Manifest& manifest, Time now, Time when) {
   // One that has waited on its way to the switch has a new stamp, so its publisher's clock must date it too.
   const Time end{std::chrono::microseconds(manifest.end_us)};
   stream.clock.observe(end, now);
-  when = std::min(when, stream.clock.local(end));
+  stream.clock_is_settled = stream.clock_is_settled || (when != kLongAgo && stream.first_samples.are_over(when));
+  if (!stream.clock_is_settled) {
+    glimpse(stream.publisher, when);
+  }
+  when = stream.clock_is_settled ? std::min(when, stream.clock.local(end)) : kLongAgo;
   if (Word& word = announced_[stream.publisher]; when >= word.when && !streams.is_overtaken(stream)) {
     word = {when, manifest.holding};
   }

@@ -64,6 +64,13 @@ class Ledger {
   [[nodiscard]] bool subscribed(Topic topic) const { return topics_.empty() || topics_[raw(topic)]; }
   /// `when` is when its word should have arrived. What waited in a socket through a pause is no sign of life now.
   void hear(std::uint16_t publisher, Time when);
+  /// A frame of the publisher's was stamped then. That shows that it has run, but not how lately.
+  void glimpse(std::uint16_t publisher, Time when) { glimpsed_[publisher] = std::max(seen(publisher), when); }
+  /// When it was last heard or glimpsed.
+  [[nodiscard]] Time seen(std::size_t publisher) const {
+    const auto found = glimpsed_.find(publisher);
+    return std::max(heard(publisher), found == glimpsed_.end() ? kLongAgo : found->second);
+  }
   /// When the publisher was last heard from. That is kLongAgo for all from heard_below() on.
   [[nodiscard]] Time heard(std::size_t publisher) const {
     return publisher < heard_.size() ? heard_[publisher] : kLongAgo;
@@ -108,6 +115,7 @@ class Ledger {
   std::map<std::uint16_t, Word> announced_;
   /// By publisher, and the latest of them all, which spares the usual update a look at its own.
   std::vector<Time> holding_until_;
+  std::map<std::size_t, Time> glimpsed_;
   Time any_holding_until_ = kLongAgo;
 };
 

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdint>
 
 #include "protocol/state/recent_least.hpp"
+#include "protocol/state/timers.hpp"
 
 namespace tallycast {
 
@@ -36,6 +38,26 @@ class PublisherClock {
   RecentLeast offset_;
   Time tick_end_ = kLongAgo;
   Placement placed_;
+};
+
+/// A clock's first samples may all have waited long on their way to the switch, which no stamp shows. This takes the
+/// frames whose stamps can be read, and tells when one was made after such a wait had ended.
+class FirstSamples {
+ public:
+  /// An update shows that by calling the first one saved.
+  bool are_over(std::uint64_t number, std::uint32_t unsaved) {
+    number_ = std::min(number_, number);
+    return number - number_ >= std::max(unsaved, 1U);
+  }
+  /// A manifest says nothing of saving, so it must be stamped after such a queue has had time to empty.
+  bool are_over(Time stamped) {
+    stamped_ = std::min(stamped_, stamped);
+    return stamped - stamped_ >= timers::kHeartbeat / 2;
+  }
+
+ private:
+  std::uint64_t number_ = UINT64_MAX;
+  Time stamped_ = kNever;
 };
 
 }  // namespace tallycast

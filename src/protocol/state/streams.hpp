@@ -41,6 +41,8 @@ struct alignas(64) Stream {
   bool newest = false;
   /// See Streams::retire().
   bool retired = false;
+  /// The clock rests on more than its first samples, so it can tell how long ago the publisher was alive.
+  bool clock_is_settled = false;
   PublisherClock clock;
   /// Some body up to here has been dropped, and none after.
   std::uint64_t dropped = 0;
@@ -48,6 +50,7 @@ struct alignas(64) Stream {
   /// It has been known to exist up to there since then. Both move on once that has been applied.
   std::uint64_t lacking = 0;
   Time lacking_since = kNever;
+  FirstSamples first_samples;
   /// A snapshot that is on its way has it up to here.
   std::uint64_t promised = 0;
   /// Updates that came before their turn. An empty body stands for one whose topic is not subscribed to.

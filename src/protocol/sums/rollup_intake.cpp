@@ -131,6 +131,7 @@ void RollupIntake::on_page(NodeId from, const Frame& frame, Time now) {
 void RollupIntake::on_announced(NodeId sender, const SentRollup& sent, bool only_whole, Time now) {
   if (Assembly* const assembly = sent.id == 0 ? nullptr : open(sender, sent, only_whole, now)) {
     assembly->was_multicast = assembly->was_multicast || (sent.multicast && assembly->arrived > 0);
+    assembly->was_given_up = !sent.multicast;
     // The word may have overtaken the last pages.
     seal(*assembly, now + sums::kBurstInterval);
   }
@@ -155,7 +156,13 @@ bool RollupIntake::read_head(Assembly& assembly) {
     std::ranges::rotate(assembly.missing, assembly.missing.begin() + start);
   }
   assembly.fit = totals_->vector().fit(*assembly.head);
-  assembly.pull.reset();
+  assembly.height = totals_->vector().height();
+  for (const StreamSpan& span : assembly.head->streams) {
+    assembly.height += span.to.number - totals_->vector().number_of(span.to);
+  }
+  if (!assembly.pulls_all || assembly.fit != Fit::kWithin) {
+    assembly.pull.reset();
+  }
   for (const StreamSpan& span : assembly.only_whole ? assembly.head->streams : std::vector<StreamSpan>{}) {
     assembly.target.advance(span.to);
   }
@@ -173,6 +180,7 @@ void RollupIntake::settle(Time now) {
     } else if (assembly->missing.empty() && assembly->fit == Fit::kWithin) {
       const RollupHead head = std::move(*assembly->head);
       const NodeId sender = assembly->sender;
+      const Time opened = assembly->opened;
       // One from an aggregator that is stuck must not prolong the wait for another's.
       if (head.whole || head.digest != totals_->vector().digest()) {
         adopted_at_ = std::max(adopted_at_, time_of_progress(head, assembly->was_multicast, now));
@@ -186,8 +194,12 @@ void RollupIntake::settle(Time now) {
         other.fit = other.head ? totals_->vector().fit(*other.head) : other.fit;
         other.progressed = now;
       }
-      // What another has only been heard to send is most likely older. If it is not, its sender will name it again.
-      assemblies_.remove_if([&](const Assembly& other) { return other.arrived == 0 && other.sender != sender; });
+      // What another has only been heard to send is most likely older, and so is an earlier one whose head never came.
+      // If it is not, its sender will name it again.
+      assemblies_.remove_if([&](const Assembly& other) {
+        const bool is_headless = !other.head && !other.only_whole && other.sealed != kNever && other.opened < opened;
+        return is_headless || (other.arrived == 0 && other.sender != sender);
+      });
       next = assemblies_.begin();
     }
   }
@@ -198,24 +210,40 @@ Duration RollupIntake::timeout_of(const Assembly& assembly, Duration of_link) co
   return found == timeouts_.end() ? of_link : std::max(of_link, found->second);
 }
 
+void RollupIntake::begin_pull(Assembly& assembly) {
+  // Waiting for the head to name the other pages would cost a round trip.
+  assembly.pulls_all = !assembly.head && !assembly.only_whole && assembly.sender == followed_ && totals_->takes_all();
+  std::vector<std::uint32_t> wanted = assembly.missing;
+  for (std::uint32_t page = assembly.rollup.head_pages(); assembly.pulls_all && page < assembly.rollup.pages();
+       ++page) {
+    if (!assembly.rollup.has(page)) {
+      wanted.push_back(page);
+    }
+  }
+  PagePull& pull = assembly.pull.emplace(pace_);
+  for (const std::uint32_t page : wanted) {
+    pull.want(page);
+  }
+  if ((assembly.head || assembly.pulls_all) && !assembly.only_whole) {
+    // These pages are part of its stream. A pull that brought them more slowly would fall behind for good.
+    const std::chrono::duration<double> span = std::max(assembly.sealed - assembly.opened, sums::kRollupInterval);
+    const auto missing = static_cast<double>(wanted.size());
+    assembly.least_rate = std::max(kCatchingUp * missing, assembly.arrived + missing) / span.count();
+    // The small rollups that follow the end of traffic must not slow down the last large one.
+    pace_.set_least_rate(std::ranges::max_element(assemblies_, {}, &Assembly::least_rate)->least_rate);
+  }
+}
+
 Time RollupIntake::fetch(Assembly& assembly, Duration of_link, Time now) {
   if (now < assembly.sealed) {
     return assembly.sealed;
   }
   const Duration timeout = timeout_of(assembly, of_link);
   const bool begins = !assembly.pull;
-  PagePull& pull = begins ? assembly.pull.emplace(pace_) : *assembly.pull;
-  for (const std::uint32_t page : std::span(assembly.missing).first(begins ? assembly.missing.size() : 0)) {
-    pull.want(page);
+  if (begins) {
+    begin_pull(assembly);
   }
-  if (begins && assembly.head && !assembly.only_whole) {
-    // These pages are part of its stream. A pull that brought them more slowly would fall behind for good.
-    const std::chrono::duration<double> span = std::max(assembly.sealed - assembly.opened, sums::kRollupInterval);
-    const auto missing = static_cast<double>(assembly.missing.size());
-    assembly.least_rate = std::max(kCatchingUp * missing, assembly.arrived + missing) / span.count();
-    // The small rollups that follow the end of traffic must not slow down the last large one.
-    pace_.set_least_rate(std::ranges::max_element(assemblies_, {}, &Assembly::least_rate)->least_rate);
-  }
+  PagePull& pull = *assembly.pull;
   const bool has_lost = pull.expire(timeout, now);
   const bool is_peer = role_of(assembly.source) == Role::kReplica;
   // Requests that overlap never leave the pull silent, however long the way to the sender loses them all.
@@ -247,8 +275,28 @@ RollupIntake::Assembly* RollupIntake::whole() {
 /// All replicas fetching a rollup at once is a heavy load. After a fork, the next multicast serves both branches.
 bool RollupIntake::is_fetched_at_once(const Assembly& assembly, Time now) const {
   // The last rollup of a sender that has been replaced must not start the wait for its successor's anew.
-  return assembly.was_multicast &&
-         (!assembly.head || assembly.sender == followed_ || now - assembly.sealed > kNextRollup);
+  if (assembly.sender == followed_
+          ? assembly.was_multicast || assembly.was_given_up
+          : assembly.was_multicast && (!assembly.head || now - assembly.sealed > kNextRollup)) {
+    return true;
+  }
+  // Its sender has moved its base on, so no later multicast will serve in its place.
+  return assembly.fit == Fit::kWithin && std::ranges::any_of(assemblies_, [&](const Assembly& other) {
+           return other.sender == assembly.sender && other.fit == Fit::kBehind && other.opened > assembly.opened;
+         });
+}
+
+/// One that has begun is left only while others get adopted, or a replica that is slow to fetch would finish none.
+bool RollupIntake::is_superseded(const Assembly& assembly, bool has_waited, Duration timeout, Time now) const {
+  if (!assembly.head || timeout >= sums::kLull || (assembly.has_begun() && now - adopted_at_ > sums::kRollupOverdue)) {
+    return false;
+  }
+  return std::ranges::any_of(assemblies_, [&](const Assembly& other) {
+    const bool leads_further =
+        other.head && !other.only_whole && other.fit == Fit::kWithin && other.height > assembly.height;
+    return leads_further && (!assembly.has_begun() || other.missing.size() < 2 * assembly.missing.size()) &&
+           (other.has_begun() || has_waited || is_fetched_at_once(other, now)) && is_advancing(other, timeout, now);
+  });
 }
 
 bool RollupIntake::is_advancing(const Assembly& assembly, Duration timeout, Time now) {
@@ -267,7 +315,8 @@ Time RollupIntake::fetch_chain(const Assembly* whole, Duration timeout, bool is_
     }
     is_behind = is_behind || (assembly.fit == Fit::kBehind && (has_waited || assembly.sender == followed_));
     // A pull that rested would be taken for one that nobody answers, so it goes on or is ended.
-    if (!assembly.has_begun() && !has_waited && !is_fetched_at_once(assembly, now)) {
+    if ((!assembly.has_begun() && !has_waited && !is_fetched_at_once(assembly, now)) ||
+        is_superseded(assembly, has_waited, timeout, now)) {
       assembly.progressed = now;
       assembly.pull.reset();
       continue;

@@ -61,8 +61,12 @@ class RollupIntake {
     std::uint32_t arrived = 0;
     /// All of it went through a switch, as far as can be told.
     bool was_multicast = false;
+    /// Its sender says that no switch has carried it.
+    bool was_given_up = false;
     std::optional<RollupHead> head;
     SavedVector::Fit fit = SavedVector::Fit::kWithin;
+    /// Of the vector that it leads to, once the head is here.
+    std::uint64_t height = 0;
     /// Of a whole one, with its head.
     SavedVector target;
     /// The pages that it needs and lacks. Complete only once the head is here.
@@ -70,6 +74,8 @@ class RollupIntake {
 
     /// Once it is being fetched.
     std::optional<PagePull> pull;
+    /// The pull began without the head, and asks for the other pages too.
+    bool pulls_all = false;
     /// In pages a second.
     double least_rate = 0;
     NodeId source{};
@@ -86,10 +92,13 @@ class RollupIntake {
   void close(std::list<Assembly>::iterator assembly);
   void seal(Assembly& assembly, Time at);
   [[nodiscard]] Duration timeout_of(const Assembly& assembly, Duration of_link) const;
+  void begin_pull(Assembly& assembly);
   Time fetch(Assembly& assembly, Duration of_link, Time now);
   /// The whole rollup that is on its way, or null.
   [[nodiscard]] Assembly* whole();
   [[nodiscard]] bool is_fetched_at_once(const Assembly& assembly, Time now) const;
+  /// Another that is being fetched applies too, and leads further.
+  [[nodiscard]] bool is_superseded(const Assembly& assembly, bool has_waited, Duration timeout, Time now) const;
   [[nodiscard]] static bool is_advancing(const Assembly& assembly, Duration timeout, Time now);
   /// Fetches what leads on from its own vector, or else from that of `whole`.
   Time fetch_chain(const Assembly* whole, Duration timeout, bool is_behind, Time now);

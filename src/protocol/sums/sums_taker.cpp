@@ -35,6 +35,19 @@ std::vector<bool> segments_of(const Topics& topics, const Layout& layout, const 
   return taken;
 }
 
+OwnTopicSet rollup_topics(const Segments& segments, const RolledTotals& totals, bool needs_whole) {
+  OwnTopicSet topics;
+  for (std::size_t index = 0; index < segments.all().size(); ++index) {
+    for (const bool for_catching_up : {false, needs_whole}) {
+      topics.set(own_index(rollup_topic(for_catching_up, kRollupLanes)));
+      if (totals.takes(index)) {
+        topics.set(own_index(rollup_topic(for_catching_up, segments.all()[index].lane)));
+      }
+    }
+  }
+  return topics;
+}
+
 }  // namespace
 
 SumsTaker::SumsTaker(Context& context, SwitchLink& link, Observer& observer, const Topics& topics,
@@ -281,10 +294,13 @@ std::size_t SumsTaker::choose_whole_source(Time now) const {
 Time SumsTaker::poll_aggregators(Time now) {
   const bool wants_whole = intake_ && intake_->wants_whole_since() != kNever;
   const std::size_t whole_source = wants_whole ? choose_whole_source(now) : aggregators_.size();
+  // With no switch, only a reply tells of a rollup.
+  const Duration quiet = intake_ ? now - intake_->heard_at() : Duration{};
+  const bool is_overdue = quiet > sums::kRollupInterval + sums::kLull && quiet < 2 * sums::kRollupOverdue;
   Time next = kNever;
   for (std::size_t index = 0; index < aggregators_.size(); ++index) {
     Aggregator& aggregator = aggregators_[index];
-    const bool is_keen = !caught_up_ || index == whole_source;
+    const bool is_keen = !caught_up_ || index == whole_source || is_overdue;
     aggregator.poll_due = std::min(aggregator.poll_due, now + (is_keen ? 2 * sums::kKeenPoll : sums::kIdlePoll));
     if (now >= aggregator.poll_due) {
       Query query{.ticket = {run_, to_ns(now)}};
@@ -357,16 +373,7 @@ Time SumsTaker::poll(const std::optional<Extent>& published, Time now) {
     stuck_since_ = intake_->needs_whole() ? std::optional(stuck_since_.value_or(now)) : std::nullopt;
   }
   if (std::exchange(subscribed_to_whole_, stuck_since_.has_value()) != stuck_since_.has_value()) {
-    OwnTopicSet topics;
-    for (std::size_t index = 0; totals_ && index < segments_.all().size(); ++index) {
-      for (const bool for_catching_up : {false, stuck_since_.has_value()}) {
-        topics.set(own_index(rollup_topic(for_catching_up, kRollupLanes)));
-        if (totals_->takes(index)) {
-          topics.set(own_index(rollup_topic(for_catching_up, segments_.all()[index].lane)));
-        }
-      }
-    }
-    link_->subscribe_own(topics);
+    link_->subscribe_own(totals_ ? rollup_topics(segments_, *totals_, stuck_since_.has_value()) : OwnTopicSet{});
   }
   // Idle polls ride on the replica's ticks, so they cost no wake-up of their own.
   return std::min({next, poll_aggregators(now), reads_.poll(now)});

@@ -4,10 +4,16 @@
 #include <map>
 
 #include "protocol/state/timers.hpp"
+#include "protocol/sums/timing.hpp"
 #include "protocol/sync/peers.hpp"
 #include "protocol/sync/repair_server.hpp"
 
 namespace tallycast {
+namespace {
+
+constexpr std::uint64_t kFirstFarWindow = 128;
+
+}  // namespace
 
 TailIntake::TailIntake(Context& context, Tail& tail, OnLevel on_level)
     : context_(&context),
@@ -103,7 +109,8 @@ RepairRequest TailIntake::next_request() const {
 Time TailIntake::fetch(Duration timeout, Time now) {
   if (request_) {
     const bool is_complete = request_->expected && request_->arrived >= *request_->expected;
-    if (const Time overdue = request_->sent + (2 * timeout); !is_complete && now < overdue) {
+    // What has not come soon after the end of the answer is lost.
+    if (const Time overdue = request_->sent + ((request_->expected ? 1 : 2) * timeout); !is_complete && now < overdue) {
       return overdue;
     }
     const bool went_well = request_->expected && 2 * request_->arrived > *request_->expected;
@@ -129,6 +136,10 @@ Time TailIntake::poll(bool saving_stopped, const std::vector<NodeId>& answering,
     wanted_.clear();
     request_.reset();
     tail_->drop_early();
+  }
+  if (!saving_stopped) {
+    // A far replica has no time for the round trips in which a small window grows.
+    window_ = timeout > sums::kLull ? kFirstFarWindow : kFirstWindow;
   }
   if (!saving_stopped && tail_->saved_at() != kNever) {
     return kNever;

@@ -116,7 +116,7 @@ Time Follower::poll(Time now, std::optional<NodeId> holder) {
     snapshot_client_.yield(now);
   }
   const bool wants_image = repairer.needs_snapshot() || holder;
-  const std::size_t room = kImagesHeld * snapshot_client_.image_bytes();
+  const std::size_t room = room_for_image();
   ledger.make_room(room);
   ledger.keeps_newest = snapshot_client_.busy() && promised_image_ == 0;
   // An image is refused if it lacks something dropped here, and the ring may turn over while one is on its way.
@@ -143,6 +143,8 @@ void Follower::follow_promise() {
     ledger.drop_early(stream, mark.number);
   }
 }
+
+std::size_t Follower::room_for_image() const { return kImagesHeld * snapshot_client_.image_bytes(); }
 
 bool Follower::is_behind(Time now) const {
   return repairer.needs_snapshot() || snapshot_client_.busy() || repairer.is_behind(now);
@@ -220,6 +222,8 @@ void Follower::on_snapshot_page(NodeId from, const SnapshotPage& page, Time now)
     return;
   }
   ++context_->metrics.snapshots_installed;
+  // What was kept for this image would count against a witness while it fetches the next.
+  ledger.retained.keep_all(false, ledger.streams);
   snapshots.abandon();
   repairer.on_snapshot();
   snapshot_client_.on_installed();

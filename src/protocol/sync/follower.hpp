@@ -34,6 +34,9 @@ class Follower {
   /// It needs a snapshot, or has lacked something for longer than a repair should take.
   [[nodiscard]] bool is_behind(Time now) const;
 
+  /// How many more bytes of updates it may hold and keep, because a snapshot is on its way.
+  [[nodiscard]] std::size_t room_for_image() const;
+
   /// That node's last snapshot showed that each of the two has let go of updates which the other lacks.
   [[nodiscard]] bool has_diverged_from(NodeId node) const { return diverged_.contains(node); }
 

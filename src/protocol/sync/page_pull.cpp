@@ -17,6 +17,18 @@ constexpr double kGrowth = 0.125;
 constexpr double kOverflowCost = 2;
 constexpr double kLossCost = 0.5;
 
+/// False if the request is full.
+bool add_to(std::vector<PageRun>& runs, std::uint32_t page) {
+  if (runs.empty() || runs.back().first + runs.back().count != page) {
+    if (runs.size() == PageRun::kMostInRequest) {
+      return false;
+    }
+    runs.push_back({page, 0});
+  }
+  ++runs.back().count;
+  return true;
+}
+
 }  // namespace
 
 std::size_t PullPace::allowance(std::size_t awaited, Duration timeout, Time now) {
@@ -127,25 +139,37 @@ std::vector<PageRun> PagePull::next(const Has& has, Duration timeout, Time now) 
     if (has(page.index)) {
       continue;
     }
-    if (runs.empty() || runs.back().first + runs.back().count != page.index) {
-      if (runs.size() == PageRun::kMostInRequest) {
-        break;
-      }
-      runs.push_back({page.index, 0});
+    if (!add_to(runs, page.index)) {
+      break;
     }
-    ++runs.back().count;
     ++count;
     page.asked = now;
     asked_.push_back(page);
     unanswered_since_ = std::min(unanswered_since_, now);
   }
   awaited_ += count;
-  pace_->spend(count);
+  pace_->spend(count + (wanted_.empty() ? add_spares(runs, allowed - count, timeout, now) : 0));
   return runs;
 }
 
+/// Each further loss of one of the last pages would cost a round trip, in which the pull has nothing else to ask for.
+/// Losses come in runs, so the requests for one page are kept apart.
+std::size_t PagePull::add_spares(std::vector<PageRun>& runs, std::size_t allowed, Duration timeout, Time now) {
+  const Duration apart = std::max(timeout / 8, timers::kPullStep);
+  std::size_t count = 0;
+  for (Page& page : asked_) {
+    if (count < allowed && page.may_have_spare() && now >= page.asked + ((page.spares + 1) * apart) &&
+        add_to(runs, page.index)) {
+      ++page.spares;
+      ++count;
+    }
+  }
+  return count;
+}
+
 Time PagePull::due(Duration timeout, Time now) const {
-  return std::min(asked_.empty() ? kNever : lost_at(timeout), wanted_.empty() ? kNever : now + timers::kPullStep);
+  const bool has_more = !wanted_.empty() || std::ranges::any_of(asked_, &Page::may_have_spare);
+  return std::min(asked_.empty() ? kNever : lost_at(timeout), has_more ? now + timers::kPullStep : kNever);
 }
 
 }  // namespace tallycast

@@ -80,14 +80,22 @@ class PagePull {
   [[nodiscard]] Time unanswered_since() const { return unanswered_since_; }
 
  private:
+  static constexpr std::uint8_t kMostSpares = 2;
+
   struct Page {
     std::uint32_t index = 0;
     /// It has been asked for before, so its answer cannot be timed.
     bool again = false;
     bool arrived = false;
+    /// How often it has been asked for once more while it was awaited.
+    std::uint8_t spares = 0;
     Time asked;
+
+    [[nodiscard]] bool may_have_spare() const { return again && !arrived && spares < kMostSpares; }
   };
 
+  /// Adds up to `allowed` of the awaited pages that have been lost before. Returns how many.
+  std::size_t add_spares(std::vector<PageRun>& runs, std::size_t allowed, Duration timeout, Time now);
   [[nodiscard]] Time lost_at(Duration timeout) const;
 
   PullPace* pace_;

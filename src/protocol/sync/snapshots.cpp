@@ -136,7 +136,11 @@ Time SnapshotClient::poll(bool wanted, Time now, std::optional<NodeId> server) {
     due_ = now;
   }
   if (!transfer_ && wanted && now >= due_) {
-    pace_ = {};
+    // The first pull finds the link's limit by overshooting it. The updates that this costs may be why another is
+    // needed.
+    if (now - finished_ > kKeptAfterUse) {
+      pace_ = {};
+    }
     ++attempts_;
     transfer_.emplace(Transfer{server ? *server : choose_server(), now, PagePull(pace_)});
   }

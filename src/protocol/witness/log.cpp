@@ -61,7 +61,10 @@ void Log::demand_checkpoint() {
   meets_demand_ = false;
 }
 
-bool Log::untrimmed() const { return follower_->ledger.retained.pinned_bytes() > most_backlog_; }
+/// A snapshot lets it drop what it has, but is of no use unless the updates that follow it are taken meanwhile.
+bool Log::untrimmed() const {
+  return follower_->ledger.retained.pinned_bytes() > most_backlog_ + follower_->room_for_image();
+}
 
 bool Log::outlasts_ring() const {
   return follower_->ledger.retained.pinned_bytes() > 0 && follower_->ledger.retained.pinned_bytes() < most_backlog_ / 4;

@@ -18,6 +18,7 @@ class Word : public testing::Test {
   Word() {
     partial.accept(publisher.update({.id = update_number(1)}, Topic{0}, {}));
     partial.ledger.hear(1, kStart);
+    partial.ledger.streams.open(update_number(1)).clock_is_settled = true;
   }
   /// Of one update in a topic that is not subscribed to.
   void announce(std::uint64_t number, bool holding, Time now, Duration waited = {}) {

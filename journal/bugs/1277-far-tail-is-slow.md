@@ -1,0 +1,28 @@
+# 1277. With two witnesses dead, a distant replica that takes sums needs over a second to converge
+
+Status: partly fixed
+
+## Found by
+
+The outside check of histories, run by a model.
+
+## How it showed
+
+At 70 ms one way it took 1.2 to 4 s (P3). Answers were marked stale.
+
+## Cause
+
+The tail is fetched one request at a time, from a window of 16 updates, and any loss cost two timeouts.
+
+## Fix
+
+A far replica begins with 128 updates, and waits one timeout once the end of the answer has come. In the simulator six seeds went from 0.8 to 1.3 s to 0.5 to 0.7 s.
+The finder's script has not been run again. It also saw a replica that takes updates need 1.2 to 1.4 s, which was not looked into.
+
+## Test
+
+`FarSums.TheTailComesWithinASecondWhileTwoWitnessesAreDown`. Three of its six seeds took over a second without the fix.
+
+## Cost
+
+The first answer to a far replica is a larger burst.
