@@ -19,11 +19,11 @@ a poll announces the rollup, 550 ms since the last multicast before it is fetche
 ## Fix
 
 A replica polls every 40 ms while a rollup is overdue, fetches at once one that its sender could not multicast, and asks for the pages together with the head.
-In the simulator the worst of eight seeds went from 1,075 ms to 859 ms. That is little slack, the waits for the cut and for the switch remain, and the finder's script has not been run again.
+In the simulator the worst of eight seeds went from 1,075 ms to 859 ms. The finder's script takes 0.87 to 1.38 s, and still fails. The waits for the cut and for the switch remain.
 
 ## Test
 
-`FarConvergence.TakesUnderASecondWithEverySwitchDown` in `tests/sim/far_sums_test.cpp`. One of its eight seeds took over a second without the fix. No test shows a failure that is left.
+`FarConvergence.TakesUnderASecondWithEverySwitchDown` in `tests/sim/far_sums_test.cpp`. One of its eight seeds took over a second without the fix. `KnownIssues.SumsConvergeWithinASecondAtTheGreatestDistanceWithEverySwitchDown`, at 250 ms, is expected to fail.
 
 ## Cost
 

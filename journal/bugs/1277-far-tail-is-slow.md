@@ -17,11 +17,12 @@ The tail is fetched one request at a time, from a window of 16 updates, and any 
 ## Fix
 
 A far replica begins with 128 updates, and waits one timeout once the end of the answer has come. In the simulator six seeds went from 0.8 to 1.3 s to 0.5 to 0.7 s.
-The finder's script has not been run again. It also saw a replica that takes updates need 1.2 to 1.4 s, which was not looked into.
+The finder's script takes 1.4 to 1.5 s, and still fails. There a replica that takes updates needs 1.3 s too, which was not looked into.
 
 ## Test
 
 `FarSums.TheTailComesWithinASecondWhileTwoWitnessesAreDown`. Three of its six seeds took over a second without the fix.
+`KnownIssues.SumsConvergeWithinASecondAtTheGreatestDistanceWithTwoWitnessesDown`, at 250 ms, is expected to fail.
 
 ## Cost
 

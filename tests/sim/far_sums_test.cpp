@@ -1,4 +1,6 @@
 // Replicas that take sums, far from the aggregators.
+#include <gtest/gtest-spi.h>
+
 #include "sim/sums_script.hpp"
 
 namespace tallycast::sim {
@@ -110,6 +112,38 @@ TEST(FarSums, TheTailComesWithinASecondWhileTwoWitnessesAreDown) {
     sim.run_for(kRecoveryBound);
     EXPECT_TRUE(sim.hosts.process(kR0).audit()->agrees_with(*sim.hosts.process(kR1).audit())) << seed;
   }
+}
+
+/// With `site` 250 ms away, `dead` are killed as the traffic stops. Whether the far replica 0, which takes sums, is
+/// level with the near replica 1, which takes updates, a second later.
+bool converges_from_afar(const std::set<NodeId>& site, const std::set<NodeId>& dead) {
+  return std::ranges::all_of(std::array{0ms, 100ms, 200ms, 300ms}, [&](Duration phase) {
+    Plan plan = many_pages(4, 1000);
+    plan.cluster.replicas[1].takes = Takes::kUpdates;
+    SumsScript sim(std::move(plan));
+    move_away(sim, site, 250ms);
+    sim.fabric.weather = {.loss = 0.01};
+    sim.run_for(5s + phase);
+    sim.world.publishing = false;
+    for (const NodeId node : dead) {
+      sim.hosts.kill(node);
+    }
+    sim.run_for(kRecoveryBound);
+    return sim.hosts.process(kR0).audit()->agrees_with(*sim.hosts.process(kR1).audit());
+  });
+}
+
+// Three breaches of P3 that are expected to fail: bugs 1172, 1173 and 1277 in journal/bugs.
+TEST(KnownIssues, SumsConvergeWithinASecondWithTheSwitchesAtTheGreatestDistance) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(converges_from_afar({kR0, kS0, kS1}, {})), "converges_from_afar");
+}
+
+TEST(KnownIssues, SumsConvergeWithinASecondAtTheGreatestDistanceWithEverySwitchDown) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(converges_from_afar({kR0}, {kS0, kS1})), "converges_from_afar");
+}
+
+TEST(KnownIssues, SumsConvergeWithinASecondAtTheGreatestDistanceWithTwoWitnessesDown) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(converges_from_afar({kR0}, {kW1, kW2})), "converges_from_afar");
 }
 
 }  // namespace
