@@ -16,7 +16,7 @@ Any packet to a tracked prefix counted as a sign of life. Nothing watched the tu
 
 ## Fix
 
-`Unwrapper` follows the copies of each router. One whose copies are overdue, or that is listed by its address and has sent none, is reported as `input_silent`.
+`Unwrapper` follows the copies of each router. One whose copies are overdue is reported as `input_silent`, and so is a tunnel that has brought none. See also [1373](1373-mirror-named-elsewhere.md).
 
 ## Test
 

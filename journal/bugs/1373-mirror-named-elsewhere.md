@@ -1,6 +1,6 @@
 # 1373. An ingress reads as blind if `mirror_from` names a router that mirrors elsewhere
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,8 +16,12 @@ It came with the fix of [1291](1291-dead-tunnel-passes-for-live.md). Each ingres
 
 ## Fix
 
-None has been tried.
+An ingress misses a router only if it has heard it since it started, or if it hears no router at all.
 
 ## Test
 
-`tests/open/cases/mirror_named_elsewhere.py` is expected to fail.
+`Unwrapper.MissesNoListedRouterThatMirrorsElsewhere`, which failed without the fix. The script that first showed it passes.
+
+## Cost
+
+Of several routers that should mirror to one ingress, one that has sent nothing since the replica started is not reported, as in 0.5.1. The list does not say which ingress a router belongs to.

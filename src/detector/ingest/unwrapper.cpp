@@ -52,12 +52,12 @@ std::optional<std::string> Unwrapper::silent_end() const {
       return mirror_.from.empty() ? "any router" : router.to_string();
     }
   }
-  for (const Prefix& listed : mirror_.from) {
-    if (listed.length() == listed.address().width() && !copies_.contains(listed.address())) {
-      return listed.address().to_string();
-    }
+  if (!copies_.empty()) {
+    return std::nullopt;
   }
-  return copies_.empty() ? std::optional("any router") : std::nullopt;
+  return mirror_.from.size() == 1 && mirror_.from[0].length() == mirror_.from[0].address().width()
+             ? mirror_.from[0].address().to_string()
+             : "any router";
 }
 
 }  // namespace tallycast::ingest

@@ -33,7 +33,7 @@ class Unwrapper {
   }
   /// The packets that are unwrapped from now on belong to the pull of this time.
   void begin_pull(Time now);
-  /// A router whose copies have stopped coming, or one that is listed by itself and has sent none, or "any router".
+  /// A router whose copies have stopped coming, or "any router". One that was never heard may mirror elsewhere.
   [[nodiscard]] std::optional<std::string> silent_end() const;
 
  private:

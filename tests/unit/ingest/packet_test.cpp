@@ -200,6 +200,27 @@ TEST(Unwrapper, AFloodThatLooksLikeTheTunnelCountsForItsVictim) {
   }
 }
 
+TEST(Unwrapper, MissesNoListedRouterThatMirrorsElsewhere) {
+  Meter meter(table_of("192.0.2.0/24"));
+  Unwrapper unwrapper(
+      {Tunnel::kVxlan, {Prefix::parse("198.51.100.1"), Prefix::parse("198.51.100.2")}, {Prefix::parse("192.0.2.9")}});
+  const Buffer copy =
+      carrying("192.0.2.9", 17, join({halves({5000, 4789, 0, 0, 0x0800, 0, 0, 0x100}), ipv4_frame("192.0.2.7", 100)}));
+  Time now = Clock::now();
+  const auto run = [&](bool has_copies) {
+    for (int tick = 0; tick < 20; ++tick) {
+      unwrapper.begin_pull(now += std::chrono::milliseconds(100));
+      if (has_copies) {
+        std::ignore = unwrapper.unwrap(parse(copy, Link::kRawIp), meter.tally());
+      }
+    }
+    return unwrapper.silent_end().value_or("");
+  };
+  EXPECT_EQ(run(false), "any router");
+  EXPECT_EQ(run(true), "");
+  EXPECT_EQ(run(false), "198.51.100.1");
+}
+
 TEST(Unwrapper, NothingThatAMirrorCarriesCountsForItsTrackedCollector) {
   const auto mirrored = [](const Buffer& frame) {
     return carrying("198.51.100.9", 17, join({halves({5000, 4789, 0, 0, 0x0800, 0, 0, 0x100}), frame}));
