@@ -43,7 +43,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 106 | [A long read stops the ticks and passes as fresh](106-long-read-passes-as-fresh.md) | fixed |
 | 107 | [A replica in C cannot learn of added or retired ingresses](107-no-reload-from-c.md) | fixed |
 | 108 | [A far replica never installs a snapshot](108-far-replica-never-recovers.md) | fixed |
-| 109 | [A restarted replica with many prefixes takes snapshot after snapshot](109-slow-snapshot.md) | partly fixed |
+| 109 | [A restarted replica with many prefixes takes snapshot after snapshot](109-slow-snapshot.md) | fixed |
 | 110 | [A witness that cannot recover grows without bound](110-witness-grows.md) | fixed |
 | 111 | [A witness keeps nothing, and nothing is said](111-witness-keeps-nothing.md) | fixed |
 | 112 | [A second order with the same `request` text does nothing](112-request-text-reused.md) | fixed |
@@ -276,9 +276,9 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 1164 | [An unbanned Flowspec rule returns with the next flood of another kind](1164-unbanned-filter-returns.md) | fixed |
 | 1165 | [A trickle through a mirror that cuts frames stops every ban for published counts](1165-cut-mirror-blocks-ban-of-counts.md) | fixed |
 | 1166 | [When two hosts hold one ban, one runs its unban script twice](1166-unban-runs-twice-with-two-holders.md) | fixed |
-| 1171 | [After an outage, a restarted subscriber names nobody while publishers hold counts back](1171-resent-updates-pass-for-new.md) | partly fixed |
+| 1171 | [After an outage, a restarted subscriber names nobody while publishers hold counts back](1171-resent-updates-pass-for-new.md) | fixed |
 | 1172 | [A replica that takes sums, near its switch and far from the aggregator, adopted no rollup](1172-sums-near-switch-far-from-aggregator.md) | partly fixed |
-| 1173 | [With every switch down, a distant replica that takes sums needs over 1 s to converge](1173-far-sums-converge-late-with-no-switch.md) | open |
+| 1173 | [With every switch down, a distant replica that takes sums needs over 1 s to converge](1173-far-sums-converge-late-with-no-switch.md) | partly fixed |
 | 1191 | [`reshard` and `renumber` fail across file systems](1191-reshard-across-file-systems.md) | fixed |
 | 1192 | [A witness accepts a folder from before a restore](1192-abandoned-history-merges.md) | fixed |
 | 1193 | [`status` says that updates are still saved while none is](1193-status-says-still-saved.md) | fixed |
@@ -303,7 +303,10 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 1272 | [Past 8,192 entries in a tick, calls lost their times](1272-dated-calls-lose-times.md) | fixed |
 | 1273 | [Publishes that waited piled up, though each gave its age](1273-age-counts-from-handling.md) | partly fixed |
 | 1274 | [Spans of 20 to 100 ms hid short floods under a false sure rate](1274-spans-thin-floods-unreported.md) | fixed |
+| 1275 | [With the witnesses dead, a replica that takes some topics never gets what an aggregator has](1275-partial-replica-asks-no-aggregator.md) | fixed |
 | 1276 | [Retries with true times got innocent hosts banned after an outage](1276-dated-retries-ban-innocents.md) | fixed |
+| 1277 | [With two witnesses dead, a distant replica that takes sums needs over a second to converge](1277-far-tail-is-slow.md) | partly fixed |
+| 1278 | [After a cut between two distant sites, a replica beside its switch repairs slowly](1278-repair-from-a-far-site.md) | open |
 | 1291 | [A dead mirror in a tunnel passed for live if the collector's own address was tracked](1291-dead-tunnel-passes-for-live.md) | fixed |
 | 1292 | [An interface that was down for under 500 ms lost a flood in silence](1292-short-flap-leaves-no-lapse.md) | fixed |
 | 1293 | [Clients' connections locked the actors out of an ingress](1293-clients-lock-actors-out.md) | fixed |
@@ -326,6 +329,10 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 1319 | [If every actor loses its folder, a flood's ban script is never undone](1319-lost-folders-strand-script-ban.md) | open |
 | 1331 | [An address's proof depended on its neighbours in the prefix (also 1332)](1331-neighbours-skew-proof.md) | fixed |
 | 1333 | [Floods of counts were banned late or never (also 1334)](1333-lumps-of-counts-banned-late.md) | fixed |
+| 1335 | [The next flood passed for an unbanned one that had been seen to end](1335-ended-flood-passes-for-hidden.md) | fixed |
+| 1336 | [With most actors away, an unban of all keeps a later flood from being banned](1336-sweep-blocks-later-ban.md) | open |
+| 1337 | [An unbanned flood is banned again when its ingress dies and it moves](1337-moved-flood-banned-again.md) | open |
+| 1338 | [An unbanned flood is banned again if its sFlow is lost and its ingress restarts meanwhile](1338-restart-forgets-lost-samples.md) | open |
 | 1351 | [Three witnesses save onto their bare mount points](1351-refill-onto-bare-mount-points.md) | fixed |
 | 1352 | [After disks were mounted late, the cluster does not start after the next power cut](1352-late-mount-is-overwritten.md) | fixed |
 | 1353 | [If witness 0 restarts just after `found`, the cluster never begins](1353-restart-just-after-found.md) | fixed |
@@ -333,8 +340,10 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 1355 | [With no aggregator, a replica that has fetched the tail still refuses the prefixes that were being read](1355-read-prefix-refused-with-no-aggregator.md) | open |
 | 1356 | [Three empty folders take the identity of a replica that a restore had refused](1356-empty-folders-take-an-abandoned-identity.md) | fixed |
 | 1357 | [A restore by the new guide on release 0.5.1 stops the next rolling upgrade](1357-restored-file-left-unread.md) | open |
+| 1371 | [A quiet router passes for one that batches, and a short flood is missed in silence](1371-quiet-router-taken-for-batcher.md) | open |
 | 1372 | [A flood that pulses once a second passes for an exporter's batches](1372-pulses-pass-for-batches.md) | open |
-| 1373 | [An ingress reads as blind if `mirror_from` names a router that mirrors elsewhere](1373-mirror-named-elsewhere.md) | open |
+| 1373 | [An ingress reads as blind if `mirror_from` names a router that mirrors elsewhere](1373-mirror-named-elsewhere.md) | fixed |
+| 1374 | [An actor that ran alone with old rules ended a flood's ban for good](1374-lone-actor-ends-bans.md) | fixed |
 | 1401 | [With sums, `read_local` can be behind an earlier `read`](1401-local-read-behind-read.md) | fixed |
 | 1402 | [Own totals converge late under loss when a second aggregator sends](1402-slow-convergence-after-takeover.md) | fixed |
 | 1451 | [An adder's later add is published before its earlier ones](1451-adds-overtake.md) | fixed |
@@ -355,6 +364,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 2101 | [A local read in an outage of saving gets ordinary reads refused](2101-local-read-blocks-reads.md) | fixed |
 | 2111 | [An aggregator that takes a snapshot during a cut skips that rollup](2111-voided-cut-skips-rollup.md) | fixed |
 | 2112 | [Rollups that add nothing keep a replica from asking for a whole one](2112-empty-rollup-delays-whole.md) | fixed |
+| 2113 | [A far replica behind a policer stays behind the rollups](2113-far-replica-stays-behind.md) | fixed |
 | 2201 | [Clocks that drift in an outage pass for a queue](2201-drift-passes-for-queue.md) | fixed |
 | 2202 | [A manifest announces updates that are not sent](2202-manifest-before-its-updates.md) | fixed |
 | 2211 | [An unsure time waits 250 ms for a new keeper](2211-unsure-time-with-no-keeper.md) | fixed |

@@ -183,7 +183,8 @@ std::optional<Time> Coordinator::flood_began(const Verdict& verdict, Time now) c
 
 // Where this actor cannot know when sight was lost, the wish says whether its flood was seen to end.
 bool Coordinator::was_hidden(const Verdict& verdict, const Record& latest) const {
-  return (verdict.unseen_from && latest.last_over >= *verdict.unseen_from - kLull) ||
+  return (verdict.unseen_from && latest.last_over >= *verdict.unseen_from - kLull &&
+          (latest.last_over < *verdict.unseen_from + kLull || !latest.lingers)) ||
          (!latest.lingers && (is_near(verdict.began, configured_) ||
                               is_near(verdict.unseen_from.value_or(verdict.began), crew_.awake_since())));
 }
@@ -255,7 +256,8 @@ void Coordinator::end_old_wishes(Time now) {
 // An actor withdraws its own, but nobody would those of a dead actor or an earlier life. They would return with the
 // next reload. Their actor states them again only for a flood that it sees after this.
 void Coordinator::end_forbidden_wishes(Time now) {
-  if (!crew_.is_settled(now) || !dissent_.empty()) {
+  // An actor that is alone hears no dissent, but its rules may be old.
+  if (!crew_.is_settled(now) || !dissent_.empty() || !crew_.hears_most(now)) {
     return;
   }
   std::vector<Prefix> forbidden;

@@ -192,6 +192,36 @@ TEST(Unbans, RemovingAnAllowEntryBansNoFinishedFloodForAnActorThatWasAway) {
   }
 }
 
+TEST(Unbans, AFloodThatWasSeenToEndIsNotHiddenByAnIngressThatWasAwayAllAlong) {
+  Site site;
+  site.silent = {4};
+  site.world.run(5s);
+  site.flood_and_unban();
+  site.flood.reset();
+  site.world.run(8s);
+  site.silent.clear();
+  site.world.run(1s);
+  site.flood = 4;
+  site.world.run(2s);
+  EXPECT_EQ(site.told(), "bub");
+}
+
+TEST(Unbans, AnActorThatRunsAloneWithOldRulesEndsNoFloodsBanForGood) {
+  Site site;
+  site.flood = 3;
+  site.world.run(1s);
+  site.flood.reset();
+  site.world.run(6s);
+  site.world.kill(1);
+  site.world.kill(2);
+  site.world.run(5s);
+  site.suffer(Fault::kAllowed, 0, 6s);
+  site.restart(1);
+  site.restart(2);
+  site.world.run(4s);
+  EXPECT_THAT(site.told(), testing::EndsWith("b"));
+}
+
 TEST(Unbans, TheNextFloodIsBannedAtOnceThoughTheIngressOfTheLastIsDead) {
   Site site;
   site.flood_and_unban();
