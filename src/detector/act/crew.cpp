@@ -42,7 +42,8 @@ void Crew::step(Time now) {
   awake_since_ = !last_step_ || is_paused(now) ? now : awake_since_;
   last_step_ = now;
   settled_ = settled_ || may_settle(now);
-  const bool willing = is_actor() && !resigned_ && hands_ != Hands::kStalled && !is_replaced(now);
+  // One that seems replaced does not settle. It stays willing, or the next would take the lead just as this one does.
+  const bool willing = is_actor() && !resigned_ && hands_ != Hands::kStalled;
   leads_ = willing && settled_ && should_lead(now);
   const bool leads = leads_ || (own_.leads && hands_ == Hands::kBusy);
   if (willing != own_.willing || leads != own_.leads) {

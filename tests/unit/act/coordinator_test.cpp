@@ -125,6 +125,32 @@ TEST(Coordinator, AReplacedActorThatReturnsIsNotHeardAndDoesNothing) {
   }
 }
 
+// Its first calls are answered as if to its last run, and the next actor then hears of it for the first time.
+TEST(Coordinator, AnActorThatRestartsQuicklyNeverLeadsBesideTheNext) {
+  World world;
+  world.ban(1, victim(1));
+  world.run(1s);
+  world.start(0);
+  const auto call = [&](std::uint16_t from, std::uint16_t to) {
+    Crew& caller = world.at(from).crew();
+    Crew& callee = world.at(to).crew();
+    callee.hear(caller.message_for(to, world.clock(from)), world.clock(to));
+    caller.hear(callee.message_for(from, world.clock(to)), world.clock(from), true);
+  };
+  world.at(0).step(world.clock(0));
+  call(0, 1);
+  world.at(0).step(world.clock(0));
+  for (int round = 0; round < 2; ++round) {
+    call(1, 0);
+    call(2, 0);
+    call(1, 2);
+  }
+  world.at(1).step(world.clock(1));
+  world.at(0).step(world.clock(0));
+  EXPECT_TRUE(world.at(0).crew().leads());
+  EXPECT_FALSE(world.at(1).crew().leads());
+}
+
 TEST(Coordinator, AReloadThatReachesTheActorsOneByOneInterruptsNoBan) {
   World world;
   world.ban(0, victim(1));
