@@ -46,7 +46,7 @@ A model that wrote none of these three changes read them. It ran no history for 
 - **The wait of the needed share of ingresses is right.** An even flood of s times the limit passes it once 1/s of the ingresses have reported, so that quantile is the one that delays
   the flag. At twice the limit it is the lower median. The excuse now also needs the replica's own report of a weakness, which is stricter than before.
 - **The excuse for a late recovery is wider than its reason.** `check_recovery` does not look at `fresh`. So a replica that is still stale passes as starved, if it also reports late
-  signals and its path waited for 2% of the time. Staleness should be excused only by a wait that is long enough to explain it. That is not changed yet.
+  signals and its path waited for 2% of the time. It now excuses no stale replica, and `tests/history/test_checks.py` has a doctored history for that. Another model read the change, and found it stricter.
 - **Health over two rollups is right, but the bound is still coarse for aggregators.** One rollup was no fair sample, since sizes alternate. But `endure` overshoots by up to 80 ms, so
   the sample sometimes holds three rollups, and the bound is then looser. And a trouble of just over 400 ms can hold two rollups, where the 50 ms for timers that are out of step
   allow for about one and a half. So the check can also fail a right run.
@@ -59,3 +59,12 @@ A model that wrote none of these three changes read them. It ran no history for 
 ## Cost
 
 `history.deadlines` takes about 45 s with the machine to itself.
+
+## Checks that changed in 0.6.0
+
+Models that wrote none of them read these changes, and found them weaker. None has been restored yet.
+
+- Five mutants of the clock now also switch off the frequent Hellos of a node in doubt, which masked them. Nothing shows that their tests pass with that edit alone.
+- `ingress_restarts` has one restart where the finder's script had three. `ingress_dies` allows 60 s for a ban where it allowed 10.
+- The test that replaced `AFloodIsNotTakenForAnotherBecauseItsIngressWasNotHeard` has no ingress that fails only over HTTP.
+- No test asserts the refusal that is left in `renumber`, of a change file that has no record.

@@ -375,8 +375,11 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 2216 | [A leaf takes 100 ms to doubt a switch that it has lost](2216-leaf-puts-off-a-doubt.md) | fixed |
 | 2217 | [A leaf returns at once to the late leaf that it has left](2217-leaf-returns-to-a-late-leaf.md) | fixed |
 | 2218 | [An old rollup that is fetched restarts a replica's wait](2218-fetched-rollup-restarts-the-wait.md) | fixed |
+| 2219 | [An idle replica keeps its step to a new keeper unsaid](2219-idle-replica-keeps-its-step-unsaid.md) | open |
+| 2220 | [A detour through a dead switch takes receipts from other publishers](2220-dead-detour-takes-receipts.md) | open |
 | 2301 | [With sFlow at two starved replicas, both counted for a moment and raised a false alert](2301-starved-twins-both-count.md) | fixed |
 | 2311 | [After one stall of a sender with no clock, its next backlog got a host under its limit banned](2311-stall-spoils-pace.md) | partly fixed |
+| 2312 | [The first flood at a router that had sent only seldom entered no rate for up to 250 ms](2312-first-flood-at-quiet-router-undated.md) | open |
 | 2401 | [An order that a silent actor may have is answered 503](2401-unanswered-order-called-refused.md) | fixed |
 | 2402 | [`check` passes a variable `actions` that is too small for the backup](2402-backup-with-too-few-keys.md) | fixed |
 | 2403 | [Only one host undoes a ban that several ran under 0.3.0](2403-one-holder-of-an-old-ban.md) | fixed |
@@ -384,6 +387,9 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 2405 | [`status` does not name the releases of a half-upgraded cluster](2405-status-omits-releases.md) | fixed |
 | 2406 | [Removing an entry of `allow` bans a prefix whose flood is over](2406-removed-allow-bans-again.md) | fixed |
 | 2407 | [A cluster from `init` counts from zero if all its witnesses' folders are missing](2407-init-does-not-mark-founded.md) | fixed |
+| 2411 | [A stall beside a reload that lets a flood pass undoes its unban](2411-stall-at-reload-undoes-unban.md) | open |
+| 2412 | [A wish that has been in doubt stays so](2412-doubt-never-ends.md) | open |
+| 2501 | [An actor that restarted quickly led beside the next, and a JSON line was repeated](2501-two-leaders-after-restart.md) | fixed |
 | 2601 | [`status` blames releases that work together](2601-releases-blamed-in-vain.md) | fixed |
 | 2602 | [A cluster that takes no actions cannot start with a small variable `actions`](2602-small-actions-variable-blocks-upgrade.md) | fixed |
 | 2603 | [`renumber` refuses the right change file after many returns](2603-renumber-refuses-the-right-file.md) | fixed |
