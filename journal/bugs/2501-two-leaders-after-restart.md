@@ -8,7 +8,7 @@ Status: fixed
 
 ## How it showed
 
-The first actor was killed and started again at once. It and the second then wrote the same line, 30 to 40 ms apart. With twenty copies of the test on six cores, 3 of about 50 runs did that, and none of about 40 on 0.5.1.
+The first actor was killed and started again at once. It and the second then wrote the same line, 30 to 50 ms apart. With twenty copies of the test on six cores, 3 of 80 runs repeated a line, and none of 80 on 0.5.1.
 
 ## Cause
 
@@ -29,4 +29,4 @@ None was seen.
 
 ## Tried
 
-Under that load, four more runs of the new code and one of 0.5.1 banned the flood a second time or otherwise sent the router more. Their nodes were starved for seconds. That was not traced.
+Under that load, three more runs of the new code and three of 0.5.1 banned the flood a second time, and one of the new sent the router more than it should. Their nodes were starved for seconds. That was not traced, and the load was not repeated with the fix.
