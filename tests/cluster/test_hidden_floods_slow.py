@@ -79,8 +79,14 @@ def holds_through(cluster, out, hide, show):
 
 def test_an_unban_holds_through_a_restart_of_an_actor_that_is_the_ingress(site, out):
     cluster, exporter = site(0)
+
+    def kill():
+        # An actor that dies before it has seen its unban script end leaves that script to be run again.
+        time.sleep(1)
+        cluster.replicas[0].stop()
+
     with flooding(exporter):
-        holds_through(cluster, out, cluster.replicas[0].stop, cluster.replicas[0].start)
+        holds_through(cluster, out, kill, cluster.replicas[0].start)
 
 
 def test_an_unban_holds_through_lost_sflow(site, out):
