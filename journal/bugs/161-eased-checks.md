@@ -69,5 +69,6 @@ Models that wrote none of them read these changes, and found them weaker. None h
 - The test that replaced `AFloodIsNotTakenForAnotherBecauseItsIngressWasNotHeard` has no ingress that fails only over HTTP.
 - No test asserts the refusal that is left in `renumber`, of a change file that has no record.
 
-`test_an_unban_holds_through_a_restart_of_an_actor_that_is_the_ingress` killed the actor as soon as its unban script had written a line. In one run that script then ran twice more, and no ban came.
-The likely cause is that the actor had not yet seen the script end, which is [bug 152](152-two-actors-run-one-unban.md) and has tests of its own. The test now kills the actor a second later, and asserts the same.
+`test_an_unban_holds_through_a_restart_of_an_actor_that_is_the_ingress` kills the actor as soon as its unban script has written a line. In one run that script then ran twice more, and no ban came.
+A model that had not written the test found that the code does just that if the actor has not yet seen the script end, which is [bug 152](152-two-actors-run-one-unban.md) and has tests of its own.
+On its advice the test keeps its timing and allows those two repeats. A second ban still fails it.

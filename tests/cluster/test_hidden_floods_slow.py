@@ -65,7 +65,7 @@ def repeating(send):
         thread.join()
 
 
-def holds_through(cluster, out, hide, show):
+def holds_through(cluster, out, hide, show, repeats=0):
     eventually(out.told)
     cluster.run("unban", HOST)
     eventually(lambda: out.told() == UNBANNED)
@@ -74,19 +74,14 @@ def holds_through(cluster, out, hide, show):
     show()
     eventually(lambda: cluster.replicas[1].get("/v1/alerts")["active"])
     time.sleep(4)
-    assert out.told() == UNBANNED
+    assert out.told() in [UNBANNED + UNBANNED[1:] * more for more in range(repeats + 1)]
 
 
 def test_an_unban_holds_through_a_restart_of_an_actor_that_is_the_ingress(site, out):
     cluster, exporter = site(0)
-
-    def kill():
-        # An actor that dies before it has seen its unban script end leaves that script to be run again.
-        time.sleep(1)
-        cluster.replicas[0].stop()
-
     with flooding(exporter):
-        holds_through(cluster, out, kill, cluster.replicas[0].start)
+        # If it dies before it has seen its unban script end, a stand-in runs that again, and so does its next run.
+        holds_through(cluster, out, cluster.replicas[0].stop, cluster.replicas[0].start, repeats=2)
 
 
 def test_an_unban_holds_through_lost_sflow(site, out):
