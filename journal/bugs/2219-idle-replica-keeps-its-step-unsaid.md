@@ -1,8 +1,6 @@
 # 2219. An idle replica keeps its step to a new keeper unsaid
 
-Status: open
-
-The fix and the tests below are not in this release. They are in [a patch](../pending/clocks-and-receipts.patch) that has not been through CI.
+Status: fixed
 
 ## Found by
 
@@ -18,7 +16,7 @@ A meter learns the size of such a step from the first signal under the new keepe
 
 ## Fix
 
-A replica signals at the first tick under a new keeper, if it has an error to state.
+A replica signals at the first tick under a new keeper.
 
 ## Test
 

@@ -137,7 +137,8 @@ void Signaller::end_tick(const Ways& ways, Time now) {
   auto busy = static_cast<std::size_t>(
       std::ranges::count_if(variables_, [this](const Variable& one) { return is_busy(one, ticks_ + 1); }));
   frame_count_ = 0;
-  if (busy > 0 || now + (length / 2) >= sent_ + timers::kFastBeat) {
+  // Meters learn the size of a step to a new keeper from the first signal after it, which must still state the step.
+  if (busy > 0 || date.clock.keeper != signal_.clock.keeper || now + (length / 2) >= sent_ + timers::kFastBeat) {
     sent_ = now;
     newest_bin_ = date.newest_bin;
     share_ = in_seconds(length) / static_cast<float>(context_->cluster.replicas.size());
