@@ -1,8 +1,6 @@
 # 2220. A detour through a dead switch takes receipts from other publishers
 
-Status: open
-
-The fix and the tests below are not in this release. They are in [a patch](../pending/clocks-and-receipts.patch) that has not been through CI.
+Status: fixed
 
 ## Found by
 

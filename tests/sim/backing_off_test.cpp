@@ -73,6 +73,19 @@ TEST(KnownIssues, ResendsDoNotMultiplyTheUpdatesAtThrottledSwitches) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(mean, 1.25), "mean");
 }
 
+TEST_P(BackingOff, AnothersDetourThatIsDeadKeepsNoReceiptFromAPublisher) {
+  for (const int ticks : {2, 3, 5}) {
+    Plan plan = with_light_publisher(0);
+    plan.background = [ticks](std::uint16_t, Time now, const auto& add) {
+      if (now.time_since_epoch() / Tuning{}.tick % ticks == 0) {
+        add(0, Entry{kKey, kCounts});
+      }
+    };
+    const Match lost = (from({kS0}) & to({kR0})) | (to({kS1}) & of_kind({Kind::kSaved}));
+    EXPECT_LT(to_ms(longest_wait(plan, lost)), 40) << ticks;
+  }
+}
+
 TEST_P(BackingOff, APublisherThatLosesItsLeafSoonHasReceiptsAgain) {
   Plan plan = with_light_publisher(2);
   plan.cluster.replicas[1].leaf = 0;

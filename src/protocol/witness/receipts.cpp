@@ -214,8 +214,12 @@ void Receipts::repeat_saved(Time now) {
 void Receipts::send_next(Block& block, Time now) {
   block.sent = now;
   block.due = kNever;
-  if (std::exchange(block.owes_detour, false) && !detours(block.topic, now).empty()) {
+  block.owes_detour = block.owes_detour && !detours(block.topic, now).empty();
+  block.was_lent = block.owes_detour && !block.was_lent;
+  if (block.was_lent) {
     send_detoured(block, now);
+    // The detour may be dead, so a direct one follows by the next repeat.
+    std::ranges::for_each(block.members, [this](std::uint16_t publisher) { named_.reset(publisher); });
     return;
   }
   send_saved(block, listed_, {link_->current()}, now);

@@ -42,6 +42,8 @@ class Receipts {
     Time sent = kLongAgo;
     /// Its next receipt takes the detours.
     bool owes_detour = false;
+    /// Its last one did, so the next goes straight.
+    bool was_lent = false;
   };
   /// When a publisher's last tick reached the disk, and whether that followed the one before it at once.
   struct Rhythm {
