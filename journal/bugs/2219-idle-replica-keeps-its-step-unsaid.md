@@ -16,7 +16,7 @@ A meter learns the size of such a step from the first signal under the new keepe
 
 ## Fix
 
-A replica signals at the first tick under a new keeper.
+A replica signals at the first tick under a new keeper, if it has an error to state.
 
 ## Test
 

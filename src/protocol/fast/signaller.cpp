@@ -138,7 +138,9 @@ void Signaller::end_tick(const Ways& ways, Time now) {
       std::ranges::count_if(variables_, [this](const Variable& one) { return is_busy(one, ticks_ + 1); }));
   frame_count_ = 0;
   // Meters learn the size of a step to a new keeper from the first signal after it, which must still state the step.
-  if (busy > 0 || date.clock.keeper != signal_.clock.keeper || now + (length / 2) >= sent_ + timers::kFastBeat) {
+  const bool has_stepped =
+      date.clock.keeper != signal_.clock.keeper && std::chrono::microseconds(date.clock.error_us) > kMostClockError;
+  if (busy > 0 || has_stepped || now + (length / 2) >= sent_ + timers::kFastBeat) {
     sent_ = now;
     newest_bin_ = date.newest_bin;
     share_ = in_seconds(length) / static_cast<float>(context_->cluster.replicas.size());
