@@ -20,7 +20,7 @@ A replica signals at the first tick under a new keeper, if it has an error to st
 
 ## Test
 
-`AReplicaThatIsLateToFollowANewKeeperRaisesNoFlag` shows it only by chance. Of 160 draws, 1 failed on d6213e9 and 3 just before the fix, and none with it.
+`Signals.OfAnIdleReplicaStateAStepToANewKeeperAtOnce`. `AReplicaThatIsLateToFollowANewKeeperRaisesNoFlag` shows the flag, but only by chance. Of 160 draws, 1 failed on d6213e9 and 3 just before the fix, and none with it.
 
 ## Cost
 

@@ -314,6 +314,17 @@ TEST_F(Signals, SayHowFarBackABatchOfSamplesReachesAndHoldAllOfALongOne) {
   EXPECT_NEAR(heard.bytes.at(Key{7}), 1e6, 1e4);
 }
 
+TEST_F(Signals, OfAnIdleReplicaStateAStepToANewKeeperAtOnce) {
+  while (tick().frames.empty()) {
+  }
+  ++common.keeper;
+  EXPECT_TRUE(tick().frames.empty()) << "with no step to state";
+  ++common.keeper;
+  common.error = 15ms;
+  EXPECT_EQ(tick().frames.at(0).clock.error_us, 15'000);
+  EXPECT_TRUE(tick().frames.empty());
+}
+
 TEST_F(Signals, PressNoPublishedBacklogTogetherBesideSamples) {
   now += 400s;
   signaller.note_sampled(0, 100);
