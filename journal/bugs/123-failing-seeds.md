@@ -77,9 +77,9 @@ A change to the protocol draws the seeds anew, so a seed that passes later prove
 
 ## Test
 
-`WhenOneNodeFindsItsPathTheOthersSoonDo` in `tests/sim/clock_rules_test.cpp`, with a mutant. Over 399 seeds, `AFarPathWithJitterAndLossIsNoWeakness` failed 48 times before the more frequent Hellos, and twice after.
+`WhenOneNodeFindsItsPathTheOthersSoonDo` in `tests/sim/clock_rules_test.cpp`, and the script before it, which has a mutant. Over 399 seeds, `AFarPathWithJitterAndLossIsNoWeakness` failed 48 times before the more frequent Hellos, and twice after.
 
-`ASwitchThatWasNotToldTheTimeIsToldAsSoonAsItsPathIsClear` has a mutant too, and `Receipts.APublisherThatAsksForADetourGetsOnlyItsOwn` shows the detours. `Reads.AReplicaThatMostlyReadsSendsNoMoreAtFifteenPercentLoss` shows the repeats.
+`ASwitchThatWasNotToldTheTimeIsToldAsSoonAsItsPathIsClear` is followed by one with a mutant too, and `Receipts.APublisherThatAsksForADetourGetsOnlyItsOwn` shows the detours. `Reads.AReplicaThatMostlyReadsSendsNoMoreAtFifteenPercentLoss` shows the repeats.
 `CatchingUp.AFarPublisherBehindAPolicerDoesNotStallAgainAndAgain` fails in three of its four draws without its fix. `NoErrorIsStated200MsAfterAStepToANewKeeper` shows the step to a
 new keeper, and `AReplicaThatIsLateToFollowANewKeeperRaisesNoFlag` has a mutant for the meter's part. With that fix alone, seeds 82116069, 82213645, 82306008 and 82315144 pass on 596a304.
 

@@ -62,9 +62,10 @@ A model that wrote none of these three changes read them. It ran no history for 
 
 ## Checks that changed in 0.6.0
 
-Models that wrote none of them read these changes, and found them weaker. None has been restored yet.
+Models that wrote none of them read these changes, and found them weaker. Only the first has been restored.
 
-- Five mutants of the clock now also switch off the frequent Hellos of a node in doubt, which masked them. Nothing shows that their tests pass with that edit alone.
+- Five mutants of the clock also switched off the frequent Hellos of a node in doubt, which masked them. Since 0.6.1 each has one edit, and a script of its own in which no node is in doubt.
+  Of 400 draws, those scripts failed in none without a mutant, and in 397 to 400 with theirs.
 - `ingress_restarts` has one restart where the finder's script had three. `ingress_dies` allows 60 s for a ban where it allowed 10.
 - The test that replaced `AFloodIsNotTakenForAnotherBecauseItsIngressWasNotHeard` has no ingress that fails only over HTTP.
 - No test asserts the refusal that is left in `renumber`, of a change file that has no record.

@@ -84,6 +84,58 @@ class ClockRules : public testing::TestWithParam<std::uint64_t> {
     }
   }
 
+  /// Within the next three beats.
+  void require_apart_at_most(Duration most) {
+    Duration apart{};
+    for (int step = 0; step < 300; ++step, run_for(1ms)) {
+      const auto is_off = [this](const auto& run) {
+        return !is_fabric(run.first) && std::chrono::abs(lead(run.first) - lead(kFar)) > 1ms;
+      };
+      apart += std::ranges::any_of(runs, is_off) ? 1ms : 0ms;
+    }
+    if (apart > most) {
+      throw Violation("P8", "the clocks disagree for {} ms", to_ms(apart));
+    }
+  }
+
+  /// Empties all queues, and gives the nodes a little more than a beat.
+  void require_new_keeper_once_clear() {
+    const std::uint16_t before = common(kFar).keeper;
+    delay = [](NodeId, NodeId) { return 0ms; };
+    run_for(120ms);
+    for (std::size_t index = 0; index < kReplicas; ++index) {
+      if (common(node_id(Role::kReplica, index)).keeper == before) {
+        throw Violation("P8", "replica {} still follows a dead keeper", index);
+      }
+    }
+  }
+
+  /// The keeper's clock stands still. The second switch must soon hear of it from the only node that reaches both.
+  void require_step_passed_on(Duration age_of_node) {
+    constexpr NodeId kBridge = node_id(Role::kReplica, 1);
+    synchronise(false);
+    delay = [](NodeId from, NodeId to) {
+      const auto [fabric, replica] = std::minmax(from, to);
+      return replica == kBridge || (replica == kFar && fabric == kSecondSwitch) ? std::optional(0ms) : std::nullopt;
+    };
+    restart(kFirstSwitch);
+    restart(kBridge);
+    run_for(200ms);
+    restart(kSecondSwitch);
+    run_for(age_of_node);
+    const Duration before = lead(kBridge);
+    runs.at(kFirstSwitch)->stood_still += 20ms;
+    for (const Time end = scheduler.now() + 200ms; before - lead(kBridge) < 10ms; run_for(1ms)) {
+      ASSERT_LT(scheduler.now(), end);
+    }
+    run_for(15ms);
+    restart(kFar);
+    run_for(1ms);
+    if (std::chrono::abs(lead(kFar) - lead(kBridge)) > 1ms) {
+      throw Violation("P8", "the second switch still hands out the old time");
+    }
+  }
+
   Cluster cluster = small_plan(kReplicas).cluster;
   Scheduler scheduler;
   Dice dice{GetParam()};
@@ -186,6 +238,15 @@ TEST_P(ClockRules, AClusterThatStartsAfreshHasANewEra) {
   }
 }
 
+TEST_P(ClockRules, AClusterThatStartsAfreshHasATimeBeforeItsSecondBeat) {
+  start();
+  for (const auto& [node, run] : runs) {
+    restart(node);
+  }
+  run_for(50ms);
+  require_common(1s);
+}
+
 // A node that has just started is the first to greet a restarted switch, so the two begin an era. Either era may win,
 // and in a ring of switches it has several hops to go.
 TEST_P(ClockRules, OfTwoErasOneIsEverybodysSoonAfterAnOutage) {
@@ -241,6 +302,19 @@ TEST_P(ClockRules, TheTimeIsPutRightSoonAfterJitterThatHasLastedSinceTheStart) {
   }
 }
 
+TEST_P(ClockRules, AYoungNodePassesAStepOnToItsOtherSwitch) { require_step_passed_on(300ms); }
+
+TEST_P(ClockRules, ASettledNodePassesAStepOnToItsOtherSwitch) { require_step_passed_on(2s); }
+
+// All paths are short, so no node greets more often than at its beat.
+TEST_P(ClockRules, WhenOneNodeFindsThatTheKeeperStoodStillTheOthersSoonDo) {
+  synchronise(false);
+  start(1);
+  run_for(2s);
+  runs.at(kFirstSwitch)->stood_still += 20ms;
+  require_apart_at_most(25ms);
+}
+
 // All have taken one queue for their paths, and it empties.
 TEST_P(ClockRules, WhenOneNodeFindsItsPathTheOthersSoonDo) {
   synchronise(false);
@@ -248,16 +322,7 @@ TEST_P(ClockRules, WhenOneNodeFindsItsPathTheOthersSoonDo) {
   start();
   run_for(2s);
   delay = [](NodeId, NodeId) { return 0ms; };
-  Duration apart{};
-  for (int step = 0; step < 300; ++step, run_for(1ms)) {
-    const auto is_off = [this](const auto& run) {
-      return !is_fabric(run.first) && std::chrono::abs(lead(run.first) - lead(kFar)) > 1ms;
-    };
-    apart += std::ranges::any_of(runs, is_off) ? 1ms : 0ms;
-  }
-  if (apart > 35ms) {
-    throw Violation("P8", "the clocks disagree for {} ms", to_ms(apart));
-  }
+  require_apart_at_most(35ms);
 }
 
 // The switches return behind a queue, so no node tells them the time until that has gone.
@@ -271,14 +336,24 @@ TEST_P(ClockRules, ASwitchThatWasNotToldTheTimeIsToldAsSoonAsItsPathIsClear) {
     restart(kFirstSwitch);
     restart(kSecondSwitch);
     run_for(dice.between(1s, 1100ms));
-    const std::uint16_t before = common(kFar).keeper;
-    delay = [](NodeId, NodeId) { return 0ms; };
-    run_for(120ms);
-    for (std::size_t index = 0; index < kReplicas; ++index) {
-      if (common(node_id(Role::kReplica, index)).keeper == before) {
-        throw Violation("P8", "replica {} still follows a dead keeper", index);
-      }
-    }
+    require_new_keeper_once_clear();
+  }
+}
+
+// No node sees the keeper end, so none greets more often for want of one.
+TEST_P(ClockRules, SoIsOneThatReturnsInPlaceOfADeadKeeper) {
+  synchronise(false);
+  start();
+  runs.erase(kSecondSwitch);
+  run_for(2s);
+  for (const auto& [keeper, other] : {std::pair(kFirstSwitch, kSecondSwitch), {kSecondSwitch, kFirstSwitch}}) {
+    runs.erase(keeper);
+    run_for(500ms);
+    delay = [](NodeId, NodeId) { return 3ms; };
+    restart(other);
+    run_for(dice.between(1s, 1100ms));
+    require_new_keeper_once_clear();
+    run_for(1s);
   }
 }
 

@@ -1,7 +1,7 @@
 # The common clock.
 mutant(nodes_tell_no_time TheTimeOutlivesAllSwitches P8 fast/relay.cpp "clock_.hear(hello.run, hello.time, now);" "")
 mutant(no_new_keeper TheTimeMakesNoStepAsSwitchesDieAndRestart P8 fast/common_clock.cpp "> lapse || is_stranded" "> 1h")
-mutant(no_news_beat TheTimeOutlivesAllSwitches P8 fast/link.cpp "now + timers::kNewsBeat" "kNever")
+mutant(no_news_beat AClusterThatStartsAfreshHasATimeBeforeItsSecondBeat P8 fast/link.cpp "now + timers::kNewsBeat" "kNever")
 mutant(one_era AClusterThatStartsAfreshHasANewEra P8 fast/common_clock.cpp "(random >> 32U)" "(0)")
 mutant(hosts_ignored ALopsidedPathNeedsOnlySynchronisedHosts P8 fast/peer_clock.cpp "is_allowed && is_needed" "false")
 mutant(hosts_believed AHostsClockThatTheRoundTripRulesOutIsIgnored P8 fast/peer_clock.cpp "is_allowed && " "")
@@ -24,9 +24,5 @@ mutant(old_keepers_trusted AReplicaThatIsLateToFollowANewKeeperRaisesNoFlag P8 r
 mutant(starved_keeper_believed ASwitchThatReturnsShortOfCpuRaisesNoFlag P8 fast/peer_clock.cpp "? welcome.held : 0s" "? 0s : 0s")
 edit(starved_keeper_believed fast/link.cpp "time.term == 0 ||" "true ||")
 edit(starved_keeper_believed rates/meter.cpp "std::max(piece.misdated, harmless)" "harmless")
-mutant(paths_found_by_beats WhenOneNodeFindsItsPathTheOthersSoonDo P8 fast/relay.cpp "hello.stepped &&" "false &&")
-mutant(withheld_for_a_beat ASwitchThatWasNotToldTheTimeIsToldAsSoonAsItsPathIsClear P8 fast/link.cpp "was_withheld &&" "false &&")
-# The frequent Hellos of a node in doubt would make up for these.
-foreach(name no_news_beat paths_found_by_beats withheld_for_a_beat)
-  edit(${name} fast/link.cpp "is_doubtful ?" "false ?")
-endforeach()
+mutant(paths_found_by_beats WhenOneNodeFindsThatTheKeeperStoodStillTheOthersSoonDo P8 fast/relay.cpp "hello.stepped &&" "false &&")
+mutant(withheld_for_a_beat SoIsOneThatReturnsInPlaceOfADeadKeeper P8 fast/link.cpp "was_withheld &&" "false &&")
