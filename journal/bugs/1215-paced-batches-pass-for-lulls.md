@@ -27,4 +27,4 @@ In a minute of the finder's probe, the alert never ended.
 
 ## Cost
 
-A flood at such an exporter that begins to stream is flagged up to 125 ms later, which `long_ticks` reports. So is traffic that visits an otherwise silent router briefly, once a second.
+A flood at such an exporter that begins to stream is flagged up to 125 ms later, which `long_ticks` reports. Traffic that visits an otherwise silent router briefly, once a second, is spread over that second: see [1372](1372-pulses-pass-for-batches.md).

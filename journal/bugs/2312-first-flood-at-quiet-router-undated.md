@@ -1,8 +1,6 @@
 # 2312. The first flood at a router that had sent only seldom entered no rate for up to 250 ms
 
-Status: open
-
-The fix and the tests below are not in this release. They are in [a patch](../pending/sflow-batches.patch) that has not been through CI.
+Status: fixed
 
 ## Found by
 

@@ -61,14 +61,12 @@ void add_health(NodeStatus& status, const RateCoverage& coverage, const RuleTabl
                   Counts{});
   }
   if (health.longest_tick > Duration{}) {
-    // At worst the flood lies half in each of two ticks, and as much as is not flagged by itself enters elsewhere.
-    const double thinned = 1 + (2.0 * health.longest_tick / kShortestFlood);
     status.weaken(
         "long_ticks",
         fmt::format("The counts of {} have no exact times, so short floods there are thinned. Check for sFlow that "
                     "comes in batches, a CPU quota, a lack of cores, or a long tick_ms.",
                     describe(health.late, name)),
-        excess(rules, std::max(sure * thinned, 2.0)));
+        excess_if_thinned(rules.general().rate, health.longest_tick, sure));
   }
   if (health.longest_gap > Duration{}) {
     status.weaken("late_signals",
@@ -113,6 +111,12 @@ void add_health(NodeStatus& status, const RateCoverage& coverage, const RuleTabl
 }  // namespace
 
 Counts excess(const RuleTable& rules, double times) { return per_second(rules.general().rate * (times - 1)); }
+
+Counts excess_if_thinned(const Rate& limit, Duration tick, double sure) {
+  // At worst the flood lies half in each of two ticks, and as much as is not flagged by itself enters elsewhere.
+  const double thinned = 1 + (2.0 * tick / kShortestFlood);
+  return per_second(limit * (std::max(std::max(sure, kWeakestFlood) * thinned, 2.0) - 1));
+}
 
 void add_if_sparse(NodeStatus& status, const RuleTable& rules, std::uint32_t sampling) {
   const auto is_sparse = [&](const Rule& rule) {

@@ -65,5 +65,7 @@ void add_if_sparse(NodeStatus& status, const RuleTable& rules, std::uint32_t sam
 
 /// For Weakness::unseen: what a rate must add to the general limit to be `times` as much.
 Counts excess(const RuleTable& rules, double times);
+/// The same, for a flood of `sure` times the limit whose counts are spread over `tick`.
+Counts excess_if_thinned(const Rate& limit, Duration tick, double sure = 1);
 
 }  // namespace tallycast::detect

@@ -32,6 +32,8 @@ class ExporterClock {
   [[nodiscard]] bool may_be_catching_up() const {
     return !batches_.is_batch() && (reach_.may_be_catching_up() || batches_.is_in_doubt());
   }
+  /// If it is taken to batch: over how long a flood that begins now may be spread.
+  [[nodiscard]] Duration hold(Time now) const { return batches_.hold(now); }
 
  private:
   void advance(Duration step, Time arrival, Duration silence);

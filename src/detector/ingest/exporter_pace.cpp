@@ -17,11 +17,15 @@ constexpr int kStepsOfStream = 2;
 constexpr double kHaste = 1.03;
 /// A second with this many times the samples of another is more than chance.
 constexpr double kSteady = 1.25;
+/// What is left of a faster pace after each second.
+constexpr double kFading = 0.99;
 /// So many samples are neither missing from a stream by chance, nor added to it.
 constexpr double kTelling = 50;
 /// Most exporters hold samples for this long, and none should for longer.
 constexpr Duration kUsualHold = std::chrono::seconds(1);
 constexpr Duration kTimerJitter = std::chrono::milliseconds(25);
+
+bool is_near(Duration one, Duration other) { return std::chrono::abs(one - other) < kTimerJitter; }
 
 }  // namespace
 
@@ -54,6 +58,10 @@ bool Reach::may_be_catching_up() const {
 void Reach::step(Time sent, double samples, const Bounds& bounds) {
   span_ = std::exchange(was_held_, false) ? sent_ - previous_ : span_;
   const Duration gap = std::min(sent - sent_, kLongestPause);
+  if (bounds.grain > Duration::zero()) {
+    // A quiet exporter's uptime seems coarse until it sends often, and its last pause was then given a longer burst.
+    burst_ends_ = std::min(burst_ends_, resumed_ + bounds.burst);
+  }
   const bool in_burst = sent <= burst_ends_;
   const bool was_rush = sent_ <= burst_ends_ && paced_steps_ == 0 && overflowed_;
   // After a much shorter pause comes the rest of that rush, and not the next batch.
@@ -96,7 +104,7 @@ std::optional<Time> Batches::add(Time sent, std::size_t samples, bool is_paced) 
   } else if (has_paused && sent > spell_.must_end) {
     begin_spell(sent);
   } else if (sent > spell_.must_end && !may_go_on) {
-    batches_ = false;
+    batches_ = has_rushed_ = false;
     short_spells_ = telling_spells_ = 0;
   } else {
     ++(is_paced ? spell_.paced : spell_.rushed);
@@ -108,20 +116,36 @@ std::optional<Time> Batches::add(Time sent, std::size_t samples, bool is_paced) 
 
 // A rush shows a batch, and so does a timer of the usual length. Traffic that visits the router has its own pace.
 void Batches::begin_spell(Time sent) {
-  const auto is_near = [](Duration one, Duration other) { return std::chrono::abs(one - other) < kTimerJitter; };
+  off_beat_until_ = is_off_beat(sent - spell_.began) ? sent + kLongestPause : off_beat_until_;
   const Duration earlier_period = std::exchange(period_, sent - spell_.began);
   const bool is_regular = is_near(period_, earlier_period);
-  const bool had_several = spell_.paced + spell_.rushed != 0;
-  const bool was_short = batches_ ? had_several || is_regular : had_several && sent_ <= spell_.must_end;
+  const std::size_t datagrams = 1 + spell_.paced + spell_.rushed;
+  const bool is_telling = static_cast<double>(spell_.samples) >= kTelling;
+  // An exporter that holds samples packs them. A few lone ones come together by chance.
+  const bool may_be_held = datagrams > 1 && (is_telling || spell_.samples >= 2 * datagrams);
+  const bool was_short = batches_ ? datagrams > 1 || is_regular : may_be_held && sent_ <= spell_.must_end;
   short_spells_ = was_short ? short_spells_ + 1 : 0;
-  telling_spells_ = was_short && static_cast<double>(spell_.samples) >= kTelling ? telling_spells_ + 1 : 0;
-  batches_ =
-      short_spells_ >= 2 && (batches_ || spell_.rushed > spell_.paced || (is_regular && is_near(period_, kUsualHold)));
+  telling_spells_ = was_short && is_telling ? telling_spells_ + 1 : 0;
+  has_rushed_ = short_spells_ >= 2 && (has_rushed_ || spell_.rushed > spell_.paced);
+  const bool has_timer = sent >= off_beat_until_ && (batches_ || (is_regular && is_near(period_, kUsualHold)));
+  batches_ = has_rushed_ || (short_spells_ >= 2 && has_timer);
   const Duration longest = std::max(std::min(period_, kUsualHold) / kPausePerBurst, kShortestBurst);
   spell_ = {.held_since = std::max(sent_, sent - kLongestPause), .began = sent, .must_end = sent + longest};
 }
 
+// A timer may be late, or have nothing to send. It is not early, and sends no lone datagram between two beats.
+bool Batches::is_off_beat(Duration period) const {
+  constexpr Duration kLeeway = kUsualHold / kPausePerBurst;
+  const bool is_early = is_near(period_, kUsualHold) && period < kUsualHold - kLeeway;
+  const bool was_lone = spell_.samples != 0 && spell_.paced + spell_.rushed == 0;
+  return is_early || (was_lone && (period + kLeeway) % kUsualHold > 2 * kLeeway);
+}
+
 bool Batches::is_in_doubt() const { return telling_spells_ >= 3; }
+
+Duration Batches::hold(Time now) const {
+  return batches_ ? std::min(std::max(period_, now - sent_), kLongestPause) : Duration{};
+}
 
 Duration Arrears::add(Time arrival, std::size_t samples) {
   if (arrival >= second_ends_) {
@@ -137,8 +161,11 @@ Duration Arrears::add(Time arrival, std::size_t samples) {
       std::array past{seconds_[1], seconds_[2], seconds_[3]};
       std::ranges::sort(past);
       const auto [least, middle, most] = past;
-      least_per_s_ = std::max(least, middle / kSteady);
-      most_per_s_ = std::min(most, kSteady * middle);
+      // Traffic that falls may be a queue that grows. So a faster pace is given up slowly, and not after arrears.
+      const bool is_kept = least_per_s_ != 0 && last_even_ - last_behind_ < std::chrono::seconds(seconds_.size());
+      least_per_s_ = std::max({least, middle / kSteady, is_kept ? least_per_s_ : 0});
+      most_per_s_ =
+          std::max(std::min(std::max(most, kFading * most_per_s_), kSteady * middle), is_kept ? most_per_s_ : 0);
     }
     seconds_ = {0, seconds_[0], seconds_[1], seconds_[2]};
     second_ends_ = arrival + std::chrono::seconds(1);
@@ -152,7 +179,7 @@ Duration Arrears::add(Time arrival, std::size_t samples) {
     reached_ = std::min(arrival, reached_ + std::chrono::duration_cast<Duration>(worth));
   }
   is_even_ = arrival - reached_ <= kEven;
-  last_even_ = is_even_ ? arrival : last_even_;
+  (is_even_ ? last_even_ : last_behind_) = arrival;
   return arrival - reached_;
 }
 

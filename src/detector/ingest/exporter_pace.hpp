@@ -73,6 +73,8 @@ class Batches {
   [[nodiscard]] bool is_batch() const { return batches_ && sent_ <= spell_.must_end; }
   /// Its spells are as short as batches, but may as well be traffic that comes and goes.
   [[nodiscard]] bool is_in_doubt() const;
+  /// Over how long the next samples may be spread. Zero unless it has the habit.
+  [[nodiscard]] Duration hold(Time now) const;
 
  private:
   struct Spell {
@@ -87,11 +89,15 @@ class Batches {
   };
 
   void begin_spell(Time sent);
+  [[nodiscard]] bool is_off_beat(Duration period) const;
 
   Spell spell_;
   Time sent_;
   /// Its habit, which outlasts a batch that is too slow to be waited for.
   bool batches_ = false;
+  /// A rush has shown that habit. Otherwise only its beat has, which counts for nothing until this time.
+  bool has_rushed_ = false;
+  Time off_beat_until_;
   /// How many spells in a row have been short, and how many of those had samples enough to tell.
   unsigned short_spells_ = 0;
   unsigned telling_spells_ = 0;
@@ -118,6 +124,7 @@ class Arrears {
   Time reached_;
   bool is_even_ = true;
   Time last_even_;
+  Time last_behind_;
 };
 
 }  // namespace tallycast::ingest

@@ -35,6 +35,8 @@ class SflowExporter {
   /// `name` begins each sentence.
   void add_troubles(const std::string& name, Time now, std::vector<Trouble>& troubles) const;
   [[nodiscard]] std::uint32_t sampling() const { return sampling_; }
+  /// One that has stopped sending is reported for that.
+  [[nodiscard]] Duration hold(Time now) const { return samples_.overdue(now) ? Duration{} : clock_.hold(now); }
   [[nodiscard]] bool has_sampled() const { return samples_.beaten(); }
   /// It has been silent for so long that it must have been retired.
   [[nodiscard]] bool forgotten(Time now) const { return datagrams_.quiet_for(now) > std::chrono::hours(24); }

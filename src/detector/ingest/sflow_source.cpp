@@ -91,6 +91,14 @@ class SflowSource final : public Source {
     return most;
   }
 
+  [[nodiscard]] Duration hold(Time now) const override {
+    Duration longest{};
+    for (const auto& [origin, exporter] : exporters_) {
+      longest = std::max(longest, exporter.hold(now));
+    }
+    return longest;
+  }
+
   [[nodiscard]] int descriptor() const override { return socket_.fd(); }
 
   void add_prints(Time now, Shown& shown) const override {

@@ -98,6 +98,8 @@ class Source {
   [[nodiscard]] virtual bool lost() const { return false; }
   /// The most packets that one sample stands for. It holds between samples, however rare they are.
   [[nodiscard]] virtual std::uint32_t sampling() const { return 1; }
+  /// Over how long a flood that begins now may be spread, because an exporter is taken to send in batches.
+  [[nodiscard]] virtual Duration hold(Time /*now*/) const { return {}; }
 
  protected:
   /// `name` is as in "the interface mirror0".

@@ -10,6 +10,7 @@
 #include <iterator>
 #include <ranges>
 
+#include "detector/detect/outlook.hpp"
 #include "detector/service/capture_start.hpp"
 #include "runtime/cluster_file.hpp"
 #include "runtime/scheduling.hpp"
@@ -237,11 +238,13 @@ void Inputs::yield_to(const ingest::Standing& standing, Time asked) {
 void Inputs::report(NodeStatus& status, const RateLimit& limit) const {
   std::uint64_t finished = 0;
   std::uint32_t sampling = 1;
+  Duration hold{};
   const std::scoped_lock lock(mutex_);
   const ingest::TrafficCounters counters = tally_ ? tally_->counters() : ingest::TrafficCounters{};
   for (const auto& source : sources_ | std::views::filter(is_open)) {
     finished += source->finished() ? 1 : 0;
     sampling = std::max(sampling, source->sampling());
+    hold = std::max(hold, source->hold(Clock::now()));
     for (const auto& [cause, sentence] : source->troubles()) {
       const auto unseen = cause == ingest::kSlowBatch ? std::optional(Counts{}) : std::nullopt;
       cause.empty() ? status.problems.push_back(sentence) : status.weaken(cause, sentence, unseen);
@@ -249,6 +252,13 @@ void Inputs::report(NodeStatus& status, const RateLimit& limit) const {
   }
   if (!overlap_.empty()) {
     status.weaken("input_twice", fmt::format("No interface is read, because {}.", overlap_));
+  }
+  // The meters learn of a batch only from its tracked samples, and it may have none until a flood comes.
+  if (hold > Duration{}) {
+    status.weaken("long_ticks",
+                  "An sFlow exporter seems to send in batches, so short floods there are thinned. Have it send samples "
+                  "without delay.",
+                  detect::excess_if_thinned(limit.rate, hold));
   }
   if (sampling > 1 && limit.rate != Rate{} &&
       time_to_prove(limit, 2, sampling).value_or(Duration::max()) > kPromisedFlag) {

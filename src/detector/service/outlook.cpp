@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 
 #include "detector/service/figures.hpp"
 
@@ -24,9 +25,15 @@ double rounded_up(double value) {
 }
 
 Rate sure_rate(const NodeStatus& status, const Rate& limit) {
-  Rate unseen;
+  // An input and the meters may both report one cause.
+  std::map<std::string_view, Counts> worst;
   for (const Weakness& weakness : status.weaknesses) {
     const Counts counts = weakness.unseen.value_or(Counts{});
+    Counts& most = worst[weakness.cause];
+    most = {std::max(most.bytes, counts.bytes), std::max(most.packets, counts.packets)};
+  }
+  Rate unseen;
+  for (const auto& [cause, counts] : worst) {
     unseen.bits_per_s += 8 * static_cast<double>(counts.bytes);
     unseen.packets_per_s += static_cast<double>(counts.packets);
   }

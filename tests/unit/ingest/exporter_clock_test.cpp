@@ -3,6 +3,7 @@
 
 #include <gtest/gtest-spi.h>
 
+#include <deque>
 #include <random>
 
 #include "fixtures.hpp"
@@ -193,6 +194,27 @@ TEST(ExporterClock, NorOneThatFollowsTwoEvenSeconds) {
   }
 }
 
+TEST(ExporterClock, NorOneThatFollowsSecondsAtHalfSpeed) {
+  for (int begin = 2500; begin < 3400; begin += 100) {
+    const Path path = [=](int sent) -> double {
+      if (sent < begin + 1200) {
+        return std::max(sent, (2 * sent) - begin);
+      }
+      return (sent < 6000 ? held(begin + 1200, begin + 2400, 50) : held(6000, 14'000, 4))(sent);
+    };
+    EXPECT_LT(run(path, [](int) { return std::nullopt; }).provable, 1.11) << begin;
+  }
+}
+
+TEST(Arrears, EndAndFollowTheNewPaceAfterTrafficHasFallenForGood) {
+  Arrears arrears;
+  for (int sent = 0; sent < 100'000; ++sent) {
+    const Duration waited = arrears.add(at(sent), sent < 10'000 ? 10 : 1);
+    ASSERT_TRUE(sent < 72'000 || waited <= Arrears::kEven) << sent;
+  }
+  EXPECT_GT(arrears.add(at(102'000), 1), 1900ms);
+}
+
 // It is expected to fail: journal/bugs/2311-stall-spoils-pace.md.
 TEST(ExporterClock, KnownIssueNorDoesOneInTheFirstSecondsOfASenderWithNoClock) {
   const double provable = run(held(1000, 2000, 2), [](int) { return std::nullopt; }).provable;
@@ -262,6 +284,91 @@ TEST_F(SlowBatches, EndOnceTheExporterStreams) {
   }
   EXPECT_NEAR(send(625, [](int) { return 1.0; }), 0.2, 0.01);
   EXPECT_EQ(send(40, [](int) { return 1.0; }), 0);
+}
+
+TEST_F(SlowBatches, AreKnownToThinAFloodBeforeOneComes) {
+  EXPECT_EQ(clock.hold(at(0)), 0s);
+  for (int second = 0; second < 5; ++second) {
+    send(4, [](int) { return 0.1; });
+  }
+  EXPECT_NEAR(clock.hold(at(5600)) / kMillisecond, 1000, 5);
+  EXPECT_NEAR(clock.hold(at(9000)) / kMillisecond, 4000, 5);
+  send(625, [](int) { return 1.0; });
+  EXPECT_EQ(clock.hold(at(6700)), 0s);
+}
+
+/// Sends 10 samples each millisecond, and gives the part of them that is dated within that time.
+double flood(ExporterClock& clock, int begin, int length) {
+  double dated = 0;
+  for (int sent = begin; sent < begin + length; ++sent) {
+    const ExporterClock::Verdict verdict = clock.date(sent, at(sent), 10);
+    dated += verdict.dating.from >= at(begin - 20) ? verdict.share : 0;
+  }
+  return dated / length;
+}
+
+TEST(ExporterClock, TheFirstFloodAtARouterThatHasSentOnlySeldomIsDated) {
+  for (const int gap : {300, 600, 1000, 3000}) {
+    ExporterClock clock;
+    for (int sent = 0; sent < 10 * gap; sent += gap) {
+      clock.date(sent, at(sent), 1);
+    }
+    EXPECT_GT(flood(clock, 10 * gap, 80), 0.85) << gap;
+  }
+}
+
+TEST(ExporterClock, AFewLoneSamplesThatComeTogetherAreNoBatch) {
+  for (const int together : {2, 3, 10}) {
+    for (const int begin : {8200, 8600, 9000}) {
+      ExporterClock clock;
+      for (int sent = 1000; sent <= 8000; sent += 1000) {
+        for (int index = 0; index < together; ++index) {
+          clock.date(sent, at(sent + (0.05 * index)), 1);
+        }
+      }
+      EXPECT_EQ(clock.hold(at(begin)), 0s);
+      EXPECT_GT(flood(clock, begin, 80), 0.85) << together << " together, a flood at " << begin;
+    }
+  }
+}
+
+/// Which of 40 pulses, one each second from the tenth on, are dated as they came, beside lone samples at `others`.
+std::string pulses_beside(std::deque<int> others) {
+  ExporterClock clock;
+  std::string seen;
+  for (int begin = 10'000; begin < 50'000; begin += 1000) {
+    for (; !others.empty() && others.front() < begin; others.pop_front()) {
+      clock.date(others.front(), at(others.front()), 1);
+    }
+    seen += flood(clock, begin, 100) > 0.85 ? 'X' : '.';
+  }
+  return seen;
+}
+
+TEST(ExporterClock, PulsesAreNoBatchesAtARouterThatHasSentOffTheirBeat) {
+  for (int phase = 130; phase < 870; phase += 35) {
+    EXPECT_EQ(pulses_beside({3000 + phase}), std::string(40, 'X')) << phase;
+    EXPECT_EQ(pulses_beside({10'000 + phase}), std::string(40, 'X')) << phase;
+  }
+}
+
+TEST(ExporterClock, NorOnceItDoesSoAfterTheyWereTakenForBatches) {
+  for (int phase = 510; phase < 870; phase += 35) {
+    EXPECT_EQ(pulses_beside({20'000 + phase}).substr(11), std::string(29, 'X')) << phase;
+  }
+}
+
+TEST(ExporterClock, PacedBatchesStayKnownThoughTheirTimerIsLateOrHasLittleToSend) {
+  for (const int late : {30, 200, 450}) {
+    ExporterClock clock;
+    for (const int sent : {1000, 4000, 5000}) {
+      clock.date(sent, at(sent), 1);
+    }
+    for (int second = 6; second < 30; ++second) {
+      const double dated = flood(clock, (1000 * second) + (second == 15 ? late : 0), 40);
+      EXPECT_TRUE(second < 9 || dated == 0) << late << " ms late, in second " << second;
+    }
+  }
 }
 
 TEST(ExporterClock, ShortVisitsThatMayBeBatchesAreInDoubt) {

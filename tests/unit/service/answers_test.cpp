@@ -3,6 +3,7 @@
 #include "detector/service/counts_api.hpp"
 #include "detector/service/health.hpp"
 #include "detector/service/node_report.hpp"
+#include "detector/service/outlook.hpp"
 
 namespace tallycast::service {
 namespace {
@@ -29,6 +30,13 @@ TEST(FreshnessTest, AnAgeIsRoundedUpAndAnUnprovenOneIsNull) {
   EXPECT_EQ(to_json(Freshness{.age = 3'100'001ns})["age_ms"], 3.101);
   EXPECT_EQ(to_text(to_json(Freshness{})),
             R"({"fresh":false,"age_ms":null,"silent_publishers":[],"holding_publishers":[]})");
+}
+
+TEST(SureRateTest, AddsUpCausesAndTakesTheWorstReportOfEach) {
+  NodeReport report{.status = {.ready = true}};
+  report.status.weaknesses = {{"long_ticks", Counts{0, 500}}, {"cuts", Counts{0, 100}}, {"long_ticks", Counts{0, 400}}};
+  assess(report, {.packets_per_s = 1000});
+  EXPECT_EQ(report.sure.value_or(Rate{}).packets_per_s, 1150 + 500 + 100);
 }
 
 TEST(PrometheusTest, CountersKeepAllTheirDigits) {
