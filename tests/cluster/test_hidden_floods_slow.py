@@ -5,12 +5,13 @@ import json
 import signal
 import socket
 import struct
+import subprocess
 import threading
 import time
 from contextlib import contextmanager, suppress
 
 import pytest
-from harness import eventually, sflow_datagram
+from harness import eventually, need, sflow_datagram
 from packets import ethernet, udp
 from test_actors import HOST, outputs  # noqa: F401
 from test_evidence import Exporter
@@ -65,23 +66,35 @@ def repeating(send):
         thread.join()
 
 
-def holds_through(cluster, out, hide, show, repeats=0):
+def holds_through(cluster, out, hide, show, repeats=0, times=1):
     eventually(out.told)
     cluster.run("unban", HOST)
     eventually(lambda: out.told() == UNBANNED)
-    hide()
-    time.sleep(HIDDEN_S)
-    show()
-    eventually(lambda: cluster.replicas[1].get("/v1/alerts")["active"])
-    time.sleep(4)
-    assert out.told() in [UNBANNED + UNBANNED[1:] * more for more in range(repeats + 1)]
+    for _ in range(times):
+        hide()
+        time.sleep(HIDDEN_S)
+        show()
+        eventually(lambda: cluster.replicas[1].get("/v1/alerts")["active"])
+        time.sleep(4)
+        assert out.told() in [UNBANNED + UNBANNED[1:] * more for more in range(repeats + 1)]
 
 
 def test_an_unban_holds_through_a_restart_of_an_actor_that_is_the_ingress(site, out):
     cluster, exporter = site(0)
     with flooding(exporter):
         # If it dies before it has seen its unban script end, a stand-in runs that again, and so does its next run.
-        holds_through(cluster, out, cluster.replicas[0].stop, cluster.replicas[0].start, repeats=2)
+        holds_through(cluster, out, cluster.replicas[0].stop, cluster.replicas[0].start, repeats=2, times=3)
+
+
+def test_an_unban_holds_while_its_ingress_fails_only_over_http(own_network, site, out):  # noqa: F811
+    def firewall(command):
+        subprocess.run([need("nft"), command], check=True)
+
+    cluster, exporter = site(3)
+    firewall("add table ip faults; add chain ip faults in { type filter hook input priority 0; }")
+    block = f"add rule ip faults in tcp dport {cluster.replicas[3].url.rpartition(':')[2]} drop"
+    with flooding(exporter):
+        holds_through(cluster, out, lambda: firewall(block), lambda: firewall("flush chain ip faults in"))
 
 
 def test_an_unban_holds_through_lost_sflow(site, out):
@@ -132,7 +145,9 @@ def test_the_next_flood_is_banned_whether_the_ingress_of_the_last_dies_or_only_h
             cluster.replicas[3].stop()
     time.sleep(HIDDEN_S)
     with flooding(other if dies else first, port=53):
+        began = time.monotonic()
         eventually(lambda: out.told() == [*UNBANNED, "192.0.2.7 ban"])
+        assert time.monotonic() - began < 10
 
 
 def test_an_unban_holds_when_its_address_gets_a_prefix_of_its_own(site, out):

@@ -263,6 +263,25 @@ def test_keys_that_0_3_0_reused_keep_their_totals_and_are_not_reused_again(tmp_p
 
 
 @pytest.mark.parametrize("name", REUSED)
+def test_renumbering_refuses_to_forget_a_total_where_reused_keys_leave_no_record_of_returns(tmp_path, resume, name):
+    cluster = resume(old_cluster(name, tmp_path))
+    changes = cluster.dir / "prefix-changes.txt"
+    cluster.await_totals(REUSED_TOTALS)
+    cluster.run("prefixes", "retire", NEW[1])
+    earlier = changes.read_text()
+    cluster.run("prefixes", "add", NEW[1])
+    cluster.stop()
+    right, before = changes.read_text(), cluster.file.read_text()
+    changes.write_text(earlier)
+    refusal = renumber(cluster.dir, status=1).stderr
+    assert f"such as {NEW[1]} would be forgotten" in refusal and "has no record" in refusal
+    assert cluster.file.read_text() == before
+    changes.write_text(right)
+    renumber(cluster.dir)
+    resume(cluster.dir).await_totals(REUSED_TOTALS)
+
+
+@pytest.mark.parametrize("name", REUSED)
 @pytest.mark.parametrize("lines", [0, 4, 10])
 def test_a_replica_whose_change_file_lacks_a_reuse_is_refused(tmp_path, resume, name, lines):
     cluster = resume(old_cluster(name, tmp_path))

@@ -154,6 +154,27 @@ TEST(KnownIssues, ReplicasAgreeWithoutWitnessesWhenEachHasDroppedAnUpdateThatThe
   sim.finish();
 }
 
+TEST(SplitTotals, ALargerTotalIsRefusedWhileOnlyTheDeadHaveAnUpdateThatAnAnswerHad) {
+  for (const bool aggregator_restarts : {false, true}) {
+    SumsScript sim(mixed(1));
+    sim.fabric.drop(of_kind({Kind::kRollup}));
+    sim.fabric.drop(updates_of(kR0) & to({kW0, kR1, kR2}));
+    sim.publish(kR0);
+    sim.run_for(20ms);
+    ASSERT_EQ(read(sim, kR2), kCounts);
+    kill_all(sim, {kW1, kW2, kA0, kR0});
+    if (aggregator_restarts) {
+      sim.restart(kA0, Fate::kKept);
+    }
+    sim.publish(kR1);
+    sim.publish(kR1);
+    sim.run_for(3 * kRecoveryBound);
+    ASSERT_EQ(sim.total(kR2), kTwice);
+    EXPECT_EQ(read_local(sim, kR2), std::nullopt);
+    EXPECT_EQ(read(sim, kR2), std::nullopt);
+  }
+}
+
 // It is refused, which is expected to fail: journal/bugs/1355-read-prefix-refused-with-no-aggregator.md.
 TEST(KnownIssues, AKeyThatWasReadIsAnsweredWithNoAggregatorAndOneWitness) {
   SumsScript sim(mixed(1));
