@@ -12,11 +12,12 @@ With the sites 250 ms apart one way and cut off for 2 s, totals were exact 3 to 
 
 ## Cause
 
-Read, and not traced. `RepairWindow` waits at most three of the switch's timeouts, or 60 ms, so every request to the far site counts as lost, and the window stays at its least.
+`RepairWindow` waits at most three of the switch's timeouts, or 60 ms, so every request to the far site counts as lost, and the window stays at its least. A trace of the simulator shows just that.
+Behind it lies a second limit: each stream has one request of at most 256 updates on its way, which is little more than a busy publisher makes in such a round trip.
 
 ## Fix
 
-None. Repair needs a round trip for each peer.
+None. Repair would need a round trip for each peer, a choice of peers by distance, and several paced requests for a stream.
 
 ## Test
 
@@ -28,4 +29,15 @@ None.
 
 ## Tried
 
-Nothing was built, for lack of time.
+The window learned each peer's least round trip from the ends of its answers, waited that much longer for a far one, and reopened when it found one. These are the seconds from the drain to exact totals, in four seeds each:
+
+| one way | entries a tick | loss | before | with it |
+| --- | --- | --- | --- | --- |
+| 70 ms | 8,000 | none | 1.8 to 2.3 | 0.6 to 0.7 |
+| 150 ms | 8,000 | none | 2.4 to 2.8 | 1.7 to 2.0 |
+| 250 ms | 8,000 | none | 2.9 to 3.4 | 3.1 to 3.6 |
+| 250 ms | 1,000 | 1% | 1.2 to 1.4 | 1.2 to 2.1 |
+| 250 ms | 1,000 | 10% | 2.2 to 3.5 | 0.2 to 1.3, but publishers got a third fewer updates out |
+
+It was left out. The case that was found is no better, and a lost answer now costs a whole round trip, even where a near peer has the update. A first version, which also timed requests
+that had ended by their count of updates, took up to 5.6 s.

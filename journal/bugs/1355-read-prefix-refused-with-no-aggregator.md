@@ -22,6 +22,7 @@ With today's messages the refusal is the only safe answer. A fix needs replies t
 ## Test
 
 `tests/open/cases/read_prefix_refused.py` and `KnownIssues.AKeyThatWasReadIsAnsweredWithNoAggregatorAndOneWitness`, which are expected to fail.
+`ALargerTotalIsRefusedWhileOnlyTheDeadHaveAnUpdateThatAnAnswerHad` holds the refusal that any fix must keep.
 
 ## Cost
 
@@ -29,4 +30,10 @@ None.
 
 ## Tried
 
-Nothing, for lack of time.
+After each answer the replica fetched the aggregator's vector, at most every 20 ms, and passed its own totals once they held that. It needed no new message. It was built, run and left out:
+
+- The simulator's case was answered. The finder's script passed its first round, and was refused in the second, in 3 of 3 runs. That was not traced, but the aggregator can always die between a reply and its vector.
+- A replica that is read fetched 28 vectors a second while nothing was wrong, each with a row for every past life. That failed `NothingIsFetchedWhileSavingWorks` and `PastLives.EveryRoleRetiresThemSoThatNoRoutineMessageNamesOne`.
+  One case of `FramesThatWereHeldUpAreNoSignOfLife` failed too, which was not traced.
+
+Asking the publishers how far they have come proves nothing either, since an update of an earlier life may be saved at any time. Replies that name their vectors were not built.

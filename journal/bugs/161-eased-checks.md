@@ -62,14 +62,27 @@ A model that wrote none of these three changes read them. It ran no history for 
 
 ## Checks that changed in 0.6.0
 
-Models that wrote none of them read these changes, and found them weaker. Only the first has been restored.
+Models that wrote none of them read these changes, and found them weaker. All are restored in 0.6.1.
 
 - Five mutants of the clock also switched off the frequent Hellos of a node in doubt, which masked them. Since 0.6.1 each has one edit, and a script of its own in which no node is in doubt.
   Of 400 draws, those scripts failed in none without a mutant, and in 397 to 400 with theirs.
-- `ingress_restarts` has one restart where the finder's script had three. `ingress_dies` allows 60 s for a ban where it allowed 10.
-- The test that replaced `AFloodIsNotTakenForAnotherBecauseItsIngressWasNotHeard` has no ingress that fails only over HTTP.
-- No test asserts the refusal that is left in `renumber`, of a change file that has no record.
+- `ingress_restarts` had one restart for the finder's three, and `ingress_dies` allowed 60 s for a ban. Their tests in `test_hidden_floods_slow.py` have three restarts and 10 s again.
+- The test that replaced `AFloodIsNotTakenForAnotherBecauseItsIngressWasNotHeard` had no ingress that fails only over HTTP. `test_an_unban_holds_while_its_ingress_fails_only_over_http`
+  has one, and fails with a second ban if `Canvass` notes no unanswered spell.
+- No test asserted the refusal that is left in `renumber`. `test_renumbering_refuses_to_forget_a_total_where_reused_keys_leave_no_record_of_returns` does, and fails without the refusal.
+
+Each of these cluster tests then passed 20 runs of 20, at a load average of 40 to 120. Before that, at a load of over 200 on 20 cores, the test of restarts once got a second ban on 0.6.0, at its first restart.
+A node then took seconds to start, so the test's own sender may have paused for as long as a lull. That was not traced.
 
 `test_an_unban_holds_through_a_restart_of_an_actor_that_is_the_ingress` kills the actor as soon as its unban script has written a line. In one run that script then ran twice more, and no ban came.
 A model that had not written the test found that the code does just that if the actor has not yet seen the script end, which is [bug 152](152-two-actors-run-one-unban.md) and has tests of its own.
 On its advice the test keeps its timing and allows those two repeats. A second ban still fails it.
+
+A model that wrote none of them reviewed four more changes.
+
+| change | verdict |
+| --- | --- |
+| 206e75e made `ARestartedReaderNamesAPublisherWhoseUpdatesWaitedOnTheWayToTheSwitch` an ordinary test, whose queue also holds manifests. | Stricter. A real queue would hold them too, and it has 12 cases for one. All 12 fail when every clock counts as settled. |
+| 206e75e gave `OwnTotalsConvergeWithinASecondAtThirtyPercentLoss` six seeds for one. | As strict. It is expected to fail, keeps its old seed, and is content only while some seed misses the second. It stops at the first that does, and never guarded against slower convergence. |
+| 206e75e made the fixture `Word` begin with a settled clock. | Right. Its tests are of manifests from a publisher that has been heard, and their assertions are unchanged. The first row covers a clock that is not settled. |
+| 89f87a6 removed two `ThreeFoldersLost` tests. | Right. They came with 45d379c and demanded the refill that was undone. A cluster test demands the wait instead, and [bug 1314](1314-three-empty-folders-refuse-the-holders.md) has the lost totals as a test that is expected to fail. |
