@@ -188,6 +188,16 @@ TEST(KnownIssues, AKeyThatWasReadIsAnsweredWithNoAggregatorAndOneWitness) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_local(sim, kR2), kTwice), "read_local");
 }
 
+// A known breach of P3, which is expected to fail: journal/bugs/1401-no-convergence-with-no-aggregator.md.
+TEST(KnownIssues, TakersOfSumsConvergeWithNoAggregatorWhileSavingWorks) {
+  SumsScript sim(mixed(1));
+  sim.hosts.kill(kA0);
+  sim.publish(kR0);
+  sim.run_for(kRecoveryBound);
+  ASSERT_EQ(sim.total(kR1), kCounts);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sim.total(kR2), kCounts), "sim.total(kR2)");
+}
+
 class BusySplitTotals : public testing::TestWithParam<int> {};
 
 INSTANTIATE_TEST_SUITE_P(, BusySplitTotals, testing::Range(1, 9));
