@@ -1,8 +1,6 @@
 # 2411. A stall beside a reload that lets a flood pass undoes its unban
 
-Status: open
-
-The fix and the tests below are not in this release. They are in [a patch](../pending/unbans.patch) that has not been through CI.
+Status: fixed
 
 ## Found by
 

@@ -1,8 +1,6 @@
 # 2412. A wish that has been in doubt stays so
 
-Status: open
-
-The fix and the tests below are not in this release. They are in [a patch](../pending/unbans.patch) that has not been through CI.
+Status: fixed
 
 ## Found by
 

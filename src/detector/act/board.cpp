@@ -10,6 +10,10 @@ constexpr std::array kOrderKinds{RecordKind::kSweep, RecordKind::kOrder, RecordK
 
 Record joined(const Record& a, const Record& b) {
   Record record = a.stamp >= b.stamp ? a : b;
+  // Its doubt is its own actor's to end.
+  if (record.subject.kind == RecordKind::kWish) {
+    return record;
+  }
   const Record& earlier = a.stamp >= b.stamp ? b : a;
   if (earlier.runner && earlier.on != record.on && earlier.history.contains(*earlier.runner) &&
       record.history[*earlier.runner] < earlier.history.at(*earlier.runner)) {

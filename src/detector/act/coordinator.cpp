@@ -148,6 +148,12 @@ std::uint64_t Coordinator::first_wished(const Target& target) const {
   return since;
 }
 
+// Rules that let a flood pass keep its wish from being renewed.
+bool Coordinator::lasted_until(const Record& wish, Time time) const {
+  return wish.last_over >= time ||
+         (wish.last_over >= time - kLull && plan_.unbanned.contains(wish.subject) && !rules_.is_proved(wish));
+}
+
 // An actor that comes late to a flood, or loses sight of it, must not take it for the next, which would undo an unban.
 // So a flood that vanished as sight was lost, and shows as sight returns, is taken to have gone on.
 std::optional<Time> Coordinator::flood_began(const Verdict& verdict, Time now) const {
@@ -155,7 +161,7 @@ std::optional<Time> Coordinator::flood_began(const Verdict& verdict, Time now) c
   const Record* latest = nullptr;
   for (const Record& wish : board_.of(RecordKind::kWish, target_of(verdict))) {
     if (wish.on) {
-      began = wish.last_over >= verdict.began ? std::min(began, wish.at) : began;
+      began = lasted_until(wish, verdict.began) ? std::min(began, wish.at) : began;
       latest = latest == nullptr || wish.last_over > latest->last_over ? &wish : latest;
     }
   }
@@ -183,10 +189,11 @@ std::optional<Time> Coordinator::flood_began(const Verdict& verdict, Time now) c
 
 // Where this actor cannot know when sight was lost, the wish says whether its flood was seen to end.
 bool Coordinator::was_hidden(const Verdict& verdict, const Record& latest) const {
+  const Time lost = verdict.unseen_from.value_or(verdict.began);
   return (verdict.unseen_from && latest.last_over >= *verdict.unseen_from - kLull &&
           (latest.last_over < *verdict.unseen_from + kLull || !latest.lingers)) ||
-         (!latest.lingers && (is_near(verdict.began, configured_) ||
-                              is_near(verdict.unseen_from.value_or(verdict.began), crew_.awake_since())));
+         (!latest.lingers &&
+          (is_near(verdict.began, configured_) || is_near(lost, configured_) || is_near(lost, crew_.awake_since())));
 }
 
 // An actor that returns from a cut may see the flood before it hears the others. The backup has only their orders.

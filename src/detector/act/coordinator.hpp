@@ -134,6 +134,7 @@ class Coordinator {
   /// The `since` of the oldest wish for the target, or zero.
   [[nodiscard]] std::uint64_t first_wished(const Target& target) const;
   [[nodiscard]] Record wish_for(const Verdict& verdict, Time began, Time now) const;
+  [[nodiscard]] bool lasted_until(const Record& wish, Time time) const;
   /// Empty while the flood may be one that has been unbanned, and the other actors may yet tell.
   [[nodiscard]] std::optional<Time> flood_began(const Verdict& verdict, Time now) const;
   [[nodiscard]] bool was_hidden(const Verdict& verdict, const Record& latest) const;

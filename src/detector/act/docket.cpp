@@ -56,8 +56,8 @@ void Docket::configure(const Statutes& statutes) {
   });
   for (auto& [name, entry] : entries_) {
     apply_statutes(entry);
-    if (follows(name)) {
-      follow_excuse(entry);
+    if (name.first) {
+      follow_rules(entry);
     }
   }
   drop_if_watching();
@@ -95,14 +95,25 @@ void Docket::apply_statutes(Entry& entry) const {
   }
 }
 
-void Docket::follow_excuse(Entry& entry) const {
+void Docket::follow_rules(Entry& entry) const {
   const Verdict& verdict = entry.verdict;
   if (statutes_.upholds(*verdict.prefix, verdict.passed, verdict.proved)) {
+    entry.passes_since.reset();
     if (entry.excused) {
       entry.excused->to = std::min(entry.excused->to, last_reviewed_);
     }
-  } else if (entry.last_over + kLull > last_reviewed_ || (entry.excused && entry.excused->is_recent(last_reviewed_))) {
-    entry.excused = {last_reviewed_, Time::max()};
+  } else {
+    entry.passes_since = last_reviewed_;
+  }
+}
+
+// Not only at the reload: the news of the unban, or of a spell that hid the flood just then, may come later.
+void Docket::excuse_hidden_floods(const Sight& sight, Time now) {
+  for (auto& [name, entry] : entries_) {
+    if (entry.passes_since && entry.last_over <= *entry.passes_since + kLull && follows(name) &&
+        !lingers(name, entry, sight, now)) {
+      entry.excused = {*entry.passes_since, Time::max()};
+    }
   }
 }
 
@@ -111,7 +122,7 @@ bool Docket::lingers(const Name& name, const Entry& entry, const Sight& sight, T
     return now > std::max(entry.last_over + kLingersAfter, entry.lasts_until);
   }
   return now > std::max(entry.last_over + kLull, entry.lasts_until) && !sight.hides(entry.last_over, now) &&
-         !(entry.excused && entry.excused->is_recent(now));
+         !(entry.excused && (entry.excused->is_recent(now) || sight.hides(entry.excused->to, now)));
 }
 
 bool Statutes::upholds(const Prefix& prefix, const Allowance& passed, const detect::Rate& proved) const {
@@ -238,6 +249,7 @@ std::optional<std::vector<Verdict>> Docket::review(Time now, const Sight& sight)
     return std::nullopt;
   }
   last_told_ = now;
+  excuse_hidden_floods(sight, now);
   std::vector<Verdict> verdicts;
   for (const auto& [name, entry] : entries_) {
     if (!entry.refusal || follows(name)) {

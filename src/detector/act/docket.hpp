@@ -60,6 +60,8 @@ class Docket {
     /// The flood counts as going on until then, so that no linger is too short for the next look to renew the ban.
     Time lasts_until;
     std::optional<std::string> refusal;
+    /// When the present rules came, if they do not uphold its proof.
+    std::optional<Time> passes_since;
     /// The latest spell of rules under which an unbanned flood may not show, as when it is allowed.
     std::optional<Spell> excused;
   };
@@ -68,7 +70,8 @@ class Docket {
 
   [[nodiscard]] bool follows(const Name& name) const { return name.first && follows(*name.first); }
   void apply_statutes(Entry& entry) const;
-  void follow_excuse(Entry& entry) const;
+  void follow_rules(Entry& entry) const;
+  void excuse_hidden_floods(const Sight& sight, Time now);
   [[nodiscard]] bool lingers(const Name& name, const Entry& entry, const Sight& sight, Time now) const;
   void drop_if_watching();
   /// Drops the entries of floods that are over, except the oldest, whose bans may be in force.

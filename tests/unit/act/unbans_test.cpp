@@ -45,6 +45,11 @@ class Site {
     world.run(4s);
   }
 
+  void allow(bool is_allowed) {
+    world.allowed = is_allowed ? std::set{victim(1)} : std::set<Prefix>();
+    reload();
+  }
+
   void restart(std::uint16_t id) {
     world.start(id);
     eyes_[id] = {};
@@ -74,8 +79,7 @@ class Site {
     if (fault == Fault::kActorDown || fault == Fault::kActorIsIngress) {
       world.kill(actor);
     } else if (fault == Fault::kAllowed) {
-      world.allowed = {victim(1)};
-      reload();
+      allow(true);
     } else if (fault == Fault::kActorCut) {
       is_blind_[actor] = world.actors[actor].cut_off = true;
     }
@@ -87,8 +91,7 @@ class Site {
     if (fault == Fault::kActorDown || fault == Fault::kActorIsIngress) {
       restart(actor);
     } else if (fault == Fault::kAllowed) {
-      world.allowed.clear();
-      reload();
+      allow(false);
     } else if (std::exchange(is_blind_[actor], false)) {
       // The calls between actors take longer to resume.
       world.run(600ms);
@@ -238,6 +241,93 @@ TEST(Unbans, OneThatIsGivenWhileTheIngressIsAwayHolds) {
   site.world.run(1s);
   site.suffer(Fault::kActorIsIngress, 2, 16s, [&] { site.world.unban(0, victim(1)); });
   EXPECT_EQ(site.told(), "bu");
+}
+
+TEST(Unbans, OneHoldsIfItsIngressStallsAsTheRulesBeginToLetItsFloodPass) {
+  Site site;
+  site.flood_and_unban();
+  site.suffer(Fault::kIngressDown, 0, 5s, [&] { site.allow(true); });
+  site.world.run(3s);
+  site.allow(false);
+  site.world.run(5s);
+  EXPECT_EQ(site.told(), "bu");
+}
+
+TEST(Unbans, OneHoldsIfItsIngressStallsAsTheRulesCeaseToLetItsFloodPass) {
+  for (const bool is_next : {false, true}) {
+    Site site;
+    site.flood_and_unban();
+    site.allow(true);
+    site.world.run(7s);
+    site.allow(false);
+    site.flood.reset();
+    site.world.run(is_next ? 4s : 0s);
+    site.suffer(Fault::kIngressDown, 0, 4s, [&] { site.flood = 3; });
+    EXPECT_EQ(site.told(), is_next ? "bub" : "bu");
+  }
+}
+
+TEST(Unbans, OneHoldsIfAnActorHearsOfItOnlyAfterTheRulesLetItsFloodPass) {
+  // Whose wish was renewed last depends on the moment.
+  for (int steps = 20; steps < 200; steps += 3) {
+    Site site;
+    site.flood = 3;
+    site.world.run(steps * kStep);
+    site.world.actors[2].cut_off = true;
+    site.world.unban(0, victim(1));
+    site.suffer(Fault::kAllowed, 0, 4 * kStep, [&] {
+      site.world.actors[2].cut_off = false;
+      site.world.run(7s);
+    });
+    ASSERT_EQ(site.told(), "bu") << steps;
+  }
+}
+
+TEST(Unbans, OneHoldsIfAnActorFlagsItsFloodOnlyAfterTheOthersHaveAHigherLimit) {
+  World world;
+  world.config.linger = 60s;
+  world.reload();
+  world.run(5s);
+  world.actors[2].blind = true;
+  world.floods = {victim(1)};
+  world.run(4 * kStep);
+  world.unban(0, victim(1));
+  world.run(2 * kStep);
+  world.limit = 900'000;
+  world.configure(0);
+  world.configure(1);
+  world.actors[2].blind = false;
+  world.run(2 * kStep);
+  world.configure(2);
+  world.run(7s);
+  world.limit = 1000;
+  world.reload();
+  // The flood takes a moment to be proved again.
+  world.floods.clear();
+  world.run(4 * kStep);
+  EXPECT_EQ(world.told[victim(1)], "bu");
+}
+
+TEST(Unbans, OneThatComesEarlyInItsFloodDoesNotHaveTheWishesRewrittenAtEveryStep) {
+  Site site;
+  site.flood_and_unban();
+  site.world.run(5s);
+  const std::uint64_t serial = site.world.at(0).board().serial();
+  site.world.run(100 * kStep);
+  EXPECT_LT(site.world.at(0).board().serial() - serial, 100U);
+}
+
+TEST(Unbans, TheWishOfADeadActorDelaysTheBanOfTheNextFloodOnlyBriefly) {
+  Site site;
+  site.flood_and_unban();
+  site.world.run(5s);
+  site.flood.reset();
+  site.world.run(1s);
+  site.world.kill(2);
+  site.world.run(1500ms);
+  site.flood = 3;
+  site.world.run(kGrace + 1s);
+  EXPECT_EQ(site.told(), "bub");
 }
 
 TEST(Unbans, AnActorThatReturnsFromACutUndoesNoneThatItMissed) {
