@@ -1,6 +1,6 @@
 # 1336. With most actors away, an unban of all keeps a later flood from being banned
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,8 +16,19 @@ It came with the fix of [1313](1313-actor-back-from-cut-undoes-unban.md). An act
 
 ## Fix
 
-None has been tried.
+It goes on waiting only for an unban that it knows from the backup alone. One that it took itself, or heard from another actor, came with the
+wishes that it voids. The same holds for the unban of one address.
+
+One case cannot be known, and is as the fix of 1313 left it: another actor took the order out of this one's hearing, while this one was blind,
+and they are still apart. A flood that shows just as sight returns is then left to the other side.
 
 ## Test
 
-The case `sweep_during_restart` of `tests/open/cases/unbans_misplaced.py` is expected to fail.
+`OneThatALoneActorTookWhileAnIngressWasAwayHoldsForNoLaterFlood` in `tests/unit/act/unbans_test.cpp`, and
+`test_an_unban_of_all_at_a_lone_actor_holds_for_no_later_flood` in `tests/cluster/test_moved_floods_slow.py`. Both fail without the fix.
+In the finder's case the flood is now banned after 3.1 to 3.2 s, in 3 runs of 3.
+
+## Cost
+
+An actor that is cut off from the others and from an ingress may take an unban of all that lifts a ban which only they know. If it then sees that
+flood before it hears them, it bans it until it does. This follows from the code, and was not run.

@@ -5,6 +5,7 @@
 #include <tuple>
 #include <utility>
 
+#include "detector/act/backup.hpp"
 #include "detector/act/sight.hpp"
 
 namespace tallycast::act {
@@ -197,12 +198,14 @@ bool Coordinator::was_hidden(const Verdict& verdict, const Record& latest) const
 }
 
 // An actor that returns from a cut may see the flood before it hears the others. The backup has only their orders.
+// An order that came by any other way came with the wishes that it voids.
 bool Coordinator::may_have_missed_unban(const Verdict& verdict, Time now) const {
   if (!verdict.unseen_from || crew_.hears_most(now)) {
     return false;
   }
   const auto was_given_unseen = [&](const Record* order) {
-    return order != nullptr && !order->on && order->at >= *verdict.unseen_from && order->at < verdict.began;
+    return order != nullptr && !order->on && is_from_backup(*order) && order->at >= *verdict.unseen_from &&
+           order->at < verdict.began;
   };
   return now < verdict.began + kGrace || was_given_unseen(board_.find({RecordKind::kOrder, target_of(verdict)})) ||
          was_given_unseen(board_.find({RecordKind::kSweep}));

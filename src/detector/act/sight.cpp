@@ -11,6 +11,8 @@ constexpr Duration kShortestSpell = kLull / 2;
 /// An exporter may hold its samples for a second, and the first after an outage may have no date.
 constexpr Duration kTimeToShow = std::chrono::seconds(3);
 
+bool began_at(const Spell& spell, Time time) { return std::chrono::abs(spell.from - time) < kLull; }
+
 }  // namespace
 
 bool Spell::is_recent(Time now) const { return now - kTimeToShow < to; }
@@ -60,11 +62,18 @@ std::optional<Time> Sight::unseen_from(const std::set<std::uint16_t>& ingresses,
 }
 
 bool Sight::hides(Time last_over, Time now) const {
-  const auto does = [&](const Spell& spell) {
-    return std::chrono::abs(spell.from - last_over) < kLull && spell.is_recent(now);
-  };
+  const auto does = [&](const Spell& spell) { return began_at(spell, last_over) && spell.is_recent(now); };
   return (absence_ && does(*absence_)) || std::ranges::any_of(std::views::values(spells_), does) ||
          std::ranges::any_of(std::views::values(silent_from_), [&](Time from) { return does({from, now}); });
+}
+
+std::optional<Time> Sight::may_move_until(std::uint16_t ingress, Time last_over, Time now) const {
+  const auto took_it = [&](const Spell& spell) {
+    return began_at(spell, last_over) && spell.to - spell.from >= kShortestSpell;
+  };
+  const bool was_lost = (silent_from_.contains(ingress) && took_it({silent_from_.at(ingress), now})) ||
+                        (spells_.contains(ingress) && took_it(spells_.at(ingress)));
+  return was_lost ? std::optional(last_over + kLull + kTimeToShow) : std::nullopt;
 }
 
 }  // namespace tallycast::act

@@ -99,39 +99,14 @@ def unbanned(c, router):
     sleep(2)
 
 
-def sweep_during_restart(root):
-    c = site(root, ["192.0.2.0/24", "198.51.100.0/24"], [2], actions="actors = [0, 1]")
-    router, ingress = Router(2, 40), ("replica", 2)
-    sleep(3)
-    c.kill(("replica", 1), ingress)
-    sleep(2)
-    assert CONTROL or c.cli("unban", "--all")[0] == 0
-    sleep(5)
-    c.start(ingress)
-    assert c.ready(ingress)
-    sleep(1)
-    router.flood("192.0.2.8", 5 * LIMIT)
-    began = now()
-    banned = until(lambda: bans(c), 20)
-    assert get(c, "alerts")["active"]
-    print(
-        "ok:" if banned else "BUG:",
-        "bans",
-        bans(c),
-        f"after {now() - began:.1f} s",
-        [p for p in c.status(("replica", 0))["problems"] if "ban" in p],
-    )
-    return int(not banned)
-
-
-def flood_moves(root):
+def flood_moves_slowly(root):
     c = site(root, ["192.0.2.0/24", "198.51.100.0/24"], [3, 4], replicas=5)
     first, other = Router(3, 40), Router(4, 40)
     sleep(3)
     unbanned(c, first)
     c.kill(("replica", 3))
     del first.flows[VICTIM]
-    sleep(0 if CONTROL else 3)
+    sleep(3 if CONTROL else 8)
     other.flood(VICTIM, 5 * LIMIT)
     banned = until(lambda: bans(c), 6)
     assert get(c, "alerts")["active"]

@@ -117,6 +117,7 @@ class Site {
     docket.follow(world.at(id).unbanned(now));
     sight.follow(unheard, now);
     const bool sees = flood && std::ranges::count(unheard, *flood) == 0 && !is_input_lost_ && world.allowed.empty();
+    carrier_ = sees ? *flood : carrier_;
     if (sees || shown) {
       sight.note(3, {outage_.from + offset, outage_.to + offset});
       const Time began = shown.value_or(now);
@@ -126,7 +127,7 @@ class Site {
                     .last_over = now,
                     .unseen_from = sight.unseen_from({flood.value_or(3)}, began),
                     .lasting = sees},
-                   {}, nullptr, now);
+                   {.ingresses = {{.replica = carrier_, .share = 1}}}, nullptr, now);
       shown = sees ? std::optional(began) : std::nullopt;
     }
     if (std::optional<std::vector<Verdict>> verdicts = docket.review(now, sight)) {
@@ -139,6 +140,7 @@ class Site {
   std::array<Eyes, 3> eyes_;
   std::array<bool, 3> is_blind_{};
   bool is_input_lost_ = false;
+  std::uint16_t carrier_ = 3;
   Spell outage_;
 };
 
@@ -233,6 +235,59 @@ TEST(Unbans, TheNextFloodIsBannedAtOnceThoughTheIngressOfTheLastIsDead) {
   site.flood = 4;
   site.world.run(2 * kStep);
   EXPECT_EQ(site.told(), "bub");
+}
+
+TEST(Unbans, OneHoldsForAFloodThatMovesToAnotherIngressAsItsOwnDies) {
+  for (const auto& actors : {std::vector<std::uint16_t>{0}, {0, 1, 2}}) {
+    for (Duration gap = 500ms; gap < 7s; gap += 400ms) {
+      Site site(actors);
+      site.flood_and_unban();
+      site.silent = {3};
+      site.world.run(gap);
+      site.flood = 4;
+      site.world.run(10s);
+      ASSERT_EQ(site.told(), gap < 5s ? "bu" : "bub") << gap / 1ms;
+      // It is now seen to end, though its first ingress is still dead.
+      site.flood.reset();
+      site.world.run(kLull + 1s);
+      site.flood = 4;
+      site.world.run(kGrace);
+      EXPECT_EQ(site.told(), "bub") << gap / 1ms;
+    }
+  }
+}
+
+TEST(Unbans, TheNextFloodIsNotTakenForOneThatMovedUnlessItsOwnIngressWasLost) {
+  for (const bool is_own : {false, true}) {
+    Site site;
+    site.flood_and_unban();
+    site.flood.reset();
+    site.silent = {is_own ? std::uint16_t{3} : std::uint16_t{5}};
+    site.world.run(800ms);
+    site.silent.resize(is_own ? 0 : 1);
+    site.world.run(2700ms);
+    site.flood = 4;
+    site.world.run(2 * kStep);
+    EXPECT_EQ(site.told(), "bub") << is_own;
+  }
+}
+
+TEST(Unbans, OneThatALoneActorTookWhileAnIngressWasAwayHoldsForNoLaterFlood) {
+  for (const std::optional<Prefix>& lifted : {std::optional<Prefix>(), std::optional(victim(1))}) {
+    Site site({0, 1});
+    site.world.kill(1);
+    site.silent = {3};
+    site.world.run(2s);
+    site.world.ban(0, victim(1));
+    site.world.run(1s);
+    site.world.unban(0, lifted);
+    site.world.run(5s);
+    site.silent.clear();
+    site.world.run(1s);
+    site.flood = 3;
+    site.world.run(kGrace + 1s);
+    EXPECT_EQ(site.told(), "bub") << lifted.has_value();
+  }
 }
 
 TEST(Unbans, OneThatIsGivenWhileTheIngressIsAwayHolds) {
