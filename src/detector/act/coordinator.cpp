@@ -190,21 +190,23 @@ std::optional<Time> Coordinator::flood_began(const Verdict& verdict, Time now) c
 
 // Where this actor cannot know when sight was lost, the wish says whether its flood was seen to end.
 bool Coordinator::was_hidden(const Verdict& verdict, const Record& latest) const {
-  const Time lost = verdict.unseen_from.value_or(verdict.began);
-  return (verdict.unseen_from && latest.last_over >= *verdict.unseen_from - kLull &&
-          (latest.last_over < *verdict.unseen_from + kLull || !latest.lingers)) ||
-         (!latest.lingers &&
-          (is_near(verdict.began, configured_) || is_near(lost, configured_) || is_near(lost, crew_.awake_since())));
+  if (latest.last_over && has_near(verdict.unseen_from, *latest.last_over, kLull)) {
+    return true;
+  }
+  const Time lost = verdict.unseen_from.empty() ? verdict.began : *verdict.unseen_from.begin();
+  return !latest.lingers &&
+         ((!verdict.unseen_from.empty() && latest.last_over >= lost - kLull) || is_near(verdict.began, configured_) ||
+          is_near(lost, configured_) || is_near(lost, crew_.awake_since()));
 }
 
 // An actor that returns from a cut may see the flood before it hears the others. The backup has only their orders.
 // An order that came by any other way came with the wishes that it voids.
 bool Coordinator::may_have_missed_unban(const Verdict& verdict, Time now) const {
-  if (!verdict.unseen_from || crew_.hears_most(now)) {
+  if (verdict.unseen_from.empty() || crew_.hears_most(now)) {
     return false;
   }
   const auto was_given_unseen = [&](const Record* order) {
-    return order != nullptr && !order->on && is_from_backup(*order) && order->at >= *verdict.unseen_from &&
+    return order != nullptr && !order->on && is_from_backup(*order) && order->at >= *verdict.unseen_from.begin() &&
            order->at < verdict.began;
   };
   return now < verdict.began + kGrace || was_given_unseen(board_.find({RecordKind::kOrder, target_of(verdict)})) ||

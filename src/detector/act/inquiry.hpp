@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -62,7 +63,7 @@ struct Conviction {
   Time began;
   Time last_over;
   /// As Sight::unseen_from(), which the caller asks.
-  std::optional<Time> unseen_from;
+  std::set<Time> unseen_from;
   /// The flood may still go on.
   bool lasting = true;
 };

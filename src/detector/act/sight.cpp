@@ -10,10 +10,27 @@ namespace {
 constexpr Duration kShortestSpell = kLull / 2;
 /// An exporter may hold its samples for a second, and the first after an outage may have no date.
 constexpr Duration kTimeToShow = std::chrono::seconds(3);
+/// Every answer of an ingress names its last outage again, each with a slightly different time.
+constexpr Duration kSameLoss = kShortestSpell / 4;
+constexpr std::size_t kMostLosses = 32;
 
 bool began_at(const Spell& spell, Time time) { return std::chrono::abs(spell.from - time) < kLull; }
 
+void add_loss(std::set<Time>& losses, Time loss) {
+  if (!has_near(losses, loss, kSameLoss)) {
+    losses.insert(loss);
+  }
+  if (losses.size() > kMostLosses) {
+    losses.erase(std::next(losses.begin()));
+  }
+}
+
 }  // namespace
+
+bool has_near(const std::set<Time>& times, Time time, Duration within) {
+  const auto next = times.upper_bound(time - within);
+  return next != times.end() && *next < time + within;
+}
 
 bool Spell::is_recent(Time now) const { return now - kTimeToShow < to; }
 
@@ -46,16 +63,19 @@ void Sight::note(std::uint16_t ingress, Spell spell) {
   Spell& known = spells_.try_emplace(ingress, spell).first->second;
   if (spell.from > known.to + kLull) {
     known = spell;
+    losses_[ingress] = {spell.from};
   } else if (spell.to + kLull >= known.from) {
     known = {std::min(known.from, spell.from), std::max(known.to, spell.to)};
+    add_loss(losses_[ingress], spell.from);
   }
 }
 
-std::optional<Time> Sight::unseen_from(const std::set<std::uint16_t>& ingresses, Time shown) const {
-  std::optional<Time> from;
+std::set<Time> Sight::unseen_from(const std::set<std::uint16_t>& ingresses, Time shown) const {
+  std::set<Time> from;
   for (const auto& [ingress, spell] : spells_) {
     if (ingresses.contains(ingress) && spell.from < shown && spell.is_recent(shown)) {
-      from = std::min(from.value_or(spell.from), spell.from);
+      const std::set<Time>& losses = losses_.at(ingress);
+      from.insert(losses.begin(), losses.lower_bound(shown));
     }
   }
   return from;
@@ -68,11 +88,10 @@ bool Sight::hides(Time last_over, Time now) const {
 }
 
 std::optional<Time> Sight::may_move_until(std::uint16_t ingress, Time last_over, Time now) const {
-  const auto took_it = [&](const Spell& spell) {
-    return began_at(spell, last_over) && spell.to - spell.from >= kShortestSpell;
-  };
-  const bool was_lost = (silent_from_.contains(ingress) && took_it({silent_from_.at(ingress), now})) ||
-                        (spells_.contains(ingress) && took_it(spells_.at(ingress)));
+  const auto silence = silent_from_.find(ingress);
+  const bool was_lost = (silence != silent_from_.end() && now - silence->second >= kShortestSpell &&
+                         began_at({silence->second, now}, last_over)) ||
+                        (losses_.contains(ingress) && has_near(losses_.at(ingress), last_over, kLull));
   return was_lost ? std::optional(last_over + kLull + kTimeToShow) : std::nullopt;
 }
 

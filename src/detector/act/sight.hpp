@@ -16,6 +16,8 @@ namespace tallycast::act {
 /// A flood that has been seen to be away for this long is another when it returns.
 inline constexpr Duration kLull = std::chrono::seconds(2);
 
+bool has_near(const std::set<Time>& times, Time time, Duration within);
+
 struct Spell {
   Time from;
   Time to;
@@ -33,8 +35,8 @@ class Sight {
   /// For a spell that is over, in which it did not answer or lost its input.
   void note(std::uint16_t ingress, Spell spell);
 
-  /// If a flood first showed as one of its ingresses came back into sight: when that had gone out of it.
-  [[nodiscard]] std::optional<Time> unseen_from(const std::set<std::uint16_t>& ingresses, Time shown) const;
+  /// If a flood first showed as one of its ingresses came back into sight: each time that those had gone out of it.
+  [[nodiscard]] std::set<Time> unseen_from(const std::set<std::uint16_t>& ingresses, Time shown) const;
   /// Whether a flood that was last seen then vanished as a recent spell began, of an ingress or of this actor's own.
   [[nodiscard]] bool hides(Time last_over, Time now) const;
   /// If a flood that was last seen then vanished as this ingress of it went out of sight: until when it may show at
@@ -45,6 +47,8 @@ class Sight {
   std::map<std::uint16_t, Time> silent_from_;
   /// The latest that is over, for each ingress.
   std::map<std::uint16_t, Spell> spells_;
+  /// When each of the spells began that are joined in that one. A flood may have shown between them.
+  std::map<std::uint16_t, std::set<Time>> losses_;
   std::optional<Spell> absence_;
   std::optional<Time> followed_;
 };

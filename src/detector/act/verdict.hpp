@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -29,8 +30,8 @@ struct Verdict {
   Time until;
   /// When its latest flood first showed. An unban since then holds for that flood.
   Time began;
-  /// Set if it showed just as its ingress came back into sight. It may then have gone on since this time.
-  std::optional<Time> unseen_from;
+  /// Empty unless it showed just as an ingress came back into sight. It may then have gone on since any of these times.
+  std::set<Time> unseen_from;
   /// It has not been over the limit for some seconds. An unbanned flood does not linger while it is out of sight.
   bool lingers = false;
   /// The latest alert under which it was over the limit. That may have ended.

@@ -121,7 +121,7 @@ void Canvass::follow_sight(const File& file, const SampleReply& reply, const act
   }
 }
 
-std::optional<Time> Canvass::unseen_from(const Notes& notes, const detect::Alert& alert, Time shown) const {
+std::set<Time> Canvass::unseen_from(const Notes& notes, const detect::Alert& alert, Time shown) const {
   std::set<std::uint16_t> carriers;
   for (const detect::IngressShare& ingress : alert.ingresses) {
     carriers.insert(ingress.replica);

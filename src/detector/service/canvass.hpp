@@ -83,7 +83,7 @@ class Canvass {
   /// Whether most of the alert's traffic passed ingresses that never answered. The rest would show its neighbours.
   [[nodiscard]] bool lacks_most(const Notes& notes, const detect::Alert& alert) const;
   /// As Sight::unseen_from(), for the ingresses that carry the attack.
-  [[nodiscard]] std::optional<Time> unseen_from(const Notes& notes, const detect::Alert& alert, Time shown) const;
+  [[nodiscard]] std::set<Time> unseen_from(const Notes& notes, const detect::Alert& alert, Time shown) const;
   [[nodiscard]] act::Sight& sight() { return sight_; }
 
  private:

@@ -133,4 +133,22 @@ def samples_lost_over_restart(root):
     return int(banned)
 
 
+def routers_return_in_turn(root):
+    c = site(root, ["192.0.2.0/24", "198.51.100.0/24"], [3, 4], replicas=5)
+    routers = Router(3, 40), Router(4, 40)
+    sleep(3)
+    routers[1].flood(VICTIM, 5 * LIMIT)
+    unbanned(c, routers[0])
+    for router in routers:
+        router.mute = True
+        sleep(5)
+    for router in reversed(routers) if CONTROL else routers:
+        router.mute = False
+        sleep(1)
+    banned = until(lambda: bans(c), 6)
+    assert get(c, "alerts")["active"]
+    print("BUG:" if banned else "ok:", "bans", bans(c))
+    return int(banned)
+
+
 isolated(globals()[sys.argv[1]])

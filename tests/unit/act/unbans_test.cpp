@@ -45,6 +45,13 @@ class Site {
     world.run(4s);
   }
 
+  void lose_input(Duration length) {
+    const Time from = world.clock(0);
+    begin(Fault::kInputLost, 0);
+    world.run(length);
+    end(Fault::kInputLost, 0, from);
+  }
+
   void allow(bool is_allowed) {
     world.allowed = is_allowed ? std::set{victim(1)} : std::set<Prefix>();
     reload();
@@ -209,6 +216,36 @@ TEST(Unbans, AFloodThatWasSeenToEndIsNotHiddenByAnIngressThatWasAwayAllAlong) {
   site.flood = 4;
   site.world.run(2s);
   EXPECT_EQ(site.told(), "bub");
+}
+
+TEST(Unbans, OneHoldsThroughLossesOfInputThatFollowEachOther) {
+  for (Duration between = 100ms; between < 4s; between += 300ms) {
+    Site site;
+    site.flood_and_unban();
+    for (const Duration loss : {4s, 5s, 3s, 6s}) {
+      site.lose_input(loss);
+      site.world.run(between);
+    }
+    site.world.run(4s);
+    ASSERT_EQ(site.told(), "bu") << between / 1ms;
+    site.flood.reset();
+    site.world.run(kLull + 1s);
+    site.lose_input(4s);
+    site.flood = 3;
+    site.world.run(2s);
+    ASSERT_EQ(site.told(), "bub") << between / 1ms;
+  }
+}
+
+TEST(Sight, KeepsEachLossOfEachCarrierOnce) {
+  Sight sight;
+  const Time start(1000s);
+  sight.note(3, {start, start + 4s});
+  sight.note(3, {start + 5s, start + 10s});
+  sight.note(3, {start + 5001ms, start + 10s});
+  sight.note(4, {start + 7s, start + 10s});
+  EXPECT_THAT(sight.unseen_from({3, 4}, start + 10s), ElementsAre(start, start + 5s, start + 7s));
+  EXPECT_THAT(sight.unseen_from({4}, start + 10s), ElementsAre(start + 7s));
 }
 
 TEST(Unbans, AnActorThatRunsAloneWithOldRulesEndsNoFloodsBanForGood) {
