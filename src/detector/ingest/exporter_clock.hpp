@@ -19,8 +19,8 @@ class ExporterClock {
     double share = 1;
     /// The datagram took too long for a flood in it to be flagged in time.
     bool late = false;
-    /// Set if there is no clock. Traffic that it sent before it fell behind its pace may have waited this long.
-    std::optional<Duration> arrears;
+    /// Set if there is no clock. Traffic that it sent before it fell behind may have waited this long.
+    std::optional<Arrears::Wait> arrears;
   };
 
   /// For each datagram that has flow samples, in the order of arrival. A sender that gives neither an uptime nor a

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <cmath>
 #include <utility>
 
 namespace tallycast::ingest {
@@ -24,6 +25,11 @@ constexpr double kTelling = 50;
 /// Most exporters hold samples for this long, and none should for longer.
 constexpr Duration kUsualHold = std::chrono::seconds(1);
 constexpr Duration kTimerJitter = std::chrono::milliseconds(25);
+/// It takes this long to learn a sender's pace, and what it fell behind meanwhile is allowed for until the second age.
+constexpr Duration kStarting = std::chrono::seconds(5);
+constexpr Duration kStartMatters = std::chrono::seconds(30);
+/// Its present speed is that of about this long.
+constexpr Seconds kLately{0.1};
 
 bool is_near(Duration one, Duration other) { return std::chrono::abs(one - other) < kTimerJitter; }
 
@@ -147,7 +153,23 @@ Duration Batches::hold(Time now) const {
   return batches_ ? std::min(std::max(period_, now - sent_), kLongestPause) : Duration{};
 }
 
-Duration Arrears::add(Time arrival, std::size_t samples) {
+Arrears::Wait Arrears::add(Time arrival, std::size_t samples) {
+  follow_pace(arrival, static_cast<double>(samples));
+  const Duration by_pace = arrival - reached_;
+  began_ = began_.value_or(arrival);
+  const Duration age = arrival - *began_;
+  if (age > kStartMatters) {
+    return {by_pace};
+  }
+  // A sender that speeds up may have had that much traffic all along.
+  total_ += static_cast<double>(samples);
+  const Duration gap = std::max(arrival - std::exchange(arrived_, arrival), Duration{});
+  lately_ = (lately_ * std::exp(-gap / kLately)) + static_cast<double>(samples);
+  const Duration behind = age - std::chrono::duration_cast<Duration>(kLately * total_ / std::max(lately_, 1.0));
+  return {by_pace, std::clamp(behind, Duration{}, by_pace + kStarting), age < kStarting};
+}
+
+void Arrears::follow_pace(Time arrival, double samples) {
   if (arrival >= second_ends_) {
     if (is_even_ && seconds_[3] == 0) {
       // Until three whole seconds are known, two that agree have to do.
@@ -170,17 +192,16 @@ Duration Arrears::add(Time arrival, std::size_t samples) {
     seconds_ = {0, seconds_[0], seconds_[1], seconds_[2]};
     second_ends_ = arrival + std::chrono::seconds(1);
   }
-  seconds_.front() += static_cast<double>(samples);
+  seconds_.front() += samples;
   if (least_per_s_ == 0 || arrival - last_even_ > kLongestPause) {
     least_per_s_ = 0;
     reached_ = arrival;
   } else {
-    const Seconds worth(static_cast<double>(samples) / (is_even_ ? least_per_s_ / kHaste : most_per_s_));
+    const Seconds worth(samples / (is_even_ ? least_per_s_ / kHaste : most_per_s_));
     reached_ = std::min(arrival, reached_ + std::chrono::duration_cast<Duration>(worth));
   }
   is_even_ = arrival - reached_ <= kEven;
   (is_even_ ? last_even_ : last_behind_) = arrival;
-  return arrival - reached_;
 }
 
 }  // namespace tallycast::ingest

@@ -110,10 +110,24 @@ class Arrears {
   /// Up to this much is chance.
   static constexpr Duration kEven = std::chrono::milliseconds(250);
 
-  /// How long these samples have waited, if the traffic went on at that pace.
-  Duration add(Time arrival, std::size_t samples);
+  struct Wait {
+    /// How long some samples have waited, if the traffic went on at that pace.
+    Duration by_pace{};
+    /// No pace shows what it fell behind in its first seconds. Traffic that was there then may have waited this long.
+    Duration since_start{};
+    bool is_starting = false;
+  };
+
+  Wait add(Time arrival, std::size_t samples);
 
  private:
+  void follow_pace(Time arrival, double samples);
+
+  /// Its first and latest datagrams, all its samples, and a fading sum of them.
+  std::optional<Time> began_;
+  Time arrived_;
+  double total_ = 0;
+  double lately_ = 0;
   /// The samples of the present second, and of the three before it.
   std::array<double, 4> seconds_{};
   Time second_ends_;

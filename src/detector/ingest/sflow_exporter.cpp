@@ -83,10 +83,16 @@ Dating SflowExporter::dating_of(const FlowSample& sample, const ExporterClock::V
   if (verdict.arrears) {
     // Only traffic that was there before the exporter fell behind is known to be missing.
     const std::uint64_t way = sample.packet.destination.hash() ^ reinterpret_cast<std::uintptr_t>(this);
-    if (*verdict.arrears <= Arrears::kEven || tally.recent().contains(way)) {
-      tally.recent().insert(way);
-      dating.since -= *verdict.arrears;
-    }
+    const auto was_there = [&](std::uint64_t mark, bool is_now) {
+      const bool is_known = is_now || tally.recent().contains(mark);
+      if (is_known) {
+        tally.recent().insert(mark);
+      }
+      return is_known;
+    };
+    const auto [by_pace, since_start, is_starting] = *verdict.arrears;
+    dating.since -= std::max(was_there(way, by_pace <= Arrears::kEven) ? by_pace : Duration{},
+                             was_there(~way, is_starting) ? since_start : Duration{});
   }
   return verdict.share == 1 || std::bernoulli_distribution(verdict.share)(random_) ? dating : Dating{};
 }

@@ -46,7 +46,7 @@ Outcome run(const Path& path, const Uptime& uptime, int first = 0) {
   std::vector<double> by_second(by_ms.size() / 100);
   for (const auto& [arrival, sent] : arrivals) {
     auto [dating, share, late, arrears] = clock.date(uptime(sent), at(arrival), 8);
-    dating.since -= arrears.value_or(0s);
+    dating.since -= arrears ? std::max(arrears->by_pace, arrears->since_start) : 0s;
     EXPECT_LE(dating.to, at(arrival));
     const int from = ms_of(dating.from);
     const int to = std::max(ms_of(dating.to), from + 1);
@@ -209,15 +209,45 @@ TEST(ExporterClock, NorOneThatFollowsSecondsAtHalfSpeed) {
 TEST(Arrears, EndAndFollowTheNewPaceAfterTrafficHasFallenForGood) {
   Arrears arrears;
   for (int sent = 0; sent < 100'000; ++sent) {
-    const Duration waited = arrears.add(at(sent), sent < 10'000 ? 10 : 1);
+    const Duration waited = arrears.add(at(sent), sent < 10'000 ? 10 : 1).by_pace;
     ASSERT_TRUE(sent < 72'000 || waited <= Arrears::kEven) << sent;
   }
-  EXPECT_GT(arrears.add(at(102'000), 1), 1900ms);
+  EXPECT_GT(arrears.add(at(102'000), 1).by_pace, 1900ms);
+}
+
+TEST(ExporterClock, NorDoesOneInTheFirstSecondsOfASenderWithNoClock) {
+  for (int begin = 10; begin < 4000; begin += 330) {
+    for (const double speed : {1.5, 2.0, 50.0}) {
+      const Outcome outcome = run(held(begin, begin + 1000, speed), [](int) { return std::nullopt; });
+      EXPECT_LT(outcome.provable, 1.11) << "from " << begin << " at " << speed;
+    }
+  }
+}
+
+TEST(ExporterClock, NorDoesASenderThatIsSlowFromItsStartAndThenCatchesUp) {
+  for (const double speed : {0.3, 0.6, 0.9}) {
+    for (const int until : {1000, 3000, 7000}) {
+      const Path path = [=](int sent) {
+        const double slow = std::min(sent / speed, until + ((sent - (speed * until)) / 2));
+        return std::max(slow, held(6000, 14'000, 4)(sent));
+      };
+      EXPECT_LT(run(path, [](int) { return std::nullopt; }).provable, 1.25) << speed << " until " << until;
+    }
+  }
+}
+
+TEST(Arrears, OfTheStartAreSlightAtASteadyPaceAndOtherwiseBoundedInLengthAndTime) {
+  Arrears arrears;
+  for (int sent = 0; sent < 40'000; ++sent) {
+    const Arrears::Wait wait = arrears.add(at(sent), sent < 20'000 ? 1 : 10);
+    ASSERT_LE(wait.since_start, sent < 20'000 ? 150ms : sent <= 30'000 ? 5s : 0s) << sent;
+    ASSERT_EQ(wait.is_starting, sent < 5000);
+  }
 }
 
 // It is expected to fail: journal/bugs/2311-stall-spoils-pace.md.
-TEST(ExporterClock, KnownIssueNorDoesOneInTheFirstSecondsOfASenderWithNoClock) {
-  const double provable = run(held(1000, 2000, 2), [](int) { return std::nullopt; }).provable;
+TEST(ExporterClock, KnownIssueNorDoesOneThatIsTheFirstThingHeardFromASenderWithNoClock) {
+  const double provable = run(held(0, 2000, 2), [](int) { return std::nullopt; }).provable;
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(provable, 1.11), "provable");
 }
 

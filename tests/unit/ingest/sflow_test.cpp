@@ -3,6 +3,7 @@
 #include <arpa/inet.h>
 #include <fmt/format.h>
 
+#include "detector/ingest/sflow_exporter.hpp"
 #include "fixtures.hpp"
 #include "process/child.hpp"
 #include "process/ports.hpp"
@@ -92,6 +93,28 @@ TEST_F(Sflow, DamageCountsNoTraffic) {
   EXPECT_TRUE(parse(datagram({flow_sample(0, {header_record(100)}), flow_sample(1, {tagged(1, words({1}))})})));
   EXPECT_EQ(meter.counters().malformed, 2U);
   EXPECT_EQ(meter.total("192.0.2.0/24"), Counts{});
+}
+
+TEST_F(Sflow, ASenderWithNoClockThatSpeedsUpMayHaveHeldOnlyWhatItSentInItsFirstSeconds) {
+  SflowExporter exporter(1, Sharing(1, false));
+  Unwrapper unwrapper{Mirror{}};
+  Time now{1000s};
+  // How long before its arrival a ban takes the sample to have passed.
+  const auto wait_of = [&](std::uint32_t host) {
+    const Buffer bytes = datagram({flow_sample(1, {tagged(3, words({100, 17, 1, 0xC0000200 + host, 0, 0, 0, 0}))})});
+    SflowDatagram parsed = *parse_sflow(bytes);
+    exporter.count(parsed, bytes, now, now, unwrapper, meter.tally());
+    return now - meter.tally().sampler().latest()->since;
+  };
+  for (; now < Time{1006s}; now += 20ms) {
+    wait_of(1);
+  }
+  EXPECT_LT(wait_of(1), 1s);
+  for (; now < Time{1007s}; now += 5ms) {
+    wait_of(1);
+  }
+  EXPECT_GT(wait_of(1), 4s);
+  EXPECT_LT(wait_of(2), 100ms);
 }
 
 class SflowSocket : public Sflow {
