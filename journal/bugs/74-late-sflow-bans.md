@@ -41,6 +41,10 @@ A sample has no time of its own, so the datagrams, their uptimes, pools and arri
 The flag is raised, and the replica that gets the samples now reports `sflow_slow_batch`, as it did in a run of the script. `ExporterClock.WhatFollowsALullIsDatedInTimeForAFlagAndIsInDoubtIfItIsFaster` tests both.
 The finder's script for the alerts is still not judged, for the same reason as before.
 
+Nor is a fix possible for a queue that builds and drains within one step of an uptime in whole seconds. It gives the same datagrams at the same times as a dip and then a short flood, so it is flagged. A ban needs more.
+That is why the cluster test's case `[0.3-at_half_speed-1000]` fails if its own sender starves, as in 2 of 18 runs on busy cores, and why CI runs it alone. In simulated time, starved senders read as over 5 times their rate
+in up to 149 of 200 runs with whole seconds, and none of 2,400 as over 2.2 times with milliseconds. `ExporterClock.KnownIssueNorOneThatBuildsAndDrainsWithinAWholeSecond` is expected to fail.
+
 ## Cost
 
 Inputs have a thread of their own. An exporter with a coarse uptime, or none, proves less.

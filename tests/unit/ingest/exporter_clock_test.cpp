@@ -101,6 +101,13 @@ TEST(ExporterClock, NorAtAnyPhaseOfAWholeSecond) {
   }
 }
 
+// It is expected to fail: journal/bugs/74-late-sflow-bans.md.
+TEST(ExporterClock, KnownIssueNorOneThatBuildsAndDrainsWithinAWholeSecond) {
+  const Path path = [](int ms) { return ms < 2400 ? std::max(ms, 2 * ms - 2100) : held(2400, 2700, 30)(ms); };
+  const double highest = run(path, in_steps(1000)).highest;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(highest, 1.11), "highest");
+}
+
 TEST(ExporterClock, AFloodAtAQuietRouterThatCountsWholeSecondsIsAllDated) {
   ExporterClock clock;
   for (int sent = 920; sent < 5000; sent += 1000) {
