@@ -8,7 +8,7 @@ import tomllib
 from contextlib import contextmanager
 
 import pytest
-from harness import PROGRAM, A, Node, eventually, run
+from harness import PROGRAM, A, Node, eventually, is_sanitized, need, run
 
 
 @contextmanager
@@ -105,6 +105,56 @@ def test_a_cluster_begins_though_a_witness_restarts_as_soon_as_it_is_founded(tmp
         kill(first)
         first.start()
         eventually(lambda: first.ready() and replica.ready())
+
+
+def test_a_power_cut_as_found_returns_leaves_a_cluster_that_starts(tmp_path, host):
+    if is_sanitized():
+        pytest.skip("a sanitizer must be the first library")
+    site, slow = init(tmp_path, host), tmp_path / "slow.so"
+    source = "#include <unistd.h>\nint fdatasync(int fd) { usleep(300000); return fsync(fd); }"
+    subprocess.run([need("cc"), "-shared", "-fPIC", "-xc", "-o", slow, "-"], input=source, text=True, check=True)
+    with running_nodes(site) as (*_, second, third, _):
+        for witness in (second, third):
+            kill(witness)
+            witness.start(environment={"LD_PRELOAD": str(slow)})
+        assert "is founded" in found(site)
+    with running(site) as replica:
+        eventually(replica.ready)
+
+
+def test_the_tickets_are_gone_before_the_cluster_begins_so_found_may_be_cut_short(tmp_path, host):
+    site = init(tmp_path, host)
+    with running(site) as replica:
+        assert_waits(site, replica)
+        with subprocess.Popen([PROGRAM, "found", "--cluster", site / "cluster.toml"]) as command:
+            eventually(lambda: not list(site.glob("first-start-*")))
+            has_begun = any(tmp_path.glob("data/*/checkpoint"))
+            command.kill()
+        assert not has_begun
+        assert "accept-loss" in found(site)
+        subprocess.run([PROGRAM, "accept-loss", "--cluster", site / "cluster.toml"], capture_output=True)
+        eventually(replica.ready)
+    assert_never_begins_again(site)
+
+
+@pytest.mark.parametrize("shards", [1, 2])
+def test_the_tickets_of_a_copy_do_not_found_a_cluster_whose_replica_has_run(tmp_path, host, shards):
+    site = init(tmp_path, host, "--shards", shards)
+    tickets = list(site.glob("first-start-*"))
+    with running_nodes(site) as nodes:
+        found(site)
+        eventually(nodes[-1].ready)
+        witnesses = [node for node in nodes if node.role == "witness"][-3:]
+        for witness in witnesses:
+            kill(witness)
+            shutil.rmtree(tmp_path / f"data/witness-{witness.id}")
+        for witness in witnesses:
+            witness.start()
+        for ticket in tickets:
+            ticket.touch()
+        eventually(lambda: all("tallycast found" in str(node.get("/v1/status")["problems"]) for node in witnesses))
+        assert "nothing was changed" in found(site)
+        assert not any(witness.ready() for witness in witnesses) and not list(site.glob("first-start-*"))
 
 
 def test_witnesses_that_start_without_their_disks_wait_for_them_though_a_replica_runs(tmp_path):
