@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <charconv>
 #include <csignal>
+#include <tuple>
 #include <utility>
 
 #include "runtime/scheduling.hpp"
@@ -19,6 +20,8 @@ constexpr const char* kCheckpoint = "checkpoint";
 constexpr const char* kNewCheckpoint = "checkpoint.new";
 /// Holds the name of the last segment, whose deletion no other file would show.
 constexpr const char* kLastLog = "last-log";
+/// Marks a folder over which a disk was mounted. It grows old there, and shows again whenever that disk is missing.
+constexpr const char* kCovered = "covered";
 /// How soon a witness that has nothing to write finds that its files are gone.
 constexpr std::chrono::milliseconds kIdleCheck{100};
 
@@ -106,6 +109,12 @@ FileDisk::FileDisk(const std::filesystem::path& path, const std::function<void()
                     }
                   }),
       checkpoint_writer_(wake, [] {}) {
+  if (exists(path_ / kCovered)) {
+    throw Error(fmt::format(
+        "the data folder {} is an old one, over which a disk was mounted. Mount that disk. If it is lost, move all "
+        "files out of the folder. If that mount was a mistake, remove only the file `{}`",
+        path_.string(), kCovered));
+  }
   folder_->sync_ancestors();
 }
 
@@ -137,10 +146,20 @@ bool FileDisk::is_replaced() {
   const std::scoped_lock lock(files_mutex_);
   const std::string stamp = found_ ? stamp_of(path_ / kCheckpoint) : "";
   const auto fits = [&stamp](const std::string& known) { return !known.empty() && stamp.starts_with(known); };
-  if (!stamp.empty() && !fits(found_.value_or("")) && !fits(written_)) {
+  if (!replaced_ && !stamp.empty() && !fits(found_.value_or("")) && !fits(written_)) {
+    mark_if_covered();
     replaced_ = true;
   }
   return replaced_;
+}
+
+void FileDisk::mark_if_covered() const try {
+  if (folder_ && folder_->is_covered()) {
+    std::ignore = folder_->open(kCovered, O_WRONLY | O_CREAT);
+    folder_->sync();
+  }
+} catch (const Error&) {
+  return;  // The witness leaves this folder in any case.
 }
 
 void FileDisk::require_own() {
@@ -223,6 +242,7 @@ void FileDisk::append(Buffer& records) {
 
 void FileDisk::write_log(std::uint64_t segment) {
   if (std::exchange(reopens_, false)) {
+    mark_if_covered();
     folder_.emplace(path_).sync_ancestors();
   }
   if (std::exchange(open_segment_, segment) != segment) {

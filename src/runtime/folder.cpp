@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <utility>
 
@@ -14,6 +15,12 @@ Descriptor opened(int fd, const std::string& what) {
     throw Vanished(what + ": it has been removed");
   }
   return Descriptor(checked(fd, what));
+}
+
+/// Empty if the kernel does not say.
+std::filesystem::path place_of(const Descriptor& file) {
+  std::error_code unknown;
+  return std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file.fd()), unknown);
 }
 
 }  // namespace
@@ -29,6 +36,18 @@ Folder::Folder(std::filesystem::path path) : path_(std::move(path)) {
   descriptor_ = opened(::open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC),
                        "cannot open the data folder " + path_.string());
   checked(flock(descriptor_.fd(), LOCK_EX | LOCK_NB), "another process is using " + path_.string());
+  place_ = place_of(descriptor_);
+}
+
+bool Folder::is_covered() const {
+  struct stat own{};
+  struct stat shown{};
+  if (place_.empty() || fstat(descriptor_.fd(), &own) != 0) {
+    return false;
+  }
+  const bool shows_another =
+      stat(place_.c_str(), &shown) == 0 ? shown.st_dev != own.st_dev || shown.st_ino != own.st_ino : errno == ENOENT;
+  return shows_another && place_of(descriptor_) == place_;
 }
 
 Descriptor Folder::open(const std::string& name, int flags) const {

@@ -30,10 +30,14 @@ class Folder {
   void sync() const;
   /// Makes the folder's own existence durable: it and any above it may be new.
   void sync_ancestors() const;
+  /// It is still where it was, but a mount hides it. Not so if it has been moved, removed or unmounted.
+  [[nodiscard]] bool is_covered() const;
 
  private:
   std::filesystem::path path_;
   Descriptor descriptor_;
+  /// Where the kernel had it when it was opened.
+  std::filesystem::path place_;
 };
 
 }  // namespace tallycast
