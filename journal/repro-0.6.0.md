@@ -15,8 +15,10 @@ One pass of a script that rests on a race proves little.
 | 608 | Shows | It names no ends of its tunnel, and so asks for the guess that bug 754 forbids. | It passes with `mirror_from` and `mirror_to`. |
 | 906, the later flood | Shows | Its exporter's uptime counts datagrams. | It passes with a true uptime. |
 | 74, the alerts | Not judged | The same uptime. | With a true one it shows, in 7 of 8 prefixes. That is [the open part of 74](bugs/74-late-sflow-bans.md). |
-| 109, with 20 million prefixes | Shows | It needs 10 idle cores. | It showed twice on the busy machine, at 47 and 40 s. [A quiet one gave 3 s](bugs/109-slow-snapshot.md) before 0.6.0. |
+| 109, with 20 million prefixes | Shows | It needs 10 idle cores. | It showed in 3 of 3 runs, at 40 to 47 s, the last with about 14 cores idle. 3d0b0ea, which [took 3 s on a quiet machine](bugs/109-slow-snapshot.md), took 48 s here. So it is no regression, but the fix does not hold on shared cores. |
 | 71 | Not judged | It demands that saving resumes while the only holder is cut off, which [the fix](bugs/71-totals-split-after-loss.md) refuses. | The fix's tests replace it. |
 | 94 | Not judged | A replica gave no status in time. It also looks for the few replicas that meter for all, and there are none now. | The fix's test replaces it. |
 
 The six changes to scripts were made in a copy, by a model that wrote none of the fixes.
+
+The 118 scripts of bugs in inputs and bans were run again on 0d24880, after that day's changes to sFlow and to the actors. All passed but that of 74.
