@@ -10,9 +10,9 @@ constexpr std::array kOrderKinds{RecordKind::kSweep, RecordKind::kOrder, RecordK
 
 Record joined(const Record& a, const Record& b) {
   Record record = a.stamp >= b.stamp ? a : b;
-  // Its doubt is its own actor's to end.
+  // Its doubt is its own actor's to end. Two leaders that amend it give it the same stamp, and then its end stands.
   if (record.subject.kind == RecordKind::kWish) {
-    return record;
+    return a.stamp == b.stamp && !b.on ? b : record;
   }
   const Record& earlier = a.stamp >= b.stamp ? b : a;
   if (earlier.runner && earlier.on != record.on && earlier.history.contains(*earlier.runner) &&
@@ -30,7 +30,7 @@ Record joined(const Record& a, const Record& b) {
 }
 
 bool same(const Record& a, const Record& b) {
-  return a.stamp == b.stamp && a.history == b.history && a.in_doubt == b.in_doubt;
+  return a.stamp == b.stamp && a.on == b.on && a.history == b.history && a.in_doubt == b.in_doubt;
 }
 
 }  // namespace

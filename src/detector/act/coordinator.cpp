@@ -109,10 +109,10 @@ std::vector<std::string> Coordinator::step(Time now) {
   if (crew_.is_settled(now) && crew_.is_actor()) {
     state_wishes(now);
   }
+  follow_rules(now);
   if (crew_.leads()) {
     end_old_wishes(now);
   }
-  follow_rules(now);
   end_forbidden_wishes(now);
   crew_.note_planned(plan_.routes);
   return lift_forbidden(now);
@@ -250,26 +250,39 @@ bool Coordinator::is_news(const Record& wish, const Record& old, Time now) const
          std::chrono::abs(wish.until - old.until) > renewal;
 }
 
-// After a reload, the actors that are alive first get to renew their wishes.
+// After a reload, the actors that are alive first get to renew the wishes of floods that go on.
 Time Coordinator::end_of(const Record& wish) const {
-  return wish.last_over ? std::min(wish.until, std::max(*wish.last_over + rules_.config.linger, configured_) + kGrace)
+  const Time renewed_by = wish.lingers ? kLongAgo : configured_;
+  return wish.last_over ? std::min(wish.until, std::max(*wish.last_over + rules_.config.linger, renewed_by) + kGrace)
                         : wish.until;
 }
 
-// Otherwise the next reload or restart would bring them back.
+// Otherwise the next reload or restart would bring them back. Rules that may be old end no ban for good.
 void Coordinator::end_old_wishes(Time now) {
   for (const Record& wish : board_.of(RecordKind::kWish)) {
-    if (wish.on && end_of(wish) < now) {
+    if (!wish.on || end_of(wish) >= now) {
+      continue;
+    }
+    if (are_rules_agreed(now) || plan_.unbanned.contains(wish.subject)) {
       board_.merge({.subject = wish.subject, .stamp = wish.stamp + 1, .at = wish.at, .until = wish.until});
+    } else if (!wish.lingers) {
+      Record over = wish;
+      ++over.stamp;
+      over.lingers = true;
+      board_.merge(std::move(over));
     }
   }
+}
+
+// An actor that is alone hears no dissent, but its rules may be old.
+bool Coordinator::are_rules_agreed(Time now) const {
+  return crew_.is_settled(now) && dissent_.empty() && crew_.hears_most(now);
 }
 
 // An actor withdraws its own, but nobody would those of a dead actor or an earlier life. They would return with the
 // next reload. Their actor states them again only for a flood that it sees after this.
 void Coordinator::end_forbidden_wishes(Time now) {
-  // An actor that is alone hears no dissent, but its rules may be old.
-  if (!crew_.is_settled(now) || !dissent_.empty() || !crew_.hears_most(now)) {
+  if (!are_rules_agreed(now)) {
     return;
   }
   std::vector<Prefix> forbidden;

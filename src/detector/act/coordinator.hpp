@@ -130,6 +130,7 @@ class Coordinator {
   /// When these rules end a wish, which may be sooner than those under which it was made.
   [[nodiscard]] Time end_of(const Record& wish) const;
   void end_old_wishes(Time now);
+  [[nodiscard]] bool are_rules_agreed(Time now) const;
   void end_forbidden_wishes(Time now);
   /// The `since` of the oldest wish for the target, or zero.
   [[nodiscard]] std::uint64_t first_wished(const Target& target) const;

@@ -63,7 +63,7 @@ class World {
     const Allowance allowance = actors[id].allowance = {{.packets_per_s = limit}, 1s};
     at(id).configure({config, chosen, veto, [](const Verdict&) { return "{}"; },
                       [allowance](const Record& wish) { return wish.passed.covers(allowance); },
-                      fmt::format("{} {}", limit, allowed.size()),
+                      fmt::format("{} {} {}", limit, allowed.size(), config.linger / 1ms),
                       [flowspec = config.exabgp.flowspec](const Record&) { return flowspec; }},
                      clock(id));
   }

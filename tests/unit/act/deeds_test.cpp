@@ -199,6 +199,47 @@ TEST(Deeds, NewRulesHoldForTheWishesOfEarlierLives) {
   EXPECT_EQ(world.told[victim(1)], "bu");
 }
 
+TEST(Deeds, AShorterLingerThatOneActorHasAloneEndsABanOnceAndNotForGood) {
+  for (const bool is_right : {false, true}) {
+    World world;
+    world.config.linger = 600s;
+    world.reload();
+    world.floods = {victim(1)};
+    world.run(1s);
+    world.floods.clear();
+    for (std::uint16_t id = 0; id < 3; ++id) {
+      world.kill(id);
+    }
+    world.config.linger = 2s;
+    world.start(2);
+    world.run(10s);
+    world.ever_announced.clear();
+    world.reload();
+    world.run(5s);
+    world.start(2);
+    world.run(5s);
+    world.config.linger = is_right ? 2s : 600s;
+    world.start(0);
+    world.start(1);
+    world.run(5s);
+    EXPECT_THAT(world.ever_announced, IsEmpty()) << is_right;
+    world.config.linger = 600s;
+    world.reload();
+    world.run(1s);
+    EXPECT_EQ(world.routes(0).size(), is_right ? 0U : 1U);
+  }
+}
+
+TEST(Deeds, AWishThatOneLeaderEndedAndAnotherAmendedIsEndedInEitherOrder) {
+  const Subject wish{RecordKind::kWish, {victim(1)}};
+  for (const bool first : {false, true}) {
+    Board board;
+    board.merge({.subject = wish, .stamp = 7, .on = first});
+    board.merge({.subject = wish, .stamp = 7, .on = !first});
+    EXPECT_FALSE(board.find(wish)->on) << first;
+  }
+}
+
 TEST(Deeds, ActorsThatChooseDifferentFiltersGiveAVictimNoMoreThanFour) {
   World world;
   world.config.exabgp.flowspec = true;
