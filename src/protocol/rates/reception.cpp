@@ -125,20 +125,25 @@ void Reception::note_unseen(Ingress& ingress, Tick& tick, const Signal& signal, 
 
 Duration Reception::keepers_apart(Ingress& ingress, const Signal& signal, const SignalArrival& arrival) {
   step_between_keepers_ = arrival.now < step_known_until_ ? step_between_keepers_ : Duration{};
-  const auto note = [&](Duration step) {
+  const auto note = [&](std::uint16_t from, std::uint16_t to, Duration step) {
     if (step > kMostClockError) {
       step_between_keepers_ = std::max(step_between_keepers_, step);
       step_known_until_ = arrival.now + timers::kFastSilence;
+      level_keepers_ = {to, to};
+    } else if (from == level_keepers_[0]) {
+      level_keepers_[1] = to;
     }
   };
-  if (std::exchange(ingress.keeper, signal.clock.keeper).value_or(signal.clock.keeper) != signal.clock.keeper) {
-    note(microseconds(signal.clock.error_us));
+  const std::uint16_t keeper = signal.clock.keeper;
+  if (const std::uint16_t last = std::exchange(ingress.keeper, keeper).value_or(keeper); last != keeper) {
+    note(last, keeper, microseconds(signal.clock.error_us));
   }
   const CommonTime before = std::exchange(own_time_, arrival.common);
   if (before.basis != ClockBasis::kNone && before.era == own_time_.era && before.keeper != own_time_.keeper) {
-    note(std::chrono::abs(own_time_.offset - before.offset));
+    note(before.keeper, own_time_.keeper, std::chrono::abs(own_time_.offset - before.offset));
   }
-  return signal.clock.keeper != own_time_.keeper ? step_between_keepers_ : Duration{};
+  const bool are_level = std::ranges::is_permutation(level_keepers_, std::array{keeper, own_time_.keeper});
+  return !are_level && keeper != own_time_.keeper ? step_between_keepers_ : Duration{};
 }
 
 void Reception::note_clock(Ingress& ingress, const Signal& signal, const SignalArrival& arrival) {

@@ -156,6 +156,8 @@ class Reception {
   CommonTime own_time_;
   Duration step_between_keepers_{};
   Time step_known_until_ = kLongAgo;
+  /// The keeper that the last step led to, and one that has followed it with no step. That step is not between them.
+  std::array<std::uint16_t, 2> level_keepers_{};
 };
 
 }  // namespace tallycast::rates

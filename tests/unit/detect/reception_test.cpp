@@ -52,5 +52,39 @@ TEST(Reception, TheHeadOfALostTickIsLatenessButNoSkew) {
   EXPECT_EQ(review.skew, 0ms);
 }
 
+/// The first ingress and the meter follow keepers 1, 2 and 3, and the ingress states a step of 18 ms and then `second`.
+/// Returns by how much the meter takes the traffic of another to be misdated, which still follows `kept`.
+Duration misdating_under(std::uint16_t kept, Duration second) {
+  const Cluster cluster = any_ingresses();
+  rates::Reception reception(cluster, 0);
+  std::uint64_t number = 0;
+  const auto hear = [&](std::uint16_t ingress, std::uint16_t keeper, Duration stated, std::uint16_t own) {
+    const Time end = kStart + (10ms * ++number);
+    const SignalArrival arrival{
+        .publisher = ingress, .now = end, .common = {.basis = ClockBasis::kHosts, .keeper = own}};
+    const Tick tick{
+        .ingress = ingress, .begin = end - 10ms, .end = end, .entries = {{kVictim, {1000, 1}}}, .clock_error = stated};
+    Duration misdated{};
+    signal_of(tick, 1, number, [&](Signal signal) {
+      signal.clock.keeper = keeper;
+      for (const rates::Piece& piece : reception.receive(signal, arrival, {kLimit})) {
+        misdated = std::max(misdated, piece.misdated);
+      }
+    });
+    return misdated;
+  };
+  hear(0, 1, 0ms, 1);
+  hear(0, 2, 18ms, 2);
+  hear(0, 2, 0ms, 3);
+  hear(0, 3, second, 3);
+  return hear(1, kept, 0ms, 3);
+}
+
+TEST(Reception, AStepBetweenTwoKeepersIsNotTakenForOneBetweenTheNextTwo) {
+  EXPECT_EQ(misdating_under(2, 0ms), 0ms);
+  EXPECT_GE(misdating_under(1, 0ms), 18ms);
+  EXPECT_GE(misdating_under(2, 5ms), 5ms) << "though the meter itself made no step";
+}
+
 }  // namespace
 }  // namespace tallycast::detect
