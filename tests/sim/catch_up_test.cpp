@@ -91,6 +91,13 @@ TEST(CatchingUp, AFarReplicaBehindAPolicerKeepsUpWithLargeRollups) {
   EXPECT_NO_THROW(DistanceRun(sim, setback).run());
 }
 
+// In some draws the sender has dropped a rollup by the time that the replica asks for it, so it needs a whole one.
+TEST(CatchingUp, AFarReplicaBehindAShortQueueGetsRoomForAWholeRollup) {
+  const Setback setback = draw_setback(87125687);
+  Simulation sim(plan_for(setback, 3));
+  EXPECT_NO_THROW(DistanceRun(sim, setback).run());
+}
+
 // Its new life is in no snapshot yet, and waits for the end of the last, which is.
 TEST(CatchingUp, AReplicaKeepsItsOwnNewUpdatesWhileASlowSnapshotComes) {
   EXPECT_EQ(recover_from({.link = 1.5, .restarts = true, .keys = 500'000}), 1);

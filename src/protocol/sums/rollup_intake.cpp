@@ -31,6 +31,14 @@ std::size_t most_pages(const Segments& segments) { return (segments.keys() / 16)
 /// Where a whole rollup on its way will lead, if that is known.
 const SavedVector* target_of(const auto* whole) { return whole != nullptr && whole->head ? &whole->target : nullptr; }
 
+bool leads_on(const RollupHead& head, const SavedVector* target) {
+  return target != nullptr && target->fit(head) != Fit::kBeyond;
+}
+
+bool is_replaced(const std::optional<RollupHead>& head, const SavedVector* target) {
+  return target != nullptr && head && !leads_on(*head, target);
+}
+
 /// A rollup that had to be fetched may be old, and shows no sender whose next is worth waiting for.
 Time time_of_progress(const RollupHead& head, bool was_multicast, Time now) {
   return head.whole || was_multicast ? now : kLongAgo;
@@ -247,10 +255,13 @@ Time RollupIntake::fetch(Assembly& assembly, Duration of_link, Time now) {
   const bool has_lost = pull.expire(timeout, now);
   const bool is_peer = role_of(assembly.source) == Role::kReplica;
   // Requests that overlap never leave the pull silent, however long the way to the sender loses them all.
-  const bool is_unheard = has_lost && (pull.is_silent() || pull.unanswered_since() < now - (2 * timeout));
+  const bool is_cut_off = pull.unanswered_since() < now - (2 * timeout);
+  const bool is_unheard = has_lost && (pull.is_silent() || is_cut_off);
   if (begins || (is_peer ? has_lost : assembly.asked_of_source >= kPagesFromSender || is_unheard)) {
-    // A peer drops a rollup when the next replaces it, which is too soon for a far replica.
-    const bool tries_peer = !peers_.empty() && (begins || !is_peer) && timeout < sums::kLull;
+    // A peer drops a rollup when the next replaces it, which is too soon for a far replica. One that is only far
+    // from the sender turns to a peer when the sender does not answer.
+    const bool is_near = (is_cut_off ? of_link : timeout) < sums::kLull;
+    const bool tries_peer = !peers_.empty() && (begins || !is_peer) && is_near;
     assembly.source = tries_peer ? peers_[context_->random() % peers_.size()] : assembly.sender;
     assembly.asked_of_source = 0;
   }
@@ -280,9 +291,12 @@ bool RollupIntake::is_fetched_at_once(const Assembly& assembly, Time now) const 
           : assembly.was_multicast && (!assembly.head || now - assembly.sealed > kNextRollup)) {
     return true;
   }
-  // Its sender has moved its base on, so no later multicast will serve in its place.
+  // Its sender has moved its base on, so no later multicast will serve in its place. Or that sender has begun its next
+  // multicast, and the one that this replica follows has not overtaken it in a whole interval.
   return assembly.fit == Fit::kWithin && std::ranges::any_of(assemblies_, [&](const Assembly& other) {
-           return other.sender == assembly.sender && other.fit == Fit::kBehind && other.opened > assembly.opened;
+           const bool took_over = assembly.was_multicast && other.arrived > 0;
+           return other.sender == assembly.sender && other.opened > assembly.opened && !other.only_whole &&
+                  (other.fit == Fit::kBehind || took_over);
          });
 }
 
@@ -314,8 +328,10 @@ Time RollupIntake::fetch_chain(const Assembly* whole, Duration timeout, bool is_
       continue;
     }
     is_behind = is_behind || (assembly.fit == Fit::kBehind && (has_waited || assembly.sender == followed_));
+    // If nothing leads to it, its pages would only take the room that the whole one needs.
+    const bool is_needless = first == nullptr && assembly.fit == Fit::kBehind && is_replaced(assembly.head, target);
     // A pull that rested would be taken for one that nobody answers, so it goes on or is ended.
-    if ((!assembly.has_begun() && !has_waited && !is_fetched_at_once(assembly, now)) ||
+    if ((!assembly.has_begun() && !has_waited && !is_fetched_at_once(assembly, now)) || is_needless ||
         is_superseded(assembly, has_waited, timeout, now)) {
       assembly.progressed = now;
       assembly.pull.reset();
@@ -324,8 +340,7 @@ Time RollupIntake::fetch_chain(const Assembly* whole, Duration timeout, bool is_
     // Several senders' rollups lead to much the same place, so only those of the first are fetched while it answers.
     const bool is_led = first != nullptr && is_advancing(*first, timeout_of(*first, timeout), now);
     const bool is_next = is_led ? assembly.sender == first->sender : assembly.fit == Fit::kWithin;
-    if (!assembly.head || assembly.has_begun() || is_next ||
-        (target != nullptr && target->fit(*assembly.head) != Fit::kBeyond)) {
+    if (!assembly.head || assembly.has_begun() || is_next || leads_on(*assembly.head, target)) {
       const bool is_promising = assembly.head || (assembly.arrived > 0 && !is_behind);
       first = !is_led && is_next && is_promising ? &assembly : first;
       next = std::min(next, fetch(assembly, timeout, now));

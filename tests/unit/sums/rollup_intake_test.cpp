@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
 #include <set>
 
 #include "protocol/aggregator/rollup_sender.hpp"
@@ -77,6 +78,91 @@ TEST(RollupIntake, ARollupThatAddsNothingDoesNotPutOffAWholeOne) { EXPECT_TRUE(n
 TEST(RollupIntake, NorDoesOneThatNoSwitchBrought) {
   EXPECT_FALSE(needs_whole_after(rig::kSwitch, 6));
   EXPECT_TRUE(needs_whole_after(node_id(Role::kAggregator, 1), 6));
+}
+
+/// A replica that has two peers, and has taken a whole rollup of the first aggregator. All rollups are of one stream.
+class LostPages : public testing::Test {
+ protected:
+  static constexpr NodeId kFirst = node_id(Role::kAggregator, 0);
+  static constexpr NodeId kSecond = node_id(Role::kAggregator, 1);
+
+  LostPages() { bring(kFirst, 0, 5, 0); }
+
+  static Cluster with_sums() {
+    Cluster made = rig::small_cluster(1000, 1, 3);
+    made.aggregators.resize(2);
+    for (NodeSpec& spec : made.replicas) {
+      spec.takes = Takes::kSums;
+    }
+    return made;
+  }
+  /// A switch brings only its head. Returns its id.
+  std::uint64_t bring(NodeId sender, std::uint64_t from, std::uint64_t to, std::size_t lost_pages) {
+    rig::Peer maker(cluster, sender);
+    // Each gets another id.
+    for (std::uint64_t draws = 0; draws < to; ++draws) {
+      maker.context.random();
+    }
+    SavedVector vector;
+    vector.advance({0, Life{1}, to});
+    RollupDraft draft({.whole = from == 0, .streams = {{{{0, Life{1}, to}}, from}}, .digest = vector.digest()});
+    for (const Segment& segment : segments.all()) {
+      draft.add(segment.lane, std::vector(std::exchange(lost_pages, 0), Buffer(8)));
+    }
+    const Rollup rollup = draft.sign(maker.context, totals.pool(), from == 0).value();
+    intake.on_page(rig::kSwitch, Frame(rollup.frame(0)), now);
+    intake.poll(5ms, false, now);
+    return rollup.id();
+  }
+  /// Whom it asks for each rollup in that time. Nobody answers.
+  std::map<std::uint64_t, std::set<NodeId>> asked_in(Duration length) {
+    std::map<std::uint64_t, std::set<NodeId>> asked;
+    replica.take();
+    for (const Time end = now + length; now < end;) {
+      intake.poll(5ms, false, now += 1ms);
+      for (const rig::Datagram& datagram : replica.take()) {
+        asked[parse<PageRequest>(Frame(datagram.bytes).body()).value().rollup].insert(datagram.to);
+      }
+    }
+    return asked;
+  }
+
+  Cluster cluster = with_sums();
+  rig::Peer replica{cluster, rig::replica(0)};
+  Segments segments{replica.context.layout};
+  RolledTotals totals{segments, std::vector(segments.all().size(), true)};
+  RollupIntake intake{replica.context, segments, totals, [](NodeId, const RollupHead&, Time) {}};
+  Time now = kStart;
+};
+
+TEST_F(LostPages, AreAskedOfAPeerWhenASlowSenderDoesNotAnswer) {
+  intake.set_timeout(kFirst, 60ms);
+  const std::uint64_t id = bring(kFirst, 5, 6, 2);
+  EXPECT_EQ(asked_in(100ms)[id], std::set{kFirst});
+  EXPECT_GT(asked_in(200ms)[id].size(), 1);
+}
+
+// The last rollup of the first sender was slow to complete, so the wait for its next would last until 550 ms from now.
+TEST_F(LostPages, OfANewSenderAreAskedForOnceItBeginsItsSecondRollup) {
+  const std::uint64_t first = bring(kSecond, 5, 6, 2);
+  EXPECT_TRUE(asked_in(100ms).empty());
+  bring(kSecond, 5, 7, 2);
+  EXPECT_TRUE(asked_in(100ms).contains(first));
+}
+
+TEST_F(LostPages, OfRollupsThatAWholeOneReplacesLeaveItTheRoom) {
+  intake.set_timeout(kFirst, 400ms);
+  intake.set_timeout(kSecond, 400ms);
+  const std::uint64_t next = bring(kFirst, 5, 6, 2);
+  const std::uint64_t replaced = bring(kFirst, 6, 7, 100);
+  while (!intake.needs_whole()) {
+    ASSERT_LT(now, kStart + 10s);
+    asked_in(1ms);
+  }
+  const std::uint64_t whole = bring(kSecond, 0, 8, 10);
+  const auto asked = asked_in(1s);
+  EXPECT_FALSE(asked.contains(next) || asked.contains(replaced));
+  EXPECT_TRUE(asked.contains(whole));
 }
 
 }  // namespace
