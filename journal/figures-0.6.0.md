@@ -16,7 +16,7 @@ The new release saved fewer entries in every round, though the ranges overlap. T
 
 ## Seeds
 
-Of 51,000 fresh seeds on db3e321, 5 fail, where 10 did on 0.5.1. None of the five has been traced, or has a test. [Bug 123](bugs/123-failing-seeds.md) has their kinds.
+Of 51,000 fresh seeds on db3e321, 5 fail, where 10 did on 0.5.1. [Bug 123](bugs/123-failing-seeds.md) has their causes, which were traced after the release.
 
 | failure | seeds |
 | --- | --- |

@@ -59,18 +59,22 @@ A change to the protocol draws the seeds anew, so a seed that passes later prove
 | 91017968, and probably 82216157 | A replica that takes sums is stale for 100 ms. | Open, as in the table above. |
 | 82316105, 84000315, 86111133 | A replica sends 1.3 to 1.5 times its usual datagrams under a throttle. | Open. The excess is resent updates and unanswered requests for repairs. At 15% loss, about one spell in a hundred passes the bound too. |
 | 82013279, 82308510 | An aggregator sends 1.3 to 1.5 times as many. | Open. The first sends mostly rollups in a stop of about 250 ms, for which the [bound is coarse](161-eased-checks.md#review). |
-| 86132673 | A far replica is still behind the rollups after 28 s. | Open, and not traced. |
+| 86132673 | A far replica is still behind the rollups after 28 s. | Not traced. It may be [bug 2231](2231-whole-rollup-gets-no-room.md). Its setting passed in 26 other draws without that fix. |
 | 91016688 | A late flag, as three switches took over at once. | A Hello from before the faults ended was answered again, and misled one replica by 15 ms. Bug 2211 moves that takeover earlier, but the cause stays. |
 | 91008260 | No witness is ready. | One that was killed during the cluster's first start passed for one with a lost folder, beside one that had lost it. Founding has changed since, and this was not shown to be fixed. |
 | 91015450, 91016294 | A replica takes no rollup for a second. | Not traced. |
 | 82511069 | No acknowledgment, 350 ms after the faults. | Two witnesses still ask for updates of lives whose zombies were killed. Not traced further. |
 | 85101740, 85206535, 85215277, 85216328 | Bounds, staleness and a late flag, on c191e2c. | Not traced. They pass on ad51e81. |
+| 87125687 | A far replica is still behind the rollups after 15 s. | Fixed, as [bug 2231](2231-whole-rollup-gets-no-room.md). |
+| 87108946 | A missed flag, as a second new keeper took over. | Fixed, as [bug 2232](2232-old-step-thins-under-next-keeper.md). |
+| 87135383 | A replica that takes sums is stale for 100 ms. | Open. Its replies wait behind a large rollup, as in 91017968. |
+| 87101738, 87145261 | An aggregator sends 1.4 times as many, just after a spray. | Open, as [bug 2234](2234-rollups-stay-large-after-spray.md). |
 
 ## Tried
 
 - Taking over after 250 ms whenever the error is above 1 ms changed nothing, since a restarted switch does so already. A shorter wait is within the age that a live keeper's word usually has.
 - Doubling an update's wait from its second resend on, up to 60 ms, cut the updates under a throttle from 2.02 to 1.05 times the healthy number. But one test of `LossyRollups` then failed.
-- Spreading a rollup of several trains evenly cured the script of the stale replica. It was not run against the other tests.
+- Spreading a rollup of several trains evenly cured the script of the stale replica, and seed 87135383 passes with it. It was not run against the other tests.
 - Answering all Hellos again when a switch first learns the time was not needed, once nodes tell it at once.
 - Stating a step for less long was weighed on paper. A node that missed the news would then misdate traffic unsaid, which trades a late flag for a false one. So it was done only for a step between keepers,
   where the meter can tell who missed the news. It learns the size from its own step, or from any signal that states one.
@@ -83,7 +87,7 @@ A change to the protocol draws the seeds anew, so a seed that passes later prove
 `CatchingUp.AFarPublisherBehindAPolicerDoesNotStallAgainAndAgain` fails in three of its four draws without its fix. `NoErrorIsStated200MsAfterAStepToANewKeeper` shows the step to a
 new keeper, and `AReplicaThatIsLateToFollowANewKeeperRaisesNoFlag` has a mutant for the meter's part. With that fix alone, seeds 82116069, 82213645, 82306008 and 82315144 pass on 596a304.
 
-`tests/sim/open_seeds_test.cpp` has what is expected to fail: `ALargeRollupKeepsNoReplicaOnANarrowLinkStale`, and a list of seeds, of which one that passes by chance is skipped.
+`tests/sim/open_seeds_test.cpp` has what is expected to fail: `ALargeRollupKeepsNoReplicaOnANarrowLinkStale` and `RollupsShrinkWhenASprayHasEnded`. It lists no seeds, since they pass by chance after any change.
 `KnownIssues.ResendsDoNotMultiplyTheUpdatesAtThrottledSwitches` shows a replica's excess under a throttle. The other open rows have no test.
 
 ## Cost

@@ -1,0 +1,28 @@
+# 2234. Rollups stay large for up to three seconds after a spray
+
+Status: open
+
+## Found by
+
+The simulator, in seeds 87101738 and 87145261 of 0.6.0.
+
+## How it showed
+
+An aggregator sent 1.4 times its usual datagrams under a throttle of the witnesses, and at 1% loss. Each began just after a spray over 400,000 keys. No answer was wrong or late.
+
+## Cause
+
+The throttle and the loss are not the cause. Up to eight rollups share a base, and each repeats every key that has grown since. The base moves sooner when rollups grow, but not when the traffic shrinks.
+
+## Fix
+
+None.
+
+## Test
+
+`KnownIssues.RollupsShrinkWhenASprayHasEnded` is expected to fail.
+
+## Tried
+
+With a new base for every rollup, both seeds pass. That was not kept, since a replica that misses one rollup would then need a whole one, and would fold every rollup.
+Moving the base when the traffic shrinks needs a threshold, and was not tried.
