@@ -16,7 +16,15 @@ It is a gap in the fix of [1213](1213-lost-samples-undo-unban.md). Only the ingr
 
 ## Fix
 
-None has been tried.
+None has landed.
+
+## Tried
+
+An ingress that first heard a running exporter over 1.25 s after its own start reported an outage of unknown length, and the actors took any flood that
+showed then for the unbanned one. The finder's case passed, in 2 runs of 2. But when the flood had really ended, its exporter had nothing to send, and the ingress
+restarted before the next flood, that one was not banned, in 2 runs of 2. Without the change it was. That only trades one wrong answer for another.
+
+A restarted ingress cannot tell the two apart. It would have to keep each exporter's last sequence number on its disk, which was not tried.
 
 ## Test
 
