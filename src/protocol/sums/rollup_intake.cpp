@@ -39,6 +39,16 @@ bool is_replaced(const std::optional<RollupHead>& head, const SavedVector* targe
   return target != nullptr && head && !leads_on(*head, target);
 }
 
+/// A rollup shows that it is old only by a stream that it lists, so one that was cut while nothing was saved would for
+/// good seem to be ahead. If it brings nothing when `adopted` has moved the vector, it is taken for old.
+Fit fit_after(const RollupHead& adopted, bool has_moved, const RollupHead& other, const SavedVector& vector) {
+  const bool is_later = other.standing.run == adopted.standing.run && other.standing.at_ns > adopted.standing.at_ns;
+  const bool brings_nothing = std::ranges::all_of(
+      other.streams, [&](const StreamSpan& span) { return vector.number_of(span.to) >= span.to.number; });
+  const Fit fit = vector.fit(other);
+  return fit == Fit::kBehind && has_moved && brings_nothing && !is_later ? Fit::kBeyond : fit;
+}
+
 /// A rollup that had to be fetched may be old, and shows no sender whose next is worth waiting for.
 Time time_of_progress(const RollupHead& head, bool was_multicast, Time now) {
   return head.whole || was_multicast ? now : kLongAgo;
@@ -189,8 +199,9 @@ void RollupIntake::settle(Time now) {
       const RollupHead head = std::move(*assembly->head);
       const NodeId sender = assembly->sender;
       const Time opened = assembly->opened;
+      const bool moves = head.whole || head.digest != totals_->vector().digest();
       // One from an aggregator that is stuck must not prolong the wait for another's.
-      if (head.whole || head.digest != totals_->vector().digest()) {
+      if (moves) {
         adopted_at_ = std::max(adopted_at_, time_of_progress(head, assembly->was_multicast, now));
         followed_ = sender;
       }
@@ -199,7 +210,7 @@ void RollupIntake::settle(Time now) {
       ++(head.whole ? context_->metrics.snapshots_installed : context_->metrics.rollups_adopted);
       on_adopted_(sender, head, now);
       for (Assembly& other : assemblies_) {
-        other.fit = other.head ? totals_->vector().fit(*other.head) : other.fit;
+        other.fit = other.head ? fit_after(head, moves, *other.head, totals_->vector()) : other.fit;
         other.progressed = now;
       }
       // What another has only been heard to send is most likely older, and so is an earlier one whose head never came.

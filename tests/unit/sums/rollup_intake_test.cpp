@@ -100,12 +100,16 @@ class LostPages : public testing::Test {
   std::uint64_t bring(NodeId sender, std::uint64_t from, std::uint64_t to, std::size_t lost_pages) {
     rig::Peer maker(cluster, sender);
     // Each gets another id.
-    for (std::uint64_t draws = 0; draws < to; ++draws) {
+    for (std::uint64_t draws = 0; draws < (10 * from) + to; ++draws) {
       maker.context.random();
     }
     SavedVector vector;
     vector.advance({0, Life{1}, to});
-    RollupDraft draft({.whole = from == 0, .streams = {{{{0, Life{1}, to}}, from}}, .digest = vector.digest()});
+    RollupHead head{.whole = from == 0, .digest = vector.digest()};
+    if (from < to) {
+      head.streams.push_back({{{0, Life{1}, to}}, from});
+    }
+    RollupDraft draft(std::move(head));
     for (const Segment& segment : segments.all()) {
       draft.add(segment.lane, std::vector(std::exchange(lost_pages, 0), Buffer(8)));
     }
@@ -163,6 +167,19 @@ TEST_F(LostPages, OfRollupsThatAWholeOneReplacesLeaveItTheRoom) {
   const auto asked = asked_in(1s);
   EXPECT_FALSE(asked.contains(next) || asked.contains(replaced));
   EXPECT_TRUE(asked.contains(whole));
+}
+
+// It was cut while nothing was saved, after one that the replica has missed.
+TEST_F(LostPages, ARollupThatListsNoStreamCallsForOneWholeRollupOnly) {
+  bring(kFirst, 7, 7, 0);
+  EXPECT_TRUE(intake.needs_whole());
+  bring(kSecond, 0, 8, 0);
+  asked_in(1s);
+  EXPECT_FALSE(intake.needs_whole());
+  bring(kFirst, 7, 7, 0);
+  EXPECT_FALSE(intake.needs_whole()) << "when it comes again";
+  bring(kSecond, 9, 9, 0);
+  EXPECT_TRUE(intake.needs_whole()) << "for one that is truly ahead";
 }
 
 }  // namespace
