@@ -191,6 +191,9 @@ void Ledger::hold(Stream& stream, std::uint64_t number, Bytes frame, Time now) {
          stream.early.begin()->first < number) {
     drop_early(stream, stream.early.begin()->first);
   }
+  if (!keeps_newest && number > stream.promised) {
+    displace_later(stream, number, frame.size());
+  }
   if (held_bytes_ + frame.size() > most_held_bytes_) {
     ++metrics.dropped_early;
     return;
@@ -205,6 +208,17 @@ void Ledger::hold(Stream& stream, std::uint64_t number, Bytes frame, Time now) {
     ++metrics.dropped_duplicate;
   }
   metrics.held_bytes = held_bytes_;
+}
+
+/// With no room for the updates that are next in turn, a repair whose answers are reordered would bring one or two.
+void Ledger::displace_later(Stream& stream, std::uint64_t number, std::size_t bytes) {
+  while (held_bytes_ + bytes > most_held_bytes_ && stream.has_early && stream.early.rbegin()->first > number &&
+         !stream.early.contains(number)) {
+    context_->metrics.held_bytes = held_bytes_ -= stream.early.rbegin()->second.size() + kEarlyOverhead;
+    ++context_->metrics.dropped_early;
+    stream.early.erase(std::prev(stream.early.end()));
+    stream.has_early = !stream.early.empty();
+  }
 }
 
 bool Ledger::drain_one(Stream& stream, Time now) {

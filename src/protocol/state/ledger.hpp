@@ -101,6 +101,7 @@ class Ledger {
   bool has_turn(const Stream& stream, const Update& update, Time now);
   void apply(Stream& stream, const Update& update, Time now);
   void hold(Stream& stream, std::uint64_t number, Bytes frame, Time now);
+  void displace_later(Stream& stream, std::uint64_t number, std::size_t bytes);
   bool drain_one(Stream& stream, Time now);
 
   Context* context_;

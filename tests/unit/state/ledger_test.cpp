@@ -122,6 +122,24 @@ TEST(Ledger, HoldsABoundedAmountAndRecoversWhenTheRestIsSentAgain) {
   EXPECT_EQ(holder.sums(), (rig::Sums{{Key{0}, {kUpdates, kUpdates}}}));
 }
 
+TEST(Ledger, AFullRoomTakesTheUpdatesThatAreNextInTurnInAnyOrder) {
+  Holder holder(rig::small_cluster());
+  const auto feed = [&](std::uint64_t number) {
+    holder.accept(holder.peer.update({{{1, Life{1}, number}}}, {}, std::array{Entry{Key{0}, {1, 1}}}));
+  };
+  for (std::uint64_t number = 1000; holder.metrics().dropped_early == 0; ++number) {
+    feed(number);
+  }
+  const std::uint64_t full = holder.metrics().held_bytes;
+  feed(1000);
+  EXPECT_EQ(holder.metrics().held_bytes, full) << "a copy displaces nothing";
+  for (std::uint64_t number = 50; number > 0; --number) {
+    feed(number);
+    EXPECT_LE(holder.metrics().held_bytes, full + kMaxDatagram);
+  }
+  EXPECT_EQ(holder.sums(), (rig::Sums{{Key{0}, {50, 50}}}));
+}
+
 TEST(Ledger, CountsUpdatesWithABadIdentityTopicOrBlockAsMalformed) {
   Holder holder(rig::small_cluster());
   const std::array entries{Entry{Key{0}, {1, 1}}};
