@@ -111,6 +111,7 @@ class Variable {
   [[nodiscard]] Watch& watch() const;
 
  private:
+  friend class Escrow;
   friend class Replica;
   Variable(ReplicaDriver& driver, std::uint32_t index) : driver_(&driver), index_(index) {}
 
