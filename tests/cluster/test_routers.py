@@ -126,6 +126,26 @@ def test_a_route_that_the_operator_adds_during_a_ban_takes_its_place(site, up):
     assert site.frr.sessions_lost() == 0
 
 
+def test_a_router_that_dies_just_before_a_flush_costs_the_other_nothing(site, up):
+    site.start()
+    cluster = up(prefixes=[WIDE], rules=announcing(site.exabgp.pipe))
+    cluster.run("ban", HOST)
+    cluster.run("ban", OTHER)
+    eventually(site.has, HOST, OTHER)
+    site.add(f"static {{\nroute {HOST} next-hop 192.0.2.9;\n}}")
+    site.reload()
+    eventually(lambda: listed(cluster.replicas[0]) == {HOST: False, OTHER: True})
+    eventually(lambda: site.next_hops(HOST) == ["192.0.2.9"] * 2)
+    # The flush that followed the reload is over by then.
+    time.sleep(3)
+    site.frr.kill()
+    assert cluster.replicas[0].call("/v1/unban", json.dumps({"prefix": HOST}))[0] == 200
+    time.sleep(2)
+    cluster.run("ban", NET)
+    eventually(site.gobgp.has, HOST, OTHER, NET)
+    assert site.exabgp.process.poll() is None
+
+
 def test_a_rule_of_the_operators_outlasts_a_ban_and_an_unban(site, up, tmp_path):
     match = f"match {{\ndestination {HOST};\nprotocol udp;\nsource-port =123;\n}}"
     site.add(f"flow {{\nroute mine {{\n{match}\nthen {{\ndiscard;\n}}\n}}\n}}")

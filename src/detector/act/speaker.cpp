@@ -91,6 +91,7 @@ void Speaker::give_up_round(Time now) {
   for (const std::uint64_t id : round_->routes) {
     leases_.at(id).due = true;
   }
+  unsettled_.merge(round_->flushed);
   round_.reset();
   backlog_ = {.ends = 1, .heard = now};
   set_sessions({});
@@ -144,15 +145,16 @@ std::string Speaker::next_round(Time now) {
     compare_with_list();
     check_withdrawals();
   }
+  Round round{.heard = now};
+  std::string text = resets();
   if (const auto counts = std::exchange(new_updates_, std::nullopt)) {
     compare_updates(*counts, now);
     // With many neighbours the answer takes long, and commands wait behind it.
     sessions_due_ = now + std::max(kSessionsInterval, now - sessions_asked_);
+    text += flush(round);
   }
-  Round round{.heard = now};
-  std::string text = resets() + flushes();
   text = text.empty() ? next_step(round, now) : text;
-  if (now >= sessions_due_) {
+  if (now >= sessions_due_ || !round.flushed.empty()) {
     sessions_asked_ = now;
     round.sessions.emplace();
     text += kSessionsQuestion;
@@ -285,14 +287,16 @@ bool Speaker::has_session(const std::string& neighbour) const {
 }
 
 // ExaBGP takes a flush for a route refresh where that is enabled, and drops the session with the operator's routes.
-std::string Speaker::flushes() {
-  std::string text;
-  std::erase_if(unsettled_, [&](const auto& it) {
-    const bool can_go = has_session(it.first) && !refreshers_.contains(it.first) && text.size() < kMostRoundBytes;
-    text += can_go ? it.second + " flush adj-rib out\n" : "";
-    return can_go;
-  });
-  return text;
+// ExaBGP 4.2 also crashes at a flush that selects no session, so a flush selects every session that it can.
+std::string Speaker::flush(Round& round) {
+  std::vector<std::string> selectors;
+  for (const std::string& neighbour : std::views::keys(sessions_)) {
+    if (has_session(neighbour) && !refreshers_.contains(neighbour)) {
+      selectors.push_back("neighbor " + neighbour);
+      round.flushed.insert(unsettled_.extract(neighbour));
+    }
+  }
+  return round.flushed.empty() ? "" : absl::StrJoin(selectors, " , ") + " flush adj-rib out\n";
 }
 
 // Two routes for one prefix leave ExaBGP's queue in either order, and its list shows only the later. They meet there at
@@ -309,7 +313,7 @@ void Speaker::find_unsettled(Lease& lease) {
     }
     if (is_own ? !lease.replaced.empty() && !has_session(held.neighbour)
                : lease.withdrawn || !displaced.contains(held.neighbour)) {
-      unsettled_[held.neighbour] = held.selector;
+      unsettled_.insert(held.neighbour);
     }
   }
 }
@@ -436,6 +440,8 @@ void Speaker::end_round() {
     set_sessions(std::move(*round.sessions));
     refreshers_ = std::move(round.refreshers);
     new_updates_ = std::move(round.updates);
+    std::erase_if(round.flushed, [this](const std::string& neighbour) { return has_session(neighbour); });
+    unsettled_.merge(round.flushed);
   }
 }
 
@@ -465,9 +471,9 @@ void Speaker::set_sessions(Sessions sessions) {
       return !before.contains(it.first) || !sessions_.contains(it.first) ||
              before.at(it.first) != sessions_.at(it.first);
     });
-    std::erase_if(unsettled_, [&](const auto& it) {
-      return before.contains(it.first) && !before.at(it.first).empty() && sessions_.contains(it.first) &&
-             !has_session(it.first) && refreshers_.contains(it.first);
+    std::erase_if(unsettled_, [&](const std::string& it) {
+      return before.contains(it) && !before.at(it).empty() && sessions_.contains(it) && !has_session(it) &&
+             refreshers_.contains(it);
     });
     list_is_stale_ = true;
     for (auto& [id, lease] : leases_) {

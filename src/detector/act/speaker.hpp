@@ -83,6 +83,8 @@ class Speaker {
     std::vector<std::uint64_t> routes;
     /// A neighbour that was given a route by name, to learn whether it takes this process's routes at all.
     std::string probed;
+    /// Those of `unsettled_` that the round flushes. One that then shows no session may have missed it.
+    std::set<std::string> flushed;
     bool has_error = false;
     /// If the round asks for them.
     std::optional<Sessions> sessions;
@@ -118,8 +120,8 @@ class Speaker {
   void check_withdrawals();
   /// Ends the sessions that a route refresh has frozen.
   std::string resets();
-  /// Has ExaBGP send its table again to those of `unsettled_` that have a session.
-  std::string flushes();
+  /// Has ExaBGP send its table again, if one of `unsettled_` has a session. The list of sessions must be new.
+  std::string flush(Round& round);
   void find_unsettled(Lease& lease);
   [[nodiscard]] bool has_session(const std::string& neighbour) const;
   void compare_updates(const std::map<std::string, std::uint64_t>& counts, Time now);
@@ -138,8 +140,8 @@ class Speaker {
   Sessions sessions_;
   /// The neighbours that may ask for a route refresh, and whether each has in its present session.
   std::map<std::string, bool> refreshers_;
-  /// The neighbours that may be sent an older route after the one that is listed, with their selectors.
-  std::map<std::string, std::string> unsettled_;
+  /// The neighbours that may be sent an older route after the one that is listed.
+  std::set<std::string> unsettled_;
   Routes listed_;
   /// When the list came.
   std::optional<Time> listed_at_;

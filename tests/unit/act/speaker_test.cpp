@@ -66,7 +66,7 @@ class Speaking : public testing::Test {
       ++resets;
       has_refreshed = false;
     } else if (words[0] == "neighbor") {
-      return;
+      is_up = is_up && !(dies_at_flush && words.back() == "out");
     } else if (words[0] == "announce") {
       held.insert(words[2]);
     } else {
@@ -83,6 +83,7 @@ class Speaking : public testing::Test {
   std::vector<std::string> commands;
   unsigned routers = 1;
   bool is_up = true;
+  bool dies_at_flush = false;
   bool refreshes = false;
   bool has_refreshed = false;
   unsigned resets = 0;
@@ -218,7 +219,7 @@ TEST_F(Speaking, ASessionIsResetOnlyIfARefreshHasHeldSomethingBack) {
 }
 
 TEST_F(Speaking, ARouterIsSentTheOperatorsRouteAgainOnceThatHasDisplacedABan) {
-  const std::string flush = "neighbor 192.0.2.9 local-ip a flush adj-rib out";
+  const std::string flush = "neighbor 192.0.2.9 flush adj-rib out";
   announce("10.0.0.1");
   run(1s);
   listed = "10.0.0.1/32 next-hop 198.51.100.77";
@@ -232,6 +233,23 @@ TEST_F(Speaking, ARouterIsSentTheOperatorsRouteAgainOnceThatHasDisplacedABan) {
   is_up = true;
   run(5s);
   EXPECT_THAT(commands, ElementsAre(flush, flush));
+}
+
+// ExaBGP crashes if none of the routers that a flush names has a session just then.
+TEST_F(Speaking, AFlushNamesEveryRouterAndIsRepeatedForOneThatMissedIt) {
+  const std::string flush = "neighbor 192.0.2.10 , neighbor 192.0.2.9 flush adj-rib out";
+  routers = 2;
+  announce("10.0.0.1");
+  run(1s);
+  listed = "10.0.0.1/32 next-hop 198.51.100.77";
+  dies_at_flush = true;
+  commands.clear();
+  run(6s);
+  EXPECT_THAT(commands, ElementsAre(flush));
+  dies_at_flush = false;
+  is_up = true;
+  run(1s);
+  EXPECT_EQ(std::ranges::count(commands, flush), 2);
 }
 
 TEST_F(Speaking, AFlushThatWouldEndTheSessionIsLeftOutAndReported) {
