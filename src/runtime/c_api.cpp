@@ -1,8 +1,10 @@
 // The C functions, each a thin layer over the C++ library. No exception may leave one.
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <utility>
 
@@ -34,9 +36,18 @@ struct Last {
   Freshness freshness;
 };
 
+// A thread's objects end before the `atexit` handlers and destructors of globals, which may still make calls. Those get
+// a new `Last`, which is never freed.
 Last& last() {
-  thread_local Last of_thread;
-  return of_thread;
+  thread_local Last* of_thread = nullptr;
+  thread_local bool is_owned = false;
+  if (of_thread == nullptr) {
+    of_thread = std::make_unique<Last>().release();
+  }
+  if (!std::exchange(is_owned, true)) {
+    thread_local const absl::Cleanup owner = [] { std::unique_ptr<Last>(std::exchange(of_thread, nullptr)).reset(); };
+  }
+  return *of_thread;
 }
 
 template <typename Result>

@@ -1,3 +1,4 @@
+#include <cstdlib>
 #include <thread>
 
 #include "runtime/cluster_file.hpp"
@@ -150,6 +151,20 @@ TEST_F(CApi, WithNoClusterItRefusesAndSaysWhy) {
   EXPECT_EQ(std::string_view(text.data()).size(), text.size() - 1);
   EXPECT_TRUE(tallycast_add(tallycast_make_adder(traffic), key, 1, 1));
   EXPECT_EQ(tallycast_close(replica, 10), TALLYCAST_UNKNOWN);
+}
+
+TEST(CApiDeathTest, CallsWorkInAHandlerAtExit) {
+  const auto call_at_exit = [] {
+    tallycast_open(std::string(200, 'a').c_str(), 0, nullptr, 0);
+    const int failed = std::atexit([] {
+      const std::string cause = tallycast_last_error();
+      tallycast_open("absent.toml", 0, nullptr, 0);
+      const bool is_sound = cause.empty() || cause.find("aaa") != std::string::npos;
+      std::_Exit(is_sound && std::string(tallycast_last_error()).find("absent.toml") != std::string::npos ? 0 : 1);
+    });
+    std::exit(2 + failed);  // NOLINT(concurrency-mt-unsafe): the process has one thread.
+  };
+  EXPECT_EXIT(call_at_exit(), testing::ExitedWithCode(0), "");
 }
 
 TEST_F(CApi, BadArgumentsGiveACauseAndNoException) {
