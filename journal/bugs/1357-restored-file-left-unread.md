@@ -1,6 +1,6 @@
-# 1357. A restore by the new guide on release 0.5.1 stops the next rolling upgrade
+# 1357. A restore by the new guide on release 0.5.1 stopped the next rolling upgrade
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,11 +16,11 @@ Release 0.5.1 leaves the file `restored` in place, and the next acts on it at it
 
 ## Fix
 
-None. Deleting such files before the upgrade avoids it.
+The guide's `restore` deletes the files once the cluster is healthy. For files that the guide of 0.6.0 has left, the changelog has an upgrade step.
 
 ## Test
 
-`tests/open/cases/restored_file_left_unread.py`, which is expected to fail. It writes the files under running witnesses, in place of running 0.5.1.
+`test_a_restore_keeps_the_folders_in_place_and_leaves_no_mark_for_a_later_release`. It takes the place of an expected failure that wrote the files by hand under running witnesses, which would still fail.
 
 ## Cost
 
@@ -28,4 +28,4 @@ None.
 
 ## Tried
 
-Nothing, for lack of time.
+Nothing else.
