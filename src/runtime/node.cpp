@@ -36,7 +36,7 @@ class WitnessDriver final : public Driver {
 
   bool accept_loss() {
     const auto held = lock();
-    return machine_.accept_loss();
+    return machine_.accept_loss(Clock::now());
   }
 
  private:

@@ -3,6 +3,7 @@
 #include "protocol/sums/standing.hpp"
 #include "protocol/sums/timing.hpp"
 #include "protocol/sync/intake.hpp"
+#include "protocol/wire/identity.hpp"
 
 namespace tallycast {
 namespace {
@@ -60,6 +61,8 @@ void AggregatorMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
     });
   } else if (frame && frame->kind() == Kind::kDiskReport) {
     proof_.on_report(from, *frame, now);
+  } else if (frame && frame->kind() == Kind::kPublished && role_of(from) == Role::kWitness) {
+    context_->send(from, Published{});
   } else if (frame && frame->kind() == Kind::kRepairRequest) {
     // It may have the only copy of a dead publisher's last updates, and its answers are stale until those are saved.
     subscriber_.follower().repair_server.serve(from, *frame, [](const UpdateId&) { return Bytes{}; }, now);

@@ -143,7 +143,14 @@ bool Context::is_signed(const Frame& frame) {
 
 bool Context::is_of_this_cluster(const Frame& frame, Time now) {
   const Kind kind = frame.kind();
-  if (frame.cluster() == cluster_id || is_fabric(self) || is_fabric(frame.sender()) || kind == Kind::kIdentity) {
+  const bool is_own = frame.cluster() == cluster_id;
+  // Only a witness that has recovered sends an Identity to another kind of node.
+  if (role_of(frame.sender()) == Role::kWitness && role_of(self) != Role::kWitness && cluster_id != ClusterId{} &&
+      (is_own || kind == Kind::kIdentity) && index_of(frame.sender()) < kWitnesses) {
+    outlived_by_.at(index_of(frame.sender())) = !is_own;
+  }
+  if (is_own || is_fabric(self) || is_fabric(frame.sender()) || kind == Kind::kIdentity ||
+      (kind == Kind::kPublished && cluster_id != ClusterId{} && !is_outlived())) {
     return true;
   }
   // These two questions change nothing, and the answers to either tell a starting node its cluster.
@@ -190,8 +197,8 @@ NodeStatus Context::status(Time now) const {
   if (now - other_cluster_.at < kRefusalShown) {
     status.problems.push_back(fmt::format(
         "Refusing {}, which has the right key but belongs to another cluster. If the witnesses have started afresh or "
-        "lost data, restore their folders if you can. Otherwise, or after a restore, restart every replica and "
-        "aggregator that the witnesses refuse, which gives up the totals that they hold.",
+        "lost data, restore their folders if you can. Otherwise, or after a restore, wait until the witnesses are "
+        "ready, and then restart every replica and aggregator that they refuse, which gives up the totals that it holds.",
         name_of_node(other_cluster_.node)));
   }
   if (now - forged_.at < kRefusalShown) {

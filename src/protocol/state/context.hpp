@@ -1,6 +1,7 @@
 // What all parts of one node share: who it is, its counts, and the signing of what it sends and receives.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <functional>
@@ -69,6 +70,9 @@ class Context {
   /// Counts a datagram from an address that the cluster lacks.
   void refuse_stranger(Bytes datagram, Time now);
 
+  /// At a replica or aggregator: two witnesses have recovered under another identity, so its history is abandoned.
+  [[nodiscard]] bool is_outlived() const { return std::ranges::count(outlived_by_, true) >= 2; }
+
   /// Calls `handle` with the frame's message, or counts the frame as malformed.
   template <typename Message>
   void with(const Frame& frame, const auto& handle) {
@@ -124,6 +128,7 @@ class Context {
   Buffer scratch_;
   /// By witness: the identity in its last answer, while this node has none.
   std::array<ClusterId, kWitnesses> told_{};
+  std::array<bool, kWitnesses> outlived_by_{};
   Refusal other_layout_;
   Refusal forged_;
   Refusal other_cluster_;

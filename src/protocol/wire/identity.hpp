@@ -45,6 +45,7 @@ struct Identity {
 };
 
 /// A witness asks a replica how far it has published, with only a token. A replica that has a life answers.
+/// The question is heard under any identity, so that an answer, which an aggregator gives too, shows the sender's.
 struct Published {
   static constexpr Kind kKind = Kind::kPublished;
   std::uint64_t token = 0;
@@ -52,6 +53,26 @@ struct Published {
   Mark made;
   std::uint64_t saved = 0;
   static void fields(auto& io, auto& m) { io(m.token, m.made, U48(m.saved)); }
+};
+
+/// What a witness with no identity has found among the running nodes. It tells the other two in a Published's token.
+struct Finding {
+  /// None if no node answers.
+  ClusterId history{};
+  /// There are several.
+  bool is_torn = false;
+  /// An operator has accepted the loss, and the sender would fetch `history`.
+  bool is_accepted = false;
+
+  static constexpr std::uint64_t kTorn = std::uint64_t{1} << 32U;
+  static constexpr std::uint64_t kAccepted = kTorn << 1U;
+  static Finding of(std::uint64_t token) {
+    return {static_cast<ClusterId>(token), (token & kTorn) != 0, (token & kAccepted) != 0};
+  }
+  [[nodiscard]] std::uint64_t token() const {
+    return raw(history) | (is_torn ? kTorn : 0) | (is_accepted ? kAccepted : 0);
+  }
+  bool operator==(const Finding&) const = default;
 };
 
 }  // namespace tallycast

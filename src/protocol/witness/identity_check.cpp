@@ -48,6 +48,7 @@ bool IdentityCheck::may_hear_early(Bytes datagram) const {
 void IdentityCheck::on_recovered() {
   own_.folder = FolderState::kWhole;
   stored_ = own_.cluster;
+  borrowed_ = {};
   lost_ = false;
 }
 
@@ -114,9 +115,10 @@ bool IdentityCheck::on_claim(std::size_t witness, const Identity& claim) {
 }
 
 bool IdentityCheck::has_parted_from(const Identity& other) const {
-  const std::array known{own_.on_disk, own_.cluster, later_};
-  return other.settled && own_.on_disk != ClusterId{} && std::ranges::count(known, other.cluster) == 0 &&
-         !other.streams.empty() && !describe().streams.empty();
+  const ClusterId origin = own_.on_disk != ClusterId{} ? own_.on_disk : borrowed_;
+  const std::array known{origin, own_.cluster, later_};
+  return other.settled && origin != ClusterId{} && std::ranges::count(known, other.cluster) == 0 &&
+         !other.streams.empty() && has_history();
 }
 
 bool IdentityCheck::has_forked_from(const Identity& answer) const {
@@ -138,7 +140,7 @@ std::vector<std::size_t> IdentityCheck::strangers() const {
   std::vector<std::size_t> found;
   for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
     const std::optional<Identity>& other = answers_[witness];
-    if (other && !other->streams.empty() && !is_related(*other) && !describe().streams.empty()) {
+    if (other && !other->streams.empty() && !is_related(*other) && has_history()) {
       found.push_back(witness);
     }
   }
@@ -192,6 +194,10 @@ void IdentityCheck::decide() {
     lost_ = !renewed_ && own_.folder != FolderState::kWhole &&
             (own_.folder == FolderState::kDamaged || context_->cluster.founded ||
              std::ranges::any_of(given(answers_), was_written));
+    const auto is_blank = [](const Identity& one) {
+      return one.on_disk == ClusterId{} && one.folder != FolderState::kWhole;
+    };
+    all_blank_ = is_blank(own_) && std::ranges::all_of(given(answers_), is_blank);
     own_.confirmed = true;
     context_->cluster_id = own_.cluster;
     answers_ = {};

@@ -26,6 +26,8 @@ class IdentityCheck {
   }
   /// The folder is damaged, or is empty and has not always been, and the witness has not recovered since.
   [[nodiscard]] bool is_lost() const { return lost_; }
+  /// All three folders are lost, and none has an identity.
+  [[nodiscard]] bool are_all_blank() const { return passed() && lost_ && all_blank_; }
   /// The folder has, or has had, a checkpoint.
   [[nodiscard]] bool has_run() const { return own_.folder != FolderState::kEmpty; }
   /// This run has accepted a loss, and has not recovered since.
@@ -35,6 +37,9 @@ class IdentityCheck {
 
   /// Returns whether the claim made it renew().
   bool on_claim(std::size_t witness, const Identity& claim);
+  /// While are_all_blank(): has the context fetch under the identity of running nodes. It is never written to disk.
+  void borrow(ClusterId history) { context_->cluster_id = borrowed_ = history; }
+  [[nodiscard]] bool is_borrowing() const { return passed() && context_->cluster_id != own_.cluster; }
   /// The folder now has everything that the other two had.
   void on_recovered();
   /// Moves on to the cluster's next identity, which the other two take when they hear of it, and starts the check
@@ -50,6 +55,7 @@ class IdentityCheck {
   [[nodiscard]] bool may_hear_early(Bytes datagram) const;
   [[nodiscard]] Identity describe() const;
   [[nodiscard]] std::vector<Mark> sample_streams() const;
+  [[nodiscard]] bool has_history() const { return borrowed_ != ClusterId{} || !sample_streams().empty(); }
   [[nodiscard]] bool lacks_any(const std::vector<Mark>& marks) const;
   [[nodiscard]] bool has_any(const std::vector<Mark>& streams) const;
   /// The two have updates under different identities, and this folder had no part in the change from one to the other.
@@ -74,6 +80,9 @@ class IdentityCheck {
   std::array<std::optional<Identity>, kWitnesses> answers_;
   /// Since it passed: a witness that passed with another identity.
   std::optional<Identity> rival_;
+  /// Until it has recovered: the history that it has fetched from running nodes.
+  ClusterId borrowed_{};
+  bool all_blank_ = false;
   bool lost_ = false;
   bool renewed_ = false;
   Time ask_due_ = kLongAgo;

@@ -101,7 +101,7 @@ std::vector<std::uint16_t> LostUpdates::unheard() const {
   return found;
 }
 
-bool LostUpdates::waits() const { return is_known() && (is_missing() || !unheard().empty()); }
+bool LostUpdates::waits() const { return borrowed_ || (is_known() && (is_missing() || !unheard().empty())); }
 
 void LostUpdates::ask(Time now) {
   for (const std::uint16_t replica : unheard()) {
@@ -146,6 +146,11 @@ bool LostUpdates::accept() {
     fetched_at_.reset();
   }
   return accepted_ = waits();
+}
+
+void LostUpdates::accept_for_refill(Time now) {
+  accepted_ = true;
+  fetched_at_ = now;
 }
 
 bool LostUpdates::gives_up(Time now) const {

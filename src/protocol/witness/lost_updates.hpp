@@ -62,6 +62,12 @@ class LostUpdates {
 
   /// Returns whether the witness was waiting for it.
   bool accept();
+  [[nodiscard]] bool is_accepted() const { return accepted_; }
+  void withdraw() { accepted_ = false; }
+  /// Accepts it too, and starts the last chance anew.
+  void accept_for_refill(Time now);
+  /// While the identity is borrowed, only giving up ends the wait. Disks that have that identity may still exist.
+  void set_borrowed(bool borrowed) { borrowed_ = borrowed; }
   /// The loss was accepted, and nothing more of it is coming back.
   [[nodiscard]] bool gives_up(Time now) const;
   /// What an operator should do while it waits().
@@ -103,6 +109,7 @@ class LostUpdates {
   bool proved_ = false;
   bool folders_lost_ = false;
   bool accepted_ = false;
+  bool borrowed_ = false;
   /// When the wait began or last brought something to any witness, and when it last did to this one.
   std::optional<Time> fetched_at_;
   Time refilled_at_ = kLongAgo;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "protocol/sync/intake.hpp"
 
@@ -52,8 +53,12 @@ void WitnessMachine::receive(NodeId from, Bytes datagram, Time now) {
 void WitnessMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
   const bool takes_updates = !is_full(now) || is_needed(datagram);
   const std::uint64_t refused = context_->metrics.snapshots_refused;
+  const std::uint64_t foreign = context_->metrics.dropped_other_cluster;
   const std::optional<Frame> frame = take_in(*context_, link_, &follower_, from, datagram, now, takes_updates);
   if (!frame) {
+    if (context_->metrics.dropped_other_cluster > foreign) {
+      tell_outlived(Frame(datagram).sender(), now);
+    }
     return;
   }
   receipts_.on_frame(from, *frame, now);
@@ -74,8 +79,8 @@ void WitnessMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
       }
       break;
     case Kind::kPublished:
-      if (role_of(from) == Role::kReplica && phase_ == Phase::kLearning) {
-        context_->with<Published>(*frame, [&](const Published& answer) { lost_.on_published(answer); });
+      if (phase_ == Phase::kLearning) {
+        context_->with<Published>(*frame, [&](const Published& one) { on_published(from, frame->cluster(), one, now); });
       }
       break;
     case Kind::kSnapshotPage:
@@ -107,6 +112,35 @@ void WitnessMachine::note_starting(NodeId from, Bytes datagram, Time now) {
   if (phase_ == Phase::kLearning && frame && frame->kind() == Kind::kRegister && frame->cluster() == ClusterId{} &&
       role_of(from) == Role::kReplica && context_->admit(from, datagram, now)) {
     lost_.on_starting(index_of(from));
+  }
+}
+
+void WitnessMachine::on_published(NodeId from, ClusterId cluster, const Published& message, Time now) {
+  if (role_of(from) == Role::kWitness) {
+    // One that has restarted gets no vectors from those that have borrowed an identity.
+    if (identity_.are_all_blank()) {
+      others_.at(index_of(from)).lost = true;
+    }
+    if (refill_) {
+      refill_->on_finding(index_of(from), Finding::of(message.token), now);
+    }
+  } else if (cluster == context_->cluster_id) {
+    if (role_of(from) == Role::kReplica) {
+      lost_.on_published(message);
+    }
+  } else if (refill_) {
+    refill_->on_holder(from, cluster, now);
+  }
+}
+
+void WitnessMachine::tell_outlived(NodeId node, Time now) {
+  const bool is_known = index_of(node) < context_->cluster.nodes(role_of(node)).size();
+  if (phase_ != Phase::kActive || role_of(node) == Role::kWitness || !is_known) {
+    return;
+  }
+  if (Time& told = told_outlived_.try_emplace(node, kLongAgo).first->second; now - told >= timers::kHeartbeat) {
+    context_->send(node, Identity{.is_answer = true, .cluster = context_->cluster_id, .settled = true});
+    told = now;
   }
 }
 
@@ -278,6 +312,20 @@ void WitnessMachine::forget_loss() {
   recover_again();
 }
 
+Time WitnessMachine::seek_refill(Time now) {
+  if (!identity_.are_all_blank() || phase_ != Phase::kLearning || !both(std::mem_fn(&Other::lost))) {
+    refill_.reset();
+  } else if (!refill_) {
+    refill_.emplace(*context_, now);
+  }
+  const Time due = refill_ ? refill_->poll(lost_, now) : kNever;
+  if (const std::optional<ClusterId> history = refill_ ? refill_->agreed() : std::nullopt) {
+    identity_.borrow(*history);
+  }
+  lost_.set_borrowed(identity_.is_borrowing());
+  return due;
+}
+
 Time WitnessMachine::learn(Time now) {
   if (!both([](const Other& other) { return other.answered; })) {
     return kNever;
@@ -362,6 +410,7 @@ Time WitnessMachine::poll(Time now) {
   if (failed_) {
     return kNever;
   }
+  const Time refill = seek_refill(now);
   if (lost_.gives_up(now)) {
     identity_.renew();
     forget_loss();
@@ -375,7 +424,7 @@ Time WitnessMachine::poll(Time now) {
   const auto lost_folders = std::ranges::count(others_, true, &Other::lost) + (identity_.is_lost() ? 1 : 0);
   is_refilling_ = lost_.is_refilling(now);
   lost_.set_folders_lost(phase_ < Phase::kStoring && lost_folders >= 2);
-  Time next = std::min(greeting, phase_ == Phase::kLearning ? learn(now) : kNever);
+  Time next = std::min({greeting, refill, phase_ == Phase::kLearning ? learn(now) : kNever});
   if (phase_ == Phase::kMerging) {
     merge(now);
   }
@@ -427,7 +476,7 @@ NodeStatus WitnessMachine::status(Time now) const {
         "may be a backup from before an earlier restore. Start this witness with an empty folder.",
         context_->cluster.witnesses.at(self_).data_dir.string()));
   } else if (lost_.waits()) {
-    status.problems.push_back(lost_.advice(now));
+    status.problems.push_back(lost_.advice(now) + (refill_ ? refill_->advice(now) : ""));
   }
   status.needs_operator = status.problems.size() > known;
   if (!failure.empty()) {

@@ -14,6 +14,7 @@
 #include "protocol/witness/log.hpp"
 #include "protocol/witness/lost_updates.hpp"
 #include "protocol/witness/receipts.hpp"
+#include "protocol/witness/refill.hpp"
 
 namespace tallycast {
 
@@ -28,7 +29,7 @@ class WitnessMachine final : public Machine, private Follower::Host {
   [[nodiscard]] NodeStatus status(Time now) const override;
 
   /// See Node::accept_loss().
-  bool accept_loss() { return lost_.accept(); }
+  bool accept_loss(Time now) { return !(refill_ && refill_->is_torn(now)) && lost_.accept(); }
 
   [[nodiscard]] const Ledger& ledger() const { return follower_.ledger; }
 
@@ -72,6 +73,8 @@ class WitnessMachine final : public Machine, private Follower::Host {
 
   void receive_frame(NodeId from, Bytes datagram, Time now);
   void note_starting(NodeId from, Bytes datagram, Time now);
+  void on_published(NodeId from, ClusterId cluster, const Published& message, Time now);
+  void tell_outlived(NodeId node, Time now);
   bool admit(std::size_t witness, const WitnessLives& named);
   void on_register(NodeId from, const Register& request, Time now);
   [[nodiscard]] bool has_successor(const UpdateId& life, Time now) const;
@@ -86,6 +89,7 @@ class WitnessMachine final : public Machine, private Follower::Host {
   [[nodiscard]] bool is_needed(Bytes datagram) const;
   void recover_again();
   void forget_loss();
+  Time seek_refill(Time now);
   Time learn(Time now);
   void merge(Time now);
   void add_problems(NodeStatus& status, Time now) const;
@@ -104,6 +108,8 @@ class WitnessMachine final : public Machine, private Follower::Host {
   Receipts receipts_;
   DiskReports disk_reports_{*context_};
   LostUpdates lost_{*context_, follower_.ledger};
+  /// While all three folders are lost and blank.
+  std::optional<Refill> refill_;
   Phase phase_ = Phase::kLearning;
   /// Making it replays the log, which calls on_applied().
   IdentityCheck identity_;
@@ -113,6 +119,8 @@ class WitnessMachine final : public Machine, private Follower::Host {
   std::array<Other, kWitnesses> others_;
   /// By publisher: the latest life that was asked for, and when.
   std::map<std::uint16_t, std::pair<Life, Time>> registering_;
+  /// When each node of another identity was last told so.
+  std::map<NodeId, Time> told_outlived_;
   /// While it is full: how far each stream is still taken.
   absl::flat_hash_map<const Stream*, std::uint64_t> needed_;
   /// The streams whose place on disk has moved in this turn.

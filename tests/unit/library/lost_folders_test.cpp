@@ -1,6 +1,8 @@
 // Two folders that are lost together, and folders that are emptied under running witnesses.
 #include <gtest/gtest-spi.h>
 
+#include <fstream>
+
 #include "runtime/test_hooks.hpp"
 #include "tallycast/aggregator.hpp"
 #include "unit/library/folders.hpp"
@@ -248,6 +250,141 @@ TEST_F(Folders, AReplicaThatStartsWhileALossWaitsToBeAcceptedBecomesReady) {
   ASSERT_TRUE(eventually([&] { return early.status().ready && late.status().ready; }));
   save(early, 1, kOne);
   EXPECT_TRUE(eventually([&] { return total(late, 1) == kOne; }));
+}
+
+/// A founded cluster whose three witnesses start with empty folders.
+class ThreeFoldersLost : public TwoFoldersLost {
+ protected:
+  void start_and_save() {
+    start();
+    restart_witness(GetParam().left);
+    for (std::uint32_t count = 0; count < kSaved; ++count) {
+      save(*replicas[0], 0, kOne);
+    }
+    ASSERT_TRUE(eventually([&] { return packets(*replicas[1]) == kSaved && packets(*replicas[2]) == kSaved; }));
+  }
+  void stop_witnesses() {
+    for (std::size_t id = 0; id < kWitnesses; ++id) {
+      witness(id).reset();
+    }
+  }
+  void restart_witness(std::size_t id) {
+    witness(id).reset();
+    witness(id) = std::make_unique<Node>(cluster, Role::kWitness, id);
+  }
+  void lose_folders() {
+    stop_witnesses();
+    cluster.founded = true;
+    fs::rename(folder(0), scratch.path / "unmounted");
+    wipe_witnesses();
+    start_witnesses();
+  }
+  /// Replica 2 is cut off, and keeps the kSaved that the others lose by a restore. They then save one.
+  void restore_without_replica_2() {
+    TestHooks::cut(*replicas[2], true, true);
+    stop_witnesses();
+    for (std::size_t id = 0; id < kWitnesses; ++id) {
+      replace_folder(id, scratch.path / "backup");
+      std::ofstream(folder(id) / "restored") << "monday";
+    }
+    start_witnesses();
+    restart(0);
+    restart(1);
+    save(*replicas[0], 0, kOne);
+    ASSERT_TRUE(eventually([&] { return packets(*replicas[1]) == 1U; }));
+  }
+  void kill(std::initializer_list<std::size_t> ids) {
+    for (const std::size_t id : ids) {
+      replicas.at(id)->stop(0s);
+    }
+  }
+  /// From the disks alone.
+  void expect_total(std::uint64_t expected) {
+    ASSERT_TRUE(eventually([&] { return all_witnesses(&NodeStatus::ready); }));
+    kill({0, 1, 2});
+    stop_witnesses();
+    start_witnesses();
+    if (aggregator) {
+      start_aggregator();
+    }
+    restart(0);
+    EXPECT_TRUE(eventually([&] { return packets(*replicas[0]).has_value(); }));
+    EXPECT_EQ(packets(*replicas[0]), expected);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, ThreeFoldersLost, testing::Values(Loss{"Empty", 0, false}));
+
+TEST_P(ThreeFoldersLost, AreRefilledFromTheReplicasOnlyOnceTheLossIsAccepted) {
+  start_and_save();
+  lose_folders();
+  EXPECT_TRUE(says(0, "(replica 0, replica 1, replica 2)"));
+  std::this_thread::sleep_for(3s);
+  EXPECT_TRUE(all_witnesses([](const NodeStatus& one) { return !one.ready && !one.metric("snapshots_installed"); }));
+  accept_loss();
+  expect_total(kSaved);
+}
+
+TEST_P(ThreeFoldersLost, AreRefilledFromTheLastReplicaThoughItReachesThemLate) {
+  start_and_save();
+  kill({0, 1});
+  TestHooks::impair(*replicas[2], {.delay = 150ms});
+  lose_folders();
+  accept_loss();
+  expect_total(kSaved);
+}
+
+TEST_P(ThreeFoldersLost, AreRefilledFromAnAggregatorAlone) {
+  take_sums();
+  start_and_save();
+  kill({0, 1, 2});
+  lose_folders();
+  accept_loss();
+  expect_total(kSaved);
+}
+
+TEST_P(ThreeFoldersLost, AreRefilledThoughAWitnessRestartsMeanwhile) {
+  start_and_save();
+  lose_folders();
+  accept_loss();
+  ASSERT_TRUE(eventually([&] { return witness(1)->status().metric("snapshots_installed") > 0; }));
+  restart_witness(1);
+  expect_total(kSaved);
+}
+
+TEST_P(ThreeFoldersLost, EndInAnIdentityThatRefusesTheirOldDisks) {
+  start_and_save();
+  lose_folders();
+  accept_loss();
+  expect_total(kSaved);
+  nodes.clear();
+  replace_folder(0, scratch.path / "unmounted");
+  expect_refusal_of_witness_0();
+}
+
+TEST_P(ThreeFoldersLost, TakeNothingFromAReplicaThatWasRefusedAfterARestore) {
+  start_and_save();
+  restore_without_replica_2();
+  TestHooks::cut(*replicas[2], false, false);
+  ASSERT_TRUE(says(0, "Refusing replica 2") && says(1, "Refusing replica 2"));
+  std::this_thread::sleep_for(500ms);
+  kill({0, 1});
+  lose_folders();
+  accept_loss();
+  expect_total(0);
+}
+
+TEST_P(ThreeFoldersLost, WaitUntilAnOperatorHasChosenBetweenTwoHistories) {
+  start_and_save();
+  restore_without_replica_2();
+  lose_folders();
+  TestHooks::cut(*replicas[2], false, false);
+  ASSERT_TRUE(says(1, "different histories"));
+  EXPECT_FALSE(witness(1)->accept_loss());
+  kill({2});
+  std::this_thread::sleep_for(5s);
+  EXPECT_TRUE(all_witnesses([](const NodeStatus& one) { return !one.ready; }));
+  accept_loss();
+  expect_total(1);
 }
 
 struct Harm {
