@@ -207,7 +207,9 @@ int accept_loss(const std::filesystem::path& cluster) {
     }
   }
   if (!accepted) {
-    throw Error("no witness is waiting for a loss to be accepted, or the running nodes hold different histories, so nothing was changed; see `tallycast status`");
+    throw Error(
+        "no witness is waiting for a loss to be accepted, or the running nodes hold different histories, so nothing "
+        "was changed; see `tallycast status`");
   }
   fmt::print(
       "Restart nothing yet: a running replica or aggregator may hold the only copy of saved updates. Once saving has "

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/state/outlived.hpp"
+
 namespace tallycast {
 namespace {
 
@@ -198,8 +200,12 @@ NodeStatus Context::status(Time now) const {
     status.problems.push_back(fmt::format(
         "Refusing {}, which has the right key but belongs to another cluster. If the witnesses have started afresh or "
         "lost data, restore their folders if you can. Otherwise, or after a restore, wait until the witnesses are "
-        "ready, and then restart every replica and aggregator that they refuse, which gives up the totals that it holds.",
+        "ready, and then restart every replica and aggregator that they refuse, which gives up the totals that it "
+        "holds.",
         name_of_node(other_cluster_.node)));
+  }
+  if (is_outlived()) {
+    status.problems.emplace_back(kOutlived);
   }
   if (now - forged_.at < kRefusalShown) {
     status.problems.push_back(

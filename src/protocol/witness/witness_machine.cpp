@@ -80,7 +80,8 @@ void WitnessMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
       break;
     case Kind::kPublished:
       if (phase_ == Phase::kLearning) {
-        context_->with<Published>(*frame, [&](const Published& one) { on_published(from, frame->cluster(), one, now); });
+        context_->with<Published>(*frame,
+                                  [&](const Published& one) { on_published(from, frame->cluster(), one, now); });
       }
       break;
     case Kind::kSnapshotPage:

@@ -1,4 +1,4 @@
-"""All three witnesses lose their folders while every replica runs, and `accept-loss` takes nothing from those."""
+"""All three witnesses lose their folders while every replica runs, and `accept-loss` gets the totals from those."""
 import shutil
 
 from nodes import Cluster, P, isolated, until
