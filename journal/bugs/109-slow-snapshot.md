@@ -1,6 +1,6 @@
 # 109. A restarted replica with many prefixes takes snapshot after snapshot
 
-Status: fixed
+Status: partly fixed
 
 ## Found by
 
@@ -17,11 +17,11 @@ What was published during a transfer outgrew the room for it, so each snapshot l
 ## Fix
 
 A node now [holds and repairs what follows the image](../far-and-narrow.md). With 20 million prefixes and a round trip of 100 ms, the replica caught up after 3.2 to 3.4 s with one snapshot, in three runs
-of 3d0b0ea on a quiet machine, while traffic went on. On a busy machine it had taken 37 and 55 s, which was not traced. The race that is left with short rings is in [bug 151](151-witness-snapshot-under-load.md).
+of 3d0b0ea on a quiet machine, while traffic went on. On a busy machine it takes 37 to 55 s, which was not traced. The race that is left with short rings is in [bug 151](151-witness-snapshot-under-load.md).
 
 ## Test
 
-`FarAndNarrow` in `tests/sim/catch_up_test.cpp`. The finder's script, `tests/open/cases/snapshot_loop.py`, needs 10 idle cores and is run by hand.
+`FarAndNarrow` in `tests/sim/catch_up_test.cpp`. The finder's script, `tests/open/cases/snapshot_loop.py`, is expected to fail unless it has 10 idle cores.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # 1314. Three empty folders refuse the nodes that hold everything
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,16 +16,17 @@ Three folders with no identity draw a new one, also where the file says `founded
 
 ## Fix
 
-None. A safe one would refill only on the word of an operator, from nodes that agree on one identity, and would end in an identity that the old disks do not have.
+The witnesses ask the running nodes for their identity, and tell each other what they hear. Only after `accept-loss`, and only if all three hear one history, do they fetch it. They end in a new identity, so their old disks are refused.
+A node that has been told of its refusal does not answer, and `accept-loss` is refused while two histories do.
 
 ## Test
 
-`tests/open/cases/three_folders_lost.py`, which is expected to fail.
+`ThreeFoldersLost` in `tests/unit/library/lost_folders_test.cpp`, and `cluster.three_folders_lost`, which was an expected failure before.
 
 ## Cost
 
-None.
+No layout changes, but the messages Published and Identity have new uses. Nodes of 0.6.0 ignore those, so the refill needs this release everywhere.
 
 ## Tried
 
-45d379c let the witnesses take the identity of the first replica or aggregator that they heard. That caused bugs 1351, 1352 and 1356, which are worse, and was undone. The safe fix was not tried, for lack of time.
+45d379c let the witnesses take the identity of the first replica or aggregator that they heard. That caused bugs 1351, 1352 and 1356, which are worse, and was undone.

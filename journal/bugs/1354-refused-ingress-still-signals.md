@@ -1,6 +1,6 @@
 # 1354. An ingress that a restore has refused still raises alerts
 
-Status: open
+Status: partly fixed
 
 ## Found by
 
@@ -16,16 +16,17 @@ Only the exact lane carries the cluster's identity, so the signals of the abando
 
 ## Fix
 
-None. It ends when the ingress gets the cluster's files and restarts.
+Witnesses tell a node that they refuse it. Once two have, the replica stops counting for added prefixes, and `status` says so. The prefixes of the first list keep their keys, and are still flagged.
+It still shows while fewer than two witnesses reach that replica.
 
 ## Test
 
-`tests/open/cases/refused_replica_signals.py`, which is expected to fail.
+`cluster.refused_replica_signals`, which was an expected failure before. With `--untold` it shows what is left, and is expected to fail.
 
 ## Cost
 
-None.
+Floods at added prefixes are not seen at such an ingress until it restarts.
 
 ## Tried
 
-Nothing, for lack of time.
+Nothing else. A whole fix would put the identity in every signal, which changes the wire.

@@ -28,4 +28,4 @@ None.
 
 ## Tried
 
-No change was built.
+No change has landed. `ADamagedFolderThatHoldsOnlyALifeWaitsBesideTwoThatAreLost` builds the same three folders after an update was saved. There the witnesses must wait, and they cannot tell the two cases apart.

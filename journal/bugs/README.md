@@ -43,7 +43,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 106 | [A long read stops the ticks and passes as fresh](106-long-read-passes-as-fresh.md) | fixed |
 | 107 | [A replica in C cannot learn of added or retired ingresses](107-no-reload-from-c.md) | fixed |
 | 108 | [A far replica never installs a snapshot](108-far-replica-never-recovers.md) | fixed |
-| 109 | [A restarted replica with many prefixes takes snapshot after snapshot](109-slow-snapshot.md) | fixed |
+| 109 | [A restarted replica with many prefixes takes snapshot after snapshot](109-slow-snapshot.md) | partly fixed |
 | 110 | [A witness that cannot recover grows without bound](110-witness-grows.md) | fixed |
 | 111 | [A witness keeps nothing, and nothing is said](111-witness-keeps-nothing.md) | fixed |
 | 112 | [A second order with the same `request` text does nothing](112-request-text-reused.md) | fixed |
@@ -321,7 +321,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 1311 | [`bans` and `attacks` give a cut-off replica's old view as the cluster's](1311-cut-off-actor-lists-old-bans.md) | fixed |
 | 1312 | [A replaced actor whose link returns makes the leader lift and renew a ban for good](1312-replaced-actor-returns.md) | fixed |
 | 1313 | [An actor that returns from a cut bans a flood that was unbanned meanwhile](1313-actor-back-from-cut-undoes-unban.md) | fixed |
-| 1314 | [Three empty folders refuse the nodes that hold everything](1314-three-empty-folders-refuse-the-holders.md) | open |
+| 1314 | [Three empty folders refuse the nodes that hold everything](1314-three-empty-folders-refuse-the-holders.md) | fixed |
 | 1315 | [An ingress that missed a restore stops all saving](1315-missed-restore-stops-saving.md) | fixed |
 | 1316 | [An ingress that missed a restore brings the abandoned history back](1316-missed-restore-merges-histories.md) | fixed |
 | 1317 | [Adding or retiring a prefix bans an unbanned flood again](1317-new-prefix-undoes-unban.md) | fixed |
@@ -330,22 +330,36 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 1331 | [An address's proof depended on its neighbours in the prefix (also 1332)](1331-neighbours-skew-proof.md) | fixed |
 | 1333 | [Floods of counts were banned late or never (also 1334)](1333-lumps-of-counts-banned-late.md) | fixed |
 | 1335 | [The next flood passed for an unbanned one that had been seen to end](1335-ended-flood-passes-for-hidden.md) | fixed |
-| 1336 | [With most actors away, an unban of all keeps a later flood from being banned](1336-sweep-blocks-later-ban.md) | open |
-| 1337 | [An unbanned flood is banned again when its ingress dies and it moves](1337-moved-flood-banned-again.md) | open |
+| 1336 | [With most actors away, an unban of all keeps a later flood from being banned](1336-sweep-blocks-later-ban.md) | fixed |
+| 1337 | [An unbanned flood is banned again when its ingress dies and it moves](1337-moved-flood-banned-again.md) | partly fixed |
 | 1338 | [An unbanned flood is banned again if its sFlow is lost and its ingress restarts meanwhile](1338-restart-forgets-lost-samples.md) | open |
 | 1351 | [Three witnesses save onto their bare mount points](1351-refill-onto-bare-mount-points.md) | fixed |
 | 1352 | [After disks were mounted late, the cluster does not start after the next power cut](1352-late-mount-is-overwritten.md) | fixed |
 | 1353 | [If witness 0 restarts just after `found`, the cluster never begins](1353-restart-just-after-found.md) | fixed |
-| 1354 | [An ingress that a restore has refused still raises alerts](1354-refused-ingress-still-signals.md) | open |
+| 1354 | [An ingress that a restore has refused still raises alerts](1354-refused-ingress-still-signals.md) | partly fixed |
 | 1355 | [With no aggregator, a replica that has fetched the tail still refuses the prefixes that were being read](1355-read-prefix-refused-with-no-aggregator.md) | open |
 | 1356 | [Three empty folders take the identity of a replica that a restore had refused](1356-empty-folders-take-an-abandoned-identity.md) | fixed |
-| 1357 | [A restore by the new guide on release 0.5.1 stops the next rolling upgrade](1357-restored-file-left-unread.md) | open |
-| 1371 | [A quiet router passes for one that batches, and a short flood is missed in silence](1371-quiet-router-taken-for-batcher.md) | open |
-| 1372 | [A flood that pulses once a second passes for an exporter's batches](1372-pulses-pass-for-batches.md) | open |
+| 1357 | [A restore by the new guide on release 0.5.1 stopped the next rolling upgrade](1357-restored-file-left-unread.md) | fixed |
+| 1371 | [A quiet router passes for one that batches, and a short flood is missed in silence](1371-quiet-router-taken-for-batcher.md) | fixed |
+| 1372 | [A flood that pulses once a second passes for an exporter's batches](1372-pulses-pass-for-batches.md) | partly fixed |
 | 1373 | [An ingress reads as blind if `mirror_from` names a router that mirrors elsewhere](1373-mirror-named-elsewhere.md) | fixed |
 | 1374 | [An actor that ran alone with old rules ended a flood's ban for good](1374-lone-actor-ends-bans.md) | fixed |
 | 1401 | [With sums, `read_local` can be behind an earlier `read`](1401-local-read-behind-read.md) | fixed |
 | 1402 | [Own totals converge late under loss when a second aggregator sends](1402-slow-convergence-after-takeover.md) | fixed |
+| 1421 | [An unbanned flood is banned again after its sFlow is lost twice](1421-second-loss-undoes-unban.md) | partly fixed |
+| 1422 | [A flood that a client reports every 3 s or more seldom is never banned](1422-seldom-reports-never-banned.md) | open |
+| 1423 | [One router's death crashed ExaBGP, and every router lost every route](1423-flush-crashes-exabgp.md) | fixed |
+| 1424 | [A C call from an `atexit` handler used freed memory](1424-c-call-at-exit.md) | fixed |
+| 1425 | [An actor that ran alone with an old, shorter linger ended a flood's ban for good](1425-lone-actor-with-old-linger.md) | fixed |
+| 1426 | [After an outage of the switches, a replica fetches whole rollups for good](1426-old-rollup-calls-for-wholes.md) | fixed |
+| 1441 | [The guide's `restore` went on after a failed step](1441-restore-goes-on-after-failure.md) | fixed |
+| 1442 | [The guide's `back_up` returned 0 for a backup that could not be restored](1442-bad-backup-returns-0.md) | fixed |
+| 1443 | [Tickets outlive the first start, so `found` later founds a cluster that has run](1443-tickets-outlive-the-first-start.md) | partly fixed |
+| 1444 | [After an upgrade, the old bridge to ExaBGP ran on](1444-old-bridge-runs-on.md) | fixed |
+| 1445 | [An ingress that was off during a restore adds its traffic to another prefix's total](1445-ingress-off-during-a-restore.md) | partly fixed |
+| 1446 | [Late mounts leave old folders under the mount points, which later pass for the real ones](1446-old-folders-under-mount-points.md) | partly fixed |
+| 1447 | [`found` returns when only one witness has begun](1447-found-returns-too-early.md) | fixed |
+| 1448 | [A restore brings a lifted ban back, though most actors have the unban on disk](1448-restore-revives-lifted-ban.md) | open |
 | 1451 | [An adder's later add is published before its earlier ones](1451-adds-overtake.md) | fixed |
 | 1452 | [`stop` gives up on a drain that advances](1452-stop-gives-up-on-last-counts.md) | fixed |
 | 1453 | [With sums, a replica catches up only to when it was made](1453-caught-up-from-construction.md) | fixed |
@@ -375,11 +389,16 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 2216 | [A leaf takes 100 ms to doubt a switch that it has lost](2216-leaf-puts-off-a-doubt.md) | fixed |
 | 2217 | [A leaf returns at once to the late leaf that it has left](2217-leaf-returns-to-a-late-leaf.md) | fixed |
 | 2218 | [An old rollup that is fetched restarts a replica's wait](2218-fetched-rollup-restarts-the-wait.md) | fixed |
-| 2219 | [An idle replica keeps its step to a new keeper unsaid](2219-idle-replica-keeps-its-step-unsaid.md) | open |
-| 2220 | [A detour through a dead switch takes receipts from other publishers](2220-dead-detour-takes-receipts.md) | open |
+| 2219 | [An idle replica keeps its step to a new keeper unsaid](2219-idle-replica-keeps-its-step-unsaid.md) | fixed |
+| 2220 | [A detour through a dead switch takes receipts from other publishers](2220-dead-detour-takes-receipts.md) | fixed |
+| 2231 | [A far replica that needs a whole rollup never gets room for it](2231-whole-rollup-gets-no-room.md) | fixed |
+| 2232 | [A step between two keepers is taken for one between the next two](2232-old-step-thins-under-next-keeper.md) | fixed |
+| 2233 | [A replica asks for lost pages late, or only of a sender that it cannot reach](2233-lost-pages-asked-for-late.md) | partly fixed |
+| 2234 | [Rollups stay large for up to three seconds after a spray](2234-rollups-stay-large-after-spray.md) | open |
+| 2235 | [A replica whose room for early updates is full barely catches up on a path that reorders](2235-full-room-drops-the-next-update.md) | partly fixed |
 | 2301 | [With sFlow at two starved replicas, both counted for a moment and raised a false alert](2301-starved-twins-both-count.md) | fixed |
 | 2311 | [After one stall of a sender with no clock, its next backlog got a host under its limit banned](2311-stall-spoils-pace.md) | partly fixed |
-| 2312 | [The first flood at a router that had sent only seldom entered no rate for up to 250 ms](2312-first-flood-at-quiet-router-undated.md) | open |
+| 2312 | [The first flood at a router that had sent only seldom entered no rate for up to 250 ms](2312-first-flood-at-quiet-router-undated.md) | fixed |
 | 2401 | [An order that a silent actor may have is answered 503](2401-unanswered-order-called-refused.md) | fixed |
 | 2402 | [`check` passes a variable `actions` that is too small for the backup](2402-backup-with-too-few-keys.md) | fixed |
 | 2403 | [Only one host undoes a ban that several ran under 0.3.0](2403-one-holder-of-an-old-ban.md) | fixed |
@@ -387,9 +406,10 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 2405 | [`status` does not name the releases of a half-upgraded cluster](2405-status-omits-releases.md) | fixed |
 | 2406 | [Removing an entry of `allow` bans a prefix whose flood is over](2406-removed-allow-bans-again.md) | fixed |
 | 2407 | [A cluster from `init` counts from zero if all its witnesses' folders are missing](2407-init-does-not-mark-founded.md) | fixed |
-| 2411 | [A stall beside a reload that lets a flood pass undoes its unban](2411-stall-at-reload-undoes-unban.md) | open |
-| 2412 | [A wish that has been in doubt stays so](2412-doubt-never-ends.md) | open |
+| 2411 | [A stall beside a reload that lets a flood pass undoes its unban](2411-stall-at-reload-undoes-unban.md) | fixed |
+| 2412 | [A wish that has been in doubt stays so](2412-doubt-never-ends.md) | fixed |
 | 2501 | [An actor that restarted quickly led beside the next, and a JSON line was repeated](2501-two-leaders-after-restart.md) | fixed |
+| 2502 | [With every aggregator dead and saving at work, replicas that take sums do not converge](2502-no-convergence-with-no-aggregator.md) | open |
 | 2601 | [`status` blames releases that work together](2601-releases-blamed-in-vain.md) | fixed |
 | 2602 | [A cluster that takes no actions cannot start with a small variable `actions`](2602-small-actions-variable-blocks-upgrade.md) | fixed |
 | 2603 | [`renumber` refuses the right change file after many returns](2603-renumber-refuses-the-right-file.md) | fixed |

@@ -188,7 +188,7 @@ TEST(KnownIssues, AKeyThatWasReadIsAnsweredWithNoAggregatorAndOneWitness) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_local(sim, kR2), kTwice), "read_local");
 }
 
-// A known breach of P3, which is expected to fail: journal/bugs/1401-no-convergence-with-no-aggregator.md.
+// A known breach of P3, which is expected to fail: journal/bugs/2502-no-convergence-with-no-aggregator.md.
 TEST(KnownIssues, TakersOfSumsConvergeWithNoAggregatorWhileSavingWorks) {
   SumsScript sim(mixed(1));
   sim.hosts.kill(kA0);

@@ -1,4 +1,4 @@
-# 1401. With every aggregator dead and saving at work, replicas that take sums do not converge
+# 2502. With every aggregator dead and saving at work, replicas that take sums do not converge
 
 Status: open
 
