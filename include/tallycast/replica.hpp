@@ -111,7 +111,6 @@ class Variable {
   [[nodiscard]] Watch& watch() const;
 
  private:
-  friend class Escrow;
   friend class Replica;
   Variable(ReplicaDriver& driver, std::uint32_t index) : driver_(&driver), index_(index) {}
 

@@ -1,6 +1,6 @@
 # 1314. Three empty folders refuse the nodes that hold everything
 
-Status: fixed
+Status: partly fixed
 
 ## Found by
 
@@ -18,6 +18,8 @@ Three folders with no identity draw a new one, also where the file says `founded
 
 The witnesses ask the running nodes for their identity, and tell each other what they hear. Only after `accept-loss`, and only if all three hear one history, do they fetch it. They end in a new identity, so their old disks are refused.
 A node that has been told of its refusal does not answer, and `accept-loss` is refused while two histories do.
+
+A kill at one moment forfeits the refill, which is [1496](1496-refill-cut-short.md). A lone node that missed a restore, and was never told, would refill the abandoned history. `status` names it first, and only the operator can know.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # 1354. An ingress that a restore has refused still raises alerts
 
-Status: partly fixed
+Status: open
 
 ## Found by
 
@@ -16,17 +16,16 @@ Only the exact lane carries the cluster's identity, so the signals of the abando
 
 ## Fix
 
-Witnesses tell a node that they refuse it. Once two have, the replica stops counting for added prefixes, and `status` says so. The prefixes of the first list keep their keys, and are still flagged.
-It still shows while fewer than two witnesses reach that replica.
+None. It ends when the ingress gets the cluster's files and restarts. The refused replica can also flag its own idle prefix, in an answer marked stale, when the prefix that took the key is flooded elsewhere.
 
 ## Test
 
-`cluster.refused_replica_signals`, which was an expected failure before. With `--untold` it shows what is left, and is expected to fail.
+`tests/open/cases/refused_replica_signals.py`, which is expected to fail.
 
 ## Cost
 
-Floods at added prefixes are not seen at such an ingress until it restarts.
+None.
 
 ## Tried
 
-Nothing else. A whole fix would put the identity in every signal, which changes the wire.
+A replica that two witnesses had refused stopped counting for added prefixes, and the finder's case passed. That missed floods after an accepted loss, as [1491](1491-loss-in-one-shard-stops-counting.md) and [1492](1492-accepted-loss-lifts-ban.md) show, and was undone. A whole fix would put the identity in every signal, which changes the wire.

@@ -1,6 +1,6 @@
 # 1445. An ingress that was off during a restore adds its traffic to another prefix's total
 
-Status: partly fixed
+Status: open
 
 ## Found by
 
@@ -16,20 +16,17 @@ A starting replica counts by its note `confirmed-prefixes`, so that it sees floo
 
 ## Fix
 
-What a starting replica counts for added prefixes goes into the rates at once, but is held in an `Escrow`. It is published when the cluster confirms the same prefix for that key, and dropped when the replica is refused or the key turns out to be another's. A replica that is stopped meanwhile waits for that word.
-
-So that a flood at X does not get Y flagged, the replica first asks the other replicas and the aggregators, and ignores its note if one has loaded other prefix changes.
-
-The totals are now right. What stays open is that flag, if none of them answers within 500 ms, and then only until the replica is refused.
+None. Give such a host the cluster's files before its replica starts.
 
 ## Test
 
-`tests/cluster/test_restored_keys.py`. `tests/open/cases/starting_ingress_signals.py` shows the rest, and is expected to fail.
+`tests/cluster/test_restored_keys_slow.py` shows the wrong total, and `tests/open/cases/starting_ingress_signals.py` a false flag. Both are expected to fail.
 
 ## Cost
 
-These counts are saved when the replica has caught up and asked, not when it has registered. A stop while no witness answers can take 10 s longer. A replica with added prefixes starts up to about 0.5 s later if another does not answer. One whose change file differs from another's counts for them only once the witnesses answer, and says so.
+None.
 
 ## Tried
 
-Asking the other nodes was built and run, and fails when they cannot be reached at that moment. Signals carry neither the cluster's identity nor a digest of the changes, so the meters cannot tell. That needs a new wire version, which was not tried. Never signalling by the note would miss floods at added prefixes whenever an ingress restarts while the witnesses are down.
+99af5e7 held a starting replica's counts for added prefixes until the cluster had confirmed their keys, and asked the other nodes for their changes before it signalled. The total was then right.
+But ordinary faults then lost counts and hid floods, as [1481](1481-held-counts-unnamed-and-lost.md) and [1482](1482-longer-change-file-taken-for-conflict.md) show, so it was undone. The counts would have to be held inside the protocol, where the holding flag and the spool cover them.

@@ -28,4 +28,5 @@ None.
 
 ## Tried
 
-No change has landed. `ADamagedFolderThatHoldsOnlyALifeWaitsBesideTwoThatAreLost` builds the same three folders after an update was saved. There the witnesses must wait, and they cannot tell the two cases apart.
+A guess that counts only streams with updates was built, and the first start then began. It was dropped when a scripted loss of all three folders went on without a saved update.
+That script does the same without the change, since the simulator's cluster is not marked `founded`, so the attempt settles nothing.

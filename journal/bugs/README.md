@@ -321,7 +321,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 1311 | [`bans` and `attacks` give a cut-off replica's old view as the cluster's](1311-cut-off-actor-lists-old-bans.md) | fixed |
 | 1312 | [A replaced actor whose link returns makes the leader lift and renew a ban for good](1312-replaced-actor-returns.md) | fixed |
 | 1313 | [An actor that returns from a cut bans a flood that was unbanned meanwhile](1313-actor-back-from-cut-undoes-unban.md) | fixed |
-| 1314 | [Three empty folders refuse the nodes that hold everything](1314-three-empty-folders-refuse-the-holders.md) | fixed |
+| 1314 | [Three empty folders refuse the nodes that hold everything](1314-three-empty-folders-refuse-the-holders.md) | partly fixed |
 | 1315 | [An ingress that missed a restore stops all saving](1315-missed-restore-stops-saving.md) | fixed |
 | 1316 | [An ingress that missed a restore brings the abandoned history back](1316-missed-restore-merges-histories.md) | fixed |
 | 1317 | [Adding or retiring a prefix bans an unbanned flood again](1317-new-prefix-undoes-unban.md) | fixed |
@@ -331,12 +331,12 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 1333 | [Floods of counts were banned late or never (also 1334)](1333-lumps-of-counts-banned-late.md) | fixed |
 | 1335 | [The next flood passed for an unbanned one that had been seen to end](1335-ended-flood-passes-for-hidden.md) | fixed |
 | 1336 | [With most actors away, an unban of all keeps a later flood from being banned](1336-sweep-blocks-later-ban.md) | fixed |
-| 1337 | [An unbanned flood is banned again when its ingress dies and it moves](1337-moved-flood-banned-again.md) | partly fixed |
+| 1337 | [An unbanned flood is banned again when its ingress dies and it moves](1337-moved-flood-banned-again.md) | open |
 | 1338 | [An unbanned flood is banned again if its sFlow is lost and its ingress restarts meanwhile](1338-restart-forgets-lost-samples.md) | open |
 | 1351 | [Three witnesses save onto their bare mount points](1351-refill-onto-bare-mount-points.md) | fixed |
 | 1352 | [After disks were mounted late, the cluster does not start after the next power cut](1352-late-mount-is-overwritten.md) | fixed |
 | 1353 | [If witness 0 restarts just after `found`, the cluster never begins](1353-restart-just-after-found.md) | fixed |
-| 1354 | [An ingress that a restore has refused still raises alerts](1354-refused-ingress-still-signals.md) | partly fixed |
+| 1354 | [An ingress that a restore has refused still raises alerts](1354-refused-ingress-still-signals.md) | open |
 | 1355 | [With no aggregator, a replica that has fetched the tail still refuses the prefixes that were being read](1355-read-prefix-refused-with-no-aggregator.md) | open |
 | 1356 | [Three empty folders take the identity of a replica that a restore had refused](1356-empty-folders-take-an-abandoned-identity.md) | fixed |
 | 1357 | [A restore by the new guide on release 0.5.1 stopped the next rolling upgrade](1357-restored-file-left-unread.md) | fixed |
@@ -356,7 +356,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 1442 | [The guide's `back_up` returned 0 for a backup that could not be restored](1442-bad-backup-returns-0.md) | fixed |
 | 1443 | [Tickets outlive the first start, so `found` later founds a cluster that has run](1443-tickets-outlive-the-first-start.md) | partly fixed |
 | 1444 | [After an upgrade, the old bridge to ExaBGP ran on](1444-old-bridge-runs-on.md) | fixed |
-| 1445 | [An ingress that was off during a restore adds its traffic to another prefix's total](1445-ingress-off-during-a-restore.md) | partly fixed |
+| 1445 | [An ingress that was off during a restore adds its traffic to another prefix's total](1445-ingress-off-during-a-restore.md) | open |
 | 1446 | [Late mounts leave old folders under the mount points, which later pass for the real ones](1446-old-folders-under-mount-points.md) | partly fixed |
 | 1447 | [`found` returns when only one witness has begun](1447-found-returns-too-early.md) | fixed |
 | 1448 | [A restore brings a lifted ban back, though most actors have the unban on disk](1448-restore-revives-lifted-ban.md) | open |
@@ -366,6 +366,16 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 1454 | [While no aggregator is current, reads stay with one that cannot answer](1454-reads-stay-with-dead-aggregator.md) | fixed |
 | 1461 | [A replica asks only the sender for a rollup's last pages, and then needs a whole rollup](1461-rollup-asked-of-one-source.md) | fixed |
 | 1462 | [After an overload, a publisher takes over half a second to get its fetched updates stamped](1462-slow-restamping.md) | fixed |
+| 1471 | [A fault at an ingress that never carried an unbanned flood keeps the next from being banned](1471-bystander-hides-next-flood.md) | partly fixed |
+| 1472 | [A short stall of an ingress kept the next flood from being banned](1472-stall-joins-two-floods.md) | fixed |
+| 1473 | [A flood from a new sFlow sender with no uptime passes for one that was unbanned](1473-new-sender-dates-flood-before-unban.md) | open |
+| 1481 | [A restarted replica held back the counts of added prefixes unnamed, and lost them at a stop](1481-held-counts-unnamed-and-lost.md) | fixed |
+| 1482 | [An ingress with a longer change file counted for no added prefix](1482-longer-change-file-taken-for-conflict.md) | fixed |
+| 1491 | [An accepted loss in one shard stopped the counting of added prefixes in another](1491-loss-in-one-shard-stops-counting.md) | fixed |
+| 1492 | [An accepted loss lifted a ban in the middle of a flood](1492-accepted-loss-lifts-ban.md) | fixed |
+| 1494 | [`status` promised a refill from replicas that take sums](1494-refill-promised-from-sums.md) | fixed |
+| 1495 | [`status` promised a refill while a witness was of the release before](1495-refill-promised-beside-old-witness.md) | fixed |
+| 1496 | [A kill just after `accept-loss` forfeits the refill](1496-refill-cut-short.md) | open |
 | 1501 | [Rules that ban nothing for a while undo an unban](1501-watching-undoes-unban.md) | fixed |
 | 1502 | [With 7,700 bans by hand, a lone actor confirms no unban](1502-full-backup-confirms-no-unban.md) | fixed |
 | 1503 | [After a route refresh a lifted ban stays on the router, in silence](1503-refresh-strands-lifted-route.md) | fixed |

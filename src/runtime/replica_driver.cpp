@@ -207,21 +207,8 @@ NodeStatus ReplicaDriver::status() {
 }
 
 void ReplicaDriver::collect() {
-  ticks_.take_counts([this](std::uint32_t variable, std::span<const Entry> entries) {
-    if (escrowed_.empty()) {
-      machine_.add(variable, entries);
-      return;
-    }
-    std::vector<Entry> others;
-    for (const Entry& entry : entries) {
-      if (const auto kept = escrowed_.find({variable, entry.key}); kept != escrowed_.end()) {
-        kept->second += entry.counts;
-      } else {
-        others.push_back(entry);
-      }
-    }
-    machine_.add(variable, others);
-  });
+  ticks_.take_counts(
+      [this](std::uint32_t variable, std::span<const Entry> entries) { machine_.add(variable, entries); });
 }
 
 bool ReplicaDriver::takes_stand_in() {

@@ -37,10 +37,6 @@ class ReplicaDriver final : public Driver, private Observer {
 
   /// Only under the lock.
   ShardedReplica& machine() override { return machine_; }
-  /// By variable and key: what an Escrow holds.
-  std::map<std::pair<std::uint32_t, Key>, Counts>& escrowed() { return escrowed_; }
-  /// Takes the counts of the ticks that have ended.
-  void collect();
 
  private:
   /// Someone who waits for an acknowledgment gets it at once.
@@ -61,6 +57,7 @@ class ReplicaDriver final : public Driver, private Observer {
   /// Whether the caller, who has the lock, may let go of it and wait for the first thread.
   [[nodiscard]] bool may_wait() { return !stopping_ && !is_exclusive_ && loop().started() && !loop().is_own_thread(); }
   void note_refused(std::uint32_t variable, std::span<const Entry> entries, Time now);
+  void collect();
   void abandon_calls();
 
   std::vector<Observer*> observers_;
@@ -69,7 +66,6 @@ class ReplicaDriver final : public Driver, private Observer {
   std::deque<Waiters> waiters_;
   /// By variable, and the shard that refused. No call that passes that shard by is a retry.
   std::map<std::pair<std::uint32_t, std::uint8_t>, CallDating> datings_;
-  std::map<std::pair<std::uint32_t, Key>, Counts> escrowed_;
   /// Taken before the driver's lock. `stopping_` is written under both.
   std::mutex starting_or_stopping_;
   bool stopping_ = false;

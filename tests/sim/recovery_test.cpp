@@ -82,26 +82,6 @@ TEST_P(Recovery, AFolderThatIsDamagedInTheFirstStartIsMendedThoughItHoldsALife) 
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(begins_after_damage_in_the_first_start(true)), "begins_after_damage");
 }
 
-/// The three folders are as in the test above, but an update was saved.
-TEST_P(Recovery, ADamagedFolderThatHoldsOnlyALifeWaitsBesideTwoThatAreLost) {
-  Script sim(plan_for(2));
-  sim.publish(kR0);
-  sim.hosts.process(kW1).disk()->crash();
-  Medium& folder = sim.hosts.process(kW1).medium;
-  Bytes checkpoint = folder.checkpoint;
-  Buffer log;
-  append_record(log, RecordType::kFormat, take_record(checkpoint).value().payload);
-  append_record(log, RecordType::kPublisherLife, serialize(Mark{{1, sim.life(kR1), 0}}));
-  sim.hosts.kill(kR0);
-  sim.hosts.kill(kR1);
-  lose_witnesses(sim);
-  folder = {.checkpoint = {1}, .segments = {{0, log}}};
-  sim.hosts.process(kW0).medium = {};
-  sim.hosts.process(kW2).medium = {};
-  start_witnesses(sim);
-  EXPECT_FALSE(sim.run_until([&] { return sim.hosts.process(kW0).status().ready; }, 2s));
-}
-
 TEST_P(Recovery, NoNodeIsToldAnIdentityThatARestartCouldReplace) {
   Simulation sim(with_sums(plan_for(2), 1));
   stall_disks(sim, {kW0, kW1, kW2});

@@ -117,18 +117,6 @@ void Docket::excuse_hidden_floods(const Sight& sight, Time now) {
   }
 }
 
-void Docket::await_moved_floods(const Sight& sight, Time now) {
-  for (auto& [name, entry] : entries_) {
-    entry.may_move_until.reset();
-    if (follows(name)) {
-      for (const detect::IngressShare& ingress : entry.verdict.alert.ingresses) {
-        entry.may_move_until =
-            std::max(entry.may_move_until, sight.may_move_until(ingress.replica, entry.last_over, now));
-      }
-    }
-  }
-}
-
 bool Docket::lingers(const Name& name, const Entry& entry, const Sight& sight, Time now) const {
   if (!follows(name)) {
     return now > std::max(entry.last_over + kLingersAfter, entry.lasts_until);
@@ -185,7 +173,7 @@ void Docket::enter(const Conviction& conviction, const detect::Alert& alert, std
   Entry& entry = found->second;
   Verdict& verdict = entry.verdict;
   const std::vector<TrafficKind> before = verdict.filters;
-  const bool is_another = is_new || conviction.began > entry.may_move_until.value_or(entry.last_over + kLull);
+  const bool is_another = is_new || conviction.began > entry.last_over + kLull;
   // What an operator has unbanned does not come back with the next flood.
   const bool has_own_filters = is_new || ((is_another || verdict.alert.id != alert.id) && follows(name));
   const bool is_proved_anew = is_another || verdict.passed != conviction.passed;
@@ -262,7 +250,6 @@ std::optional<std::vector<Verdict>> Docket::review(Time now, const Sight& sight)
   }
   last_told_ = now;
   excuse_hidden_floods(sight, now);
-  await_moved_floods(sight, now);
   std::vector<Verdict> verdicts;
   for (const auto& [name, entry] : entries_) {
     if (!entry.refusal || follows(name)) {

@@ -64,8 +64,6 @@ class Docket {
     std::optional<Time> passes_since;
     /// The latest spell of rules under which an unbanned flood may not show, as when it is allowed.
     std::optional<Spell> excused;
-    /// An unbanned flood that vanished with an ingress is the same if it shows at another by then.
-    std::optional<Time> may_move_until;
   };
   /// A prefix, or the name of a sum.
   using Name = std::pair<std::optional<ingest::Prefix>, std::string>;
@@ -74,7 +72,6 @@ class Docket {
   void apply_statutes(Entry& entry) const;
   void follow_rules(Entry& entry) const;
   void excuse_hidden_floods(const Sight& sight, Time now);
-  void await_moved_floods(const Sight& sight, Time now);
   [[nodiscard]] bool lingers(const Name& name, const Entry& entry, const Sight& sight, Time now) const;
   void drop_if_watching();
   /// Drops the entries of floods that are over, except the oldest, whose bans may be in force.

@@ -87,12 +87,4 @@ bool Sight::hides(Time last_over, Time now) const {
          std::ranges::any_of(std::views::values(silent_from_), [&](Time from) { return does({from, now}); });
 }
 
-std::optional<Time> Sight::may_move_until(std::uint16_t ingress, Time last_over, Time now) const {
-  const auto silence = silent_from_.find(ingress);
-  const bool was_lost = (silence != silent_from_.end() && now - silence->second >= kShortestSpell &&
-                         began_at({silence->second, now}, last_over)) ||
-                        (losses_.contains(ingress) && has_near(losses_.at(ingress), last_over, kLull));
-  return was_lost ? std::optional(last_over + kLull + kTimeToShow) : std::nullopt;
-}
-
 }  // namespace tallycast::act

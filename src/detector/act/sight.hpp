@@ -39,9 +39,6 @@ class Sight {
   [[nodiscard]] std::set<Time> unseen_from(const std::set<std::uint16_t>& ingresses, Time shown) const;
   /// Whether a flood that was last seen then vanished as a recent spell began, of an ingress or of this actor's own.
   [[nodiscard]] bool hides(Time last_over, Time now) const;
-  /// If a flood that was last seen then vanished as this ingress of it went out of sight: until when it may show at
-  /// another.
-  [[nodiscard]] std::optional<Time> may_move_until(std::uint16_t ingress, Time last_over, Time now) const;
 
  private:
   std::map<std::uint16_t, Time> silent_from_;

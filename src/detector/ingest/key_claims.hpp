@@ -38,8 +38,7 @@ class KeyClaims {
   [[nodiscard]] PrefixTable usable(const PrefixTable& table) const;
   /// Keeps on disk that all keys of `table` are confirmed, if they are.
   void note_confirmed(const PrefixTable& table) const;
-  /// `table`, for counting before the cluster can be asked. It goes by an earlier life's note, which a restore may
-  /// have made untrue, so these counts must not be saved until the keys are confirmed again.
+  /// `table`, for counting before the cluster can be asked. A claim is for good, so an earlier life's note will do.
   [[nodiscard]] PrefixTable usable_at_start(const PrefixTable& table) const;
 
   /// Throws Error if some node has claimed a key to which `table` gives no prefix, or may have counted for a prefix

@@ -12,7 +12,6 @@
 
 #include "detector/detect/outlook.hpp"
 #include "detector/service/capture_start.hpp"
-#include "detector/service/other_changes.hpp"
 #include "runtime/cluster_file.hpp"
 #include "runtime/scheduling.hpp"
 
@@ -52,8 +51,7 @@ void write_start_file(const std::filesystem::path& file, Time start) {
 }
 
 Inputs::Inputs(const Settings& settings, std::uint16_t id, const Replica& replica, bool has_no_past)
-    : cluster_(&settings.cluster),
-      id_(id),
+    : id_(id),
       traffic_(replica.variable(kTrafficVariable)),
       host_interfaces_(settings.interfaces_beside(id)),
       shared_file_(shared_file_in(settings.cluster.replicas[id].data_dir)),
@@ -91,49 +89,8 @@ Inputs::Inputs(const Settings& settings, std::uint16_t id, const Replica& replic
   }
 }
 
-void Inputs::hold_added(const ingest::PrefixTable& table) {
-  std::vector<Key> keys;
-  for (const ingest::KeyClaim& claim : table.claims()) {
-    if (!table.withheld().contains(claim.key)) {
-      held_.emplace(claim.key, claim.prefix);
-      keys.push_back(claim.key);
-    }
-  }
-  escrow_.hold(keys);
-}
-
-std::vector<Key> Inputs::settle_added(const ingest::PrefixTable& table) {
-  std::vector<Key> confirmed;
-  std::vector<Key> mistaken;
-  if (table.keys() == 0) {
-    std::ranges::copy(held_ | std::views::keys, std::back_inserter(mistaken));
-    held_.clear();
-  }
-  for (const ingest::KeyClaim& claim : table.claims()) {
-    if (const auto held = held_.find(claim.key); held != held_.end() && !table.withheld().contains(claim.key)) {
-      (held->second == claim.prefix ? confirmed : mistaken).push_back(claim.key);
-      held_.erase(held);
-    }
-  }
-  escrow_.release(confirmed);
-  return mistaken;
-}
-
 void Inputs::use(const ingest::PrefixTable& table, const std::set<ingest::Prefix>& allowed) {
-  // A flood would be flagged as whichever prefix the others have on its key.
-  doubts_added_ = adder_ != nullptr && !tally_ && table.withheld().size() < table.claims().size() &&
-                  some_node_has_other_changes(*cluster_, id_, table);
-  if (!doubts_added_) {
-    count_by(table, allowed);
-    return;
-  }
-  const auto keys = table.claims() | std::views::transform(&ingest::KeyClaim::key);
-  count_by(table.as_confirmed({keys.begin(), keys.end()}, {}), allowed);
-}
-
-void Inputs::count_by(const ingest::PrefixTable& table, const std::set<ingest::Prefix>& allowed) {
   const std::tuple identity{table.keys(), table.changes_digest(), table.withheld(), allowed};
-  const std::vector<Key> mistaken = settle_added(table);
   if (adder_ == nullptr || std::exchange(table_, identity) == identity) {
     return;
   }
@@ -145,9 +102,7 @@ void Inputs::count_by(const ingest::PrefixTable& table, const std::set<ingest::P
   const bool is_first = !tally_;
   if (tally_) {
     matcher = tally_->replace(matcher);
-    escrow_.discard(mistaken);
   } else {
-    hold_added(table);
     tally_.emplace(matcher, *adder_, [this](std::uint32_t packets) { traffic_.note_sampled(packets); });
   }
   if (starts_sparing) {
@@ -294,11 +249,6 @@ void Inputs::report(NodeStatus& status, const RateLimit& limit) const {
       const auto unseen = cause == ingest::kSlowBatch ? std::optional(Counts{}) : std::nullopt;
       cause.empty() ? status.problems.push_back(sentence) : status.weaken(cause, sentence, unseen);
     }
-  }
-  if (doubts_added_) {
-    status.weaken("prefix_changes",
-                  "Not counting for some added prefixes until the witnesses answer, since another node has other "
-                  "prefix changes.");
   }
   if (!overlap_.empty()) {
     status.weaken("input_twice", fmt::format("No interface is read, because {}.", overlap_));

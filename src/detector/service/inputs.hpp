@@ -1,7 +1,6 @@
 // A replica's sources of traffic, and the thread that reads them.
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <filesystem>
 #include <map>
@@ -17,7 +16,6 @@
 #include "detector/ingest/tally.hpp"
 #include "detector/service/settings.hpp"
 #include "runtime/descriptor.hpp"
-#include "runtime/escrow.hpp"
 #include "tallycast/rates.hpp"
 #include "tallycast/replica.hpp"
 
@@ -40,9 +38,7 @@ class Inputs {
   ~Inputs() { stop(); }
 
   /// Counts by `table` from now on, and leaves the `allowed` parts of its prefixes out of their rates. The first call
-  /// starts the counting, before the cluster can have confirmed any added prefix. So the counts of those are saved only
-  /// once a later call has the same prefix on the key, and does not withhold it. They are not counted until then
-  /// if another node has other prefix changes. A table with no keys drops them.
+  /// starts the counting.
   void use(const ingest::PrefixTable& table, const std::set<ingest::Prefix>& allowed);
   /// Opens the captures whose start file has appeared, and the interfaces that were deleted and are back.
   void poll();
@@ -68,27 +64,17 @@ class Inputs {
     std::size_t nth = 0;
   };
 
-  void count_by(const ingest::PrefixTable& table, const std::set<ingest::Prefix>& allowed);
-  void hold_added(const ingest::PrefixTable& table);
-  /// Releases the held keys that `table` confirms, and returns those whose counts are to be dropped.
-  std::vector<Key> settle_added(const ingest::PrefixTable& table);
   void run(const std::stop_token& stop);
   void pull();
   void replace(std::size_t place, std::unique_ptr<ingest::Source> source);
   void tend_interfaces();
 
-  const Cluster* cluster_;
   std::uint16_t id_;
   Variable traffic_;
-  Escrow escrow_{traffic_};
-  /// The keys that it holds, and the prefixes that they have counted for.
-  std::map<Key, std::optional<ingest::Prefix>> held_;
   /// Null for a replica with no input, which then needs no matcher and no thread.
   Adder* adder_ = nullptr;
   /// Null until something is allowed.
   Adder* spared_ = nullptr;
-  /// The first call of use() found other prefix changes at another node, and there has been no second.
-  std::atomic<bool> doubts_added_{false};
   /// What tells the table in use from others.
   std::tuple<std::uint32_t, std::string, std::set<Key>, std::set<ingest::Prefix>> table_;
   std::vector<WaitingReplay> waiting_;

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <thread>
 
 #include "detector/service/back_off.hpp"
 #include "detector/service/first_start.hpp"
@@ -15,12 +14,9 @@
 #include "detector/service/signals.hpp"
 #include "detector/service/traffic_aggregator.hpp"
 #include "detector/service/traffic_replica.hpp"
-#include "runtime/escrow.hpp"
 
 namespace tallycast::service {
 namespace {
-
-constexpr auto kLongestWaitForKeys = std::chrono::seconds(10);
 
 /// A switch, leaf or witness, or an aggregator that flags nothing.
 class PlainNode final : public NodeService {
@@ -112,22 +108,9 @@ class RunningNode {
     return true;
   }
 
-  /// Counts for added prefixes may still wait for the cluster to confirm their keys.
-  bool stop() {
-    for (const Time deadline = Clock::now() + kLongestWaitForKeys;
-         has_unconfirmed_counts() && Clock::now() < deadline;) {
-      node_->poll();
-      std::this_thread::sleep_for(kStartingPace);
-    }
-    return node_->stop() && !has_unconfirmed_counts();
-  }
+  bool stop() { return node_->stop(); }
 
  private:
-  [[nodiscard]] bool has_unconfirmed_counts() const {
-    const auto* const replica = dynamic_cast<const Replica*>(&node_->node());
-    return replica != nullptr && Escrow(replica->variable(kTrafficVariable)).has_counts();
-  }
-
   [[nodiscard]] NodeReport report() const {
     NodeReport report = node_->report();
     const auto known = roster_.get();

@@ -6,7 +6,6 @@
 
 #include "detector/service/page.hpp"
 #include "detector/service/start_files.hpp"
-#include "protocol/state/outlived.hpp"
 
 namespace tallycast::service {
 namespace {
@@ -107,33 +106,6 @@ void TrafficReplica::poll() {
     const std::scoped_lock lock(changing_);
     confirm_keys();
   }
-  follow_history();
-}
-
-/// Claims hold only in the history that confirmed them. In another, the keys may stand for other prefixes.
-void TrafficReplica::follow_history() {
-  const auto says_so = [](const std::string& problem) { return problem.find(kOutlived) != std::string::npos; };
-  const auto known = usable_table();
-  const bool doubts = known && !known->claims().empty() && std::ranges::any_of(replica_.status().problems, says_so);
-  if (doubts_added_keys_.exchange(doubts) != doubts) {
-    const std::scoped_lock lock(changing_);
-    if (const auto table = usable_table()) {
-      count_by(*table);
-    }
-  }
-}
-
-void TrafficReplica::count_by(const ingest::PrefixTable& table) {
-  const auto files = detection_.configuration();
-  if (!doubts_added_keys_) {
-    inputs_.use(table, files->rules.policy.allow);
-    return;
-  }
-  std::set<Key> withheld = table.withheld();
-  for (const ingest::KeyClaim& claim : table.claims()) {
-    withheld.insert(claim.key);
-  }
-  inputs_.use(table.as_confirmed(std::move(withheld), {}), files->rules.policy.allow);
 }
 
 void TrafficReplica::confirm_keys() {
@@ -156,12 +128,13 @@ void TrafficReplica::confirm_keys() {
 
 void TrafficReplica::use(const ingest::PrefixTable& table) {
   const auto before = usable_table();
+  const auto files = detection_.configuration();
   if (before && before->changes() == table.changes() && before->withheld() == claims_.unconfirmed(table)) {
-    count_by(*before);
+    inputs_.use(*before, files->rules.policy.allow);
     return;
   }
   auto usable = std::make_shared<const ingest::PrefixTable>(claims_.usable(table));
-  count_by(*usable);
+  inputs_.use(*usable, files->rules.policy.allow);
   if (!active_) {
     activate();
   }
@@ -289,10 +262,6 @@ void TrafficReplica::report_keys(NodeStatus& status) const {
   status.ready = status.ready && usable_ && keys_confirmed_;
   if (!refusal_.empty()) {
     status.weaken("prefix_changes", fmt::format("Not counting or answering, because {}, then reload.", refusal_));
-  } else if (doubts_added_keys_) {
-    status.weaken("prefix_changes",
-                  "Not counting for added prefixes, since the witnesses refuse this replica and may have given their "
-                  "keys to others. Give this host the cluster's files, and restart the replica.");
   } else if (usable_ ? !usable_->withheld().empty() : starts_without_some_) {
     status.weaken("prefix_changes",
                   keys_confirmed_

@@ -41,8 +41,6 @@ class TrafficReplica final : public NodeService {
   [[nodiscard]] Freshness freshness() const;
   /// Asks the cluster what it has not yet confirmed of the keys, and uses them, or records its refusal.
   void confirm_keys();
-  void follow_history();
-  void count_by(const ingest::PrefixTable& table);
   /// Counts and answers by as much of the table as is confirmed.
   void use(const ingest::PrefixTable& table);
   /// Null while the replica starts, or is refused.
@@ -74,7 +72,6 @@ class TrafficReplica final : public NodeService {
   /// Guarded by `changing_`.
   ingest::KeyClaims claims_;
   std::atomic<bool> keys_confirmed_ = false;
-  std::atomic<bool> doubts_added_keys_{false};
   bool starts_without_some_ = false;
   /// Set before `active_`.
   std::unique_ptr<act::Actions> actions_;

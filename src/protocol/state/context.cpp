@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/state/outlived.hpp"
-
 namespace tallycast {
 namespace {
 
@@ -205,7 +203,9 @@ NodeStatus Context::status(Time now) const {
         name_of_node(other_cluster_.node)));
   }
   if (is_outlived()) {
-    status.problems.emplace_back(kOutlived);
+    status.problems.emplace_back(
+        "The witnesses have gone on under another identity, as after a restore or an accepted loss, and refuse this "
+        "node.");
   }
   if (now - forged_.at < kRefusalShown) {
     status.problems.push_back(

@@ -16,6 +16,12 @@ constexpr std::size_t kMostNamed = 8;
 
 bool is_recent(Time at, Time now) { return now - at < timers::kHopeless; }
 
+/// A replica that takes sums serves no snapshot.
+bool can_supply(const Cluster& cluster, NodeId node) {
+  return role_of(node) == Role::kAggregator ||
+         (index_of(node) < cluster.replicas.size() && cluster.replicas[index_of(node)].takes == Takes::kUpdates);
+}
+
 Finding joined(Finding all, const auto& heard, Time now) {
   for (const auto& [one, at] : heard) {
     if (is_recent(at, now)) {
@@ -68,9 +74,11 @@ Time Refill::poll(LostUpdates& lost, Time now) {
 }
 
 std::string Refill::advice(Time now) const {
+  const bool torn = is_torn(now);
   std::map<ClusterId, std::vector<std::string>> names;
   for (const auto& [node, heard] : holders_) {
-    if (is_recent(heard.at, now) && names[heard.finding.history].size() <= kMostNamed) {
+    if (is_recent(heard.at, now) && (torn || can_supply(context_->cluster, node)) &&
+        names[heard.finding.history].size() <= kMostNamed) {
       std::vector<std::string>& group = names[heard.finding.history];
       group.push_back(group.size() < kMostNamed ? context_->name_of_node(node) : "others");
     }
@@ -79,18 +87,21 @@ std::string Refill::advice(Time now) const {
   for (const std::vector<std::string>& group : names | std::views::values) {
     groups.push_back(fmt::format("({})", fmt::join(group, ", ")));
   }
-  if (is_torn(now)) {
+  if (torn) {
     return fmt::format(
         " That is refused for now, since the running nodes hold different histories, of which this witness hears [{}]. "
         "First stop the nodes that missed a restore or an accepted loss.",
         fmt::join(groups, " and "));
   }
-  return groups.empty() || agreed_
-             ? ""
-             : fmt::format(
-                   " That first refills the folders with what the running nodes hold {}. Before it, stop any of them "
-                   "that missed a restore or an accepted loss.",
-                   groups.front());
+  // A witness of an earlier release tells the others nothing, and gives up by itself.
+  const auto takes_part = [now](const Heard& other) { return is_recent(other.at, now); };
+  if (agreed_ || groups.empty() || std::ranges::count_if(others_, takes_part) < std::ssize(others_) - 1) {
+    return "";
+  }
+  return fmt::format(
+      " That first refills the folders with what the running nodes hold {}. Before it, stop any of them that missed a "
+      "restore or an accepted loss.",
+      groups.front());
 }
 
 }  // namespace tallycast

@@ -1,12 +1,8 @@
-"""A replica misses a restore, and is refused. Its flood at one prefix must not flag the one that took the key.
-
-With --untold, two witnesses are paused when it returns, so it does not learn that it is refused.
-"""
+"""A replica misses a restore, and is refused. Its flood at one prefix gets the idle one flagged that took the key."""
 
 import shutil
 import signal
 import socket
-import sys
 
 from nodes import Cluster, P, isolated, now, sleep, until
 from packets import frame, sflow
@@ -20,13 +16,13 @@ def add(cluster, prefix):
     assert until(lambda: cluster.publish(0, {prefix: (1, 1)}) == 200, 10)
 
 
-def flood(address):
+def flood():
     """100,000 packets a second, for 5 s."""
     start = now()
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as router:
         for number in range(1, 5000):
             sleep(max(0, start + number / 1000 - now()))
-            router.sendto(sflow(number, 100, frame(address, 64)), ("127.0.0.1", 6343))
+            router.sendto(sflow(number, 100, frame("198.51.100.1", 64)), ("127.0.0.1", 6343))
 
 
 def main(root):
@@ -56,20 +52,13 @@ def main(root):
     cluster.start(*others)
     assert cluster.ready(*others)
     add(cluster, IDLE)
-    if "--untold" in sys.argv:
-        cluster.signal(signal.SIGSTOP, *witnesses[1:])
     cluster.signal(signal.SIGCONT, ABSENT)
     sleep(3)
 
-    flood("198.51.100.1")
+    flood()
     alerts = cluster.call(("replica", 1), "/v1/alerts")[1]
     print(alerts)
-    if IDLE in str(alerts):
-        return 1
-    assert "Not counting for added prefixes" in str(cluster.status(ABSENT)["problems"])
-    flood("10.0.0.1")
-    assert P(0) in str(cluster.call(("replica", 1), "/v1/alerts")[1]), "a prefix of the first list is still flagged"
-    return 0
+    return int(IDLE in str(alerts))
 
 
 isolated(main)

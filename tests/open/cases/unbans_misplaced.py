@@ -1,6 +1,7 @@
 """Unbans that hold for the wrong flood. The first argument names the case, and --control leaves out its trigger."""
 
 import random
+import signal
 import socket
 import struct
 import sys
@@ -40,7 +41,8 @@ class Router:
     """Each tap (source, input, output) samples a flow's packets independently, at random. `cards` maps a source to the
     sub-agent that exports it. With `period`, each sub-agent sends what it has that often, at a phase of its own."""
 
-    def __init__(self, ingress, rate=10, cards=None, period=0):
+    def __init__(self, ingress, rate=10, cards=None, period=0, has_clock=True):
+        self.has_clock = has_clock
         self.to, self.rate, self.cards, self.period = ("127.0.0.1", 6400 + ingress), rate, cards or {}, period
         self.flows, self.numbers, self.mute, self.born = {}, {}, False, now() - 1000
         self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
@@ -62,7 +64,7 @@ class Router:
         return struct.pack("!II", 1, len(body)) + body
 
     def send(self, card, samples):
-        uptime = int((now() - self.born) * 1000)
+        uptime = int((now() - self.born) * 1000) if self.has_clock else 0
         for first in range(0, len(samples), 10):
             part = samples[first : first + 10]
             head = struct.pack("!7I", 5, 1, 0x0A090000 + self.to[1], card, self.next(("card", card)), uptime, len(part))
@@ -99,14 +101,14 @@ def unbanned(c, router):
     sleep(2)
 
 
-def flood_moves_slowly(root):
+def flood_moves(root):
     c = site(root, ["192.0.2.0/24", "198.51.100.0/24"], [3, 4], replicas=5)
     first, other = Router(3, 40), Router(4, 40)
     sleep(3)
     unbanned(c, first)
     c.kill(("replica", 3))
     del first.flows[VICTIM]
-    sleep(3 if CONTROL else 8)
+    sleep(0 if CONTROL else 3)
     other.flood(VICTIM, 5 * LIMIT)
     banned = until(lambda: bans(c), 6)
     assert get(c, "alerts")["active"]
@@ -149,6 +151,44 @@ def routers_return_in_turn(root):
     assert get(c, "alerts")["active"]
     print("BUG:" if banned else "ok:", "bans", bans(c))
     return int(banned)
+
+
+def bystander_stalls(root):
+    c = site(root, ["192.0.2.0/24", "198.51.100.0/24"], [3, 4], replicas=5)
+    carrier, other, bystander = Router(3, 40), Router(4, 10), ("replica", 4)
+    other.flood("192.0.2.99", 2000)
+    sleep(3)
+    unbanned(c, carrier)
+    del carrier.flows[VICTIM]
+    CONTROL or c.signal(signal.SIGSTOP, bystander)
+    sleep(1.5)
+    c.signal(signal.SIGCONT, bystander)
+    sleep(2.5)
+    carrier.flood(VICTIM, 5 * LIMIT)
+    banned = until(lambda: bans(c), 10)
+    assert get(c, "alerts")["active"]
+    print("ok:" if banned else "BUG:", "bans", bans(c))
+    return int(not banned)
+
+
+def new_sender_has_no_clock(root):
+    c = site(root, ["192.0.2.0/24", "198.51.100.0/24"], [3], replicas=4)
+    router = Router(3, 10, has_clock=CONTROL)
+    router.flood(VICTIM, 0.2 * LIMIT)
+    router.flood("192.0.2.99", 1.5 * LIMIT)  # It keeps the prefix's alert going.
+    sleep(8)
+
+    def is_banned():
+        return VICTIM + "/32" in bans(c)
+
+    assert c.cli("ban", VICTIM)[0] == 0 and until(is_banned, 2)
+    assert c.cli("unban", VICTIM)[0] == 0 and until(lambda: not is_banned(), 2)
+    sleep(4)
+    router.flood(VICTIM, 8 * LIMIT)
+    banned = until(is_banned, 30)
+    assert get(c, "alerts")["active"]
+    print("ok:" if banned else "BUG:", "bans", bans(c))
+    return int(not banned)
 
 
 isolated(globals()[sys.argv[1]])

@@ -274,26 +274,6 @@ TEST(Unbans, TheNextFloodIsBannedAtOnceThoughTheIngressOfTheLastIsDead) {
   EXPECT_EQ(site.told(), "bub");
 }
 
-TEST(Unbans, OneHoldsForAFloodThatMovesToAnotherIngressAsItsOwnDies) {
-  for (const auto& actors : {std::vector<std::uint16_t>{0}, {0, 1, 2}}) {
-    for (Duration gap = 500ms; gap < 7s; gap += 400ms) {
-      Site site(actors);
-      site.flood_and_unban();
-      site.silent = {3};
-      site.world.run(gap);
-      site.flood = 4;
-      site.world.run(10s);
-      ASSERT_EQ(site.told(), gap < 5s ? "bu" : "bub") << gap / 1ms;
-      // It is now seen to end, though its first ingress is still dead.
-      site.flood.reset();
-      site.world.run(kLull + 1s);
-      site.flood = 4;
-      site.world.run(kGrace);
-      EXPECT_EQ(site.told(), "bub") << gap / 1ms;
-    }
-  }
-}
-
 TEST(Unbans, TheNextFloodIsNotTakenForOneThatMovedUnlessItsOwnIngressWasLost) {
   for (const bool is_own : {false, true}) {
     Site site;

@@ -342,6 +342,13 @@ TEST_P(ThreeFoldersLost, AreRefilledFromAnAggregatorAlone) {
   expect_total(kSaved);
 }
 
+TEST_P(ThreeFoldersLost, ArePromisedNoRefillFromReplicasThatTakeSums) {
+  take_sums();
+  start_and_save();
+  lose_folders();
+  EXPECT_TRUE(says(0, "the running nodes hold (aggregator 0)"));
+}
+
 TEST_P(ThreeFoldersLost, AreRefilledThoughAWitnessRestartsMeanwhile) {
   start_and_save();
   lose_folders();
