@@ -38,7 +38,7 @@ So most of the growth is bounded stores that were still filling. Each past life 
 
 ## Fix
 
-None. No soak has yet been long enough to fill those stores, so none shows the replica's memory level off.
+None. In [an hour's soak of 0.6.0](../figures-0.6.1.md#soak), the replica's and the aggregator's memory were level in the last third. That is too short to be sure, and a leaf's memory and the replica's folder still grew.
 
 ## Test
 

@@ -86,3 +86,8 @@ A model that wrote none of them reviewed four more changes.
 | 206e75e gave `OwnTotalsConvergeWithinASecondAtThirtyPercentLoss` six seeds for one. | As strict. It is expected to fail, keeps its old seed, and is content only while some seed misses the second. It stops at the first that does, and never guarded against slower convergence. |
 | 206e75e made the fixture `Word` begin with a settled clock. | Right. Its tests are of manifests from a publisher that has been heard, and their assertions are unchanged. The first row covers a clock that is not settled. |
 | 89f87a6 removed two `ThreeFoldersLost` tests. | Right. They came with 45d379c and demanded the refill that was undone. A cluster test demands the wait instead, and [bug 1314](1314-three-empty-folders-refuse-the-holders.md) has the lost totals as a test that is expected to fail. |
+
+## Checks that changed in 0.6.1
+
+A model that wrote neither change read them. The five mutants of the clock are stricter, with one edit and one script each.
+The script that took the place of the two open seeds is strict, but shows another bug. So seed 86132673, which no longer fails and was never traced, has no test.

@@ -1,5 +1,6 @@
 """The witnesses are killed after `accept-loss`, between writing the new identity and the first checkpoint. A second
-`accept-loss` refills nothing, though every replica still runs. --control: they are killed a second after the command."""
+`accept-loss` refills nothing, though every replica still runs.
+With --control, they are killed a second after the command."""
 import shutil
 import sys
 
