@@ -384,6 +384,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 1506 | [A very old folder of an actor can bring a lifted ban back](1506-full-backup-forgets-unbans.md) | partly fixed |
 | 1507 | [Three calls accept unknown parameters](1507-unknown-parameters-accepted.md) | fixed |
 | 1508 | [A thousand probes at once can make a node seem stuck](1508-probes-starve-monitor.md) | fixed |
+| 1551 | [`status` promised a refill from a replica that takes only some topics](1551-refill-promised-from-partial-replica.md) | fixed |
 | 1601 | [An exporter's first batch kept the sure rate huge for ten seconds](1601-first-batch-raises-sure-rate.md) | fixed |
 | 2101 | [A local read in an outage of saving gets ordinary reads refused](2101-local-read-blocks-reads.md) | fixed |
 | 2111 | [An aggregator that takes a snapshot during a cut skips that rollup](2111-voided-cut-skips-rollup.md) | fixed |

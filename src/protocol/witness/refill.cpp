@@ -16,10 +16,14 @@ constexpr std::size_t kMostNamed = 8;
 
 bool is_recent(Time at, Time now) { return now - at < timers::kHopeless; }
 
-/// A replica that takes sums serves no snapshot.
+/// A replica that takes sums, or only some topics, serves no snapshot.
 bool can_supply(const Cluster& cluster, NodeId node) {
-  return role_of(node) == Role::kAggregator ||
-         (index_of(node) < cluster.replicas.size() && cluster.replicas[index_of(node)].takes == Takes::kUpdates);
+  if (role_of(node) != Role::kReplica) {
+    return true;
+  }
+  const std::size_t index = index_of(node);
+  return index < cluster.replicas.size() && cluster.replicas[index].takes == Takes::kUpdates &&
+         cluster.replicas[index].serves_peers;
 }
 
 Finding joined(Finding all, const auto& heard, Time now) {

@@ -349,6 +349,13 @@ TEST_P(ThreeFoldersLost, ArePromisedNoRefillFromReplicasThatTakeSums) {
   EXPECT_TRUE(says(0, "the running nodes hold (aggregator 0)"));
 }
 
+TEST_P(ThreeFoldersLost, ArePromisedNoRefillFromAReplicaThatServesNoPeers) {
+  cluster.replicas[0].serves_peers = false;
+  start_and_save();
+  lose_folders();
+  EXPECT_TRUE(says(0, "the running nodes hold (replica 1, replica 2)"));
+}
+
 TEST_P(ThreeFoldersLost, AreRefilledThoughAWitnessRestartsMeanwhile) {
   start_and_save();
   lose_folders();
