@@ -11,6 +11,18 @@ The machine's host was busy: in each run the cores waited for it for 60 to 312 s
 | Worst flag in ms | 199, 105, 30 | 128, 38, 85 |
 | Million entries a second | 3.0, 0, 7.5 | 0, 5.2, 5.6 |
 
+The [manual's figures](../docs/performance.md#kestrels-whole-load) are of d621064 and f3bbbbb, alternately, on a quieter host.
+
+## Seeds
+
+Of 51,000 fresh seeds from 93100000 on d621064, 3 fail, where 5 did on 0.6.0. None gave a wrong answer. None has been traced, or has a test.
+
+| failure | seed |
+| --- | --- |
+| A replica gets no acknowledgment in time. | 93143665 |
+| A replica has counts that are not saved after 1 s. | 93139262 |
+| A replica sends 1.3 times its usual datagrams during loss. | 93128305 |
+
 ## Other scenarios
 
 Each ran once on 0.6.0, on the same kind of machine. None had a wrong total, a false fresh answer or a false flag.

@@ -91,3 +91,6 @@ A model that wrote none of them reviewed four more changes.
 
 A model that wrote neither change read them. The five mutants of the clock are stricter, with one edit and one script each.
 The script that took the place of the two open seeds is strict, but shows another bug. So seed 86132673, which no longer fails and was never traced, has no test.
+
+Another model read the tests that went with three undone fixes. Two of their checks also covered code that stays: that counts from before a key's confirmation are saved, and that a refused replica still flags the first prefixes. No release had those tests.
+A new script for [bug 2604](2604-damage-in-the-first-start.md) failed on unchanged code, and was dropped. It loses all three folders of a cluster that is not marked `founded`, where the promises do not hold.
