@@ -15,7 +15,7 @@
 namespace tallycast {
 
 /// The first byte of a frame: a marker in the high four bits and the wire version in the low four.
-inline constexpr std::uint8_t kWireVersion = 0xC4;
+inline constexpr std::uint8_t kWireVersion = 0xC5;
 inline constexpr std::size_t kMaxDatagram = 1472;
 /// An update from a file of disk version 1 has a longer header now, and may no longer fit. IP then fragments its
 /// repair.
