@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "runtime/thread.hpp"
+
 namespace tallycast {
 namespace {
 
@@ -57,10 +59,10 @@ Egress::Egress(const Socket& socket, unsigned threads, Queue lane, Urgency urgen
     queues.lanes.assign(lanes_, {EgressQueue(is_paced ? EgressLimits{} : EgressLimits{.delay = kLongestPause})});
   }
   for (unsigned index = 0; index < threads; ++index) {
-    threads_.emplace_back([this, urgency, sender = socket.open_sender(lane)](const std::stop_token& stop) {
+    threads_.push_back(start_thread([this, urgency, sender = socket.open_sender(lane)](const std::stop_token& stop) {
       prefer_this_thread(urgency);
       run(sender, stop);
-    });
+    }));
   }
 }
 

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "protocol/fast/timers.hpp"
+#include "runtime/thread.hpp"
 
 namespace tallycast {
 namespace {
@@ -53,7 +54,7 @@ void Loop::start(Urgency urgency) {
     if (egress_threads_) {
       egress_.emplace(*socket_, *egress_threads_, queue_, urgency);
     }
-    thread_ = std::jthread([this, urgency](const std::stop_token& stop) {
+    thread_ = start_thread([this, urgency](const std::stop_token& stop) {
       if (!prefer_this_thread(urgency)) {
         const auto held = lock();
         metrics().real_time_refused = 1;

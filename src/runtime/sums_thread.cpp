@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "runtime/scheduling.hpp"
+#include "runtime/thread.hpp"
 
 namespace tallycast {
 
@@ -13,7 +14,7 @@ SumsThread::SumsThread(const Context& first, const Socket& socket)
 
 void SumsThread::start() {
   if (!thread_.joinable()) {
-    thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+    thread_ = start_thread([this](const std::stop_token& stop) { run(stop); });
   }
 }
 

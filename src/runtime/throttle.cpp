@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/scheduling.hpp"
+#include "runtime/thread.hpp"
 
 namespace tallycast {
 
@@ -34,7 +35,7 @@ Time Throttle::decides_at(Time arrival) const {
 
 DelayLine::DelayLine(const Socket& socket) {
   for (Outlet& outlet : outlets_) {
-    outlet.thread = std::jthread([&outlet, &socket, sender = socket.open_sender()](const std::stop_token& stop) {
+    outlet.thread = start_thread([&outlet, &socket, sender = socket.open_sender()](const std::stop_token& stop) {
       run(outlet, SendBatch(socket, sender), stop);
     });
   }
