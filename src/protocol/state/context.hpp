@@ -13,6 +13,7 @@
 #include "protocol/state/layout.hpp"
 #include "protocol/state/machine.hpp"
 #include "protocol/state/metrics.hpp"
+#include "protocol/wire/history.hpp"
 #include "protocol/wire/messages.hpp"
 #include "protocol/wire/signer.hpp"
 
@@ -100,6 +101,8 @@ class Context {
   /// None at first, and always at a switch or leaf. A witness takes it from its folder, and any other node from two
   /// witnesses that answer its Register or VectorRequest alike. Until then it admits nothing of the cluster's data.
   ClusterId cluster_id{};
+  /// The history that `cluster_id` names, at a witness and at a replica that has registered.
+  History history;
   /// Set by the runtime while datagrams arrive faster than the node gets through them. An answer that seems overdue is
   /// then most likely in its own socket, and asking again would only add to the load.
   bool backlogged = false;
