@@ -7,12 +7,14 @@
 namespace tallycast {
 namespace {
 
-void require_in_range(const Limits::Group& group, std::uint32_t keys) {
-  for (const Key key : group.keys) {
-    if (raw(key) >= keys) {
-      throw Error(fmt::format("the limits name key {}, and the variable has {} keys", raw(key), keys));
-    }
+void require_in_range(Key key, std::uint32_t keys) {
+  if (raw(key) >= keys) {
+    throw Error(fmt::format("the limits name key {}, and the variable has {} keys", raw(key), keys));
   }
+}
+
+void require_in_range(const Limits::Group& group, std::uint32_t keys) {
+  std::ranges::for_each(group.keys, [keys](Key key) { require_in_range(key, keys); });
 }
 
 }  // namespace
@@ -48,6 +50,8 @@ KeyLimits::KeyLimits(const Limits& limits, std::uint32_t keys) {
     scale_of_[keys + sums_.size()] = lowered({}, group.limit);
     sums_.add(group.keys);
   }
+  std::ranges::for_each(limits.names, [keys](const KeyName& named) { require_in_range(named.key, keys); });
+  names_ = KeyNames(limits.names);
 }
 
 std::uint8_t KeyLimits::lowered(Scale scale, const Rate& limit) {

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "protocol/fast/key_names.hpp"
 #include "protocol/fast/sum_groups.hpp"
 #include "tallycast/limits.hpp"
 
@@ -38,6 +39,7 @@ class KeyLimits {
   /// The rate at which a key that no group names weighs one second in each second.
   [[nodiscard]] Rate general() const { return {8.0 / scales_.front().per_byte, 1.0 / scales_.front().per_packet}; }
   [[nodiscard]] const SumGroups& sums() const { return sums_; }
+  [[nodiscard]] const KeyNames& names() const { return names_; }
 
  private:
   /// The index of a scale that is like `scale`, and within `limit` too.
@@ -48,6 +50,7 @@ class KeyLimits {
   /// By key. Empty if all have the general one.
   std::vector<std::uint8_t> scale_of_;
   SumGroups sums_;
+  KeyNames names_;
 };
 
 }  // namespace tallycast

@@ -61,6 +61,16 @@ std::uint64_t PendingTick::add_call(std::uint32_t variable, std::span<const Entr
   return next_call_ + calls_.size() - 1;
 }
 
+std::vector<Entry> PendingTick::take_back(std::uint32_t variable) {
+  Variable& from = variables_[variable];
+  from.held.add(from.gathered.take());
+  std::vector<Entry> all;
+  while (from.held.size() > 0) {
+    from.held.take(from.held.size(), true, all);
+  }
+  return all;
+}
+
 PendingTick::Pieces& PendingTick::take(Time begin, Time now) {
   std::vector<std::uint32_t>& order = order_;
   order.resize(variables_.size());

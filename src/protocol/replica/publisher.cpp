@@ -136,7 +136,8 @@ void Publisher::send_new(Time now) {
 
 void Publisher::begin_tick(Time due, Time now) {
   tick_due_ = due;
-  pending_.prepare(may_publish() ? window_->begin_tick(now - span_begin_, now) : 0);
+  const std::size_t room = may_publish() ? window_->begin_tick(now - span_begin_, now) : 0;
+  pending_.prepare(is_paused_ ? 0 : room);
 }
 
 void Publisher::end_tick(Time now) {
@@ -152,7 +153,7 @@ void Publisher::end_tick(Time now) {
     if (!pieces.all.empty()) {
       publish(pieces.all, now);
     }
-    window_->end_tick(pieces.wanted_more, now);
+    window_->end_tick(pieces.wanted_more && !is_paused_, now);
   }
   span_begin_ = now;
   Metrics& metrics = context_->metrics;

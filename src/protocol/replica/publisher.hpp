@@ -23,6 +23,11 @@ class Publisher {
     return pending_.add_call(variable, entries);
   }
 
+  /// While paused it holds back all that is added, as under overload. Calls and heartbeats go on.
+  void set_paused(bool is_paused) { is_paused_ = is_paused; }
+  /// Takes back a variable's counts that are in no update yet.
+  std::vector<Entry> take_back(std::uint32_t variable) { return pending_.take_back(variable); }
+
   /// A tick's counts are added between these two calls.
   void begin_tick(Time due, Time now);
   void end_tick(Time now);
@@ -97,6 +102,7 @@ class Publisher {
   std::deque<Manifest> manifests_;
   Mark predecessor_;
   std::uint64_t last_with_entries_ = 0;
+  bool is_paused_ = false;
   bool superseded_ = false;
   /// A later life cut off counts that were not yet saved, so their outcome is unknown.
   bool lost_track_ = false;
