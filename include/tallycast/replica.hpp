@@ -86,6 +86,10 @@ class Variable {
   /// By the latest list of a meter, here or at an aggregator. Zero until there has been one.
   [[nodiscard]] Shortfall shortfall() const;
 
+  /// Gives the counts that adders have taken, and that are not yet published, the keys that `move` returns. Those for
+  /// which it returns no key in range are dropped. It must not throw, and no adder may be in use meanwhile.
+  void move_held(const std::function<std::optional<Key>(Key)>& move) const;
+
   /// Puts the counts into the next tick, after those of earlier calls. Refused at once while the replica is not
   /// registered, has a full window of unsaved updates, has one that no switch answers or that has been unsaved for 1 s,
   /// or must slow down for a queue. That counts in any of the keys' shards, and then no shard gets any of them.
@@ -121,6 +125,9 @@ class Variable {
 struct ReplicaOptions {
   /// The topics to subscribe to. Absent: all. Empty: the replica only publishes, and keeps no totals.
   std::optional<std::vector<Topic>> topics;
+  /// For an application that has yet to learn what its keys mean. What adders bring for a shard is held back, as in an
+  /// outage, until Replica::release. Signals leave as usual.
+  bool holds_counts = false;
 };
 
 /// How far a replica has applied one life of one publisher, with no hole.
@@ -154,6 +161,8 @@ class Replica final : public Node {
   /// counts that must be fetched. It may use only adders and Variable::note_sampled, and must never wait.
   void before_tick(std::function<void(Time due, Time now)> hook);
   void start();
+  /// See ReplicaOptions::holds_counts. Throws Error for an unknown shard.
+  void release(std::uint8_t shard);
   /// Publishes what has been added, waits for it to be saved, and ends the threads. It gives up when a wait of `limit`
   /// has not made the backlog smaller. True if all was saved, including what adders took meanwhile, so end the packet
   /// threads first. From the start of the call no signal leaves, and neither on_tick nor before_tick is called.

@@ -54,6 +54,8 @@ void Variable::set_limits(const Limits& limits) const {
   driver_->ticks().set_limits(index_, KeyLimits(limits, keys()));
 }
 
+void Variable::move_held(const std::function<std::optional<Key>(Key)>& move) const { driver_->move_held(index_, move); }
+
 void Variable::note_sampled(std::uint32_t packets) const { driver_->ticks().note_sampled(index_, packets); }
 
 void Variable::note_omitted() const { driver_->ticks().note_omitted(index_); }
@@ -133,6 +135,14 @@ void Replica::before_tick(std::function<void(Time due, Time now)> hook) {
 }
 
 void Replica::start() { self_->begin(); }
+
+void Replica::release(std::uint8_t shard) {
+  const auto held = self_->lock();
+  if (shard >= self_->machine().map().shards()) {
+    throw Error(fmt::format("there is no shard {}", shard));
+  }
+  self_->machine().shard(shard).publisher().set_paused(false);
+}
 
 bool Replica::stop(Duration limit) { return self_->stop(limit); }
 

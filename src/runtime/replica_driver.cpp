@@ -30,7 +30,9 @@ ReplicaDriver::ReplicaDriver(const Cluster& cluster, std::uint16_t id, const Rep
     : Driver(cluster, Role::kReplica, id),
       waiters_(cluster.shards),
       ticks_(cluster.variables, fast(), {[this] { wake(); }, [this](Time due) { return stand_in(due); }}),
-      machine_(pointers_to(contexts()), *this, options.topics, Clock::now()) {}
+      machine_(pointers_to(contexts()), *this, options.topics, Clock::now()) {
+  machine_.tell_publishers([&](Publisher& publisher) { publisher.set_paused(options.holds_counts); });
+}
 
 void ReplicaDriver::observe(Observer& observer, Overrides overrides) {
   if (machine_.takes_sums() && !observer.works_with_sums()) {
@@ -141,6 +143,23 @@ std::optional<Reading> ReplicaDriver::read_own(std::uint32_t variable, std::span
   }
   const Time now = Clock::now();
   return Reading(machine_.freshness(shards, now), std::move(totals), now);
+}
+
+void ReplicaDriver::move_held(std::uint32_t variable, const std::function<std::optional<Key>(Key)>& move) {
+  const auto held = lock();
+  ticks_.end_tick();
+  collect();
+  const ShardMap& map = machine_.map();
+  std::vector<Entry> moved;
+  for (std::uint8_t shard = 0; shard < map.shards(); ++shard) {
+    for (const Entry& entry : machine_.shard(shard).publisher().take_back(variable)) {
+      const std::optional<Key> key = move(map.whole_key(shard, variable, entry.key));
+      if (key && raw(*key) < map.whole().variables()[variable].keys) {
+        moved.push_back({*key, entry.counts});
+      }
+    }
+  }
+  machine_.add(variable, moved);
 }
 
 void ReplicaDriver::exclusively(const std::function<void()>& work) {
