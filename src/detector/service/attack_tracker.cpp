@@ -21,7 +21,6 @@ constexpr Duration kFirstLook = milliseconds(20);
 /// Where bans are possible, looks stay this close, so that a second victim is banned as soon as the first.
 constexpr Duration kSteadyInterval = milliseconds(100);
 constexpr Duration kLongestInterval = seconds(1);
-/// Even with no attack, it must learn when an ingress falls silent and returns.
 constexpr Duration kIdleInterval = milliseconds(400);
 /// Long enough for the last of the actors to act on a short alert.
 constexpr Duration kOpenAfterEnd = seconds(4);
@@ -98,8 +97,7 @@ void AttackTracker::run() {
     ::eventfd_read(wake_.fd(), &wakes);
     stopping = stopping_;
     const std::unique_ptr<Mail> mail(mail_.exchange(nullptr));
-    follow_configuration(Clock::now() >= next_tidy);
-    canvass_.sight().follow(host_.sources.peers.silent_publishers(), Clock::now());
+    follow_configuration();
     for (const auto& [id, alert] : mail ? std::move(*mail) : Mail()) {
       take(alert);
     }
@@ -111,7 +109,7 @@ void AttackTracker::run() {
       study(due);
     }
     shed(Clock::now());
-    if (std::optional<std::vector<act::Verdict>> verdicts = docket_.review(Clock::now(), canvass_.sight())) {
+    if (std::optional<std::vector<act::Verdict>> verdicts = docket_.review(Clock::now())) {
       actions_->want(std::move(*verdicts));
     }
     const bool tidies = Clock::now() >= next_tidy || stopping;
@@ -144,16 +142,10 @@ act::Statutes AttackTracker::statutes() const {
   return {&rules.policy, &rules.actions, configuration_->table.get(), rules.window};
 }
 
-void AttackTracker::follow_configuration(bool reads_unbans) {
-  auto latest = host_.configuration();
-  const bool is_new = latest != configuration_;
-  // New rules must drop no flood that has only just been unbanned.
-  const bool has_news = (is_new || reads_unbans) && docket_.follow(actions_->unbanned());
-  if (is_new) {
+void AttackTracker::follow_configuration() {
+  if (auto latest = host_.configuration(); latest != configuration_) {
     configuration_ = std::move(latest);
     docket_.configure(statutes());
-  }
-  if (is_new || has_news) {
     for (Case& attack : std::views::values(cases_)) {
       apply_terms(attack);
     }
@@ -168,8 +160,7 @@ void AttackTracker::apply_terms(Case& attack) {
     return;
   }
   act::Terms terms = statutes().terms_for(*tracked);
-  terms.may_ban = (terms.may_ban || (tracked->length() > 0 && docket_.follows_any_in(*tracked))) &&
-                  !configuration_->table->retired(*alert.key);
+  terms.may_ban = terms.may_ban && !configuration_->table->retired(*alert.key);
   if (attack.inquiry) {
     attack.inquiry->set_terms(terms);
   } else {
@@ -193,11 +184,6 @@ void AttackTracker::close(Case& attack, Time now) {
 
 void AttackTracker::take(const detect::Alert& alert) {
   const auto serial = serials_.find(alert.id);
-  if (serial == serials_.end()) {
-    for (const detect::IngressShare& ingress : alert.ingresses) {
-      canvass_.sight().hear(ingress.replica, Clock::now());
-    }
-  }
   Case& attack = serial == serials_.end() ? open(alert) : cases_.at(serial->second);
   attack.alert.peak = highest(attack.alert.peak, alert.peak);
   attack.alert.volume_s = std::max(attack.alert.volume_s, alert.volume_s);
@@ -299,9 +285,6 @@ void AttackTracker::conclude(Case& attack, const act::Inquiry::Look& look) {
     return prefix.length() == prefix.address().width() &&
            configuration_->table->longest_match(prefix.address()) != attack.alert.key;
   });
-  if (docket_.follows_any_in(inquiry.tracked()) && !statutes().terms_for(inquiry.tracked()).may_ban) {
-    std::erase_if(convictions, [this](const act::Conviction& it) { return !docket_.follows(it.prefix); });
-  }
   bool has_news = false;
   for (const act::Conviction& conviction : convictions) {
     has_news = (attack.convicted.size() < kMostNoted && attack.convicted.insert(conviction.prefix).second) || has_news;
@@ -314,8 +297,7 @@ void AttackTracker::conclude(Case& attack, const act::Inquiry::Look& look) {
     keep_findings(attack, look.now);
   }
   inquiry.make_room(look);
-  for (act::Conviction& conviction : convictions) {
-    conviction.unseen_from = canvass_.unseen_from(attack.notes, attack.alert, conviction.began);
+  for (const act::Conviction& conviction : convictions) {
     docket_.enter(conviction, attack.alert, inquiry.findings(), Clock::now());
   }
   // However many attacks go on, looking at them again takes only a part of the time.

@@ -89,7 +89,7 @@ class AttackTracker {
 
   void run();
   void refresh();
-  void follow_configuration(bool reads_unbans);
+  void follow_configuration();
   [[nodiscard]] act::Statutes statutes() const;
   void apply_terms(Case& attack);
   void schedule(Case& attack, Time due);

@@ -13,8 +13,6 @@ using std::chrono::milliseconds;
 /// How long a look waits for its answers.
 constexpr Duration kPatience = milliseconds(30);
 constexpr Duration kPatienceForKey = milliseconds(1);
-/// Looks are at most a second apart, and an answer may be taken only at the next.
-constexpr Duration kUnanswered = milliseconds(1500);
 /// A first look reaches back at least this far before the alert.
 constexpr Duration kLookBack = std::chrono::seconds(1);
 /// The oldest slice that reaches out of a period is lost to its proof.
@@ -42,8 +40,7 @@ void Canvass::Notes::take(const SampleReply& reply, const act::Testimony& testim
   const std::size_t unlisted =
       std::ranges::count_if(testimony.shares, [](const auto& share) { return !share.address; });
   Ingress& known = ingresses_[reply.ingress];
-  known = {reply.cursor, reply.heard_until.value_or(known.heard_until),
-           testimony.shares.empty() ? known.carried : reply.heard_until.value_or(known.heard_until), of_victims,
+  known = {reply.cursor, reply.heard_until.value_or(known.heard_until), of_victims,
            unlisted > 0 && of_victims + unlisted == testimony.shares.size() && known.shares_of_victims >= of_victims};
 }
 
@@ -94,44 +91,11 @@ void Canvass::look(std::span<const File> files, const Finder& find) {
   for (const SampleReply& reply : fetcher_.fetch(std::move(calls), kPatience + kPatienceForKey * std::ssize(files))) {
     for (const auto& [ticket, testimony] : reply.testimonies) {
       if (const std::optional<File> file = find(ticket)) {
-        follow_sight(*file, reply, testimony);
         file->notes->take(reply, testimony, *file->inquiry);
         file->inquiry->hear(testimony);
       }
     }
   }
-  for (const File& file : files) {
-    file.notes->looked_ = Clock::now();
-  }
-}
-
-void Canvass::follow_sight(const File& file, const SampleReply& reply, const act::Testimony& testimony) {
-  const Time now = Clock::now();
-  const auto known = file.notes->ingresses_.find(reply.ingress);
-  const Time heard =
-      std::max(file.alert->started, known == file.notes->ingresses_.end() ? Time{} : known->second.heard_until);
-  if (file.notes->looked_ - heard > kUnanswered) {
-    sight_.note(reply.ingress, {heard, now});
-  }
-  if (reply.outage) {
-    sight_.note(reply.ingress, *reply.outage);
-  }
-  if (!testimony.shares.empty()) {
-    sight_.hear(reply.ingress, now);
-  }
-}
-
-std::set<Time> Canvass::unseen_from(const Notes& notes, const detect::Alert& alert, Time shown) const {
-  std::set<std::uint16_t> carriers;
-  for (const detect::IngressShare& ingress : alert.ingresses) {
-    carriers.insert(ingress.replica);
-  }
-  for (const auto& [id, ingress] : notes.ingresses_) {
-    if (ingress.carried >= shown) {
-      carriers.insert(id);
-    }
-  }
-  return sight_.unseen_from(carriers, shown);
 }
 
 // Counts that a replica held back, or kept while it was silent, would look like a flood when they come.

@@ -32,8 +32,6 @@ class Canvass {
     struct Ingress {
       std::int64_t cursor = 0;
       Time heard_until;
-      /// When it last gave any of the attack's traffic.
-      Time carried;
       /// How many of the sums in its last answer were those of victims that are already proved.
       std::size_t shares_of_victims = 0;
       /// They took all of an answer that left addresses out, and asking for more did not help.
@@ -49,7 +47,6 @@ class Canvass {
     std::optional<Total> total_;
     /// What the totals have gained that the meters have yet to bear out.
     std::vector<act::Span> gains_;
-    Time looked_;
 
    public:
     /// Proved victims leave some ingress too little room to name the next ones.
@@ -82,18 +79,12 @@ class Canvass {
   [[nodiscard]] Laggard laggard(const Notes& notes, const detect::Alert& alert) const;
   /// Whether most of the alert's traffic passed ingresses that never answered. The rest would show its neighbours.
   [[nodiscard]] bool lacks_most(const Notes& notes, const detect::Alert& alert) const;
-  /// As Sight::unseen_from(), for the ingresses that carry the attack.
-  [[nodiscard]] std::set<Time> unseen_from(const Notes& notes, const detect::Alert& alert, Time shown) const;
-  [[nodiscard]] act::Sight& sight() { return sight_; }
 
  private:
-  /// Call it before the notes take the reply.
-  void follow_sight(const File& file, const SampleReply& reply, const act::Testimony& testimony);
   void read_totals(std::span<const File> files);
 
   Sources sources_;
   SampleFetcher fetcher_;
-  act::Sight sight_;
   /// The replicas that were not silent at the last look.
   std::set<std::uint16_t> heard_;
   /// Those that were silent when the totals were last read, and until when totals may lack old counts.

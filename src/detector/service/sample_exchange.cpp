@@ -22,13 +22,10 @@ using ingest::Address;
 using ingest::Sample;
 using std::chrono::microseconds;
 
-constexpr unsigned kVersion = 3;
+constexpr unsigned kVersion = 4;
 constexpr std::size_t kMostSamplesOfKey = 1024;
 /// Each of the busiest addresses gets this many packets, so that the kind of a small flood shows beside a large one.
 constexpr std::size_t kSamplesForAddress = 8;
-/// An answer has the lowest prints of its samples, and the actor remembers each for a while.
-constexpr std::size_t kPrintsOfKey = 16;
-constexpr Duration kPrintsLast = std::chrono::seconds(10);
 constexpr std::size_t kCallsAtOnce = 64;
 constexpr Duration kCallTimeout = std::chrono::seconds(1);
 constexpr Duration kLongestAge = std::chrono::hours(1);
@@ -84,16 +81,6 @@ std::vector<Plain> unpack(const Json& text) {
 }
 
 bool is_dated(const Sample* sample) { return sample->since != Time{}; }
-
-std::set<ingest::Print> lowest_prints(const std::vector<Sample>& samples) {
-  std::set<ingest::Print> prints;
-  for (const Sample& sample : samples) {
-    if (sample.print != 0 && prints.insert(sample.print).second && prints.size() > kPrintsOfKey) {
-      prints.erase(std::prev(prints.end()));
-    }
-  }
-  return prints;
-}
 
 struct Host {
   Address address;
@@ -253,32 +240,10 @@ std::vector<SampleReply> SampleFetcher::fetch(std::vector<SampleCall> calls, Dur
   for (auto& [ingress, reply] : std::exchange(arrived_, {})) {
     busy_.erase(ingress);
     if (reply) {
-      leave_out_twins(*reply, Clock::now());
       replies.push_back(std::move(*reply));
     }
   }
   return replies;
-}
-
-void SampleFetcher::leave_out_twins(SampleReply& reply, Time now) {
-  if (now >= next_sweep_) {
-    next_sweep_ = now + kPrintsLast;
-    std::erase_if(givers_, [now](const auto& giver) { return now - giver.second.second > kPrintsLast; });
-  }
-  for (std::size_t i = 0; i < reply.prints.size(); ++i) {
-    const auto came_from_another = [&](ingest::Print print) {
-      const auto found = givers_.find(print);
-      return found != givers_.end() && found->second.first != reply.ingress;
-    };
-    if (act::Testimony& testimony = reply.testimonies[i].second;
-        std::ranges::any_of(reply.prints[i], came_from_another)) {
-      testimony = {.stride = testimony.stride, .has_gap = true};
-      continue;
-    }
-    for (const ingest::Print print : reply.prints[i]) {
-      givers_[print] = {reply.ingress, now};
-    }
-  }
 }
 
 std::string encode_queries(std::span<const SampleQuery> queries, Time now) {
@@ -297,13 +262,8 @@ std::string encode_queries(std::span<const SampleQuery> queries, Time now) {
 std::optional<SampleReply> decode_reply(const SampleCall& call, const Json& answer, Time sent, Time received) try {
   SampleReply reply{call.ingress, answer.at("cursor"),
                     answer.at("behind") == true ? std::nullopt : std::optional(sent)};
-  if (const auto ages = answer.find("outage"); ages != answer.end()) {
-    reply.outage = {sent - microseconds(ages->at(0).get<std::uint32_t>()),
-                    received - microseconds(ages->at(1).get<std::uint32_t>())};
-  }
   for (std::size_t i = 0; i < call.queries.size(); ++i) {
     reply.testimonies.emplace_back(call.queries[i].ticket, testimony_in(answer.at("keys").at(i), sent, received));
-    reply.prints.push_back(answer["keys"][i].at("prints"));
   }
   return reply;
 } catch (const Json::exception&) {
@@ -346,10 +306,6 @@ Json answer_queries(std::string_view body, const ingest::Sampler* sampler, Time 
   // A tick may have ended since `now` was taken.
   now = std::max(now, kept.until);
   Json answer{{"cursor", kept.until.time_since_epoch().count()}, {"behind", kept.behind}, {"keys", Json::array()}};
-  if (kept.outage) {
-    const Ages ages = Ages::of(kept.outage->first, kept.outage->second, now);
-    answer["outage"] = {ages.begin, ages.end};
-  }
   for (std::size_t i = 0; i < wanted.size(); ++i) {
     const auto& [after, samples] = wanted[i];
     const auto quota = [&](const char* name, std::size_t most) {
@@ -360,7 +316,6 @@ Json answer_queries(std::string_view body, const ingest::Sampler* sampler, Time 
         {{"stride", stride},
          {"gap", kept.after > std::max(after, Time{}) || std::ranges::count(samples, Time{}, &Sample::since) != 0},
          {"claims", std::ranges::any_of(samples, &Sample::has_claimed_bytes)},
-         {"prints", lowest_prints(samples)},
          {"shares", pack_shares(hosts, quota("shares", kMostSharesOfKey), duration_in(queries[i].at("slice_ns")), now)},
          {"samples", pack_samples(hosts, samples.size(), quota("samples", kMostSamplesOfKey), now)}});
   }

@@ -5,7 +5,6 @@
 #include <cstdint>
 #include <future>
 #include <list>
-#include <map>
 #include <mutex>
 #include <optional>
 #include <set>
@@ -14,7 +13,6 @@
 #include <vector>
 
 #include "detector/act/inquiry.hpp"
-#include "detector/act/sight.hpp"
 #include "detector/ingest/sampler.hpp"
 #include "detector/service/peers.hpp"
 
@@ -53,10 +51,6 @@ struct SampleReply {
   std::optional<Time> heard_until;
   /// By ticket. Their times are on this node's clock, and their spans are widened by the length of the call.
   std::vector<std::pair<std::uint64_t, act::Testimony>> testimonies;
-  /// For each of those, some prints of the samples that it rests on.
-  std::vector<std::vector<ingest::Print>> prints;
-  /// The latest spell in which some of its input was lost.
-  std::optional<act::Spell> outage;
 };
 
 /// Calls many ingresses at once, so that one that is slow or blocked holds up no other. For one thread.
@@ -69,14 +63,9 @@ class SampleFetcher {
   /// Starts the calls, and waits for them for at most `patience`. Returns the replies that have come since the last
   /// fetch(), to these calls or to earlier ones.
   std::vector<SampleReply> fetch(std::vector<SampleCall> calls, Duration patience);
-  /// Empties each testimony that rests on a sample which another ingress has given too. fetch() does this itself.
-  void leave_out_twins(SampleReply& reply, Time now);
 
  private:
   Peers peers_;
-  /// Which ingress gave each recent print, and when.
-  std::map<ingest::Print, std::pair<std::uint16_t, Time>> givers_;
-  Time next_sweep_;
   std::set<std::uint16_t> busy_;
   std::mutex mutex_;
   std::condition_variable arrival_;

@@ -611,6 +611,18 @@ TEST(Testimony, BytesThatAreOnlyClaimedDoNotPassForCountsWithNoPackets) {
   }
 }
 
+TEST(Testimony, SamplesWithNoTimeProveNothing) {
+  ingest::Sampler sampler;
+  sampler.backdate(Time{});
+  sampler.offer({.kind = ingest::Packet::Kind::kIp, .ip_bytes = 100}, 256);
+  sampler.end_tick(kZero, kZero);
+  const service::SampleCall call{0, {{.since = kZero - 1s, .slice = 100ms, .samples = 8, .shares = 8}}};
+  const service::Json answer = service::answer_queries(service::encode_queries(call.queries, kZero), &sampler, kZero);
+  const Testimony testimony = service::decode_reply(call, answer, kZero, kZero).value().testimonies.at(0).second;
+  EXPECT_THAT(testimony.shares, IsEmpty());
+  EXPECT_TRUE(testimony.has_gap);
+}
+
 TEST(Docket, NewRulesLiftTheBansThatTheyForbid) {
   const auto left_after = [](const auto& change) {
     Scene scene;
@@ -644,35 +656,6 @@ TEST(Docket, APrefixThatIsNoLongerAllowedIsBannedOnlyWhileItsFloodGoesOn) {
     EXPECT_EQ(bans_with({}), 1U);
     EXPECT_EQ(bans_with({Prefix::parse(kVictim)}), 0U);
     EXPECT_EQ(bans_with({}), is_over ? 0U : 1U);
-  }
-}
-
-TEST(Docket, AFloodIsAnotherOnlyAfterALull) {
-  for (const Duration gap : {1s, 5s}) {
-    Scene scene;
-    scene.flows = {{7, 7, 40'000, 0s, 1s}, {7, 7, 40'000, 1s + gap, 2s + gap}};
-    scene.run(10ms, 2s + gap);
-    EXPECT_EQ(scene.banned.at(kVictim).verdict.began > kZero + 1s, gap > kLull);
-  }
-}
-
-TEST(Docket, TheFloodAfterAnUnbannedOneHasOnlyItsOwnFilters) {
-  for (const std::vector<TrafficKind>& first : {std::vector<TrafficKind>{{17, 53}}, std::vector<TrafficKind>()}) {
-    Scene scene;
-    scene.config.exabgp.flowspec = true;
-    scene.docket.configure({&scene.policy, &scene.config, &scene.table, scene.window});
-    const Prefix victim = Prefix::parse(kVictim);
-    const auto enter = [&](const std::vector<TrafficKind>& filters, Time now) {
-      // The next flood either follows a lull, or has an alert of its own.
-      const bool is_soon = !first.empty() && now > kZero;
-      const Conviction conviction{
-          .prefix = victim, .filters = filters, .began = is_soon ? kZero : now, .last_over = now};
-      scene.docket.enter(conviction, {.id = is_soon ? 2U : 1U}, nullptr, now);
-    };
-    enter(first, kZero);
-    scene.docket.follow({victim});
-    enter({{17, 123}}, kZero + 10s);
-    EXPECT_THAT(scene.docket.review(kZero + 10s).value().at(0).filters, ElementsAre(TrafficKind{17, 123}));
   }
 }
 

@@ -1,4 +1,4 @@
-// Samples that reach two ingresses, or whose time is in doubt.
+// Samples that reach two ingresses.
 #include "detector/service/twins.hpp"
 
 #include <gtest/gtest-spi.h>
@@ -13,41 +13,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Time kNow{1000s};
-
-class Testimonies : public testing::Test {
- protected:
-  /// What an actor takes from an ingress that has a hundred samples, whose prints begin at `first`.
-  act::Testimony hear(std::uint16_t ingress, ingest::Print first, Time since = kNow - 10ms) {
-    ingest::Sampler sampler;
-    sampler.backdate(since);
-    for (ingest::Print print = first; print < first + 100; ++print) {
-      sampler.offer({.kind = ingest::Packet::Kind::kIp, .ip_bytes = 100}, 256, print);
-    }
-    sampler.end_tick(kNow, kNow);
-    const SampleCall call{ingress, {{.since = kNow - 1s, .slice = 100ms, .samples = 8, .shares = 8}}};
-    SampleReply reply =
-        decode_reply(call, answer_queries(encode_queries(call.queries, kNow), &sampler, kNow), kNow, kNow).value();
-    fetcher.leave_out_twins(reply, kNow);
-    return reply.testimonies.at(0).second;
-  }
-
-  SampleFetcher fetcher{Peers{}};
-};
-
-TEST_F(Testimonies, TheSameSamplesFromASecondIngressProveNothing) {
-  EXPECT_EQ(hear(2, 1).shares.size(), 1U);
-  const act::Testimony twin = hear(1, 5);
-  EXPECT_TRUE(twin.shares.empty());
-  EXPECT_TRUE(twin.has_gap);
-  EXPECT_EQ(hear(3, 1000).shares.size(), 1U);
-  EXPECT_EQ(hear(2, 1).shares.size(), 1U) << "another inquiry may ask the first for them";
-}
-
-TEST_F(Testimonies, NorDoSamplesWhoseTimeIsInDoubt) {
-  const act::Testimony doubtful = hear(1, 1, Time{});
-  EXPECT_TRUE(doubtful.shares.empty());
-  EXPECT_TRUE(doubtful.has_gap);
-}
 
 TEST(Twins, TheLowestReplicaHoldsAPrintUntilItFallsSilent) {
   Twins twins;
