@@ -52,34 +52,12 @@ void Docket::configure(const Statutes& statutes) {
   statutes_ = statutes;
   // A ban that the earlier rules lifted or forbade does not come back for a flood that is over.
   std::erase_if(entries_, [this](const auto& named) {
-    return named.second.refusal && named.second.lasts_until < last_reviewed_ && !follows(named.first);
+    return statutes_.config->watch_only() || (named.second.refusal && named.second.lasts_until < last_reviewed_);
   });
-  for (auto& [name, entry] : entries_) {
+  for (Entry& entry : std::views::values(entries_)) {
     apply_statutes(entry);
-    if (name.first) {
-      follow_rules(entry);
-    }
   }
-  drop_if_watching();
   has_news_ = true;
-}
-
-bool Docket::follow(std::set<Prefix> unbanned) {
-  if (unbanned == unbanned_) {
-    return false;
-  }
-  unbanned_ = std::move(unbanned);
-  drop_if_watching();
-  has_news_ = true;
-  return true;
-}
-
-bool Docket::follows_any_in(const Prefix& tracked) const { return first_within(unbanned_, tracked) != nullptr; }
-
-void Docket::drop_if_watching() {
-  if (!entries_.empty() && statutes_.config->watch_only()) {
-    std::erase_if(entries_, [this](const auto& named) { return !follows(named.first); });
-  }
 }
 
 void Docket::apply_statutes(Entry& entry) const {
@@ -93,36 +71,6 @@ void Docket::apply_statutes(Entry& entry) const {
   if (!wants_filters(statutes_.config->exabgp, entry.verdict.alert.rule)) {
     entry.verdict.filters.clear();
   }
-}
-
-void Docket::follow_rules(Entry& entry) const {
-  const Verdict& verdict = entry.verdict;
-  if (statutes_.upholds(*verdict.prefix, verdict.passed, verdict.proved)) {
-    entry.passes_since.reset();
-    if (entry.excused) {
-      entry.excused->to = std::min(entry.excused->to, last_reviewed_);
-    }
-  } else {
-    entry.passes_since = last_reviewed_;
-  }
-}
-
-// Not only at the reload: the news of the unban, or of a spell that hid the flood just then, may come later.
-void Docket::excuse_hidden_floods(const Sight& sight, Time now) {
-  for (auto& [name, entry] : entries_) {
-    if (entry.passes_since && entry.last_over <= *entry.passes_since + kLull && follows(name) &&
-        !lingers(name, entry, sight, now)) {
-      entry.excused = {*entry.passes_since, Time::max()};
-    }
-  }
-}
-
-bool Docket::lingers(const Name& name, const Entry& entry, const Sight& sight, Time now) const {
-  if (!follows(name)) {
-    return now > std::max(entry.last_over + kLingersAfter, entry.lasts_until);
-  }
-  return now > std::max(entry.last_over + kLull, entry.lasts_until) && !sight.hides(entry.last_over, now) &&
-         !(entry.excused && (entry.excused->is_recent(now) || sight.hides(entry.excused->to, now)));
 }
 
 bool Statutes::upholds(const Prefix& prefix, const Allowance& passed, const detect::Rate& proved) const {
@@ -162,7 +110,7 @@ std::optional<std::string> Statutes::refusal_of(const Prefix& prefix) const {
 void Docket::enter(const Conviction& conviction, const detect::Alert& alert, std::shared_ptr<const Findings> findings,
                    Time now) {
   const Name name(conviction.prefix, "");
-  if (statutes_.config->watch_only() && !follows(name)) {
+  if (statutes_.config->watch_only()) {
     return;
   }
   if (entries_.size() >= kMostEntries && !entries_.contains(name)) {
@@ -173,9 +121,9 @@ void Docket::enter(const Conviction& conviction, const detect::Alert& alert, std
   Entry& entry = found->second;
   Verdict& verdict = entry.verdict;
   const std::vector<TrafficKind> before = verdict.filters;
-  const bool is_another = is_new || conviction.began > entry.last_over + kLull;
-  // What an operator has unbanned does not come back with the next flood.
-  const bool has_own_filters = is_new || ((is_another || verdict.alert.id != alert.id) && follows(name));
+  const bool is_another = is_new || conviction.proved_from > entry.lasts_until;
+  const bool has_own_filters =
+      is_new || ((is_another || verdict.alert.id != alert.id) && unbanned_.contains(conviction.prefix));
   const bool is_proved_anew = is_another || verdict.passed != conviction.passed;
   const bool has_grown = share_of(conviction.proved, verdict.proved) > kGrowthTold;
   has_news_ = has_news_ || is_proved_anew || verdict.alert.id != alert.id;
@@ -184,35 +132,28 @@ void Docket::enter(const Conviction& conviction, const detect::Alert& alert, std
              .rate = is_proved_anew ? conviction.rate : verdict.rate,
              .passed = conviction.passed,
              .proved = is_proved_anew || has_grown ? conviction.proved : verdict.proved,
-             .began = is_another ? conviction.began : verdict.began,
-             .unseen_from = is_another ? conviction.unseen_from : verdict.unseen_from,
+             .proved_from = conviction.proved_from,
              .alert = alert,
              .findings = std::move(findings)};
   entry.last_over = std::max(entry.last_over, conviction.last_over);
   entry.lasts_until = conviction.lasting ? now + kLastsUnrenewed : now;
-  // It showed under those rules too, and was seen to end.
-  if (entry.excused && !conviction.lasting && conviction.last_over > entry.excused->from + kLull) {
-    entry.excused.reset();
-  }
   if (is_new) {
     apply_statutes(entry);
   }
   has_news_ = has_news_ || verdict.filters != before;
 }
 
-void Docket::enter_sum(const detect::Alert& alert, Time now) {
+void Docket::enter_sum(const detect::Alert& alert, std::shared_ptr<const Findings> findings, Time now) {
   if (statutes_.config->watch_only()) {
     return;
   }
   Entry& entry = entries_[{std::nullopt, alert.rule}];
   has_news_ = has_news_ || entry.verdict.alert.id != alert.id;
-  entry = {.verdict = {.rate = alert.rate,
-                       .began = alert.started,
-                       .alert = alert,
-                       .findings = std::make_shared<const Findings>()},
-           .last_over = alert.ended.value_or(now),
-           // An alert that is over by the time it is entered still gets its line.
-           .lasts_until = alert.active() ? Time::max() : now + kRenewalsTold};
+  entry = {
+      .verdict = {.rate = alert.rate, .proved_from = alert.started, .alert = alert, .findings = std::move(findings)},
+      .last_over = alert.ended.value_or(now),
+      // An alert that is over by the time it is entered still gets its line.
+      .lasts_until = alert.active() ? Time::max() : now + kRenewalsTold};
   apply_statutes(entry);
 }
 
@@ -232,7 +173,7 @@ void Docket::make_room(Time now) {
   }
 }
 
-std::optional<std::vector<Verdict>> Docket::review(Time now, const Sight& sight) {
+std::optional<std::vector<Verdict>> Docket::review(Time now) {
   if (std::ssize(entries_) > kFewEntries && now - last_reviewed_ < kReviewForEntry * std::ssize(entries_)) {
     return std::nullopt;
   }
@@ -249,12 +190,11 @@ std::optional<std::vector<Verdict>> Docket::review(Time now, const Sight& sight)
     return std::nullopt;
   }
   last_told_ = now;
-  excuse_hidden_floods(sight, now);
   std::vector<Verdict> verdicts;
-  for (const auto& [name, entry] : entries_) {
-    if (!entry.refusal || follows(name)) {
+  for (const Entry& entry : std::views::values(entries_)) {
+    if (!entry.refusal) {
       verdicts.emplace_back(entry.verdict).until = std::max(entry.last_over + linger, now);
-      verdicts.back().lingers = lingers(name, entry, sight, now);
+      verdicts.back().lingers = now > std::max(entry.last_over + kLingersAfter, entry.lasts_until);
     }
   }
   return verdicts;
@@ -265,7 +205,7 @@ std::string Docket::problem() const {
     return fmt::format("More than {} addresses are over their limits, and the rest are not banned.", kMostEntries);
   }
   for (const auto& [name, entry] : entries_) {
-    if (name.first && entry.refusal && !follows(name) && entry.lasts_until > last_told_) {
+    if (name.first && entry.refusal && entry.lasts_until > last_told_) {
       return fmt::format("{} is over its limit, but is not banned, as {}.", name.first->to_string(), *entry.refusal);
     }
   }

@@ -10,7 +10,6 @@
 #include <vector>
 
 #include "detector/act/inquiry.hpp"
-#include "detector/act/sight.hpp"
 #include "detector/act/verdict.hpp"
 
 namespace tallycast::act {
@@ -35,20 +34,17 @@ class Docket {
   /// Call it first, and whenever the rules or the prefixes change. It drops the bans that they no longer allow.
   void configure(const Statutes& statutes);
 
-  /// The prefixes whose floods an operator has unbanned. Their verdicts go on under rules that would ban nothing, or
-  /// the same flood would pass for the next under later ones. True if they have changed.
-  bool follow(std::set<ingest::Prefix> unbanned);
-  [[nodiscard]] bool follows(const ingest::Prefix& prefix) const { return unbanned_.contains(prefix); }
-  [[nodiscard]] bool follows_any_in(const ingest::Prefix& tracked) const;
+  /// The filters that an operator has lifted from these prefixes do not come back with their next floods.
+  void set_unbanned(std::set<ingest::Prefix> unbanned) { unbanned_ = std::move(unbanned); }
 
   void enter(const Conviction& conviction, const detect::Alert& alert, std::shared_ptr<const Findings> findings,
              Time now);
   /// For an alert on a group's sum, at least once a second while it is active.
-  void enter_sum(const detect::Alert& alert, Time now);
+  void enter_sum(const detect::Alert& alert, std::shared_ptr<const Findings> findings, Time now);
 
   /// Drops the bans that have served their linger. Returns all that are left if that is news, which a later `until` is
   /// only now and then.
-  std::optional<std::vector<Verdict>> review(Time now, const Sight& sight = {});
+  std::optional<std::vector<Verdict>> review(Time now);
   [[nodiscard]] bool empty() const { return entries_.empty(); }
   /// Names one flood that is proved and may not be banned, or is empty.
   [[nodiscard]] std::string problem() const;
@@ -60,20 +56,11 @@ class Docket {
     /// The flood counts as going on until then, so that no linger is too short for the next look to renew the ban.
     Time lasts_until;
     std::optional<std::string> refusal;
-    /// When the present rules came, if they do not uphold its proof.
-    std::optional<Time> passes_since;
-    /// The latest spell of rules under which an unbanned flood may not show, as when it is allowed.
-    std::optional<Spell> excused;
   };
   /// A prefix, or the name of a sum.
   using Name = std::pair<std::optional<ingest::Prefix>, std::string>;
 
-  [[nodiscard]] bool follows(const Name& name) const { return name.first && follows(*name.first); }
   void apply_statutes(Entry& entry) const;
-  void follow_rules(Entry& entry) const;
-  void excuse_hidden_floods(const Sight& sight, Time now);
-  [[nodiscard]] bool lingers(const Name& name, const Entry& entry, const Sight& sight, Time now) const;
-  void drop_if_watching();
   /// Drops the entries of floods that are over, except the oldest, whose bans may be in force.
   void make_room(Time now);
 

@@ -26,7 +26,8 @@ constexpr double kSamplesForCalm = 6;
 /// Evidence comes in looks, so the newest traffic is always missing.
 constexpr Duration kUnseen = std::chrono::milliseconds(150);
 constexpr Duration kLongestLag = std::chrono::seconds(5);
-/// Enough to prove 1.15 times the limit: whole periods for the edges that are lost, and samples for the noise.
+/// Enough to prove 1.15 times the limit: periods and spans for the edges that are lost, and samples for the noise.
+constexpr int kSpansKept = 8;
 constexpr int kPeriodsKept = 6;
 constexpr double kSamplesKept = 2000;
 constexpr double kMostSecondsOfSamples = 60;
@@ -105,7 +106,8 @@ void Evidence::forget(Time time) {
 
 void Evidence::trim(const Allowance& allowance, Time now) {
   const Seconds for_samples(std::min(kSamplesKept * weight_of(total(), allowance.limit), kMostSecondsOfSamples));
-  forget(now - kPeriodsKept * std::max<Duration>(allowance.period, std::chrono::seconds(1)) -
+  const Duration newest = spans_.empty() ? Duration() : spans_.rbegin()->first.second - spans_.rbegin()->first.first;
+  forget(now - kPeriodsKept * std::max<Duration>(allowance.period, std::chrono::seconds(1)) - kSpansKept * newest -
          std::chrono::duration_cast<Duration>(for_samples));
 }
 
@@ -165,12 +167,14 @@ std::optional<Evidence::Flood> Evidence::crest(const detect::Rate& limit, Time f
   std::optional<Flood> highest;
   double most = 0;
   Load load;
+  Time begin = from;
   for (const Span& span : spans) {
     load += span.load;
+    begin = std::min(begin, span.begin);
     if (const double ahead = load.seconds_at(limit) - Seconds(span.end - from).count();
         ahead > most && span.end > from) {
       most = ahead;
-      highest = {span.end, {from, span.end, load}, std::min(span.end - span.begin, kLongestLag)};
+      highest = {span.end, {begin, span.end, load}, std::min(span.end - span.begin, kLongestLag)};
     }
   }
   return highest;

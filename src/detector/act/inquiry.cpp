@@ -231,9 +231,7 @@ void Inquiry::convict(Suspect& suspect, const Prefix& prefix, std::span<const Sa
     if (!stretch.empty()) {
       rate = rate_of(stretch, heard_until_).value_or(rate_of(stretch, Time::max()).value_or(rate));
     }
-    // The first sample may be dated long before the flood, if its exporter had been silent.
-    suspect.conviction = {
-        .prefix = prefix, .rate = rate, .passed = terms_.allowance, .began = std::max(lead.begin, started_)};
+    suspect.conviction = {.prefix = prefix, .rate = rate, .passed = terms_.allowance, .proved_from = lead.begin};
     suspect.proof = {};
     suspect.choice.reset();
     if (terms_.flowspec && !stretch.empty()) {
@@ -242,9 +240,11 @@ void Inquiry::convict(Suspect& suspect, const Prefix& prefix, std::span<const Sa
   }
   Conviction& conviction = *suspect.conviction;
   conviction.last_over = suspect.flood->last_over;
-  const auto& [last_over, lead, lag] = *suspect.flood;
-  suspect.proof.add({is_new ? lead.begin : lead.begin - lag, last_over - Duration(1), lead.load}, grain());
-  suspect.proof.forget(last_over - 2 * terms_.allowance.period);
+  const auto& [begin, end, load] = suspect.flood->lead;
+  suspect.proof.add({begin, end - Duration(1), load}, grain());
+  suspect.proof.trim(terms_.allowance, end);
+  conviction.proved_from =
+      std::max(conviction.proved_from, suspect.proof.proof_since(terms_.allowance).value_or(Time::min()));
   conviction.proved = highest(conviction.proved, suspect.proof.most_within(terms_.allowance.period));
   if (terms_.flowspec && suspect.choice && !stretch.empty()) {
     suspect.choice->review(packets, looked_);
@@ -267,10 +267,7 @@ void Inquiry::report(Suspect& suspect, Time now, std::vector<Conviction>& convic
     }
     suspect.conviction->filters.assign(1, suspect.choice->largest());
   }
-  // A flood that was over before the alert began belongs to an earlier one, whose ban an operator may have lifted.
-  if (suspect.conviction->last_over + terms_.window + kShortestLaterFlood >= started_) {
-    convictions.push_back(*suspect.conviction);
-  }
+  convictions.push_back(*suspect.conviction);
   if (!suspect.conviction->lasting) {
     suspect.conviction.reset();
     suspect.flood.reset();

@@ -7,7 +7,6 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <span>
 #include <vector>
 
@@ -59,11 +58,9 @@ struct Conviction {
   Allowance passed;
   /// The most that surely passed within one of its periods.
   detect::Rate proved;
-  /// The start of the traffic that first proved it, or of the alert if that is later.
-  Time began;
+  /// The start of the newest stretch of traffic that proves it by itself.
+  Time proved_from;
   Time last_over;
-  /// As Sight::unseen_from(), which the caller asks.
-  std::set<Time> unseen_from;
   /// The flood may still go on.
   bool lasting = true;
 };

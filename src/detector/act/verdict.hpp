@@ -26,6 +26,8 @@ struct Verdict {
   Allowance passed;
   /// The most that surely passed within one of its periods, by which other rules can judge it.
   detect::Rate proved;
+  /// The start of the newest stretch of traffic that proves it by itself.
+  Time proved_from;
   /// When the ban ends, unless the flood is seen again.
   Time until;
   /// When its latest flood first showed. An unban since then holds for that flood.

@@ -114,6 +114,7 @@ void AttackTracker::run() {
     }
     const bool tidies = Clock::now() >= next_tidy || stopping;
     if (tidies) {
+      docket_.set_unbanned(actions_->unbanned());
       note_actions();
     }
     for (const std::uint64_t serial : std::exchange(changed_, {})) {
@@ -210,7 +211,7 @@ void AttackTracker::take(const detect::Alert& alert) {
       known_.erase({key, id});
     }
   } else {
-    docket_.enter_sum(alert, Clock::now());
+    docket_.enter_sum(alert, attack.findings(), Clock::now());
   }
 }
 

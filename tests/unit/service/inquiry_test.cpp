@@ -537,7 +537,7 @@ TEST(Inquiry, AVictimInABusyPrefixIsNamedAndALaterFloodIsANewOne) {
   scene.flows = {{1, 3, 21'000, 0s, 12s, kHttps}, {7, 7, 30'000, 2s, 3s}, {7, 7, 30'000, 7s, 8s}};
   scene.run(10ms, 12s);
   ASSERT_THAT(scene.names(), ElementsAre(kVictim));
-  EXPECT_THAT(scene.banned[kVictim].verdict.began - kZero, testing::AllOf(testing::Gt(6s), testing::Lt(7500ms)));
+  EXPECT_THAT(scene.banned[kVictim].verdict.proved_from - kZero, testing::AllOf(testing::Gt(6s), testing::Lt(8s)));
   ASSERT_EQ(scene.findings.victims.size(), 1U);
   EXPECT_EQ(scene.findings.victims[0].address.to_string(), "192.0.2.7");
 }
@@ -656,6 +656,34 @@ TEST(Docket, APrefixThatIsNoLongerAllowedIsBannedOnlyWhileItsFloodGoesOn) {
     EXPECT_EQ(bans_with({}), 1U);
     EXPECT_EQ(bans_with({Prefix::parse(kVictim)}), 0U);
     EXPECT_EQ(bans_with({}), is_over ? 0U : 1U);
+  }
+}
+
+TEST(Docket, AProofRestsOnTheNewestTrafficThatSuffices) {
+  Scene scene;
+  scene.flows = {{7, 7, 20'000, 0s, 6s}};
+  scene.run(10ms, 6s);
+  EXPECT_THAT(scene.banned.at(kVictim).verdict.proved_from - kZero,
+              testing::AllOf(testing::Gt(4s), testing::Lt(5500ms)));
+}
+
+TEST(Docket, TheFloodAfterAnUnbannedOneHasOnlyItsOwnFilters) {
+  for (const std::vector<TrafficKind>& first : {std::vector<TrafficKind>{{17, 53}}, std::vector<TrafficKind>()}) {
+    Scene scene;
+    scene.config.exabgp.flowspec = true;
+    scene.docket.configure({&scene.policy, &scene.config, &scene.table, scene.window});
+    const Prefix victim = Prefix::parse(kVictim);
+    const auto enter = [&](const std::vector<TrafficKind>& filters, Time now) {
+      // The next flood either follows a lull, or has an alert of its own.
+      const bool is_soon = !first.empty() && now > kZero;
+      const Conviction conviction{
+          .prefix = victim, .filters = filters, .proved_from = is_soon ? kZero : now, .last_over = now};
+      scene.docket.enter(conviction, {.id = is_soon ? 2U : 1U}, nullptr, now);
+    };
+    enter(first, kZero);
+    scene.docket.set_unbanned({victim});
+    enter({{17, 123}}, kZero + 10s);
+    EXPECT_THAT(scene.docket.review(kZero + 10s).value().at(0).filters, ElementsAre(TrafficKind{17, 123}));
   }
 }
 
