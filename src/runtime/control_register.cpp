@@ -1,6 +1,10 @@
-#include "protocol/control/register.hpp"
+#include "runtime/control_register.hpp"
+
+#include "runtime/driver.hpp"
 
 namespace tallycast {
+
+ControlRegister& register_of(const Node& node, std::uint8_t shard) { return driver_of(node).register_client(shard); }
 
 std::optional<Cell> ControlRegister::update(std::string_view name, const Cell& cached, const Change& change,
                                             Duration limit) {

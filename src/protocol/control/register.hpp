@@ -15,6 +15,9 @@ namespace tallycast {
 inline constexpr std::size_t kMaxCellNameBytes = 96;
 /// Anything larger goes into cells that are written once, and one more that names them.
 inline constexpr std::size_t kMaxCellBytes = std::size_t{4} << 20U;
+/// In one shard. A name that has been written counts for good.
+inline constexpr std::size_t kMaxCells = 8192;
+inline constexpr std::size_t kMaxRegisterBytes = std::size_t{64} << 20U;
 
 struct Cell {
   /// The history of the witnesses that answered. A restore begins another, in which versions may recur.
@@ -40,7 +43,7 @@ struct Swap {
 };
 
 /// Each cell is linearizable by itself. A call needs two witnesses and no switch, and blocks for at most `limit`.
-/// Any thread may call, except those that run a node's lanes. A name or value past its limit throws Error.
+/// Any thread may call, except those that run a node's lanes. A call that would pass a limit throws Error.
 class ControlRegister {
  public:
   /// Nothing if two witnesses did not answer. The value does not travel again while the cell equals `cached`, so

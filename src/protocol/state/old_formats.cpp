@@ -8,8 +8,6 @@ namespace tallycast::old_formats {
 namespace {
 
 constexpr std::uint8_t kWireVersion1 = 0xC1;
-constexpr std::uint8_t kWireVersion2 = 0xC2;
-constexpr std::uint8_t kWireVersion3 = 0xC3;
 constexpr std::size_t kSignature = 24;
 
 /// All that came before an update's block in version 1. It shares nothing with today's headers, so that those are free
@@ -59,7 +57,7 @@ Buffer convert_update(Bytes frame) {
     return convert_version_1(frame);
   }
   Buffer converted(frame.begin(), frame.end());
-  if (!frame.empty() && (frame[0] == kWireVersion2 || frame[0] == kWireVersion3)) {
+  if (!frame.empty() && frame[0] > kWireVersion1 && frame[0] < kWireVersion) {
     converted[0] = kWireVersion;
   }
   return converted;

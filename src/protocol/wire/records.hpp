@@ -6,12 +6,13 @@
 #include <vector>
 
 #include "protocol/wire/bytes.hpp"
+#include "protocol/wire/history.hpp"
 #include "protocol/wire/identity.hpp"
 #include "protocol/wire/sha256.hpp"
 
 namespace tallycast {
 
-inline constexpr std::uint32_t kDiskVersion = 4;
+inline constexpr std::uint32_t kDiskVersion = 5;
 
 enum class RecordType : std::uint8_t {
   /// Starts every file.
@@ -26,6 +27,8 @@ enum class RecordType : std::uint8_t {
   kImagePart,
   /// Ends each write to a log.
   kSynced,
+  /// One cell of the register.
+  kCell,
 };
 
 struct Format {
@@ -38,6 +41,8 @@ struct Format {
   /// A folder's logs count up from 1, and a checkpoint has the number of the first that follows it. Zero before
   /// version 4.
   std::uint64_t log = 0;
+  /// Empty before version 5.
+  History history;
   static void fields(auto& io, auto& m) {
     io(m.version, m.layout);
     if (m.version > 1) {
@@ -45,6 +50,9 @@ struct Format {
     }
     if (m.version > 3) {
       io(m.name, m.log);
+    }
+    if (m.version > 4) {
+      io(m.history);
     }
   }
 };

@@ -22,8 +22,8 @@ bool has_record_after_next(Bytes rest) {
 
 class FolderReader {
  public:
-  FolderReader(Context& context, Ledger& ledger, KnownLives& lives, Time now)
-      : context_(&context), ledger_(&ledger), lives_(&lives), now_(now) {}
+  FolderReader(Context& context, Ledger& ledger, KnownLives& lives, CellStore& cells, Time now)
+      : context_(&context), ledger_(&ledger), lives_(&lives), cells_(&cells), now_(now) {}
 
   void read(Bytes file) {
     is_checkpoint_ = files_++ == 0;
@@ -51,9 +51,14 @@ class FolderReader {
     const bool lacks_file = !all_read || has_gap_ || (expects_log_ && !has_log_);
     context_->metrics.damaged_files += lacks_file && context_->metrics.damaged_files == 0 ? 1 : 0;
     if (lacks_file || lost_records_ || (expects_image_ && !has_image_)) {
-      return {FolderState::kDamaged, cluster_, founded, last_log_ + 2, later_cluster_};
+      return {FolderState::kDamaged, cluster_, founded, last_log_ + 2, later_cluster_, history_};
     }
-    return {has_image_ ? FolderState::kWhole : FolderState::kEmpty, cluster_, founded, last_log_ + 1, later_cluster_};
+    return {has_image_ ? FolderState::kWhole : FolderState::kEmpty,
+            cluster_,
+            founded,
+            last_log_ + 1,
+            later_cluster_,
+            history_};
   }
 
  private:
@@ -94,6 +99,9 @@ class FolderReader {
             *ledger_, version_ < kDiskVersion ? old_formats::convert_image(image_) : std::move(image_), now_);
         image_ = {};
         return has_image_;
+      case RecordType::kCell:
+        lost_records_ = !cells_->load(record.payload) || lost_records_;
+        break;
       case RecordType::kSynced:
         take_synced(parse<Synced>(record.payload).value_or(Synced{}));
         break;
@@ -109,7 +117,10 @@ class FolderReader {
       return false;
     }
     version_ = format.version;
-    cluster_ = format.cluster == ClusterId{} ? cluster_ : format.cluster;
+    if (format.cluster != ClusterId{}) {
+      cluster_ = format.cluster;
+      history_ = format.history;
+    }
     expects_log_ = expects_log_ || (is_checkpoint_ && version_ > 1);
     first_log_ = is_checkpoint_ ? format.log : first_log_;
     has_log_ = has_log_ || (!is_checkpoint_ && format.log == first_log_);
@@ -145,6 +156,7 @@ class FolderReader {
   Context* context_;
   Ledger* ledger_;
   KnownLives* lives_;
+  CellStore* cells_;
   Time now_;
   std::size_t files_ = 0;
   bool is_checkpoint_ = false;
@@ -153,6 +165,7 @@ class FolderReader {
   Buffer image_;
   ClusterId cluster_{};
   ClusterId later_cluster_{};
+  History history_;
   std::optional<WitnessSet> founded_;
   bool expects_image_ = false;
   bool has_image_ = false;
@@ -192,8 +205,9 @@ void require_fit(const Format& format, const Cluster& cluster, std::size_t witne
   }
 }
 
-FolderContents read_folder(Context& context, Disk& disk, Ledger& ledger, KnownLives& lives, Time now) {
-  FolderReader reader(context, ledger, lives, now);
+FolderContents read_folder(Context& context, Disk& disk, Ledger& ledger, KnownLives& lives, CellStore& cells,
+                           Time now) {
+  FolderReader reader(context, ledger, lives, cells, now);
   return reader.result(disk.read([&reader](Bytes file) { reader.read(file); }));
 }
 

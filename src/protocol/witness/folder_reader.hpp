@@ -1,6 +1,7 @@
 // Loading a witness's folder into a ledger, and judging whether the folder is whole.
 #pragma once
 
+#include "protocol/control/cell_store.hpp"
 #include "protocol/state/ledger.hpp"
 #include "protocol/state/witnesses.hpp"
 #include "protocol/wire/records.hpp"
@@ -17,12 +18,14 @@ struct FolderContents {
   std::uint64_t next_log = 1;
   /// An identity that a log has and the checkpoint has not, as when a crash cut the acceptance of a loss short.
   ClusterId later_cluster{};
+  /// That of `cluster`. Empty before disk version 5.
+  History history;
 };
 
 /// Throws Error for a file of a later version, or of another layout or cluster name. Takes the view of one shard.
 void require_fit(const Format& format, const Cluster& cluster, std::size_t witness);
 
 /// Loads every record that can be read. Throws as require_fit().
-FolderContents read_folder(Context& context, Disk& disk, Ledger& ledger, KnownLives& lives, Time now);
+FolderContents read_folder(Context& context, Disk& disk, Ledger& ledger, KnownLives& lives, CellStore& cells, Time now);
 
 }  // namespace tallycast

@@ -20,15 +20,16 @@ constexpr std::size_t kLongestLog = 8;
 
 }  // namespace
 
-Log::Log(Context& context, Disk& disk, Follower& follower, KnownLives& lives)
+Log::Log(Context& context, Disk& disk, Follower& follower, KnownLives& lives, CellStore& cells)
     : context_(&context),
       disk_(&disk),
       follower_(&follower),
       lives_(&lives),
+      cells_(&cells),
       most_backlog_(std::clamp(2 * context.cluster.tuning.witness_retain_bytes, kLeastBacklog, kMostBacklog)) {}
 
 FolderContents Log::replay(Time now) {
-  const FolderContents found = read_folder(*context_, *disk_, follower_->ledger, *lives_, now);
+  const FolderContents found = read_folder(*context_, *disk_, follower_->ledger, *lives_, *cells_, now);
   segment_ = found.next_log;
   founded_ = found.founded;
   founded_.at(index_of(context_->self)) = found.state != FolderState::kEmpty;
@@ -37,8 +38,8 @@ FolderContents Log::replay(Time now) {
 
 void Log::start_file(Buffer& file) const {
   const std::string& name = context_->cluster.name;
-  const Format format{
-      kDiskVersion, context_->layout.digest(), context_->cluster_id, {name.begin(), name.end()}, segment_};
+  const Format format{kDiskVersion, context_->layout.digest(), context_->cluster_id, {name.begin(), name.end()},
+                      segment_,     context_->history};
   append_record(file, RecordType::kFormat, serialize(format));
   append_record(file, RecordType::kWitnessLives, serialize(lives_->all()));
 }
@@ -77,9 +78,9 @@ bool Log::overwhelmed() const {
 }
 
 bool Log::has_work() const {
-  return !pending_.empty() || trim_is_urgent_ || segment_bytes_ == 0 || cluster_logged_ != context_->cluster_id ||
-         lives_logged_ < follower_->ledger.streams.all().size() || lives_on_disk_ != lives_->all() ||
-         (!unsynced_.empty() && !awaits_checkpoint_);
+  return !pending_.empty() || cells_->has_changes() || trim_is_urgent_ || segment_bytes_ == 0 ||
+         cluster_logged_ != context_->cluster_id || lives_logged_ < follower_->ledger.streams.all().size() ||
+         lives_on_disk_ != lives_->all() || (!unsynced_.empty() && !awaits_checkpoint_);
 }
 
 Time Log::poll(bool may_checkpoint, std::vector<Stream*>& synced, Time now) {
@@ -133,6 +134,7 @@ void Log::begin_sync(Time now) {
   if (lives_on_disk_ != lives_->all()) {
     append_record(pending_, RecordType::kWitnessLives, serialize(lives_->all()));
   }
+  cells_->write_changes(pending_);
   if (std::exchange(trim_is_urgent_, false) ||
       (trimmed_at_ >= trim_logged_ && trimmed_at_ != kLongAgo && now - trim_logged_ >= kTrimInterval)) {
     log_trim();
@@ -202,6 +204,7 @@ void Log::end_sync(std::vector<Stream*>& synced) {
   }
   marks_.clear();
   lives_on_disk_ = sync.lives;
+  cells_->on_synced();
   segment_on_disk_ = true;
   synced_until_ = sync.counts ? sync.began : synced_until_;
   ++context_->metrics.disk_syncs;
@@ -257,8 +260,10 @@ void Log::advance_checkpoint(Time now) {
   if (const Buffer* const image = stage_ == Stage::kImaging ? images.image(image_) : nullptr) {
     Buffer file;
     start_file(file);
+    // The image comes last, so a checkpoint that has it is whole.
+    cells_->write_all(file);
     append_image(file, *image);
-    image_bytes_ = image->size();
+    image_bytes_ = file.size();
     disk_->checkpoint(std::move(file));
     stage_ = Stage::kWriting;
   }

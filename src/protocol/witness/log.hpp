@@ -1,4 +1,4 @@
-// Keeping a witness's ledger on disk.
+// Keeping a witness's ledger and cells on disk.
 #pragma once
 
 #include <cstdint>
@@ -16,7 +16,7 @@ namespace tallycast {
 /// Folds the log into a checkpoint when it has grown.
 class Log {
  public:
-  Log(Context& context, Disk& disk, Follower& follower, KnownLives& lives);
+  Log(Context& context, Disk& disk, Follower& follower, KnownLives& lives, CellStore& cells);
 
   /// See read_folder(). Nothing is written until the first poll, by which the context must know its cluster.
   FolderContents replay(Time now);
@@ -73,6 +73,7 @@ class Log {
   Disk* disk_;
   Follower* follower_;
   KnownLives* lives_;
+  CellStore* cells_;
   std::size_t most_backlog_;
 
   Buffer pending_;

@@ -32,7 +32,7 @@ WitnessMachine::WitnessMachine(Context& context, Disk& disk, Time now)
       self_(index_of(context.self)),
       link_(context, Interest::kAllTopics, {}),
       follower_(context, *this, link_, context.cluster.tuning.witness_retain_bytes, {}),
-      log_(context, disk, follower_, lives_),
+      log_(context, disk, follower_, lives_, cells_),
       receipts_(context, link_, follower_.ledger.streams, lives_),
       identity_(context, follower_.ledger.streams, log_.founded(), log_.replay(now)) {}
 
@@ -104,6 +104,7 @@ void WitnessMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
       follower_.repair_server.serve(from, *frame, [](const UpdateId&) { return Bytes{}; }, now);
       break;
     default:
+      acceptor_.receive(from, *frame, now);
       break;
   }
 }
@@ -340,6 +341,7 @@ Time WitnessMachine::learn(Time now) {
   life_ = named[self_] = life_after(lives_.all()[self_], context_->random());
   admit(self_, named);
   phase_ = Phase::kMerging;
+  acceptor_.merge(life_);
   for (Other& other : others_) {
     other.asked = other.is_long ? other.asked : kLongAgo;
   }
@@ -351,7 +353,7 @@ void WitnessMachine::merge(Time now) {
   const auto still_stands = [&](const Other& one) {
     return both([&one](const Other& other) { return !other.merge || one.heard >= other.merge->set_at; });
   };
-  const bool has_merged = std::ranges::all_of(others(), merged) && both(still_stands);
+  const bool has_merged = std::ranges::all_of(others(), merged) && both(still_stands) && acceptor_.has_merged();
   if (has_merged && lost_.is_missing()) {
     lost_.on_proved();
   }
@@ -451,6 +453,7 @@ Time WitnessMachine::poll(Time now) {
     trim(now);
     next = std::min(next, receipts_.poll(now - log_.synced_until() < kDiskStalled && !log_.untrimmed(), now));
   }
+  next = std::min(next, acceptor_.poll(phase_ == Phase::kActive && log_.lives_on_disk() == lives_.all(), now));
   narrow_intake(now);
   // While others may be saving, two snapshots from outside could each lack something of the other. A witness whose own
   // folder is whole may have heard of the other two's at different times.

@@ -9,6 +9,7 @@
 #include <optional>
 #include <utility>
 
+#include "protocol/control/acceptor.hpp"
 #include "protocol/witness/disk_reports.hpp"
 #include "protocol/witness/identity_check.hpp"
 #include "protocol/witness/log.hpp"
@@ -103,6 +104,8 @@ class WitnessMachine final : public Machine, private Follower::Host {
   std::size_t self_;
   SwitchLink link_;
   KnownLives lives_;
+  CellStore cells_;
+  Acceptor acceptor_{*context_, cells_, lives_};
   Follower follower_;
   Log log_;
   Receipts receipts_;

@@ -1,6 +1,6 @@
 // Data folders that earlier releases wrote. Every release must open them: fix the code, never the files.
 #include "protocol/wire/records.hpp"
-#include "runtime/test_hooks.hpp"
+#include "runtime/control_register.hpp"
 #include "unit/library/fixture.hpp"
 
 namespace tallycast {
@@ -52,6 +52,9 @@ TEST_F(OldFolders, EveryDiskVersionOpensWithItsTotals) {
     const auto reader = join(1);
     EXPECT_EQ(witness(0)->status().metric("damaged_files"), 0U);
     ASSERT_TRUE(holds(*reader, {kCheckpoint, kLog}));
+    for (const std::string name : {"1", "2"}) {
+      EXPECT_EQ(register_of(*reader, 0).read(name, {}, 60s).value().value, version < 5 ? "" : "cell " + name);
+    }
     // The publisher of those updates starts beside whatever its folder has, and adds nothing.
     const auto writer = join(0);
     ASSERT_EQ(writer->variable("traffic").publish(std::array{Entry{Key{1}, {}}}).get().outcome, Outcome::kSaved);
@@ -71,6 +74,8 @@ TEST_F(OldFolders, DISABLED_WriteThisVersion) {
     ASSERT_TRUE(eventually([&] { return witness(0)->status().ready; }));
     writer = join(0);
     ASSERT_EQ(writer->variable("traffic").publish(entries_in(part)).get().outcome, Outcome::kSaved);
+    const std::string name = std::to_string(part);
+    ASSERT_TRUE(register_of(*writer, 0).update(name, {}, [&](const Cell&) { return "cell " + name; }, 60s));
     const std::uint64_t syncs = witness(0)->status().metric("disk_syncs");
     ASSERT_TRUE(eventually([&] { return witness(0)->status().metric("disk_syncs") > syncs + 4; }));
   }

@@ -1,0 +1,164 @@
+#include "protocol/control/acceptor.hpp"
+
+#include <algorithm>
+
+#include "protocol/control/register.hpp"
+
+namespace tallycast {
+namespace {
+
+using Step = CellRequest::Step;
+
+constexpr std::size_t kPromises = 1024;
+constexpr std::size_t kMostWaiting = 4096;
+constexpr std::size_t kCopiedAtOnce = 32;
+/// Calls that were all promised the last room may all use it.
+constexpr std::size_t kAcceptSlack = 2;
+static_assert(kAcceptSlack * kMaxCells * (kMaxCellNameBytes + sizeof(Proposal)) < kMaxCellBytes, "a list must fit");
+
+}  // namespace
+
+Acceptor::Acceptor(Context& context, CellStore& cells, const KnownLives& lives)
+    : context_(&context), cells_(&cells), lives_(&lives), values_(context, Party::kAcceptor), promised_(kPromises) {}
+
+void Acceptor::merge(Life life) {
+  life_ = life;
+  for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
+    if (witness != index_of(context_->self)) {
+      sources_[witness] = {context_->make_token()};
+    }
+  }
+}
+
+void Acceptor::receive(NodeId from, const Frame& frame, Time now) {
+  if (frame.kind() == Kind::kCellRequest) {
+    context_->with<CellRequest>(frame, [&](const CellRequest& request) { on_request(from, request, now); });
+  } else if (frame.kind() == Kind::kCellReply && role_of(from) == Role::kWitness) {
+    context_->with<CellReply>(frame, [&](const CellReply& reply) { on_list(index_of(from), reply, now); });
+  } else {
+    values_.receive(from, frame, now);
+  }
+}
+
+void Acceptor::on_request(NodeId from, const CellRequest& request, Time now) {
+  if (request.name.size() > kMaxCellNameBytes || request.step > Step::kList) {
+    ++context_->metrics.dropped_malformed;
+  } else if (const std::pair key(from, request.token);
+             waiting_.size() < kMostWaiting || waiting_.contains(key) || role_of(from) == Role::kWitness) {
+    Waiting& waiting = waiting_[key] = {request, std::string(name_text(request.name)), now};
+    waiting.request.name = {};
+  }
+}
+
+std::optional<CellValue> Acceptor::fetch(Endpoint source, std::string_view name, const ValueId& id, Duration timeout,
+                                         Time now) {
+  const CellValue& held = cells_->find(name).value;
+  return held.id() == id ? held : values_.fetch(source, id, timeout, now);
+}
+
+std::optional<CellReply> Acceptor::vote(NodeId from, const Waiting& waiting, Time now) {
+  const auto& [request, name, asked] = waiting;
+  CellReply reply{.token = request.token, .sent_ns = request.sent_ns, .lives = lives_->all()};
+  // The time spent waiting here is no part of the round trip.
+  reply.sent_ns = static_cast<std::int64_t>(static_cast<std::uint64_t>(reply.sent_ns) + (now - asked).count());
+  if (request.step == Step::kList) {
+    const CellValue list(cells_->list());
+    values_.offer(list, now);
+    reply.accepted.value = list.id();
+    return reply;
+  }
+  Proposal proposal = request.proposal;
+  if (request.step == Step::kPrepare) {
+    proposal.ballot.lives = lives_->all();
+    reply.is_full = !cells_->has_room(name, proposal.value.bytes);
+  }
+  Ballot& promised = promised_[std::hash<std::string>()(name) % kPromises];
+  promised = std::max({promised, Ballot{lives_->all()}, cells_->find(name).accepted.ballot});
+  const bool has_voted = cells_->find(name).accepted == proposal && !cells_->find(name).is_copy;
+  if (request.step != Step::kRead && !has_voted) {
+    reply.is_refused = proposal.ballot < promised || proposal.ballot.lives != lives_->all() ||
+                       (request.step == Step::kAccept && !cells_->has_room(name, proposal.value.bytes, kAcceptSlack));
+    promised = reply.is_refused ? promised : proposal.ballot;
+    if (request.step == Step::kAccept && !reply.is_refused) {
+      const auto value = fetch({from, request.sender}, name, proposal.value, Duration(request.timeout_ns), now);
+      if (!value) {
+        return std::nullopt;
+      }
+      cells_->put(name, {proposal, *value});
+    }
+  }
+  const StoredCell& cell = cells_->find(name);
+  if (!cells_->is_on_disk(cell)) {
+    return std::nullopt;
+  }
+  values_.offer(cell.value, now);
+  reply.round = promised.round;
+  reply.accepted = cell.accepted;
+  reply.is_copy = cell.is_copy;
+  return reply;
+}
+
+void Acceptor::on_list(std::size_t witness, const CellReply& reply, Time now) {
+  const auto found = sources_.find(witness);
+  if (found != sources_.end() && reply.token == found->second.token && !found->second.list_id &&
+      reply.lives.at(index_of(context_->self)) == life_) {
+    found->second.list_id = reply.accepted.value;
+    found->second.timeout = timeout_after(reply, now);
+    found->second.ask_due = kNever;
+  }
+}
+
+bool Acceptor::copy_from(Endpoint witness, Source& source, Time now) {
+  if (!source.list_id) {
+    if (now >= source.ask_due) {
+      const CellRequest request{.token = source.token, .sent_ns = now.time_since_epoch().count(), .step = Step::kList};
+      context_->send(witness.node, request, witness.topic());
+      source.ask_due = now + source.timeout;
+    }
+    return false;
+  }
+  if (!source.list) {
+    source.list = values_.fetch(witness, *source.list_id, source.timeout, now);
+    Reader(source.list ? source.list->bytes() : Bytes{})(source.left);
+  }
+  bool has_stalled = values_.has_stalled(witness, *source.list_id, now);
+  // From the end, so that erasing moves only the few that are awaited.
+  for (std::size_t awaited = 0; awaited < std::min(source.left.size(), kCopiedAtOnce);) {
+    const auto cell = source.left.end() - 1 - static_cast<std::ptrdiff_t>(awaited);
+    if (const std::string_view name = name_text(cell->name); cell->accepted <= cells_->find(name).accepted) {
+      source.left.erase(cell);
+    } else if (const auto value = fetch(witness, name, cell->accepted.value, source.timeout, now)) {
+      cells_->put(name, {.accepted = cell->accepted, .value = *value, .is_copy = true});
+    } else {
+      has_stalled = has_stalled || values_.has_stalled(witness, cell->accepted.value, now);
+      ++awaited;
+    }
+  }
+  if (has_stalled) {
+    source = {context_->make_token(), now + source.timeout};
+  }
+  return source.list && source.left.empty();
+}
+
+Time Acceptor::poll(bool may_vote, Time now) {
+  std::erase_if(waiting_, [&](const auto& entry) {
+    const Waiting& waiting = entry.second;
+    const Endpoint sender{entry.first.first, waiting.request.sender};
+    // Witnesses that start together must be able to copy from each other.
+    const bool is_recovery = sender.party == Party::kAcceptor && waiting.request.step == Step::kList;
+    const std::optional<CellReply> reply = may_vote || is_recovery ? vote(sender.node, waiting, now) : std::nullopt;
+    if (reply) {
+      context_->send(sender.node, *reply, sender.topic());
+    }
+    return reply || now - waiting.asked > ValueExchange::kKept;
+  });
+  Time next = kNever;
+  for (auto source = sources_.begin(); source != sources_.end();) {
+    const bool is_done = copy_from(acceptor_at(source->first), source->second, now);
+    next = std::min(next, is_done ? now + kAtLeisure : source->second.ask_due);
+    source = is_done ? sources_.erase(source) : std::next(source);
+  }
+  return std::min(next, values_.poll(now));
+}
+
+}  // namespace tallycast

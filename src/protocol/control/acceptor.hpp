@@ -1,0 +1,69 @@
+// A witness's part in the register: the acceptor of CASPaxos, and its recovery. model/register.pml checks the rules.
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "protocol/control/cell_store.hpp"
+#include "protocol/control/value_exchange.hpp"
+#include "protocol/state/witnesses.hpp"
+
+namespace tallycast {
+
+class Acceptor {
+ public:
+  /// All three must outlive it.
+  Acceptor(Context& context, CellStore& cells, const KnownLives& lives);
+
+  /// Begins to copy what both other witnesses hold once they know this life, and so refuse all earlier ballots.
+  void merge(Life life);
+  [[nodiscard]] bool has_merged() const { return sources_.empty(); }
+
+  /// Ignores the kinds that are not its own.
+  void receive(NodeId from, const Frame& frame, Time now);
+  /// It may vote only while the witness has recovered, suspects no loss, and has on disk all the lives that it knows.
+  Time poll(bool may_vote, Time now);
+
+ private:
+  /// A request waits for its value, for the disk, or for the right to vote.
+  struct Waiting {
+    CellRequest request;
+    std::string name;
+    Time asked;
+  };
+  /// Another witness, whose cells are being copied.
+  struct Source {
+    std::uint64_t token = 0;
+    Time ask_due = kLongAgo;
+    Duration timeout = timers::kAssumedRoundTrip;
+    std::optional<ValueId> list_id;
+    std::optional<CellValue> list;
+    /// What is left of the list, into which the names point.
+    std::vector<ListedCell> left;
+  };
+
+  void on_request(NodeId from, const CellRequest& request, Time now);
+  void on_list(std::size_t witness, const CellReply& reply, Time now);
+  /// Safe to repeat. Gives nothing while the request must wait.
+  std::optional<CellReply> vote(NodeId from, const Waiting& waiting, Time now);
+  std::optional<CellValue> fetch(Endpoint source, std::string_view name, const ValueId& id, Duration timeout, Time now);
+  /// Returns true when nothing is left.
+  bool copy_from(Endpoint witness, Source& source, Time now);
+
+  Context* context_;
+  CellStore* cells_;
+  const KnownLives* lives_;
+  ValueExchange values_;
+  /// By a hash of the name. Cells that share one only refuse more, and a name that is never written takes no room.
+  std::vector<Ballot> promised_;
+  /// By sender and token.
+  std::map<std::pair<NodeId, std::uint64_t>, Waiting> waiting_;
+  Life life_{};
+  /// By witness.
+  std::map<std::size_t, Source> sources_;
+};
+
+}  // namespace tallycast

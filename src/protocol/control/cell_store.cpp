@@ -1,0 +1,88 @@
+#include "protocol/control/cell_store.hpp"
+
+#include <utility>
+
+#include "protocol/control/register.hpp"
+#include "protocol/state/invariant.hpp"
+#include "protocol/wire/records.hpp"
+
+namespace tallycast {
+namespace {
+
+struct CellRecord {
+  Bytes name;
+  Proposal accepted;
+  bool is_copy = false;
+  Bytes value;
+  static void fields(auto& io, auto& m) { io(m.name, m.accepted, m.is_copy, m.value); }
+};
+
+void append_cell(Buffer& file, std::string_view name, const StoredCell& cell) {
+  append_record(file, RecordType::kCell,
+                serialize(CellRecord{name_bytes(name), cell.accepted, cell.is_copy, cell.value.bytes()}));
+}
+
+}  // namespace
+
+const StoredCell& CellStore::find(std::string_view name) const {
+  const auto found = cells_.find(name);
+  return found == cells_.end() ? empty_ : found->second;
+}
+
+bool CellStore::has_room(std::string_view name, std::size_t bytes, std::size_t slack) const {
+  const std::size_t held = find(name).value.id().bytes;
+  return (cells_.contains(name) || cells_.size() < slack * kMaxCells) &&
+         (bytes <= held || bytes_ - held + bytes <= slack * kMaxRegisterBytes);
+}
+
+void CellStore::set(std::string_view name, StoredCell cell) {
+  StoredCell& held = cells_[std::string(name)];
+  TALLYCAST_ASSERT(cell.accepted >= held.accepted && cell.accepted.value == cell.value.id());
+  bytes_ = bytes_ - held.value.id().bytes + cell.value.id().bytes;
+  held = std::move(cell);
+}
+
+void CellStore::put(std::string_view name, StoredCell cell) {
+  cell.change = ++made_;
+  set(name, std::move(cell));
+  changed_.emplace(name);
+}
+
+Buffer CellStore::list() const {
+  std::vector<ListedCell> listed;
+  listed.reserve(cells_.size());
+  for (const auto& [name, cell] : cells_) {
+    listed.push_back({name_bytes(name), cell.accepted});
+  }
+  return listed.empty() ? Buffer{} : serialize(listed);
+}
+
+bool CellStore::load(Bytes record) {
+  const std::optional<CellRecord> cell = parse<CellRecord>(record);
+  if (!cell) {
+    return false;
+  }
+  const CellValue value(Buffer(cell->value.begin(), cell->value.end()));
+  if (value.id() != cell->accepted.value) {
+    return false;
+  }
+  if (cell->accepted >= find(name_text(cell->name)).accepted) {
+    set(name_text(cell->name), {cell->accepted, value, cell->is_copy});
+  }
+  return true;
+}
+
+void CellStore::write_all(Buffer& file) const {
+  for (const auto& [name, cell] : cells_) {
+    append_cell(file, name, cell);
+  }
+}
+
+void CellStore::write_changes(Buffer& file) {
+  for (const std::string& name : std::exchange(changed_, {})) {
+    append_cell(file, name, find(name));
+  }
+  written_ = made_;
+}
+
+}  // namespace tallycast

@@ -1,0 +1,55 @@
+// The cells that one witness holds, and which of them are on its disk.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "protocol/control/value.hpp"
+
+namespace tallycast {
+
+struct StoredCell {
+  Proposal accepted;
+  CellValue value;
+  /// It was taken from another witness in recovery, so it is no vote: a higher ballot may lie on a disk that is hidden.
+  bool is_copy = false;
+  /// The store's count of changes, when this one was made.
+  std::uint64_t change = 0;
+};
+
+class CellStore {
+ public:
+  /// An empty cell if there is none of that name.
+  [[nodiscard]] const StoredCell& find(std::string_view name) const;
+  /// Whether the cell could take a value of this size, with the register's limits multiplied by `slack`.
+  [[nodiscard]] bool has_room(std::string_view name, std::size_t bytes, std::size_t slack = 1) const;
+  /// The proposal must not be below the one that the cell has.
+  void put(std::string_view name, StoredCell cell);
+  /// Every cell, as a list of ListedCell. With no cells it is empty, and so need not be fetched.
+  [[nodiscard]] Buffer list() const;
+
+  /// Takes the payload of a record, in any order. Returns false if it is malformed.
+  bool load(Bytes record);
+  /// Appends a record for each cell.
+  void write_all(Buffer& file) const;
+  [[nodiscard]] bool has_changes() const { return !changed_.empty(); }
+  /// The same for those that have changed since the last call. Call on_synced() when they are on disk.
+  void write_changes(Buffer& file);
+  void on_synced() { synced_ = written_; }
+  [[nodiscard]] bool is_on_disk(const StoredCell& cell) const { return cell.change <= synced_; }
+
+ private:
+  void set(std::string_view name, StoredCell cell);
+
+  std::map<std::string, StoredCell, std::less<>> cells_;
+  StoredCell empty_;
+  std::size_t bytes_ = 0;
+  std::set<std::string> changed_;
+  /// Counts of changes: all, those handed to the disk, and those on it.
+  std::uint64_t made_ = 0;
+  std::uint64_t written_ = 0;
+  std::uint64_t synced_ = 0;
+};
+
+}  // namespace tallycast
