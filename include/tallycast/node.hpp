@@ -89,6 +89,7 @@ class Node {
 
  private:
   friend struct TestHooks;
+  friend Driver& driver_of(const Node& node) { return node.driver(); }
 
   std::unique_ptr<Driver> driver_;
 };

@@ -72,9 +72,10 @@ Driver::Driver(const Cluster& cluster, Role role, std::uint16_t id, const Place&
       loop_(socket_, Queue::kUrgent, egress_threads(cluster, role), *this) {
   for (const std::uint8_t shard : place.shards) {
     contexts_.emplace_back(view_of_shard(cluster, shard), place.node, loop_, std::bit_cast<Seed>(make_cluster_key()));
+    registers_.try_emplace(shard, contexts_.back(), loop_);
   }
   if (role != Role::kWitness) {
-    const auto receive = [this](NodeId from, Bytes datagram) { machine().receive(from, datagram, Clock::now()); };
+    const auto receive = [this](NodeId from, Bytes datagram) { pass_on(from, datagram); };
     fast_.emplace(cluster, node_id(role, id), socket_, egress_threads(cluster, role),
                   FastThread::FirstThread{[this] { wake(); }, receive});
   }
@@ -93,7 +94,17 @@ void Driver::start() {
   loop_.start(urgency);
 }
 
+RegisterClient& Driver::register_client(std::uint8_t shard) {
+  if (!registers_.contains(shard)) {
+    throw Error(fmt::format("this node has no part in shard {}", shard));
+  }
+  return registers_.at(shard);
+}
+
 void Driver::halt() {
+  for (auto& [shard, client] : registers_) {
+    client.close();
+  }
   loop_.halt();
   if (fast_) {
     fast_->halt();
@@ -175,8 +186,10 @@ void Driver::throttle(double datagrams_per_s) {
 }
 
 void Driver::pass_on(NodeId from, Bytes datagram) {
-  if (fast_) {
+  if (fast_ && Frame::is_for_fast_lane(datagram)) {
     fast_->take(from, datagram);
+  } else if (is_for_proposer(datagram) && registers_.contains(Frame::shard_of(datagram))) {
+    registers_.at(Frame::shard_of(datagram)).receive(from, datagram);
   } else {
     machine().receive(from, datagram, Clock::now());
   }

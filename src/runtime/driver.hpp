@@ -3,10 +3,12 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 
 #include "protocol/shards/shard_map.hpp"
+#include "runtime/control_register_client.hpp"
 #include "runtime/fast_thread.hpp"
 #include "runtime/loop.hpp"
 
@@ -31,6 +33,8 @@ class Driver : protected Loop::Work {
   [[nodiscard]] FastThread& fast() { return fast_.value(); }
   /// The meter runs here until either is destroyed.
   void add_meter(RateMeter& meter);
+  /// See register_of().
+  [[nodiscard]] RegisterClient& register_client(std::uint8_t shard);
   [[nodiscard]] virtual NodeStatus status();
   void impair(const Impairment& impairment);
   void cut(bool deaf, bool mute) { socket_.impairer().cut(deaf, mute); }
@@ -58,6 +62,8 @@ class Driver : protected Loop::Work {
   Socket socket_;
   Loop loop_;
   std::deque<Context> contexts_;
+  /// By shard.
+  std::map<std::uint8_t, RegisterClient> registers_;
   std::optional<FastThread> fast_;
   /// Tells meters whether the driver still exists.
   std::shared_ptr<Driver*> self_ = std::make_shared<Driver*>(this);

@@ -117,6 +117,11 @@ enum class Kind : std::uint8_t {
   kIdentity,
   // Between a witness and a replica.
   kPublished,
+  // With a witness's register.
+  kCellRequest,
+  kCellReply,
+  kValueRequest,
+  kValuePage,
   // The fast lane. A switch copies the first four without a stamp.
   kSignal = 64,
   kRates,
