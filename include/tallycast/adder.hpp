@@ -15,6 +15,8 @@
 
 namespace tallycast {
 
+class OnFork;
+
 /// Takes counts from one thread, with no lock, allocation or system call, and never drops any.
 /// The replica collects them at each tick. Get one from Variable::make_adder.
 ///
@@ -35,7 +37,7 @@ class Adder {
   Adder& operator=(Adder&&) = delete;
   ~Adder();
 
-  /// False, and nothing is added, if the key is out of range.
+  /// False, and nothing is added, if the key is out of range, or in the child of a fork().
   bool add(Key key, Counts counts) noexcept {
     if (raw(key) >= keys_) [[unlikely]] {
       return false;
@@ -46,7 +48,7 @@ class Adder {
     return true;
   }
   /// The same for many, whose keys must be in range.
-  void add(std::span<const Entry> entries) noexcept;
+  bool add(std::span<const Entry> entries) noexcept;
 
   /// The counts that are added from now on passed at this moment. It need not be later than the last. Counts that are
   /// over 650 ms old enter the totals but no rate, and a time that has not come is taken for the present.
@@ -87,6 +89,8 @@ class Adder {
   std::vector<Entry> queue_;
   std::unique_ptr<Overflow> overflow_;
   std::function<void()> when_full_;
+  /// Leaves the child of a fork() no key in range, which costs add() nothing.
+  std::unique_ptr<OnFork> on_fork_;
 
   /// The adding thread's. The queue has room up to `end_`, and unless `mark_waits_`, has the latest mark.
   alignas(64) std::atomic<std::size_t> head_{0};

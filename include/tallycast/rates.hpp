@@ -15,6 +15,7 @@
 #include "tallycast/cluster.hpp"
 #include "tallycast/limits.hpp"
 #include "tallycast/observer.hpp"
+#include "tallycast/process_bound.hpp"
 #include "tallycast/types.hpp"
 
 namespace tallycast {
@@ -23,6 +24,8 @@ inline constexpr Duration kMinWindow = std::chrono::milliseconds(1);
 inline constexpr Duration kMaxWindow = std::chrono::seconds(60);
 /// Traffic is dated this finely.
 inline constexpr Duration kRateBin = std::chrono::milliseconds(5);
+/// Counts whose interval is longer than this enter only the totals.
+inline constexpr Duration kMaxInterval = std::chrono::minutes(5);
 /// The most different windows in one query.
 inline constexpr std::size_t kMaxWindows = 16;
 inline constexpr unsigned kMaxMinSamples = 10;
@@ -75,6 +78,8 @@ struct RateQuery {
   std::vector<RateGroup> sums;
   /// A rate is over its limit only if it rests on this many entries of comparable size.
   unsigned min_samples = 1;
+  /// As in Limits. A meter leaves out the traffic of a replica that gives its key another name.
+  std::vector<KeyName> names;
 
   /// Throws Error, naming the group and the cause.
   void validate() const;
@@ -121,6 +126,23 @@ struct IngressShare {
   double share = 0;
 };
 
+/// Traffic that passed between two moments.
+struct DatedSum {
+  Time from;
+  Time to;
+  double bits = 0;
+  double packets = 0;
+
+  [[nodiscard]] bool empty() const { return bits == 0 && packets == 0; }
+  void add(const DatedSum& other) {
+    if (empty()) {
+      *this = other;
+    } else if (!other.empty()) {
+      *this = {std::min(from, other.from), std::max(to, other.to), bits + other.bits, packets + other.packets};
+    }
+  }
+};
+
 /// What a meter knows of one busy subject. Like all times in a report, these are on the clock of the node that gets it.
 struct RatePeak {
   Subject subject{};
@@ -139,6 +161,12 @@ struct RatePeak {
   std::uint8_t samples = 0;
   /// Up to five replicas that carry the most, largest first. Empty under the limit.
   std::vector<IngressShare> ingresses;
+  /// The longest interval of the counts that proved it over the limit. Those of the present may come that much later.
+  Duration interval{};
+  /// In a list: counts that the meter has taken since its last list. They are a lower bound.
+  DatedSum passed;
+  /// The meter's name for the key.
+  std::uint32_t name = 0;
 };
 
 /// Some replicas, of which only the first few are named.
@@ -172,6 +200,8 @@ struct SignalHealth {
   Duration clock_error{};
   /// Those that lose far more than the rest.
   SomeReplicas lossy;
+  /// These name a key otherwise than the meter does, so their traffic to it is in no rate.
+  SomeReplicas misnamed;
 };
 
 /// Says that a list is complete. Only this proves a rate low: a subject that no report mentions may have any rate.
@@ -197,6 +227,8 @@ struct RateCoverage {
 struct KeyRate {
   Key key{};
   Rate rate;
+  /// The meter's name for the key.
+  std::uint32_t name = 0;
 };
 
 /// Figures of the last whole second, for people to look at.
@@ -283,7 +315,7 @@ class RateMeter final {
  private:
   friend class Driver;
   class State;
-  std::unique_ptr<State> state_;
+  ProcessBound<std::unique_ptr<State>> state_;
   /// Destroying this takes the meter off its node, so it comes last.
   std::shared_ptr<void> attachment_;
 };

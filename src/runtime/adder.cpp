@@ -7,6 +7,7 @@
 
 #include "protocol/state/pages.hpp"
 #include "protocol/wire/small_counts.hpp"
+#include "runtime/fork.hpp"
 
 namespace tallycast {
 namespace {
@@ -142,7 +143,8 @@ Adder::Adder(std::uint32_t keys, std::size_t queue, std::function<void()> when_f
       mask_(std::bit_ceil(std::max<std::size_t>(queue, 2)) - 1),
       queue_(mask_ + 1),
       overflow_(std::make_unique<Overflow>(keys, expects_overflow ? Touch::kNow : Touch::kLater)),
-      when_full_(std::move(when_full)) {}
+      when_full_(std::move(when_full)),
+      on_fork_(std::make_unique<OnFork>([this] { keys_ = 0; })) {}
 
 Adder::~Adder() = default;
 
@@ -178,7 +180,10 @@ bool Adder::push_slowly(const Entry& entry) noexcept {
 
 void Adder::overflow(Key key, Counts counts) noexcept { overflow_->add(std::array{Entry{key, counts}}, marked_); }
 
-void Adder::add(std::span<const Entry> entries) noexcept {
+bool Adder::add(std::span<const Entry> entries) noexcept {
+  if (keys_ == 0) {
+    return false;
+  }
   while (!entries.empty()) {
     const std::size_t head = head_.load(std::memory_order_relaxed);
     const std::size_t count = std::min({entries.size(), end_ - head, queue_.size() - (head & mask_)});
@@ -187,10 +192,11 @@ void Adder::add(std::span<const Entry> entries) noexcept {
       head_.store(head + count, std::memory_order_release);
     } else if (!push(entries.front())) {
       overflow_->add(entries, marked_);
-      return;
+      break;
     }
     entries = entries.subspan(std::max<std::size_t>(count, 1));
   }
+  return true;
 }
 
 void Adder::collect(const Take& take) {

@@ -400,7 +400,7 @@ RateMeter::RateMeter(Watch& watch, const std::function<Freshness()>& /*unused*/,
   watch.set_step(kNoEntries);
 }
 
-RateMeter::~RateMeter() = default;
+RateMeter::~RateMeter() { state_.abandon_if_inherited(); }
 
 SignalSink& RateMeter::sink() { return *state_; }
 void RateMeter::set_plan(const RatePlan& plan) { state_->tables.offer(plan.table_); }

@@ -63,7 +63,7 @@ void RateQuery::validate() const {
 }
 
 Limits RateQuery::limits() const {
-  Limits limits{.general = limit.rate};
+  Limits limits{.general = limit.rate, .names = names};
   for (const RateGroup& group : each) {
     limits.groups.push_back({group.limit.rate, group.keys});
   }
