@@ -138,7 +138,7 @@ def sflow(lists):
         (sflow_datagram([frame_to(name, IP_BYTES) for name in names], SAMPLING_RATE), names) for names in groups
     ]
     for per_second in (2_500, 25_000):
-        with cluster_with(lists, 'sflow = "%s:%d"' % SFLOW) as cluster:
+        with cluster_with(lists, 'sflow = "%s:%d"\nexporter_hold_ms = 0' % SFLOW) as cluster:
             time_traffic(cluster, open_socket, messages, per_second, SAMPLING_RATE)
 
 
@@ -154,7 +154,9 @@ def files(lists):
 
 def changes(lists):
     for count in (1, 4_000, 40_000):
-        with cluster_with(lists, 'sflow = "%s:%d"' % SFLOW, "--spare-keys", max(count, 4096)) as cluster:
+        with cluster_with(
+            lists, 'sflow = "%s:%d"\nexporter_hold_ms = 0' % SFLOW, "--spare-keys", max(count, 4096)
+        ) as cluster:
             names = [f"100.{i >> 8}.{i & 255}.0/24" for i in range(count)]
             Path("more").write_text("\n".join(names))
             replica = cluster.replicas[0]
@@ -176,7 +178,7 @@ def rules(lists):
         )
 
     everything = '[[group]]\nname = "all"\nprefixes = ["0.0.0.0/0", "::/0"]\npps = 1_000_000\n'
-    with cluster_with(lists, 'sflow = "%s:%d"' % SFLOW) as cluster:
+    with cluster_with(lists, 'sflow = "%s:%d"\nexporter_hold_ms = 0' % SFLOW) as cluster:
         replica = cluster.replicas[0]
         for name, text, index, rule in (
             ("1,000 groups", groups(1000), 999 * 190, "g999"),

@@ -1,6 +1,8 @@
-"""Packets with transport headers, and captures of them."""
+"""Packets with transport headers, captures of them, and the stamps of sFlow."""
 
+import itertools
 import struct
+import time
 from ipaddress import ip_address
 
 SYN, ACK = 0x02, 0x10
@@ -27,6 +29,17 @@ def tcp(destination, port, flags, **more):
 
 def ethernet(packet):
     return struct.pack("!6s6sH", b"\2", b"\2\1", 0x0800 if packet[0] >> 4 == 4 else 0x86DD) + packet
+
+
+class Agent:
+    """Gives sFlow datagrams its address, their numbers and its uptime. Each agent may send to only one replica."""
+
+    def __init__(self, number=1):
+        self.address, self.numbers = 0x7F000000 + number, itertools.count(1)
+
+    def stamp(self, datagram):
+        uptime = int(time.monotonic() * 1000) % 2**32
+        return struct.pack("!6I", 5, 1, self.address, 0, next(self.numbers), uptime) + datagram[24:]
 
 
 def stream(make, per_second, start, end):

@@ -15,7 +15,7 @@ from ipaddress import ip_address
 import pytest
 from bgp import Speaker
 from harness import PROGRAM, eventually, sflow_datagram
-from packets import ACK, SYN, ethernet, ip_packet, stream, tcp, udp, write_pcap
+from packets import ACK, SYN, Agent, ethernet, ip_packet, stream, tcp, udp, write_pcap
 
 NET, VICTIM, NEIGHBOUR = "198.18.7.0/24", "198.18.7.7", "198.18.7.8"
 # A flood here ends each test. Once it is banned, whatever came before it has been judged.
@@ -75,15 +75,20 @@ def problems(replica):
 class Exporter:
     """Sends sFlow to one replica, which takes the sender's own port on another loopback address."""
 
-    def __init__(self, cluster, replica):
+    def __init__(self, cluster, replica, hold_ms=4):
+        self.agent = Agent(1 + replica)
         self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self.socket.bind(("127.0.0.1", 0))
         self.collector = ("127.0.0.2", self.socket.getsockname()[1])
-        source = '[[input]]\nreplicas = [%d]\nsflow = "%s:%d"\n' % (replica, *self.collector)
+        source = '[[input]]\nreplicas = [%d]\nsflow = "%s:%d"\nexporter_hold_ms = %d\n' % (
+            replica,
+            *self.collector,
+            hold_ms,
+        )
         cluster.file.write_text(cluster.file.read_text() + source)
 
     def send(self, datagram):
-        self.socket.sendto(datagram, self.collector)
+        self.socket.sendto(self.agent.stamp(datagram), self.collector)
 
     @contextmanager
     def running(self, flows, rate, every_s=0.004, encode=None):
@@ -116,9 +121,9 @@ def exporting(up):
     """Starts a cluster with an exporter at each of the replicas `at`."""
     exporters = []
 
-    def start(rules, at=(3,)):
+    def start(rules, at=(3,), holds_ms=(4, 4, 4, 4)):
         cluster = up(replicas=4, prefixes=[NET, LAST_NET], rules=rules)
-        exporters.extend(Exporter(cluster, replica) for replica in at)
+        exporters.extend(Exporter(cluster, *each) for each in zip(at, holds_ms))
         for replica in cluster.replicas:
             replica.restart()
         return cluster, *exporters
@@ -237,7 +242,7 @@ def test_sflow_bans_the_victim_and_not_the_prefix_that_is_busy_around_it(exporti
 
 
 def test_samples_that_an_exporter_sends_in_batches_are_no_flood(exporting, log):
-    cluster, prompt, batching = exporting(log.rules("pps = 20000"), at=(2, 3))
+    cluster, prompt, batching = exporting(log.rules("pps = 20000"), at=(2, 3), holds_ms=(4, 2000))
     flows = {to(VICTIM): 100_000}
     # Each batch has 1.6 s of the limit for the neighbour.
     with prompt.running(flows, 256), batching.running({to(NEIGHBOUR): 16_000}, 64, every_s=2):

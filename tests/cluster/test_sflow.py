@@ -66,7 +66,7 @@ def collecting(up, tmp_path):
         holder.bind(("127.0.0.1", 0))
         collectors = [(f"127.0.0.{2 + id}", holder.getsockname()[1]) for id in range(3)]
         for id, (host, port) in enumerate(collectors):
-            source = f'[[input]]\nreplicas = [{id}]\nsflow = "{host}:{port}"\n'
+            source = f'[[input]]\nreplicas = [{id}]\nsflow = "{host}:{port}"\nexporter_hold_ms = 0\n'
             cluster.file.write_text(cluster.file.read_text() + source)
         for replica in cluster.replicas:
             replica.restart()

@@ -79,7 +79,7 @@ def exporter():
 
 
 def listen_at_last_replica(cluster, exporter):
-    source = '[[input]]\nreplicas = [3]\nsflow = "%s:%d"\n' % exporter.getpeername()
+    source = '[[input]]\nreplicas = [3]\nsflow = "%s:%d"\nexporter_hold_ms = 0\n' % exporter.getpeername()
     cluster.file.write_text(cluster.file.read_text() + source)
     for replica in cluster.replicas:
         replica.restart()

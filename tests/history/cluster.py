@@ -131,6 +131,7 @@ def create(options: Namespace, prefixes: list[str], limit_pps: int) -> list[Node
             text = text.replace("[tuning]\n", f"[tuning]\n{setting}\n")
     for replica in range(options.replicas):
         text += f'\n[[input]]\nreplicas = [{replica}]\nsflow = "127.0.0.1:{FIRST_SFLOW_PORT + replica}"\n'
+        text += "exporter_hold_ms = 0\n"
     for node in nodes:
         if options.leaf_hosts and options.leaves and node.role in ("leaf", "replica"):
             host = f"127.0.1.{1 + node.id % options.leaves}"

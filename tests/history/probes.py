@@ -51,7 +51,7 @@ class Probes:
     def __init__(self, clients: Clients, spray_rate: float) -> None:
         self.clients = clients
         self.cluster = clients.cluster
-        self.traffic, self.sprayer = (Worker(Sender, len(self.cluster.replicas)) for _ in range(2))
+        self.traffic, self.sprayer = (Worker(Sender, len(self.cluster.replicas), n << 16) for n in (1, 2))
         self.scheduling = Worker(Scheduling)
         self.spray_rate = spray_rate
         self.next_flood_key = FIRST_FLOOD_KEY

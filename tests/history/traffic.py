@@ -30,7 +30,7 @@ COUNTED_KEYS = [batch[number % BATCH_KEYS] for number, batch in enumerate(BATCHE
 
 
 def datagrams_per_slot(replicas: int) -> int:
-    """Each ingress gets several in a tick. After a tick with none, it would take the next for held samples."""
+    """Each ingress gets several in a tick, since a datagram's samples reach back to the one before it."""
     return max(10, -(-replicas // 4))
 
 
@@ -48,13 +48,13 @@ def sample(address: int, sampling: int) -> bytes:
 
 
 def datagram(addresses: Sequence[int], sampling: int = 1) -> bytes:
-    """One sample for each address. With no sequence number and no uptime, no datagram is taken for a duplicate."""
+    """All of a datagram that follows its uptime, with one sample for each address."""
     samples = b"".join(sample(address, sampling) for address in addresses)
-    return struct.pack("!7I", 5, 1, 0x7F000001, 0, 0, 0, len(addresses)) + samples
+    return struct.pack("!I", len(addresses)) + samples
 
 
 class Exporter:
-    """Unlike `datagram`, it numbers its datagrams and samples, and gives its uptime in milliseconds."""
+    """Sends to one ingress. It numbers its datagrams, and gives its uptime in milliseconds."""
 
     def __init__(self, agent: int) -> None:
         self.agent = agent
@@ -62,10 +62,14 @@ class Exporter:
 
     def datagram(self, address: int, count: int) -> bytes:
         plain, numbers = sample(address, 1), range(self.samples + 1, self.samples + count + 1)
-        self.datagrams, self.samples = self.datagrams + 1, numbers[-1]
+        self.samples = numbers[-1]
         samples = b"".join(plain[:8] + struct.pack("!4I", number, 1, 1, number) + plain[24:] for number in numbers)
+        return self.stamp(struct.pack("!I", count) + samples)
+
+    def stamp(self, rest: bytes) -> bytes:
+        self.datagrams += 1
         uptime = (int(time.monotonic() * 1000) + self.agent * 7919) % 2**32
-        return struct.pack("!7I", 5, 1, self.agent, 0, self.datagrams, uptime, count) + samples
+        return struct.pack("!6I", 5, 1, self.agent, 0, self.datagrams, uptime) + rest
 
 
 class Flow:
@@ -100,7 +104,7 @@ class Flow:
 class Sender:
     """Sends in slots of 1 ms. A slot that it wakes too late for is left out, so it never sends a burst."""
 
-    def __init__(self, replicas: int) -> None:
+    def __init__(self, replicas: int, first_agent: int) -> None:
         self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self.replicas = range(replicas)
         self.count = datagrams_per_slot(replicas)
@@ -110,7 +114,8 @@ class Sender:
         self.batches_per_slot = 0
         self.sprayed: list[tuple[float, int]] = []
         self.random = random.Random(0)
-        self.exporters = [Exporter(0x7F000100 + replica) for replica in self.replicas]
+        self.exporters = [Exporter(first_agent + replica) for replica in self.replicas]
+        self.wanderers = [Exporter(first_agent + replicas + replica) for replica in self.replicas]
         with contextlib.suppress(PermissionError):  # Or on a busy machine, few floods would be on pace.
             os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
 
@@ -123,6 +128,9 @@ class Sender:
             self.sprayed.append((time.monotonic(), self.sprayed[-1][1] + self.batches_per_slot))
 
     def send(self, datagrams: Iterable[tuple[bytes, int]]) -> None:
+        self.send_stamped((self.exporters[replica].stamp(rest), replica) for rest, replica in datagrams)
+
+    def send_stamped(self, datagrams: Iterable[tuple[bytes, int]]) -> None:
         for payload, replica in datagrams:
             self.socket.sendto(payload, ("127.0.0.1", FIRST_SFLOW_PORT + replica))
 
@@ -155,8 +163,8 @@ class Sender:
             ingress = slot // turn_slots % len(self.replicas)
             for _ in range(self.count * (slot < slots)):
                 samples = round(CROWD_SHARE * PACKETS_AT_LIMIT)
-                queue.append((self.exporters[ingress].datagram(address_of(WANDERING_KEY) | 1, samples), ingress))
-            self.send(queue.popleft() for _ in range(min(len(queue), self.count * speed * (slot not in held))))
+                queue.append((self.wanderers[ingress].datagram(address_of(WANDERING_KEY) | 1, samples), ingress))
+            self.send_stamped(queue.popleft() for _ in range(min(len(queue), self.count * speed * (slot not in held))))
 
 
 class Scheduling:

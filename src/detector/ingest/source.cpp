@@ -98,7 +98,8 @@ std::vector<Trouble> Source::troubles() const {
                                                     "mirror, and mirror_from and mirror_to.",
                                                     *router, name_)});
   }
-  if (dropped_.at(now_)) {
+  // A source that knows of another cause has named it.
+  if (dropped_.at(now_) && std::ranges::count(troubles, "input_drops", &Trouble::cause) == 0) {
     troubles.push_back(
         {"input_drops",
          fmt::format("The kernel has dropped traffic of {}, as it came faster than it was read.", name_)});

@@ -160,11 +160,16 @@ std::string overlap_among(std::span<const std::string> interfaces);
 /// The names of the interfaces whose frames come to this one, as a bond's ports' do.
 std::vector<std::string> interfaces_below(const std::string& interface);
 
+inline constexpr Duration kLongestHold = std::chrono::minutes(1);
+
 struct SflowOptions {
   /// A numeric address and UDP port, as "192.0.2.1:6343" or "[2001:db8::1]:6343".
   std::string listen = "127.0.0.1:6343";
   /// Datagrams from other addresses are refused, since sFlow has no authentication. Empty: loopback only.
   std::vector<Prefix> exporters;
+  /// How long a sample may wait in its exporter before it enters a datagram, if the operator has said. Absent: the
+  /// standard's second.
+  std::optional<Duration> hold;
   Mirror inside;
   /// As the replica's last run had them. Another replica may have taken these over since.
   std::set<Print> shared;

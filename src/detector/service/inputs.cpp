@@ -14,6 +14,7 @@
 #include "detector/service/capture_start.hpp"
 #include "runtime/cluster_file.hpp"
 #include "runtime/scheduling.hpp"
+#include "runtime/thread.hpp"
 
 namespace tallycast::service {
 namespace {
@@ -89,9 +90,12 @@ Inputs::Inputs(const Settings& settings, std::uint16_t id, const Replica& replic
   }
 }
 
-void Inputs::use(const ingest::PrefixTable& table, const std::set<ingest::Prefix>& allowed) {
+void Inputs::use(const ingest::PrefixTable& table, const std::set<ingest::Prefix>& allowed,
+                 const std::function<void()>& between) {
   const std::tuple identity{table.keys(), table.changes_digest(), table.withheld(), allowed};
   if (adder_ == nullptr || std::exchange(table_, identity) == identity) {
+    const std::scoped_lock lock(mutex_);
+    between();
     return;
   }
   // The new matcher is built, and the old one freed, while the thread runs on.
@@ -99,6 +103,7 @@ void Inputs::use(const ingest::PrefixTable& table, const std::set<ingest::Prefix
   const bool starts_sparing = spared_ == nullptr && !allowed.empty();
   spared_ = starts_sparing ? &traffic_.make_adder() : spared_;
   const std::scoped_lock lock(mutex_);
+  between();
   const bool is_first = !tally_;
   if (tally_) {
     matcher = tally_->replace(matcher);
@@ -113,7 +118,7 @@ void Inputs::use(const ingest::PrefixTable& table, const std::set<ingest::Prefix
   }
   // This pull skips the backlog, so whatever comes after the call is counted.
   pull();
-  thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+  thread_ = start_thread([this](const std::stop_token& stop) { run(stop); });
 }
 
 void Inputs::run(const std::stop_token& stop) {

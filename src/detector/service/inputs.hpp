@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -38,8 +39,10 @@ class Inputs {
   ~Inputs() { stop(); }
 
   /// Counts by `table` from now on, and leaves the `allowed` parts of its prefixes out of their rates. The first call
-  /// starts the counting.
-  void use(const ingest::PrefixTable& table, const std::set<ingest::Prefix>& allowed);
+  /// starts the counting. It calls `between` once, when the adders have all that the old table counted, and are idle.
+  void use(
+      const ingest::PrefixTable& table, const std::set<ingest::Prefix>& allowed,
+      const std::function<void()>& between = [] {});
   /// Opens the captures whose start file has appeared, and the interfaces that were deleted and are back.
   void poll();
   /// Counts what has arrived, and no more after that.

@@ -80,7 +80,9 @@ class Site:
         self.cluster = harness.launch(folder, replicas=replicas, prefixes=prefixes, rules=self.rules(allow))
         self.replicas = self.cluster.replicas
         self.routers = {number: Router(number, rate) for number in ingresses}
-        inputs = "".join(f'\n[[input]]\nreplicas = [{n}]\nsflow = "127.0.0.1:{6400 + n}"\n' for n in ingresses)
+        inputs = "".join(
+            f'\n[[input]]\nreplicas = [{n}]\nsflow = "127.0.0.1:{6400 + n}"\nexporter_hold_ms = 15\n' for n in ingresses
+        )
         self.cluster.file.write_text(self.cluster.file.read_text() + inputs)
         for replica in self.replicas if ingresses else ():
             replica.restart()
