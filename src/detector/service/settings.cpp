@@ -77,6 +77,9 @@ InputSpec read_input(Section& section, const Cluster& cluster) {
     input.sflow.emplace().listen = read_address(section, "sflow", true);
     input.sflow->exporters = read_prefixes(section, "exporters");
     input.sflow->inside = input.inside;
+    if (section.read("exporter_hold_ms", input.sflow->hold); input.sflow->hold > ingest::kLongestHold) {
+      section.fail("exporter_hold_ms", "must be at most 60000");
+    }
   } else if (section.has("pcap")) {
     section.read("pcap", input.pcap);
     section.require("start_file", input.start_file);
