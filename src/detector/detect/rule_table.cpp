@@ -5,7 +5,7 @@
 namespace tallycast::detect {
 
 RuleTable::RuleTable(Rules rules, Duration window)
-    : plan_(rules.query(window)), rules_(std::move(rules)), window_(window) {
+    : plan_(rules.query(window)), rules_(std::move(rules)), names_(std::exchange(rules_.names, {})), window_(window) {
   for (std::vector<GroupRule>* const groups : {&rules_.each, &rules_.sums}) {
     for (GroupRule& group : *groups) {
       group.keys = std::vector<Key>();

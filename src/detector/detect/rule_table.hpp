@@ -2,6 +2,7 @@
 #pragma once
 
 #include "detector/detect/rules.hpp"
+#include "protocol/fast/key_names.hpp"
 #include "tallycast/rates.hpp"
 
 namespace tallycast::detect {
@@ -28,11 +29,17 @@ class RuleTable {
   }
   [[nodiscard]] Duration window(const Rule& rule) const { return rule.window.value_or(window_); }
   [[nodiscard]] unsigned min_samples() const { return rules_.min_samples; }
+  [[nodiscard]] const KeyNames& names() const { return names_; }
+  [[nodiscard]] std::uint32_t name_of(Subject subject) const {
+    const std::optional<Key> key = key_of(subject);
+    return key ? names_.of(*key) : 0;
+  }
 
  private:
   RatePlan plan_;
   /// Without their keys, which the plan has.
   Rules rules_;
+  KeyNames names_;
   Duration window_;
   Rule no_limit_;
 };

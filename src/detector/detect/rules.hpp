@@ -44,6 +44,7 @@ struct Rules {
   std::vector<GroupRule> sums;
   /// An alert must rest on this many entries of comparable size. An entry holds at least one sample.
   unsigned min_samples = 1;
+  std::vector<KeyName> names;
 
   /// What a meter must measure for these rules. Throws Error for a bad hold time.
   [[nodiscard]] RateQuery query(Duration window) const;
