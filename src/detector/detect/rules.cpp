@@ -34,7 +34,10 @@ void Rule::validate() const {
 }
 
 RateQuery Rules::query(Duration window) const {
-  return {limit_of(fallback, window), groups_of(each, window), groups_of(sums, window), min_samples};
+  if (within < kDefaultWithin || within > std::chrono::hours(1)) {
+    throw Error("detect_within_ms must be from 50 ms to an hour");
+  }
+  return {limit_of(fallback, window), groups_of(each, window), groups_of(sums, window), min_samples, names};
 }
 
 Limits Rules::limits() const { return query(RateLimit{}.window).limits(); }

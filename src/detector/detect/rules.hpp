@@ -14,6 +14,7 @@ namespace tallycast::detect {
 using tallycast::Rate;
 
 inline constexpr Duration kDefaultHold = std::chrono::seconds(2);
+inline constexpr Duration kDefaultWithin = std::chrono::milliseconds(50);
 /// The rule of the prefixes that are never flagged. No group may take its name.
 inline constexpr const char* kAllowName = "allow";
 
@@ -45,6 +46,8 @@ struct Rules {
   /// An alert must rest on this many entries of comparable size. An entry holds at least one sample.
   unsigned min_samples = 1;
   std::vector<KeyName> names;
+  /// Detection counts as weakened if a flag may take longer than this.
+  Duration within = kDefaultWithin;
 
   /// What a meter must measure for these rules. Throws Error for a bad hold time.
   [[nodiscard]] RateQuery query(Duration window) const;

@@ -47,11 +47,11 @@ void RateQuery::validate() const {
       }
     }
   }
-  absl::flat_hash_map<Subject, std::string_view> names;
+  absl::flat_hash_map<Subject, std::string_view> sum_names;
   for (const RateGroup& group : sums) {
     check_limit(group.name, group.limit);
     windows.insert(group.limit.window);
-    if (const auto [other, is_new] = names.try_emplace(subject_of_sum(group.name), group.name); !is_new) {
+    if (const auto [other, is_new] = sum_names.try_emplace(subject_of_sum(group.name), group.name); !is_new) {
       throw Error(other->second == group.name ? fmt::format("two limits on sums are named '{}'", group.name)
                                               : fmt::format("the names '{}' and '{}' have the same digest: change one",
                                                             other->second, group.name));
