@@ -18,7 +18,6 @@ using Seconds = std::chrono::duration<double>;
 /// real burst gets that far, so under one in a thousand will do, for a burst of the very size that is allowed.
 constexpr double kSurpriseOfRate = 18;
 constexpr double kSurpriseOfVolume = 5;
-constexpr double kSurpriseOfPart = 2;
 /// Fewer than a proof has, so that the unit which proved a flood is always found over its limit.
 constexpr double kDeviationsOfVolume = 2;
 /// A flood of twice the limit falls this many samples behind the limit about once in 14,000 lulls.
@@ -63,6 +62,11 @@ Load& Load::operator+=(const Load& other) {
   return *this;
 }
 
+Load Load::moved_by(double deviations) const {
+  return exactly(packets.sum + deviations * std::sqrt(packets.variance),
+                 bits.sum + deviations * std::sqrt(bits.variance));
+}
+
 double Load::seconds_at(const detect::Rate& limit) const { return share_of({bits.sum, packets.sum}, limit); }
 
 // Chernoff's bound for a Poisson count. A span is chosen to start at a sample, so one sample does not count.
@@ -104,6 +108,10 @@ void Evidence::forget(Time time) {
   std::erase_if(spans_, [time](const auto& span) { return span.first.second <= time; });
 }
 
+void Evidence::forget_after(Time time) {
+  std::erase_if(spans_, [time](const auto& span) { return span.first.second > time; });
+}
+
 void Evidence::trim(const Allowance& allowance, Time now) {
   const Seconds for_samples(std::min(kSamplesKept * weight_of(total(), allowance.limit), kMostSecondsOfSamples));
   const Duration newest = spans_.empty() ? Duration() : spans_.rbegin()->first.second - spans_.rbegin()->first.first;
@@ -138,21 +146,10 @@ std::optional<Time> Evidence::proof_since(const Allowance& allowance) const {
   return since;
 }
 
-bool Evidence::seems_to_pass(const Allowance& allowance) const {
-  bool passes = false;
-  walk_back(allowance.period, [&](Time, Duration, Duration periods, const Load& load) {
-    return passes = load.surprise(allowance.limit, periods) >= kSurpriseOfPart;
-  });
-  return passes;
-}
-
 detect::Rate Evidence::most_within(Duration period) const {
-  const auto surely = [](const Load::Estimate& amount) {
-    return amount.sum - kDeviationsOfVolume * std::sqrt(amount.variance);
-  };
   detect::Rate most;
   walk_back(period, [&](Time, Duration, Duration periods, const Load& load) {
-    most = highest(most, Load::exactly(surely(load.packets), surely(load.bits)).rate_over(periods));
+    most = highest(most, load.moved_by(-kDeviationsOfVolume).rate_over(periods));
     return false;
   });
   return most;
@@ -207,12 +204,12 @@ bool Evidence::has_calmed(const Flood& flood, const detect::Rate& limit, Time no
          kSamplesForCalm * weight_of(sampled, limit);
 }
 
-double Evidence::excess(const detect::Rate& limit, Time now) const {
+double Evidence::excess(const detect::Rate& limit, Time now, Duration hold) const {
   double most = 0;
   Load load;
   for (const auto& [times, part] : std::views::reverse(spans_)) {
     load += part;
-    most = std::max(most, load.seconds_at(limit) - Seconds(now - times.first).count());
+    most = std::max(most, load.seconds_at(limit) - Seconds(std::max(now - times.first - hold, hold)).count());
   }
   return most;
 }

@@ -24,6 +24,8 @@ struct Load {
   /// Of traffic that was counted, and not sampled.
   static Load exactly(double packets, double bits) { return {{packets}, {bits}}; }
   Load& operator+=(const Load& other);
+  /// With each sum raised by so many of its standard deviations.
+  [[nodiscard]] Load moved_by(double deviations) const;
 
   /// How long traffic at the limit would take to carry as much, in the unit that is further over.
   [[nodiscard]] double seconds_at(const detect::Rate& limit) const;
@@ -38,6 +40,8 @@ struct Span {
   Time begin;
   Time end;
   Load load;
+
+  static Span of(const ingest::Sample& sample) { return {sample.since, sample.time, Load::of(sample)}; }
 };
 
 /// The traffic that a limit allows within any one period.
@@ -71,13 +75,13 @@ class Evidence {
   void add(const Evidence& other);
   /// Drops the spans that ended by `time`.
   void forget(Time time);
+  /// Drops the spans that ended after `time`.
+  void forget_after(Time time);
   /// Drops the spans that are too old to be of use.
   void trim(const Allowance& allowance, Time now);
 
   /// Whether more than the allowance surely passed within one period. It rests on the newest spans.
   [[nodiscard]] std::optional<Time> proof_since(const Allowance& allowance) const;
-  /// The same by a weaker test, for a part of traffic that has been proved.
-  [[nodiscard]] bool seems_to_pass(const Allowance& allowance) const;
   /// For each unit, the most that surely passed within one period, as a rate. It rests on the newest spans.
   [[nodiscard]] detect::Rate most_within(Duration period) const;
   /// Moves the flood on while its traffic keeps up with the limit, or starts one on a proof. False if neither happened.
@@ -86,7 +90,8 @@ class Evidence {
   [[nodiscard]] bool has_calmed(const Flood& flood, const detect::Rate& limit, Time now) const;
 
   /// The most by which the traffic from any moment until `now` seems to pass the limit, in seconds at the limit.
-  [[nodiscard]] double excess(const detect::Rate& limit, Time now) const;
+  /// Spans are taken to begin `hold` later than they say, as they do if their exporter held nothing back.
+  [[nodiscard]] double excess(const detect::Rate& limit, Time now, Duration hold = {}) const;
   [[nodiscard]] Load total() const;
 
  private:

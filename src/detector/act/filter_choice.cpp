@@ -1,108 +1,172 @@
 #include "detector/act/filter_choice.hpp"
 
 #include <algorithm>
+#include <array>
 #include <chrono>
+#include <map>
 #include <ranges>
+#include <set>
+
+#include "detector/act/findings.hpp"
 
 namespace tallycast::act {
 namespace {
 
 using ingest::Sample;
 
-/// A kind that is over the limit has shown it after this many periods, and this long.
-constexpr int kPeriodsToShow = 2;
-constexpr Duration kLeastWait = std::chrono::seconds(1);
-constexpr std::size_t kMostCandidates = 16;
+constexpr Duration kLeastPatience = std::chrono::seconds(1);
+/// An estimate that is still within its noise after so many times the patience is taken as it is.
+constexpr int kMostPatiences = 3;
+constexpr double kDeviationsOfEstimate = 3;
+constexpr std::size_t kMostPackets = 1024;
+
+/// The rules that would drop a packet, from the narrowest to the blackhole. They may repeat.
+using Ladder = std::array<TrafficKind, 5>;
+
+Ladder ladder_of(const Sample& packet) {
+  const TrafficKind kind = TrafficKind::of(packet.captured());
+  if (!kind.can_match(packet.destination().family)) {
+    return {};
+  }
+  const TrafficKind any_flags{.protocol = kind.protocol, .source_port = kind.source_port, .fragment = kind.fragment};
+  const TrafficKind any_port{.protocol = kind.protocol, .tcp_flags = kind.tcp_flags};
+  return {{kind, kind.tcp_flags ? any_port : kind, any_flags, {.protocol = kind.protocol}, {}}};
+}
+
+struct Packet {
+  Span span;
+  Ladder ladder;
+};
+
+std::vector<Packet> parsed(std::span<const Sample> samples) {
+  std::vector<Packet> packets;
+  for (const Sample& sample : samples) {
+    packets.push_back({Span::of(sample), ladder_of(sample)});
+  }
+  return packets;
+}
+
+/// What each rule on one rung would drop of the packets that `counts` is true of, heaviest first.
+std::vector<std::pair<TrafficKind, Load>> loads_on(std::size_t rung, std::span<const Packet> packets,
+                                                   const detect::Rate& limit, const auto& counts) {
+  std::map<TrafficKind, Load> sums;
+  for (const Packet& packet : packets) {
+    if (counts(packet)) {
+      sums[packet.ladder.at(rung)] += packet.span.load;
+    }
+  }
+  std::vector<std::pair<TrafficKind, Load>> loads(sums.begin(), sums.end());
+  std::ranges::stable_sort(loads, std::greater(), [&](const auto& it) { return it.second.seconds_at(limit); });
+  return loads;
+}
+
+/// Whether the rule's traffic passes the allowance even without that of the heaviest narrower rules.
+bool is_needed(std::size_t rung, const TrafficKind& rule, std::vector<Packet> packets, const Allowance& allowance) {
+  std::erase_if(packets, [&](const Packet& packet) { return packet.ladder.at(rung) != rule; });
+  std::set<TrafficKind> narrower;
+  // With less traffic the proof needs a longer stretch, in which other rules may be the heaviest.
+  for (std::size_t before = SIZE_MAX; narrower.size() != before;) {
+    before = narrower.size();
+    Evidence left;
+    for (const Packet& packet : packets) {
+      if (std::ranges::none_of(packet.ladder, [&](const TrafficKind& it) { return narrower.contains(it); })) {
+        left.add(packet.span, allowance.grain());
+      }
+    }
+    const std::optional<Time> since = left.proof_since(allowance);
+    if (!since) {
+      return false;
+    }
+    for (std::size_t lower = 0; lower < rung; ++lower) {
+      const auto loads = loads_on(lower, packets, allowance.limit, [&](const Packet& packet) {
+        return packet.span.begin >= *since && packet.ladder.at(lower) != rule;
+      });
+      for (std::size_t i = 0; i < std::min(loads.size(), kMostFilters); ++i) {
+        narrower.insert(loads[i].first);
+      }
+    }
+  }
+  return true;
+}
+
+std::optional<TrafficKind> proved_rule(const std::vector<Packet>& packets, const Allowance& allowance) {
+  for (std::size_t rung = 0; rung < Ladder().size(); ++rung) {
+    for (const auto& [rule, load] : loads_on(rung, packets, allowance.limit, [](const Packet&) { return true; })) {
+      if (load.surprise(allowance.limit, allowance.period) > 0 && is_needed(rung, rule, packets, allowance)) {
+        return rule;
+      }
+    }
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
 FilterChoice::FilterChoice(const Allowance& allowance, std::span<const Sample> packets, Time now)
-    : allowance_(allowance), rest_(evidence_in(packets, std::nullopt)), rest_proved_(now) {}
-
-bool FilterChoice::counts_for(const std::optional<TrafficKind>& candidate, const TrafficKind& packet) const {
-  const auto has_it = [&](const TrafficKind& kind) { return kind.covers(packet); };
-  const auto is_narrower = [&](const TrafficKind& kind) {
-    return kind != *candidate && candidate->covers(kind) && has_it(kind);
-  };
-  return std::ranges::none_of(filters_, has_it) &&
-         (!candidate || (has_it(*candidate) && std::ranges::none_of(std::views::keys(candidates_), is_narrower)));
-}
-
-void FilterChoice::add(Evidence& evidence, const Sample& packet) const {
-  evidence.add({std::min(packet.since, packet.time), packet.time, Load::of(packet)}, allowance_.grain());
-}
-
-Evidence FilterChoice::evidence_in(std::span<const Sample> packets, const std::optional<TrafficKind>& kind) const {
-  Evidence evidence;
-  for (const Sample& packet : packets) {
-    if (counts_for(kind, TrafficKind::of(packet.captured()))) {
-      add(evidence, packet);
-    }
+    : allowance_(allowance),
+      patience_(std::max(2 * allowance.period, kLeastPatience) + usual_interval(packets)),
+      rest_proved_(now) {
+  std::ranges::for_each(packets, [this](const Sample& packet) { hear(packet); });
+  // Where there is only one kind, the proof of the ban is that of its rule.
+  const auto narrowest_rule = [](const Sample& packet) { return ladder_of(packet).front(); };
+  if (!packets.empty() && std::ranges::adjacent_find(packets, std::not_equal_to(), narrowest_rule) == packets.end()) {
+    drop(narrowest_rule(packets.front()));
   }
-  return evidence;
 }
 
 void FilterChoice::hear(const Sample& packet) {
   const TrafficKind kind = TrafficKind::of(packet.captured());
-  if (is_blackhole_ || !counts_for(std::nullopt, kind)) {
+  if (is_blackhole_ || std::ranges::any_of(filters_, [&](const TrafficKind& filter) { return filter.covers(kind); })) {
     return;
   }
-  add(rest_, packet);
-  for (auto& [candidate, evidence] : candidates_) {
-    if (counts_for(candidate, kind)) {
-      add(evidence, packet);
-    }
-  }
+  rest_.add(Span::of(packet), allowance_.grain());
+  packets_.push_back(packet);
+  thin(packets_, kMostPackets, allowance_.limit);
 }
 
-void FilterChoice::follow_rest(Time now) {
-  // Until the first rule, the rest is the victim's whole flood, which the inquiry follows.
-  if (!filters_.empty() && rest_.follow(allowance_, rest_flood_)) {
-    rest_proved_ = rest_proved_.value_or(now);
-  } else if (rest_flood_ && rest_.has_calmed(*rest_flood_, allowance_.limit, now)) {
-    rest_flood_.reset();
-    rest_proved_.reset();
-  }
-  rest_.trim(allowance_, now);
-  for (Evidence& evidence : std::views::values(candidates_)) {
-    evidence.trim(allowance_, now);
-  }
-}
-
-void FilterChoice::drop(const TrafficKind& kind, std::span<const Sample> packets) {
-  filters_.push_back(kind);
-  std::erase_if(candidates_, [&](const auto& other) { return kind.covers(other.first); });
-  rest_ = evidence_in(packets, std::nullopt);
-  rest_flood_.reset();
+void FilterChoice::drop(const TrafficKind& rule) {
+  filters_ = joined_filters(filters_.empty() ? std::vector{rule} : filters_, std::vector(rule.protocol ? 1 : 0, rule));
+  is_blackhole_ = filters_.empty();
+  rest_ = {};
   rest_proved_.reset();
+  std::ranges::for_each(std::exchange(packets_, {}), [this](const Sample& packet) { hear(packet); });
 }
 
-void FilterChoice::review(std::span<const Sample> packets, Time now) {
-  const Proposal proposal = propose(filters_, flood_in(packets, allowance_.limit), allowance_.limit);
-  if (candidates_.size() + proposal.kinds.size() > kMostCandidates) {
-    std::erase_if(candidates_, [&](const auto& it) { return std::ranges::count(proposal.kinds, it.first) == 0; });
+std::optional<TrafficKind> FilterChoice::estimated_rule(Time now) const {
+  // After a short flood, clients that are near the limit keep the victim's from seeming over for a good while.
+  Evidence later = rest_;
+  later.forget(*rest_proved_ + patience_ / 2);
+  if (now - *rest_proved_ < patience_ || packets_.empty() || !later.proof_since(allowance_)) {
+    return std::nullopt;
   }
-  for (const TrafficKind& kind : proposal.kinds) {
-    if (!candidates_.contains(kind)) {
-      candidates_.emplace(kind, evidence_in(packets, kind));
+  const Time from = std::max(*rest_proved_, now - kMostPatiences * patience_);
+  const double deviations = from > *rest_proved_ ? 0 : kDeviationsOfEstimate;
+  const std::chrono::duration<double> length = std::ranges::max(packets_, {}, &Sample::time).time - from;
+  const std::vector<Packet> packets = parsed(packets_);
+  for (std::size_t rung = 0; rung < Ladder().size(); ++rung) {
+    const auto loads = loads_on(rung, packets, allowance_.limit, [&](const Packet& it) { return it.span.end > from; });
+    if (!loads.empty() && loads[0].second.moved_by(deviations).seconds_at(allowance_.limit) > length.count()) {
+      const auto& [rule, load] = loads[0];
+      return load.moved_by(-deviations).seconds_at(allowance_.limit) > length.count() ? std::optional(rule)
+                                                                                      : std::nullopt;
     }
   }
-  largest_ = proposal.kinds.empty() ? largest_ : proposal.kinds.front();
-  follow_rest(now);
-  for (const TrafficKind& kind : proposal.kinds) {
-    const auto candidate = candidates_.find(kind);
-    if (rest_proved_ && candidate != candidates_.end() &&
-        ((proposal.is_whole && filters_.empty()) || candidate->second.seems_to_pass(allowance_))) {
-      drop(kind, packets);
-      follow_rest(now);
+  return std::nullopt;
+}
+
+void FilterChoice::review(Time now) {
+  std::erase_if(packets_, [&](const Sample& packet) { return packet.time < now - kMostPatiences * patience_; });
+  rest_.trim(allowance_, now);
+  while (is_open() || rest_.proof_since(allowance_)) {
+    rest_proved_ = rest_proved_.value_or(now);
+    std::optional<TrafficKind> rule = proved_rule(parsed(packets_), allowance_);
+    rule = rule ? rule : estimated_rule(now);
+    if (!rule) {
+      return;
     }
+    drop(*rule);
   }
-  const Time over_until = rest_flood_ ? rest_flood_->last_over : now;
-  if (rest_proved_ && ((proposal.kinds.empty() && !proposal.suffices) ||
-                       over_until - *rest_proved_ > std::max(kPeriodsToShow * allowance_.period, kLeastWait))) {
-    is_blackhole_ = true;
-    filters_.clear();
-  }
+  rest_proved_.reset();
 }
 
 }  // namespace tallycast::act

@@ -1,51 +1,47 @@
 // Chooses the Flowspec rules for one victim. It has no I/O and no clock.
 #pragma once
 
-#include <map>
 #include <optional>
 #include <span>
 #include <vector>
 
-#include "detector/act/findings.hpp"
+#include "detector/act/evidence.hpp"
+#include "detector/act/traffic_kind.hpp"
 
 namespace tallycast::act {
 
-/// The newest packets only propose a kind, since they may hold a burst of the victim's own clients that the limit
-/// allows. It is dropped once the traffic that no rule drops is proved to pass the allowance, and so does its own.
+/// A victim's own clients may send nearly all that the limit allows, so the proof of its ban says little of the attack.
+/// Each rule therefore needs that same proof, for the traffic that no narrower rules could drop. A blackhole is the
+/// widest rule.
 class FilterChoice {
  public:
-  /// `packets` are the victim's that have been heard so far, in order of time. Its traffic was proved at `now`.
+  /// `packets` are the victim's that have been heard so far. Its traffic was proved at `now`.
   FilterChoice(const Allowance& allowance, std::span<const ingest::Sample> packets, Time now);
 
   /// Each later packet, once.
   void hear(const ingest::Sample& packet);
-  /// `packets` are as above, and have some flood in them.
-  void review(std::span<const ingest::Sample> packets, Time now);
+  /// Call it whenever the victim's flood has moved on.
+  void review(Time now);
 
   /// It waits to learn which kind is the attack.
   [[nodiscard]] bool is_open() const { return filters_.empty() && !is_blackhole_; }
-  /// The best guess while it is open, for a flood that has ended meanwhile.
-  [[nodiscard]] const TrafficKind& largest() const { return largest_; }
-  /// Empty for a blackhole, which is final. They only grow.
+  /// Empty for a blackhole, which is final.
   [[nodiscard]] const std::vector<TrafficKind>& filters() const { return filters_; }
 
  private:
-  void follow_rest(Time now);
-  void drop(const TrafficKind& kind, std::span<const ingest::Sample> packets);
-  /// Of the packets that neither a rule nor a narrower candidate has, those of this kind, or of any.
-  [[nodiscard]] Evidence evidence_in(std::span<const ingest::Sample> packets,
-                                     const std::optional<TrafficKind>& kind) const;
-  [[nodiscard]] bool counts_for(const std::optional<TrafficKind>& candidate, const TrafficKind& packet) const;
-  void add(Evidence& evidence, const ingest::Sample& packet) const;
+  /// For traffic that stays over the limit though no rule is proved: the narrowest that is over it, by estimate.
+  [[nodiscard]] std::optional<TrafficKind> estimated_rule(Time now) const;
+  /// A rule with no protocol is the blackhole.
+  void drop(const TrafficKind& rule);
 
   Allowance allowance_;
+  /// A kind that is well over the limit has been proved after this long.
+  Duration patience_;
   std::vector<TrafficKind> filters_;
   bool is_blackhole_ = false;
-  std::map<TrafficKind, Evidence> candidates_;
-  TrafficKind largest_;
-  /// The traffic that no rule drops, and since when it has been proved.
+  /// The traffic that no rule drops: a sample of its recent packets, their sums, and since when those are a proof.
+  std::vector<ingest::Sample> packets_;
   Evidence rest_;
-  std::optional<Evidence::Flood> rest_flood_;
   std::optional<Time> rest_proved_;
 };
 

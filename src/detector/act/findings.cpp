@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <map>
+#include <random>
 
 namespace tallycast::act {
 namespace {
@@ -17,11 +18,11 @@ constexpr std::size_t kSamplesForVictim = 4;
 constexpr std::size_t kSamplesForField = 3;
 constexpr std::size_t kSamplesForRate = 16;
 constexpr double kLeastShownField = 0.02;
-/// A filter names a port only if that takes this much of the flood, so that a few filters can take all of it.
-constexpr double kLeastFilteredField = 0.2;
 constexpr double kSurpriseOfVictim = 2;
+constexpr double kLeftByThinning = 0.75;
 constexpr double kNearlyAll = 0.9;
-constexpr double kWholeFlood = 0.99;
+/// A sample with no time reaches an actor with a longer interval than this.
+constexpr Duration kLongestInterval = std::chrono::minutes(30);
 constexpr std::size_t kMostShown = 16;
 
 struct Seen {
@@ -90,14 +91,14 @@ void blur(std::vector<Seen>& seen, Field TrafficKind::* field, double least) {
   }
 }
 
-std::vector<KindShare> kinds_of(std::span<const Sample> samples, const detect::Rate& limit, double least_field) {
+std::vector<KindShare> kinds_of(std::span<const Sample> samples, const detect::Rate& limit) {
   std::vector<Seen> seen = weigh(samples, limit);
   const double total = load_of(samples).seconds_at(limit);
-  blur(seen, &TrafficKind::source_port, least_field * total);
-  blur(seen, &TrafficKind::tcp_flags, least_field * total);
+  blur(seen, &TrafficKind::source_port, kLeastShownField * total);
+  blur(seen, &TrafficKind::tcp_flags, kLeastShownField * total);
   std::vector<KindShare> kinds;
   for (const auto& [kind, part] : parts_by(seen, &Seen::kind)) {
-    if (kinds.empty() || (part.load >= total * least_field / 2 && kinds.size() < kMostShown)) {
+    if (kinds.empty() || (part.load >= total * kLeastShownField / 2 && kinds.size() < kMostShown)) {
       kinds.push_back({kind, part.load / total});
     }
   }
@@ -105,6 +106,48 @@ std::vector<KindShare> kinds_of(std::span<const Sample> samples, const detect::R
 }
 
 }  // namespace
+
+void thin(std::vector<Sample>& samples, std::size_t most, const detect::Rate& limit) {
+  if (samples.size() <= most) {
+    return;
+  }
+  thread_local std::minstd_rand random(std::random_device{}());
+  const auto chance = [] { return std::uniform_real_distribution<>()(random); };
+  const auto weight_of = [unit = limit != detect::Rate{} ? limit : detect::Rate{.packets_per_s = 1}](const Sample& it) {
+    return Load::of(it).seconds_at(unit);
+  };
+  std::ranges::stable_sort(samples, {}, &Sample::time);
+  double step = 0;
+  for (const Sample& sample : samples) {
+    step += weight_of(sample) / (kLeftByThinning * static_cast<double>(most));
+  }
+  auto kept = samples.begin();
+  for (auto next = samples.begin(); next != samples.end(); ++kept) {
+    *kept = *next++;
+    double weight = weight_of(*kept);
+    for (; next != samples.end() && weight < step; ++next) {
+      weight += weight_of(*next);
+      *kept = chance() * weight < weight_of(*next) ? *next : *kept;
+    }
+    if (weight > 0) {
+      kept->packets =
+          static_cast<std::uint64_t>(static_cast<double>(kept->packets) * weight / weight_of(*kept) + chance());
+    }
+  }
+  samples.erase(kept, samples.end());
+}
+
+Duration usual_interval(std::span<const Sample> samples) {
+  std::vector<Duration> lengths;
+  for (const Sample& sample : samples) {
+    if (sample.time - sample.since < kLongestInterval) {
+      lengths.push_back(sample.time - sample.since);
+    }
+  }
+  const auto usual = lengths.begin() + (std::ssize(lengths) - 1) / 2;
+  std::ranges::nth_element(lengths, usual);
+  return lengths.empty() ? Duration::zero() : *usual;
+}
 
 // Kadane's search for the best run. A flood in either unit must be found, whatever came before it in the other.
 std::span<const Sample> flood_in(std::span<const Sample> samples, const detect::Rate& limit) {
@@ -128,11 +171,7 @@ std::span<const Sample> flood_in(std::span<const Sample> samples, const detect::
 
 // The first sample may be dated long before the flood, if its exporter had been silent, so the usual wait stands in.
 Span span_of(std::span<const Sample> flood) {
-  std::vector<Duration> waits;
-  std::ranges::transform(flood, std::back_inserter(waits), [](const Sample& one) { return one.time - one.since; });
-  const auto usual = waits.begin() + std::ssize(waits) / 2;
-  std::ranges::nth_element(waits, usual);
-  return {flood.front().time - std::max(*usual, Duration(1)), flood.back().time, load_of(flood)};
+  return {flood.front().time - std::max(usual_interval(flood), Duration(1)), flood.back().time, load_of(flood)};
 }
 
 // The first tick only marks the start, because the flood began at some point inside it.
@@ -143,13 +182,13 @@ std::optional<detect::Rate> rate_of(std::span<const Sample> flood, Time heard_un
   if (timed.size() < kSamplesForRate) {
     return std::nullopt;
   }
-  return load_of(timed).rate_over(timed.back().time - flood.front().time);
+  return load_of(timed).rate_over(timed.back().time - std::min(flood.front().time, span_of(timed).begin));
 }
 
 Findings describe(std::span<const Sample> flood, const detect::Rate& limit) {
   const Span span = span_of(flood);
   const double total = span.load.seconds_at(limit);
-  Findings findings{.kinds = kinds_of(flood, limit, kLeastShownField)};
+  Findings findings{.kinds = kinds_of(flood, limit)};
   const auto hosts = parts_by(weigh(flood, limit), &Seen::destination);
   for (const auto& [address, part] : hosts) {
     const bool is_over = part.samples >= kSamplesForVictim && part.load > Seconds(span.end - span.begin).count();
@@ -191,47 +230,6 @@ Prefix narrowest(std::span<const Sample> flood, const detect::Rate& limit) {
     prefix = Prefix(middle->destination, prefix.length() - 1);
   }
   return prefix;
-}
-
-Proposal propose(std::vector<TrafficKind> filters, std::span<const Sample> flood, const detect::Rate& limit) {
-  Proposal proposal;
-  const Span span = span_of(flood);
-  std::vector<Sample> rest(flood.begin(), flood.end());
-  while (true) {
-    for (const TrafficKind& filter : filters) {
-      std::erase_if(rest, [&](const Sample& sample) { return filter.covers(TrafficKind::of(sample.captured())); });
-    }
-    if (!filters.empty() && load_of(rest).surprise(limit, span.end - span.begin) < kSurpriseOfVictim) {
-      proposal.suffices = true;
-      return proposal;
-    }
-    const TrafficKind largest = kinds_of(rest, limit, kLeastFilteredField).front().kind;
-    Load own;
-    for (const Sample& sample : rest) {
-      own += largest.covers(TrafficKind::of(sample.captured())) ? Load::of(sample) : Load{};
-    }
-    // Where kinds pass the limit only together, the largest may well be the victim's own clients.
-    const bool is_whole = own.seconds_at(limit) > kWholeFlood * span.load.seconds_at(limit);
-    const bool is_attack = is_whole || own.surprise(limit, span.end - span.begin) > kSurpriseOfVictim;
-    if (!is_attack || !largest.can_match(flood.front().destination().family) || filters.size() == kMostFilters) {
-      return proposal;
-    }
-    proposal.is_whole = proposal.is_whole || is_whole;
-    proposal.kinds.push_back(largest);
-    filters.push_back(largest);
-  }
-}
-
-std::vector<TrafficKind> joined_filters(std::vector<TrafficKind> filters, const std::vector<TrafficKind>& more) {
-  if (filters.empty() || more.empty()) {
-    return {};
-  }
-  for (const TrafficKind& kind : more) {
-    if (std::ranges::none_of(filters, [&](const TrafficKind& filter) { return filter.covers(kind); })) {
-      filters.push_back(kind);
-    }
-  }
-  return filters.size() > kMostFilters ? std::vector<TrafficKind>() : filters;
 }
 
 }  // namespace tallycast::act

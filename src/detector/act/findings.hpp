@@ -12,9 +12,6 @@
 
 namespace tallycast::act {
 
-/// A victim that would need more Flowspec rules than this is blackholed.
-inline constexpr std::size_t kMostFilters = 4;
-
 struct Victim {
   ingest::Address address;
   /// Of the prefix's traffic, in bits or packets, whichever is further over its limit.
@@ -33,6 +30,12 @@ struct Findings {
   std::vector<KindShare> kinds;
 };
 
+/// If there are more than `most`, merges light samples with their neighbours in time, so that one of each run stands
+/// for all of it.
+void thin(std::vector<ingest::Sample>& samples, std::size_t most, const detect::Rate& limit);
+/// The median length of the intervals of the samples that have one.
+Duration usual_interval(std::span<const ingest::Sample> samples);
+
 /// `samples` are in order of time. Returns those of the stretch in which they most exceed 0.8 of the limit.
 std::span<const ingest::Sample> flood_in(std::span<const ingest::Sample> samples, const detect::Rate& limit);
 
@@ -40,27 +43,13 @@ std::span<const ingest::Sample> flood_in(std::span<const ingest::Sample> samples
 
 /// The flood's traffic, and about when it passed.
 Span span_of(std::span<const ingest::Sample> flood);
-/// Leaves out what came after `heard_until`, since some ingress's share of that is missing. Empty if too little is
-/// left.
+/// Over a span that holds the samples' intervals. Leaves out what came after `heard_until`, since some ingress's share
+/// of that is missing. Empty if too little is left.
 std::optional<detect::Rate> rate_of(std::span<const ingest::Sample> flood, Time heard_until);
 Findings describe(std::span<const ingest::Sample> flood, const detect::Rate& limit);
 /// Whether the busiest address, from the start of its own flood until `known`, is over the limit by itself.
 bool has_victim(std::span<const ingest::Sample> flood, const detect::Rate& limit, Time known);
 /// The narrowest prefix that takes nearly all of the flood, and enough of it to be over the limit.
 ingest::Prefix narrowest(std::span<const ingest::Sample> flood, const detect::Rate& limit);
-
-struct Proposal {
-  /// Largest first. Each is over the limit by itself, as far as the flood's own span shows.
-  std::vector<TrafficKind> kinds;
-  /// What they leave is under the limit.
-  bool suffices = false;
-  /// The flood has nothing but the first.
-  bool is_whole = false;
-};
-/// Further kinds to drop beside `filters`, up to kMostFilters in all.
-Proposal propose(std::vector<TrafficKind> filters, std::span<const ingest::Sample> flood, const detect::Rate& limit);
-
-/// Filters only grow while a ban lasts, and a blackhole, which has none, stays one.
-std::vector<TrafficKind> joined_filters(std::vector<TrafficKind> filters, const std::vector<TrafficKind>& more);
 
 }  // namespace tallycast::act

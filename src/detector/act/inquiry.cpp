@@ -149,26 +149,34 @@ std::vector<Conviction> Inquiry::judge(const Look& look) {
 void Inquiry::judge_address(const Address& address, Suspect& suspect) {
   if (suspect.evidence.follow(terms_.allowance, suspect.flood)) {
     had_victim_ = true;
-    const bool needs_packets = !suspect.conviction || suspect.choice;
     const auto is_its = [&](const Address& other) { return other == address; };
     convict(suspect, Prefix(address, address.width()),
-            needs_packets ? filtered(samples_, is_its) : std::vector<Sample>());
+            !suspect.conviction ? filtered(samples_, is_its) : std::vector<Sample>());
   }
 }
 
 // Leaves out every address that seems to be over the limit by itself, or its neighbours would be banned with it.
 void Inquiry::judge_spread(Time now) {
   const detect::Rate& limit = terms_.allowance.limit;
+  const Duration hold = usual_interval(samples_);
   std::set<Address> apart;
   Evidence together = spread_.evidence;
   for (const auto& [address, suspect] : addresses_) {
-    if (suspect.flood || suspect.evidence.excess(limit, now - grain()) > 0) {
+    if (suspect.flood || suspect.evidence.excess(limit, now - grain(), hold) > 0) {
       apart.insert(address);
     } else {
       together.add(suspect.evidence);
     }
   }
   together.forget(spread_judged_until_);
+  // The first moments of a few floods look like the held samples of many light addresses, until the hold has passed.
+  if (!spread_.flood && hold > grain()) {
+    Evidence settled = together;
+    settled.forget_after(now - hold);
+    if (!settled.proof_since(terms_.allowance)) {
+      return;
+    }
+  }
   std::optional<Evidence::Flood> flood = spread_.flood;
   if (!together.follow(terms_.allowance, flood)) {
     return;
@@ -222,14 +230,13 @@ void Inquiry::judge_counts() {
 
 void Inquiry::convict(Suspect& suspect, const Prefix& prefix, std::span<const Sample> packets) {
   const detect::Rate& limit = terms_.allowance.limit;
-  const std::span<const Sample> stretch = flood_in(packets, limit);
-  const bool is_new = !suspect.conviction || suspect.conviction->prefix != prefix;
-  if (is_new) {
+  if (!suspect.conviction || suspect.conviction->prefix != prefix) {
+    const std::span<const Sample> stretch = flood_in(packets, limit);
     // Packets date a flood to the tick, while the spans of its proof reach back into the traffic before it.
     const Span& lead = suspect.flood->lead;
     detect::Rate rate = lead.load.rate_over(lead.end - lead.begin);
     if (!stretch.empty()) {
-      rate = rate_of(stretch, heard_until_).value_or(rate_of(stretch, Time::max()).value_or(rate));
+      rate = highest(rate, rate_of(stretch, heard_until_).value_or(rate_of(stretch, Time::max()).value_or(rate)));
     }
     suspect.conviction = {.prefix = prefix, .rate = rate, .passed = terms_.allowance, .proved_from = lead.begin};
     suspect.proof = {};
@@ -246,8 +253,8 @@ void Inquiry::convict(Suspect& suspect, const Prefix& prefix, std::span<const Sa
   conviction.proved_from =
       std::max(conviction.proved_from, suspect.proof.proof_since(terms_.allowance).value_or(Time::min()));
   conviction.proved = highest(conviction.proved, suspect.proof.most_within(terms_.allowance.period));
-  if (terms_.flowspec && suspect.choice && !stretch.empty()) {
-    suspect.choice->review(packets, looked_);
+  if (terms_.flowspec && suspect.choice) {
+    suspect.choice->review(looked_);
     conviction.filters = suspect.choice->filters();
     in_a_hurry_ = in_a_hurry_ || suspect.choice->is_open();
   }
@@ -261,13 +268,9 @@ void Inquiry::report(Suspect& suspect, Time now, std::vector<Conviction>& convic
     return;
   }
   suspect.conviction->lasting = !suspect.evidence.has_calmed(*suspect.flood, terms_.allowance.limit, now);
-  if (suspect.choice && suspect.choice->is_open()) {
-    if (suspect.conviction->lasting) {
-      return;
-    }
-    suspect.conviction->filters.assign(1, suspect.choice->largest());
+  if (!suspect.choice || !suspect.choice->is_open()) {
+    convictions.push_back(*suspect.conviction);
   }
-  convictions.push_back(*suspect.conviction);
   if (!suspect.conviction->lasting) {
     suspect.conviction.reset();
     suspect.flood.reset();

@@ -38,6 +38,30 @@ bool TrafficKind::can_match(ingest::Family family) const {
   return protocol && (family == ingest::Family::kIpv4 || std::ranges::count(kExtensions, *protocol) == 0);
 }
 
+std::vector<TrafficKind> joined_filters(std::vector<TrafficKind> filters, const std::vector<TrafficKind>& more) {
+  if (filters.empty() || more.empty()) {
+    return {};
+  }
+  const auto join = [&filters](const TrafficKind& kind) {
+    if (std::ranges::none_of(filters, [&](const TrafficKind& filter) { return filter.covers(kind); })) {
+      std::erase_if(filters, [&](const TrafficKind& filter) { return kind.covers(filter); });
+      filters.push_back(kind);
+    }
+  };
+  std::ranges::for_each(more, join);
+  const auto rules_of_protocol = [&filters](const TrafficKind& kind) {
+    return std::ranges::count(filters, kind.protocol, &TrafficKind::protocol);
+  };
+  while (filters.size() > kMostFilters) {
+    const TrafficKind commonest = std::ranges::max(filters, {}, rules_of_protocol);
+    if (rules_of_protocol(commonest) == 1) {
+      return {};
+    }
+    join({.protocol = commonest.protocol});
+  }
+  return filters;
+}
+
 std::string protocol_name(std::uint8_t protocol) {
   switch (protocol) {
     case IPPROTO_ICMP:

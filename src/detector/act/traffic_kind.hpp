@@ -2,9 +2,11 @@
 #pragma once
 
 #include <compare>
+#include <cstddef>
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "detector/ingest/bytes.hpp"
 #include "detector/ingest/prefix.hpp"
@@ -27,6 +29,13 @@ struct TrafficKind {
   [[nodiscard]] bool can_match(ingest::Family family) const;
   friend auto operator<=>(const TrafficKind&, const TrafficKind&) = default;
 };
+
+/// A victim that would need more Flowspec rules than this is blackholed.
+inline constexpr std::size_t kMostFilters = 4;
+
+/// What filters drop only grows while a ban lasts, and a blackhole, which has none, stays one. Where they would be too
+/// many, those of one protocol give way to a rule for all of it.
+std::vector<TrafficKind> joined_filters(std::vector<TrafficKind> filters, const std::vector<TrafficKind>& more);
 
 /// As "udp", or the number for one that is rare.
 std::string protocol_name(std::uint8_t protocol);

@@ -98,6 +98,8 @@ class Scene {
   std::uint32_t sampling = 1;
   /// An exporter sends its samples this often.
   Duration batch = kTick;
+  /// How much longer it says that it may have held them.
+  Duration hold{};
   Duration round_trip = 2ms;
   /// How long an answer waits for the actor.
   Duration lateness{};
@@ -115,7 +117,7 @@ class Scene {
  private:
   void tick(ingest::Sampler& sampler, Time now) {
     const bool sends = (now - kZero) % batch == Duration::zero();
-    sampler.backdate(now - batch);
+    sampler.backdate(now - batch - hold);
     for (Flow& flow : flows) {
       const Duration overlap = std::min(flow.end, now - kZero) - std::max(flow.begin, now - kZero - batch);
       if (!sends || overlap <= Duration::zero()) {
@@ -270,6 +272,44 @@ TEST(Inquiry, SamplesThatAnExporterHeldBackAreNoBurst) {
     scene.flows = {{9, 9, 9000, 0s, 16s}, {7, 7, 30'000, 0s, 16s}};
     scene.run(0s, 16s);
     EXPECT_THAT(scene.names(), ElementsAre(kVictim));
+  }
+}
+
+TEST(Inquiry, UnderAStatedHoldFloodsAreStillBannedAndNamedAndANeighbourNearTheLimitIsNot) {
+  for (const Duration batch : {kTick, Duration(1s)}) {
+    for (const auto& [times, within] : {std::pair(10.0, 400ms), {2.0, 1900ms}, {1.3, 7000ms}}) {
+      SCOPED_TRACE(fmt::format("{} times the limit, every {} ms", times, batch / 1ms));
+      Scene scene;
+      scene.sampling = 8;
+      scene.hold = 1s;
+      scene.batch = batch;
+      scene.describes_until = 1h;
+      scene.policy.ban_prefixes = true;
+      const Duration end = 3s + (batch == kTick ? within : 2 * within + 1s);
+      scene.flows = {{9, 9, 9000, 0s, end, kHttps}, {7, 7, times * 10'000, 3s, end}};
+      scene.run(1s, end);
+      ASSERT_THAT(scene.names(), ElementsAre(kVictim));
+      const Verdict& verdict = scene.banned[kVictim].verdict;
+      EXPECT_THAT(verdict.rate.packets_per_s, testing::AllOf(testing::Gt(10'000), testing::Lt(times * 10'500)));
+      EXPECT_EQ(verdict.findings->victims.at(0).address.to_string(), "192.0.2.7");
+      EXPECT_EQ(verdict.findings->kinds.at(0).kind, (TrafficKind{17, 123}));
+    }
+  }
+}
+
+TEST(Inquiry, UnderAStatedHoldAFewVictimsAreToldFromASpreadFlood) {
+  for (const Duration batch : {kTick, Duration(1s)}) {
+    for (const unsigned hosts : {8, 64}) {
+      Scene scene;
+      scene.sampling = 64;
+      scene.hold = 1s;
+      scene.batch = batch;
+      scene.policy.ban_prefixes = true;
+      scene.flows = {{0, hosts - 1, 160'000, 1800ms, 8s}};
+      scene.run(1s, 8s);
+      EXPECT_THAT(scene.names(), testing::AllOf(testing::SizeIs(hosts == 8 ? 8 : 1),
+                                                testing::Each(testing::EndsWith(hosts == 8 ? "/32" : ".0/26"))));
+    }
   }
 }
 
@@ -473,7 +513,7 @@ std::vector<TrafficKind> filters_for(std::vector<Flow> flows) {
   Scene scene;
   scene.config.exabgp.flowspec = true;
   scene.flows = std::move(flows);
-  scene.run(10ms, 2s);
+  scene.run(10ms, scene.flows.front().end);
   return scene.banned.at(kVictim).verdict.filters;
 }
 
@@ -505,6 +545,40 @@ TEST(Inquiry, FiltersSpareClientsWhoseBurstsTheLimitAllowsWheneverTheFloodBegins
   }
 }
 
+TEST(Inquiry, AHostWhoseClientsAreNearItsLimitGetsTheOneNarrowRule) {
+  constexpr ingest::ParsedFields kAnyUdp{17, 0, 0, 9};
+  const std::array mixes{std::tuple(ingest::ParsedFields{6, 0x10, 0, 443}, kSyn, TrafficKind{6, {}, 0x02}),
+                         std::tuple(kAnyUdp, kNtp, TrafficKind{17, 123}),
+                         std::tuple(kHttps, ingest::ParsedFields{6, 0x12, 443, 9}, TrafficKind{6, 443, 0x12}),
+                         std::tuple(kHttps, kAnyUdp, TrafficKind{17})};
+  const auto first_seed = static_cast<unsigned>(GTEST_FLAG_GET(random_seed));
+  for (unsigned seed = first_seed * 24; seed < first_seed * 24 + 24; ++seed) {
+    std::mt19937 random(seed);
+    const auto one_of = [&](auto... choices) { return std::array{choices...}.at(random() % sizeof...(choices)); };
+    const auto& [clients, attack, rule] = mixes.at(seed % mixes.size());
+    Scene scene(seed);
+    scene.config.exabgp.flowspec = true;
+    scene.policy.limit = kHighLimit;
+    scene.ingresses = 2;
+    scene.sampling = one_of(100, 1000, 4096);
+    scene.hold = one_of(0s, 1s);
+    scene.batch = one_of(10ms, 10ms, 500ms);
+    scene.flows = {{7, 7, one_of(50e3, 80e3, 90e3), 0s, 12s, clients},
+                   {7, 7, one_of(200e3, 400e3, 2e6), 3s, 12s, attack}};
+    scene.run(one_of(0s, 3s), 12s);
+    ASSERT_THAT(scene.names(), ElementsAre(kVictim)) << seed;
+    EXPECT_THAT(scene.banned.at(kVictim).verdict.filters, ElementsAre(rule)) << seed;
+  }
+}
+
+TEST(Inquiry, ManyPortsOfOneProtocolCostThatProtocolAndNoMore) {
+  std::vector<Flow> flows{{7, 7, 9000, 0s, 2s, kHttps}};
+  for (const int port : {19, 53, 123, 389, 1900, 11'211}) {
+    flows.push_back({7, 7, 30'000, 0s, 2s, {17, 0, static_cast<std::uint16_t>(port), 9}});
+  }
+  EXPECT_THAT(filters_for(flows), ElementsAre(TrafficKind{17}));
+}
+
 TEST(Inquiry, LighterVictimsAreProvedThoughHeavyOnesFillAnIngressesQuota) {
   Scene scene;
   scene.ingresses = 1;
@@ -526,7 +600,7 @@ TEST(Inquiry, AFloodOfTooManyKindsOrOfNoKnownKindIsBlackholed) {
 
 TEST(Inquiry, KindsThatPassTheLimitOnlyTogetherAreNotToldApart) {
   for (const double clients : {9000, 9900}) {
-    EXPECT_THAT(filters_for({{7, 7, clients, 0s, 2s, kHttps}, {7, 7, 4000, 0s, 2s, kNtp}}), IsEmpty());
+    EXPECT_THAT(filters_for({{7, 7, clients, 0s, 3s, kHttps}, {7, 7, 4000, 0s, 3s, kNtp}}), IsEmpty());
   }
   EXPECT_THAT(filters_for({{7, 7, 11'500, 0s, 2s, kNtp}}), ElementsAre(TrafficKind{17, 123}));
 }
