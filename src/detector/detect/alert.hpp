@@ -39,6 +39,8 @@ struct Alert {
   std::optional<Duration> age;
   /// Up to five replicas that carry the most, largest first, as of the last time that it was over the limit.
   std::vector<IngressShare> ingresses;
+  /// The KeyName that its key had.
+  std::uint32_t name = 0;
 
   [[nodiscard]] bool active() const { return !ended.has_value(); }
 };

@@ -65,6 +65,9 @@ bool AlertBook::raise_volume(Active& active, const RatePeak& peak) {
 
 void AlertBook::take_peak(const RatePeak& peak, const RateReport& report, const RuleTable& rules, Time now,
                           Judgment& judgment) {
+  if (rules.name_of(peak.subject) != peak.name) {
+    return;
+  }
   const Rule& rule = rules.rule(peak.subject);
   // A rate over a shorter window may be a burst that this rule's window would average away.
   const bool is_over = exceeds(peak.proven, rule.limit) && peak.limit.window >= rules.window(rule) &&
@@ -72,6 +75,7 @@ void AlertBook::take_peak(const RatePeak& peak, const RateReport& report, const 
   if (const auto found = active_.find(peak.subject); found != active_.end()) {
     Active& active = found->second;
     active.metered = peak.limit.rate;
+    active.interval = std::max(active.interval, peak.interval);
     if (peak.last_over && peak.limit.rate == rule.limit) {
       active.last_over = std::max(active.last_over, *peak.last_over);
     }
@@ -95,9 +99,11 @@ void AlertBook::take_peak(const RatePeak& peak, const RateReport& report, const 
                             .started = now,
                             .fresh = report.fresh,
                             .age = report.age,
-                            .ingresses = peak.ingresses},
+                            .ingresses = peak.ingresses,
+                            .name = peak.name},
                   .last_over = peak.at,
                   .metered = peak.limit.rate,
+                  .interval = peak.interval,
                   .over_from = peak.last_over.value_or(peak.at) - peak.limit.window};
     raise_volume(active, peak);
     const Alert& alert = active_.emplace(peak.subject, std::move(active)).first->second.alert;
@@ -139,7 +145,7 @@ bool AlertBook::prove_calm(Book::value_type& entry, const RatePeak* listed, cons
   calm = {from, coverage.made};
   // Windows that overlap the last one over the limit may be over it too, and are not looked at unless traffic comes.
   // Nor does a list speak for a window that began before it.
-  const Time needed = std::max(calm.from, active.last_over) + rules.window(rule) + rule.hold;
+  const Time needed = std::max(calm.from, active.last_over) + rules.window(rule) + rule.hold + active.interval;
   return coverage.current_to >= needed;
 }
 
@@ -168,7 +174,10 @@ void AlertBook::end_smallest(Time now) {
   }
 }
 
-void AlertBook::follow(const RuleTable& rules) {
+void AlertBook::follow(const RuleTable& rules, Time now) {
+  for (auto active = active_.begin(); active != active_.end();) {
+    active = rules.name_of(active->first) != active->second.alert.name ? end(active, now, now) : std::next(active);
+  }
   for (auto& [subject, active] : active_) {
     const Rule& rule = rules.rule(subject);
     if (rule.limit != Rate{} && (rule.limit != active.alert.limit || rule.name != active.alert.rule)) {

@@ -33,8 +33,8 @@ class AlertBook {
       : max_alerts_(max_alerts), on_alert_(std::move(on_alert)) {}
 
   Judgment judge(const RateReport& report, const RuleTable& rules, Time now);
-  /// Active alerts go on under these rules.
-  void follow(const RuleTable& rules);
+  /// Active alerts go on under these rules, unless their keys now have other names.
+  void follow(const RuleTable& rules, Time now);
 
   /// Each alert as it was when it started, changed or ended. The caller empties it.
   [[nodiscard]] std::vector<Alert>& changes() { return changes_; }
@@ -53,6 +53,8 @@ class AlertBook {
     Time last_over;
     /// The limit of the meter that last listed it.
     Rate metered;
+    /// The longest interval of the counts that were over the limit. Those of the present may come that much later.
+    Duration interval{};
     /// When its first window began.
     Time over_from;
     /// By source. One source's word never fills a gap in another's, which may have seen what the first had not yet.
