@@ -600,7 +600,7 @@ TEST(Inquiry, AFloodOfTooManyKindsOrOfNoKnownKindIsBlackholed) {
 
 TEST(Inquiry, KindsThatPassTheLimitOnlyTogetherAreNotToldApart) {
   for (const double clients : {9000, 9900}) {
-    EXPECT_THAT(filters_for({{7, 7, clients, 0s, 3s, kHttps}, {7, 7, 4000, 0s, 3s, kNtp}}), IsEmpty());
+    EXPECT_THAT(filters_for({{7, 7, clients, 0s, 8s, kHttps}, {7, 7, 4000, 0s, 8s, kNtp}}), IsEmpty());
   }
   EXPECT_THAT(filters_for({{7, 7, 11'500, 0s, 2s, kNtp}}), ElementsAre(TrafficKind{17, 123}));
 }
