@@ -62,7 +62,7 @@ void Detector::on_rates(const RateReport& report, Time now) {
   }
   if (std::shared_ptr<const RuleTable>* const next = next_table_.take()) {
     table_.swap(*next);
-    book_.follow(*table_);
+    book_.follow(*table_, now);
   }
   const Judgment judgment = book_.judge(report, *table_, now);
   const std::unique_lock held(mutex_, std::try_to_lock);

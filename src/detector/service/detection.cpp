@@ -117,7 +117,7 @@ Response Detection::top(const Request& request) const {
   }
   answer["network"] = to_json(detector_->network_rate(now));
   Json& prefixes = answer["prefixes"] = Json::array();
-  for (const auto& [key, rate] : detector_->busiest(count, now)) {
+  for (const auto& [key, rate, name] : detector_->busiest(count, now)) {
     if (const std::optional<ingest::Prefix> prefix = table->prefix_of(key)) {
       prefixes.push_back({{"prefix", prefix->to_string()}});
       prefixes.back().update(to_json(rate));
