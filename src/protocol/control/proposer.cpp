@@ -161,13 +161,19 @@ void Proposer::without_quorum(Call& call, Time now) {
 void Proposer::on_quorum(Call& call, Time now) {
   const CellReply& highest = call.reply(call.quorum[0]);
   call.stage = Stage::kFetching;
+  const bool may_change =
+      call.change && call.change->history == call.result.history && call.change->version == highest.accepted.version;
+  if (call.step == Step::kRead && may_change) {
+    begin(call, Step::kPrepare, now);
+    return;
+  }
   if (call.step != Step::kPrepare) {
     return;
   }
   const Ballot ballot{highest.lives, call.proposal.ballot.round, call.id};
   call.proposal = highest.accepted;
   call.proposal.ballot = ballot;
-  if (!call.change || call.change->history != call.result.history || call.change->version != call.proposal.version) {
+  if (!may_change) {
     return;
   }
   if (!call.has_proposed && (highest.is_full || call.reply(call.quorum[1]).is_full)) {
