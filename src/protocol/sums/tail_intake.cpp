@@ -109,14 +109,15 @@ RepairRequest TailIntake::next_request() const {
 Time TailIntake::fetch(Duration timeout, Time now) {
   if (request_) {
     const bool is_complete = request_->expected && request_->arrived >= *request_->expected;
-    // What has not come soon after the end of the answer is lost.
-    if (const Time overdue = request_->sent + ((request_->expected ? 1 : 2) * timeout); !is_complete && now < overdue) {
+    // Only an answer that has begun and not ended may take longer than a round trip.
+    const bool is_coming = request_->arrived > 0 && !request_->expected;
+    if (const Time overdue = request_->sent + ((is_coming ? 2 : 1) * timeout); !is_complete && now < overdue) {
       return overdue;
     }
     const bool went_well = request_->expected && 2 * request_->arrived > *request_->expected;
     window_ = std::clamp<std::uint64_t>(went_well ? 2 * window_ : window_ / 2, kFirstWindow, kMostAskedAtOnce);
-    // The next vector starts another try.
-    if (request_->arrived == 0) {
+    // The source has nothing to give, so the next vector starts another try.
+    if (request_->expected == 0U) {
       wanted_.clear();
     }
     request_.reset();
