@@ -64,6 +64,9 @@ std::optional<CellReply> Acceptor::vote(NodeId from, const Waiting& waiting, Tim
   if (request.step == Step::kList) {
     const CellValue list(cells_->list());
     values_.offer(list, now);
+    for (const auto& [listed, cell] : cells_->all()) {
+      values_.offer(cell.value, now);
+    }
     reply.accepted.value = list.id();
     return reply;
   }

@@ -26,6 +26,7 @@ class CellStore {
   [[nodiscard]] bool has_room(std::string_view name, std::size_t bytes, std::size_t slack = 1) const;
   /// The proposal must not be below the one that the cell has.
   void put(std::string_view name, StoredCell cell);
+  [[nodiscard]] const auto& all() const { return cells_; }
   /// Every cell, as a list of ListedCell. With no cells it is empty, and so need not be fetched.
   [[nodiscard]] Buffer list() const;
 

@@ -116,6 +116,7 @@ struct ValuePage {
   Party sender{};
   ValueId value;
   std::uint32_t page = 0;
+  /// Empty if the sender does not have the value.
   Bytes data;
   static void fields(auto& io, auto& m) { io(m.sender, m.value, m.page, m.data); }
 };

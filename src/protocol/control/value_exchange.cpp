@@ -64,7 +64,8 @@ std::optional<CellValue> ValueExchange::fetch(Endpoint source, const ValueId& id
 bool ValueExchange::has_stalled(Endpoint source, const ValueId& id, Time now) const {
   const auto found = transfers_.find({source, id});
   return found != transfers_.end() &&
-         found->second.pull.unanswered_since() < now - std::min(kTimeoutsToStall * found->second.timeout, kKept);
+         (found->second.is_gone ||
+          found->second.pull.unanswered_since() < now - std::min(kTimeoutsToStall * found->second.timeout, kKept));
 }
 
 void ValueExchange::receive(NodeId from, const Frame& frame, Time now) {
@@ -78,6 +79,7 @@ void ValueExchange::receive(NodeId from, const Frame& frame, Time now) {
 void ValueExchange::serve(NodeId to, const ValueRequest& request, Time now) {
   const auto found = offered_.find(request.value);
   if (found == offered_.end()) {
+    context_->send(to, ValuePage{self_, request.value}, Endpoint{to, request.sender}.topic());
     return;
   }
   found->second.used = now;
@@ -101,6 +103,7 @@ void ValueExchange::on_page(NodeId from, const ValuePage& page, Time now) {
     return;
   }
   Transfer& transfer = found->second;
+  transfer.is_gone = page.data.empty();
   const std::span place = page_of(std::span(transfer.bytes), page.page);
   if (place.empty() || place.size() != page.data.size() || transfer.have[page.page]) {
     return;

@@ -45,6 +45,7 @@ class ValueExchange {
     Buffer bytes;
     std::vector<bool> have;
     std::size_t missing = 0;
+    bool is_gone = false;
   };
 
   void serve(NodeId to, const ValueRequest& request, Time now);

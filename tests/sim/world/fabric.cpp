@@ -121,7 +121,11 @@ void Fabric::carry(const Packet& packet) {
   if (dice_->chance(weather.reorder)) {
     delay += dice_->between(0ms, kMostReordered);
   }
-  scheduler_->after(delay, [this, packet] { deliver_(packet); });
+  scheduler_->after(delay, [this, packet] {
+    if (!takes || !takes(packet)) {
+      deliver_(packet);
+    }
+  });
 }
 
 }  // namespace tallycast::sim

@@ -61,6 +61,8 @@ class Fabric {
   Impairment weather;
   /// If set, gives each datagram's wait in the queues of narrow links, or nothing if one of them is full.
   std::function<std::optional<Duration>(const Packet&)> queueing;
+  /// If set, sees each datagram as it arrives, and returns true to keep it from the node.
+  Match takes;
   /// All that was lost, with IP and UDP headers.
   std::uint64_t lost_bytes = 0;
   /// The part of that which was updates on their way to a switch, and so deprived every subscriber.
