@@ -177,16 +177,17 @@ def test_a_ban_by_hand_outlasts_a_restart_of_everything(up, outputs, aggregators
     cluster.replicas[0].stop()
     cluster.run("unban", HOST_V6)
     eventually(lambda: outputs.speaker.commands()[2:] == [("withdraw", HOST_V6)])
-    assert "192.0.2.7" in cluster.run("bans").stdout and "2001" not in cluster.run("bans").stdout
+    _, ban, exemption = cluster.run("bans").stdout.splitlines()
+    assert ban.startswith(HOST) and exemption.startswith(f"{HOST_V6} is exempt")
 
 
 def test_an_unban_is_not_undone_by_the_running_alert(up, tmp_path, outputs):
-    cluster = up("--pcap", flood(tmp_path, 20), rules=outputs.rules().replace("hold_ms = 200", "hold_ms = 1500"))
+    cluster = up("--pcap", flood(tmp_path, 60), rules=outputs.rules().replace("hold_ms = 200", "hold_ms = 1500"))
     eventually(outputs.speaker.commands)
     assert f"but {VICTIM} is" in cluster.run("unban", "192.0.2.0/24", status=1).stderr
     cluster.run("ban", HOST)
     eventually(lambda: len(outputs.speaker.commands()) == 2)
-    assert cluster.run("unban", "--all").stdout == "Every ban is lifted.\n"
+    assert cluster.run("unban", "--all").stdout.startswith("Every ban is lifted.\nWhat was banned is exempt")
     assert bans(cluster.replicas[2]) == {}
     eventually(lambda: len(outputs.speaker.commands()) == 4)
     cluster.replicas[0].restart()
@@ -194,10 +195,16 @@ def test_an_unban_is_not_undone_by_the_running_alert(up, tmp_path, outputs):
     time.sleep(4)
     assert [alert["active"] for alert in cluster.replicas[1].alerts()] == [True]
     assert [verb for verb, _ in outputs.speaker.commands()] == ["announce"] * 2 + ["withdraw"] * 2
-    for arguments in (["unban"], ["unban", "--all", HOST], ["ban", "--all"]):
+    for arguments in (["unban"], ["unban", "--all", HOST], ["ban", "--all"], ["unban", HOST, "--for", "2 weeks"]):
         assert cluster.run(*arguments, status=2).stderr
     for verb, body in (("ban", {"all": True}), ("unban", {"all": False}), ("unban", {}), ("peer/board", {})):
         assert cluster.replicas[0].call(f"/v1/{verb}", json.dumps(body))[0] == 400
+    for time_ms in (-1, 0.5, "1", 2**63):
+        assert cluster.replicas[0].call("/v1/unban", json.dumps({"all": True, "for_ms": time_ms}))[0] == 400
+    assert f"{VICTIM} is exempt until" in cluster.run("bans").stdout
+    assert f"{VICTIM} is over its limit, but is exempt" in cluster.run("status").stdout
+    cluster.run("unban", VICTIM, "--for", 0)
+    eventually(lambda: outputs.speaker.commands()[4:] == [("announce", VICTIM)])
 
 
 def test_an_unban_that_waits_at_a_paused_actor_works_once(up, outputs):
@@ -205,9 +212,10 @@ def test_an_unban_that_waits_at_a_paused_actor_works_once(up, outputs):
     first, _, last = cluster.replicas
     cluster.run("ban", HOST)
     order = json.dumps({"prefix": HOST, "request": "mine"})
+    signed = first.headers("/v1/peer/unban", order)
     first.pause()
     waiting = first.connect()
-    waiting.request("POST", "/v1/peer/unban", order, first.headers("/v1/peer/unban", order))
+    waiting.request("POST", "/v1/peer/unban", order, signed)
     assert [last.call("/v1/unban", order)[0] for _ in range(2)] == [200, 200]
     assert last.call("/v1/unban", json.dumps({"prefix": HOST}))[0] == 404
     assert last.call("/v1/ban", json.dumps({"prefix": HOST}))[0] == 200
@@ -242,12 +250,13 @@ def test_the_default_actors_are_not_retired_ones(up, tmp_path, outputs):
 
 def test_bans_need_neither_a_witness_nor_a_switch(up, outputs):
     cluster = up(rules=outputs.rules())
+    eventually(lambda: cluster.replicas[0].get("/v1/bans")["fresh"])
     for node in cluster.witnesses + cluster.switches:
         node.stop()
-    cluster.run("ban", HOST)
+    assert "is in force" in cluster.run("ban", HOST, status=1).stderr
     eventually(lambda: outputs.told() and outputs.speaker.commands())
     cluster.replicas[0].stop()
-    cluster.run("unban", HOST)
+    assert "is in force" in cluster.run("unban", HOST, status=1).stderr
     eventually(lambda: outputs.told() == ["192.0.2.7 ban", "192.0.2.7 unban"])
     eventually(lambda: outputs.speaker.commands() == [("announce", HOST), ("withdraw", HOST)])
 
@@ -258,6 +267,24 @@ def test_actors_whose_totals_are_always_stale_still_lift_a_blackhole(up, tmp_pat
     cluster.file.write_text(re.sub(r"freshness_bound_ms = .*", "freshness_bound_ms = 1", cluster.file.read_text()))
     up("--pcap", flood(tmp_path, 4), rules=outputs.rules("linger_ms = 500"))
     eventually(lambda: outputs.speaker.commands() == [("announce", VICTIM), ("withdraw", VICTIM)])
+
+
+@pytest.mark.parametrize("disks", ["kept", "lost"])
+def test_the_bans_of_0_6_1_are_taken_over(tmp_path, outputs, disks):
+    # Release 0.6.1 wrote this folder. It had banned three hosts by hand, and lifted one ban while replica 2 was away.
+    folder = shutil.copytree(ROOT / "tests/fixtures/bans-0.6.1", tmp_path / "cluster")
+    (folder / "rules.toml").write_text(outputs.rules(script=False))
+    # The second start must not take the bans from the totals again.
+    for expected in ([HOST, HOST_V6], [HOST_V6]):
+        for replica in folder.glob("replica-?") if disks == "lost" else []:
+            shutil.rmtree(replica)
+        cluster = Cluster(folder)
+        try:
+            for replica in cluster.replicas:
+                eventually(lambda: [ban["prefix"] for ban in replica.get("/v1/peer/bans")["bans"]] == expected)
+            cluster.run("unban", expected[0])
+        finally:
+            cluster.stop()
 
 
 def test_the_bans_of_0_4_0_are_taken_over(tmp_path, outputs):

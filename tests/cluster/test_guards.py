@@ -45,11 +45,26 @@ def test_a_node_sends_no_token_and_believes_no_unsigned_answer(up):
 
 def test_a_call_between_nodes_needs_a_signature_that_was_made_for_it(up):
     first, second = up(replicas=2).replicas
-    path, body = "/v1/peer/prints", json.dumps({"version": 1, "id": 0, "prints": []})
+    path, body = "/v1/peer/findings", json.dumps([])
     signed = first.headers(path, body)
+    assert second.call(path, body, signed)[0] == 401
+    assert first.call(path, body + " ", first.headers(path, body))[0] == 401
     assert first.call(path, body, signed)[0] != 401
-    assert [first.call(path, body + " ", signed)[0], second.call(path, body, signed)[0]] == [401, 401]
+    assert first.call(path, body, signed)[0] == 401
+    first.restart()
+    assert first.call(path, body, signed)[0] == 401
     assert first.call(path, body, first.headers("/v1/status"))[0] == 401
+
+
+def test_a_target_may_be_a_whole_url_and_a_wrong_method_is_told_the_right_one(up):
+    replica = up(replicas=1).replicas[0]
+    assert [replica.call(replica.url + path)[0] for path in ("", "/healthz", "/v1/status")] == [200] * 3
+    assert replica.call(replica.url + "/v1/status", headers={})[0] == 401
+    connection = replica.connect()
+    connection.request("OPTIONS", "/healthz")
+    answer = connection.getresponse()
+    assert (answer.status, answer.getheader("Allow")) == (405, "GET, HEAD")
+    connection.close()
 
 
 def test_calls_that_wait_for_a_silent_node_do_not_queue(up):

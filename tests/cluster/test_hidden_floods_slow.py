@@ -1,4 +1,4 @@
-"""A flood that a fault hides for a while is the same one afterwards, and the next flood is not."""
+"""An unban holds for its time, whatever hides its flood meanwhile, and no longer."""
 
 import itertools
 import json
@@ -136,18 +136,18 @@ def test_an_unban_holds_while_the_mirror_is_down(own_network, up, out, end):  # 
 
 
 @pytest.mark.parametrize("dies", [True, False])
-def test_the_next_flood_is_banned_whether_the_ingress_of_the_last_dies_or_only_has_nothing_to_send(site, out, dies):
+def test_a_flood_that_moves_or_returns_is_banned_once_the_exemption_is_over(site, out, dies):
     cluster, other, first = site(2, 3)
     with flooding(first):
         eventually(out.told)
-        cluster.run("unban", HOST)
+        end = time.monotonic() + HIDDEN_S
+        cluster.run("unban", HOST, "--for", HIDDEN_S)
         if dies:
             cluster.replicas[3].stop()
-    time.sleep(HIDDEN_S)
+    time.sleep(3)
     with flooding(other if dies else first, port=53):
-        began = time.monotonic()
         eventually(lambda: out.told() == [*UNBANNED, "192.0.2.7 ban"])
-        assert time.monotonic() - began < 10
+        assert 0 < time.monotonic() - end < 10
 
 
 def test_an_unban_holds_when_its_address_gets_a_prefix_of_its_own(site, out):

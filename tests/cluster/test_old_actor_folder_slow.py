@@ -1,4 +1,4 @@
-"""The only actor starts on a folder that is older than every unban for which the backup has room."""
+"""The only actor starts on a folder that is older than thousands of unbans."""
 
 import shutil
 from concurrent.futures import ThreadPoolExecutor
@@ -30,6 +30,5 @@ def test_a_lifted_ban_stays_lifted_and_the_other_stands(up, tmp_path):
     shutil.rmtree(actor.data_dir)
     shutil.copytree(tmp_path / "old", actor.data_dir)
     actor.start()
-    # It is confirmed only once the backup has been read.
     give("ban", "10.9.0.3/32")
     assert [ban["prefix"] for ban in actor.get("/v1/bans")["bans"]] == [STANDING, "10.9.0.3/32"]

@@ -138,27 +138,22 @@ def test_confirmed_orders_outlast_an_old_folder_of_the_only_actor(up, tmp_path, 
     eventually(lambda: set(bans(actor)) == {NET})
 
 
-def test_an_order_that_only_one_disk_could_have_is_not_confirmed(up, out):
+@pytest.mark.parametrize("actors", [1, 3])
+def test_only_the_witnesses_confirm_an_order(up, out, actors):
     cluster = up(rules=out.rules())
-    first = cluster.replicas[0]
-    for node in cluster.replicas[1:]:
-        node.stop()
-    eventually(lambda: order(first, "ban", HOST, request="through the backup"))
-    for node in cluster.witnesses:
-        node.stop()
-    assert first.call("/v1/unban", json.dumps({"all": True}))[0] in (503, 504)
-
-
-def test_an_order_is_not_confirmed_by_an_unsaved_write_to_the_backup(up, out):
-    cluster = up(replicas=1, rules=out.rules())
     actor = cluster.replicas[0]
-    eventually(lambda: order(actor, "ban", HOST, request="saved"))
-    eventually(lambda: actor.metric("actions_backed_up") == 1)
+    for node in cluster.replicas[actors:]:
+        node.stop()
+    eventually(lambda: order(actor, "ban", HOST, request="saved") and out.told())
     for node in cluster.witnesses:
         node.stop()
-    assert actor.call("/v1/unban", json.dumps({"prefix": HOST, "request": "lift"}))[0] in (503, 504)
+    assert actor.call("/v1/unban", json.dumps({"prefix": HOST, "request": "lift"}))[0] == 504
+    eventually(lambda: out.told() == ["192.0.2.7 ban", "192.0.2.7 unban"])
+    assert not actor.get("/v1/bans")["fresh"]
+    eventually(lambda: "only the actors keep them" in str(actor.get("/v1/status")["problems"]))
     for node in cluster.witnesses:
         node.start()
+    eventually(lambda: actor.metric("actions_backed_up") == 0)
     eventually(lambda: order(actor, "unban", HOST, request="lift"))
 
 
@@ -181,7 +176,7 @@ def test_a_victim_in_a_busy_prefix_is_named_and_banned_again_after_an_unban(up, 
     cluster = up("--pcap", write_pcap(tmp_path / "in.pcap", packets), rules=text)
     eventually(out.told)
     eventually(lambda: cluster.run("attacks").stdout.count("192.0.2.7") == 2)
-    cluster.run("unban", HOST)
+    cluster.run("unban", HOST, "--for", "4s")
     eventually(lambda: out.told() == ["192.0.2.7 ban", "192.0.2.7 unban", "192.0.2.7 ban"])
     assert len(cluster.replicas[0].alerts()) == 1
 

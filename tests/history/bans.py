@@ -5,10 +5,11 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from exactness import Facts, Finding
-from record import ALLOWED_KEY, CONFIRM_S, LINGER_S, History, host_of
+from record import ALLOWED_KEY, CONFIRM_S, LINGER_S, SHARED_KEY, History, host_of
 
 SLOTS_PER_S = 1000
 SLACK_S = 2  # To fetch samples, for another actor to take over, and to tell the others.
+BY_HAND = (host_of(SHARED_KEY, 5), host_of(SHARED_KEY, 6))  # orders.py bans these, and checks their bans.
 
 
 class Victim(NamedTuple):
@@ -31,10 +32,10 @@ def victims(history: History) -> dict[str, Victim]:
 def sightings(history: History) -> Iterator[tuple[str, float, float, str]]:
     """Each prefix that was seen to be banned, between which times, and where."""
     for line in history("action"):
-        if line["action"] == "ban":
+        if line["action"] == "ban" and line["prefix"] not in BY_HAND:
             yield line["prefix"], line["t"], line["t"] + 0.002, f"the JSON lines of replica {line['actor']}"
     for answer in history("bans"):
-        for prefix in answer["prefixes"]:
+        for prefix in sorted(set(answer["prefixes"]).difference(BY_HAND)):
             yield prefix, answer["t0"], answer["t1"], f"the list of replica {answer['replica']}"
 
 

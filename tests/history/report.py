@@ -6,6 +6,7 @@ from collections import Counter, defaultdict
 import bans
 import deadlines
 import exactness
+import orders
 from exactness import Facts, Finding
 from record import Event, History
 
@@ -28,6 +29,7 @@ CHECKS = (
     deadlines.check_recovery,
     deadlines.check_memory,
     bans.check_bans,
+    orders.check_orders,
 )
 PERIODS = 6
 

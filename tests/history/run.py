@@ -15,6 +15,7 @@ from clients import Clients, ledger_stride, monotonic_of
 from cluster import Cluster, create, enter_private_network, mark_founded, replace_folder
 from detection_faults import DetectionFaults
 from faults import Faults
+from orders import give_forever
 from probes import Probes
 from record import FIRST_FLOOD_KEY, MOST_KEYS, TOPICS, VERSION, Recorder, open_history, prefix_of
 from report import report
@@ -119,6 +120,7 @@ async def exercise(options: argparse.Namespace, clients: Clients) -> None:
         if options.upgrade_from:
             await upgrade(options, faults)
         mark_founded(options)
+        tasks.append(group.create_task(give_forever(clients, options.seed)))
         await inject(options, faults)
         await faults.run("calm")
         await probes.await_recovery("the end")

@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from typing import Any
 
+from bans import BY_HAND
 from record import (
     ALLOWED_KEY,
     CROWD_KEY,
@@ -81,6 +82,13 @@ def excusable(*said: Event) -> Callable[[Events], None]:
 
 def bans(t: float, host: int) -> Event:
     return {"replica": 1, "t0": t, "t1": t + 0.001, "prefixes": [host_of(ATTACKED, host)]}
+
+
+def orders(*given: tuple[bool, int]) -> list[Callable[[Events], None]]:
+    """Bans and unbans with their statuses, and then a fresh list that has the ban."""
+    call = {"replica": 1, "prefix": BY_HAND[0], "in_force": True}
+    events = [{**call, "t0": t, "t1": t, "ban": ban, "status": status} for t, (ban, status) in enumerate(given, 41)]
+    return [add("order", *events), add("fresh_bans", {**bans(45, 1), "prefixes": BY_HAND[:1]})]
 
 
 def memory(*mib: int) -> Callable[[Events], None]:
@@ -290,6 +298,8 @@ CASES: dict[str, tuple[str, list[Callable[[Events], None]]]] = {
         "breach P11 no proof",
         [add("action", {"action": "ban", "actor": 0, "t": 41, "prefix": prefix_of(ATTACKED)})],
     ),
+    "a confirmed unban is undone": ("breach P11 order stands", orders((True, 504), (False, 200))),
+    "a refused ban takes effect": ("breach P11 order stands", orders((True, 503))),
     "a ban outlasts its linger": ("late P11 ban ends", [add("bans", bans(47, 1))]),
     "the victim is not banned": ("late P11 victim is banned", [change("bans", prefixes=[])]),
     "one shard makes another stale": ("late shards apart", [change("other_shard", fresh=False)]),

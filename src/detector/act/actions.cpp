@@ -19,9 +19,10 @@ void Actions::reconfigure(ActionSettings settings) {
 }
 
 void Actions::want(std::vector<Verdict> verdicts) { actor_->want(std::move(verdicts)); }
-OrderResult Actions::order(const Order& order) { return actor_->order(order); }
+CommandResult Actions::carry_out(const Command& command) { return actor_->carry_out(command); }
 std::optional<std::string> Actions::exchange(const std::string& text) { return actor_->exchange(decode(text)); }
 std::shared_ptr<const std::vector<Ban>> Actions::bans() const { return actor_->bans(); }
+std::optional<BanList> Actions::list() const { return actor_->list(); }
 bool Actions::is_in_touch() const { return actor_->is_in_touch(); }
 
 std::set<ingest::Prefix> Actions::unbanned() const { return actor_->unbanned(); }

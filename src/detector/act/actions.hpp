@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "detector/act/ban.hpp"
+#include "detector/act/command.hpp"
 #include "detector/act/config.hpp"
 #include "detector/act/policy.hpp"
 #include "detector/act/verdict.hpp"
@@ -31,22 +32,6 @@ struct ActionSettings {
   Duration window{};
 };
 
-/// An operator's order.
-struct Order {
-  bool ban = false;
-  /// Empty: lift every ban.
-  std::optional<ingest::Prefix> prefix;
-  /// The same for each attempt at one order, so that a second attempt changes nothing, and ends as the first did.
-  std::string request;
-};
-
-struct OrderResult {
-  enum class Outcome : std::uint8_t { kSaved, kRefused, kNotBanned, kUnavailable, kNotYetSaved };
-  Outcome outcome = Outcome::kSaved;
-  /// With kSaved, why it has not had all of its effect, or empty.
-  std::string cause;
-};
-
 /// Make one on every replica that detects. On one that is not an actor, it only hands over what it kept while it was.
 /// Any thread may use it.
 class Actions {
@@ -66,17 +51,19 @@ class Actions {
   void reconfigure(ActionSettings settings);
   /// The whole set that this actor's evidence calls for. Each verdict lapses soon after its time.
   void want(std::vector<Verdict> verdicts);
-  /// Takes the order only if most actors, or else the backup, say what was ordered before. Then waits up to 2 s until
-  /// it would outlast any one disk and every actor that is alive has it, and up to 1 s for a ban's route.
-  OrderResult order(const Order& order);
+  /// The order takes effect with or without the witnesses, and is done only once they have saved it. It takes under 4 s
+  /// at an actor that is at work.
+  CommandResult carry_out(const Command& command);
   /// Answers another actor's message. Empty if this replica is not an actor at work. Throws Error for a bad one.
   std::optional<std::string> exchange(const std::string& text);
 
   /// The whole cluster's, in order of prefix. Null on a replica that is no actor, or has yet to hear from the others.
   [[nodiscard]] std::shared_ptr<const std::vector<Ban>> bans() const;
-  /// False while it hears neither most of the actors nor the backup, so that its bans may not be the cluster's.
+  /// As bans(), but it first asks the witnesses, which may take over a second.
+  [[nodiscard]] std::optional<BanList> list() const;
+  /// False while it hears neither most of the actors nor the witnesses.
   [[nodiscard]] bool is_in_touch() const;
-  /// Those whose floods an operator has unbanned. want() must go on naming them, even where the rules ban nothing.
+  /// Those whose floods are not banned because of an exemption.
   [[nodiscard]] std::set<ingest::Prefix> unbanned() const;
   /// Names start with "action".
   [[nodiscard]] std::vector<Metric> metrics() const;

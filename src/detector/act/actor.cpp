@@ -10,6 +10,7 @@
 
 #include "detector/act/alert_json.hpp"
 #include "detector/act/docket.hpp"
+#include "detector/act/old_orders.hpp"
 
 namespace tallycast::act {
 namespace {
@@ -58,7 +59,6 @@ Actions::Actor::Actor(const Replica& replica, std::uint16_t id, ActionSettings s
       id_(id),
       call_(std::move(call)),
       folder_(settings.cluster.replicas.at(id).data_dir),
-      has_backup_(has_room_for_backup(settings.cluster)),
       settings_(std::make_shared<const ActionSettings>(std::move(settings))),
       coordinator_(id, new_life(), born_, std::chrono::system_clock::now().time_since_epoch()),
       announcer_(report_),
@@ -67,7 +67,8 @@ Actions::Actor::Actor(const Replica& replica, std::uint16_t id, ActionSettings s
   coordinator_.configure(rules_of(settings_), Clock::now());
   // Release 0.3.0 has then run since the file was written, and knew nothing of it.
   file_.set_aside_for(old_notes_in(folder_));
-  auto [records, outputs] = file_.read();
+  auto [records, outputs, orders] = file_.read();
+  board().merge(orders.value_or(OrderSet()));
   coordinator_.restore(std::move(records), std::move(outputs), Clock::now());
 }
 
@@ -98,7 +99,8 @@ void Actions::Actor::start() {
       threads_.emplace_back([this] { take_steps(); });
       threads_.emplace_back([this] { keep_file_and_scripts(); });
       threads_.emplace_back([this] { keep_lines(); });
-      threads_.emplace_back([this] { keep_backup(); });
+      threads_.emplace_back([this] { keep_orders(); });
+      threads_.emplace_back([this] { keep_script_log(); });
       for (std::size_t rank = 0; rank < kMaxActors; ++rank) {
         threads_.emplace_back([this, rank] { keep_calling(rank); });
       }
@@ -149,12 +151,6 @@ std::set<ingest::Prefix> Actions::Actor::unbanned() {
 
 Duration Actions::Actor::pace() const { return std::min(settings_->config.takeover / kStepsInTakeover, kLongestStep); }
 
-bool Actions::Actor::may_act() {
-  const Time now = Clock::now();
-  return coordinator_.may_act(now) &&
-         (backed_up_ || !has_backup_ || now - born_ > kPatience || !crew().is_actor() || !coordinator_.has_work());
-}
-
 void Actions::Actor::ask_for_step() {
   step_is_due_ = true;
   changed_.notify_all();
@@ -173,7 +169,9 @@ void Actions::Actor::take_steps() {
   block_sigpipe();
   Lock lock(mutex_);
   while (!stopped_) {
-    changed_.wait_for(lock, speaker_.is_expecting ? kShortStep : pace(), [this] { return step_is_due_; });
+    const Time next = Clock::now() + (speaker_.is_expecting ? kShortStep : pace());
+    changed_.wait_until(lock, std::min(next, coordinator_.script_log().next_due(Clock::now())),
+                        [this] { return step_is_due_; });
     step_is_due_ = false;
     const bool is_last = keeper_.has_stopped && writer_.has_stopped;
     step(lock);
@@ -187,7 +185,8 @@ void Actions::Actor::step(Lock& lock) {
   const auto settings = settings_;
   const bool led = crew().leads();
   // A stalled log is only reported, since all actors may share it, and scripts must go on.
-  const bool is_busy = keeper_.has_deed || (writer_.has_deed && !writer_.is_away_for(kPatience, Clock::now()));
+  const bool is_busy =
+      keeper_.has_notification || (writer_.has_notification && !writer_.is_away_for(kPatience, Clock::now()));
   const Crew::Hands hands = is_busy ? Crew::Hands::kBusy : Crew::Hands::kFree;
   crew().set_hands(keeper_.is_away_for(kPatience, Clock::now()) ? Crew::Hands::kStalled : hands);
   for (std::string& lifted : coordinator_.step(Clock::now())) {
@@ -224,12 +223,14 @@ void Actions::Actor::count_changes(const Plan& plan) {
   std::set<Target> before = std::exchange(counted_, {});
   for (const auto& [target, item] : plan.bans) {
     counted_.insert(counted_.end(), target);
-    if (before.erase(target) == 0 && crew().leads()) {
+    if (before.erase(target) == 0 && target.prefix && crew().leads()) {
       report_.count(Event::kBan);
     }
   }
-  for (std::size_t i = 0; i < before.size() && crew().leads(); ++i) {
-    report_.count(Event::kUnban);
+  for (const Target& target : before) {
+    if (target.prefix && crew().leads()) {
+      report_.count(Event::kUnban);
+    }
   }
 }
 
@@ -252,10 +253,12 @@ void Actions::Actor::publish_condition() {
   Announcer::State speaker = speaker_;
   if (now - last_acted_ > kOverdue) {
     speaker.speaks = false;
-    troubles_.stalls.emplace_back("this actor cannot keep in step with the others, and renews no routes");
+    troubles_.stalls.emplace_back(board().is_caught_up()
+                                      ? "this actor cannot keep in step with the others, and renews no routes"
+                                      : "this actor does nothing until it has read the orders that the witnesses hold");
   }
   Condition condition = condition_of(coordinator_, settings_->config.exabgp, speaker, troubles_, now);
-  condition.backed_up = crew().leads() ? bans_backed_up_ : 0;
+  condition.backed_up = crew().leads() ? bans_saved_ : 0;
   report_.set(std::move(condition));
 }
 

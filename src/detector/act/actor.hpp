@@ -7,15 +7,15 @@
 
 #include "detector/act/actions.hpp"
 #include "detector/act/announcer.hpp"
-#include "detector/act/backup.hpp"
 #include "detector/act/board_file.hpp"
 #include "detector/act/condition.hpp"
 #include "detector/act/notifier.hpp"
+#include "detector/act/order_store.hpp"
 
 namespace tallycast::act {
 
 /// One thread takes steps and renews the routes, and waits for no disk. One keeps the file and runs the scripts, one
-/// writes the JSON lines, one calls each other actor, and one keeps the backup. None does I/O under the lock.
+/// writes the JSON lines, one calls each other actor, and two call the witnesses. None does I/O under the lock.
 class Actions::Actor {
  public:
   Actor(const Replica& replica, std::uint16_t id, ActionSettings settings, Call call);
@@ -29,7 +29,8 @@ class Actions::Actor {
   /// Starts the threads, once this replica is an actor or has something to hand over.
   void start();
   void want(std::vector<Verdict> verdicts);
-  OrderResult order(const Order& order);
+  CommandResult carry_out(const Command& command);
+  std::optional<BanList> list();
   std::optional<std::string> exchange(Message message);
   std::shared_ptr<const std::vector<Ban>> bans();
   bool is_in_touch();
@@ -39,17 +40,17 @@ class Actions::Actor {
  private:
   using Lock = std::unique_lock<std::mutex>;
 
-  /// While a script runs, or a receipt or the backup is expected.
+  /// While a script runs, or a receipt is expected.
   static constexpr Duration kShortStep = std::chrono::milliseconds(5);
   static constexpr Duration kLongestStep = std::chrono::milliseconds(100);
-  /// How long to wait for the other actors or for an order to be saved, and for the backup at a start.
+  /// How long to wait for the other actors or for a disk.
   static constexpr Duration kPatience = std::chrono::seconds(2);
 
-  /// A thread that does deeds.
+  /// A thread that does notifications.
   struct Hand {
-    /// Since when it has been in a call that may block, and whether that is for a deed.
+    /// Since when it has been in a call that may block, and whether that is for a notification.
     std::optional<Time> away_since;
-    bool has_deed = false;
+    bool has_notification = false;
     bool has_stopped = false;
     [[nodiscard]] bool is_away_for(Duration span, Time now) const { return away_since && now - *away_since > span; }
   };
@@ -57,8 +58,7 @@ class Actions::Actor {
   Board& board() { return coordinator_.board(); }
   Crew& crew() { return coordinator_.crew(); }
   [[nodiscard]] Duration pace() const;
-  /// It has heard from the others and has read the backup, or has waited for them.
-  bool may_act();
+  bool may_act() { return coordinator_.may_act(Clock::now()); }
   void ask_for_step();
 
   void take_steps();
@@ -76,29 +76,28 @@ class Actions::Actor {
   void keep_file_and_scripts();
   void keep_lines();
   void read_notes_of_others(Lock& lock);
-  /// False if the file lacks some of the board.
-  bool write_board(Lock& lock);
+  void write_board(Lock& lock);
   /// True if any was done.
-  bool perform(Lock& lock, Hand& hand, std::vector<Coordinator::Deed> deeds);
-  bool may_do_deeds() { return may_act() && !must_read_notes_; }
+  bool perform(Lock& lock, Hand& hand, std::vector<Coordinator::Notification> notifications);
+  bool may_do_notifications() { return may_act() && !must_read_notes_; }
 
   // In actor_orders.cpp.
   /// True once the board has every order that was confirmed before the call.
-  bool catch_up(Lock& lock);
-  /// True once the board's orders would outlast any one disk. Of the backup, it asks only for the one on this prefix.
-  bool save(Lock& lock, const std::optional<ingest::Prefix>& prefix);
-  std::string shortfall(Lock& lock, const Order& order);
-  /// The leader does, and any actor while none leads, as when their disks have stalled.
-  bool writes_backup();
-  void keep_backup();
-  void visit(Lock& lock, Backup& backup);
-  void take_over_old_records(Lock& lock);
+  bool catch_up(Lock& lock, Duration patience);
+  /// True once the register has the board's orders.
+  bool save(Lock& lock);
+  std::string shortfall(Lock& lock, const Command& command);
+  void keep_orders();
+  /// Merges the board's orders and the register's, both ways. False if it could not.
+  bool exchange_orders(Lock& lock, OrderStore& store);
+  /// Takes over what earlier releases kept among the totals. False if those cannot be read yet.
+  bool upgrade(Lock& lock);
+  void keep_script_log();
 
   const Replica* replica_;
   const std::uint16_t id_;
   const Call call_;
   const std::filesystem::path folder_;
-  const bool has_backup_;
   const Time born_ = Clock::now();
   Report report_;
 
@@ -117,16 +116,15 @@ class Actions::Actor {
   /// The last step has been taken.
   bool stopped_ = false;
 
-  /// What the backup held when it was last read. It then had all that was saved by `backup_time_`.
-  std::optional<Board> backed_up_;
-  Time backup_time_ = kLongAgo;
-  /// When it was last tried, and whether it was about up to date then.
-  Time backup_tried_ = kLongAgo;
-  bool backup_works_ = false;
-  /// The board's orders_serial() when this leader last found them all in it.
-  std::optional<std::uint64_t> backed_up_serial_;
-  std::size_t bans_backed_up_ = 0;
-  std::size_t waiting_for_backup_ = 0;
+  /// The start of the last exchange of orders that succeeded. Each side has all that the other had then.
+  Time read_at_ = kLongAgo;
+  Time read_wanted_at_ = kLongAgo;
+  std::size_t bans_saved_ = 0;
+  bool has_upgraded_ = false;
+  /// The board has the notes of release 0.3.0, whose file can go once the board is synced.
+  bool has_old_notes_ = false;
+  /// The board's orders_serial() when its file was last synced.
+  std::uint64_t synced_ = 0;
 
   // The stepping thread's own.
   Announcer announcer_;

@@ -1,226 +1,202 @@
-// How the actor makes an order safe: with most of the actors' disks, or with the backup while some do not answer.
+// The actor's dealings with the witnesses' register, which holds the orders and the log of ban scripts.
 #include <algorithm>
 #include <utility>
 
 #include "detector/act/actor.hpp"
+#include "detector/act/old_orders.hpp"
+#include "runtime/control_register.hpp"
 
 namespace tallycast::act {
 namespace {
 
-/// With the other waits of an order, these stay under the time after which a caller asks the next actor.
-constexpr Duration kCatchUpPatience = std::chrono::milliseconds(900);
+/// Together these stay under the time after which a caller asks the next actor.
+constexpr Duration kReadPatience = std::chrono::milliseconds(1200);
+constexpr Duration kSavePatience = std::chrono::milliseconds(1600);
 constexpr Duration kRoutePatience = std::chrono::seconds(1);
-/// An older copy says that the cluster saves nothing at present, or that this replica does not hear of it.
-constexpr Duration kOldestCopy = std::chrono::seconds(1);
-/// How often the leader reads the backup unasked: while another actor may write it too, and otherwise.
-constexpr Duration kContestedVisits = std::chrono::seconds(1);
-constexpr Duration kVisits = std::chrono::seconds(10);
+/// How often the register is read unasked. It is how orders pass between actors that cannot reach each other.
+constexpr Duration kPollInterval = std::chrono::milliseconds(500);
+
+/// Makes a call to the register without the lock. `trouble` is set to why it gave nothing, or cleared.
+template <typename Call>
+auto ask_witnesses(std::unique_lock<std::mutex>& lock, std::string& trouble, const Call& call) {
+  std::string cause = "two witnesses of the first shard do not answer";
+  decltype(call()) answer;
+  lock.unlock();
+  try {
+    answer = call();
+  } catch (const Error& error) {
+    cause = error.what();
+  }
+  lock.lock();
+  trouble = answer ? "" : cause;
+  return answer;
+}
 
 }  // namespace
 
-OrderResult Actions::Actor::order(const Order& order) {
-  using enum OrderResult::Outcome;
+CommandResult Actions::Actor::carry_out(const Command& command) {
+  using enum CommandResult::Outcome;
   Lock lock(mutex_);
   const auto is_deaf = [this] { return crew().is_deaf(Clock::now()) || !crew().is_actor(); };
-  if (!changed_.wait_for(lock, kPatience, [&] { return is_deaf() || may_act(); }) || is_deaf()) {
-    return {kUnavailable, "it has yet to hear from the other actors"};
+  const bool is_ready = changed_.wait_for(lock, kPatience, [&] { return is_deaf() || may_act(); }) && !is_deaf();
+  const bool knows_all = is_ready && catch_up(lock, troubles_.orders.empty() ? kReadPatience : kReadPatience / 4);
+  if (!is_ready || is_deaf()) {
+    return {kUnavailable, "it has yet to hear from the witnesses or the other actors"};
   }
-  // Actors that only watch do not call each other.
-  const bool has_work = coordinator_.has_work();
-  if (has_work && (!catch_up(lock) || is_deaf())) {
-    return {kUnavailable, "it reaches neither most of the actors nor the cluster's backup"};
+  CommandResult result = coordinator_.carry_out(command, knows_all, Clock::now());
+  const bool is_saved = !coordinator_.has_work() || save(lock);
+  if (result.outcome != kDone) {
+    return result;
   }
-  OrderResult result;
-  try {
-    result.cause = order.ban ? coordinator_.ban(*order.prefix, order.request, Clock::now())
-                             : coordinator_.unban(order.prefix, order.request, Clock::now());
-  } catch (const Error& error) {
-    result = {order.ban || coordinator_.is_carried_out(order.ban, order.prefix, order.request) ? kRefused : kNotBanned,
-              error.what()};
+  if (!is_saved) {
+    return {kNotYetSaved, "the order is in force, and will be saved when the witnesses answer; see `tallycast status`"};
   }
-  const bool is_saved = !has_work || save(lock, order.prefix);
-  if (result.outcome == kSaved && !is_saved) {
-    return {kNotYetSaved, "one actor has the order, but it is not yet safe on a second disk; see `tallycast status`"};
+  if (!knows_all && !coordinator_.stands(command)) {
+    return {kNotYetSaved,
+            "another order, which this actor had yet to hear of, stands in its place; see `tallycast bans`"};
   }
-  if (result.outcome == kSaved && result.cause.empty() && order.prefix) {
-    result.cause = shortfall(lock, order);
+  if (result.cause.empty() && command.prefix) {
+    result.cause = shortfall(lock, command);
   }
   return result;
 }
 
-bool Actions::Actor::is_in_touch() {
-  const std::optional<Duration> age = replica_->freshness().age;
-  const Lock lock(mutex_);
-  const Time now = Clock::now();
-  if (!coordinator_.has_work()) {
-    // Actors that only watch neither call each other nor read the backup.
-    return crew().actors().size() == 1 || (age && *age < kOldestCopy);
+std::optional<BanList> Actions::Actor::list() {
+  Lock lock(mutex_);
+  const bool is_fresh = crew().is_actor() && troubles_.orders.empty() && catch_up(lock, kReadPatience);
+  if (!crew().is_actor() || !may_act()) {
+    return std::nullopt;
   }
-  return crew().hears_most(now) || now - backup_time_ < kContestedVisits + kOldestCopy;
+  const Time now = Clock::now();
+  return BanList{coordinator_.bans(now), coordinator_.exemptions(now), coordinator_.suspended(now), is_fresh};
 }
 
-bool Actions::Actor::catch_up(Lock& lock) {
-  const Time arrival = Clock::now();
+bool Actions::Actor::is_in_touch() {
+  const Lock lock(mutex_);
+  return crew().hears_most(Clock::now()) || Clock::now() - read_at_ < kRegisterLimit;
+}
+
+bool Actions::Actor::catch_up(Lock& lock, Duration patience) {
+  const Time arrival = read_wanted_at_ = Clock::now();
   board().touch();
   const std::uint64_t serial = board().serial();
   changed_.notify_all();
-  // An actor that does not answer may have confirmed orders through the backup.
-  const auto has_all = [&] { return crew().in_step(serial) == crew().actors().size() || !has_backup_; };
-  changed_.wait_until(lock, arrival + kCatchUpPatience / 3 * 2,
-                      [&] { return crew().all_in_step(serial, Clock::now()); });
-  if (!has_all()) {
-    ++waiting_for_backup_;
-    changed_.notify_all();
-    changed_.wait_for(lock, crew().is_majority(crew().in_step(serial)) ? kCatchUpPatience / 3 : kCatchUpPatience, [&] {
-      return has_all() || backup_time_ >= arrival || (backup_tried_ >= arrival && !backup_works_);
-    });
-    --waiting_for_backup_;
-  }
-  return has_all() || crew().is_majority(crew().in_step(serial)) || backup_time_ >= arrival;
+  // The others may have bans for floods, and orders that are not saved. Actors that only watch do not call each other.
+  changed_.wait_until(lock, arrival + patience / 2,
+                      [&] { return !coordinator_.has_work() || crew().all_in_step(serial, Clock::now()); });
+  return changed_.wait_until(lock, arrival + patience, [&] { return read_at_ >= arrival; });
 }
 
-bool Actions::Actor::save(Lock& lock, const std::optional<ingest::Prefix>& prefix) {
-  const std::uint64_t serial = board().serial();
-  const std::uint64_t stamp = stamp_in_backup(board().ordered_at(prefix));
-  const Time deadline = Clock::now() + kPatience;
-  const auto is_backed_up = [&] { return backed_up_ && backed_up_->ordered_at(prefix) >= stamp; };
-  const auto is_on_disks = [&] {
-    const std::size_t keepers = crew().keepers(serial);
-    return crew().is_majority(keepers) && (keepers > 1 || !has_backup_);
-  };
-  const auto all_have_it = [&] { return crew().shared_serial(Clock::now()) >= serial; };
+bool Actions::Actor::save(Lock& lock) {
+  const Time start = read_wanted_at_ = Clock::now();
+  const std::uint64_t serial = board().orders_serial();
   ask_for_step();
-  if (crew().actors().size() > 1 && crew().all_answer(Clock::now())) {
-    changed_.wait_for(lock, kPatience / 2, [&] { return all_have_it() && is_on_disks(); });
-  }
-  // An actor that does not answer may still read the backup, and take orders.
-  const auto is_told = [&] { return crew().all_answer(Clock::now()) || !backup_works_; };
-  const auto is_over = [&] {
-    const bool is_written =
-        crew().keepers(serial) != 0 || !troubles_.disk.empty() || keeper_.is_away_for(kPatience, Clock::now());
-    return all_have_it() && ((is_backed_up() && is_written) || (is_on_disks() && is_told()));
-  };
-  if (!is_over()) {
-    ++waiting_for_backup_;
-    changed_.notify_all();
-    changed_.wait_until(lock, deadline, is_over);
-    --waiting_for_backup_;
-  }
-  return is_on_disks() || is_backed_up();
+  // The actors' copies keep it in force without the witnesses, and outrank a register that is restored.
+  changed_.wait_for(lock, kSavePatience, [&] {
+    const Time now = Clock::now();
+    const bool is_written = synced_ >= serial || !troubles_.disk.empty() || keeper_.is_away_for(kPatience, now);
+    return read_at_ >= start && is_written && crew().shared_serial(now) >= serial;
+  });
+  return read_at_ >= start;
 }
 
-std::string Actions::Actor::shortfall(Lock& lock, const Order& order) {
+std::string Actions::Actor::shortfall(Lock& lock, const Command& command) {
   std::optional<std::string> cause;
   changed_.wait_for(lock, kRoutePatience, [&] {
-    cause = coordinator_.shortfall(*order.prefix, order.ban, Clock::now());
+    cause = coordinator_.shortfall(*command.prefix, command.ban, Clock::now());
     return cause || std::ranges::none_of(crew().standings(Clock::now()), &Standing::speaks);
   });
   if (!cause) {
     return route_trouble_.empty() ? "ExaBGP has yet to confirm its route" : "it has no route: " + route_trouble_;
   }
-  return cause->empty() && order.ban ? troubles_.script : *cause;
+  return cause->empty() && command.ban ? troubles_.script : *cause;
 }
 
-bool Actions::Actor::writes_backup() {
-  return crew().leads() || std::ranges::none_of(crew().standings(Clock::now()), &Standing::leads);
-}
-
-void Actions::Actor::keep_backup() {
-  if (!has_backup_) {
-    return;
-  }
-  Backup backup(replica_->variable(claims_variable().name), id_);
+void Actions::Actor::keep_orders() {
+  OrderStore store(register_of(*replica_, 0));
   Lock lock(mutex_);
-  const auto is_due = [this] {
-    const Time now = Clock::now();
-    const Duration rest = now - backup_tried_;
-    if (!writes_backup()) {
-      backed_up_serial_.reset();
-    }
-    const bool is_behind = writes_backup() && backed_up_serial_ != board().orders_serial();
-    return crew().is_actor() && rest >= kShortStep &&
-           (waiting_for_backup_ != 0 ||
-            (!backed_up_ && rest >= (now - born_ < kPatience ? kShortStep : kLongestStep)) ||
-            (is_behind && rest >= (backup_works_ ? kLongestStep : kContestedVisits)) ||
-            (writes_backup() && rest >= (crew().all_answer(now) ? kVisits : kContestedVisits))) &&
-           coordinator_.has_work();
-  };
   while (!stopping_) {
-    const bool hurries = waiting_for_backup_ != 0 || (!backed_up_ && Clock::now() - born_ < kPatience);
-    changed_.wait_for(lock, hurries ? kShortStep : kLongestStep,
-                      [&] { return stopping_ || (!hurries && waiting_for_backup_ != 0); });
-    if (!stopping_ && is_due()) {
-      visit(lock, backup);
-      changed_.notify_all();
-    }
+    const std::uint64_t serial = board().orders_serial();
+    const Time tried = Clock::now();
+    const bool has_read = crew().is_actor() && exchange_orders(lock, store);
+    changed_.wait_until(lock, tried + (has_read ? kPollInterval : kLongestStep), [&] {
+      return stopping_ || (has_read && (read_wanted_at_ > read_at_ || board().orders_serial() != serial));
+    });
   }
 }
 
-// What the backup holds is merged before it is written, so an actor with an old board overrules nothing.
-void Actions::Actor::visit(Lock& lock, Backup& backup) {
+bool Actions::Actor::exchange_orders(Lock& lock, OrderStore& store) {
+  const Time start = Clock::now();
+  OrderSet own = board().orders();
+  const std::optional<OrderSet> held = ask_witnesses(lock, troubles_.orders, [&] {
+    return store.exchange(std::move(own), Clock::now(), std::chrono::system_clock::now().time_since_epoch());
+  });
+  if (!held) {
+    return false;
+  }
+  const std::uint64_t before = board().orders_serial();
+  board().merge(*held);
+  if (!has_upgraded_ && !upgrade(lock)) {
+    return false;
+  }
+  board().mark_caught_up();
+  read_at_ = start;
+  bans_saved_ = std::ranges::count_if(std::views::values(held->live()), &Order::is_ban);
+  step_is_due_ = step_is_due_ || board().orders_serial() != before;
+  changed_.notify_all();
+  return true;
+}
+
+bool Actions::Actor::upgrade(Lock& lock) {
   const auto settings = settings_;
-  const bool is_first = !backed_up_;
-  const Duration wall_offset = crew().wall({});
-  // This actor's notes follow the banks of the backup.
-  std::vector<std::uint16_t> owners = crew().actors();
-  owners.resize(kMaxActors + 1, id_);
+  const bool is_upgraded = board().orders().is_upgraded();
+  const OldBackup backup{&settings->policy, settings->table.get(), crew().actors(), id_};
+  const Time now = Clock::now();
+  const Duration wall = crew().wall(now);
   lock.unlock();
-  const std::optional<Backup::Copy> copy = backup.read();
-  std::vector<Record> records;
-  Board held;
-  if (copy) {
-    std::vector<Counts> counters = copy->counters;
-    // Renumbering brings the backup up to date, but not the notes on the actors' hosts.
-    const bool is_renumbered = ingest::numbering_of(settings->table->schema()) != 0;
-    std::ranges::copy_if(is_first ? read_old_notes(folder_) : std::vector<Counts>(), std::back_inserter(counters),
-                         [&](const Counts& note) { return !is_renumbered || !key_named_by(note); });
-    const Time now = Clock::now();
-    records =
-        decode_backup(counters, settings->policy, *settings->table, now, now.time_since_epoch() + wall_offset, owners);
-    std::ranges::for_each(records, [&](const Record& record) { held.merge(record); });
+  const std::vector<Counts> notes = read_old_notes(folder_);
+  std::optional<std::vector<Counts>> counters(std::in_place);
+  if ((!is_upgraded || !notes.empty()) && has_old_backup(settings->cluster)) {
+    counters = read_old_backup(*replica_);
   }
   lock.lock();
-  backup_tried_ = Clock::now();
-  backup_works_ = copy && backup_tried_ - copy->time < kOldestCopy;
-  if (!copy) {
-    return;
+  if (!counters) {
+    return false;
   }
-  const std::uint64_t before = board().serial();
-  if (is_first && crew().actors().size() == 1) {
-    coordinator_.restore(forgotten_unbans(copy->counters, board()), {}, Clock::now());
+  coordinator_.restore(backup.decode(*counters, notes, now, wall), {}, Clock::now());
+  if (!is_upgraded && coordinator_.has_work()) {
+    board().change_orders([](OrderSet& orders) { orders.mark_upgraded(); });
   }
-  coordinator_.restore(std::move(records), {}, Clock::now());
-  if (backup.is_saved(*copy)) {
-    backed_up_ = std::move(held);
-  }
-  backup_time_ = std::max(backup_time_, copy->time);
-  if (is_first || board().serial() != before) {
-    ask_for_step();
-  }
-  if (is_first) {
-    take_over_old_records(lock);
-  } else if (backup.may_write(*copy) && writes_backup() && crew().is_settled(Clock::now())) {
-    const std::uint64_t serial = board().orders_serial();
-    std::vector<Record> orders = board().orders();
-    const std::size_t bans = std::ranges::count_if(orders, &Record::on);
-    const bool is_contested = !crew().all_answer(Clock::now()) || !crew().leads();
-    lock.unlock();
-    const bool is_kept = backup.keep(std::move(orders), *copy, is_contested);
-    lock.lock();
-    backed_up_serial_ = is_kept ? std::optional(serial) : std::nullopt;
-    bans_backed_up_ = is_kept ? bans : 0;
-  }
+  has_old_notes_ = !notes.empty();
+  has_upgraded_ = true;
+  return true;
 }
 
-// The backup and the notes of release 0.3.0 also say what the outputs were told, which only the actors' files keep now.
-void Actions::Actor::take_over_old_records(Lock& lock) {
-  const std::uint64_t serial = board().serial();
-  const auto is_kept = [&] { return crew().keepers(serial) != 0; };
-  if (changed_.wait_for(lock, kPatience, [&] { return is_kept() || stopping_; }) && is_kept()) {
-    lock.unlock();
-    std::error_code absent;
-    std::filesystem::remove(old_notes_in(folder_), absent);
-    lock.lock();
+// The first exchange only reads, since the board must have an earlier run's entries before this run's replace them.
+void Actions::Actor::keep_script_log() {
+  ScriptLogStore store(register_of(*replica_, 0), id_);
+  ScriptLog& log = coordinator_.script_log();
+  Lock lock(mutex_);
+  for (bool has_read = false; !stopping_;) {
+    const Time tried = Clock::now();
+    std::optional<ScriptLogStore::Entries> all;
+    if ((crew().is_actor() && coordinator_.has_work()) || !log.is_saved()) {
+      const std::uint64_t revision = log.revision();
+      const auto own = has_read ? std::optional(log.entries()) : std::nullopt;
+      std::vector<std::uint16_t> silent;
+      all = ask_witnesses(lock, troubles_.script_log, [&] {
+        silent = replica_->freshness().silent_publishers;
+        return store.exchange(own);
+      });
+      if (all) {
+        log.note_saved(own ? revision : 0);
+        coordinator_.recall_scripts(*all, silent, Clock::now());
+        has_read = true;
+        ask_for_step();
+      }
+    }
+    changed_.wait_until(lock, tried + (all ? 2 * kPollInterval : kLongestStep),
+                        [&] { return stopping_ || (all && !log.is_saved()); });
   }
 }
 

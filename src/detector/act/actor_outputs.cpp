@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "detector/act/actor.hpp"
+#include "detector/act/old_orders.hpp"
 
 namespace tallycast::act {
 namespace {
@@ -33,7 +34,6 @@ void Actions::Actor::keep_file_and_scripts() {
   Scripts& scripts = notifier_.scripts();
   Lock lock(mutex_);
   std::optional<Time> stop_time;
-  std::uint64_t synced = 0;
   for (std::uint64_t seen = 0; !stop_time || !scripts.running().empty();) {
     changed_.wait_for(lock, scripts.running().empty() ? kLongestStep : kShortStep, [&] { return steps_ != seen; });
     // Only a step tells the coordinator that it has resigned.
@@ -56,18 +56,9 @@ void Actions::Actor::keep_file_and_scripts() {
     std::string trouble;
     unlocked(lock, keeper_, [&] { trouble = settings->config.script_trouble(); });
     troubles_.script = std::move(trouble);
-    crew().begin_keeping();
-    const std::uint64_t orders = board().orders_serial();
-    bool is_kept = write_board(lock);
-    if (may_do_deeds()) {
+    write_board(lock);
+    if (may_do_notifications()) {
       perform(lock, keeper_, coordinator_.scripts(scripts.running(), Clock::now()));
-    }
-    if (is_kept && orders != synced) {
-      unlocked(lock, keeper_, [&] { is_kept = file_.sync(); });
-    }
-    if (is_kept) {
-      synced = orders;
-      crew().end_keeping();
     }
     changed_.notify_all();
   }
@@ -88,7 +79,7 @@ void Actions::Actor::keep_lines() {
     std::string trouble;
     unlocked(lock, writer_, [&] { trouble = trouble_appending(settings->config.json_lines); });
     troubles_.lines = std::move(trouble);
-    has_more = may_do_deeds() && perform(lock, writer_, coordinator_.lines(Clock::now()));
+    has_more = may_do_notifications() && perform(lock, writer_, coordinator_.lines(Clock::now()));
   }
   writer_.has_stopped = true;
   changed_.notify_all();
@@ -99,22 +90,23 @@ void Actions::Actor::read_notes_of_others(Lock& lock) {
   const auto settings = settings_;
   for (const std::uint16_t actor : std::vector(crew().actors())) {
     if (!crew().is_alive(actor, Clock::now()) && actor < settings->cluster.replicas.size()) {
-      std::vector<Record> records;
+      BoardFile::Contents contents;
       unlocked(lock, keeper_, [&] {
         try {
-          records = BoardFile(settings->cluster.replicas[actor].data_dir).read().records;
+          contents = BoardFile(settings->cluster.replicas[actor].data_dir).read();
         } catch (const Error&) {
-          records.clear();
+          contents = {};
         }
       });
-      coordinator_.restore(std::move(records), {}, Clock::now());
+      board().merge(contents.orders.value_or(OrderSet()));
+      coordinator_.restore(std::move(contents.records), {}, Clock::now());
     }
   }
   must_read_notes_ = false;
   ask_for_step();
 }
 
-bool Actions::Actor::write_board(Lock& lock) {
+void Actions::Actor::write_board(Lock& lock) {
   // One that is no longer an actor would otherwise offer an ever older board at each start.
   const bool is_handed_over =
       !crew().is_actor() && !crew().actors().empty() && !coordinator_.holds_bans() &&
@@ -122,57 +114,78 @@ bool Actions::Actor::write_board(Lock& lock) {
   if (is_handed_over) {
     written_ = 0;
     unlocked(lock, keeper_, [this] { file_.remove(); });
-    return false;
+    return;
   }
   if (board().size() == 0 && !coordinator_.has_work()) {
-    return true;
+    return;
   }
   const bool replaces = file_.needs_replacing(board().size());
-  auto changes = board().changes(replaces ? 0 : written_);
-  const Outputs outputs = coordinator_.outputs();
+  const std::uint64_t after = replaces ? 0 : written_;
+  const std::uint64_t orders_serial = board().orders_serial();
+  const bool has_orders = replaces || orders_serial > after;
+  const bool has_old_notes = has_old_notes_;
+  auto [records, serial] = board().changes(after);
+  BoardFile::Contents contents{std::move(records), coordinator_.outputs(),
+                               has_orders ? std::optional(board().orders()) : std::nullopt};
   std::string trouble;
   unlocked(lock, keeper_, [&] {
+    bool is_written = false;
     try {
-      replaces ? file_.replace(std::move(changes.first), outputs) : file_.append(std::move(changes.first), outputs);
+      replaces ? file_.replace(std::move(contents)) : file_.append(std::move(contents));
+      is_written = true;
+      if (has_orders || has_old_notes) {
+        file_.sync();
+      }
+      if (std::error_code absent; has_old_notes) {
+        std::filesystem::remove(old_notes_in(folder_), absent);
+      }
     } catch (const Error& error) {
       trouble = error.what();
+      // The next write may mend the file at once, and the operator must still hear of a disk that loses data.
+      if (is_written) {
+        report_.count(Event::kSyncFailure, trouble);
+      }
     }
   });
-  written_ = trouble.empty() ? changes.second : written_;
+  if (trouble.empty()) {
+    written_ = serial;
+    synced_ = orders_serial;
+    has_old_notes_ = has_old_notes_ && !has_old_notes;
+  }
   troubles_.disk = std::move(trouble);
-  return troubles_.disk.empty();
 }
 
-bool Actions::Actor::perform(Lock& lock, Hand& hand, std::vector<Coordinator::Deed> deeds) {
-  if (deeds.empty()) {
+bool Actions::Actor::perform(Lock& lock, Hand& hand, std::vector<Coordinator::Notification> notifications) {
+  if (notifications.empty()) {
     return false;
   }
   const bool led = crew().leads();
   const Time awake_since = crew().awake_since();
   bool has_acted = false;
-  hand.has_deed = true;
+  hand.has_notification = true;
   Descriptor notes;
   unlocked(lock, hand, [&] { notes = file_.open_for_notes(); });
-  for (Coordinator::Deed& deed : deeds) {
+  for (Coordinator::Notification& notification : notifications) {
     // After a stall, another actor may have done the rest.
     if (!crew().is_settled(Clock::now()) || crew().leads() != led || crew().awake_since() != awake_since) {
       break;
     }
     bool is_done = false;
     unlocked(lock, hand, [&] {
-      is_done = notifier_.perform(deed, {notes.fd(), BoardFile::note(deed.record, deed.output)}, Clock::now());
+      is_done = notifier_.perform(notification, {notes.fd(), BoardFile::note(notification.record, notification.output)},
+                                  Clock::now());
     });
     // An output that is out of the rules may be gone for good, and must not hold the present one up.
-    if (is_done || deed.is_former) {
+    if (is_done || notification.is_former) {
       has_acted = true;
-      board().merge(deed.record);
+      board().merge(notification.record);
       if (!is_done) {
-        coordinator_.script_ended(deed.record.subject, false, Clock::now());
+        coordinator_.script_ended(notification.record.subject, false, Clock::now());
       }
       changed_.notify_all();
     }
   }
-  hand.has_deed = false;
+  hand.has_notification = false;
   return has_acted;
 }
 

@@ -32,10 +32,35 @@ struct Ban {
   bool by_hand = false;
   bool blackholed = false;
   std::vector<TrafficKind> filters;
-  /// Not known for a ban from the backup.
+  /// Not known for a ban of release 0.4.0 or before.
   std::optional<Time> started;
   /// Unless its flood is seen again. A ban by hand has none.
   std::optional<Time> ends;
+};
+
+/// A prefix that no flood gets banned for a while.
+struct Exemption {
+  ingest::Prefix prefix;
+  Time started;
+  Time ends;
+  bool is_over_limit = false;
+};
+
+/// A ban by hand that is out of force.
+struct SuspendedBan {
+  ingest::Prefix prefix;
+  std::optional<Time> started;
+  /// Only a restored register knows it. Otherwise the rules forbid it.
+  bool is_restored = false;
+};
+
+/// Each list is in order of prefix.
+struct BanList {
+  std::vector<Ban> bans;
+  std::vector<Exemption> exemptions;
+  std::vector<SuspendedBan> suspended;
+  /// It has every order that was confirmed before it was asked for.
+  bool is_fresh = false;
 };
 
 }  // namespace tallycast::act

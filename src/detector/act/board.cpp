@@ -1,16 +1,13 @@
 #include "detector/act/board.hpp"
 
 #include <algorithm>
-#include <array>
 
 namespace tallycast::act {
 namespace {
 
-constexpr std::array kOrderKinds{RecordKind::kSweep, RecordKind::kOrder, RecordKind::kRequest};
-
 Record joined(const Record& a, const Record& b) {
   Record record = a.stamp >= b.stamp ? a : b;
-  // Its doubt is its own actor's to end. Two leaders that amend it give it the same stamp, and then its end stands.
+  // Two leaders that amend it give it the same stamp, and then its end stands.
   if (record.subject.kind == RecordKind::kWish) {
     return a.stamp == b.stamp && !b.on ? b : record;
   }
@@ -41,7 +38,7 @@ void Board::merge(Record record, std::uint64_t source) {
     return;
   }
   const RecordKind kind = record.subject.kind;
-  if (kind == RecordKind::kOrder && record.stamp < ordered_at(std::nullopt)) {
+  if (kind == RecordKind::kOldOrder || kind >= RecordKind::kOldRequest) {
     return;
   }
   const auto [found, is_new] = slots_.try_emplace(record.subject);
@@ -57,39 +54,42 @@ void Board::merge(Record record, std::uint64_t source) {
   by_serial_.erase(slot.serial);
   by_serial_.emplace(++serial_, record.subject);
   slot = {std::move(record), serial_, source};
-  orders_serial_ = std::ranges::count(kOrderKinds, kind) != 0 ? serial_ : orders_serial_;
-  revision_ += kind == RecordKind::kOrder || kind == RecordKind::kWish || kind == RecordKind::kSweep ? 1 : 0;
-  if (kind == RecordKind::kSweep) {
-    erase_if(RecordKind::kOrder, [&](const Record& order) { return order.stamp < slot.record.stamp; });
+  revision_ += kind == RecordKind::kWish ? 1 : 0;
+}
+
+void Board::merge(const OrderSet& orders) {
+  if (orders_.merge(orders)) {
+    note_new_orders();
   }
+}
+
+void Board::change_orders(const std::function<void(OrderSet&)>& change) {
+  change(orders_);
+  note_new_orders();
+}
+
+void Board::mark_caught_up() {
+  if (!std::exchange(is_caught_up_, true)) {
+    note_new_orders();
+  }
+}
+
+void Board::note_new_orders() {
+  latest_stamp_ = std::max(latest_stamp_, orders_.latest_stamp());
+  orders_serial_ = ++serial_;
+  ++revision_;
 }
 
 void Board::prune(Time now) {
   const std::size_t before = size();
   erase_if(RecordKind::kWish, [&](const Record& wish) { return wish.has_lapsed(now); });
   revision_ += before - size();
-  for (const RecordKind kind :
-       {RecordKind::kRequest, RecordKind::kScript, RecordKind::kBanLine, RecordKind::kRouteLine}) {
+  for (const RecordKind kind : {RecordKind::kScript, RecordKind::kBanLine, RecordKind::kRouteLine}) {
     if (const std::optional<std::uint64_t> oldest = oldest_to_keep(kind)) {
       kept_from_[kind] = *oldest;
       erase_if(kind, [&](const Record& record) { return !record.is_open() && record.stamp < *oldest; });
     }
   }
-}
-
-void Board::sweep_old_unbans() {
-  const std::optional<std::uint64_t> oldest = oldest_to_keep(RecordKind::kOrder);
-  if (!oldest) {
-    return;
-  }
-  // The bans that stand go first, so that nobody hears of the sweep without them.
-  for (Record order : of(RecordKind::kOrder)) {
-    if (order.on && order.stamp < *oldest) {
-      order.stamp = *oldest + (1U << kIdBits);
-      merge(std::move(order));
-    }
-  }
-  merge({.subject = {RecordKind::kSweep}, .stamp = *oldest, .at = kLongAgo});
 }
 
 std::optional<std::uint64_t> Board::oldest_to_keep(RecordKind kind) const {
@@ -119,20 +119,6 @@ void Board::erase_if(RecordKind kind, const std::function<bool(const Record&)>& 
       ++next;
     }
   }
-}
-
-std::uint64_t Board::ordered_at(const std::optional<ingest::Prefix>& prefix) const {
-  const Record* order = prefix ? find({RecordKind::kOrder, {prefix}}) : nullptr;
-  order = order == nullptr ? find({RecordKind::kSweep}) : order;
-  return order == nullptr ? 0 : order->stamp;
-}
-
-std::vector<Record> Board::orders() const {
-  std::vector<Record> records;
-  for (const RecordKind kind : kOrderKinds) {
-    std::ranges::copy(of(kind), std::back_inserter(records));
-  }
-  return records;
 }
 
 const Record* Board::find(const Subject& subject) const {

@@ -1,4 +1,4 @@
-// The table that the actors share. Copies converge, because the record with the later stamp wins.
+// What the actors share: the orders, and a table of records, in which the one with the later stamp wins.
 #pragma once
 
 #include <algorithm>
@@ -16,22 +16,14 @@
 
 #include "detector/act/ban.hpp"
 #include "detector/act/evidence.hpp"
+#include "detector/act/order_set.hpp"
 #include "tallycast/types.hpp"
 
 namespace tallycast::act {
 
-/// A stamp is a time in these units, above twice the id of the actor that made it. The end of a script adds one.
-inline constexpr Duration kStampUnit = std::chrono::microseconds(100);
-inline constexpr unsigned kIdBits = 16;
-/// No clock reaches it, and later stamps still fit.
-inline constexpr std::uint64_t kLastStamp = std::uint64_t{1} << 63U;
-/// Before any flood, by any actor's clock.
-inline constexpr Time kLongAgo{-std::chrono::years(30)};
-
-/// The numbers are stored and sent.
+/// The numbers are stored and sent. The old kinds are those of releases before 0.7.0, and no board holds them.
 enum class RecordKind : std::uint8_t {
-  /// An operator's ban. Off: an unban, which also voids the wishes whose floods had begun by then.
-  kOrder = 0,
+  kOldOrder = 0,
   /// A ban that one actor's evidence calls for.
   kWish = 1,
   /// What the script was last told.
@@ -39,20 +31,18 @@ enum class RecordKind : std::uint8_t {
   /// What the JSON lines last said of a ban, and of a route.
   kBanLine = 3,
   kRouteLine = 4,
-  /// An order has been carried out or, if there is a text, refused. A second attempt at it changes nothing.
-  kRequest = 6,
-  /// Every order with an earlier stamp is void, and so is every ban for a flood that was in force at `since` and `at`.
-  kSweep = 7,
+  kOldRequest = 6,
+  kOldUnbanOfAll = 7,
 };
 
 struct Subject {
-  RecordKind kind = RecordKind::kOrder;
+  RecordKind kind = RecordKind::kWish;
   Target target;
   /// For the line of a Flowspec route.
   std::optional<TrafficKind> filter;
   /// For a wish: whose it is.
   std::uint16_t actor = 0;
-  /// The digest of a request, or of an output's path. The path itself is not shared, or a message could name a program.
+  /// The digest of an output's path. The path itself is not shared, or a message could name a program.
   std::uint64_t name = 0;
   friend auto operator<=>(const Subject&, const Subject&) = default;
 };
@@ -63,8 +53,10 @@ struct Record {
   bool on = false;
   /// The stamp at which the ban began, or the first of these runs of a script.
   std::uint64_t since = 0;
-  /// When the order was given, or the wish's flood began.
+  /// The start of the newest traffic that proves a wish.
   Time at;
+  /// When a wish's ban began.
+  Time began;
   /// When a wish lapses, a script that runs times out, or one that has failed is run again.
   Time until;
   /// When a wish's flood was last seen. Release 0.4.0 did not say.
@@ -78,7 +70,7 @@ struct Record {
   /// The traffic that was proved within one period of that, as a rate. Zero if it is not known.
   detect::Rate proved;
   bool lingers = false;
-  /// Why a request was refused, or a wish's alert as JSON.
+  /// A wish's alert as JSON.
   std::string text;
   /// The actor at which the script has started and not finished, and how often it has been started.
   std::optional<std::uint16_t> runner;
@@ -91,8 +83,9 @@ struct Record {
   /// odd from when the actor starts a ban script until an unban script has ended there.
   std::map<std::uint16_t, std::uint64_t> history;
   /// Two actors told the script opposite things, and neither knew of the other. Stamps cannot say which came last.
-  /// For a wish: its flood may be one that has been unbanned, which the other actors will soon say.
   bool in_doubt = false;
+  /// The id under which the output was told.
+  std::uint64_t action = 0;
 
   [[nodiscard]] bool has_lapsed(Time now) const { return subject.kind == RecordKind::kWish && until < now; }
   [[nodiscard]] detect::Rate rate() const { return {bits_per_s, static_cast<double>(packets_per_s)}; }
@@ -106,11 +99,6 @@ struct Record {
     return is_told() || std::ranges::any_of(history, [this](const auto& run) { return is_held_by(run.first); });
   }
 };
-
-/// Ends a ban by hand. It is no operator's unban, so it frees no victim of a flood, and any later order overrules it.
-inline Record lifting(const Record& ban) {
-  return {.subject = ban.subject, .stamp = ban.stamp + (1U << kIdBits), .at = kLongAgo};
-}
 
 class Board {
   struct Slot {
@@ -132,10 +120,12 @@ class Board {
   static constexpr std::size_t kMostKeptOff = 10'000;
 
   void merge(Record record, std::uint64_t source = 0);
-  /// Drops the wishes that have lapsed, and the oldest records that are off, other than unbans.
+  /// Drops the wishes that have lapsed, and the oldest records that are off.
   void prune(Time now);
-  /// Replaces the oldest unbans by a sweep, which still overrules their bans. The board must not lack any older ban.
-  void sweep_old_unbans();
+  void merge(const OrderSet& orders);
+  void change_orders(const std::function<void(OrderSet&)>& change);
+  /// Call it once the orders have been merged with the register's, or with those of a board that is caught up.
+  void mark_caught_up();
   /// Raises serial(), for news that is no record.
   void touch() { ++serial_; }
 
@@ -148,11 +138,10 @@ class Board {
   [[nodiscard]] auto of(RecordKind kind, const Target& target) const {
     return between(slots_.lower_bound({kind, target}), slots_.upper_bound({kind, target, {}, UINT16_MAX}));
   }
-  /// The stamp of the last order that covers the prefix, or of the last sweep for none. Zero if there is none.
-  [[nodiscard]] std::uint64_t ordered_at(const std::optional<ingest::Prefix>& prefix) const;
-  /// What operators have said: the orders, the requests and the sweep.
-  [[nodiscard]] std::vector<Record> orders() const;
-  [[nodiscard]] std::size_t size() const { return slots_.size(); }
+  [[nodiscard]] const OrderSet& orders() const { return orders_; }
+  /// Until then its orders may be those of an old folder.
+  [[nodiscard]] bool is_caught_up() const { return is_caught_up_; }
+  [[nodiscard]] std::size_t size() const { return slots_.size() + orders_.size(); }
   [[nodiscard]] std::uint64_t latest_stamp() const { return latest_stamp_; }
   /// It rises with each change of this copy.
   [[nodiscard]] std::uint64_t serial() const { return serial_; }
@@ -167,7 +156,10 @@ class Board {
   /// Empty unless there are well over kMostKeptOff. Otherwise the oldest stamp among the newest that many.
   [[nodiscard]] std::optional<std::uint64_t> oldest_to_keep(RecordKind kind) const;
   void erase_if(RecordKind kind, const std::function<bool(const Record&)>& is_dropped);
+  void note_new_orders();
 
+  OrderSet orders_;
+  bool is_caught_up_ = false;
   Slots slots_;
   std::map<std::uint64_t, Subject> by_serial_;
   /// Records that are off and older than this stamp have been pruned.

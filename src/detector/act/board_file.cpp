@@ -28,8 +28,9 @@ const std::string& this_boot() {
 }
 
 /// A line is a message to the actor's next life.
-std::string line_for(std::vector<Record> records, const Outputs& outputs) {
+std::string line_for(std::vector<Record> records, const Outputs& outputs, std::optional<OrderSet> orders = {}) {
   Message message;
+  message.orders = std::move(orders);
   message.sent = Clock::now();
   message.wall = wall_now();
   message.records = std::move(records);
@@ -57,6 +58,9 @@ void date(Message& line) {
   for (Record& record : line.records) {
     shift(record, written - line.sent);
   }
+  if (line.orders) {
+    line.orders->shift(written - line.sent, Order::Dating::kOverReboot, now);
+  }
 }
 
 }  // namespace
@@ -67,17 +71,22 @@ BoardFile::Contents BoardFile::read() {
   for (std::string line; std::getline(in >> std::ws, line);) {
     try {
       Message message = decode(line);
-      has_old_lines_ = has_old_lines_ || !message.boot;
+      must_replace_ = must_replace_ || !message.boot;
       date(message);
       std::ranges::move(message.records, std::back_inserter(contents.records));
       contents.outputs.merge(message.outputs);
+      // Each such line has all that the ones before it had.
+      if (message.orders) {
+        records_ += message.orders->size();
+        contents.orders = std::move(message.orders);
+      }
     } catch (const UnknownVersion& error) {
       throw Error(fmt::format("cannot read {}: {}", path_.string(), error.what()));
     } catch (const Error&) {
       continue;
     }
   }
-  records_ = contents.records.size();
+  records_ += contents.records.size();
   return contents;
 }
 
@@ -90,22 +99,26 @@ void BoardFile::set_aside_for(const std::filesystem::path& other) {
 }
 
 bool BoardFile::needs_replacing(std::size_t records) const {
-  return has_old_lines_ || records_ > 4 * records + kLeastOutdated;
+  return must_replace_ || records_ > 4 * records + kLeastOutdated;
 }
 
-void BoardFile::replace(std::vector<Record> records, const Outputs& outputs) {
-  std::string text;
+void BoardFile::replace(Contents contents) {
+  auto& [records, outputs, orders] = contents;
+  const std::size_t size = records.size() + (orders ? orders->size() : 0);
+  std::string text = line_for({}, {}, std::move(orders));
   for (Record& record : records) {
     text += line_for({std::move(record)}, outputs);
   }
+  make_folder(path_.parent_path());
   replace_file(path_, text);
-  has_old_lines_ = false;
-  records_ = records.size();
+  must_replace_ = false;
+  records_ = size;
   file_ = {};
   file_ = open_to_append(path_);
 }
 
-void BoardFile::append(std::vector<Record> records, const Outputs& outputs) {
+void BoardFile::append(Contents changes) {
+  auto& [records, outputs, orders] = changes;
   if (path_.empty()) {
     return;
   }
@@ -113,12 +126,12 @@ void BoardFile::append(std::vector<Record> records, const Outputs& outputs) {
     make_folder(path_.parent_path());
     file_ = open_to_append(path_);
   }
-  if (records.empty()) {
+  if (records.empty() && !orders) {
     return;
   }
-  records_ += records.size();
+  records_ += records.size() + (orders ? orders->size() : 0);
   // The last write may have been cut short.
-  const std::string line = fmt::format("\n{}", line_for(std::move(records), outputs));
+  const std::string line = fmt::format("\n{}", line_for(std::move(records), outputs, std::move(orders)));
   if (const ssize_t written = ::write(file_.fd(), line.data(), line.size()); written != std::ssize(line)) {
     const int code = written < 0 ? errno : ENOSPC;
     file_ = {};
@@ -146,12 +159,19 @@ void BoardFile::remove() {
   std::filesystem::remove(path_, absent);
 }
 
-bool BoardFile::sync() const {
-  return path_.empty() ||
-         std::ranges::all_of(std::array{path_, path_.parent_path()}, [](const std::filesystem::path& path) {
-           const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-           return file.fd() >= 0 && ::fsync(file.fd()) == 0;
-         });
+void BoardFile::sync() {
+  if (path_.empty()) {
+    return;
+  }
+  for (const std::filesystem::path& path : {path_, path_.parent_path()}) {
+    const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (file.fd() < 0 || ::fsync(file.fd()) != 0) {
+      const int code = errno;
+      // The kernel now takes the pages for written, so another sync would succeed and prove nothing.
+      must_replace_ = true;
+      fail("cannot sync " + path.string(), code);
+    }
+  }
 }
 
 }  // namespace tallycast::act

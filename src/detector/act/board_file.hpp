@@ -19,6 +19,7 @@ class BoardFile {
   struct Contents {
     std::vector<Record> records;
     Outputs outputs;
+    std::optional<OrderSet> orders;
   };
   /// Empty if there is no file. It passes over damaged lines, such as the half line that a crash can leave, and over
   /// wishes whose age cannot be known.
@@ -26,23 +27,23 @@ class BoardFile {
   /// Renames the file if that other one was written after it.
   void set_aside_for(const std::filesystem::path& other);
   /// Whether most of the file is outdated, for a board of this many records, or it has lines of version 1, which would
-  /// be taken for those of whatever outputs the next start has.
+  /// be taken for those of whatever outputs the next start has, or a sync has failed.
   [[nodiscard]] bool needs_replacing(std::size_t records) const;
-  void replace(std::vector<Record> records, const Outputs& outputs);
-  void append(std::vector<Record> records, const Outputs& outputs);
+  void replace(Contents contents);
+  void append(Contents changes);
   /// For a write that must be made together with another: the file, or none if it cannot be opened, and the line that
   /// appends a record. Any thread may call them.
   [[nodiscard]] Descriptor open_for_notes() const;
   [[nodiscard]] static std::string note(const Record& record, const std::filesystem::path& output);
   void remove();
-  /// Makes what was written outlast a loss of power. False if it cannot.
-  [[nodiscard]] bool sync() const;
+  /// Makes what was written outlast a loss of power.
+  void sync();
 
  private:
   std::filesystem::path path_;
   Descriptor file_;
   std::size_t records_ = 0;
-  bool has_old_lines_ = false;
+  bool must_replace_ = false;
 };
 
 }  // namespace tallycast::act

@@ -40,11 +40,33 @@ void add_troubles(Coordinator& coordinator, const Troubles& troubles, Time now, 
   if (arrears.count != 0) {
     problems.push_back(describe(arrears, coordinator.plan(now)));
   }
-  if (const std::vector<ingest::Prefix> suspended = coordinator.suspended(now); !suspended.empty()) {
+  if (const std::string& cause = troubles.orders.empty() ? troubles.script_log : troubles.orders; !cause.empty()) {
+    problems.push_back(fmt::format("Actions: orders and bans take effect, but only the actors keep them: {}.", cause));
+  }
+}
+
+void add_orders(Coordinator& coordinator, Time now, std::vector<std::string>& problems) {
+  const std::vector<SuspendedBan> suspended = coordinator.suspended(now);
+  if (const auto first = std::ranges::find(suspended, false, &SuspendedBan::is_restored); first != suspended.end()) {
     problems.push_back(
         fmt::format("Actions: this actor's rules forbid {} of the bans by hand, such as that of {}. They are out of "
                     "force, and return if the rules allow them again, unless you unban them.",
-                    suspended.size(), suspended.front().to_string()));
+                    std::ranges::count(suspended, false, &SuspendedBan::is_restored), first->prefix.to_string()));
+  }
+  if (const auto first = std::ranges::find(suspended, true, &SuspendedBan::is_restored); first != suspended.end()) {
+    problems.push_back(
+        fmt::format("Actions: {} of the bans by hand, such as that of {}, are suspended, as they may have been lifted "
+                    "after the restored backup. Start the other actors, or run `tallycast ban --suspended`.",
+                    std::ranges::count(suspended, true, &SuspendedBan::is_restored), first->prefix.to_string()));
+  }
+  std::vector<Exemption> flooded = coordinator.exemptions(now);
+  std::erase_if(flooded, [](const Exemption& it) { return !it.is_over_limit; });
+  if (!flooded.empty()) {
+    problems.push_back(
+        fmt::format("Actions: {0} is over its limit, but is exempt since its unban{1}. `tallycast unban {0} --for 0` "
+                    "ends that.",
+                    flooded.front().prefix.to_string(),
+                    flooded.size() > 1 ? fmt::format(", as are {} more", flooded.size() - 1) : ""));
   }
 }
 
@@ -54,8 +76,8 @@ Condition condition_of(Coordinator& coordinator, const ExabgpConfig& exabgp, con
                        const Troubles& troubles, Time now) {
   // An actor that restarts is not named.
   constexpr Duration kPatience = std::chrono::seconds(2);
-  // That of ExaBGP, for a file that sets none.
-  constexpr Duration kDefaultHoldTime = std::chrono::seconds(180);
+  // ExaBGP's hold time for a file that sets none, and the longest time of a graceful restart.
+  constexpr Duration kLongestKept = std::chrono::seconds(180 + 4095);
   const Crew& crew = coordinator.crew();
   Condition condition{.exabgp_wanted = !exabgp.pipe.empty(), .time = now};
   if (!crew.is_actor() || !coordinator.has_work()) {
@@ -70,7 +92,7 @@ Condition condition_of(Coordinator& coordinator, const ExabgpConfig& exabgp, con
   if (!speaker.trouble.empty()) {
     problems.push_back(fmt::format("Actions: {}.", speaker.trouble));
     if (std::ranges::none_of(crew.standings(now), &Standing::speaks)) {
-      problems.emplace_back("Actions: every actor's ExaBGP is down, so no attack is blackholed or filtered.");
+      problems.emplace_back("Actions: every actor's ExaBGP is down, so no new ban or unban reaches a router.");
     }
   }
   if (!plan.waiting.empty()) {
@@ -84,6 +106,7 @@ Condition condition_of(Coordinator& coordinator, const ExabgpConfig& exabgp, con
                                    coordinator.left_out(), Coordinator::kMostWishes));
   }
   add_troubles(coordinator, troubles, now, condition);
+  add_orders(coordinator, now, problems);
   for (const std::uint16_t actor : coordinator.dissenters(now)) {
     problems.push_back(
         fmt::format("Actions: replica {} has other rules or prefixes, so only bans that both allow are in force. "
@@ -97,10 +120,10 @@ Condition condition_of(Coordinator& coordinator, const ExabgpConfig& exabgp, con
           actor));
       auto [heard, routes] = crew.last_routes(actor);
       std::ranges::for_each(plan.routes, [&, &left = routes](const auto& route) { left.erase(route.second); });
-      if (!routes.empty() && now - heard < kDefaultHoldTime) {
+      if (!routes.empty() && now - heard < kLongestKept) {
         problems.push_back(fmt::format(
             "Actions: if the host of replica {} is cut off, routers keep its routes for bans that have ended "
-            "until its BGP hold time is over.",
+            "until its BGP hold time is over, or with graceful restart its restart time.",
             actor));
       }
     }

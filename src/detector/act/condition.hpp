@@ -15,6 +15,9 @@ struct Troubles {
   std::string disk;
   std::string script;
   std::string lines;
+  /// Why the last exchange with the register failed, for the orders and for the log of ban scripts.
+  std::string orders;
+  std::string script_log;
   /// Each says what has not come about for some seconds.
   std::vector<std::string> stalls;
 };

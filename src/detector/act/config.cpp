@@ -76,12 +76,6 @@ std::vector<std::uint16_t> ActionConfig::actors_in(const Cluster& cluster) const
 
 void ActionConfig::validate(const Cluster& cluster) const {
   validate_exabgp(exabgp);
-  const VariableSpec backup = claims_variable();
-  for (const VariableSpec& variable : cluster.variables) {
-    require(variable.name != backup.name || watch_only() || has_room_for_backup(cluster),
-            fmt::format("the cluster file gives the variable '{}' {} keys, and the backup of bans needs {}",
-                        backup.name, variable.keys, backup.keys));
-  }
   require(script.path.empty() || script.path.is_absolute(),
           fmt::format("the script '{}' needs an absolute path", script.path.string()));
   require(script.timeout >= milliseconds(10) && script.timeout <= hours(1),
@@ -109,11 +103,6 @@ std::string ActionConfig::script_trouble() const {
 
 VariableSpec claims_variable() {
   return {.name = "actions", .keys = 2 * kMostBansByHand, .topics = 1, .schema = "action records, version 1"};
-}
-
-bool has_room_for_backup(const Cluster& cluster) {
-  const auto found = std::ranges::find(cluster.variables, claims_variable().name, &VariableSpec::name);
-  return found != cluster.variables.end() && found->keys >= claims_variable().keys;
 }
 
 }  // namespace tallycast::act

@@ -15,8 +15,9 @@ namespace tallycast::act {
 
 inline constexpr std::size_t kMaxActors = 4;
 inline constexpr unsigned kMostAnnouncements = 1000;
-/// As many as the backup has room for, if all are IPv6.
+/// With these, the orders fit into one cell of the register.
 inline constexpr unsigned kMostBansByHand = 8192;
+inline constexpr unsigned kMostExemptions = 16'384;
 
 struct ScriptConfig {
   /// An absolute path. Empty: no script.
@@ -69,8 +70,7 @@ struct ActionConfig {
   [[nodiscard]] std::string script_trouble() const;
 };
 
-/// The variable that backs up the bans by hand. A cluster can act without it.
+/// The variable in which releases before 0.7.0 backed up the orders. It is only read, to upgrade them.
 VariableSpec claims_variable();
-bool has_room_for_backup(const Cluster& cluster);
 
 }  // namespace tallycast::act

@@ -5,8 +5,7 @@
 #include <tuple>
 #include <utility>
 
-#include "detector/act/backup.hpp"
-#include "detector/act/sight.hpp"
+#include "detector/act/old_orders.hpp"
 
 namespace tallycast::act {
 namespace {
@@ -15,16 +14,12 @@ using ingest::Prefix;
 
 /// A wish is renewed when its end has moved by this much, and by an eighth of the time that is left.
 constexpr Duration kLeastRenewal = std::chrono::seconds(1);
-/// While a flood is unbanned, an actor that comes to it late must soon learn that it has not stopped.
-constexpr Duration kUnbannedRenewal = std::chrono::milliseconds(400);
-/// A guess at a flood's date spreads to all actors, so one that knows better gets this long to say so.
-constexpr Duration kTimeToObject = std::chrono::seconds(1);
+/// Times that have been through other actors' clocks differ by less than this.
+constexpr Duration kClockSpread = std::chrono::seconds(1);
 constexpr Duration kLongestReload = std::chrono::milliseconds(500);
 
 /// In one step, which must stay well within a takeover time.
 constexpr std::size_t kMostWishesWritten = 512;
-
-bool is_near(Time a, Time b) { return std::chrono::abs(a - b) < kGrace; }
 
 Target target_of(const Verdict& verdict) { return {verdict.prefix, verdict.prefix ? "" : verdict.alert.rule}; }
 
@@ -51,6 +46,7 @@ void Coordinator::configure(Rules rules, Time now) {
 
 void Coordinator::restore(std::vector<Record> records, Outputs outputs, Time now) {
   outputs_.merge(outputs);
+  board_.merge(convert_old_orders(records));
   std::set<Subject> unnamed;
   for (Record& record : records) {
     // Releases up to 0.4.0 did not name the output.
@@ -80,7 +76,8 @@ void Coordinator::want(std::vector<Verdict> verdicts) {
   left_out_ = verdicts_.size() - std::min(verdicts_.size(), kMostWishes);
   if (left_out_ != 0) {
     const auto rank = [this](const Verdict& it) {
-      return std::tuple(!it.lingers, wished_.contains(target_of(it)), it.rate.bits_per_s);
+      const bool counts = it.proved_from > plan_.exemption_ends.of(target_of(it));
+      return std::tuple(counts, !it.lingers, wished_.contains(target_of(it)), it.rate.bits_per_s);
     };
     std::ranges::nth_element(verdicts_, verdicts_.begin() + kMostWishes, std::greater(), rank);
     verdicts_.resize(kMostWishes);
@@ -103,18 +100,21 @@ void Coordinator::write(Record record, Time now) {
 std::vector<std::string> Coordinator::step(Time now) {
   crew_.step(now);
   board_.prune(now);
-  if (crew_.leads()) {
-    board_.sweep_old_unbans();
-  }
   if (crew_.is_settled(now) && crew_.is_actor()) {
     state_wishes(now);
   }
+  complete_unban_of_all(now);
   follow_rules(now);
   if (crew_.leads()) {
     end_old_wishes(now);
   }
   end_forbidden_wishes(now);
   crew_.note_planned(plan_.routes);
+  log_scripts(now);
+  if (!crew_.leads() || !board_.is_caught_up()) {
+    return {};
+  }
+  drop_old_exemptions(now);
   return lift_forbidden(now);
 }
 
@@ -129,7 +129,9 @@ void Coordinator::follow_rules(Time now) {
 }
 
 bool Coordinator::may_act(Time now) const {
-  return crew_.is_settled(now) && std::ranges::all_of(dissent_, [](const auto& it) { return it.second.has_value(); });
+  const bool needs_orders = crew_.is_actor() && !rules_.config.watch_only();
+  return (board_.is_caught_up() || !needs_orders) && crew_.is_settled(now) &&
+         std::ranges::all_of(dissent_, [](const auto& it) { return it.second.has_value(); });
 }
 
 std::vector<std::uint16_t> Coordinator::dissenters(Time now) const {
@@ -141,84 +143,29 @@ bool Coordinator::holds_bans() const {
   return std::ranges::any_of(board_.of(RecordKind::kScript), [this](const Record& it) { return it.is_held_by(id_); });
 }
 
-std::uint64_t Coordinator::first_wished(const Target& target) const {
-  std::uint64_t since = 0;
+const Record* Coordinator::first_wish(const Target& target) const {
+  const Record* first = nullptr;
   for (const Record& wish : board_.of(RecordKind::kWish, target)) {
-    since = wish.on && (since == 0 || wish.since < since) ? wish.since : since;
-  }
-  return since;
-}
-
-// Rules that let a flood pass keep its wish from being renewed.
-bool Coordinator::lasted_until(const Record& wish, Time time) const {
-  return wish.last_over >= time ||
-         (wish.last_over >= time - kLull && plan_.unbanned.contains(wish.subject) && !rules_.is_proved(wish));
-}
-
-// An actor that comes late to a flood, or loses sight of it, must not take it for the next, which would undo an unban.
-// So a flood that vanished as sight was lost, and shows as sight returns, is taken to have gone on.
-std::optional<Time> Coordinator::flood_began(const Verdict& verdict, Time now) const {
-  Time began = verdict.began;
-  const Record* latest = nullptr;
-  for (const Record& wish : board_.of(RecordKind::kWish, target_of(verdict))) {
-    if (wish.on) {
-      began = lasted_until(wish, verdict.began) ? std::min(began, wish.at) : began;
-      latest = latest == nullptr || wish.last_over > latest->last_over ? &wish : latest;
+    if (wish.on && !plan_.exemption_ends.voids(wish) && (first == nullptr || wish.since < first->since)) {
+      first = &wish;
     }
   }
-  if (latest != nullptr && latest->last_over >= verdict.began) {
-    return began;
-  }
-  if (may_have_missed_unban(verdict, now)) {
-    return std::nullopt;
-  }
-  const auto guess = [&](Time at) {
-    return now < std::max(began, crew_.awake_since()) + kTimeToObject ? std::nullopt : std::optional(at);
-  };
-  if (latest == nullptr) {
-    // A replica that has just become an actor has no samples from the start of an alert that it has long had.
-    const bool is_older = is_near(began, crew_.awake_since()) && verdict.alert.started < crew_.awake_since() - kLull;
-    return is_older && verdict.prefix ? guess(verdict.alert.started) : began;
-  }
-  // Nobody may have watched while this actor was away.
-  if (!latest->lingers && is_near(verdict.began, crew_.awake_since())) {
-    return std::min(began, latest->at);
-  }
-  return was_hidden(verdict, *latest) && plan_.unbanned.contains(latest->subject) ? guess(std::min(began, latest->at))
-                                                                                  : began;
+  return first;
 }
 
-// Where this actor cannot know when sight was lost, the wish says whether its flood was seen to end.
-bool Coordinator::was_hidden(const Verdict& verdict, const Record& latest) const {
-  if (latest.last_over && has_near(verdict.unseen_from, *latest.last_over, kLull)) {
-    return true;
-  }
-  const Time lost = verdict.unseen_from.empty() ? verdict.began : *verdict.unseen_from.begin();
-  return !latest.lingers &&
-         ((!verdict.unseen_from.empty() && latest.last_over >= lost - kLull) || is_near(verdict.began, configured_) ||
-          is_near(lost, configured_) || is_near(lost, crew_.awake_since()));
+std::optional<Time> Coordinator::time_of(std::uint64_t stamp, Time now) const {
+  const Duration wall = kStampUnit * static_cast<Duration::rep>(stamp >> kIdBits);
+  return wall == Duration::zero() ? std::nullopt : std::optional(std::min(now, now + (wall - crew_.wall(now))));
 }
 
-// An actor that returns from a cut may see the flood before it hears the others. The backup has only their orders.
-// An order that came by any other way came with the wishes that it voids.
-bool Coordinator::may_have_missed_unban(const Verdict& verdict, Time now) const {
-  if (verdict.unseen_from.empty() || crew_.hears_most(now)) {
-    return false;
-  }
-  const auto was_given_unseen = [&](const Record* order) {
-    return order != nullptr && !order->on && is_from_backup(*order) && order->at >= *verdict.unseen_from.begin() &&
-           order->at < verdict.began;
-  };
-  return now < verdict.began + kGrace || was_given_unseen(board_.find({RecordKind::kOrder, target_of(verdict)})) ||
-         was_given_unseen(board_.find({RecordKind::kSweep}));
-}
-
-Record Coordinator::wish_for(const Verdict& verdict, Time began, Time now) const {
+Record Coordinator::wish_for(const Verdict& verdict, Time now) const {
   const Target target = target_of(verdict);
+  const Record* first = first_wish(target);
   Record wish{.subject = {RecordKind::kWish, target, {}, id_},
               .on = true,
-              .since = first_wished(target),
-              .at = began,
+              .since = first == nullptr ? 0 : first->since,
+              .at = verdict.proved_from,
+              .began = first == nullptr ? now : first->began,
               .until = verdict.until + kGrace,
               .last_over = std::min(verdict.until - rules_.config.linger, now),
               .filters = verdict.filters,
@@ -229,25 +176,22 @@ Record Coordinator::wish_for(const Verdict& verdict, Time began, Time now) const
               .proved = verdict.proved,
               .lingers = verdict.lingers};
   // A rule of an earlier life hides the traffic that it drops.
-  if (const Record* old = board_.find(wish.subject);
-      old != nullptr && old->on && !plan_.unbanned.contains(wish.subject)) {
+  if (const Record* old = board_.find(wish.subject); old != nullptr && old->on && !plan_.exemption_ends.voids(*old)) {
     wish.filters = joined_filters(old->filters, wish.filters);
   }
-  wish.in_doubt = now < wish.at + kGrace && plan_.may_be_unbanned(wish, board_);
   return wish;
 }
 
 bool Coordinator::is_news(const Record& wish, const Record& old, Time now) const {
-  // Times that have been through other actors' clocks differ a little.
-  constexpr Duration kSameTime = std::chrono::milliseconds(10);
-  const Duration renewal =
-      plan_.unbanned.contains(wish.subject) ? kUnbannedRenewal : std::max(kLeastRenewal, (old.until - now) / 8);
   if (!old.on) {
     return wish.last_over > old.last_over;
   }
-  return old.filters != wish.filters || wish.at > old.at || wish.at < old.at - kSameTime || old.passed != wish.passed ||
-         old.proved != wish.proved || old.lingers != wish.lingers || old.in_doubt != wish.in_doubt ||
-         std::chrono::abs(wish.until - old.until) > renewal;
+  // A newer proof matters only while some actor may hold the old one to be void.
+  const Time exempt_until = plan_.exemption_ends.of(wish.subject.target);
+  const bool ends_exemption = wish.at > std::max(old.at, exempt_until) && old.at < exempt_until + kClockSpread;
+  return ends_exemption || old.filters != wish.filters || old.passed != wish.passed || old.proved != wish.proved ||
+         old.lingers != wish.lingers ||
+         std::chrono::abs(wish.until - old.until) > std::max(kLeastRenewal, (old.until - now) / 8);
 }
 
 // After a reload, the actors that are alive first get to renew the wishes of floods that go on.
@@ -263,7 +207,7 @@ void Coordinator::end_old_wishes(Time now) {
     if (!wish.on || end_of(wish) >= now) {
       continue;
     }
-    if (are_rules_agreed(now) || plan_.unbanned.contains(wish.subject)) {
+    if (are_rules_agreed(now)) {
       board_.merge({.subject = wish.subject, .stamp = wish.stamp + 1, .at = wish.at, .until = wish.until});
     } else if (!wish.lingers) {
       Record over = wish;
@@ -291,7 +235,7 @@ void Coordinator::end_forbidden_wishes(Time now) {
     for (const Record& wish : board_.of(RecordKind::kWish, {prefix})) {
       const std::uint16_t actor = wish.subject.actor;
       const bool is_left = actor == id_ ? !wished_.contains({prefix}) : crew_.leads() && !crew_.is_alive(actor, now);
-      if (wish.on && is_left && !plan_.unbanned.contains(wish.subject)) {
+      if (wish.on && is_left) {
         board_.merge(
             {.subject = wish.subject, .stamp = wish.stamp + 1, .at = wish.at, .until = wish.until, .last_over = now});
       }
@@ -300,17 +244,16 @@ void Coordinator::end_forbidden_wishes(Time now) {
 }
 
 void Coordinator::state_wishes(Time now) {
-  const std::set<Prefix> followed = unbanned(now);
+  plan(now);
   std::set<Target> before = std::exchange(wished_, {});
   std::size_t written = 0;
   for (const Verdict& verdict : verdicts_) {
-    const std::optional<Time> began = flood_began(verdict, now);
-    Record wish = wish_for(verdict, began.value_or(verdict.began), now);
-    if (wish.until <= now || (rules_.config.watch_only() && !(verdict.prefix && followed.contains(*verdict.prefix)))) {
+    Record wish = wish_for(verdict, now);
+    if (wish.until <= now || rules_.config.watch_only()) {
       continue;
     }
     const Record* old = before.erase(wish.subject.target) == 0 ? nullptr : board_.find(wish.subject);
-    const bool writes = began && (old == nullptr || is_news(wish, *old, now)) && ++written <= kMostWishesWritten;
+    const bool writes = (old == nullptr || is_news(wish, *old, now)) && ++written <= kMostWishesWritten;
     if (writes || old != nullptr) {
       wished_.insert(wish.subject.target);
     }
@@ -327,7 +270,7 @@ void Coordinator::state_wishes(Time now) {
 }
 
 bool Coordinator::has_work() const {
-  return !rules_.config.watch_only() || board_.orders_serial() != 0 ||
+  return !rules_.config.watch_only() || board_.orders().has_seen_any() ||
          std::ranges::any_of(kNotices,
                              [&](RecordKind kind) { return std::ranges::any_of(board_.of(kind), &Record::is_open); });
 }
@@ -335,11 +278,8 @@ bool Coordinator::has_work() const {
 const Plan& Coordinator::plan(Time now) {
   if (std::exchange(planned_at_, board_.revision()) != planned_at_ || now > plan_.lasts_until) {
     const ExabgpConfig& exabgp = rules_.config.exabgp;
-    const auto upholds = [this](const Record& record) {
-      return !rules_.veto(*record.subject.target.prefix) &&
-             (record.subject.kind == RecordKind::kOrder || rules_.is_proved(record));
-    };
-    const Plan::Basis basis{upholds, rules_.may_filter, [this](const Record& wish) { return end_of(wish); },
+    const Plan::Basis basis{[this](const Prefix& prefix) { return !rules_.veto(prefix); }, rules_.is_proved,
+                            rules_.may_filter, [this](const Record& wish) { return end_of(wish); },
                             exabgp.pipe.empty() ? std::nullopt : std::optional<std::size_t>(exabgp.max_announcements)};
     plan_ = rules_.config.watch_only() ? Plan::for_watching(board_) : Plan::of(board_, basis, dissent_, now);
   }
@@ -348,7 +288,7 @@ const Plan& Coordinator::plan(Time now) {
 
 std::set<Prefix> Coordinator::unbanned(Time now) {
   std::set<Prefix> prefixes;
-  for (const Subject& wish : plan(now).unbanned) {
+  for (const Subject& wish : plan(now).exempt) {
     prefixes.insert(prefixes.end(), *wish.target.prefix);
   }
   return prefixes;
@@ -371,9 +311,7 @@ std::vector<Ban> Coordinator::bans(Time now) {
       continue;
     }
     Ban& ban = bans.emplace_back(Ban{*target.prefix, item.by_hand});
-    if (const std::uint64_t units = item.since >> kIdBits; units != 0) {
-      ban.started = std::min(now, now + (kStampUnit * static_cast<Duration::rep>(units) - crew_.wall(now)));
-    }
+    ban.started = time_of(item.since, now);
     ban.ends = item.by_hand ? std::nullopt : std::optional(std::max(item.until - kGrace, now));
     for (auto next = plan_.routes.lower_bound({ban.prefix});
          next != plan_.routes.end() && next->first.prefix == ban.prefix; ++next) {

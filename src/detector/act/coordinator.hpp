@@ -11,8 +11,10 @@
 #include <string>
 #include <vector>
 
+#include "detector/act/command.hpp"
 #include "detector/act/crew.hpp"
 #include "detector/act/plan.hpp"
+#include "detector/act/script_log.hpp"
 #include "detector/act/verdict.hpp"
 
 namespace tallycast::act {
@@ -23,7 +25,7 @@ namespace tallycast::act {
 class Coordinator {
  public:
   /// With more, a step would take so long that the actor seemed dead. Floods that go on come before bans that
-  /// linger. Then older wishes stay, and larger floods go first.
+  /// linger or are exempt. Then older wishes stay, and larger floods go first.
   static constexpr std::size_t kMostWishes = 4096;
 
   struct Rules {
@@ -41,7 +43,7 @@ class Coordinator {
     Upholds may_filter = [](const Record&) { return true; };
   };
   /// A script to run or a line to write, and the record that says it was done.
-  struct Deed {
+  struct Notification {
     Record record;
     bool by_hand = false;
     /// As JSON, or empty.
@@ -63,10 +65,10 @@ class Coordinator {
 
   /// `wall_clock` is the time since 1970 at `now`. Stamps follow it where they can.
   Coordinator(std::uint16_t id, std::uint64_t life, Time now, Duration wall_clock)
-      : id_(id), born_(now), crew_(id, life, board_, wall_clock - now.time_since_epoch()) {}
+      : id_(id), life_(life), born_(now), crew_(id, life, board_, wall_clock - now.time_since_epoch()) {}
 
   void configure(Rules rules, Time now);
-  /// Takes in records from a file or the backup, and the outputs that an earlier life knew. Configure it first.
+  /// Takes in records from a file, and the outputs that an earlier life knew. Configure it first.
   void restore(std::vector<Record> records, Outputs outputs, Time now);
   /// The whole set that this actor's evidence calls for.
   void want(std::vector<Verdict> verdicts);
@@ -75,20 +77,19 @@ class Coordinator {
   /// As Crew::step(). Returns a sentence for each ban by hand that it has lifted, because the rules now forbid it.
   std::vector<std::string> step(Time now);
 
-  /// Both throw Error with the cause of a refusal, and may return a warning. A second attempt, with the same `request`,
-  /// changes nothing and ends as the first did. The board must have every order that has been confirmed.
-  std::string ban(const ingest::Prefix& prefix, const std::string& request, Time now);
-  /// With no prefix, it lifts every ban.
-  std::string unban(const std::optional<ingest::Prefix>& prefix, const std::string& request, Time now);
-  [[nodiscard]] bool is_carried_out(bool ban, const std::optional<ingest::Prefix>& prefix,
-                                    const std::string& request) const;
-  /// The bans by hand that these rules forbid, and that are not lifted until all actors have them.
-  std::vector<ingest::Prefix> suspended(Time now);
+  /// A second attempt, with the same request, changes nothing and ends as the first did. `knows_all` says that the
+  /// board has every order that was confirmed before the command came.
+  CommandResult carry_out(const Command& command, bool knows_all, Time now);
+  /// Whether no other order has taken the place of a command that was carried out.
+  [[nodiscard]] bool stands(const Command& command) const;
+  /// Both are in order of prefix. Bans that these rules forbid are suspended until all actors have the rules.
+  std::vector<SuspendedBan> suspended(Time now);
+  std::vector<Exemption> exemptions(Time now);
 
   /// Why an order for the prefix has not had all of its effect, or empty. Absent if a route is only unconfirmed.
   std::optional<std::string> shortfall(const ingest::Prefix& prefix, bool ban, Time now);
 
-  /// It has heard from the others, and knows what those with other rules uphold.
+  /// Its orders are caught up, it has heard from the others, and it knows what those with other rules uphold.
   [[nodiscard]] bool may_act(Time now) const;
   /// The actors that have had other rules for longer than a reload takes.
   [[nodiscard]] std::vector<std::uint16_t> dissenters(Time now) const;
@@ -97,10 +98,15 @@ class Coordinator {
 
   /// The scripts to start, while those of `running` run here, and the lines to write. Merge each record once its
   /// script has started or its line is written.
-  std::vector<Deed> scripts(const std::set<Subject>& running, Time now);
-  std::vector<Deed> lines(Time now);
+  std::vector<Notification> scripts(const std::set<Subject>& running, Time now);
+  std::vector<Notification> lines(Time now);
   /// For a script that this actor started.
   void script_ended(const Subject& subject, bool has_succeeded, Time now);
+  /// No ban script starts until this lets it.
+  ScriptLog& script_log() { return script_log_; }
+  /// Takes in the register's log, for the runs that no actor at hand remembers. `silent` are the replicas whose updates
+  /// do not arrive.
+  void recall_scripts(const std::vector<ScriptLog::Entry>& entries, const std::vector<std::uint16_t>& silent, Time now);
   /// Counts those that have been owed at every call for some seconds.
   Arrears arrears(Time now);
   [[nodiscard]] const Outputs& outputs() const { return outputs_; }
@@ -110,8 +116,7 @@ class Coordinator {
   const Plan& plan(Time now);
   /// The plan's routes that no speaker has accepted, and those that wait for room.
   std::size_t missing_routes(Time now);
-  /// Those whose floods an operator has unbanned. Their wishes are kept up under any rules, so that later ones do not
-  /// take the same flood for the next.
+  /// Those that have wishes which an exemption voids.
   std::set<ingest::Prefix> unbanned(Time now);
   /// In order of prefix.
   std::vector<Ban> bans(Time now);
@@ -132,43 +137,48 @@ class Coordinator {
   void end_old_wishes(Time now);
   [[nodiscard]] bool are_rules_agreed(Time now) const;
   void end_forbidden_wishes(Time now);
-  /// The `since` of the oldest wish for the target, or zero.
-  [[nodiscard]] std::uint64_t first_wished(const Target& target) const;
-  [[nodiscard]] Record wish_for(const Verdict& verdict, Time began, Time now) const;
-  [[nodiscard]] bool lasted_until(const Record& wish, Time time) const;
-  /// Empty while the flood may be one that has been unbanned, and the other actors may yet tell.
-  [[nodiscard]] std::optional<Time> flood_began(const Verdict& verdict, Time now) const;
-  [[nodiscard]] bool was_hidden(const Verdict& verdict, const Record& latest) const;
-  [[nodiscard]] bool may_have_missed_unban(const Verdict& verdict, Time now) const;
+  /// The oldest wish for the target that is not void, or null.
+  [[nodiscard]] const Record* first_wish(const Target& target) const;
+  [[nodiscard]] std::optional<Time> time_of(std::uint64_t stamp, Time now) const;
+  [[nodiscard]] Record wish_for(const Verdict& verdict, Time now) const;
   [[nodiscard]] bool is_news(const Record& wish, const Record& old, Time now) const;
   [[nodiscard]] bool is_accepted(std::uint64_t route, Time now) const;
 
   // In orders.cpp.
-  /// Calls `carry_out` unless the request has been seen before, and notes how that ended.
-  std::string once(bool ban, const std::optional<ingest::Prefix>& prefix, const std::string& request, Time now,
-                   const std::function<std::string()>& carry_out);
-  std::string lift(const ingest::Prefix& prefix, Time now);
+  CommandResult repeat(const Command& command, const OrderSet::Request& first, Time now);
+  CommandResult ban(const Command& command, Time now);
+  CommandResult unban(const Command& command, bool knows_all, Time now);
+  CommandResult unban_all(const Command& command, Time now);
+  CommandResult exempt(const std::vector<std::optional<ingest::Prefix>>& prefixes, const Command& command, Time now);
+  /// Adds the order for each prefix, under an id of its own.
+  void give(const std::vector<std::optional<ingest::Prefix>>& prefixes, Order order);
+  void drop_orders(const std::vector<ingest::Prefix>& prefixes);
+  void complete_unban_of_all(Time now);
+  void drop_old_exemptions(Time now);
   std::vector<std::string> lift_forbidden(Time now);
 
-  // In deeds.cpp. These rest on the latest plan.
+  // In notifications.cpp. These rest on the latest plan.
   /// The name of the output that the rules have for this kind of record, or zero.
   [[nodiscard]] std::uint64_t output_for(RecordKind kind) const;
   /// Whether the plan has the ban or route that an output has been told of, and the rules have that output.
   [[nodiscard]] bool is_due(const Subject& told) const;
   [[nodiscard]] std::vector<Subject> due(RecordKind kind, Time now) const;
-  std::vector<Deed> deeds(RecordKind kind, Time now);
+  std::vector<Notification> notifications(RecordKind kind, Time now);
   [[nodiscard]] bool may_tell(const Subject& subject, Time now) const;
   /// The stamp of an operator's unban of the record's prefix, or zero.
   [[nodiscard]] std::uint64_t unbanned_at(const Record& told) const;
+  void log_scripts(Time now);
   void note_cut_short(const std::set<Subject>& running);
-  /// Completes a deed that is about to be done.
-  void seal(Deed& deed, Time now);
+  /// Completes a notification that is about to be done.
+  void seal(Notification& notification, Time now);
   /// For an open record of a ban or route that the plan lacks.
   [[nodiscard]] bool may_lift(const Record& told, Time now) const;
   [[nodiscard]] bool is_mine_to_lift(const Record& told, Time now) const;
   [[nodiscard]] bool runs_elsewhere(const Record& told, Time now) const;
 
   std::uint16_t id_;
+  std::uint64_t life_;
+  std::uint64_t orders_given_ = 0;
   Time born_;
   Time configured_;
   std::uint64_t last_stamp_ = 0;
@@ -183,7 +193,7 @@ class Coordinator {
   Time agreed_;
   Plan plan_;
   std::optional<std::uint64_t> planned_at_;
-  /// Bans from the backup that some rules of this life have allowed.
+  /// Bans from the register that some rules of this life have allowed.
   std::set<ingest::Prefix> once_upheld_;
   Outputs outputs_;
   std::uint64_t script_ = 0;
@@ -192,6 +202,8 @@ class Coordinator {
   Duration script_timeout_ = ScriptConfig().timeout;
   /// The scripts whose latest run here is an unban.
   std::set<Subject> lifting_;
+  ScriptLog script_log_{id_};
+  bool has_recalled_scripts_ = false;
   std::map<Subject, Time> owed_since_;
 };
 

@@ -6,7 +6,7 @@
 namespace tallycast::act {
 namespace {
 
-/// A wish has about 1 KB, and the body of a call at most 1 MiB.
+/// A wish has about 1 KB, and a call must end well within a takeover time.
 constexpr std::size_t kMostRecordsInMessage = 200;
 /// However long the takeover time is, routes wait no longer for an actor that does not answer.
 constexpr Duration kLongestSettling = std::chrono::milliseconds(500);
@@ -83,22 +83,6 @@ bool Crew::should_lead(Time now) const {
   return true;
 }
 
-void Crew::begin_keeping() {
-  keeping_ = board_->serial();
-  for (auto& [id, peer] : peers_) {
-    peer.keeping = peer.taken;
-  }
-}
-
-void Crew::end_keeping() {
-  for (auto& [id, peer] : peers_) {
-    peer.kept_here = peer.keeping;
-  }
-  if (std::exchange(kept_, keeping_) < board_->orders_serial()) {
-    board_->touch();
-  }
-}
-
 void Crew::set_speaker(bool speaks, std::set<std::uint64_t> accepted) {
   if (speaks != own_.speaks || accepted != own_.accepted) {
     own_.speaks = speaks;
@@ -166,13 +150,16 @@ Message Crew::message_for(std::uint16_t peer, Time now) const {
   if (const auto found = peers_.find(peer); found != peers_.end()) {
     skipped = message.your_life = found->second.life;
     message.your_serial = found->second.taken;
-    message.your_kept = kept_ >= board_->orders_serial() ? found->second.taken : found->second.kept_here;
     message.your_judged = upheld_revision_ == board_->revision() ? found->second.taken : found->second.judged_here;
     message.after = found->second.given;
     message.standing.upheld = found->second.standing.rules == own_.rules ? std::nullopt : std::optional(upheld_);
   }
   std::tie(message.records, message.up_to) = board_->changes(message.after, kMostRecordsInMessage, skipped);
   message.more = message.up_to < board_->serial();
+  if (board_->orders_serial() > message.after) {
+    message.orders = board_->orders();
+    message.is_caught_up = board_->is_caught_up();
+  }
   return message;
 }
 
@@ -191,6 +178,13 @@ bool Crew::hear(Message message, Time now, bool is_answer) {
   const Duration since_last = std::max(message.sent + peer.offset - peer.heard, Duration::zero());
   peer.offset = std::min(peer.offset + since_last / kDriftDivisor, now - message.sent);
   wall_offset_ = std::max(wall_offset_, message.wall - now.time_since_epoch());
+  if (message.orders) {
+    message.orders->shift(peer.offset, Order::Dating::kSteadyClocks, now);
+    board_->merge(*message.orders);
+  }
+  if (message.is_caught_up) {
+    board_->mark_caught_up();
+  }
   for (Record& record : message.records) {
     shift(record, peer.offset);
     // One that has lapsed would go round the actors for ever, since each would take it for new.
@@ -204,7 +198,6 @@ bool Crew::hear(Message message, Time now, bool is_answer) {
   peer.has_other_run = !knows_me && message.your_life != 0 && (is_answer || peer.has_other_run);
   if (knows_me) {
     peer.given = message.your_serial;
-    peer.kept_there = std::max(peer.kept_there, message.your_kept);
   }
   const bool is_latest = message.up_to >= peer.taken;
   if ((knows_me || message.your_life == 0) && message.after <= peer.taken) {
@@ -245,18 +238,8 @@ bool Crew::is_in_step(std::uint16_t actor, std::uint64_t serial) const {
   return actor == id_ || (has(actor, serial) && peers_.at(actor).current);
 }
 
-std::size_t Crew::in_step(std::uint64_t serial) const {
-  return std::ranges::count_if(actors_, [&](std::uint16_t actor) { return is_in_step(actor, serial); });
-}
-
 bool Crew::all_in_step(std::uint64_t serial, Time now) const {
   return std::ranges::all_of(actors_, [&](std::uint16_t it) { return is_in_step(it, serial) || !is_alive(it, now); });
-}
-
-std::size_t Crew::keepers(std::uint64_t serial) const {
-  return std::ranges::count_if(actors_, [&](std::uint16_t actor) {
-    return actor == id_ ? kept_ >= serial : peers_.contains(actor) && peers_.at(actor).kept_there >= serial;
-  });
 }
 
 bool Crew::answers(std::uint16_t actor, Time now) const {
@@ -268,7 +251,7 @@ bool Crew::all_answer(Time now) const {
 }
 
 bool Crew::hears_most(Time now) const {
-  return is_majority(std::ranges::count_if(actors_, [&](std::uint16_t actor) { return answers(actor, now); }));
+  return 2 * std::ranges::count_if(actors_, [&](std::uint16_t it) { return answers(it, now); }) > std::ssize(actors_);
 }
 
 bool Crew::is_unanimous(Time now) const {

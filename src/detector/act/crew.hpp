@@ -28,12 +28,10 @@ class Crew {
   /// Call it in each step, before dissent(), with the bans of the present board that the rules uphold.
   void set_rules(const std::string& rules, const std::set<ingest::Prefix>& upheld, Time now);
   void resign() { resigned_ = true; }
-  /// Another actor takes over only once a deed in hand is on the board, or this one's deeds have stalled.
+  /// Another actor takes over only once a notification in hand is on the board, or this one's notifications have
+  /// stalled.
   enum class Hands : std::uint8_t { kFree, kBusy, kStalled };
   void set_hands(Hands hands) { hands_ = hands; }
-  /// Call the first when the board is taken to be written, and the second once its orders are on the disk.
-  void begin_keeping();
-  void end_keeping();
 
   [[nodiscard]] Message message_for(std::uint16_t peer, Time now) const;
   /// True if the sender stands otherwise than it did. Of two runs of one actor, only the one that answers this one's
@@ -51,13 +49,8 @@ class Crew {
   [[nodiscard]] bool is_alive(std::uint16_t actor, Time now) const;
   /// Whether that actor has this board up to the serial.
   [[nodiscard]] bool has(std::uint16_t actor, std::uint64_t serial) const;
-  /// How many actors have it up to the serial and have told this one all that they knew then, and whether all have
-  /// that are alive.
-  [[nodiscard]] std::size_t in_step(std::uint64_t serial) const;
+  /// Whether all that are alive have it up to the serial, and have told this one all that they knew then.
   [[nodiscard]] bool all_in_step(std::uint64_t serial, Time now) const;
-  /// How many actors have its orders on their disks, up to the serial.
-  [[nodiscard]] std::size_t keepers(std::uint64_t serial) const;
-  [[nodiscard]] bool is_majority(std::size_t count) const { return 2 * count > actors_.size(); }
   [[nodiscard]] bool all_answer(Time now) const;
   [[nodiscard]] bool hears_most(Time now) const;
   /// Every actor answers, and nobody who does has other rules.
@@ -95,10 +88,6 @@ class Crew {
     /// How far each has the other's board.
     std::uint64_t taken = 0;
     std::uint64_t given = 0;
-    /// How far each has it on its disk, and how far the write in hand goes.
-    std::uint64_t kept_here = 0;
-    std::uint64_t kept_there = 0;
-    std::uint64_t keeping = 0;
     /// How far each had the other's board when it judged which bans it upholds.
     std::uint64_t judged_here = 0;
     std::uint64_t judged_there = 0;
@@ -134,9 +123,6 @@ class Crew {
   Time woke_;
   Time deaf_until_;
   Time awake_since_;
-  /// As for a peer, but of this board.
-  std::uint64_t kept_ = 0;
-  std::uint64_t keeping_ = 0;
   Hands hands_ = Hands::kFree;
   /// The others are told that it leads until its hands are free too.
   bool leads_ = false;

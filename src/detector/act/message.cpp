@@ -1,5 +1,6 @@
 #include "detector/act/message.hpp"
 
+#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -15,8 +16,8 @@ namespace {
 using Json = nlohmann::json;
 using std::chrono::microseconds;
 
-/// The fields that version 1 lacks are optional.
-constexpr unsigned kVersion = 2;
+/// The fields that earlier versions lack are optional.
+constexpr unsigned kVersion = 3;
 /// Version 1 marked with it that the backup had been read.
 constexpr unsigned kRetiredKind = 5;
 /// Over 70 years either way, and sums of such times do not overflow.
@@ -68,6 +69,7 @@ Json record_json(const Record& record) {
           {"on", record.on},
           {"since", record.since},
           {"at", time_json(record.at)},
+          {"began", time_json(record.began)},
           {"until", time_json(record.until)},
           {"last_over", time_json(record.last_over)},
           {"filters", std::move(filters)},
@@ -82,7 +84,8 @@ Json record_json(const Record& record) {
           {"failed", record.failed},
           {"unseen_until", time_json(record.unseen_until)},
           {"history", record.history},
-          {"in_doubt", record.in_doubt}};
+          {"in_doubt", record.in_doubt},
+          {"action", record.action}};
 }
 
 Record record_in(const Json& json) {
@@ -94,6 +97,7 @@ Record record_in(const Json& json) {
                 .on = json.at("on"),
                 .since = json.at("since"),
                 .at = time_in(json.at("at")),
+                .began = time_in(json.value("began", json.at("at"))),
                 .until = time_in(json.at("until")),
                 .last_over = time_in(json, "last_over"),
                 .packets_per_s = json.at("pps"),
@@ -105,7 +109,8 @@ Record record_in(const Json& json) {
                 .failed = json.value("failed", false),
                 .unseen_until = time_in(json, "unseen_until"),
                 .history = json.at("history"),
-                .in_doubt = json.at("in_doubt")};
+                .in_doubt = json.at("in_doubt"),
+                .action = json.value("action", std::uint64_t{0})};
   if (const auto passed = json.find("passed"); passed != json.end()) {
     record.passed = {{passed->at(0), passed->at(1)}, Duration(passed->at(2).get<std::int64_t>())};
   }
@@ -113,12 +118,13 @@ Record record_in(const Json& json) {
     record.proved = {proved->at(0), proved->at(1)};
   }
   const RecordKind kind = record.subject.kind;
-  if (kind > RecordKind::kSweep || record.stamp >= kLastStamp || (record.runner && kind != RecordKind::kScript)) {
+  if (kind > RecordKind::kOldUnbanOfAll || record.stamp >= kLastStamp ||
+      (record.runner && kind != RecordKind::kScript)) {
     throw Error("a record is of no known kind, or has an impossible stamp");
   }
   if (!json.at("prefix").is_null()) {
     record.subject.target.prefix = ingest::Prefix::parse(json.at("prefix").get<std::string>());
-  } else if (kind != RecordKind::kWish && kind != RecordKind::kBanLine && kind < RecordKind::kRequest) {
+  } else if (kind != RecordKind::kWish && kind != RecordKind::kBanLine && kind < RecordKind::kOldRequest) {
     throw Error("a record has no prefix");
   }
   if (!json.at("filter").is_null()) {
@@ -145,13 +151,16 @@ std::string encode(const Message& message) {
             {"rules", message.standing.rules},
             {"your_life", message.your_life},
             {"your_serial", message.your_serial},
-            {"your_kept", message.your_kept},
             {"your_judged", message.your_judged},
             {"heeds_you", message.heeds_you},
             {"after", message.after},
             {"up_to", message.up_to},
             {"more", message.more},
             {"records", std::move(records)}};
+  if (message.orders) {
+    json["orders"] = absl::Base64Escape(message.orders->encode());
+    json["caught_up"] = message.is_caught_up;
+  }
   if (message.boot) {
     json["boot"] = *message.boot;
   }
@@ -167,7 +176,7 @@ std::string encode(const Message& message) {
 
 Message decode(std::string_view text) try {
   const Json json = parse_json<Json>(text);
-  if (json.at("version") != kVersion && json.at("version") != 1) {
+  if (json.at("version") != kVersion && json.at("version") != 2 && json.at("version") != 1) {
     throw UnknownVersion(
         fmt::format("it has version {}, and this release reads up to {}", json.at("version").dump(), kVersion));
   }
@@ -179,7 +188,6 @@ Message decode(std::string_view text) try {
                                json.value("rules", "")},
                   .your_life = json.at("your_life"),
                   .your_serial = json.at("your_serial"),
-                  .your_kept = json.value("your_kept", std::uint64_t{0}),
                   .your_judged = json.value("your_judged", std::uint64_t{0}),
                   .heeds_you = json.value("heeds_you", true),
                   .after = json.at("after"),
@@ -189,6 +197,11 @@ Message decode(std::string_view text) try {
     if (record.at("kind") != kRetiredKind) {
       message.records.push_back(record_in(record));
     }
+  }
+  if (const auto orders = json.find("orders"); orders != json.end()) {
+    std::string bytes;
+    message.orders = OrderSet::decode(absl::Base64Unescape(orders->get<std::string>(), &bytes) ? bytes : "");
+    message.is_caught_up = json.at("caught_up");
   }
   if (json.contains("boot")) {
     message.boot = json.at("boot");
@@ -209,6 +222,7 @@ Message decode(std::string_view text) try {
 
 void shift(Record& record, Duration offset) {
   record.at += offset;
+  record.began += offset;
   record.until += offset;
   for (std::optional<Time>* time : {&record.last_over, &record.unseen_until}) {
     if (*time) {

@@ -47,9 +47,7 @@ struct Message {
   /// The sender has the board of this life of the receiver, up to this serial.
   std::uint64_t your_life = 0;
   std::uint64_t your_serial = 0;
-  /// The orders among those changes are on its disk up to this serial.
-  std::uint64_t your_kept = 0;
-  /// It had them up to this serial when it last worked out which bans it upholds.
+  /// It had it up to this serial when it last worked out which bans it upholds.
   std::uint64_t your_judged = 0;
   /// The sender's rules name the receiver as an actor.
   bool heeds_you = true;
@@ -58,6 +56,9 @@ struct Message {
   std::uint64_t up_to = 0;
   bool more = false;
   std::vector<Record> records;
+  /// All of the sender's, if they have changed after the first of those serials, and whether they are caught up.
+  std::optional<OrderSet> orders;
+  bool is_caught_up = false;
   /// Only in the file: the boot that `sent` counts from, and the outputs that the records name.
   /// Release 0.4.0 named no boot, and wrote its times by the wall clock.
   std::optional<std::string> boot;

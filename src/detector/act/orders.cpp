@@ -3,153 +3,257 @@
 
 #include <algorithm>
 
-#include "detector/act/backup.hpp"
 #include "detector/act/coordinator.hpp"
+#include "detector/act/prefix_search.hpp"
 
 namespace tallycast::act {
 namespace {
 
 using ingest::Prefix;
+using enum CommandResult::Outcome;
 
-Subject order_for(const Prefix& prefix) { return {RecordKind::kOrder, {prefix}}; }
+/// An actor may be this late with a proof, so an exemption is kept for this long after its end and a linger.
+constexpr Duration kLatestProof = std::chrono::minutes(1);
 
 /// One text, such as a ticket's number, may serve different orders.
-Subject request_for(bool ban, const std::optional<Prefix>& prefix, const std::string& request) {
-  return {
-      .kind = RecordKind::kRequest,
-      .name = name_of(fmt::format("{} {} {}", ban ? "ban" : "unban", prefix ? prefix->to_string() : "all", request))};
+std::uint64_t digest_of(const Command& command, bool ban) {
+  return name_of(fmt::format("{} {} {}", ban ? "ban" : "unban", command.prefix ? command.prefix->to_string() : "all",
+                             command.request));
 }
+
+std::uint64_t digest_of(const Command& command) { return digest_of(command, command.ban); }
+
+bool is_exempt(const Order* order, Time now) { return order != nullptr && !order->is_ban() && order->end() > now; }
 
 }  // namespace
 
-bool Coordinator::is_carried_out(bool ban, const std::optional<Prefix>& prefix, const std::string& request) const {
-  const Record* first = board_.find(request_for(ban, prefix, request));
-  return first != nullptr && first->text.empty();
+CommandResult Coordinator::carry_out(const Command& command, bool knows_all, Time now) {
+  if (const OrderSet::Request* first = board_.orders().request(digest_of(command))) {
+    return repeat(command, *first, now);
+  }
+  plan(now);
+  // An order would make actors that only watch call each other from then on.
+  const bool is_moot = !has_work() && (knows_all || command.ban);
+  CommandResult result;
+  if (command.prefix) {
+    result = command.ban ? ban(command, now) : unban(command, knows_all, now);
+  } else if (command.ban) {
+    board_.change_orders([](OrderSet& orders) { orders.resume_bans(); });
+  } else if (!is_moot) {
+    result = unban_all(command, now);
+  }
+  // A refusal is noted too, since an attempt that is still on its way must not take effect.
+  if (!is_moot) {
+    const OrderSet::Request request{digest_of(command), result.outcome != kDone, stamp(now)};
+    board_.change_orders([&](OrderSet& orders) { orders.add({request}); });
+  }
+  return result;
 }
 
-std::string Coordinator::once(bool ban, const std::optional<Prefix>& prefix, const std::string& request, Time now,
-                              const std::function<std::string()>& carry_out) {
-  const Subject subject = request_for(ban, prefix, request);
-  if (const Record* first = board_.find(subject)) {
-    if (!first->text.empty()) {
-      throw Error(first->text + ", when this request was first made");
-    }
-    const Record* opposite = board_.find(request_for(!ban, prefix, request));
-    if (opposite != nullptr && opposite->text.empty() && opposite->stamp > first->stamp) {
-      throw Error("this request was carried out, and then undone under the same text. A new order needs a new text");
-    }
-    return !prefix && !plan(now).called_for.empty() ? "there have been new bans since this request was carried out"
-                                                    : "";
+CommandResult Coordinator::repeat(const Command& command, const OrderSet::Request& first, Time now) {
+  if (first.was_refused) {
+    return {command.ban ? kRefused : kNotBanned, "the order was refused, when this request was first made"};
   }
-  if (!has_work()) {
-    return prefix ? carry_out() : "";
+  const OrderSet& orders = board_.orders();
+  const OrderSet::Request* opposite = orders.request(digest_of(command, !command.ban));
+  if (opposite != nullptr && !opposite->was_refused && opposite->stamp > first.stamp) {
+    return {kRefused,
+            "this request was carried out, and then undone under the same text. A new order needs a new text"};
   }
-  try {
-    std::string warning = carry_out();
-    write({.subject = subject}, now);
-    return warning;
-  } catch (const Error& error) {
-    // An attempt that is still on its way must not take effect either.
-    write({.subject = subject, .text = error.what()}, now);
-    throw;
-  }
+  const Order* order = command.prefix ? orders.find(*command.prefix) : orders.last_unban_of_all();
+  const bool is_outdated = !command.ban && !command.prefix && !plan(now).called_for.empty();
+  return {kDone, is_outdated ? "there have been new bans since this request was carried out" : "",
+          !command.ban && is_exempt(order, now) ? std::optional(order->end()) : std::nullopt};
 }
 
-std::string Coordinator::ban(const Prefix& prefix, const std::string& request, Time now) {
-  const auto refuse = [&](std::string_view cause) {
-    throw Error(fmt::format("{} cannot be banned, as {}", prefix.to_string(), cause));
-  };
-  return once(true, prefix, request, now, [&] {
-    if (rules_.config.watch_only()) {
-      refuse("the rules file names no JSON file, script or ExaBGP pipe under [actions]");
-    }
-    if (const std::optional<std::string> cause = rules_.veto(prefix)) {
-      refuse(*cause);
-    }
-    const Record* old = board_.find(order_for(prefix));
-    const bool is_new = old == nullptr || !old->on;
-    if (is_new &&
-        std::ranges::count_if(board_.of(RecordKind::kOrder), &Record::on) >= std::ptrdiff_t{kMostBansByHand}) {
-      refuse(fmt::format("there are {} bans by hand already", kMostBansByHand));
-    }
-    write({.subject = order_for(prefix), .on = true, .since = is_new ? first_wished({prefix}) : old->since, .at = now},
-          now);
-    return "";
+bool Coordinator::stands(const Command& command) const {
+  const OrderSet& orders = board_.orders();
+  if (command.prefix) {
+    const Order* order = orders.find(*command.prefix);
+    return order != nullptr && order->request == digest_of(command);
+  }
+  return std::ranges::none_of(std::views::values(orders.live()), [&](const Order& it) {
+    return command.ban ? it.kind == Order::Kind::kSuspendedBan : it.is_ban();
   });
 }
 
-std::string Coordinator::unban(const std::optional<Prefix>& prefix, const std::string& request, Time now) {
-  return once(false, prefix, request, now, [&]() -> std::string {
-    if (prefix) {
-      return lift(*prefix, now);
+void Coordinator::give(const std::vector<std::optional<Prefix>>& prefixes, Order order) {
+  board_.change_orders([&](OrderSet& orders) {
+    for (const std::optional<Prefix>& prefix : prefixes) {
+      order.id = {life_, ++orders_given_};
+      orders.add(prefix, order);
     }
-    // The sweep also lifts the bans that this actor has not heard of.
-    const std::set<Prefix> banned = plan(now).called_for;
-    write({.subject = {RecordKind::kSweep}, .at = now}, now);
-    for (const Prefix& it : banned) {
-      if (first_wished({it}) != 0) {
-        write({.subject = order_for(it), .at = now}, now);
-      }
-    }
-    return "";
   });
 }
 
-std::string Coordinator::lift(const Prefix& prefix, Time now) {
-  // A ban by hand needs no plan, which would be made anew for each of a thousand orders. An actor with other rules may
-  // enforce a ban that this one does not.
-  const Record* order = board_.find(order_for(prefix));
-  if ((order != nullptr && order->on) || plan(now).called_for.contains(prefix)) {
-    write({.subject = order_for(prefix), .at = now}, now);
-    return "";
+void Coordinator::drop_orders(const std::vector<Prefix>& prefixes) {
+  if (!prefixes.empty()) {
+    board_.change_orders(
+        [&](OrderSet& orders) { std::ranges::for_each(prefixes, [&](const Prefix& it) { orders.lift(it); }); });
+  }
+}
+
+CommandResult Coordinator::ban(const Command& command, Time now) {
+  const Prefix& prefix = *command.prefix;
+  const Order* old = board_.orders().find(prefix);
+  const bool is_new = old == nullptr || !old->is_ban();
+  std::optional<std::string> refusal = rules_.veto(prefix);
+  if (rules_.config.watch_only()) {
+    refusal = "the rules file names no JSON file, script or ExaBGP pipe under [actions]";
+  } else if (is_new && std::ranges::count_if(std::views::values(board_.orders().live()), &Order::is_ban) >=
+                           std::ptrdiff_t{kMostBansByHand}) {
+    refusal = fmt::format("there are {} bans by hand already", kMostBansByHand);
+  }
+  if (refusal) {
+    return {kRefused, fmt::format("{} cannot be banned, as {}", prefix.to_string(), *refusal)};
+  }
+  const std::uint64_t at = stamp(now);
+  const Record* wish = first_wish({prefix});
+  const std::uint64_t since = wish == nullptr ? at : wish->since;
+  give({prefix}, {.request = digest_of(command), .stamp = at, .since = is_new ? since : old->since, .given = now});
+  return {};
+}
+
+CommandResult Coordinator::unban(const Command& command, bool knows_all, Time now) {
+  const Prefix& prefix = *command.prefix;
+  // An actor with other rules may enforce a ban that this one does not, and one out of reach a ban that it lacks.
+  if (plan_.called_for.contains(prefix) || (!knows_all && !rules_.veto(prefix)) ||
+      (command.exempt_for && is_exempt(board_.orders().find(prefix), now))) {
+    return exempt({prefix}, command, now);
   }
   const auto keeps_failing = [](const Record& told) {
     return !told.on && (told.failed || (told.runner && told.runs > 1));
   };
   if (std::ranges::any_of(board_.of(RecordKind::kScript, {prefix}), keeps_failing)) {
-    write({.subject = order_for(prefix), .at = order == nullptr ? kLongAgo : order->at}, now);
-    return "its unban script has failed, and is now run for the last time";
+    CommandResult result = exempt({prefix}, command, now);
+    if (result.outcome == kDone) {
+      result.cause = "its unban script has failed, and is now run for the last time";
+    }
+    return result;
   }
   const auto near = std::ranges::find_if(
       plan_.called_for, [&](const Prefix& other) { return other.contains(prefix) || prefix.contains(other); });
-  throw Error(fmt::format("{} is not banned{}", prefix.to_string(),
-                          near == plan_.called_for.end() ? "" : ", but " + near->to_string() + " is"));
+  return {kNotBanned, fmt::format("{} is not banned{}", prefix.to_string(),
+                                  near == plan_.called_for.end() ? "" : ", but " + near->to_string() + " is")};
 }
 
-std::vector<Prefix> Coordinator::suspended(Time now) {
-  std::vector<Prefix> prefixes;
-  const std::set<Prefix>& upheld = plan(now).upheld;
-  for (const Record& order : board_.of(RecordKind::kOrder)) {
-    if (order.on && !upheld.contains(*order.subject.target.prefix)) {
-      prefixes.push_back(*order.subject.target.prefix);
+CommandResult Coordinator::unban_all(const Command& command, Time now) {
+  std::vector<std::optional<Prefix>> prefixes(plan_.called_for.begin(), plan_.called_for.end());
+  prefixes.emplace_back();
+  return exempt(prefixes, command, now);
+}
+
+CommandResult Coordinator::exempt(const std::vector<std::optional<Prefix>>& prefixes, const Command& command,
+                                  Time now) {
+  const Duration lasts = command.exempt_for.value_or(kDefaultExemption);
+  const bool is_timed = lasts > Duration::zero();
+  const auto runs = [now](const auto& it) { return is_exempt(&it.second, now); };
+  if (is_timed && std::ranges::count_if(board_.orders().live(), runs) >= std::ptrdiff_t{kMostExemptions}) {
+    return {kRefused, fmt::format("{} prefixes are exempt already, so unban with a time of 0", kMostExemptions)};
+  }
+  give(prefixes, {.kind = Order::Kind::kExemption,
+                  .request = digest_of(command),
+                  .stamp = stamp(now),
+                  .given = now,
+                  .lasts = lasts});
+  return {.exempt_until = is_timed ? std::optional(now + lasts) : std::nullopt};
+}
+
+// The actor that took an unban of all could name only the floods whose bans it had heard of.
+void Coordinator::complete_unban_of_all(Time now) {
+  const Order* all = board_.orders().last_unban_of_all();
+  if (all == nullptr) {
+    return;
+  }
+  std::vector<std::optional<Prefix>> missed;
+  const std::set<Subject>& exempt = plan(now).exempt;
+  for (const Record& wish : board_.of(RecordKind::kWish)) {
+    const std::optional<Prefix>& prefix = wish.subject.target.prefix;
+    // Either test alone may rest on a wrong wall clock.
+    const bool was_banned = wish.on && wish.since < all->stamp && wish.began < all->given;
+    if (was_banned && prefix && wish.at < all->end() && !exempt.contains(wish.subject) && end_of(wish) >= now) {
+      if (const Order* own = board_.orders().find(*prefix); own == nullptr || own->stamp < all->stamp) {
+        missed.push_back(prefix);
+      }
     }
   }
-  return prefixes;
+  if (!missed.empty()) {
+    Order exemption = *all;
+    exemption.request = 0;
+    give(missed, std::move(exemption));
+  }
+}
+
+void Coordinator::drop_old_exemptions(Time now) {
+  Time oldest_proof = now - rules_.config.linger - kLatestProof;
+  for (const Subject& wish : plan(now).exempt) {
+    oldest_proof = std::min(oldest_proof, board_.find(wish)->at);
+  }
+  std::vector<Prefix> old;
+  for (const auto& [prefix, order] : board_.orders().live()) {
+    // A wall clock that is ahead must not end it for the actors that know better.
+    const Time end = order.dating == Order::Dating::kSteadyClocks ? order.end() : born_ + order.lasts;
+    if (!order.is_ban() && std::max(end, order.end()) < oldest_proof) {
+      old.push_back(prefix);
+    }
+  }
+  drop_orders(old);
 }
 
 // Otherwise a ban would come back unasked, whenever the rules allowed it again. But rules that not all actors have may
-// be older than the ban, and so may those of an actor that knows the ban only from the backup.
+// be older than the ban, and so may those of an actor that knows the ban only from the register.
 std::vector<std::string> Coordinator::lift_forbidden(Time now) {
-  std::vector<std::string> lifted;
-  if (!crew_.leads() || !crew_.is_unanimous(now) || rules_.config.watch_only()) {
-    return lifted;
+  std::vector<std::string> sentences;
+  if (!crew_.is_unanimous(now) || rules_.config.watch_only()) {
+    return sentences;
   }
+  std::vector<Prefix> forbidden;
   const std::set<Prefix>& upheld = plan(now).upheld;
-  for (const Record& order : board_.of(RecordKind::kOrder)) {
-    const Prefix& prefix = *order.subject.target.prefix;
-    if (!order.on) {
+  for (const auto& [prefix, order] : board_.orders().live()) {
+    if (order.kind != Order::Kind::kBan) {
       continue;
     }
+    const bool is_from_register = order.dating == Order::Dating::kFromRegister;
     if (upheld.contains(prefix)) {
-      if (is_from_backup(order)) {
+      if (is_from_register) {
         once_upheld_.insert(prefix);
       }
-    } else if (!is_from_backup(order) || once_upheld_.contains(prefix)) {
-      lifted.push_back(fmt::format("the ban of {} was lifted, as {}", prefix.to_string(), *rules_.veto(prefix)));
-      board_.merge(lifting(order));
+    } else if (!is_from_register || once_upheld_.contains(prefix)) {
+      sentences.push_back(fmt::format("the ban of {} was lifted, as {}", prefix.to_string(), *rules_.veto(prefix)));
+      forbidden.push_back(prefix);
     }
   }
-  return lifted;
+  drop_orders(forbidden);
+  return sentences;
+}
+
+std::vector<SuspendedBan> Coordinator::suspended(Time now) {
+  std::vector<SuspendedBan> bans;
+  const std::set<Prefix>& upheld = plan(now).upheld;
+  for (const auto& [prefix, order] : board_.orders().live()) {
+    const bool is_restored = order.kind == Order::Kind::kSuspendedBan;
+    if (is_restored || (order.is_ban() && !upheld.contains(prefix))) {
+      bans.push_back({prefix, time_of(order.since, now), is_restored});
+    }
+  }
+  return bans;
+}
+
+std::vector<Exemption> Coordinator::exemptions(Time now) {
+  std::set<Prefix> flooded;
+  for (const Subject& subject : plan(now).exempt) {
+    if (const Record& wish = *board_.find(subject); !wish.lingers && crew_.is_alive(subject.actor, now)) {
+      flooded.insert(*subject.target.prefix);
+    }
+  }
+  std::vector<Exemption> exemptions;
+  for (const auto& [prefix, order] : board_.orders().live()) {
+    if (is_exempt(&order, now)) {
+      const bool is_over = longest_around(flooded, prefix) != nullptr || first_within(flooded, prefix) != nullptr;
+      exemptions.push_back({prefix, order.given, order.end(), is_over});
+    }
+  }
+  return exemptions;
 }
 
 std::optional<std::string> Coordinator::shortfall(const Prefix& prefix, bool ban, Time now) {

@@ -11,54 +11,6 @@
 namespace tallycast::act {
 namespace {
 
-/// When each prefix was last unbanned by an operator.
-class Unbans {
- public:
-  explicit Unbans(const Board& board) {
-    Time first_flood = Time::max();
-    for (const Record& wish : board.of(RecordKind::kWish)) {
-      first_flood = std::min(first_flood, wish.at);
-    }
-    for (const Record& order : board.of(RecordKind::kOrder)) {
-      if (!order.on && order.at >= first_flood) {
-        times_[*order.subject.target.prefix] = order.at;
-        lengths_.insert(order.subject.target.prefix->length());
-      }
-    }
-  }
-
-  /// Whether anything that overlaps the prefix was unbanned at that time or later.
-  [[nodiscard]] bool since(const ingest::Prefix& prefix, Time time) const {
-    for (auto inner = times_.lower_bound(prefix); inner != times_.end() && prefix.contains(inner->first); ++inner) {
-      if (inner->second >= time) {
-        return true;
-      }
-    }
-    return std::ranges::any_of(lengths_, [&](unsigned length) {
-      const auto outer = times_.find({prefix.address(), std::min(length, prefix.length())});
-      return outer != times_.end() && outer->second >= time;
-    });
-  }
-
- private:
-  std::map<ingest::Prefix, Time> times_;
-  std::set<unsigned> lengths_;
-};
-
-std::set<Subject> unbanned_in(const Board& board) {
-  std::set<Subject> wishes;
-  const Unbans unbans(board);
-  const Record* sweep = board.find({RecordKind::kSweep});
-  for (const Record& wish : board.of(RecordKind::kWish)) {
-    const std::optional<ingest::Prefix>& prefix = wish.subject.target.prefix;
-    const bool is_swept = sweep != nullptr && wish.since < sweep->since && wish.at < sweep->at;
-    if (wish.on && prefix && (is_swept || unbans.since(*prefix, wish.at))) {
-      wishes.insert(wishes.end(), wish.subject);
-    }
-  }
-  return wishes;
-}
-
 /// The filters of all wishes, without those that another covers. Each actor's own are few enough, and are enough.
 void add_filters(const std::vector<TrafficKind>& more, std::set<TrafficKind>& filters) {
   std::set<TrafficKind> all = filters;
@@ -75,10 +27,6 @@ void add(const Record& record, const Plan::Basis& basis, Plan::Item& item) {
   item.blackhole = item.blackhole || record.filters.empty() || !basis.may_filter(record);
   add_filters(record.filters, item.filters);
   item.since = std::min(item.since, record.since);
-  if (record.subject.kind == RecordKind::kOrder) {
-    item.by_hand = true;
-    return;
-  }
   item.until = std::max(item.until, basis.end_of(record));
   item.lingers = item.lingers && record.lingers;
   item.size = std::max(item.size, share_of(record.rate(), record.passed.limit));
@@ -110,40 +58,70 @@ std::vector<Route> routes_in_line(const std::map<Target, Plan::Item>& bans) {
 
 }  // namespace
 
-bool Plan::may_be_unbanned(const Record& wish, const Board& board) const {
-  return std::ranges::any_of(board.of(RecordKind::kWish, wish.subject.target), [&](const Record& other) {
-    return other.subject != wish.subject && unbanned.contains(other.subject) && other.last_over > wish.at - kGrace;
-  });
-}
-
-Plan Plan::for_watching(const Board& board) { return {.unbanned = unbanned_in(board)}; }
-
-Plan Plan::of(const Board& board, const Basis& basis, const Crew::Dissent& dissent, Time now) {
-  Plan plan;
-  const auto consider = [&](const Record& record) {
-    if (const std::optional<ingest::Prefix>& prefix = record.subject.target.prefix) {
-      plan.called_for.insert(*prefix);
-      if (!basis.upholds(record)) {
-        return;
-      }
-      plan.upheld.insert(*prefix);
-      if (std::ranges::any_of(dissent, [&](const auto& it) { return it.second && !it.second->contains(*prefix); })) {
-        return;
-      }
-    }
-    add(record, basis, plan.bans[record.subject.target]);
-  };
-  for (const Record& order : board.of(RecordKind::kOrder)) {
-    if (order.on) {
-      consider(order);
+ExemptionEnds::ExemptionEnds(const OrderSet& orders) {
+  for (const auto& [prefix, order] : orders.live()) {
+    if (!order.is_ban()) {
+      ends_.emplace_hint(ends_.end(), prefix, order.end());
+      lengths_.insert(prefix.length());
     }
   }
-  plan.unbanned = unbanned_in(board);
+}
+
+Time ExemptionEnds::of(const Target& target) const {
+  Time end = kLongAgo;
+  if (!target.prefix) {
+    return end;
+  }
+  const ingest::Prefix& prefix = *target.prefix;
+  for (auto inner = ends_.lower_bound(prefix); inner != ends_.end() && prefix.contains(inner->first); ++inner) {
+    end = std::max(end, inner->second);
+  }
+  for (const unsigned length : lengths_) {
+    if (const auto outer = ends_.find({prefix.address(), std::min(length, prefix.length())}); outer != ends_.end()) {
+      end = std::max(end, outer->second);
+    }
+  }
+  return end;
+}
+
+Plan Plan::for_watching(const Board& board) {
+  Plan plan;
+  for (const auto& [prefix, order] : board.orders().live()) {
+    if (order.is_ban()) {
+      plan.called_for.insert(plan.called_for.end(), prefix);
+    }
+  }
+  return plan;
+}
+
+Plan Plan::of(const Board& board, const Basis& basis, const Crew::Dissent& dissent, Time now) {
+  Plan plan = for_watching(board);
+  plan.exemption_ends = ExemptionEnds(board.orders());
+  // True if every actor's rules uphold it too.
+  const auto uphold = [&](const ingest::Prefix& prefix) {
+    plan.upheld.insert(prefix);
+    return std::ranges::none_of(dissent, [&](const auto& it) { return it.second && !it.second->contains(prefix); });
+  };
+  for (const auto& [prefix, order] : board.orders().live()) {
+    if (order.kind == Order::Kind::kBan && basis.may_ban(prefix) && uphold(prefix)) {
+      plan.bans[{prefix}] = {.by_hand = true, .blackhole = true, .since = order.since};
+    }
+  }
   for (const Record& wish : board.of(RecordKind::kWish)) {
-    if (wish.on && basis.end_of(wish) >= now && !plan.unbanned.contains(wish.subject) &&
-        !(wish.in_doubt && plan.may_be_unbanned(wish, board))) {
-      plan.lasts_until = std::min(plan.lasts_until, basis.end_of(wish));
-      consider(wish);
+    if (!wish.on || basis.end_of(wish) < now) {
+      continue;
+    }
+    plan.lasts_until = std::min(plan.lasts_until, basis.end_of(wish));
+    if (plan.exemption_ends.voids(wish)) {
+      plan.exempt.insert(plan.exempt.end(), wish.subject);
+      continue;
+    }
+    const std::optional<ingest::Prefix>& prefix = wish.subject.target.prefix;
+    if (prefix) {
+      plan.called_for.insert(*prefix);
+    }
+    if (!prefix || (basis.may_ban(*prefix) && basis.is_proved(wish) && uphold(*prefix))) {
+      add(wish, basis, plan.bans[wish.subject.target]);
     }
   }
   for (const Route& route : basis.max_routes ? routes_in_line(plan.bans) : std::vector<Route>()) {

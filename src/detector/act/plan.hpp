@@ -14,17 +14,32 @@
 
 namespace tallycast::act {
 
-/// Whether this actor's rules uphold an order or a wish for a prefix.
+/// Whether this actor's rules uphold a wish for a prefix.
 using Upholds = std::function<bool(const Record&)>;
 
-/// How long a wish outlasts its verdict's time, so that a restarted actor can prove the flood again. Within this time
-/// an actor also tells the others that a flood which has been unbanned goes on.
+/// How long a wish outlasts its verdict's time, so that a restarted actor can prove the flood again.
 inline constexpr Duration kGrace = std::chrono::seconds(3);
+
+/// When the exemptions end, those that have ended included.
+class ExemptionEnds {
+ public:
+  ExemptionEnds() = default;
+  explicit ExemptionEnds(const OrderSet& orders);
+
+  /// The last end among those that overlap the target, or kLongAgo.
+  [[nodiscard]] Time of(const Target& target) const;
+  [[nodiscard]] bool voids(const Record& wish) const { return wish.at <= of(wish.subject.target); }
+
+ private:
+  std::map<ingest::Prefix, Time> ends_;
+  std::set<unsigned> lengths_;
+};
 
 struct Plan {
   /// This actor's rules. They hold for the wishes of dead actors and earlier lives too.
   struct Basis {
-    Upholds upholds;
+    std::function<bool(const ingest::Prefix&)> may_ban;
+    Upholds is_proved;
     /// Whether a wish may have Flowspec rules, and when it ends.
     Upholds may_filter;
     std::function<Time(const Record&)> end_of;
@@ -55,15 +70,13 @@ struct Plan {
   std::map<Route, std::uint64_t> routes;
   /// The routes that wait for room, next in line first.
   std::vector<Route> waiting;
-  /// The wishes that an operator has voided.
-  std::set<Subject> unbanned;
+  ExemptionEnds exemption_ends;
+  /// The wishes that those void.
+  std::set<Subject> exempt;
   /// When the first wish ends, and with it this plan.
   Time lasts_until = Time::max();
 
-  /// Whether another actor lately saw a flood that has been unbanned, which this wish's may be.
-  [[nodiscard]] bool may_be_unbanned(const Record& wish, const Board& board) const;
-
-  /// That of rules that name no outputs. It only knows what is unbanned.
+  /// That of rules that name no outputs. It only knows which bans by hand are called for.
   static Plan for_watching(const Board& board);
   static Plan of(const Board& board, const Basis& basis, const Crew::Dissent& dissent, Time now);
 };

@@ -18,7 +18,7 @@ struct Kind {
 };
 
 /// In the order of Event.
-constexpr std::array<Kind, 8> kKinds{{
+constexpr std::array<Kind, 9> kKinds{{
     {"action_bans", "Bans that this replica made."},
     {"action_unbans", "Bans that this replica lifted."},
     {"action_announcements", "Routes that this replica gave to ExaBGP."},
@@ -26,6 +26,7 @@ constexpr std::array<Kind, 8> kKinds{{
     {"action_refusals", "Bans by hand that new rules lifted.", "Ban it again if the rules were wrong."},
     {"action_line_failures", "JSON lines that could not be written.", "Check the file's folder, owner and disk."},
     {"action_script_failures", "Scripts that did not start, failed or timed out.", "Try the script as this user."},
+    {"action_sync_failures", "Failed syncs of the file of bans.", "The file is written anew. Check its disk."},
     {"action_exabgp_failures", "Routes that ExaBGP refused."},
 }};
 
@@ -50,7 +51,7 @@ std::vector<Metric> Report::metrics() const {
   const auto flag = [](bool is_set) { return is_set ? 1U : 0U; };
   std::vector<Metric> metrics{
       {"actions_in_force", "Bans in force, at the actor that leads.", false, condition_.in_force},
-      {"actions_backed_up", "Bans by hand in the cluster's backup, at the actor that leads.", false,
+      {"actions_backed_up", "Bans by hand that the witnesses hold, at the actor that leads.", false,
        condition_.backed_up},
       {"actions_routes_missing", "Routes that bans call for and no ExaBGP has.", false, condition_.routes_missing},
       {"actions_overdue", "Scripts, JSON lines and steps that this actor has owed for over 5 s.", false,

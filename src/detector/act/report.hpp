@@ -21,6 +21,7 @@ enum class Event : std::uint8_t {
   kRefusal,
   kLineFailure,
   kScriptFailure,
+  kSyncFailure,
   kExabgpFailure,
 };
 

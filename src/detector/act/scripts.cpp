@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <csignal>
 #include <utility>
@@ -33,24 +34,19 @@ std::string describe(const ScriptRun& run) { return fmt::to_string(fmt::join(wor
 constexpr const char* kNoteAndRun = R"(printf %s "$1" >&3; shift; exec "$@" 3>&-)";
 constexpr int kNoteFile = 3;
 
+/// It waits on a pipe that stays silent. As a member of the script's group, it keeps that id from being used again.
+constexpr const char* kWatchdog = R"(read -t "$1"; kill -0 "$2" 2>/dev/null && kill -KILL 0)";
+
 /// Not fork: it would hold up the merge while it copies the page tables, and then with a fault on every page.
-/// The input is a file in memory, so there is no pipe to fill or break.
-pid_t spawn(const ScriptRun& run) {
-  const Descriptor input(::memfd_create("alert", MFD_CLOEXEC));
-  if (input.fd() < 0 || ::pwrite(input.fd(), run.input.data(), run.input.size(), 0) < 0) {
-    fail("cannot prepare a script's input", errno);
-  }
-  checked(::access(run.script.path.c_str(), X_OK), "cannot run " + describe(run));
-  std::vector<std::string> words = words_of(run);
-  words.insert(words.begin(), {"/bin/sh", "-c", kNoteAndRun, "tallycast", run.note.text});
+/// `third` becomes kNoteFile. With a `group` of zero it leads a new one. Returns zero, with errno set, if it fails.
+pid_t spawn(std::vector<std::string> words, int input, int third, pid_t group) {
   std::vector<char*> argv(words.size() + 1);
   std::ranges::transform(words, argv.begin(), [](std::string& word) { return word.data(); });
-
   posix_spawn_file_actions_t files;
   ::posix_spawn_file_actions_init(&files);
-  ::posix_spawn_file_actions_adddup2(&files, input.fd(), STDIN_FILENO);
-  run.note.fd < 0 ? ::posix_spawn_file_actions_addopen(&files, kNoteFile, "/dev/null", O_WRONLY, 0)
-                  : ::posix_spawn_file_actions_adddup2(&files, run.note.fd, kNoteFile);
+  ::posix_spawn_file_actions_adddup2(&files, input, STDIN_FILENO);
+  third < 0 ? ::posix_spawn_file_actions_addopen(&files, kNoteFile, "/dev/null", O_WRONLY, 0)
+            : ::posix_spawn_file_actions_adddup2(&files, third, kNoteFile);
   ::posix_spawn_file_actions_addclosefrom_np(&files, kNoteFile + 1);
   posix_spawnattr_t attributes;
   ::posix_spawnattr_init(&attributes);
@@ -59,15 +55,51 @@ pid_t spawn(const ScriptRun& run) {
   ::posix_spawnattr_setsigmask(&attributes, &signals);
   ::sigfillset(&signals);
   ::posix_spawnattr_setsigdefault(&attributes, &signals);
+  ::posix_spawnattr_setpgroup(&attributes, group);
   ::posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
   pid_t pid = 0;
   const int code = ::posix_spawn(&pid, argv[0], &files, &attributes, argv.data(), environ);
   ::posix_spawnattr_destroy(&attributes);
   ::posix_spawn_file_actions_destroy(&files);
-  if (code != 0) {
+  errno = code;
+  return code == 0 ? pid : 0;
+}
+
+/// The input is a file in memory, so there is no pipe to fill or break.
+pid_t spawn_script(const ScriptRun& run) {
+  const Descriptor input(::memfd_create("alert", MFD_CLOEXEC));
+  if (input.fd() < 0 || ::pwrite(input.fd(), run.input.data(), run.input.size(), 0) < 0) {
+    fail("cannot prepare a script's input", errno);
+  }
+  checked(::access(run.script.path.c_str(), X_OK), "cannot run " + describe(run));
+  std::vector<std::string> words = words_of(run);
+  words.insert(words.begin(), {"/bin/sh", "-c", kNoteAndRun, "tallycast", run.note.text});
+  const pid_t pid = spawn(std::move(words), input.fd(), run.note.fd, 0);
+  if (const int code = errno; pid == 0) {
     fail("cannot run " + describe(run), code);
   }
   return pid;
+}
+
+/// Others undo a ban once its timeout has passed, so the script must end then even if this process has died or stalled.
+/// Zero if the watchdog cannot start, which must not stop an action.
+pid_t spawn_watchdog(pid_t script, Duration timeout) {
+  std::array<int, 2> ends{};
+  if (::pipe2(ends.data(), O_CLOEXEC) != 0) {
+    return 0;
+  }
+  const Descriptor reader(ends[0]);
+  const Descriptor writer(ends[1]);
+  const std::string seconds = fmt::format("{:.3f}", std::chrono::duration<double>(timeout).count());
+  return spawn({"/bin/bash", "-c", kWatchdog, "tallycast", seconds, std::to_string(script)}, reader.fd(), writer.fd(),
+               script);
+}
+
+void end_watchdog(pid_t watchdog) {
+  if (watchdog != 0) {
+    ::kill(watchdog, SIGKILL);
+    TEMP_FAILURE_RETRY(::waitpid(watchdog, nullptr, 0));
+  }
 }
 
 }  // namespace
@@ -76,6 +108,7 @@ Scripts::~Scripts() {
   for (const Running& running : running_) {
     ::kill(-running.pid, SIGKILL);
     ::waitpid(running.pid, nullptr, 0);
+    end_watchdog(running.watchdog);
   }
 }
 
@@ -89,9 +122,10 @@ std::set<Subject> Scripts::running() const {
 
 bool Scripts::start(ScriptRun run, Time now) {
   try {
-    const pid_t pid = spawn(run);
+    const pid_t pid = spawn_script(run);
+    const pid_t watchdog = spawn_watchdog(pid, run.script.timeout);
     const Time deadline = now + run.script.timeout;
-    running_.push_back({std::move(run), pid, deadline});
+    running_.push_back({std::move(run), pid, watchdog, deadline});
     return true;
   } catch (const Error& error) {
     report(error.what());
@@ -121,6 +155,7 @@ std::vector<std::pair<Subject, bool>> Scripts::reap(Time now) {
       }
       return false;
     }
+    end_watchdog(running.watchdog);
     if (WIFSIGNALED(status)) {
       report(is_late ? fmt::format("{} passed its timeout and was killed", describe(running.run))
                      : fmt::format("{} died of signal {}", describe(running.run), WTERMSIG(status)));

@@ -51,6 +51,7 @@ class Scripts {
   struct Running {
     ScriptRun run;
     pid_t pid = 0;
+    pid_t watchdog = 0;
     Time deadline;
   };
 

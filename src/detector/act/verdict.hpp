@@ -3,7 +3,6 @@
 
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -30,11 +29,7 @@ struct Verdict {
   Time proved_from;
   /// When the ban ends, unless the flood is seen again.
   Time until;
-  /// When its latest flood first showed. An unban since then holds for that flood.
-  Time began;
-  /// Empty unless it showed just as an ingress came back into sight. It may then have gone on since any of these times.
-  std::set<Time> unseen_from;
-  /// It has not been over the limit for some seconds. An unbanned flood does not linger while it is out of sight.
+  /// It has not been over the limit for some seconds.
   bool lingers = false;
   /// The latest alert under which it was over the limit. That may have ended.
   detect::Alert alert;

@@ -1,5 +1,6 @@
 #include "detector/service/call_signature.hpp"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <openssl/crypto.h>
@@ -10,7 +11,6 @@
 #include <array>
 
 #include "detector/ingest/text.hpp"
-#include "runtime/cluster_file.hpp"
 
 namespace tallycast::service {
 namespace {
@@ -26,31 +26,42 @@ std::string mac_of(const ClusterKey& key, std::string_view text) {
   return fmt::format("{:02x}", fmt::join(mac, ""));
 }
 
+std::optional<CallNonce> nonce_in(const std::string& text) {
+  const std::vector<std::string> parts = absl::StrSplit(text, absl::MaxSplits('.', 2));
+  CallNonce nonce;
+  const bool is_sound = parts.size() == 3 && absl::SimpleAtoi(parts[0], &nonce.receiver_run) &&
+                        absl::SimpleAtoi(parts[1], &nonce.caller_run) && absl::SimpleAtoi(parts[2], &nonce.number);
+  return is_sound ? std::optional(nonce) : std::nullopt;
+}
+
 }  // namespace
 
-CallSignature::CallSignature(const ClusterKey& key, const CallHead& head, std::string_view nonce,
+CallSignature::CallSignature(const ClusterKey& key, const CallHead& head, const CallNonce& nonce,
                              std::string_view digest)
-    : key_(key), digest_(digest) {
-  std::string signed_text = fmt::format("call {} {} {} {} {}:{}", nonce, digest, head.to.to_string(), head.method,
+    : key_(key), nonce_(nonce), digest_(digest) {
+  const std::string numbers = fmt::format("{}.{}.{}", nonce.receiver_run, nonce.caller_run, nonce.number);
+  std::string signed_text = fmt::format("call {} {} {} {} {}:{}", numbers, digest, head.to.to_string(), head.method,
                                         head.path.size(), head.path);
   Query query = head.query;
   std::ranges::stable_sort(query, {}, &Query::value_type::first);
   for (const auto& [name, value] : query) {
     signed_text += fmt::format(" {}:{} {}:{}", name.size(), name, value.size(), value);
   }
-  text_ = fmt::format("Tallycast {} {} {}", nonce, digest, mac_of(key, signed_text));
+  text_ = fmt::format("Tallycast {} {} {}", numbers, digest, mac_of(key, signed_text));
 }
 
-CallSignature CallSignature::make(const ClusterKey& key, const CallHead& head, std::string_view body) {
-  return {key, head, to_hex(make_cluster_key()), digest_of(body)};
+CallSignature CallSignature::make(const ClusterKey& key, const CallHead& head, const CallNonce& nonce,
+                                  std::string_view body) {
+  return {key, head, nonce, digest_of(body)};
 }
 
 std::optional<CallSignature> CallSignature::verify(const Cluster& cluster, const CallHead& head,
                                                    std::string_view text) {
   const std::vector<std::string> words = absl::StrSplit(std::string(text), absl::MaxSplits(' ', 3));
+  const std::optional<CallNonce> nonce = words.size() == 4 ? nonce_in(words[1]) : std::nullopt;
   for (const std::optional<ClusterKey>& key : {std::optional(cluster.key), cluster.other_key}) {
-    if (key && words.size() == 4) {
-      if (CallSignature expected(*key, head, words[1], words[2]); same_secret(expected.text_, text)) {
+    if (key && nonce) {
+      if (CallSignature expected(*key, head, *nonce, words[2]); same_secret(expected.text_, text)) {
         return expected;
       }
     }

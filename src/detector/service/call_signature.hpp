@@ -7,6 +7,7 @@
 
 #include "detector/service/http.hpp"
 #include "detector/service/node_name.hpp"
+#include "detector/service/replay_guard.hpp"
 
 namespace tallycast::service {
 
@@ -22,21 +23,23 @@ struct CallHead {
 };
 
 /// Its text is "Tallycast NONCE DIGEST MAC". The digest stands for the body, so that a stranger is known before its
-/// body is stored. The nonce ties the answer to this call.
+/// body is stored. The nonce is three numbers with dots between them, and also ties the answer to this call.
 class CallSignature {
  public:
-  static CallSignature make(const ClusterKey& key, const CallHead& head, std::string_view body);
+  static CallSignature make(const ClusterKey& key, const CallHead& head, const CallNonce& nonce, std::string_view body);
   /// Empty unless `text` was made for this head, with one of the cluster's keys.
   static std::optional<CallSignature> verify(const Cluster& cluster, const CallHead& head, std::string_view text);
 
   [[nodiscard]] const std::string& text() const { return text_; }
+  [[nodiscard]] const CallNonce& nonce() const { return nonce_; }
   [[nodiscard]] bool covers(std::string_view body) const;
   [[nodiscard]] std::string of_answer(unsigned status, std::string_view body) const;
 
  private:
-  CallSignature(const ClusterKey& key, const CallHead& head, std::string_view nonce, std::string_view digest);
+  CallSignature(const ClusterKey& key, const CallHead& head, const CallNonce& nonce, std::string_view digest);
 
   ClusterKey key_;
+  CallNonce nonce_;
   std::string digest_;
   std::string text_;
 };

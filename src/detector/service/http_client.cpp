@@ -28,14 +28,30 @@ Answer lost(std::string_view cause, unsigned status = 0) {
 }  // namespace
 
 Answer Client::ask(NodeName node, const Call& call) const {
+  if (!token_.empty()) {
+    return send(node, call, std::nullopt);
+  }
+  // Clients are made for single calls, and a receiver must see one caller for the whole process.
+  static CallCounter counter;
+  const std::string& address = node.in(*cluster_).http;
+  const CallNonce nonce = counter.next(address);
+  Answer answer = send(node, call, nonce);
+  if (answer.status != http_status::kUnauthorized || !answer.body.contains("run")) {
+    return answer;
+  }
+  counter.learn(address, answer.body.at("run"));
+  return send(node, call, counter.next(address));
+}
+
+Answer Client::send(NodeName node, const Call& call, const std::optional<CallNonce>& nonce) const {
   const std::string& address = node.in(*cluster_).http;
   if (address.empty()) {
     return failure("it has no http address in the cluster file");
   }
   std::optional<CallSignature> signature;
-  if (token_.empty()) {
+  if (nonce) {
     signature = CallSignature::make(
-        cluster_->key, {node, call.method == Method::kPost ? "POST" : "GET", call.path, call.query}, call.body);
+        cluster_->key, {node, call.method == Method::kPost ? "POST" : "GET", call.path, call.query}, *nonce, call.body);
   }
   httplib::Request request;
   request.set_header("Authorization", signature ? signature->text() : "Bearer " + token_);
@@ -73,6 +89,9 @@ Answer Client::ask(NodeName node, const Call& call) const {
   Json body = act::parse_json_or_null<Json>(result->body);
   if (!body.is_object()) {
     return lost(fmt::format("{} answered {} without JSON", address, result->status), http_status::kInternal);
+  }
+  if (nonce && status == http_status::kUnauthorized && body.value("run", Json()) == nonce->receiver_run) {
+    return lost(fmt::format("{} has had this call before", address));
   }
   return {status, std::move(body), midway};
 }

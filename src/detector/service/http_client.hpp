@@ -10,6 +10,7 @@
 #include "detector/service/http.hpp"
 #include "detector/service/json.hpp"
 #include "detector/service/node_name.hpp"
+#include "detector/service/replay_guard.hpp"
 #include "detector/service/settings.hpp"
 
 namespace tallycast::service {
@@ -56,6 +57,9 @@ class Client {
   [[nodiscard]] std::vector<Answer> ask_all(std::span<const NodeName> nodes, const Call& call) const;
 
  private:
+  /// It is signed if there is a nonce.
+  [[nodiscard]] Answer send(NodeName node, const Call& call, const std::optional<CallNonce>& nonce) const;
+
   const Cluster* cluster_;
   std::string token_;
 };

@@ -10,6 +10,7 @@
 
 #include <condition_variable>
 #include <mutex>
+#include <nlohmann/json.hpp>
 
 #include <fcntl.h>
 #include "detector/ingest/text.hpp"
@@ -32,6 +33,7 @@ struct Exchange {
   Request request;
   /// If another node made the call.
   std::optional<CallSignature> signature;
+  std::size_t most_body_bytes = kMaxBodyBytes;
 };
 
 /// Without SO_REUSEPORT, so that a second process on the port fails instead of taking half of the calls.
@@ -86,8 +88,20 @@ Query query_of(MHD_Connection* connection) {
   return query;
 }
 
-Response too_large() {
-  return Response::error(http_status::kTooLarge, fmt::format("the body is over the limit of {} bytes", kMaxBodyBytes));
+/// A request's target may be a whole URL, as when it comes through a proxy.
+std::string_view path_of(std::string_view target) {
+  for (const absl::string_view scheme : {"http://", "https://"}) {
+    if (absl::StartsWithIgnoreCase({target.data(), target.size()}, scheme)) {
+      const std::size_t path = target.find('/', scheme.size());
+      return path == std::string_view::npos ? "/" : target.substr(path);
+    }
+  }
+  return target;
+}
+
+Response too_large(const Exchange& call) {
+  return Response::error(http_status::kTooLarge,
+                         fmt::format("the body is over the limit of {} bytes", call.most_body_bytes));
 }
 
 Response answer(const Exchange& call) {
@@ -119,6 +133,9 @@ MHD_Result send(MHD_Connection* connection, const Exchange& call, Response respo
   }
   if (response.status == http_status::kUnauthorized) {
     MHD_add_response_header(out.get(), "WWW-Authenticate", "Bearer");
+  }
+  if (response.status == http_status::kWrongMethod) {
+    MHD_add_response_header(out.get(), "Allow", call.route->method == Method::kPost ? "POST" : "GET, HEAD");
   }
   if (call.signature) {
     MHD_add_response_header(out.get(), kAnswerSignatureHeader,
@@ -157,23 +174,24 @@ class HttpServer::Daemon {
 
  private:
   /// Called once with the headers, once for each part of the body, and once more at its end.
-  static MHD_Result on_data(void* self, MHD_Connection* connection, const char* path, const char* method,
+  static MHD_Result on_data(void* self, MHD_Connection* connection, const char* target, const char* method,
                             const char* /*version*/, const char* part, std::size_t* part_size, void** state) noexcept {
     auto* call = static_cast<Exchange*>(*state);
     if (call == nullptr) {
-      *state = call = static_cast<Daemon*>(self)->begin(connection, path, method).release();
+      *state = call = static_cast<Daemon*>(self)->begin(connection, path_of(target), method).release();
       // A small body is read even after a refusal, so that the connection stays usable. So is one a little over the
       // limit, because a client that is still sending would see a reset instead of the answer.
       const std::uint64_t length = declared_length(connection);
       const bool waits_for_leave = !header(connection, "Expect").empty();
-      return length > (waits_for_leave ? 1 : 64) * kMaxBodyBytes ? send(connection, *call, too_large()) : MHD_YES;
+      return length > (waits_for_leave ? 1 : 64) * call->most_body_bytes ? send(connection, *call, too_large(*call))
+                                                                         : MHD_YES;
     }
     if (*part_size == 0) {
       call->request.waited = time_since_last_byte(connection);
       return send(connection, *call, answer(*call));
     }
-    if (!call->refusal && call->request.body.size() + *part_size > kMaxBodyBytes) {
-      call->refusal = too_large();
+    if (!call->refusal && call->request.body.size() + *part_size > call->most_body_bytes) {
+      call->refusal = too_large(*call);
     }
     if (!call->refusal && call->route->method == Method::kPost) {
       call->request.body.append(part, *part_size);
@@ -207,7 +225,12 @@ class HttpServer::Daemon {
     call->request.query = query_of(connection);
     call->signature =
         CallSignature::verify(keys_, {self_, method, path, call->request.query}, std::string(credentials));
-    if (needs_token && !call->signature && !has_token(credentials)) {
+    call->route = route == routes_.end() ? nullptr : &route->second;
+    if (call->signature && !replays_.admit(call->signature->nonce())) {
+      call->refusal = Response::json(
+          {{"error", "the call is a repeat, or is for another run of this node"}, {"run", replays_.run()}},
+          http_status::kUnauthorized);
+    } else if (needs_token && !call->signature && !has_token(credentials)) {
       call->refusal = Response::error(http_status::kUnauthorized, "send the API token as Authorization: Bearer TOKEN");
     } else if (path.starts_with("/v1/peer/") && !call->signature) {
       call->refusal = Response::error(http_status::kUnauthorized, "only the cluster's nodes can make this call");
@@ -224,7 +247,7 @@ class HttpServer::Daemon {
       call->refusal =
           Response::error(http_status::kWrongMethod, fmt::format("{} takes {}", path, post ? "POST" : "GET"));
     } else {
-      call->route = &route->second;
+      call->most_body_bytes = call->signature ? kMaxSignedBodyBytes : kMaxBodyBytes;
     }
     return call;
   }
@@ -247,6 +270,7 @@ class HttpServer::Daemon {
   Cluster keys_;
   NodeName self_;
   Routes routes_;
+  ReplayGuard replays_;
   Connections connections_{connection_limit()};
   std::mutex mutex_;
   std::condition_variable idle_;

@@ -15,6 +15,8 @@
 namespace tallycast::service {
 
 inline constexpr std::size_t kMaxBodyBytes = std::size_t{1} << 20U;
+/// A signed call may carry all orders, or a whole change of prefixes.
+inline constexpr std::size_t kMaxSignedBodyBytes = std::size_t{32} << 20U;
 
 class HttpServer {
  public:
@@ -28,6 +30,7 @@ class HttpServer {
   ~HttpServer();
 
   /// Paths under /v1/ need the bearer token, or a signature for the node `self`. Those under /v1/peer/ need the latter.
+  /// A signed call is taken once.
   void serve(const Settings& settings, NodeName self, Routes routes);
 
  private:

@@ -1,4 +1,4 @@
-// Coordinators in simulated time, with their detectors, disks and scripts.
+// Coordinators in simulated time, with their detectors, disks, scripts and register.
 #pragma once
 
 #include <fmt/format.h>
@@ -6,7 +6,9 @@
 #include <array>
 
 #include "detector/act/coordinator.hpp"
+#include "detector/act/order_store.hpp"
 #include "unit/act/support.hpp"
+#include "unit/control/memory_register.hpp"
 
 namespace tallycast::act {
 
@@ -17,12 +19,21 @@ inline constexpr Duration kLinger = 5s;
 
 inline Prefix victim(unsigned number) { return {ingest::Address::ipv4(0x0A00'0000 + number), 32}; }
 
+inline unsigned seeds_or(unsigned usual) {
+  const char* const seeds = std::getenv("TALLYCAST_ACTOR_SEEDS");  // NOLINT(concurrency-mt-unsafe)
+  return seeds == nullptr ? usual : static_cast<unsigned>(std::stoul(seeds));
+}
+
 /// Three actors, each with a steady clock of its own, over a network that can lose and delay messages.
 class World {
  public:
+  struct Disk {
+    std::vector<Record> records;
+    OrderSet orders;
+  };
   struct Actor {
     std::unique_ptr<Coordinator> running;
-    std::vector<Record> disk;
+    Disk disk;
     Outputs outputs;
     std::map<Prefix, Verdict> verdicts;
     /// When its detector flagged each flood that goes on.
@@ -32,7 +43,11 @@ class World {
     bool blind = false;
     Allowance allowance;
     bool paused = false;
+    /// From the other actors.
     bool cut_off = false;
+    MemoryRegister::Link link = MemoryRegister::Link::kUp;
+    bool has_read_script_log = false;
+    Time next_poll;
     /// What came while it was paused.
     std::vector<Message> backlog;
   };
@@ -48,13 +63,15 @@ class World {
   }
 
   [[nodiscard]] Time clock(std::uint16_t id) const { return now_ + id * 1000s; }
+  [[nodiscard]] Duration wall(std::uint16_t id) const { return now_.time_since_epoch() + id * skew; }
   Coordinator& at(std::uint16_t id) { return *actors[id].running; }
 
   void start(std::uint16_t id) {
-    actors[id] = {std::make_unique<Coordinator>(id, ++lives_, clock(id), now_.time_since_epoch() + id * skew),
-                  actors[id].disk, actors[id].outputs};
+    actors[id] = {std::make_unique<Coordinator>(id, ++lives_, clock(id), wall(id)), actors[id].disk,
+                  actors[id].outputs};
     configure(id);
-    at(id).restore(actors[id].disk, actors[id].outputs, clock(id));
+    at(id).board().merge(actors[id].disk.orders);
+    at(id).restore(actors[id].disk.records, actors[id].outputs, clock(id));
   }
   void configure(std::uint16_t id) {
     const auto veto = [allowed = allowed](const Prefix& prefix) {
@@ -73,9 +90,32 @@ class World {
     }
   }
   void kill(std::uint16_t id) { actors[id].running.reset(); }
-  void ban(std::uint16_t id, const Prefix& prefix) { at(id).ban(prefix, std::to_string(++lives_), clock(id)); }
-  void unban(std::uint16_t id, std::optional<Prefix> prefix) {
-    at(id).unban(prefix, std::to_string(++lives_), clock(id));
+  void heal() {
+    for (std::uint16_t id = 0; id < 3; ++id) {
+      actors[id].running ? void() : start(id);
+      actors[id].paused = actors[id].cut_off = actors[id].blind = false;
+      actors[id].link = MemoryRegister::Link::kUp;
+    }
+  }
+  /// They throw Error for a refusal, and return any warning. With no request, each makes a new one.
+  std::string ban(std::uint16_t id, std::optional<Prefix> prefix, const std::string& request = "") {
+    return give(id, {true, prefix, request});
+  }
+  std::string unban(std::uint16_t id, std::optional<Prefix> prefix, const std::string& request = "") {
+    return give(id, {false, prefix, request});
+  }
+  std::string unban(std::uint16_t id, std::optional<Prefix> prefix, Duration exempt_for) {
+    return give(id, {false, prefix, "", exempt_for});
+  }
+  /// False if the witnesses did not answer.
+  bool exchange_orders(std::uint16_t id) {
+    cells.set_link(actors[id].link);
+    const std::optional<OrderSet> held = OrderStore(cells).exchange(at(id).board().orders(), clock(id), wall(id));
+    if (held) {
+      at(id).board().merge(*held);
+      at(id).board().mark_caught_up();
+    }
+    return held.has_value();
   }
 
   void run(Duration span) {
@@ -101,6 +141,9 @@ class World {
   }
 
   Duration skew;
+  MemoryRegister cells;
+  /// How far back the traffic reaches that proves a flood.
+  Duration proof{};
   ActionConfig config;
   /// Each actor takes these when it starts or is configured.
   std::vector<std::uint16_t> chosen{0, 1, 2};
@@ -117,6 +160,7 @@ class World {
   std::set<Prefix> ever_announced;
   /// Every run, as "/notify b".
   std::vector<std::string> runs;
+  std::vector<std::uint64_t> action_ids;
   bool scripts_end = true;
   bool scripts_fail = false;
   std::vector<TrafficKind> filters;
@@ -124,6 +168,29 @@ class World {
   std::function<void(std::uint16_t)> detector;
 
  private:
+  std::string give(std::uint16_t id, Command command) {
+    command.request = command.request.empty() ? std::to_string(++lives_) : command.request;
+    const CommandResult result = at(id).carry_out(command, true, clock(id));
+    if (result.outcome != CommandResult::Outcome::kDone) {
+      throw Error(result.cause);
+    }
+    return result.cause;
+  }
+
+  void exchange_script_log(std::uint16_t id) {
+    Actor& actor = actors[id];
+    ScriptLog& log = at(id).script_log();
+    cells.set_link(actor.link);
+    const auto own = actor.has_read_script_log ? std::optional(log.entries()) : std::nullopt;
+    if (const auto all = ScriptLogStore(cells, id).exchange(own)) {
+      log.note_saved(own ? log.revision() : 0);
+      std::vector<std::uint16_t> silent{0, 1, 2};
+      std::erase_if(silent, [this](std::uint16_t it) { return actors[it].running && !actors[it].paused; });
+      at(id).recall_scripts(*all, silent, clock(id));
+      actor.has_read_script_log = true;
+    }
+  }
+
   void detect(std::uint16_t id) {
     Actor& actor = actors[id];
     std::erase_if(actor.alerts, [&](const auto& alert) { return actor.blind || !floods.contains(alert.first); });
@@ -135,8 +202,8 @@ class World {
                                   .filters = filters,
                                   .rate = rate,
                                   .passed = actor.allowance,
+                                  .proved_from = clock(id) - proof,
                                   .until = clock(id) + config.linger,
-                                  .began = started,
                                   .alert = {.started = started}};
       }
     }
@@ -150,28 +217,36 @@ class World {
 
   void step(std::uint16_t id) {
     Actor& actor = actors[id];
+    const bool polls = now_ >= actor.next_poll;
+    if (polls) {
+      actor.next_poll = now_ + 500ms;
+      exchange_orders(id);
+    }
     at(id).step(clock(id));
+    if (polls || !at(id).script_log().is_saved()) {
+      exchange_script_log(id);
+    }
     for (Message& message : std::exchange(actor.backlog, {})) {
       at(id).crew().hear(std::move(message), clock(id));
     }
     for (; scripts_end && !actor.scripts.empty(); actor.scripts.pop_back()) {
       at(id).script_ended(actor.scripts.back(), !scripts_fail, clock(id));
     }
-    for (const Coordinator::Deed& deed : at(id).scripts({actor.scripts.begin(), actor.scripts.end()}, clock(id))) {
-      const Prefix& prefix = *deed.record.subject.target.prefix;
-      told[prefix] += deed.record.on ? "b" : "u";
+    for (const Coordinator::Notification& notification :
+         at(id).scripts({actor.scripts.begin(), actor.scripts.end()}, clock(id))) {
+      const Prefix& prefix = *notification.record.subject.target.prefix;
+      told[prefix] += notification.record.on ? "b" : "u";
       told_at[id][prefix] += told[prefix].back();
-      runs.push_back(deed.output.string() + " " + told[prefix].back());
-      actor.scripts.push_back(deed.record.subject);
-      at(id).board().merge(deed.record);
+      runs.push_back(notification.output.string() + " " + told[prefix].back());
+      action_ids.push_back(notification.record.action);
+      actor.scripts.push_back(notification.record.subject);
+      at(id).board().merge(notification.record);
     }
     if (at(id).may_act(clock(id))) {
       std::ranges::copy(routes(id), std::inserter(ever_announced, ever_announced.end()));
     }
-    at(id).crew().begin_keeping();
-    actor.disk = at(id).board().changes(0).first;
+    actor.disk = {at(id).board().changes(0).first, at(id).board().orders()};
     actor.outputs = at(id).outputs();
-    at(id).crew().end_keeping();
   }
 
   void call(std::uint16_t id, std::uint16_t peer) {

@@ -187,8 +187,8 @@ TEST(Coordinator, AtTheCapAFloodGoesBeforeLingeringBansAndSmallerFloods) {
 
 TEST(Coordinator, OneRequestTextMayServeAnyOrders) {
   World world;
-  const auto ban = [&](unsigned number) { world.at(0).ban(victim(number), "ticket", world.clock(0)); };
-  const auto unban = [&](std::optional<Prefix> prefix) { world.at(0).unban(prefix, "ticket", world.clock(0)); };
+  const auto ban = [&](unsigned number) { world.ban(0, victim(number), "ticket"); };
+  const auto unban = [&](std::optional<Prefix> prefix) { world.unban(0, prefix, "ticket"); };
   world.floods = {victim(1), victim(2), victim(3)};
   world.run(1s);
   unban(victim(1));
@@ -231,27 +231,11 @@ TEST(Coordinator, AtTheCapTheOldestBansHaveTheRoutesAtEveryActor) {
   EXPECT_THAT(world.routes(0), ElementsAre(victim(0), victim(1)));
 }
 
-TEST(Coordinator, AnUnbanHoldsForTheRunningAlertThroughARestartButNotForTheNext) {
-  World world;
-  world.floods = {victim(1)};
-  world.run(5s);
-  world.unban(1, victim(1));
-  world.run(5s);
-  world.start(0);
-  world.run(20s);
-  EXPECT_EQ(world.told[victim(1)], "bu");
-  world.floods.clear();
-  world.run(kStep);
-  world.floods = {victim(1)};
-  world.run(2 * kStep);
-  EXPECT_EQ(world.told[victim(1)], "bub");
-}
-
 TEST(Coordinator, AnActorThatWakesOrReturnsWithAnOldDiskRevivesNoBan) {
   World world;
   world.ban(0, victim(1));
   world.run(1s);
-  const std::vector<Record> old = world.actors[0].disk;
+  const World::Disk old = world.actors[0].disk;
   world.actors[0].paused = true;
   world.floods = {victim(2)};
   world.run(2s);
@@ -272,9 +256,9 @@ TEST(Coordinator, AnActorThatWakesOrReturnsWithAnOldDiskRevivesNoBan) {
 TEST(Coordinator, ASecondAttemptAtAnOrderAnswersAsTheFirstAndDoesNothing) {
   World world;
   world.ban(0, victim(1));
-  world.at(0).unban(victim(1), "request", world.clock(0));
+  world.unban(0, victim(1), "request");
   world.run(1s);
-  EXPECT_NO_THROW(world.at(1).unban(victim(1), "request", world.clock(1)));
+  EXPECT_NO_THROW(world.unban(1, victim(1), "request"));
   EXPECT_THROW(world.unban(1, victim(1)), Error);
 }
 
@@ -291,6 +275,55 @@ TEST(Coordinator, RulesThatForbidABanLiftItForGood) {
     EXPECT_THAT(world.routes(2), IsEmpty());
     EXPECT_EQ(world.told[victim(1)], "bu");
   }
+}
+
+/// Leaves a ban that lingers, and whose verdict no docket holds any more.
+void linger(World& world) {
+  world.config.linger = 600s;
+  world.reload();
+  world.floods = {victim(1)};
+  world.run(1s);
+  world.floods.clear();
+  world.run(6s);
+  std::ranges::for_each(world.actors, [](World::Actor& actor) { actor.verdicts.clear(); });
+}
+
+void allow_for(World& world, Duration span) {
+  world.allowed = {victim(1)};
+  world.reload();
+  world.run(span);
+  world.allowed.clear();
+  world.reload();
+}
+
+TEST(Coordinator, RemovingAnAllowEntryBansNoFinishedFloodForAnActorThatWasAway) {
+  for (const std::string_view how : {"restarted", "dead", "paused"}) {
+    World world;
+    linger(world);
+    world.actors[2].paused = how == "paused";
+    if (how != "paused") {
+      how == "dead" ? world.kill(2) : world.start(2);
+    }
+    allow_for(world, 4s);
+    world.actors[2].paused = false;
+    world.run(2s);
+    EXPECT_EQ(world.told[victim(1)], "bu") << how;
+    world.floods = {victim(1)};
+    world.run(2 * kStep);
+    EXPECT_EQ(world.told[victim(1)], "bub") << how;
+  }
+}
+
+TEST(Coordinator, AnActorThatRunsAloneWithOldRulesEndsNoFloodsBanForGood) {
+  World world;
+  linger(world);
+  world.kill(1);
+  world.kill(2);
+  world.run(5s);
+  allow_for(world, 6s);
+  world.heal();
+  world.run(4s);
+  EXPECT_THAT(world.told[victim(1)], testing::EndsWith("b"));
 }
 
 TEST(Coordinator, ScriptsForOneAddressRunInOrderAndOnlyAnUnbanIsRepeatedAfterACrash) {
@@ -320,7 +353,7 @@ TEST(Coordinator, ABoardOfAnySizeReachesAnEmptyActorBeforeItActs) {
     world.ban(0, victim(number));
   }
   world.run(5s);
-  world.actors[0].disk.clear();
+  world.actors[0].disk = {};
   world.start(0);
   world.run(1s);
   EXPECT_EQ(world.at(0).bans(world.clock(0)).size(), 700U);
@@ -365,8 +398,7 @@ void disturb(World& world, std::mt19937& random, bool may_cut) {
 
 // With cuts, or with all who know of a run away, scripts may repeat. What they were told last must still be right.
 TEST(Coordinator, UnderRandomFaultsTheActorsAgreeAndEverythingIsLifted) {
-  const char* const seeds = std::getenv("TALLYCAST_ACTOR_SEEDS");  // NOLINT(concurrency-mt-unsafe)
-  for (unsigned seed = 0; seed < (seeds == nullptr ? 600 : std::stoul(seeds)); ++seed) {
+  for (unsigned seed = 0; seed < seeds_or(600); ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937 random(seed);
     World world(60s * (static_cast<int>(seed % 3) - 1));

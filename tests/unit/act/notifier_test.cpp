@@ -16,14 +16,14 @@ using testing::HasSubstr;
 class Notifying : public testing::Test {
  protected:
   bool tell(RecordKind kind, const char* prefix, bool ban) {
-    Coordinator::Deed deed;
-    deed.record.subject = {kind, {ingest::Prefix::parse(prefix)}};
-    deed.output = kind == RecordKind::kScript ? config.script.path : config.json_lines;
-    deed.timeout = config.script.timeout;
-    deed.record.on = ban;
-    deed.record.packets_per_s = 2000;
-    deed.alert = ban ? R"json({"rule": "$(touch x) \"a\""})json" : "";
-    return notifier.perform(deed, {}, Clock::now());
+    Coordinator::Notification notification;
+    notification.record.subject = {kind, {ingest::Prefix::parse(prefix)}};
+    notification.output = kind == RecordKind::kScript ? config.script.path : config.json_lines;
+    notification.timeout = config.script.timeout;
+    notification.record.on = ban;
+    notification.record.packets_per_s = 2000;
+    notification.alert = ban ? R"json({"rule": "$(touch x) \"a\""})json" : "";
+    return notifier.perform(notification, {}, Clock::now());
   }
   /// How many of them have succeeded.
   std::size_t finish_scripts(Duration later = {}) {
@@ -54,6 +54,13 @@ TEST_F(Notifying, JsonLinesDescribeTheBan) {
   EXPECT_EQ(ban["alert"]["rule"], "$(touch x) \"a\"");
   EXPECT_THAT(ban["time"].get<std::string>(), testing::MatchesRegex("20..-..-..T..:..:..\\....Z"));
   EXPECT_EQ(nlohmann::json::parse(lines[1])["action"], "withdraw");
+}
+
+TEST_F(Notifying, AScriptEndsAtItsTimeoutThoughItsActorLooksNoMore) {
+  config.script = {folder.script("notify", "sleep 100 & echo $! > new; mv new child; wait"), 2s};
+  ASSERT_TRUE(tell(RecordKind::kScript, "10.0.1.1", true));
+  ASSERT_TRUE(eventually([&] { return exists(folder / "child"); }));
+  EXPECT_TRUE(eventually([&] { return lines_of("/proc/" + lines_of(folder / "child").at(0) + "/cmdline").empty(); }));
 }
 
 TEST_F(Notifying, AFileThatCannotBeWrittenIsReportedAndTriedAgain) {

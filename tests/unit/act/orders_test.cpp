@@ -2,9 +2,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <random>
-
-#include "detector/act/backup.hpp"
 #include "unit/act/actors.hpp"
 
 namespace tallycast::act {
@@ -14,31 +11,42 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
+std::vector<Prefix> suspended(World& world, std::uint16_t id) {
+  std::vector<Prefix> found;
+  std::ranges::transform(world.at(id).suspended(world.clock(id)), std::back_inserter(found), &SuspendedBan::prefix);
+  return found;
+}
+
+void start_empty(World& world, std::uint16_t id) {
+  world.actors[id].disk = {};
+  world.start(id);
+}
+
 TEST(Orders, ARetryUndoesNoLaterOrder) {
   World world;
-  world.at(0).ban(victim(1), "first", world.clock(0));
-  world.at(0).unban(victim(1), "second", world.clock(0));
-  EXPECT_THROW(world.at(0).unban(victim(2), "refused", world.clock(0)), Error);
-  world.at(0).unban(std::nullopt, "all", world.clock(0));
+  world.ban(0, victim(1), "first");
+  world.unban(0, victim(1), "second");
+  EXPECT_THROW(world.unban(0, victim(2), "refused"), Error);
+  world.unban(0, std::nullopt, "all");
   world.run(1s);
   world.start(1);
   world.run(1s);
-  world.at(1).ban(victim(1), "first", world.clock(1));
+  world.ban(1, victim(1), "first");
   EXPECT_THAT(world.routes(1), IsEmpty());
   EXPECT_THAT(*world.at(1).shortfall(victim(1), true, world.clock(1)), HasSubstr("lifted since"));
   world.ban(1, victim(1));
   world.ban(1, victim(2));
-  world.at(1).unban(victim(1), "second", world.clock(1));
-  EXPECT_THROW(world.at(1).unban(victim(2), "refused", world.clock(1)), Error);
-  EXPECT_THAT(world.at(1).unban(std::nullopt, "all", world.clock(1)), HasSubstr("new bans"));
+  world.unban(1, victim(1), "second");
+  EXPECT_THROW(world.unban(1, victim(2), "refused"), Error);
+  EXPECT_THAT(world.unban(1, std::nullopt, "all"), HasSubstr("new bans"));
   EXPECT_THAT(world.routes(1), ElementsAre(victim(1), victim(2)));
 }
 
 TEST(Orders, ATextThatHasServedBothWaysIsRefused) {
   World world;
-  world.at(0).ban(victim(1), "ticket", world.clock(0));
-  world.at(0).unban(victim(1), "ticket", world.clock(0));
-  EXPECT_THROW(world.at(0).ban(victim(1), "ticket", world.clock(0)), Error);
+  world.ban(0, victim(1), "ticket");
+  world.unban(0, victim(1), "ticket");
+  EXPECT_THROW(world.ban(0, victim(1), "ticket"), Error);
   EXPECT_THAT(world.routes(0), IsEmpty());
 }
 
@@ -58,49 +66,6 @@ TEST(Orders, LiftingAllReachesBansThatTheActorHasNotHeardOfWhateverItsClock) {
   EXPECT_THAT(world.routes(1), ElementsAre(victim(3), victim(4)));
 }
 
-TEST(Orders, AnActorThatComesLateToAFloodUndoesNoUnban) {
-  for (const bool saw_it_before : {false, true}) {
-    World world;
-    world.config.linger = 600s;
-    world.reload();
-    world.run(5s);
-    world.actors[0].blind = !saw_it_before;
-    world.floods = {victim(1)};
-    world.run(2s);
-    world.actors[0].blind = true;
-    world.unban(1, victim(1));
-    world.run(10s + 3 * kStep);
-    world.actors[0].blind = false;
-    world.run(5s);
-    world.kill(1);
-    world.kill(2);
-    world.run(20s);
-    EXPECT_EQ(world.told[victim(1)], "bu");
-    world.floods.clear();
-    world.run(10s);
-    world.floods = {victim(1)};
-    world.run(2 * kStep);
-    EXPECT_EQ(world.told[victim(1)], "bub");
-  }
-}
-
-TEST(Orders, AnActorThatRestartsAsTheNextFloodBeginsDoesNotTakeItForTheLast) {
-  World world;
-  world.config.linger = 600s;
-  world.reload();
-  world.floods = {victim(1)};
-  world.run(1s);
-  world.unban(1, victim(1));
-  world.kill(0);
-  world.floods.clear();
-  world.run(20s);
-  world.start(0);
-  world.run(1s);
-  world.floods = {victim(1)};
-  world.run(1s);
-  EXPECT_THAT(world.routes(0), ElementsAre(victim(1)));
-}
-
 TEST(Orders, RulesThatNotEveryActorHasOnlySuspendABan) {
   World world;
   world.ban(1, victim(1));
@@ -111,7 +76,7 @@ TEST(Orders, RulesThatNotEveryActorHasOnlySuspendABan) {
   world.start(0);
   world.run(5s);
   EXPECT_THAT(world.routes(0), IsEmpty());
-  EXPECT_THAT(world.at(0).suspended(world.clock(0)), ElementsAre(victim(1)));
+  EXPECT_THAT(suspended(world, 0), ElementsAre(victim(1)));
   world.allowed.clear();
   world.start(1);
   world.run(5s);
@@ -128,6 +93,7 @@ TEST(Orders, AnActorThatReturnsWithOtherRulesLiftsOnlyTheBansThatThoseForbid) {
     world.run(1s);
     bool& is_away = is_paused ? world.actors[2].paused : world.actors[2].cut_off;
     is_away = true;
+    world.actors[2].link = MemoryRegister::Link::kDown;
     world.allowed.clear();
     world.configure(0);
     world.configure(1);
@@ -156,10 +122,11 @@ TEST(Orders, TheHostThatBannedUnderRelease040Unbans) {
   const Record lifted = run(2, 5, 2, true);
   for (std::uint16_t id = 0; id < 3; ++id) {
     world.kill(id);
-    world.actors[id].disk = {{.subject = {RecordKind::kOrder, {victim(1)}}, .stamp = 1U << kIdBits, .on = true},
-                             run(1, 4, 1, true),
-                             lifted,
-                             run(2, 6, 0, false, lifted)};
+    world.actors[id].disk.records = {
+        {.subject = {RecordKind::kOldOrder, {victim(1)}}, .stamp = 1U << kIdBits, .on = true},
+        run(1, 4, 1, true),
+        lifted,
+        run(2, 6, 0, false, lifted)};
   }
   for (std::uint16_t id = 0; id < 3; ++id) {
     world.start(id);
@@ -192,34 +159,12 @@ TEST(Orders, BansByHandAreNamedAndCanBeLiftedWhileTheClusterOnlyWatches) {
   world.reload();
   world.run(5s);
   EXPECT_TRUE(world.at(1).has_work());
-  EXPECT_THAT(world.at(1).suspended(world.clock(1)), ElementsAre(victim(1)));
+  EXPECT_THAT(suspended(world, 1), ElementsAre(victim(1)));
   world.unban(1, std::nullopt);
   world.config = acting;
   world.reload();
   world.run(1s);
   EXPECT_THAT(world.routes(0), IsEmpty());
-}
-
-TEST(Orders, WatchingForAWhileUndoesNoUnbanAndSparesNoLaterFlood) {
-  World world;
-  world.floods = {victim(1), victim(2), victim(3)};
-  world.run(2s);
-  world.unban(0, victim(1));
-  world.unban(0, victim(2));
-  world.run(1s);
-  const ActionConfig acting = std::exchange(world.config, {.linger = kLinger});
-  world.reload();
-  world.floods.erase(victim(2));
-  for (std::uint16_t id = 0; id < 3; ++id) {
-    world.run(3 * kLinger);
-    world.start(id);
-  }
-  world.floods.insert(victim(2));
-  world.run(3 * kLinger);
-  world.config = acting;
-  world.reload();
-  world.run(2s);
-  EXPECT_THAT(world.routes(0), ElementsAre(victim(2), victim(3)));
 }
 
 TEST(Orders, AReplicaThatBecomesTheActorUndoesNoUnban) {
@@ -239,7 +184,7 @@ TEST(Orders, AReplicaThatBecomesTheActorUndoesNoUnban) {
   EXPECT_EQ(world.told[victim(1)], "bu");
 }
 
-TEST(Orders, AnUnbanOfAFloodPassesThroughTheBackup) {
+TEST(Orders, AnUnbanOfAFloodPassesThroughTheRegister) {
   for (const std::optional<Prefix>& prefix : {std::optional(victim(1)), std::optional<Prefix>()}) {
     World world(60s);
     world.floods = {victim(1)};
@@ -249,103 +194,136 @@ TEST(Orders, AnUnbanOfAFloodPassesThroughTheBackup) {
     world.run(1s);
     world.floods.insert(victim(2));
     world.run(1s);
-    const Time now = world.clock(0);
-    const std::vector<Counts> backup = encode_backup(world.at(1).board().orders(), {}, 1);
-    world.at(0).restore(decode_backup(backup, {}, *table_of({"10.0.0.0/8"}), now, world.at(0).crew().wall(now)), {},
-                        now);
     EXPECT_THAT(world.routes(0), ElementsAre(victim(2)));
   }
 }
 
-/// Gives orders as an actor does, with a backup that is always at hand, and knows what the confirmed ones call for.
-class Operator {
- public:
-  explicit Operator(unsigned seed) : random_(seed), world_(60s * (static_cast<int>(seed % 3) - 1)) {}
+TEST(Orders, AFolderOfAnyAgeRevivesNoBan) {
+  World world;
+  world.ban(0, victim(1));
+  world.ban(0, victim(2));
+  world.run(1s);
+  world.kill(2);
+  world.unban(0, victim(1), 0s);
+  world.run(100s);
+  ASSERT_EQ(world.at(0).board().orders().find(victim(1)), nullptr);
+  world.kill(0);
+  world.kill(1);
+  world.ever_announced.clear();
+  world.start(2);
+  world.actors[2].link = MemoryRegister::Link::kDown;
+  world.run(10s);
+  EXPECT_THAT(world.ever_announced, IsEmpty());
+  world.actors[2].link = MemoryRegister::Link::kUp;
+  world.run(1s);
+  EXPECT_THAT(world.ever_announced, ElementsAre(victim(2)));
+}
 
-  void disturb() {
-    const auto id = static_cast<std::uint16_t>(random_() % 3);
-    World::Actor& actor = world_.actors[id];
-    const unsigned event = random_() % 10;
-    if (event == 0) {
-      actor.running ? world_.kill(id) : world_.start(id);
-    } else if (event == 1) {
-      actor.paused = !actor.paused;
-    } else if (event == 2) {
-      actor.cut_off = !actor.cut_off;
-    } else if (event == 3) {
-      // It restarts on an old copy of its folder, or on none.
-      std::swap(actor.disk, old_disks_.at(id));
-      world_.start(id);
-    } else if (actor.running && !actor.paused && world_.at(id).may_act(world_.clock(id))) {
-      give(id, event == 4 && !given_.empty() ? given_[random_() % given_.size()] : new_order());
-    }
-    world_.run(kStep * (1 + random_() % 20));
+TEST(Orders, WithoutWitnessesAnUnbanTakesEffectOutlastsARestartAndIsSavedLater) {
+  World world;
+  world.ban(0, victim(1));
+  world.run(1s);
+  world.start(1);
+  for (World::Actor& actor : world.actors) {
+    actor.link = MemoryRegister::Link::kDown;
   }
+  world.run(1s);
+  ASSERT_TRUE(world.at(1).may_act(world.clock(1)));
+  world.unban(1, victim(1));
+  world.run(1s);
+  EXPECT_EQ(world.told[victim(1)], "bu");
+  world.kill(0);
+  world.kill(1);
+  world.start(2);
+  world.run(1s);
+  world.kill(2);
+  start_empty(world, 0);
+  world.run(5s);
+  EXPECT_THAT(world.routes(0), IsEmpty());
+}
 
-  void check() {
+TEST(Orders, BansThatOnlyARestoredRegisterKnowsWaitForAnActorsCopyOrACommand) {
+  for (const bool resumes : {false, true}) {
+    World world;
+    world.ban(0, victim(1));
+    world.ban(0, victim(2));
+    world.run(1s);
+    const MemoryRegister::Cells backup = world.cells.back_up();
+    world.unban(0, victim(1), 0s);
+    world.run(100s);
+    world.kill(1);
+    world.kill(2);
+    world.cells.restore(backup);
+    world.ever_announced.clear();
+    // The second run finds a register that has been written since the restore.
+    world.actors[0].disk = {};
+    for (int run = 0; run < 2; ++run) {
+      world.actors[0].disk.orders = {};
+      world.start(0);
+      world.run(10s);
+      EXPECT_THAT(world.ever_announced, IsEmpty());
+      EXPECT_THAT(suspended(world, 0), ElementsAre(victim(1), victim(2)));
+    }
+    if (resumes) {
+      world.ban(0, std::nullopt);
+      world.run(2s);
+      EXPECT_THAT(world.routes(0), ElementsAre(victim(1), victim(2)));
+    }
+    world.start(2);
+    world.run(5s);
+    EXPECT_THAT(world.routes(0), ElementsAre(victim(2)));
+    EXPECT_THAT(suspended(world, 0), IsEmpty());
+    EXPECT_THAT(world.told[victim(1)], testing::EndsWith("u"));
+    EXPECT_THAT(world.told[victim(2)], testing::EndsWith("b"));
+  }
+}
+
+TEST(ScriptLog, ABanScriptIsUndoneThoughEveryFolderIsLost) {
+  for (const std::uint16_t survivor : {0, 1}) {
+    World world;
+    world.floods = {victim(1)};
+    world.run(kStep);
+    ASSERT_EQ(world.told_at[0][victim(1)], "b");
+    world.floods.clear();
     for (std::uint16_t id = 0; id < 3; ++id) {
-      world_.actors[id].running ? void(world_.actors[id].paused = world_.actors[id].cut_off = false) : world_.start(id);
+      world.kill(id);
     }
-    visit_backup(0);
-    world_.run(2s);
-    for (std::uint16_t id = 0; id < 3; ++id) {
-      ASSERT_THAT(world_.routes(id), testing::ElementsAreArray(banned_));
-    }
+    start_empty(world, survivor);
+    world.run(30s);
+    EXPECT_EQ(world.told[victim(1)], "bu");
   }
+}
 
- private:
-  struct Order {
-    bool ban = false;
-    std::optional<Prefix> prefix;
-    std::string request;
-  };
+TEST(ScriptLog, ABanScriptWaitsOnlyBrieflyForTheWitnesses) {
+  World world;
+  world.actors[0].link = MemoryRegister::Link::kDown;
+  world.floods = {victim(1)};
+  world.run(ScriptLog::kLongestWait);
+  EXPECT_THAT(world.ever_announced, ElementsAre(victim(1)));
+  EXPECT_THAT(world.runs, IsEmpty());
+  world.run(kStep);
+  EXPECT_EQ(world.told[victim(1)], "b");
+}
 
-  Order new_order() {
-    const unsigned kind = random_() % 8;
-    const Order order{kind < 4, kind == 7 ? std::nullopt : std::optional(victim(random_() % 4)),
-                      std::to_string(given_.size())};
-    if (!order.prefix) {
-      banned_.clear();
-    } else if (banned_.erase(*order.prefix); order.ban) {
-      banned_.insert(*order.prefix);
-    }
-    return given_.emplace_back(order);
-  }
-
-  void give(std::uint16_t id, const Order& order) {
-    visit_backup(id);
-    try {
-      order.ban ? world_.at(id).ban(*order.prefix, order.request, world_.clock(id))
-                : world_.at(id).unban(order.prefix, order.request, world_.clock(id));
-    } catch (const Error& error) {
-      EXPECT_FALSE(order.ban) << error.what();
-    }
-    backup_ = encode_backup(world_.at(id).board().orders(), backup_, id);
-    decoded_ = decode_backup(backup_, {}, *table_, {});
-  }
-
-  void visit_backup(std::uint16_t id) { world_.at(id).restore(decoded_, {}, world_.clock(id)); }
-
-  std::mt19937 random_;
-  World world_;
-  std::shared_ptr<const ingest::PrefixTable> table_ = table_of({"10.0.0.0/8"});
-  std::array<std::vector<Record>, 3> old_disks_;
-  std::vector<Counts> backup_;
-  std::vector<Record> decoded_;
-  std::vector<Order> given_;
-  std::set<Prefix> banned_;
-};
-
-TEST(Orders, UnderRandomFaultsRetriesAndOldDisksTheLastConfirmedOneStands) {
-  const char* const seeds = std::getenv("TALLYCAST_ACTOR_SEEDS");  // NOLINT(concurrency-mt-unsafe)
-  for (unsigned seed = 0; seed < (seeds == nullptr ? 60 : std::stoul(seeds)); ++seed) {
-    SCOPED_TRACE(seed);
-    Operator who(seed);
-    for (int event = 0; event < 40; ++event) {
-      who.disturb();
-    }
-    ASSERT_NO_FATAL_FAILURE(who.check());
-  }
+TEST(ActionIds, OnlyARepeatHasTheIdOfAnEarlierAction) {
+  World world;
+  world.scripts_fail = true;
+  world.ban(0, victim(1));
+  world.run(500ms);
+  world.scripts_fail = false;
+  world.run(3s);
+  // The host that banned and a stand-in both unban.
+  world.actors[0].cut_off = true;
+  world.unban(1, victim(1));
+  world.run(5s);
+  world.actors[0].cut_off = false;
+  world.run(1s);
+  world.ban(0, victim(1));
+  world.run(1s);
+  ASSERT_EQ(world.told[victim(1)], "bbuub");
+  const std::vector<std::uint64_t>& ids = world.action_ids;
+  EXPECT_TRUE(ids[0] == ids[1] && ids[2] == ids[3]);
+  EXPECT_EQ(std::set(ids.begin(), ids.end()).size(), 3U);
 }
 
 }  // namespace

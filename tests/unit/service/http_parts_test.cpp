@@ -15,7 +15,7 @@ TEST(CallSignature, HoldsOnlyForItsOwnCall) {
   const Cluster cluster{.key = make_cluster_key(), .other_key = make_cluster_key()};
   const CallHead head{{Role::kReplica, 1}, "POST", "/v1/peer/ban", {{"b", "1"}, {"a", "2"}}};
   for (const ClusterKey& key : {cluster.key, *cluster.other_key}) {
-    const auto sent = CallSignature::make(key, head, "body");
+    const auto sent = CallSignature::make(key, head, {1, 2, 3}, "body");
     const auto taken = CallSignature::verify(cluster, head, sent.text());
     ASSERT_TRUE(taken);
     EXPECT_TRUE(taken->covers("body"));
@@ -23,7 +23,7 @@ TEST(CallSignature, HoldsOnlyForItsOwnCall) {
     EXPECT_EQ(taken->of_answer(200, "yes"), sent.of_answer(200, "yes"));
     EXPECT_NE(taken->of_answer(200, "no"), sent.of_answer(200, "yes"));
     EXPECT_NE(taken->of_answer(503, "yes"), sent.of_answer(200, "yes"));
-    EXPECT_NE(CallSignature::make(key, head, "body").of_answer(200, "yes"), sent.of_answer(200, "yes"));
+    EXPECT_NE(CallSignature::make(key, head, {1, 2, 4}, "body").of_answer(200, "yes"), sent.of_answer(200, "yes"));
     for (const CallHead& other :
          {CallHead{{Role::kReplica, 2}, head.method, head.path, head.query},
           CallHead{head.to, "GET", head.path, head.query}, CallHead{head.to, head.method, "/v1/peer/unban", head.query},
@@ -31,8 +31,29 @@ TEST(CallSignature, HoldsOnlyForItsOwnCall) {
       EXPECT_FALSE(CallSignature::verify(cluster, other, sent.text()));
     }
   }
-  EXPECT_FALSE(CallSignature::verify(cluster, head, CallSignature::make(make_cluster_key(), head, "").text()));
+  EXPECT_FALSE(CallSignature::verify(cluster, head, CallSignature::make(make_cluster_key(), head, {}, "").text()));
   EXPECT_FALSE(CallSignature::verify(cluster, head, ""));
+}
+
+TEST(ReplayGuard, TakesEachCallOnceInAnyOrder) {
+  ReplayGuard guard;
+  const std::uint64_t run = guard.run();
+  EXPECT_FALSE(ReplayGuard().admit({run, 1, 1}));
+  for (const std::uint64_t number : {3UL, 1UL, 2UL, 1UL << 40U, (1UL << 40U) - ReplayGuard::kWindow + 1}) {
+    EXPECT_TRUE(guard.admit({run, 1, number}));
+    EXPECT_FALSE(guard.admit({run, 1, number}));
+  }
+  EXPECT_FALSE(guard.admit({run, 1, 2}));
+}
+
+TEST(ReplayGuard, TakesNoOldCallOfACallerThatItHasForgotten) {
+  ReplayGuard guard;
+  const CallNonce first{guard.run(), 0, 1};
+  for (std::uint64_t caller = 0; caller <= ReplayGuard::kMostCallers; ++caller) {
+    EXPECT_EQ(guard.admit({first.receiver_run, caller, 1}), caller < ReplayGuard::kMostCallers);
+  }
+  EXPECT_FALSE(guard.admit(first));
+  EXPECT_TRUE(guard.admit({guard.run(), 0, 2}));
 }
 
 TEST(SharedRun, NoResultIsOlderThanItsCallAndWaitersShareOne) {

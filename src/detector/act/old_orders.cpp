@@ -1,26 +1,20 @@
-#include "detector/act/backup.hpp"
+#include "detector/act/old_orders.hpp"
 
 #include <algorithm>
-#include <array>
 #include <fstream>
 #include <limits>
 #include <map>
-#include <set>
 #include <tuple>
 #include <utility>
 
+#include "detector/act/command.hpp"
 #include "detector/act/config.hpp"
+#include "detector/act/message.hpp"
 
 namespace tallycast::act {
 namespace {
 
 constexpr std::uint32_t kKeys = 2 * kMostBansByHand;
-constexpr std::size_t kSlots = kKeys / 2;
-/// Enough for an attempt that is still on its way. The rest of the room is for unbans.
-constexpr std::size_t kMostRequests = 512;
-/// These may be waiting to be confirmed. Each has freed the room of its ban, so they go before the requests.
-constexpr std::size_t kNewUnbans = 256;
-constexpr int kLongestPauseMs = 200;
 
 // bytes:   an IPv4 address, a key or a group's hash (32), prefix length (8), version (24)
 // packets: packets a second (32), check (16), the bits below (16)
@@ -107,29 +101,7 @@ std::optional<Stored> first_in(std::span<const Counts> counters) {
   return stored.has(kPresent) && is_sound ? std::optional(stored) : std::nullopt;
 }
 
-std::array<Counts, 2> slot_for(const Record& record) {
-  const std::uint64_t time = (record.stamp + 1) >> kIdBits;
-  Counts head{time & kVersionMask, (time >> kVersionBits) << 32U | kPresent | kVersion2 | kStamped};
-  Counts rest;
-  const bool is_dated = !record.on && record.at > kLongAgo + std::chrono::years(10);
-  head.packets |= is_dated && record.subject.kind != RecordKind::kRequest ? kDated : 0;
-  if (record.subject.kind == RecordKind::kOrder) {
-    const ingest::Prefix& prefix = *record.subject.target.prefix;
-    const bool is_ipv6 = prefix.family() == ingest::Family::kIpv6;
-    rest = is_ipv6 ? Counts{prefix.address().high, prefix.address().low} : Counts{};
-    head.bytes |= std::uint64_t{prefix.address().ipv4_bits()} << 32U | prefix.length() << kVersionBits;
-    head.packets |= kIsOrder | (record.on ? kInForce : 0) | (is_ipv6 ? kIsIpv6 : 0);
-  } else if (record.subject.kind == RecordKind::kRequest) {
-    rest.bytes = record.subject.name;
-    head.packets |= kIsRoute | kIsIpv6 | (record.text.empty() ? kInForce : 0);
-  } else {
-    head.packets |= kIsRoute;
-  }
-  head.packets |= check_of(head, rest) & kCheckMask;
-  return {head, rest};
-}
-
-std::optional<Record> record_in(std::span<const Counts> slot, Time now = {}, Duration wall = {}) {
+std::optional<Record> record_in(std::span<const Counts> slot, Time now, Duration wall) {
   const std::optional<Stored> stored = first_in(slot);
   if (!stored || !stored->is_stamped()) {
     return std::nullopt;
@@ -138,13 +110,13 @@ std::optional<Record> record_in(std::span<const Counts> slot, Time now = {}, Dur
   Record record{.stamp = time == 0 ? 1 : (time << kIdBits) - 1, .at = kLongAgo};
   record.since = record.stamp;
   if (!stored->has(kIsRoute)) {
-    record.subject.target.prefix = stored->prefix();
+    record.subject = {RecordKind::kOldOrder, {stored->prefix()}};
     record.on = stored->has(kInForce);
   } else if (stored->has(kIsIpv6)) {
-    record.subject = {.kind = RecordKind::kRequest, .name = stored->ipv6.bytes};
+    record.subject = {.kind = RecordKind::kOldRequest, .name = stored->ipv6.bytes};
     record.text = stored->has(kInForce) ? "" : "the order was refused";
   } else {
-    record.subject.kind = RecordKind::kSweep;
+    record.subject.kind = RecordKind::kOldUnbanOfAll;
   }
   const bool is_sound = time < kLastStamp >> kIdBits && (stored->has(kIsRoute) || record.subject.target.prefix);
   // One from the future would void the next floods too.
@@ -154,93 +126,35 @@ std::optional<Record> record_in(std::span<const Counts> slot, Time now = {}, Dur
   return is_sound ? std::optional(record) : std::nullopt;
 }
 
-/// Leaves the bans, the last unban, the sweep, the other new unbans, the newest requests and older unbans, in this
-/// order, as far as there is room.
-void choose(std::vector<Record>& orders) {
-  const auto rank = [](const Record& it) { return std::tuple(it.on, it.subject.kind, it.stamp); };
-  std::ranges::stable_sort(orders, std::greater(), rank);
-  std::size_t requests = 0;
-  std::erase_if(
-      orders, [&](const Record& it) { return it.subject.kind == RecordKind::kRequest && ++requests > kMostRequests; });
-  const auto rest = std::ranges::find(orders, false, &Record::on);
-  const auto unbans =
-      std::find_if(rest, orders.end(), [](const Record& it) { return it.subject.kind == RecordKind::kOrder; });
-  const auto others = std::rotate(rest, unbans, std::ranges::next(unbans, kNewUnbans, orders.end()));
-  if (others != rest && others != orders.end() && others->subject.kind == RecordKind::kSweep) {
-    std::rotate(rest + 1, others, others + 1);
-  }
-  orders.resize(std::min(orders.size(), kSlots));
-}
-
 }  // namespace
 
-std::uint64_t stamp_in_backup(std::uint64_t stamp) {
-  const std::uint64_t time = (stamp + 1) >> kIdBits;
-  return time == 0 ? std::min<std::uint64_t>(stamp, 1) : (time << kIdBits) - 1;
-}
-
-bool is_from_backup(const Record& record) { return record.stamp == stamp_in_backup(record.stamp); }
-
-std::vector<Counts> encode_backup(std::vector<Record> orders, std::span<const Counts> held, std::uint16_t writer) {
-  choose(orders);
-  std::map<Subject, std::size_t> places;
-  for (std::size_t key = 0; key + 1 < held.size(); key += 2) {
-    if (const std::optional<Record> record = record_in(held.subspan(key))) {
-      places.try_emplace(record->subject, key);
+OrderSet convert_old_orders(std::span<const Record> records) {
+  OrderSet orders;
+  std::vector<OrderSet::Request> requests;
+  for (const Record& record : records) {
+    const auto& [kind, target, filter, actor, name] = record.subject;
+    if (kind == RecordKind::kOldRequest) {
+      requests.push_back({name, !record.text.empty(), record.stamp});
+    }
+    if (kind != RecordKind::kOldOrder && kind != RecordKind::kOldUnbanOfAll) {
+      continue;
+    }
+    // The variable has only the time of a stamp, which is read as the last stamp before that time.
+    const std::uint64_t time = (record.stamp + 1) >> kIdBits;
+    const bool is_from_variable = record.stamp == 1 || record.stamp + 1 == time << kIdBits;
+    const OrderId id{name_of(target.prefix ? target.prefix->to_string() : "all"), 2 * time + (record.on ? 1 : 2)};
+    if (!orders.has_seen(id)) {
+      orders.add(target.prefix, {.kind = record.on ? Order::Kind::kBan : Order::Kind::kExemption,
+                                 .id = id,
+                                 .stamp = record.stamp,
+                                 .since = record.since,
+                                 .given = record.at,
+                                 .dating = is_from_variable ? Order::Dating::kFromRegister : Order::Dating::kOverReboot,
+                                 .lasts = record.on ? Duration::zero() : kDefaultExemption});
     }
   }
-  std::vector<Counts> counters(kKeys);
-  const auto put = [&](const Record& record, std::size_t key) {
-    std::ranges::copy(slot_for(record), std::span(counters).subspan(key).begin());
-  };
-  for (const Record& record : orders) {
-    if (const auto place = places.find(record.subject); place != places.end()) {
-      put(record, place->second);
-    }
-  }
-  std::size_t free = 2 * (mix(writer) % kSlots);
-  for (const Record& record : orders) {
-    if (!places.contains(record.subject)) {
-      for (; counters[free] != Counts{}; free = (free + 2) % kKeys) {
-      }
-      put(record, free);
-    }
-  }
-  return counters;
-}
-
-std::vector<Record> forgotten_unbans(std::span<const Counts> counters, const Board& board) {
-  std::set<Subject> held;
-  std::optional<Record> oldest_unban;
-  std::uint64_t newest = 0;
-  bool is_spoilt = false;
-  for (std::size_t key = 0; key + 1 < counters.size(); key += 2) {
-    if (counters[key] == Counts{}) {
-      return {};
-    }
-    const std::optional<Record> record = record_in(counters.subspan(key));
-    is_spoilt = is_spoilt || !record;
-    if (record && record->subject.kind == RecordKind::kOrder) {
-      held.insert(record->subject);
-      newest = std::max(newest, record->stamp);
-      if (!record->on && (!oldest_unban || record->stamp < oldest_unban->stamp)) {
-        oldest_unban = record;
-      }
-    }
-  }
-  // A spoilt record may be that of a ban, so a board that has kept up with the unbans is believed.
-  if (is_spoilt && (!oldest_unban || board.ordered_at(oldest_unban->subject.target.prefix) >= oldest_unban->stamp)) {
-    return {};
-  }
-  // Bans get their places first, so one that stood when a later order was written would be there.
-  const std::uint64_t complete_until = oldest_unban ? oldest_unban->stamp : newest;
-  std::vector<Record> unbans;
-  for (const Record& order : board.of(RecordKind::kOrder)) {
-    if (order.on && order.stamp < complete_until && !held.contains(order.subject)) {
-      unbans.push_back(lifting(order));
-    }
-  }
-  return unbans;
+  orders.add(std::move(requests));
+  return orders;
 }
 
 std::optional<Key> key_named_by(const Counts& record) {
@@ -255,25 +169,32 @@ Counts with_key(const Counts& record, Key key) {
   return head;
 }
 
-std::vector<Record> decode_backup(std::span<const Counts> counters, const Policy& policy,
-                                  const ingest::PrefixTable& table, Time now, Duration wall,
-                                  std::span<const std::uint16_t> owners) {
+std::vector<Record> OldBackup::decode(std::vector<Counts> counters, std::span<const Counts> notes, Time now,
+                                      Duration wall) const {
+  // The notes follow the banks. Renumbering brings the variable up to date, but not them.
+  std::vector<std::uint16_t> owners = actors;
+  owners.resize(kMaxActors + 1, reader);
+  const bool is_renumbered = ingest::numbering_of(table->schema()) != 0;
+  counters.resize(kKeys);
+  std::ranges::copy_if(notes, std::back_inserter(counters),
+                       [&](const Counts& note) { return !is_renumbered || !key_named_by(note); });
   std::map<std::pair<Target, bool>, Stored> standing;
   // Each host that ran the ban script must run the unban script.
   std::map<Target, decltype(Record::history)> holders;
   std::vector<Record> records;
   for (std::size_t key = 0; key < counters.size(); ++key) {
-    if (std::optional<Record> record = key % 2 == 0 ? record_in(counters.subspan(key), now, wall) : std::nullopt) {
+    if (std::optional<Record> record =
+            key % 2 == 0 ? record_in(std::span(counters).subspan(key), now, wall) : std::nullopt) {
       records.push_back(std::move(*record));
       ++key;
       continue;
     }
-    std::optional<Stored> stored = first_in(counters.subspan(key));
+    std::optional<Stored> stored = first_in(std::span(counters).subspan(key));
     const std::size_t bank = key / (kKeys / kMaxActors);
     key += stored && stored->has(kIsIpv6) ? 1 : 0;
     // Routes follow from the bans.
-    if (const auto target =
-            stored && !stored->has(kIsRoute) && !stored->is_stamped() ? stored->target(policy, table) : std::nullopt) {
+    if (const auto target = stored && !stored->has(kIsRoute) && !stored->is_stamped() ? stored->target(*policy, *table)
+                                                                                      : std::nullopt) {
       if (stored->has(kInForce) && !stored->has(kIsOrder) && !stored->has(kIdle) && bank < owners.size()) {
         holders[*target][owners[bank]] = 1;
       }
@@ -283,7 +204,7 @@ std::vector<Record> decode_backup(std::span<const Counts> counters, const Policy
   }
   for (const auto& [subject, stored] : standing) {
     const auto& [target, is_order] = subject;
-    Record record{.subject = {is_order ? RecordKind::kOrder : RecordKind::kBanLine, target},
+    Record record{.subject = {is_order ? RecordKind::kOldOrder : RecordKind::kBanLine, target},
                   .stamp = 1,
                   .on = !is_order || !stored.has(kIdle),
                   .since = 1,
@@ -319,53 +240,20 @@ std::vector<Counts> read_old_notes(const std::filesystem::path& folder) {
   return counters;
 }
 
-Backup::Backup(Variable variable, std::uint16_t writer) : variable_(variable), writer_(writer), keys_(kKeys) {
-  std::ranges::generate(keys_, [key = 0U]() mutable { return Key{key++}; });
+bool has_old_backup(const Cluster& cluster) {
+  const auto found = std::ranges::find(cluster.variables, claims_variable().name, &VariableSpec::name);
+  return found != cluster.variables.end() && found->keys >= kKeys;
 }
 
-std::optional<Backup::Copy> Backup::read() const {
-  const std::optional<Reading> reading = variable_.read(keys_);
+std::optional<std::vector<Counts>> read_old_backup(const Replica& replica) {
+  std::vector<Key> keys(kKeys);
+  std::ranges::generate(keys, [key = 0U]() mutable { return Key{key++}; });
+  const std::optional<Reading> reading = replica.variable(claims_variable().name).read(keys);
   if (!reading) {
     return std::nullopt;
   }
-  const std::optional<Duration> age = reading->freshness().age;
-  return Copy{{reading->even_if_stale().begin(), reading->even_if_stale().end()},
-              age ? reading->at() - *age : kLongAgo};
-}
-
-void Backup::take_outcome() {
-  if (outcome_.valid() && outcome_.wait_for(Duration::zero()) == std::future_status::ready) {
-    last_outcome_ = Clock::now() + pause_;
-    if (outcome_.get().outcome == Outcome::kUnknown) {
-      last_unknown_ = Clock::now();
-    }
-  }
-}
-
-bool Backup::is_saved(const Copy& held) {
-  take_outcome();
-  return !outcome_.valid() && held.time >= last_unknown_;
-}
-
-bool Backup::may_write(const Copy& held) {
-  take_outcome();
-  return !outcome_.valid() && held.time > last_outcome_;
-}
-
-bool Backup::keep(std::vector<Record> orders, const Copy& held, bool is_contested) {
-  const std::vector<Counts> wanted = encode_backup(std::move(orders), held.counters, writer_);
-  std::vector<Entry> differences;
-  for (const Key key : keys_) {
-    const Counts& old = held.counters[raw(key)];
-    if (const Counts& next = wanted[raw(key)]; next != old) {
-      differences.push_back({key, {next.bytes - old.bytes, next.packets - old.packets}});
-    }
-  }
-  if (!differences.empty()) {
-    outcome_ = variable_.publish(differences);
-    pause_ = std::chrono::milliseconds(is_contested ? random_() % kLongestPauseMs : 0);
-  }
-  return differences.empty();
+  // Nothing writes the variable any more, so a stale copy lacks nothing.
+  return std::vector(reading->even_if_stale().begin(), reading->even_if_stale().end());
 }
 
 }  // namespace tallycast::act

@@ -18,14 +18,14 @@ Coordinator::Arrears arrears(World& world) {
   return world.at(0).arrears(world.clock(0));
 }
 
-TEST(Deeds, AScriptThatFailsIsRunEverMoreRarelyUntilItSucceeds) {
+TEST(Notifications, AScriptThatFailsIsRunEverMoreRarelyUntilItSucceeds) {
   for (const bool ban : {true, false}) {
     World world;
     world.scripts_fail = ban;
     world.ban(0, victim(1));
     world.run(2 * kStep);
     world.scripts_fail = true;
-    ban ? void() : world.unban(1, victim(1));
+    ban ? void() : void(world.unban(1, victim(1)));
     world.run(60s);
     world.start(0);
     world.run(1s);
@@ -39,7 +39,7 @@ TEST(Deeds, AScriptThatFailsIsRunEverMoreRarelyUntilItSucceeds) {
   }
 }
 
-TEST(Deeds, AnotherUnbanMakesTheNextTryTheLast) {
+TEST(Notifications, AnotherUnbanMakesTheNextTryTheLast) {
   World world;
   world.ban(0, victim(1));
   world.run(1s);
@@ -53,7 +53,7 @@ TEST(Deeds, AnotherUnbanMakesTheNextTryTheLast) {
   EXPECT_THROW(world.unban(2, victim(1)), Error);
 }
 
-TEST(Deeds, AScriptThatIsReplacedLiftsItsBansBeforeTheNewOneMakesThem) {
+TEST(Notifications, AScriptThatIsReplacedLiftsItsBansBeforeTheNewOneMakesThem) {
   for (const bool restarts : {false, true}) {
     World world;
     world.ban(0, victim(1));
@@ -70,7 +70,7 @@ TEST(Deeds, AScriptThatIsReplacedLiftsItsBansBeforeTheNewOneMakesThem) {
   }
 }
 
-TEST(Deeds, ABanWhoseEndNobodySawIsRunAgainAfterItsTimeout) {
+TEST(Notifications, ABanWhoseEndNobodySawIsRunAgainAfterItsTimeout) {
   for (const bool returns : {false, true}) {
     World world;
     world.scripts_end = false;
@@ -85,7 +85,7 @@ TEST(Deeds, ABanWhoseEndNobodySawIsRunAgainAfterItsTimeout) {
   }
 }
 
-TEST(Deeds, AnUnbanThatSuchABanMayHaveOutlastedIsRunAgain) {
+TEST(Notifications, AnUnbanThatSuchABanMayHaveOutlastedIsRunAgain) {
   for (const bool returns : {false, true}) {
     World world;
     world.scripts_end = false;
@@ -101,7 +101,7 @@ TEST(Deeds, AnUnbanThatSuchABanMayHaveOutlastedIsRunAgain) {
   }
 }
 
-TEST(Deeds, ScriptsThatWaitTheirTurnAreReported) {
+TEST(Notifications, ScriptsThatWaitTheirTurnAreReported) {
   World world;
   world.scripts_end = false;
   for (unsigned number = 0; number < 20; ++number) {
@@ -111,7 +111,7 @@ TEST(Deeds, ScriptsThatWaitTheirTurnAreReported) {
   EXPECT_EQ(world.runs.size(), 8U);
 }
 
-TEST(Deeds, ALeaderThatTheOthersRulesLeaveOutStepsDown) {
+TEST(Notifications, ALeaderThatTheOthersRulesLeaveOutStepsDown) {
   World world;
   world.chosen = {1, 2};
   world.limit = 500;
@@ -122,7 +122,7 @@ TEST(Deeds, ALeaderThatTheOthersRulesLeaveOutStepsDown) {
   EXPECT_TRUE(world.at(1).crew().leads());
 }
 
-TEST(Deeds, GivingUpOnAnUnbanIsAdvisedOnlyWhereThatLiftsNoBan) {
+TEST(Notifications, GivingUpOnAnUnbanIsAdvisedOnlyWhereThatLiftsNoBan) {
   for (const bool is_banned : {false, true}) {
     World world;
     world.ban(0, victim(1));
@@ -145,7 +145,7 @@ TEST(Deeds, GivingUpOnAnUnbanIsAdvisedOnlyWhereThatLiftsNoBan) {
   }
 }
 
-TEST(Deeds, ABanOfRelease030OwesNothingToAScriptThatThereNeverWas) {
+TEST(Notifications, ABanOfRelease030OwesNothingToAScriptThatThereNeverWas) {
   World world;
   world.config.script.path.clear();
   world.reload();
@@ -154,7 +154,7 @@ TEST(Deeds, ABanOfRelease030OwesNothingToAScriptThatThereNeverWas) {
   EXPECT_THAT(world.runs, IsEmpty());
 }
 
-TEST(Deeds, AScriptIsTheSameOnHostsThatKeepTheRulesInDifferentFolders) {
+TEST(Notifications, AScriptIsTheSameOnHostsThatKeepTheRulesInDifferentFolders) {
   World world;
   world.config.script_text = "notify";
   for (std::uint16_t id = 0; id < 3; ++id) {
@@ -170,7 +170,7 @@ TEST(Deeds, AScriptIsTheSameOnHostsThatKeepTheRulesInDifferentFolders) {
   EXPECT_THAT(world.runs, ElementsAre("/0/notify b", "/1/notify u"));
 }
 
-TEST(Deeds, NewRulesHoldForTheWishesOfEarlierLives) {
+TEST(Notifications, NewRulesHoldForTheWishesOfEarlierLives) {
   World world;
   world.config.linger = 600s;
   world.config.exabgp.flowspec = true;
@@ -199,7 +199,7 @@ TEST(Deeds, NewRulesHoldForTheWishesOfEarlierLives) {
   EXPECT_EQ(world.told[victim(1)], "bu");
 }
 
-TEST(Deeds, AShorterLingerThatOneActorHasAloneEndsABanOnceAndNotForGood) {
+TEST(Notifications, AShorterLingerThatOneActorHasAloneEndsABanOnceAndNotForGood) {
   for (const bool is_right : {false, true}) {
     World world;
     world.config.linger = 600s;
@@ -230,7 +230,7 @@ TEST(Deeds, AShorterLingerThatOneActorHasAloneEndsABanOnceAndNotForGood) {
   }
 }
 
-TEST(Deeds, AWishThatOneLeaderEndedAndAnotherAmendedIsEndedInEitherOrder) {
+TEST(Notifications, AWishThatOneLeaderEndedAndAnotherAmendedIsEndedInEitherOrder) {
   const Subject wish{RecordKind::kWish, {victim(1)}};
   for (const bool first : {false, true}) {
     Board board;
@@ -240,7 +240,7 @@ TEST(Deeds, AWishThatOneLeaderEndedAndAnotherAmendedIsEndedInEitherOrder) {
   }
 }
 
-TEST(Deeds, ActorsThatChooseDifferentFiltersGiveAVictimNoMoreThanFour) {
+TEST(Notifications, ActorsThatChooseDifferentFiltersGiveAVictimNoMoreThanFour) {
   World world;
   world.config.exabgp.flowspec = true;
   world.reload();
@@ -258,7 +258,7 @@ TEST(Deeds, ActorsThatChooseDifferentFiltersGiveAVictimNoMoreThanFour) {
   EXPECT_EQ(routes_with(2, {{17}}), 1U);
 }
 
-TEST(Deeds, TwoHostsThatUnbanAtOnceEachDoSoOnce) {
+TEST(Notifications, TwoHostsThatUnbanAtOnceEachDoSoOnce) {
   World world;
   world.actors[1].cut_off = true;
   world.floods = {victim(1)};
@@ -268,11 +268,8 @@ TEST(Deeds, TwoHostsThatUnbanAtOnceEachDoSoOnce) {
   world.scripts_end = false;
   // Both hear of the order before either hears of the other's script.
   world.unban(0, victim(1));
-  for (const Record& order : world.at(0).board().orders()) {
-    Record copy = order;
-    shift(copy, world.clock(1) - world.clock(0));
-    world.at(1).board().merge(copy);
-  }
+  world.exchange_orders(0);
+  world.exchange_orders(1);
   world.actors[1].cut_off = true;
   world.run(kStep);
   world.actors[1].cut_off = false;
@@ -283,7 +280,7 @@ TEST(Deeds, TwoHostsThatUnbanAtOnceEachDoSoOnce) {
   EXPECT_EQ(world.told_at[1][victim(1)], "bu");
 }
 
-TEST(Deeds, ARestartedActorAddsToItsEarlierFilters) {
+TEST(Notifications, ARestartedActorAddsToItsEarlierFilters) {
   World world;
   world.config.exabgp.flowspec = true;
   world.reload();
@@ -296,7 +293,7 @@ TEST(Deeds, ARestartedActorAddsToItsEarlierFilters) {
   world.start(0);
   world.run(2s);
   EXPECT_EQ(world.routes(0).size(), 2U);
-  world.unban(0, victim(1));
+  world.unban(0, victim(1), 0s);
   world.floods.clear();
   world.run(3s);
   world.floods = {victim(1)};
@@ -304,7 +301,7 @@ TEST(Deeds, ARestartedActorAddsToItsEarlierFilters) {
   EXPECT_EQ(world.routes(0).size(), 1U);
 }
 
-TEST(Deeds, AFloodTakesThePlaceOfABanThatLingers) {
+TEST(Notifications, AFloodTakesThePlaceOfABanThatLingers) {
   World world;
   world.config.script.path.clear();
   world.config.linger = 600s;

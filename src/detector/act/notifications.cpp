@@ -1,8 +1,12 @@
-// The coordinator's dealings with scripts and JSON lines. A deed stays owed until its own output has confirmed it.
+// The coordinator's dealings with scripts and JSON lines. A notification stays owed until its own output has confirmed
+// it.
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 
 #include "detector/act/coordinator.hpp"
+#include "detector/act/exabgp.hpp"
 
 namespace tallycast::act {
 namespace {
@@ -19,6 +23,18 @@ constexpr Duration kOverdue = std::chrono::seconds(5);
 std::uint16_t last_runner(const Record& told) { return static_cast<std::uint16_t>(told.stamp) / 2; }
 
 bool is_done(const Record& told) { return !told.in_doubt && !told.runner && !told.failed; }
+
+/// Actors that know the same history derive the same id, so a stand-in repeats that of a leader which has fallen
+/// silent. A run that makes up for a possibly later, opposite one is no repeat, and must not be dropped as one.
+std::uint64_t action_id(const Record& next, const Record* told, std::uint64_t banned_since) {
+  if (told != nullptr && told->action != 0 && told->on == next.on && (told->runner || told->failed) &&
+      !told->in_doubt && (next.on || !told->unseen_until)) {
+    return told->action;
+  }
+  const auto& [kind, target, filter, actor, name] = next.subject;
+  return name_of(fmt::format("{} {} {} {} {} {} {}", raw(kind), name, next.on, told == nullptr ? 0 : told->action,
+                             banned_since, target.prefix ? route_id({*target.prefix, filter}) : 0, target.group));
+}
 
 }  // namespace
 
@@ -55,8 +71,36 @@ std::vector<Subject> Coordinator::due(RecordKind kind, Time now) const {
 }
 
 std::uint64_t Coordinator::unbanned_at(const Record& told) const {
-  const Record* order = board_.find({RecordKind::kOrder, told.subject.target});
-  return order == nullptr || order->on ? 0 : order->stamp;
+  const std::optional<ingest::Prefix>& prefix = told.subject.target.prefix;
+  const Order* order = prefix ? board_.orders().find(*prefix) : nullptr;
+  return order == nullptr || order->is_ban() ? 0 : order->stamp;
+}
+
+void Coordinator::log_scripts(Time now) {
+  plan(now);
+  std::vector<Subject> scripts = crew_.leads() && may_act(now) ? due(RecordKind::kScript, now) : std::vector<Subject>();
+  std::erase_if(scripts, [&](const Subject& script) { return !may_tell(script, now); });
+  for (const Record& told : board_.of(RecordKind::kScript)) {
+    if (told.is_held_by(id_)) {
+      scripts.push_back(told.subject);
+    }
+  }
+  script_log_.follow(std::move(scripts), [&] { return stamp(now); }, now);
+}
+
+// A host that is only out of reach may hold bans for floods which this actor cannot see.
+void Coordinator::recall_scripts(const std::vector<ScriptLog::Entry>& entries, const std::vector<std::uint16_t>& silent,
+                                 Time now) {
+  const bool is_first = !std::exchange(has_recalled_scripts_, true);
+  for (const ScriptLog::Entry& entry : entries) {
+    const bool is_gone =
+        !crew_.is_alive(entry.host, now - kGrace) &&
+        (std::ranges::count(silent, entry.host) != 0 || std::ranges::count(crew_.actors(), entry.host) == 0);
+    if (entry.host == id_ ? is_first : is_gone) {
+      board_.merge(entry.added_to(board_.find(entry.script)));
+    }
+  }
+  log_scripts(now);
 }
 
 // A script goes on while its actor stalls, and only its own address waits for it, so this is slower than a takeover.
@@ -70,7 +114,7 @@ bool Coordinator::may_lift(const Record& told, Time now) const {
   }
   if (told.on) {
     // Without the others, an actor that has just started may be about to prove the flood again.
-    return now >= born_ + kGrace || board_.ordered_at(told.subject.target.prefix) > told.stamp ||
+    return now >= born_ + kGrace || unbanned_at(told) > told.stamp ||
            !board_.of(RecordKind::kWish, told.subject.target).empty();
   }
   if (told.failed) {
@@ -117,22 +161,22 @@ bool Coordinator::may_tell(const Subject& subject, Time now) const {
   return told->runner || told->failed ? now >= told->until : told->unseen_until && now >= told->unseen_until;
 }
 
-std::vector<Coordinator::Deed> Coordinator::deeds(RecordKind kind, Time now) {
-  std::vector<Deed> deeds;
-  const auto add = [&](const Subject& subject, bool on, std::uint32_t packets_per_s) -> Deed& {
+std::vector<Coordinator::Notification> Coordinator::notifications(RecordKind kind, Time now) {
+  std::vector<Notification> notifications;
+  const auto add = [&](const Subject& subject, bool on, std::uint32_t packets_per_s) -> Notification& {
     const auto output = outputs_.find(subject.name);
     const Record* told = board_.find(subject);
     const bool is_retry = told != nullptr && told->on == on && !is_done(*told);
-    return deeds.emplace_back(Deed{.record = {.subject = subject,
-                                              .on = on,
-                                              .since = is_retry ? told->since : 0,
-                                              .packets_per_s = packets_per_s,
-                                              .runs = is_retry ? told->runs : 0},
-                                   .output = output == outputs_.end() ? "" : output->second,
-                                   .is_former = subject.name == 0 || subject.name != output_for(kind)});
+    return notifications.emplace_back(Notification{.record = {.subject = subject,
+                                                              .on = on,
+                                                              .since = is_retry ? told->since : 0,
+                                                              .packets_per_s = packets_per_s,
+                                                              .runs = is_retry ? told->runs : 0},
+                                                   .output = output == outputs_.end() ? "" : output->second,
+                                                   .is_former = subject.name == 0 || subject.name != output_for(kind)});
   };
   if (!may_act(now)) {
-    return deeds;
+    return notifications;
   }
   for (const Record& told : board_.of(kind)) {
     if (is_mine_to_lift(told, now) && !is_due(told.subject) && may_lift(told, now)) {
@@ -140,20 +184,22 @@ std::vector<Coordinator::Deed> Coordinator::deeds(RecordKind kind, Time now) {
     }
   }
   for (const Subject& subject : crew_.leads() ? due(kind, now) : std::vector<Subject>()) {
-    if (may_tell(subject, now)) {
+    if (may_tell(subject, now) && (kind != RecordKind::kScript || script_log_.may_run(subject, now))) {
       const Plan::Item& item = plan_.bans.at(subject.target);
       add(subject, true, item.packets_per_s).by_hand = item.by_hand;
     }
   }
-  return deeds;
+  return notifications;
 }
 
-void Coordinator::seal(Deed& deed, Time now) {
-  Record& record = deed.record;
+void Coordinator::seal(Notification& notification, Time now) {
+  Record& record = notification.record;
   record.stamp = stamp(now);
   record.since = record.since == 0 ? record.stamp : record.since;
+  record.action =
+      action_id(record, board_.find(record.subject), record.on ? plan_.bans.at(record.subject.target).since : 0);
   if (const auto wish = record.on ? plan_.bans.at(record.subject.target).wish : std::nullopt) {
-    deed.alert = board_.find(*wish)->text;
+    notification.alert = board_.find(*wish)->text;
   }
   if (record.subject.kind != RecordKind::kScript) {
     return;
@@ -172,16 +218,16 @@ void Coordinator::seal(Deed& deed, Time now) {
   record.history[id_] = record.stamp + (holds ? 1 : 0);
   record.runner = id_;
   ++record.runs;
-  deed.timeout = script_timeout_;
+  notification.timeout = script_timeout_;
   record.until = now + script_timeout_;
 }
 
-std::vector<Coordinator::Deed> Coordinator::lines(Time now) {
+std::vector<Coordinator::Notification> Coordinator::lines(Time now) {
   plan(now);
-  std::vector<Deed> lines = deeds(RecordKind::kBanLine, now);
-  std::ranges::move(deeds(RecordKind::kRouteLine, now), std::back_inserter(lines));
+  std::vector<Notification> lines = notifications(RecordKind::kBanLine, now);
+  std::ranges::move(notifications(RecordKind::kRouteLine, now), std::back_inserter(lines));
   lines.resize(std::min(lines.size(), kMostLines));
-  std::ranges::for_each(lines, [&](Deed& line) { seal(line, now); });
+  std::ranges::for_each(lines, [&](Notification& line) { seal(line, now); });
   return lines;
 }
 
@@ -199,18 +245,19 @@ void Coordinator::note_cut_short(const std::set<Subject>& running) {
   }
 }
 
-std::vector<Coordinator::Deed> Coordinator::scripts(const std::set<Subject>& running, Time now) {
+std::vector<Coordinator::Notification> Coordinator::scripts(const std::set<Subject>& running, Time now) {
   plan(now);
   note_cut_short(running);
   std::set<Target> busy;
   std::ranges::transform(running, std::inserter(busy, busy.end()), &Subject::target);
-  std::vector<Deed> owed = running.size() < kMostScripts ? deeds(RecordKind::kScript, now) : std::vector<Deed>();
-  std::vector<Deed> scripts;
+  std::vector<Notification> owed =
+      running.size() < kMostScripts ? notifications(RecordKind::kScript, now) : std::vector<Notification>();
+  std::vector<Notification> scripts;
   for (const bool retries : {false, true}) {
-    for (Deed& deed : owed) {
-      if ((deed.record.runs != 0) == retries && busy.size() < (retries ? kMostWithRetries : kMostScripts) &&
-          busy.insert(deed.record.subject.target).second) {
-        seal(scripts.emplace_back(deed), now);
+    for (Notification& notification : owed) {
+      if ((notification.record.runs != 0) == retries && busy.size() < (retries ? kMostWithRetries : kMostScripts) &&
+          busy.insert(notification.record.subject.target).second) {
+        seal(scripts.emplace_back(notification), now);
       }
     }
   }

@@ -1,0 +1,218 @@
+#include "detector/act/order_set.hpp"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "detector/act/stored.hpp"
+#include "protocol/state/invariant.hpp"
+
+namespace tallycast::act {
+namespace {
+
+using ingest::Prefix;
+
+/// Over 70 years, and sums of such times do not overflow.
+constexpr std::int64_t kMostNanoseconds = INT64_MAX / 4;
+
+struct StoredOrder {
+  bool is_for_all = false;
+  StoredPrefix prefix;
+  Order order;
+  std::int64_t given_ns = order.given.time_since_epoch().count();
+  std::int64_t lasts_ns = order.lasts.count();
+
+  static void fields(auto& io, auto& self) {
+    auto& order = self.order;
+    io(self.is_for_all, self.prefix, order.kind, order.id.run, order.id.number, order.request, order.stamp, order.since,
+       self.given_ns, order.dating, self.lasts_ns, order.extensions);
+  }
+};
+
+struct StoredRun {
+  OrderId last;
+  static void fields(auto& io, auto& self) { io(self.last.run, self.last.number); }
+};
+
+struct StoredSet {
+  static constexpr std::uint8_t kVersion = 1;
+  bool is_upgraded = false;
+  std::vector<OrderSet::Request> requests;
+  std::vector<StoredRun> runs;
+  std::vector<StoredOrder> orders;
+  static void fields(auto& io, auto& self) { io(self.is_upgraded, self.requests, self.runs, self.orders); }
+};
+
+}  // namespace
+
+void OrderSet::add(const std::optional<Prefix>& prefix, Order order) {
+  TALLYCAST_ASSERT(!has_seen(order.id));
+  seen_[order.id.run] = order.id.number;
+  if (prefix) {
+    live_.insert_or_assign(*prefix, std::move(order));
+  } else {
+    unban_of_all_ = std::move(order);
+    apply_unban_of_all();
+  }
+}
+
+void OrderSet::add(std::vector<Request> requests) {
+  std::ranges::sort(requests);
+  merge_requests(requests);
+}
+
+void OrderSet::change_kind(Order::Kind from, Order::Kind to) {
+  for (auto& [prefix, order] : live_) {
+    order.kind = order.kind == from ? to : order.kind;
+  }
+}
+
+void OrderSet::apply_unban_of_all() {
+  const std::uint64_t stamp = unban_of_all_ ? unban_of_all_->stamp : 0;
+  std::erase_if(live_, [stamp](const auto& it) { return it.second.is_ban() && it.second.stamp < stamp; });
+}
+
+void OrderSet::merge_requests(const std::vector<Request>& more) {
+  std::vector<Request> all;
+  std::ranges::merge(requests_, more, std::back_inserter(all));
+  all.erase(std::ranges::unique(all, {}, &Request::digest).begin(), all.end());
+  if (all.size() > kMostRequests) {
+    const auto age = [](const Request& it) { return std::pair(it.stamp, it.digest); };
+    std::vector<Request> by_age = all;
+    const auto oldest_kept = by_age.end() - kMostRequests;
+    std::ranges::nth_element(by_age, oldest_kept, {}, age);
+    std::erase_if(all, [&](const Request& it) { return age(it) < age(*oldest_kept); });
+  }
+  requests_ = std::move(all);
+}
+
+// Actors that are apart may each take an attempt at one request. What has lifted one attempt has lifted all.
+bool OrderSet::has_lifted(const Order& order, const Order* own) const {
+  const Request* first = request(order.request);
+  const bool has_outlived_request =
+      first != nullptr && !first->was_refused && (own == nullptr || own->request != order.request);
+  return has_seen(order.id) || has_outlived_request;
+}
+
+std::optional<Order> OrderSet::survivor(const Order* own, const OrderSet& other, const Order* theirs) const {
+  if (theirs == nullptr) {
+    return own == nullptr || other.has_lifted(*own, nullptr) ? std::nullopt : std::optional(*own);
+  }
+  if (own == nullptr) {
+    return has_lifted(*theirs, nullptr) ? std::nullopt : std::optional(*theirs);
+  }
+  if (own->id == theirs->id) {
+    Order order = theirs->dating < own->dating ? *theirs : *own;
+    order.kind = std::min(own->kind, theirs->kind);
+    return order;
+  }
+  // If neither knows of the other, neither was confirmed before the other was given, so either may count as the later.
+  const std::tuple own_rank(!other.has_lifted(*own, theirs), own->stamp, own->id);
+  return own_rank > std::tuple(!has_lifted(*theirs, own), theirs->stamp, theirs->id) ? *own : *theirs;
+}
+
+bool OrderSet::merge(const OrderSet& other) {
+  OrderSet merged;
+  for (const auto& [prefix, own] : live_) {
+    if (std::optional<Order> order = survivor(&own, other, other.find(prefix))) {
+      merged.live_.emplace_hint(merged.live_.end(), prefix, std::move(*order));
+    }
+  }
+  for (const auto& [prefix, theirs] : other.live_) {
+    if (!live_.contains(prefix) && !has_lifted(theirs, nullptr)) {
+      merged.live_.emplace(prefix, theirs);
+    }
+  }
+  merged.unban_of_all_ = survivor(last_unban_of_all(), other, other.last_unban_of_all());
+  merged.apply_unban_of_all();
+  merged.seen_ = seen_;
+  for (const auto& [run, number] : other.seen_) {
+    merged.seen_[run] = std::max(merged.seen_[run], number);
+  }
+  merged.requests_ = requests_;
+  merged.merge_requests(other.requests_);
+  merged.is_upgraded_ = is_upgraded_ || other.is_upgraded_;
+  std::swap(*this, merged);
+  return *this != merged;
+}
+
+void OrderSet::shift(Duration offset, Order::Dating dating, Time now) {
+  const auto restate = [&](Order& order) {
+    order.given = std::min(order.given + offset, now);
+    order.dating = std::max(order.dating, dating);
+  };
+  for (auto& [prefix, order] : live_) {
+    restate(order);
+  }
+  if (unban_of_all_) {
+    restate(*unban_of_all_);
+  }
+}
+
+const Order* OrderSet::find(const Prefix& prefix) const {
+  const auto found = live_.find(prefix);
+  return found == live_.end() ? nullptr : &found->second;
+}
+
+const OrderSet::Request* OrderSet::request(std::uint64_t digest) const {
+  const auto found = std::ranges::lower_bound(requests_, digest, {}, &Request::digest);
+  return found == requests_.end() || found->digest != digest ? nullptr : &*found;
+}
+
+bool OrderSet::has_seen(const OrderId& id) const {
+  const auto run = seen_.find(id.run);
+  return run != seen_.end() && run->second >= id.number;
+}
+
+std::uint64_t OrderSet::latest_stamp() const {
+  std::uint64_t stamp = unban_of_all_ ? unban_of_all_->stamp : 0;
+  for (const auto& [prefix, order] : live_) {
+    stamp = std::max(stamp, order.stamp);
+  }
+  for (const Request& it : requests_) {
+    stamp = std::max(stamp, it.stamp);
+  }
+  return stamp;
+}
+
+std::string OrderSet::encode() const {
+  StoredSet stored{.is_upgraded = is_upgraded_, .requests = requests_};
+  for (const auto& [run, number] : seen_) {
+    stored.runs.push_back({{run, number}});
+  }
+  for (const auto& [prefix, order] : live_) {
+    stored.orders.push_back({.prefix = StoredPrefix::of(prefix), .order = order});
+  }
+  if (unban_of_all_) {
+    stored.orders.push_back({.is_for_all = true, .order = *unban_of_all_});
+  }
+  return encode_stored(stored);
+}
+
+OrderSet OrderSet::decode(std::string_view bytes) {
+  auto stored = decode_stored<StoredSet>(bytes, "the orders");
+  OrderSet set;
+  set.is_upgraded_ = stored.is_upgraded;
+  set.requests_ = std::move(stored.requests);
+  for (const StoredRun& run : stored.runs) {
+    set.seen_.emplace_hint(set.seen_.end(), run.last.run, run.last.number);
+  }
+  bool is_sound = std::ranges::is_sorted(set.requests_);
+  for (auto& [is_for_all, prefix, order, given_ns, lasts_ns] : stored.orders) {
+    is_sound = is_sound && set.has_seen(order.id) && order.kind <= Order::Kind::kExemption &&
+               order.dating <= Order::Dating::kFromRegister;
+    order.given = Time(Duration(std::clamp(given_ns, -kMostNanoseconds, kMostNanoseconds)));
+    order.lasts = Duration(std::clamp<std::int64_t>(lasts_ns, 0, kMostNanoseconds));
+    if (is_for_all) {
+      set.unban_of_all_ = std::move(order);
+    } else {
+      set.live_.emplace_hint(set.live_.end(), prefix.checked(), std::move(order));
+    }
+  }
+  if (!is_sound || set.latest_stamp() >= kLastStamp) {
+    throw Error("the orders are malformed");
+  }
+  return set;
+}
+
+}  // namespace tallycast::act

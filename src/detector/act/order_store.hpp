@@ -1,0 +1,29 @@
+// The copy of the orders that the witnesses' register holds. Only it confirms an order, or makes a list fresh.
+#pragma once
+
+#include <optional>
+
+#include "detector/act/order_set.hpp"
+#include "protocol/control/register.hpp"
+
+namespace tallycast::act {
+
+/// How long an actor's call to the register may take.
+inline constexpr Duration kRegisterLimit = std::chrono::seconds(2);
+
+class OrderStore {
+ public:
+  /// `cells` must outlive it.
+  explicit OrderStore(ControlRegister& cells) : cells_(&cells) {}
+
+  /// Merges `own` into the register's copy, and returns that. It has every order that was confirmed before the call.
+  /// Empty if the witnesses did not answer. `wall` is the time since 1970 at `now`. Throws Error if the register is
+  /// full, or its copy cannot be read.
+  std::optional<OrderSet> exchange(OrderSet own, Time now, Duration wall);
+
+ private:
+  ControlRegister* cells_;
+  Cell cached_;
+};
+
+}  // namespace tallycast::act
